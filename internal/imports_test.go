@@ -81,7 +81,9 @@ func listDependencies(t *testing.T, tags string) map[string][]string {
 func TestImportRules(t *testing.T) {
 	// The test cache depends on the files that the test process inspects, and not on those that go list reads.
 	for _, directory := range slices.Concat(layers...) {
-		err := filepath.Walk(filepath.Join("..", directory), func(_ string, _ fs.FileInfo, err error) error { return err })
+		err := filepath.Walk(filepath.Join("..", directory), func(_ string, _ fs.FileInfo, err error) error {
+			return err
+		})
 		require.NoError(t, err)
 	}
 	for _, tags := range []string{"", "byzantine,fakecrypto,nextrelease"} {

@@ -87,7 +87,8 @@ func (c *changingNetwork) replaceWhileOneNodeIsDown(prepareJoiner func()) {
 	c.requireSealing()
 
 	prepareJoiner()
-	second := c.approveReplacement("consensus-0", []string{"consensus-1", first, "consensus-0"}, "--absent", "consensus-2")
+	second := c.approveReplacement("consensus-0", []string{"consensus-1", first, "consensus-0"},
+		"--absent", "consensus-2")
 	c.startNodes(second)
 	c.requireSealing()
 

@@ -43,7 +43,8 @@ func fillMessage(message protoreflect.Message, random *rand.Rand) {
 }
 
 func drawFieldValue(field protoreflect.FieldDescriptor, zero protoreflect.Value, random *rand.Rand) protoreflect.Value {
-	number := pickOne(random, 0, 1, 2, random.Uint64N(30), random.Uint64N(30), 4096, 1<<31, math.MaxInt64, math.MaxUint64)
+	number := pickOne(random, 0, 1, 2, random.Uint64N(30), random.Uint64N(30), 4096, 1<<31,
+		math.MaxInt64, math.MaxUint64)
 	switch zero.Interface().(type) {
 	case bool:
 		return protoreflect.ValueOf(true)
@@ -54,9 +55,13 @@ func drawFieldValue(field protoreflect.FieldDescriptor, zero protoreflect.Value,
 	case protoreflect.EnumNumber:
 		return protoreflect.ValueOf(protoreflect.EnumNumber(number))
 	case string:
-		return protoreflect.ValueOf(pickOne(random, "0", "1", "3.0.0", "3.9999.9999", "-1.-1.-1", "18446744073709551615", "mint"))
+		return protoreflect.ValueOf(
+			pickOne(random, "0", "1", "3.0.0", "3.9999.9999", "-1.-1.-1", "18446744073709551615", "mint"),
+		)
 	case []byte:
-		return protoreflect.ValueOf(bytes.Repeat([]byte{byte(number)}, pickOne(random, 1, 8, 18, 32, 32, 33, 150, 1025)))
+		return protoreflect.ValueOf(
+			bytes.Repeat([]byte{byte(number)}, pickOne(random, 1, 8, 18, 32, 32, 33, 150, 1025)),
+		)
 	}
 	if field.Message() != nil {
 		fillMessage(zero.Message(), random)
@@ -65,13 +70,16 @@ func drawFieldValue(field protoreflect.FieldDescriptor, zero protoreflect.Value,
 }
 
 // sendArbitraryRequest abandons the response after a short time, because some requests wait for a later height.
-func sendArbitraryRequest(ctx context.Context, url string, method protoreflect.MethodDescriptor, random *rand.Rand) (isAccepted bool) {
+func sendArbitraryRequest(
+	ctx context.Context, url string, method protoreflect.MethodDescriptor, random *rand.Rand,
+) (isAccepted bool) {
 	message := dynamicpb.NewMessage(method.Input())
 	fillMessage(message, random)
 	body, _ := proto.Marshal(message) // Every field is valid.
 	contentType := "application/proto"
 	if method.IsStreamingServer() {
-		body, contentType = append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(body))), body...), "application/connect+proto"
+		body = append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(body))), body...)
+		contentType = "application/connect+proto"
 	}
 	ctx, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
 	defer cancel()

@@ -48,7 +48,8 @@ func buildPatchedBinary(name string, patches ...sourcePatch) (string, error) {
 			return "", errors.Join(fmt.Errorf("%s has no match of %s", patch.path, patch.pattern), pathErr, err)
 		}
 		replacements[sourcePath] = outputPath + "-" + filepath.Base(sourcePath)
-		err = os.WriteFile(replacements[sourcePath], pattern.ReplaceAllLiteral(source, []byte(patch.replacement)), 0o600)
+		err = os.WriteFile(replacements[sourcePath],
+			pattern.ReplaceAllLiteral(source, []byte(patch.replacement)), 0o600)
 		if err != nil {
 			return "", err
 		}

@@ -67,7 +67,8 @@ func (p *swapPair) runSwap(ctx context.Context, ledger *client.Client) error {
 	for range 2 {
 		receipt, err := submitUntilAdmitted(ctx, ledger, swap)
 		if err != nil || receipt.Code != expectedCode {
-			return fmt.Errorf("swap %s has %+v with error=%w, expected code=%q", formatID(swap), receipt, err, expectedCode)
+			return fmt.Errorf("swap %s has %+v with error=%w, expected code=%q",
+				formatID(swap), receipt, err, expectedCode)
 		}
 	}
 	p.balances[p.owner]--
@@ -80,7 +81,8 @@ func (p *swapPair) runSwap(ctx context.Context, ledger *client.Client) error {
 	for account, expected := range p.balances {
 		answer, err := readUntilConnected(ctx, ledger, client.QueryAccount(account))
 		if err != nil || answer.Account.Balance != expected {
-			return fmt.Errorf("account=%d is %+v with error=%w, expected balance=%d", account, answer.Account, err, expected)
+			return fmt.Errorf("account=%d is %+v with error=%w, expected balance=%d",
+				account, answer.Account, err, expected)
 		}
 	}
 	answer, err := readUntilConnected(ctx, ledger, client.QueryItem(0, p.serial))
@@ -111,7 +113,8 @@ func submitLimitedTransfer(
 	case receipt.Status == client.StatusSkipped && receipt.Code == "over_key_limit":
 		return 0, nil
 	}
-	return 0, fmt.Errorf("%s has code=%s, expected success or the skip over_key_limit", formatID(transfer), receipt.Code)
+	return 0, fmt.Errorf("%s has code=%s, expected success or the skip over_key_limit",
+		formatID(transfer), receipt.Code)
 }
 
 func TestPromiseLimitedKeysAndSwaps(t *testing.T) {

@@ -15,7 +15,10 @@ import (
 // buildSlowClockBinary returns a binary whose role sees a clock that is 30 s slow.
 var buildSlowClockBinary = sync.OnceValues(func() (string, error) {
 	return buildPatchedBinary("slow-clock",
-		sourcePatch{"../internal/runtime/host/host.go", `\{ return time\.Now\(\) \}`, "{ return time.Now().Add(-30 * time.Second) }"})
+		sourcePatch{
+			"../internal/runtime/host/host.go", `\{ return time\.Now\(\) \}`,
+			"{ return time.Now().Add(-30 * time.Second) }",
+		})
 })
 
 func TestPromiseRestoredBackups(t *testing.T) {

@@ -78,7 +78,8 @@ func TestPromiseCrashingBinary(t *testing.T) {
 		crashing := s.writeCrashingBinary(next, markerPath)
 
 		s.logStep("stage a binary that fails its trial")
-		s.requireRefusal("defect in the start", "stage", "--binary", crashing, "--dir", s.getPath("nodes", "verifier-0"))
+		s.requireRefusal("defect in the start", "stage", "--binary", crashing, "--dir",
+			s.getPath("nodes", "verifier-0"))
 		require.NoError(s.T, os.Link(crashing, s.getPath("nodes", "verifier-0", "remint.staged")))
 		s.waitUntil("the node rejects it", func() bool { return s.countLogLines("fails its trial", "verifier-0") > 0 })
 		require.Zero(s.T, s.sumMetric("remint_staged_peer_protocol", "verifier-0"))
@@ -87,7 +88,8 @@ func TestPromiseCrashingBinary(t *testing.T) {
 		require.NoError(s.T, os.WriteFile(markerPath, nil, 0o600))
 		s.stageBinary(crashing, s.listNodes()...)
 		s.beginChange()
-		s.proposeChange(fmt.Sprint("--peer-protocol=", next.PeerProtocol), fmt.Sprint("--rules-version=", next.RulesVersion))
+		s.proposeChange(fmt.Sprint("--peer-protocol=", next.PeerProtocol),
+			fmt.Sprint("--rules-version=", next.RulesVersion))
 		s.runOperatorStep("approve", "consensus-1", "consensus-2")
 		s.superviseUntil("a node crashes repeatedly", func() bool {
 			return s.countLogLines("defect in the start", "consensus-0") > 2
@@ -155,11 +157,15 @@ func TestPromiseArchiveRepair(t *testing.T) {
 				return err != nil
 			})
 		})
-		s.waitUntil("no height is missing", func() bool { return s.sumMetric("remint_archive_missing_heights", pruning...) == 0 })
+		s.waitUntil("no height is missing", func() bool {
+			return s.sumMetric("remint_archive_missing_heights", pruning...) == 0
+		})
 
 		s.logStep("start a gateway that has no archive")
 		s.startUntilReadyz(lateGateway)
-		s.waitUntil("it has the pruned heights", func() bool { return s.sumMetric("remint_replica_first_height", lateGateway) == 1 })
+		s.waitUntil("it has the pruned heights", func() bool {
+			return s.sumMetric("remint_replica_first_height", lateGateway) == 1
+		})
 		s.checkRecord()
 	})
 }

@@ -125,7 +125,8 @@ func TestStoredLedgerActivatesMoney(t *testing.T) {
 	latest, first := decodeJSON[client.Payout](t, []byte(payouts[0])), decodeJSON[client.Payout](t, []byte(payouts[1]))
 	require.Equal(t, share, first.Amount)
 	require.Equal(t, balance+first.Amount+latest.Amount-3, getValue[client.Account](c.network, "account 50").Balance)
-	require.Equal(t, balance, getValue[client.Account](c.network, fmt.Sprint("account 50 --height ", first.Height-1)).Balance)
+	require.Equal(t, balance,
+		getValue[client.Account](c.network, fmt.Sprint("account 50 --height ", first.Height-1)).Balance)
 	require.Contains(t, c.runWalletLine("history 50 --limit 1"), " sponsor=50 reported_fee=3 ")
 	require.Empty(t, c.runWalletLine("payouts 46"))
 	c.checkSafety()

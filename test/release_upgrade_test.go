@@ -13,7 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var previousBinaryPath = flag.String("previous-binary", "", "the remint `FILE` of the previous release, to upgrade from")
+var previousBinaryPath = flag.String("previous-binary", "",
+	"the remint `FILE` of the previous release, to upgrade from")
 
 // A running network of the previous release follows docs/membership.md under the load of that release's client.
 func TestUpgradeFromThePreviousRelease(t *testing.T) {
@@ -26,7 +27,8 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 	installedPath := *previousBinaryPath
 	c.adaptCommand = func(_ string, command *exec.Cmd) { command.Path, command.Args[0] = installedPath, installedPath }
 	previous := decodeJSON[release](t, c.runClientCommand("version", "--json"))
-	require.NoError(t, os.WriteFile(c.getPath("hosts"), []byte("127.0.0.1 executor=4 worker=2 "+small.roleCounts), 0o600))
+	require.NoError(t,
+		os.WriteFile(c.getPath("hosts"), []byte("127.0.0.1 executor=4 worker=2 "+small.roleCounts), 0o600))
 	c.runClientCommand(append([]string{
 		"network", "generate", "--dir", directory, "--hosts", c.getPath("hosts"),
 		"--base-port", strconv.Itoa(basePort), "--cluster-size", strconv.Itoa(small.clusterSize),

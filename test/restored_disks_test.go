@@ -44,7 +44,8 @@ func (n *network) recoverConsensusNodes(lost ...string) {
 	for _, name := range lost {
 		require.NoError(n.T, os.RemoveAll(n.getDataPath(name)))
 		intactCount := strconv.Itoa(len(consensus) - len(lost))
-		command := newCommand(context.Background(), "node", "--dir", n.getPath("nodes", name), "--intact-nodes", intactCount)
+		command := newCommand(context.Background(), "node", "--dir", n.getPath("nodes", name),
+			"--intact-nodes", intactCount)
 		n.adaptCommand(name, command)
 		n.running[name] = startProcess(n.T, command, n.getLogPath(name))
 	}

@@ -122,7 +122,8 @@ func testStoredLedger(t *testing.T, fixturePath string) {
 			// The gateway also reports the fee, which a receipt does not prove.
 			expected := decodeJSON[map[string]json.RawMessage](t, verified)
 			expected["reported_fee"] = json.RawMessage("1")
-			require.Equal(t, expected, decodeJSON[map[string]json.RawMessage](t, n.runWallet("lookup", receipt.ID, "--json")))
+			require.Equal(t, expected,
+				decodeJSON[map[string]json.RawMessage](t, n.runWallet("lookup", receipt.ID, "--json")))
 		}
 		n.killNodes(name)
 	}

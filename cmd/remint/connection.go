@@ -30,7 +30,8 @@ func addConnectionFlags(command *cobra.Command) *connection {
 	flags.StringVar(&c.directory, "dir", "", "the network's `DIRECTORY`, which supplies the defaults of --genesis, --gateway and --ca-file")
 	flags.IntVar(&c.config.PreferredCount, "prefer", 0, "use only the first `N` gateways until they fail (default: all)")
 	flags.DurationVar(&c.config.MaxStaleness, "max-staleness", client.DefaultMaxStaleness, "greatest age of a seal that counts as the latest")
-	flags.BoolVar(&c.config.TrustLocalClock, "trust-clock", false, "measure --max-staleness by this machine's clock, and never ask for a time proof")
+	flags.BoolVar(&c.config.TrustLocalClock, "trust-clock", false,
+		"measure --max-staleness by this machine's clock, and never ask for a time proof")
 	return c
 }
 

@@ -16,8 +16,10 @@ const (
 )
 
 func addEmulationFlags(flags *pflag.FlagSet) {
-	flags.String(sitesFlag, "", "spread each role over the sites of this `FILE`, and delay messages by their round trips")
-	flags.Duration(roundTripFlag, 0, "like --emulate-sites with three sites this far apart, and all gateways in the first")
+	flags.String(sitesFlag, "",
+		"spread each role over the sites of this `FILE`, and delay messages by their round trips")
+	flags.Duration(roundTripFlag, 0,
+		"like --emulate-sites with three sites this far apart, and all gateways in the first")
 }
 
 // readEmulatedSites returns the sites that the flags of addEmulationFlags select, or nil.

@@ -22,7 +22,8 @@ func newKeygenCommand() *cobra.Command {
 	flags.StringVar(&spec.Address, "address", "", "the `HOST:PORT` at which others reach the node")
 	flags.StringVar(&spec.Site, "site", "", "a `LABEL` that nearby nodes share, such as the region")
 	flags.StringVar(&spec.Listen, "listen", "", "the local `ADDRESS` to listen on (default: the port of --address)")
-	flags.StringVar(&spec.MonitorListen, "monitor-listen", "", "the local `ADDRESS` of /metrics and the health checks (default: none)")
+	flags.StringVar(&spec.MonitorListen, "monitor-listen", "",
+		"the local `ADDRESS` of /metrics and the health checks (default: none)")
 	flags.StringVar(&spec.ExecutorPath, "executor", "", "for a worker: the `DIRECTORY` of its executor, to which it is added")
 	addOperatorFlags(command, &spec.OperatorInfo, "none")
 	requireFlags(command, "network", "role", "address")

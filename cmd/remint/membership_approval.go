@@ -25,13 +25,16 @@ func addApprovalFlags(command *cobra.Command) *approvalFlags {
 }
 
 // findAbsentKeys returns the node keys of absentNames, which must be at most f consensus nodes that stay in change.
-func (a *approvalFlags) findAbsentKeys(committee *protocol.Committee, change *protocol.Change) ([]eddsa.PublicKey, error) {
+func (a *approvalFlags) findAbsentKeys(
+	committee *protocol.Committee, change *protocol.Change,
+) ([]eddsa.PublicKey, error) {
 	holders := committee.ListNextMembers(change, peer.Consensus)
 	var nodeKeys []eddsa.PublicKey
 	for _, name := range a.absentNames {
 		nodeKey, found := findNodeKey(committee, name)
 		if !found || protocol.FindKey(holders, nodeKey) < 0 {
-			return nil, fmt.Errorf("absent=%q, expected the name or node key of a consensus node of epoch %d that does not leave",
+			return nil, fmt.Errorf("absent=%q, expected the name or node key of a consensus node of epoch %d "+
+				"that does not leave",
 				name, committee.Epoch)
 		}
 		if !slices.Contains(nodeKeys, nodeKey) {

@@ -87,7 +87,10 @@ func findNodeKey(committee *protocol.Committee, name string) (nodeKey eddsa.Publ
 }
 
 // approveProposal checks proposal against report and the state, approves it, and prints it with its tally.
-func approveProposal(command *cobra.Command, approver *ceremony.Approver, proposal *membership.Proposal, report *membership.Report, flags *approvalFlags) error {
+func approveProposal(
+	command *cobra.Command, approver *ceremony.Approver, proposal *membership.Proposal, report *membership.Report,
+	flags *approvalFlags,
+) error {
 	change, err := ceremony.CheckProposal(proposal, approver.Committee, report.GetChainState())
 	if err != nil {
 		return err

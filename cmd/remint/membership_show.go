@@ -131,7 +131,8 @@ func printTally(output io.Writer, tally *membership.Tally) {
 		printCount(output, "deals", *tally.Deals, protocol.MaxRoleSize)
 		printCount(output, "new shares", *tally.Confirmations, protocol.MaxRoleSize)
 		if tally.Deals.IsEnough() && !tally.Confirmations.IsEnough() {
-			fmt.Fprintln(output, "            if a missing member is down and cannot be started, approve again with --absent NAME")
+			fmt.Fprintln(output,
+				"            if a missing member is down and cannot be started, approve again with --absent NAME")
 		}
 	}
 }

@@ -39,7 +39,8 @@ func (s *stateFlags) checkChange(ctx context.Context, approver *ceremony.Approve
 		return nil
 	}
 	if len(s.network.config.Gateways) == 0 {
-		return fmt.Errorf("%s %d is not among the %d accounts of the genesis: pass --gateway URL to prove that it exists",
+		return fmt.Errorf("%s %d is not among the %d accounts of the genesis: pass --gateway URL to "+
+			"prove that it exists",
 			accounts[0].Role, accounts[0].ID, approver.Committee.AccountCount)
 	}
 	s.network.genesisPath = approver.GetGenesisPath()

@@ -23,11 +23,16 @@ func newWalletCommand() *cobra.Command {
 		newWalletKeyCommand(), newWalletLookupCommand(), newWalletVerifyCommand(), newWalletEventsCommand(),
 		newWalletListCommand("items ACCOUNT", "List the items of an account", adaptList((*client.Client).ListItems), formatItemRow),
 		newWalletListCommand("listings DROP", "List a drop's offers by price", adaptList((*client.Client).ListListings), formatItemRow),
-		newWalletListCommand("history ACCOUNT", "List an account's transactions, earnings and sponsorships, newest first", adaptList((*client.Client).ListFullHistory), formatEvent),
-		newWalletListCommand("payouts ACCOUNT", "List an account's shares of the fee pool, newest first", adaptList((*client.Client).ListPayouts), formatPayout),
+		newWalletListCommand(
+			"history ACCOUNT", "List an account's transactions, earnings and sponsorships, newest first",
+			adaptList((*client.Client).ListFullHistory), formatEvent,
+		),
+		newWalletListCommand("payouts ACCOUNT", "List an account's shares of the fee pool, newest first",
+			adaptList((*client.Client).ListPayouts), formatPayout),
 		newWalletListCommand("item-history DROP SERIAL", "List the changes of an item, newest first", listItemHistory, formatEvent),
 		newWalletSettleCommand(), newWalletWinnersCommand(),
-		newWalletShowDraftCommand(), newWalletSignDraftCommand(), newWalletSubmitDraftCommand(), newWalletRevokeDraftCommand(),
+		newWalletShowDraftCommand(), newWalletSignDraftCommand(), newWalletSubmitDraftCommand(),
+		newWalletRevokeDraftCommand(),
 	)
 	for _, kind := range market.ListOperationKinds() {
 		command.AddCommand(newWalletSendCommand(kind))
@@ -56,7 +61,8 @@ func setWalletAction(command *cobra.Command, defaultTimeout time.Duration, actio
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		// A command without the flag gets false.
 		isSignOnly, _ := command.Flags().GetBool("sign-only")
-		connection.isOffline = isSignOnly || command.Flags().Changed("draft") || command.Annotations[offlineAnnotation] != ""
+		connection.isOffline = isSignOnly || command.Flags().Changed("draft") ||
+			command.Annotations[offlineAnnotation] != ""
 		if session.ledger, err = connection.openClient(); err != nil {
 			return err
 		}

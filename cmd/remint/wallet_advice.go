@@ -26,11 +26,13 @@ var codeAdvice = map[protocol.Code]string{
 	market.CodeKeyInUse:           "sign with another key of the account, because a key cannot remove itself",
 	market.CodeNoRecovery:         "no recovery is pending, so there is nothing to cancel",
 
-	protocol.CodeKeyExpired:       "extend the key with `remint wallet add-limited-key --end-time-ms`",
-	protocol.CodeKeyNotPermitted:  "sign with another key; `remint get keys ACCOUNT` shows the permissions of each",
-	protocol.CodeOverKeyLimit:     "lower --amount or --max-price, wait for the next UTC day, or raise the key's --daily-limit",
+	protocol.CodeKeyExpired:      "extend the key with `remint wallet add-limited-key --end-time-ms`",
+	protocol.CodeKeyNotPermitted: "sign with another key; `remint get keys ACCOUNT` shows the permissions of each",
+	protocol.CodeOverKeyLimit: "lower --amount or --max-price, wait for the next UTC day, or raise the " +
+		"key's --daily-limit",
 	protocol.CodeSponsorOverLimit: "wait for the next UTC day, or raise the --daily-limit of the sponsor's key",
-	protocol.CodeTooFewSignatures: "add --draft FILE and --signer for each further key, and run `remint wallet sign-draft`",
+	protocol.CodeTooFewSignatures: "add --draft FILE and --signer for each further key, and run " +
+		"`remint wallet sign-draft`",
 	market.CodeTooFewKeys:         "add a key with `remint wallet add-key`, or choose a lower threshold",
 	market.CodePrimaryKeyRequired: "sign with the first key that `remint get keys ACCOUNT` lists",
 

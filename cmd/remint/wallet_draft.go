@@ -19,18 +19,20 @@ type draftAction func(ctx context.Context, session *walletSession, draft *wallet
 // setDraftAction makes command run action on the draft in its only argument.
 func setDraftAction(command *cobra.Command, action draftAction) {
 	command.Args = cobra.ExactArgs(1)
-	setWalletAction(command, 30*time.Second, func(ctx context.Context, session *walletSession, arguments []string) error {
-		draft, err := readDraftFile(session.ledger, arguments[0])
-		if err != nil {
-			return err
-		}
-		return action(ctx, session, draft)
-	})
+	setWalletAction(command, 30*time.Second,
+		func(ctx context.Context, session *walletSession, arguments []string) error {
+			draft, err := readDraftFile(session.ledger, arguments[0])
+			if err != nil {
+				return err
+			}
+			return action(ctx, session, draft)
+		})
 }
 
 func newWalletShowDraftCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "show-draft FILE", Short: "Print everything that a signature of a draft covers", Annotations: offlineAnnotations,
+		Use: "show-draft FILE", Short: "Print everything that a signature of a draft covers",
+		Annotations: offlineAnnotations,
 	}
 	setDraftAction(command, func(_ context.Context, session *walletSession, draft *walletDraft) error {
 		return session.printLine(draft.formatContent(session.isJSON))
@@ -40,7 +42,8 @@ func newWalletShowDraftCommand() *cobra.Command {
 
 func newWalletSignDraftCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "sign-draft FILE", Short: "Print a draft, and sign it after a confirmation", Annotations: offlineAnnotations,
+		Use: "sign-draft FILE", Short: "Print a draft, and sign it after a confirmation",
+		Annotations: offlineAnnotations,
 	}
 	signer := addSignerFlags(command, "", "signs")
 	isConfirmed := command.Flags().Bool("yes", false, "sign without asking")
@@ -89,7 +92,9 @@ func newWalletSubmitDraftCommand() *cobra.Command {
 }
 
 func newWalletRevokeDraftCommand() *cobra.Command {
-	command := &cobra.Command{Use: "revoke-draft FILE", Short: "Consume the signer's nonce of a draft, so that it never executes"}
+	command := &cobra.Command{
+		Use: "revoke-draft FILE", Short: "Consume the signer's nonce of a draft, so that it never executes",
+	}
 	signer := addSignerFlags(command, "", "signs")
 	sponsorFlags := addSignerFlags(command, "sponsor-", "co-signs and pays the fee")
 	setDraftAction(command, func(ctx context.Context, session *walletSession, draft *walletDraft) error {
@@ -106,9 +111,12 @@ func newWalletRevokeDraftCommand() *cobra.Command {
 		case err != nil:
 			return fmt.Errorf("revoke the draft: %w", err)
 		case receipt.Status != client.StatusOK:
-			return fmt.Errorf("the revocation was %s with %s: %s", receipt.Status, receipt.Code, getAdvice(receipt.Code))
+			return fmt.Errorf("the revocation was %s with %s: %s",
+				receipt.Status, receipt.Code, getAdvice(receipt.Code))
 		case session.isJSON:
-			return session.printLine(fmt.Sprintf(`{"id":"%s","status":"ok","height":%d}`, receipt.TransactionID, receipt.Height))
+			return session.printLine(
+				fmt.Sprintf(`{"id":"%s","status":"ok","height":%d}`, receipt.TransactionID, receipt.Height),
+			)
 		}
 		return session.printLine(fmt.Sprintf("ok: revoke height=%d id=%s", receipt.Height, receipt.TransactionID))
 	})

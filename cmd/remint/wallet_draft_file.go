@@ -81,7 +81,8 @@ func (d *walletDraft) formatContent(isJSON bool) string {
 		text += fmt.Sprintf("\n  operation %d: %s", index, formatOperation(step.Account, &step.Operation, nil))
 	}
 	for _, key := range d.listKeys() {
-		text += fmt.Sprintf("\n  signer: account=%d nonce=%d key=%s signed=%t", key.Account, key.Nonce, key.Key, key.HasSigned)
+		text += fmt.Sprintf("\n  signer: account=%d nonce=%d key=%s signed=%t",
+			key.Account, key.Nonce, key.Key, key.HasSigned)
 	}
 	return text
 }

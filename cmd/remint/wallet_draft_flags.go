@@ -22,9 +22,12 @@ type draftFlags struct {
 
 func addDraftFlags(command *cobra.Command) *draftFlags {
 	d, flags := &draftFlags{}, command.Flags()
-	flags.StringVar(&d.path, "draft", "", "append the operation to the atomic transaction in `FILE`, and do not sign it")
-	flags.StringSliceVar(&d.signerKeys, "signer", nil, "a public key in `HEX` that will sign --draft for the account (repeatable)")
-	flags.DurationVar(&d.lifetime, "lifetime", 0, "the time from now after which --draft expires (default: 5m after its creation)")
+	flags.StringVar(&d.path, "draft", "",
+		"append the operation to the atomic transaction in `FILE`, and do not sign it")
+	flags.StringSliceVar(&d.signerKeys, "signer", nil,
+		"a public key in `HEX` that will sign --draft for the account (repeatable)")
+	flags.DurationVar(&d.lifetime, "lifetime", 0,
+		"the time from now after which --draft expires (default: 5m after its creation)")
 	command.MarkFlagsMutuallyExclusive("draft", "sign-only", "receipt")
 	return d
 }
@@ -93,7 +96,8 @@ func inheritOptions(options *client.SignOptions, previous *walletDraft) error {
 
 // appendOperation adds the operation of party to the draft file, which it creates if there is none.
 func (d *draftFlags) appendOperation(
-	ctx context.Context, session *walletSession, party client.Party, operation client.Operation, options client.SignOptions,
+	ctx context.Context, session *walletSession, party client.Party, operation client.Operation,
+	options client.SignOptions,
 ) error {
 	var parties []client.Party
 	var steps []client.Step

@@ -34,7 +34,9 @@ type receiptFile struct {
 }
 
 func makeReceiptFile(event client.Event) receiptFile {
-	saved := receiptFile{Version: plainFileVersion, Transaction: event.Transaction.Bytes(), Receipt: event.Receipt.Proof}
+	saved := receiptFile{
+		Version: plainFileVersion, Transaction: event.Transaction.Bytes(), Receipt: event.Receipt.Proof,
+	}
 	if event.AmountsProof == nil {
 		return saved
 	}

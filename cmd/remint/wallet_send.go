@@ -109,7 +109,9 @@ func addFieldFlag(command *cobra.Command, kind market.OperationKind, name string
 }
 
 // loadArguments sets the sponsor, and the fields of the operation that signerKey will sign.
-func (s *walletSend) loadArguments(ctx context.Context, session *walletSession, signerKey client.AccountKey) (err error) {
+func (s *walletSend) loadArguments(
+	ctx context.Context, session *walletSession, signerKey client.AccountKey,
+) (err error) {
 	s.options.Sponsor, err = s.sponsor.loadSponsor(ctx, session)
 	if err != nil {
 		return err
@@ -233,7 +235,8 @@ func printSignedTransaction(session *walletSession, transaction *client.Transact
 func explainOutcome(event client.Event) error {
 	receipt, kind, position := event.Receipt, event.Operation.Kind, ""
 	if receipt.Status == client.StatusFailed && receipt.Allocated < uint64(len(event.Steps)) {
-		kind, position = event.Steps[receipt.Allocated].Operation.Kind, fmt.Sprintf(" at operation %d", receipt.Allocated)
+		kind = event.Steps[receipt.Allocated].Operation.Kind
+		position = fmt.Sprintf(" at operation %d", receipt.Allocated)
 	}
 	return fmt.Errorf("transaction %s%s with %s: %s",
 		receipt.Status, position, receipt.Code, getOperationAdvice(kind, receipt.Code))
@@ -256,5 +259,6 @@ func explainSubmitError(err error, transaction *client.Transaction) error {
 
 func describeOpenOutcome(transaction *client.Transaction) string {
 	return fmt.Sprintf("The transaction may execute until %s, so a repeated command without the same --nonce could "+
-		"take effect twice.\nFirst run `remint wallet lookup %s`", transaction.Expiry().Format(time.RFC3339), transaction.ID())
+		"take effect twice.\nFirst run `remint wallet lookup %s`", transaction.Expiry().Format(time.RFC3339),
+		transaction.ID())
 }

@@ -41,7 +41,8 @@ func (s *signerFlags) loadKey(session *walletSession) (_ *client.PrivateKey, acc
 		return key, &s.developmentAccount, err
 	}
 	if s.keyPath == "" {
-		return nil, nil, fmt.Errorf("no signer: add --%[1]skey FILE, or --%[1]sdev-account ID on a development network", s.prefix)
+		return nil, nil, fmt.Errorf("no signer: add --%[1]skey FILE, or --%[1]sdev-account ID on a development network",
+			s.prefix)
 	}
 	saved, err := readWalletKey(s.keyPath)
 	if err != nil {
@@ -50,7 +51,9 @@ func (s *signerFlags) loadKey(session *walletSession) (_ *client.PrivateKey, acc
 	return client.NewPrivateKey(saved.Seed), saved.Account, nil
 }
 
-func (s *signerFlags) loadSigner(ctx context.Context, session *walletSession) (account uint64, _ *client.PrivateKey, _ error) {
+func (s *signerFlags) loadSigner(
+	ctx context.Context, session *walletSession,
+) (account uint64, _ *client.PrivateKey, _ error) {
 	key, storedAccount, err := s.loadKey(session)
 	switch {
 	case err != nil:

@@ -135,7 +135,8 @@ func (c runContext) chargePurchase(dropID uint64, drop *Drop) protocol.Code {
 }
 
 var (
-	pauseDropDefinition  = defineStatusChange("pause_drop", "Suspend a drop's purchases, as its creator", 42, DropPaused)
+	pauseDropDefinition = defineStatusChange("pause_drop",
+		"Suspend a drop's purchases, as its creator", 42, DropPaused)
 	resumeDropDefinition = defineStatusChange("resume_drop", "Resume a paused drop, as its creator", 43, DropActive)
 	endDropDefinition    = defineStatusChange("end_drop", "End a drop for good or cancel a raffle, as its creator or after the raffle's expiry", 44, DropEnded)
 )

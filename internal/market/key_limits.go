@@ -91,12 +91,15 @@ func (o *Operation) checkPermissions() error {
 var addLimitedKeyDefinition = definition{
 	name: "add_limited_key", summary: "Let a key sign within limits, or replace its limits", managesKeys: true,
 	layouts: []layout{{
-		prefix: []byte{28}, fields: []string{keyField, "permissions", "daily_limit", "end_time_ms"}, rules: protocol.Rules4,
+		prefix: []byte{28}, fields: []string{keyField, "permissions", "daily_limit", "end_time_ms"},
+		rules: protocol.Rules4,
 	}},
 	declare: declareKeyring,
 	run: func(c runContext, o Operation) protocol.Code {
 		keyring := c.readKeyring()
-		added := contract.LimitedKey{Key: o.Key, Permissions: o.Permissions, DailyLimit: o.DailyLimit, EndTimeMs: o.EndTimeMs}
+		added := contract.LimitedKey{
+			Key: o.Key, Permissions: o.Permissions, DailyLimit: o.DailyLimit, EndTimeMs: o.EndTimeMs,
+		}
 		existing := keyring.FindLimitedKey(o.Key)
 		switch {
 		case !o.Key.IsSecure() || !areGrantable(o.Permissions):

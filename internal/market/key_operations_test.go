@@ -80,7 +80,8 @@ func TestOnlyItsHolderLinksAKeyToAnAccountWithOtherKeys(t *testing.T) {
 	l.requireCode(genesisKey, opening, p.CodeNone)
 	l.requireCode(genesisKey, opening, market.CodeAccountExists)
 	require.Equal(t, contract.EncodeCounter(absentAccount), l.Values[market.MakeKeyLinkKey(phoneKey)])
-	keys, err := market.DecodeAccountKeys(l.Values[accountKey(absentAccount)], l.Values[contract.MakeKeyringKey(absentAccount)], 0)
+	keys, err := market.DecodeAccountKeys(l.Values[accountKey(absentAccount)],
+		l.Values[contract.MakeKeyringKey(absentAccount)], 0)
 	require.NoError(t, err)
 	require.Equal(t, market.AccountKeys{Keys: []p.AccountKey{phoneKey}}, keys)
 	l.requireCode(phoneKey, link, p.CodeNone)

@@ -198,7 +198,8 @@ func TestAdmissionOrder(t *testing.T) {
 		{p.CodeCannotPayFee, func() { ledger.Values[accountKey(emptyAccount)] = encodeAccount(1) }},
 		{p.CodeNone, func() {}},
 	} {
-		code, _ := contract.CheckAdmission(func(key state.Key) []byte { return ledger.Values[key] }, transaction, nowMs, &ledger.Parameters)
+		code, _ := contract.CheckAdmission(func(key state.Key) []byte { return ledger.Values[key] }, transaction, nowMs,
+			&ledger.Parameters)
 		if code != step.expected {
 			t.Fatalf("code=%q, expected %q", code, step.expected)
 		}

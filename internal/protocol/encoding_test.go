@@ -23,9 +23,11 @@ var codedValues = []wire.Coder{
 	&SubmitRequest{}, &SubmitReply{}, &SubmitRefusal{}, &RoundTripReport{},
 	&BatchOffer{}, &AvailabilityVote{}, &CertificateNotice{}, &BatchRequest{}, &BatchReply{},
 	&MissingBatch{}, &BatchOutcomes{}, &Subscribe{}, &ChainStatus{}, &BlockRequest{}, &FinalizedBlocks{}, &SealRequest{}, &SealRecords{},
-	&SignedResult{}, &DrawShare{}, &ApprovalSums{}, &VerifierReport{}, &SupplyOffer{}, &ChunkPush{}, &VerifyRequest{}, &DemotionReport{},
+	&SignedResult{}, &DrawShare{}, &ApprovalSums{}, &VerifierReport{}, &SupplyOffer{}, &ChunkPush{}, &VerifyRequest{},
+	&DemotionReport{},
 	&CertificateRequest{},
-	&ChunkRequest{}, &ChunkReply{}, &Challenge{}, &TagAccusation{}, &RelayOffer{}, &RelayRequest{}, &RelayAcknowledgement{}, &RelayedPush{},
+	&ChunkRequest{}, &ChunkReply{}, &Challenge{}, &TagAccusation{}, &RelayOffer{}, &RelayRequest{},
+	&RelayAcknowledgement{}, &RelayedPush{},
 	&Transaction{}, &Receipt{}, &ValueProof{}, &ChunkData{}, &ExecutedBlock{}, &SealedBlock{}, &VotedBlock{}, &Transition{},
 }
 
@@ -202,8 +204,12 @@ func TestLargestMessagesFitMaxBytes(t *testing.T) {
 		&SubmitRequest{Transactions: transactions}, &BatchOffer{Batch: NewBatch(0, 0, transactions)}, &BatchReply{Batch: NewBatch(0, 0, transactions)},
 		&SignedResult{Result: result}, &VerifyRequest{Ticket: ticket}, &ChunkPush{Ticket: ticket, Data: data},
 		&ChunkReply{Data: data}, &Challenge{Ticket: ticket, Data: data},
-		&TagAccusation{Tags: slices.Repeat([]AccusedTag{{Work: &WorkProof{Header: header, Proof: ticket.Proof}}}, MaxAccusedTags)},
-		&VerifierReport{Routes: slices.Repeat([]ExecutorRoute{{MaxRoleSize, math.MaxUint16}}, MaxRoleSize), Approval: &Approval{}},
+		&TagAccusation{
+			Tags: slices.Repeat([]AccusedTag{{Work: &WorkProof{Header: header, Proof: ticket.Proof}}}, MaxAccusedTags),
+		},
+		&VerifierReport{
+			Routes: slices.Repeat([]ExecutorRoute{{MaxRoleSize, math.MaxUint16}}, MaxRoleSize), Approval: &Approval{},
+		},
 		&ChainStatus{Tip: BlockHeader{ChainState: chainState}, Finalization: QuorumSignature{Signers: all}, Seal: Seal{Header: header}},
 	} {
 		if size := len(wire.Encode(message)); size > message.Spec().MaxBytes {

@@ -34,7 +34,8 @@ func (c *Committee) checkFaultBound(role peer.Role, next []Member, convicted bit
 	case faultBound > 0 && nextFaultBound == 0:
 		return fmt.Errorf("fault bound: %d %s nodes would tolerate no fault, expected at least 4", len(next), role)
 	case role == peer.Consensus && movingCount > nextFaultBound:
-		return fmt.Errorf("fault bound: of %d %s nodes, %d move, expected at most f=%d", len(next), role, movingCount, nextFaultBound)
+		return fmt.Errorf("fault bound: of %d %s nodes, %d move, expected at most f=%d",
+			len(next), role, movingCount, nextFaultBound)
 	case role != peer.Consensus && leavingCount+movingCount > faultBound:
 		return fmt.Errorf("fault bound: %d %s nodes leave without a conviction and %d move, expected at most f=%d in total", leavingCount, role, movingCount, faultBound)
 	case stayingCount-movingCount < requiredCount:

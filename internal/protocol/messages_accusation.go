@@ -55,7 +55,8 @@ func (t *AccusedTag) ContradictsWork() bool {
 // VerifyTagSignature reports whether the verifier that tag names has signed it.
 func (c *Committee) VerifyTagSignature(tag *AccusedTag) bool {
 	signer := peer.ID{Role: peer.Verifier, Index: tag.Signer.Index}
-	return c.VerifyNodeSignature(signer, c.MakeTagStatement(tag.ResultID, tag.ChunkIndex, tag.Tag), tag.Signer.Signature)
+	return c.VerifyNodeSignature(signer, c.MakeTagStatement(tag.ResultID, tag.ChunkIndex, tag.Tag),
+		tag.Signer.Signature)
 }
 
 // TagAccusation carries suspect tags from an executor to every consensus node, after the seals of their heights.

@@ -137,7 +137,8 @@ func TestPayloadRules(t *testing.T) {
 			certifyDecision(VoidBatch, 13, 1), certifyDecision(KeepHeight, 13, 2), certifyDecision(ConvictWrongResult, 0, 4), certifyDecision(ConvictWrongApproval, 0, 9),
 		},
 		DemotionReports: []DemotionReport{
-			makeReport(0, 300, 1, 2), makeReport(1, 300-MaxReportAge, 1, 2), makeReport(3, 300, 1, 2), makeReport(4, 300, 2),
+			makeReport(0, 300, 1, 2), makeReport(1, 300-MaxReportAge, 1, 2), makeReport(3, 300, 1, 2),
+			makeReport(4, 300, 2),
 			makeReport(5, 300), makeReport(6, 300), makeReport(9, 300),
 		},
 	}
@@ -184,7 +185,8 @@ func TestAtMostFVerifiersAreDemoted(t *testing.T) {
 		all[index] = index
 	}
 	demoted := committee.ComputeDemoted([]DemotionReport{
-		makeReport(0, 0, all...), makeReport(1, 0, all...), makeReport(2, 0, all...), makeReport(3, 0, all...), makeReport(4, 0, 62),
+		makeReport(0, 0, all...), makeReport(1, 0, all...), makeReport(2, 0, all...), makeReport(3, 0, all...),
+		makeReport(4, 0, 62),
 	}, bitmap.New(63))
 	if demoted.Count() != committee.GetFaultBound(peer.Verifier) || !demoted.Has(62) || !demoted.Has(63) {
 		t.Fatalf("demoted %v, expected f verifiers that include the convicted and the most reported", slices.Collect(demoted.All()))

@@ -34,7 +34,8 @@ func CompareStateKeys(a, b StateKey) int {
 
 // Equal reports whether k == other. It is inlined, whereas the operator calls a function.
 func (k *StateKey) Equal(other *StateKey) bool {
-	return [8]byte(k[2:]) == [8]byte(other[2:]) && [8]byte(k[10:]) == [8]byte(other[10:]) && [2]byte(k[:]) == [2]byte(other[:])
+	return [8]byte(k[2:]) == [8]byte(other[2:]) && [8]byte(k[10:]) == [8]byte(other[10:]) &&
+		[2]byte(k[:]) == [2]byte(other[:])
 }
 
 // GetBit returns the bit at index, where index 0 is the most significant bit of the first byte.

@@ -66,7 +66,10 @@ func parseAccounts(source io.Reader) ([]contract.Account, error) {
 	for index, row := range rows {
 		switch {
 		case !isKeyValid[index]:
-			return nil, fmt.Errorf("line %d: public_key=%s is not a curve point of prime order, so nobody or anybody could sign for it", row.line, row.PublicKey)
+			return nil, fmt.Errorf(
+				"line %d: public_key=%s is not a curve point of prime order, so nobody or anybody could sign for it",
+				row.line, row.PublicKey,
+			)
 		case row.id >= uint64(len(rows)):
 			return nil, fmt.Errorf("line %d: account=%d, expected 0 to %d: number the %d accounts from 0 without gaps", row.line, row.id, len(rows)-1, len(rows))
 		case lines[row.id] != 0:

@@ -90,7 +90,8 @@ func openBucket(ctx context.Context, archive *nodedir.Archive, credentialsPath s
 	if err != nil {
 		return nil, err
 	}
-	return objectstore.NewBucket(ctx, objectstore.BucketConfig{URL: archive.URL, Region: archive.Region, LoadCredentials: load})
+	return objectstore.NewBucket(ctx,
+		objectstore.BucketConfig{URL: archive.URL, Region: archive.Region, LoadCredentials: load})
 }
 
 // loadCredentials reads the file at path, or the environment if path is empty.

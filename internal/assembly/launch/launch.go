@@ -95,13 +95,16 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 		return err
 	}
 	if wereKeysExposed {
-		hostConfig.Logger.Warn("other users could read keys.json, which is now private: replace the keys if any is untrusted")
+		hostConfig.Logger.Warn(
+			"other users could read keys.json, which is now private: replace the keys if any is untrusted",
+		)
 	}
 	if isRetentionIgnored(config) {
 		hostConfig.Logger.Warn("keeping every block: an executor applies retained_heights only with an archive", "retained_heights", config.RetainedHeights)
 	}
 	hostConfig.Registry = prometheus.NewRegistry()
-	hostConfig.Registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector(), diskCollector(hostConfig.DataDirectory), buildinfo.NewCollector())
+	hostConfig.Registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		collectors.NewGoCollector(), diskCollector(hostConfig.DataDirectory), buildinfo.NewCollector())
 	hostConfig.Registry.MustRegister(listReadinessCollectors(running)...)
 	var outages *outage.Monitor
 	if config.Role != peer.Worker {

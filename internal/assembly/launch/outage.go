@@ -17,7 +17,8 @@ import (
 // newOutageMonitor returns a monitor that may run once queries has a running node.
 func newOutageMonitor(role peer.Role, committee *protocol.Committee, queries *queryService, logger *slog.Logger) *outage.Monitor {
 	return outage.NewMonitor(outage.Config{
-		Role: role, NodeKey: eddsa.PublicKey(queries.key.Public().(ed25519.PublicKey)), Logger: logger, GetCommittee: queries.committee.Load,
+		Role: role, NodeKey: eddsa.PublicKey(queries.key.Public().(ed25519.PublicKey)), Logger: logger,
+		GetCommittee: queries.committee.Load,
 		Query: func(ctx context.Context, member *protocol.Member) ([]byte, error) {
 			if bytes.Equal(member.NodeKey[:], queries.key.Public().(ed25519.PublicKey)) {
 				// A node behind NAT may be unable to reach its own address.

@@ -194,7 +194,8 @@ func (b *board) sendUpdates() {
 			message.share = b.shares.findEncryptedShare(p.NodeKey)
 		}
 		// A peer that is down gets no attachments, because it has no state.
-		if b.approved != nil && b.env.Now().Sub(p.updatedAt) <= stateLifetime && !slices.Contains(p.state.proposalIDs, own.approvedID) {
+		if b.approved != nil && b.env.Now().Sub(p.updatedAt) <= stateLifetime &&
+			!slices.Contains(p.state.proposalIDs, own.approvedID) {
 			message.proposal = &b.approved.Proposal
 		}
 		b.attachRecord(message, &p.state)

@@ -22,7 +22,9 @@ func startFieldMutation(env node.Env) node.Env {
 		if len(recipients) == 0 || recipients[0].Role == peer.Worker || rand.IntN(4) > 0 {
 			return message
 		}
-		newMessage := func() node.Message { return reflect.New(reflect.TypeOf(message).Elem()).Interface().(node.Message) }
+		newMessage := func() node.Message {
+			return reflect.New(reflect.TypeOf(message).Elem()).Interface().(node.Message)
+		}
 		random := rand.New(rand.NewPCG(rand.Uint64(), 0))
 		mutated, ok := mutation.MutateCopy(message, newMessage, random, func(draft node.Message) {
 			for block := range mutation.FindFields[protocol.Block](draft) {

@@ -15,7 +15,9 @@ const dropGenerationSize = 1024
 
 // loadDrop proves the existing drop with key at some sealed height, which suffices for its terms.
 func (s *service) loadDrop(key state.Key) (gateway.ProvenValue, error) {
-	return cache.LoadValue(s.drops, key, func() (gateway.ProvenValue, error) { return s.backend.ProveExistingValue(key) })
+	return cache.LoadValue(s.drops, key, func() (gateway.ProvenValue, error) {
+		return s.backend.ProveExistingValue(key)
+	})
 }
 
 // applyDropTerms completes the events whose amounts follow from their drop.

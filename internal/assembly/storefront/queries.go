@@ -137,7 +137,9 @@ func convertAccountKeys(keys market.AccountKeys) *remintv1.AccountKeys {
 	}
 	recovery := keys.Recovery
 	if recovery != nil {
-		message.Recovery = &remintv1.Recovery{Key: recovery.Key.Bytes(), DelayMs: recovery.DelayMs, DueTimeMs: recovery.DueTimeMs}
+		message.Recovery = &remintv1.Recovery{
+			Key: recovery.Key.Bytes(), DelayMs: recovery.DelayMs, DueTimeMs: recovery.DueTimeMs,
+		}
 		message.Recovery.Change = convertRecoveryChange(recovery.Change)
 	}
 	return message

@@ -56,7 +56,9 @@ func (s *service) StreamEvents(ctx context.Context, request *connect.Request[rem
 	var sentAt time.Time
 	for {
 		if len(messages) > 0 || time.Since(sentAt) >= gateway.KeepAliveInterval {
-			err := stream.Send(&remintv1.StreamEventsResponse{Events: messages, Cursor: cursor.FormatCursor(), Progress: s.backend.GetProgress()})
+			err := stream.Send(&remintv1.StreamEventsResponse{
+				Events: messages, Cursor: cursor.FormatCursor(), Progress: s.backend.GetProgress(),
+			})
 			if err != nil {
 				return err
 			}
@@ -95,7 +97,8 @@ func (s *service) readEvents(request *remintv1.StreamEventsRequest, cursor proto
 	next := getNextChunk(cursor)
 	chunkCount, err := s.countChunks(next.Height)
 	filter := market.EventFilter{
-		Account: request.Account, WithEarnings: request.WithEarnings, WithSponsored: request.WithSponsored, Drop: request.Drop,
+		Account: request.Account, WithEarnings: request.WithEarnings, WithSponsored: request.WithSponsored,
+		Drop: request.Drop,
 	}
 	isSelected := func(location protocol.Location, event *market.Event) bool {
 		return cursor.IsBefore(location) && event.MatchesFilter(filter)

@@ -20,11 +20,12 @@ import (
 )
 
 func (s *service) GetGenesis(ctx context.Context, request *connect.Request[remintv1.GetGenesisRequest]) (*connect.Response[remintv1.GetGenesisResponse], error) {
-	return gateway.AnswerFromArchive(ctx, s.backend, request, noHeight, func() (*remintv1.GetGenesisResponse, error) {
+	buildResponse := func() (*remintv1.GetGenesisResponse, error) {
 		committee := s.backend.GetCommittee().FindByEpoch(0)
 		text, err := json.Marshal(&committee.Genesis)
 		return &remintv1.GetGenesisResponse{Genesis: string(text), GenesisHash: committee.GenesisHash[:]}, err
-	})
+	}
+	return gateway.AnswerFromArchive(ctx, s.backend, request, noHeight, buildResponse)
 }
 
 func (s *service) GetPipeline(
@@ -39,9 +40,10 @@ func (s *service) ListHeights(ctx context.Context, request *connect.Request[remi
 	if err != nil {
 		return nil, err
 	}
-	return gateway.AnswerFromArchive(ctx, s.backend, request, height-min(height, uint64(limit)), func() (*remintv1.ListHeightsResponse, error) {
+	buildResponse := func() (*remintv1.ListHeightsResponse, error) {
 		response := &remintv1.ListHeightsResponse{}
-		for height = min(height, s.backend.GetSealedHeight()); height > 0 && len(response.Heights) < limit; height-- {
+		height = min(height, s.backend.GetSealedHeight())
+		for ; height > 0 && len(response.Heights) < limit; height-- {
 			head, err := s.backend.GetHead(height)
 			if err != nil {
 				return nil, err
@@ -52,7 +54,8 @@ func (s *service) ListHeights(ctx context.Context, request *connect.Request[remi
 			response.NextCursor = formatCursor(height)
 		}
 		return response, nil
-	})
+	}
+	return gateway.AnswerFromArchive(ctx, s.backend, request, height-min(height, uint64(limit)), buildResponse)
 }
 
 func (s *service) GetHeight(ctx context.Context, request *connect.Request[remintv1.GetHeightRequest]) (*connect.Response[remintv1.GetHeightResponse], error) {
@@ -71,7 +74,7 @@ func (s *service) GetHeight(ctx context.Context, request *connect.Request[remint
 func (s *service) describeHeight(
 	ctx context.Context, request *connect.Request[remintv1.GetHeightRequest],
 ) (*connect.Response[remintv1.GetHeightResponse], error) {
-	return gateway.AnswerFromArchive(ctx, s.backend, request, request.Msg.Height, func() (*remintv1.GetHeightResponse, error) {
+	buildResponse := func() (*remintv1.GetHeightResponse, error) {
 		head, err := s.backend.GetSealedHead(request.Msg.Height)
 		if err != nil {
 			return nil, err
@@ -80,13 +83,15 @@ func (s *service) describeHeight(
 		resultID := seal.Header.ComputeID()
 		response := &remintv1.GetHeightResponse{
 			Summary: summarizeHeight(head), Seal: wire.Encode(&seal), BlockId: seal.Header.BlockID[:], ResultId: resultID[:],
-			StateRoot: seal.Header.StateRoot[:], VoidedBatches: gateway.ListMembers(seal.Header.Voided), Decisions: convertDecisions(&head.Block),
+			StateRoot: seal.Header.StateRoot[:], VoidedBatches: gateway.ListMembers(seal.Header.Voided),
+			Decisions: convertDecisions(&head.Block),
 		}
 		for _, signature := range approved.Executors {
 			response.Executors = append(response.Executors, uint32(signature.Index))
 		}
 		committee := s.backend.GetCommittee().FindByHeight(seal.Header.Height)
-		approvers, _ := committee.ListApprovers(approved) // The seal does not cover the evidence, so it may be invalid.
+		// The seal does not cover the evidence, so it may be invalid.
+		approvers, _ := committee.ListApprovers(approved)
 		for chunkIndex, chunkRange := range committee.SplitChunks(&head.Block, seal.Header.Voided) {
 			chunk := &approved.Result.Chunks[chunkIndex]
 			summary := &remintv1.ChunkSummary{StartRoot: chunk.StartRoot[:], EndRoot: chunk.EndRoot[:], TransactionCount: uint32(chunkRange.CountTransactions())}
@@ -99,22 +104,25 @@ func (s *service) describeHeight(
 			response.Chunks = append(response.Chunks, summary)
 		}
 		return response, nil
-	})
+	}
+	return gateway.AnswerFromArchive(ctx, s.backend, request, request.Msg.Height, buildResponse)
 }
 
 func (s *service) ListChunkEvents(ctx context.Context, request *connect.Request[remintv1.ListChunkEventsRequest]) (*connect.Response[remintv1.ListChunkEventsResponse], error) {
 	location := protocol.Location{Height: request.Msg.Height, ChunkIndex: int(request.Msg.ChunkIndex)}
-	return gateway.AnswerFromArchive(ctx, s.backend, request, location.Height, func() (*remintv1.ListChunkEventsResponse, error) {
+	buildResponse := func() (*remintv1.ListChunkEventsResponse, error) {
 		head, err := s.backend.GetSealedHead(location.Height)
 		if err != nil {
 			return nil, err
 		}
 		if chunkCount := len(head.Record.Approved.Result.Chunks); location.ChunkIndex >= chunkCount {
-			return nil, fmt.Errorf("%w: chunk_index=%d, but height %d has %d chunks", gateway.ErrNotFound, location.ChunkIndex, location.Height, chunkCount)
+			return nil, fmt.Errorf("%w: chunk_index=%d, but height %d has %d chunks",
+				gateway.ErrNotFound, location.ChunkIndex, location.Height, chunkCount)
 		}
 		messages, err := s.listEvents(nil, location, false, func(protocol.Location, *market.Event) bool { return true })
 		return &remintv1.ListChunkEventsResponse{Events: messages}, err
-	})
+	}
+	return gateway.AnswerFromArchive(ctx, s.backend, request, location.Height, buildResponse)
 }
 
 func (s *service) ListDecisions(ctx context.Context, request *connect.Request[remintv1.ListDecisionsRequest]) (*connect.Response[remintv1.ListDecisionsResponse], error) {

@@ -19,7 +19,9 @@ const maxPageChunks = 256
 
 func (s *service) ListTransactions(ctx context.Context, request *connect.Request[remintv1.ListTransactionsRequest]) (*connect.Response[remintv1.ListTransactionsResponse], error) {
 	message := request.Msg
-	filter := market.EventFilter{Account: &message.Account, WithEarnings: message.WithEarnings, WithSponsored: message.WithSponsored}
+	filter := market.EventFilter{
+		Account: &message.Account, WithEarnings: message.WithEarnings, WithSponsored: message.WithSponsored,
+	}
 	page, err := s.newHistoryPage(message.Page, message.WithReceipts, func(event *market.Event) bool { return event.MatchesFilter(filter) })
 	if err != nil {
 		return nil, err

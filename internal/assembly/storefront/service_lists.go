@@ -57,7 +57,8 @@ func (s *service) ListItems(ctx context.Context, request *connect.Request[remint
 		}
 		response := &remintv1.ListItemsResponse{IndexedHeight: lists.Height}
 		owned, response.NextCursor = splitPage(owned, limit, func(item market.ItemID) string { return formatCursor(item.Drop, item.Serial) })
-		response.Height, response.Items, err = s.readItemRows(owned, request.Msg.WithProofs, func(_ int, item market.Item) bool { return item.Owner == account })
+		response.Height, response.Items, err = s.readItemRows(owned, request.Msg.WithProofs,
+			func(_ int, item market.Item) bool { return item.Owner == account })
 		return response, err
 	})
 }
@@ -79,9 +80,10 @@ func (s *service) ListListings(ctx context.Context, request *connect.Request[rem
 		for offset, listing := range listings {
 			items[offset] = market.ItemID{Drop: request.Msg.Drop, Serial: listing.Serial}
 		}
-		response.Height, response.Items, err = s.readItemRows(items, request.Msg.WithProofs, func(offset int, item market.Item) bool {
-			return item.Listed && item.Price == listings[offset].Price
-		})
+		response.Height, response.Items, err = s.readItemRows(items, request.Msg.WithProofs,
+			func(offset int, item market.Item) bool {
+				return item.Listed && item.Price == listings[offset].Price
+			})
 		return response, err
 	})
 }
@@ -115,7 +117,9 @@ func (s *service) removeGenesisItem(account uint64, items []market.ItemID) ([]ma
 	if offset < 0 {
 		return items, nil
 	}
-	_, rows, err := s.readItemRows(items[offset:offset+1], false, func(_ int, item market.Item) bool { return item.Owner == account })
+	_, rows, err := s.readItemRows(items[offset:offset+1], false, func(_ int, item market.Item) bool {
+		return item.Owner == account
+	})
 	if len(rows) == 0 {
 		items = slices.Delete(items, offset, offset+1)
 	}
@@ -124,7 +128,9 @@ func (s *service) removeGenesisItem(account uint64, items []market.ItemID) ([]ma
 
 // readItemRows returns the items that isCurrent accepts at the latest sealed height, which it also
 // returns. A lagging index can therefore omit a row, but cannot return an outdated one.
-func (s *service) readItemRows(items []market.ItemID, withProofs bool, isCurrent func(offset int, item market.Item) bool) (height uint64, rows []*remintv1.ItemRow, err error) {
+func (s *service) readItemRows(
+	items []market.ItemID, withProofs bool, isCurrent func(offset int, item market.Item) bool,
+) (height uint64, rows []*remintv1.ItemRow, err error) {
 	keys := makeItemKeys(items)
 	height, values, err := s.backend.ReadValues(keys, nil)
 	for offset, value := range values {

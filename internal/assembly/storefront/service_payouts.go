@@ -27,7 +27,9 @@ func (s *service) ListPayouts(
 	}
 	return answerList(ctx, s, request, 1, func(lists index.Lists) (*remintv1.ListPayoutsResponse, error) {
 		response := &remintv1.ListPayoutsResponse{IndexedHeight: lists.Height}
-		epochs := listPayingEpochs(s.backend.GetCommittee().FindByHeight(lists.Height).FindByEpoch(newestEpoch), account)
+		epochs := listPayingEpochs(
+			s.backend.GetCommittee().FindByHeight(lists.Height).FindByEpoch(newestEpoch), account,
+		)
 		epochs, response.NextCursor = splitPage(epochs, limit, func(committee *protocol.Committee) string {
 			return formatNumber(committee.Epoch)
 		})

@@ -27,7 +27,8 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) *fixture {
-	genesis, identities := devkeys.Deal(protocol.Hash{1}, devkeys.Size{Clusters: 1, ClusterSize: 1, Consensus: 1, Executors: 4, Verifiers: 1})
+	genesis, identities := devkeys.Deal(protocol.Hash{1},
+		devkeys.Size{Clusters: 1, ClusterSize: 1, Consensus: 1, Executors: 4, Verifiers: 1})
 	committee, err := protocol.NewCommittee(genesis)
 	require.NoError(t, err)
 	f := &fixture{World: simulation.NewWorld(1, simulation.Options{}), committee: committee, identities: identities}
@@ -36,7 +37,8 @@ func newFixture(t *testing.T) *fixture {
 	for _, id := range committee.ListIDs(peer.Executor) {
 		f.executors = append(f.executors, f.AddNode(id, func(env node.Env) (err error) {
 			f.copies[id.Index], err = OpenBlockCopy(env, BlockCopyConfig{
-				Committee: committee, GetSeal: committee.GetBaseSeal, GetSealedHeight: func() uint64 { return f.sealedHeight },
+				Committee: committee, GetSeal: committee.GetBaseSeal,
+				GetSealedHeight: func() uint64 { return f.sealedHeight },
 			})
 			return err
 		}))
@@ -48,9 +50,11 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) makeRun(firstHeight, lastHeight uint64) *protocol.FinalizedBlocks {
 	run := &protocol.FinalizedBlocks{}
 	for height := firstHeight; height <= lastHeight; height++ {
-		run.Blocks = append(run.Blocks, protocol.Block{Header: protocol.BlockHeader{View: protocol.View(height), Height: height}})
+		run.Blocks = append(run.Blocks,
+			protocol.Block{Header: protocol.BlockHeader{View: protocol.View(height), Height: height}})
 	}
-	statement := f.committee.MakeFinalizeStatement(protocol.View(lastHeight), run.Blocks[len(run.Blocks)-1].Header.ComputeID())
+	statement := f.committee.MakeFinalizeStatement(protocol.View(lastHeight),
+		run.Blocks[len(run.Blocks)-1].Header.ComputeID())
 	run.Finalization.Signers.Set(0)
 	run.Finalization.Signature = f.identities[f.consensus.Self()].VoteKey.Sign(statement)
 	return run
@@ -85,7 +89,8 @@ func TestRestartedExecutorServesItsBlocksUpToAGap(t *testing.T) {
 	f.addRun(f.makeRun(6, 7), 0)
 	f.executors[0].Restart()
 	var replies []*protocol.FinalizedBlocks
-	node.Handle(f.consensus, func(_ peer.ID, reply *protocol.FinalizedBlocks) { replies = append(replies, reply) }, peer.Executor)
+	node.Handle(f.consensus,
+		func(_ peer.ID, reply *protocol.FinalizedBlocks) { replies = append(replies, reply) }, peer.Executor)
 	for _, fromHeight := range []uint64{2, 4} {
 		f.consensus.Send(&protocol.BlockRequest{FromHeight: fromHeight}, f.executors[0].ID())
 		f.RunFor(time.Second)

@@ -21,7 +21,9 @@ type SyncTracker struct {
 
 // StartSyncTracker calls onCopied whenever GetCopiedHeight has risen.
 func StartSyncTracker(env node.Env, committee *protocol.Committee, onCopied func()) *SyncTracker {
-	t := &SyncTracker{heights: make([]uint64, len(committee.Executors)), heardAt: make([]time.Time, len(committee.Executors))}
+	t := &SyncTracker{
+		heights: make([]uint64, len(committee.Executors)), heardAt: make([]time.Time, len(committee.Executors)),
+	}
 	t.firstHeight = committee.MakeFirstBlock().Header.Height
 	node.Handle(env, func(sender peer.ID, notice *SyncNotice) {
 		t.heights[sender.Index], t.heardAt[sender.Index] = notice.Height, env.Now()

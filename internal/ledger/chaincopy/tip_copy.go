@@ -48,7 +48,8 @@ func OpenTipCopy(env node.Env, store storage.Store, getSeal func() protocol.Seal
 // SaveTip syncs the verified header if it is later than the stored one. A lower one with a later seal is, because a
 // recovery can replace unsealed blocks. An epoch's first block has no finalization, and is ignored.
 func (c *TipCopy) SaveTip(header *protocol.BlockHeader, finalization protocol.QuorumSignature) {
-	isLater := c.tip == nil || header.Height > c.tip.Header.Height || header.ChainState.SealedHeight > c.tip.Header.ChainState.SealedHeight
+	isLater := c.tip == nil || header.Height > c.tip.Header.Height ||
+		header.ChainState.SealedHeight > c.tip.Header.ChainState.SealedHeight
 	if header.View > 0 && isLater {
 		c.persistTip(&Tip{*header, finalization}, &storage.Batch{}, nil)
 	}

@@ -22,7 +22,8 @@ func executeAndVerify(t *testing.T, c *cluster, r *reference, next testBlock) (o
 	r.checkOutput(t, next, output)
 	result := &output.Executed.Result
 	for index, chunk := range result.Chunks {
-		_, err := execution.VerifyChunk(market.Application{}, r.committee, &result.Header, &chunk, output.ChunkData[index])
+		_, err := execution.VerifyChunk(market.Application{}, r.committee, &result.Header, &chunk,
+			output.ChunkData[index])
 		require.NoError(t, err, "height=%d chunk=%d", result.Header.Height, index)
 		outcomes = append(outcomes, output.Executed.Effects[index].Outcomes...)
 	}

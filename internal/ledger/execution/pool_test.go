@@ -134,7 +134,8 @@ func TestBacklogOccupiesAllCoresWithoutCopies(t *testing.T) {
 	for ; f.backlogCount > 20*tasksPerJob; f.world.RunFor(time.Millisecond) {
 		require.GreaterOrEqual(t, f.runner.CountJobs(), 2, "local jobs at backlogCount=%d", f.backlogCount)
 		for index, worker := range f.workers {
-			require.GreaterOrEqual(t, len(worker.jobs), 2, "jobs of worker %d at backlogCount=%d", index, f.backlogCount)
+			require.GreaterOrEqual(t, len(worker.jobs), 2, "jobs of worker %d at backlogCount=%d",
+				index, f.backlogCount)
 		}
 	}
 	require.Equal(t, retryCount, f.countRetries(), "retries after the speeds were measured")
@@ -191,7 +192,8 @@ func TestSilentWorkerDelaysOneRoundAndReturns(t *testing.T) {
 	f.slowdowns[0] = 1
 	f.speculateJobs(300, 5*time.Millisecond)
 	if f.taskCounts[0] == 0 || f.workers[0].load[priorityUrgent] != 0 {
-		t.Errorf("taskCounts=%v and urgent=%s after the return, expected tasks and no lost job", f.taskCounts, f.workers[0].load[priorityUrgent])
+		t.Errorf("taskCounts=%v and urgent=%s after the return, expected tasks and no lost job",
+			f.taskCounts, f.workers[0].load[priorityUrgent])
 	}
 }
 

@@ -85,7 +85,8 @@ func (h *hostCall) evaluate(value []byte, timeMs uint64, values *arena) (answer 
 	case callStoreTime:
 		return true, values.replaceCounter(value, max(timeMs, 1))
 	case callStoreTrailingTime:
-		return true, slices.Concat(value[:max(len(value)-contract.CounterBytes, 0)], contract.EncodeCounter(max(timeMs, 1)))
+		return true, slices.Concat(value[:max(len(value)-contract.CounterBytes, 0)],
+			contract.EncodeCounter(max(timeMs, 1)))
 	case callSetPublicKey:
 		return true, values.joinValue(counter, h.value)
 	case callSubtract:

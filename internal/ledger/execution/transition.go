@@ -42,7 +42,8 @@ type transactionState struct {
 	// transactions with its allocator all succeed.
 	allocated      *slot
 	allocationRank int32
-	// dependencies and isMetered, which is set if the sender's key has a daily limit, are those of the latest admission.
+	// dependencies and isMetered, which is set if the sender's key has a daily limit, are those of the latest
+	// admission.
 	dependencies      dependencyDepth
 	isMetered, isStep bool
 

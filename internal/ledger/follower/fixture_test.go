@@ -136,7 +136,8 @@ func (f *fixture) extendChain(count int, interval time.Duration) {
 	for range count {
 		parent, height := f.blocks[f.getHeight()].Header, f.getHeight()+1
 		block := protocol.Block{Header: protocol.BlockHeader{
-			View: protocol.View(height), Height: height, Parent: parent.ComputeID(), TimeMs: uint64(f.world.Now().UnixMilli()), PayloadHash: parent.PayloadHash,
+			View: protocol.View(height), Height: height, Parent: parent.ComputeID(),
+			TimeMs: uint64(f.world.Now().UnixMilli()), PayloadHash: parent.PayloadHash,
 		}}
 		record := protocol.SealRecord{}
 		record.Approved.Result = protocol.NewResult(&f.records[height-1].Approved.Result.Header, &block.Header, nil, nil)

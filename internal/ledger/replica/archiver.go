@@ -159,7 +159,8 @@ func (a *archiver) recordListing(intact heights.Set) {
 		pruned := heights.MakeSet(1, a.ledger.getRetentionFloor()-1).RemoveRanges(a.ledger.extent.held...)
 		absent := pruned.RemoveRanges(intact...)
 		if len(absent) > 0 {
-			a.env.Logger().Warn("fetching the old heights that the archive lacks from peers", "heights", absent.String())
+			a.env.Logger().Warn("fetching the old heights that the archive lacks from peers",
+				"heights", absent.String())
 		}
 	}
 	a.recordLoss(a.stored.RemoveRanges(intact...), errVanished)

@@ -181,7 +181,9 @@ func (b *backfill) requestBlocks(getHeights func(*holder) heights.Set, selectRan
 }
 
 func (b *backfill) sendRequest(target *holder, span heights.Range, prefix *Sealed) {
-	fetch := &blocksFetch{request: BlocksRequest{ID: b.env.Random().Uint64(), Heights: span}, holder: target, prefix: prefix}
+	fetch := &blocksFetch{
+		request: BlocksRequest{ID: b.env.Random().Uint64(), Heights: span}, holder: target, prefix: prefix,
+	}
 	if prefix != nil {
 		fetch.request.FirstChunk = len(prefix.Checked)
 	}
@@ -216,7 +218,8 @@ func (b *backfill) handleFragment(sender peer.ID, fragment *BlocksFragment) {
 	var prefix *Sealed
 	var err error
 	b.env.Go(func() {
-		blocks, prefix, err = verifyReply(b.committee, slices.Concat(fetch.fragments...), fetch.request.Heights, fetch.prefix)
+		blocks, prefix, err = verifyReply(b.committee, slices.Concat(fetch.fragments...),
+			fetch.request.Heights, fetch.prefix)
 	}, func() {
 		switch {
 		case errors.Is(err, errShortReply):

@@ -88,7 +88,9 @@ func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block), onSlot f
 		evidence.startChecks()
 		advance()
 	}
-	c.follower = follower.New(env, follower.Config{Committee: config.Committee, OnBlock: onBlock, OnRun: config.OnRun, OnSeal: onSeal, OnStatus: advance})
+	c.follower = follower.New(env, follower.Config{
+		Committee: config.Committee, OnBlock: onBlock, OnRun: config.OnRun, OnSeal: onSeal, OnStatus: advance,
+	})
 	c.records.follower = c.follower
 	if c.records.updateSealRange(); c.isBeforeEpoch() {
 		startHistoryFetcher(env, config.Committee, c.ledger, c.window, c.records)

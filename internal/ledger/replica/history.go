@@ -36,7 +36,8 @@ type historyFetcher struct {
 func startHistoryFetcher(env node.Env, committee *protocol.Committee, l *ledger, w *window, records *recordCursor) {
 	h := &historyFetcher{env: env, committee: committee, ledger: l, window: w, records: records, cancelTimer: func() {}}
 	h.fetcher = follower.NewRecordFetcher(env, follower.RecordFetcherConfig{
-		Committee: committee, SourceRoles: []peer.Role{peer.Executor}, MaxOpenRequests: len(committee.Executors), SelectHeights: h.selectHeights, OnVerified: h.addRecords,
+		Committee: committee, SourceRoles: []peer.Role{peer.Executor}, MaxOpenRequests: len(committee.Executors),
+		SelectHeights: h.selectHeights, OnVerified: h.addRecords,
 	})
 	node.Handle(env, h.handleRefusal, peer.Executor)
 	env.After(0, h.fetchNext)

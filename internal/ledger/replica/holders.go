@@ -62,7 +62,9 @@ func newHolders(env node.Env, committee *protocol.Committee, l *ledger, a *archi
 func (h *holders) sendHoldings(recipient peer.ID, isRequest bool) {
 	listNewest := func(set heights.Set) heights.Set { return set[max(0, len(set)-maxHeldRanges):] }
 	archived := h.archiver.listAvailableHeights().IntersectSet(heights.MakeSet(1, h.ledger.getHeight()))
-	holdings := &Holdings{Heights: listNewest(h.ledger.listHeldHeights()), Archived: listNewest(archived), IsRequest: isRequest}
+	holdings := &Holdings{
+		Heights: listNewest(h.ledger.listHeldHeights()), Archived: listNewest(archived), IsRequest: isRequest,
+	}
 	h.env.Send(holdings, recipient)
 }
 
@@ -132,7 +134,9 @@ func (h *holders) selectHolder(
 }
 
 // checkUnavailable returns an error if more than toleratedCount executors may have any of missing in getHeights.
-func (h *holders) checkUnavailable(missing heights.Set, getHeights func(*holder) heights.Set, toleratedCount int) error {
+func (h *holders) checkUnavailable(
+	missing heights.Set, getHeights func(*holder) heights.Set, toleratedCount int,
+) error {
 	var claiming, silent []peer.ID
 	for _, executor := range h.executors {
 		if !executor.hasReported {

@@ -58,7 +58,9 @@ func TestClaimsOfOneAddressCountOnce(t *testing.T) {
 		candidates = append(candidates, &holder{id: id})
 	}
 	for range 1000 {
-		selected, _ := h.selectHolder(candidates, getClaimed, func(heights.Set) (heights.Range, bool) { return heights.Range{}, true })
+		selected, _ := h.selectHolder(candidates, getClaimed, func(heights.Set) (heights.Range, bool) {
+			return heights.Range{}, true
+		})
 		if selected == honest {
 			honestCount++
 		}

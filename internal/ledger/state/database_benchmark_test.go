@@ -32,7 +32,8 @@ func makeAgedEntry(index uint64, random *rand.Rand) Entry {
 	if serial := index - *accountCount*agedAccountEntries; index >= *accountCount*agedAccountEntries {
 		key, length = makeKey(2, serial/agedDropSupply, 2, serial%agedDropSupply), 8
 	}
-	return Entry{key, Leaf{Value: binary.BigEndian.AppendUint64(make([]byte, length-8, length), random.Uint64()), Height: random.Uint64N(1 << 28)}}
+	value := binary.BigEndian.AppendUint64(make([]byte, length-8, length), random.Uint64())
+	return Entry{key, Leaf{Value: value, Height: random.Uint64N(1 << 28)}}
 }
 
 func emitAgedSections(emit func(Section) bool) error {

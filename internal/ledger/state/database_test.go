@@ -299,7 +299,8 @@ func TestMemoryIsBoundedWhileStateGrows(t *testing.T) {
 			writes = append(writes, Entry{makeKey(1, id, 0, 0), Leaf{Value: make([]byte, 40), Height: round}})
 		}
 		for serial := range uint64(400) {
-			writes = append(writes, Entry{makeKey(2, 0, 2, round*400+serial), Leaf{Value: make([]byte, 8), Height: round}})
+			writes = append(writes,
+				Entry{makeKey(2, 0, 2, round*400+serial), Leaf{Value: make([]byte, 8), Height: round}})
 		}
 		database.Prefetch(listKeys(writes))
 		database.Write(func(trie *Trie) { trie.Update(writes) })
@@ -383,7 +384,8 @@ func TestReadersRunConcurrentlyWithMaintenance(t *testing.T) {
 	for round := range uint64(200) {
 		var writes []Entry
 		for id := random.Uint64N(100); id < 3000; id += 1 + random.Uint64N(100) {
-			writes = append(writes, Entry{makeKey(1, id, 1, 0), Leaf{Value: make([]byte, 32*(round/50%2^1)), Height: round}})
+			writes = append(writes,
+				Entry{makeKey(1, id, 1, 0), Leaf{Value: make([]byte, 32*(round/50%2^1)), Height: round}})
 		}
 		expected.Update(writes)
 		database.Write(func(trie *Trie) { trie.Update(writes) })

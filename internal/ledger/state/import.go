@@ -157,7 +157,8 @@ func reduceSection(section Section, encodesPages bool) (*reducer, error) {
 			entryErr = checkKeyOrder(&items[len(items)-1].id.prefix, &entry.Key)
 		}
 		values = append(values, entry.Leaf.Value...)
-		items = append(items, makeLeafItem(&entry.Key, Leaf{Value: values[len(values)-len(entry.Leaf.Value):], Height: entry.Leaf.Height}))
+		leaf := Leaf{Value: values[len(values)-len(entry.Leaf.Value):], Height: entry.Leaf.Height}
+		items = append(items, makeLeafItem(&entry.Key, leaf))
 	})
 	buffer.items, buffer.values = items, values
 	if err = errors.Join(err, entryErr); err != nil {

@@ -17,7 +17,10 @@ var newPagesPath = flag.String("write-pages", "", "make TestPinnedPagesOpen writ
 // The fixture is never regenerated. Each line has a key and a value, and some pages have appended records.
 func TestPinnedPagesOpen(t *testing.T) {
 	accounts := makeAccounts(70)
-	changes := []Entry{{accounts[3].Key, Leaf{Value: []byte("changed"), Height: 300}}, {makeKey(1, 40, 1, 9), Leaf{Value: []byte("added"), Height: 300}}, {Key: accounts[66].Key}}
+	changes := []Entry{
+		{accounts[3].Key, Leaf{Value: []byte("changed"), Height: 300}},
+		{makeKey(1, 40, 1, 9), Leaf{Value: []byte("added"), Height: 300}}, {Key: accounts[66].Key},
+	}
 	if *newPagesPath != "" {
 		database := importDatabase(t, storage.NewMemory(), makeSource(accounts, SectionEntries), 1)
 		database.Write(func(trie *Trie) { trie.Update(changes) })

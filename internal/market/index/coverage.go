@@ -117,7 +117,8 @@ func (c coverage) searchSource(source postingSource, query postingQuery, isMatch
 	case source == localSource:
 		err = c.segment.scanPostings(x.store, query, visit)
 		if !x.OpenLists().local.ContainsRange(query.heights) {
-			gapErr = fmt.Errorf("%w: heights from %d have just moved to the archive", replica.ErrIndexLagging, query.heights.First)
+			gapErr = fmt.Errorf("%w: heights from %d have just moved to the archive",
+				replica.ErrIndexLagging, query.heights.First)
 		}
 	case x.ledger.GetExternalArchive() == nil, source == noSource && !query.isUnique:
 	case query.isLocal:

@@ -34,7 +34,8 @@ func (b *listBuild) checkComplete() error {
 		return nil
 	}
 	drop, serial, _ := market.ParseItemKey(b.nextKey)
-	return fmt.Errorf("%w: it is building the lists from the state, and is at drop %d, serial %d", replica.ErrIndexLagging, drop, serial)
+	return fmt.Errorf("%w: it is building the lists from the state, and is at drop %d, serial %d",
+		replica.ErrIndexLagging, drop, serial)
 }
 
 func clearLists(batch *storage.Batch) {

@@ -40,9 +40,11 @@ func TestLowRanksOfCycleShareGroups(t *testing.T) {
 		for chunkIndex := range 3 * assignment.cycleChunkCount {
 			cycleStart := chunkIndex - chunkIndex%assignment.cycleChunkCount
 			for rank := range assignment.activeCount {
-				group, maxGroup := assignment.GetGroup(chunkIndex, assignment.GetVerifier(chunkIndex, rank)), cycleStart+rank/assignment.base.SampleSize
+				group := assignment.GetGroup(chunkIndex, assignment.GetVerifier(chunkIndex, rank))
+				maxGroup := cycleStart + rank/assignment.base.SampleSize
 				if group < cycleStart || group > maxGroup {
-					t.Fatalf("verifierCount=%d chunkIndex=%d rank=%d: group=%d, expected %d to %d", verifierCount, chunkIndex, rank, group, cycleStart, maxGroup)
+					t.Fatalf("verifierCount=%d chunkIndex=%d rank=%d: group=%d, expected %d to %d",
+						verifierCount, chunkIndex, rank, group, cycleStart, maxGroup)
 				}
 			}
 		}

@@ -37,8 +37,10 @@ type assemblerChoice struct {
 func newAssemblerChoice(env node.Env, committee *protocol.Committee) *assemblerChoice {
 	self := env.Self().Index
 	a := &assemblerChoice{
-		env:     env,
-		members: slices.DeleteFunc(slices.Clone(committee.GetCluster(self)), func(index int) bool { return index == self }),
+		env: env,
+		members: slices.DeleteFunc(slices.Clone(committee.GetCluster(self)), func(index int) bool {
+			return index == self
+		}),
 		votes: selector.New(selector.Config[int]{
 			MinEjection: reportInterval, MaxEjection: surveyInterval,
 			EstimateLatency: func(index int) time.Duration {

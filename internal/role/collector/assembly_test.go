@@ -18,12 +18,15 @@ func (f *fixture) listAssemblerSites() (sites []int) {
 	assemblers, _ := f.collector.assemblers.selectAssemblers()
 	for _, assembler := range assemblers {
 		sites = append(sites, assembler.Index%siteCount)
-		require.True(f, assembler.Recipients.Has(assembler.Index%siteCount), "assembler %+v lacks the node of its site", assembler)
-		require.False(f, len(assemblers) > 1 && assembler.Recipients.Has(siteCount-assembler.Index%siteCount), "assembler %+v has a third site", assembler)
+		require.True(f, assembler.Recipients.Has(assembler.Index%siteCount),
+			"assembler %+v lacks the node of its site", assembler)
+		require.False(f, len(assemblers) > 1 && assembler.Recipients.Has(siteCount-assembler.Index%siteCount),
+			"assembler %+v has a third site", assembler)
 		require.True(f, f.nodes[peer.ID{Role: peer.Collector, Index: assembler.Index}].IsRunning())
 	}
 	if len(assemblers) > 0 {
-		require.True(f, assemblers[0].Recipients.Has(authorID.Index), "the first assembler also covers the author's site")
+		require.True(f, assemblers[0].Recipients.Has(authorID.Index),
+			"the first assembler also covers the author's site")
 	}
 	return sites
 }
@@ -55,7 +58,8 @@ func TestAuthorNamesOneReachableAssemblerPerDistantSite(t *testing.T) {
 
 // offerForeignBatch offers a new batch of author to the scripted holders, with the collector as assembler.
 func (f *fixture) offerForeignBatch(author int) protocol.BatchHeader {
-	offer := &protocol.BatchOffer{Batch: protocol.NewBatch(author, 100, f.makeTransactions(1)), Assemblers: []protocol.Assembler{
+	batch := protocol.NewBatch(author, 100, f.makeTransactions(1))
+	offer := &protocol.BatchOffer{Batch: batch, Assemblers: []protocol.Assembler{
 		{Index: authorID.Index, Recipients: bitmap.New(0, 1, siteCount)},
 	}}
 	f.nodes[peer.ID{Role: peer.Collector, Index: author}].Env().Send(offer, f.collector.holders...)

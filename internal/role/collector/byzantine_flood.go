@@ -30,7 +30,9 @@ func startFlood(c *Collector, payload []byte, report func()) {
 		c.connectPeers()
 		batchCount++
 		lifetime := [...]uint64{batchLifetime, unorderableLifetime}[batchCount%2]
-		c.startCertification(protocol.NewBatch(c.env.Self().Index, c.chain.GetTip().Height+lifetime, c.makeUnpaidTransactions(key, payload)), nil)
+		expiryHeight := c.chain.GetTip().Height + lifetime
+		batch := protocol.NewBatch(c.env.Self().Index, expiryHeight, c.makeUnpaidTransactions(key, payload))
+		c.startCertification(batch, nil)
 		report()
 	})
 }

@@ -18,7 +18,9 @@ func TestByzantineAuthors(t *testing.T) {
 		f := newFixture(t)
 		f.nodes[authorID].Crash()
 		f.world.AddNode(authorID, func(env node.Env) error {
-			return StartByzantine(env, Config{Application: market.Application{}, Committee: f.committee, Identity: f.identities[authorID]}, behavior, nil)
+			return StartByzantine(env, Config{
+				Application: market.Application{}, Committee: f.committee, Identity: f.identities[authorID],
+			}, behavior, nil)
 		})
 		var actual effects
 		f.world.AddObserver(func(_, to peer.ID, message node.Message) {
@@ -43,7 +45,10 @@ func TestForgingAssembler(t *testing.T) {
 	f := newFixture(t)
 	f.nodes[authorID].Crash()
 	f.world.AddNode(authorID, func(env node.Env) error {
-		return StartByzantine(env, Config{Application: market.Application{}, Committee: f.committee, Identity: f.identities[authorID]}, "forge", nil)
+		return StartByzantine(
+			env, Config{Application: market.Application{}, Committee: f.committee, Identity: f.identities[authorID]},
+			"forge", nil,
+		)
 	})
 	forgedCount := 0
 	// The filter keeps the notices from the scripted consensus nodes, which reject a forgery.

@@ -48,7 +48,8 @@ func (c *Collector) startCertification(batch protocol.Batch, submissions []*subm
 	assemblers, delegated := c.assemblers.selectAssemblers()
 	state := &certification{
 		fingerprint: fingerprint, startedAt: c.env.Now(), delegated: delegated,
-		offer: &protocol.BatchOffer{Batch: batch, Assemblers: assemblers}, unconfirmed: slices.Clone(assemblers), submissions: submissions,
+		offer: &protocol.BatchOffer{Batch: batch, Assemblers: assemblers}, unconfirmed: slices.Clone(assemblers),
+		submissions: submissions,
 	}
 	state.tally = tally{header: batch.Header, onCertificate: func(certificate *protocol.Certificate) { c.publishCertificate(state, certificate) }}
 	// A resubmission can yield the same batch. It starts again, on behalf of both requests.

@@ -61,7 +61,8 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{
 		T: t, world: world, committee: committee, identities: identities, nodes: map[peer.ID]*simulation.Node{},
 		refusals: map[uint64]protocol.SubmitRefusal{},
-		faults:   map[peer.ID]holderFault{}, replies: map[uint64][]protocol.SubmitReply{}, batches: map[protocol.Hash]protocol.Batch{},
+		faults:   map[peer.ID]holderFault{}, replies: map[uint64][]protocol.SubmitReply{},
+		batches: map[protocol.Hash]protocol.Batch{},
 	}
 	for _, id := range slices.Concat(committee.ListIDs(peer.Collector)[1:], committee.ListIDs(peer.Executor)) {
 		f.nodes[id] = world.AddNode(id, f.startHolder)
@@ -103,7 +104,9 @@ func (f *fixture) separateSites() {
 
 func (f *fixture) startHolder(env node.Env) error {
 	env.Connect(f.committee.ListIDs(peer.Consensus)...)
-	choice := &assemblerChoice{env: env, roundTripsMs: slices.Repeat([]uint16{protocol.UnknownRoundTripMs}, len(f.committee.Consensus))}
+	choice := &assemblerChoice{
+		env: env, roundTripsMs: slices.Repeat([]uint16{protocol.UnknownRoundTripMs}, len(f.committee.Consensus)),
+	}
 	node.Handle(env, func(author peer.ID, _ *protocol.RoundTripRequest) {
 		env.Send(&protocol.RoundTripReport{RoundTripsMs: choice.measureRoundTrips()}, author)
 	}, peer.Collector)

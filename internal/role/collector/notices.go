@@ -44,6 +44,8 @@ func (c *Collector) handleConfirmation(sender peer.ID, notice *protocol.Certific
 	assembler := protocol.FindAssembler(state.unconfirmed, sender.Index)
 	if assembler != nil {
 		state.notified = state.notified.Union(assembler.Recipients)
-		state.unconfirmed = slices.DeleteFunc(state.unconfirmed, func(a protocol.Assembler) bool { return a.Index == sender.Index })
+		state.unconfirmed = slices.DeleteFunc(state.unconfirmed, func(a protocol.Assembler) bool {
+			return a.Index == sender.Index
+		})
 	}
 }

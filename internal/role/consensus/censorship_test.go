@@ -13,8 +13,8 @@ import (
 	"github.com/remint/remint/internal/testing/long"
 )
 
-// selectiveProposerEnv is that of one of the f nodes with the lowest indexes. It proposes no batches, and sends no proposal
-// to the next f honest leaders, whose votes are then overdue.
+// selectiveProposerEnv is that of one of the f nodes with the lowest indexes. It proposes no batches, and sends no
+// proposal to the next f honest leaders, whose votes are then overdue.
 type selectiveProposerEnv struct {
 	centralCensorEnv
 	schedule    *simplex.LeaderSchedule

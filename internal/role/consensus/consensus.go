@@ -87,7 +87,9 @@ func Start(env node.Env, config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{env: env, committee: config.Committee, retainedHeights: cmp.Or(config.RetainedHeights, defaultRetainedHeights)}
+	n := &Node{
+		env: env, committee: config.Committee, retainedHeights: cmp.Or(config.RetainedHeights, defaultRetainedHeights),
+	}
 	n.membership = &membership{env: env, config: config, node: n, isReviewed: map[protocol.Decision]bool{}}
 	if n.chain, err = chain.Open(env, store, config.Committee); err != nil {
 		return nil, err

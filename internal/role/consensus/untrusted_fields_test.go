@@ -31,7 +31,8 @@ func TestBackdatedBlockIsNotFinalized(t *testing.T) {
 		n.RunFor(5 * time.Second)
 		for height, block := range n.blocks {
 			if block.Header.TimeMs > maxOldTimeMs {
-				require.GreaterOrEqual(t, block.Header.TimeMs, minNewTimeMs, "slowIndex=%d, height=%d", slowIndex, height)
+				require.GreaterOrEqual(t, block.Header.TimeMs, minNewTimeMs, "slowIndex=%d, height=%d",
+					slowIndex, height)
 			}
 		}
 	}

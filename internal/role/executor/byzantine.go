@@ -30,7 +30,10 @@ import (
 //	wrong-coverage  omits a batch that is not voided
 //	withhold        signs batches and results, but serves no batch, chunk or block
 //	slow            executes at most at a quarter of the speed of the chain
-var Behaviors = []string{"wrong-result", "serve-bribed", "wrong-root", "wrong-writes", "wrong-outcomes", "wrong-coverage", "withhold", "slow"}
+var Behaviors = []string{
+	"wrong-result", "serve-bribed", "wrong-root", "wrong-writes", "wrong-outcomes", "wrong-coverage",
+	"withhold", "slow",
+}
 
 const (
 	forgedAmount = 1_000_000

@@ -83,7 +83,8 @@ func (d *drawer) hasQuorum(r *result) bool {
 
 // combineShares computes the draw of r if it has a quorum of shares and still needs one.
 func (d *drawer) combineShares(r *result) {
-	if r.draw != nil || r.isCombining || len(r.output.ChunkData) == 0 || r.getHeight() <= d.primary.GetSettledHeight() || !d.hasQuorum(r) {
+	if r.draw != nil || r.isCombining || len(r.output.ChunkData) == 0 ||
+		r.getHeight() <= d.primary.GetSettledHeight() || !d.hasQuorum(r) {
 		return
 	}
 	r.isCombining = true

@@ -187,7 +187,8 @@ func (e *Executor) penalizeSource(sender peer.ID) {
 func (e *Executor) executeEarly(parent *protocol.ResultHeader) {
 	height := parent.Height + 1
 	early := e.early.findChild(height, parent.BlockID)
-	if early == nil || height <= e.primary.GetNetworkHeight() || e.early.countBranchTransactions(early) > maxEarlyTransactions {
+	if early == nil || height <= e.primary.GetNetworkHeight() ||
+		e.early.countBranchTransactions(early) > maxEarlyTransactions {
 		return
 	}
 	for index := range early.batches {

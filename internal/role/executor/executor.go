@@ -158,7 +158,9 @@ func (e *Executor) handleDraw(r *result) {
 		ID: r.id, Assignment: r.draw.assignment, Tickets: r.draw.tickets, WorkDigests: r.output.WorkDigests,
 		Suppliers: suppliers,
 		PushChunk: func(chunkIndex int, verifiers []peer.ID) {
-			push := &protocol.ChunkPush{Ticket: r.draw.tickets[chunkIndex], Data: r.output.ChunkData[chunkIndex], IsHedge: true}
+			push := &protocol.ChunkPush{
+				Ticket: r.draw.tickets[chunkIndex], Data: r.output.ChunkData[chunkIndex], IsHedge: true,
+			}
 			e.env.Go(func() { e.env.Send(push, verifiers...) }, nil)
 		},
 	})

@@ -46,8 +46,9 @@ func TestLargestBlockCanBeArchived(t *testing.T) {
 			operation.Drop = round*senderCount + account
 			// The first wordCount rounds fill the sender's first nonce bucket, which each later round rewrites.
 			transaction := protocol.Transaction{
-				ChainID: committee.ChainID, Account: account, HasExpiringNonce: true, ExpiryMs: math.MaxUint64, Payload: operation.Encode(),
-				Nonce: math.MaxUint64 - round%wordCount*contract.NoncesPerWord - round/wordCount,
+				ChainID: committee.ChainID, Account: account, HasExpiringNonce: true, ExpiryMs: math.MaxUint64,
+				Payload: operation.Encode(),
+				Nonce:   math.MaxUint64 - round%wordCount*contract.NoncesPerWord - round/wordCount,
 			}
 			transactions = append(transactions, transaction.Sign(devkeys.DeriveAccountKey(accountSeed, account)))
 		}

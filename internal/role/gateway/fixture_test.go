@@ -90,7 +90,8 @@ func (n *network) addGateway(start func(node.Env, gateway.Config) (*gateway.Gate
 	g := &testGateway{posted: make(chan func(), 1024)}
 	g.node = n.world.AddNode(peer.ID{Role: peer.Gateway, Index: n.nextIndex}, func(env node.Env) (err error) {
 		g.Gateway, err = start(postingEnv{env, g.posted}, gateway.Config{
-			Application: market.Application{}, Storefront: storefront.Storefront{}, Committee: n.committee, State: n.stateConfig,
+			Application: market.Application{}, Storefront: storefront.Storefront{}, Committee: n.committee,
+			State: n.stateConfig,
 		})
 		return err
 	})

@@ -41,9 +41,10 @@ func newMetrics(env node.Env) metrics {
 		reads:     node.NewCounter(env, "remint_gateway_reads_total", "State keys read with a proof."),
 		refused: promauto.With(env.Metrics()).NewCounterVec(prometheus.CounterOpts{
 			Name: refusedMetric, Help: "Submitted transactions answered with a refusal."}, []string{"code"}),
-		inFlight:        node.NewGauge(env, inFlightMetric, "Admitted transactions without an answer."),
-		inFlightLimit:   node.NewGauge(env, inFlightLimitMetric, "Current limit on admitted transactions."),
-		queueTime:       node.NewGauge(env, "remint_gateway_queue_seconds", "Time that the backlog adds to the wait of a new transaction."),
+		inFlight:      node.NewGauge(env, inFlightMetric, "Admitted transactions without an answer."),
+		inFlightLimit: node.NewGauge(env, inFlightLimitMetric, "Current limit on admitted transactions."),
+		queueTime: node.NewGauge(env, "remint_gateway_queue_seconds",
+			"Time that the backlog adds to the wait of a new transaction."),
 		screenTimer:     node.NewStageTimer(env, "gateway_arrival_to_screened"),
 		receiptTimer:    node.NewStageTimer(env, "gateway_arrival_to_receipt"),
 		readTimer:       node.NewStageTimer(env, "gateway_read"),

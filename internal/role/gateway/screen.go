@@ -132,7 +132,8 @@ func (g *Gateway) admitDoubtful(v *verdict, cost int, limits *clientLimits, now 
 		return v.code == protocol.CodeNone && g.credits.spendCommon(cost, false)
 	}
 	hasPriority := limits.takePriorityToken()
-	return (hasPriority || limits.conditional.AllowN(now, 1)) && g.limiter.CountQueued() == 0 && g.credits.spendCommon(cost, hasPriority)
+	return (hasPriority || limits.conditional.AllowN(now, 1)) && g.limiter.CountQueued() == 0 &&
+		g.credits.spendCommon(cost, hasPriority)
 }
 
 // makeRefusal returns the answer to a transaction that is not ordered.

@@ -74,7 +74,10 @@ func (s *service) listKeys(queries []*remintv1.Query) (keys []state.Key, keyCoun
 		keys = s.gateway.storefront.AppendQueryKeys(keys, query)
 		keyCounts[index] = len(keys) - previousCount
 		if keyCounts[index] == 0 {
-			return nil, nil, newError(connect.CodeInvalidArgument, "query %d has no target, such as account or item, or its key_link is not a public key of 32 or 33 bytes", index)
+			return nil, nil, newError(
+				connect.CodeInvalidArgument, "query %d has no target, such as account or item, or its key_link "+
+					"is not a public key of 32 or 33 bytes", index,
+			)
 		}
 	}
 	return keys, keyCounts, nil

@@ -134,7 +134,8 @@ func convertUpdates(updates []Update, progress *remintv1.Progress, getCodeName C
 // ConvertOutcome returns the message of an update with an outcome.
 func ConvertOutcome(update *Update, getCodeName CodeNamer) *remintv1.SealedOutcome {
 	return &remintv1.SealedOutcome{
-		Receipt: update.Receipt, Status: string(update.Outcome.Reason.Status()), Code: getCodeName(update.Outcome.Reason),
+		Receipt: update.Receipt, Status: string(update.Outcome.Reason.Status()),
+		Code:   getCodeName(update.Outcome.Reason),
 		Height: update.Height, Allocated: update.Outcome.Allocated,
 	}
 }

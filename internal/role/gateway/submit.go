@@ -105,7 +105,9 @@ func (g *Gateway) Submit(client string, transactions []protocol.RawTransaction, 
 			Client: client, Count: len(transactions),
 			GetWeight: func(index int) int { return transactions[index].CountOperations() },
 			Admit: func(start, end int) {
-				g.screenQueue.addPart(admittedPart{submission: s, firstIndex: start, transactions: transactions[start:end]})
+				g.screenQueue.addPart(admittedPart{
+					submission: s, firstIndex: start, transactions: transactions[start:end],
+				})
 			},
 			Refuse: func(start, end int, retryDelay time.Duration) {
 				g.refuseRange(s, start, end, RefusalOverloaded, retryDelay)

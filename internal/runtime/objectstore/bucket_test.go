@@ -46,9 +46,11 @@ func TestUploadToGoogleCloudStorage(t *testing.T) {
 			_, err := io.CopyN(&received, request.Body, request.ContentLength)
 			require.NoError(t, err)
 		case request.URL.Query().Has("uploads"):
-			fmt.Fprint(response, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
+			fmt.Fprint(response,
+				"<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
 		default:
-			fmt.Fprint(response, "<CompleteMultipartUploadResult><Bucket>ledger</Bucket></CompleteMultipartUploadResult>")
+			fmt.Fprint(response,
+				"<CompleteMultipartUploadResult><Bucket>ledger</Bucket></CompleteMultipartUploadResult>")
 		}
 	}
 	bucket := newMockBucket(t, "https://storage.googleapis.com/ledger", &Credentials{"id", "secret", ""}, serve)
@@ -62,9 +64,10 @@ func TestUploadToGoogleCloudStorage(t *testing.T) {
 
 func TestEachRequestHasTheCurrentSessionToken(t *testing.T) {
 	credentials, receivedToken := Credentials{AccessKeyID: "id", SecretAccessKey: "secret"}, ""
-	bucket := newMockBucket(t, "https://s3.invalid/ledger", &credentials, func(_ http.ResponseWriter, request *http.Request) {
-		receivedToken = request.Header.Get("X-Amz-Security-Token")
-	})
+	bucket := newMockBucket(t, "https://s3.invalid/ledger", &credentials,
+		func(_ http.ResponseWriter, request *http.Request) {
+			receivedToken = request.Header.Get("X-Amz-Security-Token")
+		})
 	for _, token := range []string{"first", "renewed"} {
 		credentials.SessionToken = token
 		require.NoError(t, writeBytes(bucket, []byte("data")))

@@ -75,7 +75,8 @@ func (d *chainDetector) findStalls(ctx context.Context, p prober, progress *Prog
 		case lacksQuorum || role == peer.Consensus:
 			findings = append(findings, finding{causeSealing, missing})
 		default:
-			findings = append(findings, finding{causesByAwaitedRole[role], p.listMissing(ctx, role, tip.ChainState.GetConvicted(role))})
+			findings = append(findings,
+				finding{causesByAwaitedRole[role], p.listMissing(ctx, role, tip.ChainState.GetConvicted(role))})
 		}
 	}
 	// Empty blocks do not distinguish an idle network from one that cannot certify batches.

@@ -48,7 +48,8 @@ func (l *absenceLog) recordAbsences(absent []protocol.MissingNode) {
 		return
 	}
 	if len(l.nodes) > 0 {
-		l.logger.Warn("members are absent", "count", len(l.nodes), "absent", l.nodes[:min(len(l.nodes), maxLoggedNodes)])
+		l.logger.Warn("members are absent", "count", len(l.nodes),
+			"absent", l.nodes[:min(len(l.nodes), maxLoggedNodes)])
 	}
 	l.nodes, l.checkedAt = slices.Clone(absent), time.Now()
 }

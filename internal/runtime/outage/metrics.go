@@ -29,7 +29,8 @@ func (m *Monitor) Collect(metrics chan<- prometheus.Metric) {
 		}
 	}
 	for _, node := range m.listReportedAbsences() {
-		metrics <- prometheus.MustNewConstMetric(absentDescription, prometheus.GaugeValue, 1, node.Node, node.Address, node.Operator, node.Contact)
+		metrics <- prometheus.MustNewConstMetric(absentDescription, prometheus.GaugeValue, 1, node.Node, node.Address,
+			node.Operator, node.Contact)
 	}
 	for _, cause := range allCauses {
 		metrics <- prometheus.MustNewConstMetric(stalledDescription, prometheus.GaugeValue, values[cause], cause.Stage, cause.Role.String())

@@ -47,7 +47,8 @@ func startTestNetwork(t *testing.T, awaitedRole peer.Role, verifierCount int) *t
 	ids := []peer.ID{{Role: peer.Gateway}}
 	makeMembers := func(role peer.Role, count int) (members []protocol.Member) {
 		for _, id := range peer.ListIDs(role, count) {
-			ids, members = append(ids, id), append(members, protocol.Member{Address: id.String(), NodeKey: makeNodeKey(id)})
+			ids = append(ids, id)
+			members = append(members, protocol.Member{Address: id.String(), NodeKey: makeNodeKey(id)})
 		}
 		return members
 	}
@@ -204,7 +205,8 @@ func TestReadinessFailsAtTheFaultBound(t *testing.T) {
 
 		n.observed.Store(&Absences{peer.Executor: bitmap.New(0, 1, 2)})
 		time.Sleep(time.Second)
-		require.ErrorContains(t, n.checkReady(t.Context(), "executor-9"), "f=3, because these are absent: [executor-0 executor-1 executor-2]")
+		require.ErrorContains(t, n.checkReady(t.Context(), "executor-9"),
+			"f=3, because these are absent: [executor-0 executor-1 executor-2]")
 		for _, name := range []string{"executor-2", "consensus-0", "verifier-0", "gateway-0"} {
 			require.NoError(t, n.checkReady(t.Context(), name), name)
 		}
@@ -233,7 +235,8 @@ func TestOrderingStallEndsTheReportOfAbsences(t *testing.T) {
 		n.replaceAnswers(peer.Consensus, 64, nil)
 		time.Sleep(15 * time.Second)
 		require.Empty(t, n.listAbsentNames("gateway-0"))
-		require.Equal(t, []string{"ordering is stalled: 64 of 64 consensus nodes are missing"}, n.listMessages("gateway-0"))
+		require.Equal(t, []string{"ordering is stalled: 64 of 64 consensus nodes are missing"},
+			n.listMessages("gateway-0"))
 	})
 }
 
@@ -245,7 +248,8 @@ func TestSealingWithoutAVotingQuorumAwaitsConsensus(t *testing.T) {
 		n.observed.Store(&Absences{peer.Consensus: bitmap.New(63)})
 		n.isSealingStopped.Store(true)
 		time.Sleep(time.Minute)
-		require.Equal(t, []string{"sealing is stalled: 22 of 64 consensus nodes are missing"}, n.listMessages("gateway-0"))
+		require.Equal(t, []string{"sealing is stalled: 22 of 64 consensus nodes are missing"},
+			n.listMessages("gateway-0"))
 	})
 }
 
@@ -255,7 +259,8 @@ func FuzzReport(f *testing.F) {
 	committee := &protocol.Committee{Genesis: protocol.Genesis{Consensus: make([]protocol.Member, 4)}}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		p := prober{committee, func(context.Context, *protocol.Member) ([]byte, error) { return data, nil }}
-		for _, stall := range newSnapshot(committee, report{Findings: p.pollConsensus(t.Context()), Absent: p.pollAbsences(t.Context(), 3)}).stalls {
+		polled := report{Findings: p.pollConsensus(t.Context()), Absent: p.pollAbsences(t.Context(), 3)}
+		for _, stall := range newSnapshot(committee, polled).stalls {
 			require.LessOrEqual(t, len(stall.Missing), stall.NodeCount)
 		}
 	})

@@ -48,7 +48,9 @@ func TestSilentPeerLosesTrafficBeforeTimeout(t *testing.T) {
 }
 
 func TestExpiredAverageYieldsToEstimate(t *testing.T) {
-	s := New(Config[string]{LatencyLifetime: time.Second, EstimateLatency: func(string) time.Duration { return 5 * ms }})
+	s := New(Config[string]{
+		LatencyLifetime: time.Second, EstimateLatency: func(string) time.Duration { return 5 * ms },
+	})
 	s.RecordLatency(startTime, "a", 900*ms)
 	require.Equal(t, 900*ms, s.GetLatency(startTime.Add(999*ms), "a"))
 	later := startTime.Add(time.Second)

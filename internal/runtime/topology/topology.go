@@ -60,7 +60,8 @@ func (t *Topology) validate() error {
 		return errors.New("sites is empty, expected at least one name")
 	}
 	if len(t.RoundTripsMs) != siteCount {
-		return fmt.Errorf("round_trips_ms has %d rows, expected one for each of the %d sites", len(t.RoundTripsMs), siteCount)
+		return fmt.Errorf("round_trips_ms has %d rows, expected one for each of the %d sites",
+			len(t.RoundTripsMs), siteCount)
 	}
 	for site, name := range t.Sites {
 		if name == "" || slices.Index(t.Sites, name) != site {

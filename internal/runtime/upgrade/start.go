@@ -15,7 +15,8 @@ import (
 // this one and passes its trial. A staged binary with the same versions replaces the active one first, so staging
 // repairs a node that keeps crashing. It must precede every read of the directory, whose formats may be later too.
 func ExecuteActive(ctx context.Context, directory string) error {
-	active, staged := candidate{directory: directory, name: activeName}, candidate{directory: directory, name: stagedName}
+	active := candidate{directory: directory, name: activeName}
+	staged := candidate{directory: directory, name: stagedName}
 	_, err := os.Stat(active.getPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

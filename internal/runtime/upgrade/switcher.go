@@ -40,9 +40,11 @@ type Switcher struct {
 func StartSwitcher(ctx context.Context, env node.Env, directory string, onPoll func(staged protocol.Versions)) *Switcher {
 	s := &Switcher{
 		ctx: ctx, env: env, onPoll: onPoll, staged: candidate{directory: directory, name: stagedName},
-		waitLog:          rate.Sometimes{Interval: logInterval},
-		protocolGauge:    node.NewGauge(env, "remint_staged_peer_protocol", "The peer protocol of the staged binary, or 0 without one that passes its trial."),
-		rulesGauge:       node.NewGauge(env, "remint_staged_rules_version", "The highest rules version of the staged binary, or 0 without one that passes its trial."),
+		waitLog: rate.Sometimes{Interval: logInterval},
+		protocolGauge: node.NewGauge(env, "remint_staged_peer_protocol",
+			"The peer protocol of the staged binary, or 0 without one that passes its trial."),
+		rulesGauge: node.NewGauge(env, "remint_staged_rules_version",
+			"The highest rules version of the staged binary, or 0 without one that passes its trial."),
 		unsupportedGauge: node.NewGauge(env, "remint_rules_unsupported", "1 if the node has no role because it has no binary for the network's epoch."),
 	}
 	env.After(0, s.pollStaged)

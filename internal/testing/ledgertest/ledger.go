@@ -100,7 +100,8 @@ func (l *Ledger) sealAltered(transactions []protocol.RawTransaction, alter func(
 	block := protocol.Block{Header: protocol.BlockHeader{Height: parent.Height + 1, TimeMs: uint64(time.Now().Add(l.clockOffset).UnixMilli())}}
 	var batches []protocol.Batch
 	for _, transaction := range transactions {
-		batches = append(batches, protocol.NewBatch(0, block.Header.Height+1, protocol.AppendWithPadding(nil, transaction)))
+		batches = append(batches,
+			protocol.NewBatch(0, block.Header.Height+1, protocol.AppendWithPadding(nil, transaction)))
 		block.Payload.Batches = append(block.Payload.Batches, batches[len(batches)-1].Header)
 	}
 	block.Header.PayloadHash = block.Payload.ComputeHash()

@@ -31,5 +31,6 @@ func sendAfterLoss(gap time.Duration) (arrivalTimes []time.Duration) {
 func TestLostPacketDelaysItsMessageAndLaterOnes(t *testing.T) {
 	const ms = time.Millisecond
 	require.Equal(t, []time.Duration{150 * ms, 150 * ms}, sendAfterLoss(10*ms), "a later packet reveals the loss")
-	require.Equal(t, []time.Duration{320 * ms, 1040 * ms}, sendAfterLoss(time.Second), "a lone packet waits for the timeout")
+	require.Equal(t, []time.Duration{320 * ms, 1040 * ms}, sendAfterLoss(time.Second),
+		"a lone packet waits for the timeout")
 }

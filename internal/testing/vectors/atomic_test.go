@@ -28,7 +28,8 @@ func makeSwapVector(committee *protocol.Committee, authenticator *passkey.Softwa
 		Sponsor: new(protocol.Sponsorship),
 		Atomic: &protocol.Atomic{
 			Parties: []protocol.Party{
-				{Account: 1, Nonce: 300, Signatures: signatures[:1]}, {Account: 3, Nonce: 301, Signatures: signatures[1:]},
+				{Account: 1, Nonce: 300, Signatures: signatures[:1]},
+				{Account: 3, Nonce: 301, Signatures: signatures[1:]},
 			},
 			Steps: []protocol.Step{
 				{PartyIndex: 0, Payload: market.Operation{Kind: market.TransferItem, Serial: 1, To: 3}.Encode()},

@@ -30,7 +30,8 @@ func exportKeyTraffic(t *testing.T, seed uint64) (export []byte) {
 		header := protocol.BlockHeader{Height: height, TimeMs: 100 * height}
 		transactions, outcomes := generator.GenerateChunk(header.TimeMs, 12)
 		effects := protocol.ChunkEffects{Batches: []protocol.Batch{protocol.NewBatch(0, height, transactions)}, Outcomes: outcomes}
-		export = append(export, formatBlock(genesis, committee, &client.SealedBlock{Block: protocol.Block{Header: header}, Effects: []protocol.ChunkEffects{effects}})...)
+		block := &client.SealedBlock{Block: protocol.Block{Header: header}, Effects: []protocol.ChunkEffects{effects}}
+		export = append(export, formatBlock(genesis, committee, block)...)
 	}
 	return export
 }
@@ -38,7 +39,10 @@ func exportKeyTraffic(t *testing.T, seed uint64) (export []byte) {
 func checkExport(t *testing.T, accountCount uint64, export []byte) *history.Report {
 	path := filepath.Join(t.TempDir(), "export.jsonl")
 	require.NoError(t, os.WriteFile(path, export, 0o600))
-	report, err := history.Check(history.Genesis{AccountCount: accountCount, RulesVersion: uint64(protocol.LatestRules), Fee: 1}, []string{path}, nil)
+	report, err := history.Check(
+		history.Genesis{AccountCount: accountCount, RulesVersion: uint64(protocol.LatestRules), Fee: 1},
+		[]string{path}, nil,
+	)
 	require.NoError(t, err)
 	return report
 }

@@ -40,7 +40,9 @@ func listGenerators(config *Config, manifest *devnet.Manifest) (generators []*ge
 	}
 	hosts := slices.DeleteFunc(slices.Clone(config.Hosts), devnet.Host.HasNodes)
 	if len(hosts) == 0 {
-		return nil, errors.New("the hosts file has no load generator, expected a line with only an address and site=NAME")
+		return nil, errors.New(
+			"the hosts file has no load generator, expected a line with only an address and site=NAME",
+		)
 	}
 	for index, host := range hosts {
 		if host.Address == config.Start.Host {

@@ -96,7 +96,8 @@ func (m *machine) makeFault(start, end time.Duration, speed float64) fault {
 func planSlowTenths(machines []*machine, schedule faultSchedule) (faults []fault) {
 	for start := time.Duration(0); start < schedule.duration; start += slowPeriod {
 		for range (len(machines) + 9) / 10 {
-			faults = append(faults, machines[len(faults)%len(machines)].makeFault(start, min(start+slowPeriod, schedule.duration), slowSpeed))
+			end := min(start+slowPeriod, schedule.duration)
+			faults = append(faults, machines[len(faults)%len(machines)].makeFault(start, end, slowSpeed))
 		}
 	}
 	return faults

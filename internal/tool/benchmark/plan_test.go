@@ -19,7 +19,8 @@ func planFaults(t *testing.T, text string, seed uint64) []fault {
 	t.Helper()
 	manifest := devnet.Manifest{Gateways: []string{"http://g0", "http://g1"}}
 	for index := range manifest.Gateways {
-		manifest.Nodes = append(manifest.Nodes, devnet.NodeEntry{Name: fmt.Sprint("gateway-", index), Role: peer.Gateway, Host: fmt.Sprint("g", index)})
+		manifest.Nodes = append(manifest.Nodes,
+			devnet.NodeEntry{Name: fmt.Sprint("gateway-", index), Role: peer.Gateway, Host: fmt.Sprint("g", index)})
 	}
 	for index := range 10 {
 		manifest.Nodes = append(manifest.Nodes, devnet.NodeEntry{Name: fmt.Sprint("executor-", index), Role: peer.Executor, Host: fmt.Sprint("e", index)})
@@ -40,14 +41,16 @@ func TestOutageSilencesAQuarterOfEachRoleAndEmptiesOneExecutor(t *testing.T) {
 	var nodeNames, emptiedNames []string
 	for _, f := range faults {
 		nodeNames, emptiedNames = append(nodeNames, f.NodeNames...), append(emptiedNames, f.EmptiedNames...)
-		if f.Start != faults[0].Start || f.Start.Truncate(2*time.Second) != 10*time.Second || f.End != f.Start+30*time.Second || f.Speed != 0 || !f.Restarts {
+		if f.Start != faults[0].Start || f.Start.Truncate(2*time.Second) != 10*time.Second ||
+			f.End != f.Start+30*time.Second || f.Speed != 0 || !f.Restarts {
 			t.Errorf("fault %+v, expected speed 0 for 30 s from a common start between 10 and 12 s, and a restart", f)
 		}
 	}
 	if len(nodeNames) != 2+9*14 || len(emptiedNames) != 1 || !strings.HasPrefix(emptiedNames[0], "executor-") {
 		t.Errorf("%d nodes fail and %v are emptied, expected 128 and one executor", len(nodeNames), emptiedNames)
 	}
-	if !reflect.DeepEqual(faults, planFaults(t, "outage,duration=100s", 1)) || faults[0].Start == planFaults(t, "outage,duration=100s", 2)[0].Start {
+	if !reflect.DeepEqual(faults, planFaults(t, "outage,duration=100s", 1)) ||
+		faults[0].Start == planFaults(t, "outage,duration=100s", 2)[0].Start {
 		t.Error("expected the seed alone to select the machines and the start")
 	}
 }

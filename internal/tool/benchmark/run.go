@@ -78,7 +78,10 @@ func (c *Config) checkSites(manifest *devnet.Manifest) error {
 	sites := c.listGatewaySites(manifest)
 	for _, scenario := range c.Scenarios {
 		if scenario.needsSites && slices.Min(sites) == slices.Max(sites) {
-			return fmt.Errorf("scenario %s needs gateways in at least two sites: use --emulate-sites, or site=NAME in the hosts file", scenario.Name)
+			return fmt.Errorf(
+				"scenario %s needs gateways in at least two sites: use --emulate-sites, or site=NAME in the hosts file",
+				scenario.Name,
+			)
 		}
 	}
 	return nil
@@ -100,7 +103,8 @@ func (c *Config) schedulePeriods(manifest *devnet.Manifest) (periods []period) {
 	for index, scenario := range c.Scenarios {
 		p := period{Scenario: scenario, name: fmt.Sprintf("%d-%s", index+1, scenario.Name), warmupTime: nextTime.Add(setupTime)}
 		p.startTime = p.warmupTime.Add(c.Warmup)
-		p.faults = scenario.listFaults(machines, c.listGatewaySites(manifest), rand.New(rand.NewPCG(c.Seed, uint64(index))))
+		p.faults = scenario.listFaults(machines, c.listGatewaySites(manifest),
+			rand.New(rand.NewPCG(c.Seed, uint64(index))))
 		if scenario.changesEpoch {
 			p.approvers = slices.DeleteFunc(slices.Clone(manifest.Nodes), func(node devnet.NodeEntry) bool { return node.Role != peer.Consensus })
 		}
@@ -154,7 +158,9 @@ func Run(ctx context.Context, config Config) error {
 }
 
 // runPeriods continues after a failed period, since the other machines do. network may be nil.
-func runPeriods(ctx context.Context, config *Config, periods []period, network *devnet.Network, generators []*generator) error {
+func runPeriods(
+	ctx context.Context, config *Config, periods []period, network *devnet.Network, generators []*generator,
+) error {
 	var group errgroup.Group
 	for _, p := range periods {
 		for _, f := range p.faults {

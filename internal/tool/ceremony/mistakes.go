@@ -22,7 +22,8 @@ const (
 func checkParameters(next, current *protocol.Parameters) error {
 	switch {
 	case next.Work != current.Work && next.Work > maxWork:
-		return fmt.Errorf("work=%d, expected at most %d SHA-256 iterations per transaction: no chunk would finish in time",
+		return fmt.Errorf("work=%d, expected at most %d SHA-256 iterations per transaction: no chunk "+
+			"would finish in time",
 			next.Work, maxWork)
 	case next.BlockIntervalMs != current.BlockIntervalMs && next.BlockIntervalMs > maxBlockIntervalMs:
 		return fmt.Errorf("block_interval_ms=%d, expected at most %d milliseconds: clients would find every seal stale",

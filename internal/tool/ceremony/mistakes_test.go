@@ -14,7 +14,9 @@ func TestInitializeRejectsImplausibleTerms(t *testing.T) {
 		"work=5000000":            func(terms *Terms) { terms.Parameters.Work = 5_000_000 },
 		"block_interval_ms=50000": func(terms *Terms) { terms.Parameters.BlockIntervalMs = 50_000 },
 		"security_bits=3":         func(terms *Terms) { terms.Parameters.SecurityBits = 3 },
-		"over a year ahead":       func(terms *Terms) { terms.TimeMs = uint64(time.Now().AddDate(10, 0, 0).UnixMilli()) },
+		"over a year ahead": func(terms *Terms) {
+			terms.TimeMs = uint64(time.Now().AddDate(10, 0, 0).UnixMilli())
+		},
 	} {
 		altered := terms
 		alter(&altered)
@@ -33,7 +35,9 @@ func TestUnchangedParametersAreNotMistakes(t *testing.T) {
 func TestOnlyNewRolesOfLaterAccountsNeedAProof(t *testing.T) {
 	committee := &protocol.Committee{Genesis: protocol.Genesis{AccountCount: 10}}
 	parameters := protocol.Parameters{Money: protocol.Money{Issuer: protocol.MakeOptionalAccount(10)}}
-	change := &protocol.Change{Parameters: &parameters, PayoutAccounts: protocol.PayoutAccounts{{1}: 9, {2}: 11, {3}: 11}}
+	change := &protocol.Change{
+		Parameters: &parameters, PayoutAccounts: protocol.PayoutAccounts{{1}: 9, {2}: 11, {3}: 11},
+	}
 	require.Equal(t, []NamedAccount{{10, "issuer"}, {11, "payout account"}}, ListUnprovenAccounts(committee, change))
 	committee.Parameters = parameters
 	require.Equal(t, []NamedAccount{{11, "payout account"}}, ListUnprovenAccounts(committee, change))

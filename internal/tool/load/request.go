@@ -67,7 +67,9 @@ func signEvent(ledger *client.Client, e *event, sendTime time.Time) (*client.Tra
 	} else if e.sponsor != nil {
 		sponsor = client.NewSponsor(*e.sponsor, deriveKey(ledger, *e.sponsor))
 	}
-	options := client.SignOptions{Expiry: ledger.Now().Add(time.Until(sendTime) + client.DefaultLifetime), Sponsor: sponsor}
+	options := client.SignOptions{
+		Expiry: ledger.Now().Add(time.Until(sendTime) + client.DefaultLifetime), Sponsor: sponsor,
+	}
 	if e.steps != nil {
 		return ledger.SignAtomic(context.Background(), e.account, []client.Signer{key}, e.steps, options)
 	}

@@ -58,9 +58,10 @@ func TestTraceErrorsNameLineAndField(t *testing.T) {
 		`{"at_ms":5,"account":1,"op":"buy_drop","drop":1,"copies":0}`:                  `"copies" is 0`,
 		`{"at_ms":5,"account":1,"op":"rotate_key","public_key":"ab"}`:                  `"public_key" is "ab"`,
 		`{"at_ms":5,"account":1,"op":"buy_drop","drop":1,"maxPrice":3}`:                `under the name "max_price"`,
-		`{"at_ms":5,"op":"get_drop","drop":1,"start_time":3}`:                          `under the name "start_time_ms"`,
-		`{"at_ms":5,"account":1,"op":"issue","to":1,"amount":1,"reference":"a "}`:      "surrounding space",
-		strings.Repeat("x", maxLineBytes+1):                                            "longer than",
+
+		`{"at_ms":5,"op":"get_drop","drop":1,"start_time":3}`:                     `under the name "start_time_ms"`,
+		`{"at_ms":5,"account":1,"op":"issue","to":1,"amount":1,"reference":"a "}`: "surrounding space",
+		strings.Repeat("x", maxLineBytes+1):                                       "longer than",
 	} {
 		events, err := collectEvents(readTrace(strings.NewReader(`{"at_ms":5,"op":"get_drop","drop":1}`+"\n\n"+line), Shard{}))
 		if len(events) != 1 || err == nil || !strings.HasPrefix(err.Error(), "trace line 3: ") || !strings.Contains(err.Error(), expected) {

@@ -70,7 +70,8 @@ func Open(env node.Env, store storage.Store, committee *protocol.Committee) (*Ch
 		return nil, fmt.Errorf("load finalized blocks: %w", err)
 	}
 	c.tipID = c.tip.Header.ComputeID()
-	blocktable.StartServer(env, store, func() uint64 { return c.tip.Header.Height }, peer.Consensus, peer.Executor, peer.Gateway)
+	blocktable.StartServer(env, store, func() uint64 { return c.tip.Header.Height }, peer.Consensus,
+		peer.Executor, peer.Gateway)
 	return c, nil
 }
 

@@ -38,7 +38,9 @@ func (o *Orderer) awaitCertificates(block *waitingBlock) {
 	o.env.After(o.getLateDelay(), func() { o.requestCertificates(block) })
 	o.env.After(2*o.getLateDelay(), func() {
 		if len(block.batches) > 0 {
-			o.waitingBlocks = slices.DeleteFunc(o.waitingBlocks, func(other *waitingBlock) bool { return other == block })
+			o.waitingBlocks = slices.DeleteFunc(o.waitingBlocks, func(other *waitingBlock) bool {
+				return other == block
+			})
 			block.done(fmt.Errorf("%d announced batches have no certificate", len(block.batches)))
 		}
 	})
@@ -67,7 +69,9 @@ func (o *Orderer) requestCertificates(block *waitingBlock) {
 		return
 	}
 	if len(peers) == 0 {
-		peers = slices.DeleteFunc(o.Committee.ListIDs(peer.Consensus), func(id peer.ID) bool { return id == o.env.Self() })
+		peers = slices.DeleteFunc(o.Committee.ListIDs(peer.Consensus), func(id peer.ID) bool {
+			return id == o.env.Self()
+		})
 		fanout = requestFanout
 	}
 	o.env.Random().Shuffle(len(peers), func(a, b int) { peers[a], peers[b] = peers[b], peers[a] })

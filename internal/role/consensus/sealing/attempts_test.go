@@ -61,7 +61,9 @@ func TestExhaustedAttemptsWaitForTheRefund(t *testing.T) {
 	n := newTestNetwork(t, networkOptions{consensusCount: 1})
 	for offset := range uint64(safety.MaxUnsealedAttempts) {
 		header := protocol.ResultHeader{Height: 1<<20 + offset}
-		n.sealers[0].table.commitments.RestoreAttempts(&safety.AttemptRecord{Header: header, Executors: bitmap.New(0, 1, 2, 3)})
+		n.sealers[0].table.commitments.RestoreAttempts(&safety.AttemptRecord{
+			Header: header, Executors: bitmap.New(0, 1, 2, 3),
+		})
 	}
 	shares := recordMessages[*protocol.DrawShare](n)
 	n.runBlocks(3, 1)

@@ -19,7 +19,9 @@ type tagAuditor struct {
 	auditing map[peer.ID]bool
 }
 
-func startTagAuditor(local *localNode, chain *chainPosition, decisions *decisionPool, isChunkWrong func(chunkKey) bool) {
+func startTagAuditor(
+	local *localNode, chain *chainPosition, decisions *decisionPool, isChunkWrong func(chunkKey) bool,
+) {
 	a := &tagAuditor{
 		localNode: local, chainPosition: chain, decisions: decisions, isChunkWrong: isChunkWrong,
 		auditing: map[peer.ID]bool{},
@@ -33,7 +35,9 @@ func (a *tagAuditor) handleAccusation(sender peer.ID, accusation *protocol.TagAc
 	if a.faulty.hasPeer(sender) || a.auditing[sender] {
 		return
 	}
-	tags := slices.DeleteFunc(slices.Clone(accusation.Tags), func(tag protocol.AccusedTag) bool { return !a.isOpen(&tag) })
+	tags := slices.DeleteFunc(slices.Clone(accusation.Tags), func(tag protocol.AccusedTag) bool {
+		return !a.isOpen(&tag)
+	})
 	if len(tags) == 0 {
 		return
 	}

@@ -29,11 +29,14 @@ type recordRequester struct {
 }
 
 // newRecordRequester passes the valid records of each reply to onRecords, which must append those that it can use.
-func newRecordRequester(table *heightTable, stall *stallTimer, onRecords func([]*protocol.SealRecord)) *recordRequester {
+func newRecordRequester(
+	table *heightTable, stall *stallTimer, onRecords func([]*protocol.SealRecord),
+) *recordRequester {
 	q := &recordRequester{heightTable: table, stall: stall, peerHeights: map[peer.ID]uint64{}}
 	q.fetcher = follower.NewRecordFetcher(q.env, follower.RecordFetcherConfig{
-		Committee: q.committee, SourceRoles: []peer.Role{peer.Consensus, peer.Executor}, MaxOpenRequests: maxOpenRequests,
-		SelectHeights: q.selectNextHeights,
+		Committee: q.committee, SourceRoles: []peer.Role{peer.Consensus, peer.Executor},
+		MaxOpenRequests: maxOpenRequests,
+		SelectHeights:   q.selectNextHeights,
 		OnVerified: func(sender peer.ID, records []*protocol.SealRecord, err error) {
 			q.requestAt = time.Time{}
 			if err != nil {

@@ -60,7 +60,8 @@ type challengeQueue struct {
 }
 
 func newChallengeQueue(
-	disputes *disputeRules, decisions *decisionPool, application execution.Application, onWrongChunk func(uint64, chunkKey),
+	disputes *disputeRules, decisions *decisionPool, application execution.Application,
+	onWrongChunk func(uint64, chunkKey),
 ) *challengeQueue {
 	q := &challengeQueue{
 		localNode: disputes.localNode, chainPosition: &disputes.chainPosition, disputes: disputes, decisions: decisions,
@@ -102,7 +103,8 @@ func (q *challengeQueue) isOpen(entry queuedChallenge) bool {
 		return false
 	}
 	// One wrong chunk refutes a result. Forwarded ones are still executed, to convict their approvers.
-	return entry.sender.Role == peer.Consensus || !q.disputes.isRefuted(entry.challenge.Ticket.Header.Height, entry.key.resultID)
+	return entry.sender.Role == peer.Consensus ||
+		!q.disputes.isRefuted(entry.challenge.Ticket.Header.Height, entry.key.resultID)
 }
 
 // lacksData reports whether entry was forwarded without its data, and this node has no verdict that replaces it.

@@ -137,7 +137,9 @@ func TestForgedAccusationConvictsNobody(t *testing.T) {
 			Tag:            approval.Tag, Signer: protocol.NodeSignature{Signature: approval.TagSignature}, Work: work,
 		}}}
 	}
-	otherWork := &protocol.WorkProof{Header: r.result.Header, Proof: tickets[1].Proof, WorkDigest: computeWorkDigest(r.data[1])}
+	otherWork := &protocol.WorkProof{
+		Header: r.result.Header, Proof: tickets[1].Proof, WorkDigest: computeWorkDigest(r.data[1]),
+	}
 	n.verifiers.setBehavior(falseChallengeVerifier, 1)
 	otherData := n.verifiers.computeAnswer(1, &tickets[0]).(*protocol.Challenge)
 	otherData.Data = []byte{1}
@@ -161,7 +163,8 @@ func TestForgedAccusationConvictsNobody(t *testing.T) {
 	n.nodes[2].Env().Send(unsigned, recipients...)
 	n.world.RunFor(5 * time.Second)
 	if len(*votes) > 0 || len(n.listFaultyPeers(3)) != 5 {
-		t.Fatalf("%d decision votes and faulty=%v, expected 0 and the 5 senders of false proofs", len(*votes), n.listFaultyPeers(3))
+		t.Fatalf("%d decision votes and faulty=%v, expected 0 and the 5 senders of false proofs",
+			len(*votes), n.listFaultyPeers(3))
 	}
 }
 
@@ -169,7 +172,9 @@ func TestWrongTagConvictsAndDemotes(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, networkOptions{})
 	n.verifiers.setBehavior(wrongTagVerifier, 4, 9)
-	n.runBlocksUntil("2 convictions", 2, func(chainState *protocol.ChainState) bool { return chainState.ConvictedVerifiers.Count() >= 2 })
+	n.runBlocksUntil("2 convictions", 2, func(chainState *protocol.ChainState) bool {
+		return chainState.ConvictedVerifiers.Count() >= 2
+	})
 	n.runBlocks(1, 0)
 	n.waitUntilSealed()
 	expectSet(t, "ConvictedVerifiers", n.getTip().ChainState.ConvictedVerifiers, 4, 9)

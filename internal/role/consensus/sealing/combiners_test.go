@@ -26,7 +26,8 @@ func TestCombinersSealDespiteSilentAndForgingOnes(t *testing.T) {
 	n.finalizeBlock(0)
 	n.waitUntilSealed()
 	if len(*statuses) > 0 || len(*votes) > 16*len(n.nodes) {
-		t.Errorf("%d sealStatus messages and %d votes, expected no stall and at most 16 votes per node", len(*statuses), len(*votes))
+		t.Errorf("%d sealStatus messages and %d votes, expected no stall and at most 16 votes per node",
+			len(*statuses), len(*votes))
 	}
 }
 

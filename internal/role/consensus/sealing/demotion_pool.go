@@ -25,7 +25,8 @@ func (p *demotionPool) handleReport(sender peer.ID, report *protocol.DemotionRep
 		return
 	}
 	statement := p.committee.MakeDemotionStatement(report)
-	if report.Signer.Index != sender.Index || !p.committee.VerifyNodeSignature(sender, statement, report.Signer.Signature) {
+	if report.Signer.Index != sender.Index ||
+		!p.committee.VerifyNodeSignature(sender, statement, report.Signer.Signature) {
 		p.faulty.addPeer(sender, "invalid demotion report")
 		return
 	}

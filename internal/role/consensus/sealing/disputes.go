@@ -79,7 +79,8 @@ func (d *disputeRules) listKeeps(lastHeight uint64) (keeps []protocol.Decision) 
 		if r == nil {
 			break
 		}
-		keeps = append(keeps, protocol.Decision{Kind: protocol.KeepHeight, Height: height, Index: r.result.Header.Voided.Count()})
+		keeps = append(keeps,
+			protocol.Decision{Kind: protocol.KeepHeight, Height: height, Index: r.result.Header.Voided.Count()})
 	}
 	return keeps
 }
@@ -104,7 +105,8 @@ func (d *disputeRules) refuteResult(height uint64, key chunkKey) (convictions []
 	if state == nil || slices.Contains(state.refuted, key.resultID) {
 		return nil, false
 	}
-	d.env.Logger().Info("challenge refuted a result", "height", height, "result", key.resultID.String(), "chunk", key.chunkIndex)
+	d.env.Logger().Info("challenge refuted a result",
+		"height", height, "result", key.resultID.String(), "chunk", key.chunkIndex)
 	state.refuted = append(state.refuted, key.resultID)
 	d.env.Persist(d.store, d.makeHeightBatch(state, kindRefutation, key.resultID, &key.resultID), nil)
 	r := state.findResult(key.resultID)

@@ -72,7 +72,8 @@ func (v *voter) listEarlyResults(state *heightState, parents []*resultState) (re
 		if parentHeader == nil || parentHeader.BlockID != block.Header.Parent {
 			continue
 		}
-		if !r.shared && len(v.commitments.ListUsableSigners(v.getChain(), header, r.signatures)) < v.committee.GetResultQuorum() {
+		if !r.shared &&
+			len(v.commitments.ListUsableSigners(v.getChain(), header, r.signatures)) < v.committee.GetResultQuorum() {
 			continue
 		}
 		if r.validity == resultUnchecked {

@@ -50,14 +50,17 @@ func (s *Sealer) handleSealStatus(sender peer.ID, status *sealStatus) {
 }
 
 func (s *Sealer) sendSealStatus(recipients ...peer.ID) {
-	status := &sealStatus{Height: s.table.getSealedHeight(), AbstainThroughHeight: s.table.commitments.GetAbstentionHeight()}
+	status := &sealStatus{
+		Height: s.table.getSealedHeight(), AbstainThroughHeight: s.table.commitments.GetAbstentionHeight(),
+	}
 	s.env.Send(status, recipients...)
 }
 
 // recordAbstention notes the height through which the consensus node with index claims to abstain.
 func (s *Sealer) recordAbstention(index int, throughHeight uint64) {
 	commitments := s.table.commitments
-	if commitments.RecordAbstention(index, throughHeight) && commitments.GetRecoveryHeight() > s.table.getSealedHeight() {
+	if commitments.RecordAbstention(index, throughHeight) &&
+		commitments.GetRecoveryHeight() > s.table.getSealedHeight() {
 		s.env.Logger().Warn("more than f consensus nodes abstain, so heights are kept before they are sealed",
 			"through_height", commitments.GetRecoveryHeight())
 		s.advanceHeights()

@@ -34,7 +34,8 @@ func TestHedgesSealWithThirdFaulty(t *testing.T) {
 		for chunkIndex, approvers := range chunkApprovers {
 			count := approvers.Count()
 			if count <= 26 || count >= 182 || approvers.Union(broken).Count() != count+181 {
-				t.Errorf("behavior %d: chunk %d has %d approvers, expected only honest ones of an intermediate stage", behavior, chunkIndex, count)
+				t.Errorf("behavior %d: chunk %d has %d approvers, expected only honest ones of an intermediate stage",
+					behavior, chunkIndex, count)
 			}
 		}
 	}
@@ -163,7 +164,9 @@ func TestOneExecutorSealsWhatVerifiersWithholdFromTheOthers(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, networkOptions{verifierCount: 76})
 	n.breakVerifiers(silentVerifier, 25)
-	n.world.SetFilter(func(from, to peer.ID, _ node.Message) bool { return from.Role != peer.Verifier || to.Index == 0 })
+	n.world.SetFilter(func(from, to peer.ID, _ node.Message) bool {
+		return from.Role != peer.Verifier || to.Index == 0
+	})
 	n.runBlocks(2, 2)
 	n.waitUntilSealed()
 }
@@ -199,12 +202,16 @@ func TestEachRepeatedMissQuadruplesTheDemotion(t *testing.T) {
 	n := newTestNetwork(t, networkOptions{})
 	n.verifiers.setBehavior(silentVerifier, 3)
 	for _, expected := range []time.Duration{16 * time.Second, 64 * time.Second} {
-		n.runBlocksUntil("the demotion", 4, func(chainState *protocol.ChainState) bool { return chainState.Demoted.Has(3) })
+		n.runBlocksUntil("the demotion", 4, func(chainState *protocol.ChainState) bool {
+			return chainState.Demoted.Has(3)
+		})
 		demotedAt := n.world.Now()
 		n.runBlocksUntil("half of the demotion", 4, func(chainState *protocol.ChainState) bool {
 			return !chainState.Demoted.Has(3) || n.world.Now().Sub(demotedAt) > expected/2
 		})
-		n.runBlocksUntil("the readmission", 4, func(chainState *protocol.ChainState) bool { return !chainState.Demoted.Has(3) })
+		n.runBlocksUntil("the readmission", 4, func(chainState *protocol.ChainState) bool {
+			return !chainState.Demoted.Has(3)
+		})
 		require.InDelta(t, expected.Seconds(), n.world.Now().Sub(demotedAt).Seconds(), 0.7)
 	}
 }
@@ -214,7 +221,9 @@ func TestDemotionAndReadmission(t *testing.T) {
 	n := newTestNetwork(t, networkOptions{verifierCount: 25})
 	expectDemoted := func(description string, verifiers ...int) {
 		expected := bitmap.New(verifiers...)
-		n.runBlocksUntil(description, 2, func(chainState *protocol.ChainState) bool { return chainState.Demoted.Equal(expected) })
+		n.runBlocksUntil(description, 2, func(chainState *protocol.ChainState) bool {
+			return chainState.Demoted.Equal(expected)
+		})
 	}
 	first, second := []int{0, 1, 2, 3, 4, 5, 6, 7}, []int{0, 1, 2, 3, 20, 21, 22, 23}
 	n.verifiers.setBehavior(deadVerifier, first...)

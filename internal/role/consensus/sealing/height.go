@@ -167,12 +167,16 @@ func (h *heightState) reserveResult(executor int) bool {
 	if evicted == nil {
 		return false
 	}
-	evicted.signatures = slices.DeleteFunc(evicted.signatures, func(signature protocol.NodeSignature) bool { return signature.Index == executor })
+	evicted.signatures = slices.DeleteFunc(evicted.signatures, func(signature protocol.NodeSignature) bool {
+		return signature.Index == executor
+	})
 	h.dropUnsupported()
 	return true
 }
 
 // dropUnsupported removes the results that have neither a signature nor approvals.
 func (h *heightState) dropUnsupported() {
-	h.results = slices.DeleteFunc(h.results, func(r *resultState) bool { return len(r.signatures) == 0 && r.approved == nil })
+	h.results = slices.DeleteFunc(h.results, func(r *resultState) bool {
+		return len(r.signatures) == 0 && r.approved == nil
+	})
 }

@@ -18,7 +18,8 @@ import (
 // listHandledMessages returns a zero value of each message that a Sealer handles.
 func listHandledMessages() []node.Message {
 	return []node.Message{
-		&approvedNotice{}, &sealVote{}, &sealNotice{}, &sealStatus{}, &decisionVotes{}, &protocol.DemotionReport{}, &protocol.TagAccusation{},
+		&approvedNotice{}, &sealVote{}, &sealNotice{}, &sealStatus{}, &decisionVotes{}, &protocol.DemotionReport{},
+		&protocol.TagAccusation{},
 		&protocol.SignedResult{}, &protocol.ApprovalSums{}, &protocol.VerifierReport{}, &protocol.Challenge{},
 		&protocol.MissingBatch{}, &protocol.BatchReply{}, &protocol.SealRequest{}, &protocol.SealRecords{},
 	}
@@ -36,7 +37,9 @@ func addMessageSeeds(f *testing.F) {
 	n.verifiers.setBehavior(wrongTagVerifier, 0)
 	n.verifiers.setBehavior(falseChallengeVerifier, 1)
 	n.finalizeBlock(2)
-	n.runBlocksUntil("2 convictions", 2, func(chainState *protocol.ChainState) bool { return chainState.ConvictedVerifiers.Count() == 2 })
+	n.runBlocksUntil("2 convictions", 2, func(chainState *protocol.ChainState) bool {
+		return chainState.ConvictedVerifiers.Count() == 2
+	})
 	for index, seed := range seeds {
 		f.Add(uint8(index), wire.Encode(seed))
 	}

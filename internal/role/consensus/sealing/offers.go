@@ -28,7 +28,8 @@ type offerQueue struct {
 func (q *offerQueue) handleApprovedNotice(sender peer.ID, message *approvedNotice) {
 	header := &message.Approved.Result.Header
 	resultID := header.ComputeID()
-	if q.faulty.hasPeer(sender) || q.counts[sender] >= maxSenderOffers || !q.results.needsApprovals(header.Height, resultID) {
+	if q.faulty.hasPeer(sender) || q.counts[sender] >= maxSenderOffers ||
+		!q.results.needsApprovals(header.Height, resultID) {
 		return
 	}
 	q.counts[sender]++

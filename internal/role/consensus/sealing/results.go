@@ -70,7 +70,8 @@ func (t *resultTracker) isPlausible(state *heightState, result *protocol.Result)
 		return state.height-t.tip.Height <= maxResultLead
 	}
 	block := t.loadBlock(state)
-	return block != nil && result.Header.BlockID == block.Header.ComputeID() && len(result.Chunks) <= len(t.committee.SplitChunks(block, result.Header.Voided))
+	return block != nil && result.Header.BlockID == block.Header.ComputeID() &&
+		len(result.Chunks) <= len(t.committee.SplitChunks(block, result.Header.Voided))
 }
 
 // updateResult recomputes r.status, after that of its parent.
@@ -89,7 +90,8 @@ func (t *resultTracker) updateResult(state *heightState, r *resultState) {
 	if parentHeader == nil || !header.Voided.Equal(voided) || slices.Contains(state.refuted, r.id) {
 		return
 	}
-	if r.approved == nil && r.committedAt.IsZero() && len(t.commitments.ListUsableSigners(t.getChain(), header, r.signatures)) < t.committee.GetResultQuorum() {
+	if r.approved == nil && r.committedAt.IsZero() &&
+		len(t.commitments.ListUsableSigners(t.getChain(), header, r.signatures)) < t.committee.GetResultQuorum() {
 		return
 	}
 	if r.validity == resultUnchecked {
@@ -140,14 +142,17 @@ func (t *resultTracker) findAwaitedRole() peer.Role {
 		return peer.Executor
 	}
 	// Verifiers get no chunks before the draw, which needs the shares of the consensus nodes.
-	if state.findApproved() == nil && slices.ContainsFunc(state.results, func(r *resultState) bool { return r.isLive() && r.shared }) {
+	if state.findApproved() == nil &&
+		slices.ContainsFunc(state.results, func(r *resultState) bool { return r.isLive() && r.shared }) {
 		return peer.Verifier
 	}
 	return peer.Consensus
 }
 
 // addApproved records the verified approved result with resultID. It returns nil if that was not needed.
-func (t *resultTracker) addApproved(resultID protocol.Hash, approved *protocol.ApprovedResult) (*heightState, *resultState) {
+func (t *resultTracker) addApproved(
+	resultID protocol.Hash, approved *protocol.ApprovedResult,
+) (*heightState, *resultState) {
 	height := approved.Result.Header.Height
 	if !t.needsApprovals(height, resultID) {
 		return nil, nil

@@ -31,7 +31,8 @@ func TestEachExecutorHasOneAttempt(t *testing.T) {
 			n.executors.signResult(r, attempt.signers...)
 			n.world.RunFor(2 * resultRepeatInterval)
 			if (r.draw != nil) != attempt.isDrawn || (len(r.shares) > 0) != attempt.isDrawn {
-				t.Fatalf("restarts=%t: signers %v caused shares for %d executors, expected isDrawn=%t", restarts, attempt.signers, len(r.shares), attempt.isDrawn)
+				t.Fatalf("restarts=%t: signers %v caused shares for %d executors, expected isDrawn=%t",
+					restarts, attempt.signers, len(r.shares), attempt.isDrawn)
 			}
 			for _, member := range n.nodes {
 				if restarts {
@@ -55,7 +56,8 @@ func TestShareWaitsForSync(t *testing.T) {
 				s, other := n.sealers[0], &n.executors.makeResult(message.(*protocol.DrawShare).Height, 1).result.Header
 				signatures := []protocol.NodeSignature{{Index: 0}, {Index: 1}, {Index: 2}, {Index: 3}}
 				if s.table.getSealedHeight() < other.Height &&
-					len(s.table.commitments.ListUsableSigners(s.table.getChain(), other, signatures)) == len(signatures) {
+					len(s.table.commitments.ListUsableSigners(s.table.getChain(), other, signatures)) ==
+						len(signatures) {
 					t.Error("a power loss after the share erased the attempts")
 				}
 			})

@@ -78,15 +78,19 @@ type scriptedExecutors struct {
 }
 
 func newScriptedExecutors(n *testNetwork) *scriptedExecutors {
-	e := &scriptedExecutors{network: n, byID: map[protocol.Hash]*scriptedResult{}, correct: map[uint64]*scriptedResult{}}
+	e := &scriptedExecutors{
+		network: n, byID: map[protocol.Hash]*scriptedResult{}, correct: map[uint64]*scriptedResult{},
+	}
 	for _, id := range n.committee.ListIDs(peer.Executor) {
 		e.nodes, e.honest = append(e.nodes, n.world.AddNode(id, nil)), append(e.honest, id.Index)
 		env := e.nodes[id.Index].Env()
 		e.aggregators = append(e.aggregators, aggregation.Start(env, aggregation.Config{
-			Committee: n.committee, NodeKey: n.identities[id].NodeKey, GetTip: n.getTip, GetSealedHeight: n.getSealedHeight,
+			Committee: n.committee, NodeKey: n.identities[id].NodeKey, GetTip: n.getTip,
+			GetSealedHeight: n.getSealedHeight,
 		}))
 		env.Connect(n.committee.ListIDs(peer.Executor)...)
-		node.Handle(env, func(sender peer.ID, share *protocol.DrawShare) { e.handleShare(id.Index, sender, share) }, peer.Consensus)
+		node.Handle(env,
+			func(sender peer.ID, share *protocol.DrawShare) { e.handleShare(id.Index, sender, share) }, peer.Consensus)
 	}
 	return e
 }
@@ -158,24 +162,30 @@ func (e *scriptedExecutors) handleShare(executor int, sender peer.ID, share *pro
 	}
 	if r.draw == nil {
 		statement := committee.MakeDrawStatement(r.id)
-		draw, isValid, invalid := bls.CombineValid(committee.SealKey, committee.ShareKeys, committee.GetQuorum(), statement, r.shares[executor].Shares())
+		draw, isValid, invalid := bls.CombineValid(committee.SealKey, committee.ShareKeys, committee.GetQuorum(),
+			statement, r.shares[executor].Shares())
 		if !isValid {
 			e.network.t.Fatalf("nodes %v sent invalid draw shares at height %d", invalid, share.Height)
 		}
 		r.draw = &draw
 	}
 	drawn := &aggregation.DrawnResult{
-		ID: r.id, Assignment: committee.AssignVerifiers(&r.result.Header, *r.draw), Tickets: r.result.MakeTickets(*r.draw),
+		ID: r.id, Assignment: committee.AssignVerifiers(&r.result.Header, *r.draw),
+		Tickets:   r.result.MakeTickets(*r.draw),
 		Suppliers: e.aggregators[executor].ChooseSuppliers(nil),
 	}
 	drawn.PushChunk = func(chunkIndex int, verifiers []peer.ID) {
-		e.nodes[executor].Env().Send(&protocol.ChunkPush{Ticket: drawn.Tickets[chunkIndex], IsHedge: true}, verifiers...)
+		e.nodes[executor].Env().Send(
+			&protocol.ChunkPush{Ticket: drawn.Tickets[chunkIndex], IsHedge: true}, verifiers...,
+		)
 	}
 	for chunkIndex, ticket := range drawn.Tickets {
 		drawn.WorkDigests = append(drawn.WorkDigests, computeWorkDigest(r.data[chunkIndex]))
-		for _, verifier := range scheduling.ListPushed(drawn.Assignment, chunkIndex, e.aggregators[executor].HasIdleCores()) {
+		for _, verifier := range scheduling.ListPushed(drawn.Assignment, chunkIndex,
+			e.aggregators[executor].HasIdleCores()) {
 			if drawn.Suppliers[verifier].Executor == executor {
-				e.nodes[executor].Env().Send(&protocol.ChunkPush{Ticket: ticket}, peer.ID{Role: peer.Verifier, Index: verifier})
+				e.nodes[executor].Env().Send(&protocol.ChunkPush{Ticket: ticket},
+					peer.ID{Role: peer.Verifier, Index: verifier})
 			}
 		}
 	}
@@ -232,7 +242,9 @@ func newScriptedVerifiers(n *testNetwork) *scriptedVerifiers {
 	for _, id := range n.committee.ListIDs(peer.Verifier) {
 		v.nodes = append(v.nodes, n.world.AddNode(id, func(env node.Env) error {
 			tasks := map[chunkKey]*scriptedTask{}
-			node.Handle(env, func(sender peer.ID, push *protocol.ChunkPush) { v.runTask(env, tasks, sender, &push.Ticket, nil) }, peer.Executor)
+			node.Handle(env, func(sender peer.ID, push *protocol.ChunkPush) {
+				v.runTask(env, tasks, sender, &push.Ticket, nil)
+			}, peer.Executor)
 			node.Handle(env, func(sender peer.ID, request *protocol.VerifyRequest) {
 				v.runTask(env, tasks, sender, &request.Ticket, request)
 			}, peer.Executor)
@@ -252,7 +264,8 @@ func newScriptedVerifiers(n *testNetwork) *scriptedVerifiers {
 func (v *scriptedVerifiers) makeReport(verifier int, approval *protocol.Approval) *protocol.VerifierReport {
 	report := &protocol.VerifierReport{BusyPercent: v.busyPercent, Approval: approval}
 	for _, executor := range scheduling.ShuffleExecutors(verifier, len(v.network.committee.Executors)) {
-		report.Routes = append(report.Routes, protocol.ExecutorRoute{Executor: executor, RoundTripMs: uint16(2 * oneWayDelay / time.Millisecond)})
+		report.Routes = append(report.Routes,
+			protocol.ExecutorRoute{Executor: executor, RoundTripMs: uint16(2 * oneWayDelay / time.Millisecond)})
 	}
 	return report
 }
@@ -273,7 +286,10 @@ func (v *scriptedVerifiers) setBehavior(behavior verifierBehavior, verifiers ...
 }
 
 // runTask handles a push if request is nil.
-func (v *scriptedVerifiers) runTask(env node.Env, tasks map[chunkKey]*scriptedTask, sender peer.ID, ticket *protocol.ChunkTicket, request *protocol.VerifyRequest) {
+func (v *scriptedVerifiers) runTask(
+	env node.Env, tasks map[chunkKey]*scriptedTask, sender peer.ID, ticket *protocol.ChunkTicket,
+	request *protocol.VerifyRequest,
+) {
 	committee, self := v.network.committee, env.Self().Index
 	if v.behaviors[self] == silentVerifier || v.behaviors[self] == deadVerifier {
 		return

@@ -99,7 +99,8 @@ func New(env node.Env, config Config) (*Sealer, error) {
 	s := &Sealer{localNode: local, onSeal: config.OnSeal, table: table, results: &resultTracker{table}}
 	s.stall.restart(env.Now())
 	s.demotions = newDemotionPool(local)
-	s.decisions = newDecisionPool(local, &table.chainPosition, table.commitments, config.Identity.VoteKey, config.OnDecision)
+	s.decisions = newDecisionPool(local, &table.chainPosition, table.commitments, config.Identity.VoteKey,
+		config.OnDecision)
 	s.decisions.deferred = votedDecisions
 	s.disputes = &disputeRules{heightTable: table, ballots: s.decisions}
 	startBatchSearcher(local, s.disputes.findMissingBatch, func(void protocol.Void) {
@@ -157,7 +158,8 @@ func (s *Sealer) Start(abstainThroughHeight uint64) {
 func (s *Sealer) CheckVoting() error {
 	sealedHeight, abstentionHeight := s.table.getSealedHeight(), s.table.commitments.GetAbstentionHeight()
 	if sealedHeight < abstentionHeight {
-		return fmt.Errorf("abstaining from sealing through height %d after an empty or old disk: the sealed height is %d",
+		return fmt.Errorf("abstaining from sealing through height %d after an empty or old disk: the "+
+			"sealed height is %d",
 			abstentionHeight, sealedHeight)
 	}
 	return nil

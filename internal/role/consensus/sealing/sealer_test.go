@@ -145,7 +145,8 @@ func TestInvalidSharesAndDrawsAreExcluded(t *testing.T) {
 	n.finalizeBlock(2)
 	resultID, invalid := n.executors.getCorrect(1).id, n.identities[voter.ID()].ShareKey.Sign([]byte("other statement"))
 	voter.Env().Send(&sealVote{Height: 1, ResultID: resultID, Share: invalid}, n.sealers[0].peers...)
-	executor.Env().Send(&protocol.ApprovalSums{Height: 1, ResultID: resultID, Draw: invalid}, n.committee.ListIDs(peer.Consensus)...)
+	executor.Env().Send(&protocol.ApprovalSums{Height: 1, ResultID: resultID, Draw: invalid},
+		n.committee.ListIDs(peer.Consensus)...)
 	n.waitUntilSealed()
 	if faulty := n.listFaultyPeers(1); len(faulty) != 2 || !slices.Contains(faulty, voter.ID()) || !slices.Contains(faulty, executor.ID()) {
 		t.Fatalf("faulty=%v, expected %s and %s", faulty, voter.ID(), executor.ID())
@@ -211,8 +212,10 @@ func TestCatchUpRejectsInvalidRecords(t *testing.T) {
 		return !isType[*protocol.SealRecords](message) || message == node.Message(reply)
 	})
 	lagging.Restart()
-	if !n.world.RunUntil(func() bool { return n.sealers[0].faulty.hasPeer(faulty.ID()) }, testTimeout) || n.sealers[0].table.getSealedHeight() != 0 {
-		t.Fatalf("sealed height %d and faulty=%v, expected 0 and %s", n.sealers[0].table.getSealedHeight(), n.listFaultyPeers(0), faulty.ID())
+	if !n.world.RunUntil(func() bool { return n.sealers[0].faulty.hasPeer(faulty.ID()) }, testTimeout) ||
+		n.sealers[0].table.getSealedHeight() != 0 {
+		t.Fatalf("sealed height %d and faulty=%v, expected 0 and %s",
+			n.sealers[0].table.getSealedHeight(), n.listFaultyPeers(0), faulty.ID())
 	}
 	n.world.SetFilter(nil)
 	n.waitUntilSealed()

@@ -28,7 +28,8 @@ func (t *heightTable) findNextRecord() *protocol.SealRecord {
 func (t *heightTable) appendRecord(record *protocol.SealRecord) (convictions []protocol.Decision, err error) {
 	header := &record.Approved.Result.Header
 	if header.Parent != t.sealedID {
-		return nil, fmt.Errorf("seal at height %d has parent %s, expected the sealed result %s", header.Height, header.Parent, t.sealedID)
+		return nil, fmt.Errorf("seal at height %d has parent %s, expected the sealed result %s",
+			header.Height, header.Parent, t.sealedID)
 	}
 	state := t.getHeight(header.Height)
 	t.saveSeal(record, state)

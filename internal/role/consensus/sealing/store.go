@@ -49,7 +49,9 @@ func makeHeightKey(height, kind uint64, resultID protocol.Hash) []byte {
 }
 
 // makeHeightBatch returns the write of a value that is kept until state's height is sealed.
-func (t *heightTable) makeHeightBatch(state *heightState, kind uint64, resultID protocol.Hash, value wire.Coder) *storage.Batch {
+func (t *heightTable) makeHeightBatch(
+	state *heightState, kind uint64, resultID protocol.Hash, value wire.Coder,
+) *storage.Batch {
 	key := makeHeightKey(state.height, kind, resultID)
 	state.storedKeys = append(state.storedKeys, key)
 	return makeBatch(key, value)
@@ -86,7 +88,9 @@ func (t *heightTable) loadState() (voted []protocol.Decision, err error) {
 		return nil, err
 	}
 	err = errors.Join(
-		t.scanTable(tableAbstention, func(_, value []byte) error { return decodeValue(value, wire.Func(t.codeAbstention)) }),
+		t.scanTable(tableAbstention, func(_, value []byte) error {
+			return decodeValue(value, wire.Func(t.codeAbstention))
+		}),
 		t.scanTable(tableHeights, t.loadHeightValue),
 		t.scanTable(tableDecisions, func(_, value []byte) error {
 			var decision protocol.Decision
@@ -113,12 +117,13 @@ func (t *heightTable) scanTable(table byte, load func(key, value []byte) error) 
 func (t *heightTable) loadSeal() error {
 	seal := t.committee.GetBaseSeal()
 	var decodeErr error
-	scanErr := t.store.ScanReverse(storage.MakeKey(tableSeals), storage.MakeKey(tableSeals+1), func(_, value []byte) bool {
-		var record protocol.SealRecord
-		decodeErr = decodeValue(slices.Clone(value), &record)
-		seal, t.record = record.GetSeal(), &record
-		return false
-	})
+	scanErr := t.store.ScanReverse(storage.MakeKey(tableSeals), storage.MakeKey(tableSeals+1),
+		func(_, value []byte) bool {
+			var record protocol.SealRecord
+			decodeErr = decodeValue(slices.Clone(value), &record)
+			seal, t.record = record.GetSeal(), &record
+			return false
+		})
 	t.setSeal(seal)
 	return errors.Join(scanErr, decodeErr)
 }

@@ -49,7 +49,9 @@ func (v *voter) shareDraw(state *heightState, r *resultState) {
 }
 
 // signDraw calls done with the draw share of r once record is synced.
-func (v *voter) signDraw(state *heightState, r *resultState, record *safety.AttemptRecord, done func(*protocol.DrawShare)) {
+func (v *voter) signDraw(
+	state *heightState, r *resultState, record *safety.AttemptRecord, done func(*protocol.DrawShare),
+) {
 	batch := v.makeHeightBatch(state, kindAttempt, r.id, record)
 	v.signDurably(batch, v.shareKey, v.committee.MakeDrawStatement(r.id), func(share bls.Signature) {
 		done(&protocol.DrawShare{Height: state.height, ResultID: r.id, Share: share, Hint: share.ComputeHint()})
@@ -61,14 +63,19 @@ func (v *voter) signDraw(state *heightState, r *resultState, record *safety.Atte
 // with the seal of its height, so a node prepares one share per height.
 func (v *voter) prepareShare(state *heightState) {
 	for _, r := range state.results {
-		if state.hasPreparedShare || r.shared || r.result.Header.BlockID != state.acceptedID || len(r.result.Chunks) == 0 {
+		if state.hasPreparedShare || r.shared || r.result.Header.BlockID != state.acceptedID ||
+			len(r.result.Chunks) == 0 {
 			continue
 		}
 		record := v.commitments.SpendAttempts(v.getChain(), &r.result.Header, r.signatures)
 		if record != nil {
 			state.hasPreparedShare = true
-			signatures := slices.DeleteFunc(slices.Clone(r.signatures), func(signature protocol.NodeSignature) bool { return !record.Executors.Has(signature.Index) })
-			v.signDraw(state, r, record, func(share *protocol.DrawShare) { r.prepared = &preparedShare{share, signatures} })
+			signatures := slices.DeleteFunc(slices.Clone(r.signatures), func(signature protocol.NodeSignature) bool {
+				return !record.Executors.Has(signature.Index)
+			})
+			v.signDraw(state, r, record, func(share *protocol.DrawShare) {
+				r.prepared = &preparedShare{share, signatures}
+			})
 		}
 	}
 }
@@ -83,7 +90,9 @@ func (v *voter) voteForSeal(state *heightState, r *resultState) {
 	batch := v.makeHeightBatch(state, kindVote, r.id, r.approved)
 	v.signDurably(batch, v.shareKey, v.committee.MakeSealStatement(r.id), func(share bls.Signature) {
 		r.vote = &sealVote{Height: state.height, ResultID: r.id, Share: share, Hint: share.ComputeHint()}
-		v.env.Send(r.vote, slices.DeleteFunc(v.committee.ListCombiners(state.height), func(id peer.ID) bool { return id == v.env.Self() })...)
+		v.env.Send(r.vote, slices.DeleteFunc(v.committee.ListCombiners(state.height), func(id peer.ID) bool {
+			return id == v.env.Self()
+		})...)
 		trace.Record(v.env, trace.SealVote, state.height)
 		v.combiner.handleSealVote(v.env.Self(), r.vote)
 	})

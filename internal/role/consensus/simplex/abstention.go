@@ -14,7 +14,9 @@ import (
 
 // forgottenViews bounds, for each kind, how far beyond rejoinRecord.floor a node may have voted
 // before it lost its disk. The package documentation derives the bounds.
-var forgottenViews = [kindCount]protocol.View{Finalize: lookahead + 1, Notarize: 2*lookahead + 2, Nullify: 2*lookahead + 2}
+var forgottenViews = [kindCount]protocol.View{
+	Finalize: lookahead + 1, Notarize: 2*lookahead + 2, Nullify: 2*lookahead + 2,
+}
 
 // rejoinRecord is stored when a node first joins. A disk without it is empty or old.
 type rejoinRecord struct {
@@ -49,7 +51,8 @@ func (j *rejoiner) mustAbstain(ballot Ballot) bool {
 		return false
 	}
 	r := j.views.rounds[ballot.View]
-	return j.IntactNodeCount == nil || ballot.Kind != Nullify || r == nil || r.voters[Nullify].Count() < j.getIntactCount()
+	return j.IntactNodeCount == nil || ballot.Kind != Nullify || r == nil ||
+		r.voters[Nullify].Count() < j.getIntactCount()
 }
 
 // checkRejoined returns nil if the rejoin is finished, or else all that it lacks.
@@ -61,7 +64,9 @@ func (j *rejoiner) checkRejoined() error {
 	if j.record == nil {
 		subject, expectedCount = "rejoining with an empty or old disk", j.getIntactCount()
 	}
-	nonResponders := slices.DeleteFunc(slices.Clone(j.others), func(id peer.ID) bool { return j.responders.Has(id.Index) })
+	nonResponders := slices.DeleteFunc(slices.Clone(j.others), func(id peer.ID) bool {
+		return j.responders.Has(id.Index)
+	})
 	return errors.Join(
 		fmt.Errorf("%s: %d other consensus nodes with an intact disk have answered, expected %d; no answer from %v",
 			subject, j.informed.Count(), expectedCount, nonResponders),

@@ -54,13 +54,17 @@ func (j *rejoiner) checkCopies() error {
 	case j.IntactNodeCount != nil:
 		availableHeight := max(copiedHeight, j.peerHeight, j.Chain.GetTip().Height)
 		if j.Copies.SealedHeight > availableHeight {
-			return fmt.Errorf("height %d is sealed, but the executors and intact nodes have blocks only through height %d",
+			return fmt.Errorf("height %d is sealed, but the executors and intact nodes have blocks "+
+				"only through height %d",
 				j.Copies.SealedHeight, availableHeight)
 		}
 	case executorTip != nil && executorTip.Header.View > j.highest.View:
-		return fmt.Errorf("an executor has the finalized height %d, which no consensus node that answered has", executorTip.Header.Height)
-	case collectorTip != nil && collectorTip.Header.View > j.highest.View && collectorTip.Header.ChainState.SealedHeight > copiedHeight:
-		return fmt.Errorf("a collector has proof of the sealed height %d, which no executor or consensus node that answered has",
+		return fmt.Errorf("an executor has the finalized height %d, which no consensus node that answered has",
+			executorTip.Header.Height)
+	case collectorTip != nil && collectorTip.Header.View > j.highest.View &&
+		collectorTip.Header.ChainState.SealedHeight > copiedHeight:
+		return fmt.Errorf("a collector has proof of the sealed height %d, which no executor or consensus "+
+			"node that answered has",
 			collectorTip.Header.ChainState.SealedHeight)
 	}
 	return nil

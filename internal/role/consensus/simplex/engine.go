@@ -156,7 +156,9 @@ func Start(env node.Env, config Config) (*Engine, error) {
 		},
 	}
 	e.rejoin = &rejoiner{localNode: local, views: views, peers: peers, onFinished: e.startVoting, isVerifying: make([]bool, nodeCount)}
-	e.delegator = &delegator{localNode: local, views: views, peers: peers, reputation: e.reputation, pacemaker: pacemaker}
+	e.delegator = &delegator{
+		localNode: local, views: views, peers: peers, reputation: e.reputation, pacemaker: pacemaker,
+	}
 	e.voter = &localVoter{
 		localNode: local, views: views, blocks: blocks, rejoin: e.rejoin, pacemaker: pacemaker, delegator: e.delegator,
 		onVote: e.countVote,

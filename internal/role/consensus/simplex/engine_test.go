@@ -83,7 +83,9 @@ func (f *fixture) BuildBlock([]*protocol.Block) (*protocol.Block, []protocol.Cer
 	return &protocol.Block{}, nil, false
 }
 
-func (f *fixture) VerifyBlock(_ []*protocol.Block, block *protocol.Block, _ []protocol.Certificate, onWaiting func(), done func(error)) {
+func (f *fixture) VerifyBlock(
+	_ []*protocol.Block, block *protocol.Block, _ []protocol.Certificate, onWaiting func(), done func(error),
+) {
 	f.verifiedViews = append(f.verifiedViews, block.Header.View)
 	if f.lacksCertificates {
 		f.subject.Env().After(0, onWaiting)
@@ -238,7 +240,8 @@ func FuzzMessages(fuzzer *testing.F) {
 	proposal, ballot := f.makeProposal(f.engine.Chain.GetTip()), Ballot{Kind: Finalize, View: 1}
 	votes, certificates := []Vote{{Ballot: ballot}}, []Certificate{{Ballot: ballot}}
 	for _, message := range []node.Message{
-		proposal, &Votes{View: 9, Votes: votes, Delegations: []Delegation{{View: 1, Leader: 2}}}, &certificateRequest{}, &certificateReply{certificates}, &fetchRequest{},
+		proposal, &Votes{View: 9, Votes: votes, Delegations: []Delegation{{View: 1, Leader: 2}}}, &certificateRequest{},
+		&certificateReply{certificates}, &fetchRequest{},
 		&fetchReply{proposal.Block}, &rejoinRequest{LaunchSignature: new(bls.Signature)}, &rejoinReply{Certificates: certificates, Votes: votes},
 		&protocol.BlockRequest{}, &protocol.FinalizedBlocks{Blocks: []protocol.Block{proposal.Block}},
 	} {

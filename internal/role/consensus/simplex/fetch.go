@@ -96,7 +96,8 @@ func (f *fetcher) requestMissingCertificates() {
 	latency := f.pacemaker.latency
 	f.certificateRetry.update(f.env, [2]protocol.View{f.views.current, fromView}, latency, 3*latency, func() {
 		recipients := f.choosePeers(hedgeCount, func(index int) bool {
-			return f.peers.states[index].view > f.views.current || fromView < f.views.current && index == f.views.getLeader(f.views.current)
+			return f.peers.states[index].view > f.views.current ||
+				fromView < f.views.current && index == f.views.getLeader(f.views.current)
 		})
 		for _, id := range recipients {
 			f.sources[id.Index].certificatesRequested = true

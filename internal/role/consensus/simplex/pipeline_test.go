@@ -126,7 +126,8 @@ func TestBlockWithMoreThanFVotesIsFetchedAndVotedFor(t *testing.T) {
 	f := newFixture(t)
 	proposal := f.makeProposal(f.engine.Chain.GetTip())
 	for _, env := range f.peers {
-		node.Handle(env, func(sender peer.ID, _ *fetchRequest) { env.Send(&fetchReply{proposal.Block}, sender) }, peer.Consensus)
+		node.Handle(env,
+			func(sender peer.ID, _ *fetchRequest) { env.Send(&fetchReply{proposal.Block}, sender) }, peer.Consensus)
 	}
 	f.requireVoteAfterAttestation(t, proposal)
 }

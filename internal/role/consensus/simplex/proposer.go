@@ -58,7 +58,8 @@ func (e *Engine) proposeBlock(p pipeline) {
 	header.TimeMs = max(uint64(now.UnixMilli()), parent.TimeMs+e.Committee.Parameters.BlockIntervalMs)
 	header.PayloadHash = block.Payload.ComputeHash()
 	proposal := &Proposal{
-		Block: *block, ParentView: parent.View, IsOptimistic: len(p.proposals) > 0, BatchCertificates: batchCertificates,
+		Block: *block, ParentView: parent.View, IsOptimistic: len(p.proposals) > 0,
+		BatchCertificates: batchCertificates,
 	}
 	e.env.Send(proposal, e.others...)
 	trace.Record(e.env, trace.Proposed, header.Height, "view", header.View, "batch_count", len(batchCertificates))

@@ -216,7 +216,8 @@ func (j *rejoiner) markDiskOld() {
 	if j.record == nil {
 		return
 	}
-	j.env.Logger().Warn("the disk lacks a vote of this node, so it is treated as empty", "finalized_view", j.views.finalized.View)
+	j.env.Logger().Warn("the disk lacks a vote of this node, so it is treated as empty",
+		"finalized_view", j.views.finalized.View)
 	j.record = nil
 	var batch storage.Batch
 	MarkDiskLost(&batch)

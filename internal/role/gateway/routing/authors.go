@@ -179,7 +179,9 @@ func (p *authorPool) ejectAuthor(a *author) {
 	}
 	p.ordering.Eject(p.env.Now(), a)
 	kept := slices.DeleteFunc(slices.Clone(p.candidates), p.isEjected)
-	others := slices.DeleteFunc(p.preference, func(other *author) bool { return other == a || slices.Contains(kept, other) })
+	others := slices.DeleteFunc(p.preference, func(other *author) bool {
+		return other == a || slices.Contains(kept, other)
+	})
 	p.env.Random().Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	p.preference = slices.Concat(kept, others, []*author{a})
 }

@@ -195,7 +195,9 @@ func (r *Router) sendRequest(a *author, transactions []*Transaction, isHome bool
 
 // findUnanswered returns the request with id that awaits the reply of a, or nil.
 func (r *Router) findUnanswered(a *author, id uint64) *request {
-	index, found := slices.BinarySearchFunc(r.unordered, id, func(q *request, id uint64) int { return cmp.Compare(q.id, id) })
+	index, found := slices.BinarySearchFunc(r.unordered, id, func(q *request, id uint64) int {
+		return cmp.Compare(q.id, id)
+	})
 	if !found || r.unordered[index].author != a || r.unordered[index].isCertified || r.unordered[index].isClosed {
 		return nil
 	}

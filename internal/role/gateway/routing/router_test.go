@@ -53,7 +53,8 @@ func TestSilentAuthorsCostOneTimeout(t *testing.T) {
 		maxWait := normalWait + time.Duration(silentCount/3+1)*(certifyDelay+timeoutMargin)
 		wait := slices.Max(n.waits)
 		if wait > maxWait || n.batchedCount != len(n.waits) {
-			t.Errorf("silentCount=%d: maximum wait=%s batchedCount=%d, expected at most %s and no copy", silentCount, wait, n.batchedCount, maxWait)
+			t.Errorf("silentCount=%d: maximum wait=%s batchedCount=%d, expected at most %s and no copy",
+				silentCount, wait, n.batchedCount, maxWait)
 		}
 		n.runLoad(3000, 2*time.Second)
 		if n.remoteCount != 0 {
@@ -63,7 +64,10 @@ func TestSilentAuthorsCostOneTimeout(t *testing.T) {
 }
 
 func TestFaultyThirdIsAvoided(t *testing.T) {
-	names := []string{silent: "silent", dropping: "dropping", substituting: "substituting", ignoring: "ignoring", refusing: "refusing", lackingCredit: "lacking credit", delaying: "delaying"}
+	names := []string{
+		silent: "silent", dropping: "dropping", substituting: "substituting", ignoring: "ignoring",
+		refusing: "refusing", lackingCredit: "lacking credit", delaying: "delaying",
+	}
 	for b := silent; b <= delaying; b++ {
 		t.Run(names[b], func(t *testing.T) {
 			// A third of all collectors, and of those that gateways try first.
@@ -114,7 +118,8 @@ func TestStallingAuthorsCauseFewDuplicates(t *testing.T) {
 	n := newNetwork(t, 3, func(int) behavior { return stalling })
 	n.runLoad(50_000, 10*time.Second)
 	if n.batchedCount >= len(n.waits)*(100+minCopyPercent)/100 {
-		t.Fatalf("batchedCount=%d for %d transactions, expected too few copies to start home routing", n.batchedCount, len(n.waits))
+		t.Fatalf("batchedCount=%d for %d transactions, expected too few copies to start home routing",
+			n.batchedCount, len(n.waits))
 	}
 }
 
@@ -199,7 +204,8 @@ func TestLostRequestsDoNotHoldTheWindowsOfWorkingAuthors(t *testing.T) {
 	n.world.RunFor(200 * time.Millisecond)
 	clear(n.behaviors)
 	if !n.world.RunUntil(func() bool { return len(n.waits) == len(n.transactions) }, 4*probeInterval) {
-		t.Errorf("%d of %d transactions are sealed after %s, expected all", len(n.waits), len(n.transactions), 4*probeInterval)
+		t.Errorf("%d of %d transactions are sealed after %s, expected all",
+			len(n.waits), len(n.transactions), 4*probeInterval)
 	}
 }
 
@@ -238,7 +244,8 @@ func TestNearestAuthorsAreFoundInAnyGeography(t *testing.T) {
 		n := newNetworkInRegions(t, 2, nil, func(id peer.ID) int { return id.Index % siteCount })
 		p99 := n.runLoad(3000, 3*time.Second)
 		if p99 > normalWait || n.remoteCount != 0 || n.batchedCount != len(n.waits) {
-			t.Errorf("siteCount=%d: p99=%s remoteCount=%d, expected each transaction once, in its site", siteCount, p99, n.remoteCount)
+			t.Errorf("siteCount=%d: p99=%s remoteCount=%d, expected each transaction once, in its site",
+				siteCount, p99, n.remoteCount)
 		}
 	}
 }

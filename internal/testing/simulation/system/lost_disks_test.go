@@ -167,7 +167,10 @@ func TestSealingResumesAfterMoreThanFNodesAbstain(t *testing.T) {
 	runDiskScenarios(t, func(s diskScenario) {
 		s.client = startClient(s.run, 5*time.Second)
 		s.runFor(2 * time.Second)
-		endStall := s.dropMessages(pickOne(s.random, sealVoteType, new(protocol.ApprovalSums).Spec().Type, new(protocol.SignedResult).Spec().Type))
+		endStall := s.dropMessages(
+			pickOne(s.random, sealVoteType, new(protocol.ApprovalSums).Spec().Type,
+				new(protocol.SignedResult).Spec().Type),
+		)
 		s.runFor(2 * time.Second)
 		lost := pickOne(s.random, s.drawLostNodes(), s.listMembers(peer.Consensus))
 		for _, m := range lost {

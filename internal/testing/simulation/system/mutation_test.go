@@ -118,7 +118,8 @@ func TestSeedsWithSnapshots(t *testing.T) {
 
 // TestMissingHandoverIsCaught lets an epoch end before any executor has archived it.
 func TestMissingHandoverIsCaught(t *testing.T) {
-	overlay := writeOverlay(t, plantedBug{file: "role/executor/pipeline.go", original: " && e.primary.RequestDurability(endHeight-1)"})
+	overlay := writeOverlay(t,
+		plantedBug{file: "role/executor/pipeline.go", original: " && e.primary.RequestDurability(endHeight-1)"})
 	output, _ := runWithFakeCrypto(t, "-overlay="+overlay, "-run=TestEpochSeeds", "-seed-count=1000", "-stop-at=liveness: ")
 	if !strings.Contains(output, "liveness: ") {
 		t.Fatalf("no seed reported a stall:\n%s", output)

@@ -23,7 +23,8 @@ func (c *client) readValue() {
 	}
 	source.Env().Post(func() {
 		_, values, err := source.role.(*gateway.Gateway).ReadValues([]state.Key{key}, &height)
-		if errors.Is(err, gateway.ErrNotReady) || errors.Is(err, gateway.ErrNotSealed) || errors.Is(err, replica.ErrIndexLagging) {
+		if errors.Is(err, gateway.ErrNotReady) || errors.Is(err, gateway.ErrNotSealed) ||
+			errors.Is(err, replica.ErrIndexLagging) {
 			return
 		}
 		if errors.Is(err, replica.ErrIncomplete) || errors.Is(err, replica.ErrNotRetained) {

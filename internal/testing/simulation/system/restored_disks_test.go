@@ -98,7 +98,8 @@ func TestProcedureKeepsTheSealThatOnlyAClientHolds(t *testing.T) {
 	runDiskScenarios(t, func(s diskScenario) {
 		s.client = startClient(s.run, 6*time.Second)
 		s.runFor(2 * time.Second)
-		members, intactCount := s.shuffleMembers(peer.Consensus), s.random.IntN(s.committee.GetFaultBound(peer.Consensus)+1)
+		members := s.shuffleMembers(peer.Consensus)
+		intactCount := s.random.IntN(s.committee.GetFaultBound(peer.Consensus) + 1)
 		crashMembers(members[:intactCount])
 		s.waitForSeals(1 + s.random.Uint64N(8))
 		deliverBlocks := func() {}
@@ -204,7 +205,9 @@ func TestLateJoinerDoesNotCountAgainstF(t *testing.T) {
 		s.client = startClient(s.run, 6*time.Second)
 		s.runFor(2 * time.Second)
 		members := s.listMembers(peer.Consensus)
-		change := &protocol.Change{Version: protocol.Version, GenesisHash: s.committee.GenesisHash, Epoch: 1, ClusterSize: 3}
+		change := &protocol.Change{
+			Version: protocol.Version, GenesisHash: s.committee.GenesisHash, Epoch: 1, ClusterSize: 3,
+		}
 		change.Leaving = append(change.Leaving, members[0].identity.NodeKey.Public())
 		change.Entries = append(change.Entries, s.addJoiningMember(peer.Consensus))
 		for _, share := range s.dealShares(len(members)) {

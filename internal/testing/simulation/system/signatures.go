@@ -37,7 +37,9 @@ func (c *checker) checkSignatures(signer peer.ID, epoch uint64, message node.Mes
 			if vote.Kind == simplex.Notarize {
 				kind = "notarize vote"
 			}
-			slot := signingSlot{signer: signer, kind: fmt.Sprintf("%s of epoch %d", kind, epoch), number: uint64(vote.View)}
+			slot := signingSlot{
+				signer: signer, kind: fmt.Sprintf("%s of epoch %d", kind, epoch), number: uint64(vote.View),
+			}
 			c.recordSignature(slot, vote.BlockID)
 		}
 	case *protocol.SignedResult:
