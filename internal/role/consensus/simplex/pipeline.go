@@ -58,6 +58,11 @@ func (v *viewTable) checkJustification(proposal *pendingProposal) (justified boo
 	return true, 0
 }
 
+// hasNullified reports whether this node has cast Nullify in the view of proposal.
+func (v *viewTable) hasNullified(proposal *pendingProposal) bool {
+	return v.hasCast(Ballot{Kind: Nullify, View: proposal.Header.View})
+}
+
 // isFailing reports whether view, which is not below the current one, will probably be nullified.
 func (v *viewTable) isFailing(view protocol.View) bool {
 	r := v.rounds[view]

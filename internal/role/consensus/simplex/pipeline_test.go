@@ -47,6 +47,24 @@ func TestVotesAndProposalsFollowTheOwnVoteForTheParent(t *testing.T) {
 	require.Equal(t, ballot.BlockID, f.engine.Chain.GetTipID())
 }
 
+func TestLeaderExtendsAViewThatItNullifiedOnlyAfterTheNotarization(t *testing.T) {
+	f := newFixture(t)
+	first := f.makeProposal(f.engine.Chain.GetTip())
+	second := f.makeOptimisticProposal(first, 2)
+	second.Block.Payload.Batches = []protocol.BatchHeader{{TransactionCount: 1}}
+	second.Block.Header.PayloadHash = second.Block.Payload.ComputeHash()
+	f.engine.voteToNullify(2, "skipped")
+	f.sendProposal(first)
+	f.sendProposal(second)
+	f.RunFor(f.engine.pacemaker.blockInterval)
+	require.True(t, f.hasSent(Notarize, 2))
+	require.Nil(t, f.engine.views.getProposal(3))
+
+	f.sendQuorum(makeNotarizeBallot(second))
+	f.RunFor(f.engine.pacemaker.blockInterval)
+	require.False(t, f.engine.views.getProposal(3).isOptimistic)
+}
+
 func TestNoVoteFollowsAParentWithoutTheOwnVote(t *testing.T) {
 	f := newFixture(t)
 	first, sibling := f.makeProposal(f.engine.Chain.GetTip()), f.makeProposal(f.engine.Chain.GetTip())

@@ -1,6 +1,7 @@
 package simplex
 
 import (
+	"slices"
 	"time"
 
 	"github.com/remint/remint/internal/protocol"
@@ -14,6 +15,11 @@ func (e *Engine) mayPropose(p pipeline) bool {
 		return false
 	}
 	if len(p.proposals) > 0 && p.nextView > e.views.finalized.View+maxOptimisticViews {
+		return false
+	}
+	// Other nodes have probably nullified that view too, and would nullify its child as an orphan. If both were
+	// still notarized, every later view would follow them without a finalization.
+	if slices.ContainsFunc(p.proposals, e.views.hasNullified) {
 		return false
 	}
 	r := e.views.getRound(p.nextView)
