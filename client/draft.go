@@ -209,7 +209,8 @@ func (c *Client) SignAtomic(
 }
 
 // RevokeDraft consumes the nonce that account has in draft. A receipt with StatusOK proves that draft will never
-// execute. ErrNonceUsed means that draft has executed or was revoked before. sponsor may be nil.
+// execute. ErrNonceUsed means that draft or another transaction has used the nonce. If that other transaction had
+// an expiring nonce, draft can execute between its eviction and draft.Expiry. sponsor may be nil.
 func (c *Client) RevokeDraft(
 	ctx context.Context, draft *Draft, account uint64, keys []Signer, sponsor Sponsor,
 ) (*Receipt, error) {

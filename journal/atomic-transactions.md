@@ -38,3 +38,48 @@ The `small` profile with `--work 100` on 8 shared cores. Medians of 21 Go calls,
 
 One run of `carts` at 1,000 per second, about 8,500 operations, had a p99 of 265 ms. At 8,000 per second it sealed 1,388 per second and refused the
 rest, without a timeout. The default work was not measured, and there the missing speculation adds latency.
+
+Through the other clients: the `small` profile with a worker for each executor and the default work. **The machine was loaded**, with a load average
+of about 290 on 32 shared cores, so compare the columns and not the absolute times. Medians of 21 SDK calls and 11 wallet commands, in ms.
+A plain purchase takes 118 in the SDK and 150 in the wallet, whose every command also starts a process.
+
+| Call | 1 operation | 16 operations |
+|---|---|---|
+| `createDraft` | 0.5 | 0.7 |
+| `signAtomic` | 9.7 | 10.4 |
+| `parseDraft`, `signDraft` and `completeDraft` | 8.8 | 9.4 |
+| `submitTransaction` | 113 | 132 |
+| `getTransaction`, with all proofs and a known seal | 4.9 | 7.1 |
+| `revokeTransaction` | 129 | 120 |
+| `wallet buy-drop --draft`, once for each operation | 46 | 836 |
+| `wallet show-draft` | 45 | 50 |
+| `wallet sign-draft` | 52 | 52 |
+| `wallet submit-draft` | 135 | 158 |
+| `wallet lookup` | 61 | 64 |
+| `wallet revoke-draft` | 111 | 113 |
+
+`add_limited_key` and `set_threshold` are always alone. They took 115 and 111 in the SDK, and 139 and 140 in the wallet.
+
+## A second reading
+
+Each of these defects has a test that failed before its fix.
+
+| Defect | Fix |
+|---|---|
+| The index of keys ignored steps, so a key that an atomic transaction added opened a second account. An account with a threshold has no other way to add one. | Index the steps |
+| A cart of over 4 operations exceeded its account's debt limit, so it starved while others drained the common credit (I14). | One unit of credit starts a transaction, which then pays in full. One fee can now invalidate 19 slots of an account instead of 4, still within the limit of its address. |
+| Only the first party and the sponsor spent credit. A second party with one nonce had all of 62 transactions ordered, of which one paid. | Every party spends credit |
+| Steps that fund each other are in no declared chain. A verifier ran them on guesses: 248 runs for 128 fees. | Once it has wasted runs, it runs steps in order: at most 144 |
+
+Executors still hedge such chains, which took 2.2 runs for each operation and 23 rounds for 16 chunks.
+
+These were only reasoned about, and the manual names them:
+
+- **A draft's author can choose a nonce that the signer has used as an expiring one.** The revocation is then skipped, and the draft becomes valid
+  after the eviction. The clients used to report that it had executed or was revoked. A `revoke` that makes such a nonce permanent would need a third
+  outcome, because it cannot tell whether the draft used it. Permanent nonces in a reserved range would cost a leaf for each swap, and exclude order numbers.
+- **A chain of 4 steps is congested after one fee,** and a congested skip returns its credit. A fee thus buys up to 127 free slots instead of 31.
+- **An old client cannot decode an extended keyring,** although new data should go under new keys. With a second key, it would instead
+  report a replaced recovery key as current. A mere `set_recovery` thus makes its `findAccount` fail, so the changelog upgrades clients before the rules.
+
+The SDK and wallet of `ccfd265` reported carts, a failed cart and a swap as `unknown` in lookups, histories and streams, and continued.

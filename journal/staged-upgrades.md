@@ -37,3 +37,15 @@ shorten that, and is not built.
 
 The second binary of those runs has the next two version numbers, and the same messages and contract. The old one refuses its connections, its jobs and its
 epoch as it would refuse a real release's. A conversion of stored formats would add its own time.
+
+## The first real upgrade
+
+Release `ccfd265` was upgraded on one loaded machine, with a load average of 40 to 160 on 32 cores, `--work 500` and the old binary's load generator.
+
+| Procedure | Processes | Offered | Sealed | Longest seal gap | Longest wait |
+|---|---|---|---|---|---|
+| `bench/upgrade.sh`: protocol and rules in one change | 25 | 600 tx/s | All 24,000 | 1.9 s | 3.1 s |
+| The changelog's two changes, with workers | 29 | 800 tx/s | All 48,000 | 0.9 s | 1.2 s |
+
+Both ledgers passed an audit. In the second run, `remint check` found no violation, and an old wallet's event stream had no gap or repeat.
+A ledger, a receipt and a wallet key that a build of `198a0f1` wrote also opened, and that ledger then activated rules version 4.

@@ -247,7 +247,8 @@ export class Client {
 
   /**
    * Consumes the nonce with which account signs target, for one fee, so that target can no longer execute.
-   * NonceUsedError means that target or an earlier revocation came first.
+   * NonceUsedError means that target or another transaction came first. If that other transaction had an expiring
+   * nonce, target can execute between its eviction and target.expiryMs.
    */
   async revokeTransaction(
     target: Draft | Transaction,
