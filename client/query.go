@@ -125,6 +125,8 @@ type Query struct {
 	id, subID uint64
 	reference string
 	height    queryHeight
+	// provenTimeMs is the block time of a fixed height, or 0 if that is not known.
+	provenTimeMs uint64
 }
 
 // queryHeight is a sealed height. Its zero value is the latest one.
@@ -246,7 +248,8 @@ func (q Query) setValue(genesis *Genesis, values [][]byte, answer *Answer) error
 		answer.Account = &Account{Balance: account.Balance, PublicKey: account.PublicKey}
 		return err
 	case q.kind == queryKeys:
-		keys, err := market.DecodeAccountKeys(values[0], values[1], uint64(max(answer.sealedTime.UnixMilli(), 0)))
+		timeMs := max(uint64(max(answer.sealedTime.UnixMilli(), 0)), q.provenTimeMs)
+		keys, err := market.DecodeAccountKeys(values[0], values[1], timeMs)
 		answer.Keys = &keys
 		return err
 	case q.kind == queryKeyLink:

@@ -24,6 +24,30 @@ func (c *Client) Read(ctx context.Context, query Query) (Answer, error) {
 
 // ReadAsync is Read with a callback, which runs exactly once, on any goroutine, and must not block.
 func (c *Client) ReadAsync(ctx context.Context, query Query, callback func(Answer, error)) {
+	if query.kind == queryKeys && query.height.isFixed {
+		go func() { callback(c.readPastKeys(ctx, query)) }()
+		return
+	}
+	c.startRead(ctx, query, callback)
+}
+
+// readPastKeys answers QueryKeys at a fixed height. A value proof has a later seal, so the seal of that height
+// must show whether a recorded change of the recovery key was due.
+func (c *Client) readPastKeys(ctx context.Context, query Query) (Answer, error) {
+	readKeys := func(callback func(Answer, error)) { c.startRead(ctx, query, callback) }
+	answer, err := await(readKeys)
+	if err != nil || answer.Keys == nil || !answer.Keys.HasRecoveryChange() {
+		return answer, err
+	}
+	seal, err := c.GetSeal(ctx, answer.Height)
+	if err != nil {
+		return Answer{}, fmt.Errorf("get the time of height %d for a change of the recovery key: %w", answer.Height, err)
+	}
+	query.provenTimeMs = seal.Header.TimeMs
+	return await(readKeys)
+}
+
+func (c *Client) startRead(ctx context.Context, query Query, callback func(Answer, error)) {
 	r := &read{call: call[Answer]{client: c, ctx: ctx, callback: callback}, query: query, minHeight: c.SealedHeight()}
 	r.enqueue = func(g *gateway) { g.reads.add(r) }
 	r.start(1)

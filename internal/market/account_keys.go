@@ -17,6 +17,9 @@ type AccountKeys struct {
 	Recovery *Recovery `json:"recovery"`
 }
 
+// HasRecoveryChange reports whether k would differ at a later time although its records are the same.
+func (k *AccountKeys) HasRecoveryChange() bool { return k.Recovery != nil && k.Recovery.Change != nil }
+
 // LimitedKey is a key that signs alone, within its limits.
 type LimitedKey struct {
 	Key protocol.AccountKey `json:"key"`

@@ -332,11 +332,14 @@ export class Client {
     return this.readValue(queryAccount(account), options);
   }
 
-  async getKeys(account: Uint64, options?: ReadOptions): Promise<Answer<AccountKeys | null>> {
-    const answer = await this.readValue(queryKeys(account), options);
-    // A later seal does not show the time of the answer's height.
-    if (answer.seal.height !== answer.height) return answer;
-    return { ...answer, value: applyRecoveryChange(answer.value, answer.seal.timeMs) };
+  async getKeys(account: Uint64, options: ReadOptions = {}): Promise<Answer<AccountKeys | null>> {
+    return this.runRead(options, async (deadline, height) => {
+      const answer = await this.session.readValue(deadline, queryKeys(account), height);
+      if (!answer.value?.recovery?.change) return answer;
+      // A later seal does not show the time of the answer's height.
+      const seal = answer.seal.height === answer.height ? answer.seal : await this.fetchSeal(deadline, answer.height);
+      return { ...answer, value: applyRecoveryChange(answer.value, seal.timeMs) };
+    });
   }
 
   /** Returns the account to which publicKey is linked and for which it can still sign, or null. Both are proven. */

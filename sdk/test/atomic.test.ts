@@ -215,6 +215,11 @@ test("the removal of a recovery key waits for its delay", async () => {
   await explorer.openRoute("account/15", "Next recovery key");
   const shortDueTimeMs = await requestRemoval(16, 1);
   while ((await client.getStatus()).seal.timeMs < shortDueTimeMs) await setTimeout(100);
-  assert.equal((await client.getKeys(16)).value?.recovery, null);
+  const { value, height } = await client.getKeys(16);
+  assert.equal(value?.recovery, null);
+  // The proof of a past value has a later seal.
+  await submitOperation(client, 16, { op: "transfer", to: 15, amount: 1 });
+  assert.equal((await client.getKeys(16, { height })).value?.recovery, null);
+  assert.equal((await client.getKeys(15, { height })).value?.recovery?.key, key);
   assert.deepEqual(explorer.errors, []);
 });

@@ -44,7 +44,7 @@ func (Storefront) AppendQueryKeys(keys []state.Key, query *remintv1.Query) []sta
 
 // DecodeAnswer implements gateway.Storefront.
 func (Storefront) DecodeAnswer(
-	query *remintv1.Query, records [][]byte, parameters *protocol.Parameters,
+	query *remintv1.Query, records [][]byte, parameters *protocol.Parameters, getTimeMs func() uint64,
 ) (*remintv1.Answer, error) {
 	answer, value := &remintv1.Answer{}, records[0]
 	if nonce := query.GetNonce(); nonce != nil {
@@ -66,6 +66,9 @@ func (Storefront) DecodeAnswer(
 		return answer, err
 	case *remintv1.Query_Keys:
 		keys, err := market.DecodeAccountKeys(value, records[1], 0)
+		if keys.HasRecoveryChange() {
+			keys, err = market.DecodeAccountKeys(value, records[1], getTimeMs())
+		}
 		answer.Value = &remintv1.Answer_Keys{Keys: convertAccountKeys(keys)}
 		return answer, err
 	case *remintv1.Query_KeyLink:

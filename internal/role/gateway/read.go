@@ -64,6 +64,19 @@ func (g *Gateway) ReadValues(keys []state.Key, requestedHeight *uint64) (height 
 	return height, values, nil
 }
 
+// getBlockTimeMs returns the time of a sealed height. Only the latest one needs no history.
+func (g *Gateway) getBlockTimeMs(height uint64) (uint64, error) {
+	latest := g.replica.GetSeal().Header
+	if latest.Height == height {
+		return latest.TimeMs, nil
+	}
+	head, err := g.replica.GetHead(height)
+	if err != nil {
+		return 0, err
+	}
+	return head.Block.Header.TimeMs, nil
+}
+
 // LatestProof is the latest seal with a state proof against it, or nil for none.
 type LatestProof struct {
 	Seal       protocol.Seal

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -21,22 +22,20 @@ func (s *service) Read(ctx context.Context, request *connect.Request[remintv1.Re
 	if err != nil {
 		return nil, err
 	}
-	response := &remintv1.ReadResponse{Answers: make([]*remintv1.Answer, len(queries))}
-	var values []ProvenValue
+	response := &remintv1.ReadResponse{}
 	class := stateWork
 	if request.Msg.Height != nil {
 		class = s.selectWorkClass(*request.Msg.Height + 1)
 	}
-	err = s.runWork(ctx, client, class, func() (err error) {
-		response.Height, values, err = s.gateway.ReadValues(keys, request.Msg.Height)
+	err = s.runWork(ctx, client, class, func() error {
+		height, values, err := s.gateway.ReadValues(keys, request.Msg.Height)
+		if err != nil {
+			return err
+		}
+		response.Height = height
+		response.Answers, err = s.makeAnswers(queries, keys, keyCounts, height, values)
 		return err
 	})
-	for index := 0; err == nil && index < len(queries); index++ {
-		response.Answers[index], err = s.makeAnswer(queries[index], values[:keyCounts[index]])
-		if values = values[keyCounts[index]:]; err != nil {
-			err = s.gateway.reportInvalidRecord(keys[len(keys)-len(values)-keyCounts[index]], err)
-		}
-	}
 	if err != nil {
 		return nil, ConvertError(err)
 	}
@@ -83,16 +82,29 @@ func (s *service) listKeys(queries []*remintv1.Query) (keys []state.Key, keyCoun
 	return keys, keyCounts, nil
 }
 
-// makeAnswer decodes values, those of the keys of query, and attaches their proofs.
-func (s *service) makeAnswer(query *remintv1.Query, values []ProvenValue) (*remintv1.Answer, error) {
-	records, proofs := make([][]byte, len(values)), make([][]byte, len(values))
-	for index, value := range values {
-		records[index], proofs[index] = value.Value, value.Proof
+// makeAnswers decodes values, those of the results of listKeys at height, and attaches their proofs.
+func (s *service) makeAnswers(
+	queries []*remintv1.Query, keys []state.Key, keyCounts []int, height uint64, values []ProvenValue,
+) ([]*remintv1.Answer, error) {
+	g := s.gateway
+	var timeErr error
+	getTimeMs := sync.OnceValue(func() (timeMs uint64) {
+		timeMs, timeErr = g.getBlockTimeMs(height)
+		return timeMs
+	})
+	answers := make([]*remintv1.Answer, len(queries))
+	for queryIndex, keyCount := range keyCounts {
+		records, proofs := make([][]byte, keyCount), make([][]byte, keyCount)
+		for index, value := range values[:keyCount] {
+			records[index], proofs[index] = value.Value, value.Proof
+		}
+		answer, err := g.storefront.DecodeAnswer(queries[queryIndex], records, &g.committee.Parameters, getTimeMs)
+		if err != nil {
+			return nil, g.reportInvalidRecord(keys[0], err)
+		}
+		answer.Proofs = proofs
+		answers[queryIndex] = answer
+		keys, values = keys[keyCount:], values[keyCount:]
 	}
-	answer, err := s.gateway.storefront.DecodeAnswer(query, records, &s.gateway.committee.Parameters)
-	if err != nil {
-		return nil, err
-	}
-	answer.Proofs = proofs
-	return answer, nil
+	return answers, timeErr
 }

@@ -16,8 +16,11 @@ type Storefront interface {
 	// AppendQueryKeys appends the state keys of query in the order of its proofs, or none if it is malformed.
 	AppendQueryKeys(keys []state.Key, query *remintv1.Query) []state.Key
 	// DecodeAnswer decodes records, the values of the keys of query. An error means that a record is corrupt.
-	// parameters are those of the genesis.
-	DecodeAnswer(query *remintv1.Query, records [][]byte, parameters *protocol.Parameters) (*remintv1.Answer, error)
+	// parameters are those of the genesis. getTimeMs returns the block time of the records' height. It may read
+	// the history, so it is called only if the answer depends on that time.
+	DecodeAnswer(
+		query *remintv1.Query, records [][]byte, parameters *protocol.Parameters, getTimeMs func() uint64,
+	) (*remintv1.Answer, error)
 	// OpenIndex starts to index the blocks of ledger. committee is that of epoch 0.
 	OpenIndex(env node.Env, ledger *replica.Replica, committee *protocol.Committee) (Index, error)
 }
