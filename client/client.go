@@ -69,7 +69,9 @@ type Config struct {
 	ConfirmationTimeout time.Duration
 	// OverloadTimeout is how long after its start a submission is retried while gateways refuse it as
 	// overloaded. The default is 30 s, and a negative value returns the first confirmed refusal. The refusal
-	// is also returned if the context's deadline leaves no time for another attempt.
+	// is also returned if the context's deadline leaves no time for another attempt. All this applies only to the
+	// first submission of a transaction that this process signed with a new nonce. Any other is retried until
+	// its context ends, because an earlier copy may be on its way to a seal.
 	OverloadTimeout time.Duration
 	// RulesVersion is a version that the network is known to have activated. The default is that of the
 	// genesis file, or the result of GetRulesVersion once it has been called.

@@ -205,7 +205,7 @@ func (c *Client) SignAtomic(
 	if err := draft.Sign(keys...); err != nil {
 		return nil, err
 	}
-	return newUnsentTransaction(&draft.transaction), nil
+	return newSignedTransaction(&draft.transaction, options), nil
 }
 
 // RevokeDraft consumes the nonce that account has in draft. A receipt with StatusOK proves that draft will never

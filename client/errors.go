@@ -43,10 +43,17 @@ const (
 	refusalUnavailable = "unavailable"
 )
 
+// RefusalOutcomeUnknown is the code of a gateway that ordered a transaction and cannot look up its outcome. Submit
+// always retries it, so it is never that of a RefusalError.
+const RefusalOutcomeUnknown = "outcome_unknown"
+
 // RefusalError is the unproven answer of two overloaded gateways, or of all reachable ones, that
 // they did not order a transaction. If only one of several gateways is reachable, its permanent
 // refusal is returned after Config.ConfirmationTimeout, and RefusalOverloaded is returned after
 // Config.OverloadTimeout. A Client with MaxPendingCalls also returns it.
+//
+// A dishonest gateway can refuse a transaction and order it until its expiry. After a RefusalError, submit
+// the same Transaction again, and do not sign its operation with another nonce.
 type RefusalError struct {
 	// Code is RefusalOverloaded, RefusalRateLimited or the name of a skip code.
 	Code string
@@ -55,7 +62,8 @@ type RefusalError struct {
 }
 
 func (e *RefusalError) Error() string {
-	return fmt.Sprintf("refused without proof, with code %q and retry delay %s", e.Code, e.RetryDelay)
+	return fmt.Sprintf("refused without proof, with code %q and retry delay %s, so the outcome is open",
+		e.Code, e.RetryDelay)
 }
 
 // IsTemporary reports whether the refusal is due to load and not to the transaction.

@@ -48,7 +48,15 @@ func signUntil(t testing.TB, c *client.Client, account uint64, operation client.
 
 func signOperation(t testing.TB, c *client.Client, account uint64, operation client.Operation) *client.Transaction {
 	t.Helper()
-	return signUntil(t, c, account, operation, time.Now().Add(time.Hour))
+	key, err := c.DeriveDevelopmentKey(account)
+	if err != nil {
+		t.Fatal(err)
+	}
+	transaction, err := c.SignWithExpiry(account, key, operation, time.Now().Add(time.Hour))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return transaction
 }
 
 func submitExpecting(t *testing.T, c *client.Client, transaction *client.Transaction, status client.Status, code string) *client.Receipt {

@@ -127,3 +127,18 @@ func TestRefusedCopyIsNotReplacedWhileAnotherIsOpen(t *testing.T) {
 		t.Fatalf("attemptCount=%d after the open copy failed, expected 2", f.attemptCount)
 	}
 }
+
+// A hedge or a retry on another goroutine can run between the decision and the callback.
+func TestNoCopyFollowsAConclusiveRefusal(t *testing.T) {
+	f := newHedgeFixture(t, 0)
+	s := f.newSubmission()
+	s.enqueue, s.openCopyCount, s.overloaded = s.sendCopy, 0, 0b11
+	s.temporaryRefusal = &RefusalError{Code: RefusalOverloaded}
+	if s.decideRefusal() == nil {
+		t.Fatal("decideRefusal = nil, expected the refusal of two gateways")
+	}
+	s.hedge()
+	if s.openCopyCount != 0 {
+		t.Fatalf("openCopyCount=%d after the decision, expected 0", s.openCopyCount)
+	}
+}

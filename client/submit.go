@@ -23,6 +23,7 @@ const minAttemptTime = 3 * time.Second
 // A Receipt with StatusSkipped means that a copy was skipped and that the transaction had not
 // executed at a later sealed height. Congested skips and skipped duplicates are retried instead.
 // The errors are *RefusalError, ErrExpired, ErrNonceUsed, ErrNonceEvicted, ErrClosed and that of ctx.
+// Only ErrExpired proves that transaction will never execute.
 func (c *Client) Submit(ctx context.Context, transaction *Transaction) (*Receipt, error) {
 	return await(func(callback func(*Receipt, error)) { c.SubmitAsync(ctx, transaction, 1, callback) })
 }
@@ -38,10 +39,7 @@ func (c *Client) SubmitAsync(ctx context.Context, transaction *Transaction, copy
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && deadline.Add(-minAttemptTime).Before(s.overloadDeadline) {
 		s.overloadDeadline = deadline.Add(-minAttemptTime)
 	}
-	s.enqueue = func(g *gateway) {
-		s.openCopyCount++
-		g.submissions.add(s)
-	}
+	s.enqueue, s.retriesTemporaryRefusals = s.sendCopy, s.isResubmission
 	s.start(max(copyCount, 1))
 }
 
@@ -53,7 +51,7 @@ type submission struct {
 	startHeight uint64
 	// overloadDeadline is the time until which RefusalOverloaded is retried.
 	overloadDeadline time.Time
-	// isResubmission is set if the transaction may have executed before the call.
+	// isResubmission is set if the transaction, or another with its nonce, may have been ordered before the call.
 	isResubmission bool
 	// isExecuted is set with the first receipt of an execution, and isSearching once searchReceipt has begun.
 	isExecuted, isSearching atomic.Bool
@@ -70,11 +68,34 @@ type submission struct {
 	// isInDoubt is set once a copy may have been ordered without an answer. A refusal would then
 	// mislead the caller, so the submission continues until it has an outcome.
 	isInDoubt bool
+	// retriesTemporaryRefusals is set for a resubmission, and once a copy has had a receipt or a permanent refusal,
+	// however stale. Such a copy may execute, and a gateway that refuses for its load has not looked for it.
+	retriesTemporaryRefusals bool
+	// isRefused is set with the decision to report a refusal, which no further copy may follow.
+	isRefused bool
 	// isHedged is set once a copy has been overdue.
 	isHedged bool
 }
 
+// sendCopy requires mutex.
+func (s *submission) sendCopy(g *gateway) {
+	if !s.isRefused {
+		s.openCopyCount++
+		g.submissions.add(s)
+	}
+}
+
+// recordPossibleOrdering must precede the handling of an answer that may come from a gateway that ordered its copy.
+func (s *submission) recordPossibleOrdering() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.retriesTemporaryRefusals = true
+}
+
 func (s *submission) handleReceipt(g *gateway, receipt *Receipt) {
+	if receipt.Status == StatusSkipped {
+		s.recordPossibleOrdering()
+	}
 	switch reason := receipt.reason; {
 	case reason.IsCausedByPosition():
 		s.mutex.Lock()
@@ -184,7 +205,8 @@ func (s *submission) continueAfter(g *gateway, failure error, minDelay time.Dura
 		return
 	}
 	decide := func() {
-		if refusal := s.findConclusiveRefusal(); refusal != nil {
+		refusal := s.decideRefusal()
+		if refusal != nil {
 			s.fail(refusal)
 		}
 		s.retry(g, failure, minDelay)
@@ -192,8 +214,8 @@ func (s *submission) continueAfter(g *gateway, failure error, minDelay time.Dura
 	refusal, isRefusal := errors.AsType[*RefusalError](failure)
 	mayBeExpired := s.client.Now().After(s.transaction.Expiry()) || isRefusal && refusal.Code == protocol.CodeExpired.String()
 	// A refusal says nothing about the copies of an earlier call.
-	mayHaveExecuted := isRefusal && s.isResubmission
-	if s.isDone.Load() || !mayBeExpired && !mayHaveExecuted {
+	mayBeNonceUsed := isRefusal && (s.isResubmission || refusal.Code == protocol.CodeNonceUsed.String())
+	if s.isDone.Load() || !mayBeExpired && !mayBeNonceUsed {
 		decide()
 		return
 	}
@@ -205,12 +227,19 @@ func (s *submission) continueAfter(g *gateway, failure error, minDelay time.Dura
 	})
 }
 
-// findConclusiveRefusal returns the refusal that ends the submission, or nil. The gateway behind a
-// permanent refusal may have ordered the transaction, and an overloaded or unreachable gateway says
-// nothing about that. So only further permanent refusals confirm it.
-func (s *submission) findConclusiveRefusal() *RefusalError {
+// decideRefusal returns the refusal that ends the submission, or nil. After the former, no copy is sent.
+func (s *submission) decideRefusal() *RefusalError {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	refusal := s.findConclusiveRefusal()
+	s.isRefused = s.isRefused || refusal != nil
+	return refusal
+}
+
+// findConclusiveRefusal requires mutex. The gateway behind a permanent refusal may have ordered the
+// transaction, and an overloaded or unreachable gateway says nothing about that. So only further
+// permanent refusals confirm it.
+func (s *submission) findConclusiveRefusal() *RefusalError {
 	gatewayCount := len(s.client.gateways)
 	switch {
 	case s.isInDoubt || s.openCopyCount > 0:
@@ -220,6 +249,7 @@ func (s *submission) findConclusiveRefusal() *RefusalError {
 		if isUnanimous && (isConfirmed || time.Now().After(s.confirmationDeadline)) {
 			return s.permanentRefusal
 		}
+	case s.retriesTemporaryRefusals:
 	case s.temporaryRefusal != nil && s.temporaryRefusal.Code == RefusalOverloaded && time.Now().Before(s.overloadDeadline):
 	case s.overloaded.count() >= conclusiveRefusalCount || (s.overloaded|s.unreachable).count() == gatewayCount:
 		return s.temporaryRefusal

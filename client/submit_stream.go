@@ -23,6 +23,8 @@ type submitStream struct {
 	// pending is indexed like the request. An answered submission is nil.
 	pending []*submission
 	ageErr  error
+	// hasResponse is set with the first message. From then on, the gateway may have ordered every copy.
+	hasResponse bool
 }
 
 func (g *gateway) sendSubmissions(submissions []*submission) {
@@ -40,8 +42,8 @@ func (g *gateway) sendSubmissions(submissions []*submission) {
 		return
 	}
 	var networkErr *net.OpError
-	isUnsent := errors.As(err, &networkErr) && networkErr.Op == "dial"
-	isOverloaded := connect.CodeOf(err) == connect.CodeResourceExhausted && connect.IsWireError(err)
+	isUnsent := !stream.hasResponse && errors.As(err, &networkErr) && networkErr.Op == "dial"
+	isOverloaded := !stream.hasResponse && connect.CodeOf(err) == connect.CodeResourceExhausted && connect.IsWireError(err)
 	if connection.ctx.Err() != nil && !errors.Is(err, ErrInvalidProof) {
 		err = context.Cause(connection.ctx)
 	}
@@ -71,6 +73,7 @@ func (s *submitStream) run() error {
 	}
 	defer responses.Close()
 	for s.receive(responses.Receive) {
+		s.hasResponse = true
 		recordLatency(true)
 		s.connection.stalls.recordMessage(responses.Msg().GetProgress().GetHeight())
 		if err := s.handleUpdates(responses.Msg()); err != nil {
@@ -125,6 +128,8 @@ func (s *submitStream) handleUpdates(response *remintv1.SubmitResponse) error {
 func (s *submitStream) handleRefusal(submission *submission, progress *remintv1.Progress, refusal *RefusalError) {
 	var failure error
 	switch c := s.connection.client; {
+	case refusal.Code == RefusalOutcomeUnknown:
+		failure = errors.New("ordered a copy, and cannot look up the outcome")
 	case refusal.Code == refusalUnavailable:
 		failure = refusal
 	case progress == nil:
@@ -135,6 +140,7 @@ func (s *submitStream) handleRefusal(submission *submission, progress *remintv1.
 			failure = nil
 		}
 	default:
+		submission.recordPossibleOrdering()
 		// The verdict is kept, so that the refusals of a stale gateway wait for only one time proof.
 		if s.ageErr == nil {
 			s.ageErr = c.checkProgress(c.ctx, progress, 0)
@@ -142,7 +148,8 @@ func (s *submitStream) handleRefusal(submission *submission, progress *remintv1.
 		failure = cmp.Or(s.ageErr, c.checkHeight(progress.GetHeight(), submission.startHeight))
 	}
 	if failure != nil {
-		submission.handleFailure(s.connection.gateway, s.connection.recordFailure(failure), false, refusal.RetryDelay)
+		mayBeOrdered := refusal.Code == RefusalOutcomeUnknown
+		submission.handleFailure(s.connection.gateway, s.connection.recordFailure(failure), mayBeOrdered, refusal.RetryDelay)
 		return
 	}
 	submission.handleRefusal(s.connection.gateway, refusal)

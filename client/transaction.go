@@ -58,7 +58,8 @@ type Transaction struct {
 	id                       Hash
 	account, nonce, expiryMs uint64
 	hasExpiringNonce         bool
-	// isUnsent holds from signing until the first submission. Any other Transaction may have executed already.
+	// isUnsent holds from signing with a new nonce until the first submission. Any other Transaction, or another
+	// with its nonce, may have been ordered already.
 	isUnsent atomic.Bool
 }
 
@@ -179,13 +180,13 @@ func (c *Client) signOperation(
 		return nil, err
 	}
 	unsigned.Signature = signature
-	return newUnsentTransaction(unsigned), nil
+	return newSignedTransaction(unsigned, options), nil
 }
 
-func newUnsentTransaction(signed *protocol.Transaction) *Transaction {
+func newSignedTransaction(signed *protocol.Transaction, options SignOptions) *Transaction {
 	raw := protocol.RawTransaction(wire.Encode(signed))
 	transaction := newTransaction(raw, &protocol.CheckedTransaction{Transaction: *signed, ID: raw.ComputeID()})
-	transaction.isUnsent.Store(true)
+	transaction.isUnsent.Store(options.Nonce == nil)
 	return transaction
 }
 

@@ -129,6 +129,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [connection-memory](connection-memory.md) | Share 4 GiB between the state cache and the connections | |
 | [client-freshness](client-freshness.md) | Bound the time by seals, and leave gateways that report a stale height | A fast clock: [time-proofs](time-proofs.md) |
 | [time-proofs](time-proofs.md) | Sign batches of challenges and the time with the seal key | |
+| [refusals](refusals.md) | Report overload only if no answer and no earlier call admits an ordered copy | |
 | [sdk](sdk.md) | Prove each refusal, and derive cursors from receipts | |
 | [drafts](drafts.md) | Build drafts from the wallet's commands, and make sponsors opt in to them | |
 | [explorer-resilience](explorer-resilience.md) | Keep the explorer's pages working through stalls | |

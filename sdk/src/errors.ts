@@ -67,7 +67,7 @@ export class RefusalError extends RemintError {
     readonly height: bigint,
     reason: string,
   ) {
-    super(`transaction refused with code ${code} at height ${height}: ${reason}`);
+    super(`transaction refused with code ${code} at height ${height}: ${reason}. It may still execute if that changes`);
   }
 }
 

@@ -344,11 +344,12 @@ func (x *SealedOutcome) GetAllocated() uint64 {
 	return 0
 }
 
-// Refusal is an unproven answer: this gateway did not order the transaction.
+// Refusal is an unproven answer: this gateway did not order this copy of the transaction. The exception is
+// outcome_unknown: it did, and it lacks the history to look up the outcome.
 type Refusal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// overloaded, rate_limited or unavailable, which come with retry_delay_ms; or the skip code that
-	// the transaction would have in the latest sealed state.
+	// overloaded, rate_limited, unavailable or outcome_unknown, which come with retry_delay_ms; or the skip
+	// code that the transaction would have in the latest sealed state.
 	Code          string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	RetryDelayMs  uint32 `protobuf:"varint,2,opt,name=retry_delay_ms,json=retryDelayMs,proto3" json:"retry_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -96,7 +96,7 @@ func (f *proofFinder) findFirstAnswer(id protocol.Hash) *Update {
 			}
 		}
 	}
-	return convertLookup(update, err)
+	return convertLookup(update, err, RefusalUnavailable)
 }
 
 // findRecentAnswer is findFirstAnswer for a pending transaction. It omits the external archive, whose
@@ -106,15 +106,17 @@ func (f *proofFinder) findRecentAnswer(id protocol.Hash) *Update {
 	if f.isLocal = true; f.gateway.replica.IsRemote(1) {
 		baseHeight = f.gateway.replica.GetFirstHeight() - 1
 	}
-	return convertLookup(f.findReceipt(id, baseHeight))
+	update, err := f.findReceipt(id, baseHeight)
+	return convertLookup(update, err, RefusalOutcomeUnknown)
 }
 
-func convertLookup(update Update, err error) *Update {
+// convertLookup returns the answer for a result of findReceipt, which is refusal if the lookup failed.
+func convertLookup(update Update, err error, refusal string) *Update {
 	if errors.Is(err, ErrNotFound) {
 		return nil
 	}
 	if err != nil {
-		return &Update{Refusal: RefusalUnavailable, RetryDelay: minRetryDelay}
+		return &Update{Refusal: refusal, RetryDelay: minRetryDelay}
 	}
 	return &update
 }

@@ -15,6 +15,9 @@ const (
 	RefusalOverloaded  = "overloaded"
 	RefusalRateLimited = "rate_limited"
 	RefusalUnavailable = "unavailable"
+	// RefusalOutcomeUnknown is the only refusal of a transaction that the gateway has ordered. One copy was skipped,
+	// and the gateway lacks the history to rule out that an earlier one executed.
+	RefusalOutcomeUnknown = "outcome_unknown"
 )
 
 const (

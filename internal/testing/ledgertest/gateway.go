@@ -29,6 +29,8 @@ type Faults struct {
 	RefusalCode string
 	// RefusedRequestCount, if positive, restricts RefusalCode to that many initial requests.
 	RefusedRequestCount int64
+	// OrdersRefused seals the transactions that RefusalCode refuses.
+	OrdersRefused bool
 	// RefusesLastCopy refuses the last of several transactions in a request before it answers the others.
 	RefusesLastCopy bool
 	// DropsAnswers orders transactions but never answers them.
@@ -122,6 +124,9 @@ func (g *gateway) Submit(ctx context.Context, request *connect.Request[remintv1.
 		response.Updates = append(response.Updates, &remintv1.TransactionUpdate{Index: uint32(index), Update: refusal})
 	}
 	if limit := g.faults.RefusedRequestCount; g.faults.RefusalCode != "" && (limit == 0 || g.submitCount.Add(1) <= limit) {
+		if g.faults.OrdersRefused {
+			g.ledger.Seal(transactions...)
+		}
 		return stream.Send(response)
 	}
 	if last := len(transactions) - 1; g.faults.RefusesLastCopy && last > 0 {

@@ -86,7 +86,11 @@ func (p *Players) submitRequest(ctx context.Context, r *request) {
 
 func (p *Players) submitCopy(ctx context.Context, gatewayIndex int, transaction *client.Transaction) copyResult {
 	update, err := p.requestUpdate(ctx, gatewayIndex, transaction)
-	if refusal := update.GetRefusal(); refusal != nil {
+	refusal := update.GetRefusal()
+	if refusal.GetCode() == client.RefusalOutcomeUnknown {
+		return copyResult{status: statusTimeout, code: refusal.GetCode()}
+	}
+	if refusal != nil {
 		return copyResult{status: statusRefused, code: refusal.GetCode()}
 	}
 	var receipt *client.Receipt

@@ -161,14 +161,15 @@ export const SealedOutcomeSchema: GenMessage<SealedOutcome> = /*@__PURE__*/
   messageDesc(file_remint_v1_ledger, 4);
 
 /**
- * Refusal is an unproven answer: this gateway did not order the transaction.
+ * Refusal is an unproven answer: this gateway did not order this copy of the transaction. The exception is
+ * outcome_unknown: it did, and it lacks the history to look up the outcome.
  *
  * @generated from message remint.v1.Refusal
  */
 export type Refusal = Message<"remint.v1.Refusal"> & {
   /**
-   * overloaded, rate_limited or unavailable, which come with retry_delay_ms; or the skip code that
-   * the transaction would have in the latest sealed state.
+   * overloaded, rate_limited, unavailable or outcome_unknown, which come with retry_delay_ms; or the skip
+   * code that the transaction would have in the latest sealed state.
    *
    * @generated from field: string code = 1;
    */
