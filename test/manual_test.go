@@ -12,6 +12,9 @@ import (
 	"testing"
 )
 
+// buildDirectory is not part of the repository. promise_check.sh extracts earlier releases into it.
+const buildDirectory = "../bin"
+
 var (
 	markdownLinkPattern    = regexp.MustCompile(`\]\(([^)\s:]+)\)`)
 	markdownHeadingPattern = regexp.MustCompile(`(?m)^#+ (.*)$`)
@@ -25,7 +28,7 @@ func listRepositoryFiles(t *testing.T, suffix string) (paths []string) {
 		switch {
 		case err != nil:
 			return err
-		case entry.IsDir() && (entry.Name() == "node_modules" || entry.Name() == ".git"):
+		case entry.IsDir() && (entry.Name() == "node_modules" || entry.Name() == ".git" || path == buildDirectory):
 			return fs.SkipDir
 		case strings.HasSuffix(path, suffix):
 			paths = append(paths, path)

@@ -29,7 +29,9 @@ func (p *probe) runAtomicRound(ctx context.Context, account uint64) error {
 	if err != nil {
 		return err
 	}
-	transfers, code := slices.Repeat([]client.Operation{client.Transfer(0, 1)}, 1+p.random.IntN(16)), ""
+	// An atomic transaction must fit in one chunk.
+	maxStepCount := min(16, p.ledger.Genesis().Parameters.ChunkTransactions)
+	transfers, code := slices.Repeat([]client.Operation{client.Transfer(0, 1)}, 1+p.random.IntN(maxStepCount)), ""
 	if p.random.IntN(2) == 0 {
 		transfers[len(transfers)-1].To, code = 1<<40, "unknown_recipient"
 	}
