@@ -55,7 +55,7 @@ stop_node() {
 # change_epoch EPOCH [ROLE] replaces the first node of ROLE. Without ROLE, the change is empty.
 change_epoch() {
   local epoch=$1 role=${2:-} joining=${2:-}-epoch$1 port=$((base_port + 100 + 2 * $1))
-  local proposal leaving member name approvers join_pid
+  local proposal leaving member name approvers
   mapfile -t approvers < <(list_nodes consensus)
   if [[ $role ]]; then
     leaving=$role-0
@@ -66,19 +66,14 @@ change_epoch() {
   proposal=$("$remint" membership propose --dir "net/nodes/${approvers[0]}" \
     ${role:+--leave "$member" --registration "net/nodes/$joining/registration.json"} | awk 'NR == 1 { print $2 }')
   if [[ $role ]]; then
-    # The join of a consensus node ends only after the approvals, when the node has its share.
-    "$remint" membership join --dir "net/nodes/$joining" --genesis net/genesis.json --gateway "$(jq -r '.gateways | join(",")' net/cluster.json)" &
-    join_pid=$!
+    "$remint" membership join --dir "net/nodes/$joining" --genesis net/genesis.json --gateway "$(jq -r '.gateways | join(",")' net/cluster.json)"
+    configure_storage "$joining"
+    start_node "$joining"
   fi
   log_event "approving epoch $epoch ${role:+with $joining}"
   for name in "${approvers[@]:1}"; do
     "$remint" membership approve --dir "net/nodes/$name" --proposal "$proposal"
   done
-  if [[ $role ]]; then
-    wait "$join_pid"
-    configure_storage "$joining"
-    start_node "$joining"
-  fi
   for name in $(list_nodes); do wait_until has_epoch "$name" "$epoch"; done
   if [[ $role ]]; then
     wait_until is_ready "$joining"

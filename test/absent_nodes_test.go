@@ -52,44 +52,61 @@ func TestReadinessFailsWhileFNodesAreDown(t *testing.T) {
 	n.checkPromises()
 }
 
-// approveReplacement replaces the consensus node leaving by a new one, whose `join` has returned but which does not
-// run. approvers are a quorum, whose first member proposes, and flags go to each approval.
-func (c *changingNetwork) approveReplacement(leaving string, approvers []string, flags ...string) (joining string) {
+// approveProposal approves the latest proposal on each of approvers, with flags.
+func (c *changingNetwork) approveProposal(approvers []string, flags ...string) {
 	c.Helper()
-	c.beginChange()
-	c.proposer, joining = approvers[0], c.createNode("consensus")
-	c.proposeChange("--leave", leaving)
-	join := c.startJoin(joining)
 	for _, name := range approvers {
 		_, err := c.tryOperatorCommand(name, append(c.makeStepArguments("approve", name), flags...))
 		require.NoError(c.T, err)
 	}
-	require.Zero(c.T, join.waitForExit(c.T))
-	c.waitForEpoch(approvers...)
-	c.checkBlame(networkStatus{})
-	c.killNodes(leaving)
-	c.Nodes = slices.DeleteFunc(c.Nodes, func(entry nodeEntry) bool { return entry.Name == leaving })
+}
+
+// proposeReplacement proposes a new consensus node in place of leaving. Its `join` has returned, but it does not run.
+func (c *changingNetwork) proposeReplacement(proposer, leaving string) (joining string) {
+	c.Helper()
+	c.beginChange()
+	c.proposer, joining = proposer, c.createNode("consensus")
+	c.proposeChange("--leave", leaving)
+	c.runOperatorStep("join", joining)
 	return joining
 }
 
-// replaceWhileOneNodeIsDown replaces consensus-3 and consensus-0. consensus-2 crashes before the first joiner starts,
-// and stays down throughout the second change.
+// stopLeavingNode waits until joining has entered the epoch, and then removes leaving from the network.
+func (c *changingNetwork) stopLeavingNode(leaving, joining string) {
+	c.Helper()
+	c.waitForEpoch(joining)
+	c.checkBlame(networkStatus{})
+	c.killNodes(leaving)
+	c.Nodes = slices.DeleteFunc(c.Nodes, func(entry nodeEntry) bool { return entry.Name == leaving })
+}
+
+// replaceWhileOneNodeIsDown replaces consensus-3 and consensus-0. consensus-2 crashes after a quorum has approved the
+// first change and before its joiner starts, and stays down throughout the second change.
 func (c *changingNetwork) replaceWhileOneNodeIsDown(prepareJoiner func()) {
 	c.Helper()
 	prepareJoiner()
-	first := c.approveReplacement("consensus-3", listNames("consensus", 3))
+	first := c.proposeReplacement("consensus-0", "consensus-3")
+	c.approveProposal(listNames("consensus", 3))
+	c.waitForTally("consensus-0", "new shares  3 of 4 (4 required)")
 	c.requireSealing()
 	c.killNodes("consensus-2")
-	c.waitForStatus("the stall names both nodes", func(status networkStatus) bool {
-		return len(status.Stalls) > 0 && status.Stalls[0].Stage == "ordering" && len(status.Stalls[0].Missing) == 2
-	})
+	c.requireSealing()
+
+	// No approval can exempt the joiner.
+	approvers := []string{"consensus-0", "consensus-1", "consensus-3"}
+	c.approveProposal(approvers, "--absent", "consensus-2")
+	c.waitForTally("consensus-0", "new shares  2 of 4 (3 required)")
+	c.requireSealing()
+	require.Zero(c.T, c.countLogLines("kind=end_epoch", approvers...), "votes before the start of the joiner")
 	c.startNodes(first)
+	c.stopLeavingNode("consensus-3", first)
 	c.requireSealing()
 
 	prepareJoiner()
-	second := c.approveReplacement("consensus-0", []string{"consensus-1", first, "consensus-0"},
-		"--absent", "consensus-2")
+	second := c.proposeReplacement("consensus-1", "consensus-0")
 	c.startNodes(second)
+	c.approveProposal([]string{"consensus-1", first, "consensus-0"}, "--absent", "consensus-2")
+	c.stopLeavingNode("consensus-0", second)
 	c.requireSealing()
 
 	// The absent node recovers its share, and every seal then needs it.

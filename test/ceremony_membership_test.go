@@ -98,9 +98,7 @@ func TestReplaceNodeOfEachRoleAfterCeremony(t *testing.T) {
 		leaving = append(leaving, launch.findDirectory(member))
 	}
 	c.proposeChange("--leave", strings.Join(leavingMembers, ","))
-	c.runOperatorStep("join", joining[0], joining[2], joining[3])
-	// The consensus node gets its share from `remint node` as well as from join.
-	c.startJoin(joining[1]).kill()
+	c.runOperatorStep("join", joining...)
 	c.startNodes(joining...)
 	c.runOperatorStep("approve", current[2:]...)
 	c.waitForEpoch(c.listNodes("collector", "consensus", "executor", "verifier", "gateway")...)

@@ -9,7 +9,6 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -125,17 +124,6 @@ func (c *changingNetwork) runOperatorStep(step string, names ...string) (output 
 	return output
 }
 
-// startJoin returns the join command of a consensus node, once that waits for its share.
-func (c *changingNetwork) startJoin(name string) *process {
-	c.Helper()
-	require.NoError(c.T, os.WriteFile(c.getLogPath(name), nil, 0o600))
-	command := newCommand(c.Context(), c.makeStepArguments("join", name)...)
-	c.adaptCommand(name, command)
-	join := startProcess(c.T, command, c.getLogPath(name))
-	c.waitUntil("join waits for the share", func() bool { return join.hasExited() || c.countLogLines("waiting for another epoch", name) > 0 })
-	return join
-}
-
 // waitForTally waits until `membership show`, on the node with name, prints expected.
 func (c *changingNetwork) waitForTally(name, expected string) {
 	c.Helper()
@@ -178,23 +166,16 @@ func TestReplaceNodeOfEachRoleUnderLoad(t *testing.T) {
 	for _, name := range current {
 		c.waitForTally(name, "approvals   1 of 4")
 	}
-	c.runOperatorStep("join", joining[0], joining[2], joining[3])
-	c.startNodes(joining[0], joining[2], joining[3])
-	interrupted := c.startJoin(joining[1])
-	if interrupted.sendSignal(syscall.SIGTERM); interrupted.waitForExit(t) == 0 || c.countLogLines("has no key share yet", joining[1]) == 0 {
-		t.Fatalf("the interrupted join printed %s, expected a failure without a share", readFile(t, c.getLogPath(joining[1])))
-	}
-	join := c.startJoin(joining[1])
+	c.runOperatorStep("join", joining...)
+	c.startNodes(joining...)
 
 	c.runOperatorStep("approve", current[2])
 	c.waitForTally(current[3], "deals       0 of 4")
 	c.requireSealing()
-	if epochSum := c.sumMetric("remint_epoch", current...); epochSum > 0 || c.countLogLines("kind=end_epoch", current...) > 0 || join.hasExited() {
-		t.Fatalf("remint_epoch sums to %v after 2 approvals, expected 0, no vote and a waiting join below the quorum of 3", epochSum)
-	}
+	require.Zero(t, c.sumMetric("remint_epoch", current...), "epochs after 2 approvals, below the quorum of 3")
+	require.Zero(t, c.countLogLines("kind=end_epoch", current...), "votes after 2 approvals, below the quorum of 3")
+	require.Nil(t, c.getShareKey(joining[1]))
 	c.runOperatorStep("approve", current[3])
-	require.Zero(t, join.waitForExit(t))
-	c.startNodes(joining[1])
 	c.waitForEpoch(slices.DeleteFunc(c.listNodes(), func(name string) bool { return strings.HasPrefix(name, "worker") })...)
 	c.waitUntilReady(joining...)
 	c.requireSealing()

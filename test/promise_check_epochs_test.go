@@ -85,7 +85,7 @@ func (s *scenario) approveThroughFaults(faultyNames []string, approvers ...strin
 	s.injectTransientFault("a node has saved the transition", faultyNames)
 }
 
-// replaceConsensusNode follows "Procedure" in docs/membership.md. The node takes over from an interrupted `join`.
+// replaceConsensusNode follows "Procedure" in docs/membership.md.
 func (s *scenario) replaceConsensusNode(leaving string) (joining string) {
 	staying, faultyNames := excludeNames(s.listNodes("consensus"), leaving), append(excludeNames(firstNodes, "consensus-0"), leaving)
 	oldShare := s.getShareKey(staying[0])
@@ -98,11 +98,7 @@ func (s *scenario) replaceConsensusNode(leaving string) (joining string) {
 	s.Nodes = allNodes[:len(allNodes)-1]
 	s.proposeThroughFaults(faultyNames, "--leave", leaving)
 	s.Nodes = allNodes
-	s.waitUntil("join finds the proposal", func() bool {
-		join := s.startJoin(joining)
-		defer join.kill()
-		return !join.hasExited()
-	})
+	s.retryOperatorCommand(joining, s.makeStepArguments("join", joining))
 	s.startNodes(joining)
 	s.approveThroughFaults(faultyNames, staying[1], []string{staying[2], leaving}[s.random.IntN(2)])
 

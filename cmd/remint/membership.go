@@ -1,20 +1,12 @@
 package main
 
 import (
-	"cmp"
-	"context"
-	"errors"
 	"fmt"
-	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
-	"github.com/remint/remint/internal/assembly/launch"
 	"github.com/remint/remint/internal/assembly/nodedir"
-	"github.com/remint/remint/internal/assembly/roles"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/tool/ceremony"
 )
 
@@ -50,10 +42,12 @@ func newRegisterCommand() *cobra.Command {
 	return command
 }
 
+// newJoinEpochCommand must not take part in a resharing: the members take the confirmation of a new share as the
+// evidence that its node runs (journal/joiner-start.md).
 func newJoinEpochCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "join --dir DIRECTORY --genesis FILE --gateway URL", Args: cobra.NoArgs,
-		Short: "Install the genesis and the epochs in a new node's directory, and wait for a consensus node's key share",
+		Short: "Install the genesis and the epochs in a new node's directory",
 	}
 	path, network := addDirectoryFlag(command, "the node's directory"), addGatewayFlags(command)
 	requireFlags(command, "genesis", "gateway")
@@ -73,30 +67,8 @@ func newJoinEpochCommand() *cobra.Command {
 		if err := ceremony.InstallEpochs(directory, committee, *accountsPath); err != nil {
 			return err
 		}
-		if identity, _ := directory.LoadIdentity(committee); directory.Config.Role == peer.Consensus && identity.ShareKey == nil {
-			fmt.Fprintln(command.ErrOrStderr(), "waiting for the key share, which is final once a quorum has approved the change")
-			if err := waitForShare(command.Context(), directory); err != nil {
-				return fmt.Errorf("%s has no key share yet: %w", directory.Path, err)
-			}
-		}
 		fmt.Fprintln(command.OutOrStdout(), "joined; start with: remint node --dir", directory.Path)
 		return nil
 	}
 	return command
-}
-
-// waitForShare runs the consensus node in directory up to the start of its role, which needs the share.
-func waitForShare(ctx context.Context, directory *nodedir.Directory) error {
-	nodeContext, stopNode := context.WithCancel(ctx)
-	defer stopNode()
-	var hasShare atomic.Bool
-	err := launch.Run(nodeContext, directory, launch.Options{Start: func(node.Env, roles.Config) (roles.Running, error) {
-		hasShare.Store(true)
-		stopNode()
-		return roles.Running{}, nil
-	}})
-	if hasShare.Load() {
-		return err
-	}
-	return cmp.Or(err, errors.New("interrupted: run this command again, or start the node"))
 }

@@ -131,6 +131,7 @@ func printTally(output io.Writer, tally *membership.Tally) {
 		printCount(output, "deals", *tally.Deals, protocol.MaxRoleSize)
 		printCount(output, "new shares", *tally.Confirmations, protocol.MaxRoleSize)
 		if tally.Deals.IsEnough() && !tally.Confirmations.IsEnough() {
+			fmt.Fprintln(output, "            a joining node is listed by its address, and must run `remint node`")
 			fmt.Fprintln(output,
 				"            if a missing member is down and cannot be started, approve again with --absent NAME")
 		}

@@ -199,25 +199,48 @@ func TestRestartAmongRunningPeersNeedsNoOtherRole(t *testing.T) {
 	})
 }
 
+// approveReplacement starts a new consensus node, and approves the first change, in which it replaces leaving.
+func (s diskScenario) approveReplacement(leaving *member) (joiner *member) {
+	change := &protocol.Change{
+		Version: protocol.Version, GenesisHash: s.committee.GenesisHash, Epoch: 1, ClusterSize: 3,
+	}
+	change.Leaving = append(change.Leaving, leaving.identity.NodeKey.Public())
+	change.Entries = append(change.Entries, s.addJoiningMember(peer.Consensus))
+	for _, share := range s.dealShares(len(s.committee.Consensus)) {
+		change.ShareKeys = append(change.ShareKeys, share.Public())
+	}
+	data, err := json.Marshal(change)
+	require.NoError(s.t, err)
+	s.changes = append(s.changes, approvedChange{change.Epoch, data})
+	return s.members[len(s.members)-1]
+}
+
+// f nodes that stay crash for good at a random time before, during or after the switch to a joiner that runs.
+func TestReplacementToleratesFCrashesAtAnyTime(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 8*time.Second)
+		members := s.shuffleMembers(peer.Consensus)
+		s.waitUntilReady(members...)
+		s.approveReplacement(members[0])
+		for _, m := range members[1 : 1+s.committee.GetFaultBound(peer.Consensus)] {
+			s.world.After(s.drawDuration(0, 3*time.Second), m.Crash)
+		}
+		s.waitUntil("the epoch begins", func() bool { return s.checker.committee.Epoch == 1 })
+		s.runFor(3 * time.Second)
+		s.waitForSeals(8)
+		members[0].Crash()
+		s.waitForSeals(8)
+	})
+}
+
 // The joiner first starts when its epoch has unsealed heights and f other nodes are down, so every quorum needs it.
 func TestLateJoinerDoesNotCountAgainstF(t *testing.T) {
 	runDiskScenarios(t, func(s diskScenario) {
 		s.client = startClient(s.run, 6*time.Second)
 		s.runFor(2 * time.Second)
 		members := s.listMembers(peer.Consensus)
-		change := &protocol.Change{
-			Version: protocol.Version, GenesisHash: s.committee.GenesisHash, Epoch: 1, ClusterSize: 3,
-		}
-		change.Leaving = append(change.Leaving, members[0].identity.NodeKey.Public())
-		change.Entries = append(change.Entries, s.addJoiningMember(peer.Consensus))
-		for _, share := range s.dealShares(len(members)) {
-			change.ShareKeys = append(change.ShareKeys, share.Public())
-		}
-		joiner := s.members[len(s.members)-1]
+		joiner := s.approveReplacement(members[0])
 		joiner.Crash()
-		data, err := json.Marshal(change)
-		require.NoError(s.t, err)
-		s.changes = append(s.changes, approvedChange{change.Epoch, data})
 		s.waitUntil("the epoch begins", func() bool { return s.checker.committee.Epoch == 1 })
 		s.waitForSeals(8)
 
