@@ -93,6 +93,8 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [lost-stores](lost-stores.md) | Detect a lost store by a sync count and its witness file | |
 | [outage-diagnosis](outage-diagnosis.md) | Let consensus nodes probe on a stall, and the others poll them | |
 | [absent-nodes](absent-nodes.md) | Let a joiner vote at once, reshare without a declared absent holder, and fail readiness at f absent nodes | |
+| [joiner-start](joiner-start.md) | Let only the running node confirm its share, so that a change waits for its joiners | |
+| [share-copies](share-copies.md) | Get each lost encrypted share again from its holder, and require a quorum of them for readiness | |
 | [ceremony](ceremony.md) | Generate the seal key in Pedersen rounds through a shared directory | For resharing: [resharing](resharing.md) |
 | [epochs](epochs.md) | End an epoch at a sealed, empty block, and restart the role | |
 | [resharing](resharing.md) | Reshare through the running nodes, with verifiable accusations | Absent holders: [absent-nodes](absent-nodes.md) |

@@ -3,7 +3,6 @@
 package test
 
 import (
-	"context"
 	"os"
 	"path/filepath"
 	"strings"
@@ -51,7 +50,6 @@ func TestSealingResumesAfterLostDataOnTwoConsensusNodes(t *testing.T) {
 	n.checkPromisesAllowingRefusals()
 }
 
-// The numbered steps are those of "More than f consensus nodes lost their data" in docs/operations.md.
 func TestManualResumesOrderingAfterMoreThanFLostDisks(t *testing.T) {
 	n := startLoadedNetwork(t)
 	lost, backupPath := []string{"consensus-0", "consensus-1"}, n.getPath("backup")
@@ -72,24 +70,7 @@ func TestManualResumesOrderingAfterMoreThanFLostDisks(t *testing.T) {
 	n.startNodes(n.listNodes()...)
 	n.waitForReadiness(symptom, lost...)
 
-	// Step 2.
-	n.killNodes(lost...)
-	for _, name := range lost {
-		require.NoError(t, os.Rename(n.getDataPath(name), n.getDataPath(name)+".old"))
-	}
-	// Step 3.
-	for _, name := range lost {
-		command := newCommand(context.Background(), "node", "--dir", n.getPath("nodes", name), "--intact-nodes", "2")
-		n.running[name] = startProcess(t, command, n.getLogPath(name))
-	}
-	n.waitForReadiness("", n.listNodes("consensus")...)
-	// Step 4.
-	for _, name := range lost {
-		n.killNodes(name)
-		n.startNodes(name)
-		n.waitForReadiness("", name)
-	}
-
+	n.recoverConsensusNodes(lost...)
 	n.killNodes("consensus-3")
 	n.requireSealing()
 	n.checkPromisesAllowingRefusals()

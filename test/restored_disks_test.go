@@ -9,9 +9,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/protocol/peer"
 )
 
 func (n *network) killAllNodes() { n.killNodes(slices.Sorted(maps.Keys(n.running))...) }
@@ -35,22 +38,58 @@ func (n *network) restoreBackups(relativePath string, names ...string) {
 	}
 }
 
-// recoverConsensusNodes follows "More than f consensus nodes lost their data" in docs/operations.md, up to the last
-// step.
-func (n *network) recoverConsensusNodes(lost ...string) {
+// terminateNodes sends SIGTERM to those of names that run, and requires a clean exit.
+func (n *network) terminateNodes(names ...string) {
 	n.Helper()
-	consensus := n.listNodes("consensus")
-	n.killAllNodes()
-	for _, name := range lost {
-		require.NoError(n.T, os.RemoveAll(n.getDataPath(name)))
-		intactCount := strconv.Itoa(len(consensus) - len(lost))
-		command := newCommand(context.Background(), "node", "--dir", n.getPath("nodes", name),
-			"--intact-nodes", intactCount)
+	n.requireNoExit()
+	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return n.running[name] == nil })
+	n.signalNodes(syscall.SIGTERM, names...)
+	for _, name := range names {
+		require.Zero(n.T, n.running[name].waitForExit(n.T), "exit code of %s", name)
+		delete(n.running, name)
+	}
+}
+
+func (n *network) startStoppedNodes() {
+	n.Helper()
+	n.startNodes(slices.DeleteFunc(n.listNodes(), func(name string) bool { return n.running[name] != nil })...)
+}
+
+func (n *network) startWithIntactCount(intactCount int, names ...string) {
+	n.Helper()
+	for _, name := range names {
+		command := newCommand(context.Background(),
+			"node", "--dir", n.getPath("nodes", name), "--intact-nodes", strconv.Itoa(intactCount))
 		n.adaptCommand(name, command)
 		n.running[name] = startProcess(n.T, command, n.getLogPath(name))
 	}
-	n.startNodes(slices.DeleteFunc(n.listNodes(), func(name string) bool { return slices.Contains(lost, name) })...)
+}
+
+// recoverConsensusNodes follows the numbered steps of "More than f consensus nodes lost their data" in
+// docs/operations.md.
+func (n *network) recoverConsensusNodes(lost ...string) {
+	n.Helper()
+	consensus := n.listNodes("consensus")
+	// Step 1.
+	intactCount := len(consensus) - len(lost)
+	// Step 2.
+	n.terminateNodes(lost...)
+	for _, name := range lost {
+		require.NoError(n.T, os.RemoveAll(n.getDataPath(name)))
+	}
+	if intactCount <= peer.ComputeFaultBound(len(consensus)) {
+		n.terminateNodes(n.listNodes()...)
+	}
+	// Step 3.
+	n.startWithIntactCount(intactCount, lost...)
+	n.startStoppedNodes()
+	// Step 4.
 	n.waitForReadiness("", consensus...)
+	for _, name := range lost {
+		n.terminateNodes(name)
+		n.startNodes(name)
+		n.waitForReadiness("", name)
+	}
 }
 
 // restoration is a loss that the consensus nodes which start first cannot reveal to each other.
@@ -93,6 +132,7 @@ func (n *network) restoreAndRecover(r restoration) {
 	n.startNodes(excludeNodes(r.offline)...)
 	n.waitForReadiness("that answered has", slices.Concat(r.lost, r.lagging)...)
 	require.Zero(n.T, n.sumMetric("remint_consensus_views_total", slices.Concat(r.lost, r.lagging)...))
+	n.killAllNodes()
 	n.recoverConsensusNodes(r.lost...)
 	n.requireSealing()
 }
@@ -114,6 +154,7 @@ func (n *network) loseConsensusDisks(intactCount int) {
 	consensus := n.listNodes("consensus")
 	n.killNodes(consensus[:intactCount]...)
 	n.requireSealing()
+	n.killAllNodes()
 	n.recoverConsensusNodes(consensus[intactCount:]...)
 	n.requireSealing()
 }

@@ -33,7 +33,11 @@ func (n *runningNode) checkServing(ctx context.Context) error {
 		if n.role.CheckReady == nil {
 			return nil
 		}
-		return n.role.CheckReady()
+		err := n.role.CheckReady()
+		if err != nil || n.agent == nil {
+			return err
+		}
+		return n.agent.CheckReady()
 	})
 	if !isAnswered {
 		return errors.New("the event loop does not respond")

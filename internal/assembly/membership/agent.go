@@ -2,6 +2,7 @@ package membership
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -32,6 +33,8 @@ type Agent struct {
 	offers     *offerTable
 	board      *board
 	snapshot   atomic.Pointer[snapshot]
+	// copiesErr is the result of checkCopies at the last tick of the current epoch.
+	copiesErr error
 }
 
 // snapshot holds the answers to queries until the next tick.
@@ -52,7 +55,11 @@ func StartAgent(env node.Env, directory *nodedir.Directory, getChainState func()
 // EnterEpoch takes effect at the next tick.
 func (a *Agent) EnterEpoch(committee *protocol.Committee, processIDs ProcessIDs) {
 	a.committee, a.processIDs = committee, processIDs
+	a.copiesErr = errors.New("the encrypted key shares of this epoch are not loaded yet")
 }
+
+// CheckReady returns nil if the node holds the encrypted shares from which the others would recover theirs (I15).
+func (a *Agent) CheckReady() error { return a.copiesErr }
 
 // AnswerRequest returns the report or the proposal that request asks for, or nil. It is safe for concurrent use.
 func (a *Agent) AnswerRequest(request *Request) []byte {
@@ -85,6 +92,9 @@ func (a *Agent) runTick() {
 		for _, joiner := range a.board.joiners {
 			// It fails for a former member, which cannot join, and for a node that has joined meanwhile.
 			_ = a.env.BindPeer(joiner.id, joiner.NodeKey, joiner.Address)
+		}
+		if a.board.committee == a.committee {
+			a.copiesErr = a.board.shares.checkCopies()
 		}
 		a.board.sendUpdates()
 		a.publishSnapshot(report)

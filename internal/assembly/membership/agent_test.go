@@ -15,6 +15,7 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // resharingTimeout bounds a resharing in which all holders run, in simulated time.
@@ -95,6 +96,33 @@ func TestResharingWaitsForEveryHolder(t *testing.T) {
 	require.Equal(t, []int{1, 2, 3, 4, 5, 6, joinerIndex}, f.listHolders(f.makeNextCommittee(f.waitForQuorum(resharingTimeout))))
 }
 
+// A vote needs a recent confirmation of the joining node, so neither one that has not started nor one that has stopped
+// replaces a running member.
+func TestChangeWaitsUntilTheJoinerRuns(t *testing.T) {
+	f := newFixture(t, 1)
+	joiner := f.machines[joinerIndex]
+	joiner.Crash()
+	f.approveProposal(f.makeReplacement(), 0, 1, 2, 3, 4)
+	f.RunFor(time.Minute)
+	require.Empty(t, f.listVoters())
+	require.Equal(t, &Count{6, 7, []string{f.joiner.Address}}, f.getReport(1).Proposals[0].Confirmations)
+
+	f.machines[6].Crash()
+	f.RunFor(time.Minute)
+	joiner.Restart()
+	f.RunFor(time.Minute)
+	require.Equal(t, &Count{6, 7, []string{"consensus-6"}}, f.getReport(1).Proposals[0].Confirmations)
+	joiner.Crash()
+	f.RunFor(time.Minute)
+	f.machines[6].Restart()
+	f.RunFor(time.Minute)
+	require.Empty(t, f.listVoters())
+
+	joiner.Restart()
+	next := f.makeNextCommittee(f.waitForQuorum(resharingTimeout))
+	require.Equal(t, []int{1, 2, 3, 4, 5, 6, joinerIndex}, f.listHolders(next))
+}
+
 func TestResharingSkipsOnlyTheHoldersThatOperatorsDeclareAbsent(t *testing.T) {
 	f := newFixture(t, 1)
 	f.machines[5].Crash()
@@ -156,6 +184,67 @@ func TestHoldersRecoverTheirLostShares(t *testing.T) {
 	f.alterUpdate = func(int, int, *update) bool { return true }
 	f.RunFor(5 * time.Second)
 	require.Equal(t, []int{1, 2, 3, 4, 5, 6, joinerIndex}, f.listHolders(next))
+}
+
+// Each holder in turn loses its share and its copies of the others' shares. At last all but one lose them at once.
+func TestReadyHolderRestoresTheSharesOfAQuorum(t *testing.T) {
+	for seed := range uint64(4) {
+		f := newFixture(t, seed)
+		f.approveProposal(f.makeReplacement(), 0, 1, 2, 3, 4)
+		next := f.makeNextCommittee(f.waitForQuorum(resharingTimeout))
+		f.enterReplacement(next)
+		holders := f.machines[1:]
+		for _, m := range holders {
+			f.restoreOldKeys(m)
+			require.Error(t, m.agent.CheckReady())
+			f.waitUntilReady(m)
+		}
+		for _, m := range holders[:len(holders)-1] {
+			f.restoreOldKeys(m)
+		}
+		f.RunFor(resharingTimeout)
+		require.GreaterOrEqual(t, len(f.listHolders(next)), next.GetQuorum(), "seed %d", seed)
+	}
+}
+
+func TestRestoredCopiesEndTheUpdates(t *testing.T) {
+	f := newFixture(t, 1)
+	f.approveProposal(f.makeReplacement(), 0, 1, 2, 3, 4)
+	next := f.makeNextCommittee(f.waitForQuorum(resharingTimeout))
+	f.enterReplacement(next)
+	for _, m := range f.machines[1:joinerIndex] {
+		f.restoreOldKeys(m)
+	}
+	f.RunFor(time.Minute)
+	require.Equal(t, []int{1, 2, 3, 4, 5, 6, joinerIndex}, f.listHolders(next))
+	for _, m := range f.machines[1:] {
+		require.Empty(t, m.agent.board.shares.listMissingCopies())
+	}
+	f.alterUpdate = func(sender, _ int, _ *update) bool {
+		t.Errorf("machine %d sent an update, expected none after the repair", sender)
+		return false
+	}
+	f.RunFor(time.Minute)
+}
+
+func TestWrongCopyReplacesNoShare(t *testing.T) {
+	f := newFixture(t, 1)
+	f.approveProposal(f.makeReplacement(), 0, 1, 2, 3, 4)
+	next := f.makeNextCommittee(f.waitForQuorum(resharingTimeout))
+	f.enterReplacement(next)
+	f.RunFor(time.Second)
+	expected := wire.Encode(&f.machines[3].agent.board.shares.encrypted)
+	wrong := &f.machines[3].agent.board.shares.encrypted[0]
+	f.alterUpdate = func(sender, _ int, message *update) bool {
+		message.senderShare = wrong
+		return sender == 2
+	}
+	f.restoreOldKeys(f.machines[2])
+	f.RunFor(time.Minute)
+	require.ErrorContains(t, f.machines[2].agent.CheckReady(), "[0 1 3 4 5 6]")
+	stored, err := f.machines[3].directory.ReadEncryptedShares(next)
+	require.NoError(t, err)
+	require.Equal(t, expected, stored)
 }
 
 // makeFaultyRecord returns a deal of dealer for makeReplacement, whose values for victims are wrong.
@@ -262,6 +351,7 @@ func TestUpgradeWaitsForEveryRole(t *testing.T) {
 func FuzzDecoders(f *testing.F) {
 	state := agentState{proposalIDs: []protocol.Hash{{1}}, resharings: []resharingState{{digests: []protocol.Hash{{2}}}}}
 	f.Add(wire.Encode(&update{state: state, proposal: &Proposal{ChangeData: []byte("{}")}, record: &dkg.Record{}, share: &dkg.EncryptedShare{}}))
+	f.Add(wire.Encode(&update{state: agentState{missingCopies: bitmap.New(1)}, senderShare: &dkg.EncryptedShare{}}))
 	f.Add(wire.Encode(&versionOffer{[]protocol.Versions{protocol.Implemented}}))
 	f.Add(wire.Encode(&encryptedShares{{}}))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -12,6 +12,7 @@ import (
 	"github.com/remint/remint/internal/assembly/nodedir"
 	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/dkg"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/wire"
@@ -125,6 +126,7 @@ func (b *board) advance(inbox map[peer.ID]*update, report *Report) (faults []fau
 			err = errors.Join(err, b.shares.recoverOwnShare(p.id, message.share))
 		}
 	}
+	err = errors.Join(err, b.shares.saveCopies(b.collectCopies(inbox)))
 	var resharings []resharingState
 	for _, s := range b.sessions {
 		err = errors.Join(err, s.advance(report))
@@ -133,7 +135,20 @@ func (b *board) advance(inbox map[peer.ID]*update, report *Report) (faults []fau
 		}
 	}
 	b.self.state.lacksShare, b.self.state.resharings = b.shares.lacksOwnShare(), resharings
+	b.self.state.missingCopies = b.shares.listMissingCopies()
 	return faults, err
+}
+
+// collectCopies returns the encrypted shares of the current epoch that their holders have sent, by index.
+func (b *board) collectCopies(inbox map[peer.ID]*update) map[int]*dkg.EncryptedShare {
+	copies := map[int]*dkg.EncryptedShare{}
+	for index, member := range b.members {
+		message := inbox[member.id]
+		if message != nil && message.epoch == b.committee.Epoch {
+			copies[index] = message.senderShare
+		}
+	}
+	return copies
 }
 
 // readApproval returns the operator's approval, or nil.
@@ -184,7 +199,7 @@ func (b *board) updateSessions() {
 	}
 }
 
-// sendUpdates sends nothing while there is no proposal and every member has its share.
+// sendUpdates sends nothing while there is no proposal and every member has its share and the copies.
 func (b *board) sendUpdates() {
 	own := &b.self.state
 	isActive := own.lacksShare || slices.ContainsFunc(b.members, func(member *participant) bool { return member.state.approvedID != protocol.Hash{} })
@@ -193,13 +208,18 @@ func (b *board) sendUpdates() {
 		if p.state.lacksShare {
 			message.share = b.shares.findEncryptedShare(p.NodeKey)
 		}
+		if b.shares.ownIndex >= 0 && p.state.missingCopies.Has(b.shares.ownIndex) {
+			message.senderShare = b.shares.getOwnCopy()
+		}
 		// A peer that is down gets no attachments, because it has no state.
 		if b.approved != nil && b.env.Now().Sub(p.updatedAt) <= stateLifetime &&
 			!slices.Contains(p.state.proposalIDs, own.approvedID) {
 			message.proposal = &b.approved.Proposal
 		}
 		b.attachRecord(message, &p.state)
-		if isActive || message.share != nil {
+		memberIndex := slices.Index(b.members, p)
+		lacksCopy := memberIndex >= 0 && own.missingCopies.Has(memberIndex)
+		if isActive || lacksCopy || message.share != nil || message.senderShare != nil {
 			b.env.Send(message, p.id)
 		}
 	}

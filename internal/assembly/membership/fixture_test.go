@@ -4,6 +4,7 @@ package membership
 
 import (
 	"encoding/json"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -181,4 +182,22 @@ func (f *fixture) enterReplacement(next *protocol.Committee) {
 		require.NoError(f, m.directory.SaveCommittee(next))
 		m.Restart()
 	}
+}
+
+// restoreOldKeys restarts m with the keys that it had before any resharing, and without the files of changes.
+func (f *fixture) restoreOldKeys(m *machine) {
+	require.NoError(f, os.RemoveAll(m.directory.ResolvePath("changes")))
+	require.NoError(f, m.directory.Write())
+	m.Restart()
+	f.RunFor(0)
+}
+
+// waitUntilReady returns in the first tick in which m has its share and its Agent is ready.
+func (f *fixture) waitUntilReady(m *machine) {
+	deadline := f.Now().Add(resharingTimeout)
+	for m.agent.CheckReady() != nil || m.agent.board.shares.lacksOwnShare() {
+		require.True(f, f.Now().Before(deadline), "%s lacks its share or is not ready: %v", m.ID(), m.agent.CheckReady())
+		f.RunFor(tickInterval)
+	}
+	require.NoError(f, f.Err())
 }

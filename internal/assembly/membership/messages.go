@@ -6,6 +6,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/dkg"
 	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // agentState is what an Agent tells its peers about itself. It does not alias its encoding.
@@ -17,6 +18,8 @@ type agentState struct {
 	resharings  []resharingState
 	// lacksShare is true for a member without its share of the current epoch.
 	lacksShare bool
+	// missingCopies holds the members whose encrypted share the Agent should have but lacks.
+	missingCopies bitmap.Bitmap
 }
 
 func (s *agentState) Code(c *wire.Codec) {
@@ -24,6 +27,7 @@ func (s *agentState) Code(c *wire.Codec) {
 	wire.List(c, &s.proposalIDs, protocol.MaxRoleSize)
 	wire.List(c, &s.resharings, dkg.MaxResharingSize)
 	c.Bool(&s.lacksShare)
+	s.missingCopies.Code(c)
 }
 
 // getResharing returns the zero value if the Agent has no resharing for proposalID.
@@ -59,8 +63,8 @@ type update struct {
 	// record belongs to the resharing of recordProposalID.
 	record           *dkg.Record
 	recordProposalID protocol.Hash
-	// share is the recipient's in the current epoch.
-	share *dkg.EncryptedShare
+	// share is the recipient's in the current epoch, and senderShare the sender's.
+	share, senderShare *dkg.EncryptedShare
 }
 
 func (*update) Spec() wire.MessageSpec {
@@ -76,6 +80,7 @@ func (u *update) Code(c *wire.Codec) {
 		u.recordProposalID.Code(c)
 	}
 	wire.Optional(c, &u.share)
+	wire.Optional(c, &u.senderShare)
 }
 
 // versionOffer lists the later versions that a member is ready to run: those of its running binary and of its

@@ -126,6 +126,7 @@ func (s *session) countDeals() Count {
 
 // countConfirmations requires every holder but at most f that the operator has declared absent. Only a holder can check
 // its own values, and a seal needs the shares of all correct ones, so no timeout may declare a holder faulty (I2).
+// A confirmation expires with the holder's state, so a joining node that does not run delays the change.
 func (s *session) countConfirmations() Count {
 	hasConfirmed := func(index int) bool {
 		return s.outcome != nil && s.holders[index].state.getResharing(s.proposalID).changeID == s.complete.changeID

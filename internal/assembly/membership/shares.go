@@ -3,8 +3,10 @@ package membership
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
+	"slices"
 
 	"github.com/remint/remint/internal/assembly/nodedir"
 	"github.com/remint/remint/internal/crypto/bls"
@@ -13,9 +15,10 @@ import (
 	"github.com/remint/remint/internal/protocol/dkg"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
-// encryptedShares is the stored form of the shares of a resharing, by holder.
+// encryptedShares is the stored form of the shares of a resharing, by holder. A missing one is empty.
 type encryptedShares []dkg.EncryptedShare
 
 func (s *encryptedShares) Code(c *wire.Codec) {
@@ -24,16 +27,21 @@ func (s *encryptedShares) Code(c *wire.Codec) {
 }
 
 // shareKeeper holds the node's key share in one epoch, and the encrypted shares of the other members. From
-// those a member recovers its share after it has lost the file, or has restored older keys.
+// those a member recovers its share after it has lost the file, or has restored older keys. A node that has lost them
+// gets each one again from its holder, who can harm only itself with a wrong one.
 type shareKeeper struct {
 	logger    *slog.Logger
 	directory *nodedir.Directory
 	committee *protocol.Committee
+	// resharedCommittee is the first that had the shares of committee, or nil if that is the genesis.
+	resharedCommittee *protocol.Committee
 	// ownIndex is -1 unless this node is a member.
 	ownIndex         int
 	ownShare         *bls.PrivateKey
 	encrypted        encryptedShares
 	hasReadEncrypted bool
+	// ownCopy is ownShare in encrypted form, once a peer has lacked it.
+	ownCopy *dkg.EncryptedShare
 	// hasSentShare holds the peers whose encrypted share was tried. Each gets one attempt.
 	hasSentShare map[peer.ID]bool
 }
@@ -41,7 +49,8 @@ type shareKeeper struct {
 func newShareKeeper(logger *slog.Logger, directory *nodedir.Directory, committee *protocol.Committee) *shareKeeper {
 	return &shareKeeper{
 		logger: logger, directory: directory, committee: committee, hasSentShare: map[peer.ID]bool{},
-		ownIndex: protocol.FindKey(committee.Consensus, directory.Identity.NodeKey.Public()),
+		ownIndex:          protocol.FindKey(committee.Consensus, directory.Identity.NodeKey.Public()),
+		resharedCommittee: committee.FindLatestResharing(),
 	}
 }
 
@@ -67,11 +76,70 @@ func (k *shareKeeper) loadShares() {
 	}
 }
 
+func (k *shareKeeper) hasCopy(index int) bool {
+	return index >= 0 && index < len(k.encrypted) && !k.encrypted[index].IsEmpty()
+}
+
 func (k *shareKeeper) findEncryptedShare(nodeKey eddsa.PublicKey) *dkg.EncryptedShare {
-	if index := protocol.FindKey(k.committee.Consensus, nodeKey); index >= 0 && index < len(k.encrypted) {
-		return &k.encrypted[index]
+	index := protocol.FindKey(k.committee.Consensus, nodeKey)
+	if !k.hasCopy(index) {
+		return nil
+	}
+	return &k.encrypted[index]
+}
+
+// listMissingCopies returns the other members whose encrypted share this member lacks. The shares of the genesis need
+// no copies, because every backup of keys.json has them.
+func (k *shareKeeper) listMissingCopies() (missing bitmap.Bitmap) {
+	if k.ownIndex < 0 || k.resharedCommittee == nil {
+		return nil
+	}
+	for index := range k.committee.Consensus {
+		if index != k.ownIndex && !k.hasCopy(index) {
+			missing.Set(index)
+		}
+	}
+	return missing
+}
+
+// checkCopies returns nil if this node's directory can restore the shares of a quorum (I15).
+func (k *shareKeeper) checkCopies() error {
+	missing, faultBound := k.listMissingCopies(), k.committee.GetFaultBound(peer.Consensus)
+	if missing.Count() > faultBound {
+		return fmt.Errorf("the encrypted key shares of the consensus nodes %v are missing, expected at most f=%d",
+			slices.Collect(missing.All()), faultBound)
 	}
 	return nil
+}
+
+// getOwnCopy returns nil while the node lacks its share.
+func (k *shareKeeper) getOwnCopy() *dkg.EncryptedShare {
+	if k.ownCopy == nil && k.ownShare != nil {
+		// It fails only for a node key that is not a point, which no private key has.
+		k.ownCopy, _ = dkg.EncryptShare(k.directory.Identity.NodeKey, k.ownShare)
+	}
+	return k.ownCopy
+}
+
+// saveCopies syncs those of copies that the node lacks. copies holds what each member has sent as its own share, by
+// index.
+func (k *shareKeeper) saveCopies(copies map[int]*dkg.EncryptedShare) error {
+	updated, hasChanged := make(encryptedShares, len(k.committee.Consensus)), false
+	copy(updated, k.encrypted)
+	for index := range k.listMissingCopies().All() {
+		if copies[index] != nil && !copies[index].IsEmpty() {
+			updated[index], hasChanged = *copies[index], true
+		}
+	}
+	if !hasChanged {
+		return nil
+	}
+	reshared := k.resharedCommittee
+	err := k.directory.AddEncryptedShares(reshared.Epoch, reshared.Transition.ChangeData, wire.Encode(&updated))
+	if err == nil {
+		k.encrypted = updated
+	}
+	return err
 }
 
 // recoverOwnShare stores the share in encrypted, if the node lacks it. A wrong one may be a dealer's fault.

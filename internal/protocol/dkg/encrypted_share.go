@@ -41,6 +41,22 @@ func (v *encryptedValue) decrypt(secret sharedSecret, holderKey eddsa.PublicKey)
 // EncryptedShare is the public data from which one holder of a resharing computes its share.
 type EncryptedShare struct{ values []encryptedValue }
 
+// EncryptShare returns an EncryptedShare that only nodeKey decrypts to shareKey. It is deterministic. Its only value
+// has the weight 1, and its ephemeral key encrypts nothing else.
+func EncryptShare(nodeKey *eddsa.PrivateKey, shareKey *bls.PrivateKey) (*EncryptedShare, error) {
+	ephemeralKey := eddsa.NewPrivateKey(deriveSecret(nodeKey, fmt.Sprintf("share-copy/%x", shareKey.Public().Bytes())))
+	secret, err := computeSharedSecret(ephemeralKey, nodeKey.Public())
+	if err != nil {
+		return nil, fmt.Errorf("node key: %w", err)
+	}
+	plaintext := scalarBytes(encodeElement(importElement(suite.Scalar(), shareKey)))
+	ciphertext := applyPad(plaintext, secret, ephemeralKey.Public(), nodeKey.Public())
+	return &EncryptedShare{[]encryptedValue{{ephemeralKey: ephemeralKey.Public(), ciphertext: ciphertext}}}, nil
+}
+
+// IsEmpty reports whether e has no values, like the zero value.
+func (e *EncryptedShare) IsEmpty() bool { return len(e.values) == 0 }
+
 // Code implements wire.Coder.
 func (e *EncryptedShare) Code(c *wire.Codec) { wire.List(c, &e.values, MaxResharingSize) }
 

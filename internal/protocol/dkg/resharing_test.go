@@ -201,6 +201,23 @@ func TestZeroShareDoesNotAbortResharing(t *testing.T) {
 	require.ErrorContains(t, err, "zero")
 }
 
+func TestOnlyTheHolderDecryptsItsEncryptedShare(t *testing.T) {
+	_, shares := bls.Deal([32]byte{}, 4, 3)
+	holderKey, otherKey := eddsa.NewPrivateKey([32]byte{1}), eddsa.NewPrivateKey([32]byte{2})
+	ephemeralKeys := map[eddsa.PublicKey]bool{}
+	for _, shareKey := range shares {
+		encrypted, err := EncryptShare(holderKey, shareKey)
+		require.NoError(t, err)
+		ephemeralKeys[encrypted.values[0].ephemeralKey] = true
+		decrypted, err := encrypted.Decrypt(holderKey)
+		require.NoError(t, err)
+		require.Equal(t, shareKey.Public().Bytes(), decrypted.Public().Bytes())
+		decrypted, err = encrypted.Decrypt(otherKey)
+		require.True(t, err != nil || !slices.Equal(shareKey.Public().Bytes(), decrypted.Public().Bytes()))
+	}
+	require.Len(t, ephemeralKeys, len(shares))
+}
+
 func FuzzResharingInput(f *testing.F) {
 	setup := newResharingFixture(f, 4, 4)
 	require.NoError(f, setup.nodes[2].AddRecord(setup.makeRecord(0, func(d *shareDeal) { d.ciphertexts[1][31] ^= 1 })))

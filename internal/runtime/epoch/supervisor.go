@@ -7,7 +7,7 @@
 // Each message carries its sender's epoch and reaches only a role of that epoch. A message of an
 // earlier epoch is answered with the transition that its sender lacks. One of a later epoch causes a
 // request for the next transition, and is buffered meanwhile. A node therefore learns of any number
-// of epochs from its ordinary traffic. A node that is not a member polls the consensus nodes.
+// of epochs from its ordinary traffic. A node without a role polls the consensus nodes and executors.
 //
 // If the next epoch has a version that the binary lacks, the role stops for the life of the process (I16).
 // The Supervisor passes the transition on to its peers, and then leaves it to Config.OnUnsupported.
@@ -17,6 +17,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -138,11 +139,12 @@ func (s *Supervisor) Start() error {
 	return nil
 }
 
-// pollTransition asks a random consensus node for the next epoch, and tries Start again later.
+// pollTransition asks a random peer for the next epoch, and tries Start again later. It includes the executors, because
+// every consensus node may have lost the epoch with its disk.
 func (s *Supervisor) pollTransition(reason error) {
 	s.exchange.waitLog.Do(func() { s.env.Logger().Info("waiting for another epoch", "epoch", s.Committee.Epoch, "reason", reason) })
-	consensus := s.scope.processIDs[peer.Consensus]
-	s.requestTransition(consensus[s.env.Random().IntN(len(consensus))])
+	sources := slices.Concat(s.scope.processIDs[peer.Consensus], s.scope.processIDs[peer.Executor])
+	s.requestTransition(sources[s.env.Random().IntN(len(sources))])
 	s.retryStart(pollInterval)
 }
 

@@ -139,6 +139,34 @@ func TestLateNodeLearnsEpochsInEitherDirection(t *testing.T) {
 	}
 }
 
+// firstEpochKeylessHost has keys from after a resharing, which are of no use in epoch 0.
+type firstEpochKeylessHost struct{ *testNode }
+
+func (firstEpochKeylessHost) LoadIdentity(committee *protocol.Committee) (protocol.Identity, error) {
+	if committee.Epoch == 0 {
+		return protocol.Identity{}, errors.New("no share_key in epoch 0")
+	}
+	return protocol.Identity{}, nil
+}
+
+func TestNodeWithoutARoleLearnsTheEpochFromAnExecutor(t *testing.T) {
+	first, world := makeFirstEpoch(t), simulation.NewWorld(1, simulation.Options{})
+	startNode(t, world, executorID, consensusID, endEpoch(t, first))
+	var supervisor *Supervisor
+	world.AddNode(consensusID, func(env node.Env) error {
+		supervisor = NewSupervisor(env, Config{
+			Committee: first, NodeKey: identities[consensusID].NodeKey.Public(),
+			Host:      firstEpochKeylessHost{&testNode{}},
+			StartRole: func(node.Env, *protocol.Committee, protocol.Identity) error { return nil },
+		})
+		return supervisor.Start()
+	})
+	world.RunFor(time.Minute)
+	require.NoError(t, world.Err())
+	require.NoError(t, supervisor.CheckRunning())
+	require.EqualValues(t, 1, supervisor.Committee.Epoch)
+}
+
 func TestForgedTransitionDelaysNoOther(t *testing.T) {
 	first, world := makeFirstEpoch(t), simulation.NewWorld(1, simulation.Options{})
 	genuine := endEpoch(t, first).Transition

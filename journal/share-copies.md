@@ -1,0 +1,32 @@
+# Copies of the encrypted key shares
+
+## Problem
+
+The promise check restored each machine in turn from the four files that the manual tells operators to keep, and waited for `/readyz` each
+time. The backups were older than a resharing. Three consensus nodes recovered their shares from their peers, and the fourth never did.
+
+A node that recovered its share did not get the encrypted shares of the others back, yet it was ready (I15). So each restore removed one copy
+of the table. Two more restores would have lost the seal key. The manual also did not say that `keys.json` changes.
+
+## Options (reasoned; the last was built)
+
+| Option | Verdict |
+|---|---|
+| Only tell operators to repeat the backup | Done too, but readiness must not depend on it. |
+| Fetch the table from one peer | Only a holder can check its entry, so a faulty peer could replace all entries. |
+| Fetch the table that f+1 peers agree on | Fails when at most f directories are left, which the recovery procedure allows. |
+| Commit to the table in the transition | Changes a signed format. |
+| **Each holder encrypts its share to its own node key, and sends it to the peers that lack it** | Chosen. The connection authenticates the entry, and a wrong one harms only its sender. |
+
+The new entry has the stored format of the others, with one value of weight 1. Its ephemeral key derives from the node key and the share, so
+no pad encrypts two values. A dealer cannot use that key to obtain a disclosure, because it cannot prove possession. An entry is accepted only
+while it is missing. This also gives a table to a holder that was absent, and to networks whose last resharing left none.
+
+A node is ready with the entries of all but f members. Requiring all would let one down node block every restart. Entries of faulty
+members count although they may be wrong, but the others' arrive within the same few ticks of 250 ms.
+
+## A second defect
+
+With all four consensus machines replaced from current backups, no node started its role. Each had only the genesis, for which its share was
+wrong, and asked only the other consensus nodes for the next epoch. A node without a role now also asks the executors.
+`epoch.TestNodeWithoutARoleLearnsTheEpochFromAnExecutor` keeps that.
