@@ -6,10 +6,14 @@ import (
 )
 
 const (
-	// queueingTarget is the time that the limit adds to the unloaded wait.
-	queueingTarget = 700 * time.Millisecond
+	// The target wait is minTargetWait, or latencyGain times the unloaded wait if that is longer. A limit below the
+	// capacity therefore grows by at least latencyGain in each round trip.
+	minTargetWait = 1400 * time.Millisecond
+	latencyGain   = 1.75
 	// maxNetworkLatency is the unloaded wait between continents, without the wait for blocks.
-	maxNetworkLatency = 800 * time.Millisecond
+	maxNetworkLatency = 1200 * time.Millisecond
+	// A seal rate below stallRatio times its peak is a stall. A smaller decrease is noise.
+	stallRatio = 0.8
 	// memory is the time constant with which an unconfirmed rate or latency is forgotten.
 	memory = 20 * time.Second
 )
@@ -24,17 +28,16 @@ type sample struct {
 	interval time.Duration
 }
 
-// estimator derives the limit from samples. It has no clock.
+// estimator derives the seal rate and the target wait from samples. It has no clock.
 type estimator struct {
-	// rate is the gateway's part of the capacity, in transactions per second.
-	rate, minRate float64
-	// networkRate is the average seal rate of all gateways, and normalRate its recent peak while waits were short.
-	networkRate, normalRate float64
+	// rate is the gateway's part of the capacity, and networkRate the recent peak of all gateways' seal rate. Both
+	// are in transactions per second.
+	rate, networkRate float64
 	// latency is the wait in a pipeline without a backlog. It exceeds getMaxLatency only after a smaller backlog
 	// has failed to shorten the wait.
 	latency, minLatency time.Duration
-	// deficit is the time by which seals are behind normalRate, and stallTime the part of the current wait that
-	// deficits have caused. More load never lowers the seal rate, so an overload causes none.
+	// deficit is the time by which stalls have delayed the seals, and stallTime the part of the current wait that
+	// deficits have caused. An overload keeps the seal rate, so it causes none.
 	deficit, stallTime time.Duration
 	// lastWait is that of the latest sample.
 	lastWait time.Duration
@@ -42,36 +45,22 @@ type estimator struct {
 	peak sample
 }
 
-func (e *estimator) getRate() float64 { return max(e.rate, e.minRate) }
-
 func (e *estimator) getMaxLatency() time.Duration { return e.minLatency + maxNetworkLatency }
 
-func (e *estimator) isNormal(wait time.Duration) bool { return wait < e.latency+congestionTime/2 }
+func (e *estimator) getStallTime() time.Duration { return max(e.stallTime, e.deficit) }
 
-// getExpectedWait returns the wait that the load does not cause.
-func (e *estimator) getExpectedWait() time.Duration { return e.latency + max(e.stallTime, e.deficit) }
-
-// getTargetWait leaves room for the rate to grow by half in each round trip, at any latency.
-func (e *estimator) getTargetWait() time.Duration {
-	return e.getExpectedWait() + max(queueingTarget, e.latency/2)
+// getBaseTargetWait returns the target wait without a stall.
+func (e *estimator) getBaseTargetWait() time.Duration {
+	return max(minTargetWait, time.Duration(latencyGain*float64(e.latency)))
 }
 
-// computeLimit returns the number of transactions in flight that gives the target wait.
-func (e *estimator) computeLimit() int {
-	return int(e.getRate() * e.getTargetWait().Seconds())
-}
+func (e *estimator) getTargetWait() time.Duration { return e.getBaseTargetWait() + e.getStallTime() }
 
-// recordSeals takes the transactions that the network sealed in elapsed, after which transactions wait for age.
+// recordSeals takes the transactions that the network sealed in elapsed, after which the oldest waits for age.
 func (e *estimator) recordSeals(elapsed time.Duration, sealedCount int, age time.Duration) {
-	increase := float64(sealedCount) / queueingTarget.Seconds()
-	e.networkRate = e.networkRate*computeDecay(elapsed, queueingTarget) + increase
-	if sealedCount > 0 && e.isNormal(age) {
-		// The average is half of increase too high just after a seal.
-		e.normalRate = max(e.normalRate, e.networkRate-increase/2)
-	}
-	sealedSeconds := float64(sealedCount) / max(e.normalRate, 1)
-	maxDeficit := max(min(age, maxWait-queueingTarget)-e.latency, 0)
-	e.deficit = min(max(e.deficit+elapsed-time.Duration(sealedSeconds*float64(time.Second)), 0), maxDeficit)
+	sealedTime := time.Duration(float64(sealedCount) / max(stallRatio*e.networkRate, 1) * float64(time.Second))
+	maxDeficit := max(min(age-e.latency, maxWait-minTargetWait), 0)
+	e.deficit = min(max(e.deficit+elapsed-sealedTime, 0), maxDeficit)
 	// A gap that a large block has made up for was no stall.
 	if sealedCount > 0 {
 		e.stallTime = max(e.stallTime, e.deficit)
@@ -82,15 +71,10 @@ func (e *estimator) recordSeals(elapsed time.Duration, sealedCount int, age time
 // forgetStall applies during refusals, when no stall may lengthen the wait.
 func (e *estimator) forgetStall() { e.deficit, e.stallTime = 0, 0 }
 
-// computeDecay bounds elapsed, because the time of a stall or of an idle gateway makes nothing obsolete.
-func computeDecay(elapsed, timeConstant time.Duration) float64 {
-	return math.Exp(-min(elapsed, queueingTarget).Seconds() / timeConstant.Seconds())
-}
-
 // recordSample takes the sample of the oldest of sealedCount transactions, elapsed after the previous one.
 func (e *estimator) recordSample(s sample, sealedCount int, elapsed time.Duration) {
-	e.lastWait = s.wait
-	decay := computeDecay(elapsed, memory)
+	// The time of a stall or of an idle gateway makes nothing obsolete.
+	decay := math.Exp(-min(elapsed, congestionTime).Seconds() / memory.Seconds())
 	rate := float64(s.ownCount) / s.interval.Seconds()
 	// A wait within the target may only show a lack of demand. Longer ones move the rate half of the way to their
 	// samples in each round trip.
@@ -98,34 +82,29 @@ func (e *estimator) recordSample(s sample, sealedCount int, elapsed time.Duratio
 		e.rate += (rate - e.rate) * float64(sealedCount) / float64(s.ownCount) / 2
 	}
 	e.rate = max(e.rate*decay, rate)
-	// Only a wait that shows no stall at all proves that the load has fallen.
-	if s.wait < e.latency+congestionTime/4 {
-		e.normalRate *= computeDecay(elapsed, maxWait)
-	}
-	e.updateLatency(s, decay)
+	e.networkRate = max(e.networkRate*decay, float64(s.networkCount)/s.interval.Seconds())
+	e.lastWait = s.wait
+	e.detectLatencyRise(s)
+	e.updateLatency(s.wait, decay)
 }
 
-// updateLatency follows a shorter wait at once, and a longer one slowly. A latency above the target would
-// shrink the limit without end, so it is adopted once half of the backlog has waited about as long.
-func (e *estimator) updateLatency(s sample, decay float64) {
-	isCongested := s.wait > e.latency+congestionTime
-	switch {
-	case !isCongested && e.latency < e.getMaxLatency():
-		e.latency = min(s.wait-time.Duration(float64(s.wait-e.latency)*decay), e.getMaxLatency())
-	case isCongested && e.latency > e.getMaxLatency():
-		// An overload has no unloaded wait that could correct an adopted latency.
-		e.latency = time.Duration(float64(e.latency) * decay)
+// updateLatency follows a shorter wait at once, and a slightly longer one slowly.
+func (e *estimator) updateLatency(wait time.Duration, decay float64) {
+	if wait < e.latency+congestionTime && e.latency < e.getMaxLatency() {
+		e.latency = min(wait-time.Duration(float64(wait-e.latency)*decay), e.getMaxLatency())
 	}
-	e.latency = max(min(e.latency, s.wait), e.minLatency)
-	switch {
-	case s.wait <= e.latency+queueingTarget:
-		e.peak = sample{}
-	case s.networkCount <= e.peak.networkCount && s.networkCount > e.peak.networkCount/2:
-	case s.networkCount >= e.peak.networkCount || s.wait <= max(e.peak.wait*3/4, e.getTargetWait()):
-		e.peak = s
-	default:
+	e.latency = max(min(e.latency, wait), e.minLatency)
+}
+
+// detectLatencyRise adopts the wait of s as the latency if a much larger backlog has waited about as long. A latency
+// near the target or above it would otherwise keep the limit below the capacity.
+func (e *estimator) detectLatencyRise(s sample) {
+	isMuchSmaller := s.networkCount < e.peak.networkCount*3/5
+	if isMuchSmaller && s.wait > e.peak.wait*3/4 {
 		e.latency = min(s.wait, maxWait)
 		e.rate = max(e.rate, float64(e.peak.ownCount)/e.peak.interval.Seconds())
-		e.peak = sample{}
+	}
+	if isMuchSmaller || s.networkCount >= e.peak.networkCount || s.wait <= e.getBaseTargetWait() {
+		e.peak = s
 	}
 }

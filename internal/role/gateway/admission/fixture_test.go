@@ -1,7 +1,7 @@
 package admission
 
 import (
-	"slices"
+	"math/rand/v2"
 	"strconv"
 	"time"
 )
@@ -28,16 +28,19 @@ type block struct {
 	entries       []entry
 	count         int
 	remainingWork float64
-	finishedAt    time.Time
+	sealsAt       time.Time
 }
 
 // model is a pipeline with one bottleneck, which gateways share.
 type model struct {
 	now time.Time
 	// capacity is in transactions per second.
-	capacity             int
+	capacity, batchSize  int
 	delay, blockInterval time.Duration
 	isStalled            bool
+	// random is nil without noise. See addNoise.
+	random *rand.Rand
+	speed  float64
 	// repeatedPercent of the admitted transactions are cancelled in the next tick. It needs a single client.
 	repeatedPercent int
 	repeated        map[*Limiter]int
@@ -54,21 +57,27 @@ type model struct {
 type totals struct {
 	startedAt                 time.Time
 	refusedCount, sealedCount int
-	firstRefusal              time.Duration
-	waits                     []time.Duration
-	clientSealedCounts        map[string]int
+	firstRefusal, lastRefusal time.Duration
+	// capacityCount is the number of transactions that the pipeline could have sealed.
+	capacityCount float64
+	// waitCounts holds the number of sealed transactions for each wait, in ticks.
+	waitCounts         []int
+	clientSealedCounts map[string]int
 }
 
 func (t *totals) getWait(percentile int) time.Duration {
-	slices.Sort(t.waits)
-	return t.waits[(len(t.waits)-1)*percentile/100]
+	index := 0
+	for rank := (t.sealedCount - 1) * percentile / 100; rank >= t.waitCounts[index]; index++ {
+		rank -= t.waitCounts[index]
+	}
+	return time.Duration(index) * tick
 }
 
 // newModel returns gateways that together assume 0.8 times the capacity, as on the reference network.
 func newModel(gatewayCount, capacity int, delay time.Duration) *model {
 	m := &model{
-		now: time.Unix(1e9, 0), capacity: capacity, delay: delay, blockInterval: blockInterval,
-		usedCount: gatewayCount, open: &block{}, repeated: map[*Limiter]int{},
+		now: time.Unix(1e9, 0), capacity: capacity, batchSize: batchSize, delay: delay, blockInterval: blockInterval,
+		usedCount: gatewayCount, speed: 1, open: &block{}, repeated: map[*Limiter]int{},
 	}
 	for range gatewayCount {
 		m.limiters = append(m.limiters, NewLimiter(Config{}))
@@ -79,15 +88,26 @@ func newModel(gatewayCount, capacity int, delay time.Duration) *model {
 
 func (m *model) setAssumedRate(rate float64) {
 	for _, limiter := range m.limiters {
-		limiter.SetConfig(Config{Window: window, BatchSize: batchSize, AssumedRate: rate, BlockInterval: m.blockInterval})
+		limiter.SetConfig(Config{Window: window, BatchSize: m.batchSize, AssumedRate: rate, BlockInterval: m.blockInterval})
 	}
+}
+
+// addNoise adds the variation of real machines. The capacity varies by up to 30% from one half second to the next,
+// and one block in 20 delays the seals by up to 300 ms.
+func (m *model) addNoise(seed uint64) { m.random = rand.New(rand.NewPCG(seed, 0)) }
+
+func (m *model) drawSealDelay() time.Duration {
+	if m.random == nil || m.random.IntN(20) > 0 {
+		return m.delay
+	}
+	return m.delay + time.Duration(m.random.Int64N(int64(300*time.Millisecond)))
 }
 
 func (m *model) isDue(interval time.Duration) bool { return m.now.UnixNano()%int64(interval) == 0 }
 
 // runLoad offers rates[client] transactions per second, spread over the used gateways.
 func (m *model) runLoad(duration time.Duration, rates ...int) *totals {
-	m.totals = &totals{startedAt: m.now, clientSealedCounts: map[string]int{}}
+	m.totals = &totals{startedAt: m.now, clientSealedCounts: map[string]int{}, waitCounts: make([]int, 2*time.Minute/tick)}
 	divisor := int(time.Second/tick) * m.usedCount
 	for tickIndex := range int(duration / tick) {
 		m.now = m.now.Add(tick)
@@ -129,21 +149,28 @@ func (m *model) submitRequest(limiter *Limiter, client string, count int) {
 			if m.totals.refusedCount == 0 {
 				m.totals.firstRefusal = m.now.Sub(m.totals.startedAt)
 			}
+			m.totals.lastRefusal = m.now.Sub(m.totals.startedAt)
 			m.totals.refusedCount += end - start
 		},
 	})
 }
 
 func (m *model) advancePipeline() {
-	for work := float64(m.capacity) * tick.Seconds(); len(m.queued) > 0; {
+	if m.random != nil && m.isDue(time.Second/2) {
+		m.speed = 0.7 + 0.6*m.random.Float64()
+	}
+	work := m.speed * float64(m.capacity) * tick.Seconds()
+	m.totals.capacityCount += work
+	for len(m.queued) > 0 {
 		first := m.queued[0]
 		first.remainingWork, work = first.remainingWork-work, work-first.remainingWork
 		if work < 0 {
 			break
 		}
-		first.finishedAt, m.queued, m.finished = m.now, m.queued[1:], append(m.finished, first)
+		first.sealsAt = m.now.Add(m.drawSealDelay())
+		m.queued, m.finished = m.queued[1:], append(m.finished, first)
 	}
-	for ; len(m.finished) > 0 && m.now.Sub(m.finished[0].finishedAt) >= m.delay; m.finished = m.finished[1:] {
+	for ; len(m.finished) > 0 && !m.now.Before(m.finished[0].sealsAt); m.finished = m.finished[1:] {
 		m.sealBlock(m.finished[0])
 	}
 }
@@ -152,8 +179,8 @@ func (m *model) sealBlock(sealed *block) {
 	for _, e := range sealed.entries {
 		for range e.count {
 			e.limiter.Complete(e.client)
-			m.totals.waits = append(m.totals.waits, m.now.Sub(e.arrivedAt))
 		}
+		m.totals.waitCounts[m.now.Sub(e.arrivedAt)/tick] += e.count
 		m.totals.clientSealedCounts[e.client] += e.count
 	}
 	for _, limiter := range m.limiters {
@@ -167,4 +194,12 @@ func (m *model) runStall(duration time.Duration, rates ...int) int {
 	m.isStalled = true
 	defer func() { m.isStalled = false }()
 	return m.runLoad(duration, rates...).refusedCount
+}
+
+// replayCapacities offers rate for one second per capacity, and returns the number of refusals.
+func (m *model) replayCapacities(rate int, capacities ...int) (refusedCount int) {
+	for _, m.capacity = range capacities {
+		refusedCount += m.runLoad(time.Second, rate).refusedCount
+	}
+	return refusedCount
 }

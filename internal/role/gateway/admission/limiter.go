@@ -11,10 +11,13 @@ import (
 const (
 	// UpdateInterval is the longest time between two calls of Limiter.Update.
 	UpdateInterval = 50 * time.Millisecond
-	// congestionTime is the wait that the load may add without a refusal, and then the timeout of the queue.
+	// congestionTime is the wait that shows a backlog, in the pipeline or in the queue. In overload, it is the
+	// timeout of the queue.
 	congestionTime = 500 * time.Millisecond
 	// maxWait bounds the target wait and the time in the queue, however long a stall lasts.
 	maxWait = 5 * time.Second
+	// probeInterval is the period at which an overloaded gateway measures the latency.
+	probeInterval = 10 * time.Second
 	// In overload, transactions are admitted at no more than pacingGain times the measured rate.
 	pacingGain = 1.25
 	// Each verifier adds batchRatePerVerifier batches per second to Config.AssumedRate. Six gateways then assume
@@ -28,7 +31,7 @@ type Config struct {
 	Window int
 	// BatchSize is the number of transactions in a full batch. Any network seals one batch per second.
 	BatchSize int
-	// AssumedRate is the transactions per second that the gateway expects to get sealed, until a congestion
+	// AssumedRate is the transactions per second that the gateway expects to get sealed, until a long wait
 	// shows otherwise. A step up to it is not delayed, although its first seal comes a whole wait later.
 	AssumedRate   float64
 	BlockInterval time.Duration
@@ -59,8 +62,6 @@ type Limiter struct {
 	config    Config
 	estimator estimator
 	queue     fairQueue
-	// queuedSince is the last time at which queue was empty.
-	queuedSince time.Time
 
 	// groups counts the transactions in flight as if they were sealed in the order of their admission. A lost
 	// one therefore changes the measured waits by only the time between two admissions.
@@ -74,8 +75,8 @@ type Limiter struct {
 
 	// paceCredit is the number of transactions that the pace of an overload allows at pacedAt.
 	paceCredit float64
-	// uncongestedAt is the last Update without congestion, and the others the last time of their events.
-	updatedAt, uncongestedAt, sampledAt, pacedAt, trimmedAt, refusedAt time.Time
+	// Each of these is the last time of its event.
+	updatedAt, sampledAt, pacedAt, trimmedAt, targetMissedAt, refusedAt time.Time
 }
 
 // NewLimiter returns a limiter without transactions.
@@ -91,15 +92,11 @@ func NewLimiter(config Config) *Limiter {
 // SetConfig replaces the Config, at the start of an epoch.
 func (l *Limiter) SetConfig(config Config) {
 	l.config = config
-	l.estimator.minRate = float64(config.BatchSize)
 	l.estimator.minLatency = 2 * config.BlockInterval
 }
 
 // Submit decides on the transactions of request, before it returns or in later calls of Submit and Update.
 func (l *Limiter) Submit(now time.Time, request Request) {
-	if l.queue.count == 0 {
-		l.queuedSince = now
-	}
 	queued := &queuedRequest{Request: request, arrivedAt: now}
 	// A client below its share enters a full queue, which the next Update trims.
 	share := l.config.Window / (len(l.queue.clients) + 1)
@@ -143,13 +140,13 @@ func (l *Limiter) Update(now time.Time) {
 	if l.completedCount > 0 {
 		l.recordCompletions(now)
 	}
-	l.estimator.recordSeals(now.Sub(l.updatedAt).Abs(), l.sealedCount, l.getTotalWait(now))
+	l.estimator.recordSeals(now.Sub(l.updatedAt).Abs(), l.sealedCount, l.getAge(now))
 	if l.isOverloaded(now) {
 		l.estimator.forgetStall()
 	}
 	l.updatedAt, l.sealedCount = now, 0
-	if !l.isCongested(now) {
-		l.uncongestedAt = now
+	if l.getAge(now) > l.estimator.getTargetWait() {
+		l.targetMissedAt = now
 	}
 	l.admitQueued(now)
 	if now.Sub(l.trimmedAt).Abs() >= UpdateInterval/2 {
@@ -182,63 +179,64 @@ func (l *Limiter) recordCompletions(now time.Time) {
 
 func (l *Limiter) admitQueued(now time.Time) {
 	budget := l.GetLimit(now) - l.inFlightCount
-	isPaced := l.isOverloaded(now) && !l.estimator.isNormal(l.estimator.lastWait)
-	if isPaced {
-		budget = min(budget, l.refillPaceCredit(now))
-	}
-	requests, count := l.queue.take(budget, l.isNewestFirst(now))
-	if isPaced {
-		l.paceCredit -= float64(count)
-	}
-	if count > 0 {
-		l.admitTaken(now, count, requests)
+	if l.isOverloaded(now) && l.estimator.lastWait > l.estimator.latency+congestionTime/2 {
+		l.paceCredit -= float64(l.admitRequests(now, min(budget, l.refillPaceCredit(now)), math.MaxInt))
+	} else {
+		l.admitRequests(now, budget, math.MaxInt)
 	}
 }
 
 // admitBelowShare lets the clients below their share exceed the limit (I14). Turns in the queue do not protect them
 // from a client whose transactions stay in flight for long, because those free no slots.
-// Each call may double the excess.
 func (l *Limiter) admitBelowShare(now time.Time) {
 	limit := l.GetLimit(now)
-	budget := min(l.inFlightCount-limit+1, limit, l.config.Window-l.inFlightCount)
-	if budget <= 0 || l.queue.count == 0 {
+	if l.inFlightCount < limit || l.queue.count == 0 {
 		return
 	}
-	share := l.clientCounts.computeShare(limit)
-	requests, count := l.queue.takeNewest(budget, func(client string) int { return share - l.clientCounts[client] })
-	if count > 0 {
-		l.admitTaken(now, count, requests)
-	}
+	share := computeShare(l.queue.listDemands(l.clientCounts), limit)
+	budget := min(limit-l.clientCounts.sumUpTo(share), l.config.Window-l.inFlightCount)
+	l.admitRequests(now, budget, share)
 }
 
-// admitTaken admits the undecided transactions of requests that have left the queue, whose weight is count.
-func (l *Limiter) admitTaken(now time.Time, count int, requests []*queuedRequest) {
+// admitRequests admits queued transactions of the clients with less than share in flight, until their weight has
+// reached budget. It returns that weight.
+func (l *Limiter) admitRequests(now time.Time, budget, share int) int {
+	requests, weight := l.queue.take(budget, l.isNewestFirst(now), l.clientCounts, share)
+	if weight == 0 {
+		return 0
+	}
 	l.groups = append(l.groups, group{
-		admittedAt: now, count: count, ownTotal: l.ownTotal, networkTotal: l.networkTotal, backlogAge: l.getAge(now),
+		admittedAt: now, count: weight, ownTotal: l.ownTotal, networkTotal: l.networkTotal, backlogAge: l.getAge(now),
 	})
-	l.inFlightCount += count
+	l.inFlightCount += weight
 	for _, request := range requests {
 		start := request.decidedCount
 		request.decidedCount = request.takenCount
-		l.clientCounts.add(request.Client, request.sumWeights(start, request.takenCount))
 		request.Admit(start, request.takenCount)
 	}
+	return weight
 }
 
 // refillPaceCredit returns how many transactions may be admitted now. The slots of a large seal, filled at
 // once, would become one large block, which leaves each stage idle while it is in another.
 func (l *Limiter) refillPaceCredit(now time.Time) int {
-	rate := pacingGain * float64(l.GetLimit(now)) / l.estimator.getTargetWait().Seconds()
+	rate := pacingGain * l.getMeasuredRate()
 	l.paceCredit = min(l.paceCredit+rate*now.Sub(l.pacedAt).Abs().Seconds(), 2*rate*UpdateInterval.Seconds()+1)
 	l.pacedAt = now
 	return int(l.paceCredit)
 }
 
-// trimQueue refuses what the queue should no longer hold. Without congestion, the limit is about to rise.
+// trimQueue refuses what the queue should no longer hold. The first refusal starts an overload.
 func (l *Limiter) trimQueue(now time.Time) {
 	timeout, maxCount := maxWait, l.config.Window
-	if l.isOverloaded(now) || now.Sub(l.uncongestedAt).Abs() >= congestionTime/2 {
-		timeout, maxCount = congestionTime, l.GetLimit(now)
+	// Without congestion, the limit is about to rise.
+	if l.isOverloaded(now) || l.isCongested(now) {
+		// The measured rate follows a rising capacity one latency late.
+		timeout = min(l.estimator.getTargetWait()+l.estimator.latency, maxWait)
+		maxCount = l.countSealedIn(timeout, l.getRate(now, l.refusedAt))
+	}
+	if l.isOverloaded(now) {
+		timeout = congestionTime
 	}
 	for _, request := range l.queue.trim(now.Add(-timeout), maxCount) {
 		l.refuseTaken(now, request)
@@ -250,7 +248,7 @@ func (l *Limiter) refuseTaken(now time.Time, request *queuedRequest) {
 	l.refusedAt = now
 	start := request.decidedCount
 	request.decidedCount = request.takenCount
-	request.Refuse(start, request.takenCount, min(l.estimateQueueTime(), maxWait))
+	request.Refuse(start, request.takenCount, min(l.estimateQueueTime(now), maxWait))
 }
 
 // getAge returns the time for which the oldest transaction has been in flight.
@@ -261,41 +259,65 @@ func (l *Limiter) getAge(now time.Time) time.Duration {
 	return max(now.Sub(l.groups[0].admittedAt), 0)
 }
 
+// getRate returns the measured rate, or Config.AssumedRate if that is higher and refutedAt is not recent. A missed
+// target refutes it for the limit, but only a refusal does for the queue: a cold pipeline is slow at first.
+func (l *Limiter) getRate(now, refutedAt time.Time) float64 {
+	if now.Sub(refutedAt).Abs() < memory {
+		return l.getMeasuredRate()
+	}
+	return max(l.getMeasuredRate(), l.config.AssumedRate)
+}
+
+func (l *Limiter) getMeasuredRate() float64 {
+	return max(l.estimator.rate, float64(l.config.BatchSize))
+}
+
 // estimateQueueTime returns the time in which the queued transactions would be admitted.
-func (l *Limiter) estimateQueueTime() time.Duration {
-	return time.Duration(float64(l.queue.count) / l.estimator.getRate() * float64(time.Second))
+func (l *Limiter) estimateQueueTime(now time.Time) time.Duration {
+	return time.Duration(float64(l.queue.count) / l.getRate(now, l.targetMissedAt) * float64(time.Second))
 }
 
-// getTotalWait returns the time for which transactions now wait, in the queue and in flight.
-func (l *Limiter) getTotalWait(now time.Time) time.Duration {
-	return l.getAge(now) + min(now.Sub(l.queuedSince).Abs(), l.estimateQueueTime())
-}
-
-// isCongested reports whether the load adds congestionTime to the wait, at least half of it in the pipeline. A wait
-// in the queue alone only shows that the limit is still rising.
+// isCongested reports whether the pipeline has a backlog of congestionTime.
 func (l *Limiter) isCongested(now time.Time) bool {
-	expectedWait := l.estimator.getExpectedWait()
-	return l.getTotalWait(now) > expectedWait+congestionTime && l.getAge(now) > expectedWait+congestionTime/2
+	return l.getAge(now) > l.estimator.latency+congestionTime
 }
 
-// isOverloaded reports whether a transaction that is now in flight may have been admitted during refusals.
+// isOverloaded reports whether the last refusal is recent. A slight overload has intervals without any.
 func (l *Limiter) isOverloaded(now time.Time) bool {
-	return now.Sub(l.refusedAt).Abs() < l.estimator.latency+queueingTarget+congestionTime
+	return now.Sub(l.refusedAt).Abs() < memory/2
 }
 
 // isNewestFirst reports whether refusals are likely. The time that it takes to confirm an overload then adds to no
 // admitted transaction's wait.
 func (l *Limiter) isNewestFirst(now time.Time) bool {
-	return l.getTotalWait(now) > l.estimator.getExpectedWait()+congestionTime || l.isOverloaded(now)
+	// The limit needs more than a round trip to follow a step, and the backlog of a stall is no overload.
+	maxQueueTime := max(congestionTime, l.estimator.latency*5/4+l.estimator.getStallTime())
+	return l.isOverloaded(now) || l.estimateQueueTime(now) > maxQueueTime
+}
+
+// countSealedIn returns the number of transactions that rate seals in duration, up to Config.Window.
+func (l *Limiter) countSealedIn(duration time.Duration, rate float64) int {
+	return int(min(rate*duration.Seconds(), float64(l.config.Window)))
+}
+
+// isProbing reports whether the backlog is being halved, to measure the latency. A full pipeline hides a rise of it,
+// which would keep the limit below the capacity. All gateways probe at the same times, because they share the backlog.
+func (l *Limiter) isProbing(now time.Time) bool {
+	wait := l.estimator.lastWait
+	isDue := now.Sub(now.Truncate(probeInterval)) < min(wait/2, wait-l.estimator.minLatency, maxWait/2)
+	return isDue && l.isOverloaded(now) && wait > l.estimator.latency+congestionTime
 }
 
 // GetLimit returns the limit on the transactions in flight.
 func (l *Limiter) GetLimit(now time.Time) int {
-	limit := l.estimator.computeLimit()
-	if !l.isCongested(now) && now.Sub(l.refusedAt).Abs() >= memory {
-		limit = max(limit, int(l.config.AssumedRate*(l.estimator.latency+queueingTarget).Seconds()))
+	limit := max(
+		l.countSealedIn(l.estimator.getTargetWait(), l.getMeasuredRate()),
+		l.countSealedIn(l.estimator.getBaseTargetWait(), l.getRate(now, l.targetMissedAt)),
+	)
+	if l.isProbing(now) {
+		return limit / 2
 	}
-	return min(limit, l.config.Window)
+	return limit
 }
 
 // CountInFlight returns the number of admitted transactions that are not released.
@@ -306,5 +328,5 @@ func (l *Limiter) CountQueued() int { return l.queue.count }
 
 // GetQueueTime returns the time that the backlog adds to the wait of a new transaction.
 func (l *Limiter) GetQueueTime(now time.Time) time.Duration {
-	return max(l.getTotalWait(now)-l.estimator.latency, 0)
+	return max(l.getAge(now)-l.estimator.latency, 0) + l.estimateQueueTime(now)
 }

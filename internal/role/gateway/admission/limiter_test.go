@@ -184,8 +184,8 @@ func TestOverloadSealsCapacityWithBoundedWait(t *testing.T) {
 					result := m.runLoad(seconds*time.Second, test.capacity*percent/100)
 					sealedPercent := int(100 * float64(result.sealedCount) / (seconds - delay.Seconds()) / float64(test.capacity))
 					assert.GreaterOrEqual(t, sealedPercent, 95)
-					assert.LessOrEqual(t, result.getWait(99), max(maxOverloadWait, delay+queueingTarget+congestionTime))
-					if percent >= 200 {
+					assert.LessOrEqual(t, result.getWait(99), max(maxOverloadWait+blockInterval, 3*delay+congestionTime))
+					if percent >= 300 {
 						assert.LessOrEqual(t, result.firstRefusal, 2*time.Second)
 					}
 					m.runLoad(3*time.Second, test.capacity/4)
@@ -226,17 +226,18 @@ func TestOverloadWithRareSealsKeepsThroughput(t *testing.T) {
 		m.limiters[0] = NewLimiter(Config{Window: window, BatchSize: batchSize, BlockInterval: interval})
 		m.runLoad(6*time.Second, 3000)
 		assert.LessOrEqual(t, m.runLoad(30*time.Second, 4*capacity).getWait(100), maxOverloadWait+5*interval)
-		assert.GreaterOrEqual(t, m.runLoad(10*time.Second, 4*capacity).sealedCount, 9*capacity, "interval=%s", interval)
+		assert.GreaterOrEqual(t, m.runLoad(30*time.Second, 4*capacity).sealedCount, 27*capacity, "interval=%s", interval)
 	}
 }
 
+// The second gateway has seen no unloaded wait, so it allows for that of six regions.
 func TestIdleGatewayGainsItsShareOfOverload(t *testing.T) {
 	m := newModel(2, 10_000, regionalDelay)
 	m.setAssumedRate(100)
 	m.usedCount = 1
 	m.runLoad(10*time.Second, 40_000)
 	m.usedCount = 2
-	assert.LessOrEqual(t, m.runLoad(60*time.Second, 80_000).getWait(99), maxOverloadWait)
+	assert.LessOrEqual(t, m.runLoad(60*time.Second, 80_000).getWait(99), maxOverloadWait+regionalDelay)
 	assert.Greater(t, 2*m.limiters[1].CountInFlight(), m.limiters[0].CountInFlight())
 }
 

@@ -19,15 +19,11 @@ type Request struct {
 	Refuse func(start, end int, retryDelay time.Duration)
 }
 
-// sumWeights returns the weight of the transactions from start to end.
-func (r *Request) sumWeights(start, end int) (weight int) {
+func (r *Request) getWeight(index int) int {
 	if r.GetWeight == nil {
-		return end - start
+		return 1
 	}
-	for index := start; index < end; index++ {
-		weight += r.GetWeight(index)
-	}
-	return weight
+	return r.GetWeight(index)
 }
 
 type queuedRequest struct {
@@ -59,6 +55,19 @@ func (q *fairQueue) countQueued(client string) int {
 	return 0
 }
 
+// listDemands returns the transactions of each client, queued or in flight, in no particular order.
+func (q *fairQueue) listDemands(inFlight clientCounts) (demands []int) {
+	for client, count := range inFlight {
+		if q.clients[client] == nil {
+			demands = append(demands, count)
+		}
+	}
+	for client := range q.clients {
+		demands = append(demands, q.countQueued(client)+inFlight[client])
+	}
+	return demands
+}
+
 // push adds request. If isNewestFirst is set, a client without other requests has the next turn.
 func (q *fairQueue) push(request *queuedRequest, isNewestFirst bool) {
 	element := q.clients[request.Client]
@@ -75,11 +84,20 @@ func (q *fairQueue) push(request *queuedRequest, isNewestFirst bool) {
 	q.count += request.Count - request.takenCount
 }
 
-// take removes transactions until none remain or their weight has reached targetWeight, and returns their requests.
-func (q *fairQueue) take(targetWeight int, isNewestFirst bool) (requests []*queuedRequest, weight int) {
-	for weight < targetWeight && q.count > 0 {
+// take removes transactions and adds their weights to inFlight, until their total has reached budget or each queued
+// client has share in flight. It returns their requests and that total.
+func (q *fairQueue) take(
+	budget int, isNewestFirst bool, inFlight clientCounts, share int,
+) (requests []*queuedRequest, totalWeight int) {
+	for skippedCount := 0; totalWeight < budget && skippedCount < len(q.clients); {
 		element := q.rotation.Front()
+		q.rotation.MoveToBack(element)
 		own := element.Value.(*clientQueue)
+		if inFlight[own.client] >= share {
+			skippedCount++
+			continue
+		}
+		skippedCount = 0
 		index := 0
 		if isNewestFirst {
 			index = len(own.requests) - 1
@@ -88,30 +106,12 @@ func (q *fairQueue) take(targetWeight int, isNewestFirst bool) (requests []*queu
 		if request.takenCount == request.decidedCount {
 			requests = append(requests, request)
 		}
-		q.rotation.MoveToBack(element)
-		weight += request.sumWeights(request.takenCount, request.takenCount+1)
+		weight := request.getWeight(request.takenCount)
+		inFlight[own.client] += weight
+		totalWeight += weight
 		q.remove(element, index, 1)
 	}
-	return requests, weight
-}
-
-// takeNewest removes transactions until their weight has reached maxCount, or getQuota for each client. It returns
-// their requests and their weight.
-func (q *fairQueue) takeNewest(maxCount int, getQuota func(client string) int) (requests []*queuedRequest, count int) {
-	for element := q.rotation.Front(); element != nil && count < maxCount; {
-		next, own := element.Next(), element.Value.(*clientQueue)
-		for endCount := min(count+getQuota(own.client), maxCount); count < endCount && own.count > 0; {
-			index := len(own.requests) - 1
-			request := own.requests[index]
-			if request.takenCount == request.decidedCount {
-				requests = append(requests, request)
-			}
-			count += request.sumWeights(request.takenCount, request.takenCount+1)
-			q.remove(element, index, 1)
-		}
-		element = next
-	}
-	return requests, count
+	return requests, totalWeight
 }
 
 // trim removes the requests that arrived before deadline. While more than maxCount transactions remain, it also

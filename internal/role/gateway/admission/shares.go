@@ -1,9 +1,6 @@
 package admission
 
-import (
-	"maps"
-	"slices"
-)
+import "slices"
 
 // clientCounts holds the transactions in flight of each client that has any.
 type clientCounts map[string]int
@@ -15,14 +12,23 @@ func (c clientCounts) add(client string, change int) {
 	}
 }
 
-// computeShare returns the max-min fair share of limit.
-func (c clientCounts) computeShare(limit int) (share int) {
-	for index, count := range slices.Sorted(maps.Values(c)) {
-		share = limit / (len(c) - index)
-		if count > share {
+// sumUpTo returns the transactions in flight, of which at most share count for each client.
+func (c clientCounts) sumUpTo(share int) (total int) {
+	for _, count := range c {
+		total += min(count, share)
+	}
+	return total
+}
+
+// computeShare returns the max-min fair share of limit, and at least 1. It sorts demands.
+func computeShare(demands []int, limit int) (share int) {
+	slices.Sort(demands)
+	for index, demand := range demands {
+		share = limit / (len(demands) - index)
+		if demand > share {
 			break
 		}
-		limit -= count
+		limit -= demand
 	}
-	return share
+	return max(share, 1)
 }

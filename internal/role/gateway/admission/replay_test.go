@@ -1,0 +1,121 @@
+package admission
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// These tests replay the seal rates that the reference network showed on separate machines, with noise.
+
+// kilo stands for 1,000 transactions per second. The replays run at a tenth of the real rates.
+const kilo = 100
+
+// runReplays calls replay with six new gateways of the reference network, for several seeds and unloaded waits.
+func runReplays(t *testing.T, replay func(t *testing.T, m *model)) {
+	for _, delay := range []time.Duration{regionalDelay, globalDelay, 1250 * ms} {
+		for seed := range uint64(5) {
+			t.Run(fmt.Sprintf("delay=%s seed=%d", delay, seed), func(t *testing.T) {
+				m := newModel(6, 36*kilo, delay)
+				m.batchSize = batchSize * kilo / 1000
+				m.setAssumedRate(referenceRate * kilo / 1000)
+				m.addNoise(seed)
+				m.runLoad(3*time.Second, 3*kilo)
+				replay(t, m)
+			})
+		}
+	}
+}
+
+// replayColdStep offers rate to a pipeline that needs 2 s to reach capacity, and returns the number of refusals.
+func (m *model) replayColdStep(rate, capacity int) int {
+	return m.replayCapacities(rate, rate*45/100, rate*80/100, capacity)
+}
+
+// replayOutage stops the seals for 1 s, and returns the number of refusals until the backlog has drained.
+func (m *model) replayOutage(usedCount int) int {
+	m.usedCount = usedCount
+	refusedCount := m.runStall(time.Second, 25*kilo) + m.replayCapacities(25*kilo, 9*kilo, 18*kilo, 23*kilo, 28*kilo)
+	return refusedCount + m.runLoad(25*time.Second, 25*kilo).refusedCount
+}
+
+func TestColdStepAfterStartRefusesNothing(t *testing.T) {
+	for rate, capacity := range map[int]int{25 * kilo: 30 * kilo, 45 * kilo: 50 * kilo} {
+		t.Run(fmt.Sprintf("rate=%d", rate), func(t *testing.T) {
+			runReplays(t, func(t *testing.T, m *model) {
+				assert.Zero(t, m.replayColdStep(rate, capacity)+m.runLoad(15*time.Second, rate).refusedCount)
+			})
+		})
+	}
+}
+
+func TestOutageAtPeakRefusesNothing(t *testing.T) {
+	for _, usedCount := range []int{6, 4} {
+		for _, offset := range []time.Duration{time.Second, 10 * time.Second} {
+			t.Run(fmt.Sprintf("usedCount=%d offset=%s", usedCount, offset), func(t *testing.T) {
+				runReplays(t, func(t *testing.T, m *model) {
+					refusedCount := m.replayColdStep(25*kilo, 36*kilo) + m.runLoad(offset, 25*kilo).refusedCount
+					assert.Zero(t, refusedCount+m.replayOutage(usedCount))
+				})
+			})
+		}
+	}
+}
+
+// A deficit of 10 s must be refused. The limit follows the seal rate down, and must follow it up again.
+func TestRefusalsEndAfterLongOutage(t *testing.T) {
+	runReplays(t, func(t *testing.T, m *model) {
+		m.runLoad(5*time.Second, 25*kilo)
+		m.replayCapacities(25*kilo, 1*kilo, 4*kilo, 6*kilo)
+		assert.Positive(t, m.runLoad(17*time.Second, 25*kilo).refusedCount)
+		m.capacity = 36 * kilo
+		assert.LessOrEqual(t, m.runLoad(20*time.Second, 25*kilo).lastRefusal, max(3*time.Second, 8*m.delay))
+	})
+}
+
+// requireSealedRatio requires that ratio of the capacity is sealed in 40 s at rate. The probes of an unloaded wait
+// above 1 s leave the pipeline idle for up to 3% more.
+func (m *model) requireSealedRatio(t *testing.T, rate int, ratio float64) *totals {
+	if m.delay > time.Second {
+		ratio -= 0.03
+	}
+	result := m.runLoad(40*time.Second, rate)
+	t.Logf("onset %.0f %s %s", 100*float64(result.sealedCount)/result.capacityCount, result.getWait(90), result.getWait(99))
+	require.GreaterOrEqual(t, float64(result.sealedCount)/result.capacityCount, ratio)
+	return result
+}
+
+func TestNoisyOverloadSealsCapacityWithBoundedWait(t *testing.T) {
+	for percent, onsetSeconds := range map[int]time.Duration{115: 30, 200: 10, 1000: 5} {
+		t.Run(fmt.Sprintf("percent=%d", percent), func(t *testing.T) {
+			runReplays(t, func(t *testing.T, m *model) {
+				rate := m.capacity * percent / 100
+				onset := m.runLoad(onsetSeconds*time.Second, rate)
+				if percent == 1000 {
+					assert.LessOrEqual(t, onset.firstRefusal, m.delay+650*ms)
+				}
+				steady := m.requireSealedRatio(t, rate, 0.95)
+				assert.LessOrEqual(t, steady.getWait(50), max(maxOverloadWait, 2*m.delay))
+				assert.LessOrEqual(t, steady.getWait(99), 3500*ms)
+				assert.LessOrEqual(t, m.runLoad(10*time.Second, 25*kilo).lastRefusal, max(3*time.Second, 4*m.delay))
+			})
+		})
+	}
+}
+
+// The load raises the latency to about the target wait or above it, but leaves the capacity.
+func TestLimitFollowsLatencyInOverload(t *testing.T) {
+	for _, delay := range []time.Duration{1300 * ms, 2 * time.Second} {
+		t.Run(fmt.Sprintf("loadedDelay=%s", delay), func(t *testing.T) {
+			runReplays(t, func(t *testing.T, m *model) {
+				m.runLoad(5*time.Second, 75*kilo)
+				m.delay = delay
+				m.runLoad(2*probeInterval, 75*kilo)
+				m.requireSealedRatio(t, 75*kilo, 0.95)
+			})
+		})
+	}
+}
