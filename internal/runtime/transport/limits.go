@@ -79,7 +79,7 @@ const (
 	handshakeTimeout = 10 * time.Second
 	minDialBackoff   = 50 * time.Millisecond
 	maxDialBackoff   = time.Second
-	// maxUnreachableAge and maxQueuedAge are how long a frame waits while dials keep failing, and otherwise.
+	// maxUnreachableAge and maxQueuedAge are how long a frame waits after two failed dials, and otherwise.
 	maxUnreachableAge = 2 * time.Second
 	maxQueuedAge      = 15 * time.Second
 	// simultaneousDialWindow is the age below which a connection is not presumed stale when the

@@ -32,8 +32,8 @@ type link struct {
 	// used is true once either side has needed the lane, which a persistent peer then keeps open.
 	used    bool
 	dialing bool
-	// unreachableSince is the time of the first failed dial since the last connection, or zero.
-	unreachableSince time.Time
+	// failedDialCount counts the failed dials since the last connection.
+	failedDialCount int
 	// backoff is the delay before the next dial.
 	backoff time.Duration
 }
@@ -71,7 +71,7 @@ func (l *link) enqueueFrame(frame []byte, now time.Time) bool {
 func (l *link) expireFrames(now time.Time) {
 	maxAge := maxQueuedAge
 	// One dial can time out merely because this process was starved.
-	if !l.unreachableSince.IsZero() && now.Sub(l.unreachableSince) >= maxUnreachableAge {
+	if l.failedDialCount > 1 {
 		maxAge = maxUnreachableAge
 	}
 	for {
@@ -150,8 +150,8 @@ func (l *link) runDialer() {
 // handleFailedDial takes the mutex and records that the dial to entry failed with err.
 func (l *link) handleFailedDial(entry Peer, err error) {
 	l.remote.mutex.Lock()
-	if l.active == nil && l.unreachableSince.IsZero() {
-		l.unreachableSince = time.Now()
+	if l.active == nil {
+		l.failedDialCount++
 	}
 	l.remote.mutex.Unlock()
 	if !errors.Is(err, errProtocolMismatch) && !errors.Is(err, errUnexpectedKey) {
@@ -239,7 +239,7 @@ func (l *link) selectActive(c *connection) {
 			return
 		}
 	}
-	l.active, l.unreachableSince = c, time.Time{}
+	l.active, l.failedDialCount = c, 0
 	if previous != nil {
 		l.retireConnection(previous)
 	}

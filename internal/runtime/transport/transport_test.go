@@ -251,6 +251,17 @@ func TestFramesOutlastOneFailedDial(t *testing.T) {
 	second.expectText(t, "delayed")
 }
 
+func TestFramesOutlastASlowHandshakeAfterOneFailedDial(t *testing.T) {
+	t.Parallel()
+	configs := makeConfigs(t, 2)
+	startNode(t, configs[0]).sendText(controlSpec, "delayed", secondID)
+	refused, err := configs[1].Listener.Accept()
+	require.NoError(t, err)
+	require.NoError(t, refused.Close())
+	time.Sleep(maxUnreachableAge + maxDialBackoff)
+	startNode(t, configs[1]).expectText(t, "delayed")
+}
+
 func TestConnectOpensBulkLaneExceptForTheFeed(t *testing.T) {
 	t.Parallel()
 	configs := makeConfigs(t, 2)
