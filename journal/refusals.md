@@ -8,7 +8,11 @@ every fourth receipt with the refusal `cannot_pay_fee`.
 
 A permanent refusal already kept `overloaded` from ending a submission. But the first receipts after a stall come with the time of the last seal before it.
 Beyond `MaxStaleness`, the client discarded the refusal as that of a stale gateway, and counted the gateway as unreachable. One unreachable and one
-overloaded gateway are unanimous. A scripted test reproduces that.
+overloaded gateway are unanimous.
+
+`TestFalseRefusalsAfterALongStall` reproduces that on real processes, with a stall of over 35 s. One run of the old client executed 1,495 transactions for 1,473
+receipts, and a log of its refusals showed exactly 22 on this path. Three runs of the new client had no difference. The first version of the test, with a
+small window and a stall that was 5 s shorter, passed twice with the old client.
 
 Reading found five more ways to a refusal for a transaction that may execute. Each has a test. Only the fourth needs a dishonest gateway or a faulty proxy.
 

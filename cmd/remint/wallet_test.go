@@ -2,10 +2,14 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"io"
+	"net/http"
 	"os"
 	"strings"
 	"testing"
+
+	"connectrpc.com/connect"
 
 	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/testing/ledgertest"
@@ -121,4 +125,35 @@ func TestWalletSignOnlySendsNothing(t *testing.T) {
 func TestWalletExplainsAnUnknownOutcome(t *testing.T) {
 	f := newWalletFixture(t, ledgertest.Faults{DropsAnswers: true})
 	f.runWallet("transfer --dev-account 1 --to 2 --amount 5 --timeout 100ms", true, "remint wallet lookup")
+}
+
+func TestWalletSignOnlyNeedsNoGateway(t *testing.T) {
+	newWalletFixture(t, ledgertest.Faults{})
+	var output bytes.Buffer
+	command := newRootCommand()
+	command.SetArgs(strings.Fields("wallet transfer --dev-account 1 --to 2 --amount 5 --sign-only --json " +
+		"--genesis genesis.json"))
+	command.SetOut(&output)
+	err := command.ExecuteContext(t.Context())
+	if err != nil || !strings.Contains(output.String(), `"transaction":"A`) {
+		t.Fatalf("output %q with error %v, expected a signed transaction", output.String(), err)
+	}
+}
+
+func TestWalletFailsIfNoGatewayServesTheCursor(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	ledger := ledgertest.New()
+	honest := ledger.NewHandler(ledgertest.Faults{})
+	pruned := ledgertest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !strings.HasSuffix(request.URL.Path, "/StreamEvents") {
+			honest.ServeHTTP(writer, request)
+			return
+		}
+		rejection := connect.NewError(connect.CodeFailedPrecondition, errors.New("height 1 is pruned"))
+		_ = connect.NewErrorWriter().Write(writer, request, rejection)
+	}))
+	pruned.Start()
+	t.Cleanup(pruned.Close)
+	f.gatewayURL = pruned.URL
+	f.runWallet("events --cursor 0", true, "no gateway serves the stream")
 }

@@ -50,3 +50,12 @@ func TestExecutorWithoutAnArchiveKeepsEveryBlock(t *testing.T) {
 		}
 	}
 }
+
+func TestEnvironmentSuppliesTheSessionToken(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "test-key")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test-secret")
+	t.Setenv("AWS_SESSION_TOKEN", "test-token")
+	credentials, err := loadCredentials("")
+	require.NoError(t, err)
+	require.Equal(t, "test-token", credentials.SessionToken)
+}
