@@ -158,3 +158,10 @@ func (p *Parameters) GetBatchInterval() time.Duration {
 	const minInterval = 20 * time.Millisecond
 	return max(minInterval, time.Duration(p.BlockIntervalMs)*time.Millisecond*2/5)
 }
+
+// GetMaxBatchInterval replaces GetBatchInterval while a batch has fewer than GetTargetBatchSize transactions.
+func (p *Parameters) GetMaxBatchInterval() time.Duration { return p.GetBatchInterval() * 5 / 2 }
+
+// GetTargetBatchSize returns the number of transactions that justifies the fixed cost of a batch, which is up to 170
+// messages and a sync on every holder. See journal/six-regions.md.
+func (p *Parameters) GetTargetBatchSize() int { return p.ChunkTransactions / 4 }

@@ -20,7 +20,7 @@ const (
 	maxOfferTimeout = 4 * time.Second
 
 	// A certificate is repeated noticeRepeats times, each to noticeRepeatFanout random consensus nodes.
-	// The collector does not see whether it was ordered, and one future leader is enough.
+	// One future leader is enough.
 	noticeRepeats      = 2
 	noticeRepeatDelay  = time.Second
 	noticeRepeatFanout = 6
@@ -131,15 +131,24 @@ func (c *Collector) publishCertificate(state *certification, certificate *protoc
 
 func (c *Collector) scheduleRepeat(state *certification, repeat int) {
 	state.cancelTimer = c.env.After(time.Duration(repeat)*noticeRepeatDelay, func() {
-		nodes := c.committee.ListIDs(peer.Consensus)
-		c.env.Random().Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
-		c.env.Send(&protocol.CertificateNotice{Certificate: *state.certificate}, nodes[:min(len(nodes), noticeRepeatFanout)]...)
+		c.repeatNotice(state)
 		if repeat < noticeRepeats {
 			c.scheduleRepeat(state, repeat+1)
 		} else {
 			c.endCertification(state)
 		}
 	})
+}
+
+// repeatNotice sends the certificate of state again, unless f+1 executors have reported the batch's outcomes.
+func (c *Collector) repeatNotice(state *certification) {
+	settlement := c.settlements[state.fingerprint]
+	if settlement != nil && settlement.isSettled {
+		return
+	}
+	nodes := c.committee.ListIDs(peer.Consensus)
+	c.env.Random().Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+	c.env.Send(&protocol.CertificateNotice{Certificate: *state.certificate}, nodes[:min(len(nodes), noticeRepeatFanout)]...)
 }
 
 // rebuildCertificates rebuilds the certificates that a new conviction has invalidated or made possible.

@@ -105,6 +105,29 @@ func TestLostOffersAndNoticesAreRepeated(t *testing.T) {
 	f.getCertifiedBatch(id)
 }
 
+func TestNoticeIsRepeatedUntilAQuorumReportsOutcomes(t *testing.T) {
+	for _, executorIndexes := range [][]int{{0, 1, 2}, {0, 1, 2, 3}} {
+		f := newFixture(t)
+		id := f.sendRequest(0, f.makeTransactions(1))
+		f.runFor(noticeRepeatDelay / 2)
+		f.reportOutcomes(id, protocol.CodeNone, executorIndexes...)
+		noticeCount := 0
+		f.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
+			_, isNotice := message.(*protocol.CertificateNotice)
+			if isNotice {
+				noticeCount++
+			}
+			return true
+		})
+		f.runFor(4 * noticeRepeatDelay)
+		isSettled := len(executorIndexes) >= f.collector.committee.GetResultQuorum()
+		if (noticeCount == 0) != isSettled {
+			t.Errorf("noticeCount=%d after the outcomes of executors %v, expected 0 only after a quorum",
+				noticeCount, executorIndexes)
+		}
+	}
+}
+
 func TestResubmissionDuringCertificationAnswersBothRequests(t *testing.T) {
 	f := newFixture(t)
 	transactions := f.makeTransactions(100)

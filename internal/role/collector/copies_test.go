@@ -57,6 +57,21 @@ func TestHomeBatchesEachTransactionOnceAndNamesItsBatch(t *testing.T) {
 	}
 }
 
+func TestHomeWaitsLongerForASmallBatch(t *testing.T) {
+	const requestCount, requestInterval = 100, 10 * time.Millisecond
+	f := newFixture(t)
+	for range requestCount {
+		f.sendHomeRequest(0, f.makeTransactions(1))
+		f.runFor(requestInterval)
+	}
+	f.runFor(200 * time.Millisecond)
+	maxBatchCount := 2 + int(requestCount*requestInterval/f.collector.committee.Parameters.GetMaxBatchInterval())
+	if f.countCertified() != requestCount || len(f.certificates) > maxBatchCount {
+		t.Errorf("%d batches hold %d transactions, expected at most %d with %d",
+			len(f.certificates), f.countCertified(), maxBatchCount, requestCount)
+	}
+}
+
 func TestCopyNeedsNoCredit(t *testing.T) {
 	f := newFixture(t)
 	f.exhaustCredit(1)

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -15,8 +17,13 @@ func TestFlushIntervalFollowsLongBlockInterval(t *testing.T) {
 		parameters.BlockIntervalMs = blockIntervalMs
 		p := newPacer(&parameters)
 		p.lastFlushAt = now
-		if partial, full := p.getDelay(now, 1), p.getDelay(now, parameters.ChunkTransactions); partial != expected || full != 0 {
-			t.Errorf("BlockIntervalMs=%d: delays %s for a partial and %s for a full request, expected %s and 0", blockIntervalMs, partial, full, expected)
+		for queuedCount, expectedDelay := range map[int]time.Duration{
+			parameters.GetTargetBatchSize() - 1: expected * 5 / 2,
+			parameters.GetTargetBatchSize():     expected,
+			parameters.ChunkTransactions:        0,
+		} {
+			require.Equal(t, expectedDelay, p.getDelay(now, queuedCount),
+				"BlockIntervalMs=%d queuedCount=%d", blockIntervalMs, queuedCount)
 		}
 	}
 }
