@@ -87,3 +87,20 @@ func TestLateDelegationLeavesThePenaltyToTheScheduledLeader(t *testing.T) {
 	require.False(t, reputation.isDelegationPenalized(delegate))
 	require.True(t, reputation.shouldSkipView(1, bitmap.New(scheduled)))
 }
+
+// The other nodes may not share the penalty, and would wait for the proposal.
+func TestDelegateProposesDespiteItsPenaltyForTheScheduledLeader(t *testing.T) {
+	f := newFixture(t)
+	views, view := f.engine.views, protocol.View(lookahead+2)
+	for views.getLeader(view) == f.engine.self {
+		view++
+	}
+	scheduled := views.getLeader(view)
+	f.delegateView(scheduled, view, f.engine.self)
+	f.engine.reputation.delegationPenalties[scheduled].skipThroughView = view
+	for earlierView := protocol.View(1); earlierView < view; earlierView++ {
+		f.finalizeView(t, -1)
+	}
+	require.True(t, f.RunUntil(func() bool { return f.hasSent(Notarize, view) || f.hasSent(Nullify, view) }, time.Second))
+	require.False(t, f.hasSent(Nullify, view))
+}

@@ -100,6 +100,9 @@ func (e *Engine) enterView() {
 // skipLeaders votes Nullify in each view whose leader is not expected to propose in time. It judges a leader at the
 // last moment at which the nullification delays nothing, and again only once no earlier view is pending. A vote in
 // between could cross the proposal of a leader that has recovered, which would then be abandoned.
+//
+// A delegate does not judge the views that it leads, and only joins the votes of others. If it alone refused to
+// propose, they would wait for a timeout.
 func (e *Engine) skipLeaders() {
 	if e.nextView == e.views.current {
 		e.judgedView = e.nextView - 1
@@ -108,7 +111,7 @@ func (e *Engine) skipLeaders() {
 	// The last proposal has taken half a round trip to this node, and the Nullify votes take another half.
 	slack := e.pacemaker.roundTrips.quorum + e.pacemaker.blockInterval
 	for view := e.nextView; view <= e.views.current+lookahead && slack > 0; view++ {
-		isSkipped := e.reputation.shouldSkipView(view, skipped)
+		isSkipped := e.views.getLeader(view) != e.self && e.reputation.shouldSkipView(view, skipped)
 		// Any received proposal would not do, because a penalized leader could send one early.
 		proposal := e.views.getProposal(view)
 		if view > e.judgedView && isSkipped && (proposal == nil || !proposal.isWellFormed) {
