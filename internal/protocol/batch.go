@@ -159,9 +159,15 @@ func (p *Parameters) GetBatchInterval() time.Duration {
 	return max(minInterval, time.Duration(p.BlockIntervalMs)*time.Millisecond*2/5)
 }
 
-// GetMaxBatchInterval replaces GetBatchInterval while a batch has fewer than GetTargetBatchSize transactions.
-func (p *Parameters) GetMaxBatchInterval() time.Duration { return p.GetBatchInterval() * 5 / 2 }
-
-// GetTargetBatchSize returns the number of transactions that justifies the fixed cost of a batch, which is up to 170
-// messages and a sync on every holder. See journal/six-regions.md.
-func (p *Parameters) GetTargetBatchSize() int { return p.ChunkTransactions / 4 }
+// ScaleBatchInterval returns the time for which operationCount operations wait for more, if a certificate takes
+// certifyDuration. A batch costs 170 messages in six regions, whatever its size, so a small one waits longer there.
+// See journal/six-regions.md.
+func (p *Parameters) ScaleBatchInterval(operationCount int, certifyDuration time.Duration) time.Duration {
+	interval := p.GetBatchInterval()
+	isSmall := operationCount < p.ChunkTransactions/4
+	if !isSmall {
+		return interval
+	}
+	maxInterval := interval * 15 / 4
+	return min(max(certifyDuration/2, interval), maxInterval)
+}

@@ -142,18 +142,14 @@ func (c *Collector) enqueueSubmission(s *submission) {
 		c.resolveSubmission(s)
 		return
 	}
-	parameters := &c.committee.Parameters
-	capacity := parameters.ChunkTransactions
+	capacity := c.committee.Parameters.ChunkTransactions
 	if c.queuedCount+len(s.transactions) > capacity {
 		c.closeBatch()
 	}
 	c.queue, c.queuedCount = append(c.queue, s), c.queuedCount+len(s.transactions)
 	interval, dueCount := batchInterval, capacity/2+1
 	if !slices.ContainsFunc(c.queue, func(queued *submission) bool { return !queued.isHome }) {
-		interval, dueCount = parameters.GetBatchInterval(), capacity
-		if c.queuedCount < parameters.GetTargetBatchSize() {
-			interval = parameters.GetMaxBatchInterval()
-		}
+		interval, dueCount = c.committee.Parameters.ScaleBatchInterval(c.queuedCount, c.certifyDuration), capacity
 	}
 	c.cancelPacing()
 	if delay := interval - c.env.Now().Sub(c.lastBatchAt).Abs(); delay > 0 && c.queuedCount < dueCount {

@@ -57,15 +57,17 @@ func TestHomeBatchesEachTransactionOnceAndNamesItsBatch(t *testing.T) {
 	}
 }
 
-func TestHomeWaitsLongerForASmallBatch(t *testing.T) {
+func TestHomeWaitsLongerForASmallBatchIfCertificationIsSlow(t *testing.T) {
 	const requestCount, requestInterval = 100, 10 * time.Millisecond
 	f := newFixture(t)
+	f.separateSites()
+	f.collector.certifyDuration = 2 * siteDelay
 	for range requestCount {
 		f.sendHomeRequest(0, f.makeTransactions(1))
 		f.runFor(requestInterval)
 	}
-	f.runFor(200 * time.Millisecond)
-	maxBatchCount := 2 + int(requestCount*requestInterval/f.collector.committee.Parameters.GetMaxBatchInterval())
+	f.runFor(8 * siteDelay)
+	maxBatchCount := 2 + int(requestCount*requestInterval/siteDelay)
 	if f.countCertified() != requestCount || len(f.certificates) > maxBatchCount {
 		t.Errorf("%d batches hold %d transactions, expected at most %d with %d",
 			len(f.certificates), f.countCertified(), maxBatchCount, requestCount)

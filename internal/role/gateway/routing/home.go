@@ -100,7 +100,7 @@ func (r *Router) flushHomeQueue() {
 		return
 	}
 	// The home waits for the requests of other gateways too, so this wait is shorter than that of the pacer.
-	now, interval := r.env.Now(), r.pacer.getInterval(len(r.homeQueue))/2
+	now, interval := r.env.Now(), r.pacer.scaleInterval(len(r.homeQueue))/2
 	delay := interval - now.Sub(r.lastHomeFlushAt).Abs()
 	if delay > 0 {
 		r.cancelHomeFlush = r.env.After(delay, r.flushQueue)

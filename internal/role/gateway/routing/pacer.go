@@ -17,9 +17,12 @@ const (
 // pacer decides when queued transactions form a request. Gateways do not know each other, but if
 // each fills its requests to the network's rate divided by targetBatchRate, their sum is that rate.
 type pacer struct {
-	batchSize, minTargetCount int
-	// A request that is not full follows the last after minInterval if it has both targetCount and minTargetCount
-	// transactions, and after maxInterval otherwise.
+	parameters *protocol.Parameters
+	batchSize  int
+	// certifyDuration is the average time from a request to its reply, less the round trip.
+	certifyDuration time.Duration
+	// A request that is not full follows the last after at least minInterval if it has targetCount transactions,
+	// and after at least maxInterval otherwise.
 	minInterval, maxInterval time.Duration
 	targetCount              int
 	lastFlushAt              time.Time
@@ -28,9 +31,10 @@ type pacer struct {
 }
 
 func newPacer(parameters *protocol.Parameters) pacer {
+	interval := parameters.GetBatchInterval()
 	return pacer{
-		batchSize: parameters.ChunkTransactions, minTargetCount: parameters.GetTargetBatchSize(),
-		minInterval: parameters.GetBatchInterval(), maxInterval: parameters.GetMaxBatchInterval(),
+		parameters: parameters, batchSize: parameters.ChunkTransactions,
+		minInterval: interval, maxInterval: interval * 5 / 2,
 	}
 }
 
@@ -54,19 +58,20 @@ func (p *pacer) fillRequest(queue []*Transaction) (count, operationCount int) {
 	return count, operationCount
 }
 
-// getInterval returns the time from the last request to one of queuedCount transactions that is not full.
-func (p *pacer) getInterval(queuedCount int) time.Duration {
-	if queuedCount < max(p.targetCount, p.minTargetCount) {
-		return p.maxInterval
-	}
-	return p.minInterval
+// scaleInterval returns minInterval, or more for a small request in a wide network.
+func (p *pacer) scaleInterval(queuedCount int) time.Duration {
+	return p.parameters.ScaleBatchInterval(queuedCount, p.certifyDuration)
 }
 
 // getDelay returns how much longer queuedCount transactions wait, or 0 if they are due.
 func (p *pacer) getDelay(now time.Time, queuedCount int) time.Duration {
-	if queuedCount >= p.batchSize {
+	interval := p.scaleInterval(queuedCount)
+	switch {
+	case queuedCount >= p.batchSize:
 		return 0
+	case queuedCount < p.targetCount:
+		interval = max(interval, p.maxInterval)
 	}
 	// Abs keeps a clock that was set back from holding the queue.
-	return max(p.getInterval(queuedCount)-now.Sub(p.lastFlushAt).Abs(), 0)
+	return max(interval-now.Sub(p.lastFlushAt).Abs(), 0)
 }

@@ -222,6 +222,7 @@ func (r *Router) handleReply(sender peer.ID, reply *protocol.SubmitReply) {
 	}
 	r.endCertification(q)
 	r.pool.recordCertificate(a, now.Sub(q.sentAt))
+	r.pacer.certifyDuration = r.pool.certification.GetLatency(now, nil)
 	q.isCertified, q.certifiedAt, q.fingerprints = true, now, reply.Fingerprints
 	if q.isHome {
 		r.home.recordShare(reply.CopyPercent, now)
