@@ -32,6 +32,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [outage-onset](outage-onset.md) | Request a missing certificate from other consensus nodes | |
 | [pipelined-votes](pipelined-votes.md) | Vote for a block whose parent has only the node's own vote | |
 | [central-leaders](central-leaders.md) | Delegate views to the nodes with the shortest round trips | |
+| [six-regions](six-regions.md) | Let small batches wait longer in a wide network, and let a delegate always propose | |
 
 ## Execution
 

@@ -148,7 +148,8 @@ func (c *Collector) repeatNotice(state *certification) {
 	}
 	nodes := c.committee.ListIDs(peer.Consensus)
 	c.env.Random().Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
-	c.env.Send(&protocol.CertificateNotice{Certificate: *state.certificate}, nodes[:min(len(nodes), noticeRepeatFanout)]...)
+	recipients := nodes[:min(len(nodes), noticeRepeatFanout)]
+	c.env.Send(&protocol.CertificateNotice{Certificate: *state.certificate}, recipients...)
 }
 
 // rebuildCertificates rebuilds the certificates that a new conviction has invalidated or made possible.

@@ -101,6 +101,7 @@ func TestDelegateProposesDespiteItsPenaltyForTheScheduledLeader(t *testing.T) {
 	for earlierView := protocol.View(1); earlierView < view; earlierView++ {
 		f.finalizeView(t, -1)
 	}
-	require.True(t, f.RunUntil(func() bool { return f.hasSent(Notarize, view) || f.hasSent(Nullify, view) }, time.Second))
+	hasVoted := func() bool { return f.hasSent(Notarize, view) || f.hasSent(Nullify, view) }
+	require.True(t, f.RunUntil(hasVoted, time.Second))
 	require.False(t, f.hasSent(Nullify, view))
 }
