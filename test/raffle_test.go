@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -55,6 +56,39 @@ func TestRaffleUnderLoad(t *testing.T) {
 	// The wallet paid only for the entries that the workload had left, and pages through all of them.
 	history := n.runWalletLine("history 5 --json")
 	require.Equal(t, int(entryCount-min(entryCount, 100)), len(regexp.MustCompile(`"account":5,"nonce":\d+,"op":"\w+_entry"`).FindAllString(history, -1)))
+	n.checkSafety()
+}
+
+func TestRaffleSettlesThroughAGatewayWithoutItsClose(t *testing.T) {
+	const undrawnDrop, settledDrop, entryWindow = 8, 9, 15 * time.Second
+	n := startNetwork(t, small, nil, "--block-interval-ms", "50")
+	endTime := time.Now().Add(entryWindow)
+	for _, drop := range []int{undrawnDrop, settledDrop} {
+		n.runWalletLine("create-raffle --dev-account 1 --drop %d --supply 1 --price 10 --end-time-ms %d",
+			drop, endTime.UnixMilli())
+		n.runWalletLine("enter-raffle --dev-account 2 --drop %d --max-price 10", drop)
+		n.runWalletLine("enter-raffle --dev-account 3 --drop %d --max-price 10", drop)
+	}
+	time.Sleep(time.Until(endTime) + time.Second)
+	n.runWalletLine("close-raffle --dev-account 4 --drop %d", undrawnDrop)
+	n.runWalletLine("settle-raffle --dev-account 4 --drop %d", settledDrop)
+	expectedWinners := n.runWalletLine("winners %d --json", settledDrop)
+	require.Contains(t, expectedWinners, `"status":"awarded"`)
+
+	closeHeight := n.getStatus().SealedHeight
+	n.waitForMetric("remint_replica_sealed_height", float64(closeHeight+snapshotHeight), "gateway-1")
+	n.updateConfigs(map[string]any{"prefer_snapshot": true, "retained_heights": retainedHeights}, "gateway-1")
+	n.rebuildNodes("gateway-1")
+	require.Greater(t, n.sumMetric("remint_replica_first_height", "gateway-1"), float64(closeHeight))
+
+	gateway := n.Gateways[1]
+	require.Equal(t, expectedWinners, n.runWalletLine("winners %d --json --gateway %s", settledDrop, gateway))
+	settlement := n.runWalletLine("settle-raffle --dev-account 4 --drop %d --json --gateway %s", undrawnDrop, gateway)
+	raffle := decodeJSON[client.Raffle](t, []byte(settlement))
+	require.False(t, raffle.IsCanceled)
+	require.Equal(t, []uint64{2, 0}, []uint64{raffle.SettledCount, raffle.Escrow})
+	// It cannot supply an export.
+	n.killNodes("gateway-1")
 	n.checkSafety()
 }
 
