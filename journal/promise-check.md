@@ -252,3 +252,53 @@ the joiner starts, and `AbsentNodes` requires `status` to name both.
 
 Not run: the seven other scenarios and the upgrade from ccfd265. Not covered: thresholds, limited sponsors and key expiry under faults,
 blocks of the maximum size, and a raffle whose close was pruned.
+
+## All scenarios, and the manual step by step
+
+A further checker ran every scenario, and made the driver follow each numbered step of the `--intact-nodes` procedure. Two new
+scenarios replace whole machines from the files that the manual says to keep. The checker wrote the fixes below, and none of the other code.
+
+| Finding | Cause | Result |
+|---|---|---|
+| An unstarted joiner and one crash halted 4 nodes | `join` confirmed the share and exited | [Fixed](joiner-start.md) |
+| Restoring each machine in turn lost a key share | Ready nodes lacked the others' encrypted shares | [Fixed](share-copies.md) |
+| With all consensus machines replaced after an epoch, none started | They asked only each other for the epoch | [Fixed](share-copies.md#a-second-defect) |
+| `RestoredBackups` sealed height 19 twice | The limit below | The manual states it, and the scenario waits for its premise |
+| `Storefront` reported invalid atomic transactions | The probe signed 16 steps for chunks of 5 | The driver is corrected |
+| `Storefront` had 744 timeouts, once | At a load average of 150 to 300, with a fault every 7 s, about 45 of 60 tx/s sealed for 4 minutes. A transaction that may be ordered is retried and never refused. | Not changed. 435 of them were ordered, and the audit and the history check passed. |
+
+### A rollback that nobody can reveal
+
+3 of 4 consensus nodes and 3 of 4 executors were restored while the intact ones were down, which leaves only the collectors as evidence. The
+scenario took three seconds of load to mean three seconds, but a backlog sealed them in 1.4 s. A collector gets a status once a second and
+verifies it at its own next tick, so its copy can be 2 s old, where [restored-disks](restored-disks.md) assumed 1 s. The restored nodes resumed, and a gateway
+exited when it saw the conflict. The collectors' heights were inferred from the logs and the code, because their stores had been overwritten.
+
+| Time from the backup to the crash, in the simulator | 0.5 s | 1 s | 1.5 s | 2 s | 2.5 s | 3 s |
+|---|---|---|---|---|---|---|
+| Seeds of 20 in which restored nodes voted | 20 | 1 | 1 | 0 | 0 | 0 |
+
+The tests' README had that assumption, but the manual did not. Closing the interval needs either a sync of collectors before each seal, or a
+start that waits for every executor, and so for a dead one. Both were rejected by reasoning. An empty consensus disk has no such interval.
+The scenario now waits until `remint_chain_copy_sealed_height` of each collector has passed the backup.
+
+### The reproductions of ccfd265
+
+| Fault | Its script at 218929a | Tests that keep the fix |
+|---|---|---|
+| `--intact-nodes` reverts a receipt | Passed | `TestProcedureKeepsReceiptsThatNoIntactNodeHas`, `system.TestProcedureKeepsTheSealThatOnlyAClientHolds`, `TestPromiseLostConsensusDisks` |
+| Restored backups seal a height twice, or halt | 5 variants passed, one of them with `/servingz` for `/readyz` | `TestRestoredBackupsRevertNoReceipt`, `TestSealingResumesAfterEverySealingStoreIsRolledBack`, `system.TestRestoredDisksSignNothingUntilTheProcedure` |
+| A message field panics a node | A Go test | `executor.TestVotedBlockWithExcessDemotedBitsIsIgnored`, `system.TestFieldMutationSeeds`, `TestPromiseMutatedFields` |
+| Unbounded certificate requests, a shared message type, backdated blocks | None | `consensus.TestRepeatedCertificateRequestIsAnsweredOnce`, `mutator.TestMessageTypeNumbersAreUnique`, `consensus.TestBackdatedBlockIsNotFinalized` |
+| The largest block exceeds limits | A Go test | `executor.TestLargestBlockCanBeArchived` |
+| A staged binary crashes | Passed | `upgrade.TestOnlyABinaryThatRunsIsStaged`, `TestPromiseCrashingBinary` |
+| A joiner or a down node stops a replacement | The halt's passed. The other needs the old `join`. | `TestReplacementsWhileOneConsensusNodeIsDown`, `membership.TestChangeWaitsUntilTheJoinerRuns` |
+| `/readyz` allows a halt | Both passed | `TestReadinessFailsWhileFNodesAreDown`, `system.TestNodeWithSlowClockIsNotReady`, `TestPromiseAbsentNodes` |
+| Lost segments go unseen, and new nodes lack pruned history | Its audit and lookups passed. It exits with 1, because it reads other metrics than the fix added. | `replica.TestLostSegmentsAreReportedAndRepairedFromTheArchivesOfPeers`, `replica.TestNewGatewayFetchesPrunedHistory`, `TestPromiseArchiveRepair` |
+| A raffle's close is pruned | Passed | `TestRaffleSettlesThroughAGatewayWithoutItsClose`, which is new. It fails without the fix. |
+
+### Runs
+
+| Commit | Scenarios | Receipts | Refusals | Reads | Result |
+|---|---|---|---|---|---|
+| 218929a | All 20, seed 1, and the upgrade from ccfd265 | 169,740 | 746 | 106,467 | `RestoredBackups` failed as above, and the others passed |

@@ -122,9 +122,13 @@ func (n *network) restoreAndRecover(r restoration) {
 	n.killAllNodes()
 	n.replaceBackups(restored...)
 	n.startNodes(excludeNodes(r.lagging)...)
-	// Collectors store a finalization once a second.
-	for range 3 {
-		n.requireSealing()
+	n.requireSealing()
+	heightAfterBackup := float64(n.getStatus().OrderedHeight)
+	n.requireSealing()
+	n.requireSealing()
+	// Without an intact executor, only a collector's copy reveals the rollback, and that copy lags by seconds.
+	for _, name := range n.listNodes("collector") {
+		n.waitForMetric("remint_chain_copy_sealed_height", heightAfterBackup, name)
 	}
 
 	n.killAllNodes()

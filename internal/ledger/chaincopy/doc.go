@@ -7,7 +7,8 @@
 //   - Each executor syncs the finalized blocks (BlockCopy), and reports their height in a SyncNotice. A consensus
 //     node combines a seal only for a height that f+1 executors have reported (SyncTracker). Any n-f executors
 //     thus include one that has synced every sealed block.
-//   - Each collector syncs the latest finalized header that it has verified (TipCopy), about once a second.
+//   - Each collector syncs the latest finalized header that it has verified (TipCopy), about once a second. That
+//     header can be 2 s old.
 //
 // A consensus node that starts without a running quorum collects those proofs before it signs (Poll). After a loss
 // of consensus disks it also fetches the blocks from the executors. journal/restored-disks.md has the argument.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
@@ -22,11 +24,15 @@ type TipCopy struct {
 	store storage.Store
 	// tip is nil if store has none.
 	tip *Tip
+	// sealedHeightGauge follows tip once that is synced.
+	sealedHeightGauge prometheus.Gauge
 }
 
 // OpenTipCopy loads the tip from store, which must be erased with each epoch. getSeal may be nil.
 func OpenTipCopy(env node.Env, store storage.Store, getSeal func() protocol.Seal) (*TipCopy, error) {
 	c := &TipCopy{env: env, store: store}
+	c.sealedHeightGauge = node.NewGauge(env, "remint_chain_copy_sealed_height",
+		"The sealed height that this node's disk can prove to consensus nodes that were restored from backups.")
 	data, found, err := store.Get(tipKey)
 	if err == nil && found {
 		c.tip = &Tip{}
@@ -34,6 +40,9 @@ func OpenTipCopy(env node.Env, store storage.Store, getSeal func() protocol.Seal
 	}
 	if err != nil {
 		return nil, fmt.Errorf("load the finalized tip: %w", err)
+	}
+	if c.tip != nil {
+		c.sealedHeightGauge.Set(float64(c.tip.Header.ChainState.SealedHeight))
 	}
 	node.Handle(env, func(sender peer.ID, request *TipRequest) {
 		reply := &TipReply{Nonce: request.Nonce, Tip: c.tip}
@@ -51,7 +60,7 @@ func (c *TipCopy) SaveTip(header *protocol.BlockHeader, finalization protocol.Qu
 	isLater := c.tip == nil || header.Height > c.tip.Header.Height ||
 		header.ChainState.SealedHeight > c.tip.Header.ChainState.SealedHeight
 	if header.View > 0 && isLater {
-		c.persistTip(&Tip{*header, finalization}, &storage.Batch{}, nil)
+		c.persistTip(&Tip{*header, finalization}, &storage.Batch{}, func() {})
 	}
 }
 
@@ -59,5 +68,8 @@ func (c *TipCopy) SaveTip(header *protocol.BlockHeader, finalization protocol.Qu
 func (c *TipCopy) persistTip(tip *Tip, batch *storage.Batch, durable func()) {
 	c.tip = tip
 	batch.Set(tipKey, wire.Encode(addTipVersion(tip)))
-	c.env.Persist(c.store, batch, durable)
+	c.env.Persist(c.store, batch, func() {
+		c.sealedHeightGauge.Set(float64(tip.Header.ChainState.SealedHeight))
+		durable()
+	})
 }
