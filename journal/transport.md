@@ -98,3 +98,9 @@ cause is the 5 s for which a replaced connection is read. Every protocol repeats
 
 Commit `68b3425` later removed that limit: a replaced connection is read to its end, and a link keeps at most four. The short expiry now
 also waits until dials have failed for 2 s, because one dial can time out in a starved process.
+
+That guess was wrong or incomplete. With 24 copies on 2 cores of a loaded machine, the test still failed in 3 of 24 runs, and logs gave the same cause for each:
+one dial exceeded `connectTimeout`, and its frames expired 2 s later, during the next dial. The short expiry now needs a second failed dial.
+In 120 further runs, no frame of that test expired. Four of them failed otherwise, at a load average of about 100: that test once, and
+`TestMessagesArriveIntactAndInOrder` three times, with a lost or late message of several MiB. The handshake, acknowledgement and queue timeouts of 8 to 15 s
+would explain those, but the 48 runs with logs had no failure, so that is only reasoned.
