@@ -8,6 +8,8 @@ import { createServer, type RequestListener } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 import { LedgerService, type TransactionUpdateSchema } from "../src/generated/remint/v1/ledger_pb.js";
 import { StorefrontService } from "../src/generated/remint/v1/storefront_pb.js";
 import * as sdk from "../src/index.js";
@@ -404,6 +406,31 @@ test("the transport follows no redirect and bounds the size of a message", async
   });
   assert.match(failure, /exceeds 16777216 bytes/);
 });
+
+for (const sendsHeaders of [true, false]) {
+  test(`an abort closes the connection after a garbage collection, with sendsHeaders=${sendsHeaders}`, async (context) => {
+    setFlagsFromString("--expose-gc");
+    const collectGarbage = runInNewContext("gc") as () => void;
+    const server = createServer().listen(0, "127.0.0.1");
+    context.after(() => {
+      server.close().closeAllConnections();
+    });
+    await once(server, "listening");
+    const gateways = [`http://127.0.0.1:${(server.address() as AddressInfo).port}`];
+    const client = new sdk.Client({ genesis: genesisText, gateways, silenceTimeoutMs: 60_000 });
+    const controller = new AbortController();
+    const firstEvent = client.storefront.streamEvents({ cursor: "0", signal: controller.signal }).next();
+    const [, response] = (await once(server, "request")) as Parameters<RequestListener>;
+    if (sendsHeaders) response.writeHead(200, { "content-type": "application/connect+proto" }).flushHeaders();
+    for (let count = 0; count < 5; count++) {
+      await setTimeout(20);
+      collectGarbage();
+    }
+    const closure = once(response, "close", { signal: AbortSignal.timeout(30_000) });
+    controller.abort();
+    await Promise.all([closure, assert.rejects(firstEvent)]);
+  });
+}
 
 test("an executed transaction whose nonce is evicted is not reported as expired", async (context) => {
   const executed = requireValue(vectors.transactions.find((vector) => vector.hasExpiringNonce));

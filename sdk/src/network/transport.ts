@@ -6,9 +6,13 @@ const MAX_MESSAGE_BYTES = 16 << 20;
 
 /**
  * Returns a stream that fails when more than MAX_MESSAGE_BYTES arrive without a call of resetCount, so that a
- * gateway cannot exhaust memory with one endless message.
+ * gateway cannot exhaust memory with one endless message. It cancels body when signal aborts, because the fetch of
+ * Node.js 20 holds its signal weakly, and leaves the connection open after a garbage collection.
  */
-function limitBody(body: ReadableStream<Uint8Array>): { body: ReadableStream<Uint8Array>; resetCount: () => void } {
+function limitBody(
+  body: ReadableStream<Uint8Array>,
+  signal: AbortSignal | null | undefined,
+): { body: ReadableStream<Uint8Array>; resetCount: () => void } {
   let byteCount = 0;
   const limiter = new TransformStream<Uint8Array, Uint8Array>({
     transform(chunk, controller) {
@@ -17,7 +21,7 @@ function limitBody(body: ReadableStream<Uint8Array>): { body: ReadableStream<Uin
       controller.enqueue(chunk);
     },
   });
-  return { body: body.pipeThrough(limiter), resetCount: () => (byteCount = 0) };
+  return { body: body.pipeThrough(limiter, signal ? { signal } : {}), resetCount: () => (byteCount = 0) };
 }
 
 /** Throws TypeError if the platform cannot read a response as a stream. */
@@ -45,7 +49,7 @@ export function createGatewayTransport(baseUrl: string, shouldClose = () => fals
           // A fetch that buffers the body still serves a stream that ends, such as a submission.
           if (!response.body || typeof TransformStream === "undefined")
             return new Response(await response.arrayBuffer(), metadata);
-          const limited = limitBody(response.body);
+          const limited = limitBody(response.body, init?.signal);
           call.resetCount = limited.resetCount;
           return new Response(limited.body, metadata);
         },
