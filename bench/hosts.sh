@@ -3,7 +3,7 @@
 # Each line of the output ends with a comment that gives the cores that its machine needs.
 # SITES names a sites file, whose sites replace the network's own.
 #
-# Usage: hosts.sh A|C|L|H|S|R|W|P <addresses
+# Usage: hosts.sh A|C|L|H|S|E|R|W|P <addresses
 set -euo pipefail
 [[ ${1:-} == W ]] && default_sites=six-regions || default_sites=three-equidistant
 sites_line=$(jq -r '.sites | join(" ")' "${SITES:-$(dirname "$0")/sites/$default_sites.json}")
@@ -61,6 +61,14 @@ S)
   print_hosts 10 4 executor 10
   print_hosts 15 4 verifier 120
   ;;
+E)
+  print_hosts ${#sites[@]} 2
+  print_hosts 3 4 gateway 3
+  print_hosts 8 2 consensus 16
+  print_hosts 4 2 collector 28
+  print_hosts 10 4 executor 10
+  print_hosts 19 4 verifier 190
+  ;;
 R)
   print_hosts ${#sites[@]} 2
   print_hosts 6 2 gateway 6
@@ -84,5 +92,5 @@ P)
   print_hosts 8 1 executor 8
   print_hosts 12 1 verifier 96
   ;;
-*) echo "usage: hosts.sh A|C|L|H|S|R|W|P <addresses" >&2 && exit 2 ;;
+*) echo "usage: hosts.sh A|C|L|H|S|E|R|W|P <addresses" >&2 && exit 2 ;;
 esac

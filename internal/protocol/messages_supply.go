@@ -21,6 +21,8 @@ type VerifierReport struct {
 	Routes []ExecutorRoute
 	// BusyPercent is the recent share of the time in which the verifier ran checks that a seal needed.
 	BusyPercent uint8
+	// CheckMs is the duration of the verifier's latest check, without its wait in the queue.
+	CheckMs uint16
 	// IsFrequent announces the next report after about one block interval.
 	IsFrequent bool
 	Approval   *Approval
@@ -33,6 +35,7 @@ func (*VerifierReport) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 1
 func (m *VerifierReport) Code(c *wire.Codec) {
 	wire.List(c, &m.Routes, MaxRoleSize)
 	wire.Uint(c, &m.BusyPercent)
+	wire.Uint(c, &m.CheckMs)
 	c.Bool(&m.IsFrequent)
 	wire.Optional(c, &m.Approval)
 }

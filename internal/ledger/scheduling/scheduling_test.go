@@ -51,10 +51,16 @@ func makeRoutes(executors ...int) (routes []protocol.ExecutorRoute) {
 	return routes
 }
 
-func TestSupplierIsTheFirstReadyOfFPlusOne(t *testing.T) {
+func TestSupplierIsTheFirstReadyExecutor(t *testing.T) {
 	routes := [][]protocol.ExecutorRoute{makeRoutes(6, 5, 4, 3, 2, 1, 0)}
 	require.Equal(t, makeRoutes(5), ChooseSuppliers(routes, bitmap.New(0, 4, 5)))
-	require.Equal(t, makeRoutes(6), ChooseSuppliers(routes, bitmap.New(0, 3)))
+	require.Equal(t, makeRoutes(3), ChooseSuppliers(routes, bitmap.New(0, 3)))
+	require.Equal(t, makeRoutes(6), ChooseSuppliers(routes, nil))
+}
+
+func TestOnlyReadyExecutorDoesNotSupplyEveryVerifier(t *testing.T) {
+	routes := slices.Repeat([][]protocol.ExecutorRoute{makeRoutes(6, 5, 4, 3, 2, 1, 0)}, 9)
+	require.Equal(t, makeRoutes(0, 0, 0, 0, 0, 0, 0, 6, 6), ChooseSuppliers(routes, bitmap.New(0)))
 }
 
 func TestFaultyVerifiersCannotAllChooseOneExecutor(t *testing.T) {

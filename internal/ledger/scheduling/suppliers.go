@@ -1,8 +1,6 @@
 package scheduling
 
 import (
-	"cmp"
-	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -17,26 +15,21 @@ func ShuffleExecutors(verifier, executorCount int) []int {
 	return rand.New(rand.NewPCG(uint64(verifier), 0)).Perm(executorCount)
 }
 
-// CountSuppliers returns the number of executors that may supply one verifier. One of them is honest, and the
-// limit keeps an executor that finishes first from supplying every verifier.
+// CountSuppliers returns the number of executors whose workers a verifier admits. One of them is honest.
 func CountSuppliers(executorCount int) int { return peer.ComputeFaultBound(executorCount) + 1 }
 
 // ChooseSuppliers returns the route from each verifier to the executor that pushes a result's chunks to it. routes
-// holds each verifier's order of all executors. Its supplier is the first of its suppliers that is in ready and has
-// less than twice an even share, so that faulty verifiers cannot overload one executor (I14).
+// holds each verifier's order of all executors. Its supplier is the first that is in ready and has less than twice
+// an even share, so that neither faulty verifiers nor late executors can overload one (I14). If there is none, it
+// is the verifier's first choice.
 func ChooseSuppliers(routes [][]protocol.ExecutorRoute, ready bitmap.Bitmap) []protocol.ExecutorRoute {
 	chosen, shares := make([]protocol.ExecutorRoute, len(routes)), map[int]int{}
-	maxShare := 2*len(routes)/max(ready.Count(), 1) + 1
-	getCost := func(route protocol.ExecutorRoute) int {
-		if !ready.Has(route.Executor) {
-			return math.MaxInt
-		}
-		return shares[route.Executor] / maxShare
-	}
 	for verifier, order := range routes {
-		chosen[verifier] = slices.MinFunc(order[:CountSuppliers(len(order))], func(a, b protocol.ExecutorRoute) int {
-			return cmp.Compare(getCost(a), getCost(b))
+		maxShare := 2*len(routes)/max(ready.Count(), CountSuppliers(len(order))) + 1
+		index := slices.IndexFunc(order, func(route protocol.ExecutorRoute) bool {
+			return ready.Has(route.Executor) && shares[route.Executor] < maxShare
 		})
+		chosen[verifier] = order[max(index, 0)]
 		shares[chosen[verifier].Executor]++
 	}
 	return chosen

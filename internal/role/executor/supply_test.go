@@ -115,14 +115,15 @@ func TestConvictedExecutorSuppliesNobody(t *testing.T) {
 	n.requireSuppliers(map[int]int{0: 1})
 }
 
-func TestOnlyFPlusOneExecutorsSupplyAVerifier(t *testing.T) {
+func TestOnlyTheNextReadyExecutorReplacesAllPreferredOnes(t *testing.T) {
 	n := newSupplyNetwork(t)
 	n.nodes[0].CrashSilently(time.Minute)
 	n.nodes[1].CrashSilently(time.Minute)
 	n.drawBlock()
 	for executor := range n.nodes {
-		require.Empty(t, listSent[*protocol.ChunkPush](n.network, executor, n.verifier.ID()))
+		pushes := listSent[*protocol.ChunkPush](n.network, executor, n.verifier.ID())
+		require.Equal(t, executor == 2, len(pushes) > 0, "executor %d", executor)
 	}
 	n.runFor(time.Second)
-	require.NotEmpty(t, listSent[*protocol.VerifyRequest](n.network, 2, n.verifier.ID()))
+	require.NotEmpty(t, listSent[*protocol.VerifyRequest](n.network, 3, n.verifier.ID()))
 }

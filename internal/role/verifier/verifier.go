@@ -1,6 +1,7 @@
 package verifier
 
 import (
+	"math"
 	"runtime"
 	"sync"
 	"time"
@@ -56,6 +57,8 @@ type Verifier struct {
 	hedges []*selector.HedgeBudget
 	// runningCount is the number of verifications in progress.
 	runningCount int
+	// checkDuration is that of the latest finished verification, divided among those that overlapped it.
+	checkDuration time.Duration
 	// relayingExecutors holds the executors whose workers may push.
 	relayingExecutors bitmap.Bitmap
 
@@ -97,7 +100,10 @@ func Start(env node.Env, config Config) (*Verifier, error) {
 }
 
 func (v *Verifier) makeReport() protocol.VerifierReport {
-	return protocol.VerifierReport{Routes: v.suppliers.routes, BusyPercent: v.busy.getPercent(v.env.Now())}
+	return protocol.VerifierReport{
+		Routes: v.suppliers.routes, BusyPercent: v.busy.getPercent(v.env.Now()),
+		CheckMs: uint16(min(max(v.checkDuration.Milliseconds(), 0), math.MaxUint16)),
+	}
 }
 
 func (v *Verifier) handlePush(sender peer.ID, push *protocol.ChunkPush) {
@@ -190,6 +196,7 @@ func (v *Verifier) runTask(t *task) {
 	}, func() {
 		t.data = nil
 		finishedAt := v.env.Now()
+		v.checkDuration = finishedAt.Sub(startedAt) / time.Duration(v.runningCount)
 		v.verifyTimer.Observe(finishedAt.Sub(startedAt))
 		if isNeeded {
 			v.busy.addChecks(finishedAt, -1)

@@ -145,10 +145,7 @@ func (s *Selector[P]) GetTimeout(now time.Time, peer P, minMargin time.Duration)
 }
 
 // Eject ranks peer last for a time. It does nothing while peer is ejected, so requests that fail together count once.
-func (s *Selector[P]) Eject(now time.Time, peer P) { s.EjectAtLeast(now, peer, s.config.MinEjection) }
-
-// EjectAtLeast is Eject for a failure that deserves another minimum than MinEjection.
-func (s *Selector[P]) EjectAtLeast(now time.Time, peer P, minEjection time.Duration) {
+func (s *Selector[P]) Eject(now time.Time, peer P) {
 	if s.IsEjected(now, peer) {
 		return
 	}
@@ -157,7 +154,7 @@ func (s *Selector[P]) EjectAtLeast(now time.Time, peer P, minEjection time.Durat
 		state.ejection = 0
 	}
 	state.ejection *= time.Duration(cmp.Or(s.config.EjectionFactor, 2))
-	state.ejection = min(max(state.ejection, minEjection), s.config.MaxEjection)
+	state.ejection = min(max(state.ejection, s.config.MinEjection), s.config.MaxEjection)
 	state.ejectedAt = now
 	s.peers[peer] = state
 }

@@ -201,7 +201,7 @@ func TestEachRepeatedMissQuadruplesTheDemotion(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, networkOptions{})
 	n.verifiers.setBehavior(silentVerifier, 3)
-	for _, expected := range []time.Duration{16 * time.Second, 64 * time.Second} {
+	for _, expected := range []time.Duration{4 * time.Second, 16 * time.Second, 64 * time.Second} {
 		n.runBlocksUntil("the demotion", 4, func(chainState *protocol.ChainState) bool {
 			return chainState.Demoted.Has(3)
 		})

@@ -20,8 +20,6 @@ const (
 	ticksPerInterval = 8
 	// The least allowance of a check is 1/marginDivisor of a report interval.
 	marginDivisor = 4
-	// Without idle cores, at most 1/reliefDivisor of the verifiers are relieved at once. That adds 4% to the others.
-	reliefDivisor = 48
 )
 
 // Config holds the dependencies of an Aggregator.
@@ -71,11 +69,10 @@ type Aggregator struct {
 	clock     *tickClock
 
 	roster *roster
-	// The next fields are those of the last tick. replaced holds the verifiers on which no chunk counts.
-	assessment assessment
-	replaced   bitmap.Bitmap
-	// canSpareLate means that cores would stay idle without the late verifiers.
-	canSpareLate bool
+	// The next fields are those of the last tick. replaced holds the verifiers on which no chunk counts, and
+	// excused those that are neither replaced nor ejected for being late.
+	assessment        assessment
+	replaced, excused bitmap.Bitmap
 	// aggregations is in order of the draws. One is kept until its height is released, because the seal may be lost.
 	aggregations   []*aggregation
 	releasedHeight uint64
@@ -153,7 +150,8 @@ func (a *Aggregator) makePathEstimator(drawn *DrawnResult) func(verifier int) pa
 	return func(verifier int) path {
 		supplier := drawn.Suppliers[verifier]
 		transit := (time.Duration(supplier.RoundTripMs)*time.Millisecond + a.getRoundTrip(verifier)) / 2
-		return path{least: transit, most: transit + executorRoundTrips[supplier.Executor]/2}
+		drawDelay := executorRoundTrips[supplier.Executor] / 2
+		return path{supplier: supplier.Executor, least: transit, most: transit + drawDelay}
 	}
 }
 
@@ -250,7 +248,7 @@ func (a *Aggregator) countApproval(target *aggregation, received receivedApprova
 	}
 	a.roster.records[c.verifier].approvedAt = a.clock.getTime()
 	if target.tally.isPlanned(c) {
-		target.deadlines.countApproval(received.receivedAt)
+		target.deadlines.countApproval(received.receivedAt, c.verifier)
 	}
 	if wasOpen && target.tally.openCount == 0 {
 		trace.Record(a.env, trace.ChunksPassed, target.getHeight(), "chunk", c.chunkIndex, "verifier", c.verifier)
@@ -301,24 +299,24 @@ func (a *Aggregator) handleTick() {
 	a.metrics.recordAssessment(a.assessment, flagged)
 }
 
-// reviewDeadlines ejects the verifiers that have missed a check, and returns the late checks. Without idle cores,
-// a verifier that is only working off a backlog is excused, because its replacement would add to that of all.
+// reviewDeadlines ejects the verifiers that have missed a check, and returns the late checks.
 func (a *Aggregator) reviewDeadlines(now time.Time, sealedHeight uint64) (lags []lag) {
-	isExcused := func(verifier int, timeout time.Duration) bool {
-		return !a.canSpareLate && a.roster.isProgressing(now, verifier, timeout)
-	}
-	isSilent := func(c check) bool { return a.assessment.silent.Has(c.verifier) }
 	for _, target := range a.aggregations {
 		target.isClosed = target.getHeight() <= sealedHeight
-		found := target.deadlines.review(now, target.tally, isExcused)
+		found := target.deadlines.review(now, target.tally, a.excused)
 		lags = append(lags, found.lags...)
 		for verifier := range found.missing.All() {
-			if a.roster.eject(now, verifier, target.deadlines.getTimeout()) {
+			if a.roster.eject(now, verifier) {
 				a.metrics.ejections.Inc()
 			}
 		}
+		// A verifier pulls from a requester, and a pull from its supplier would only queue behind the push.
+		isUseless := func(c check) bool {
+			isOwnPush := target.tally.isPlanned(c) && target.Suppliers[c.verifier].Executor == a.env.Self().Index
+			return isOwnPush || a.assessment.silent.Has(c.verifier)
+		}
 		// Passed chunks have reminders too, or an executor that withholds pushes could demote its verifiers.
-		a.sendRequests(target, slices.DeleteFunc(found.reminders, isSilent), false)
+		a.sendRequests(target, slices.DeleteFunc(found.reminders, isUseless), false)
 	}
 	a.aggregations = slices.DeleteFunc(a.aggregations, func(target *aggregation) bool {
 		return target.getHeight() <= a.releasedHeight && target.deadlines.isFinished()
@@ -326,20 +324,15 @@ func (a *Aggregator) reviewDeadlines(now time.Time, sealedHeight uint64) (lags [
 	return lags
 }
 
-// assessVerifiers relieves and replaces all late verifiers if the others can take their load. Otherwise it
-// relieves only the latest few.
+// assessVerifiers decides which verifiers are excused, replaced and relieved until the next tick.
 func (a *Aggregator) assessVerifiers(now time.Time, demoted bitmap.Bitmap, lags []lag) {
 	a.assessment = a.roster.assess(now, demoted)
 	var late bitmap.Bitmap
 	for _, lag := range lags {
 		late.Set(lag.verifier)
 	}
-	a.canSpareLate = late.Without(a.assessment.failed).Count() <= a.assessment.demotableCount
-	a.replaced = a.roster.selectReplaced(now, a.assessment, late, a.canSpareLate)
-	maxReliefCount := len(a.roster.records) / reliefDivisor
-	if a.canSpareLate {
-		maxReliefCount = len(a.roster.records)
-	}
+	excused, maxReliefCount := a.roster.selectExcused(a.assessment, late)
+	a.excused, a.replaced = excused, a.assessment.failed.Union(late).Without(excused)
 	a.assessment.relieved = a.roster.relieve(now, a.assessment, lags, maxReliefCount)
 }
 

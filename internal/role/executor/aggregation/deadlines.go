@@ -1,7 +1,6 @@
 package aggregation
 
 import (
-	"slices"
 	"time"
 
 	"github.com/remint/remint/internal/wire/bitmap"
@@ -10,82 +9,83 @@ import (
 const (
 	// maxPath bounds the network delay that a verifier can claim. No round trip on Earth is much longer.
 	maxPath = 400 * time.Millisecond
-	// An excuse delays a miss by at most maxExcuseMargins margins.
-	maxExcuseMargins = 20
+	// A late check has one allowance and pullMargins margins in which to pull its chunk, before it is missed.
+	pullMargins = 4
+	// An excuse or a late supplier delays a miss by at most maxExcuseMargins margins.
+	maxExcuseMargins = 16
+	// The median of fewer than minCohortSize checks says more about their verifiers than about their supplier.
+	minCohortSize = 8
 )
 
 // pendingCheck is a check whose approval is still awaited.
 type pendingCheck struct {
 	check
 	// dueAt is the time at which the approval would arrive if the check took no time.
-	dueAt             time.Time
-	isPlanned, isLate bool
+	dueAt time.Time
+	// cohort holds the checks with which this one is compared.
+	cohort                *cohort
+	isPlanned, isReminded bool
 }
 
-// deadlines finds the late and the missed checks of one result. It has no clock.
+// deadlines finds the late and the missed checks of one result. A check counts against its verifier only if it is
+// late among all checks and among those of its supplier, so that a late push ejects nobody. It has no clock.
 type deadlines struct {
 	pending []pendingCheck
 	getPath func(verifier int) path
-	// margin is the least allowance.
-	margin time.Duration
-	// medianStartAt is the time at which half of the planned approvals would arrive if checks took no time.
-	medianStartAt time.Time
-	// approvedCount of the plannedCount planned checks are approved.
-	plannedCount, approvedCount int
-	// allowance is the time that a check may take, with its wait in the verifier's queue. It is 0 until it is known.
-	allowance time.Duration
+	// all holds every planned check. A faulty third can neither cause nor prevent its median.
+	all *cohort
+	// supplied holds the planned checks of each supplier that has at least minCohortSize.
+	supplied map[int]*cohort
 }
 
 // path is the network delay of a check. It lies between least and most, because executors draw at different times.
-type path struct{ least, most time.Duration }
+type path struct {
+	supplier    int
+	least, most time.Duration
+}
 
-// newDeadlines awaits the planned checks of a result that was drawn at drawnAt.
-func newDeadlines(drawnAt time.Time, planned []check, getPath func(verifier int) path, margin time.Duration) *deadlines {
-	d := &deadlines{
-		pending: make([]pendingCheck, len(planned)), getPath: getPath, margin: margin, plannedCount: len(planned),
-	}
-	delays := make([]time.Duration, len(planned))
+// newDeadlines awaits the planned checks of a result that was drawn at drawnAt. margin is the least allowance.
+func newDeadlines(drawnAt time.Time, planned []check, getPath func(int) path, margin time.Duration) *deadlines {
+	paths, allDelays := make([]path, len(planned)), make([]time.Duration, len(planned))
+	supplierDelays := map[int][]time.Duration{}
 	for index, c := range planned {
-		checkPath := getPath(c.verifier)
-		delays[index] = checkPath.least
-		d.pending[index] = pendingCheck{check: c, dueAt: drawnAt.Add(min(checkPath.most, maxPath)), isPlanned: true}
+		p := getPath(c.verifier)
+		paths[index], allDelays[index] = p, p.least
+		supplierDelays[p.supplier] = append(supplierDelays[p.supplier], p.least)
 	}
-	slices.Sort(delays)
-	d.medianStartAt = drawnAt.Add(delays[(len(delays)-1)/2])
+	d := &deadlines{getPath: getPath, all: newCohort(drawnAt, allDelays, margin), supplied: map[int]*cohort{}}
+	for supplier, delays := range supplierDelays {
+		if len(delays) >= minCohortSize {
+			d.supplied[supplier] = newCohort(drawnAt, delays, margin)
+		}
+	}
+	for index, c := range planned {
+		d.addPending(drawnAt, c, paths[index], true)
+	}
 	return d
 }
 
 // addHedge awaits a check that its supplier pushes at about now.
 func (d *deadlines) addHedge(now time.Time, c check) {
-	d.pending = append(d.pending, pendingCheck{check: c, dueAt: now.Add(min(d.getPath(c.verifier).most, maxPath))})
+	d.addPending(now, c, d.getPath(c.verifier), false)
 }
 
-// countApproval is called for planned checks only, because a faulty verifier can approve any other at once. It sets the
-// allowance at their median, which a faulty third can neither cause nor prevent.
-func (d *deadlines) countApproval(now time.Time) {
-	d.approvedCount++
-	if 2*d.approvedCount >= d.plannedCount {
-		d.setAllowance(now)
+func (d *deadlines) addPending(pushedAt time.Time, c check, p path, isPlanned bool) {
+	added := pendingCheck{check: c, dueAt: pushedAt.Add(min(p.most, maxPath)), cohort: d.all, isPlanned: isPlanned}
+	if d.supplied[p.supplier] != nil {
+		added.cohort = d.supplied[p.supplier]
+	}
+	d.pending = append(d.pending, added)
+}
+
+// countApproval is called for planned checks only, because a faulty verifier can approve any other at once.
+func (d *deadlines) countApproval(now time.Time, verifier int) {
+	d.all.countApproval(now)
+	supplied := d.supplied[d.getPath(verifier).supplier]
+	if supplied != nil {
+		supplied.countApproval(now)
 	}
 }
-
-// handleStall accepts a quarter of the approvals in place of the median, because most of a small sample may be faulty.
-func (d *deadlines) handleStall(now time.Time) {
-	if 4*d.approvedCount >= d.plannedCount {
-		d.setAllowance(now)
-	}
-}
-
-func (d *deadlines) setAllowance(medianAt time.Time) {
-	if !d.hasAllowance() {
-		d.allowance = 2*max(medianAt.Sub(d.medianStartAt), 0) + d.margin
-	}
-}
-
-func (d *deadlines) hasAllowance() bool { return d.allowance > 0 }
-
-// getTimeout returns the time after its dueAt at which a check is missed.
-func (d *deadlines) getTimeout() time.Duration { return 2 * d.allowance }
 
 // lag is a planned check of verifier that is late.
 type lag struct {
@@ -99,36 +99,37 @@ type verdicts struct {
 	lags []lag
 	// missing holds the verifiers that have just missed a planned check.
 	missing bitmap.Bitmap
-	// reminders holds the checks that have just become late. Their pushes may be missing.
+	// reminders holds the checks that have just become late among all. Their pushes may be missing.
 	reminders []check
 }
 
-// review removes the approved and the missed checks from d, and marks the latter in t. isExcused reports whether
-// a verifier that exceeds timeout gets more time.
-func (d *deadlines) review(now time.Time, t *tally, isExcused func(verifier int, timeout time.Duration) bool) (v verdicts) {
-	if !d.hasAllowance() {
+// review removes the approved and the missed checks from d, and marks the latter in t. The verifiers in excused
+// get more time.
+func (d *deadlines) review(now time.Time, t *tally, excused bitmap.Bitmap) (v verdicts) {
+	if !d.all.hasAllowance() {
 		return v
 	}
-	remaining, timeout := d.pending[:0], d.getTimeout()
+	remaining, pullTime := d.pending[:0], pullMargins*d.all.margin
+	maxElapsed := 2*d.all.allowance + pullTime + maxExcuseMargins*d.all.margin
 	for _, p := range d.pending {
-		elapsed := now.Sub(p.dueAt)
-		switch {
-		case t.isApproved(p.check) || !p.isPlanned && t.hasPassed(p.chunkIndex):
+		if t.isApproved(p.check) || !p.isPlanned && t.hasPassed(p.chunkIndex) {
 			continue
-		case elapsed >= timeout+maxExcuseMargins*d.margin, elapsed >= timeout && !isExcused(p.verifier, timeout):
+		}
+		elapsed, allowance := now.Sub(p.dueAt), max(d.all.allowance, p.cohort.allowance)
+		isLate := p.cohort.hasAllowance() && elapsed >= allowance
+		if elapsed >= maxElapsed || isLate && elapsed >= 2*allowance+pullTime && !excused.Has(p.verifier) {
 			t.markMissed(p.check)
 			if p.isPlanned {
 				v.missing.Set(p.verifier)
 			}
 			continue
-		case elapsed >= d.allowance:
-			if p.isPlanned {
-				v.lags = append(v.lags, lag{p.verifier, p.dueAt})
-			}
-			if !p.isLate {
-				v.reminders = append(v.reminders, p.check)
-			}
-			p.isLate = true
+		}
+		if isLate && p.isPlanned {
+			v.lags = append(v.lags, lag{p.verifier, p.dueAt})
+		}
+		if elapsed >= d.all.allowance && !p.isReminded {
+			p.isReminded = true
+			v.reminders = append(v.reminders, p.check)
 		}
 		remaining = append(remaining, p)
 	}
@@ -137,4 +138,4 @@ func (d *deadlines) review(now time.Time, t *tally, isExcused func(verifier int,
 }
 
 // isFinished reports whether no review can find another verdict for a result that needs no more approvals.
-func (d *deadlines) isFinished() bool { return !d.hasAllowance() || len(d.pending) == 0 }
+func (d *deadlines) isFinished() bool { return !d.all.hasAllowance() || len(d.pending) == 0 }

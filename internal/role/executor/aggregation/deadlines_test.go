@@ -1,6 +1,7 @@
 package aggregation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -17,7 +18,7 @@ type testResult struct {
 	tally     *tally
 	deadlines *deadlines
 	planned   []check
-	isExcused bool
+	excused   bitmap.Bitmap
 }
 
 func newTestResult() *testResult {
@@ -35,13 +36,13 @@ func newTestResult() *testResult {
 func (r *testResult) approve(nowMs int, checks []check) {
 	for _, c := range checks {
 		if r.tally.addApproval(c, bls.Share{Index: c.verifier}) {
-			r.deadlines.countApproval(afterMs(nowMs))
+			r.deadlines.countApproval(afterMs(nowMs), c.verifier)
 		}
 	}
 }
 
 func (r *testResult) review(nowMs int) verdicts {
-	return r.deadlines.review(afterMs(nowMs), r.tally, func(int, time.Duration) bool { return r.isExcused })
+	return r.deadlines.review(afterMs(nowMs), r.tally, r.excused)
 }
 
 func TestNobodyIsLateBeforeHalfHaveApproved(t *testing.T) {
@@ -51,23 +52,55 @@ func TestNobodyIsLateBeforeHalfHaveApproved(t *testing.T) {
 	require.Zero(t, r.review(60_000))
 }
 
-func TestCheckIsLateAfterItsPathAndOneAllowanceAndMissedAfterTwo(t *testing.T) {
+func TestCheckIsLateAfterItsPathAndOneAllowanceAndMissedAfterTwoAndAPull(t *testing.T) {
 	r := newTestResult()
 	near, distant := r.planned[18], r.planned[19]
 	r.approve(25, r.planned[:18]) // The allowance is 100 ms.
 	require.Zero(t, r.review(99))
 	require.Equal(t, verdicts{lags: []lag{{near.verifier, startTime}}, reminders: []check{near}}, r.review(100))
-	require.Equal(t, verdicts{lags: []lag{{near.verifier, startTime}}}, r.review(199))
-	require.Equal(t, verdicts{missing: bitmap.New(near.verifier)}, r.review(200))
+	require.Equal(t, verdicts{lags: []lag{{near.verifier, startTime}}}, r.review(299))
 	require.Equal(t, []check{distant}, r.review(300).reminders)
-	r.approve(350, []check{distant})
-	require.Zero(t, r.review(400))
+	require.Nil(t, r.review(399).missing)
+	require.Equal(t, verdicts{lags: []lag{{distant.verifier, afterMs(200)}}, missing: bitmap.New(near.verifier)},
+		r.review(400))
+	r.approve(550, []check{distant})
+	require.Zero(t, r.review(600))
 	require.True(t, r.deadlines.isFinished())
+}
+
+// newResultWithSecondSupplier gives the first suppliedCount checks their own supplier, and approves all others.
+func newResultWithSecondSupplier(suppliedCount int) *testResult {
+	r := newTestResult()
+	r.deadlines = newDeadlines(startTime, r.planned, func(verifier int) path {
+		if slices.Contains(r.planned[:suppliedCount], check{0, verifier}) {
+			return path{supplier: 1}
+		}
+		return path{}
+	}, testMargin)
+	r.approve(25, r.planned[suppliedCount:])
+	return r
+}
+
+func TestLateSupplierCausesRemindersButMakesNobodyLate(t *testing.T) {
+	r := newResultWithSecondSupplier(minCohortSize)
+	require.Equal(t, verdicts{reminders: r.planned[:minCohortSize]}, r.review(100))
+	r.approve(200, r.planned[1:minCohortSize]) // Their allowance is 450 ms.
+	require.Zero(t, r.review(449))
+	require.Equal(t, verdicts{lags: []lag{{r.planned[0].verifier, startTime}}}, r.review(450))
+	require.Equal(t, bitmap.New(r.planned[0].verifier), r.review(1100).missing)
+}
+
+func TestFaultyVerifiersCannotHideBehindOneSupplier(t *testing.T) {
+	for suppliedCount, missMs := range map[int]int{minCohortSize - 1: 400, minCohortSize: 1200} {
+		r := newResultWithSecondSupplier(suppliedCount)
+		require.Nil(t, r.review(missMs-1).missing)
+		require.Equal(t, suppliedCount, r.review(missMs).missing.Count())
+	}
 }
 
 func TestExcuseIsBounded(t *testing.T) {
 	r := newTestResult()
-	r.isExcused = true
+	r.excused = bitmap.New(r.planned[0].verifier)
 	r.approve(25, r.planned[1:])
 	require.Nil(t, r.review(1199).missing)
 	require.Equal(t, bitmap.New(r.planned[0].verifier), r.review(1200).missing)
@@ -81,13 +114,13 @@ func TestMissedHedgeIsReplacedWithoutBlame(t *testing.T) {
 	added := r.tally.hedge(failed, false)
 	require.Len(t, added, 4)
 	require.Empty(t, r.tally.hedge(failed, false))
-	r.review(200)
+	r.review(400)
 	for _, c := range added {
-		r.deadlines.addHedge(afterMs(200), c)
+		r.deadlines.addHedge(afterMs(400), c)
 	}
-	r.approve(250, added[1:])
-	require.Zero(t, r.review(400))
-	r.approve(450, r.tally.hedge(nil, false))
+	r.approve(450, added[1:])
+	require.Zero(t, r.review(800))
+	r.approve(850, r.tally.hedge(nil, false))
 	require.Zero(t, r.tally.openCount)
 	require.Len(t, r.tally.selectShares()[0], 24)
 }

@@ -10,8 +10,9 @@
 // # Late verifiers
 //
 // A result's allowance follows from the time in which half of its planned approvals arrived, so a general backlog
-// makes nobody late. A planned verifier is late after its network path and one allowance, and has missed the
-// chunk after two. Three mechanisms act on that:
+// makes nobody late. The checks of each supplier have an allowance too, and the longer one counts, so a late push
+// makes nobody late either. A planned verifier is late after its network path and one allowance, and has missed the
+// chunk after two and the time for a pull. Three mechanisms act on that:
 //
 //   - Demotion. The executor's DemotionReport flags the verifiers that are silent, ejected or being relieved of a
 //     backlog. A block demotes those that f+1 executors flag, so that later samples do not hold them.
@@ -20,7 +21,8 @@
 //   - The miss score. A miss ejects the verifier, for four times as long as its previous ejection.
 //
 // Each absent verifier adds to the load of the others. So unless cores would stay idle without all late verifiers,
-// those that still make progress are neither replaced nor ejected, and only the latest few are relieved.
+// those that still make progress are neither replaced nor ejected, and only the latest few are relieved. That
+// excuse does not cover a verifier whose checks take several times as long as the median one's.
 //
 // # Stalls
 //

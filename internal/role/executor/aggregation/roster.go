@@ -17,17 +17,23 @@ const (
 	silenceMarginPercent = 80
 	// Cores are idle while the median verifier is less busy than this. Spare verifiers add about a third.
 	maxIdleBusyPercent = 60
+	// A verifier is slow if its latest check took slowFactor times as long as the median verifier's. A smaller
+	// factor would include the saturated machines of an overload.
+	slowFactor = 4
+	// Without idle cores, at most 1/reliefDivisor of the verifiers are relieved at once. That adds 4% to the others.
+	reliefDivisor = 48
 	// The first ejection lasts minEjection, and each further one ejectionFactor times as long.
 	minEjection, maxEjection, ejectionFactor = 4 * time.Second, 64 * time.Second, 4
 )
 
 type verifierRecord struct {
-	// The verifier is silent after silentAt. reportedAt and approvedAt time its latest report and approval.
-	silentAt, reportedAt, approvedAt time.Time
+	// The verifier is silent after silentAt. approvedAt is the time of its latest approval.
+	silentAt, approvedAt time.Time
 	// reliefEnd is the end of its latest relief: a demotion that lasts until it has worked off its backlog.
 	reliefEnd   time.Time
 	routes      []protocol.ExecutorRoute
 	busyPercent uint8
+	checkMs     uint16
 }
 
 // roster is what one executor knows about all verifiers. It has no clock.
@@ -66,24 +72,14 @@ func (r *roster) recordReport(now time.Time, verifier int, report *protocol.Veri
 		return
 	}
 	record := &r.records[verifier]
-	record.reportedAt = now
 	record.silentAt = now.Add(scheduling.GetReportGap(r.interval, report) * (100 + silenceMarginPercent) / 100)
-	record.routes, record.busyPercent = report.Routes, report.BusyPercent
+	record.routes, record.busyPercent, record.checkMs = report.Routes, report.BusyPercent, report.CheckMs
 }
 
-// isProgressing reports whether verifier has approved a chunk in the last timeout.
-func (r *roster) isProgressing(now time.Time, verifier int, timeout time.Duration) bool {
-	return now.Sub(r.records[verifier].approvedAt) < timeout
-}
-
-// eject reports whether it has started an ejection of verifier, whose check has been due for timeout. One that has
-// reported in that time but approves nothing skips the shortest, because no failure of a machine explains that.
-func (r *roster) eject(now time.Time, verifier int, timeout time.Duration) bool {
-	isNew, least := !r.ejections.IsEjected(now, verifier), minEjection
-	if now.Sub(r.records[verifier].reportedAt) < timeout && !r.isProgressing(now, verifier, r.interval) {
-		least *= ejectionFactor
-	}
-	r.ejections.EjectAtLeast(now, verifier, least)
+// eject reports whether it has started an ejection of verifier.
+func (r *roster) eject(now time.Time, verifier int) bool {
+	isNew := !r.ejections.IsEjected(now, verifier)
+	r.ejections.Eject(now, verifier)
 	return isNew
 }
 
@@ -91,6 +87,8 @@ func (r *roster) eject(now time.Time, verifier int, timeout time.Duration) bool 
 type assessment struct {
 	// failed holds the silent, the ejected and the faulty verifiers. relieved holds none of them.
 	silent, failed, relieved bitmap.Bitmap
+	// progressing holds the verifiers that approved a chunk in the last interval, and are neither slow nor silent.
+	slow, progressing bitmap.Bitmap
 	// demotableCount is the number of further verifiers that could be demoted while cores stay idle. It is
 	// negative if none are idle.
 	demotableCount int
@@ -100,7 +98,7 @@ func (a assessment) hasIdleCores() bool { return a.demotableCount >= 0 }
 
 // assess finds nobody silent while most verifiers are, because the cause is then probably this executor.
 func (r *roster) assess(now time.Time, demoted bitmap.Bitmap) (a assessment) {
-	busyPercents := make([]uint8, 0, len(r.records))
+	var busyPercents, checksMs []int
 	for verifier, record := range r.records {
 		switch {
 		case now.After(record.silentAt):
@@ -110,20 +108,33 @@ func (r *roster) assess(now time.Time, demoted bitmap.Bitmap) (a assessment) {
 		case now.Before(record.reliefEnd):
 			a.relieved.Set(verifier)
 		case !demoted.Has(verifier):
-			busyPercents = append(busyPercents, record.busyPercent)
+			busyPercents = append(busyPercents, int(record.busyPercent))
+			checksMs = append(checksMs, int(record.checkMs))
 		}
 	}
 	if 2*a.silent.Count() > len(r.records) {
 		a.silent = nil
 	}
 	a.failed = a.failed.Union(a.silent)
-	slices.Sort(busyPercents)
-	medianPercent := 0
-	if len(busyPercents) > 0 {
-		medianPercent = int(busyPercents[len(busyPercents)/2])
+	a.demotableCount = countAffordable(len(r.records), demoted.Count(), findMedian(busyPercents)) - a.failed.Count()
+	maxCheckMs := slowFactor * findMedian(checksMs)
+	for verifier, record := range r.records {
+		if int(record.checkMs) > maxCheckMs {
+			a.slow.Set(verifier)
+		} else if now.Sub(record.approvedAt) < r.interval && !a.silent.Has(verifier) {
+			a.progressing.Set(verifier)
+		}
 	}
-	a.demotableCount = countAffordable(len(r.records), demoted.Count(), medianPercent) - a.failed.Count()
 	return a
+}
+
+// findMedian sorts values, and returns 0 if there are none.
+func findMedian(values []int) int {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
 }
 
 // countAffordable returns the number of demoted verifiers with which the median one would just have idle cores,
@@ -134,14 +145,19 @@ func countAffordable(verifierCount, demotedCount, busyPercent int) int {
 	return min(verifierCount-int(math.Ceil(activeCount)), peer.ComputeFaultBound(verifierCount))
 }
 
-// relieve starts the relief of the latest of lags, until maxCount verifiers are relieved, and returns those. A
-// relief lasts as long as the lag. Checks that were drawn before it had ended on the chain start no further one.
+// relieve starts the relief of the slow verifiers of lags, and of the latest others until maxCount of those are
+// relieved. It returns all that are. A relief lasts as long as the lag, and is renewed unless the verifier makes
+// progress. Checks that were drawn before it had ended on the chain start no further one.
 func (r *roster) relieve(now time.Time, a assessment, lags []lag, maxCount int) bitmap.Bitmap {
 	relieved := a.relieved.Clone()
 	slices.SortStableFunc(lags, func(x, y lag) int { return x.dueAt.Compare(y.dueAt) })
 	for _, late := range lags {
 		record := &r.records[late.verifier]
-		if relieved.Count() < maxCount && !a.failed.Has(late.verifier) && late.dueAt.Sub(record.reliefEnd) > r.interval {
+		isNew := !a.failed.Has(late.verifier) && late.dueAt.Sub(record.reliefEnd) > r.interval
+		isRenewed := a.relieved.Has(late.verifier) && !a.progressing.Has(late.verifier)
+		if isRenewed {
+			record.reliefEnd = now.Add(max(now.Sub(late.dueAt), record.reliefEnd.Sub(now)))
+		} else if isNew && (a.slow.Has(late.verifier) || relieved.Without(a.slow).Count() < maxCount) {
 			record.reliefEnd = now.Add(now.Sub(late.dueAt))
 			relieved.Set(late.verifier)
 		}
@@ -149,16 +165,13 @@ func (r *roster) relieve(now time.Time, a assessment, lags []lag, maxCount int) 
 	return relieved
 }
 
-// selectReplaced returns the verifiers on which no chunk should count: the silent, and the failed and the late unless
-// they make progress. With isAffordable, progress does not matter.
-func (r *roster) selectReplaced(now time.Time, a assessment, late bitmap.Bitmap, isAffordable bool) bitmap.Bitmap {
-	replaced := a.silent.Clone()
-	for verifier := range a.failed.Union(late).All() {
-		if isAffordable || !r.isProgressing(now, verifier, r.interval) {
-			replaced.Set(verifier)
-		}
+// selectExcused returns the verifiers that are neither replaced nor ejected for being late, and the limit for relieve.
+// Unless the others can take the load of all in late, it excuses those that are only working off a backlog.
+func (r *roster) selectExcused(a assessment, late bitmap.Bitmap) (excused bitmap.Bitmap, maxReliefCount int) {
+	if late.Without(a.failed).Count() <= a.demotableCount {
+		return nil, len(r.records)
 	}
-	return replaced
+	return a.progressing, len(r.records) / reliefDivisor
 }
 
 // selectFlagged returns at most f verifiers: the silent, then the otherwise failed by the remaining time of their

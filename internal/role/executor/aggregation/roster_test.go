@@ -69,33 +69,35 @@ func TestSilentQuarterEndsIdleCoresBeforeItsLoadArrives(t *testing.T) {
 	require.False(t, r.assess(afterMs(400), nil).hasIdleCores())
 }
 
-func TestProgressingVerifiersAreReplacedOnlyIfThatIsAffordable(t *testing.T) {
-	r, now := newTestRoster(t), afterMs(1000)
-	r.reportFrom(now, 1, protocol.VerifierReport{})
-	r.records[1].approvedAt, r.records[2].approvedAt = now, now
-	r.eject(now, 1, r.interval)
-	late := bitmap.New(2, 3)
-	require.Equal(t, bitmap.New(0, 3), r.selectReplaced(now, r.assess(now, nil), late, false))
-	require.Equal(t, bitmap.New(0, 1, 2, 3), r.selectReplaced(now, r.assess(now, nil), late, true))
-}
-
-func TestOnlyAVerifierThatReportsWithoutApprovingSkipsTheShortestEjection(t *testing.T) {
-	r, now := newTestRoster(t), afterMs(1000)
-	r.reportFrom(now, 1, protocol.VerifierReport{})
-	r.records[1].approvedAt = now
-	for verifier, expected := range []time.Duration{minEjection, minEjection, ejectionFactor * minEjection} {
-		require.True(t, r.eject(now, verifier, r.interval))
-		require.False(t, r.eject(now, verifier, r.interval))
-		require.Equal(t, expected, r.ejections.GetRemainingEjection(now, verifier))
+func TestProgressingVerifiersAreExcusedOnlyWithoutIdleCores(t *testing.T) {
+	// Verifier 0 is silent, 1 is slow and 3 has approved nothing.
+	for busyPercent, expected := range map[uint8]bitmap.Bitmap{10: nil, 70: bitmap.New(2)} {
+		r, now := newTestRoster(t), afterMs(1000)
+		r.reportFrom(now, 1, protocol.VerifierReport{CheckMs: 121})
+		r.reportFrom(now, 2, protocol.VerifierReport{CheckMs: 120})
+		r.reportFrom(now, 3, protocol.VerifierReport{CheckMs: 30, BusyPercent: busyPercent})
+		r.records[0].approvedAt, r.records[1].approvedAt, r.records[2].approvedAt = now, now, now
+		excused, _ := r.selectExcused(r.assess(now, nil), bitmap.New(1, 2, 3))
+		require.Equal(t, expected, excused)
 	}
 }
 
-func TestVerifierThatCrashedBeforeItsCheckGetsTheShortestEjection(t *testing.T) {
-	r, now := newTestRoster(t), afterMs(1250)
-	r.reportFrom(afterMs(1000), 0, protocol.VerifierReport{})
-	require.Nil(t, r.assess(now, nil).silent)
-	r.eject(now, 0, 200*time.Millisecond)
-	require.Equal(t, minEjection, r.ejections.GetRemainingEjection(now, 0))
+func TestEachEjectionIsLongerThanThePreviousOne(t *testing.T) {
+	r, now := newTestRoster(t), startTime
+	for _, expected := range []time.Duration{minEjection, ejectionFactor * minEjection, maxEjection} {
+		require.True(t, r.eject(now, 0))
+		require.False(t, r.eject(now, 0))
+		require.Equal(t, expected, r.ejections.GetRemainingEjection(now, 0))
+		now = now.Add(expected)
+	}
+}
+
+func TestSlowVerifiersAreRelievedBeyondTheLimit(t *testing.T) {
+	r, now := newTestRoster(t), afterMs(1000)
+	r.reportFrom(now, 0, protocol.VerifierReport{CheckMs: 200})
+	r.reportFrom(now, 3, protocol.VerifierReport{CheckMs: 30})
+	lags := []lag{{0, afterMs(500)}, {1, afterMs(900)}, {3, afterMs(700)}, {4, afterMs(800)}}
+	require.Equal(t, bitmap.New(0, 1, 3), r.relieve(now, r.assess(now, nil), lags, 1))
 }
 
 func TestReliefGoesToTheLatestAndLastsAsLongAsTheLag(t *testing.T) {
@@ -110,12 +112,23 @@ func TestReliefGoesToTheLatestAndLastsAsLongAsTheLag(t *testing.T) {
 	require.Equal(t, bitmap.New(1), relieve(1700, lag{1, afterMs(1550)}))
 }
 
+func TestReliefIsRenewedUnlessTheVerifierMakesProgress(t *testing.T) {
+	r := newTestRoster(t)
+	for _, nowMs := range []int{1000, 1050} {
+		now := afterMs(nowMs)
+		r.reportFrom(now, 0, protocol.VerifierReport{})
+		r.records[1].approvedAt = now
+		r.relieve(now, r.assess(now, nil), []lag{{0, afterMs(900)}, {1, afterMs(900)}}, 2)
+	}
+	require.Equal(t, bitmap.New(0), r.assess(afterMs(1150), nil).relieved)
+}
+
 func TestAtMostFVerifiersAreFlaggedAndTheWorstFirst(t *testing.T) {
 	r, now := newTestRoster(t), afterMs(1000)
 	r.reportFrom(now, 30, protocol.VerifierReport{})
-	r.records[40].approvedAt, r.records[50].reliefEnd = now, afterMs(2000)
-	r.eject(now, 40, r.interval)
-	r.eject(now, 35, r.interval)
+	r.records[50].reliefEnd = afterMs(2000)
+	r.eject(afterMs(900), 40)
+	r.eject(now, 35)
 	flagged := r.selectFlagged(now, r.assess(now, nil))
 	require.Equal(t, 31, flagged.Count())
 	require.True(t, flagged.Has(0) && flagged.Has(29) && flagged.Has(35))
