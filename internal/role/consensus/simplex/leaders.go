@@ -201,7 +201,19 @@ func (l *leaderReputation) penalizeLeader(view protocol.View, isEquivocation boo
 	}
 }
 
-// recordSuccess clears the penalty of the leader of a finalized view, unless it failed.
+// recordFinalization clears the penalties of the leaders that succeeded up to finalizedView. An earlier view counts if
+// it is notarized and had at most f Nullify votes, so that only absent nodes prevented its own finalization. With f
+// nodes down, the Nullify votes that a penalty causes would otherwise keep that penalty.
+func (l *leaderReputation) recordFinalization(finalizedView protocol.View) {
+	for _, view := range l.views.listViews() {
+		isNotarized := l.views.getNotarization(view) != nil
+		if view == finalizedView || view < finalizedView && isNotarized && !l.views.isFailing(view) {
+			l.recordSuccess(view)
+		}
+	}
+}
+
+// recordSuccess clears the penalty of the leader of view, unless it failed.
 func (l *leaderReputation) recordSuccess(view protocol.View) {
 	r := l.views.rounds[view]
 	if r == nil || r.failed {

@@ -101,3 +101,27 @@ func TestSplitVotesGiveTheLongestPenalty(t *testing.T) {
 	f.sendVotes(Ballot{Kind: Notarize, View: 1, BlockID: protocol.Hash{1}}, leader)
 	require.Equal(t, maxFailureCount, f.engine.reputation.penalties[leader].failureCount)
 }
+
+// With f nodes down, the subject's own Nullify vote prevents the finalization of view 1.
+func TestPenaltyEndsWhenASkippedViewSucceedsAsAnAncestor(t *testing.T) {
+	for _, isSkippedByPeers := range []bool{false, true} {
+		f := newFixture(t)
+		leader := f.engine.views.getLeader(1)
+		f.engine.reputation.penalizeLeader(1, false)
+		f.engine.voteToNullify(1, "skipped")
+		first := f.makeProposal(f.engine.Chain.GetTip())
+		f.sendProposal(first)
+		if isSkippedByPeers {
+			f.sendVotes(Ballot{Kind: Nullify, View: 1}, leader)
+		}
+		f.sendQuorum(makeNotarizeBallot(first))
+		second := f.makeProposal(&first.Block.Header)
+		f.sendProposal(second)
+		ballot := makeNotarizeBallot(second)
+		ballot.Kind = Finalize
+		f.sendQuorum(ballot)
+		require.Equal(t, ballot.BlockID, f.engine.Chain.GetTipID())
+		require.NotEqual(t, leader, f.engine.views.getLeader(2))
+		require.Equal(t, isSkippedByPeers, f.engine.reputation.penalties[leader].failureCount > 0)
+	}
+}

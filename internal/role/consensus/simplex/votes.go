@@ -113,7 +113,7 @@ func (e *Engine) addCertificate(certificate *Certificate) {
 		e.metrics.nullifiedViews.Inc()
 	default:
 		e.pacemaker.timeoutCount, e.pacemaker.proposedTimeoutCount = 0, 0
-		e.reputation.recordSuccess(certificate.View)
+		e.reputation.recordFinalization(certificate.View)
 		e.views.closeViews(&batch, certificate.View)
 	}
 	if certificate.Kind != Nullify && certificate.View > e.views.notarized.View {
