@@ -12,6 +12,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [backpressure](backpressure.md) | Admit by reported queue times and the gateway's own seal rate | Stalls and slots: [overload-or-stall](overload-or-stall.md) |
 | [overload-or-stall](overload-or-stall.md) | Recognize a stall by the deficit of the network's seals | [admission](admission.md) |
 | [admission](admission.md) | Admit by one limit from the gateway's own waits, and one fair queue | |
+| [late-refusal](late-refusal.md) | Hold a deficit of 2 to 3 s before refusing, and probe the latency in overload | |
 | [service-rate](service-rate.md) | Refuse the share by which arrivals exceed the executors' service rate | |
 | [verifier-service-rate](verifier-service-rate.md) | Estimate the verifiers' rate from drawn bytes and their time per byte | |
 | [light-load-refusals](light-load-refusals.md) | Assume a capacity of at least one batch per allowed wait | |

@@ -2,6 +2,8 @@
 
 The design is that of 2941023. Its author's measurements were not kept, so the reasons come from the commit, and the figures from a later reader.
 
+Its thresholds [refused too early on separate machines](late-refusal.md), and have changed since these figures.
+
 ## Problem and decision
 
 The [previous limiter](overload-or-stall.md) had five rate averages, two peaks, deferral, a shedder and token buckets. It relied on the load reports of executors and verifiers, which miss other bottlenecks.

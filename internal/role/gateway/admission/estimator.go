@@ -6,10 +6,12 @@ import (
 )
 
 const (
-	// The target wait is minTargetWait, or latencyGain times the unloaded wait if that is longer. A limit below the
-	// capacity therefore grows by at least latencyGain in each round trip.
-	minTargetWait = 1400 * time.Millisecond
-	latencyGain   = 1.75
+	// The target wait is minTargetWait. While refusals are likely it is the unloaded wait plus queueingTarget, because
+	// a long backlog costs the verifiers capacity. It is at least latencyGain times the unloaded wait, so a limit below
+	// the capacity grows by that factor in each round trip.
+	minTargetWait  = 1400 * time.Millisecond
+	queueingTarget = 700 * time.Millisecond
+	latencyGain    = 1.75
 	// maxNetworkLatency is the unloaded wait between continents, without the wait for blocks.
 	maxNetworkLatency = 1200 * time.Millisecond
 	// A seal rate below stallRatio times its peak is a stall. A smaller decrease is noise.
@@ -39,6 +41,8 @@ type estimator struct {
 	// deficit is the time by which stalls have delayed the seals, and stallTime the part of the current wait that
 	// deficits have caused. An overload keeps the seal rate, so it causes none.
 	deficit, stallTime time.Duration
+	// isRefusalLikely is set while the queue serves the newest first.
+	isRefusalLikely bool
 	// lastWait is that of the latest sample.
 	lastWait time.Duration
 	// peak is the sample with the largest backlog since a wait last met the target.
@@ -51,7 +55,11 @@ func (e *estimator) getStallTime() time.Duration { return max(e.stallTime, e.def
 
 // getBaseTargetWait returns the target wait without a stall.
 func (e *estimator) getBaseTargetWait() time.Duration {
-	return max(minTargetWait, time.Duration(latencyGain*float64(e.latency)))
+	target := minTargetWait
+	if e.isRefusalLikely {
+		target = e.latency + queueingTarget
+	}
+	return max(target, time.Duration(latencyGain*float64(e.latency)))
 }
 
 func (e *estimator) getTargetWait() time.Duration { return e.getBaseTargetWait() + e.getStallTime() }

@@ -88,7 +88,9 @@ func newModel(gatewayCount, capacity int, delay time.Duration) *model {
 
 func (m *model) setAssumedRate(rate float64) {
 	for _, limiter := range m.limiters {
-		limiter.SetConfig(Config{Window: window, BatchSize: m.batchSize, AssumedRate: rate, BlockInterval: m.blockInterval})
+		limiter.SetConfig(Config{
+			Window: window, BatchSize: m.batchSize, AssumedRate: rate, BlockInterval: m.blockInterval,
+		})
 	}
 }
 
@@ -107,7 +109,9 @@ func (m *model) isDue(interval time.Duration) bool { return m.now.UnixNano()%int
 
 // runLoad offers rates[client] transactions per second, spread over the used gateways.
 func (m *model) runLoad(duration time.Duration, rates ...int) *totals {
-	m.totals = &totals{startedAt: m.now, clientSealedCounts: map[string]int{}, waitCounts: make([]int, 2*time.Minute/tick)}
+	m.totals = &totals{
+		startedAt: m.now, clientSealedCounts: map[string]int{}, waitCounts: make([]int, 2*time.Minute/tick),
+	}
 	divisor := int(time.Second/tick) * m.usedCount
 	for tickIndex := range int(duration / tick) {
 		m.now = m.now.Add(tick)

@@ -137,6 +137,7 @@ func (l *Limiter) Cancel(client string) {
 
 // Update applies the calls of Complete, and admits and refuses queued transactions.
 func (l *Limiter) Update(now time.Time) {
+	l.estimator.isRefusalLikely = l.isNewestFirst(now)
 	if l.completedCount > 0 {
 		l.recordCompletions(now)
 	}
@@ -232,7 +233,7 @@ func (l *Limiter) trimQueue(now time.Time) {
 	// Without congestion, the limit is about to rise.
 	if l.isOverloaded(now) || l.isCongested(now) {
 		// The measured rate follows a rising capacity one latency late.
-		timeout = min(l.estimator.getTargetWait()+l.estimator.latency, maxWait)
+		timeout = min(max(l.estimator.getTargetWait(), minTargetWait)+l.estimator.latency, maxWait)
 		maxCount = l.countSealedIn(timeout, l.getRate(now, l.refusedAt))
 	}
 	if l.isOverloaded(now) {
@@ -314,7 +315,8 @@ func (l *Limiter) GetLimit(now time.Time) int {
 		l.countSealedIn(l.estimator.getTargetWait(), l.getMeasuredRate()),
 		l.countSealedIn(l.estimator.getBaseTargetWait(), l.getRate(now, l.targetMissedAt)),
 	)
-	if l.isProbing(now) {
+	// Far above the limit, a probe would only halve the shares of the clients below theirs.
+	if l.isProbing(now) && l.inFlightCount < 2*limit {
 		return limit / 2
 	}
 	return limit

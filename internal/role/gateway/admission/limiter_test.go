@@ -184,7 +184,8 @@ func TestOverloadSealsCapacityWithBoundedWait(t *testing.T) {
 					result := m.runLoad(seconds*time.Second, test.capacity*percent/100)
 					sealedPercent := int(100 * float64(result.sealedCount) / (seconds - delay.Seconds()) / float64(test.capacity))
 					assert.GreaterOrEqual(t, sealedPercent, 95)
-					assert.LessOrEqual(t, result.getWait(99), max(maxOverloadWait+blockInterval, 3*delay+congestionTime))
+					maxP99 := max(maxOverloadWait+blockInterval, 3*delay+congestionTime)
+					assert.LessOrEqual(t, result.getWait(99), maxP99)
 					if percent >= 300 {
 						assert.LessOrEqual(t, result.firstRefusal, 2*time.Second)
 					}
@@ -226,7 +227,8 @@ func TestOverloadWithRareSealsKeepsThroughput(t *testing.T) {
 		m.limiters[0] = NewLimiter(Config{Window: window, BatchSize: batchSize, BlockInterval: interval})
 		m.runLoad(6*time.Second, 3000)
 		assert.LessOrEqual(t, m.runLoad(30*time.Second, 4*capacity).getWait(100), maxOverloadWait+5*interval)
-		assert.GreaterOrEqual(t, m.runLoad(30*time.Second, 4*capacity).sealedCount, 27*capacity, "interval=%s", interval)
+		steady := m.runLoad(30*time.Second, 4*capacity)
+		assert.GreaterOrEqual(t, steady.sealedCount, 27*capacity, "interval=%s", interval)
 	}
 }
 

@@ -83,7 +83,6 @@ func (m *model) requireSealedRatio(t *testing.T, rate int, ratio float64) *total
 		ratio -= 0.03
 	}
 	result := m.runLoad(40*time.Second, rate)
-	t.Logf("onset %.0f %s %s", 100*float64(result.sealedCount)/result.capacityCount, result.getWait(90), result.getWait(99))
 	require.GreaterOrEqual(t, float64(result.sealedCount)/result.capacityCount, ratio)
 	return result
 }
@@ -98,7 +97,7 @@ func TestNoisyOverloadSealsCapacityWithBoundedWait(t *testing.T) {
 					assert.LessOrEqual(t, onset.firstRefusal, m.delay+650*ms)
 				}
 				steady := m.requireSealedRatio(t, rate, 0.95)
-				assert.LessOrEqual(t, steady.getWait(50), max(maxOverloadWait, 2*m.delay))
+				assert.LessOrEqual(t, steady.getWait(50), m.delay+minTargetWait)
 				assert.LessOrEqual(t, steady.getWait(99), 3500*ms)
 				assert.LessOrEqual(t, m.runLoad(10*time.Second, 25*kilo).lastRefusal, max(3*time.Second, 4*m.delay))
 			})
