@@ -265,6 +265,7 @@ scenarios replace whole machines from the files that the manual says to keep. Th
 | With all consensus machines replaced after an epoch, none started | They asked only each other for the epoch | [Fixed](share-copies.md#a-second-defect) |
 | `RestoredBackups` sealed height 19 twice | The limit below | The manual states it, and the scenario waits for its premise |
 | `Storefront` reported invalid atomic transactions | The probe signed 16 steps for chunks of 5 | The driver is corrected |
+| In `DropSealsThroughFaults`, two executors exited when they were restarted as liars | Each had signed the correct result of an unsealed height, and rightly refused a second one | The driver deletes that store, so that they do lie |
 | `Storefront` had 744 timeouts, once | At a load average of 150 to 300, with a fault every 7 s, about 45 of 60 tx/s sealed for 4 minutes. A transaction that may be ordered is retried and never refused. | Not changed. 435 of them were ordered, and the audit and the history check passed. |
 
 ### A rollback that nobody can reveal
@@ -302,3 +303,5 @@ The scenario now waits until `remint_chain_copy_sealed_height` of each collector
 | Commit | Scenarios | Receipts | Refusals | Reads | Result |
 |---|---|---|---|---|---|
 | 218929a | All 20, seed 1, and the upgrade from ccfd265 | 169,740 | 746 | 106,467 | `RestoredBackups` failed as above, and the others passed |
+| ce3d4e7 | 6 scenarios of recovery and replacement, seeds 2 to 5 | 83,417 | 0 | 51,067 | Passed |
+| 2c56e86 | All 20, seed 6 | 137,854 | 965 | 99,382 | `DropSealsThroughFaults` failed as above. With the corrected driver, it passed with seeds 6 to 11. |

@@ -42,6 +42,12 @@ func (s *scenario) restartAsByzantine(faults ...fault) {
 	s.assignBehaviors(faults)
 	for _, f := range faults {
 		s.killNodes(f.listNames()...)
+		if f.role == "executor" {
+			// A record of a correct, unsealed result would make the node exit instead of signing a wrong one.
+			for _, name := range f.listNames() {
+				s.deleteData(name, "signatures")
+			}
+		}
 		s.startNodes(f.listNames()...)
 	}
 	for _, f := range faults {
