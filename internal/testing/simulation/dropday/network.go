@@ -72,6 +72,13 @@ var layouts = map[string]layout{
 		gateways: 6, work: 5000, coreCount: 4, scale: 2,
 		machineCounts: roleCounts{peer.Collector: 6, peer.Consensus: 16, peer.Executor: 10, peer.Verifier: 16, peer.Gateway: 6},
 	},
+	"E": {
+		size:     devkeys.Size{Clusters: 4, ClusterSize: 7, Consensus: 16, Executors: 10, Verifiers: 190},
+		gateways: 3, work: 500, coreCount: 4, scale: 8,
+		machineCounts: roleCounts{
+			peer.Collector: 4, peer.Consensus: 8, peer.Executor: 10, peer.Verifier: 19, peer.Gateway: 3,
+		},
+	},
 	"small": {
 		size:     devkeys.Size{Clusters: 6, ClusterSize: 3, Consensus: 13, Executors: 10, Verifiers: 150},
 		gateways: 3, workersEach: 1, work: 5000, coreCount: 8, scale: 16,
