@@ -21,7 +21,7 @@ type VerifierReport struct {
 	Routes []ExecutorRoute
 	// BusyPercent is the recent share of the time in which the verifier ran checks that a seal needed.
 	BusyPercent uint8
-	// CheckMs is the duration of the verifier's latest check, without its wait in the queue.
+	// CheckMs is the duration of the verifier's latest check, or the age of its running one if that is more.
 	CheckMs uint16
 	// IsFrequent announces the next report after about one block interval.
 	IsFrequent bool

@@ -59,6 +59,8 @@ type Verifier struct {
 	runningCount int
 	// checkDuration is that of the latest finished verification, divided among those that overlapped it.
 	checkDuration time.Duration
+	// checkStartedAt is the start of the latest verification.
+	checkStartedAt time.Time
 	// relayingExecutors holds the executors whose workers may push.
 	relayingExecutors bitmap.Bitmap
 
@@ -100,9 +102,13 @@ func Start(env node.Env, config Config) (*Verifier, error) {
 }
 
 func (v *Verifier) makeReport() protocol.VerifierReport {
+	now, checkDuration := v.env.Now(), v.checkDuration
+	if v.runningCount > 0 {
+		checkDuration = max(checkDuration, now.Sub(v.checkStartedAt)/time.Duration(v.runningCount))
+	}
 	return protocol.VerifierReport{
-		Routes: v.suppliers.routes, BusyPercent: v.busy.getPercent(v.env.Now()),
-		CheckMs: uint16(min(max(v.checkDuration.Milliseconds(), 0), math.MaxUint16)),
+		Routes: v.suppliers.routes, BusyPercent: v.busy.getPercent(now),
+		CheckMs: uint16(min(max(checkDuration.Milliseconds(), 0), math.MaxUint16)),
 	}
 }
 
@@ -184,6 +190,7 @@ func (v *Verifier) scheduleTasks() {
 func (v *Verifier) runTask(t *task) {
 	v.runningCount++
 	startedAt, isNeeded := v.env.Now(), v.queue.getPriority(t) == priorityNeeded
+	v.checkStartedAt = startedAt
 	if isNeeded {
 		v.busy.addChecks(startedAt, 1)
 	}

@@ -331,7 +331,7 @@ func (a *Aggregator) assessVerifiers(now time.Time, demoted bitmap.Bitmap, lags 
 	for _, lag := range lags {
 		late.Set(lag.verifier)
 	}
-	excused, maxReliefCount := a.roster.selectExcused(a.assessment, late)
+	excused, maxReliefCount := a.roster.selectExcused(a.assessment, lags)
 	a.excused, a.replaced = excused, a.assessment.failed.Union(late).Without(excused)
 	a.assessment.relieved = a.roster.relieve(now, a.assessment, lags, maxReliefCount)
 }

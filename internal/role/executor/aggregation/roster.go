@@ -17,9 +17,9 @@ const (
 	silenceMarginPercent = 80
 	// Cores are idle while the median verifier is less busy than this. Spare verifiers add about a third.
 	maxIdleBusyPercent = 60
-	// A verifier is slow if its latest check took slowFactor times as long as the median verifier's. A smaller
-	// factor would include the saturated machines of an overload.
-	slowFactor = 4
+	// A verifier is slow if its latest check took slowFactor times as long as those of two thirds of the verifiers.
+	// The median would make the slower of two kinds of machines slow in every overload.
+	slowFactor = 3
 	// Without idle cores, at most 1/reliefDivisor of the verifiers are relieved at once. That adds 4% to the others.
 	reliefDivisor = 48
 	// The first ejection lasts minEjection, and each further one ejectionFactor times as long.
@@ -87,7 +87,7 @@ func (r *roster) eject(now time.Time, verifier int) bool {
 type assessment struct {
 	// failed holds the silent, the ejected and the faulty verifiers. relieved holds none of them.
 	silent, failed, relieved bitmap.Bitmap
-	// progressing holds the verifiers that approved a chunk in the last interval, and are neither slow nor silent.
+	// progressing holds the verifiers that approved a chunk within stallIntervals, and are neither slow nor silent.
 	slow, progressing bitmap.Bitmap
 	// demotableCount is the number of further verifiers that could be demoted while cores stay idle. It is
 	// negative if none are idle.
@@ -116,25 +116,26 @@ func (r *roster) assess(now time.Time, demoted bitmap.Bitmap) (a assessment) {
 		a.silent = nil
 	}
 	a.failed = a.failed.Union(a.silent)
-	a.demotableCount = countAffordable(len(r.records), demoted.Count(), findMedian(busyPercents)) - a.failed.Count()
-	maxCheckMs := slowFactor * findMedian(checksMs)
+	medianPercent := findQuantile(busyPercents, 0.5)
+	a.demotableCount = countAffordable(len(r.records), demoted.Count(), medianPercent) - a.failed.Count()
+	maxCheckMs := slowFactor * findQuantile(checksMs, 2.0/3)
 	for verifier, record := range r.records {
 		if int(record.checkMs) > maxCheckMs {
 			a.slow.Set(verifier)
-		} else if now.Sub(record.approvedAt) < r.interval && !a.silent.Has(verifier) {
+		} else if now.Sub(record.approvedAt) < stallIntervals*r.interval && !a.silent.Has(verifier) {
 			a.progressing.Set(verifier)
 		}
 	}
 	return a
 }
 
-// findMedian sorts values, and returns 0 if there are none.
-func findMedian(values []int) int {
+// findQuantile sorts values, and returns 0 if there are none. fraction is below 1.
+func findQuantile(values []int, fraction float64) int {
 	if len(values) == 0 {
 		return 0
 	}
 	slices.Sort(values)
-	return values[len(values)/2]
+	return values[int(fraction*float64(len(values)-1))]
 }
 
 // countAffordable returns the number of demoted verifiers with which the median one would just have idle cores,
@@ -166,9 +167,16 @@ func (r *roster) relieve(now time.Time, a assessment, lags []lag, maxCount int) 
 }
 
 // selectExcused returns the verifiers that are neither replaced nor ejected for being late, and the limit for relieve.
-// Unless the others can take the load of all in late, it excuses those that are only working off a backlog.
-func (r *roster) selectExcused(a assessment, late bitmap.Bitmap) (excused bitmap.Bitmap, maxReliefCount int) {
-	if late.Without(a.failed).Count() <= a.demotableCount {
+// Unless the others can take the load of all lags, it excuses those that are only working off a backlog. Each
+// lag counts as a verifier, because it costs a hedge of several checks.
+func (r *roster) selectExcused(a assessment, lags []lag) (excused bitmap.Bitmap, maxReliefCount int) {
+	lagCount := 0
+	for _, late := range lags {
+		if !a.failed.Has(late.verifier) {
+			lagCount++
+		}
+	}
+	if lagCount <= a.demotableCount {
 		return nil, len(r.records)
 	}
 	return a.progressing, len(r.records) / reliefDivisor

@@ -73,13 +73,32 @@ func TestProgressingVerifiersAreExcusedOnlyWithoutIdleCores(t *testing.T) {
 	// Verifier 0 is silent, 1 is slow and 3 has approved nothing.
 	for busyPercent, expected := range map[uint8]bitmap.Bitmap{10: nil, 70: bitmap.New(2)} {
 		r, now := newTestRoster(t), afterMs(1000)
-		r.reportFrom(now, 1, protocol.VerifierReport{CheckMs: 121})
-		r.reportFrom(now, 2, protocol.VerifierReport{CheckMs: 120})
+		r.reportFrom(now, 1, protocol.VerifierReport{CheckMs: 91})
+		r.reportFrom(now, 2, protocol.VerifierReport{CheckMs: 90})
 		r.reportFrom(now, 3, protocol.VerifierReport{CheckMs: 30, BusyPercent: busyPercent})
 		r.records[0].approvedAt, r.records[1].approvedAt, r.records[2].approvedAt = now, now, now
-		excused, _ := r.selectExcused(r.assess(now, nil), bitmap.New(1, 2, 3))
+		excused, _ := r.selectExcused(r.assess(now, nil), []lag{{verifier: 1}, {verifier: 2}, {verifier: 3}})
 		require.Equal(t, expected, excused)
 	}
+}
+
+func TestBacklogOfOneVerifierCanExhaustTheIdleCores(t *testing.T) {
+	r, now := newTestRoster(t), afterMs(1000)
+	r.reportFrom(now, 0, protocol.VerifierReport{BusyPercent: 50})
+	r.records[0].approvedAt = now
+	a := r.assess(now, nil)
+	for lagCount, expected := range map[int]bitmap.Bitmap{a.demotableCount: nil, a.demotableCount + 1: bitmap.New(0)} {
+		excused, _ := r.selectExcused(a, make([]lag, lagCount))
+		require.Equal(t, expected, excused)
+	}
+}
+
+func TestSlowerOfTwoKindsOfMachinesIsNotSlow(t *testing.T) {
+	r := newTestRoster(t)
+	r.reportFrom(startTime, 0, protocol.VerifierReport{CheckMs: 400})
+	r.reportFrom(startTime, 1, protocol.VerifierReport{CheckMs: 100})
+	r.reportFrom(startTime, 2*verifierCount/5, protocol.VerifierReport{CheckMs: 20})
+	require.Equal(t, bitmap.New(0), r.assess(startTime, nil).slow)
 }
 
 func TestEachEjectionIsLongerThanThePreviousOne(t *testing.T) {
