@@ -69,10 +69,10 @@ type Aggregator struct {
 	clock     *tickClock
 
 	roster *roster
-	// The next fields are those of the last tick. replaced holds the verifiers on which no chunk counts, and
-	// excused those that are neither replaced nor ejected for being late.
-	assessment        assessment
-	replaced, excused bitmap.Bitmap
+	// The next fields are those of the last tick. replaced holds the verifiers on which no chunk counts.
+	assessment assessment
+	excuse     excuse
+	replaced   bitmap.Bitmap
 	// aggregations is in order of the draws. One is kept until its height is released, because the seal may be lost.
 	aggregations   []*aggregation
 	releasedHeight uint64
@@ -303,7 +303,7 @@ func (a *Aggregator) handleTick() {
 func (a *Aggregator) reviewDeadlines(now time.Time, sealedHeight uint64) (lags []lag) {
 	for _, target := range a.aggregations {
 		target.isClosed = target.getHeight() <= sealedHeight
-		found := target.deadlines.review(now, target.tally, a.excused)
+		found := target.deadlines.review(now, target.tally, a.excuse)
 		lags = append(lags, found.lags...)
 		for verifier := range found.missing.All() {
 			if a.roster.eject(now, verifier) {
@@ -331,9 +331,9 @@ func (a *Aggregator) assessVerifiers(now time.Time, demoted bitmap.Bitmap, lags 
 	for _, lag := range lags {
 		late.Set(lag.verifier)
 	}
-	excused, maxReliefCount := a.roster.selectExcused(a.assessment, lags)
-	a.excused, a.replaced = excused, a.assessment.failed.Union(late).Without(excused)
-	a.assessment.relieved = a.roster.relieve(now, a.assessment, lags, maxReliefCount)
+	a.excuse = a.roster.makeExcuse(a.assessment, lags)
+	a.replaced = a.assessment.failed.Union(late).Without(a.excuse.verifiers)
+	a.assessment.relieved = a.roster.relieve(now, a.assessment, lags, a.excuse.maxReliefCount)
 }
 
 // hedge asks further verifiers for the chunks of target that cannot pass with those that were asked. It pushes to

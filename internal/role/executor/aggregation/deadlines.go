@@ -11,8 +11,6 @@ const (
 	maxPath = 400 * time.Millisecond
 	// A late check has one allowance and pullMargins margins in which to pull its chunk, before it is missed.
 	pullMargins = 4
-	// An excuse or a late supplier delays a miss by at most maxExcuseMargins margins.
-	maxExcuseMargins = 16
 	// The median of fewer than minCohortSize checks says more about their verifiers than about their supplier.
 	minCohortSize = 8
 )
@@ -103,21 +101,20 @@ type verdicts struct {
 	reminders []check
 }
 
-// review removes the approved and the missed checks from d, and marks the latter in t. The verifiers in excused
-// get more time.
-func (d *deadlines) review(now time.Time, t *tally, excused bitmap.Bitmap) (v verdicts) {
+// review removes the approved and the missed checks from d, and marks the latter in t.
+func (d *deadlines) review(now time.Time, t *tally, e excuse) (v verdicts) {
 	if !d.all.hasAllowance() {
 		return v
 	}
 	remaining, pullTime := d.pending[:0], pullMargins*d.all.margin
-	maxElapsed := 2*d.all.allowance + pullTime + maxExcuseMargins*d.all.margin
+	maxElapsed := 2*d.all.allowance + pullTime + e.maxDelay
 	for _, p := range d.pending {
 		if t.isApproved(p.check) || !p.isPlanned && t.hasPassed(p.chunkIndex) {
 			continue
 		}
 		elapsed, allowance := now.Sub(p.dueAt), max(d.all.allowance, p.cohort.allowance)
 		isLate := p.cohort.hasAllowance() && elapsed >= allowance
-		if elapsed >= maxElapsed || isLate && elapsed >= 2*allowance+pullTime && !excused.Has(p.verifier) {
+		if elapsed >= maxElapsed || isLate && elapsed >= 2*allowance+pullTime && !e.verifiers.Has(p.verifier) {
 			t.markMissed(p.check)
 			if p.isPlanned {
 				v.missing.Set(p.verifier)

@@ -42,7 +42,7 @@ func (r *testResult) approve(nowMs int, checks []check) {
 }
 
 func (r *testResult) review(nowMs int) verdicts {
-	return r.deadlines.review(afterMs(nowMs), r.tally, r.excused)
+	return r.deadlines.review(afterMs(nowMs), r.tally, excuse{verifiers: r.excused, maxDelay: 800 * time.Millisecond})
 }
 
 func TestNobodyIsLateBeforeHalfHaveApproved(t *testing.T) {

@@ -20,8 +20,6 @@ const (
 	// A verifier is slow if its latest check took slowFactor times as long as those of two thirds of the verifiers.
 	// The median would make the slower of two kinds of machines slow in every overload.
 	slowFactor = 3
-	// Without idle cores, at most 1/reliefDivisor of the verifiers are relieved at once. That adds 4% to the others.
-	reliefDivisor = 48
 	// The first ejection lasts minEjection, and each further one ejectionFactor times as long.
 	minEjection, maxEjection, ejectionFactor = 4 * time.Second, 64 * time.Second, 4
 )
@@ -164,22 +162,6 @@ func (r *roster) relieve(now time.Time, a assessment, lags []lag, maxCount int) 
 		}
 	}
 	return relieved
-}
-
-// selectExcused returns the verifiers that are neither replaced nor ejected for being late, and the limit for relieve.
-// Unless the others can take the load of all lags, it excuses those that are only working off a backlog. Each
-// lag counts as a verifier, because it costs a hedge of several checks.
-func (r *roster) selectExcused(a assessment, lags []lag) (excused bitmap.Bitmap, maxReliefCount int) {
-	lagCount := 0
-	for _, late := range lags {
-		if !a.failed.Has(late.verifier) {
-			lagCount++
-		}
-	}
-	if lagCount <= a.demotableCount {
-		return nil, len(r.records)
-	}
-	return a.progressing, len(r.records) / reliefDivisor
 }
 
 // selectFlagged returns at most f verifiers: the silent, then the otherwise failed by the remaining time of their

@@ -77,8 +77,8 @@ func TestProgressingVerifiersAreExcusedOnlyWithoutIdleCores(t *testing.T) {
 		r.reportFrom(now, 2, protocol.VerifierReport{CheckMs: 90})
 		r.reportFrom(now, 3, protocol.VerifierReport{CheckMs: 30, BusyPercent: busyPercent})
 		r.records[0].approvedAt, r.records[1].approvedAt, r.records[2].approvedAt = now, now, now
-		excused, _ := r.selectExcused(r.assess(now, nil), []lag{{verifier: 1}, {verifier: 2}, {verifier: 3}})
-		require.Equal(t, expected, excused)
+		lags := []lag{{verifier: 1}, {verifier: 2}, {verifier: 3}}
+		require.Equal(t, expected, r.makeExcuse(r.assess(now, nil), lags).verifiers)
 	}
 }
 
@@ -88,8 +88,7 @@ func TestBacklogOfOneVerifierCanExhaustTheIdleCores(t *testing.T) {
 	r.records[0].approvedAt = now
 	a := r.assess(now, nil)
 	for lagCount, expected := range map[int]bitmap.Bitmap{a.demotableCount: nil, a.demotableCount + 1: bitmap.New(0)} {
-		excused, _ := r.selectExcused(a, make([]lag, lagCount))
-		require.Equal(t, expected, excused)
+		require.Equal(t, expected, r.makeExcuse(a, make([]lag, lagCount)).verifiers)
 	}
 }
 
