@@ -332,7 +332,7 @@ func (a *Aggregator) assessVerifiers(now time.Time, demoted bitmap.Bitmap, lags 
 		late.Set(lag.verifier)
 	}
 	a.excuse = a.roster.makeExcuse(a.assessment, lags)
-	a.replaced = a.assessment.failed.Union(late).Without(a.excuse.verifiers)
+	a.replaced = a.assessment.failed.Union(late).Without(a.excuse.verifiers).Union(a.assessment.silent)
 	a.assessment.relieved = a.roster.relieve(now, a.assessment, lags, a.excuse.maxReliefCount)
 }
 

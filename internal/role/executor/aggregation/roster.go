@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// A verifier is silent once its next report is overdue by silenceMarginPercent of the announced gap.
-	silenceMarginPercent = 80
 	// Cores are idle while the median verifier is less busy than this. Spare verifiers add about a third.
 	maxIdleBusyPercent = 60
 	// A verifier is slow if its latest check took slowFactor times as long as those of two thirds of the verifiers.
@@ -25,8 +23,9 @@ const (
 )
 
 type verifierRecord struct {
-	// The verifier is silent after silentAt. approvedAt is the time of its latest approval.
-	silentAt, approvedAt time.Time
+	heartbeat
+	// approvedAt is the time of the latest approval.
+	approvedAt time.Time
 	// reliefEnd is the end of its latest relief: a demotion that lasts until it has worked off its backlog.
 	reliefEnd   time.Time
 	routes      []protocol.ExecutorRoute
@@ -59,6 +58,7 @@ func newRoster(committee *protocol.Committee, now time.Time) *roster {
 			report.Routes = append(report.Routes, protocol.ExecutorRoute{Executor: executor})
 		}
 		r.recordReport(now, verifier, report)
+		r.records[verifier].dueAt = time.Time{} // The wait for a connection is no delay of a report.
 	}
 	return r
 }
@@ -70,7 +70,7 @@ func (r *roster) recordReport(now time.Time, verifier int, report *protocol.Veri
 		return
 	}
 	record := &r.records[verifier]
-	record.silentAt = now.Add(scheduling.GetReportGap(r.interval, report) * (100 + silenceMarginPercent) / 100)
+	record.recordReport(now, scheduling.GetReportGap(r.interval, report), r.interval)
 	record.routes, record.busyPercent, record.checkMs = report.Routes, report.BusyPercent, report.CheckMs
 }
 
@@ -85,7 +85,7 @@ func (r *roster) eject(now time.Time, verifier int) bool {
 type assessment struct {
 	// failed holds the silent, the ejected and the faulty verifiers. relieved holds none of them.
 	silent, failed, relieved bitmap.Bitmap
-	// progressing holds the verifiers that approved a chunk within stallIntervals, and are neither slow nor silent.
+	// progressing holds the verifiers that approved a chunk within stallIntervals, and are not slow.
 	slow, progressing bitmap.Bitmap
 	// demotableCount is the number of further verifiers that could be demoted while cores stay idle. It is
 	// negative if none are idle.
@@ -120,7 +120,7 @@ func (r *roster) assess(now time.Time, demoted bitmap.Bitmap) (a assessment) {
 	for verifier, record := range r.records {
 		if int(record.checkMs) > maxCheckMs {
 			a.slow.Set(verifier)
-		} else if now.Sub(record.approvedAt) < stallIntervals*r.interval && !a.silent.Has(verifier) {
+		} else if now.Sub(record.approvedAt) < stallIntervals*r.interval {
 			a.progressing.Set(verifier)
 		}
 	}

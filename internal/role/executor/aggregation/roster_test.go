@@ -76,7 +76,7 @@ func TestProgressingVerifiersAreExcusedOnlyWithoutIdleCores(t *testing.T) {
 		r.reportFrom(now, 1, protocol.VerifierReport{CheckMs: 91})
 		r.reportFrom(now, 2, protocol.VerifierReport{CheckMs: 90})
 		r.reportFrom(now, 3, protocol.VerifierReport{CheckMs: 30, BusyPercent: busyPercent})
-		r.records[0].approvedAt, r.records[1].approvedAt, r.records[2].approvedAt = now, now, now
+		r.records[1].approvedAt, r.records[2].approvedAt = now, now
 		lags := []lag{{verifier: 1}, {verifier: 2}, {verifier: 3}}
 		require.Equal(t, expected, r.makeExcuse(r.assess(now, nil), lags).verifiers)
 	}
