@@ -20,6 +20,9 @@ const (
 	ticksPerInterval = 8
 	// The least allowance of a check is 1/marginDivisor of a report interval.
 	marginDivisor = 4
+	// Only the first windowSize results that need approvals have deadlines and hedges. Seals are in order, so a
+	// remedy for the others would only add to their backlog.
+	windowSize = 8
 )
 
 // Config holds the dependencies of an Aggregator.
@@ -135,7 +138,23 @@ func (a *Aggregator) AddResult(drawn *DrawnResult) {
 	for _, received := range early {
 		a.countApproval(added, received)
 	}
-	a.hedge(added, false)
+	if slices.Contains(a.listWindow(), added) {
+		a.hedge(added, false)
+	}
+}
+
+// listWindow returns the aggregations up to the last one of the first windowSize that need approvals.
+func (a *Aggregator) listWindow() []*aggregation {
+	openCount := 0
+	for index, target := range a.aggregations {
+		if target.needsApprovals() {
+			openCount++
+		}
+		if openCount == windowSize {
+			return a.aggregations[:index+1]
+		}
+	}
+	return a.aggregations
 }
 
 // makePathEstimator returns the delay from the own draw to the approval of a verifier. Its supplier draws at
@@ -292,7 +311,7 @@ func (a *Aggregator) handleTick() {
 	a.assessVerifiers(now, tip.ChainState.Demoted, lags)
 	flagged := a.roster.selectFlagged(now, a.assessment)
 	a.reporter.reportFlagged(flagged, tip.Height)
-	for _, target := range a.aggregations {
+	for _, target := range a.listWindow() {
 		a.hedge(target, false)
 	}
 	a.repeatIfStalled(now, sealedHeight)
@@ -303,6 +322,8 @@ func (a *Aggregator) handleTick() {
 func (a *Aggregator) reviewDeadlines(now time.Time, sealedHeight uint64) (lags []lag) {
 	for _, target := range a.aggregations {
 		target.isClosed = target.getHeight() <= sealedHeight
+	}
+	for _, target := range a.listWindow() {
 		found := target.deadlines.review(now, target.tally, a.excuse)
 		lags = append(lags, found.lags...)
 		for verifier := range found.missing.All() {

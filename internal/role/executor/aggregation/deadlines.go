@@ -21,8 +21,10 @@ type pendingCheck struct {
 	// dueAt is the time at which the approval would arrive if the check took no time.
 	dueAt time.Time
 	// cohort holds the checks with which this one is compared.
-	cohort                *cohort
-	isPlanned, isReminded bool
+	cohort *cohort
+	// remindedAt is zero until the check is late among all.
+	remindedAt time.Time
+	isPlanned  bool
 }
 
 // deadlines finds the late and the missed checks of one result. A check counts against its verifier only if it is
@@ -114,7 +116,8 @@ func (d *deadlines) review(now time.Time, t *tally, e excuse) (v verdicts) {
 		}
 		elapsed, allowance := now.Sub(p.dueAt), max(d.all.allowance, p.cohort.allowance)
 		isLate := p.cohort.hasAllowance() && elapsed >= allowance
-		if elapsed >= maxElapsed || isLate && elapsed >= 2*allowance+pullTime && !e.verifiers.Has(p.verifier) {
+		isOverdue := elapsed >= maxElapsed || isLate && elapsed >= 2*allowance+pullTime && !e.verifiers.Has(p.verifier)
+		if isOverdue && !p.remindedAt.IsZero() && now.Sub(p.remindedAt) >= pullTime {
 			t.markMissed(p.check)
 			if p.isPlanned {
 				v.missing.Set(p.verifier)
@@ -124,8 +127,8 @@ func (d *deadlines) review(now time.Time, t *tally, e excuse) (v verdicts) {
 		if isLate && p.isPlanned {
 			v.lags = append(v.lags, lag{p.verifier, p.dueAt})
 		}
-		if elapsed >= d.all.allowance && !p.isReminded {
-			p.isReminded = true
+		if elapsed >= d.all.allowance && p.remindedAt.IsZero() {
+			p.remindedAt = now
 			v.reminders = append(v.reminders, p.check)
 		}
 		remaining = append(remaining, p)
