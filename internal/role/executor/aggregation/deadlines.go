@@ -87,6 +87,16 @@ func (d *deadlines) countApproval(now time.Time, verifier int) {
 	}
 }
 
+// getAllowance returns the allowance of a check in c. Faulty verifiers can be most of one supplier's, so it is at
+// most the time in which a reminder and a pull replace a missing push.
+func (d *deadlines) getAllowance(c *cohort) time.Duration {
+	maxAllowance := 2*d.all.allowance + pullMargins*d.all.margin
+	if !c.hasAllowance() {
+		return maxAllowance
+	}
+	return min(max(c.allowance, d.all.allowance), maxAllowance)
+}
+
 // lag is a planned check of verifier that is late.
 type lag struct {
 	verifier int
@@ -114,9 +124,8 @@ func (d *deadlines) review(now time.Time, t *tally, e excuse) (v verdicts) {
 		if t.isApproved(p.check) || !p.isPlanned && t.hasPassed(p.chunkIndex) {
 			continue
 		}
-		elapsed, allowance := now.Sub(p.dueAt), max(d.all.allowance, p.cohort.allowance)
-		isLate := p.cohort.hasAllowance() && elapsed >= allowance
-		isOverdue := elapsed >= maxElapsed || isLate && elapsed >= 2*allowance+pullTime && !e.verifiers.Has(p.verifier)
+		elapsed, allowance := now.Sub(p.dueAt), d.getAllowance(p.cohort)
+		isOverdue := elapsed >= maxElapsed || elapsed >= 2*allowance+pullTime && !e.verifiers.Has(p.verifier)
 		if isOverdue && !p.remindedAt.IsZero() && now.Sub(p.remindedAt) >= pullTime {
 			t.markMissed(p.check)
 			if p.isPlanned {
@@ -124,7 +133,7 @@ func (d *deadlines) review(now time.Time, t *tally, e excuse) (v verdicts) {
 			}
 			continue
 		}
-		if isLate && p.isPlanned {
+		if elapsed >= allowance && p.isPlanned {
 			v.lags = append(v.lags, lag{p.verifier, p.dueAt})
 		}
 		if elapsed >= d.all.allowance && p.remindedAt.IsZero() {

@@ -84,24 +84,35 @@ func newResultWithSecondSupplier(suppliedCount int) *testResult {
 func TestLateSupplierCausesRemindersButMakesNobodyLate(t *testing.T) {
 	r := newResultWithSecondSupplier(minCohortSize)
 	require.Equal(t, verdicts{reminders: r.planned[:minCohortSize]}, r.review(100))
-	r.approve(200, r.planned[1:minCohortSize]) // Their allowance is 450 ms.
-	require.Zero(t, r.review(449))
-	require.Equal(t, verdicts{lags: []lag{{r.planned[0].verifier, startTime}}}, r.review(450))
-	require.Equal(t, bitmap.New(r.planned[0].verifier), r.review(1100).missing)
+	r.approve(150, r.planned[1:minCohortSize]) // Their allowance is 350 ms.
+	require.Zero(t, r.review(349))
+	require.Equal(t, verdicts{lags: []lag{{r.planned[0].verifier, startTime}}}, r.review(350))
+	require.Equal(t, bitmap.New(r.planned[0].verifier), r.review(900).missing)
 }
 
 func TestFaultyVerifiersCannotHideBehindOneSupplier(t *testing.T) {
-	for suppliedCount, missMs := range map[int]int{minCohortSize - 1: 400, minCohortSize: 1200} {
+	for suppliedCount, missMs := range map[int]int{minCohortSize - 1: 400, minCohortSize: 1000} {
 		r := newResultWithSecondSupplier(suppliedCount)
-		require.Nil(t, r.review(missMs-1).missing)
+		r.review(100)
+		require.Len(t, r.review(399).lags, suppliedCount%minCohortSize)
+		require.Len(t, r.review(missMs-1).lags, suppliedCount)
 		require.Equal(t, suppliedCount, r.review(missMs).missing.Count())
 	}
+}
+
+func TestFirstReviewOfAnOldCheckLeavesTimeForAPull(t *testing.T) {
+	r := newTestResult()
+	r.approve(25, r.planned[1:])
+	require.Equal(t, r.planned[:1], r.review(5000).reminders)
+	require.Nil(t, r.review(5199).missing)
+	require.Equal(t, bitmap.New(r.planned[0].verifier), r.review(5200).missing)
 }
 
 func TestExcuseIsBounded(t *testing.T) {
 	r := newTestResult()
 	r.excused = bitmap.New(r.planned[0].verifier)
 	r.approve(25, r.planned[1:])
+	r.review(100)
 	require.Nil(t, r.review(1199).missing)
 	require.Equal(t, bitmap.New(r.planned[0].verifier), r.review(1200).missing)
 }
@@ -114,11 +125,13 @@ func TestMissedHedgeIsReplacedWithoutBlame(t *testing.T) {
 	added := r.tally.hedge(failed, false)
 	require.Len(t, added, 4)
 	require.Empty(t, r.tally.hedge(failed, false))
+	r.review(100)
 	r.review(400)
 	for _, c := range added {
 		r.deadlines.addHedge(afterMs(400), c)
 	}
 	r.approve(450, added[1:])
+	require.Len(t, r.review(500).reminders, 1)
 	require.Zero(t, r.review(800))
 	r.approve(850, r.tally.hedge(nil, false))
 	require.Zero(t, r.tally.openCount)

@@ -24,6 +24,9 @@
 // those that still make progress are neither replaced nor ejected, and only the latest few are relieved. That
 // excuse does not cover a verifier whose checks take several times as long as the median one's.
 //
+// Only the first few results that need approvals have deadlines and hedges, which bounds the load that both add to
+// a backlog.
+//
 // # Stalls
 //
 // While the sealed height does not rise, the executor repeats its sums and its requests.

@@ -19,7 +19,7 @@ const (
 type excuse struct {
 	// verifiers are neither replaced nor ejected for being late.
 	verifiers bitmap.Bitmap
-	// maxDelay bounds the time by which that, or a late supplier, delays a miss.
+	// maxDelay bounds the time by which that delays a miss.
 	maxDelay time.Duration
 	// maxReliefCount bounds the relieved verifiers that are not slow.
 	maxReliefCount int

@@ -92,6 +92,15 @@ func TestBacklogOfOneVerifierCanExhaustTheIdleCores(t *testing.T) {
 	}
 }
 
+func TestExcuseIsLongOnceAFewLiveVerifiersAreEjected(t *testing.T) {
+	r, now := newTestRoster(t), afterMs(1000)
+	r.reportFrom(now, 10, protocol.VerifierReport{BusyPercent: 90})
+	for offset, intervals := range []time.Duration{shortExcuseIntervals, shortExcuseIntervals, longExcuseIntervals} {
+		r.eject(now, 10+offset)
+		require.Equal(t, intervals*r.interval, r.makeExcuse(r.assess(now, nil), nil).maxDelay)
+	}
+}
+
 func TestSlowerOfTwoKindsOfMachinesIsNotSlow(t *testing.T) {
 	r := newTestRoster(t)
 	r.reportFrom(startTime, 0, protocol.VerifierReport{CheckMs: 400})

@@ -46,7 +46,7 @@ type roleCounts [peer.RoleCount]int
 
 var fullSize = devkeys.Size{Clusters: 40, ClusterSize: 7, Consensus: 64, Executors: 10, Verifiers: 546}
 
-// layouts holds the networks A, C, H, R and W of bench/hosts.sh, and a small one for tests.
+// layouts holds the networks A, C, E, H, R and W of bench/hosts.sh, and a small one for tests.
 var layouts = map[string]layout{
 	"A": {
 		size: fullSize, gateways: 6, workersEach: 3, work: 5000, coreCount: 8, scale: 16,
