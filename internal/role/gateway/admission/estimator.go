@@ -107,7 +107,8 @@ func (e *estimator) updateLatency(wait time.Duration, decay float64) {
 // detectLatencyRise adopts the wait of s as the latency if a much larger backlog has waited about as long. A latency
 // near the target or above it would otherwise keep the limit below the capacity.
 func (e *estimator) detectLatencyRise(s sample) {
-	isMuchSmaller := s.networkCount < e.peak.networkCount*3/5
+	// A probe halves the backlog. A smaller decrease can be one of the capacity.
+	isMuchSmaller := s.networkCount < e.peak.networkCount*11/20
 	if isMuchSmaller && s.wait > e.peak.wait*3/4 {
 		e.latency = min(s.wait, maxWait)
 		e.rate = max(e.rate, float64(e.peak.ownCount)/e.peak.interval.Seconds())

@@ -73,6 +73,9 @@ type Limiter struct {
 	// completedCount and sealedCount are the parts of them since the last Update.
 	completedCount, sealedCount int
 
+	// queueAge is that of the oldest queued transaction at trimmedAt. It keeps the newest first until the oldest are
+	// refused or the backlog is gone.
+	queueAge time.Duration
 	// paceCredit is the number of transactions that the pace of an overload allows at pacedAt.
 	paceCredit float64
 	// Each of these is the last time of its event.
@@ -242,6 +245,7 @@ func (l *Limiter) trimQueue(now time.Time) {
 	for _, request := range l.queue.trim(now.Add(-timeout), maxCount) {
 		l.refuseTaken(now, request)
 	}
+	l.queueAge = l.queue.getAge(now)
 }
 
 // refuseTaken refuses the undecided transactions of request that have left the queue.
@@ -292,8 +296,9 @@ func (l *Limiter) isOverloaded(now time.Time) bool {
 // admitted transaction's wait.
 func (l *Limiter) isNewestFirst(now time.Time) bool {
 	// The limit needs more than a round trip to follow a step, and the backlog of a stall is no overload.
-	maxQueueTime := max(congestionTime, l.estimator.latency*5/4+l.estimator.getStallTime())
-	return l.isOverloaded(now) || l.estimateQueueTime(now) > maxQueueTime
+	maxQueueTime := max(congestionTime/2, l.estimator.latency*5/4+l.estimator.getStallTime())
+	return l.isOverloaded(now) || l.estimateQueueTime(now) > maxQueueTime ||
+		l.queueAge > maxQueueTime+l.estimator.latency
 }
 
 // countSealedIn returns the number of transactions that rate seals in duration, up to Config.Window.

@@ -148,3 +148,11 @@ func (q *fairQueue) remove(element *list.Element, index, maxCount int) {
 		own.requests[index], own.requests = nil, own.requests[:index]
 	}
 }
+
+// getAge returns the time for which the oldest request has been queued.
+func (q *fairQueue) getAge(now time.Time) (age time.Duration) {
+	for _, element := range q.clients {
+		age = max(age, now.Sub(element.Value.(*clientQueue).requests[0].arrivedAt))
+	}
+	return age
+}
