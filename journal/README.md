@@ -32,6 +32,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [arrival-to-draw](arrival-to-draw.md) | Announce batches to all sites, and prepare the draw share early | |
 | [outage-onset](outage-onset.md) | Request a missing certificate from other consensus nodes | |
 | [pipelined-votes](pipelined-votes.md) | Vote for a block whose parent has only the node's own vote | |
+| [orphan-chains](orphan-chains.md) | Do not extend a view that the leader has nullified | |
 | [central-leaders](central-leaders.md) | Delegate views to the nodes with the shortest round trips | |
 | [six-regions](six-regions.md) | Let small batches wait longer in a wide network, and let a delegate always propose | |
 
@@ -63,7 +64,9 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [draw-to-receipt](draw-to-receipt.md) | Push to slow verifiers first, ask spare ones in bursts, and omit the slowest | [executor-aggregation](executor-aggregation.md) |
 | [byzantine-mix](byzantine-mix.md) | Prefetch withheld batches, score declines, and batch the votes on challenges | Declines: [executor-aggregation](executor-aggregation.md) |
 | [executor-aggregation](executor-aggregation.md) | Collect approvals at every executor, with one demoted set, one hedge and one miss score | |
-| [demotion-feedback](demotion-feedback.md) | Open: on network A, late pushes get honest verifiers demoted, and faults cause refusals | |
+| [demotion-feedback](demotion-feedback.md) | A diagnosis: on network A, late pushes got honest verifiers demoted | [late-pushes](late-pushes.md) |
+| [late-pushes](late-pushes.md) | Compare a check with those of its supplier, and report the duration of checks | |
+| [hedge-bounds](hedge-bounds.md) | Hedge only the first 8 open results, and adapt the silence margin | |
 | [sealing-latency](sealing-latency.md) | Verify approvals in batches while the last chunks are awaited | Partial results: [approval-groups](approval-groups.md) |
 | [approval-groups](approval-groups.md) | Sum the approvals of many chunks in one group | |
 | [verification-cpu](verification-cpu.md) | Check signatures in two batches, and pad SHA-256 in place | |

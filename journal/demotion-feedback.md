@@ -1,6 +1,6 @@
 # Network A contradicts the model of the new scheduler
 
-**This defect is open.** The [new scheduler](executor-aggregation.md) won in the model, and looked good on network R. On network A it was worse than
+[Late pushes](late-pushes.md) and [bounded hedges](hedge-bounds.md) continue this entry. The [new scheduler](executor-aggregation.md) won in the model, and looked good on network R. On network A it was worse than
 the figures of ccfd265 in every fault scenario.
 
 ## Measured
