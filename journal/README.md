@@ -170,6 +170,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [long-tests](long-tests.md) | Skip long tests unless a build tag or `-run` selects them | |
 | [review](review.md) | Record an independent reading of the changes since `198a0f1` | |
 | [scheduler-reading](scheduler-reading.md) | Record an independent reading of scheduling, admission and peer selection | |
+| [release-reading](release-reading.md) | Record an independent reading of the changes since `c2dba18`, and of the altered tests | |
 | [ablation](ablation.md) | Turn off each mechanism alone in the model, and count the tuned constants | |
 | [consensus-review](consensus-review.md) | Skip only silent leaders while a batch may be censored, and blame a late delegation on its sender | |
 | [audit](audit.md) | Verify chunks in parallel, from the proofs of one serial pass | |
