@@ -94,4 +94,4 @@ restore them for both lanes, which gained 15% in the model.
 
 ## Limits
 
-None of these options was compared on W's separate machines. The CPU figures are those of one link at A's rates, and not of network A.
+Of these options, only CUBIC and BBR were [compared on W's separate machines](six-regions.md#results-of-commit-6668e00). The CPU figures are those of one link at A's rates, and not of network A.

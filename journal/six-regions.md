@@ -64,3 +64,37 @@ wanting to skip the view that it leads. It then voted Nullify and did not propos
 
 A node no longer judges a view that it leads. If the others skip it, it joins their votes, as a scheduled leader always did. Alternatively, the others could join a leader's
 own Nullify vote at once (reasoned). A faulty leader could then send that vote to some nodes and a proposal to the rest, and orphan its successor's blocks without a penalty.
+
+## Results of commit 6668e00
+
+[One set of machines](runs/w-6668e00) ran ccfd265, then this commit with CUBIC, and then the other rows on one traced ledger. Each row is one run at 2,000 tx/s after a
+warm-up of 10 s, or 20 s for ccfd265. Operators lost 0.1% of their packets unless noted. No transaction was refused or timed out.
+
+| Run | Seconds | p50, ms | p99, ms | Longest, ms | Target |
+|---|---|---|---|---|---|
+| ccfd265 | 30 | 902 | 1,175 | 1,305 | |
+| CUBIC | 25 | 717 | 844 | 931 | |
+| BBR | 60 | 711 | **842** | 986 | p99 900: met |
+| Three copies | 25 | 803 | **988** | 1,217 | 1.2 times that p99: met, at 1.17 |
+| Singapore silent for 25 s | 50 | 748 | **1,113** | 1,817 | p99 1,500, and no wait above 3,000: met |
+| The east, with half of the leaders, silent for 25 s | 50 | 808 | **1,092** | 1,870 | The same: met |
+| 1% loss | 25 | 833 | **1,400** | 1,603 | 1.2 times: **missed**, at 1.66 |
+
+All six generators' histories of the traced ledger had no violation. Its audit passed, and executed a tenth of the heights again. The two shorter runs were stopped before their audits ended,
+and the run with CUBIC also before two of its six checks.
+
+Each stage's median is now within about 20 ms of the model's, apart from the longer grouping. Collectors are 61% busy and executors 73%, with 84 batches and 19 blocks a second. The host took 1 to 4% of
+each role's time, against 10 to 17% for executors and collectors in the first trace. Other machines can therefore be slower: ccfd265 had a p99 of 1,588 ms on another day.
+
+I expected CUBIC to be worse, as it is [on one link](packet-loss.md). The probable reason for the equal result is that chunks stay within a site while executors keep up. It was not run with 1% loss.
+
+**At 1% loss the bottleneck is leader skipping.** A vote that waits for its retransmission is overdue, so its receiver skips the sender's next views. Nodes cast 49 such votes a second, against 1.6 at 0.1%. In 25 s, 51 views were nullified, against none
+in 60 s at 0.1%, and none had timed out. A typical second had a p99 of about 1,030 ms, and two episodes with such Nullify votes had 1,500. In one a block was abandoned, and in the other a
+finalization took 596 ms instead of 320. The model has 831 ms. Two remedies are untried: to count a vote as overdue only after a further round trip, which would skip a
+slow leader later, and the [UDP copies](packet-loss.md#choice) of votes.
+
+## Limits
+
+- A silent region's processes were paused, so their kernels still acknowledged packets. Its clients stayed connected to the other regions. No partition was run.
+- The release and ccfd265 did not alternate. Only the variants above did, and they did not include the final rule or the delegate's fix.
+- W's regions were not run with network A's machines and load.
