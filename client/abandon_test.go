@@ -21,7 +21,8 @@ func startSilentGateway(t *testing.T) (url string, closed <-chan struct{}) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		if socket, err := listener.Accept(); err == nil {
+		socket, err := listener.Accept()
+		if err == nil {
 			_, _ = io.Copy(io.Discard, socket)
 			_ = socket.Close()
 		}
@@ -33,7 +34,8 @@ func startSilentGateway(t *testing.T) (url string, closed <-chan struct{}) {
 func submitThroughFailedGateway(t *testing.T, ledger *ledgertest.Ledger, failedURL string) {
 	const submissionCount = 300
 	var receivedCount atomic.Int64
-	fallback := startGateway(t, ledger, ledgertest.Faults{OnSubmit: func(count int) { receivedCount.Add(int64(count)) }})
+	fallback := startGateway(t, ledger,
+		ledgertest.Faults{OnSubmit: func(count int) { receivedCount.Add(int64(count)) }})
 	config := client.Config{Gateways: []string{failedURL, fallback}, PreferredCount: 1, SilenceTimeout: 5 * time.Second}
 	c, err := client.New(ledger.GenesisFile, config)
 	require.NoError(t, err)

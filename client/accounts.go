@@ -145,7 +145,9 @@ func (c *Client) checkKeyIsUnused(ctx context.Context, key AccountKey) error {
 // FindOrOpenAccount returns the account of newKey, and opens it at the expense of payer if there is none. It is
 // safe to repeat after any error, and to call concurrently: a key never opens a second account. A key that
 // AddKey, FinishRecovery, RotateKey or CreateAccount gave to an account gets an UnlinkedKeyError until it is linked.
-func (c *Client) FindOrOpenAccount(ctx context.Context, payer uint64, payerKey Signer, newKey AccountKey) (uint64, error) {
+func (c *Client) FindOrOpenAccount(
+	ctx context.Context, payer uint64, payerKey Signer, newKey AccountKey,
+) (uint64, error) {
 	if !newKey.IsSecure() {
 		return 0, fmt.Errorf("newKey=%s is not a curve point or has small order", newKey)
 	}
@@ -154,7 +156,8 @@ func (c *Client) FindOrOpenAccount(ctx context.Context, payer uint64, payerKey S
 		return 0, err
 	}
 	if link.KeyLink == nil {
-		if err := c.checkKeyIsUnused(ctx, newKey); err != nil {
+		err := c.checkKeyIsUnused(ctx, newKey)
+		if err != nil {
 			return 0, err
 		}
 		switch _, receipt, err := c.SubmitOperation(ctx, payer, payerKey, OpenAccount(newKey)); {

@@ -101,7 +101,8 @@ func (c *call[T]) retry(failed *gateway, failure error, minDelay time.Duration) 
 	defer c.mutex.Unlock()
 	c.active &^= failed.bit
 	c.lastFailure = failure
-	if g := c.client.selectGateway(c.tried | c.active); g != nil && (minDelay > 0 || !g.isEjected.Load() || failed.isEjected.Load()) {
+	g := c.client.selectGateway(c.tried | c.active)
+	if g != nil && (minDelay > 0 || !g.isEjected.Load() || failed.isEjected.Load()) {
 		c.startAttempt(g)
 		return
 	}

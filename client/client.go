@@ -121,7 +121,8 @@ func New(genesisFile []byte, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := config.validate(); err != nil {
+	err = config.validate()
+	if err != nil {
 		return nil, err
 	}
 	config.MaxStaleness = cmp.Or(config.MaxStaleness, DefaultMaxStaleness)

@@ -110,7 +110,8 @@ func (k *ledgerClock) estimateTime(now instant) time.Time {
 	if k.isLocalClockWrong && !k.upper.ledgerTime.IsZero() {
 		estimate = k.upper.computeUpperBound(now).Add(-protocol.TimeTolerance)
 	}
-	if lowerBound := k.lower.computeLowerBound(now); lowerBound.After(estimate) {
+	lowerBound := k.lower.computeLowerBound(now)
+	if lowerBound.After(estimate) {
 		return lowerBound
 	}
 	return estimate

@@ -47,13 +47,15 @@ func (c *Client) NewDraft(ctx context.Context, parties []Party, steps []Step, op
 		ChainID: c.genesis.ChainID, Account: first.Account, Nonce: first.Nonce, Atomic: atomic,
 		ExpiryMs: uint64(max(c.completeExpiry(options).Expiry.UnixMilli(), 0)), HasExpiringNonce: options.Nonce == nil,
 	}}
-	if _, err := c.ParseDraft(draft.Bytes()); err != nil {
+	_, err = c.ParseDraft(draft.Bytes())
+	if err != nil {
 		return nil, err
 	}
 	if options.Sponsor == nil {
 		return draft, nil
 	}
-	if err := addSponsorship(ctx, &draft.transaction, options.Sponsor); err != nil {
+	err = addSponsorship(ctx, &draft.transaction, options.Sponsor)
+	if err != nil {
 		return nil, fmt.Errorf("get a sponsorship for an atomic transaction of account %d: %w", first.Account, err)
 	}
 	return c.ParseDraft(draft.Bytes())
@@ -77,7 +79,8 @@ func (c *Client) makeAtomic(parties []Party, steps []Step) (*protocol.Atomic, er
 		atomic.Parties = append(atomic.Parties, added)
 	}
 	for index, step := range steps {
-		if err := step.Operation.Validate(); err != nil {
+		err := step.Operation.Validate()
+		if err != nil {
 			return nil, fmt.Errorf("step %d: %w", index, err)
 		}
 		kind := step.Operation.Kind
@@ -202,7 +205,8 @@ func (c *Client) SignAtomic(
 	if err != nil {
 		return nil, err
 	}
-	if err := draft.Sign(keys...); err != nil {
+	err = draft.Sign(keys...)
+	if err != nil {
 		return nil, err
 	}
 	return newSignedTransaction(&draft.transaction, options), nil
@@ -221,7 +225,8 @@ func (c *Client) RevokeDraft(
 	}
 	// Later the ledger may have evicted the nonce of an executed draft, and a revocation would succeed.
 	if c.Now().After(draft.Expiry()) {
-		return nil, fmt.Errorf("the draft expired at %s, so it needs no revocation", draft.Expiry().Format(time.RFC3339))
+		return nil, fmt.Errorf("the draft expired at %s, so it needs no revocation",
+			draft.Expiry().Format(time.RFC3339))
 	}
 	options := SignOptions{Nonce: &parties[index].Nonce, Sponsor: sponsor}
 	revocation, err := c.SignAtomic(ctx, account, keys, []Operation{Revoke()}, options)

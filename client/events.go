@@ -128,7 +128,9 @@ func (c *Client) StreamEvents(ctx context.Context, cursor string, filter EventFi
 	if err != nil {
 		return err
 	}
-	stream := eventStream{failover: failover{client: c, isPersistent: true}, filter: filter, visit: visit, last: location}
+	stream := eventStream{
+		failover: failover{client: c, isPersistent: true}, filter: filter, visit: visit, last: location,
+	}
 	return stream.run(ctx, stream.receiveFrom)
 }
 
@@ -160,11 +162,13 @@ func (s *eventStream) receiveFrom(ctx context.Context, g *connection) error {
 }
 
 func (s *eventStream) handleResponse(monitor *streamMonitor, response *remintv1.StreamEventsResponse) error {
-	if err := monitor.checkProgress(response.Progress); err != nil {
+	err := monitor.checkProgress(response.Progress)
+	if err != nil {
 		return err
 	}
 	if response.Progress != nil && response.Progress.Height < s.last.Height {
-		s.pendingErr = fmt.Errorf("cursor %s is above the sealed height %d", s.last.FormatCursor(), response.Progress.Height)
+		s.pendingErr = fmt.Errorf("cursor %s is above the sealed height %d",
+			s.last.FormatCursor(), response.Progress.Height)
 		if monitor.hasSealedFor(s.client.config.HedgeDelay) {
 			return connect.NewError(connect.CodeOutOfRange, s.pendingErr)
 		}
@@ -172,7 +176,8 @@ func (s *eventStream) handleResponse(monitor *streamMonitor, response *remintv1.
 		// The first response repeats the cursor, before the gateway has looked for the next height.
 		s.recordService()
 	}
-	if err := monitor.checkCursor(response.Cursor); err != nil {
+	err = monitor.checkCursor(response.Cursor)
+	if err != nil {
 		return err
 	}
 	return s.visitEvents(response.Events)

@@ -81,9 +81,11 @@ func (c *Client) checkAge(ctx context.Context, sealedTime time.Time) error {
 	case c.clock.isRecent(sealedTime, now):
 		return nil
 	default:
-		if err := c.proveTime(ctx); err != nil {
+		err := c.proveTime(ctx)
+		if err != nil {
 			// The cause is only described, so that errors.As does not mistake it for this gateway's answer.
-			return fmt.Errorf("%w: the latest seal has time %s and the local clock %s, and no gateway proves the time: %s",
+			return fmt.Errorf("%w: the latest seal has time %s and the local clock %s, and no gateway "+
+				"proves the time: %s",
 				ErrStale, sealedTime.UTC().Format(time.RFC3339), now.wall.UTC().Format(time.RFC3339), err.Error())
 		}
 		if c.clock.isRecent(sealedTime, readInstant()) {
@@ -91,7 +93,8 @@ func (c *Client) checkAge(ctx context.Context, sealedTime time.Time) error {
 		}
 	}
 	age := c.Now().Sub(sealedTime).Round(time.Millisecond)
-	return fmt.Errorf("%w: the latest seal is %s old, expected at most MaxStaleness=%s", ErrStale, age, c.config.MaxStaleness)
+	return fmt.Errorf("%w: the latest seal is %s old, expected at most MaxStaleness=%s",
+		ErrStale, age, c.config.MaxStaleness)
 }
 
 // checkProgress applies checkAge and checkHeight to a gateway's report, which an old gateway omits.

@@ -75,7 +75,9 @@ func (c *Client) ListDrops(ctx context.Context, page PageRequest) (Page[uint64],
 func (c *Client) listKeyAccounts(ctx context.Context, key AccountKey, page PageRequest) (Page[uint64], error) {
 	request := &remintv1.ListKeyAccountsRequest{Key: key.Bytes(), Page: page.makeMessage()}
 	convert := func(response *remintv1.ListKeyAccountsResponse) (Page[uint64], error) {
-		return Page[uint64]{Rows: response.Accounts, NextCursor: response.NextCursor, IndexedHeight: response.IndexedHeight}, nil
+		return Page[uint64]{
+			Rows: response.Accounts, NextCursor: response.NextCursor, IndexedHeight: response.IndexedHeight,
+		}, nil
 	}
 	return requestPage(ctx, c, storefront.ListKeyAccounts, request, convert)
 }

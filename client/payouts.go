@@ -46,10 +46,12 @@ func (c *Client) verifyPayout(ctx context.Context, account uint64, message *remi
 	if wire.Decode(message.PoolProof, &proof) != nil || proof.NextWrite == nil {
 		return Payout{}, newProofError("payout of epoch %d has no write of the fee pool", message.Epoch)
 	}
-	if err := proof.NextWrite.Check(contract.MakeFeePoolKey(), &proof.Seal.Header); err != nil {
+	err = proof.NextWrite.Check(contract.MakeFeePoolKey(), &proof.Seal.Header)
+	if err != nil {
 		return Payout{}, newProofError("payout of epoch %d: %w", message.Epoch, err)
 	}
-	if err := c.verifySeal(&proof.Seal); err != nil {
+	err = c.verifySeal(&proof.Seal)
+	if err != nil {
 		return Payout{}, err
 	}
 	payout := market.DerivePayout(committee, account, &proof)

@@ -74,7 +74,8 @@ type Seal = protocol.Seal
 // GetSeal returns the verified seal of height.
 func (c *Client) GetSeal(ctx context.Context, height uint64) (*Seal, error) {
 	return callWithFailover(ctx, c, c.requireLatest(), func(ctx context.Context, g *connection) (*Seal, error) {
-		response, err := g.explorer.GetHeight(ctx, connect.NewRequest(&remintv1.GetHeightRequest{Height: height, SealSuffices: true}))
+		response, err := g.explorer.GetHeight(ctx,
+			connect.NewRequest(&remintv1.GetHeightRequest{Height: height, SealSuffices: true}))
 		if err != nil {
 			return nil, err
 		}

@@ -41,7 +41,8 @@ func (c *Client) readPastKeys(ctx context.Context, query Query) (Answer, error) 
 	}
 	seal, err := c.GetSeal(ctx, answer.Height)
 	if err != nil {
-		return Answer{}, fmt.Errorf("get the time of height %d for a change of the recovery key: %w", answer.Height, err)
+		return Answer{}, fmt.Errorf("get the time of height %d for a change of the recovery key: %w",
+			answer.Height, err)
 	}
 	query.provenTimeMs = seal.Header.TimeMs
 	return await(readKeys)

@@ -41,7 +41,8 @@ func (s *externalSigner) SignMessage(message []byte) (Signature, error) {
 		return Signature{}, fmt.Errorf("sign with key %s: %w", s.key, err)
 	}
 	if len(signature) != ed25519.SignatureSize || !eddsa.Verify(s.key, message, Signature(signature)) {
-		return Signature{}, fmt.Errorf("sign with key %s: the result is not its Ed25519 signature of the message", s.key)
+		return Signature{}, fmt.Errorf("sign with key %s: the result is not its Ed25519 signature of the message",
+			s.key)
 	}
 	return Signature(signature), nil
 }

@@ -29,7 +29,8 @@ type SponsorshipRequest struct {
 	Key       AccountKey
 	Expiry    time.Time
 	Operation Operation
-	// Steps is nil unless Operation has KindAtomic. Each costs one fee. Account, Nonce and Key are then the first party's.
+	// Steps is nil unless Operation has KindAtomic. Each costs one fee. Account, Nonce and Key are then the first
+	// party's.
 	Steps []Step
 
 	unsigned protocol.Transaction

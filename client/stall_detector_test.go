@@ -68,12 +68,16 @@ func TestStallDetectorLeavesAFailedGateway(t *testing.T) {
 		expected   error
 		maxElapsed time.Duration
 	}{
-		"silent, busy client":    {stallScenario{isBusy: true, isSilent: true}, errSilent, 650 * ms},
-		"silent, one stream":     {stallScenario{isSilent: true}, errSilent, 1150 * ms},
-		"silent, stalled ledger": {stallScenario{isBusy: true, isSilent: true, isLedgerStalled: true}, errSilent, 650 * ms},
-		"silent, no witness":     {stallScenario{isBusy: true, isSilent: true, isOtherDown: true}, errSilent, 1200 * ms},
-		"cut off, busy client":   {stallScenario{isBusy: true, isCutOff: true}, errCutOff, 700 * ms},
-		"cut off, one stream":    {stallScenario{isCutOff: true}, errCutOff, 1000 * ms},
+		"silent, busy client": {stallScenario{isBusy: true, isSilent: true}, errSilent, 650 * ms},
+		"silent, one stream":  {stallScenario{isSilent: true}, errSilent, 1150 * ms},
+		"silent, stalled ledger": {
+			stallScenario{isBusy: true, isSilent: true, isLedgerStalled: true}, errSilent, 650 * ms,
+		},
+		"silent, no witness": {
+			stallScenario{isBusy: true, isSilent: true, isOtherDown: true}, errSilent, 1200 * ms,
+		},
+		"cut off, busy client": {stallScenario{isBusy: true, isCutOff: true}, errCutOff, 700 * ms},
+		"cut off, one stream":  {stallScenario{isCutOff: true}, errCutOff, 1000 * ms},
 	} {
 		test.scenario.faultDuration = time.Hour
 		elapsed, _, failure := test.scenario.run()

@@ -57,7 +57,8 @@ func (c *Client) GetStatus(ctx context.Context) (*NetworkStatus, error) {
 		switch {
 		case staleErr != nil && (ctx.Err() != nil || time.Since(startTime) > c.config.MaxStaleness):
 			return nil, errors.Join(ctx.Err(), staleErr)
-		case staleErr == nil && (err == nil && status.IsReady || roundCount >= maxStatusRounds || ctx.Err() != nil || errors.Is(err, errSilent)):
+		case staleErr == nil && (err == nil && status.IsReady || roundCount >= maxStatusRounds || ctx.Err() != nil ||
+			errors.Is(err, errSilent)):
 			return status, err
 		}
 		_ = sleep(ctx, computeRetryDelay(roundCount))

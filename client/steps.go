@@ -29,7 +29,8 @@ func (c *Client) verifyAllocations(event *Event, data []byte) error {
 	if result.TransactionID != event.Transaction.id || len(result.Allocated) != len(event.Steps) {
 		return newProofError("steps of transaction %s: the proof is for %s", event.Transaction.id, result.TransactionID)
 	}
-	if err := c.verifySeal(&proof.Seal); err != nil {
+	err = c.verifySeal(&proof.Seal)
+	if err != nil {
 		return err
 	}
 	for index, allocated := range result.Allocated {
@@ -40,7 +41,8 @@ func (c *Client) verifyAllocations(event *Event, data []byte) error {
 }
 
 func openResultProof(proof *protocol.ValueProof, at protocol.Location, data []byte) (contract.AtomicResult, error) {
-	if err := wire.Decode(data, proof); err != nil {
+	err := wire.Decode(data, proof)
+	if err != nil {
 		return contract.AtomicResult{}, err
 	}
 	value, err := proof.GetWrittenValue(contract.MakeAtomicResultKey(at.Index), at)
@@ -59,11 +61,13 @@ func (c *Client) completeSteps(event *Event, message *remintv1.Event) error {
 		return newProofError("transaction %s has %d operations, expected %d",
 			event.Transaction.id, len(message.Operations), len(event.Steps))
 	}
-	if err := c.verifyAllocations(event, message.AmountsProof); err != nil {
+	err := c.verifyAllocations(event, message.AmountsProof)
+	if err != nil {
 		return err
 	}
 	for index, step := range message.Operations {
-		if err := c.completeAmounts(&event.Steps[index], step); err != nil {
+		err := c.completeAmounts(&event.Steps[index], step)
+		if err != nil {
 			return err
 		}
 	}

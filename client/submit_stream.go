@@ -36,14 +36,17 @@ func (g *gateway) sendSubmissions(submissions []*submission) {
 	defer g.startRequest()()
 	defer connection.watchStream()()
 	watchdog := startWatchdog(g.client.ctx, g.getSilenceTimeout())
-	stream := submitStream{streamMonitor: newStreamMonitor(connection, watchdog), hedger: newHedger(g), pending: submissions}
+	stream := submitStream{
+		streamMonitor: newStreamMonitor(connection, watchdog), hedger: newHedger(g), pending: submissions,
+	}
 	err := watchdog.stop(stream.run())
 	if err == nil {
 		return
 	}
 	var networkErr *net.OpError
 	isUnsent := !stream.hasResponse && errors.As(err, &networkErr) && networkErr.Op == "dial"
-	isOverloaded := !stream.hasResponse && connect.CodeOf(err) == connect.CodeResourceExhausted && connect.IsWireError(err)
+	isOverloaded := !stream.hasResponse && connect.CodeOf(err) == connect.CodeResourceExhausted &&
+		connect.IsWireError(err)
 	if connection.ctx.Err() != nil && !errors.Is(err, ErrInvalidProof) {
 		err = context.Cause(connection.ctx)
 	}
@@ -149,7 +152,8 @@ func (s *submitStream) handleRefusal(submission *submission, progress *remintv1.
 	}
 	if failure != nil {
 		mayBeOrdered := refusal.Code == RefusalOutcomeUnknown
-		submission.handleFailure(s.connection.gateway, s.connection.recordFailure(failure), mayBeOrdered, refusal.RetryDelay)
+		submission.handleFailure(s.connection.gateway, s.connection.recordFailure(failure), mayBeOrdered,
+			refusal.RetryDelay)
 		return
 	}
 	submission.handleRefusal(s.connection.gateway, refusal)

@@ -133,7 +133,8 @@ func (c *Client) SignWithExpiry(
 func (c *Client) SignWithNonce(
 	account uint64, key Signer, operation Operation, nonce uint64, expiry time.Time,
 ) (*Transaction, error) {
-	return c.signOperation(context.Background(), account, key, operation, nonce, SignOptions{Nonce: &nonce, Expiry: expiry})
+	return c.signOperation(context.Background(), account, key, operation, nonce,
+		SignOptions{Nonce: &nonce, Expiry: expiry})
 }
 
 // SignWithOptions is Sign with options. ctx applies to options.Sponsor.
@@ -166,12 +167,14 @@ func (c *Client) signOperation(
 	}
 	rules := max(c.config.RulesVersion, c.getKnownRules(), operation.GetRequiredRules())
 	unsigned := &protocol.Transaction{
-		ChainID: c.genesis.ChainID, Account: account, Nonce: nonce, Payload: operation.Encode(), PublicKey: key.Public(),
+		ChainID: c.genesis.ChainID, Account: account, Nonce: nonce, Payload: operation.Encode(),
+		PublicKey:        key.Public(),
 		ExpiryMs:         uint64(max(options.Expiry.UnixMilli(), 0)),
 		HasExpiringNonce: options.Nonce == nil && (rules >= protocol.Rules2 || options.Sponsor != nil),
 	}
 	if options.Sponsor != nil {
-		if err := addSponsorship(ctx, unsigned, options.Sponsor); err != nil {
+		err := addSponsorship(ctx, unsigned, options.Sponsor)
+		if err != nil {
 			return nil, fmt.Errorf("get a sponsorship for %s of account %d: %w", operation.Kind, account, err)
 		}
 	}

@@ -76,7 +76,8 @@ func TestOrderWithNonceExecutesOnce(t *testing.T) {
 
 func TestChosenExpiryIsNeverRenewed(t *testing.T) {
 	ledger := ledgertest.New()
-	c := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{RefusalCode: "expired", RefusedRequestCount: 1}))
+	c := openClient(t, ledger,
+		startGateway(t, ledger, ledgertest.Faults{RefusalCode: "expired", RefusedRequestCount: 1}))
 	key, _ := c.DeriveDevelopmentKey(1)
 	options := client.SignOptions{Expiry: time.Now().Add(-time.Minute)}
 	_, _, err := c.SubmitWithOptions(makeContext(t), 1, key, client.Transfer(2, 10), options)
@@ -110,12 +111,16 @@ func TestUnservableEventStreamFails(t *testing.T) {
 	}{
 		"pruned":             {[]string{pruned}, "0", time.Minute, client.ErrNotFound},
 		"pruned and failing": {[]string{pruned, failing}, "0", time.Minute, client.ErrNotFound},
-		"unsealed":           {[]string{startGateway(t, ledger, ledgertest.Faults{})}, "999999", time.Minute, client.ErrNotFound},
-		"failing":            {[]string{failing}, "0", 2 * time.Second, client.ErrUnavailable},
+		"unsealed": {
+			[]string{startGateway(t, ledger, ledgertest.Faults{})}, "999999", time.Minute, client.ErrNotFound,
+		},
+		"failing": {[]string{failing}, "0", 2 * time.Second, client.ErrUnavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			config := client.Config{Gateways: test.gateways, HedgeDelay: 200 * time.Millisecond, ConfirmationTimeout: time.Millisecond}
+			config := client.Config{
+				Gateways: test.gateways, HedgeDelay: 200 * time.Millisecond, ConfirmationTimeout: time.Millisecond,
+			}
 			c, err := client.New(ledger.GenesisFile, config)
 			require.NoError(t, err)
 			defer c.Close()

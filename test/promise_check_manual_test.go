@@ -88,7 +88,8 @@ func (s *scenario) recoverFromLostMachines(beforeTotalLoss func()) {
 			beforeTotalLoss()
 		}
 		lost := s.shuffleNodes("consensus")[:lostCount]
-		s.loseMachines(lost, s.shuffleNodes("executor")[0], s.shuffleNodes("collector")[0], s.shuffleNodes("gateway")[0])
+		s.loseMachines(lost, s.shuffleNodes("executor")[0], s.shuffleNodes("collector")[0],
+			s.shuffleNodes("gateway")[0])
 		s.recoverConsensusNodes(lost...)
 		s.waitForReadiness("", s.listNodes()...)
 		s.requireSealing()

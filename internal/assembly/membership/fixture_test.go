@@ -196,7 +196,8 @@ func (f *fixture) restoreOldKeys(m *machine) {
 func (f *fixture) waitUntilReady(m *machine) {
 	deadline := f.Now().Add(resharingTimeout)
 	for m.agent.CheckReady() != nil || m.agent.board.shares.lacksOwnShare() {
-		require.True(f, f.Now().Before(deadline), "%s lacks its share or is not ready: %v", m.ID(), m.agent.CheckReady())
+		require.True(f, f.Now().Before(deadline), "%s lacks its share or is not ready: %v",
+			m.ID(), m.agent.CheckReady())
 		f.RunFor(tickInterval)
 	}
 	require.NoError(f, f.Err())

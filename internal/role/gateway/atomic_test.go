@@ -85,7 +85,9 @@ func TestKeyFromAnAtomicTransactionOpensNoSecondAccount(t *testing.T) {
 		n.signAtomic([]protocol.Party{{Account: 3}}, client.Revoke(), client.CreateAccount(created)))
 	ctx, server := n.startServer(g)
 	ledger, payerKey := n.openClient(server.URL), devkeys.DeriveAccountKey(protocol.Hash{}, 1)
-	for key, account := range map[client.AccountKey]uint64{added: 2, client.MakeAccountKey(created): keyedAccountCount} {
+	for key, account := range map[client.AccountKey]uint64{
+		added: 2, client.MakeAccountKey(created): keyedAccountCount,
+	} {
 		_, err := ledger.FindOrOpenAccount(ctx, 1, payerKey, key)
 		require.Equal(t, &client.UnlinkedKeyError{Key: key, Account: account}, err)
 	}

@@ -44,7 +44,8 @@ func TestRecoveryChangeAppliesFromTheHeightAtWhichItIsDue(t *testing.T) {
 	}{"pending": {new(dueHeight - 1), oldKey}, "due": {&dueHeight, newKey}, "latest": {nil, newKey}} {
 		isPending := test.expectedKey == oldKey
 		queries := []*remintv1.Query{{Target: &remintv1.Query_Keys{Keys: account}}}
-		response, err := service.Read(ctx, connect.NewRequest(&remintv1.ReadRequest{Queries: queries, Height: test.height}))
+		response, err := service.Read(ctx,
+			connect.NewRequest(&remintv1.ReadRequest{Queries: queries, Height: test.height}))
 		require.NoError(t, err, name)
 		recovery := response.Msg.Answers[0].GetKeys().GetRecovery()
 		require.Equal(t, test.expectedKey.Bytes(), recovery.GetKey(), name)

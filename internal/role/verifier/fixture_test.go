@@ -53,7 +53,8 @@ type fixture struct {
 
 // newFixture registers verifierCount verifiers and starts the first.
 func newFixture(t *testing.T, verifierCount int, options simulation.Options) *fixture {
-	genesis, identities := devkeys.Deal(protocol.Hash{1}, devkeys.Size{Clusters: 1, ClusterSize: 1, Consensus: 10, Executors: 10, Verifiers: verifierCount})
+	genesis, identities := devkeys.Deal(protocol.Hash{1},
+		devkeys.Size{Clusters: 1, ClusterSize: 1, Consensus: 10, Executors: 10, Verifiers: verifierCount})
 	committee, err := protocol.NewCommittee(genesis)
 	if err != nil {
 		t.Fatal(err)

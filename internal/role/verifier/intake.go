@@ -95,13 +95,16 @@ func (i *intake) checkPush(sender peer.ID, push *protocol.ChunkPush, accept func
 	i.checkTicket(sender, &push.Ticket, len(push.Data), func() error { return checkDataHash(&push.Ticket, push.Data) }, accept)
 }
 
-func (i *intake) checkTicket(sender peer.ID, ticket *protocol.ChunkTicket, byteCount int, checkData func() error, accept func(samplePosition)) {
+func (i *intake) checkTicket(
+	sender peer.ID, ticket *protocol.ChunkTicket, byteCount int, checkData func() error, accept func(samplePosition),
+) {
 	if !i.admits(sender) {
 		return
 	}
 	check, position := i.makeTicketCheck(ticket), positionReserve
 	i.runCheck(sender, byteCount, func() (err error) {
-		if position, err = check(); err != nil {
+		position, err = check()
+		if err != nil {
 			return err
 		}
 		return checkData()

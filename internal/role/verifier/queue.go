@@ -108,7 +108,8 @@ func newTaskQueue(env node.Env, committee *protocol.Committee) *taskQueue {
 	return &taskQueue{
 		env: env, requestQuorum: committee.GetResultQuorum(), highestHeight: committee.GetBaseHeight(),
 		senderTurns: map[peer.ID]int{},
-		shedCount:   node.NewCounter(env, "remint_verifier_shed_chunks_total", "Chunks dropped as unneeded or beyond the queue's bound."),
+		shedCount: node.NewCounter(env, "remint_verifier_shed_chunks_total",
+			"Chunks dropped as unneeded or beyond the queue's bound."),
 	}
 }
 
@@ -232,7 +233,8 @@ func (q *taskQueue) takePullable() (pullable []*task) {
 		}
 	}
 	for _, t := range q.tasks {
-		if t.phase == phaseAwaitingData && q.getPriority(t) != priorityDormant && slices.ContainsFunc(t.senders, mayPull) {
+		if t.phase == phaseAwaitingData && q.getPriority(t) != priorityDormant &&
+			slices.ContainsFunc(t.senders, mayPull) {
 			t.phase, pullable = phasePulling, append(pullable, t)
 			countTask(t)
 		}

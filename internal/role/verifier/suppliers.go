@@ -81,7 +81,9 @@ func (c *supplierChoice) updateRoutes() {
 // isSupplier reports whether executor may be chosen to push.
 func (c *supplierChoice) isSupplier(executor peer.ID) bool {
 	suppliers := c.routes[:scheduling.CountSuppliers(len(c.routes))]
-	return slices.ContainsFunc(suppliers, func(route protocol.ExecutorRoute) bool { return route.Executor == executor.Index })
+	return slices.ContainsFunc(suppliers, func(route protocol.ExecutorRoute) bool {
+		return route.Executor == executor.Index
+	})
 }
 
 func (c *supplierChoice) eject(executor peer.ID) {

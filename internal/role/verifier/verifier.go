@@ -242,7 +242,9 @@ func (v *Verifier) sendChallenge(challenge *protocol.Challenge) {
 }
 
 // computeAnswer returns either an approval or a challenge. It runs off the loop.
-func (v *Verifier) computeAnswer(key chunkKey, ticket *protocol.ChunkTicket, data []byte) (*protocol.Approval, *protocol.Challenge) {
+func (v *Verifier) computeAnswer(
+	key chunkKey, ticket *protocol.ChunkTicket, data []byte,
+) (*protocol.Approval, *protocol.Challenge) {
 	committee, self := v.config.Committee, v.env.Self().Index
 	workDigest, err := v.verifyChunk(v.config.Application, committee, &ticket.Header, &ticket.Proof.Chunk, data)
 	v.chunks.Inc()

@@ -23,7 +23,8 @@ func TestPushIsVerifiedOnceAndApprovedToAllExecutors(t *testing.T) {
 	f.pushChunk(push)
 	f.runFor(50 * time.Millisecond)
 	f.requireVerified(5)
-	if actual, expected := f.listApprovalRecipients(push), f.committee.ListIDs(peer.Executor); !slices.Equal(actual, expected) {
+	actual, expected := f.listApprovalRecipients(push), f.committee.ListIDs(peer.Executor)
+	if !slices.Equal(actual, expected) {
 		t.Fatalf("approval went to %v, expected %v", actual, expected)
 	}
 }
@@ -41,7 +42,8 @@ func TestSentApprovalSurvivesPowerLoss(t *testing.T) {
 		f.sent = nil
 		f.requestChunk(push, 2)
 		f.runFor(50 * time.Millisecond)
-		if recipients := f.listApprovalRecipients(push); !slices.Equal(recipients, []peer.ID{f.executors[2].ID()}) {
+		recipients := f.listApprovalRecipients(push)
+		if !slices.Equal(recipients, []peer.ID{f.executors[2].ID()}) {
 			t.Fatalf("height %d: the stored approval went to %v, expected only the requester", height, recipients)
 		}
 		heights = append(heights, height)
@@ -59,7 +61,8 @@ func TestWrongChunkIsChallenged(t *testing.T) {
 			f.runFor(100 * time.Millisecond)
 			challenges := listSent[*protocol.Challenge](f)
 			if len(challenges) != 3 || len(f.listApprovalRecipients(push)) > 0 {
-				t.Fatalf("%d challenges, expected one for each of the first 3 recipients, and no approval", len(challenges))
+				t.Fatalf("%d challenges, expected one for each of the first 3 recipients, and no approval",
+					len(challenges))
 			}
 			statement := f.committee.MakeChallengeStatement(push.Ticket.Header.ComputeID(), 0)
 			if !f.committee.VerifyNodeSignature(verifierID, statement, challenges[0].Challenger.Signature) || !slices.Equal(challenges[0].Data, data) {
@@ -75,7 +78,8 @@ func TestChallengeReachesAnHonestConsensusNode(t *testing.T) {
 	f.runFor(2 * time.Second)
 	recipients := map[peer.ID]bool{}
 	for _, sent := range f.sent {
-		if _, isChallenge := sent.message.(*protocol.Challenge); isChallenge {
+		_, isChallenge := sent.message.(*protocol.Challenge)
+		if isChallenge {
 			recipients[sent.to] = true
 		}
 	}
@@ -117,7 +121,8 @@ func TestRequestedChunkIsPulledFromOnlyHonestExecutor(t *testing.T) {
 	push := f.makePush(1, positionReserve)
 	f.requestChunk(push, 0, 1, 2, 3)
 	f.runFor(maxTaskAge)
-	if f.requireVerified(1); !slices.Contains(f.listApprovalRecipients(push), f.executors[0].ID()) {
+	f.requireVerified(1)
+	if !slices.Contains(f.listApprovalRecipients(push), f.executors[0].ID()) {
 		t.Fatal("the requester received no approval")
 	}
 }
@@ -240,7 +245,8 @@ func TestReportCountsOnlyNeededChecksAsBusy(t *testing.T) {
 		}
 		f.runFor(1500 * time.Millisecond)
 		require.NotEmpty(t, f.verifiedHeights)
-		require.Equal(t, isBusy, f.report.BusyPercent > 60, "position=%d, BusyPercent=%d", position, f.report.BusyPercent)
+		require.Equal(t, isBusy, f.report.BusyPercent > 60, "position=%d, BusyPercent=%d",
+			position, f.report.BusyPercent)
 		f.runFor(10 * time.Second)
 		require.Zero(t, f.report.BusyPercent)
 	}
@@ -251,7 +257,8 @@ func TestFullQueueShedsHeaviestSender(t *testing.T) {
 	queue, light, heavy := f.verifier.queue, f.executors[0].ID(), f.executors[1].ID()
 	queue.add(chunkKey{}, &protocol.ChunkTicket{}, positionPlanned, light)
 	for index := range 100 {
-		queue.add(chunkKey{ChunkIndex: index + 1}, &protocol.ChunkTicket{}, positionPlanned, heavy).setData(make([]byte, 1<<20), f.world.Now())
+		added := queue.add(chunkKey{ChunkIndex: index + 1}, &protocol.ChunkTicket{}, positionPlanned, heavy)
+		added.setData(make([]byte, 1<<20), f.world.Now())
 		if queue.shedTasks(); queue.countWaitingBytes() > maxQueueBytes || queue.get(chunkKey{}) == nil {
 			t.Fatalf("the queue has %d bytes of at most %d, or lost the task of the light sender", queue.countWaitingBytes(), maxQueueBytes)
 		}

@@ -85,7 +85,9 @@ func (t *tally) removeApprover(verifier int) {
 	for chunkIndex := range t.chunks {
 		chunk := &t.chunks[chunkIndex]
 		if chunk.approvers.Has(verifier) {
-			chunk.shares = slices.DeleteFunc(chunk.shares, func(share bls.Share) bool { return share.Index == verifier })
+			chunk.shares = slices.DeleteFunc(chunk.shares, func(share bls.Share) bool {
+				return share.Index == verifier
+			})
 			chunk.approvers = chunk.approvers.Without(bitmap.New(verifier))
 			chunk.missed.Set(verifier)
 			t.updatePassed(chunkIndex)

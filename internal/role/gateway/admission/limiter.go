@@ -164,7 +164,8 @@ func (l *Limiter) recordCompletions(now time.Time) {
 	l.ownTotal += l.completedCount
 	l.inFlightCount -= l.completedCount
 	oldest := l.groups[0]
-	if wait := now.Sub(oldest.admittedAt); wait > 0 {
+	wait := now.Sub(oldest.admittedAt)
+	if wait > 0 {
 		l.estimator.recordSample(sample{
 			wait: wait, interval: max(wait, oldest.backlogAge),
 			ownCount: l.ownTotal - oldest.ownTotal, networkCount: l.networkTotal - oldest.networkTotal,

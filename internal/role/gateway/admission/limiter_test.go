@@ -69,7 +69,9 @@ func TestStepIntoColdPipelineIsAdmitted(t *testing.T) {
 // Until the seal rate has followed a step, a long stall looks like the large first blocks of a steep overload.
 func TestStallDuringStepIsAbsorbed(t *testing.T) {
 	for offset := time.Duration(0); offset < 2*time.Second; offset += 400 * ms {
-		for _, stalls := range [][]time.Duration{{500 * ms}, {time.Second}, {2 * time.Second}, {time.Second, time.Second}} {
+		for _, stalls := range [][]time.Duration{
+			{500 * ms}, {time.Second}, {2 * time.Second}, {time.Second, time.Second},
+		} {
 			if offset < 3*regionalDelay && stalls[0] > 500*ms {
 				continue
 			}
@@ -79,7 +81,8 @@ func TestStallDuringStepIsAbsorbed(t *testing.T) {
 			for _, stall := range stalls {
 				refusedCount += m.runStall(stall, 25_000) + m.runLoad(100*ms, 25_000).refusedCount
 			}
-			assert.Zero(t, refusedCount+m.runLoad(15*time.Second, 25_000).refusedCount, "offset=%s stalls=%v", offset, stalls)
+			assert.Zero(t, refusedCount+m.runLoad(15*time.Second, 25_000).refusedCount,
+				"offset=%s stalls=%v", offset, stalls)
 		}
 	}
 }
@@ -182,7 +185,9 @@ func TestOverloadSealsCapacityWithBoundedWait(t *testing.T) {
 					m := newModel(test.gatewayCount, test.capacity, delay)
 					m.runLoad(5*time.Second, test.capacity/8)
 					result := m.runLoad(seconds*time.Second, test.capacity*percent/100)
-					sealedPercent := int(100 * float64(result.sealedCount) / (seconds - delay.Seconds()) / float64(test.capacity))
+					sealedPercent := int(
+						100 * float64(result.sealedCount) / (seconds - delay.Seconds()) / float64(test.capacity),
+					)
 					assert.GreaterOrEqual(t, sealedPercent, 95)
 					maxP99 := max(maxOverloadWait+blockInterval, 3*delay+congestionTime)
 					assert.LessOrEqual(t, result.getWait(99), maxP99)
@@ -305,8 +310,12 @@ func TestLimitStaysValidUnderRandomCalls(t *testing.T) {
 			client := strconv.Itoa(random.IntN(3))
 			limiter.Submit(now, Request{
 				Client: client, Count: random.IntN(30),
-				Admit:  func(start, end int) { openClients = append(openClients, slices.Repeat([]string{client}, end-start)...) },
-				Refuse: func(_, _ int, retryDelay time.Duration) { require.GreaterOrEqual(t, retryDelay, time.Duration(0)) },
+				Admit: func(start, end int) {
+					openClients = append(openClients, slices.Repeat([]string{client}, end-start)...)
+				},
+				Refuse: func(_, _ int, retryDelay time.Duration) {
+					require.GreaterOrEqual(t, retryDelay, time.Duration(0))
+				},
 			})
 			for range random.IntN(len(openClients) + 1) {
 				[]func(string){limiter.Complete, limiter.Cancel}[random.IntN(2)](openClients[0])
@@ -323,7 +332,8 @@ func TestLimitStaysValidUnderRandomCalls(t *testing.T) {
 func TestWindowCountsWeights(t *testing.T) {
 	limiter, admittedCount := NewLimiter(Config{Window: 160, BatchSize: batchSize, AssumedRate: 1e6}), 0
 	limiter.Submit(time.Unix(1e9, 0), Request{
-		Count: 100, GetWeight: func(int) int { return 16 }, Admit: func(start, end int) { admittedCount += end - start },
+		Count: 100, GetWeight: func(int) int { return 16 },
+		Admit: func(start, end int) { admittedCount += end - start },
 	})
 	require.Equal(t, 10, admittedCount)
 	require.Equal(t, 160, limiter.CountInFlight())

@@ -49,7 +49,8 @@ type fairQueue struct {
 }
 
 func (q *fairQueue) countQueued(client string) int {
-	if element := q.clients[client]; element != nil {
+	element := q.clients[client]
+	if element != nil {
 		return element.Value.(*clientQueue).count
 	}
 	return 0

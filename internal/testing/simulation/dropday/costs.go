@@ -40,13 +40,17 @@ func makeCosts(shape layout) *simulation.Costs {
 		ComputeWork: func(role peer.Role, counts meter.Counts) (serial, parallel time.Duration) {
 			return computeWork(role, counts, time.Duration(shape.work)*iterationCost, time.Duration(shape.scale))
 		},
-		CountBytes: func(message node.Message, byteCount int) int { return getByteScale(message, shape.scale) * byteCount },
+		CountBytes: func(message node.Message, byteCount int) int {
+			return getByteScale(message, shape.scale) * byteCount
+		},
 		PerMessage: 45 * time.Microsecond, PerEvent: 8 * time.Microsecond, PerKilobyte: 4400 * time.Nanosecond,
 		MachineBitsPerSecond: 2.9e9, ConnectionBitsPerSecond: 0.4e9, MessageInterval: 70 * time.Microsecond,
 	}
 }
 
-func computeWork(role peer.Role, counts meter.Counts, contractCost, scale time.Duration) (serial, parallel time.Duration) {
+func computeWork(
+	role peer.Role, counts meter.Counts, contractCost, scale time.Duration,
+) (serial, parallel time.Duration) {
 	for operation, cost := range fixedCosts {
 		serial += time.Duration(counts[operation]) * cost
 	}

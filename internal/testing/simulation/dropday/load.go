@@ -95,19 +95,21 @@ func (g *generator) submitRequest(r *request, gatewayIndex int) {
 	gateways := g.members[peer.Gateway]
 	gatewayIndex %= len(gateways)
 	rotated := slices.Concat(gateways[gatewayIndex:], gateways[:gatewayIndex])
-	target := rotated[max(slices.IndexFunc(rotated, func(m *member) bool { return m.isReachable() && m.role.(*gateway.Gateway).IsReady() }), 0)]
+	isUsable := func(m *member) bool { return m.isReachable() && m.role.(*gateway.Gateway).IsReady() }
+	target := rotated[max(slices.IndexFunc(rotated, isUsable), 0)]
 	env := target.Env()
 	env.Post(func() {
-		target.role.(*gateway.Gateway).Submit(strconv.Itoa(g.sites.GetSite(gatewayIndex)), []protocol.RawTransaction{r.raw}, func(updates []gateway.Update) {
-			switch update := &updates[0]; {
-			case update.Receipt != nil:
-				r.wait = min(r.wait, g.world.Now().Sub(r.sentAt))
-			case update.Refusal == gateway.RefusalUnavailable:
-				g.world.After(failoverDelay, func() { g.submitRequest(r, gatewayIndex+1) })
-			default:
-				r.refusedAt = g.world.Now()
-			}
-		})
+		target.role.(*gateway.Gateway).Submit(strconv.Itoa(g.sites.GetSite(gatewayIndex)),
+			[]protocol.RawTransaction{r.raw}, func(updates []gateway.Update) {
+				switch update := &updates[0]; {
+				case update.Receipt != nil:
+					r.wait = min(r.wait, g.world.Now().Sub(r.sentAt))
+				case update.Refusal == gateway.RefusalUnavailable:
+					g.world.After(failoverDelay, func() { g.submitRequest(r, gatewayIndex+1) })
+				default:
+					r.refusedAt = g.world.Now()
+				}
+			})
 	})
 	var checkGateway func()
 	checkGateway = func() {

@@ -50,27 +50,38 @@ var fullSize = devkeys.Size{Clusters: 40, ClusterSize: 7, Consensus: 64, Executo
 var layouts = map[string]layout{
 	"A": {
 		size: fullSize, gateways: 6, workersEach: 3, work: 5000, coreCount: 8, scale: 16,
-		machineCounts: roleCounts{peer.Collector: 6, peer.Consensus: 16, peer.Executor: 10, peer.Verifier: 110, peer.Gateway: 6, peer.Worker: 30},
+		machineCounts: roleCounts{
+			peer.Collector: 6, peer.Consensus: 16, peer.Executor: 10, peer.Verifier: 110, peer.Gateway: 6,
+			peer.Worker: 30,
+		},
 	},
 	"C": {
 		size: fullSize, gateways: 6, workersEach: 4, work: 5000, coreCount: 8, scale: 16,
 		machineCounts: roleCounts{
-			peer.Collector: 6, peer.Consensus: 12, peer.Executor: 10, peer.Verifier: 104, peer.Gateway: 6, peer.Worker: 40,
+			peer.Collector: 6, peer.Consensus: 12, peer.Executor: 10, peer.Verifier: 104, peer.Gateway: 6,
+			peer.Worker: 40,
 		},
 	},
 	"H": {
 		size: fullSize, gateways: 6, workersEach: 1, work: 1000, coreCount: 8, scale: 16,
-		machineCounts: roleCounts{peer.Collector: 6, peer.Consensus: 16, peer.Executor: 10, peer.Verifier: 39, peer.Gateway: 6, peer.Worker: 10},
+		machineCounts: roleCounts{
+			peer.Collector: 6, peer.Consensus: 16, peer.Executor: 10, peer.Verifier: 39, peer.Gateway: 6,
+			peer.Worker: 10,
+		},
 	},
 	"W": {
 		size:     devkeys.Size{Clusters: 4, ClusterSize: 7, Consensus: 16, Executors: 10, Verifiers: 96},
 		gateways: 6, work: 500, coreCount: 2, scale: 2,
-		machineCounts: roleCounts{peer.Collector: 6, peer.Consensus: 16, peer.Executor: 10, peer.Verifier: 24, peer.Gateway: 6},
+		machineCounts: roleCounts{
+			peer.Collector: 6, peer.Consensus: 16, peer.Executor: 10, peer.Verifier: 24, peer.Gateway: 6,
+		},
 	},
 	"R": {
 		size:     devkeys.Size{Clusters: 4, ClusterSize: 7, Consensus: 16, Executors: 10, Verifiers: 96},
 		gateways: 6, work: 5000, coreCount: 4, scale: 2,
-		machineCounts: roleCounts{peer.Collector: 6, peer.Consensus: 16, peer.Executor: 10, peer.Verifier: 16, peer.Gateway: 6},
+		machineCounts: roleCounts{
+			peer.Collector: 6, peer.Consensus: 16, peer.Executor: 10, peer.Verifier: 16, peer.Gateway: 6,
+		},
 	},
 	"E": {
 		size:     devkeys.Size{Clusters: 4, ClusterSize: 7, Consensus: 16, Executors: 10, Verifiers: 190},
@@ -82,7 +93,10 @@ var layouts = map[string]layout{
 	"small": {
 		size:     devkeys.Size{Clusters: 6, ClusterSize: 3, Consensus: 13, Executors: 10, Verifiers: 150},
 		gateways: 3, workersEach: 1, work: 5000, coreCount: 8, scale: 16,
-		machineCounts: roleCounts{peer.Collector: 6, peer.Consensus: 13, peer.Executor: 10, peer.Verifier: 30, peer.Gateway: 3, peer.Worker: 10},
+		machineCounts: roleCounts{
+			peer.Collector: 6, peer.Consensus: 13, peer.Executor: 10, peer.Verifier: 30, peer.Gateway: 3,
+			peer.Worker: 10,
+		},
 	},
 }
 
@@ -140,7 +154,9 @@ func startNetwork(world *simulation.World, shape layout, behaviors map[peer.ID]s
 				workerID := peer.ID{Role: peer.Worker, Index: index*shape.workersEach + offset}
 				config.Workers, config.WorkerKeys = append(config.Workers, workerID), append(config.WorkerKeys, devkeys.DeriveNodeKey(secret, workerID).Public())
 			}
-			m.Node = m.machine.AddNode(id, func(env node.Env) error { return m.startRole(env, config, behaviors[id], n.coreCount) })
+			m.Node = m.machine.AddNode(id, func(env node.Env) error {
+				return m.startRole(env, config, behaviors[id], n.coreCount)
+			})
 			m.SetKey(devkeys.DeriveNodeKey(secret, id).Public())
 		}
 	}

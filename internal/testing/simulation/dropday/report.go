@@ -84,7 +84,8 @@ func (r *Report) addRequests(requests []*request) {
 
 // GetChecksPerTransaction returns the mean number of verifiers that executed a transaction.
 func (r *Report) GetChecksPerTransaction() float64 {
-	return r.Roles[peer.Verifier].Rates["remint_verifier_transactions_total"] * float64(len(r.Seconds)) * float64(r.scale) / float64(r.TransactionCount)
+	return r.Roles[peer.Verifier].Rates["remint_verifier_transactions_total"] * float64(len(r.Seconds)) *
+		float64(r.scale) / float64(r.TransactionCount)
 }
 
 func formatMs(wait time.Duration) string {
@@ -109,7 +110,8 @@ func (r *Report) Write(output io.Writer, verbose bool) error {
 	}
 	cores := 0.0
 	for role := range peer.RoleCount {
-		if measured := r.Roles[role]; measured != nil {
+		measured := r.Roles[role]
+		if measured != nil {
 			cores += measured.Cores
 		}
 	}

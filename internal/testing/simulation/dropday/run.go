@@ -67,7 +67,10 @@ func Run(config Config) (*Report, error) {
 			config.Network, config.Scenario, slices.Sorted(maps.Keys(layouts)), slices.Sorted(maps.Keys(scenarios)))
 	}
 	if config.Rate < shape.scale || config.CopyCount < 1 || config.Duration < time.Second || config.FaultPeriod <= 0 {
-		return nil, fmt.Errorf("%+v: expected a Rate of at least %d, a Duration of at least 1s, and a positive CopyCount and FaultPeriod", config, shape.scale)
+		return nil, fmt.Errorf(
+			"%+v: expected a Rate of at least %d, a Duration of at least 1s, and a positive CopyCount and FaultPeriod",
+			config, shape.scale,
+		)
 	}
 	if config.VerifierCount > 0 {
 		machineCount := &shape.machineCounts[peer.Verifier]
@@ -78,7 +81,9 @@ func Run(config Config) (*Report, error) {
 	credit.ConfigureModel(uint64(shape.scale))
 	execution.ConfigureModel(shape.coreCount, shape.scale, shape.work)
 	world := simulation.NewWorld(config.Seed, simulation.Options{
-		Network:      simulation.Network{Delay: localDelay, Jitter: 3 * time.Millisecond, PacketLossRate: config.PacketLossRate},
+		Network: simulation.Network{
+			Delay: localDelay, Jitter: 3 * time.Millisecond, PacketLossRate: config.PacketLossRate,
+		},
 		MaxSyncDelay: 3500 * time.Microsecond, Logger: config.Logger,
 	})
 	behaviors, err := assignBehaviors(config.Byzantine, shape.size)
