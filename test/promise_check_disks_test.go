@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"time"
@@ -69,6 +70,13 @@ func (s *scenario) cutPower() (lostByteCount int64) {
 	require.NoError(s.T, errors.Join(unix.IoctlSetPointerInt(descriptor, ext4ShutdownRequest, ext4NoLogFlush), unix.Close(descriptor)))
 	// A child of another scenario holds a copy of descriptor between its fork and its exec.
 	s.waitUntil("the volume is unmounted", func() bool { return unix.Unmount(s.getPath(volumeName), 0) == nil })
+	// The mount namespace of another scenario's `ip -netns` may still hold the stopped file system, which mount would
+	// then reuse.
+	s.waitUntil("the loop device is detached", func() bool {
+		devices, err := exec.Command("losetup", "--associated", s.getPath(volumeImageName)).Output()
+		require.NoError(s.T, err)
+		return len(devices) == 0
+	})
 	s.mountVolume()
 	return byteCount - s.sumVolumeBytes()
 }

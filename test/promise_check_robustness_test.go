@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -70,6 +71,15 @@ func (s *scenario) superviseUntil(description string, isDone func() bool) {
 	s.running = supervised
 }
 
+// isInEpoch reports whether each of names runs in epoch. Unlike sumMetric it does not wait, so that superviseUntil can
+// restart a node that exits meanwhile.
+func (s *scenario) isInEpoch(epoch int, names ...string) bool {
+	return !slices.ContainsFunc(names, func(name string) bool {
+		metrics, _ := s.fetchMonitorPage(name, "/metrics")
+		return !strings.Contains(metrics, fmt.Sprintf("\nremint_epoch %d\n", epoch))
+	})
+}
+
 func TestPromiseCrashingBinary(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		next, markerPath := getNextRelease(s.T), s.getPath("trial-passes")
@@ -96,7 +106,7 @@ func TestPromiseCrashingBinary(t *testing.T) {
 		})
 		// One node gets the repair while it still crashes, and the others while they wait.
 		s.stageBinary(next.path, "consensus-0")
-		s.superviseUntil("staging repairs it", func() bool { return s.sumMetric("remint_epoch", "consensus-0") == 1 })
+		s.superviseUntil("staging repairs it", func() bool { return s.isInEpoch(1, "consensus-0") })
 		require.NoError(s.T, os.Remove(markerPath))
 		s.superviseUntil("nodes wait", func() bool {
 			return s.countLogLines("waiting for a working binary", s.listNodes("consensus")...) > 0
@@ -104,9 +114,7 @@ func TestPromiseCrashingBinary(t *testing.T) {
 
 		s.logStep("stage a working binary")
 		s.stageBinary(next.path, s.listNodes()...)
-		s.superviseUntil("every node enters the epoch", func() bool {
-			return s.sumMetric("remint_epoch", s.listNodes()...) == float64(len(s.listNodes()))
-		})
+		s.superviseUntil("every node enters the epoch", func() bool { return s.isInEpoch(1, s.listNodes()...) })
 		s.requireActiveBinary(s.listNodes()...)
 		s.binaryPath = next.path
 		s.checkRecord()
