@@ -305,3 +305,22 @@ The scenario now waits until `remint_chain_copy_sealed_height` of each collector
 | 218929a | All 20, seed 1, and the upgrade from ccfd265 | 169,740 | 746 | 106,467 | `RestoredBackups` failed as above, and the others passed |
 | ce3d4e7 | 6 scenarios of recovery and replacement, seeds 2 to 5 | 83,417 | 0 | 51,067 | Passed |
 | 2c56e86 | All 20, seed 6 | 137,854 | 965 | 99,382 | `DropSealsThroughFaults` failed as above. With the corrected driver, it passed with seeds 6 to 11. |
+| 6668e00, frozen | All 20, seed 1, and the upgrade from ccfd265 | 274,252 | 12,393 | 180,789 | 17 passed and 3 failed, as below |
+| a19b5b4, with the driver's two fixes | The same | 198,644 | 1,695 | 123,436 | Passed |
+
+### The frozen commit
+
+Neither of the last two runs had a wrong result or a lost receipt. Both ran five scenarios at once, at load averages above 100 on 32 cores.
+a19b5b4 only reformats the code of 6668e00. The first run's totals omit the two scenarios that ended before their check.
+
+| Failed at 6668e00 | Cause | Result |
+|---|---|---|
+| `ReplacementsAndStagedBinary` | After a power loss, 27 nodes got I/O errors from the volume. By inference, another scenario's mount namespace had kept the stopped file system, and `mount` reused it. | The driver waits until the loop device is detached. |
+| `CrashingBinary` | The node crashed 92 ms after the repair was staged. The driver waited for its metrics instead of restarting it. | The driver polls without waiting. |
+| `Storefront` | 120 of 12,654 transactions had no answer within 90 s, and 72 of them executed. With a fault every 4 s, about 35 of 60 tx/s sealed for 110 s. The audit, the history check and the check of funds passed. | **Open.** Nothing was changed, so the second run's pass is no evidence of a fix. |
+
+`Storefront` has thus had timeouts in 2 of 5 runs, both on an overloaded machine. The likely cause was only read from the code: an overloaded gateway
+serves the newest first, and a client retries a transaction that may be ordered without ever reporting a refusal. So some old ones starve
+while the overload lasts. The guarantees allow a timeout, but the check does not.
+
+Not covered: more than 4 consensus nodes on real processes, S3, random packet loss, and a block of the maximum size between processes.
