@@ -39,7 +39,7 @@ type checkpointer struct {
 	cancelStep, onPreloaded             func()
 	// replayBytes is the data archived since the last sweep began. The next begins at dueBytes.
 	replayBytes, dueBytes, minBytes int
-	// dueMissedBytes is the state's MissedBytes at which the next sweep begins.
+	// The next sweep also begins when misses have loaded dueMissedBytes since the last one began.
 	dueMissedBytes int64
 	// nextSnapshot, if not nil, becomes the base with the next sweep, after which onInstalled is called.
 	nextSnapshot *snapshotRecord
@@ -71,7 +71,7 @@ func startCheckpointer(l *ledger, config *StateConfig) *checkpointer {
 func (c *checkpointer) drawDueBytes() {
 	factor, statistics := 1+c.env.Random().Float64()/2, c.state.database.GetStatistics()
 	c.dueBytes = int(factor * float64(c.minBytes))
-	c.dueMissedBytes = statistics.MissedBytes + int64(factor*float64(min(statistics.CacheLimitBytes/missDivisor, maxMissedBytes)))
+	c.dueMissedBytes = int64(factor*float64(min(statistics.CacheLimitBytes/missDivisor, maxMissedBytes)))
 }
 
 func (c *checkpointer) startEviction() {
@@ -104,13 +104,15 @@ func (c *checkpointer) exceedsLimit(divisor int64) bool {
 
 func (c *checkpointer) isSweepDue() bool {
 	statistics := c.state.database.GetStatistics()
+	missedBytes := statistics.MissedBytes - c.state.writeBack.sweepMissedBytes
 	return c.nextSnapshot != nil || c.replayBytes >= c.dueBytes ||
-		c.replayBytes > 0 && (statistics.MissedBytes > c.dueMissedBytes || c.exceedsLimit(excessDivisor))
+		c.replayBytes > 0 && (missedBytes > c.dueMissedBytes || c.exceedsLimit(excessDivisor))
 }
 
 func (c *checkpointer) beginSweep() {
 	base := &snapshotRecord{Seal: c.ledger.seal, CompleteHeight: c.getSnapshotHeight(), OrderedTransactions: c.ledger.orderedTransactions}
 	c.state.writeBack.sweepBase, c.nextSnapshot = cmp.Or(c.nextSnapshot, base), nil
+	c.state.writeBack.sweepMissedBytes = c.state.database.GetStatistics().MissedBytes
 	c.replayBytes = 0
 	c.drawDueBytes()
 }

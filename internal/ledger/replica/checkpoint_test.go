@@ -71,6 +71,24 @@ func TestGatewayPrefetchesWritesWithinItsCache(t *testing.T) {
 	}
 }
 
+// The misses between two restarts are too few to start a sweep.
+func TestRepeatedRestartsKeepTheReplayBounded(t *testing.T) {
+	t.Parallel()
+	const cacheBytes = 8 << 20
+	config := Config{State: StateConfig{CacheBytes: cacheBytes}}
+	n := newNetwork(t, workload{keyCount: 400_000, transactionCount: 8}, config)
+	e := n.executors[0]
+	for round := range 20 {
+		n.finalizeBlock(2)
+		n.sealNext(nil)
+		n.world.RunFor(time.Second)
+		e.Restart()
+		missedBytes := e.primary.ledger.state.database.GetStatistics().MissedBytes
+		require.LessOrEqual(t, missedBytes, int64(2*cacheBytes/missDivisor), "MissedBytes in round %d", round)
+	}
+	n.waitUntilCurrent(&e.primary.core)
+}
+
 // failingStore fails every write after the first remainingCount.
 type failingStore struct {
 	*storage.Memory

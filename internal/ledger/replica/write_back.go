@@ -40,6 +40,9 @@ type writeBack struct {
 	sweepBase     *snapshotRecord
 	manifest      manifest
 	unsyncedBytes int
+	// sweepMissedBytes is the database's MissedBytes when the last sweep began. It is 0 after a restart, because
+	// another restart would repeat the misses of the replay.
+	sweepMissedBytes int64
 }
 
 // captureNext continues the current sweep and returns the captured bytes. The caller holds the lock of the
