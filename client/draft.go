@@ -212,9 +212,9 @@ func (c *Client) SignAtomic(
 	return newSignedTransaction(&draft.transaction, options), nil
 }
 
-// RevokeDraft consumes the nonce that account has in draft. A receipt with StatusOK proves that draft will never
-// execute. ErrNonceUsed means that draft or another transaction has used the nonce. If that other transaction had
-// an expiring nonce, draft can execute between its eviction and draft.Expiry. sponsor may be nil.
+// RevokeDraft permanently consumes the nonce that account has in draft. A receipt with StatusOK proves that draft
+// never executes. ErrNonceUsed proves that draft or another transaction used the nonce first, and that draft cannot
+// execute after the call. sponsor may be nil.
 func (c *Client) RevokeDraft(
 	ctx context.Context, draft *Draft, account uint64, keys []Signer, sponsor Sponsor,
 ) (*Receipt, error) {
@@ -233,5 +233,9 @@ func (c *Client) RevokeDraft(
 	if err != nil {
 		return nil, err
 	}
-	return c.Submit(ctx, revocation)
+	receipt, err := c.Submit(ctx, revocation)
+	if err == nil && receipt.reason == market.CodeLateRevocation {
+		return nil, ErrNonceUsed
+	}
+	return receipt, err
 }

@@ -1,14 +1,18 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/testing/ledgertest"
+	"github.com/remint/remint/internal/wire"
 )
 
 func TestEvictedNonceIsNeitherReplayedNorReportedAsExpired(t *testing.T) {
@@ -54,4 +58,53 @@ func TestEvictedNonceIsNeitherReplayedNorReportedAsExpired(t *testing.T) {
 	require.NoError(t, err)
 	submitExpecting(t, honest, executed, client.StatusOK, "")
 	checkBalance(t, honest, 2, 1_000_040)
+}
+
+// The author of a draft can give a party a nonce that the party uses for an expiring transaction.
+func TestRevokedDraftStaysInvalidAfterTheEvictionOfItsNonce(t *testing.T) {
+	const author, signer = 1, 2
+	ledger := ledgertest.New()
+	c := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{}))
+	var keys []client.Signer
+	var parties []client.Party
+	for _, account := range []uint64{author, signer} {
+		key, err := c.DeriveDevelopmentKey(account)
+		require.NoError(t, err)
+		keys = append(keys, key)
+		publicKeys := []client.AccountKey{client.MakeAccountKey(key.Public())}
+		parties = append(parties, client.Party{Account: account, Keys: publicKeys})
+	}
+	earlier := signOperation(t, c, signer, client.Transfer(3, 10))
+	submitExpecting(t, c, earlier, client.StatusOK, "")
+
+	draft, err := c.NewDraft(t.Context(), parties, []client.Step{
+		{Account: author, Operation: client.Transfer(signer, 1)},
+		{Account: signer, Operation: client.Transfer(author, 500)},
+	}, client.SignOptions{Expiry: time.Now().Add(3 * client.NonceRetention)})
+	require.NoError(t, err)
+	envelope, err := protocol.RawTransaction(draft.Bytes()).DecodeEnvelope()
+	require.NoError(t, err)
+	envelope.Atomic.Parties[1].Nonce = earlier.Nonce()
+	draft, err = c.ParseDraft(wire.Encode(&envelope))
+	require.NoError(t, err)
+	require.NoError(t, draft.Sign(keys...))
+
+	// A refusal must not end the revocation with the result of one that has executed.
+	overloaded := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{RefusalCode: "overloaded"}))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err = overloaded.RevokeDraft(ctx, draft, signer, keys[1:], nil)
+	assert.ErrorIs(t, err, context.DeadlineExceeded)
+
+	_, err = c.RevokeDraft(makeContext(t), draft, signer, keys[1:], nil)
+	require.ErrorIs(t, err, client.ErrNonceUsed)
+
+	// Another instance has another nonce word, so its transaction evicts that of earlier.
+	ledger.SetClockOffset(2 * client.NonceRetention)
+	evicting, err := openClient(t, ledger).SignWithExpiry(signer, keys[1], client.Transfer(3, 10), draft.Expiry())
+	require.NoError(t, err)
+	ledger.Seal(evicting.Bytes())
+	ledger.Seal(draft.Bytes())
+	checkBalance(t, c, 3, 1_000_020)
+	checkBalance(t, c, author, 1_000_000)
 }

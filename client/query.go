@@ -62,9 +62,8 @@ type Answer struct {
 	Trace       ReadTrace
 
 	// sealedTime is the time of the block at Height. Only a latest-height read sets it.
-	sealedTime time.Time
-	// nonceHorizonMs is contract.NonceStatus.HorizonMs.
-	nonceHorizonMs uint64
+	sealedTime  time.Time
+	nonceStatus contract.NonceStatus
 }
 
 // ReadTrace describes how a Client obtained an Answer.
@@ -224,7 +223,7 @@ func (q Query) setValue(genesis *Genesis, values [][]byte, answer *Answer) error
 	switch {
 	case q.kind == queryNonce:
 		status := contract.DecodeNonceStatus(values, q.subID)
-		answer.IsNonceUsed, answer.nonceHorizonMs = status.IsUsed, status.HorizonMs
+		answer.IsNonceUsed, answer.nonceStatus = status.IsUsed, status
 		return nil
 	case q.kind == queryFunds:
 		answer.Funds = new(market.DecodeFunds(values, genesis.Parameters.GenesisSupply))

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -122,13 +124,15 @@ func (s *submission) handleReceipt(g *gateway, receipt *Receipt) {
 // readNonce reads the nonce at a height no lower than that of any receipt so far. If the nonce is
 // unused, it calls handleUnused with the sealed time.
 func (s *submission) readNonce(g *gateway, handleUnused func(sealedTime time.Time)) {
+	var declared contract.DeclaredTransaction
+	declared.ParseRaw(market.Application{}, s.client.genesis.ChainID, s.transaction.raw)
 	s.client.ReadAsync(s.ctx, QueryNonce(s.transaction.account, s.transaction.nonce), func(answer Answer, err error) {
 		switch {
 		case err != nil:
 			s.retry(g, err, maxRetryDelay)
-		case answer.IsNonceUsed:
+		case answer.nonceStatus.IsUsedFor(&declared):
 			s.searchReceipt(ErrNonceUsed)
-		case s.transaction.hasExpiringNonce && s.transaction.expiryMs < answer.nonceHorizonMs:
+		case answer.nonceStatus.MayHaveExecuted(&declared):
 			s.searchReceipt(ErrNonceEvicted)
 		default:
 			handleUnused(answer.sealedTime)

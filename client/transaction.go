@@ -57,7 +57,6 @@ type Transaction struct {
 	raw                      protocol.RawTransaction
 	id                       Hash
 	account, nonce, expiryMs uint64
-	hasExpiringNonce         bool
 	// isUnsent holds from signing with a new nonce until the first submission. Any other Transaction, or another
 	// with its nonce, may have been ordered already.
 	isUnsent atomic.Bool
@@ -100,7 +99,7 @@ func (c *Client) parseEncoding(name string, data []byte) (*protocol.CheckedTrans
 
 func newTransaction(raw protocol.RawTransaction, fields *protocol.CheckedTransaction) *Transaction {
 	return &Transaction{
-		raw: raw, id: fields.ID, account: fields.Account, nonce: fields.Nonce, expiryMs: fields.ExpiryMs, hasExpiringNonce: fields.HasExpiringNonce,
+		raw: raw, id: fields.ID, account: fields.Account, nonce: fields.Nonce, expiryMs: fields.ExpiryMs,
 	}
 }
 

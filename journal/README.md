@@ -139,6 +139,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [refusals](refusals.md) | Report overload only if no answer and no earlier call admits an ordered copy | |
 | [sdk](sdk.md) | Prove each refusal, and derive cursors from receipts | |
 | [drafts](drafts.md) | Build drafts from the wallet's commands, and make sponsors opt in to them | |
+| [late-revocation](late-revocation.md) | Let a revocation make a used expiring nonce permanent | |
 | [explorer-resilience](explorer-resilience.md) | Keep the explorer's pages working through stalls | |
 | [explorer-navigation](explorer-navigation.md) | Show the last sealed state in a stall, page at one height, and keep visited pages | |
 

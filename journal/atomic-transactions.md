@@ -75,11 +75,10 @@ Executors still hedge such chains, which took 2.2 runs for each operation and 23
 
 These were only reasoned about, and the manual names them:
 
-- **A draft's author can choose a nonce that the signer has used as an expiring one.** The revocation is then skipped, and the draft becomes valid
-  after the eviction. The clients used to report that it had executed or was revoked. A `revoke` that makes such a nonce permanent would need a third
-  outcome, because it cannot tell whether the draft used it. Permanent nonces in a reserved range would cost a leaf for each swap, and exclude order numbers.
 - **A chain of 4 steps is congested after one fee,** and a congested skip returns its credit. A fee thus buys up to 127 free slots instead of 31.
 - **An old client cannot decode an extended keyring,** although new data should go under new keys. With a second key, it would instead
   report a replaced recovery key as current. A mere `set_recovery` thus makes its `findAccount` fail, so the changelog upgrades clients before the rules.
 
 The SDK and wallet of `ccfd265` reported carts, a failed cart and a swap as `unknown` in lookups, histories and streams, and continued.
+
+The reading also found that a revocation could be skipped, which is [fixed](late-revocation.md).

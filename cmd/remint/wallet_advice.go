@@ -35,6 +35,8 @@ var codeAdvice = map[protocol.Code]string{
 		"`remint wallet sign-draft`",
 	market.CodeTooFewKeys:         "add a key with `remint wallet add-key`, or choose a lower threshold",
 	market.CodePrimaryKeyRequired: "sign with the first key that `remint get keys ACCOUNT` lists",
+	market.CodeLateRevocation: "the nonce cannot be used again, and `remint wallet history ACCOUNT` shows " +
+		"the transaction that used it first",
 
 	market.CodeUnknownRecipient:  "check --to or --cosigner with `remint get account ID`",
 	market.CodeInsufficientFunds: "check the balance with `remint get account ID`, and fund it with `remint wallet transfer`",

@@ -107,8 +107,8 @@ func newWalletRevokeDraftCommand() *cobra.Command {
 		receipt, err := session.ledger.RevokeDraft(ctx, draft.Draft, account, []client.Signer{key}, sponsor)
 		switch {
 		case errors.Is(err, client.ErrNonceUsed):
-			return fmt.Errorf("%w: nothing was revoked. If `wallet history %d` shows neither the draft nor an earlier "+
-				"revocation, the draft may still execute until its expiry", err, account)
+			return fmt.Errorf("%w: the draft cannot execute from now on, and `remint wallet history %d` shows "+
+				"whether it has executed already", err, account)
 		case err != nil:
 			return fmt.Errorf("revoke the draft: %w", err)
 		case receipt.Status != client.StatusOK:

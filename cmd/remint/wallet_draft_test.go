@@ -22,7 +22,7 @@ func TestWalletSwapsOnlyWithBothSignatures(t *testing.T) {
 	f.runWallet("sign-draft d.json --dev-account 4 --yes", false, "")
 	f.runWallet("show-draft d.json --json", false, `{"account":4,"op":"transfer","to":3,"amount":50}`)
 	f.runWallet("submit-draft d.json", false, "ok: atomic")
-	f.runWallet("revoke-draft d.json --dev-account 3", true, "nothing was revoked")
+	f.runWallet("revoke-draft d.json --dev-account 3", true, "whether it has executed already")
 	f.runWallet("list-item --dev-account 4 --drop 7 --serial 0 --price 1", false, "ok")
 }
 

@@ -18,7 +18,7 @@ const (
 	CodeOverMaxPrice
 )
 
-// The failure codes of operations on keys.
+// The failure codes of operations on keys and signatures.
 const (
 	CodeAccountExists protocol.Code = 30 + iota
 	CodeKeyExists
@@ -28,6 +28,7 @@ const (
 	CodeNoRecovery
 	CodeTooFewKeys
 	CodePrimaryKeyRequired
+	CodeLateRevocation
 )
 
 // The failure codes of restricted drops, raffles and issuance.
@@ -54,7 +55,7 @@ var failureNames = []string{
 	CodeUnknownRecipient: "unknown_recipient", "insufficient_funds", "invalid_argument", "drop_exists", "unknown_drop", "not_started",
 	"sold_out", "over_limit", "unknown_item", "not_owner", "not_listed", "over_max_price",
 	CodeAccountExists: "account_exists", "key_exists", "too_many_keys", "unknown_key", "key_in_use", "no_recovery",
-	"too_few_keys", "primary_key_required",
+	"too_few_keys", "primary_key_required", "late_revocation",
 	CodeNotCreator: "not_creator", "drop_paused", "drop_ended", "cosigner_required", "wrong_drop_kind", "raffle_open", "raffle_closed",
 	"already_drawn", "wrong_seal", "not_drawn", "unknown_entry", "already_settled", "wrong_settlement", "not_issuer",
 	"reference_used", "supply_out_of_range",

@@ -154,5 +154,6 @@ var setThresholdDefinition = definition{
 var revokeDefinition = definition{
 	name: "revoke", summary: "Consume a nonce, so that a signed transaction with it can never execute",
 	layouts: []layout{{prefix: []byte{30}, rules: protocol.Rules4}},
+	declare: func(d *contract.Declaration, _ uint64, _ Operation) { d.UsedNonceCode = CodeLateRevocation },
 	run:     func(runContext, Operation) protocol.Code { return protocol.CodeNone },
 }

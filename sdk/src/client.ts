@@ -5,6 +5,7 @@ import {
   InvalidProofError,
   KeyRemovedError,
   NonceEvictedError,
+  NonceUsedError,
   StaleAnswerError,
   UnlinkedKeyError,
 } from "./errors.js";
@@ -246,9 +247,9 @@ export class Client {
   }
 
   /**
-   * Consumes the nonce with which account signs target, for one fee, so that target can no longer execute.
-   * NonceUsedError means that target or another transaction came first. If that other transaction had an expiring
-   * nonce, target can execute between its eviction and target.expiryMs.
+   * Permanently consumes the nonce with which account signs target, for one fee. A receipt proves that target never
+   * executes. NonceUsedError proves that target or another transaction used the nonce first, and that target cannot
+   * execute after the call.
    */
   async revokeTransaction(
     target: Draft | Transaction,
@@ -266,7 +267,12 @@ export class Client {
       throw new RangeError(`target has passed expiryMs=${target.expiryMs}, so it needs no revocation`);
     const sign = () =>
       this.signAtomic(account, signers, [{ op: "revoke" }], { nonce: party.nonce, sponsor: options.sponsor });
-    return this.session.runCall(options, (deadline) => this.submitWhenSigned(deadline, sign, options));
+    const receipt = await this.session.runCall(options, (deadline) => this.submitWhenSigned(deadline, sign, options));
+    if (receipt.code === "late_revocation")
+      throw new NonceUsedError(
+        `nonce ${party.nonce} of account ${account} was used before height ${receipt.height} revoked it`,
+      );
+    return receipt;
   }
 
   private makeUnsigned(

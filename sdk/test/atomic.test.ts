@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import * as sdk from "../src/index.js";
+import { queryNonceStatus } from "../src/protocol/nonce.js";
 import { launchBrowser } from "./browser.js";
 import { FORGING_GATEWAY, startDevnet, submitOperation, waitUntilIndexed } from "./devnet.js";
 import { ExplorerPage } from "./explorer-page.js";
@@ -123,6 +124,18 @@ test("each party can revoke a signed swap", async () => {
     });
     assert.equal(await getOwner(serial), 7n);
   }
+});
+
+test("a revocation makes a used expiring nonce permanent, and a refused one does not claim that", async () => {
+  const account = 21;
+  const key = getKey(account);
+  const earlier = await client.signAtomic(account, key, [PURCHASE]);
+  await client.submitTransaction(earlier);
+  const readStatus = async () => (await client.readValue(queryNonceStatus(account, earlier.nonce))).value;
+  await assert.rejects(client.revokeTransaction(earlier, account, getKey(8)), { code: "wrong_key" });
+  assert.deepEqual(await readStatus(), { isUsed: true, isPermanent: false, horizonMs: 0n });
+  await assert.rejects(client.revokeTransaction(earlier, account, key), sdk.NonceUsedError);
+  assert.equal((await readStatus()).isPermanent, true);
 });
 
 test("a signed draft with any changed or missing byte is rejected", async () => {

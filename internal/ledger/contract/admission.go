@@ -148,7 +148,7 @@ func (a *admissionCheck) isReplay(account, nonce uint64) bool {
 	if a.parameters.RulesVersion < protocol.Rules2 {
 		return IsNonceUsed(a.get(MakeNonceKey(account, nonce)), nonce)
 	}
-	return LookUpNonce(a.get, account, nonce).IsUsed
+	return LookUpNonce(a.get, account, nonce).IsUsedFor(a.transaction)
 }
 
 // AdmissionKeyCount is the number of keys that AppendAdmissionKeys appends without a sponsor and a passkey.

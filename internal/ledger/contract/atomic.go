@@ -35,7 +35,7 @@ func (t *DeclaredTransaction) declareSteps(application Declarer) bool {
 			return false
 		}
 		t.RequiredRules = max(t.RequiredRules, step.RequiredRules)
-		t.IsCostly = step.IsCostly
+		t.IsCostly, t.UsedNonceCode = step.IsCostly, step.UsedNonceCode
 	}
 	t.ChainLength = measureChain(t.Steps)
 	return true

@@ -53,6 +53,9 @@ type Declaration struct {
 	// ChangesKeys is set if the operation concerns its sender's keys. Neither it nor one with IsCostly may share a
 	// transaction with another operation.
 	ChangesKeys bool
+	// UsedNonceCode, unless it is protocol.CodeNone, makes a transaction with a permanent nonce and no other operation
+	// a revocation. It is the failure code of a revocation whose nonce is in a bucket. The run must have no effect.
+	UsedNonceCode protocol.Code
 }
 
 // GetSpending returns what a success counts towards the DailyLimit of a LimitedKey.

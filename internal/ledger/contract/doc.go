@@ -27,6 +27,7 @@
 //
 // The account's later transactions evict an entry NonceRetentionMs after its expiry, so buckets are
 // reused. Every transaction behind an evicted entry has expired, and cannot execute again (I12).
+// Another transaction with the same nonce can, unless a revocation has set the bit in the word's key.
 //
 // # Execution
 //

@@ -14,14 +14,20 @@ const (
 
 // NonceStatus is what the state says about one nonce of an account.
 type NonceStatus struct {
-	IsUsed bool
+	// IsPermanent is set if the key of the nonce's word has its bit, and IsUsed also if a bucket does.
+	IsUsed, IsPermanent bool
 	// HorizonMs exceeds the expiry of every transaction whose use of the nonce may have been evicted.
 	HorizonMs uint64
 }
 
+// IsUsedFor reports whether s, the status of a nonce of transaction, makes it a replay.
+func (s NonceStatus) IsUsedFor(transaction *DeclaredTransaction) bool {
+	return s.IsPermanent || s.IsUsed && !transaction.IsRevocation()
+}
+
 // MayHaveExecuted reports whether s, the status of transaction's nonce, allows that it has executed.
-func (s NonceStatus) MayHaveExecuted(transaction *protocol.Transaction) bool {
-	return s.IsUsed || transaction.HasExpiringNonce && transaction.ExpiryMs < s.HorizonMs
+func (s NonceStatus) MayHaveExecuted(transaction *DeclaredTransaction) bool {
+	return s.IsUsedFor(transaction) || transaction.HasExpiringNonce && transaction.ExpiryMs < s.HorizonMs
 }
 
 // AppendNonceKeys appends every key that may record nonce: the word, then the bucket of each level.
@@ -35,12 +41,16 @@ func AppendNonceKeys(keys []state.Key, account, nonce uint64) []state.Key {
 
 // LookUpNonce returns the status of nonce. It calls get for a prefix of AppendNonceKeys, in order.
 func LookUpNonce(get func(state.Key) []byte, account, nonce uint64) NonceStatus {
-	status := NonceStatus{IsUsed: IsNonceUsed(get(MakeNonceKey(account, nonce)), nonce)}
+	if IsNonceUsed(get(MakeNonceKey(account, nonce)), nonce) {
+		return NonceStatus{IsUsed: true, IsPermanent: true}
+	}
+	var status NonceStatus
 	var bucket nonceBucket
 	for level := 0; !status.IsUsed && level < bucketLevelCount && (level == 0 || bucket.hasOverflowed); level++ {
 		bucket.decode(get(MakeNonceBucketKey(account, nonce, level)))
 		entry := bucket.findEntry(nonce)
-		status = NonceStatus{entry != nil && IsNonceUsed(entry.bitmap, nonce), max(status.HorizonMs, bucket.horizonMs)}
+		status.IsUsed = entry != nil && IsNonceUsed(entry.bitmap, nonce)
+		status.HorizonMs = max(status.HorizonMs, bucket.horizonMs)
 	}
 	return status
 }
@@ -53,6 +63,15 @@ func DecodeNonceStatus(values [][]byte, nonce uint64) NonceStatus {
 		}
 		return value
 	}, 0, nonce)
+}
+
+// FindNonceFailure returns the code that replaces the outcome of the run of an admitted transaction, or
+// protocol.CodeNone. It must precede UseNonce, and reads only keys that CheckAdmission has read.
+func FindNonceFailure(get func(state.Key) []byte, transaction *DeclaredTransaction) protocol.Code {
+	if transaction.IsRevocation() && LookUpNonce(get, transaction.Account, transaction.Nonce).IsUsed {
+		return transaction.UsedNonceCode
+	}
+	return protocol.CodeNone
 }
 
 // UseNonce records the nonce of an admitted transaction in a block with timeMs. set must copy the

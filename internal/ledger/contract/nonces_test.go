@@ -52,7 +52,10 @@ func TestNoncesMatchModel(t *testing.T) {
 				latestUses[next.Nonce], executed = next, append(executed, next)
 			}
 			earlier := executed[random.IntN(len(executed))]
-			if status := store.getStatus(earlier.Nonce); !status.MayHaveExecuted(earlier) || status.HorizonMs > 0 && status.HorizonMs+contract.NonceRetentionMs > timeMs {
+			declared := &contract.DeclaredTransaction{CheckedTransaction: p.CheckedTransaction{Transaction: *earlier}}
+			status := store.getStatus(earlier.Nonce)
+			isEvictedEarly := status.HorizonMs > 0 && status.HorizonMs+contract.NonceRetentionMs > timeMs
+			if !status.MayHaveExecuted(declared) || isEvictedEarly {
 				t.Fatalf("seed=%d: status=%+v at timeMs=%d for the executed %+v", seed, status, timeMs, earlier)
 			}
 		}

@@ -15,6 +15,12 @@ type DeclaredTransaction struct {
 // CountOperations returns the number of fees that t pays.
 func (t *DeclaredTransaction) CountOperations() int { return max(len(t.Steps), 1) }
 
+// IsRevocation reports whether t is admitted although its nonce is in a bucket. It then makes that nonce permanent,
+// so that no other signed transaction can use it after the eviction.
+func (t *DeclaredTransaction) IsRevocation() bool {
+	return t.UsedNonceCode != protocol.CodeNone && !t.HasExpiringNonce && t.CountOperations() == 1
+}
+
 // DeclareTransaction returns checked with the declaration of its operation.
 func DeclareTransaction(application Declarer, checked protocol.CheckedTransaction) *DeclaredTransaction {
 	t := &DeclaredTransaction{CheckedTransaction: checked}

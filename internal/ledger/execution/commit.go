@@ -1,6 +1,8 @@
 package execution
 
 import (
+	"cmp"
+
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
@@ -99,6 +101,7 @@ func (t *transition) chargeOperation(tx *transactionState, isSenderMetered, isSp
 	setValue := func(key state.Key, value []byte) {
 		t.access(t.getAdmissionSlot(tx, key)).value = t.arena.copyValue(value)
 	}
+	tx.nonceFailure = contract.FindNonceFailure(getValue, &tx.DeclaredTransaction)
 	contract.UseNonce(getValue, setValue, t.nonceBuffer[:], &tx.Transaction, t.timeMs)
 	payer, feePool := t.access(tx.payer), t.access(t.feePool)
 	payer.value = t.arena.replaceCounter(payer.value, contract.GetCounter(payer.value)-fee)
@@ -140,7 +143,7 @@ func (t *transition) applyValidRun(at position) (*contractRun, protocol.Outcome)
 		} else if tx.isMetered {
 			t.recordSpending(tx.Account, tx.GetSenderKey(), tx.GetSpending())
 		}
-		return run, protocol.Outcome{Reason: run.code, Allocated: allocated}
+		return run, protocol.Outcome{Reason: cmp.Or(tx.nonceFailure, run.code), Allocated: allocated}
 	}
 	return nil, protocol.Outcome{}
 }

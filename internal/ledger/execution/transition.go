@@ -46,6 +46,8 @@ type transactionState struct {
 	// admission.
 	dependencies      dependencyDepth
 	isMetered, isStep bool
+	// nonceFailure is the result of contract.FindNonceFailure at the latest admission.
+	nonceFailure protocol.Code
 
 	// The remaining fields are the lookahead's.
 	isInFlight, wasRefused, isHedged bool

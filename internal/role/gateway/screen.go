@@ -66,7 +66,7 @@ func (g *Gateway) checkAgainstState(checked []contract.DeclaredTransaction, verd
 			}
 			// An executed transaction may since have expired or lost its key, and those codes come first.
 			v.isNonceUsed = v.code != protocol.CodeNone && transaction.Code == protocol.CodeNone &&
-				contract.LookUpNonce(get, transaction.Account, transaction.Nonce).MayHaveExecuted(&transaction.Transaction)
+				contract.LookUpNonce(get, transaction.Account, transaction.Nonce).MayHaveExecuted(transaction)
 		}
 	})
 	for index := 0; err != nil && index < len(verdicts); index++ {

@@ -120,6 +120,7 @@ func (l *Ledger) executeCopy(
 			return protocol.Outcome{Reason: protocol.CodeCongested}, nil
 		}
 	}
+	h.nonceFailure = contract.FindNonceFailure(h.Read, transaction)
 	for _, step := range listSteps(transaction) {
 		h.chargeStep(&step, metering)
 	}
@@ -160,6 +161,7 @@ func (h *host) runSteps(
 		h.sender, h.allocated = contract.MakeAccountKey(step.Account), 0
 		previous := maps.Clone(h.changes)
 		code, digest := contract.Run(l.application, h, &step.CheckedTransaction, environment)
+		code = cmp.Or(h.nonceFailure, code)
 		digests, result.Allocated = append(digests, digest), append(result.Allocated, h.allocated)
 		if code != protocol.CodeNone {
 			h.changes, outcome = previous, cmp.Or(outcome, protocol.Outcome{Reason: code, Allocated: uint64(stepIndex)})
@@ -183,6 +185,7 @@ type host struct {
 	effects            []effect
 	depth, senderDepth int
 	allocated          uint64
+	nonceFailure       protocol.Code
 }
 
 func (h *host) Read(key state.Key) []byte {

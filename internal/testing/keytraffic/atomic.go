@@ -21,25 +21,30 @@ var (
 	}
 )
 
-// Rules4Codes holds the outcomes that only limited keys and thresholds have.
+// Rules4Codes holds the outcomes that only limited keys, thresholds and revocations have.
 var Rules4Codes = []protocol.Code{
 	protocol.CodeKeyExpired, protocol.CodeKeyNotPermitted, protocol.CodeOverKeyLimit, protocol.CodeTooFewSignatures,
-	protocol.CodeSponsorOverLimit, market.CodeTooFewKeys, market.CodePrimaryKeyRequired,
+	protocol.CodeSponsorOverLimit, market.CodeTooFewKeys, market.CodePrimaryKeyRequired, market.CodeLateRevocation,
 }
 
-// generateAtomic returns one operation on limits, or up to 4 others.
+// generateAtomic returns a revocation, one operation on limits, or up to 4 others.
 func (g *Generator) generateAtomic() protocol.RawTransaction {
 	atomic := new(protocol.Atomic)
-	if g.random.IntN(3) == 0 {
+	isRevocation := g.random.IntN(8) == 0
+	switch {
+	case isRevocation:
+		g.addStep(atomic, market.Revoke)
+		atomic.Parties[0].Nonce = g.nonce - min(g.nonce, g.random.Uint64N(8))
+	case g.random.IntN(3) == 0:
 		g.addStep(atomic, drawElement(g.random, limitKinds))
-	} else {
+	default:
 		for range 1 + g.random.IntN(4) {
 			g.addStep(atomic, drawElement(g.random, stepKinds))
 		}
 	}
 	transaction := protocol.Transaction{
 		ChainID: g.chainID, Account: atomic.Parties[0].Account, Nonce: atomic.Parties[0].Nonce,
-		ExpiryMs: math.MaxUint64, HasExpiringNonce: true, Atomic: atomic,
+		ExpiryMs: math.MaxUint64, HasExpiringNonce: !isRevocation, Atomic: atomic,
 	}
 	g.drawSponsor(&transaction)
 	statement := transaction.MakeSenderStatement()

@@ -17,15 +17,32 @@ func (r *Record) listOperations() []*Record {
 	return r.Operations
 }
 
+func isRevocation(operations []*Record) bool {
+	return len(operations) == 1 && operations[0].Op == "revoke" && operations[0].NonceExpiryMs == 0
+}
+
+// recordSkip notes the claim of a revocation with the code nonce_used: its nonce is permanent.
+func (m *model) recordSkip(record *Record) {
+	operations := record.listOperations()
+	if record.Code == "nonce_used" && isRevocation(operations) {
+		m.usedNonces[nonceKey{operations[0].Account, operations[0].Nonce}] = 0
+	}
+}
+
 // executeTransaction applies a transaction that is not skipped. It returns the failure code or "", and the index of
 // the operation that failed.
 func (m *model) executeTransaction(record *Record) (code string, failedIndex int) {
 	operations := record.listOperations()
+	// Only a revocation executes with a recorded nonce.
+	isLateRevocation := m.isNonceRecorded(operations[0])
 	for _, operation := range operations {
 		m.usedNonces[nonceKey{operation.Account, operation.Nonce}] = operation.NonceExpiryMs
 		m.balances[operation.getPayer()] -= m.fee
 		m.feePool += m.fee
 		m.addSpending(operation.getPayer(), operation.getPayerKey(), m.fee)
+	}
+	if isLateRevocation {
+		return "late_revocation", 0
 	}
 	var undo undoLog
 	for index, operation := range operations {

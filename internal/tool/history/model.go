@@ -143,18 +143,26 @@ func (m *model) findPartyCode(party *Record, operations []*Record) string {
 			code = m.findSignerCode(party.Account, signers, operation.Op, operations)
 		}
 	}
-	// After the retention the ledger may or may not have evicted a nonce, so the claim decides.
-	expiryMs, isUsed := m.usedNonces[nonceKey{party.Account, party.Nonce}]
-	mayBeEvicted := expiryMs != 0 && m.minTimeMs > expiryMs && m.minTimeMs-expiryMs > nonceRetentionMs
+	// The ledger may have stored an expiring nonce as a permanent one, so the claimed code decides.
+	mayRevoke := isRevocation(operations) && m.usedNonces[nonceKey{party.Account, party.Nonce}] != 0 &&
+		party.Code != "nonce_used"
 	switch {
 	case code != "":
 		return code
-	case isUsed && (!mayBeEvicted || party.Code == "nonce_used"):
+	case m.isNonceRecorded(party) && !mayRevoke:
 		return "nonce_used"
 	case !party.Sponsor.IsSet && !m.coversFees(party.Account, operations):
 		return "cannot_pay_fee"
 	}
 	return ""
+}
+
+// isNonceRecorded reports whether the ledger has a use of the nonce of party. After the retention it may or may not
+// have evicted one, so the claimed code decides.
+func (m *model) isNonceRecorded(party *Record) bool {
+	expiryMs, isUsed := m.usedNonces[nonceKey{party.Account, party.Nonce}]
+	mayBeEvicted := expiryMs != 0 && m.minTimeMs > expiryMs && m.minTimeMs-expiryMs > nonceRetentionMs
+	return isUsed && (!mayBeEvicted || party.Code == "nonce_used" || party.Code == "late_revocation")
 }
 
 // coversFees reports whether account can pay for those of operations whose payer it is, which are at least one.

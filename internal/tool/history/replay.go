@@ -47,6 +47,8 @@ func (r *replay) addRecord(record *Record, lineNumber int) {
 		r.report.addViolation(InvalidRecord, source, "status=%q, expected ok, failed or skipped", record.Status)
 	case !r.model.isSkipPossible(record, stateCode):
 		r.report.addViolation(WrongOutcome, source, "transaction %s cannot be skipped with code=%q: the model's skip code is %q", record.ID, record.Code, stateCode)
+	default:
+		r.model.recordSkip(record)
 	}
 }
 

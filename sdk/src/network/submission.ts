@@ -4,7 +4,7 @@ import { ExpiredError, InvalidProofError, NonceEvictedError, NonceUsedError, Not
 import type { Party } from "../protocol/atomic.js";
 import { queryNonceStatus } from "../protocol/nonce.js";
 import type { Receipt } from "../protocol/receipt.js";
-import { listParties, type Transaction } from "../protocol/transaction.js";
+import { listParties, listSteps, type Transaction } from "../protocol/transaction.js";
 import type { Gateway } from "./gateway.js";
 import { RefusalProver } from "./refusal.js";
 import { RejectionLog } from "./rejections.js";
@@ -18,6 +18,12 @@ const TEMPORARY_CODES = ["overloaded", "rate_limited", "unavailable", "congested
 type Attempt = { gateway: Gateway } & (
   { receipt: Receipt } | { code: string; retryDelayMs: number; skippedHeight?: bigint } | { error: unknown }
 );
+
+/** Whether transaction executes although an expiring transaction has used its nonce. */
+function isRevocation(transaction: Transaction): boolean {
+  const steps = listSteps(transaction);
+  return !transaction.hasExpiringNonce && steps.length === 1 && steps[0]?.operation.op === "revoke";
+}
 
 /** Returns the receipt of the execution of the transaction with transactionId, or throws NotFoundError. */
 export function fetchReceipt(
@@ -164,7 +170,7 @@ export class Submission {
         ...(await session.readValue(deadline, queryNonceStatus(party.account, party.nonce))),
       })),
     );
-    const usedRead = reads.find(({ value }) => value.isUsed);
+    const usedRead = reads.find(({ value }) => (isRevocation(transaction) ? value.isPermanent : value.isUsed));
     const closedRead =
       usedRead ?? reads.find(({ value }) => transaction.hasExpiringNonce && transaction.expiryMs < value.horizonMs);
     if (closedRead) return this.searchReceipt(closedRead.party, usedRead !== undefined);

@@ -9,6 +9,8 @@ const BUCKET_COUNTS = [0n, 1n, 2n, 3n, 4n, 5n].map((level) => 16n ** level);
 
 export interface NonceStatus {
   isUsed: boolean;
+  /** Whether the nonce is used and can never be evicted. */
+  isPermanent: boolean;
   /** Exceeds the expiry of every transaction whose use of the nonce may have been evicted. */
   horizonMs: bigint;
 }
@@ -25,7 +27,7 @@ export function queryNonceStatus(account: Uint64, nonce: Uint64): Query<NonceSta
       reader.readVarint(); // The latest expiry.
       if (hasBit(reader.readBytes(WORD_BYTES)) && isMatch) isUsed = true;
     }
-    return { isUsed, horizonMs: horizonMs > status.horizonMs ? horizonMs : status.horizonMs };
+    return { ...status, isUsed, horizonMs: horizonMs > status.horizonMs ? horizonMs : status.horizonMs };
   };
   return {
     message: { target: { case: "nonce", value: { ...id, includeExpiring: true } } },
@@ -38,6 +40,7 @@ export function queryNonceStatus(account: Uint64, nonce: Uint64): Query<NonceSta
         .filter((bucket) => bucket.length > 0)
         .reduce((status, bucket) => Reader.decodeAll("nonce bucket", bucket, (reader) => readBucket(reader, status)), {
           isUsed: hasBit(permanent),
+          isPermanent: hasBit(permanent),
           horizonMs: 0n,
         }),
   };

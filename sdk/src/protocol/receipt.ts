@@ -35,6 +35,7 @@ export const OUTCOME_CODES = {
   35: "no_recovery",
   36: "too_few_keys",
   37: "primary_key_required",
+  38: "late_revocation",
   50: "not_creator",
   51: "drop_paused",
   52: "drop_ended",
