@@ -295,6 +295,46 @@ func TestResharingSurvivesFaultyDealersAndRestarts(t *testing.T) {
 	}
 }
 
+// Dealer 1 gives each holder a deal with the same commitments, in which only that holder's value is valid. All holders
+// then confirm the same change, although none has a valid copy of another's share.
+func TestConfirmationOfAnotherDealDoesNotCount(t *testing.T) {
+	const dealer = 1
+	f := newFixture(t, 1)
+	proposal := f.makeReplacement()
+	var records []*dkg.Record
+	for recipient := range f.machines {
+		holder := recipient % joinerIndex
+		victims := slices.Delete([]int{0, 1, 2, 3, 4, 5, 6}, holder, holder+1)
+		records = append(records, f.makeFaultyRecord(dealer, victims...))
+	}
+	isRelayDelayed := true
+	f.alterUpdate = func(sender, recipient int, message *update) bool {
+		isAttached := func(record *dkg.Record) bool {
+			return message.record != nil && slices.Equal(wire.Encode(record), wire.Encode(message.record))
+		}
+		if sender == dealer {
+			message.state = f.machines[recipient].getOwnState()
+			message.record, message.recordProposalID = records[recipient], proposal.ComputeID()
+		} else if isRelayDelayed && slices.ContainsFunc(records, isAttached) {
+			message.record = nil
+		}
+		return true
+	}
+	f.approveProposal(proposal, 0, 1, 2, 3, 4, 5, 6)
+	f.RunFor(time.Minute)
+	require.Equal(t, memberCount, f.getReport(2).Proposals[0].Deals.Count)
+	require.Empty(t, f.listVoters())
+
+	isRelayDelayed = false
+	next := f.makeNextCommittee(f.waitForQuorum(resharingTimeout))
+	f.enterReplacement(next)
+	for _, m := range f.machines[2:joinerIndex] {
+		f.restoreOldKeys(m)
+	}
+	f.RunFor(resharingTimeout)
+	require.Subset(t, f.listHolders(next), []int{2, 3, 4, 5, 6, joinerIndex})
+}
+
 func (m *machine) getOwnState() agentState {
 	if m.agent.board == nil {
 		return agentState{}

@@ -129,7 +129,10 @@ func (s *session) countDeals() Count {
 // A confirmation expires with the holder's state, so a joining node that does not run delays the change.
 func (s *session) countConfirmations() Count {
 	hasConfirmed := func(index int) bool {
-		return s.outcome != nil && s.holders[index].state.getResharing(s.proposalID).changeID == s.complete.changeID
+		// changeID covers only the commitments. Equal digests show that the holder has checked the ciphertexts that
+		// this node keeps as the copy of its share.
+		state := s.holders[index].state.getResharing(s.proposalID)
+		return s.outcome != nil && state.changeID == s.complete.changeID && slices.Equal(state.digests, s.digests)
 	}
 	confirmations, requiredCount := countParticipants(s.holders, hasConfirmed), len(s.holders)
 	b := s.board
