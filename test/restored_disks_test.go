@@ -94,7 +94,7 @@ func (n *network) recoverConsensusNodes(lost ...string) {
 
 // restoration is a loss that the consensus nodes which start first cannot reveal to each other.
 type restoration struct {
-	// lost holds the restored consensus nodes, and replicas the restored executors and gateways.
+	// lost holds the restored consensus nodes, and replicas the restored nodes of other roles.
 	lost, replicas []string
 	// lagging holds the intact nodes that are down from the backup on, and offline those that are down after the
 	// restore.
@@ -105,6 +105,12 @@ var restorations = map[string]restoration{
 	"two consensus nodes and two executors": {
 		lost: listNames("consensus", 2), replicas: append(listNames("executor", 2), "gateway-0"),
 		lagging: []string{"consensus-2"}, offline: []string{"consensus-3"},
+	},
+	// Only an intact executor can reveal this one.
+	"two consensus nodes, two executors and all collectors": {
+		lost:     listNames("consensus", 2),
+		replicas: slices.Concat(listNames("executor", 2), listNames("collector", 8), listNames("gateway", 1)),
+		lagging:  []string{"consensus-2"}, offline: []string{"consensus-3"},
 	},
 	"all but f consensus nodes and executors": {
 		lost: listNames("consensus", 3), replicas: append(listNames("executor", 3), "gateway-0"),
@@ -126,9 +132,11 @@ func (n *network) restoreAndRecover(r restoration) {
 	heightAfterBackup := float64(n.getStatus().OrderedHeight)
 	n.requireSealing()
 	n.requireSealing()
-	// Without an intact executor, only a collector's copy reveals the rollback, and that copy lags by seconds.
+	// The copy of an intact collector reveals the rollback only after some seconds.
 	for _, name := range n.listNodes("collector") {
-		n.waitForMetric("remint_chain_copy_sealed_height", heightAfterBackup, name)
+		if !slices.Contains(restored, name) {
+			n.waitForMetric("remint_chain_copy_sealed_height", heightAfterBackup, name)
+		}
 	}
 
 	n.killAllNodes()
