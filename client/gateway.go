@@ -30,6 +30,7 @@ type gateway struct {
 	current         atomic.Pointer[connection]
 	reconnectBudget *rate.Limiter
 	submissions     coalescer[*submission]
+	retries         coalescer[*submission]
 	reads           coalescer[*read]
 	// isEjected holds from a failure until readmit has seen the gateway catch up.
 	isEjected atomic.Bool
@@ -44,7 +45,8 @@ func newGateway(c *Client, index int, address string) (*gateway, error) {
 	g := &gateway{client: c, address: address, bit: 1 << index, reconnectBudget: rate.NewLimiter(reconnectsPerSecond, reconnectBurst)}
 	g.isPreferred = c.config.PreferredCount == 0 || index < c.config.PreferredCount
 	g.current.Store(newConnection(g))
-	g.submissions.send, g.reads.send = g.sendSubmissions, g.sendReads
+	g.submissions.send = func(submissions []*submission) { g.sendSubmissions(submissions, 0) }
+	g.retries.send, g.reads.send = g.sendRetries, g.sendReads
 	return g, nil
 }
 

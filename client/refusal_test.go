@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
@@ -61,7 +62,10 @@ func TestStreamErrorAfterAdmissionIsNoRefusal(t *testing.T) {
 	honest := ledger.NewHandler(ledgertest.Faults{})
 	var hasFailed atomic.Bool
 	server := ledgertest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == remintv1connect.LedgerServiceSubmitProcedure && !hasFailed.Swap(true) {
+		isSubmission := request.URL.Path == remintv1connect.LedgerServiceSubmitProcedure
+		hasRetryAge := request.Header.Get(remintv1.RetryAgeHeader) != ""
+		assert.Equal(t, isSubmission && hasFailed.Load(), hasRetryAge, "only the retry has RetryAgeHeader")
+		if isSubmission && !hasFailed.Swap(true) {
 			failing.ServeHTTP(writer, request)
 		} else {
 			honest.ServeHTTP(writer, request)

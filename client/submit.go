@@ -33,10 +33,11 @@ func (c *Client) Submit(ctx context.Context, transaction *Transaction) (*Receipt
 // SubmitAsync is Submit with a callback, which runs exactly once, on any goroutine, and must not
 // block. It first sends copyCount copies, through different gateways as far as possible.
 func (c *Client) SubmitAsync(ctx context.Context, transaction *Transaction, copyCount int, callback func(*Receipt, error)) {
+	now := time.Now()
 	s := &submission{
 		call:        call[*Receipt]{client: c, ctx: ctx, callback: callback},
-		transaction: transaction, startHeight: c.SealedHeight(), overloadDeadline: time.Now().Add(c.config.OverloadTimeout),
-		isResubmission: !transaction.isUnsent.Swap(false),
+		transaction: transaction, startHeight: c.SealedHeight(), overloadDeadline: now.Add(c.config.OverloadTimeout),
+		startTime: now, isResubmission: !transaction.isUnsent.Swap(false),
 	}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && deadline.Add(-minAttemptTime).Before(s.overloadDeadline) {
 		s.overloadDeadline = deadline.Add(-minAttemptTime)
@@ -51,6 +52,7 @@ type submission struct {
 	transaction *Transaction
 	// startHeight is the client's sealed height at the call.
 	startHeight uint64
+	startTime   time.Time
 	// overloadDeadline is the time until which RefusalOverloaded is retried.
 	overloadDeadline time.Time
 	// isResubmission is set if the transaction, or another with its nonce, may have been ordered before the call.
@@ -81,8 +83,13 @@ type submission struct {
 
 // sendCopy requires mutex.
 func (s *submission) sendCopy(g *gateway) {
-	if !s.isRefused {
-		s.openCopyCount++
+	if s.isRefused {
+		return
+	}
+	s.openCopyCount++
+	if s.isInDoubt {
+		g.retries.add(s)
+	} else {
 		g.submissions.add(s)
 	}
 }

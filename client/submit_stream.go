@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"strconv"
 	"time"
 
 	"connectrpc.com/connect"
@@ -27,7 +28,15 @@ type submitStream struct {
 	hasResponse bool
 }
 
-func (g *gateway) sendSubmissions(submissions []*submission) {
+// sendRetries sends submissions that are in doubt. No refusal ends them, so an overloaded gateway must admit them
+// before the client's new ones, which it could otherwise prefer forever.
+func (g *gateway) sendRetries(submissions []*submission) {
+	slices.SortFunc(submissions, func(a, b *submission) int { return a.startTime.Compare(b.startTime) })
+	g.sendSubmissions(submissions, time.Since(submissions[0].startTime))
+}
+
+// sendSubmissions sends remintv1.RetryAgeHeader if retryAge is positive.
+func (g *gateway) sendSubmissions(submissions []*submission, retryAge time.Duration) {
 	submissions = slices.DeleteFunc(submissions, func(s *submission) bool { return s.isDone.Load() })
 	if len(submissions) == 0 {
 		return
@@ -39,7 +48,7 @@ func (g *gateway) sendSubmissions(submissions []*submission) {
 	stream := submitStream{
 		streamMonitor: newStreamMonitor(connection, watchdog), hedger: newHedger(g), pending: submissions,
 	}
-	err := watchdog.stop(stream.run())
+	err := watchdog.stop(stream.run(retryAge))
 	if err == nil {
 		return
 	}
@@ -63,14 +72,17 @@ func (g *gateway) sendSubmissions(submissions []*submission) {
 }
 
 // run returns nil once no submission of the stream needs an answer.
-func (s *submitStream) run() error {
-	request := &remintv1.SubmitRequest{Transactions: make([][]byte, len(s.pending))}
+func (s *submitStream) run(retryAge time.Duration) error {
+	request := connect.NewRequest(&remintv1.SubmitRequest{Transactions: make([][]byte, len(s.pending))})
 	for index, submission := range s.pending {
-		request.Transactions[index] = submission.transaction.raw
+		request.Msg.Transactions[index] = submission.transaction.raw
+	}
+	if retryAge > 0 {
+		request.Header().Set(remintv1.RetryAgeHeader, strconv.FormatInt(retryAge.Milliseconds(), 10))
 	}
 	recordLatency := s.connection.startLatencySample(s.watchdog)
 	defer recordLatency(false)
-	responses, err := s.connection.service.Submit(s.watchdog.ctx, connect.NewRequest(request))
+	responses, err := s.connection.service.Submit(s.watchdog.ctx, request)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,10 @@ import (
 
 const progressHeader = "Remint-Progress"
 
+// RetryAgeHeader marks a Submit request whose transactions may have been ordered without an answer. Its value is the
+// number of milliseconds since the client first sent the oldest of them.
+const RetryAgeHeader = "Remint-Retry-Age"
+
 // WriteHeader stores x in the Remint-Progress field of header.
 func (x *Progress) WriteHeader(header http.Header) {
 	header.Set(progressHeader, fmt.Sprintf("%d %d", x.GetHeight(), x.GetTimeMs()))

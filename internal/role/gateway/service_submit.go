@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"strconv"
 	"sync"
 	"time"
 
@@ -46,6 +48,10 @@ func (q *updateQueue) takeUpdates() (updates []Update) {
 
 func (s *service) Submit(ctx context.Context, request *connect.Request[remintv1.SubmitRequest], stream *connect.ServerStream[remintv1.SubmitResponse]) error {
 	client, count := identifyClient(request.Peer().Addr), len(request.Msg.Transactions)
+	retryAge, err := parseRetryAge(request.Header().Get(remintv1.RetryAgeHeader))
+	if err != nil {
+		return err
+	}
 	release, err := s.acquireItems(client, "transactions", count)
 	if err != nil {
 		return err
@@ -77,11 +83,21 @@ func (s *service) Submit(ctx context.Context, request *connect.Request[remintv1.
 	}
 	// Posted callbacks run in order, so cancel is set before it is called.
 	var cancel func()
-	s.gateway.env.Post(func() { cancel = s.gateway.Submit(client, transactions, deliver) })
+	s.gateway.env.Post(func() { cancel = s.gateway.submitWithAge(client, transactions, retryAge, deliver) })
 	if err = s.streamUpdates(ctx, stream, queue, count); err != nil {
 		s.gateway.env.Post(func() { cancel() })
 	}
 	return err
+}
+
+// parseRetryAge returns 0 if text, the value of remintv1.RetryAgeHeader, is empty.
+func parseRetryAge(text string) (time.Duration, error) {
+	ageMs, err := strconv.ParseUint(cmp.Or(text, "0"), 10, 40)
+	if err != nil {
+		return 0, newError(connect.CodeInvalidArgument,
+			"the header %s is %.32q, expected a number of milliseconds below 2^40", remintv1.RetryAgeHeader, text)
+	}
+	return time.Duration(ageMs) * time.Millisecond, nil
 }
 
 // streamUpdates sends count updates as they arrive, and the gateway's progress at once and in between.

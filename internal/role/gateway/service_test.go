@@ -181,6 +181,12 @@ func TestServiceRejectsInvalidRequests(t *testing.T) {
 	getChunk := func(height uint64, chunkIndex uint32) error {
 		return getError(api.GetChunkData(ctx, connect.NewRequest(&remintv1.GetChunkDataRequest{Height: height, ChunkIndex: chunkIndex})))
 	}
+	submitWithAge := func(retryAge string) error {
+		request := connect.NewRequest(&remintv1.SubmitRequest{Transactions: [][]byte{{1}}})
+		request.Header().Set(remintv1.RetryAgeHeader, retryAge)
+		return getError(collectStream(api.Submit(ctx, request)))
+	}
+	require.NoError(t, submitWithAge("1500"))
 	const unsealedHeight = 1 << 40
 	for _, test := range []struct {
 		name     string
@@ -189,6 +195,8 @@ func TestServiceRejectsInvalidRequests(t *testing.T) {
 	}{
 		{"too many transactions", submit(make([][]byte, 1025)), connect.CodeInvalidArgument},
 		{"too many bytes", submit([][]byte{make([]byte, 2<<20)}), connect.CodeResourceExhausted},
+		{"retry age with a unit", submitWithAge("2s"), connect.CodeInvalidArgument},
+		{"retry age of 2^40", submitWithAge("1099511627776"), connect.CodeInvalidArgument},
 		{"query without a target", read(&remintv1.ReadRequest{Queries: []*remintv1.Query{{}}}), connect.CodeInvalidArgument},
 		{"read above the seal", read(&remintv1.ReadRequest{Height: new(uint64(unsealedHeight))}), connect.CodeOutOfRange},
 		{"short transaction ID", getReceipt(31), connect.CodeInvalidArgument},

@@ -96,6 +96,13 @@ func (p *pendingTransaction) getCost() int { return p.waiters[0].operationCount 
 // receives exactly one Update per transaction, on the loop and possibly before Submit returns. It
 // must not block or call Submit. cancel stops the deliveries and retries, and is called on the loop.
 func (g *Gateway) Submit(client string, transactions []protocol.RawTransaction, deliver func([]Update)) (cancel func()) {
+	return g.submitWithAge(client, transactions, 0, deliver)
+}
+
+// submitWithAge is Submit with an admission.Request.RetryAge.
+func (g *Gateway) submitWithAge(
+	client string, transactions []protocol.RawTransaction, retryAge time.Duration, deliver func([]Update),
+) (cancel func()) {
 	s := &submission{client: client, arrivedAt: g.env.Now(), deliver: deliver, limits: g.getClientLimits(client)}
 	g.metrics.submitted.Add(float64(len(transactions)))
 	switch {
@@ -105,7 +112,7 @@ func (g *Gateway) Submit(client string, transactions []protocol.RawTransaction, 
 		g.refuseRange(s, 0, len(transactions), RefusalUnavailable, 0)
 	default:
 		g.limiter.Submit(s.arrivedAt, admission.Request{
-			Client: client, Count: len(transactions),
+			Client: client, Count: len(transactions), RetryAge: retryAge,
 			GetWeight: func(index int) int { return transactions[index].CountOperations() },
 			Admit: func(start, end int) {
 				g.screenQueue.addPart(admittedPart{

@@ -309,7 +309,7 @@ func TestLimitStaysValidUnderRandomCalls(t *testing.T) {
 			now = now.Add([]time.Duration{0, ms, 100 * ms, 3 * time.Second, -time.Second}[random.IntN(5)])
 			client := strconv.Itoa(random.IntN(3))
 			limiter.Submit(now, Request{
-				Client: client, Count: random.IntN(30),
+				Client: client, Count: random.IntN(30), RetryAge: time.Duration(random.IntN(3)) * time.Second,
 				Admit: func(start, end int) {
 					openClients = append(openClients, slices.Repeat([]string{client}, end-start)...)
 				},
@@ -337,4 +337,28 @@ func TestWindowCountsWeights(t *testing.T) {
 	})
 	require.Equal(t, 10, admittedCount)
 	require.Equal(t, 160, limiter.CountInFlight())
+}
+
+// New requests alone exceed the capacity, so the newest-first order would never reach the retries.
+func TestRetriesPrecedeNewRequestsOfTheirClientOnly(t *testing.T) {
+	const capacity, retrySize = 1000, 20
+	m := newModel(1, capacity, localDelay)
+	require.Positive(t, m.runLoad(25*time.Second, 4*capacity, 4*capacity).refusedCount)
+	limiter := m.limiters[0]
+	var admittedAges []time.Duration
+	for _, age := range []time.Duration{time.Minute, time.Hour, time.Second} {
+		limiter.Submit(m.now, Request{
+			Client: "0", Count: retrySize, RetryAge: age,
+			Admit: func(start, end int) {
+				admittedAges = append(admittedAges, slices.Repeat([]time.Duration{age}, end-start)...)
+				m.open.entries = append(m.open.entries, entry{limiter, "0", end - start, m.now})
+				m.open.count += end - start
+			},
+			Refuse: func(int, int, time.Duration) {},
+		})
+	}
+	sealedCounts := m.runLoad(2*time.Second, 4*capacity, 4*capacity).clientSealedCounts
+	require.Len(t, admittedAges, 3*retrySize)
+	require.Equal(t, []time.Duration{time.Hour, time.Minute, time.Second}, slices.Compact(admittedAges))
+	require.InDelta(t, sealedCounts["0"], sealedCounts["1"], 2)
 }

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"container/list"
+	"slices"
 	"time"
 )
 
@@ -10,6 +11,9 @@ import (
 type Request struct {
 	Client string
 	Count  int
+	// RetryAge, if positive, is the time since the client first sent transactions that it can no longer report as
+	// refused. They precede its other requests, the oldest first.
+	RetryAge time.Duration
 	// GetWeight, if not nil, returns the number of transactions as which the one with index counts once it is admitted.
 	GetWeight func(index int) int
 	// Admit lets the transactions from start to end proceed. Each unit of their weight needs one Limiter.Complete or
@@ -33,11 +37,39 @@ type queuedRequest struct {
 	decidedCount, takenCount int
 }
 
+func (r *queuedRequest) isTaken() bool { return r.takenCount == r.Count }
+
+func compareFirstSendTimes(a, b *queuedRequest) int {
+	return a.arrivedAt.Add(-a.RetryAge).Compare(b.arrivedAt.Add(-b.RetryAge))
+}
+
+// trimTaken removes the taken requests from both ends of requests.
+func trimTaken(requests []*queuedRequest) []*queuedRequest {
+	for len(requests) > 0 && requests[0].isTaken() {
+		requests[0], requests = nil, requests[1:]
+	}
+	for last := len(requests) - 1; last >= 0 && requests[last].isTaken(); last-- {
+		requests[last], requests = nil, requests[:last]
+	}
+	return requests
+}
+
 // clientQueue holds the requests of one client, oldest first, of which count transactions are queued.
 type clientQueue struct {
-	client   string
-	requests []*queuedRequest
-	count    int
+	client string
+	// retries holds those of requests that have a RetryAge. Neither slice has a taken request at an end.
+	requests, retries []*queuedRequest
+	count             int
+}
+
+func (c *clientQueue) selectRequest(isNewestFirst bool) *queuedRequest {
+	switch {
+	case len(c.retries) > 0:
+		return c.retries[0]
+	case isNewestFirst:
+		return c.requests[len(c.requests)-1]
+	}
+	return c.requests[0]
 }
 
 // fairQueue serves its clients in round-robin order, one transaction at a time.
@@ -81,6 +113,10 @@ func (q *fairQueue) push(request *queuedRequest, isNewestFirst bool) {
 	}
 	own := element.Value.(*clientQueue)
 	own.requests = append(own.requests, request)
+	if request.RetryAge > 0 {
+		index, _ := slices.BinarySearchFunc(own.retries, request, compareFirstSendTimes)
+		own.retries = slices.Insert(own.retries, index, request)
+	}
 	own.count += request.Count - request.takenCount
 	q.count += request.Count - request.takenCount
 }
@@ -99,18 +135,14 @@ func (q *fairQueue) take(
 			continue
 		}
 		skippedCount = 0
-		index := 0
-		if isNewestFirst {
-			index = len(own.requests) - 1
-		}
-		request := own.requests[index]
+		request := own.selectRequest(isNewestFirst)
 		if request.takenCount == request.decidedCount {
 			requests = append(requests, request)
 		}
 		weight := request.getWeight(request.takenCount)
 		inFlight[own.client] += weight
 		totalWeight += weight
-		q.remove(element, index, 1)
+		q.remove(element, request, 1)
 	}
 	return requests, totalWeight
 }
@@ -123,17 +155,17 @@ func (q *fairQueue) trim(deadline time.Time, maxCount int) (requests []*queuedRe
 		previous, own := element.Prev(), element.Value.(*clientQueue)
 		for own.count > 0 && (own.requests[0].arrivedAt.Before(deadline) || q.count > maxCount && own.count > share) {
 			requests = append(requests, own.requests[0])
-			q.remove(element, 0, own.requests[0].Count)
+			q.remove(element, own.requests[0], own.requests[0].Count)
 		}
+		own.retries = slices.DeleteFunc(own.retries, (*queuedRequest).isTaken)
 		element = previous
 	}
 	return requests
 }
 
-// remove takes at most maxCount transactions from the first or last request of a client.
-func (q *fairQueue) remove(element *list.Element, index, maxCount int) {
+// remove takes at most maxCount transactions from request, which belongs to the client of element.
+func (q *fairQueue) remove(element *list.Element, request *queuedRequest, maxCount int) {
 	own := element.Value.(*clientQueue)
-	request := own.requests[index]
 	count := min(maxCount, request.Count-request.takenCount)
 	request.takenCount += count
 	own.count -= count
@@ -142,11 +174,8 @@ func (q *fairQueue) remove(element *list.Element, index, maxCount int) {
 	case own.count == 0:
 		q.rotation.Remove(element)
 		delete(q.clients, own.client)
-	case request.takenCount < request.Count:
-	case index == 0:
-		own.requests[0], own.requests = nil, own.requests[1:]
-	default:
-		own.requests[index], own.requests = nil, own.requests[:index]
+	case request.isTaken():
+		own.requests, own.retries = trimTaken(own.requests), trimTaken(own.retries)
 	}
 }
 
