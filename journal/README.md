@@ -11,6 +11,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [overload](overload.md) | Hedge on evidence, and infer overload from growing waits | Detection: [backpressure](backpressure.md); hedges: [client-freshness](client-freshness.md) |
 | [backpressure](backpressure.md) | Admit by reported queue times and the gateway's own seal rate | Stalls and slots: [overload-or-stall](overload-or-stall.md) |
 | [overload-or-stall](overload-or-stall.md) | Recognize a stall by the deficit of the network's seals | [admission](admission.md) |
+| [starved-retries](starved-retries.md) | Admit a client's unanswered retries before its new transactions | |
 | [admission](admission.md) | Admit by one limit from the gateway's own waits, and one fair queue | |
 | [late-refusal](late-refusal.md) | Hold a deficit of 2 to 3 s before refusing, and probe the latency in overload | |
 | [service-rate](service-rate.md) | Refuse the share by which arrivals exceed the executors' service rate | |

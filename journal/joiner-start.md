@@ -39,3 +39,12 @@ missing in its epoch has crashed or is faulty, and counts against f like any oth
 The two simulator tests keep the premises of the argument. They do not involve the command, so only the first row detects a return of the defect.
 
 Joiners of the other roles still count against f. So does a consensus joiner whose binary lacks a version that the same change activates, because joiners do not report theirs.
+
+## A second reading
+
+A reader who had not written 09bcae1 found no defect in it. A confirmation arrives on the joiner's authenticated connection, so f faulty members
+can neither forge it nor supply a quorum of votes.
+
+The replaced assertion required a halt, and that `status` names two missing nodes. The new one requires sealing at the same point and no vote,
+which is stricter. `TestOutageNamesItsStageAndOperators` still checks the names. That a joiner votes at once if it starts after its epoch has begun
+is now checked only in the simulator, by `system.TestLateJoinerDoesNotCountAgainstF`.

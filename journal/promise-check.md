@@ -317,10 +317,24 @@ a19b5b4 only reformats the code of 6668e00. The first run's totals omit the two 
 |---|---|---|
 | `ReplacementsAndStagedBinary` | After a power loss, 27 nodes got I/O errors from the volume. By inference, another scenario's mount namespace had kept the stopped file system, and `mount` reused it. | The driver waits until the loop device is detached. |
 | `CrashingBinary` | The node crashed 92 ms after the repair was staged. The driver waited for its metrics instead of restarting it. | The driver polls without waiting. |
-| `Storefront` | 120 of 12,654 transactions had no answer within 90 s, and 72 of them executed. With a fault every 4 s, about 35 of 60 tx/s sealed for 110 s. The audit, the history check and the check of funds passed. | **Open.** Nothing was changed, so the second run's pass is no evidence of a fix. |
+| `Storefront` | 120 of 12,654 transactions had no answer within 90 s, and 72 of them executed. With a fault every 4 s, about 35 of 60 tx/s sealed for 110 s. The audit, the history check and the check of funds passed. | Nothing was changed for the second run. It was [fixed later](starved-retries.md). |
 
 `Storefront` has thus had timeouts in 2 of 5 runs, both on an overloaded machine. The likely cause was only read from the code: an overloaded gateway
 serves the newest first, and a client retries a transaction that may be ordered without ever reporting a refusal. So some old ones starve
 while the overload lasts. The guarantees allow a timeout, but the check does not.
 
 Not covered: more than 4 consensus nodes on real processes, S3, random packet loss, and a block of the maximum size between processes.
+
+## A second reading of the driver's changes
+
+The reader had written none of them.
+
+| Change | Verdict |
+|---|---|
+| 2efa286, the wait for the loop device | As strict. It follows the loss of the unsynced writes, and removes no check. |
+| 2efa286, `isInEpoch` | As strict. It requires the epoch of each node instead of their sum. |
+| d503d5f, the liars' deleted `signatures` | As strict. Only faulty nodes lose a store, and both must still lie and be convicted. |
+| ce3d4e7, the wait in `restoreAndRecover` | **Weaker.** It excludes the schedule that sealed a height twice, so that limit has no fix. It needs more than f restored consensus nodes, and more than f restored executors. |
+
+That wait also applied where an intact executor answers, so the collectors could hide a defect in the poll of the executors. A third
+restoration now restores every collector as well, and waits for none. It passes.

@@ -30,3 +30,16 @@ members count although they may be wrong, but the others' arrive within the same
 With all four consensus machines replaced from current backups, no node started its role. Each had only the genesis, for which its share was
 wrong, and asked only the other consensus nodes for the next epoch. A node without a role now also asks the executors.
 `epoch.TestNodeWithoutARoleLearnsTheEpochFromAnExecutor` keeps that.
+
+## A second reading
+
+A reader who had not written 218929a confirmed its argument: a sender can fill only its own missing entry, a holder compares each copy with its
+public share, and a transition from an executor is verified like any other. The tests that it rewrote keep their checks.
+
+It found an older gap in the table that a resharing saves. A confirmation named the change, which covers the commitments but not the
+ciphertexts. One faulty dealer could give each holder a deal in which only that holder's value is valid. If the relayed deals arrived after the
+confirmations, the change got its votes, and every node was ready without one valid copy of another's share.
+
+A confirmation now counts only with equal digests of all deals, which the messages already had. Correct nodes converge on those, and a dealer changes its
+digest at most twice. `membership.TestConfirmationOfAnotherDealDoesNotCount` failed before. From reading, a node that restarts between its
+confirmation and the new epoch can still save such a deal, which spoils only its own table.
