@@ -80,15 +80,16 @@ run_restart() {
   while read -r name monitor_url _; do
     pid=$(<"$network/$name.pid")
     kill -KILL "$pid"
-    # A process holds its ports and locks until each of its threads is a zombie or gone.
-    while grep -qs '^State:\s[^Z]' "/proc/$pid"/task/*/status; do sleep 0.02; done
+    # A process holds its ports and locks until it is gone, or is a zombie with one thread.
+    while grep -qsE '^(State:\s[^Z]|Threads:\s([2-9]|1[0-9]))' "/proc/$pid/status"; do sleep 0.02; done
     start_ms=$(get_time_ms)
     "$remint" node --dir "$network/nodes/$name" "${node_flags[@]}" >>"$network/nodes/$name/node.log" 2>&1 </dev/null &
     echo $! | tee "$network/$name.pid" >>"$directory/pids"
     wait_for_url "$monitor_url/startupz"
     restored_ms=$(get_time_ms)
-    wait_for_url "$monitor_url/readyz"
-    echo "$1 $name: started in $((restored_ms - start_ms)) ms, and ready $(($(get_time_ms) - restored_ms)) ms later"
+    echo "$1 $name: started in $((restored_ms - start_ms)) ms"
+    wait_for_url "$monitor_url/servingz"
+    echo "$1 $name: serving $(($(get_time_ms) - restored_ms)) ms later"
   done < <(list_state_nodes "$1")
 }
 
