@@ -80,6 +80,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [state](state.md) | Prove and update in shards that each run all steps | A trie in memory: [state-on-disk](state-on-disk.md) |
 | [state-on-disk](state-on-disk.md) | Store the trie as pages with appended changes | |
 | [aged-ledger](aged-ledger.md) | Lower the cost of cache misses at a billion entries | |
+| [aged-hosts](aged-hosts.md) | Measure a billion entries on separate machines, and bound the replay across restarts | |
 | [replica](replica.md) | Push sealed blocks from one executor, and undo unsealed writes from their effects | No snapshots: [snapshot](snapshot.md); checkpoints: [state-on-disk](state-on-disk.md) |
 | [snapshot](snapshot.md) | Prove pages against an unsealed root, and replay over them | Backfill: [backfill](backfill.md) |
 | [backfill](backfill.md) | Fetch whole blocks from any node, and be ready only with the history | |

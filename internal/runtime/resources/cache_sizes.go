@@ -5,7 +5,7 @@ const (
 	MinStateCacheBytes = 16 << 20
 	// MaxStateCacheBytes is the most that the 32-bit node IDs of the trie address.
 	MaxStateCacheBytes = 16 << 30
-	// With maxDefaultCacheBytes, an executor or a gateway stays within 6 GiB.
+	// With maxDefaultCacheBytes, an executor or a gateway needs about 6 GiB (journal/aged-hosts.md).
 	minDefaultCacheBytes, maxDefaultCacheBytes = 128 << 20, 3 << 30
 	// reservedBytes is for the stores and queues of a node. The cache gets half of the rest, and garbage the other.
 	reservedBytes = 1536 << 20
