@@ -71,7 +71,7 @@ func startCheckpointer(l *ledger, config *StateConfig) *checkpointer {
 func (c *checkpointer) drawDueBytes() {
 	factor, statistics := 1+c.env.Random().Float64()/2, c.state.database.GetStatistics()
 	c.dueBytes = int(factor * float64(c.minBytes))
-	c.dueMissedBytes = int64(factor*float64(min(statistics.CacheLimitBytes/missDivisor, maxMissedBytes)))
+	c.dueMissedBytes = int64(factor * float64(min(statistics.CacheLimitBytes/missDivisor, maxMissedBytes)))
 }
 
 func (c *checkpointer) startEviction() {
