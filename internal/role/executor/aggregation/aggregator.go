@@ -95,13 +95,13 @@ func Start(env node.Env, config Config) *Aggregator {
 	}
 	a.clock = startTickClock(env, a.interval/ticksPerInterval, a.handleTick)
 	a.roster = newRoster(config.Committee, a.clock.getTime())
-	a.assessment = a.roster.assess(a.clock.getTime(), nil)
+	a.assessVerifiers(a.clock.getTime(), nil, nil)
 	node.Handle(env, a.handleReport, peer.Verifier)
 	return a
 }
 
 // HasIdleCores reports whether the verifiers have capacity for checks that a seal may not need.
-func (a *Aggregator) HasIdleCores() bool { return a.assessment.hasIdleCores() }
+func (a *Aggregator) HasIdleCores() bool { return a.excuse.hasIdleCores }
 
 // ListStopped returns the verifiers that have been silent for long enough to have restarted.
 func (a *Aggregator) ListStopped() (stopped bitmap.Bitmap) {
@@ -315,7 +315,7 @@ func (a *Aggregator) handleTick() {
 		a.hedge(target, false)
 	}
 	a.repeatIfStalled(now, sealedHeight)
-	a.metrics.recordAssessment(a.assessment, flagged)
+	a.metrics.recordAssessment(a.excuse.hasIdleCores, flagged)
 }
 
 // reviewDeadlines ejects the verifiers that have missed a check, and returns the late checks.

@@ -17,6 +17,8 @@ const (
 
 // excuse limits what lateness costs a verifier, because each replacement adds to the load of all the others.
 type excuse struct {
+	// hasIdleCores means that the others can take the load of all late and relieved verifiers, so none is excused.
+	hasIdleCores bool
 	// verifiers are neither replaced nor ejected for being late.
 	verifiers bitmap.Bitmap
 	// maxDelay bounds the time by which that delays a miss.
@@ -35,7 +37,8 @@ func (r *roster) makeExcuse(a assessment, lags []lag) excuse {
 		}
 	}
 	e := excuse{maxDelay: shortExcuseIntervals * r.interval, maxReliefCount: len(r.records)}
-	if lagCount <= a.demotableCount {
+	e.hasIdleCores = lagCount+a.relieved.Count() <= a.demotableCount
+	if e.hasIdleCores {
 		return e
 	}
 	e.verifiers, e.maxReliefCount = a.progressing, len(r.records)/backlogDivisor

@@ -26,10 +26,10 @@ func newMetrics(env node.Env) *metrics {
 	}
 }
 
-func (m *metrics) recordAssessment(a assessment, flagged bitmap.Bitmap) {
+func (m *metrics) recordAssessment(hasIdleCores bool, flagged bitmap.Bitmap) {
 	const spareCount = 2
 	m.flagged.Set(float64(flagged.Count()))
-	if a.hasIdleCores() {
+	if hasIdleCores {
 		m.spares.Set(spareCount)
 	} else {
 		m.spares.Set(0)

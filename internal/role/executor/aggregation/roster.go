@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// Cores are idle while the median verifier is less busy than this. Spare verifiers add about a third.
-	maxIdleBusyPercent = 60
+	// Cores are idle while the verifiers are less busy than this on average. Spare verifiers add about a third.
+	maxIdleBusyPercent = 50
 	// A verifier is slow if its latest check took slowFactor times as long as those of two thirds of the verifiers.
 	// The median would make the slower of two kinds of machines slow in every overload.
 	slowFactor = 3
@@ -92,8 +92,6 @@ type assessment struct {
 	demotableCount int
 }
 
-func (a assessment) hasIdleCores() bool { return a.demotableCount >= 0 }
-
 // assess finds nobody silent while most verifiers are, because the cause is then probably this executor.
 func (r *roster) assess(now time.Time, demoted bitmap.Bitmap) (a assessment) {
 	var busyPercents, checksMs []int
@@ -114,8 +112,8 @@ func (r *roster) assess(now time.Time, demoted bitmap.Bitmap) (a assessment) {
 		a.silent = nil
 	}
 	a.failed = a.failed.Union(a.silent)
-	medianPercent := findQuantile(busyPercents, 0.5)
-	a.demotableCount = countAffordable(len(r.records), demoted.Count(), medianPercent) - a.failed.Count()
+	meanPercent := computeTrimmedMean(busyPercents)
+	a.demotableCount = countAffordable(len(r.records), demoted.Count(), meanPercent) - a.failed.Count()
 	maxCheckMs := slowFactor * findQuantile(checksMs, 2.0/3)
 	for verifier, record := range r.records {
 		if int(record.checkMs) > maxCheckMs {
@@ -136,7 +134,18 @@ func findQuantile(values []int, fraction float64) int {
 	return values[int(fraction*float64(len(values)-1))]
 }
 
-// countAffordable returns the number of demoted verifiers with which the median one would just have idle cores,
+// computeTrimmedMean sorts values, and returns the mean of their middle third, or 0. A faulty third cannot decide it.
+// Unlike the median, it does not jump to the faster of two kinds of machines once some slow ones are demoted.
+func computeTrimmedMean(values []int) int {
+	slices.Sort(values)
+	middle, sum := values[len(values)/3:len(values)-len(values)/3], 0
+	for _, value := range middle {
+		sum += value
+	}
+	return sum / max(len(middle), 1)
+}
+
+// countAffordable returns the number of demoted verifiers with which the average one would just have idle cores,
 // if it has busyPercent while demotedCount are demoted. Its load grows with the inverse square of the active
 // verifiers, because fewer of them share larger samples.
 func countAffordable(verifierCount, demotedCount, busyPercent int) int {

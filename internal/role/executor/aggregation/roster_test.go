@@ -58,15 +58,32 @@ func TestFaultyThirdCannotDecideWhetherCoresAreIdle(t *testing.T) {
 			r := newTestRoster(t)
 			r.reportFrom(startTime, 0, protocol.VerifierReport{BusyPercent: claimedPercent})
 			r.reportFrom(startTime, verifierCount/3, protocol.VerifierReport{BusyPercent: busyPercent})
-			require.Equal(t, isIdle, r.assess(startTime, nil).hasIdleCores())
+			require.Equal(t, isIdle, r.makeExcuse(r.assess(startTime, nil), nil).hasIdleCores)
 		}
 	}
+}
+
+func TestIdleMajorityDoesNotHideSaturatedMachines(t *testing.T) {
+	r := newTestRoster(t)
+	r.reportFrom(startTime, 0, protocol.VerifierReport{BusyPercent: 100})
+	r.reportFrom(startTime, verifierCount*45/100, protocol.VerifierReport{BusyPercent: 30})
+	require.False(t, r.makeExcuse(r.assess(startTime, nil), nil).hasIdleCores)
+}
+
+func TestRelievedVerifiersCountAgainstTheIdleCores(t *testing.T) {
+	r := newTestRoster(t)
+	r.reportFrom(startTime, 0, protocol.VerifierReport{BusyPercent: 40})
+	for verifier := range r.assess(startTime, nil).demotableCount + 1 {
+		require.True(t, r.makeExcuse(r.assess(startTime, nil), nil).hasIdleCores)
+		r.records[verifier].reliefEnd = afterMs(100)
+	}
+	require.False(t, r.makeExcuse(r.assess(startTime, nil), nil).hasIdleCores)
 }
 
 func TestSilentQuarterEndsIdleCoresBeforeItsLoadArrives(t *testing.T) {
 	r := newTestRoster(t)
 	r.reportFrom(afterMs(300), verifierCount/4, protocol.VerifierReport{BusyPercent: 40})
-	require.False(t, r.assess(afterMs(400), nil).hasIdleCores())
+	require.False(t, r.makeExcuse(r.assess(afterMs(400), nil), nil).hasIdleCores)
 }
 
 func TestProgressingVerifiersAreExcusedOnlyWithoutIdleCores(t *testing.T) {
@@ -84,7 +101,7 @@ func TestProgressingVerifiersAreExcusedOnlyWithoutIdleCores(t *testing.T) {
 
 func TestBacklogOfOneVerifierCanExhaustTheIdleCores(t *testing.T) {
 	r, now := newTestRoster(t), afterMs(1000)
-	r.reportFrom(now, 0, protocol.VerifierReport{BusyPercent: 50})
+	r.reportFrom(now, 0, protocol.VerifierReport{BusyPercent: 40})
 	r.records[0].approvedAt = now
 	a := r.assess(now, nil)
 	for lagCount, expected := range map[int]bitmap.Bitmap{a.demotableCount: nil, a.demotableCount + 1: bitmap.New(0)} {
