@@ -10,8 +10,8 @@ const (
 	// Without idle cores, a backlog relieves at most 1/backlogDivisor of the verifiers, and ejects about as many.
 	// Each such share adds 4% to the load of the others.
 	backlogDivisor = 48
-	// An excuse lasts shortExcuseIntervals report intervals until that share is ejected. It then lasts
-	// longExcuseIntervals, which exceeds the backlog that gateways admit.
+	// An excuse lasts shortExcuseIntervals report intervals until that share is ejected and the others can take no
+	// more. It then lasts longExcuseIntervals, which exceeds the backlog that gateways admit.
 	shortExcuseIntervals, longExcuseIntervals = 4, 20
 )
 
@@ -42,7 +42,7 @@ func (r *roster) makeExcuse(a assessment, lags []lag) excuse {
 		return e
 	}
 	e.verifiers, e.maxReliefCount = a.progressing, len(r.records)/backlogDivisor
-	if a.failed.Without(a.silent).Count() > e.maxReliefCount {
+	if a.demotableCount < 0 && a.failed.Without(a.silent).Count() > e.maxReliefCount {
 		e.maxDelay = longExcuseIntervals * r.interval
 	}
 	return e

@@ -1,6 +1,7 @@
 package aggregation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -116,6 +117,18 @@ func TestExcuseIsLongOnceAFewLiveVerifiersAreEjected(t *testing.T) {
 		r.eject(now, 10+offset)
 		require.Equal(t, intervals*r.interval, r.makeExcuse(r.assess(now, nil), nil).maxDelay)
 	}
+}
+
+func TestExcuseStaysShortWhileTheOthersCanTakeMore(t *testing.T) {
+	r := newTestRoster(t)
+	r.reportFrom(startTime, 0, protocol.VerifierReport{BusyPercent: 20})
+	for verifier := range 10 {
+		r.eject(startTime, verifier)
+	}
+	lags := slices.Repeat([]lag{{verifier: 10}}, verifierCount)
+	e := r.makeExcuse(r.assess(startTime, nil), lags)
+	require.False(t, e.hasIdleCores)
+	require.Equal(t, shortExcuseIntervals*r.interval, e.maxDelay)
 }
 
 func TestSlowerOfTwoKindsOfMachinesIsNotSlow(t *testing.T) {
