@@ -54,6 +54,8 @@ type aggregation struct {
 	tally     *tally
 	deadlines *deadlines
 	drawnAt   time.Time
+	// ejected holds the verifiers that were ejected at the draw. No excuse covers their checks of this result.
+	ejected bitmap.Bitmap
 	// sums is nil until the approvals are verified.
 	sums        *protocol.ApprovalSums
 	isCombining bool
@@ -126,6 +128,7 @@ func (a *Aggregator) ChooseSuppliers(ready bitmap.Bitmap) []protocol.ExecutorRou
 // AddResult starts to collect the approvals of drawn, which has chunks.
 func (a *Aggregator) AddResult(drawn *DrawnResult) {
 	added := &aggregation{DrawnResult: drawn, drawnAt: a.clock.getTime()}
+	added.ejected = a.assessment.failed.Without(a.assessment.silent)
 	early := a.early.takeMatching(drawn.getHeight(), drawn.ID)
 	early = slices.DeleteFunc(early, func(received receivedApproval) bool { return !a.checkTag(added, received) })
 	if len(early) > 0 {
@@ -363,7 +366,7 @@ func (a *Aggregator) hedge(target *aggregation, isLastResort bool) {
 	if !target.needsApprovals() {
 		return
 	}
-	now, added := a.clock.getTime(), target.tally.hedge(a.replaced, isLastResort)
+	now, added := a.clock.getTime(), target.tally.hedge(a.replaced.Union(target.ejected), isLastResort)
 	recipients := make([][]peer.ID, len(target.Tickets))
 	for _, c := range added {
 		target.deadlines.addHedge(now, c)

@@ -27,6 +27,8 @@ type excuse struct {
 	maxReliefCount int
 }
 
+func (r *roster) countBacklogShare() int { return len(r.records) / backlogDivisor }
+
 // makeExcuse excuses the verifiers that are only working off a backlog, unless the others can take the load of
 // all lags. Each lag counts as a verifier, because it costs a hedge of several checks.
 func (r *roster) makeExcuse(a assessment, lags []lag) excuse {
@@ -41,7 +43,7 @@ func (r *roster) makeExcuse(a assessment, lags []lag) excuse {
 	if e.hasIdleCores {
 		return e
 	}
-	e.verifiers, e.maxReliefCount = a.progressing, len(r.records)/backlogDivisor
+	e.verifiers, e.maxReliefCount = a.progressing, r.countBacklogShare()
 	if a.demotableCount < 0 && a.failed.Without(a.silent).Count() > e.maxReliefCount {
 		e.maxDelay = longExcuseIntervals * r.interval
 	}

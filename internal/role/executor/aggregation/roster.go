@@ -173,12 +173,17 @@ func (r *roster) relieve(now time.Time, a assessment, lags []lag, maxCount int) 
 	return relieved
 }
 
-// selectFlagged returns at most f verifiers: the silent, then the otherwise failed by the remaining time of their
-// ejection, then the relieved.
+// selectFlagged returns at most f verifiers: the few with the longest relief, the silent, the otherwise failed by the
+// remaining time of their ejection, and the other relieved. The first few displace failed verifiers, for which
+// executors hedge at the draw. Without any relief, the slowest machine would bound the rate while f have failed.
 func (r *roster) selectFlagged(now time.Time, a assessment) bitmap.Bitmap {
 	ejected := slices.Collect(a.failed.Without(a.silent).All())
 	r.ejections.Rank(now, ejected)
 	slices.Reverse(ejected)
-	flagged := slices.Concat(slices.Collect(a.silent.All()), ejected, slices.Collect(a.relieved.All()))
+	relieved := slices.SortedStableFunc(a.relieved.All(), func(x, y int) int {
+		return r.records[y].reliefEnd.Compare(r.records[x].reliefEnd)
+	})
+	firstCount := min(len(relieved), r.countBacklogShare())
+	flagged := slices.Concat(relieved[:firstCount], slices.Collect(a.silent.All()), ejected, relieved[firstCount:])
 	return bitmap.New(flagged[:min(len(flagged), peer.ComputeFaultBound(len(r.records)))]...)
 }

@@ -183,10 +183,21 @@ func TestReliefIsRenewedUnlessTheVerifierMakesProgress(t *testing.T) {
 func TestAtMostFVerifiersAreFlaggedAndTheWorstFirst(t *testing.T) {
 	r, now := newTestRoster(t), afterMs(1000)
 	r.reportFrom(now, 30, protocol.VerifierReport{})
-	r.records[50].reliefEnd = afterMs(2000)
 	r.eject(afterMs(900), 40)
 	r.eject(now, 35)
 	flagged := r.selectFlagged(now, r.assess(now, nil))
 	require.Equal(t, 31, flagged.Count())
 	require.True(t, flagged.Has(0) && flagged.Has(29) && flagged.Has(35))
+}
+
+func TestLongestReliefsDisplaceFailedVerifiers(t *testing.T) {
+	r, now := newTestRoster(t), afterMs(1000)
+	r.reportFrom(now, 31, protocol.VerifierReport{})
+	for verifier := 50; verifier < 54; verifier++ {
+		r.records[verifier].reliefEnd = afterMs(2000 + verifier)
+	}
+	a := r.assess(now, nil)
+	flagged := r.selectFlagged(now, a)
+	require.Equal(t, 31, flagged.Count())
+	require.Equal(t, bitmap.New(52, 53), flagged.Without(a.silent))
 }

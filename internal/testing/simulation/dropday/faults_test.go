@@ -28,6 +28,15 @@ func TestFaultsCauseNoRefusalAndBoundedDemotion(t *testing.T) {
 	})
 }
 
+func TestSlowestMachineDoesNotBoundTheRateWhileFVerifiersAreSilent(t *testing.T) {
+	report, err := Run(Config{
+		Seed: 2, Network: "A", Scenario: "healthy", Byzantine: "verifier:silent:181", Rate: 25_000, CopyCount: 1,
+		Warmup: time.Second, Duration: 4 * time.Second, FaultPeriod: time.Second,
+	})
+	require.NoError(t, err)
+	require.LessOrEqual(t, report.P99, 800*time.Millisecond)
+}
+
 // runFaultScenario requires a receipt for every transaction, and returns the demoted verifiers' count in each second.
 func runFaultScenario(t *testing.T, scenario string, duration, maxP99 time.Duration) (demotedCounts []int) {
 	report, err := Run(Config{
