@@ -30,6 +30,9 @@ type Config[P comparable] struct {
 	MinEjection, MaxEjection time.Duration
 	// EjectionFactor, if not 0, replaces the factor of 2 between consecutive ejections.
 	EjectionFactor int
+	// GetJitter, if not nil, returns a fraction that is added to each ejection of a peer but the first. Peers that
+	// keep failing together then return one by one.
+	GetJitter func(P) float64
 	// LatencyLifetime is how long an average outlives its last sample. A peer that lost all its traffic for
 	// being slow is thus tried again. 0 keeps averages forever.
 	LatencyLifetime time.Duration
@@ -154,7 +157,11 @@ func (s *Selector[P]) Eject(now time.Time, peer P) {
 		state.ejection = 0
 	}
 	state.ejection *= time.Duration(cmp.Or(s.config.EjectionFactor, 2))
-	state.ejection = min(max(state.ejection, s.config.MinEjection), s.config.MaxEjection)
+	state.ejection = min(state.ejection, s.config.MaxEjection)
+	if s.config.GetJitter != nil {
+		state.ejection += time.Duration(s.config.GetJitter(peer) * float64(state.ejection))
+	}
+	state.ejection = max(state.ejection, s.config.MinEjection)
 	state.ejectedAt = now
 	s.peers[peer] = state
 }

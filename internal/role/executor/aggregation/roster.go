@@ -50,6 +50,8 @@ func newRoster(committee *protocol.Committee, now time.Time) *roster {
 		records:       make([]verifierRecord, len(committee.Verifiers)),
 		ejections: selector.New(selector.Config[int]{
 			MinEjection: minEjection, MaxEjection: maxEjection, EjectionFactor: ejectionFactor,
+			// All executors have the same jitter, because a demotion needs f+1 of them.
+			GetJitter: func(verifier int) float64 { return float64(verifier) / float64(len(committee.Verifiers)) },
 		}),
 	}
 	for verifier := range r.records {

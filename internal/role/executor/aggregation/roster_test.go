@@ -149,6 +149,15 @@ func TestEachEjectionIsLongerThanThePreviousOne(t *testing.T) {
 	}
 }
 
+func TestVerifiersThatAreEjectedTogetherAgainReturnOneByOne(t *testing.T) {
+	r, now := newTestRoster(t), startTime.Add(minEjection)
+	for verifier, expectedSeconds := range map[int]float64{0: 16, verifierCount / 4: 20, verifierCount / 2: 24} {
+		r.eject(startTime, verifier)
+		require.True(t, r.eject(now, verifier), "the first ejection has no jitter")
+		require.Equal(t, expectedSeconds, r.ejections.GetRemainingEjection(now, verifier).Seconds())
+	}
+}
+
 func TestSlowVerifiersAreRelievedBeyondTheLimit(t *testing.T) {
 	r, now := newTestRoster(t), afterMs(1000)
 	r.reportFrom(now, 0, protocol.VerifierReport{CheckMs: 200})
