@@ -89,6 +89,8 @@ type VerifyRequest struct {
 	// IsRepeated means that sealing has stalled or that a hedge is late. The verifier then runs the chunk for one
 	// executor, in idle time.
 	IsRepeated bool
+	// Supplier is the executor that should have pushed the chunk. It is unproven, and may be no valid index.
+	Supplier int
 }
 
 // Spec implements node.Message.
@@ -98,6 +100,7 @@ func (*VerifyRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 22
 func (m *VerifyRequest) Code(c *wire.Codec) {
 	m.Ticket.Code(c)
 	c.Bool(&m.IsRepeated)
+	wire.Uint(c, &m.Supplier)
 }
 
 // ChunkReference identifies a chunk of a result.

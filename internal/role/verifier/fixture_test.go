@@ -35,6 +35,9 @@ type sentMessage struct {
 
 // fixture has real verifiers with a stand-in for execution, and scripted executors and consensus.
 type fixture struct {
+	// namedSuppliers holds the supplier that the requests of each executor name.
+	namedSuppliers map[int]int
+
 	*testing.T
 	world      *simulation.World
 	committee  *protocol.Committee
@@ -150,7 +153,8 @@ func (f *fixture) pushChunk(push *protocol.ChunkPush) { f.getSupplier().Env().Se
 // requestChunk sends a request from each of executors.
 func (f *fixture) requestChunk(push *protocol.ChunkPush, executors ...int) {
 	for _, executor := range executors {
-		f.executors[executor].Env().Send(&protocol.VerifyRequest{Ticket: push.Ticket}, verifierID)
+		request := &protocol.VerifyRequest{Ticket: push.Ticket, Supplier: f.namedSuppliers[executor]}
+		f.executors[executor].Env().Send(request, verifierID)
 	}
 }
 

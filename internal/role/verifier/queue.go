@@ -59,6 +59,8 @@ type task struct {
 	senders              []peer.ID
 	requesters           bitmap.Bitmap
 	requestedAt, readyAt time.Time
+	// namedSuppliers holds the supplier that each of requesters named.
+	namedSuppliers []int
 
 	data  []byte
 	phase taskPhase

@@ -17,11 +17,11 @@ import (
 const (
 	// Executors whose round trips lie in the same multiple of distanceStep are equally near.
 	distanceStep = 20 * time.Millisecond
-	// A missing push adds missCost to the miss score, and each push removes 1. At maxMissScore the first supplier
+	// A missing push adds missCost to the miss score, and each push removes 1. At maxMissScore its supplier
 	// is ejected. That takes three misses in a row, and lost packets rarely cause it.
 	missCost, maxMissScore = 8, 3 * 8
-	// The bounds of that ejection.
-	minEjection, maxEjection = 8 * time.Second, 10 * time.Minute
+	// The first ejection lasts minEjection, and each further one ejectionFactor times as long.
+	minEjection, maxEjection, ejectionFactor = 8 * time.Second, 10 * time.Minute, 4
 )
 
 // supplierChoice orders the executors, nearest first. The executors themselves replace one that is slow or down,
@@ -53,7 +53,8 @@ func newSupplierChoice(env node.Env, committee *protocol.Committee) *supplierCho
 		c.shuffled = append(c.shuffled, makeExecutorID(executor))
 	}
 	c.selector = selector.New(selector.Config[peer.ID]{
-		MinEjection: minEjection, MaxEjection: maxEjection, EstimateLatency: c.getDistance,
+		MinEjection: minEjection, MaxEjection: maxEjection, EjectionFactor: ejectionFactor,
+		EstimateLatency: c.getDistance,
 	})
 	c.updateRoutes()
 	node.Repeat(env, c.interval, c.updateRoutes)
@@ -98,12 +99,14 @@ func (c *supplierChoice) recordPush(sender peer.ID) {
 	c.missScore = max(c.missScore-1, 0)
 }
 
-// recordMissingPush is called for a planned chunk that was answered without a push.
-func (c *supplierChoice) recordMissingPush() {
+// recordMissingPush is called for a planned chunk that was answered without a push. It blames the median of
+// namedSuppliers, which is the one that a majority named, if any did.
+func (c *supplierChoice) recordMissingPush(namedSuppliers []int) {
 	c.missScore += missCost
 	if c.missScore >= maxMissScore {
 		c.missScore = -maxMissScore
-		c.eject(makeExecutorID(c.routes[0].Executor))
+		slices.Sort(namedSuppliers)
+		c.eject(makeExecutorID(namedSuppliers[len(namedSuppliers)/2]))
 	}
 }
 

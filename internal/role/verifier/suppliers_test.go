@@ -31,6 +31,7 @@ func TestNearestExecutorsAreTheSuppliers(t *testing.T) {
 func TestThreeMissingPushesEjectTheSupplierForAGrowingTime(t *testing.T) {
 	f := newFixture(t, widenableCount, simulation.Options{})
 	first, height := f.getSupplier(), uint64(0)
+	f.namedSuppliers = map[int]int{0: f.report.Routes[0].Executor}
 	missPushes := func(count int) {
 		for range count {
 			height++
@@ -39,7 +40,7 @@ func TestThreeMissingPushesEjectTheSupplierForAGrowingTime(t *testing.T) {
 		}
 		f.runFor(300 * time.Millisecond)
 	}
-	for _, ejection := range []time.Duration{minEjection, 2 * minEjection} {
+	for _, ejection := range []time.Duration{minEjection, ejectionFactor * minEjection} {
 		missPushes(2)
 		require.Equal(t, first, f.getSupplier())
 		missPushes(1)
@@ -51,6 +52,18 @@ func TestThreeMissingPushesEjectTheSupplierForAGrowingTime(t *testing.T) {
 		f.runFor(2 * time.Second)
 		require.Equal(t, first, f.getSupplier())
 	}
+}
+
+func TestMissingPushesEjectTheBackupThatMostRequestersName(t *testing.T) {
+	f := newFixture(t, widenableCount, simulation.Options{})
+	first, backup := f.report.Routes[0].Executor, f.report.Routes[1].Executor
+	f.namedSuppliers = map[int]int{0: first, 1: len(f.executors), 2: backup, 3: backup}
+	for height := uint64(1); height <= 3; height++ {
+		f.requestChunk(f.makePush(height, positionPlanned), 0, 0, 0, 1, 2, 3)
+		f.runFor(300 * time.Millisecond)
+	}
+	require.Equal(t, first, f.report.Routes[0].Executor)
+	require.Equal(t, backup, f.report.Routes[len(f.executors)-1].Executor)
 }
 
 func TestRareMissesAndRequestsBeyondTheFirstStageKeepTheSupplier(t *testing.T) {

@@ -386,7 +386,10 @@ func (a *Aggregator) sendRequests(target *aggregation, checks []check, isRepeate
 	for _, c := range checks {
 		// This executor alone may need a hedge, because verifiers can withhold their approvals from a few.
 		isOwnHedge := !target.tally.isPlanned(c) && target.needsApprovals()
-		request := &protocol.VerifyRequest{Ticket: target.Tickets[c.chunkIndex], IsRepeated: isRepeated || isOwnHedge}
+		request := &protocol.VerifyRequest{
+			Ticket: target.Tickets[c.chunkIndex], IsRepeated: isRepeated || isOwnHedge,
+			Supplier: target.Suppliers[c.verifier].Executor,
+		}
 		a.env.Send(request, peer.ID{Role: peer.Verifier, Index: c.verifier})
 	}
 }
