@@ -357,7 +357,7 @@ func (a *Aggregator) assessVerifiers(now time.Time, demoted bitmap.Bitmap, lags 
 	}
 	a.excuse = a.roster.makeExcuse(a.assessment, lags)
 	a.replaced = a.assessment.failed.Union(late).Without(a.excuse.verifiers).Union(a.assessment.silent)
-	a.assessment.relieved = a.roster.relieve(now, a.assessment, lags, a.excuse)
+	a.assessment.relieved = a.roster.relieve(now, a.assessment, lags, a.excuse.maxReliefCount)
 }
 
 // hedge asks further verifiers for the chunks of target that cannot pass with those that were asked. It pushes to

@@ -13,9 +13,6 @@ const (
 	// An excuse lasts shortExcuseIntervals report intervals until that share is ejected and the others can take no
 	// more. It then lasts longExcuseIntervals, which exceeds the backlog that gateways admit.
 	shortExcuseIntervals, longExcuseIntervals = 4, 20
-	// While cores are idle and under two such shares are flagged, a relief lasts longReliefIntervals report intervals.
-	// An overloaded machine would otherwise return as soon as it has caught up, and delay most blocks.
-	longReliefIntervals = 8
 )
 
 // excuse limits what lateness costs a verifier, because each replacement adds to the load of all the others.
@@ -28,8 +25,6 @@ type excuse struct {
 	maxDelay time.Duration
 	// maxReliefCount bounds the relieved verifiers that are not slow.
 	maxReliefCount int
-	// minRelief is the least duration of a new relief.
-	minRelief time.Duration
 }
 
 func (r *roster) countBacklogShare() int { return len(r.records) / backlogDivisor }
@@ -46,9 +41,6 @@ func (r *roster) makeExcuse(a assessment, lags []lag) excuse {
 	e := excuse{maxDelay: shortExcuseIntervals * r.interval, maxReliefCount: len(r.records)}
 	e.hasIdleCores = lagCount+a.relieved.Count() <= a.demotableCount
 	if e.hasIdleCores {
-		if a.failed.Count()+a.relieved.Count() < 2*r.countBacklogShare() {
-			e.minRelief = longReliefIntervals * r.interval
-		}
 		return e
 	}
 	e.verifiers, e.maxReliefCount = a.progressing, r.countBacklogShare()

@@ -155,10 +155,10 @@ func countAffordable(verifierCount, demotedCount, busyPercent int) int {
 	return min(verifierCount-int(math.Ceil(activeCount)), peer.ComputeFaultBound(verifierCount))
 }
 
-// relieve starts the relief of the slow verifiers of lags, and of the latest others until e.maxReliefCount of those
-// are relieved. It returns all that are. A relief lasts as long as the lag or e.minRelief, and is renewed unless the
-// verifier makes progress. Checks that were drawn before it had ended on the chain start no further one.
-func (r *roster) relieve(now time.Time, a assessment, lags []lag, e excuse) bitmap.Bitmap {
+// relieve starts the relief of the slow verifiers of lags, and of the latest others until maxCount of those are
+// relieved. It returns all that are. A relief lasts as long as the lag, and is renewed unless the verifier makes
+// progress. Checks that were drawn before it had ended on the chain start no further one.
+func (r *roster) relieve(now time.Time, a assessment, lags []lag, maxCount int) bitmap.Bitmap {
 	relieved := a.relieved.Clone()
 	slices.SortStableFunc(lags, func(x, y lag) int { return x.dueAt.Compare(y.dueAt) })
 	for _, late := range lags {
@@ -167,8 +167,8 @@ func (r *roster) relieve(now time.Time, a assessment, lags []lag, e excuse) bitm
 		isRenewed := a.relieved.Has(late.verifier) && !a.progressing.Has(late.verifier)
 		if isRenewed {
 			record.reliefEnd = now.Add(max(now.Sub(late.dueAt), record.reliefEnd.Sub(now)))
-		} else if isNew && (a.slow.Has(late.verifier) || relieved.Without(a.slow).Count() < e.maxReliefCount) {
-			record.reliefEnd = now.Add(max(now.Sub(late.dueAt), e.minRelief))
+		} else if isNew && (a.slow.Has(late.verifier) || relieved.Without(a.slow).Count() < maxCount) {
+			record.reliefEnd = now.Add(now.Sub(late.dueAt))
 			relieved.Set(late.verifier)
 		}
 	}

@@ -163,31 +163,19 @@ func TestSlowVerifiersAreRelievedBeyondTheLimit(t *testing.T) {
 	r.reportFrom(now, 0, protocol.VerifierReport{CheckMs: 200})
 	r.reportFrom(now, 3, protocol.VerifierReport{CheckMs: 30})
 	lags := []lag{{0, afterMs(500)}, {1, afterMs(900)}, {3, afterMs(700)}, {4, afterMs(800)}}
-	require.Equal(t, bitmap.New(0, 1, 3), r.relieve(now, r.assess(now, nil), lags, excuse{maxReliefCount: 1}))
+	require.Equal(t, bitmap.New(0, 1, 3), r.relieve(now, r.assess(now, nil), lags, 1))
 }
 
 func TestReliefGoesToTheLatestAndLastsAsLongAsTheLag(t *testing.T) {
 	r := newTestRoster(t)
 	relieve := func(nowMs int, lags ...lag) bitmap.Bitmap {
 		r.reportFrom(afterMs(nowMs), 0, protocol.VerifierReport{})
-		return r.relieve(afterMs(nowMs), r.assess(afterMs(nowMs), nil), lags, excuse{maxReliefCount: 2})
+		return r.relieve(afterMs(nowMs), r.assess(afterMs(nowMs), nil), lags, 2)
 	}
 	require.Equal(t, bitmap.New(1, 2), relieve(1000, lag{0, afterMs(900)}, lag{1, afterMs(700)}, lag{2, afterMs(800)}))
 	require.Equal(t, bitmap.New(1), relieve(1250))
 	require.Nil(t, relieve(1600, lag{1, afterMs(1400)}), "the check was drawn before the relief had ended on the chain")
 	require.Equal(t, bitmap.New(1), relieve(1700, lag{1, afterMs(1550)}))
-}
-
-func TestOnlyAFewReliefsAreLongAndOnlyWithIdleCores(t *testing.T) {
-	for busyPercent, expected := range map[uint8]bitmap.Bitmap{20: bitmap.New(0, 1, 2, 3), 70: nil} {
-		r, now := newTestRoster(t), afterMs(1000)
-		r.reportFrom(now, 0, protocol.VerifierReport{BusyPercent: busyPercent})
-		for verifier := range 6 {
-			a, lags := r.assess(now, nil), []lag{{verifier, afterMs(900)}}
-			r.relieve(now, a, lags, r.makeExcuse(a, lags))
-		}
-		require.Equal(t, expected, r.assess(afterMs(1300), nil).relieved)
-	}
 }
 
 func TestReliefIsRenewedUnlessTheVerifierMakesProgress(t *testing.T) {
@@ -196,7 +184,7 @@ func TestReliefIsRenewedUnlessTheVerifierMakesProgress(t *testing.T) {
 		now := afterMs(nowMs)
 		r.reportFrom(now, 0, protocol.VerifierReport{})
 		r.records[1].approvedAt = now
-		r.relieve(now, r.assess(now, nil), []lag{{0, afterMs(900)}, {1, afterMs(900)}}, excuse{maxReliefCount: 2})
+		r.relieve(now, r.assess(now, nil), []lag{{0, afterMs(900)}, {1, afterMs(900)}}, 2)
 	}
 	require.Equal(t, bitmap.New(0), r.assess(afterMs(1150), nil).relieved)
 }
