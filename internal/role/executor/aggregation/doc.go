@@ -21,8 +21,8 @@
 //   - The miss score. A miss ejects the verifier, for four times as long as its previous ejection.
 //
 // Each absent verifier adds to the load of the others. So unless cores would stay idle without all late verifiers,
-// those that still make progress are neither replaced nor ejected, and only the latest few are relieved. That
-// excuse does not cover a verifier whose checks take several times as long as the median one's.
+// those that still make progress are neither replaced nor ejected, only the latest few are relieved, and no spare
+// checks are pushed. That excuse does not cover a verifier whose checks take several times as long as most others'.
 //
 // Only the first few results that need approvals have deadlines and hedges, which bounds the load that both add to
 // a backlog.

@@ -25,6 +25,8 @@ func init() {
 	flag.Uint64Var(&flagConfig.Seed, "seed", 1, "seed of the machines, faults and load")
 	flag.StringVar(&flagConfig.Network, "network", "", "A, C, E, H, R, W or small")
 	flag.IntVar(&flagConfig.VerifierCount, "verifiers", 0, "number of verifiers (default: that of the network)")
+	flag.Float64Var(&flagConfig.Noise.FastShare, "fast-share", 0, "use noisy machines, with this share twice as fast")
+	flag.Float64Var(&flagConfig.Noise.VerifierSpeed, "verifier-speed", 0, "use noisy machines, with verifiers this fast")
 	flag.TextVar(&flagConfig.Labeling, "site-labels", topology.TrueLabels, "true, none, wrong or unique")
 	flag.Float64Var(&flagConfig.PacketLossRate, "loss", 0, "share of the packets that are lost")
 	flag.StringVar(

@@ -38,6 +38,7 @@ type Config struct {
 	Network, Scenario string
 	// VerifierCount, unless it is 0, replaces that of Network. The number of their machines changes in proportion.
 	VerifierCount int
+	Noise         Noise
 	// Sites is nil for three sites 80 ms apart. Labeling selects what the nodes register.
 	Sites    *topology.Topology
 	Labeling topology.Labeling
@@ -98,6 +99,7 @@ func Run(config Config) (*Report, error) {
 		n.scheduleStall(m)
 		n.schedulePause(m)
 	}
+	n.applyNoise(config.Noise, config.Seed)
 	world.RunFor(idleDuration)
 	g := startGenerator(n, config.CopyCount, config.IsSponsored)
 	warmupDuration := cmp.Or(config.Warmup, defaultWarmup)
