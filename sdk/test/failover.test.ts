@@ -13,6 +13,7 @@ import { runInNewContext } from "node:vm";
 import { LedgerService, type TransactionUpdateSchema } from "../src/generated/remint/v1/ledger_pb.js";
 import { StorefrontService } from "../src/generated/remint/v1/storefront_pb.js";
 import * as sdk from "../src/index.js";
+import { Batcher } from "../src/network/batcher.js";
 import { genesis, genesisText, requireValue, vectors } from "./vectors.js";
 
 type Script = (router: ConnectRouter) => void;
@@ -25,11 +26,11 @@ const transferVector = requireValue(vectors.transactions[1]);
 const transfer = sdk.parseTransaction(hexToBytes(transferVector.bytes));
 const outcome = { receipt: hexToBytes(transferVector.receipt) };
 
-function createScriptedClient(context: TestContext, scripts: Script[], ageMs = 0): sdk.Client {
+function createScriptedClient(context: TestContext, scripts: Script[], ageMs = 0, hedgeDelayMs = 50): sdk.Client {
   context.mock.method(Date, "now", () => SEALED_TIME_MS + ageMs);
   const gateways = scripts.map((_, index) => `http://127.0.0.1/${index}`);
   const createTransport = (url: string) => createRouterTransport(requireValue(scripts[gateways.indexOf(url)]));
-  return new sdk.Client({ genesis: genesisText, gateways, createTransport, hedgeDelayMs: 50 });
+  return new sdk.Client({ genesis: genesisText, gateways, createTransport, hedgeDelayMs });
 }
 
 /** Returns the proofs of the vectors from the state at height 3. */
@@ -152,6 +153,52 @@ test("an overloaded gateway is retried", async (context) => {
     "ok",
   );
   assert.equal(requestCount, 3);
+});
+
+test("only the retries after an unanswered copy have Remint-Retry-Age", async (context) => {
+  const makeRefusal = (code: string): Update => ({ case: "refusal", value: { code } });
+  for (const failure of [new ConnectError("connection reset", Code.Unavailable), makeRefusal("outcome_unknown")]) {
+    const answers: (Update | ConnectError)[] = [
+      makeRefusal("overloaded"),
+      new ConnectError("too many requests", Code.ResourceExhausted),
+      failure,
+      makeRefusal("overloaded"),
+      { case: "outcome", value: outcome },
+    ];
+    const ages: (string | null)[] = [];
+    const script: Script = (router) => {
+      router.rpc(LedgerService.method.read, () => {
+        throw new ConnectError("no proof", Code.NotFound);
+      });
+      router.rpc(LedgerService.method.submit, async function* (_, { requestHeader }) {
+        ages.push(requestHeader.get("Remint-Retry-Age"));
+        const update = await setTimeout(5, requireValue(answers.shift()));
+        if (update instanceof ConnectError) throw update;
+        yield { updates: [{ index: 0, update }] };
+      });
+    };
+    const unhedgedClient = createScriptedClient(context, [script], 0, 60_000);
+    assert.equal((await unhedgedClient.submitTransaction(transfer)).status, "ok");
+    assert.deepEqual(ages.slice(0, 3), [null, null, null]);
+    assert.match(ages.slice(3).join(), /^[1-9]\d*,\d+$/);
+    assert.ok(Number(ages[4]) > Number(ages[3]), `ages=${ages.join()}, expected an increase`);
+  }
+});
+
+test("priority entries precede queued ones, in a request of their own", async () => {
+  const requests: string[][] = [];
+  const batcher = new Batcher<string, undefined>(1, async (entries) => {
+    requests.push(entries.map((entry) => entry.input));
+    await setTimeout(1);
+    for (const entry of entries) entry.resolve(undefined);
+  });
+  const { signal } = new AbortController();
+  const inputs = ["new 1", "retry 1", "new 2", "retry 2"];
+  await Promise.all(inputs.map((input) => batcher.addEntry(input, signal, input.startsWith("retry"))));
+  assert.deepEqual(requests, [
+    ["retry 1", "retry 2"],
+    ["new 1", "new 2"],
+  ]);
 });
 
 test("an overloaded gateway that may hold the receipt prevents NonceUsedError", async (context) => {

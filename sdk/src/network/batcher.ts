@@ -15,6 +15,7 @@ export interface BatchEntry<Input, Output> {
 /** Coalesces concurrent calls into at most maxRequestCount open requests. */
 export class Batcher<Input, Output> {
   private queue: BatchEntry<Input, Output>[] = [];
+  private priorityQueue: BatchEntry<Input, Output>[] = [];
   private requestCount = 0;
   private isScheduled = false;
 
@@ -24,9 +25,10 @@ export class Batcher<Input, Output> {
     private readonly sendBatch: (entries: BatchEntry<Input, Output>[]) => Promise<void>,
   ) {}
 
-  addEntry(input: Input, signal: AbortSignal): Promise<Output> {
+  /** Entries with hasPriority are sent first, and share no request with the others. */
+  addEntry(input: Input, signal: AbortSignal, hasPriority = false): Promise<Output> {
     return new Promise((resolve, reject) => {
-      this.queue.push({ input, signal, resolve, reject });
+      (hasPriority ? this.priorityQueue : this.queue).push({ input, signal, resolve, reject });
       if (this.isScheduled) return;
       this.isScheduled = true;
       setTimeout(() => {
@@ -38,13 +40,16 @@ export class Batcher<Input, Output> {
 
   /** Fails the entries that are not in a request yet. */
   rejectQueued(error: unknown): void {
-    for (const entry of this.queue.splice(0)) entry.reject(error);
+    for (const entry of [...this.priorityQueue.splice(0), ...this.queue.splice(0)]) entry.reject(error);
   }
 
   private flushQueue(): void {
+    this.priorityQueue = this.priorityQueue.filter((entry) => !entry.signal.aborted);
     this.queue = this.queue.filter((entry) => !entry.signal.aborted);
-    while (this.queue.length > 0 && this.requestCount < this.maxRequestCount) {
-      void this.runRequest(this.queue.splice(0, MAX_BATCH_SIZE));
+    for (const queue of [this.priorityQueue, this.queue]) {
+      while (queue.length > 0 && this.requestCount < this.maxRequestCount) {
+        void this.runRequest(queue.splice(0, MAX_BATCH_SIZE));
+      }
     }
   }
 

@@ -17,6 +17,8 @@ const FORGERY_BACKOFF_MS = 60_000;
 const IS_BROWSER = "document" in globalThis || "WorkerGlobalScope" in globalThis;
 const MAX_SUBMIT_REQUESTS = IS_BROWSER ? 3 : 64;
 const MAX_READ_REQUESTS = IS_BROWSER ? 1 : 16;
+/** An overloaded gateway admits a request with this header before the others of its address. */
+const RETRY_AGE_HEADER = "Remint-Retry-Age";
 /** Scales the silence timeout for an answer that comes from a gateway's disk. */
 export const ARCHIVE_TIMEOUT_FACTOR = 4;
 
@@ -44,6 +46,21 @@ interface ReadInput {
   height: bigint | undefined;
 }
 
+interface SubmitInput {
+  bytes: Uint8Array;
+  /** The time of performance.now at which the submission began. */
+  startTimeMs: number;
+  /** Whether an earlier copy may have been ordered without an answer. */
+  isInDoubt: boolean;
+}
+
+function makeSubmitHeaders(inputs: SubmitInput[]): Record<string, string> {
+  const startTimesMs = inputs.filter((input) => input.isInDoubt).map((input) => input.startTimeMs);
+  if (startTimesMs.length === 0) return {};
+  const ageMs = Math.ceil(performance.now() - Math.min(...startTimesMs));
+  return { [RETRY_AGE_HEADER]: String(ageMs) };
+}
+
 interface UnverifiedUpdate {
   update: TransactionUpdate["update"];
   progress: Progress | undefined;
@@ -59,7 +76,7 @@ export class Gateway {
   readonly ledger: Client<typeof LedgerService>;
   readonly explorer: Client<typeof ExplorerService>;
   readonly storefront: Client<typeof StorefrontService>;
-  readonly submissions = new Batcher<Uint8Array, UnverifiedUpdate>(MAX_SUBMIT_REQUESTS, (entries) =>
+  readonly submissions = new Batcher<SubmitInput, UnverifiedUpdate>(MAX_SUBMIT_REQUESTS, (entries) =>
     this.sendSubmissions(entries),
   );
   readonly reads = new Batcher<ReadInput, UnverifiedAnswer>(MAX_READ_REQUESTS, (entries) => this.sendReads(entries));
@@ -119,7 +136,7 @@ export class Gateway {
     });
   }
 
-  private async sendSubmissions(entries: BatchEntry<Uint8Array, UnverifiedUpdate>[]): Promise<void> {
+  private async sendSubmissions(entries: BatchEntry<SubmitInput, UnverifiedUpdate>[]): Promise<void> {
     const stream = this.prober.watchStream(this);
     try {
       await this.receiveUpdates(entries, stream);
@@ -129,13 +146,14 @@ export class Gateway {
   }
 
   private async receiveUpdates(
-    entries: BatchEntry<Uint8Array, UnverifiedUpdate>[],
+    entries: BatchEntry<SubmitInput, UnverifiedUpdate>[],
     stream: WatchedStream,
   ): Promise<void> {
-    const request = { transactions: entries.map((entry) => entry.input) };
+    const request = { transactions: entries.map((entry) => entry.input.bytes) };
+    const headers = makeSubmitHeaders(entries.map((entry) => entry.input));
     const pending = new Map(entries.entries());
     for await (const response of this.receiveStream(this.silenceTimeoutMs, stream.signal, (signal) =>
-      this.ledger.submit(request, { signal }),
+      this.ledger.submit(request, { signal, headers }),
     )) {
       stream.recordMessage(response.progress?.height ?? 0n);
       for (const { index, update } of response.updates) {

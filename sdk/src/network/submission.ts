@@ -49,6 +49,8 @@ export class Submission {
   private readonly attempts = new Map<Gateway, Promise<Attempt>>();
   private readonly startTimeMs = performance.now();
   private readonly refusals: RefusalProver;
+  /** Set once a copy may have been ordered without an answer. Later copies then precede new transactions. */
+  private isInDoubt = false;
 
   constructor(
     private readonly session: Session,
@@ -107,7 +109,8 @@ export class Submission {
   private async sendCopy(gateway: Gateway): Promise<Attempt> {
     try {
       const minHeight = this.session.verifier.sealedHeight;
-      const { update, progress } = await gateway.submissions.addEntry(this.transaction.bytes, this.deadline.signal);
+      const input = { bytes: this.transaction.bytes, startTimeMs: this.startTimeMs, isInDoubt: this.isInDoubt };
+      const { update, progress } = await gateway.submissions.addEntry(input, this.deadline.signal, input.isInDoubt);
       if (update.case === "refusal" && progress && !TEMPORARY_CODES.includes(update.value.code))
         this.session.freshness.checkHeight(progress.height, minHeight);
       if (update.case === "refusal")
@@ -127,6 +130,10 @@ export class Submission {
     if (attempt && "receipt" in attempt) return attempt.receipt;
     let isRefused = false;
     if (attempt) {
+      this.isInDoubt ||=
+        "code" in attempt
+          ? attempt.code === "outcome_unknown"
+          : ConnectError.from(attempt.error).code !== Code.ResourceExhausted;
       isRefused = "code" in attempt && !TEMPORARY_CODES.includes(attempt.code);
       const error = "code" in attempt ? new Error(`answered with code ${attempt.code}`) : attempt.error;
       if ("code" in attempt && attempt.skippedHeight !== undefined)
