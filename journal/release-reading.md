@@ -78,3 +78,32 @@ The first four follow the priorities of [late-refusal](late-refusal.md), and giv
 |---|---|---|
 | The stored ledgers, among them that of `ccfd265` | 2ededc8 | All resume |
 | `bench/upgrade.sh` from `ccfd265` at 600 tx/s, on a loaded machine | 6668e00 | All 24,000 sealed, longest seal gap 565 ms, longest wait 764 ms, audit passed |
+
+## The changes from `4a6a023` to `1e594b3`
+
+Another reader, who wrote only the SDK's change, found no defect of safety and no reachable panic. Verdicts without a run are reasoned.
+
+| Change | Verdict |
+|---|---|
+| e3c51e4, blame for a missing push | **A defect at that commit.** One request starts a planned check, so a faulty executor alone names the supplier. In a test it pushed none of 15 chunks and stayed first, and an honest one was ejected. The blame needs f+1 equal names. |
+| d131377, idle cores | One late verifier can now end the spare checks, but the model shows no regression (below). Faulty values enter the middle third once honest verifiers are demoted. |
+| b38bdca, relief while f have failed | Correct. Below 48 verifiers nothing is displaced. The hedge for ejected verifiers has no unit test. |
+| d46401e, f7fa324 | Correct. |
+| a26c832, late revocation | Correct. A revocation executes once and pays its fee, and executors and verifiers share its rule. |
+| 937de47, share copies | Correct. A digest covers the deal without its signature, and all proofs of a fault have one digest, so no dealer can keep honest digests different. |
+| 865c0c7, checkpoint misses | Correct. The count also survives a change of epoch. |
+| c0891f7, retry age | Correct between addresses. Within one, such as a shared NAT, a false age has strict priority over the other users. |
+| Altered tests | As strict, but that of a supplier's ejection relies on the defect above. |
+
+The model `small` ran with one verifier whose delay grows to 600 ms, and one seed. Cells are the median wait in ms at `baf52a1` / `1e594b3`.
+Small committees thus have the open case of gradual delays too, before and after.
+
+| Verifiers | 1,600 tx/s | 4,000 tx/s |
+|---|---|---|
+| 4 | 326 / 325 | 921 / 914 |
+| 16 | 349 / 349 | 933 / 924 |
+| 40 | 351 / 351 | 399 / 398 |
+
+The SDK also joined the retries after a failed stream into one large request, which every newer request preceded. It now sends them first, in their own
+requests with `Remint-Retry-Age`, within the same limit on open requests. Its starvation under load was not measured. In Chromium, such a retry from another
+origin passed its preflight and executed, through a gateway of `ccfd265` and through a new one.

@@ -34,4 +34,4 @@ The receipt of an executed one needs admission too. So the gateway served those 
 On 2 cores each, 1 of 3 runs failed before and 0 of 2 after. On 1 core the old code exceeded the scenario's own deadline, and the new one was not run.
 
 The capacity is unchanged, so more new transactions are refused. Faults that put transactions in doubt faster than the network seals them
-still cause timeouts. The SDK sends no age: it reports no `overloaded`, so it has no refusable transactions for retries to precede.
+still cause timeouts. The SDK [sends the age too](release-reading.md#the-changes-from-4a6a023-to-1e594b3).
