@@ -99,15 +99,25 @@ func (c *supplierChoice) recordPush(sender peer.ID) {
 	c.missScore = max(c.missScore-1, 0)
 }
 
-// recordMissingPush is called for a planned chunk that was answered without a push. It blames the median of
-// namedSuppliers, which is the one that a majority named, if any did.
+// recordMissingPush is called for a planned chunk that was answered without a push.
 func (c *supplierChoice) recordMissingPush(namedSuppliers []int) {
 	c.missScore += missCost
 	if c.missScore >= maxMissScore {
 		c.missScore = -maxMissScore
-		slices.Sort(namedSuppliers)
-		c.eject(makeExecutorID(namedSuppliers[len(namedSuppliers)/2]))
+		c.eject(makeExecutorID(c.findSupplier(namedSuppliers)))
 	}
+}
+
+// findSupplier returns the executor that occurs f+1 times in namedSuppliers, or else the first choice.
+func (c *supplierChoice) findSupplier(namedSuppliers []int) int {
+	counts := map[int]int{}
+	for _, executor := range namedSuppliers {
+		counts[executor]++
+		if counts[executor] > peer.ComputeFaultBound(len(c.routes)) {
+			return executor
+		}
+	}
+	return c.routes[0].Executor
 }
 
 // listSources returns all executors in the order in which a pull asks them. The requesters are alive and have the

@@ -31,7 +31,6 @@ func TestNearestExecutorsAreTheSuppliers(t *testing.T) {
 func TestThreeMissingPushesEjectTheSupplierForAGrowingTime(t *testing.T) {
 	f := newFixture(t, widenableCount, simulation.Options{})
 	first, height := f.getSupplier(), uint64(0)
-	f.namedSuppliers = map[int]int{0: f.report.Routes[0].Executor}
 	missPushes := func(count int) {
 		for range count {
 			height++
@@ -54,16 +53,18 @@ func TestThreeMissingPushesEjectTheSupplierForAGrowingTime(t *testing.T) {
 	}
 }
 
-func TestMissingPushesEjectTheBackupThatMostRequestersName(t *testing.T) {
-	f := newFixture(t, widenableCount, simulation.Options{})
-	first, backup := f.report.Routes[0].Executor, f.report.Routes[1].Executor
-	f.namedSuppliers = map[int]int{0: first, 1: len(f.executors), 2: backup, 3: backup}
-	for height := uint64(1); height <= 3; height++ {
-		f.requestChunk(f.makePush(height, positionPlanned), 0, 0, 0, 1, 2, 3)
-		f.runFor(300 * time.Millisecond)
+func TestMissingPushesEjectABackupOnlyIfAnHonestRequesterNamesIt(t *testing.T) {
+	for ejectedRank, requesters := range [][]int{{0, 0, 1, 2, 4}, {4, 0, 1, 2, 3}} {
+		f := newFixture(t, widenableCount, simulation.Options{})
+		routes := f.report.Routes
+		backup := routes[1].Executor
+		f.namedSuppliers = map[int]int{0: backup, 1: backup, 2: backup, 3: backup, 4: len(routes)}
+		for height := uint64(1); height <= 3; height++ {
+			f.requestChunk(f.makePush(height, positionPlanned), requesters...)
+			f.runFor(300 * time.Millisecond)
+		}
+		require.Equal(t, routes[ejectedRank].Executor, f.report.Routes[len(routes)-1].Executor)
 	}
-	require.Equal(t, first, f.report.Routes[0].Executor)
-	require.Equal(t, backup, f.report.Routes[len(f.executors)-1].Executor)
 }
 
 func TestRareMissesAndRequestsBeyondTheFirstStageKeepTheSupplier(t *testing.T) {

@@ -148,7 +148,7 @@ func (v *Verifier) handleRequest(sender peer.ID, request *protocol.VerifyRequest
 			return
 		}
 		t := v.queue.add(key, &request.Ticket, position, sender)
-		if !t.requesters.Has(sender.Index) && request.Supplier < len(v.config.Committee.Executors) {
+		if !t.requesters.Has(sender.Index) {
 			t.namedSuppliers = append(t.namedSuppliers, request.Supplier)
 		}
 		t.requesters.Set(sender.Index)
@@ -221,7 +221,7 @@ func (v *Verifier) runTask(t *task) {
 			trace.Record(v.env, trace.ChunkAnswered, t.getHeight(), "chunk", t.key.ChunkIndex, "is_pushed", t.isPushed,
 				"queue", startedAt.Sub(t.readyAt), "verify", finishedAt.Sub(startedAt))
 			v.queue.remove(t)
-			if t.position == positionPlanned && !t.isPushed && len(t.namedSuppliers) > 0 {
+			if t.position == positionPlanned && !t.isPushed {
 				v.suppliers.recordMissingPush(t.namedSuppliers)
 			}
 			if approval != nil {
