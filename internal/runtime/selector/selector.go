@@ -30,8 +30,8 @@ type Config[P comparable] struct {
 	MinEjection, MaxEjection time.Duration
 	// EjectionFactor, if not 0, replaces the factor of 2 between consecutive ejections.
 	EjectionFactor int
-	// GetJitter, if not nil, returns a fraction that is added to each ejection of a peer but the first. Peers that
-	// keep failing together then return one by one.
+	// GetJitter, if not nil, returns a fraction that is added to each ejection of a peer but the first, also beyond
+	// MaxEjection. Peers that keep failing together then return one by one.
 	GetJitter func(P) float64
 	// LatencyLifetime is how long an average outlives its last sample. A peer that lost all its traffic for
 	// being slow is thus tried again. 0 keeps averages forever.

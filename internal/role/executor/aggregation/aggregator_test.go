@@ -4,6 +4,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/protocol/sampling"
+	"github.com/remint/remint/internal/testing/simulation"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 func TestWindowCountsOnlyResultsThatNeedApprovals(t *testing.T) {
@@ -11,5 +17,21 @@ func TestWindowCountsOnlyResultsThatNeedApprovals(t *testing.T) {
 	for index := range 3 * windowSize {
 		a.aggregations = append(a.aggregations, &aggregation{tally: &tally{openCount: index % 2}, isClosed: index == 1})
 		require.Len(t, a.listWindow(), min(index+1, 2*windowSize+2))
+	}
+}
+
+func TestVerifierThatIsEjectedAtTheDrawHasNoExcuse(t *testing.T) {
+	env := simulation.NewWorld(1, simulation.Options{}).AddNode(peer.ID{Role: peer.Executor}, nil).Env()
+	a := Start(env, Config{Committee: newTestCommittee(t)})
+	assignment := sampling.NewAssignment([32]byte{1}, verifierCount, nil, 30)
+	a.excuse.verifiers = bitmap.New(assignment.GetVerifier(0, 0))
+	for _, failed := range []bitmap.Bitmap{nil, a.excuse.verifiers} {
+		a.assessment.failed = failed
+		isHedged := false
+		a.AddResult(&DrawnResult{
+			Assignment: assignment, Tickets: make([]protocol.ChunkTicket, 1),
+			Suppliers: a.ChooseSuppliers(nil), PushChunk: func(int, []peer.ID) { isHedged = true },
+		})
+		require.Equal(t, failed != nil, isHedged)
 	}
 }

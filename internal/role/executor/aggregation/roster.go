@@ -73,7 +73,7 @@ func (r *roster) recordReport(now time.Time, verifier int, report *protocol.Veri
 	}
 	record := &r.records[verifier]
 	record.recordReport(now, scheduling.GetReportGap(r.interval, report), r.interval)
-	record.routes, record.busyPercent, record.checkMs = report.Routes, report.BusyPercent, report.CheckMs
+	record.routes, record.busyPercent, record.checkMs = report.Routes, min(report.BusyPercent, 100), report.CheckMs
 }
 
 // eject reports whether it has started an ejection of verifier.

@@ -19,12 +19,14 @@ func afterMs(milliseconds int) time.Time {
 	return startTime.Add(time.Duration(milliseconds) * time.Millisecond)
 }
 
-func newTestRoster(t *testing.T) *roster {
+func newTestRoster(t *testing.T) *roster { return newRoster(newTestCommittee(t), startTime) }
+
+func newTestCommittee(t *testing.T) *protocol.Committee {
 	size := devkeys.Size{Clusters: 1, ClusterSize: 1, Consensus: 1, Executors: 1, Verifiers: verifierCount}
 	genesis, _ := devkeys.Deal(protocol.Hash{1}, size)
 	committee, err := protocol.NewCommittee(genesis)
 	require.NoError(t, err)
-	return newRoster(committee, startTime)
+	return committee
 }
 
 // reportFrom records report for the verifiers from firstVerifier on.
@@ -127,7 +129,8 @@ func TestExcuseStaysShortWhileTheOthersCanTakeMore(t *testing.T) {
 	}
 	lags := slices.Repeat([]lag{{verifier: 10}}, verifierCount)
 	e := r.makeExcuse(r.assess(startTime, nil), lags)
-	require.False(t, e.hasIdleCores)
+	require.Equal(t, r.countBacklogShare(), e.maxReliefCount)
+	require.True(t, e.hasIdleCores, "one verifier must not end the spare checks")
 	require.Equal(t, shortExcuseIntervals*r.interval, e.maxDelay)
 }
 
