@@ -56,12 +56,11 @@ func TestSupplierIsTheFirstReadyExecutor(t *testing.T) {
 	require.Equal(t, makeRoutes(5), ChooseSuppliers(routes, bitmap.New(0, 4, 5)))
 	require.Equal(t, makeRoutes(3), ChooseSuppliers(routes, bitmap.New(0, 3)))
 	require.Equal(t, makeRoutes(6), ChooseSuppliers(routes, nil))
-	require.Equal(t, makeRoutes(6), ChooseSuppliers(routes, bitmap.New(0, 1)), "the last f may withhold their pushes")
 }
 
 func TestOnlyReadyExecutorDoesNotSupplyEveryVerifier(t *testing.T) {
 	routes := slices.Repeat([][]protocol.ExecutorRoute{makeRoutes(6, 5, 4, 3, 2, 1, 0)}, 9)
-	require.Equal(t, makeRoutes(2, 2, 2, 2, 2, 2, 2, 6, 6), ChooseSuppliers(routes, bitmap.New(2)))
+	require.Equal(t, makeRoutes(0, 0, 0, 0, 0, 0, 0, 6, 6), ChooseSuppliers(routes, bitmap.New(0)))
 }
 
 func TestFaultyVerifiersCannotAllChooseOneExecutor(t *testing.T) {

@@ -20,14 +20,13 @@ func CountSuppliers(executorCount int) int { return peer.ComputeFaultBound(execu
 
 // ChooseSuppliers returns the route from each verifier to the executor that pushes a result's chunks to it. routes
 // holds each verifier's order of all executors. Its supplier is the first that is in ready and has less than twice
-// an even share, so that neither faulty verifiers nor late executors can overload one (I14). The last f are never
-// chosen, because a verifier ranks those last that withhold its pushes. If none remains, it is the first choice.
+// an even share, so that neither faulty verifiers nor late executors can overload one (I14). If there is none, it
+// is the verifier's first choice.
 func ChooseSuppliers(routes [][]protocol.ExecutorRoute, ready bitmap.Bitmap) []protocol.ExecutorRoute {
 	chosen, shares := make([]protocol.ExecutorRoute, len(routes)), map[int]int{}
 	for verifier, order := range routes {
 		maxShare := 2*len(routes)/max(ready.Count(), CountSuppliers(len(order))) + 1
-		accepted := order[:len(order)-peer.ComputeFaultBound(len(order))]
-		index := slices.IndexFunc(accepted, func(route protocol.ExecutorRoute) bool {
+		index := slices.IndexFunc(order, func(route protocol.ExecutorRoute) bool {
 			return ready.Has(route.Executor) && shares[route.Executor] < maxShare
 		})
 		chosen[verifier] = order[max(index, 0)]

@@ -17,7 +17,7 @@ const (
 
 // excuse limits what lateness costs a verifier, because each replacement adds to the load of all the others.
 type excuse struct {
-	// hasIdleCores means that the others could do without all late and relieved verifiers.
+	// hasIdleCores means that the others can take the load of all late and relieved verifiers, so none is excused.
 	hasIdleCores bool
 	// verifiers are neither replaced nor ejected for being late.
 	verifiers bitmap.Bitmap
@@ -32,16 +32,15 @@ func (r *roster) countBacklogShare() int { return len(r.records) / backlogDiviso
 // makeExcuse excuses the verifiers that are only working off a backlog, unless the others can take the load of
 // all lags. Each lag counts as a verifier, because it costs a hedge of several checks.
 func (r *roster) makeExcuse(a assessment, lags []lag) excuse {
-	lagCount, behind := 0, a.relieved.Clone()
+	lagCount := 0
 	for _, late := range lags {
 		if !a.failed.Has(late.verifier) {
 			lagCount++
-			behind.Set(late.verifier)
 		}
 	}
 	e := excuse{maxDelay: shortExcuseIntervals * r.interval, maxReliefCount: len(r.records)}
-	e.hasIdleCores = behind.Count() <= a.demotableCount
-	if lagCount+a.relieved.Count() <= a.demotableCount {
+	e.hasIdleCores = lagCount+a.relieved.Count() <= a.demotableCount
+	if e.hasIdleCores {
 		return e
 	}
 	e.verifiers, e.maxReliefCount = a.progressing, r.countBacklogShare()

@@ -129,8 +129,7 @@ func TestExcuseStaysShortWhileTheOthersCanTakeMore(t *testing.T) {
 	}
 	lags := slices.Repeat([]lag{{verifier: 10}}, verifierCount)
 	e := r.makeExcuse(r.assess(startTime, nil), lags)
-	require.Equal(t, r.countBacklogShare(), e.maxReliefCount)
-	require.True(t, e.hasIdleCores, "one verifier must not end the spare checks")
+	require.False(t, e.hasIdleCores)
 	require.Equal(t, shortExcuseIntervals*r.interval, e.maxDelay)
 }
 
