@@ -138,6 +138,10 @@ func (c *client) checkUpdate(source *member, s *submission, update *gateway.Upda
 		c.dropTraffic.Seals[receipt.Seal.Header.Height] = receipt.Seal
 	} else if update.Refusal != protocol.CodeNonceUsed.String() {
 		return false
+	} else if source.behavior == "" {
+		// A refusal has no seal, and the checker lacks those that only a faulty node has sent to the gateway so far.
+		seal := source.role.(*gateway.Gateway).GetStatus().Seal
+		c.checker.recordSealed(seal.Header.ComputeID())
 	}
 	first, isUsed := c.checker.reference.executions[s.nonce]
 	isCorrect := first == execution{id, receipt.Seal.Header.Height, receipt.Outcome}
