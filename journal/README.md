@@ -68,6 +68,8 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [demotion-feedback](demotion-feedback.md) | A diagnosis: on network A, late pushes got honest verifiers demoted | [late-pushes](late-pushes.md) |
 | [late-pushes](late-pushes.md) | Compare a check with those of its supplier, and report the duration of checks | |
 | [hedge-bounds](hedge-bounds.md) | Hedge only the first 8 open results, and adapt the silence margin | |
+| [network-a](network-a.md) | A measurement: every scenario on 900 nodes, at commit 6668e00 | |
+| [unequal-machines](unequal-machines.md) | Judge idle cores by a trimmed mean, and relieve verifiers also while f have failed | |
 | [sealing-latency](sealing-latency.md) | Verify approvals in batches while the last chunks are awaited | Partial results: [approval-groups](approval-groups.md) |
 | [approval-groups](approval-groups.md) | Sum the approvals of many chunks in one group | |
 | [verification-cpu](verification-cpu.md) | Check signatures in two batches, and pad SHA-256 in place | |
