@@ -85,7 +85,7 @@ Another reader, who wrote only the SDK's change, found no defect of safety and n
 
 | Change | Verdict |
 |---|---|
-| e3c51e4, blame for a missing push | **A defect at that commit.** One request starts a planned check, so a faulty executor alone names the supplier. In a test it pushed none of 15 chunks and stayed first, and an honest one was ejected. The blame needs f+1 equal names. |
+| e3c51e4, blame for a missing push | **A defect at that commit.** One request starts a planned check, so a faulty executor alone names the supplier. In a test it pushed none of 15 chunks and stayed first, and an honest one was ejected. Since b533265, a name counts only if f+1 requesters give it. A smaller case remains (below). |
 | d131377, idle cores | One late verifier can now end the spare checks, but the model shows no regression (below). Faulty values enter the middle third once honest verifiers are demoted. |
 | b38bdca, relief while f have failed | Correct. Below 48 verifiers nothing is displaced. The hedge for ejected verifiers has no unit test. |
 | d46401e, f7fa324 | Correct. |
@@ -93,7 +93,7 @@ Another reader, who wrote only the SDK's change, found no defect of safety and n
 | 937de47, share copies | Correct. A digest covers the deal without its signature, and all proofs of a fault have one digest, so no dealer can keep honest digests different. |
 | 865c0c7, checkpoint misses | Correct. The count also survives a change of epoch. |
 | c0891f7, retry age | Correct between addresses. Within one, such as a shared NAT, a false age has strict priority over the other users. |
-| Altered tests | As strict, but that of a supplier's ejection relies on the defect above. |
+| Altered tests | As strict. That of a supplier's ejection relied on the defect above until b533265. |
 
 The model `small` ran with one verifier whose delay grows to 600 ms, and one seed. Cells are the median wait in ms at `baf52a1` / `1e594b3`.
 Small committees thus have the open case of gradual delays too, before and after.
@@ -107,3 +107,28 @@ Small committees thus have the open case of gradual delays too, before and after
 The SDK also joined the retries after a failed stream into one large request, which every newer request preceded. It now sends them first, in their own
 requests with `Remint-Retry-Age`, within the same limit on open requests. Its starvation under load was not measured. In Chromium, such a retry from another
 origin passed its preflight and executed, through a gateway of `ccfd265` and through a new one.
+
+## The changes from `b533265` to `50ba636`
+
+The reader wrote none of them, and found no panic or stall that f faulty executors or verifiers can cause (reasoned). All tests below were temporary.
+
+| Change | Verdict |
+|---|---|
+| b533265, f+1 names | One executor no longer chooses who is blamed. **Open:** with fewer names, the first choice is blamed, also for a backup's push. In a test without pushes, one executor's requests for 15 chunks ejected itself and then two other first choices. That takes an answer before the push and before f+1 equal names. Ejection only changes the order, and pulls continue. |
+| b533265, no range check of `Supplier` | No panic, because the index is only a map key. All 10 executors named 10, 2^16, 2^31 or 2^63-1, and the order stayed the same. More than f can thus avoid the blame, and add one permanent map entry per ejection. |
+| df38709 | Correct. 22a1795 reverts its rule. The limit of 100 on `BusyPercent` and one test remain. |
+| 22a1795 | Correct. An ejected executor can again be a backup, if each one before it is late or has its full share. A pull replaces what it withholds. |
+| 50ba636, the simulator's checker | The gateway was right in both seeds, and the checker finds the same planted bugs. **Open:** it trusts the gateway's seal without `VerifySeal`, which it applies to receipts and reads. A refusal at a correct result with an invalid seal would now pass. |
+
+| Seed of `TestFieldMutationSeeds` | Checker's sealed height | Gateway's valid seal | Its only sender so far | Another transaction used the nonce at |
+|---|---|---|---|---|
+| 16772 | 44 | 48 | Faulty `consensus-2` | 47 |
+| 26511 | 47 | 48 | Faulty `consensus-4` | 48 |
+
+Three planted bugs ran with seeds 1 to 40. Both checkers reported the same violations at the same simulated times.
+
+| The gateway answers `nonce_used` | Seeds that report it, before and after |
+|---|---|
+| For some unused nonces | 16 |
+| To the transaction that used the nonce | 10 |
+| While another transaction with that nonce is only pending | 34 |
