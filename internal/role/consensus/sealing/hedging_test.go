@@ -197,20 +197,21 @@ func TestFewerThanFPlusOneExecutorsDemoteNobody(t *testing.T) {
 	}
 }
 
+// The ejections of verifier 0 have no jitter.
 func TestEachRepeatedMissQuadruplesTheDemotion(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, networkOptions{})
-	n.verifiers.setBehavior(silentVerifier, 3)
+	n.verifiers.setBehavior(silentVerifier, 0)
 	for _, expected := range []time.Duration{4 * time.Second, 16 * time.Second, 64 * time.Second} {
 		n.runBlocksUntil("the demotion", 4, func(chainState *protocol.ChainState) bool {
-			return chainState.Demoted.Has(3)
+			return chainState.Demoted.Has(0)
 		})
 		demotedAt := n.world.Now()
 		n.runBlocksUntil("half of the demotion", 4, func(chainState *protocol.ChainState) bool {
-			return !chainState.Demoted.Has(3) || n.world.Now().Sub(demotedAt) > expected/2
+			return !chainState.Demoted.Has(0) || n.world.Now().Sub(demotedAt) > expected/2
 		})
 		n.runBlocksUntil("the readmission", 4, func(chainState *protocol.ChainState) bool {
-			return !chainState.Demoted.Has(3)
+			return !chainState.Demoted.Has(0)
 		})
 		require.InDelta(t, expected.Seconds(), n.world.Now().Sub(demotedAt).Seconds(), 0.7)
 	}
