@@ -27,3 +27,13 @@ One run of each part on a busy 32-core machine. The whole command was not timed 
 | `test`, pinned to 2 cores, where it took 112 s | 190 s |
 
 That is about 1,100 s, or 9 minutes of two busy cores. With a warm build cache it is 5 to 6.
+
+## From a fresh clone
+
+One run of both README commands at 22a1795, in order, on 2 pinned cores. The build cache was empty, and the modules were already downloaded.
+A simulator sweep at the lowest priority also ran on those cores, and the promise check on others.
+
+| Command | Wall time | CPU time | Result |
+|---|---|---|---|
+| `go run ./cmd/remint demo` | 2 min 57 s | 315 s | All 800 transactions sealed, and the audit passed |
+| `go test -tags byzantine ./...` | 12 min 24 s | 921 s | 75 packages passed, and 2 had [one failed test each](promise-check.md#the-release-checks-at-22a1795) |

@@ -338,3 +338,38 @@ The reader had written none of them.
 
 That wait also applied where an intact executor answers, so the collectors could hide a defect in the poll of the executors. A third
 restoration now restores every collector as well, and waits for none. It passes.
+
+## The release checks at 22a1795
+
+The node code changed after 6668e00, and was frozen again. The checker wrote none of it, and left the driver unchanged.
+
+| Check | Result |
+|---|---|
+| All 20 scenarios, seed 1, one run of 449 s on 24 cores at load averages of 126 to 177 | Passed, with 240,848 receipts, 6,766 refusals, 153,884 reads and no timeout |
+| `TestUpgradeFromThePreviousRelease` | Passed |
+| `bench/upgrade.sh` from ccfd265 at 600 tx/s, on 6 cores beside the promise check | All 24,000 sealed, longest seal gap 1.5 s, longest wait 4.8 s, audit passed |
+| The same on 24 cores, shared with a simulator sweep | All 24,000 sealed, longest seal gap 1.1 s, longest wait 1.9 s, audit passed |
+| [The README's commands](long-tests.md#from-a-fresh-clone) | The demo passed, and **two tests failed** |
+
+The refusals were in `RandomFaults` (2,478), `Upgrade` (2,012), `Storefront` (1,422) and `DropSealsThroughFaults` (854).
+Both upgrades had a longer wait than the 764 ms [at 6668e00](release-reading.md). The commits were not run alternately, so the cause is unknown.
+
+| Failed test | Cause | Result |
+|---|---|---|
+| `TestMarkdownLinksResolve` | A link preceded its journal entry. | It passes at b2fa296. |
+| `sealing.TestEachRepeatedMissQuadruplesTheDemotion` | It has failed since f7fa324, whose jitter changed the demotions of verifier 3 of 13 from 4.5, 16.5 and 64.5 s to 4.5, 20.4 and 79.5 s. The manual states that jitter. | It now uses verifier 0, which has none, with the same durations and tolerance. The roster's tests cover the jitter. |
+
+Adding the jitter to the expected durations was tried first. That exceeded the tolerance of 0.7 s by 8 ms, because a demotion outlasts its
+ejection by about 0.5 s, and the test reads it every 0.3 s.
+
+No scenario checks the following promises of the README and the guarantees. [Other tests](../test/README.md#guarantees) cover many of them.
+
+| Area | Not covered |
+|---|---|
+| Speed | Every figure, and sealing faster than one machine verifies |
+| Wrong results | The bound of 2^-30 and the limit on draws; a collusion of all executors, or of all verifiers; the conviction of verifiers |
+| Progress | A leader that equivocates or censors (`RandomFaults` can draw one, but seed 1 drew a silent one); a forced void; the window's bound; a whole Byzantine cluster; each party's share of every resource |
+| Marketplace | That a raffle is unpredictable; a canceled raffle |
+| Disks | Truncated logs, except by a power loss |
+| Epochs | That less than a quorum, or old keys, cannot change the members or pass an audit |
+| Anonymous clients and unpaid work | The numeric limits. One scenario has a single abusive address and two flooding collectors. |
