@@ -118,7 +118,7 @@ The reader wrote none of them, and found no panic or stall that f faulty executo
 | b533265, no range check of `Supplier` | No panic, because the index is only a map key. All 10 executors named 10, 2^16, 2^31 or 2^63-1, and the order stayed the same. More than f can thus avoid the blame, and add one permanent map entry per ejection. |
 | df38709 | Correct. 22a1795 reverts its rule. The limit of 100 on `BusyPercent` and one test remain. |
 | 22a1795 | Correct. An ejected executor can again be a backup, if each one before it is late or has its full share. A pull replaces what it withholds. |
-| 50ba636, the simulator's checker | The gateway was right in both seeds, and the checker finds the same planted bugs. **Open:** it trusts the gateway's seal without `VerifySeal`, which it applies to receipts and reads. A refusal at a correct result with an invalid seal would now pass. |
+| 50ba636, the simulator's checker | The gateway was right in both seeds, and the checker finds the same planted bugs. That commit trusted the gateway's seal, which the checker now verifies. |
 
 | Seed of `TestFieldMutationSeeds` | Checker's sealed height | Gateway's valid seal | Its only sender so far | Another transaction used the nonce at |
 |---|---|---|---|---|

@@ -141,6 +141,9 @@ func (c *client) checkUpdate(source *member, s *submission, update *gateway.Upda
 	} else if source.behavior == "" {
 		// A refusal has no seal, and the checker lacks those that only a faulty node has sent to the gateway so far.
 		seal := source.role.(*gateway.Gateway).GetStatus().Seal
+		if c.committee.VerifySeal(&seal) != nil {
+			c.checker.reportViolation("wrong answer: %s refused transaction %s at an invalid seal", source.ID(), id)
+		}
 		c.checker.recordSealed(seal.Header.ComputeID())
 	}
 	first, isUsed := c.checker.reference.executions[s.nonce]
