@@ -90,6 +90,13 @@ func (r *run) runEpochPhases() error {
 			return err
 		}
 	}
+	// Some of the client's transactions need the latest rules, and a conviction invalidates a pending change.
+	if r.checker.committee.Parameters.RulesVersion < protocol.LatestRules {
+		err := r.requireEpochChange()
+		if err != nil {
+			return err
+		}
+	}
 	if err := r.checkLiveness(); err != nil {
 		return err
 	}
