@@ -119,13 +119,30 @@ func reserveSlots(t *testing.T, requestedSlots int64) string {
 func lockPortBlock(t *testing.T, firstPort, blockPortCount, portBlockCount int) (basePort int) {
 	for index := range portBlockCount {
 		port := firstPort + index*blockPortCount
-		if listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port)); err == nil {
+		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
+		if err != nil {
+			continue
+		}
+		if !hasListener(port+1, blockPortCount-1) {
 			t.Cleanup(func() { _ = listener.Close() })
 			return port + 1
 		}
+		require.NoError(t, listener.Close())
 	}
 	t.Fatalf("all %d blocks of ports from %d are in use", portBlockCount, firstPort)
 	return 0
+}
+
+// hasListener reports whether one of portCount ports from basePort is in use, for example by a node that is exiting.
+func hasListener(basePort, portCount int) bool {
+	for port := basePort; port < basePort+portCount; port++ {
+		socket, err := net.Dial("tcp", fmt.Sprintf("127.0.0.1:%d", port))
+		if err == nil {
+			_ = socket.Close()
+			return true
+		}
+	}
+	return false
 }
 
 // newCommand returns a remint command that cannot outlive ctx or the test process.

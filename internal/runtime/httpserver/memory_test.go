@@ -43,6 +43,7 @@ var idleConnectionCount = flag.Int("connections", 500, "number of connections in
 type pipeListener struct {
 	accepted            chan net.Conn
 	done                chan struct{}
+	testDone            <-chan struct{}
 	closeOnce           sync.Once
 	hasClosedConnection atomic.Bool
 }
@@ -71,10 +72,11 @@ type pipeConnection struct {
 
 func (c pipeConnection) RemoteAddr() net.Addr { return c.listener.Addr() }
 
-// Write fails once the listener is closed, because no client reads the closing alert.
+// Write fails once the test has ended, because no client reads the closing alert. The server may send that
+// before it closes the listener.
 func (c pipeConnection) Write(data []byte) (int, error) {
 	select {
-	case <-c.listener.done:
+	case <-c.listener.testDone:
 		return 0, net.ErrClosed
 	default:
 		return c.Conn.Write(data)
@@ -161,7 +163,9 @@ func TestIdleConnectionsFitTheirBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		certificate, clientConfig := generateCertificate(t)
 		path, request, connectionCount := writeCertificate(t, certificate), encodeBrowserRequest(t), *idleConnectionCount
-		listener := &pipeListener{accepted: make(chan net.Conn), done: make(chan struct{})}
+		listener := &pipeListener{
+			accepted: make(chan net.Conn), done: make(chan struct{}), testDone: t.Context().Done(),
+		}
 		serveUntilCleanup(t, listener, Config{
 			ServesHTTP2: true, MaxConnections: connectionCount, CertificateFile: path, KeyFile: path,
 			Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
