@@ -51,3 +51,14 @@ then alternated with d008dca. The p99 was 6,197, infinite, 1,774, 2,200 and infi
 
 [trade-offs.md](trade-offs.md) has both on 154 cores in three regions at 6,000 tx/s: p50 724-734 ms for `baseline` and 588-636 ms
 for 4d4f46d; p99 851-970 ms and 719-877 ms. `baseline` was never run at full size.
+
+## With ccfd265 and 22a1795
+
+`medium` with 200,000 accounts, `--work 1000` and a round trip of 80 ms, at 2,000 tx/s for 10 s. Every run sealed all transactions and passed its audit.
+The simulator's tests were still running when the series began, and each round was faster than the last. So compare only within a round.
+
+| p50 / p99 of each round (ms) | 1 | 2 | 3 |
+|---|---|---|---|
+| `baseline` | 805 / 1,048 | 745 / 992 | 562 / 694 |
+| ccfd265 | 557 / 761 | 396 / 605 | 361 / 429 |
+| 22a1795 | 496 / 815 | 356 / 419 | 340 / 396 |

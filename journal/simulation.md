@@ -89,6 +89,17 @@ the interval that was examined the delay was one node's `KeepHeight` vote. That 
 follows approval latencies, so samples from the fault period were the suspected cause. [recovery.md](recovery.md)
 confirms and removes it.
 
+## 100,000 seeds with field mutation
+
+Seeds 0 to 99,999 of `TestFieldMutationSeeds` ran on 22a1795. Five failed, by two defects of the test. A second reader confirmed each cause, and checked its correction.
+
+| Seeds | Report | Cause | Correction |
+|---|---|---|---|
+| 16772, 26511 | A wrong `nonce_used` | The refusal was right. Only a faulty node had sent its seal so far, and the checker reads honest nodes' messages. | The checker verifies and records the gateway's seal first. |
+| 59440, 63420, 80850 | Transactions without an answer | An executor's conviction invalidated the pending change of the rules, and nobody proposed another. All 196 transactions needed those rules. | The scenario proposes again after a conviction. |
+
+Those five seeds pass now. The other seeds were not run again.
+
 ## Not covered
 
 Workers, checkpoints (runs archive far less than their threshold), the HTTP layer, torn writes inside a storage batch,

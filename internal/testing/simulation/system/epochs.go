@@ -91,7 +91,9 @@ func (r *run) runEpochPhases() error {
 		}
 	}
 	// Some of the client's transactions need the latest rules, and a conviction invalidates a pending change.
-	if r.checker.committee.Parameters.RulesVersion < protocol.LatestRules {
+	chainState := r.checker.getChainState()
+	hasConviction := chainState.ConvictedExecutors.Count()+chainState.ConvictedVerifiers.Count() > 0
+	if hasConviction && r.checker.committee.Parameters.RulesVersion < protocol.LatestRules {
 		err := r.requireEpochChange()
 		if err != nil {
 			return err
