@@ -20,8 +20,10 @@ const (
 	// Rules4 adds limited keys, thresholds and atomic transactions, delays each change of a recovery key, and
 	// forbids the pause of a raffle.
 	Rules4
+	// Rules5 makes outcomes independent of the order of signers, and counts the spending of a key without a daily limit.
+	Rules5
 	// LatestRules is the highest version that this binary implements.
-	LatestRules = Rules4
+	LatestRules = Rules5
 )
 
 // ErrUnsupportedRules reports a genesis or an epoch whose rules this binary lacks.
