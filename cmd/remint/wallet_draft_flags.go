@@ -32,11 +32,12 @@ func addDraftFlags(command *cobra.Command) *draftFlags {
 	return d
 }
 
-func (d *draftFlags) checkValues() error {
-	if d.path == "" && (d.signerKeys != nil || d.lifetime != 0) {
+func (d *draftFlags) checkValues(command *cobra.Command) error {
+	hasLifetime := command.Flags().Changed("lifetime")
+	if d.path == "" && (d.signerKeys != nil || hasLifetime) {
 		return errors.New("--signer and --lifetime need --draft FILE")
 	}
-	if d.lifetime < 0 {
+	if hasLifetime && d.lifetime <= 0 {
 		return fmt.Errorf("--lifetime %s, expected a positive duration", d.lifetime)
 	}
 	return nil
@@ -77,14 +78,18 @@ func mergeParty(parties []client.Party, added client.Party) []client.Party {
 	return parties
 }
 
-// inheritOptions gives options the nonce and expiry of previous, or fails if replacing previous would lose a signature.
-func inheritOptions(options *client.SignOptions, previous *walletDraft) error {
+// inheritOptions gives options, which are those of account, the nonce and expiry of previous. It fails if replacing
+// previous would lose a signature or ignore an option.
+func inheritOptions(options *client.SignOptions, account uint64, previous *walletDraft) error {
 	envelope := previous.decodeEnvelope()
 	switch {
 	case slices.ContainsFunc(previous.listKeys(), func(key draftKey) bool { return key.HasSigned }):
 		return fmt.Errorf("draft %s is signed already: choose another file name", previous.path)
 	case envelope.Sponsor != nil && options.Sponsor == nil:
 		return fmt.Errorf("draft %s has a sponsor, who must sign again: repeat its flags", previous.path)
+	case options.Nonce != nil && account != envelope.Account:
+		return fmt.Errorf("--nonce applies only to the first party of draft %s, account %d: "+
+			"begin a draft with the operation of account %d", previous.path, envelope.Account, account)
 	case options.Nonce != nil && *options.Nonce != envelope.Nonce:
 		return fmt.Errorf("draft %s has nonce %d: give --nonce with the first operation", previous.path, envelope.Nonce)
 	case !envelope.HasExpiringNonce:
@@ -104,7 +109,7 @@ func (d *draftFlags) appendOperation(
 	previous, err := readDraftFile(session.ledger, d.path)
 	if err == nil {
 		parties, steps = previous.Parties(), previous.Steps()
-		err = inheritOptions(&options, previous)
+		err = inheritOptions(&options, party.Account, previous)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -57,6 +57,14 @@ func TestWalletDraftKeepsItsOptionsAndCanBeRevoked(t *testing.T) {
 	f.runWallet("submit-draft d.json", true, "nonce")
 }
 
+func TestWalletIgnoresNoOptionOfADraft(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	f.runWallet("transfer --dev-account 3 --to 4 --amount 1 --draft d.json --lifetime 0", true, "positive duration")
+	f.runWallet("transfer --dev-account 3 --to 4 --amount 1 --draft d.json --nonce 77", false, "nonce=77")
+	f.runWallet("transfer --dev-account 4 --to 3 --amount 1 --draft d.json --nonce 77", true, "only to the first party")
+	f.runWallet("transfer --dev-account 4 --to 3 --amount 1 --draft d.json", false, "account=3 nonce=77")
+}
+
 func TestWalletLimitsKeys(t *testing.T) {
 	f := newWalletFixture(t, ledgertest.Faults{})
 	const addition = "add-limited-key --dev-account 3 --new-key a.key --daily-limit 20 --permissions "

@@ -80,7 +80,7 @@ func newWalletSendCommand(kind market.OperationKind) *cobra.Command {
 		if flags.Changed("nonce") {
 			send.options.Nonce = nonce
 		}
-		err := send.draft.checkValues()
+		err := send.draft.checkValues(command)
 		if err != nil {
 			return err
 		}

@@ -11,6 +11,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/remint/remint/internal/crypto/eddsa"
 )
 
@@ -72,6 +74,9 @@ func checkReference(reference string) error {
 	case strings.TrimSpace(reference) != reference || strings.ContainsFunc(reference, isInvisible):
 		return fmt.Errorf("reference=%+q has surrounding space or an invisible character, "+
 			"so a retry without it would pay again", reference)
+	case !norm.NFC.IsNormalString(reference):
+		return fmt.Errorf("reference=%+q is not in Unicode normalization form C, "+
+			"so a retry with the identical-looking %+q would pay again", reference, norm.NFC.String(reference))
 	case slices.Contains(missingValueTexts, reference):
 		return fmt.Errorf("reference=%q is the text of a missing value, expected the ID of the payment", reference)
 	}
@@ -85,7 +90,14 @@ func checkMetadata(metadata []byte) error {
 	return nil
 }
 
-func isInvisible(character rune) bool { return unicode.In(character, unicode.Cc, unicode.Cf) }
+// blankSymbols are drawn as empty space, although no Unicode property says so.
+const blankSymbols = "\u2800\ufffc\U00013441\U00013442\U00016fe4\U0001d159"
+
+// isInvisible reports whether character is drawn as nothing, or as a space although it is not U+0020.
+func isInvisible(character rune) bool {
+	return character != ' ' && (strings.ContainsRune(blankSymbols, character) || unicode.In(character,
+		unicode.Cc, unicode.Cf, unicode.Z, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point))
+}
 
 // checkNewKey leaves keys of small order and passkeys to the ledger, which validates them.
 func (o *Operation) checkNewKey() error {

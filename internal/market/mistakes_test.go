@@ -30,6 +30,38 @@ func TestValidateNamesTheCauseOfAMistake(t *testing.T) {
 	}
 }
 
+func TestValidateRejectsReferencesThatLookLikeAnother(t *testing.T) {
+	for _, character := range "\u00a0\u034f\u115f\u1160\u17b4\u180b\u2028\u2800\u3000\u3164\ufe0f\uffa0\U000e0100" {
+		operation := market.Operation{Kind: market.Issue, Reference: "card" + string(character) + "1"}
+		require.ErrorContains(t, operation.Validate(), "invisible character", "%U", character)
+	}
+	require.ErrorContains(t, (&market.Operation{Kind: market.Issue, Reference: "cafe\u0301"}).Validate(), "form C")
+	require.NoError(t, (&market.Operation{Kind: market.Issue, Reference: "caf\u00e9 決済 1"}).Validate())
+}
+
+func TestValidateRejectsFieldsThatTheEncodingOmits(t *testing.T) {
+	for _, operation := range []market.Operation{
+		{Kind: market.BuyDrop, MaxPrice: 10},
+		{Kind: market.BuyDrop, MaxPrice: math.MaxUint64, HasCreator: true},
+		{Kind: market.BuyDrop, HasMaxPrice: true, Creator: 4},
+		{Kind: market.EnterRaffle, Creator: 4},
+		{Kind: market.CreateDrop, Cosigner: 3},
+		{Kind: market.CreateDrop, EndTimeMs: math.MaxUint64},
+		{Kind: market.BuyItem, HasCreator: true, Creator: 4},
+		{Kind: market.Transfer, Reference: "order-1"},
+		{Kind: market.Transfer, Metadata: []byte("memo")},
+	} {
+		require.ErrorContains(t, operation.Validate(), "would ignore", "%+v", operation)
+	}
+	for _, operation := range []market.Operation{
+		{Kind: market.BuyDrop, MaxPrice: math.MaxUint64},
+		{Kind: market.BuyDrop, HasMaxPrice: true, MaxPrice: 10, HasCreator: true, Creator: 4},
+		{Kind: market.BuyItem, HasMaxPrice: true, MaxPrice: 10},
+	} {
+		require.NoError(t, operation.Validate())
+	}
+}
+
 func TestValidateAcceptsPlausibleValues(t *testing.T) {
 	for _, operation := range []market.Operation{
 		{Kind: market.CreateDrop},

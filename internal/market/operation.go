@@ -1,9 +1,11 @@
 package market
 
 import (
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"unicode/utf8"
@@ -114,7 +116,8 @@ func (o *Operation) findInteger(name string) *uint64 {
 	return nil
 }
 
-// Validate returns an error if the encoding of o would be malformed, or if a value is almost certainly a mistake.
+// Validate returns an error if the encoding of o would be malformed or omit a field that is set, or if a value is
+// almost certainly a mistake.
 func (o *Operation) Validate() error {
 	switch {
 	case !o.Kind.IsDefined():
@@ -126,7 +129,58 @@ func (o *Operation) Validate() error {
 	case len(o.Reference) > maxReferenceBytes || !utf8.ValidString(o.Reference):
 		return fmt.Errorf("reference has %d bytes, expected valid UTF-8 of at most %d", len(o.Reference), maxReferenceBytes)
 	}
-	return o.checkMistakes()
+	return cmp.Or(o.checkMistakes(), o.checkOmittedFields())
+}
+
+// allFieldNames holds each field of each layout once.
+var allFieldNames = func() (names []string) {
+	for _, kind := range ListOperationKinds() {
+		for _, l := range kind.getDefinition().layouts {
+			names = append(names, l.fields...)
+		}
+	}
+	slices.Sort(names)
+	return append(slices.Compact(names), payloadField)
+}()
+
+// checkOmittedFields returns an error for a field that is set, but that the layout of o lacks.
+func (o *Operation) checkOmittedFields() error {
+	for _, name := range allFieldNames {
+		if !o.isFieldSet(name) || o.hasField(name) {
+			continue
+		}
+		if layouts := o.Kind.getDefinition().layouts; slices.Contains(layouts[len(layouts)-1].fields, name) {
+			return fmt.Errorf("%s would ignore %s, because HasMaxPrice=%t, HasCreator=%t and HasCosigner=%t: "+
+				"use the operation's constructor", o.Kind, name, o.HasMaxPrice, o.HasCreator, o.HasCosigner)
+		}
+		return fmt.Errorf("%s has no field %s, so it would ignore its value", o.Kind, name)
+	}
+	return nil
+}
+
+// isFieldSet reports whether the field with name has an effect in a layout that includes it.
+func (o *Operation) isFieldSet(name string) bool {
+	switch name {
+	case publicKeyField:
+		return o.PublicKey != eddsa.PublicKey{}
+	case keyField:
+		return o.Key != protocol.AccountKey{}
+	case metadataField:
+		return len(o.Metadata) > 0
+	case referenceField:
+		return o.Reference != ""
+	case sealField:
+		return len(o.Seal) > 0
+	case payloadField:
+		return len(o.Payload) > 0
+	case "max_price":
+		return (o.HasMaxPrice || o.MaxPrice != 0) && o.MaxPrice != math.MaxUint64
+	case "creator":
+		return o.HasCreator || o.Creator != 0
+	case "cosigner":
+		return o.HasCosigner || o.Cosigner != 0
+	}
+	return *o.findInteger(name) != 0
 }
 
 // IsUnknown reports whether this version cannot decode o. Only Payload is then set.

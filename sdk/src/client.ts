@@ -213,7 +213,10 @@ export class Client {
     options: Pick<SignOptions, "expiryMs"> & SponsorOptions = {},
   ): Promise<Draft> {
     checkOptions(options, ["expiryMs", "sponsor"]);
-    for (const { operation } of steps) checkMistakes(operation, options.expiryMs);
+    for (const step of steps) {
+      checkOptions(step, ["account", "operation"]);
+      checkMistakes(step.operation, options.expiryMs);
+    }
     const convertParty = (party: DraftParty) => {
       checkOptions(party, ["account", "publicKeys", "nonce"]);
       const account = convertUint64("account", party.account);

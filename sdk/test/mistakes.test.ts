@@ -27,6 +27,28 @@ test("a value that is almost certainly a mistake is not signed", async () => {
   assert.throws(() => client.signOperation(1, key, { op: "cancel_recovery" }, { expiryMs: SECONDS }), /expiryMs=/);
 });
 
+test("a reference that looks like another is not signed", () => {
+  const signPayment = (reference: string) => client.signOperation(1, key, { ...payment, reference });
+  for (const codePoint of [0xa0, 0x34f, 0x115f, 0x17b4, 0x180b, 0x2028, 0x2800, 0x3000, 0x3164, 0xfe0f, 0xe0100])
+    assert.throws(() => signPayment(`card${String.fromCodePoint(codePoint)}1`), /invisible character/);
+  assert.throws(() => signPayment("cafe\u0301"), /form C/);
+  assert.equal(signPayment("caf\u00e9 決済 1").operation.op, "issue");
+});
+
+test("null selects no default", async () => {
+  const [missing, transfer] = [null, { op: "transfer", to: 2, amount: 1 } as const];
+  const party = { account: 1, publicKeys: [key.publicKey] };
+  const step = { account: 1, operation: transfer };
+  assert.throws(() => client.signOperation(1, key, transfer, { nonce: missing }), /nonce is null/);
+  assert.throws(() => client.signOperation(1, key, transfer, 1001 as never), /expected an object/);
+  assert.throws(() => client.signOperation(1, key, { op: "create_drop", ...terms, limit: missing }), /limit=null/);
+  await assert.rejects(client.submitOperation(1, key, transfer, { nonce: missing }), /nonce is null/);
+  await assert.rejects(client.signAtomic(1, key, [transfer], { nonce: missing }), /nonce is null/);
+  await assert.rejects(client.createDraft([{ ...party, nonce: missing }], [step]), /nonce is null/);
+  await assert.rejects(client.createDraft([party], [{ ...step, nonce: 7 } as never]), /no option nonce/);
+  await assert.rejects(client.storefront.streamEvents({ cursor: null as unknown as string }).next(), /cursor is null/);
+});
+
 test("plausible values are signed", () => {
   const operations: sdk.Operation[] = [
     { op: "create_drop", ...terms, startTimeMs: 2n ** 64n - 1n, metadata: "😀" },

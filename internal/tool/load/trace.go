@@ -162,7 +162,7 @@ func (p *lineParser) parseTransaction(name string, parsed *event) {
 			p.parseInteger(name, value)
 		}
 	})
-	parsed.hasPublicKey = p.hasField("public_key")
+	parsed.hasPublicKey = operation.HasPublicKey() && p.hasField("public_key")
 	if parsed.hasPublicKey && operation.PublicKey.UnmarshalText([]byte(p.parseString("public_key"))) != nil {
 		p.reject("public_key", "64 hexadecimal digits")
 	}
@@ -176,6 +176,9 @@ func (p *lineParser) parseTransaction(name string, parsed *event) {
 	if p.hasField("metadata") {
 		if operation.Metadata = []byte(p.parseString("metadata")); len(operation.Metadata) > market.MaxMetadataBytes {
 			p.reject("metadata", fmt.Sprintf("at most %d bytes", market.MaxMetadataBytes))
+		}
+		if !operation.HasMetadata() {
+			operation.Metadata = nil // A trace may have fields that its operation lacks.
 		}
 	}
 	if p.hasField("copies") {

@@ -14,6 +14,9 @@ const HOUR_MS = 60n * MINUTE_MS;
 
 const MISSING_VALUE_TEXTS = ["undefined", "null", "NaN", "[object Object]", "[object Promise]", "None", "<nil>"];
 
+/** Matches what is drawn as nothing, or as a space although it is not U+0020. No property covers the listed symbols. */
+const INVISIBLE_CHARACTER = /(?! )[\u{16fe4}\p{Cc}\p{Cf}\p{Z}\p{DI}\u2800\ufffc\u{13441}\u{13442}\u{1d159}]/u;
+
 function checkUnixTime(name: string, value: Uint64 | undefined): void {
   const timeMs = convertUint64(name, value ?? 0);
   const expectation = "expected a Unix time in milliseconds";
@@ -37,9 +40,13 @@ function checkDelay(delayMs: bigint): void {
 
 function checkReference(reference: string): void {
   const field = `reference=${JSON.stringify(reference)}`;
-  if (/^\s|\s$|[\p{Cc}\p{Cf}]/u.test(reference))
+  if (reference.trim() !== reference || INVISIBLE_CHARACTER.test(reference))
     throw new RangeError(
       `${field} has surrounding space or an invisible character, so a retry without it would pay again`,
+    );
+  if (reference.normalize() !== reference)
+    throw new RangeError(
+      `${field} is not in Unicode normalization form C, so a retry with identical-looking text would pay again`,
     );
   if (MISSING_VALUE_TEXTS.includes(reference))
     throw new RangeError(`${field} is the text of a missing value, expected the ID of the payment`);

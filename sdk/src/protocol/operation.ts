@@ -243,7 +243,7 @@ function encodeField(name: string, value: unknown): Uint8Array {
   return encodeVarint(convertUint64(name, value));
 }
 
-/** Throws on an unknown field, so that a misspelt optional field does not silently take its default. */
+/** Throws on an unknown or null field, so that an optional field does not silently take its default. */
 function selectLayout({ op, ...values }: Operation): Layout {
   const names = Object.keys(DEFINITIONS);
   if (!names.includes(op)) throw new RangeError(`op=${op}, expected one of ${names.join(", ")}`);
@@ -251,6 +251,8 @@ function selectLayout({ op, ...values }: Operation): Layout {
   const fields = [...new Set(layouts.flatMap((layout) => layout.fields))];
   const unknownField = Object.keys(values).find((name) => !fields.includes(name));
   if (unknownField) throw new RangeError(`${op} has no field ${unknownField}, expected ${fields.join(", ")}`);
+  const nullField = fields.find((name) => (values as Values)[name] === null);
+  if (nullField) throw new RangeError(`${op} has ${nullField}=null, expected a value`);
   return layouts.reduce((selected, layout) => (layout.selects?.(values) ? layout : selected));
 }
 
