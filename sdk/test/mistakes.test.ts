@@ -36,7 +36,7 @@ test("a reference that looks like another is not signed", () => {
 });
 
 test("null selects no default", async () => {
-  const [missing, transfer] = [null, { op: "transfer", to: 2, amount: 1 } as const];
+  const [missing, transfer] = [JSON.parse("null") as number, { op: "transfer", to: 2, amount: 1 } as const];
   const party = { account: 1, publicKeys: [key.publicKey] };
   const step = { account: 1, operation: transfer };
   assert.throws(() => client.signOperation(1, key, transfer, { nonce: missing }), /nonce is null/);
