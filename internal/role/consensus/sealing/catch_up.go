@@ -52,14 +52,16 @@ func newRecordRequester(
 	return q
 }
 
-// listSealSources returns the nodes that claim the next seal or, if there are none and that seal is known to exist,
+// listSealSources returns the nodes that claim the next seal or, if there are none and that seal seems to exist,
 // all connected peers. In a stall, it then returns the executors half of the time, because every peer may have lost
 // the record.
 func (q *recordRequester) listSealSources() []peer.ID {
 	nextHeight := q.getSealedHeight() + 1
 	var claiming, connected []peer.ID
 	state := q.heights[nextHeight]
-	isSealed := max(q.tip.ChainState.SealedHeight, q.provenHeight) >= nextHeight || (state != nil && state.seal != nil)
+	// A false notice costs only requests.
+	hasNotice := state != nil && (state.seal != nil || len(state.receivedSeals) > 0)
+	isSealed := hasNotice || max(q.tip.ChainState.SealedHeight, q.provenHeight) >= nextHeight
 	fallbackRole := peer.Consensus
 	if isSealed && q.stall.isStalled(q.env.Now()) && q.env.Random().IntN(2) == 0 {
 		fallbackRole = peer.Executor

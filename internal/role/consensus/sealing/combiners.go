@@ -78,25 +78,33 @@ func (c *combiner) handleSealNotice(sender peer.ID, notice *sealNotice) {
 		slices.ContainsFunc(state.receivedSeals, func(received receivedSeal) bool { return received.sender == sender }) {
 		return
 	}
-	if state.receivedSeals = append(state.receivedSeals, receivedSeal{notice, sender}); len(state.receivedSeals) == 1 {
-		c.verifyReceivedSeal(state)
-	}
+	state.receivedSeals = append(state.receivedSeals, receivedSeal{notice, sender})
+	c.verifyReceivedSeals(state)
 }
 
-// verifyReceivedSeal verifies the received seals of state in turn, until one is valid.
-func (c *combiner) verifyReceivedSeal(state *heightState) {
-	received, isValid := state.receivedSeals[0], false
+// verifyReceivedSeals verifies the received seals of state in turn, until one is valid. The signature covers only the
+// ResultID of a notice, so a notice waits until a result with that ID, whose header has the height, is known.
+func (c *combiner) verifyReceivedSeals(state *heightState) {
+	if state.seal != nil || state.isVerifyingSeal {
+		return
+	}
+	index := slices.IndexFunc(state.receivedSeals, func(received receivedSeal) bool { return state.findResult(received.ResultID) != nil })
+	if index < 0 {
+		return
+	}
+	received, isValid := state.receivedSeals[index], false
+	state.isVerifyingSeal = true
 	c.env.Go(func() {
 		isValid = bls.Verify(c.committee.SealKey, c.committee.MakeSealStatement(received.ResultID), received.Signature)
 	}, func() {
+		state.isVerifyingSeal = false
 		if isValid {
 			state.seal = received.sealNotice
 			c.onSeal()
 			return
 		}
 		c.faulty.addPeer(received.sender, "invalid seal")
-		if state.receivedSeals = state.receivedSeals[1:]; len(state.receivedSeals) > 0 {
-			c.verifyReceivedSeal(state)
-		}
+		state.receivedSeals = slices.Delete(state.receivedSeals, index, index+1)
+		c.verifyReceivedSeals(state)
 	})
 }

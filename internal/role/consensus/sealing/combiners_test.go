@@ -3,7 +3,11 @@ package sealing
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 )
@@ -38,5 +42,41 @@ func TestRepeatedVotesSealWithoutCombiners(t *testing.T) {
 		n.nodes[id.Index].Crash()
 	}
 	n.finalizeBlock(0)
+	n.waitUntilSealed()
+}
+
+// The signature of a seal does not cover the Height of its notice.
+func TestSealReplayedAtAnotherHeightIsIgnored(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{})
+	n.runBlocks(1, 1)
+	n.waitUntilSealed()
+	seal := n.records[1].GetSeal()
+	for height := uint64(2); height <= 4; height++ {
+		replayed := &sealNotice{Height: height, ResultID: seal.Header.ComputeID(), Signature: seal.Signature}
+		n.nodes[0].Env().Send(replayed, n.sealers[0].peers...)
+	}
+	n.world.RunFor(time.Second)
+	n.nodes[0].Crash()
+	n.runBlocks(4, 1)
+	n.waitUntilSealed()
+}
+
+func TestSealNoticeWaitsForItsResult(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{})
+	allowOnly := func(isAllowed func(node.Message) bool) {
+		n.world.SetFilter(func(_, to peer.ID, message node.Message) bool { return to != n.nodes[0].ID() || isAllowed(message) })
+	}
+	allowOnly(func(node.Message) bool { return false })
+	n.finalizeBlock(0)
+	require.True(t, n.world.RunUntil(func() bool { return n.getSealedHeight() == 1 }, testTimeout))
+	allowOnly(func(message node.Message) bool { return isType[*sealNotice](message) })
+	r := n.executors.getCorrect(1)
+	n.nodes[1].Env().Send(&sealNotice{Height: 1, ResultID: r.id, Signature: n.records[1].Signature}, n.nodes[0].ID())
+	n.world.RunFor(time.Second)
+	require.Zero(t, n.sealers[0].table.getSealedHeight())
+	allowOnly(isType[*protocol.SignedResult])
+	n.executors.signResult(r, 0, 1)
 	n.waitUntilSealed()
 }

@@ -87,6 +87,7 @@ func (s *Sealer) advanceHeights() {
 		record = s.table.findNextRecord()
 	}
 	for _, state := range s.table.listLowestHeights(maxPendingHeights) {
+		s.combiner.verifyReceivedSeals(state)
 		for _, r := range state.results {
 			s.results.updateResult(state, r)
 			if r.isLive() {

@@ -26,9 +26,10 @@ type heightState struct {
 	// votes holds the latest seal vote of each consensus node, by index.
 	votes     map[int]*sealVote
 	combining bool
-	// seal is verified, but its result may be unknown. The first of receivedSeals is being verified.
-	seal          *sealNotice
-	receivedSeals []receivedSeal
+	// seal is verified and of this height, but its result may be unknown. receivedSeals has one notice per sender.
+	seal            *sealNotice
+	receivedSeals   []receivedSeal
+	isVerifyingSeal bool
 	// storedKeys holds the keys to delete when the height is sealed.
 	storedKeys [][]byte
 }
