@@ -15,9 +15,9 @@ func (s *Sealer) handleSignedResult(sender peer.ID, message *protocol.SignedResu
 	if outcome.isConvicting {
 		s.decisions.voteToConvict(protocol.ConvictWrongResult, sender.Index)
 	}
-	if outcome.unshared != nil {
+	if outcome.isUnshared {
 		s.advanceHeights()
-		s.votes.prepareShare(outcome.unshared)
+		s.votes.prepareShare(message.Result.Header.Height)
 	}
 	if outcome.isAdded {
 		s.sums.offerWaiting()

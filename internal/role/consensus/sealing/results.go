@@ -26,8 +26,8 @@ type signatureOutcome struct {
 	repeatedShare *protocol.DrawShare
 	// isConvicting is true if the signature proves the executor faulty, and isAdded if it was recorded.
 	isConvicting, isAdded bool
-	// unshared, if not nil, is the height at which the result now has f+1 signatures but no draw share.
-	unshared *heightState
+	// isUnshared is true if the result now has f+1 signatures but no draw share.
+	isUnshared bool
 }
 
 func (t *resultTracker) addSignature(sender peer.ID, message *protocol.SignedResult) (outcome signatureOutcome) {
@@ -57,9 +57,7 @@ func (t *resultTracker) addSignature(sender peer.ID, message *protocol.SignedRes
 	if len(r.signatures) == t.committee.GetResultQuorum() {
 		trace.Record(t.env, trace.ResultQuorum, state.height)
 	}
-	if len(r.signatures) >= t.committee.GetResultQuorum() && !r.shared {
-		outcome.unshared = state
-	}
+	outcome.isUnshared = len(r.signatures) >= t.committee.GetResultQuorum() && !r.shared
 	return outcome
 }
 

@@ -170,7 +170,7 @@ func (s *Sealer) HandleAccepted(block *protocol.Block) {
 	state := s.table.getHeight(block.Header.Height)
 	if state != nil {
 		state.acceptedID = block.Header.ComputeID()
-		s.votes.prepareShare(state)
+		s.votes.prepareShare(state.height)
 	}
 }
 

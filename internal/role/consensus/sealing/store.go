@@ -134,8 +134,9 @@ func (t *heightTable) loadHeightValue(key, value []byte) error {
 	}
 	height, kind := binary.BigEndian.Uint64(key[1:]), binary.BigEndian.Uint64(key[9:])
 	state := t.getHeight(height)
-	if height < t.lowestHeight {
-		return nil // A crash came between the deletions in the two stores.
+	// Nothing is signed at a sealed or deleted height, so its values guard nothing. Retention deletes them.
+	if height < t.getNextHeight() {
+		return nil
 	} else if state == nil {
 		return fmt.Errorf("height %d is not pending after sealed height %d", height, t.getSealedHeight())
 	}

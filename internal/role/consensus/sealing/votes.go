@@ -61,7 +61,11 @@ func (v *voter) signDraw(
 // prepareShare signs the draw of a result of the accepted block while that awaits its notarization, so that
 // the share can leave ahead of the Finalize vote. The attempts for an abandoned block are refunded only
 // with the seal of its height, so a node prepares one share per height.
-func (v *voter) prepareShare(state *heightState) {
+func (v *voter) prepareShare(height uint64) {
+	state := v.getHeight(height)
+	if state == nil {
+		return
+	}
 	for _, r := range state.results {
 		if state.hasPreparedShare || r.shared || r.result.Header.BlockID != state.acceptedID ||
 			len(r.result.Chunks) == 0 {
