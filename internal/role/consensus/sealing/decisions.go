@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// maxOpenedBallots bounds the ballots that exist because of one peer's vote.
+	// maxOpenedBallots bounds the ballots that exist because of one peer's vote, apart from those of canOpenBallot.
 	maxOpenedBallots = 256
 	// voteRepeatInterval is the time between repeats of the node's undecided votes.
 	voteRepeatInterval = time.Second
@@ -86,6 +86,13 @@ func (p *decisionPool) isUndecided(decision protocol.Decision) bool {
 	default:
 		return decision.Height == 0 && decision.Index < len(p.committee.Verifiers)
 	}
+}
+
+// canOpenBallot reports whether a vote of the node with index voter may open the ballot of the undecided decision. The
+// lowest unsealed height is exempt from maxOpenedBallots, because only its seal frees the ballots of later heights, and
+// so are convictions. MaxBlockBatches and the sizes of the roles bound those.
+func (p *decisionPool) canOpenBallot(decision protocol.Decision, voter int) bool {
+	return decision.Height == p.getSealedHeight()+1 || isConviction(decision) || p.openedCounts[voter] < maxOpenedBallots
 }
 
 func (p *decisionPool) openBallot(decision protocol.Decision, opener int) *ballot {
@@ -172,7 +179,7 @@ func (p *decisionPool) handleVotes(sender peer.ID, message *decisionVotes) {
 		return
 	}
 	for _, vote := range message.Votes {
-		if !p.isUndecided(vote.Decision) || (p.ballots[vote.Decision] == nil && p.openedCounts[sender.Index] >= maxOpenedBallots) {
+		if !p.isUndecided(vote.Decision) || (p.ballots[vote.Decision] == nil && !p.canOpenBallot(vote.Decision, sender.Index)) {
 			continue
 		}
 		b := p.openBallot(vote.Decision, sender.Index)
