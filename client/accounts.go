@@ -119,8 +119,8 @@ func (c *Client) checkAccountKey(ctx context.Context, account uint64, key Accoun
 	return answer.Keys != nil && slices.Contains(answer.Keys.Keys, key), err
 }
 
-// checkKeyIsUnused returns an UnlinkedKeyError if a gateway names an account for which key can sign.
-func (c *Client) checkKeyIsUnused(ctx context.Context, key AccountKey) error {
+// CheckKeyIsUnused returns an UnlinkedKeyError if a gateway names an account for which key can sign.
+func (c *Client) CheckKeyIsUnused(ctx context.Context, key AccountKey) error {
 	for cursor := ""; ; {
 		page, err := c.listKeyAccounts(ctx, key, PageRequest{Cursor: cursor})
 		if err != nil {
@@ -156,7 +156,7 @@ func (c *Client) FindOrOpenAccount(
 		return 0, err
 	}
 	if link.KeyLink == nil {
-		err := c.checkKeyIsUnused(ctx, newKey)
+		err := c.CheckKeyIsUnused(ctx, newKey)
 		if err != nil {
 			return 0, err
 		}

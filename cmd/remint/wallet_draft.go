@@ -86,7 +86,7 @@ func newWalletSubmitDraftCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return send.submitTransaction(ctx, session, transaction)
+		return send.reportAttempt(ctx, session, makeAttempt(ctx, session, transaction))
 	})
 	return command
 }

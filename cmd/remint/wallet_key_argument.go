@@ -1,11 +1,17 @@
 package main
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/market"
 )
 
@@ -13,8 +19,9 @@ import (
 type keyArgumentFlags struct {
 	operation             *client.Operation
 	newKeyPath, publicKey string
-	// newKey is the content of newKeyPath, or nil.
-	newKey *walletKey
+	// newKey is the content of newKeyPath, or nil. isNewKeyReused is set if that file existed before the command.
+	newKey         *walletKey
+	isNewKeyReused bool
 }
 
 func addKeyArgumentFlags(command *cobra.Command, operation *client.Operation) *keyArgumentFlags {
@@ -56,6 +63,8 @@ func (k *keyArgumentFlags) loadKey(signer client.AccountKey) (key client.Account
 		return signer, nil
 	}
 	if k.newKeyPath != "" {
+		_, err = os.Stat(k.newKeyPath)
+		k.isNewKeyReused = err == nil
 		if k.newKey, err = openUnusedWalletKey(k.newKeyPath); err != nil {
 			return key, err
 		}
@@ -70,6 +79,20 @@ func (k *keyArgumentFlags) loadKey(signer client.AccountKey) (key client.Account
 	return key, nil
 }
 
+// checkKeyHasNoAccount keeps create_account from giving a second account to the key in an older file of --new-key.
+func (k *keyArgumentFlags) checkKeyHasNoAccount(ctx context.Context, ledger *client.Client) error {
+	if !k.isNewKeyReused || k.operation.Kind != market.CreateAccount {
+		return nil
+	}
+	err := ledger.CheckKeyIsUnused(ctx, client.MakeAccountKey(k.newKey.PublicKey))
+	unlinked, isUsed := errors.AsType[*client.UnlinkedKeyError](err)
+	if isUsed {
+		return fmt.Errorf("nothing was sent: key file %s can sign for account %[2]d already: use it with --account %[2]d "+
+			"if that account is yours, and otherwise choose another file name", k.newKeyPath, unlinked.Account)
+	}
+	return err
+}
+
 // recordAccount saves in the file of --new-key, if there is one, the account that the successful event gave its key.
 func (k *keyArgumentFlags) recordAccount(event client.Event) error {
 	if k.newKey == nil {
@@ -79,4 +102,56 @@ func (k *keyArgumentFlags) recordAccount(event client.Event) error {
 		k.newKey.Account = &event.Receipt.Allocated
 	}
 	return k.newKey.writeFile(k.newKeyPath)
+}
+
+// newKeyFile names the file of --new-key for an operation that another command will send.
+type newKeyFile struct {
+	Path      string           `json:"path"`
+	PublicKey client.PublicKey `json:"public_key"`
+}
+
+// saveKeyPath lets recordNewKeys find the file of --new-key, if there is one, after the operation of account.
+func (k *keyArgumentFlags) saveKeyPath(ledger *client.Client, account uint64) error {
+	if k.newKey == nil {
+		return nil
+	}
+	keyPath, keyErr := filepath.Abs(k.newKeyPath)
+	path, err := getStatePath(ledger, "new-key", account, *k.operation)
+	err = cmp.Or(keyErr, err)
+	if err == nil {
+		err = os.MkdirAll(filepath.Dir(path), 0o700)
+	}
+	if err != nil {
+		return fmt.Errorf("save the path of --new-key: %w", err)
+	}
+	return fileio.WriteJSON(path, newKeyFile{keyPath, k.newKey.PublicKey}, privateFileMode)
+}
+
+// recordNewKeys calls recordAccount for each successful operation of event that has had a saveKeyPath.
+func recordNewKeys(ledger *client.Client, event client.Event) (err error) {
+	for _, step := range event.Steps {
+		// Only the proof of the amounts shows what a step has allocated.
+		if event.AmountsProof != nil || step.Operation.Kind.GetAllocatedName() == "" {
+			err = errors.Join(err, recordNewKeys(ledger, step))
+		}
+	}
+	path, found := findStateFile(ledger, "new-key", event.Account, event.Operation)
+	if !found || event.Receipt.Status != client.StatusOK {
+		return err
+	}
+	var saved newKeyFile
+	err = fileio.ReadJSON(path, &saved)
+	if err != nil {
+		return err
+	}
+	// The user may since have moved or replaced the key file.
+	key, err := readWalletKey(saved.Path)
+	if err == nil && key.PublicKey == saved.PublicKey && key.Account == nil {
+		flags := keyArgumentFlags{operation: &event.Operation, newKeyPath: saved.Path, newKey: key}
+		err = flags.recordAccount(event)
+		if err != nil {
+			return err
+		}
+	}
+	return os.Remove(path)
 }

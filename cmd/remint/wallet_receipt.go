@@ -105,9 +105,15 @@ func newWalletLookupCommand() *cobra.Command {
 		}
 		event, err := session.ledger.GetTransaction(ctx, id)
 		if err != nil {
-			return fmt.Errorf("%w\nThat is no proof: a transaction may execute up to %s after it was signed. Check `remint status` and look again", err, client.DefaultLifetime)
+			return fmt.Errorf("%w\nThat is no proof: the transaction may have executed, or may execute until the expiry "+
+				"that its command or `remint wallet show-draft` printed. Check `remint status` and look again", err)
 		}
-		return errors.Join(session.printLine(formatEvent(event, session.isJSON)), writeReceiptFile(receiptPath, event))
+		err = errors.Join(session.printLine(formatEvent(event, session.isJSON)), writeReceiptFile(receiptPath, event),
+			recordNewKeys(session.ledger, event))
+		if err != nil {
+			return err
+		}
+		return removePendingRecord(ctx, session, event)
 	})
 	return command
 }

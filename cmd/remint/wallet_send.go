@@ -134,6 +134,10 @@ func (s *walletSend) draftOperation(ctx context.Context, session *walletSession)
 	if err != nil {
 		return err
 	}
+	err = s.keyArgument.saveKeyPath(session.ledger, party.Account)
+	if err != nil {
+		return err
+	}
 	return s.draft.appendOperation(ctx, session, party, s.operation, s.options)
 }
 
@@ -151,28 +155,44 @@ func (s *walletSend) sendOperation(ctx context.Context, session *walletSession) 
 	if err != nil {
 		return err
 	}
+	if !s.isSignOnly && s.options.Nonce == nil {
+		return s.sendOnce(ctx, session, account, key)
+	}
+	transaction, err := s.signOperation(ctx, session, account, key)
+	if err != nil {
+		return err
+	}
+	if !s.isSignOnly {
+		return s.reportAttempt(ctx, session, makeAttempt(ctx, session, transaction))
+	}
+	err = s.keyArgument.saveKeyPath(session.ledger, account)
+	if err != nil {
+		return err
+	}
+	return printSignedTransaction(session, transaction)
+}
+
+func (s *walletSend) signOperation(
+	ctx context.Context, session *walletSession, account uint64, key client.Signer,
+) (*client.Transaction, error) {
 	if !s.isSignOnly {
 		// The status corrects a wrong clock before the ID is printed. Submit reports unreachable gateways.
 		statusCtx, cancel := context.WithTimeout(ctx, clockTimeout)
 		_, _ = session.ledger.GetStatus(statusCtx)
 		cancel()
+		err := s.keyArgument.checkKeyHasNoAccount(ctx, session.ledger)
+		if err != nil {
+			return nil, err
+		}
 	}
-	transaction, err := session.ledger.SignWithOptions(ctx, account, key, s.operation, s.options)
-	if err != nil {
-		return err
-	}
-	if s.isSignOnly {
-		return printSignedTransaction(session, transaction)
-	}
-	return s.submitTransaction(ctx, session, transaction)
+	return session.ledger.SignWithOptions(ctx, account, key, s.operation, s.options)
 }
 
-func (s *walletSend) submitTransaction(ctx context.Context, session *walletSession, transaction *client.Transaction) error {
-	// The ID is printed first, so that it survives an interruption.
-	fmt.Fprintln(session.ErrOrStderr(), "Sending transaction", transaction.ID())
-	receipt, err := session.ledger.Submit(ctx, transaction)
-	if err != nil {
-		return explainSubmitError(err, transaction)
+// reportAttempt prints and saves the outcome of result, and returns an error unless that is a success.
+func (s *walletSend) reportAttempt(ctx context.Context, session *walletSession, result attempt) error {
+	transaction, receipt := result.transaction, result.receipt
+	if result.err != nil {
+		return explainSubmitError(result.err, transaction)
 	}
 	event, err := session.ledger.VerifyTransaction(transaction.Bytes(), receipt.Proof)
 	if err != nil {
@@ -188,11 +208,11 @@ func (s *walletSend) submitTransaction(ctx context.Context, session *walletSessi
 	}
 	err = session.printLine(formatEvent(event, session.isJSON))
 	if receipt.Status == client.StatusOK {
-		err = errors.Join(err, s.keyArgument.recordAccount(event))
+		err = errors.Join(err, s.keyArgument.recordAccount(event), recordNewKeys(session.ledger, event))
 	} else {
 		err = errors.Join(err, explainOutcome(event))
 	}
-	if receipt.Status == client.StatusSkipped && receipt.Code != protocol.CodeExpired.String() {
+	if result.isRejected() {
 		err = fmt.Errorf("%w\n%s", err, describeOpenOutcome(transaction))
 	}
 	return errors.Join(err, writeReceiptFile(s.receiptPath, event))
@@ -258,7 +278,6 @@ func explainSubmitError(err error, transaction *client.Transaction) error {
 }
 
 func describeOpenOutcome(transaction *client.Transaction) string {
-	return fmt.Sprintf("The transaction may execute until %s, so a repeated command without the same --nonce could "+
-		"take effect twice.\nFirst run `remint wallet lookup %s`", transaction.Expiry().Format(time.RFC3339),
-		transaction.ID())
+	return fmt.Sprintf("The transaction may execute until %s. `remint wallet lookup %s` shows whether it has",
+		transaction.Expiry().Format(time.RFC3339), transaction.ID())
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -17,23 +18,35 @@ import (
 
 type walletFixture struct {
 	*testing.T
+	ledger     *ledgertest.Ledger
 	gatewayURL string
 }
 
 func newWalletFixture(t *testing.T, faults ledgertest.Faults) walletFixture {
 	t.Chdir(t.TempDir())
+	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
 	ledger := ledgertest.New()
 	server := ledger.StartGateway(faults)
 	t.Cleanup(server.Close)
 	if err := os.WriteFile("genesis.json", ledger.GenesisFile, 0o644); err != nil {
 		t.Fatal(err)
 	}
-	return walletFixture{t, server.URL}
+	return walletFixture{t, ledger, server.URL}
 }
 
 // runWallet checks that the output of a command line, or its error if isFailure, contains expected.
 func (f walletFixture) runWallet(line string, isFailure bool, expected string) {
 	f.Helper()
+	output, err := f.executeWallet(f.Context(), line)
+	if err != nil {
+		output += err.Error()
+	}
+	if (err != nil) != isFailure || !strings.Contains(output, expected) {
+		f.Fatalf("%s: output %q, expected %q with isFailure=%t", line, output, expected, isFailure)
+	}
+}
+
+func (f walletFixture) executeWallet(ctx context.Context, line string) (string, error) {
 	arguments := strings.Fields("wallet " + line)
 	if arguments[1] != "new-key" {
 		arguments = append(arguments, "--genesis", "genesis.json")
@@ -47,13 +60,8 @@ func (f walletFixture) runWallet(line string, isFailure bool, expected string) {
 	command.SetIn(strings.NewReader("no\n"))
 	command.SetOut(&output)
 	command.SetErr(io.Discard)
-	err := command.ExecuteContext(f.Context())
-	if err != nil {
-		output.WriteString(err.Error())
-	}
-	if (err != nil) != isFailure || !strings.Contains(output.String(), expected) {
-		f.Fatalf("%s: output %q, expected %q with isFailure=%t", line, output.String(), expected, isFailure)
-	}
+	err := command.ExecuteContext(ctx)
+	return output.String(), err
 }
 
 func TestWalletSendsEveryOperation(t *testing.T) {

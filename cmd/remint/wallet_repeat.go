@@ -1,0 +1,123 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// attempt is the result of submitting transaction.
+type attempt struct {
+	transaction *client.Transaction
+	receipt     *client.Receipt
+	err         error
+}
+
+func makeAttempt(ctx context.Context, session *walletSession, transaction *client.Transaction) attempt {
+	// The ID is printed first, so that it survives an interruption.
+	fmt.Fprintln(session.ErrOrStderr(), "Sending transaction", transaction.ID())
+	receipt, err := session.ledger.Submit(ctx, transaction)
+	return attempt{transaction, receipt, err}
+}
+
+func (a attempt) isExecuted() bool { return a.err == nil && a.receipt.Status != client.StatusSkipped }
+
+// isExpired reports a proof that the transaction never executes.
+func (a attempt) isExpired() bool {
+	return errors.Is(a.err, client.ErrExpired) || a.err == nil && a.receipt.Code == protocol.CodeExpired.String()
+}
+
+// isRejected reports whether the transaction was skipped or refused, but may still execute.
+func (a attempt) isRejected() bool {
+	return !a.isExecuted() && !a.isExpired() && (a.err == nil || errors.As(a.err, new(*client.RefusalError)))
+}
+
+// sendOnce sends the operation of a command without --nonce. While an earlier run of the command has not reported a
+// final outcome, it resolves the transaction of that run instead.
+func (s *walletSend) sendOnce(ctx context.Context, session *walletSession, account uint64, key client.Signer) error {
+	var record *pendingRecord
+	path, err := getStatePath(session.ledger, "pending", account, s.operation)
+	if err == nil {
+		record, err = openPendingRecord(ctx, session.ledger, path)
+	}
+	if err != nil {
+		return explainRecordError(err)
+	}
+	defer record.releaseLock()
+	var rejected []attempt
+	var nonceErr error
+	for _, transaction := range record.transactions {
+		fmt.Fprintf(session.ErrOrStderr(), "An earlier run of this command did not finish. Resolving its transaction, "+
+			"which has expiry %s.\n", transaction.Expiry().Format(time.RFC3339))
+		switch result := makeAttempt(ctx, session, transaction); {
+		case result.isExpired():
+		case result.isRejected():
+			rejected = append(rejected, result)
+		case errors.Is(result.err, client.ErrNonceUsed), errors.Is(result.err, client.ErrNonceEvicted):
+			nonceErr = result.err // A later transaction of the record may have the receipt.
+		default:
+			return s.reportRecordedAttempt(ctx, session, record, result)
+		}
+	}
+	if nonceErr != nil {
+		return fmt.Errorf("the earlier run has no receipt: %w\nCheck `remint wallet history %d`. To send the operation "+
+			"again, add a new --nonce or delete %s", nonceErr, account, record.path)
+	}
+	return s.signAndRecord(ctx, session, record, rejected, account, key)
+}
+
+// signAndRecord saves and sends a new transaction. It shares the nonce of the rejected ones, and is needed only if
+// none of those has its signers.
+func (s *walletSend) signAndRecord(
+	ctx context.Context, session *walletSession, record *pendingRecord, rejected []attempt, account uint64, key client.Signer,
+) error {
+	if len(rejected) > 0 {
+		s.options.Nonce = new(rejected[0].transaction.Nonce())
+	}
+	transaction, err := s.signOperation(ctx, session, account, key)
+	if err != nil {
+		return err
+	}
+	var transactions []*client.Transaction
+	for _, result := range rejected {
+		if describeSigners(result.transaction) == describeSigners(transaction) {
+			return s.reportRecordedAttempt(ctx, session, record, result)
+		}
+		transactions = append(transactions, result.transaction)
+	}
+	err = record.writeTransactions(append(transactions, transaction))
+	if err != nil {
+		return explainRecordError(err)
+	}
+	return s.reportRecordedAttempt(ctx, session, record, makeAttempt(ctx, session, transaction))
+}
+
+func describeSigners(transaction *client.Transaction) string {
+	envelope, _ := protocol.RawTransaction(transaction.Bytes()).DecodeEnvelope() // A Transaction is well-formed.
+	if envelope.Sponsor == nil {
+		return envelope.PublicKey.String()
+	}
+	return fmt.Sprint(envelope.PublicKey, envelope.Sponsor.Account, envelope.Sponsor.PublicKey)
+}
+
+// reportRecordedAttempt removes record once it has reported an execution. It keeps it after a success that it could
+// not print or save, because the exit code then invites a retry.
+func (s *walletSend) reportRecordedAttempt(ctx context.Context, session *walletSession, record *pendingRecord, result attempt) error {
+	err := s.reportAttempt(ctx, session, result)
+	switch {
+	case result.isExecuted() && (err == nil || result.receipt.Status == client.StatusFailed):
+		return errors.Join(err, record.removeFile())
+	case result.isExpired():
+		return err
+	}
+	return fmt.Errorf("%w\nOn this machine, the same command resolves this transaction and does not execute a second one", err)
+}
+
+func explainRecordError(err error) error {
+	return fmt.Errorf("nothing was sent: the record of this command: %w\nThe wallet saves each transaction in the user's "+
+		"configuration directory, which XDG_CONFIG_HOME selects. A command with --nonce needs no record", err)
+}

@@ -1,0 +1,139 @@
+package main
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/testing/ledgertest"
+)
+
+const repeatedTransfer = "transfer --dev-account 1 --to 2 --amount 5"
+
+func (f walletFixture) openClient() *client.Client {
+	ledger, err := client.New(f.ledger.GenesisFile, client.Config{Gateways: []string{f.gatewayURL}})
+	require.NoError(f, err)
+	f.Cleanup(ledger.Close)
+	return ledger
+}
+
+func (f walletFixture) requireBalance(account, expected uint64) {
+	f.Helper()
+	answer, err := f.openClient().Read(f.Context(), client.QueryAccount(account))
+	require.NoError(f, err)
+	require.Equal(f, expected, answer.Account.Balance)
+}
+
+// interruptWallet runs line until a gateway has received its transaction, and returns the saved transaction.
+func (f walletFixture) interruptWallet(line string) *client.Transaction {
+	ctx, cancel := context.WithCancel(f.Context())
+	defer cancel()
+	server := f.ledger.StartGateway(ledgertest.Faults{IgnoresTransactions: true, OnSubmit: func(int) { cancel() }})
+	f.Cleanup(server.Close)
+	f.gatewayURL = server.URL
+	output, err := f.executeWallet(ctx, line)
+	require.ErrorContains(f, err, "the outcome is unknown", output)
+	paths, err := filepath.Glob(filepath.Join(os.Getenv("XDG_CONFIG_HOME"), "remint", "*", "pending-*"))
+	require.NoError(f, err)
+	require.Len(f, paths, 1)
+	record := pendingRecord{path: paths[0]}
+	require.NoError(f, record.readTransactions(f.openClient()))
+	return record.transactions[0]
+}
+
+func TestRepeatedCommandResolvesItsTransaction(t *testing.T) {
+	for name, isExecuted := range map[string]bool{"executed": true, "lost": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newWalletFixture(t, ledgertest.Faults{})
+			first := f.interruptWallet(repeatedTransfer)
+			if isExecuted {
+				f.ledger.Seal(first.Bytes())
+			}
+			f.runWallet(repeatedTransfer, false, first.ID().String())
+			f.requireBalance(2, 1_000_005)
+			f.runWallet(repeatedTransfer, false, "ok")
+			f.requireBalance(2, 1_000_010)
+		})
+	}
+}
+
+func TestSecondPaymentFollowsALookupOrHasANonce(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	first := f.interruptWallet(repeatedTransfer)
+	f.ledger.Seal(first.Bytes())
+	f.runWallet(repeatedTransfer+" --nonce 7", false, "ok")
+	f.runWallet("lookup "+first.ID().String(), false, "ok")
+	f.runWallet(repeatedTransfer, false, "ok")
+	f.requireBalance(2, 1_000_015)
+}
+
+func TestRepeatedCommandReplacesAnExpiredTransaction(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	f.interruptWallet(repeatedTransfer)
+	f.ledger.SetClockOffset(2 * client.DefaultLifetime)
+	f.ledger.Seal()
+	f.runWallet(repeatedTransfer, false, "ok")
+	f.requireBalance(2, 1_000_005)
+}
+
+func TestRepeatedCommandWithASponsorSharesTheNonce(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	f.runWallet("create-account --dev-account 1 --new-key a.key", false, "new_account=1000")
+	const transfer = "transfer --key a.key --to 2 --amount 0"
+	unfunded := f.interruptWallet(transfer)
+	f.runWallet(transfer, true, "cannot_pay_fee")
+	f.runWallet(transfer+" --sponsor-dev-account 1", false, "ok")
+	f.runWallet("transfer --dev-account 1 --to 1000 --amount 100", false, "ok")
+	_, err := f.openClient().Submit(t.Context(), unfunded)
+	require.ErrorIs(t, err, client.ErrNonceUsed)
+}
+
+func TestWalletSendsNothingThatItCannotSave(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	require.NoError(t, os.WriteFile(filepath.Join(os.Getenv("XDG_CONFIG_HOME"), "remint"), nil, 0o600))
+	f.runWallet(repeatedTransfer, true, "nothing was sent")
+	f.runWallet(repeatedTransfer+" --nonce 7", false, "ok")
+	f.requireBalance(2, 1_000_005)
+}
+
+func TestPendingRecordHasOneHolder(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "record")
+	first, err := openPendingRecord(t.Context(), nil, path)
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	_, err = openPendingRecord(ctx, nil, path)
+	require.ErrorContains(t, err, "another process")
+	first.releaseLock()
+	second, err := openPendingRecord(t.Context(), nil, path)
+	require.NoError(t, err)
+	second.releaseLock()
+}
+
+func TestLookupClaimsNoLifetime(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	f.runWallet("lookup "+client.Hash{1}.String(), true, "until the expiry that its command or `remint wallet show-draft` printed")
+}
+
+func TestDraftRecordsTheAccountOfANewKey(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	f.runWallet("add-key --dev-account 3 --new-key a.key --draft d.json", false, "")
+	f.runWallet("sign-draft d.json --dev-account 3 --yes", false, "")
+	f.runWallet("submit-draft d.json", false, "ok")
+	f.runWallet("transfer --key a.key --to 4 --amount 1", false, "account=3")
+}
+
+func TestNewKeyGetsNoSecondAccount(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	key, err := createWalletKey("a.key")
+	require.NoError(t, err)
+	f.runWallet("create-account --dev-account 1 --public-key "+key.PublicKey.String(), false, "new_account=1000")
+	// The gateway of ledgertest lists only accounts that have sent a transaction.
+	f.runWallet("transfer --key a.key --account 1000 --to 1 --amount 0 --sponsor-dev-account 1", false, "ok")
+	f.runWallet("create-account --dev-account 1 --new-key a.key", true, "can sign for account 1000 already")
+}

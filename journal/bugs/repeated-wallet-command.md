@@ -1,0 +1,23 @@
+# A repeated wallet command paid twice
+
+**Found by** independent model testers.
+
+**Symptoms.** A transfer timed out during a stall, the user repeated it, and both executed. `lookup` said that a transaction executes
+within 5 minutes, also for a draft of an hour. `create-account --new-key FILE --draft` never recorded the account in the file, and the
+wallet then advised a command that created a second account.
+
+**Cause.** The wallet kept no state, so each run signed with a new nonce, and only the run that sent an operation knew its key file.
+
+**Fix.** Before it sends, the wallet durably saves the transaction under the network, the account and the encoded operation. A later
+run submits those bytes, and signs anew only after a proof of their expiry. If they are skipped and the signer or sponsor has changed, it
+signs with their nonce. The record is removed once the command or `lookup` has reported an execution, so that a deliberate second
+payment needs no flag. A file lock makes equal commands take turns. The path of `--new-key` is saved likewise, and `create-account`
+refuses an older key file whose key has an account. `lookup` no longer states a lifetime that it cannot know.
+
+Rejected: a nonce derived from the arguments, which forbids a second equal payment; a record beside the key file, which may be
+read-only; and expiring a record, because a late retry would then pay twice.
+
+**Tests.** `wallet_repeat_test.go` in `cmd/remint`.
+
+**Cost.** Three syncs for each command. Without `--nonce`, the wallet needs a writable configuration directory. A user who learns
+of a success from the balance alone gets that old receipt from the next equal command, with a notice, and must run it once more.
