@@ -19,3 +19,8 @@ func (g *Gateway) CountInFlight() int { return g.limiter.CountInFlight() }
 
 // ExhaustCommonCredit leaves g only the credit of each account.
 func (g *Gateway) ExhaustCommonCredit() { g.credits.common.Add(g.credits.height, -1e12) }
+
+// CountPending returns the number of pending transactions, and of the accounts that have signed them.
+func (g *Gateway) CountPending() (transactionCount, signerCount int) {
+	return len(g.pending), len(g.credits.senders)
+}

@@ -55,7 +55,15 @@ func newNetwork(t testing.TB, accountCount int, lastEntries ...state.Entry) *net
 }
 
 func newNetworkWithWindow(t testing.TB, accountCount int, windowTransactions uint64, lastEntries ...state.Entry) *network {
-	n := &network{TB: t, world: simulation.NewWorld(1, simulation.Options{}), members: map[peer.ID]*simulation.Node{}}
+	return newSeededNetwork(t, 1, accountCount, windowTransactions, roles.Start, lastEntries...)
+}
+
+// newSeededNetwork runs each member with startMember.
+func newSeededNetwork(
+	t testing.TB, seed uint64, accountCount int, windowTransactions uint64,
+	startMember func(node.Env, roles.Config) (roles.Running, error), lastEntries ...state.Entry,
+) *network {
+	n := &network{TB: t, world: simulation.NewWorld(seed, simulation.Options{}), members: map[peer.ID]*simulation.Node{}}
 	genesis, identities := devkeys.Deal(protocol.Hash{1}, devkeys.Size{Clusters: 2, ClusterSize: 4, Consensus: 4, Executors: 4, Verifiers: 4})
 	accounts := make([]contract.Account, accountCount)
 	for index, key := range devkeys.DeriveAccountKeys(protocol.Hash{}, keyedAccountCount) {
@@ -76,7 +84,7 @@ func newNetworkWithWindow(t testing.TB, accountCount int, windowTransactions uin
 	for _, role := range []peer.Role{peer.Consensus, peer.Executor, peer.Verifier, peer.Collector} {
 		for _, id := range n.committee.ListIDs(role) {
 			n.members[id] = n.world.AddNode(id, func(env node.Env) error {
-				_, err := roles.Start(env, roles.Config{Committee: n.committee, Identity: identities[id], State: n.stateConfig})
+				_, err := startMember(env, roles.Config{Committee: n.committee, Identity: identities[id], State: n.stateConfig})
 				return err
 			})
 		}

@@ -59,10 +59,14 @@ type Gateway struct {
 
 	screenQueue  screenQueue
 	credits      *senderCredits
-	pending      map[protocol.Hash]*pendingTransaction
 	clients      *cache.Generational[string, *clientLimits]
 	clientBudget resources.ClientBudget
 	diagnosis    http.Handler
+
+	pending            map[protocol.Hash]*pendingTransaction
+	lastSequenceNumber uint64
+	// oversized holds the transactions in stateOversized, and some that have ended since.
+	oversized []*pendingTransaction
 
 	// isReady repeats IsReady for other goroutines.
 	isReady atomic.Bool
@@ -111,15 +115,14 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 }
 
 // EnterEpoch continues with the members of committee. The Env of the previous epoch must have stopped.
-// Waiting transactions are routed again, because the batches that it did not order are void.
 func (g *Gateway) EnterEpoch(epochEnv node.Env, committee *protocol.Committee) {
-	unfinished, fetches := g.router.ListUnfinished(), g.fetcher.fetches
+	fetches := g.fetcher.fetches
 	g.latest.Store(committee)
 	g.router, g.fetcher = routing.NewRouter(epochEnv, committee), newExecutorFetcher(epochEnv, committee)
 	g.limiter.SetConfig(admission.MakeConfig(committee))
 	g.timeProver = timestamp.NewProver(epochEnv, committee)
+	g.reroutePending()
 	g.replica.EnterEpoch(epochEnv, committee)
-	g.router.Route(unfinished...)
 	for _, fetch := range fetches {
 		g.fetcher.startFetch(fetch)
 	}

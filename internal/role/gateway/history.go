@@ -99,14 +99,11 @@ func (f *proofFinder) findFirstAnswer(id protocol.Hash) *Update {
 	return convertLookup(update, err, RefusalUnavailable)
 }
 
-// findRecentAnswer is findFirstAnswer for a pending transaction. It omits the external archive, whose
-// heights precede the transaction's screening.
-func (f *proofFinder) findRecentAnswer(id protocol.Hash) *Update {
-	var baseHeight uint64
-	if f.isLocal = true; f.gateway.replica.IsRemote(1) {
-		baseHeight = f.gateway.replica.GetFirstHeight() - 1
-	}
-	update, err := f.findReceipt(id, baseHeight)
+// findRecentAnswer is findFirstAnswer for p, which has ended. It searches every height after the screening of p. After a
+// snapshot, the gateway may lack some of them or have them only in the external archive.
+func (f *proofFinder) findRecentAnswer(p *pendingTransaction) *Update {
+	f.isLocal = true
+	update, err := f.findReceipt(p.id, p.screenedHeight)
 	return convertLookup(update, err, RefusalOutcomeUnknown)
 }
 

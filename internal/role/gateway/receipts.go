@@ -51,7 +51,8 @@ func (g *Gateway) handleSealed(sealed *replica.Sealed) {
 	g.router.RecordOutcomes(sealed.Block.Effects)
 	g.router.HandleSealed(&sealed.Block.Block)
 	g.credits.height = sealed.Block.Block.Header.Height
-	g.router.Route(g.credits.takeFunded()...)
+	g.routePending(g.credits.takeFunded(g.retainIfAwaited)...)
+	g.refuseOversized(sealed.Block.Block.Header.Height)
 	g.limiter.RecordSeal(sealed.Block.Block.Payload.CountTransactions())
 	g.IsReady()
 	close(*g.nextSeal.Swap(new(make(chan struct{}))))
@@ -70,7 +71,6 @@ func (g *Gateway) collectMatches(sealed *replica.Sealed, matches [][]match, isSk
 			case outcome.Reason.IsCausedByPosition():
 				g.retryCongested(p)
 			default:
-				p.attempt.Finish()
 				g.settlePending(p, outcome.Reason)
 				matches[chunkIndex], hasMatch = append(matches[chunkIndex], match{pending: p, index: index}), true
 			}
@@ -111,7 +111,7 @@ func (g *Gateway) buildReceipts(sealed *replica.Sealed, matches [][]match) {
 			m.update = chunk.makeUpdate(m.index)
 			// Another copy may have been sealed between the screening and the routing of this one.
 			if m.update.Outcome.Reason.Status() == protocol.StatusSkipped {
-				if first := finder.findRecentAnswer(m.pending.id); first != nil {
+				if first := finder.findRecentAnswer(m.pending); first != nil {
 					m.update = *first
 				}
 			}
@@ -123,12 +123,8 @@ func (g *Gateway) answerMatches(matches []match) {
 	now := g.env.Now()
 	var submissions []*submission
 	for index := range matches {
-		g.releaseSlots(matches[index].pending, true)
+		submissions = g.answerWaiters(submissions, matches[index].pending, matches[index].update)
 		for _, w := range matches[index].pending.waiters {
-			if len(w.submission.unsent) == 0 {
-				submissions = append(submissions, w.submission)
-			}
-			g.addUpdate(w, matches[index].update)
 			g.metrics.receiptTimer.Observe(now.Sub(w.submission.arrivedAt))
 		}
 	}

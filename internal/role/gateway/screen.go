@@ -6,7 +6,6 @@ import (
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/role/gateway/routing"
 )
 
 const (
@@ -78,7 +77,7 @@ func (g *Gateway) checkAgainstState(checked []contract.DeclaredTransaction, verd
 // applyVerdicts answers or routes the transactions of parts, whose verdicts are concatenated.
 func (g *Gateway) applyVerdicts(parts []admittedPart, verdicts []verdict) {
 	now := g.env.Now()
-	attempts := make([]*routing.Transaction, 0, len(verdicts))
+	funded := make([]*pendingTransaction, 0, len(verdicts))
 	submissions := make([]*submission, len(parts))
 	for partIndex, part := range parts {
 		s := part.submission
@@ -100,11 +99,8 @@ func (g *Gateway) applyVerdicts(parts []admittedPart, verdicts []verdict) {
 			case p != nil:
 				g.addCopy(p, w)
 			case !v.isDoubtful() || g.admitDoubtful(v, w.operationCount, s.limits, now):
-				p = &pendingTransaction{id: v.id, waiters: []waiter{w}, wasExecutable: v.code == protocol.CodeNone}
-				g.pending[v.id] = p
-				g.credits.attachSigners(p, v)
-				if attempt := g.startAttempt(p, raw, s.arrivedAt); v.isDoubtful() || g.credits.spendOrWait(p) {
-					attempts = append(attempts, attempt)
+				if p = g.addPending(raw, v, w); v.isDoubtful() || g.credits.spendOrWait(p) {
+					funded = append(funded, p)
 				}
 			default:
 				w.releaseSlots(g.limiter.Cancel)
@@ -113,7 +109,7 @@ func (g *Gateway) applyVerdicts(parts []admittedPart, verdicts []verdict) {
 		}
 		verdicts = verdicts[len(part.transactions):]
 	}
-	g.router.Route(attempts...)
+	g.routePending(funded...)
 	g.sendUpdates(submissions...)
 }
 

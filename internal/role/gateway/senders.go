@@ -5,7 +5,6 @@ import (
 
 	"github.com/remint/remint/internal/ledger/credit"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/role/gateway/routing"
 )
 
 const (
@@ -142,7 +141,7 @@ func (c *senderCredits) spendOrWait(p *pendingTransaction) bool {
 		}
 		c.rotation = append(c.rotation, s)
 	}
-	s.waiting, p.isWaiting = append(s.waiting, p), true
+	s.waiting = append(s.waiting, p)
 	for signer := range p.visitSigners {
 		signer.hasWaitingCosigned = signer.hasWaitingCosigned || signer != s
 	}
@@ -190,25 +189,26 @@ func (c *senderCredits) refundFee(p *pendingTransaction) {
 	}
 }
 
-// takeFunded returns the attempts of the waiting transactions that have credit now. Senders take turns.
-func (c *senderCredits) takeFunded() (attempts []*routing.Transaction) {
+// takeFunded returns the waiting transactions that have credit now, which the caller routes. Senders take turns. It
+// drops those that retain rejects.
+func (c *senderCredits) takeFunded(retain func(*pendingTransaction) bool) (funded []*pendingTransaction) {
 	var unfunded []*sender
 	for len(c.rotation) > 0 {
 		s := c.rotation[0]
 		c.rotation = c.rotation[1:]
-		if p := s.waiting[0]; p.isWaiting && p.attempt.ShouldRetry() {
+		if p := s.waiting[0]; p.state == stateUnfunded && retain(p) {
 			if !c.spendOwn(p) && !c.spendCommon(p.getCost(), true) {
 				unfunded = append(unfunded, s)
 				continue
 			}
-			attempts, p.isWaiting = append(attempts, p.attempt), false
+			funded = append(funded, p)
 		}
 		if s.waiting[0], s.waiting = nil, s.waiting[1:]; len(s.waiting) > 0 {
 			c.rotation = append(c.rotation, s)
 		}
 	}
 	c.rotation = unfunded
-	return attempts
+	return funded
 }
 
 // takeWaiting returns the queue of s, whose transactions the caller ends.
@@ -234,21 +234,4 @@ func (c *senderCredits) takeCosigned(signer *sender) (cosigned []*pendingTransac
 		}
 	}
 	return cosigned
-}
-
-// refuseWaiting refuses those of queued that still wait, because a skip has shown that their screening is outdated.
-func (g *Gateway) refuseWaiting(queued []*pendingTransaction) {
-	var submissions []*submission
-	for _, p := range queued {
-		if !p.isWaiting {
-			continue
-		}
-		g.removePending(p)
-		g.releaseSlots(p, false)
-		for _, w := range p.waiters {
-			g.addUpdate(w, Update{Refusal: RefusalRateLimited, RetryDelay: minRetryDelay})
-			submissions = append(submissions, w.submission)
-		}
-	}
-	g.sendUpdates(submissions...)
 }

@@ -57,14 +57,11 @@ func (s *service) Submit(ctx context.Context, request *connect.Request[remintv1.
 		return err
 	}
 	defer release()
-	transactions := make([]protocol.RawTransaction, count)
-	for index, raw := range request.Msg.Transactions {
-		transactions[index] = raw
-	}
 	queue := &updateQueue{wake: make(chan struct{}, 1)}
-	deliver := queue.addUpdates
+	transactions, deliver := mergeCopies(request.Msg.Transactions, queue.addUpdates)
 	if s.gateway.needsPrefilter(client, s.gateway.env.Now()) {
-		remaining, err := s.prefilter(ctx, client, transactions, queue.addUpdates)
+		deliverMerged := deliver
+		remaining, err := s.prefilter(ctx, client, transactions, deliverMerged)
 		if err != nil {
 			return err
 		}
@@ -75,7 +72,7 @@ func (s *service) Submit(ctx context.Context, request *connect.Request[remintv1.
 			for offset := range updates {
 				updates[offset].Index = remaining[updates[offset].Index]
 			}
-			queue.addUpdates(updates)
+			deliverMerged(updates)
 		}
 		if len(remaining) == 0 {
 			return s.streamUpdates(ctx, stream, queue, count)
@@ -88,6 +85,33 @@ func (s *service) Submit(ctx context.Context, request *connect.Request[remintv1.
 		s.gateway.env.Post(func() { cancel() })
 	}
 	return err
+}
+
+// mergeCopies returns the distinct transactions of a request, and a function that passes the update of each to deliver
+// for all of its indexes in the request. Separate answers could refuse a transaction that the same request has ordered.
+func mergeCopies(request [][]byte, deliver func([]Update)) (distinct []protocol.RawTransaction, _ func([]Update)) {
+	distinctIndexes := make(map[string]int, len(request))
+	requestIndexes := make([][]int, 0, len(request))
+	for requestIndex, raw := range request {
+		index, found := distinctIndexes[string(raw)]
+		if !found {
+			index = len(distinct)
+			distinctIndexes[string(raw)], distinct, requestIndexes = index, append(distinct, raw), append(requestIndexes, nil)
+		}
+		requestIndexes[index] = append(requestIndexes[index], requestIndex)
+	}
+	if len(distinct) == len(request) {
+		return distinct, deliver
+	}
+	return distinct, func(updates []Update) {
+		var copies []Update
+		for _, update := range updates {
+			for _, update.Index = range requestIndexes[update.Index] {
+				copies = append(copies, update)
+			}
+		}
+		deliver(copies)
+	}
 }
 
 // parseRetryAge returns 0 if text, the value of remintv1.RetryAgeHeader, is empty.

@@ -6,8 +6,6 @@ import (
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/role/gateway/admission"
-	"github.com/remint/remint/internal/role/gateway/routing"
-	"github.com/remint/remint/internal/runtime/backoff"
 )
 
 // The refusals after which the same transaction may be submitted again.
@@ -15,18 +13,13 @@ const (
 	RefusalOverloaded  = "overloaded"
 	RefusalRateLimited = "rate_limited"
 	RefusalUnavailable = "unavailable"
-	// RefusalOutcomeUnknown is the only refusal of a transaction that the gateway has ordered. One copy was skipped,
-	// and the gateway lacks the history to rule out that an earlier one executed.
+	// RefusalOutcomeUnknown is the only refusal of a transaction that the gateway has ordered. The gateway lacks the
+	// history to rule out that a copy executed.
 	RefusalOutcomeUnknown = "outcome_unknown"
 )
 
-const (
-	// A retry delay is at least minRetryDelay, plus a random part of it so that clients do not return together.
-	minRetryDelay = 500 * time.Millisecond
-	// A congested transaction waits for a random time below a bound that doubles up to the maximum.
-	minCongestionBackoff = 50 * time.Millisecond
-	maxCongestionBackoff = 2 * time.Second
-)
+// A retry delay is at least minRetryDelay, plus a random part of it so that clients do not return together.
+const minRetryDelay = 500 * time.Millisecond
 
 // Update is the final answer to one submitted transaction: a receipt or a refusal.
 type Update struct {
@@ -60,37 +53,6 @@ type admittedPart struct {
 	firstIndex   int
 	transactions []protocol.RawTransaction
 }
-
-// waiter is one admitted copy of a transaction. It keeps its admission slot even if the client
-// leaves, so that disconnecting does not bypass the limit.
-type waiter struct {
-	submission            *submission
-	index, operationCount int
-}
-
-// pendingTransaction is a screened transaction without an answer.
-type pendingTransaction struct {
-	id      protocol.Hash
-	waiters []waiter
-	attempt *routing.Transaction
-	// sponsor is nil if sender pays the fee.
-	sender, sponsor *sender
-	// otherParties holds the parties of an atomic transaction that are neither sender nor sponsor.
-	otherParties []*sender
-	// isWaiting is set while the transaction lacks credit, and usesOwnCredit if its signers supplied it.
-	isWaiting, usesOwnCredit bool
-	// wasExecutable is set if the sealed state admitted the transaction, so that its account has signed it.
-	wasExecutable bool
-	// congestionBackoff is the bound of the last backoff, and isBackingOff whether it still runs.
-	congestionBackoff time.Duration
-	isBackingOff      bool
-}
-
-// getLimits returns the limits of the address that submitted p first.
-func (p *pendingTransaction) getLimits() *clientLimits { return p.waiters[0].submission.limits }
-
-// getCost returns the credit that p needs.
-func (p *pendingTransaction) getCost() int { return p.waiters[0].operationCount }
 
 // Submit orders transactions for client, the address among which overload is shared fairly. deliver
 // receives exactly one Update per transaction, on the loop and possibly before Submit returns. It
@@ -169,58 +131,4 @@ func (g *Gateway) countUpdate(update *Update) {
 	} else {
 		g.metrics.sealed.Inc()
 	}
-}
-
-// startAttempt returns the next attempt to order p.
-func (g *Gateway) startAttempt(p *pendingTransaction, raw protocol.RawTransaction, arrivedAt time.Time) *routing.Transaction {
-	p.attempt = &routing.Transaction{Raw: raw, Account: p.sender.account, ArrivedAt: arrivedAt, ShouldRetry: func() bool { return g.retainIfAwaited(p) }}
-	return p.attempt
-}
-
-// retainIfAwaited reports whether a client still waits for p, and drops p otherwise.
-func (g *Gateway) retainIfAwaited(p *pendingTransaction) bool {
-	if slices.ContainsFunc(p.waiters, func(w waiter) bool { return w.submission.deliver != nil }) {
-		return true
-	}
-	g.removePending(p)
-	g.releaseSlots(p, false)
-	return false
-}
-
-func (g *Gateway) removePending(p *pendingTransaction) {
-	delete(g.pending, p.id)
-	p.isWaiting = false
-	g.credits.detachSigners(p)
-}
-
-// settlePending removes p, which was sealed with code.
-func (g *Gateway) settlePending(p *pendingTransaction, code protocol.Code) {
-	g.credits.recordOutcome(p, code)
-	switch g.removePending(p); {
-	case code.Status() != protocol.StatusSkipped || !p.wasExecutable:
-	case p.sponsor != nil && code.IsCausedBySponsor():
-		g.refuseWaiting(g.credits.takeCosigned(p.sponsor))
-	default:
-		g.refuseWaiting(p.sender.takeWaiting())
-		for _, party := range p.otherParties {
-			g.refuseWaiting(g.credits.takeCosigned(party))
-		}
-	}
-}
-
-// retryCongested orders p again after a backoff. Past its expiry, that yields an expired skip.
-func (g *Gateway) retryCongested(p *pendingTransaction) {
-	if p.isBackingOff {
-		return
-	}
-	p.attempt.Finish()
-	p.isBackingOff = true
-	p.congestionBackoff = backoff.DoubleDelay(p.congestionBackoff, minCongestionBackoff, maxCongestionBackoff)
-	g.env.After(g.drawDelay(p.congestionBackoff), func() {
-		p.isBackingOff = false
-		if g.pending[p.id] == p && g.retainIfAwaited(p) {
-			g.metrics.congested.Inc()
-			g.router.Route(g.startAttempt(p, p.attempt.Raw, g.env.Now()))
-		}
-	})
 }

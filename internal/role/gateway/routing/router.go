@@ -44,7 +44,7 @@ type Transaction struct {
 	homeRefusedAt  time.Time
 }
 
-// Finish ends the routing of t, because a sealed block contains it.
+// Finish ends the routing of t.
 func (t *Transaction) Finish() { t.isFinished = true }
 
 // request is one SubmitRequest.
@@ -133,20 +133,6 @@ func (r *Router) Route(transactions ...*Transaction) {
 		r.queue = append(r.queue, transactions...)
 	}
 	r.flushQueue()
-}
-
-// ListUnfinished returns the transactions that the router holds, for the router of the next epoch.
-func (r *Router) ListUnfinished() []*Transaction {
-	var transactions []*Transaction
-	for _, q := range r.ordered {
-		transactions = append(transactions, q.transactions...)
-	}
-	for _, q := range r.unordered {
-		if !q.isClosed {
-			transactions = append(transactions, q.transactions...)
-		}
-	}
-	return slices.DeleteFunc(slices.Concat(transactions, r.queue, r.homeQueue), func(t *Transaction) bool { return t.isFinished })
 }
 
 func (r *Router) flushQueue() {

@@ -1,0 +1,216 @@
+package gateway
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/role/gateway/routing"
+	"github.com/remint/remint/internal/runtime/backoff"
+)
+
+// A congested transaction waits for a random time below a bound that doubles up to the maximum.
+const (
+	minCongestionBackoff = 50 * time.Millisecond
+	maxCongestionBackoff = 2 * time.Second
+)
+
+// pendingState says what a pending transaction waits for. No transaction returns to stateUnfunded, and endPending is
+// the only transition to stateEnded.
+type pendingState uint8
+
+const (
+	// stateUnfunded waits for credit. The gateway has sent no copy, so a temporary refusal is true.
+	stateUnfunded pendingState = iota
+	// stateRouted waits for a seal. It is the only state with an attempt.
+	stateRouted
+	// stateBackingOff waits for the timer of retryCongested.
+	stateBackingOff
+	// stateOversized exceeds the chunk_transactions of the latest epoch, and waits for the seals of the previous one.
+	stateOversized
+	stateEnded
+)
+
+// waiter is one admitted copy of a transaction. It keeps its admission slot even if the client
+// leaves, so that disconnecting does not bypass the limit.
+type waiter struct {
+	submission            *submission
+	index, operationCount int
+}
+
+// pendingTransaction is a screened transaction without an answer.
+type pendingTransaction struct {
+	id  protocol.Hash
+	raw protocol.RawTransaction
+	// sequenceNumber gives the order of the screenings. No copy has executed up to screenedHeight.
+	sequenceNumber, screenedHeight uint64
+	state                          pendingState
+	attempt                        *routing.Transaction
+	waiters                        []waiter
+	// sponsor is nil if sender pays the fee.
+	sender, sponsor *sender
+	// otherParties holds the parties of an atomic transaction that are neither sender nor sponsor.
+	otherParties []*sender
+	// usesOwnCredit is set if the signers supplied the credit.
+	usesOwnCredit bool
+	// wasExecutable is set if the sealed state admitted the transaction, so that its account has signed it.
+	wasExecutable bool
+	// congestionBackoff is the bound of the last backoff, which ended at retriedAt.
+	congestionBackoff time.Duration
+	retriedAt         time.Time
+}
+
+// getLimits returns the limits of the address that submitted p first.
+func (p *pendingTransaction) getLimits() *clientLimits { return p.waiters[0].submission.limits }
+
+// getCost returns the credit that p needs, which is its number of operations.
+func (p *pendingTransaction) getCost() int { return p.waiters[0].operationCount }
+
+// setState ends the attempt of p, if it has one.
+func (p *pendingTransaction) setState(state pendingState) {
+	if p.attempt != nil {
+		p.attempt.Finish()
+	}
+	p.state, p.attempt = state, nil
+}
+
+// addPending returns the transaction of w in stateUnfunded.
+func (g *Gateway) addPending(raw protocol.RawTransaction, v *verdict, w waiter) *pendingTransaction {
+	g.lastSequenceNumber++
+	p := &pendingTransaction{
+		id: v.id, raw: raw, sequenceNumber: g.lastSequenceNumber, screenedHeight: v.height, waiters: []waiter{w},
+		wasExecutable: v.code == protocol.CodeNone,
+	}
+	g.pending[p.id] = p
+	g.credits.attachSigners(p, v)
+	return p
+}
+
+// endPending releases all that p holds. The caller answers its waiters, unless their clients have left.
+func (g *Gateway) endPending(p *pendingTransaction, isSealed bool) {
+	p.setState(stateEnded)
+	delete(g.pending, p.id)
+	g.credits.detachSigners(p)
+	g.releaseSlots(p, isSealed)
+}
+
+// retainIfAwaited reports whether a client still waits for p, and ends p otherwise.
+func (g *Gateway) retainIfAwaited(p *pendingTransaction) bool {
+	isAwaited := slices.ContainsFunc(p.waiters, func(w waiter) bool { return w.submission.deliver != nil })
+	if !isAwaited {
+		g.endPending(p, false)
+	}
+	return isAwaited
+}
+
+// routePending starts an attempt for each of transactions that a collector of the latest epoch can accept.
+func (g *Gateway) routePending(transactions ...*pendingTransaction) {
+	attempts := make([]*routing.Transaction, 0, len(transactions))
+	for _, p := range transactions {
+		if p.getCost() > g.latest.Load().Parameters.ChunkTransactions {
+			p.setState(stateOversized)
+			g.oversized = append(g.oversized, p)
+			continue
+		}
+		p.setState(stateRouted)
+		p.attempt = &routing.Transaction{
+			Raw: p.raw, Account: p.sender.account, ArrivedAt: cmp.Or(p.retriedAt, p.waiters[0].submission.arrivedAt),
+			ShouldRetry: func() bool { return g.retainIfAwaited(p) },
+		}
+		attempts = append(attempts, p.attempt)
+	}
+	g.router.Route(attempts...)
+}
+
+// reroutePending repeats routePending for a new epoch, because the batches that the previous one did not order are void.
+func (g *Gateway) reroutePending() {
+	transactions := slices.DeleteFunc(slices.Collect(maps.Values(g.pending)), func(p *pendingTransaction) bool {
+		return p.state != stateRouted && p.state != stateOversized
+	})
+	slices.SortFunc(transactions, func(a, b *pendingTransaction) int { return cmp.Compare(a.sequenceNumber, b.sequenceNumber) })
+	g.oversized = nil
+	g.routePending(transactions...)
+}
+
+// retryCongested orders p again after a backoff. Past its expiry, that yields an expired skip. In any state but
+// stateRouted, the congested copy is another gateway's or that of an earlier attempt.
+func (g *Gateway) retryCongested(p *pendingTransaction) {
+	if p.state != stateRouted {
+		return
+	}
+	p.setState(stateBackingOff)
+	p.congestionBackoff = backoff.DoubleDelay(p.congestionBackoff, minCongestionBackoff, maxCongestionBackoff)
+	g.env.After(g.drawDelay(p.congestionBackoff), func() {
+		if p.state == stateBackingOff && g.retainIfAwaited(p) {
+			g.metrics.congested.Inc()
+			p.retriedAt = g.env.Now()
+			g.routePending(p)
+		}
+	})
+}
+
+// settlePending ends p, which was sealed with code.
+func (g *Gateway) settlePending(p *pendingTransaction, code protocol.Code) {
+	g.credits.recordOutcome(p, code)
+	switch g.endPending(p, true); {
+	case code.Status() != protocol.StatusSkipped || !p.wasExecutable:
+	case p.sponsor != nil && code.IsCausedBySponsor():
+		g.refuseUnfunded(g.credits.takeCosigned(p.sponsor))
+	default:
+		g.refuseUnfunded(p.sender.takeWaiting())
+		for _, party := range p.otherParties {
+			g.refuseUnfunded(g.credits.takeCosigned(party))
+		}
+	}
+}
+
+// refuseUnfunded refuses those of queued that still lack credit, because a skip has shown that their screening is outdated.
+func (g *Gateway) refuseUnfunded(queued []*pendingTransaction) {
+	var submissions []*submission
+	for _, p := range queued {
+		if p.state == stateUnfunded {
+			g.endPending(p, false)
+			submissions = g.answerWaiters(submissions, p, Update{Refusal: RefusalRateLimited, RetryDelay: minRetryDelay})
+		}
+	}
+	g.sendUpdates(submissions...)
+}
+
+// refuseOversized ends the transactions in stateOversized once sealedHeight shows whether an earlier epoch executed
+// them. They get the answer of a new submission.
+func (g *Gateway) refuseOversized(sealedHeight uint64) {
+	if len(g.oversized) == 0 || sealedHeight < g.latest.Load().GetBaseHeight() {
+		return
+	}
+	ended := slices.DeleteFunc(g.oversized, func(p *pendingTransaction) bool { return p.state != stateOversized })
+	g.oversized = nil
+	for _, p := range ended {
+		g.endPending(p, false)
+	}
+	updates := make([]*Update, len(ended))
+	g.env.Go(func() {
+		finder := proofFinder{gateway: g, height: sealedHeight}
+		for index, p := range ended {
+			updates[index] = cmp.Or(finder.findRecentAnswer(p), &Update{Refusal: protocol.CodeMalformed.String()})
+		}
+	}, func() {
+		var submissions []*submission
+		for index, p := range ended {
+			submissions = g.answerWaiters(submissions, p, *updates[index])
+		}
+		g.sendUpdates(submissions...)
+	})
+}
+
+// answerWaiters collects update for each waiter of p, which has ended. It appends the submissions that need a sendUpdates.
+func (g *Gateway) answerWaiters(submissions []*submission, p *pendingTransaction, update Update) []*submission {
+	for _, w := range p.waiters {
+		if len(w.submission.unsent) == 0 {
+			submissions = append(submissions, w.submission)
+		}
+		g.addUpdate(w, update)
+	}
+	return submissions
+}
