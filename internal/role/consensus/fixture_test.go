@@ -73,7 +73,8 @@ func newNetwork(t testing.TB, seed uint64, options networkOptions) *network {
 		votes: map[voteKey]simplex.Ballot{}, blocks: map[uint64]protocol.Block{}, orderedAt: map[protocol.BatchHeader]uint64{},
 	}
 	genesis, identities := devkeys.Deal(protocol.Hash{byte(seed)}, options.size)
-	genesis.TimeMs = uint64(n.Now().UnixMilli())
+	// The leader schedule follows from the genesis hash, so a fixed rules version keeps the schedule of each seed.
+	genesis.TimeMs, genesis.Parameters.RulesVersion = uint64(n.Now().UnixMilli()), protocol.Rules4
 	if options.configure != nil {
 		options.configure(&genesis.Parameters)
 	}
