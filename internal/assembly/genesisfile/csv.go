@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,10 +20,15 @@ import (
 // columnNames are the required columns of an accounts table, in the order of parseRow's fields.
 var columnNames = [...]string{"account", "public_key", "balance"}
 
+// splitNumberPattern matches the beginning of a number with a comma before its thousands or decimals.
+var splitNumberPattern = regexp.MustCompile(`^\d+,\d{1,3}(\.\d+)?$`)
+
 // tableLayout is what the header row says about the rows below it.
 type tableLayout struct {
-	delimiter              rune
-	headerLine, fieldCount int
+	delimiter  rune
+	headerLine int
+	// fieldCount excludes the empty fields at the end of the header, and width includes them.
+	fieldCount, width int
 	// fieldIndexes holds the index of each of columnNames.
 	fieldIndexes [len(columnNames)]int
 }
@@ -110,11 +116,12 @@ func findHeader(text *bufio.Reader) (tableLayout, error) {
 		}
 		for _, delimiter := range ",;\t|" {
 			names, _ := newTableReader(strings.NewReader(line), delimiter).Read() // A title need not be valid CSV.
+			width := len(names)
 			names = trimFields(names)
 			for index, name := range names {
 				names[index] = normalizeName(name)
 			}
-			layout := tableLayout{delimiter: delimiter, headerLine: number, fieldCount: len(names)}
+			layout := tableLayout{delimiter: delimiter, headerLine: number, fieldCount: len(names), width: width}
 			for column, name := range columnNames {
 				index := slices.Index(names, normalizeName(name))
 				if index >= 0 && slices.Contains(names[index+1:], names[index]) {
@@ -132,9 +139,14 @@ func findHeader(text *bufio.Reader) (tableLayout, error) {
 
 func (l tableLayout) readRows(text io.Reader) (rows []accountRow, _ error) {
 	reader := newTableReader(text, l.delimiter)
+	// If rows may omit their last fields, the number of fields does not show a separator inside a balance.
+	var ambiguityErr error
+	hasShortRow := false
 	for {
 		record, err := reader.Read()
-		if errors.Is(err, io.EOF) {
+		if errors.Is(err, io.EOF) && hasShortRow {
+			return rows, ambiguityErr
+		} else if errors.Is(err, io.EOF) {
 			return rows, nil
 		}
 		if parseErr, isMalformed := errors.AsType[*csv.ParseError](err); isMalformed {
@@ -143,21 +155,41 @@ func (l tableLayout) readRows(text io.Reader) (rows []accountRow, _ error) {
 			return nil, err
 		}
 		line, _ := reader.FieldPos(0)
+		width := len(record)
 		if record = trimFields(record); len(record) == 0 {
 			continue
 		}
-		row, err := l.parseRow(record)
+		row, err := l.parseRow(record, width)
 		if row.line = l.headerLine + line; err != nil {
 			return nil, fmt.Errorf("line %d: %w", row.line, err)
+		}
+		hasShortRow = hasShortRow || width < l.fieldCount
+		if number := l.findSplitBalance(record); number != "" && ambiguityErr == nil {
+			ambiguityErr = fmt.Errorf("line %d: %q may be one balance or two fields: write the balance without separators, "+
+				"and give every row the header's %d fields", row.line, number, l.fieldCount)
 		}
 		rows = append(rows, row)
 	}
 }
 
-// parseRow accepts only digits in numbers, because 1.000 and 1,000 each have two readings.
-func (l tableLayout) parseRow(record []string) (row accountRow, err error) {
-	if len(record) > l.fieldCount || len(record) <= slices.Max(l.fieldIndexes[:]) {
+// findSplitBalance returns the balance and the next field of record if they read as one number with a comma, or "".
+func (l tableLayout) findSplitBalance(record []string) string {
+	index := l.fieldIndexes[len(columnNames)-1]
+	if l.delimiter != ',' || len(record) <= slices.Max(l.fieldIndexes[:])+1 {
+		return ""
+	}
+	return splitNumberPattern.FindString(record[index] + "," + record[index+1])
+}
+
+// parseRow accepts only digits in numbers, because 1.000 and 1,000 each have two readings. width includes the empty fields
+// that record had at its end. They may exceed the header only if no delimiter can have split a number.
+func (l tableLayout) parseRow(record []string, width int) (row accountRow, err error) {
+	requiredCount := slices.Max(l.fieldIndexes[:]) + 1
+	if len(record) > l.fieldCount || len(record) < requiredCount {
 		return row, fmt.Errorf("%d fields, but the header has %d", len(record), l.fieldCount)
+	}
+	if width > l.width && l.findSplitBalance(record) != "" {
+		return row, fmt.Errorf("%d fields, but the header has %d: write numbers without separators", width, l.width)
 	}
 	id, key, balance := record[l.fieldIndexes[0]], record[l.fieldIndexes[1]], record[l.fieldIndexes[2]]
 	if row.id, err = strconv.ParseUint(id, 10, 64); err != nil {
