@@ -19,7 +19,7 @@ const auditProgressSeconds = 10
 
 func newAuditCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "audit --dir DIRECTORY [--sample FRACTION] [--recent N]", Args: cobra.NoArgs,
+		Use: "audit --dir DIRECTORY [--sample FRACTION] [--recent N] [--to HEIGHT]", Args: cobra.NoArgs,
 		Short: "Check every seal from genesis and execute the sealed heights again",
 		Long: "Checks the seal, executor signatures, draw and approvals of every height, and executes the heights again on all cores.\n" +
 			"With --sample it executes a random part of them, from state proofs if it is small and the executors still serve\n" +
@@ -31,11 +31,15 @@ func newAuditCommand() *cobra.Command {
 	flags.Uint64Var(&config.RecentHeightCount, "recent", 0, "check only the latest `N` heights, from state proofs alone (default: all heights)")
 	flags.StringVar(&config.AccountsPath, "accounts", "", "the accounts `FILE` of the genesis state (default: the one in --dir, or the development accounts)")
 	flags.StringVar(&config.TemporaryDirectory, "temp-dir", "", "the `DIRECTORY` that holds the state during the audit (default: the system's temporary directory)")
+	toHeight := flags.Uint64("to", 0, "the last `HEIGHT`, for a ledger that has halted (default: the sealed height, which must be current)")
 	isJSON := flags.Bool("json", false, "print the report as JSON")
 	command.MarkFlagsMutuallyExclusive("recent", "accounts")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if err := refuseZeroFlags(flags, "recent"); err != nil {
+		if err := refuseZeroFlags(flags, "recent", "to"); err != nil {
 			return err
+		}
+		if flags.Changed("to") {
+			config.ToHeight = toHeight
 		}
 		if fraction := config.SampleFraction; !(fraction > 0 && fraction <= 1) {
 			return fmt.Errorf("--sample is %v, expected above 0 and at most 1", fraction)

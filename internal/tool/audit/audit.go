@@ -45,6 +45,8 @@ type Config struct {
 	// RecentHeightCount, if positive, limits the audit to that many of the latest heights and to state
 	// proofs. It then relies on the seal of the height before them.
 	RecentHeightCount uint64
+	// ToHeight, if not nil, is the last height to check, in place of the latest one.
+	ToHeight *uint64
 	// OnProgress, if not nil, receives the totals after each height.
 	OnProgress func(Report)
 }
@@ -86,8 +88,8 @@ type auditor struct {
 	report      Report
 }
 
-// Run audits the heights up to the latest seal. An error wraps ErrMismatch for a wrong sealed
-// height, and client.ErrInvalidProof if gateways served a block that does not verify.
+// Run audits the heights up to the latest seal. An error wraps ErrMismatch for a wrong sealed height,
+// client.ErrInvalidProof if gateways served a block that does not verify, and client.ErrStale if none is current.
 func Run(ctx context.Context, config Config) (Report, error) {
 	if fraction := config.SampleFraction; !(fraction >= 0 && fraction <= 1) {
 		return Report{}, fmt.Errorf("SampleFraction=%v, expected 0 to 1", fraction)
@@ -114,7 +116,7 @@ func (a *auditor) checkLedger(ctx context.Context) error {
 	if err := committee.VerifyPossessions(); err != nil {
 		return fmt.Errorf("genesis: %w", err)
 	}
-	status, err := a.Client.GetStatus(ctx)
+	status, lastHeight, err := selectLastHeight(ctx, a.Client, a.ToHeight)
 	if err != nil {
 		return err
 	}
@@ -122,17 +124,17 @@ func (a *auditor) checkLedger(ctx context.Context) error {
 		return err
 	}
 	if a.RecentHeightCount > 0 {
-		a.startHeight = status.SealedHeight - min(a.RecentHeightCount, status.SealedHeight)
+		a.startHeight = lastHeight - min(a.RecentHeightCount, lastHeight)
 	}
 	if a.RecentHeightCount > 0 || a.SampleFraction < 1 && !a.isStateFaster(status) {
-		a.report = Report{SealedHeight: status.SealedHeight, IsStateless: true}
+		a.report = Report{SealedHeight: lastHeight, IsStateless: true}
 		if err := a.checkHeights(ctx, nil); !errors.Is(err, client.ErrNotFound) {
 			return err
 		} else if a.RecentHeightCount > 0 {
 			return fmt.Errorf("recent=%d reaches beyond the state proofs that executors keep, so audit fewer heights or all: %w", a.RecentHeightCount, err)
 		}
 	}
-	a.report = Report{SealedHeight: status.SealedHeight}
+	a.report = Report{SealedHeight: lastHeight}
 	return a.withGenesisState(&committee.Genesis, func(database *state.Database) error { return a.checkHeights(ctx, database) })
 }
 

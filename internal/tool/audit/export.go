@@ -17,12 +17,15 @@ import (
 )
 
 // Export writes every ordered transaction of the heights from fromHeight to toHeight, inclusive, as
-// JSON Lines. A nil toHeight selects the latest seal. Each block is verified against its seal
+// JSON Lines. A nil toHeight selects the latest seal, which must be current. Each block is verified against its seal
 // first. A malformed transaction has account and nonce 0 and an empty op. A line has rules_version
 // and fee where its epoch differs in them from the genesis, or unknown_rules if this binary lacks its rules.
 // An atomic transaction is one line, and its padding has none.
 func Export(ctx context.Context, ledger *client.Client, fromHeight uint64, toHeight *uint64, output io.Writer) error {
-	status, err := ledger.GetStatus(ctx)
+	if toHeight != nil && *toHeight < fromHeight {
+		return fmt.Errorf("last height is %d, expected at least the first height %d", *toHeight, fromHeight)
+	}
+	_, lastHeight, err := selectLastHeight(ctx, ledger, toHeight)
 	if err != nil {
 		return err
 	}
@@ -34,14 +37,7 @@ func Export(ctx context.Context, ledger *client.Client, fromHeight uint64, toHei
 		return err
 	}
 	// Height 0 has no transactions.
-	heights := client.BlockRange{FromHeight: max(fromHeight, 1), ToHeight: status.SealedHeight}
-	if toHeight != nil {
-		if *toHeight < fromHeight || *toHeight > status.SealedHeight {
-			return fmt.Errorf("last height is %d, expected at least the first height %d and at most the sealed height %d",
-				*toHeight, fromHeight, status.SealedHeight)
-		}
-		heights.ToHeight = *toHeight
-	}
+	heights := client.BlockRange{FromHeight: max(fromHeight, 1), ToHeight: lastHeight}
 	receive := func(ctx context.Context, emit func(*client.SealedBlock) bool) error {
 		return ledger.StreamBlocks(ctx, heights, func(block *client.SealedBlock) error {
 			if err := checkEpochIsKnown(latest, block, heights); err != nil && !hasUnknownRules {
@@ -80,6 +76,7 @@ func formatBlock(genesis, committee *protocol.Committee, block *client.SealedBlo
 				paddingCount--
 				continue
 			}
+			paddingCount = 0
 			transaction, operation := market.DescribeTransaction(genesis.ChainID, raw)
 			code := effects.Outcomes[index].Reason
 			if code == protocol.CodeMalformed { // It may be well formed under later rules.

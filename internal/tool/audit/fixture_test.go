@@ -44,10 +44,12 @@ type ledger struct {
 	chunkData [][][]byte
 }
 
-func newLedger(t *testing.T) *ledger {
+func newLedger(t *testing.T) *ledger { return newLedgerAt(t, time.Now()) }
+
+func newLedgerAt(t *testing.T, startTime time.Time) *ledger {
 	l := &ledger{}
 	var err error
-	l.chain, err = chaintest.New(simulation.NewWorld(1, simulation.Options{}), func(genesis *protocol.Genesis) {
+	l.chain, err = chaintest.New(simulation.NewWorld(1, simulation.Options{StartTime: startTime}), func(genesis *protocol.Genesis) {
 		genesis.Development, genesis.DevelopmentSeed, genesis.AccountCount = true, protocol.Hash{7}, accountCount
 		genesis.Parameters.Work, genesis.Parameters.ChunkTransactions = 10, batchSize
 		if l.trie, err = market.BuildGenesisState(genesisfile.DeriveAccounts(genesis), true); err != nil {
@@ -108,7 +110,9 @@ func (l *ledger) openClient(t *testing.T) *client.Client {
 	if err != nil {
 		t.Fatal(err)
 	}
-	ledgerClient, err := client.New(genesisFile, client.Config{Gateways: []string{server.URL}, SilenceTimeout: 5 * time.Second, TrustLocalClock: true})
+	ledgerClient, err := client.New(genesisFile, client.Config{
+		Gateways: []string{server.URL}, SilenceTimeout: 5 * time.Second, TrustLocalClock: true, MaxStaleness: time.Hour,
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
