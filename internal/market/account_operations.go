@@ -50,5 +50,8 @@ var createAccountDefinition = definition{
 func getNewAccount(e *Event) uint64 { return e.Outcome.Allocated }
 
 func isKeyAllowed(key eddsa.PublicKey, rules protocol.RulesVersion) bool {
+	if rules >= protocol.Rules5 {
+		return key.IsSecure()
+	}
 	return rules < protocol.Rules2 || !key.HasSmallOrder()
 }

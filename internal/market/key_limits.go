@@ -3,6 +3,7 @@ package market
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/protocol"
@@ -119,13 +120,13 @@ var addLimitedKeyDefinition = definition{
 }
 
 // Admission accepts the primary key without reading the keyring, so a threshold moves that key into the keyring. A run
-// cannot read the primary key, so it must be the one that signs.
+// cannot read the primary key, so it must be among those that sign.
 var setThresholdDefinition = definition{
 	name: "set_threshold", summary: "Require the signatures of several unlimited keys", managesKeys: true,
 	layouts: []layout{{prefix: []byte{29}, fields: []string{"threshold"}, rules: protocol.Rules4}},
 	declare: declareKeyring,
 	run: func(c runContext, o Operation) protocol.Code {
-		keyring, senderKey := c.readKeyring(), c.transaction.GetSenderKey()
+		keyring := c.readKeyring()
 		switch {
 		case o.Threshold == 0 || o.Threshold > protocol.MaxPartyKeys:
 			return CodeInvalidArgument
@@ -133,10 +134,12 @@ var setThresholdDefinition = definition{
 			keyring.Threshold = 0
 			c.writeKeyring(keyring)
 			return protocol.CodeNone
-		case c.isPrimaryKey(senderKey):
-			keyring.Keys = append(keyring.Keys, senderKey)
+		}
+		senderKeys := c.listSenderKeys()
+		if index := slices.IndexFunc(senderKeys, c.isPrimaryKey); index >= 0 {
+			keyring.Keys = append(keyring.Keys, senderKeys[index])
 			c.setPrimaryKey(contract.NoPrimaryKey)
-		case !c.HasPublicKey(contract.MakeAccountKey(c.sender), contract.NoPrimaryKey):
+		} else if !c.HasPublicKey(contract.MakeAccountKey(c.sender), contract.NoPrimaryKey) {
 			return CodePrimaryKeyRequired
 		}
 		keyring.Threshold = int(o.Threshold)

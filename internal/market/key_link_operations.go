@@ -2,6 +2,7 @@ package market
 
 import (
 	"math"
+	"slices"
 
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
@@ -52,7 +53,7 @@ var linkKeyDefinition = definition{
 		d.AddInput(MakeKeyLinkKey(o.Key), contract.AccessWrite)
 	},
 	run: func(c runContext, o Operation) protocol.Code {
-		if o.Key != c.transaction.GetSenderKey() {
+		if !slices.Contains(c.listSenderKeys(), o.Key) {
 			return CodeInvalidArgument
 		}
 		c.Write(MakeKeyLinkKey(o.Key), contract.EncodeCounter(c.sender))

@@ -13,7 +13,8 @@ var rotateKeyDefinition = definition{
 	layouts: []layout{{prefix: []byte{3}, fields: []string{publicKeyField}}},
 	declare: declareKeyring,
 	run: func(c runContext, o Operation) protocol.Code {
-		if !isKeyAllowed(o.PublicKey, c.Rules) {
+		// With several signers, only their order could tell which key to replace.
+		if !isKeyAllowed(o.PublicKey, c.Rules) || len(c.listSenderKeys()) > 1 {
 			return CodeInvalidArgument
 		}
 		if c.Rules >= protocol.Rules3 {
@@ -52,14 +53,14 @@ var addKeyDefinition = definition{
 	},
 }
 
-// A key cannot remove itself, so an account always keeps one that has just signed.
+// A key cannot remove itself, so an account always keeps the keys that have just met its threshold.
 var removeKeyDefinition = definition{
 	name: "remove_key", summary: "Remove another key of the account, or its recovery key", managesKeys: true,
 	layouts: []layout{{prefix: []byte{23}, fields: []string{keyField}, rules: protocol.Rules3}},
 	declare: declareKeyring,
 	run: func(c runContext, o Operation) protocol.Code {
 		switch keyring := c.readKeyring(); {
-		case o.Key == c.transaction.GetSenderKey():
+		case slices.Contains(c.listSenderKeys(), o.Key):
 			return CodeKeyInUse
 		case keyring.HasRecoveryKey(o.Key):
 			c.changeRecoveryKey(keyring, contract.RecoveryChange{})
@@ -83,6 +84,14 @@ var removeKeyDefinition = definition{
 
 func declareKeyring(d *contract.Declaration, sender uint64, _ Operation) {
 	d.AddInput(contract.MakeKeyringKey(sender), contract.AccessWrite)
+}
+
+// listSenderKeys returns the keys that sign for the sender. Before protocol.Rules5, only the first one counts.
+func (c runContext) listSenderKeys() []protocol.AccountKey {
+	if c.Rules < protocol.Rules5 || c.transaction.Party == nil {
+		return []protocol.AccountKey{c.transaction.GetSenderKey()}
+	}
+	return c.transaction.Party.ListKeys()
 }
 
 func (c runContext) readKeyring() contract.Keyring {

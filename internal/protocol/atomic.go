@@ -155,7 +155,7 @@ func (t *Transaction) ExtractStep(index int) Transaction {
 	party := &t.Atomic.Parties[step.PartyIndex]
 	extracted := Transaction{
 		ChainID: t.ChainID, Account: party.Account, Nonce: party.Nonce, ExpiryMs: t.ExpiryMs, Payload: step.Payload,
-		HasExpiringNonce: t.HasExpiringNonce, Sponsor: t.Sponsor,
+		HasExpiringNonce: t.HasExpiringNonce, Sponsor: t.Sponsor, Party: party,
 	}
 	extracted.SetSenderKey(party.Signatures[0].Key)
 	return extracted

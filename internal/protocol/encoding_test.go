@@ -95,6 +95,7 @@ func restrictValue(random *rand.Rand, pointer any) {
 			value.Steps = append(value.Steps, Step{PartyIndex: index, Payload: []byte{byte(random.Uint32())}})
 		}
 	case *Transaction:
+		value.Party = nil
 		if value.Atomic != nil {
 			value.Account, value.Nonce = value.Atomic.Parties[0].Account, value.Atomic.Parties[0].Nonce
 			value.Passkey, value.Payload = nil, nil

@@ -20,7 +20,8 @@ const (
 	// Rules4 adds limited keys, thresholds and atomic transactions, delays each change of a recovery key, and
 	// forbids the pause of a raffle.
 	Rules4
-	// Rules5 makes outcomes independent of the order of signers, and counts the spending of a key without a daily limit.
+	// Rules5 makes outcomes independent of the order of signers and parties, counts the spending of a key without a daily
+	// limit, rejects every key that is no curve point, and lets only a sole revocation be late.
 	Rules5
 	// LatestRules is the highest version that this binary implements.
 	LatestRules = Rules5

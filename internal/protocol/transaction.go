@@ -36,6 +36,8 @@ type Transaction struct {
 	Passkey *PasskeySignature
 	// Atomic, if not nil, replaces PublicKey, Payload, Signature and Passkey.
 	Atomic *Atomic
+	// Party is set only in a step of an Atomic, and is not encoded. Its first key is GetSenderKey.
+	Party *Party
 }
 
 func (t *Transaction) getFormat() uint8 {

@@ -7,8 +7,8 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-// Metering says which signers of an admitted transaction have a daily limit. Their fees, and the spending of their
-// successful operations, must be added to their MakeSpendingKey. The sender of a single operation is party 0.
+// Metering says which signers of an admitted transaction are limited keys whose spending counts. Their fees, and the spending
+// of their successful operations, must be added to their MakeSpendingKey. The sender of a single operation is party 0.
 type Metering struct {
 	Parties [protocol.MaxAtomicParties]bool
 	Sponsor bool
@@ -138,7 +138,8 @@ func (a *admissionCheck) checkKeys(account *Account, request *keyRequest) (code 
 	}
 	limitedKey := keyring.FindLimitedKey(request.keys[0])
 	if limitedKey != nil && len(request.keys) == 1 {
-		return limitedKey.checkRequest(a.get, request, a.timeMs), limitedKey.DailyLimit != NoDailyLimit
+		isMetered = limitedKey.DailyLimit != NoDailyLimit || a.parameters.RulesVersion >= protocol.Rules5
+		return limitedKey.checkRequest(a.get, request, a.timeMs), isMetered
 	}
 	return keyring.checkOwnerKeys(primaryKey, request.keys), false
 }

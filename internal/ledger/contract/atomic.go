@@ -31,6 +31,7 @@ func (t *DeclaredTransaction) declareSteps(application Declarer) bool {
 		step := &t.Steps[index]
 		step.Raw, step.PartyIndex = wire.Encode(&envelope), t.Atomic.Steps[index].PartyIndex
 		step.ParseRaw(application, t.ChainID, step.Raw)
+		step.Party = envelope.Party
 		if step.Code != protocol.CodeNone || len(t.Steps) > 1 && (step.ChangesKeys || step.IsCostly) {
 			return false
 		}
@@ -61,7 +62,15 @@ func (t *DeclaredTransaction) FitsChunk(parameters *protocol.Parameters) bool {
 	return len(t.Steps) <= parameters.ChunkTransactions && t.ChainLength <= parameters.CongestionLimit
 }
 
-// checkParties is checkParty for each party of an atomic transaction, followed by checkSponsor.
+// partyCodes holds the results of checkParty in order of precedence.
+var partyCodes = []protocol.Code{
+	protocol.CodeUnknownAccount, protocol.CodeWrongKey, protocol.CodeRecoveryPending, protocol.CodeRecoveryNotDue,
+	protocol.CodeKeyExpired, protocol.CodeKeyNotPermitted, protocol.CodeOverKeyLimit, protocol.CodeTooFewSignatures,
+	protocol.CodeNonceUsed, protocol.CodeCannotPayFee, protocol.CodeNone,
+}
+
+// checkParties is checkParty for each party of an atomic transaction, followed by checkSponsor. Before protocol.Rules5,
+// it ends at the first party that has a code.
 func (a *admissionCheck) checkParties() (code protocol.Code, metering Metering) {
 	t := a.transaction
 	for partyIndex, party := range t.Atomic.Parties {
@@ -72,12 +81,16 @@ func (a *admissionCheck) checkParties() (code protocol.Code, metering Metering) 
 				operationCount++
 			}
 		}
-		code, metering.Parties[partyIndex] = a.checkParty(&request, party.Nonce, operationCount)
-		if code != protocol.CodeNone {
-			return code, metering
+		partyCode, isMetered := a.checkParty(&request, party.Nonce, operationCount)
+		metering.Parties[partyIndex] = isMetered
+		if slices.Index(partyCodes, partyCode) < slices.Index(partyCodes, code) {
+			code = partyCode
+		}
+		if code != protocol.CodeNone && a.parameters.RulesVersion < protocol.Rules5 {
+			break
 		}
 	}
-	if t.Sponsor != nil {
+	if code == protocol.CodeNone && t.Sponsor != nil {
 		code, metering.Sponsor = a.checkSponsor()
 	}
 	return code, metering

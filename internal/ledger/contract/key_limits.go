@@ -12,7 +12,7 @@ import (
 const (
 	// PermissionSponsor lets a LimitedKey sponsor. The application defines the other bits of Permissions.
 	PermissionSponsor uint64 = 1
-	// NoDailyLimit is the DailyLimit of a key whose spending is not recorded.
+	// NoDailyLimit is the DailyLimit of a key that may spend any amount. Before protocol.Rules5, its spending is not recorded.
 	NoDailyLimit uint64 = math.MaxUint64
 
 	dayMs = 24 * 3600 * 1000
@@ -66,7 +66,7 @@ func DecodeSpending(value []byte, timeMs uint64) uint64 {
 
 // AppendSpending appends to buffer the value that replaces value after a further amount is spent at timeMs.
 func AppendSpending(buffer, value []byte, amount, timeMs uint64) []byte {
-	buffer = binary.BigEndian.AppendUint64(buffer, DecodeSpending(value, timeMs)+amount)
+	buffer = binary.BigEndian.AppendUint64(buffer, AddSaturating(DecodeSpending(value, timeMs), amount))
 	return binary.BigEndian.AppendUint64(buffer, timeMs/dayMs)
 }
 

@@ -15,6 +15,10 @@ func (tx *transactionState) parseSteps() {
 			DeclaredTransaction: step.DeclaredTransaction, raw: step.Raw, isChecked: true, isStep: true,
 		}
 	}
+	// The encoding of a step has only the first key of its party, and an operation on keys needs all of them.
+	if tx.Steps[0].ChangesKeys {
+		tx.steps[0].raw = tx.raw
+	}
 }
 
 // getTaskID returns the key of tx in transition.transactions. That of a step is no transaction ID, because
@@ -87,6 +91,10 @@ func (t *transition) chargeSteps(tx *transactionState, metering contract.Meterin
 	for index := range tx.steps {
 		tx.steps[index].dependencies = tx.dependencies
 		t.chargeOperation(&tx.steps[index], metering.Parties[tx.Steps[index].PartyIndex], metering.Sponsor)
+		// Under earlier rules, a revocation also fails because an earlier step of its party has used the nonce.
+		if len(tx.steps) > 1 && t.parameters.RulesVersion >= protocol.Rules5 {
+			tx.steps[index].nonceFailure = protocol.CodeNone
+		}
 	}
 }
 

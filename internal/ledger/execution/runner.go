@@ -157,6 +157,9 @@ func (r *runningJob) runTasks(start, end int) {
 			continue
 		}
 		transaction.ParseRaw(r.application, r.committee.ChainID, tasks[index].raw)
+		if len(transaction.Steps) == 1 {
+			transaction = transaction.Steps[0].DeclaredTransaction
+		}
 		if results[index].code = transaction.Code; transaction.Code == protocol.CodeNone {
 			results[index].run = runContract(r.application, &transaction, &tasks[index].inputs, environment)
 		}

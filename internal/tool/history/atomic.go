@@ -51,6 +51,10 @@ func (m *model) executeTransaction(record *Record) (code string, failedIndex int
 			m.saveState(&undo, operation)
 		}
 		code = m.executeOperation(operation)
+		isOfSameParty := func(earlier *Record) bool { return earlier.Account == operation.Account }
+		if m.rulesVersion < 5 && isRevocation(operations[index:index+1]) && slices.ContainsFunc(operations[:index], isOfSameParty) {
+			code = "late_revocation"
+		}
 		if code != "" {
 			undo.restoreState()
 			return code, index

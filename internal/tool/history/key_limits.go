@@ -49,9 +49,13 @@ func (r *Record) getPayerKey() string {
 }
 
 func (m *model) addSpending(account uint64, key string, amount uint64) {
-	if m.keySets[account] != nil && m.keySets[account].isLimited(key) {
-		m.spending[spendingKey{account, m.minTimeMs / dayMs, key}] += amount
+	keys := m.keySets[account]
+	// Before rules version 5, the spending of a key without a daily limit does not count.
+	if keys == nil || !keys.isLimited(key) || m.rulesVersion < 5 && keys.limited[key].dailyLimit == math.MaxUint64 {
+		return
 	}
+	today := spendingKey{account, m.minTimeMs / dayMs, key}
+	m.spending[today] += min(amount, math.MaxUint64-m.spending[today])
 }
 
 // sumSpending returns what key of account has spent today if all of operations succeed, or the largest uint64.
@@ -124,7 +128,7 @@ func (k *keySet) addLimitedKey(key string, limits keyLimits) string {
 	return ""
 }
 
-func (k *keySet) setThreshold(signerKey string, threshold uint64) string {
+func (k *keySet) setThreshold(signerKeys []string, threshold uint64) string {
 	owners := k.added
 	if k.primary != "" {
 		owners = append(slices.Clone(owners), k.primary)
@@ -134,7 +138,7 @@ func (k *keySet) setThreshold(signerKey string, threshold uint64) string {
 		return "invalid_argument"
 	case threshold == 1:
 		k.threshold = 0
-	case k.primary != "" && k.primary != signerKey:
+	case k.primary != "" && !slices.Contains(signerKeys, k.primary):
 		return "primary_key_required"
 	case len(owners) > maxAddedKeys:
 		return "too_many_keys"

@@ -11,6 +11,11 @@ const (
 	nonceRetentionMs = 3_600_000
 )
 
+// partySkipCodes holds the results of findPartyCode in the manual's order.
+var partySkipCodes = []string{
+	"unknown_account", "wrong_key", "key_expired", "key_not_permitted", "over_key_limit", "too_few_signatures", "nonce_used", "cannot_pay_fee",
+}
+
 // Genesis is what the model needs to know about a development genesis.
 type Genesis struct {
 	AccountCount, RulesVersion, Fee, TimeMs uint64
@@ -105,14 +110,21 @@ func (m *model) sumFunds() uint64 {
 }
 
 // findSkipCode returns the first skip code that the state alone gives the transaction, or "".
-// A transaction with several parties gets that of the first party that has one.
+// Before rules version 5, a transaction with several parties gets that of the first party that has one.
 func (m *model) findSkipCode(record *Record) string {
 	operations := record.listOperations()
 	parties := slices.Clone(operations)
 	slices.SortFunc(parties, func(a, b *Record) int { return a.Party - b.Party })
+	var codes []string
 	for _, party := range parties {
-		code := m.findPartyCode(party, operations)
-		if code != "" {
+		codes = append(codes, m.findPartyCode(party, operations))
+	}
+	precedence := codes
+	if m.rulesVersion >= 5 {
+		precedence = partySkipCodes
+	}
+	for _, code := range precedence {
+		if code != "" && slices.Contains(codes, code) {
 			return code
 		}
 	}
@@ -200,7 +212,7 @@ func (m *model) executeOperation(record *Record) string {
 	case "transfer":
 		return m.transferFunds(operation)
 	case "create_account", "rotate_key":
-		if m.rulesVersion >= 2 && hasSmallOrder(record.PublicKey) {
+		if m.rulesVersion >= 2 && hasSmallOrder(record.PublicKey) || m.rulesVersion >= 5 && !isSecure(record.PublicKey) {
 			return "invalid_argument"
 		}
 		if operation.Op == "create_account" {

@@ -87,26 +87,33 @@ func (m *model) manageKeys(record *Record) string {
 	if code := keys.findSkipCode(record); code != "" {
 		return code
 	}
+	signerKeys := []string{record.SignerKey}
+	if m.rulesVersion >= 5 {
+		signerKeys = append(signerKeys, record.OtherSignerKeys...)
+	}
 	switch record.Op {
 	case "link_key":
-		if record.Key != record.SignerKey {
+		if !slices.Contains(signerKeys, record.Key) {
 			return "invalid_argument"
 		}
 		m.linkedKeys[record.Key] = true
 		return ""
 	case "rotate_key":
+		if len(signerKeys) > 1 {
+			return "invalid_argument"
+		}
 		return keys.rotateKey(record.SignerKey, record.PublicKey)
 	case "add_key":
 		return keys.addKey(record.Key)
 	case "remove_key":
-		return keys.removeKey(record.SignerKey, record.Key, change)
+		return keys.removeKey(signerKeys, record.Key, change)
 	case "set_recovery":
 		change.key, change.delayMs = record.Key, record.DelayMs
 		return keys.setRecovery(change)
 	case "add_limited_key":
 		return keys.addLimitedKey(record.Key, keyLimits{record.Permissions, record.DailyLimit, record.EndTimeMs})
 	case "set_threshold":
-		return keys.setThreshold(record.SignerKey, record.Threshold)
+		return keys.setThreshold(signerKeys, record.Threshold)
 	}
 	return keys.advanceRecovery(record)
 }
@@ -138,9 +145,9 @@ func (k *keySet) addKey(key string) string {
 	return ""
 }
 
-func (k *keySet) removeKey(signerKey, key string, removal recoveryChange) string {
+func (k *keySet) removeKey(signerKeys []string, key string, removal recoveryChange) string {
 	switch index := slices.Index(k.added, key); {
-	case key == signerKey:
+	case slices.Contains(signerKeys, key):
 		return "key_in_use"
 	case key == k.recovery:
 		k.requestChange(removal)
