@@ -7,7 +7,8 @@
 // Each message carries its sender's epoch and reaches only a role of that epoch. A message of an
 // earlier epoch is answered with the transition that its sender lacks. One of a later epoch causes a
 // request for the next transition, and is buffered meanwhile. A node therefore learns of any number
-// of epochs from its ordinary traffic. A node without a role polls the consensus nodes and executors.
+// of epochs from its ordinary traffic. A node polls the members of all roles while it has no role, and
+// while no consensus node or executor sends to it, because those that its role contacts may have left.
 //
 // If the next epoch has a version that the binary lacks, the role stops for the life of the process (I16).
 // The Supervisor passes the transition on to its peers, and then leaves it to Config.OnUnsupported.
@@ -17,7 +18,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -31,6 +31,8 @@ import (
 const (
 	// pollInterval is how often a node without a role asks for a transition and retries its keys.
 	pollInterval = 500 * time.Millisecond
+	// silenceTimeout is how long a role runs without a message of a consensus node or an executor before the node polls.
+	silenceTimeout = 10 * time.Second
 	// drainInterval is how often the work of a stopped role is counted.
 	drainInterval = time.Millisecond
 	// announcementDelay lets a transition leave before the process is replaced. A peer that misses it asks later.
@@ -72,8 +74,12 @@ type Supervisor struct {
 	isSaving bool
 	// suspensionErr is set once the next epoch has proved to need a newer binary.
 	suspensionErr error
-	cancelRetry   func()
-	exchange      exchange
+	// waitErr is the reason why the role did not start at the last attempt.
+	waitErr     error
+	cancelRetry func()
+	// hasHeardMember is true if the role has had a message of a consensus node or an executor since the last check.
+	hasHeardMember bool
+	exchange       exchange
 
 	epochGauge, rulesGauge prometheus.Gauge
 }
@@ -95,7 +101,7 @@ func (s *Supervisor) CheckRunning() error {
 	if s.isRunning {
 		return nil
 	}
-	return cmp.Or(s.suspensionErr, errors.New("the role is not running in the current epoch"))
+	return cmp.Or(s.suspensionErr, errors.Join(errors.New("the role is not running in the current epoch"), s.waitErr))
 }
 
 func (s *Supervisor) createScope() {
@@ -133,19 +139,44 @@ func (s *Supervisor) Start() error {
 	case err != nil:
 		return err
 	default:
-		s.isRunning = true
+		s.isRunning, s.waitErr = true, nil
+		s.checkSilenceAfter(silenceTimeout)
 		s.deliverBuffered()
 	}
 	return nil
 }
 
-// pollTransition asks a random peer for the next epoch, and tries Start again later. It includes the executors, because
-// every consensus node may have lost the epoch with its disk.
+// pollTransition asks for the next epoch, and tries Start again later.
 func (s *Supervisor) pollTransition(reason error) {
+	s.waitErr = reason
 	s.exchange.waitLog.Do(func() { s.env.Logger().Info("waiting for another epoch", "epoch", s.Committee.Epoch, "reason", reason) })
-	sources := slices.Concat(s.scope.processIDs[peer.Consensus], s.scope.processIDs[peer.Executor])
-	s.requestTransition(sources[s.env.Random().IntN(len(sources))])
+	s.pollRandomMember()
 	s.retryStart(pollInterval)
+}
+
+// checkSilenceAfter polls for the next epoch if the role gets no message of a consensus node or an executor within delay.
+// Its timer ends with the role.
+func (s *Supervisor) checkSilenceAfter(delay time.Duration) {
+	s.hasHeardMember = false
+	s.scope.After(delay, func() {
+		if s.hasHeardMember {
+			s.checkSilenceAfter(silenceTimeout)
+			return
+		}
+		s.pollRandomMember()
+		s.checkSilenceAfter(pollInterval)
+	})
+}
+
+// pollRandomMember prefers the consensus nodes and executors, which learn of an epoch first. All of them may have left or
+// lost the epoch with their disks, so it also asks the other roles that admit this node.
+func (s *Supervisor) pollRandomMember() {
+	roles := []peer.Role{peer.Consensus, peer.Consensus, peer.Executor, peer.Executor, peer.Collector, peer.Verifier}
+	if s.env.Self().Role == peer.Gateway {
+		roles = roles[:len(roles)-1]
+	}
+	sources := s.scope.processIDs[roles[s.env.Random().IntN(len(roles))]]
+	s.requestTransition(sources[s.env.Random().IntN(len(sources))])
 }
 
 // replaceScope stops the role, and creates the scope of Committee.

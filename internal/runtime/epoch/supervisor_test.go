@@ -296,3 +296,14 @@ func FuzzEnvelope(f *testing.F) {
 		}
 	})
 }
+
+// The role sends only to an executor, which has left. The one member that still runs sends nothing to the late node.
+func TestRunningNodeLearnsTheEpochFromAnyMember(t *testing.T) {
+	first := makeFirstEpoch(t)
+	for _, informedID := range []peer.ID{consensusID, {Role: peer.Collector}} {
+		world := simulation.NewWorld(1, simulation.Options{})
+		startNode(t, world, informedID, executorID, endEpoch(t, endEpoch(t, first)))
+		late := startNode(t, world, verifierID, executorID, first)
+		require.True(t, world.RunUntil(func() bool { return late.Committee.Epoch == 2 }, time.Minute), informedID)
+	}
+}
