@@ -136,6 +136,9 @@ func printTally(output io.Writer, tally *membership.Tally) {
 				"            if a missing member is down and cannot be started, approve again with --absent NAME")
 		}
 	}
+	if tally.Copies != nil {
+		printCount(output, "copies", *tally.Copies, protocol.MaxRoleSize)
+	}
 }
 
 // printCount prints count with at most maxNames of its missing nodes.

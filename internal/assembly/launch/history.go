@@ -76,12 +76,19 @@ func openObjectStore(ctx context.Context, directory *nodedir.Directory) (objects
 	if archive.Region != "" || archive.CredentialsFile != "" {
 		return nil, errors.New("region or credentials_file is set, but a directory does not use them")
 	}
-	path, pathErr := filepath.Abs(directory.ResolvePath(archive.Directory))
-	dataPath, dataErr := filepath.Abs(directory.GetDataPath())
-	if relative, err := filepath.Rel(dataPath, path); err == nil && filepath.IsLocal(relative) {
-		return nil, fmt.Errorf("directory=%q is inside %s, which may be emptied", archive.Directory, dataPath)
+	path, err := filepath.Abs(directory.ResolvePath(archive.Directory))
+	if err != nil {
+		return nil, err
 	}
-	return objectstore.Directory(path), errors.Join(pathErr, dataErr)
+	// A link inside data/ is lost with it, and so is a directory inside the target of a linked data/.
+	for _, resolve := range []func(string) (string, error){filepath.Abs, fileio.ResolveLinks} {
+		resolvedPath, pathErr := resolve(path)
+		dataPath, dataErr := resolve(directory.GetDataPath())
+		if relative, err := filepath.Rel(dataPath, resolvedPath); errors.Join(pathErr, dataErr, err) == nil && filepath.IsLocal(relative) {
+			return nil, fmt.Errorf("directory=%q is inside %s, which may be emptied", archive.Directory, dataPath)
+		}
+	}
+	return objectstore.Directory(path), nil
 }
 
 func openBucket(ctx context.Context, archive *nodedir.Archive, credentialsPath string) (objectstore.Store, error) {

@@ -2,6 +2,7 @@ package launch
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -58,4 +59,17 @@ func TestEnvironmentSuppliesTheSessionToken(t *testing.T) {
 	credentials, err := loadCredentials("")
 	require.NoError(t, err)
 	require.Equal(t, "test-token", credentials.SessionToken)
+}
+
+func TestLinksDoNotHideAnArchiveInsideTheData(t *testing.T) {
+	volume := t.TempDir()
+	directory := &nodedir.Directory{Path: t.TempDir(), Config: nodedir.Config{Role: peer.Gateway}}
+	require.NoError(t, os.Symlink(volume, directory.GetDataPath()))
+	require.NoError(t, os.Symlink(directory.GetDataPath(), directory.ResolvePath("link")))
+	require.NoError(t, os.Symlink(t.TempDir(), filepath.Join(volume, "outside")))
+	for _, path := range []string{filepath.Join(volume, "old"), "link/old/blocks", "data/outside"} {
+		directory.Config.Archive = &nodedir.Archive{Directory: path}
+		_, err := makeHistoryConfig(t.Context(), directory, &protocol.Committee{})
+		require.ErrorContains(t, err, "which may be emptied", path)
+	}
 }

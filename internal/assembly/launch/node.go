@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/remint/remint/internal/assembly/genesisfile"
 	"github.com/remint/remint/internal/assembly/membership"
 	"github.com/remint/remint/internal/assembly/nodedir"
@@ -49,7 +51,15 @@ func loadSupportedCommittee(
 		return committee, err
 	}
 	log := &processLog{options: options, name: directory.Config.Role.String()}
-	return nil, upgrade.WaitForBinary(ctx, directory.Path, required, log.newLogger(log))
+	logger := log.newLogger(log)
+	group, ctx := errgroup.WithContext(ctx)
+	if address := directory.Config.MonitorListen; address != "" {
+		group.Go(func() error {
+			return serveMonitor(ctx, address, newWaitingHandler(required.CheckImplemented()), logger)
+		})
+	}
+	group.Go(func() error { return upgrade.WaitForBinary(ctx, directory.Path, required, logger) })
+	return nil, group.Wait()
 }
 
 // startNode runs on the loop of epochs.env.
@@ -61,8 +71,14 @@ func startNode(ctx context.Context, epochs *epochHost, config roles.Config, star
 		epochs.observers, announce = append(epochs.observers, announcer.EnterEpoch), announcer.Announce
 	}
 	if directory.Config.Role == peer.Consensus {
-		n.agent = membership.StartAgent(env, directory, func() *protocol.ChainState { return n.role.GetChainState() })
+		n.agent = membership.StartAgent(env, directory, membership.RoleState{
+			GetChainState:      func() *protocol.ChainState { return n.role.GetChainState() },
+			GetDecidedChangeID: func() protocol.Hash { return n.role.GetDecidedChangeID() },
+		})
 		epochs.observers = append(epochs.observers, n.agent.EnterEpoch)
+	}
+	if directory.Config.Role == peer.Executor {
+		epochs.observers = append(epochs.observers, membership.StartCopyServer(env, directory).EnterEpoch)
 	}
 	n.switcher = upgrade.StartSwitcher(ctx, env, directory.Path, announce)
 	config.OnUnsupportedEpoch = func(epoch uint64, required protocol.Versions, transition *protocol.Transition) {

@@ -23,18 +23,27 @@ type ProcessIDs = [peer.Gateway][]peer.ID
 // Agent runs in the process of a consensus node, also while that has no role. It collects messages on the
 // loop, and passes them to its board off the loop once per tick.
 type Agent struct {
-	env           node.Env
-	directory     *nodedir.Directory
-	getChainState func() *protocol.ChainState
+	env       node.Env
+	directory *nodedir.Directory
+	role      RoleState
 
 	committee  *protocol.Committee
 	processIDs ProcessIDs
 	inbox      map[peer.ID]*update
+	copyInbox  copyInbox
 	offers     *offerTable
 	board      *board
 	snapshot   atomic.Pointer[snapshot]
 	// copiesErr is the result of checkCopies at the last tick of the current epoch.
 	copiesErr error
+}
+
+// RoleState reads the finalized chain of the consensus role. Its functions run on the loop, and return zero values while
+// the node has no role.
+type RoleState struct {
+	GetChainState func() *protocol.ChainState
+	// GetDecidedChangeID returns the ID of the change that ends the epoch, or zero before that decision.
+	GetDecidedChangeID func() protocol.Hash
 }
 
 // snapshot holds the answers to queries until the next tick.
@@ -44,9 +53,10 @@ type snapshot struct {
 }
 
 // StartAgent returns an Agent on which the caller must call EnterEpoch before it returns to the loop.
-// getChainState returns that of the finalized tip, or nil while the node has no role.
-func StartAgent(env node.Env, directory *nodedir.Directory, getChainState func() *protocol.ChainState) *Agent {
-	a := &Agent{env: env, directory: directory, getChainState: getChainState, inbox: map[peer.ID]*update{}, offers: newOfferTable(env)}
+func StartAgent(env node.Env, directory *nodedir.Directory, role RoleState) *Agent {
+	a := &Agent{env: env, directory: directory, role: role, inbox: map[peer.ID]*update{}, copyInbox: newCopyInbox(), offers: newOfferTable(env)}
+	node.Handle(env, func(sender peer.ID, message *copyReceipt) { a.copyInbox.receipts[sender] = message.changeID }, peer.Executor)
+	node.Handle(env, func(sender peer.ID, message *changeCopy) { a.copyInbox.answers[sender] = message }, peer.Executor)
 	node.Handle(env, func(sender peer.ID, message *update) { a.inbox[sender] = message }, peer.Consensus)
 	env.After(0, a.runTick)
 	return a
@@ -58,7 +68,8 @@ func (a *Agent) EnterEpoch(committee *protocol.Committee, processIDs ProcessIDs)
 	a.copiesErr = errors.New("the encrypted key shares of this epoch are not loaded yet")
 }
 
-// CheckReady returns nil if the node holds the encrypted shares from which the others would recover theirs (I15).
+// CheckReady returns nil if keys.json has the node's share, and the node holds the encrypted shares from which the others
+// would recover theirs (I15).
 func (a *Agent) CheckReady() error { return a.copiesErr }
 
 // AnswerRequest returns the report or the proposal that request asks for, or nil. It is safe for concurrent use.
@@ -78,7 +89,8 @@ func (a *Agent) runTick() {
 		a.replaceBoard()
 	}
 	inbox, report := a.inbox, a.makeReport()
-	a.inbox = map[peer.ID]*update{}
+	a.board.copies.inbox, a.board.copies.decidedID = a.copyInbox, a.role.GetDecidedChangeID()
+	a.inbox, a.copyInbox = map[peer.ID]*update{}, newCopyInbox()
 	var faults []fault
 	var err error
 	a.env.Go(func() { faults, err = a.board.advance(inbox, report) }, func() {
@@ -97,6 +109,7 @@ func (a *Agent) runTick() {
 			a.copiesErr = a.board.shares.checkCopies()
 		}
 		a.board.sendUpdates()
+		a.board.copies.sendMessages()
 		a.publishSnapshot(report)
 		a.env.After(tickInterval, a.runTick)
 	})
@@ -108,13 +121,13 @@ func (a *Agent) replaceBoard() {
 			_ = a.env.BindPeer(joiner.id, [32]byte{}, "") // Ending a binding cannot fail.
 		}
 	}
-	a.board = newBoard(a.env, rand.New(rand.NewPCG(a.env.Random().Uint64(), 0)), a.directory, a.committee, a.processIDs[peer.Consensus])
+	a.board = newBoard(a.env, rand.New(rand.NewPCG(a.env.Random().Uint64(), 0)), a.directory, a.committee, a.processIDs)
 }
 
 // makeReport returns a report without Proposals.
 func (a *Agent) makeReport() *Report {
 	report := &Report{Epoch: a.committee.Epoch, Versions: a.committee.GetRunningVersions(), Offers: a.offers.listOffers(a.processIDs)}
-	if chainState := a.getChainState(); chainState != nil {
+	if chainState := a.role.GetChainState(); chainState != nil {
 		report.ConvictedExecutors, report.ConvictedVerifiers = chainState.ConvictedExecutors, chainState.ConvictedVerifiers
 	}
 	return report

@@ -49,6 +49,7 @@ type board struct {
 	directory *nodedir.Directory
 	committee *protocol.Committee
 	shares    *shareKeeper
+	copies    *copyClient
 
 	// self is in members unless this node is not one. joiners never includes it.
 	self              *participant
@@ -63,14 +64,16 @@ type board struct {
 	approvalLog rate.Sometimes
 }
 
-func newBoard(env node.Env, random *rand.Rand, directory *nodedir.Directory, committee *protocol.Committee, memberIDs []peer.ID) *board {
+func newBoard(env node.Env, random *rand.Rand, directory *nodedir.Directory, committee *protocol.Committee, ids ProcessIDs) *board {
 	ownKey := directory.Identity.NodeKey.Public()
 	b := &board{
 		env: env, random: random, directory: directory, committee: committee, shares: newShareKeeper(env.Logger(), directory, committee),
 		participantsByKey: map[eddsa.PublicKey]*participant{ownKey: {name: "this node"}}, approvalLog: rate.Sometimes{Interval: time.Minute},
 	}
+	b.copies = &copyClient{env: env, random: random, shares: b.shares, executorIDs: ids[peer.Executor]}
 	for index, member := range committee.Consensus {
-		b.members = append(b.members, &participant{Member: member, id: memberIDs[index], name: peer.ID{Role: peer.Consensus, Index: index}.String()})
+		name := peer.ID{Role: peer.Consensus, Index: index}.String()
+		b.members = append(b.members, &participant{Member: member, id: ids[peer.Consensus][index], name: name})
 		b.participantsByKey[member.NodeKey] = b.members[index]
 	}
 	b.self = b.participantsByKey[ownKey]
@@ -126,6 +129,8 @@ func (b *board) advance(inbox map[peer.ID]*update, report *Report) (faults []fau
 			err = errors.Join(err, b.shares.recoverOwnShare(p.id, message.share))
 		}
 	}
+	err = errors.Join(err, b.copies.recoverLostFiles())
+	b.shares.storeOwnShare(b.env.Now())
 	err = errors.Join(err, b.shares.saveCopies(b.collectCopies(inbox)))
 	var resharings []resharingState
 	for _, s := range b.sessions {
@@ -241,8 +246,12 @@ func (b *board) attachRecord(message *update, state *agentState) {
 func (b *board) listTallies() (tallies []Tally) {
 	for _, id := range b.self.state.proposalIDs {
 		tally := Tally{ID: id, Approvals: b.countApprovals(id)}
-		if s := b.findSession(id); s != nil && s.resharing != nil {
+		s := b.findSession(id)
+		if s != nil && s.resharing != nil {
 			tally.Deals, tally.Confirmations = new(s.countDeals()), new(s.countConfirmations())
+		}
+		if s != nil && s.complete.delivery != nil && !s.complete.hasVote {
+			tally.Copies = new(b.copies.countHolders(s.complete.delivery))
 		}
 		tallies = append(tallies, tally)
 	}

@@ -3,6 +3,7 @@
 package membership
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
-// The leaving member sends messages with arbitrary fields during a replacement (I19).
+// The leaving member and an executor send messages with arbitrary fields during a replacement (I19).
 func TestReplacementCompletesDespiteMutatedFields(t *testing.T) {
 	counts := map[wire.MessageType]int{}
 	for seed := range uint64(8) {
@@ -22,7 +23,7 @@ func TestReplacementCompletesDespiteMutatedFields(t *testing.T) {
 		fieldMutator := mutator.New(mutator.Config{
 			Random: f.Random(),
 			ListFaulty: func(peer.ID) []peer.ID {
-				return []peer.ID{f.machines[0].ID()}
+				return []peer.ID{f.machines[0].ID(), f.executors[0].ID()}
 			},
 			Repair: func(_ peer.ID, message node.Message) {
 				mutated, isUpdate := message.(*update)
@@ -36,7 +37,7 @@ func TestReplacementCompletesDespiteMutatedFields(t *testing.T) {
 			},
 		})
 		f.wrapEnv = fieldMutator.WrapEnv
-		for _, m := range f.machines[1:] {
+		for _, m := range slices.Concat(f.machines[1:], f.executors[1:]) {
 			m.Restart()
 		}
 		f.approveProposal(f.makeReplacement(), 0, 1, 2, 3, 4, 5, 6)

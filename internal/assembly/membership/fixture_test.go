@@ -37,6 +37,10 @@ type fixture struct {
 	processIDs ProcessIDs
 	joiner     protocol.Member
 	machines   []*machine
+	executors  []*machine
+	// canRequestCopies is false unless a test lets the machines use the executors' copies.
+	canRequestCopies bool
+	decidedID        protocol.Hash
 	// alterUpdate may modify the update from the machine with index sender, and returns false to drop it.
 	alterUpdate func(sender, recipient int, message *update) bool
 	// wrapEnv, if not nil, applies to each process that starts.
@@ -50,6 +54,12 @@ type machineEnv struct {
 }
 
 func (e machineEnv) Send(message node.Message, recipients ...peer.ID) {
+	if recipients[0].Role == peer.Executor {
+		if _, isRequest := message.(*copyRequest); !isRequest || e.fixture.canRequestCopies {
+			e.Env.Send(message, recipients...)
+		}
+		return
+	}
 	recipient := peer.ID{Role: peer.Consensus, Index: min(recipients[0].Index, joinerIndex)}
 	if e.fixture.alterUpdate(e.Self().Index, recipient.Index, message.(*update)) {
 		e.Env.Send(message, recipient)
@@ -76,7 +86,22 @@ func newFixture(t *testing.T, seed uint64) *fixture {
 	joining := otherIdentities[peer.ID{Role: peer.Consensus}]
 	f.joiner.ShareKey, f.joiner.Address, joining.ShareKey = nil, "joiner.invalid:1", nil
 	f.addMachine(joining)
+	for _, id := range f.processIDs[peer.Executor] {
+		f.addExecutor(id, identities[id])
+	}
 	return f
+}
+
+func (f *fixture) addExecutor(id peer.ID, identity protocol.Identity) {
+	m := &machine{directory: &nodedir.Directory{Path: f.TempDir(), Identity: identity, Config: nodedir.Config{Role: peer.Executor}}}
+	m.Node = f.AddNode(id, func(env node.Env) error {
+		if f.wrapEnv != nil {
+			env = f.wrapEnv(env)
+		}
+		StartCopyServer(env, m.directory).EnterEpoch(f.committee, f.processIDs)
+		return nil
+	})
+	f.executors = append(f.executors, m)
 }
 
 func (f *fixture) addMachine(identity protocol.Identity) {
@@ -86,7 +111,9 @@ func (f *fixture) addMachine(identity protocol.Identity) {
 		if f.wrapEnv != nil {
 			env = f.wrapEnv(env)
 		}
-		m.agent = StartAgent(machineEnv{env, f}, m.directory, func() *protocol.ChainState { return nil })
+		m.agent = StartAgent(machineEnv{env, f}, m.directory, RoleState{
+			GetChainState: func() *protocol.ChainState { return nil }, GetDecidedChangeID: func() protocol.Hash { return f.decidedID },
+		})
 		m.agent.EnterEpoch(f.committee, f.processIDs)
 		return nil
 	})
@@ -178,7 +205,7 @@ func (f *fixture) listHolders(next *protocol.Committee) (indexes []int) {
 func (f *fixture) enterReplacement(next *protocol.Committee) {
 	f.committee = next
 	f.processIDs[peer.Consensus] = slices.Concat([]peer.ID{f.machines[joinerIndex].ID()}, f.processIDs[peer.Consensus][1:])
-	for _, m := range f.machines {
+	for _, m := range slices.Concat(f.machines, f.executors) {
 		require.NoError(f, m.directory.SaveCommittee(next))
 		m.Restart()
 	}

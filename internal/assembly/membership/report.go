@@ -37,6 +37,8 @@ type Tally struct {
 	// Deals and Confirmations are nil until the node takes part in a resharing.
 	Deals         *Count `json:"deals,omitempty"`
 	Confirmations *Count `json:"confirmations,omitempty"`
+	// Copies counts the executors that have synced the complete change. It is nil until the node waits for them.
+	Copies *Count `json:"copies,omitempty"`
 }
 
 // Count describes the nodes of a set that have completed a step.

@@ -34,6 +34,8 @@ type completeChange struct {
 	changeData []byte
 	changeID   protocol.Hash
 	hasVote    bool
+	// delivery is nil until the node would vote but for the executors' copies.
+	delivery *copyDelivery
 }
 
 func openSession(b *board, proposalID protocol.Hash) *session {
@@ -70,7 +72,8 @@ func (s *session) setCompleteChange(shareKeys []*bls.PublicKey) {
 	s.complete = completeChange{changeData: changeData, changeID: protocol.MakeEndDecision(changeData).ChangeID}
 }
 
-// advance deals and votes only while the operator and a quorum approve, and enough nodes have the binary.
+// advance deals and votes only while the operator and a quorum approve, and enough nodes have the binary. The vote also
+// waits for the executors' copies.
 func (s *session) advance(report *Report) error {
 	if s.change == nil {
 		return nil
@@ -86,6 +89,12 @@ func (s *session) advance(report *Report) error {
 		}
 	}
 	if !isApproved || s.complete.hasVote {
+		return nil
+	}
+	if s.complete.delivery == nil {
+		s.complete.delivery = newCopyDelivery(s.change.Epoch, s.complete.changeData, s.outcome)
+	}
+	if !b.copies.deliver(s.complete.delivery) {
 		return nil
 	}
 	s.complete.hasVote = true

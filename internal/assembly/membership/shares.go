@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/remint/remint/internal/assembly/nodedir"
 	"github.com/remint/remint/internal/crypto/bls"
@@ -17,6 +18,8 @@ import (
 	"github.com/remint/remint/internal/wire"
 	"github.com/remint/remint/internal/wire/bitmap"
 )
+
+const keysCheckInterval = 5 * time.Second
 
 // encryptedShares is the stored form of the shares of a resharing, by holder. A missing one is empty.
 type encryptedShares []dkg.EncryptedShare
@@ -42,6 +45,10 @@ type shareKeeper struct {
 	hasReadEncrypted bool
 	// ownCopy is ownShare in encrypted form, once a peer has lacked it.
 	ownCopy *dkg.EncryptedShare
+	// storeErr is the reason why keys.json lacked storedShare at storedAt.
+	storeErr    error
+	storedShare *bls.PrivateKey
+	storedAt    time.Time
 	// hasSentShare holds the peers whose encrypted share was tried. Each gets one attempt.
 	hasSentShare map[peer.ID]bool
 }
@@ -76,6 +83,20 @@ func (k *shareKeeper) loadShares() {
 	}
 }
 
+// storeOwnShare puts the node's share in keys.json, which is the file that operators back up. It is repeated, because an
+// operator may replace that file or make it writable.
+func (k *shareKeeper) storeOwnShare(now time.Time) {
+	if k.storedShare == k.ownShare && now.Sub(k.storedAt).Abs() < keysCheckInterval {
+		return
+	}
+	k.storedShare, k.storedAt = k.ownShare, now
+	err := k.directory.StoreShare(k.committee, k.ownShare)
+	if err != nil && k.storeErr == nil {
+		k.logger.Warn("a backup of keys.json would not restore this node", "error", err)
+	}
+	k.storeErr = err
+}
+
 func (k *shareKeeper) hasCopy(index int) bool {
 	return index >= 0 && index < len(k.encrypted) && !k.encrypted[index].IsEmpty()
 }
@@ -102,14 +123,17 @@ func (k *shareKeeper) listMissingCopies() (missing bitmap.Bitmap) {
 	return missing
 }
 
-// checkCopies returns nil if this node's directory can restore the shares of a quorum (I15).
+// checkCopies returns nil if keys.json restores the node's own share, and its directory those of a quorum (I15).
 func (k *shareKeeper) checkCopies() error {
 	missing, faultBound := k.listMissingCopies(), k.committee.GetFaultBound(peer.Consensus)
 	if missing.Count() > faultBound {
 		return fmt.Errorf("the encrypted key shares of the consensus nodes %v are missing, expected at most f=%d",
 			slices.Collect(missing.All()), faultBound)
 	}
-	return nil
+	if k.lacksOwnShare() {
+		return fmt.Errorf("the key share of epoch %d is missing", k.committee.Epoch)
+	}
+	return k.storeErr
 }
 
 // getOwnCopy returns nil while the node lacks its share.
@@ -142,15 +166,23 @@ func (k *shareKeeper) saveCopies(copies map[int]*dkg.EncryptedShare) error {
 	return err
 }
 
-// recoverOwnShare stores the share in encrypted, if the node lacks it. A wrong one may be a dealer's fault.
+// recoverOwnShare is recoverShare with one attempt for each consensus node, which has only one copy.
 func (k *shareKeeper) recoverOwnShare(sender peer.ID, encrypted *dkg.EncryptedShare) error {
 	if !k.lacksOwnShare() || k.hasSentShare[sender] {
 		return nil
 	}
 	k.hasSentShare[sender] = true
-	shareKey, err := encrypted.Decrypt(k.directory.Identity.NodeKey)
-	if err != nil || !bytes.Equal(shareKey.Public().Bytes(), k.committee.ShareKeys[k.ownIndex].Bytes()) {
+	err := k.recoverShare(sender, encrypted)
+	if k.lacksOwnShare() {
 		k.logger.Warn("a peer's copy of this node's share is invalid: if all are, approve a change with --reshare", "peer", sender.String())
+	}
+	return err
+}
+
+// recoverShare stores the share in encrypted if it is the one that the node lacks. A wrong one may be a dealer's fault.
+func (k *shareKeeper) recoverShare(sender peer.ID, encrypted *dkg.EncryptedShare) error {
+	shareKey, err := encrypted.Decrypt(k.directory.Identity.NodeKey)
+	if isValid := err == nil && bytes.Equal(shareKey.Public().Bytes(), k.committee.ShareKeys[k.ownIndex].Bytes()); !isValid {
 		return nil
 	}
 	k.logger.Info("recovered the key share", "epoch", k.committee.Epoch, "peer", sender.String())

@@ -23,6 +23,8 @@ const (
 	// EPOCH-ID.encrypted has the shares of all holders in a change, and EPOCH-HASH.share a share of this node.
 	encryptedSuffix = ".encrypted"
 	shareSuffix     = ".share"
+	// EPOCH-ID-SENDER.copy is an executor's copy of a change for which a consensus node is about to vote.
+	copySuffix = ".copy"
 )
 
 func makeChangeName(epoch uint64, changeData []byte, suffix string) string {
@@ -89,28 +91,34 @@ func (d *Directory) AddEncryptedShares(epoch uint64, changeData, shares []byte) 
 
 // ReadEncryptedShares returns the shares that committee uses, or an error that wraps fs.ErrNotExist.
 func (d *Directory) ReadEncryptedShares(committee *protocol.Committee) ([]byte, error) {
-	if name := findEncryptedName(committee); name != "" {
+	if name := findResharingName(committee, encryptedSuffix); name != "" {
 		return os.ReadFile(d.getChangePath(name))
 	}
 	return nil, fs.ErrNotExist
 }
 
-// findEncryptedName returns the file name of the latest resharing up to committee, or "" if there was none.
-func findEncryptedName(committee *protocol.Committee) string {
+// findResharingName returns the name with suffix of the latest resharing up to committee, or "" if there was none.
+func findResharingName(committee *protocol.Committee, suffix string) string {
 	if reshared := committee.FindLatestResharing(); reshared != nil {
-		return makeChangeName(reshared.Epoch, reshared.Transition.ChangeData, encryptedSuffix)
+		return makeChangeName(reshared.Epoch, reshared.Transition.ChangeData, suffix)
 	}
 	return ""
 }
 
-// deleteObsoleteChanges deletes the files up to the epoch of committee, except the shares that it uses.
-func (d *Directory) deleteObsoleteChanges(committee *protocol.Committee) error {
+// deleteObsoleteChanges deletes the files up to the epoch of committee, except those of its latest resharing and those
+// whose name contains keptShareID, unless that is empty.
+func (d *Directory) deleteObsoleteChanges(committee *protocol.Committee, keptShareID string) error {
 	entries, err := os.ReadDir(d.ResolvePath(changesName))
-	keptName := findEncryptedName(committee)
+	encryptedName, copyPrefix := findResharingName(committee, encryptedSuffix), findResharingName(committee, "-")
 	for _, entry := range entries {
-		prefix, _, _ := strings.Cut(entry.Name(), "-")
-		if epoch, parseErr := strconv.ParseUint(prefix, 10, 64); parseErr == nil && epoch <= committee.Epoch && entry.Name() != keptName {
-			err = errors.Join(err, os.Remove(d.getChangePath(entry.Name())))
+		name := entry.Name()
+		if name == encryptedName || copyPrefix != "" && strings.HasPrefix(name, copyPrefix) ||
+			keptShareID != "" && strings.Contains(name, keptShareID) {
+			continue
+		}
+		prefix, _, _ := strings.Cut(name, "-")
+		if epoch, parseErr := strconv.ParseUint(prefix, 10, 64); parseErr == nil && epoch <= committee.Epoch {
+			err = errors.Join(err, os.Remove(d.getChangePath(name)))
 		}
 	}
 	if errors.Is(err, fs.ErrNotExist) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/crypto/eddsa"
@@ -54,7 +55,7 @@ type Config struct {
 	PreferSnapshot bool `json:"prefer_snapshot,omitempty"`
 	// StateCacheMebibytes, if not 0, replaces the default size of the state cache of an executor or a gateway.
 	StateCacheMebibytes uint32 `json:"state_cache_mib,omitempty"`
-	// Epoch is the latest that the node has entered or asked to join.
+	// Epoch is not 0 once the node has asked to join a running network.
 	Epoch uint64 `json:"epoch,omitempty"`
 	// Listen is the address for peers or, on a gateway, for clients.
 	Listen string `json:"listen"`
@@ -88,27 +89,46 @@ type Directory struct {
 	Network string
 }
 
-// Write creates or replaces the configuration and keys. Only the owner can read them.
+// Write creates or updates the configuration and keys. Only the owner can read them.
 func (d *Directory) Write() error {
 	if err := os.MkdirAll(d.Path, 0o700); err != nil {
 		return err
 	}
-	keys := keysFile{Version: formatVersion, Network: d.Network, NodeSeed: d.Identity.NodeKey.Seed(), VoteKey: d.Identity.VoteKey, ShareKey: d.Identity.ShareKey}
-	if err := fileio.WriteJSON(d.ResolvePath(keysName), keys, 0o600); err != nil {
+	keys := keysFile{
+		Version: formatVersion, Network: d.Network,
+		NodeSeed: d.Identity.NodeKey.Seed(), VoteKey: d.Identity.VoteKey, ShareKey: d.Identity.ShareKey,
+	}
+	if err := updateFile(d.ResolvePath(keysName), keys); err != nil {
 		return err
 	}
 	d.Config.Version = formatVersion
-	return fileio.WriteJSON(d.ResolvePath(configName), d.Config, 0o600)
+	return updateFile(d.ResolvePath(configName), d.Config)
+}
+
+// updateFile makes the file at path, or the target of that link, hold value. It leaves a file that already does,
+// which may be read-only.
+func updateFile[T any](path string, value T) error {
+	var stored T
+	if fileio.ReadJSON(path, &stored) == nil && reflect.DeepEqual(stored, value) {
+		return nil
+	}
+	target, err := fileio.ResolveLinks(path)
+	if err != nil {
+		return err
+	}
+	return fileio.WriteJSON(target, value, 0o600)
+}
+
+func (d *Directory) readKeys() (keys keysFile, err error) {
+	err = readVersionedFile(d.ResolvePath(keysName), &keys, &keys.Version)
+	return keys, err
 }
 
 // Load reads the node directory at path.
 func Load(path string) (*Directory, error) {
 	d := &Directory{Path: path}
-	var keys keysFile
-	if err := cmp.Or(
-		readVersionedFile(d.ResolvePath(configName), &d.Config, &d.Config.Version),
-		readVersionedFile(d.ResolvePath(keysName), &keys, &keys.Version),
-	); err != nil {
+	keys, keysErr := d.readKeys()
+	if err := cmp.Or(readVersionedFile(d.ResolvePath(configName), &d.Config, &d.Config.Version), keysErr); err != nil {
 		return nil, fmt.Errorf("load node directory: %w", err)
 	}
 	d.Network = keys.Network

@@ -59,5 +59,14 @@ func Supervise(env node.Env, config Config, host epoch.Host, start func(node.Env
 		}
 		return nil
 	}
-	return Running{CheckReady: checkReady, Handler: current.Handler, GetProgress: getProgress, SubmitTransition: supervisor.SubmitTransition}, nil
+	getDecidedChangeID := func() protocol.Hash {
+		if role, isConsensus := current.Role.(*consensus.Node); isConsensus && supervisor.CheckRunning() == nil {
+			return role.GetDecidedChangeID()
+		}
+		return protocol.Hash{}
+	}
+	return Running{
+		CheckReady: checkReady, Handler: current.Handler, GetProgress: getProgress, GetDecidedChangeID: getDecidedChangeID,
+		SubmitTransition: supervisor.SubmitTransition,
+	}, nil
 }

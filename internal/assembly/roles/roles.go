@@ -64,6 +64,8 @@ type Running struct {
 
 	// GetProgress returns that of a running consensus role, and otherwise nil.
 	GetProgress func() *outage.Progress
+	// GetDecidedChangeID returns that of a running consensus role, and otherwise zero.
+	GetDecidedChangeID func() protocol.Hash
 	// SubmitTransition is that of epoch.Supervisor.
 	SubmitTransition func(source peer.ID, epoch uint64, transition *protocol.Transition)
 }

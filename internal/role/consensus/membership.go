@@ -36,7 +36,7 @@ func (m *membership) pollChanges() {
 
 func (m *membership) reviewChange(data []byte) {
 	decision, chainState := protocol.MakeEndDecision(data), m.node.chain.GetTip().ChainState
-	if m.isReviewed[decision] {
+	if m.isReviewed[decision] || chainState.EndHeight > 0 {
 		return
 	}
 	m.isReviewed[decision] = true
@@ -55,20 +55,40 @@ func (m *membership) reviewChange(data []byte) {
 	})
 }
 
-// submitTransition has no effect on a node whose operator did not approve the change. That node gets
-// the transition from one of the quorum that did.
+// GetDecidedChangeID returns the ID of the change that ends the epoch, or zero before that decision is finalized.
+func (n *Node) GetDecidedChangeID() protocol.Hash {
+	if block := n.membership.getLastBlock(); block != nil {
+		for _, certified := range block.Payload.Decisions {
+			if certified.Decision.Kind == protocol.EndEpoch {
+				return certified.Decision.ChangeID
+			}
+		}
+	}
+	return protocol.Hash{}
+}
+
+// getLastBlock returns the block that ends the epoch, or nil.
+func (m *membership) getLastBlock() *protocol.Block {
+	endHeight := m.node.chain.GetTip().ChainState.EndHeight
+	if endHeight == 0 || endHeight < m.node.chain.GetLowestHeight() {
+		return nil
+	}
+	block, err := m.node.chain.GetBlock(endHeight)
+	if err != nil {
+		m.env.Fail(fmt.Errorf("read the last block of the epoch: %w", err))
+	}
+	return block
+}
+
+// submitTransition has no effect until Config.ListChanges has the decided change.
 func (m *membership) submitTransition() {
 	endHeight, record := m.node.chain.GetTip().ChainState.EndHeight, m.node.sealer.GetLatestRecord()
 	if endHeight == 0 || record == nil || record.Approved.Result.Header.Height != endHeight {
 		return
 	}
-	block, err := m.node.chain.GetBlock(endHeight)
-	if err != nil {
-		m.env.Fail(fmt.Errorf("assemble transition: %w", err))
-		return
-	}
+	block := m.getLastBlock()
 	for _, data := range m.changes {
-		if block.Payload.HasDecision(protocol.MakeEndDecision(data)) {
+		if block != nil && block.Payload.HasDecision(protocol.MakeEndDecision(data)) {
 			m.config.OnTransition(&protocol.Transition{ChangeData: data, Block: *block, Record: *record})
 		}
 	}

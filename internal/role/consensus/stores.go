@@ -52,14 +52,19 @@ func applyAndSync(store storage.Store, batch *storage.Batch) error {
 	return store.Sync()
 }
 
-// checkIntactNodeCount validates Config.IntactNodeCount, and warns of the assumption that it makes.
+// checkIntactNodeCount validates Config.IntactNodeCount, and warns of the assumption that it makes. A restored node starts
+// in an old epoch, so a count that is too high for this one may be that of a later one.
 func checkIntactNodeCount(env node.Env, config Config) error {
 	if config.IntactNodeCount == nil {
 		return nil
 	}
 	count, nodeCount := *config.IntactNodeCount, len(config.Committee.Consensus)
-	if count < 0 || count >= nodeCount {
+	if count < 0 {
 		return fmt.Errorf("the number of intact nodes is %d, expected 0 to %d", count, nodeCount-1)
+	}
+	if count >= nodeCount && (config.Memory == nil || !config.Memory.hasRejoined) {
+		return fmt.Errorf("%w: the number of intact nodes is %d, expected 0 to %d in epoch %d",
+			node.ErrLaterEpoch, count, nodeCount-1, config.Committee.Epoch)
 	}
 	env.Logger().Warn("relying on the intact consensus nodes and the executors to be honest: "+
 		"restart without --intact-nodes once the node is ready", "intact_nodes", count)

@@ -8,8 +8,8 @@ import (
 	"github.com/remint/remint/internal/runtime/storage"
 )
 
-// ErrLaterEpoch reports a store that was written in an epoch which the node no longer knows.
-var ErrLaterEpoch = errors.New("store of a later epoch")
+// ErrLaterEpoch reports a store or an option that fits only an epoch which the node does not know yet.
+var ErrLaterEpoch = errors.New("the node needs a later epoch")
 
 // epochTable holds the epoch of a store's content, unless that is 0. All other tables precede it.
 const epochTable = 0xff
@@ -30,7 +30,7 @@ func OpenEpochStore(env Env, name string, profile storage.Profile, epoch uint64,
 	case found && size <= 0:
 		return nil, fmt.Errorf("store %q has the malformed epoch %x", name, value)
 	case storedEpoch > epoch:
-		return nil, fmt.Errorf("%w: %q is of epoch %d, expected at most %d", ErrLaterEpoch, name, storedEpoch, epoch)
+		return nil, fmt.Errorf("%w: store %q is of epoch %d, expected at most %d", ErrLaterEpoch, name, storedEpoch, epoch)
 	case storedEpoch == epoch:
 		return store, nil
 	}

@@ -18,6 +18,11 @@ const (
 	logInterval  = time.Minute
 )
 
+// UnsupportedOptions describes the metric that a Switcher exports, and that the caller of WaitForBinary must export.
+var UnsupportedOptions = prometheus.GaugeOpts{
+	Name: "remint_rules_unsupported", Help: "1 if the node has no role because it has no binary for the network's epoch.",
+}
+
 // Switcher watches the staged binary of a running node, and executes it once it is required. Its methods
 // may be called only from the loop.
 type Switcher struct {
@@ -45,7 +50,7 @@ func StartSwitcher(ctx context.Context, env node.Env, directory string, onPoll f
 			"The peer protocol of the staged binary, or 0 without one that passes its trial."),
 		rulesGauge: node.NewGauge(env, "remint_staged_rules_version",
 			"The highest rules version of the staged binary, or 0 without one that passes its trial."),
-		unsupportedGauge: node.NewGauge(env, "remint_rules_unsupported", "1 if the node has no role because it has no binary for the network's epoch."),
+		unsupportedGauge: node.NewGauge(env, UnsupportedOptions.Name, UnsupportedOptions.Help),
 	}
 	env.After(0, s.pollStaged)
 	return s

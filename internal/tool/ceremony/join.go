@@ -35,39 +35,54 @@ func CheckAdmission(ctx context.Context, node *nodedir.Directory, committee *pro
 	return err
 }
 
-// InstallEpochs gives node the genesis and the epochs up to that of committee. A new executor or gateway also
-// gets the genesis accounts from accountsPath.
+// InstallEpochs gives node whatever it lacks of the genesis and the epochs up to that of committee. A new executor or gateway
+// also gets the genesis accounts from accountsPath.
 func InstallEpochs(node *nodedir.Directory, committee *protocol.Committee, accountsPath string) error {
-	genesis, err := node.LoadGenesis()
-	if errors.Is(err, fs.ErrNotExist) {
-		genesis, err = committee, installGenesis(node, committee, accountsPath)
-	}
-	if err != nil {
+	genesis, genesisPath := committee.FindByEpoch(0), node.ResolvePath(node.Config.GenesisFile)
+	stored, err := genesisfile.Load(genesisPath)
+	hasGenesisFile, joinedHash := err == nil, node.Config.GenesisHash
+	if hasGenesisFile && stored.GenesisHash != genesis.GenesisHash {
+		joinedHash = stored.GenesisHash
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if genesis.GenesisHash != committee.GenesisHash {
-		return fmt.Errorf("%s has genesis %s, but the network has %s", node.Path, genesis.GenesisHash, committee.GenesisHash)
+	if joinedHash != (protocol.Hash{}) && joinedHash != genesis.GenesisHash {
+		return fmt.Errorf("%s has genesis %s, but the network has %s", node.Path, joinedHash, genesis.GenesisHash)
+	}
+	if err := configureNode(node, committee, accountsPath); err != nil {
+		return err
+	}
+	if !hasGenesisFile {
+		if err := fileio.WriteJSON(genesisPath, genesis.Genesis, 0o644); err != nil {
+			return err
+		}
+	}
+	if _, err := node.LoadGenesis(); err != nil {
+		return err
 	}
 	return genesisfile.SaveEpochs(node.Path, committee)
 }
 
-func installGenesis(node *nodedir.Directory, committee *protocol.Committee, accountsPath string) error {
+// configureNode ties node to the chain of committee, and copies the accounts if it lacks them.
+func configureNode(node *nodedir.Directory, committee *protocol.Committee, accountsPath string) error {
 	genesis := committee.FindByEpoch(0)
-	if err := cmp.Or(node.CheckNetwork(genesis.Name, false), genesis.VerifyPossessions()); err != nil {
+	if genesis.Development && node.Network == genesis.Name {
+		node.Network, node.Config.AccountsFile = "", ""
+	}
+	if err := cmp.Or(node.CheckNetwork(genesis.Name, genesis.Development), genesis.VerifyPossessions()); err != nil {
 		return err
 	}
-	if genesis.Development {
-		node.Network, node.Config.AccountsFile = "", ""
-	} else if node.Config.Role.HasState() {
-		if err := copyAccounts(accountsPath, node.ResolvePath(node.Config.AccountsFile), genesis); err != nil {
+	targetPath := node.ResolvePath(node.Config.AccountsFile)
+	if !genesis.Development && node.Config.Role.HasState() && genesisfile.CheckState(targetPath, &genesis.Genesis) != nil {
+		if err := copyAccounts(accountsPath, targetPath, genesis); err != nil {
 			return err
 		}
 	}
-	node.Config.GenesisHash, node.Config.Epoch = genesis.GenesisHash, committee.Epoch+1
-	if err := node.Write(); err != nil {
-		return err
+	node.Config.GenesisHash = genesis.GenesisHash
+	if !node.IsExpectedIn(genesis) {
+		node.Config.Epoch = committee.Epoch + 1
 	}
-	return fileio.WriteJSON(node.ResolvePath(node.Config.GenesisFile), genesis.Genesis, 0o644)
+	return node.Write()
 }
 
 func copyAccounts(sourcePath, targetPath string, genesis *protocol.Committee) error {

@@ -49,7 +49,8 @@ func (c *Ceremony) Join(node *nodedir.Directory) (*protocol.Committee, error) {
 	if joined := node.Config.GenesisHash; joined != (protocol.Hash{}) && joined != committee.GenesisHash {
 		return nil, fmt.Errorf("%s has joined genesis %s, and this ceremony gives %s: another chain needs new keys", node.Path, joined, committee.GenesisHash)
 	}
-	if node.Config.Role == peer.Consensus {
+	// A share that the node has may be that of a later resharing.
+	if node.Config.Role == peer.Consensus && node.Identity.ShareKey == nil {
 		if node.Identity.ShareKey, err = c.Session.RecoverShare(node.Identity.NodeKey); err != nil {
 			return nil, err
 		}
