@@ -83,7 +83,7 @@ func (h *host) OpenStore(name string, profile storage.Profile) (storage.Store, e
 		return nil, errors.Join(err, s.database.Close())
 	}
 	if s.WitnessedStore, err = node.NewWitnessedStore(s.database, len(files) == 0, s.witness, h.config.Logger.With("store", name)); err != nil {
-		return nil, errors.Join(fmt.Errorf("compare store %q with %s: %w", name, s.witness.file.Name(), err), s.Close())
+		return nil, errors.Join(fmt.Errorf("compare store %q with %s: %w", name, s.witness.path, err), s.Close())
 	}
 	h.stores = append(h.stores, s)
 	return s, nil

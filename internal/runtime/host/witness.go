@@ -3,29 +3,42 @@ package host
 import (
 	"errors"
 	"io"
-	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/remint/remint/internal/fileio"
 )
 
 // witnessDirectoryName is the subdirectory of the data directory with one witnessFile per store.
 const witnessDirectoryName = "sync-counts"
 
-// witnessFile is a node.Witness that the kernel writes back, so it survives any exit of the process.
-type witnessFile struct{ file *os.File }
+// witnessFile is a node.Witness. Each record overwrites the last, so its sync needs no update of the file's metadata.
+type witnessFile struct {
+	vfs.File
+	path string
+}
 
 func openWitnessFile(dataDirectory, storeName string) (witnessFile, error) {
 	directory := filepath.Join(dataDirectory, witnessDirectoryName)
 	if err := createDirectory(directory); err != nil {
 		return witnessFile{}, err
 	}
-	file, err := os.OpenFile(filepath.Join(directory, storeName), os.O_RDWR|os.O_CREATE, 0o600)
-	return witnessFile{file}, err
+	path := filepath.Join(directory, storeName)
+	file, err := vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return witnessFile{}, err
+	}
+	if err := fileio.SyncDirectory(directory); err != nil {
+		return witnessFile{}, errors.Join(err, file.Close())
+	}
+	return witnessFile{file, path}, nil
 }
 
-// ReadRecord ignores a file of zeros, which a power loss can leave after the first write.
+// ReadRecord ignores a file of zeros, which a power loss can leave during the first write.
 func (w witnessFile) ReadRecord() ([]byte, error) {
-	record, err := io.ReadAll(w.file)
+	record, err := io.ReadAll(w)
 	if !slices.ContainsFunc(record, func(value byte) bool { return value != 0 }) {
 		return nil, err
 	}
@@ -33,8 +46,8 @@ func (w witnessFile) ReadRecord() ([]byte, error) {
 }
 
 func (w witnessFile) WriteRecord(record []byte) error {
-	_, err := w.file.WriteAt(record, 0)
-	return err
+	if _, err := w.WriteAt(record, 0); err != nil {
+		return err
+	}
+	return w.SyncData()
 }
-
-func (w witnessFile) Close() error { return errors.Join(w.file.Sync(), w.file.Close()) }

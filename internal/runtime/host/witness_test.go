@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/protocol/peer"
@@ -98,6 +99,21 @@ func TestWitnessOfAnotherVersionIsRefused(t *testing.T) {
 	path := filepath.Join(config.DataDirectory, witnessDirectoryName, "test")
 	require.NoError(t, os.WriteFile(path, []byte{2, 0, 0, 0, 0, 0, 0, 0, 1}, 0o600))
 	require.ErrorContains(t, Run(t.Context(), config, openTestStore), path+": witness: sync count has version 2")
+}
+
+func TestWitnessRecordSurvivesAPowerLoss(t *testing.T) {
+	files := vfs.NewCrashableMem()
+	file, err := files.OpenReadWrite("witness", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	directory, err := files.OpenDir("")
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(directory.Sync(), witnessFile{File: file}.WriteRecord([]byte{1, 7})))
+
+	file, err = files.CrashClone(vfs.CrashCloneCfg{}).Open("witness")
+	require.NoError(t, err)
+	record, err := witnessFile{File: file}.ReadRecord()
+	require.NoError(t, err)
+	require.Equal(t, []byte{1, 7}, record)
 }
 
 func BenchmarkSync(b *testing.B) {

@@ -18,18 +18,18 @@ var (
 	lostWritesKey = []byte{0xff, 0xff, 'l'}
 )
 
-// Witness holds one small record outside a store. It needs no sync: a power loss may revert it to
-// any earlier record, or to none.
+// Witness holds one small record outside a store.
 type Witness interface {
 	// ReadRecord returns the last record, which is empty if there is none.
 	ReadRecord() ([]byte, error)
-	// WriteRecord replaces the record by one of the same length.
+	// WriteRecord replaces the record by one of the same length, and syncs it.
 	WriteRecord(record []byte) error
 }
 
 // WitnessedStore detects that a store was deleted or replaced by an older copy (I4). Each sync raises
 // a count in the store, and copies it to a Witness after the sync but before anything depends on it.
-// A store whose count is below its witness's therefore lacks a synced write.
+// A store whose count is below its witness's therefore lacks a synced write. The two syncs cannot
+// overlap, because a power loss could then leave an intact store below its witness.
 type WitnessedStore struct {
 	storage.Store
 	witness Witness
@@ -60,7 +60,7 @@ func NewWitnessedStore(store storage.Store, isNew bool, witness Witness, logger 
 		logger.Warn("the store lacks synced writes: it was deleted, damaged or replaced by an older copy",
 			"sync_count", s.startedCount, "expected_sync_count", s.witnessedCount)
 	} else if !isNew {
-		// A power loss may have reverted the witness.
+		// A crash may have come between the two syncs.
 		return s, s.Sync()
 	}
 	// The count rises only in a later batch, so a crash cannot hide the loss.

@@ -7,18 +7,13 @@ import (
 	"github.com/remint/remint/internal/runtime/storage"
 )
 
-const (
-	// witnessStoreName is the entry of a Disk that holds the witness of each store, under its name.
-	witnessStoreName = "sync-counts"
-	// writebackInterval is the number of writes after which a witness is durable, as by a kernel's writeback.
-	writebackInterval = 64
-)
+// witnessStoreName is the entry of a Disk that holds the witness of each store, under its name.
+const witnessStoreName = "sync-counts"
 
 // witness is the node.Witness of one store.
 type witness struct {
-	records    *storage.Memory
-	key        []byte
-	writeCount int
+	records *storage.Memory
+	key     []byte
 }
 
 func (w *witness) ReadRecord() ([]byte, error) {
@@ -29,11 +24,10 @@ func (w *witness) ReadRecord() ([]byte, error) {
 func (w *witness) WriteRecord(record []byte) error {
 	var batch storage.Batch
 	batch.Set(w.key, record)
-	err := w.records.Apply(&batch)
-	if w.writeCount++; err == nil && w.writeCount%writebackInterval == 0 {
-		return w.records.Sync()
+	if err := w.records.Apply(&batch); err != nil {
+		return err
 	}
-	return err
+	return w.records.Sync()
 }
 
 // openStore returns the store with name, which it creates if needed.
@@ -49,9 +43,10 @@ func (d Disk) ListStores() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(d)), func(name string) bool { return name == witnessStoreName })
 }
 
-// RestoreStore kills the process without a power loss, and replaces the store with name by its copy in
-// saved, or deletes it if saved has none. Restart starts the node.
+// RestoreStore crashes the node, and replaces the store with name by its copy in saved, or deletes it if
+// saved has none. Restart starts the node.
 func (n *Node) RestoreStore(name string, saved Disk) {
+	n.Crash()
 	disk := n.SaveDisk()
 	if disk[name] = saved[name]; saved[name] == nil {
 		delete(disk, name)

@@ -148,11 +148,9 @@ func (r *run) restoreOldDisk() func() {
 // loseStore copies disks. When the fault ends, it deletes one store of each or restores that store's copy.
 // Unlike the rollback of a whole disk, this is detected locally, so it permits no conflicting signature.
 func (r *run) loseStore() func() {
-	copies, processes := map[*member]simulation.Disk{}, map[*member]node.Env{}
-	return applyToMembers(r.drawDiskTargets(), func(m *member) { copies[m], processes[m] = m.SaveDisk(), m.Env() }, func(m *member) {
+	copies := map[*member]simulation.Disk{}
+	return applyToMembers(r.drawDiskTargets(), func(m *member) { copies[m] = m.SaveDisk() }, func(m *member) {
 		if names := copies[m].ListStores(); len(names) > 0 {
-			// A power loss after the copy may have reverted the witness as well.
-			m.hadOldDisk = m.hadOldDisk || !m.IsRunning() || m.Env() != processes[m]
 			m.RestoreStore(pickOne(r.random, names...), pickOne(r.random, copies[m], nil))
 			m.Restart()
 		}
