@@ -25,6 +25,8 @@ func (c *Committee) checkFaultBound(role peer.Role, next []Member, convicted bit
 		}
 	}
 	faultBound, nextFaultBound := c.GetFaultBound(role), peer.ComputeFaultBound(len(next))
+	// The successor of a convicted node adds no fault. A role that tolerates none grows by one node at a time.
+	joiningCount, maxJoiningCount := len(next)-stayingCount-convicted.Count(), max(nextFaultBound, 1)
 	requiredCount := nextFaultBound + 1
 	if role == peer.Consensus {
 		// A node that misses the change must still reach an honest member that it knows.
@@ -41,6 +43,9 @@ func (c *Committee) checkFaultBound(role peer.Role, next []Member, convicted bit
 	case stayingCount-movingCount < requiredCount:
 		return fmt.Errorf("fault bound: %d of %d %s nodes are from epoch %d and keep their address, expected at least %d",
 			stayingCount-movingCount, len(next), role, c.Epoch, requiredCount)
+	case role != peer.Consensus && joiningCount+movingCount > maxJoiningCount:
+		return fmt.Errorf("fault bound: of %d %s nodes, %d join without replacing a convicted one and %d move, expected at most %d in total",
+			len(next), role, joiningCount, movingCount, maxJoiningCount)
 	}
 	return nil
 }

@@ -56,3 +56,23 @@ func TestConsensusJoinersDoNotCountAgainstTheFaultBound(t *testing.T) {
 	change.Entries = append(change.Entries, makeMoves(peer.Consensus, 1).Entries...)
 	require.ErrorContains(t, committee.CheckChange(change, &ChainState{}), "1 of 4 consensus nodes are from epoch 0")
 }
+
+func TestJoinersCountAgainstTheFaultBound(t *testing.T) {
+	for joiningCount, expected := range map[int]string{4: "", 5: "of 15 executor nodes, 5 join without", 6: "expected at most 5"} {
+		change := makeChange()
+		addJoining(change, peer.Executor, joiningCount)
+		if err := committee.CheckChange(change, &ChainState{}); expected == "" {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, expected)
+		}
+	}
+	change := makeMoves(peer.Executor, 2)
+	addJoining(change, peer.Executor, 2)
+	require.ErrorContains(t, committee.CheckChange(change, &ChainState{}), "2 join without replacing a convicted one and 2 move")
+
+	change = makeChange()
+	addLeaving(change, peer.Executor, 5)
+	addJoining(change, peer.Executor, 5)
+	require.NoError(t, committee.CheckChange(change, &ChainState{ConvictedExecutors: bitmap.New(0, 1, 2, 3, 4)}))
+}
