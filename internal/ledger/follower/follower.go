@@ -19,9 +19,6 @@ import (
 	"github.com/remint/remint/internal/runtime/node"
 )
 
-// maxTipAge is the age of the tip, by the local clock, above which a follower is not current.
-const maxTipAge = 20 * time.Second
-
 // Config configures a Follower. Callbacks run on the loop and must not modify their argument.
 type Config struct {
 	Committee *protocol.Committee
@@ -128,7 +125,7 @@ func (f *Follower) IsSource(id peer.ID) bool { return f.findSource(id) >= 0 }
 
 // IsCurrent reports whether a source has recently confirmed the tip, and the tip is recent too.
 func (f *Follower) IsCurrent() bool {
-	return f.tickCount < f.currentUntil && f.getTipAge() < maxTipAge
+	return f.tickCount < f.currentUntil && f.getTipAge() < f.config.Committee.Parameters.GetMaxTipAge()
 }
 
 // GetBacklog returns the lower median of the unproven backlogs that the sources report.

@@ -279,7 +279,7 @@ func TestNodeIsReadyOnlyAfterCatchingUp(t *testing.T) {
 		t.Fatalf("CheckReady=%v at height %d, expected nil at %d or above", n.nodes[0].CheckReady(), n.nodes[0].GetStatus().Tip.Height, missedHeight)
 	}
 	n.machines[0].Isolate()
-	if n.RunFor(2 * maxReadyTipAge); isReady() {
+	if n.RunFor(2 * n.committee.Parameters.GetMaxTipAge()); isReady() {
 		t.Fatal("CheckReady=nil for an isolated node")
 	}
 }

@@ -8,12 +8,8 @@ import (
 	"github.com/remint/remint/internal/runtime/outage"
 )
 
-// A ready node has a tip that is at most maxReadyTipAge old, and lacks at most maxReadySealLag of the
-// seals that its tip records.
-const (
-	maxReadyTipAge  = 20 * time.Second
-	maxReadySealLag = 32
-)
+// maxReadySealLag is the number of the seals that its tip records which a ready node may lack.
+const maxReadySealLag = 32
 
 // checkVoting returns nil if the node casts every kind of vote, or else the reason.
 func (n *Node) checkVoting() error {
@@ -46,9 +42,9 @@ func (n *Node) CheckReady() error {
 		return err
 	}
 	tip, sealedHeight := n.chain.GetTip(), n.sealer.GetLatestSeal().Header.Height
-	age := n.getTipAge()
-	if age > maxReadyTipAge {
-		return fmt.Errorf("the finalized block at height %d is %s old, expected at most %s", tip.Height, age.Round(time.Second), maxReadyTipAge)
+	age, maxAge := n.getTipAge(), n.committee.Parameters.GetMaxTipAge()
+	if age > maxAge {
+		return fmt.Errorf("the finalized block at height %d is %s old, expected at most %s", tip.Height, age.Round(time.Second), maxAge)
 	}
 	if sealedHeight < n.rejoinSealedHeight || sealedHeight+maxReadySealLag < tip.ChainState.SealedHeight {
 		return fmt.Errorf("fetching seal records: at height %d of %d", sealedHeight, tip.ChainState.SealedHeight)
@@ -62,7 +58,7 @@ func (n *Node) GetProgress() *outage.Progress {
 	progress := &outage.Progress{
 		Epoch: n.committee.Epoch, Tip: *tip, SealedHeight: n.sealer.GetLatestSeal().Header.Height,
 		AwaitedRole: n.sealer.FindAwaitedRole(),
-		IsVoting:    n.checkVoting() == nil, HasRecentTip: n.getTipAge() <= maxReadyTipAge,
+		IsVoting:    n.checkVoting() == nil, HasRecentTip: n.getTipAge() <= n.committee.Parameters.GetMaxTipAge(),
 	}
 	if progress.SealedHeight >= n.syncs.GetCopiedHeight() {
 		progress.AwaitedRole = peer.Executor
