@@ -3,6 +3,7 @@ package blocktable
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/remint/remint/internal/protocol"
@@ -22,16 +23,26 @@ const (
 	// After a reply, the next to that peer waits for replyDelay plus delayPerByte (4 MB/s).
 	replyDelay   = 5 * time.Millisecond
 	delayPerByte = 250 * time.Nanosecond
+	// maxGapBlocks bounds the blocks that a reply takes from a GapReader. A consensus node that resumes the chain needs
+	// those in which an unexpired batch may have been ordered.
+	maxGapBlocks = 2 * protocol.MaxBatchLifetime
 )
 
+// GapReader returns the finalized block at a height that the store may lack, or nil. It runs off the loop.
+type GapReader func(height uint64) *protocol.Block
+
 // StartServer answers the BlockRequest of senders from store, one request at a time for each peer. A reply
-// begins with the lowest stored block from the requested height on, and has no gap.
-func StartServer(env node.Env, store storage.Store, getTipHeight func() uint64, senders ...peer.Role) {
+// has no gap. It begins with the lowest stored block from the requested height on, or with its ancestors from
+// readGap, which may be nil.
+func StartServer(env node.Env, store storage.Store, getTipHeight func() uint64, readGap GapReader, senders ...peer.Role) {
 	requests := node.NewRequestQueue(env, func(sender peer.ID, request *protocol.BlockRequest) time.Duration {
 		reply, byteCount, err := readBlocks(store, max(request.FromHeight, 1))
 		if err != nil {
 			env.Fail(fmt.Errorf("read blocks from height %d: %w", request.FromHeight, err))
 		} else if len(reply.Blocks) > 0 {
+			if readGap != nil {
+				byteCount = prependAncestors(&reply, byteCount, request.FromHeight, readGap)
+			}
 			env.Send(&reply, sender)
 		}
 		return replyDelay + time.Duration(byteCount)*delayPerByte
@@ -61,4 +72,21 @@ func readBlocks(store storage.Store, fromHeight uint64) (reply protocol.Finalize
 		return len(blocks) < targetReplyBlocks && byteCount < targetReplyBytes
 	})
 	return reply, byteCount, cmp.Or(err, decodeErr)
+}
+
+// prependAncestors extends a non-empty reply of byteCount bytes down to fromHeight, as far as readGap and the limits
+// allow, and returns its new size. The finalization of reply proves the ancestors too.
+func prependAncestors(reply *protocol.FinalizedBlocks, byteCount int, fromHeight uint64, readGap GapReader) int {
+	var ancestors []protocol.Block
+	maxCount := min(maxGapBlocks, maxReplyBlocks-len(reply.Blocks))
+	for child := &reply.Blocks[0].Header; child.Height > max(fromHeight, 1) && len(ancestors) < maxCount && byteCount < maxReplyBytes; {
+		parent := readGap(child.Height - 1)
+		if parent == nil || parent.Header.ComputeID() != child.Parent {
+			break
+		}
+		ancestors, byteCount, child = append(ancestors, *parent), byteCount+len(wire.Encode(parent)), &parent.Header
+	}
+	slices.Reverse(ancestors)
+	reply.Blocks = append(ancestors, reply.Blocks...)
+	return byteCount
 }

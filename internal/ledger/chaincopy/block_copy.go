@@ -32,10 +32,13 @@ type BlockCopyConfig struct {
 	// GetSeal returns the seal of the executor's state, and GetSealedHeight the highest height known to be sealed.
 	GetSeal         func() protocol.Seal
 	GetSealedHeight func() uint64
+	// ReadSealedBlock, if not nil, supplies the blocks that were sealed while the executor was absent. It runs off the loop.
+	ReadSealedBlock blocktable.GapReader
 }
 
 // BlockCopy is an executor's copy of the finalized chain. It has every block from the sealed height to its tip, and
-// may lack those that were sealed while the executor was absent. It answers the BlockRequest of consensus nodes.
+// may lack those that were sealed while the executor was absent. It answers the BlockRequest of consensus nodes, also
+// for the latest of those.
 type BlockCopy struct {
 	env    node.Env
 	config BlockCopyConfig
@@ -60,7 +63,7 @@ func OpenBlockCopy(env node.Env, config BlockCopyConfig) (*BlockCopy, error) {
 	// Opening a store syncs it.
 	c := &BlockCopy{env: env, config: config, tips: tips, syncedHeight: tips.tip.GetHeight()}
 	c.firstHeight = config.Committee.MakeFirstBlock().Header.Height
-	blocktable.StartServer(env, store, func() uint64 { return tips.tip.GetHeight() }, peer.Consensus)
+	blocktable.StartServer(env, store, func() uint64 { return tips.tip.GetHeight() }, config.ReadSealedBlock, peer.Consensus)
 	consensus := config.Committee.ListIDs(peer.Consensus)
 	node.Repeat(env, noticeInterval, func() {
 		c.storeWaitingRuns()

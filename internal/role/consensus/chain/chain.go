@@ -70,7 +70,7 @@ func Open(env node.Env, store storage.Store, committee *protocol.Committee) (*Ch
 		return nil, fmt.Errorf("load finalized blocks: %w", err)
 	}
 	c.tipID = c.tip.Header.ComputeID()
-	blocktable.StartServer(env, store, func() uint64 { return c.tip.Header.Height }, peer.Consensus,
+	blocktable.StartServer(env, store, func() uint64 { return c.tip.Header.Height }, nil, peer.Consensus,
 		peer.Executor, peer.Gateway)
 	return c, nil
 }
