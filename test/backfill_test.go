@@ -70,3 +70,24 @@ func TestGatewayRestoresAllExecutors(t *testing.T) {
 	n.requireSealing()
 	n.checkPromisesAllowingRefusals()
 }
+
+// Each operator asks only its own node, as soon as the previous one has restarted.
+func TestExecutorIsNotReadyWhileAnEmptiedPeerCatchesUp(t *testing.T) {
+	n := startLoadedNetwork(t, "--block-interval-ms", "100")
+	n.updateConfigs(map[string]any{"prefer_snapshot": true}, "executor-0", "executor-2")
+	n.waitForStatus("a snapshot is due", func(status networkStatus) bool { return status.SealedHeight > snapshotHeight })
+	executors := n.listNodes("executor")
+	n.waitForReadiness("", executors[0])
+	for index, emptied := range executors {
+		next, sealedHeight := executors[(index+1)%len(executors)], n.sumMetric("remint_replica_sealed_height", emptied)
+		n.killNodes(emptied)
+		reason, _ := n.fetchMonitorPage(next, "/readyz")
+		require.Contains(t, reason, emptied)
+		require.NoError(t, os.RemoveAll(n.getDataPath(emptied)))
+		n.startNodes(emptied)
+		n.waitForReadiness("", next)
+		require.GreaterOrEqual(t, n.sumMetric("remint_replica_sealed_height", emptied), sealedHeight, emptied)
+		require.EqualValues(t, 1, n.sumMetric("remint_replica_first_height", emptied), emptied)
+	}
+	n.checkPromisesAllowingRefusals()
+}

@@ -47,7 +47,7 @@ func newMetricsHandler(registry *prometheus.Registry) http.Handler {
 
 // newMonitorHandler serves the operator's endpoints. /healthz succeeds while the process serves,
 // /startupz once the role has started, /servingz while it does its own work, and /readyz while it is also safe to
-// stop another node of the role (I15).
+// stop or empty it (I15).
 func newMonitorHandler(registry *prometheus.Registry, running *atomic.Pointer[runningNode], profiling bool) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", newMetricsHandler(registry))

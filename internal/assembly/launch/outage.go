@@ -4,32 +4,62 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"encoding/json"
+	"errors"
 	"log/slog"
+	"slices"
+	"time"
 
 	"github.com/remint/remint/internal/assembly/membership"
 	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/outage"
 	"github.com/remint/remint/internal/runtime/transport"
 )
 
+// servingQueryTimeout bounds the time for which a blocked event loop delays the answer to a peer.
+const servingQueryTimeout = 2 * time.Second
+
 // newOutageMonitor returns a monitor that may run once queries has a running node.
 func newOutageMonitor(role peer.Role, committee *protocol.Committee, queries *queryService, logger *slog.Logger) *outage.Monitor {
 	return outage.NewMonitor(outage.Config{
 		Role: role, NodeKey: eddsa.PublicKey(queries.key.Public().(ed25519.PublicKey)), Logger: logger,
 		GetCommittee: queries.committee.Load,
-		Query: func(ctx context.Context, member *protocol.Member) ([]byte, error) {
-			if bytes.Equal(member.NodeKey[:], queries.key.Public().(ed25519.PublicKey)) {
-				// A node behind NAT may be unable to reach its own address.
-				return queries.running.Load().outages.GetEncodedReport(), nil
-			}
-			return membership.Request{Stalls: true}.Send(ctx, queries.key, committee.GenesisHash, transport.Peer{Address: member.Address, Key: member.NodeKey})
-		},
+		Query:        queries.makeQueryFunc(membership.Request{Stalls: true}),
+		QueryServing: queries.makeQueryFunc(membership.Request{Serving: true}),
 		GetProgress: func(ctx context.Context) *outage.Progress {
 			n := queries.running.Load()
 			progress, _ := callOnLoop(ctx, n.env, n.role.GetProgress)
 			return progress
 		},
 	}, committee)
+}
+
+func (q *queryService) makeQueryFunc(request membership.Request) outage.QueryFunc {
+	return func(ctx context.Context, member *protocol.Member) ([]byte, error) {
+		if bytes.Equal(member.NodeKey[:], q.key.Public().(ed25519.PublicKey)) {
+			// A node behind NAT may be unable to reach its own address.
+			data, err := json.Marshal(request)
+			return q.answerQuery(peer.ID{Role: peer.Consensus}, data), err
+		}
+		return request.Send(ctx, q.key, q.committee.Load().GenesisHash, transport.Peer{Address: member.Address, Key: member.NodeKey})
+	}
+}
+
+// encodeServingStatus returns the JSON form of the running node's outage.ServingStatus.
+func (q *queryService) encodeServingStatus() []byte {
+	ctx, cancel := context.WithTimeout(context.Background(), servingQueryTimeout)
+	defer cancel()
+	status := outage.ServingStatus{Epoch: q.committee.Load().Epoch}
+	reason := q.running.Load().checkServing(ctx)
+	status.IsServing = reason == nil
+	if backfill, isBackfilling := errors.AsType[*replica.BackfillError](reason); isBackfilling {
+		for _, id := range slices.Concat(backfill.Claiming, backfill.Silent) {
+			status.HistorySources = append(status.HistorySources, id.Index)
+		}
+	}
+	data, _ := json.Marshal(status) // No field can fail.
+	return data
 }

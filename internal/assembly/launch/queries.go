@@ -43,6 +43,10 @@ func (q *queryService) answerQuery(sender peer.ID, data []byte) []byte {
 		return q.encodeTransition(request.TransitionEpoch)
 	case request.Stalls:
 		return n.outages.GetEncodedReport()
+	case request.Serving:
+		if sender.Role != peer.Gateway {
+			return q.encodeServingStatus()
+		}
 	case n.agent != nil:
 		return n.agent.AnswerRequest(&request)
 	}

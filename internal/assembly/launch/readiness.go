@@ -45,7 +45,7 @@ func (n *runningNode) checkServing(ctx context.Context) error {
 	return reason
 }
 
-// checkReady returns nil if it is safe to stop another node of the role (I15), by the latest diagnosis.
+// checkReady returns nil if it is safe to stop this node (I15), by the latest diagnosis.
 func (n *runningNode) checkReady(ctx context.Context) error {
 	if n.outages == nil {
 		return n.checkServing(ctx)
@@ -55,10 +55,11 @@ func (n *runningNode) checkReady(ctx context.Context) error {
 
 // refreshAndCheckReady is checkReady for an operator, who may have stopped a node a moment ago.
 func (n *runningNode) refreshAndCheckReady(ctx context.Context) error {
-	if n.outages != nil {
-		n.outages.RefreshAbsences(ctx)
+	if n.outages == nil {
+		return n.checkServing(ctx)
 	}
-	return n.checkReady(ctx)
+	peersErr := n.outages.ProbeReady(ctx)
+	return errors.Join(n.checkServing(ctx), peersErr)
 }
 
 // nodeCheck is one of the checks above.
@@ -78,9 +79,9 @@ func newCheckHandler(running *atomic.Pointer[runningNode], failureLabel string, 
 	}
 }
 
-// newCheckGauge returns a metric that follows the endpoint at path, and exists before the role has started.
-func newCheckGauge(running *atomic.Pointer[runningNode], name, path string, check nodeCheck) prometheus.Collector {
-	options := prometheus.GaugeOpts{Name: name, Help: "1 while " + path + " answers 200, and otherwise 0."}
+// newCheckGauge returns a metric that is 1 while check passes, and exists before the role has started.
+func newCheckGauge(running *atomic.Pointer[runningNode], name, help string, check nodeCheck) prometheus.Collector {
+	options := prometheus.GaugeOpts{Name: name, Help: help}
 	return prometheus.NewGaugeFunc(options, func() float64 {
 		ctx, cancel := context.WithTimeout(context.Background(), readinessScrapeTimeout)
 		defer cancel()
@@ -95,7 +96,8 @@ func newCheckGauge(running *atomic.Pointer[runningNode], name, path string, chec
 // listReadinessCollectors returns the metrics remint_serving and remint_ready.
 func listReadinessCollectors(running *atomic.Pointer[runningNode]) []prometheus.Collector {
 	return []prometheus.Collector{
-		newCheckGauge(running, "remint_serving", "/servingz", (*runningNode).checkServing),
-		newCheckGauge(running, "remint_ready", "/readyz", (*runningNode).checkReady),
+		newCheckGauge(running, "remint_serving", "1 while /servingz answers 200, and otherwise 0.", (*runningNode).checkServing),
+		newCheckGauge(running, "remint_ready", "1 while the node is ready by the last periodic diagnosis, and otherwise 0.",
+			(*runningNode).checkReady),
 	}
 }

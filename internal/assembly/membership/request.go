@@ -21,6 +21,8 @@ type Request struct {
 	ProposalID protocol.Hash `json:"proposal_id,omitzero"`
 	// Stalls asks any member for the report of its outage.Monitor.
 	Stalls bool `json:"stalls,omitempty"`
+	// Serving asks any member for the JSON form of its outage.ServingStatus. Only members get an answer.
+	Serving bool `json:"serving,omitempty"`
 }
 
 // Send returns the answer of the node of entry, which is empty if that lacks the requested item.

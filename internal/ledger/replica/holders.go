@@ -27,6 +27,8 @@ type holder struct {
 	// claimed holds the heights on the peer's disk, and served also those in its external archive.
 	claimed, served heights.Set
 	hasReported     bool
+	// localHeight is this node's sealed height at the time of the claim, which denies no height above that.
+	localHeight uint64
 }
 
 func getClaimed(h *holder) heights.Set { return h.claimed }
@@ -98,7 +100,7 @@ func (h *holders) handleHoldings(sender peer.ID, message *Holdings) {
 	}
 	if index := slices.IndexFunc(known, isSender); index >= 0 {
 		from := known[index]
-		from.claimed, from.served = message.Heights, message.Heights
+		from.claimed, from.served, from.localHeight = message.Heights, message.Heights, h.ledger.getHeight()
 		for _, archived := range message.Archived {
 			from.served = from.served.AddRange(archived)
 		}
@@ -133,20 +135,34 @@ func (h *holders) selectHolder(
 	return selected, selectedSpan
 }
 
-// checkUnavailable returns an error if more than toleratedCount executors may have any of missing in getHeights.
+// BackfillError reports sealed heights that a node lacks and may still obtain.
+type BackfillError struct {
+	Missing heights.Set
+	// Claiming holds the executors that claim some of Missing, and Silent those that have not denied having them.
+	Claiming, Silent []peer.ID
+}
+
+func (e *BackfillError) Error() string {
+	return fmt.Sprintf("backfilling heights %s: %v claim some of them, and %v have not answered", e.Missing, e.Claiming, e.Silent)
+}
+
+// checkUnavailable returns a BackfillError if more than toleratedCount executors may have any of missing in getHeights.
 func (h *holders) checkUnavailable(
 	missing heights.Set, getHeights func(*holder) heights.Set, toleratedCount int,
 ) error {
-	var claiming, silent []peer.ID
-	for _, executor := range h.executors {
-		if !executor.hasReported {
-			silent = append(silent, executor.id)
-		} else if len(getHeights(executor).IntersectSet(missing)) > 0 {
-			claiming = append(claiming, executor.id)
-		}
-	}
-	if len(missing) == 0 || len(claiming)+len(silent) <= toleratedCount {
+	if len(missing) == 0 {
 		return nil
 	}
-	return fmt.Errorf("backfilling heights %s: %v claim some of them, and %v have not answered", missing, claiming, silent)
+	err := &BackfillError{Missing: missing}
+	for _, executor := range h.executors {
+		if len(getHeights(executor).IntersectSet(missing)) > 0 {
+			err.Claiming = append(err.Claiming, executor.id)
+		} else if executor.localHeight < missing[len(missing)-1].Last {
+			err.Silent = append(err.Silent, executor.id)
+		}
+	}
+	if len(err.Claiming)+len(err.Silent) <= toleratedCount {
+		return nil
+	}
+	return err
 }

@@ -10,5 +10,6 @@ func (e *Executor) CheckReady() error {
 	if !e.IsReady() {
 		return errors.New("catching up with the sealed height")
 	}
-	return cmp.Or(e.primary.CheckHistory(), e.batchLoss.CheckReady())
+	// The history comes last, so that a replica.BackfillError is the only reason.
+	return cmp.Or(e.batchLoss.CheckReady(), e.primary.CheckHistory())
 }

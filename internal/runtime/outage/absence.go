@@ -2,7 +2,6 @@ package outage
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/remint/remint/internal/protocol"
@@ -10,13 +9,9 @@ import (
 	"github.com/remint/remint/internal/wire/bitmap"
 )
 
-const (
-	// maxProbeCount is the number of collectors and verifiers that a consensus node probes in turn in one check. It
-	// also repeats that many probes that have failed.
-	maxProbeCount = 16
-	// absenceSampleCount is the number of consensus nodes that a member asks for its Absences.
-	absenceSampleCount = 3
-)
+// maxProbeCount is the number of members of other roles that a consensus node probes in turn in one check. It also
+// repeats that many probes that have failed.
+const maxProbeCount = 16
 
 // Absences holds, by role, the members that do not do their work, whether or not that stalls a stage.
 type Absences [peer.Gateway]bitmap.Bitmap
@@ -34,57 +29,63 @@ func (a *Absences) listIDs(committee *protocol.Committee, role peer.Role) (ids [
 	return ids
 }
 
-// rotatingProber finds the absent collectors and verifiers, whose work a consensus node does not see continuously.
+// rotatingProber finds the collectors, executors and verifiers that do not serve.
 type rotatingProber struct {
 	epoch uint64
-	// nextOffset is that of the next member to probe, among those of both roles.
+	// nextOffset is that of the next member to probe, among those of the three roles.
 	nextOffset int
-	// unreachable holds the members whose last probe failed, in the order of those probes.
-	unreachable []peer.ID
+	// failed holds the members whose last probe failed, in the order of those probes.
+	failed []peer.ID
 }
 
 // probeMembers probes the next members, and returns all whose last probe has failed.
 func (r *rotatingProber) probeMembers(ctx context.Context, p prober) (absent Absences) {
 	if r.epoch != p.committee.Epoch {
-		r.epoch, r.unreachable = p.committee.Epoch, nil
+		r.epoch, r.failed = p.committee.Epoch, nil
 	}
-	members := slices.Concat(p.committee.ListIDs(peer.Collector), p.committee.ListIDs(peer.Verifier))
-	targets := slices.Clone(r.unreachable[:min(len(r.unreachable), maxProbeCount)])
+	members := slices.Concat(p.committee.ListIDs(peer.Collector), p.committee.ListIDs(peer.Executor), p.committee.ListIDs(peer.Verifier))
+	targets := slices.Clone(r.failed[:min(len(r.failed), maxProbeCount)])
 	for range min(len(members), maxProbeCount) {
 		r.nextOffset = (r.nextOffset + 1) % len(members)
 		if !slices.Contains(targets, members[r.nextOffset]) {
 			targets = append(targets, members[r.nextOffset])
 		}
 	}
-	r.unreachable = slices.DeleteFunc(r.unreachable, func(id peer.ID) bool { return slices.Contains(targets, id) })
-	for offset, answer := range p.fetchAnswers(ctx, targets) {
-		if answer == nil {
-			r.unreachable = append(r.unreachable, targets[offset])
+	r.failed = slices.DeleteFunc(r.failed, func(id peer.ID) bool { return slices.Contains(targets, id) })
+	for offset, status := range fetchAll(ctx, targets, p.fetchServingStatus) {
+		if !status.isServing() {
+			r.failed = append(r.failed, targets[offset])
 		}
 	}
-	for _, id := range r.unreachable {
+	for _, id := range r.failed {
 		absent[id.Role].Set(id.Index)
 	}
 	return absent
 }
 
-// pollAbsences asks sampleCount random consensus nodes, and returns the members that most of their answers name.
-// It returns nil if none has an answer.
-func (p prober) pollAbsences(ctx context.Context, sampleCount int) *Absences {
-	ids := p.committee.ListIDs(peer.Consensus)
-	rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
-	reports, _ := p.fetchReports(ctx, ids[:min(len(ids), sampleCount)])
-	reports = slices.DeleteFunc(reports, func(answer *report) bool { return answer.Absent == nil })
-	if len(reports) == 0 {
+// pollAbsences returns the members that more than f consensus nodes name, or nil if at most f know the absences.
+func (p prober) pollAbsences(ctx context.Context) *Absences {
+	reports, _ := p.fetchReports(ctx, p.committee.ListIDs(peer.Consensus))
+	var claims []*Absences
+	for _, answer := range reports {
+		if answer.Absent != nil {
+			claims = append(claims, answer.Absent)
+		}
+	}
+	if len(claims) <= p.committee.GetFaultBound(peer.Consensus) {
 		return nil
 	}
+	return computeAgreedAbsences(p.committee, claims)
+}
+
+// computeAgreedAbsences returns the members that more than f of claims name. Each claim is that of one consensus node.
+func computeAgreedAbsences(committee *protocol.Committee, claims []*Absences) *Absences {
 	var agreed Absences
 	for role := range peer.Gateway {
 		counts := map[peer.ID]int{}
-		for _, answer := range reports {
-			for _, id := range answer.Absent.listIDs(p.committee, role) {
-				counts[id]++
-				if 2*counts[id] > len(reports) {
+		for _, claim := range claims {
+			for _, id := range claim.listIDs(committee, role) {
+				if counts[id]++; counts[id] > committee.GetFaultBound(peer.Consensus) {
 					agreed[role].Set(id.Index)
 				}
 			}

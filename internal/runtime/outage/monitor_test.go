@@ -3,6 +3,7 @@ package outage
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"sync"
@@ -29,9 +30,13 @@ type testNetwork struct {
 	queryCount atomic.Int64
 	// answers maps a node's name to the bytes that replace its report. Nil makes it unreachable.
 	answers sync.Map
+	// statuses maps a node's name to its ServingStatus. Any other reachable node serves.
+	statuses sync.Map
 
 	// observed, if not nil, is the Absent of each Progress.
 	observed atomic.Pointer[Absences]
+	// convicted, if not nil, holds the convictions of each Progress.
+	convicted atomic.Pointer[protocol.ChainState]
 
 	isOrderingStopped, isSealingStopped, isIdle atomic.Bool
 	awaitedRole                                 peer.Role
@@ -43,7 +48,18 @@ func makeNodeKey(id peer.ID) (key eddsa.PublicKey) {
 }
 
 func startTestNetwork(t *testing.T, awaitedRole peer.Role, verifierCount int) *testNetwork {
-	n := &testNetwork{committee: &protocol.Committee{Clusters: make([][]int, 40)}, monitors: map[string]*Monitor{}, awaitedRole: awaitedRole}
+	return startSizedNetwork(t, awaitedRole, 40, 64, verifierCount)
+}
+
+// startSmallNetwork has f=3 among its executors, and f=2 in the other roles.
+func startSmallNetwork(t *testing.T) *testNetwork {
+	return startSizedNetwork(t, peer.Verifier, 1, 7, 7)
+}
+
+func startSizedNetwork(t *testing.T, awaitedRole peer.Role, clusterCount, consensusCount, verifierCount int) *testNetwork {
+	n := &testNetwork{
+		committee: &protocol.Committee{Clusters: make([][]int, clusterCount)}, monitors: map[string]*Monitor{}, awaitedRole: awaitedRole,
+	}
 	ids := []peer.ID{{Role: peer.Gateway}}
 	makeMembers := func(role peer.Role, count int) (members []protocol.Member) {
 		for _, id := range peer.ListIDs(role, count) {
@@ -53,7 +69,7 @@ func startTestNetwork(t *testing.T, awaitedRole peer.Role, verifierCount int) *t
 		return members
 	}
 	n.committee.Genesis = protocol.Genesis{
-		Collectors: makeMembers(peer.Collector, 280), Consensus: makeMembers(peer.Consensus, 64),
+		Collectors: makeMembers(peer.Collector, 7*clusterCount), Consensus: makeMembers(peer.Consensus, consensusCount),
 		Executors: makeMembers(peer.Executor, 10), Verifiers: makeMembers(peer.Verifier, verifierCount),
 	}
 	for index := range n.committee.Collectors {
@@ -61,7 +77,8 @@ func startTestNetwork(t *testing.T, awaitedRole peer.Role, verifierCount int) *t
 	}
 	for _, id := range ids {
 		n.monitors[id.String()] = NewMonitor(Config{
-			Role: id.Role, NodeKey: makeNodeKey(id), Logger: slog.New(slog.DiscardHandler), Query: n.answerQuery,
+			Role: id.Role, NodeKey: makeNodeKey(id), Logger: slog.New(slog.DiscardHandler),
+			Query: n.answerQuery, QueryServing: n.answerServingQuery,
 			GetCommittee: func() *protocol.Committee { return n.committee },
 			GetProgress:  func(context.Context) *Progress { return n.getProgress(id.Role) },
 		}, n.committee)
@@ -84,6 +101,16 @@ func (n *testNetwork) answerQuery(_ context.Context, member *protocol.Member) ([
 	return nil, errors.New("connection refused")
 }
 
+func (n *testNetwork) answerServingQuery(ctx context.Context, member *protocol.Member) ([]byte, error) {
+	if _, err := n.answerQuery(ctx, member); err != nil {
+		return nil, err
+	}
+	if status, isReplaced := n.statuses.Load(member.Address); isReplaced {
+		return json.Marshal(status)
+	}
+	return []byte(`{"serving":true}`), nil
+}
+
 func (n *testNetwork) getProgress(role peer.Role) *Progress {
 	if role != peer.Consensus {
 		return nil
@@ -95,7 +122,10 @@ func (n *testNetwork) getProgress(role peer.Role) *Progress {
 		return uint64(time.Now().UnixMilli())
 	}
 	return &Progress{
-		Tip:          protocol.BlockHeader{Height: getCounter(&n.isOrderingStopped, 2), OrderedTransactions: getCounter(&n.isIdle, 0)},
+		Tip: protocol.BlockHeader{
+			Height: getCounter(&n.isOrderingStopped, 2), OrderedTransactions: getCounter(&n.isIdle, 0),
+			ChainState: *cmp.Or(n.convicted.Load(), &protocol.ChainState{}),
+		},
 		SealedHeight: getCounter(&n.isSealingStopped, 1), AwaitedRole: n.awaitedRole,
 		Absent: *cmp.Or(n.observed.Load(), &Absences{}), IsVoting: true, HasRecentTip: true,
 	}
@@ -191,31 +221,29 @@ func (n *testNetwork) listAbsentNames(name string) (names []string) {
 	return names
 }
 
-func (n *testNetwork) checkReady(ctx context.Context, name string) error {
-	n.monitors[name].RefreshAbsences(ctx)
-	return n.monitors[name].CheckReady()
-}
+// checkReady returns the readiness by the periodic diagnosis.
+func (n *testNetwork) checkReady(name string) error { return n.monitors[name].CheckReady() }
 
 func TestReadinessFailsAtTheFaultBound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := startTestNetwork(t, peer.Verifier, 7)
 		n.observed.Store(&Absences{peer.Executor: bitmap.New(0, 1)})
-		time.Sleep(time.Second)
-		require.NoError(t, n.checkReady(t.Context(), "executor-9"))
+		time.Sleep(15 * time.Second)
+		require.NoError(t, n.checkReady("executor-9"))
 
 		n.observed.Store(&Absences{peer.Executor: bitmap.New(0, 1, 2)})
-		time.Sleep(time.Second)
-		require.ErrorContains(t, n.checkReady(t.Context(), "executor-9"),
+		time.Sleep(15 * time.Second)
+		require.ErrorContains(t, n.checkReady("executor-9"),
 			"f=3, because these are absent: [executor-0 executor-1 executor-2]")
 		for _, name := range []string{"executor-2", "consensus-0", "verifier-0", "gateway-0"} {
-			require.NoError(t, n.checkReady(t.Context(), name), name)
+			require.NoError(t, n.checkReady(name), name)
 		}
 
 		n.observed.Store(nil)
 		n.replaceAnswers(peer.Verifier, 2, nil)
 		time.Sleep(settleDuration)
-		require.NoError(t, n.checkReady(t.Context(), "executor-9"))
-		require.ErrorContains(t, n.checkReady(t.Context(), "verifier-6"), "[verifier-0 verifier-1]")
+		require.NoError(t, n.checkReady("executor-9"))
+		require.ErrorContains(t, n.checkReady("verifier-6"), "[verifier-0 verifier-1]")
 		require.Equal(t, []string{"verifier-0", "verifier-1"}, n.listAbsentNames("gateway-0"))
 		require.Empty(t, n.listMessages("gateway-0"))
 
@@ -258,8 +286,8 @@ func FuzzReport(f *testing.F) {
 	f.Add([]byte(`{"findings":[{"stage":"ordering","role":"consensus","missing":[-1,3,3,4]}]}`))
 	committee := &protocol.Committee{Genesis: protocol.Genesis{Consensus: make([]protocol.Member, 4)}}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		p := prober{committee, func(context.Context, *protocol.Member) ([]byte, error) { return data, nil }}
-		polled := report{Findings: p.pollConsensus(t.Context()), Absent: p.pollAbsences(t.Context(), 3)}
+		p := prober{committee: committee, query: func(context.Context, *protocol.Member) ([]byte, error) { return data, nil }}
+		polled := report{Findings: p.pollConsensus(t.Context()), Absent: p.pollAbsences(t.Context()), Convicted: p.pollConvictions(t.Context())}
 		for _, stall := range newSnapshot(committee, polled).stalls {
 			require.LessOrEqual(t, len(stall.Missing), stall.NodeCount)
 		}

@@ -1,13 +1,16 @@
 // Package outage finds the stage of the pipeline that is stalled, the nodes for which it waits, and the absent nodes.
 //
 // A consensus node watches its own chain, and probes all members of a role only when that stops. It also tracks the
-// absent members, so that they are named, and readiness fails, before a stall. Every other node polls the consensus
-// nodes. No result affects the protocol. See journal/outage-diagnosis.md.
+// absent members, so that they are named before a stall. Every other node polls the consensus nodes. No diagnosis
+// affects the protocol. See journal/outage-diagnosis.md.
+//
+// Whether a node may be stopped, or a change of members may proceed, does not rest on that diagnosis. The nodes that
+// would remain are asked directly, on connections that their node keys authenticate.
 package outage
 
 import (
 	"context"
-	"encoding/json"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,7 +21,7 @@ import (
 
 const (
 	queryTimeout         = 3 * time.Second
-	maxConcurrentQueries = 64
+	maxConcurrentQueries = 256
 	// maxReportBytes admits every cause with protocol.MaxRoleSize missing nodes.
 	maxReportBytes = 128 << 10
 )
@@ -52,40 +55,41 @@ type report struct {
 	Findings []finding `json:"findings,omitempty"`
 	// Absent is nil unless the member knows them.
 	Absent *Absences `json:"absent,omitempty"`
+	// Convicted is nil except in the report of a consensus node.
+	Convicted *Absences `json:"convicted,omitempty"`
 }
 
-// QueryFunc returns the result of Monitor.GetEncodedReport on member. It must be safe for concurrent use.
+// QueryFunc returns the answer of member. It must be safe for concurrent use.
 type QueryFunc func(ctx context.Context, member *protocol.Member) ([]byte, error)
 
 // prober queries the members of one epoch.
 type prober struct {
-	committee *protocol.Committee
-	query     QueryFunc
+	committee           *protocol.Committee
+	query, queryServing QueryFunc
 }
 
 // fetchReport returns nil if the member with id is unreachable or in an earlier epoch.
 func (p prober) fetchReport(ctx context.Context, id peer.ID) *report {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
 	var answer report
-	data, err := p.query(ctx, &p.committee.GetMembers(id.Role)[id.Index])
-	if err != nil || len(data) > maxReportBytes || json.Unmarshal(data, &answer) != nil || answer.Epoch < p.committee.Epoch {
+	if !sendQuery(ctx, p.query, &p.committee.GetMembers(id.Role)[id.Index], &answer) || answer.Epoch < p.committee.Epoch {
 		return nil
 	}
 	if answer.Epoch > p.committee.Epoch {
-		answer.Findings, answer.Absent = nil, nil // Their indexes mean other nodes.
+		answer = report{Epoch: answer.Epoch} // Their indexes mean other nodes.
 	}
 	return &answer
 }
 
-// fetchAnswers returns the result of fetchReport for each of ids.
-func (p prober) fetchAnswers(ctx context.Context, ids []peer.ID) []*report {
-	answers := make([]*report, len(ids))
+// fetchAll returns the result of fetch for each of targets.
+func fetchAll[Target, Answer any](ctx context.Context, targets []Target, fetch func(context.Context, Target) *Answer) []*Answer {
+	answers := make([]*Answer, len(targets))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentQueries)
-	for offset, id := range ids {
+	for offset, target := range targets {
 		group.Go(func() error {
-			answers[offset] = p.fetchReport(ctx, id)
+			if ctx.Err() == nil {
+				answers[offset] = fetch(ctx, target)
+			}
 			return nil
 		})
 	}
@@ -93,9 +97,25 @@ func (p prober) fetchAnswers(ctx context.Context, ids []peer.ID) []*report {
 	return answers
 }
 
+// fetchUntil is fetchAll, but cancels the other queries once requiredCount answers satisfy isCounted.
+func fetchUntil[Answer any](
+	ctx context.Context, ids []peer.ID, fetch func(context.Context, peer.ID) *Answer, isCounted func(*Answer) bool, requiredCount int,
+) []*Answer {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var count atomic.Int64
+	return fetchAll(ctx, ids, func(ctx context.Context, id peer.ID) *Answer {
+		answer := fetch(ctx, id)
+		if isCounted(answer) && count.Add(1) >= int64(requiredCount) {
+			cancel()
+		}
+		return answer
+	})
+}
+
 // fetchReports returns the reports of ids, and the indexes of those that have none.
 func (p prober) fetchReports(ctx context.Context, ids []peer.ID) (reports []*report, missing []int) {
-	for offset, answer := range p.fetchAnswers(ctx, ids) {
+	for offset, answer := range fetchAll(ctx, ids, p.fetchReport) {
 		if answer == nil {
 			missing = append(missing, ids[offset].Index)
 		} else {

@@ -1,0 +1,114 @@
+package outage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+)
+
+// sharedProbe runs one probe at a time. Callers share a result only if its probe began after their call.
+type sharedProbe struct {
+	startCount atomic.Uint64
+	mutex      sync.Mutex
+	err        error
+}
+
+func (s *sharedProbe) runProbe(probe func() error) error {
+	startCount := s.startCount.Load()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.startCount.CompareAndSwap(startCount, startCount+1) {
+		s.err = probe()
+	}
+	return s.err
+}
+
+// ProbeReady returns an error while it is not safe to stop or empty this node (I15): a stage waits for its role, or f
+// other nodes of the role are convicted or do not serve. It asks those nodes themselves, after the call has begun.
+func (m *Monitor) ProbeReady(ctx context.Context) error {
+	if err := m.checkStalls(); err != nil || m.config.Role == peer.Gateway {
+		return err
+	}
+	return m.peerProbe.runProbe(func() error {
+		p := m.makeProber()
+		// Other callers may share the result, and queryTimeout bounds each query.
+		absent := p.listAbsentPeers(context.WithoutCancel(ctx), m.config.Role, m.listPeers(p.committee))
+		return m.checkAbsentPeers(p.committee, absent)
+	})
+}
+
+// CheckReady is ProbeReady by the last periodic diagnosis. It sends no query.
+func (m *Monitor) CheckReady() error {
+	current, committee := m.published.Load(), m.config.GetCommittee()
+	if err := m.checkStalls(); err != nil || m.config.Role == peer.Gateway || current.Epoch != committee.Epoch {
+		return err
+	}
+	return m.checkAbsentPeers(committee, slices.DeleteFunc(m.listPeers(committee), func(id peer.ID) bool {
+		return current.Absent == nil || !current.Absent[id.Role].Has(id.Index)
+	}))
+}
+
+func (m *Monitor) checkStalls() error {
+	for _, stall := range m.published.Load().stalls {
+		if stall.Role == m.config.Role {
+			return errors.New(stall.Message)
+		}
+	}
+	return nil
+}
+
+// listPeers returns the other members of this node's role.
+func (m *Monitor) listPeers(committee *protocol.Committee) []peer.ID {
+	members := committee.GetMembers(m.config.Role)
+	return slices.DeleteFunc(committee.ListIDs(m.config.Role), func(id peer.ID) bool { return members[id.Index].NodeKey == m.config.NodeKey })
+}
+
+func (m *Monitor) checkAbsentPeers(committee *protocol.Committee, absent []peer.ID) error {
+	if len(absent) <= getToleratedPeerCount(committee, m.config.Role) {
+		return nil
+	}
+	return fmt.Errorf("stopping another %s node would exceed f=%d, because these are absent: %v",
+		m.config.Role, committee.GetFaultBound(m.config.Role), absent[:min(len(absent), maxLoggedNodes)])
+}
+
+// getToleratedPeerCount returns the number of other nodes of role that may be absent while one is ready.
+func getToleratedPeerCount(committee *protocol.Committee, role peer.Role) int {
+	return max(committee.GetFaultBound(role)-1, 0)
+}
+
+// listAbsentPeers returns those of peers that are convicted or have not confirmed that they serve. It stops asking once
+// the result is tolerated.
+func (p prober) listAbsentPeers(ctx context.Context, role peer.Role, peers []peer.ID) (absent []peer.ID) {
+	requiredCount := len(peers) - getToleratedPeerCount(p.committee, role)
+	if role == peer.Executor || role == peer.Verifier {
+		convicted := p.pollConvictions(ctx)[role]
+		absent = slices.DeleteFunc(slices.Clone(peers), func(id peer.ID) bool { return !convicted.Has(id.Index) })
+		peers = slices.DeleteFunc(slices.Clone(peers), func(id peer.ID) bool { return convicted.Has(id.Index) })
+	}
+	for offset, status := range fetchUntil(ctx, peers, p.fetchServingStatus, (*ServingStatus).isServing, requiredCount) {
+		if !status.isServing() {
+			absent = append(absent, peers[offset])
+		}
+	}
+	slices.SortFunc(absent, func(a, b peer.ID) int { return a.Index - b.Index })
+	return absent
+}
+
+// pollConvictions returns the convictions that more than f consensus nodes report. It waits for a quorum of nodes that
+// follow the chain, which includes f+1 honest ones.
+func (p prober) pollConvictions(ctx context.Context) *Absences {
+	isCurrent := func(answer *report) bool { return answer != nil && answer.Absent != nil }
+	var claims []*Absences
+	for _, answer := range fetchUntil(ctx, p.committee.ListIDs(peer.Consensus), p.fetchReport, isCurrent, p.committee.GetQuorum()) {
+		if answer != nil {
+			claims = append(claims, answer.Convicted)
+		}
+	}
+	return computeAgreedAbsences(p.committee, claims)
+}

@@ -1,0 +1,104 @@
+package outage
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/wire/bitmap"
+)
+
+func (n *testNetwork) probeReady(ctx context.Context, id peer.ID) error {
+	return n.monitors[id.String()].ProbeReady(ctx)
+}
+
+// No time passes between a change and the probe, so no periodic diagnosis has seen the change.
+func TestPeerThatDoesNotServeIsAbsentAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startSmallNetwork(t)
+		time.Sleep(time.Minute)
+		for role := range peer.Gateway {
+			ids := n.committee.ListIDs(role)
+			self, last := ids[len(ids)-1], ids[n.committee.GetFaultBound(role)-1]
+			n.replaceAnswers(role, last.Index, nil)
+			require.NoError(t, n.probeReady(t.Context(), self))
+			for _, status := range []ServingStatus{{}, {HistorySources: []int{0}}, {Epoch: 1, IsServing: true}} {
+				n.statuses.Store(last.String(), status)
+				require.ErrorContains(t, n.probeReady(t.Context(), self), "because these are absent: ["+ids[0].String())
+				require.NoError(t, n.probeReady(t.Context(), last))
+			}
+			n.statuses.Clear()
+			require.NoError(t, n.probeReady(t.Context(), self))
+			n.answers.Store(last.String(), nil)
+			require.Error(t, n.probeReady(t.Context(), self))
+			n.answers.Clear()
+		}
+	})
+}
+
+func TestDiagnosisNamesExecutorThatDoesNotServe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startSmallNetwork(t)
+		n.statuses.Store("executor-4", ServingStatus{})
+		time.Sleep(time.Minute)
+		require.Equal(t, []string{"executor-4"}, n.listAbsentNames("gateway-0"))
+	})
+}
+
+func TestFaultyConsensusNodesNeitherHideNorInventAnAbsence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, self := startSmallNetwork(t), peer.ID{Role: peer.Executor, Index: 9}
+		const everyMember = `["/w==","/w==","/w==","/w=="]`
+		n.replaceAnswers(peer.Consensus, 2, `{"absent":`+everyMember+`,"convicted":`+everyMember+`}`)
+		time.Sleep(time.Minute)
+		require.NoError(t, n.probeReady(t.Context(), self))
+		require.NoError(t, n.checkReady(self.String()))
+
+		n.replaceAnswers(peer.Consensus, 2, `{"absent":[null,null,null,null]}`)
+		n.replaceAnswers(peer.Executor, 2, nil)
+		n.convicted.Store(&protocol.ChainState{ConvictedExecutors: bitmap.New(2)})
+		n.observed.Store(&Absences{peer.Executor: bitmap.New(0, 1, 2)})
+		time.Sleep(time.Minute)
+		for range 50 {
+			require.ErrorContains(t, n.probeReady(t.Context(), self), "[executor-0 executor-1 executor-2]")
+			require.ErrorContains(t, n.checkReady(self.String()), "[executor-0 executor-1 executor-2]")
+			time.Sleep(minCheckInterval)
+		}
+	})
+}
+
+func TestVerifierSeesAbsencesDuringAnOrderingStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, self := startSmallNetwork(t), peer.ID{Role: peer.Verifier, Index: 6}
+		n.replaceAnswers(peer.Consensus, 7, nil)
+		time.Sleep(time.Minute)
+		require.NoError(t, n.probeReady(t.Context(), self))
+		n.replaceAnswers(peer.Verifier, 2, nil)
+		require.ErrorContains(t, n.probeReady(t.Context(), self), "[verifier-0 verifier-1]")
+	})
+}
+
+func TestCallerDoesNotShareAnEarlierProbe(t *testing.T) {
+	var shared sharedProbe
+	var earlierCall sync.WaitGroup
+	hasStarted, errLater := make(chan struct{}), errors.New("result of the later probe")
+	laterResult := make(chan error)
+	earlierCall.Go(func() {
+		_ = shared.runProbe(func() error {
+			close(hasStarted)
+			time.Sleep(50 * time.Millisecond)
+			return nil
+		})
+	})
+	<-hasStarted
+	go func() { laterResult <- shared.runProbe(func() error { return errLater }) }()
+	require.ErrorIs(t, <-laterResult, errLater)
+	earlierCall.Wait()
+}
