@@ -124,3 +124,35 @@ func TestReplacementsWhileOneConsensusNodeIsDown(t *testing.T) {
 	c.replaceWhileOneNodeIsDown(func() {})
 	c.checkPromisesAllowingRefusals()
 }
+
+// Each leaving executor is stopped as soon as the epoch has risen, and the next change is approved at once.
+func TestReplacementWaitsForTheRemainingExecutors(t *testing.T) {
+	c := startChangingNetwork(t)
+	approvers := c.listNodes("consensus")
+	proposeExecutor := func(leaving string) (joining string) {
+		c.beginChange()
+		joining = c.createNode("executor")
+		c.proposeChange("--leave", leaving)
+		c.runOperatorStep("join", joining)
+		c.approveProposal(approvers[1:])
+		return joining
+	}
+	first := proposeExecutor("executor-0")
+	c.waitForEpoch(approvers...)
+	c.killNodes("executor-0")
+	c.Nodes = slices.DeleteFunc(c.Nodes, func(entry nodeEntry) bool { return entry.Name == "executor-0" })
+	sealedHeight := c.sumMetric("remint_replica_sealed_height", "executor-1")
+
+	// The first joiner has taken the name executor-0, and has not started.
+	second := proposeExecutor("executor-1")
+	c.startNodes(second)
+	c.waitForTally(approvers[0], "2 of the next 4 executor nodes would count against f=1, including 1 that join or move: waiting for [executor-0]")
+	c.requireSealing()
+	require.EqualValues(t, len(approvers), c.sumMetric("remint_epoch", approvers...))
+	c.startNodes(first)
+	c.stopLeavingNode("executor-1", second)
+	require.GreaterOrEqual(t, c.sumMetric("remint_replica_sealed_height", first), sealedHeight)
+	require.EqualValues(t, 1, c.sumMetric("remint_replica_first_height", first))
+	c.requireSealing()
+	c.checkPromisesAllowingRefusals()
+}

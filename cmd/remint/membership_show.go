@@ -131,13 +131,16 @@ func printTally(output io.Writer, tally *membership.Tally) {
 		printCount(output, "deals", *tally.Deals, protocol.MaxRoleSize)
 		printCount(output, "new shares", *tally.Confirmations, protocol.MaxRoleSize)
 		if tally.Deals.IsEnough() && !tally.Confirmations.IsEnough() {
-			fmt.Fprintln(output, "            a joining node is listed by its address, and must run `remint node`")
+			fmt.Fprintln(output, "            a joining node is listed by its address, and must run `remint node` with a binary for its epoch")
 			fmt.Fprintln(output,
 				"            if a missing member is down and cannot be started, approve again with --absent NAME")
 		}
 	}
 	if tally.Copies != nil {
 		printCount(output, "copies", *tally.Copies, protocol.MaxRoleSize)
+	}
+	if tally.Delay != "" {
+		fmt.Fprintln(output, "delayed    ", escapeText(strings.ReplaceAll(tally.Delay, "\n", "; ")))
 	}
 }
 

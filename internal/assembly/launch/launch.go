@@ -143,11 +143,10 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 				}
 			}
 			epochs.env = env
-			started, err := startNode(ctx, epochs, roleConfig, options.Start)
+			started, err := startNode(ctx, epochs, outages, roleConfig, options.Start)
 			if err != nil {
 				return err
 			}
-			started.outages = outages
 			if started.role.Handler != nil {
 				api.Handler, api.Logger, api.Metrics = started.role.Handler, hostConfig.Logger, hostConfig.Registry
 				if err := started.startAPI(ctx, group, config.Listen, api); err != nil {

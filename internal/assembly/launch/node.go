@@ -63,9 +63,12 @@ func loadSupportedCommittee(
 }
 
 // startNode runs on the loop of epochs.env.
-func startNode(ctx context.Context, epochs *epochHost, config roles.Config, startRole func(node.Env, roles.Config) (roles.Running, error)) (_ *runningNode, err error) {
+func startNode(
+	ctx context.Context, epochs *epochHost, outages *outage.Monitor, config roles.Config,
+	startRole func(node.Env, roles.Config) (roles.Running, error),
+) (_ *runningNode, err error) {
 	env, directory := epochs.env, epochs.Directory
-	n, announce := &runningNode{env: env, isWorker: directory.Config.Role == peer.Worker}, func(protocol.Versions) {}
+	n, announce := &runningNode{env: env, outages: outages, isWorker: directory.Config.Role == peer.Worker}, func(protocol.Versions) {}
 	if directory.Config.Role < peer.Gateway {
 		announcer := membership.NewAnnouncer(env)
 		epochs.observers, announce = append(epochs.observers, announcer.EnterEpoch), announcer.Announce
@@ -74,13 +77,18 @@ func startNode(ctx context.Context, epochs *epochHost, config roles.Config, star
 		n.agent = membership.StartAgent(env, directory, membership.RoleState{
 			GetChainState:      func() *protocol.ChainState { return n.role.GetChainState() },
 			GetDecidedChangeID: func() protocol.Hash { return n.role.GetDecidedChangeID() },
+			CheckChange:        func(pending *outage.PendingChange) error { return outages.CheckChange(ctx, pending) },
 		})
 		epochs.observers = append(epochs.observers, n.agent.EnterEpoch)
 	}
 	if directory.Config.Role == peer.Executor {
 		epochs.observers = append(epochs.observers, membership.StartCopyServer(env, directory).EnterEpoch)
 	}
-	n.switcher = upgrade.StartSwitcher(ctx, env, directory.Path, announce)
+	n.switcher = upgrade.StartSwitcher(ctx, env, directory.Path, func(staged protocol.Versions) {
+		if announce(staged); n.agent != nil {
+			n.agent.SetStagedVersions(staged)
+		}
+	})
 	config.OnUnsupportedEpoch = func(epoch uint64, required protocol.Versions, transition *protocol.Transition) {
 		n.isSuspended.Store(true)
 		// The transition is saved only with a binary that can load it, and which then erases the obsolete keys.

@@ -13,6 +13,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/outage"
 )
 
 const tickInterval = 250 * time.Millisecond
@@ -36,6 +37,8 @@ type Agent struct {
 	snapshot   atomic.Pointer[snapshot]
 	// copiesErr is the result of checkCopies at the last tick of the current epoch.
 	copiesErr error
+	// stagedVersions is zero without a staged binary.
+	stagedVersions protocol.Versions
 }
 
 // RoleState reads the finalized chain of the consensus role. Its functions run on the loop, and return zero values while
@@ -44,6 +47,8 @@ type RoleState struct {
 	GetChainState func() *protocol.ChainState
 	// GetDecidedChangeID returns the ID of the change that ends the epoch, or zero before that decision.
 	GetDecidedChangeID func() protocol.Hash
+	// CheckChange is that of the node's outage.Monitor. Unlike the others it runs off the loop, and may take seconds.
+	CheckChange func(*outage.PendingChange) error
 }
 
 // snapshot holds the answers to queries until the next tick.
@@ -68,6 +73,9 @@ func (a *Agent) EnterEpoch(committee *protocol.Committee, processIDs ProcessIDs)
 	a.copiesErr = errors.New("the encrypted key shares of this epoch are not loaded yet")
 }
 
+// SetStagedVersions takes effect at the next tick.
+func (a *Agent) SetStagedVersions(staged protocol.Versions) { a.stagedVersions = staged }
+
 // CheckReady returns nil if keys.json has the node's share, and the node holds the encrypted shares from which the others
 // would recover theirs (I15).
 func (a *Agent) CheckReady() error { return a.copiesErr }
@@ -90,6 +98,7 @@ func (a *Agent) runTick() {
 	}
 	inbox, report := a.inbox, a.makeReport()
 	a.board.copies.inbox, a.board.copies.decidedID = a.copyInbox, a.role.GetDecidedChangeID()
+	a.board.stagedVersions = a.stagedVersions
 	a.inbox, a.copyInbox = map[peer.ID]*update{}, newCopyInbox()
 	var faults []fault
 	var err error
@@ -122,6 +131,7 @@ func (a *Agent) replaceBoard() {
 		}
 	}
 	a.board = newBoard(a.env, rand.New(rand.NewPCG(a.env.Random().Uint64(), 0)), a.directory, a.committee, a.processIDs)
+	a.board.checkChange = a.role.CheckChange
 }
 
 // makeReport returns a report without Proposals.

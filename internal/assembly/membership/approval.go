@@ -10,7 +10,8 @@ import (
 type Approval struct {
 	Proposal
 	// Absent holds the node keys of the consensus nodes that the operator knows to be down. A resharing does not wait
-	// for them. They count against f until they have recovered their shares.
+	// for them. They count against f until they have recovered their shares. It also holds leaving executors whose
+	// blocks the operator gives up.
 	Absent []eddsa.PublicKey
 }
 

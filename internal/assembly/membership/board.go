@@ -15,6 +15,7 @@ import (
 	"github.com/remint/remint/internal/protocol/dkg"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/outage"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -61,7 +62,11 @@ type board struct {
 	proposals map[protocol.Hash][]byte
 	sessions  []*session
 
-	approvalLog rate.Sometimes
+	// checkChange is that of RoleState, and stagedVersions those of the staged binary, or zero.
+	checkChange    func(*outage.PendingChange) error
+	stagedVersions protocol.Versions
+
+	approvalLog, versionLog rate.Sometimes
 }
 
 func newBoard(env node.Env, random *rand.Rand, directory *nodedir.Directory, committee *protocol.Committee, ids ProcessIDs) *board {
@@ -69,6 +74,7 @@ func newBoard(env node.Env, random *rand.Rand, directory *nodedir.Directory, com
 	b := &board{
 		env: env, random: random, directory: directory, committee: committee, shares: newShareKeeper(env.Logger(), directory, committee),
 		participantsByKey: map[eddsa.PublicKey]*participant{ownKey: {name: "this node"}}, approvalLog: rate.Sometimes{Interval: time.Minute},
+		versionLog: rate.Sometimes{Interval: time.Minute},
 	}
 	b.copies = &copyClient{env: env, random: random, shares: b.shares, executorIDs: ids[peer.Executor]}
 	for index, member := range committee.Consensus {
@@ -136,7 +142,7 @@ func (b *board) advance(inbox map[peer.ID]*update, report *Report) (faults []fau
 	for _, s := range b.sessions {
 		err = errors.Join(err, s.advance(report))
 		if s.resharing != nil {
-			resharings = append(resharings, resharingState{s.proposalID, s.digests, s.complete.changeID})
+			resharings = append(resharings, resharingState{s.proposalID, s.digests, s.getConfirmedID(report)})
 		}
 	}
 	b.self.state.lacksShare, b.self.state.resharings = b.shares.lacksOwnShare(), resharings
@@ -252,6 +258,9 @@ func (b *board) listTallies() (tallies []Tally) {
 		}
 		if s != nil && s.complete.delivery != nil && !s.complete.hasVote {
 			tally.Copies = new(b.copies.countHolders(s.complete.delivery))
+		}
+		if s != nil && s.memberCheck.err != nil && !s.complete.hasVote {
+			tally.Delay = s.memberCheck.err.Error()
 		}
 		tallies = append(tallies, tally)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/outage"
 	"github.com/remint/remint/internal/testing/simulation"
 	"github.com/remint/remint/internal/wire"
 )
@@ -43,6 +44,8 @@ type fixture struct {
 	decidedID        protocol.Hash
 	// alterUpdate may modify the update from the machine with index sender, and returns false to drop it.
 	alterUpdate func(sender, recipient int, message *update) bool
+	// membersErr is the result of each RoleState.CheckChange.
+	membersErr error
 	// wrapEnv, if not nil, applies to each process that starts.
 	wrapEnv func(node.Env) node.Env
 }
@@ -113,6 +116,7 @@ func (f *fixture) addMachine(identity protocol.Identity) {
 		}
 		m.agent = StartAgent(machineEnv{env, f}, m.directory, RoleState{
 			GetChainState: func() *protocol.ChainState { return nil }, GetDecidedChangeID: func() protocol.Hash { return f.decidedID },
+			CheckChange: func(*outage.PendingChange) error { return f.membersErr },
 		})
 		m.agent.EnterEpoch(f.committee, f.processIDs)
 		return nil

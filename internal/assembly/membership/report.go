@@ -39,6 +39,8 @@ type Tally struct {
 	Confirmations *Count `json:"confirmations,omitempty"`
 	// Copies counts the executors that have synced the complete change. It is nil until the node waits for them.
 	Copies *Count `json:"copies,omitempty"`
+	// Delay is empty unless the node withholds its vote because too few members would remain.
+	Delay string `json:"delay,omitempty"`
 }
 
 // Count describes the nodes of a set that have completed a step.
@@ -86,15 +88,17 @@ func (r *Report) FindTally(id protocol.Hash) *Tally {
 	return nil
 }
 
+// canRunTarget reports whether one of the binaries with the versions offered can run an epoch with target.
+func canRunTarget(offered []protocol.Versions, target protocol.Versions) bool {
+	return slices.ContainsFunc(offered, func(v protocol.Versions) bool { return v.PeerProtocol == target.PeerProtocol && v.Covers(target) })
+}
+
 func (r *Report) computeReadiness(target protocol.Versions) Readiness {
 	readiness := Readiness{Versions: target, Roles: map[peer.Role]Count{}, IsReady: true}
-	canRunTarget := func(offered protocol.Versions) bool {
-		return offered.PeerProtocol == target.PeerProtocol && offered.Covers(target)
-	}
 	for role := range peer.Gateway {
 		count := countNodes(len(r.Offers[role]),
 			func(index int) string { return peer.ID{Role: role, Index: index}.String() },
-			func(index int) bool { return slices.ContainsFunc(r.Offers[role][index], canRunTarget) })
+			func(index int) bool { return canRunTarget(r.Offers[role][index], target) })
 		readiness.Roles[role], readiness.IsReady = count, readiness.IsReady && count.IsEnough()
 	}
 	return readiness
@@ -118,12 +122,18 @@ func (r *Report) ListUpgrades() []Readiness {
 	return upgrades
 }
 
-// CheckReadiness returns an error if change raises a version, and more than f members of a role are not ready.
-func (r *Report) CheckReadiness(change *protocol.Change) error {
+// getTargetVersions returns the versions of the epoch that change begins.
+func (r *Report) getTargetVersions(change *protocol.Change) protocol.Versions {
 	target := protocol.Versions{PeerProtocol: max(r.Versions.PeerProtocol, change.PeerProtocol), Rules: r.Versions.Rules}
 	if change.Parameters != nil {
 		target.Rules = max(target.Rules, change.Parameters.RulesVersion)
 	}
+	return target
+}
+
+// CheckReadiness returns an error if change raises a version, and more than f members of a role are not ready.
+func (r *Report) CheckReadiness(change *protocol.Change) error {
+	target := r.getTargetVersions(change)
 	if target == r.Versions {
 		return nil
 	}

@@ -25,7 +25,8 @@ type session struct {
 	// digests are those of the last tick.
 	digests []protocol.Hash
 
-	complete completeChange
+	complete    completeChange
+	memberCheck memberCheck
 }
 
 // completeChange is a change with all its fields, or the zero value. A resharing replaces it when its outcome changes, and
@@ -73,7 +74,7 @@ func (s *session) setCompleteChange(shareKeys []*bls.PublicKey) {
 }
 
 // advance deals and votes only while the operator and a quorum approve, and enough nodes have the binary. The vote also
-// waits for the executors' copies.
+// waits for the executors' copies, and for enough running members unless the change is decided already.
 func (s *session) advance(report *Report) error {
 	if s.change == nil {
 		return nil
@@ -94,7 +95,7 @@ func (s *session) advance(report *Report) error {
 	if s.complete.delivery == nil {
 		s.complete.delivery = newCopyDelivery(s.change.Epoch, s.complete.changeData, s.outcome)
 	}
-	if !b.copies.deliver(s.complete.delivery) {
+	if !b.copies.deliver(s.complete.delivery) || b.copies.decidedID != s.complete.changeID && !s.checkMembers(report) {
 		return nil
 	}
 	s.complete.hasVote = true

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/protocol"
@@ -25,29 +26,19 @@ type PendingChange struct {
 // history (I15). It asks the members of each role in which a node leaves, joins or moves.
 func (m *Monitor) CheckChange(ctx context.Context, pending *PendingChange) error {
 	p := prober{pending.Committee, m.config.Query, m.config.QueryServing}
-	var errs []error
+	var errs [peer.Gateway]error
+	var checks sync.WaitGroup
 	for role := range peer.Gateway {
 		c := roleChange{PendingChange: pending, role: role, members: p.committee.GetMembers(role)}
-		c.next = p.committee.ListNextMembers(pending.Change, role)
-		if slices.EqualFunc(c.members, c.next, isSameNode) {
-			continue
+		if c.next = p.committee.ListNextMembers(pending.Change, role); !slices.EqualFunc(c.members, c.next, isSameNode) {
+			checks.Go(func() {
+				c.fetchStatuses(ctx, p)
+				errs[role] = c.checkNextMembers()
+			})
 		}
-		var targets []*protocol.Member
-		for index := range c.members {
-			targets = append(targets, &c.members[index])
-		}
-		for index := range c.next {
-			if protocol.FindKey(c.members, c.next[index].NodeKey) < 0 {
-				targets = append(targets, &c.next[index])
-			}
-		}
-		c.statuses = map[eddsa.PublicKey]*ServingStatus{}
-		for offset, status := range fetchAll(ctx, targets, p.fetchMemberStatus) {
-			c.statuses[targets[offset].NodeKey] = status
-		}
-		errs = append(errs, c.checkNextMembers())
 	}
-	return errors.Join(errs...)
+	checks.Wait()
+	return errors.Join(errs[:]...)
 }
 
 func isSameNode(a, b protocol.Member) bool { return a.NodeKey == b.NodeKey && a.Address == b.Address }
@@ -59,6 +50,15 @@ type roleChange struct {
 	members, next []protocol.Member
 	// statuses holds the answers of members and of the joining nodes.
 	statuses map[eddsa.PublicKey]*ServingStatus
+}
+
+func (c *roleChange) fetchStatuses(ctx context.Context, p prober) {
+	joiners := slices.DeleteFunc(slices.Clone(c.next), func(m protocol.Member) bool { return protocol.FindKey(c.members, m.NodeKey) >= 0 })
+	targets := slices.Concat(c.members, joiners)
+	c.statuses = map[eddsa.PublicKey]*ServingStatus{}
+	for offset, status := range fetchAll(ctx, targets, p.fetchMemberStatus) {
+		c.statuses[targets[offset].NodeKey] = status
+	}
 }
 
 // isAbandoned reports whether nothing may be expected of the member with index, even if it answers.

@@ -19,12 +19,12 @@ type ServingStatus struct {
 
 // fetchServingStatus returns nil if the member with id is unreachable or in another epoch.
 func (p prober) fetchServingStatus(ctx context.Context, id peer.ID) *ServingStatus {
-	return p.fetchMemberStatus(ctx, &p.committee.GetMembers(id.Role)[id.Index])
+	return p.fetchMemberStatus(ctx, p.committee.GetMembers(id.Role)[id.Index])
 }
 
-func (p prober) fetchMemberStatus(ctx context.Context, member *protocol.Member) *ServingStatus {
+func (p prober) fetchMemberStatus(ctx context.Context, member protocol.Member) *ServingStatus {
 	var status ServingStatus
-	if !sendQuery(ctx, p.queryServing, member, &status) || status.Epoch != p.committee.Epoch {
+	if !sendQuery(ctx, p.queryServing, &member, &status) || status.Epoch != p.committee.Epoch {
 		return nil
 	}
 	return &status

@@ -1,0 +1,63 @@
+//go:build !fakecrypto
+
+package membership
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/outage"
+	"github.com/remint/remint/internal/wire/bitmap"
+)
+
+func TestVoteWaitsForTheRemainingMembers(t *testing.T) {
+	f := newFixture(t, 1)
+	f.membersErr = errors.New("waiting for [executor-1]")
+	f.approveProposal(makeProposal(f.makeChange()), 0, 1, 2, 3, 4)
+	f.RunFor(20 * time.Second)
+	require.Empty(t, f.listVoters())
+	require.Equal(t, "waiting for [executor-1]", f.getReport(0).Proposals[0].Delay)
+	f.membersErr = nil
+	f.waitForQuorum(resharingTimeout)
+}
+
+func TestChangeWaitsUntilTheJoinerHasTheBinary(t *testing.T) {
+	f := newFixture(t, 1)
+	next := protocol.Versions{PeerProtocol: protocol.Implemented.PeerProtocol + 1, Rules: protocol.LatestRules}
+	proposal := f.makeReplacement()
+	change, err := proposal.ParseChange(f.committee)
+	require.NoError(t, err)
+	change.PeerProtocol = next.PeerProtocol
+	proposal.ChangeData = EncodeChange(*change, nil)
+	f.approveProposal(proposal, 0, 1, 2, 3, 4)
+	runWithOffers := func(duration time.Duration) {
+		for range duration / offerInterval {
+			for _, m := range f.machines {
+				for _, id := range slices.Concat(f.processIDs[:]...) {
+					m.agent.offers.offers[id] = receivedOffer{[]protocol.Versions{next}, f.Now()}
+				}
+			}
+			f.RunFor(offerInterval)
+		}
+	}
+	runWithOffers(30 * time.Second)
+	require.Empty(t, f.listVoters())
+	require.Equal(t, &Count{6, 7, []string{f.joiner.Address}}, f.getReport(1).Proposals[0].Confirmations)
+	f.machines[joinerIndex].agent.SetStagedVersions(next)
+	runWithOffers(10 * time.Second)
+	require.Equal(t, []int{0, 1, 2, 3, 4}, f.listVoters())
+}
+
+func TestMembersWithoutAnOfferAreOutdatedOnlyInAnActivation(t *testing.T) {
+	next := protocol.Versions{PeerProtocol: protocol.Implemented.PeerProtocol + 1, Rules: protocol.LatestRules}
+	report := &Report{Versions: protocol.Implemented}
+	report.Offers[peer.Executor] = [][]protocol.Versions{{next}, nil, {protocol.Implemented}}
+	require.Zero(t, report.listOutdated(&protocol.Change{}))
+	require.Equal(t, outage.Absences{peer.Executor: bitmap.New(1, 2)}, report.listOutdated(&protocol.Change{PeerProtocol: next.PeerProtocol}))
+}
