@@ -26,8 +26,9 @@ const (
 	// The key (height, 0) holds a SealedBlock without effects, and (height, 1+i) the ChunkEffects of
 	// chunk i.
 	archiveTable = 'a'
-	// extentTable has one key, which is absent if the archive has always been complete.
-	extentTable = 'A'
+	// extentTable and openExtentTable have one key each. Each sync writes the former, so it sorts after the blocks:
+	// a flush then overlaps no older table.
+	extentTable, openExtentTable = 'e', 'A'
 	// replayGroupBytes is the amount of archived effects that a replay merges into one trie update.
 	replayGroupBytes = 32 << 20
 	// heightOverheadBytes is what a height costs a replay, in addition to its effects.
@@ -182,7 +183,7 @@ func (a archive) replayWrites(target *State, baseHeight uint64) (lastHeight uint
 	var groupErr error
 	lastHeight = baseHeight
 	nextUpdateBytes := replayGroupBytes
-	err = a.store.Scan(makeHeadKey(baseHeight+1), nil, func(key, value []byte) bool {
+	err = a.store.Scan(makeHeadKey(baseHeight+1), makeHeadKey(unknownHeight), func(key, value []byte) bool {
 		// The blocks above a gap belong to a state that the node has lost.
 		if binary.BigEndian.Uint64(key[1:]) > lastHeight+1 {
 			return false

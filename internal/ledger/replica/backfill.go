@@ -267,15 +267,15 @@ func (b *backfill) storeBlocks(blocks []*Sealed) {
 			return
 		}
 		// Pruning may have deleted the heights that are no longer required.
-		held := l.extent.held
+		stored := l.extent.stored
 		for _, added := range b.listMissingHeights().IntersectSet(heights.Set{span}) {
-			held = held.AddRange(added)
+			stored = stored.AddRange(added)
 		}
 		var batch storage.Batch
-		for _, dropped := range (heights.Set{span}).RemoveRanges(held...) {
+		for _, dropped := range (heights.Set{span}).RemoveRanges(stored...) {
 			batch.DeleteRange(makeHeadKey(dropped.First), makeHeadKey(dropped.Last+1))
 		}
-		l.storeExtent(held, &batch, nil)
+		l.storeExtent(stored, &batch, nil)
 		b.env.After(getBackfillDelay(byteCount), done)
 	})
 }

@@ -30,6 +30,9 @@ func (c *core) ListHeights() (local, remote heights.Set) {
 // every other executor deny having them. A gateway ignores f executors, the archives of peers, and an outage of
 // its own archive or a loss in it, each of which could otherwise keep all gateways unready.
 func (c *core) CheckHistory() error {
+	if unchecked := c.ledger.extent.unchecked; len(unchecked) > 0 {
+		return fmt.Errorf("checking that the disk has the heights %s", unchecked)
+	}
 	missing, getHeights, toleratedCount := c.backfill.listMissingHeights(), getServed, 0
 	if c.env.Self().Role == peer.Gateway {
 		missing, getHeights = c.ledger.listMissingHeights(nil), getClaimed

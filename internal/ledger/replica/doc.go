@@ -51,8 +51,8 @@
 // # Persisted state
 //
 // The store "archive" holds the sealed blocks, with each chunk under its own key. It is synced
-// within 200 ms, and a lost suffix is fetched again. The store "checkpoint" holds the pages of the
-// state, written back while sealing continues, or fetched as a snapshot. A start replays the archived
-// writes from the height at which the last complete write-back began, and checks the state root. If the
+// within 200 ms, together with the set of its heights, and a lost suffix is fetched again. The store "checkpoint"
+// holds the pages of the state, written back while sealing continues, or fetched as a snapshot. A start replays
+// the archived writes from the height at which the last complete write-back began, and checks the state root. If the
 // archive ends below the newest page, the state is incomplete as after a snapshot.
 package replica

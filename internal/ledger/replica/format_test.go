@@ -57,9 +57,13 @@ func TestPinnedRecordsLoad(t *testing.T) {
 		}
 	})
 
-	expectedExtent := extent{heights.Set{{First: 1, Last: 3}, {First: 8, Last: unknownHeight}}}
+	var current extent
+	require.NoError(t, wire.Decode(decodeHex("03", "0201030809", "010102"), &current))
+	require.Equal(t, heights.Set{{First: 1, Last: 3}, {First: 8, Last: 9}}, current.stored)
+	require.Equal(t, heights.MakeSet(1, 2), current.unchecked)
+	expectedExtent := openExtent{heights.Set{{First: 1, Last: 3}, {First: 8, Last: unknownHeight}}}
 	for _, encoding := range []string{"01080103", "0202010308ffffffffffffffffff01"} {
-		var loaded extent
+		var loaded openExtent
 		if err := wire.Decode(decodeHex(encoding), &loaded); err != nil || !reflect.DeepEqual(loaded, expectedExtent) {
 			t.Errorf("%s gives extent=%+v and error=%v, expected %+v", encoding, loaded, err, expectedExtent)
 		}

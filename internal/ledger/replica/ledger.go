@@ -118,6 +118,7 @@ func (l *ledger) startCommit(blocks []*Sealed, seal protocol.Seal, isExecuted bo
 		}
 		l.seal, l.orderedTransactions = seal, blocks[len(blocks)-1].Block.Block.Header.OrderedTransactions
 		l.sealedHeightGauge.Set(float64(l.getHeight()))
+		l.extent.appendHeights(l.getHeight())
 		l.scheduleSync()
 		l.checkpointer.replayBytes += byteCount
 		done()
@@ -138,7 +139,7 @@ func (l *ledger) scheduleSync() {
 
 func (l *ledger) syncArchive(done func()) {
 	seal := l.seal
-	l.env.Persist(l.archive.store, &storage.Batch{}, func() {
+	l.storeExtent(l.extent.stored, &storage.Batch{}, func() {
 		if seal.Header.Height > l.durableSeal.Header.Height {
 			l.durableSeal = seal
 		}

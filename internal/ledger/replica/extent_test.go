@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/ledger/heights"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/storage"
+	"github.com/remint/remint/internal/testing/simulation"
+)
+
+// startInterruptedBackfill returns an executor that has blocks above a snapshot and none below it.
+func (n *network) startInterruptedBackfill() *testExecutor {
+	e := n.executors[0]
+	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
+		_, isRequest := message.(*BlocksRequest)
+		return !isRequest
+	})
+	e.RestartWithEmptyDisk()
+	n.runUntil("a block after a snapshot", func() bool {
+		return e.primary.GetFirstHeight() > 1 && e.primary.GetDurableSeal().Header.Height >= e.primary.GetFirstHeight()
+	})
+	return e
+}
+
+// checkHeldHeights checks that the disk of c has each height that c claims.
+func (n *network) checkHeldHeights(c *core) {
+	n.Helper()
+	for _, span := range c.ledger.listHeldHeights() {
+		for height := span.First; height <= span.Last; height++ {
+			_, err := c.ledger.archive.getHead(height)
+			require.NoError(n, err, "the node claims the heights %s", c.ledger.listHeldHeights())
+		}
+	}
+}
+
+func TestStartWithoutTheCheckpointAddsNoClaim(t *testing.T) {
+	t.Parallel()
+	n, _ := newAgedNetwork(t)
+	e := n.startInterruptedBackfill()
+	firstHeight := e.primary.GetFirstHeight()
+	e.Crash()
+	saved := e.SaveDisk()
+	e.RestoreStore(StateStoreName, nil)
+	e.Isolate()
+	e.Restart()
+	n.world.RunFor(time.Second)
+	e.Crash()
+	e.RestoreStore(StateStoreName, saved)
+	e.Restart()
+	n.checkHeldHeights(&e.primary.core)
+	require.Equal(t, firstHeight, e.primary.GetFirstHeight())
+	require.Error(t, e.primary.CheckHistory())
+}
+
+func TestBlocksAboveALostCheckpointAreHeldAfterASnapshot(t *testing.T) {
+	t.Parallel()
+	n, _ := newAgedNetwork(t)
+	e := n.startInterruptedBackfill()
+	kept := e.primary.GetFirstHeight()
+	e.Crash()
+	e.RestoreStore(StateStoreName, nil)
+	e.Restart()
+	n.runUntil("a snapshot", func() bool { return e.primary.GetSealedHeight() > kept })
+	n.checkHeldHeights(&e.primary.core)
+	require.True(t, e.primary.ledger.listHeldHeights().ContainsRange(heights.Range{First: kept, Last: kept}))
+}
+
+func TestOpenExtentThatNamesAbsentBlocksIsCorrected(t *testing.T) {
+	t.Parallel()
+	n, _ := newAgedNetwork(t)
+	e := n.startInterruptedBackfill()
+	firstHeight := e.primary.GetFirstHeight()
+	var batch storage.Batch
+	batch.Delete(storage.MakeKey(extentTable))
+	batch.Set(storage.MakeKey(openExtentTable), []byte("\x02\x01\x01\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01"))
+	require.NoError(t, e.primary.ledger.archive.store.Apply(&batch))
+	require.NoError(t, e.primary.ledger.archive.store.Sync())
+	e.Restart()
+	require.Equal(t, firstHeight, e.primary.GetFirstHeight())
+	n.world.SetFilter(nil)
+	n.checkBackfill(&e.primary.core)
+}
+
+func TestUncheckedHeightsAreNotClaimedAndTheirCheckSurvivesARestart(t *testing.T) {
+	t.Parallel()
+	const topHeight = 2*checkStepHeights + 10
+	world := simulation.NewWorld(1, simulation.Options{})
+	expected := heights.MakeSet(1, topHeight).RemoveRanges(heights.Range{First: 7, Last: 7})
+	var l *ledger
+	process := world.AddNode(peer.ID{Role: peer.Executor}, func(env node.Env) error {
+		store, err := env.OpenStore("archive", storage.Bulk)
+		require.NoError(t, err)
+		var batch storage.Batch
+		for _, span := range expected {
+			for height := span.First; height <= span.Last; height++ {
+				batch.Set(makeHeadKey(height), nil)
+			}
+		}
+		require.NoError(t, store.Apply(&batch))
+		l = &ledger{env: env, archive: archive{store: store, firstHeight: new(atomic.Uint64)}}
+		l.seal.Header.Height, l.firstHeightGauge = topHeight, node.NewGauge(env, "first_height", "")
+		require.NoError(t, l.loadExtent())
+		return store.Sync()
+	})
+	require.Equal(t, heights.MakeSet(topHeight-checkStepHeights+1, topHeight), l.listHeldHeights())
+	require.ErrorContains(t, (&core{ledger: l}).CheckHistory(), "checking that the disk has the heights 1-")
+	process.Restart()
+	require.Equal(t, heights.MakeSet(11, topHeight), l.listHeldHeights())
+	world.RunFor(time.Second)
+	require.Equal(t, expected, l.listHeldHeights())
+}
