@@ -74,6 +74,7 @@ func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block), onSlot f
 		c.remote.committee.Store(config.Committee)
 		c.archiver = startArchiver(archiveEnv, c.ledger, c.remote)
 	}
+	c.checkFirstRecords(archiveEnv)
 	startBlockServer(archiveEnv, c.ledger.archive, c.remote)
 	c.backfill = startBackfill(env, backfillConfig{
 		committee: config.Committee, ledger: c.ledger, window: c.window, archiver: c.archiver,

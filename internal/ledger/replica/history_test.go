@@ -1,43 +1,26 @@
 package replica
 
 import (
-	"encoding/json"
 	"testing"
 	"time"
 
-	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/ledger/heights"
-	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/peer"
 )
 
 // endEpoch seals a last block, and makes the nodes that start later use an epoch with the same members.
 func (n *network) endEpoch() {
-	committee := n.chain.Committee
-	changeData, _ := json.Marshal(protocol.Change{Version: protocol.Version, GenesisHash: committee.GenesisHash, Epoch: 1, ClusterSize: 4})
-	certified := protocol.CertifiedDecision{Decision: protocol.MakeEndDecision(changeData)}
-	var votes []bls.Share
-	for _, id := range committee.ListIDs(peer.Consensus) {
-		votes = append(votes, bls.Share{Index: id.Index, Signature: n.chain.Identities[id].VoteKey.Sign(committee.MakeDecisionStatement(certified.Decision))})
-	}
-	certified.Quorum.Signature, certified.Quorum.Signers = bls.Aggregate(votes)
-	last := n.chain.MakeBlock(&n.chain.GetTip().Header, nil, certified.Decision)
-	last.Payload.Decisions = []protocol.CertifiedDecision{certified}
-	last.Header.PayloadHash = last.Payload.ComputeHash()
+	last, changeData := n.chain.MakeLastBlock(nil)
 	n.blocks[last.Header.Height] = last
 	n.chain.AppendBlock(last)
 	for n.getSealedHeight() < last.Header.Height {
 		n.sealNext(nil)
 	}
 	n.world.RunFor(time.Second)
-	next, err := committee.ApplyTransition(&protocol.Transition{ChangeData: changeData, Block: *last, Record: n.chain.GetRecord(last.Header.Height)})
+	next, err := n.chain.MakeNextCommittee(last, changeData)
 	if err != nil {
 		n.Fatal(err)
 	}
 	n.template.Committee, n.blocks[last.Header.Height+1] = next, next.MakeFirstBlock()
-	for _, consensusNode := range n.chain.Nodes {
-		consensusNode.Crash()
-	}
 }
 
 func TestOneExecutorWithoutOldHeightsSufficesAfterAnEpoch(t *testing.T) {
@@ -49,6 +32,9 @@ func TestOneExecutorWithoutOldHeightsSufficesAfterAnEpoch(t *testing.T) {
 	}
 	n.runBlocks(10)
 	n.endEpoch()
+	for _, consensusNode := range n.chain.Nodes {
+		consensusNode.Crash()
+	}
 	silent.Crash()
 	current.Restart()
 	// The only honest signer of the last result has pruned or skipped the first heights.

@@ -186,7 +186,7 @@ func (p *Primary) FinishExecution(executed *protocol.ExecutedBlock) {
 func (p *Primary) PushBlock(executed *protocol.ExecutedBlock) { p.server.pushBlock(executed) }
 
 // ExpectBlock notes that the block with id was, or will probably be, finalized at height. A result of another block at
-// height is rolled back with its descendants, whether FinishExecution records it before or after this call.
+// height is rolled back with its descendants, whether FinishExecution records it before or after this call, unless it is sealed.
 func (p *Primary) ExpectBlock(height uint64, id protocol.Hash) {
 	maps.DeleteFunc(p.expectedIDs, func(other uint64, _ protocol.Hash) bool { return other <= p.GetSealedHeight() })
 	p.expectedIDs[height] = id
@@ -208,18 +208,17 @@ func (p *Primary) getUnsealed(height uint64) *protocol.ExecutedBlock {
 	return nil
 }
 
-// countValid returns the number of leading unsealed results that the chain does not contradict.
+// countValid returns the number of leading unsealed results that the chain does not contradict. A seal record
+// decides alone, because an expected ID may be unproven.
 func (p *Primary) countValid() int {
 	for index, executed := range p.unsealed {
 		header := &executed.Result.Header
-		id, isExpected := p.expectedIDs[header.Height]
-		if isExpected && id != header.BlockID {
-			return index
-		}
 		if p.window.getRecord(header.Height) != nil {
 			if p.window.slots[header.Height].resultID != header.ComputeID() {
 				return index
 			}
+		} else if id, isExpected := p.expectedIDs[header.Height]; isExpected && id != header.BlockID {
+			return index
 		} else if voided, isKnown := p.GetVoided(header.Height); isKnown && !voided.Equal(header.Voided) {
 			return index
 		}

@@ -148,6 +148,33 @@ func (s *State) proveRange(keys state.KeyRange) (proof []byte, root protocol.Has
 	return proof, root
 }
 
+// readReverted calls read with the trie as it was before the blocks with the effects of undone, which are the last of
+// the undo log and follow baseHeight. The caller holds the write lock. read must leave the trie unchanged.
+func readReverted(trie *state.Trie, baseHeight uint64, undone [][]protocol.ChunkEffects, read func()) {
+	var runs [][]state.Entry
+	for index, effects := range undone {
+		for _, chunk := range effects {
+			runs = append(runs, listEntries(baseHeight+1+uint64(index), chunk.Writes))
+		}
+	}
+	trie.Update(listOldEntries(undone))
+	read()
+	trie.Update(mergeRuns(runs))
+}
+
+// ExecuteSibling calls execute with the parent state of latest, the block of the last Advance, and returns the result
+// of execute. The state is unchanged afterwards.
+func (s *State) ExecuteSibling(latest *protocol.ExecutedBlock, execute func(*state.Trie) *protocol.ExecutedBlock) (result protocol.Result) {
+	s.database.Write(func(trie *state.Trie) {
+		readReverted(trie, latest.Block.Header.Height-1, [][]protocol.ChunkEffects{latest.Effects}, func() {
+			sibling := execute(trie)
+			trie.Update(listOldEntries([][]protocol.ChunkEffects{sibling.Effects}))
+			result = sibling.Result
+		})
+	})
+	return result
+}
+
 // rollBack reverses the writes above the result with header, which is at least the sealed height.
 func (s *State) rollBack(header *protocol.ResultHeader) (err error) {
 	s.database.Write(func(trie *state.Trie) {

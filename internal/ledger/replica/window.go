@@ -24,7 +24,8 @@ const (
 // window assembles the sealed blocks above the local sealed height, from verified seal records and
 // from parts that executors push or that it pulls.
 type window struct {
-	env node.Env
+	env       node.Env
+	committee *protocol.Committee
 	// onChange is called when a block may have become complete or a request may be due.
 	onChange   func()
 	baseHeight uint64
@@ -44,7 +45,8 @@ type window struct {
 
 func newWindow(env node.Env, committee *protocol.Committee, baseHeight uint64, onChange func()) *window {
 	w := &window{
-		env: env, onChange: onChange, baseHeight: baseHeight, slots: map[uint64]*slot{}, sources: newSourceSet(env, committee),
+		env: env, committee: committee, onChange: onChange, baseHeight: baseHeight, slots: map[uint64]*slot{},
+		sources:        newSourceSet(env, committee),
 		pulledCounter:  node.NewCounter(env, "remint_replica_part_requests_total", "Parts of sealed blocks requested from executors."),
 		invalidCounter: node.NewCounter(env, "remint_replica_invalid_parts_total", "Parts and whole blocks that failed their checks."),
 	}
@@ -206,7 +208,8 @@ func (w *window) listComplete() []*Sealed {
 	chunkCount := 0
 	for height := w.baseHeight + 1; w.getRecord(height) != nil && w.slots[height].evidence.isValid && chunkCount < maxCommitChunks; height++ {
 		sealed := w.assembleBlock(height)
-		if sealed == nil {
+		// A seal does not name its epoch. A block of view 0 begins one, so this committee's evidence for it is void.
+		if sealed == nil || sealed.Block.Block.Header.View == 0 && height > w.committee.GetBaseHeight()+1 {
 			break
 		}
 		blocks, chunkCount = append(blocks, sealed), chunkCount+len(sealed.Checked)

@@ -27,8 +27,9 @@
 // and the result's way to consensus. It is unproven, so its cost is bounded instead: the executor
 // takes one per parent, only from the follower's sources, and executes it only if all its batches are
 // in memory and within maxEarlyHeights and maxEarlyTransactions. It asks the other executors once for a
-// batch that its author did not offer. If another block is finalized, or its source replaces it, the
-// executor aborts or rolls back, keeps the speculative runs, and ignores a sender that does so often.
+// batch that its author did not offer. It executes no child of the epoch's last block.
+// If another block is finalized, or its source replaces it, the executor aborts or rolls back,
+// keeps the speculative runs, and ignores a sender that does so often.
 // The block ID is part of a result's input, so the abandoned signature spends no attempt and
 // convicts nobody. A draw proves that its block will be finalized, so chunks are pushed without
 // waiting for that. Gateways get a result only after its block is finalized.
@@ -43,7 +44,7 @@
 //
 // # Persisted state
 //
-// The store "signatures" holds the input and the ID of each signed result above the archived seal,
+// The store "signatures" holds the input, the epoch and the ID of each signed result above the archived seal,
 // synced before the signature is sent (I4). Execution is deterministic, so an executor that lost
 // this store signs the same results again. The other stores belong to availability, chaincopy and
 // replica.

@@ -132,7 +132,9 @@ func (e *Executor) retractSibling(sender peer.ID, header *protocol.BlockHeader) 
 		return early == sibling
 	})
 	e.abandonBlock(sibling)
-	e.primary.ExpectBlock(header.Height, header.ComputeID())
+	if sibling.releaseRuns != nil {
+		e.primary.ExpectBlock(header.Height, header.ComputeID())
+	}
 }
 
 // abandonBlock aborts the execution of early or of a descendant. The speculative runs are kept for the blocks that
@@ -187,7 +189,7 @@ func (e *Executor) penalizeSource(sender peer.ID) {
 func (e *Executor) executeEarly(parent *protocol.ResultHeader) {
 	height := parent.Height + 1
 	early := e.early.findChild(height, parent.BlockID)
-	if early == nil || height <= e.primary.GetNetworkHeight() ||
+	if early == nil || height <= e.primary.GetNetworkHeight() || !e.hasChildInEpoch(parent) ||
 		e.early.countBranchTransactions(early) > maxEarlyTransactions {
 		return
 	}
@@ -203,6 +205,17 @@ func (e *Executor) executeEarly(parent *protocol.ResultHeader) {
 		e.primary.ExpectBlock(height, early.id)
 		e.early.executing, early.releaseRuns = early, e.engine.RetainRuns()
 	}
+}
+
+// hasChildInEpoch reports whether the block of parent, the latest result, is known not to end the epoch. A VotedBlock
+// cannot tell that: the first blocks of the next epoch are predictable children of the last one, without an EndHeight.
+func (e *Executor) hasChildInEpoch(parent *protocol.ResultHeader) bool {
+	if r := e.results.getResult(parent.Height); r != nil {
+		return r.output.Executed.Block.Header.ChainState.EndHeight == 0
+	}
+	// A seal does not name its epoch, but a finalization does.
+	tip := e.primary.Follower().GetTip()
+	return tip.Height >= parent.Height && !tip.ChainState.IsBeyondEnd(parent.Height+1)
 }
 
 // resolveEarlyBlock removes the early blocks at the height of the finalized pending, and abandons its sibling. An

@@ -8,6 +8,7 @@ import (
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/wire/bitmap"
 )
 
@@ -294,4 +295,32 @@ func TestForgedBlockIsAbortedAtTheFinalizationOfAnother(t *testing.T) {
 	// The forged child does not keep out the block of another source.
 	n.voteForBlock(1, n.makeChild(finalized))
 	n.expectCounter("remint_executor_early_blocks_total", 2)
+}
+
+func TestRetractionDoesNotOverrideASealRecord(t *testing.T) {
+	for _, isSameParent := range []bool{false, true} {
+		n := newNetwork(t)
+		// Executor 0 gets the record of an early result without evidence, and no finalization.
+		n.world.SetFilter(func(_, to peer.ID, message node.Message) bool {
+			_, isFinalization := message.(*protocol.FinalizedBlocks)
+			return !isFinalization || to != n.nodes[0].ID()
+		})
+		n.chain.AlterRecord = func(_ peer.ID, record protocol.SealRecord) protocol.SealRecord {
+			record.Approved.Executors = nil
+			return record
+		}
+		block := n.makeChild(n.chain.GetTip())
+		n.voteForBlock(0, block)
+		n.appendBlock(block)
+		n.sealNext(nil)
+		n.runFor(100 * time.Millisecond)
+		for view := range protocol.View(2) {
+			forged := &protocol.Block{Header: protocol.BlockHeader{View: view + 2, Height: 1, PayloadHash: new(protocol.Payload).ComputeHash()}}
+			if isSameParent {
+				forged.Header.Parent = block.Header.Parent
+			}
+			n.voteForBlock(0, forged, n.nodes[0].ID())
+		}
+		n.expectCounter("remint_replica_rollbacks_total", 0)
+	}
 }

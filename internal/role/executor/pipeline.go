@@ -178,14 +178,17 @@ func (e *Executor) startExecution(parent *protocol.ResultHeader, block *protocol
 		isAborted := e.early.executing != nil && e.early.executing.isAborted
 		switch e.early.executing = nil; {
 		case output != nil:
-			e.finishExecution(newResult(output, e.env.Now()))
+			r := newResult(output, e.env.Now())
+			e.dropEarlierEpochRecord(r, parent, batches, func() {
+				e.finishExecution(r)
+				e.advancePipeline()
+			})
 		case isAborted:
 			e.primary.FinishExecution(nil)
+			e.advancePipeline()
 		default:
 			e.env.Fail(fmt.Errorf("execute block %d: the state root is not the parent's, %s", block.Header.Height, parent.StateRoot))
-			return
 		}
-		e.advancePipeline()
 	})
 	if next := e.blocks.blocks[block.Header.Height+1]; next != nil {
 		for _, batch := range next.batches {

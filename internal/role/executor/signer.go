@@ -2,7 +2,9 @@ package executor
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/remint/remint/internal/protocol"
@@ -15,7 +17,7 @@ import (
 )
 
 const (
-	// signatureTable maps the height, parent, block ID and voided set of an input to a result ID.
+	// signatureTable maps the height, parent, block ID and voided set of an input, and the epoch, to a result ID.
 	signatureTable   = 's'
 	signatureVersion = 1
 	pruneInterval    = 256
@@ -59,23 +61,43 @@ func newSigner(env node.Env, config *Config, results *resultList) (*signer, erro
 	}, nil
 }
 
+// makeInputKey returns the key of a record without its epoch, which is the whole key in a store of peer protocol 4 or earlier.
+func makeInputKey(header *protocol.ResultHeader) []byte {
+	key := append(storage.MakeKey(signatureTable, header.Height), header.Parent[:]...)
+	return wire.Append(append(key, header.BlockID[:]...), &header.Voided)
+}
+
+func encodeRecord(resultID protocol.Hash) []byte {
+	return append([]byte{signatureVersion}, resultID[:]...)
+}
+
+// findConflict returns the record with key if that names another result than resultID, and otherwise nil.
+func (s *signer) findConflict(key []byte, resultID protocol.Hash) ([]byte, error) {
+	record, found, err := s.store.Get(key)
+	if err != nil || !found || bytes.Equal(record, encodeRecord(resultID)) {
+		return nil, err
+	}
+	return record, nil
+}
+
 // signResult syncs a record of the signature of r and then sends it. It stops the node instead of
-// signing a second result for one input, which would convict it.
+// signing a second result for one input in one epoch, which would convict it.
 func (s *signer) signResult(r *result) {
 	header := &r.output.Executed.Result.Header
-	key := append(storage.MakeKey(signatureTable, header.Height), header.Parent[:]...)
-	key = wire.Append(append(key, header.BlockID[:]...), &header.Voided)
-	record := append([]byte{signatureVersion}, r.id[:]...)
-	previous, found, err := s.store.Get(key)
-	if err == nil && found && !bytes.Equal(previous, record) {
-		err = fmt.Errorf("the record for the same input is %x, expected %x", previous, record)
-	}
-	if err != nil {
-		s.env.Fail(fmt.Errorf("sign result at height %d: %w", header.Height, err))
-		return
+	inputKey := makeInputKey(header)
+	key := binary.BigEndian.AppendUint64(slices.Clip(inputKey), s.config.Committee.Epoch)
+	for _, checkedKey := range [][]byte{key, inputKey} {
+		previous, err := s.findConflict(checkedKey, r.id)
+		if previous != nil {
+			err = fmt.Errorf("the record for the same input is %x, expected %x", previous, encodeRecord(r.id))
+		}
+		if err != nil {
+			s.env.Fail(fmt.Errorf("sign result at height %d: %w", header.Height, err))
+			return
+		}
 	}
 	var batch storage.Batch
-	batch.Set(key, record)
+	batch.Set(key, encodeRecord(r.id))
 	s.env.Persist(s.store, &batch, func() {
 		signature := s.config.Identity.NodeKey.Sign(s.config.Committee.MakeResultStatement(r.id))
 		r.signed = &protocol.SignedResult{Result: r.output.Executed.Result, Signature: signature}
