@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -113,4 +115,68 @@ func TestBackfillOfABlockThatExceedsOneReply(t *testing.T) {
 	e := n.executors[0]
 	n.dropHistory(e, heights.Range{First: 1, Last: 3})
 	n.checkBackfill(&e.primary.core)
+}
+
+// unreadableStore fails each read of the object with name, until that is written again.
+type unreadableStore struct {
+	objectstore.Store
+	name string
+}
+
+func (s *unreadableStore) ReadSuffix(name string, byteCount int) ([]byte, error) {
+	if name == s.name {
+		return nil, syscall.EIO
+	}
+	return s.Store.ReadSuffix(name, byteCount)
+}
+
+func (s *unreadableStore) WriteObject(name string, write func(io.Writer) error) error {
+	if name == s.name {
+		s.name = ""
+	}
+	return s.Store.WriteObject(name, write)
+}
+
+// breakSegment makes the segment of height unreadable for e from its next start on. path is that of any of its segments.
+func (e *testExecutor) breakSegment(path string, height uint64) *unreadableStore {
+	store := &unreadableStore{Store: objectstore.Directory(filepath.Join(path, "../../../../.."))}
+	e.history.Archive = segments.New(store, protocol.Hash{}, testSegmentHeights)
+	store.name = e.history.Archive.GetSegmentName(height)
+	return store
+}
+
+func TestUnreadableSegmentIsReportedAndRepaired(t *testing.T) {
+	n, paths := newPrunedNetwork(t)
+	e := n.executors[0]
+	store := e.breakSegment(paths[0], 1)
+	e.Restart()
+	n.runUntil("readiness", e.isFullyReady)
+	_, err := e.primary.GetBlock(1)
+	require.ErrorIs(t, err, syscall.EIO)
+	n.runUntil("a repair", func() bool { return store.name == "" })
+	require.EqualValues(t, testSegmentHeights, e.getMetric(t, "remint_archive_lost_heights_total"))
+	n.waitUntilCurrent(&e.primary.core)
+	n.checkArchive(&e.primary.core)
+}
+
+func TestUnreadableSegmentKeepsNoEmptiedExecutorUnready(t *testing.T) {
+	n, paths := newPrunedNetwork(t)
+	e := n.executors[0]
+	e.breakSegment(paths[0], testSegmentHeights+1)
+	e.history.RetainedHeights = 1000
+	e.RestartWithEmptyDisk()
+	n.expiredHeight = n.getSealedHeight()
+	n.runUntil("readiness", e.isFullyReady)
+	require.EqualValues(t, 1, e.primary.GetFirstHeight())
+}
+
+func TestHeightThatIsNotBackfilledYetIsNoDamage(t *testing.T) {
+	n, _ := newPrunedNetwork(t)
+	n.template.History.Archive = segments.New(objectstore.Directory(t.TempDir()), protocol.Hash{}, testSegmentHeights)
+	r := n.addGateway(0).replica
+	n.runUntil("a snapshot", func() bool { return r.GetFirstHeight() > 1 })
+	_, err := r.GetBlock(2)
+	require.ErrorIs(t, err, ErrNotRetained)
+	require.NotErrorIs(t, err, segments.ErrDamaged)
+	require.ErrorContains(t, err, "first_height=")
 }

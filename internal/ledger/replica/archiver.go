@@ -112,10 +112,13 @@ func (a *archiver) startJob() {
 	held := l.listHeldHeights().RemoveRanges(a.postponed...)
 	deletable := a.remote.TrimToGroups(heights.MakeSet(1, l.getPruneHeight()), 0).IntersectSet(a.stored).IntersectSet(held)
 	unstored := a.remote.TrimToGroups(held.IntersectSet(heights.MakeSet(1, l.getHeight()-min(l.getHeight(), a.uploadLag))), 0).RemoveRanges(a.stored...)
-	switch {
+	switch failedHeight := a.remote.failedHeight.Load(); {
 	case a.isBusy || a.remote.CheckAvailable() != nil:
 	case a.isListingDue():
 		a.listSegments()
+	case failedHeight > 0 && a.stored.ContainsRange(heights.Range{First: failedHeight, Last: failedHeight}):
+		a.remote.failedHeight.Store(0)
+		a.runSegmentJob(failedHeight, a.remote.verifySegment, func(heights.Range) {})
 	case len(deletable) > 0:
 		a.runSegmentJob(deletable[0].First, a.remote.verifySegment, l.deleteHeights)
 	case len(unstored) > 0:

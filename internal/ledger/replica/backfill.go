@@ -90,6 +90,8 @@ func (b *backfill) handleTick() {
 		b.stallCount, b.stalledHeight = 0, height
 	} else if b.stallCount >= maxStallCount {
 		b.restoreHeight = networkHeight
+		// A snapshot may have become due, and no message arrives while the network is halted.
+		b.window.onChange()
 	}
 	missing := b.listMissingHeights()
 	b.missingGauge.Set(float64(missing.CountHeights()))
@@ -97,11 +99,16 @@ func (b *backfill) handleTick() {
 	b.startFetch()
 }
 
+// hasStalledFor reports whether the node has been behind the network at its present height for more than duration.
+func (b *backfill) hasStalledFor(duration time.Duration) bool {
+	return b.stalledHeight == b.ledger.getHeight() && time.Duration(b.stallCount)*holdingsInterval > duration
+}
+
 // countPrunedHolders returns the number of executors that are ahead of a stalled node and lack its next
 // height. Such a node may get no seal record either, and so no PartRefusal.
 func (b *backfill) countPrunedHolders() (count int) {
 	next := heights.Range{First: b.ledger.getHeight() + 1, Last: b.ledger.getHeight() + 1}
-	if b.stallCount <= maxStallCount || b.stalledHeight+1 != next.First {
+	if !b.hasStalledFor(maxStallCount * holdingsInterval) {
 		return 0
 	}
 	for _, executor := range b.holders.executors {
@@ -140,11 +147,10 @@ func (b *backfill) startFetch() {
 	case b.isBusy:
 	case height < b.restoreHeight:
 		if b.isLedgerIdle() && height >= b.window.restoredHeight {
-			// A node whose next height is only in the archives of peers takes a snapshot instead.
-			b.requestBlocks(getClaimed, b.selectNextRange)
+			b.requestBlocks(b.selectNextRange)
 		}
 	case len(b.listMissingHeights()) > 0 && b.ledger.state.isComplete() && b.getNetworkHeight() <= height+maxReadyLag:
-		b.requestBlocks(getServed, b.selectMissingRange)
+		b.requestBlocks(b.selectMissingRange)
 	}
 }
 
@@ -153,11 +159,13 @@ func (b *backfill) resumeRestore() {
 	if b.ledger.getHeight() > b.window.restoredHeight {
 		b.restoreHeight = 0
 	} else {
+		// The peers may prune the heights that are sealed meanwhile.
+		b.restoreHeight = b.getNetworkHeight()
 		b.startFetch()
 	}
 }
 
-func (b *backfill) requestBlocks(getHeights func(*holder) heights.Set, selectRange rangeSelector) {
+func (b *backfill) requestBlocks(selectRange rangeSelector) {
 	if span, found := selectRange(b.archiver.listAvailableHeights()); found {
 		b.isBusy = true
 		b.archiver.fetchBlocks(span, func(blocks []*Sealed) {
@@ -172,7 +180,7 @@ func (b *backfill) requestBlocks(getHeights func(*holder) heights.Set, selectRan
 		slices.Reverse(groups)
 	}
 	for _, candidates := range groups {
-		target, span := b.holders.selectHolder(candidates, getHeights, selectRange)
+		target, span := b.holders.selectHolder(candidates, getServed, selectRange)
 		if target != nil {
 			b.sendRequest(target, span, nil)
 			return

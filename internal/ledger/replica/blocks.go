@@ -8,6 +8,7 @@ import (
 	"github.com/remint/remint/internal/ledger/segments"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/objectstore"
 )
 
 // GetFirstHeight returns the height from which the node's disk has every block. It is safe for concurrent use.
@@ -61,7 +62,7 @@ func (c *core) GetCheckedBlock(height uint64) (*Sealed, error) {
 }
 
 // GetBlock returns the sealed block at height, which is read-only. Its error wraps ErrNotFound for height 0
-// and heights that are not stored yet. For older ones it wraps ErrNotRetained or, with an external archive,
+// and heights that are not stored yet. For older ones it wraps ErrNotRetained or, if the external archive fails,
 // an error of package segments. It is safe for concurrent use.
 func (c *core) GetBlock(height uint64) (*protocol.SealedBlock, error) {
 	return c.loadBlock(height, c.ledger.archive.getBlock)
@@ -77,9 +78,12 @@ func (c *core) loadBlock(height uint64, getLocal func(uint64) (*protocol.SealedB
 	if c.remote == nil || !errors.Is(err, ErrNotRetained) {
 		return block, err
 	}
-	sealed, err := c.remote.loadBlock(height)
-	if err != nil {
-		return nil, fmt.Errorf("read sealed block %d: %w", height, err)
+	sealed, remoteErr := c.remote.loadBlock(height)
+	if errors.Is(remoteErr, objectstore.ErrNotFound) {
+		// The segment need not be lost, because a node stores it only after its backfill.
+		return nil, fmt.Errorf("%w; the archive's object %s does not exist", err, c.remote.GetSegmentName(height))
+	} else if remoteErr != nil {
+		return nil, fmt.Errorf("read sealed block %d: %w", height, remoteErr)
 	}
 	return sealed.Block, nil
 }

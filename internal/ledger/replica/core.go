@@ -38,10 +38,10 @@ type core struct {
 	// snapshots starts no sync before snapshotAllowedAt.
 	snapshots         *snapshotClient
 	snapshotAllowedAt time.Time
+	// isReplayingSnapshot is true from the end of a snapshot until a commit is close to the network's height.
+	isReplayingSnapshot bool
 	// startHeight is the sealed height that the node had on disk.
 	startHeight uint64
-	// committedAt is the time of the last commit, or of the epoch's start on this node.
-	committedAt time.Time
 	update      ledgerUpdate
 	// advance starts whatever work has become possible.
 	advance func()
@@ -64,7 +64,7 @@ func (c *core) open(env node.Env, config Config, advance func(), onBlock func(*p
 // followEpoch starts everything that depends on the members of config.Committee.
 func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block), onSlot func(*slot)) {
 	config, advance := &c.config, c.advance
-	c.env, c.committedAt = env, env.Now()
+	c.env = env
 	c.window = newWindow(env, config.Committee, c.ledger.getHeight(), advance)
 	c.snapshots.followEpoch(env, config.Committee)
 	c.records = &recordCursor{committee: config.Committee, ledger: c.ledger, nextHeight: c.ledger.getHeight() + 1}
@@ -110,9 +110,9 @@ func (c *core) commitBlocks(blocks []*Sealed, update ledgerUpdate, onCommitted f
 		c.ledger.commitWaitTimer.Observe(startedAt.Sub(c.window.slots[sealed.Block.Block.Header.Height].recordedAt))
 	}
 	c.ledger.commitBlocks(blocks, update == committingExecuted, func() {
-		c.committedAt = c.env.Now()
-		c.ledger.commitTimer.Observe(c.committedAt.Sub(startedAt))
+		c.ledger.commitTimer.Observe(c.env.Now().Sub(startedAt))
 		c.window.advanceBase(c.ledger.getHeight())
+		c.isReplayingSnapshot = c.isReplayingSnapshot && c.ledger.getHeight()+rejoinLag < c.GetNetworkHeight()
 		if onCommitted != nil {
 			onCommitted()
 		}

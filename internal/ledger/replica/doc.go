@@ -36,7 +36,8 @@
 // A node fetches a snapshot if that is cheaper than replay, or if f+1 executors have pruned its next
 // height. It takes the latest seal as its base and overwrites its trie with pages, each proven
 // against a seal from the base on. The state is incomplete, and is neither read nor executed on,
-// until replay from the base reaches the highest of those seals and the root matches.
+// until replay from the base reaches the highest of those seals and the root matches. A replay that gets no
+// parts fetches whole blocks, also from the archives of peers. Neither needs a new seal.
 //
 // The skipped heights are then backfilled in the background, down to the retention floor. Until
 // then, and after pruning, a lookup returns ErrNotRetained. An executor takes the blocks that no other

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/wire/bitmap"
 )
@@ -253,9 +252,9 @@ func (p *Primary) startWork() {
 }
 
 // isFallingBack reports whether sealed heights are executed again after a catch-up without progress. That
-// ends once an honest executor has deleted the next height, because its block and batches may be deleted too.
+// ends once the next height is pruned, because its block and batches may be deleted too.
 func (p *Primary) isFallingBack() bool {
-	return p.GetHead().Height < p.fallbackHeight && p.backfill.countPrunedHolders() <= p.config.Committee.GetFaultBound(peer.Executor)
+	return p.GetHead().Height < p.fallbackHeight && !p.isNextHeightPruned()
 }
 
 func (p *Primary) startCatchUp(height uint64) {

@@ -23,6 +23,8 @@ type remoteBlocks struct {
 	blocks    *cache.Generational[uint64, func() (*Sealed, error)]
 	// damage holds the first damage that a read has found since the archiver last took it, or nil.
 	damage atomic.Pointer[segmentDamage]
+	// failedHeight is the height of the last read that got an error from an available store, or 0.
+	failedHeight atomic.Uint64
 }
 
 // segmentDamage is an error that wraps segments.ErrDamaged, with the number of its segment.
@@ -48,11 +50,14 @@ func (r *remoteBlocks) verifyEncoding(height uint64, data []byte) (*Sealed, erro
 	return &Sealed{Block: &block, Checked: checked}, err
 }
 
-// readBlock is ReadBlock, but also reports damage to the archiver.
+// readBlock is ReadBlock, but also reports damage and failures to the archiver.
 func (r *remoteBlocks) readBlock(height uint64, check segments.BlockCheck) error {
+	wasAvailable := r.CheckAvailable() == nil
 	err := r.ReadBlock(height, check)
 	if errors.Is(err, segments.ErrDamaged) {
 		r.damage.CompareAndSwap(nil, &segmentDamage{r.FindSegment(height), err})
+	} else if err != nil && wasAvailable {
+		r.failedHeight.Store(height)
 	}
 	return err
 }

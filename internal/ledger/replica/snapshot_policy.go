@@ -15,7 +15,7 @@ const (
 	defaultSnapshotOverhead = 10 * time.Second
 	// snapshotRetryDelay is the time for which replay continues after an abandoned snapshot.
 	snapshotRetryDelay = 30 * time.Second
-	// historyStallTimeout is the time without a commit after which an earlier epoch counts as unavailable.
+	// historyStallTimeout is the time without a commit after which replay counts as stalled.
 	historyStallTimeout = 10 * time.Second
 )
 
@@ -29,16 +29,28 @@ func (c *core) isSnapshotCheaper(heightCount uint64) bool {
 		entryCount*snapshotEntryCost+defaultSnapshotOverhead
 }
 
-// isSnapshotDue reports whether a snapshot at baseHeight is cheaper than replay, or at least one
-// honest executor no longer has the next height. Only one honest executor need have the end of an
-// earlier epoch, so one refusal suffices there once replay has stalled.
+// isNextHeightPruned reports whether the node should give up the replay of its next height: if an honest executor no
+// longer has it on its disk, unless a snapshot has just led to it. Another snapshot would take as long, and end behind
+// the disks of the peers again, so the node replays from their archives instead.
+//
+// Once replay has stalled, one executor suffices if the node cannot execute its way to the seal, because all others
+// may be down or behind as well.
+func (c *core) isNextHeightPruned() bool {
+	prunedCount := max(c.window.countPrunedSources(), c.backfill.countPrunedHolders())
+	isStalled := c.backfill.hasStalledFor(historyStallTimeout)
+	if prunedCount > c.config.Committee.GetFaultBound(peer.Executor) {
+		return isStalled || !c.isReplayingSnapshot
+	}
+	return prunedCount > 0 && isStalled && (c.isBeforeEpoch() || c.GetNetworkHeight() > c.ledger.getHeight()+fallbackHeights)
+}
+
+// isSnapshotDue reports whether a snapshot at baseHeight is cheaper than replay, or the next height is pruned.
 func (c *core) isSnapshotDue(baseHeight uint64) bool {
 	height := c.ledger.getHeight()
 	if baseHeight <= height || c.env.Now().Before(c.snapshotAllowedAt) {
 		return false
 	}
-	isHistoryStalled := c.isBeforeEpoch() && c.env.Now().Sub(c.committedAt) > historyStallTimeout
-	if prunedCount := max(c.window.countPrunedSources(), c.backfill.countPrunedHolders()); prunedCount > c.config.Committee.GetFaultBound(peer.Executor) || prunedCount > 0 && isHistoryStalled {
+	if c.isNextHeightPruned() {
 		return true
 	}
 	return baseHeight > height+maxReadyLag && (c.ledger.state.isComplete() || c.ledger.checkpointer.hasPartialSnapshot()) &&
@@ -55,7 +67,9 @@ func (c *core) startSnapshot() bool {
 	c.update = syncingSnapshot
 	previousHeight := c.ledger.getHeight()
 	c.snapshots.startSync(base, func(isInstalled bool) {
-		if !isInstalled {
+		if isInstalled {
+			c.isReplayingSnapshot = true
+		} else {
 			c.snapshotAllowedAt = c.env.Now().Add(snapshotRetryDelay)
 		}
 		for height := previousHeight + 1; height <= c.ledger.getHeight() && c.config.OnSkipped != nil; height++ {

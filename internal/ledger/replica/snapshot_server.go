@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
@@ -14,14 +15,20 @@ const (
 	pageBytesPerSecond = 12 << 20
 	// pageSealTimeout is the time for which a request may wait for its proof and its seal.
 	pageSealTimeout = 3 * time.Second
+	// overduePageDelay is the time after which a page is proven against the sealed state instead.
+	overduePageDelay = time.Second
+	// maxOverduePages bounds the pages that one reversal of the unsealed writes proves.
+	maxOverduePages = 64
 )
 
 // openPage is an unanswered PageRequest. proof and root are set once the trie has been read.
 type openPage struct {
-	sender        peer.ID
-	request       *PageRequest
-	proof         []byte
-	root          protocol.Hash
+	sender  peer.ID
+	request *PageRequest
+	proof   []byte
+	root    protocol.Hash
+	// isOverdue is true if the page no longer waits for the seal of root.
+	isOverdue     bool
 	cancelTimeout func()
 	closeRequest  func()
 }
@@ -29,6 +36,9 @@ type openPage struct {
 // snapshotServer proves pages of an executor's state. The trie includes unsealed writes, so a proof
 // waits until a result with its root is sealed. One page is read at a time, which bounds the delay
 // of an execution to one read.
+//
+// That seal may be late, or may need the requester's own signature. Overdue pages are therefore proven with the
+// unsealed writes reversed. That excludes execution, and so takes at most half of the time.
 type snapshotServer struct {
 	env     node.Env
 	state   *State
@@ -37,6 +47,8 @@ type snapshotServer struct {
 	// pages is in order of arrival.
 	pages     []*openPage
 	isReading bool
+	// revertedSeal is the seal of the last reversal. While it is the latest, pages are overdue at once.
+	revertedSeal *protocol.Seal
 }
 
 func newSnapshotServer(env node.Env, source *State) *snapshotServer {
@@ -52,14 +64,26 @@ func (s *snapshotServer) handleRequest(sender peer.ID, request *PageRequest) {
 		return
 	}
 	page := &openPage{sender: sender, request: request, closeRequest: s.quota.openRequest(sender)}
-	page.cancelTimeout = s.env.After(pageSealTimeout, func() { s.closePage(page, nil) })
+	page.isOverdue = s.revertedSeal == s.state.seal.Load()
+	page.cancelTimeout = s.env.After(overduePageDelay, func() {
+		page.isOverdue = true
+		page.cancelTimeout = s.env.After(pageSealTimeout-overduePageDelay, func() { s.closePage(page, nil) })
+		s.readNext()
+	})
 	s.pages = append(s.pages, page)
 	s.readNext()
 }
 
 func (s *snapshotServer) readNext() {
+	if s.isReading {
+		return
+	}
+	if overdue := slices.DeleteFunc(slices.Clone(s.pages), func(page *openPage) bool { return !page.isOverdue }); len(overdue) > 0 {
+		s.readOverdue(overdue[:min(len(overdue), maxOverduePages)])
+		return
+	}
 	index := slices.IndexFunc(s.pages, func(page *openPage) bool { return page.proof == nil })
-	if s.isReading || index < 0 {
+	if index < 0 {
 		return
 	}
 	s.isReading = true
@@ -71,6 +95,32 @@ func (s *snapshotServer) readNext() {
 		s.limiter.ChargeReply(page.sender, len(proof))
 		s.sendSealedPages(*s.state.seal.Load())
 		s.readNext()
+	})
+}
+
+// readOverdue answers pages from the sealed state.
+func (s *snapshotServer) readOverdue(pages []*openPage) {
+	s.isReading = true
+	ranges, startedAt := make([]state.KeyRange, len(pages)), s.env.Now()
+	for index, page := range pages {
+		ranges[index] = page.request.Keys
+	}
+	var proofs [][]byte
+	var seal *protocol.Seal
+	s.env.Go(func() { proofs, seal = s.state.proveSealedRanges(ranges) }, func() {
+		s.revertedSeal = seal
+		for index, page := range pages {
+			if !slices.Contains(s.pages, page) {
+				continue
+			}
+			page.proof = proofs[index]
+			s.limiter.ChargeReply(page.sender, len(page.proof))
+			s.closePage(page, seal)
+		}
+		s.env.After(min(s.env.Now().Sub(startedAt), pageSealTimeout), func() {
+			s.isReading = false
+			s.readNext()
+		})
 	})
 }
 

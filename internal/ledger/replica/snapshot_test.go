@@ -51,7 +51,10 @@ func (n *network) runEmptyBlocks(blockCount int) {
 
 func (n *network) checkBackfill(c *core) {
 	n.Helper()
-	n.runUntil("a complete archive", func() bool { return c.GetFirstHeight() == 1 && c.ledger.state.isComplete() })
+	sealedHeight := n.getSealedHeight()
+	n.runUntil("a complete archive", func() bool {
+		return c.ledger.getHeight() >= sealedHeight && c.GetFirstHeight() == 1 && c.ledger.state.isComplete()
+	})
 	n.waitUntilCurrent(c)
 	n.checkArchive(c)
 }

@@ -148,6 +148,29 @@ func (s *State) proveRange(keys state.KeyRange) (proof []byte, root protocol.Has
 	return proof, root
 }
 
+// proveSealedRanges returns the proof of a page for each of ranges, against seal. That is nil if the state is incomplete.
+func (s *State) proveSealedRanges(ranges []state.KeyRange) (proofs [][]byte, seal *protocol.Seal) {
+	proofs = make([][]byte, len(ranges))
+	for _, keys := range ranges {
+		s.database.PrefetchRange(keys, pageLeafCount)
+	}
+	s.database.Write(func(trie *state.Trie) {
+		if !s.isComplete() {
+			return
+		}
+		s.undoMutex.Lock()
+		seal = s.seal.Load()
+		undone := s.undoLog
+		s.undoMutex.Unlock()
+		readReverted(trie, seal.Header.Height, undone, func() {
+			for index, keys := range ranges {
+				proofs[index] = trie.ProveRange(keys, pageLeafCount)
+			}
+		})
+	})
+	return proofs, seal
+}
+
 // readReverted calls read with the trie as it was before the blocks with the effects of undone, which are the last of
 // the undo log and follow baseHeight. The caller holds the write lock. read must leave the trie unchanged.
 func readReverted(trie *state.Trie, baseHeight uint64, undone [][]protocol.ChunkEffects, read func()) {

@@ -13,6 +13,7 @@
 package segments
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"path"
@@ -39,7 +40,7 @@ const (
 var (
 	// ErrUnavailable reports that the store does not answer.
 	ErrUnavailable = errors.New("the archive is unavailable")
-	// ErrDamaged reports an object that is missing, truncated or altered.
+	// ErrDamaged reports an object that is missing, truncated, altered or unreadable.
 	ErrDamaged = errors.New("the archive is damaged")
 )
 
@@ -50,8 +51,8 @@ type Archive struct {
 	heightCount uint64
 	objects     *cache.Generational[string, func() (*object, error)]
 	pages       *cache.Generational[Digest, func() ([][]byte, error)]
-	// outage holds the error of the latest Probe, if it failed. Reads return it at once, so that clients
-	// do not each wait for a timeout.
+	// outage holds the error of the latest Probe, if it failed, or of a later read that timed out. Reads return it at once,
+	// so that clients do not each wait for a timeout.
 	outage atomic.Pointer[error]
 	// hasFailedRead is true if a read or listing has failed since the latest Probe began.
 	hasFailedRead atomic.Bool
@@ -85,6 +86,11 @@ func (a *Archive) TrimToGroups(set heights.Set, level int) (trimmed heights.Set)
 
 func (a *Archive) makeName(kind string, number uint64) string {
 	return fmt.Sprintf("%s/%s/%09d/%012d", a.root, kind, number/groupSize, number)
+}
+
+// GetSegmentName returns the name of the object that holds the block at height.
+func (a *Archive) GetSegmentName(height uint64) string {
+	return a.makeName(blocksKind, a.FindSegment(height))
 }
 
 // ListHeights returns the heights of the segments that exist, without checking their content.
@@ -127,7 +133,11 @@ func (a *Archive) CheckAvailable() error {
 
 func (a *Archive) reportFailedRead(name string, cause error) error {
 	a.hasFailedRead.Store(true)
-	return newOutageError(name, cause)
+	err := newOutageError(name, cause)
+	if errors.Is(cause, context.DeadlineExceeded) {
+		a.outage.Store(&err)
+	}
+	return err
 }
 
 func newOutageError(name string, cause error) error {

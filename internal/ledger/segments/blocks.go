@@ -22,6 +22,8 @@ const (
 	MaxCachedBlockBytes = 16 << 20
 	// maxReplacements bounds the versions of a segment that one check follows.
 	maxReplacements = 8
+	// maxReadAttempts is the number of failed reads, each followed by a successful Probe, that make a segment damaged.
+	maxReadAttempts = 3
 )
 
 // The options are constant, so the constructors cannot fail.
@@ -90,8 +92,18 @@ func newAbsenceError(name string, height uint64) error {
 }
 
 // CheckSegment reads all of a segment, past every cache, and passes each block to check in order. If it
-// succeeds, ReadBlock finds each of those blocks. It starts again if the segment is replaced meanwhile.
+// succeeds, ReadBlock finds each of those blocks. A segment is damaged too if its reads keep failing while the store answers.
 func (a *Archive) CheckSegment(number uint64, check BlockCheck) (err error) {
+	for range maxReadAttempts {
+		if err = a.checkLatestVersion(number, check); !errors.Is(err, ErrUnavailable) || a.Probe() != nil {
+			return err
+		}
+	}
+	return newDamageError(a.makeName(blocksKind, number), fmt.Errorf("it is unreadable: %s", err.Error()))
+}
+
+// checkLatestVersion starts again if the segment is replaced meanwhile.
+func (a *Archive) checkLatestVersion(number uint64, check BlockCheck) (err error) {
 	var checked Digest
 	for range maxReplacements {
 		o, loadErr := a.loadObject(a.makeName(blocksKind, number))
@@ -125,7 +137,7 @@ func (a *Archive) checkBlocks(o *object, span heights.Range, check BlockCheck) e
 
 // ReadBlock passes the block at height to check.
 func (a *Archive) ReadBlock(height uint64, check BlockCheck) error {
-	return a.useObject(a.makeName(blocksKind, a.FindSegment(height)), func(o *object) error {
+	return a.useObject(a.GetSegmentName(height), func(o *object) error {
 		index := sort.Search(len(o.pages), func(index int) bool { return o.pages[index].firstKey > height }) - 1
 		if index < 0 {
 			return newAbsenceError(o.name, height)

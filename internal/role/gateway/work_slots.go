@@ -3,9 +3,15 @@ package gateway
 import (
 	"context"
 	"runtime"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
+
+// remoteSlotLease is the time after which remoteWork continues without its slot. It then waits for the external archive,
+// while most requests of its class, such as those for new receipts, need only the disk.
+const remoteSlotLease = time.Second
 
 // workClass selects a pool of slots for the CPU work of requests.
 type workClass int
@@ -39,11 +45,21 @@ func newWorkSlots() (slots workSlots) {
 // runWork runs work for client when a slot of class is free. One address can use every slot, but its
 // further requests wait in its own queue, so another address waits for at most one round.
 func (s *service) runWork(ctx context.Context, client string, class workClass, work func() error) error {
+	var held []*semaphore.Weighted
+	release := sync.OnceFunc(func() {
+		for _, slots := range held {
+			slots.Release(1)
+		}
+	})
+	defer release()
 	for _, slots := range [...]*semaphore.Weighted{s.gateway.getClientLimits(client).slots[class], s.slots[class]} {
 		if err := slots.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		defer slots.Release(1)
+		held = append(held, slots)
+	}
+	if class == remoteWork {
+		defer time.AfterFunc(remoteSlotLease, release).Stop()
 	}
 	return work()
 }

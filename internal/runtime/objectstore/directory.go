@@ -9,11 +9,15 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/google/renameio/v2"
 
 	"github.com/remint/remint/internal/fileio"
 )
+
+// abandonedFileAge is the time without a write after which no node is still writing a temporary file.
+const abandonedFileAge = 10 * progressTimeout
 
 // Directory is a Store in the directory of that path, which it never creates: an absent one may be an
 // unmounted volume, and counts as an outage.
@@ -48,12 +52,31 @@ func (d Directory) createDirectory(name string) error {
 	return fileio.SyncDirectory(d.getPath(path.Dir(name)))
 }
 
+// removeAbandonedFiles deletes the temporary files in directory that a crashed WriteObject has left. Errors are
+// ignored, because the files only take space and may belong to another user.
+func removeAbandonedFiles(directory string) {
+	entries, _ := os.ReadDir(directory)
+	for _, entry := range entries {
+		if !isTemporary(entry) {
+			continue
+		}
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > abandonedFileAge {
+			_ = os.Remove(filepath.Join(directory, entry.Name()))
+		}
+	}
+}
+
+func isTemporary(entry fs.DirEntry) bool {
+	return !entry.IsDir() && strings.HasPrefix(entry.Name(), ".")
+}
+
 // WriteObject implements Store.
 func (d Directory) WriteObject(name string, write func(io.Writer) error) (err error) {
 	if err := d.createDirectory(path.Dir(name)); err != nil {
 		return err
 	}
 	parent := d.getPath(path.Dir(name))
+	removeAbandonedFiles(parent)
 	file, err := renameio.NewPendingFile(d.getPath(name), renameio.WithTempDir(parent), renameio.WithPermissions(0o644))
 	if err != nil {
 		return err
@@ -95,7 +118,7 @@ func (d Directory) readFile(name string, byteCount int, getOffset func(size int6
 // ListObjects implements Store. It omits the temporary files of WriteObject, whose names start with a dot.
 func (d Directory) ListObjects(directory string, visit func(name string)) error {
 	err := d.convertError(fs.WalkDir(os.DirFS(string(d)), directory, func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() && !strings.HasPrefix(entry.Name(), ".") {
+		if err == nil && !entry.IsDir() && !isTemporary(entry) {
 			visit(name)
 		}
 		return err

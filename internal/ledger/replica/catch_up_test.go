@@ -1,0 +1,127 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/ledger/heights"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+// haltSealing leaves the running executors with unsealed writes, and no batch of a sealed height.
+func (n *network) haltSealing() {
+	n.expiredHeight = n.getSealedHeight()
+	for range 3 {
+		n.finalizeBlock(2)
+		n.world.RunFor(time.Second)
+	}
+}
+
+// waitForCatchUp waits, without any new seal, until e executes on top of the latest one.
+func (n *network) waitForCatchUp(e *testExecutor) {
+	n.Helper()
+	hasExecuted := func() bool { return e.primary.GetHead().Height == n.chain.GetTip().Header.Height }
+	require.True(n, n.world.RunUntil(hasExecuted, time.Minute), "%s is at height %d of %d; error: %v",
+		e.ID(), e.primary.GetSealedHeight(), n.getSealedHeight(), n.world.Err())
+	n.waitUntilCurrent(&e.primary.core)
+}
+
+func TestExecutorsReplayFromTheArchiveOfOneSurvivorDuringAHalt(t *testing.T) {
+	n, _ := newPrunedNetwork(t)
+	n.haltSealing()
+	n.executors[1].Crash()
+	for _, e := range n.executors[2:] {
+		e.history = &HistoryConfig{}
+		e.RestartWithEmptyDisk()
+	}
+	for _, e := range n.executors[2:] {
+		n.waitForCatchUp(e)
+		require.Zero(t, e.primary.ledger.checkpointer.getSnapshotHeight())
+	}
+}
+
+func TestExecutorsTakeTheStateOfOneSurvivorDuringAHalt(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, pagedWorkload, Config{State: snapshotConfig.State})
+	survivor, returning := n.executors[0], n.executors[2:]
+	n.runBlocks(5)
+	for _, e := range n.executors[1:] {
+		e.Crash()
+	}
+	n.runEmptyBlocks(fallbackHeights + 10)
+	n.waitUntilCurrent(&survivor.primary.core)
+	n.dropHistory(survivor, heights.Range{First: 1, Last: fallbackHeights})
+	n.haltSealing()
+	for _, e := range returning {
+		e.Restart()
+	}
+	for _, e := range returning {
+		n.waitForCatchUp(e)
+		require.Equal(t, survivor.primary.GetHead(), e.primary.GetHead())
+	}
+	// The survivor's unsealed writes are back in place.
+	for n.getSealedHeight() < n.chain.GetTip().Header.Height {
+		n.sealNext(nil)
+	}
+	n.runBlocks(5)
+	n.waitUntilCurrent(&survivor.primary.core)
+	require.Zero(t, survivor.conflictCount)
+}
+
+func TestSnapshotIsServedWhileSealsLag(t *testing.T) {
+	t.Parallel()
+	const sealLag = int(2 * pageSealTimeout / (4 * blockInterval))
+	n := newNetwork(t, pagedWorkload, snapshotConfig)
+	n.runEmptyBlocks(maxReadyLag + 10)
+	for range sealLag {
+		n.finalizeBlock(1)
+	}
+	n.world.RunFor(time.Second)
+	r := n.addGateway(0).replica
+	for blockCount := 0; r.ledger.checkpointer.getSnapshotHeight() == 0; blockCount++ {
+		require.Less(t, blockCount, 2*sealLag, "expected a snapshot")
+		n.finalizeBlock(1)
+		n.sealNext(nil)
+		n.world.RunFor(4 * blockInterval)
+	}
+	n.waitUntilCurrent(&r.core)
+	n.waitUntilCurrent(&n.executors[0].primary.core)
+}
+
+func TestSnapshotIsNotRepeatedIfItsNextHeightIsOnlyInArchives(t *testing.T) {
+	n, _ := newPrunedNetwork(t)
+	r := n.addGateway(0).replica
+	n.runUntil("a snapshot in progress", func() bool { return r.snapshots.current != nil })
+	baseHeight := r.snapshots.current.record.Seal.Header.Height
+	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
+		_, isPage := message.(*StatePage)
+		return !isPage
+	})
+	n.runUntilPruned(baseHeight + 1)
+	n.world.SetFilter(nil)
+	n.runUntil("readiness", func() bool {
+		if s := r.snapshots.current; s != nil {
+			require.Equal(t, baseHeight, s.record.Seal.Header.Height, "the base of another snapshot")
+		}
+		return r.IsReady()
+	})
+	require.NotZero(t, r.ledger.checkpointer.getSnapshotHeight())
+}
+
+func TestReplayNeedsNoRecordsFromConsensus(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, smallWorkload, Config{})
+	n.runBlocks(10)
+	n.runEmptyBlocks(3 * maxRequestHeights)
+	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
+		_, isRequest := message.(*protocol.SealRequest)
+		return !isRequest
+	})
+	r := n.addGateway(0).replica
+	n.waitUntilCurrent(&r.core)
+	n.checkArchive(&r.core)
+}
