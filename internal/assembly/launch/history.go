@@ -81,14 +81,15 @@ func openObjectStore(ctx context.Context, directory *nodedir.Directory) (objects
 		return nil, err
 	}
 	// A link inside data/ is lost with it, and so is a directory inside the target of a linked data/.
+	// The check is skipped while the archive hangs.
 	for _, resolve := range []func(string) (string, error){filepath.Abs, fileio.ResolveLinks} {
-		resolvedPath, pathErr := resolve(path)
+		resolvedPath, pathErr := objectstore.ReadWithTimeout(ctx, func() (string, error) { return resolve(path) })
 		dataPath, dataErr := resolve(directory.GetDataPath())
 		if relative, err := filepath.Rel(dataPath, resolvedPath); errors.Join(pathErr, dataErr, err) == nil && filepath.IsLocal(relative) {
 			return nil, fmt.Errorf("directory=%q is inside %s, which may be emptied", archive.Directory, dataPath)
 		}
 	}
-	return objectstore.Directory(path), nil
+	return objectstore.WithTimeouts(ctx, objectstore.Directory(path)), nil
 }
 
 func openBucket(ctx context.Context, archive *nodedir.Archive, credentialsPath string) (objectstore.Store, error) {

@@ -99,10 +99,10 @@ func (l *ledger) loadExtent() error {
 	}
 	span := e.selectCheckRange()
 	absent, err := l.archive.listAbsentHeights(span)
-	if err == nil {
-		l.finishCheck(span, absent, &batch)
+	if err != nil {
+		return err
 	}
-	return err
+	return l.finishCheck(span, absent, &batch)
 }
 
 // selectCheckRange returns the highest unchecked heights, which may be none.
@@ -115,34 +115,42 @@ func (e *extent) selectCheckRange() heights.Range {
 	return span
 }
 
-// finishCheck removes absent, a subset of span, from the extent, and starts the next step.
-func (l *ledger) finishCheck(span heights.Range, absent heights.Set, batch *storage.Batch) {
+// finishCheck removes absent, a subset of span, from the extent, and starts the next step. It needs no sync,
+// because a start repeats a step that was lost.
+func (l *ledger) finishCheck(span heights.Range, absent heights.Set, batch *storage.Batch) error {
 	e := &l.extent
 	if lost := e.stored.IntersectSet(absent); len(lost) > 0 {
 		l.env.Logger().Warn("the disk lacks blocks that the archive's extent names", "heights", lost.String())
 	}
 	e.unchecked = e.unchecked.RemoveRanges(span)
-	l.storeExtent(e.stored.RemoveRanges(absent...), batch, nil)
-	if span = e.selectCheckRange(); span.IsEmpty() {
-		return
+	l.publishExtent(e.stored.RemoveRanges(absent...), batch)
+	err := l.archive.store.Apply(batch)
+	if span = e.selectCheckRange(); err != nil || span.IsEmpty() {
+		return err
 	}
-	var err error
 	l.env.Go(func() { absent, err = l.archive.listAbsentHeights(span) }, func() {
-		if err != nil {
-			l.env.Fail(err)
-			return
+		if err == nil {
+			err = l.finishCheck(span, absent, &storage.Batch{})
 		}
-		l.finishCheck(span, absent, &storage.Batch{})
+		if err != nil {
+			l.env.Fail(fmt.Errorf("check the archive's extent: %w", err))
+		}
 	})
+	return nil
 }
 
-// storeExtent makes stored the heights of the extent, and persists that together with batch.
-func (l *ledger) storeExtent(stored heights.Set, batch *storage.Batch, durable func()) {
+// publishExtent makes stored the heights of the extent, and adds its record to batch.
+func (l *ledger) publishExtent(stored heights.Set, batch *storage.Batch) {
 	e := &l.extent
 	e.stored, e.held = stored, stored.AddRange(heights.Range{First: e.nextHeight, Last: unknownHeight})
 	l.archive.firstHeight.Store(e.getFirstHeight())
 	l.firstHeightGauge.Set(float64(e.getFirstHeight()))
 	batch.Set(storage.MakeKey(extentTable), wire.Encode(e))
+}
+
+// storeExtent is publishExtent, and then persists batch.
+func (l *ledger) storeExtent(stored heights.Set, batch *storage.Batch, durable func()) {
+	l.publishExtent(stored, batch)
 	l.env.Persist(l.archive.store, batch, durable)
 }
 

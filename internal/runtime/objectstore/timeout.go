@@ -53,26 +53,31 @@ func waitForCall(ctx context.Context) error {
 	return nil
 }
 
-func (s *timeoutStore) readObject(read func() ([]byte, error)) ([]byte, error) {
-	var data []byte
+// ReadWithTimeout returns the result of read, which accesses the file system of a Directory, with the timeout of WithTimeouts.
+func ReadWithTimeout[T any](ctx context.Context, read func() (T, error)) (T, error) {
+	return runRead(&timeoutStore{ctx: ctx, calls: semaphore.NewWeighted(1)}, read)
+}
+
+func runRead[T any](s *timeoutStore, read func() (T, error)) (T, error) {
+	var data, none T
 	ctx, _ := s.startCall(readTimeout, func(context.Context) (err error) {
 		data, err = read()
 		return err
 	})
 	if err := waitForCall(ctx); err != nil {
-		return nil, err
+		return none, err
 	}
 	return data, nil
 }
 
 // ReadRange implements Store.
 func (s *timeoutStore) ReadRange(name string, offset int64, byteCount int) ([]byte, error) {
-	return s.readObject(func() ([]byte, error) { return s.store.ReadRange(name, offset, byteCount) })
+	return runRead(s, func() ([]byte, error) { return s.store.ReadRange(name, offset, byteCount) })
 }
 
 // ReadSuffix implements Store.
 func (s *timeoutStore) ReadSuffix(name string, byteCount int) ([]byte, error) {
-	return s.readObject(func() ([]byte, error) { return s.store.ReadSuffix(name, byteCount) })
+	return runRead(s, func() ([]byte, error) { return s.store.ReadSuffix(name, byteCount) })
 }
 
 // ListObjects implements Store. visit never runs after it has returned.
