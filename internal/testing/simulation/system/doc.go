@@ -19,6 +19,7 @@
 //
 // After the faults end, every transaction must be answered and every honest node must catch up.
 // Meanwhile no gap between seals may exceed maxSealGap. The -times flag prints the recovery times.
+// Every node then loses power, and new transactions must be answered while f nodes of each role stay down.
 //
 // TestEpochSeeds adds changes of membership during the faults: nodes of every role join with an empty
 // disk, leave or replace convicted ones, and proposals compete. All nodes must enter the same epochs.

@@ -112,6 +112,9 @@ func (r *run) runEpochPhases() error {
 		return err
 	}
 	r.countByzantineFaults()
+	if err := r.checkRestart(); err != nil {
+		return err
+	}
 	r.checker.checkVoids()
 	return r.checker.err
 }

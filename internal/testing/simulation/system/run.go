@@ -160,6 +160,11 @@ func (r *run) runPhases() error {
 		}
 	}
 	r.countByzantineFaults()
+	if !r.isCollusion {
+		if err := r.checkRestart(); err != nil {
+			return err
+		}
+	}
 	r.checker.checkVoids()
 	return r.checker.err
 }
