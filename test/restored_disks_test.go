@@ -128,15 +128,8 @@ func (n *network) restoreAndRecover(r restoration) {
 	n.killAllNodes()
 	n.replaceBackups(restored...)
 	n.startNodes(excludeNodes(r.lagging)...)
-	n.requireSealing()
-	heightAfterBackup := float64(n.getStatus().OrderedHeight)
-	n.requireSealing()
-	n.requireSealing()
-	// The copy of an intact collector reveals the rollback only after some seconds.
-	for _, name := range n.listNodes("collector") {
-		if !slices.Contains(restored, name) {
-			n.waitForMetric("remint_chain_copy_sealed_height", heightAfterBackup, name)
-		}
+	for range 3 {
+		n.requireSealing()
 	}
 
 	n.killAllNodes()

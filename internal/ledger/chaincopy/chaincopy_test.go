@@ -10,6 +10,7 @@ import (
 	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/storage"
 	"github.com/remint/remint/internal/testing/simulation"
 	"github.com/remint/remint/internal/wire"
 )
@@ -28,7 +29,7 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	genesis, identities := devkeys.Deal(protocol.Hash{1},
-		devkeys.Size{Clusters: 1, ClusterSize: 1, Consensus: 1, Executors: 4, Verifiers: 1})
+		devkeys.Size{Clusters: 1, ClusterSize: 1, Consensus: 1, Executors: 4, Verifiers: 4})
 	committee, err := protocol.NewCommittee(genesis)
 	require.NoError(t, err)
 	f := &fixture{World: simulation.NewWorld(1, simulation.Options{}), committee: committee, identities: identities}
@@ -124,10 +125,50 @@ func TestPollCountsOnlyValidRepliesToItsOwnRequest(t *testing.T) {
 	require.Zero(t, poll.SealedHeight)
 }
 
+// addVerifier starts a verifier that syncs a draw for each of timesMs, signed over signedTimeOffsetMs more, and restarts.
+func (f *fixture) addVerifier(t *testing.T, index int, signedTimeOffsetMs uint64, timesMs ...uint64) {
+	var draws *DrawCopy
+	var store storage.Store
+	verifier := f.AddNode(peer.ID{Role: peer.Verifier, Index: index}, func(env node.Env) (err error) {
+		if store, err = env.OpenStore("answers", storage.Small); err == nil {
+			draws, err = OpenDrawCopy(env, store)
+		}
+		return err
+	})
+	for _, timeMs := range timesMs {
+		signed := protocol.ResultHeader{TimeMs: timeMs + signedTimeOffsetMs}
+		draw := f.identities[f.consensus.Self()].ShareKey.Sign(f.committee.MakeDrawStatement(signed.ComputeID()))
+		var batch storage.Batch
+		draws.AddTicket(&protocol.ChunkTicket{Header: protocol.ResultHeader{TimeMs: timeMs}, Draw: draw}, &batch)
+		verifier.Env().Persist(store, &batch, nil)
+	}
+	f.RunFor(time.Second)
+	verifier.Restart()
+	require.NoError(t, f.Err())
+}
+
+func TestPollFindsTheLatestDrawOfAllButFVerifiers(t *testing.T) {
+	f := newFixture(t)
+	f.addVerifier(t, 0, 0, 5, 7, 6)
+	f.addVerifier(t, 1, 0)
+	f.addVerifier(t, 2, 1, 9)
+	poll := NewPoll(f.consensus, f.committee)
+	poll.Start(func() {})
+	f.RunFor(time.Second)
+	require.ErrorContains(t, poll.CheckVerifiers(), "0 verifiers")
+	poll.IncludeVerifiers()
+	f.RunFor(time.Second)
+	require.ErrorContains(t, poll.CheckVerifiers(), "2 verifiers have reported their latest draw, expected 3")
+	f.addVerifier(t, 3, 0, 4)
+	f.RunFor(time.Second)
+	require.NoError(t, poll.CheckVerifiers())
+	require.EqualValues(t, 7, poll.Drawn.GetTimeMs())
+}
+
 func FuzzDecoders(f *testing.F) {
-	f.Add(wire.Encode(&TipReply{Nonce: 1, Tip: &Tip{}, Seal: &protocol.Seal{}}))
+	f.Add(wire.Encode(&TipReply{Nonce: 1, Tip: &Tip{}, Seal: &protocol.Seal{}, Drawn: &DrawnResult{}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, value := range []wire.Coder{&TipRequest{}, &TipReply{}, &SyncNotice{}, addTipVersion(&Tip{})} {
+		for _, value := range []wire.Coder{&TipRequest{}, &TipReply{}, &SyncNotice{}, addTipVersion(&Tip{}), addDrawVersion(&DrawnResult{})} {
 			if wire.Decode(data, value) == nil {
 				require.Equal(t, data, wire.Encode(value))
 			}

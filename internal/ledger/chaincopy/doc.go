@@ -2,14 +2,17 @@
 // emptied consensus disks can revert a seal (I18).
 //
 // A consensus node cannot see that its whole disk was restored from a backup, and neither can peers that were
-// restored with it. Two other roles therefore store finalizations, which nobody can forge:
+// restored with it. Three other roles therefore store proofs, which nobody can forge:
 //
 //   - Each executor syncs the finalized blocks (BlockCopy), and reports their height in a SyncNotice. A consensus
 //     node combines a seal only for a height that f+1 executors have reported (SyncTracker). Any n-f executors
 //     thus include one that has synced every sealed block.
 //   - Each collector syncs the latest finalized header that it has verified (TipCopy), about once a second. That
 //     header can be 2 s old.
+//   - Each verifier syncs the draw of a result with its answer (DrawCopy), and so before that result can be sealed.
+//     A block without transactions has no draw.
 //
 // A consensus node that starts without a running quorum collects those proofs before it signs (Poll). After a loss
-// of consensus disks it also fetches the blocks from the executors. journal/restored-disks.md has the argument.
+// of consensus disks it also fetches the blocks from the executors. journal/restored-disks.md and
+// journal/bugs/restored-disks-revert-a-receipt.md have the argument.
 package chaincopy

@@ -1,6 +1,7 @@
 package chaincopy
 
 import (
+	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
 )
@@ -25,7 +26,28 @@ func (t *Tip) GetHeight() uint64 {
 	return t.Header.Height
 }
 
-// TipRequest asks an executor or a collector for a TipReply.
+// DrawnResult is a result header with its draw, which proves that the result's block cannot be abandoned (I9).
+type DrawnResult struct {
+	Header protocol.ResultHeader
+	Draw   bls.Signature
+}
+
+// Code implements wire.Coder.
+func (r *DrawnResult) Code(c *wire.Codec) {
+	r.Header.Code(c)
+	r.Draw.Code(c)
+}
+
+// GetTimeMs returns the time of the block, or 0 if r is nil. Unlike the height, it also rises when a recovery
+// replaces unsealed blocks.
+func (r *DrawnResult) GetTimeMs() uint64 {
+	if r == nil {
+		return 0
+	}
+	return r.Header.TimeMs
+}
+
+// TipRequest asks an executor, a collector or a verifier for a TipReply.
 type TipRequest struct{ Nonce uint64 }
 
 // Spec implements node.Message.
@@ -40,8 +62,10 @@ type TipReply struct {
 	Nonce uint64
 	// Tip is nil if the sender has stored no finalization of the epoch.
 	Tip *Tip
-	// Seal is that of an executor's state. It is nil in the reply of a collector.
+	// Seal is that of an executor's state, and nil in the replies of other roles.
 	Seal *protocol.Seal
+	// Drawn is the latest result of the epoch that a verifier has answered, or nil.
+	Drawn *DrawnResult
 }
 
 // Spec implements node.Message.
@@ -52,6 +76,7 @@ func (m *TipReply) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Nonce)
 	wire.Optional(c, &m.Tip)
 	wire.Optional(c, &m.Seal)
+	wire.Optional(c, &m.Drawn)
 }
 
 // SyncNotice is an executor's claim that it has synced a finalization at Height, and every unsealed block up to it.

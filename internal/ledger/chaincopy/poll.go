@@ -24,9 +24,12 @@ type Evidence struct {
 	ExecutorTip, CollectorTip *Tip
 	// SealedHeight is the highest height that a seal or a tip proves to be sealed, or 0.
 	SealedHeight uint64
+	// Drawn is the latest result with a draw, or nil.
+	Drawn *DrawnResult
 }
 
-// Poll asks the executors and some collectors what they hold of the chain. Its methods run on the loop.
+// Poll asks the executors, some collectors and, on demand, the verifiers what they hold of the chain. Its methods run on
+// the loop.
 type Poll struct {
 	Evidence
 	env       node.Env
@@ -34,6 +37,8 @@ type Poll struct {
 	nonce     uint64
 	// onChange is nil before Start and after Stop.
 	onChange func()
+	// includesVerifiers is false until a node needs their replies, each of which costs a connection.
+	includesVerifiers bool
 	// received holds, by role, the nodes whose one reply was taken, and answered those whose reply was valid.
 	received, answered [peer.Gateway]bitmap.Bitmap
 }
@@ -41,7 +46,7 @@ type Poll struct {
 // NewPoll registers the handler of the replies.
 func NewPoll(env node.Env, committee *protocol.Committee) *Poll {
 	p := &Poll{env: env, committee: committee, nonce: env.Random().Uint64()}
-	node.Handle(env, p.handleReply, peer.Executor, peer.Collector)
+	node.Handle(env, p.handleReply, peer.Executor, peer.Collector, peer.Verifier)
 	return p
 }
 
@@ -69,6 +74,24 @@ func (p *Poll) CheckComplete(executorCount int) error {
 	return nil
 }
 
+// IncludeVerifiers extends the poll to the verifiers.
+func (p *Poll) IncludeVerifiers() {
+	if !p.includesVerifiers {
+		p.includesVerifiers = true
+		p.env.Send(&TipRequest{Nonce: p.nonce}, p.listUnanswered(peer.Verifier)...)
+	}
+}
+
+// CheckVerifiers returns nil once all but f verifiers have answered. The approvals of a sealed chunk come from the
+// other f with probability at most 2^-30 (I9).
+func (p *Poll) CheckVerifiers() error {
+	count, expectedCount := p.answered[peer.Verifier].Count(), len(p.committee.Verifiers)-p.committee.GetFaultBound(peer.Verifier)
+	if count < expectedCount {
+		return fmt.Errorf("%d verifiers have reported their latest draw, expected %d", count, expectedCount)
+	}
+	return nil
+}
+
 func (p *Poll) getCollectorCount() int {
 	return min(p.committee.GetFaultBound(peer.Collector)+1, maxPolledCollectors)
 }
@@ -88,6 +111,9 @@ func (p *Poll) sendRequests() {
 			recipients = append(recipients, collectors[offset])
 		}
 	}
+	if p.includesVerifiers && p.CheckVerifiers() != nil {
+		recipients = append(recipients, p.listUnanswered(peer.Verifier)...)
+	}
 	p.env.Send(&TipRequest{Nonce: p.nonce}, recipients...)
 	p.env.After(pollInterval, p.sendRequests)
 }
@@ -98,19 +124,22 @@ func (p *Poll) handleReply(sender peer.ID, reply *TipReply) {
 	}
 	p.received[sender.Role].Set(sender.Index)
 	// Only what raises the evidence costs a pairing.
-	tip, seal := reply.Tip, reply.Seal
-	if tip.GetHeight() <= (*p.selectTip(sender.Role)).GetHeight() {
-		tip = nil
+	proofs := *reply
+	if proofs.Tip.GetHeight() <= (*p.selectTip(sender.Role)).GetHeight() {
+		proofs.Tip = nil
 	}
-	if seal != nil && seal.Header.Height <= p.SealedHeight {
-		seal = nil
+	if proofs.Seal != nil && proofs.Seal.Header.Height <= p.SealedHeight {
+		proofs.Seal = nil
+	}
+	if proofs.Drawn.GetTimeMs() <= p.Drawn.GetTimeMs() {
+		proofs.Drawn = nil
 	}
 	var err error
-	p.env.Go(func() { err = p.verifyProofs(tip, seal) }, func() {
+	p.env.Go(func() { err = p.verifyProofs(&proofs) }, func() {
 		if err != nil {
 			node.BlamePeer(p.env, sender, err)
 		} else if p.onChange != nil {
-			p.addProofs(sender, tip, seal)
+			p.addProofs(sender, &proofs)
 			p.onChange()
 		}
 	})
@@ -123,28 +152,35 @@ func (p *Poll) selectTip(role peer.Role) **Tip {
 	return &p.CollectorTip
 }
 
-// verifyProofs runs off the loop. tip and seal may be nil.
-func (p *Poll) verifyProofs(tip *Tip, seal *protocol.Seal) error {
-	if tip != nil {
-		err := p.committee.VerifyFinalization(&tip.Header, tip.Finalization)
-		if err != nil {
+// verifyProofs runs off the loop.
+func (p *Poll) verifyProofs(proofs *TipReply) error {
+	if tip := proofs.Tip; tip != nil {
+		if err := p.committee.VerifyFinalization(&tip.Header, tip.Finalization); err != nil {
 			return err
 		}
 	}
-	if seal != nil {
-		return p.committee.VerifySeal(seal)
+	if drawn := proofs.Drawn; drawn != nil {
+		if err := p.committee.VerifyDraw(drawn.Header.ComputeID(), drawn.Draw); err != nil {
+			return err
+		}
+	}
+	if proofs.Seal != nil {
+		return p.committee.VerifySeal(proofs.Seal)
 	}
 	return nil
 }
 
-func (p *Poll) addProofs(sender peer.ID, tip *Tip, seal *protocol.Seal) {
+func (p *Poll) addProofs(sender peer.ID, proofs *TipReply) {
 	p.answered[sender.Role].Set(sender.Index)
 	highest := p.selectTip(sender.Role)
-	if tip.GetHeight() > (*highest).GetHeight() {
-		*highest = tip
-		p.SealedHeight = max(p.SealedHeight, tip.Header.ChainState.SealedHeight)
+	if proofs.Tip.GetHeight() > (*highest).GetHeight() {
+		*highest = proofs.Tip
+		p.SealedHeight = max(p.SealedHeight, proofs.Tip.Header.ChainState.SealedHeight)
 	}
-	if seal != nil {
-		p.SealedHeight = max(p.SealedHeight, seal.Header.Height)
+	if proofs.Seal != nil {
+		p.SealedHeight = max(p.SealedHeight, proofs.Seal.Header.Height)
+	}
+	if proofs.Drawn.GetTimeMs() > p.Drawn.GetTimeMs() {
+		p.Drawn = proofs.Drawn
 	}
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
@@ -99,14 +100,14 @@ func newNetwork(t testing.TB, seed uint64, options networkOptions) *network {
 		node.Repeat(env, time.Second, subscribe)
 		return reportNoCopy(env)
 	})
-	for _, id := range committee.ListIDs(peer.Executor)[1:] {
+	for _, id := range slices.Concat(committee.ListIDs(peer.Executor)[1:], committee.ListIDs(peer.Verifier)) {
 		n.AddNode(id, reportNoCopy)
 	}
 	t.Cleanup(n.auditChains)
 	return n
 }
 
-// reportNoCopy starts an executor or a collector that only lets the consensus nodes rejoin.
+// reportNoCopy starts a node of another role that only lets the consensus nodes rejoin.
 func reportNoCopy(env node.Env) error {
 	node.Handle(env, func(sender peer.ID, request *chaincopy.TipRequest) {
 		env.Send(&chaincopy.TipReply{Nonce: request.Nonce}, sender)

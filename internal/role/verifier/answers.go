@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/remint/remint/internal/ledger/chaincopy"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/cache"
 	"github.com/remint/remint/internal/runtime/node"
@@ -45,6 +46,7 @@ type answerLog struct {
 	store        storage.Store
 	nextSequence uint64
 	cache        *cache.FIFO[chunkKey, *answer]
+	draws        *chaincopy.DrawCopy
 }
 
 // answer is the outcome of a check. approval is nil if the chunk was challenged.
@@ -56,6 +58,9 @@ func openAnswerLog(env node.Env, epoch uint64) (*answerLog, error) {
 		return nil, err
 	}
 	l := &answerLog{env: env, store: store, cache: cache.NewFIFO[chunkKey, *answer](retainedAnswers)}
+	if l.draws, err = chaincopy.OpenDrawCopy(env, store); err != nil {
+		return nil, err
+	}
 	var recordErr error
 	err = store.Scan(storage.MakeKey(answerTable, 0), storage.MakeKey(answerTable+1), func(key, value []byte) bool {
 		var record answerRecord
@@ -77,10 +82,12 @@ func openAnswerLog(env node.Env, epoch uint64) (*answerLog, error) {
 // get returns the synced answer for key, or nil.
 func (l *answerLog) get(key chunkKey) *answer { return l.cache.Get(key) }
 
-// add stores approval, which is nil for a challenge, and calls durable after it is synced.
-func (l *answerLog) add(key chunkKey, approval *protocol.Approval, durable func()) {
+// add stores approval, which is nil for a challenge, with the draw of ticket (I18). It calls durable after they are synced.
+func (l *answerLog) add(ticket *protocol.ChunkTicket, approval *protocol.Approval, durable func()) {
+	key := makeChunkKey(ticket)
 	record := answerRecord{key: key, approval: (*storedApproval)(approval)}
 	var changes storage.Batch
+	l.draws.AddTicket(ticket, &changes)
 	changes.Set(storage.MakeKey(answerTable, l.nextSequence), wire.Encode(&record))
 	if l.nextSequence++; l.nextSequence%retainedAnswers == 0 {
 		changes.DeleteRange(storage.MakeKey(answerTable), storage.MakeKey(answerTable, l.nextSequence-retainedAnswers))

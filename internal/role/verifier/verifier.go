@@ -216,7 +216,7 @@ func (v *Verifier) runTask(t *task) {
 			v.scheduleTasks()
 		})
 		cancelTimer := v.env.After(maxSyncWait, releaseSlot)
-		v.answers.add(t.key, approval, func() {
+		v.answers.add(&t.ticket, approval, func() {
 			v.syncTimer.Observe(v.env.Now().Sub(finishedAt))
 			trace.Record(v.env, trace.ChunkAnswered, t.getHeight(), "chunk", t.key.ChunkIndex, "is_pushed", t.isPushed,
 				"queue", startedAt.Sub(t.readyAt), "verify", finishedAt.Sub(startedAt))

@@ -272,8 +272,10 @@ func TestFullQueueShedsHeaviestSender(t *testing.T) {
 func TestAnswerLogIsBounded(t *testing.T) {
 	f := newFixture(t, 4, simulation.Options{})
 	const answerCount = 3*retainedAnswers + 1
+	var ticket protocol.ChunkTicket
 	for index := range answerCount {
-		f.verifier.answers.add(chunkKey{ChunkIndex: index}, &protocol.Approval{ChunkIndex: index}, func() {})
+		ticket.Proof.Path.Index = index
+		f.verifier.answers.add(&ticket, &protocol.Approval{ChunkIndex: index}, func() {})
 	}
 	f.runFor(time.Second)
 	f.verifierNode.Restart()
@@ -281,7 +283,7 @@ func TestAnswerLogIsBounded(t *testing.T) {
 	if err := log.store.Scan([]byte{answerTable}, []byte{answerTable + 1}, func(_, _ []byte) bool { recordCount++; return true }); err != nil {
 		t.Fatal(err)
 	}
-	if recordCount > 2*retainedAnswers || log.cache.Len() != retainedAnswers || log.get(chunkKey{ChunkIndex: answerCount - 1}) == nil {
+	if recordCount > 2*retainedAnswers || log.cache.Len() != retainedAnswers || log.get(makeChunkKey(&ticket)) == nil {
 		t.Fatalf("%d records and %d cached answers, expected the latest %d", recordCount, log.cache.Len(), retainedAnswers)
 	}
 }

@@ -2,8 +2,10 @@ package simplex
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/remint/remint/internal/ledger/chaincopy"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 )
 
@@ -26,7 +28,7 @@ func (j *rejoiner) handleEvidence() {
 // hasCopiedHistory reports whether a copy shows that the epoch has begun.
 func (j *rejoiner) hasCopiedHistory() bool {
 	c := j.Copies
-	return c != nil && (c.ExecutorTip != nil || c.CollectorTip != nil || c.SealedHeight > j.Committee.GetBaseHeight())
+	return c != nil && (c.ExecutorTip != nil || c.CollectorTip != nil || c.Drawn != nil || c.SealedHeight > j.Committee.GetBaseHeight())
 }
 
 // countRequiredExecutors returns all but f. With at most f intact nodes it returns all, because the executors are
@@ -38,10 +40,22 @@ func (j *rejoiner) countRequiredExecutors() int {
 	return len(j.Committee.Executors) - j.Committee.GetFaultBound(peer.Executor)
 }
 
+// needsCopies reports whether the responders may all have been restored together with this node.
+func (j *rejoiner) needsCopies() bool {
+	return j.Copies != nil && j.current.Count() < max(j.Committee.GetQuorum()-1, 1)
+}
+
+// needsDraws reports whether the rejoin also waits for the verifiers. The launch of a network does not, and neither does
+// a recovery with IntactNodeCount, which may replace a drawn block that is not sealed.
+func (j *rejoiner) needsDraws() bool {
+	isLaunch := j.Committee.Epoch == 0 && j.highest.View == 0 && !j.hasCopiedHistory()
+	return j.needsCopies() && !isLaunch && j.IntactNodeCount == nil
+}
+
 // checkCopies returns nil once the node has established that it will sign against no seal (I18), or else what it lacks.
 // Within the fault bound, it fails only until the replies have arrived.
 func (j *rejoiner) checkCopies() error {
-	if j.Copies == nil || j.current.Count() >= max(j.Committee.GetQuorum()-1, 1) {
+	if !j.needsCopies() {
 		return nil
 	}
 	err := j.Copies.CheckComplete(j.countRequiredExecutors())
@@ -61,13 +75,47 @@ func (j *rejoiner) checkCopies() error {
 	case executorTip != nil && executorTip.Header.View > j.highest.View:
 		return fmt.Errorf("an executor has the finalized height %d, which no consensus node that answered has",
 			executorTip.Header.Height)
-	case collectorTip != nil && collectorTip.Header.View > j.highest.View &&
+	case collectorTip != nil && collectorTip.Header.View > j.notarized.View &&
 		collectorTip.Header.ChainState.SealedHeight > copiedHeight:
 		return fmt.Errorf("a collector has proof of the sealed height %d, which no executor or consensus "+
 			"node that answered has",
 			collectorTip.Header.ChainState.SealedHeight)
+	case j.needsDraws():
+		return j.checkDraws()
 	}
 	return nil
+}
+
+// checkDraws returns nil once the node holds a notarization in the view of the latest drawn block, or in a later one.
+// It then signs no Nullify vote in that view, so the block stays in the chain. Block times rise along the chain, so a
+// finalized block that is not older stands for the drawn one.
+func (j *rejoiner) checkDraws() error {
+	drawn := j.Copies.Drawn
+	isCovering := func(block blockPosition) bool {
+		return block.TimeMs >= drawn.GetTimeMs() && block.View <= j.notarized.View
+	}
+	if drawn != nil && !isCovering(j.locateBlock(drawn.Header.BlockID)) && !slices.ContainsFunc(j.peerBlocks, isCovering) {
+		return fmt.Errorf("a verifier has a draw for height %d, whose notarized block no consensus node that answered has",
+			drawn.Header.Height)
+	}
+	return j.Copies.CheckVerifiers()
+}
+
+// getDrawnBlockID returns zero if no draw is known.
+func (j *rejoiner) getDrawnBlockID() protocol.Hash {
+	if j.Copies == nil || j.Copies.Drawn == nil {
+		return protocol.Hash{}
+	}
+	return j.Copies.Drawn.Header.BlockID
+}
+
+// locateBlock returns the position of the pending block with id, or else of the tip.
+func (j *rejoiner) locateBlock(id protocol.Hash) blockPosition {
+	header := j.Chain.GetTip()
+	if pending := j.blocks.pending[id]; pending != nil {
+		header = &pending.Header
+	}
+	return blockPosition{View: header.View, TimeMs: header.TimeMs}
 }
 
 // adoptCopiedTip closes the views up to the executors' highest finalization, and so those of every sealed block.

@@ -71,8 +71,8 @@
 // # Rejoin (I4)
 //
 // On every start a node sends a fresh nonce to all others, and signs nothing until the rule below
-// lets it. Each reply holds the responder's highest certificate and finalization, the requester's
-// highest vote of each kind, and whether the responder is informed, that is, has a rejoin record. A
+// lets it. Each reply holds the responder's highest certificate, notarization and finalization, the
+// requester's highest vote of each kind, and whether the responder is informed, that is, has a rejoin record. A
 // valid vote or certificate that has the node's signature in an open view, but is not on its disk,
 // shows that the disk is old. The node then deletes its record, which makes the disk count as empty.
 // MarkDiskLost does the same for a node that finds by itself that a store has lost writes.
@@ -111,7 +111,9 @@
 //   - All but f executors and some collectors have reported their highest finalization (package chaincopy),
 //     and a responder has a certificate of that view or a later one. A finalization with a signature that the
 //     disk lacks shows that the disk is old. The node then adopts the executors' finalization, which closes
-//     the view of every sealed block. It does not reply as informed before it has those reports.
+//     the view of every sealed block. It does not reply as informed before it has those reports. The executors
+//     may have been restored too, so all but f verifiers must also have reported their latest draw. The node adopts
+//     a responder's notarization in that block's view or a later one, and waits if there is none.
 //
 // # More than f lost disks
 //

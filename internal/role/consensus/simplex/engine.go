@@ -155,7 +155,9 @@ func Start(env node.Env, config Config) (*Engine, error) {
 			timeouts:       node.NewCounter(env, "remint_consensus_view_timeouts_total", "Views whose timeout expired."),
 		},
 	}
-	e.rejoin = &rejoiner{localNode: local, views: views, peers: peers, onFinished: e.startVoting, isVerifying: make([]bool, nodeCount)}
+	e.rejoin = &rejoiner{
+		localNode: local, views: views, blocks: blocks, peers: peers, onFinished: e.startVoting, isVerifying: make([]bool, nodeCount),
+	}
 	e.delegator = &delegator{
 		localNode: local, views: views, peers: peers, reputation: e.reputation, pacemaker: pacemaker,
 	}
@@ -187,11 +189,12 @@ func Start(env node.Env, config Config) (*Engine, error) {
 	return e, nil
 }
 
-// startVoting ends phaseRejoining with the highest finalization and certificate that the rejoin found.
-func (e *Engine) startVoting(finalized, highest *Certificate) {
+// startVoting ends phaseRejoining with the highest certificates that the rejoin found.
+func (e *Engine) startVoting(certificates ...*Certificate) {
 	e.phase = phaseCatchingUp
-	e.addCertificate(finalized)
-	e.addCertificate(highest)
+	for _, certificate := range certificates {
+		e.addCertificate(certificate)
+	}
 	if e.readyView = e.views.finalized.View; e.rejoin.record.floor != nil {
 		e.readyView = max(e.readyView, e.rejoin.record.floor.View+forgottenViews[Finalize])
 	}

@@ -183,13 +183,22 @@ type rejoinRequest struct {
 	Nonce uint64
 	// LaunchSignature signs launchBallot. It is nil while the requester has no rejoin record.
 	LaunchSignature *bls.Signature
+	// DrawnBlockID is zero, or the ID of the latest block for which the requester has seen a verifier's draw.
+	DrawnBlockID protocol.Hash
 }
 
-func (*rejoinRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 70, MaxBytes: 128} }
+func (*rejoinRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 70, MaxBytes: 160} }
 
 func (m *rejoinRequest) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Nonce)
 	wire.Optional(c, &m.LaunchSignature)
+	m.DrawnBlockID.Code(c)
+}
+
+// blockPosition holds the fields of a block's header that order it against certificates and results.
+type blockPosition struct {
+	View   protocol.View
+	TimeMs uint64
 }
 
 type rejoinReply struct {
@@ -202,13 +211,15 @@ type rejoinReply struct {
 	HasFullHistory bool
 	// TipHeight is the unproven height of the responder's chain.
 	TipHeight uint64
-	// Certificates holds the responder's latest finalization and its highest certificate.
+	// Block is the unproven position of the request's drawn block if that is pending, and otherwise of the responder's tip.
+	Block blockPosition
+	// Certificates holds the responder's latest finalization, its highest notarization and its highest certificate.
 	Certificates []Certificate
 	// Votes holds the requester's highest vote of each kind and its launch vote.
 	Votes []Vote
 }
 
-func (*rejoinReply) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 71, MaxBytes: 2 << 10} }
+func (*rejoinReply) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 71, MaxBytes: 3 << 10} }
 
 func (m *rejoinReply) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Nonce)
@@ -216,6 +227,8 @@ func (m *rejoinReply) Code(c *wire.Codec) {
 	c.Bool(&m.IsCurrent)
 	c.Bool(&m.HasFullHistory)
 	wire.Uint(c, &m.TipHeight)
-	wire.List(c, &m.Certificates, 2)
+	wire.Uint(c, &m.Block.View)
+	wire.Uint(c, &m.Block.TimeMs)
+	wire.List(c, &m.Certificates, 3)
 	wire.List(c, &m.Votes, int(kindCount)+1)
 }

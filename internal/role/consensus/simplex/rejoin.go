@@ -34,10 +34,11 @@ const (
 // rejoiner finds out which votes the node may have forgotten, and answers the rejoins of others.
 type rejoiner struct {
 	*localNode
-	views *viewTable
-	peers *peerTable
+	views  *viewTable
+	blocks *blockStore
+	peers  *peerTable
 	// onFinished is called once, when the node may vote.
-	onFinished func(finalized, highest *Certificate)
+	onFinished func(certificates ...*Certificate)
 
 	step rejoinStep
 	// record is nil while the disk is empty or old.
@@ -50,13 +51,16 @@ type rejoiner struct {
 	responders, informed, current, complete bitmap.Bitmap
 	// peerHeight is the highest TipHeight of an informed reply.
 	peerHeight uint64
-	// highest and finalized are the highest verified certificate and finalization.
-	highest, finalized *Certificate
-	revealedVote       bool
+	// peerBlocks is indexed by node, and holds the Block of its latest reply.
+	peerBlocks []blockPosition
+	// highest, notarized and finalized are the highest verified certificate, notarization or finalization, and finalization.
+	highest, notarized, finalized *Certificate
+	revealedVote                  bool
 }
 
 func (j *rejoiner) startRejoin() {
-	j.nonce, j.highest, j.finalized = j.env.Random().Uint64(), j.getHighestCertificate(), j.views.finalized
+	j.nonce, j.peerBlocks = j.env.Random().Uint64(), make([]blockPosition, len(j.Committee.Consensus))
+	j.highest, j.notarized, j.finalized = j.getHighestCertificate(), j.views.notarized, j.views.finalized
 	j.sendRequests()
 	if j.Copies != nil {
 		j.Copies.Start(j.handleEvidence)
@@ -76,7 +80,7 @@ func (j *rejoiner) logWait() {
 // sendRequests asks the other nodes repeatedly, because their replies change with their own rejoins.
 func (j *rejoiner) sendRequests() {
 	j.retry.update(j.env, j.nonce, 0, rejoinRetryDelay, func() {
-		j.env.Send(&rejoinRequest{Nonce: j.nonce, LaunchSignature: j.signLaunchBallot()}, j.others...)
+		j.env.Send(&rejoinRequest{Nonce: j.nonce, LaunchSignature: j.signLaunchBallot(), DrawnBlockID: j.getDrawnBlockID()}, j.others...)
 	})
 }
 
@@ -96,18 +100,18 @@ func (j *rejoiner) getHighestCertificate() *Certificate {
 // handleRequest answers also during this node's own rejoin, so that all can restart at once.
 func (j *rejoiner) handleRequest(sender peer.ID, request *rejoinRequest) {
 	if j.peers.allowRequest(sender) {
-		j.peers.persistLaunchVote(sender.Index, request.LaunchSignature, func() { j.sendReply(sender, request.Nonce) })
+		j.peers.persistLaunchVote(sender.Index, request.LaunchSignature, func() { j.sendReply(sender, request) })
 	}
 }
 
-func (j *rejoiner) sendReply(requester peer.ID, nonce uint64) {
-	reply := &rejoinReply{Nonce: nonce, TipHeight: j.Chain.GetTip().Height}
+func (j *rejoiner) sendReply(requester peer.ID, request *rejoinRequest) {
+	reply := &rejoinReply{Nonce: request.Nonce, TipHeight: j.Chain.GetTip().Height, Block: j.locateBlock(request.DrawnBlockID)}
 	if j.record != nil {
 		reply.IsCurrent = j.Copies == nil || j.step == rejoinFinished
 		reply.Informed = reply.IsCurrent || j.Copies.CheckComplete(j.countRequiredExecutors()) == nil
 		reply.HasFullHistory = reply.Informed && j.record.floor == nil
 	}
-	for _, certificate := range slices.Compact([]*Certificate{j.views.finalized, j.getHighestCertificate()}) {
+	for _, certificate := range slices.Compact([]*Certificate{j.views.finalized, j.views.notarized, j.getHighestCertificate()}) {
 		if certificate.View > 0 {
 			reply.Certificates = append(reply.Certificates, *certificate)
 		}
@@ -130,7 +134,8 @@ func (j *rejoiner) handleReply(sender peer.ID, reply *rejoinReply) {
 	// Only what could change the outcome costs a pairing.
 	votes := slices.DeleteFunc(reply.Votes, func(vote Vote) bool { return j.revealedVote || !j.isMissingVote(vote.Ballot) })
 	certificates := slices.DeleteFunc(reply.Certificates, func(c Certificate) bool {
-		isHigher := c.View > j.highest.View || c.Kind == Finalize && c.View > j.finalized.View
+		isHigher := c.View > j.highest.View || c.Kind != Nullify && c.View > j.notarized.View ||
+			c.Kind == Finalize && c.View > j.finalized.View
 		return !isHigher && (j.revealedVote || !j.revealsMissingVote(&c))
 	})
 	j.isVerifying[sender.Index] = true
@@ -154,6 +159,7 @@ func (j *rejoiner) recordResponder(index int, reply *rejoinReply) {
 		}
 	}
 	j.responders.Set(index)
+	j.peerBlocks[index] = reply.Block
 	setMembership(&j.informed, reply.Informed)
 	setMembership(&j.current, reply.IsCurrent)
 	setMembership(&j.complete, reply.HasFullHistory)
@@ -205,6 +211,9 @@ func (j *rejoiner) addCertificate(certificate Certificate) {
 	if certificate.View > j.highest.View {
 		j.highest = &certificate
 	}
+	if certificate.Kind != Nullify && certificate.View > j.notarized.View {
+		j.notarized = &certificate
+	}
 	if certificate.Kind == Finalize && certificate.View > j.finalized.View {
 		j.finalized = &certificate
 	}
@@ -225,7 +234,13 @@ func (j *rejoiner) markDiskOld() {
 }
 
 func (j *rejoiner) finishIfDecided() {
-	if j.step == rejoinFinished || j.checkCopies() != nil || j.responders.Count()+1 < j.Committee.GetQuorum() {
+	if j.step == rejoinFinished || j.responders.Count()+1 < j.Committee.GetQuorum() {
+		return
+	}
+	if j.needsDraws() {
+		j.Copies.IncludeVerifiers()
+	}
+	if j.checkCopies() != nil {
 		return
 	}
 	switch {
@@ -292,5 +307,5 @@ func (j *rejoiner) finishRejoin(record *rejoinRecord) {
 		j.Copies.Stop()
 	}
 	j.persistRecord(record, nil)
-	j.onFinished(j.finalized, j.highest)
+	j.onFinished(j.finalized, j.notarized, j.highest)
 }

@@ -4,6 +4,7 @@ package system
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/remint/remint/internal/role/consensus"
 	"github.com/remint/remint/internal/role/consensus/simplex"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/simulation"
 )
 
@@ -90,6 +92,136 @@ func TestRestoredDisksSignNothingUntilTheProcedure(t *testing.T) {
 		}
 		s.resumeOrderingAfterFullStop(lost)
 		s.waitUntilReady(voters...)
+	})
+}
+
+// restoreQuorumAfter copies the disks of all but f consensus nodes and executors, calls advance, and stops every node.
+// It then starts those copies with the other roles, and returns the restored consensus nodes.
+func (s diskScenario) restoreQuorumAfter(advance func()) (lost []*member) {
+	voters, executors := s.shuffleMembers(peer.Consensus), s.shuffleMembers(peer.Executor)
+	lost = voters[:s.committee.GetQuorum()]
+	offline := slices.Concat(voters[len(lost):], executors[:1], s.listMembers(peer.Verifier)[:1], s.listMembers(peer.Gateway))
+	backups := map[*member]simulation.Disk{}
+	for _, m := range slices.Concat(lost, executors[1:]) {
+		backups[m] = m.SaveDisk()
+	}
+	advance()
+	crashMembers(s.members)
+	s.runFor(time.Second)
+	for _, m := range s.members {
+		if backup, isRestored := backups[m]; isRestored {
+			m.RestoreDisk(backup)
+		}
+		if !slices.Contains(offline, m) {
+			m.Restart()
+		}
+	}
+	return lost
+}
+
+// The copies are just older than the block of a receipt, which no collector has seen.
+func TestRestoredDisksSignNothingRightAfterAReceipt(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 0)
+		s.runFor(s.drawDuration(2*time.Second, 3*time.Second))
+		lost := s.restoreQuorumAfter(func() {
+			s.client.submitNew()
+			s.waitUntil("a transaction is answered", func() bool { return s.report.Counts["answered transaction"] > 0 })
+		})
+		s.requireNoVotes(15 * time.Second)
+		for _, m := range lost {
+			require.ErrorContains(s.t, checkReady(m), "that answered has")
+		}
+		s.resumeOrderingAfterFullStop(lost)
+		s.waitUntilReady(lost...)
+	})
+}
+
+// resumeAfterFirstVotes returns the lowest view in which the restored nodes lost resume, or 0 if they wait. No vote is
+// delivered, so that the manual's procedure can follow.
+func (s diskScenario) resumeAfterFirstVotes(lost []*member) (lowestView protocol.View) {
+	for _, m := range lost {
+		m.hadOldDisk = true
+	}
+	deliverVotes := s.addFilter(func(_ peer.ID, message node.Message) bool {
+		votes, isVotes := message.(*simplex.Votes)
+		if isVotes && (lowestView == 0 || votes.View < lowestView) {
+			lowestView = votes.View
+		}
+		return isVotes
+	})
+	s.runFor(5 * time.Second)
+	crashMembers(lost)
+	deliverVotes()
+	s.resumeOrderingAfterFullStop(lost)
+	s.waitUntilReady(lost...)
+	return lowestView
+}
+
+// The copies may hold the block of the receipt in any phase of its voting. The nodes wait, or resume beyond its view.
+func TestDisksRestoredUnderLoadKeepTheBlockOfAReceipt(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 6*time.Second)
+		s.runFor(s.drawDuration(2*time.Second, 3*time.Second))
+		s.client.submitNew()
+		s.runFor(s.drawDuration(0, 10*s.network.Delay))
+		var receiptHeight uint64
+		lost := s.restoreQuorumAfter(func() {
+			answeredCount := s.report.Counts["answered transaction"]
+			s.waitUntil("a transaction is answered", func() bool {
+				return s.client.pendingCount == 0 || s.report.Counts["answered transaction"] > answeredCount
+			})
+			for _, executed := range s.checker.reference.executions {
+				receiptHeight = max(receiptHeight, executed.height)
+			}
+		})
+		receiptView := s.checker.blocks[s.checker.chain[receiptHeight]].Header.View
+		if view := s.resumeAfterFirstVotes(lost); view != 0 {
+			require.Greater(s.t, view, receiptView, "the view in which the restored nodes resume")
+		}
+	})
+}
+
+// A block without transactions has no draw, so for some seconds only consensus nodes and executors know of it.
+func TestRestoredDisksSignNothingRightAfterAnEmptySeal(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 0)
+		s.runFor(2 * time.Second)
+		lost := s.restoreQuorumAfter(func() { s.waitForSeals(uint64(len(s.checker.chain)) + 1 - s.checker.getSealedHeight()) })
+		sealedView := s.checker.blocks[s.checker.chain[s.checker.getSealedHeight()]].Header.View
+		if view := s.resumeAfterFirstVotes(lost); view != 0 && view <= sealedView {
+			knownissue.AllowFailure(s.t, fmt.Errorf("the restored nodes resume in view %d, expected one above %d", view, sealedView))
+		}
+	})
+}
+
+// The nodes lose power when a block has a draw and approvals, but no finalization.
+func TestDrawOfAnUnfinalizedBlockDelaysNoRestart(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.world.SetNetwork(simulation.Network{Delay: 80 * time.Millisecond})
+		s.client = startClient(s.run, 0)
+		s.runFor(2 * time.Second)
+		var isDrawn, isApproved bool
+		deliverVotes := s.addFilter(func(_ peer.ID, message node.Message) bool {
+			switch message := message.(type) {
+			case *protocol.DrawShare:
+				isDrawn = isDrawn || message.Height >= uint64(len(s.checker.chain))
+			case *protocol.VerifierReport:
+				isApproved = isApproved || message.Approval != nil && message.Approval.Height >= uint64(len(s.checker.chain))
+			case *simplex.Votes:
+				return isDrawn
+			}
+			return false
+		})
+		for attempt := 0; !isApproved; attempt++ {
+			require.Less(s.t, attempt, 20, "transactions without an approval of an unfinalized block")
+			isDrawn = false
+			s.client.submitNew()
+			_, err := s.runUntil(func() bool { return isApproved }, 3*time.Second)
+			require.NoError(s.t, err)
+		}
+		deliverVotes()
+		require.NoError(s.t, s.checkRestart())
 	})
 }
 

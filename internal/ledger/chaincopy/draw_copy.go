@@ -1,0 +1,49 @@
+package chaincopy
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/storage"
+	"github.com/remint/remint/internal/wire"
+)
+
+// drawKey is the only key that a DrawCopy uses in its store.
+var drawKey = []byte{'d'}
+
+func addDrawVersion(drawn *DrawnResult) wire.Coder { return wire.AddVersion("drawn result", 1, drawn) }
+
+// DrawCopy stores the latest DrawnResult that a verifier has answered, and answers each TipRequest with it.
+type DrawCopy struct {
+	// drawn is nil if the store has none.
+	drawn *DrawnResult
+}
+
+// OpenDrawCopy loads the result from store, which must be erased with each epoch.
+func OpenDrawCopy(env node.Env, store storage.Store) (*DrawCopy, error) {
+	c := &DrawCopy{}
+	data, found, err := store.Get(drawKey)
+	if err == nil && found {
+		c.drawn = &DrawnResult{}
+		err = wire.Decode(slices.Clone(data), addDrawVersion(c.drawn))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load the drawn result: %w", err)
+	}
+	node.Handle(env, func(sender peer.ID, request *TipRequest) {
+		env.Send(&TipReply{Nonce: request.Nonce, Drawn: c.drawn}, sender)
+	}, peer.Consensus)
+	return c, nil
+}
+
+// AddTicket adds the result of the verified ticket to batch, if it is later than the stored one. The caller syncs batch
+// before it answers ticket.
+func (c *DrawCopy) AddTicket(ticket *protocol.ChunkTicket, batch *storage.Batch) {
+	if ticket.Header.TimeMs > c.drawn.GetTimeMs() {
+		c.drawn = &DrawnResult{Header: ticket.Header, Draw: ticket.Draw}
+		batch.Set(drawKey, wire.Encode(addDrawVersion(c.drawn)))
+	}
+}
