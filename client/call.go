@@ -122,7 +122,7 @@ func (c *call[T]) failWithContextError() {
 		// The last failure is only described, so that errors.Is and errors.As do not mistake it for the result.
 		err = fmt.Errorf("%w (last failure: %s)", err, c.lastFailure.Error())
 	} else if c.client.challenger.isPending() {
-		err = fmt.Errorf("%w: %w: the latest seal disagrees with the local clock", err, ErrStale)
+		err = fmt.Errorf("%w: %w: no gateway has proven the time yet", err, ErrStale)
 	}
 	c.mutex.Unlock()
 	c.fail(err)

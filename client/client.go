@@ -52,9 +52,9 @@ type Config struct {
 	RandomNonces bool
 	// MaxStaleness bounds the age, by Client.Now, of the block behind a latest-height answer.
 	MaxStaleness time.Duration
-	// TrustLocalClock never asks for a time proof, and so saves its round trip when a gateway is stale. It is off
-	// because a fast clock then fails every latest-height call; set it only on a machine with a synchronized
-	// clock (journal/time-proofs.md).
+	// TrustLocalClock never asks for a time proof, and so saves its round trip before the first latest-height answer.
+	// It is off because a fast clock then fails every latest-height call, and a slow one accepts replayed answers. Set it
+	// only on a machine with a synchronized clock (journal/time-proofs.md).
 	TrustLocalClock bool
 	// SilenceTimeout is the time without any response after which a request moves to another gateway. It grows by
 	// a gateway's latency. The default is 1.1 s. All submissions move after half of it if another gateway answers.
@@ -111,6 +111,7 @@ type Client struct {
 	nonces                   *nonceSource
 	pendingCount             atomic.Int64
 	trialBudget, probeBudget *rate.Limiter
+	committeeRefresh         rate.Sometimes
 	probeCount               atomic.Uint64
 }
 
@@ -134,6 +135,7 @@ func New(genesisFile []byte, config Config) (*Client, error) {
 	c.seals = cache.NewGenerational[sealKey, func() error](sealGenerationSize)
 	c.trialBudget = rate.NewLimiter(trialHedgesPerSecond, trialHedgeBurst)
 	c.probeBudget = rate.NewLimiter(rate.Every(config.HedgeDelay/4), 1)
+	c.committeeRefresh.Interval = committeeRefreshInterval
 	c.selector = newGatewaySelector()
 	c.clock.maxStaleness = config.MaxStaleness
 	c.committee.Store(genesis)

@@ -48,8 +48,8 @@ func (a anchor) computeUpperBound(now instant) time.Time {
 // ledgerClock bounds the ledger's present time. It is safe for concurrent use.
 //
 // Verified seals and time proofs give a lower bound, which no gateway can raise above the truth. The upper bound is
-// the local clock until a seal or a time proof contradicts that, and from then on the latest time proof. Drift
-// widens both bounds, so it can cause another proof but never makes a seal look newer.
+// the latest time proof, because replayed seals can agree with a slow local clock. Drift widens both bounds, so it can
+// cause another proof but never makes a seal look newer.
 type ledgerClock struct {
 	// maxStaleness is also the error up to which the local clock counts as right.
 	maxStaleness time.Duration
@@ -92,13 +92,29 @@ func (k *ledgerClock) isOutdated(sealedTime time.Time, now instant) bool {
 	return k.lower.computeLowerBound(now).Sub(sealedTime) > k.maxStaleness
 }
 
-// isRecent reports whether the upper bound shows that a seal with sealedTime is no older than maxStaleness.
+// isRecent reports whether a time proof shows that a seal with sealedTime is no older than maxStaleness. A local clock
+// that agrees with the proof decides within the proof's uncertainty, so that maxStaleness may be below that.
 func (k *ledgerClock) isRecent(sealedTime time.Time, now instant) bool {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if !k.isLocalClockWrong {
-		return now.wall.Sub(sealedTime).Abs() <= k.maxStaleness
-	}
+	return k.isProvenRecent(sealedTime, now) ||
+		k.isRecentLocally(sealedTime, now) && k.isProvenRecent(sealedTime.Add(2*protocol.TimeTolerance), now)
+}
+
+// seemsRecent is isRecent for decisions about failover, which may rely on a local clock that nothing contradicts.
+func (k *ledgerClock) seemsRecent(sealedTime time.Time, now instant) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.isRecentLocally(sealedTime, now) || k.isProvenRecent(sealedTime, now)
+}
+
+// isRecentLocally requires mutex.
+func (k *ledgerClock) isRecentLocally(sealedTime time.Time, now instant) bool {
+	return !k.isLocalClockWrong && now.wall.Sub(sealedTime).Abs() <= k.maxStaleness
+}
+
+// isProvenRecent requires mutex.
+func (k *ledgerClock) isProvenRecent(sealedTime time.Time, now instant) bool {
 	return !k.upper.ledgerTime.IsZero() && k.upper.computeUpperBound(now).Sub(sealedTime) <= k.maxStaleness
 }
 

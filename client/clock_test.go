@@ -79,10 +79,31 @@ func TestSlowClockStaysDistrustedAfterIdleDays(t *testing.T) {
 	require.True(t, f.clock.isOutdated(replayedTime, f.now))
 }
 
-func TestRightClockNeedsNoFurtherProof(t *testing.T) {
+func TestClockThatAgreesWithASealProvesNothing(t *testing.T) {
+	const clockError = -40 * time.Second
+	f := newClockFixture(clockError, 0)
+	f.clock.recordSeal(f.now.wall, f.now)
+	require.False(t, f.clock.isRecent(f.now.wall, f.now))
+
+	f = newClockFixture(0, 0)
+	f.proveTime(0, 0)
+	f.advanceTime(48*time.Hour, false)
+	f.now.wall = f.now.wall.Add(clockError)
+	require.False(t, f.clock.isRecent(f.now.wall, f.now))
+}
+
+func TestRightClockNeedsOneProofInSevenHours(t *testing.T) {
 	f := newClockFixture(0, 0)
 	f.proveTime(time.Second, time.Second)
-	f.advanceTime(1000*time.Hour, false)
+	f.advanceTime(7*time.Hour, false)
 	require.True(t, f.clock.isRecent(f.ledgerTime, f.now))
 	require.Equal(t, f.ledgerTime, f.clock.estimateTime(f.now))
+}
+
+func TestRightClockAllowsAShortMaxStaleness(t *testing.T) {
+	f := newClockFixture(0, 0)
+	f.clock.maxStaleness = time.Second
+	f.proveTime(0, time.Second)
+	require.True(t, f.clock.isRecent(f.ledgerTime.Add(-time.Second), f.now))
+	require.False(t, f.clock.isRecent(f.ledgerTime.Add(-2*time.Second), f.now))
 }

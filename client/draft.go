@@ -212,9 +212,13 @@ func (c *Client) SignAtomic(
 	return newSignedTransaction(&draft.transaction, options), nil
 }
 
+// ErrDraftExpired reports a proof that a draft has expired, so that it can neither execute nor be revoked. It may have
+// executed before that.
+var ErrDraftExpired = errors.New("the draft has expired, so it needs no revocation")
+
 // RevokeDraft permanently consumes the nonce that account has in draft. A receipt with StatusOK proves that draft
-// never executes. ErrNonceUsed proves that draft or another transaction used the nonce first, and that draft cannot
-// execute after the call. sponsor may be nil.
+// never executes. ErrNonceUsed proves that draft or another transaction used the nonce first. After that error and
+// ErrDraftExpired, draft cannot execute any more. sponsor may be nil.
 func (c *Client) RevokeDraft(
 	ctx context.Context, draft *Draft, account uint64, keys []Signer, sponsor Sponsor,
 ) (*Receipt, error) {
@@ -223,19 +227,26 @@ func (c *Client) RevokeDraft(
 	if index < 0 {
 		return nil, fmt.Errorf("account %d is not a party of the draft", account)
 	}
-	// Later the ledger may have evicted the nonce of an executed draft, and a revocation would succeed.
-	if c.Now().After(draft.Expiry()) {
-		return nil, fmt.Errorf("the draft expired at %s, so it needs no revocation",
-			draft.Expiry().Format(time.RFC3339))
+	for {
+		// After the draft's expiry the ledger may evict the nonce of its execution, and a revocation would succeed.
+		options := c.completeExpiry(SignOptions{Nonce: &parties[index].Nonce, Sponsor: sponsor})
+		hasDraftExpiry := !options.Expiry.Before(draft.Expiry())
+		if hasDraftExpiry {
+			options.Expiry = draft.Expiry()
+		}
+		revocation, err := c.SignAtomic(ctx, account, keys, []Operation{Revoke()}, options)
+		if err != nil {
+			return nil, err
+		}
+		receipt, err := c.Submit(ctx, revocation)
+		switch isExpired := provesExpiry(receipt, err); {
+		case isExpired && hasDraftExpiry:
+			return nil, fmt.Errorf("%w: its expiry was %s", ErrDraftExpired, draft.Expiry().Format(time.RFC3339))
+		case isExpired: // The proof has corrected a slow clock.
+		case err == nil && receipt.reason == market.CodeLateRevocation:
+			return nil, ErrNonceUsed
+		default:
+			return receipt, err
+		}
 	}
-	options := SignOptions{Nonce: &parties[index].Nonce, Sponsor: sponsor}
-	revocation, err := c.SignAtomic(ctx, account, keys, []Operation{Revoke()}, options)
-	if err != nil {
-		return nil, err
-	}
-	receipt, err := c.Submit(ctx, revocation)
-	if err == nil && receipt.reason == market.CodeLateRevocation {
-		return nil, ErrNonceUsed
-	}
-	return receipt, err
 }

@@ -47,9 +47,9 @@ const (
 // always retries it, so it is never that of a RefusalError.
 const RefusalOutcomeUnknown = "outcome_unknown"
 
-// RefusalError is the unproven answer of two overloaded gateways, or of all reachable ones, that
-// they did not order a transaction. If only one of several gateways is reachable, its permanent
-// refusal is returned after Config.ConfirmationTimeout, and RefusalOverloaded is returned after
+// RefusalError is the answer of two overloaded gateways, or of all reachable ones, that they did not
+// order a transaction. A permanent refusal must also agree with verified reads. If only one of several gateways
+// is reachable, it is returned after Config.ConfirmationTimeout, and RefusalOverloaded is returned after
 // Config.OverloadTimeout. A Client with MaxPendingCalls also returns it.
 //
 // A dishonest gateway can refuse a transaction and order it until its expiry. After a RefusalError, submit
@@ -59,9 +59,16 @@ type RefusalError struct {
 	Code string
 	// RetryDelay is how long to wait before submitting the transaction again.
 	RetryDelay time.Duration
+	// IsProven is set if the transaction had not executed, and Code applied to it, in the latest sealed state. It is
+	// false for a temporary refusal, and for one that rests on the fee, rules or limits of the latest known
+	// epoch, because gateways can withhold a later one. The outcome is then unknown.
+	IsProven bool
 }
 
 func (e *RefusalError) Error() string {
+	if e.IsProven {
+		return fmt.Sprintf("refused with the proven code %q, but may execute if the signers' accounts change", e.Code)
+	}
 	return fmt.Sprintf("refused without proof, with code %q and retry delay %s, so the outcome is open",
 		e.Code, e.RetryDelay)
 }

@@ -69,7 +69,7 @@ func (c *Client) checkHeight(height, minHeight uint64) error {
 }
 
 // checkAge returns ErrStale unless a gateway's latest seal, with sealedTime, is no older than Config.MaxStaleness.
-// If the local clock leaves that open, it waits for a time proof.
+// If earlier time proofs leave that open, it waits for another.
 func (c *Client) checkAge(ctx context.Context, sealedTime time.Time) error {
 	now := readInstant()
 	switch {

@@ -134,7 +134,7 @@ func TestNoCopyFollowsAConclusiveRefusal(t *testing.T) {
 	s := f.newSubmission()
 	s.enqueue, s.openCopyCount, s.overloaded = s.sendCopy, 0, 0b11
 	s.temporaryRefusal = &RefusalError{Code: RefusalOverloaded}
-	if s.decideRefusal() == nil {
+	if s.decideRefusal(nil) == nil {
 		t.Fatal("decideRefusal = nil, expected the refusal of two gateways")
 	}
 	s.hedge()

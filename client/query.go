@@ -64,6 +64,8 @@ type Answer struct {
 	// sealedTime is the time of the block at Height. Only a latest-height read sets it.
 	sealedTime  time.Time
 	nonceStatus contract.NonceStatus
+	// keyValues holds the state values of a QueryKeys.
+	keyValues [][]byte
 }
 
 // ReadTrace describes how a Client obtained an Answer.
@@ -213,6 +215,9 @@ func (q Query) makeKeys() []state.Key {
 // ErrUnknownRecord, its only error, it returns answer unchanged.
 func (q Query) decodeValues(genesis *Genesis, values [][]byte, answer Answer) (Answer, error) {
 	decoded := answer
+	if q.kind == queryKeys {
+		decoded.keyValues = values
+	}
 	if err := q.setValue(genesis, values, &decoded); err != nil {
 		return answer, fmt.Errorf("%w: %w", ErrUnknownRecord, err)
 	}

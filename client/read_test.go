@@ -175,16 +175,23 @@ func TestStaleGatewayDoesNotPostponeNotFound(t *testing.T) {
 	}
 }
 
-func TestRightClockNeedsNoTimeProof(t *testing.T) {
+func TestReadsShareOneTimeProof(t *testing.T) {
 	ledger := ledgertest.New()
 	handler := ledger.NewHandler(ledgertest.Faults{})
+	var proofCount atomic.Int64
 	server := ledgertest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if !strings.HasSuffix(request.URL.Path, "/ProveLatest") {
-			t.Errorf("request for %s, expected only ProveLatest", request.URL.Path)
+			proofCount.Add(1)
 		}
 		handler.ServeHTTP(writer, request)
 	}))
 	server.Start()
 	defer server.Close()
-	checkBalance(t, openClient(t, ledger, server.URL), 2, 1_000_000)
+	c := openClient(t, ledger, server.URL)
+	for range 10 {
+		checkBalance(t, c, 2, 1_000_000)
+	}
+	if proofCount.Load() != 1 {
+		t.Errorf("%d requests other than ProveLatest, expected one ProveTime", proofCount.Load())
+	}
 }

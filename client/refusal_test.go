@@ -141,3 +141,75 @@ func TestNonceUsedRefusalIsProven(t *testing.T) {
 	_, err = c.Submit(makeContext(t), unsent)
 	require.ErrorIs(t, err, client.ErrNonceUsed)
 }
+
+func TestFalseRefusalOfTheOnlyGatewayIsNotReported(t *testing.T) {
+	for _, code := range []string{"cannot_pay_fee", "wrong_key", "malformed", "bad_signature", "over_key_limit", "invented"} {
+		for _, isOrdered := range []bool{true, false} {
+			ledger := ledgertest.New()
+			faults := ledgertest.Faults{RefusalCode: code, RefusedRequestCount: 1, OrdersRefused: isOrdered}
+			c := openClient(t, ledger, startGateway(t, ledger, faults))
+			submitExpecting(t, c, signOperation(t, c, 1, client.Transfer(2, 10)), client.StatusOK, "")
+			checkBalance(t, c, 2, 1_000_010)
+		}
+	}
+}
+
+func TestRefusalHasTheCodeThatReadsShow(t *testing.T) {
+	ledger := ledgertest.New()
+	c := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{RefusalCode: "cannot_pay_fee"}))
+	key := client.GenerateKey()
+	ledger.Seal(signOperation(t, c, 1, client.CreateAccount(key.Public())).Bytes())
+	for account, expected := range map[uint64]client.RefusalError{
+		1:                           {Code: "wrong_key", IsProven: true},
+		ledgertest.AccountCount:     {Code: "cannot_pay_fee"},
+		ledgertest.AccountCount + 1: {Code: "unknown_account", IsProven: true},
+	} {
+		_, _, err := c.SubmitOperation(makeContext(t), account, key, client.Transfer(2, 0))
+		require.Equal(t, &expected, err)
+	}
+}
+
+func signSwap(t *testing.T, c *client.Client, expiry time.Time) (*client.Draft, []client.Signer) {
+	var keys []client.Signer
+	var parties []client.Party
+	var steps []client.Step
+	for _, account := range []uint64{1, 2} {
+		key, err := c.DeriveDevelopmentKey(account)
+		require.NoError(t, err)
+		keys = append(keys, key)
+		parties = append(parties, client.Party{Account: account, Keys: []client.AccountKey{client.MakeAccountKey(key.Public())}})
+		steps = append(steps, client.Step{Account: account, Operation: client.Transfer(3, 10)})
+	}
+	draft, err := c.NewDraft(t.Context(), parties, steps, client.SignOptions{Expiry: expiry})
+	require.NoError(t, err)
+	require.NoError(t, draft.Sign(keys...))
+	return draft, keys
+}
+
+func TestRevocationOfTheSecondPartyIsProven(t *testing.T) {
+	ledger := ledgertest.New()
+	c := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{}))
+	draft, keys := signSwap(t, c, time.Time{})
+	_, err := c.RevokeDraft(makeContext(t), draft, 2, keys[1:], nil)
+	require.NoError(t, err)
+	transaction, err := draft.Complete()
+	require.NoError(t, err)
+	refusing := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{RefusalCode: "nonce_used"}))
+	_, err = refusing.Submit(makeContext(t), transaction)
+	require.ErrorIs(t, err, client.ErrNonceUsed)
+}
+
+func TestRevocationFollowsTheLedgersTime(t *testing.T) {
+	for _, offset := range []time.Duration{-24 * time.Hour, 0, 24 * time.Hour} {
+		ledger := ledgertest.NewWithClockOffset(offset)
+		url := startGateway(t, ledger, ledgertest.Faults{})
+		live, keys := signSwap(t, openClient(t, ledger), time.Now().Add(offset+time.Hour))
+		receipt, err := openClient(t, ledger, url).RevokeDraft(makeContext(t), live, 1, keys[:1], nil)
+		require.NoError(t, err, offset)
+		require.Equal(t, client.StatusOK, receipt.Status, offset)
+
+		expired, _ := signSwap(t, openClient(t, ledger), time.Now().Add(offset-time.Minute))
+		_, err = openClient(t, ledger, url).RevokeDraft(makeContext(t), expired, 1, keys[:1], nil)
+		require.ErrorIs(t, err, client.ErrDraftExpired, offset)
+	}
+}

@@ -45,7 +45,7 @@ func (m *streamMonitor) checkProgress(progress *remintv1.Progress) error {
 		return nil
 	}
 	c, isFirst := m.connection.client, m.probeTime == 0
-	isRecent := c.clock.isRecent(time.UnixMilli(int64(progress.GetTimeMs())), readInstant())
+	isRecent := c.clock.seemsRecent(time.UnixMilli(int64(progress.GetTimeMs())), readInstant())
 	if isFirst {
 		m.firstTime = m.waitedTime
 	}

@@ -1,14 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
-	"github.com/remint/remint/internal/ledger/contract"
-	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -121,30 +120,26 @@ func (s *submission) handleReceipt(g *gateway, receipt *Receipt) {
 		}
 		// This copy may be the duplicate of an executed one: a second copy of a key rotation, for
 		// example, is skipped as wrong_key.
-		s.readNonce(g, func(time.Time) { s.finish(receipt, nil) })
+		s.readNonces(g, func(time.Time) { s.finish(receipt, nil) })
 	default:
 		s.isExecuted.Store(receipt.Status != StatusSkipped)
 		s.finish(receipt, nil)
 	}
 }
 
-// readNonce reads the nonce at a height no lower than that of any receipt so far. If the nonce is
+// readNonces reads the nonces at a height no lower than that of any receipt so far. If all are
 // unused, it calls handleUnused with the sealed time.
-func (s *submission) readNonce(g *gateway, handleUnused func(sealedTime time.Time)) {
-	var declared contract.DeclaredTransaction
-	declared.ParseRaw(market.Application{}, s.client.genesis.ChainID, s.transaction.raw)
-	s.client.ReadAsync(s.ctx, QueryNonce(s.transaction.account, s.transaction.nonce), func(answer Answer, err error) {
-		switch {
+func (s *submission) readNonces(g *gateway, handleUnused func(sealedTime time.Time)) {
+	go func() {
+		switch sealedTime, err := s.client.checkNonces(s.ctx, s.transaction); {
+		case errors.Is(err, ErrNonceUsed), errors.Is(err, ErrNonceEvicted):
+			s.searchReceipt(err)
 		case err != nil:
 			s.retry(g, err, maxRetryDelay)
-		case answer.nonceStatus.IsUsedFor(&declared):
-			s.searchReceipt(ErrNonceUsed)
-		case answer.nonceStatus.MayHaveExecuted(&declared):
-			s.searchReceipt(ErrNonceEvicted)
 		default:
-			handleUnused(answer.sealedTime)
+			handleUnused(sealedTime)
 		}
-	})
+	}()
 }
 
 // searchReceipt ends the submission of a transaction that can no longer execute. It looks up the receipt, which
@@ -216,7 +211,11 @@ func (s *submission) continueAfter(g *gateway, failure error, minDelay time.Dura
 		return
 	}
 	decide := func() {
-		refusal := s.decideRefusal()
+		refusal := s.decideRefusal(nil)
+		if refusal != nil && !refusal.IsTemporary() {
+			go s.checkRefusal(g, refusal, minDelay)
+			return
+		}
 		if refusal != nil {
 			s.fail(refusal)
 		}
@@ -230,7 +229,7 @@ func (s *submission) continueAfter(g *gateway, failure error, minDelay time.Dura
 		decide()
 		return
 	}
-	s.readNonce(g, func(sealedTime time.Time) {
+	s.readNonces(g, func(sealedTime time.Time) {
 		if uint64(sealedTime.UnixMilli()) > s.transaction.expiryMs {
 			s.fail(ErrExpired)
 		}
@@ -238,13 +237,36 @@ func (s *submission) continueAfter(g *gateway, failure error, minDelay time.Dura
 	})
 }
 
-// decideRefusal returns the refusal that ends the submission, or nil. After the former, no copy is sent.
-func (s *submission) decideRefusal() *RefusalError {
+// checkRefusal reports the gateways' permanent refusal claim if verified reads bear it out, and otherwise retries.
+func (s *submission) checkRefusal(g *gateway, claim *RefusalError, minDelay time.Duration) {
+	verified, err := s.client.verifyRefusal(s.ctx, s.transaction, *claim)
+	if err != nil {
+		s.retry(g, err, maxRetryDelay)
+		return
+	}
+	// The nonces are read last, so that unused ones show that the transaction itself has not changed the accounts.
+	s.readNonces(g, func(time.Time) {
+		if verified != nil && s.decideRefusal(verified) == verified {
+			s.fail(verified)
+		}
+		s.mutex.Lock()
+		s.permanentRefusal, s.refusedPermanently, s.retriesTemporaryRefusals = nil, 0, true
+		s.mutex.Unlock()
+		s.retry(g, fmt.Errorf("the gateways claim %q, which no proof confirms", claim.Code), minDelay)
+	})
+}
+
+// decideRefusal returns the conclusive refusal, or nil. It replaces a permanent one with verified, the result of
+// verifyRefusal, if that is set. No copy follows a temporary or a verified result.
+func (s *submission) decideRefusal(verified *RefusalError) *RefusalError {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	refusal := s.findConclusiveRefusal()
-	s.isRefused = s.isRefused || refusal != nil
-	return refusal
+	if refusal == nil {
+		return nil
+	}
+	s.isRefused = s.isRefused || refusal.IsTemporary() || verified != nil
+	return cmp.Or(verified, refusal)
 }
 
 // findConclusiveRefusal requires mutex. The gateway behind a permanent refusal may have ordered the

@@ -42,11 +42,15 @@ func (c *Client) SubmitWithOptions(
 	if transaction == nil || !options.Expiry.IsZero() {
 		return transaction, receipt, err
 	}
-	isExpired := errors.Is(err, ErrExpired) || err == nil && receipt.reason == protocol.CodeExpired
 	// An execution during this call is too recent to be evicted. Only the wall clock counts a suspension.
 	elapsed := max(time.Since(startTime), time.Since(startTime.Round(0)))
-	if !isExpired && !errors.Is(err, ErrNonceEvicted) || elapsed > DefaultLifetime/2 {
+	if !provesExpiry(receipt, err) && !errors.Is(err, ErrNonceEvicted) || elapsed > DefaultLifetime/2 {
 		return transaction, receipt, err
 	}
 	return signAndSubmit()
+}
+
+// provesExpiry reports whether the results of Submit prove that its transaction will never execute.
+func provesExpiry(receipt *Receipt, err error) bool {
+	return errors.Is(err, ErrExpired) || err == nil && receipt.reason == protocol.CodeExpired
 }

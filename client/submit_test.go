@@ -255,7 +255,7 @@ func TestUnconfirmedPermanentRefusalIsRetried(t *testing.T) {
 }
 
 func TestPermanentRefusalNeedsConfirmationOrTimeout(t *testing.T) {
-	const permanent, unavailable = "cannot_pay_fee", "unavailable"
+	const permanent, unavailable = "wrong_key", "unavailable"
 	for name, test := range map[string]struct {
 		codes               []string
 		confirmationTimeout time.Duration
@@ -281,7 +281,11 @@ func TestPermanentRefusalNeedsConfirmationOrTimeout(t *testing.T) {
 			if !test.isRefusalExpected {
 				time.AfterFunc(500*time.Millisecond, c.Close)
 			}
-			_, err = c.Submit(makeContext(t), signOperation(t, c, 1, client.Transfer(2, 1)))
+			transaction, err := c.Sign(1, client.GenerateKey(), client.Transfer(2, 1))
+			if err != nil {
+				t.Fatal(err)
+			}
+			_, err = c.Submit(makeContext(t), transaction)
 			refusal, isRefusal := errors.AsType[*client.RefusalError](err)
 			if isRefusal != test.isRefusalExpected || (isRefusal && refusal.Code != permanent) {
 				t.Errorf("Submit = %v, expected a refusal with code %s: %t", err, permanent, test.isRefusalExpected)

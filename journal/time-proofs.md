@@ -24,5 +24,5 @@ time with its share of the seal key, if its own clock is within 2 s. No proof in
 
 ## What remains
 
-A client with a wrong clock needs a consensus quorum, and a gateway with a right clock. A slow clock that agrees with replayed seals
-causes no challenge, until the client sees one recent seal.
+A client with a wrong clock needs a consensus quorum, and a gateway with a right clock. A slow clock that agreed with replayed seals
+caused no challenge, so [every new client now asks](bugs/unproven-local-time.md).

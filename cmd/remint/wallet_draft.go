@@ -106,7 +106,7 @@ func newWalletRevokeDraftCommand() *cobra.Command {
 		}
 		receipt, err := session.ledger.RevokeDraft(ctx, draft.Draft, account, []client.Signer{key}, sponsor)
 		switch {
-		case errors.Is(err, client.ErrNonceUsed):
+		case errors.Is(err, client.ErrNonceUsed), errors.Is(err, client.ErrDraftExpired):
 			return fmt.Errorf("%w: the draft cannot execute from now on, and `remint wallet history %d` shows "+
 				"whether it has executed already", err, account)
 		case err != nil:

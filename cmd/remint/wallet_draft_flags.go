@@ -114,6 +114,9 @@ func (d *draftFlags) appendOperation(
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	if d.lifetime > 0 || options.Expiry.IsZero() {
+		session.correctClock(ctx)
+	}
 	if d.lifetime > 0 {
 		options.Expiry = session.ledger.Now().Add(d.lifetime)
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -86,5 +87,14 @@ func TestWalletSignsWithSeveralKeys(t *testing.T) {
 	f.runWallet(transfer+" --draft d.json --signer "+key.PublicKey.String(), false, "")
 	f.runWallet("sign-draft d.json --dev-account 3 --yes", false, "")
 	f.runWallet("sign-draft d.json --key b.key --yes", false, "signed=true")
+	f.runWallet("submit-draft d.json", false, "ok: atomic")
+}
+
+func TestDraftExpiresByTheLedgersTime(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	f.ledger.SetClockOffset(time.Hour)
+	f.ledger.Seal()
+	f.runWallet("transfer --dev-account 3 --to 4 --amount 1 --draft d.json", false, "")
+	f.runWallet("sign-draft d.json --dev-account 3 --yes", false, "")
 	f.runWallet("submit-draft d.json", false, "ok: atomic")
 }

@@ -176,16 +176,20 @@ func (s *walletSend) signOperation(
 	ctx context.Context, session *walletSession, account uint64, key client.Signer,
 ) (*client.Transaction, error) {
 	if !s.isSignOnly {
-		// The status corrects a wrong clock before the ID is printed. Submit reports unreachable gateways.
-		statusCtx, cancel := context.WithTimeout(ctx, clockTimeout)
-		_, _ = session.ledger.GetStatus(statusCtx)
-		cancel()
+		session.correctClock(ctx)
 		err := s.keyArgument.checkKeyHasNoAccount(ctx, session.ledger)
 		if err != nil {
 			return nil, err
 		}
 	}
 	return session.ledger.SignWithOptions(ctx, account, key, s.operation, s.options)
+}
+
+// correctClock learns the ledger's time before an expiry is chosen. Without a gateway, the local clock remains.
+func (s *walletSession) correctClock(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, clockTimeout)
+	defer cancel()
+	_, _ = s.ledger.GetStatus(ctx)
 }
 
 // reportAttempt prints and saves the outcome of result, and returns an error unless that is a success.
@@ -268,9 +272,12 @@ func explainSubmitError(err error, transaction *client.Transaction) error {
 	case errors.Is(err, client.ErrExpired):
 		return fmt.Errorf("%w: %s", err, codeAdvice[protocol.CodeExpired])
 	case errors.Is(err, client.ErrNonceUsed):
-		return fmt.Errorf("nonce %d: %w. No further transaction can execute with it", transaction.Nonce(), err)
+		return fmt.Errorf("%w. No further transaction can execute with that nonce", err)
+	case errors.As(err, &refusal) && refusal.IsProven:
+		return fmt.Errorf("the gateways refused the transaction with %s: %s\n%s",
+			refusal.Code, getAdvice(refusal.Code), describeOpenOutcome(transaction))
 	case errors.As(err, &refusal):
-		return fmt.Errorf("the gateways refused the transaction with %s: %s\nA refusal is unproven. %s",
+		return fmt.Errorf("the outcome is unknown: the gateways refused the transaction with %s, without a proof: %s\n%s",
 			refusal.Code, getAdvice(refusal.Code), describeOpenOutcome(transaction))
 	}
 	return fmt.Errorf("the outcome is unknown: %w\nCheck the network with `remint status`. %s",

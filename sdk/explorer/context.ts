@@ -42,7 +42,8 @@ export async function connectToGateway(): Promise<Connection> {
   if (expectedHash !== undefined && expectedHash !== client.genesis.hash) {
     throw new InvalidProofError(`the gateway has genesis ${client.genesis.hash}, expected ${expectedHash}`);
   }
-  const staleClient = new Client({ genesis, gateways: [url], maxStalenessMs: MAX_STALENESS_MS });
+  // A stall of ordering also stops time proofs.
+  const staleClient = new Client({ genesis, gateways: [url], maxStalenessMs: MAX_STALENESS_MS, trustLocalClock: true });
   return {
     client,
     staleClient,

@@ -252,7 +252,7 @@ export class Client {
   /**
    * Permanently consumes the nonce with which account signs target, for one fee. A receipt proves that target never
    * executes. NonceUsedError proves that target or another transaction used the nonce first, and that target cannot
-   * execute after the call.
+   * execute after the call. It throws RangeError after a proof that target has expired.
    */
   async revokeTransaction(
     target: Draft | Transaction,
@@ -265,12 +265,23 @@ export class Client {
     const party = parties.find((candidate) => candidate.account === convertUint64("account", account));
     if (!party || target.chainId !== this.genesis.chainId)
       throw new RangeError(`account ${account} of chain ${this.genesis.chainId} is not a party of target`);
-    // Later the ledger may have evicted the nonce of an executed target, and a revocation would succeed.
-    if (this.getTime() > target.expiryMs)
-      throw new RangeError(`target has passed expiryMs=${target.expiryMs}, so it needs no revocation`);
-    const sign = () =>
-      this.signAtomic(account, signers, [{ op: "revoke" }], { nonce: party.nonce, sponsor: options.sponsor });
-    const receipt = await this.session.runCall(options, (deadline) => this.submitWhenSigned(deadline, sign, options));
+    const receipt = await this.session.runCall(options, async (deadline) => {
+      for (;;) {
+        // After the target's expiry the ledger may evict the nonce of its execution, and a revocation would succeed.
+        const defaultExpiryMs = BigInt(this.getTime() + DEFAULT_LIFETIME_MS);
+        const expiryMs = defaultExpiryMs < target.expiryMs ? defaultExpiryMs : target.expiryMs;
+        const signOptions = { nonce: party.nonce, expiryMs, sponsor: options.sponsor };
+        const sign = () => this.signAtomic(account, signers, [{ op: "revoke" }], signOptions);
+        try {
+          return await this.submitWhenSigned(deadline, sign, options);
+        } catch (cause) {
+          // With an earlier expiry, the proof has corrected a slow clock.
+          if (!(cause instanceof ExpiredError)) throw cause;
+          if (expiryMs === target.expiryMs)
+            throw new RangeError(`target has passed expiryMs=${expiryMs}, so it needs no revocation`, { cause });
+        }
+      }
+    });
     if (receipt.code === "late_revocation")
       throw new NonceUsedError(
         `nonce ${party.nonce} of account ${account} was used before height ${receipt.height} revoked it`,

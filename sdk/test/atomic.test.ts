@@ -126,6 +126,20 @@ test("each party can revoke a signed swap", async () => {
   }
 });
 
+test("a revocation follows the ledger's time and not the local clock", async (context) => {
+  const readClock = Date.now;
+  const key = getKey(7);
+  const signTarget = (lifetimeMs: number) =>
+    client.signAtomic(7, key, [PURCHASE], { expiryMs: readClock() + lifetimeMs });
+  for (const clockErrorMs of [86_400_000, -86_400_000]) {
+    const [live, expired] = [await signTarget(3_600_000), await signTarget(-60_000)];
+    const { mock } = context.mock.method(Date, "now", () => readClock() + clockErrorMs);
+    assert.equal((await devnet.createClient([1]).revokeTransaction(live, 7, key)).status, "ok");
+    await assert.rejects(devnet.createClient([1]).revokeTransaction(expired, 7, key), /needs no revocation/);
+    mock.restore();
+  }
+});
+
 test("a revocation makes a used expiring nonce permanent, and a refused one does not claim that", async () => {
   const account = 21;
   const key = getKey(account);

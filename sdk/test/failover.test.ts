@@ -30,7 +30,8 @@ function createScriptedClient(context: TestContext, scripts: Script[], ageMs = 0
   context.mock.method(Date, "now", () => SEALED_TIME_MS + ageMs);
   const gateways = scripts.map((_, index) => `http://127.0.0.1/${index}`);
   const createTransport = (url: string) => createRouterTransport(requireValue(scripts[gateways.indexOf(url)]));
-  return new sdk.Client({ genesis: genesisText, gateways, createTransport, hedgeDelayMs });
+  // The vectors have no time proof for a random challenge.
+  return new sdk.Client({ genesis: genesisText, gateways, createTransport, hedgeDelayMs, trustLocalClock: true });
 }
 
 /** Returns the proofs of the vectors from the state at height 3. */

@@ -22,8 +22,8 @@ interface Anchor extends Instant {
  * Bounds the ledger's present time, in Unix milliseconds.
  *
  * Verified seals and time proofs give a lower bound, which no gateway can raise above the truth. The upper bound is the
- * local clock until a seal or a time proof contradicts that, and from then on the latest time proof. Drift widens both
- * bounds, so it can cause another proof but never makes a seal look newer.
+ * latest time proof, because replayed seals can agree with a slow local clock. Drift widens both bounds, so it can cause
+ * another proof but never makes a seal look newer.
  */
 export class LedgerClock {
   private lower: Anchor | undefined;
@@ -49,10 +49,22 @@ export class LedgerClock {
     return this.getLowerBound() - timeMs > this.maxStalenessMs;
   }
 
-  /** Reports whether the upper bound shows that a seal with timeMs is no older than maxStalenessMs. */
+  /**
+   * Reports whether a time proof shows that a seal with timeMs is no older than maxStalenessMs. A local clock that agrees
+   * with the proof decides within the proof's uncertainty, so that maxStalenessMs may be below that.
+   */
+  isProvenRecent(timeMs: number): boolean {
+    const uncertaintyMs = this.isRecentLocally(timeMs) ? 2 * TIME_TOLERANCE_MS : 0;
+    return this.getUpperBound() - timeMs <= this.maxStalenessMs + uncertaintyMs;
+  }
+
+  /** isProvenRecent for decisions about failover, which may rely on a local clock that nothing contradicts. */
   isRecent(timeMs: number): boolean {
-    const ageMs = this.isLocalClockWrong ? this.getUpperBound() - timeMs : Math.abs(Date.now() - timeMs);
-    return ageMs <= this.maxStalenessMs;
+    return this.isRecentLocally(timeMs) || this.isProvenRecent(timeMs);
+  }
+
+  private isRecentLocally(timeMs: number): boolean {
+    return !this.isLocalClockWrong && Math.abs(Date.now() - timeMs) <= this.maxStalenessMs;
   }
 
   /** Returns the local time, limited to the proven bounds. */

@@ -98,11 +98,11 @@ export class Freshness {
     throw error;
   }
 
-  /** Reports whether a seal with timeMs is recent. If the local clock leaves that open, it waits for a time proof. */
+  /** Reports whether a seal with timeMs is recent. If earlier time proofs leave that open, it waits for another. */
   private async confirmRecency(timeMs: number): Promise<boolean> {
     if (this.clock.isOutdated(timeMs)) return false;
     if (this.limits.trustLocalClock) return Date.now() - timeMs <= this.limits.maxStalenessMs;
-    if (this.clock.isRecent(timeMs)) return true;
+    if (this.clock.isProvenRecent(timeMs)) return true;
     if (performance.now() - this.challengeEndMs > CHALLENGE_INTERVAL_MS) this.challenge = this.proveTime();
     try {
       await this.challenge;
@@ -112,7 +112,7 @@ export class Freshness {
           `and no gateway proves the time: ${describeError(error)}`,
       );
     }
-    return this.clock.isRecent(timeMs);
+    return this.clock.isProvenRecent(timeMs);
   }
 
   private async proveTime(): Promise<void> {

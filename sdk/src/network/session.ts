@@ -31,8 +31,9 @@ export interface NetworkOptions {
   /** The greatest age, by Client.getTime, of the block behind a latest-height answer. The default is 30 s. */
   maxStalenessMs?: number;
   /**
-   * Never asks for a time proof, and so saves its round trip when a gateway is stale. It is off because a fast clock
-   * then fails every latest-height call; set it only on a machine with a synchronized clock (journal/time-proofs.md).
+   * Never asks for a time proof, and so saves its round trip before the first latest-height answer. It is off because a
+   * fast clock then fails every latest-height call, and a slow one accepts replayed answers. Set it only on a machine with
+   * a synchronized clock (journal/time-proofs.md).
    */
   trustLocalClock?: boolean;
   /**
@@ -125,7 +126,7 @@ export class Session {
       );
     } catch (error) {
       if (!(error instanceof TimeoutError) || error.cause || !this.freshness.isChallengePending()) throw error;
-      const cause = new StaleAnswerError("the latest seal disagrees with the local clock");
+      const cause = new StaleAnswerError("no gateway has proven the time yet");
       throw new TimeoutError(`${error.message} (${cause.message})`, { cause });
     }
   }
