@@ -37,7 +37,7 @@ func newStatusCommand() *cobra.Command {
 			}{status, upgrades, diagnosis.Stalls, diagnosis.Absent})
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(),
-			"gateway     %s (ready: %t)\nordered     height %d, %d transactions\nsealed      height %d, %d transactions, %s ago\n"+
+			"gateway     %s (ready: %t)\nordered     height %d, %d operations\nsealed      height %d, %d operations, %s ago\n"+
 				"state root  %s\nconvicted   executors %v, verifiers %v\ndemoted     verifiers %v\n",
 			status.Gateway, status.IsReady, status.OrderedHeight, status.OrderedTransactions,
 			status.SealedHeight, status.SealedTransactions, ledger.Now().Sub(status.SealedTime).Round(time.Millisecond),

@@ -68,16 +68,26 @@ export function renderIndexes(color: Color, indexes: number[]): Content {
     : createElement("div.chips", ...indexes.map((index) => renderBadge(color, String(index))));
 }
 
-export function renderIdLink(kind: "account" | "drop" | "height", id: bigint): HTMLElement {
-  return createLink(`${kind}/${id}`, String(id));
+/** height is that of a page which shows a past state, and undefined for the latest. */
+function createStateLink(route: string, text: string, height: string | undefined): HTMLElement {
+  return createLink(height === undefined ? route : `${route}/at/${height}`, text);
 }
 
-export function renderItemLink(drop: bigint, serial: bigint): HTMLElement {
-  return createLink(`item/${drop}/${serial}`, `Item ${drop}/${serial}`);
+export function renderIdLink(kind: "account" | "drop" | "height", id: bigint, height?: string): HTMLElement {
+  return createStateLink(`${kind}/${id}`, String(id), height);
 }
 
-export function renderEntryLink(drop: bigint, index: bigint): HTMLElement {
-  return createLink(`entry/${drop}/${index}`, `Entry ${drop}/${index}`);
+export function renderItemLink(drop: bigint, serial: bigint, height?: string): HTMLElement {
+  return createStateLink(`item/${drop}/${serial}`, `Item ${drop}/${serial}`, height);
+}
+
+export function renderEntryLink(drop: bigint, index: bigint, height?: string): HTMLElement {
+  return createStateLink(`entry/${drop}/${index}`, `Entry ${drop}/${index}`, height);
+}
+
+/** Returns the note of a page at a past height, which lacks the lists with the names in omitted. */
+export function renderOmission(route: string, omitted: string): HTMLElement {
+  return createElement("p.muted", `Only the `, createLink(route, "latest page"), ` shows ${omitted}.`);
 }
 
 export function renderKey(publicKey: string): HTMLElement {

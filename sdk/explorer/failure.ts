@@ -9,7 +9,7 @@ const RETRY_DELAY_MS = 2000;
 
 const FAILURE_KINDS = {
   input: { title: "Invalid input", color: "warning", badge: "Check the spelling", isRetried: false },
-  absence: { title: "Not found", color: "warning", badge: "Mistyped, or not sealed yet", isRetried: true },
+  absence: { title: "Not found", color: "warning", badge: "Mistyped, skipped or not sealed yet", isRetried: true },
   rejection: { title: "Request rejected", color: "warning", badge: "No verified answer", isRetried: false },
   forgery: { title: "Verification failed", color: "error", badge: "The gateway's proof is invalid", isRetried: false },
   outage: { title: "Request failed", color: "error", badge: "No answer from the gateway", isRetried: true },

@@ -11,6 +11,18 @@ export function formatDuration(durationMs: number): string {
   return durationMs < 1000 ? `${formatInteger(durationMs)} ms` : `${(durationMs / 1000).toFixed(2)} s`;
 }
 
+/** Formats a duration that the ledger stores, without rounding. */
+export function formatExactDuration(durationMs: bigint): string {
+  const parts = Object.entries({
+    d: durationMs / 86_400_000n,
+    h: (durationMs / 3_600_000n) % 24n,
+    min: (durationMs / 60_000n) % 60n,
+    s: (durationMs / 1000n) % 60n,
+    ms: durationMs % 1000n,
+  }).filter(([, count]) => count > 0n);
+  return parts.map(([unit, count]) => `${formatInteger(count)} ${unit}`).join(" ") || "0 ms";
+}
+
 /** Formats Unix milliseconds in UTC. A drop's start time can exceed the range of Date. */
 export function formatTime(timeMs: bigint): string {
   const date = new Date(Number(timeMs));

@@ -11,6 +11,8 @@ export interface ListDefinition<Row> {
   emptyText: string;
   /** The height at which all rows hold, if they describe a state. */
   height?: bigint;
+  /** Returns the height at which row holds, if the rows describe a state that can change between pages. */
+  getRowHeight?: (row: Row) => bigint;
   /** Hides the card until it has a row or a failure. */
   isOptional?: boolean;
   /** The number of rows in a page. */
@@ -21,6 +23,15 @@ export interface ListDefinition<Row> {
   /** Returns the rows to show for those of all pages. The default is their concatenation. */
   arrangeRows?: (rows: Row[]) => Row[];
   renderRow: (row: Row, index: number, loadedRows: Row[]) => Content[];
+}
+
+/** Returns a note on the heights at which the rows of a list were proven, or "" if there are none. */
+function describeHeights(heights: bigint[]): Content {
+  const sorted = [...heights].sort((a, b) => Number(a - b));
+  const [first, last] = [sorted.at(0), sorted.at(-1)];
+  if (first === undefined) return "";
+  const range = first === last ? `height ${first}` : `heights ${first} to ${last}`;
+  return renderNote(`These rows are from ${range}. An item that changed while the list was loading may be missing.`);
 }
 
 /** Returns a card that loads the first page at once, and each further page on a click. A failure keeps the loaded rows. */
@@ -55,10 +66,12 @@ export function renderList<Row>({ options, stalledHeight }: PageContext, list: L
     unknownCount += page.unknownCount ?? 0;
     card.hidden = list.isOptional === true && rows.length === 0 && !cursor;
     const shownRows = list.arrangeRows?.(rows) ?? rows;
+    const heights = list.getRowHeight ? shownRows.map(list.getRowHeight) : [];
     badge.replaceChildren(renderSource(list.source));
     updateChildren(
       table,
       renderTable(list.headings, shownRows.map(list.renderRow), cursor ? "No rows on this page." : list.emptyText),
+      describeHeights(heights),
     );
     status.replaceChildren(unknownCount > 0 ? renderNote(`Rows of an unknown kind: ${unknownCount}.`) : "");
   };

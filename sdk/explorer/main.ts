@@ -85,7 +85,7 @@ function showGenesis({ client: { genesis }, isPinned }: Connection): void {
   getElement("footer").replaceChildren(
     createElement(
       "p",
-      `${genesis.name}: ${collectors} collectors, ${consensus} consensus nodes, ${executors} executors, ${verifiers} verifiers`,
+      `${genesis.name} was launched with ${collectors} collectors, ${consensus} consensus nodes, ${executors} executors and ${verifiers} verifiers.`,
     ),
     "Proofs are verified against genesis ",
     createElement("code", genesis.hash),

@@ -9,10 +9,21 @@ function findIdentifierRoute(text: string): string | undefined {
   return `${label.endsWith("key") ? "key" : "search"}/${identifier}`;
 }
 
+/** Removes the quotes with which the wallet prints a reference, or those that an editor has put in their place. */
+function unquoteReference(text: string): string {
+  const quoted = /^["“'‘](.*)["”'’]$/s.exec(text)?.[1];
+  if (quoted === undefined) return text;
+  try {
+    return JSON.parse(`"${quoted}"`) as string;
+  } catch {
+    return quoted;
+  }
+}
+
 /** Returns the route for the text of the search field. */
 export function convertSearchToRoute(text: string): string {
-  const reference = /^payment\s+(.+)$/i.exec(text.trim())?.[1];
-  if (reference !== undefined) return `payment/${encodeURIComponent(reference)}`;
+  const reference = /^(?:payment\s+(?:reference=)?|reference=)(.+)$/i.exec(text.trim())?.[1];
+  if (reference !== undefined) return `payment/${encodeURIComponent(unquoteReference(reference))}`;
   const identifierRoute = findIdentifierRoute(text.toLowerCase());
   if (identifierRoute !== undefined) return identifierRoute;
   const query = text

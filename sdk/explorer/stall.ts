@@ -5,9 +5,9 @@ import { createElement, isLoading, type Content } from "./dom.js";
 import { formatInteger, formatName, formatTime } from "./format.js";
 import { startPolling } from "./poller.js";
 
-/** The time without a new seal after which the page reports a stall. */
-const STALL_TIMEOUT_MS = 5000;
-/** It suffices if the local clock, which may be wrong, also finds the seal older than STALL_TIMEOUT_MS. */
+/** The time without a new seal after which the page reports a stall. An idle network may seal only every 10 s. */
+const STALL_TIMEOUT_MS = 15_000;
+/** It suffices for a gateway that is not ready, if the local clock also finds the seal older than STALL_TIMEOUT_MS. */
 const OLD_SEAL_TIMEOUT_MS = 1500;
 
 export interface SealProgress {
@@ -27,9 +27,10 @@ export function createSealLoader({ client, ledger, options }: PageContext): () =
   let [highestHeight, advanceTimeMs] = [-1n, 0];
   return async () => {
     const requestTimeMs = performance.now();
-    const seal = client.verifier.verifySeal((await ledger.getStatus({}, options)).seal);
+    const status = await ledger.getStatus({}, options);
+    const seal = client.verifier.verifySeal(status.seal);
     if (seal.height > highestHeight) [highestHeight, advanceTimeMs] = [seal.height, performance.now()];
-    const isOld = Date.now() - Number(seal.timeMs) > STALL_TIMEOUT_MS;
+    const isOld = !status.ready && Date.now() - Number(seal.timeMs) > STALL_TIMEOUT_MS;
     return { seal, isStalled: requestTimeMs - advanceTimeMs > (isOld ? OLD_SEAL_TIMEOUT_MS : STALL_TIMEOUT_MS) };
   };
 }

@@ -1,10 +1,10 @@
 // The explorer's marketplace pages, and its behaviour under outages, stalls, forgeries and on a narrow screen.
-import { fromBinary } from "@bufbuild/protobuf";
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { p256 } from "@noble/curves/nist.js";
 import assert from "node:assert/strict";
 import { after, test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { GetHeightResponseSchema } from "../src/generated/remint/v1/explorer_pb.js";
+import { GetHeightResponseSchema, ListDecisionsResponseSchema } from "../src/generated/remint/v1/explorer_pb.js";
 import { GetStatusResponseSchema } from "../src/generated/remint/v1/ledger_pb.js";
 import { ListTransactionsResponseSchema } from "../src/generated/remint/v1/storefront_pb.js";
 import * as sdk from "../src/index.js";
@@ -148,7 +148,7 @@ test("an ID is found in quotes, after a name and in a line of output", async (co
   await explorer.openRoute(`tx/${id}`, "unknown page");
 });
 
-test("more rows are those of the same height, and Back returns to them and to the scroll offset", async (context) => {
+test("more rows state their heights, and Back returns to them and to the scroll offset", async (context) => {
   const [drop, owner, serials] = [35, 35, [...Array(25).keys()]];
   await submitOperation(client, owner, { op: "create_drop", drop, supply: serials.length, price: 1 });
   await Promise.all(serials.map(() => submitOperation(client, owner, { op: "buy_drop", drop, maxPrice: 1 })));
@@ -164,8 +164,15 @@ test("more rows are those of the same height, and Back returns to them and to th
   await explorer.openRoute(`drop/${drop}`, "Show more");
   await Promise.all([setPrice(0, 500), setPrice(22, 600)]);
   await page.getByRole("button", { name: "Show more" }).click();
-  const expected = serials.map((serial) => [`Item ${drop}/${serial}`, String(100 + serial), String(owner)]);
+  const prices = [
+    ...serials.filter((serial) => ![0, 22].includes(serial)).map((serial) => [serial, 100 + serial]),
+    [0, 500],
+    [22, 600],
+  ];
+  const expected = prices.map(([serial, price]) => [`Item ${drop}/${String(serial)}`, String(price), String(owner)]);
   assert.deepEqual(await explorer.getRows("Listings", serials.length), expected);
+  assert.equal(await explorer.locateCard("Listings").locator("h2").textContent(), "Listings by price");
+  await explorer.waitForText(/These rows are from heights \d+ to \d+\. An item that changed/);
 
   const link = page.getByRole("link", { name: `Item ${drop}/24` });
   await link.scrollIntoViewIfNeeded();
@@ -332,7 +339,7 @@ test("a public key finds its account, which shows all keys and a pending recover
   await client.submitOperation(
     account,
     key,
-    { op: "set_recovery", key: recoveryKey.publicKey, delayMs: 7_200_000 },
+    { op: "set_recovery", key: recoveryKey.publicKey, delayMs: 3_750_000 },
     { sponsor },
   );
   const { transactionId } = await client.submitOperation(account, recoveryKey, { op: "start_recovery" }, { sponsor });
@@ -344,7 +351,7 @@ test("a public key finds its account, which shows all keys and a pending recover
   assert.deepEqual(await explorer.getFields("Keys", "Recovery key", "Recovery delay"), [
     key.publicKey,
     recoveryKey.publicKey,
-    "2.0 h",
+    "1 h 2 min 30 s",
   ]);
   assert.match(String(await explorer.getField("Recovery")), /^Pending until/);
   await explorer.submitSearch(passkey, `Account ${passkeyAccount}`);
@@ -389,6 +396,10 @@ test("a raffle shows its verified draw, its winner and the result of each entry"
   await entryTab.openRoute(`entry/${drop}/0`, "Not drawn yet");
   const raffle = await new sdk.Settler(client, 60, deriveKey(60)).settleRaffle(drop);
   await Promise.all([entryTab.waitForText(/^(Awarded|Refunded)$/), explorer.waitForText("Winners")]);
+  await explorer.page.getByText("Settled", { exact: true }).waitFor();
+  assert.deepEqual(await explorer.getFields("Settled entries", "Escrow"), ["2", "0"]);
+  await entryTab.openRoute(`drop/${drop}/at/${String(raffle.closeHeight)}`, "shows the listings");
+  assert.deepEqual(await entryTab.getFields("Settled entries", "Escrow"), ["0", "20"]);
   const [winner, owner] = [Number(sdk.findWinner(raffle, 0)), (await client.getItem(drop, 0)).value?.owner];
   await explorer.submitSearch(`drop ${drop}`, "Recomputed from the verified seal");
   assert.deepEqual(await explorer.getRows("Winners"), [
@@ -404,6 +415,58 @@ test("a raffle shows its verified draw, its winner and the result of each entry"
     (await explorer.getRows("History")).map((cells) => cells[3]),
     ["0", "-10"],
   );
+});
+
+test("a page at a past height says what it omits, and its links keep that height", async (context) => {
+  const explorer = await openExplorer(context);
+  await explorer.openRoute(`item/1/0/at/${failure.height}`, "shows the history");
+  await explorer.clickLink(String(SELLER));
+  await explorer.waitForText("the history, the payouts and the items");
+  await explorer.waitForText(`State at height ${failure.height}`);
+});
+
+test("a payment is found by its reference in quotes", async (context) => {
+  const reference = 'PAY-"001"';
+  await submitOperation(client, ISSUER, { op: "issue", to: 70, amount: 12, reference });
+  for (const query of [
+    `payment ${JSON.stringify(reference)}`,
+    `reference=${JSON.stringify(reference)}`,
+    `payment ${reference}`,
+  ]) {
+    const explorer = await openExplorer(context);
+    await explorer.openRoute("funds", "Fee pool");
+    await explorer.submitSearch(query, "Amount");
+    assert.equal(await explorer.getField("Reference"), reference);
+  }
+});
+
+test("counts name their unit and epoch, and a change of the epoch is no conviction", async (context) => {
+  const explorer = await openExplorer(context);
+  const decisions = [{ height: 5n, kind: "end_epoch" }];
+  const body = Buffer.from(toBinary(ListDecisionsResponseSchema, create(ListDecisionsResponseSchema, { decisions })));
+  await explorer.page.route("**/ListDecisions", (route) => route.fulfill({ body, contentType: "application/proto" }));
+  await explorer.openRoute("decisions", "An approved change");
+  assert.equal(await explorer.page.locator("main .badge.error").count(), 0);
+  await explorer.waitForText("was launched with");
+  await explorer.openRoute(`height/${resale.height}`, "each operation of an atomic one");
+});
+
+test("seals that are 10 s apart are no stall, whatever the local clock", async (context) => {
+  const explorer = await openExplorer(context);
+  let [body, fetchTimeMs, fetchCount]: [Buffer, number, number] = [Buffer.alloc(0), -Infinity, 0];
+  await explorer.page.route("**/GetStatus", async (route) => {
+    if (performance.now() - fetchTimeMs > 9000) {
+      [body, fetchTimeMs] = [await (await route.fetch()).body(), performance.now()];
+      fetchCount++;
+    }
+    await route.fulfill({ body, contentType: "application/proto" });
+  });
+  await explorer.page.clock.setSystemTime(Date.now() + 60_000);
+  await explorer.openRoute("", /Seal [\d,]+ verified/);
+  while (fetchCount < 2 && performance.now() - fetchTimeMs < 12_000) {
+    assert.equal(await explorer.page.getByText("No new seals").count(), 0);
+    await setTimeout(100);
+  }
 });
 
 test("during a stall, the pipeline page shows its figures and the others the last sealed state", async (context) => {

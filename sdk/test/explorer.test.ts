@@ -72,6 +72,8 @@ test("absences, unknown transactions and bad searches are explained", async () =
   await explorer.submitSearch("ab".repeat(32), "Not found");
   await explorer.submitSearch("drop x", "unknown page");
   await explorer.submitSearch(`account ${2n ** 64n}`, "2^64-1");
+  await explorer.submitSearch("height 0", "the first height is 1");
+  await explorer.submitSearch(`height ${2n ** 64n}`, "2^64-1");
 });
 
 test("the conviction of a false challenger is listed", async () => {
@@ -81,7 +83,7 @@ test("the conviction of a false challenger is listed", async () => {
   await explorer.waitForText("false_challenge");
   await page.getByRole("link", { name: "Challenges" }).click();
   await explorer.waitForText("A consensus quorum decides");
-  await explorer.waitForText(/^Verifier \d+$/);
+  await explorer.waitForText(/^Verifier \d+ of height \d+$/);
 });
 
 test("a forged proof and an unexpected genesis are reported", async () => {

@@ -5,15 +5,16 @@ import {
   renderIdLink,
   renderItemLink,
   renderKey,
+  renderOmission,
   renderPage,
   renderSource,
   renderTable,
 } from "../components.js";
 import type { PageContext } from "../context.js";
 import { createElement, type Content } from "../dom.js";
-import { formatDuration, formatInteger, formatName, formatTime } from "../format.js";
+import { formatExactDuration, formatInteger, formatName, formatTime } from "../format.js";
 import { renderAccountHistory } from "../history.js";
-import { pinItems } from "../items.js";
+import { arrangeItems } from "../items.js";
 import { renderList } from "../list.js";
 import { makeReadOptions, renderValue } from "./value.js";
 
@@ -23,7 +24,7 @@ function listKeyFields({ keys, threshold, recovery }: AccountKeys): Record<strin
     ...(threshold && { "Required signatures": String(threshold) }),
     ...(recovery && {
       "Recovery key": renderKey(recovery.key),
-      "Recovery delay": formatDuration(Number(recovery.delayMs)),
+      "Recovery delay": formatExactDuration(recovery.delayMs),
       Recovery:
         recovery.dueTimeMs === null
           ? "Not started"
@@ -81,7 +82,11 @@ export async function renderAccountPage(context: PageContext, id: string, height
     })),
     keys?.limitedKeys ? renderLimitedKeys(keys.limitedKeys) : "",
   );
-  if (height !== undefined || !answer.value) return page;
+  if (!answer.value) return page;
+  if (height !== undefined) {
+    page.append(renderOmission(`account/${id}`, "the history, the payouts and the items"));
+    return page;
+  }
   page.append(
     renderAccountHistory(context, account),
     renderPayouts(context, account),
@@ -91,11 +96,8 @@ export async function renderAccountPage(context: PageContext, id: string, height
       headings: ["Item", "Listed for"],
       emptyText: "No items.",
       limit: 20,
-      ...pinItems(context, {
-        height: answer.height,
-        loadPage: (options) => client.storefront.listItems(account, options),
-        getSortKey: ({ owner, drop, serial }) => (owner === account ? (drop << 64n) | serial : undefined),
-      }),
+      loadPage: (options) => client.storefront.listItems(account, options),
+      ...arrangeItems(({ drop, serial }) => (drop << 64n) | serial),
       renderRow: ({ drop, serial, price }) => [
         renderItemLink(drop, serial),
         price === null ? "–" : formatInteger(price),

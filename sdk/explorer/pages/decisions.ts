@@ -11,13 +11,15 @@ export function renderDecisionRow({ height, kind, index, subjectHeight, signers 
   const subjects: Partial<Record<string, string>> = {
     void_batch: `Batch ${index} of height ${subjectHeight}`,
     keep_height: `Height ${subjectHeight}`,
-    wrong_result: `Executor ${index}`,
-    false_challenge: `Verifier ${index}`,
-    wrong_approval: `Verifier ${index}`,
+    wrong_result: `Executor ${index} of height ${height}`,
+    false_challenge: `Verifier ${index} of height ${height}`,
+    wrong_approval: `Verifier ${index} of height ${height}`,
+    end_epoch: "An approved change",
   };
+  const color = subjectHeight > 0n ? "warning" : "error";
   return [
     renderIdLink("height", height),
-    renderBadge(subjectHeight > 0n ? "warning" : "error", kind),
+    renderBadge(kind === "end_epoch" ? "muted" : color, kind),
     subjects[kind] ?? String(index),
     String(signers.length),
   ];
@@ -38,7 +40,8 @@ export function renderDecisionsPage(context: PageContext): HTMLElement {
   });
   const note = renderNote(
     "A consensus quorum decides each challenge. void_batch and keep_height end a challenge for missing data. " +
-      "wrong_result convicts an executor. false_challenge and wrong_approval convict a verifier.",
+      "wrong_result convicts an executor. false_challenge and wrong_approval convict a verifier. " +
+      "A later member may have the same number. end_epoch approves a change of the members, rules or parameters.",
   );
   return renderPage("Challenges and convictions", note, list);
 }

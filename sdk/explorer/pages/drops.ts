@@ -1,14 +1,16 @@
 import type { Drop } from "../../src/index.js";
-import { renderBadge, renderBar, renderIdLink, renderItemLink, renderPage } from "../components.js";
+import { waitForDelay } from "../../src/network/timing.js";
+import { renderBadge, renderBar, renderIdLink, renderItemLink, renderOmission, renderPage } from "../components.js";
 import type { PageContext } from "../context.js";
 import { createElement } from "../dom.js";
 import { formatDropName, formatInteger, formatName, formatTime } from "../format.js";
-import { pinItems } from "../items.js";
+import { arrangeItems } from "../items.js";
 import { renderList } from "../list.js";
 import { renderRaffle } from "./raffle.js";
 import { makeReadOptions, renderValue } from "./value.js";
 
 const PAGE_LIMIT = 20;
+const INDEX_POLL_INTERVAL_MS = 250;
 
 function renderSupply({ minted, supply }: Drop): HTMLElement {
   return createElement(
@@ -41,8 +43,13 @@ export async function renderDropsPage(context: PageContext): Promise<HTMLElement
     height,
     limit: PAGE_LIMIT,
     loadPage: async (options) => {
-      const { rows: ids, nextCursor } = await client.storefront.listDrops(options);
-      return { rows: (await Promise.all(ids.map(loadDrop))).flat(), nextCursor };
+      let page = await client.storefront.listDrops(options);
+      // No drop is ever deleted, so every later index has all drops of height.
+      while (page.indexedHeight < height) {
+        await waitForDelay(INDEX_POLL_INTERVAL_MS, context.options.signal);
+        page = await client.storefront.listDrops(options);
+      }
+      return { rows: (await Promise.all(page.rows.map(loadDrop))).flat(), nextCursor: page.nextCursor };
     },
     renderRow: (drop) => [
       renderIdLink("drop", drop.id),
@@ -66,16 +73,20 @@ export async function renderDropPage(context: PageContext, idText: string, heigh
       Kind: renderKind(drop),
       Minted: renderSupply(drop),
       Price: formatInteger(drop.price),
-      Creator: renderIdLink("account", drop.creator),
-      ...(drop.cosigner !== undefined && { Cosigner: renderIdLink("account", drop.cosigner) }),
+      Creator: renderIdLink("account", drop.creator, height),
+      ...(drop.cosigner !== undefined && { Cosigner: renderIdLink("account", drop.cosigner, height) }),
       "Limit per account": drop.limit === 0n ? "None" : formatInteger(drop.limit),
       Royalty: `${Number(drop.royaltyBps) / 100}%`,
       "Start time": drop.startTimeMs === 0n ? "On creation" : formatTime(drop.startTimeMs),
       Metadata: createElement("pre", drop.metadata),
     })),
   );
-  if (height !== undefined || !answer.value) return page;
-  if (answer.value.endTimeMs !== undefined) page.append(await renderRaffle(context, id));
+  if (!answer.value) return page;
+  if (answer.value.endTimeMs !== undefined) page.append(await renderRaffle(context, id, height));
+  if (height !== undefined) {
+    page.append(renderOmission(`drop/${id}`, "the listings"));
+    return page;
+  }
   page.append(
     renderList(context, {
       title: "Listings by price",
@@ -83,11 +94,8 @@ export async function renderDropPage(context: PageContext, idText: string, heigh
       headings: ["Item", "Price", "Seller"],
       emptyText: "No item is listed.",
       limit: PAGE_LIMIT,
-      ...pinItems(context, {
-        height: answer.height,
-        loadPage: (options) => client.storefront.listListings(id, options),
-        getSortKey: ({ price, serial }) => (price === null ? undefined : (price << 64n) | serial),
-      }),
+      loadPage: (options) => client.storefront.listListings(id, options),
+      ...arrangeItems(({ price, serial }) => ((price ?? 0n) << 64n) | serial),
       renderRow: ({ serial, price, owner }) => [
         renderItemLink(id, serial),
         formatInteger(price ?? 0n),

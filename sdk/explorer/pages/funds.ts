@@ -23,11 +23,11 @@ export async function renderPaymentPage(
   const reference = decodeURIComponent(encodedReference);
   const answer = await context.client.getPayment(reference, makeReadOptions(context, height));
   return renderPage(
-    "Payment",
+    `Payment ${JSON.stringify(reference)}`,
     renderValue(`payment/${encodedReference}`, answer, ({ isRedemption, account, amount }) => ({
       Reference: createElement("pre", reference),
       Operation: isRedemption ? "Redeem" : "Issue",
-      Account: renderIdLink("account", account),
+      Account: renderIdLink("account", account, height),
       Amount: formatInteger(amount),
     })),
   );

@@ -1,12 +1,14 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { HeightSummary } from "../../src/generated/remint/v1/explorer_pb.js";
 import { InvalidProofError } from "../../src/index.js";
+import { convertUint64 } from "../../src/protocol/wire.js";
 import {
   renderBar,
   renderCard,
   renderFields,
   renderIdLink,
   renderIndexes,
+  renderNote,
   renderOutcome,
   renderPage,
   renderSource,
@@ -20,7 +22,9 @@ import { renderList } from "../list.js";
 import { renderProof } from "../proof.js";
 import { DECISION_HEADINGS, renderDecisionRow } from "./decisions.js";
 
-export const HEIGHT_HEADINGS = ["Height", "Time", "Transactions", "", "Batches", "Chunks"];
+const OPERATIONS_NOTE = "Counts include skipped transactions, and each operation of an atomic one.";
+
+export const HEIGHT_HEADINGS = ["Height", "Time", "Operations", "", "Batches", "Chunks"];
 
 export function renderHeightRow(summary: HeightSummary, _: number, heights: HeightSummary[]): Content[] {
   const maxCount = Math.max(...heights.map(({ transactionCount }) => transactionCount));
@@ -47,14 +51,20 @@ export function renderHeightsPage(context: PageContext): HTMLElement {
     },
     renderRow: renderHeightRow,
   });
-  return renderPage("Heights", list);
+  return renderPage("Heights", renderNote(OPERATIONS_NOTE), list);
+}
+
+function parseHeight(text: string): bigint {
+  const height = convertUint64("height", BigInt(text));
+  if (height === 0n) throw new RangeError("height 0 is the genesis, which has no block: the first height is 1");
+  return height;
 }
 
 export async function renderHeightPage(
   { client, reports, options }: PageContext,
   heightText: string,
 ): Promise<HTMLElement> {
-  const height = BigInt(heightText);
+  const height = parseHeight(heightText);
   const report = await reports.getHeight({ height }, options);
   const seal = client.verifier.verifySeal(report.seal);
   if (seal.height !== height) throw new InvalidProofError(`the seal has height ${seal.height}, expected ${height}`);
@@ -80,13 +90,7 @@ export async function renderHeightPage(
       [chunk.startRoot, chunk.endRoot].map((root) => bytesToHex(root.subarray(0, 4))).join(" → "),
     ),
   ]);
-  const headings = [
-    "Chunk",
-    "Transactions",
-    "Batched by collectors",
-    `Approved by verifiers (of ${client.genesis.nodeCounts.verifiers})`,
-    "State root",
-  ];
+  const headings = ["Chunk", "Operations", "Batched by collectors", "Approved by verifiers", "State root"];
   const page = renderPage(
     `Height ${height}`,
     createElement(
@@ -99,6 +103,7 @@ export async function renderHeightPage(
       renderSource("reported"),
       signers,
       renderTable(headings, rows, "This height has no transactions."),
+      renderNote(OPERATIONS_NOTE),
     ),
   );
   if (report.decisions.length > 0) {
@@ -118,7 +123,12 @@ export async function renderChunkPage(
   height: string,
   chunkIndex: string,
 ): Promise<HTMLElement> {
-  const { events } = await reports.listChunkEvents({ height: BigInt(height), chunkIndex: Number(chunkIndex) }, options);
+  if (Number(chunkIndex) >= 2 ** 32)
+    throw new RangeError(`chunk ${chunkIndex} is out of range, expected less than 2^32`);
+  const { events } = await reports.listChunkEvents(
+    { height: parseHeight(height), chunkIndex: Number(chunkIndex) },
+    options,
+  );
   const rows = events.map(({ transactionId, account, operation, outcome }) => [
     renderTransactionLink(bytesToHex(transactionId)),
     renderIdLink("account", account),
@@ -132,6 +142,11 @@ export async function renderChunkPage(
   );
   return renderPage(
     `Chunk ${chunkIndex} of height ${height}`,
-    renderCard("Executed transactions", renderSource("reported"), table),
+    renderCard(
+      "Executed transactions",
+      renderSource("reported"),
+      table,
+      renderNote("Skipped transactions are not shown. `remint export` has them."),
+    ),
   );
 }

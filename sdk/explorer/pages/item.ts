@@ -1,4 +1,4 @@
-import { renderIdLink, renderPage } from "../components.js";
+import { renderIdLink, renderOmission, renderPage } from "../components.js";
 import type { PageContext } from "../context.js";
 import { createElement } from "../dom.js";
 import { formatDropName, formatInteger } from "../format.js";
@@ -21,12 +21,17 @@ export async function renderItemPage(
     `Item ${drop}/${serial}`,
     renderValue(`item/${drop}/${serial}`, answer, ({ owner, price }) => ({
       Name: createElement("pre", formatDropName(terms?.metadata ?? "")),
-      Drop: renderIdLink("drop", drop),
+      Drop: renderIdLink("drop", drop, height),
       Serial: String(serial),
-      Owner: renderIdLink("account", owner),
+      Owner: renderIdLink("account", owner, height),
       "Listed for": price === null ? "Not listed" : formatInteger(price),
     })),
   );
-  if (height === undefined && answer.value) page.append(renderItemHistory(context, drop, serial));
+  if (!answer.value) return page;
+  page.append(
+    height === undefined
+      ? renderItemHistory(context, drop, serial)
+      : renderOmission(`item/${drop}/${serial}`, "the history"),
+  );
   return page;
 }

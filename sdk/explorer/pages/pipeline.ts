@@ -36,7 +36,7 @@ function renderTiles(pipeline: GetPipelineResponse): HTMLElement {
   return createElement(
     "div.tiles",
     renderTile(
-      "Sealed tx/s",
+      "Sealed operations/s",
       hasCurrentRates(pipeline) ? formatInteger(pipeline.sealedPerSecond) : "–",
       `${formatInteger(pipeline.sealedTransactions)} in total`,
     ),
@@ -49,12 +49,12 @@ function renderTiles(pipeline: GetPipelineResponse): HTMLElement {
     renderTile(
       "Ordered, not sealed",
       formatInteger(pipeline.orderedTransactions - pipeline.sealedTransactions),
-      "transactions",
+      "operations",
     ),
     renderTile(
       "Wait for a receipt, p99",
       wait ? formatDuration(wait.p99Ms) : "–",
-      wait ? `p50 ${formatDuration(wait.p50Ms)}` : "no recent submissions",
+      wait ? `p50 ${formatDuration(wait.p50Ms)}` : "no recent receipts",
     ),
   );
 }
@@ -72,7 +72,7 @@ function renderStages(pipeline: GetPipelineResponse): HTMLElement {
   return renderCard(
     "Wait by stage",
     renderSource("reported"),
-    renderTable(["Stage", "", "p50", "p99"], rows, "No recent submissions."),
+    renderTable(["Stage", "", "p50", "p99"], rows, "No transaction has recently completed a stage."),
     createElement("p.muted", load),
   );
 }
@@ -109,7 +109,7 @@ function renderRates(pipeline: GetPipelineResponse, samples: RateSample[]): HTML
     renderBadge("sealed", `Sealed ${formatInteger(pipeline.sealedPerSecond)}`),
   );
   return renderCard(
-    "Transactions per second",
+    "Operations per second",
     renderSource("reported"),
     hasCurrentRates(pipeline) ? legend : "Measuring…",
     renderRateChart(samples),

@@ -23,7 +23,7 @@ function describePhase(raffle: Raffle, timeMs: bigint): string {
   return timeMs < raffle.endTimeMs ? "Before the end time" : "Waiting for the draw";
 }
 
-function renderWinners(context: PageContext, raffle: Raffle, height: bigint): HTMLElement {
+function renderWinners(context: PageContext, raffle: Raffle, height: bigint, pastHeight?: string): HTMLElement {
   const winnerCount = Number(raffle.supply < raffle.entryCount ? raffle.supply : raffle.entryCount);
   const loadWinner = async (serial: bigint) => {
     const index = findWinner(raffle, serial) ?? 0n;
@@ -46,9 +46,9 @@ function renderWinners(context: PageContext, raffle: Raffle, height: bigint): HT
       return { rows, nextCursor: end < winnerCount ? String(end) : undefined };
     },
     renderRow: ({ serial, index, entry }) => [
-      renderItemLink(raffle.drop, serial),
-      renderEntryLink(raffle.drop, index),
-      entry ? renderIdLink("account", entry.account) : "",
+      renderItemLink(raffle.drop, serial, pastHeight),
+      renderEntryLink(raffle.drop, index, pastHeight),
+      entry ? renderIdLink("account", entry.account, pastHeight) : "",
       formatName(entry?.status ?? ""),
     ],
   });
@@ -58,6 +58,7 @@ function renderWinners(context: PageContext, raffle: Raffle, height: bigint): HT
 function renderRaffleCards(
   context: PageContext,
   { value: raffle, seal, height }: Answer<Raffle | null>,
+  pastHeight?: string,
 ): HTMLElement[] {
   if (!raffle) return [];
   const { closeHeight, seed } = raffle;
@@ -76,25 +77,30 @@ function renderRaffleCards(
       ),
     }),
   });
-  const card = renderCard("Raffle", renderSource("verified"), fields);
-  return seed === null ? [card] : [card, renderWinners(context, raffle, height)];
+  const card = renderCard(`Raffle at height ${height}`, renderSource("verified"), fields);
+  return seed === null ? [card] : [card, renderWinners(context, raffle, height, pastHeight)];
 }
 
-/** Returns cards that follow the raffle drop until it is drawn or canceled. */
-export function renderRaffle(context: PageContext, drop: bigint): Promise<HTMLElement> {
+/** Returns the cards of the raffle drop at height. Without one, they follow it until every entry is settled. */
+export function renderRaffle(context: PageContext, drop: bigint, height?: string): Promise<HTMLElement> {
   return renderLive(context, {
-    load: () => context.client.getRaffle(drop, makeReadOptions(context)),
-    render: (answer) => renderRaffleCards(context, answer),
+    load: () => context.client.getRaffle(drop, makeReadOptions(context, height)),
+    render: (answer) => renderRaffleCards(context, answer, height),
     getVersion: ({ value, seal }) =>
-      value ? `${describePhase(value, seal.timeMs)} ${value.entryCount} ${value.closeHeight}` : "",
-    isFinal: ({ value }) => value?.seed !== null || value.isCanceled,
+      value
+        ? `${describePhase(value, seal.timeMs)} ${value.entryCount} ${value.closeHeight} ${value.settledCount}`
+        : "",
+    isFinal: ({ value }) =>
+      height !== undefined ||
+      !value ||
+      ((value.seed !== null || value.isCanceled) && value.settledCount === value.entryCount),
   });
 }
 
-function renderDrawResult(raffle: Raffle, index: bigint): Content {
+function renderDrawResult(raffle: Raffle, index: bigint, height?: string): Content {
   if (raffle.seed === null) return raffle.isCanceled ? "Canceled" : "Not drawn yet";
   const serial = findSerial(raffle, index);
-  return serial === null ? "Lost" : createElement("span", "Won ", renderItemLink(raffle.drop, serial));
+  return serial === null ? "Lost" : createElement("span", "Won ", renderItemLink(raffle.drop, serial, height));
 }
 
 export async function renderEntryPage(
@@ -113,9 +119,9 @@ export async function renderEntryPage(
     load: loadEntry,
     render: ({ answer, raffle }) => [
       renderValue(`entry/${drop}/${index}`, answer, ({ account, status }) => ({
-        Drop: renderIdLink("drop", drop),
-        Account: renderIdLink("account", account),
-        ...(raffle && { Result: renderDrawResult(raffle, index) }),
+        Drop: renderIdLink("drop", drop, height),
+        Account: renderIdLink("account", account, height),
+        ...(raffle && { Result: renderDrawResult(raffle, index, height) }),
         Status: formatName(status),
       })),
     ],

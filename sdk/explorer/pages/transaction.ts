@@ -12,7 +12,7 @@ import {
 } from "../components.js";
 import type { PageContext } from "../context.js";
 import { createElement, createLink, type Content } from "../dom.js";
-import { formatDuration, formatInteger, formatName, formatTime } from "../format.js";
+import { formatExactDuration, formatInteger, formatName, formatTime } from "../format.js";
 import { renderSubject } from "../history.js";
 import { renderProof } from "../proof.js";
 
@@ -27,7 +27,7 @@ function renderOperationField(name: string, value: FieldValue): Content {
   if (name === "drop") return renderIdLink("drop", value);
   if (name === "maxPrice" && value === ANY_PRICE) return "Any";
   if (name.endsWith("TimeMs")) return value === 0n ? "None" : formatTime(value);
-  if (name === "delayMs") return formatDuration(Number(value));
+  if (name === "delayMs") return formatExactDuration(value);
   return name === "serial" ? String(value) : formatInteger(value);
 }
 
