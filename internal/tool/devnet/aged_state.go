@@ -30,8 +30,8 @@ func ImportGenesis(directory, host string) error {
 
 // listStatePaths returns the directories of the executors and gateways of host, or of all if it is empty.
 func (m *Manifest) listStatePaths(directory, host string) (paths []string) {
-	for _, entry := range m.Nodes {
-		if entry.Role.HasState() && (host == "" || entry.Host == host) {
+	for index, entry := range m.Nodes {
+		if entry.Role.HasState() && (host == "" || entry.Host == host) && !m.hasLeft(directory, index) {
 			paths = append(paths, GetNodePath(directory, entry.Name))
 		}
 	}

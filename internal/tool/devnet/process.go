@@ -104,7 +104,7 @@ func (n *Network) startNodes(ctx context.Context, directory string, options Star
 	}
 	for index, id := range n.Manifest.ListIDs() {
 		entry := &n.Manifest.Nodes[index]
-		if options.Host != "" && entry.Host != options.Host {
+		if options.Host != "" && entry.Host != options.Host || n.Manifest.hasLeft(directory, index) {
 			continue
 		}
 		if isAnswering(ctx, entry.Monitor+"/healthz") {
