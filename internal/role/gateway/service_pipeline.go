@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -99,7 +100,23 @@ func (p *pipelineSample) getCount(name, label string) uint64 {
 	return uint64(p.series[name][label].GetCounter().GetValue())
 }
 
+// dropRestartedSeries returns p without the series that were created again before later, as some are in each epoch.
+func (p *pipelineSample) dropRestartedSeries(later *pipelineSample) *pipelineSample {
+	getCreationTime := func(metric *prometheusmodel.Metric) time.Time {
+		return cmp.Or(metric.GetCounter().GetCreatedTimestamp(), metric.GetHistogram().GetCreatedTimestamp()).AsTime()
+	}
+	kept := &pipelineSample{takenAt: p.takenAt, status: p.status, series: map[string]map[string]*prometheusmodel.Metric{}}
+	for name, series := range p.series {
+		kept.series[name] = maps.Clone(series)
+		maps.DeleteFunc(kept.series[name], func(label string, metric *prometheusmodel.Metric) bool {
+			return !getCreationTime(metric).Equal(getCreationTime(later.series[name][label]))
+		})
+	}
+	return kept
+}
+
 func compareSamples(start, end *pipelineSample) *remintv1.GetPipelineResponse {
+	start = start.dropRestartedSeries(end)
 	window := end.takenAt.Sub(start.takenAt)
 	computeRate := func(startCount, endCount uint64) float64 {
 		return float64(max(endCount, startCount)-startCount) / max(window, time.Millisecond).Seconds()
@@ -131,7 +148,11 @@ func compareHistograms(stage string, start, end *prometheusmodel.Histogram) *rem
 	findQuantile := func(quantile float64) (boundMs float64) {
 		for offset, bucket := range end.Bucket {
 			boundMs = 1000 * bucket.GetUpperBound()
-			if float64(bucket.GetCumulativeCount()-start.Bucket[offset].GetCumulativeCount()) >= quantile*float64(wait.SampleCount) {
+			count := bucket.GetCumulativeCount()
+			if start != nil {
+				count -= start.Bucket[offset].GetCumulativeCount()
+			}
+			if float64(count) >= quantile*float64(wait.SampleCount) {
 				break
 			}
 		}
