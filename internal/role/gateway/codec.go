@@ -1,13 +1,13 @@
 package gateway
 
 import (
-	"bytes"
 	"fmt"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
 // maxRequestFields bounds the fields of a request before it is decoded. The quotas count bytes, and
@@ -22,11 +22,11 @@ type boundedCodec struct {
 	unmarshal     func(data []byte, message proto.Message) error
 }
 
-// withBoundedCodecs replaces every default codec of a handler. The JSON codecs reject an unknown
+// withBoundedCodecs replaces every default codec of a handler. Each rejects an unknown
 // field, because a misspelled account or drop would otherwise select ID 0.
 func withBoundedCodecs() connect.HandlerOption {
 	options := []connect.HandlerOption{
-		connect.WithCodec(&boundedCodec{"proto", countBinaryFields, proto.MarshalOptions{}.MarshalAppend, proto.Unmarshal}),
+		connect.WithCodec(&boundedCodec{"proto", countBinaryFields, proto.MarshalOptions{}.MarshalAppend, unmarshalKnownFields}),
 	}
 	for _, name := range []string{"json", "json; charset=utf-8"} {
 		options = append(options, connect.WithCodec(&boundedCodec{
@@ -48,8 +48,49 @@ func countBinaryFields(data []byte) (fieldCount int) {
 	}
 }
 
-// countJSONFields counts separators. No valid string of a request contains one.
-func countJSONFields(data []byte) int { return bytes.Count(data, []byte{','}) + 1 }
+// countJSONFields counts the separators outside strings.
+func countJSONFields(data []byte) int {
+	fieldCount, isInString := 1, false
+	for index := 0; index < len(data); index++ {
+		switch character := data[index]; {
+		case character == '"':
+			isInString = !isInString
+		case character == '\\':
+			index++
+		case character == ',' && !isInString:
+			fieldCount++
+		}
+	}
+	return fieldCount
+}
+
+func unmarshalKnownFields(data []byte, message proto.Message) error {
+	if err := proto.Unmarshal(data, message); err != nil {
+		return err
+	}
+	return checkKnownFields(message.ProtoReflect())
+}
+
+// checkKnownFields fails if message or a nested one has an unknown field. No request has a map.
+func checkKnownFields(message protoreflect.Message) (err error) {
+	if unknown := message.GetUnknown(); len(unknown) > 0 {
+		number, _, _ := protowire.ConsumeTag(unknown)
+		return fmt.Errorf("%s has no field number %d of that wire type", message.Descriptor().FullName(), number)
+	}
+	message.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		switch {
+		case field.Message() == nil:
+		case field.IsList():
+			for index := 0; index < value.List().Len() && err == nil; index++ {
+				err = checkKnownFields(value.List().Get(index).Message())
+			}
+		default:
+			err = checkKnownFields(value.Message())
+		}
+		return err == nil
+	})
+	return err
+}
 
 // Name implements connect.Codec.
 func (c *boundedCodec) Name() string { return c.name }
