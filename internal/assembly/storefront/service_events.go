@@ -1,9 +1,8 @@
 package storefront
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -52,32 +51,27 @@ func (s *service) StreamEvents(ctx context.Context, request *connect.Request[rem
 		return err
 	}
 	defer release()
-	var messages []*remintv1.Event
-	var sentAt time.Time
-	for {
-		if len(messages) > 0 || time.Since(sentAt) >= gateway.KeepAliveInterval {
-			err := stream.Send(&remintv1.StreamEventsResponse{
-				Events: messages, Cursor: cursor.FormatCursor(), Progress: s.backend.GetProgress(),
-			})
-			if err != nil {
-				return err
-			}
-			messages, sentAt = nil, time.Now()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sender := startEventSender(cursor, cancel, func(events []*remintv1.Event, cursor protocol.Location) error {
+		return stream.Send(&remintv1.StreamEventsResponse{Events: events, Cursor: cursor.FormatCursor(), Progress: s.backend.GetProgress()})
+	})
+	defer func() { _ = sender.stop() }() // The timer must also end after a panic.
+	for err == nil {
+		height := getNextChunk(cursor).Height
+		if err = s.backend.WaitForSeal(ctx, height); err != nil {
+			break
 		}
-		waitCtx, cancel := context.WithDeadline(ctx, sentAt.Add(gateway.KeepAliveInterval))
-		err := s.backend.WaitForSeal(waitCtx, getNextChunk(cursor).Height)
-		if cancel(); err == nil {
-			err = s.backend.RunArchiveWork(ctx, client, getNextChunk(cursor).Height, func() (err error) {
-				messages, cursor, err = s.readEvents(request.Msg, cursor)
-				return err
-			})
-		} else if errors.Is(err, context.DeadlineExceeded) {
-			err = ctx.Err()
-		}
-		if err != nil {
-			return gateway.ConvertError(err)
+		var messages []*remintv1.Event
+		err = s.backend.RunArchiveWork(ctx, client, height, func() (err error) {
+			messages, cursor, err = s.readEvents(request.Msg, cursor)
+			return err
+		})
+		if err == nil {
+			err = sender.advanceCursor(messages, cursor)
 		}
 	}
+	return cmp.Or(sender.stop(), gateway.ConvertError(err))
 }
 
 // getNextChunk returns the first chunk that may hold an event after cursor.

@@ -43,10 +43,14 @@ func (b Backend) GetSealedHead(height uint64) (*protocol.SealedBlock, error) {
 	return b.service.gateway.getSealedHead(height)
 }
 
-// FetchSeal returns the result of Gateway.FetchSeal. It needs no work slot.
+// FetchSeal returns the result of Gateway.FetchSeal. ctx is that of a request. It needs no work slot.
 func (b Backend) FetchSeal(ctx context.Context, height uint64) ([]byte, error) {
-	g := b.service.gateway
-	return g.waitForFetch(ctx, func(deliver func([]byte, error)) { g.FetchSeal(height, deliver) })
+	g, client := b.service.gateway, getResponseMeter(ctx).client
+	release, err := b.service.fetches.waitForTurn(ctx, g.getClientLimits(client))
+	if err != nil {
+		return nil, err
+	}
+	return g.waitForFetch(ctx, release, func(deliver func([]byte, error)) { g.FetchSeal(height, deliver) })
 }
 
 // GetChunk is that of replica.Replica.

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/remint/remint/internal/ledger/credit"
@@ -30,6 +31,7 @@ const (
 type clientLimits struct {
 	requests, unpaid, forgeries, conditional *rate.Limiter
 	slots                                    workSlots
+	fetchTurn                                *semaphore.Weighted
 	// priorityTokenCount grows by one for each fee that the address's transactions paid, and each token orders
 	// one conditional transaction outside the budgets. Only the loop writes it.
 	priorityTokenCount atomic.Int64
@@ -55,6 +57,7 @@ func (g *Gateway) getClientLimits(client string) *clientLimits {
 			forgeries:   rate.NewLimiter(forgeriesPerSecond, forgeryBurst),
 			conditional: rate.NewLimiter(conditionalPerSecond, conditionalBurst),
 			slots:       newWorkSlots(),
+			fetchTurn:   semaphore.NewWeighted(1),
 		}
 	})
 }

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -14,12 +12,7 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
-const (
-	// The bandwidth of executors belongs to the verifiers.
-	fetchesPerSecond  = 50
-	maxFetches        = 32
-	fetchReplyTimeout = time.Second
-)
+const fetchReplyTimeout = time.Second
 
 // fetchSubject matches a reply to its request. It has either resultID and chunkIndex, or sealHeight.
 type fetchSubject struct {
@@ -34,7 +27,7 @@ type executorFetch struct {
 	request node.Message
 	// isValid checks the data of a reply, off the loop.
 	isValid func(data []byte) bool
-	// deliver is called once, on the loop: with valid data, ErrRateLimited, or absenceErr if all executors fail.
+	// deliver is called once, on the loop: with valid data, or absenceErr if all executors fail.
 	deliver    func([]byte, error)
 	absenceErr error
 	// executors holds those that have not failed. The first one has been asked.
@@ -46,12 +39,11 @@ type executorFetch struct {
 type executorFetcher struct {
 	env       node.Env
 	committee *protocol.Committee
-	budget    *rate.Limiter
 	fetches   []*executorFetch
 }
 
 func newExecutorFetcher(env node.Env, committee *protocol.Committee) *executorFetcher {
-	f := &executorFetcher{env: env, committee: committee, budget: rate.NewLimiter(fetchesPerSecond, fetchesPerSecond)}
+	f := &executorFetcher{env: env, committee: committee}
 	node.Handle(env, func(sender peer.ID, reply *protocol.ChunkReply) {
 		f.handleReply(sender, fetchSubject{resultID: reply.ResultID, chunkIndex: reply.ChunkIndex}, reply.Data)
 	}, peer.Executor)
@@ -62,7 +54,7 @@ func newExecutorFetcher(env node.Env, committee *protocol.Committee) *executorFe
 }
 
 // FetchChunkData calls deliver once, on the loop, with the encoded protocol.ChunkData of a chunk of
-// the sealed result, or with ErrNotFound or ErrRateLimited.
+// the sealed result, or with ErrNotFound.
 func (g *Gateway) FetchChunkData(result *protocol.Result, chunkIndex int, deliver func([]byte, error)) {
 	height, resultID := result.Header.Height, result.Header.ComputeID()
 	if chunkIndex < 0 || chunkIndex >= len(result.Chunks) {
@@ -81,7 +73,7 @@ func (g *Gateway) FetchChunkData(result *protocol.Result, chunkIndex int, delive
 }
 
 // FetchSeal calls deliver once, on the loop, with the encoded protocol.Seal of a sealed height, or with
-// replica.ErrNotRetained or ErrRateLimited.
+// replica.ErrNotRetained.
 func (g *Gateway) FetchSeal(height uint64, deliver func([]byte, error)) {
 	committee := g.fetcher.committee
 	g.fetcher.startFetch(&executorFetch{
@@ -97,11 +89,6 @@ func (g *Gateway) FetchSeal(height uint64, deliver func([]byte, error)) {
 }
 
 func (f *executorFetcher) startFetch(fetch *executorFetch) {
-	if len(f.fetches) >= maxFetches || !f.budget.AllowN(f.env.Now(), 1) {
-		fetch.deliver(nil, fmt.Errorf("%w: at most %d requests to executors per second and %d at a time",
-			ErrRateLimited, fetchesPerSecond, maxFetches))
-		return
-	}
 	executors := f.committee.ListIDs(peer.Executor)
 	start := f.env.Random().IntN(len(executors))
 	fetch.executors = slices.Concat(executors[start:], executors[:start])

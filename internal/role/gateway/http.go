@@ -29,6 +29,7 @@ type service struct {
 	quotas
 	challenges *quota
 	slots      workSlots
+	fetches    fetchQueue
 	pipeline   pipelineMonitor
 }
 
@@ -39,6 +40,7 @@ func (g *Gateway) Handler() http.Handler {
 		gateway:    g,
 		quotas:     newQuotas(cmp.Or(g.clientBudget, resources.DivideMemory(resources.MaxDefaultClientBytes))),
 		slots:      newWorkSlots(),
+		fetches:    newFetchQueue(),
 		challenges: newChallengeQuota(),
 	}
 	services := g.index.NewServices(Backend{s})

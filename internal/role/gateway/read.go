@@ -15,10 +15,9 @@ const sealBufferBytes = 320
 
 // The expected errors of a gateway's lookups.
 var (
-	ErrNotReady    = errors.New("the gateway is catching up")
-	ErrNotSealed   = errors.New("height is not sealed")
-	ErrNotFound    = errors.New("not found")
-	ErrRateLimited = errors.New("rate limited")
+	ErrNotReady  = errors.New("the gateway is catching up")
+	ErrNotSealed = errors.New("height is not sealed")
+	ErrNotFound  = errors.New("not found")
 )
 
 // ProvenValue is the value of a key, empty if absent, with its encoded protocol.ValueProof.

@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/internal/runtime/resources"
 )
 
@@ -52,6 +53,7 @@ func (s *service) limitRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(original http.ResponseWriter, request *http.Request) {
 		client := identifyClient(request.RemoteAddr)
 		writer := &deadlineWriter{ResponseWriter: original, controller: http.NewResponseController(original), isMultiplexed: request.ProtoMajor > 1}
+		writer.mayIdle = request.URL.Path == remintv1connect.LedgerServiceStreamBlocksProcedure
 		_ = writer.controller.SetReadDeadline(time.Now().Add(transferTimeout))
 		refusal := s.serveWithinQuotas(next, client, writer, request)
 		if refusal == nil {
@@ -90,6 +92,9 @@ func (s *service) serveWithinQuotas(next http.Handler, client string, writer *de
 	metered := request.WithContext(context.WithValue(request.Context(), responseMeterKey{}, meter))
 	metered.Body = body
 	next.ServeHTTP(writer, metered)
+	if writer.mayIdle {
+		writer.renewDeadline() // It bounds the trailer.
+	}
 	writer.drainBuffer()
 	return nil
 }
@@ -120,13 +125,19 @@ type deadlineWriter struct {
 	isMultiplexed, isFlushed bool
 	// isEnding defers flushes, so that the last message of a stream and its trailer share one system call.
 	isEnding bool
+	// mayIdle is set for a stream without keep-alive messages. HTTP/2 resets a stream at its deadline even without a write.
+	mayIdle bool
 }
 
-func (w *deadlineWriter) Write(data []byte) (int, error) {
+func (w *deadlineWriter) renewDeadline() {
 	if now := time.Now(); now.Sub(w.renewedAt) > deadlineStep {
 		w.renewedAt = now
 		_ = w.controller.SetWriteDeadline(now.Add(transferTimeout))
 	}
+}
+
+func (w *deadlineWriter) Write(data []byte) (int, error) {
+	w.renewDeadline()
 	w.isFlushed = false
 	return w.ResponseWriter.Write(data)
 }
@@ -135,6 +146,10 @@ func (w *deadlineWriter) Flush() {
 	if !w.isEnding {
 		w.isFlushed = true
 		_ = w.controller.Flush()
+	}
+	if w.mayIdle {
+		w.renewedAt = time.Time{}
+		_ = w.controller.SetWriteDeadline(time.Time{})
 	}
 }
 

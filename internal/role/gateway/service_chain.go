@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"math"
 
@@ -100,34 +99,28 @@ func (s *service) waitForBlock(ctx context.Context, client string, height uint64
 }
 
 func (s *service) GetChunkData(ctx context.Context, request *connect.Request[remintv1.GetChunkDataRequest]) (*connect.Response[remintv1.GetChunkDataResponse], error) {
-	g := s.gateway
+	g, client := s.gateway, identifyClient(request.Peer().Addr)
+	// A request that waits for its turn holds no block.
+	release, err := s.fetches.waitForTurn(ctx, g.getClientLimits(client))
+	if err != nil {
+		return nil, ConvertError(err)
+	}
 	var head *protocol.SealedBlock
-	err := s.runWork(ctx, identifyClient(request.Peer().Addr), s.selectWorkClass(request.Msg.Height), func() (err error) {
+	err = s.runWork(ctx, client, s.selectWorkClass(request.Msg.Height), func() (err error) {
 		head, err = g.getSealedHead(request.Msg.Height)
 		return err
 	})
 	if err != nil {
+		release()
 		return nil, ConvertError(err)
 	}
-	data, err := g.waitForFetch(ctx, func(deliver func([]byte, error)) {
+	data, err := g.waitForFetch(ctx, release, func(deliver func([]byte, error)) {
 		g.FetchChunkData(&head.Record.Approved.Result, int(request.Msg.ChunkIndex), deliver)
 	})
 	if err != nil {
 		return nil, ConvertError(err)
 	}
 	return connect.NewResponse(&remintv1.GetChunkDataResponse{Data: data}), nil
-}
-
-// waitForFetch runs startFetch on the loop, and returns what it delivers.
-func (g *Gateway) waitForFetch(ctx context.Context, startFetch func(deliver func([]byte, error))) ([]byte, error) {
-	type fetched struct {
-		data []byte
-		err  error
-	}
-	result, err := callOnLoop(ctx, g, func(deliver func(fetched)) {
-		startFetch(func(data []byte, err error) { deliver(fetched{data, err}) })
-	})
-	return result.data, cmp.Or(err, result.err)
 }
 
 func (s *service) GetTransition(_ context.Context, request *connect.Request[remintv1.GetTransitionRequest]) (*connect.Response[remintv1.GetTransitionResponse], error) {

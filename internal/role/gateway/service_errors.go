@@ -31,8 +31,6 @@ func ConvertError(err error) error {
 		code = connect.CodeOutOfRange
 	case errors.Is(err, ErrNotFound), errors.Is(err, replica.ErrNotFound):
 		code = connect.CodeNotFound
-	case errors.Is(err, ErrRateLimited):
-		code = connect.CodeResourceExhausted
 	}
 	return connect.NewError(code, err)
 }
