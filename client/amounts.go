@@ -14,8 +14,8 @@ import (
 // Sale holds the parties and amounts of a successful BuyDrop, BuyItem or AwardEntry.
 type Sale struct {
 	market.Sale
-	// IsProven is false only for a BuyItem under rules before version 3. Seller and Price are then the
-	// gateway's claim, and Creator and Royalty are missing.
+	// IsProven is false only for a BuyItem under rules before version 3. Seller, Price, Creator and Royalty
+	// are then the gateway's claim.
 	IsProven bool `json:"proven"`
 }
 
@@ -101,7 +101,11 @@ func (c *Client) completeAmounts(event *Event, message *remintv1.Event) error {
 	case event.Steps != nil:
 		return c.completeSteps(event, message)
 	case source == market.UnprovenAmounts:
-		event.Sale = &Sale{Sale: market.Sale{Buyer: event.Account, Seller: message.Sale.GetSeller(), Price: message.Sale.GetPrice()}}
+		claim := message.Sale
+		event.Sale = &Sale{Sale: market.Sale{
+			Buyer: event.Account, Seller: claim.GetSeller(), Price: claim.GetPrice(),
+			Creator: claim.GetCreator(), Royalty: min(claim.GetRoyalty(), claim.GetPrice()),
+		}}
 	case source == market.NoAmounts:
 	case source == market.AmountsInDrop && len(message.AmountsProof) == 0 && c.getKnownRules() < protocol.Rules3: // The gateway may predate these proofs.
 	default:

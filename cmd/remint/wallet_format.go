@@ -148,7 +148,7 @@ func formatAmounts(event client.Event) string {
 	case sale == nil:
 		return ""
 	case !sale.IsProven:
-		return fmt.Sprintf(" unproven_paid=%d unproven_seller=%d", sale.Price, sale.Seller)
+		return fmt.Sprintf(" unproven_paid=%d unproven_seller=%d unproven_royalty=%d", sale.Price, sale.Seller, sale.Royalty)
 	default:
 		return fmt.Sprintf(" paid=%d seller=%d royalty=%d marketplace_fee=%d", sale.Price, sale.Seller, sale.Royalty, sale.MarketplaceFee)
 	}

@@ -20,7 +20,7 @@ type Event struct {
 	Sponsor *protocol.Sponsorship
 	// Index is the transaction's index in its chunk.
 	Index int
-	// Sale is zero for NoAmounts. With UnprovenAmounts it has only Buyer, Seller and Price.
+	// Sale is zero for NoAmounts. With UnprovenAmounts it lacks Creator and Royalty until ApplyRoyalty.
 	Sale Sale
 	// Steps has an event without Raw for each operation of an Atomic. All have the transaction's Outcome.Reason.
 	Steps []Event
@@ -45,9 +45,12 @@ type chunkHistory struct {
 	writes []protocol.Write
 	// listings holds the latest listing of each item among the earlier events.
 	listings map[ItemID]Item
+	// incompleteIndexes holds the Index of each earlier resale whose listing was not found.
+	incompleteIndexes []int
 }
 
-// findListing returns the latest listing in the chunk, or else the item from before the chunk.
+// findListing returns the latest listing in the chunk, or else the item from before the chunk. It returns the zero
+// Item, which is not listed, if the chunk has neither.
 func (h *chunkHistory) findListing(id ItemID) Item {
 	item, found := h.listings[id]
 	if found {
@@ -59,6 +62,15 @@ func (h *chunkHistory) findListing(id ItemID) Item {
 	return item
 }
 
+// completeResale sets the UnprovenAmounts of e.
+func (h *chunkHistory) completeResale(e *Event) {
+	listing := h.findListing(e.getItemID())
+	e.Sale = Sale{Buyer: e.Account, Seller: listing.Owner, Price: listing.Price}
+	if !listing.Listed {
+		h.incompleteIndexes = append(h.incompleteIndexes, e.Index)
+	}
+}
+
 // completeEvent sets the amounts that the chunk shows of e, its next event.
 func (h *chunkHistory) completeEvent(e *Event) {
 	switch key, source := e.LocateAmounts(); {
@@ -67,8 +79,7 @@ func (h *chunkHistory) completeEvent(e *Event) {
 			_ = e.ApplyAmounts(h.writes[index].Value) // Sealed records are valid.
 		}
 	case source == UnprovenAmounts:
-		listing := h.findListing(e.getItemID())
-		e.Sale = Sale{Buyer: e.Account, Seller: listing.Owner, Price: listing.Price}
+		h.completeResale(e)
 	case e.Operation.Kind == ListItem && e.Outcome.Reason == protocol.CodeNone:
 		h.listings[e.getItemID()] = Item{Owner: e.Account, Listed: true, Price: e.Operation.Price}
 	}
@@ -98,6 +109,7 @@ func (h *chunkHistory) completeSteps(e *Event, envelope *protocol.Transaction) {
 // AppendEvents appends the events of a sealed chunk to events. They alias effects. Those with AmountsInDrop
 // lack their Sale.
 func AppendEvents(events []Event, effects *protocol.ChunkEffects) []Event {
+	firstOffset := len(events)
 	events = slices.Grow(events, len(effects.Outcomes))
 	chunk := &chunkHistory{writes: effects.Writes, listings: map[ItemID]Item{}}
 	for index, raw := range protocol.ListTransactions(effects.Batches) {
@@ -115,7 +127,19 @@ func AppendEvents(events []Event, effects *protocol.ChunkEffects) []Event {
 		event.Operation.decodePayload(envelope.Payload)
 		chunk.completeEvent(event)
 	}
+	// The chunk does not write an item that it leaves as it was, so the item began with its last listing.
+	for _, index := range chunk.incompleteIndexes {
+		offset := firstOffset + slices.IndexFunc(events[firstOffset:], func(e Event) bool { return e.Index == index })
+		chunk.completeResale(&events[offset])
+	}
 	return events
+}
+
+// ApplyRoyalty completes the UnprovenAmounts of e from value, that of its drop. Their rules have no marketplace fee.
+func (e *Event) ApplyRoyalty(value []byte) error {
+	drop, err := DecodeDrop(value)
+	e.Sale.Creator, e.Sale.Royalty = drop.Creator, computeShare(e.Sale.Price, drop.RoyaltyBps)
+	return err
 }
 
 // GetCounterparty returns the recipient, the seller or the created account of a successful
@@ -160,15 +184,22 @@ func (e *Event) matchesAccount(account uint64, filter EventFilter) bool {
 		filter.WithSponsored && e.Sponsor != nil && e.Sponsor.Account == account
 }
 
-// ChangesItem reports whether e succeeded and minted or changed item. An UnknownOperation may change any.
-func (e *Event) ChangesItem(item ItemID) bool {
+// FindChangedItem returns the item that e, which is not an Atomic, has minted or changed.
+func (e *Event) FindChangedItem() (item ItemID, found bool) {
 	switch {
 	case e.Outcome.Reason != protocol.CodeNone:
-		return false
-	case e.Steps != nil:
-		return slices.ContainsFunc(e.Steps, func(step Event) bool { return step.ChangesItem(item) })
+		return item, false
 	case e.Operation.Kind == BuyDrop:
-		return item == ItemID{e.Operation.Drop, e.Outcome.Allocated}
+		return ItemID{e.Operation.Drop, e.Outcome.Allocated}, true
 	}
-	return e.Operation.IsUnknown() || item == e.getItemID() && e.Operation.hasField("serial")
+	return e.getItemID(), e.Operation.hasField("serial")
+}
+
+// ChangesItem reports whether e succeeded and minted or changed item. An UnknownOperation may change any.
+func (e *Event) ChangesItem(item ItemID) bool {
+	if e.Steps != nil {
+		return slices.ContainsFunc(e.Steps, func(step Event) bool { return step.ChangesItem(item) })
+	}
+	changed, found := e.FindChangedItem()
+	return found && changed == item || e.Outcome.Reason == protocol.CodeNone && e.Operation.IsUnknown()
 }

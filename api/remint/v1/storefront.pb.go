@@ -917,7 +917,7 @@ func (x *Operation) GetThreshold() uint64 {
 }
 
 // The seller gets the price less the royalty and the marketplace fee. In a first sale, it is the creator.
-// A buy_item under rules before version 3 has only buyer, seller and price.
+// The amounts of a buy_item under rules before version 3 have no proof.
 type Sale struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Seller  uint64                 `protobuf:"varint,1,opt,name=seller,proto3" json:"seller,omitempty"`

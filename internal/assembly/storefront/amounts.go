@@ -27,15 +27,19 @@ func (s *service) applyDropTerms(events []market.Event) error {
 		if err != nil {
 			return err
 		}
-		key, source := events[offset].LocateAmounts()
-		if source != market.AmountsInDrop {
+		event := &events[offset]
+		key, source := event.LocateAmounts()
+		apply := event.ApplyAmounts
+		if source == market.UnprovenAmounts {
+			key, apply = market.MakeDropKey(event.Operation.Drop), event.ApplyRoyalty
+		} else if source != market.AmountsInDrop {
 			continue
 		}
 		drop, err := s.loadDrop(key)
 		if err != nil {
 			return err
 		}
-		if err := events[offset].ApplyAmounts(drop.Value); err != nil {
+		if err := apply(drop.Value); err != nil {
 			return s.backend.ReportInvalidRecord(key, err)
 		}
 	}

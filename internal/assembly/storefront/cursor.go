@@ -8,6 +8,8 @@ import (
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/ledger/replica"
+	"github.com/remint/remint/internal/market/index"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -58,6 +60,15 @@ func parseLocation(cursor string, defaultHeight uint64) (protocol.Location, erro
 		return location, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	return location, nil
+}
+
+// checkCursorHeight returns an error if page, of a list in descending order, has a cursor at a height that lists lacks.
+// Another gateway has given that cursor, and the rows up to it would be omitted.
+func checkCursorHeight(lists index.Lists, page *remintv1.Page, height uint64) error {
+	if page.GetCursor() != "" && height > lists.Height {
+		return fmt.Errorf("%w: cursor=%s is above indexed_height=%d", replica.ErrIndexLagging, page.Cursor, lists.Height)
+	}
+	return nil
 }
 
 // getPageLimit returns the number of rows that page asks for.

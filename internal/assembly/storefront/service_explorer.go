@@ -132,6 +132,9 @@ func (s *service) ListDecisions(ctx context.Context, request *connect.Request[re
 		return nil, err
 	}
 	return answerList(ctx, s, request, 1, func(lists index.Lists) (*remintv1.ListDecisionsResponse, error) {
+		if err := checkCursorHeight(lists, request.Msg.Page, newest); err != nil {
+			return nil, err
+		}
 		response := &remintv1.ListDecisionsResponse{IndexedHeight: lists.Height}
 		heights, err := lists.ListDecisionHeights(newest, limit+1)
 		for _, height := range heights {

@@ -8,7 +8,6 @@ import (
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
-	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/market/index"
 	"github.com/remint/remint/internal/protocol"
@@ -27,11 +26,11 @@ func (s *service) ListTransactions(ctx context.Context, request *connect.Request
 		return nil, err
 	}
 	return answerList(ctx, s, request, 1, func(lists index.Lists) (*remintv1.ListTransactionsResponse, error) {
-		spans := lists.ListHistory(message.Account, page.newest, page.limit)
+		listSpans := lists.ListHistory
 		if message.WithEarnings || message.WithSponsored {
-			spans = spans.MergeSpans(lists.ListWrites(contract.MakeAccountKey(message.Account), page.newest, page.limit))
+			listSpans = lists.ListFullHistory
 		}
-		nextCursor, err := page.readSpans(spans)
+		nextCursor, err := page.readSpans(lists, listSpans(message.Account, page.newest, page.limit))
 		return &remintv1.ListTransactionsResponse{Events: page.events, NextCursor: nextCursor, IndexedHeight: lists.Height}, err
 	})
 }
@@ -43,7 +42,7 @@ func (s *service) ListItemHistory(ctx context.Context, request *connect.Request[
 		return nil, err
 	}
 	return answerList(ctx, s, request, 1, func(lists index.Lists) (*remintv1.ListItemHistoryResponse, error) {
-		nextCursor, err := page.readSpans(lists.ListWrites(market.MakeItemKey(item.Drop, item.Serial), page.newest, page.limit))
+		nextCursor, err := page.readSpans(lists, lists.ListItemHistory(item, page.newest, page.limit))
 		return &remintv1.ListItemHistoryResponse{Events: page.events, NextCursor: nextCursor, IndexedHeight: lists.Height}, err
 	})
 }
@@ -51,6 +50,7 @@ func (s *service) ListItemHistory(ctx context.Context, request *connect.Request[
 // historyPage collects the events of one page, newest first.
 type historyPage struct {
 	service      *service
+	page         *remintv1.Page
 	limit        int
 	withReceipts bool
 	isSelected   func(*market.Event) bool
@@ -63,11 +63,16 @@ type historyPage struct {
 func (s *service) newHistoryPage(page *remintv1.Page, withReceipts bool, isSelected func(*market.Event) bool) (*historyPage, error) {
 	newest, cursorErr := parseLocation(page.GetCursor(), protocol.MaxLocationHeight)
 	limit, limitErr := getPageLimit(page)
-	return &historyPage{service: s, limit: limit, withReceipts: withReceipts, isSelected: isSelected, newest: newest}, cmp.Or(cursorErr, limitErr)
+	return &historyPage{
+		service: s, page: page, limit: limit, withReceipts: withReceipts, isSelected: isSelected, newest: newest,
+	}, cmp.Or(cursorErr, limitErr)
 }
 
-// readSpans adds the selected events of list until the page is full.
-func (p *historyPage) readSpans(list index.SpanList) (nextCursor string, err error) {
+// readSpans adds the selected events of list, which is from lists, until the page is full.
+func (p *historyPage) readSpans(lists index.Lists, list index.SpanList) (nextCursor string, err error) {
+	if err := checkCursorHeight(lists, p.page, p.newest.Height); err != nil {
+		return "", err
+	}
 	for _, span := range list.Spans {
 		if span.Last.IsBefore(p.newest) {
 			p.newest = span.Last

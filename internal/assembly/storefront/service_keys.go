@@ -3,10 +3,14 @@ package storefront
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/market/index"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -25,8 +29,25 @@ func (s *service) ListKeyAccounts(
 	}
 	return answerList(ctx, s, request, noHeight, func(lists index.Lists) (*remintv1.ListKeyAccountsResponse, error) {
 		accounts, err := lists.ListKeyAccounts(key, first, limit+1)
+		if err != nil {
+			return nil, err
+		}
 		response := &remintv1.ListKeyAccountsResponse{IndexedHeight: lists.Height}
-		response.Accounts, response.NextCursor = splitPage(accounts, limit, formatNumber)
+		accounts, response.NextCursor = splitPage(accounts, limit, formatNumber)
+		response.Accounts, err = s.removeLinkedAccount(key, accounts)
 		return response, err
 	})
+}
+
+// removeLinkedAccount removes from accounts the one to which key is linked in the sealed state. A client that has just
+// read that there is no link would take it for an unlinked one.
+func (s *service) removeLinkedAccount(key protocol.AccountKey, accounts []uint64) ([]uint64, error) {
+	if len(accounts) == 0 {
+		return nil, nil
+	}
+	_, values, err := s.backend.ReadValues([]state.Key{market.MakeKeyLinkKey(key)}, nil)
+	if err != nil || len(values[0].Value) == 0 {
+		return accounts, err
+	}
+	return slices.DeleteFunc(accounts, func(account uint64) bool { return account == contract.GetCounter(values[0].Value) }), nil
 }

@@ -4,9 +4,10 @@
 // Segment n holds a fixed number H of heights, from n*H+1. All objects of a chain are below
 // GENESIS_HASH/v1-H/:
 //
-//	blocks/GROUP/N     the blocks of segment N, in compressed pages
-//	index-0/GROUP/N    the hashed keys of segment N, each with its locations
-//	index-L/GROUP/N    one of the 16^L shards, by hash, of 16^L segments: which sixteenths have each hash
+//	blocks/GROUP/N          the blocks of segment N, in compressed pages
+//	index-0/GROUP/N         the hashed keys of segment N, each with its locations
+//	index-L/GROUP/N         one of the 16^L shards, by hash, of 16^L segments: which sixteenths have each hash
+//	supplement-L/GROUP/N    the same as index-L, for further keys
 //
 // A reader checks blocks against their seals. An index has no seal, but its bytes depend only on the
 // blocks, so a reader computes it once and keeps its Digest.
@@ -94,9 +95,11 @@ func (a *Archive) GetSegmentName(height uint64) string {
 }
 
 // ListHeights returns the heights of the segments that exist, without checking their content.
-func (a *Archive) ListHeights() (listed heights.Set, err error) {
-	err = a.store.ListObjects(a.root+"/"+blocksKind, func(name string) {
-		if number, err := strconv.ParseUint(path.Base(name), 10, 64); err == nil && number < maxNumber && name == a.makeName(blocksKind, number) {
+func (a *Archive) ListHeights() (heights.Set, error) { return a.listKind(blocksKind) }
+
+func (a *Archive) listKind(kind string) (listed heights.Set, err error) {
+	err = a.store.ListObjects(a.root+"/"+kind, func(name string) {
+		if number, err := strconv.ParseUint(path.Base(name), 10, 64); err == nil && number < maxNumber && name == a.makeName(kind, number) {
 			listed = listed.AddRange(a.GetHeights(number))
 		}
 	})

@@ -9,6 +9,8 @@ import (
 	"io"
 	"slices"
 	"sort"
+
+	"github.com/remint/remint/internal/ledger/heights"
 )
 
 const (
@@ -30,6 +32,9 @@ type Entry struct{ Hash, Value uint64 }
 type IndexID struct {
 	Level  int
 	Number uint64
+	// IsSupplement selects a second index of the same form. It holds the keys that the first, whose objects never
+	// change, has no table for.
+	IsSupplement bool
 }
 
 // getGroupSize returns the number of segments in a group of level.
@@ -43,12 +48,30 @@ func HashKey(table byte, key []byte) uint64 {
 }
 
 // findIndex returns the object that has hash, in the group of level that starts at firstSegment.
-func findIndex(level int, firstSegment, hash uint64) IndexID {
-	return IndexID{level, firstSegment + hash>>(hashBits-level*levelBits)}
+func findIndex(level int, firstSegment, hash uint64, isSupplement bool) IndexID {
+	return IndexID{level, firstSegment + hash>>(hashBits-level*levelBits), isSupplement}
+}
+
+func makeIndexKind(level int, isSupplement bool) string {
+	if isSupplement {
+		return fmt.Sprintf("supplement-%d", level)
+	}
+	return fmt.Sprintf("index-%d", level)
 }
 
 func (a *Archive) makeIndexName(id IndexID) string {
-	return a.makeName(fmt.Sprintf("index-%d", id.Level), id.Number)
+	return a.makeName(makeIndexKind(id.Level, id.IsSupplement), id.Number)
+}
+
+// ListIndexHeights returns the heights of the segments whose numbers have both index objects of level, without
+// checking their content.
+func (a *Archive) ListIndexHeights(level int) (heights.Set, error) {
+	listed, err := a.listKind(makeIndexKind(level, false))
+	if err != nil {
+		return nil, err
+	}
+	supplemented, err := a.listKind(makeIndexKind(level, true))
+	return listed.IntersectSet(supplemented), err
 }
 
 // Catalog returns the digest that its owner has computed for an index object, or nil.
@@ -131,7 +154,7 @@ func (a *Archive) MergeIndex(id IndexID, catalog Catalog) (Digest, error) {
 	first, last := shard<<shardBits, (shard+1)<<shardBits-1
 	var merged []Entry
 	for childIndex := range uint64(fanout) {
-		child := findIndex(id.Level-1, id.Number-shard+childIndex*getGroupSize(id.Level-1), first)
+		child := findIndex(id.Level-1, id.Number-shard+childIndex*getGroupSize(id.Level-1), first, id.IsSupplement)
 		digest, err := catalog(child)
 		if err != nil || digest == nil {
 			return Digest{}, cmp.Or(err, fmt.Errorf("the catalog lacks %s", a.makeIndexName(child)))

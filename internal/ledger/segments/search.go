@@ -16,12 +16,16 @@ const maxUnverifiedReads = 256
 // Query selects the values of one hash.
 type Query struct {
 	Hash uint64
+	// IsSupplement is that of each IndexID.
+	IsSupplement bool
 	// Heights selects the segments that overlap it.
 	Heights       heights.Range
 	IsNewestFirst bool
 	// Catalog must have level 0 of every selected segment, and then no value is omitted. If it is nil,
 	// the search uses whatever objects exist, and may omit any value.
 	Catalog Catalog
+	// OnDamage, if not nil, gets each object of Catalog that is missing or altered. Calls may be concurrent.
+	OnDamage func(IndexID)
 }
 
 // search is the progress of one Search.
@@ -79,7 +83,7 @@ func (s *search) searchGroups(level int, groups []uint64) (shouldContinue bool, 
 }
 
 func (s *search) readGroup(level int, group uint64) (result groupResult) {
-	id := findIndex(level, group, s.Hash)
+	id := findIndex(level, group, s.Hash, s.IsSupplement)
 	var digest *Digest
 	if s.Catalog != nil {
 		if digest, result.err = s.Catalog(id); digest == nil {
@@ -89,6 +93,9 @@ func (s *search) readGroup(level int, group uint64) (result groupResult) {
 		return result
 	}
 	entries, err := s.archive.readEntries(id, digest, s.Hash, s.Hash)
+	if errors.Is(err, ErrDamaged) && digest != nil && s.OnDamage != nil {
+		s.OnDamage(id)
+	}
 	// The children of a group say all that its object does.
 	if errors.Is(err, ErrDamaged) && (level > 0 || s.Catalog == nil) || level > 0 && len(entries) > fanout {
 		return result
@@ -112,7 +119,7 @@ func (s *search) searchGroup(level int, group uint64, result groupResult) (shoul
 		}
 		return s.searchGroups(level-1, result.values)
 	case !result.isRead && s.Catalog != nil:
-		return false, errors.New("the catalog lacks " + s.archive.makeIndexName(IndexID{Number: group}))
+		return false, errors.New("the catalog lacks " + s.archive.makeIndexName(IndexID{Number: group, IsSupplement: s.IsSupplement}))
 	}
 	if s.Catalog == nil {
 		result.values = result.values[:min(len(result.values), int(s.archive.heightCount))]

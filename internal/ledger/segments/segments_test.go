@@ -199,15 +199,15 @@ func buildIndex(t *testing.T, a *Archive, random *rand.Rand, segmentCount uint64
 			hash := hashNumber(random.IntN(1 + random.IntN(keyCount)))
 			entries, model[hash] = append(entries, Entry{hash, value}), append(model[hash], [2]uint64{number, value})
 		}
-		digest, err := a.StoreIndex(IndexID{0, number}, entries)
+		digest, err := a.StoreIndex(IndexID{Level: 0, Number: number}, entries)
 		require.NoError(t, err)
-		catalog[IndexID{0, number}] = &digest
+		catalog[IndexID{Level: 0, Number: number}] = &digest
 	}
 	for level := 1; level < LevelCount; level++ {
 		for number := range segmentCount - segmentCount%getGroupSize(level) {
-			digest, err := a.MergeIndex(IndexID{level, number}, catalog.getDigest)
+			digest, err := a.MergeIndex(IndexID{Level: level, Number: number}, catalog.getDigest)
 			require.NoError(t, err)
-			catalog[IndexID{level, number}] = &digest
+			catalog[IndexID{Level: level, Number: number}] = &digest
 		}
 	}
 	return catalog, model
@@ -227,7 +227,7 @@ func TestSearchMatchesAModelWithLogarithmicReads(t *testing.T) {
 
 	// A search must pass over a damaged object above level 0.
 	for range 200 {
-		delete(store.objects, a.makeIndexName(IndexID{1 + random.IntN(3), random.Uint64N(segmentCount)}))
+		delete(store.objects, a.makeIndexName(IndexID{Level: 1 + random.IntN(3), Number: random.Uint64N(segmentCount)}))
 	}
 	for range 500 {
 		first, last := random.Uint64N(segmentCount/2), segmentCount-1-random.Uint64N(segmentCount/2)

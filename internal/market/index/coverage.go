@@ -47,20 +47,26 @@ type coverage struct {
 	index           *Index
 	segment         *segment
 	local, archived heights.Set
+	// outdated and supplemented are those of the Index.
+	outdated, supplemented heights.Set
 }
 
 // getCoverage requires mutex, except on the loop.
 func (x *Index) getCoverage() coverage {
 	local := x.stored.AddRange(heights.Range{First: x.segment.baseHeight + 1, Last: x.indexedHeight})
-	return coverage{index: x, segment: x.segment, local: local, archived: x.archived}
+	return coverage{index: x, segment: x.segment, local: local, archived: x.archived, outdated: x.outdated, supplemented: x.supplemented}
 }
 
-// splitHeights divides span by source, in ascending order.
-func (c coverage) splitHeights(span heights.Range) (parts []sourcedRange) {
+// splitHeights divides span by the source of table, in ascending order.
+func (c coverage) splitHeights(table postingTable, span heights.Range) (parts []sourcedRange) {
+	local, archived := c.local, c.archived
+	if table == unchangedItemPostings {
+		local, archived = local.RemoveRanges(c.outdated...), c.supplemented
+	}
 	all := heights.MakeSet(span.First, span.Last)
-	remaining := all.RemoveRanges(c.local...)
+	remaining := all.RemoveRanges(local...)
 	for source, set := range [...]heights.Set{
-		localSource: all.IntersectSet(c.local), archiveSource: remaining.IntersectSet(c.archived), noSource: remaining.RemoveRanges(c.archived...),
+		localSource: all.IntersectSet(local), archiveSource: remaining.IntersectSet(archived), noSource: remaining.RemoveRanges(archived...),
 	} {
 		for _, r := range set {
 			parts = append(parts, sourcedRange{r, postingSource(source)})
@@ -71,6 +77,9 @@ func (c coverage) splitHeights(span heights.Range) (parts []sourcedRange) {
 }
 
 func (c coverage) newGapError(gap heights.Range) error {
+	if gap.Last >= c.index.ledger.GetFirstHeight() {
+		return fmt.Errorf("%w: it lacks heights %d-%d", replica.ErrIndexLagging, gap.First, gap.Last)
+	}
 	if c.index.ledger.GetExternalArchive() != nil {
 		return fmt.Errorf("%w: heights %d-%d are missing from the archive, damaged or not verified yet", replica.ErrNotRetained, gap.First, gap.Last)
 	}
@@ -80,7 +89,7 @@ func (c coverage) newGapError(gap heights.Range) error {
 // findPosting passes the locations of query to isMatch, in order, and reports whether it accepted one.
 // It returns false without an error only if it has searched every height.
 func (c coverage) findPosting(query postingQuery, isMatch Matcher) (found bool, err error) {
-	parts := c.splitHeights(query.heights)
+	parts := c.splitHeights(query.table, query.heights)
 	if query.isNewestFirst {
 		slices.Reverse(parts)
 	}

@@ -38,10 +38,25 @@ func (w *postingWriter) addChunk(sealed *replica.Sealed, chunkIndex int) {
 	}
 	location.Index = 0
 	w.addUnchangedSponsors(effects.Writes, location)
+	w.addUnchangedItems(effects.Writes, location)
+}
+
+// addUnchangedItems adds the unchangedItemPostings of the chunk at location.
+func (w *postingWriter) addUnchangedItems(writes []protocol.Write, location protocol.Location) {
+	for offset := range w.events {
+		for operation := range w.events[offset].VisitOperations {
+			if item, found := operation.FindChangedItem(); found {
+				key := market.MakeItemKey(item.Drop, item.Serial)
+				if _, isWritten := protocol.SearchWrites(writes, key); !isWritten {
+					w.addPosting(unchangedItemPostings, slices.Clone(key[:]), location)
+				}
+			}
+		}
+	}
 }
 
 // addUnchangedSponsors adds a write for each sponsor of the chunk at location whose earnings may have exactly
-// offset its fees, so that Lists.ListWrites finds those earnings.
+// offset its fees, so that Lists.ListFullHistory finds those earnings.
 func (w *postingWriter) addUnchangedSponsors(writes []protocol.Write, location protocol.Location) {
 	var previous state.Key
 	for offset := range w.events {
@@ -68,11 +83,10 @@ func (w *postingWriter) addHistories(event *market.Event, location protocol.Loca
 	}
 }
 
-// addOldBlock adds the postings and rows of sealed. The lists need no old block.
+// addOldBlock adds the postings and rows of sealed. The lists and the keys need no old block.
 func (w *postingWriter) addOldBlock(sealed *replica.Sealed, rows *storage.Batch) {
 	for chunkIndex := range sealed.Checked {
 		w.addChunk(sealed, chunkIndex)
-		addKeyRows(rows, w.events)
 	}
 	addDecisionRow(rows, sealed.Block)
 }

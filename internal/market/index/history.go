@@ -8,6 +8,7 @@ import (
 
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/ledger/replica"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/storage"
 	"github.com/remint/remint/internal/wire"
 )
@@ -18,7 +19,7 @@ const (
 	maxBatchDeletions = 16384
 )
 
-// historyIndexer stores the postings of old blocks that the node holds, and deletes those of blocks that
+// historyIndexer stores or repairs the postings of old blocks that the node holds, and deletes those of blocks that
 // it no longer holds once the external archive has them. One job runs at a time.
 type historyIndexer struct {
 	index  *Index
@@ -38,6 +39,12 @@ func (h *historyIndexer) listPendingHeights() heights.Set {
 	return local.IntersectSet(heights.MakeSet(1, x.segment.baseHeight)).RemoveRanges(x.stored...)
 }
 
+// listOutdatedHeights returns the local heights whose segments lack unchangedItemPostings.
+func (h *historyIndexer) listOutdatedHeights() heights.Set {
+	local, _ := h.index.ledger.ListHeights()
+	return local.IntersectSet(h.index.outdated)
+}
+
 func (h *historyIndexer) handleTick() {
 	pending := h.listPendingHeights()
 	h.startJob(slices.Equal(pending, h.previous))
@@ -46,9 +53,9 @@ func (h *historyIndexer) handleTick() {
 
 // startJob waits for a segment's worth of heights, unless isSettled says that the backfill adds no more.
 func (h *historyIndexer) startJob(isSettled bool) {
-	x, pending := h.index, h.listPendingHeights()
+	x, pending, outdated := h.index, h.listPendingHeights(), h.listOutdatedHeights()
 	local, _ := x.ledger.ListHeights()
-	switch expired := x.stored.IntersectSet(x.archived).RemoveRanges(local...); {
+	switch expired := x.stored.IntersectSet(x.supplemented).RemoveRanges(local...); {
 	case h.isBusy:
 	case len(h.pruning) > 0:
 		h.runJob(h.deletePostings, func() { h.pruning = nil }, false)
@@ -56,6 +63,8 @@ func (h *historyIndexer) startJob(isSettled bool) {
 		h.expireSegments(expired)
 	case len(pending) > 0 && (isSettled || pending.CountHeights() >= maxSegmentHeights):
 		h.indexHeights(pending[len(pending)-1], isSettled)
+	case len(outdated) > 0:
+		h.repairHeights(outdated[len(outdated)-1])
 	}
 }
 
@@ -97,22 +106,63 @@ func (h *historyIndexer) indexHeights(span heights.Range, isSettled bool) {
 	}, func() { x.stored = x.stored.AddRange(heights.Range{First: current.baseHeight + 1, Last: height}) }, isSettled)
 }
 
+// repairHeights adds the unchangedItemPostings of the last heights of span. They are within one stored segment, so
+// their rows are deleted with it.
+func (h *historyIndexer) repairHeights(span heights.Range) {
+	x, outdated := h.index, h.index.outdated
+	current := &segment{seed: x.segment.seed}
+	h.runJob(func() error {
+		err := scanRanges(x.store, span.Last, func(stored heights.Range) bool {
+			span.First = max(span.First, stored.First, span.Last-min(span.Last, maxSegmentHeights)+1)
+			return false
+		})
+		if err != nil {
+			return err
+		}
+		writer := postingWriter{addPosting: func(table postingTable, key []byte, location protocol.Location) {
+			if table == unchangedItemPostings {
+				current.addPosting(table, key, location)
+			}
+		}}
+		var batch storage.Batch
+		for height := span.First; height <= span.Last; height++ {
+			sealed, err := x.ledger.GetLocalBlock(height)
+			if errors.Is(err, replica.ErrNotRetained) {
+				span.First = height + 1
+				continue
+			} else if err != nil {
+				return err
+			}
+			writer.addOldBlock(sealed, &batch)
+		}
+		outdated = outdated.RemoveRanges(span)
+		current.addPostingRows(&batch, span.Last)
+		batch.Set([]byte{outdatedTable}, wire.Encode(&outdated))
+		return x.store.Apply(&batch)
+	}, func() { x.outdated = outdated }, false)
+}
+
 // expireSegments withdraws the stored segments whose heights are all in expired.
 func (h *historyIndexer) expireSegments(expired heights.Set) {
 	x := h.index
 	var pruning heights.Set
+	outdated := x.outdated
 	h.runJob(func() error {
 		var batch storage.Batch
-		err := scanRanges(x.store, func(span heights.Range) bool {
+		err := scanRanges(x.store, 1, func(span heights.Range) bool {
 			if expired.ContainsRange(span) {
 				pruning = pruning.AddRange(span)
 				batch.Delete(storage.MakeKey(rangeTable, span.Last))
 			}
 			return span.Last < expired[len(expired)-1].Last
 		})
+		outdated = outdated.RemoveRanges(pruning...)
 		batch.Set([]byte{pruningTable}, wire.Encode(&pruning))
+		batch.Set([]byte{outdatedTable}, wire.Encode(&outdated))
 		return errors.Join(err, x.store.Apply(&batch))
-	}, func() { x.stored, h.pruning, h.examined = x.stored.RemoveRanges(pruning...), pruning, expired }, false)
+	}, func() {
+		x.stored, x.outdated, h.pruning, h.examined = x.stored.RemoveRanges(pruning...), outdated, pruning, expired
+	}, false)
 }
 
 // deletePostings deletes the rows of the segments in pruning. They are spread over all buckets.

@@ -9,21 +9,26 @@
 //	's' table bucket height    the postings of one bucket in the segment that ends at height
 //	'r' height                 the heights of that segment
 //	'p'                        heights whose postings are being deleted
+//	'u'                        heights whose segments lack the postings of unchanged items
 //	'c' height                 a block with decisions
 //	'o' owner drop serial      an item
 //	'l' drop price serial      a listing
 //	'd' drop                   a drop
 //	'b'                        how far those three tables have been built from the state
 //	'k' key account            a key that was given to an account
+//	'K'                        how far that table has been built from the state
 //	'a' level number           the digest of an index object in the external archive
-//	'A' level                  the heights of the segments with those numbers
+//	'e' level number           the digest of a supplement object
+//	'A' 0                      the heights of the segments with an index object of level 0
+//	'E' level                  the heights of the segments whose numbers have both objects
 //
 // The latest heights are indexed in order. The index passes over those that it cannot replay, such as
-// the heights of a snapshot: it then builds the lists from the state, and adds the postings of old
+// the heights of a snapshot: it then builds the lists and the keys from the state, and adds the postings of old
 // blocks as they arrive. With an external archive, it writes the postings there and deletes its own.
 package index
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -81,9 +86,14 @@ type Index struct {
 	// stored holds the heights whose postings are in the store, and archived those whose postings in
 	// the external archive are verified.
 	stored, archived heights.Set
+	// outdated is the part of stored without unchangedItemPostings, and supplemented the part of archived with them.
+	outdated, supplemented heights.Set
+	// damaged holds the archive's index objects that a lookup could not use, as archiveIndexer.levels does.
+	damaged [segments.LevelCount]heights.Set
 	// recent holds consecutive heights from indexedHeight+1. Its elements are never overwritten.
 	recent []*replica.Sealed
-	build  listBuild
+	// build is the progress of the lists, and keyBuild that of the keys.
+	build, keyBuild listBuild
 }
 
 // Open opens the index and starts to bring it up to sealedHeight.
@@ -137,10 +147,13 @@ func (x *Index) IsBusy() bool {
 
 // CheckComplete returns an error while the lists are being built or local blocks wait to be indexed.
 func (x *Index) CheckComplete() error {
-	if pending := x.history.listPendingHeights(); len(pending) > 0 {
-		return fmt.Errorf("%w: it lacks heights %s", replica.ErrIndexLagging, pending)
+	for _, pending := range []heights.Set{x.history.listPendingHeights(), x.history.listOutdatedHeights()} {
+		if len(pending) > 0 {
+			return fmt.Errorf("%w: it lacks heights %s", replica.ErrIndexLagging, pending)
+		}
 	}
-	return x.build.checkComplete()
+	lists := x.OpenLists()
+	return cmp.Or(lists.checkItems(), lists.checkKeys())
 }
 
 // Flush indexes all sealed heights and builds the lists, off the loop.
@@ -150,16 +163,21 @@ func (x *Index) Flush() {
 	case x.isFlushing:
 	case len(x.recent) == 0 && (x.indexedHeight+1 < x.ledger.GetFirstHeight() || x.indexedHeight+maxReplayHeights < x.sealedHeight):
 		x.skipHeights()
-	case x.indexedHeight < x.sealedHeight || !x.build.isComplete:
-		height, sealedHeight, recent, current, build := x.indexedHeight, x.sealedHeight, x.recent, x.segment, x.build
-		x.runFlush(func() (result flushResult, err error) {
+	case x.indexedHeight < x.sealedHeight || !x.build.isComplete || !x.keyBuild.isComplete:
+		height, sealedHeight, recent, current := x.indexedHeight, x.sealedHeight, x.recent, x.segment
+		result := flushResult{build: x.build, keyBuild: x.keyBuild}
+		x.runFlush(func() (_ flushResult, err error) {
 			if result.height, err = x.indexHeights(current, height, sealedHeight, recent); err != nil {
 				return result, err
 			}
-			// A state below the indexed height lacks writes that no later flush adds.
-			result.build = build
-			if result.segment, err = x.storeFullSegment(current, result.height); err == nil && result.height <= sealedHeight {
-				result.build, err = x.buildLists(build)
+			result.segment, err = x.storeFullSegment(current, result.height)
+			switch {
+			case err != nil || result.height > sealedHeight:
+				// A state below the indexed height lacks writes that no later flush adds.
+			case !result.build.isComplete:
+				result.build, err = x.buildLists(result.build)
+			default:
+				result.keyBuild, err = x.buildKeyRows(result.keyBuild)
 			}
 			return result, err
 		})
@@ -169,7 +187,7 @@ func (x *Index) Flush() {
 // skipHeights continues at the sealed height, with empty lists.
 func (x *Index) skipHeights() {
 	x.mutex.Lock()
-	x.build = listBuild{}
+	x.build, x.keyBuild = listBuild{}, listBuild{}
 	x.mutex.Unlock()
 	height, current, next := x.indexedHeight, x.segment, &segment{seed: x.segment.seed, baseHeight: x.sealedHeight}
 	x.runFlush(func() (flushResult, error) {
@@ -183,10 +201,10 @@ func (x *Index) skipHeights() {
 
 // flushResult is the state of the index after a flush.
 type flushResult struct {
-	height  uint64
-	segment *segment
-	build   listBuild
-	isSkip  bool
+	height          uint64
+	segment         *segment
+	build, keyBuild listBuild
+	isSkip          bool
 }
 
 func (x *Index) runFlush(work func() (flushResult, error)) {
@@ -198,7 +216,7 @@ func (x *Index) runFlush(work func() (flushResult, error)) {
 			x.env.Fail(fmt.Errorf("index height %d: %w", result.height, err))
 			return
 		}
-		hasProgress := result.height != x.indexedHeight || result.build != x.build
+		hasProgress := result.height != x.indexedHeight || result.build != x.build || result.keyBuild != x.keyBuild
 		storedHeight := result.segment.baseHeight
 		if result.isSkip {
 			storedHeight = x.indexedHeight
@@ -206,7 +224,7 @@ func (x *Index) runFlush(work func() (flushResult, error)) {
 		x.mutex.Lock()
 		x.stored = x.stored.AddRange(heights.Range{First: x.segment.baseHeight + 1, Last: storedHeight})
 		x.recent = slices.Clone(x.recent[min(result.height-x.indexedHeight, uint64(len(x.recent))):])
-		x.indexedHeight, x.segment, x.build = result.height, result.segment, result.build
+		x.indexedHeight, x.segment, x.build, x.keyBuild = result.height, result.segment, result.build, result.keyBuild
 		x.mutex.Unlock()
 		if x.isFlushing = false; hasProgress || x.indexedHeight < x.sealedHeight {
 			x.Flush()

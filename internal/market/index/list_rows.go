@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -29,40 +30,47 @@ func (b *listBuild) Code(c *wire.Codec) {
 	c.Bool(&b.isComplete)
 }
 
-func (b *listBuild) checkComplete() error {
-	if b.isComplete {
+// checkItems returns an error while the tables of items, listings and drops are incomplete.
+func (l Lists) checkItems() error {
+	if l.build.isComplete {
 		return nil
 	}
-	drop, serial, _ := market.ParseItemKey(b.nextKey)
+	drop, serial, _ := market.ParseItemKey(l.build.nextKey)
 	return fmt.Errorf("%w: it is building the lists from the state, and is at drop %d, serial %d",
 		replica.ErrIndexLagging, drop, serial)
 }
 
 func clearLists(batch *storage.Batch) {
-	for _, table := range []byte{ownerTable, listingTable, dropTable, buildTable} {
+	for _, table := range []byte{ownerTable, listingTable, dropTable, buildTable, keyBuildTable} {
 		batch.DeleteRange([]byte{table}, []byte{table + 1})
 	}
 }
 
 // buildLists adds the next page of the state, if there is one. No height may be indexed meanwhile.
 func (x *Index) buildLists(build listBuild) (listBuild, error) {
-	if build.isComplete {
-		return build, nil
-	}
-	start := build.nextKey
-	if start == (state.Key{}) {
-		start = market.MakeDropKey(0)
-	}
-	entries, err := x.ledger.ListEntries(start, buildPageEntries+1)
-	if errors.Is(err, replica.ErrIncomplete) {
-		return build, nil
-	} else if err != nil {
+	next, entries, err := x.readStatePage(build, market.MakeDropKey(0))
+	if err != nil || next == build {
 		return build, err
+	}
+	return next, x.storeListRows(entries, next)
+}
+
+// readStatePage returns the next entries of build, which starts at firstKey, and the progress after them. That is
+// build if it is complete, or if a snapshot makes the state unreadable.
+func (x *Index) readStatePage(build listBuild, firstKey state.Key) (listBuild, []state.Entry, error) {
+	if build.isComplete {
+		return build, nil, nil
+	}
+	entries, err := x.ledger.ListEntries(cmp.Or(build.nextKey, firstKey), buildPageEntries+1)
+	if errors.Is(err, replica.ErrIncomplete) {
+		return build, nil, nil
+	} else if err != nil {
+		return build, nil, err
 	}
 	if build.isComplete = len(entries) <= buildPageEntries; !build.isComplete {
 		entries, build.nextKey = entries[:buildPageEntries], entries[buildPageEntries].Key
 	}
-	return build, x.storeListRows(entries, build)
+	return build, entries, nil
 }
 
 // skipGenesisItems starts a scan at height 0 after the items of drop 0, none of which has a row yet.
@@ -86,8 +94,13 @@ func (x *Index) storeListRows(entries []state.Entry, build listBuild) error {
 	for _, entry := range entries {
 		addListChange(&rows, entry.Key, nil, entry.Leaf.Value)
 	}
-	rows.Set([]byte{buildTable}, wire.Encode(&build))
-	if err := x.store.Apply(&rows); err != nil || !build.isComplete {
+	return x.storeProgress(&rows, buildTable, build)
+}
+
+// storeProgress applies rows together with build, as the record of table.
+func (x *Index) storeProgress(rows *storage.Batch, table byte, build listBuild) error {
+	rows.Set([]byte{table}, wire.Encode(&build))
+	if err := x.store.Apply(rows); err != nil || !build.isComplete {
 		return err
 	}
 	return x.store.Sync()

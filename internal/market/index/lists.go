@@ -18,25 +18,24 @@ type Listing struct{ Price, Serial uint64 }
 type Lists struct {
 	Height uint64
 	coverage
-	build listBuild
+	build, keyBuild listBuild
 }
 
 // OpenLists returns the lists at the indexed height, which may be below the sealed one.
 func (x *Index) OpenLists() Lists {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	return Lists{Height: x.indexedHeight, coverage: x.getCoverage(), build: x.build}
+	return Lists{Height: x.indexedHeight, coverage: x.getCoverage(), build: x.build, keyBuild: x.keyBuild}
 }
 
-// listRows returns the results of convert for the first limit keys from start to below end. The lists
-// must be complete both before and after the scan.
-func listRows[T any](l Lists, start, end []byte, limit int, convert func(key []byte) T) (rows []T, err error) {
+// listRows returns the results of convert for the first limit keys from start to below end. checkComplete must accept
+// the lists both before and after the scan.
+func listRows[T any](l Lists, checkComplete func(Lists) error, start, end []byte, limit int, convert func(key []byte) T) (rows []T, err error) {
 	err = l.index.store.Scan(start, end, func(key, _ []byte) bool {
 		rows = append(rows, convert(key))
 		return len(rows) < limit
 	})
-	later := l.index.OpenLists()
-	return rows, cmp.Or(err, l.build.checkComplete(), later.build.checkComplete())
+	return rows, cmp.Or(err, checkComplete(l), checkComplete(l.index.OpenLists()))
 }
 
 // makeEndKey returns the key that follows all keys of table with three numbers, of which number is the first.
@@ -51,7 +50,8 @@ func compareItems(a, b market.ItemID) int {
 // ListItems returns, in order, the first limit items from first on that account owns, and the item that
 // a development genesis gives it. The caller checks each in the state.
 func (l Lists) ListItems(account uint64, first market.ItemID, limit int) ([]market.ItemID, error) {
-	items, err := listRows(l, storage.MakeKey(ownerTable, account, first.Drop, first.Serial), makeEndKey(ownerTable, account), limit, func(key []byte) market.ItemID {
+	start := storage.MakeKey(ownerTable, account, first.Drop, first.Serial)
+	items, err := listRows(l, Lists.checkItems, start, makeEndKey(ownerTable, account), limit, func(key []byte) market.ItemID {
 		return market.ItemID{Drop: getKeyNumber(key, 1), Serial: getKeyNumber(key, 2)}
 	})
 	genesisItem := market.ItemID{Serial: account}
@@ -63,14 +63,17 @@ func (l Lists) ListItems(account uint64, first market.ItemID, limit int) ([]mark
 
 // ListListings returns the first limit listings of drop from first on, by price and serial.
 func (l Lists) ListListings(drop uint64, first Listing, limit int) ([]Listing, error) {
-	return listRows(l, storage.MakeKey(listingTable, drop, first.Price, first.Serial), makeEndKey(listingTable, drop), limit, func(key []byte) Listing {
+	start := storage.MakeKey(listingTable, drop, first.Price, first.Serial)
+	return listRows(l, Lists.checkItems, start, makeEndKey(listingTable, drop), limit, func(key []byte) Listing {
 		return Listing{getKeyNumber(key, 1), getKeyNumber(key, 2)}
 	})
 }
 
 // ListDrops returns the first limit drops from first on.
 func (l Lists) ListDrops(first uint64, limit int) ([]uint64, error) {
-	return listRows(l, storage.MakeKey(dropTable, first), []byte{dropTable + 1}, limit, func(key []byte) uint64 { return getKeyNumber(key, 0) })
+	return listRows(l, Lists.checkItems, storage.MakeKey(dropTable, first), []byte{dropTable + 1}, limit, func(key []byte) uint64 {
+		return getKeyNumber(key, 0)
+	})
 }
 
 // ListDecisionHeights returns, newest first, at most limit heights up to newest that have decisions.
@@ -82,7 +85,7 @@ func (l Lists) ListDecisionHeights(newest uint64, limit int) (found []uint64, er
 		}
 		return len(found) < limit
 	})
-	for _, part := range l.splitHeights(searched) {
+	for _, part := range l.splitHeights(transactionPostings, searched) {
 		if part.source == noSource {
 			return nil, l.newGapError(part.Range)
 		}

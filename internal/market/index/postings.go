@@ -23,6 +23,9 @@ const (
 	writePostings
 	// historyPostings maps an account to the Location of each Event that involves it.
 	historyPostings
+	// unchangedItemPostings maps the state key of an item to each chunk that changed the item and then restored it, and
+	// so has no write of it. The external archive has this table in its supplement.
+	unchangedItemPostings
 	postingTableCount
 )
 
@@ -105,6 +108,11 @@ func (s *segment) listBucket(table postingTable, bucket uint16) iter.Seq[[]byte]
 // addRows adds the segment, which ends at lastHeight, to batch.
 func (s *segment) addRows(batch *storage.Batch, lastHeight uint64) {
 	addRangeRow(batch, heights.Range{First: s.baseHeight + 1, Last: lastHeight})
+	s.addPostingRows(batch, lastHeight)
+}
+
+// addPostingRows is addRows without the row of the segment's heights.
+func (s *segment) addPostingRows(batch *storage.Batch, lastHeight uint64) {
 	// Each row is filled from its end, so that it is in ledger order.
 	rows, start := make([]byte, s.byteCount), s.byteCount
 	for table := range postingTableCount {

@@ -2,6 +2,7 @@ package index
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/runtime/storage"
@@ -22,7 +23,12 @@ const (
 	catalogTable  = 'a'
 	levelTable    = 'A'
 
-	formatVersion = 2
+	outdatedTable          = 'u'
+	keyBuildTable          = 'K'
+	supplementCatalogTable = 'e'
+	supplementLevelTable   = 'E'
+
+	formatVersion = 3
 )
 
 // marker records where the latest heights continue.
@@ -60,10 +66,10 @@ func loadRecord(store storage.Store, key []byte, value wire.Coder) error {
 	return wire.Decode(data, value)
 }
 
-// scanRanges visits the heights of each stored segment, in order, until visit returns false.
-func scanRanges(store storage.Store, visit func(heights.Range) bool) error {
+// scanRanges visits the heights of each stored segment that ends at firstHeight or later, in order, until visit returns false.
+func scanRanges(store storage.Store, firstHeight uint64, visit func(heights.Range) bool) error {
 	var decodeErr error
-	err := store.Scan([]byte{rangeTable}, []byte{rangeTable + 1}, func(_, value []byte) bool {
+	err := store.Scan(storage.MakeKey(rangeTable, firstHeight), []byte{rangeTable + 1}, func(_, value []byte) bool {
 		var span heights.Range
 		decodeErr = wire.Decode(value, &span)
 		return decodeErr == nil && visit(span)
@@ -77,20 +83,41 @@ func (x *Index) loadRecords() error {
 		return err
 	}
 	x.indexedHeight, x.segment = stored.height, &segment{seed: stored.seed, baseHeight: stored.height}
-	if stored.version < formatVersion {
-		// Version 1 has every height up to the marker's, and a table of postings in place of ownerTable.
-		var batch storage.Batch
-		addMarker(&batch, x.segment)
-		addRangeRow(&batch, heights.Range{First: 1, Last: stored.height})
-		batch.DeleteRange([]byte{segmentTable, byte(postingTableCount)}, []byte{segmentTable + 1})
-		clearLists(&batch)
-		if err := x.store.Apply(&batch); err != nil {
-			return err
-		}
+	if err := x.convertStore(stored); err != nil {
+		return fmt.Errorf("convert version %d: %w", stored.version, err)
 	}
-	return errors.Join(loadRecord(x.store, []byte{buildTable}, &x.build), loadRecord(x.store, []byte{pruningTable}, &x.history.pruning),
-		scanRanges(x.store, func(span heights.Range) bool {
+	return errors.Join(loadRecord(x.store, []byte{buildTable}, &x.build), loadRecord(x.store, []byte{keyBuildTable}, &x.keyBuild),
+		loadRecord(x.store, []byte{pruningTable}, &x.history.pruning), loadRecord(x.store, []byte{outdatedTable}, &x.outdated),
+		scanRanges(x.store, 1, func(span heights.Range) bool {
 			x.stored = x.stored.AddRange(span)
 			return true
 		}))
+}
+
+// convertStore raises the store with the marker stored to formatVersion. An empty store has version 0.
+func (x *Index) convertStore(stored marker) error {
+	if stored.version == formatVersion {
+		return nil
+	}
+	var batch storage.Batch
+	addMarker(&batch, x.segment)
+	// No segment of an earlier version has unchangedItemPostings.
+	var outdated heights.Set
+	if stored.version < 2 {
+		// Version 1 has every height up to the marker's, and a table of postings in place of ownerTable.
+		outdated = heights.MakeSet(1, stored.height)
+		addRangeRow(&batch, heights.Range{First: 1, Last: stored.height})
+		batch.DeleteRange([]byte{segmentTable, byte(unchangedItemPostings)}, []byte{segmentTable + 1})
+		clearLists(&batch)
+	}
+	err := scanRanges(x.store, 1, func(span heights.Range) bool {
+		outdated = outdated.AddRange(span)
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	batch.Set([]byte{outdatedTable}, wire.Encode(&outdated))
+	batch.DeleteRange(storage.MakeKey(levelTable, 1), []byte{levelTable + 1})
+	return x.store.Apply(&batch)
 }

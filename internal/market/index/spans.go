@@ -4,60 +4,82 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/heights"
-	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 )
 
-// Span is an inclusive range of locations of one height. The caller checks each of its events.
+// Span is an inclusive range of chunks of one height. The caller checks each of their events.
 type Span struct{ First, Last protocol.Location }
 
 // SpanList holds the spans in which a history may have events.
 type SpanList struct {
-	// Spans is in descending order of First, and omits nothing above the First of its last element.
+	// Spans is in descending order of First, and omits nothing at or above floor.
 	Spans []Span
+	floor protocol.Location
 	// IsComplete is true if no older span exists. Otherwise Err may name the heights that could not be searched.
 	IsComplete bool
 	Err        error
 }
 
-// ListHistory returns the first limit transactions up to newest that may involve account.
+// ListHistory returns the first limit chunks up to newest in which account may be a sender or a counterparty.
 func (l Lists) ListHistory(account uint64, newest protocol.Location, limit int) SpanList {
-	return l.listPostings(historyPostings, makeAccountKey(account), newest, limit)
+	return l.listChunks(historyPostings, makeAccountKey(account), newest, limit)
 }
 
-// ListWrites returns the first limit spans up to newest whose transactions may have changed key. Only the
-// first write of a height has a posting, so each span extends to the end of its height.
-func (l Lists) ListWrites(key state.Key, newest protocol.Location, limit int) SpanList {
-	list := l.listPostings(writePostings, key[:], newest, limit)
-	for index, span := range list.Spans {
-		list.Spans[index].Last = protocol.MakeEndLocation(span.First.Height)
-	}
-	return list
+// ListFullHistory is ListHistory with the chunks in which account may have earned or sponsored. Such a chunk writes
+// the account unless its debits equal its earnings. The account is then a sender or an unchanged sponsor of the chunk.
+func (l Lists) ListFullHistory(account uint64, newest protocol.Location, limit int) SpanList {
+	key := contract.MakeAccountKey(account)
+	return mergeSpans(l.ListHistory(account, newest, limit), l.listChunks(writePostings, key[:], newest, limit))
 }
 
-func (l Lists) listPostings(table postingTable, key []byte, newest protocol.Location, limit int) (list SpanList) {
-	query := postingQuery{table: table, key: key, heights: heights.Range{First: 1, Last: min(newest.Height, l.Height)}, isNewestFirst: true}
-	hasMore, err := l.findPosting(query, func(location protocol.Location) (isFull bool, _ error) {
-		if isFull = len(list.Spans) == limit; !isFull && !newest.IsBefore(location) {
-			list.Spans = append(list.Spans, Span{location, location})
+// ListItemHistory returns the first limit spans up to newest whose transactions may have changed item.
+func (l Lists) ListItemHistory(item market.ItemID, newest protocol.Location, limit int) SpanList {
+	key := market.MakeItemKey(item.Drop, item.Serial)
+	return mergeSpans(l.listChunks(writePostings, key[:], newest, limit), l.listChunks(unchangedItemPostings, key[:], newest, limit))
+}
+
+// listChunks returns a span for each of the first limit chunks up to newest that have a posting of key.
+func (l Lists) listChunks(table postingTable, key []byte, newest protocol.Location, limit int) (list SpanList) {
+	addChunk := func(first protocol.Location) (isFull bool, _ error) {
+		first.Index = 0
+		if newest.IsBefore(first) || len(list.Spans) > 0 && list.floor == first {
+			return false, nil
+		}
+		if isFull = len(list.Spans) == limit; !isFull {
+			last := protocol.Location{Height: first.Height, ChunkIndex: first.ChunkIndex, Index: protocol.MaxLocationIndex}
+			list.Spans, list.floor = append(list.Spans, Span{first, last}), first
 		}
 		return isFull, nil
-	})
-	list.IsComplete, list.Err = !hasMore && err == nil, err
+	}
+	list.floor = protocol.MakeEndLocation(protocol.MaxLocationHeight)
+	for _, part := range slices.Backward(l.splitHeights(table, heights.Range{First: 1, Last: min(newest.Height, l.Height)})) {
+		before := list
+		isFull, err := l.searchSource(part.source, postingQuery{table: table, key: key, heights: part.Range, isNewestFirst: true}, addChunk)
+		// The archive is read in order, whereas the store may have lost postings of any height during the scan.
+		if err != nil && part.source == localSource {
+			list = before
+		}
+		if list.Err = err; isFull || err != nil {
+			return list
+		}
+		list.floor = protocol.Location{Height: part.First}
+	}
+	list.IsComplete, list.floor = true, protocol.Location{}
 	return list
 }
 
-// isCovered reports whether l omits nothing at or above location.
-func (l SpanList) isCovered(location protocol.Location) bool {
-	return l.IsComplete || len(l.Spans) > 0 && !location.IsBefore(l.Spans[len(l.Spans)-1].First)
-}
-
-// MergeSpans returns the union of l and other, as far as both cover it. Each span extends to the end of its height.
-func (l SpanList) MergeSpans(other SpanList) SpanList {
-	merged := SpanList{IsComplete: l.IsComplete && other.IsComplete, Err: cmp.Or(l.Err, other.Err)}
-	for _, span := range slices.Concat(l.Spans, other.Spans) {
-		if l.isCovered(span.First) && other.isCovered(span.First) {
+// mergeSpans returns the union of a and b, as far as both cover it. Only the first write of a height has a posting, so
+// each span extends to the end of its height.
+func mergeSpans(a, b SpanList) SpanList {
+	merged := SpanList{floor: a.floor, IsComplete: a.IsComplete && b.IsComplete, Err: cmp.Or(a.Err, b.Err)}
+	if a.floor.IsBefore(b.floor) {
+		merged.floor = b.floor
+	}
+	for _, span := range slices.Concat(a.Spans, b.Spans) {
+		if !span.First.IsBefore(merged.floor) {
 			merged.Spans = append(merged.Spans, Span{span.First, protocol.MakeEndLocation(span.First.Height)})
 		}
 	}

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -55,15 +56,26 @@ func newNetwork(t testing.TB, accountCount int, lastEntries ...state.Entry) *net
 }
 
 func newNetworkWithWindow(t testing.TB, accountCount int, windowTransactions uint64, lastEntries ...state.Entry) *network {
-	return newSeededNetwork(t, 1, accountCount, windowTransactions, roles.Start, lastEntries...)
+	return newNetworkWithOptions(t, networkOptions{accountCount: accountCount, windowTransactions: windowTransactions, lastEntries: lastEntries})
 }
 
-// newSeededNetwork runs each member with startMember.
-func newSeededNetwork(
-	t testing.TB, seed uint64, accountCount int, windowTransactions uint64,
-	startMember func(node.Env, roles.Config) (roles.Running, error), lastEntries ...state.Entry,
-) *network {
-	n := &network{TB: t, world: simulation.NewWorld(seed, simulation.Options{}), members: map[peer.ID]*simulation.Node{}}
+// networkOptions has a default for each field.
+type networkOptions struct {
+	seed               uint64
+	accountCount       int
+	windowTransactions uint64
+	rules              protocol.RulesVersion
+	lastEntries        []state.Entry
+	startMember        func(node.Env, roles.Config) (roles.Running, error)
+}
+
+func newNetworkWithOptions(t testing.TB, options networkOptions) *network {
+	n := &network{TB: t, world: simulation.NewWorld(cmp.Or(options.seed, 1), simulation.Options{}), members: map[peer.ID]*simulation.Node{}}
+	accountCount, windowTransactions := cmp.Or(options.accountCount, keyedAccountCount), cmp.Or(options.windowTransactions, 2000)
+	lastEntries, startMember := options.lastEntries, options.startMember
+	if startMember == nil {
+		startMember = roles.Start
+	}
 	genesis, identities := devkeys.Deal(protocol.Hash{1}, devkeys.Size{Clusters: 2, ClusterSize: 4, Consensus: 4, Executors: 4, Verifiers: 4})
 	accounts := make([]contract.Account, accountCount)
 	for index, key := range devkeys.DeriveAccountKeys(protocol.Hash{}, keyedAccountCount) {
@@ -79,6 +91,7 @@ func newSeededNetwork(
 	genesis.TimeMs, genesis.StateRoot, genesis.AccountCount = uint64(n.world.Now().UnixMilli()), trie.Root(), uint64(accountCount)
 	// Each block costs pairings, so a long interval keeps the tests quick.
 	genesis.Parameters.Work, genesis.Parameters.BlockIntervalMs, genesis.Parameters.WindowTransactions = 1, 200, windowTransactions
+	genesis.Parameters.RulesVersion = cmp.Or(options.rules, genesis.Parameters.RulesVersion)
 	n.committee, err = protocol.NewCommittee(genesis)
 	require.NoError(t, err)
 	for _, role := range []peer.Role{peer.Consensus, peer.Executor, peer.Verifier, peer.Collector} {

@@ -64,9 +64,10 @@ func (h *epochHost) LoadIdentity(*protocol.Committee) (protocol.Identity, error)
 
 func newEpochNetwork(t *testing.T, seed uint64) *epochNetwork {
 	n := &epochNetwork{changes: map[uint64][]byte{}}
-	n.network = newSeededNetwork(t, seed, keyedAccountCount, 2000, func(env node.Env, config roles.Config) (roles.Running, error) {
+	startMember := func(env node.Env, config roles.Config) (roles.Running, error) {
 		return n.superviseRole(env, config, roles.Start)
-	})
+	}
+	n.network = newNetworkWithOptions(t, networkOptions{seed: seed, startMember: startMember})
 	n.latest = n.committee
 	return n
 }
@@ -266,12 +267,12 @@ func TestSnapshotHidesNoExecutedCopy(t *testing.T) {
 	makeHistory := func(committee *protocol.Committee) replica.HistoryConfig {
 		return replica.HistoryConfig{RetainedHeights: 8, Archive: segments.New(directory, committee.GenesisHash, 4)}
 	}
-	n := newSeededNetwork(t, 1, keyedAccountCount, 2000, func(env node.Env, config roles.Config) (roles.Running, error) {
+	n := newNetworkWithOptions(t, networkOptions{startMember: func(env node.Env, config roles.Config) (roles.Running, error) {
 		if config.State.CheckpointBytes = 1; env.Self().Role == peer.Executor {
 			config.History = makeHistory(config.Committee)
 		}
 		return roles.Start(env, config)
-	})
+	}})
 	n.stateConfig.CheckpointBytes = 1
 	g, other := n.addGateway(withHistory(makeHistory(n.committee))), n.addGateway(withHistory(makeHistory(n.committee)))
 	transaction := n.signTransfer(1, 0, 1)

@@ -76,8 +76,9 @@ function addAmounts(verifier: Verifier, event: LedgerEvent, message: EventMessag
   const { amountsProof = new Uint8Array(), sale: claim } = message ?? {};
   const record = locateAmounts(transaction, receipt);
   if (!record && claim && receipt.status === "ok" && transaction.operation.op === "buy_item") {
-    const sale = makeFirstSale(transaction.account, 0n, claim.price);
-    return { ...event, sale: { ...sale, seller: claim.seller, isProven: false } };
+    const sale = makeFirstSale(transaction.account, claim.creator, claim.price);
+    const royalty = claim.royalty < claim.price ? claim.royalty : claim.price;
+    return { ...event, sale: { ...sale, seller: claim.seller, royalty, isProven: false } };
   }
   const mayPredateProofs = amountsProof.length === 0 && verifier.genesis.rulesVersion < 3;
   if (!record || (mayPredateProofs && !record.isWritten)) return event;

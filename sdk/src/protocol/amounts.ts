@@ -24,8 +24,8 @@ export interface Sale {
   readonly marketplace: bigint;
   readonly marketplaceFee: bigint;
   /**
-   * false only for a buy_item under rules before version 3. seller and price are then the gateway's claim, and creator
-   * and royalty are missing.
+   * false only for a buy_item under rules before version 3. seller, price, creator and royalty are then the
+   * gateway's claim.
    */
   readonly isProven: boolean;
 }

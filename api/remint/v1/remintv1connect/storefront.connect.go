@@ -70,8 +70,8 @@ type StorefrontServiceClient interface {
 	ListListings(context.Context, *connect.Request[v1.ListListingsRequest]) (*connect.Response[v1.ListListingsResponse], error)
 	// ListDrops returns drop IDs in ascending order. LedgerService.Read proves each drop.
 	ListDrops(context.Context, *connect.Request[v1.ListDropsRequest]) (*connect.Response[v1.ListDropsResponse], error)
-	// ListKeyAccounts returns, in ascending order, the accounts that have given a key the right to sign, other
-	// than by open_account. LedgerService.Read proves whether each still has the key.
+	// ListKeyAccounts returns, in ascending order, the accounts for which a key can or could sign, other
+	// than the one to which it is linked. LedgerService.Read proves whether each still has the key.
 	ListKeyAccounts(context.Context, *connect.Request[v1.ListKeyAccountsRequest]) (*connect.Response[v1.ListKeyAccountsResponse], error)
 	// ListTransactions returns the executed transactions that involve an account, newest first.
 	ListTransactions(context.Context, *connect.Request[v1.ListTransactionsRequest]) (*connect.Response[v1.ListTransactionsResponse], error)
@@ -219,8 +219,8 @@ type StorefrontServiceHandler interface {
 	ListListings(context.Context, *connect.Request[v1.ListListingsRequest]) (*connect.Response[v1.ListListingsResponse], error)
 	// ListDrops returns drop IDs in ascending order. LedgerService.Read proves each drop.
 	ListDrops(context.Context, *connect.Request[v1.ListDropsRequest]) (*connect.Response[v1.ListDropsResponse], error)
-	// ListKeyAccounts returns, in ascending order, the accounts that have given a key the right to sign, other
-	// than by open_account. LedgerService.Read proves whether each still has the key.
+	// ListKeyAccounts returns, in ascending order, the accounts for which a key can or could sign, other
+	// than the one to which it is linked. LedgerService.Read proves whether each still has the key.
 	ListKeyAccounts(context.Context, *connect.Request[v1.ListKeyAccountsRequest]) (*connect.Response[v1.ListKeyAccountsResponse], error)
 	// ListTransactions returns the executed transactions that involve an account, newest first.
 	ListTransactions(context.Context, *connect.Request[v1.ListTransactionsRequest]) (*connect.Response[v1.ListTransactionsResponse], error)

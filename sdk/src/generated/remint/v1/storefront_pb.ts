@@ -507,7 +507,7 @@ export const OperationSchema: GenMessage<Operation> = /*@__PURE__*/
 
 /**
  * The seller gets the price less the royalty and the marketplace fee. In a first sale, it is the creator.
- * A buy_item under rules before version 3 has only buyer, seller and price.
+ * The amounts of a buy_item under rules before version 3 have no proof.
  *
  * @generated from message remint.v1.Sale
  */
@@ -1020,8 +1020,8 @@ export const StorefrontService: GenService<{
     output: typeof ListDropsResponseSchema;
   },
   /**
-   * ListKeyAccounts returns, in ascending order, the accounts that have given a key the right to sign, other
-   * than by open_account. LedgerService.Read proves whether each still has the key.
+   * ListKeyAccounts returns, in ascending order, the accounts for which a key can or could sign, other
+   * than the one to which it is linked. LedgerService.Read proves whether each still has the key.
    *
    * @generated from rpc remint.v1.StorefrontService.ListKeyAccounts
    */
