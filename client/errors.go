@@ -16,10 +16,12 @@ var (
 	// ErrStale reports a latest-height answer that is older than Config.MaxStaleness, or below a
 	// height that the Client had already verified.
 	ErrStale = errors.New("stale answer")
-	// ErrNotFound reports that the gateways that answered rejected the request or forged the data. It proves nothing.
+	// ErrNotFound reports that a current gateway denies that the data exists or rejects the request as invalid, and that
+	// no other supplied it. It proves nothing.
 	ErrNotFound = errors.New("no gateway supplied the data")
-	// ErrUnavailable reports that every gateway was unreachable or failed, so the requested data may exist.
-	ErrUnavailable = errors.New("no gateway answered")
+	// ErrUnavailable reports that every gateway was unreachable, failed, forged its answer or lacks the height, so the
+	// requested data may exist.
+	ErrUnavailable = errors.New("no gateway could answer")
 	// ErrExpired reports a proof that a transaction will never execute: its nonce is unused at a
 	// sealed time past its expiry.
 	ErrExpired = errors.New("transaction expired and will never execute")

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -110,7 +112,7 @@ func (c *Client) verifyEvents(messages []*remintv1.Event, filter EventFilter) (v
 // StreamEvents calls visit with each event of filter after cursor, in ledger order, until ctx ends
 // or visit returns an error. cursor is an Event.Cursor, "0" for all events, or "" for those above
 // the latest sealed height. If a gateway fails or lags, it resumes at another. It returns ErrNotFound if the
-// gateways have pruned the heights after cursor or have not sealed its height. If ctx ends while no gateway
+// gateways lack heights that it has not yet read, or have not sealed the height of cursor. If ctx ends while no gateway
 // serves the stream, the error also matches ErrStale or ErrUnavailable.
 //
 // No event is forged, repeated or out of order. An honest gateway also leaves no gap, but only
@@ -131,16 +133,36 @@ func (c *Client) StreamEvents(ctx context.Context, cursor string, filter EventFi
 	stream := eventStream{
 		failover: failover{client: c, isPersistent: true}, filter: filter, visit: visit, last: location,
 	}
-	return stream.run(ctx, stream.receiveFrom)
+	stream.claims = map[*gateway]protocol.Location{}
+	for {
+		err := stream.run(ctx, stream.receiveFrom)
+		if !errors.Is(err, ErrNotFound) || !slices.ContainsFunc(stream.failures, isMissingHistory) || !stream.skipToClaim() {
+			return err
+		}
+	}
 }
 
 // eventStream is the progress of StreamEvents across gateways. It resumes from the last verified
-// event and not from a gateway's cursor, so that a faulty gateway cannot make the next one skip.
+// event and not from a gateway's cursor, so that a faulty gateway cannot make the next one skip. Only if the
+// gateways have pruned the height of that event does it rely on their cursors.
 type eventStream struct {
 	failover
 	filter EventFilter
 	last   protocol.Location
 	visit  func(Event) error
+	// claims holds the cursor up to which each gateway has claimed to have sent every event.
+	claims map[*gateway]protocol.Location
+}
+
+// skipToClaim moves the stream to the lowest claim after its cursor, and reports whether there is one.
+func (s *eventStream) skipToClaim() (found bool) {
+	maps.DeleteFunc(s.claims, func(_ *gateway, claim protocol.Location) bool { return !s.last.IsBefore(claim) })
+	for _, claim := range s.claims {
+		if !found || claim.IsBefore(s.last) {
+			s.last, found = claim, true
+		}
+	}
+	return found
 }
 
 func (s *eventStream) receiveFrom(ctx context.Context, g *connection) error {
@@ -180,7 +202,12 @@ func (s *eventStream) handleResponse(monitor *streamMonitor, response *remintv1.
 	if err != nil {
 		return err
 	}
-	return s.visitEvents(response.Events)
+	err = s.visitEvents(response.Events)
+	claim, claimErr := protocol.ParseCursor(response.Cursor)
+	if g := monitor.connection.gateway; err == nil && claimErr == nil && s.claims[g].IsBefore(claim) {
+		s.claims[g] = claim
+	}
+	return err
 }
 
 func (s *eventStream) visitEvents(messages []*remintv1.Event) error {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,9 @@ import (
 
 // maxFailedRounds is how often a call asks each URL that fails, since it may balance several gateways.
 const maxFailedRounds = 3
+
+// maxMissingHistoryRounds is maxFailedRounds for a stream or a search that would end because a gateway lacks a height.
+const maxMissingHistoryRounds = 8
 
 // finalError ends a failover with err, without blaming the gateway.
 type finalError struct{ err error }
@@ -109,19 +113,22 @@ func (f *failover) endRound(ctx context.Context) error {
 	}
 	switch {
 	case f.isPersistent:
-		if f.confirmRejection() {
+		isConfirmed := f.confirmRejection()
+		if isConfirmed && isRejected {
 			return fmt.Errorf("%w: %w", ErrNotFound, failure)
+		}
+		if isConfirmed {
+			return fmt.Errorf("%w: %w", ErrUnavailable, failure)
 		}
 	// A gateway that is only just behind may be the honest one, so another's rejection does not overrule it.
 	case errors.Is(failure, errBehind), errors.Is(failure, ErrStale) && !isRejected:
 		if f.staleRoundCount++; time.Since(f.startTime) > f.client.config.MaxStaleness {
 			return failure
 		}
-	case slices.ContainsFunc(f.failures, isFinalRejection), f.roundCount-f.staleRoundCount >= maxFailedRounds:
-		if f.rejectionErr == nil {
-			return fmt.Errorf("%w: %w", ErrUnavailable, failure)
-		}
-		return fmt.Errorf("%w: %w", ErrNotFound, f.rejectionErr)
+	case slices.ContainsFunc(f.failures, isFinalRejection):
+		return fmt.Errorf("%w: %w", ErrNotFound, failure)
+	case f.roundCount-f.staleRoundCount >= maxFailedRounds:
+		return fmt.Errorf("%w: %w", ErrUnavailable, cmp.Or(f.rejectionErr, failure))
 	}
 	f.tried, f.failures = 0, nil
 	_ = sleep(ctx, computeRetryDelay(f.roundCount))
@@ -149,7 +156,11 @@ func (f *failover) confirmRejection() bool {
 	f.rejectionCount++
 	isUnanimous := rejectingCount == len(f.failures)
 	isOverdue := time.Since(f.rejectionTime) > f.client.config.ConfirmationTimeout
-	return f.rejectionCount >= maxFailedRounds && (isUnanimous || isOverdue)
+	minCount := maxFailedRounds
+	if slices.ContainsFunc(f.failures, isMissingHistory) {
+		minCount = maxMissingHistoryRounds
+	}
+	return f.rejectionCount >= minCount && (isUnanimous || isOverdue)
 }
 
 // question asks one gateway for an answer, and verifies it.

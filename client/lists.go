@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -23,7 +24,8 @@ func (p PageRequest) makeMessage() *remintv1.Page {
 	return &remintv1.Page{Cursor: p.Cursor, Limit: p.Limit}
 }
 
-// Page is part of a list. Each row is verified, but no proof shows that the gateway omitted none.
+// Page is part of a list. Each row is verified and follows those of the earlier pages, but no proof shows
+// that the gateway omitted none.
 type Page[T any] struct {
 	Rows []T `json:"rows"`
 	// NextCursor is empty at the end of the list. An earlier page may be short or empty.
@@ -45,28 +47,25 @@ type ItemRow struct {
 // ListItems returns the items of account, in ascending order of drop and serial.
 func (c *Client) ListItems(ctx context.Context, account uint64, page PageRequest) (Page[ItemRow], error) {
 	request := &remintv1.ListItemsRequest{Account: account, Page: page.makeMessage(), WithProofs: true}
-	return requestPage(ctx, c, storefront.ListItems, request, func(response *remintv1.ListItemsResponse) (Page[ItemRow], error) {
-		return c.verifyItemPage(ctx, response, func(previous, row *ItemRow) bool {
-			return row.Owner == account && (previous == nil || previous.Drop < row.Drop || previous.Drop == row.Drop && previous.Serial < row.Serial)
-		})
-	})
+	verify := func(response *remintv1.ListItemsResponse) (Page[ItemRow], error) {
+		return c.verifyItemPage(ctx, response, func(row ItemRow) bool { return row.Owner == account })
+	}
+	return requestPage(ctx, c, storefront.ListItems, request, itemOrder, verify)
 }
 
 // ListListings returns the listed items of drop, in ascending order of price and serial.
 func (c *Client) ListListings(ctx context.Context, drop uint64, page PageRequest) (Page[ItemRow], error) {
 	request := &remintv1.ListListingsRequest{Drop: drop, Page: page.makeMessage(), WithProofs: true}
-	return requestPage(ctx, c, storefront.ListListings, request, func(response *remintv1.ListListingsResponse) (Page[ItemRow], error) {
-		return c.verifyItemPage(ctx, response, func(previous, row *ItemRow) bool {
-			return row.Drop == drop && row.Price != nil &&
-				(previous == nil || *previous.Price < *row.Price || *previous.Price == *row.Price && previous.Serial < row.Serial)
-		})
-	})
+	verify := func(response *remintv1.ListListingsResponse) (Page[ItemRow], error) {
+		return c.verifyItemPage(ctx, response, func(row ItemRow) bool { return row.Drop == drop && row.Price != nil })
+	}
+	return requestPage(ctx, c, storefront.ListListings, request, listingOrder, verify)
 }
 
 // ListDrops returns unproven drop IDs in ascending order. Read proves each drop.
 func (c *Client) ListDrops(ctx context.Context, page PageRequest) (Page[uint64], error) {
 	request := &remintv1.ListDropsRequest{Page: page.makeMessage()}
-	return requestPage(ctx, c, storefront.ListDrops, request, func(response *remintv1.ListDropsResponse) (Page[uint64], error) {
+	return requestPage(ctx, c, storefront.ListDrops, request, idOrder, func(response *remintv1.ListDropsResponse) (Page[uint64], error) {
 		return Page[uint64]{Rows: response.Drops, NextCursor: response.NextCursor, IndexedHeight: response.IndexedHeight}, nil
 	})
 }
@@ -79,7 +78,7 @@ func (c *Client) listKeyAccounts(ctx context.Context, key AccountKey, page PageR
 			Rows: response.Accounts, NextCursor: response.NextCursor, IndexedHeight: response.IndexedHeight,
 		}, nil
 	}
-	return requestPage(ctx, c, storefront.ListKeyAccounts, request, convert)
+	return requestPage(ctx, c, storefront.ListKeyAccounts, request, idOrder, convert)
 }
 
 // ListTransactions returns, newest first, the executed transactions that account sent, and the
@@ -104,15 +103,16 @@ func (c *Client) listHistory(ctx context.Context, filter EventFilter, page PageR
 		Account: *filter.Account, Page: page.makeMessage(), WithReceipts: true,
 		WithEarnings: filter.WithEarnings, WithSponsored: filter.WithSponsored,
 	}
-	return requestPage(ctx, c, storefront.ListTransactions, request, func(response *remintv1.ListTransactionsResponse) (Page[Event], error) {
+	verify := func(response *remintv1.ListTransactionsResponse) (Page[Event], error) {
 		return c.verifyEventPage(response, filter)
-	})
+	}
+	return requestPage(ctx, c, storefront.ListTransactions, request, eventOrder, verify)
 }
 
 // ListItemHistory returns, newest first, the successful transactions that minted or changed an item.
 func (c *Client) ListItemHistory(ctx context.Context, drop, serial uint64, page PageRequest) (Page[Event], error) {
 	request := &remintv1.ListItemHistoryRequest{Drop: drop, Serial: serial, Page: page.makeMessage(), WithReceipts: true}
-	return requestPage(ctx, c, storefront.ListItemHistory, request, func(response *remintv1.ListItemHistoryResponse) (Page[Event], error) {
+	verify := func(response *remintv1.ListItemHistoryResponse) (Page[Event], error) {
 		verified, err := c.verifyEventPage(response, EventFilter{})
 		for _, event := range verified.Rows {
 			if !event.convertToMarket().ChangesItem(market.ItemID{Drop: drop, Serial: serial}) {
@@ -120,7 +120,8 @@ func (c *Client) ListItemHistory(ctx context.Context, drop, serial uint64, page 
 			}
 		}
 		return verified, err
-	})
+	}
+	return requestPage(ctx, c, storefront.ListItemHistory, request, eventOrder, verify)
 }
 
 // eventResponse is a ListTransactionsResponse or a ListItemHistoryResponse.
@@ -132,24 +133,23 @@ type eventResponse interface {
 
 func (c *Client) verifyEventPage(response eventResponse, filter EventFilter) (Page[Event], error) {
 	rows, err := c.verifyEvents(response.GetEvents(), filter)
-	for index := 1; err == nil && index < len(rows); index++ {
-		if !rows[index].location.IsBefore(rows[index-1].location) {
-			err = newProofError("event %s follows %s, expected descending order", rows[index].Cursor, rows[index-1].Cursor)
-		}
-	}
 	return Page[Event]{Rows: rows, NextCursor: response.GetNextCursor(), IndexedHeight: response.GetIndexedHeight()}, err
 }
 
 type storefront = remintv1connect.StorefrontServiceClient
 
-// requestPage returns the first page from a recent index that covers every seal that c had verified before.
+// requestPage returns the first page from a recent index that covers every seal that c had verified before. A gateway
+// could answer with empty pages forever, so such a page is returned only if no other gateway has a better one.
 func requestPage[Request, Response, Row any](
 	ctx context.Context, c *Client,
 	method func(storefront, context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
-	request *Request, verify func(*Response) (Page[Row], error),
+	request *Request, order pageOrder[Row], verify func(*Response) (Page[Row], error),
 ) (Page[Row], error) {
-	required := c.requireLatest()
+	required, cursor := c.requireLatest(), any(request).(interface{ GetPage() *remintv1.Page }).GetPage().GetCursor()
+	var furthest Page[Row]
+	attemptCount := 0
 	return callWithFailover(ctx, c, required, func(ctx context.Context, g *connection) (Page[Row], error) {
+		attemptCount++
 		response, err := method(g.storefront, ctx, connect.NewRequest(request))
 		if err != nil {
 			return Page[Row]{}, err
@@ -158,10 +158,19 @@ func requestPage[Request, Response, Row any](
 			return Page[Row]{}, err
 		}
 		page, err := verify(response.Msg)
-		if err != nil {
+		if err == nil {
+			err = cmp.Or(order.checkPage(cursor, page), c.checkHeight(page.IndexedHeight, required.minHeight))
+		}
+		if err != nil || len(page.Rows) > 0 || page.NextCursor == "" {
 			return page, err
 		}
-		return page, c.checkHeight(page.IndexedHeight, required.minHeight)
+		if furthest.NextCursor == "" || order.comparePositions(parsePosition(furthest.NextCursor), parsePosition(page.NextCursor)) < 0 {
+			furthest = page
+		}
+		if attemptCount < len(c.gateways) {
+			return page, errEmptyPage
+		}
+		return furthest, nil
 	})
 }
 
@@ -173,10 +182,9 @@ type itemResponse interface {
 	GetIndexedHeight() uint64
 }
 
-// verifyItemPage derives each row from its proof. previous is nil for the first row.
-func (c *Client) verifyItemPage(ctx context.Context, response itemResponse, isExpected func(previous, row *ItemRow) bool) (Page[ItemRow], error) {
+// verifyItemPage derives each row from its proof.
+func (c *Client) verifyItemPage(ctx context.Context, response itemResponse, isExpected func(ItemRow) bool) (Page[ItemRow], error) {
 	page := Page[ItemRow]{Rows: []ItemRow{}, NextCursor: response.GetNextCursor(), IndexedHeight: min(response.GetIndexedHeight(), response.GetHeight())}
-	var previous *ItemRow
 	for _, message := range response.GetItems() {
 		answer, err := c.verifyValueProofs(QueryItem(message.Drop, message.Serial), response.GetHeight(), [][]byte{message.Proof})
 		if errors.Is(err, ErrUnknownRecord) {
@@ -193,10 +201,10 @@ func (c *Client) verifyItemPage(ctx context.Context, response itemResponse, isEx
 			return page, newProofError("item %d of drop %d does not exist", message.Serial, message.Drop)
 		}
 		row := ItemRow{Drop: message.Drop, Serial: message.Serial, Item: *answer.Item, Height: answer.Height}
-		if !isExpected(previous, &row) {
-			return page, newProofError("item %d of drop %d is out of order or not part of the list", row.Serial, row.Drop)
+		if !isExpected(row) {
+			return page, newProofError("item %d of drop %d is not part of the list", row.Serial, row.Drop)
 		}
-		page.Rows, previous = append(page.Rows, row), &row
+		page.Rows = append(page.Rows, row)
 	}
 	return page, nil
 }

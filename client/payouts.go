@@ -23,14 +23,11 @@ func (c *Client) ListPayouts(ctx context.Context, account uint64, page PageReque
 			if err != nil {
 				return Page[Payout]{}, err
 			}
-			if index > 0 && payout.Epoch >= rows[index-1].Epoch {
-				return Page[Payout]{}, newProofError("payout of epoch %d is out of order", payout.Epoch)
-			}
 			rows[index] = payout
 		}
 		return Page[Payout]{Rows: rows, NextCursor: response.NextCursor, IndexedHeight: response.IndexedHeight}, nil
 	}
-	return requestPage(ctx, c, storefront.ListPayouts, request, verifyPage)
+	return requestPage(ctx, c, storefront.ListPayouts, request, payoutOrder, verifyPage)
 }
 
 // verifyPayout derives the payout of message from its proofs and the proven members.

@@ -16,8 +16,8 @@ import (
 //
 // A latest-height answer is no older than Config.MaxStaleness, and reflects every receipt and
 // answer that this Client returned before the call. Read retries a stale answer until ctx ends, and
-// its error then also matches ErrStale. If every gateway forges its answer or rejects the query,
-// for example because its height is not sealed, the error is ErrNotFound.
+// its error then also matches ErrStale. If the gateways reject the query, for example because its height is not
+// sealed, the error is ErrNotFound. If they all forge their answers or lack the height, it is ErrUnavailable.
 func (c *Client) Read(ctx context.Context, query Query) (Answer, error) {
 	return await(func(callback func(Answer, error)) { c.ReadAsync(ctx, query, callback) })
 }
@@ -61,8 +61,9 @@ type read struct {
 	// minHeight is the least height of a latest-height answer.
 	minHeight uint64
 	// rejected holds the gateways that rejected the query or forged an answer, and stale those that lag.
-	// Both require mutex.
+	// They and finalRejection, the latest failure for which isFinalRejection holds, require mutex.
 	rejected, stale gatewaySet
+	finalRejection  error
 	failureCount    atomic.Int32
 }
 
@@ -82,9 +83,15 @@ func (r *read) handleFailure(g *gateway, failure error) {
 	case errors.Is(failure, ErrStale) && !errors.Is(failure, errBehind):
 		r.stale |= g.bit
 	}
+	if isFinalRejection(failure) {
+		r.finalRejection = failure
+	}
+	finalRejection := r.finalRejection
 	r.mutex.Unlock()
-	if isUnanimous {
-		r.fail(fmt.Errorf("%w: %w", ErrNotFound, failure))
+	if isUnanimous && finalRejection != nil {
+		r.fail(fmt.Errorf("%w: %w", ErrNotFound, finalRejection))
+	} else if isUnanimous {
+		r.fail(fmt.Errorf("%w: %w", ErrUnavailable, failure))
 	}
 	r.retry(g, failure, 0)
 }

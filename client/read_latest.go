@@ -24,7 +24,11 @@ func (g *connection) requestLatestProof(queries []*remintv1.Query, minHeight uin
 	recordLatency := g.startLatencySample(watchdog)
 	response, err := g.service.ProveLatest(watchdog.ctx, connect.NewRequest(&remintv1.ProveLatestRequest{Queries: queries, MinHeight: minHeight}))
 	recordLatency(err == nil)
-	if err := watchdog.stop(err); err != nil {
+	err = watchdog.stop(err)
+	if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodeOutOfRange {
+		return nil, newProofError("expected a proof of the latest value or of its absence: %s", err.Error())
+	}
+	if err != nil {
 		return nil, err
 	}
 	return &latestProof{client: g.client, response: response.Msg}, nil

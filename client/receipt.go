@@ -68,8 +68,8 @@ func (c *Client) VerifyReceipt(transactionID Hash, proof []byte) (*Receipt, erro
 	}, nil
 }
 
-// GetReceipt returns the receipt of an executed transaction. It returns ErrNotFound if no gateway
-// supplies it and ErrUnavailable if none answers, and retries while only stale gateways answer.
+// GetReceipt returns the receipt of an executed transaction. It returns ErrNotFound if the gateways
+// deny it and ErrUnavailable if none can tell, and retries while only stale gateways answer.
 func (c *Client) GetReceipt(ctx context.Context, transactionID Hash) (*Receipt, error) {
 	search := failover{client: c, required: c.requireLatest()}
 	return search.findReceipt(ctx, transactionID)

@@ -156,7 +156,7 @@ func (s *submission) searchReceipt(reason error) {
 		search := failover{client: s.client, required: s.client.requireLatest(), isPersistent: true}
 		receipt, err := search.findReceipt(s.ctx, s.transaction.id)
 		switch {
-		case errors.Is(err, ErrNotFound):
+		case errors.Is(err, ErrNotFound), errors.Is(err, ErrUnavailable) && s.ctx.Err() == nil:
 			s.fail(reason)
 		case s.ctx.Err() == nil:
 			s.finish(receipt, err)

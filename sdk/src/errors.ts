@@ -18,9 +18,14 @@ export class StaleAnswerError extends RemintError {
   override name = "StaleAnswerError";
 }
 
-/** Every gateway rejected the request or forged its answer. This proves nothing about the ledger. */
+/** A current gateway denies that the data exists or rejects the request, and no other supplied it. This proves nothing. */
 export class NotFoundError extends RemintError {
   override name = "NotFoundError";
+}
+
+/** The gateways that answered forged the data or lack its height, so the data may exist. */
+export class UnavailableError extends RemintError {
+  override name = "UnavailableError";
 }
 
 /** No verified answer arrived within timeoutMs. The outcome of a submission stays open. */

@@ -19,6 +19,7 @@ export {
   RemintError,
   StaleAnswerError,
   TimeoutError,
+  UnavailableError,
   UnknownRecordError,
   UnlinkedKeyError,
 } from "./errors.js";

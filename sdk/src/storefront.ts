@@ -10,6 +10,7 @@ import {
 } from "./network/events.js";
 import { parseProgress, type Progress } from "./network/freshness.js";
 import type { Gateway } from "./network/gateway.js";
+import { fetchPage, ID_ORDER, parsePosition, type PageOrder } from "./network/pages.js";
 import type { CallOptions, Session } from "./network/session.js";
 import { yieldIfBusy } from "./network/timing.js";
 import { CALL_OPTIONS, checkOptions } from "./options.js";
@@ -26,7 +27,7 @@ export interface PageOptions extends CallOptions {
   limit?: number;
 }
 
-/** Part of a list. No proof shows that the gateway omitted nothing. */
+/** Part of a list, whose rows follow those of the earlier pages. No proof shows that the gateway omitted nothing. */
 export interface Page<Row> {
   readonly rows: Row[];
   /** undefined at the end of the list. A page may be short or empty before the end. */
@@ -73,6 +74,14 @@ export interface StreamOptions extends EarningsOptions {
   onFailure?: (failure: Error) => void;
 }
 
+const ITEM_ORDER: PageOrder<ItemRow> = { getPosition: ({ drop, serial }) => [drop, serial] };
+const LISTING_ORDER: PageOrder<ItemRow> = { getPosition: ({ price, serial }) => [price ?? 0n, serial] };
+const PAYOUT_ORDER: PageOrder<ReportedPayout> = { getPosition: ({ epoch }) => [epoch], isDescending: true };
+const EVENT_ORDER: PageOrder<LedgerEvent> = {
+  getPosition: ({ cursor }) => parsePosition(cursor) ?? [],
+  isDescending: true,
+};
+
 interface PageResponse {
   nextCursor: string;
   indexedHeight: bigint;
@@ -97,11 +106,9 @@ export class Storefront {
   /** Returns the items of account, in ascending order of drop and serial. */
   async listItems(account: Uint64, options: PageOptions = {}): Promise<Page<ItemRow>> {
     const id = convertUint64("account", account);
-    return this.requestPage(options, async (gateway, page, call) => {
+    return this.requestPage(options, ITEM_ORDER, async (gateway, page, call) => {
       const response = await gateway.storefront.listItems({ account: id, page, withProofs: true }, call);
-      const rows = await this.verifyItems(response, (row) =>
-        row.owner === id ? (row.drop << 64n) | row.serial : undefined,
-      );
+      const rows = await this.verifyItems(response, (row) => row.owner === id);
       return [response, rows];
     });
   }
@@ -109,18 +116,16 @@ export class Storefront {
   /** Returns the listed items of drop, in ascending order of price and serial. */
   async listListings(drop: Uint64, options: PageOptions = {}): Promise<Page<ItemRow>> {
     const id = convertUint64("drop", drop);
-    return this.requestPage(options, async (gateway, page, call) => {
+    return this.requestPage(options, LISTING_ORDER, async (gateway, page, call) => {
       const response = await gateway.storefront.listListings({ drop: id, page, withProofs: true }, call);
-      const rows = await this.verifyItems(response, (row) =>
-        row.drop === id && row.price !== null ? (row.price << 64n) | row.serial : undefined,
-      );
+      const rows = await this.verifyItems(response, (row) => row.drop === id && row.price !== null);
       return [response, rows];
     });
   }
 
   /** Returns unproven drop IDs in ascending order. Client.getDrop proves each. */
   async listDrops(options: PageOptions = {}): Promise<Page<bigint>> {
-    return this.requestPage(options, async (gateway, page, call) => {
+    return this.requestPage(options, ID_ORDER, async (gateway, page, call) => {
       const response = await gateway.storefront.listDrops({ page }, call);
       return [response, response.drops];
     });
@@ -131,7 +136,7 @@ export class Storefront {
     checkOptions(options, [...PAGE_OPTIONS, "withEarnings", "withSponsored"]);
     const { withEarnings = false, withSponsored = false, ...pageOptions } = options;
     const request = { account: convertUint64("account", account), withEarnings, withSponsored };
-    return this.requestPage(pageOptions, async (gateway, page, call) => {
+    return this.requestPage(pageOptions, EVENT_ORDER, async (gateway, page, call) => {
       const response = await gateway.storefront.listTransactions({ ...request, page, withReceipts: true }, call);
       return [response, await this.verifyHistory(response.events, call.signal, { ...request, drop: undefined })];
     });
@@ -140,7 +145,7 @@ export class Storefront {
   /** Returns the payouts of account, newest first. Only the Go client and the wallet can prove them. */
   async listPayouts(account: Uint64, options: PageOptions = {}): Promise<Page<ReportedPayout>> {
     const id = convertUint64("account", account);
-    return this.requestPage(options, async (gateway, page, call) => {
+    return this.requestPage(options, PAYOUT_ORDER, async (gateway, page, call) => {
       const response = await gateway.storefront.listPayouts({ account: id, page }, call);
       return [
         response,
@@ -152,7 +157,7 @@ export class Storefront {
   /** Returns the successful transactions that minted or changed an item, newest first. */
   async listItemHistory(drop: Uint64, serial: Uint64, options: PageOptions = {}): Promise<Page<LedgerEvent>> {
     const item = { drop: convertUint64("drop", drop), serial: convertUint64("serial", serial) };
-    return this.requestPage(options, async (gateway, page, call) => {
+    return this.requestPage(options, EVENT_ORDER, async (gateway, page, call) => {
       const response = await gateway.storefront.listItemHistory({ ...item, page, withReceipts: true }, call);
       const events = await this.verifyHistory(response.events, call.signal);
       const unrelated = events.find((event) => !changesItem(event, item.drop, item.serial));
@@ -180,7 +185,7 @@ export class Storefront {
 
   /**
    * Yields executed transactions in ledger order without repeats, and resumes on another gateway after a failure. It
-   * throws NotFoundError if the gateways have pruned the heights after the cursor, or have not sealed its height.
+   * throws NotFoundError if the gateways lack heights that it has not yet read, or have not sealed that of the cursor.
    */
   async *streamEvents(options: StreamOptions = {}): AsyncGenerator<LedgerEvent, void, undefined> {
     checkOptions(options, ["cursor", "account", "drop", "withEarnings", "withSponsored", "signal", "onFailure"]);
@@ -197,7 +202,7 @@ export class Storefront {
     yield* followEvents(this.session, cursor, filter, signal, onFailure);
   }
 
-  private requestPage<Row>(options: PageOptions, request: PageRequest<Row>): Promise<Page<Row>> {
+  private requestPage<Row>(options: PageOptions, order: PageOrder<Row>, request: PageRequest<Row>): Promise<Page<Row>> {
     checkOptions(options, PAGE_OPTIONS);
     const { cursor = "", limit = 50 } = options;
     if (!Number.isInteger(limit) || limit < 1 || limit > MAX_PAGE_LIMIT)
@@ -205,7 +210,7 @@ export class Storefront {
     const { freshness, verifier } = this.session;
     const minHeight = verifier.sealedHeight;
     return this.session.runCall(options, (deadline) =>
-      this.session.requestWithFailover(deadline, async (gateway, signal, attempt) => {
+      fetchPage(this.session, deadline, order, cursor, async (gateway, signal, attempt) => {
         let progress: Progress | undefined;
         const call = {
           signal,
@@ -243,14 +248,12 @@ export class Storefront {
       signal.throwIfAborted();
       events.push(verifyEvent(this.session.verifier, message, filter));
     }
-    checkOrder(events.map((event) => -parseCursor(event.cursor)));
     return events;
   }
 
-  /** getSortKey returns undefined for a row that does not belong to the list. */
   private async verifyItems(
     { items, height }: { items: ItemRowMessage[]; height: bigint },
-    getSortKey: (row: ItemRow) => bigint | undefined,
+    isExpected: (row: ItemRow) => boolean,
   ): Promise<ItemRow[]> {
     const rows = [];
     for (const { drop, serial, proof } of items) {
@@ -264,16 +267,7 @@ export class Storefront {
         if (!(error instanceof UnknownRecordError)) throw error;
       }
     }
-    checkOrder(rows.map(getSortKey));
+    if (!rows.every(isExpected)) throw new InvalidProofError("a row does not belong to the list");
     return rows;
-  }
-}
-
-function checkOrder(sortKeys: (bigint | undefined)[]): void {
-  for (const [index, key] of sortKeys.entries()) {
-    const previous = sortKeys[index - 1];
-    if (key === undefined || (previous !== undefined && key <= previous)) {
-      throw new InvalidProofError(`row ${index} is out of order or does not belong to the list`);
-    }
   }
 }

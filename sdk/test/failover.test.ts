@@ -14,6 +14,7 @@ import { LedgerService, type TransactionUpdateSchema } from "../src/generated/re
 import { StorefrontService } from "../src/generated/remint/v1/storefront_pb.js";
 import * as sdk from "../src/index.js";
 import { Batcher } from "../src/network/batcher.js";
+import { MAX_FAILED_ROUNDS } from "../src/network/rejections.js";
 import { genesis, genesisText, requireValue, vectors } from "./vectors.js";
 
 type Script = (router: ConnectRouter) => void;
@@ -101,7 +102,55 @@ test("a URL is asked again after missing history, up to three times", async (con
   const client = createScriptedClient(context, [(router) => router.rpc(LedgerService.method.getReceipt, getReceipt)]);
   assert.equal((await client.getReceipt(transfer.id)).status, "ok");
   remainingFailureCount = 3;
-  await assert.rejects(client.getReceipt(transfer.id), { name: "NotFoundError", message: /not backfilled/ });
+  await assert.rejects(client.getReceipt(transfer.id), { name: "UnavailableError", message: /not backfilled/ });
+});
+
+test("a URL is asked again after a forgery or a balancer's HTTP 404, and neither means not found", async (context) => {
+  const failWith404 = () => {
+    throw new ConnectError("HTTP 404", Code.Unimplemented);
+  };
+  const forgeReceipt = () => ({ outcome: { receipt: outcome.receipt.slice(1) } });
+  const script = [failWith404, forgeReceipt, () => ({ outcome })];
+  const getReceipt = () => (script.shift() ?? forgeReceipt)();
+  const client = createScriptedClient(context, [(router) => router.rpc(LedgerService.method.getReceipt, getReceipt)]);
+  assert.equal((await client.getReceipt(transfer.id)).status, "ok");
+  await assert.rejects(client.getReceipt(transfer.id), sdk.UnavailableError);
+});
+
+test("an unproven denial of a latest value does not mean not found", async (context) => {
+  const denyRead = () => {
+    throw new ConnectError("no such account", Code.NotFound);
+  };
+  const client = createScriptedClient(context, [(router) => router.rpc(LedgerService.method.read, denyRead)]);
+  await assert.rejects(client.getAccount(2), sdk.UnavailableError);
+});
+
+test("a page lies between its cursors", async (context) => {
+  const { height, chunkIndex, transactionIndex } = new sdk.Verifier(genesis).verifyReceipt(
+    transfer.id,
+    outcome.receipt,
+  );
+  const position = `${height}.${chunkIndex}.${transactionIndex}`;
+  const [lower, same, higher] = [`${height - 1n}`, `${height}`, `${height + 1n}`];
+  const events = [{ transaction: transfer.bytes, outcome }];
+  const listPage = (cursor: string, nextCursor: string, pageEvents = events) => {
+    const response = { events: pageEvents, nextCursor, indexedHeight: 3n };
+    const script: Script = (router) => router.rpc(StorefrontService.method.listTransactions, () => response);
+    return createScriptedClient(context, [script]).storefront.listTransactions(2, { cursor });
+  };
+  await Promise.all([listPage("", lower), listPage(same, ""), listPage(position, lower), listPage(same, position, [])]);
+  await assert.rejects(listPage(lower, ""), /out of order/);
+  for (const nextCursor of [position, same, "x"]) await assert.rejects(listPage("", nextCursor), /does not follow/);
+  for (const nextCursor of [same, higher]) await assert.rejects(listPage(same, nextCursor, []), /does not follow/);
+});
+
+test("endless empty pages yield to another gateway", async (context) => {
+  const client = createScriptedClient(context, [
+    (router) =>
+      router.rpc(StorefrontService.method.listDrops, ({ page }) => ({ nextCursor: `${Number(page?.cursor) + 1}` })),
+    (router) => router.rpc(StorefrontService.method.listDrops, () => ({ drops: [7n] })),
+  ]);
+  assert.deepEqual((await client.storefront.listDrops()).rows, [7n]);
 });
 
 test("a withheld outcome is obtained from another gateway", async (context) => {
@@ -248,7 +297,7 @@ test("timers run between the seals of a history page", async (context) => {
     return verifyReceipt(id, proof);
   });
   await assert.rejects(client.storefront.listItemHistory(7, 99), /does not change item 99/);
-  assert.equal(mock.callCount(), events.length);
+  assert.equal(mock.callCount(), MAX_FAILED_ROUNDS * events.length);
 });
 
 test("an option that a call cannot honour is rejected", async (context) => {

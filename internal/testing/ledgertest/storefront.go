@@ -66,6 +66,8 @@ func (g *gateway) ListKeyAccounts(
 		parsed, _ := market.DescribeTransaction(g.ledger.chain.Committee.ChainID, event.Transaction)
 		response.Accounts = append(response.Accounts, parsed.Account)
 	}
+	slices.Sort(response.Accounts)
+	response.Accounts = slices.Compact(response.Accounts)
 	return connect.NewResponse(response), nil
 }
 

@@ -22,13 +22,8 @@ const RETRY_AGE_HEADER = "Remint-Retry-Age";
 /** Scales the silence timeout for an answer that comes from a gateway's disk. */
 export const ARCHIVE_TIMEOUT_FACTOR = 4;
 
-const REJECTION_CODES = [
-  Code.InvalidArgument,
-  Code.NotFound,
-  Code.OutOfRange,
-  Code.FailedPrecondition,
-  Code.Unimplemented,
-];
+/** Code.Unimplemented is no rejection, because it also stands for the HTTP 404 of a load balancer without a route. */
+const REJECTION_CODES = [Code.InvalidArgument, Code.NotFound, Code.OutOfRange, Code.FailedPrecondition];
 
 /** Reports whether error is a gateway's claim that it cannot serve this particular request. */
 export function isRejection(error: unknown): boolean {
@@ -182,7 +177,12 @@ export class Gateway {
           entry.resolve({ height: height ?? response.height, proofs: response.answers[index]?.proofs ?? [] });
         }
       } catch (error) {
-        for (const entry of group) entry.reject(error);
+        const isDenial = error instanceof ConnectError && [Code.NotFound, Code.OutOfRange].includes(error.code);
+        const failure =
+          isDenial && height === undefined
+            ? new InvalidProofError(`expected a proof of the latest value or of its absence: ${error.message}`)
+            : error;
+        for (const entry of group) entry.reject(failure);
       }
     };
     await Promise.all([...new Set(entries.map((entry) => entry.input.height))].map(readAtHeight));

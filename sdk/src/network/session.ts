@@ -6,10 +6,10 @@ import { deferDecoding, type Query } from "../protocol/query.js";
 import { Verifier, type Answer } from "../verifier.js";
 import { TIME_TOLERANCE_MS } from "./clock.js";
 import { BehindError, Freshness } from "./freshness.js";
-import { ARCHIVE_TIMEOUT_FACTOR, Gateway, isMissingHistory } from "./gateway.js";
+import { ARCHIVE_TIMEOUT_FACTOR, Gateway, isMissingHistory, isRejection } from "./gateway.js";
 import { HedgePolicy } from "./hedging.js";
 import { Prober } from "./probes.js";
-import { makeNotFoundError, MAX_FAILED_ROUNDS, selectRejections, type RejectionLog } from "./rejections.js";
+import { makeRejectionError, MAX_FAILED_ROUNDS, selectRejections, type RejectionLog } from "./rejections.js";
 import {
   checkDuration,
   computeRetryDelay,
@@ -68,14 +68,17 @@ export interface CallOptions {
   signal?: AbortSignal | undefined;
 }
 
-/** Throws NotFoundError if failures, which has one for each gateway, ends an ordinary request. */
+/** Reports whether error is a rejection that every gateway behind its URL would repeat. */
+const isFinalRejection = (error: unknown) => isRejection(error) && !isMissingHistory(error);
+
+/** Throws NotFoundError or UnavailableError if failures, which has one for each gateway, ends an ordinary request. */
 function checkRound(failures: Error[], roundCount: number): void {
   const rejections = selectRejections(failures);
-  const isFinal = rejections.filter(({ cause }) => !isMissingHistory(cause)).length === failures.length;
+  const isFinal = failures.every(({ cause }) => isFinalRejection(cause));
   // A gateway that is only just behind may be the honest one, so another's rejection does not overrule it.
   const isBehind = failures.some(({ cause }) => cause instanceof BehindError);
   if (isFinal || (rejections.length > 0 && roundCount >= MAX_FAILED_ROUNDS && !isBehind))
-    throw makeNotFoundError(rejections);
+    throw makeRejectionError(rejections, isFinalRejection);
 }
 
 /** The gateways and the verifier of a Client, with the failover that all of its calls share. */
@@ -133,10 +136,10 @@ export class Session {
 
   /**
    * Returns the first result that request obtains from a gateway. It repeats rounds over the gateways until the
-   * deadline, and throws NotFoundError after a round in which they all rejected the request or forged an answer,
-   * or after three rounds in which some did so and the others were unreachable or stale. A stale gateway's
-   * claim that data does not exist is no rejection. Missing history also takes three rounds, because another gateway
-   * behind the same URL may have it. If rejectionLog is given, only that throws NotFoundError.
+   * deadline, and throws NotFoundError after a round in which they all denied the data or rejected the request, or after
+   * three rounds in which some did so. A stale gateway's denial does not count. Forged answers and missing history take
+   * three rounds, because another gateway behind the same URL may answer, and give UnavailableError if no gateway denies
+   * the data. If rejectionLog is given, only that throws these errors.
    */
   async requestWithFailover<T extends object>(
     deadline: Deadline,

@@ -1,13 +1,13 @@
 import { Code, ConnectError } from "@connectrpc/connect";
 import { hexToBytes } from "@noble/hashes/utils.js";
-import { ExpiredError, InvalidProofError, NonceEvictedError, NonceUsedError, NotFoundError } from "../errors.js";
+import { ExpiredError, InvalidProofError, NonceEvictedError, NonceUsedError } from "../errors.js";
 import type { Party } from "../protocol/atomic.js";
 import { queryNonceStatus } from "../protocol/nonce.js";
 import type { Receipt } from "../protocol/receipt.js";
 import { listParties, listSteps, type Transaction } from "../protocol/transaction.js";
 import type { Gateway } from "./gateway.js";
 import { RefusalProver } from "./refusal.js";
-import { RejectionLog } from "./rejections.js";
+import { isRejectionError, RejectionLog } from "./rejections.js";
 import type { Session } from "./session.js";
 import { computeRetryDelay, MAX_RETRY_DELAY_MS, waitForDelay, waitForFirst, type Deadline } from "./timing.js";
 
@@ -145,7 +145,7 @@ export class Submission {
     try {
       return await this.checkState();
     } catch (error) {
-      if (!(error instanceof NotFoundError)) throw error;
+      if (!isRejectionError(error)) throw error;
       this.deadline.lastFailure = error;
       return undefined;
     }
@@ -157,7 +157,7 @@ export class Submission {
     try {
       return await fetchReceipt(this.session, this.deadline, id, new RejectionLog());
     } catch (cause) {
-      if (!(cause instanceof NotFoundError)) throw cause;
+      if (!isRejectionError(cause)) throw cause;
       if (!isNonceUsed)
         throw new NonceEvictedError(`transaction ${id} expired too long ago to prove whether it executed`, { cause });
       throw new NonceUsedError(

@@ -1,0 +1,138 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/api/remint/v1/remintv1connect"
+	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/testing/ledgertest"
+)
+
+// startReplacing serves procedure with handler, and every other method like an honest gateway of ledger.
+func startReplacing(t *testing.T, ledger *ledgertest.Ledger, procedure string, handler http.Handler) string {
+	mux := http.NewServeMux()
+	mux.Handle("/", ledger.NewHandler(ledgertest.Faults{}))
+	mux.Handle(procedure, handler)
+	server := ledgertest.NewServer(mux)
+	server.Start()
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func startHistory(t *testing.T, ledger *ledgertest.Ledger, getPage func(cursor string) (nextCursor string, _ []*remintv1.Event)) string {
+	const procedure = remintv1connect.StorefrontServiceListTransactionsProcedure
+	return startReplacing(t, ledger, procedure, connect.NewUnaryHandlerSimple(procedure,
+		func(_ context.Context, request *remintv1.ListTransactionsRequest) (*remintv1.ListTransactionsResponse, error) {
+			nextCursor, events := getPage(request.Page.Cursor)
+			return &remintv1.ListTransactionsResponse{Events: events, NextCursor: nextCursor, IndexedHeight: 999}, nil
+		}))
+}
+
+func TestPageLiesBetweenItsCursors(t *testing.T) {
+	ledger := ledgertest.New()
+	events := sealTransfers(t, ledger)[1:2] // Its position is 3.0.0.
+	for _, test := range []struct {
+		cursor, nextCursor string
+		events             []*remintv1.Event
+		isValid            bool
+	}{
+		{"", "2", events, true},
+		{"3", "2.5.0", events, true},
+		{"3.0.0", "", events, true},
+		{"3", "3.0.0", nil, true},
+		{"2", "", events, false},
+		{"", "3.0.0", events, false},
+		{"", "3", events, false},
+		{"3", "3", nil, false},
+		{"3", "4", nil, false},
+		{"", "x", nil, false},
+	} {
+		url := startHistory(t, ledger, func(string) (string, []*remintv1.Event) { return test.nextCursor, test.events })
+		_, err := openClient(t, ledger, url).ListTransactions(makeContext(t), 1, client.PageRequest{Cursor: test.cursor})
+		if test.isValid {
+			require.NoError(t, err, "%+v", test)
+		} else {
+			require.ErrorIs(t, err, client.ErrInvalidProof, "%+v", test)
+		}
+	}
+}
+
+func TestItemsFollowTheirCursor(t *testing.T) {
+	ledger := ledgertest.New()
+	c := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{})) // It ignores cursors.
+	_, err := c.ListItems(makeContext(t), 5, client.PageRequest{Cursor: "0.5"})
+	require.NoError(t, err)
+	_, err = c.ListItems(makeContext(t), 5, client.PageRequest{Cursor: "0.6"})
+	require.ErrorIs(t, err, client.ErrInvalidProof)
+}
+
+func TestEndlessEmptyPagesYieldToAnotherGateway(t *testing.T) {
+	ledger := ledgertest.New()
+	sealTransfers(t, ledger)
+	endless := startHistory(t, ledger, func(cursor string) (string, []*remintv1.Event) {
+		height, _ := strconv.Atoi(cursor)
+		return strconv.Itoa(height - 1), nil
+	})
+	c := openClient(t, ledger, endless, startGateway(t, ledger, ledgertest.Faults{}))
+	page, err := c.ListTransactions(makeContext(t), 1, client.PageRequest{Cursor: "999999"})
+	require.NoError(t, err)
+	require.Len(t, page.Rows, 3)
+}
+
+func TestGatewayThatCannotTellGivesNoErrNotFound(t *testing.T) {
+	ledger := ledgertest.New()
+	startRejecting := func(code connect.Code) string {
+		server := ledgertest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(code, errors.New("scripted rejection")))
+		}))
+		server.Start()
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	forging := startGateway(t, ledger, ledgertest.Faults{AlterRead: func(response *remintv1.ReadResponse) { response.Answers = nil }})
+	backfilling := openClient(t, ledger, startRejecting(connect.CodeFailedPrecondition))
+	_, lookupErr := backfilling.GetReceipt(makeContext(t), client.Hash{1})
+	_, pastErr := backfilling.Read(makeContext(t), client.QueryAccount(1).AtHeight(1))
+	_, forgedErr := openClient(t, ledger, forging).Read(makeContext(t), client.QueryAccount(1).AtHeight(1))
+	_, deniedErr := openClient(t, ledger, startRejecting(connect.CodeNotFound)).Read(makeContext(t), client.QueryAccount(1))
+	for _, err := range []error{lookupErr, pastErr, forgedErr, deniedErr} {
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		require.NotErrorIs(t, err, client.ErrNotFound)
+	}
+}
+
+func TestFilteredStreamSurvivesThePruningOfItsLastEvent(t *testing.T) {
+	t.Parallel()
+	const procedure = remintv1connect.StorefrontServiceStreamEventsProcedure
+	ledger := ledgertest.New()
+	events := sealTransfers(t, ledger)
+	var isPruned atomic.Bool
+	url := startReplacing(t, ledger, procedure, connect.NewServerStreamHandlerSimple(procedure,
+		func(_ context.Context, request *remintv1.StreamEventsRequest, stream *connect.ServerStream[remintv1.StreamEventsResponse]) error {
+			switch {
+			case !isPruned.Swap(true):
+				return stream.Send(&remintv1.StreamEventsResponse{Events: events[:1], Cursor: "3"})
+			case strings.HasPrefix(request.Cursor, "2"):
+				return connect.NewError(connect.CodeFailedPrecondition, errors.New("height 2 is pruned"))
+			}
+			return stream.Send(&remintv1.StreamEventsResponse{Events: events[2:], Cursor: "4"})
+		}))
+	errComplete := errors.New("complete")
+	err := openClient(t, ledger, url).StreamEvents(makeContext(t), "0", client.EventFilter{}, func(event client.Event) error {
+		if event.Receipt.Height == 4 {
+			return errComplete
+		}
+		return nil
+	})
+	require.ErrorIs(t, err, errComplete)
+}
