@@ -9,7 +9,12 @@ import (
 	"github.com/remint/remint/internal/runtime/storage"
 )
 
-const lossReviewInterval = 200 * time.Millisecond
+const (
+	lossReviewInterval = 200 * time.Millisecond
+	// maxShallowChunks is the backlog that a leader orders in one block. In a deeper one, later batches overtake earlier
+	// ones, so the number of ordered transactions does not show that the earlier ones are among them.
+	maxShallowChunks = 16
+)
 
 // Feed is what a holder learns from the consensus nodes beyond its Chain.
 type Feed interface {
@@ -26,7 +31,7 @@ type LossTracker struct {
 	feed   Feed
 	isLost bool
 	// The backlog is ordered once the tip has orderedTransactions, and at the latest at lastHeight. Both
-	// are 0 until the feed is current.
+	// are 0 until the feed is current, and orderedTransactions also while the backlog is deep.
 	orderedTransactions, lastHeight uint64
 }
 
@@ -54,9 +59,14 @@ func (t *LossTracker) reviewLoss() {
 	if t.feed.IsCurrent() {
 		tip, backlog := h.config.Chain.GetTip(), t.feed.GetBacklog()
 		if t.lastHeight == 0 {
-			t.orderedTransactions, t.lastHeight = tip.OrderedTransactions+backlog, tip.Height+protocol.MaxBatchLifetime
+			t.lastHeight = tip.Height + protocol.MaxBatchLifetime
 		}
-		if backlog == 0 || tip.OrderedTransactions >= t.orderedTransactions {
+		if backlog > uint64(maxShallowChunks*h.config.Committee.Parameters.ChunkTransactions) {
+			t.orderedTransactions = 0
+		} else if t.orderedTransactions == 0 {
+			t.orderedTransactions = tip.OrderedTransactions + backlog
+		}
+		if backlog == 0 || t.orderedTransactions > 0 && tip.OrderedTransactions >= t.orderedTransactions {
 			t.lastHeight = min(t.lastHeight, tip.Height)
 		}
 		t.isLost = h.getSealedHeight() < t.lastHeight
