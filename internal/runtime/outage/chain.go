@@ -58,7 +58,9 @@ func (d *chainDetector) findStalls(ctx context.Context, p prober, progress *Prog
 	tip := &progress.Tip
 	timeout := max(minStallTimeout, stallBlockCount*time.Duration(p.committee.Parameters.BlockIntervalMs)*time.Millisecond)
 	isOrderingStalled := d.orderedHeight.observeValue(tip.Height) >= timeout
-	isSealingStalled := d.sealedHeight.observeValue(progress.SealedHeight) >= timeout && progress.SealedHeight < tip.Height
+	// The chain shows the seals of the other nodes while this one still fetches its own.
+	sealedHeight := max(progress.SealedHeight, tip.ChainState.SealedHeight)
+	isSealingStalled := d.sealedHeight.observeValue(sealedHeight) >= timeout && sealedHeight < tip.Height
 	if isOrderingStalled || isSealingStalled {
 		faultBound := p.committee.GetFaultBound(peer.Consensus)
 		missing := p.listMissing(ctx, peer.Consensus, nil)
@@ -72,7 +74,8 @@ func (d *chainDetector) findStalls(ctx context.Context, p prober, progress *Prog
 		case isOrderingStalled && (lacksQuorum || !isSealingStalled):
 			// While a quorum answers, unsealed heights explain why ordering has stopped.
 			findings = append(findings, finding{causeOrdering, missing})
-		case lacksQuorum || role == peer.Consensus:
+		case lacksQuorum || role == peer.Consensus || !progress.IsVoting:
+			// A node that abstains or lacks seals tracks no result of the stalled height, so its AwaitedRole is arbitrary.
 			findings = append(findings, finding{causeSealing, missing})
 		default:
 			findings = append(findings,

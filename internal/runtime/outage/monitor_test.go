@@ -35,11 +35,11 @@ type testNetwork struct {
 
 	// observed, if not nil, is the Absent of each Progress.
 	observed atomic.Pointer[Absences]
-	// convicted, if not nil, holds the convictions of each Progress.
-	convicted atomic.Pointer[protocol.ChainState]
+	// chainState, if not nil, is that of each Progress.
+	chainState atomic.Pointer[protocol.ChainState]
 
-	isOrderingStopped, isSealingStopped, isIdle atomic.Bool
-	awaitedRole                                 peer.Role
+	isOrderingStopped, isSealingStopped, isIdle, isAbstaining atomic.Bool
+	awaitedRole                                               peer.Role
 }
 
 func makeNodeKey(id peer.ID) (key eddsa.PublicKey) {
@@ -124,10 +124,10 @@ func (n *testNetwork) getProgress(role peer.Role) *Progress {
 	return &Progress{
 		Tip: protocol.BlockHeader{
 			Height: getCounter(&n.isOrderingStopped, 2), OrderedTransactions: getCounter(&n.isIdle, 0),
-			ChainState: *cmp.Or(n.convicted.Load(), &protocol.ChainState{}),
+			ChainState: *cmp.Or(n.chainState.Load(), &protocol.ChainState{}),
 		},
 		SealedHeight: getCounter(&n.isSealingStopped, 1), AwaitedRole: n.awaitedRole,
-		Absent: *cmp.Or(n.observed.Load(), &Absences{}), IsVoting: true, HasRecentTip: true,
+		Absent: *cmp.Or(n.observed.Load(), &Absences{}), IsVoting: !n.isAbstaining.Load(), HasRecentTip: true,
 	}
 }
 
@@ -278,6 +278,29 @@ func TestSealingWithoutAVotingQuorumAwaitsConsensus(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Equal(t, []string{"sealing is stalled: 22 of 64 consensus nodes are missing"},
 			n.listMessages("gateway-0"))
+	})
+}
+
+func TestAbstainingConsensusNodesDoNotBlameTheExecutors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startSizedNetwork(t, peer.Executor, 1, 4, 4)
+		n.isAbstaining.Store(true)
+		n.isSealingStopped.Store(true)
+		time.Sleep(time.Minute)
+		require.Equal(t, []string{"sealing is stalled, although all 4 consensus nodes answer: read their /readyz and logs"},
+			n.listMessages("gateway-0"))
+	})
+}
+
+func TestNodeThatFetchesSealsReportsNoStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startSizedNetwork(t, peer.Executor, 1, 4, 4)
+		n.isSealingStopped.Store(true)
+		for sealedHeight := range uint64(60) {
+			n.chainState.Store(&protocol.ChainState{SealedHeight: sealedHeight})
+			time.Sleep(time.Second)
+			require.Empty(t, n.listMessages("consensus-0"))
+		}
 	})
 }
 

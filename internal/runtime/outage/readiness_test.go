@@ -63,7 +63,7 @@ func TestFaultyConsensusNodesNeitherHideNorInventAnAbsence(t *testing.T) {
 
 		n.replaceAnswers(peer.Consensus, 2, `{"absent":[null,null,null,null]}`)
 		n.replaceAnswers(peer.Executor, 2, nil)
-		n.convicted.Store(&protocol.ChainState{ConvictedExecutors: bitmap.New(2)})
+		n.chainState.Store(&protocol.ChainState{ConvictedExecutors: bitmap.New(2)})
 		n.observed.Store(&Absences{peer.Executor: bitmap.New(0, 1, 2)})
 		time.Sleep(time.Minute)
 		for range 50 {
