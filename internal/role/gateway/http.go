@@ -57,7 +57,7 @@ func (g *Gateway) Handler() http.Handler {
 	if g.diagnosis != nil {
 		mux.Handle("GET "+protocol.DiagnosisPath, g.diagnosis)
 	}
-	return allowAnyOrigin(s.limitRequests(explorer.Mount(g.reportProgress(mux))))
+	return allowAnyOrigin(g.reportProgress(s.limitRequests(explorer.Mount(mux))))
 }
 
 // allowAnyOrigin serves CORS. The API has no cookies or other ambient authority.
