@@ -37,8 +37,14 @@ func (m *Monitor) ProbeReady(ctx context.Context) error {
 	}
 	return m.peerProbe.runProbe(func() error {
 		p := m.makeProber()
+		if protocol.FindKey(p.committee.GetMembers(m.config.Role), m.config.NodeKey) < 0 {
+			return fmt.Errorf("this node is not a member in epoch %d", p.committee.Epoch)
+		}
 		// Other callers may share the result, and queryTimeout bounds each query.
 		absent := p.listAbsentPeers(context.WithoutCancel(ctx), m.config.Role, m.listPeers(p.committee))
+		if m.config.GetCommittee().Epoch != p.committee.Epoch {
+			return fmt.Errorf("epoch %d has just ended", p.committee.Epoch)
+		}
 		return m.checkAbsentPeers(p.committee, absent)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -83,6 +84,22 @@ func TestVerifierSeesAbsencesDuringAnOrderingStall(t *testing.T) {
 		n.replaceAnswers(peer.Verifier, 2, nil)
 		require.ErrorContains(t, n.probeReady(t.Context(), self), "[verifier-0 verifier-1]")
 	})
+}
+
+func TestProbeCountsOnlyForAMemberOfTheCurrentEpoch(t *testing.T) {
+	nodeKey := makeNodeKey(peer.ID{Role: peer.Collector})
+	var current atomic.Pointer[protocol.Committee]
+	current.Store(&protocol.Committee{Clusters: make([][]int, 1), Genesis: protocol.Genesis{Collectors: make([]protocol.Member, 2)}})
+	monitor := NewMonitor(Config{
+		Role: peer.Collector, NodeKey: nodeKey, GetCommittee: current.Load,
+		QueryServing: func(context.Context, *protocol.Member) ([]byte, error) {
+			current.Store(&protocol.Committee{Epoch: 1})
+			return []byte(`{"serving":true}`), nil
+		},
+	}, current.Load())
+	require.ErrorContains(t, monitor.ProbeReady(t.Context()), "not a member in epoch 0")
+	current.Load().Collectors[0].NodeKey = nodeKey
+	require.ErrorContains(t, monitor.ProbeReady(t.Context()), "epoch 0 has just ended")
 }
 
 func TestCallerDoesNotShareAnEarlierProbe(t *testing.T) {
