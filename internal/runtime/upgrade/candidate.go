@@ -27,9 +27,10 @@ type candidate struct {
 
 func (c *candidate) getPath() string { return filepath.Join(c.directory, c.name) }
 
-// covers reports whether the binary has passed its test and has the required versions.
+// covers reports whether the binary has passed its test and has the required versions. It speaks only one peer protocol,
+// which must be the required one or else that of this process.
 func (c *candidate) covers(required protocol.Versions) bool {
-	return c.versions != protocol.Versions{} && c.versions.Covers(required)
+	return c.versions.PeerProtocol == max(required.PeerProtocol, protocol.Implemented.PeerProtocol) && c.versions.Covers(required)
 }
 
 // refresh tests the binary if it has changed or a retry is due, and returns the error of that test.

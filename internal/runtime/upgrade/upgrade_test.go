@@ -118,3 +118,11 @@ func TestSwitcherWaitsForARequiredAndSufficientBinary(t *testing.T) {
 	require.ErrorIs(t, world.Err(), prepareErr)
 	require.NoFileExists(t, filepath.Join(directory, activeName))
 }
+
+func TestBinaryWithAnotherPeerProtocolIsNotExecuted(t *testing.T) {
+	staged := candidate{versions: nextVersions}
+	require.True(t, staged.covers(nextVersions))
+	require.False(t, staged.covers(protocol.Versions{Rules: nextVersions.Rules}))
+	staged.versions.PeerProtocol++
+	require.False(t, staged.covers(nextVersions))
+}
