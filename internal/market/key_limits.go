@@ -146,12 +146,19 @@ var setThresholdDefinition = definition{
 		switch {
 		case len(keyring.Keys) > contract.MaxKeyringKeys:
 			return CodeTooManyKeys
-		case len(keyring.Keys) < keyring.Threshold:
+		case len(keyring.Keys) < keyring.Threshold,
+			c.Rules >= protocol.Rules5 && needsSeveralPasskeys(keyring) && len(senderKeys) < keyring.Threshold:
 			return CodeTooFewKeys
 		}
 		c.writeKeyring(keyring)
 		return protocol.CodeNone
 	},
+}
+
+// needsSeveralPasskeys reports whether the signatures that meet the threshold may exceed protocol.MaxTransactionBytes. The
+// size of a passkey's signature depends on its authenticator, so only a transaction with such signatures shows that they fit.
+func needsSeveralPasskeys(keyring contract.Keyring) bool {
+	return len(slices.DeleteFunc(slices.Clone(keyring.Keys), protocol.AccountKey.IsPasskey))+1 < keyring.Threshold
 }
 
 var revokeDefinition = definition{

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/crypto/passkey"
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/market"
 	p "github.com/remint/remint/internal/protocol"
@@ -91,4 +92,19 @@ func FuzzAtomicResultIsCanonical(f *testing.F) {
 			require.Equal(t, value, wire.Encode(&result))
 		}
 	})
+}
+
+func TestThresholdOfSeveralPasskeysNeedsTheirSignatures(t *testing.T) {
+	tabletKey := p.AccountKey(passkey.NewSoftwareAuthenticator([32]byte{1}).Public())
+	for rules, expected := range map[p.RulesVersion]p.Code{p.Rules4: p.CodeNone, p.Rules5: market.CodeTooFewKeys} {
+		l := newKeyLedger(t)
+		l.Parameters.RulesVersion = rules
+		for _, key := range []p.AccountKey{phoneKey, tabletKey} {
+			l.requireCode(genesisKey, market.Operation{Kind: market.AddKey, Key: key}, p.CodeNone)
+		}
+		l.requireCode(genesisKey, market.Operation{Kind: market.SetThreshold, Threshold: 3}, expected)
+		if expected != p.CodeNone {
+			l.requireCode(genesisKey, market.Operation{Kind: market.SetThreshold, Threshold: 2}, p.CodeNone)
+		}
+	}
 }

@@ -128,10 +128,16 @@ func (k *keySet) addLimitedKey(key string, limits keyLimits) string {
 	return ""
 }
 
-func (k *keySet) setThreshold(signerKeys []string, threshold uint64) string {
+func (k *keySet) setThreshold(signerKeys []string, threshold, rulesVersion uint64) string {
 	owners := k.added
 	if k.primary != "" {
 		owners = append(slices.Clone(owners), k.primary)
+	}
+	var ed25519Count uint64
+	for _, key := range owners {
+		if !isPasskey(key) {
+			ed25519Count++
+		}
 	}
 	switch {
 	case threshold < 1 || threshold > maxThreshold:
@@ -142,7 +148,7 @@ func (k *keySet) setThreshold(signerKeys []string, threshold uint64) string {
 		return "primary_key_required"
 	case len(owners) > maxAddedKeys:
 		return "too_many_keys"
-	case uint64(len(owners)) < threshold:
+	case uint64(len(owners)) < threshold, rulesVersion >= 5 && threshold >= ed25519Count+2 && uint64(len(signerKeys)) < threshold:
 		return "too_few_keys"
 	default:
 		k.primary, k.added, k.threshold = "", owners, threshold

@@ -113,7 +113,7 @@ func (m *model) manageKeys(record *Record) string {
 	case "add_limited_key":
 		return keys.addLimitedKey(record.Key, keyLimits{record.Permissions, record.DailyLimit, record.EndTimeMs})
 	case "set_threshold":
-		return keys.setThreshold(signerKeys, record.Threshold)
+		return keys.setThreshold(signerKeys, record.Threshold, m.rulesVersion)
 	}
 	return keys.advanceRecovery(record)
 }
