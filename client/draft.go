@@ -30,6 +30,8 @@ type Party struct {
 // and the sponsor. It needs rules version 4, and is not safe for concurrent use.
 type Draft struct {
 	transaction protocol.Transaction
+	// rules is the version that the Client knew when it parsed the draft.
+	rules RulesVersion
 }
 
 // NewDraft returns an unsigned transaction of up to 16 steps from up to 4 parties, which all take effect or none.
@@ -43,7 +45,7 @@ func (c *Client) NewDraft(ctx context.Context, parties []Party, steps []Step, op
 	if options.Nonce != nil {
 		first.Nonce = *options.Nonce
 	}
-	draft := &Draft{protocol.Transaction{
+	draft := &Draft{rules: c.getKnownRules(), transaction: protocol.Transaction{
 		ChainID: c.genesis.ChainID, Account: first.Account, Nonce: first.Nonce, Atomic: atomic,
 		ExpiryMs: uint64(max(c.completeExpiry(options).Expiry.UnixMilli(), 0)), HasExpiringNonce: options.Nonce == nil,
 	}}
@@ -116,7 +118,7 @@ func (c *Client) ParseDraft(data []byte) (*Draft, error) {
 	case sponsor != nil && !eddsa.Verify(sponsor.PublicKey, transaction.MakeSponsorStatement(), sponsor.Signature):
 		err = fmt.Errorf("the signature of sponsor %d is invalid", sponsor.Account)
 	default:
-		return &Draft{transaction}, nil
+		return &Draft{transaction, parameters.RulesVersion}, nil
 	}
 	return nil, fmt.Errorf("atomic transaction: %w", err)
 }
@@ -157,6 +159,9 @@ func listSteps(transaction *protocol.Transaction) (steps []Step) {
 
 // Sign adds the signature of each of keys, for every party that names it.
 func (d *Draft) Sign(keys ...Signer) error {
+	if err := d.checkKeyRemoval(); err != nil {
+		return err
+	}
 	signatures := slices.Collect(d.transaction.Atomic.VisitSignatures)
 	statement := d.transaction.MakeSenderStatement()
 	for _, key := range keys {
@@ -173,6 +178,16 @@ func (d *Draft) Sign(keys ...Signer) error {
 				signature.Signature = value
 			}
 		}
+	}
+	return nil
+}
+
+// checkKeyRemoval refuses what can lock an account before protocol.Rules5, where only the first signer cannot remove itself.
+func (d *Draft) checkKeyRemoval() error {
+	step := d.transaction.ExtractStep(0)
+	operation := market.DecodeOperation(step.Payload)
+	if d.rules < protocol.Rules5 && operation.Kind == market.RemoveKey && slices.Contains(step.Party.ListKeys()[1:], operation.Key) {
+		return fmt.Errorf("key %s would sign its own removal, which can lock account %d: sign with other keys", operation.Key, step.Account)
 	}
 	return nil
 }

@@ -59,7 +59,9 @@ type Answer struct {
 	Funds       *Funds
 	Payment     *Payment
 	IsNonceUsed bool
-	Trace       ReadTrace
+	// MayHaveEvictedNonce is set if the ledger has dropped expiring nonces of the account, so that an unused one may have been used.
+	MayHaveEvictedNonce bool
+	Trace               ReadTrace
 
 	// sealedTime is the time of the block at Height. Only a latest-height read sets it.
 	sealedTime  time.Time
@@ -229,6 +231,7 @@ func (q Query) setValue(genesis *Genesis, values [][]byte, answer *Answer) error
 	case q.kind == queryNonce:
 		status := contract.DecodeNonceStatus(values, q.subID)
 		answer.IsNonceUsed, answer.nonceStatus = status.IsUsed, status
+		answer.MayHaveEvictedNonce = !status.IsUsed && status.HorizonMs > 0
 		return nil
 	case q.kind == queryFunds:
 		answer.Funds = new(market.DecodeFunds(values, genesis.Parameters.GenesisSupply))

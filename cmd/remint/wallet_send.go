@@ -212,7 +212,8 @@ func (s *walletSend) reportAttempt(ctx context.Context, session *walletSession, 
 	}
 	err = session.printLine(formatEvent(event, session.isJSON))
 	if receipt.Status == client.StatusOK {
-		err = errors.Join(err, s.keyArgument.recordAccount(event), recordNewKeys(session.ledger, event))
+		err = errors.Join(err, s.keyArgument.recordAccount(event), recordNewKeys(session.ledger, event),
+			checkRevocation(ctx, session.ledger, event))
 	} else {
 		err = errors.Join(err, explainOutcome(event))
 	}

@@ -229,7 +229,7 @@ export class Client {
       expiryMs: options.expiryMs ?? this.getTime() + DEFAULT_LIFETIME_MS,
       hasExpiringNonce: parties.every(({ nonce }) => nonce === undefined),
     };
-    return makeDraft(this.genesis, terms, options.sponsor);
+    return makeDraft({ ...this.genesis, rulesVersion: this.rulesVersion }, terms, options.sponsor);
   }
 
   /** Signs up to 16 operations of account that all take effect or none, with one signature of each of signers. */

@@ -250,3 +250,14 @@ test("the removal of a recovery key waits for its delay", async () => {
   assert.equal((await client.getKeys(15, { height })).value?.recovery?.key, key);
   assert.deepEqual(explorer.errors, []);
 });
+
+test("before rules version 5, a later signer does not sign its own removal", async () => {
+  const [first, second] = [new sdk.PrivateKey(), new sdk.PrivateKey()];
+  const draft = await client.createDraft(
+    [{ account: 90, publicKeys: [first.publicKey, second.publicKey] }],
+    [{ account: 90, operation: { op: "remove_key", key: second.publicKey } }],
+  );
+  const earlier = sdk.parseDraft({ ...client.genesis, rulesVersion: 4 }, draft.bytes);
+  await assert.rejects(sdk.signDraft(earlier, first), /would sign its own removal/);
+  assert.deepEqual((await sdk.signDraft(draft, first)).missingKeys, [second.publicKey]);
+});

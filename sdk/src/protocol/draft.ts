@@ -23,6 +23,8 @@ export interface Draft
   extends Omit<AtomicOperation, "op">, Pick<Transaction, "bytes" | "chainId" | "expiryMs" | "sponsor"> {
   /** The public keys that have not signed. All other signatures are verified. */
   readonly missingKeys: readonly string[];
+  /** The rules version that was known when the draft was made or parsed. */
+  readonly rulesVersion?: number;
 }
 
 export interface DraftTerms {
@@ -56,7 +58,7 @@ export async function makeDraft(genesis: Genesis, draftTerms: DraftTerms, sponso
  * Decodes a draft for the network of genesis and verifies the signatures that it has, or throws InvalidProofError. It
  * rejects an unknown operation, so that nobody signs what cannot be displayed.
  */
-export function parseDraft(genesis: Pick<Genesis, "chainId">, encoding: Uint8Array): Draft {
+export function parseDraft(genesis: Pick<Draft, "chainId" | "rulesVersion">, encoding: Uint8Array): Draft {
   const { bytes, chainId, expiryMs, sponsor, operation } = decodeTransaction(Uint8Array.from(encoding));
   if (operation.op !== "atomic") throw new InvalidProofError("malformed draft: it is not an atomic transaction");
   if (chainId !== genesis.chainId)
@@ -69,11 +71,30 @@ export function parseDraft(genesis: Pick<Genesis, "chainId">, encoding: Uint8Arr
   if (invalid) throw new InvalidProofError(`the signature of key ${invalid.publicKey} is not for this draft`);
   const missingKeys = signatures.filter(isBlank).map(({ publicKey }) => publicKey);
   const { parties, steps } = operation;
-  return { bytes, chainId, expiryMs, parties, steps, missingKeys, ...(sponsor && { sponsor }) };
+  return {
+    bytes,
+    chainId,
+    expiryMs,
+    parties,
+    steps,
+    missingKeys,
+    rulesVersion: genesis.rulesVersion,
+    ...(sponsor && { sponsor }),
+  };
+}
+
+/** Refuses what can lock an account before rules version 5, where only the first signer cannot remove itself. */
+function checkKeyRemoval({ parties: [party], steps: [step], rulesVersion = 1 }: Draft): void {
+  if (rulesVersion < 5 && step?.operation.op === "remove_key" && party?.publicKeys.includes(step.operation.key, 1)) {
+    throw new RangeError(
+      `key ${step.operation.key} would sign its own removal, which can lock account ${party.account}: sign with other keys`,
+    );
+  }
 }
 
 /** Returns draft with the signature of signer, for every party that names its key. Show draft.steps to the user first. */
 export async function signDraft(draft: Draft, signer: Signer): Promise<Draft> {
+  checkKeyRemoval(draft);
   const { signedBytes, signatures } = decodeEnvelope(draft.bytes);
   const isSigner = ({ publicKey }: KeySignature) => publicKey === signer.publicKey.toLowerCase();
   if (!signatures.some(isSigner)) throw new RangeError(`no party of the draft has the key ${signer.publicKey}`);
