@@ -12,7 +12,8 @@ A snapshot also removed the blocks of a lost state from the extent without delet
 **Fix.** The extent (version 3) names only blocks that were written before it, and each sync of the archive stores it. The open
 range exists in memory only. Blocks above a lost state stay in the extent, and count again once a snapshot passes them.
 An extent of an earlier version may be wrong, so the first start looks up each of its heights: the highest 16,384 at once, and the rest
-in the background. The node does not claim unchecked heights and is not ready until the check ends.
+in the background. No node claims unchecked heights, and an executor is not ready until the check ends. A gateway keeps serving,
+because all of them upgrade at once.
 
 Rejected: deleting the blocks above a lost state, which may be the last copies, and sampling the old extent, which misses small gaps.
 

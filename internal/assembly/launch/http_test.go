@@ -54,3 +54,15 @@ func TestProfilesAreOptInAndLoopbackOnly(t *testing.T) {
 	checkStatus(t, handler, path, "127.0.0.1:1", http.StatusOK)
 	checkStatus(t, handler, path, "192.0.2.1:1", http.StatusForbidden)
 }
+
+type hungDiskEnv struct{ inlineEnv }
+
+func (hungDiskEnv) CheckDisk() error { return errors.New("a write hangs") }
+
+func TestNodeWithAHungDiskIsNeitherServingNorReady(t *testing.T) {
+	var running atomic.Pointer[runningNode]
+	running.Store(&runningNode{env: hungDiskEnv{}, role: roles.Running{CheckReady: func() error { return nil }}})
+	for _, path := range []string{"/servingz", "/readyz"} {
+		checkStatus(t, newMonitorHandler(prometheus.NewRegistry(), &running, false), path, "", http.StatusServiceUnavailable)
+	}
+}

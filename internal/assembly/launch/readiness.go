@@ -30,6 +30,11 @@ func callOnLoop[T any](ctx context.Context, env node.Env, callback func() T) (va
 // checkServing returns nil if the node does its own work, whatever the state of the other nodes of its role.
 func (n *runningNode) checkServing(ctx context.Context) error {
 	reason, isAnswered := callOnLoop(ctx, n.env, func() error {
+		if disk, hasDisk := n.env.(interface{ CheckDisk() error }); hasDisk {
+			if err := disk.CheckDisk(); err != nil {
+				return err
+			}
+		}
 		if n.role.CheckReady == nil {
 			return nil
 		}

@@ -40,6 +40,8 @@ type archive struct {
 	store storage.Store
 	// firstHeight is the height from which no block is missing. It rises before a deletion.
 	firstHeight *atomic.Uint64
+	// uncheckedHeight is the highest height that the extent may name wrongly, or 0.
+	uncheckedHeight *atomic.Uint64
 	// failNode stops the node after a stored record has proved to be corrupt.
 	failNode func(error)
 }
@@ -75,7 +77,8 @@ func (a archive) getValue(key []byte) ([]byte, error) {
 	if err != nil || found {
 		return data, err
 	}
-	if height, firstHeight := binary.BigEndian.Uint64(key[1:]), a.firstHeight.Load(); height > 0 && height < firstHeight {
+	height, firstHeight := binary.BigEndian.Uint64(key[1:]), max(a.uncheckedHeight.Load()+1, a.firstHeight.Load())
+	if height > 0 && height < firstHeight {
 		return nil, fmt.Errorf("%w: first_height=%d", ErrNotRetained, firstHeight)
 	}
 	return nil, ErrNotFound

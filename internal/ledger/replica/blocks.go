@@ -21,9 +21,10 @@ func (c *core) IsRemote(height uint64) bool { return c.remote != nil && height <
 // GetExternalArchive returns the external archive, or nil. It is safe for concurrent use.
 func (c *core) GetExternalArchive() *segments.Archive { return c.config.History.Archive }
 
-// ListHeights returns the sealed heights on the node's disk, and those in the external archive.
+// ListHeights returns the sealed heights on the node's disk, and those in the external archive. A read of one that is
+// still unchecked may give ErrNotRetained.
 func (c *core) ListHeights() (local, remote heights.Set) {
-	return c.ledger.listHeldHeights(), c.archiver.listAvailableHeights()
+	return c.ledger.listStoredHeights(), c.archiver.listAvailableHeights()
 }
 
 // CheckHistory returns an error while the node lacks heights that it should hold and may still obtain
@@ -31,13 +32,12 @@ func (c *core) ListHeights() (local, remote heights.Set) {
 // every other executor deny having them. A gateway ignores f executors, the archives of peers, and an outage of
 // its own archive or a loss in it, each of which could otherwise keep all gateways unready.
 func (c *core) CheckHistory() error {
-	if unchecked := c.ledger.extent.unchecked; len(unchecked) > 0 {
-		return fmt.Errorf("checking that the disk has the heights %s", unchecked)
-	}
 	missing, getHeights, toleratedCount := c.backfill.listMissingHeights(), getServed, 0
 	if c.env.Self().Role == peer.Gateway {
 		missing, getHeights = c.ledger.listMissingHeights(nil), getClaimed
 		toleratedCount = c.config.Committee.GetFaultBound(peer.Executor)
+	} else if unchecked := c.ledger.extent.unchecked; len(unchecked) > 0 {
+		return fmt.Errorf("checking that the disk has the heights %s", unchecked)
 	} else if c.IsRemote(1) && c.archiver.listedAt.IsZero() {
 		return fmt.Errorf("the archive has not confirmed that it holds the heights below %d", c.GetFirstHeight())
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/wire"
 )
 
 // haltSealing leaves the running executors with unsealed writes, and no batch of a sealed height.
@@ -46,7 +47,7 @@ func TestExecutorsReplayFromTheArchiveOfOneSurvivorDuringAHalt(t *testing.T) {
 
 func TestExecutorsTakeTheStateOfOneSurvivorDuringAHalt(t *testing.T) {
 	t.Parallel()
-	n := newNetwork(t, pagedWorkload, Config{State: snapshotConfig.State})
+	n := newNetwork(t, pagedWorkload, Config{State: StateConfig{CacheBytes: snapshotConfig.State.CacheBytes, CheckpointBytes: 1}})
 	survivor, returning := n.executors[0], n.executors[2:]
 	n.runBlocks(5)
 	for _, e := range n.executors[1:] {
@@ -70,6 +71,9 @@ func TestExecutorsTakeTheStateOfOneSurvivorDuringAHalt(t *testing.T) {
 	n.runBlocks(5)
 	n.waitUntilCurrent(&survivor.primary.core)
 	require.Zero(t, survivor.conflictCount)
+	n.world.RunFor(time.Second)
+	survivor.Restart()
+	n.waitUntilCurrent(&survivor.primary.core)
 }
 
 func TestSnapshotIsServedWhileSealsLag(t *testing.T) {
@@ -124,4 +128,20 @@ func TestReplayNeedsNoRecordsFromConsensus(t *testing.T) {
 	r := n.addGateway(0).replica
 	n.waitUntilCurrent(&r.core)
 	n.checkArchive(&r.core)
+}
+
+func TestConsensusGetsRecordsFromTheArchiveOfAnExecutor(t *testing.T) {
+	n, _ := newPrunedNetwork(t)
+	requester, nextHeight := n.chain.Nodes[0].Env(), uint64(1)
+	node.Handle(requester, func(_ peer.ID, reply *protocol.SealRecords) {
+		for _, record := range reply.Records {
+			require.Equal(t, wire.Encode(new(n.chain.GetRecord(nextHeight))), wire.Encode(&record))
+			nextHeight++
+		}
+	}, peer.Executor)
+	for range 3 {
+		requester.Send(&protocol.SealRequest{FromHeight: nextHeight}, n.executors[0].ID())
+		n.world.RunFor(time.Second)
+	}
+	require.Equal(t, n.getSealedHeight()+1, nextHeight)
 }

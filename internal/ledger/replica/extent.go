@@ -144,6 +144,7 @@ func (l *ledger) publishExtent(stored heights.Set, batch *storage.Batch) {
 	e := &l.extent
 	e.stored, e.held = stored, stored.AddRange(heights.Range{First: e.nextHeight, Last: unknownHeight})
 	l.archive.firstHeight.Store(e.getFirstHeight())
+	l.archive.uncheckedHeight.Store(e.selectCheckRange().Last)
 	l.firstHeightGauge.Set(float64(e.getFirstHeight()))
 	batch.Set(storage.MakeKey(extentTable), wire.Encode(e))
 }
@@ -160,9 +161,14 @@ func (l *ledger) skipHeights(baseHeight uint64, durable func()) {
 	l.storeExtent(l.extent.stored, &storage.Batch{}, durable)
 }
 
+// listStoredHeights returns the sealed heights of the extent.
+func (l *ledger) listStoredHeights() heights.Set {
+	return l.extent.stored.IntersectSet(heights.MakeSet(1, l.getHeight()))
+}
+
 // listHeldHeights returns the sealed heights that the archive is known to hold.
 func (l *ledger) listHeldHeights() heights.Set {
-	return l.extent.stored.RemoveRanges(l.extent.unchecked...).IntersectSet(heights.MakeSet(1, l.getHeight()))
+	return l.listStoredHeights().RemoveRanges(l.extent.unchecked...)
 }
 
 // findTopHeight returns the highest height of any block, or 0.

@@ -103,13 +103,16 @@ func TestUncheckedHeightsAreNotClaimedAndTheirCheckSurvivesARestart(t *testing.T
 			}
 		}
 		require.NoError(t, store.Apply(&batch))
-		l = &ledger{env: env, archive: archive{store: store, firstHeight: new(atomic.Uint64)}}
+		l = &ledger{env: env, archive: archive{store: store, firstHeight: new(atomic.Uint64), uncheckedHeight: new(atomic.Uint64)}}
 		l.seal.Header.Height, l.firstHeightGauge = topHeight, node.NewGauge(env, "first_height", "")
 		require.NoError(t, l.loadExtent())
 		return store.Sync()
 	})
 	require.Equal(t, heights.MakeSet(topHeight-checkStepHeights+1, topHeight), l.listHeldHeights())
-	require.ErrorContains(t, (&core{ledger: l}).CheckHistory(), "checking that the disk has the heights 1-")
+	c := &core{env: process.Env(), ledger: l, backfill: &backfill{backfillConfig: backfillConfig{ledger: l}}}
+	require.ErrorContains(t, c.CheckHistory(), "checking that the disk has the heights 1-")
+	_, err := c.GetBlock(7)
+	require.ErrorIs(t, err, ErrNotRetained)
 	process.Restart()
 	require.Equal(t, heights.MakeSet(11, topHeight), l.listHeldHeights())
 	world.RunFor(time.Second)

@@ -91,6 +91,7 @@ func OpenPrimary(env node.Env, config PrimaryConfig) (*Primary, error) {
 	}
 	p.server = newServer(env, p.ledger.archive, p.getUnsealed)
 	startOldSealServer(&p.core)
+	startOldRecordServer(&p.core, p.server)
 	pages = newSnapshotServer(env, p.ledger.state)
 	return p, nil
 }

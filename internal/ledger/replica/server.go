@@ -34,7 +34,7 @@ func newServer(env node.Env, a archive, getUnsealed func(uint64) *protocol.Execu
 	s.leases = node.NewLeases[struct{}](env, streamLease, maxStreams)
 	node.Handle(env, s.handleStreamRequest, peer.Gateway)
 	node.Handle(env, s.handlePartRequest, peer.Gateway, peer.Executor)
-	node.Handle(env, s.handleSealRequest, peer.Gateway, peer.Executor, peer.Consensus)
+	node.Handle(env, s.handleSealRequest, peer.Gateway, peer.Executor)
 	return s
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/runtime/storage"
+	"github.com/remint/remint/internal/testing/knownissue"
 )
 
 // makeSource emits entries in sections of sectionLength.
@@ -457,4 +458,41 @@ func FuzzDecodePage(f *testing.F) {
 		builder.allocateNodes()
 		builder.buildSubtree(0, len(items))
 	})
+}
+
+func TestCrashAfterARollbackLeavesNoUnreachablePage(t *testing.T) {
+	f := &pagedFixture{T: t, random: newGenerator(1), maxCount: 2000, pages: storage.NewMemory()}
+	f.expected = buildTrie(t, nil)
+	f.database = importDatabase(t, f.pages, makeSource(nil, 1), 1<<20)
+	finishSweeps := func(sweepCount int) {
+		for range sweepCount {
+			for f.advanceSweep(); f.isSweeping; {
+				f.advanceSweep()
+			}
+		}
+	}
+	writes := make([]Entry, 2000)
+	for index := range writes {
+		writes[index] = Entry{Key: Key{1, byte(index >> 8), byte(index)}, Leaf: Leaf{Value: make([]byte, 40), Height: 1}}
+	}
+	f.applyUpdate(writes)
+	finishSweeps(1)
+	undo := slices.Clone(writes[10:])
+	for index := range undo {
+		undo[index].Leaf = Leaf{}
+	}
+	f.applyUpdate(undo)
+	finishSweeps(1)
+	f.crashAndRecover()
+	finishSweeps(3)
+	storedCount := 0
+	require.NoError(t, f.pages.Scan([]byte{rootTable}, nil, func(_, _ []byte) bool {
+		storedCount++
+		return true
+	}))
+	var err error
+	if reachableCount := len(listPages(t, f.pages)); storedCount != reachableCount {
+		err = fmt.Errorf("%d pages are stored, expected the %d reachable ones", storedCount, reachableCount)
+	}
+	knownissue.ExpectFailure(t, err)
 }

@@ -3,10 +3,19 @@ package pebblestore
 import (
 	"fmt"
 	"log/slog"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+)
+
+const (
+	// hungDuration is the time after which an unfinished write or sync fails CheckDisk.
+	hungDuration = 10 * time.Second
+	// stallReportLifetime covers two of the intervals at which Pebble repeats DiskSlow.
+	stallReportLifetime = 5 * time.Second
 )
 
 // failureReporter passes every failure of one store to its owner. It is also Pebble's logger.
@@ -15,6 +24,16 @@ type failureReporter struct {
 	logger    *slog.Logger
 	onFailure func(error)
 	stallLog  rate.Sometimes
+	// stalledAt is the time at which Pebble last reported an operation that has taken hungDuration, or nil.
+	stalledAt atomic.Pointer[time.Time]
+}
+
+// CheckDisk returns an error while a write or sync of the store hangs.
+func (p *Pebble) CheckDisk() error {
+	if stalledAt := p.reporter.stalledAt.Load(); stalledAt != nil && time.Since(*stalledAt) < stallReportLifetime {
+		return fmt.Errorf("a write to %s has taken over %s", p.reporter.directory, hungDuration)
+	}
+	return nil
 }
 
 // reportError passes err to onFailure, unless either is nil, and returns it with the store's directory.
@@ -41,6 +60,9 @@ func (r *failureReporter) newEventListener() *pebble.EventListener {
 		// Pebble repeats this every 2 s while a write or sync has taken more than 5 s.
 		DiskSlow: func(info pebble.DiskSlowInfo) {
 			r.logger.Warn("the disk is stalled", "file", info.Path, "operation", info.OpType, "duration", info.Duration)
+			if info.Duration >= hungDuration {
+				r.stalledAt.Store(new(time.Now()))
+			}
 		},
 		WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 			r.stallLog.Do(func() {
