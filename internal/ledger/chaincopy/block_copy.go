@@ -17,8 +17,7 @@ const (
 	// noticeInterval is the time between an executor's SyncNotice messages to all consensus nodes. They replace lost
 	// ones, and let any node combine the seal of a stalled height.
 	noticeInterval = 400 * time.Millisecond
-	// maxWaitingHeights bounds the blocks that wait for a gap below them to close. It exceeds the range of blocks
-	// that an executor's follower buffers, so the follower fetches a dropped block again.
+	// maxWaitingHeights bounds the blocks that wait for a gap below them to close. A dropped one is requested again.
 	maxWaitingHeights = 512
 	// retainedHeights is the number of sealed heights whose blocks are kept, as on a consensus node. The older ones are
 	// deleted every pruneInterval heights.
@@ -32,6 +31,8 @@ type BlockCopyConfig struct {
 	// GetSeal returns the seal of the executor's state, and GetSealedHeight the highest height known to be sealed.
 	GetSeal         func() protocol.Seal
 	GetSealedHeight func() uint64
+	// RequestRun asks for the finalized blocks from height on, if there are any, so that they reach AddRun.
+	RequestRun func(height uint64)
 	// ReadSealedBlock, if not nil, supplies the blocks that were sealed while the executor was absent. It runs off the loop.
 	ReadSealedBlock blocktable.GapReader
 }
@@ -67,6 +68,8 @@ func OpenBlockCopy(env node.Env, config BlockCopyConfig) (*BlockCopy, error) {
 	consensus := config.Committee.ListIDs(peer.Consensus)
 	node.Repeat(env, noticeInterval, func() {
 		c.storeWaitingRuns()
+		// Execution fetches only the blocks near its own height, but a seal also waits for the block that decided a void.
+		config.RequestRun(c.getCoveredHeight() + 1)
 		env.Send(&SyncNotice{Height: c.syncedHeight}, consensus...)
 	})
 	return c, nil

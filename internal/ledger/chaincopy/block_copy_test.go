@@ -27,7 +27,8 @@ func TestEmptiedExecutorServesTheSealedBlocksBelowItsCopy(t *testing.T) {
 	consensus, archived := world.AddNode(peer.ID{Role: peer.Consensus}, nil).Env(), map[uint64]*protocol.Block{}
 	executor := world.AddNode(peer.ID{Role: peer.Executor}, func(env node.Env) error {
 		blockCopy, err := OpenBlockCopy(env, BlockCopyConfig{
-			Committee: committee, GetSeal: committee.GetBaseSeal, GetSealedHeight: func() uint64 { return sealedHeight },
+			RequestRun: func(uint64) {},
+			Committee:  committee, GetSeal: committee.GetBaseSeal, GetSealedHeight: func() uint64 { return sealedHeight },
 			ReadSealedBlock: func(height uint64) *protocol.Block { return archived[height] },
 		})
 		if err == nil {

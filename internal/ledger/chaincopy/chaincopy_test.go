@@ -38,7 +38,8 @@ func newFixture(t *testing.T) *fixture {
 	for _, id := range committee.ListIDs(peer.Executor) {
 		f.executors = append(f.executors, f.AddNode(id, func(env node.Env) (err error) {
 			f.copies[id.Index], err = OpenBlockCopy(env, BlockCopyConfig{
-				Committee: committee, GetSeal: committee.GetBaseSeal,
+				RequestRun: func(uint64) {},
+				Committee:  committee, GetSeal: committee.GetBaseSeal,
 				GetSealedHeight: func() uint64 { return f.sealedHeight },
 			})
 			return err

@@ -47,6 +47,9 @@ type Follower struct {
 	seal         protocol.Seal
 	blocks       *stream[protocol.Block]
 	seals        *stream[protocol.SealRecord]
+	// runHeight is 0, or the argument of an unanswered RequestRun, and runAttempt the number of its repeats.
+	runHeight  uint64
+	runAttempt int
 
 	// tickCount is the number of StatusIntervals since the start, and the unit of all source timeouts.
 	tickCount int
@@ -106,6 +109,19 @@ func (f *Follower) SetBlockRange(next, limit uint64) {
 	if committee := f.config.Committee; committee.Epoch > 0 && f.blocks.needs(committee.GetBaseHeight()+1) {
 		f.blocks.add(committee.GetBaseHeight()+1, *committee.MakeFirstBlock())
 	}
+}
+
+// RequestRun asks one node for the blocks from height on, if the tip has reached height. OnRun receives them, also outside
+// the range of SetBlockRange. The caller repeats the call while it lacks them.
+func (f *Follower) RequestRun(height uint64) {
+	if height > f.tip.Height {
+		return
+	}
+	if f.runAttempt++; height != f.runHeight {
+		f.runHeight, f.runAttempt = height, 0
+	}
+	f.requests.Inc()
+	f.env.Send(&protocol.BlockRequest{FromHeight: height}, f.selectRequestPeer(f.runAttempt))
 }
 
 // SetSealRange is SetBlockRange for OnSeal.

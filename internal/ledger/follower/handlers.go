@@ -77,8 +77,9 @@ func (f *Follower) handleBlocks(sender peer.ID, message *protocol.FinalizedBlock
 	f.submitClaim(&claim{
 		sender: sender, key: claimKey{blockKind, last.Height}, itemCount: len(blocks),
 		isNeeded: func() bool {
-			return last.Height > f.tip.Height ||
-				slices.ContainsFunc(blocks, func(block protocol.Block) bool { return f.blocks.needs(block.Header.Height) })
+			return last.Height > f.tip.Height || slices.ContainsFunc(blocks, func(block protocol.Block) bool {
+				return f.blocks.needs(block.Header.Height) || f.runHeight > 0 && block.Header.Height == f.runHeight
+			})
 		},
 		check: func() error { return verifyBlocks(f.config.Committee, message) },
 		apply: func() {
@@ -89,6 +90,9 @@ func (f *Follower) handleBlocks(sender peer.ID, message *protocol.FinalizedBlock
 				if blocks[index].Payload.Seal != nil {
 					seal = blocks[index].Payload.Seal
 				}
+			}
+			if blocks[0].Header.Height <= f.runHeight && f.runHeight <= last.Height {
+				f.runHeight = 0
 			}
 			if f.config.OnRun != nil {
 				f.config.OnRun(message)

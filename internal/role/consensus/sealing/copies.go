@@ -7,10 +7,22 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
+func (c *combiner) isCopied(height uint64) bool {
+	return c.getCopiedHeight == nil || height <= c.getCopiedHeight()
+}
+
+// deferUntilVoidsCopied reports whether the vote for r must wait until f+1 executors have synced the later blocks that
+// voided its batches (I18). The combiner cannot wait for those, because it need not have them.
+func (v *voter) deferUntilVoidsCopied(r *resultState) bool {
+	isDeferred := !v.combiner.isCopied(r.voidHeight)
+	v.awaitsCopy = v.awaitsCopy || isDeferred
+	return isDeferred
+}
+
 // deferUntilCopied reports whether the seal of resultID must wait until f+1 executors have synced its block (I18).
 // Their notices take three message delays fewer than the votes, unless the block is empty.
 func (c *combiner) deferUntilCopied(height uint64, resultID protocol.Hash) bool {
-	if c.getCopiedHeight == nil || height <= c.getCopiedHeight() {
+	if c.isCopied(height) {
 		return false
 	}
 	c.deferred[height] = resultID

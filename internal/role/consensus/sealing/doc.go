@@ -25,7 +25,8 @@
 // # Decisions
 //
 // A MissingBatch starts a search whose failure is a VoidBatch vote. If such votes and seal votes
-// split, holders of the approved result vote for KeepHeight. A Challenge is re-executed and
+// split, holders of the approved result vote for KeepHeight. The vote for a result that skips a batch
+// waits until f+1 executors have synced the block that voided it (I18). A Challenge is re-executed and
 // forwarded. Executors send wrong tags in a TagAccusation after the seal. A node
 // also joins any conviction that f+1 nodes voted for.
 //

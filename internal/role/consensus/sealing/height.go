@@ -68,8 +68,10 @@ type resultState struct {
 	status resultStatus
 	// committedAt is zero until the result has an executor quorum.
 	committedAt time.Time
-	approved    *protocol.ApprovedResult
-	approvedAt  time.Time
+	// voidHeight is 0 unless the result skips batches. It is then not below the blocks that voided them.
+	voidHeight uint64
+	approved   *protocol.ApprovedResult
+	approvedAt time.Time
 	// shared is set when its record is written, and the signatures once theirs is synced.
 	shared    bool
 	prepared  *preparedShare

@@ -106,6 +106,9 @@ func (t *resultTracker) updateResult(state *heightState, r *resultState) {
 // commitResult records that r became live. A result without chunks needs no approvals.
 func (t *resultTracker) commitResult(state *heightState, r *resultState) {
 	r.committedAt = t.env.Now()
+	if r.result.Header.Voided.Count() > 0 {
+		r.voidHeight = t.tip.Height
+	}
 	observeSince(t.metrics.resultQuorum, state.finalizedAt, r.committedAt)
 	if len(r.result.Chunks) == 0 && r.approved == nil {
 		r.approved, r.approvedAt = &protocol.ApprovedResult{Result: r.result, Executors: slices.Clone(r.signatures)}, r.committedAt

@@ -41,7 +41,7 @@ type Config struct {
 	// OnSeal receives each new record, read-only, in height order and before it is synced, so a
 	// restart may repeat some. The record's height never exceeds the tip's.
 	OnSeal func(*protocol.SealRecord)
-	// GetCopiedHeight, if not nil, returns the highest height whose seal the node may combine (I18). The owner calls
+	// GetCopiedHeight, if not nil, returns the height through which f+1 executors have synced the chain (I18). The owner calls
 	// HandleCopiedHeight when that rises.
 	GetCopiedHeight func() uint64
 	// OnDecision is called when ListDecisions has gained a decision.
@@ -203,8 +203,14 @@ func (s *Sealer) DeleteBelow(height uint64) {
 // FindAwaitedRole returns the role whose signatures the lowest unsealed height lacks.
 func (s *Sealer) FindAwaitedRole() peer.Role { return s.results.findAwaitedRole() }
 
-// HandleCopiedHeight combines the seals that have waited for Config.GetCopiedHeight.
-func (s *Sealer) HandleCopiedHeight() { s.combiner.combineDeferred() }
+// HandleCopiedHeight combines the seals, and casts the votes, that have waited for Config.GetCopiedHeight.
+func (s *Sealer) HandleCopiedHeight() {
+	s.combiner.combineDeferred()
+	if s.votes.awaitsCopy {
+		s.votes.awaitsCopy = false
+		s.advanceHeights()
+	}
+}
 
 // RecordSealedHeight reports a proof that height is sealed. The node then attests no missing batch up to that height,
 // even if it has forgotten its seal vote (I18).

@@ -16,6 +16,8 @@ type voter struct {
 	shareKey *bls.PrivateKey
 	// combiner gets the node's own seal votes.
 	combiner *combiner
+	// awaitsCopy is true if a vote has waited for the executors' copies since Sealer.HandleCopiedHeight.
+	awaitsCopy bool
 }
 
 // preparedShare is a draw share whose attempts are synced. It stays in memory until shareDraw releases it.
@@ -87,7 +89,7 @@ func (v *voter) prepareShare(height uint64) {
 // voteForSeal votes for the live result r if it is approved and the rules allow it.
 // The approved result is stored as the vote, so that it survives a restart of every node.
 func (v *voter) voteForSeal(state *heightState, r *resultState) {
-	if r.approved == nil || r.voteSigning || !v.commitments.CastVote(v.getChain(), &r.result.Header) {
+	if r.approved == nil || r.voteSigning || v.deferUntilVoidsCopied(r) || !v.commitments.CastVote(v.getChain(), &r.result.Header) {
 		return
 	}
 	r.voteSigning = true

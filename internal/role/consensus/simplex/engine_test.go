@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/ledger/chaincopy"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -35,6 +36,7 @@ type fixture struct {
 	lacksCertificates bool
 	verifiedViews     []protocol.View
 	intactNodeCount   *int
+	pollsCopies       bool
 }
 
 // newFixture makes the leader of view 3 the subject, so that peers lead views 1 and 2.
@@ -72,9 +74,13 @@ func (f *fixture) startEngine(env node.Env) error {
 	if err != nil {
 		return err
 	}
+	var copies *chaincopy.Poll
+	if f.pollsCopies {
+		copies = chaincopy.NewPoll(env, f.committee)
+	}
 	f.engine, err = Start(env, Config{
 		Committee: f.committee, VoteKey: f.identities[env.Self()].VoteKey, Store: store, Chain: blocks, Application: f,
-		OnFinalized: func([]*protocol.Block) {}, OnReady: func(uint64) {}, IntactNodeCount: f.intactNodeCount,
+		OnFinalized: func([]*protocol.Block) {}, OnReady: func(uint64) {}, IntactNodeCount: f.intactNodeCount, Copies: copies,
 	})
 	return err
 }

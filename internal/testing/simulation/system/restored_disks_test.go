@@ -319,6 +319,34 @@ func TestNoHeightIsSealedBeforeExecutorsHaveSyncedItsBlock(t *testing.T) {
 	})
 }
 
+// A block far above the executed height voids a batch, and the executors learn of that only from a status.
+func TestNoVoidIsSealedBeforeExecutorsHaveSyncedItsBlock(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 0)
+		s.world.After(warmUpDuration, s.client.submitNew)
+		deliverReports := s.dropMessages(new(protocol.MissingBatch).Spec().Type)
+		header, err := s.loseNextBatch()
+		require.NoError(s.t, err)
+		s.waitUntil("the batch is ordered", func() bool { return s.checker.isOrdered[header] })
+		height := uint64(len(s.checker.chain) - 1)
+		s.waitUntil("ordering is far ahead", func() bool { return uint64(len(s.checker.chain)) > height+450 })
+		deliverBlocks := s.addFilter(func(to peer.ID, message node.Message) bool {
+			_, isRun := message.(*protocol.FinalizedBlocks)
+			return isRun && to.Role == peer.Executor
+		})
+		deliverReports()
+		s.waitUntil("the batch is voided", func() bool { return s.report.Counts["void_batch"] > 0 })
+		s.runFor(10 * time.Second)
+		require.Less(s.t, s.checker.getSealedHeight(), height)
+
+		deliverBlocks()
+		s.waitUntil("the height is sealed", func() bool { return s.checker.getSealedHeight() >= height })
+		members := s.listMembers(peer.Consensus)
+		s.resumeOrderingAfterFullStop(members)
+		s.waitUntilReady(members...)
+	})
+}
+
 func TestRestartAmongRunningPeersNeedsNoOtherRole(t *testing.T) {
 	runDiskScenarios(t, func(s diskScenario) {
 		s.client = startClient(s.run, 0)

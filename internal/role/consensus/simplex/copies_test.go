@@ -1,0 +1,68 @@
+package simplex
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/ledger/chaincopy"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+// restartWithCopies restarts the subject among peers that are not current. The node of role holds reply.
+func (f *fixture) restartWithCopies(role peer.Role, reply chaincopy.TipReply) {
+	for _, holder := range []peer.Role{peer.Executor, peer.Collector, peer.Verifier} {
+		env, own := f.AddNode(peer.ID{Role: holder}, nil).Env(), chaincopy.TipReply{}
+		if holder == role {
+			own = reply
+		}
+		node.Handle(env, func(sender peer.ID, request *chaincopy.TipRequest) {
+			own.Nonce = request.Nonce
+			env.Send(&own, sender)
+		}, peer.Consensus)
+	}
+	f.pollsCopies = true
+	f.subject.Restart()
+}
+
+func (f *fixture) makeDrawnResult(block *protocol.BlockHeader) *chaincopy.DrawnResult {
+	drawn := &chaincopy.DrawnResult{Header: protocol.ResultHeader{Height: block.Height, BlockID: block.ComputeID(), TimeMs: block.TimeMs}}
+	statement := f.committee.MakeDrawStatement(drawn.Header.ComputeID())
+	var shares []bls.Share
+	for _, id := range f.engine.others {
+		shares = append(shares, bls.Share{Index: id.Index, Signature: f.identities[id].ShareKey.Sign(statement)})
+	}
+	drawn.Draw, _, _ = bls.CombineValid(f.committee.SealKey, f.committee.ShareKeys, len(shares), statement, shares)
+	return drawn
+}
+
+// The peers hold the block, and the nullification of a later view. They could still abandon the block.
+func TestRejoinAdoptsTheNotarizationOfABlockThatMayBeSealed(t *testing.T) {
+	for _, role := range []peer.Role{peer.Verifier, peer.Collector} {
+		t.Run(role.String(), func(t *testing.T) {
+			f := newFixture(t)
+			block := &f.makeProposal(f.engine.Chain.GetTip()).Block.Header
+			block.ChainState.SealedHeight = 1
+			notarize := Ballot{Kind: Notarize, View: block.View, BlockID: block.ComputeID()}
+			reply := chaincopy.TipReply{Drawn: f.makeDrawnResult(block)}
+			if role == peer.Collector {
+				finalization := f.makeCertificate(Ballot{Kind: Finalize, View: block.View, BlockID: notarize.BlockID})
+				reply = chaincopy.TipReply{Tip: &chaincopy.Tip{Header: *block, Finalization: finalization.Quorum}}
+			}
+			f.reply.Block = blockPosition{View: block.View, TimeMs: block.TimeMs}
+			f.reply.Certificates = []Certificate{f.makeCertificate(Ballot{Kind: Nullify, View: block.View + 3})}
+			f.restartWithCopies(role, reply)
+			f.RunFor(5 * time.Second)
+			require.ErrorContains(t, f.engine.CheckVoting(), "that answered has")
+
+			f.reply.Certificates = append(f.reply.Certificates, f.makeCertificate(notarize))
+			f.RunFor(5 * time.Second)
+			require.True(t, f.hasSent(Finalize, block.View))
+			require.False(t, f.hasSent(Nullify, block.View))
+		})
+	}
+}
