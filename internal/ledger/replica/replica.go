@@ -41,6 +41,9 @@ type Config struct {
 	OnBlock func(*protocol.Block)
 	// OnRun is that of follower.Config.
 	OnRun func(*protocol.FinalizedBlocks)
+	// AnsweredHeight, if not nil, is a height that no receipt of a previous process exceeds. A Replica then needs no
+	// block from after its start to be ready.
+	AnsweredHeight *uint64
 	// IsConsumerBusy makes a Replica postpone the next heights while it returns true.
 	IsConsumerBusy func() bool
 	// DelegateEvidence may take over Committee.VerifyApprovedResult. If it returns true, it calls done
@@ -152,10 +155,14 @@ func (r *Replica) advanceReplica() {
 	networkHeight := r.GetNetworkHeight()
 	isLagging := networkHeight > r.ledger.getHeight()+maxReadyLag
 	// A previous process may have sent receipts above the restored height and above every seal that the
-	// sources report. Only a block from after the start is known to follow those receipts. The
-	// clock may be set back after a boot, and the start is never later than the present.
+	// sources report. Without AnsweredHeight, only a block from after the start is known to follow those receipts.
+	// The clock may be set back after a boot, and the start is never later than the present.
 	r.startTimeMs = min(r.startTimeMs, uint64(r.env.Now().UnixMilli()))
-	if tip := r.follower.GetTip(); !r.hasReadyHeight && tip.TimeMs >= r.startTimeMs {
+	switch tip := r.follower.GetTip(); {
+	case r.hasReadyHeight:
+	case r.config.AnsweredHeight != nil:
+		r.readyHeight, r.hasReadyHeight = max(*r.config.AnsweredHeight, networkHeight), r.follower.IsCurrent()
+	case tip.TimeMs >= r.startTimeMs:
 		r.readyHeight, r.hasReadyHeight = max(tip.Height, networkHeight), true
 	}
 	if isLagging && r.follower.IsCurrent() {

@@ -138,6 +138,12 @@ func TestConditionalRefusalIsNotSentWithLaterProgress(t *testing.T) {
 }
 
 func TestRestartedGatewayIsNotReadyBelowItsReceipt(t *testing.T) {
+	for _, skew := range []time.Duration{0, -10 * time.Second} {
+		t.Run(fmt.Sprint("clock skew ", skew), func(t *testing.T) { restartBelowReceipt(t, skew) })
+	}
+}
+
+func restartBelowReceipt(t *testing.T, clockSkew time.Duration) {
 	n := newNetwork(t, keyedAccountCount)
 	g := n.addGateway(gateway.Start)
 	lagging := peer.ID{Role: peer.Consensus}
@@ -151,6 +157,7 @@ func TestRestartedGatewayIsNotReadyBelowItsReceipt(t *testing.T) {
 	n.world.SetFilter(func(from, to peer.ID, _ node.Message) bool {
 		return !isCutOff(from, to) && (to.Role != peer.Gateway || from == lagging)
 	})
+	g.node.SetClockSkew(clockSkew)
 	g.node.Restart()
 	if n.world.RunUntil(func() bool { return g.IsReady() }, 3*time.Second) {
 		t.Fatalf("ready at height %d, expected at least the receipt's height %d", g.GetStatus().Seal.Header.Height, receipt.Height)
@@ -170,4 +177,23 @@ func TestGatewayIsReadyAfterItsClockIsSetBack(t *testing.T) {
 	n.world.RunFor(time.Second)
 	g.node.SetClockSkew(0)
 	n.waitUntil("the gateway is ready", func() bool { return g.IsReady() })
+}
+
+func TestGatewayThatRestartsDuringAHaltIsReady(t *testing.T) {
+	for _, role := range []peer.Role{peer.Consensus, peer.Verifier} {
+		t.Run(role.String(), func(t *testing.T) {
+			n := newNetwork(t, keyedAccountCount)
+			g := n.addGateway(gateway.Start)
+			height := n.submitAndWait(g, n.signTransfer(1, 0, 1))[0].Height
+			for _, id := range n.committee.ListIDs(role)[1:] {
+				n.members[id].Crash()
+			}
+			// Only a block with a transaction needs the verifiers.
+			n.startSubmission(g, n.signTransfer(1, 1, 1))
+			n.world.RunFor(3 * time.Second)
+			g.node.Restart()
+			require.True(t, n.world.RunUntil(func() bool { return g.IsReady() }, 5*time.Second))
+			require.GreaterOrEqual(t, g.GetStatus().Seal.Header.Height, height)
+		})
+	}
 }

@@ -52,6 +52,7 @@ type Gateway struct {
 	router    *routing.Router
 	limiter   *admission.Limiter
 	fetcher   *executorFetcher
+	ceiling   *answerCeiling
 	metrics   metrics
 
 	archiveLookups *archiveLookups
@@ -95,9 +96,13 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	g.latest.Store(config.Committee)
 	g.timeProver = timestamp.NewProver(epochEnv, config.Committee)
 	g.nextSeal.Store(new(make(chan struct{})))
-	var err error
+	ceiling, answeredHeight, err := openCeiling(env)
+	if err != nil {
+		return nil, err
+	}
+	g.ceiling = ceiling
 	g.replica, err = replica.Follow(epochEnv, replica.Config{
-		Committee: config.Committee, State: config.State, ProcessEnv: env,
+		Committee: config.Committee, State: config.State, ProcessEnv: env, AnsweredHeight: answeredHeight,
 		OnAssembled: g.handleAssembled, OnSealed: g.handleSealed,
 		OnBlock: func(block *protocol.Block) { g.router.HandleBlock(block) },
 		History: config.History, IsConsumerBusy: func() bool { return g.index.IsBusy() },
@@ -109,7 +114,10 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open index: %w", err)
 	}
-	node.Repeat(env, readinessInterval, func() { g.IsReady() })
+	node.Repeat(env, readinessInterval, func() {
+		g.IsReady()
+		g.ceiling.lowerIfIdle()
+	})
 	node.Repeat(env, admission.UpdateInterval, g.applyBackpressure)
 	return g, nil
 }

@@ -54,7 +54,9 @@ func (g *Gateway) handleSealed(sealed *replica.Sealed) {
 	g.routePending(g.credits.takeFunded(g.retainIfAwaited)...)
 	g.refuseOversized(sealed.Block.Block.Header.Height)
 	g.limiter.RecordSeal(sealed.Block.Block.Payload.CountTransactions())
-	g.IsReady()
+	if g.IsReady() {
+		g.coverHeight(sealed.Block.Block.Header.Height, nil)
+	}
 	close(*g.nextSeal.Swap(new(make(chan struct{}))))
 }
 
@@ -89,9 +91,12 @@ func addPriorityTokens(matches [][]match) {
 }
 
 func (g *Gateway) sendReceipts(sealed *replica.Sealed, matches [][]match) {
-	g.env.Go(func() { g.buildReceipts(sealed, matches) }, func() {
-		g.answerMatches(slices.Concat(matches...))
-		trace.Record(g.env, trace.Answered, sealed.Block.Block.Header.Height)
+	height := sealed.Block.Block.Header.Height
+	g.coverHeight(height, func() {
+		g.env.Go(func() { g.buildReceipts(sealed, matches) }, func() {
+			g.answerMatches(slices.Concat(matches...))
+			trace.Record(g.env, trace.Answered, height)
+		})
 	})
 }
 
