@@ -93,6 +93,10 @@ func mergeCopies(request [][]byte, deliver func([]Update)) (distinct []protocol.
 	distinctIndexes := make(map[string]int, len(request))
 	requestIndexes := make([][]int, 0, len(request))
 	for requestIndex, raw := range request {
+		// The admission queue outlives the request and counts no bytes. An empty element is as malformed as a long one.
+		if len(raw) > protocol.MaxTransactionBytes {
+			raw = nil
+		}
 		index, found := distinctIndexes[string(raw)]
 		if !found {
 			index = len(distinct)
