@@ -119,32 +119,10 @@ func (c *Client) checkAccountKey(ctx context.Context, account uint64, key Accoun
 	return answer.Keys != nil && slices.Contains(answer.Keys.Keys, key), err
 }
 
-// CheckKeyIsUnused returns an UnlinkedKeyError if a gateway names an account for which key can sign.
-func (c *Client) CheckKeyIsUnused(ctx context.Context, key AccountKey) error {
-	for cursor := ""; ; {
-		page, err := c.listKeyAccounts(ctx, key, PageRequest{Cursor: cursor})
-		if err != nil {
-			return err
-		}
-		for _, account := range page.Rows {
-			canSign, err := c.checkAccountKey(ctx, account, key)
-			if err != nil {
-				return err
-			}
-			if canSign {
-				return &UnlinkedKeyError{Key: key, Account: account}
-			}
-		}
-		if page.NextCursor == "" {
-			return nil
-		}
-		cursor = page.NextCursor
-	}
-}
-
 // FindOrOpenAccount returns the account of newKey, and opens it at the expense of payer if there is none. It is
 // safe to repeat after any error, and to call concurrently: a key never opens a second account. A key that
-// AddKey, FinishRecovery, RotateKey or CreateAccount gave to an account gets an UnlinkedKeyError until it is linked.
+// AddKey, FinishRecovery, RotateKey or CreateAccount gave to an account, or the genesis, gets an UnlinkedKeyError
+// until it is linked. That needs one honest gateway, as CheckKeyIsUnused does.
 func (c *Client) FindOrOpenAccount(
 	ctx context.Context, payer uint64, payerKey Signer, newKey AccountKey,
 ) (uint64, error) {

@@ -70,17 +70,6 @@ func (c *Client) ListDrops(ctx context.Context, page PageRequest) (Page[uint64],
 	})
 }
 
-// listKeyAccounts returns unproven accounts that have had key.
-func (c *Client) listKeyAccounts(ctx context.Context, key AccountKey, page PageRequest) (Page[uint64], error) {
-	request := &remintv1.ListKeyAccountsRequest{Key: key.Bytes(), Page: page.makeMessage()}
-	convert := func(response *remintv1.ListKeyAccountsResponse) (Page[uint64], error) {
-		return Page[uint64]{
-			Rows: response.Accounts, NextCursor: response.NextCursor, IndexedHeight: response.IndexedHeight,
-		}, nil
-	}
-	return requestPage(ctx, c, storefront.ListKeyAccounts, request, idOrder, convert)
-}
-
 // ListTransactions returns, newest first, the executed transactions that account sent, and the
 // successful ones that created it, paid it, gave it an item, bought its item or settled its entry.
 func (c *Client) ListTransactions(ctx context.Context, account uint64, page PageRequest) (Page[Event], error) {

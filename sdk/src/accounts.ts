@@ -1,7 +1,9 @@
 // The lookups of an account by its key.
 import { hexToBytes } from "@noble/hashes/utils.js";
+import { InvalidProofError } from "./errors.js";
+import type { Gateway } from "./network/gateway.js";
 import type { Session } from "./network/session.js";
-import type { Deadline } from "./network/timing.js";
+import { runWithDeadline, waitUnlessAborted, type Deadline } from "./network/timing.js";
 import { queryKeyLink, queryKeys } from "./protocol/keyring.js";
 
 /** Returns the account to which publicKey is linked and for which it can still sign, or null. */
@@ -17,26 +19,56 @@ export async function findAccount(
   return value?.keys.includes(publicKey.toLowerCase()) ? account : null;
 }
 
-/** Returns an account that a gateway's index names and for which publicKey provably can sign, or null. */
+/** Bounds the accounts whose keys are read at once for one gateway. */
+const PAGE_ROW_COUNT = 256;
+
+/**
+ * Returns the first account in the list of gateway for which publicKey can sign. Without one, it throws if the list may
+ * lack a height up to minHeight. A lagging gateway thus still reveals an older account. signal limits only the
+ * requests to gateway: another one could otherwise hide an account by delaying its proof.
+ */
+async function searchKeyAccounts(
+  session: Session,
+  deadline: Deadline,
+  gateway: Gateway,
+  signal: AbortSignal,
+  publicKey: string,
+  minHeight: bigint,
+): Promise<{ account: bigint | null }> {
+  let cursor = "";
+  let indexedHeight = minHeight;
+  do {
+    const request = { key: hexToBytes(publicKey), page: { cursor, limit: PAGE_ROW_COUNT } };
+    const page = await waitUnlessAborted(gateway.storefront.listKeyAccounts(request, { signal }), signal);
+    if (page.accounts.length > PAGE_ROW_COUNT || (cursor && page.nextCursor === cursor))
+      throw new InvalidProofError(`a page of ${page.accounts.length} accounts exceeds its limit or repeats its cursor`);
+    const answers = await Promise.all(page.accounts.map((account) => session.readValue(deadline, queryKeys(account))));
+    const account = page.accounts.find((_, index) => answers[index]?.value?.keys.includes(publicKey.toLowerCase()));
+    if (account !== undefined) return { account };
+    if (page.indexedHeight < indexedHeight) indexedHeight = page.indexedHeight;
+    cursor = page.nextCursor;
+  } while (cursor);
+  session.freshness.checkHeight(indexedHeight, minHeight);
+  return { account: null };
+}
+
+/**
+ * Returns an account that a gateway's index names and for which publicKey provably can sign, or null. No proof shows
+ * that a list is complete, so it asks every gateway, and waits up to silenceTimeoutMs for each.
+ */
 export async function findUnlinkedAccount(
   session: Session,
   deadline: Deadline,
   publicKey: string,
 ): Promise<bigint | null> {
   const minHeight = session.verifier.sealedHeight;
-  let cursor = "";
-  do {
-    const request = { key: hexToBytes(publicKey), page: { cursor } };
-    const page = await session.requestWithFailover(deadline, async (gateway, signal) => {
-      const response = await gateway.storefront.listKeyAccounts(request, { signal });
-      session.freshness.checkHeight(response.indexedHeight, minHeight);
-      return response;
-    });
-    for (const account of page.accounts) {
-      const { value } = await session.readValue(deadline, queryKeys(account));
-      if (value?.keys.includes(publicKey.toLowerCase())) return account;
-    }
-    cursor = page.nextCursor;
-  } while (cursor);
-  return null;
+  const search = (gateway: Gateway, signal: AbortSignal) =>
+    searchKeyAccounts(session, deadline, gateway, signal, publicKey, minHeight);
+  const settled = await runWithDeadline(session.silenceTimeoutMs, deadline.signal, ({ signal }) =>
+    Promise.allSettled(session.gateways.map((gateway) => search(gateway, signal))),
+  );
+  deadline.signal.throwIfAborted();
+  const results = settled.flatMap((result) => (result.status === "fulfilled" ? [result.value] : []));
+  if (results.length > 0) return results.find(({ account }) => account !== null)?.account ?? null;
+  return (await session.requestWithFailover(deadline, search)).account;
 }

@@ -1,0 +1,97 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+)
+
+// keyAccountPageRows bounds the accounts whose keys are read at once for one gateway.
+const keyAccountPageRows = 256
+
+// CheckKeyIsUnused returns an UnlinkedKeyError if a gateway names an account for which key can sign. No proof shows
+// that a list is complete, so it asks every gateway, and waits for each as long as for any other list.
+func (c *Client) CheckKeyIsUnused(ctx context.Context, key AccountKey) error {
+	required := c.requireLatest()
+	search := func(listCtx context.Context, g *connection) (*UnlinkedKeyError, error) {
+		return c.searchKeyAccounts(ctx, listCtx, g, key, required.minHeight)
+	}
+	findings, errs := make([]*UnlinkedKeyError, len(c.gateways)), make([]error, len(c.gateways))
+	listCtx, cancel := context.WithTimeout(ctx, c.getArchiveTimeout())
+	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
+	var searches sync.WaitGroup
+	for index, g := range c.gateways {
+		searches.Go(func() {
+			if findings[index], errs[index] = search(listCtx, g.getConnection()); findings[index] != nil {
+				cancel()
+			}
+		})
+	}
+	searches.Wait()
+	if finding := cmp.Or(findings...); finding != nil {
+		return finding
+	}
+	if final, isFinal := errors.AsType[finalError](errors.Join(errs...)); isFinal || slices.Contains(errs, nil) {
+		return final.err
+	}
+	finding, err := callWithFailover(ctx, c, required, search)
+	if finding != nil {
+		return finding
+	}
+	return err
+}
+
+// searchKeyAccounts returns the first account in the list of g for which key can sign. Without one, it fails if the
+// list may lack a height up to minHeight. A lagging gateway thus still reveals an older account. listCtx limits only the
+// requests to g: another gateway could otherwise hide an account by delaying its proof.
+func (c *Client) searchKeyAccounts(
+	ctx, listCtx context.Context, g *connection, key AccountKey, minHeight uint64,
+) (_ *UnlinkedKeyError, staleErr error) {
+	for page := (&remintv1.Page{Limit: keyAccountPageRows}); ; {
+		request := connect.NewRequest(&remintv1.ListKeyAccountsRequest{Key: key.Bytes(), Page: page})
+		response, err := g.storefront.ListKeyAccounts(listCtx, request)
+		if err != nil {
+			return nil, err
+		}
+		list := response.Msg
+		if len(list.Accounts) > keyAccountPageRows || list.NextCursor != "" && list.NextCursor == page.Cursor {
+			return nil, newProofError("a page of %d accounts exceeds its limit or repeats its cursor", len(list.Accounts))
+		}
+		if finding, err := c.findSigningAccount(ctx, key, list.Accounts); err != nil {
+			return nil, finalError{err}
+		} else if finding != nil {
+			return finding, nil
+		}
+		if staleErr == nil {
+			staleErr = cmp.Or(c.checkProgress(ctx, remintv1.ParseProgress(response.Header()), 0), c.checkHeight(list.IndexedHeight, minHeight))
+		}
+		if page.Cursor = list.NextCursor; page.Cursor == "" {
+			return nil, staleErr
+		}
+	}
+}
+
+// findSigningAccount returns the first of accounts for which key provably can sign, or nil.
+func (c *Client) findSigningAccount(ctx context.Context, key AccountKey, accounts []uint64) (*UnlinkedKeyError, error) {
+	canSign := make([]bool, len(accounts))
+	var reads errgroup.Group
+	for index, account := range accounts {
+		reads.Go(func() (err error) {
+			canSign[index], err = c.checkAccountKey(ctx, account, key)
+			return err
+		})
+	}
+	err := reads.Wait()
+	if index := slices.Index(canSign, true); index >= 0 {
+		return &UnlinkedKeyError{Key: key, Account: accounts[index]}, nil
+	}
+	return nil, err
+}

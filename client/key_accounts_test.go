@@ -1,0 +1,65 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/api/remint/v1/remintv1connect"
+	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/testing/knownissue"
+	"github.com/remint/remint/internal/testing/ledgertest"
+)
+
+// startOmittingGateway returns a gateway that lists no account of any key, in one page or in endless ones.
+func startOmittingGateway(t *testing.T, ledger *ledgertest.Ledger, isEndless bool) string {
+	const procedure = remintv1connect.StorefrontServiceListKeyAccountsProcedure
+	mux := http.NewServeMux()
+	mux.Handle("/", ledger.NewHandler(ledgertest.Faults{}))
+	mux.Handle(procedure, connect.NewUnaryHandlerSimple(procedure,
+		func(_ context.Context, request *remintv1.ListKeyAccountsRequest) (*remintv1.ListKeyAccountsResponse, error) {
+			response := &remintv1.ListKeyAccountsResponse{IndexedHeight: 1 << 32}
+			if isEndless {
+				response.NextCursor = map[bool]string{false: "1", true: "2"}[request.Page.Cursor == "1"]
+			}
+			return response, nil
+		}))
+	server := ledgertest.NewServer(mux)
+	server.Start()
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+// signInWithAddedKey adds a new key to account 5, and returns the result of FindOrOpenAccount for it.
+func signInWithAddedKey(t *testing.T, c *client.Client) (account uint64, err error) {
+	payerKey, _ := c.DeriveDevelopmentKey(1)
+	key := client.MakeAccountKey(client.GenerateKey().Public())
+	submitExpecting(t, c, signOperation(t, c, 5, client.AddKey(key)), client.StatusOK, "")
+	return c.FindOrOpenAccount(makeContext(t), 1, payerKey, key)
+}
+
+func TestOneHonestGatewayPreventsASecondAccount(t *testing.T) {
+	for _, isEndless := range []bool{false, true} {
+		ledger := ledgertest.New()
+		c := openClient(t, ledger, startOmittingGateway(t, ledger, isEndless), startGateway(t, ledger, ledgertest.Faults{}))
+		_, err := signInWithAddedKey(t, c)
+		var unlinked *client.UnlinkedKeyError
+		require.ErrorAs(t, err, &unlinked)
+		require.EqualValues(t, 5, unlinked.Account)
+		require.NoError(t, c.CheckKeyIsUnused(makeContext(t), client.MakeAccountKey(client.GenerateKey().Public())))
+	}
+}
+
+func TestOnlyDishonestGatewaysOpenNoSecondAccount(t *testing.T) {
+	ledger := ledgertest.New()
+	var checkErr error
+	if account, err := signInWithAddedKey(t, openClient(t, ledger, startOmittingGateway(t, ledger, false))); err == nil {
+		checkErr = fmt.Errorf("the key of account 5 has opened account %d", account)
+	}
+	knownissue.ExpectFailure(t, checkErr)
+}

@@ -1,0 +1,41 @@
+// Scripted gateways that omit the account of a key.
+import { createRouterTransport } from "@connectrpc/connect";
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { findUnlinkedAccount } from "../src/accounts.js";
+import { StorefrontService } from "../src/generated/remint/v1/storefront_pb.js";
+import { Session } from "../src/network/session.js";
+import type { Deadline } from "../src/network/timing.js";
+import { genesis, requireValue } from "./vectors.js";
+
+type Script = (cursor: string) => { accounts?: bigint[]; nextCursor?: string };
+
+const PUBLIC_KEY = "11".repeat(32);
+const listAccount: Script = () => ({ accounts: [5n] });
+const omitAccount: Script = () => ({});
+const pageForever: Script = (cursor) => ({ nextCursor: String(Number(cursor) + 1) });
+
+/** Returns the result for gateways with scripts, where every account that they name has PUBLIC_KEY. */
+function searchGateways(context: TestContext, ...scripts: Script[]): Promise<bigint | null> {
+  const gateways = scripts.map((_, index) => `http://127.0.0.1/${index}`);
+  const createTransport = (url: string) =>
+    createRouterTransport((router) => {
+      const script = requireValue(scripts[gateways.indexOf(url)]);
+      router.service(StorefrontService, { listKeyAccounts: ({ page }) => setTimeout(5, script(page?.cursor ?? "")) });
+    });
+  const session = new Session(genesis, { gateways, createTransport });
+  // A dishonest gateway can delay the proof beyond the timeout of the lists.
+  context.mock.method(session, "readValue", ({ signal }: Deadline) =>
+    setTimeout(session.silenceTimeoutMs + 100, { value: { keys: [PUBLIC_KEY] } }, { signal }),
+  );
+  return session.runCall({}, (deadline) => findUnlinkedAccount(session, deadline, PUBLIC_KEY));
+}
+
+test("one honest gateway reveals the account of a key", async (context) => {
+  assert.equal(await searchGateways(context, omitAccount, pageForever, listAccount), 5n);
+});
+
+test("endless pages do not prevent a new key from opening its account", async (context) => {
+  assert.equal(await searchGateways(context, pageForever, omitAccount), null);
+});
