@@ -13,6 +13,8 @@ and the gateway is not ready. The state does not show which accounts `open_accou
 key is linked. Otherwise concurrent calls would take that one for an unlinked account. Recording the indexed heights and failing on
 a gap was rejected, because a gateway without old heights could then never open an account.
 
-**Tests.** `TestKeysOfTheGenesisAndOfMissingHeightsOpenNoSecondAccount`, `TestKeysAreReadFromTheStateAfterAnUpgradeAndASnapshot`.
+**Tests.** `TestKeysOfTheGenesisAndOfMissingHeightsOpenNoSecondAccount`, `TestKeysAreReadFromTheStateAfterAnUpgradeAndASnapshot`
+and `TestKeyScanLosesNoBufferedKeyAtARestart`.
 
-**Cost.** A row of 42 bytes for each account, and a scan of the accounts' state in those three cases.
+**Cost.** 12 bytes for each account, and a scan of the accounts' state in those three cases. Storing 6 million keys took 7 s of CPU
+as hashed postings, without the reading of the state. The first version, with one row for each account, took 62 s. Each was measured once, on a busy machine.

@@ -16,6 +16,7 @@
 //	'd' drop                   a drop
 //	'b'                        how far those three tables have been built from the state
 //	'k' key account            a key that was given to an account
+//	'j' bucket state-key       the postings of one bucket of keys, in the state from that key on
 //	'K'                        how far that table has been built from the state
 //	'a' level number           the digest of an index object in the external archive
 //	'e' level number           the digest of a supplement object
@@ -76,6 +77,8 @@ type Index struct {
 	// isFlushing is true while heights are indexed or the lists are built.
 	isFlushing bool
 	history    historyIndexer
+	// keyBuffer belongs to the running flush.
+	keyBuffer *keyBuffer
 
 	// mutex guards writes from the loop and reads from elsewhere.
 	mutex sync.Mutex
@@ -177,7 +180,7 @@ func (x *Index) Flush() {
 			case !result.build.isComplete:
 				result.build, err = x.buildLists(result.build)
 			default:
-				result.keyBuild, err = x.buildKeyRows(result.keyBuild)
+				result.keyBuild, err = x.buildKeyRows(result.keyBuild, current.seed)
 			}
 			return result, err
 		})
@@ -187,7 +190,7 @@ func (x *Index) Flush() {
 // skipHeights continues at the sealed height, with empty lists.
 func (x *Index) skipHeights() {
 	x.mutex.Lock()
-	x.build, x.keyBuild = listBuild{}, listBuild{}
+	x.build, x.keyBuild, x.keyBuffer = listBuild{}, listBuild{}, nil
 	x.mutex.Unlock()
 	height, current, next := x.indexedHeight, x.segment, &segment{seed: x.segment.seed, baseHeight: x.sealedHeight}
 	x.runFlush(func() (flushResult, error) {

@@ -41,7 +41,7 @@ func (l Lists) checkItems() error {
 }
 
 func clearLists(batch *storage.Batch) {
-	for _, table := range []byte{ownerTable, listingTable, dropTable, buildTable, keyBuildTable} {
+	for _, table := range []byte{ownerTable, listingTable, dropTable, buildTable, keyBucketTable, keyBuildTable} {
 		batch.DeleteRange([]byte{table}, []byte{table + 1})
 	}
 }

@@ -24,6 +24,7 @@ const (
 	levelTable    = 'A'
 
 	outdatedTable          = 'u'
+	keyBucketTable         = 'j'
 	keyBuildTable          = 'K'
 	supplementCatalogTable = 'e'
 	supplementLevelTable   = 'E'

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"encoding/binary"
 	"errors"
 	"os"
 	"path/filepath"
@@ -16,8 +17,11 @@ import (
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/objectstore"
 	"github.com/remint/remint/internal/runtime/storage"
+	"github.com/remint/remint/internal/testing/simulation"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -76,7 +80,7 @@ func (f *fixture) restartWithVersion2() {
 	var batch storage.Batch
 	batch.Set([]byte{markerTable}, wire.Encode(&marker{version: 2, seed: f.index.segment.seed, height: f.index.segment.baseHeight}))
 	batch.DeleteRange([]byte{segmentTable, byte(unchangedItemPostings)}, []byte{segmentTable + 1})
-	for _, table := range []byte{outdatedTable, keyBuildTable, supplementCatalogTable, supplementLevelTable} {
+	for _, table := range []byte{outdatedTable, keyBucketTable, keyBuildTable, supplementCatalogTable, supplementLevelTable} {
 		batch.DeleteRange([]byte{table}, []byte{table + 1})
 	}
 	require.NoError(f, errors.Join(f.index.store.Apply(&batch), f.index.store.Sync()))
@@ -172,4 +176,38 @@ func TestKeysAreReadFromTheStateAfterAnUpgradeAndASnapshot(t *testing.T) {
 	f.ledger.absent = heights.MakeSet(1, 1)
 	f.index.Flush()
 	requireAccounts(5, accountCount-1)
+}
+
+// sharedKeyLedger has accountCount accounts, of which every sharingInterval-th has the zero key.
+type sharedKeyLedger struct {
+	*testLedger
+	accountCount, sharingInterval uint64
+}
+
+func (l sharedKeyLedger) ListEntries(start state.Key, limit int) (entries []state.Entry, _ error) {
+	for id := getKeyNumber(start[:], 0); start[0] == contract.TableAccount && id < l.accountCount && len(entries) < limit; id++ {
+		var account contract.Account
+		binary.BigEndian.PutUint64(account.PublicKey[:], id%l.sharingInterval)
+		entries = append(entries, state.Entry{Key: contract.MakeAccountKey(id), Leaf: state.Leaf{Value: account.Encode()}})
+	}
+	return entries, nil
+}
+
+func TestKeyScanLosesNoBufferedKeyAtARestart(t *testing.T) {
+	const bufferKeyCount = maxKeyBufferBytes / postingBytes
+	ledger := sharedKeyLedger{&testLedger{}, bufferKeyCount + 10*buildPageEntries, buildPageEntries}
+	world := simulation.NewWorld(1, simulation.Options{})
+	var x *Index
+	gateway := world.AddNode(peer.ID{Role: peer.Gateway}, func(env node.Env) (err error) {
+		x, err = Open(env, ledger, 0)
+		return err
+	})
+	world.RunUntil(func() bool { return x.keyBuild.nextKey == contract.MakeAccountKey(175*buildPageEntries) }, time.Minute)
+	require.NoError(t, x.store.Sync())
+	gateway.Restart()
+	require.Equal(t, contract.MakeAccountKey((bufferKeyCount/buildPageEntries+1)*buildPageEntries), x.keyBuild.nextKey)
+	world.RunUntil(func() bool { return x.CheckComplete() == nil }, time.Minute)
+	accounts, err := x.OpenLists().ListKeyAccounts(protocol.MakeAccountKey([32]byte{}), 1, 1000)
+	require.NoError(t, err)
+	require.Len(t, accounts, int(ledger.accountCount/ledger.sharingInterval))
 }
