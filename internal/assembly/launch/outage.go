@@ -48,6 +48,19 @@ func (q *queryService) makeQueryFunc(request membership.Request) outage.QueryFun
 	}
 }
 
+// encodeStallReport returns nil while the event loop is blocked, as by a hung disk, so that a stall names the node. A
+// consensus node always answers: its report informs the others, and its heartbeats show that state.
+func (n *runningNode) encodeStallReport() []byte {
+	if n.agent == nil {
+		ctx, cancel := context.WithTimeout(context.Background(), servingQueryTimeout)
+		defer cancel()
+		if _, isAnswered := callOnLoop(ctx, n.env, func() bool { return true }); !isAnswered {
+			return nil
+		}
+	}
+	return n.outages.GetEncodedReport()
+}
+
 // encodeServingStatus returns the JSON form of the running node's outage.ServingStatus.
 func (q *queryService) encodeServingStatus() []byte {
 	ctx, cancel := context.WithTimeout(context.Background(), servingQueryTimeout)

@@ -42,7 +42,7 @@ func (q *queryService) answerQuery(sender peer.ID, data []byte) []byte {
 	case request.TransitionEpoch > 0:
 		return q.encodeTransition(request.TransitionEpoch)
 	case request.Stalls:
-		return n.outages.GetEncodedReport()
+		return n.encodeStallReport()
 	case request.Serving:
 		if sender.Role != peer.Gateway {
 			return q.encodeServingStatus()

@@ -1,0 +1,47 @@
+package launch
+
+import (
+	"crypto/ed25519"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/assembly/roles"
+	"github.com/remint/remint/internal/ledger/replica"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+// blockedEnv runs no posted function.
+type blockedEnv struct{ node.Env }
+
+func (blockedEnv) Post(func()) {}
+
+func TestAnswersToPeersFollowTheEventLoop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var reason error
+		committee := &protocol.Committee{Epoch: 2, Clusters: make([][]int, 1)}
+		queries := &queryService{key: make(ed25519.PrivateKey, ed25519.PrivateKeySize), running: &atomic.Pointer[runningNode]{}}
+		queries.committee.Store(committee)
+		n := &runningNode{env: inlineEnv{}, role: roles.Running{CheckReady: func() error { return reason }}}
+		n.outages = newOutageMonitor(peer.Executor, committee, queries, slog.New(slog.DiscardHandler))
+		queries.running.Store(n)
+		sendQuery := func(request string) string {
+			return string(queries.answerQuery(peer.ID{Role: peer.Consensus}, []byte(request)))
+		}
+		require.JSONEq(t, `{"epoch":2}`, sendQuery(`{"stalls":true}`))
+		require.JSONEq(t, `{"epoch":2,"serving":true}`, sendQuery(`{"serving":true}`))
+		require.Empty(t, queries.answerQuery(peer.ID{Role: peer.Gateway}, []byte(`{"serving":true}`)))
+
+		reason = &replica.BackfillError{Silent: []peer.ID{{Role: peer.Executor, Index: 3}}}
+		require.JSONEq(t, `{"epoch":2,"serving":false,"history_sources":[3]}`, sendQuery(`{"serving":true}`))
+
+		reason, n.env = nil, blockedEnv{}
+		require.Empty(t, sendQuery(`{"stalls":true}`))
+		require.JSONEq(t, `{"epoch":2,"serving":false}`, sendQuery(`{"serving":true}`))
+	})
+}
