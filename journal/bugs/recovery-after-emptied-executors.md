@@ -12,6 +12,6 @@ the chain, and an emptied executor's copy begins at the height of its return. Ea
 lead to the finalization that ends the reply, so the consensus node verifies them as before. Nothing new is stored, and a disk that
 already has a gap works too. Keeping an executor unready for 300 heights was rejected: that takes over a minute on an idle network, and repairs no existing gap.
 
-**Test.** `chaincopy.TestEmptiedExecutorServesTheSealedBlocksBelowItsCopy`.
+**Tests.** `chaincopy.TestEmptiedExecutorServesTheSealedBlocksBelowItsCopy`, and `system.TestProcedureResumesAfterEachExecutorWasEmptied` in the simulator.
 
 **Cost.** Up to 600 reads for a request, which only a recovery sends. A reply stays within 12 MiB, so the 300 blocks may average 40 kB. They have about 3 kB.

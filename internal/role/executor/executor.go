@@ -95,7 +95,8 @@ func Start(env node.Env, config Config) (*Executor, error) {
 	}
 	e.chainCopy, err = chaincopy.OpenBlockCopy(env, chaincopy.BlockCopyConfig{
 		Committee: config.Committee, GetSeal: e.primary.GetSeal, GetSealedHeight: e.primary.GetNetworkHeight,
-		RequestRun: e.primary.Follower().RequestRun,
+		ReadSealedBlock: e.primary.ReadChainBlock,
+		RequestRun:      e.primary.Follower().RequestRun,
 	})
 	if err != nil {
 		return nil, err
