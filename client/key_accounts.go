@@ -71,7 +71,8 @@ func (c *Client) searchKeyAccounts(
 			return finding, nil
 		}
 		if staleErr == nil {
-			staleErr = cmp.Or(c.checkProgress(ctx, remintv1.ParseProgress(response.Header()), 0), c.checkHeight(list.IndexedHeight, minHeight))
+			progress := remintv1.ParseProgress(response.Header())
+			staleErr = cmp.Or(c.checkProgress(ctx, progress, 0), c.checkHeight(list.IndexedHeight, minHeight))
 		}
 		if page.Cursor = list.NextCursor; page.Cursor == "" {
 			return nil, staleErr

@@ -195,6 +195,16 @@ func (e *Event) FindChangedItem() (item ItemID, found bool) {
 	return e.getItemID(), e.Operation.hasField("serial")
 }
 
+// MintsItem reports whether e created item, and so is the oldest event that ChangesItem selects.
+func (e *Event) MintsItem(item ItemID) bool {
+	for operation := range e.VisitOperations {
+		if kind := operation.Operation.Kind; (kind == BuyDrop || kind == AwardEntry) && operation.ChangesItem(item) {
+			return true
+		}
+	}
+	return false
+}
+
 // ChangesItem reports whether e succeeded and minted or changed item. An UnknownOperation may change any.
 func (e *Event) ChangesItem(item ItemID) bool {
 	if e.Steps != nil {

@@ -23,4 +23,6 @@ because gateways that share an archive would invalidate each other's digests for
 `index/repair_test.go` upgrades local, pruned and archived postings.
 
 **Cost.** One search of a chunk's writes per item operation, and twice as many index objects in the archive, most of them empty. An
-upgraded gateway reads its blocks and its archive once more. Without an archive, item histories end with an error at heights that were pruned before.
+upgraded gateway reads its blocks and its archive once more. Without an archive, the history of an item that was minted at a height
+pruned before the upgrade ends with an error. A segment with an old resale of an unchanged item gets other `index-0` bytes, so a gateway of an
+earlier release that shares the archive fails its lookups there until it is upgraded.

@@ -37,12 +37,20 @@ func (s *service) ListTransactions(ctx context.Context, request *connect.Request
 
 func (s *service) ListItemHistory(ctx context.Context, request *connect.Request[remintv1.ListItemHistoryRequest]) (*connect.Response[remintv1.ListItemHistoryResponse], error) {
 	item := market.ItemID{Drop: request.Msg.Drop, Serial: request.Msg.Serial}
-	page, err := s.newHistoryPage(request.Msg.Page, request.Msg.WithReceipts, func(event *market.Event) bool { return event.ChangesItem(item) })
+	hasMint := false
+	page, err := s.newHistoryPage(request.Msg.Page, request.Msg.WithReceipts, func(event *market.Event) bool {
+		hasMint = hasMint || event.MintsItem(item)
+		return event.ChangesItem(item)
+	})
 	if err != nil {
 		return nil, err
 	}
 	return answerList(ctx, s, request, 1, func(lists index.Lists) (*remintv1.ListItemHistoryResponse, error) {
 		nextCursor, err := page.readSpans(lists, lists.ListItemHistory(item, page.newest, page.limit))
+		// The history is complete, even if the index lacks older heights.
+		if hasMint {
+			nextCursor = ""
+		}
 		return &remintv1.ListItemHistoryResponse{Events: page.events, NextCursor: nextCursor, IndexedHeight: lists.Height}, err
 	})
 }

@@ -188,7 +188,8 @@ func (a *archiveIndexer) storeObjects(id segments.IndexID, rows *storage.Batch) 
 func (a *archiveIndexer) computeEntries(number uint64, rows *storage.Batch) (map[bool][]segments.Entry, error) {
 	entries, span := map[bool][]segments.Entry{}, a.archive.GetHeights(number)
 	writer := postingWriter{addPosting: func(table postingTable, key []byte, location protocol.Location) {
-		entry, isSupplement := segments.Entry{Hash: segments.HashKey(byte(table), key), Value: packLocation(span, location)}, table == unchangedItemPostings
+		entry := segments.Entry{Hash: segments.HashKey(byte(table), key), Value: packLocation(span, location)}
+		isSupplement := table == unchangedItemPostings
 		entries[isSupplement] = append(entries[isSupplement], entry)
 	}}
 	// The signatures of the blocks take most of the time. Half of the cores remain for clients.

@@ -30,7 +30,9 @@ func (x *Index) OpenLists() Lists {
 
 // listRows returns the results of convert for the first limit keys from start to below end. checkComplete must accept
 // the lists both before and after the scan.
-func listRows[T any](l Lists, checkComplete func(Lists) error, start, end []byte, limit int, convert func(key []byte) T) (rows []T, err error) {
+func listRows[T any](
+	l Lists, checkComplete func(Lists) error, start, end []byte, limit int, convert func(key []byte) T,
+) (rows []T, err error) {
 	err = l.index.store.Scan(start, end, func(key, _ []byte) bool {
 		rows = append(rows, convert(key))
 		return len(rows) < limit

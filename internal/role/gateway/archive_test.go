@@ -41,15 +41,21 @@ func TestGatewayWithoutHistoryServesTheStorefront(t *testing.T) {
 	n := newNetwork(t, keyedAccountCount)
 	g, _ := n.rebuildAfterMarket(nil)
 	n.submitAndWait(g, n.signTransaction(3, 99, client.BuyItem(7, 1, 99)))
+	n.submitAndWait(g, n.signTransaction(4, 98, client.CreateDrop(8, client.DropTerms{Supply: 1})))
+	n.submitAndWait(g, n.signTransaction(4, 99, client.BuyDrop(8, 0)))
 	ctx, server := n.startServer(g)
 	ledger := n.openClient(server.URL)
 	requireItems(t, collectPages(t, ctx, ledger.ListItems, 2), "7/0", "7/4")
 	requireItems(t, collectPages(t, ctx, ledger.ListItems, 3), "0/2", "0/3", "7/1", "7/2", "7/3")
 	requireItems(t, collectPages(t, ctx, ledger.ListListings, 7), "7/0")
-	if drops, err := ledger.ListDrops(ctx, client.PageRequest{}); err != nil || !slices.Equal(drops.Rows, []uint64{0, 7}) {
-		t.Errorf("drops %v, expected 0 and 7; error: %v", drops.Rows, err)
+	if drops, err := ledger.ListDrops(ctx, client.PageRequest{}); err != nil || !slices.Equal(drops.Rows, []uint64{0, 7, 8}) {
+		t.Errorf("drops %v, expected 0, 7 and 8; error: %v", drops.Rows, err)
 	}
-	page, err := ledger.ListTransactions(ctx, 3, client.PageRequest{})
+	page, err := ledger.ListItemHistory(ctx, 8, 0, client.PageRequest{})
+	if err != nil || len(page.Rows) != 1 || page.NextCursor != "" {
+		t.Fatalf("page %+v and error %v, expected a history that ends with its mint", page, err)
+	}
+	page, err = ledger.ListTransactions(ctx, 3, client.PageRequest{})
 	if err != nil || len(page.Rows) != 1 || page.NextCursor == "" {
 		t.Fatalf("page %+v and error %v, expected the recent purchase and a cursor", page, err)
 	}

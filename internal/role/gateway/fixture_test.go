@@ -56,7 +56,9 @@ func newNetwork(t testing.TB, accountCount int, lastEntries ...state.Entry) *net
 }
 
 func newNetworkWithWindow(t testing.TB, accountCount int, windowTransactions uint64, lastEntries ...state.Entry) *network {
-	return newNetworkWithOptions(t, networkOptions{accountCount: accountCount, windowTransactions: windowTransactions, lastEntries: lastEntries})
+	return newNetworkWithOptions(t, networkOptions{
+		accountCount: accountCount, windowTransactions: windowTransactions, lastEntries: lastEntries,
+	})
 }
 
 // networkOptions has a default for each field.
