@@ -62,6 +62,9 @@ func openOnFS(files vfs.FS, directory string, profile storage.Profile, logger *s
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", directory, err)
 	}
+	if err := checkBlobFiles(db, options.FS, filepath.Join(directory, formatName)); err != nil {
+		return nil, fmt.Errorf("open store %s: %w", directory, errors.Join(err, db.Close()))
+	}
 	gate.enableCompactions()
 	return &Pebble{db: db, options: options, reporter: reporter}, nil
 }
