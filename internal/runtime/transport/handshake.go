@@ -75,18 +75,18 @@ func (t *Transport) makeServerConfig() *tls.Config {
 
 // dialPeer returns an authenticated connection of a lane to entry.
 func (t *Transport) dialPeer(entry Peer, dialled lane) (*connection, error) {
-	return dialProtocol(t.ctx, t.certificate, entry, t.listProtocolNames()[dialled])
+	return dialProtocol(t.ctx, t.certificate, entry, t.listProtocolNames()[dialled], t.config.extraTimeout)
 }
 
 // dialProtocol returns an authenticated connection to entry, with the ALPN protocol name.
-func dialProtocol(ctx context.Context, certificate tls.Certificate, entry Peer, name string) (*connection, error) {
-	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: keepAliveInterval, Control: AllowAddressReuse}
+func dialProtocol(ctx context.Context, certificate tls.Certificate, entry Peer, name string, extraTimeout time.Duration) (*connection, error) {
+	dialer := net.Dialer{Timeout: connectTimeout + extraTimeout, KeepAlive: keepAliveInterval, Control: AllowAddressReuse}
 	tcp, err := dialer.DialContext(ctx, "tcp", entry.Address)
 	if err != nil {
 		return nil, err
 	}
 	c := &connection{socket: &socket{TCPConn: tcp.(*net.TCPConn)}, outbound: true}
-	if err = c.completeHandshake(ctx, tls.Client, makeTLSConfig(certificate, name)); err == nil && c.key != entry.Key {
+	if err = c.completeHandshake(ctx, tls.Client, makeTLSConfig(certificate, name), extraTimeout); err == nil && c.key != entry.Key {
 		err = fmt.Errorf("%w %x, expected %x", errUnexpectedKey, c.key, entry.Key)
 	} else if err != nil && strings.Contains(err.Error(), "no application protocol") {
 		// Package tls does not export the type of a received alert.
@@ -117,10 +117,12 @@ func (s *handshakeSocket) Read(buffer []byte) (int, error) {
 
 // completeHandshake sets the connection's session, key, incarnation, and lane or isQuery. newSession is
 // tls.Client or tls.Server. The caller checks the key.
-func (c *connection) completeHandshake(ctx context.Context, newSession func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) error {
+func (c *connection) completeHandshake(
+	ctx context.Context, newSession func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, extraTimeout time.Duration,
+) error {
 	limited := &handshakeSocket{socket: c.socket}
 	c.tls = newSession(limited, config)
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout+extraTimeout)
 	defer cancel()
 	c.socket.tuneLossRecovery()
 	if err := c.tls.HandshakeContext(ctx); err != nil {
@@ -142,5 +144,5 @@ func (c *connection) completeHandshake(ctx context.Context, newSession func(net.
 		return nil
 	}
 	c.lane = lane(laneIndex)
-	return c.socket.setAcknowledgementTimeout(acknowledgementTimeouts[c.lane])
+	return c.socket.setAcknowledgementTimeout(acknowledgementTimeouts[c.lane] + extraTimeout)
 }

@@ -75,7 +75,7 @@ func (l *link) expireFrames(now time.Time) {
 		maxAge = maxUnreachableAge
 	}
 	for {
-		expired := l.queue.popBatch(now.Add(-maxAge))
+		expired := l.queue.popBatch(now.Add(-maxAge - l.transport.config.extraTimeout))
 		if len(expired) == 0 {
 			return
 		}

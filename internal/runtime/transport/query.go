@@ -32,7 +32,7 @@ func Query(ctx context.Context, key ed25519.PrivateKey, chainID [32]byte, entry 
 	}
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	c, err := dialProtocol(ctx, certificate, entry, makeQueryProtocolName(chainID))
+	c, err := dialProtocol(ctx, certificate, entry, makeQueryProtocolName(chainID), 0)
 	if err != nil {
 		return nil, err
 	}

@@ -48,6 +48,8 @@ type Config struct {
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 	QueryHooks
+	// extraTimeout extends each timeout that drops frames, for the tests of lossless delivery on a starved machine.
+	extraTimeout time.Duration
 }
 
 // QueryHooks connect a node with those of other protocol versions. Both are called concurrently.

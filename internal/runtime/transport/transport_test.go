@@ -20,9 +20,19 @@ func startPair(t testing.TB) (first, second *testNode) {
 	return startNode(t, configs[0]), startNode(t, configs[1])
 }
 
+// startLosslessNodes returns nodes that do not take a starved peer for a failed one, so that any loss is a defect.
+func startLosslessNodes(t testing.TB, count int) (nodes []*testNode) {
+	for _, config := range makeConfigs(t, count) {
+		config.extraTimeout = time.Hour
+		nodes = append(nodes, startNode(t, config))
+	}
+	return nodes
+}
+
 func TestMessagesArriveIntactAndInOrder(t *testing.T) {
 	t.Parallel()
-	first, second := startPair(t)
+	nodes := startLosslessNodes(t, 2)
+	first, second := nodes[0], nodes[1]
 	data := make([]byte, bulkSpec.MaxBytes-10)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
 	first.sendText(bulkSpec, "open", secondID)
@@ -44,10 +54,7 @@ func TestMessagesArriveIntactAndInOrder(t *testing.T) {
 func TestSimultaneousDialsLoseNothingAndLeaveOneConnection(t *testing.T) {
 	t.Parallel()
 	const nodeCount, messageCount = 8, 50
-	var nodes []*testNode
-	for _, config := range makeConfigs(t, nodeCount) {
-		nodes = append(nodes, startNode(t, config))
-	}
+	nodes := startLosslessNodes(t, nodeCount)
 	t.Cleanup(func() {
 		expiredCount, failedCount := 0, 0
 		for _, n := range nodes {
