@@ -107,7 +107,6 @@ func (c *Client) completeAmounts(event *Event, message *remintv1.Event) error {
 			Creator: claim.GetCreator(), Royalty: min(claim.GetRoyalty(), claim.GetPrice()),
 		}}
 	case source == market.NoAmounts:
-	case source == market.AmountsInDrop && len(message.AmountsProof) == 0 && c.getKnownRules() < protocol.Rules3: // The gateway may predate these proofs.
 	default:
 		if err := c.VerifyAmounts(event, message.AmountsProof); !errors.Is(err, ErrUnknownRecord) {
 			return err

@@ -124,7 +124,14 @@ func (k *ledgerClock) estimateTime(now instant) time.Time {
 	defer k.mutex.Unlock()
 	estimate := now.wall
 	if k.isLocalClockWrong && !k.upper.ledgerTime.IsZero() {
-		estimate = k.upper.computeUpperBound(now).Add(-protocol.TimeTolerance)
+		// A step of the wall clock is either a suspension or a correction, and only the former is elapsed time.
+		earliest := k.upper.ledgerTime.Add(now.monotonic - k.upper.monotonic - protocol.TimeTolerance)
+		latest := k.upper.computeUpperBound(now).Add(-protocol.TimeTolerance)
+		if estimate.After(latest) {
+			estimate = latest
+		} else if estimate.Before(earliest) {
+			estimate = earliest
+		}
 	}
 	lowerBound := k.lower.computeLowerBound(now)
 	if lowerBound.After(estimate) {

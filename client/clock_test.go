@@ -107,3 +107,12 @@ func TestRightClockAllowsAShortMaxStaleness(t *testing.T) {
 	require.True(t, f.clock.isRecent(f.ledgerTime.Add(-time.Second), f.now))
 	require.False(t, f.clock.isRecent(f.ledgerTime.Add(-2*time.Second), f.now))
 }
+
+func TestCorrectionOfASlowClockIsNoElapsedTime(t *testing.T) {
+	f := newClockFixture(-24*time.Hour, 0)
+	f.proveTime(0, 0)
+	f.advanceTime(time.Minute, false)
+	require.WithinDuration(t, f.ledgerTime, f.clock.estimateTime(f.now), time.Second)
+	f.now.wall = f.ledgerTime
+	require.WithinDuration(t, f.ledgerTime, f.clock.estimateTime(f.now), time.Second)
+}

@@ -40,9 +40,14 @@ func newConnection(g *gateway) *connection {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	transport := newTransport(ctx, g.client.config.RootCAs)
 	// A gateway is untrusted, so it may not redirect requests to another host.
-	httpClient := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	httpClient := &http.Client{
+		Transport:     errorLimiter{transport},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
 	makeOptions := func(maxBytes int) connect.ClientOption {
-		return connect.WithClientOptions(connect.WithReadMaxBytes(maxBytes), connect.WithAcceptCompression("gzip", nil, nil))
+		return connect.WithClientOptions(
+			connect.WithReadMaxBytes(maxBytes), connect.WithAcceptCompression("gzip", nil, nil), connect.WithCodec(boundedCodec{}),
+		)
 	}
 	return &connection{
 		gateway: g, ctx: ctx, cancel: cancel, transport: transport,

@@ -55,7 +55,9 @@ func (g *gateway) getConnection() *connection { return g.current.Load() }
 // isRejection reports whether err is a gateway's claim that it cannot serve this particular request.
 func isRejection(err error) bool {
 	switch connect.CodeOf(err) {
-	case connect.CodeInvalidArgument, connect.CodeNotFound, connect.CodeOutOfRange, connect.CodeFailedPrecondition:
+	case connect.CodeInvalidArgument:
+		return connect.IsWireError(err) // Connect also gives this code to a response that it cannot decode.
+	case connect.CodeNotFound, connect.CodeOutOfRange, connect.CodeFailedPrecondition:
 		return true
 	}
 	return false

@@ -1,8 +1,6 @@
 package client
 
 import (
-	"strings"
-
 	"github.com/remint/remint/internal/market"
 )
 
@@ -27,8 +25,5 @@ func Redeem(amount uint64, reference string) Operation {
 // QueryFunds selects Answer.Funds.
 func QueryFunds() Query { return Query{kind: queryFunds} }
 
-// QueryPayment selects Answer.Payment.
-func QueryPayment(reference string) Query {
-	// Invalid text would fail the request that this query shares with others.
-	return Query{kind: queryPayment, reference: strings.ToValidUTF8(reference, "\uFFFD")}
-}
+// QueryPayment selects Answer.Payment. A read fails at once if reference is not valid UTF-8 of at most 128 bytes.
+func QueryPayment(reference string) Query { return Query{kind: queryPayment, reference: reference} }

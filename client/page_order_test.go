@@ -15,6 +15,7 @@ import (
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/testing/ledgertest"
 )
 
@@ -135,4 +136,16 @@ func TestFilteredStreamSurvivesThePruningOfItsLastEvent(t *testing.T) {
 		return nil
 	})
 	require.ErrorIs(t, err, errComplete)
+}
+
+// The gateway of ledgertest has no proofs of amounts.
+func TestSaleNeedsItsProofUnderEveryRulesVersion(t *testing.T) {
+	ledger := ledgertest.New()
+	c := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{}))
+	ledger.Seal(signOperation(t, c, 1, client.CreateDrop(7, client.DropTerms{Supply: 1, Price: 10})).Bytes())
+	purchase := signOperation(t, c, 2, client.BuyDrop(7, 10))
+	submitExpecting(t, c, purchase, client.StatusOK, "")
+	c.Genesis().Parameters.RulesVersion = protocol.Rules2
+	_, err := c.GetTransaction(makeContext(t), purchase.ID())
+	require.ErrorIs(t, err, client.ErrInvalidProof)
 }

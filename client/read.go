@@ -10,6 +10,7 @@ import (
 	"time"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/market"
 )
 
 // Read returns the verified answer to query.
@@ -24,6 +25,12 @@ func (c *Client) Read(ctx context.Context, query Query) (Answer, error) {
 
 // ReadAsync is Read with a callback, which runs exactly once, on any goroutine, and must not block.
 func (c *Client) ReadAsync(ctx context.Context, query Query, callback func(Answer, error)) {
+	// An invalid reference would fail the request that the query shares with others.
+	err := market.ValidateReference(query.reference)
+	if err != nil {
+		callback(Answer{}, err)
+		return
+	}
 	if query.kind == queryKeys && query.height.isFixed {
 		go func() { callback(c.readPastKeys(ctx, query)) }()
 		return

@@ -105,7 +105,8 @@ func (s *Settler) settleIfPending(
 }
 
 // SettleRaffle calls DrawRaffle, settles every entry at the cost of one fee each, and returns the final state.
-// Concurrent Settlers divide the entries among them, and together pay up to about a quarter more.
+// Concurrent Settlers divide the entries among them, and together pay up to about a quarter more for them, if
+// there are at least 8 for each Settler. Each may also pay for the close and the draw.
 func (s *Settler) SettleRaffle(ctx context.Context, drop uint64) (*Raffle, error) {
 	if s.MaxInFlight < 0 {
 		return nil, fmt.Errorf("MaxInFlight=%d, expected at least 0", s.MaxInFlight)

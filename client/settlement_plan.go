@@ -5,11 +5,15 @@ import (
 	"math/rand/v2"
 )
 
-const firstSettlementBatchSize = 16
+// The first batch precedes any sign of another Settler, so it has at most one in firstBatchDivisor entries.
+const (
+	firstSettlementBatchSize = 16
+	firstBatchDivisor        = 128
+)
 
 // settlementPlan divides a raffle's entries into batches, so that Settlers that cannot communicate rarely pay for
 // the same entry. Each visits the entries in its own random order. Its batches double, but while others also make
-// progress, all batches together cover at most half of the pending entries.
+// progress, all batches together cover about a third of the pending entries.
 type settlementPlan struct {
 	entryCount, remainingCount uint64
 	// The order begins at nextEntry and advances by stride, which is coprime to entryCount.
@@ -20,7 +24,7 @@ type settlementPlan struct {
 func newSettlementPlan(entryCount, maxBatchSize uint64) *settlementPlan {
 	p := &settlementPlan{
 		entryCount: entryCount, remainingCount: entryCount,
-		batchSize: min(firstSettlementBatchSize, maxBatchSize), maxBatchSize: maxBatchSize,
+		batchSize: min(firstSettlementBatchSize, 1+entryCount/firstBatchDivisor, maxBatchSize), maxBatchSize: maxBatchSize,
 	}
 	for entryCount > 0 && !areCoprime(p.stride, entryCount) {
 		p.nextEntry, p.stride = rand.Uint64N(entryCount), rand.Uint64N(entryCount)
@@ -48,6 +52,6 @@ func (p *settlementPlan) recordBatch(ownCount, totalCount uint64) {
 	p.batchSize = min(2*p.batchSize, p.maxBatchSize)
 	if totalCount > ownCount {
 		share := float64(ownCount+1) / float64(totalCount+1)
-		p.batchSize = min(p.batchSize, 1+uint64(share*float64(p.remainingCount)/2))
+		p.batchSize = min(p.batchSize, 1+uint64(share*float64(p.remainingCount)/3))
 	}
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -42,14 +43,16 @@ func TestSoleSettlerPaysOneFeePerEntry(t *testing.T) {
 }
 
 func TestConcurrentSettlersShareTheFees(t *testing.T) {
-	const entryCount, runCount = 2000, 20
-	for _, settlerCount := range []int{2, 3, 10} {
-		var feeCount uint64
-		for range runCount {
-			feeCount += simulateSettlers(t, entryCount, settlerCount)
+	for entryCount, settlerCounts := range map[uint64][]int{40: {2, 4}, 100: {2, 10}, 2000: {2, 3, 10}} {
+		runCount := 40_000 / entryCount
+		for _, settlerCount := range settlerCounts {
+			var feeCount uint64
+			for range runCount {
+				feeCount += simulateSettlers(t, entryCount, settlerCount)
+			}
+			ratio := float64(feeCount) / float64(entryCount*runCount)
+			t.Logf("entryCount=%d settlerCount=%d: %.2f fees per entry", entryCount, settlerCount, ratio)
+			assert.Less(t, ratio, 1.3)
 		}
-		ratio := float64(feeCount) / (entryCount * runCount)
-		t.Logf("settlerCount=%d: %.2f fees per entry", settlerCount, ratio)
-		require.Less(t, ratio, 1.3)
 	}
 }

@@ -43,6 +43,9 @@ func (c *Client) GetStatus(ctx context.Context) (*NetworkStatus, error) {
 	if len(c.gateways) == 0 {
 		return nil, ErrNoGateways
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
 	minHeight, startTime := c.SealedHeight(), time.Now()
 	var staleErr error
 	for roundCount := 1; ; roundCount++ {
@@ -55,6 +58,8 @@ func (c *Client) GetStatus(ctx context.Context) (*NetworkStatus, error) {
 			staleErr = c.checkHeight(status.SealedHeight, minHeight)
 		}
 		switch {
+		case c.ctx.Err() != nil:
+			return nil, ErrClosed
 		case staleErr != nil && (ctx.Err() != nil || time.Since(startTime) > c.config.MaxStaleness):
 			return nil, errors.Join(ctx.Err(), staleErr)
 		case staleErr == nil && (err == nil && status.IsReady || roundCount >= maxStatusRounds || ctx.Err() != nil ||

@@ -126,10 +126,16 @@ func (o *Operation) Validate() error {
 		return fmt.Errorf("metadata has %d bytes, expected at most %d", len(o.Metadata), MaxMetadataBytes)
 	case len(o.Seal) > maxSealBytes:
 		return fmt.Errorf("seal has %d bytes, expected at most %d", len(o.Seal), maxSealBytes)
-	case len(o.Reference) > maxReferenceBytes || !utf8.ValidString(o.Reference):
-		return fmt.Errorf("reference has %d bytes, expected valid UTF-8 of at most %d", len(o.Reference), maxReferenceBytes)
 	}
-	return cmp.Or(o.checkMistakes(), o.checkOmittedFields())
+	return cmp.Or(ValidateReference(o.Reference), o.checkMistakes(), o.checkOmittedFields())
+}
+
+// ValidateReference returns an error if no payment can have reference.
+func ValidateReference(reference string) error {
+	if len(reference) > maxReferenceBytes || !utf8.ValidString(reference) {
+		return fmt.Errorf("reference has %d bytes, expected valid UTF-8 of at most %d", len(reference), maxReferenceBytes)
+	}
+	return nil
 }
 
 // allFieldNames holds each field of each layout once.

@@ -15,6 +15,7 @@ import { waitUnlessAborted, type Deadline } from "./network/timing.js";
 import { NonceAllocator } from "./nonces.js";
 import { CALL_OPTIONS, checkOptions } from "./options.js";
 import type { Step } from "./protocol/atomic.js";
+import { checkDependencies } from "./protocol/dependencies.js";
 import { completeDraft, makeDraft, signDraft, type Draft } from "./protocol/draft.js";
 import { parseGenesis, type Genesis } from "./protocol/genesis.js";
 import { isPasskey, type PrivateKey, type Signer } from "./protocol/key.js";
@@ -217,6 +218,10 @@ export class Client {
       checkOptions(step, ["account", "operation"]);
       checkMistakes(step.operation, options.expiryMs);
     }
+    checkDependencies(
+      this.genesis,
+      steps.map(({ operation }) => operation),
+    );
     const convertParty = (party: DraftParty) => {
       checkOptions(party, ["account", "publicKeys", "nonce"]);
       const account = convertUint64("account", party.account);

@@ -1,4 +1,6 @@
 const FIRST_BATCH_SIZE = 16;
+/** The first batch precedes any sign of another Settler, so it has at most one in this many entries. */
+const FIRST_BATCH_DIVISOR = 128n;
 
 function computeGcd(a: bigint, b: bigint): bigint {
   return b === 0n ? a : computeGcd(b, a % b);
@@ -7,20 +9,21 @@ function computeGcd(a: bigint, b: bigint): bigint {
 /**
  * Divides a raffle's entries into batches, so that Settlers that cannot communicate rarely pay for the same entry. Each
  * visits the entries in its own random order. Its batches double, but while others also make progress, all batches
- * together cover at most half of the pending entries.
+ * together cover about a third of the pending entries.
  */
 export class SettlementPlan {
   remainingCount: number;
   /** The order begins at nextEntry and advances by stride, which is coprime to entryCount. */
   private nextEntry = 0n;
   private stride = 0n;
-  private batchSize = FIRST_BATCH_SIZE;
+  private batchSize: number;
 
   constructor(
     private readonly entryCount: bigint,
     private readonly maxBatchSize: number,
   ) {
     this.remainingCount = Number(entryCount);
+    this.batchSize = Math.min(FIRST_BATCH_SIZE, 1 + Number(entryCount / FIRST_BATCH_DIVISOR));
     const drawEntry = () => BigInt(Math.floor(Math.random() * this.remainingCount));
     while (entryCount > 0n && computeGcd(this.stride, entryCount) !== 1n)
       [this.nextEntry, this.stride] = [drawEntry(), drawEntry()];
@@ -38,6 +41,6 @@ export class SettlementPlan {
     this.batchSize = Math.min(2 * this.batchSize, this.maxBatchSize);
     if (totalCount <= ownCount) return;
     const share = (ownCount + 1) / (totalCount + 1);
-    this.batchSize = Math.min(this.batchSize, 1 + Math.floor((share * this.remainingCount) / 2));
+    this.batchSize = Math.min(this.batchSize, 1 + Math.floor((share * this.remainingCount) / 3));
   }
 }

@@ -66,7 +66,8 @@ export class Settler {
 
   /**
    * Calls drawRaffle, settles every entry and returns the final state. Concurrent Settlers divide the entries among
-   * them, and together pay up to about a quarter more than one fee for each.
+   * them, and together pay up to about a quarter more than one fee for each, if there are at least 8 for each
+   * Settler. Each may also pay for the close and the draw.
    */
   async settleRaffle(drop: Uint64): Promise<Raffle> {
     let raffle = await this.drawRaffle(drop);

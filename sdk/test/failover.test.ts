@@ -1,5 +1,5 @@
 // Scripted gateways that replay genuine proofs from the shared vectors in misleading ways.
-import type { MessageInitShape } from "@bufbuild/protobuf";
+import { create, toBinary, type MessageInitShape } from "@bufbuild/protobuf";
 import { Code, ConnectError, createRouterTransport, type ConnectRouter } from "@connectrpc/connect";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import assert from "node:assert/strict";
@@ -11,7 +11,7 @@ import { setTimeout } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import { LedgerService, type TransactionUpdateSchema } from "../src/generated/remint/v1/ledger_pb.js";
-import { StorefrontService } from "../src/generated/remint/v1/storefront_pb.js";
+import { StorefrontService, StreamEventsResponseSchema } from "../src/generated/remint/v1/storefront_pb.js";
 import * as sdk from "../src/index.js";
 import { Batcher } from "../src/network/batcher.js";
 import { MAX_FAILED_ROUNDS } from "../src/network/rejections.js";
@@ -277,6 +277,33 @@ test("an event stream fails if every gateway has pruned its cursor", async (cont
   await assert.rejects(events.next(), { name: "NotFoundError", message: /height 1 is pruned/ });
 });
 
+test("a filtered stream survives the pruning of its start", async (context) => {
+  const { height } = new sdk.Verifier(genesis).verifyReceipt(transfer.id, outcome.receipt);
+  const claim = `${height - 1n}.5.0`;
+  let isPruned = false;
+  const script: Script = (router) =>
+    router.rpc(StorefrontService.method.streamEvents, async function* ({ cursor }) {
+      if (cursor === claim) yield { events: [{ transaction: transfer.bytes, outcome }] };
+      if (isPruned) throw new ConnectError("the height is pruned", Code.FailedPrecondition);
+      yield await setTimeout(0, { cursor: claim });
+      isPruned = true;
+    });
+  const events = createScriptedClient(context, [script]).storefront.streamEvents({ cursor: "0.0.0", account: 2 });
+  assert.equal((await events.next()).value?.transaction.id, transfer.id);
+  await events.return();
+});
+
+test("a sale needs the proof of its amounts under every rules version", async (context) => {
+  const { bytes, receipt } = requireValue(vectors.transactions[3]);
+  const event = { transaction: hexToBytes(bytes), outcome: { receipt: hexToBytes(receipt) } };
+  const purchase = sdk.parseTransaction(event.transaction);
+  assert.equal(purchase.operation.op, "buy_drop");
+  const script: Script = (router) => router.rpc(StorefrontService.method.getTransaction, () => ({ event }));
+  const client = createScriptedClient(context, [script]);
+  Object.assign(client.genesis, { rulesVersion: 2 });
+  await assert.rejects(client.storefront.getTransaction(purchase.id), sdk.UnavailableError);
+});
+
 test("timers run between the seals of a history page", async (context) => {
   const events = [3, 0].map((index) => {
     const { bytes, receipt } = requireValue(vectors.transactions[index]);
@@ -502,6 +529,23 @@ test("the transport follows no redirect and bounds the size of a message", async
     response.writeHead(200, { "content-type": "application/connect+proto" }).end(envelope);
   });
   assert.match(failure, /exceeds 16777216 bytes/);
+});
+
+test("the transport bounds the elements of a message and the size of an error", async (context) => {
+  const sendEnvelope = (flags: number, message: Uint8Array, length = message.length) =>
+    getHttpFailure(context, (_, response) => {
+      const prefix = Buffer.from([flags, 0, 0, 0, 0]);
+      prefix.writeUInt32BE(length, 1);
+      response.writeHead(200, { "content-type": "application/connect+proto" }).end(Buffer.concat([prefix, message]));
+    });
+  const elements = Array.from({ length: 100_000 }, () => ({}));
+  for (const events of [elements, [{ operations: elements }]]) {
+    const message = toBinary(StreamEventsResponseSchema, create(StreamEventsResponseSchema, { events }));
+    assert.match(await sendEnvelope(0, message), /more than 65536 list elements/);
+  }
+  assert.match(await sendEnvelope(0, Uint8Array.of(8, 0)), /field events of a response has wire type 0/);
+  assert.match(await sendEnvelope(0, Uint8Array.of(), 1), /ends inside a message/);
+  assert.match(await sendEnvelope(2, new Uint8Array(1 << 20)), /exceeds 65536 bytes/);
 });
 
 for (const sendsHeaders of [true, false]) {

@@ -49,6 +49,22 @@ test("null selects no default", async () => {
   await assert.rejects(client.storefront.streamEvents({ cursor: null as unknown as string }).next(), /cursor is null/);
 });
 
+test("a chain of dependent operations that the ledger rejects is not signed", async () => {
+  const limit = genesis.congestionLimit;
+  const signSteps = (length: number, makeStep: (index: number) => sdk.Operation, ...last: sdk.Operation[]) =>
+    client.signAtomic(1, key, [...Array.from({ length }, (_, index) => makeStep(index)), ...last]);
+  const reprice = (price: number) => ({ op: "list_item", drop: 1, serial: 2, price }) as const;
+  const purchase = { op: "buy_drop", drop: 1n, maxPrice: 1 } as const;
+  await signSteps(limit, reprice);
+  await signSteps(16, (serial) => ({ ...reprice(1), serial }));
+  await signSteps(16, () => purchase);
+  await assert.rejects(signSteps(limit + 1, reprice), /depend on each other/);
+  await assert.rejects(
+    signSteps(limit, () => ({ op: "pause_drop", drop: 1 }), purchase),
+    /depend on each other/,
+  );
+});
+
 test("plausible values are signed", () => {
   const operations: sdk.Operation[] = [
     { op: "create_drop", ...terms, startTimeMs: 2n ** 64n - 1n, metadata: "😀" },

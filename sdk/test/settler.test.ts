@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import * as sdk from "../src/index.js";
+import { SettlementPlan } from "../src/settlement-plan.js";
 import { genesisText } from "./vectors.js";
 
 const EXPIRY_MS = 1000n + 30n * 24n * 3600n * 1000n;
@@ -24,4 +25,9 @@ test("a settler needs no seal for an expired or a drawn raffle", async (context)
   await assert.rejects(listSentOperations(EXPIRY_MS - 1n, null), sdk.NotFoundError);
   assert.deepEqual(await listSentOperations(EXPIRY_MS, null), ["end_drop", "refund_entry"]);
   assert.deepEqual(await listSentOperations(EXPIRY_MS, "01".repeat(32)), ["award_entry"]);
+});
+
+test("the first batch of a small raffle leaves most entries to other settlers", () => {
+  assert.equal(new SettlementPlan(40n, 512).takeBatch().length, 1);
+  assert.equal(new SettlementPlan(10_000n, 512).takeBatch().length, 16);
 });

@@ -69,8 +69,10 @@ export class LedgerClock {
 
   /** Returns the local time, limited to the proven bounds. */
   getTime(): number {
-    const estimateMs = this.isLocalClockWrong && this.upper ? this.getUpperBound() - TIME_TOLERANCE_MS : Date.now();
-    return Math.max(this.getLowerBound(), estimateMs);
+    if (!this.isLocalClockWrong || !this.upper) return Math.max(this.getLowerBound(), Date.now());
+    // A step of the wall clock is either a suspension or a correction, and only the former is elapsed time.
+    const earliestMs = this.upper.ledgerMs + Math.floor(performance.now() - this.upper.monotonicMs) - TIME_TOLERANCE_MS;
+    return Math.max(this.getLowerBound(), earliestMs, Math.min(Date.now(), this.getUpperBound() - TIME_TOLERANCE_MS));
   }
 
   private raiseLowerBound(ledgerMs: number): void {

@@ -7,7 +7,7 @@ import type { Receipt } from "../protocol/receipt.js";
 import { describeTransaction, type DescribedTransaction } from "../protocol/transaction.js";
 import type { Verifier } from "../verifier.js";
 import type { Freshness } from "./freshness.js";
-import { ARCHIVE_TIMEOUT_FACTOR } from "./gateway.js";
+import { ARCHIVE_TIMEOUT_FACTOR, isMissingHistory, type Gateway } from "./gateway.js";
 import { RejectionLog } from "./rejections.js";
 import type { Session } from "./session.js";
 import { computeRetryDelay, waitForDelay, yieldIfBusy } from "./timing.js";
@@ -80,8 +80,7 @@ function addAmounts(verifier: Verifier, event: LedgerEvent, message: EventMessag
     const royalty = claim.royalty < claim.price ? claim.royalty : claim.price;
     return { ...event, sale: { ...sale, seller: claim.seller, royalty, isProven: false } };
   }
-  const mayPredateProofs = amountsProof.length === 0 && verifier.genesis.rulesVersion < 3;
-  if (!record || (mayPredateProofs && !record.isWritten)) return event;
+  if (!record) return event;
   try {
     return { ...event, ...verifier.verifyAmounts(transaction, receipt, amountsProof), amountsProof };
   } catch (error) {
@@ -132,6 +131,12 @@ export function parseCursor(cursor: string): bigint {
   return (BigInt(height) << 40n) | (BigInt(chunkIndex) << 20n) | BigInt(index);
 }
 
+/** Returns the lowest of claims that follows cursor, or undefined. */
+function findLowestClaim(claims: Iterable<string>, cursor: string): string | undefined {
+  const laterClaims = [...claims].filter((claim) => parseCursor(claim) > parseCursor(cursor));
+  return laterClaims.sort((a, b) => Number(parseCursor(a) - parseCursor(b)))[0];
+}
+
 /** Follows the cursors that one gateway reports on one stream. */
 class CursorMonitor {
   private readonly startTimeMs = performance.now();
@@ -180,8 +185,10 @@ export async function* followEvents(
   signal: AbortSignal,
   handleFailure: (failure: Error) => void,
 ): AsyncGenerator<LedgerEvent, never, undefined> {
-  // A gateway's own cursor is unproven: resuming from it would let one gateway make the next skip events.
+  // A gateway's own cursor is unproven: resuming from it would let one gateway make the next skip events. So claims,
+  // the highest cursor of each gateway, is used only if the gateways have pruned the height of the last event.
   let cursor = startCursor;
+  const claims = new Map<Gateway, string>();
   const timeoutMs = ARCHIVE_TIMEOUT_FACTOR * session.silenceTimeoutMs;
   const rejectionLog = new RejectionLog();
   for (let failureCount = 0; ;) {
@@ -204,6 +211,8 @@ export async function* followEvents(
             signal.throwIfAborted();
           }
           if (monitor.checkResponse(response)) rejectionLog.recordService();
+          if (response.cursor && parseCursor(response.cursor) > parseCursor(claims.get(gateway) ?? cursor))
+            claims.set(gateway, response.cursor);
         }
         throw new Error("the event stream ended");
       } catch (error) {
@@ -214,6 +223,13 @@ export async function* followEvents(
         await waitForDelay(computeRetryDelay(failureCount++), signal);
       }
     }
-    rejectionLog.recordRound(failures);
+    try {
+      rejectionLog.recordRound(failures);
+    } catch (error) {
+      const claim = findLowestClaim(claims.values(), cursor);
+      if (claim === undefined || !failures.some(({ cause }) => isMissingHistory(cause))) throw error;
+      [cursor, failureCount] = [claim, 0];
+      rejectionLog.recordService();
+    }
   }
 }

@@ -28,6 +28,8 @@ export interface Genesis {
   /** The rules version and fee of epoch 0. Later epochs can have others. */
   readonly rulesVersion: number;
   readonly fee: bigint;
+  /** The longest chain of dependent operations that an atomic transaction may have. */
+  readonly congestionLimit: number;
   readonly accountCount: bigint;
   /** The sum of the balances at height 0, or 0 if the file does not state it. */
   readonly supply: bigint;
@@ -131,6 +133,7 @@ function convertGenesis(file: JsonObject): Genesis {
     timeMs,
     rulesVersion,
     fee: convertUint64("fee", parameters.fee ?? 0),
+    congestionLimit: Number(parameters.congestion_limit),
     accountCount,
     supply,
     stateRoot: bytesToHex(stateRoot),

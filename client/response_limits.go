@@ -1,0 +1,119 @@
+package client
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// A limit on the bytes of a response does not bound its memory: an empty element has 2 bytes, and takes hundreds
+// once it is decoded. The SDK has the same limits.
+const (
+	// maxResponseCost bounds the cost of a message. A byte of packed numbers costs 1, and any other list element
+	// elementCost.
+	maxResponseCost = 1 << 20
+	elementCost     = 16
+	// maxErrorBytes bounds the JSON of an error or of the end of a stream.
+	maxErrorBytes = 64 << 10
+)
+
+// boundedCodec is Connect's binary codec with the limit maxResponseCost.
+type boundedCodec struct{}
+
+// Name implements connect.Codec.
+func (boundedCodec) Name() string { return "proto" }
+
+// Marshal implements connect.Codec.
+func (boundedCodec) Marshal(message any) ([]byte, error) {
+	return proto.Marshal(message.(proto.Message))
+}
+
+// Unmarshal implements connect.Codec.
+func (boundedCodec) Unmarshal(data []byte, message any) error {
+	target := message.(proto.Message)
+	if computeCost(data, target.ProtoReflect().Descriptor(), 0) > maxResponseCost {
+		return fmt.Errorf("the response has more than %d list elements or %d bytes of numbers", maxResponseCost/elementCost, maxResponseCost)
+	}
+	return proto.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: maxResponseDepth}.Unmarshal(data, target)
+}
+
+// maxResponseDepth exceeds the nesting of every response.
+const maxResponseDepth = 16
+
+// computeCost returns the cost of the lists in data, up to its first malformed field, at which decoding also ends.
+func computeCost(data []byte, descriptor protoreflect.MessageDescriptor, depth int) (cost int) {
+	for depth <= maxResponseDepth && cost <= maxResponseCost {
+		number, wireType, fieldLength := protowire.ConsumeField(data)
+		if fieldLength < 0 {
+			break
+		}
+		var content []byte
+		if wireType == protowire.BytesType {
+			_, _, tagLength := protowire.ConsumeTag(data)
+			content, _ = protowire.ConsumeBytes(data[tagLength:])
+		}
+		data = data[fieldLength:]
+		field := descriptor.Fields().ByNumber(number)
+		switch {
+		case field == nil:
+			continue
+		case field.IsPacked():
+			cost += max(len(content), 1)
+		case field.IsList():
+			cost += elementCost
+		}
+		if field.Message() != nil {
+			cost += computeCost(content, field.Message(), depth+1)
+		}
+	}
+	return cost
+}
+
+// errorLimiter is an http.RoundTripper that applies maxErrorBytes.
+type errorLimiter struct{ http.RoundTripper }
+
+// RoundTrip implements http.RoundTripper.
+func (l errorLimiter) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := l.RoundTripper.RoundTrip(request)
+	switch {
+	case err != nil:
+	case response.StatusCode != http.StatusOK:
+		response.Body = http.MaxBytesReader(nil, response.Body, maxErrorBytes)
+	case strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect"):
+		response.Body = &envelopeReader{ReadCloser: response.Body}
+	}
+	return response, err
+}
+
+// envelopeReader passes a Connect stream through, and fails at an envelope with flags that exceeds maxErrorBytes.
+type envelopeReader struct {
+	io.ReadCloser
+	// prefix collects the flags and the length of the next envelope, once remainingCount is 0.
+	prefix         []byte
+	remainingCount int64
+}
+
+func (r *envelopeReader) Read(buffer []byte) (int, error) {
+	const prefixLength = 5
+	if r.remainingCount > 0 {
+		byteCount, err := r.ReadCloser.Read(buffer[:min(int64(len(buffer)), r.remainingCount)])
+		r.remainingCount -= int64(byteCount)
+		return byteCount, err
+	}
+	byteCount, err := r.ReadCloser.Read(buffer[:min(len(buffer), prefixLength-len(r.prefix))])
+	r.prefix = append(r.prefix, buffer[:byteCount]...)
+	if len(r.prefix) == prefixLength {
+		length := int64(binary.BigEndian.Uint32(r.prefix[1:]))
+		if r.prefix[0] != 0 && length > maxErrorBytes {
+			return 0, fmt.Errorf("the end of the stream has %d bytes, expected at most %d", length, maxErrorBytes)
+		}
+		r.prefix, r.remainingCount = r.prefix[:0], length
+	}
+	return byteCount, err
+}

@@ -1,0 +1,21 @@
+# A response within 16 MiB cost a client gigabytes
+
+**Found by** an independent model tester.
+
+**Symptom.** A gateway appended 8 million empty events of 2 bytes each to a response. Node.js ran out of heap, and the Go client allocated gigabytes.
+
+**Cause.** The clients bounded the bytes of a message, but each decoded element takes hundreds of bytes.
+
+**Fix.** Both clients walk the encoding with its schema before they decode it, and reject more than 65,536 list elements at any depth, or 1 MiB of
+packed numbers. They discard unknown fields, and limit the JSON of an error to 64 KiB. Counting only top-level fields, as the gateway does for
+requests, was rejected, because events nest lists. Connect gives an undecodable response the code of a rejected request, so the clients had
+reported it as "not found". It now counts as a failure of that gateway.
+
+**Still open.** A block is one message of up to 1.1 GB, which `StreamBlocks` buffers before it verifies it. A lower limit would make valid blocks
+unreadable, and a limit from the block's verified head would let a gateway replay the head of a full block. A fix needs one message for each chunk.
+`TestBlockStreamRejectsAForgedBlockBeforeItsEnd` is expected to fail.
+
+**Tests.** `TestResponseWithTooManyElementsIsNotDecoded`, `TestLargeErrorIsNotDecoded`, and "the transport bounds the elements of a message and the size of an
+error" in `sdk/test/failover.test.ts`.
+
+**Cost.** One more pass over the field headers of each response.
