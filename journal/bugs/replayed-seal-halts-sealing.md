@@ -21,6 +21,8 @@ The other messages of the role were read for the same mistake, and none has it. 
 only for its authenticated sender, and a quorum includes an honest one. Sums and offers are filed under the header's own height.
 Ballots, decisions, reports, tags and challenges sign their view or height and the epoch.
 
-**Tests.** `sealing.TestSealReplayedAtAnotherHeightIsIgnored` and `sealing.TestSealNoticeWaitsForItsResult`.
+**Tests.** `sealing.TestSealReplayedAtAnotherHeightIsIgnored` and `sealing.TestSealNoticeWaitsForItsResult`. The simulator had missed it,
+because up to 16 nodes send no notice and the faulty node still sealed. `system.TestReplaySeeds` now replays genuine messages of every type that a
+run produces, and then silences their sender. With the bug planted, it stalls at seed 23 (`TestUnsignedHeightIsCaught`).
 
 **Cost.** None on the normal path, where a result is known several message delays before its seal. No format changed.

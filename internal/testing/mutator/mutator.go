@@ -3,6 +3,9 @@
 // It wraps the node.Env of a receiver and sees each route that the node registers, so it covers a new message type
 // without a change. A handler gets mutated copies of the messages of faulty senders, and forged messages of every type
 // that a faulty sender's role may send, including those that no node sends in the scenario.
+//
+// With Config.IsReplaying it instead gets the genuine messages of earlier heights and epochs, from any signer, which a
+// faulty sender presents as current. That finds a field which a receiver uses although no signature covers it.
 package mutator
 
 import (
@@ -24,11 +27,15 @@ const (
 	// maxMutations bounds the mutated messages to one receiver in that time. Their number would otherwise double with
 	// each exchange in which a reply can be mutated into a request.
 	maxMutations = 32
+	// maxHistory bounds the earlier messages of one type that are kept for replays.
+	maxHistory = 64
 )
 
 // Config configures a Mutator.
 type Config struct {
 	Random *rand.Rand
+	// IsReplaying replaces mutations and forgeries by replays, so that those do not get the sender banned first.
+	IsReplaying bool
 	// ListFaulty returns the senders whose messages to receiver may be mutated or forged now.
 	ListFaulty func(receiver peer.ID) []peer.ID
 	// Repair updates the hashes and signatures of a mutated message, as sender could.
@@ -45,6 +52,9 @@ type Mutator struct {
 	intervals [math.MaxUint8 + 1]int
 	// samples holds, by message type, the encoding of the latest message that any node received.
 	samples [math.MaxUint8 + 1][]byte
+	// histories holds, by message type, a uniform sample of the encodings of the receivedCounts messages so far.
+	histories      [math.MaxUint8 + 1][][]byte
+	receivedCounts [math.MaxUint8 + 1]int
 }
 
 // New returns a Mutator with a random subset of the message types.
@@ -73,8 +83,23 @@ func (m *Mutator) isSelected(messageType wire.MessageType) bool {
 func (m *Mutator) deliverMutation(route *node.Route, sender peer.ID, original node.Message, random *rand.Rand) {
 	repair := func(draft node.Message) { m.config.Repair(sender, draft) }
 	mutated, ok := mutation.MutateCopy(original, route.New, random, repair)
-	if ok && len(wire.Encode(mutated)) <= route.Spec.MaxBytes && m.config.AdmitMessage(sender, mutated) {
-		route.Deliver(sender, mutated)
+	if ok {
+		m.deliverMessage(route, sender, mutated)
+	}
+}
+
+func (m *Mutator) deliverMessage(route *node.Route, sender peer.ID, message node.Message) {
+	if len(wire.Encode(message)) <= route.Spec.MaxBytes && m.config.AdmitMessage(sender, message) {
+		route.Deliver(sender, message)
+	}
+}
+
+func (m *Mutator) recordHistory(messageType wire.MessageType, encoding []byte) {
+	m.receivedCounts[messageType]++
+	if history := m.histories[messageType]; len(history) < maxHistory {
+		m.histories[messageType] = append(history, encoding)
+	} else if index := m.config.Random.IntN(m.receivedCounts[messageType]); index < maxHistory {
+		history[index] = encoding
 	}
 }
 
@@ -97,11 +122,33 @@ func (r *receiver) Register(route node.Route) {
 	r.Env.Register(wrapped)
 }
 
-// precedeMessage may deliver a mutated copy of message.
+// Send implements node.Env. A message that has recipients only in a larger network is replayed to its sender.
+func (r *receiver) Send(message node.Message, recipients ...peer.ID) {
+	r.Env.Send(message, recipients...)
+	if len(recipients) > 0 || !r.mutator.config.IsReplaying {
+		return
+	}
+	index := slices.IndexFunc(r.routes, func(route node.Route) bool { return route.Spec.Type == message.Spec().Type })
+	if index < 0 {
+		return
+	}
+	route := r.routes[index]
+	if sent, err := route.Decode(wire.Encode(message)); err == nil {
+		r.After(0, func() { r.precedeMessage(&route, r.Self(), sent) })
+	}
+}
+
+// precedeMessage may deliver a mutated copy of message, or a replay.
 func (r *receiver) precedeMessage(route *node.Route, sender peer.ID, message node.Message) {
 	m, encoding := r.mutator, wire.Encode(message)
 	m.samples[route.Spec.Type] = encoding
 	isSelected := r.mutationCount < maxMutations && m.isSelected(route.Spec.Type)
+	if m.config.IsReplaying {
+		if m.recordHistory(route.Spec.Type, encoding); isSelected {
+			r.deliverReplay(route, message, crc32.ChecksumIEEE(encoding))
+		}
+		return
+	}
 	if !isSelected || !slices.Contains(m.config.ListFaulty(r.Self()), sender) {
 		return
 	}
@@ -115,10 +162,35 @@ func (r *receiver) precedeMessage(route *node.Route, sender peer.ID, message nod
 	m.deliverMutation(route, sender, message, random)
 }
 
+// deliverReplay delivers an earlier message of route with the position of current. All recipients of the message with
+// checksum get the same position.
+func (r *receiver) deliverReplay(route *node.Route, current node.Message, checksum uint32) {
+	m, senders := r.mutator, r.listSenders(route)
+	if len(senders) == 0 {
+		return
+	}
+	history, sender := m.histories[route.Spec.Type], senders[m.config.Random.IntN(len(senders))]
+	earlier, err := route.Decode(history[m.config.Random.IntN(len(history))])
+	if err != nil {
+		return
+	}
+	mutation.RelabelReplay(earlier, current, rand.New(rand.NewPCG(uint64(checksum), 0)))
+	// A relabeled message need not decode.
+	if replay, err := route.Decode(wire.Encode(earlier)); err == nil {
+		r.mutationCount++
+		m.deliverMessage(route, sender, replay)
+	}
+}
+
+// listSenders returns the faulty nodes whose role may send on route.
+func (r *receiver) listSenders(route *node.Route) []peer.ID {
+	return slices.DeleteFunc(r.mutator.config.ListFaulty(r.Self()), func(id peer.ID) bool { return !slices.Contains(route.Senders, id.Role) })
+}
+
 // deliverForgery delivers a mutation of the latest message of a random route, or of its zero value.
 func (r *receiver) deliverForgery() {
 	r.mutationCount = 0
-	if len(r.routes) == 0 {
+	if len(r.routes) == 0 || r.mutator.config.IsReplaying {
 		return
 	}
 	m, random := r.mutator, r.mutator.config.Random
@@ -126,9 +198,7 @@ func (r *receiver) deliverForgery() {
 	if !m.isSelected(route.Spec.Type) {
 		return
 	}
-	senders := slices.DeleteFunc(m.config.ListFaulty(r.Self()), func(id peer.ID) bool {
-		return !slices.Contains(route.Senders, id.Role)
-	})
+	senders := r.listSenders(&route)
 	if len(senders) == 0 {
 		return
 	}

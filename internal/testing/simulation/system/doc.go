@@ -25,7 +25,7 @@
 // disk, leave or replace convicted ones, and proposals compete. All nodes must enter the same epochs.
 //
 // TestFieldMutationSeeds makes one member of each role, and a worker, send messages of every type with arbitrary
-// fields.
+// fields. In TestReplaySeeds they send the genuine messages of earlier heights and epochs, relabeled as current.
 //
 // Byzantine nodes, twins and nodes that join, leave or lose their disk share the fault bound of their
 // role. The exception is a collusion run, in which all executors forge results, f verifiers approve them and

@@ -23,10 +23,28 @@ const fieldMutation = "mutate-fields"
 
 // enableFieldMutation gives one member of each role the behaviour fieldMutation. Until the faults end, the messages of
 // all Byzantine members are mutated and forged.
-func enableFieldMutation(r *run) {
+func enableFieldMutation(r *run) { r.startMutator() }
+
+// enableReplays is enableFieldMutation with replays of genuine messages instead. The replaying members fall silent
+// when the faults end, so that their honest roles cannot make up for the damage.
+func enableReplays(r *run) {
+	r.isReplaying = true
+	r.startMutator()
+}
+
+func (r *run) pauseReplayingMembers() {
+	for _, m := range r.members {
+		if r.isReplaying && m.behavior == fieldMutation && m.ID().Role != peer.Gateway {
+			m.Pause()
+		}
+	}
+}
+
+func (r *run) startMutator() {
 	r.workers = map[peer.ID]*simulation.Node{}
 	r.mutator = mutator.New(mutator.Config{
-		Random: r.random, ListFaulty: r.listByzantineSenders, Repair: r.repairMessage, AdmitMessage: r.admitMutation,
+		Random: r.random, IsReplaying: r.isReplaying, ListFaulty: r.listByzantineSenders,
+		Repair: r.repairMessage, AdmitMessage: r.admitMutation,
 	})
 }
 

@@ -16,13 +16,24 @@ const coverageSeedCount = 40
 
 // TestFieldMutationSeeds gives Byzantine members messages that decode but have arbitrary fields (I19).
 func TestFieldMutationSeeds(t *testing.T) {
+	counts := runMutationSeeds(t, enableFieldMutation, 5)
+	if *seedCount >= coverageSeedCount && !t.Failed() {
+		requireEveryMessageType(t, counts)
+	}
+}
+
+// TestReplaySeeds lets Byzantine members present the signed messages of other heights and epochs as current.
+func TestReplaySeeds(t *testing.T) { runMutationSeeds(t, enableReplays, 2) }
+
+// runMutationSeeds changes the epoch in one of epochSeedInterval seeds, and returns the sums of the reports' counts.
+func runMutationSeeds(t *testing.T, enableMutator func(*run), epochSeedInterval uint64) map[string]int {
 	counts, stop := map[string]int{}, regexp.MustCompile(*stopPattern)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		scenario := (*run).runPhases
-		if seed%5 == 0 {
+		if seed%epochSeedInterval == 0 {
 			scenario = (*run).runEpochPhases
 		}
-		report, err := runScenario(seed, getLog(), scenario, enableFieldMutation, func(r *run) {
+		report, err := runScenario(seed, getLog(), scenario, enableMutator, func(r *run) {
 			r.isFaultFree = seed%3 != 0
 			if seed%10 == 0 {
 				r.genesisRules = protocol.Rules1
@@ -32,7 +43,7 @@ func TestFieldMutationSeeds(t *testing.T) {
 			t.Errorf("%v\nreplay with the same build tags and: -run %s -first-seed %d -seed-count 1 -log",
 				err, t.Name(), seed)
 			if stop.MatchString(err.Error()) {
-				return
+				break
 			}
 		}
 		for name, count := range report.Counts {
@@ -40,9 +51,7 @@ func TestFieldMutationSeeds(t *testing.T) {
 		}
 	}
 	t.Logf("counts: %v", counts)
-	if *seedCount >= coverageSeedCount {
-		requireEveryMessageType(t, counts)
-	}
+	return counts
 }
 
 func requireEveryMessageType(t *testing.T, counts map[string]int) {

@@ -21,6 +21,7 @@ import (
 	"github.com/remint/remint/internal/role/consensus"
 	"github.com/remint/remint/internal/role/executor"
 	"github.com/remint/remint/internal/role/gateway"
+	"github.com/remint/remint/internal/runtime/epoch"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/contracttest"
 	"github.com/remint/remint/internal/testing/droptraffic"
@@ -53,6 +54,8 @@ type member struct {
 	isFaulty bool
 	// hadOldDisk permits conflicting votes, because a rollback need not be detectable.
 	hadOldDisk bool
+	// replayingEnv is the mutator's Env of the current process in a run with replays, and otherwise nil.
+	replayingEnv node.Env
 }
 
 // observedEnv shows the checker each message that a member sends.
@@ -71,6 +74,10 @@ func (e observedEnv) Send(message node.Message, recipients ...peer.ID) {
 	}
 	if logger := e.Logger(); logger.Enabled(context.Background(), slog.LevelDebug) {
 		logger.Debug("sending", "to", recipients, "message", fmt.Sprintf("%T %.200s", message, fmt.Sprint(message)))
+	}
+	if len(recipients) == 0 && e.member.replayingEnv != nil {
+		// The Env of an epoch discards such a message before the mutator sees it.
+		e.member.replayingEnv.Send(&epoch.Envelope{Message: message, Epoch: e.epoch})
 	}
 	e.Env.Send(message, recipients...)
 }
@@ -202,6 +209,9 @@ func (r *run) addMember(id peer.ID, m *member, identity protocol.Identity) {
 		config.Committee, config.Identity, config.ListChanges, m.role = m.committee, identity, host.listChanges, nil
 		if r.mutator != nil {
 			env = r.prepareMutation(env, m, &config)
+		}
+		if r.isReplaying {
+			m.replayingEnv = env
 		}
 		_, err := roles.Supervise(env, config, host, startRole)
 		return err

@@ -139,6 +139,18 @@ func TestUncheckedFieldIsCaught(t *testing.T) {
 	t.Log(violation)
 }
 
+func TestUnsignedHeightIsCaught(t *testing.T) {
+	overlay := writeOverlay(t, plantedBug{
+		file:        "role/consensus/sealing/combiners.go",
+		original:    "state.findResult(received.ResultID) != nil",
+		replacement: "true",
+	})
+	output, _ := runWithFakeCrypto(t, "-overlay="+overlay, "-run=TestReplaySeeds", "-seed-count=1000", "-stop-at=liveness: ")
+	violation := regexp.MustCompile(`seed \d+ at \S+: liveness: .*`).FindString(output)
+	require.NotEmpty(t, violation, "no seed reported a stall:\n%s", output)
+	t.Log(violation)
+}
+
 func TestPlantedBugIsCaught(t *testing.T) {
 	for _, m := range plantedBugs {
 		t.Run(m.name, func(t *testing.T) {

@@ -72,7 +72,8 @@ type run struct {
 	// windowTransactions replaces the window of one batch unless it is 0.
 	windowTransactions uint64
 	// mutator, if not nil, forges messages of the Byzantine members.
-	mutator *mutator.Mutator
+	mutator     *mutator.Mutator
+	isReplaying bool
 	// wildcardIdentities holds the keys of the Byzantine members, which sign every mutation.
 	wildcardIdentities []protocol.Identity
 	// workers holds the worker of each executor with the behaviour fieldMutation.
@@ -192,6 +193,7 @@ func (r *run) checkLiveness() error {
 	healedAt := r.world.Now()
 	r.isHealed = true
 	r.restartStopped()
+	r.pauseReplayingMembers()
 	r.client.submitNew()
 	recordSeals := r.startSealTiming()
 	isAnswered, err := r.runUntil(func() bool {
