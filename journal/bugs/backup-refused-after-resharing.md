@@ -6,9 +6,10 @@
 
 **Cause:** Both checks used epoch 0, in which a restored node starts. The share was exempt only if `config.json` named a later epoch.
 
-**Fix:** A joined node starts with any share and waits for the epoch that it fits. `genesis join` keeps an existing share. A count that is too high for the known epoch makes the node wait for a later one, and `/readyz` says so.
+**Fix:** A node starts with any share or none, and waits for the epoch that it fits. A first version still required some share from a node
+without `genesis_hash`, and the promise check showed that a development node which had left then exited. `genesis join` keeps an existing share. A count that is too high for the known epoch makes the node wait for a later one, and `/readyz` says so.
 
 **Test:** `nodedir.TestBackupOfEveryEpochKeepsItsShareUntilThatIsReplaced`, `ceremony.TestRepeatedJoinKeepsTheShareOfAResharing`, `consensus.TestIntactNodeCountOfALargerEpochWaitsForThatEpoch`.
-Two older tests expected a refusal of an unknown share, which cannot be told from a later one. They now cover a missing share and a wrong vote key.
+Two older tests expected a refusal of an unknown share, which cannot be told from a later one. `TestNodeWithoutAFittingShareStartsAndGetsNoIdentity` replaces those cases.
 
 **Cost:** A mistyped share or count shows in `/readyz` and the log, instead of ending the process.

@@ -67,10 +67,9 @@ func (d *Directory) checkGenesis(committee *protocol.Committee) error {
 		if member.NodeKey != d.Identity.NodeKey.Public() {
 			continue
 		}
-		// Once a node has joined, its share may be that of a resharing, which it learns from its peers.
-		lacksShare := member.ShareKey != nil && d.Identity.ShareKey == nil && d.Config.GenesisHash == (protocol.Hash{}) && d.Config.Epoch == 0
-		if !isKeyPair(d.Identity.VoteKey, member.VoteKey) || lacksShare {
-			return fmt.Errorf("%s lacks the vote_key or share_key of %s in the genesis: run `remint genesis join`, or restore the file",
+		// The share may be that of a resharing, or erased by one. LoadIdentity checks it in each epoch.
+		if !isKeyPair(d.Identity.VoteKey, member.VoteKey) {
+			return fmt.Errorf("%s lacks the vote_key of %s in the genesis: restore the file",
 				d.ResolvePath(keysName), peer.ID{Role: d.Config.Role, Index: index})
 		}
 	}

@@ -52,7 +52,6 @@ func TestGenesisMustMatchTheDirectory(t *testing.T) {
 	for expected, change := range map[string]func(*Directory){
 		"genesis of another chain":     func(d *Directory) { d.Config.GenesisHash[0] = 1 },
 		"is a development network":     func(d *Directory) { d.Network = "main" },
-		"share_key of consensus-0":     func(d *Directory) { d.Identity.ShareKey = nil },
 		"lacks the vote_key":           func(d *Directory) { d.Identity.VoteKey = nil },
 		"`remint genesis join` writes": func(d *Directory) { d.Network, d.Config.GenesisFile = "main", "missing.json" },
 	} {

@@ -56,8 +56,11 @@ func (d *Directory) LoadIdentity(committee *protocol.Committee) (protocol.Identi
 	defer sharesMutex.Unlock()
 	keys, _ := d.readKeys() // StoreShare reports the error.
 	candidates := []*bls.PrivateKey{keys.ShareKey, d.Identity.ShareKey}
-	missingErr := fmt.Errorf("%w of consensus-%d in epoch %d: the running node requests it from the others",
-		errNoShare, index, committee.Epoch)
+	remedy := "the running node requests it from the others"
+	if committee.FindLatestResharing() == nil {
+		remedy = "unless a later epoch has a resharing, run `remint genesis join` or restore " + keysName
+	}
+	missingErr := fmt.Errorf("%w of consensus-%d in epoch %d: %s", errNoShare, index, committee.Epoch, remedy)
 	for _, text := range d.readChangeFiles(shareSuffix) {
 		var share shareFile
 		decodeErr := json.Unmarshal(text, &share)

@@ -131,3 +131,15 @@ func TestCopiesOfOneSenderAreBounded(t *testing.T) {
 	require.Len(t, d.readChangeFiles(copySuffix), maxSenderCopies+1)
 	require.Equal(t, "copy", string(d.ReadCopy(1, protocol.MakeEndDecision(honestChange).ChangeID, 5)))
 }
+
+func TestNodeWithoutAFittingShareStartsAndGetsNoIdentity(t *testing.T) {
+	d, other := writeDirectory(t)
+	for _, d.Identity.ShareKey = range []*bls.PrivateKey{nil, other.ShareKey} {
+		require.NoError(t, d.Write())
+		committee, err := d.LoadCommittee()
+		require.NoError(t, err)
+		_, err = d.LoadIdentity(committee)
+		require.ErrorContains(t, err, "no share_key of consensus-0 in epoch 0")
+		require.ErrorContains(t, err, "remint genesis join")
+	}
+}

@@ -188,7 +188,7 @@ func TestNodeRefusesOtherKeysAndChains(t *testing.T) {
 	requireRefusal("has development keys", func(d *nodedir.Directory) { d.Network = "" })
 	requireRefusal(`keys for network "other"`, func(d *nodedir.Directory) { d.Network = "other" })
 	requireRefusal("genesis of another chain", func(d *nodedir.Directory) { d.Config.GenesisHash[0] ^= 1 })
-	requireRefusal("lacks the vote_key or share_key", func(d *nodedir.Directory) { d.Identity.VoteKey = d.Identity.ShareKey })
+	requireRefusal("lacks the vote_key", func(d *nodedir.Directory) { d.Identity.VoteKey = d.Identity.ShareKey })
 	require.ErrorContains(f, node.CheckNetwork(terms.Network, true), "is a development network")
 
 	require.NoError(f, os.Mkdir(node.GetDataPath(), 0o700))
