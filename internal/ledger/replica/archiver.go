@@ -233,15 +233,9 @@ func (a *archiver) listUnarchivedHeights() heights.Set {
 // fetchBlocks passes to done the verified blocks of span, up to the first that fails.
 func (a *archiver) fetchBlocks(span heights.Range, done func([]*Sealed)) {
 	var blocks []*Sealed
-	a.runWork(func() error {
-		for height, chunkCount := span.First, 0; height <= span.Last && chunkCount < maxCommitChunks; height++ {
-			sealed, err := a.remote.loadBlock(height)
-			if err != nil {
-				return err
-			}
-			blocks, chunkCount = append(blocks, sealed), chunkCount+len(sealed.Checked)
-		}
-		return nil
+	a.runWork(func() (err error) {
+		blocks, err = loadBlocks(span, a.remote.loadBlock)
+		return err
 	}, func(err error) {
 		if err != nil {
 			a.reportFailure(span.First+uint64(len(blocks)), err)

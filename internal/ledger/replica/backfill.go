@@ -147,7 +147,7 @@ func (b *backfill) startFetch() {
 	case b.isBusy:
 	case height < b.restoreHeight:
 		if b.isLedgerIdle() && height >= b.window.restoredHeight {
-			b.requestBlocks(b.selectNextRange)
+			b.requestNextBlocks()
 		}
 	case len(b.listMissingHeights()) > 0 && b.ledger.state.isComplete() && b.getNetworkHeight() <= height+maxReadyLag:
 		b.requestBlocks(b.selectMissingRange)
@@ -163,6 +163,37 @@ func (b *backfill) resumeRestore() {
 		b.restoreHeight = b.getNetworkHeight()
 		b.startFetch()
 	}
+}
+
+// requestNextBlocks prefers the node's own disk, which has the next heights if it has lost a later state.
+func (b *backfill) requestNextBlocks() {
+	e := &b.ledger.extent
+	span, found := b.selectNextRange(e.stored.RemoveRanges(e.unchecked...))
+	if !found {
+		b.requestBlocks(b.selectNextRange)
+		return
+	}
+	b.isBusy = true
+	var blocks []*Sealed
+	var err error
+	b.env.Go(func() { blocks, err = loadBlocks(span, b.ledger.archive.getCheckedBlock) }, func() {
+		// A snapshot may have passed the heights meanwhile, and pruning may then have deleted them.
+		if b.isBusy = err == nil; b.isBusy {
+			b.storeBlocks(blocks)
+		}
+	})
+}
+
+// loadBlocks returns the first blocks of span that fit one commit, up to the first for which loadBlock fails.
+func loadBlocks(span heights.Range, loadBlock func(height uint64) (*Sealed, error)) (blocks []*Sealed, err error) {
+	for height, chunkCount := span.First, 0; height <= span.Last && chunkCount < maxCommitChunks; height++ {
+		sealed, err := loadBlock(height)
+		if err != nil {
+			return blocks, err
+		}
+		blocks, chunkCount = append(blocks, sealed), chunkCount+len(sealed.Checked)
+	}
+	return blocks, nil
 }
 
 func (b *backfill) requestBlocks(selectRange rangeSelector) {

@@ -145,3 +145,16 @@ func TestConsensusGetsRecordsFromTheArchiveOfAnExecutor(t *testing.T) {
 	}
 	require.Equal(t, n.getSealedHeight()+1, nextHeight)
 }
+
+func TestLastExecutorReplaysItsOwnArchiveAndDiskAfterTheLossOfItsState(t *testing.T) {
+	n, _ := newPrunedNetwork(t)
+	n.haltSealing()
+	for _, e := range n.executors {
+		e.Crash()
+	}
+	e := n.executors[0]
+	e.RestoreStore(StateStoreName, nil)
+	e.Restart()
+	n.waitForCatchUp(e)
+	n.checkArchive(&e.primary.core)
+}
