@@ -13,13 +13,16 @@ Executors learn a void from any status, which they do not store, and fetched onl
 - A node votes for a result that skips a batch only once f+1 executors have synced the chain through the tip at which the result became
   live. Later results need the vote for their parent, so they wait too. The combiner could not wait instead, because it may lack that block.
 - An executor's copy of the chain requests its own next blocks, however far they are above the execution. Without that, the wait had no end.
+- If the executors were restored too, a collector's later tip made the nodes wait only for a seal above the executors' blocks. They now wait
+  for any seal that the executors' chain does not record.
 
 Storing only the header with the void was rejected by reasoning: a recovery needs every block up to it.
 
-**Test.** `system.TestNoVoidIsSealedBeforeExecutorsHaveSyncedItsBlock` fails without either half.
+**Tests.** `system.TestNoVoidIsSealedBeforeExecutorsHaveSyncedItsBlock` fails without either of the first two, and
+`simplex.TestRejoinWaitsForASealThatOnlyACollectorsChainRecords` without the third.
 
 **Cost.** The seal of a height with a void can take 400 ms longer, the interval of the executors' notices to all nodes. Other seals are
 not affected. An executor whose copy has a gap sends one more request in that interval.
 
 **What remains, by reasoning.** If those executors are restored too, from copies between the block and its void, no other role
-reveals the void until a collector proves a seal above the copies, or a verifier a later block. The second result also needs the batch to reappear.
+reveals the void for about 3 s after its seal, unless a later block has transactions. A second result also needs the batch to reappear.

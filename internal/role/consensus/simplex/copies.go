@@ -63,10 +63,14 @@ func (j *rejoiner) checkCopies() error {
 		return err
 	}
 	executorTip, collectorTip := j.Copies.ExecutorTip, j.Copies.CollectorTip
-	copiedHeight := max(executorTip.GetHeight(), j.Committee.MakeFirstBlock().Header.Height)
+	// The executors may have a later sealed block, but lack the one that voided its batches.
+	recordedHeight := j.Committee.GetBaseHeight()
+	if executorTip != nil {
+		recordedHeight = executorTip.Header.ChainState.SealedHeight
+	}
 	switch {
 	case j.IntactNodeCount != nil:
-		availableHeight := max(copiedHeight, j.peerHeight, j.Chain.GetTip().Height)
+		availableHeight := max(executorTip.GetHeight(), j.peerHeight, j.Chain.GetTip().Height)
 		if j.Copies.SealedHeight > availableHeight {
 			return fmt.Errorf("height %d is sealed, but the executors and intact nodes have blocks "+
 				"only through height %d",
@@ -75,8 +79,7 @@ func (j *rejoiner) checkCopies() error {
 	case executorTip != nil && executorTip.Header.View > j.highest.View:
 		return fmt.Errorf("an executor has the finalized height %d, which no consensus node that answered has",
 			executorTip.Header.Height)
-	case collectorTip != nil && collectorTip.Header.View > j.notarized.View &&
-		collectorTip.Header.ChainState.SealedHeight > copiedHeight:
+	case collectorTip != nil && collectorTip.Header.View > j.notarized.View && collectorTip.Header.ChainState.SealedHeight > recordedHeight:
 		return fmt.Errorf("a collector has proof of the sealed height %d, which no executor or consensus "+
 			"node that answered has",
 			collectorTip.Header.ChainState.SealedHeight)

@@ -13,13 +13,10 @@ import (
 	"github.com/remint/remint/internal/runtime/node"
 )
 
-// restartWithCopies restarts the subject among peers that are not current. The node of role holds reply.
-func (f *fixture) restartWithCopies(role peer.Role, reply chaincopy.TipReply) {
+// restartWithCopies restarts the subject among peers that are not current. One node of each other role answers from replies.
+func (f *fixture) restartWithCopies(replies map[peer.Role]chaincopy.TipReply) {
 	for _, holder := range []peer.Role{peer.Executor, peer.Collector, peer.Verifier} {
-		env, own := f.AddNode(peer.ID{Role: holder}, nil).Env(), chaincopy.TipReply{}
-		if holder == role {
-			own = reply
-		}
+		env, own := f.AddNode(peer.ID{Role: holder}, nil).Env(), replies[holder]
 		node.Handle(env, func(sender peer.ID, request *chaincopy.TipRequest) {
 			own.Nonce = request.Nonce
 			env.Send(&own, sender)
@@ -40,6 +37,23 @@ func (f *fixture) makeDrawnResult(block *protocol.BlockHeader) *chaincopy.DrawnR
 	return drawn
 }
 
+func (f *fixture) makeTip(block *protocol.BlockHeader) *chaincopy.Tip {
+	finalization := f.makeCertificate(Ballot{Kind: Finalize, View: block.View, BlockID: block.ComputeID()})
+	return &chaincopy.Tip{Header: *block, Finalization: finalization.Quorum}
+}
+
+// The executors have the sealed block, but a later one that they lack may have voided its batches.
+func TestRejoinWaitsForASealThatOnlyACollectorsChainRecords(t *testing.T) {
+	f := newFixture(t)
+	sealed := &f.makeProposal(f.engine.Chain.GetTip()).Block.Header
+	later := &f.makeProposal(&f.makeProposal(sealed).Block.Header).Block.Header
+	later.ChainState.SealedHeight = sealed.Height
+	f.reply.Certificates = []Certificate{makeCertificate(f.makeTip(sealed))}
+	f.restartWithCopies(map[peer.Role]chaincopy.TipReply{peer.Executor: {Tip: f.makeTip(sealed)}, peer.Collector: {Tip: f.makeTip(later)}})
+	f.RunFor(5 * time.Second)
+	require.ErrorContains(t, f.engine.CheckVoting(), "a collector has proof of the sealed height 1")
+}
+
 // The peers hold the block, and the nullification of a later view. They could still abandon the block.
 func TestRejoinAdoptsTheNotarizationOfABlockThatMayBeSealed(t *testing.T) {
 	for _, role := range []peer.Role{peer.Verifier, peer.Collector} {
@@ -50,12 +64,11 @@ func TestRejoinAdoptsTheNotarizationOfABlockThatMayBeSealed(t *testing.T) {
 			notarize := Ballot{Kind: Notarize, View: block.View, BlockID: block.ComputeID()}
 			reply := chaincopy.TipReply{Drawn: f.makeDrawnResult(block)}
 			if role == peer.Collector {
-				finalization := f.makeCertificate(Ballot{Kind: Finalize, View: block.View, BlockID: notarize.BlockID})
-				reply = chaincopy.TipReply{Tip: &chaincopy.Tip{Header: *block, Finalization: finalization.Quorum}}
+				reply = chaincopy.TipReply{Tip: f.makeTip(block)}
 			}
 			f.reply.Block = blockPosition{View: block.View, TimeMs: block.TimeMs}
 			f.reply.Certificates = []Certificate{f.makeCertificate(Ballot{Kind: Nullify, View: block.View + 3})}
-			f.restartWithCopies(role, reply)
+			f.restartWithCopies(map[peer.Role]chaincopy.TipReply{role: reply})
 			f.RunFor(5 * time.Second)
 			require.ErrorContains(t, f.engine.CheckVoting(), "that answered has")
 
