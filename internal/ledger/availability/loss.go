@@ -11,8 +11,8 @@ import (
 
 const (
 	lossReviewInterval = 200 * time.Millisecond
-	// maxShallowChunks is the backlog that a leader orders in one block. In a deeper one, later batches overtake earlier
-	// ones, so the number of ordered transactions does not show that the earlier ones are among them.
+	// A leader orders a backlog in one block if it has at most maxShallowChunks, and leaves half of the window to new
+	// batches. In a deeper one, later batches overtake earlier ones, so the number of ordered transactions proves nothing.
 	maxShallowChunks = 16
 )
 
@@ -61,7 +61,8 @@ func (t *LossTracker) reviewLoss() {
 		if t.lastHeight == 0 {
 			t.lastHeight = tip.Height + protocol.MaxBatchLifetime
 		}
-		if backlog > uint64(maxShallowChunks*h.config.Committee.Parameters.ChunkTransactions) {
+		parameters := &h.config.Committee.Parameters
+		if backlog > min(uint64(maxShallowChunks*parameters.ChunkTransactions), parameters.WindowTransactions/2) {
 			t.orderedTransactions = 0
 		} else if t.orderedTransactions == 0 {
 			t.orderedTransactions = tip.OrderedTransactions + backlog

@@ -66,20 +66,24 @@ func TestHolderWithOldStoreIsReadyOnceTheBacklogIsSealed(t *testing.T) {
 }
 
 func TestOvertakenBacklogKeepsAnEmptiedHolderUnready(t *testing.T) {
-	f, feed := newFixture(t, collectorID, simulation.Options{}), &scriptedFeed{isCurrent: true, backlog: 200_000}
-	f.nodes[collectorID].RestartWithEmptyDisk()
-	f.tip.Height = 10
-	tracker, err := f.holder.TrackLoss(feed)
-	require.NoError(t, err)
-	sealTransactions := func(count uint64) error {
-		f.runFor(time.Second)
-		f.tip.Height++
-		f.tip.OrderedTransactions, f.tip.ChainState.SealedHeight = f.tip.OrderedTransactions+count, f.tip.Height
-		f.runFor(time.Second)
-		return tracker.CheckReady()
+	for windowTransactions, backlog := range map[uint64]uint64{250_000: 100_000, 128: 100} {
+		f, feed := newFixture(t, collectorID, simulation.Options{}), &scriptedFeed{isCurrent: true, backlog: backlog}
+		f.nodes[collectorID].RestartWithEmptyDisk()
+		committee := *f.holder.config.Committee
+		committee.Parameters.WindowTransactions = windowTransactions
+		f.tip.Height, f.holder.config.Committee = 10, &committee
+		tracker, err := f.holder.TrackLoss(feed)
+		require.NoError(t, err)
+		sealTransactions := func(count uint64) error {
+			f.runFor(time.Second)
+			f.tip.Height++
+			f.tip.OrderedTransactions, f.tip.ChainState.SealedHeight = f.tip.OrderedTransactions+count, f.tip.Height
+			f.runFor(time.Second)
+			return tracker.CheckReady()
+		}
+		require.Error(t, sealTransactions(2*backlog))
+		feed.backlog = 50
+		require.Error(t, sealTransactions(49))
+		require.NoError(t, sealTransactions(1))
 	}
-	require.Error(t, sealTransactions(2*feed.backlog))
-	feed.backlog = 50
-	require.Error(t, sealTransactions(49))
-	require.NoError(t, sealTransactions(1))
 }
