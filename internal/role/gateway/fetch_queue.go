@@ -22,12 +22,16 @@ func newFetchQueue() fetchQueue {
 }
 
 // waitForTurn admits one fetch of the address with limits. Only one request of an address waits for the shared limits, so
-// another address waits for at most one round.
-func (q fetchQueue) waitForTurn(ctx context.Context, limits *clientLimits) (release func(), err error) {
+// another address waits for at most one round. prepare runs in the address's turn and without a shared slot, because the
+// address decides how long it takes.
+func (q fetchQueue) waitForTurn(ctx context.Context, limits *clientLimits, prepare func() error) (release func(), err error) {
 	if err := limits.fetchTurn.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer limits.fetchTurn.Release(1)
+	if err := prepare(); err != nil {
+		return nil, err
+	}
 	if err := q.slots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}

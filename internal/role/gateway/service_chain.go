@@ -101,17 +101,14 @@ func (s *service) waitForBlock(ctx context.Context, client string, height uint64
 func (s *service) GetChunkData(ctx context.Context, request *connect.Request[remintv1.GetChunkDataRequest]) (*connect.Response[remintv1.GetChunkDataResponse], error) {
 	g, client := s.gateway, identifyClient(request.Peer().Addr)
 	// A request that waits for its turn holds no block.
-	release, err := s.fetches.waitForTurn(ctx, g.getClientLimits(client))
-	if err != nil {
-		return nil, ConvertError(err)
-	}
 	var head *protocol.SealedBlock
-	err = s.runWork(ctx, client, s.selectWorkClass(request.Msg.Height), func() (err error) {
-		head, err = g.getSealedHead(request.Msg.Height)
-		return err
+	release, err := s.fetches.waitForTurn(ctx, g.getClientLimits(client), func() error {
+		return s.runWork(ctx, client, s.selectWorkClass(request.Msg.Height), func() (err error) {
+			head, err = g.getSealedHead(request.Msg.Height)
+			return err
+		})
 	})
 	if err != nil {
-		release()
 		return nil, ConvertError(err)
 	}
 	data, err := g.waitForFetch(ctx, release, func(deliver func([]byte, error)) {
