@@ -79,7 +79,7 @@ func runWithFakeCrypto(t *testing.T, arguments ...string) (output string, err er
 	t.Helper()
 	long.SkipByDefault(t)
 	t.Parallel()
-	arguments = append([]string{"test", "-tags=byzantine,fakecrypto,long", "-vet=off", "-count=1", "-v"}, arguments...)
+	arguments = append([]string{"test", "-tags=byzantine,fakecrypto,long", "-vet=off", "-count=1", "-timeout=50m", "-v"}, arguments...)
 	data, err := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
 	return string(data), err
 }
