@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -133,7 +134,7 @@ func (c *Client) StreamEvents(ctx context.Context, cursor string, filter EventFi
 	stream := eventStream{
 		failover: failover{client: c, isPersistent: true}, filter: filter, visit: visit, last: location,
 	}
-	stream.claims = map[*gateway]protocol.Location{}
+	stream.claims, stream.callTime = map[*gateway]protocol.Location{}, c.Now()
 	for {
 		err := stream.run(ctx, stream.receiveFrom)
 		if !errors.Is(err, ErrNotFound) || !slices.ContainsFunc(stream.failures, isMissingHistory) || !stream.skipToClaim() {
@@ -152,6 +153,8 @@ type eventStream struct {
 	visit  func(Event) error
 	// claims holds the cursor up to which each gateway has claimed to have sent every event.
 	claims map[*gateway]protocol.Location
+	// callTime is the ledger's time at the call. A gateway whose seal is older may only lag behind the cursor.
+	callTime time.Time
 }
 
 // skipToClaim moves the stream to the lowest claim after its cursor, and reports whether there is one.
@@ -191,7 +194,7 @@ func (s *eventStream) handleResponse(monitor *streamMonitor, response *remintv1.
 	if response.Progress != nil && response.Progress.Height < s.last.Height {
 		s.pendingErr = fmt.Errorf("cursor %s is above the sealed height %d",
 			s.last.FormatCursor(), response.Progress.Height)
-		if monitor.hasSealedFor(s.client.config.HedgeDelay) {
+		if monitor.hasSealedFor(s.client.config.HedgeDelay) && time.UnixMilli(int64(response.Progress.TimeMs)).After(s.callTime) {
 			return connect.NewError(connect.CodeOutOfRange, s.pendingErr)
 		}
 	} else if response.Cursor != s.last.FormatCursor() {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -148,4 +149,27 @@ func TestSaleNeedsItsProofUnderEveryRulesVersion(t *testing.T) {
 	c.Genesis().Parameters.RulesVersion = protocol.Rules2
 	_, err := c.GetTransaction(makeContext(t), purchase.ID())
 	require.ErrorIs(t, err, client.ErrInvalidProof)
+}
+
+func TestStreamWaitsForAGatewayThatAdvancesButLags(t *testing.T) {
+	const procedure = remintv1connect.StorefrontServiceStreamEventsProcedure
+	const hedgeDelay = 20 * time.Millisecond
+	ledger := ledgertest.New()
+	events := sealTransfers(t, ledger)
+	timeMs := uint64(time.Now().Add(-5 * time.Second).UnixMilli())
+	url := startReplacing(t, ledger, procedure, connect.NewServerStreamHandlerSimple(procedure,
+		func(_ context.Context, request *remintv1.StreamEventsRequest, stream *connect.ServerStream[remintv1.StreamEventsResponse]) error {
+			for height := range uint64(3) {
+				progress := &remintv1.Progress{Height: height, TimeMs: timeMs}
+				_ = stream.Send(&remintv1.StreamEventsResponse{Cursor: request.Cursor, Progress: progress})
+				time.Sleep(2 * hedgeDelay)
+			}
+			return stream.Send(&remintv1.StreamEventsResponse{Events: events[2:]})
+		}))
+	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: []string{url}, HedgeDelay: hedgeDelay})
+	require.NoError(t, err)
+	defer c.Close()
+	errComplete := errors.New("complete")
+	err = c.StreamEvents(makeContext(t), "3", client.EventFilter{}, func(client.Event) error { return errComplete })
+	require.ErrorIs(t, err, errComplete)
 }

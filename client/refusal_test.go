@@ -213,3 +213,23 @@ func TestRevocationFollowsTheLedgersTime(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrDraftExpired, offset)
 	}
 }
+
+func TestOverloadAfterASkipWithAFailedReadIsRetried(t *testing.T) {
+	ledger := ledgertest.New()
+	honest := ledger.NewHandler(ledgertest.Faults{})
+	forging := ledger.NewHandler(ledgertest.Faults{AlterLatest: func(response *remintv1.ProveLatestResponse) { response.Seal = nil }})
+	overloaded := ledger.NewHandler(ledgertest.Faults{RefusalCode: client.RefusalOverloaded})
+	var submitCount atomic.Int64
+	server := ledgertest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == remintv1connect.LedgerServiceSubmitProcedure {
+			submitCount.Add(1)
+		}
+		[]http.Handler{honest, forging, overloaded, honest}[min(submitCount.Load(), 3)].ServeHTTP(writer, request)
+	}))
+	server.Start()
+	t.Cleanup(server.Close)
+	c := openClient(t, ledger, server.URL)
+	transaction, err := c.Sign(1, client.GenerateKey(), client.Transfer(2, 10))
+	require.NoError(t, err)
+	submitExpecting(t, c, transaction, client.StatusSkipped, "wrong_key")
+}

@@ -100,15 +100,19 @@ func (s *submission) recordPossibleOrdering() {
 	s.retriesTemporaryRefusals = true
 }
 
+func (s *submission) closeCopy() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.openCopyCount--
+}
+
 func (s *submission) handleReceipt(g *gateway, receipt *Receipt) {
 	if receipt.Status == StatusSkipped {
 		s.recordPossibleOrdering()
 	}
 	switch reason := receipt.reason; {
 	case reason.IsCausedByPosition():
-		s.mutex.Lock()
-		s.openCopyCount--
-		s.mutex.Unlock()
+		s.closeCopy()
 		s.retry(g, fmt.Errorf("skipped as %s at height %d", reason, receipt.Height), 0)
 	case reason == protocol.CodeNonceUsed:
 		s.searchReceipt(ErrNonceUsed)
@@ -118,6 +122,7 @@ func (s *submission) handleReceipt(g *gateway, receipt *Receipt) {
 			s.handleFailure(g, err, false, 0)
 			return
 		}
+		s.closeCopy()
 		// This copy may be the duplicate of an executed one: a second copy of a key rotation, for
 		// example, is skipped as wrong_key.
 		s.readNonces(g, func(time.Time) { s.finish(receipt, nil) })

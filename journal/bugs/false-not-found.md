@@ -13,10 +13,13 @@ rejection. A stream ignored the cursors that gateways report, because they are u
 new `UnavailableError`. An unproven denial of a latest value is a forgery, since absence has a proof. HTTP 404 is retried like an outage.
 A stream remembers each gateway's highest cursor. When it would end for missing history, which now takes eight rounds, it resumes from the lowest one.
 
+A cursor above a gateway's height is denied only by a seal that is newer than the call, because a gateway that lags can also advance.
+
 Always resuming from a reported cursor was rejected: one dishonest gateway could make an honest one skip events that it still has.
 A stream whose own cursor is pruned keeps its documented "not found".
 
-**Tests.** `TestGatewayThatCannotTellGivesNoErrNotFound`, `TestFilteredStreamSurvivesThePruningOfItsLastEvent`, and their counterparts in
+**Tests.** `TestGatewayThatCannotTellGivesNoErrNotFound`, `TestFilteredStreamSurvivesThePruningOfItsLastEvent`,
+`TestStreamWaitsForAGatewayThatAdvancesButLags`, and their counterparts in
 `sdk/test/failover.test.ts`. Two SDK tests now expect the new error and three rounds.
 
 **Cost.** Programs that catch "not found" for a pruned height must catch the other error. A pruned stream takes about 3 s longer to end.

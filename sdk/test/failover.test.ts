@@ -293,6 +293,22 @@ test("a filtered stream survives the pruning of its start", async (context) => {
   await events.return();
 });
 
+test("a stream waits for a gateway that advances, but lags behind its cursor", async (context) => {
+  const { bytes, receipt } = requireValue(vectors.transactions[4]); // Its position is 2.0.1.
+  const event = { transaction: hexToBytes(bytes), outcome: { receipt: hexToBytes(receipt) } };
+  const script: Script = (router) =>
+    router.rpc(StorefrontService.method.streamEvents, async function* ({ cursor }) {
+      const timeMs = BigInt(SEALED_TIME_MS - 10_000);
+      yield { cursor, progress: { height: 0n, timeMs } };
+      yield await setTimeout(100, { cursor, progress: { height: 1n, timeMs } });
+      yield { events: [{ ...event, amountsProof: findProofs("drop", 7)[0] }] };
+    });
+  const options = { cursor: "2.0.0", signal: AbortSignal.timeout(30_000) };
+  const events = createScriptedClient(context, [script]).storefront.streamEvents(options);
+  assert.equal((await events.next()).value?.cursor, "2.0.1");
+  await events.return();
+});
+
 test("a sale needs the proof of its amounts under every rules version", async (context) => {
   const { bytes, receipt } = requireValue(vectors.transactions[3]);
   const event = { transaction: hexToBytes(bytes), outcome: { receipt: hexToBytes(receipt) } };
@@ -572,6 +588,34 @@ for (const sendsHeaders of [true, false]) {
     await Promise.all([closure, assert.rejects(firstEvent)]);
   });
 }
+
+test("a slow consumer that leaves a stream closes its connection after a garbage collection", async (context) => {
+  setFlagsFromString("--expose-gc");
+  const collectGarbage = runInNewContext("gc") as () => void;
+  const server = createServer().listen(0, "127.0.0.1");
+  context.after(() => {
+    server.close().closeAllConnections();
+  });
+  await once(server, "listening");
+  const gateways = [`http://127.0.0.1:${(server.address() as AddressInfo).port}`];
+  const client = new sdk.Client({ genesis: genesisText, gateways, silenceTimeoutMs: 60_000 });
+  const events = client.storefront.streamEvents({ cursor: "0" });
+  const firstEvent = events.next();
+  const [, response] = (await once(server, "request")) as Parameters<RequestListener>;
+  const content = { events: [{ transaction: transfer.bytes, outcome }] };
+  const message = toBinary(StreamEventsResponseSchema, create(StreamEventsResponseSchema, content));
+  const envelope = Buffer.concat([Buffer.alloc(5), message]);
+  envelope.writeUInt32BE(message.length, 1);
+  response.writeHead(200, { "content-type": "application/connect+proto" }).write(envelope);
+  await firstEvent;
+  for (let count = 0; count < 10; count++) {
+    response.write(Buffer.alloc(5));
+    await setTimeout(20);
+    collectGarbage();
+  }
+  const closure = once(response, "close", { signal: AbortSignal.timeout(30_000) });
+  await Promise.all([closure, events.return()]);
+});
 
 test("an executed transaction whose nonce is evicted is not reported as expired", async (context) => {
   const executed = requireValue(vectors.transactions.find((vector) => vector.hasExpiringNonce));

@@ -144,9 +144,11 @@ class CursorMonitor {
   private sealedHeight: bigint | undefined;
   private readonly cursorHeight: bigint;
 
+  /** callTimeMs is the ledger's time at the call. A gateway whose seal is older may only lag behind the cursor. */
   constructor(
     private readonly freshness: Freshness,
     private claimedCursor: string,
+    private readonly callTimeMs: number,
   ) {
     this.cursorHeight = parseCursor(claimedCursor) >> 40n;
   }
@@ -156,6 +158,7 @@ class CursorMonitor {
     const { maxStalenessMs, maxLagMs } = this.freshness.limits;
     if (progress && progress.height < this.cursorHeight) {
       const isSealing =
+        progress.timeMs > this.callTimeMs &&
         progress.height > (this.sealedHeight ?? progress.height) &&
         this.freshness.clock.isRecent(Number(progress.timeMs));
       if (isSealing && performance.now() - this.startTimeMs > maxLagMs) {
@@ -188,6 +191,7 @@ export async function* followEvents(
   // A gateway's own cursor is unproven: resuming from it would let one gateway make the next skip events. So claims,
   // the highest cursor of each gateway, is used only if the gateways have pruned the height of the last event.
   let cursor = startCursor;
+  const callTimeMs = session.freshness.clock.getTime();
   const claims = new Map<Gateway, string>();
   const timeoutMs = ARCHIVE_TIMEOUT_FACTOR * session.silenceTimeoutMs;
   const rejectionLog = new RejectionLog();
@@ -195,7 +199,7 @@ export async function* followEvents(
     const failures: Error[] = [];
     for (const gateway of session.rankGateways()) {
       const request = { ...filter, cursor, withReceipts: true };
-      const monitor = new CursorMonitor(session.freshness, cursor);
+      const monitor = new CursorMonitor(session.freshness, cursor, callTimeMs);
       try {
         for await (const response of gateway.receiveStream(timeoutMs, signal, (streamSignal) =>
           gateway.storefront.streamEvents(request, { signal: streamSignal }),

@@ -5,22 +5,38 @@ import { ResponseLimiter } from "./limits.js";
 
 /**
  * Returns body after the checks of limiter. It cancels body when signal aborts, because the fetch of Node.js 20 holds
- * its signal weakly, and leaves the connection open after a garbage collection.
+ * its signal weakly, and leaves the connection open after a garbage collection. A pipe would not do, because its
+ * abort waits for a consumer that may have stopped reading.
  */
 function limitBody(
   body: ReadableStream<Uint8Array>,
   limiter: ResponseLimiter,
   signal: AbortSignal | null | undefined,
 ): ReadableStream<Uint8Array> {
-  const checks = new TransformStream<Uint8Array, Uint8Array>({
-    transform(chunk, controller) {
-      for (const envelope of limiter.addChunk(chunk)) controller.enqueue(envelope);
+  const reader = body.getReader();
+  const cancelBody = () => {
+    signal?.removeEventListener("abort", cancelBody);
+    reader.cancel().catch(() => undefined); // The body has failed already.
+  };
+  signal?.addEventListener("abort", cancelBody);
+  if (signal?.aborted) cancelBody();
+  return new ReadableStream<Uint8Array>({
+    async pull(controller) {
+      try {
+        for (let envelopes: Uint8Array[] = []; envelopes.length === 0;) {
+          const { done, value } = await reader.read();
+          signal?.throwIfAborted();
+          envelopes = done ? [limiter.finishBody()] : limiter.addChunk(value);
+          for (const envelope of envelopes) controller.enqueue(envelope);
+          if (done) controller.close();
+        }
+      } catch (error) {
+        cancelBody();
+        throw error;
+      }
     },
-    flush(controller) {
-      controller.enqueue(limiter.finishBody());
-    },
+    cancel: cancelBody,
   });
-  return body.pipeThrough(checks, signal ? { signal } : {});
 }
 
 /** Throws TypeError if the platform cannot read a response as a stream. */
