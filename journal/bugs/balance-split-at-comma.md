@@ -6,8 +6,9 @@
 
 **Cause:** Empty fields at the end of a row were removed before its fields were counted.
 
-**Fix:** A balance and its next field that read as one number are refused if the row is wider than the header, or if any row omits fields.
-In a table whose rows all have the header's width, they are two fields.
+**Fix:** A balance and its next field that read as one number are refused if the row is wider than the header, or unless every row has all fields and a plain number there.
+A further model tester found the tables that a first rule, on the number of fields alone, still accepted. If every balance has exactly one comma, no leading
+zero after it, and the header a spare column, the table remains indistinguishable from a right one.
 
 **Test:** `genesisfile.TestBalanceWithACommaIsNeverTruncated`.
 

@@ -23,6 +23,8 @@ var columnNames = [...]string{"account", "public_key", "balance"}
 // splitNumberPattern matches the beginning of a number with a comma before its thousands or decimals.
 var splitNumberPattern = regexp.MustCompile(`^\d+,\d{1,3}(\.\d+)?$`)
 
+var plainNumberPattern = regexp.MustCompile(`^(0|[1-9]\d*)(\.\d+)?$`)
+
 // tableLayout is what the header row says about the rows below it.
 type tableLayout struct {
 	delimiter  rune
@@ -139,12 +141,12 @@ func findHeader(text *bufio.Reader) (tableLayout, error) {
 
 func (l tableLayout) readRows(text io.Reader) (rows []accountRow, _ error) {
 	reader := newTableReader(text, l.delimiter)
-	// If rows may omit their last fields, the number of fields does not show a separator inside a balance.
+	// A balance and a number after it are two fields only if every row has all fields, and such a number.
 	var ambiguityErr error
-	hasShortRow := false
+	isIrregular := false
 	for {
 		record, err := reader.Read()
-		if errors.Is(err, io.EOF) && hasShortRow {
+		if errors.Is(err, io.EOF) && isIrregular {
 			return rows, ambiguityErr
 		} else if errors.Is(err, io.EOF) {
 			return rows, nil
@@ -163,10 +165,11 @@ func (l tableLayout) readRows(text io.Reader) (rows []accountRow, _ error) {
 		if row.line = l.headerLine + line; err != nil {
 			return nil, fmt.Errorf("line %d: %w", row.line, err)
 		}
-		hasShortRow = hasShortRow || width < l.fieldCount
+		nextIndex := l.fieldIndexes[len(columnNames)-1] + 1
+		isIrregular = isIrregular || width < l.width || nextIndex >= len(record) || !plainNumberPattern.MatchString(record[nextIndex])
 		if number := l.findSplitBalance(record); number != "" && ambiguityErr == nil {
 			ambiguityErr = fmt.Errorf("line %d: %q may be one balance or two fields: write the balance without separators, "+
-				"and give every row the header's %d fields", row.line, number, l.fieldCount)
+				"or move it to the last column", row.line, number)
 		}
 		rows = append(rows, row)
 	}

@@ -23,6 +23,9 @@ func TestBalanceWithACommaIsNeverTruncated(t *testing.T) {
 		"account,public_key,balance,note,tag\n0,KEY,1,000,000,,\n",
 		"account,public_key,balance,note,tag\n0,KEY,1,000\n",
 		"account,public_key,balance,note\n0,KEY,1,250\n1,KEY,5\n",
+		"account,public_key,balance,note\n0,KEY,1,000\n1,KEY,2,500\n",
+		"account,public_key,balance,note\n0,KEY,1,250\n1,KEY,500,vip\n",
+		"account,public_key,balance,note,\n0,KEY,1,250,\n1,KEY,500,\n",
 		"public_key,balance,account,note\nKEY,1,000,0,\n",
 	} {
 		_, err := parseTable(table)
@@ -30,7 +33,7 @@ func TestBalanceWithACommaIsNeverTruncated(t *testing.T) {
 		require.ErrorContains(t, err, "without separators", table)
 	}
 	for _, table := range []string{
-		"account,public_key,balance,age\n0,KEY,7,250\n1,KEY,5,\n",
+		"account,public_key,balance,age\n0,KEY,7,250\n1,KEY,5,31\n",
 		"account,public_key,balance,note\n0,KEY,7,founder,\n1,KEY,5\n",
 		"account,public_key,balance\n0,KEY,7,,\n",
 		"account;public_key;balance;age\n0;KEY;7;250;\n",
