@@ -6,9 +6,10 @@
 
 **Cause:** A running role learned of epochs only from its own traffic, and a verifier contacts only executors.
 
-**Fix:** A node that has had no message of a consensus node or an executor for 10 s polls random members of every role. A node without a role polls the same members.
+**Fix:** A node that has had no message of a consensus node or an executor for 10 s, and has no link to one, polls random members of every role.
+The first version ignored links. A further model tester saw the verifiers of an idle network connect to all members. A node without a role polls the same members.
 Polling at all times was rejected, because every node would in time connect to every other.
 
-**Test:** `epoch.TestRunningNodeLearnsTheEpochFromAnyMember`.
+**Test:** `epoch.TestRunningNodeLearnsTheEpochFromAnyMember`, `TestIdleNodeWithALinkDoesNotPoll`.
 
 **Cost:** Two requests per second from a node that is cut off.

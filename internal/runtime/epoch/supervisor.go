@@ -8,7 +8,7 @@
 // earlier epoch is answered with the transition that its sender lacks. One of a later epoch causes a
 // request for the next transition, and is buffered meanwhile. A node therefore learns of any number
 // of epochs from its ordinary traffic. A node polls the members of all roles while it has no role, and
-// while no consensus node or executor sends to it, because those that its role contacts may have left.
+// while it reaches no consensus node or executor, because those that its role contacts may have left.
 //
 // If the next epoch has a version that the binary lacks, the role stops for the life of the process (I16).
 // The Supervisor passes the transition on to its peers, and then leaves it to Config.OnUnsupported.
@@ -18,6 +18,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -154,12 +155,13 @@ func (s *Supervisor) pollTransition(reason error) {
 	s.retryStart(pollInterval)
 }
 
-// checkSilenceAfter polls for the next epoch if the role gets no message of a consensus node or an executor within delay.
-// Its timer ends with the role.
+// checkSilenceAfter polls for the next epoch if the role gets no message of a consensus node or an executor within delay, and has
+// no link to one. An idle verifier gets none, but a linked executor answers its reports with any transition. The timer ends with the role.
 func (s *Supervisor) checkSilenceAfter(delay time.Duration) {
 	s.hasHeardMember = false
 	s.scope.After(delay, func() {
-		if s.hasHeardMember {
+		isUp := func(id peer.ID) bool { return s.env.GetLink(id).Up }
+		if ids := s.scope.processIDs; s.hasHeardMember || slices.ContainsFunc(slices.Concat(ids[peer.Consensus], ids[peer.Executor]), isUp) {
 			s.checkSilenceAfter(silenceTimeout)
 			return
 		}

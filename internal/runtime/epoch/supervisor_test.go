@@ -307,3 +307,21 @@ func TestRunningNodeLearnsTheEpochFromAnyMember(t *testing.T) {
 		require.True(t, world.RunUntil(func() bool { return late.Committee.Epoch == 2 }, time.Minute), informedID)
 	}
 }
+
+// linkedEnv has a link to every executor.
+type linkedEnv struct{ node.Env }
+
+func (linkedEnv) GetLink(id peer.ID) node.Link { return node.Link{Up: id.Role == peer.Executor} }
+
+func TestIdleNodeWithALinkDoesNotPoll(t *testing.T) {
+	world := simulation.NewWorld(1, simulation.Options{})
+	n := startNode(t, world, verifierID, executorID, makeFirstEpoch(t))
+	n.env = linkedEnv{n.env}
+	world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
+		require.NotEqual(t, new(transitionRequest).Spec().Type, message.Spec().Type)
+		return true
+	})
+	world.AddNode(executorID, nil)
+	world.AddNode(consensusID, nil)
+	world.RunFor(3 * silenceTimeout)
+}
