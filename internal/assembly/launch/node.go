@@ -89,14 +89,20 @@ func startNode(
 			n.agent.SetStagedVersions(staged)
 		}
 	})
+	var committee *protocol.Committee
+	epochs.observers = append(epochs.observers, func(entered *protocol.Committee, _ membership.ProcessIDs) { committee = entered })
 	config.OnUnsupportedEpoch = func(epoch uint64, required protocol.Versions, transition *protocol.Transition) {
 		n.isSuspended.Store(true)
 		// The transition is saved only with a binary that can load it, and which then erases the obsolete keys.
-		n.switcher.RequireVersions(required, func() error {
+		prepare := func() error {
 			if err := genesisfile.SaveTransition(directory.Path, epoch, transition); err != nil || n.apiListener == nil {
 				return err
 			}
 			return upgrade.ExportListener(n.apiListener)
+		}
+		n.switcher.RequireVersions(required, prepare)
+		go watchPeerProtocol(ctx, committee, required, func(later protocol.Versions) {
+			env.Post(func() { n.switcher.RequireVersions(later, prepare) })
 		})
 	}
 	n.role, err = roles.Supervise(env, config, epochs, startRole)

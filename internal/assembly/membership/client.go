@@ -56,6 +56,20 @@ func (c *Client) FindReport(ctx context.Context, check func(*Report) error) (*Re
 	})
 }
 
+// FetchPeerProtocol returns the peer protocol that a node speaks, in any epoch and release.
+func (c *Client) FetchPeerProtocol(ctx context.Context) (uint64, error) {
+	versions, err := askNodes(ctx, c, "a report", Request{Report: true}, func(_ peer.ID, answer []byte) (*protocol.Versions, error) {
+		var report struct {
+			Versions protocol.Versions `json:"versions"`
+		}
+		return &report.Versions, json.Unmarshal(answer, &report)
+	})
+	if err != nil {
+		return 0, err
+	}
+	return versions.PeerProtocol, nil
+}
+
 // FetchProposal returns the pending proposal with id, from a node whose copy passes checkRegistrations.
 func (c *Client) FetchProposal(ctx context.Context, id protocol.Hash, checkRegistrations func(*Proposal, *protocol.Committee) error) (*Proposal, error) {
 	return askNodes(ctx, c, "the pending proposal "+id.String(), Request{ProposalID: id}, func(_ peer.ID, answer []byte) (*Proposal, error) {
