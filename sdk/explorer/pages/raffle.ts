@@ -56,9 +56,8 @@ function renderWinners(context: PageContext, raffle: Raffle, height: bigint, pas
 
 /** Returns the cards for a result of Client.getRaffle, which has verified the seed. */
 function renderRaffleCards(
-  context: PageContext,
   { value: raffle, seal, height }: Answer<Raffle | null>,
-  pastHeight?: string,
+  getWinners: (raffle: Raffle, height: bigint) => HTMLElement,
 ): HTMLElement[] {
   if (!raffle) return [];
   const { closeHeight, seed } = raffle;
@@ -78,14 +77,18 @@ function renderRaffleCards(
     }),
   });
   const card = renderCard(`Raffle at height ${height}`, renderSource("verified"), fields);
-  return seed === null ? [card] : [card, renderWinners(context, raffle, height, pastHeight)];
+  return seed === null ? [card] : [card, getWinners(raffle, height)];
 }
 
 /** Returns the cards of the raffle drop at height. Without one, they follow it until every entry is settled. */
 export function renderRaffle(context: PageContext, drop: bigint, height?: string): Promise<HTMLElement> {
+  // The list names its height, and keeps its loaded rows while the entries are settled.
+  let winners: HTMLElement | undefined;
+  const getWinners = (raffle: Raffle, readHeight: bigint) =>
+    (winners ??= renderWinners(context, raffle, readHeight, height));
   return renderLive(context, {
     load: () => context.client.getRaffle(drop, makeReadOptions(context, height)),
-    render: (answer) => renderRaffleCards(context, answer, height),
+    render: (answer) => renderRaffleCards(answer, getWinners),
     getVersion: ({ value, seal }) =>
       value
         ? `${describePhase(value, seal.timeMs)} ${value.entryCount} ${value.closeHeight} ${value.settledCount}`
