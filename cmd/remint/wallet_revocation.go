@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/market"
 )
 
@@ -30,9 +31,7 @@ func checkRevocation(ctx context.Context, ledger *client.Client, event client.Ev
 
 // findEvictedUse returns an earlier transaction with the account and the nonce of revocation, or nil.
 func findEvictedUse(ctx context.Context, ledger *client.Client, revocation client.Event) (*client.Event, error) {
-	// The nonce is permanent now, which hides its buckets. An adjacent one has the same buckets.
-	adjacent, err := ledger.Read(ctx, client.QueryNonce(revocation.Account, revocation.Nonce^1))
-	if err != nil || !adjacent.IsNonceUsed && !adjacent.MayHaveEvictedNonce {
+	if mayHaveEvicted, err := checkEviction(ctx, ledger, revocation); err != nil || !mayHaveEvicted {
 		return nil, err
 	}
 	hasNonce := func(event client.Event) bool {
@@ -52,6 +51,18 @@ func findEvictedUse(ctx context.Context, ledger *client.Client, revocation clien
 			return nil, nil
 		}
 	}
+}
+
+// checkEviction reports whether the ledger may have evicted the nonce of revocation. That nonce is permanent now, which hides its
+// buckets, so it reads an unused one of the same word.
+func checkEviction(ctx context.Context, ledger *client.Client, revocation client.Event) (bool, error) {
+	for mask := uint64(contract.NoncesPerWord - 1); mask > 0; mask-- {
+		answer, err := ledger.Read(ctx, client.QueryNonce(revocation.Account, revocation.Nonce^mask))
+		if err != nil || !answer.IsNonceUsed {
+			return answer.MayHaveEvictedNonce, err
+		}
+	}
+	return true, nil
 }
 
 // listOperationEvents returns the steps of an atomic transaction, and otherwise event.

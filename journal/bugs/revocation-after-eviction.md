@@ -11,4 +11,4 @@ The outcome of the bare operation is unchanged, and the manual states what it pr
 
 **Test:** `TestWalletReportsTheRevocationOfAnEvictedNonceAsLate` in `cmd/remint`.
 
-**Cost:** One read after a revocation, and for an active account a pass over its history, which relies on the gateway's completeness.
+**Cost:** One read after a revocation, more if adjacent nonces are used, and for an active account a pass over its history, which relies on the gateway's completeness.
