@@ -11,7 +11,6 @@ import (
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/wire"
 )
 
 // SealedBlock is the complete record of one sealed height.
@@ -88,45 +87,6 @@ func (s *blockStream) visitNext(block *SealedBlock) error {
 	s.parentID = header.ComputeID()
 	s.remaining.FromHeight++
 	return s.recordVisit(s.visit(block))
-}
-
-func (c *Client) verifyBlock(data []byte, verifyEvidence bool) (*SealedBlock, error) {
-	var block SealedBlock
-	if err := wire.Decode(data, &block); err != nil {
-		return nil, newProofError("block: %w", err)
-	}
-	seal := block.Record.GetSeal()
-	if err := c.verifySeal(&seal); err != nil {
-		return nil, err
-	}
-	err := checkBlockContent(&block)
-	if err == nil && verifyEvidence {
-		err = c.committee.Load().FindByHeight(seal.Header.Height).VerifyApprovedResult(&block.Record.Approved)
-	}
-	if err != nil {
-		return nil, newProofError("height %d: %w", seal.Header.Height, err)
-	}
-	return &block, nil
-}
-
-// checkBlockContent checks the block and effects against the result header.
-func checkBlockContent(block *SealedBlock) error {
-	result := &block.Record.Approved.Result
-	if blockID := block.Block.Header.ComputeID(); blockID != result.Header.BlockID {
-		return fmt.Errorf("block ID is %s, expected %s", blockID, result.Header.BlockID)
-	}
-	if len(block.Effects) != len(result.Chunks) {
-		return fmt.Errorf("effects of %d chunks, expected %d", len(block.Effects), len(result.Chunks))
-	}
-	if err := cmp.Or(block.Block.CheckPayloadHash(), result.CheckChunksRoot()); err != nil {
-		return err
-	}
-	for index := range result.Chunks {
-		if _, err := result.Chunks[index].CheckEffects(&block.Effects[index]); err != nil {
-			return fmt.Errorf("chunk %d: %w", index, err)
-		}
-	}
-	return nil
 }
 
 // GetChunkData returns the encoded transactions and state proof of a chunk of the verified block.

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	// maxResponseBytes admits 1,024 answers with two proofs each, and maxBlockBytes a full block.
+	// maxResponseBytes admits 1,024 answers with two proofs each, and maxBlockBytes a full block. A block above
+	// maxResponseBytes passes through a blockScanner.
 	maxResponseBytes = 16 << 20
 	maxBlockBytes    = protocol.MaxSealedBlockBytes + 1<<10
 	// The budget of each gateway for replacing its connection.
@@ -41,7 +42,7 @@ func newConnection(g *gateway) *connection {
 	transport := newTransport(ctx, g.client.config.RootCAs)
 	// A gateway is untrusted, so it may not redirect requests to another host.
 	httpClient := &http.Client{
-		Transport:     errorLimiter{transport},
+		Transport:     responseLimiter{transport, g.client},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	makeOptions := func(maxBytes int) connect.ClientOption {

@@ -10,6 +10,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/remint/remint/api/remint/v1/remintv1connect"
 )
 
 // A limit on the bytes of a response does not bound its memory: an empty element has 2 bytes, and takes hundreds
@@ -75,34 +77,43 @@ func computeCost(data []byte, descriptor protoreflect.MessageDescriptor, depth i
 	return cost
 }
 
-// errorLimiter is an http.RoundTripper that applies maxErrorBytes.
-type errorLimiter struct{ http.RoundTripper }
+// responseLimiter is an http.RoundTripper that applies maxErrorBytes, and verifies large blocks while they arrive.
+type responseLimiter struct {
+	http.RoundTripper
+	client *Client
+}
 
 // RoundTrip implements http.RoundTripper.
-func (l errorLimiter) RoundTrip(request *http.Request) (*http.Response, error) {
+func (l responseLimiter) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := l.RoundTripper.RoundTrip(request)
 	switch {
 	case err != nil:
 	case response.StatusCode != http.StatusOK:
 		response.Body = http.MaxBytesReader(nil, response.Body, maxErrorBytes)
 	case strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect"):
-		response.Body = &envelopeReader{ReadCloser: response.Body}
+		hasBlocks := strings.HasSuffix(request.URL.Path, remintv1connect.LedgerServiceStreamBlocksProcedure)
+		response.Body = &envelopeReader{ReadCloser: response.Body, client: l.client, hasBlocks: hasBlocks}
 	}
 	return response, err
 }
 
-// envelopeReader passes a Connect stream through, and fails at an envelope with flags that exceeds maxErrorBytes.
+// envelopeReader passes a Connect stream through. It fails at an envelope with flags that exceeds maxErrorBytes, and
+// with the error of a blockScanner.
 type envelopeReader struct {
 	io.ReadCloser
+	client    *Client
+	hasBlocks bool
 	// prefix collects the flags and the length of the next envelope, once remainingCount is 0.
 	prefix         []byte
 	remainingCount int64
+	// content reads the message of the current envelope.
+	content io.Reader
 }
 
 func (r *envelopeReader) Read(buffer []byte) (int, error) {
 	const prefixLength = 5
 	if r.remainingCount > 0 {
-		byteCount, err := r.ReadCloser.Read(buffer[:min(int64(len(buffer)), r.remainingCount)])
+		byteCount, err := r.content.Read(buffer[:min(int64(len(buffer)), r.remainingCount)])
 		r.remainingCount -= int64(byteCount)
 		return byteCount, err
 	}
@@ -113,7 +124,10 @@ func (r *envelopeReader) Read(buffer []byte) (int, error) {
 		if r.prefix[0] != 0 && length > maxErrorBytes {
 			return 0, fmt.Errorf("the end of the stream has %d bytes, expected at most %d", length, maxErrorBytes)
 		}
-		r.prefix, r.remainingCount = r.prefix[:0], length
+		r.prefix, r.remainingCount, r.content = r.prefix[:0], length, r.ReadCloser
+		if r.hasBlocks && length > maxResponseBytes {
+			r.content = io.TeeReader(r.ReadCloser, &blockScanner{client: r.client})
+		}
 	}
 	return byteCount, err
 }

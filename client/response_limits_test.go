@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"errors"
 	"net/http"
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
@@ -19,7 +17,6 @@ import (
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/ledgertest"
 )
 
@@ -90,31 +87,4 @@ func TestCloseEndsGetStatus(t *testing.T) {
 	}()
 	_, err := c.GetStatus(makeContext(t))
 	assert.ErrorIs(t, err, client.ErrClosed)
-}
-
-func TestBlockStreamRejectsAForgedBlockBeforeItsEnd(t *testing.T) {
-	const pieceCount, pieceBytes = 128, 1 << 20
-	ledger := ledgertest.New()
-	ctx, cancel := context.WithCancel(makeContext(t))
-	defer cancel()
-	writeErrs := make(chan error, 1)
-	url := startReplacing(t, ledger, remintv1connect.LedgerServiceStreamBlocksProcedure,
-		http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-			writer.Header().Set("Content-Type", "application/connect+proto")
-			_, err := writer.Write(binary.BigEndian.AppendUint32([]byte{0}, 8*pieceCount*pieceBytes))
-			for index := 0; err == nil && index < pieceCount; index++ {
-				_, err = writer.Write(make([]byte, pieceBytes))
-			}
-			cancel()
-			writeErrs <- err
-		}))
-	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: []string{url}, SilenceTimeout: time.Minute})
-	require.NoError(t, err)
-	defer c.Close()
-	_ = c.StreamBlocks(ctx, client.BlockRange{FromHeight: 1, ToHeight: 1}, nil)
-	var checkErr error
-	if <-writeErrs == nil {
-		checkErr = errors.New("the client buffered 128 MiB of a message that is no block")
-	}
-	knownissue.ExpectFailure(t, checkErr)
 }

@@ -159,10 +159,15 @@ type SealedBlock struct {
 
 // Code implements wire.Coder.
 func (s *SealedBlock) Code(c *wire.Codec) {
+	s.CodeHead(c)
+	wire.List(c, &s.Effects, MaxBlockBatches)
+}
+
+// CodeHead codes all that precedes the list of Effects.
+func (s *SealedBlock) CodeHead(c *wire.Codec) {
 	c.Version("sealed block", Version)
 	s.Record.Code(c)
 	s.Block.Code(c)
-	wire.List(c, &s.Effects, MaxBlockBatches)
 }
 
 // SearchWrites returns the index of the write of key among the writes of one chunk.

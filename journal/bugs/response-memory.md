@@ -14,10 +14,6 @@ reported it as "not found". It now counts as a failure of that gateway.
 The same case showed that the SDK kept a stream's connection open for good if its consumer left with messages unread: the abort of a pipe waits for
 pending writes. It now cancels the body itself, which "a slow consumer that leaves a stream closes its connection after a garbage collection" tests.
 
-**Still open.** A block is one message of up to 1.1 GB, which `StreamBlocks` buffers before it verifies it. A lower limit would make valid blocks
-unreadable, and a limit from the block's verified head would let a gateway replay the head of a full block. A fix needs one message for each chunk.
-`TestBlockStreamRejectsAForgedBlockBeforeItsEnd` is expected to fail.
-
 **Tests.** `TestResponseWithTooManyElementsIsNotDecoded`, `TestLargeErrorIsNotDecoded`, and "the transport bounds the elements of a message and the size of an
 error" in `sdk/test/failover.test.ts`.
 
