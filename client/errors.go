@@ -62,8 +62,9 @@ type RefusalError struct {
 	// RetryDelay is how long to wait before submitting the transaction again.
 	RetryDelay time.Duration
 	// IsProven is set if the transaction had not executed, and Code applied to it, in the latest sealed state. It is
-	// false for a temporary refusal, and for one that rests on the fee, rules or limits of the latest known
-	// epoch, because gateways can withhold a later one. The outcome is then unknown.
+	// false for a temporary refusal, for one that rests on what a limited key has spent, which no query proves, and for
+	// one that rests on the fee, rules or limits of the latest known epoch, because gateways can withhold a later one.
+	// The outcome is then unknown.
 	IsProven bool
 }
 

@@ -68,7 +68,7 @@ func (c *Client) checkNonces(ctx context.Context, transaction *Transaction) (sea
 
 // verifyRefusal runs the ledger's admission check on the proven accounts of the signers of transaction, and returns
 // the refusal that holds if its nonces are unused. It returns nil if they do not bear out the gateways' claim. No
-// query proves the spending of a limited key, so only a skipped copy can show that it has used up its limit.
+// query proves the spending of a limited key, so a claim about it needs only a key with a daily limit, and is not IsProven.
 func (c *Client) verifyRefusal(ctx context.Context, transaction *Transaction, claim RefusalError) (*RefusalError, error) {
 	declared := &contract.CheckTransactions(market.Application{}, c.genesis.ChainID, []protocol.RawTransaction{transaction.raw})[0]
 	queries := []Query{QueryKeys(declared.GetPayer())}
@@ -87,8 +87,8 @@ func (c *Client) verifyRefusal(ctx context.Context, transaction *Transaction, cl
 			values[key] = answers[index].keyValues[offset]
 		}
 	}
+	timeMs := min(uint64(answers[0].sealedTime.UnixMilli()), transaction.expiryMs)
 	checkAdmission := func(parameters *protocol.Parameters) protocol.Code {
-		timeMs := min(uint64(answers[0].sealedTime.UnixMilli()), transaction.expiryMs)
 		code, _ := contract.CheckAdmission(func(key state.Key) []byte { return values[key] }, declared, timeMs, parameters)
 		return code
 	}
@@ -97,9 +97,30 @@ func (c *Client) verifyRefusal(ctx context.Context, transaction *Transaction, cl
 		return &RefusalError{Code: code.String(), IsProven: true}, nil
 	}
 	c.committeeRefresh.Do(func() { _, _ = c.GetCommittee(ctx) }) // After an error, the known epoch decides.
+	for _, key := range listClaimedSpendingKeys(&declared.Transaction, claim.Code) {
+		values[key] = contract.AppendSpending(nil, nil, math.MaxUint64, timeMs)
+	}
 	code = checkAdmission(&c.committee.Load().Parameters)
 	if code == protocol.CodeNone || code.String() != claim.Code {
 		return nil, nil
 	}
 	return &claim, nil
+}
+
+// listClaimedSpendingKeys returns the spending records of which one has reached its limit, if code applies to transaction.
+func listClaimedSpendingKeys(transaction *protocol.Transaction, code string) (keys []state.Key) {
+	switch sponsor := transaction.Sponsor; {
+	case code == protocol.CodeSponsorOverLimit.String() && sponsor != nil:
+		keys = append(keys, contract.MakeSpendingKey(sponsor.Account, protocol.MakeAccountKey(sponsor.PublicKey)))
+	case code != protocol.CodeOverKeyLimit.String():
+	case transaction.Atomic == nil:
+		keys = append(keys, contract.MakeSpendingKey(transaction.Account, transaction.GetSenderKey()))
+	default:
+		for _, party := range transaction.Atomic.Parties {
+			for _, key := range party.ListKeys() {
+				keys = append(keys, contract.MakeSpendingKey(party.Account, key))
+			}
+		}
+	}
+	return keys
 }

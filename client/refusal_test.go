@@ -143,7 +143,7 @@ func TestNonceUsedRefusalIsProven(t *testing.T) {
 }
 
 func TestFalseRefusalOfTheOnlyGatewayIsNotReported(t *testing.T) {
-	for _, code := range []string{"cannot_pay_fee", "wrong_key", "malformed", "bad_signature", "over_key_limit", "invented"} {
+	for _, code := range []string{"cannot_pay_fee", "wrong_key", "malformed", "bad_signature", "over_key_limit", "sponsor_over_limit", "invented"} {
 		for _, isOrdered := range []bool{true, false} {
 			ledger := ledgertest.New()
 			faults := ledgertest.Faults{RefusalCode: code, RefusedRequestCount: 1, OrdersRefused: isOrdered}
@@ -166,6 +166,27 @@ func TestRefusalHasTheCodeThatReadsShow(t *testing.T) {
 	} {
 		_, _, err := c.SubmitOperation(makeContext(t), account, key, client.Transfer(2, 0))
 		require.Equal(t, &expected, err)
+	}
+}
+
+func TestRefusalForADailyLimitIsReportedWithoutProof(t *testing.T) {
+	ledger := ledgertest.New()
+	signer, limitedKey := openClient(t, ledger), client.GenerateKey()
+	for _, account := range []uint64{1, 2} {
+		limits := client.KeyLimits{Kinds: []client.OperationKind{client.KindTransfer}, CanSponsor: true, DailyLimit: 100}
+		ledger.Seal(signOperation(t, signer, account, client.AddLimitedKey(client.MakeAccountKey(limitedKey.Public()), limits)).Bytes())
+	}
+	sponsored := client.SignOptions{Sponsor: client.NewSponsor(2, limitedKey)}
+	for _, code := range []string{"over_key_limit", "sponsor_over_limit"} {
+		c := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{RefusalCode: code}))
+		single, err := c.SignWithOptions(t.Context(), 1, limitedKey, client.Transfer(3, 1), sponsored)
+		require.NoError(t, err)
+		cart, err := c.SignAtomic(t.Context(), 1, []client.Signer{limitedKey}, []client.Operation{client.Transfer(3, 1)}, sponsored)
+		require.NoError(t, err)
+		for _, transaction := range []*client.Transaction{single, cart} {
+			_, err = c.Submit(makeContext(t), transaction)
+			require.Equal(t, &client.RefusalError{Code: code}, err)
+		}
 	}
 }
 

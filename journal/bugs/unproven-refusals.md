@@ -18,4 +18,4 @@ such copy, so every unfunded transaction would be resent until its timeout.
 **Tests.** `TestFalseRefusalOfTheOnlyGatewayIsNotReported`, `TestRefusalHasTheCodeThatReadsShow` and
 `TestRevocationOfTheSecondPartyIsProven`. `TestPermanentRefusalNeedsConfirmationOrTimeout` now uses a true refusal.
 
-**Cost.** Two rounds of reads for each permanent refusal. A refusal for a used-up daily limit is retried until a copy is skipped.
+**Cost.** Two rounds of reads for each permanent refusal.
