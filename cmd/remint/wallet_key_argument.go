@@ -110,21 +110,24 @@ type newKeyFile struct {
 	PublicKey client.PublicKey `json:"public_key"`
 }
 
-// saveKeyPath lets recordNewKeys find the file of --new-key, if there is one, after the operation of account.
-func (k *keyArgumentFlags) saveKeyPath(ledger *client.Client, account uint64) error {
+// saveKeyPath lets recordNewKeys find the file of --new-key, if there is one, after the operation of account. A failure
+// does not end the command, because checkKeyHasNoAccount does not need the account in that file.
+func (k *keyArgumentFlags) saveKeyPath(session *walletSession, account uint64) {
 	if k.newKey == nil {
-		return nil
+		return
 	}
 	keyPath, keyErr := filepath.Abs(k.newKeyPath)
-	path, err := getStatePath(ledger, "new-key", account, *k.operation)
+	path, err := getStatePath(session.ledger, "new-key", account, *k.operation)
 	err = cmp.Or(keyErr, err)
 	if err == nil {
 		err = os.MkdirAll(filepath.Dir(path), 0o700)
 	}
-	if err != nil {
-		return fmt.Errorf("save the path of --new-key: %w", err)
+	if err == nil {
+		err = fileio.WriteJSON(path, newKeyFile{keyPath, k.newKey.PublicKey}, privateFileMode)
 	}
-	return fileio.WriteJSON(path, newKeyFile{keyPath, k.newKey.PublicKey}, privateFileMode)
+	if err != nil {
+		fmt.Fprintf(session.ErrOrStderr(), "Key file %s will not record its account, so use it with --account: %v\n", k.newKeyPath, err)
+	}
 }
 
 // recordNewKeys calls recordAccount for each successful operation of event that has had a saveKeyPath.

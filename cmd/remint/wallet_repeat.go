@@ -53,7 +53,11 @@ func (s *walletSend) sendOnce(ctx context.Context, session *walletSession, accou
 	for _, transaction := range record.transactions {
 		fmt.Fprintf(session.ErrOrStderr(), "An earlier run of this command did not finish. Resolving its transaction, "+
 			"which has expiry %s.\n", transaction.Expiry().Format(time.RFC3339))
-		switch result := makeAttempt(ctx, session, transaction); {
+		result := makeAttempt(ctx, session, transaction)
+		if errors.Is(result.err, client.ErrNonceEvicted) {
+			result.err = checkEvictedNonce(ctx, session.ledger, account, transaction)
+		}
+		switch {
 		case result.isExpired():
 		case result.isRejected():
 			rejected = append(rejected, result)

@@ -101,6 +101,18 @@ func TestWalletSendsNothingThatItCannotSave(t *testing.T) {
 	f.requireBalance(2, 1_000_005)
 }
 
+func TestSigningNeedsNoConfigurationDirectory(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	require.NoError(t, os.WriteFile(filepath.Join(os.Getenv("XDG_CONFIG_HOME"), "remint"), nil, 0o600))
+	f.runWallet("create-account --dev-account 1 --new-key a.key --sign-only", false, "")
+	f.runWallet("create-account --dev-account 1 --new-key b.key --draft b.json", false, "")
+	f.runWallet("sign-draft b.json --dev-account 1 --yes", false, "")
+	f.runWallet("submit-draft b.json", false, "ok")
+	// The gateway of ledgertest lists only accounts that have sent a transaction.
+	f.runWallet("transfer --key b.key --account 1000 --to 2 --amount 0 --sponsor-dev-account 1 --nonce 7", false, "ok")
+	f.runWallet("create-account --dev-account 1 --new-key b.key --nonce 8", true, "can sign for account 1000 already")
+}
+
 func TestPendingRecordHasOneHolder(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "record")
 	first, err := openPendingRecord(t.Context(), nil, path)

@@ -134,10 +134,7 @@ func (s *walletSend) draftOperation(ctx context.Context, session *walletSession)
 	if err != nil {
 		return err
 	}
-	err = s.keyArgument.saveKeyPath(session.ledger, party.Account)
-	if err != nil {
-		return err
-	}
+	s.keyArgument.saveKeyPath(session, party.Account)
 	return s.draft.appendOperation(ctx, session, party, s.operation, s.options)
 }
 
@@ -165,10 +162,7 @@ func (s *walletSend) sendOperation(ctx context.Context, session *walletSession) 
 	if !s.isSignOnly {
 		return s.reportAttempt(ctx, session, makeAttempt(ctx, session, transaction))
 	}
-	err = s.keyArgument.saveKeyPath(session.ledger, account)
-	if err != nil {
-		return err
-	}
+	s.keyArgument.saveKeyPath(session, account)
 	return printSignedTransaction(session, transaction)
 }
 

@@ -1,0 +1,50 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/remint/remint/client"
+)
+
+// checkEvictedNonce decides about a transaction of account for which Submit has returned client.ErrNonceEvicted. It reads
+// the nonce at the last height at which transaction could execute, and returns client.ErrExpired if it was unused.
+func checkEvictedNonce(ctx context.Context, ledger *client.Client, account uint64, transaction *client.Transaction) error {
+	var answer client.Answer
+	height, err := findLastHeight(ctx, ledger, uint64(transaction.Expiry().UnixMilli()))
+	if err == nil {
+		answer, err = ledger.Read(ctx, client.QueryNonce(account, transaction.Nonce()).AtHeight(height))
+	}
+	switch {
+	case err != nil:
+		return fmt.Errorf("%w: read its nonce at the time of its expiry: %w", client.ErrNonceEvicted, err)
+	case answer.IsNonceUsed:
+		return client.ErrNonceUsed
+	}
+	return client.ErrExpired
+}
+
+// findLastHeight returns the height before the first block with a time above timeMs. It searches backwards in steps
+// that double, because gateways may have pruned old heights.
+func findLastHeight(ctx context.Context, ledger *client.Client, timeMs uint64) (uint64, error) {
+	// The time of high is above timeMs, unless high is still endHeight.
+	endHeight := ledger.SealedHeight() + 1
+	low, high := uint64(0), endHeight
+	for step := uint64(1); high-low > 1; {
+		height := high - min(step, (high-low)/2)
+		seal, err := ledger.GetSeal(ctx, height)
+		switch {
+		case err != nil:
+			return 0, err
+		case seal.Header.TimeMs > timeMs:
+			high, step = height, min(2*step, endHeight)
+		default:
+			low = height
+		}
+	}
+	if high == endHeight {
+		return 0, errors.New("no sealed height is later")
+	}
+	return low, nil
+}
