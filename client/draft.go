@@ -45,13 +45,17 @@ func (c *Client) NewDraft(ctx context.Context, parties []Party, steps []Step, op
 	if options.Nonce != nil {
 		first.Nonce = *options.Nonce
 	}
-	draft := &Draft{rules: c.getKnownRules(), transaction: protocol.Transaction{
+	data := wire.Encode(&protocol.Transaction{
 		ChainID: c.genesis.ChainID, Account: first.Account, Nonce: first.Nonce, Atomic: atomic,
 		ExpiryMs: uint64(max(c.completeExpiry(options).Expiry.UnixMilli(), 0)), HasExpiringNonce: options.Nonce == nil,
-	}}
-	_, err = c.ParseDraft(draft.Bytes())
+	})
+	draft, err := c.ParseDraft(data)
 	if err != nil {
 		return nil, err
+	}
+	err = c.checkChunkLimits(ctx, data)
+	if err != nil {
+		return nil, fmt.Errorf("atomic transaction: %w", err)
 	}
 	if options.Sponsor == nil {
 		return draft, nil
@@ -61,6 +65,23 @@ func (c *Client) NewDraft(ctx context.Context, parties []Party, steps []Step, op
 		return nil, fmt.Errorf("get a sponsorship for an atomic transaction of account %d: %w", first.Account, err)
 	}
 	return c.ParseDraft(draft.Bytes())
+}
+
+// checkChunkLimits fails if the latest epoch skips the atomic transaction in data for the number of its steps or their
+// dependencies. It asks the gateways only if the known epoch does.
+func (c *Client) checkChunkLimits(ctx context.Context, data []byte) error {
+	var declared contract.DeclaredTransaction
+	declared.ParseRaw(market.Application{}, c.genesis.ChainID, data)
+	if declared.FitsChunk(&c.committee.Load().Parameters) {
+		return nil
+	}
+	_, err := c.GetCommittee(ctx)
+	parameters := &c.committee.Load().Parameters
+	if declared.FitsChunk(parameters) {
+		return nil
+	}
+	return errors.Join(fmt.Errorf("%d steps, of which %d depend on each other in sequence, expected at most %d and %d",
+		len(declared.Steps), declared.ChainLength, parameters.ChunkTransactions, parameters.CongestionLimit), err)
 }
 
 func (c *Client) makeAtomic(parties []Party, steps []Step) (*protocol.Atomic, error) {
@@ -99,11 +120,12 @@ func (c *Client) makeAtomic(parties []Party, steps []Step) (*protocol.Atomic, er
 }
 
 // ParseDraft is the inverse of Draft.Bytes. It retains data. Check the draft's Steps and Expiry before you sign it.
+// It applies no limit that an epoch can change, so every draft that may execute can be read and revoked.
 func (c *Client) ParseDraft(data []byte) (*Draft, error) {
 	var declared contract.DeclaredTransaction
 	declared.ParseRaw(market.Application{}, c.genesis.ChainID, data)
 	transaction, err := protocol.RawTransaction(data).DecodeEnvelope()
-	parameters, sponsor := &c.committee.Load().Parameters, transaction.Sponsor
+	sponsor := transaction.Sponsor
 	switch {
 	case len(data) > protocol.MaxTransactionBytes:
 		err = newSizeError(data)
@@ -112,13 +134,10 @@ func (c *Client) ParseDraft(data []byte) (*Draft, error) {
 		err = errors.New(declared.Code.String())
 	case transaction.Atomic == nil:
 		err = errors.New("the encoding is that of an ordinary transaction")
-	case !declared.FitsChunk(parameters):
-		err = fmt.Errorf("%d steps, of which %d depend on each other in sequence, expected at most %d and %d",
-			len(declared.Steps), declared.ChainLength, parameters.ChunkTransactions, parameters.CongestionLimit)
 	case sponsor != nil && !eddsa.Verify(sponsor.PublicKey, transaction.MakeSponsorStatement(), sponsor.Signature):
 		err = fmt.Errorf("the signature of sponsor %d is invalid", sponsor.Account)
 	default:
-		return &Draft{transaction, parameters.RulesVersion}, nil
+		return &Draft{transaction, max(c.config.RulesVersion, c.getKnownRules())}, nil
 	}
 	return nil, fmt.Errorf("atomic transaction: %w", err)
 }
