@@ -9,6 +9,7 @@ import (
 
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/ledger/segments"
+	"github.com/remint/remint/internal/runtime/storage"
 )
 
 func newError(code connect.Code, format string, arguments ...any) error {
@@ -19,7 +20,7 @@ func newError(code connect.Code, format string, arguments ...any) error {
 func ConvertError(err error) error {
 	code := connect.CodeInternal
 	switch {
-	case errors.Is(err, segments.ErrUnavailable):
+	case errors.Is(err, segments.ErrUnavailable), errors.Is(err, storage.ErrClosed):
 		code = connect.CodeUnavailable
 	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return err

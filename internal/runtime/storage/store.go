@@ -1,6 +1,11 @@
 // Package storage is the ordered key-value store that holds all durable state of a node.
 package storage
 
+import "errors"
+
+// ErrClosed is returned by a Store that its owner has closed, which an API server may call during shutdown.
+var ErrClosed = errors.New("store is closed")
+
 // Store is an ordered key-value store, safe for concurrent use. Batches are atomic, and a crash
 // preserves a prefix of the applied batches. Every error is fatal to the node.
 type Store interface {

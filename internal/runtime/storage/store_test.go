@@ -83,7 +83,7 @@ func TestPebbleMatchesMemoryAcrossReopening(t *testing.T) {
 				sorted.Set(storage.MakeKey(1, index), []byte{byte(random.Uint32())})
 			}
 			require.NoError(t, errors.Join(store.Ingest(&sorted), memory.Ingest(&sorted), store.Sync(), store.Close()))
-			if _, _, err := store.Get([]byte{1}); !errors.Is(err, pebblestore.ErrClosed) {
+			if _, _, err := store.Get([]byte{1}); !errors.Is(err, storage.ErrClosed) {
 				t.Fatalf("Get after Close returned %v, expected ErrClosed", err)
 			}
 		}

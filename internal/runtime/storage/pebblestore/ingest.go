@@ -19,7 +19,7 @@ const ingestTableBytes = 32 * mebibyte
 // Ingest implements storage.Store. Calls must not be concurrent.
 func (p *Pebble) Ingest(batch *storage.Batch) error {
 	if !p.open.TryRLock() {
-		return ErrClosed
+		return storage.ErrClosed
 	}
 	defer p.open.RUnlock()
 	if len(batch.Operations) == 0 {

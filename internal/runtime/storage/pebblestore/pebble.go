@@ -25,9 +25,6 @@ const formatName = "format-1"
 // ErrUnsupportedFormat is returned by Open for a directory written in another format version.
 var ErrUnsupportedFormat = errors.New("unsupported store format")
 
-// ErrClosed is returned by calls after Close, which an API server may make during shutdown.
-var ErrClosed = errors.New("store is closed")
-
 // Pebble is the durable storage.Store.
 type Pebble struct {
 	db       *pebble.DB
@@ -91,7 +88,7 @@ func (p *Pebble) Close() error {
 // Get implements storage.Store.
 func (p *Pebble) Get(key []byte) ([]byte, bool, error) {
 	if !p.open.TryRLock() {
-		return nil, false, ErrClosed
+		return nil, false, storage.ErrClosed
 	}
 	defer p.open.RUnlock()
 	value, closer, err := p.db.Get(key)
@@ -119,7 +116,7 @@ func (p *Pebble) scanRange(start, end []byte, seek, advance func(*pebble.Iterato
 		return nil
 	}
 	if !p.open.TryRLock() {
-		return ErrClosed
+		return storage.ErrClosed
 	}
 	defer p.open.RUnlock()
 	iterator, err := p.db.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
@@ -138,7 +135,7 @@ func (p *Pebble) scanRange(start, end []byte, seek, advance func(*pebble.Iterato
 // Apply implements storage.Store.
 func (p *Pebble) Apply(batch *storage.Batch) error {
 	if !p.open.TryRLock() {
-		return ErrClosed
+		return storage.ErrClosed
 	}
 	defer p.open.RUnlock()
 	const operationOverheadBytes = 16
@@ -168,7 +165,7 @@ func addOperation(batch *pebble.Batch, operation storage.Operation) error {
 // Sync implements storage.Store. The log is sequential, so syncing an empty record syncs all earlier ones.
 func (p *Pebble) Sync() error {
 	if !p.open.TryRLock() {
-		return ErrClosed
+		return storage.ErrClosed
 	}
 	defer p.open.RUnlock()
 	return p.reporter.reportError(p.db.LogData(nil, pebble.Sync))
