@@ -5,6 +5,7 @@ package test
 import (
 	"bytes"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -31,7 +32,7 @@ func TestStoredLedgerActivatesRules2(t *testing.T) {
 	c.runWallet(strings.Fields("buy-drop --dev-account 42 --drop 70 --max-price 50 --creator 40")...)
 
 	// The other parameters show that workers, gateways, the audit and the model follow the epoch.
-	workload := c.startLoadCommand(strings.Fields("--workload drop --rate 200 --duration 4s")...)
+	workload := c.startLoadCommand(strings.Fields("--workload drop --rate 200 --duration 4s --retry-overloaded")...)
 	c.waitForMetric("remint_executor_transactions_total", 100, "executor-0")
 	c.beginChange()
 	proposal := c.proposeChange(strings.Fields("--rules-version 2 --fee 3 --work 17 --chunk-transactions 5 --security-bits 20")...)
@@ -47,8 +48,14 @@ func TestStoredLedgerActivatesRules2(t *testing.T) {
 		ok                       "op":"buy_drop","account":43,"drop":70
 	`)
 	c.requireWalletRefusal("failed with over_max_price", "buy-drop --dev-account 42 --drop 70 --max-price 49")
-	if summary := workload.stop(); summary.RefusedCount+summary.TimeoutCount > 0 {
-		t.Errorf("the workload has %+v, expected no refusal and no timeout", summary)
+	workload.stop()
+	// The stored ledger has emptied three of the workload's accounts. A gateway orders their transactions only while it
+	// has no queue, and otherwise refuses them with the code of the skip.
+	for _, record := range workload.readHistory() {
+		isUnfunded := record.Code == "cannot_pay_fee" && slices.Contains([]int{4, 6, 19}, record.Account)
+		if record.Status != "ok" && record.Status != "failed" && !isUnfunded {
+			t.Errorf("the workload has %+v, expected an execution", record)
+		}
 	}
 	c.checkSafety()
 	export := readFile(t, c.getPath("gateway-0.jsonl"))
