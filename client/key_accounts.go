@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -17,12 +18,9 @@ import (
 const keyAccountPageRows = 256
 
 // CheckKeyIsUnused returns an UnlinkedKeyError if a gateway names an account for which key can sign. No proof shows
-// that a list is complete, so it asks every gateway, and waits for each as long as for any other list.
+// that a list is complete, so it asks every gateway, and waits up to Config.SilenceTimeout for each page.
 func (c *Client) CheckKeyIsUnused(ctx context.Context, key AccountKey) error {
 	required := c.requireLatest()
-	search := func(listCtx context.Context, g *connection) (*UnlinkedKeyError, error) {
-		return c.searchKeyAccounts(ctx, listCtx, g, key, required.minHeight)
-	}
 	findings, errs := make([]*UnlinkedKeyError, len(c.gateways)), make([]error, len(c.gateways))
 	listCtx, cancel := context.WithTimeout(ctx, c.getArchiveTimeout())
 	defer cancel()
@@ -30,7 +28,8 @@ func (c *Client) CheckKeyIsUnused(ctx context.Context, key AccountKey) error {
 	var searches sync.WaitGroup
 	for index, g := range c.gateways {
 		searches.Go(func() {
-			if findings[index], errs[index] = search(listCtx, g.getConnection()); findings[index] != nil {
+			findings[index], errs[index] = c.searchKeyAccounts(ctx, listCtx, g.getConnection(), key, required.minHeight, c.config.SilenceTimeout)
+			if findings[index] != nil {
 				cancel()
 			}
 		})
@@ -42,7 +41,9 @@ func (c *Client) CheckKeyIsUnused(ctx context.Context, key AccountKey) error {
 	if final, isFinal := errors.AsType[finalError](errors.Join(errs...)); isFinal || slices.Contains(errs, nil) {
 		return final.err
 	}
-	finding, err := callWithFailover(ctx, c, required, search)
+	finding, err := callWithFailover(ctx, c, required, func(listCtx context.Context, g *connection) (*UnlinkedKeyError, error) {
+		return c.searchKeyAccounts(ctx, listCtx, g, key, required.minHeight, c.getArchiveTimeout())
+	})
 	if finding != nil {
 		return finding
 	}
@@ -53,11 +54,13 @@ func (c *Client) CheckKeyIsUnused(ctx context.Context, key AccountKey) error {
 // list may lack a height up to minHeight. A lagging gateway thus still reveals an older account. listCtx limits only the
 // requests to g: another gateway could otherwise hide an account by delaying its proof.
 func (c *Client) searchKeyAccounts(
-	ctx, listCtx context.Context, g *connection, key AccountKey, minHeight uint64,
+	ctx, listCtx context.Context, g *connection, key AccountKey, minHeight uint64, pageTimeout time.Duration,
 ) (_ *UnlinkedKeyError, staleErr error) {
 	for page := (&remintv1.Page{Limit: keyAccountPageRows}); ; {
 		request := connect.NewRequest(&remintv1.ListKeyAccountsRequest{Key: key.Bytes(), Page: page})
-		response, err := g.storefront.ListKeyAccounts(listCtx, request)
+		pageCtx, cancel := context.WithTimeout(listCtx, pageTimeout)
+		response, err := g.storefront.ListKeyAccounts(pageCtx, request)
+		cancel()
 		if err != nil {
 			return nil, err
 		}

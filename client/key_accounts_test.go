@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -16,23 +17,31 @@ import (
 	"github.com/remint/remint/internal/testing/ledgertest"
 )
 
-// startOmittingGateway returns a gateway that lists no account of any key, in one page or in endless ones.
-func startOmittingGateway(t *testing.T, ledger *ledgertest.Ledger, isEndless bool) string {
+// startListingGateway returns a gateway that answers ListKeyAccounts with listAccounts.
+func startListingGateway(
+	t *testing.T, ledger *ledgertest.Ledger,
+	listAccounts func(context.Context, *remintv1.ListKeyAccountsRequest) (*remintv1.ListKeyAccountsResponse, error),
+) string {
 	const procedure = remintv1connect.StorefrontServiceListKeyAccountsProcedure
 	mux := http.NewServeMux()
 	mux.Handle("/", ledger.NewHandler(ledgertest.Faults{}))
-	mux.Handle(procedure, connect.NewUnaryHandlerSimple(procedure,
+	mux.Handle(procedure, connect.NewUnaryHandlerSimple(procedure, listAccounts))
+	server := ledgertest.NewServer(mux)
+	server.Start()
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+// startOmittingGateway returns a gateway that lists no account of any key, in one page or in endless ones.
+func startOmittingGateway(t *testing.T, ledger *ledgertest.Ledger, isEndless bool) string {
+	return startListingGateway(t, ledger,
 		func(_ context.Context, request *remintv1.ListKeyAccountsRequest) (*remintv1.ListKeyAccountsResponse, error) {
 			response := &remintv1.ListKeyAccountsResponse{IndexedHeight: 1 << 32}
 			if isEndless {
 				response.NextCursor = map[bool]string{false: "1", true: "2"}[request.Page.Cursor == "1"]
 			}
 			return response, nil
-		}))
-	server := ledgertest.NewServer(mux)
-	server.Start()
-	t.Cleanup(server.Close)
-	return server.URL
+		})
 }
 
 // signInWithAddedKey adds a new key to account 5, and returns the result of FindOrOpenAccount for it.
@@ -46,13 +55,38 @@ func signInWithAddedKey(t *testing.T, c *client.Client) (account uint64, err err
 func TestOneHonestGatewayPreventsASecondAccount(t *testing.T) {
 	for _, isEndless := range []bool{false, true} {
 		ledger := ledgertest.New()
-		c := openClient(t, ledger, startOmittingGateway(t, ledger, isEndless), startGateway(t, ledger, ledgertest.Faults{}))
-		_, err := signInWithAddedKey(t, c)
+		gateways := []string{startOmittingGateway(t, ledger, isEndless), startGateway(t, ledger, ledgertest.Faults{})}
+		// The honest gateway must not count as silent on a busy machine.
+		c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, PreferredCount: 1, SilenceTimeout: time.Minute})
+		require.NoError(t, err)
+		t.Cleanup(c.Close)
+		_, err = signInWithAddedKey(t, c)
 		var unlinked *client.UnlinkedKeyError
 		require.ErrorAs(t, err, &unlinked)
 		require.EqualValues(t, 5, unlinked.Account)
+		unusedKey := client.MakeAccountKey(client.GenerateKey().Public())
+		require.NoError(t, openClient(t, ledger, gateways...).CheckKeyIsUnused(makeContext(t), unusedKey))
+	}
+}
+
+func TestSilentGatewayDelaysASignUpByOneSilenceTimeout(t *testing.T) {
+	const silenceTimeout = 2 * time.Second
+	ledger := ledgertest.New()
+	timeouts := make(chan time.Duration, 16)
+	listNothing := func(ctx context.Context, _ *remintv1.ListKeyAccountsRequest) (*remintv1.ListKeyAccountsResponse, error) {
+		deadline, _ := ctx.Deadline()
+		timeouts <- time.Until(deadline)
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	gateways := []string{startGateway(t, ledger, ledgertest.Faults{}), startListingGateway(t, ledger, listNothing)}
+	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, PreferredCount: 1, SilenceTimeout: silenceTimeout})
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	for len(timeouts) == 0 {
 		require.NoError(t, c.CheckKeyIsUnused(makeContext(t), client.MakeAccountKey(client.GenerateKey().Public())))
 	}
+	require.LessOrEqual(t, <-timeouts, silenceTimeout)
 }
 
 func TestOnlyDishonestGatewaysOpenNoSecondAccount(t *testing.T) {

@@ -9,7 +9,7 @@ with honest gateways in the client's list.
 believed the first list that it got.
 
 **Fix.** Both clients ask every gateway at once, and verify each account that any of them names. A lagging gateway counts too. Each search has
-a timeout, so endless pages delay a sign-up but do not prevent it.
+a timeout, and a named account whose keys no gateway proves is an error. Endless pages delay a sign-up but do not prevent it.
 
 **Still open.** A client that reaches no honest gateway can be misled. A rule that records a key's accounts in the state was designed but not built:
 
@@ -20,4 +20,5 @@ a timeout, so endless pages delay a sign-up but do not prevent it.
 
 **Tests.** `TestOneHonestGatewayPreventsASecondAccount` and `sdk/test/key-accounts.test.ts`. `TestOnlyDishonestGatewaysOpenNoSecondAccount` is expected to fail.
 
-**Cost.** Opening an account sends one request to each gateway, and a silent one delays it by a timeout of a few seconds.
+**Cost.** Opening an account sends one request to each gateway, and a silent one delays it by the silence timeout. Go first waited eight times
+as long, which a second model tester found (`TestSilentGatewayDelaysASignUpByOneSilenceTimeout`).

@@ -25,7 +25,8 @@ const PAGE_ROW_COUNT = 256;
 /**
  * Returns the first account in the list of gateway for which publicKey can sign. Without one, it throws if the list may
  * lack a height up to minHeight. A lagging gateway thus still reveals an older account. signal limits only the
- * requests to gateway: another one could otherwise hide an account by delaying its proof.
+ * requests to gateway: another one could otherwise hide an account by delaying its proof. onReadError receives the error
+ * of a proof that no gateway supplied.
  */
 async function searchKeyAccounts(
   session: Session,
@@ -34,6 +35,7 @@ async function searchKeyAccounts(
   signal: AbortSignal,
   publicKey: string,
   minHeight: bigint,
+  onReadError: (error: unknown) => void,
 ): Promise<{ account: bigint | null }> {
   let cursor = "";
   let indexedHeight = minHeight;
@@ -42,7 +44,9 @@ async function searchKeyAccounts(
     const page = await waitUnlessAborted(gateway.storefront.listKeyAccounts(request, { signal }), signal);
     if (page.accounts.length > PAGE_ROW_COUNT || (cursor && page.nextCursor === cursor))
       throw new InvalidProofError(`a page of ${page.accounts.length} accounts exceeds its limit or repeats its cursor`);
-    const answers = await Promise.all(page.accounts.map((account) => session.readValue(deadline, queryKeys(account))));
+    const reads = Promise.all(page.accounts.map((account) => session.readValue(deadline, queryKeys(account))));
+    reads.catch(onReadError);
+    const answers = await reads;
     const account = page.accounts.find((_, index) => answers[index]?.value?.keys.includes(publicKey.toLowerCase()));
     if (account !== undefined) return { account };
     if (page.indexedHeight < indexedHeight) indexedHeight = page.indexedHeight;
@@ -62,13 +66,17 @@ export async function findUnlinkedAccount(
   publicKey: string,
 ): Promise<bigint | null> {
   const minHeight = session.verifier.sealedHeight;
+  const readErrors: unknown[] = [];
   const search = (gateway: Gateway, signal: AbortSignal) =>
-    searchKeyAccounts(session, deadline, gateway, signal, publicKey, minHeight);
+    searchKeyAccounts(session, deadline, gateway, signal, publicKey, minHeight, (error) => readErrors.push(error));
   const settled = await runWithDeadline(session.silenceTimeoutMs, deadline.signal, ({ signal }) =>
     Promise.allSettled(session.gateways.map((gateway) => search(gateway, signal))),
   );
   deadline.signal.throwIfAborted();
   const results = settled.flatMap((result) => (result.status === "fulfilled" ? [result.value] : []));
-  if (results.length > 0) return results.find(({ account }) => account !== null)?.account ?? null;
+  const finding = results.find(({ account }) => account !== null);
+  if (finding) return finding.account;
+  if (readErrors.length > 0) throw readErrors[0];
+  if (results.length > 0) return null;
   return (await session.requestWithFailover(deadline, search)).account;
 }

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { findUnlinkedAccount } from "../src/accounts.js";
+import { UnavailableError } from "../src/errors.js";
 import { StorefrontService } from "../src/generated/remint/v1/storefront_pb.js";
 import { Session } from "../src/network/session.js";
 import type { Deadline } from "../src/network/timing.js";
@@ -13,6 +14,7 @@ type Script = (cursor: string) => { accounts?: bigint[]; nextCursor?: string };
 
 const PUBLIC_KEY = "11".repeat(32);
 const listAccount: Script = () => ({ accounts: [5n] });
+const listUnprovenAccount: Script = () => ({ accounts: [5n] });
 const omitAccount: Script = () => ({});
 const pageForever: Script = (cursor) => ({ nextCursor: String(Number(cursor) + 1) });
 
@@ -27,7 +29,9 @@ function searchGateways(context: TestContext, ...scripts: Script[]): Promise<big
   const session = new Session(genesis, { gateways, createTransport });
   // A dishonest gateway can delay the proof beyond the timeout of the lists.
   context.mock.method(session, "readValue", ({ signal }: Deadline) =>
-    setTimeout(session.silenceTimeoutMs + 100, { value: { keys: [PUBLIC_KEY] } }, { signal }),
+    scripts.includes(listUnprovenAccount)
+      ? Promise.reject(new UnavailableError("every proof is forged"))
+      : setTimeout(session.silenceTimeoutMs + 100, { value: { keys: [PUBLIC_KEY] } }, { signal }),
   );
   return session.runCall({}, (deadline) => findUnlinkedAccount(session, deadline, PUBLIC_KEY));
 }
@@ -38,4 +42,8 @@ test("one honest gateway reveals the account of a key", async (context) => {
 
 test("endless pages do not prevent a new key from opening its account", async (context) => {
   assert.equal(await searchGateways(context, pageForever, omitAccount), null);
+});
+
+test("a listed account without a proof is an error, whatever another gateway omits", async (context) => {
+  await assert.rejects(searchGateways(context, omitAccount, listUnprovenAccount), UnavailableError);
 });
