@@ -31,6 +31,8 @@ type archiveIndexer struct {
 	levels [segments.LevelCount]heights.Set
 	// postponed holds the same for failed jobs, which wait until no other job is left.
 	postponed [segments.LevelCount]heights.Set
+	// failed holds the heights of level 0 that a job of this process could not index.
+	failed heights.Set
 	// nextLevel makes the levels take turns.
 	nextLevel int
 	isBusy    bool
@@ -55,7 +57,7 @@ func startArchiveIndexer(x *Index) error {
 	if err := loadRecord(x.store, storage.MakeKey(levelTable, 0), &x.archived); err != nil {
 		return err
 	}
-	x.supplemented = a.levels[0]
+	x.archiveIndexer, x.supplemented = a, a.levels[0]
 	a.failures = node.NewFailureLog(x.env, "remint_archive_index_failures_total", "Failed attempts to index a segment of the archive.")
 	a.objectCounter = node.NewCounter(x.env, "remint_archive_index_objects_total", "Index objects that were stored or verified.")
 	a.unindexedGauge = node.NewGauge(x.env, "remint_archive_unindexed_heights", "Sealed heights without a verified index in the archive.")
@@ -70,6 +72,20 @@ func (a *archiveIndexer) listDueHeights(level int) heights.Set {
 		sources = a.levels[level-1]
 	}
 	return a.archive.TrimToGroups(sources, level).RemoveRanges(a.levels[level]...).RemoveRanges(a.postponed[level]...)
+}
+
+// listPendingHeights returns the heights that have no complete postings until their first job. a may be nil.
+func (a *archiveIndexer) listPendingHeights() heights.Set {
+	if a == nil {
+		return nil
+	}
+	x, due := a.index, a.listDueHeights(0)
+	// The archive has no height before its first listing.
+	if _, remote := x.ledger.ListHeights(); len(remote) == 0 {
+		due = x.archived.RemoveRanges(a.levels[0]...)
+	}
+	local := x.stored.RemoveRanges(x.outdated...)
+	return due.IntersectSet(heights.MakeSet(1, x.segment.baseHeight)).RemoveRanges(local...).RemoveRanges(a.failed...)
 }
 
 func (a *archiveIndexer) startJob() {
@@ -135,6 +151,9 @@ func (a *archiveIndexer) runJob(id segments.IndexID) {
 	x.env.Go(func() { err = a.storeObjects(id, &rows) }, func() {
 		if a.isBusy = false; errors.Is(err, segments.ErrDamaged) || errors.Is(err, segments.ErrUnavailable) {
 			a.postponed[id.Level] = a.postponed[id.Level].AddRange(span)
+			if id.Level == 0 {
+				a.failed = a.failed.AddRange(span)
+			}
 			a.failures.ReportFailure("cannot index a segment", err)
 			return
 		}

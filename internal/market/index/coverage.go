@@ -77,7 +77,9 @@ func (c coverage) splitHeights(table postingTable, span heights.Range) (parts []
 }
 
 func (c coverage) newGapError(gap heights.Range) error {
-	if gap.Last >= c.index.ledger.GetFirstHeight() {
+	// With an archive, indexed heights are a gap only while their supplements are being built.
+	unindexed := heights.Set{gap}.RemoveRanges(c.archived...).RemoveRanges(c.outdated...)
+	if gap.Last >= c.index.ledger.GetFirstHeight() || c.index.ledger.GetExternalArchive() != nil && len(unindexed) == 0 {
 		return fmt.Errorf("%w: it lacks heights %d-%d", replica.ErrIndexLagging, gap.First, gap.Last)
 	}
 	if c.index.ledger.GetExternalArchive() != nil {

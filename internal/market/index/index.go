@@ -77,6 +77,8 @@ type Index struct {
 	// isFlushing is true while heights are indexed or the lists are built.
 	isFlushing bool
 	history    historyIndexer
+	// archiveIndexer is nil without an external archive.
+	archiveIndexer *archiveIndexer
 	// keyBuffer belongs to the running flush.
 	keyBuffer *keyBuffer
 
@@ -148,9 +150,11 @@ func (x *Index) IsBusy() bool {
 	return !x.IsCurrent() || chunkCount > maxRecentChunks
 }
 
-// CheckComplete returns an error while the lists are being built or local blocks wait to be indexed.
+// CheckComplete returns an error while the lists are being built or blocks wait to be indexed.
 func (x *Index) CheckComplete() error {
-	for _, pending := range []heights.Set{x.history.listPendingHeights(), x.history.listOutdatedHeights()} {
+	for _, pending := range []heights.Set{
+		x.history.listPendingHeights(), x.history.listOutdatedHeights(), x.archiveIndexer.listPendingHeights(),
+	} {
 		if len(pending) > 0 {
 			return fmt.Errorf("%w: it lacks heights %s", replica.ErrIndexLagging, pending)
 		}

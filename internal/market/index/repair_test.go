@@ -126,10 +126,13 @@ func TestArchivedPostingsOfVersion2AreRepaired(t *testing.T) {
 		require.NoError(t, os.Remove(path))
 	}
 	f.restartWithVersion2()
-	require.ErrorIs(t, f.listTransfers().Err, replica.ErrNotRetained)
+	require.ErrorIs(t, f.listTransfers().Err, replica.ErrIndexLagging)
 	locations, err := listLocations(f.index.OpenLists(), 1<<20)
 	require.NoError(t, err)
 	require.Len(t, locations, maxSegmentHeights, "the other tables answer during the repair")
+	isComplete := func() bool { return f.index.indexedHeight == transferHeights && f.index.CheckComplete() == nil }
+	require.True(t, f.world.RunUntil(isComplete, time.Minute))
+	require.NoError(t, f.listTransfers().Err, "a complete index answers")
 	f.waitForTransfers()
 }
 
