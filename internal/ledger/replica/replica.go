@@ -41,9 +41,9 @@ type Config struct {
 	OnBlock func(*protocol.Block)
 	// OnRun is that of follower.Config.
 	OnRun func(*protocol.FinalizedBlocks)
-	// AnsweredHeight, if not nil, is a height that no receipt of a previous process exceeds. A Replica then needs no
-	// block from after its start to be ready.
-	AnsweredHeight *uint64
+	// AnsweredTimeMs, if not nil, is a block time that no receipt of a previous process on this disk exceeds. A Replica
+	// is not ready below it, and needs no seal from after its start.
+	AnsweredTimeMs *uint64
 	// IsConsumerBusy makes a Replica postpone the next heights while it returns true.
 	IsConsumerBusy func() bool
 	// DelegateEvidence may take over Committee.VerifyApprovedResult. If it returns true, it calls done
@@ -130,6 +130,9 @@ func (r *Replica) startStream() {
 
 // IsReady reports whether the replica has caught up with the network and is still close to it.
 func (r *Replica) IsReady() bool {
+	if answeredTimeMs := r.config.AnsweredTimeMs; answeredTimeMs != nil && r.GetSeal().Header.TimeMs < *answeredTimeMs {
+		return false
+	}
 	return r.hasReadyHeight && r.follower.IsCurrent() && r.ledger.getHeight() >= r.readyHeight && r.ledger.state.isComplete()
 }
 
@@ -154,16 +157,8 @@ func (r *Replica) advanceReplica() {
 	r.commitComplete()
 	networkHeight := r.GetNetworkHeight()
 	isLagging := networkHeight > r.ledger.getHeight()+maxReadyLag
-	// A previous process may have sent receipts above the restored height and above every seal that the
-	// sources report. Without AnsweredHeight, only a block from after the start is known to follow those receipts.
-	// The clock may be set back after a boot, and the start is never later than the present.
-	r.startTimeMs = min(r.startTimeMs, uint64(r.env.Now().UnixMilli()))
-	switch tip := r.follower.GetTip(); {
-	case r.hasReadyHeight:
-	case r.config.AnsweredHeight != nil:
-		r.readyHeight, r.hasReadyHeight = max(*r.config.AnsweredHeight, networkHeight), r.follower.IsCurrent()
-	case tip.TimeMs >= r.startTimeMs:
-		r.readyHeight, r.hasReadyHeight = max(tip.Height, networkHeight), true
+	if !r.hasReadyHeight {
+		r.readyHeight, r.hasReadyHeight = r.findReadyHeight()
 	}
 	if isLagging && r.follower.IsCurrent() {
 		r.readyHeight = max(r.readyHeight, networkHeight)
@@ -175,6 +170,22 @@ func (r *Replica) advanceReplica() {
 	if r.config.OnBlock != nil {
 		r.updateBlockRange()
 	}
+}
+
+// findReadyHeight returns the height that a new process must reach, or false while that is unknown. A previous process
+// may have sent receipts above the restored height and above every seal that the sources report.
+func (r *Replica) findReadyHeight() (height uint64, isKnown bool) {
+	// The clock may be set back after a boot, and the start is never later than the present.
+	r.startTimeMs = min(r.startTimeMs, uint64(r.env.Now().UnixMilli()))
+	tip := r.follower.GetTip()
+	isTipNew := tip.TimeMs >= r.startTimeMs
+	if r.config.AnsweredTimeMs == nil {
+		return max(tip.Height, r.GetNetworkHeight()), isTipNew
+	}
+	// AnsweredTimeMs may come from an old copy of the disk, and the sources may be cut off. A new tip shows that they are
+	// not. Without one, they must report the very seal at which the previous process saw sealing halt.
+	isSameHalt := r.follower.IsCurrent() && r.follower.GetLatestSeal().Header.TimeMs == *r.config.AnsweredTimeMs
+	return r.GetNetworkHeight(), isTipNew || isSameHalt
 }
 
 func (r *Replica) deliverAssembled() {

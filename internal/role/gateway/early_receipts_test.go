@@ -139,27 +139,38 @@ func TestConditionalRefusalIsNotSentWithLaterProgress(t *testing.T) {
 
 func TestRestartedGatewayIsNotReadyBelowItsReceipt(t *testing.T) {
 	for _, skew := range []time.Duration{0, -10 * time.Second} {
-		t.Run(fmt.Sprint("clock skew ", skew), func(t *testing.T) { restartBelowReceipt(t, skew) })
+		t.Run(fmt.Sprint("clock skew ", skew), func(t *testing.T) { restartBelowReceipt(t, skew, false) })
 	}
+	t.Run("restored disk", func(t *testing.T) { restartBelowReceipt(t, 0, true) })
 }
 
-func restartBelowReceipt(t *testing.T, clockSkew time.Duration) {
+func restartBelowReceipt(t *testing.T, clockSkew time.Duration, isRestored bool) {
 	n := newNetwork(t, keyedAccountCount)
 	g := n.addGateway(gateway.Start)
-	lagging := peer.ID{Role: peer.Consensus}
+	n.submitAndWait(g, n.signTransfer(2, 0, 1))
+	backup := g.node.SaveDisk()
+	// The sources pass the ceiling of the backup.
+	n.world.RunFor(3 * time.Second)
+	// The restored gateway needs an executor for the blocks after its backup.
+	isLagging := func(id peer.ID) bool {
+		return id == peer.ID{Role: peer.Consensus} || isRestored && id == peer.ID{Role: peer.Executor}
+	}
 	isCutOff := func(from, to peer.ID) bool {
-		return from == lagging && to.Role != peer.Gateway || to == lagging && from.Role != peer.Gateway
+		return isLagging(from) != isLagging(to) && from.Role != peer.Gateway && to.Role != peer.Gateway
 	}
 	n.world.SetFilter(func(from, to peer.ID, _ node.Message) bool { return !isCutOff(from, to) })
 	receipt, _ := n.obtainEarlyReceipt(g, 1, market.Operation{Kind: market.Transfer, Amount: 1})
 
 	// The only source of the new process has a recent tip, but lacks the block of the receipt.
 	n.world.SetFilter(func(from, to peer.ID, _ node.Message) bool {
-		return !isCutOff(from, to) && (to.Role != peer.Gateway || from == lagging)
+		return !isCutOff(from, to) && (to.Role != peer.Gateway || isLagging(from))
 	})
 	g.node.SetClockSkew(clockSkew)
+	if isRestored {
+		g.node.RestoreDisk(backup)
+	}
 	g.node.Restart()
-	if n.world.RunUntil(func() bool { return g.IsReady() }, 3*time.Second) {
+	if n.world.RunUntil(func() bool { return g.IsReady() }, 10*time.Second) {
 		t.Fatalf("ready at height %d, expected at least the receipt's height %d", g.GetStatus().Seal.Header.Height, receipt.Height)
 	}
 	n.world.SetFilter(nil)
@@ -196,4 +207,12 @@ func TestGatewayThatRestartsDuringAHaltIsReady(t *testing.T) {
 			require.GreaterOrEqual(t, g.GetStatus().Seal.Header.Height, height)
 		})
 	}
+}
+
+func TestGatewayThatRestartsOnAnIdleNetworkIsReadyAfterTheLeadOfItsCeiling(t *testing.T) {
+	n := newNetworkWithOptions(t, networkOptions{blockIntervalMs: 10})
+	g := n.addGateway(gateway.Start)
+	n.submitAndWait(g, n.signTransfer(1, 0, 1))
+	g.node.Restart()
+	require.True(t, n.world.RunUntil(func() bool { return g.IsReady() }, 2*time.Second))
 }

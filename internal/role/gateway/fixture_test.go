@@ -66,6 +66,7 @@ type networkOptions struct {
 	seed               uint64
 	accountCount       int
 	windowTransactions uint64
+	blockIntervalMs    uint64
 	rules              protocol.RulesVersion
 	lastEntries        []state.Entry
 	startMember        func(node.Env, roles.Config) (roles.Running, error)
@@ -92,7 +93,8 @@ func newNetworkWithOptions(t testing.TB, options networkOptions) *network {
 	}
 	genesis.TimeMs, genesis.StateRoot, genesis.AccountCount = uint64(n.world.Now().UnixMilli()), trie.Root(), uint64(accountCount)
 	// Each block costs pairings, so a long interval keeps the tests quick.
-	genesis.Parameters.Work, genesis.Parameters.BlockIntervalMs, genesis.Parameters.WindowTransactions = 1, 200, windowTransactions
+	genesis.Parameters.BlockIntervalMs = cmp.Or(options.blockIntervalMs, 200)
+	genesis.Parameters.Work, genesis.Parameters.WindowTransactions = 1, windowTransactions
 	genesis.Parameters.RulesVersion = cmp.Or(options.rules, genesis.Parameters.RulesVersion)
 	n.committee, err = protocol.NewCommittee(genesis)
 	require.NoError(t, err)

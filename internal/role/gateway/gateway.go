@@ -96,13 +96,13 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	g.latest.Store(config.Committee)
 	g.timeProver = timestamp.NewProver(epochEnv, config.Committee)
 	g.nextSeal.Store(new(make(chan struct{})))
-	ceiling, answeredHeight, err := openCeiling(env)
+	ceiling, answeredTimeMs, err := openCeiling(env)
 	if err != nil {
 		return nil, err
 	}
 	g.ceiling = ceiling
 	g.replica, err = replica.Follow(epochEnv, replica.Config{
-		Committee: config.Committee, State: config.State, ProcessEnv: env, AnsweredHeight: answeredHeight,
+		Committee: config.Committee, State: config.State, ProcessEnv: env, AnsweredTimeMs: answeredTimeMs,
 		OnAssembled: g.handleAssembled, OnSealed: g.handleSealed,
 		OnBlock: func(block *protocol.Block) { g.router.HandleBlock(block) },
 		History: config.History, IsConsumerBusy: func() bool { return g.index.IsBusy() },

@@ -55,7 +55,7 @@ func (g *Gateway) handleSealed(sealed *replica.Sealed) {
 	g.refuseOversized(sealed.Block.Block.Header.Height)
 	g.limiter.RecordSeal(sealed.Block.Block.Payload.CountTransactions())
 	if g.IsReady() {
-		g.coverHeight(sealed.Block.Block.Header.Height, nil)
+		g.ceiling.coverBlock(sealed.Block.Block.Header.TimeMs, nil)
 	}
 	close(*g.nextSeal.Swap(new(make(chan struct{}))))
 }
@@ -92,7 +92,7 @@ func addPriorityTokens(matches [][]match) {
 
 func (g *Gateway) sendReceipts(sealed *replica.Sealed, matches [][]match) {
 	height := sealed.Block.Block.Header.Height
-	g.coverHeight(height, func() {
+	g.ceiling.coverBlock(sealed.Block.Block.Header.TimeMs, func() {
 		g.env.Go(func() { g.buildReceipts(sealed, matches) }, func() {
 			g.answerMatches(slices.Concat(matches...))
 			trace.Record(g.env, trace.Answered, height)
