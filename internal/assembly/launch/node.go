@@ -85,7 +85,11 @@ func startNode(
 		epochs.observers = append(epochs.observers, membership.StartCopyServer(env, directory).EnterEpoch)
 	}
 	n.switcher = upgrade.StartSwitcher(ctx, env, directory.Path, func(staged protocol.Versions) {
-		if announce(staged); n.agent != nil {
+		// A hung node cannot switch, so its offer must expire.
+		if n.checkDisk() == nil {
+			announce(staged)
+		}
+		if n.agent != nil {
 			n.agent.SetStagedVersions(staged)
 		}
 	})

@@ -48,25 +48,25 @@ func (q *queryService) makeQueryFunc(request membership.Request) outage.QueryFun
 	}
 }
 
-// encodeStallReport returns nil while the event loop is blocked, as by a hung disk, so that a stall names the node. A
-// consensus node always answers: its report informs the others, and its heartbeats show that state.
+// encodeStallReport returns nil while the node is hung, so that a stall names it.
 func (n *runningNode) encodeStallReport() []byte {
-	if n.agent == nil {
-		ctx, cancel := context.WithTimeout(context.Background(), servingQueryTimeout)
-		defer cancel()
-		if _, isAnswered := callOnLoop(ctx, n.env, func() bool { return true }); !isAnswered {
-			return nil
-		}
+	ctx, cancel := context.WithTimeout(context.Background(), servingQueryTimeout)
+	defer cancel()
+	if err, isAnswered := callOnLoop(ctx, n.env, n.checkDisk); err != nil || !isAnswered {
+		return nil
 	}
 	return n.outages.GetEncodedReport()
 }
 
-// encodeServingStatus returns the JSON form of the running node's outage.ServingStatus.
+// encodeServingStatus returns the JSON form of the running node's outage.ServingStatus, or nil while it is hung.
 func (q *queryService) encodeServingStatus() []byte {
 	ctx, cancel := context.WithTimeout(context.Background(), servingQueryTimeout)
 	defer cancel()
 	status := outage.ServingStatus{Epoch: q.committee.Load().Epoch}
 	reason := q.running.Load().checkServing(ctx)
+	if errors.Is(reason, errHung) {
+		return nil
+	}
 	status.IsServing = reason == nil
 	if backfill, isBackfilling := errors.AsType[*replica.BackfillError](reason); isBackfilling {
 		for _, id := range slices.Concat(backfill.Claiming, backfill.Silent) {

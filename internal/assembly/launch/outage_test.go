@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/assembly/membership"
 	"github.com/remint/remint/internal/assembly/roles"
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/protocol"
@@ -40,8 +41,12 @@ func TestAnswersToPeersFollowTheEventLoop(t *testing.T) {
 		reason = &replica.BackfillError{Silent: []peer.ID{{Role: peer.Executor, Index: 3}}}
 		require.JSONEq(t, `{"epoch":2,"serving":false,"history_sources":[3]}`, sendQuery(`{"serving":true}`))
 
-		reason, n.env = nil, blockedEnv{}
-		require.Empty(t, sendQuery(`{"stalls":true}`))
-		require.JSONEq(t, `{"epoch":2,"serving":false}`, sendQuery(`{"serving":true}`))
+		reason = nil
+		for _, n.env = range []node.Env{blockedEnv{}, hungDiskEnv{}} {
+			for _, n.agent = range []*membership.Agent{nil, {}} {
+				require.Empty(t, sendQuery(`{"stalls":true}`))
+				require.Empty(t, sendQuery(`{"serving":true}`))
+			}
+		}
 	})
 }

@@ -3,6 +3,7 @@ package launch
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -27,13 +28,24 @@ func callOnLoop[T any](ctx context.Context, env node.Env, callback func() T) (va
 	}
 }
 
+// errHung marks a node that can do no work although its process runs. To its peers, it is down.
+var errHung = errors.New("the node is hung")
+
+// checkDisk returns an errHung while a write of the node hangs. It runs on the loop.
+func (n *runningNode) checkDisk() error {
+	if disk, hasDisk := n.env.(interface{ CheckDisk() error }); hasDisk {
+		if err := disk.CheckDisk(); err != nil {
+			return fmt.Errorf("%w: %w", errHung, err)
+		}
+	}
+	return nil
+}
+
 // checkServing returns nil if the node does its own work, whatever the state of the other nodes of its role.
 func (n *runningNode) checkServing(ctx context.Context) error {
 	reason, isAnswered := callOnLoop(ctx, n.env, func() error {
-		if disk, hasDisk := n.env.(interface{ CheckDisk() error }); hasDisk {
-			if err := disk.CheckDisk(); err != nil {
-				return err
-			}
+		if err := n.checkDisk(); err != nil {
+			return err
 		}
 		if n.role.CheckReady == nil {
 			return nil
@@ -45,7 +57,7 @@ func (n *runningNode) checkServing(ctx context.Context) error {
 		return n.agent.CheckReady()
 	})
 	if !isAnswered {
-		return errors.New("the event loop does not respond")
+		return fmt.Errorf("%w: the event loop does not respond", errHung)
 	}
 	return reason
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/remint/remint/internal/wire/bitmap"
 )
 
-// maxProbeCount is the number of members of other roles that a consensus node probes in turn in one check. It also
+// maxProbeCount is the number of members that a consensus node probes in turn in one check. It also
 // repeats that many probes that have failed.
 const maxProbeCount = 16
 
@@ -29,10 +29,11 @@ func (a *Absences) listIDs(committee *protocol.Committee, role peer.Role) (ids [
 	return ids
 }
 
-// rotatingProber finds the collectors, executors and verifiers that do not serve.
+// rotatingProber finds the members that are down or hung, and the collectors, executors and verifiers that do not serve.
+// Heartbeats show sooner whether any other consensus node votes.
 type rotatingProber struct {
 	epoch uint64
-	// nextOffset is that of the next member to probe, among those of the three roles.
+	// nextOffset is that of the next member to probe, among those of all roles.
 	nextOffset int
 	// failed holds the members whose last probe failed, in the order of those probes.
 	failed []peer.ID
@@ -43,7 +44,10 @@ func (r *rotatingProber) probeMembers(ctx context.Context, p prober) (absent Abs
 	if r.epoch != p.committee.Epoch {
 		r.epoch, r.failed = p.committee.Epoch, nil
 	}
-	members := slices.Concat(p.committee.ListIDs(peer.Collector), p.committee.ListIDs(peer.Executor), p.committee.ListIDs(peer.Verifier))
+	var members []peer.ID
+	for role := range peer.Gateway {
+		members = append(members, p.committee.ListIDs(role)...)
+	}
 	targets := slices.Clone(r.failed[:min(len(r.failed), maxProbeCount)])
 	for range min(len(members), maxProbeCount) {
 		r.nextOffset = (r.nextOffset + 1) % len(members)
@@ -53,7 +57,7 @@ func (r *rotatingProber) probeMembers(ctx context.Context, p prober) (absent Abs
 	}
 	r.failed = slices.DeleteFunc(r.failed, func(id peer.ID) bool { return slices.Contains(targets, id) })
 	for offset, status := range fetchAll(ctx, targets, p.fetchServingStatus) {
-		if !status.isServing() {
+		if status == nil || !status.IsServing && targets[offset].Role != peer.Consensus {
 			r.failed = append(r.failed, targets[offset])
 		}
 	}

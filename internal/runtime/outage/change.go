@@ -71,7 +71,7 @@ func (c *roleChange) isAbandoned(index int) bool {
 // data for that. An executor need not have the blocks that only abandoned ones may have.
 func (c *roleChange) isPresent(index int) bool {
 	status := c.statuses[c.members[index].NodeKey]
-	if status == nil || c.Convicted[c.role].Has(index) || c.Outdated[c.role].Has(index) {
+	if status == nil || c.isAbandoned(index) || c.Outdated[c.role].Has(index) {
 		return false
 	}
 	isAwaited := func(source int) bool { return !c.isAbandoned(source) }
@@ -79,7 +79,7 @@ func (c *roleChange) isPresent(index int) bool {
 		len(status.HistorySources) > 0 && !slices.ContainsFunc(status.HistorySources, isAwaited)
 }
 
-// countLostMembers returns the number of members that are unreachable or abandoned. One that is catching up is neither.
+// countLostMembers returns the number of members that are unreachable, hung or abandoned, but not of those catching up.
 func (c *roleChange) countLostMembers() (count int) {
 	for index, member := range c.members {
 		if c.statuses[member.NodeKey] == nil || c.isAbandoned(index) {

@@ -103,7 +103,11 @@ func TestChangeWaitsForEnoughServingNodes(t *testing.T) {
 		"smaller fault bound":         {role: peer.Verifier, memberCount: 7, leaving: []int{0}, down: []int{1, 2}, expected: "f=1"},
 		"move while a node is down":   {role: peer.Consensus, memberCount: 4, moving: []int{0}, down: []int{1}, expected: "[consensus-1]"},
 		"move of an unreachable node": {role: peer.Consensus, memberCount: 4, moving: []int{0}, down: []int{0}},
-		"consensus joiner":            {role: peer.Consensus, memberCount: 4, leaving: []int{0}, joiningCount: 1, down: []int{1}},
+		"declared absent node that answers": {
+			role: peer.Consensus, memberCount: 4, leaving: []int{2}, joiningCount: 1,
+			catchingUp: []int{0}, declaredAbsent: []int{0}, outdated: []int{1}, expected: "[consensus-0 consensus-1]",
+		},
+		"consensus joiner": {role: peer.Consensus, memberCount: 4, leaving: []int{0}, joiningCount: 1, down: []int{1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			monitor := &Monitor{config: Config{QueryServing: c.answerQuery}}

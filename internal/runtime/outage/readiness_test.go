@@ -53,6 +53,20 @@ func TestDiagnosisNamesExecutorThatDoesNotServe(t *testing.T) {
 	})
 }
 
+// A hung node answers no query, but its heartbeats continue, so no Progress names it.
+func TestDiagnosisNamesHungConsensusNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startSizedNetwork(t, peer.Verifier, 1, 4, 4)
+		n.answers.Store("consensus-0", nil)
+		time.Sleep(time.Minute)
+		require.Equal(t, []string{"consensus-0"}, n.listAbsentNames("gateway-0"))
+		require.ErrorContains(t, n.checkReady("consensus-1"), "[consensus-0]")
+		n.answers.Clear()
+		time.Sleep(time.Minute)
+		require.Empty(t, n.listAbsentNames("gateway-0"))
+	})
+}
+
 func TestFaultyConsensusNodesNeitherHideNorInventAnAbsence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n, self := startSmallNetwork(t), peer.ID{Role: peer.Executor, Index: 9}
