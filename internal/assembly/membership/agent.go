@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,6 +48,8 @@ type RoleState struct {
 	GetChainState func() *protocol.ChainState
 	// GetDecidedChangeID returns the ID of the change that ends the epoch, or zero before that decision.
 	GetDecidedChangeID func() protocol.Hash
+	// SetEnding is that of the node's outage.Monitor.
+	SetEnding func(committee *protocol.Committee, isEnding bool)
 	// CheckChange is that of the node's outage.Monitor. Unlike the others it runs off the loop, and may take seconds.
 	CheckChange func(*outage.PendingChange) error
 }
@@ -117,6 +120,8 @@ func (a *Agent) runTick() {
 		if a.board.committee == a.committee {
 			a.copiesErr = a.board.shares.checkCopies()
 		}
+		hasVote := slices.ContainsFunc(a.board.sessions, func(s *session) bool { return s.complete.hasVote })
+		a.role.SetEnding(a.board.committee, hasVote || a.board.copies.decidedID != protocol.Hash{})
 		a.board.sendUpdates()
 		a.board.copies.sendMessages()
 		a.publishSnapshot(report)

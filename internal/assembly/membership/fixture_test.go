@@ -25,6 +25,7 @@ import (
 const memberCount, joinerIndex = 7, 7
 
 type machine struct {
+	isEnding bool
 	*simulation.Node
 	directory *nodedir.Directory
 	agent     *Agent
@@ -117,6 +118,7 @@ func (f *fixture) addMachine(identity protocol.Identity) {
 		m.agent = StartAgent(machineEnv{env, f}, m.directory, RoleState{
 			GetChainState: func() *protocol.ChainState { return nil }, GetDecidedChangeID: func() protocol.Hash { return f.decidedID },
 			CheckChange: func(*outage.PendingChange) error { return f.membersErr },
+			SetEnding:   func(_ *protocol.Committee, isEnding bool) { m.isEnding = isEnding },
 		})
 		m.agent.EnterEpoch(f.committee, f.processIDs)
 		return nil

@@ -27,6 +27,22 @@ func TestVoteWaitsForTheRemainingMembers(t *testing.T) {
 	f.waitForQuorum(resharingTimeout)
 }
 
+func TestEpochIsEndingAfterTheVoteOrTheDecision(t *testing.T) {
+	f := newFixture(t, 1)
+	f.membersErr = errors.New("waiting for [executor-1]")
+	f.approveProposal(makeProposal(f.makeChange()), 0, 1, 2, 3, 4)
+	f.RunFor(20 * time.Second)
+	require.False(t, f.machines[0].isEnding)
+	f.membersErr = nil
+	f.waitForQuorum(resharingTimeout)
+	f.RunFor(time.Second)
+	require.True(t, f.machines[0].isEnding)
+	require.False(t, f.machines[5].isEnding)
+	f.decidedID = protocol.Hash{1}
+	f.RunFor(time.Second)
+	require.True(t, f.machines[5].isEnding)
+}
+
 func TestChangeWaitsUntilTheJoinerHasTheBinary(t *testing.T) {
 	f := newFixture(t, 1)
 	next := protocol.Versions{PeerProtocol: protocol.Implemented.PeerProtocol + 1, Rules: protocol.LatestRules}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // sharedProbe runs one probe at a time. Callers share a result only if its probe began after their call.
@@ -29,8 +30,9 @@ func (s *sharedProbe) runProbe(probe func() error) error {
 	return s.err
 }
 
-// ProbeReady returns an error while it is not safe to stop or empty this node (I15): a stage waits for its role, or f
-// other nodes of the role are convicted or do not serve. It asks those nodes themselves, after the call has begun.
+// ProbeReady returns an error while it is not safe to stop or empty this node (I15): a stage waits for its role, the epoch
+// is ending, or f other nodes of the role are convicted or do not serve. It asks those nodes themselves, after the call
+// has begun.
 func (m *Monitor) ProbeReady(ctx context.Context) error {
 	if err := m.checkStalls(); err != nil || m.config.Role == peer.Gateway {
 		return err
@@ -41,7 +43,12 @@ func (m *Monitor) ProbeReady(ctx context.Context) error {
 			return fmt.Errorf("this node is not a member in epoch %d", p.committee.Epoch)
 		}
 		// Other callers may share the result, and queryTimeout bounds each query.
-		absent := p.listAbsentPeers(context.WithoutCancel(ctx), m.config.Role, m.listPeers(p.committee))
+		ctx := context.WithoutCancel(ctx)
+		convicted, isEnding := p.pollChainState(ctx)
+		if isEnding {
+			return fmt.Errorf("epoch %d is ending, and its change was checked with this node running", p.committee.Epoch)
+		}
+		absent := p.listAbsentPeers(ctx, m.config.Role, m.listPeers(p.committee), convicted[m.config.Role])
 		if m.config.GetCommittee().Epoch != p.committee.Epoch {
 			return fmt.Errorf("epoch %d has just ended", p.committee.Epoch)
 		}
@@ -90,13 +97,10 @@ func getToleratedPeerCount(committee *protocol.Committee, role peer.Role) int {
 
 // listAbsentPeers returns those of peers that are convicted or have not confirmed that they serve. It stops asking once
 // the result is tolerated.
-func (p prober) listAbsentPeers(ctx context.Context, role peer.Role, peers []peer.ID) (absent []peer.ID) {
+func (p prober) listAbsentPeers(ctx context.Context, role peer.Role, peers []peer.ID, convicted bitmap.Bitmap) (absent []peer.ID) {
 	requiredCount := len(peers) - getToleratedPeerCount(p.committee, role)
-	if role == peer.Executor || role == peer.Verifier {
-		convicted := p.pollConvictions(ctx)[role]
-		absent = slices.DeleteFunc(slices.Clone(peers), func(id peer.ID) bool { return !convicted.Has(id.Index) })
-		peers = slices.DeleteFunc(slices.Clone(peers), func(id peer.ID) bool { return convicted.Has(id.Index) })
-	}
+	absent = slices.DeleteFunc(slices.Clone(peers), func(id peer.ID) bool { return !convicted.Has(id.Index) })
+	peers = slices.DeleteFunc(slices.Clone(peers), func(id peer.ID) bool { return convicted.Has(id.Index) })
 	for offset, status := range fetchUntil(ctx, peers, p.fetchServingStatus, (*ServingStatus).isServing, requiredCount) {
 		if !status.isServing() {
 			absent = append(absent, peers[offset])
@@ -106,15 +110,20 @@ func (p prober) listAbsentPeers(ctx context.Context, role peer.Role, peers []pee
 	return absent
 }
 
-// pollConvictions returns the convictions that more than f consensus nodes report. It waits for a quorum of nodes that
-// follow the chain, which includes f+1 honest ones.
-func (p prober) pollConvictions(ctx context.Context) *Absences {
-	isCurrent := func(answer *report) bool { return answer != nil && answer.Absent != nil }
+// pollChainState returns the convictions that more than f consensus nodes report, and whether as many report that the epoch
+// is ending or over. It waits for a quorum of nodes that follow the chain and have not voted to end the epoch: those include
+// f+1 honest ones, so the others cannot have decided that.
+func (p prober) pollChainState(ctx context.Context) (convicted *Absences, isEnding bool) {
+	isCurrent := func(answer *report) bool { return answer != nil && answer.Absent != nil && !answer.IsEnding }
 	var claims []*Absences
+	endingCount := 0
 	for _, answer := range fetchUntil(ctx, p.committee.ListIDs(peer.Consensus), p.fetchReport, isCurrent, p.committee.GetQuorum()) {
-		if answer != nil {
-			claims = append(claims, answer.Convicted)
+		if answer == nil {
+			continue
+		}
+		if claims = append(claims, answer.Convicted); answer.IsEnding || answer.Epoch > p.committee.Epoch {
+			endingCount++
 		}
 	}
-	return computeAgreedAbsences(p.committee, claims)
+	return computeAgreedAbsences(p.committee, claims), endingCount > p.committee.GetFaultBound(peer.Consensus)
 }

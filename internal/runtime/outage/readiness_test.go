@@ -89,6 +89,29 @@ func TestFaultyConsensusNodesNeitherHideNorInventAnAbsence(t *testing.T) {
 	})
 }
 
+func TestNoMemberIsReadyWhileTheEpochEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startSmallNetwork(t)
+		time.Sleep(time.Minute)
+		setEnding := func(nodeCount int) {
+			for _, id := range n.committee.ListIDs(peer.Consensus) {
+				n.monitors[id.String()].SetEnding(n.committee, id.Index < nodeCount)
+			}
+		}
+		for role := range peer.Gateway {
+			self := peer.ID{Role: role, Index: 6}
+			setEnding(3)
+			require.ErrorContains(t, n.probeReady(t.Context(), self), "epoch 0 is ending")
+			require.NoError(t, n.probeReady(t.Context(), peer.ID{Role: peer.Gateway}))
+			setEnding(2)
+			require.NoError(t, n.probeReady(t.Context(), self), "f nodes may be faulty")
+			n.answers.Store("consensus-5", `{"epoch":1}`)
+			require.ErrorContains(t, n.probeReady(t.Context(), self), "epoch 0 is ending")
+			n.answers.Clear()
+		}
+	})
+}
+
 func TestVerifierSeesAbsencesDuringAnOrderingStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n, self := startSmallNetwork(t), peer.ID{Role: peer.Verifier, Index: 6}

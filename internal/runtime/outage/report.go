@@ -57,6 +57,8 @@ type report struct {
 	Absent *Absences `json:"absent,omitempty"`
 	// Convicted is nil except in the report of a consensus node.
 	Convicted *Absences `json:"convicted,omitempty"`
+	// IsEnding is true if a consensus node has voted to end the epoch, or knows that decision.
+	IsEnding bool `json:"ending,omitempty"`
 }
 
 // QueryFunc returns the answer of member. It must be safe for concurrent use.
