@@ -31,9 +31,57 @@ type Settler struct {
 	MaxInFlight int
 }
 
+// DrawRaffle closes and draws the raffle drop, and returns its drawn or canceled state. It fails before the end time,
+// and cancels a raffle that is still undrawn 30 days after it.
+func (s *Settler) DrawRaffle(ctx context.Context, drop uint64) (*Raffle, error) {
+	return s.newSettlement(drop).drawRaffle(ctx)
+}
+
+// SettleEntry awards or refunds entry. raffle is the result of DrawRaffle.
+func (s *Settler) SettleEntry(ctx context.Context, drop uint64, raffle *Raffle, entry uint64) error {
+	if entry >= raffle.EntryCount {
+		return fmt.Errorf("unknown_entry: entry=%d, but drop %d has %d entries", entry, drop, raffle.EntryCount)
+	}
+	_, err := s.newSettlement(drop).settleIfPending(ctx, raffle, entry, raffle.SettledCount > 0)
+	return err
+}
+
+// SettleRaffle calls DrawRaffle, settles every entry at the cost of one fee each, and returns the final state.
+// Concurrent Settlers together pay up to about a quarter more. The call that draws the raffle settles it. Any
+// other waits until the raffle has made no progress for 2 to 8 s, or for 30 s in all, and they then divide the remaining entries.
+func (s *Settler) SettleRaffle(ctx context.Context, drop uint64) (*Raffle, error) {
+	if s.MaxInFlight < 0 {
+		return nil, fmt.Errorf("MaxInFlight=%d, expected at least 0", s.MaxInFlight)
+	}
+	return s.newSettlement(drop).settleRaffle(ctx)
+}
+
+// settlementLedger is the part of Client that a settlement uses.
+type settlementLedger interface {
+	Now() time.Time
+	Read(context.Context, Query) (Answer, error)
+	readRaffle(ctx context.Context, drop uint64) (Answer, error)
+	GetSeal(ctx context.Context, height uint64) (*Seal, error)
+	SubmitSponsored(ctx context.Context, account uint64, key Signer, operation Operation, sponsor Sponsor) (*Transaction, *Receipt, error)
+}
+
+// settlement is one call of a Settler for the raffle drop.
+type settlement struct {
+	settler *Settler
+	ledger  settlementLedger
+	drop    uint64
+	// isLeader is set if the last close, draw or cancellation that this settlement sent succeeded. Any other leaves the next
+	// steps to that one, as long as it makes progress.
+	isLeader bool
+}
+
+func (s *Settler) newSettlement(drop uint64) *settlement {
+	return &settlement{settler: s, ledger: s.Client, drop: drop}
+}
+
 // submitStep reports whether operation succeeded. A failure with one of expectedCodes is no error.
-func (s *Settler) submitStep(ctx context.Context, operation Operation, expectedCodes ...protocol.Code) (bool, error) {
-	_, receipt, err := s.Client.SubmitSponsored(ctx, s.Account, s.Key, operation, s.Sponsor)
+func (s *settlement) submitStep(ctx context.Context, operation Operation, expectedCodes ...protocol.Code) (bool, error) {
+	_, receipt, err := s.ledger.SubmitSponsored(ctx, s.settler.Account, s.settler.Key, operation, s.settler.Sponsor)
 	if err == nil && receipt.Status != StatusOK && !slices.Contains(expectedCodes, receipt.reason) {
 		err = fmt.Errorf("the transaction is %s with %s", receipt.Status, receipt.Code)
 	}
@@ -43,87 +91,85 @@ func (s *Settler) submitStep(ctx context.Context, operation Operation, expectedC
 	return receipt.Status == StatusOK, nil
 }
 
-func (s *Settler) sendOperation(ctx context.Context, operation Operation, expectedCodes ...protocol.Code) error {
-	_, err := s.submitStep(ctx, operation, expectedCodes...)
+func (s *settlement) sendOperation(ctx context.Context, operation Operation, expectedCodes ...protocol.Code) (err error) {
+	s.isLeader, err = s.submitStep(ctx, operation, expectedCodes...)
 	return err
 }
 
-// DrawRaffle closes and draws the raffle drop, and returns its drawn or canceled state. It fails before the end time,
-// and cancels a raffle that is still undrawn 30 days after it.
-func (s *Settler) DrawRaffle(ctx context.Context, drop uint64) (*Raffle, error) {
-	for {
-		answer, err := s.Client.readRaffle(ctx, drop)
-		if err != nil || answer.Raffle.IsDrawn() || answer.Raffle.IsCanceled {
+func isDrawnOrCanceled(raffle *Raffle) bool { return raffle.IsDrawn() || raffle.IsCanceled }
+
+func isExpired(answer Answer) bool {
+	return answer.sealedTime.Sub(convertExpiry(answer.Raffle.EndTimeMs)) >= market.DrawWindowMs*time.Millisecond
+}
+
+func isSettled(raffle *Raffle) bool { return raffle.SettledCount >= raffle.EntryCount }
+
+func (s *settlement) drawRaffle(ctx context.Context) (*Raffle, error) {
+	for hasWaited := false; ; {
+		answer, err := s.ledger.readRaffle(ctx, s.drop)
+		switch {
+		case err != nil || isDrawnOrCanceled(answer.Raffle):
 			return answer.Raffle, err
+		case answer.Raffle.CloseHeight > 0 && !isExpired(answer) && !s.isLeader && !hasWaited:
+			hasWaited = true
+			_, err = s.waitForOthers(ctx, isDrawnOrCanceled)
+		default:
+			err = s.advanceRaffle(ctx, answer)
 		}
-		if err := s.advanceRaffle(ctx, drop, answer); err != nil {
+		if err != nil {
 			return nil, err
 		}
 	}
 }
 
 // advanceRaffle takes the next step of the raffle in answer. It closes only after a seal has passed the end time.
-func (s *Settler) advanceRaffle(ctx context.Context, drop uint64, answer Answer) error {
+func (s *settlement) advanceRaffle(ctx context.Context, answer Answer) error {
 	switch endTime := convertExpiry(answer.Raffle.EndTimeMs); {
-	case answer.sealedTime.Sub(endTime) >= market.DrawWindowMs*time.Millisecond:
-		return s.sendOperation(ctx, EndDrop(drop), market.CodeDropEnded)
+	case isExpired(answer):
+		return s.sendOperation(ctx, EndDrop(s.drop), market.CodeDropEnded)
 	case answer.Raffle.CloseHeight > 0:
-		seal, err := s.Client.GetSeal(ctx, answer.Raffle.CloseHeight)
+		seal, err := s.ledger.GetSeal(ctx, answer.Raffle.CloseHeight)
 		if err != nil {
 			return err
 		}
-		return s.sendOperation(ctx, DrawRaffle(drop, seal), market.CodeAlreadyDrawn, market.CodeDropEnded)
+		return s.sendOperation(ctx, DrawRaffle(s.drop, seal), market.CodeAlreadyDrawn, market.CodeDropEnded)
 	case !answer.sealedTime.Before(endTime):
-		return s.sendOperation(ctx, CloseRaffle(drop), market.CodeRaffleClosed, market.CodeDropEnded)
-	case s.Client.Now().Before(endTime):
-		return fmt.Errorf("raffle_open: drop %d takes entries until %s", drop, endTime.Format(time.RFC3339Nano))
+		return s.sendOperation(ctx, CloseRaffle(s.drop), market.CodeRaffleClosed, market.CodeDropEnded)
+	case s.ledger.Now().Before(endTime):
+		return fmt.Errorf("raffle_open: drop %d takes entries until %s", s.drop, endTime.Format(time.RFC3339Nano))
 	}
 	time.Sleep(sealPollInterval)
 	return nil
 }
 
-// SettleEntry awards or refunds entry. raffle is the result of DrawRaffle.
-func (s *Settler) SettleEntry(ctx context.Context, drop uint64, raffle *Raffle, entry uint64) error {
-	if entry >= raffle.EntryCount {
-		return fmt.Errorf("unknown_entry: entry=%d, but drop %d has %d entries", entry, drop, raffle.EntryCount)
-	}
-	_, err := s.settleIfPending(ctx, drop, raffle, entry, raffle.SettledCount > 0)
-	return err
-}
-
 // settleIfPending reports whether its own transaction settled entry. If mayBeSettled, a read precedes the fee.
-func (s *Settler) settleIfPending(
-	ctx context.Context, drop uint64, raffle *Raffle, entry uint64, mayBeSettled bool,
-) (bool, error) {
+func (s *settlement) settleIfPending(ctx context.Context, raffle *Raffle, entry uint64, mayBeSettled bool) (bool, error) {
 	if mayBeSettled {
-		answer, err := s.Client.Read(ctx, QueryEntry(drop, entry))
+		answer, err := s.ledger.Read(ctx, QueryEntry(s.drop, entry))
 		if err != nil || answer.Entry != nil && answer.Entry.Status != EntryPending {
 			return false, err
 		}
 	}
-	return s.submitStep(ctx, SettleEntry(drop, raffle, entry), market.CodeAlreadySettled)
+	return s.submitStep(ctx, SettleEntry(s.drop, raffle, entry), market.CodeAlreadySettled)
 }
 
-// SettleRaffle calls DrawRaffle, settles every entry at the cost of one fee each, and returns the final state.
-// Concurrent Settlers divide the entries among them, and together pay up to about a quarter more for them, if
-// there are at least 8 for each Settler. Each may also pay for the close and the draw.
-func (s *Settler) SettleRaffle(ctx context.Context, drop uint64) (*Raffle, error) {
-	if s.MaxInFlight < 0 {
-		return nil, fmt.Errorf("MaxInFlight=%d, expected at least 0", s.MaxInFlight)
+func (s *settlement) settleRaffle(ctx context.Context) (*Raffle, error) {
+	raffle, err := s.drawRaffle(ctx)
+	if err == nil && !s.isLeader {
+		raffle, err = s.waitForOthers(ctx, isSettled)
 	}
-	raffle, err := s.DrawRaffle(ctx, drop)
 	if err != nil {
 		return nil, err
 	}
-	plan := newSettlementPlan(raffle.EntryCount, uint64(cmp.Or(s.MaxInFlight, defaultSettlementsInFlight)))
+	plan := newSettlementPlan(raffle.EntryCount, uint64(cmp.Or(s.settler.MaxInFlight, defaultSettlementsInFlight)))
 	var totalOwnCount uint64
-	for raffle.SettledCount < raffle.EntryCount && plan.remainingCount > 0 {
-		ownCount, err := s.settleBatch(ctx, drop, raffle, plan.takeBatch(), raffle.SettledCount > totalOwnCount)
+	for !isSettled(raffle) && plan.remainingCount > 0 {
+		ownCount, err := s.settleBatch(ctx, raffle, plan.takeBatch(), raffle.SettledCount > totalOwnCount)
 		if err != nil {
 			return nil, err
 		}
 		previousCount := raffle.SettledCount
-		raffle, err = s.DrawRaffle(ctx, drop)
+		raffle, err = s.drawRaffle(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -134,14 +180,12 @@ func (s *Settler) SettleRaffle(ctx context.Context, drop uint64) (*Raffle, error
 }
 
 // settleBatch settles entries concurrently, and returns the number that its own transactions settled.
-func (s *Settler) settleBatch(
-	ctx context.Context, drop uint64, raffle *Raffle, entries []uint64, mayBeSettled bool,
-) (uint64, error) {
+func (s *settlement) settleBatch(ctx context.Context, raffle *Raffle, entries []uint64, mayBeSettled bool) (uint64, error) {
 	var ownCount atomic.Uint64
 	group, ctx := errgroup.WithContext(ctx)
 	for _, entry := range entries {
 		group.Go(func() error {
-			isOwn, err := s.settleIfPending(ctx, drop, raffle, entry, mayBeSettled)
+			isOwn, err := s.settleIfPending(ctx, raffle, entry, mayBeSettled)
 			if isOwn {
 				ownCount.Add(1)
 			}

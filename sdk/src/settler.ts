@@ -13,6 +13,14 @@ import { SettlementPlan } from "./settlement-plan.js";
 /** Bounds the time for which signing blocks the event loop to about half a second. */
 const MAX_SETTLEMENTS_IN_FLIGHT = 512;
 const SEAL_POLL_INTERVAL_MS = 100;
+/** Bounds a wait for other Settlers, so that a slow one delays nobody for longer. */
+const MAX_STANDBY_MS = 30_000;
+/** A waiting Settler takes over after a random time in this range without progress, so that few do so at once. */
+const MIN_TAKEOVER_DELAY_MS = 2000;
+const MAX_TAKEOVER_DELAY_MS = 8000;
+
+const isDrawnOrCanceled = (raffle: Raffle) => raffle.seed !== null || raffle.isCanceled;
+const isSettled = (raffle: Raffle) => raffle.settledCount >= raffle.entryCount;
 
 /**
  * Sends the transactions that settle raffles. Any account can be a settler, and pays one fee per transaction. The methods
@@ -37,22 +45,58 @@ export class Settler {
    * cancels a raffle that is still undrawn 30 days after it.
    */
   async drawRaffle(drop: Uint64): Promise<Raffle> {
+    return (await this.advanceToDraw(drop)).raffle;
+  }
+
+  /**
+   * Is drawRaffle, and also reports whether the last close, draw or cancellation that it sent succeeded. Any other call
+   * leaves the next steps to that one, as long as it makes progress.
+   */
+  private async advanceToDraw(drop: Uint64): Promise<{ raffle: Raffle; isLeader: boolean }> {
+    let isLeader = false;
+    let hasWaited = false;
     for (;;) {
-      const { value: raffle, height, seal } = await this.client.readValue(queryRaffle(drop), this.readOptions);
-      if (!raffle) throw new RemintError(`no such raffle: drop=${drop} at height=${height}`);
-      if (raffle.seed !== null || raffle.isCanceled) return raffle;
-      if (seal.timeMs >= raffle.endTimeMs + DRAW_WINDOW_MS) {
-        await this.sendOperation({ op: "end_drop", drop }, "drop_ended");
+      const { raffle, timeMs } = await this.readRaffle(drop);
+      if (isDrawnOrCanceled(raffle)) return { raffle, isLeader };
+      if (timeMs >= raffle.endTimeMs + DRAW_WINDOW_MS) {
+        isLeader = await this.sendOperation({ op: "end_drop", drop }, "drop_ended");
+      } else if (raffle.closeHeight !== null && !isLeader && !hasWaited) {
+        hasWaited = true;
+        await this.waitForOthers(drop, isDrawnOrCanceled);
       } else if (raffle.closeHeight !== null) {
         const { encoding } = await this.client.getSeal(raffle.closeHeight, this.readOptions);
-        await this.sendOperation({ op: "draw_raffle", drop, seal: encoding }, "already_drawn", "drop_ended");
-      } else if (seal.timeMs >= raffle.endTimeMs) {
-        await this.sendOperation({ op: "close_raffle", drop }, "raffle_closed", "drop_ended");
+        isLeader = await this.sendOperation({ op: "draw_raffle", drop, seal: encoding }, "already_drawn", "drop_ended");
+      } else if (timeMs >= raffle.endTimeMs) {
+        isLeader = await this.sendOperation({ op: "close_raffle", drop }, "raffle_closed", "drop_ended");
       } else if (this.client.getTime() >= raffle.endTimeMs) {
-        await waitForDelay(SEAL_POLL_INTERVAL_MS, this.options.signal ?? new AbortController().signal);
+        await this.waitForPoll();
       } else {
         throw new RemintError(`raffle_open: drop ${drop} takes entries until endTimeMs=${raffle.endTimeMs}`);
       }
+    }
+  }
+
+  private async readRaffle(drop: Uint64): Promise<{ raffle: Raffle; timeMs: bigint }> {
+    const { value: raffle, height, seal } = await this.client.readValue(queryRaffle(drop), this.readOptions);
+    if (!raffle) throw new RemintError(`no such raffle: drop=${drop} at height=${height}`);
+    return { raffle, timeMs: seal.timeMs };
+  }
+
+  private waitForPoll(): Promise<void> {
+    return waitForDelay(SEAL_POLL_INTERVAL_MS, this.options.signal ?? new AbortController().signal);
+  }
+
+  /** Returns the raffle once isDone holds, its settledCount has stopped growing, or MAX_STANDBY_MS have passed. */
+  private async waitForOthers(drop: Uint64, isDone: (raffle: Raffle) => boolean): Promise<Raffle> {
+    const takeoverDelayMs = MIN_TAKEOVER_DELAY_MS + Math.random() * (MAX_TAKEOVER_DELAY_MS - MIN_TAKEOVER_DELAY_MS);
+    const startTimeMs = performance.now();
+    for (let progressTimeMs = startTimeMs, settledCount = 0n; ;) {
+      const { raffle } = await this.readRaffle(drop);
+      const nowMs = performance.now();
+      if (raffle.settledCount > settledCount) [progressTimeMs, settledCount] = [nowMs, raffle.settledCount];
+      if (isDone(raffle) || nowMs - progressTimeMs > takeoverDelayMs || nowMs - startTimeMs > MAX_STANDBY_MS)
+        return raffle;
+      await this.waitForPoll();
     }
   }
 
@@ -65,15 +109,16 @@ export class Settler {
   }
 
   /**
-   * Calls drawRaffle, settles every entry and returns the final state. Concurrent Settlers divide the entries among
-   * them, and together pay up to about a quarter more than one fee for each, if there are at least 8 for each
-   * Settler. Each may also pay for the close and the draw.
+   * Calls drawRaffle, settles every entry and returns the final state. Concurrent Settlers together pay up to about a
+   * quarter more fees. The call that draws the raffle settles it. Any other waits until the raffle has made no progress
+   * for 2 to 8 s, or for 30 s in all, and they then divide the remaining entries.
    */
   async settleRaffle(drop: Uint64): Promise<Raffle> {
-    let raffle = await this.drawRaffle(drop);
+    const drawn = await this.advanceToDraw(drop);
+    let raffle = drawn.isLeader ? drawn.raffle : await this.waitForOthers(drop, isSettled);
     const plan = new SettlementPlan(raffle.entryCount, MAX_SETTLEMENTS_IN_FLIGHT);
     let totalOwnCount = 0;
-    while (raffle.settledCount < raffle.entryCount && plan.remainingCount > 0) {
+    while (!isSettled(raffle) && plan.remainingCount > 0) {
       const previous = raffle;
       const mayBeSettled = previous.settledCount > totalOwnCount;
       const results = await Promise.all(

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import * as sdk from "../src/index.js";
 import { SettlementPlan } from "../src/settlement-plan.js";
 import { genesisText } from "./vectors.js";
@@ -7,6 +8,8 @@ import { genesisText } from "./vectors.js";
 const EXPIRY_MS = 1000n + 30n * 24n * 3600n * 1000n;
 
 test("a settler needs no seal for an expired or a drawn raffle", async (context) => {
+  let elapsedMs = 0;
+  context.mock.method(performance, "now", () => (elapsedMs += 10_000));
   const listSentOperations = async (timeMs: bigint, seed: string | null) => {
     const counts = { supply: 1n, entryCount: 1n, settledCount: 0n };
     const raffle = { ...counts, drop: 1n, endTimeMs: 1000n, closeHeight: 5n, seed, isCanceled: false };
@@ -30,4 +33,39 @@ test("a settler needs no seal for an expired or a drawn raffle", async (context)
 test("the first batch of a small raffle leaves most entries to other settlers", () => {
   assert.equal(new SettlementPlan(40n, 512).takeBatch().length, 1);
   assert.equal(new SettlementPlan(10_000n, 512).takeBatch().length, 16);
+});
+
+test("settlers that start together leave the raffle to the one that closes it", async (context) => {
+  const [settlerCount, entryCount] = [10, 40];
+  const counts = { supply: 1n, entryCount: BigInt(entryCount), settledCount: 0n };
+  const steps = { closeHeight: null as bigint | null, seed: null as string | null, isCanceled: false };
+  const raffle = { ...counts, ...steps, drop: 1n, endTimeMs: 1000n };
+  const client = new sdk.Client({ genesis: genesisText, gateways: ["http://127.0.0.1/unused"] });
+  const doneSteps = new Set<string>();
+  let feeCount = 0;
+  context.mock.method(performance, "now", () => 0);
+  context.mock.method(client, "readValue", () => Promise.resolve({ value: { ...raffle }, seal: { timeMs: 1000n } }));
+  context.mock.method(client, "getSeal", () => Promise.resolve({ encoding: new Uint8Array() }));
+  context.mock.method(client, "getEntry", (_drop: bigint, entry: bigint) =>
+    Promise.resolve({ value: { status: doneSteps.has(`${entry}`) ? "refunded" : "pending" } }),
+  );
+  context.mock.method(client, "submitOperation", async (_account: number, _key: sdk.Signer, step: sdk.Operation) => {
+    await setTimeout(10);
+    feeCount++;
+    const name = "entry" in step ? `${step.entry}` : step.op;
+    if (doneSteps.has(name))
+      return {
+        status: "failed",
+        code: { close_raffle: "raffle_closed", draw_raffle: "already_drawn" }[name] ?? "already_settled",
+      };
+    doneSteps.add(name);
+    if (name === "close_raffle") raffle.closeHeight = 5n;
+    else if (name === "draw_raffle") raffle.seed = "01".repeat(32);
+    else raffle.settledCount++;
+    return { status: "ok" };
+  });
+  const settleRaffle = () => new sdk.Settler(client, 2, new sdk.PrivateKey()).settleRaffle(raffle.drop);
+  for (const { settledCount } of await Promise.all(Array.from({ length: settlerCount }, settleRaffle)))
+    assert.equal(settledCount, raffle.entryCount);
+  assert.equal(feeCount, settlerCount + 1 + entryCount);
 });

@@ -1,0 +1,178 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/testing/knownissue"
+)
+
+const (
+	modelSealDelay = time.Second
+	// maxFeeRatio is the documented "about a quarter more".
+	maxFeeRatio = 1.27
+)
+
+// raffleModel is a settlementLedger with one raffle. It executes each transaction after modelSealDelay.
+type raffleModel struct {
+	mutex     sync.Mutex
+	raffle    Raffle
+	isSettled map[uint64]bool
+	feeCount  int
+}
+
+func newRaffleModel(entryCount uint64, isDrawn bool) *raffleModel {
+	m := &raffleModel{raffle: Raffle{EntryCount: entryCount, EndTimeMs: uint64(time.Now().UnixMilli())}, isSettled: map[uint64]bool{}}
+	if isDrawn {
+		m.applyOperation(CloseRaffle(0))
+		m.applyOperation(DrawRaffle(0, new(Seal)))
+	}
+	return m
+}
+
+func (*raffleModel) Now() time.Time { return time.Now() }
+
+func (*raffleModel) GetSeal(context.Context, uint64) (*Seal, error) { return new(Seal), nil }
+
+func (m *raffleModel) readRaffle(context.Context, uint64) (Answer, error) {
+	time.Sleep(time.Millisecond)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return Answer{Raffle: new(m.raffle), sealedTime: time.Now()}, nil
+}
+
+func (m *raffleModel) Read(_ context.Context, query Query) (Answer, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.isSettled[query.subID] {
+		return Answer{Entry: &Entry{Status: EntryRefunded}}, nil
+	}
+	return Answer{Entry: &Entry{Status: EntryPending}}, nil
+}
+
+func (m *raffleModel) SubmitSponsored(
+	ctx context.Context, _ uint64, _ Signer, operation Operation, _ Sponsor,
+) (*Transaction, *Receipt, error) {
+	time.Sleep(modelSealDelay)
+	code := m.applyOperation(operation)
+	return nil, &Receipt{Status: code.Status(), reason: code}, ctx.Err()
+}
+
+func (m *raffleModel) applyOperation(operation Operation) protocol.Code {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.feeCount++
+	switch kind := operation.Kind; {
+	case kind == market.CloseRaffle && m.raffle.CloseHeight > 0:
+		return market.CodeRaffleClosed
+	case kind == market.CloseRaffle:
+		m.raffle.CloseHeight = 1
+	case kind == market.DrawRaffle && m.raffle.IsDrawn():
+		return market.CodeAlreadyDrawn
+	case kind == market.DrawRaffle:
+		m.raffle.Seed = Hash{1}
+	case m.isSettled[operation.Entry]:
+		return market.CodeAlreadySettled
+	default:
+		m.isSettled[operation.Entry] = true
+		m.raffle.SettledCount++
+	}
+	return protocol.CodeNone
+}
+
+func (m *raffleModel) runSettler(t *testing.T) {
+	raffle, err := (&settlement{settler: new(Settler), ledger: m}).settleRaffle(t.Context())
+	if assert.NoError(t, err) {
+		assert.Equal(t, raffle.EntryCount, raffle.SettledCount)
+	}
+}
+
+// settlerRace describes settlers that start startInterval apart. An interval of 0 is the worst case.
+type settlerRace struct {
+	entryCount    uint64
+	settlerCount  int
+	isDrawn       bool
+	startInterval time.Duration
+}
+
+// measureFeeRatio returns the mean ratio of the paid fees, with those of the close and the draw, to the necessary ones.
+func (r settlerRace) measureFeeRatio(t *testing.T) (ratio float64) {
+	// Only a takeover is random.
+	runCount := 1
+	if r.isDrawn {
+		runCount = 200
+	}
+	synctest.Test(t, func(t *testing.T) {
+		for range runCount {
+			model := newRaffleModel(r.entryCount, r.isDrawn)
+			var group sync.WaitGroup
+			for range r.settlerCount {
+				group.Go(func() { model.runSettler(t) })
+				time.Sleep(r.startInterval)
+			}
+			group.Wait()
+			ratio += float64(model.feeCount) / float64(r.entryCount+2) / float64(runCount)
+		}
+	})
+	t.Logf("%+v: %.2f times the necessary fees", r, ratio)
+	return ratio
+}
+
+func TestConcurrentSettlersPayAQuarterMore(t *testing.T) {
+	for entryCount, settlerCounts := range map[uint64][]int{2: {2}, 10: {2, 4}, 40: {2, 4, 10}, 100: {10, 25}, 2000: {2, 50}} {
+		for _, settlerCount := range settlerCounts {
+			for _, startInterval := range []time.Duration{0, 700 * time.Millisecond} {
+				race := settlerRace{entryCount: entryCount, settlerCount: settlerCount, startInterval: startInterval}
+				assert.Less(t, race.measureFeeRatio(t), maxFeeRatio, "%+v", race)
+			}
+		}
+	}
+}
+
+func TestSettlersOfAnAbandonedRafflePayAQuarterMore(t *testing.T) {
+	for entryCount, settlerCount := range map[uint64]int{10: 2, 40: 4, 200: 10} {
+		race := settlerRace{entryCount: entryCount, settlerCount: settlerCount, isDrawn: true}
+		assert.Less(t, race.measureFeeRatio(t), maxFeeRatio, "%+v", race)
+	}
+}
+
+func TestManySettlersOfFewEntriesPayAQuarterMore(t *testing.T) {
+	var err error
+	if ratio := (settlerRace{entryCount: 10, settlerCount: 10}).measureFeeRatio(t); ratio > maxFeeRatio {
+		err = fmt.Errorf("10 settlers of 10 entries pay %.2f times the necessary fees", ratio)
+	}
+	knownissue.ExpectFailure(t, err)
+}
+
+func TestSettlerTakesOverFromAStoppedOrSlowOne(t *testing.T) {
+	for rivalEntryCount, maxWait := range map[uint64]time.Duration{0: 2 * maxTakeoverDelay, 100: maxTakeoverDelay + maxStandbyTime} {
+		synctest.Test(t, func(t *testing.T) {
+			model, startTime := newRaffleModel(100, false), time.Now()
+			var group sync.WaitGroup
+			defer group.Wait()
+			group.Go(func() {
+				time.Sleep(modelSealDelay / 2)
+				model.applyOperation(CloseRaffle(0))
+				if rivalEntryCount > 0 {
+					time.Sleep(modelSealDelay)
+					model.applyOperation(DrawRaffle(0, new(Seal)))
+				}
+				for entry := range rivalEntryCount {
+					model.applyOperation(Operation{Kind: market.RefundEntry, Entry: entry})
+					time.Sleep(minTakeoverDelay * 3 / 4)
+				}
+			})
+			model.runSettler(t)
+			require.Less(t, time.Since(startTime), maxWait+20*modelSealDelay)
+		})
+	}
+}
