@@ -14,6 +14,6 @@ archives of peers, and takes another only if that has stalled for 10 s. A longer
 **Tests.** `TestSnapshotIsServedWhileSealsLag` and `TestSnapshotIsNotRepeatedIfItsNextHeightIsOnlyInArchives`.
 
 The tests' `checkBackfill` took a node at height 0 for one with a complete archive. One test passed only because its snapshot was never
-served. The helper now also waits for the sealed height.
+served. The test function now also waits for the sealed height.
 
 **Cost.** The replay from archives begins after 3 s, and runs at the backfill's rate of 12 MiB/s.
