@@ -148,6 +148,7 @@ func (n *Node) handleReady(abstainThroughHeight uint64) {
 	n.memory.hasRejoined = true
 	if n.copies != nil {
 		n.sealer.RecordSealedHeight(n.copies.SealedHeight)
+		n.sealer.RecordDrawnTime(n.copies.Drawn.GetTimeMs())
 	}
 	n.sealer.Start(abstainThroughHeight)
 	n.feed.start()

@@ -7,6 +7,21 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
+// mayBeSealed reports whether height may have a seal that the node has forgotten, so that it must attest no batch there
+// (I18). A drawn block needs no void, because f+1 executors have had its batches and those of its ancestors. The rule
+// compares times, which exempts the blocks that replace a drawn one in a recovery.
+func (t *heightTable) mayBeSealed(height uint64) bool {
+	state := t.getHeight(height)
+	switch {
+	case state == nil || height <= t.provenHeight:
+		return true
+	case height > t.tip.Height:
+		return t.tip.TimeMs < t.drawnTimeMs
+	}
+	block := t.loadBlock(state)
+	return block == nil || block.Header.TimeMs <= t.drawnTimeMs
+}
+
 func (c *combiner) isCopied(height uint64) bool {
 	return c.getCopiedHeight == nil || height <= c.getCopiedHeight()
 }

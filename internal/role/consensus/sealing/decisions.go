@@ -45,6 +45,8 @@ type decisionPool struct {
 	voteKey     *bls.PrivateKey
 	// onCertified is Config.OnDecision.
 	onCertified func()
+	// mayBeSealed is heightTable.mayBeSealed.
+	mayBeSealed func(height uint64) bool
 
 	ballots map[protocol.Decision]*ballot
 	// ordered holds the ballots in order of creation.
@@ -119,14 +121,20 @@ func (p *decisionPool) countVotes(decision protocol.Decision) int {
 
 // canRepeatVote reports whether the node may sign decision again, for which it has a stored vote.
 func (p *decisionPool) canRepeatVote(decision protocol.Decision) bool {
-	return decision.Kind != protocol.VoidBatch || p.commitments.CanAttest(p.getChain(), decision.Height, p.countVotes(decision))
+	return decision.Kind != protocol.VoidBatch ||
+		!p.mayBeSealed(decision.Height) && p.commitments.CanAttest(p.getChain(), decision.Height, p.countVotes(decision))
 }
 
-// hasVoidVotes reports whether any node is known to have attested a batch of height.
-func (p *decisionPool) hasVoidVotes(height uint64) bool {
-	return slices.ContainsFunc(p.ordered, func(b *ballot) bool {
-		return b.decision.Kind == protocol.VoidBatch && b.decision.Height == height
-	})
+// isDisputed reports whether any node may have an undecided attestation at height. A node that must not repeat its
+// attestation sends only its KeepHeight vote.
+func (p *decisionPool) isDisputed(height uint64) bool {
+	for batchIndex := range p.commitments.GetAttested(height).All() {
+		if p.isUndecided(protocol.Decision{Kind: protocol.VoidBatch, Height: height, Index: batchIndex}) {
+			return true
+		}
+	}
+	// Only voids and keeps have a height.
+	return slices.ContainsFunc(p.ordered, func(b *ballot) bool { return b.decision.Height == height })
 }
 
 func (p *decisionPool) voteToConvict(kind protocol.DecisionKind, index int) {

@@ -38,7 +38,12 @@ func (d *disputeRules) isRefuted(height uint64, resultID protocol.Hash) bool {
 func (d *disputeRules) attestVoid(void protocol.Void) []protocol.Decision {
 	decision := protocol.Decision{Kind: protocol.VoidBatch, Height: void.Height, Index: void.BatchIndex}
 	state := d.getHeight(void.Height)
-	if state == nil || void.Height <= d.provenHeight || !d.ballots.isUndecided(decision) {
+	if state == nil || !d.ballots.isUndecided(decision) {
+		return nil
+	}
+	if d.mayBeSealed(void.Height) {
+		d.env.Logger().Warn("a missing batch is not voided, because its height may be sealed: start the executors and collectors that are down",
+			"height", void.Height, "index", void.BatchIndex)
 		return nil
 	}
 	// The last entries of ChainState.Voids are reserved for the height whose seal frees entries.
@@ -92,7 +97,7 @@ func (d *disputeRules) listRecoveryKeeps() []protocol.Decision {
 
 // listStallKeeps returns the keep of the lowest unsealed height, if attestations may have split the nodes there.
 func (d *disputeRules) listStallKeeps() []protocol.Decision {
-	if !d.ballots.hasVoidVotes(d.getSealedHeight() + 1) {
+	if !d.ballots.isDisputed(d.getSealedHeight() + 1) {
 		return nil
 	}
 	return d.listKeeps(d.getSealedHeight() + 1)

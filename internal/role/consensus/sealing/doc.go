@@ -26,7 +26,8 @@
 //
 // A MissingBatch starts a search whose failure is a VoidBatch vote. If such votes and seal votes
 // split, holders of the approved result vote for KeepHeight. The vote for a result that skips a batch
-// waits until f+1 executors have synced the block that voided it (I18). A Challenge is re-executed and
+// waits until f+1 executors have synced the block that voided it, and a node attests nothing up to the
+// latest draw that verifiers reported at its start (I18). A Challenge is re-executed and
 // forwarded. Executors send wrong tags in a TagAccusation after the seal. A node
 // also joins any conviction that f+1 nodes voted for.
 //
@@ -44,7 +45,7 @@
 //
 // # Stored state
 //
-// The store "sealing" holds every seal record, the abstention bound, the undecided decision votes
+// The store "sealing" holds every seal record, the abstention bound, the time of that draw, the undecided decision votes
 // and, per unsealed height, the attempts, voted results, attestations and refuted results. Each
 // signature is released only after its record is synced (I4).
 package sealing

@@ -25,6 +25,8 @@ type heightTable struct {
 	recentSealed []protocol.ResultHeader
 	// provenHeight is the highest argument of Sealer.RecordSealedHeight.
 	provenHeight uint64
+	// drawnTimeMs is the highest argument of Sealer.RecordDrawnTime on this disk.
+	drawnTimeMs uint64
 	// lowestHeight and retainedHeights are those of Config, and the former follows Sealer.DeleteBelow.
 	lowestHeight, retainedHeights uint64
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
@@ -111,4 +113,53 @@ func TestNodeBehindVoidSealsAfterCatchingUp(t *testing.T) {
 	n.deliverBlocks()
 	n.waitUntilSealed()
 	expectSet(t, "Voided", n.records[1].Approved.Result.Header.Voided, 1)
+}
+
+// restartAfterDraw reports a draw at height to the nodes with nodeIndexes, and restarts them.
+func (n *testNetwork) restartAfterDraw(height uint64, nodeIndexes ...int) {
+	for _, index := range nodeIndexes {
+		n.sealers[index].RecordDrawnTime(n.blocks[height].Header.TimeMs)
+	}
+	n.world.RunFor(blockInterval)
+	for _, index := range nodeIndexes {
+		n.nodes[index].Restart()
+	}
+}
+
+func TestNoBatchIsAttestedUpToTheDrawnBlock(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{})
+	n.executors.honest = nil
+	n.runBlocks(3, 1)
+	n.restartAfterDraw(2, 0, 1, 2, 3)
+	for height := range uint64(3) {
+		n.reportMissing(height+1, 0, 0, 1, 2, 3)
+	}
+	n.world.RunFor(5 * time.Second)
+	n.runBlocks(1, 0)
+	require.Equal(t, []protocol.Void{{Height: 3}}, n.getTip().ChainState.Voids)
+}
+
+// Nodes 0 and 1 must not repeat their attestations, and node 2 learns of the split only from their keeps.
+func TestAttestationsUpToTheDrawnBlockEndWithAKeep(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{})
+	n.nodes[3].Crash()
+	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
+		return !isType[*protocol.ApprovalSums](message) && !isType[*decisionVotes](message)
+	})
+	n.runBlocks(2, 2)
+	n.reportMissing(1, 1, 0, 1)
+	n.world.RunFor(2 * time.Second)
+	n.restartAfterDraw(2, 0, 1)
+	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
+		if votes, isVotes := message.(*decisionVotes); isVotes {
+			for _, vote := range votes.Votes {
+				require.Equal(t, protocol.KeepHeight, vote.Decision.Kind)
+			}
+		}
+		return true
+	})
+	n.runBlocksUntil("the seal of height 2", 0, func(chainState *protocol.ChainState) bool { return chainState.SealedHeight >= 2 })
+	expectSet(t, "Voided", n.records[1].Approved.Result.Header.Voided)
 }

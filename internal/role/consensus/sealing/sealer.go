@@ -101,7 +101,7 @@ func New(env node.Env, config Config) (*Sealer, error) {
 	s.demotions = newDemotionPool(local)
 	s.decisions = newDecisionPool(local, &table.chainPosition, table.commitments, config.Identity.VoteKey,
 		config.OnDecision)
-	s.decisions.deferred = votedDecisions
+	s.decisions.deferred, s.decisions.mayBeSealed = votedDecisions, table.mayBeSealed
 	s.disputes = &disputeRules{heightTable: table, ballots: s.decisions}
 	startBatchSearcher(local, s.disputes.findMissingBatch, func(void protocol.Void) {
 		s.decisions.castVotes(s.disputes.attestVoid(void))
@@ -216,6 +216,15 @@ func (s *Sealer) HandleCopiedHeight() {
 // even if it has forgotten its seal vote (I18).
 func (s *Sealer) RecordSealedHeight(height uint64) {
 	s.table.provenHeight = max(s.table.provenHeight, height)
+}
+
+// RecordDrawnTime reports a draw for the block with timeMs, which a restored disk may have voted to seal. The node then
+// attests no missing batch up to that block, also after a restart (I18). The owner calls it before Start.
+func (s *Sealer) RecordDrawnTime(timeMs uint64) {
+	if timeMs > s.table.drawnTimeMs {
+		s.table.drawnTimeMs = timeMs
+		s.table.saveDrawnTime()
+	}
 }
 
 // GetLatestSeal returns the highest seal, which is the epoch's base seal at first.

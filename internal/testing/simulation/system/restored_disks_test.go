@@ -182,6 +182,59 @@ func TestDisksRestoredUnderLoadKeepTheBlockOfAReceipt(t *testing.T) {
 	})
 }
 
+// The copies of the consensus nodes have the block of a receipt, but not their seal votes. The executors' copies lack its batch.
+func TestRestoredDisksVoidNoBatchOfAReceipt(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 0)
+		s.runFor(2 * time.Second)
+		voters, executors := s.shuffleMembers(peer.Consensus), s.shuffleMembers(peer.Executor)
+		restored := voters[:s.committee.GetQuorum()]
+		offline := slices.Concat(voters[len(restored):], executors[:1], s.listMembers(peer.Gateway))
+		backups := map[*member]simulation.Disk{}
+		for _, m := range executors[1:] {
+			backups[m] = m.SaveDisk()
+		}
+		deliverSums := s.dropMessages(new(protocol.ApprovalSums).Spec().Type)
+		s.client.submitNew()
+		s.waitUntil("a batch is ordered", func() bool { return len(s.checker.isOrdered) > 0 })
+		// No block follows the copies, because the restored nodes would replace an empty one.
+		deliverVotes := s.dropMessages(new(simplex.Votes).Spec().Type)
+		s.runFor(time.Second)
+		for _, m := range restored {
+			backups[m] = m.SaveDisk()
+		}
+		deliverToCollectors := s.addFilter(func(to peer.ID, _ node.Message) bool { return to.Role == peer.Collector })
+		deliverSums()
+		s.waitUntil("a transaction is answered", func() bool { return s.report.Counts["answered transaction"] > 0 })
+		crashMembers(s.members)
+		s.runFor(time.Second)
+		deliverVotes()
+		deliverToCollectors()
+		deliverBatches := s.dropMessages(new(protocol.BatchReply).Spec().Type)
+		var reportCount int
+		stopObserving := s.addFilter(func(_ peer.ID, message node.Message) bool {
+			if _, isReport := message.(*protocol.MissingBatch); isReport {
+				reportCount++
+			}
+			return false
+		})
+		for _, m := range s.members {
+			if backup, isRestored := backups[m]; isRestored {
+				m.hadOldDisk = true
+				m.RestoreDisk(backup)
+			}
+			if !slices.Contains(offline, m) {
+				m.Restart()
+			}
+		}
+		s.runFor(10 * time.Second)
+		require.Positive(s.t, reportCount, "MissingBatch messages")
+		require.Zero(s.t, s.report.Counts["void_batch"])
+		stopObserving()
+		deliverBatches()
+	})
+}
+
 // A block without transactions has no draw, so for some seconds only consensus nodes and executors know of it.
 func TestRestoredDisksSignNothingRightAfterAnEmptySeal(t *testing.T) {
 	runDiskScenarios(t, func(s diskScenario) {
