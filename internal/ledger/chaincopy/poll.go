@@ -16,6 +16,8 @@ const (
 	// maxPolledCollectors bounds the connections that a start opens. If a third of the collectors is faulty or
 	// restored, that many random ones include no other with probability 2^-25.
 	maxPolledCollectors = 16
+	// maxLaunchVerifiers bounds those of a launch, which needs any draw and not the latest.
+	maxLaunchVerifiers = 16
 )
 
 // Evidence is the verified content of the replies to a Poll.
@@ -37,8 +39,8 @@ type Poll struct {
 	nonce     uint64
 	// onChange is nil before Start and after Stop.
 	onChange func()
-	// includesVerifiers is false until a node needs their replies, each of which costs a connection.
-	includesVerifiers bool
+	// verifierCount is 0 until a node needs their replies, each of which costs a connection.
+	verifierCount int
 	// received holds, by role, the nodes whose one reply was taken, and answered those whose reply was valid.
 	received, answered [peer.Gateway]bitmap.Bitmap
 }
@@ -74,20 +76,23 @@ func (p *Poll) CheckComplete(executorCount int) error {
 	return nil
 }
 
-// IncludeVerifiers extends the poll to the verifiers.
-func (p *Poll) IncludeVerifiers() {
-	if !p.includesVerifiers {
-		p.includesVerifiers = true
-		p.env.Send(&TipRequest{Nonce: p.nonce}, p.listUnanswered(peer.Verifier)...)
+// IncludeVerifiers extends the poll to all but f verifiers. The approvals of a sealed chunk come from the other f with
+// probability at most 2^-30 (I9). While isLaunch, it needs at most maxLaunchVerifiers.
+func (p *Poll) IncludeVerifiers(isLaunch bool) {
+	count := len(p.committee.Verifiers) - p.committee.GetFaultBound(peer.Verifier)
+	if isLaunch {
+		count = min(count, maxLaunchVerifiers)
+	}
+	if count > p.verifierCount {
+		p.verifierCount = count
+		p.env.Send(&TipRequest{Nonce: p.nonce}, p.selectVerifiers()...)
 	}
 }
 
-// CheckVerifiers returns nil once all but f verifiers have answered. The approvals of a sealed chunk come from the
-// other f with probability at most 2^-30 (I9).
+// CheckVerifiers returns nil once the verifiers of IncludeVerifiers have answered.
 func (p *Poll) CheckVerifiers() error {
-	count, expectedCount := p.answered[peer.Verifier].Count(), len(p.committee.Verifiers)-p.committee.GetFaultBound(peer.Verifier)
-	if count < expectedCount {
-		return fmt.Errorf("%d verifiers have reported their latest draw, expected %d", count, expectedCount)
+	if count := p.answered[peer.Verifier].Count(); count < p.verifierCount {
+		return fmt.Errorf("%d verifiers have reported their latest draw, expected %d", count, p.verifierCount)
 	}
 	return nil
 }
@@ -100,19 +105,31 @@ func (p *Poll) listUnanswered(role peer.Role) []peer.ID {
 	return slices.DeleteFunc(p.committee.ListIDs(role), func(id peer.ID) bool { return p.answered[role].Has(id.Index) })
 }
 
+// sampleUnanswered returns at most maxCount random nodes of role that have not answered.
+func (p *Poll) sampleUnanswered(role peer.Role, maxCount int) []peer.ID {
+	ids := p.listUnanswered(role)
+	var sample []peer.ID
+	for _, offset := range p.env.Random().Perm(len(ids))[:min(len(ids), maxCount)] {
+		sample = append(sample, ids[offset])
+	}
+	return sample
+}
+
+// selectVerifiers returns twice verifierCount, because a third may be silent.
+func (p *Poll) selectVerifiers() []peer.ID {
+	return p.sampleUnanswered(peer.Verifier, 2*p.verifierCount)
+}
+
 func (p *Poll) sendRequests() {
 	if p.onChange == nil {
 		return
 	}
 	recipients := p.listUnanswered(peer.Executor)
 	if p.answered[peer.Collector].Count() < p.getCollectorCount() {
-		collectors := p.listUnanswered(peer.Collector)
-		for _, offset := range p.env.Random().Perm(len(collectors))[:min(len(collectors), maxPolledCollectors)] {
-			recipients = append(recipients, collectors[offset])
-		}
+		recipients = append(recipients, p.sampleUnanswered(peer.Collector, maxPolledCollectors)...)
 	}
-	if p.includesVerifiers && p.CheckVerifiers() != nil {
-		recipients = append(recipients, p.listUnanswered(peer.Verifier)...)
+	if p.CheckVerifiers() != nil {
+		recipients = append(recipients, p.selectVerifiers()...)
 	}
 	p.env.Send(&TipRequest{Nonce: p.nonce}, recipients...)
 	p.env.After(pollInterval, p.sendRequests)

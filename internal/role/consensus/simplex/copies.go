@@ -45,11 +45,13 @@ func (j *rejoiner) needsCopies() bool {
 	return j.Copies != nil && j.current.Count() < max(j.Committee.GetQuorum()-1, 1)
 }
 
-// needsDraws reports whether the rejoin also waits for the verifiers. The launch of a network does not, and neither does
-// a recovery with IntactNodeCount, which may replace a drawn block that is not sealed.
-func (j *rejoiner) needsDraws() bool {
-	isLaunch := j.Committee.Epoch == 0 && j.highest.View == 0 && !j.hasCopiedHistory()
-	return j.needsCopies() && !isLaunch && j.IntactNodeCount == nil
+// needsDraws reports whether the rejoin also waits for the verifiers. A recovery with IntactNodeCount does not, because
+// it may replace a drawn block that is not sealed.
+func (j *rejoiner) needsDraws() bool { return j.needsCopies() && j.IntactNodeCount == nil }
+
+// isLaunch reports whether nothing shows so far that the network has run before.
+func (j *rejoiner) isLaunch() bool {
+	return j.Committee.Epoch == 0 && j.highest.View == 0 && !j.hasCopiedHistory()
 }
 
 // checkCopies returns nil once the node has established that it will sign against no seal (I18), or else what it lacks.

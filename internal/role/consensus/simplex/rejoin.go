@@ -238,7 +238,7 @@ func (j *rejoiner) finishIfDecided() {
 		return
 	}
 	if j.needsDraws() {
-		j.Copies.IncludeVerifiers()
+		j.Copies.IncludeVerifiers(j.isLaunch())
 	}
 	if j.checkCopies() != nil {
 		return

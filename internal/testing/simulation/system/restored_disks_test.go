@@ -137,6 +137,34 @@ func TestRestoredDisksSignNothingRightAfterAReceipt(t *testing.T) {
 	})
 }
 
+// Only the verifiers show that the network was launched before.
+func TestEmptiedNetworkIsNotLaunchedAgain(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 0)
+		s.world.After(warmUpDuration, s.client.submitNew)
+		s.waitUntil("a transaction is answered", func() bool { return s.report.Counts["answered transaction"] > 0 })
+		voters, executors := s.listMembers(peer.Consensus), s.listMembers(peer.Executor)
+		offline := slices.Concat(executors[:1], s.listMembers(peer.Gateway))
+		crashMembers(s.members)
+		s.runFor(time.Second)
+		for _, m := range s.members {
+			switch {
+			case slices.Contains(offline, m):
+			case m.ID().Role == peer.Verifier:
+				m.Restart()
+			default:
+				m.RestartWithEmptyDisk()
+			}
+		}
+		s.requireNoVotes(15 * time.Second)
+		for _, m := range voters {
+			require.ErrorContains(s.t, checkReady(m), "a verifier has a draw")
+		}
+		s.resumeOrderingAfterFullStop(voters)
+		s.waitUntilReady(voters...)
+	})
+}
+
 // resumeAfterFirstVotes returns the lowest view in which the restored nodes lost resume, or 0 if they wait. No vote is
 // delivered, so that the manual's procedure can follow.
 func (s diskScenario) resumeAfterFirstVotes(lost []*member) (lowestView protocol.View) {
