@@ -10,11 +10,12 @@ the intact ones were down. They resumed and sealed the receipt's height again, a
 **Fix.** A verifier syncs the draw of a result with its answer, so before that result can be sealed. A start without a running quorum
 now asks all but f verifiers for their latest draw. By I9 they include an approver of each sealed chunk, except with probability 2^-30.
 The node then needs a notarization in the drawn block's view or a later one, adopts it, and so never votes to nullify that view.
+That keeps the block, and [a later rule](restored-disks-void-a-receipt.md) its batches.
 
 - No liveness is lost. A draw needs q-f honest nodes that synced a notarization of the block or a descendant, and as many stored the block.
   Any quorum includes one of each. Replies therefore carry the highest notarization and the block's view, which may come from two nodes.
 - The check of a collector's tip had accepted any certificate of a later view. A nullification can form 12 views ahead, so it needs a notarization too.
-- A network's launch and `--intact-nodes` ask no verifier. The procedure must be able to replace a drawn block, and asks every executor.
+- `--intact-nodes` asks no verifier, nor [at first](emptied-network-launched-again.md) did a launch. The procedure must be able to replace a drawn block, and asks every executor.
 
 Rejected, by reasoning: recognizing a copy by its inodes misses snapshots, and keeps a moved network with one dead node from starting.
 
@@ -26,4 +27,4 @@ connects each consensus node to each of them.
 
 **What remains.** A block without transactions has no draw. If only such blocks follow the copies, for under 3 s, each disk that answers equals
 one after a crash at the time of the copy, so a rule that resumes without f nodes must resume here. No receipt is reverted, but those heights
-are sealed again. `TestRestoredDisksSignNothingRightAfterAnEmptySeal` shows it.
+are sealed again. `TestRestoredDisksSignNothingRightAfterAnEmptySeal` shows it. A [forgotten void](void-forgotten-after-a-recovery.md) remains too.

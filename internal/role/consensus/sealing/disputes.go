@@ -42,7 +42,7 @@ func (d *disputeRules) attestVoid(void protocol.Void) []protocol.Decision {
 		return nil
 	}
 	if d.mayBeSealed(void.Height) {
-		d.env.Logger().Warn("a missing batch is not voided, because its height may be sealed: start the executors and collectors that are down",
+		d.env.Logger().Warn("a missing batch is not voided, because its height may be sealed: start every executor and collector",
 			"height", void.Height, "index", void.BatchIndex)
 		return nil
 	}

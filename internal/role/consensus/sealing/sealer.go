@@ -96,6 +96,10 @@ func New(env node.Env, config Config) (*Sealer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load sealing store: %w", err)
 	}
+	if config.IntactNodeCount > 0 {
+		// The seal votes of the intact nodes forbid a void, so a drawn batch that every holder has lost can be voided.
+		table.drawnTimeMs = 0
+	}
 	s := &Sealer{localNode: local, onSeal: config.OnSeal, table: table, results: &resultTracker{table}}
 	s.stall.restart(env.Now())
 	s.demotions = newDemotionPool(local)

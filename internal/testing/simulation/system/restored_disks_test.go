@@ -263,6 +263,35 @@ func TestRestoredDisksVoidNoBatchOfAReceipt(t *testing.T) {
 	})
 }
 
+// Every copy of a drawn batch is lost, which the nodes cannot tell from a rollback of its seal.
+func TestLostBatchWithADrawIsVoidedOnlyWithIntactNodeCount(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 0)
+		s.runFor(2 * time.Second)
+		deliverSums := s.dropMessages(new(protocol.ApprovalSums).Spec().Type)
+		s.client.submitNew()
+		s.waitUntil("a batch is ordered", func() bool { return len(s.checker.isOrdered) > 0 })
+		s.runFor(time.Second)
+		crashMembers(s.members)
+		s.runFor(time.Second)
+		deliverSums()
+		for _, m := range s.members {
+			if role := m.ID().Role; role == peer.Collector || role == peer.Executor {
+				m.RestoreDisk(nil)
+			}
+			m.Restart()
+		}
+		s.runFor(10 * time.Second)
+		require.Zero(s.t, s.report.Counts["void_batch"])
+
+		voters := s.listMembers(peer.Consensus)
+		s.config.IntactNodeCount = new(len(voters) - 1)
+		crashMembers(voters)()
+		s.config.IntactNodeCount = nil
+		s.waitUntil("the batch is voided", func() bool { return s.report.Counts["void_batch"] > 0 })
+	})
+}
+
 // A block without transactions has no draw, so for some seconds only consensus nodes and executors know of it.
 func TestRestoredDisksSignNothingRightAfterAnEmptySeal(t *testing.T) {
 	runDiskScenarios(t, func(s diskScenario) {
