@@ -54,7 +54,7 @@ func newRecordRequester(
 
 // listSealSources returns the nodes that claim the next seal or, if there are none and that seal seems to exist,
 // all connected peers. In a stall, it then returns the executors half of the time, because every peer may have lost
-// the record.
+// the record. That includes a peer that claims it, but has skipped more heights than this node.
 func (q *recordRequester) listSealSources() []peer.ID {
 	nextHeight := q.getSealedHeight() + 1
 	var claiming, connected []peer.ID
@@ -68,7 +68,7 @@ func (q *recordRequester) listSealSources() []peer.ID {
 	}
 	for _, id := range slices.Concat(q.peers, q.executors) {
 		switch {
-		case q.faulty.hasPeer(id):
+		case q.faulty.hasPeer(id) || fallbackRole == peer.Executor && id.Role != peer.Executor:
 		case q.peerHeights[id] >= nextHeight:
 			claiming = append(claiming, id)
 		case isSealed && id.Role == fallbackRole && q.env.GetLink(id).Up:
