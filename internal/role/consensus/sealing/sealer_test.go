@@ -221,6 +221,27 @@ func TestCatchUpRejectsInvalidRecords(t *testing.T) {
 	n.waitUntilSealed()
 }
 
+// Every peer claims a later seal, but has skipped the record that follows the node's.
+func TestCatchUpAsksExecutorsForARecordThatThePeersHaveSkipped(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{})
+	n.nodes[0].Crash()
+	n.runBlocks(4, 0)
+	n.waitUntilSealed()
+	n.runBlocks(1, 0)
+	for _, sealer := range n.sealers[1:] {
+		sealer.DeleteBelow(3)
+	}
+	for _, executor := range n.executors.nodes {
+		node.Handle(executor.Env(), func(sender peer.ID, request *protocol.SealRequest) {
+			executor.Env().Send(&protocol.SealRecords{Records: []protocol.SealRecord{*n.records[request.FromHeight]}}, sender)
+		}, peer.Consensus)
+	}
+	n.world.RunFor(time.Second)
+	n.nodes[0].Restart()
+	n.waitUntilSealed()
+}
+
 // runRandomFaults relies on checkSeal and finalizeBlock for safety, and returns the trace hash.
 func runRandomFaults(t *testing.T, seed uint64) uint64 {
 	n := newTestNetwork(t, networkOptions{seed: seed})
