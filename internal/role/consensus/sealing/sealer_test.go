@@ -228,18 +228,22 @@ func TestCatchUpAsksExecutorsForARecordThatThePeersHaveSkipped(t *testing.T) {
 	n.nodes[0].Crash()
 	n.runBlocks(4, 0)
 	n.waitUntilSealed()
+	// The peers stall at the next height, and so repeat their claims.
+	n.executors.honest = nil
 	n.runBlocks(1, 0)
 	for _, sealer := range n.sealers[1:] {
 		sealer.DeleteBelow(3)
 	}
+	n.nodes[0].Restart()
+	n.world.RunFor(2 * time.Second)
 	for _, executor := range n.executors.nodes {
 		node.Handle(executor.Env(), func(sender peer.ID, request *protocol.SealRequest) {
 			executor.Env().Send(&protocol.SealRecords{Records: []protocol.SealRecord{*n.records[request.FromHeight]}}, sender)
 		}, peer.Consensus)
 	}
-	n.world.RunFor(time.Second)
-	n.nodes[0].Restart()
-	n.waitUntilSealed()
+	if !n.world.RunUntil(func() bool { return n.sealers[0].table.getSealedHeight() == 4 }, testTimeout) {
+		t.Fatalf("sealed height %d, expected 4", n.sealers[0].table.getSealedHeight())
+	}
 }
 
 // runRandomFaults relies on checkSeal and finalizeBlock for safety, and returns the trace hash.
