@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/remint/remint/internal/ledger/chaincopy"
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -139,6 +140,9 @@ func startApprovingAll(env node.Env, config Config, reportFault func()) {
 	node.Handle(env, func(_ peer.ID, push *protocol.ChunkPush) { approve(&push.Ticket) }, peer.Executor)
 	node.Handle(env, func(_ peer.ID, request *protocol.VerifyRequest) { approve(&request.Ticket) }, peer.Executor)
 	node.Handle(env, func(peer.ID, *protocol.ChunkReply) {}, peer.Executor)
+	node.Handle(env, func(sender peer.ID, request *chaincopy.TipRequest) {
+		env.Send(&chaincopy.TipReply{Nonce: request.Nonce}, sender)
+	}, peer.Consensus)
 }
 
 // startWithVerdict starts a verifier that does the work and then treats its error as verdict.
