@@ -23,8 +23,9 @@ Rejected, by reasoning: recognizing a copy by its inodes misses snapshots, and k
 `TestDrawOfAnUnfinalizedBlockDelaysNoRestart`. `TestRestoredBackupsRevertNoReceipt` has its schedule of before ce3d4e7 again.
 
 **Cost.** About 300 bytes per result in a verifier's existing sync. A start without a running quorum waits for all but f verifiers, and
-connects each consensus node to each of them.
+connects each consensus node to each of them. With more verifiers down, it needs `--intact-nodes` (`TestIntactNodeCountResumesWithoutTheVerifiers`).
 
 **What remains.** A block without transactions has no draw. If only such blocks follow the copies, for under 3 s, each disk that answers equals
 one after a crash at the time of the copy, so a rule that resumes without f nodes must resume here. No receipt is reverted, but those heights
 are sealed again. `TestRestoredDisksSignNothingRightAfterAnEmptySeal` shows it. A [forgotten void](void-forgotten-after-a-recovery.md) remains too.
+A tester noted that another role could sync every result's header before its seal votes, which would close both. That adds a round trip to such seals, and was not tried.

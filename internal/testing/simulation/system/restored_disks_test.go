@@ -292,6 +292,27 @@ func TestLostBatchWithADrawIsVoidedOnlyWithIntactNodeCount(t *testing.T) {
 	})
 }
 
+// More than f verifiers and f consensus nodes stay down after a power loss.
+func TestIntactNodeCountResumesWithoutTheVerifiers(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 0)
+		s.runFor(2 * time.Second)
+		voters := s.shuffleMembers(peer.Consensus)
+		running := voters[:s.committee.GetQuorum()]
+		crashMembers(slices.Concat(voters, s.listMembers(peer.Verifier)[:2]))
+		s.runFor(time.Second)
+		crashMembers(running)()
+		s.requireNoVotes(5 * time.Second)
+		require.ErrorContains(s.t, checkReady(running[0]), "2 verifiers have reported their latest draw, expected 3")
+
+		s.config.IntactNodeCount = new(len(voters) - 1)
+		crashMembers(running)()
+		s.config.IntactNodeCount = nil
+		s.client.submitNew()
+		s.waitUntil("a transaction is answered", func() bool { return s.report.Counts["answered transaction"] > 0 })
+	})
+}
+
 // A block without transactions has no draw, so for some seconds only consensus nodes and executors know of it.
 func TestRestoredDisksSignNothingRightAfterAnEmptySeal(t *testing.T) {
 	runDiskScenarios(t, func(s diskScenario) {
