@@ -12,8 +12,11 @@ nothing followed from the two facts together.
 node logs the loss, fetches the blocks from peers and stores the segment again. Each listing also checks one damaged segment, so one
 that has become readable counts again.
 
+A second model tester found that a bucket which denied every read passed the probe, whose object is absent. The node then reported a loss and uploaded
+intact segments again and again. Damage now also needs a successful read of a small object that exists.
+
 Rejected: treating the first error as damage, which would raise the alert for lost data at each throttled request.
 
-**Tests.** `TestUnreadableSegmentIsReportedAndRepaired` and `TestUnreadableSegmentKeepsNoEmptiedExecutorUnready`.
+**Tests.** `TestSegmentIsNotDamagedIfEveryReadIsDenied`, `TestUnreadableSegmentIsReportedAndRepaired` and `TestUnreadableSegmentKeepsNoEmptiedExecutorUnready`.
 
 **Cost.** One read of the whole segment after a failed read, one at a time.

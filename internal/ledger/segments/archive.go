@@ -17,6 +17,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"path"
 	"strconv"
 	"sync/atomic"
@@ -124,6 +125,25 @@ func (a *Archive) Probe() error {
 	err = newOutageError(a.root, err)
 	a.outage.Store(&err)
 	return err
+}
+
+// isEveryReadFailing reports whether the store fails to read a small object that exists. Probe cannot tell, because a
+// bucket that denies every read still shows that an object is absent.
+func (a *Archive) isEveryReadFailing() bool {
+	name := a.root + "/read-test"
+	_, err := a.store.ReadSuffix(name, 1)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		writeByte := func(writer io.Writer) error {
+			_, err := writer.Write([]byte{0})
+			return err
+		}
+		// A store that cannot be written must not keep a node from fetching an unreadable segment elsewhere.
+		if a.store.WriteObject(name, writeByte) != nil {
+			return false
+		}
+		_, err = a.store.ReadSuffix(name, 1)
+	}
+	return err != nil
 }
 
 // CheckAvailable returns the error that reads return until the next successful Probe, or nil.

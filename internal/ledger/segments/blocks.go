@@ -92,10 +92,10 @@ func newAbsenceError(name string, height uint64) error {
 }
 
 // CheckSegment reads all of a segment, past every cache, and passes each block to check in order. If it
-// succeeds, ReadBlock finds each of those blocks. A segment is damaged too if its reads keep failing while the store answers.
+// succeeds, ReadBlock finds each of those blocks. A segment is damaged too if its reads keep failing while others succeed.
 func (a *Archive) CheckSegment(number uint64, check BlockCheck) (err error) {
 	for range maxReadAttempts {
-		if err = a.checkLatestVersion(number, check); !errors.Is(err, ErrUnavailable) || a.Probe() != nil {
+		if err = a.checkLatestVersion(number, check); !errors.Is(err, ErrUnavailable) || a.Probe() != nil || a.isEveryReadFailing() {
 			return err
 		}
 	}

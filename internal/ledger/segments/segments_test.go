@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -285,4 +286,31 @@ func FuzzObject(f *testing.F) {
 			}
 		}
 	})
+}
+
+// unreadableStore fails the reads of the objects that exist and whose names contain pattern.
+type unreadableStore struct {
+	*memoryStore
+	pattern string
+}
+
+func (s unreadableStore) ReadSuffix(name string, byteCount int) ([]byte, error) {
+	if _, found := s.objects[name]; found && strings.Contains(name, s.pattern) {
+		return nil, errors.New("access denied")
+	}
+	return s.memoryStore.ReadSuffix(name, byteCount)
+}
+
+func TestSegmentIsNotDamagedIfEveryReadIsDenied(t *testing.T) {
+	a, store := newMemoryArchive()
+	require.NoError(t, a.WriteSegment(0, makeBlock))
+	for _, c := range []struct {
+		pattern  string
+		expected error
+	}{{"", ErrUnavailable}, {blocksKind, ErrDamaged}} {
+		a = New(unreadableStore{store, c.pattern}, protocol.Hash{1}, testHeightCount)
+		err := a.CheckSegment(0, checkTestBlock)
+		require.ErrorIs(t, err, c.expected)
+		require.Equal(t, errors.Is(c.expected, ErrDamaged), errors.Is(err, ErrDamaged))
+	}
 }
