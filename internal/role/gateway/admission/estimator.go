@@ -16,6 +16,11 @@ const (
 	maxNetworkLatency = 1200 * time.Millisecond
 	// A seal rate below stallRatio times its peak is a stall. A smaller decrease is noise.
 	stallRatio = 0.8
+	// The large blocks of a backlog leave gaps between seals, which look like stalls of less than minStallTime, and hardly ever
+	// like one of longStallTime.
+	minStallTime, longStallTime = 250 * time.Millisecond, 700 * time.Millisecond
+	// A seal rate above riseRatio times an earlier one has risen. A smaller increase is noise.
+	riseRatio = 1.12
 	// memory is the time constant with which an unconfirmed rate or latency is forgotten.
 	memory = 20 * time.Second
 )
@@ -35,6 +40,9 @@ type estimator struct {
 	// rate is the gateway's part of the capacity, and networkRate the recent peak of all gateways' seal rate. Both
 	// are in transactions per second.
 	rate, networkRate float64
+	// baseNetworkRate is the lowest networkRate since its last rise, and timeSinceRise the time since that rise.
+	baseNetworkRate float64
+	timeSinceRise   time.Duration
 	// latency is the wait in a pipeline without a backlog. It exceeds getMaxLatency only after a smaller backlog
 	// has failed to shorten the wait.
 	latency, minLatency time.Duration
@@ -64,8 +72,33 @@ func (e *estimator) getBaseTargetWait() time.Duration {
 
 func (e *estimator) getTargetWait() time.Duration { return e.getBaseTargetWait() + e.getStallTime() }
 
-// recordSeals takes the transactions that the network sealed in elapsed, after which the oldest waits for age.
-func (e *estimator) recordSeals(elapsed time.Duration, sealedCount int, age time.Duration) {
+// isWaitBounded reports whether boundedWait applies. It does not after a stall, or if the latency raises the target.
+func (e *estimator) isWaitBounded() bool {
+	return e.getStallTime() < minStallTime && e.latency <= congestionTime
+}
+
+// isRateRising reports whether the network's seal rate has just risen, as that of a cold pipeline does.
+func (e *estimator) isRateRising() bool { return e.timeSinceRise <= queueingTarget }
+
+// detectRateRise updates timeSinceRise, elapsed after its previous call.
+func (e *estimator) detectRateRise(elapsed time.Duration) {
+	e.timeSinceRise = min(e.timeSinceRise+min(elapsed, memory), memory)
+	if e.networkRate > riseRatio*e.baseNetworkRate {
+		e.baseNetworkRate, e.timeSinceRise = e.networkRate, 0
+	}
+	e.baseNetworkRate = min(e.baseNetworkRate, e.networkRate)
+}
+
+// recordSeals takes the transactions that the network sealed in elapsed, after which the oldest in flight waits for age,
+// and the oldest in the queue for queueAge.
+func (e *estimator) recordSeals(elapsed time.Duration, sealedCount int, age, queueAge time.Duration) {
+	e.detectRateRise(elapsed)
+	// After a step, networkRate is far below the capacity, so that a few blocks seem to make up for any stall. A long one
+	// therefore counts until the queue has drained too.
+	if e.getStallTime() >= longStallTime {
+		e.stallTime = e.getStallTime()
+		age += queueAge
+	}
 	sealedTime := time.Duration(float64(sealedCount) / max(stallRatio*e.networkRate, 1) * float64(time.Second))
 	maxDeficit := max(min(age-e.latency, maxWait-minTargetWait), 0)
 	e.deficit = min(max(e.deficit+elapsed-sealedTime, 0), maxDeficit)

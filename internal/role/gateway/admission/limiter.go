@@ -14,6 +14,8 @@ const (
 	// congestionTime is the wait that shows a backlog, in the pipeline or in the queue. In overload, it is the
 	// timeout of the queue.
 	congestionTime = 500 * time.Millisecond
+	// boundedWait is the time in the queue and in the pipeline within which a full pipeline should seal what is admitted.
+	boundedWait = minTargetWait + congestionTime
 	// maxWait bounds the target wait and the time in the queue, however long a stall lasts.
 	maxWait = 5 * time.Second
 	// probeInterval is the period at which an overloaded gateway measures the latency.
@@ -144,7 +146,7 @@ func (l *Limiter) Update(now time.Time) {
 	if l.completedCount > 0 {
 		l.recordCompletions(now)
 	}
-	l.estimator.recordSeals(now.Sub(l.updatedAt).Abs(), l.sealedCount, l.getAge(now))
+	l.estimator.recordSeals(now.Sub(l.updatedAt).Abs(), l.sealedCount, l.getAge(now), l.queueAge)
 	if l.isOverloaded(now) {
 		l.estimator.forgetStall()
 	}
@@ -240,6 +242,11 @@ func (l *Limiter) trimQueue(now time.Time) {
 		timeout = min(max(l.estimator.getTargetWait(), minTargetWait)+l.estimator.latency, maxWait)
 		maxCount = l.countSealedIn(timeout, l.getRate(now, l.refusedAt))
 	}
+	// Only a rising seal rate justifies a longer wait. Otherwise the slots that other gateways free by refusing would go to
+	// the requests that this one has passed over for the longest time.
+	if l.estimator.isWaitBounded() && l.isCongested(now) && !l.estimator.isRateRising() {
+		timeout = max(boundedWait-max(l.estimator.getBaseTargetWait(), l.getAge(now)), congestionTime)
+	}
 	if l.isOverloaded(now) {
 		timeout = congestionTime
 	}
@@ -298,7 +305,8 @@ func (l *Limiter) isOverloaded(now time.Time) bool {
 func (l *Limiter) isNewestFirst(now time.Time) bool {
 	// The limit needs more than a round trip to follow a step, and the backlog of a stall is no overload.
 	maxQueueTime := max(congestionTime/2, l.estimator.latency*5/4+l.estimator.getStallTime())
-	return l.isOverloaded(now) || l.estimateQueueTime(now) > maxQueueTime ||
+	isOldestLate := l.estimator.isWaitBounded() && l.queueAge > 2*UpdateInterval && l.queueAge+l.getAge(now) > minTargetWait
+	return l.isOverloaded(now) || isOldestLate || l.estimateQueueTime(now) > maxQueueTime ||
 		l.queueAge > maxQueueTime+l.estimator.latency
 }
 
@@ -317,10 +325,10 @@ func (l *Limiter) isProbing(now time.Time) bool {
 
 // GetLimit returns the limit on the transactions in flight.
 func (l *Limiter) GetLimit(now time.Time) int {
-	limit := max(
-		l.countSealedIn(l.estimator.getTargetWait(), l.getMeasuredRate()),
-		l.countSealedIn(l.estimator.getBaseTargetWait(), l.getRate(now, l.targetMissedAt)),
-	)
+	limit := l.countSealedIn(l.estimator.getBaseTargetWait(), l.getRate(now, l.targetMissedAt))
+	if !l.estimator.isWaitBounded() {
+		limit = max(limit, l.countSealedIn(l.estimator.getTargetWait(), l.getMeasuredRate()))
+	}
 	// Far above the limit, a probe would only halve the shares of the clients below theirs.
 	if l.isProbing(now) && l.inFlightCount < 2*limit {
 		return limit / 2

@@ -66,15 +66,11 @@ func TestStepIntoColdPipelineIsAdmitted(t *testing.T) {
 	}
 }
 
-// Until the seal rate has followed a step, a long stall looks like the large first blocks of a steep overload.
 func TestStallDuringStepIsAbsorbed(t *testing.T) {
-	for offset := time.Duration(0); offset < 2*time.Second; offset += 400 * ms {
+	for offset := time.Duration(0); offset < 3*time.Second; offset += 400 * ms {
 		for _, stalls := range [][]time.Duration{
 			{500 * ms}, {time.Second}, {2 * time.Second}, {time.Second, time.Second},
 		} {
-			if offset < 3*regionalDelay && stalls[0] > 500*ms {
-				continue
-			}
 			m := newModel(1, 28_000, regionalDelay)
 			m.runLoad(5*time.Second, 3000)
 			refusedCount := m.runLoad(offset, 25_000).refusedCount
@@ -87,14 +83,25 @@ func TestStallDuringStepIsAbsorbed(t *testing.T) {
 	}
 }
 
+func TestLongestStallIsAbsorbed(t *testing.T) {
+	for _, delay := range delays {
+		m := newModel(4, 3000, delay)
+		m.runLoad(10*time.Second, 2500)
+		assert.Zero(t, m.runStall(maxWait, 2500)+m.runLoad(35*time.Second, 2500).refusedCount, "delay=%s", delay)
+	}
+}
+
+func TestFailoverDuringStallIsAdmitted(t *testing.T) {
+	m := newModel(1, 30_000, regionalDelay)
+	m.runLoad(10*time.Second, 8000)
+	assert.Zero(t, m.runStall(2*time.Second, 8000, 17_000)+m.runLoad(10*time.Second, 8000, 17_000).refusedCount)
+}
+
 // Lost machines stop sealing, and leave little spare capacity. The clients of lost gateways move to the rest.
 func TestBacklogOfOutageDrainsWithoutRefusal(t *testing.T) {
 	for _, delay := range delays {
 		for _, stall := range []time.Duration{0, 400 * ms, time.Second, 2500*ms - delay} {
 			for _, usedCount := range []int{6, 4, 3} {
-				if delay == globalDelay && usedCount < 6 && stall >= time.Second {
-					continue // The limits of all gateways would have to grow while seals take over 2.5 s.
-				}
 				m := newModel(6, 32_000, delay)
 				m.runLoad(10*time.Second, 25_000)
 				m.usedCount = usedCount
@@ -191,6 +198,9 @@ func TestOverloadSealsCapacityWithBoundedWait(t *testing.T) {
 					assert.GreaterOrEqual(t, sealedPercent, 95)
 					maxP99 := max(maxOverloadWait+blockInterval, 3*delay+congestionTime)
 					assert.LessOrEqual(t, result.getWait(99), maxP99)
+					if percent >= 150 {
+						assert.Positive(t, result.refusedCount)
+					}
 					if percent >= 300 {
 						assert.LessOrEqual(t, result.firstRefusal, 2*time.Second)
 					}

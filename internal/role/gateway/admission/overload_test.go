@@ -1,0 +1,93 @@
+package admission
+
+import (
+	"fmt"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// A gateway's part of the capacity rises when other gateways begin to refuse.
+func TestOnsetOfOverloadAdmitsNoStaleRequest(t *testing.T) {
+	for onset := 2 * time.Second; onset <= 5*time.Second; onset += 200 * ms {
+		m := newModel(1, 3000, 280*ms)
+		m.runLoad(10*time.Second, 2800)
+		assert.LessOrEqual(t, m.runLoad(onset, 4500).getWait(100), maxOverloadWait, "onset=%s", onset)
+		m.capacity = 6000
+		assert.LessOrEqual(t, m.runLoad(5*time.Second, 4500).getWait(100), maxOverloadWait, "onset=%s", onset)
+	}
+}
+
+func TestSteadyOverloadBoundsEveryWaitAndEnds(t *testing.T) {
+	for _, test := range []struct{ gatewayCount, capacity, rateFactor int }{
+		{4, 2000, 4}, {4, 30_000, 4}, {4, 100_000, 4}, {3, 4200, 2}, {3, 4200, 4}, {3, 30_000, 2},
+	} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			m, rate := newModel(test.gatewayCount, test.capacity, regionalDelay), test.rateFactor*test.capacity
+			m.runLoad(5*time.Second, test.capacity/2)
+			m.runLoad(20*time.Second, rate)
+			steady := m.runLoad(20*time.Second, rate)
+			assert.GreaterOrEqual(t, steady.sealedCount, 18*test.capacity)
+			assert.LessOrEqual(t, steady.getWait(100), maxOverloadWait)
+			m.runLoad(10*time.Second, test.capacity/2)
+			after := m.runLoad(5*time.Second, test.capacity/2)
+			assert.Zero(t, after.refusedCount)
+			assert.LessOrEqual(t, after.getWait(100), regionalDelay+blockInterval+tick)
+			assert.False(t, m.limiters[0].isOverloaded(m.now))
+		})
+	}
+}
+
+func TestOverloadEndsAtAnyLatency(t *testing.T) {
+	for delay := 600 * ms; delay <= 4*time.Second; delay += 200 * ms {
+		m := newModel(1, 6000, regionalDelay)
+		m.runLoad(15*time.Second, 24_000)
+		m.delay = delay
+		m.runLoad(max(20*time.Second, 15*delay), 5000)
+		assert.Zero(t, m.runLoad(5*time.Second, 5000).refusedCount, "delay=%s", delay)
+	}
+}
+
+func TestAdmissionRecoversFromLongStall(t *testing.T) {
+	for _, delay := range []time.Duration{regionalDelay, 4 * time.Second} {
+		m := newModel(1, 15_000, regionalDelay)
+		m.runLoad(5*time.Second, 10_000)
+		m.delay = delay
+		assert.Positive(t, m.runStall(12*time.Second, 10_000), "delay=%s", delay)
+		m.runLoad(10*time.Second+10*delay, 10_000)
+		assert.Zero(t, m.runLoad(5*time.Second, 10_000).refusedCount, "delay=%s", delay)
+	}
+}
+
+func TestBacklogOfLightLoadIsBoundedDuringLongStall(t *testing.T) {
+	const rate = batchSize / 4
+	m := newModel(1, 10*rate, regionalDelay)
+	m.runLoad(4*time.Second, rate)
+	assert.Positive(t, m.runStall(time.Minute, rate))
+	assert.LessOrEqual(t, m.limiters[0].CountInFlight(), int(batchSize*maxWait/time.Second))
+}
+
+func TestNewClientsDoNotExtendOverload(t *testing.T) {
+	m := newModel(1, 2000, regionalDelay)
+	m.runLoad(25*time.Second, 8000)
+	limiter := m.limiters[0]
+	for client := range 50_000 {
+		m.submitRequest(limiter, "new"+strconv.Itoa(client), 1)
+	}
+	m.runStall(2 * UpdateInterval)
+	require.LessOrEqual(t, limiter.CountInFlight(), 2*limiter.GetLimit(m.now))
+}
+
+func TestIdleGatewayDecidesOnBurstDuringOverload(t *testing.T) {
+	m := newModel(2, 10_000, regionalDelay)
+	m.usedCount = 1
+	m.runLoad(20*time.Second, 40_000)
+	for range 1000 {
+		m.submitRequest(m.limiters[1], "burst", 100)
+	}
+	m.runLoad(maxWait+UpdateInterval, 40_000)
+	require.Zero(t, m.limiters[1].CountQueued())
+}
