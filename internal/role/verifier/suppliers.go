@@ -113,7 +113,7 @@ func (c *supplierChoice) findSupplier(namedSuppliers []int) int {
 	counts := map[int]int{}
 	for _, executor := range namedSuppliers {
 		counts[executor]++
-		if counts[executor] > peer.ComputeFaultBound(len(c.routes)) {
+		if executor < len(c.routes) && counts[executor] > peer.ComputeFaultBound(len(c.routes)) {
 			return executor
 		}
 	}

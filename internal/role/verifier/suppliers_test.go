@@ -67,6 +67,37 @@ func TestMissingPushesEjectABackupOnlyIfAnHonestRequesterNamesIt(t *testing.T) {
 	}
 }
 
+func TestUnknownSupplierDoesNotTakeTheBlame(t *testing.T) {
+	f := newFixture(t, widenableCount, simulation.Options{})
+	first, unknown := f.getSupplier(), len(f.executors)
+	f.namedSuppliers = map[int]int{0: unknown, 1: unknown, 2: unknown, 3: unknown}
+	for height := uint64(1); height <= 3; height++ {
+		f.requestChunk(f.makePush(height, positionPlanned), 0, 1, 2, 3)
+		f.runFor(300 * time.Millisecond)
+	}
+	require.NotEqual(t, first, f.getSupplier())
+}
+
+// The requests of one executor precede every push, so the verifier ejects its suppliers one after the other.
+func TestEjectionOfEverySupplierDelaysNoApproval(t *testing.T) {
+	f := newFixture(t, widenableCount, simulation.Options{})
+	height := uint64(1)
+	for ; height <= uint64(6*len(f.executors)); height++ {
+		f.requestChunk(f.makePush(height, positionPlanned), 0)
+		f.runFor(20 * time.Millisecond)
+	}
+	for _, executor := range f.executors {
+		require.True(t, f.verifier.suppliers.selector.IsEjected(f.world.Now(), executor.ID()))
+	}
+	f.executors[0].withholds = true
+	pushed, pulled := f.makePush(height, positionPlanned), f.makePush(height+1, positionPlanned)
+	f.executors[1].Env().Send(pushed, verifierID)
+	f.requestChunk(pulled, 0)
+	f.runFor(300 * time.Millisecond)
+	require.Len(t, f.listApprovalRecipients(pushed), len(f.executors))
+	require.Len(t, f.listApprovalRecipients(pulled), len(f.executors))
+}
+
 func TestRareMissesAndRequestsBeyondTheFirstStageKeepTheSupplier(t *testing.T) {
 	f := newFixture(t, widenableCount, simulation.Options{})
 	first := f.getSupplier()
