@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -91,6 +92,24 @@ func TestGatewaysLeaveUnresponsiveCluster(t *testing.T) {
 			n.checkPromisesAllowingRefusals()
 		})
 	}
+}
+
+// The first cluster falls silent after it has answered the gateways' probes, so it holds some of their transactions.
+func TestGatewaysRerouteFromClusterThatFallsSilent(t *testing.T) {
+	const reroutedMetric = "remint_gateway_rerouted_total"
+	n := startNetwork(t, small, nil)
+	collectors, gateways := n.listNodes("collector"), n.listNodes("gateway")
+	silent, honest := collectors[:small.clusterSize], collectors[small.clusterSize:]
+	n.killNodes(honest...)
+	n.startLoad(defaultRate)
+	n.requireSealing()
+	reroutedCount := n.sumMetric(reroutedMetric, gateways...)
+	n.signalNodes(syscall.SIGSTOP, silent...)
+	n.waitForMetric(reroutedMetric, reroutedCount, gateways...)
+	n.startNodes(honest...)
+	n.requireSealing()
+	n.signalNodes(syscall.SIGCONT, silent...)
+	n.checkPromisesAllowingRefusals()
 }
 
 // A cluster offers each batch to 3 of the 4 executors, and 3 executors serve nothing. A batch that the

@@ -9,6 +9,7 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/protocol/sampling"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/long"
 	"github.com/remint/remint/internal/wire/bitmap"
 	"github.com/stretchr/testify/require"
 )
@@ -197,23 +198,70 @@ func TestFewerThanFPlusOneExecutorsDemoteNobody(t *testing.T) {
 	}
 }
 
-// The ejections of verifier 0 have no jitter.
+// The first stage cannot pass without the silent verifier, whose heartbeats continue.
+func TestSilentVerifierIsReplaced(t *testing.T) {
+	t.Parallel()
+	for _, verifierCount := range []int{4, 16, 76} {
+		for _, busyPercent := range []uint8{0, 90} {
+			n := newTestNetwork(t, networkOptions{verifierCount: verifierCount})
+			n.verifiers.busyPercent = busyPercent
+			silent := n.drawBlock(1).GetVerifier(0, 0)
+			n.verifiers.setBehavior(silentVerifier, silent)
+			n.world.RunFor(2 * time.Second)
+			n.expectSealedHeight(1)
+			approvers, err := n.committee.ListApprovers(&n.records[1].Approved)
+			require.NoError(t, err)
+			require.False(t, approvers[0].Has(silent), "verifierCount=%d busyPercent=%d", verifierCount, busyPercent)
+		}
+	}
+}
+
+// The delay of the late verifiers grows from 0 by a quarter of the elapsed time, so they never stop approving chunks.
+func TestLateVerifiersOfASmallNetworkCauseABoundedWait(t *testing.T) {
+	long.SkipByDefault(t)
+	t.Parallel()
+	const maxWait = 8 * time.Second // The longest excuse at this block interval.
+	for _, c := range []struct{ verifierCount, lateCount int }{{4, 1}, {16, 1}, {16, 5}} {
+		for _, busyPercent := range []uint8{0, 90} {
+			n := newTestNetwork(t, networkOptions{verifierCount: c.verifierCount})
+			n.verifiers.busyPercent, n.verifiers.extraBusyTime = busyPercent, -busyTime
+			n.breakVerifiers(busyVerifier, c.lateCount)
+			var finalizedTimes []time.Time
+			for range 300 {
+				n.verifiers.extraBusyTime += blockInterval / 2
+				finalizedTimes = append(finalizedTimes, n.world.Now())
+				n.finalizeBlock(4)
+				n.world.RunFor(2 * blockInterval)
+			}
+			n.waitUntilSealed()
+			for index, finalizedAt := range finalizedTimes {
+				require.LessOrEqual(t, n.sealTimes[index+1].Sub(finalizedAt), maxWait, "%+v busyPercent=%d", c, busyPercent)
+			}
+			require.Positive(t, n.sumCounter("verifier_ejections"), "%+v busyPercent=%d", c, busyPercent)
+		}
+	}
+}
+
+// A verifier's jitter lengthens each repeated ejection by its index divided by the verifier count, which is 13. The
+// durations of verifier 3 are rounded up to the 0.3 s in which runBlocksUntil measures.
 func TestEachRepeatedMissQuadruplesTheDemotion(t *testing.T) {
 	t.Parallel()
-	n := newTestNetwork(t, networkOptions{})
-	n.verifiers.setBehavior(silentVerifier, 0)
-	for _, expected := range []time.Duration{4 * time.Second, 16 * time.Second, 64 * time.Second} {
-		n.runBlocksUntil("the demotion", 4, func(chainState *protocol.ChainState) bool {
-			return chainState.Demoted.Has(0)
-		})
-		demotedAt := n.world.Now()
-		n.runBlocksUntil("half of the demotion", 4, func(chainState *protocol.ChainState) bool {
-			return !chainState.Demoted.Has(0) || n.world.Now().Sub(demotedAt) > expected/2
-		})
-		n.runBlocksUntil("the readmission", 4, func(chainState *protocol.ChainState) bool {
-			return !chainState.Demoted.Has(0)
-		})
-		require.InDelta(t, expected.Seconds(), n.world.Now().Sub(demotedAt).Seconds(), 0.7)
+	for verifier, expectedSeconds := range map[int][]float64{0: {4, 16, 64}, 3: {4, 19.8, 78.9}} {
+		n := newTestNetwork(t, networkOptions{})
+		n.verifiers.setBehavior(silentVerifier, verifier)
+		for _, expected := range expectedSeconds {
+			n.runBlocksUntil("the demotion", 4, func(chainState *protocol.ChainState) bool {
+				return chainState.Demoted.Has(verifier)
+			})
+			demotedAt := n.world.Now()
+			n.runBlocksUntil("half of the demotion", 4, func(chainState *protocol.ChainState) bool {
+				return !chainState.Demoted.Has(verifier) || n.world.Now().Sub(demotedAt).Seconds() > expected/2
+			})
+			n.runBlocksUntil("the readmission", 4, func(chainState *protocol.ChainState) bool {
+				return !chainState.Demoted.Has(verifier)
+			})
+			require.InDelta(t, expected, n.world.Now().Sub(demotedAt).Seconds(), 0.7, "verifier=%d", verifier)
+		}
 	}
 }
 

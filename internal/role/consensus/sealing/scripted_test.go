@@ -223,6 +223,8 @@ type scriptedVerifiers struct {
 	behaviors []verifierBehavior
 	// busyPercent is what every verifier reports.
 	busyPercent uint8
+	// extraBusyTime is added to the delay of each busyVerifier.
+	extraBusyTime time.Duration
 	// maxExtraDelay, if not 0, delays each answer at random. No answer is then repeated, so that no later copy can
 	// repair a missed one.
 	maxExtraDelay time.Duration
@@ -315,7 +317,7 @@ func (v *scriptedVerifiers) runTask(
 	task.isStarted = true
 	v.executionCount++
 	if v.behaviors[self] == busyVerifier {
-		delay += busyTime
+		delay += busyTime + v.extraBusyTime
 	}
 	if v.maxExtraDelay > 0 {
 		delay += time.Duration(env.Random().Int64N(int64(v.maxExtraDelay)))

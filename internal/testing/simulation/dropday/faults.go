@@ -31,11 +31,12 @@ const (
 
 // scenarios holds the faults by name. Each is called when the full load starts.
 var scenarios = map[string]func(n *network, period time.Duration){
-	"healthy": func(*network, time.Duration) {},
-	"slow":    (*network).slowMachines,
-	"outage":  (*network).scheduleOutage,
-	"region":  (*network).scheduleRegionOutage,
-	"pauses":  func(n *network, _ time.Duration) { n.pauseRoles(peer.Executor, peer.Consensus, peer.Verifier) },
+	"healthy":  func(*network, time.Duration) {},
+	"slow":     (*network).slowMachines,
+	"slowdown": (*network).slowTenth,
+	"outage":   (*network).scheduleOutage,
+	"region":   (*network).scheduleRegionOutage,
+	"pauses":   func(n *network, _ time.Duration) { n.pauseRoles(peer.Executor, peer.Consensus, peer.Verifier) },
 }
 
 func (n *network) drawExponential(mean time.Duration) time.Duration {
@@ -93,11 +94,16 @@ func (n *network) drawMachines(divisor int) (drawn []*machine) {
 	return drawn
 }
 
-// slowMachines runs another tenth of the machines at slowSpeed in each period.
-func (n *network) slowMachines(period time.Duration) {
+// slowTenth runs a tenth of the machines at slowSpeed for period.
+func (n *network) slowTenth(period time.Duration) {
 	for _, m := range n.drawMachines(10) {
 		n.reduceSpeed(m, slowSpeed, period)
 	}
+}
+
+// slowMachines slows another tenth of the machines in each period.
+func (n *network) slowMachines(period time.Duration) {
+	n.slowTenth(period)
 	n.world.After(period, func() { n.slowMachines(period) })
 }
 

@@ -20,6 +20,12 @@ func TestFaultsCauseNoRefusalAndBoundedDemotion(t *testing.T) {
 		}
 		require.GreaterOrEqual(t, slices.Max(demotedCounts), 15)
 	})
+	// The slowdown ends at second 2, and the ejections of 4 s that it caused end before the run.
+	t.Run("slowdown", func(t *testing.T) {
+		demotedCounts := runFaultScenario(t, "slowdown", 7*time.Second, 800*time.Millisecond)
+		require.Positive(t, slices.Max(demotedCounts), "demotedCounts=%v", demotedCounts)
+		require.Zero(t, demotedCounts[len(demotedCounts)-1], "demotedCounts=%v", demotedCounts)
+	})
 	// The outage stops 35 verifiers from second 1 to 3, and their ejections of 4 s end before the run.
 	t.Run("outage", func(t *testing.T) {
 		demotedCounts := runFaultScenario(t, "outage", 7*time.Second, 1500*time.Millisecond)

@@ -30,8 +30,8 @@ func init() {
 	flag.TextVar(&flagConfig.Labeling, "site-labels", topology.TrueLabels, "true, none, wrong or unique")
 	flag.Float64Var(&flagConfig.PacketLossRate, "loss", 0, "share of the packets that are lost")
 	flag.StringVar(
-		&flagConfig.Scenario, "scenario", "healthy", "healthy, slow (a changing tenth at quarter speed), outage "+
-			"(a quarter is silent and returns), region (one site is cut off) or pauses (one machine each second)",
+		&flagConfig.Scenario, "scenario", "healthy", "healthy, slow (a changing tenth at quarter speed), slowdown (one tenth, once), "+
+			"outage (a quarter is silent and returns), region (one site is cut off) or pauses (one machine each second)",
 	)
 	flag.StringVar(&flagConfig.Byzantine, "byzantine", "", "ROLE:BEHAVIOR:COUNT,...")
 	flag.BoolVar(&flagConfig.FaultsOnlyVerifiers, "only-verifiers", false, "limit the slow and outage scenarios to verifier machines")

@@ -5,6 +5,7 @@ package system
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/gateway"
 	"github.com/remint/remint/internal/runtime/node"
 )
 
@@ -52,9 +54,16 @@ func (r *run) runFlood(t *testing.T) error {
 		}
 	})
 	r.client = startClient(r, 0)
+	// A gateway refuses until it has a seal, and the client's next attempt would take half of failoverTimeout.
+	areGatewaysReady := func() bool {
+		return !slices.ContainsFunc(r.client.gateways, func(m *member) bool { return !m.role.(*gateway.Gateway).IsReady() })
+	}
 	for range 12 {
 		if _, err := r.runUntil(func() bool { return false }, warmUpDuration); err != nil {
 			return err
+		}
+		if isReady, err := r.runUntil(areGatewaysReady, resubmitInterval); err != nil || !isReady {
+			return cmp.Or(err, fmt.Errorf("a gateway is not ready after a further %s", resubmitInterval))
 		}
 		r.client.submitNew()
 		if isAnswered, err := r.runUntil(func() bool { return r.client.pendingCount == 0 }, failoverTimeout); err != nil || !isAnswered {
