@@ -8,7 +8,7 @@ ordered yet. Under overload, emptying each holder in turn voided up to 4 batches
 **Cause.** The holder waited until as many transactions were ordered as had waited at its return. Leaders serve authors fairly, so in a
 deep backlog later batches overtake earlier ones and reach that count.
 
-**Fix.** The count applies only while the backlog is at most 16 chunks and half of the window, which a leader orders in one block. With a deeper one the
+**Fix.** The count applies only while the backlog is at most 16 chunks and half of the window, both in transactions and in bytes at the largest size, which a leader orders in one block. With a deeper one the
 holder waits until that has drained, or until every earlier batch has expired after 300 heights. Always waiting for the expiry was
 rejected: it takes 75 s on an idle network, and would apply to each first start.
 

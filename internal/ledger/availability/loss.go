@@ -62,7 +62,8 @@ func (t *LossTracker) reviewLoss() {
 			t.lastHeight = tip.Height + protocol.MaxBatchLifetime
 		}
 		parameters := &h.config.Committee.Parameters
-		if backlog > min(uint64(maxShallowChunks*parameters.ChunkTransactions), parameters.WindowTransactions/2) {
+		windowTransactions := min(parameters.WindowTransactions, parameters.WindowBytes/protocol.MaxTransactionBytes)
+		if backlog > min(uint64(maxShallowChunks*parameters.ChunkTransactions), windowTransactions/2) {
 			t.orderedTransactions = 0
 		} else if t.orderedTransactions == 0 {
 			t.orderedTransactions = tip.OrderedTransactions + backlog

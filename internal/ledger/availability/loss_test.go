@@ -66,11 +66,14 @@ func TestHolderWithOldStoreIsReadyOnceTheBacklogIsSealed(t *testing.T) {
 }
 
 func TestOvertakenBacklogKeepsAnEmptiedHolderUnready(t *testing.T) {
-	for windowTransactions, backlog := range map[uint64]uint64{250_000: 100_000, 128: 100} {
+	for _, c := range []struct{ windowTransactions, windowBytes, backlog uint64 }{
+		{250_000, 64 << 20, 100_000}, {128, 64 << 20, 100}, {250_000, 128 << 10, 100},
+	} {
+		backlog := c.backlog
 		f, feed := newFixture(t, collectorID, simulation.Options{}), &scriptedFeed{isCurrent: true, backlog: backlog}
 		f.nodes[collectorID].RestartWithEmptyDisk()
 		committee := *f.holder.config.Committee
-		committee.Parameters.WindowTransactions = windowTransactions
+		committee.Parameters.WindowTransactions, committee.Parameters.WindowBytes = c.windowTransactions, c.windowBytes
 		f.tip.Height, f.holder.config.Committee = 10, &committee
 		tracker, err := f.holder.TrackLoss(feed)
 		require.NoError(t, err)
