@@ -18,9 +18,10 @@ const (
 	stallRatio = 0.8
 	// The large blocks of a backlog leave gaps between seals, which look like stalls of less than minStallTime, and hardly ever
 	// like one of longStallTime.
-	minStallTime, longStallTime = 250 * time.Millisecond, 700 * time.Millisecond
-	// A seal rate above riseRatio times an earlier one has risen. A smaller increase is noise.
-	riseRatio = 1.12
+	minStallTime, longStallTime = 350 * time.Millisecond, 700 * time.Millisecond
+	// A seal rate above riseRatio times an earlier one has risen. A smaller increase is noise. It is still rising for
+	// riseTime, which is about the time in which a full pipeline yields the next sample.
+	riseRatio, riseTime = 1.12, 900 * time.Millisecond
 	// memory is the time constant with which an unconfirmed rate or latency is forgotten.
 	memory = 20 * time.Second
 )
@@ -78,7 +79,7 @@ func (e *estimator) isWaitBounded() bool {
 }
 
 // isRateRising reports whether the network's seal rate has just risen, as that of a cold pipeline does.
-func (e *estimator) isRateRising() bool { return e.timeSinceRise <= queueingTarget }
+func (e *estimator) isRateRising() bool { return e.timeSinceRise <= riseTime }
 
 // detectRateRise updates timeSinceRise, elapsed after its previous call.
 func (e *estimator) detectRateRise(elapsed time.Duration) {
