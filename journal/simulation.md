@@ -44,6 +44,9 @@ The skipped sync first showed as a stall, on an earlier version, so the test con
 is harmless in a small network, where the first stage already needs f+1 approvals. Collusion runs therefore have 49
 verifiers, and withhold chunk data from the honest ones so that no challenge hides the defect.
 
+Once peers could reveal a lost vote at a restart, the skipped sync mostly showed as a stall again, and only 2 of several hundred seeds signed twice.
+It now runs `TestPowerLossRightAfterAProposal`, in which no peer has the vote. All 6 seeds of that report it.
+
 ## What it found
 
 - **Sealing stopped for good after all executors restarted more than 32 heights above their archives.** Each switched to

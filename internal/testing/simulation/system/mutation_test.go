@@ -21,6 +21,8 @@ type plantedBug struct {
 	name, file, original, replacement string
 	// expected matches the violation that some seed must report.
 	expected string
+	// test, if not empty, replaces TestSeeds, whose random faults rarely show the bug.
+	test string
 }
 
 var plantedBugs = []plantedBug{
@@ -35,6 +37,7 @@ var plantedBugs = []plantedBug{
 		original:    "v.env.Persist(v.Store, &batch, func() {",
 		replacement: "v.applyBatch(&batch)\n\tv.env.After(0, func() {",
 		expected:    "conflicting signatures: |fork: ",
+		test:        "TestPowerLossRightAfterAProposal",
 	},
 	{
 		name: "draw share on a Notarize vote", file: "role/consensus/simplex/own_votes.go",
@@ -154,7 +157,11 @@ func TestUnsignedHeightIsCaught(t *testing.T) {
 func TestPlantedBugIsCaught(t *testing.T) {
 	for _, m := range plantedBugs {
 		t.Run(m.name, func(t *testing.T) {
-			output, _ := runWithFakeCrypto(t, "-overlay="+writeOverlay(t, m), "-run=TestSeeds", "-seed-count=1000", "-stop-at="+m.expected)
+			selection := []string{"-run=TestSeeds", "-seed-count=1000", "-stop-at=" + m.expected}
+			if m.test != "" {
+				selection = []string{"-run=" + m.test, "-seed-count=60"}
+			}
+			output, _ := runWithFakeCrypto(t, append([]string{"-overlay=" + writeOverlay(t, m)}, selection...)...)
 			violation := regexp.MustCompile(`seed \d+ at \S+: (` + m.expected + `).{0,120}`).FindString(output)
 			if violation == "" {
 				t.Fatalf("no seed reported %q:\n%s", m.expected, output)

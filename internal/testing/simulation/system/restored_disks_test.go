@@ -3,7 +3,9 @@
 package system
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -324,6 +326,32 @@ func TestRestoredDisksSignNothingRightAfterAnEmptySeal(t *testing.T) {
 			knownissue.AllowFailure(s.t, fmt.Errorf("the restored nodes resume in view %d, expected one above %d", view, sealedView))
 		}
 	})
+}
+
+// The nodes lose power as the first leader sends its vote. Nobody has received any vote, so only its own disk can show it.
+func TestPowerLossRightAfterAProposal(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/10, 2); seed++ {
+		_, err := runScenario(seed, getLog(), func(r *run) error {
+			r.client = startClient(r, 0)
+			var hasVoted bool
+			deliverVotes := r.addFilter(func(_ peer.ID, message node.Message) bool {
+				votes, isVotes := message.(*simplex.Votes)
+				_, isProposal := message.(*simplex.Proposal)
+				hasVoted = hasVoted || isVotes && len(votes.Votes) > 0
+				return isVotes || isProposal
+			})
+			if _, err := r.runUntil(func() bool { return hasVoted }, livenessTimeout); err != nil || !hasVoted {
+				return cmp.Or(err, errors.New("liveness: no node votes"))
+			}
+			restartMembers := crashMembers(r.members)
+			deliverVotes()
+			restartMembers()
+			return r.checkLiveness()
+		}, func(r *run) { r.isFaultFree = true })
+		if err != nil {
+			t.Error(err)
+		}
+	}
 }
 
 // The nodes lose power when a block has a draw and approvals, but no finalization.
