@@ -11,6 +11,9 @@ that had lost its index, as the young one of the tester did at the switch of bin
 **Fix.** Archived heights that wait for their index keep the gateway unready. If only their supplement is missing, a request gets `unavailable`.
 A segment whose job has failed no longer counts, so a damaged archive does not keep a gateway unready.
 
-**Test.** `TestArchivedPostingsOfVersion2AreRepaired`.
+A further model tester found that this failed `/servingz` too, on all gateways at once, which left a load balancer without a backend. The archive's index,
+the conversion of local postings and the scan of the keys now fail only `/readyz`.
+
+**Tests.** `TestArchivedPostingsOfVersion2AreRepaired` and `TestGatewayWithAPartialIndexServesButIsNotReady`.
 
 **Cost.** After the upgrade, `/readyz` fails until the gateway has read its archive once.

@@ -50,3 +50,13 @@ func TestAnswersToPeersFollowTheEventLoop(t *testing.T) {
 		}
 	})
 }
+
+func TestGatewayWithAPartialIndexServesButIsNotReady(t *testing.T) {
+	reason := replica.ErrIndexPartial
+	n := &runningNode{env: inlineEnv{}, role: roles.Running{CheckReady: func() error { return reason }}}
+	require.NoError(t, n.checkServing(t.Context()))
+	require.ErrorIs(t, n.checkReady(t.Context()), reason)
+	require.ErrorIs(t, n.refreshAndCheckReady(t.Context()), reason)
+	reason = replica.ErrIndexLagging
+	require.ErrorIs(t, n.checkServing(t.Context()), reason)
+}

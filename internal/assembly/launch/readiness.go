@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/runtime/node"
 )
 
@@ -43,6 +44,14 @@ func (n *runningNode) checkDisk() error {
 
 // checkServing returns nil if the node does its own work, whatever the state of the other nodes of its role.
 func (n *runningNode) checkServing(ctx context.Context) error {
+	if err := n.checkRole(ctx); !errors.Is(err, replica.ErrIndexPartial) {
+		return err
+	}
+	return nil
+}
+
+// checkRole is checkServing, but also fails for a gateway whose index is partial.
+func (n *runningNode) checkRole(ctx context.Context) error {
 	reason, isAnswered := callOnLoop(ctx, n.env, func() error {
 		if err := n.checkDisk(); err != nil {
 			return err
@@ -65,18 +74,18 @@ func (n *runningNode) checkServing(ctx context.Context) error {
 // checkReady returns nil if it is safe to stop this node (I15), by the latest diagnosis.
 func (n *runningNode) checkReady(ctx context.Context) error {
 	if n.outages == nil {
-		return n.checkServing(ctx)
+		return n.checkRole(ctx)
 	}
-	return errors.Join(n.checkServing(ctx), n.outages.CheckReady())
+	return errors.Join(n.checkRole(ctx), n.outages.CheckReady())
 }
 
 // refreshAndCheckReady is checkReady for an operator, who may have stopped a node a moment ago.
 func (n *runningNode) refreshAndCheckReady(ctx context.Context) error {
 	if n.outages == nil {
-		return n.checkServing(ctx)
+		return n.checkRole(ctx)
 	}
 	peersErr := n.outages.ProbeReady(ctx)
-	return errors.Join(n.checkServing(ctx), peersErr)
+	return errors.Join(n.checkRole(ctx), peersErr)
 }
 
 // nodeCheck is one of the checks above.

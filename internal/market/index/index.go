@@ -152,15 +152,21 @@ func (x *Index) IsBusy() bool {
 
 // CheckComplete returns an error while the lists are being built or blocks wait to be indexed.
 func (x *Index) CheckComplete() error {
-	for _, pending := range []heights.Set{
-		x.history.listPendingHeights(), x.history.listOutdatedHeights(), x.archiveIndexer.listPendingHeights(),
-	} {
+	checkHeights := func(pending heights.Set) error {
 		if len(pending) > 0 {
 			return fmt.Errorf("%w: it lacks heights %s", replica.ErrIndexLagging, pending)
 		}
+		return nil
 	}
 	lists := x.OpenLists()
-	return cmp.Or(lists.checkItems(), lists.checkKeys())
+	if err := cmp.Or(checkHeights(x.history.listPendingHeights()), lists.checkItems()); err != nil {
+		return err
+	}
+	err := cmp.Or(checkHeights(x.history.listOutdatedHeights()), checkHeights(x.archiveIndexer.listPendingHeights()), lists.checkKeys())
+	if err != nil {
+		return fmt.Errorf("%w (%w)", err, replica.ErrIndexPartial)
+	}
+	return nil
 }
 
 // Flush indexes all sealed heights and builds the lists, off the loop.

@@ -130,6 +130,7 @@ func TestArchivedPostingsOfVersion2AreRepaired(t *testing.T) {
 	locations, err := listLocations(f.index.OpenLists(), 1<<20)
 	require.NoError(t, err)
 	require.Len(t, locations, maxSegmentHeights, "the other tables answer during the repair")
+	require.ErrorIs(t, f.index.CheckComplete(), replica.ErrIndexPartial)
 	isComplete := func() bool { return f.index.indexedHeight == transferHeights && f.index.CheckComplete() == nil }
 	require.True(t, f.world.RunUntil(isComplete, time.Minute))
 	require.NoError(t, f.listTransfers().Err, "a complete index answers")
