@@ -52,7 +52,7 @@ type blockStream struct {
 func (s *blockStream) receiveFrom(ctx context.Context, g *connection) error {
 	heights := s.remaining
 	receive := func(ctx context.Context, emit func([]byte) bool) error {
-		watchdog := startWatchdog(ctx, s.client.getArchiveTimeout())
+		watchdog := s.startDownloadWatchdog(ctx)
 		request := &remintv1.StreamBlocksRequest{FromHeight: heights.FromHeight, ToHeight: &heights.ToHeight}
 		responses, err := g.bulkService.StreamBlocks(watchdog.ctx, connect.NewRequest(request))
 		if err != nil {
@@ -96,16 +96,20 @@ func (c *Client) GetChunkData(ctx context.Context, block *SealedBlock, chunkInde
 	if chunkIndex < 0 || chunkIndex >= len(result.Chunks) {
 		return nil, fmt.Errorf("chunkIndex=%d, but height %d has %d chunks", chunkIndex, result.Header.Height, len(result.Chunks))
 	}
-	required := freshness{minHeight: result.Header.Height, ignoresAge: true}
-	return callWithFailover(ctx, c, required, func(ctx context.Context, g *connection) ([]byte, error) {
+	var data []byte
+	f := failover{client: c, required: freshness{minHeight: result.Header.Height, ignoresAge: true}}
+	err := f.run(ctx, func(ctx context.Context, g *connection) error {
+		watchdog := f.startDownloadWatchdog(ctx)
 		request := &remintv1.GetChunkDataRequest{Height: result.Header.Height, ChunkIndex: uint32(chunkIndex)}
-		response, err := g.service.GetChunkData(ctx, connect.NewRequest(request))
-		if err != nil {
-			return nil, err
+		response, err := g.service.GetChunkData(watchdog.ctx, connect.NewRequest(request))
+		if err := watchdog.stop(err); err != nil {
+			return err
 		}
 		if protocol.HashChunkData(response.Msg.GetData()) != result.Chunks[chunkIndex].DataHash {
-			return nil, newProofError("data of chunk %d at height %d does not match DataHash", chunkIndex, result.Header.Height)
+			return newProofError("data of chunk %d at height %d does not match DataHash", chunkIndex, result.Header.Height)
 		}
-		return response.Msg.GetData(), nil
+		data = response.Msg.GetData()
+		return nil
 	})
+	return data, err
 }

@@ -187,3 +187,14 @@ func findAnswer[T any](ctx context.Context, f *failover, ask question[T]) (answe
 
 // getArchiveTimeout returns the silence timeout of a request that a gateway answers from its disk.
 func (c *Client) getArchiveTimeout() time.Duration { return maxSilenceFactor * c.config.SilenceTimeout }
+
+// startDownloadWatchdog guards a request for messages of a size that the caller cannot choose. Once every gateway has
+// failed, the client's own link may be slow, so progress restarts the timeout. Before that it does not, because a
+// gateway could then keep the request from a faster one by sending slowly.
+func (f *failover) startDownloadWatchdog(ctx context.Context) *watchdog {
+	w := startWatchdog(ctx, f.client.getArchiveTimeout())
+	if f.roundCount > 0 {
+		w.ctx = context.WithValue(w.ctx, progressKey{}, w)
+	}
+	return w
+}

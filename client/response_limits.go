@@ -77,7 +77,7 @@ func computeCost(data []byte, descriptor protoreflect.MessageDescriptor, depth i
 	return cost
 }
 
-// responseLimiter is an http.RoundTripper that applies maxErrorBytes, and verifies large blocks while they arrive.
+// responseLimiter is an http.RoundTripper that applies maxErrorBytes, reports progress, and verifies large blocks while they arrive.
 type responseLimiter struct {
 	http.RoundTripper
 	client *Client
@@ -86,6 +86,9 @@ type responseLimiter struct {
 // RoundTrip implements http.RoundTripper.
 func (l responseLimiter) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := l.RoundTripper.RoundTrip(request)
+	if w, hasWatchdog := request.Context().Value(progressKey{}).(*watchdog); hasWatchdog && err == nil {
+		response.Body = &progressReader{ReadCloser: response.Body, watchdog: w}
+	}
 	switch {
 	case err != nil:
 	case response.StatusCode != http.StatusOK:

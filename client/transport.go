@@ -35,7 +35,8 @@ func newTransport(lifetime context.Context, rootCAs *x509.CertPool) *transport {
 			// Over HTTP/1.1, each open request has its own connection.
 			MaxIdleConnsPerHost: 512,
 			DisableCompression:  true,
-			HTTP2:               &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 8 * time.Second, MaxReadFrameSize: 1 << 20},
+			// Only a complete frame counts as progress, for the pings and for a progressReader.
+			HTTP2: &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 8 * time.Second, MaxReadFrameSize: minProgressBytes},
 		}
 	}
 	t := &transport{negotiating: newPool(), cleartext: newPool()}

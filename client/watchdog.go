@@ -3,8 +3,12 @@ package client
 import (
 	"context"
 	"errors"
+	"io"
 	"time"
 )
+
+// minProgressBytes is the part of a large response that must arrive within each timeout of a slow download.
+const minProgressBytes = 128 << 10
 
 // watchdog cancels a request whose gateway is silent.
 type watchdog struct {
@@ -36,4 +40,23 @@ func (w *watchdog) stop(err error) error {
 		return errSilent
 	}
 	return err
+}
+
+// progressKey is the context key of the watchdog that a progressReader restarts.
+type progressKey struct{}
+
+// progressReader is a response body that restarts the timeout of watchdog after every minProgressBytes.
+type progressReader struct {
+	io.ReadCloser
+	watchdog  *watchdog
+	byteCount int
+}
+
+func (r *progressReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.ReadCloser.Read(buffer)
+	if r.byteCount += byteCount; r.byteCount >= minProgressBytes {
+		r.byteCount %= minProgressBytes
+		r.watchdog.timer.Reset(r.watchdog.timeout)
+	}
+	return byteCount, err
 }

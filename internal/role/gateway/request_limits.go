@@ -16,6 +16,8 @@ const (
 	// that stops reading releases its quotas. deadlineStep is the resolution of the latter.
 	transferTimeout = 60 * time.Second
 	deadlineStep    = 5 * time.Second
+	// maxWriteBytes is the largest write under one deadline, so that a slow client can read a message of any size.
+	maxWriteBytes = 1 << 20
 	// Each stream costs CPU time at every seal, so these limits do not grow with the memory.
 	maxBlockStreams, maxEventStreams, maxClientStreams = 384, 1536, 64
 	// headerFieldBytes is what a field of a header costs besides its text, in the unit of requestBytes.
@@ -136,10 +138,15 @@ func (w *deadlineWriter) renewDeadline() {
 	}
 }
 
-func (w *deadlineWriter) Write(data []byte) (int, error) {
-	w.renewDeadline()
+func (w *deadlineWriter) Write(data []byte) (writtenCount int, _ error) {
 	w.isFlushed = false
-	return w.ResponseWriter.Write(data)
+	for {
+		w.renewDeadline()
+		byteCount, err := w.ResponseWriter.Write(data[writtenCount:min(writtenCount+maxWriteBytes, len(data))])
+		if writtenCount += byteCount; err != nil || writtenCount == len(data) {
+			return writtenCount, err
+		}
+	}
 }
 
 func (w *deadlineWriter) Flush() {

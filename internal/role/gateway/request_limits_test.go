@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -29,4 +30,30 @@ func TestBlockStreamHasADeadlineOnlyDuringAWrite(t *testing.T) {
 		writer.Flush()
 		require.Zero(t, recorder.deadline)
 	}
+}
+
+// slowRecorder ages the deadline of writer during each write, and counts the writes that had a new one.
+type slowRecorder struct {
+	deadlineRecorder
+	writer       *deadlineWriter
+	renewalCount int
+}
+
+func (r *slowRecorder) Write(data []byte) (int, error) {
+	if !r.deadline.IsZero() {
+		r.renewalCount++
+	}
+	r.deadline, r.writer.renewedAt = time.Time{}, time.Now().Add(-transferTimeout)
+	return r.ResponseRecorder.Write(data)
+}
+
+func TestLargeWriteRenewsItsDeadline(t *testing.T) {
+	recorder := &slowRecorder{deadlineRecorder: deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}}
+	recorder.writer = &deadlineWriter{ResponseWriter: recorder, controller: http.NewResponseController(recorder)}
+	message := bytes.Repeat([]byte("abc"), 1<<20+1)
+	byteCount, err := recorder.writer.Write(message)
+	require.NoError(t, err)
+	require.Len(t, message, byteCount)
+	require.True(t, bytes.Equal(message, recorder.Body.Bytes()))
+	require.Equal(t, 4, recorder.renewalCount)
 }

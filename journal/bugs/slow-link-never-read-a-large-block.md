@@ -1,0 +1,17 @@
+# A slow link could never read a large block
+
+**Found by** an independent model tester.
+
+**Symptom.** Over a steady link of 10 Mbit/s, `audit`, `export` and `StreamBlocks` failed at every block above 11 MiB with "no response within the
+silence timeout", although bytes arrived all the time. A block is permanent, so no full audit could succeed on that link.
+
+**Cause.** The client gave one whole message 8.8 s. `GetChunkData` had the same limit, and the gateway gave one whole message 60 s.
+
+**Fix.** Once every gateway has failed, each 128 KiB of a block or of a chunk's data restarts the client's timeout. HTTP/2 frames are at most that
+large, because only a complete frame shows progress. The gateway renews its write deadline for each MiB. Counting progress from the first attempt was
+rejected: one dishonest gateway could then hold a stream at the minimum rate although another is fast.
+
+**Tests.** `TestDownloadsOverASlowLink` and `TestLargeWriteRenewsItsDeadline`.
+
+**Cost.** A slow link first loses 8.8 s for each gateway, once for each stream or chunk. A client that reads 1 MiB per minute keeps its share of the
+gateway's memory until its message ends. The smaller frames were not timed.
