@@ -31,17 +31,22 @@ func findLastHeight(ctx context.Context, ledger *client.Client, timeMs uint64) (
 	// The time of high is above timeMs, unless high is still endHeight.
 	endHeight := ledger.SealedHeight() + 1
 	low, high := uint64(0), endHeight
+	// lowErr is set while low has no seal. The search continues above such a height, but only a seal proves the result.
+	var lowErr error
 	for step := uint64(1); high-low > 1; {
 		height := high - min(step, (high-low)/2)
 		seal, err := ledger.GetSeal(ctx, height)
 		switch {
-		case err != nil:
+		case err != nil && ctx.Err() != nil:
 			return 0, err
-		case seal.Header.TimeMs > timeMs:
+		case err == nil && seal.Header.TimeMs > timeMs:
 			high, step = height, min(2*step, endHeight)
 		default:
-			low = height
+			low, lowErr = height, err
 		}
+	}
+	if lowErr != nil {
+		return 0, lowErr
 	}
 	if high == endHeight {
 		return 0, errors.New("no sealed height is later")

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -17,13 +18,17 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
-// startHistoryGateway starts a gateway that hides every receipt, serves past seals, and answers each past read with past.
-func (f walletFixture) startHistoryGateway(past *remintv1.ReadResponse) *httptest.Server {
+// startHistoryGateway starts a gateway that hides every receipt, serves the seals from firstHeight, and answers each past
+// read with past.
+func (f walletFixture) startHistoryGateway(past *remintv1.ReadResponse, firstHeight uint64) *httptest.Server {
 	const heightProcedure, readProcedure = remintv1connect.ExplorerServiceGetHeightProcedure, remintv1connect.LedgerServiceReadProcedure
 	ledger, mux := f.openClient(), http.NewServeMux()
 	mux.Handle("/", f.ledger.NewHandler(ledgertest.Faults{HidesExecution: true}))
 	mux.Handle(heightProcedure, connect.NewUnaryHandlerSimple(heightProcedure,
 		func(ctx context.Context, request *remintv1.GetHeightRequest) (*remintv1.GetHeightResponse, error) {
+			if request.Height < firstHeight {
+				return nil, connect.NewError(connect.CodeNotFound, errors.New("the height is pruned"))
+			}
 			var response remintv1.GetHeightResponse
 			heights := client.BlockRange{FromHeight: request.Height, ToHeight: request.Height}
 			return &response, ledger.StreamBlocks(ctx, heights, func(block *client.SealedBlock) error {
@@ -68,8 +73,37 @@ func TestRepeatedCommandReadsAnEvictedNonceAtItsExpiry(t *testing.T) {
 			}
 		}
 		repeating := f
-		repeating.gatewayURL = f.startHistoryGateway(past.Msg).URL
+		repeating.gatewayURL = f.startHistoryGateway(past.Msg, 1).URL
 		repeating.runWallet(repeatedTransfer, isExecuted, expected)
 		f.requireBalance(2, 1_000_005)
 	}
+}
+
+func TestExpirySearchContinuesAbovePrunedHeights(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	sealHeights := func(count int) uint64 {
+		for range count {
+			f.ledger.Seal()
+		}
+		ledger := f.openClient()
+		_, err := ledger.GetStatus(t.Context())
+		require.NoError(t, err)
+		return ledger.SealedHeight()
+	}
+	expectedHeight := sealHeights(30)
+	f.ledger.SetClockOffset(time.Hour)
+	sealHeights(8)
+	searchFrom := func(firstHeight uint64) (uint64, error) {
+		pruned := f
+		pruned.gatewayURL = f.startHistoryGateway(nil, firstHeight).URL
+		ledger := pruned.openClient()
+		_, err := ledger.GetSeal(t.Context(), expectedHeight+8)
+		require.NoError(t, err)
+		return findLastHeight(t.Context(), ledger, uint64(time.Now().Add(time.Minute).UnixMilli()))
+	}
+	height, err := searchFrom(expectedHeight)
+	require.NoError(t, err)
+	require.Equal(t, expectedHeight, height)
+	_, err = searchFrom(expectedHeight + 2)
+	require.ErrorContains(t, err, "the height is pruned", "a height without a seal may be later than the expiry")
 }
