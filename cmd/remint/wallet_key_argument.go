@@ -79,9 +79,13 @@ func (k *keyArgumentFlags) loadKey(signer client.AccountKey) (key client.Account
 	return key, nil
 }
 
+func (k *keyArgumentFlags) mayGetSecondAccount() bool {
+	return k.isNewKeyReused && k.operation.Kind == market.CreateAccount
+}
+
 // checkKeyHasNoAccount keeps create_account from giving a second account to the key in an older file of --new-key.
 func (k *keyArgumentFlags) checkKeyHasNoAccount(ctx context.Context, ledger *client.Client) error {
-	if !k.isNewKeyReused || k.operation.Kind != market.CreateAccount {
+	if !k.mayGetSecondAccount() {
 		return nil
 	}
 	err := ledger.CheckKeyIsUnused(ctx, client.MakeAccountKey(k.newKey.PublicKey))
@@ -111,10 +115,10 @@ type newKeyFile struct {
 }
 
 // saveKeyPath lets recordNewKeys find the file of --new-key, if there is one, after the operation of account. A failure
-// does not end the command, because checkKeyHasNoAccount does not need the account in that file.
-func (k *keyArgumentFlags) saveKeyPath(session *walletSession, account uint64) {
+// ends only a create_account with an older file: that may have an unrecorded account, which no offline command can check.
+func (k *keyArgumentFlags) saveKeyPath(session *walletSession, account uint64) error {
 	if k.newKey == nil {
-		return
+		return nil
 	}
 	keyPath, keyErr := filepath.Abs(k.newKeyPath)
 	path, err := getStatePath(session.ledger, "new-key", account, *k.operation)
@@ -125,9 +129,14 @@ func (k *keyArgumentFlags) saveKeyPath(session *walletSession, account uint64) {
 	if err == nil {
 		err = fileio.WriteJSON(path, newKeyFile{keyPath, k.newKey.PublicKey}, privateFileMode)
 	}
+	if err != nil && k.mayGetSecondAccount() {
+		return fmt.Errorf("key file %s exists, and may have an account that it could not record: choose another file name, "+
+			"or use --public-key %s if the key has no account: %w", k.newKeyPath, client.MakeAccountKey(k.newKey.PublicKey), err)
+	}
 	if err != nil {
 		fmt.Fprintf(session.ErrOrStderr(), "Key file %s will not record its account, so use it with --account: %v\n", k.newKeyPath, err)
 	}
+	return nil
 }
 
 // recordNewKeys calls recordAccount for each successful operation of event that has had a saveKeyPath.

@@ -113,6 +113,18 @@ func TestSigningNeedsNoConfigurationDirectory(t *testing.T) {
 	f.runWallet("create-account --dev-account 1 --new-key b.key --nonce 8", true, "can sign for account 1000 already")
 }
 
+func TestUnrecordedKeyGetsNoSecondAccountOffline(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	require.NoError(t, os.WriteFile(filepath.Join(os.Getenv("XDG_CONFIG_HOME"), "remint"), nil, 0o600))
+	f.runWallet("create-account --dev-account 1 --new-key a.key --draft a.json", false, "")
+	f.runWallet("sign-draft a.json --dev-account 1 --yes", false, "")
+	f.runWallet("submit-draft a.json", false, "ok")
+	for _, flag := range []string{"--draft b.json", "--sign-only"} {
+		f.runWallet("create-account --dev-account 1 --new-key a.key "+flag, true, "may have an account that it could not record")
+	}
+	f.runWallet("add-key --dev-account 1 --new-key a.key --draft c.json", false, "")
+}
+
 func TestPendingRecordHasOneHolder(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "record")
 	first, err := openPendingRecord(t.Context(), nil, path)

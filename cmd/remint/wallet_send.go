@@ -134,7 +134,10 @@ func (s *walletSend) draftOperation(ctx context.Context, session *walletSession)
 	if err != nil {
 		return err
 	}
-	s.keyArgument.saveKeyPath(session, party.Account)
+	err = s.keyArgument.saveKeyPath(session, party.Account)
+	if err != nil {
+		return err
+	}
 	return s.draft.appendOperation(ctx, session, party, s.operation, s.options)
 }
 
@@ -162,7 +165,10 @@ func (s *walletSend) sendOperation(ctx context.Context, session *walletSession) 
 	if !s.isSignOnly {
 		return s.reportAttempt(ctx, session, makeAttempt(ctx, session, transaction))
 	}
-	s.keyArgument.saveKeyPath(session, account)
+	err = s.keyArgument.saveKeyPath(session, account)
+	if err != nil {
+		return err
+	}
 	return printSignedTransaction(session, transaction)
 }
 
