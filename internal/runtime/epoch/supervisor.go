@@ -8,7 +8,8 @@
 // earlier epoch is answered with the transition that its sender lacks. One of a later epoch causes a
 // request for the next transition, and is buffered meanwhile. A node therefore learns of any number
 // of epochs from its ordinary traffic. A node polls the members of all roles while it has no role, and
-// while it reaches no consensus node or executor, because those that its role contacts may have left.
+// while it hears no consensus node or executor and reaches at most f executors, because those that its
+// role contacts may have left.
 //
 // If the next epoch has a version that the binary lacks, the role stops for the life of the process (I16).
 // The Supervisor passes the transition on to its peers, and then leaves it to Config.OnUnsupported.
@@ -18,7 +19,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -155,19 +155,29 @@ func (s *Supervisor) pollTransition(reason error) {
 	s.retryStart(pollInterval)
 }
 
-// checkSilenceAfter polls for the next epoch if the role gets no message of a consensus node or an executor within delay, and has
-// no link to one. An idle verifier gets none, but a linked executor answers its reports with any transition. The timer ends with the role.
+// checkSilenceAfter polls for the next epoch if the role gets no message of a consensus node or an executor within delay.
+// An idle verifier gets none, but executors answer its reports with any transition. Links to more than f of them therefore replace
+// the poll; f may be faulty or wait for a binary. The timer ends with the role.
 func (s *Supervisor) checkSilenceAfter(delay time.Duration) {
 	s.hasHeardMember = false
 	s.scope.After(delay, func() {
-		isUp := func(id peer.ID) bool { return s.env.GetLink(id).Up }
-		if ids := s.scope.processIDs; s.hasHeardMember || slices.ContainsFunc(slices.Concat(ids[peer.Consensus], ids[peer.Executor]), isUp) {
+		if s.hasHeardMember || s.countLinkedExecutors() > s.Committee.GetFaultBound(peer.Executor) {
 			s.checkSilenceAfter(silenceTimeout)
 			return
 		}
 		s.pollRandomMember()
 		s.checkSilenceAfter(pollInterval)
 	})
+}
+
+// countLinkedExecutors returns the number of other executors of the epoch whose link is up.
+func (s *Supervisor) countLinkedExecutors() (count int) {
+	for _, id := range s.scope.processIDs[peer.Executor] {
+		if id != s.env.Self() && s.env.GetLink(id).Up {
+			count++
+		}
+	}
+	return count
 }
 
 // pollRandomMember prefers the consensus nodes and executors, which learn of an epoch first. All of them may have left or
@@ -230,6 +240,8 @@ func (s *Supervisor) enterEpoch(next *protocol.Committee, source peer.ID) {
 		s.replaceScope()
 		s.announceTransition(previous, next.Transition)
 		s.requestTransition(source)
+		// maxPeerSends may drop that request or its answer, if the node fetches several transitions.
+		s.scope.After(repeatInterval, func() { s.requestTransition(source) })
 		s.retryStart(0)
 	})
 }

@@ -325,3 +325,39 @@ func TestIdleNodeWithALinkDoesNotPoll(t *testing.T) {
 	world.AddNode(consensusID, nil)
 	world.RunFor(3 * silenceTimeout)
 }
+
+// oneLinkEnv has a link only to executorID.
+type oneLinkEnv struct{ node.Env }
+
+func (oneLinkEnv) GetLink(id peer.ID) node.Link { return node.Link{Up: id == executorID} }
+
+// The linked executor answers nothing, like one that waits for a binary.
+func TestNodeLinkedToOneOfFourExecutorsPolls(t *testing.T) {
+	largeGenesis, _ := devkeys.Deal(protocol.Hash{}, devkeys.Size{Clusters: 1, ClusterSize: 1, Consensus: 1, Executors: 4, Verifiers: 1})
+	committee, err := protocol.NewCommittee(largeGenesis)
+	require.NoError(t, err)
+	world, hasPolled := simulation.NewWorld(1, simulation.Options{}), false
+	n := startNode(t, world, verifierID, executorID, committee)
+	n.env = oneLinkEnv{n.env}
+	world.SetFilter(func(_, recipient peer.ID, message node.Message) bool {
+		_, isRequest := message.(*transitionRequest)
+		hasPolled = hasPolled || isRequest && recipient == consensusID
+		return true
+	})
+	world.AddNode(executorID, nil)
+	world.AddNode(consensusID, nil)
+	require.NoError(t, n.CheckRunning())
+	require.True(t, world.RunUntil(func() bool { return hasPolled }, time.Minute))
+}
+
+func TestNodeFetchesMoreTransitionsThanTheSendLimit(t *testing.T) {
+	first, world := makeFirstEpoch(t), simulation.NewWorld(1, simulation.Options{})
+	latest := first
+	for range 3 * maxPeerSends {
+		latest = endEpoch(t, latest)
+	}
+	startNode(t, world, consensusID, executorID, latest)
+	late := startNode(t, world, verifierID, executorID, first)
+	late.SubmitTransition(consensusID, 0, latest.FindByEpoch(1).Transition)
+	require.True(t, world.RunUntil(func() bool { return late.Committee.Epoch == latest.Epoch }, silenceTimeout/2))
+}
