@@ -1,24 +1,61 @@
 package pebblestore
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// checkBlobFiles compares the blob files in directory with the manifest of db. Pebble does that only for its tables, and
-// panics at the first read of a missing or truncated blob file. No compaction may run meanwhile.
+const blobExtension = ".blob"
+
+// checkBlobFiles compares the blob files in directory with the manifest of db, and reads their footers. Pebble checks only
+// its tables. No compaction may run meanwhile.
 func checkBlobFiles(db *pebble.DB, files vfs.FS, directory string) error {
-	for blob := range db.DebugCurrentVersion().BlobFiles.All() {
-		path := files.PathJoin(directory, blob.Physical.FileNum.String()+".blob")
+	for metadata := range db.DebugCurrentVersion().BlobFiles.All() {
+		path := files.PathJoin(directory, metadata.Physical.FileNum.String()+blobExtension)
 		info, err := files.Stat(path)
 		if err != nil {
 			return fmt.Errorf("corrupt store: %w", err)
 		}
-		if uint64(info.Size()) != blob.Physical.Size {
-			return fmt.Errorf("corrupt file %s: it has %d bytes, expected %d", path, info.Size(), blob.Physical.Size)
+		if uint64(info.Size()) != metadata.Physical.Size {
+			return fmt.Errorf("corrupt file %s: it has %d bytes, expected %d", path, info.Size(), metadata.Physical.Size)
+		}
+		file, err := files.Open(path) // reportingFS reads the footer.
+		if err != nil {
+			return err
+		}
+		if err := file.Close(); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// Open reports a blob file that is missing or has an invalid footer. Pebble panics on either without calling its
+// event listener, so the error does not wrap the cause, which Pebble would recognize.
+func (f reportingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if filepath.Ext(name) == blobExtension {
+		if err := checkBlobFooter(f.FS, name); err != nil {
+			return nil, f.reporter.reportError(fmt.Errorf("corrupt or unreadable file %s: %s", name, err.Error()))
+		}
+	}
+	return f.FS.Open(name, options...)
+}
+
+func checkBlobFooter(files vfs.FS, path string) error {
+	file, err := files.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err == nil {
+		_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
+	}
+	return errors.Join(err, file.Close())
 }

@@ -13,18 +13,53 @@ import (
 	"github.com/remint/remint/internal/runtime/storage"
 )
 
+var blobFileFaults = []func(path string) error{
+	os.Remove,
+	func(path string) error { return os.Truncate(path, 10) },
+	func(path string) error {
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		data[len(data)-20] ^= 1 // The byte is in the footer.
+		return os.WriteFile(path, data, 0o600)
+	},
+}
+
+// writeBlobFile returns the path of the only blob file of store.
+func writeBlobFile(t *testing.T, store *Pebble, directory string) string {
+	require.NoError(t, errors.Join(writeValue(store, bytes.Repeat([]byte("value"), 1000)), store.db.Flush()))
+	paths, err := filepath.Glob(filepath.Join(directory, formatName, "*.blob"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	return paths[0]
+}
+
 func TestStoreWithAnIncompleteBlobFileDoesNotOpen(t *testing.T) {
-	for _, damageFile := range []func(path string) error{os.Remove, func(path string) error { return os.Truncate(path, 10) }} {
+	for _, damageFile := range blobFileFaults {
 		directory := t.TempDir()
 		store, err := Open(directory, storage.Bulk, slog.Default(), nil)
 		require.NoError(t, err)
-		require.NoError(t, errors.Join(writeValue(store, bytes.Repeat([]byte("value"), 1000)), store.db.Flush(), store.Close()))
-		paths, err := filepath.Glob(filepath.Join(directory, formatName, "*.blob"))
-		require.NoError(t, err)
-		require.NoError(t, damageFile(paths[0]))
+		path := writeBlobFile(t, store, directory)
+		require.NoError(t, errors.Join(store.Close(), damageFile(path)))
 
 		_, err = Open(directory, storage.Bulk, slog.Default(), nil)
 		require.ErrorContains(t, err, "corrupt")
-		require.ErrorContains(t, err, paths[0])
+		require.ErrorContains(t, err, path)
+	}
+}
+
+func TestBlobFileDamagedAfterOpenIsReported(t *testing.T) {
+	for _, damageFile := range blobFileFaults {
+		directory := t.TempDir()
+		var reportedErr error
+		store, err := Open(directory, storage.Bulk, slog.Default(), func(err error) { reportedErr = errors.Join(reportedErr, err) })
+		require.NoError(t, err)
+		path := writeBlobFile(t, store, directory)
+		require.NoError(t, damageFile(path))
+
+		require.ErrorContains(t, store.Scan(nil, nil, func(_, _ []byte) bool { return true }), path)
+		require.ErrorContains(t, reportedErr, path)
+		require.NoError(t, store.Close())
 	}
 }
