@@ -54,7 +54,7 @@ func findEvictedUse(ctx context.Context, ledger *client.Client, revocation clien
 }
 
 // checkEviction reports whether the ledger may have evicted the nonce of revocation. That nonce is permanent now, which hides its
-// buckets, so it reads an unused one of the same word.
+// buckets, so it reads an unused one of the same word, or else the state before the revocation, which a gateway keeps only briefly.
 func checkEviction(ctx context.Context, ledger *client.Client, revocation client.Event) (bool, error) {
 	for mask := uint64(contract.NoncesPerWord - 1); mask > 0; mask-- {
 		answer, err := ledger.Read(ctx, client.QueryNonce(revocation.Account, revocation.Nonce^mask))
@@ -62,7 +62,8 @@ func checkEviction(ctx context.Context, ledger *client.Client, revocation client
 			return answer.MayHaveEvictedNonce, err
 		}
 	}
-	return true, nil
+	answer, err := ledger.Read(ctx, client.QueryNonce(revocation.Account, revocation.Nonce).AtHeight(revocation.Receipt.Height-1))
+	return err != nil || answer.IsNonceUsed || answer.MayHaveEvictedNonce, nil
 }
 
 // listOperationEvents returns the steps of an atomic transaction, and otherwise event.

@@ -3,10 +3,13 @@ package main
 import (
 	"regexp"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/testing/ledgertest"
 )
 
@@ -33,4 +36,35 @@ func TestRevocationBesideUsedNoncesNeedsNoHistory(t *testing.T) {
 	mayHaveEvicted, err := checkEviction(t.Context(), ledger, client.Event{Account: 3, Nonce: 77})
 	require.NoError(t, err)
 	require.False(t, mayHaveEvicted)
+}
+
+// The test gateway proves only current values, so the test stops at the state before the revocation.
+func TestRevocationOfTheLastUnusedNonceOfAWordNeedsNoHistory(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	ledger, err := client.New(f.ledger.GenesisFile, client.Config{Gateways: []string{f.gatewayURL}})
+	require.NoError(t, err)
+	defer ledger.Close()
+	key, err := ledger.DeriveDevelopmentKey(3)
+	require.NoError(t, err)
+	signTransfer := func(nonce uint64) protocol.RawTransaction {
+		transaction, err := ledger.SignWithNonce(3, key, client.Transfer(4, 1), nonce, time.Now().Add(time.Hour))
+		require.NoError(t, err)
+		return transaction.Bytes()
+	}
+	checkNextRevocation := func() bool {
+		answer, err := ledger.Read(t.Context(), client.QueryAccount(3))
+		require.NoError(t, err)
+		revocation := client.Event{Account: 3, Nonce: contract.NoncesPerWord, Receipt: &client.Receipt{Height: answer.Height + 1}}
+		mayHaveEvicted, err := checkEviction(t.Context(), ledger, revocation)
+		require.NoError(t, err)
+		return mayHaveEvicted
+	}
+	var transactions []protocol.RawTransaction
+	for offset := uint64(1); offset < contract.NoncesPerWord; offset++ {
+		transactions = append(transactions, signTransfer(contract.NoncesPerWord+offset))
+	}
+	f.ledger.Seal(transactions...)
+	require.False(t, checkNextRevocation())
+	f.ledger.Seal(signTransfer(contract.NoncesPerWord))
+	require.True(t, checkNextRevocation())
 }
