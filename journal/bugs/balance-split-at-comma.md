@@ -6,10 +6,11 @@
 
 **Cause:** Empty fields at the end of a row were removed before its fields were counted.
 
-**Fix:** A balance and its next field that read as one number are refused if the row is wider than the header, or unless every row has all fields and a plain number there.
-A further model tester found the tables that a first rule, on the number of fields alone, still accepted. If every balance has exactly one comma, no leading
-zero after it, and the header a spare column, the table remains indistinguishable from a right one.
+**Fix:** A balance and its next field that read as one number are refused if the row is wider than the header, or unless every row has all fields and a plain number there,
+with its further numbers in the same columns. A unit after the digits, as in `1,000 USD`, counts as part of the number.
+Further model testers found the tables that two earlier rules still accepted. If the split rows have no leading zero after the comma, omit a last
+field, and have their numbers in the same columns as all other rows, the table remains indistinguishable from a right one.
 
 **Test:** `genesisfile.TestBalanceWithACommaIsNeverTruncated`.
 
-**Cost:** A table with short rows and a small number after the balance must be completed.
+**Cost:** A table with short rows and a small number after the balance must be completed. One whose later columns hold a number in only some rows needs the balance as its last column.

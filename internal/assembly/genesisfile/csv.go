@@ -20,8 +20,8 @@ import (
 // columnNames are the required columns of an accounts table, in the order of parseRow's fields.
 var columnNames = [...]string{"account", "public_key", "balance"}
 
-// splitNumberPattern matches the beginning of a number with a comma before its thousands or decimals.
-var splitNumberPattern = regexp.MustCompile(`^\d+,\d{1,3}(\.\d+)?$`)
+// splitNumberPattern matches the beginning of a number with a comma before its thousands or decimals, and an optional unit.
+var splitNumberPattern = regexp.MustCompile(`^\d+,\d{1,3}(\.\d+)?[\s\pZ]*([\pL\p{Sc}]+\.?)?$`)
 
 var plainNumberPattern = regexp.MustCompile(`^(0|[1-9]\d*)(\.\d+)?$`)
 
@@ -141,8 +141,10 @@ func findHeader(text *bufio.Reader) (tableLayout, error) {
 
 func (l tableLayout) readRows(text io.Reader) (rows []accountRow, _ error) {
 	reader := newTableReader(text, l.delimiter)
-	// A balance and a number after it are two fields only if every row has all fields, and such a number.
+	// A balance and a number after it are two fields only if every row has all fields, such a number, and its further
+	// numbers in the same columns.
 	var ambiguityErr error
+	var firstNumberIndexes []int
 	isIrregular := false
 	for {
 		record, err := reader.Read()
@@ -166,13 +168,28 @@ func (l tableLayout) readRows(text io.Reader) (rows []accountRow, _ error) {
 			return nil, fmt.Errorf("line %d: %w", row.line, err)
 		}
 		nextIndex := l.fieldIndexes[len(columnNames)-1] + 1
-		isIrregular = isIrregular || width < l.width || nextIndex >= len(record) || !plainNumberPattern.MatchString(record[nextIndex])
+		numberIndexes := listNumberIndexes(record[nextIndex:])
+		if len(rows) == 0 {
+			firstNumberIndexes = numberIndexes
+		}
+		isIrregular = isIrregular || width < l.width || !slices.Contains(numberIndexes, 0) ||
+			!slices.Equal(numberIndexes, firstNumberIndexes)
 		if number := l.findSplitBalance(record); number != "" && ambiguityErr == nil {
 			ambiguityErr = fmt.Errorf("line %d: %q may be one balance or two fields: write the balance without separators, "+
 				"or move it to the last column", row.line, number)
 		}
 		rows = append(rows, row)
 	}
+}
+
+// listNumberIndexes returns the indexes of the fields that are plain numbers.
+func listNumberIndexes(fields []string) (indexes []int) {
+	for index, field := range fields {
+		if plainNumberPattern.MatchString(field) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
 
 // findSplitBalance returns the balance and the next field of record if they read as one number with a comma, or "".

@@ -26,6 +26,10 @@ func TestBalanceWithACommaIsNeverTruncated(t *testing.T) {
 		"account,public_key,balance,note\n0,KEY,1,000\n1,KEY,2,500\n",
 		"account,public_key,balance,note\n0,KEY,1,250\n1,KEY,500,vip\n",
 		"account,public_key,balance,note,\n0,KEY,1,250,\n1,KEY,500,\n",
+		"account,public_key,balance,note\n0,KEY,1,000 USD\n1,KEY,2,500 USD\n",
+		"account,public_key,balance,note\n0,KEY,12,50€\n",
+		"account,public_key,balance,level,note\n0,KEY,1,500,3\n1,KEY,500,3,vip\n",
+		"account,public_key,balance,level,note\n0,KEY,1,500,3\n1,KEY,500,3,\n",
 		"public_key,balance,account,note\nKEY,1,000,0,\n",
 	} {
 		_, err := parseTable(table)
@@ -35,6 +39,8 @@ func TestBalanceWithACommaIsNeverTruncated(t *testing.T) {
 	for _, table := range []string{
 		"account,public_key,balance,age\n0,KEY,7,250\n1,KEY,5,31\n",
 		"account,public_key,balance,note\n0,KEY,7,founder,\n1,KEY,5\n",
+		"account,public_key,balance,level,note\n0,KEY,7,250,\n1,KEY,5,3,vip\n",
+		"account,public_key,balance,address\n0,KEY,7,12 Main Street\n",
 		"account,public_key,balance\n0,KEY,7,,\n",
 		"account;public_key;balance;age\n0;KEY;7;250;\n",
 	} {
