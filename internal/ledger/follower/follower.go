@@ -144,6 +144,16 @@ func (f *Follower) IsCurrent() bool {
 	return f.tickCount < f.currentUntil && f.getTipAge() < f.config.Committee.Parameters.GetMaxTipAge()
 }
 
+// IsSealConfirmed reports whether more than f consensus nodes are connected, and each connected source has reported no
+// seal above GetLatestSeal. A follower that is cut off together with f nodes cannot confirm their seal.
+func (f *Follower) IsSealConfirmed() bool {
+	isDown := func(id peer.ID) bool { return !f.env.GetLink(id).Up }
+	connected := slices.DeleteFunc(f.config.Committee.ListIDs(peer.Consensus), isDown)
+	return len(connected) > f.config.Committee.GetFaultBound(peer.Consensus) && !slices.ContainsFunc(f.sources, func(s *source) bool {
+		return !isDown(s.id) && (s.status == nil || s.status.Seal.Header.Height > f.seal.Header.Height)
+	})
+}
+
 // GetBacklog returns the lower median of the unproven backlogs that the sources report.
 func (f *Follower) GetBacklog() uint64 {
 	backlogs := make([]uint64, 0, feedSourceCount)

@@ -183,8 +183,8 @@ func (r *Replica) findReadyHeight() (height uint64, isKnown bool) {
 		return max(tip.Height, r.GetNetworkHeight()), isTipNew
 	}
 	// AnsweredTimeMs may come from an old copy of the disk, and the sources may be cut off. A new tip shows that they are
-	// not. Without one, they must report the very seal at which the previous process saw sealing halt.
-	isSameHalt := r.follower.IsCurrent() && r.follower.GetLatestSeal().Header.TimeMs == *r.config.AnsweredTimeMs
+	// not. Without one, they must confirm the very seal at which the previous process saw sealing halt.
+	isSameHalt := r.follower.GetLatestSeal().Header.TimeMs == *r.config.AnsweredTimeMs && r.follower.IsSealConfirmed()
 	return r.GetNetworkHeight(), isTipNew || isSameHalt
 }
 

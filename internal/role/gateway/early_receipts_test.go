@@ -196,7 +196,8 @@ func TestGatewayThatRestartsDuringAHaltIsReady(t *testing.T) {
 			n := newNetwork(t, keyedAccountCount)
 			g := n.addGateway(gateway.Start)
 			height := n.submitAndWait(g, n.signTransfer(1, 0, 1))[0].Height
-			for _, id := range n.committee.ListIDs(role)[1:] {
+			// A gateway needs more than f consensus nodes to tell a halt from a partition.
+			for _, id := range n.committee.ListIDs(role)[map[peer.Role]int{peer.Consensus: 2, peer.Verifier: 1}[role]:] {
 				n.members[id].Crash()
 			}
 			// Only a block with a transaction needs the verifiers.
@@ -215,4 +216,27 @@ func TestGatewayThatRestartsOnAnIdleNetworkIsReadyAfterTheLeadOfItsCeiling(t *te
 	n.submitAndWait(g, n.signTransfer(1, 0, 1))
 	g.node.Restart()
 	require.True(t, n.world.RunUntil(func() bool { return g.IsReady() }, 2*time.Second))
+}
+
+func TestGatewayThatIsRestoredFromAPartitionIsNotReadyBelowItsReceipt(t *testing.T) {
+	n := newNetwork(t, keyedAccountCount)
+	g := n.addGateway(gateway.Start)
+	n.submitAndWait(g, n.signTransfer(1, 0, 1))
+	setPartition := func(isGatewayCutOff bool) {
+		isCutOff := func(id peer.ID) bool {
+			return id == peer.ID{Role: peer.Consensus} || id == peer.ID{Role: peer.Executor} || isGatewayCutOff && id.Role == peer.Gateway
+		}
+		n.world.SetFilter(func(from, to peer.ID, _ node.Message) bool { return isCutOff(from) == isCutOff(to) })
+	}
+	setPartition(true)
+	n.world.RunFor(2 * time.Second)
+	backup := g.node.SaveDisk()
+	setPartition(false)
+	receipt := n.submitAndWait(g, n.signTransfer(1, 1, 1))[0]
+	setPartition(true)
+	g.node.RestoreDisk(backup)
+	g.node.Restart()
+	if n.world.RunUntil(func() bool { return g.IsReady() }, 5*time.Second) {
+		t.Fatalf("ready at height %d, expected at least the receipt's height %d", g.GetStatus().Seal.Header.Height, receipt.Height)
+	}
 }
