@@ -1,6 +1,7 @@
 # The search for an expiry stopped at a pruned height
 
-**Found by** an independent model tester, in the fix that reads an evicted nonce at the time of its expiry.
+**Found by** an independent model tester, in the fix that reads an evicted nonce at the time of its expiry. It showed against a test gateway; the
+script for a real network did not get its gateway to prune in time.
 
 **Symptom.** A wallet command that was repeated a day later could not decide about its earlier transaction, although the gateway still had the height
 of the expiry.
