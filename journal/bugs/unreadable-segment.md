@@ -13,7 +13,7 @@ node logs the loss, fetches the blocks from peers and stores the segment again. 
 that has become readable counts again.
 
 A second model tester found that a bucket which denied every read passed the probe, whose object is absent. The node then reported a loss and uploaded
-intact segments again and again. Damage now also needs a successful read of a small object that exists.
+intact segments again and again. Damage now also needs a successful read of a small object that exists, or of an adjacent segment if the node cannot write one.
 
 Rejected: treating the first error as damage, which would raise the alert for lost data at each throttled request.
 

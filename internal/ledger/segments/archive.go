@@ -129,7 +129,7 @@ func (a *Archive) Probe() error {
 
 // isEveryReadFailing reports whether the store fails to read a small object that exists. Probe cannot tell, because a
 // bucket that denies every read still shows that an object is absent.
-func (a *Archive) isEveryReadFailing() bool {
+func (a *Archive) isEveryReadFailing(failedNumber uint64) bool {
 	name := a.root + "/read-test"
 	_, err := a.store.ReadSuffix(name, 1)
 	if errors.Is(err, objectstore.ErrNotFound) {
@@ -137,9 +137,9 @@ func (a *Archive) isEveryReadFailing() bool {
 			_, err := writer.Write([]byte{0})
 			return err
 		}
-		// A store that cannot be written must not keep a node from fetching an unreadable segment elsewhere.
+		// In a store that cannot be written, a segment beside the failed one must serve instead.
 		if a.store.WriteObject(name, writeByte) != nil {
-			return false
+			name = a.makeName(blocksKind, failedNumber^1)
 		}
 		_, err = a.store.ReadSuffix(name, 1)
 	}

@@ -95,7 +95,7 @@ func newAbsenceError(name string, height uint64) error {
 // succeeds, ReadBlock finds each of those blocks. A segment is damaged too if its reads keep failing while others succeed.
 func (a *Archive) CheckSegment(number uint64, check BlockCheck) (err error) {
 	for range maxReadAttempts {
-		if err = a.checkLatestVersion(number, check); !errors.Is(err, ErrUnavailable) || a.Probe() != nil || a.isEveryReadFailing() {
+		if err = a.checkLatestVersion(number, check); !errors.Is(err, ErrUnavailable) || a.Probe() != nil || a.isEveryReadFailing(number) {
 			return err
 		}
 	}

@@ -291,7 +291,15 @@ func FuzzObject(f *testing.F) {
 // unreadableStore fails the reads of the objects that exist and whose names contain pattern.
 type unreadableStore struct {
 	*memoryStore
-	pattern string
+	pattern    string
+	isReadOnly bool
+}
+
+func (s unreadableStore) WriteObject(name string, write func(io.Writer) error) error {
+	if s.isReadOnly {
+		return errors.New("access denied")
+	}
+	return s.memoryStore.WriteObject(name, write)
 }
 
 func (s unreadableStore) ReadSuffix(name string, byteCount int) ([]byte, error) {
@@ -302,15 +310,13 @@ func (s unreadableStore) ReadSuffix(name string, byteCount int) ([]byte, error) 
 }
 
 func TestSegmentIsNotDamagedIfEveryReadIsDenied(t *testing.T) {
-	a, store := newMemoryArchive()
-	require.NoError(t, a.WriteSegment(0, makeBlock))
-	for _, c := range []struct {
-		pattern  string
-		expected error
-	}{{"", ErrUnavailable}, {blocksKind, ErrDamaged}} {
-		a = New(unreadableStore{store, c.pattern}, protocol.Hash{1}, testHeightCount)
-		err := a.CheckSegment(0, checkTestBlock)
-		require.ErrorIs(t, err, c.expected)
-		require.Equal(t, errors.Is(c.expected, ErrDamaged), errors.Is(err, ErrDamaged))
+	for _, isReadOnly := range []bool{false, true} {
+		a, store := newMemoryArchive()
+		require.NoError(t, errors.Join(a.WriteSegment(0, makeBlock), a.WriteSegment(1, makeBlock)))
+		for pattern, isDamaged := range map[string]bool{"": false, a.GetSegmentName(1): true} {
+			err := New(unreadableStore{store, pattern, isReadOnly}, protocol.Hash{1}, testHeightCount).CheckSegment(0, checkTestBlock)
+			require.Error(t, err)
+			require.Equal(t, isDamaged, errors.Is(err, ErrDamaged), "isReadOnly=%t: %v", isReadOnly, err)
+		}
 	}
 }
