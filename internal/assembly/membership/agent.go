@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -120,7 +119,9 @@ func (a *Agent) runTick() {
 		if a.board.committee == a.committee {
 			a.copiesErr = a.board.shares.checkCopies()
 		}
-		hasVote := slices.ContainsFunc(a.board.sessions, func(s *session) bool { return s.complete.hasVote })
+		// A vote stays valid after its operator has withdrawn, but the node that completes the quorum checks the members again.
+		approved := a.board.findSession(a.board.self.state.approvedID)
+		hasVote := approved != nil && approved.complete.hasVote
 		a.role.SetEnding(a.board.committee, hasVote || a.board.copies.decidedID != protocol.Hash{})
 		a.board.sendUpdates()
 		a.board.copies.sendMessages()

@@ -38,6 +38,9 @@ func TestEpochIsEndingAfterTheVoteOrTheDecision(t *testing.T) {
 	f.RunFor(time.Second)
 	require.True(t, f.machines[0].isEnding)
 	require.False(t, f.machines[5].isEnding)
+	require.NoError(t, f.machines[1].directory.DeleteApproval(1))
+	f.RunFor(time.Second)
+	require.False(t, f.machines[1].isEnding, "its operator has withdrawn")
 	f.decidedID = protocol.Hash{1}
 	f.RunFor(time.Second)
 	require.True(t, f.machines[5].isEnding)

@@ -23,14 +23,15 @@ type PendingChange struct {
 }
 
 // CheckChange returns an error while pending would leave too few running nodes in a role, or too few copies of the
-// history (I15). It asks the members of each role in which a node leaves, joins or moves.
+// history (I15). It asks the members of each role in which a node leaves, joins, moves or is outdated.
 func (m *Monitor) CheckChange(ctx context.Context, pending *PendingChange) error {
 	p := prober{pending.Committee, m.config.Query, m.config.QueryServing}
 	var errs [peer.Gateway]error
 	var checks sync.WaitGroup
 	for role := range peer.Gateway {
 		c := roleChange{PendingChange: pending, role: role, members: p.committee.GetMembers(role)}
-		if c.next = p.committee.ListNextMembers(pending.Change, role); !slices.EqualFunc(c.members, c.next, isSameNode) {
+		c.next = p.committee.ListNextMembers(pending.Change, role)
+		if !slices.EqualFunc(c.members, c.next, isSameNode) || pending.Outdated[role].Count() > 0 {
 			checks.Go(func() {
 				c.fetchStatuses(ctx, p)
 				errs[role] = c.checkNextMembers()

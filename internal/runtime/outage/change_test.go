@@ -98,6 +98,8 @@ func TestChangeWaitsForEnoughServingNodes(t *testing.T) {
 			historySources: []int{0, 1}, declaredAbsent: []int{0}, expected: "[executor-2 executor-3]",
 		}),
 		"unchanged role":              {role: peer.Executor, memberCount: 4, down: []int{0, 1, 2}},
+		"activation":                  {role: peer.Executor, memberCount: 4, outdated: []int{0}, down: []int{0}},
+		"activation during a stop":    {role: peer.Executor, memberCount: 4, outdated: []int{0}, down: []int{1}, expected: "2 of the next 4"},
 		"growth of a small role":      {role: peer.Executor, memberCount: 1, joiningCount: 1},
 		"growth without its joiner":   {role: peer.Executor, memberCount: 1, joiningCount: 1, down: []int{1}, expected: "[node-1]"},
 		"smaller fault bound":         {role: peer.Verifier, memberCount: 7, leaving: []int{0}, down: []int{1, 2}, expected: "f=1"},
