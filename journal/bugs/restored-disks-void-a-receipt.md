@@ -10,6 +10,8 @@ was reachable. They voided the batch and sealed the height again without the tra
 **Fix.** A node that learns of a draw at its start attests no batch up to that block, and repeats no stored attestation there.
 
 - The first q-1 nodes that resume have asked the verifiers, so every quorum includes one. The bound is stored, because a later restart asks none.
+- A further model tester showed that a node which kept running took the place of one of those, although it had asked none. A node therefore does not
+  answer as running until the draw that it learned is sealed, so each node that starts meanwhile asks the verifiers itself.
 - It is a block time and not a height, so it does not cover the blocks that replace a drawn one after `--intact-nodes`.
 - A node with such an attestation can neither repeat it nor vote for the seal. It votes to keep the height, and a keep now draws the others' keeps.
 - A crash needs no such void: f+2 executors have synced each certified batch, so two of them still run.
@@ -17,7 +19,7 @@ was reachable. They voided the batch and sealed the height again without the tra
 Rejected, by reasoning: ending the rule once all consensus nodes or executors have answered, since all can be restored and intact executors need not know
 the seal. Asking whether the verifiers approved the result needs the approvals of every unsealed height, and helps only beyond the fault bound.
 
-**Tests.** `system.TestRestoredDisksVoidNoBatchOfAReceipt` seals a height twice without the rule. `sealing.TestNoBatchIsAttestedUpToTheDrawnBlock`,
+**Tests.** `system.TestRestoredDisksVoidNoBatchOfAReceipt` and its variant `WithRunningNodes` fail without the rule. `sealing.TestNoBatchIsAttestedUpToTheDrawnBlock`,
 `TestAttestationsUpToTheDrawnBlockEndWithAKeep` and `system.TestLostBatchWithADrawIsVoidedOnlyWithIntactNodeCount` cover its parts.
 
 **Cost.** One sync at a start without a running quorum, and nothing on a transaction's path. If every holder loses a drawn, unsealed batch and the consensus

@@ -106,6 +106,12 @@ func (j *rejoiner) checkDraws() error {
 	return j.Copies.CheckVerifiers()
 }
 
+// hasUnsealedDraw reports whether the chain has yet to record a seal of the draw that this node learned at its start.
+// Until then, the node cannot stand in for the verifiers, because a requester must learn that draw too.
+func (j *rejoiner) hasUnsealedDraw() bool {
+	return j.Copies != nil && j.Copies.Drawn != nil && j.Copies.Drawn.Header.Height > j.Chain.GetTip().ChainState.SealedHeight
+}
+
 // getDrawnBlockID returns zero if no draw is known.
 func (j *rejoiner) getDrawnBlockID() protocol.Hash {
 	if j.Copies == nil || j.Copies.Drawn == nil {

@@ -107,8 +107,9 @@ func (j *rejoiner) handleRequest(sender peer.ID, request *rejoinRequest) {
 func (j *rejoiner) sendReply(requester peer.ID, request *rejoinRequest) {
 	reply := &rejoinReply{Nonce: request.Nonce, TipHeight: j.Chain.GetTip().Height, Block: j.locateBlock(request.DrawnBlockID)}
 	if j.record != nil {
-		reply.IsCurrent = j.Copies == nil || j.step == rejoinFinished
-		reply.Informed = reply.IsCurrent || j.Copies.CheckComplete(j.countRequiredExecutors()) == nil
+		isRunning := j.Copies == nil || j.step == rejoinFinished
+		reply.IsCurrent = isRunning && !j.hasUnsealedDraw()
+		reply.Informed = isRunning || j.Copies.CheckComplete(j.countRequiredExecutors()) == nil
 		reply.HasFullHistory = reply.Informed && j.record.floor == nil
 	}
 	for _, certificate := range slices.Compact([]*Certificate{j.views.finalized, j.views.notarized, j.getHighestCertificate()}) {

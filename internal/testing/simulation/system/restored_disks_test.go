@@ -213,13 +213,28 @@ func TestDisksRestoredUnderLoadKeepTheBlockOfAReceipt(t *testing.T) {
 }
 
 // The copies of the consensus nodes have the block of a receipt, but not their seal votes. The executors' copies lack its batch.
-func TestRestoredDisksVoidNoBatchOfAReceipt(t *testing.T) {
+func TestRestoredDisksVoidNoBatchOfAReceipt(t *testing.T) { restoreWithoutSealVotes(t, false) }
+
+// The other consensus nodes have missed the seal and keep running, and only some restored ones reach the verifiers.
+func TestRestoredDisksVoidNoBatchOfAReceiptWithRunningNodes(t *testing.T) {
+	restoreWithoutSealVotes(t, true)
+}
+
+func restoreWithoutSealVotes(t *testing.T, hasRunningNodes bool) {
 	runDiskScenarios(t, func(s diskScenario) {
 		s.client = startClient(s.run, 0)
 		s.runFor(2 * time.Second)
 		voters, executors := s.shuffleMembers(peer.Consensus), s.shuffleMembers(peer.Executor)
 		restored := voters[:s.committee.GetQuorum()]
 		offline := slices.Concat(voters[len(restored):], executors[:1], s.listMembers(peer.Gateway))
+		var running, uninformed []*member
+		if hasRunningNodes {
+			running = voters[len(restored):]
+			uninformed = restored[len(restored)-1-len(running):]
+		}
+		isAmong := func(id peer.ID, members []*member) bool {
+			return slices.ContainsFunc(members, func(m *member) bool { return m.ID() == id })
+		}
 		backups := map[*member]simulation.Disk{}
 		for _, m := range executors[1:] {
 			backups[m] = m.SaveDisk()
@@ -233,13 +248,17 @@ func TestRestoredDisksVoidNoBatchOfAReceipt(t *testing.T) {
 		for _, m := range restored {
 			backups[m] = m.SaveDisk()
 		}
-		deliverToCollectors := s.addFilter(func(to peer.ID, _ node.Message) bool { return to.Role == peer.Collector })
+		endPartition := s.addFilter(func(to peer.ID, _ node.Message) bool { return to.Role == peer.Collector || isAmong(to, running) })
 		deliverSums()
 		s.waitUntil("a transaction is answered", func() bool { return s.report.Counts["answered transaction"] > 0 })
-		crashMembers(s.members)
+		crashMembers(slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool { return slices.Contains(running, m) }))
 		s.runFor(time.Second)
 		deliverVotes()
-		deliverToCollectors()
+		endPartition()
+		deliverDraws := s.addFilter(func(to peer.ID, message node.Message) bool {
+			reply, isReply := message.(*chaincopy.TipReply)
+			return isReply && reply.Drawn != nil && isAmong(to, uninformed)
+		})
 		deliverBatches := s.dropMessages(new(protocol.BatchReply).Spec().Type)
 		var reportCount int
 		stopObserving := s.addFilter(func(_ peer.ID, message node.Message) bool {
@@ -262,6 +281,7 @@ func TestRestoredDisksVoidNoBatchOfAReceipt(t *testing.T) {
 		require.Zero(s.t, s.report.Counts["void_batch"])
 		stopObserving()
 		deliverBatches()
+		deliverDraws()
 	})
 }
 
