@@ -12,8 +12,9 @@ that had lost its index, as the young one of the tester did at the switch of bin
 A segment whose job has failed no longer counts, so a damaged archive does not keep a gateway unready.
 
 A further model tester found that this failed `/servingz` too, on all gateways at once, which left a load balancer without a backend. The archive's index,
-the conversion of local postings and the scan of the keys now fail only `/readyz`.
+the conversion of local postings and the scan of the keys now fail only `/readyz`. Another tester found that an upgraded gateway also held its clients
+for 30 s, until it was ready. It now holds them only until it serves.
 
-**Tests.** `TestArchivedPostingsOfVersion2AreRepaired` and `TestGatewayWithAPartialIndexServesButIsNotReady`.
+**Tests.** `TestArchivedPostingsOfVersion2AreRepaired`, `TestGatewayWithAPartialIndexServesButIsNotReady` and `TestUpgradedGatewayWithAPartialIndexHoldsNoClient`.
 
 **Cost.** After the upgrade, `/readyz` fails until the gateway has read its archive once.

@@ -47,7 +47,7 @@ func planAPI(directory *nodedir.Directory, committee *protocol.Committee) (serve
 }
 
 // startAPI serves a gateway's clients in group. After an upgrade they wait in the accept queue of the
-// inherited listener until the gateway is ready, because all gateways restart at once and would refuse them.
+// inherited listener until the gateway serves, because all gateways restart at once and would refuse them.
 func (n *runningNode) startAPI(ctx context.Context, group *errgroup.Group, address string, config httpserver.Config) error {
 	listener, err := upgrade.ImportListener()
 	isInherited := listener != nil
@@ -61,7 +61,7 @@ func (n *runningNode) startAPI(ctx context.Context, group *errgroup.Group, addre
 	group.Go(func() error {
 		holdContext, cancel := context.WithTimeout(ctx, maxClientHold)
 		defer cancel()
-		for isInherited && n.checkReady(holdContext) != nil && holdContext.Err() == nil {
+		for isInherited && n.checkServing(holdContext) != nil && holdContext.Err() == nil {
 			time.Sleep(readinessPollInterval)
 		}
 		return httpserver.Serve(ctx, listener, config)

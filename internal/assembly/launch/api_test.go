@@ -1,0 +1,36 @@
+package launch
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/remint/remint/internal/assembly/roles"
+	"github.com/remint/remint/internal/ledger/replica"
+	"github.com/remint/remint/internal/runtime/httpserver"
+	"github.com/remint/remint/internal/runtime/upgrade"
+)
+
+func TestUpgradedGatewayWithAPartialIndexHoldsNoClient(t *testing.T) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer listener.Close()
+	require.NoError(t, upgrade.ExportListener(listener))
+
+	ctx, cancel := context.WithTimeout(t.Context(), maxClientHold-time.Second)
+	var group errgroup.Group
+	n := &runningNode{env: inlineEnv{}, role: roles.Running{CheckReady: func() error { return replica.ErrIndexPartial }}}
+	require.NoError(t, n.startAPI(ctx, &group, "", httpserver.Config{Handler: http.NotFoundHandler(), MaxConnections: 16}))
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+listener.Addr().String(), nil)
+	require.NoError(t, err)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	cancel()
+	require.NoError(t, group.Wait())
+}
