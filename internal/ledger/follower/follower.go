@@ -144,14 +144,20 @@ func (f *Follower) IsCurrent() bool {
 	return f.tickCount < f.currentUntil && f.getTipAge() < f.config.Committee.Parameters.GetMaxTipAge()
 }
 
-// IsSealConfirmed reports whether more than f consensus nodes are connected, and each connected source has reported no
-// seal above GetLatestSeal. A follower that is cut off together with f nodes cannot confirm their seal.
+// IsSealConfirmed reports whether more than f sources have just reported the latest seal, and none a later one. A
+// follower that is cut off together with f nodes cannot confirm their seal, nor can one with at most f sources.
 func (f *Follower) IsSealConfirmed() bool {
-	isDown := func(id peer.ID) bool { return !f.env.GetLink(id).Up }
-	connected := slices.DeleteFunc(f.config.Committee.ListIDs(peer.Consensus), isDown)
-	return len(connected) > f.config.Committee.GetFaultBound(peer.Consensus) && !slices.ContainsFunc(f.sources, func(s *source) bool {
-		return !isDown(s.id) && (s.status == nil || s.status.Seal.Header.Height > f.seal.Header.Height)
-	})
+	confirmedCount := 0
+	for _, s := range f.sources {
+		switch {
+		case s.status == nil || f.isSilent(s):
+		case s.status.Seal.Header.Height > f.seal.Header.Height:
+			return false
+		case s.status.Seal.Header.Height == f.seal.Header.Height:
+			confirmedCount++
+		}
+	}
+	return confirmedCount > f.config.Committee.GetFaultBound(peer.Consensus)
 }
 
 // GetBacklog returns the lower median of the unproven backlogs that the sources report.
