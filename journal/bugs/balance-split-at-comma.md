@@ -11,6 +11,8 @@ with its further numbers in the same columns. A unit after the digits, as in `1,
 Further model testers found the tables that two earlier rules still accepted. If the split rows have no leading zero after the comma, omit a last
 field, and have their numbers in the same columns as all other rows, the table remains indistinguishable from a right one.
 
+A number counts as split before three digits with any suffix, or before two with at most a unit. So `1,000 gold coins` is refused, and a rank of `1st` is not.
+
 **Test:** `genesisfile.TestBalanceWithACommaIsNeverTruncated`.
 
 **Cost:** A table with short rows and a small number after the balance must be completed. One whose later columns hold a number in only some rows needs the balance as its last column.

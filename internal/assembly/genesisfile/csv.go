@@ -20,8 +20,11 @@ import (
 // columnNames are the required columns of an accounts table, in the order of parseRow's fields.
 var columnNames = [...]string{"account", "public_key", "balance"}
 
-// splitNumberPattern matches the beginning of a number with a comma before its thousands or decimals, and an optional unit.
-var splitNumberPattern = regexp.MustCompile(`^\d+,\d{1,3}(\.\d+)?[\s\pZ]*([\pL\p{Sc}]+\.?)?$`)
+// splitNumberPattern matches a number with a comma before its thousands and any suffix, or before two decimals and a unit.
+var splitNumberPattern = regexp.MustCompile(`^(\d{1,3},\d{3}(\D.*)?|\d+,\d{2}[\s\pZ]*([\pL\p{Sc}]+\.?)?)$`)
+
+// commaNumberPattern matches whatever may be a split number in a row that is wider than the header.
+var commaNumberPattern = regexp.MustCompile(`^\d+,\d`)
 
 var plainNumberPattern = regexp.MustCompile(`^(0|[1-9]\d*)(\.\d+)?$`)
 
@@ -174,7 +177,7 @@ func (l tableLayout) readRows(text io.Reader) (rows []accountRow, _ error) {
 		}
 		isIrregular = isIrregular || width < l.width || !slices.Contains(numberIndexes, 0) ||
 			!slices.Equal(numberIndexes, firstNumberIndexes)
-		if number := l.findSplitBalance(record); number != "" && ambiguityErr == nil {
+		if number := l.findSplitBalance(record, splitNumberPattern); number != "" && ambiguityErr == nil {
 			ambiguityErr = fmt.Errorf("line %d: %q may be one balance or two fields: write the balance without separators, "+
 				"or move it to the last column", row.line, number)
 		}
@@ -192,13 +195,13 @@ func listNumberIndexes(fields []string) (indexes []int) {
 	return indexes
 }
 
-// findSplitBalance returns the balance and the next field of record if they read as one number with a comma, or "".
-func (l tableLayout) findSplitBalance(record []string) string {
+// findSplitBalance returns the balance and the next field of record if pattern reads them as one number, or "".
+func (l tableLayout) findSplitBalance(record []string, pattern *regexp.Regexp) string {
 	index := l.fieldIndexes[len(columnNames)-1]
 	if l.delimiter != ',' || len(record) <= slices.Max(l.fieldIndexes[:])+1 {
 		return ""
 	}
-	return splitNumberPattern.FindString(record[index] + "," + record[index+1])
+	return pattern.FindString(record[index] + "," + record[index+1])
 }
 
 // parseRow accepts only digits in numbers, because 1.000 and 1,000 each have two readings. width includes the empty fields
@@ -208,7 +211,7 @@ func (l tableLayout) parseRow(record []string, width int) (row accountRow, err e
 	if len(record) > l.fieldCount || len(record) < requiredCount {
 		return row, fmt.Errorf("%d fields, but the header has %d", len(record), l.fieldCount)
 	}
-	if width > l.width && l.findSplitBalance(record) != "" {
+	if width > l.width && l.findSplitBalance(record, commaNumberPattern) != "" {
 		return row, fmt.Errorf("%d fields, but the header has %d: write numbers without separators", width, l.width)
 	}
 	id, key, balance := record[l.fieldIndexes[0]], record[l.fieldIndexes[1]], record[l.fieldIndexes[2]]
