@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/testing/knownissue"
 )
 
 const (
@@ -81,6 +83,18 @@ func TestStallDuringStepIsAbsorbed(t *testing.T) {
 				"offset=%s stalls=%v", offset, stalls)
 		}
 	}
+}
+
+// A network with one verifier assumes a rate far below its capacity.
+func TestStallAtTheStepOfASmallNetworkIsAbsorbed(t *testing.T) {
+	m := newModel(1, 1100, localDelay)
+	m.setAssumedRate(8)
+	m.runLoad(10*time.Second, 100)
+	var err error
+	if refusedCount := m.runStall(4*time.Second, 500) + m.runLoad(15*time.Second, 500).refusedCount; refusedCount > 0 {
+		err = fmt.Errorf("%d transactions are refused, expected none", refusedCount)
+	}
+	knownissue.ExpectFailure(t, err)
 }
 
 func TestLongestStallIsAbsorbed(t *testing.T) {
