@@ -22,4 +22,4 @@ A model that had changed none of these tests judged them. An assertion or schedu
 | Rerouting from a silent cluster | A promise. A cluster that was always silent rightly gets nothing, so `TestGatewaysRerouteFromClusterThatFallsSilent` pauses one under load, and passes. |
 
 `TestFloodingCollectorsDoNotDelayPayingTransactions` was itself wrong: in 1 of 48 runs no gateway was ready at its first submission, so the client's retry used 1.5 of the 3 s. It now
-waits up to those 1.5 s for the gateways, and is otherwise unchanged. In 30 shifts of the random draws, the longest answer took 1.7 s.
+waits up to those 1.5 s for the gateways before its first submission, and is otherwise unchanged. In 30 shifts of the random draws, the longest answer took 1.7 s.

@@ -58,11 +58,11 @@ func (r *run) runFlood(t *testing.T) error {
 	areGatewaysReady := func() bool {
 		return !slices.ContainsFunc(r.client.gateways, func(m *member) bool { return !m.role.(*gateway.Gateway).IsReady() })
 	}
-	for range 12 {
+	for round := range 12 {
 		if _, err := r.runUntil(func() bool { return false }, warmUpDuration); err != nil {
 			return err
 		}
-		if isReady, err := r.runUntil(areGatewaysReady, resubmitInterval); err != nil || !isReady {
+		if isReady, err := r.runUntil(func() bool { return round > 0 || areGatewaysReady() }, resubmitInterval); err != nil || !isReady {
 			return cmp.Or(err, fmt.Errorf("a gateway is not ready after a further %s", resubmitInterval))
 		}
 		r.client.submitNew()
