@@ -335,6 +335,35 @@ func TestConfirmationOfAnotherDealDoesNotCount(t *testing.T) {
 	require.Subset(t, f.listHolders(next), []int{2, 3, 4, 5, 6, joinerIndex})
 }
 
+// A node forgets the deals at a restart. Dealer 1 then gives it another deal with the same commitments, in which only that
+// node's value is valid, and the change takes effect before the first deal is relayed.
+func TestDealAfterARestartReplacesNoConfirmedShares(t *testing.T) {
+	const dealer, victim = 1, 3
+	f := newFixture(t, 1)
+	proposal := f.makeReplacement()
+	f.approveProposal(proposal, 0, 1, 2, 3, 4, 5, 6)
+	next := f.makeNextCommittee(f.waitForQuorum(resharingTimeout))
+	f.RunFor(resharingTimeout)
+	expected, err := f.machines[victim].directory.ReadEncryptedShares(next)
+	require.NoError(t, err)
+
+	firstDeal, secondDeal := wire.Encode(f.makeFaultyRecord(dealer)), f.makeFaultyRecord(dealer, 0, 1, 2, 4, 5, 6)
+	f.alterUpdate = func(sender, recipient int, message *update) bool {
+		if recipient == victim && sender == dealer {
+			message.record, message.recordProposalID = secondDeal, proposal.ComputeID()
+		} else if sender == victim || message.record != nil && slices.Equal(wire.Encode(message.record), firstDeal) {
+			message.record = nil
+		}
+		return true
+	}
+	f.machines[victim].Restart()
+	f.RunFor(resharingTimeout)
+	require.Equal(t, memberCount, f.getReport(victim).Proposals[0].Deals.Count)
+	stored, err := f.machines[victim].directory.ReadEncryptedShares(next)
+	require.NoError(t, err)
+	require.True(t, slices.Equal(expected, stored), "the encrypted shares have changed")
+}
+
 func (m *machine) getOwnState() agentState {
 	if m.agent.board == nil {
 		return agentState{}

@@ -35,6 +35,8 @@ type completeChange struct {
 	changeData []byte
 	changeID   protocol.Hash
 	hasVote    bool
+	// hasStoredShares is true once the encrypted shares of a resharing are synced.
+	hasStoredShares bool
 	// delivery is nil until the node would vote but for the executors' copies.
 	delivery *copyDelivery
 }
@@ -88,6 +90,9 @@ func (s *session) advance(report *Report) error {
 		if isCurrent, err := s.updateCompleteChange(); err != nil || !isCurrent || !s.countConfirmations().IsEnough() {
 			return err
 		}
+		if err := s.storeConfirmedShares(); err != nil {
+			return err
+		}
 	}
 	if !isApproved || s.complete.hasVote {
 		return nil
@@ -112,8 +117,8 @@ func (s *session) dealShare() {
 	}
 }
 
-// updateCompleteChange syncs a new outcome. It waits for a tick without new records, because each may replace the
-// outcome, which is costly. A dealer causes at most two.
+// updateCompleteChange syncs the node's share of a new outcome. It waits for a tick without new records, because each may
+// replace the outcome, which is costly. A dealer causes at most two.
 func (s *session) updateCompleteChange() (isCurrent bool, err error) {
 	if digests := s.resharing.ListDigests(); !slices.Equal(digests, s.digests) {
 		s.digests = digests
@@ -127,7 +132,20 @@ func (s *session) updateCompleteChange() (isCurrent bool, err error) {
 		return true, nil
 	}
 	s.setCompleteChange(outcome.ShareKeys)
-	return true, s.board.shares.saveOutcome(s.complete.changeData, outcome)
+	if outcome.OwnShare == nil {
+		return true, nil
+	}
+	return true, s.board.directory.AddShare(s.change.Epoch, outcome.OwnShare)
+}
+
+// storeConfirmedShares syncs the encrypted shares, which only their holders' confirmations show to be valid. A node that
+// misses those gets the shares from the holders in the next epoch.
+func (s *session) storeConfirmedShares() error {
+	if s.complete.hasStoredShares {
+		return nil
+	}
+	s.complete.hasStoredShares = true
+	return s.board.directory.AddEncryptedShares(s.change.Epoch, s.complete.changeData, wire.Encode((*encryptedShares)(&s.outcome.Shares)))
 }
 
 func (s *session) countDeals() Count {

@@ -189,12 +189,3 @@ func (k *shareKeeper) recoverShare(sender peer.ID, encrypted *dkg.EncryptedShare
 	k.ownShare = shareKey
 	return k.directory.AddShare(k.committee.Epoch, shareKey)
 }
-
-// saveOutcome syncs the shares of the change with the JSON form changeData, which ends this epoch.
-func (k *shareKeeper) saveOutcome(changeData []byte, outcome *dkg.Outcome) error {
-	err := k.directory.AddEncryptedShares(k.committee.Epoch+1, changeData, wire.Encode((*encryptedShares)(&outcome.Shares)))
-	if err != nil || outcome.OwnShare == nil {
-		return err
-	}
-	return k.directory.AddShare(k.committee.Epoch+1, outcome.OwnShare)
-}
