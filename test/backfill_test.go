@@ -71,6 +71,22 @@ func TestGatewayRestoresAllExecutors(t *testing.T) {
 	n.checkPromisesAllowingRefusals()
 }
 
+func TestGatewayWithTheLastCopyServesButIsNotReady(t *testing.T) {
+	n := startLoadedNetwork(t)
+	executors := n.listNodes("executor")
+	n.waitForReadiness("", "gateway-0")
+	n.killNodes(executors...)
+	for _, name := range executors {
+		require.NoError(t, os.RemoveAll(n.getDataPath(name)))
+	}
+	n.waitForReadiness("last copy", "gateway-0")
+	reason, isServing := n.fetchMonitorPage("gateway-0", "/servingz")
+	require.True(t, isServing, reason)
+	n.startUntilReadyz(executors...)
+	n.waitForReadiness("", "gateway-0")
+	n.checkPromisesAllowingRefusals()
+}
+
 // Each operator asks only its own node, as soon as the previous one has restarted.
 func TestExecutorIsNotReadyWhileAnEmptiedPeerCatchesUp(t *testing.T) {
 	n := startLoadedNetwork(t, "--block-interval-ms", "100")

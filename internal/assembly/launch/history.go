@@ -45,7 +45,7 @@ func makeHistoryConfig(ctx context.Context, directory *nodedir.Directory, commit
 }
 
 // isRetentionIgnored reports whether retained_heights would delete the last copies of sealed blocks (I17).
-// A gateway may delete its own, because the executors keep every block or archive it.
+// A gateway may delete its own, once f+1 executors have confirmed theirs.
 func isRetentionIgnored(config *nodedir.Config) bool {
 	return config.Role == peer.Executor && config.RetainedHeights > 0 && config.Archive == nil
 }

@@ -57,6 +57,9 @@ func TestGatewayWithAPartialIndexServesButIsNotReady(t *testing.T) {
 	require.NoError(t, n.checkServing(t.Context()))
 	require.ErrorIs(t, n.checkReady(t.Context()), reason)
 	require.ErrorIs(t, n.refreshAndCheckReady(t.Context()), reason)
+	reason = replica.ErrFewCopies
+	require.NoError(t, n.checkServing(t.Context()))
+	require.ErrorIs(t, n.refreshAndCheckReady(t.Context()), reason)
 	reason = replica.ErrIndexLagging
 	require.ErrorIs(t, n.checkServing(t.Context()), reason)
 }

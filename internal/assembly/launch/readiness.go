@@ -44,13 +44,13 @@ func (n *runningNode) checkDisk() error {
 
 // checkServing returns nil if the node does its own work, whatever the state of the other nodes of its role.
 func (n *runningNode) checkServing(ctx context.Context) error {
-	if err := n.checkRole(ctx); !errors.Is(err, replica.ErrIndexPartial) {
+	if err := n.checkRole(ctx); !errors.Is(err, replica.ErrIndexPartial) && !errors.Is(err, replica.ErrFewCopies) {
 		return err
 	}
 	return nil
 }
 
-// checkRole is checkServing, but also fails for a gateway whose index is partial.
+// checkRole is checkServing, but also fails for a gateway whose index is partial, or whose blocks have too few copies.
 func (n *runningNode) checkRole(ctx context.Context) error {
 	reason, isAnswered := callOnLoop(ctx, n.env, func() error {
 		if err := n.checkDisk(); err != nil {

@@ -107,3 +107,18 @@ func (s Set) CountHeights() (count uint64) {
 func (s Set) ContainsRange(other Range) bool {
 	return slices.ContainsFunc(s, func(r Range) bool { return r.First <= other.First && other.Last <= r.Last })
 }
+
+// FindCommon returns the heights that at least minCount of sets have. minCount must be positive.
+func FindCommon(sets []Set, minCount int) (common Set) {
+	var firsts, lasts []uint64
+	for _, r := range slices.Concat(sets...) {
+		firsts, lasts = append(firsts, r.First), append(lasts, r.Last)
+	}
+	slices.Sort(firsts)
+	slices.Sort(lasts)
+	// At a height in such a range, minCount more ranges have begun than have ended.
+	for index := minCount - 1; index < len(firsts); index++ {
+		common = common.AddRange(Range{firsts[index], lasts[index-minCount+1]})
+	}
+	return common
+}

@@ -33,3 +33,24 @@ func TestSetMatchesABitmap(t *testing.T) {
 		}
 	})
 }
+
+func TestFindCommonMatchesACount(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		sets, minCount := make([]Set, rapid.IntRange(0, 5).Draw(t, "setCount")), rapid.IntRange(1, 5).Draw(t, "minCount")
+		for index := range 3 * len(sets) {
+			sets[index/3] = sets[index/3].AddRange(Range{rapid.Uint64Range(1, 20).Draw(t, "first"), rapid.Uint64Range(0, 20).Draw(t, "last")})
+		}
+		common := FindCommon(sets, minCount)
+		for height := uint64(1); height <= 21; height++ {
+			count := 0
+			for _, set := range sets {
+				if set.ContainsRange(Range{height, height}) {
+					count++
+				}
+			}
+			if common.ContainsRange(Range{height, height}) != (count >= minCount) {
+				t.Fatalf("FindCommon(%v, %d)=%s, but %d sets have height %d", sets, minCount, common, count, height)
+			}
+		}
+	})
+}

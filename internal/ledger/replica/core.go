@@ -126,6 +126,7 @@ func (c *core) commitBlocks(blocks []*Sealed, update ledgerUpdate, onCommitted f
 		c.records.updateSealRange()
 		c.advance()
 		c.backfill.resumeRestore()
+		c.pruneArchive()
 	})
 }
 

@@ -41,7 +41,8 @@
 //
 // The skipped heights are then backfilled in the background, down to the retention floor. Until
 // then, and after pruning, a lookup returns ErrNotRetained. An executor takes the blocks that no other
-// executor serves from a gateway, also those above its sealed height.
+// executor serves from a gateway, also those above its sealed height. A gateway therefore neither prunes a block nor
+// is ready until f+1 executors claim it, or its own external archive has it.
 //
 // # Faults
 //

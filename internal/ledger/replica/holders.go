@@ -13,7 +13,8 @@ import (
 
 const (
 	holdingsInterval = time.Second
-	// maxGatewayHolders bounds the gateways whose claims an executor keeps, each for holdingsLease.
+	// maxGatewayHolders bounds the gateways whose claims an executor keeps, each for holdingsLease. A gateway relies on
+	// an executor's claim for as long.
 	maxGatewayHolders = 32
 	holdingsLease     = 5 * holdingsInterval
 )
@@ -27,6 +28,7 @@ type holder struct {
 	// claimed holds the heights on the peer's disk, and served also those in its external archive.
 	claimed, served heights.Set
 	hasReported     bool
+	reportedAt      time.Time
 	// localHeight is this node's sealed height at the time of the claim, which denies no height above that.
 	localHeight uint64
 }
@@ -43,6 +45,10 @@ type holders struct {
 	executors, gateways []*holder
 	leases              *node.Leases[struct{}]
 	bans                node.BanList
+	// faultBound is that of the executors.
+	faultBound int
+	// recentHeights holds the sealed height at each holdingsInterval of the last holdingsLease, oldest first.
+	recentHeights []uint64
 	// onReport is called after an executor's first claim.
 	onReport func()
 }
@@ -50,6 +56,7 @@ type holders struct {
 func newHolders(env node.Env, committee *protocol.Committee, l *ledger, a *archiver, onReport func()) *holders {
 	h := &holders{
 		env: env, ledger: l, archiver: a, onReport: onReport,
+		faultBound: committee.GetFaultBound(peer.Executor), recentHeights: []uint64{l.getHeight()},
 		leases: node.NewLeases[struct{}](env, holdingsLease, maxGatewayHolders),
 	}
 	for _, id := range committee.ListIDs(peer.Executor) {
@@ -70,13 +77,14 @@ func (h *holders) sendHoldings(recipient peer.ID, isRequest bool) {
 	h.env.Send(holdings, recipient)
 }
 
-// exchangeHoldings asks the executors for their claims if isRequest. A gateway always sends its own,
-// because an executor cannot find it otherwise.
-func (h *holders) exchangeHoldings(isRequest bool) {
+// exchangeHoldings asks the executors for their claims if isMissing. A gateway always does, because an executor
+// cannot find it otherwise, and because it must know which of its blocks have other copies.
+func (h *holders) exchangeHoldings(isMissing bool) {
 	h.removeExpiredGateways()
-	if isRequest || h.env.Self().Role == peer.Gateway {
+	h.recordHeight()
+	if isMissing || h.env.Self().Role == peer.Gateway {
 		for _, executor := range h.executors {
-			h.sendHoldings(executor.id, isRequest)
+			h.sendHoldings(executor.id, true)
 		}
 	}
 }
@@ -101,6 +109,7 @@ func (h *holders) handleHoldings(sender peer.ID, message *Holdings) {
 	if index := slices.IndexFunc(known, isSender); index >= 0 {
 		from := known[index]
 		from.claimed, from.served, from.localHeight = message.Heights, message.Heights, h.ledger.getHeight()
+		from.reportedAt = h.env.Now()
 		for _, archived := range message.Archived {
 			from.served = from.served.AddRange(archived)
 		}

@@ -122,7 +122,6 @@ func (l *ledger) startCommit(blocks []*Sealed, seal protocol.Seal, isExecuted bo
 		l.scheduleSync()
 		l.checkpointer.replayBytes += byteCount
 		done()
-		l.pruneArchive()
 	})
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/ledger/segments"
+	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/storage"
 )
@@ -43,10 +44,20 @@ func (l *ledger) getPruneHeight() uint64 {
 	return min(l.getRetentionFloor()-1, l.checkpointer.latest.BaseHeight)
 }
 
-// pruneArchive deletes the heights up to the prune height, unless an archiver does that.
-func (l *ledger) pruneArchive() {
-	lastHeight := l.getPruneHeight()
-	if l.history.Archive == nil && lastHeight > 0 && lastHeight+1 >= l.extent.held[0].First+min(l.history.RetainedHeights, maxPruneStep) {
+// pruneArchive deletes the heights up to the prune height, unless an archiver does that. A gateway stops at the first
+// that no honest executor is known to have (I17).
+func (c *core) pruneArchive() {
+	l := c.ledger
+	lastHeight, minHeight := l.getPruneHeight(), l.extent.held[0].First+min(l.history.RetainedHeights, maxPruneStep)-1
+	if l.history.Archive != nil || lastHeight == 0 || lastHeight < minHeight {
+		return
+	}
+	if c.env.Self().Role == peer.Gateway {
+		if uncopied := c.backfill.holders.listUncopiedHeights(lastHeight); len(uncopied) > 0 {
+			lastHeight = uncopied[0].First - 1
+		}
+	}
+	if lastHeight >= minHeight {
 		l.deleteHeights(heights.Range{First: 1, Last: lastHeight})
 	}
 }
