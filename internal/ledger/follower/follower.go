@@ -54,6 +54,8 @@ type Follower struct {
 	// tickCount is the number of StatusIntervals since the start, and the unit of all source timeouts.
 	tickCount int
 	sources   []*source
+	// poll is nil unless a StatusPoll runs.
+	poll *StatusPoll
 	// recentTipHeights holds the tip height at each of the last ticks, oldest first.
 	recentTipHeights [lagTicks]uint64
 	rotationCount    int
@@ -142,22 +144,6 @@ func (f *Follower) IsSource(id peer.ID) bool { return f.findSource(id) >= 0 }
 // IsCurrent reports whether a source has recently confirmed the tip, and the tip is recent too.
 func (f *Follower) IsCurrent() bool {
 	return f.tickCount < f.currentUntil && f.getTipAge() < f.config.Committee.Parameters.GetMaxTipAge()
-}
-
-// IsSealConfirmed reports whether more than f sources have just reported the latest seal, and none a later one. A
-// follower that is cut off together with f nodes cannot confirm their seal, nor can one with at most f sources.
-func (f *Follower) IsSealConfirmed() bool {
-	confirmedCount := 0
-	for _, s := range f.sources {
-		switch {
-		case s.status == nil || f.isSilent(s):
-		case s.status.Seal.Header.Height > f.seal.Header.Height:
-			return false
-		case s.status.Seal.Header.Height == f.seal.Header.Height:
-			confirmedCount++
-		}
-	}
-	return confirmedCount > f.config.Committee.GetFaultBound(peer.Consensus)
 }
 
 // GetBacklog returns the lower median of the unproven backlogs that the sources report.

@@ -13,6 +13,9 @@ import (
 const statusSealTicks = 5
 
 func (f *Follower) handleStatus(sender peer.ID, status *protocol.ChainStatus) {
+	if f.poll != nil {
+		f.poll.handleStatus(sender, status)
+	}
 	index := f.findSource(sender)
 	if index < 0 || f.isBanned(sender) {
 		return
@@ -26,7 +29,7 @@ func (f *Follower) handleStatus(sender peer.ID, status *protocol.ChainStatus) {
 		f.recordContact()
 	}
 	if !f.isStatusOnly() || !f.IsCurrent() {
-		f.verifyStatus(s)
+		f.verifyStatus(sender, status)
 	}
 }
 
@@ -40,20 +43,20 @@ func (f *Follower) verifyHighestStatus() {
 		}
 	}
 	if highest != nil {
-		f.verifyStatus(highest)
+		f.verifyStatus(highest.id, highest.status)
 	}
 }
 
-func (f *Follower) verifyStatus(s *source) {
-	committee, status := f.config.Committee, s.status
+func (f *Follower) verifyStatus(sender peer.ID, status *protocol.ChainStatus) {
+	committee := f.config.Committee
 	f.submitClaim(&claim{
-		sender: s.id, key: claimKey{blockKind, status.Tip.Height}, itemCount: 1,
+		sender: sender, key: claimKey{blockKind, status.Tip.Height}, itemCount: 1,
 		isNeeded: func() bool { return status.Tip.Height > f.tip.Height },
 		check:    func() error { return committee.VerifyFinalization(&status.Tip, status.Finalization) },
 		apply:    func() { f.advance(&status.Tip, status.Finalization, nil) },
 	})
 	f.submitClaim(&claim{
-		sender: s.id, key: claimKey{sealKind, status.Seal.Header.Height}, itemCount: 1,
+		sender: sender, key: claimKey{sealKind, status.Seal.Header.Height}, itemCount: 1,
 		isNeeded: func() bool { return status.Seal.Header.Height > f.seal.Header.Height && f.tickCount >= f.nextSealTick },
 		check:    func() error { return committee.VerifySeal(&status.Seal) },
 		apply: func() {

@@ -106,6 +106,9 @@ func (f *Follower) handleTick() {
 	}
 	copy(f.recentTipHeights[:], f.recentTipHeights[1:])
 	f.recentTipHeights[lagTicks-1] = f.tip.Height
+	if f.poll != nil {
+		f.poll.handleTick()
+	}
 }
 
 func (f *Follower) isSilent(s *source) bool { return f.tickCount-s.heardTick > silenceTicks }

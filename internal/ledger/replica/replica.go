@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/remint/remint/internal/ledger/follower"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/node"
@@ -42,7 +43,7 @@ type Config struct {
 	// OnRun is that of follower.Config.
 	OnRun func(*protocol.FinalizedBlocks)
 	// AnsweredTimeMs, if not nil, is a block time that no receipt of a previous process on this disk exceeds. A Replica
-	// is not ready below it, and needs no seal from after its start.
+	// is not ready below it, and can become ready while sealing is halted.
 	AnsweredTimeMs *uint64
 	// IsConsumerBusy makes a Replica postpone the next heights while it returns true.
 	IsConsumerBusy func() bool
@@ -78,10 +79,10 @@ type Replica struct {
 	core
 	stream  stream
 	onBlock func(*protocol.Block)
-	// readyHeight is the height to reach before answering. It is valid once hasReadyHeight.
+	// readyHeight is the height to reach before answering. It is valid once hasReadyHeight, which poll decides.
 	readyHeight     uint64
 	hasReadyHeight  bool
-	startTimeMs     uint64
+	poll            *follower.StatusPoll
 	nextBlockHeight uint64
 	retryScheduled  bool
 	// assembledHeight is the last height that OnAssembled received.
@@ -91,7 +92,7 @@ type Replica struct {
 
 // Follow restores the sealed state from disk and then keeps it at the latest seal.
 func Follow(env node.Env, config Config) (*Replica, error) {
-	r := &Replica{startTimeMs: uint64(env.Now().UnixMilli())}
+	r := &Replica{}
 	if config.OnBlock != nil {
 		r.onBlock = func(block *protocol.Block) {
 			r.nextBlockHeight = block.Header.Height + 1
@@ -123,6 +124,9 @@ func (r *Replica) prefetchPart(height uint64, part *checkedPart) {
 }
 
 func (r *Replica) startStream() {
+	if !r.hasReadyHeight {
+		r.poll = r.follower.StartPoll(r.advanceReplica)
+	}
 	r.window.onPart = r.prefetchPart
 	r.stream = stream{env: r.env, window: r.window, replacedAt: map[*source]time.Time{}}
 	node.Repeat(r.env, streamRenewalInterval/2, r.advanceReplica)
@@ -157,9 +161,7 @@ func (r *Replica) advanceReplica() {
 	r.commitComplete()
 	networkHeight := r.GetNetworkHeight()
 	isLagging := networkHeight > r.ledger.getHeight()+maxReadyLag
-	if !r.hasReadyHeight {
-		r.readyHeight, r.hasReadyHeight = r.findReadyHeight()
-	}
+	r.updateReadyHeight()
 	if isLagging && r.follower.IsCurrent() {
 		r.readyHeight = max(r.readyHeight, networkHeight)
 	}
@@ -170,22 +172,6 @@ func (r *Replica) advanceReplica() {
 	if r.config.OnBlock != nil {
 		r.updateBlockRange()
 	}
-}
-
-// findReadyHeight returns the height that a new process must reach, or false while that is unknown. A previous process
-// may have sent receipts above the restored height and above every seal that the sources report.
-func (r *Replica) findReadyHeight() (height uint64, isKnown bool) {
-	// The clock may be set back after a boot, and the start is never later than the present.
-	r.startTimeMs = min(r.startTimeMs, uint64(r.env.Now().UnixMilli()))
-	tip := r.follower.GetTip()
-	isTipNew := tip.TimeMs >= r.startTimeMs
-	if r.config.AnsweredTimeMs == nil {
-		return max(tip.Height, r.GetNetworkHeight()), isTipNew
-	}
-	// AnsweredTimeMs may come from an old copy of the disk, and the sources may be cut off. A new tip shows that they are
-	// not. Without one, they must confirm the very seal at which the previous process saw sealing halt.
-	isSameHalt := r.follower.GetLatestSeal().Header.TimeMs == *r.config.AnsweredTimeMs && r.follower.IsSealConfirmed()
-	return r.GetNetworkHeight(), isTipNew || isSameHalt
 }
 
 func (r *Replica) deliverAssembled() {

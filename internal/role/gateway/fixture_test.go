@@ -65,6 +65,7 @@ func newNetworkWithWindow(t testing.TB, accountCount int, windowTransactions uin
 type networkOptions struct {
 	seed               uint64
 	accountCount       int
+	consensusCount     int
 	windowTransactions uint64
 	blockIntervalMs    uint64
 	rules              protocol.RulesVersion
@@ -79,7 +80,8 @@ func newNetworkWithOptions(t testing.TB, options networkOptions) *network {
 	if startMember == nil {
 		startMember = roles.Start
 	}
-	genesis, identities := devkeys.Deal(protocol.Hash{1}, devkeys.Size{Clusters: 2, ClusterSize: 4, Consensus: 4, Executors: 4, Verifiers: 4})
+	size := devkeys.Size{Clusters: 2, ClusterSize: 4, Consensus: cmp.Or(options.consensusCount, 4), Executors: 4, Verifiers: 4}
+	genesis, identities := devkeys.Deal(protocol.Hash{1}, size)
 	accounts := make([]contract.Account, accountCount)
 	for index, key := range devkeys.DeriveAccountKeys(protocol.Hash{}, keyedAccountCount) {
 		accounts[index] = contract.Account{PublicKey: key, Balance: devkeys.AccountBalance}

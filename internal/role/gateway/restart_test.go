@@ -1,0 +1,70 @@
+package gateway_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/gateway"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+// haltOrdering crashes all but f+1 consensus nodes.
+func (n *network) haltOrdering() {
+	for _, id := range n.committee.ListIDs(peer.Consensus)[n.committee.GetFaultBound(peer.Consensus)+1:] {
+		n.members[id].Crash()
+	}
+}
+
+func TestGatewayThatRestartsDuringAHaltOfALargeCommitteeIsReady(t *testing.T) {
+	for _, consensusCount := range []int{7, 13} {
+		for _, isDownAtHalt := range []bool{false, true} {
+			t.Run(fmt.Sprintf("consensusCount=%d isDownAtHalt=%t", consensusCount, isDownAtHalt), func(t *testing.T) {
+				n := newNetworkWithOptions(t, networkOptions{consensusCount: consensusCount, blockIntervalMs: 400})
+				g := n.addGateway(gateway.Start)
+				height := n.submitAndWait(g, n.signTransfer(1, 0, 1))[0].Height
+				if isDownAtHalt {
+					g.node.Crash()
+					n.world.RunFor(3 * time.Second)
+				}
+				n.haltOrdering()
+				n.world.RunFor(3 * time.Second)
+				g.node.Restart()
+				require.True(t, n.world.RunUntil(func() bool { return g.IsReady() }, 5*time.Second))
+				require.GreaterOrEqual(t, g.GetStatus().Seal.Header.Height, height)
+			})
+		}
+	}
+}
+
+// More than f nodes answer, but have only finalized the block of the receipt. A gateway that was down when ordering
+// halted with an unsealed transaction has the same disk and gets the same answers, so it must wait too.
+func TestRestoredGatewayIsNotReadyWhileOnlyAbsentNodesKnowTheSealOfItsReceipt(t *testing.T) {
+	n := newNetwork(t, keyedAccountCount)
+	g := n.addGateway(gateway.Start)
+	backup := g.node.SaveDisk()
+	n.world.RunFor(3 * time.Second)
+	isSurvivor := func(id peer.ID) bool { return id.Role == peer.Consensus && id.Index < 2 }
+	// The survivors vote for seals, but learn none above those of the empty blocks.
+	n.world.SetFilter(func(from, to peer.ID, message node.Message) bool {
+		isSealMessage := slices.Contains([]string{"*sealing.sealVote", "*sealing.sealNotice", "*protocol.SealRecords"}, fmt.Sprintf("%T", message))
+		return !isSurvivor(to) || from == to || !isSealMessage
+	})
+	receipt, _ := n.obtainEarlyReceipt(g, 1, market.Operation{Kind: market.Transfer, Amount: 1})
+	n.world.SetFilter(func(from, to peer.ID, _ node.Message) bool {
+		isAbsent := func(id peer.ID) bool { return id.Role == peer.Consensus && !isSurvivor(id) }
+		return !isAbsent(from) && !isAbsent(to) && (from.Role == peer.Gateway || to.Role == peer.Gateway)
+	})
+	g.node.RestoreDisk(backup)
+	g.node.Restart()
+	if n.world.RunUntil(func() bool { return g.IsReady() }, 5*time.Second) {
+		t.Fatalf("ready at height %d, expected at least the receipt's height %d", g.GetStatus().Seal.Header.Height, receipt.Height)
+	}
+	require.Less(t, g.GetStatus().Seal.Header.Height, receipt.Height)
+	require.GreaterOrEqual(t, g.GetStatus().Tip.Height, receipt.Height)
+}
