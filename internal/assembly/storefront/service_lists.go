@@ -2,6 +2,7 @@ package storefront
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/market/index"
@@ -16,7 +18,7 @@ import (
 )
 
 const (
-	// A list waits up to maxIndexWait for the index, so that it includes what a receipt just showed.
+	// A list waits up to maxIndexWait for the index, so that it includes what a receipt just showed, and then fails.
 	maxIndexWait      = 300 * time.Millisecond
 	indexPollInterval = 2 * time.Millisecond
 	// noHeight is the firstHeight of an answer that reads no block.
@@ -34,6 +36,9 @@ func answerList[T any](ctx context.Context, s *service, request connect.AnyReque
 	}
 	return gateway.AnswerFromArchive(ctx, s.backend, request, firstHeight, func() (*T, error) {
 		lists := s.index.OpenLists()
+		if lists.Height < sealedHeight {
+			return nil, fmt.Errorf("%w: indexed_height=%d is below sealed_height=%d", replica.ErrIndexLagging, lists.Height, sealedHeight)
+		}
 		// After a crash, the index may be ahead of the archive.
 		lists.Height = min(lists.Height, s.backend.GetSealedHeight())
 		return answer(lists)

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -10,16 +9,36 @@ import (
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/wire"
 )
 
 // commitTimeout bounds the wait of a request for a commit, which normally takes a few milliseconds.
 const commitTimeout = 500 * time.Millisecond
 
+// answeredBlock is a sealed block whose receipts may have been sent before its commit.
+type answeredBlock struct {
+	header protocol.BlockHeader
+	seal   protocol.Seal
+}
+
+// raiseStatus makes a status from below b report the seal of b, and that the gateway cannot read it yet.
+func (b *answeredBlock) raiseStatus(status *remintv1.GetStatusResponse) {
+	if status.SealedHeight < b.header.Height {
+		status.Ready, status.Seal = false, wire.Encode(&b.seal)
+		status.SealedHeight, status.SealedTransactions = b.header.Height, b.header.OrderedTransactions
+		status.OrderedHeight = max(status.OrderedHeight, status.SealedHeight)
+		status.OrderedTransactions = max(status.OrderedTransactions, status.SealedTransactions)
+	}
+}
+
+func (g *Gateway) getAnsweredHeight() uint64 { return g.answered.Load().header.Height }
+
 // waitForAnswered returns once the state and the archive include every receipt sent so far, up to
 // maxHeight. A client that does not compare heights then still reads its own writes. It returns
 // ErrNotReady after commitTimeout, and is safe for concurrent use.
 func (g *Gateway) waitForAnswered(ctx context.Context, maxHeight uint64) error {
-	height := min(g.answeredHeight.Load(), maxHeight)
+	height := min(g.getAnsweredHeight(), maxHeight)
 	if height <= g.getSealedHeight() {
 		return nil
 	}
@@ -42,10 +61,13 @@ func (g *Gateway) delayUntilAnswered(next connect.UnaryFunc) connect.UnaryFunc {
 			return next(ctx, request)
 		case *remintv1.GetStatusRequest:
 			// The status must also describe a gateway that cannot commit.
-			_ = g.waitForAnswered(ctx, maxHeight)
-			return next(ctx, request)
-		case *remintv1.ProveLatestRequest:
-			maxHeight = cmp.Or(message.MinHeight, maxHeight)
+			answered := g.answered.Load()
+			_ = g.waitForAnswered(ctx, answered.header.Height)
+			response, err := next(ctx, request)
+			if err == nil {
+				answered.raiseStatus(response.Any().(*remintv1.GetStatusResponse))
+			}
+			return response, err
 		case *remintv1.ReadRequest:
 			if message.Height != nil {
 				maxHeight = *message.Height

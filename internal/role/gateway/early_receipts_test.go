@@ -87,6 +87,7 @@ func TestReadFailsWhileTheCommitOfAnEarlyReceiptIsOverdue(t *testing.T) {
 		}{
 			{remintv1connect.LedgerServiceReadProcedure, accountQuery, http.StatusServiceUnavailable},
 			{remintv1connect.LedgerServiceProveLatestProcedure, accountQuery, http.StatusServiceUnavailable},
+			{remintv1connect.LedgerServiceProveLatestProcedure, `{"minHeight": 1}`, http.StatusServiceUnavailable},
 			{remintv1connect.StorefrontServiceListItemsProcedure, `{"account": 1}`, http.StatusServiceUnavailable},
 			{remintv1connect.LedgerServiceReadProcedure, fmt.Sprintf(`{"height": %d}`, receipt.Height), http.StatusServiceUnavailable},
 			{remintv1connect.LedgerServiceReadProcedure, fmt.Sprintf(`{"height": %d}`, receipt.Height-1), http.StatusOK},
@@ -99,6 +100,41 @@ func TestReadFailsWhileTheCommitOfAnEarlyReceiptIsOverdue(t *testing.T) {
 				t.Errorf("%s %s: status %d, expected %d", test.procedure, test.body, recorder.Code, test.expectedStatus)
 			}
 		}
+	})
+}
+
+func TestStatusIncludesAReceiptWhoseCommitIsOverdue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t, keyedAccountCount)
+		g := n.addGateway(gateway.Start)
+		receipt, transactionCount := n.obtainEarlyReceipt(g, 1, market.Operation{Kind: market.Transfer, Amount: 1})
+		recorder := startRequest(g, remintv1connect.LedgerServiceGetStatusProcedure, `{}`)
+		(<-g.posted)()
+		synctest.Wait()
+		var status remintv1.GetStatusResponse
+		var seal protocol.Seal
+		require.NoError(t, protojson.Unmarshal(recorder.Body.Bytes(), &status))
+		require.NoError(t, wire.Decode(status.Seal, &seal))
+		require.NoError(t, n.committee.VerifySeal(&seal))
+		require.GreaterOrEqual(t, seal.Header.Height, receipt.Height)
+		require.Equal(t, seal.Header.Height, status.SealedHeight)
+		require.Equal(t, transactionCount, status.SealedTransactions)
+		require.False(t, status.Ready, "latest reads fail")
+	})
+}
+
+func TestListFailsWhileTheIndexLacksAReceipt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t, keyedAccountCount)
+		g := n.addGateway(gateway.Start)
+		receipt, _ := n.obtainEarlyReceipt(g, 1, market.Operation{Kind: market.Transfer, Amount: 1})
+		n.waitUntil("the state includes the receipt", func() bool { return g.GetStatus().Seal.Header.Height >= receipt.Height })
+		// The simulator does not run, so the flush of the index stays pending.
+		recorder := startRequest(g, remintv1connect.StorefrontServiceListTransactionsProcedure, `{"account": 1}`)
+		time.Sleep(time.Second)
+		synctest.Wait()
+		require.Equal(t, http.StatusServiceUnavailable, recorder.Code, recorder.Body.String())
+		require.Contains(t, recorder.Body.String(), "indexed_height=")
 	})
 }
 
@@ -139,12 +175,13 @@ func TestConditionalRefusalIsNotSentWithLaterProgress(t *testing.T) {
 
 func TestRestartedGatewayIsNotReadyBelowItsReceipt(t *testing.T) {
 	for _, skew := range []time.Duration{0, -10 * time.Second} {
-		t.Run(fmt.Sprint("clock skew ", skew), func(t *testing.T) { restartBelowReceipt(t, skew, false) })
+		for _, disk := range []string{"intact", "restored", "empty"} {
+			t.Run(fmt.Sprintf("skew=%s disk=%s", skew, disk), func(t *testing.T) { restartBelowReceipt(t, skew, disk) })
+		}
 	}
-	t.Run("restored disk", func(t *testing.T) { restartBelowReceipt(t, 0, true) })
 }
 
-func restartBelowReceipt(t *testing.T, clockSkew time.Duration, isRestored bool) {
+func restartBelowReceipt(t *testing.T, clockSkew time.Duration, disk string) {
 	n := newNetwork(t, keyedAccountCount)
 	g := n.addGateway(gateway.Start)
 	n.submitAndWait(g, n.signTransfer(2, 0, 1))
@@ -153,7 +190,7 @@ func restartBelowReceipt(t *testing.T, clockSkew time.Duration, isRestored bool)
 	n.world.RunFor(3 * time.Second)
 	// The restored gateway needs an executor for the blocks after its backup.
 	isLagging := func(id peer.ID) bool {
-		return id == peer.ID{Role: peer.Consensus} || isRestored && id == peer.ID{Role: peer.Executor}
+		return id == peer.ID{Role: peer.Consensus} || disk != "intact" && id == peer.ID{Role: peer.Executor}
 	}
 	isCutOff := func(from, to peer.ID) bool {
 		return isLagging(from) != isLagging(to) && from.Role != peer.Gateway && to.Role != peer.Gateway
@@ -166,8 +203,11 @@ func restartBelowReceipt(t *testing.T, clockSkew time.Duration, isRestored bool)
 		return !isCutOff(from, to) && (to.Role != peer.Gateway || isLagging(from))
 	})
 	g.node.SetClockSkew(clockSkew)
-	if isRestored {
+	switch disk {
+	case "restored":
 		g.node.RestoreDisk(backup)
+	case "empty":
+		g.node.RestartWithEmptyDisk()
 	}
 	g.node.Restart()
 	if n.world.RunUntil(func() bool { return g.IsReady() }, 10*time.Second) {

@@ -71,8 +71,8 @@ type Gateway struct {
 
 	// isReady repeats IsReady for other goroutines.
 	isReady atomic.Bool
-	// answeredHeight is the highest height of which receipts may have been sent before its commit.
-	answeredHeight atomic.Uint64
+	// answered is the highest block of which receipts may have been sent before its commit.
+	answered atomic.Pointer[answeredBlock]
 	// nextSeal is closed and replaced at each sealed height.
 	nextSeal atomic.Pointer[chan struct{}]
 
@@ -94,6 +94,7 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	}
 	g.screenQueue = screenQueue{env: env, screenTransactions: g.screenTransactions, applyVerdicts: g.applyVerdicts}
 	g.latest.Store(config.Committee)
+	g.answered.Store(&answeredBlock{})
 	g.timeProver = timestamp.NewProver(epochEnv, config.Committee)
 	g.nextSeal.Store(new(make(chan struct{})))
 	ceiling, answeredTimeMs, err := openCeiling(env)

@@ -10,7 +10,7 @@ import (
 // because a lookup waits for their commit. It is safe for concurrent use.
 func (g *Gateway) getProgress() *remintv1.Progress {
 	header := g.replica.GetSeal().Header
-	return &remintv1.Progress{Height: max(header.Height, g.answeredHeight.Load()), TimeMs: header.TimeMs}
+	return &remintv1.Progress{Height: max(header.Height, g.getAnsweredHeight()), TimeMs: header.TimeMs}
 }
 
 // reportProgress sets the response headers with which a client detects and leaves a stale gateway.

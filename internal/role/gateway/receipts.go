@@ -25,7 +25,7 @@ type match struct {
 // handleAssembled answers the pending transactions that a sealed block executed. Their receipts need
 // neither the block's evidence nor its state, so they do not wait for the commit.
 func (g *Gateway) handleAssembled(sealed *replica.Sealed) {
-	g.answeredHeight.Store(sealed.Block.Block.Header.Height)
+	g.answered.Store(&answeredBlock{header: sealed.Block.Block.Header, seal: sealed.Block.Record.GetSeal()})
 	if matches := make([][]match, len(sealed.Checked)); g.collectMatches(sealed, matches, false) {
 		addPriorityTokens(matches)
 		g.sendReceipts(sealed, matches)
@@ -40,7 +40,7 @@ func (g *Gateway) handleSealed(sealed *replica.Sealed) {
 	// An executed copy takes precedence over a skipped one, wherever each is in the block.
 	hasExecuted := g.collectMatches(sealed, matches, false)
 	// A match at a height that handleAssembled has passed may be a resubmission, whose fee has its token.
-	if sealed.Block.Block.Header.Height > g.answeredHeight.Load() {
+	if sealed.Block.Block.Header.Height > g.getAnsweredHeight() {
 		addPriorityTokens(matches)
 	}
 	if hasSkipped := g.collectMatches(sealed, matches, true); hasExecuted || hasSkipped {
