@@ -12,14 +12,48 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/protocol"
 )
 
 // keyAccountPageRows bounds the accounts whose keys are read at once for one gateway.
 const keyAccountPageRows = 256
 
-// CheckKeyIsUnused returns an UnlinkedKeyError if a gateway names an account for which key can sign. No proof shows
-// that a list is complete, so it asks every gateway, and waits up to Config.SilenceTimeout for each page.
+// CheckKeyIsUnused returns an UnlinkedKeyError if key, which has no link, can sign for an account. If the genesis or
+// GetRulesVersion has shown rules version 5, a proof covers every account that got key under it. Finding an older one, or one of
+// a development genesis, needs one honest gateway, so it also asks all, and waits up to Config.SilenceTimeout for each page.
 func (c *Client) CheckKeyIsUnused(ctx context.Context, key AccountKey) error {
+	if err := c.checkListedAccounts(ctx, key); err != nil || c.getKnownRules() < protocol.Rules5 {
+		return err
+	}
+	return c.checkKeyHolders(ctx, key)
+}
+
+// checkKeyHolders is CheckKeyIsUnused for the accounts in the state's list of the holders of key.
+func (c *Client) checkKeyHolders(ctx context.Context, key AccountKey) error {
+	head, err := c.Read(ctx, Query{kind: queryKeyHolder, key: key})
+	for first := uint64(0); first < head.keyHolderCount && err == nil; first += keyAccountPageRows {
+		accounts := make([]uint64, min(keyAccountPageRows, head.keyHolderCount-first))
+		var reads errgroup.Group
+		for offset := range accounts {
+			reads.Go(func() error {
+				answer, err := c.Read(ctx, Query{kind: queryKeyHolder, key: key, subID: first + uint64(offset)})
+				accounts[offset] = answer.keyHolder
+				return err
+			})
+		}
+		if err = reads.Wait(); err != nil {
+			return err
+		}
+		var finding *UnlinkedKeyError
+		if finding, err = c.findSigningAccount(ctx, key, accounts); finding != nil {
+			return finding
+		}
+	}
+	return err
+}
+
+// checkListedAccounts is CheckKeyIsUnused for the accounts that the gateways name. No proof shows that their lists are complete.
+func (c *Client) checkListedAccounts(ctx context.Context, key AccountKey) error {
 	required := c.requireLatest()
 	findings, errs := make([]*UnlinkedKeyError, len(c.gateways)), make([]error, len(c.gateways))
 	listCtx, cancel := context.WithTimeout(ctx, c.getArchiveTimeout())

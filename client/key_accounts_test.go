@@ -13,6 +13,7 @@ import (
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/ledgertest"
 )
@@ -54,7 +55,7 @@ func signInWithAddedKey(t *testing.T, c *client.Client) (account uint64, err err
 
 func TestOneHonestGatewayPreventsASecondAccount(t *testing.T) {
 	for _, isEndless := range []bool{false, true} {
-		ledger := ledgertest.New()
+		ledger := ledgertest.NewWithRules(protocol.Rules4)
 		gateways := []string{startOmittingGateway(t, ledger, isEndless), startGateway(t, ledger, ledgertest.Faults{})}
 		// The honest gateway must not count as silent on a busy machine.
 		c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, PreferredCount: 1, SilenceTimeout: time.Minute})
@@ -91,6 +92,56 @@ func TestSilentGatewayDelaysASignUpByOneSilenceTimeout(t *testing.T) {
 
 func TestOnlyDishonestGatewaysOpenNoSecondAccount(t *testing.T) {
 	ledger := ledgertest.New()
+	c := openClient(t, ledger, startOmittingGateway(t, ledger, false))
+	payerKey, _ := c.DeriveDevelopmentKey(1)
+	recoveryKey := client.GenerateKey()
+	submitOperation := func(account uint64, operation client.Operation) {
+		submitExpecting(t, c, signOperation(t, c, account, operation), client.StatusOK, "")
+	}
+	recoverAccount := func(operation client.Operation) {
+		_, receipt, err := c.SubmitOperation(makeContext(t), 7, recoveryKey, operation)
+		require.NoError(t, err)
+		require.Equal(t, client.StatusOK, receipt.Status)
+	}
+	submitOperation(7, client.SetRecovery(client.MakeAccountKey(recoveryKey.Public()), time.Millisecond))
+	recoverAccount(client.StartRecovery())
+	ledger.SetClockOffset(time.Second)
+	for account, giveKey := range map[uint64]func(client.PublicKey){
+		5:                       func(key client.PublicKey) { submitOperation(5, client.AddKey(client.MakeAccountKey(key))) },
+		6:                       func(key client.PublicKey) { submitOperation(6, client.RotateKey(key)) },
+		7:                       func(key client.PublicKey) { recoverAccount(client.FinishRecovery(client.MakeAccountKey(key))) },
+		ledgertest.AccountCount: func(key client.PublicKey) { submitOperation(8, client.CreateAccount(key)) },
+	} {
+		publicKey := client.GenerateKey().Public()
+		key := client.MakeAccountKey(publicKey)
+		// A stranger that holds the key before and after the account does not hide it.
+		addAndRemoveKey(t, c, ledger, key, 1)
+		giveKey(publicKey)
+		addAndRemoveKey(t, c, ledger, key, 1)
+		_, err := c.FindOrOpenAccount(makeContext(t), 1, payerKey, key)
+		require.Equal(t, &client.UnlinkedKeyError{Key: key, Account: account}, err)
+	}
+}
+
+// addAndRemoveKey makes account 9 a former holder of key, count times.
+func addAndRemoveKey(t *testing.T, c *client.Client, ledger *ledgertest.Ledger, key client.AccountKey, count int) {
+	for range count {
+		ledger.Seal(signOperation(t, c, 9, client.AddKey(key)).Bytes(), signOperation(t, c, 9, client.RemoveKey(key)).Bytes())
+	}
+}
+
+func TestFormerHoldersNeitherPreventASignUpNorHideAnAccount(t *testing.T) {
+	ledger := ledgertest.New()
+	c := openClient(t, ledger, startOmittingGateway(t, ledger, false))
+	key := client.MakeAccountKey(client.GenerateKey().Public())
+	addAndRemoveKey(t, c, ledger, key, 257)
+	require.NoError(t, c.CheckKeyIsUnused(makeContext(t), key))
+	submitExpecting(t, c, signOperation(t, c, 5, client.AddKey(key)), client.StatusOK, "")
+	require.Equal(t, &client.UnlinkedKeyError{Key: key, Account: 5}, c.CheckKeyIsUnused(makeContext(t), key))
+}
+
+func TestOnlyDishonestGatewaysOpenNoSecondAccountForAKeyOfEarlierRules(t *testing.T) {
+	ledger := ledgertest.NewWithRules(protocol.Rules4)
 	var checkErr error
 	if account, err := signInWithAddedKey(t, openClient(t, ledger, startOmittingGateway(t, ledger, false))); err == nil {
 		checkErr = fmt.Errorf("the key of account 5 has opened account %d", account)

@@ -68,6 +68,8 @@ type Answer struct {
 	nonceStatus contract.NonceStatus
 	// keyValues holds the state values of a QueryKeys.
 	keyValues [][]byte
+	// keyHolder and keyHolderCount are the answer to queryKeyHolder. Only the element with index 0 has the count.
+	keyHolder, keyHolderCount uint64
 }
 
 // ReadTrace describes how a Client obtained an Answer.
@@ -119,6 +121,7 @@ const (
 	queryEntry
 	queryFunds
 	queryPayment
+	queryKeyHolder
 )
 
 // Query selects a value, by default at the latest sealed height.
@@ -170,6 +173,8 @@ func (q Query) makeMessage() *remintv1.Query {
 		return &remintv1.Query{Target: &remintv1.Query_Keys{Keys: q.id}}
 	case queryKeyLink:
 		return &remintv1.Query{Target: &remintv1.Query_KeyLink{KeyLink: q.key.Bytes()}}
+	case queryKeyHolder:
+		return &remintv1.Query{Target: &remintv1.Query_KeyHolder{KeyHolder: &remintv1.KeyHolderID{Key: q.key.Bytes(), Index: q.subID}}}
 	case queryItem:
 		return &remintv1.Query{Target: &remintv1.Query_Item{Item: &remintv1.ItemID{Drop: q.id, Serial: q.subID}}}
 	case queryDrop:
@@ -195,6 +200,8 @@ func (q Query) makeKeys() []state.Key {
 		return []state.Key{contract.MakeAccountKey(q.id), contract.MakeKeyringKey(q.id)}
 	case queryKeyLink:
 		return []state.Key{market.MakeKeyLinkKey(q.key)}
+	case queryKeyHolder:
+		return []state.Key{market.MakeKeyHolderKey(q.key, q.subID)}
 	case queryItem:
 		return []state.Key{market.MakeItemKey(q.id, q.subID)}
 	case queryDrop:
@@ -262,6 +269,10 @@ func (q Query) setValue(genesis *Genesis, values [][]byte, answer *Answer) error
 	case q.kind == queryKeyLink:
 		account, err := contract.DecodeCounter(values[0])
 		answer.KeyLink = &KeyLink{account}
+		return err
+	case q.kind == queryKeyHolder:
+		var err error
+		answer.keyHolder, answer.keyHolderCount, err = contract.DecodeListElement(values[0], q.subID)
 		return err
 	case q.kind == queryItem:
 		item, err := market.DecodeItem(values[0])

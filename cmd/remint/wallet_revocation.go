@@ -12,8 +12,8 @@ import (
 
 const historyPageLimit = 256
 
-// checkRevocation returns an error if the successful event is a revocation whose nonce had been used. The ledger cannot
-// tell that once it has evicted the nonce, so the account's history must.
+// checkRevocation returns an error if the successful event is a revocation whose nonce had been used. Once the ledger has
+// evicted the nonce, it can tell that only for an atomic transaction under protocol.Rules5, so the account's history must.
 func checkRevocation(ctx context.Context, ledger *client.Client, event client.Event) error {
 	if len(event.Steps) > 1 || listOperationEvents(event)[0].Operation.Kind != market.Revoke {
 		return nil

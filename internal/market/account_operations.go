@@ -34,14 +34,18 @@ var createAccountDefinition = definition{
 	name: "create_account", summary: "Create an account for a new key, at the signer's expense",
 	layouts:       []layout{{prefix: []byte{2}, fields: []string{publicKeyField}}},
 	allocatedName: "new_account",
-	declare: func(d *contract.Declaration, _ uint64, _ Operation) {
+	declare: func(d *contract.Declaration, _ uint64, o Operation) {
 		d.AddInput(MakeAccountCountKey(), contract.AccessAllocate)
+		d.AddInput(MakeKeyHolderKey(protocol.MakeAccountKey(o.PublicKey), 0), contract.AccessDeferred)
 	},
 	run: func(c runContext, o Operation) protocol.Code {
 		if !isKeyAllowed(o.PublicKey, c.Rules) {
 			return CodeInvalidArgument
 		}
 		c.Allocate(MakeAccountCountKey(), math.MaxUint64, contract.Account{PublicKey: o.PublicKey}.Encode())
+		if c.Rules >= protocol.Rules5 {
+			c.AppendAllocated(MakeKeyHolderKey(protocol.MakeAccountKey(o.PublicKey), 0))
+		}
 		return protocol.CodeNone
 	},
 	getCounterparty: getNewAccount,

@@ -8,6 +8,7 @@ import (
 
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
 )
 
 // AccountReader fills accounts with the consecutive genesis accounts from first. Calls may be concurrent.
@@ -21,6 +22,9 @@ type Genesis struct {
 	// IsDevelopment adds the sold-out drop 0, whose item a belongs to account a, and the entries of Aging.
 	IsDevelopment bool
 	Aging         Aging
+	// Rules is the rules version of the genesis. From protocol.Rules5 on, the state lists the holders of the genesis keys,
+	// unless IsDevelopment makes those public.
+	Rules protocol.RulesVersion
 	// Supply, if not 0, is the expected sum of the balances.
 	Supply uint64
 }
@@ -94,6 +98,8 @@ func (g Genesis) EmitSections(emit func(state.Section) bool) error {
 	if g.IsDevelopment {
 		emitter.emitDrop(0, Drop{Supply: g.AccountCount}, func(serial uint64) uint64 { return serial })
 		g.Aging.emitDrops(&emitter)
+	} else if g.Rules >= protocol.Rules5 && !emitter.isStopped {
+		return g.emitKeyHolders(&emitter)
 	}
 	return nil
 }

@@ -11,7 +11,9 @@ import (
 var rotateKeyDefinition = definition{
 	name: "rotate_key", summary: "Replace the signer's key", managesKeys: true,
 	layouts: []layout{{prefix: []byte{3}, fields: []string{publicKeyField}}},
-	declare: declareKeyring,
+	declare: func(d *contract.Declaration, sender uint64, o Operation) {
+		declareNewKey(d, sender, Operation{Key: protocol.MakeAccountKey(o.PublicKey)})
+	},
 	run: func(c runContext, o Operation) protocol.Code {
 		// With several signers, only their order could tell which key to replace.
 		if !isKeyAllowed(o.PublicKey, c.Rules) || len(c.listSenderKeys()) > 1 {
@@ -21,6 +23,9 @@ var rotateKeyDefinition = definition{
 			keyring, oldKey, newKey := c.readKeyring(), c.transaction.GetSenderKey(), protocol.MakeAccountKey(o.PublicKey)
 			if newKey != oldKey && c.hasKey(keyring, newKey) {
 				return CodeKeyExists
+			}
+			if newKey != oldKey {
+				c.recordKeyHolder(newKey)
 			}
 			if index := slices.Index(keyring.Keys, oldKey); index >= 0 {
 				keyring.Keys[index] = newKey
@@ -36,7 +41,7 @@ var rotateKeyDefinition = definition{
 var addKeyDefinition = definition{
 	name: "add_key", summary: "Let a further key or passkey sign for the account", managesKeys: true,
 	layouts: []layout{{prefix: []byte{22}, fields: []string{keyField}, rules: protocol.Rules3}},
-	declare: declareKeyring,
+	declare: declareNewKey,
 	run: func(c runContext, o Operation) protocol.Code {
 		keyring := c.readKeyring()
 		switch {
@@ -49,6 +54,7 @@ var addKeyDefinition = definition{
 		}
 		keyring.Keys = append(keyring.Keys, o.Key)
 		c.writeKeyring(keyring)
+		c.recordKeyHolder(o.Key)
 		return protocol.CodeNone
 	},
 }

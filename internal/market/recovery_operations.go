@@ -73,7 +73,7 @@ var finishRecoveryDefinition = definition{
 	name: "finish_recovery", summary: "Replace all keys of the account with one, as the recovery key after the delay", managesKeys: true,
 	layouts:   []layout{{prefix: []byte{27}, fields: []string{keyField}, rules: protocol.Rules3}},
 	authority: contract.AuthorityFinishRecovery,
-	declare:   declareKeyring,
+	declare:   declareNewKey,
 	run: func(c runContext, o Operation) protocol.Code {
 		keyring, primaryKey := c.readKeyring(), o.Key.GetEd25519()
 		switch {
@@ -88,6 +88,7 @@ var finishRecoveryDefinition = definition{
 		}
 		c.setPrimaryKey(primaryKey)
 		c.writeKeyring(keyring)
+		c.recordKeyHolder(o.Key)
 		return protocol.CodeNone
 	},
 }

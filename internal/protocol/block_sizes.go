@@ -13,12 +13,12 @@ const (
 	MaxSealedHeadBytes = maxSealRecordBytes + maxOrderedBlockBytes
 	// MaxChunkEffectsBytes bounds a ChunkEffects.
 	MaxChunkEffectsBytes = MaxBatchTransactions*maxTransactionEffectsBytes + maxPayoutBytes
-	// MaxSealedBlockBytes bounds a SealedBlock. It is about 1.1 GB, so nothing may allocate it in advance.
+	// MaxSealedBlockBytes bounds a SealedBlock. It is about 1.2 GB, so nothing may allocate it in advance.
 	MaxSealedBlockBytes = MaxSealedHeadBytes + MaxBlockTransactions*maxTransactionEffectsBytes + maxPayoutBytes
 )
 
 // maxTransactionWrites bounds the distinct keys that a transaction writes.
-const maxTransactionWrites = 16
+const maxTransactionWrites = 17
 
 const (
 	maxIntegerBytes = binary.MaxVarintLen64

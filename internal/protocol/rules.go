@@ -21,7 +21,8 @@ const (
 	// forbids the pause of a raffle.
 	Rules4
 	// Rules5 makes outcomes independent of the order of signers and parties, counts the spending of a key without a daily
-	// limit, rejects every key that is no curve point, and lets only a sole revocation be late.
+	// limit, rejects every key that is no curve point, and lets only a sole revocation be late. It keeps the holders of each key,
+	// and the nonces of atomic transactions.
 	Rules5
 	// LatestRules is the highest version that this binary implements.
 	LatestRules = Rules5

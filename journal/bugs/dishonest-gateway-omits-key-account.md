@@ -1,24 +1,28 @@
-# One dishonest gateway made a key open a second account
+# Dishonest gateways made a key open a second account (fixed, except for keys from before rules version 5)
 
 **Found by** an independent model tester.
 
-**Symptom.** `FindOrOpenAccount` opened a second account if the gateway that it asked left the first out of `ListKeyAccounts`, even
-with honest gateways in the client's list.
+**Symptom.** `FindOrOpenAccount` opened a second account if the gateway that it asked left the first out of `ListKeyAccounts`.
 
-**Cause.** The state maps a key to an account only through a link, so nothing proves that a key without one is unused. The client
-believed the first list that it got.
+**Cause.** The state mapped a key to an account only through a link, so nothing proved that a key without one was unused.
 
-**Fix.** Both clients ask every gateway at once, and verify each account that any of them names. A lagging gateway counts too. Each search has
-a timeout, and a named account whose keys no gateway proves is an error. Endless pages delay a sign-up but do not prevent it.
+**Fix.** Under rules version 5 the state has an append-only list of the accounts that got each key, and a new genesis lists its own. Both clients read the
+list and each account's keys with proofs. They also ask every gateway, each with a timeout, for the accounts that the list cannot have.
+The append is a deferred host call: the run learns nothing, so no outcome and no dependency chain changes. These designs were only reasoned about:
 
-**Still open.** A client that reaches no honest gateway can be misled. A rule that records a key's accounts in the state was designed but not built:
-
-- No rule covers the keys of the genesis or of heights before its activation, because a transaction cannot scan the state.
 - An entry with the first or the last account fails. The gateway sees a new key first, and can add it to its own account and remove it again.
-- A count of holders cannot be decremented, because `finish_recovery` removes keys that its payload does not name, and a run declares its keys.
-- An append-only list for each key would work, but `create_account` would allocate twice in one run, which the contract's host does not support.
+- A flag "was ever used" lets that stranger block the sign-up for good. A count cannot be decremented, because `finish_recovery` removes keys that it does not name.
+- A linked list needs no new host call, but each run reads its head. Creating many accounts for one key would then be `congested`, or `malformed` if atomic.
 
-**Tests.** `TestOneHonestGatewayPreventsASecondAccount` and `sdk/test/key-accounts.test.ts`. `TestOnlyDishonestGatewaysOpenNoSecondAccount` is expected to fail.
+**Still open.** A key that an account got before the activation is in no list, and needs one honest gateway. The sealed state is ordered by account, so
+the only proof that no older account has a key is every older account, up to 60 million for each client. The activation cannot build the lists, because
+each state change must fit in a chunk that a verifier can check. Refusing without a proof would end all sign-ups on every upgraded ledger. What remains is an
+operation that lists the older accounts one by one behind a cursor, at a fee each. It was not built. A development genesis lists nothing, because its keys are public.
 
-**Cost.** Opening an account sends one request to each gateway, and a silent one delays it by the silence timeout. Go first waited eight times
-as long, which a second model tester found (`TestSilentGatewayDelaysASignUpByOneSilenceTimeout`).
+**Tests.** `TestOnlyDishonestGatewaysOpenNoSecondAccount`, `TestFormerHoldersNeitherPreventASignUpNorHideAnAccount`, `TestOneHonestGatewayPreventsASecondAccount`,
+`TestGenesisListsTheHoldersOfItsKeysFromRules5`, `TestAccountsOfOneKeyAreListedWithoutCongestion`, and `network.test.ts` and `key-accounts.test.ts` in the SDK.
+`TestOnlyDishonestGatewaysOpenNoSecondAccountForAKeyOfEarlierRules` is expected to fail.
+
+**Cost.** One state entry for each genesis account and each operation that gives a key, and 16 bytes of memory for each account while the genesis state is built.
+Opening an account takes one more read, and two for each former holder, which paid two fees. It also sends one request to each gateway, and a silent one delays it by the
+silence timeout. Go first waited eight times as long, which a second model tester found (`TestSilentGatewayDelaysASignUpByOneSilenceTimeout`).

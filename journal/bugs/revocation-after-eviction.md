@@ -6,10 +6,13 @@
 
 **Cause:** The operation names only a nonce, and the state cannot tell an evicted nonce from an unused one.
 
-**Fix:** The clients sign a revocation with at most the draft's expiry, so their `ok` is a proof by the ledger's own time. `wallet revoke --nonce` knows no draft. If the account has evicted any nonce, it searches the history, and fails if it finds a use or cannot finish.
+**Fix:** Under rules version 5 the state keeps the nonce of every atomic transaction in a bitmap of its own. Only a revocation reads it, and fails with `late_revocation`.
+Making those nonces permanent instead would have turned each late revocation into a skip, and changed the outcomes of other transactions.
+
+Older drafts and other transactions are not in the bitmap. The clients sign a revocation with at most the draft's expiry, so their `ok` is a proof by the ledger's own time. `wallet revoke --nonce` knows no draft. If the account has evicted any nonce, it searches the history, and fails if it finds a use or cannot finish.
 It learns of evictions from an unused nonce of the same word. A further model tester used all 255, so the wallet then reads the state before the revocation.
-The outcome of the bare operation is unchanged, and the manual states what it proves. Failing it after any eviction was rejected, because every account that has been active for an hour has one. Recording evicted nonces would undo their purpose.
+Failing the operation after any eviction was rejected, because every account that has been active for an hour has one. Recording all evicted nonces would undo their purpose.
 
-**Test:** `TestWalletReportsTheRevocationOfAnEvictedNonceAsLate` and `TestRevocationOfTheLastUnusedNonceOfAWordNeedsNoHistory` in `cmd/remint`.
+**Test:** `execution.TestRevocationOfAnEvictedDraftIsLateFromRules5`, and `TestWalletReportsTheRevocationOfAnEvictedNonceAsLate` and `TestRevocationOfTheLastUnusedNonceOfAWordNeedsNoHistory` in `cmd/remint`.
 
-**Cost:** One read after a revocation, more if adjacent nonces are used, and for an active account a pass over its history, which relies on the gateway's completeness.
+**Cost:** One more write for each party of an atomic transaction, to an entry of up to 32 bytes for 256 consecutive nonces, which stays. The wallet makes one read after a revocation, more if adjacent nonces are used, and for an active account a pass over its history, which relies on the gateway's completeness.

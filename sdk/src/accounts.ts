@@ -4,7 +4,7 @@ import { InvalidProofError } from "./errors.js";
 import type { Gateway } from "./network/gateway.js";
 import type { Session } from "./network/session.js";
 import { runWithDeadline, waitUnlessAborted, type Deadline } from "./network/timing.js";
-import { queryKeyLink, queryKeys } from "./protocol/keyring.js";
+import { queryKeyHolder, queryKeyLink, queryKeys } from "./protocol/keyring.js";
 
 /** Returns the account to which publicKey is linked and for which it can still sign, or null. */
 export async function findAccount(
@@ -21,6 +21,32 @@ export async function findAccount(
 
 /** Bounds the accounts whose keys are read at once for one gateway. */
 const PAGE_ROW_COUNT = 256;
+
+/** Returns the first of accounts for which publicKey provably can sign. */
+async function findSigningAccount(
+  session: Session,
+  deadline: Deadline,
+  publicKey: string,
+  accounts: bigint[],
+): Promise<bigint | undefined> {
+  const answers = await Promise.all(accounts.map((account) => session.readValue(deadline, queryKeys(account))));
+  return accounts.find((_, index) => answers[index]?.value?.keys.includes(publicKey.toLowerCase()));
+}
+
+/** Returns an account that got publicKey under rules version 5 and for which it can sign, or null. Both are proven. */
+export async function findKeyHolder(session: Session, deadline: Deadline, publicKey: string): Promise<bigint | null> {
+  const readHolder = async (index: number) =>
+    (await session.readValue(deadline, queryKeyHolder(publicKey, BigInt(index)))).value;
+  const holderCount = Number((await readHolder(0))?.holderCount ?? 0);
+  for (let first = 0; first < holderCount; first += PAGE_ROW_COUNT) {
+    const length = Math.min(PAGE_ROW_COUNT, holderCount - first);
+    const holders = await Promise.all(Array.from({ length }, (_, offset) => readHolder(first + offset)));
+    const accounts = holders.flatMap((holder) => holder?.account ?? []);
+    const account = await findSigningAccount(session, deadline, publicKey, accounts);
+    if (account !== undefined) return account;
+  }
+  return null;
+}
 
 /**
  * Returns the first account in the list of gateway for which publicKey can sign. Without one, it throws if the list may
@@ -44,10 +70,9 @@ async function searchKeyAccounts(
     const page = await waitUnlessAborted(gateway.storefront.listKeyAccounts(request, { signal }), signal);
     if (page.accounts.length > PAGE_ROW_COUNT || (cursor && page.nextCursor === cursor))
       throw new InvalidProofError(`a page of ${page.accounts.length} accounts exceeds its limit or repeats its cursor`);
-    const reads = Promise.all(page.accounts.map((account) => session.readValue(deadline, queryKeys(account))));
-    reads.catch(onReadError);
-    const answers = await reads;
-    const account = page.accounts.find((_, index) => answers[index]?.value?.keys.includes(publicKey.toLowerCase()));
+    const search = findSigningAccount(session, deadline, publicKey, page.accounts);
+    search.catch(onReadError);
+    const account = await search;
     if (account !== undefined) return { account };
     if (page.indexedHeight < indexedHeight) indexedHeight = page.indexedHeight;
     cursor = page.nextCursor;

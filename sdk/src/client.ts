@@ -1,5 +1,5 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { findAccount, findUnlinkedAccount } from "./accounts.js";
+import { findAccount, findKeyHolder, findUnlinkedAccount } from "./accounts.js";
 import {
   ExpiredError,
   InvalidProofError,
@@ -375,7 +375,8 @@ export class Client {
   /**
    * Returns the account of publicKey, and opens it at the expense of payer if there is none. It is safe to repeat after
    * any error, and to call concurrently: a key never opens a second account. It may throw KeyRemovedError, and throws
-   * UnlinkedKeyError for a key that add_key, finish_recovery, rotate_key or create_account gave to an account.
+   * UnlinkedKeyError for a key that add_key, finish_recovery, rotate_key or create_account gave to an account. For a key
+   * from before rules version 5, or with a lower ClientOptions.rulesVersion, that needs one honest gateway.
    */
   async findOrOpenAccount(
     payer: Uint64,
@@ -387,7 +388,8 @@ export class Client {
     const { session } = this;
     return session.runCall(options, async (deadline) => {
       if ((await session.readValue(deadline, queryKeyLink(publicKey))).value === null) {
-        const unlinked = await findUnlinkedAccount(session, deadline, publicKey);
+        let unlinked = await findUnlinkedAccount(session, deadline, publicKey);
+        if (this.rulesVersion >= 5) unlinked ??= await findKeyHolder(session, deadline, publicKey);
         if (unlinked !== null) throw new UnlinkedKeyError(publicKey, unlinked);
         const operation = { op: "open_account", key: publicKey } as const;
         const receipt = await this.signAndSubmit(deadline, payer, signer, operation, options);

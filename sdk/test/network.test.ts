@@ -1,3 +1,4 @@
+import { createConnectTransport } from "@connectrpc/connect-web";
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import * as sdk from "../src/index.js";
@@ -137,6 +138,30 @@ test("a key that was given to an account opens no second one", async () => {
     await client.submitOperation(account, key, { op: "link_key", key: key.publicKey });
     assert.equal(await signIn(), account);
   }
+});
+
+test("a gateway that omits the account of a key cannot open a second one", async () => {
+  const reader = devnet.createClient([1], {
+    createTransport: (baseUrl) =>
+      createConnectTransport({
+        baseUrl,
+        interceptors: [
+          (next) => async (request) => {
+            const response = await next(request);
+            if (request.method.name === "ListKeyAccounts") Object.assign(response.message, { accounts: [] });
+            return response;
+          },
+        ],
+      }),
+  });
+  const [held, removed] = [new sdk.PrivateKey().publicKey, new sdk.PrivateKey().publicKey];
+  for (const key of [held, removed]) {
+    await submitOperation(reader, 84, { op: "add_key", key });
+    await submitOperation(reader, 84, { op: "remove_key", key });
+  }
+  await submitOperation(reader, 85, { op: "add_key", key: held });
+  await assert.rejects(reader.findOrOpenAccount(83, deriveKey(83), held), { name: "UnlinkedKeyError", account: 85n });
+  assert.equal(await reader.findOrOpenAccount(83, deriveKey(83), removed), await reader.findAccount(removed));
 });
 
 test("an event stream from an unsealed height fails", async () => {

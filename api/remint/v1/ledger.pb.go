@@ -552,6 +552,7 @@ type Query struct {
 	//	*Query_Nonce
 	//	*Query_Keys
 	//	*Query_KeyLink
+	//	*Query_KeyHolder
 	//	*Query_Raffle
 	//	*Query_Entry
 	//	*Query_Funds
@@ -652,6 +653,15 @@ func (x *Query) GetKeyLink() []byte {
 	return nil
 }
 
+func (x *Query) GetKeyHolder() *KeyHolderID {
+	if x != nil {
+		if x, ok := x.Target.(*Query_KeyHolder); ok {
+			return x.KeyHolder
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetRaffle() uint64 {
 	if x != nil {
 		if x, ok := x.Target.(*Query_Raffle); ok {
@@ -718,6 +728,10 @@ type Query_KeyLink struct {
 	KeyLink []byte `protobuf:"bytes,21,opt,name=key_link,json=keyLink,proto3,oneof"`
 }
 
+type Query_KeyHolder struct {
+	KeyHolder *KeyHolderID `protobuf:"bytes,22,opt,name=key_holder,json=keyHolder,proto3,oneof"`
+}
+
 type Query_Raffle struct {
 	// The drop whose raffle to read.
 	Raffle uint64 `protobuf:"varint,30,opt,name=raffle,proto3,oneof"`
@@ -748,6 +762,8 @@ func (*Query_Nonce) isQuery_Target() {}
 func (*Query_Keys) isQuery_Target() {}
 
 func (*Query_KeyLink) isQuery_Target() {}
+
+func (*Query_KeyHolder) isQuery_Target() {}
 
 func (*Query_Raffle) isQuery_Target() {}
 
@@ -861,6 +877,60 @@ func (x *EntryID) GetEntry() uint64 {
 	return 0
 }
 
+// An element of the list of the accounts that got a key, which rules version 5 keeps.
+type KeyHolderID struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Query.key_link.
+	Key           []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyHolderID) Reset() {
+	*x = KeyHolderID{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyHolderID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyHolderID) ProtoMessage() {}
+
+func (x *KeyHolderID) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyHolderID.ProtoReflect.Descriptor instead.
+func (*KeyHolderID) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *KeyHolderID) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *KeyHolderID) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type NonceID struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -874,7 +944,7 @@ type NonceID struct {
 
 func (x *NonceID) Reset() {
 	*x = NonceID{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[12]
+	mi := &file_remint_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +956,7 @@ func (x *NonceID) String() string {
 func (*NonceID) ProtoMessage() {}
 
 func (x *NonceID) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[12]
+	mi := &file_remint_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +969,7 @@ func (x *NonceID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NonceID.ProtoReflect.Descriptor instead.
 func (*NonceID) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NonceID) GetAccount() uint64 {
@@ -933,7 +1003,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[13]
+	mi := &file_remint_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1015,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[13]
+	mi := &file_remint_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1028,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadResponse) GetHeight() uint64 {
@@ -987,7 +1057,7 @@ type ProveLatestRequest struct {
 
 func (x *ProveLatestRequest) Reset() {
 	*x = ProveLatestRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[14]
+	mi := &file_remint_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1069,7 @@ func (x *ProveLatestRequest) String() string {
 func (*ProveLatestRequest) ProtoMessage() {}
 
 func (x *ProveLatestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[14]
+	mi := &file_remint_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1082,7 @@ func (x *ProveLatestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveLatestRequest.ProtoReflect.Descriptor instead.
 func (*ProveLatestRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProveLatestRequest) GetQueries() []*Query {
@@ -1042,7 +1112,7 @@ type ProveLatestResponse struct {
 
 func (x *ProveLatestResponse) Reset() {
 	*x = ProveLatestResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[15]
+	mi := &file_remint_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1124,7 @@ func (x *ProveLatestResponse) String() string {
 func (*ProveLatestResponse) ProtoMessage() {}
 
 func (x *ProveLatestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[15]
+	mi := &file_remint_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1137,7 @@ func (x *ProveLatestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveLatestResponse.ProtoReflect.Descriptor instead.
 func (*ProveLatestResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProveLatestResponse) GetSeal() []byte {
@@ -1094,7 +1164,7 @@ type ProveTimeRequest struct {
 
 func (x *ProveTimeRequest) Reset() {
 	*x = ProveTimeRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[16]
+	mi := &file_remint_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1176,7 @@ func (x *ProveTimeRequest) String() string {
 func (*ProveTimeRequest) ProtoMessage() {}
 
 func (x *ProveTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[16]
+	mi := &file_remint_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1189,7 @@ func (x *ProveTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveTimeRequest.ProtoReflect.Descriptor instead.
 func (*ProveTimeRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProveTimeRequest) GetChallenge() []byte {
@@ -1138,7 +1208,7 @@ type ProveTimeResponse struct {
 
 func (x *ProveTimeResponse) Reset() {
 	*x = ProveTimeResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[17]
+	mi := &file_remint_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1220,7 @@ func (x *ProveTimeResponse) String() string {
 func (*ProveTimeResponse) ProtoMessage() {}
 
 func (x *ProveTimeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[17]
+	mi := &file_remint_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1233,7 @@ func (x *ProveTimeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveTimeResponse.ProtoReflect.Descriptor instead.
 func (*ProveTimeResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProveTimeResponse) GetProof() []byte {
@@ -1187,6 +1257,7 @@ type Answer struct {
 	//	*Answer_NonceUsed
 	//	*Answer_Keys
 	//	*Answer_LinkedAccount
+	//	*Answer_KeyHolder
 	//	*Answer_Raffle
 	//	*Answer_Entry
 	//	*Answer_Funds
@@ -1198,7 +1269,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[18]
+	mi := &file_remint_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1281,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[18]
+	mi := &file_remint_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1294,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Answer) GetProofs() [][]byte {
@@ -1294,6 +1365,15 @@ func (x *Answer) GetLinkedAccount() uint64 {
 	return 0
 }
 
+func (x *Answer) GetKeyHolder() *KeyHolder {
+	if x != nil {
+		if x, ok := x.Value.(*Answer_KeyHolder); ok {
+			return x.KeyHolder
+		}
+	}
+	return nil
+}
+
 func (x *Answer) GetRaffle() *Raffle {
 	if x != nil {
 		if x, ok := x.Value.(*Answer_Raffle); ok {
@@ -1359,6 +1439,10 @@ type Answer_LinkedAccount struct {
 	LinkedAccount uint64 `protobuf:"varint,21,opt,name=linked_account,json=linkedAccount,proto3,oneof"`
 }
 
+type Answer_KeyHolder struct {
+	KeyHolder *KeyHolder `protobuf:"bytes,22,opt,name=key_holder,json=keyHolder,proto3,oneof"`
+}
+
 type Answer_Raffle struct {
 	Raffle *Raffle `protobuf:"bytes,30,opt,name=raffle,proto3,oneof"`
 }
@@ -1387,6 +1471,8 @@ func (*Answer_Keys) isAnswer_Value() {}
 
 func (*Answer_LinkedAccount) isAnswer_Value() {}
 
+func (*Answer_KeyHolder) isAnswer_Value() {}
+
 func (*Answer_Raffle) isAnswer_Value() {}
 
 func (*Answer_Entry) isAnswer_Value() {}
@@ -1394,6 +1480,60 @@ func (*Answer_Entry) isAnswer_Value() {}
 func (*Answer_Funds) isAnswer_Value() {}
 
 func (*Answer_Payment) isAnswer_Value() {}
+
+type KeyHolder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key may since have been removed from this account.
+	Account uint64 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	// The length of the list. Only the element with index 0 has it.
+	HolderCount   uint64 `protobuf:"varint,2,opt,name=holder_count,json=holderCount,proto3" json:"holder_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyHolder) Reset() {
+	*x = KeyHolder{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyHolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyHolder) ProtoMessage() {}
+
+func (x *KeyHolder) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
+func (*KeyHolder) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *KeyHolder) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *KeyHolder) GetHolderCount() uint64 {
+	if x != nil {
+		return x.HolderCount
+	}
+	return 0
+}
 
 type Account struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1406,7 +1546,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[19]
+	mi := &file_remint_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1558,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[19]
+	mi := &file_remint_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1571,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Account) GetBalance() uint64 {
@@ -1462,7 +1602,7 @@ type AccountKeys struct {
 
 func (x *AccountKeys) Reset() {
 	*x = AccountKeys{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[20]
+	mi := &file_remint_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1614,7 @@ func (x *AccountKeys) String() string {
 func (*AccountKeys) ProtoMessage() {}
 
 func (x *AccountKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[20]
+	mi := &file_remint_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1627,7 @@ func (x *AccountKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountKeys.ProtoReflect.Descriptor instead.
 func (*AccountKeys) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AccountKeys) GetKeys() [][]byte {
@@ -1535,7 +1675,7 @@ type LimitedKey struct {
 
 func (x *LimitedKey) Reset() {
 	*x = LimitedKey{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[21]
+	mi := &file_remint_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1687,7 @@ func (x *LimitedKey) String() string {
 func (*LimitedKey) ProtoMessage() {}
 
 func (x *LimitedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[21]
+	mi := &file_remint_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1700,7 @@ func (x *LimitedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitedKey.ProtoReflect.Descriptor instead.
 func (*LimitedKey) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LimitedKey) GetKey() []byte {
@@ -1612,7 +1752,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	mi := &file_remint_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1764,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	mi := &file_remint_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1777,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Recovery) GetKey() []byte {
@@ -1680,7 +1820,7 @@ type RecoveryChange struct {
 
 func (x *RecoveryChange) Reset() {
 	*x = RecoveryChange{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	mi := &file_remint_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1832,7 @@ func (x *RecoveryChange) String() string {
 func (*RecoveryChange) ProtoMessage() {}
 
 func (x *RecoveryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	mi := &file_remint_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1845,7 @@ func (x *RecoveryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryChange.ProtoReflect.Descriptor instead.
 func (*RecoveryChange) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecoveryChange) GetKey() []byte {
@@ -1740,7 +1880,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[24]
+	mi := &file_remint_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1892,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[24]
+	mi := &file_remint_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1905,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Item) GetOwner() uint64 {
@@ -1804,7 +1944,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[25]
+	mi := &file_remint_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1956,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[25]
+	mi := &file_remint_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1969,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Drop) GetCreator() uint64 {
@@ -1928,7 +2068,7 @@ type Raffle struct {
 
 func (x *Raffle) Reset() {
 	*x = Raffle{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[26]
+	mi := &file_remint_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2080,7 @@ func (x *Raffle) String() string {
 func (*Raffle) ProtoMessage() {}
 
 func (x *Raffle) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[26]
+	mi := &file_remint_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2093,7 @@ func (x *Raffle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raffle.ProtoReflect.Descriptor instead.
 func (*Raffle) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Raffle) GetSupply() uint64 {
@@ -2023,7 +2163,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[27]
+	mi := &file_remint_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2175,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[27]
+	mi := &file_remint_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2188,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Entry) GetAccount() uint64 {
@@ -2076,7 +2216,7 @@ type Funds struct {
 
 func (x *Funds) Reset() {
 	*x = Funds{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[28]
+	mi := &file_remint_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2228,7 @@ func (x *Funds) String() string {
 func (*Funds) ProtoMessage() {}
 
 func (x *Funds) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[28]
+	mi := &file_remint_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2241,7 @@ func (x *Funds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Funds.ProtoReflect.Descriptor instead.
 func (*Funds) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Funds) GetSupply() uint64 {
@@ -2129,7 +2269,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[29]
+	mi := &file_remint_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2281,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[29]
+	mi := &file_remint_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2294,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Payment) GetRedemption() bool {
@@ -2186,7 +2326,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[30]
+	mi := &file_remint_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2338,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[30]
+	mi := &file_remint_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2351,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 type GetStatusResponse struct {
@@ -2233,7 +2373,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[31]
+	mi := &file_remint_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2385,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[31]
+	mi := &file_remint_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2398,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetStatusResponse) GetGenesisHash() []byte {
@@ -2343,7 +2483,7 @@ type StreamBlocksRequest struct {
 
 func (x *StreamBlocksRequest) Reset() {
 	*x = StreamBlocksRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[32]
+	mi := &file_remint_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2495,7 @@ func (x *StreamBlocksRequest) String() string {
 func (*StreamBlocksRequest) ProtoMessage() {}
 
 func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[32]
+	mi := &file_remint_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2508,7 @@ func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksRequest.ProtoReflect.Descriptor instead.
 func (*StreamBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StreamBlocksRequest) GetFromHeight() uint64 {
@@ -2394,7 +2534,7 @@ type StreamBlocksResponse struct {
 
 func (x *StreamBlocksResponse) Reset() {
 	*x = StreamBlocksResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[33]
+	mi := &file_remint_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2546,7 @@ func (x *StreamBlocksResponse) String() string {
 func (*StreamBlocksResponse) ProtoMessage() {}
 
 func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[33]
+	mi := &file_remint_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2559,7 @@ func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksResponse.ProtoReflect.Descriptor instead.
 func (*StreamBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StreamBlocksResponse) GetBlock() []byte {
@@ -2439,7 +2579,7 @@ type GetChunkDataRequest struct {
 
 func (x *GetChunkDataRequest) Reset() {
 	*x = GetChunkDataRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[34]
+	mi := &file_remint_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2591,7 @@ func (x *GetChunkDataRequest) String() string {
 func (*GetChunkDataRequest) ProtoMessage() {}
 
 func (x *GetChunkDataRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[34]
+	mi := &file_remint_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,7 +2604,7 @@ func (x *GetChunkDataRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkDataRequest.ProtoReflect.Descriptor instead.
 func (*GetChunkDataRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetChunkDataRequest) GetHeight() uint64 {
@@ -2490,7 +2630,7 @@ type GetChunkDataResponse struct {
 
 func (x *GetChunkDataResponse) Reset() {
 	*x = GetChunkDataResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[35]
+	mi := &file_remint_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2642,7 @@ func (x *GetChunkDataResponse) String() string {
 func (*GetChunkDataResponse) ProtoMessage() {}
 
 func (x *GetChunkDataResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[35]
+	mi := &file_remint_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2655,7 @@ func (x *GetChunkDataResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkDataResponse.ProtoReflect.Descriptor instead.
 func (*GetChunkDataResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetChunkDataResponse) GetData() []byte {
@@ -2535,7 +2675,7 @@ type GetTransitionRequest struct {
 
 func (x *GetTransitionRequest) Reset() {
 	*x = GetTransitionRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[36]
+	mi := &file_remint_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2687,7 @@ func (x *GetTransitionRequest) String() string {
 func (*GetTransitionRequest) ProtoMessage() {}
 
 func (x *GetTransitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[36]
+	mi := &file_remint_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2700,7 @@ func (x *GetTransitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransitionRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetTransitionRequest) GetEpoch() uint64 {
@@ -2580,7 +2720,7 @@ type GetTransitionResponse struct {
 
 func (x *GetTransitionResponse) Reset() {
 	*x = GetTransitionResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[37]
+	mi := &file_remint_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2732,7 @@ func (x *GetTransitionResponse) String() string {
 func (*GetTransitionResponse) ProtoMessage() {}
 
 func (x *GetTransitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[37]
+	mi := &file_remint_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2745,7 @@ func (x *GetTransitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransitionResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetTransitionResponse) GetTransition() []byte {
@@ -2649,14 +2789,16 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\vReadRequest\x12*\n" +
 	"\aqueries\x18\x01 \x03(\v2\x10.remint.v1.QueryR\aqueries\x12\x1b\n" +
 	"\x06height\x18\x02 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +
-	"\a_height\"\xc5\x02\n" +
+	"\a_height\"\xfe\x02\n" +
 	"\x05Query\x12\x1a\n" +
 	"\aaccount\x18\x01 \x01(\x04H\x00R\aaccount\x12'\n" +
 	"\x04item\x18\x02 \x01(\v2\x11.remint.v1.ItemIDH\x00R\x04item\x12\x14\n" +
 	"\x04drop\x18\x03 \x01(\x04H\x00R\x04drop\x12*\n" +
 	"\x05nonce\x18\x04 \x01(\v2\x12.remint.v1.NonceIDH\x00R\x05nonce\x12\x14\n" +
 	"\x04keys\x18\x14 \x01(\x04H\x00R\x04keys\x12\x1b\n" +
-	"\bkey_link\x18\x15 \x01(\fH\x00R\akeyLink\x12\x18\n" +
+	"\bkey_link\x18\x15 \x01(\fH\x00R\akeyLink\x127\n" +
+	"\n" +
+	"key_holder\x18\x16 \x01(\v2\x16.remint.v1.KeyHolderIDH\x00R\tkeyHolder\x12\x18\n" +
 	"\x06raffle\x18\x1e \x01(\x04H\x00R\x06raffle\x12*\n" +
 	"\x05entry\x18\x1f \x01(\v2\x12.remint.v1.EntryIDH\x00R\x05entry\x12\x16\n" +
 	"\x05funds\x18  \x01(\bH\x00R\x05funds\x12\x1a\n" +
@@ -2667,7 +2809,10 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\"3\n" +
 	"\aEntryID\x12\x12\n" +
 	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12\x14\n" +
-	"\x05entry\x18\x02 \x01(\x04R\x05entry\"d\n" +
+	"\x05entry\x18\x02 \x01(\x04R\x05entry\"5\n" +
+	"\vKeyHolderID\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"d\n" +
 	"\aNonceID\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x04R\x05nonce\x12)\n" +
@@ -2686,7 +2831,7 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x10ProveTimeRequest\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\")\n" +
 	"\x11ProveTimeResponse\x12\x14\n" +
-	"\x05proof\x18\x01 \x01(\fR\x05proof\"\xd0\x03\n" +
+	"\x05proof\x18\x01 \x01(\fR\x05proof\"\x87\x04\n" +
 	"\x06Answer\x12\x16\n" +
 	"\x06proofs\x18\x01 \x03(\fR\x06proofs\x12.\n" +
 	"\aaccount\x18\x02 \x01(\v2\x12.remint.v1.AccountH\x00R\aaccount\x12%\n" +
@@ -2695,12 +2840,17 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"nonce_used\x18\x05 \x01(\bH\x00R\tnonceUsed\x12,\n" +
 	"\x04keys\x18\x14 \x01(\v2\x16.remint.v1.AccountKeysH\x00R\x04keys\x12'\n" +
-	"\x0elinked_account\x18\x15 \x01(\x04H\x00R\rlinkedAccount\x12+\n" +
+	"\x0elinked_account\x18\x15 \x01(\x04H\x00R\rlinkedAccount\x125\n" +
+	"\n" +
+	"key_holder\x18\x16 \x01(\v2\x14.remint.v1.KeyHolderH\x00R\tkeyHolder\x12+\n" +
 	"\x06raffle\x18\x1e \x01(\v2\x11.remint.v1.RaffleH\x00R\x06raffle\x12(\n" +
 	"\x05entry\x18\x1f \x01(\v2\x10.remint.v1.EntryH\x00R\x05entry\x12(\n" +
 	"\x05funds\x18  \x01(\v2\x10.remint.v1.FundsH\x00R\x05funds\x12.\n" +
 	"\apayment\x18! \x01(\v2\x12.remint.v1.PaymentH\x00R\apaymentB\a\n" +
-	"\x05value\"B\n" +
+	"\x05value\"H\n" +
+	"\tKeyHolder\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12!\n" +
+	"\fholder_count\x18\x02 \x01(\x04R\vholderCount\"B\n" +
 	"\aAccount\x12\x18\n" +
 	"\abalance\x18\x01 \x01(\x04R\abalance\x12\x1d\n" +
 	"\n" +
@@ -2827,7 +2977,7 @@ func file_remint_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_remint_v1_ledger_proto_rawDescData
 }
 
-var file_remint_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_remint_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_remint_v1_ledger_proto_goTypes = []any{
 	(*SubmitRequest)(nil),         // 0: remint.v1.SubmitRequest
 	(*SubmitResponse)(nil),        // 1: remint.v1.SubmitResponse
@@ -2841,32 +2991,34 @@ var file_remint_v1_ledger_proto_goTypes = []any{
 	(*Query)(nil),                 // 9: remint.v1.Query
 	(*ItemID)(nil),                // 10: remint.v1.ItemID
 	(*EntryID)(nil),               // 11: remint.v1.EntryID
-	(*NonceID)(nil),               // 12: remint.v1.NonceID
-	(*ReadResponse)(nil),          // 13: remint.v1.ReadResponse
-	(*ProveLatestRequest)(nil),    // 14: remint.v1.ProveLatestRequest
-	(*ProveLatestResponse)(nil),   // 15: remint.v1.ProveLatestResponse
-	(*ProveTimeRequest)(nil),      // 16: remint.v1.ProveTimeRequest
-	(*ProveTimeResponse)(nil),     // 17: remint.v1.ProveTimeResponse
-	(*Answer)(nil),                // 18: remint.v1.Answer
-	(*Account)(nil),               // 19: remint.v1.Account
-	(*AccountKeys)(nil),           // 20: remint.v1.AccountKeys
-	(*LimitedKey)(nil),            // 21: remint.v1.LimitedKey
-	(*Recovery)(nil),              // 22: remint.v1.Recovery
-	(*RecoveryChange)(nil),        // 23: remint.v1.RecoveryChange
-	(*Item)(nil),                  // 24: remint.v1.Item
-	(*Drop)(nil),                  // 25: remint.v1.Drop
-	(*Raffle)(nil),                // 26: remint.v1.Raffle
-	(*Entry)(nil),                 // 27: remint.v1.Entry
-	(*Funds)(nil),                 // 28: remint.v1.Funds
-	(*Payment)(nil),               // 29: remint.v1.Payment
-	(*GetStatusRequest)(nil),      // 30: remint.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 31: remint.v1.GetStatusResponse
-	(*StreamBlocksRequest)(nil),   // 32: remint.v1.StreamBlocksRequest
-	(*StreamBlocksResponse)(nil),  // 33: remint.v1.StreamBlocksResponse
-	(*GetChunkDataRequest)(nil),   // 34: remint.v1.GetChunkDataRequest
-	(*GetChunkDataResponse)(nil),  // 35: remint.v1.GetChunkDataResponse
-	(*GetTransitionRequest)(nil),  // 36: remint.v1.GetTransitionRequest
-	(*GetTransitionResponse)(nil), // 37: remint.v1.GetTransitionResponse
+	(*KeyHolderID)(nil),           // 12: remint.v1.KeyHolderID
+	(*NonceID)(nil),               // 13: remint.v1.NonceID
+	(*ReadResponse)(nil),          // 14: remint.v1.ReadResponse
+	(*ProveLatestRequest)(nil),    // 15: remint.v1.ProveLatestRequest
+	(*ProveLatestResponse)(nil),   // 16: remint.v1.ProveLatestResponse
+	(*ProveTimeRequest)(nil),      // 17: remint.v1.ProveTimeRequest
+	(*ProveTimeResponse)(nil),     // 18: remint.v1.ProveTimeResponse
+	(*Answer)(nil),                // 19: remint.v1.Answer
+	(*KeyHolder)(nil),             // 20: remint.v1.KeyHolder
+	(*Account)(nil),               // 21: remint.v1.Account
+	(*AccountKeys)(nil),           // 22: remint.v1.AccountKeys
+	(*LimitedKey)(nil),            // 23: remint.v1.LimitedKey
+	(*Recovery)(nil),              // 24: remint.v1.Recovery
+	(*RecoveryChange)(nil),        // 25: remint.v1.RecoveryChange
+	(*Item)(nil),                  // 26: remint.v1.Item
+	(*Drop)(nil),                  // 27: remint.v1.Drop
+	(*Raffle)(nil),                // 28: remint.v1.Raffle
+	(*Entry)(nil),                 // 29: remint.v1.Entry
+	(*Funds)(nil),                 // 30: remint.v1.Funds
+	(*Payment)(nil),               // 31: remint.v1.Payment
+	(*GetStatusRequest)(nil),      // 32: remint.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 33: remint.v1.GetStatusResponse
+	(*StreamBlocksRequest)(nil),   // 34: remint.v1.StreamBlocksRequest
+	(*StreamBlocksResponse)(nil),  // 35: remint.v1.StreamBlocksResponse
+	(*GetChunkDataRequest)(nil),   // 36: remint.v1.GetChunkDataRequest
+	(*GetChunkDataResponse)(nil),  // 37: remint.v1.GetChunkDataResponse
+	(*GetTransitionRequest)(nil),  // 38: remint.v1.GetTransitionRequest
+	(*GetTransitionResponse)(nil), // 39: remint.v1.GetTransitionResponse
 }
 var file_remint_v1_ledger_proto_depIdxs = []int32{
 	3,  // 0: remint.v1.SubmitResponse.updates:type_name -> remint.v1.TransactionUpdate
@@ -2876,44 +3028,46 @@ var file_remint_v1_ledger_proto_depIdxs = []int32{
 	4,  // 4: remint.v1.GetReceiptResponse.outcome:type_name -> remint.v1.SealedOutcome
 	9,  // 5: remint.v1.ReadRequest.queries:type_name -> remint.v1.Query
 	10, // 6: remint.v1.Query.item:type_name -> remint.v1.ItemID
-	12, // 7: remint.v1.Query.nonce:type_name -> remint.v1.NonceID
-	11, // 8: remint.v1.Query.entry:type_name -> remint.v1.EntryID
-	18, // 9: remint.v1.ReadResponse.answers:type_name -> remint.v1.Answer
-	9,  // 10: remint.v1.ProveLatestRequest.queries:type_name -> remint.v1.Query
-	19, // 11: remint.v1.Answer.account:type_name -> remint.v1.Account
-	24, // 12: remint.v1.Answer.item:type_name -> remint.v1.Item
-	25, // 13: remint.v1.Answer.drop:type_name -> remint.v1.Drop
-	20, // 14: remint.v1.Answer.keys:type_name -> remint.v1.AccountKeys
-	26, // 15: remint.v1.Answer.raffle:type_name -> remint.v1.Raffle
-	27, // 16: remint.v1.Answer.entry:type_name -> remint.v1.Entry
-	28, // 17: remint.v1.Answer.funds:type_name -> remint.v1.Funds
-	29, // 18: remint.v1.Answer.payment:type_name -> remint.v1.Payment
-	22, // 19: remint.v1.AccountKeys.recovery:type_name -> remint.v1.Recovery
-	21, // 20: remint.v1.AccountKeys.limited_keys:type_name -> remint.v1.LimitedKey
-	23, // 21: remint.v1.Recovery.change:type_name -> remint.v1.RecoveryChange
-	0,  // 22: remint.v1.LedgerService.Submit:input_type -> remint.v1.SubmitRequest
-	6,  // 23: remint.v1.LedgerService.GetReceipt:input_type -> remint.v1.GetReceiptRequest
-	8,  // 24: remint.v1.LedgerService.Read:input_type -> remint.v1.ReadRequest
-	14, // 25: remint.v1.LedgerService.ProveLatest:input_type -> remint.v1.ProveLatestRequest
-	16, // 26: remint.v1.LedgerService.ProveTime:input_type -> remint.v1.ProveTimeRequest
-	30, // 27: remint.v1.LedgerService.GetStatus:input_type -> remint.v1.GetStatusRequest
-	32, // 28: remint.v1.LedgerService.StreamBlocks:input_type -> remint.v1.StreamBlocksRequest
-	34, // 29: remint.v1.LedgerService.GetChunkData:input_type -> remint.v1.GetChunkDataRequest
-	36, // 30: remint.v1.LedgerService.GetTransition:input_type -> remint.v1.GetTransitionRequest
-	1,  // 31: remint.v1.LedgerService.Submit:output_type -> remint.v1.SubmitResponse
-	7,  // 32: remint.v1.LedgerService.GetReceipt:output_type -> remint.v1.GetReceiptResponse
-	13, // 33: remint.v1.LedgerService.Read:output_type -> remint.v1.ReadResponse
-	15, // 34: remint.v1.LedgerService.ProveLatest:output_type -> remint.v1.ProveLatestResponse
-	17, // 35: remint.v1.LedgerService.ProveTime:output_type -> remint.v1.ProveTimeResponse
-	31, // 36: remint.v1.LedgerService.GetStatus:output_type -> remint.v1.GetStatusResponse
-	33, // 37: remint.v1.LedgerService.StreamBlocks:output_type -> remint.v1.StreamBlocksResponse
-	35, // 38: remint.v1.LedgerService.GetChunkData:output_type -> remint.v1.GetChunkDataResponse
-	37, // 39: remint.v1.LedgerService.GetTransition:output_type -> remint.v1.GetTransitionResponse
-	31, // [31:40] is the sub-list for method output_type
-	22, // [22:31] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	13, // 7: remint.v1.Query.nonce:type_name -> remint.v1.NonceID
+	12, // 8: remint.v1.Query.key_holder:type_name -> remint.v1.KeyHolderID
+	11, // 9: remint.v1.Query.entry:type_name -> remint.v1.EntryID
+	19, // 10: remint.v1.ReadResponse.answers:type_name -> remint.v1.Answer
+	9,  // 11: remint.v1.ProveLatestRequest.queries:type_name -> remint.v1.Query
+	21, // 12: remint.v1.Answer.account:type_name -> remint.v1.Account
+	26, // 13: remint.v1.Answer.item:type_name -> remint.v1.Item
+	27, // 14: remint.v1.Answer.drop:type_name -> remint.v1.Drop
+	22, // 15: remint.v1.Answer.keys:type_name -> remint.v1.AccountKeys
+	20, // 16: remint.v1.Answer.key_holder:type_name -> remint.v1.KeyHolder
+	28, // 17: remint.v1.Answer.raffle:type_name -> remint.v1.Raffle
+	29, // 18: remint.v1.Answer.entry:type_name -> remint.v1.Entry
+	30, // 19: remint.v1.Answer.funds:type_name -> remint.v1.Funds
+	31, // 20: remint.v1.Answer.payment:type_name -> remint.v1.Payment
+	24, // 21: remint.v1.AccountKeys.recovery:type_name -> remint.v1.Recovery
+	23, // 22: remint.v1.AccountKeys.limited_keys:type_name -> remint.v1.LimitedKey
+	25, // 23: remint.v1.Recovery.change:type_name -> remint.v1.RecoveryChange
+	0,  // 24: remint.v1.LedgerService.Submit:input_type -> remint.v1.SubmitRequest
+	6,  // 25: remint.v1.LedgerService.GetReceipt:input_type -> remint.v1.GetReceiptRequest
+	8,  // 26: remint.v1.LedgerService.Read:input_type -> remint.v1.ReadRequest
+	15, // 27: remint.v1.LedgerService.ProveLatest:input_type -> remint.v1.ProveLatestRequest
+	17, // 28: remint.v1.LedgerService.ProveTime:input_type -> remint.v1.ProveTimeRequest
+	32, // 29: remint.v1.LedgerService.GetStatus:input_type -> remint.v1.GetStatusRequest
+	34, // 30: remint.v1.LedgerService.StreamBlocks:input_type -> remint.v1.StreamBlocksRequest
+	36, // 31: remint.v1.LedgerService.GetChunkData:input_type -> remint.v1.GetChunkDataRequest
+	38, // 32: remint.v1.LedgerService.GetTransition:input_type -> remint.v1.GetTransitionRequest
+	1,  // 33: remint.v1.LedgerService.Submit:output_type -> remint.v1.SubmitResponse
+	7,  // 34: remint.v1.LedgerService.GetReceipt:output_type -> remint.v1.GetReceiptResponse
+	14, // 35: remint.v1.LedgerService.Read:output_type -> remint.v1.ReadResponse
+	16, // 36: remint.v1.LedgerService.ProveLatest:output_type -> remint.v1.ProveLatestResponse
+	18, // 37: remint.v1.LedgerService.ProveTime:output_type -> remint.v1.ProveTimeResponse
+	33, // 38: remint.v1.LedgerService.GetStatus:output_type -> remint.v1.GetStatusResponse
+	35, // 39: remint.v1.LedgerService.StreamBlocks:output_type -> remint.v1.StreamBlocksResponse
+	37, // 40: remint.v1.LedgerService.GetChunkData:output_type -> remint.v1.GetChunkDataResponse
+	39, // 41: remint.v1.LedgerService.GetTransition:output_type -> remint.v1.GetTransitionResponse
+	33, // [33:42] is the sub-list for method output_type
+	24, // [24:33] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_remint_v1_ledger_proto_init() }
@@ -2933,34 +3087,36 @@ func file_remint_v1_ledger_proto_init() {
 		(*Query_Nonce)(nil),
 		(*Query_Keys)(nil),
 		(*Query_KeyLink)(nil),
+		(*Query_KeyHolder)(nil),
 		(*Query_Raffle)(nil),
 		(*Query_Entry)(nil),
 		(*Query_Funds)(nil),
 		(*Query_Payment)(nil),
 	}
-	file_remint_v1_ledger_proto_msgTypes[18].OneofWrappers = []any{
+	file_remint_v1_ledger_proto_msgTypes[19].OneofWrappers = []any{
 		(*Answer_Account)(nil),
 		(*Answer_Item)(nil),
 		(*Answer_Drop)(nil),
 		(*Answer_NonceUsed)(nil),
 		(*Answer_Keys)(nil),
 		(*Answer_LinkedAccount)(nil),
+		(*Answer_KeyHolder)(nil),
 		(*Answer_Raffle)(nil),
 		(*Answer_Entry)(nil),
 		(*Answer_Funds)(nil),
 		(*Answer_Payment)(nil),
 	}
-	file_remint_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[25].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[28].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[32].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[30].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remint_v1_ledger_proto_rawDesc), len(file_remint_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

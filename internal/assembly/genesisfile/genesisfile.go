@@ -42,7 +42,9 @@ var ErrNoAccountsFile = errors.New("no path is set")
 // used. With an empty path, it derives the accounts of a development network.
 func MakeSource(path string, genesis *protocol.Genesis) state.Source {
 	return func(emit func(state.Section) bool) (err error) {
-		content := market.Genesis{IsDevelopment: genesis.Development, Supply: genesis.Parameters.GenesisSupply}
+		content := market.Genesis{
+			IsDevelopment: genesis.Development, Rules: genesis.Parameters.RulesVersion, Supply: genesis.Parameters.GenesisSupply,
+		}
 		if content.AccountCount, content.ReadAccounts, err = openGenesisAccounts(path, genesis); err != nil {
 			return err
 		}

@@ -21,6 +21,10 @@ func (Storefront) AppendQueryKeys(keys []state.Key, query *remintv1.Query) []sta
 		if key, err := protocol.ParseAccountKey(target.KeyLink); err == nil {
 			return append(keys, market.MakeKeyLinkKey(key))
 		}
+	case *remintv1.Query_KeyHolder:
+		if key, err := protocol.ParseAccountKey(target.KeyHolder.GetKey()); err == nil {
+			return append(keys, market.MakeKeyHolderKey(key, target.KeyHolder.GetIndex()))
+		}
 	case *remintv1.Query_Item:
 		return append(keys, market.MakeItemKey(target.Item.GetDrop(), target.Item.GetSerial()))
 	case *remintv1.Query_Drop:
@@ -74,6 +78,10 @@ func (Storefront) DecodeAnswer(
 	case *remintv1.Query_KeyLink:
 		account, err := contract.DecodeCounter(value)
 		answer.Value = &remintv1.Answer_LinkedAccount{LinkedAccount: account}
+		return answer, err
+	case *remintv1.Query_KeyHolder:
+		account, count, err := contract.DecodeListElement(value, query.GetKeyHolder().GetIndex())
+		answer.Value = &remintv1.Answer_KeyHolder{KeyHolder: &remintv1.KeyHolder{Account: account, HolderCount: count}}
 		return answer, err
 	case *remintv1.Query_Item:
 		item, err := market.DecodeItem(value)

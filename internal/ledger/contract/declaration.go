@@ -10,7 +10,7 @@ type Access uint8
 
 // Only AccessRead and AccessWrite reveal a value.
 const (
-	// AccessDeferred allows Exists, Add, Subtract, HasPublicKey and SetPublicKey.
+	// AccessDeferred allows Exists, Add, Subtract, HasPublicKey, SetPublicKey, AppendElement and AppendAllocated.
 	AccessDeferred Access = iota
 	// AccessIncrement allows Add with an amount of 1.
 	AccessIncrement
@@ -54,7 +54,8 @@ type Declaration struct {
 	// transaction with another operation.
 	ChangesKeys bool
 	// UsedNonceCode, unless it is protocol.CodeNone, makes a transaction with a permanent nonce and no other operation
-	// a revocation. It is the failure code of a revocation whose nonce is in a bucket. The run must have no effect.
+	// a revocation. It is the failure code of a revocation whose nonce is in a bucket, or that RecordDraftNonce has kept.
+	// The run must have no effect.
 	UsedNonceCode protocol.Code
 }
 

@@ -12,6 +12,7 @@
 //	1      account  1      nonce / 256  used nonces: bit n%8 of byte n%256/8, no trailing zero byte
 //	1      account  3      see below    a bucket of expiring nonces
 //	1      account  4      0            Keyring: the start of a recovery as a counter, then the further keys
+//	1      account  6      nonce / 256  expiring nonces of atomic transactions, in the form of the used nonces
 //
 // An absent counter is 0. No key is ever deleted.
 //
@@ -28,6 +29,8 @@
 // The account's later transactions evict an entry NonceRetentionMs after its expiry, so buckets are
 // reused. Every transaction behind an evicted entry has expired, and cannot execute again (I12).
 // Another transaction with the same nonce can, unless a revocation has set the bit in the word's key.
+// From protocol.Rules5 on, field 6 keeps the nonces of atomic transactions, so that no revocation of an executed
+// draft succeeds. Nothing else reads it.
 //
 // # Execution
 //

@@ -20,6 +20,7 @@ const (
 	fieldNonceBucket = 3
 	FieldKeyring     = 4
 	fieldSpending    = 5
+	fieldDraftNonces = 6
 )
 
 // MakeKey returns a state key. An application may use every table and field that this package does not.
@@ -54,6 +55,11 @@ func MakeSpendingKey(account uint64, key protocol.AccountKey) state.Key {
 // MakeNonceKey returns the key of the permanent word that may hold nonce of account.
 func MakeNonceKey(account, nonce uint64) state.Key {
 	return MakeKey(TableAccount, account, fieldNonces, nonce/NoncesPerWord)
+}
+
+// makeDraftNonceKey returns the key of the word that may hold nonce of account as an expiring one of an atomic transaction.
+func makeDraftNonceKey(account, nonce uint64) state.Key {
+	return MakeKey(TableAccount, account, fieldDraftNonces, nonce/NoncesPerWord)
 }
 
 // MakeNonceBucketKey returns the key of the bucket at level that may hold an expiring nonce of account.

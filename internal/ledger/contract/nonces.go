@@ -66,12 +66,27 @@ func DecodeNonceStatus(values [][]byte, nonce uint64) NonceStatus {
 }
 
 // FindNonceFailure returns the code that replaces the outcome of the run of an admitted transaction, or
-// protocol.CodeNone. It must precede UseNonce, and reads only keys that CheckAdmission has read.
-func FindNonceFailure(get func(state.Key) []byte, transaction *DeclaredTransaction) protocol.Code {
-	if transaction.IsRevocation() && LookUpNonce(get, transaction.Account, transaction.Nonce).IsUsed {
+// protocol.CodeNone. It must precede UseNonce.
+func FindNonceFailure(get func(state.Key) []byte, transaction *DeclaredTransaction, rules protocol.RulesVersion) protocol.Code {
+	if !transaction.IsRevocation() {
+		return protocol.CodeNone
+	}
+	account, nonce := transaction.Account, transaction.Nonce
+	if LookUpNonce(get, account, nonce).IsUsed || rules >= protocol.Rules5 && IsNonceUsed(get(makeDraftNonceKey(account, nonce)), nonce) {
 		return transaction.UsedNonceCode
 	}
 	return protocol.CodeNone
+}
+
+// RecordDraftNonce keeps the expiring nonce of step, an admitted step of an atomic transaction, for FindNonceFailure.
+// set and buffer are as in UseNonce.
+func RecordDraftNonce(
+	get func(state.Key) []byte, set func(state.Key, []byte), buffer []byte, step *protocol.Transaction, rules protocol.RulesVersion,
+) {
+	if step.HasExpiringNonce && rules >= protocol.Rules5 {
+		key := makeDraftNonceKey(step.Account, step.Nonce)
+		set(key, AppendUsedNonce(buffer[:0], get(key), step.Nonce))
+	}
 }
 
 // UseNonce records the nonce of an admitted transaction in a block with timeMs. set must copy the

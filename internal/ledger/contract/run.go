@@ -48,6 +48,10 @@ type Host interface {
 	// WriteAllocated replaces the value of key with the index of the run's Allocate, as a counter. The run
 	// must not access key afterwards.
 	WriteAllocated(key state.Key)
+	// AppendElement is AppendListElement. The run learns nothing about the list, so its calls form no dependency chain.
+	AppendElement(list state.Key, element uint64)
+	// AppendAllocated is AppendElement for the index of the run's Allocate.
+	AppendAllocated(list state.Key)
 	// StoreTime sets the counter of key to the block's time in milliseconds, or to 1 if that is 0. The run
 	// must not access key afterwards.
 	StoreTime(key state.Key)

@@ -101,8 +101,11 @@ func (t *transition) chargeOperation(tx *transactionState, isSenderMetered, isSp
 	setValue := func(key state.Key, value []byte) {
 		t.access(t.getAdmissionSlot(tx, key)).value = t.arena.copyValue(value)
 	}
-	tx.nonceFailure = contract.FindNonceFailure(getValue, &tx.DeclaredTransaction)
+	tx.nonceFailure = contract.FindNonceFailure(getValue, &tx.DeclaredTransaction, t.parameters.RulesVersion)
 	contract.UseNonce(getValue, setValue, t.nonceBuffer[:], &tx.Transaction, t.timeMs)
+	if tx.isStep {
+		contract.RecordDraftNonce(getValue, setValue, t.nonceBuffer[:], &tx.Transaction, t.parameters.RulesVersion)
+	}
 	payer, feePool := t.access(tx.payer), t.access(t.feePool)
 	payer.value = t.arena.replaceCounter(payer.value, contract.GetCounter(payer.value)-fee)
 	feePool.value = t.arena.replaceCounter(feePool.value, contract.GetCounter(feePool.value)+fee)
@@ -173,6 +176,10 @@ func (t *transition) replayRun(at position, run *contractRun) (allocated uint64,
 			t.storeAllocatedRecord(at, key, call.value, target)
 		case call.kind == callWriteAllocated:
 			next, target.unchangedCount = t.arena.replaceCounter(nil, allocated), 0
+		case call.kind == callAppendElement:
+			next = t.appendElement(target, call.amount)
+		case call.kind == callAppendAllocated:
+			next = t.appendElement(target, allocated)
 		case call.kind == callWriteHeight:
 			next, target.unchangedCount = t.arena.replaceCounter(nil, t.height), 0
 		case call.kind == callAllocate && run.code == protocol.CodeNone:
@@ -182,6 +189,13 @@ func (t *transition) replayRun(at position, run *contractRun) (allocated uint64,
 		target.value = next
 	}
 	return allocated, true
+}
+
+// appendElement appends element to list, which is accessed, and returns the new value of that slot.
+func (t *transition) appendElement(list *slot, element uint64) []byte {
+	getValue := func(key state.Key) []byte { return t.access(t.getSlot(key)).value }
+	contract.AppendListElement(getValue, func(key state.Key, value []byte) { t.access(t.getSlot(key)).value = value }, list.key, element)
+	return list.value
 }
 
 // storeAllocatedRecord stores value at key, which depends on every earlier allocation from counter.

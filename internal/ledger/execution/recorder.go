@@ -105,6 +105,14 @@ func (r *recorder) WriteAllocated(key state.Key) {
 	r.recordCall(hostCall{kind: callWriteAllocated, key: key})
 }
 
+func (r *recorder) AppendElement(list state.Key, element uint64) {
+	r.recordCall(hostCall{kind: callAppendElement, key: list, amount: element})
+}
+
+func (r *recorder) AppendAllocated(list state.Key) {
+	r.recordCall(hostCall{kind: callAppendAllocated, key: list})
+}
+
 func (r *recorder) StoreTime(key state.Key) { r.recordCall(hostCall{kind: callStoreTime, key: key}) }
 
 func (r *recorder) StoreTrailingTime(key state.Key) {

@@ -2,6 +2,7 @@ package execution_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,7 +22,12 @@ type testParty struct {
 }
 
 func signParties(chainID p.ChainID, nonce uint64, parties []testParty) []p.RawTransaction {
-	body := new(p.Atomic)
+	return signEnvelope(&p.Transaction{ChainID: chainID, Nonce: nonce, ExpiryMs: 2 * startTimeMs}, parties)
+}
+
+// signEnvelope completes transaction with parties, which all have its nonce.
+func signEnvelope(transaction *p.Transaction, parties []testParty) []p.RawTransaction {
+	body, nonce := new(p.Atomic), transaction.Nonce
 	for index, party := range parties {
 		body.Parties = append(body.Parties, p.Party{Account: uint64(index), Nonce: nonce, Signatures: make([]p.KeySignature, len(party.signers))})
 		for offset, signer := range party.signers {
@@ -31,7 +37,7 @@ func signParties(chainID p.ChainID, nonce uint64, parties []testParty) []p.RawTr
 			body.Steps = append(body.Steps, p.Step{PartyIndex: index, Payload: operation.Encode()})
 		}
 	}
-	transaction := &p.Transaction{ChainID: chainID, Nonce: nonce, ExpiryMs: 2 * startTimeMs, Atomic: body}
+	transaction.Atomic = body
 	statement := transaction.MakeSenderStatement()
 	for index, party := range parties {
 		for offset, signer := range party.signers {
@@ -111,5 +117,69 @@ func TestRules5CorrectsOutcomesAndRules4KeepsThem(t *testing.T) {
 			}
 			require.Equal(t, expected, code, "%s under rules %d", name, rules)
 		}
+	}
+}
+
+// executeAt executes and verifies transactions, which fit in one chunk, and returns their outcomes.
+func (c *cluster) executeAt(t *testing.T, committee *p.Committee, height, timeMs uint64, transactions []p.RawTransaction) []p.Outcome {
+	next := makeBlock(height, 16, transactions)
+	next.block.Header.TimeMs = timeMs
+	output := c.executeBlock(t, next)
+	result := &output.Executed.Result
+	_, err := execution.VerifyChunk(market.Application{}, committee, &result.Header, &result.Chunks[0], output.ChunkData[0])
+	require.NoError(t, err)
+	return output.Executed.Effects[0].Outcomes
+}
+
+func TestRevocationOfAnEvictedDraftIsLateFromRules5(t *testing.T) {
+	const draftNonce, laterTimeMs = 7, startTimeMs + 2*contract.NonceRetentionMs
+	payer := testParty{keys[:1], []market.Operation{{Kind: market.Transfer}}}
+	for rules, expected := range map[p.RulesVersion]p.Code{p.Rules4: p.CodeNone, p.Rules5: market.CodeLateRevocation} {
+		s := newAtomicScenario(100, 16, 4)
+		s.committee.Parameters.RulesVersion = rules
+		c, height := newCluster(t, s, 1, 1), uint64(0)
+		executeDraft := func(nonce, timeMs uint64) {
+			height++
+			draft := &p.Transaction{ChainID: s.committee.ChainID, Nonce: nonce, ExpiryMs: timeMs + 1000, HasExpiringNonce: true}
+			require.Equal(t, p.CodeNone, c.executeAt(t, s.committee, height, timeMs, signEnvelope(draft, []testParty{payer, payer}))[0].Reason)
+		}
+		revokeNonce := func(account, nonce uint64) p.Code {
+			height++
+			revocation := p.Transaction{
+				ChainID: s.committee.ChainID, Account: account, Nonce: nonce, ExpiryMs: math.MaxUint64,
+				Payload: market.Operation{Kind: market.Revoke}.Encode(),
+			}
+			return c.executeAt(t, s.committee, height, laterTimeMs, []p.RawTransaction{revocation.Sign(keys[0])})[0].Reason
+		}
+		executeDraft(draftNonce, startTimeMs)
+		executeDraft(contract.NoncesPerWord, laterTimeMs)
+		for account := range uint64(2) {
+			require.Equal(t, expected, revokeNonce(account, draftNonce), "rules %d", rules)
+			require.Equal(t, p.CodeNone, revokeNonce(account, draftNonce+1))
+		}
+	}
+}
+
+func TestAccountsOfOneKeyAreListedWithoutCongestion(t *testing.T) {
+	const creationCount = 12
+	s := newAtomicScenario(100, 16, 4)
+	s.committee.Parameters.RulesVersion = p.Rules5
+	creation := market.Operation{Kind: market.CreateAccount, PublicKey: keys[1].Public()}
+	// The first transaction fails after its creation, and so must leave no element.
+	failing := testParty{keys[:1], []market.Operation{creation, {Kind: market.Transfer, Amount: math.MaxUint64}}}
+	transactions := signParties(s.committee.ChainID, 0, []testParty{failing})
+	creator := testParty{keys[:1], slices.Repeat([]market.Operation{creation}, creationCount/2)}
+	for nonce := range uint64(2) {
+		transactions = append(transactions, signParties(s.committee.ChainID, 1+nonce, []testParty{creator})...)
+	}
+	reference, next := s.newReference(t), makeBlock(1, 16, transactions)
+	output := newCluster(t, s, 1, 1).executeBlock(t, next)
+	reference.checkOutput(t, next, output)
+	key := p.MakeAccountKey(creation.PublicKey)
+	require.EqualValues(t, creationCount, contract.GetCounter(reference.ledger.Values[market.MakeKeyHolderKey(key, 0)]))
+	for index := range uint64(creationCount) {
+		holder, _, err := contract.DecodeListElement(reference.ledger.Values[market.MakeKeyHolderKey(key, index)], index)
+		require.NoError(t, err)
+		require.Equal(t, uint64(s.accountCount)+index, holder)
 	}
 }

@@ -32,6 +32,8 @@ const (
 	callWriteHeight
 	callSetPublicKey
 	callStoreTrailingTime
+	callAppendElement
+	callAppendAllocated
 )
 
 // hostCall is one call of the contract to its host.
@@ -48,7 +50,7 @@ type hostCall struct {
 // Code implements wire.Coder.
 func (h *hostCall) Code(c *wire.Codec) {
 	wire.Uint(c, &h.kind)
-	if h.kind > callStoreTrailingTime {
+	if h.kind > callAppendAllocated {
 		c.Reject("unknown host call %d", h.kind)
 	}
 	c.Bool(&h.answer)
@@ -80,7 +82,7 @@ func (h *hostCall) evaluate(value []byte, timeMs uint64, values *arena) (answer 
 		return bytes.HasSuffix(value, h.value), value
 	case callWrite, callAmend, callWriteAllocated, callWriteHeight:
 		return true, h.value
-	case callAttachRecord:
+	case callAttachRecord, callAppendElement, callAppendAllocated:
 		return true, value
 	case callStoreTime:
 		return true, values.replaceCounter(value, max(timeMs, 1))

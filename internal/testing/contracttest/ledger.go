@@ -120,9 +120,13 @@ func (l *Ledger) executeCopy(
 			return protocol.Outcome{Reason: protocol.CodeCongested}, nil
 		}
 	}
-	h.nonceFailure = contract.FindNonceFailure(h.Read, transaction)
+	h.nonceFailure = contract.FindNonceFailure(h.Read, transaction, l.Parameters.RulesVersion)
 	for _, step := range listSteps(transaction) {
 		h.chargeStep(&step, metering)
+		if transaction.Atomic != nil {
+			setValue := func(key state.Key, value []byte) { h.changes[key] = value }
+			contract.RecordDraftNonce(h.Read, setValue, nil, &step.Transaction, l.Parameters.RulesVersion)
+		}
 	}
 	l.applyChanges(h.changes)
 	outcome, digests := h.runSteps(transaction, index, metering)
@@ -274,6 +278,12 @@ func (h *host) AttachRecord(counter state.Key, field byte, record []byte) {
 }
 
 func (h *host) WriteAllocated(key state.Key) { h.Write(key, contract.EncodeCounter(h.allocated)) }
+
+func (h *host) AppendElement(list state.Key, element uint64) {
+	contract.AppendListElement(h.Read, func(key state.Key, value []byte) { h.changes[key] = value }, list, element)
+}
+
+func (h *host) AppendAllocated(list state.Key) { h.AppendElement(list, h.allocated) }
 
 func (h *host) StoreTime(key state.Key) {
 	h.setCounter(key, max(h.ledger.TimeMs, 1))

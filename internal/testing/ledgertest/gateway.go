@@ -216,6 +216,9 @@ func listKeys(query *remintv1.Query) []state.Key {
 	case *remintv1.Query_KeyLink:
 		key, _ := protocol.ParseAccountKey(target.KeyLink)
 		return []state.Key{market.MakeKeyLinkKey(key)}
+	case *remintv1.Query_KeyHolder:
+		key, _ := protocol.ParseAccountKey(target.KeyHolder.Key)
+		return []state.Key{market.MakeKeyHolderKey(key, target.KeyHolder.Index)}
 	case *remintv1.Query_Item:
 		return []state.Key{market.MakeItemKey(target.Item.Drop, target.Item.Serial)}
 	case *remintv1.Query_Drop:

@@ -45,11 +45,17 @@ type Ledger struct {
 func New() *Ledger { return NewWithClockOffset(0) }
 
 // NewWithClockOffset is New with SetClockOffset applied from height 1.
-func NewWithClockOffset(offset time.Duration) *Ledger {
+func NewWithClockOffset(offset time.Duration) *Ledger { return newLedger(offset, protocol.LatestRules) }
+
+// NewWithRules is New with another rules version.
+func NewWithRules(rules protocol.RulesVersion) *Ledger { return newLedger(0, rules) }
+
+func newLedger(offset time.Duration, rules protocol.RulesVersion) *Ledger {
 	l := &Ledger{clockOffset: offset, executed: map[protocol.Hash][]byte{}, copyCounts: map[protocol.Hash]int{}}
 	var err error
 	l.chain, err = chaintest.New(simulation.NewWorld(1, simulation.Options{}), func(genesis *protocol.Genesis) {
 		genesis.AccountCount, genesis.Parameters.Work, genesis.Parameters.ChunkTransactions = AccountCount, 1, protocol.MaxBatchTransactions
+		genesis.Parameters.RulesVersion = rules
 		l.trie, err = market.BuildGenesisState(genesisfile.DeriveAccounts(genesis), true)
 		panicOnError(err)
 		genesis.StateRoot = l.trie.Root()

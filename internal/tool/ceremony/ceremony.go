@@ -112,7 +112,7 @@ func Initialize(path string, terms Terms, accounts []contract.Account) (*Ceremon
 		}
 	}
 	slices.SortFunc(roster.Registrations, func(a, b Registration) int { return bytes.Compare(a.NodeKey[:], b.NodeKey[:]) })
-	root, err := state.ComputeRoot(market.MakeGenesis(accounts, false).EmitSections)
+	root, err := computeStateRoot(accounts, terms.Parameters.RulesVersion)
 	if err != nil {
 		return nil, err
 	}
@@ -192,9 +192,15 @@ func (c *Ceremony) ReadAccounts() ([]contract.Account, error) {
 	return accounts, c.CheckAccounts(path, accounts)
 }
 
+func computeStateRoot(accounts []contract.Account, rules protocol.RulesVersion) (protocol.Hash, error) {
+	genesis := market.MakeGenesis(accounts, false)
+	genesis.Rules = rules
+	return state.ComputeRoot(genesis.EmitSections)
+}
+
 // CheckAccounts checks that accounts, read from path, are those of the roster.
 func (c *Ceremony) CheckAccounts(path string, accounts []contract.Account) error {
-	root, err := state.ComputeRoot(market.MakeGenesis(accounts, false).EmitSections)
+	root, err := computeStateRoot(accounts, c.Roster.Parameters.RulesVersion)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}

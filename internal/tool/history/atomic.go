@@ -34,8 +34,12 @@ func (m *model) recordSkip(record *Record) {
 func (m *model) executeTransaction(record *Record) (code string, failedIndex int) {
 	operations := record.listOperations()
 	// Only a revocation executes with a recorded nonce.
-	isLateRevocation := m.isNonceRecorded(operations[0])
+	isLateRevocation := m.isNonceRecorded(operations[0]) ||
+		isRevocation(operations) && m.draftNonces[nonceKey{operations[0].Account, operations[0].Nonce}]
 	for _, operation := range operations {
+		if m.rulesVersion >= 5 && record.Op == "atomic" {
+			m.draftNonces[nonceKey{operation.Account, operation.Nonce}] = true
+		}
 		m.usedNonces[nonceKey{operation.Account, operation.Nonce}] = operation.NonceExpiryMs
 		m.balances[operation.getPayer()] -= m.fee
 		m.feePool += m.fee

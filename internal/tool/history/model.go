@@ -51,6 +51,8 @@ type model struct {
 	purchaseCounts map[purchaseKey]uint64
 	// usedNonces holds the NonceExpiryMs of the latest use.
 	usedNonces map[nonceKey]uint64
+	// draftNonces holds those that an atomic transaction has used from rules version 5 on.
+	draftNonces map[nonceKey]bool
 	// keySets omits the accounts that have never managed their keys.
 	keySets    map[uint64]*keySet
 	linkedKeys map[string]bool
@@ -68,7 +70,7 @@ func newModel(genesis Genesis) *model {
 		drops:    map[uint64]*drop{0: {supply: genesis.AccountCount, minted: genesis.AccountCount}},
 		items:    map[itemKey]item{}, purchaseCounts: map[purchaseKey]uint64{}, usedNonces: map[nonceKey]uint64{},
 		keySets: map[uint64]*keySet{}, linkedKeys: map[string]bool{}, spending: map[spendingKey]uint64{},
-		supply: genesis.AccountCount * genesisBalance, references: map[string]bool{},
+		supply: genesis.AccountCount * genesisBalance, references: map[string]bool{}, draftNonces: map[nonceKey]bool{},
 		minTimeMs: genesis.TimeMs, maxTimeMs: math.MaxUint64, rulesVersion: genesis.RulesVersion, fee: genesis.Fee,
 	}
 	for _, old := range genesis.OldDrops {

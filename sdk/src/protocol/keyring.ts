@@ -9,6 +9,7 @@ import { convertUint64, type Reader, type Uint64 } from "./wire.js";
 
 const KEYRING_FIELD = 4;
 const MAX_KEYRING_KEYS = 8;
+const KEY_HOLDER_TABLE = 4;
 const KEY_LINK_TABLE = 255;
 /** The Account.publicKey of an account without a primary key. */
 const NO_PRIMARY_KEY = "02".padEnd(64, "0");
@@ -96,5 +97,26 @@ export function queryKeyLink(publicKey: string): Query<bigint | null> {
     message: { target: { case: "keyLink", value: hexToBytes(publicKey) } },
     keys: [makeHashedKey(KEY_LINK_TABLE, hash)],
     decodeValues: (value) => decodeRecord("key link", value, (reader) => reader.readBigEndian()),
+  };
+}
+
+/** An element of the list of the accounts that got a key. Only the one with index 0 has the list's holderCount. */
+export interface KeyHolder {
+  readonly holderCount: bigint;
+  readonly account: bigint;
+}
+
+/** Selects the element with index in the list that rules version 5 keeps of the accounts that got publicKey. */
+export function queryKeyHolder(publicKey: string, index: bigint): Query<KeyHolder | null> {
+  const hash = hashInDomain("accountKey", encodeAccountKey("publicKey", publicKey));
+  const listId = new DataView(hash.buffer, hash.byteOffset).getBigUint64(0);
+  return {
+    message: { target: { case: "keyHolder", value: { key: hexToBytes(publicKey), index } } },
+    keys: [makeKey(KEY_HOLDER_TABLE, listId, 0, index)],
+    decodeValues: (value) =>
+      decodeRecord("key holder", value, (reader) => ({
+        holderCount: index === 0n ? reader.readBigEndian() : 0n,
+        account: reader.readBigEndian(),
+      })),
   };
 }

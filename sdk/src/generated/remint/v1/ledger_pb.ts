@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file remint/v1/ledger.proto.
  */
 export const file_remint_v1_ledger: GenFile = /*@__PURE__*/
-  fileDesc("ChZyZW1pbnQvdjEvbGVkZ2VyLnByb3RvEglyZW1pbnQudjEiJQoNU3VibWl0UmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwiZgoOU3VibWl0UmVzcG9uc2USLQoHdXBkYXRlcxgBIAMoCzIcLnJlbWludC52MS5UcmFuc2FjdGlvblVwZGF0ZRIlCghwcm9ncmVzcxgCIAEoCzITLnJlbWludC52MS5Qcm9ncmVzcyIrCghQcm9ncmVzcxIOCgZoZWlnaHQYASABKAQSDwoHdGltZV9tcxgCIAEoBCKAAQoRVHJhbnNhY3Rpb25VcGRhdGUSDQoFaW5kZXgYASABKA0SKwoHb3V0Y29tZRgCIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lSAASJQoHcmVmdXNhbBgDIAEoCzISLnJlbWludC52MS5SZWZ1c2FsSABCCAoGdXBkYXRlImEKDVNlYWxlZE91dGNvbWUSDwoHcmVjZWlwdBgBIAEoDBIOCgZzdGF0dXMYAiABKAkSDAoEY29kZRgDIAEoCRIOCgZoZWlnaHQYBCABKAQSEQoJYWxsb2NhdGVkGAUgASgEIi8KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIWCg5yZXRyeV9kZWxheV9tcxgCIAEoDSIrChFHZXRSZWNlaXB0UmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoDCI/ChJHZXRSZWNlaXB0UmVzcG9uc2USKQoHb3V0Y29tZRgBIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lIlAKC1JlYWRSZXF1ZXN0EiEKB3F1ZXJpZXMYASADKAsyEC5yZW1pbnQudjEuUXVlcnkSEwoGaGVpZ2h0GAIgASgESACIAQFCCQoHX2hlaWdodCL7AQoFUXVlcnkSEQoHYWNjb3VudBgBIAEoBEgAEiEKBGl0ZW0YAiABKAsyES5yZW1pbnQudjEuSXRlbUlESAASDgoEZHJvcBgDIAEoBEgAEiMKBW5vbmNlGAQgASgLMhIucmVtaW50LnYxLk5vbmNlSURIABIOCgRrZXlzGBQgASgESAASEgoIa2V5X2xpbmsYFSABKAxIABIQCgZyYWZmbGUYHiABKARIABIjCgVlbnRyeRgfIAEoCzISLnJlbWludC52MS5FbnRyeUlESAASDwoFZnVuZHMYICABKAhIABIRCgdwYXltZW50GCEgASgJSABCCAoGdGFyZ2V0IiYKBkl0ZW1JRBIMCgRkcm9wGAEgASgEEg4KBnNlcmlhbBgCIAEoBCImCgdFbnRyeUlEEgwKBGRyb3AYASABKAQSDQoFZW50cnkYAiABKAQiQwoHTm9uY2VJRBIPCgdhY2NvdW50GAEgASgEEg0KBW5vbmNlGAIgASgEEhgKEGluY2x1ZGVfZXhwaXJpbmcYAyABKAgiQgoMUmVhZFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIiCgdhbnN3ZXJzGAIgAygLMhEucmVtaW50LnYxLkFuc3dlciJLChJQcm92ZUxhdGVzdFJlcXVlc3QSIQoHcXVlcmllcxgBIAMoCzIQLnJlbWludC52MS5RdWVyeRISCgptaW5faGVpZ2h0GAIgASgEIjgKE1Byb3ZlTGF0ZXN0UmVzcG9uc2USDAoEc2VhbBgBIAEoDBITCgtzdGF0ZV9wcm9vZhgCIAEoDCIlChBQcm92ZVRpbWVSZXF1ZXN0EhEKCWNoYWxsZW5nZRgBIAEoDCIiChFQcm92ZVRpbWVSZXNwb25zZRINCgVwcm9vZhgBIAEoDCL0AgoGQW5zd2VyEg4KBnByb29mcxgBIAMoDBIlCgdhY2NvdW50GAIgASgLMhIucmVtaW50LnYxLkFjY291bnRIABIfCgRpdGVtGAMgASgLMg8ucmVtaW50LnYxLkl0ZW1IABIfCgRkcm9wGAQgASgLMg8ucmVtaW50LnYxLkRyb3BIABIUCgpub25jZV91c2VkGAUgASgISAASJgoEa2V5cxgUIAEoCzIWLnJlbWludC52MS5BY2NvdW50S2V5c0gAEhgKDmxpbmtlZF9hY2NvdW50GBUgASgESAASIwoGcmFmZmxlGB4gASgLMhEucmVtaW50LnYxLlJhZmZsZUgAEiEKBWVudHJ5GB8gASgLMhAucmVtaW50LnYxLkVudHJ5SAASIQoFZnVuZHMYICABKAsyEC5yZW1pbnQudjEuRnVuZHNIABIlCgdwYXltZW50GCEgASgLMhIucmVtaW50LnYxLlBheW1lbnRIAEIHCgV2YWx1ZSIuCgdBY2NvdW50Eg8KB2JhbGFuY2UYASABKAQSEgoKcHVibGljX2tleRgCIAEoDCKCAQoLQWNjb3VudEtleXMSDAoEa2V5cxgBIAMoDBIlCghyZWNvdmVyeRgCIAEoCzITLnJlbWludC52MS5SZWNvdmVyeRIRCgl0aHJlc2hvbGQYAyABKA0SKwoMbGltaXRlZF9rZXlzGAQgAygLMhUucmVtaW50LnYxLkxpbWl0ZWRLZXkiZwoKTGltaXRlZEtleRILCgNrZXkYASABKAwSDQoFa2luZHMYAiADKAkSEwoLY2FuX3Nwb25zb3IYAyABKAgSEwoLZGFpbHlfbGltaXQYBCABKAQSEwoLZW5kX3RpbWVfbXMYBSABKAQiaQoIUmVjb3ZlcnkSCwoDa2V5GAEgASgMEhAKCGRlbGF5X21zGAIgASgEEhMKC2R1ZV90aW1lX21zGAMgASgEEikKBmNoYW5nZRgEIAEoCzIZLnJlbWludC52MS5SZWNvdmVyeUNoYW5nZSJECg5SZWNvdmVyeUNoYW5nZRILCgNrZXkYASABKAwSEAoIZGVsYXlfbXMYAiABKAQSEwoLZHVlX3RpbWVfbXMYAyABKAQiMwoESXRlbRINCgVvd25lchgBIAEoBBISCgVwcmljZRgCIAEoBEgAiAEBQggKBl9wcmljZSLcAQoERHJvcBIPCgdjcmVhdG9yGAEgASgEEg4KBnN1cHBseRgCIAEoBBIOCgZtaW50ZWQYAyABKAQSDQoFcHJpY2UYBCABKAQSDQoFbGltaXQYBSABKAQSEwoLcm95YWx0eV9icHMYBiABKAQSFQoNc3RhcnRfdGltZV9tcxgHIAEoBBIQCghtZXRhZGF0YRgIIAEoDBIOCgZzdGF0dXMYCSABKAkSFQoIY29zaWduZXIYCiABKARIAIgBARITCgtlbmRfdGltZV9tcxgLIAEoBEILCglfY29zaWduZXIinwEKBlJhZmZsZRIOCgZzdXBwbHkYASABKAQSEwoLZW5kX3RpbWVfbXMYAiABKAQSEAoIY2FuY2VsZWQYAyABKAgSEwoLZW50cnlfY291bnQYBCABKAQSFQoNc2V0dGxlZF9jb3VudBgFIAEoBBIOCgZlc2Nyb3cYBiABKAQSFAoMY2xvc2VfaGVpZ2h0GAcgASgEEgwKBHNlZWQYCCABKAwiKAoFRW50cnkSDwoHYWNjb3VudBgBIAEoBBIOCgZzdGF0dXMYAiABKAkiOQoFRnVuZHMSEwoGc3VwcGx5GAEgASgESACIAQESEAoIZmVlX3Bvb2wYAiABKARCCQoHX3N1cHBseSI+CgdQYXltZW50EhIKCnJlZGVtcHRpb24YASABKAgSDwoHYWNjb3VudBgCIAEoBBIOCgZhbW91bnQYAyABKAQiEgoQR2V0U3RhdHVzUmVxdWVzdCKFAgoRR2V0U3RhdHVzUmVzcG9uc2USFAoMZ2VuZXNpc19oYXNoGAEgASgMEg0KBXJlYWR5GAIgASgIEhYKDm9yZGVyZWRfaGVpZ2h0GAMgASgEEhUKDXNlYWxlZF9oZWlnaHQYBCABKAQSDAoEc2VhbBgFIAEoDBIcChRvcmRlcmVkX3RyYW5zYWN0aW9ucxgGIAEoBBIbChNzZWFsZWRfdHJhbnNhY3Rpb25zGAcgASgEEhsKE2NvbnZpY3RlZF9leGVjdXRvcnMYCCADKA0SGwoTY29udmljdGVkX3ZlcmlmaWVycxgJIAMoDRIZChFkZW1vdGVkX3ZlcmlmaWVycxgKIAMoDSJQChNTdHJlYW1CbG9ja3NSZXF1ZXN0EhMKC2Zyb21faGVpZ2h0GAEgASgEEhYKCXRvX2hlaWdodBgCIAEoBEgAiAEBQgwKCl90b19oZWlnaHQiJQoUU3RyZWFtQmxvY2tzUmVzcG9uc2USDQoFYmxvY2sYASABKAwiOgoTR2V0Q2h1bmtEYXRhUmVxdWVzdBIOCgZoZWlnaHQYASABKAQSEwoLY2h1bmtfaW5kZXgYAiABKA0iJAoUR2V0Q2h1bmtEYXRhUmVzcG9uc2USDAoEZGF0YRgBIAEoDCIlChRHZXRUcmFuc2l0aW9uUmVxdWVzdBINCgVlcG9jaBgBIAEoBCIrChVHZXRUcmFuc2l0aW9uUmVzcG9uc2USEgoKdHJhbnNpdGlvbhgBIAEoDDKqBQoNTGVkZ2VyU2VydmljZRI/CgZTdWJtaXQSGC5yZW1pbnQudjEuU3VibWl0UmVxdWVzdBoZLnJlbWludC52MS5TdWJtaXRSZXNwb25zZTABEkkKCkdldFJlY2VpcHQSHC5yZW1pbnQudjEuR2V0UmVjZWlwdFJlcXVlc3QaHS5yZW1pbnQudjEuR2V0UmVjZWlwdFJlc3BvbnNlEjcKBFJlYWQSFi5yZW1pbnQudjEuUmVhZFJlcXVlc3QaFy5yZW1pbnQudjEuUmVhZFJlc3BvbnNlEkwKC1Byb3ZlTGF0ZXN0Eh0ucmVtaW50LnYxLlByb3ZlTGF0ZXN0UmVxdWVzdBoeLnJlbWludC52MS5Qcm92ZUxhdGVzdFJlc3BvbnNlEkYKCVByb3ZlVGltZRIbLnJlbWludC52MS5Qcm92ZVRpbWVSZXF1ZXN0GhwucmVtaW50LnYxLlByb3ZlVGltZVJlc3BvbnNlEkYKCUdldFN0YXR1cxIbLnJlbWludC52MS5HZXRTdGF0dXNSZXF1ZXN0GhwucmVtaW50LnYxLkdldFN0YXR1c1Jlc3BvbnNlElEKDFN0cmVhbUJsb2NrcxIeLnJlbWludC52MS5TdHJlYW1CbG9ja3NSZXF1ZXN0Gh8ucmVtaW50LnYxLlN0cmVhbUJsb2Nrc1Jlc3BvbnNlMAESTwoMR2V0Q2h1bmtEYXRhEh4ucmVtaW50LnYxLkdldENodW5rRGF0YVJlcXVlc3QaHy5yZW1pbnQudjEuR2V0Q2h1bmtEYXRhUmVzcG9uc2USUgoNR2V0VHJhbnNpdGlvbhIfLnJlbWludC52MS5HZXRUcmFuc2l0aW9uUmVxdWVzdBogLnJlbWludC52MS5HZXRUcmFuc2l0aW9uUmVzcG9uc2VCMVovZ2l0aHViLmNvbS9yZW1pbnQvcmVtaW50L2FwaS9yZW1pbnQvdjE7cmVtaW50djFiBnByb3RvMw");
+  fileDesc("ChZyZW1pbnQvdjEvbGVkZ2VyLnByb3RvEglyZW1pbnQudjEiJQoNU3VibWl0UmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwiZgoOU3VibWl0UmVzcG9uc2USLQoHdXBkYXRlcxgBIAMoCzIcLnJlbWludC52MS5UcmFuc2FjdGlvblVwZGF0ZRIlCghwcm9ncmVzcxgCIAEoCzITLnJlbWludC52MS5Qcm9ncmVzcyIrCghQcm9ncmVzcxIOCgZoZWlnaHQYASABKAQSDwoHdGltZV9tcxgCIAEoBCKAAQoRVHJhbnNhY3Rpb25VcGRhdGUSDQoFaW5kZXgYASABKA0SKwoHb3V0Y29tZRgCIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lSAASJQoHcmVmdXNhbBgDIAEoCzISLnJlbWludC52MS5SZWZ1c2FsSABCCAoGdXBkYXRlImEKDVNlYWxlZE91dGNvbWUSDwoHcmVjZWlwdBgBIAEoDBIOCgZzdGF0dXMYAiABKAkSDAoEY29kZRgDIAEoCRIOCgZoZWlnaHQYBCABKAQSEQoJYWxsb2NhdGVkGAUgASgEIi8KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIWCg5yZXRyeV9kZWxheV9tcxgCIAEoDSIrChFHZXRSZWNlaXB0UmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoDCI/ChJHZXRSZWNlaXB0UmVzcG9uc2USKQoHb3V0Y29tZRgBIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lIlAKC1JlYWRSZXF1ZXN0EiEKB3F1ZXJpZXMYASADKAsyEC5yZW1pbnQudjEuUXVlcnkSEwoGaGVpZ2h0GAIgASgESACIAQFCCQoHX2hlaWdodCKpAgoFUXVlcnkSEQoHYWNjb3VudBgBIAEoBEgAEiEKBGl0ZW0YAiABKAsyES5yZW1pbnQudjEuSXRlbUlESAASDgoEZHJvcBgDIAEoBEgAEiMKBW5vbmNlGAQgASgLMhIucmVtaW50LnYxLk5vbmNlSURIABIOCgRrZXlzGBQgASgESAASEgoIa2V5X2xpbmsYFSABKAxIABIsCgprZXlfaG9sZGVyGBYgASgLMhYucmVtaW50LnYxLktleUhvbGRlcklESAASEAoGcmFmZmxlGB4gASgESAASIwoFZW50cnkYHyABKAsyEi5yZW1pbnQudjEuRW50cnlJREgAEg8KBWZ1bmRzGCAgASgISAASEQoHcGF5bWVudBghIAEoCUgAQggKBnRhcmdldCImCgZJdGVtSUQSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQiJgoHRW50cnlJRBIMCgRkcm9wGAEgASgEEg0KBWVudHJ5GAIgASgEIikKC0tleUhvbGRlcklEEgsKA2tleRgBIAEoDBINCgVpbmRleBgCIAEoBCJDCgdOb25jZUlEEg8KB2FjY291bnQYASABKAQSDQoFbm9uY2UYAiABKAQSGAoQaW5jbHVkZV9leHBpcmluZxgDIAEoCCJCCgxSZWFkUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEiIKB2Fuc3dlcnMYAiADKAsyES5yZW1pbnQudjEuQW5zd2VyIksKElByb3ZlTGF0ZXN0UmVxdWVzdBIhCgdxdWVyaWVzGAEgAygLMhAucmVtaW50LnYxLlF1ZXJ5EhIKCm1pbl9oZWlnaHQYAiABKAQiOAoTUHJvdmVMYXRlc3RSZXNwb25zZRIMCgRzZWFsGAEgASgMEhMKC3N0YXRlX3Byb29mGAIgASgMIiUKEFByb3ZlVGltZVJlcXVlc3QSEQoJY2hhbGxlbmdlGAEgASgMIiIKEVByb3ZlVGltZVJlc3BvbnNlEg0KBXByb29mGAEgASgMIqADCgZBbnN3ZXISDgoGcHJvb2ZzGAEgAygMEiUKB2FjY291bnQYAiABKAsyEi5yZW1pbnQudjEuQWNjb3VudEgAEh8KBGl0ZW0YAyABKAsyDy5yZW1pbnQudjEuSXRlbUgAEh8KBGRyb3AYBCABKAsyDy5yZW1pbnQudjEuRHJvcEgAEhQKCm5vbmNlX3VzZWQYBSABKAhIABImCgRrZXlzGBQgASgLMhYucmVtaW50LnYxLkFjY291bnRLZXlzSAASGAoObGlua2VkX2FjY291bnQYFSABKARIABIqCgprZXlfaG9sZGVyGBYgASgLMhQucmVtaW50LnYxLktleUhvbGRlckgAEiMKBnJhZmZsZRgeIAEoCzIRLnJlbWludC52MS5SYWZmbGVIABIhCgVlbnRyeRgfIAEoCzIQLnJlbWludC52MS5FbnRyeUgAEiEKBWZ1bmRzGCAgASgLMhAucmVtaW50LnYxLkZ1bmRzSAASJQoHcGF5bWVudBghIAEoCzISLnJlbWludC52MS5QYXltZW50SABCBwoFdmFsdWUiMgoJS2V5SG9sZGVyEg8KB2FjY291bnQYASABKAQSFAoMaG9sZGVyX2NvdW50GAIgASgEIi4KB0FjY291bnQSDwoHYmFsYW5jZRgBIAEoBBISCgpwdWJsaWNfa2V5GAIgASgMIoIBCgtBY2NvdW50S2V5cxIMCgRrZXlzGAEgAygMEiUKCHJlY292ZXJ5GAIgASgLMhMucmVtaW50LnYxLlJlY292ZXJ5EhEKCXRocmVzaG9sZBgDIAEoDRIrCgxsaW1pdGVkX2tleXMYBCADKAsyFS5yZW1pbnQudjEuTGltaXRlZEtleSJnCgpMaW1pdGVkS2V5EgsKA2tleRgBIAEoDBINCgVraW5kcxgCIAMoCRITCgtjYW5fc3BvbnNvchgDIAEoCBITCgtkYWlseV9saW1pdBgEIAEoBBITCgtlbmRfdGltZV9tcxgFIAEoBCJpCghSZWNvdmVyeRILCgNrZXkYASABKAwSEAoIZGVsYXlfbXMYAiABKAQSEwoLZHVlX3RpbWVfbXMYAyABKAQSKQoGY2hhbmdlGAQgASgLMhkucmVtaW50LnYxLlJlY292ZXJ5Q2hhbmdlIkQKDlJlY292ZXJ5Q2hhbmdlEgsKA2tleRgBIAEoDBIQCghkZWxheV9tcxgCIAEoBBITCgtkdWVfdGltZV9tcxgDIAEoBCIzCgRJdGVtEg0KBW93bmVyGAEgASgEEhIKBXByaWNlGAIgASgESACIAQFCCAoGX3ByaWNlItwBCgREcm9wEg8KB2NyZWF0b3IYASABKAQSDgoGc3VwcGx5GAIgASgEEg4KBm1pbnRlZBgDIAEoBBINCgVwcmljZRgEIAEoBBINCgVsaW1pdBgFIAEoBBITCgtyb3lhbHR5X2JwcxgGIAEoBBIVCg1zdGFydF90aW1lX21zGAcgASgEEhAKCG1ldGFkYXRhGAggASgMEg4KBnN0YXR1cxgJIAEoCRIVCghjb3NpZ25lchgKIAEoBEgAiAEBEhMKC2VuZF90aW1lX21zGAsgASgEQgsKCV9jb3NpZ25lciKfAQoGUmFmZmxlEg4KBnN1cHBseRgBIAEoBBITCgtlbmRfdGltZV9tcxgCIAEoBBIQCghjYW5jZWxlZBgDIAEoCBITCgtlbnRyeV9jb3VudBgEIAEoBBIVCg1zZXR0bGVkX2NvdW50GAUgASgEEg4KBmVzY3JvdxgGIAEoBBIUCgxjbG9zZV9oZWlnaHQYByABKAQSDAoEc2VlZBgIIAEoDCIoCgVFbnRyeRIPCgdhY2NvdW50GAEgASgEEg4KBnN0YXR1cxgCIAEoCSI5CgVGdW5kcxITCgZzdXBwbHkYASABKARIAIgBARIQCghmZWVfcG9vbBgCIAEoBEIJCgdfc3VwcGx5Ij4KB1BheW1lbnQSEgoKcmVkZW1wdGlvbhgBIAEoCBIPCgdhY2NvdW50GAIgASgEEg4KBmFtb3VudBgDIAEoBCISChBHZXRTdGF0dXNSZXF1ZXN0IoUCChFHZXRTdGF0dXNSZXNwb25zZRIUCgxnZW5lc2lzX2hhc2gYASABKAwSDQoFcmVhZHkYAiABKAgSFgoOb3JkZXJlZF9oZWlnaHQYAyABKAQSFQoNc2VhbGVkX2hlaWdodBgEIAEoBBIMCgRzZWFsGAUgASgMEhwKFG9yZGVyZWRfdHJhbnNhY3Rpb25zGAYgASgEEhsKE3NlYWxlZF90cmFuc2FjdGlvbnMYByABKAQSGwoTY29udmljdGVkX2V4ZWN1dG9ycxgIIAMoDRIbChNjb252aWN0ZWRfdmVyaWZpZXJzGAkgAygNEhkKEWRlbW90ZWRfdmVyaWZpZXJzGAogAygNIlAKE1N0cmVhbUJsb2Nrc1JlcXVlc3QSEwoLZnJvbV9oZWlnaHQYASABKAQSFgoJdG9faGVpZ2h0GAIgASgESACIAQFCDAoKX3RvX2hlaWdodCIlChRTdHJlYW1CbG9ja3NSZXNwb25zZRINCgVibG9jaxgBIAEoDCI6ChNHZXRDaHVua0RhdGFSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBITCgtjaHVua19pbmRleBgCIAEoDSIkChRHZXRDaHVua0RhdGFSZXNwb25zZRIMCgRkYXRhGAEgASgMIiUKFEdldFRyYW5zaXRpb25SZXF1ZXN0Eg0KBWVwb2NoGAEgASgEIisKFUdldFRyYW5zaXRpb25SZXNwb25zZRISCgp0cmFuc2l0aW9uGAEgASgMMqoFCg1MZWRnZXJTZXJ2aWNlEj8KBlN1Ym1pdBIYLnJlbWludC52MS5TdWJtaXRSZXF1ZXN0GhkucmVtaW50LnYxLlN1Ym1pdFJlc3BvbnNlMAESSQoKR2V0UmVjZWlwdBIcLnJlbWludC52MS5HZXRSZWNlaXB0UmVxdWVzdBodLnJlbWludC52MS5HZXRSZWNlaXB0UmVzcG9uc2USNwoEUmVhZBIWLnJlbWludC52MS5SZWFkUmVxdWVzdBoXLnJlbWludC52MS5SZWFkUmVzcG9uc2USTAoLUHJvdmVMYXRlc3QSHS5yZW1pbnQudjEuUHJvdmVMYXRlc3RSZXF1ZXN0Gh4ucmVtaW50LnYxLlByb3ZlTGF0ZXN0UmVzcG9uc2USRgoJUHJvdmVUaW1lEhsucmVtaW50LnYxLlByb3ZlVGltZVJlcXVlc3QaHC5yZW1pbnQudjEuUHJvdmVUaW1lUmVzcG9uc2USRgoJR2V0U3RhdHVzEhsucmVtaW50LnYxLkdldFN0YXR1c1JlcXVlc3QaHC5yZW1pbnQudjEuR2V0U3RhdHVzUmVzcG9uc2USUQoMU3RyZWFtQmxvY2tzEh4ucmVtaW50LnYxLlN0cmVhbUJsb2Nrc1JlcXVlc3QaHy5yZW1pbnQudjEuU3RyZWFtQmxvY2tzUmVzcG9uc2UwARJPCgxHZXRDaHVua0RhdGESHi5yZW1pbnQudjEuR2V0Q2h1bmtEYXRhUmVxdWVzdBofLnJlbWludC52MS5HZXRDaHVua0RhdGFSZXNwb25zZRJSCg1HZXRUcmFuc2l0aW9uEh8ucmVtaW50LnYxLkdldFRyYW5zaXRpb25SZXF1ZXN0GiAucmVtaW50LnYxLkdldFRyYW5zaXRpb25SZXNwb25zZUIxWi9naXRodWIuY29tL3JlbWludC9yZW1pbnQvYXBpL3JlbWludC92MTtyZW1pbnR2MWIGcHJvdG8z");
 
 /**
  * @generated from message remint.v1.SubmitRequest
@@ -297,6 +297,12 @@ export type Query = Message<"remint.v1.Query"> & {
     case: "keyLink";
   } | {
     /**
+     * @generated from field: remint.v1.KeyHolderID key_holder = 22;
+     */
+    value: KeyHolderID;
+    case: "keyHolder";
+  } | {
+    /**
      * The drop whose raffle to read.
      *
      * @generated from field: uint64 raffle = 30;
@@ -380,6 +386,32 @@ export const EntryIDSchema: GenMessage<EntryID> = /*@__PURE__*/
   messageDesc(file_remint_v1_ledger, 11);
 
 /**
+ * An element of the list of the accounts that got a key, which rules version 5 keeps.
+ *
+ * @generated from message remint.v1.KeyHolderID
+ */
+export type KeyHolderID = Message<"remint.v1.KeyHolderID"> & {
+  /**
+   * As in Query.key_link.
+   *
+   * @generated from field: bytes key = 1;
+   */
+  key: Uint8Array;
+
+  /**
+   * @generated from field: uint64 index = 2;
+   */
+  index: bigint;
+};
+
+/**
+ * Describes the message remint.v1.KeyHolderID.
+ * Use `create(KeyHolderIDSchema)` to create a new message.
+ */
+export const KeyHolderIDSchema: GenMessage<KeyHolderID> = /*@__PURE__*/
+  messageDesc(file_remint_v1_ledger, 12);
+
+/**
  * @generated from message remint.v1.NonceID
  */
 export type NonceID = Message<"remint.v1.NonceID"> & {
@@ -407,7 +439,7 @@ export type NonceID = Message<"remint.v1.NonceID"> & {
  * Use `create(NonceIDSchema)` to create a new message.
  */
 export const NonceIDSchema: GenMessage<NonceID> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 12);
+  messageDesc(file_remint_v1_ledger, 13);
 
 /**
  * @generated from message remint.v1.ReadResponse
@@ -429,7 +461,7 @@ export type ReadResponse = Message<"remint.v1.ReadResponse"> & {
  * Use `create(ReadResponseSchema)` to create a new message.
  */
 export const ReadResponseSchema: GenMessage<ReadResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 13);
+  messageDesc(file_remint_v1_ledger, 14);
 
 /**
  * @generated from message remint.v1.ProveLatestRequest
@@ -455,7 +487,7 @@ export type ProveLatestRequest = Message<"remint.v1.ProveLatestRequest"> & {
  * Use `create(ProveLatestRequestSchema)` to create a new message.
  */
 export const ProveLatestRequestSchema: GenMessage<ProveLatestRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 14);
+  messageDesc(file_remint_v1_ledger, 15);
 
 /**
  * @generated from message remint.v1.ProveLatestResponse
@@ -482,7 +514,7 @@ export type ProveLatestResponse = Message<"remint.v1.ProveLatestResponse"> & {
  * Use `create(ProveLatestResponseSchema)` to create a new message.
  */
 export const ProveLatestResponseSchema: GenMessage<ProveLatestResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 15);
+  messageDesc(file_remint_v1_ledger, 16);
 
 /**
  * @generated from message remint.v1.ProveTimeRequest
@@ -501,7 +533,7 @@ export type ProveTimeRequest = Message<"remint.v1.ProveTimeRequest"> & {
  * Use `create(ProveTimeRequestSchema)` to create a new message.
  */
 export const ProveTimeRequestSchema: GenMessage<ProveTimeRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 16);
+  messageDesc(file_remint_v1_ledger, 17);
 
 /**
  * @generated from message remint.v1.ProveTimeResponse
@@ -518,7 +550,7 @@ export type ProveTimeResponse = Message<"remint.v1.ProveTimeResponse"> & {
  * Use `create(ProveTimeResponseSchema)` to create a new message.
  */
 export const ProveTimeResponseSchema: GenMessage<ProveTimeResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 17);
+  messageDesc(file_remint_v1_ledger, 18);
 
 /**
  * @generated from message remint.v1.Answer
@@ -576,6 +608,12 @@ export type Answer = Message<"remint.v1.Answer"> & {
     case: "linkedAccount";
   } | {
     /**
+     * @generated from field: remint.v1.KeyHolder key_holder = 22;
+     */
+    value: KeyHolder;
+    case: "keyHolder";
+  } | {
+    /**
      * @generated from field: remint.v1.Raffle raffle = 30;
      */
     value: Raffle;
@@ -606,7 +644,33 @@ export type Answer = Message<"remint.v1.Answer"> & {
  * Use `create(AnswerSchema)` to create a new message.
  */
 export const AnswerSchema: GenMessage<Answer> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 18);
+  messageDesc(file_remint_v1_ledger, 19);
+
+/**
+ * @generated from message remint.v1.KeyHolder
+ */
+export type KeyHolder = Message<"remint.v1.KeyHolder"> & {
+  /**
+   * The key may since have been removed from this account.
+   *
+   * @generated from field: uint64 account = 1;
+   */
+  account: bigint;
+
+  /**
+   * The length of the list. Only the element with index 0 has it.
+   *
+   * @generated from field: uint64 holder_count = 2;
+   */
+  holderCount: bigint;
+};
+
+/**
+ * Describes the message remint.v1.KeyHolder.
+ * Use `create(KeyHolderSchema)` to create a new message.
+ */
+export const KeyHolderSchema: GenMessage<KeyHolder> = /*@__PURE__*/
+  messageDesc(file_remint_v1_ledger, 20);
 
 /**
  * @generated from message remint.v1.Account
@@ -630,7 +694,7 @@ export type Account = Message<"remint.v1.Account"> & {
  * Use `create(AccountSchema)` to create a new message.
  */
 export const AccountSchema: GenMessage<Account> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 19);
+  messageDesc(file_remint_v1_ledger, 21);
 
 /**
  * @generated from message remint.v1.AccountKeys
@@ -666,7 +730,7 @@ export type AccountKeys = Message<"remint.v1.AccountKeys"> & {
  * Use `create(AccountKeysSchema)` to create a new message.
  */
 export const AccountKeysSchema: GenMessage<AccountKeys> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 20);
+  messageDesc(file_remint_v1_ledger, 22);
 
 /**
  * LimitedKey signs alone, within its limits.
@@ -711,7 +775,7 @@ export type LimitedKey = Message<"remint.v1.LimitedKey"> & {
  * Use `create(LimitedKeySchema)` to create a new message.
  */
 export const LimitedKeySchema: GenMessage<LimitedKey> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 21);
+  messageDesc(file_remint_v1_ledger, 23);
 
 /**
  * @generated from message remint.v1.Recovery
@@ -747,7 +811,7 @@ export type Recovery = Message<"remint.v1.Recovery"> & {
  * Use `create(RecoverySchema)` to create a new message.
  */
 export const RecoverySchema: GenMessage<Recovery> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 22);
+  messageDesc(file_remint_v1_ledger, 24);
 
 /**
  * @generated from message remint.v1.RecoveryChange
@@ -776,7 +840,7 @@ export type RecoveryChange = Message<"remint.v1.RecoveryChange"> & {
  * Use `create(RecoveryChangeSchema)` to create a new message.
  */
 export const RecoveryChangeSchema: GenMessage<RecoveryChange> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 23);
+  messageDesc(file_remint_v1_ledger, 25);
 
 /**
  * @generated from message remint.v1.Item
@@ -800,7 +864,7 @@ export type Item = Message<"remint.v1.Item"> & {
  * Use `create(ItemSchema)` to create a new message.
  */
 export const ItemSchema: GenMessage<Item> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 24);
+  messageDesc(file_remint_v1_ledger, 26);
 
 /**
  * @generated from message remint.v1.Drop
@@ -873,7 +937,7 @@ export type Drop = Message<"remint.v1.Drop"> & {
  * Use `create(DropSchema)` to create a new message.
  */
 export const DropSchema: GenMessage<Drop> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 25);
+  messageDesc(file_remint_v1_ledger, 27);
 
 /**
  * @generated from message remint.v1.Raffle
@@ -931,7 +995,7 @@ export type Raffle = Message<"remint.v1.Raffle"> & {
  * Use `create(RaffleSchema)` to create a new message.
  */
 export const RaffleSchema: GenMessage<Raffle> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 26);
+  messageDesc(file_remint_v1_ledger, 28);
 
 /**
  * @generated from message remint.v1.Entry
@@ -955,7 +1019,7 @@ export type Entry = Message<"remint.v1.Entry"> & {
  * Use `create(EntrySchema)` to create a new message.
  */
 export const EntrySchema: GenMessage<Entry> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 27);
+  messageDesc(file_remint_v1_ledger, 29);
 
 /**
  * @generated from message remint.v1.Funds
@@ -979,7 +1043,7 @@ export type Funds = Message<"remint.v1.Funds"> & {
  * Use `create(FundsSchema)` to create a new message.
  */
 export const FundsSchema: GenMessage<Funds> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 28);
+  messageDesc(file_remint_v1_ledger, 30);
 
 /**
  * @generated from message remint.v1.Payment
@@ -1006,7 +1070,7 @@ export type Payment = Message<"remint.v1.Payment"> & {
  * Use `create(PaymentSchema)` to create a new message.
  */
 export const PaymentSchema: GenMessage<Payment> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 29);
+  messageDesc(file_remint_v1_ledger, 31);
 
 /**
  * @generated from message remint.v1.GetStatusRequest
@@ -1019,7 +1083,7 @@ export type GetStatusRequest = Message<"remint.v1.GetStatusRequest"> & {
  * Use `create(GetStatusRequestSchema)` to create a new message.
  */
 export const GetStatusRequestSchema: GenMessage<GetStatusRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 30);
+  messageDesc(file_remint_v1_ledger, 32);
 
 /**
  * @generated from message remint.v1.GetStatusResponse
@@ -1083,7 +1147,7 @@ export type GetStatusResponse = Message<"remint.v1.GetStatusResponse"> & {
  * Use `create(GetStatusResponseSchema)` to create a new message.
  */
 export const GetStatusResponseSchema: GenMessage<GetStatusResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 31);
+  messageDesc(file_remint_v1_ledger, 33);
 
 /**
  * @generated from message remint.v1.StreamBlocksRequest
@@ -1109,7 +1173,7 @@ export type StreamBlocksRequest = Message<"remint.v1.StreamBlocksRequest"> & {
  * Use `create(StreamBlocksRequestSchema)` to create a new message.
  */
 export const StreamBlocksRequestSchema: GenMessage<StreamBlocksRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 32);
+  messageDesc(file_remint_v1_ledger, 34);
 
 /**
  * @generated from message remint.v1.StreamBlocksResponse
@@ -1126,7 +1190,7 @@ export type StreamBlocksResponse = Message<"remint.v1.StreamBlocksResponse"> & {
  * Use `create(StreamBlocksResponseSchema)` to create a new message.
  */
 export const StreamBlocksResponseSchema: GenMessage<StreamBlocksResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 33);
+  messageDesc(file_remint_v1_ledger, 35);
 
 /**
  * @generated from message remint.v1.GetChunkDataRequest
@@ -1148,7 +1212,7 @@ export type GetChunkDataRequest = Message<"remint.v1.GetChunkDataRequest"> & {
  * Use `create(GetChunkDataRequestSchema)` to create a new message.
  */
 export const GetChunkDataRequestSchema: GenMessage<GetChunkDataRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 34);
+  messageDesc(file_remint_v1_ledger, 36);
 
 /**
  * @generated from message remint.v1.GetChunkDataResponse
@@ -1165,7 +1229,7 @@ export type GetChunkDataResponse = Message<"remint.v1.GetChunkDataResponse"> & {
  * Use `create(GetChunkDataResponseSchema)` to create a new message.
  */
 export const GetChunkDataResponseSchema: GenMessage<GetChunkDataResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 35);
+  messageDesc(file_remint_v1_ledger, 37);
 
 /**
  * @generated from message remint.v1.GetTransitionRequest
@@ -1184,7 +1248,7 @@ export type GetTransitionRequest = Message<"remint.v1.GetTransitionRequest"> & {
  * Use `create(GetTransitionRequestSchema)` to create a new message.
  */
 export const GetTransitionRequestSchema: GenMessage<GetTransitionRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 36);
+  messageDesc(file_remint_v1_ledger, 38);
 
 /**
  * @generated from message remint.v1.GetTransitionResponse
@@ -1203,7 +1267,7 @@ export type GetTransitionResponse = Message<"remint.v1.GetTransitionResponse"> &
  * Use `create(GetTransitionResponseSchema)` to create a new message.
  */
 export const GetTransitionResponseSchema: GenMessage<GetTransitionResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 37);
+  messageDesc(file_remint_v1_ledger, 39);
 
 /**
  * LedgerService is the client API of a gateway. A gateway is untrusted: fields named receipt,

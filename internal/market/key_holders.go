@@ -1,0 +1,77 @@
+package market
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
+)
+
+const tableKeyHolders = 4
+
+// MakeKeyHolderKey returns the state key of the element with index in the list of the holders of key. From protocol.Rules5 on,
+// an account is appended whenever it gets key as an unlimited one, unless that links key. So the list proves that no other account
+// got key. Keys whose hashes collide share a list, which only makes it longer.
+func MakeKeyHolderKey(key protocol.AccountKey, index uint64) state.Key {
+	return makeKeyHolderKey(hashKeyHolders(key), index)
+}
+
+func makeKeyHolderKey(hash, index uint64) state.Key {
+	return contract.MakeListElementKey(contract.MakeKey(tableKeyHolders, hash, 0, 0), index)
+}
+
+func hashKeyHolders(key protocol.AccountKey) uint64 {
+	hash := protocol.HashBytes(protocol.DomainAccountKey, key[:])
+	return binary.BigEndian.Uint64(hash[:])
+}
+
+// declareNewKey declares an operation that gives o.Key to the sender.
+func declareNewKey(d *contract.Declaration, sender uint64, o Operation) {
+	declareKeyring(d, sender, o)
+	d.AddInput(MakeKeyHolderKey(o.Key, 0), contract.AccessDeferred)
+}
+
+// recordKeyHolder appends the sender to the holders of key.
+func (c runContext) recordKeyHolder(key protocol.AccountKey) {
+	if c.Rules >= protocol.Rules5 {
+		c.AppendElement(MakeKeyHolderKey(key, 0), c.sender)
+	}
+}
+
+// genesisHolder is a genesis account with the hashKeyHolders of its key.
+type genesisHolder struct{ hash, account uint64 }
+
+// emitKeyHolders emits the lists of the genesis keys. Their order needs 16 bytes of memory for each account.
+func (g Genesis) emitKeyHolders(emitter *sectionEmitter) error {
+	holders, buffer := make([]genesisHolder, 0, g.AccountCount), make([]contract.Account, state.SectionEntries)
+	for first := uint64(0); first < g.AccountCount; first += state.SectionEntries {
+		accounts := buffer[:min(state.SectionEntries, g.AccountCount-first)]
+		if err := g.ReadAccounts(first, accounts); err != nil {
+			return err
+		}
+		for offset, account := range accounts {
+			holders = append(holders, genesisHolder{hashKeyHolders(protocol.MakeAccountKey(account.PublicKey)), first + uint64(offset)})
+		}
+	}
+	compareHolders := func(a, b genesisHolder) int {
+		return cmp.Or(cmp.Compare(a.hash, b.hash), cmp.Compare(a.account, b.account))
+	}
+	slices.SortFunc(holders, compareHolders)
+	emitter.emitRanges(g.AccountCount, func(add addFunc, start, end uint64) error {
+		var listStart, listEnd int
+		for position := int(start); position < int(end); position++ {
+			holder := holders[position]
+			if position >= listEnd {
+				listStart, _ = slices.BinarySearchFunc(holders, genesisHolder{holder.hash, 0}, compareHolders)
+				listEnd, _ = slices.BinarySearchFunc(holders, genesisHolder{holder.hash, g.AccountCount}, compareHolders)
+			}
+			index := uint64(position - listStart)
+			add(makeKeyHolderKey(holder.hash, index), contract.EncodeListElement(holder.account, index, uint64(listEnd-listStart)))
+		}
+		return nil
+	})
+	return nil
+}
