@@ -79,22 +79,49 @@ func (k *keyArgumentFlags) loadKey(signer client.AccountKey) (key client.Account
 	return key, nil
 }
 
-func (k *keyArgumentFlags) mayGetSecondAccount() bool {
-	return k.isNewKeyReused && k.operation.Kind == market.CreateAccount
-}
-
 // checkKeyHasNoAccount keeps create_account from giving a second account to the key in an older file of --new-key.
 func (k *keyArgumentFlags) checkKeyHasNoAccount(ctx context.Context, ledger *client.Client) error {
-	if !k.mayGetSecondAccount() {
+	if !k.isNewKeyReused || k.operation.Kind != market.CreateAccount {
 		return nil
 	}
-	err := ledger.CheckKeyIsUnused(ctx, client.MakeAccountKey(k.newKey.PublicKey))
-	unlinked, isUsed := errors.AsType[*client.UnlinkedKeyError](err)
-	if isUsed {
-		return fmt.Errorf("nothing was sent: key file %s can sign for account %[2]d already: use it with --account %[2]d "+
-			"if that account is yours, and otherwise choose another file name", k.newKeyPath, unlinked.Account)
+	key := client.MakeAccountKey(k.newKey.PublicKey)
+	account, err := ledger.FindAccount(ctx, key)
+	if errors.Is(err, client.ErrNoAccount) {
+		err = ledger.CheckKeyIsUnused(ctx, key)
+		unlinked, isUsed := errors.AsType[*client.UnlinkedKeyError](err)
+		if !isUsed {
+			return err
+		}
+		account = unlinked.Account
+	} else if err != nil {
+		return err
 	}
-	return err
+	return fmt.Errorf("nothing was sent: key file %s can sign for account %[2]d already: use it with --account %[2]d "+
+		"if that account is yours, and otherwise choose another file name", k.newKeyPath, account)
+}
+
+// runOffline calls output, which hands the operation of account to another command. No offline command can ask the ledger,
+// so the file of --new-key records that a create_account may execute, and allows no second one.
+func (k *keyArgumentFlags) runOffline(session *walletSession, account uint64, output func() error) error {
+	if k.newKey == nil {
+		return output()
+	}
+	isCreation := k.operation.Kind == market.CreateAccount
+	if isCreation && k.newKey.MayHaveAccount {
+		return fmt.Errorf("key file %s may have an account that it could not record, from an earlier --draft or --sign-only: "+
+			"choose another file name, or use --public-key %s if the key has no account", k.newKeyPath, client.MakeAccountKey(k.newKey.PublicKey))
+	}
+	if err := output(); err != nil {
+		return err
+	}
+	if err := k.saveKeyPath(session, account); err != nil {
+		fmt.Fprintf(session.ErrOrStderr(), "Key file %s will not record its account, so use it with --account: %v\n", k.newKeyPath, err)
+	}
+	if !isCreation {
+		return nil
+	}
+	k.newKey.MayHaveAccount = true
+	return k.newKey.writeFile(k.newKeyPath)
 }
 
 // recordAccount saves in the file of --new-key, if there is one, the account that the successful event gave its key.
@@ -105,6 +132,7 @@ func (k *keyArgumentFlags) recordAccount(event client.Event) error {
 	if k.newKey.Account = &event.Account; k.operation.Kind.GetAllocatedName() != "" {
 		k.newKey.Account = &event.Receipt.Allocated
 	}
+	k.newKey.MayHaveAccount = false
 	return k.newKey.writeFile(k.newKeyPath)
 }
 
@@ -114,12 +142,8 @@ type newKeyFile struct {
 	PublicKey client.PublicKey `json:"public_key"`
 }
 
-// saveKeyPath lets recordNewKeys find the file of --new-key, if there is one, after the operation of account. A failure
-// ends only a create_account with an older file: that may have an unrecorded account, which no offline command can check.
+// saveKeyPath lets recordNewKeys find the file of --new-key after the operation of account.
 func (k *keyArgumentFlags) saveKeyPath(session *walletSession, account uint64) error {
-	if k.newKey == nil {
-		return nil
-	}
 	keyPath, keyErr := filepath.Abs(k.newKeyPath)
 	path, err := getStatePath(session.ledger, "new-key", account, *k.operation)
 	err = cmp.Or(keyErr, err)
@@ -129,14 +153,7 @@ func (k *keyArgumentFlags) saveKeyPath(session *walletSession, account uint64) e
 	if err == nil {
 		err = fileio.WriteJSON(path, newKeyFile{keyPath, k.newKey.PublicKey}, privateFileMode)
 	}
-	if err != nil && k.mayGetSecondAccount() {
-		return fmt.Errorf("key file %s exists, and may have an account that it could not record: choose another file name, "+
-			"or use --public-key %s if the key has no account: %w", k.newKeyPath, client.MakeAccountKey(k.newKey.PublicKey), err)
-	}
-	if err != nil {
-		fmt.Fprintf(session.ErrOrStderr(), "Key file %s will not record its account, so use it with --account: %v\n", k.newKeyPath, err)
-	}
-	return nil
+	return err
 }
 
 // recordNewKeys calls recordAccount for each successful operation of event that has had a saveKeyPath.

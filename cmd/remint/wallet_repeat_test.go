@@ -125,6 +125,31 @@ func TestUnrecordedKeyGetsNoSecondAccountOffline(t *testing.T) {
 	f.runWallet("add-key --dev-account 1 --new-key a.key --draft c.json", false, "")
 }
 
+// The configuration directory is usable, but knows nothing about a submission from another machine.
+func TestKeyGetsOneOfflineCreation(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	_, err := createWalletKey("a.key")
+	require.NoError(t, err)
+	f.runWallet("create-account --dev-account 1 --new-key a.key --draft missing/a.json", true, "missing")
+	f.runWallet("create-account --dev-account 1 --new-key a.key --sign-only", false, "")
+	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
+	for _, flag := range []string{"--draft b.json", "--sign-only"} {
+		f.runWallet("create-account --dev-account 2 --new-key a.key "+flag, true, "may have an account that it could not record")
+	}
+	f.runWallet("create-account --dev-account 1 --new-key a.key", false, "new_account=1000")
+	key, err := readWalletKey("a.key")
+	require.NoError(t, err)
+	require.False(t, key.MayHaveAccount)
+}
+
+func TestLinkedKeyGetsNoSecondAccount(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	key, err := createWalletKey("a.key")
+	require.NoError(t, err)
+	f.runWallet("open-account --dev-account 1 --public-key "+key.PublicKey.String(), false, "new_account=1000")
+	f.runWallet("create-account --dev-account 1 --new-key a.key", true, "can sign for account 1000 already")
+}
+
 func TestPendingRecordHasOneHolder(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "record")
 	first, err := openPendingRecord(t.Context(), nil, path)

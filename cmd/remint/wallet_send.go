@@ -134,11 +134,9 @@ func (s *walletSend) draftOperation(ctx context.Context, session *walletSession)
 	if err != nil {
 		return err
 	}
-	err = s.keyArgument.saveKeyPath(session, party.Account)
-	if err != nil {
-		return err
-	}
-	return s.draft.appendOperation(ctx, session, party, s.operation, s.options)
+	return s.keyArgument.runOffline(session, party.Account, func() error {
+		return s.draft.appendOperation(ctx, session, party, s.operation, s.options)
+	})
 }
 
 func (s *walletSend) sendOperation(ctx context.Context, session *walletSession) error {
@@ -165,11 +163,7 @@ func (s *walletSend) sendOperation(ctx context.Context, session *walletSession) 
 	if !s.isSignOnly {
 		return s.reportAttempt(ctx, session, makeAttempt(ctx, session, transaction))
 	}
-	err = s.keyArgument.saveKeyPath(session, account)
-	if err != nil {
-		return err
-	}
-	return printSignedTransaction(session, transaction)
+	return s.keyArgument.runOffline(session, account, func() error { return printSignedTransaction(session, transaction) })
 }
 
 func (s *walletSend) signOperation(

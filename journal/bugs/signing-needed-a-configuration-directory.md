@@ -8,7 +8,7 @@
 the file. A failure to save it ended the command.
 
 **Fix.** The command says that the file will not record its account, and continues. `create-account` checks a reused key against the ledger, or
-refuses it if it is offline (offline-command-opened-a-second-account.md). A command that sends without `--nonce` still needs the directory, because a repetition could otherwise pay twice.
+refuses its second offline use (offline-command-opened-a-second-account.md). A command that sends without `--nonce` still needs the directory, because a repetition could otherwise pay twice.
 
 **Test.** `TestSigningNeedsNoConfigurationDirectory`.
 
