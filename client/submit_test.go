@@ -255,7 +255,15 @@ func TestUnconfirmedPermanentRefusalIsRetried(t *testing.T) {
 }
 
 func TestPermanentRefusalNeedsConfirmationOrTimeout(t *testing.T) {
-	const permanent, unavailable = "wrong_key", "unavailable"
+	// The key of an account without funds. No proof shows its cannot_pay_fee, because a later epoch may have no fee.
+	key := client.GenerateKey()
+	for permanent, account := range map[string]uint64{"cannot_pay_fee": ledgertest.AccountCount, "wrong_key": 1} {
+		t.Run(permanent, func(t *testing.T) { checkPermanentRefusal(t, permanent, account, key) })
+	}
+}
+
+func checkPermanentRefusal(t *testing.T, permanent string, account uint64, key *client.PrivateKey) {
+	const unavailable = "unavailable"
 	for name, test := range map[string]struct {
 		codes               []string
 		confirmationTimeout time.Duration
@@ -278,16 +286,17 @@ func TestPermanentRefusalNeedsConfirmationOrTimeout(t *testing.T) {
 				t.Fatal(err)
 			}
 			defer c.Close()
+			ledger.Seal(signOperation(t, c, 1, client.CreateAccount(key.Public())).Bytes())
 			if !test.isRefusalExpected {
 				time.AfterFunc(500*time.Millisecond, c.Close)
 			}
-			transaction, err := c.Sign(1, client.GenerateKey(), client.Transfer(2, 1))
+			transaction, err := c.Sign(account, key, client.Transfer(2, 1))
 			if err != nil {
 				t.Fatal(err)
 			}
 			_, err = c.Submit(makeContext(t), transaction)
 			refusal, isRefusal := errors.AsType[*client.RefusalError](err)
-			if isRefusal != test.isRefusalExpected || (isRefusal && refusal.Code != permanent) {
+			if isRefusal != test.isRefusalExpected || isRefusal && (refusal.Code != permanent || refusal.IsProven != (permanent == "wrong_key")) {
 				t.Errorf("Submit = %v, expected a refusal with code %s: %t", err, permanent, test.isRefusalExpected)
 			}
 		})

@@ -16,6 +16,6 @@ The SDK's way to prove a missing fee, waiting for the receipt of a skipped copy,
 such copy, so every unfunded transaction would be resent until its timeout.
 
 **Tests.** `TestFalseRefusalOfTheOnlyGatewayIsNotReported`, `TestRefusalHasTheCodeThatReadsShow` and
-`TestRevocationOfTheSecondPartyIsProven`. `TestPermanentRefusalNeedsConfirmationOrTimeout` now uses a true refusal.
+`TestRevocationOfTheSecondPartyIsProven`. `TestPermanentRefusalNeedsConfirmationOrTimeout` uses true refusals, one with a proof and one without.
 
 **Cost.** Two rounds of reads for each permanent refusal.

@@ -15,6 +15,7 @@ import { StorefrontService, StreamEventsResponseSchema } from "../src/generated/
 import * as sdk from "../src/index.js";
 import { Batcher } from "../src/network/batcher.js";
 import { MAX_FAILED_ROUNDS } from "../src/network/rejections.js";
+import { signTimeProof } from "./time-proofs.js";
 import { genesis, genesisText, requireValue, vectors } from "./vectors.js";
 
 type Script = (router: ConnectRouter) => void;
@@ -30,9 +31,14 @@ const outcome = { receipt: hexToBytes(transferVector.receipt) };
 function createScriptedClient(context: TestContext, scripts: Script[], ageMs = 0, hedgeDelayMs = 50): sdk.Client {
   context.mock.method(Date, "now", () => SEALED_TIME_MS + ageMs);
   const gateways = scripts.map((_, index) => `http://127.0.0.1/${index}`);
-  const createTransport = (url: string) => createRouterTransport(requireValue(scripts[gateways.indexOf(url)]));
-  // The vectors have no time proof for a random challenge.
-  return new sdk.Client({ genesis: genesisText, gateways, createTransport, hedgeDelayMs, trustLocalClock: true });
+  const createTransport = (url: string) =>
+    createRouterTransport((router) => {
+      requireValue(scripts[gateways.indexOf(url)])(router);
+      router.rpc(LedgerService.method.proveTime, ({ challenge }) => ({
+        proof: signTimeProof(challenge, BigInt(Date.now())),
+      }));
+    });
+  return new sdk.Client({ genesis: genesisText, gateways, createTransport, hedgeDelayMs });
 }
 
 /** Returns the proofs of the vectors from the state at height 3. */

@@ -31,6 +31,7 @@ interface Vectors {
     values: (string[] | null)[];
   }[];
   evictedReads: Vectors["reads"];
+  shareKeys: string[];
 }
 
 export const vectors = JSON.parse(

@@ -12,11 +12,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/devkeys"
+	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -33,6 +35,8 @@ type vectorFile struct {
 	Reads        []readVector        `json:"reads"`
 	// EvictedReads holds account 2 and its first expiring nonce at height 4, which has evicted that nonce.
 	EvictedReads []readVector `json:"evictedReads"`
+	// ShareKeys holds the secret shares of the first quorum of consensus nodes, with which a test signs time proofs.
+	ShareKeys []*bls.PrivateKey `json:"shareKeys"`
 }
 
 type transactionVector struct {
@@ -124,6 +128,9 @@ func generateVectors(t *testing.T) *vectorFile {
 		if name := market.GetCodeName(protocol.Code(code)); !strings.HasPrefix(name, "unknown(") {
 			v.OutcomeCodes[code] = name
 		}
+	}
+	for _, id := range c.committee.ListIDs(peer.Consensus)[:c.committee.GetQuorum()] {
+		v.ShareKeys = append(v.ShareKeys, c.signer.Identities[id].ShareKey)
 	}
 	for _, requests := range listBlocks(c) {
 		v.Transactions = append(v.Transactions, c.sealBlock(t, requests)...)
