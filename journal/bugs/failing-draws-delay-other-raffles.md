@@ -10,8 +10,10 @@ so each attempt competes anew, as at any contended key.
 
 **Fix:** None. The delay is random and has no fixed bound, but the attacker pays four fees for every chunk that it fills, and a raffle can be drawn for 30 days. Counting
 only the draws that reach the pairing would not help, because anyone can close a raffle and send wrong seals for it. Sending the oldest retries first would help only
-against a flood through the same gateway. Both were only reasoned about.
+against a flood through the same gateway. Not counting a failed draw would let one chunk cost each verifier 128 pairings. Refusing or skipping a wrong seal before
+the chunk, like a bad signature, would make each pairing free. And a flood of valid draws, at three fees each, fills the same four places. Only a fee that grows with
+the demand would end the contention, and the ledger has one fixed fee. All were only reasoned about.
 
-**Test:** None. The limit of four is a documented rule.
+**Test:** `TestFailingDrawsDoNotDelayAValidOne` is expected to fail. `TestChunkVerifiesABoundedNumberOfSeals` shows the limit.
 
 **Cost:** None.

@@ -1,6 +1,7 @@
 package execution_test
 
 import (
+	"fmt"
 	"math"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	p "github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/testing/droptraffic"
+	"github.com/remint/remint/internal/testing/knownissue"
 )
 
 func TestDropTrafficEqualsSequentialExecution(t *testing.T) {
@@ -52,9 +54,11 @@ func (a *countingApplication) VerifySeal(seal *p.Seal) error {
 	return a.committee.VerifySeal(seal)
 }
 
-// Each draw has its own raffle and its own batch, so neither a key nor a batch relates two of them.
-func TestChunkVerifiesABoundedNumberOfSeals(t *testing.T) {
-	const drawCount = 60
+const drawCount = 60
+
+// closeRaffles creates and closes drawCount raffles. drawRaffles then draws them in one chunk, each with the seal that isForged
+// selects. Each draw has its own raffle and its own batch, so neither a key nor a batch relates two of them.
+func closeRaffles(t *testing.T) (drawRaffles func(isForged func(drop uint64) bool) (_ *execution.Output, sealCount int), limit int) {
 	application := &countingApplication{committee: droptraffic.NewCommittee()}
 	s := &scenario{accountCount: drawCount, balance: devkeys.AccountBalance, committee: application.committee, application: application}
 	s.committee.Parameters.ChunkTransactions, s.committee.Collectors = p.MaxBatchTransactions, make([]p.Member, collectorCount)
@@ -78,18 +82,35 @@ func TestChunkVerifiesABoundedNumberOfSeals(t *testing.T) {
 		return client.CreateRaffle(drop, client.DropTerms{Supply: 1}, startTimeMs+uint64(speculationTime.Milliseconds())/2)
 	})
 	closed, _ := executeStep(client.CloseRaffle)
-	genuine, limit := droptraffic.SealResult(s.committee, &closed.Executed.Result.Header), s.committee.Parameters.CongestionLimit
+	genuine := droptraffic.SealResult(s.committee, &closed.Executed.Result.Header)
 	forged := genuine
 	forged.Header.TimeMs++
-	for _, test := range []struct {
-		seal         *p.Seal
-		expectedCode p.Code
-	}{{&forged, market.CodeWrongSeal}, {&genuine, p.CodeNone}} {
-		output, sealCount := executeStep(func(drop uint64) market.Operation { return client.DrawRaffle(drop, test.seal) })
+	return func(isForged func(uint64) bool) (*execution.Output, int) {
+		return executeStep(func(drop uint64) market.Operation {
+			return client.DrawRaffle(drop, map[bool]*p.Seal{false: &genuine, true: &forged}[isForged(drop)])
+		})
+	}, s.committee.Parameters.CongestionLimit
+}
+
+func TestChunkVerifiesABoundedNumberOfSeals(t *testing.T) {
+	drawRaffles, limit := closeRaffles(t)
+	for _, expectedCode := range []p.Code{market.CodeWrongSeal, p.CodeNone} {
+		output, sealCount := drawRaffles(func(uint64) bool { return expectedCode == market.CodeWrongSeal })
 		require.Equal(t, limit, sealCount)
 		require.EqualValues(t, drawCount-limit, countCongested(output))
-		require.Equal(t, test.expectedCode, output.Executed.Effects[0].Outcomes[0].Reason)
+		require.Equal(t, expectedCode, output.Executed.Effects[0].Outcomes[0].Reason)
 	}
+}
+
+func TestFailingDrawsDoNotDelayAValidOne(t *testing.T) {
+	drawRaffles, _ := closeRaffles(t)
+	output, _ := drawRaffles(func(drop uint64) bool { return drop < drawCount })
+	var checkErr error
+	if code := output.Executed.Effects[0].Outcomes[drawCount-1].Reason; code != p.CodeNone {
+		require.Equal(t, p.CodeCongested, code)
+		checkErr = fmt.Errorf("the valid draw after %d failing ones is %s", drawCount-1, code)
+	}
+	knownissue.ExpectFailure(t, checkErr)
 }
 
 // speculateAndExecute gives next the current time, and executes it after its speculation has finished.
