@@ -50,15 +50,31 @@ func NewProver(env node.Env, committee *protocol.Committee) *Prover {
 	return p
 }
 
-// ProveTime calls callback once with the proof for challenge or with an error, unless the epoch ends first.
+// EnterEpoch returns a Prover for committee that continues the open challenges of p, whose Env must have stopped.
+func (p *Prover) EnterEpoch(env node.Env, committee *protocol.Committee) *Prover {
+	successor := NewProver(env, committee)
+	for _, b := range []*batch{p.current, p.next} {
+		for index := 0; b != nil && index < len(b.leaves); index++ {
+			successor.addLeaf(b.leaves[index], b.callbacks[index])
+		}
+	}
+	successor.sendBatch()
+	return successor
+}
+
+// ProveTime calls callback once with the proof for challenge or with an error.
 func (p *Prover) ProveTime(challenge protocol.Hash, callback func(protocol.TimeProof, error)) {
+	p.addLeaf(merkle.HashLeaf(challenge[:]), callback)
+	p.sendBatch()
+}
+
+func (p *Prover) addLeaf(leaf protocol.Hash, callback func(protocol.TimeProof, error)) {
 	if len(p.next.leaves) == MaxBatchChallenges {
 		callback(protocol.TimeProof{}, ErrBatchFull)
 		return
 	}
-	p.next.leaves = append(p.next.leaves, merkle.HashLeaf(challenge[:]))
+	p.next.leaves = append(p.next.leaves, leaf)
 	p.next.callbacks = append(p.next.callbacks, callback)
-	p.sendBatch()
 }
 
 func (p *Prover) sendBatch() {

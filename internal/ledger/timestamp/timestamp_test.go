@@ -110,6 +110,25 @@ func TestWrongTimeGetsNoProof(t *testing.T) {
 	}
 }
 
+// One challenge is in flight and one waits when the gateway's Env stops.
+func TestOpenChallengesContinueInTheNextEpoch(t *testing.T) {
+	f, provenCount := newFixture(t), 0
+	for _, challenge := range []protocol.Hash{{1}, {2}} {
+		f.prover.ProveTime(challenge, func(proof protocol.TimeProof, err error) {
+			require.NoError(t, err)
+			require.NoError(t, f.committee.VerifyTimeProof(challenge, &proof))
+			provenCount++
+		})
+	}
+	f.gateway.Crash()
+	f.world.AddNode(peer.ID{Role: peer.Gateway, Index: 1}, func(env node.Env) error {
+		f.prover = f.prover.EnterEpoch(env, f.committee)
+		return nil
+	})
+	f.world.RunFor(protocol.TimeTolerance)
+	require.Equal(t, 2, provenCount)
+}
+
 func FuzzTimeProof(f *testing.F) {
 	network, challenge := newFixture(f), protocol.Hash{7}
 	genuine, err := network.proveTime(f, challenge)

@@ -129,7 +129,7 @@ func (g *Gateway) EnterEpoch(epochEnv node.Env, committee *protocol.Committee) {
 	g.latest.Store(committee)
 	g.router, g.fetcher = routing.NewRouter(epochEnv, committee), newExecutorFetcher(epochEnv, committee)
 	g.limiter.SetConfig(admission.MakeConfig(committee))
-	g.timeProver = timestamp.NewProver(epochEnv, committee)
+	g.timeProver = g.timeProver.EnterEpoch(epochEnv, committee)
 	g.reroutePending()
 	g.replica.EnterEpoch(epochEnv, committee)
 	for _, fetch := range fetches {

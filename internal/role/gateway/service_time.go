@@ -11,7 +11,7 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
-// timeProofTimeout covers two batches. It ends a request that a change of epoch left unanswered.
+// timeProofTimeout covers two batches, and the repetition of one after a change of epoch.
 const timeProofTimeout = 3 * protocol.TimeTolerance
 
 // newChallengeQuota shares a batch of time proofs among clients' addresses.
