@@ -116,6 +116,9 @@ func (n *network) scheduleOutage(period time.Duration) {
 	}
 	emptiedIndex := slices.IndexFunc(members, func(m *member) bool { return m.ID().Role == peer.Executor })
 	for index, m := range members {
+		if m.ID().Role == peer.Verifier {
+			n.stoppedVerifiers.Set(m.ID().Index)
+		}
 		restart := m.Restart
 		if index == emptiedIndex {
 			restart = m.RestartWithEmptyDisk

@@ -8,13 +8,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // The waits are in virtual time, so the limits do not depend on the machine that runs the test.
 func TestFaultsCauseNoRefusalAndBoundedDemotion(t *testing.T) {
 	// Each of the three periods slows 15 verifiers.
 	t.Run("slow", func(t *testing.T) {
-		demotedCounts := runFaultScenario(t, "slow", 6*time.Second, 800*time.Millisecond)
+		_, demotedCounts := runFaultScenario(t, "slow", 6*time.Second, 800*time.Millisecond)
 		for second, demotedCount := range demotedCounts {
 			require.LessOrEqual(t, demotedCount, 15*(second/2+1), "demotedCounts=%v", demotedCounts)
 		}
@@ -22,14 +24,25 @@ func TestFaultsCauseNoRefusalAndBoundedDemotion(t *testing.T) {
 	})
 	// The slowdown ends at second 2, and the ejections of 4 s that it caused end before the run.
 	t.Run("slowdown", func(t *testing.T) {
-		demotedCounts := runFaultScenario(t, "slowdown", 7*time.Second, 800*time.Millisecond)
+		_, demotedCounts := runFaultScenario(t, "slowdown", 7*time.Second, 800*time.Millisecond)
 		require.Positive(t, slices.Max(demotedCounts), "demotedCounts=%v", demotedCounts)
 		require.Zero(t, demotedCounts[len(demotedCounts)-1], "demotedCounts=%v", demotedCounts)
 	})
 	// The outage stops 35 verifiers from second 1 to 3, and their ejections of 4 s end before the run.
 	t.Run("outage", func(t *testing.T) {
-		demotedCounts := runFaultScenario(t, "outage", 7*time.Second, 1500*time.Millisecond)
-		require.Equal(t, 35, slices.Max(demotedCounts), "demotedCounts=%v", demotedCounts)
+		report, demotedCounts := runFaultScenario(t, "outage", 7*time.Second, 1500*time.Millisecond)
+		require.Equal(t, 35, report.StoppedVerifiers.Count())
+		require.True(t, slices.ContainsFunc(report.Seconds, func(second Second) bool {
+			return report.StoppedVerifiers.Without(second.Demoted).Count() == 0
+		}), "no second has all stopped verifiers demoted: demotedCounts=%v", demotedCounts)
+		// The latest 2% of the 150 verifiers are demoted while they work off a backlog. An ejection would last for 4 s.
+		var previous bitmap.Bitmap
+		for index, second := range report.Seconds {
+			running := second.Demoted.Without(report.StoppedVerifiers)
+			require.LessOrEqual(t, running.Count(), 3, "second=%d", index)
+			require.Equal(t, running.Count(), running.Without(previous).Count(), "a running verifier is still demoted: second=%d", index)
+			previous = running
+		}
 		require.Zero(t, demotedCounts[len(demotedCounts)-1], "demotedCounts=%v", demotedCounts)
 	})
 }
@@ -44,7 +57,7 @@ func TestSlowestMachineDoesNotBoundTheRateWhileFVerifiersAreSilent(t *testing.T)
 }
 
 // runFaultScenario requires a receipt for every transaction, and returns the demoted verifiers' count in each second.
-func runFaultScenario(t *testing.T, scenario string, duration, maxP99 time.Duration) (demotedCounts []int) {
+func runFaultScenario(t *testing.T, scenario string, duration, maxP99 time.Duration) (report *Report, demotedCounts []int) {
 	report, err := Run(Config{
 		Seed: 1, Network: "small", Scenario: scenario, Rate: 4000, CopyCount: 1,
 		Duration: duration, FaultPeriod: 2 * time.Second,
@@ -54,7 +67,7 @@ func runFaultScenario(t *testing.T, scenario string, duration, maxP99 time.Durat
 	require.Zero(t, report.TimeoutCount)
 	require.LessOrEqual(t, report.P99, maxP99)
 	for _, second := range report.Seconds {
-		demotedCounts = append(demotedCounts, second.DemotedCount)
+		demotedCounts = append(demotedCounts, second.Demoted.Count())
 	}
-	return demotedCounts
+	return report, demotedCounts
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/topology"
 	"github.com/remint/remint/internal/testing/simulation"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 const (
@@ -130,6 +131,7 @@ type network struct {
 	machines            [peer.RoleCount][]*machine
 	members             [peer.RoleCount][]*member
 	faultsOnlyVerifiers bool
+	stoppedVerifiers    bitmap.Bitmap
 }
 
 // startNetwork starts the nodes of shape. behaviors names the Byzantine ones.

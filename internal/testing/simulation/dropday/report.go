@@ -11,6 +11,7 @@ import (
 
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/tool/monitor"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 const windowSeconds = 10
@@ -24,6 +25,8 @@ type Report struct {
 	// AdmittedP99 ignores refused transactions. FirstRefusal counts from the step, and is infinite without one.
 	AdmittedP99, FirstRefusal time.Duration
 	Seconds                   []Second
+	// StoppedVerifiers holds those of an outage.
+	StoppedVerifiers bitmap.Bitmap
 	// Roles omits the nodes that restarted.
 	Roles monitor.Report
 }
@@ -31,9 +34,10 @@ type Report struct {
 // Second describes one second of the load.
 type Second struct {
 	// ReceiptCount is that of the receipts which arrived in this second.
-	DemotedCount, ReceiptCount int
-	VerifierCores              float64
-	waits                      []time.Duration
+	ReceiptCount  int
+	Demoted       bitmap.Bitmap
+	VerifierCores float64
+	waits         []time.Duration
 }
 
 func computePercentile(seconds []Second, percent int) time.Duration {
@@ -103,7 +107,7 @@ func (r *Report) Write(output io.Writer, verbose bool) error {
 	fmt.Fprintln(output, "\nsecond  p50 ms  p99 ms  receipts  demoted  verifier cores")
 	for index, second := range r.Seconds {
 		fmt.Fprintf(output, "%-7d %-7s %-7s %-9d %-8d %.0f\n", index,
-			formatMs(computePercentile([]Second{second}, 50)), formatMs(computePercentile([]Second{second}, 99)), second.ReceiptCount, second.DemotedCount, second.VerifierCores)
+			formatMs(computePercentile([]Second{second}, 50)), formatMs(computePercentile([]Second{second}, 99)), second.ReceiptCount, second.Demoted.Count(), second.VerifierCores)
 	}
 	if r.RefusedCount > 0 {
 		fmt.Fprintf(output, "\noverload: admitted_p99_ms=%s first_refusal_ms=%s\n", formatMs(r.AdmittedP99), formatMs(r.FirstRefusal))

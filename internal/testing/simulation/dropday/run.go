@@ -19,6 +19,7 @@ import (
 	"github.com/remint/remint/internal/runtime/topology"
 	"github.com/remint/remint/internal/testing/simulation"
 	"github.com/remint/remint/internal/tool/monitor"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 const (
@@ -114,7 +115,7 @@ func Run(config Config) (*Report, error) {
 
 // measureLoad runs the load, and then until every transaction has an answer.
 func (g *generator) measureLoad(duration time.Duration) (*Report, error) {
-	report := &Report{scale: g.scale, Roles: monitor.Report{}}
+	report := &Report{scale: g.scale, StoppedVerifiers: g.stoppedVerifiers, Roles: monitor.Report{}}
 	before, err := g.takeSnapshots()
 	if err != nil {
 		return nil, err
@@ -122,7 +123,7 @@ func (g *generator) measureLoad(duration time.Duration) (*Report, error) {
 	for range duration / time.Second {
 		cpuTime := g.sumVerifierTime()
 		g.world.RunFor(time.Second)
-		report.Seconds = append(report.Seconds, Second{DemotedCount: g.countDemoted(), VerifierCores: (g.sumVerifierTime() - cpuTime).Seconds()})
+		report.Seconds = append(report.Seconds, Second{Demoted: g.getDemoted(), VerifierCores: (g.sumVerifierTime() - cpuTime).Seconds()})
 	}
 	after, err := g.takeSnapshots()
 	if err != nil {
@@ -156,15 +157,15 @@ func (n *network) sumVerifierTime() (total time.Duration) {
 	return total
 }
 
-// countDemoted returns the number of demoted verifiers in the highest finalized block.
-func (n *network) countDemoted() (count int) {
+// getDemoted returns the demoted verifiers of the highest finalized block.
+func (n *network) getDemoted() (demoted bitmap.Bitmap) {
 	var height uint64
 	for _, m := range n.members[peer.Consensus] {
 		if role, isHonest := m.role.(*consensus.Node); isHonest {
 			if tip := role.GetStatus().Tip; tip.Height > height {
-				height, count = tip.Height, tip.ChainState.Demoted.Count()
+				height, demoted = tip.Height, tip.ChainState.Demoted
 			}
 		}
 	}
-	return count
+	return demoted
 }
