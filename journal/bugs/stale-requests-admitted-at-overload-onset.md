@@ -18,7 +18,8 @@ that would take 1.9 s is then refused, unless the network's seal rate has just r
 | A least stall of 0.25 s, or of 0.4 s | 3 of 24 new seeds of the model exceeded 2 s, or a cold step was refused. |
 
 **Test:** `admission.TestOnsetOfOverloadAdmitsNoStaleRequest`, and the model's test, which is unchanged. Seeds 1 to 24 now have 1.4 to 1.8 s, and 1 to 8 have at most 1.5 s at three times
-the capacity. Of three other seeds that an earlier version had failed, seed 28 still has 2.04 s.
+the capacity. Of three other seeds that an earlier version had failed, seed 28 still has 2.04 s. It is the only one above 1.83 s among seeds 1 to 40. Its trace shows a real gap
+of 0.5 s between seals at the onset. Requests queued for 0.63 s through that stall, as they must, and then took 1.64 s in the pipeline.
 
 **Cost:** Refusals begin earlier at a low latency: in the test pipeline after 8 s at 1.15 times the capacity and 2.2 s at twice, where the manual had 15 s and 3 s. A cold
 step to 90% of a capacity that varies by 30% is refused in 8 of 60 seeds instead of 6, and one to 83% in 1 instead of none. The thresholds are fitted to these two

@@ -91,7 +91,7 @@ func (e *estimator) detectRateRise(elapsed time.Duration) {
 }
 
 // recordSeals takes the transactions that the network sealed in elapsed, after which the oldest in flight waits for age,
-// and the oldest in the queue for queueAge.
+// and the queue has delayed a transaction by up to queueAge.
 func (e *estimator) recordSeals(elapsed time.Duration, sealedCount int, age, queueAge time.Duration) {
 	e.detectRateRise(elapsed)
 	// After a step, networkRate is far below the capacity, so that a few blocks seem to make up for any stall. A long one

@@ -25,6 +25,8 @@ const (
 	// Each verifier adds batchRatePerVerifier batches per second to Config.AssumedRate. Six gateways then assume
 	// about what verifiers with one core each can check.
 	batchRatePerVerifier = 1.0 / 16
+	// verifierBatchRate is about the batches per second that one core checks, and so what the smallest network seals.
+	verifierBatchRate = 10
 )
 
 // Config configures a Limiter.
@@ -57,6 +59,8 @@ type group struct {
 	// ownTotal and networkTotal are the totals of the Limiter at admittedAt, and backlogAge was its age.
 	ownTotal, networkTotal int
 	backlogAge             time.Duration
+	// queueAge is that of the Limiter at admittedAt.
+	queueAge time.Duration
 }
 
 // Limiter admits, queues and refuses transactions. It is not safe for concurrent use.
@@ -81,7 +85,7 @@ type Limiter struct {
 	// paceCredit is the number of transactions that the pace of an overload allows at pacedAt.
 	paceCredit float64
 	// Each of these is the last time of its event.
-	updatedAt, sampledAt, pacedAt, trimmedAt, targetMissedAt, refusedAt time.Time
+	updatedAt, sampledAt, pacedAt, trimmedAt, targetMissedAt, refusedAt, stalledAt time.Time
 }
 
 // NewLimiter returns a limiter without transactions.
@@ -146,9 +150,12 @@ func (l *Limiter) Update(now time.Time) {
 	if l.completedCount > 0 {
 		l.recordCompletions(now)
 	}
-	l.estimator.recordSeals(now.Sub(l.updatedAt).Abs(), l.sealedCount, l.getAge(now), l.queueAge)
+	l.estimator.recordSeals(now.Sub(l.updatedAt).Abs(), l.sealedCount, l.getAge(now), l.getQueueDelay())
 	if l.isOverloaded(now) {
 		l.estimator.forgetStall()
+	}
+	if l.estimator.getStallTime() >= minStallTime {
+		l.stalledAt = now
 	}
 	l.updatedAt, l.sealedCount = now, 0
 	if l.getAge(now) > l.estimator.getTargetWait() {
@@ -213,7 +220,7 @@ func (l *Limiter) admitRequests(now time.Time, budget, share int) int {
 		return 0
 	}
 	l.groups = append(l.groups, group{
-		admittedAt: now, count: weight, ownTotal: l.ownTotal, networkTotal: l.networkTotal, backlogAge: l.getAge(now),
+		admittedAt: now, count: weight, ownTotal: l.ownTotal, networkTotal: l.networkTotal, backlogAge: l.getAge(now), queueAge: l.queueAge,
 	})
 	l.inFlightCount += weight
 	for _, request := range requests {
@@ -240,7 +247,7 @@ func (l *Limiter) trimQueue(now time.Time) {
 	if l.isOverloaded(now) || l.isCongested(now) {
 		// The measured rate follows a rising capacity one latency late.
 		timeout = min(max(l.estimator.getTargetWait(), minTargetWait)+l.estimator.latency, maxWait)
-		maxCount = l.countSealedIn(timeout, l.getRate(now, l.refusedAt))
+		maxCount = l.countSealedIn(timeout, l.getQueueRate(now, l.refusedAt))
 	}
 	// Only a rising seal rate justifies a longer wait. Otherwise the slots that other gateways free by refusing would go to
 	// the requests that this one has passed over for the longest time.
@@ -272,6 +279,14 @@ func (l *Limiter) getAge(now time.Time) time.Duration {
 	return max(now.Sub(l.groups[0].admittedAt), 0)
 }
 
+// getQueueDelay returns the longest time that a transaction in the queue or the oldest in flight has been queued.
+func (l *Limiter) getQueueDelay() time.Duration {
+	if len(l.groups) == 0 {
+		return l.queueAge
+	}
+	return max(l.queueAge, l.groups[0].queueAge)
+}
+
 // getRate returns the measured rate, or Config.AssumedRate if that is higher and refutedAt is not recent. A missed
 // target refutes it for the limit, but only a refusal does for the queue: a cold pipeline is slow at first.
 func (l *Limiter) getRate(now, refutedAt time.Time) float64 {
@@ -281,13 +296,22 @@ func (l *Limiter) getRate(now, refutedAt time.Time) float64 {
 	return max(l.getMeasuredRate(), l.config.AssumedRate)
 }
 
+// getQueueRate is getRate for the length of the queue. A stall hides a capacity that the gateway has not measured yet.
+func (l *Limiter) getQueueRate(now, refutedAt time.Time) float64 {
+	rate := l.getRate(now, refutedAt)
+	if now.Sub(l.stalledAt).Abs() < maxWait && now.Sub(l.refusedAt).Abs() >= memory {
+		return max(rate, verifierBatchRate*float64(l.config.BatchSize))
+	}
+	return rate
+}
+
 func (l *Limiter) getMeasuredRate() float64 {
 	return max(l.estimator.rate, float64(l.config.BatchSize))
 }
 
 // estimateQueueTime returns the time in which the queued transactions would be admitted.
 func (l *Limiter) estimateQueueTime(now time.Time) time.Duration {
-	return time.Duration(float64(l.queue.count) / l.getRate(now, l.targetMissedAt) * float64(time.Second))
+	return time.Duration(float64(l.queue.count) / l.getQueueRate(now, l.targetMissedAt) * float64(time.Second))
 }
 
 // isCongested reports whether the pipeline has a backlog of congestionTime.

@@ -85,13 +85,35 @@ func TestStallDuringStepIsAbsorbed(t *testing.T) {
 	}
 }
 
-// A network with one verifier assumes a rate far below its capacity.
-func TestStallAtTheStepOfASmallNetworkIsAbsorbed(t *testing.T) {
-	m := newModel(1, 1100, localDelay)
+// countRefusalsOfSmallNetwork steps from 100 tx/s to rate, and stalls after offset. A network with one verifier assumes
+// a rate far below its capacity.
+func countRefusalsOfSmallNetwork(delay, offset, stall time.Duration, rate int) int {
+	m := newModel(1, 1100, delay)
 	m.setAssumedRate(8)
 	m.runLoad(10*time.Second, 100)
+	return m.runLoad(offset, rate).refusedCount + m.runStall(stall, rate) + m.runLoad(30*time.Second, rate).refusedCount
+}
+
+func TestStallAtTheStepOfASmallNetworkIsAbsorbed(t *testing.T) {
+	for _, test := range []struct {
+		delay, maxStall time.Duration
+		rate            int
+	}{
+		{localDelay, 4500 * ms, 500}, {regionalDelay, 4500 * ms, 500}, {globalDelay, 4500 * ms, 500},
+		{localDelay, 4000 * ms, 900}, {regionalDelay, 4500 * ms, 900},
+	} {
+		for stall := 500 * ms; stall <= test.maxStall; stall += 500 * ms {
+			for _, offset := range []time.Duration{0, 100 * ms, 500 * ms} {
+				assert.Zero(t, countRefusalsOfSmallNetwork(test.delay, offset, stall, test.rate), "%+v stall=%s offset=%s", test, stall, offset)
+			}
+		}
+	}
+}
+
+func TestStepOfASmallNetworkToNearlyItsCapacityRefusesNothing(t *testing.T) {
 	var err error
-	if refusedCount := m.runStall(4*time.Second, 500) + m.runLoad(15*time.Second, 500).refusedCount; refusedCount > 0 {
+	refusedCount := countRefusalsOfSmallNetwork(globalDelay, 0, 0, 900) + countRefusalsOfSmallNetwork(localDelay, 0, 4500*ms, 900)
+	if refusedCount > 0 {
 		err = fmt.Errorf("%d transactions are refused, expected none", refusedCount)
 	}
 	knownissue.ExpectFailure(t, err)
