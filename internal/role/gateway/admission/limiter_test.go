@@ -408,3 +408,30 @@ func TestRetriesPrecedeNewRequestsOfTheirClientOnly(t *testing.T) {
 	require.Equal(t, []time.Duration{time.Hour, time.Minute, time.Second}, slices.Compact(admittedAges))
 	require.InDelta(t, sealedCounts["0"], sealedCounts["1"], 2)
 }
+
+// Several clients can share an address, and nothing proves a RetryAge.
+func TestFalseRetryAgeDoesNotStarveItsAddress(t *testing.T) {
+	const capacity = 1000
+	for _, honestAge := range []time.Duration{0, time.Second} {
+		m := newModel(1, capacity, localDelay)
+		require.Positive(t, m.runLoad(25*time.Second, 4*capacity).refusedCount)
+		limiter, admittedCounts := m.limiters[0], map[time.Duration]int{}
+		ages := []time.Duration{time.Hour, honestAge}
+		for range 10 * time.Second / tick {
+			slices.Reverse(ages)
+			for _, age := range ages {
+				limiter.Submit(m.now, Request{
+					Client: "0", Count: 2 * capacity / int(time.Second/tick), RetryAge: age,
+					Admit: func(start, end int) {
+						admittedCounts[age] += end - start
+						m.open.entries = append(m.open.entries, entry{limiter, "0", end - start, m.now})
+						m.open.count += end - start
+					},
+					Refuse: func(int, int, time.Duration) {},
+				})
+			}
+			m.runLoad(tick)
+		}
+		assert.Greater(t, admittedCounts[honestAge], admittedCounts[time.Hour]/10, "honestAge=%s", honestAge)
+	}
+}

@@ -6,13 +6,16 @@ import (
 	"time"
 )
 
+// Every ageBlindPeriod-th turn of a client ignores RetryAge, which one user of a shared address can forge.
+const ageBlindPeriod = 4
+
 // Request is a client's submission of Count transactions. Admit and Refuse are called for consecutive ranges of
 // them, from index 0 on, until each has had one call. Neither may call Limiter.Submit or Limiter.Update.
 type Request struct {
 	Client string
 	Count  int
 	// RetryAge, if positive, is the time since the client first sent transactions that it can no longer report as
-	// refused. They precede its other requests, the oldest first.
+	// refused. They precede its other requests, the oldest first, in most of its turns.
 	RetryAge time.Duration
 	// GetWeight, if not nil, returns the number of transactions as which the one with index counts once it is admitted.
 	GetWeight func(index int) int
@@ -59,12 +62,12 @@ type clientQueue struct {
 	client string
 	// retries holds those of requests that have a RetryAge. Neither slice has a taken request at an end.
 	requests, retries []*queuedRequest
-	count             int
+	count, turnCount  int
 }
 
 func (c *clientQueue) selectRequest(isNewestFirst bool) *queuedRequest {
-	switch {
-	case len(c.retries) > 0:
+	switch c.turnCount++; {
+	case len(c.retries) > 0 && c.turnCount%ageBlindPeriod != 0:
 		return c.retries[0]
 	case isNewestFirst:
 		return c.requests[len(c.requests)-1]
