@@ -2,6 +2,7 @@ package genesisfile
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -21,7 +22,10 @@ import (
 var columnNames = [...]string{"account", "public_key", "balance"}
 
 // splitNumberPattern matches a number with a comma before its thousands and any suffix, or before two decimals and a unit.
-var splitNumberPattern = regexp.MustCompile(`^(\d{1,3},\d{3}(\D.*)?|\d+,\d{2}[\s\pZ]*([\pL\p{Sc}]+\.?)?)$`)
+var splitNumberPattern = regexp.MustCompile(`^\d+,(\d{3}(\D.*)?|\d{2}[\s\pZ]*([\pL\p{Sc}]+\.?)?)$`)
+
+// oneDecimalPattern matches a number with a comma before one decimal, and at most a unit that is no ordinal's suffix.
+var oneDecimalPattern = regexp.MustCompile(`^\d+,\d([\s\pZ]*\p{Sc}|[\s\pZ]+\pL+\.?)?$`)
 
 // commaNumberPattern matches whatever may be a split number in a row that is wider than the header.
 var commaNumberPattern = regexp.MustCompile(`^\d+,\d`)
@@ -145,13 +149,15 @@ func findHeader(text *bufio.Reader) (tableLayout, error) {
 func (l tableLayout) readRows(text io.Reader) (rows []accountRow, _ error) {
 	reader := newTableReader(text, l.delimiter)
 	// A balance and a number after it are two fields only if every row has all fields, such a number, and its further
-	// numbers in the same columns.
-	var ambiguityErr error
+	// numbers in the same columns. A single digit is too common in a column of its own for the last condition.
+	var ambiguityErr, oneDecimalErr error
 	var firstNumberIndexes []int
-	isIrregular := false
+	lacksNumber, isIrregular := false, false
 	for {
 		record, err := reader.Read()
-		if errors.Is(err, io.EOF) && isIrregular {
+		if errors.Is(err, io.EOF) && lacksNumber {
+			return rows, cmp.Or(ambiguityErr, oneDecimalErr)
+		} else if errors.Is(err, io.EOF) && isIrregular {
 			return rows, ambiguityErr
 		} else if errors.Is(err, io.EOF) {
 			return rows, nil
@@ -175,14 +181,22 @@ func (l tableLayout) readRows(text io.Reader) (rows []accountRow, _ error) {
 		if len(rows) == 0 {
 			firstNumberIndexes = numberIndexes
 		}
-		isIrregular = isIrregular || width < l.width || !slices.Contains(numberIndexes, 0) ||
-			!slices.Equal(numberIndexes, firstNumberIndexes)
-		if number := l.findSplitBalance(record, splitNumberPattern); number != "" && ambiguityErr == nil {
-			ambiguityErr = fmt.Errorf("line %d: %q may be one balance or two fields: write the balance without separators, "+
-				"or move it to the last column", row.line, number)
-		}
+		lacksNumber = lacksNumber || width < l.width || !slices.Contains(numberIndexes, 0)
+		isIrregular = isIrregular || !slices.Equal(numberIndexes, firstNumberIndexes)
+		ambiguityErr = cmp.Or(ambiguityErr, l.checkSplitBalance(record, row.line, splitNumberPattern))
+		oneDecimalErr = cmp.Or(oneDecimalErr, l.checkSplitBalance(record, row.line, oneDecimalPattern))
 		rows = append(rows, row)
 	}
+}
+
+// checkSplitBalance returns an error that names line if findSplitBalance finds a number.
+func (l tableLayout) checkSplitBalance(record []string, line int, pattern *regexp.Regexp) error {
+	number := l.findSplitBalance(record, pattern)
+	if number == "" {
+		return nil
+	}
+	return fmt.Errorf("line %d: %q may be one balance or two fields: write the balance without separators, "+
+		"or move it to the last column", line, number)
 }
 
 // listNumberIndexes returns the indexes of the fields that are plain numbers.
