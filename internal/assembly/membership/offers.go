@@ -22,10 +22,12 @@ type Announcer struct {
 	consensusIDs []peer.ID
 	sent         []protocol.Versions
 	sentAt       time.Time
+	// offeredAt is the latest time at which this process, or an earlier one, may have offered versions.
+	offeredAt time.Time
 }
 
 // NewAnnouncer returns an Announcer that has no recipients until EnterEpoch.
-func NewAnnouncer(env node.Env) *Announcer { return &Announcer{env: env} }
+func NewAnnouncer(env node.Env) *Announcer { return &Announcer{env: env, offeredAt: env.Now()} }
 
 // EnterEpoch makes the next Announce address the consensus nodes of committee.
 func (a *Announcer) EnterEpoch(committee *protocol.Committee, processIDs ProcessIDs) {
@@ -33,7 +35,7 @@ func (a *Announcer) EnterEpoch(committee *protocol.Committee, processIDs Process
 }
 
 // Announce sends the offer if it has changed or is due. staged is zero without a staged binary. The
-// caller repeats the call at least every offerInterval.
+// caller repeats the call at least every offerInterval. An empty offer is repeated while an earlier one may count.
 func (a *Announcer) Announce(staged protocol.Versions) {
 	var versions []protocol.Versions
 	if protocol.Implemented.Rules > a.rules {
@@ -42,7 +44,11 @@ func (a *Announcer) Announce(staged protocol.Versions) {
 	if !protocol.Implemented.Covers(staged) {
 		versions = append(versions, staged)
 	}
-	if now := a.env.Now(); !slices.Equal(versions, a.sent) || len(versions) > 0 && now.Sub(a.sentAt) >= offerInterval {
+	now := a.env.Now()
+	if len(versions) > 0 {
+		a.offeredAt = now
+	}
+	if !slices.Equal(versions, a.sent) || now.Sub(a.offeredAt) < offerLifetime && now.Sub(a.sentAt) >= offerInterval {
 		a.sent, a.sentAt = versions, now
 		a.env.Send(&versionOffer{versions}, a.consensusIDs...)
 	}
