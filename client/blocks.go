@@ -36,7 +36,7 @@ func (c *Client) StreamBlocks(ctx context.Context, heights BlockRange, visit fun
 	if heights.FromHeight > heights.ToHeight {
 		return nil
 	}
-	stream := blockStream{failover: failover{client: c, required: c.requireLatest()}, remaining: heights, visit: visit}
+	stream := blockStream{failover: failover{client: c, required: c.requireLatest(), isDownload: true}, remaining: heights, visit: visit}
 	return stream.run(ctx, stream.receiveFrom)
 }
 
@@ -97,7 +97,7 @@ func (c *Client) GetChunkData(ctx context.Context, block *SealedBlock, chunkInde
 		return nil, fmt.Errorf("chunkIndex=%d, but height %d has %d chunks", chunkIndex, result.Header.Height, len(result.Chunks))
 	}
 	var data []byte
-	f := failover{client: c, required: freshness{minHeight: result.Header.Height, ignoresAge: true}}
+	f := failover{client: c, required: freshness{minHeight: result.Header.Height, ignoresAge: true}, isDownload: true}
 	err := f.run(ctx, func(ctx context.Context, g *connection) error {
 		watchdog := f.startDownloadWatchdog(ctx)
 		request := &remintv1.GetChunkDataRequest{Height: result.Header.Height, ChunkIndex: uint32(chunkIndex)}

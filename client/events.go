@@ -189,7 +189,8 @@ func (s *eventStream) receiveFrom(ctx context.Context, g *connection) error {
 func (s *eventStream) handleResponse(monitor *streamMonitor, response *remintv1.StreamEventsResponse) error {
 	err := monitor.checkProgress(response.Progress)
 	if err != nil {
-		return err
+		// On a slow link every response with events is old when it arrives.
+		return cmp.Or(s.visitEvents(response.Events), err)
 	}
 	if response.Progress != nil && response.Progress.Height < s.last.Height {
 		s.pendingErr = fmt.Errorf("cursor %s is above the sealed height %d",

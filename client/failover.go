@@ -28,6 +28,8 @@ type failover struct {
 	required freshness
 	// isPersistent retries until the context ends, unless the gateways confirm that they cannot serve the request.
 	isPersistent bool
+	// isDownload marks a call whose attempts use startDownloadWatchdog.
+	isDownload bool
 
 	failureLog
 }
@@ -120,6 +122,8 @@ func (f *failover) endRound(ctx context.Context) error {
 		if isConfirmed {
 			return fmt.Errorf("%w: %w", ErrUnavailable, failure)
 		}
+	case f.isDownload && f.roundCount == 1 && errors.Is(failure, errSilent):
+		// Only the next round tells a silent gateway from a slow link.
 	// A gateway that is only just behind may be the honest one, so another's rejection does not overrule it.
 	case errors.Is(failure, errBehind), errors.Is(failure, ErrStale) && !isRejected:
 		if f.staleRoundCount++; time.Since(f.startTime) > f.client.config.MaxStaleness {

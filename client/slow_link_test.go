@@ -2,14 +2,19 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
+	"errors"
 	"net/http"
 	"slices"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/testing/ledgertest"
@@ -62,8 +67,46 @@ func TestDownloadsOverASlowLink(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(encoding, data))
 	})
+	t.Run("beside a stale gateway", func(t *testing.T) {
+		t.Parallel()
+		const procedure = remintv1connect.LedgerServiceStreamBlocksProcedure
+		stale := ledgertest.NewServer(connect.NewServerStreamHandlerSimple(procedure,
+			func(context.Context, *remintv1.StreamBlocksRequest, *connect.ServerStream[remintv1.StreamBlocksResponse]) error {
+				err := connect.NewError(connect.CodeOutOfRange, errors.New("height 1 is not sealed"))
+				err.Meta().Set("Remint-Progress", "0 0")
+				return err
+			}))
+		stale.Start()
+		t.Cleanup(stale.Close)
+		c, err := client.New(genesisFile, client.Config{
+			Gateways: []string{startSlowGateway(t, stream, pieceBytes), stale.URL}, SilenceTimeout: slowSilenceTimeout,
+			MaxStaleness: time.Second, TrustLocalClock: true,
+		})
+		require.NoError(t, err)
+		defer c.Close()
+		require.NoError(t, c.StreamBlocks(makeContext(t), client.BlockRange{FromHeight: 1, ToHeight: 1}, func(*client.SealedBlock) error { return nil }))
+	})
 	t.Run("below the minimum rate", func(t *testing.T) {
 		t.Parallel()
 		require.ErrorContains(t, streamBlock(t, startSlowGateway(t, stream, 100)), "no response within the silence timeout")
 	})
+}
+
+// The client knows a later seal than the gateway had when it sent each response.
+func TestEventsArriveOverASlowLinkAlthoughTheirProgressIsOld(t *testing.T) {
+	const procedure, hedgeDelay = remintv1connect.StorefrontServiceStreamEventsProcedure, 20 * time.Millisecond
+	ledger := ledgertest.New()
+	events := sealTransfers(t, ledger)
+	url := startReplacing(t, ledger, procedure, connect.NewServerStreamHandlerSimple(procedure,
+		func(_ context.Context, _ *remintv1.StreamEventsRequest, stream *connect.ServerStream[remintv1.StreamEventsResponse]) error {
+			return stream.Send(&remintv1.StreamEventsResponse{Events: events[:1], Progress: &remintv1.Progress{Height: 2}})
+		}))
+	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: []string{url}, HedgeDelay: hedgeDelay})
+	require.NoError(t, err)
+	defer c.Close()
+	_, err = c.VerifyTransaction(events[2].Transaction, events[2].Outcome.Receipt)
+	require.NoError(t, err)
+	time.Sleep(hedgeDelay) // A verified height is settled after this delay.
+	errComplete := errors.New("complete")
+	require.ErrorIs(t, c.StreamEvents(makeContext(t), "0", client.EventFilter{}, func(client.Event) error { return errComplete }), errComplete)
 }

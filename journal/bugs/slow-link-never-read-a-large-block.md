@@ -11,7 +11,16 @@ silence timeout", although bytes arrived all the time. A block is permanent, so 
 large, because only a complete frame shows progress. The gateway renews its write deadline for each MiB. Counting progress from the first attempt was
 rejected: one dishonest gateway could then hold a stream at the minimum rate although another is fast.
 
-**Tests.** `TestDownloadsOverASlowLink` and `TestLargeWriteRenewsItsDeadline`.
+Two further model testers found three cases that this left:
+
+- One stale gateway ended the call before the round that counts progress. A download's first round with a timeout now gives no verdict.
+- The 16 parallel fetches of `audit --recent` each needed the minimum rate. After a failure it now fetches one chunk at a time. Counting progress for
+  the whole client was rejected, because another stream's traffic would then keep a hung request alive.
+- An event stream repeated a busy height for ever, in Go and the SDK: one message had 5 MiB. The gateway now splits events into messages of 32 KiB, which
+  also helps older clients. The Go client delivers a message's events before it judges that message's progress as stale.
+
+**Tests.** `TestDownloadsOverASlowLink`, `TestLargeWriteRenewsItsDeadline`, `TestRecentHeightsPassOverASlowLink`, `TestBusyHeightIsSentInSmallResponses`
+and `TestEventsArriveOverASlowLinkAlthoughTheirProgressIsOld`.
 
 **Cost.** A slow link first loses 8.8 s for each gateway, once for each stream or chunk. A client that reads 1 MiB per minute keeps its share of the
 gateway's memory until its message ends. The smaller frames were not timed.

@@ -4,10 +4,15 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/role/gateway"
 )
+
+// maxResponseBytes bounds the events of a response that has several, because clients give each response a fixed timeout.
+const maxResponseBytes = 32 << 10
 
 // eventSender writes the responses of one event stream. Its timer repeats the cursor, whatever the stream waits for.
 type eventSender struct {
@@ -50,10 +55,26 @@ func (s *eventSender) sendResponse(events []*remintv1.Event) {
 func (s *eventSender) advanceCursor(events []*remintv1.Event, cursor protocol.Location) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	for count := countResponseEvents(events); count < len(events) && s.err == nil; count = countResponseEvents(events) {
+		s.cursor, s.err = protocol.ParseCursor(events[count-1].Cursor)
+		s.sendResponse(events[:count])
+		events = events[count:]
+	}
 	if s.cursor = cursor; len(events) > 0 {
 		s.sendResponse(events)
 	}
 	return s.err
+}
+
+// countResponseEvents returns how many of the first events fit in maxResponseBytes. The first one always does.
+func countResponseEvents(events []*remintv1.Event) int {
+	byteCount := 0
+	for index, event := range events {
+		if byteCount += proto.Size(event); byteCount > maxResponseBytes && index > 0 {
+			return index
+		}
+	}
+	return len(events)
 }
 
 // stop returns the error of send, which is not called afterwards.

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A response of an event stream ends with the chunk that reaches either bound.
+	// One read of an event stream ends with the chunk that reaches either bound.
 	maxResponseEvents = 512
 	maxResponseChunks = 32
 )

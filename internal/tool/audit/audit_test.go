@@ -5,7 +5,11 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/crypto/merkle"
@@ -82,6 +86,28 @@ func TestRecentHeightsNeedOnlyTheirOwnProofs(t *testing.T) {
 	config.RecentHeightCount = 100
 	if _, err := Run(t.Context(), config); !errors.Is(err, client.ErrNotFound) {
 		t.Errorf("RecentHeightCount=100: err=%v, expected ErrNotFound", err)
+	}
+}
+
+// The gateway stands for a link that carries one chunk in time, but not several.
+func TestRecentHeightsPassOverASlowLink(t *testing.T) {
+	l := newLedger(t)
+	for range 4 {
+		l.sealTransfers(nil)
+	}
+	var openCount, startCount atomic.Int32
+	l.beforeChunk = func() error {
+		defer openCount.Add(-1)
+		isAlone, startIndex := openCount.Add(1) == 1, startCount.Add(1)
+		time.Sleep(300 * time.Millisecond)
+		if !isAlone || startCount.Load() != startIndex {
+			return connect.NewError(connect.CodeDeadlineExceeded, errors.New("the link is shared"))
+		}
+		return nil
+	}
+	report, err := Run(t.Context(), Config{Client: l.openClient(t), RecentHeightCount: 4})
+	if err != nil || report.ReexecutedCount != 4*heightTransactionCount {
+		t.Errorf("report=%+v and err=%v, expected 4 heights from proofs", report, err)
 	}
 }
 

@@ -42,6 +42,8 @@ type ledger struct {
 	// blocks and chunkData are indexed by height minus 1. A nil element of chunkData is not served.
 	blocks    []*protocol.SealedBlock
 	chunkData [][][]byte
+	// beforeChunk, if not nil, may delay or fail each request for a chunk.
+	beforeChunk func() error
 }
 
 func newLedger(t *testing.T) *ledger { return newLedgerAt(t, time.Now()) }
@@ -137,6 +139,11 @@ func (l *ledger) StreamBlocks(_ context.Context, request *connect.Request[remint
 }
 
 func (l *ledger) GetChunkData(_ context.Context, request *connect.Request[remintv1.GetChunkDataRequest]) (*connect.Response[remintv1.GetChunkDataResponse], error) {
+	if l.beforeChunk != nil {
+		if err := l.beforeChunk(); err != nil {
+			return nil, err
+		}
+	}
 	chunkData := l.chunkData[request.Msg.GetHeight()-1]
 	if chunkData == nil {
 		return nil, connect.NewError(connect.CodeNotFound, errors.New("the chunk is not recent"))

@@ -3,7 +3,10 @@ package audit
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -65,10 +68,15 @@ type proofChecker struct {
 	client     *client.Client
 	fetchSlots *semaphore.Weighted
 	fetchRate  *rate.Limiter
+	// Parallel fetches share linkMutex. Once isSerial, each holds it exclusively.
+	linkMutex sync.RWMutex
+	isSerial  atomic.Bool
 }
 
 func newProofChecker(ledger *client.Client) *proofChecker {
-	return &proofChecker{ledger, semaphore.NewWeighted(maxChunkFetches), rate.NewLimiter(chunkFetchesPerSecond, maxChunkFetches)}
+	return &proofChecker{
+		client: ledger, fetchSlots: semaphore.NewWeighted(maxChunkFetches), fetchRate: rate.NewLimiter(chunkFetchesPerSecond, maxChunkFetches),
+	}
 }
 
 // checkBlock returns client.ErrNotFound if no gateway serves one of the chunks.
@@ -88,7 +96,7 @@ func (p *proofChecker) checkChunk(ctx context.Context, committee *protocol.Commi
 	if err := p.fetchRate.Wait(ctx); err != nil {
 		return err
 	}
-	data, err := p.client.GetChunkData(ctx, block, index)
+	data, err := p.fetchChunk(ctx, block, index)
 	if err != nil {
 		return err
 	}
@@ -97,4 +105,20 @@ func (p *proofChecker) checkChunk(ctx context.Context, committee *protocol.Commi
 		return newMismatchError(block, fmt.Errorf("chunk %d: %w", index, err))
 	}
 	return nil
+}
+
+// fetchChunk fetches one chunk at a time after the first failure, because parallel fetches time out on a slow link.
+func (p *proofChecker) fetchChunk(ctx context.Context, block *client.SealedBlock, index int) ([]byte, error) {
+	if !p.isSerial.Load() {
+		p.linkMutex.RLock()
+		data, err := p.client.GetChunkData(ctx, block, index)
+		p.linkMutex.RUnlock()
+		if !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrStale) {
+			return data, err
+		}
+		p.isSerial.Store(true)
+	}
+	p.linkMutex.Lock()
+	defer p.linkMutex.Unlock()
+	return p.client.GetChunkData(ctx, block, index)
 }
