@@ -121,7 +121,7 @@ func (a *Agent) runTick() {
 		}
 		// A vote stays valid after its operator has withdrawn, but the node that completes the quorum checks the members again.
 		approved := a.board.findSession(a.board.self.state.approvedID)
-		hasVote := approved != nil && approved.complete.hasVote
+		hasVote := approved != nil && approved.hasStoredVote
 		a.role.SetEnding(a.board.committee, hasVote || a.board.copies.decidedID != protocol.Hash{})
 		a.board.sendUpdates()
 		a.board.copies.sendMessages()

@@ -46,6 +46,26 @@ func TestEpochIsEndingAfterTheVoteOrTheDecision(t *testing.T) {
 	require.True(t, f.machines[5].isEnding)
 }
 
+func TestEpochIsStillEndingAfterAVoterRestarts(t *testing.T) {
+	for _, isResharing := range []bool{false, true} {
+		f := newFixture(t, 1)
+		proposal := makeProposal(f.makeChange())
+		proposal.Reshares = isResharing
+		f.approveProposal(proposal, 0, 1, 2, 3, 4)
+		f.waitForQuorum(resharingTimeout)
+		f.membersErr = errors.New("waiting for [executor-1]")
+		f.machines[0].Restart()
+		f.RunFor(time.Second)
+		require.True(t, f.machines[0].isEnding, "isResharing=%t", isResharing)
+
+		other := f.makeChange()
+		other.ClusterSize = 1
+		f.approveProposal(makeProposal(other), 0)
+		f.RunFor(time.Second)
+		require.False(t, f.machines[0].isEnding, "its operator has withdrawn")
+	}
+}
+
 func TestChangeWaitsUntilTheJoinerHasTheBinary(t *testing.T) {
 	f := newFixture(t, 1)
 	next := protocol.Versions{PeerProtocol: protocol.Implemented.PeerProtocol + 1, Rules: protocol.LatestRules}

@@ -64,6 +64,11 @@ func EncodeChange(change protocol.Change, shareKeys []*bls.PublicKey) []byte {
 
 // IsOutcomeOf reports whether transition has the change of the proposal with id.
 func IsOutcomeOf(transition *protocol.Transition, id protocol.Hash) bool {
-	change, err := protocol.ParseChange(transition.ChangeData)
+	return isChangeOf(transition.ChangeData, id)
+}
+
+// isChangeOf reports whether changeData completes the proposal with id.
+func isChangeOf(changeData []byte, id protocol.Hash) bool {
+	change, err := protocol.ParseChange(changeData)
 	return err == nil && (&Proposal{ChangeData: EncodeChange(*change, nil), Reshares: len(change.ShareKeys) > 0}).ComputeID() == id
 }

@@ -27,6 +27,8 @@ type session struct {
 
 	complete    completeChange
 	memberCheck memberCheck
+	// hasStoredVote is true if the directory has a vote for any outcome of the proposal, also one from before a restart.
+	hasStoredVote bool
 }
 
 // completeChange is a change with all its fields, or the zero value. A resharing replaces it when its outcome changes, and
@@ -47,6 +49,7 @@ func openSession(b *board, proposalID protocol.Hash) *session {
 		b.env.Logger().Warn("ignoring an invalid proposal", "proposal", proposalID.String(), "error", err)
 		return &session{board: b, proposalID: proposalID}
 	}
+	s.hasStoredVote = slices.ContainsFunc(b.directory.ListChanges(), func(data []byte) bool { return isChangeOf(data, proposalID) })
 	return s
 }
 
@@ -103,7 +106,7 @@ func (s *session) advance(report *Report) error {
 	if !b.copies.deliver(s.complete.delivery) || b.copies.decidedID != s.complete.changeID && !s.checkMembers(report) {
 		return nil
 	}
-	s.complete.hasVote = true
+	s.complete.hasVote, s.hasStoredVote = true, true
 	b.env.Logger().Info("the approved proposal is complete", "proposal", s.proposalID.String(), "change", s.complete.changeID.String())
 	return b.directory.AddChange(s.change.Epoch, s.complete.changeData)
 }
