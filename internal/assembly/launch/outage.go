@@ -63,11 +63,15 @@ func (q *queryService) encodeServingStatus() []byte {
 	ctx, cancel := context.WithTimeout(context.Background(), servingQueryTimeout)
 	defer cancel()
 	status := outage.ServingStatus{Epoch: q.committee.Load().Epoch}
-	reason := q.running.Load().checkServing(ctx)
+	n := q.running.Load()
+	reason := n.checkServing(ctx)
 	if errors.Is(reason, errHung) {
 		return nil
 	}
-	status.IsServing = reason == nil
+	if status.IsServing = reason == nil; !status.IsServing && n.agent != nil {
+		progress, isAnswered := callOnLoop(ctx, n.env, n.role.GetProgress)
+		status.IsAbstaining = !isAnswered || progress != nil && !progress.IsVoting
+	}
 	if backfill, isBackfilling := errors.AsType[*replica.BackfillError](reason); isBackfilling {
 		for _, id := range slices.Concat(backfill.Claiming, backfill.Silent) {
 			status.HistorySources = append(status.HistorySources, id.Index)

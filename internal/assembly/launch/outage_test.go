@@ -2,6 +2,7 @@ package launch
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/outage"
 )
 
 // blockedEnv runs no posted function.
@@ -40,6 +42,12 @@ func TestAnswersToPeersFollowTheEventLoop(t *testing.T) {
 
 		reason = &replica.BackfillError{Silent: []peer.ID{{Role: peer.Executor, Index: 3}}}
 		require.JSONEq(t, `{"epoch":2,"serving":false,"history_sources":[3]}`, sendQuery(`{"serving":true}`))
+
+		progress := &outage.Progress{}
+		reason, n.agent, n.role.GetProgress = errors.New("the clock is slow"), &membership.Agent{}, func() *outage.Progress { return progress }
+		require.JSONEq(t, `{"epoch":2,"serving":false,"abstaining":true}`, sendQuery(`{"serving":true}`))
+		progress.IsVoting = true
+		require.JSONEq(t, `{"epoch":2,"serving":false}`, sendQuery(`{"serving":true}`))
 
 		reason = nil
 		for _, n.env = range []node.Env{blockedEnv{}, hungDiskEnv{}} {

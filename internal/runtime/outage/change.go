@@ -68,15 +68,15 @@ func (c *roleChange) isAbandoned(index int) bool {
 		(c.Convicted[c.role].Has(index) || slices.Contains(c.DeclaredAbsent, c.members[index].NodeKey))
 }
 
-// isPresent reports whether the member with index can work from the start of the next epoch. A consensus node needs no
-// data for that. An executor need not have the blocks that only abandoned ones may have.
+// isPresent reports whether the member with index can work from the start of the next epoch. A consensus node must vote
+// for that, but needs no data. An executor need not have the blocks that only abandoned ones may have.
 func (c *roleChange) isPresent(index int) bool {
 	status := c.statuses[c.members[index].NodeKey]
 	if status == nil || c.isAbandoned(index) || c.Outdated[c.role].Has(index) {
 		return false
 	}
 	isAwaited := func(source int) bool { return !c.isAbandoned(source) }
-	return status.IsServing || c.role == peer.Consensus ||
+	return status.IsServing || c.role == peer.Consensus && !status.IsAbstaining ||
 		len(status.HistorySources) > 0 && !slices.ContainsFunc(status.HistorySources, isAwaited)
 }
 

@@ -22,6 +22,7 @@ type changeCase struct {
 	memberCount, joiningCount           int
 	leaving, moving, down, catchingUp   []int
 	convicted, outdated, declaredAbsent []int
+	abstaining                          []int
 	// historySources, if not nil, applies to every executor that it does not list.
 	historySources []int
 	// expected is a part of the error, or empty if the change may proceed.
@@ -44,6 +45,8 @@ func (c *changeCase) answerQuery(_ context.Context, member *protocol.Member) ([]
 	switch {
 	case isAmong(c.down):
 		return nil, errors.New("connection refused")
+	case isAmong(c.abstaining):
+		return json.Marshal(ServingStatus{IsAbstaining: true})
 	case c.historySources != nil && !isAmong(c.historySources):
 		return json.Marshal(ServingStatus{HistorySources: c.historySources})
 	}
@@ -109,7 +112,10 @@ func TestChangeWaitsForEnoughServingNodes(t *testing.T) {
 			role: peer.Consensus, memberCount: 4, leaving: []int{2}, joiningCount: 1,
 			catchingUp: []int{0}, declaredAbsent: []int{0}, outdated: []int{1}, expected: "[consensus-0 consensus-1]",
 		},
-		"consensus joiner": {role: peer.Consensus, memberCount: 4, leaving: []int{0}, joiningCount: 1, down: []int{1}},
+		"move while a node abstains":      {role: peer.Consensus, memberCount: 4, moving: []int{0}, abstaining: []int{1}, expected: "[consensus-1]"},
+		"move while a node fetches seals": {role: peer.Consensus, memberCount: 4, moving: []int{0}, catchingUp: []int{1}},
+		"replacement of an abstainer":     {role: peer.Consensus, memberCount: 4, leaving: []int{0}, joiningCount: 1, abstaining: []int{0}},
+		"consensus joiner":                {role: peer.Consensus, memberCount: 4, leaving: []int{0}, joiningCount: 1, down: []int{1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			monitor := &Monitor{config: Config{QueryServing: c.answerQuery}}

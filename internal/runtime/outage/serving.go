@@ -13,6 +13,8 @@ type ServingStatus struct {
 	Epoch uint64 `json:"epoch"`
 	// IsServing is true if the member does its work and holds everything that it is relied on to hold.
 	IsServing bool `json:"serving"`
+	// IsAbstaining is true if a consensus node casts no votes, because of an empty or old disk or a slow clock.
+	IsAbstaining bool `json:"abstaining,omitempty"`
 	// HistorySources is empty unless an executor lacks only old blocks. It holds the executors that may have them.
 	HistorySources []int `json:"history_sources,omitempty"`
 }
