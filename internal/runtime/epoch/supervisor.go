@@ -12,7 +12,8 @@
 // role contacts may have left.
 //
 // If the next epoch has a version that the binary lacks, the role stops for the life of the process (I16).
-// The Supervisor passes the transition on to its peers, and then leaves it to Config.OnUnsupported.
+// The Supervisor passes the transition on to its peers, and then leaves it to Config.OnUnsupported. It keeps
+// answering the messages of earlier epochs with their transitions.
 package epoch
 
 import (
@@ -73,8 +74,9 @@ type Supervisor struct {
 	// stopped holds the scopes of earlier epochs that may still have work.
 	stopped  []*scope
 	isSaving bool
-	// suspensionErr is set once the next epoch has proved to need a newer binary.
-	suspensionErr error
+	// suspensionErr and unsupportedTransition are set once the next epoch has proved to need a newer binary.
+	suspensionErr         error
+	unsupportedTransition *protocol.Transition
 	// waitErr is the reason why the role did not start at the last attempt.
 	waitErr     error
 	cancelRetry func()
@@ -157,7 +159,7 @@ func (s *Supervisor) pollTransition(reason error) {
 
 // checkSilenceAfter polls for the next epoch if the role gets no message of a consensus node or an executor within delay.
 // An idle verifier gets none, but executors answer its reports with any transition. Links to more than f of them therefore replace
-// the poll; f may be faulty or wait for a binary. The timer ends with the role.
+// the poll; f may be faulty. The timer ends with the role.
 func (s *Supervisor) checkSilenceAfter(delay time.Duration) {
 	s.hasHeardMember = false
 	s.scope.After(delay, func() {
@@ -249,7 +251,7 @@ func (s *Supervisor) enterEpoch(next *protocol.Committee, source peer.ID) {
 // suspendRole stops the role for good, because the epoch after transition needs the versions required.
 func (s *Supervisor) suspendRole(required protocol.Versions, transition *protocol.Transition) {
 	previous := s.scope
-	s.suspensionErr = required.CheckImplemented()
+	s.suspensionErr, s.unsupportedTransition = required.CheckImplemented(), transition
 	s.cancelRetry()
 	s.replaceScope()
 	delay := time.Duration(0)

@@ -244,6 +244,18 @@ func TestUnsupportedTransitionIsPassedOnBeforeTheSwitch(t *testing.T) {
 	require.Equal(t, executor.unsupportedVersions, verifier.unsupportedVersions)
 }
 
+// The link to the only executor replaces the verifier's poll.
+func TestExecutorThatWaitsForABinaryAnswersALateNode(t *testing.T) {
+	first, world := makeFirstEpoch(t), simulation.NewWorld(1, simulation.Options{})
+	second := endEpoch(t, first)
+	executor := startNode(t, world, executorID, consensusID, second)
+	executor.SubmitTransition(consensusID, 1, makeTransition(second, encodeEmptyChange(second, protocol.Implemented.PeerProtocol+1)))
+	world.RunFor(time.Second)
+	verifier := startNode(t, world, verifierID, executorID, first)
+	require.True(t, world.RunUntil(func() bool { return len(verifier.unsupportedVersions) > 0 }, time.Minute))
+	require.Equal(t, executor.unsupportedVersions, verifier.unsupportedVersions)
+}
+
 func TestFaultyThirdDoesNotExcludeTransitionRequests(t *testing.T) {
 	const faultyCount, epochCount = 181, 6
 	committee, world := makeFirstEpoch(t), simulation.NewWorld(1, simulation.Options{})
