@@ -49,6 +49,9 @@ func startArchiveIndexer(x *Index) error {
 	if a.archive == nil {
 		return nil
 	}
+	if err := a.dropStaleCatalog(); err != nil {
+		return err
+	}
 	for level := range a.levels {
 		if err := loadRecord(x.store, storage.MakeKey(supplementLevelTable, uint64(level)), &a.levels[level]); err != nil {
 			return err
@@ -63,6 +66,23 @@ func startArchiveIndexer(x *Index) error {
 	a.unindexedGauge = node.NewGauge(x.env, "remint_archive_unindexed_heights", "Sealed heights without a verified index in the archive.")
 	node.Repeat(x.env, backgroundInterval, a.startJob)
 	return nil
+}
+
+// dropStaleCatalog deletes all records of the archive's objects if its segments had another length at the previous start.
+func (a *archiveIndexer) dropStaleCatalog() error {
+	current := a.archive.GetHeights(0)
+	previous, key := current, storage.MakeKey(firstSegmentTable)
+	if err := loadRecord(a.index.store, key, &previous); err != nil {
+		return err
+	}
+	var batch storage.Batch
+	if previous != current {
+		for _, table := range []byte{catalogTable, levelTable, supplementCatalogTable, supplementLevelTable} {
+			batch.DeleteRange([]byte{table}, []byte{table + 1})
+		}
+	}
+	batch.Set(key, wire.Encode(&current))
+	return a.index.store.Apply(&batch)
 }
 
 // listDueHeights returns the heights whose objects of level can be built and are not in levels.

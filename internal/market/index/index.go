@@ -22,6 +22,7 @@
 //	'e' level number           the digest of a supplement object
 //	'A' 0                      the heights of the segments with an index object of level 0
 //	'E' level                  the heights of the segments whose numbers have both objects
+//	'F'                        the heights of segment 0, for which those four tables hold
 //
 // The latest heights are indexed in order. The index passes over those that it cannot replay, such as
 // the heights of a snapshot: it then builds the lists and the keys from the state, and adds the postings of old

@@ -28,6 +28,7 @@ const (
 	keyBuildTable          = 'K'
 	supplementCatalogTable = 'e'
 	supplementLevelTable   = 'E'
+	firstSegmentTable      = 'F'
 
 	formatVersion = 3
 )

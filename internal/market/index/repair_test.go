@@ -156,6 +156,19 @@ func TestIndexObjectsAreStoredAgain(t *testing.T) {
 	f.waitForTransfers()
 }
 
+func TestArchiveWithShorterSegmentsIsIndexedAgain(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	// The second gateway finds the objects that the first has stored.
+	for _, f := range []*fixture{newTransferFixture(t, t.TempDir()), newTransferFixture(t, t.TempDir())} {
+		require.NoError(t, f.index.store.Sync())
+		f.ledger.archive = segments.New(objectstore.Directory(directory), protocol.Hash{}, archiveSegmentHeights/2)
+		f.node.Restart()
+		f.waitForTransfers()
+		f.checkView(transferHeights)
+	}
+}
+
 func TestKeysAreReadFromTheStateAfterAnUpgradeAndASnapshot(t *testing.T) {
 	const accountCount = buildPageEntries + 10
 	f, key := newFixture(t), protocol.MakeAccountKey([32]byte{9})
