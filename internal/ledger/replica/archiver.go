@@ -33,10 +33,12 @@ type archiver struct {
 	ledger *ledger
 	remote *remoteBlocks
 	// stored holds the heights of the segments that exist and are not known to be damaged. It is
-	// unknown while listedAt is zero.
+	// incomplete while listedAt is zero.
 	stored          heights.Set
 	listedAt        time.Time
 	listingDuration time.Duration
+	// hasListingFailed is true from a failed listing until another job has had its turn.
+	hasListingFailed bool
 	// damaged holds the heights of the segments that exist but failed a read.
 	damaged heights.Set
 	// postponed holds the segments whose job failed. They wait until no other job is left.
@@ -112,14 +114,18 @@ func (a *archiver) startJob() {
 	held := l.listHeldHeights().RemoveRanges(a.postponed...)
 	deletable := a.remote.TrimToGroups(heights.MakeSet(1, l.getPruneHeight()), 0).IntersectSet(a.stored).IntersectSet(held)
 	unstored := a.remote.TrimToGroups(held.IntersectSet(heights.MakeSet(1, l.getHeight()-min(l.getHeight(), a.uploadLag))), 0).RemoveRanges(a.stored...)
+	if a.isBusy || a.remote.CheckAvailable() != nil {
+		return
+	}
+	isListingNext := a.isListingDue() && !a.hasListingFailed
+	a.hasListingFailed = false
 	switch failedHeight := a.remote.failedHeight.Load(); {
-	case a.isBusy || a.remote.CheckAvailable() != nil:
-	case a.isListingDue():
+	case isListingNext:
 		a.listSegments()
 	case failedHeight > 0 && a.stored.ContainsRange(heights.Range{First: failedHeight, Last: failedHeight}):
 		a.remote.failedHeight.Store(0)
 		a.runSegmentJob(failedHeight, a.remote.verifySegment, func(heights.Range) {})
-	case len(deletable) > 0:
+	case len(deletable) > 0 && !a.listedAt.IsZero():
 		a.runSegmentJob(deletable[0].First, a.remote.verifySegment, l.deleteHeights)
 	case len(unstored) > 0:
 		a.runSegmentJob(unstored[0].First, a.remote.storeSegment, a.recordStored)
@@ -147,6 +153,8 @@ func (a *archiver) listSegments() {
 	}, func(err error) {
 		if a.isBusy = false; err != nil {
 			a.failures.ReportFailure("cannot list the archive", err)
+			a.hasListingFailed = true
+			a.startJob()
 			return
 		}
 		a.damaged = a.damaged.IntersectSet(listed).RemoveRanges(repaired...)
@@ -216,7 +224,7 @@ func (a *archiver) reportFailure(height uint64, err error) {
 
 // listAvailableHeights returns the heights that fetchBlocks can be asked for. a may be nil.
 func (a *archiver) listAvailableHeights() heights.Set {
-	if a == nil || a.remote.CheckAvailable() != nil {
+	if a == nil || a.listedAt.IsZero() || a.remote.CheckAvailable() != nil {
 		return nil
 	}
 	return a.stored

@@ -60,6 +60,37 @@ func TestNothingIsDeletedDuringAnOutageOfTheArchive(t *testing.T) {
 	require.ErrorContains(t, n.executors[0].primary.CheckHistory(), "the archive has not confirmed")
 }
 
+// unlistableStore fails each listing while err is set.
+type unlistableStore struct {
+	objectstore.Store
+	err error
+}
+
+func (s *unlistableStore) ListObjects(directory string, visit func(name string)) error {
+	if s.err != nil {
+		return s.err
+	}
+	return s.Store.ListObjects(directory, visit)
+}
+
+func TestFailingListingsStopNoOtherJob(t *testing.T) {
+	t.Parallel()
+	store := &unlistableStore{objectstore.Directory(t.TempDir()), os.ErrPermission}
+	archive := segments.New(store, protocol.Hash{}, testSegmentHeights)
+	history := HistoryConfig{RetainedHeights: testSegmentHeights, Archive: archive}
+	n := newNetwork(t, smallWorkload, Config{History: history, State: StateConfig{CheckpointBytes: 1}})
+	n.runEmptyBlocks(3 * testSegmentHeights)
+	n.world.RunFor(3 * archiveInterval)
+	require.NoError(t, archive.ReadBlock(testSegmentHeights+1, func(uint64, []byte) error { return nil }))
+	require.EqualValues(t, 1, n.executors[0].primary.GetFirstHeight(), "a deletion needs one listing")
+
+	store.err = nil
+	n.world.RunFor(2 * archiveInterval)
+	store.err = os.ErrPermission
+	n.world.RunFor(2 * minListingInterval)
+	n.runUntilPruned(4 * testSegmentHeights)
+}
+
 // forgeSegment replaces segment 0 by a well-formed one in which alter has changed block 1.
 func (n *network) forgeSegment(genuine [][]byte, alter func(*protocol.SealedBlock)) {
 	require.NoError(n, n.template.History.Archive.WriteSegment(0, func(height uint64) ([]byte, error) {

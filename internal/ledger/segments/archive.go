@@ -58,6 +58,8 @@ type Archive struct {
 	outage atomic.Pointer[error]
 	// hasFailedRead is true if a read or listing has failed since the latest Probe began.
 	hasFailedRead atomic.Bool
+	// isReadTestFresh is true if isEveryReadFailing has written its object since it last read it.
+	isReadTestFresh atomic.Bool
 }
 
 // New returns the archive of the chain with genesisHash in store, with heightCount heights per segment.
@@ -128,21 +130,24 @@ func (a *Archive) Probe() error {
 }
 
 // isEveryReadFailing reports whether the store fails to read a small object that exists. Probe cannot tell, because a
-// bucket that denies every read still shows that an object is absent.
+// bucket that denies every read still shows that an object is absent. The object may be unreadable itself, so it is written
+// again, but only once during a failure, because a bucket may keep every version.
 func (a *Archive) isEveryReadFailing(failedNumber uint64) bool {
 	name := a.root + "/read-test"
 	_, err := a.store.ReadSuffix(name, 1)
-	if errors.Is(err, objectstore.ErrNotFound) {
+	if errors.Is(err, objectstore.ErrNotFound) || err != nil && !a.isReadTestFresh.Load() {
 		writeByte := func(writer io.Writer) error {
 			_, err := writer.Write([]byte{0})
 			return err
 		}
 		// In a store that cannot be written, a segment beside the failed one must serve instead.
 		if a.store.WriteObject(name, writeByte) != nil {
-			name = a.makeName(blocksKind, failedNumber^1)
+			_, err = a.store.ReadSuffix(a.makeName(blocksKind, failedNumber^1), 1)
+			return err != nil
 		}
 		_, err = a.store.ReadSuffix(name, 1)
 	}
+	a.isReadTestFresh.Store(err != nil)
 	return err != nil
 }
 

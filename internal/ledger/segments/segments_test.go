@@ -320,3 +320,37 @@ func TestSegmentIsNotDamagedIfEveryReadIsDenied(t *testing.T) {
 		}
 	}
 }
+
+// agedStore fails the reads of each object that it has not written itself, and of all if isDenied.
+type agedStore struct {
+	*memoryStore
+	writeCounts map[string]int
+	isDenied    bool
+}
+
+func (s *agedStore) WriteObject(name string, write func(io.Writer) error) error {
+	s.writeCounts[name]++
+	return s.memoryStore.WriteObject(name, write)
+}
+
+func (s *agedStore) ReadSuffix(name string, byteCount int) ([]byte, error) {
+	if _, found := s.objects[name]; found && (s.isDenied || s.writeCounts[name] == 0) {
+		return nil, errors.New("access denied")
+	}
+	return s.memoryStore.ReadSuffix(name, byteCount)
+}
+
+func TestUnreadableReadTestIsWrittenAgainOnce(t *testing.T) {
+	for _, isDenied := range []bool{false, true} {
+		earlier, store := newMemoryArchive()
+		require.NoError(t, earlier.WriteSegment(0, makeBlock))
+		require.False(t, earlier.isEveryReadFailing(0))
+		aged := &agedStore{store, map[string]int{}, isDenied}
+		a := New(aged, protocol.Hash{1}, testHeightCount)
+		for range 3 {
+			err := a.CheckSegment(0, checkTestBlock)
+			require.Equal(t, !isDenied, errors.Is(err, ErrDamaged), "isDenied=%t: %v", isDenied, err)
+		}
+		require.Equal(t, map[string]int{a.root + "/read-test": 1}, aged.writeCounts)
+	}
+}
