@@ -1,9 +1,7 @@
 package state
 
 import (
-	"maps"
 	"slices"
-	"sync"
 
 	"github.com/remint/remint/internal/runtime/storage"
 )
@@ -38,6 +36,7 @@ func (d *Database) CaptureNext(pageCount int) (changes *Changes, isFinished bool
 	if c.captureRoot(); isFinished {
 		for _, id := range d.obsoletePages.finishSweep() {
 			c.deletePage(id)
+			c.changes.batch.Delete(makeObsoleteKey(id))
 		}
 	}
 	return c.changes, isFinished
@@ -100,6 +99,9 @@ func (c *capture) captureRoot() {
 	}
 	c.encoder.appendRecord(pageID{}, items)
 	c.changes.batch.Set([]byte{rootTable}, c.encoder.takeData())
+	for _, id := range c.obsoletePages.takeUnrecorded() {
+		c.changes.batch.Set(makeObsoleteKey(id), nil)
+	}
 }
 
 // divideBranch updates the summary of the dirty branch at node, and captures the pages under it.
@@ -160,8 +162,8 @@ func (c *capture) writePage(node nodeID) {
 	current, id := c.nodes.getBranch(node), c.nodes.getPageID(node)
 	key, appendedWeight := c.encoder.encodeStoreKey(id), current.status.getAppendedWeight()
 	isWhole := current.flags&isPageTop == 0 || appendedWeight >= int(current.shape.weight)*3/4
-	if current.flags&isPageTop == 0 {
-		c.obsoletePages.removePage(id)
+	if current.flags&isPageTop == 0 && c.obsoletePages.removePage(id) {
+		c.changes.batch.Delete(makeObsoleteKey(id))
 	}
 	c.encoder.beginRecord(id)
 	c.rangeBits = noRange
@@ -230,43 +232,4 @@ func (s *store) makeItem(top edge, node nodeID) item {
 		return item{id: found.id, summary: found.summary, hash: *top.hash}
 	}
 	return makeLeafItem(s.getKey(node), s.getLeaf(node))
-}
-
-// obsoletePages holds the stored pages whose top branch a deletion has removed. A stored parent may refer
-// to such a page until a whole sweep has passed. It is safe for concurrent use.
-type obsoletePages struct {
-	mutex sync.Mutex
-	// isFromEarlierSweep has a key for each page.
-	isFromEarlierSweep map[pageID]bool
-}
-
-func (o *obsoletePages) addPage(id pageID) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if o.isFromEarlierSweep == nil {
-		o.isFromEarlierSweep = map[pageID]bool{}
-	}
-	o.isFromEarlierSweep[id] = false
-}
-
-// removePage records that a new page has id.
-func (o *obsoletePages) removePage(id pageID) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	delete(o.isFromEarlierSweep, id)
-}
-
-// finishSweep removes and returns the pages that were obsolete before the sweep began, in key order.
-func (o *obsoletePages) finishSweep() (ids []pageID) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	for _, id := range slices.SortedFunc(maps.Keys(o.isFromEarlierSweep), comparePageIDs) {
-		if o.isFromEarlierSweep[id] {
-			ids = append(ids, id)
-			delete(o.isFromEarlierSweep, id)
-		} else {
-			o.isFromEarlierSweep[id] = true
-		}
-	}
-	return ids
 }

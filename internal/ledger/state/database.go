@@ -95,6 +95,9 @@ func Open(pages storage.Store, options Options) (*Database, error) {
 		return nil, fmt.Errorf("read the state's root: %w", err)
 	}
 	d := &Database{options: options, pages: pages}
+	if err := d.deleteUnreachablePages(items); err != nil {
+		return nil, fmt.Errorf("delete obsolete state pages: %w", err)
+	}
 	d.nodes = newCacheStore(d, options.CacheBytes)
 	d.trie = &Trie{store: d.nodes}
 	d.isRecovering.Store(true)

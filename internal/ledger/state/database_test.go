@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/runtime/storage"
-	"github.com/remint/remint/internal/testing/knownissue"
 )
 
 // makeSource emits entries in sections of sectionLength.
@@ -173,6 +172,7 @@ func (f *pagedFixture) revertCapturedUpdate() {
 func (f *pagedFixture) crashAndRecover() {
 	database, err := Open(f.pages, f.database.options)
 	require.NoError(f, err)
+	f.requireNoUnreachablePage()
 	base, _, err := f.pages.Get(baseKey)
 	require.NoError(f, err)
 	for _, writes := range f.updates[append(base, 0)[0]:] {
@@ -183,6 +183,17 @@ func (f *pagedFixture) crashAndRecover() {
 	}
 	database.FinishRecovery()
 	f.database, f.isSweeping = database, false
+}
+
+// requireNoUnreachablePage also requires that no record of an obsolete page remains.
+func (f *pagedFixture) requireNoUnreachablePage() {
+	f.Helper()
+	storedCount := 0
+	require.NoError(f, f.pages.Scan([]byte{obsoleteTable}, nil, func(_, _ []byte) bool {
+		storedCount++
+		return true
+	}))
+	require.Equal(f, len(listPages(f.T, f.pages)), storedCount)
 }
 
 func (f *pagedFixture) requireSameReads() {
@@ -243,7 +254,7 @@ func TestStoredPagesEqualThoseOfImport(t *testing.T) {
 		imported := storage.NewMemory()
 		importDatabase(f, imported, f.expected.EmitSections, 1)
 		expected, storedCount := listPages(f.T, imported), 0
-		require.NoError(f, f.pages.Scan([]byte{rootTable}, nil, func(_, _ []byte) bool {
+		require.NoError(f, f.pages.Scan([]byte{obsoleteTable}, nil, func(_, _ []byte) bool {
 			storedCount++
 			return true
 		}))
@@ -485,14 +496,5 @@ func TestCrashAfterARollbackLeavesNoUnreachablePage(t *testing.T) {
 	finishSweeps(1)
 	f.crashAndRecover()
 	finishSweeps(3)
-	storedCount := 0
-	require.NoError(t, f.pages.Scan([]byte{rootTable}, nil, func(_, _ []byte) bool {
-		storedCount++
-		return true
-	}))
-	var err error
-	if reachableCount := len(listPages(t, f.pages)); storedCount != reachableCount {
-		err = fmt.Errorf("%d pages are stored, expected the %d reachable ones", storedCount, reachableCount)
-	}
-	knownissue.ExpectFailure(t, err)
+	f.requireNoUnreachablePage()
 }

@@ -12,6 +12,8 @@ const (
 	pageTable = 't'
 	// rootTable has one key, whose value is a record with the top item or with none.
 	rootTable = 'r'
+	// obsoleteTable has the prefix and the bit of each of the obsoletePages as a key, so that Open can finish their deletion.
+	obsoleteTable = 'o'
 )
 
 // A weight is a size in units of weightUnitBytes.
