@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"os/signal"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 
@@ -14,6 +15,7 @@ import (
 
 	"github.com/remint/remint/internal/assembly/nodedir"
 	"github.com/remint/remint/internal/assembly/roles"
+	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/buildinfo"
@@ -88,7 +90,9 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 		hostConfig.Self = epochs.registry.getID(config.Role, directory.Identity.NodeKey.Public())
 	}
 	log := &processLog{options: options, name: makeLogName(hostConfig.Self, directory.Identity.NodeKey.Public())}
-	hostConfig.Logger, hostConfig.OnStorageFailure = log.newLogger(log), log.exitProcess
+	stateStore := stateDirectory(filepath.Join(hostConfig.DataDirectory, replica.StateStoreName))
+	hostConfig.Logger, hostConfig.OnStorageFailure = log.newLogger(log), func(err error) { log.exitProcess(stateStore.markIfCorrupt(err)) }
+	roleConfig.State.OnCorruptPage = hostConfig.OnStorageFailure
 	slog.SetDefault(hostConfig.Logger) // Libraries log through the default logger.
 	wereKeysExposed, err := directory.RestrictKeys()
 	if err != nil {
@@ -136,6 +140,9 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 			if err := directory.ClaimData(committee.GenesisHash); err != nil {
 				return err
 			}
+			if err := stateStore.clearIfMarked(hostConfig.Logger); err != nil {
+				return err
+			}
 			if committee.Epoch > 0 {
 				// A crash may have interrupted the deletion of the previous share.
 				if err := directory.SaveCommittee(committee); err != nil {
@@ -166,5 +173,5 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 			return nil
 		})
 	})
-	return group.Wait()
+	return stateStore.markIfCorrupt(group.Wait())
 }

@@ -27,6 +27,8 @@ type StateConfig struct {
 	CheckpointBytes int
 	// OnPreloaded, if not nil, is called once on the loop, when the cache has loaded its initial pages.
 	OnPreloaded func()
+	// OnCorruptPage, if not nil, gets each state.ErrCorruptPage of a read before Env.Fail does, on any goroutine.
+	OnCorruptPage func(error)
 }
 
 // Memory holds the ledger of a process between epochs. The zero value is empty.
@@ -97,7 +99,12 @@ func openCheckpoint(env node.Env, config *Config) (w *writeBack, err error) {
 	} else if isMigrated {
 		env.Logger().Info("migrated the checkpoint", "version", manifestVersion)
 	}
-	options := state.Options{CacheBytes: cmp.Or(config.State.CacheBytes, defaultCacheBytes), OnReadError: env.Fail}
+	options := state.Options{CacheBytes: cmp.Or(config.State.CacheBytes, defaultCacheBytes), OnReadError: func(err error) {
+		if config.State.OnCorruptPage != nil && errors.Is(err, state.ErrCorruptPage) {
+			config.State.OnCorruptPage(err)
+		}
+		env.Fail(err)
+	}}
 	found, err := loadRecord(w.store, manifestTable, &w.manifest)
 	if err == nil {
 		w.database, err = state.Open(w.store, options)

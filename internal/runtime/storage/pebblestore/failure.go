@@ -1,6 +1,7 @@
 package pebblestore
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -36,12 +37,26 @@ func (p *Pebble) CheckDisk() error {
 	return nil
 }
 
+// storeError is a failure of the store in directory.
+type storeError struct {
+	directory string
+	error
+}
+
+func (e *storeError) Unwrap() error { return e.error }
+
+// IsCorrupt reports whether err shows that a file of the store in directory has wrong content.
+func IsCorrupt(err error, directory string) bool {
+	failure, found := errors.AsType[*storeError](err)
+	return found && failure.directory == directory && pebble.IsCorruptionError(failure.error)
+}
+
 // reportError passes err to onFailure, unless either is nil, and returns it with the store's directory.
 func (r *failureReporter) reportError(err error) error {
 	if err == nil {
 		return nil
 	}
-	err = fmt.Errorf("store %s: %w", r.directory, err)
+	err = &storeError{r.directory, fmt.Errorf("store %s: %w", r.directory, err)}
 	if r.onFailure != nil {
 		r.onFailure(err)
 	}

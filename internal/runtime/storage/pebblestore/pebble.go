@@ -57,7 +57,7 @@ func openOnFS(files vfs.FS, directory string, profile storage.Profile, logger *s
 	options.FS = reportingFS{markerSyncFS{options.FS}, reporter}
 	db, err := pebble.Open(filepath.Join(directory, formatName), options)
 	if err != nil {
-		return nil, fmt.Errorf("open store %s: %w", directory, err)
+		return nil, &storeError{directory, fmt.Errorf("open store %s: %w", directory, err)}
 	}
 	if err := checkBlobFiles(db, options.FS, filepath.Join(directory, formatName)); err != nil {
 		return nil, fmt.Errorf("open store %s: %w", directory, errors.Join(err, db.Close()))
