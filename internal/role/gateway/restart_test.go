@@ -60,6 +60,9 @@ func TestRestoredGatewayIsNotReadyWhileOnlyAbsentNodesKnowTheSealOfItsReceipt(t 
 		isAbsent := func(id peer.ID) bool { return id.Role == peer.Consensus && !isSurvivor(id) }
 		return !isAbsent(from) && !isAbsent(to) && (from.Role == peer.Gateway || to.Role == peer.Gateway)
 	})
+	// A copy of the seal may still be in flight, and must not reach the new process.
+	g.node.Crash()
+	n.world.RunFor(100 * time.Millisecond)
 	g.node.RestoreDisk(backup)
 	g.node.Restart()
 	if n.world.RunUntil(func() bool { return g.IsReady() }, 5*time.Second) {
