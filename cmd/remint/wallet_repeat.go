@@ -10,6 +10,15 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
+// unchangedCodes has the operations that only set a value, which another operation may have undone since. Each is safe
+// to execute twice, and gets the given code, if any, while the value is still set.
+var unchangedCodes = map[client.OperationKind]string{
+	client.KindListItem: "", client.KindCancelListing: "not_listed", client.KindPauseDrop: "", client.KindResumeDrop: "",
+	client.KindLinkKey: "", client.KindAddKey: "key_exists", client.KindAddLimitedKey: "", client.KindRemoveKey: "unknown_key",
+	client.KindSetThreshold: "too_few_signatures", client.KindSetRecovery: "", client.KindStartRecovery: "recovery_pending",
+	client.KindCancelRecovery: "no_recovery",
+}
+
 // attempt is the result of submitting transaction.
 type attempt struct {
 	transaction *client.Transaction
@@ -25,6 +34,14 @@ func makeAttempt(ctx context.Context, session *walletSession, transaction *clien
 }
 
 func (a attempt) isExecuted() bool { return a.err == nil && a.receipt.Status != client.StatusSkipped }
+
+// hasCode reports whether the transaction failed, was skipped or was refused with code.
+func (a attempt) hasCode(code string) bool {
+	if refusal, isRefused := errors.AsType[*client.RefusalError](a.err); isRefused {
+		return refusal.IsProven && refusal.Code == code
+	}
+	return a.err == nil && a.receipt.Status != client.StatusOK && a.receipt.Code == code
+}
 
 // isExpired reports a proof that the transaction never executes.
 func (a attempt) isExpired() bool {
@@ -57,7 +74,12 @@ func (s *walletSend) sendOnce(ctx context.Context, session *walletSession, accou
 		if errors.Is(result.err, client.ErrNonceEvicted) {
 			result.err = checkEvictedNonce(ctx, session.ledger, account, transaction)
 		}
+		_, isReversible := unchangedCodes[s.operation.Kind]
 		switch {
+		case isReversible && result.isExecuted() && result.receipt.Status == client.StatusOK:
+			fmt.Fprintf(session.ErrOrStderr(), "It succeeded at height %d. Sending it again, in case it was undone.\n", result.receipt.Height)
+			s.earlierSuccess = &result
+			return s.signAndRecord(ctx, session, record, nil, account, key)
 		case result.isExpired():
 		case result.isRejected():
 			rejected = append(rejected, result)
@@ -111,6 +133,9 @@ func describeSigners(transaction *client.Transaction) string {
 // reportRecordedAttempt removes record once it has reported an execution. It keeps it after a success that it could
 // not print or save, because the exit code then invites a retry.
 func (s *walletSend) reportRecordedAttempt(ctx context.Context, session *walletSession, record *pendingRecord, result attempt) error {
+	if s.earlierSuccess != nil && result.hasCode(unchangedCodes[s.operation.Kind]) {
+		result = *s.earlierSuccess
+	}
 	err := s.reportAttempt(ctx, session, result)
 	switch {
 	case result.isExecuted() && (err == nil || result.receipt.Status == client.StatusFailed):

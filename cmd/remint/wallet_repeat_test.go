@@ -62,6 +62,22 @@ func TestRepeatedCommandResolvesItsTransaction(t *testing.T) {
 	}
 }
 
+func TestSavedSuccessDoesNotAnswerForAnOperationThatWasUndone(t *testing.T) {
+	const list, cancel = "list-item --dev-account 1 --drop 0 --serial 1 --price 9", "cancel-listing --dev-account 1 --drop 0 --serial 1"
+	for name, isUndone := range map[string]bool{"undone": true, "still in effect": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newWalletFixture(t, ledgertest.Faults{})
+			f.runWallet(list, false, "ok")
+			f.ledger.Seal(f.interruptWallet(cancel).Bytes())
+			if isUndone {
+				f.runWallet(list, false, "ok")
+			}
+			f.runWallet(cancel, false, "ok")
+			f.runWallet(cancel, true, "not_listed")
+		})
+	}
+}
+
 func TestSecondPaymentFollowsALookupOrHasANonce(t *testing.T) {
 	f := newWalletFixture(t, ledgertest.Faults{})
 	first := f.interruptWallet(repeatedTransfer)

@@ -52,6 +52,8 @@ type walletSend struct {
 	receiptPath, metadata string
 	isSignOnly            bool
 	options               client.SignOptions
+	// earlierSuccess is the transaction of an interrupted run, if this run sends the operation again.
+	earlierSuccess *attempt
 }
 
 func newWalletSendCommand(kind market.OperationKind) *cobra.Command {

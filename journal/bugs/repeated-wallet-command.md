@@ -14,6 +14,10 @@ signs with their nonce. The record is removed once the command or `lookup` has r
 payment needs no flag. A file lock makes equal commands take turns. The path of `--new-key` is saved likewise, and `create-account`
 refuses an older key file whose key has an account. `lookup` no longer states a lifetime that it cannot know.
 
+A further model tester found that a saved success also answered a later, separate command: `cancel-recovery` exited with 0, and a second recovery took the
+account. Operations that only set a value are now sent again after a saved success, which stands only if the new one finds nothing to change. Two equal payments
+cannot be told from a retry, so the changelog tells scripts to pass `--nonce`.
+
 Rejected: a nonce derived from the arguments, which forbids a second equal payment; a record beside the key file, which may be
 read-only; and expiring a record, because a late retry would then pay twice.
 
