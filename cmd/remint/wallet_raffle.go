@@ -113,6 +113,8 @@ func newWalletWinnersCommand() *cobra.Command {
 }
 
 func getLatestRaffle(ctx context.Context, ledger *client.Client, drop uint64) (*client.Raffle, error) {
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
 	// The highest seal of all gateways becomes the least height of the answer.
 	if _, err := ledger.GetStatus(ctx); err != nil {
 		return nil, err
@@ -123,6 +125,8 @@ func getLatestRaffle(ctx context.Context, ledger *client.Client, drop uint64) (*
 // printEntries reads the existing entries concurrently, and prints them in order.
 func printEntries(ctx context.Context, session *walletSession, drop uint64, raffle *client.Raffle, entries []uint64) error {
 	lines := make([]string, len(entries))
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	for offset, entry := range entries {
 		group.Go(func() error {
