@@ -25,7 +25,7 @@ must also cost no liveness: after a power loss of every node, f of each role may
 | Executors sync the draw before they push chunks | Exact only for blocks with chunks, and a sync on the critical path. |
 | Executors sync finalized blocks, and nothing waits for that | Usually enough, but a race. In the simulator, 8 of 20 seeds forked or halted when finalizations reached the executors late. |
 | **The same, and a seal is combined only after f+1 executors report the sync** | Chosen. The evidence is a finalization, which nobody can forge or misread, and the blocks come with it. |
-| Hold back the seal vote instead of the combination | It also stops a Byzantine combiner. But it has one message delay less slack, and each executor would notify 64 nodes instead of 9. |
+| Hold back the seal vote instead of the combination | It also stops a Byzantine combiner. But it has one message delay less slack, and each executor would notify 64 nodes instead of 9. [Chosen later](bugs/restored-disks-seal-an-empty-height-twice.md). |
 
 ## The rule
 
@@ -59,7 +59,7 @@ informed nodes include an honest one of them, so the required certificate exists
 
 - If every responder of every role was restored, the state equals a crash at the time of the backup. No rule can tell the two apart
   and still resume without f nodes. A snapshot of a process's memory is not detected either.
-- Beyond f lost disks, a Byzantine consensus node can combine a seal early, or claim to be current.
+- Beyond f lost disks, a Byzantine consensus node can claim to be current.
 - A restored node may have forgotten a seal vote for a block that it still has. It attests no missing batch up to the highest seal in the
   chain or in a reply. A void above that would also need the batch to be lost by all of its f+2 executors.
 

@@ -46,6 +46,7 @@ verifiers, and withhold chunk data from the honest ones so that no challenge hid
 
 Once peers could reveal a lost vote at a restart, the skipped sync mostly showed as a stall again, and only 2 of several hundred seeds signed twice.
 It now runs `TestPowerLossRightAfterAProposal`, in which no peer has the vote. All 6 seeds of that report it.
+That shows only a second Notarize vote, so `TestPowerLossRightAfterAFinalizeVote` adds the original case: Finalize, and Nullify after the restart.
 
 ## What it found
 

@@ -14,4 +14,5 @@ node then needs all but f as at any other start. Asking only during the launch's
 
 **Cost.** A new network orders nothing before those verifiers run. It could not seal a transaction without verifiers before either.
 
-**What remains, by reasoning.** With more than 24 verifiers the launch asks a sample, which can miss the few verifiers of a network's very first chunks.
+**Later.** With more than 24 verifiers, that sample could miss the only ones with a disk, as `system.TestLaunchWaitsForAllButFVerifiers` shows with 49.
+A launch now waits for all but f, like any other start without a running quorum, and so connects each consensus node to each verifier.

@@ -25,7 +25,4 @@ Rejected, by reasoning: recognizing a copy by its inodes misses snapshots, and k
 **Cost.** About 300 bytes per result in a verifier's existing sync. A start without a running quorum waits for all but f verifiers, and
 connects each consensus node to each of them. With more verifiers down, it needs `--intact-nodes` (`TestIntactNodeCountResumesWithoutTheVerifiers`).
 
-**What remains.** A block without transactions has no draw. If only such blocks follow the copies, for under 3 s, each disk that answers equals
-one after a crash at the time of the copy, so a rule that resumes without f nodes must resume here. No receipt is reverted, but those heights
-are sealed again. `TestRestoredDisksSignNothingRightAfterAnEmptySeal` shows it. A [forgotten void](void-forgotten-after-a-recovery.md) remains too.
-A tester noted that another role could sync every result's header before its seal votes, which would close both. That adds a round trip to such seals, and was not tried.
+A block without transactions has no draw, so empty heights could still be sealed twice until [a later fix](restored-disks-seal-an-empty-height-twice.md).

@@ -25,5 +25,4 @@ the seal. Asking whether the verifiers approved the result needs the approvals o
 **Cost.** One sync at a start without a running quorum, and nothing on a transaction's path. If every holder loses a drawn, unsealed batch and the consensus
 nodes also restart together, sealing now stops, because that looks like the rollback. Operators who know that no consensus disk was restored end that with `--intact-nodes`.
 
-**What remains, by reasoning.** A node that stops again between its rejoin and the end of its catch-up has not stored the bound. A void needs a quorum
-of restored nodes without it. The opposite case, a [void that the copies lack](void-forgotten-after-a-recovery.md), is not changed.
+**Later.** [Every start now asks the verifiers](restored-disks-beside-running-nodes.md), which replaced the stored bound and the rule about running nodes.

@@ -24,5 +24,4 @@ Storing only the header with the void was rejected by reasoning: a recovery need
 **Cost.** The seal of a height with a void can take 400 ms longer, the interval of the executors' notices to all nodes. Other seals are
 not affected. An executor whose copy has a gap sends one more request in that interval.
 
-**What remains, by reasoning.** If those executors are restored too, from copies between the block and its void, no other role
-reveals the void for about 3 s after its seal, unless a later block has transactions. A second result also needs the batch to reappear.
+If those executors were restored too, no other role revealed the void for about 3 s, until [a later fix](restored-disks-seal-an-empty-height-twice.md).

@@ -14,8 +14,7 @@ import (
 )
 
 const (
-	// noticeInterval is the time between an executor's SyncNotice messages to all consensus nodes. They replace lost
-	// ones, and let any node combine the seal of a stalled height.
+	// noticeInterval is the time between an executor's repeats of its SyncNotice.
 	noticeInterval = 400 * time.Millisecond
 	// maxWaitingHeights bounds the blocks that wait for a gap below them to close. A dropped one is requested again.
 	maxWaitingHeights = 512
@@ -44,6 +43,7 @@ type BlockCopy struct {
 	env    node.Env
 	config BlockCopyConfig
 	tips   *TipCopy
+	sender *tipSender
 	// firstHeight is that of the epoch's first block, which every node can construct.
 	firstHeight uint64
 	// waiting holds verified runs above a gap, in ascending order of their first heights.
@@ -65,12 +65,19 @@ func OpenBlockCopy(env node.Env, config BlockCopyConfig) (*BlockCopy, error) {
 	c := &BlockCopy{env: env, config: config, tips: tips, syncedHeight: tips.tip.GetHeight()}
 	c.firstHeight = config.Committee.MakeFirstBlock().Header.Height
 	blocktable.StartServer(env, store, func() uint64 { return tips.tip.GetHeight() }, config.ReadSealedBlock, peer.Consensus)
-	consensus := config.Committee.ListIDs(peer.Consensus)
+	c.sender = startTipSender(env, config.Committee, c.sendNotice)
+	var previousSealedHeight uint64
 	node.Repeat(env, noticeInterval, func() {
 		c.storeWaitingRuns()
 		// Execution fetches only the blocks near its own height, but a seal also waits for the block that decided a void.
 		config.RequestRun(c.getCoveredHeight() + 1)
-		env.Send(&SyncNotice{Height: c.syncedHeight}, consensus...)
+		// Sealing may wait for a lost offer, or for the verifiers to have the block that decided a void.
+		sealedHeight := config.GetSealedHeight()
+		if sealedHeight == previousSealedHeight {
+			c.sender.offerTip(tips.tip)
+		}
+		previousSealedHeight = sealedHeight
+		c.sendNotice()
 	})
 	return c, nil
 }
@@ -126,19 +133,17 @@ func (c *BlockCopy) storeRun(run *protocol.FinalizedBlocks) {
 		c.prunedHeight = sealedHeight - retainedHeights
 		blocktable.DeleteBelow(&batch, c.prunedHeight)
 	}
-	c.tips.persistTip(tip, &batch, func() { c.reportHeight(tip.Header.Height) })
+	// The draw of a block with batches shows that block and its ancestors to the verifiers.
+	if len(blocks[len(blocks)-1].Payload.Batches) == 0 {
+		c.sender.offerTip(tip)
+	}
+	c.tips.persistTip(tip, &batch, func() {
+		c.syncedHeight = tip.Header.Height
+		c.sendNotice()
+	})
 }
 
-// reportHeight notifies the nodes that combine the seals of the newly synced, unsealed heights.
-func (c *BlockCopy) reportHeight(syncedHeight uint64) {
-	var recipients []peer.ID
-	for height := max(c.syncedHeight, c.config.GetSealedHeight()) + 1; height <= syncedHeight; height++ {
-		for _, id := range c.config.Committee.ListCombiners(height) {
-			if !slices.Contains(recipients, id) {
-				recipients = append(recipients, id)
-			}
-		}
-	}
-	c.syncedHeight = syncedHeight
-	c.env.Send(&SyncNotice{Height: syncedHeight}, recipients...)
+func (c *BlockCopy) sendNotice() {
+	notice := &SyncNotice{Height: c.syncedHeight, VerifierHeight: c.sender.syncedHeight}
+	c.env.Send(notice, c.config.Committee.ListIDs(peer.Consensus)...)
 }

@@ -53,7 +53,7 @@ func (f *fixture) makeRun(firstHeight, lastHeight uint64) *protocol.FinalizedBlo
 	run := &protocol.FinalizedBlocks{}
 	for height := firstHeight; height <= lastHeight; height++ {
 		run.Blocks = append(run.Blocks,
-			protocol.Block{Header: protocol.BlockHeader{View: protocol.View(height), Height: height}})
+			protocol.Block{Header: protocol.BlockHeader{View: protocol.View(height), Height: height, TimeMs: height}})
 	}
 	statement := f.committee.MakeFinalizeStatement(protocol.View(lastHeight),
 		run.Blocks[len(run.Blocks)-1].Header.ComputeID())
@@ -132,7 +132,7 @@ func (f *fixture) addVerifier(t *testing.T, index int, signedTimeOffsetMs uint64
 	var store storage.Store
 	verifier := f.AddNode(peer.ID{Role: peer.Verifier, Index: index}, func(env node.Env) (err error) {
 		if store, err = env.OpenStore("answers", storage.Small); err == nil {
-			draws, err = OpenDrawCopy(env, store)
+			draws, err = OpenDrawCopy(env, f.committee, store)
 		}
 		return err
 	})
@@ -155,8 +155,7 @@ func TestPollFindsTheLatestDrawOfAllButFVerifiers(t *testing.T) {
 	f.addVerifier(t, 2, 1, 9)
 	poll := NewPoll(f.consensus, f.committee)
 	poll.Start(func() {})
-	f.RunFor(time.Second)
-	poll.IncludeVerifiers(false)
+	poll.Stop()
 	require.ErrorContains(t, poll.CheckVerifiers(), "0 verifiers")
 	f.RunFor(time.Second)
 	require.ErrorContains(t, poll.CheckVerifiers(), "2 verifiers have reported their latest draw, expected 3")
@@ -166,10 +165,30 @@ func TestPollFindsTheLatestDrawOfAllButFVerifiers(t *testing.T) {
 	require.EqualValues(t, 7, poll.Drawn.GetTimeMs())
 }
 
+func TestVerifierHeightNeedsValidTipsAtMoreThanFVerifiers(t *testing.T) {
+	f := newFixture(t)
+	f.addVerifier(t, 0, 0)
+	forged := f.makeRun(1, 9)
+	forged.Blocks[8].Header.TimeMs++
+	f.addRun(forged, 2, 3)
+	f.addRun(f.makeRun(1, 3), 0, 1)
+	require.Zero(t, f.tracker.GetVerifierHeight())
+	// This verifier has missed the first offers.
+	f.addVerifier(t, 1, 0)
+	require.EqualValues(t, 3, f.tracker.GetVerifierHeight())
+
+	poll := NewPoll(f.consensus, f.committee)
+	poll.Start(func() {})
+	f.RunFor(time.Second)
+	require.EqualValues(t, 3, poll.VerifierTip.GetHeight())
+}
+
 func FuzzDecoders(f *testing.F) {
 	f.Add(wire.Encode(&TipReply{Nonce: 1, Tip: &Tip{}, Seal: &protocol.Seal{}, Drawn: &DrawnResult{}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, value := range []wire.Coder{&TipRequest{}, &TipReply{}, &SyncNotice{}, addTipVersion(&Tip{}), addDrawVersion(&DrawnResult{})} {
+		for _, value := range []wire.Coder{
+			&TipRequest{}, &TipReply{}, &SyncNotice{}, &tipOffer{}, &tipAck{}, addTipVersion(&Tip{}), addDrawVersion(&DrawnResult{}),
+		} {
 			if wire.Decode(data, value) == nil {
 				require.Equal(t, data, wire.Encode(value))
 			}

@@ -5,14 +5,16 @@
 // restored with it. Three other roles therefore store proofs, which nobody can forge:
 //
 //   - Each executor syncs the finalized blocks (BlockCopy), and reports their height in a SyncNotice. A consensus
-//     node combines a seal only for a height that f+1 executors have reported (SyncTracker). Any n-f executors
+//     node votes for a seal only at a height that f+1 executors have reported (SyncTracker). Any n-f executors
 //     thus include one that has synced every sealed block, and the later blocks that voided its batches.
 //   - Each collector syncs the latest finalized header that it has verified (TipCopy), about once a second. That
 //     header can be 2 s old.
 //   - Each verifier syncs the draw of a result with its answer (DrawCopy), and so before that result can be sealed.
-//     A block without transactions has no draw.
+//     An empty block has no draw, and a draw does not show the later block that decided a void. Executors therefore
+//     offer their tip to the verifiers after an empty block, and while nothing is sealed. Their SyncNotice reports the
+//     height that f+1 verifiers have synced, and a seal vote waits for that too, unless a later draw stands in.
 //
-// A consensus node that starts without a running quorum collects those proofs before it signs (Poll). After a loss
-// of consensus disks it also fetches the blocks from the executors. journal/restored-disks.md and
-// journal/bugs/restored-disks-revert-a-receipt.md have the argument.
+// A consensus node that starts without a running quorum collects those proofs before it signs (Poll). After any start
+// it learns the latest draw before it attests a batch. After a loss of consensus disks it also fetches the blocks from
+// the executors. journal/restored-disks.md and journal/bugs/restored-disks-seal-an-empty-height-twice.md have the argument.
 package chaincopy

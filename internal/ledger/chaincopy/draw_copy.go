@@ -11,19 +11,20 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
-// drawKey is the only key that a DrawCopy uses in its store.
+// drawKey and tipKey are the only keys that a DrawCopy uses in its store.
 var drawKey = []byte{'d'}
 
 func addDrawVersion(drawn *DrawnResult) wire.Coder { return wire.AddVersion("drawn result", 1, drawn) }
 
-// DrawCopy stores the latest DrawnResult that a verifier has answered, and answers each TipRequest with it.
+// DrawCopy stores the latest DrawnResult that a verifier has answered and the latest Tip that executors have offered,
+// and answers each TipRequest with them.
 type DrawCopy struct {
 	// drawn is nil if the store has none.
 	drawn *DrawnResult
 }
 
-// OpenDrawCopy loads the result from store, which must be erased with each epoch.
-func OpenDrawCopy(env node.Env, store storage.Store) (*DrawCopy, error) {
+// OpenDrawCopy loads both from store, which must be erased with each epoch.
+func OpenDrawCopy(env node.Env, committee *protocol.Committee, store storage.Store) (*DrawCopy, error) {
 	c := &DrawCopy{}
 	data, found, err := store.Get(drawKey)
 	if err == nil && found {
@@ -33,8 +34,13 @@ func OpenDrawCopy(env node.Env, store storage.Store) (*DrawCopy, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the drawn result: %w", err)
 	}
+	tips := &tipReceiver{env: env, committee: committee, store: store}
+	if tips.tip, err = loadTip(store); err != nil {
+		return nil, err
+	}
+	node.Handle(env, tips.handleOffer, peer.Executor)
 	node.Handle(env, func(sender peer.ID, request *TipRequest) {
-		env.Send(&TipReply{Nonce: request.Nonce, Drawn: c.drawn}, sender)
+		env.Send(&TipReply{Nonce: request.Nonce, Tip: tips.tip, Drawn: c.drawn}, sender)
 	}, peer.Consensus)
 	return c, nil
 }

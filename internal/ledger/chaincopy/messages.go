@@ -26,6 +26,14 @@ func (t *Tip) GetHeight() uint64 {
 	return t.Header.Height
 }
 
+// GetTimeMs is like DrawnResult.GetTimeMs.
+func (t *Tip) GetTimeMs() uint64 {
+	if t == nil {
+		return 0
+	}
+	return t.Header.TimeMs
+}
+
 // DrawnResult is a result header with its draw, which proves that the result's block cannot be abandoned (I9).
 type DrawnResult struct {
 	Header protocol.ResultHeader
@@ -80,10 +88,31 @@ func (m *TipReply) Code(c *wire.Codec) {
 }
 
 // SyncNotice is an executor's claim that it has synced a finalization at Height, and every unsealed block up to it.
-type SyncNotice struct{ Height uint64 }
+type SyncNotice struct {
+	Height uint64
+	// VerifierHeight is that of a finalization which f+1 verifiers have acknowledged as synced, or 0.
+	VerifierHeight uint64
+}
 
 // Spec implements node.Message.
-func (*SyncNotice) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 105, MaxBytes: 16} }
+func (*SyncNotice) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 105, MaxBytes: 32} }
 
 // Code implements wire.Coder.
-func (m *SyncNotice) Code(c *wire.Codec) { wire.Uint(c, &m.Height) }
+func (m *SyncNotice) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Height)
+	wire.Uint(c, &m.VerifierHeight)
+}
+
+// tipOffer asks a verifier to sync an executor's tip.
+type tipOffer struct{ Tip Tip }
+
+func (*tipOffer) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 107, MaxBytes: 64 << 10} }
+
+func (m *tipOffer) Code(c *wire.Codec) { m.Tip.Code(c) }
+
+// tipAck is a verifier's claim that it has synced the offered tip at Height, or a later one.
+type tipAck struct{ Height uint64 }
+
+func (*tipAck) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 108, MaxBytes: 16} }
+
+func (m *tipAck) Code(c *wire.Codec) { wire.Uint(c, &m.Height) }

@@ -16,22 +16,21 @@ const (
 	// maxPolledCollectors bounds the connections that a start opens. If a third of the collectors is faulty or
 	// restored, that many random ones include no other with probability 2^-25.
 	maxPolledCollectors = 16
-	// maxLaunchVerifiers bounds those of a launch, which needs any draw and not the latest.
-	maxLaunchVerifiers = 16
 )
 
 // Evidence is the verified content of the replies to a Poll.
 type Evidence struct {
 	// ExecutorTip and CollectorTip are the highest of their roles, or nil. Only executors also hold the blocks.
 	ExecutorTip, CollectorTip *Tip
+	// VerifierTip is the latest by its time, or nil.
+	VerifierTip *Tip
 	// SealedHeight is the highest height that a seal or a tip proves to be sealed, or 0.
 	SealedHeight uint64
 	// Drawn is the latest result with a draw, or nil.
 	Drawn *DrawnResult
 }
 
-// Poll asks the executors, some collectors and, on demand, the verifiers what they hold of the chain. Its methods run on
-// the loop.
+// Poll asks the executors, some collectors and the verifiers what they hold of the chain. Its methods run on the loop.
 type Poll struct {
 	Evidence
 	env       node.Env
@@ -39,8 +38,6 @@ type Poll struct {
 	nonce     uint64
 	// onChange is nil before Start and after Stop.
 	onChange func()
-	// verifierCount is 0 until a node needs their replies, each of which costs a connection.
-	verifierCount int
 	// received holds, by role, the nodes whose one reply was taken, and answered those whose reply was valid.
 	received, answered [peer.Gateway]bitmap.Bitmap
 }
@@ -58,7 +55,7 @@ func (p *Poll) Start(onChange func()) {
 	p.sendRequests()
 }
 
-// Stop ends the poll, after which its Evidence is constant.
+// Stop ends the calls of onChange. Only the verifiers are still asked, until CheckVerifiers returns nil.
 func (p *Poll) Stop() { p.onChange = nil }
 
 // CheckComplete returns nil once executorCount executors and enough collectors have answered. Its error names
@@ -76,25 +73,19 @@ func (p *Poll) CheckComplete(executorCount int) error {
 	return nil
 }
 
-// IncludeVerifiers extends the poll to all but f verifiers. The approvals of a sealed chunk come from the other f with
-// probability at most 2^-30 (I9). While isLaunch, it needs at most maxLaunchVerifiers.
-func (p *Poll) IncludeVerifiers(isLaunch bool) {
-	count := len(p.committee.Verifiers) - p.committee.GetFaultBound(peer.Verifier)
-	if isLaunch {
-		count = min(count, maxLaunchVerifiers)
-	}
-	if count > p.verifierCount {
-		p.verifierCount = count
-		p.env.Send(&TipRequest{Nonce: p.nonce}, p.selectVerifiers()...)
-	}
-}
-
-// CheckVerifiers returns nil once the verifiers of IncludeVerifiers have answered.
+// CheckVerifiers returns nil once all but f verifiers have answered. They include one of the f+1 that have synced an
+// offered tip. The approvals of a sealed chunk come from the other f with probability at most 2^-30 (I9).
 func (p *Poll) CheckVerifiers() error {
-	if count := p.answered[peer.Verifier].Count(); count < p.verifierCount {
-		return fmt.Errorf("%d verifiers have reported their latest draw, expected %d", count, p.verifierCount)
+	count, expected := p.answered[peer.Verifier].Count(), len(p.committee.Verifiers)-p.committee.GetFaultBound(peer.Verifier)
+	if count < expected {
+		return fmt.Errorf("%d verifiers have reported their latest draw, expected %d", count, expected)
 	}
 	return nil
+}
+
+// GetDrawnTime returns the block time of the latest draw, or 0, and whether enough verifiers have answered.
+func (p *Poll) GetDrawnTime() (timeMs uint64, isKnown bool) {
+	return p.Drawn.GetTimeMs(), p.CheckVerifiers() == nil
 }
 
 func (p *Poll) getCollectorCount() int {
@@ -115,34 +106,36 @@ func (p *Poll) sampleUnanswered(role peer.Role, maxCount int) []peer.ID {
 	return sample
 }
 
-// selectVerifiers returns twice verifierCount, because a third may be silent.
-func (p *Poll) selectVerifiers() []peer.ID {
-	return p.sampleUnanswered(peer.Verifier, 2*p.verifierCount)
+func (p *Poll) isPolled(role peer.Role) bool {
+	return p.onChange != nil || role == peer.Verifier && p.CheckVerifiers() != nil
 }
 
 func (p *Poll) sendRequests() {
-	if p.onChange == nil {
+	if !p.isPolled(peer.Verifier) {
 		return
 	}
-	recipients := p.listUnanswered(peer.Executor)
-	if p.answered[peer.Collector].Count() < p.getCollectorCount() {
+	var recipients []peer.ID
+	if p.isPolled(peer.Executor) {
+		recipients = p.listUnanswered(peer.Executor)
+	}
+	if p.isPolled(peer.Collector) && p.answered[peer.Collector].Count() < p.getCollectorCount() {
 		recipients = append(recipients, p.sampleUnanswered(peer.Collector, maxPolledCollectors)...)
 	}
 	if p.CheckVerifiers() != nil {
-		recipients = append(recipients, p.selectVerifiers()...)
+		recipients = append(recipients, p.listUnanswered(peer.Verifier)...)
 	}
 	p.env.Send(&TipRequest{Nonce: p.nonce}, recipients...)
 	p.env.After(pollInterval, p.sendRequests)
 }
 
 func (p *Poll) handleReply(sender peer.ID, reply *TipReply) {
-	if p.onChange == nil || reply.Nonce != p.nonce || p.received[sender.Role].Has(sender.Index) {
+	if !p.isPolled(sender.Role) || reply.Nonce != p.nonce || p.received[sender.Role].Has(sender.Index) {
 		return
 	}
 	p.received[sender.Role].Set(sender.Index)
 	// Only what raises the evidence costs a pairing.
 	proofs := *reply
-	if proofs.Tip.GetHeight() <= (*p.selectTip(sender.Role)).GetHeight() {
+	if !p.isLaterTip(sender.Role, proofs.Tip) {
 		proofs.Tip = nil
 	}
 	if proofs.Seal != nil && proofs.Seal.Header.Height <= p.SealedHeight {
@@ -155,18 +148,31 @@ func (p *Poll) handleReply(sender peer.ID, reply *TipReply) {
 	p.env.Go(func() { err = p.verifyProofs(&proofs) }, func() {
 		if err != nil {
 			node.BlamePeer(p.env, sender, err)
-		} else if p.onChange != nil {
-			p.addProofs(sender, &proofs)
+			return
+		}
+		p.addProofs(sender, &proofs)
+		if p.onChange != nil {
 			p.onChange()
 		}
 	})
 }
 
 func (p *Poll) selectTip(role peer.Role) **Tip {
-	if role == peer.Executor {
+	switch role {
+	case peer.Executor:
 		return &p.ExecutorTip
+	case peer.Verifier:
+		return &p.VerifierTip
+	default:
+		return &p.CollectorTip
 	}
-	return &p.CollectorTip
+}
+
+func (p *Poll) isLaterTip(role peer.Role, tip *Tip) bool {
+	if role == peer.Verifier {
+		return tip.GetTimeMs() > p.VerifierTip.GetTimeMs()
+	}
+	return tip.GetHeight() > (*p.selectTip(role)).GetHeight()
 }
 
 // verifyProofs runs off the loop.
@@ -189,9 +195,8 @@ func (p *Poll) verifyProofs(proofs *TipReply) error {
 
 func (p *Poll) addProofs(sender peer.ID, proofs *TipReply) {
 	p.answered[sender.Role].Set(sender.Index)
-	highest := p.selectTip(sender.Role)
-	if proofs.Tip.GetHeight() > (*highest).GetHeight() {
-		*highest = proofs.Tip
+	if p.isLaterTip(sender.Role, proofs.Tip) {
+		*p.selectTip(sender.Role) = proofs.Tip
 		p.SealedHeight = max(p.SealedHeight, proofs.Tip.Header.ChainState.SealedHeight)
 	}
 	if proofs.Seal != nil {

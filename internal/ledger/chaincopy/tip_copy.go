@@ -18,6 +18,19 @@ var tipKey = []byte{'t'}
 
 func addTipVersion(tip *Tip) wire.Coder { return wire.AddVersion("finalized tip", 1, tip) }
 
+// loadTip returns nil if store has no tip.
+func loadTip(store storage.Store) (tip *Tip, err error) {
+	data, found, err := store.Get(tipKey)
+	if err == nil && found {
+		tip = &Tip{}
+		err = wire.Decode(slices.Clone(data), addTipVersion(tip))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load the finalized tip: %w", err)
+	}
+	return tip, nil
+}
+
 // TipCopy stores the highest Tip of an epoch, and answers each TipRequest with it.
 type TipCopy struct {
 	env   node.Env
@@ -33,13 +46,9 @@ func OpenTipCopy(env node.Env, store storage.Store, getSeal func() protocol.Seal
 	c := &TipCopy{env: env, store: store}
 	c.sealedHeightGauge = node.NewGauge(env, "remint_chain_copy_sealed_height",
 		"The sealed height that this node's disk can prove to consensus nodes that were restored from backups.")
-	data, found, err := store.Get(tipKey)
-	if err == nil && found {
-		c.tip = &Tip{}
-		err = wire.Decode(slices.Clone(data), addTipVersion(c.tip))
-	}
-	if err != nil {
-		return nil, fmt.Errorf("load the finalized tip: %w", err)
+	var err error
+	if c.tip, err = loadTip(store); err != nil {
+		return nil, err
 	}
 	if c.tip != nil {
 		c.sealedHeightGauge.Set(float64(c.tip.Header.ChainState.SealedHeight))

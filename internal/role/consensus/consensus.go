@@ -95,8 +95,13 @@ func Start(env node.Env, config Config) (*Node, error) {
 		return nil, err
 	}
 	n.memory = cmp.Or(config.Memory, &Memory{})
+	var getDrawnTime func() (uint64, bool)
 	if !n.memory.hasRejoined {
 		n.copies = chaincopy.NewPoll(env, config.Committee)
+		// In a recovery, the seal votes of the intact nodes forbid a void, so a drawn batch that every holder has lost can be voided.
+		if config.IntactNodeCount == nil {
+			getDrawnTime = n.copies.GetDrawnTime
+		}
 	}
 	timestamp.StartSigner(env, config.Committee, config.Identity.ShareKey)
 	n.syncs = chaincopy.StartSyncTracker(env, config.Committee, func() { n.sealer.HandleCopiedHeight() })
@@ -104,7 +109,7 @@ func Start(env node.Env, config Config) (*Node, error) {
 	n.feed = newFeed(env, config.Committee, n.GetStatus)
 	n.sealer, err = sealing.New(env, sealing.Config{
 		Application: config.Application, Committee: config.Committee, Identity: config.Identity, Chain: n.chain, OnSeal: n.handleSeal, OnDecision: n.notifyWork,
-		IntactNodeCount: *cmp.Or(config.IntactNodeCount, new(0)), GetCopiedHeight: n.syncs.GetCopiedHeight,
+		IntactNodeCount: *cmp.Or(config.IntactNodeCount, new(0)), Copies: n.syncs, GetDrawnTime: getDrawnTime,
 		LowestHeight: n.chain.GetLowestHeight(), RetainedHeights: n.retainedHeights,
 	})
 	if err != nil {
@@ -148,7 +153,6 @@ func (n *Node) handleReady(abstainThroughHeight uint64) {
 	n.memory.hasRejoined = true
 	if n.copies != nil {
 		n.sealer.RecordSealedHeight(n.copies.SealedHeight)
-		n.sealer.RecordDrawnTime(n.copies.Drawn.GetTimeMs())
 	}
 	n.sealer.Start(abstainThroughHeight)
 	n.feed.start()

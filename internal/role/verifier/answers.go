@@ -52,13 +52,13 @@ type answerLog struct {
 // answer is the outcome of a check. approval is nil if the chunk was challenged.
 type answer struct{ approval *protocol.Approval }
 
-func openAnswerLog(env node.Env, epoch uint64) (*answerLog, error) {
-	store, err := node.OpenEpochStore(env, "answers", storage.Small, epoch, nil)
+func openAnswerLog(env node.Env, committee *protocol.Committee) (*answerLog, error) {
+	store, err := node.OpenEpochStore(env, "answers", storage.Small, committee.Epoch, nil)
 	if err != nil {
 		return nil, err
 	}
 	l := &answerLog{env: env, store: store, cache: cache.NewFIFO[chunkKey, *answer](retainedAnswers)}
-	if l.draws, err = chaincopy.OpenDrawCopy(env, store); err != nil {
+	if l.draws, err = chaincopy.OpenDrawCopy(env, committee, store); err != nil {
 		return nil, err
 	}
 	var recordErr error

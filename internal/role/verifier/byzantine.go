@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/remint/remint/internal/ledger/chaincopy"
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -41,8 +40,7 @@ func StartByzantine(env node.Env, config Config, behavior string) error {
 	report := node.NewFaultReporter(env, behavior)
 	switch behavior {
 	case "approve-all":
-		startApprovingAll(env, config, report)
-		return nil
+		return startApprovingAll(env, config, report)
 	case "silent":
 		env = node.FilterMessages(env, func(node.Message, []peer.ID) node.Message {
 			report()
@@ -128,7 +126,7 @@ func inflateReports(env node.Env, reportFault func()) node.Env {
 	})
 }
 
-func startApprovingAll(env node.Env, config Config, reportFault func()) {
+func startApprovingAll(env node.Env, config Config, reportFault func()) error {
 	suppliers := newSupplierChoice(env, config.Committee)
 	reporter := startReporter(env, config.Committee, func() protocol.VerifierReport {
 		return protocol.VerifierReport{Routes: suppliers.routes}
@@ -140,9 +138,8 @@ func startApprovingAll(env node.Env, config Config, reportFault func()) {
 	node.Handle(env, func(_ peer.ID, push *protocol.ChunkPush) { approve(&push.Ticket) }, peer.Executor)
 	node.Handle(env, func(_ peer.ID, request *protocol.VerifyRequest) { approve(&request.Ticket) }, peer.Executor)
 	node.Handle(env, func(peer.ID, *protocol.ChunkReply) {}, peer.Executor)
-	node.Handle(env, func(sender peer.ID, request *chaincopy.TipRequest) {
-		env.Send(&chaincopy.TipReply{Nonce: request.Nonce}, sender)
-	}, peer.Consensus)
+	_, err := openAnswerLog(env, config.Committee)
+	return err
 }
 
 // startWithVerdict starts a verifier that does the work and then treats its error as verdict.

@@ -22,5 +22,6 @@
 //
 // The store "answers" holds the latest answers, each synced before it is sent (I4). An answer is a
 // function of its chunk, so a verifier that loses the store cannot contradict itself. The same sync covers the
-// latest draw, which shows consensus nodes that their disks are older than a seal (package chaincopy).
+// latest draw. That and the latest finalized header that an executor has offered show consensus nodes that their disks
+// are older than a seal (package chaincopy).
 package verifier

@@ -70,7 +70,7 @@ type Verifier struct {
 
 // Start starts a verifier.
 func Start(env node.Env, config Config) (*Verifier, error) {
-	answers, err := openAnswerLog(env, config.Committee.Epoch)
+	answers, err := openAnswerLog(env, config.Committee)
 	if err != nil {
 		return nil, err
 	}

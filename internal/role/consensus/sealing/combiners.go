@@ -18,9 +18,6 @@ type receivedSeal struct {
 // combiner obtains the seal signature of each height, from a quorum of votes or from another node.
 type combiner struct {
 	*heightTable
-	// getCopiedHeight is that of Config, and deferred holds the result with a quorum of votes at each height above it.
-	getCopiedHeight func() uint64
-	deferred        map[uint64]protocol.Hash
 	// onSeal is called after a heightState has gained its seal.
 	onSeal func()
 }
@@ -46,7 +43,7 @@ func (c *combiner) combineVotes(state *heightState, resultID protocol.Hash) {
 			shares = append(shares, bls.Share{Index: index, Signature: vote.Share, Hint: vote.Hint})
 		}
 	}
-	if len(shares) < quorum || c.deferUntilCopied(state.height, resultID) {
+	if len(shares) < quorum {
 		return
 	}
 	slices.SortFunc(shares, func(a, b bls.Share) int { return cmp.Compare(a.Index, b.Index) })

@@ -1,57 +1,49 @@
 package sealing
 
-import (
-	"maps"
-	"slices"
-
-	"github.com/remint/remint/internal/protocol"
-)
-
-// mayBeSealed reports whether height may have a seal that the node has forgotten, so that it must attest no batch there
-// (I18). A drawn block needs no void, because f+1 executors have had its batches and those of its ancestors. The rule
-// compares times, which exempts the blocks that replace a drawn one in a recovery.
+// mayBeSealed reports whether height may have a seal vote that the node has forgotten, so that it must attest no batch
+// there (I18). Any start may follow a restore, and only the verifiers can show that such a vote had no draw. A drawn block
+// needs no void, because f+1 executors have had its batches and those of its ancestors. The rule compares times, which
+// exempts the blocks that replace a drawn one in a recovery.
 func (t *heightTable) mayBeSealed(height uint64) bool {
 	state := t.getHeight(height)
 	switch {
 	case state == nil || height <= t.provenHeight:
 		return true
-	case height > t.tip.Height:
-		return t.tip.TimeMs < t.drawnTimeMs
-	}
-	block := t.loadBlock(state)
-	return block == nil || block.Header.TimeMs <= t.drawnTimeMs
-}
-
-func (c *combiner) isCopied(height uint64) bool {
-	return c.getCopiedHeight == nil || height <= c.getCopiedHeight()
-}
-
-// deferUntilVoidsCopied reports whether the vote for r must wait until f+1 executors have synced the later blocks that
-// voided its batches (I18). The combiner cannot wait for those, because it need not have them.
-func (v *voter) deferUntilVoidsCopied(r *resultState) bool {
-	isDeferred := !v.combiner.isCopied(r.voidHeight)
-	v.awaitsCopy = v.awaitsCopy || isDeferred
-	return isDeferred
-}
-
-// deferUntilCopied reports whether the seal of resultID must wait until f+1 executors have synced its block (I18).
-// Their notices take three message delays fewer than the votes, unless the block is empty.
-func (c *combiner) deferUntilCopied(height uint64, resultID protocol.Hash) bool {
-	if c.isCopied(height) {
+	case height > t.startHeight || t.getDrawnTime == nil:
 		return false
 	}
-	c.deferred[height] = resultID
-	return true
+	block := t.loadBlock(state)
+	drawnTimeMs, isKnown := t.getDrawnTime()
+	return block == nil || !isKnown || block.Header.TimeMs <= drawnTimeMs
 }
 
-// combineDeferred combines the seals whose blocks have been synced since deferUntilCopied.
-func (c *combiner) combineDeferred() {
-	for _, height := range slices.Sorted(maps.Keys(c.deferred)) {
-		resultID := c.deferred[height]
-		delete(c.deferred, height)
-		state := c.getHeight(height)
-		if state != nil {
-			c.combineVotes(state, resultID)
-		}
+// CopyTracker reports how far the other roles have synced the finalized chain.
+type CopyTracker interface {
+	// GetCopiedHeight returns the height through which f+1 executors have synced the blocks.
+	GetCopiedHeight() uint64
+	// GetVerifierHeight returns a height at or above which f+1 verifiers have synced a finalization.
+	GetVerifierHeight() uint64
+}
+
+// getInputHeight returns a height that is below neither the block of r nor those that voided its batches.
+func (r *resultState) getInputHeight() uint64 { return max(r.result.Header.Height, r.voidHeight) }
+
+// recordDraw notes that verifiers have synced the draw of the live result r, if they have approved it.
+func (v *voter) recordDraw(r *resultState) {
+	if r.approved != nil && len(r.result.Chunks) > 0 {
+		v.drawnHeight = max(v.drawnHeight, r.result.Header.Height)
 	}
+}
+
+// awaitsVerifiers reports whether too few verifiers have synced a draw or a finalization that covers the input of r.
+func (v *voter) awaitsVerifiers(r *resultState) bool {
+	return v.copies != nil && !v.reliesOnIntactNodes && max(v.drawnHeight, v.copies.GetVerifierHeight()) < r.getInputHeight()
+}
+
+// deferUntilCopied reports whether the vote for r must wait until the executors and the verifiers can each reveal its
+// input to restored consensus nodes (I18).
+func (v *voter) deferUntilCopied(r *resultState) bool {
+	isDeferred := v.awaitsVerifiers(r) || v.copies != nil && v.copies.GetCopiedHeight() < r.getInputHeight()
+	v.awaitsCopy = v.awaitsCopy || isDeferred
+	return isDeferred
 }

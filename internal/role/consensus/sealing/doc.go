@@ -12,9 +12,9 @@
 //     results wait, up to 16 heights above the tip. Seal votes always wait for the finalization.
 //     The sync normally happens earlier, once the node has accepted the block.
 //  2. Each executor sends its ApprovalSums when every chunk has passed.
-//  3. Each node verifies one sum per group, syncs the approved result and sends a sealVote to the
-//     height's combiners. Once f+1 executors have synced the finalized block (I18), they interpolate a
-//     quorum of votes to the seal, and pass it on in a sealNotice.
+//  3. Each node verifies one sum per group, and waits until the executors and the verifiers can reveal the
+//     block and its voids (I18, package chaincopy). It syncs the approved result and sends a sealVote to the
+//     height's combiners. They interpolate a quorum of votes to the seal, and pass it on in a sealNotice.
 //
 // # Timeouts
 //
@@ -25,9 +25,8 @@
 // # Decisions
 //
 // A MissingBatch starts a search whose failure is a VoidBatch vote. If such votes and seal votes
-// split, holders of the approved result vote for KeepHeight. The vote for a result that skips a batch
-// waits until f+1 executors have synced the block that voided it, and a node attests nothing up to the
-// latest draw that verifiers reported at its start (I18). A Challenge is re-executed and
+// split, holders of the approved result vote for KeepHeight. In the blocks from before its start, a node
+// attests nothing up to the latest draw that the verifiers report (I18). A Challenge is re-executed and
 // forwarded. Executors send wrong tags in a TagAccusation after the seal. A node
 // also joins any conviction that f+1 nodes voted for.
 //
@@ -45,7 +44,7 @@
 //
 // # Stored state
 //
-// The store "sealing" holds every seal record, the abstention bound, the time of that draw, the undecided decision votes
+// The store "sealing" holds every seal record, the abstention bound, the undecided decision votes
 // and, per unsealed height, the attempts, voted results, attestations and refuted results. Each
 // signature is released only after its record is synced (I4).
 package sealing

@@ -86,12 +86,20 @@ func (s *Sealer) advanceHeights() {
 	for record != nil && s.appendSeal(record) {
 		record = s.table.findNextRecord()
 	}
-	for _, state := range s.table.listLowestHeights(maxPendingHeights) {
+	states := s.table.listLowestHeights(maxPendingHeights)
+	for _, state := range states {
 		s.combiner.verifyReceivedSeals(state)
 		for _, r := range state.results {
 			s.results.updateResult(state, r)
 			if r.isLive() {
 				s.votes.shareDraw(state, r)
+				s.votes.recordDraw(r)
+			}
+		}
+	}
+	for _, state := range states {
+		for _, r := range state.results {
+			if r.isLive() {
 				s.votes.voteForSeal(state, r)
 			}
 		}

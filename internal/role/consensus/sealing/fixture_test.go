@@ -46,8 +46,11 @@ type testNetwork struct {
 	chains  []*chainPrefix
 	// abstentions holds the argument of each node's next Start.
 	abstentions []uint64
-	executors   *scriptedExecutors
-	verifiers   *scriptedVerifiers
+	// drawnTimeMs is what the verifiers report, unless areVerifiersSilent.
+	drawnTimeMs        uint64
+	areVerifiersSilent bool
+	executors          *scriptedExecutors
+	verifiers          *scriptedVerifiers
 
 	// blocks and records are indexed by height, and sealTimes holds the time of each first seal.
 	blocks    []*protocol.Block
@@ -92,6 +95,7 @@ func (n *testNetwork) startSealer(env node.Env) error {
 	}
 	sealer, err := New(env, Config{
 		Committee: n.committee, Identity: n.identities[env.Self()], Chain: n.chains[env.Self().Index], OnSeal: n.checkSeal, IntactNodeCount: n.options.intactNodeCount,
+		GetDrawnTime: func() (uint64, bool) { return n.drawnTimeMs, !n.areVerifiersSilent },
 	})
 	if err != nil {
 		return err

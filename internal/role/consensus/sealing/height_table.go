@@ -25,8 +25,9 @@ type heightTable struct {
 	recentSealed []protocol.ResultHeader
 	// provenHeight is the highest argument of Sealer.RecordSealedHeight.
 	provenHeight uint64
-	// drawnTimeMs is the highest argument of Sealer.RecordDrawnTime on this disk.
-	drawnTimeMs uint64
+	// startHeight is that of the tip at Sealer.Start, and getDrawnTime is that of Config.
+	startHeight  uint64
+	getDrawnTime func() (timeMs uint64, isKnown bool)
 	// lowestHeight and retainedHeights are those of Config, and the former follows Sealer.DeleteBelow.
 	lowestHeight, retainedHeights uint64
 }
@@ -35,7 +36,7 @@ func newHeightTable(local *localNode, config Config) *heightTable {
 	return &heightTable{
 		localNode: local, chainPosition: chainPosition{tip: *config.Chain.GetTip()}, chain: config.Chain,
 		commitments: safety.New(config.Committee, config.IntactNodeCount), heights: map[uint64]*heightState{},
-		lowestHeight: config.LowestHeight, retainedHeights: config.RetainedHeights,
+		lowestHeight: config.LowestHeight, retainedHeights: config.RetainedHeights, getDrawnTime: config.GetDrawnTime,
 	}
 }
 

@@ -117,9 +117,7 @@ func TestNodeBehindVoidSealsAfterCatchingUp(t *testing.T) {
 
 // restartAfterDraw reports a draw at height to the nodes with nodeIndexes, and restarts them.
 func (n *testNetwork) restartAfterDraw(height uint64, nodeIndexes ...int) {
-	for _, index := range nodeIndexes {
-		n.sealers[index].RecordDrawnTime(n.blocks[height].Header.TimeMs)
-	}
+	n.drawnTimeMs = n.blocks[height].Header.TimeMs
 	n.world.RunFor(blockInterval)
 	for _, index := range nodeIndexes {
 		n.nodes[index].Restart()
@@ -138,6 +136,25 @@ func TestNoBatchIsAttestedUpToTheDrawnBlock(t *testing.T) {
 	n.world.RunFor(5 * time.Second)
 	n.runBlocks(1, 0)
 	require.Equal(t, []protocol.Void{{Height: 3}}, n.getTip().ChainState.Voids)
+}
+
+func TestBatchFromBeforeTheStartIsAttestedOnlyOnceVerifiersHaveAnswered(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{})
+	n.executors.honest, n.areVerifiersSilent = nil, true
+	n.runBlocks(1, 1)
+	n.restartAfterDraw(0, 0, 1)
+	n.runBlocks(1, 1)
+	listVoids := func() []protocol.Void {
+		n.reportMissing(1, 0, 0, 1, 2, 3)
+		n.reportMissing(2, 0, 0, 1, 2, 3)
+		n.world.RunFor(5 * time.Second)
+		n.runBlocks(1, 0)
+		return n.getTip().ChainState.Voids
+	}
+	require.Equal(t, []protocol.Void{{Height: 2}}, listVoids())
+	n.areVerifiersSilent = false
+	require.ElementsMatch(t, []protocol.Void{{Height: 1}, {Height: 2}}, listVoids())
 }
 
 // Nodes 0 and 1 must not repeat their attestations, and node 2 learns of the split only from their keeps.
@@ -162,4 +179,26 @@ func TestAttestationsUpToTheDrawnBlockEndWithAKeep(t *testing.T) {
 	})
 	n.runBlocksUntil("the seal of height 2", 0, func(chainState *protocol.ChainState) bool { return chainState.SealedHeight >= 2 })
 	expectSet(t, "Voided", n.records[1].Approved.Result.Header.Voided)
+}
+
+// Each split height needs its own keep, so the wait grows with their number, but by a constant for each.
+func TestEachSplitHeightEndsWithAKeepInBoundedTime(t *testing.T) {
+	t.Parallel()
+	const splitCount, maxDelayPerHeight = 12, 1500 * time.Millisecond
+	n := newTestNetwork(t, networkOptions{})
+	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool { return !isType[*protocol.ApprovalSums](message) })
+	n.runBlocks(splitCount, 1)
+	for height := range uint64(splitCount) {
+		n.reportMissing(height+1, 0, 0, 1)
+	}
+	n.world.RunFor(2 * time.Second)
+	n.world.SetFilter(nil)
+	startedAt := n.world.Now()
+	n.runBlocksUntil("the seals", 0, func(chainState *protocol.ChainState) bool { return chainState.SealedHeight >= splitCount })
+	var keepCount int
+	for _, block := range n.blocks {
+		keepCount += len(block.Payload.Decisions)
+	}
+	require.Equal(t, splitCount, keepCount)
+	require.Less(t, n.world.Now().Sub(startedAt), splitCount*maxDelayPerHeight)
 }

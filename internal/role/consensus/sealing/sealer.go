@@ -41,9 +41,11 @@ type Config struct {
 	// OnSeal receives each new record, read-only, in height order and before it is synced, so a
 	// restart may repeat some. The record's height never exceeds the tip's.
 	OnSeal func(*protocol.SealRecord)
-	// GetCopiedHeight, if not nil, returns the height through which f+1 executors have synced the chain (I18). The owner calls
-	// HandleCopiedHeight when that rises.
-	GetCopiedHeight func() uint64
+	// Copies, if not nil, delays the seal votes (I18). The owner calls HandleCopiedHeight when one of its heights rises.
+	Copies CopyTracker
+	// GetDrawnTime returns the block time of the latest draw that the verifiers have reported to this process, and whether
+	// enough have answered. It is nil if the node can have forgotten no seal vote, or abstains wherever it may have (I18).
+	GetDrawnTime func() (timeMs uint64, isKnown bool)
 	// OnDecision is called when ListDecisions has gained a decision.
 	OnDecision func()
 	// IntactNodeCount, if not 0, is the operator's statement that this many nodes have kept their disks.
@@ -96,10 +98,6 @@ func New(env node.Env, config Config) (*Sealer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load sealing store: %w", err)
 	}
-	if config.IntactNodeCount > 0 {
-		// The seal votes of the intact nodes forbid a void, so a drawn batch that every holder has lost can be voided.
-		table.drawnTimeMs = 0
-	}
 	s := &Sealer{localNode: local, onSeal: config.OnSeal, table: table, results: &resultTracker{table}}
 	s.stall.restart(env.Now())
 	s.demotions = newDemotionPool(local)
@@ -112,11 +110,11 @@ func New(env node.Env, config Config) (*Sealer, error) {
 	})
 	s.challenges = newChallengeQueue(s.disputes, s.decisions, config.Application, s.handleWrongChunk)
 	startTagAuditor(local, &table.chainPosition, s.decisions, s.challenges.isChunkWrong)
-	s.combiner = &combiner{
-		heightTable: table, onSeal: s.advanceHeights,
-		getCopiedHeight: config.GetCopiedHeight, deferred: map[uint64]protocol.Hash{},
+	s.combiner = &combiner{heightTable: table, onSeal: s.advanceHeights}
+	s.votes = &voter{
+		heightTable: table, shareKey: config.Identity.ShareKey, combiner: s.combiner, copies: config.Copies,
+		reliesOnIntactNodes: config.IntactNodeCount > committee.GetFaultBound(peer.Consensus),
 	}
-	s.votes = &voter{heightTable: table, shareKey: config.Identity.ShareKey, combiner: s.combiner}
 	s.offers = &offerQueue{
 		localNode: local, results: s.results, onVerified: s.handleApproved,
 		waiting: map[protocol.Hash][]offer{}, counts: map[peer.ID]int{},
@@ -147,13 +145,14 @@ func listPeers(committee *protocol.Committee, self peer.ID) []peer.ID {
 
 // Start allows signing. The node signs no draw share, seal vote or void attestation at heights up
 // to abstainThroughHeight, or up to the argument of an earlier Start on the same disk, unless more
-// than f nodes abstain there.
+// than f nodes abstain there. The tip must not be below any block for which the node has voted to seal a result.
 func (s *Sealer) Start(abstainThroughHeight uint64) {
 	commitments := s.table.commitments
 	if commitments.AbstainThrough(abstainThroughHeight) {
 		s.table.saveAbstention()
 	}
 	commitments.Start()
+	s.table.startHeight = s.table.tip.Height
 	s.recordAbstention(s.env.Self().Index, commitments.GetAbstentionHeight())
 	s.advanceHeights()
 }
@@ -205,11 +204,17 @@ func (s *Sealer) DeleteBelow(height uint64) {
 }
 
 // FindAwaitedRole returns the role whose signatures the lowest unsealed height lacks.
-func (s *Sealer) FindAwaitedRole() peer.Role { return s.results.findAwaitedRole() }
+func (s *Sealer) FindAwaitedRole() peer.Role {
+	if state := s.table.heights[s.table.getSealedHeight()+1]; state != nil {
+		if r := state.findApproved(); r != nil && s.votes.awaitsVerifiers(r) {
+			return peer.Verifier
+		}
+	}
+	return s.results.findAwaitedRole()
+}
 
-// HandleCopiedHeight combines the seals, and casts the votes, that have waited for Config.GetCopiedHeight.
+// HandleCopiedHeight casts the votes that have waited for Config.Copies.
 func (s *Sealer) HandleCopiedHeight() {
-	s.combiner.combineDeferred()
 	if s.votes.awaitsCopy {
 		s.votes.awaitsCopy = false
 		s.advanceHeights()
@@ -220,15 +225,6 @@ func (s *Sealer) HandleCopiedHeight() {
 // even if it has forgotten its seal vote (I18).
 func (s *Sealer) RecordSealedHeight(height uint64) {
 	s.table.provenHeight = max(s.table.provenHeight, height)
-}
-
-// RecordDrawnTime reports a draw for the block with timeMs, which a restored disk may have voted to seal. The node then
-// attests no missing batch up to that block, also after a restart (I18). The owner calls it before Start.
-func (s *Sealer) RecordDrawnTime(timeMs uint64) {
-	if timeMs > s.table.drawnTimeMs {
-		s.table.drawnTimeMs = timeMs
-		s.table.saveDrawnTime()
-	}
 }
 
 // GetLatestSeal returns the highest seal, which is the epoch's base seal at first.

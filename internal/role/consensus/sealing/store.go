@@ -22,7 +22,6 @@ const (
 	tableDecisions                  // Kind, height and index to the Decision that the node voted for.
 	tableAbstention                 // The height through which the node abstains.
 	tableReport                     // Unused. Peer protocols up to 3 stored a report here.
-	tableDrawnTime                  // The block time through which the node attests no batch.
 )
 
 // The kinds of value in tableHeights. The numbers are part of the format.
@@ -82,13 +81,6 @@ func (t *heightTable) saveAbstention() {
 	t.env.Persist(t.store, makeBatch(storage.MakeKey(tableAbstention), wire.Func(t.codeAbstention)), nil)
 }
 
-func (t *heightTable) codeDrawnTime(c *wire.Codec) { wire.Uint(c, &t.drawnTimeMs) }
-
-// saveDrawnTime syncs at once, because a restart among running peers asks no verifier.
-func (t *heightTable) saveDrawnTime() {
-	t.env.Persist(t.store, makeBatch(storage.MakeKey(tableDrawnTime), wire.Func(t.codeDrawnTime)), func() {})
-}
-
 // loadState restores the table, and returns the undecided decisions that the node has voted for.
 func (t *heightTable) loadState() (voted []protocol.Decision, err error) {
 	err = t.loadSeal()
@@ -98,9 +90,6 @@ func (t *heightTable) loadState() (voted []protocol.Decision, err error) {
 	err = errors.Join(
 		t.scanTable(tableAbstention, func(_, value []byte) error {
 			return decodeValue(value, wire.Func(t.codeAbstention))
-		}),
-		t.scanTable(tableDrawnTime, func(_, value []byte) error {
-			return decodeValue(value, wire.Func(t.codeDrawnTime))
 		}),
 		t.scanTable(tableHeights, t.loadHeightValue),
 		t.scanTable(tableDecisions, func(_, value []byte) error {

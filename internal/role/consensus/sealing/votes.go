@@ -16,7 +16,13 @@ type voter struct {
 	shareKey *bls.PrivateKey
 	// combiner gets the node's own seal votes.
 	combiner *combiner
-	// awaitsCopy is true if a vote has waited for the executors' copies since Sealer.HandleCopiedHeight.
+	// copies is that of Config, and drawnHeight the highest height at which verifiers have approved a live result.
+	copies      CopyTracker
+	drawnHeight uint64
+	// reliesOnIntactNodes is true if Config.IntactNodeCount exceeds f. A vote then needs no verifier, so that operators who set
+	// it on every node can end an epoch whose verifiers are lost. In a recovery, each quorum includes a node without it.
+	reliesOnIntactNodes bool
+	// awaitsCopy is true if a vote has waited for copies since Sealer.HandleCopiedHeight.
 	awaitsCopy bool
 }
 
@@ -89,7 +95,7 @@ func (v *voter) prepareShare(height uint64) {
 // voteForSeal votes for the live result r if it is approved and the rules allow it.
 // The approved result is stored as the vote, so that it survives a restart of every node.
 func (v *voter) voteForSeal(state *heightState, r *resultState) {
-	if r.approved == nil || r.voteSigning || v.deferUntilVoidsCopied(r) || !v.commitments.CastVote(v.getChain(), &r.result.Header) {
+	if r.approved == nil || r.voteSigning || v.deferUntilCopied(r) || !v.commitments.CastVote(v.getChain(), &r.result.Header) {
 		return
 	}
 	r.voteSigning = true

@@ -1,6 +1,7 @@
 package simplex
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -28,7 +29,8 @@ func (j *rejoiner) handleEvidence() {
 // hasCopiedHistory reports whether a copy shows that the epoch has begun.
 func (j *rejoiner) hasCopiedHistory() bool {
 	c := j.Copies
-	return c != nil && (c.ExecutorTip != nil || c.CollectorTip != nil || c.Drawn != nil || c.SealedHeight > j.Committee.GetBaseHeight())
+	return c != nil &&
+		(cmp.Or(c.ExecutorTip, c.CollectorTip, c.VerifierTip) != nil || c.Drawn != nil || c.SealedHeight > j.Committee.GetBaseHeight())
 }
 
 // countRequiredExecutors returns all but f. With at most f intact nodes it returns all, because the executors are
@@ -43,15 +45,6 @@ func (j *rejoiner) countRequiredExecutors() int {
 // needsCopies reports whether the responders may all have been restored together with this node.
 func (j *rejoiner) needsCopies() bool {
 	return j.Copies != nil && j.current.Count() < max(j.Committee.GetQuorum()-1, 1)
-}
-
-// needsDraws reports whether the rejoin also waits for the verifiers. A recovery with IntactNodeCount does not, because
-// it may replace a drawn block that is not sealed.
-func (j *rejoiner) needsDraws() bool { return j.needsCopies() && j.IntactNodeCount == nil }
-
-// isLaunch reports whether nothing shows so far that the network has run before.
-func (j *rejoiner) isLaunch() bool {
-	return j.Committee.Epoch == 0 && j.highest.View == 0 && !j.hasCopiedHistory()
 }
 
 // checkCopies returns nil once the node has established that it will sign against no seal (I18), or else what it lacks.
@@ -72,6 +65,7 @@ func (j *rejoiner) checkCopies() error {
 	}
 	switch {
 	case j.IntactNodeCount != nil:
+		// A recovery does not wait for the verifiers, because it may replace the unsealed blocks that they know.
 		availableHeight := max(executorTip.GetHeight(), j.peerHeight, j.Chain.GetTip().Height)
 		if j.Copies.SealedHeight > availableHeight {
 			return fmt.Errorf("height %d is sealed, but the executors and intact nodes have blocks "+
@@ -85,31 +79,32 @@ func (j *rejoiner) checkCopies() error {
 		return fmt.Errorf("a collector has proof of the sealed height %d, which no executor or consensus "+
 			"node that answered has",
 			collectorTip.Header.ChainState.SealedHeight)
-	case j.needsDraws():
-		return j.checkDraws()
+	default:
+		return j.checkVerifierProofs()
 	}
 	return nil
 }
 
-// checkDraws returns nil once the node holds a notarization in the view of the latest drawn block, or in a later one.
-// It then signs no Nullify vote in that view, so the block stays in the chain. Block times rise along the chain, so a
-// finalized block that is not older stands for the drawn one.
-func (j *rejoiner) checkDraws() error {
-	drawn := j.Copies.Drawn
-	isCovering := func(block blockPosition) bool {
-		return block.TimeMs >= drawn.GetTimeMs() && block.View <= j.notarized.View
+// checkVerifierProofs returns nil once the node holds a notarization in the view of the latest block that a verifier
+// knows, or in a later one. It then signs no Nullify vote in that view, so the block stays in the chain. Block times
+// rise along the chain, so a finalized block that is not older stands for that one, also if a recovery has replaced it.
+func (j *rejoiner) checkVerifierProofs() error {
+	drawn, tip := j.Copies.Drawn, j.Copies.VerifierTip
+	blocks := append([]blockPosition{j.locateBlock(j.getDrawnBlockID())}, j.peerBlocks...)
+	if tip != nil {
+		blocks = append(blocks, blockPosition{View: tip.Header.View, TimeMs: tip.Header.TimeMs})
 	}
-	if drawn != nil && !isCovering(j.locateBlock(drawn.Header.BlockID)) && !slices.ContainsFunc(j.peerBlocks, isCovering) {
+	isCovered := func(timeMs uint64) bool {
+		return slices.ContainsFunc(blocks, func(block blockPosition) bool { return block.TimeMs >= timeMs && block.View <= j.notarized.View })
+	}
+	switch {
+	case drawn != nil && !isCovered(drawn.GetTimeMs()):
 		return fmt.Errorf("a verifier has a draw for height %d, whose notarized block no consensus node that answered has",
 			drawn.Header.Height)
+	case tip != nil && !isCovered(tip.GetTimeMs()):
+		return fmt.Errorf("a verifier has the finalized height %d, which no consensus node that answered has", tip.Header.Height)
 	}
 	return j.Copies.CheckVerifiers()
-}
-
-// hasUnsealedDraw reports whether the chain has yet to record a seal of the draw that this node learned at its start.
-// Until then, the node cannot stand in for the verifiers, because a requester must learn that draw too.
-func (j *rejoiner) hasUnsealedDraw() bool {
-	return j.Copies != nil && j.Copies.Drawn != nil && j.Copies.Drawn.Header.Height > j.Chain.GetTip().ChainState.SealedHeight
 }
 
 // getDrawnBlockID returns zero if no draw is known.

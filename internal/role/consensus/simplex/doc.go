@@ -112,8 +112,11 @@
 //     and a responder has a certificate of that view or a later one. A finalization with a signature that the
 //     disk lacks shows that the disk is old. The node then adopts the executors' finalization, which closes
 //     the view of every sealed block. It does not reply as informed before it has those reports. The executors
-//     may have been restored too, so all but f verifiers must also have reported their latest draw. The node adopts
-//     a responder's notarization in that block's view or a later one, and waits if there is none.
+//     may have been restored too, so all but f verifiers must also have reported the latest block that they
+//     know. The node adopts a responder's notarization in that block's view or a later one, and waits if there is none.
+//
+// In both cases the node is ready only once its tip has reached the view of the highest notarization. Its chain then
+// has every block and void that an earlier seal depends on.
 //
 // # More than f lost disks
 //

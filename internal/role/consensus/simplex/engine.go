@@ -195,7 +195,8 @@ func (e *Engine) startVoting(certificates ...*Certificate) {
 	for _, certificate := range certificates {
 		e.addCertificate(certificate)
 	}
-	if e.readyView = e.views.finalized.View; e.rejoin.record.floor != nil {
+	// The notarized block or an ancestor may have a seal, or decide a void, that a restored disk lacks (I18).
+	if e.readyView = e.views.notarized.View; e.rejoin.record.floor != nil {
 		e.readyView = max(e.readyView, e.rejoin.record.floor.View+forgottenViews[Finalize])
 	}
 	for _, view := range e.views.listViews() {

@@ -205,7 +205,7 @@ type rejoinReply struct {
 	Nonce uint64
 	// Informed is false while the responder's own disk is empty or old, or has not been compared with the copies.
 	Informed bool
-	// IsCurrent is true if the responder's process has finished a rejoin, and learned no draw in it that is still unsealed.
+	// IsCurrent is true if the responder's process has finished a rejoin.
 	IsCurrent bool
 	// HasFullHistory is true if the responder is informed, and has not lost its disk in this epoch.
 	HasFullHistory bool

@@ -108,7 +108,7 @@ func (j *rejoiner) sendReply(requester peer.ID, request *rejoinRequest) {
 	reply := &rejoinReply{Nonce: request.Nonce, TipHeight: j.Chain.GetTip().Height, Block: j.locateBlock(request.DrawnBlockID)}
 	if j.record != nil {
 		isRunning := j.Copies == nil || j.step == rejoinFinished
-		reply.IsCurrent = isRunning && !j.hasUnsealedDraw()
+		reply.IsCurrent = isRunning
 		reply.Informed = isRunning || j.Copies.CheckComplete(j.countRequiredExecutors()) == nil
 		reply.HasFullHistory = reply.Informed && j.record.floor == nil
 	}
@@ -237,9 +237,6 @@ func (j *rejoiner) markDiskOld() {
 func (j *rejoiner) finishIfDecided() {
 	if j.step == rejoinFinished || j.responders.Count()+1 < j.Committee.GetQuorum() {
 		return
-	}
-	if j.needsDraws() {
-		j.Copies.IncludeVerifiers(j.isLaunch())
 	}
 	if j.checkCopies() != nil {
 		return

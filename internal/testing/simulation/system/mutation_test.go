@@ -40,6 +40,13 @@ var plantedBugs = []plantedBug{
 		test:        "TestPowerLossRightAfterAProposal",
 	},
 	{
+		name: "skipped sync of a Finalize vote", file: "role/consensus/simplex/own_votes.go",
+		original:    "v.env.Persist(v.Store, &batch, func() {",
+		replacement: "v.applyBatch(&batch)\n\tv.env.After(0, func() {",
+		expected:    "conflicting signatures: .* finalize or nullify vote",
+		test:        "TestPowerLossRightAfterAFinalizeVote",
+	},
+	{
 		name: "draw share on a Notarize vote", file: "role/consensus/simplex/own_votes.go",
 		original:    "if vote.Kind == Finalize {",
 		replacement: "if vote.Kind == Notarize {",

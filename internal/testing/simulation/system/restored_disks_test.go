@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -19,7 +18,6 @@ import (
 	"github.com/remint/remint/internal/role/consensus"
 	"github.com/remint/remint/internal/role/consensus/simplex"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/simulation"
 )
 
@@ -335,15 +333,15 @@ func TestIntactNodeCountResumesWithoutTheVerifiers(t *testing.T) {
 	})
 }
 
-// A block without transactions has no draw, so for some seconds only consensus nodes and executors know of it.
+// A block without transactions has no draw, and no collector has seen it yet.
 func TestRestoredDisksSignNothingRightAfterAnEmptySeal(t *testing.T) {
 	runDiskScenarios(t, func(s diskScenario) {
 		s.client = startClient(s.run, 0)
 		s.runFor(2 * time.Second)
 		lost := s.restoreQuorumAfter(func() { s.waitForSeals(uint64(len(s.checker.chain)) + 1 - s.checker.getSealedHeight()) })
 		sealedView := s.checker.blocks[s.checker.chain[s.checker.getSealedHeight()]].Header.View
-		if view := s.resumeAfterFirstVotes(lost); view != 0 && view <= sealedView {
-			knownissue.AllowFailure(s.t, fmt.Errorf("the restored nodes resume in view %d, expected one above %d", view, sealedView))
+		if view := s.resumeAfterFirstVotes(lost); view != 0 {
+			require.Greater(s.t, view, sealedView, "the view in which the restored nodes resume")
 		}
 	})
 }
