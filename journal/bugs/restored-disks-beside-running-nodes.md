@@ -14,7 +14,7 @@ attests no batch of a block from before its start, and afterwards none up to the
 That replaced the stored bound, and the rule by which a node with an unsealed draw did not answer as running. Asking only at the first missing batch was rejected
 by reasoning: it saves connections, but delays that void by another search.
 
-**Tests.** `system.TestRestoredDisksBesideARunningQuorumVoidNoBatchOfAReceipt`, which also restarts the nodes twice, fails in 5 of 6 seeds without the fix.
+**Tests.** `system.TestRestoredDisksBesideARunningQuorumVoidNoBatchOfAReceipt`, which also restarts the nodes twice, fails without the fix.
 `sealing.TestBatchFromBeforeTheStartIsAttestedOnlyOnceVerifiersHaveAnswered` covers the wait.
 
 **Cost.** Each start of a consensus process opens a connection to each verifier. A drawn, unsealed batch that every holder has lost now needs `--intact-nodes`
@@ -22,3 +22,6 @@ once more than f consensus nodes have restarted since its block, also if they di
 
 **A related lead, refuted.** A restored node answers as intact until it learns better, and an emptied one counts that answer. It counts only toward the replies, though.
 Without a running quorum the emptied node needs the other roles too, and waits (`system.TestEmptiedNodeDoesNotRelyOnRestoredOnes`).
+
+**A changed test.** `TestRestoredDisksVoidNoBatchOfAReceipt` forbade every void, also that of a resubmitted batch which is ordered after the restore, and could stop the
+votes before a quorum had the block. It failed for those reasons in 7 of 40 seeds before this fix. It now forbids voids at the heights from before the restore, and fails in 6 of 6 seeds without the rule.

@@ -95,7 +95,9 @@ func (j *rejoiner) checkVerifierProofs() error {
 		blocks = append(blocks, blockPosition{View: tip.Header.View, TimeMs: tip.Header.TimeMs})
 	}
 	isCovered := func(timeMs uint64) bool {
-		return slices.ContainsFunc(blocks, func(block blockPosition) bool { return block.TimeMs >= timeMs && block.View <= j.notarized.View })
+		return slices.ContainsFunc(blocks, func(block blockPosition) bool {
+			return block.TimeMs >= timeMs && block.View <= j.notarized.View
+		})
 	}
 	switch {
 	case drawn != nil && !isCovered(drawn.GetTimeMs()):

@@ -106,7 +106,7 @@ func TestRestoredDisksBesideARunningQuorumVoidNoBatchOfAReceipt(t *testing.T) {
 		sumsType := new(protocol.ApprovalSums).Spec().Type
 		deliverSums := s.dropMessages(sumsType)
 		s.client.submitNew()
-		s.waitUntil("a batch is ordered", func() bool { return len(s.checker.isOrdered) > 0 })
+		s.waitUntilEveryNodeHasABatch()
 		// The running nodes get no vote that would reveal the restore.
 		deliverVotes := s.dropMessages(new(simplex.Votes).Spec().Type)
 		s.runFor(time.Second)
@@ -119,12 +119,12 @@ func TestRestoredDisksBesideARunningQuorumVoidNoBatchOfAReceipt(t *testing.T) {
 		})
 		deliverSums()
 		s.waitUntil("a transaction is answered", func() bool { return s.report.Counts["answered transaction"] > 0 })
-		sealedHeight := s.checker.getSealedHeight()
+		finalizedHeight := uint64(len(s.checker.chain) - 1)
 		crashMembers(slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool { return running[m.ID()] }))
+		s.dropMessages(approvedNoticeType)
 		s.runFor(time.Second)
 		endPartition()
 		deliverVotes()
-		s.dropMessages(approvedNoticeType)
 		s.dropMessages(new(protocol.BatchReply).Spec().Type)
 		for _, m := range s.members {
 			if backup, isRestored := backups[m]; isRestored {
@@ -148,9 +148,7 @@ func TestRestoredDisksBesideARunningQuorumVoidNoBatchOfAReceipt(t *testing.T) {
 		})
 		s.runFor(10 * time.Second)
 		require.Positive(s.t, reportCount, "MissingBatch messages")
-		for height := range s.checker.voided {
-			require.Greater(s.t, height, sealedHeight, "the height of a void")
-		}
+		s.requireNoVoidThrough(finalizedHeight)
 		s.filters = nil
 	})
 }

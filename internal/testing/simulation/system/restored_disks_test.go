@@ -218,6 +218,22 @@ func TestRestoredDisksVoidNoBatchOfAReceiptWithRunningNodes(t *testing.T) {
 	restoreWithoutSealVotes(t, true)
 }
 
+// waitUntilEveryNodeHasABatch returns once each consensus node has finalized the block of the first batch.
+func (s diskScenario) waitUntilEveryNodeHasABatch() {
+	s.waitUntil("a batch is ordered", func() bool { return len(s.checker.isOrdered) > 0 })
+	height := uint64(len(s.checker.chain) - 1)
+	for _, m := range s.listMembers(peer.Consensus) {
+		s.waitUntil("every node has the block", func() bool { return m.role.(*consensus.Node).GetStatus().Tip.Height >= height })
+	}
+}
+
+// requireNoVoidThrough permits the void of a batch that is ordered above finalizedHeight, and that nobody serves either.
+func (s diskScenario) requireNoVoidThrough(finalizedHeight uint64) {
+	for height := range s.checker.voided {
+		require.Greater(s.t, height, finalizedHeight, "the height of a void")
+	}
+}
+
 func restoreWithoutSealVotes(t *testing.T, hasRunningNodes bool) {
 	runDiskScenarios(t, func(s diskScenario) {
 		s.client = startClient(s.run, 0)
@@ -239,7 +255,7 @@ func restoreWithoutSealVotes(t *testing.T, hasRunningNodes bool) {
 		}
 		deliverSums := s.dropMessages(new(protocol.ApprovalSums).Spec().Type)
 		s.client.submitNew()
-		s.waitUntil("a batch is ordered", func() bool { return len(s.checker.isOrdered) > 0 })
+		s.waitUntilEveryNodeHasABatch()
 		// No block follows the copies, because the restored nodes would replace an empty one.
 		deliverVotes := s.dropMessages(new(simplex.Votes).Spec().Type)
 		s.runFor(time.Second)
@@ -249,6 +265,7 @@ func restoreWithoutSealVotes(t *testing.T, hasRunningNodes bool) {
 		endPartition := s.addFilter(func(to peer.ID, _ node.Message) bool { return to.Role == peer.Collector || isAmong(to, running) })
 		deliverSums()
 		s.waitUntil("a transaction is answered", func() bool { return s.report.Counts["answered transaction"] > 0 })
+		finalizedHeight := uint64(len(s.checker.chain) - 1)
 		crashMembers(slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool { return slices.Contains(running, m) }))
 		s.runFor(time.Second)
 		deliverVotes()
@@ -276,7 +293,7 @@ func restoreWithoutSealVotes(t *testing.T, hasRunningNodes bool) {
 		}
 		s.runFor(10 * time.Second)
 		require.Positive(s.t, reportCount, "MissingBatch messages")
-		require.Zero(s.t, s.report.Counts["void_batch"])
+		s.requireNoVoidThrough(finalizedHeight)
 		stopObserving()
 		deliverBatches()
 		deliverDraws()
