@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/ledger/heights"
+	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
@@ -157,4 +158,35 @@ func TestLastExecutorReplaysItsOwnArchiveAndDiskAfterTheLossOfItsState(t *testin
 	e.Restart()
 	n.waitForCatchUp(e)
 	n.checkArchive(&e.primary.core)
+}
+
+func TestUnsealedWritesAreReversedOnceDuringAHalt(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, pagedWorkload, Config{})
+	n.runBlocks(5)
+	n.haltSealing()
+	primary := n.executors[0].primary
+	s, ranges := primary.State(), []state.KeyRange{{}}
+	requireSealedPage := func() {
+		proofs, seal := s.proveSealedRanges(ranges)
+		require.Equal(t, n.getSealedHeight(), seal.Header.Height)
+		_, err := state.OpenRange(seal.Header.StateRoot, proofs[0], ranges[0], pageLeafCount)
+		require.NoError(t, err)
+	}
+	requireSealedPage()
+	first := s.reversal
+	n.world.RunFor(time.Minute)
+	requireSealedPage()
+	require.NotNil(t, first)
+	require.Same(t, first, s.reversal)
+
+	// A seal, a read and an execution each follow a reversal.
+	n.sealNext(nil)
+	n.world.RunFor(time.Second)
+	requireSealedPage()
+	s.Read(func(trie *state.Trie) { require.Equal(t, primary.GetHead().StateRoot, trie.Root()) })
+	requireSealedPage()
+	n.runBlocks(10)
+	n.waitUntilCurrent(&primary.core)
+	require.Zero(t, n.executors[0].conflictCount)
 }

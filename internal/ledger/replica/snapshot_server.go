@@ -38,7 +38,7 @@ type openPage struct {
 // of an execution to one read.
 //
 // That seal may be late, or may need the requester's own signature. Overdue pages are therefore proven with the
-// unsealed writes reversed. That excludes execution, and so takes at most half of the time.
+// unsealed writes reversed, which during a halt is done only once. That excludes execution, so a pause follows.
 type snapshotServer struct {
 	env     node.Env
 	state   *State

@@ -34,6 +34,8 @@ type State struct {
 	completeHeight atomic.Uint64
 	// snapshotHeight is the highest height of any snapshot page in the trie. The lock of database guards it.
 	snapshotHeight uint64
+	// reversal is nil unless the trie lacks the unsealed writes for the moment. The lock of database guards it.
+	reversal *reversal
 }
 
 // newState returns the state of the checkpoint of w, which has no seal until finishReplay.
@@ -80,12 +82,16 @@ func (s *State) IsResident() bool { return s.database.IsResident() }
 func (s *State) Prefetch(keys []state.Key) { s.database.Prefetch(keys) }
 
 // Read calls read with the latest trie, unsealed writes included, under a read lock.
-func (s *State) Read(read func(*state.Trie)) { s.database.Read(read) }
+func (s *State) Read(read func(*state.Trie)) {
+	for !s.tryReadLatest(read) {
+		s.writeLatest(func(*state.Trie) {})
+	}
+}
 
 // Advance calls advance under the write lock. advance applies the next block to the trie and
 // returns it with the Writes of every chunk complete, or changes nothing and returns nil.
 func (s *State) Advance(advance func(*state.Trie) *protocol.ExecutedBlock) {
-	s.database.Write(func(trie *state.Trie) {
+	s.writeLatest(func(trie *state.Trie) {
 		if executed := advance(trie); executed != nil {
 			s.undoMutex.Lock()
 			defer s.undoMutex.Unlock()
@@ -107,7 +113,7 @@ func (s *State) updateTrie(entries []state.Entry, finish func(*state.Trie)) {
 	if !s.IsResident() {
 		s.Prefetch(listKeys(entries))
 	}
-	s.database.Write(func(trie *state.Trie) {
+	s.writeLatest(func(trie *state.Trie) {
 		trie.Update(entries)
 		finish(trie)
 	})
@@ -148,59 +154,23 @@ func (s *State) proveRange(keys state.KeyRange) (proof []byte, root protocol.Has
 	return proof, root
 }
 
-// proveSealedRanges returns the proof of a page for each of ranges, against seal. That is nil if the state is incomplete.
-func (s *State) proveSealedRanges(ranges []state.KeyRange) (proofs [][]byte, seal *protocol.Seal) {
-	proofs = make([][]byte, len(ranges))
-	for _, keys := range ranges {
-		s.database.PrefetchRange(keys, pageLeafCount)
-	}
-	s.database.Write(func(trie *state.Trie) {
-		if !s.isComplete() {
-			return
-		}
-		s.undoMutex.Lock()
-		seal = s.seal.Load()
-		undone := s.undoLog
-		s.undoMutex.Unlock()
-		readReverted(trie, seal.Header.Height, undone, func() {
-			for index, keys := range ranges {
-				proofs[index] = trie.ProveRange(keys, pageLeafCount)
-			}
-		})
-	})
-	return proofs, seal
-}
-
-// readReverted calls read with the trie as it was before the blocks with the effects of undone, which are the last of
-// the undo log and follow baseHeight. The caller holds the write lock. read must leave the trie unchanged.
-func readReverted(trie *state.Trie, baseHeight uint64, undone [][]protocol.ChunkEffects, read func()) {
-	var runs [][]state.Entry
-	for index, effects := range undone {
-		for _, chunk := range effects {
-			runs = append(runs, listEntries(baseHeight+1+uint64(index), chunk.Writes))
-		}
-	}
-	trie.Update(listOldEntries(undone))
-	read()
-	trie.Update(mergeRuns(runs))
-}
-
 // ExecuteSibling calls execute with the parent state of latest, the block of the last Advance, and returns the result
 // of execute. The state is unchanged afterwards.
 func (s *State) ExecuteSibling(latest *protocol.ExecutedBlock, execute func(*state.Trie) *protocol.ExecutedBlock) (result protocol.Result) {
-	s.database.Write(func(trie *state.Trie) {
-		readReverted(trie, latest.Block.Header.Height-1, [][]protocol.ChunkEffects{latest.Effects}, func() {
-			sibling := execute(trie)
-			trie.Update(listOldEntries([][]protocol.ChunkEffects{sibling.Effects}))
-			result = sibling.Result
-		})
+	s.writeLatest(func(trie *state.Trie) {
+		undone := [][]protocol.ChunkEffects{latest.Effects}
+		trie.Update(listOldEntries(undone))
+		sibling := execute(trie)
+		trie.Update(listOldEntries([][]protocol.ChunkEffects{sibling.Effects}))
+		trie.Update(listNewEntries(latest.Block.Header.Height-1, undone))
+		result = sibling.Result
 	})
 	return result
 }
 
 // rollBack reverses the writes above the result with header, which is at least the sealed height.
 func (s *State) rollBack(header *protocol.ResultHeader) (err error) {
-	s.database.Write(func(trie *state.Trie) {
+	s.writeLatest(func(trie *state.Trie) {
 		s.undoMutex.Lock()
 		keptCount := header.Height - s.seal.Load().Header.Height
 		undone := s.undoLog[keptCount:]
@@ -226,6 +196,17 @@ func listOldEntries(blockEffects [][]protocol.ChunkEffects) []state.Entry {
 				run[index] = state.Entry{Key: write.Key, Leaf: write.Old}
 			}
 			runs = append(runs, run)
+		}
+	}
+	return mergeRuns(runs)
+}
+
+// listNewEntries returns the entries that the consecutive blocks with effects write, which follow baseHeight.
+func listNewEntries(baseHeight uint64, blockEffects [][]protocol.ChunkEffects) []state.Entry {
+	var runs [][]state.Entry
+	for index, effects := range blockEffects {
+		for _, chunk := range effects {
+			runs = append(runs, listEntries(baseHeight+1+uint64(index), chunk.Writes))
 		}
 	}
 	return mergeRuns(runs)
