@@ -196,16 +196,24 @@ func loadBlocks(span heights.Range, loadBlock func(height uint64) (*Sealed, erro
 	return blocks, nil
 }
 
+// requestBlocks asks a peer unless the external archive delivers a block, whatever the reason for its failure.
 func (b *backfill) requestBlocks(selectRange rangeSelector) {
-	if span, found := selectRange(b.archiver.listAvailableHeights()); found {
-		b.isBusy = true
-		b.archiver.fetchBlocks(span, func(blocks []*Sealed) {
-			if b.isBusy = len(blocks) > 0; b.isBusy {
-				b.storeBlocks(blocks)
-			}
-		})
+	span, found := selectRange(b.archiver.listAvailableHeights())
+	if !found {
+		b.requestFromPeer(selectRange)
 		return
 	}
+	b.isBusy = true
+	b.archiver.fetchBlocks(span, func(blocks []*Sealed) {
+		if b.isBusy = len(blocks) > 0; b.isBusy {
+			b.storeBlocks(blocks)
+		} else {
+			b.requestFromPeer(selectRange)
+		}
+	})
+}
+
+func (b *backfill) requestFromPeer(selectRange rangeSelector) {
 	groups := [][]*holder{b.holders.executors, b.holders.gateways}
 	if b.prefersGateway {
 		slices.Reverse(groups)

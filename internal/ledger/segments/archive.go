@@ -60,6 +60,8 @@ type Archive struct {
 	hasFailedRead atomic.Bool
 	// isReadTestFresh is true if isEveryReadFailing has written its object since it last read it.
 	isReadTestFresh atomic.Bool
+	// lastReadName is the name of the object of the latest successful read, or nil.
+	lastReadName atomic.Pointer[string]
 }
 
 // New returns the archive of the chain with genesisHash in store, with heightCount heights per segment.
@@ -140,15 +142,20 @@ func (a *Archive) isEveryReadFailing(failedNumber uint64) bool {
 			_, err := writer.Write([]byte{0})
 			return err
 		}
-		// In a store that cannot be written, a segment beside the failed one must serve instead.
+		// In a store that cannot be written, the last object that was read or a segment beside the failed one must serve instead.
 		if a.store.WriteObject(name, writeByte) != nil {
-			_, err = a.store.ReadSuffix(a.makeName(blocksKind, failedNumber^1), 1)
-			return err != nil
+			lastName := a.lastReadName.Load()
+			return !a.isReadable(a.makeName(blocksKind, failedNumber^1)) && (lastName == nil || !a.isReadable(*lastName))
 		}
 		_, err = a.store.ReadSuffix(name, 1)
 	}
 	a.isReadTestFresh.Store(err != nil)
 	return err != nil
+}
+
+func (a *Archive) isReadable(name string) bool {
+	_, err := a.store.ReadSuffix(name, 1)
+	return err == nil
 }
 
 // CheckAvailable returns the error that reads return until the next successful Probe, or nil.
@@ -187,5 +194,6 @@ func (a *Archive) readStore(name string, read func() ([]byte, error)) ([]byte, e
 	} else if err != nil {
 		return nil, a.reportFailedRead(name, err)
 	}
+	a.lastReadName.Store(&name)
 	return data, nil
 }

@@ -354,3 +354,11 @@ func TestUnreadableReadTestIsWrittenAgainOnce(t *testing.T) {
 		require.Equal(t, map[string]int{a.root + "/read-test": 1}, aged.writeCounts)
 	}
 }
+
+func TestSegmentWithoutANeighbourIsDamagedInAReadOnlyStore(t *testing.T) {
+	writer, store := newMemoryArchive()
+	require.NoError(t, errors.Join(writer.WriteSegment(0, makeBlock), writer.WriteSegment(2, makeBlock)))
+	a := New(unreadableStore{store, writer.GetSegmentName(1), true}, protocol.Hash{1}, testHeightCount)
+	require.NoError(t, a.CheckSegment(2, checkTestBlock))
+	require.ErrorIs(t, a.CheckSegment(0, checkTestBlock), ErrDamaged)
+}
