@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"io"
 	"os"
 	"path/filepath"
@@ -179,4 +180,43 @@ func TestHeightThatIsNotBackfilledYetIsNoDamage(t *testing.T) {
 	require.ErrorIs(t, err, ErrNotRetained)
 	require.NotErrorIs(t, err, segments.ErrDamaged)
 	require.ErrorContains(t, err, "first_height=")
+}
+
+// deniedStore lists its objects, but neither reads one that exists nor writes any.
+type deniedStore struct{ objectstore.Store }
+
+func (s deniedStore) ReadSuffix(name string, byteCount int) ([]byte, error) {
+	_, err := s.Store.ReadSuffix(name, byteCount)
+	return nil, cmp.Or(err, error(syscall.EIO))
+}
+
+func (deniedStore) WriteObject(string, func(io.Writer) error) error { return syscall.EROFS }
+
+func TestBackfillAsksPeersIfTheArchiveDeliversNothing(t *testing.T) {
+	n, paths := newPrunedNetwork(t)
+	e := n.executors[0]
+	store := deniedStore{objectstore.Directory(filepath.Join(paths[0], "../../../../.."))}
+	e.history = &HistoryConfig{RetainedHeights: 1000, Archive: segments.New(store, protocol.Hash{}, testSegmentHeights)}
+	e.RestartWithEmptyDisk()
+	n.expiredHeight = n.getSealedHeight()
+	n.runUntil("readiness", e.isFullyReady)
+	require.EqualValues(t, 1, e.primary.GetFirstHeight())
+}
+
+func TestGatewayIsNotReadyUntilItHasFilledANewArchive(t *testing.T) {
+	n, _ := newPrunedNetwork(t)
+	n.template.History = HistoryConfig{
+		RetainedHeights: testSegmentHeights, Archive: segments.New(objectstore.Directory(t.TempDir()), protocol.Hash{}, testSegmentHeights),
+	}
+	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
+		request, isRequest := message.(*BlocksRequest)
+		return !isRequest || request.Heights.First > testSegmentHeights
+	})
+	r := n.addGateway(0).replica
+	n.runUntil("serving", func() bool { return r.IsReady() && r.CheckHistory() == nil && !r.archiver.listedAt.IsZero() })
+	require.ErrorIs(t, r.CheckArchive(), ErrIndexPartial)
+	n.world.SetFilter(nil)
+	n.runUntil("readiness", func() bool { return r.CheckArchive() == nil })
+	_, err := r.GetBlock(1)
+	require.NoError(t, err)
 }

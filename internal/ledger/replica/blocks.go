@@ -47,6 +47,17 @@ func (c *core) CheckHistory() error {
 	return c.backfill.holders.checkUnavailable(missing, getHeights, toleratedCount)
 }
 
+// CheckArchive returns an ErrIndexPartial while the external archive lacks old heights that more than f executors may have.
+func (r *Replica) CheckArchive() error {
+	h := r.backfill.holders
+	if r.archiver != nil {
+		if err := h.checkUnavailable(r.backfill.listMissingHeights(), getServed, h.faultBound); err != nil {
+			return fmt.Errorf("%w (%w)", err, ErrIndexPartial)
+		}
+	}
+	return nil
+}
+
 // GetLocalBlock is GetCheckedBlock without the external archive.
 func (c *core) GetLocalBlock(height uint64) (*Sealed, error) {
 	return c.ledger.archive.getCheckedBlock(height)

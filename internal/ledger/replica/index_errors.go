@@ -6,8 +6,8 @@ import "errors"
 var (
 	// ErrIndexLagging reports that the index is still catching up with the replica.
 	ErrIndexLagging = errors.New("the index is catching up")
-	// ErrIndexPartial accompanies ErrIndexLagging while only old history or the keys wait to be indexed. An upgrade causes
-	// that on all gateways at once, so they keep serving.
+	// ErrIndexPartial accompanies another error while only old history or the keys wait to be fetched or indexed. An upgrade
+	// causes that on all gateways at once, so they keep serving.
 	ErrIndexPartial = errors.New("only old history or a key's accounts are affected")
 	// ErrRemote reports that a lookup needs the external archive, which its caller does not allow.
 	ErrRemote = errors.New("the answer is in the external archive")

@@ -100,9 +100,11 @@ func (a *archiveIndexer) listPendingHeights() heights.Set {
 		return nil
 	}
 	x, due := a.index, a.listDueHeights(0)
-	// The archive has no height before its first listing.
-	if _, remote := x.ledger.ListHeights(); len(remote) == 0 {
-		due = x.archived.RemoveRanges(a.levels[0]...)
+	// Before its listings and during an outage, the archive may have any segment, and at first also lack any index object.
+	if _, remote := x.ledger.ListHeights(); !a.isListed {
+		due = heights.MakeSet(1, x.sealedHeight)
+	} else if len(remote) == 0 {
+		due = heights.MakeSet(1, x.sealedHeight).RemoveRanges(a.levels[0]...)
 	}
 	local := x.stored.RemoveRanges(x.outdated...)
 	return due.IntersectSet(heights.MakeSet(1, x.segment.baseHeight)).RemoveRanges(local...).RemoveRanges(a.failed...)

@@ -156,6 +156,30 @@ func TestIndexObjectsAreStoredAgain(t *testing.T) {
 	f.waitForTransfers()
 }
 
+func TestIndexIsPartialUntilTheArchiveIsListed(t *testing.T) {
+	t.Parallel()
+	f := newTransferFixture(t, t.TempDir())
+	listed := f.ledger.remote
+	f.ledger.remote = nil
+	f.node.Crash()
+	f.node.RestoreStore("index", nil)
+	f.node.Restart()
+	f.flushIndex()
+	require.ErrorIs(t, f.index.CheckComplete(), replica.ErrIndexPartial)
+	f.ledger.remote = listed
+	require.True(t, f.world.RunUntil(func() bool { return f.index.CheckComplete() == nil }, time.Minute))
+	require.NoError(t, f.listTransfers().Err)
+	f.ledger.remote = nil
+	require.NoError(t, f.index.CheckComplete(), "an outage leaves a complete index complete")
+
+	require.NoError(t, f.index.store.Sync())
+	f.ledger.archive = segments.New(objectstore.Directory(t.TempDir()), protocol.Hash{}, archiveSegmentHeights)
+	f.ledger.remote = listed
+	f.node.Restart()
+	require.True(t, f.world.RunUntil(func() bool { return f.index.CheckComplete() == nil }, time.Minute))
+	require.NoError(t, f.listTransfers().Err, "the new archive lacked the index objects")
+}
+
 func TestArchiveWithShorterSegmentsIsIndexedAgain(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()

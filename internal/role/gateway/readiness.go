@@ -9,5 +9,5 @@ func (g *Gateway) CheckReady() error {
 		return ErrNotReady
 	}
 	// The reasons for which a gateway still serves come last.
-	return cmp.Or(g.replica.CheckHistory(), g.index.CheckComplete(), g.replica.CheckCopies())
+	return cmp.Or(g.replica.CheckHistory(), g.index.CheckComplete(), g.replica.CheckArchive(), g.replica.CheckCopies())
 }
