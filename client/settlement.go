@@ -32,7 +32,8 @@ type Settler struct {
 }
 
 // DrawRaffle closes and draws the raffle drop, and returns its drawn or canceled state. It fails before the end time,
-// and cancels a raffle that is still undrawn 30 days after it.
+// and cancels a raffle that is still undrawn 30 days after it. So that few Settlers pay for the same step, it first waits
+// a random time: up to 2 s for 100 entries, 5 s for 10, and 20 s for none.
 func (s *Settler) DrawRaffle(ctx context.Context, drop uint64) (*Raffle, error) {
 	return s.newSettlement(drop).drawRaffle(ctx)
 }
@@ -47,8 +48,9 @@ func (s *Settler) SettleEntry(ctx context.Context, drop uint64, raffle *Raffle, 
 }
 
 // SettleRaffle calls DrawRaffle, settles every entry at the cost of one fee each, and returns the final state.
-// Concurrent Settlers together pay up to about a quarter more. The call that draws the raffle settles it. Any
-// other waits until the raffle has made no progress for 2 to 8 s, or for 30 s in all, and they then divide the remaining entries.
+// Up to 100 concurrent Settlers together pay up to about a quarter more on average, or about 5 fees more if they take over a small
+// raffle. The call that draws the raffle settles it. Any other waits until the raffle has made no progress for 2 to 8 s, or
+// for 30 s in all, and they then divide the remaining entries.
 func (s *Settler) SettleRaffle(ctx context.Context, drop uint64) (*Raffle, error) {
 	if s.MaxInFlight < 0 {
 		return nil, fmt.Errorf("MaxInFlight=%d, expected at least 0", s.MaxInFlight)
@@ -102,17 +104,26 @@ func isExpired(answer Answer) bool {
 	return answer.sealedTime.Sub(convertExpiry(answer.Raffle.EndTimeMs)) >= market.DrawWindowMs*time.Millisecond
 }
 
+func isReadyToClose(answer Answer) bool {
+	return answer.Raffle.CloseHeight == 0 && !answer.sealedTime.Before(convertExpiry(answer.Raffle.EndTimeMs))
+}
+
 func isSettled(raffle *Raffle) bool { return raffle.SettledCount >= raffle.EntryCount }
 
 func (s *settlement) drawRaffle(ctx context.Context) (*Raffle, error) {
-	for hasWaited := false; ; {
+	for hasWaited, hasDelayedStart := false, false; ; {
 		answer, err := s.ledger.readRaffle(ctx, s.drop)
 		switch {
 		case err != nil || isDrawnOrCanceled(answer.Raffle):
 			return answer.Raffle, err
 		case answer.Raffle.CloseHeight > 0 && !isExpired(answer) && !s.isLeader && !hasWaited:
 			hasWaited = true
-			_, err = s.waitForOthers(ctx, isDrawnOrCanceled)
+			_, err = s.waitForOthers(ctx, drawTakeoverDelay(), isDrawnOrCanceled)
+		case !hasDelayedStart && (isExpired(answer) || isReadyToClose(answer)):
+			hasDelayedStart = true
+			_, err = s.waitForOthers(ctx, drawStartDelay(answer.Raffle.EntryCount), func(raffle *Raffle) bool {
+				return raffle.CloseHeight > answer.Raffle.CloseHeight || raffle.IsCanceled
+			})
 		default:
 			err = s.advanceRaffle(ctx, answer)
 		}
@@ -133,7 +144,7 @@ func (s *settlement) advanceRaffle(ctx context.Context, answer Answer) error {
 			return err
 		}
 		return s.sendOperation(ctx, DrawRaffle(s.drop, seal), market.CodeAlreadyDrawn, market.CodeDropEnded)
-	case !answer.sealedTime.Before(endTime):
+	case isReadyToClose(answer):
 		return s.sendOperation(ctx, CloseRaffle(s.drop), market.CodeRaffleClosed, market.CodeDropEnded)
 	case s.ledger.Now().Before(endTime):
 		return fmt.Errorf("raffle_open: drop %d takes entries until %s", s.drop, endTime.Format(time.RFC3339Nano))
@@ -156,7 +167,7 @@ func (s *settlement) settleIfPending(ctx context.Context, raffle *Raffle, entry 
 func (s *settlement) settleRaffle(ctx context.Context) (*Raffle, error) {
 	raffle, err := s.drawRaffle(ctx)
 	if err == nil && !s.isLeader {
-		raffle, err = s.waitForOthers(ctx, isSettled)
+		raffle, err = s.waitForOthers(ctx, drawTakeoverDelay(), isSettled)
 	}
 	if err != nil {
 		return nil, err

@@ -14,6 +14,7 @@ import (
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/testing/knownissue"
+	"github.com/remint/remint/internal/testing/long"
 )
 
 const (
@@ -106,10 +107,11 @@ type settlerRace struct {
 
 // measureFeeRatio returns the mean ratio of the paid fees, with those of the close and the draw, to the necessary ones.
 func (r settlerRace) measureFeeRatio(t *testing.T) (ratio float64) {
-	// Only a takeover is random.
-	runCount := 1
+	runCount := min(100, 1+int(2000/r.entryCount))
 	if r.isDrawn {
 		runCount = 200
+	} else if uint64(r.settlerCount) >= r.entryCount {
+		runCount = 600 // The ratio of one run varies most here.
 	}
 	synctest.Test(t, func(t *testing.T) {
 		for range runCount {
@@ -146,9 +148,16 @@ func TestSettlersOfAnAbandonedRafflePayAQuarterMore(t *testing.T) {
 }
 
 func TestManySettlersOfFewEntriesPayAQuarterMore(t *testing.T) {
+	long.SkipByDefault(t)
+	for _, race := range []settlerRace{{entryCount: 10, settlerCount: 10}, {entryCount: 3, settlerCount: 100}} {
+		assert.Less(t, race.measureFeeRatio(t), maxFeeRatio, "%+v", race)
+	}
+}
+
+func TestManySettlersOfASmallAbandonedRafflePayAQuarterMore(t *testing.T) {
 	var err error
-	if ratio := (settlerRace{entryCount: 10, settlerCount: 10}).measureFeeRatio(t); ratio > maxFeeRatio {
-		err = fmt.Errorf("10 settlers of 10 entries pay %.2f times the necessary fees", ratio)
+	if ratio := (settlerRace{entryCount: 1, settlerCount: 10, isDrawn: true}).measureFeeRatio(t); ratio > maxFeeRatio {
+		err = fmt.Errorf("10 settlers of 1 entry pay %.2f times the necessary fees", ratio)
 	}
 	knownissue.ExpectFailure(t, err)
 }

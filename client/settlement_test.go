@@ -11,11 +11,13 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/testing/ledgertest"
+	"github.com/remint/remint/internal/testing/long"
 	"github.com/remint/remint/internal/wire"
 )
 
 // A gateway of ledgertest serves no past seals.
 func TestSettlerReleasesEscrowWithoutTheCloseSeal(t *testing.T) {
+	long.SkipByDefault(t)
 	const creator, entrant, settlerAccount, undrawnRaffle, drawnRaffle, price = 1, 2, 3, 1, 2, 10
 	const endOffset = -market.DrawWindowMs*time.Millisecond - time.Hour
 	ledger, endTime := ledgertest.NewWithClockOffset(endOffset-time.Hour), time.Now().Add(endOffset)

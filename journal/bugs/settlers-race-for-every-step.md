@@ -1,24 +1,25 @@
-# Concurrent settlers raced for every step (fixed, except for very many settlers)
+# Concurrent settlers raced for every step (fixed, except for the takeover of a small raffle)
 
 **Found by** an independent model tester. A [first fix](wasted-submissions.md) kept the promise of "about a quarter more fees" only for a few settlers.
 
-**Symptom.** 10 settlers of 40 entries paid 1.30 fees for each entry, and each also paid for the close and the draw: about 1.7 times the 42 necessary fees.
+**Symptom.** 10 settlers of 40 entries paid about 1.7 times the 42 necessary fees. After a second fix, 10 settlers of 10 entries still paid 1.75 times.
 
-**Cause.** Every settler attempted every kind of step at once, although the outcome of the close had already told all but one that another was at work.
+**Cause.** Every settler attempted every kind of step at once. The second fix still let all that started within one seal delay pay for the close.
 
-**Fix.** That outcome now elects a leader. The call whose close or draw succeeds goes on. Any other waits while the raffle makes progress. It takes
-over after a random 2 to 8 s without progress, and in any case after 30 s, so a slow leader delays nobody for longer. Settlers that take over divide
-the entries as before. Settlers that start together waste one fee each. In a model with a seal delay of 1 s, 10 pay 1.21 times the necessary
-fees for 40 entries, and 50 pay 1.02 times for 2,000. If they start 0.7 s apart, 10 pay 1.02 times. Waiting only after a lost fee was
-measured too: late settlers then interrupted the leader, and 25 of them paid 1.45 times for 100 entries instead of 1.01.
+**Fix.** The call whose close or draw succeeds leads. Any other waits while the raffle makes progress, and takes over after a random 2 to 8 s without progress, or
+after 30 s. Before the close, each waits a random time whose distribution function grows exponentially, by the allowed number of repetitions in each seal delay.
+The expected waste then hardly depends on the number of settlers, up to 100. A uniform delay would need a range that grows with that number. In a model with a seal
+delay of 1 s, the mean for 10 entries is 1.15 times the necessary fees with 10 settlers and 1.18 with 100, and that for 1 entry 1.19 with 100.
+Waiting only after a lost fee was measured too: late settlers then interrupted the leader, and 25 of them paid 1.45 times for 100 entries instead of 1.01.
 
-**Still open.** The promise fails if more than one settler for every 4 entries starts within one seal delay: 10 pay 1.75 times for 10 entries. If
-the leader has stopped after the draw, 10 pay 1.27 times for 40 entries, and 25 pay 1.36 times for 100. No client can keep it for any number
-of settlers. They see each other only through sealed transactions, and a sole one must send within a bounded time. Each therefore sends with some
-probability p > 0 before it can have seen another, so n settlers waste about n times p fees, however few entries there are. A random delay only lowers p, at the cost of
-every sole settler. The other way is a rule that makes a lost step free, and anyone could then fill the ledger with those.
+**Still open.** If the leader has stopped after the draw, 100 settlers pay 1.44 times for 10 entries and 1.60 for one, which is 2 to 5 fees. 10 pay 1.23 times for 40 entries.
+Scaling the takeover like the start would delay every repeated call for a tiny raffle by up to 30 s, to save those few fees. No client can keep the promise for any number of
+settlers: a sole one must send within a bounded time, so each sends with some probability p > 0 before it can have seen another, and n settlers waste about n times p fees.
+A rule that skips a lost step without a fee was only reasoned about. Released settlers take such a skip for an error, and with a new encoding to opt in, released
+indexers would see each award as an unknown operation.
 
-**Tests.** `TestConcurrentSettlersPayAQuarterMore`, `TestSettlersOfAnAbandonedRafflePayAQuarterMore`, `TestSettlerTakesOverFromAStoppedOrSlowOne`
-and `sdk/test/settler.test.ts`. `TestManySettlersOfFewEntriesPayAQuarterMore` is expected to fail.
+**Tests.** `TestConcurrentSettlersPayAQuarterMore`, `TestManySettlersOfFewEntriesPayAQuarterMore`, `TestSettlersOfAnAbandonedRafflePayAQuarterMore`,
+`TestSettlerTakesOverFromAStoppedOrSlowOne` and `sdk/test/settler.test.ts`. `TestManySettlersOfASmallAbandonedRafflePayAQuarterMore` is expected to fail.
 
-**Cost.** A call that continues a raffle that an earlier call has closed or drawn starts 2 to 8 s later. Further settlers add throughput only after 30 s.
+**Cost.** A close waits up to 2 s for 100 entries, 5 s for 10, 14 s for one and 20 s for none, and usually most of that. A call that continues a raffle that an
+earlier call has closed or drawn starts 2 to 8 s later. Further settlers add throughput only after 30 s.

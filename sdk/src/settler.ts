@@ -18,6 +18,23 @@ const MAX_STANDBY_MS = 30_000;
 /** A waiting Settler takes over after a random time in this range without progress, so that few do so at once. */
 const MIN_TAKEOVER_DELAY_MS = 2000;
 const MAX_TAKEOVER_DELAY_MS = 8000;
+/** The number of Settlers of which one has a drawDelay of 0, on average. */
+const DELAY_SPREAD = 256;
+/** The time after which other Settlers see a step. */
+const ASSUMED_SEAL_DELAY_MS = 1000;
+
+/**
+ * Returns a random time up to maxDelayMs, whose distribution function grows exponentially. The expected number of Settlers
+ * that follow the first one within a given time thus hardly depends on their count, while that is below DELAY_SPREAD.
+ */
+const drawDelay = (maxDelayMs: number) =>
+  (maxDelayMs * Math.log(Math.max(1, DELAY_SPREAD * Math.random()))) / Math.log(DELAY_SPREAD);
+
+/** Returns the wait before a raffle's first step. Other Settlers then repeat it about once for every 6 necessary fees. */
+const drawStartDelay = (entryCount: bigint) =>
+  drawDelay((ASSUMED_SEAL_DELAY_MS * Math.log(DELAY_SPREAD)) / Math.log(1 + (Number(entryCount) + 2) / 6));
+
+const drawTakeoverDelay = () => MIN_TAKEOVER_DELAY_MS + drawDelay(MAX_TAKEOVER_DELAY_MS - MIN_TAKEOVER_DELAY_MS);
 
 const isDrawnOrCanceled = (raffle: Raffle) => raffle.seed !== null || raffle.isCanceled;
 const isSettled = (raffle: Raffle) => raffle.settledCount >= raffle.entryCount;
@@ -42,7 +59,8 @@ export class Settler {
 
   /**
    * Closes and draws the raffle drop, and returns its drawn or canceled state. It throws before the end time, and
-   * cancels a raffle that is still undrawn 30 days after it.
+   * cancels a raffle that is still undrawn 30 days after it. So that few Settlers pay for the same step, it first waits
+   * a random time: up to 2 s for 100 entries, 5 s for 10, and 20 s for none.
    */
   async drawRaffle(drop: Uint64): Promise<Raffle> {
     return (await this.advanceToDraw(drop)).raffle;
@@ -55,14 +73,20 @@ export class Settler {
   private async advanceToDraw(drop: Uint64): Promise<{ raffle: Raffle; isLeader: boolean }> {
     let isLeader = false;
     let hasWaited = false;
+    let hasDelayedStart = false;
     for (;;) {
       const { raffle, timeMs } = await this.readRaffle(drop);
       if (isDrawnOrCanceled(raffle)) return { raffle, isLeader };
-      if (timeMs >= raffle.endTimeMs + DRAW_WINDOW_MS) {
+      const isExpired = timeMs >= raffle.endTimeMs + DRAW_WINDOW_MS;
+      if ((isExpired || (raffle.closeHeight === null && timeMs >= raffle.endTimeMs)) && !hasDelayedStart) {
+        hasDelayedStart = true;
+        const hasAdvanced = (next: Raffle) => next.closeHeight !== raffle.closeHeight || next.isCanceled;
+        await this.waitForOthers(drop, drawStartDelay(raffle.entryCount), hasAdvanced);
+      } else if (isExpired) {
         isLeader = await this.sendOperation({ op: "end_drop", drop }, "drop_ended");
       } else if (raffle.closeHeight !== null && !isLeader && !hasWaited) {
         hasWaited = true;
-        await this.waitForOthers(drop, isDrawnOrCanceled);
+        await this.waitForOthers(drop, drawTakeoverDelay(), isDrawnOrCanceled);
       } else if (raffle.closeHeight !== null) {
         const { encoding } = await this.client.getSeal(raffle.closeHeight, this.readOptions);
         isLeader = await this.sendOperation({ op: "draw_raffle", drop, seal: encoding }, "already_drawn", "drop_ended");
@@ -86,9 +110,12 @@ export class Settler {
     return waitForDelay(SEAL_POLL_INTERVAL_MS, this.options.signal ?? new AbortController().signal);
   }
 
-  /** Returns the raffle once isDone holds, its settledCount has stopped growing, or MAX_STANDBY_MS have passed. */
-  private async waitForOthers(drop: Uint64, isDone: (raffle: Raffle) => boolean): Promise<Raffle> {
-    const takeoverDelayMs = MIN_TAKEOVER_DELAY_MS + Math.random() * (MAX_TAKEOVER_DELAY_MS - MIN_TAKEOVER_DELAY_MS);
+  /** Returns the raffle once isDone holds, its settledCount has not grown for takeoverDelayMs, or after MAX_STANDBY_MS. */
+  private async waitForOthers(
+    drop: Uint64,
+    takeoverDelayMs: number,
+    isDone: (raffle: Raffle) => boolean,
+  ): Promise<Raffle> {
     const startTimeMs = performance.now();
     for (let progressTimeMs = startTimeMs, settledCount = 0n; ;) {
       const { raffle } = await this.readRaffle(drop);
@@ -109,13 +136,14 @@ export class Settler {
   }
 
   /**
-   * Calls drawRaffle, settles every entry and returns the final state. Concurrent Settlers together pay up to about a
-   * quarter more fees. The call that draws the raffle settles it. Any other waits until the raffle has made no progress
-   * for 2 to 8 s, or for 30 s in all, and they then divide the remaining entries.
+   * Calls drawRaffle, settles every entry and returns the final state. Up to 100 concurrent Settlers together pay up to
+   * about a quarter more fees on average, or about 5 fees more if they take over a small raffle. The call that draws the
+   * raffle settles it. Any other waits until the raffle has made no progress for 2 to 8 s, or for 30 s in all, and they
+   * then divide the remaining entries.
    */
   async settleRaffle(drop: Uint64): Promise<Raffle> {
     const drawn = await this.advanceToDraw(drop);
-    let raffle = drawn.isLeader ? drawn.raffle : await this.waitForOthers(drop, isSettled);
+    let raffle = drawn.isLeader ? drawn.raffle : await this.waitForOthers(drop, drawTakeoverDelay(), isSettled);
     const plan = new SettlementPlan(raffle.entryCount, MAX_SETTLEMENTS_IN_FLIGHT);
     let totalOwnCount = 0;
     while (!isSettled(raffle) && plan.remainingCount > 0) {

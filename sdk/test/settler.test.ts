@@ -43,7 +43,11 @@ test("settlers that start together leave the raffle to the one that closes it", 
   const client = new sdk.Client({ genesis: genesisText, gateways: ["http://127.0.0.1/unused"] });
   const doneSteps = new Set<string>();
   let feeCount = 0;
-  context.mock.method(performance, "now", () => 0);
+  // The start delays of two settlers have passed at the first poll, and no other delay ever passes.
+  let delayCount = 0;
+  context.mock.method(Math, "random", () => (delayCount++ < 2 ? 0 : 0.5), { times: settlerCount });
+  let elapsedMs = 0;
+  context.mock.method(performance, "now", () => (elapsedMs += 1e-6));
   context.mock.method(client, "readValue", () => Promise.resolve({ value: { ...raffle }, seal: { timeMs: 1000n } }));
   context.mock.method(client, "getSeal", () => Promise.resolve({ encoding: new Uint8Array() }));
   context.mock.method(client, "getEntry", (_drop: bigint, entry: bigint) =>
@@ -67,5 +71,5 @@ test("settlers that start together leave the raffle to the one that closes it", 
   const settleRaffle = () => new sdk.Settler(client, 2, new sdk.PrivateKey()).settleRaffle(raffle.drop);
   for (const { settledCount } of await Promise.all(Array.from({ length: settlerCount }, settleRaffle)))
     assert.equal(settledCount, raffle.entryCount);
-  assert.equal(feeCount, settlerCount + 1 + entryCount);
+  assert.equal(feeCount, 2 + 1 + entryCount);
 });
