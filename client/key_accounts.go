@@ -16,7 +16,7 @@ import (
 )
 
 // keyAccountPageRows bounds the accounts whose keys are read at once for one gateway.
-const keyAccountPageRows = 256
+const keyAccountPageRows = maxPageRows
 
 // CheckKeyIsUnused returns an UnlinkedKeyError if key, which has no link, can sign for an account. If the genesis or
 // GetRulesVersion has shown rules version 5, a proof covers every account that got key under it. Finding an older one, or one of

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"connectrpc.com/connect"
 
@@ -11,6 +12,8 @@ import (
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/internal/market"
 )
+
+const maxPageRows = 256
 
 // PageRequest selects part of a list. Its zero value is the first 50 rows.
 type PageRequest struct {
@@ -62,12 +65,41 @@ func (c *Client) ListListings(ctx context.Context, drop uint64, page PageRequest
 	return requestPage(ctx, c, storefront.ListListings, request, listingOrder, verify)
 }
 
-// ListDrops returns unproven drop IDs in ascending order. Read proves each drop.
+// ListDrops returns drop IDs in ascending order, after a read has proven that each drop exists.
 func (c *Client) ListDrops(ctx context.Context, page PageRequest) (Page[uint64], error) {
-	request := &remintv1.ListDropsRequest{Page: page.makeMessage()}
+	request, minHeight := &remintv1.ListDropsRequest{Page: page.makeMessage()}, c.SealedHeight()
 	return requestPage(ctx, c, storefront.ListDrops, request, idOrder, func(response *remintv1.ListDropsResponse) (Page[uint64], error) {
-		return Page[uint64]{Rows: response.Drops, NextCursor: response.NextCursor, IndexedHeight: response.IndexedHeight}, nil
+		// A read would replace the connection of a stale page, and the failure of that page the new one.
+		if err := c.checkHeight(response.IndexedHeight, minHeight); err != nil {
+			return Page[uint64]{}, err
+		}
+		return Page[uint64]{Rows: response.Drops, NextCursor: response.NextCursor, IndexedHeight: response.IndexedHeight},
+			c.verifyDrops(ctx, response)
 	})
+}
+
+// verifyDrops checks that the listed drops exist. An absence below the list's height may only show that the read lags.
+func (c *Client) verifyDrops(ctx context.Context, list *remintv1.ListDropsResponse) error {
+	if len(list.Drops) > maxPageRows {
+		return newProofError("a page has %d drops, expected at most %d", len(list.Drops), maxPageRows)
+	}
+	queries := make([]Query, len(list.Drops))
+	for index, drop := range list.Drops {
+		queries[index] = QueryDrop(drop)
+	}
+	answers, errs := c.readEach(ctx, queries)
+	for index, answer := range answers {
+		switch err := errs[index]; {
+		case errors.Is(err, ErrUnknownRecord):
+		case err != nil:
+			return finalError{err}
+		case answer.Drop == nil && answer.Height < list.IndexedHeight:
+			return fmt.Errorf("%w: drop %d does not exist at height %d", errBehind, list.Drops[index], answer.Height)
+		case answer.Drop == nil:
+			return newProofError("drop %d does not exist at height %d", list.Drops[index], answer.Height)
+		}
+	}
+	return nil
 }
 
 // ListTransactions returns, newest first, the executed transactions that account sent, and the

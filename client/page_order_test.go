@@ -173,3 +173,21 @@ func TestStreamWaitsForAGatewayThatAdvancesButLags(t *testing.T) {
 	err = c.StreamEvents(makeContext(t), "3", client.EventFilter{}, func(client.Event) error { return errComplete })
 	require.ErrorIs(t, err, errComplete)
 }
+
+func TestListOfDropsHasNoInventedID(t *testing.T) {
+	const procedure = remintv1connect.StorefrontServiceListDropsProcedure
+	for _, indexedHeight := range []uint64{1, 999} {
+		ledger := ledgertest.New()
+		inventing := startReplacing(t, ledger, procedure, connect.NewUnaryHandlerSimple(procedure,
+			func(context.Context, *remintv1.ListDropsRequest) (*remintv1.ListDropsResponse, error) {
+				return &remintv1.ListDropsResponse{Drops: []uint64{0, 7}, IndexedHeight: indexedHeight}, nil
+			}))
+		config := client.Config{Gateways: []string{inventing, startGateway(t, ledger, ledgertest.Faults{})}, PreferredCount: 1}
+		c, err := client.New(ledger.GenesisFile, config)
+		require.NoError(t, err)
+		t.Cleanup(c.Close)
+		page, err := c.ListDrops(makeContext(t), client.PageRequest{})
+		require.NoError(t, err)
+		require.Equal(t, []uint64{0}, page.Rows)
+	}
+}

@@ -32,6 +32,12 @@ func listParties(transaction *protocol.Transaction) []protocol.Party {
 
 // readAll returns the answer to each of queries.
 func (c *Client) readAll(ctx context.Context, queries []Query) ([]Answer, error) {
+	answers, errs := c.readEach(ctx, queries)
+	return answers, cmp.Or(errs...)
+}
+
+// readEach is readAll with the error of each query.
+func (c *Client) readEach(ctx context.Context, queries []Query) ([]Answer, []error) {
 	answers, errs := make([]Answer, len(queries)), make([]error, len(queries))
 	var group sync.WaitGroup
 	group.Add(len(queries))
@@ -42,7 +48,7 @@ func (c *Client) readAll(ctx context.Context, queries []Query) ([]Answer, error)
 		})
 	}
 	group.Wait()
-	return answers, cmp.Or(errs...)
+	return answers, errs
 }
 
 // checkNonces reads the nonce of each party of transaction. It returns ErrNonceUsed, ErrNonceEvicted, the error of a

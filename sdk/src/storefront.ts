@@ -8,13 +8,13 @@ import {
   type EventFilter,
   type LedgerEvent,
 } from "./network/events.js";
-import { parseProgress, type Progress } from "./network/freshness.js";
+import { BehindError, parseProgress, type Progress } from "./network/freshness.js";
 import type { Gateway } from "./network/gateway.js";
 import { fetchPage, ID_ORDER, parsePosition, type PageOrder } from "./network/pages.js";
 import type { CallOptions, Session } from "./network/session.js";
-import { yieldIfBusy } from "./network/timing.js";
+import { yieldIfBusy, type Deadline } from "./network/timing.js";
 import { CALL_OPTIONS, checkOptions } from "./options.js";
-import { deferDecoding, queryItem, type Item } from "./protocol/query.js";
+import { deferDecoding, queryDrop, queryItem, type Item } from "./protocol/query.js";
 import { convertUint64, decodeHex, HASH_BYTES, type Uint64 } from "./protocol/wire.js";
 
 const MAX_PAGE_LIMIT = 256;
@@ -123,12 +123,28 @@ export class Storefront {
     });
   }
 
-  /** Returns unproven drop IDs in ascending order. Client.getDrop proves each. */
+  /** Returns drop IDs in ascending order, after a read has proven that each drop exists. */
   async listDrops(options: PageOptions = {}): Promise<Page<bigint>> {
-    return this.requestPage(options, ID_ORDER, async (gateway, page, call) => {
-      const response = await gateway.storefront.listDrops({ page }, call);
-      return [response, response.drops];
-    });
+    return this.requestPage(
+      options,
+      ID_ORDER,
+      async (gateway, page, call) => {
+        const response = await gateway.storefront.listDrops({ page }, call);
+        if (response.drops.length > MAX_PAGE_LIMIT)
+          throw new InvalidProofError(`a page has ${response.drops.length} drops, expected at most ${MAX_PAGE_LIMIT}`);
+        return [response, response.drops];
+      },
+      (deadline, drop, indexedHeight) => this.verifyDrop(deadline, drop, indexedHeight),
+    );
+  }
+
+  /** Throws unless drop exists. An absence below indexedHeight may only show that the read lags. */
+  private async verifyDrop(deadline: Deadline, drop: bigint, indexedHeight: bigint): Promise<void> {
+    const query = { ...queryDrop(drop), decodeValues: (record: Uint8Array) => record.length > 0 };
+    const { value: exists, height } = await this.session.readValue(deadline, query);
+    if (exists) return;
+    const message = `drop ${drop} does not exist at height ${height}`;
+    throw height < indexedHeight ? new BehindError(message) : new InvalidProofError(message);
   }
 
   /** Returns the executed transactions that involve account, newest first. */
@@ -202,7 +218,12 @@ export class Storefront {
     yield* followEvents(this.session, cursor, filter, signal, onFailure);
   }
 
-  private requestPage<Row>(options: PageOptions, order: PageOrder<Row>, request: PageRequest<Row>): Promise<Page<Row>> {
+  private requestPage<Row>(
+    options: PageOptions,
+    order: PageOrder<Row>,
+    request: PageRequest<Row>,
+    readRow?: (deadline: Deadline, row: Row, indexedHeight: bigint) => Promise<void>,
+  ): Promise<Page<Row>> {
     checkOptions(options, PAGE_OPTIONS);
     const { cursor = "", limit = 50 } = options;
     if (!Number.isInteger(limit) || limit < 1 || limit > MAX_PAGE_LIMIT)
@@ -227,6 +248,8 @@ export class Storefront {
         );
         await freshness.checkProgress(progress, 0n);
         freshness.checkHeight(height < indexedHeight ? height : indexedHeight, minHeight);
+        // A read must follow these checks. It would replace the connection of a stale page, and their failure the new one.
+        if (readRow) await Promise.all(rows.map((row) => readRow(attempt, row, indexedHeight)));
         return {
           rows,
           nextCursor: nextCursor || undefined,

@@ -150,12 +150,30 @@ test("a page lies between its cursors", async (context) => {
   for (const nextCursor of [same, higher]) await assert.rejects(listPage(same, nextCursor, []), /does not follow/);
 });
 
+const ABSENT_DROP = 8n;
+
+/** Returns a gateway that lists drops, and proves the drops of the vectors. */
+function serveDrops(...drops: bigint[]): Script {
+  return (router) => {
+    router.rpc(StorefrontService.method.listDrops, () => ({ drops, indexedHeight: 3n }));
+    router.rpc(LedgerService.method.read, ({ queries }) => ({
+      height: 3n,
+      answers: queries.map(({ target }) => ({ proofs: findProofs("drop", Number(target.value)) })),
+    }));
+  };
+}
+
 test("endless empty pages yield to another gateway", async (context) => {
   const client = createScriptedClient(context, [
     (router) =>
       router.rpc(StorefrontService.method.listDrops, ({ page }) => ({ nextCursor: `${Number(page?.cursor) + 1}` })),
-    (router) => router.rpc(StorefrontService.method.listDrops, () => ({ drops: [7n] })),
+    serveDrops(7n),
   ]);
+  assert.deepEqual((await client.storefront.listDrops()).rows, [7n]);
+});
+
+test("a list of drops has no invented ID", async (context) => {
+  const client = createScriptedClient(context, [serveDrops(7n, ABSENT_DROP), serveDrops(7n)]);
   assert.deepEqual((await client.storefront.listDrops()).rows, [7n]);
 });
 
