@@ -77,6 +77,13 @@ func (c *client) submitNew() {
 	c.readValue()
 }
 
+// submitUnusedNonce submits groups until one has a new nonce, which only the seal of a new execution can answer.
+func (c *client) submitUnusedNonce() {
+	for previous := c.lastNonce; c.lastNonce == previous; {
+		c.submitNew()
+	}
+}
+
 func (c *client) drawOperation() market.Operation {
 	return market.Operation{
 		Kind: pickOne(c.random, market.Transfer, market.CreateAccount, market.CreateDrop, market.BuyDrop, market.BuyDrop,

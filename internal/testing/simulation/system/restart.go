@@ -21,7 +21,7 @@ func (r *run) checkRestart() error {
 			m.Restart()
 		}
 	}
-	r.client.submitNew()
+	r.client.submitUnusedNonce()
 	isAnswered, err := r.runUntil(func() bool { return r.client.pendingCount == 0 }, livenessTimeout)
 	if err == nil && !isAnswered {
 		err = fmt.Errorf("liveness: %d transactions have no answer after the restart: %s", r.client.pendingCount, r.describeMembers())

@@ -194,7 +194,7 @@ func (r *run) checkLiveness() error {
 	r.isHealed = true
 	r.restartStopped()
 	r.pauseReplayingMembers()
-	r.client.submitNew()
+	r.client.submitUnusedNonce()
 	recordSeals := r.startSealTiming()
 	isAnswered, err := r.runUntil(func() bool {
 		recordSeals()
