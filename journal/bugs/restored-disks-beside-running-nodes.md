@@ -1,6 +1,6 @@
 # Restored consensus nodes beside running ones voided the batch of a receipt
 
-**Found by** an independent model tester as a lead, which a model then reproduced in the simulator.
+**Found by** an independent model tester, on real processes.
 
 **How it showed.** 2 of 4 consensus nodes were restored from copies that had a transfer's block, but not their seal votes. The other two kept running and had
 missed the seal. No holder of the batch was reachable, and the restored nodes voided it together with the running one that had not voted.
