@@ -19,6 +19,8 @@ refused before, 28 with the first change, and 8 with both.
 
 **Still open.** The 8 cases all step one gateway to 82% of the capacity. Five have an unloaded wait of 0.9 s and almost no stall, and look like that overload of
 300 tx/s for their first seconds. Three have a stall of 4.5 s. `TestStepOfASmallNetworkToNearlyItsCapacityRefusesNothing` is expected to fail.
+With real processes on a busy machine, a step to 500 tx/s with the verifier paused for 2 or 4 s had no refusal, where 2 s had 536 before. With the executor paused
+for 4.5 s, 919 of 7,000 were still refused, against 2,004 before. Each ran once.
 
 **Test.** `admission.TestStallAtTheStepOfASmallNetworkIsAbsorbed`.
 
