@@ -22,7 +22,8 @@ but f verifiers would also tolerate f liars beside f silent ones, but puts the s
 and `TestNoSealVoteIsSentBeforeExecutorsHaveSyncedItsBlock` each fail in 6 of 6 seeds without the fix.
 
 **Cost.** An empty block, 4 per second when idle, costs each verifier a pairing and a sync, and each executor a message to and from each verifier. Its seal takes one more round trip.
-Executors notify all consensus nodes of each block instead of 9. In the drop-day model (R and W, seeds 1 to 3), the median wait changed by -3 to +5 ms.
+Executors notify all consensus nodes of each block instead of 9. In the drop-day model (R and W, seeds 1 to 3), the median wait changed by -3 to +5 ms. On A, with 900 nodes, p50 / p99 went from 385 / 541 and 380 / 536 ms
+to 380 / 538 and 391 / 683 ms (two runs of 4 s). At 50 tx/s there, a verifier used 0.018 cores instead of 0.005, an executor 0.58 instead of 0.29, and the mean of about 15 waits rose from 332 to 351 ms.
 With fewer than f+1 verifiers, empty blocks are no longer sealed. `--intact-nodes` on every node lifts that, so lost verifiers can still be replaced.
 
 **What no rule can detect.** If every node that answers, in every role, was restored or lies, each disk equals one after a crash at the time of the copies.
