@@ -193,3 +193,29 @@ func TestSealingResumesAfterEverySealingStoreIsRolledBack(t *testing.T) {
 	require.Zero(t, n.countLogLines("the store lacks synced writes", n.listNodes()...))
 	n.checkPromisesAllowingRefusals()
 }
+
+// The restored nodes stand for the members of the genesis, who do not know the later members that have the chain.
+func TestNodesRestoredFromBackupsLaunchNoSecondChain(t *testing.T) {
+	n := startNetwork(t, small, nil)
+	consensus := n.listNodes("consensus")
+	n.waitUntilReady(consensus...)
+	for _, name := range consensus {
+		n.waitUntil(name+" has deleted its launch file", func() bool {
+			_, err := os.Stat(n.getPath("nodes", name, "launch"))
+			return os.IsNotExist(err)
+		})
+	}
+	n.killAllNodes()
+	for _, name := range n.listNodes() {
+		require.NoError(t, os.RemoveAll(n.getDataPath(name)))
+	}
+	n.startStoppedNodes()
+	n.waitForReadiness("has no file named launch", consensus...)
+
+	n.terminateNodes(consensus...)
+	for _, name := range consensus {
+		require.NoError(t, os.WriteFile(n.getPath("nodes", name, "launch"), nil, 0o600))
+	}
+	n.startStoppedNodes()
+	n.waitUntilReady(consensus...)
+}

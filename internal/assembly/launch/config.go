@@ -29,7 +29,7 @@ func planNode(
 	if err != nil {
 		return plan, err
 	}
-	plan.role.IntactNodeCount = options.IntactNodeCount
+	plan.role.IntactNodeCount, plan.role.IsLaunchForbidden = options.IntactNodeCount, !directory.HasLaunchFile()
 	plan.role.History, err = makeHistoryConfig(ctx, directory, committee)
 	if err != nil {
 		return plan, err

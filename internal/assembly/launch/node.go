@@ -81,6 +81,13 @@ func startNode(
 			CheckChange:        func(pending *outage.PendingChange) error { return outages.CheckChange(ctx, pending) },
 		})
 		epochs.observers = append(epochs.observers, n.agent.EnterEpoch)
+		config.OnRejoined = func() {
+			env.Go(func() {
+				if err := directory.RemoveLaunchFile(); err != nil {
+					env.Logger().Warn("delete the launch file, with which an emptied node could begin a second chain", "error", err)
+				}
+			}, func() {})
+		}
 	}
 	if directory.Config.Role == peer.Executor {
 		epochs.observers = append(epochs.observers, membership.StartCopyServer(env, directory).EnterEpoch)

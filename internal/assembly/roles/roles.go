@@ -41,8 +41,10 @@ type Config struct {
 	// ClientBudget and Diagnosis are those of gateway.Config.
 	Diagnosis    http.Handler
 	ClientBudget resources.ClientBudget
-	// IntactNodeCount is that of consensus.Config.
-	IntactNodeCount *int
+	// IntactNodeCount, IsLaunchForbidden and OnRejoined are those of consensus.Config.
+	IntactNodeCount   *int
+	IsLaunchForbidden bool
+	OnRejoined        func()
 
 	// Supervise sets these.
 	processEnv      node.Env
@@ -85,7 +87,7 @@ func (c Config) forCollector() collector.Config {
 func (c Config) forConsensus() consensus.Config {
 	return consensus.Config{
 		Application: application, Committee: c.Committee, Identity: c.Identity, ListChanges: c.ListChanges, OnTransition: c.onTransition, IntactNodeCount: c.IntactNodeCount,
-		RetainedHeights: c.History.RetainedHeights, Memory: c.consensusMemory,
+		RetainedHeights: c.History.RetainedHeights, Memory: c.consensusMemory, IsLaunchForbidden: c.IsLaunchForbidden, OnRejoined: c.OnRejoined,
 	}
 }
 

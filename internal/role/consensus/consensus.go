@@ -40,6 +40,10 @@ type Config struct {
 	// many that kept theirs and on the executors. It is off by default, because it tolerates only IntactNodeCount-f-1
 	// Byzantine nodes. Set it only for the procedure in docs/operations.md; see journal/restored-disks.md.
 	IntactNodeCount *int
+	// IsLaunchForbidden is true if the node may have run before, so that it begins no chain in epoch 0.
+	IsLaunchForbidden bool
+	// OnRejoined, if not nil, is called in each epoch once the node may vote.
+	OnRejoined func()
 	// Memory, if not nil, is shared by the epochs of a process.
 	Memory *Memory
 	// RetainedHeights, if not 0, replaces defaultRetainedHeights in a simulation. It must be the same on
@@ -125,7 +129,7 @@ func Start(env node.Env, config Config) (*Node, error) {
 		Committee: config.Committee, VoteKey: config.Identity.VoteKey, Store: store, Chain: n.chain,
 		Application: n.orderer, OnAccepted: n.handleAccepted, OnFinalizeVote: n.sealer.HandleFinalizeVote,
 		OnUpcomingTurn: n.orderer.RequestAnnouncements, OnFinalized: n.handleFinalized, OnReady: n.handleReady, IntactNodeCount: config.IntactNodeCount,
-		Copies: n.copies, IsJoiner: isJoiner(config),
+		Copies: n.copies, IsJoiner: isJoiner(config), IsLaunchForbidden: config.IsLaunchForbidden && config.Committee.Epoch == 0,
 	})
 	if err != nil {
 		return nil, err
@@ -158,6 +162,9 @@ func (n *Node) handleReady(abstainThroughHeight uint64) {
 	n.feed.start()
 	if n.membership.config.ListChanges != nil {
 		n.membership.pollChanges()
+	}
+	if n.membership.config.OnRejoined != nil {
+		n.membership.config.OnRejoined()
 	}
 }
 

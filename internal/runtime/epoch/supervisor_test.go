@@ -373,3 +373,37 @@ func TestNodeFetchesMoreTransitionsThanTheSendLimit(t *testing.T) {
 	late.SubmitTransition(consensusID, 0, latest.FindByEpoch(1).Transition)
 	require.True(t, world.RunUntil(func() bool { return late.Committee.Epoch == latest.Epoch }, silenceTimeout/2))
 }
+
+// unknownMemberEnv belongs to a consensus node that its peers admit as a gateway, because they do not know its key.
+type unknownMemberEnv struct{ node.Env }
+
+func (unknownMemberEnv) Self() peer.ID { return consensusID }
+
+func TestRestoredNodeLearnsTheEpochFromAMemberThatItDoesNotKnow(t *testing.T) {
+	first, world := makeFirstEpoch(t), simulation.NewWorld(1, simulation.Options{})
+	latest := endEpoch(t, endEpoch(t, first))
+	world.AddNode(peer.ID{Role: peer.Gateway}, func(env node.Env) error {
+		return NewSupervisor(unknownMemberEnv{env}, Config{
+			Committee: latest, NodeKey: identities[consensusID].NodeKey.Public(), Host: &testNode{},
+			StartRole: func(node.Env, *protocol.Committee, protocol.Identity) error { return nil },
+		}).Start()
+	})
+	restored := startNode(t, world, executorID, verifierID, first)
+	require.True(t, world.RunUntil(func() bool { return restored.Committee.Epoch == latest.Epoch }, silenceTimeout))
+	require.NoError(t, world.Err())
+}
+
+func TestAnonymousSendersShareOneVerification(t *testing.T) {
+	first, world := makeFirstEpoch(t), simulation.NewWorld(1, simulation.Options{})
+	n, genuine := startNode(t, world, executorID, consensusID, first), endEpoch(t, first).Transition
+	env := &countingEnv{Env: n.env}
+	n.env = env
+	for index := range 50 {
+		forged := *genuine
+		forged.Block.Header.View = protocol.View(index + 1)
+		n.SubmitTransition(peer.ID{Role: peer.Gateway, Index: index}, 0, &forged)
+	}
+	require.Equal(t, 1, env.workCount)
+	n.SubmitTransition(consensusID, 0, genuine)
+	require.True(t, world.RunUntil(func() bool { return n.Committee.Epoch == 1 }, repeatInterval))
+}

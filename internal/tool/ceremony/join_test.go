@@ -42,3 +42,15 @@ func TestRepeatedJoinKeepsTheShareOfAResharing(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, laterShare, node.Identity.ShareKey)
 }
+
+func TestOnlyTheFirstJoinPermitsALaunch(t *testing.T) {
+	f := newFixture(t)
+	c, node := f.closeRounds(dkg.Finished), f.nodes[peer.Consensus][0]
+	_, err := c.Join(node)
+	require.NoError(t, err)
+	require.True(t, node.HasLaunchFile())
+	require.NoError(t, node.RemoveLaunchFile())
+	_, err = c.Join(node)
+	require.NoError(t, err)
+	require.False(t, node.HasLaunchFile())
+}

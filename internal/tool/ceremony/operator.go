@@ -67,6 +67,12 @@ func (c *Ceremony) Join(node *nodedir.Directory) (*protocol.Committee, error) {
 	if err := fileio.WriteJSON(node.ResolvePath(node.Config.GenesisFile), committee.Genesis, 0o644); err != nil {
 		return nil, err
 	}
+	// A node that joins again may have been restored.
+	if node.Config.GenesisHash == (protocol.Hash{}) {
+		if err := node.CreateLaunchFile(); err != nil {
+			return nil, err
+		}
+	}
 	node.Config.GenesisHash = committee.GenesisHash
 	return committee, node.Write()
 }

@@ -88,7 +88,9 @@ func Generate(directory string, spec Spec) error {
 		}
 	}
 	writeErrors := make([]error, len(nodes))
-	parallel.ForEach(len(nodes), func(index int) { writeErrors[index] = nodes[index].directory.Write() })
+	parallel.ForEach(len(nodes), func(index int) {
+		writeErrors[index] = errors.Join(nodes[index].directory.Write(), nodes[index].directory.CreateLaunchFile())
+	})
 	if err := errors.Join(writeErrors...); err != nil {
 		return err
 	}

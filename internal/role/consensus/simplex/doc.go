@@ -87,7 +87,7 @@
 //   - Empty disk, and no reply shows a certificate or a vote of the node: the network is new, unless a
 //     copy of the chain shows otherwise. After q-1 replies it syncs a record and starts again as with an intact
 //     disk, but waits up to launchTimeout for all nodes to be informed, so that nodes which start together need
-//     not abstain.
+//     not abstain. With IsLaunchForbidden, it waits for a certificate or a copy instead.
 //   - Empty disk of a joiner, and q-1 nodes that have kept their disks in this epoch hold no vote of it: this
 //     is its first start, however late. It continues as in a new network.
 //   - Any other empty disk: it waits for q informed replies from other nodes, and records the view C

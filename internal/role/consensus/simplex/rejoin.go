@@ -1,6 +1,7 @@
 package simplex
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -238,7 +239,7 @@ func (j *rejoiner) finishIfDecided() {
 	if j.step == rejoinFinished || j.responders.Count()+1 < j.Committee.GetQuorum() {
 		return
 	}
-	if j.checkCopies() != nil {
+	if j.checkCopies() != nil || j.checkLaunch() != nil {
 		return
 	}
 	switch {
@@ -263,6 +264,16 @@ func (j *rejoiner) finishIfDecided() {
 
 // mayBeFirstStart reports whether a node that rejoins with an empty disk has seen no sign of an earlier vote.
 func (j *rejoiner) mayBeFirstStart() bool { return !j.revealedVote && j.IntactNodeCount == nil }
+
+// checkLaunch returns an error if the node would begin the chain although it may have been restored. The members of a later
+// epoch, whom it does not know, may then be the only ones that have the chain.
+func (j *rejoiner) checkLaunch() error {
+	if !j.IsLaunchForbidden || j.record != nil || j.IntactNodeCount != nil || j.highest.View > 0 || j.hasCopiedHistory() {
+		return nil
+	}
+	return errors.New("no node that answered has a block, and this node's directory has no file named launch: if the network has " +
+		"ever run, start its other nodes or run remint membership join, and only otherwise create that file and restart")
+}
 
 // hasNeverVoted reports whether the replies of q-1 nodes show that the epoch is new, or that this is the first start
 // of a joiner, whose launch vote one of them would otherwise hold.
