@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"net/http"
 	"slices"
 	"testing"
 
@@ -20,30 +21,39 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
-func TestDraftFollowsTheLimitsOfTheLatestEpoch(t *testing.T) {
+// serveNextEpoch returns a genesis with chunks of 2 transactions, and a gateway that proves an epoch with changed parameters.
+// mux has its other methods.
+func serveNextEpoch(t *testing.T, mux *http.ServeMux, change func(*protocol.Parameters)) (genesisFile []byte, url string) {
 	chain, err := chaintest.New(simulation.NewWorld(1, simulation.Options{}), func(genesis *protocol.Genesis) {
 		genesis.Parameters.ChunkTransactions = 2
 	})
 	require.NoError(t, err)
-	genesisFile, err := json.Marshal(&chain.Committee.Genesis)
+	genesisFile, err = json.Marshal(&chain.Committee.Genesis)
 	require.NoError(t, err)
 	parameters := chain.Committee.Parameters
-	parameters.ChunkTransactions = 3
+	change(&parameters)
 	last, changeData := chain.MakeLastBlock(&parameters)
 	chain.AppendBlock(last)
 	parent := chain.GetSeal().Header
 	chain.SealResult(protocol.NewResult(&parent, &last.Header, nil, nil))
 	transition := wire.Encode(&protocol.Transition{ChangeData: changeData, Block: *last, Record: chain.GetRecord(last.Header.Height)})
-	server := ledgertest.NewServer(connect.NewUnaryHandlerSimple(remintv1connect.LedgerServiceGetTransitionProcedure,
+	const procedure = remintv1connect.LedgerServiceGetTransitionProcedure
+	mux.Handle(procedure, connect.NewUnaryHandlerSimple(procedure,
 		func(_ context.Context, request *remintv1.GetTransitionRequest) (*remintv1.GetTransitionResponse, error) {
 			if request.Epoch > 1 {
 				return nil, connect.NewError(connect.CodeNotFound, errors.New("no such epoch"))
 			}
 			return &remintv1.GetTransitionResponse{Transition: transition}, nil
 		}))
+	server := ledgertest.NewServer(mux)
 	server.Start()
-	defer server.Close()
-	online, err := client.New(genesisFile, client.Config{Gateways: []string{server.URL}})
+	t.Cleanup(server.Close)
+	return genesisFile, server.URL
+}
+
+func TestDraftFollowsTheLimitsOfTheLatestEpoch(t *testing.T) {
+	genesisFile, url := serveNextEpoch(t, http.NewServeMux(), func(parameters *protocol.Parameters) { parameters.ChunkTransactions = 3 })
+	online, err := client.New(genesisFile, client.Config{Gateways: []string{url}})
 	require.NoError(t, err)
 	defer online.Close()
 	offline, err := client.New(genesisFile, client.Config{})

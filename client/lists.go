@@ -35,7 +35,7 @@ type Page[T any] struct {
 	NextCursor string `json:"next_cursor"`
 	// IndexedHeight is the gateway's claim that only rows from later heights are missing.
 	IndexedHeight uint64 `json:"indexed_height"`
-	// UnknownCount is the number of items that Rows omits because of ErrUnknownRecord.
+	// UnknownCount is the number of rows that Rows omits because they belong to later rules.
 	UnknownCount int `json:"unknown_count,omitempty"`
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/ledger/contract"
@@ -13,19 +14,23 @@ import (
 // Payout is what an account got from the fee pool for its nodes at the start of an epoch. It is not a transaction.
 type Payout = market.Payout
 
-// ListPayouts returns the payouts of account, newest first.
+// ListPayouts returns the payouts of account, newest first. Page.UnknownCount counts those of epochs with later rules
+// than this package has.
 func (c *Client) ListPayouts(ctx context.Context, account uint64, page PageRequest) (Page[Payout], error) {
 	request := &remintv1.ListPayoutsRequest{Account: account, Page: page.makeMessage()}
 	verifyPage := func(response *remintv1.ListPayoutsResponse) (Page[Payout], error) {
-		rows := make([]Payout, len(response.Payouts))
-		for index, message := range response.Payouts {
-			payout, err := c.verifyPayout(ctx, account, message)
-			if err != nil {
+		verified := Page[Payout]{Rows: []Payout{}, NextCursor: response.NextCursor, IndexedHeight: response.IndexedHeight}
+		for _, message := range response.Payouts {
+			switch payout, err := c.verifyPayout(ctx, account, message); {
+			case errors.Is(err, protocol.ErrUnsupportedRules):
+				verified.UnknownCount++
+			case err != nil:
 				return Page[Payout]{}, err
+			default:
+				verified.Rows = append(verified.Rows, payout)
 			}
-			rows[index] = payout
 		}
-		return Page[Payout]{Rows: rows, NextCursor: response.NextCursor, IndexedHeight: response.IndexedHeight}, nil
+		return verified, nil
 	}
 	return requestPage(ctx, c, storefront.ListPayouts, request, payoutOrder, verifyPage)
 }
@@ -34,8 +39,9 @@ func (c *Client) ListPayouts(ctx context.Context, account uint64, page PageReque
 func (c *Client) verifyPayout(ctx context.Context, account uint64, message *remintv1.Payout) (_ Payout, err error) {
 	committee := c.committee.Load()
 	if message.Epoch > committee.Epoch {
-		committee, err = c.GetCommittee(ctx)
-		if err != nil {
+		_, err = c.GetCommittee(ctx)
+		// The epochs before one with later rules are known even after that error.
+		if committee = c.committee.Load(); err != nil && message.Epoch > committee.Epoch {
 			return Payout{}, err
 		}
 	}
