@@ -101,14 +101,13 @@ func (k *keyArgumentFlags) checkKeyHasNoAccount(ctx context.Context, ledger *cli
 }
 
 // runOffline calls output, which hands the operation of account to another command. No offline command can ask the ledger,
-// so the file of --new-key records that a create_account may execute, and allows no second one.
+// so it refuses a create_account after markCreation.
 func (k *keyArgumentFlags) runOffline(session *walletSession, account uint64, output func() error) error {
 	if k.newKey == nil {
 		return output()
 	}
-	isCreation := k.operation.Kind == market.CreateAccount
-	if isCreation && k.newKey.MayHaveAccount {
-		return fmt.Errorf("key file %s may have an account that it could not record, from an earlier --draft or --sign-only: "+
+	if k.operation.Kind == market.CreateAccount && k.newKey.MayHaveAccount {
+		return fmt.Errorf("key file %s may have an account that it could not record, from an earlier create-account: "+
 			"choose another file name, or use --public-key %s if the key has no account", k.newKeyPath, client.MakeAccountKey(k.newKey.PublicKey))
 	}
 	if err := output(); err != nil {
@@ -117,7 +116,12 @@ func (k *keyArgumentFlags) runOffline(session *walletSession, account uint64, ou
 	if err := k.saveKeyPath(session, account); err != nil {
 		fmt.Fprintf(session.ErrOrStderr(), "Key file %s will not record its account, so use it with --account: %v\n", k.newKeyPath, err)
 	}
-	if !isCreation {
+	return k.markCreation()
+}
+
+// markCreation records in the file of --new-key, if there is one, that a create_account for its key may execute.
+func (k *keyArgumentFlags) markCreation() error {
+	if k.newKey == nil || k.operation.Kind != market.CreateAccount {
 		return nil
 	}
 	k.newKey.MayHaveAccount = true

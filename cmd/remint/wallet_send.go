@@ -174,6 +174,9 @@ func (s *walletSend) signOperation(
 	if !s.isSignOnly {
 		session.correctClock(ctx)
 		err := s.keyArgument.checkKeyHasNoAccount(ctx, session.ledger)
+		if err == nil {
+			err = s.keyArgument.markCreation()
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -3,16 +3,16 @@
 **Found by** an independent model tester, in the fix that lets the wallet sign without a configuration directory. A model found the linked key while fixing it.
 
 **Symptom.** `create-account --new-key k.json --draft`, `sign-draft` and `submit-draft` succeeded twice, and the key had two accounts. That took a missing
-`HOME`, or a submission from another machine. A direct `create-account` also accepted the file of a key that `open-account --public-key` had linked.
+`HOME`, a submission from another machine, or a direct command that had timed out. A direct `create-account` also accepted the file of a key that `open-account --public-key` had linked.
 
 **Cause.** `--draft` and `--sign-only` do not ask the ledger. They relied on the account in the key file, which only a submission with the same configuration
 directory records. The direct command asked only for accounts without a link.
 
-**Fix.** An offline `create-account` marks the key file, and refuses a marked one. Its error names `--public-key` for a key that has no account. The direct
+**Fix.** Each `create-account` marks the key file, and an offline one refuses a marked file. Its error names `--public-key` for a key that has no account. The direct
 command also reads the link. Asking the ledger was rejected, because offline commands must work without a gateway. A first fix refused every existing file
 if there was no configuration directory, which missed the other cases and broke a first use. An offline command still cannot know of an account that the key got
 by other means, and a draft that is submitted after a direct command creates what it says.
 
-**Test.** `TestUnrecordedKeyGetsNoSecondAccountOffline`, `TestKeyGetsOneOfflineCreation` and `TestLinkedKeyGetsNoSecondAccount`.
+**Test.** `TestUnrecordedKeyGetsNoSecondAccountOffline`, `TestKeyGetsOneOfflineCreation`, `TestUnfinishedCreationPreventsAnOfflineOne` and `TestLinkedKeyGetsNoSecondAccount`.
 
 **Cost.** Replacing an expired draft needs `--public-key` or a new file. An older wallet cannot read a marked file until it has recorded its account.
