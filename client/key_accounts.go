@@ -12,18 +12,25 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 )
 
 // keyAccountPageRows bounds the accounts whose keys are read at once for one gateway.
 const keyAccountPageRows = maxPageRows
 
-// CheckKeyIsUnused returns an UnlinkedKeyError if key, which has no link, can sign for an account. If the genesis or
-// GetRulesVersion has shown rules version 5, a proof covers every account that got key under it. Finding an older one, or one of
-// a development genesis, needs one honest gateway, so it also asks all, and waits up to Config.SilenceTimeout for each page.
+// CheckKeyIsUnused returns an UnlinkedKeyError if key, which has no link, can sign for an account. A proof covers every
+// account that got key under rules version 5. Finding an older one, or one of a development genesis, needs one honest
+// gateway, so it also asks all, and waits up to Config.SilenceTimeout for each page.
 func (c *Client) CheckKeyIsUnused(ctx context.Context, key AccountKey) error {
-	if err := c.checkListedAccounts(ctx, key); err != nil || c.getKnownRules() < protocol.Rules5 {
+	if err := c.checkListedAccounts(ctx, key); err != nil {
 		return err
+	}
+	// A gateway that lacks rules version 5 rejects a query for a holder.
+	if c.getKnownRules() < protocol.Rules5 {
+		if counter, err := c.Read(ctx, QueryKeyLink(market.HolderCounterKey)); err != nil || counter.KeyLink == nil {
+			return err
+		}
 	}
 	return c.checkKeyHolders(ctx, key)
 }

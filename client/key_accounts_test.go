@@ -123,6 +123,15 @@ func TestOnlyDishonestGatewaysOpenNoSecondAccount(t *testing.T) {
 	}
 }
 
+func TestGatewayCannotHideTheActivationOfHolderLists(t *testing.T) {
+	ledger := ledgertest.NewWithRules(protocol.Rules4)
+	ledger.ActivateRules(protocol.Rules5)
+	_, err := signInWithAddedKey(t, openClient(t, ledger, startOmittingGateway(t, ledger, false)))
+	var unlinked *client.UnlinkedKeyError
+	require.ErrorAs(t, err, &unlinked)
+	require.EqualValues(t, 5, unlinked.Account)
+}
+
 // addAndRemoveKey makes account 9 a former holder of key, count times.
 func addAndRemoveKey(t *testing.T, c *client.Client, ledger *ledgertest.Ledger, key client.AccountKey, count int) {
 	for range count {

@@ -45,6 +45,7 @@ var createAccountDefinition = definition{
 		c.Allocate(MakeAccountCountKey(), math.MaxUint64, contract.Account{PublicKey: o.PublicKey}.Encode())
 		if c.Rules >= protocol.Rules5 {
 			c.AppendAllocated(MakeKeyHolderKey(protocol.MakeAccountKey(o.PublicKey), 0))
+			c.Increase(MakeKeyLinkKey(HolderCounterKey), 1)
 		}
 		return protocol.CodeNone
 	},

@@ -23,5 +23,5 @@
 //	2      drop     6      0       height of close_raffle: counter
 //	3      136 bits of a reference's hash  Payment
 //	4      64 bits of a key's hash, 0, index  an account that got that key: contract.MakeListElementKey
-//	255    136 bits of a key's hash  the account to which that key is linked: counter
+//	255    136 bits of a key's hash  the account to which that key is linked: counter, except for HolderCounterKey
 package market

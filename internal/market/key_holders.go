@@ -12,6 +12,10 @@ import (
 
 const tableKeyHolders = 4
 
+// HolderCounterKey is no curve point, so nobody can link it. Its MakeKeyLinkKey instead counts the holders that transactions
+// have appended. A gateway of any release can prove that entry, so none can deny that an epoch has activated the lists.
+var HolderCounterKey = protocol.MakeAccountKey(contract.NoPrimaryKey)
+
 // MakeKeyHolderKey returns the state key of the element with index in the list of the holders of key. From protocol.Rules5 on,
 // an account is appended whenever it gets key as an unlimited one, unless that links key. So the list proves that no other account
 // got key. Keys whose hashes collide share a list, which only makes it longer.
@@ -38,6 +42,7 @@ func declareNewKey(d *contract.Declaration, sender uint64, o Operation) {
 func (c runContext) recordKeyHolder(key protocol.AccountKey) {
 	if c.Rules >= protocol.Rules5 {
 		c.AppendElement(MakeKeyHolderKey(key, 0), c.sender)
+		c.Increase(MakeKeyLinkKey(HolderCounterKey), 1)
 	}
 }
 

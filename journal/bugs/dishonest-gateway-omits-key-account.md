@@ -8,6 +8,8 @@
 
 **Fix.** Under rules version 5 the state has an append-only list of the accounts that got each key, and a new genesis lists its own. Both clients read the
 list and each account's keys with proofs. They also ask every gateway, each with a timeout, for the accounts that the list cannot have.
+They first used the list only if they knew of version 5, and a further model tester hid its activation from them. Always querying it would fail on the previous
+release's gateways, so each append now also counts in an entry that those can prove, the link of an impossible key.
 The append is a deferred host call: the run learns nothing, so no outcome and no dependency chain changes. These designs were only reasoned about:
 
 - An entry with the first or the last account fails. The gateway sees a new key first, and can add it to its own account and remove it again.
@@ -20,9 +22,9 @@ each state change must fit in a chunk that a verifier can check. Refusing withou
 operation that lists the older accounts one by one behind a cursor, at a fee each. It was not built. A development genesis lists nothing, because its keys are public.
 
 **Tests.** `TestOnlyDishonestGatewaysOpenNoSecondAccount`, `TestFormerHoldersNeitherPreventASignUpNorHideAnAccount`, `TestOneHonestGatewayPreventsASecondAccount`,
-`TestGenesisListsTheHoldersOfItsKeysFromRules5`, `TestAccountsOfOneKeyAreListedWithoutCongestion`, and `network.test.ts` and `key-accounts.test.ts` in the SDK.
+`TestGatewayCannotHideTheActivationOfHolderLists`, `TestGenesisListsTheHoldersOfItsKeysFromRules5`, `TestAccountsOfOneKeyAreListedWithoutCongestion`, and `network.test.ts` and `key-accounts.test.ts` in the SDK.
 `TestOnlyDishonestGatewaysOpenNoSecondAccountForAKeyOfEarlierRules` is expected to fail.
 
 **Cost.** One state entry for each genesis account and each operation that gives a key, and 16 bytes of memory for each account while the genesis state is built.
-Opening an account takes one more read, and two for each former holder, which paid two fees. It also sends one request to each gateway, and a silent one delays it by the
+Opening an account takes one or two more reads, and two for each former holder, which paid two fees. It also sends one request to each gateway, and a silent one delays it by the
 silence timeout. Go first waited eight times as long, which a second model tester found (`TestSilentGatewayDelaysASignUpByOneSilenceTimeout`).

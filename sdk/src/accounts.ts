@@ -4,7 +4,7 @@ import { InvalidProofError } from "./errors.js";
 import type { Gateway } from "./network/gateway.js";
 import type { Session } from "./network/session.js";
 import { runWithDeadline, waitUnlessAborted, type Deadline } from "./network/timing.js";
-import { queryKeyHolder, queryKeyLink, queryKeys } from "./protocol/keyring.js";
+import { queryHolderCounter, queryKeyHolder, queryKeyLink, queryKeys } from "./protocol/keyring.js";
 
 /** Returns the account to which publicKey is linked and for which it can still sign, or null. */
 export async function findAccount(
@@ -34,7 +34,14 @@ async function findSigningAccount(
 }
 
 /** Returns an account that got publicKey under rules version 5 and for which it can sign, or null. Both are proven. */
-export async function findKeyHolder(session: Session, deadline: Deadline, publicKey: string): Promise<bigint | null> {
+export async function findKeyHolder(
+  session: Session,
+  deadline: Deadline,
+  publicKey: string,
+  knownRules: number,
+): Promise<bigint | null> {
+  // A gateway that lacks rules version 5 rejects a query for a holder.
+  if (knownRules < 5 && (await session.readValue(deadline, queryHolderCounter())).value === null) return null;
   const readHolder = async (index: number) =>
     (await session.readValue(deadline, queryKeyHolder(publicKey, BigInt(index)))).value;
   const holderCount = Number((await readHolder(0))?.holderCount ?? 0);

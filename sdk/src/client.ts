@@ -376,7 +376,7 @@ export class Client {
    * Returns the account of publicKey, and opens it at the expense of payer if there is none. It is safe to repeat after
    * any error, and to call concurrently: a key never opens a second account. It may throw KeyRemovedError, and throws
    * UnlinkedKeyError for a key that add_key, finish_recovery, rotate_key or create_account gave to an account. For a key
-   * from before rules version 5, or with a lower ClientOptions.rulesVersion, that needs one honest gateway.
+   * from before rules version 5, that needs one honest gateway.
    */
   async findOrOpenAccount(
     payer: Uint64,
@@ -388,8 +388,9 @@ export class Client {
     const { session } = this;
     return session.runCall(options, async (deadline) => {
       if ((await session.readValue(deadline, queryKeyLink(publicKey))).value === null) {
-        let unlinked = await findUnlinkedAccount(session, deadline, publicKey);
-        if (this.rulesVersion >= 5) unlinked ??= await findKeyHolder(session, deadline, publicKey);
+        const unlinked =
+          (await findUnlinkedAccount(session, deadline, publicKey)) ??
+          (await findKeyHolder(session, deadline, publicKey, this.rulesVersion));
         if (unlinked !== null) throw new UnlinkedKeyError(publicKey, unlinked);
         const operation = { op: "open_account", key: publicKey } as const;
         const receipt = await this.signAndSubmit(deadline, payer, signer, operation, options);

@@ -160,6 +160,8 @@ test("a gateway that omits the account of a key cannot open a second one", async
     await submitOperation(reader, 84, { op: "remove_key", key });
   }
   await submitOperation(reader, 85, { op: "add_key", key: held });
+  // A client of an upgraded ledger may know only earlier rules.
+  Object.assign(reader, { rulesVersion: 4 });
   await assert.rejects(reader.findOrOpenAccount(83, deriveKey(83), held), { name: "UnlinkedKeyError", account: 85n });
   assert.equal(await reader.findOrOpenAccount(83, deriveKey(83), removed), await reader.findAccount(removed));
 });

@@ -86,6 +86,13 @@ func (l *Ledger) SetClockOffset(offset time.Duration) {
 	l.clockOffset = offset
 }
 
+// ActivateRules executes later blocks under rules. No gateway serves a transition for that.
+func (l *Ledger) ActivateRules(rules protocol.RulesVersion) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.chain.Committee.Parameters.RulesVersion = rules
+}
+
 // CountCopies returns how often each transaction was ordered.
 func (l *Ledger) CountCopies() map[protocol.Hash]int {
 	l.mutex.Lock()

@@ -120,3 +120,6 @@ export function queryKeyHolder(publicKey: string, index: bigint): Query<KeyHolde
       })),
   };
 }
+
+/** Selects the number of holders that transactions have appended. It is stored as the link of a key that cannot have one. */
+export const queryHolderCounter = () => queryKeyLink(NO_PRIMARY_KEY);
