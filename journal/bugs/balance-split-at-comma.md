@@ -12,7 +12,7 @@ Further model testers found the tables that two earlier rules still accepted. If
 field, and have their numbers in the same columns as all other rows, the table remains indistinguishable from a right one.
 
 A number counts as split before three digits with any suffix, or before two with at most a unit. So `1,000 gold coins` is refused, and a rank of `1st` is not.
-That rule again accepted `1250,000` and `12,5`, which a further model tester found. One decimal now counts too, if some row is short or has no number in that column.
+That rule again accepted `1250,000` and `12,5`, which a further model tester found. Any number of decimals, also with an exponent, now counts too, if some row is short or has no number in that column.
 
 **Test:** `genesisfile.TestBalanceWithACommaIsNeverTruncated`.
 

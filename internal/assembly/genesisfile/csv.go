@@ -24,8 +24,8 @@ var columnNames = [...]string{"account", "public_key", "balance"}
 // splitNumberPattern matches a number with a comma before its thousands and any suffix, or before two decimals and a unit.
 var splitNumberPattern = regexp.MustCompile(`^\d+,(\d{3}(\D.*)?|\d{2}[\s\pZ]*([\pL\p{Sc}]+\.?)?)$`)
 
-// oneDecimalPattern matches a number with a comma before one decimal, and at most a unit that is no ordinal's suffix.
-var oneDecimalPattern = regexp.MustCompile(`^\d+,\d([\s\pZ]*\p{Sc}|[\s\pZ]+\pL+\.?)?$`)
+// decimalPattern matches a number with a comma before any decimals, and then an exponent or a unit that is no ordinal's suffix.
+var decimalPattern = regexp.MustCompile(`^\d+,\d+([eE][+-]?\d+|[\s\pZ]*(\p{Sc}|\p{Lu}{3,})|[\s\pZ]+\pL+\.?)?$`)
 
 // commaNumberPattern matches whatever may be a split number in a row that is wider than the header.
 var commaNumberPattern = regexp.MustCompile(`^\d+,\d`)
@@ -149,14 +149,14 @@ func findHeader(text *bufio.Reader) (tableLayout, error) {
 func (l tableLayout) readRows(text io.Reader) (rows []accountRow, _ error) {
 	reader := newTableReader(text, l.delimiter)
 	// A balance and a number after it are two fields only if every row has all fields, such a number, and its further
-	// numbers in the same columns. A single digit is too common in a column of its own for the last condition.
-	var ambiguityErr, oneDecimalErr error
+	// numbers in the same columns. The last condition applies only to two or three digits, which are the likely split.
+	var ambiguityErr, decimalErr error
 	var firstNumberIndexes []int
 	lacksNumber, isIrregular := false, false
 	for {
 		record, err := reader.Read()
 		if errors.Is(err, io.EOF) && lacksNumber {
-			return rows, cmp.Or(ambiguityErr, oneDecimalErr)
+			return rows, cmp.Or(ambiguityErr, decimalErr)
 		} else if errors.Is(err, io.EOF) && isIrregular {
 			return rows, ambiguityErr
 		} else if errors.Is(err, io.EOF) {
@@ -184,7 +184,7 @@ func (l tableLayout) readRows(text io.Reader) (rows []accountRow, _ error) {
 		lacksNumber = lacksNumber || width < l.width || !slices.Contains(numberIndexes, 0)
 		isIrregular = isIrregular || !slices.Equal(numberIndexes, firstNumberIndexes)
 		ambiguityErr = cmp.Or(ambiguityErr, l.checkSplitBalance(record, row.line, splitNumberPattern))
-		oneDecimalErr = cmp.Or(oneDecimalErr, l.checkSplitBalance(record, row.line, oneDecimalPattern))
+		decimalErr = cmp.Or(decimalErr, l.checkSplitBalance(record, row.line, decimalPattern))
 		rows = append(rows, row)
 	}
 }

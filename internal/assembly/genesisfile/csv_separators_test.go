@@ -38,6 +38,9 @@ func TestBalanceWithACommaIsNeverTruncated(t *testing.T) {
 		"account,public_key,balance,note\n0,KEY,1250,000 USD\n1,KEY,500\n",
 		"account,public_key,balance,note\n0,KEY,12,5\n1,KEY,500\n",
 		"account,public_key,balance,note\n0,KEY,12,5 €\n1,KEY,500\n",
+		"account,public_key,balance,note\n0,KEY,12,5000\n1,KEY,500\n",
+		"account,public_key,balance,note\n0,KEY,12,5EUR\n1,KEY,500\n",
+		"account,public_key,balance,note\n0,KEY,1,2E+06\n1,KEY,500\n",
 		"public_key,balance,account,note\nKEY,1,000,0,\n",
 	} {
 		_, err := parseTable(table)
