@@ -67,6 +67,7 @@ func (s *walletSend) sendOnce(ctx context.Context, session *walletSession, accou
 	defer record.releaseLock()
 	var rejected []attempt
 	var nonceErr error
+	_, isReversible := unchangedCodes[s.operation.Kind]
 	for _, transaction := range record.transactions {
 		fmt.Fprintf(session.ErrOrStderr(), "An earlier run of this command did not finish. Resolving its transaction, "+
 			"which has expiry %s.\n", transaction.Expiry().Format(time.RFC3339))
@@ -74,12 +75,13 @@ func (s *walletSend) sendOnce(ctx context.Context, session *walletSession, accou
 		if errors.Is(result.err, client.ErrNonceEvicted) {
 			result.err = checkEvictedNonce(ctx, session.ledger, account, transaction)
 		}
-		_, isReversible := unchangedCodes[s.operation.Kind]
 		switch {
-		case isReversible && result.isExecuted() && result.receipt.Status == client.StatusOK:
-			fmt.Fprintf(session.ErrOrStderr(), "It succeeded at height %d. Sending it again, in case it was undone.\n", result.receipt.Height)
-			s.earlierSuccess = &result
-			return s.signAndRecord(ctx, session, record, nil, account, key)
+		case isReversible && result.isExecuted():
+			// That outcome may concern an earlier state, so only a new transaction can answer this run.
+			if result.receipt.Status == client.StatusOK {
+				fmt.Fprintf(session.ErrOrStderr(), "It succeeded at height %d, but may have been undone.\n", result.receipt.Height)
+				s.earlierSuccess = &result
+			}
 		case result.isExpired():
 		case result.isRejected():
 			rejected = append(rejected, result)
@@ -89,7 +91,7 @@ func (s *walletSend) sendOnce(ctx context.Context, session *walletSession, accou
 			return s.reportRecordedAttempt(ctx, session, record, result)
 		}
 	}
-	if nonceErr != nil {
+	if nonceErr != nil && !isReversible {
 		return fmt.Errorf("the earlier run has no receipt: %w\nCheck `remint wallet history %d`. To send the operation "+
 			"again, add a new --nonce or delete %s", nonceErr, account, record.path)
 	}
@@ -109,6 +111,9 @@ func (s *walletSend) signAndRecord(
 		return err
 	}
 	var transactions []*client.Transaction
+	if s.earlierSuccess != nil {
+		transactions = append(transactions, s.earlierSuccess.transaction)
+	}
 	for _, result := range rejected {
 		if describeSigners(result.transaction) == describeSigners(transaction) {
 			return s.reportRecordedAttempt(ctx, session, record, result)
@@ -137,6 +142,10 @@ func (s *walletSend) reportRecordedAttempt(ctx context.Context, session *walletS
 		result = *s.earlierSuccess
 	}
 	err := s.reportAttempt(ctx, session, result)
+	if err != nil && s.earlierSuccess != nil {
+		err = fmt.Errorf("%w\nAn earlier run of this command succeeded at height %d, with transaction %s",
+			err, s.earlierSuccess.receipt.Height, s.earlierSuccess.transaction.ID())
+	}
 	switch {
 	case result.isExecuted() && (err == nil || result.receipt.Status == client.StatusFailed):
 		return errors.Join(err, record.removeFile())

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"path/filepath"
@@ -38,12 +39,22 @@ func (f walletFixture) interruptWallet(line string) *client.Transaction {
 	f.gatewayURL = server.URL
 	output, err := f.executeWallet(ctx, line)
 	require.ErrorContains(f, err, "the outcome is unknown", output)
+	return f.readSavedTransaction()
+}
+
+// findPendingRecord returns the path of the only record.
+func (f walletFixture) findPendingRecord() string {
 	paths, err := filepath.Glob(filepath.Join(os.Getenv("XDG_CONFIG_HOME"), "remint", "*", "pending-*"))
 	require.NoError(f, err)
 	require.Len(f, paths, 1)
-	record := pendingRecord{path: paths[0]}
+	return paths[0]
+}
+
+// readSavedTransaction returns the latest transaction of that record.
+func (f walletFixture) readSavedTransaction() *client.Transaction {
+	record := pendingRecord{path: f.findPendingRecord()}
 	require.NoError(f, record.readTransactions(f.openClient()))
-	return record.transactions[0]
+	return record.transactions[len(record.transactions)-1]
 }
 
 func TestRepeatedCommandResolvesItsTransaction(t *testing.T) {
@@ -70,6 +81,38 @@ func TestSavedSuccessDoesNotAnswerForAnOperationThatWasUndone(t *testing.T) {
 			f.runWallet(list, false, "ok")
 			f.ledger.Seal(f.interruptWallet(cancel).Bytes())
 			if isUndone {
+				f.runWallet(list, false, "ok")
+			}
+			f.runWallet(cancel, false, "ok")
+			f.runWallet(cancel, true, "not_listed")
+		})
+	}
+}
+
+// Both the first run and its repetition execute unseen, and the second fails.
+func TestSavedFailureDoesNotAnswerForAReversibleOperation(t *testing.T) {
+	const list, cancel = "list-item --dev-account 1 --drop 0 --serial 1 --price 9", "cancel-listing --dev-account 1 --drop 0 --serial 1"
+	for name, isUndone := range map[string]bool{"undone": true, "still in effect": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newWalletFixture(t, ledgertest.Faults{})
+			f.runWallet(list, false, "ok")
+			f.ledger.Seal(f.interruptWallet(cancel).Bytes())
+			ctx, interrupt := context.WithCancel(t.Context())
+			defer interrupt()
+			repeated, path := f, f.findPendingRecord()
+			firstRecord, err := os.ReadFile(path)
+			require.NoError(t, err)
+			server := f.ledger.StartGateway(ledgertest.Faults{OnSubmit: func(int) {
+				if record, _ := os.ReadFile(path); !bytes.Equal(record, firstRecord) {
+					interrupt()
+					<-t.Context().Done()
+				}
+			}})
+			t.Cleanup(server.Close)
+			repeated.gatewayURL = server.URL
+			_, err = repeated.executeWallet(ctx, cancel)
+			require.ErrorContains(t, err, "An earlier run of this command succeeded")
+			if f.ledger.Seal(f.readSavedTransaction().Bytes()); isUndone {
 				f.runWallet(list, false, "ok")
 			}
 			f.runWallet(cancel, false, "ok")
