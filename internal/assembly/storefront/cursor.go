@@ -1,9 +1,11 @@
 package storefront
 
 import (
+	"context"
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -16,9 +18,18 @@ import (
 const (
 	defaultPageRows = 50
 	maxPageRows     = 256
+	// Clients give a page one timeout, so it ends early once it has maxPageBytes or has taken maxPageTime.
+	maxPageBytes = 128 << 10
+	maxPageTime  = 2 * time.Second
 	// maxCursorBytes fits three numbers.
 	maxCursorBytes = 64
 )
+
+// startPageTimer returns a function that reports whether a page must end, because maxPageTime has passed or its client has left.
+func startPageTimer(ctx context.Context) (isOverdue func() bool) {
+	deadline := time.Now().Add(maxPageTime)
+	return func() bool { return ctx.Err() != nil || time.Now().After(deadline) }
+}
 
 func newArgumentError(format string, arguments ...any) error {
 	return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf(format, arguments...))

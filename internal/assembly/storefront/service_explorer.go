@@ -40,10 +40,11 @@ func (s *service) ListHeights(ctx context.Context, request *connect.Request[remi
 	if err != nil {
 		return nil, err
 	}
+	isOverdue := startPageTimer(ctx)
 	buildResponse := func() (*remintv1.ListHeightsResponse, error) {
 		response := &remintv1.ListHeightsResponse{}
 		height = min(height, s.backend.GetSealedHeight())
-		for ; height > 0 && len(response.Heights) < limit; height-- {
+		for ; height > 0 && len(response.Heights) < limit && (len(response.Heights) == 0 || !isOverdue()); height-- {
 			head, err := s.backend.GetHead(height)
 			if err != nil {
 				return nil, err
@@ -131,6 +132,7 @@ func (s *service) ListDecisions(ctx context.Context, request *connect.Request[re
 	if err != nil {
 		return nil, err
 	}
+	isOverdue := startPageTimer(ctx)
 	return answerList(ctx, s, request, 1, func(lists index.Lists) (*remintv1.ListDecisionsResponse, error) {
 		if err := checkCursorHeight(lists, request.Msg.Page, newest); err != nil {
 			return nil, err
@@ -138,7 +140,7 @@ func (s *service) ListDecisions(ctx context.Context, request *connect.Request[re
 		response := &remintv1.ListDecisionsResponse{IndexedHeight: lists.Height}
 		heights, err := lists.ListDecisionHeights(newest, limit+1)
 		for _, height := range heights {
-			if len(response.Decisions) >= limit {
+			if len(response.Decisions) >= limit || len(response.Decisions) > 0 && isOverdue() {
 				response.NextCursor = formatCursor(height)
 				break
 			}

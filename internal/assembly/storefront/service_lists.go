@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/ledger/replica"
@@ -64,6 +65,10 @@ func (s *service) ListItems(ctx context.Context, request *connect.Request[remint
 		owned, response.NextCursor = splitPage(owned, limit, func(item market.ItemID) string { return formatCursor(item.Drop, item.Serial) })
 		response.Height, response.Items, err = s.readItemRows(owned, request.Msg.WithProofs,
 			func(_ int, item market.Item) bool { return item.Owner == account })
+		if count := countFittingRows(response.Items); count < len(response.Items) {
+			next := response.Items[count]
+			response.Items, response.NextCursor = response.Items[:count], formatCursor(next.Drop, next.Serial)
+		}
 		return response, err
 	})
 }
@@ -89,6 +94,10 @@ func (s *service) ListListings(ctx context.Context, request *connect.Request[rem
 			func(offset int, item market.Item) bool {
 				return item.Listed && item.Price == listings[offset].Price
 			})
+		if count := countFittingRows(response.Items); count < len(response.Items) {
+			next := response.Items[count]
+			response.Items, response.NextCursor = response.Items[:count], formatCursor(next.GetPrice(), next.Serial)
+		}
 		return response, err
 	})
 }
@@ -105,6 +114,14 @@ func (s *service) ListDrops(ctx context.Context, request *connect.Request[remint
 		response.Drops, response.NextCursor = splitPage(drops, limit, formatNumber)
 		return response, err
 	})
+}
+
+// countFittingRows returns the number of rows with which a page reaches maxPageBytes, or that of all.
+func countFittingRows(rows []*remintv1.ItemRow) (count int) {
+	for byteCount := 0; count < len(rows) && byteCount < maxPageBytes; count++ {
+		byteCount += proto.Size(rows[count])
+	}
+	return count
 }
 
 func makeItemKeys(items []market.ItemID) []state.Key {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/ledger/contract"
@@ -25,6 +26,7 @@ func (s *service) ListPayouts(
 	if err != nil {
 		return nil, err
 	}
+	isOverdue := startPageTimer(ctx)
 	return answerList(ctx, s, request, 1, func(lists index.Lists) (*remintv1.ListPayoutsResponse, error) {
 		response := &remintv1.ListPayoutsResponse{IndexedHeight: lists.Height}
 		epochs := listPayingEpochs(
@@ -33,7 +35,11 @@ func (s *service) ListPayouts(
 		epochs, response.NextCursor = splitPage(epochs, limit, func(committee *protocol.Committee) string {
 			return formatNumber(committee.Epoch)
 		})
-		for _, committee := range epochs {
+		for offset, committee := range epochs {
+			if offset > 0 && (isOverdue() || proto.Size(response) >= maxPageBytes) {
+				response.NextCursor = formatNumber(committee.Epoch)
+				break
+			}
 			payout, err := s.findPayout(committee, account)
 			if err != nil {
 				return nil, err
