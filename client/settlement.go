@@ -33,7 +33,7 @@ type Settler struct {
 
 // DrawRaffle closes and draws the raffle drop, and returns its drawn or canceled state. It fails before the end time,
 // and cancels a raffle that is still undrawn 30 days after it. So that few Settlers pay for the same step, it first waits
-// a random time: up to 2 s for 100 entries, 5 s for 10, and 20 s for none.
+// a random time: up to 2 s for 100 entries, 5 s for 10, and 20 s for none, but at most a quarter of the time that ctx leaves.
 func (s *Settler) DrawRaffle(ctx context.Context, drop uint64) (*Raffle, error) {
 	return s.newSettlement(drop).drawRaffle(ctx)
 }
@@ -121,7 +121,7 @@ func (s *settlement) drawRaffle(ctx context.Context) (*Raffle, error) {
 			_, err = s.waitForOthers(ctx, drawTakeoverDelay(), isDrawnOrCanceled)
 		case !hasDelayedStart && (isExpired(answer) || isReadyToClose(answer)):
 			hasDelayedStart = true
-			_, err = s.waitForOthers(ctx, drawStartDelay(answer.Raffle.EntryCount), func(raffle *Raffle) bool {
+			_, err = s.waitForOthers(ctx, drawStartDelay(ctx, answer.Raffle.EntryCount), func(raffle *Raffle) bool {
 				return raffle.CloseHeight > answer.Raffle.CloseHeight || raffle.IsCanceled
 			})
 		default:

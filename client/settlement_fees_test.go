@@ -162,6 +162,17 @@ func TestManySettlersOfASmallAbandonedRafflePayAQuarterMore(t *testing.T) {
 	knownissue.ExpectFailure(t, err)
 }
 
+func TestStartDelayLeavesTimeBeforeTheDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for range 20 {
+			ctx, cancel := context.WithTimeout(t.Context(), 4*modelSealDelay)
+			_, err := (&settlement{settler: new(Settler), ledger: newRaffleModel(0, false)}).settleRaffle(ctx)
+			cancel()
+			require.NoError(t, err)
+		}
+	})
+}
+
 func TestSettlerTakesOverFromAStoppedOrSlowOne(t *testing.T) {
 	for rivalEntryCount, maxWait := range map[uint64]time.Duration{0: 2 * maxTakeoverDelay, 100: maxTakeoverDelay + maxStandbyTime} {
 		synctest.Test(t, func(t *testing.T) {

@@ -26,10 +26,14 @@ func drawDelay(maxDelay time.Duration) time.Duration {
 }
 
 // drawStartDelay returns the wait before the first step of a raffle. Other Settlers then repeat that step about once for
-// every 6 necessary fees.
-func drawStartDelay(entryCount uint64) time.Duration {
+// every 6 necessary fees. It takes at most a quarter of the time until the deadline of ctx.
+func drawStartDelay(ctx context.Context, entryCount uint64) time.Duration {
 	senderCount := 1 + (float64(entryCount)+2)/6
-	return drawDelay(time.Duration(float64(assumedSealDelay) * math.Log(delaySpread) / math.Log(senderCount)))
+	maxDelay := time.Duration(float64(assumedSealDelay) * math.Log(delaySpread) / math.Log(senderCount))
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		maxDelay = min(maxDelay, time.Until(deadline)/4)
+	}
+	return drawDelay(maxDelay)
 }
 
 func drawTakeoverDelay() time.Duration {

@@ -21,5 +21,6 @@ indexers would see each award as an unknown operation.
 **Tests.** `TestConcurrentSettlersPayAQuarterMore`, `TestManySettlersOfFewEntriesPayAQuarterMore`, `TestSettlersOfAnAbandonedRafflePayAQuarterMore`,
 `TestSettlerTakesOverFromAStoppedOrSlowOne` and `sdk/test/settler.test.ts`. `TestManySettlersOfASmallAbandonedRafflePayAQuarterMore` is expected to fail.
 
-**Cost.** A close waits up to 2 s for 100 entries, 5 s for 10, 14 s for one and 20 s for none, and usually most of that. A call that continues a raffle that an
+**Cost.** A close waits up to 2 s for 100 entries, 5 s for 10, 14 s for one and 20 s for none, and usually most of that. A model tester found that this exceeded a timeout of 8 s, so
+Go limits it to a quarter of the remaining time (`TestStartDelayLeavesTimeBeforeTheDeadline`). A call that continues a raffle that an
 earlier call has closed or drawn starts 2 to 8 s later. Further settlers add throughput only after 30 s.
