@@ -38,6 +38,7 @@ func (c *Client) CheckKeyIsUnused(ctx context.Context, key AccountKey) error {
 // checkKeyHolders is CheckKeyIsUnused for the accounts in the state's list of the holders of key.
 func (c *Client) checkKeyHolders(ctx context.Context, key AccountKey) error {
 	head, err := c.Read(ctx, Query{kind: queryKeyHolder, key: key})
+	isChecked := map[uint64]bool{}
 	for first := uint64(0); first < head.keyHolderCount && err == nil; first += keyAccountPageRows {
 		accounts := make([]uint64, min(keyAccountPageRows, head.keyHolderCount-first))
 		var reads errgroup.Group
@@ -51,8 +52,14 @@ func (c *Client) checkKeyHolders(ctx context.Context, key AccountKey) error {
 		if err = reads.Wait(); err != nil {
 			return err
 		}
+		var unchecked []uint64
+		for _, account := range accounts {
+			if !isChecked[account] {
+				unchecked, isChecked[account] = append(unchecked, account), true
+			}
+		}
 		var finding *UnlinkedKeyError
-		if finding, err = c.findSigningAccount(ctx, key, accounts); finding != nil {
+		if finding, err = c.findSigningAccount(ctx, key, unchecked); finding != nil {
 			return finding
 		}
 	}

@@ -45,10 +45,12 @@ export async function findKeyHolder(
   const readHolder = async (index: number) =>
     (await session.readValue(deadline, queryKeyHolder(publicKey, BigInt(index)))).value;
   const holderCount = Number((await readHolder(0))?.holderCount ?? 0);
+  const checked = new Set<bigint>();
   for (let first = 0; first < holderCount; first += PAGE_ROW_COUNT) {
     const length = Math.min(PAGE_ROW_COUNT, holderCount - first);
     const holders = await Promise.all(Array.from({ length }, (_, offset) => readHolder(first + offset)));
-    const accounts = holders.flatMap((holder) => holder?.account ?? []);
+    const accounts = [...new Set(holders.flatMap((holder) => holder?.account ?? []))].filter((id) => !checked.has(id));
+    for (const id of accounts) checked.add(id);
     const account = await findSigningAccount(session, deadline, publicKey, accounts);
     if (account !== undefined) return account;
   }

@@ -15,6 +15,23 @@ export function computeRetryDelay(roundCount: number): number {
   return Math.min(MIN_RETRY_DELAY_MS * 2 ** roundCount, MAX_RETRY_DELAY_MS) * (0.5 + Math.random() / 2);
 }
 
+/** The callbacks of each signal share one listener, because Node.js warns about more than 10. */
+const abortCallbacks = new WeakMap<AbortSignal, Set<() => void>>();
+
+function runAbortCallbacks(this: AbortSignal): void {
+  for (const callback of abortCallbacks.get(this) ?? []) callback();
+}
+
+function addAbortCallback(signal: AbortSignal, callback: () => void): void {
+  abortCallbacks.set(signal, (abortCallbacks.get(signal) ?? new Set()).add(callback));
+  signal.addEventListener("abort", runAbortCallbacks);
+}
+
+function removeAbortCallback(signal: AbortSignal, callback: () => void): void {
+  const callbacks = abortCallbacks.get(signal);
+  if (callbacks?.delete(callback) && callbacks.size === 0) signal.removeEventListener("abort", runAbortCallbacks);
+}
+
 /** Returns the first result among promises, or undefined after timeoutMs. Throws the reason of signal. */
 export async function waitForFirst<T>(
   promises: Iterable<Promise<T>>,
@@ -30,14 +47,14 @@ export async function waitForFirst<T>(
     };
     timer = setTimeout(interrupt, Math.min(timeoutMs, MAX_TIMER_MS));
   });
-  signal.addEventListener("abort", interrupt);
+  addAbortCallback(signal, interrupt);
   try {
     const result = await Promise.race([...promises, interruption]);
     signal.throwIfAborted();
     return result;
   } finally {
     clearTimeout(timer);
-    signal.removeEventListener("abort", interrupt);
+    removeAbortCallback(signal, interrupt);
   }
 }
 
@@ -80,7 +97,7 @@ export class Deadline {
     private readonly parent?: AbortSignal,
   ) {
     if (parent?.aborted) this.followParent();
-    parent?.addEventListener("abort", this.followParent);
+    if (parent) addAbortCallback(parent, this.followParent);
     this.restartTimer();
   }
 
@@ -101,7 +118,7 @@ export class Deadline {
   /** Aborts the remaining work and releases the timer and the listener. */
   releaseResources(): void {
     this.stopTimer();
-    this.parent?.removeEventListener("abort", this.followParent);
+    if (this.parent) removeAbortCallback(this.parent, this.followParent);
     this.controller.abort(null);
   }
 }
