@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os/signal"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -121,8 +122,8 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 
 	group, ctx := errgroup.WithContext(ctx)
 	if config.Role.HasState() {
-		// The state cache would take the pages of an earlier fill.
-		roleConfig.State.OnPreloaded = func() { go keepHeapResident(ctx, config.Role) }
+		// The state cache would take the pages of an earlier fill. An executor reports its preload in each epoch.
+		roleConfig.State.OnPreloaded = sync.OnceFunc(func() { go keepHeapResident(ctx, config.Role) })
 	} else {
 		go keepHeapResident(ctx, config.Role)
 	}
