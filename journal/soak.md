@@ -101,6 +101,23 @@ The first figure still rose by about 1 MiB a minute, which the garbage hides in 
 Pebble's caches, so only a longer run can show that it stops there. In the last minutes other jobs raised the load average above 400, the executor's cache overflowed,
 and it kept the slots. Two of the 90 clients were refused during their setup and sent nothing. Of the sealed transactions 22% failed, as in the first run.
 
+### That rise is the block cache (measured)
+
+A run of 55 minutes separated the two explanations. It used `bench/soak.sh` at `9710d67c`, with 18 nodes, `market` at 1,500 tx/s, blocks of
+100 ms and 1,500 retained heights, on a machine with load averages of up to 330. A patch logged `mallinfo2` and the sizes of Pebble's caches,
+and gave two executors and a gateway a sixteenth of the room for cached blocks, so that theirs were full within minutes.
+
+| MiB outside the Go runtime in minute | 5 | 10 | 20 | 30 | 40 | 50 | 55 |
+|---|---|---|---|---|---|---|---|
+| Executor, default caches | 187 | 225 | 270 | 291 | 318 | 335 | 328 |
+| Executor, small caches | 140 | 151 | 162 | 164 | 164 | 165 | 166 |
+| Gateway, default caches | 220 | 291 | 328 | 373 | 407 | 440 | 440 |
+| Gateway, small caches | 168 | 173 | 183 | 184 | 184 | 183 | 185 |
+
+With full caches, the figure rose by at most 0.11 MiB a minute from minute 20, and malloc's heap stayed at 49 to 50 MiB. On all four
+nodes, malloc's live bytes were those of the cached blocks plus at most 13 MiB. So it is no leak. The default caches fill slowly, because
+compactions delete the tables whose blocks they hold, and the heap keeps their highest level. No run has seen them reach their limit.
+
 ### Limits
 
 `DISRUPTIONS=1`, which keeps the epoch changes and restarts of the run below, has not run in its present form.
