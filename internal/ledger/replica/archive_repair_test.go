@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -219,4 +220,28 @@ func TestGatewayIsNotReadyUntilItHasFilledANewArchive(t *testing.T) {
 	n.runUntil("readiness", func() bool { return r.CheckArchive() == nil })
 	_, err := r.GetBlock(1)
 	require.NoError(t, err)
+}
+
+func TestOutageOfThePeersArchivesIsNoDenial(t *testing.T) {
+	t.Parallel()
+	directory := filepath.Join(t.TempDir(), "archive")
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	archive := segments.New(objectstore.Directory(directory), protocol.Hash{}, testSegmentHeights)
+	history := HistoryConfig{RetainedHeights: testSegmentHeights, Archive: archive}
+	n := newNetwork(t, smallWorkload, Config{History: history, State: StateConfig{CheckpointBytes: 1}})
+	n.runUntilPruned(2 * testSegmentHeights)
+	require.NoError(t, os.Rename(directory, directory+".unmounted"))
+	require.Error(t, archive.Probe())
+	n.waitUntilCurrent(&n.executors[1].primary.core)
+	e := n.executors[0]
+	e.history = &HistoryConfig{}
+	e.RestartWithEmptyDisk()
+	n.expiredHeight = n.getSealedHeight()
+	n.runUntil("execution", e.primary.IsReady)
+	n.world.RunFor(time.Minute)
+	require.ErrorContains(t, e.primary.CheckHistory(), "backfilling heights 1-")
+
+	require.NoError(t, os.Rename(directory+".unmounted", directory))
+	n.runUntil("readiness", e.isFullyReady)
+	require.EqualValues(t, 1, e.primary.GetFirstHeight())
 }

@@ -222,9 +222,14 @@ func (a *archiver) reportFailure(height uint64, err error) {
 	a.failures.ReportFailure("cannot store or verify a segment", err)
 }
 
+// isUnknown reports whether the archive is unavailable or has not been listed. a may be nil.
+func (a *archiver) isUnknown() bool {
+	return a != nil && (a.listedAt.IsZero() || a.remote.CheckAvailable() != nil)
+}
+
 // listAvailableHeights returns the heights that fetchBlocks can be asked for. a may be nil.
 func (a *archiver) listAvailableHeights() heights.Set {
-	if a == nil || a.listedAt.IsZero() || a.remote.CheckAvailable() != nil {
+	if a == nil || a.isUnknown() {
 		return nil
 	}
 	return a.stored

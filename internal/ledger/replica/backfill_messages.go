@@ -24,6 +24,8 @@ const (
 type Holdings struct {
 	// Heights are on the sender's disk, and Archived in its external archive.
 	Heights, Archived heights.Set
+	// IsArchiveUnknown is true if the sender cannot tell what its external archive has. Archived is then empty.
+	IsArchiveUnknown bool
 	// IsRequest asks an executor for its own Holdings.
 	IsRequest bool
 }
@@ -41,6 +43,7 @@ func (m *Holdings) Code(c *wire.Codec) {
 			c.Reject("%d height ranges, expected at most %d", len(*set), maxHeldRanges)
 		}
 	}
+	c.Bool(&m.IsArchiveUnknown)
 	c.Bool(&m.IsRequest)
 }
 

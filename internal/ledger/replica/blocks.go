@@ -32,7 +32,7 @@ func (c *core) ListHeights() (local, remote heights.Set) {
 // every other executor deny having them. A gateway ignores f executors, the archives of peers, and an outage of
 // its own archive or a loss in it, each of which could otherwise keep all gateways unready.
 func (c *core) CheckHistory() error {
-	missing, getHeights, toleratedCount := c.backfill.listMissingHeights(), getServed, 0
+	missing, getHeights, toleratedCount := c.backfill.listMissingHeights(), getUndenied, 0
 	if c.env.Self().Role == peer.Gateway {
 		missing, getHeights = c.ledger.listMissingHeights(nil), getClaimed
 		toleratedCount = c.config.Committee.GetFaultBound(peer.Executor)

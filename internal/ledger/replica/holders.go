@@ -26,15 +26,23 @@ type rangeSelector func(available heights.Set) (span heights.Range, found bool)
 type holder struct {
 	id peer.ID
 	// claimed holds the heights on the peer's disk, and served also those in its external archive.
-	claimed, served heights.Set
-	hasReported     bool
-	reportedAt      time.Time
+	claimed, served               heights.Set
+	hasReported, isArchiveUnknown bool
+	reportedAt                    time.Time
 	// localHeight is this node's sealed height at the time of the claim, which denies no height above that.
 	localHeight uint64
 }
 
 func getClaimed(h *holder) heights.Set { return h.claimed }
 func getServed(h *holder) heights.Set  { return h.served }
+
+// getUndenied returns the heights that h may have, also after an outage of its archive.
+func getUndenied(h *holder) heights.Set {
+	if h.isArchiveUnknown {
+		return heights.MakeSet(1, unknownHeight)
+	}
+	return h.served
+}
 
 // holders tracks which sealed heights the other executors and, on an executor, the gateways claim.
 type holders struct {
@@ -72,7 +80,8 @@ func (h *holders) sendHoldings(recipient peer.ID, isRequest bool) {
 	listNewest := func(set heights.Set) heights.Set { return set[max(0, len(set)-maxHeldRanges):] }
 	archived := h.archiver.listAvailableHeights().IntersectSet(heights.MakeSet(1, h.ledger.getHeight()))
 	holdings := &Holdings{
-		Heights: listNewest(h.ledger.listHeldHeights()), Archived: listNewest(archived), IsRequest: isRequest,
+		Heights: listNewest(h.ledger.listHeldHeights()), Archived: listNewest(archived),
+		IsArchiveUnknown: h.archiver.isUnknown(), IsRequest: isRequest,
 	}
 	h.env.Send(holdings, recipient)
 }
@@ -109,7 +118,7 @@ func (h *holders) handleHoldings(sender peer.ID, message *Holdings) {
 	if index := slices.IndexFunc(known, isSender); index >= 0 {
 		from := known[index]
 		from.claimed, from.served, from.localHeight = message.Heights, message.Heights, h.ledger.getHeight()
-		from.reportedAt = h.env.Now()
+		from.reportedAt, from.isArchiveUnknown = h.env.Now(), message.IsArchiveUnknown
 		for _, archived := range message.Archived {
 			from.served = from.served.AddRange(archived)
 		}
