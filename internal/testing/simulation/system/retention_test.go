@@ -4,12 +4,14 @@ package system
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/storage"
@@ -87,7 +89,10 @@ func (r *run) runLongAbsence(t *testing.T) error {
 	}
 	for _, m := range absent {
 		checkReady := m.role.(interface{ CheckReady() error }).CheckReady
-		if isReady, err := r.runUntil(func() bool { return checkReady() == nil }, time.Minute); err != nil || !isReady {
+		// These executors prune without an archive, which no real one does, so the gateway may have the last copy of a
+		// block. That is the last of its reasons.
+		hasCaughtUp := func() bool { return checkReady() == nil || errors.Is(checkReady(), replica.ErrFewCopies) }
+		if isReady, err := r.runUntil(hasCaughtUp, time.Minute); err != nil || !isReady {
 			return cmp.Or(err, fmt.Errorf("%s is not ready: %w", m.ID(), checkReady()))
 		}
 	}
