@@ -23,7 +23,7 @@ groups:
         expr: remint_serving == 0
         for: 15m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} has not been ready for 15 minutes"}
+        annotations: {summary: "{{ $labels.instance }} has not been serving for 15 minutes"}
 
       - alert: RemintStageStalled
         expr: max by (stage, awaited_role) (remint_stalled) == 1

@@ -80,7 +80,7 @@ tests:
       - alertname: RemintNodeNotReady
         eval_time: 16m
         exp_alerts:
-          - {exp_labels: {severity: warning, instance: b}, exp_annotations: {summary: b has not been ready for 15 minutes}}
+          - {exp_labels: {severity: warning, instance: b}, exp_annotations: {summary: b has not been serving for 15 minutes}}
 
   - name: one archive loses a segment that is repaired between two scrapes, and another lacks one from the start
     interval: 1m
