@@ -3,11 +3,12 @@ import { createRouterTransport } from "@connectrpc/connect";
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { findUnlinkedAccount } from "../src/accounts.js";
+import { findKeyHolder, findUnlinkedAccount } from "../src/accounts.js";
 import { UnavailableError } from "../src/errors.js";
 import { StorefrontService } from "../src/generated/remint/v1/storefront_pb.js";
 import { Session } from "../src/network/session.js";
 import type { Deadline } from "../src/network/timing.js";
+import type { Query } from "../src/protocol/query.js";
 import { genesis, requireValue } from "./vectors.js";
 
 type Script = (cursor: string) => { accounts?: bigint[]; nextCursor?: string };
@@ -46,4 +47,20 @@ test("endless pages do not prevent a new key from opening its account", async (c
 
 test("a listed account without a proof is an error, whatever another gateway omits", async (context) => {
   await assert.rejects(searchGateways(context, omitAccount, listUnprovenAccount), UnavailableError);
+});
+
+// A real gateway and the SDK prove fewer than 76,000 entries within the default timeout.
+test("former holders of a key do not make its sign-up time out", { todo: "known issue" }, async () => {
+  const holderCount = 76_000n;
+  let readCount = 0;
+  const session = Object.assign(new Session(genesis, { gateways: ["http://127.0.0.1/unused"] }), {
+    readValue: (_: Deadline, { message }: Query<unknown>) => {
+      readCount++;
+      return Promise.resolve({
+        value: message.target?.case === "keyHolder" ? { holderCount, account: 5n } : { keys: [] },
+      });
+    },
+  });
+  assert.equal(await session.runCall({}, (deadline) => findKeyHolder(session, deadline, PUBLIC_KEY, 5)), null);
+  assert.ok(readCount < holderCount / 10n, `${readCount} reads for one former holder`);
 });
