@@ -6,7 +6,7 @@
 //
 //   - Each executor syncs the finalized blocks (BlockCopy), and reports their height in a SyncNotice. A consensus
 //     node votes for a seal only at a height that f+1 executors have reported (SyncTracker). Any n-f executors
-//     thus include one that has synced every sealed block, and the later blocks that voided its batches.
+//     thus include one that has synced every sealed block, and the later blocks that voided its batches or kept its height.
 //   - Each collector syncs the latest finalized header that it has verified (TipCopy), about once a second. That
 //     header can be 2 s old.
 //   - Each verifier syncs the draw of a result with its answer (DrawCopy), and so before that result can be sealed.

@@ -25,8 +25,19 @@ type CopyTracker interface {
 	GetVerifierHeight() uint64
 }
 
-// getInputHeight returns a height that is below neither the block of r nor those that voided its batches.
-func (r *resultState) getInputHeight() uint64 { return max(r.result.Header.Height, r.voidHeight) }
+// getInputHeight returns a height that is below neither the block of r nor those that voided its batches or kept its height.
+func (r *resultState) getInputHeight() uint64 {
+	return max(r.result.Header.Height, r.voidHeight, r.keepHeight)
+}
+
+// recordKeep notes that the vote for r may rely on a keep. A void may be certified beside it, which only the keep's block
+// makes inapplicable.
+func (v *voter) recordKeep(r *resultState) {
+	chainState, height := &v.tip.ChainState, r.result.Header.Height
+	if r.keepHeight == 0 && chainState.SealedHeight < height && height <= chainState.KeptHeight {
+		r.keepHeight = v.tip.Height
+	}
+}
 
 // recordDraw notes that verifiers have synced the draw of the live result r, if they have approved it.
 func (v *voter) recordDraw(r *resultState) {
@@ -43,6 +54,7 @@ func (v *voter) awaitsVerifiers(r *resultState) bool {
 // deferUntilCopied reports whether the vote for r must wait until the executors and the verifiers can each reveal its
 // input to restored consensus nodes (I18).
 func (v *voter) deferUntilCopied(r *resultState) bool {
+	v.recordKeep(r)
 	isDeferred := v.awaitsVerifiers(r) || v.copies != nil && v.copies.GetCopiedHeight() < r.getInputHeight()
 	v.awaitsCopy = v.awaitsCopy || isDeferred
 	return isDeferred

@@ -13,7 +13,7 @@
 //     The sync normally happens earlier, once the node has accepted the block.
 //  2. Each executor sends its ApprovalSums when every chunk has passed.
 //  3. Each node verifies one sum per group, and waits until the executors and the verifiers can reveal the
-//     block and its voids (I18, package chaincopy). It syncs the approved result and sends a sealVote to the
+//     block, its voids and its keep (I18, package chaincopy). It syncs the approved result and sends a sealVote to the
 //     height's combiners. They interpolate a quorum of votes to the seal, and pass it on in a sealNotice.
 //
 // # Timeouts

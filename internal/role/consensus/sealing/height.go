@@ -70,6 +70,8 @@ type resultState struct {
 	committedAt time.Time
 	// voidHeight is 0 unless the result skips batches. It is then not below the blocks that voided them.
 	voidHeight uint64
+	// keepHeight is 0 unless the chain has kept the height before it recorded a seal. It is then not below the block that did.
+	keepHeight uint64
 	approved   *protocol.ApprovedResult
 	approvedAt time.Time
 	// shared is set when its record is written, and the signatures once theirs is synced.
