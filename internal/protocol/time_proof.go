@@ -11,8 +11,8 @@ import (
 // TimeTolerance is the greatest difference between its own clock and a time that a consensus node signs.
 const TimeTolerance = 2 * time.Second
 
-// TimeRequest asks a consensus node for a TimeShare. Root is the Merkle root of clients' random challenges, and
-// TimeMs the gateway's Unix time.
+// TimeRequest asks a consensus node for a TimeShare and a ClockReport. Root is the Merkle root of clients' random
+// challenges, and TimeMs the gateway's estimate of the Unix time.
 type TimeRequest struct {
 	Root   Hash
 	TimeMs uint64
@@ -40,6 +40,21 @@ func (*TimeShare) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 177, M
 func (s *TimeShare) Code(c *wire.Codec) {
 	s.Request.Code(c)
 	s.Signature.Code(c)
+}
+
+// ClockReport is the sender's unproven Unix time when it served the TimeRequest with Root.
+type ClockReport struct {
+	Root   Hash
+	TimeMs uint64
+}
+
+// Spec implements node.Message.
+func (*ClockReport) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 178, MaxBytes: 64} }
+
+// Code implements wire.Coder.
+func (r *ClockReport) Code(c *wire.Codec) {
+	r.Root.Code(c)
+	wire.Uint(c, &r.TimeMs)
 }
 
 // MakeTimeStatement returns the bytes that consensus nodes sign for request. Like a seal's, they are the same in

@@ -3,6 +3,8 @@ package timestamp
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/crypto/merkle"
@@ -14,11 +16,21 @@ import (
 // MaxBatchChallenges bounds the challenges that wait for the next batch.
 const MaxBatchChallenges = 1 << 14
 
+// maxClockOffset is the greatest difference from the consensus nodes' median clock at which a Prover relies on its own.
+const maxClockOffset = protocol.TimeTolerance / 4
+
 // The errors of Prover.ProveTime.
 var (
 	ErrBatchFull = errors.New("too many challenges wait for a time proof")
-	ErrNoQuorum  = errors.New("no quorum of consensus nodes confirms this gateway's clock")
+	ErrNoQuorum  = errors.New("no quorum of consensus nodes has signed the present time")
 )
+
+// attempt is one request for the signature of a batch.
+type attempt struct {
+	request     protocol.TimeRequest
+	shares      bls.Tally
+	isCombining bool
+}
 
 // batch is the challenges that share one signature.
 type batch struct {
@@ -26,10 +38,11 @@ type batch struct {
 	callbacks []func(protocol.TimeProof, error)
 
 	// The fields below are set once the batch is sent.
-	tree        *merkle.Tree
-	request     protocol.TimeRequest
-	shares      bls.Tally
-	isCombining bool
+	tree *merkle.Tree
+	// attempts holds the request with the local time, and then at most one with a corrected time. Either may yield the proof.
+	attempts []*attempt
+	// clockOffsetsMs holds each reported clock minus the local one, by the index of the consensus node.
+	clockOffsetsMs map[int]int64
 }
 
 // Prover collects time proofs for a gateway's clients. At most one batch is in flight, so the load of the
@@ -47,6 +60,7 @@ type Prover struct {
 func NewProver(env node.Env, committee *protocol.Committee) *Prover {
 	p := &Prover{env: env, committee: committee, next: &batch{}}
 	node.Handle(env, p.handleShare, peer.Consensus)
+	node.Handle(env, p.handleClockReport, peer.Consensus)
 	return p
 }
 
@@ -83,31 +97,57 @@ func (p *Prover) sendBatch() {
 	}
 	b := p.next
 	p.next, p.current, p.isBusy = &batch{}, b, true
-	b.tree = merkle.NewTree(b.leaves)
-	b.request = protocol.TimeRequest{Root: b.tree.Root(), TimeMs: uint64(p.env.Now().UnixMilli())}
-	p.env.Send(&b.request, p.committee.ListIDs(peer.Consensus)...)
+	b.tree, b.clockOffsetsMs = merkle.NewTree(b.leaves), map[int]int64{}
+	p.startAttempt(b, 0)
 	p.env.After(protocol.TimeTolerance, func() {
 		if p.current == b {
-			err := fmt.Errorf("%w: %d shares, expected %d", ErrNoQuorum, b.shares.Count(), p.committee.GetQuorum())
-			p.finishBatch(bls.Signature{}, err)
+			last := b.attempts[len(b.attempts)-1]
+			err := fmt.Errorf("%w: %d shares, expected %d", ErrNoQuorum, last.shares.Count(), p.committee.GetQuorum())
+			p.finishBatch(last.request, bls.Signature{}, err)
 		}
 	})
 }
 
-func (p *Prover) handleShare(sender peer.ID, share *protocol.TimeShare) {
+func (p *Prover) startAttempt(b *batch, clockOffsetMs int64) {
+	a := &attempt{request: protocol.TimeRequest{Root: b.tree.Root(), TimeMs: uint64(p.env.Now().UnixMilli() + clockOffsetMs)}}
+	b.attempts = append(b.attempts, a)
+	p.env.Send(&a.request, p.committee.ListIDs(peer.Consensus)...)
+}
+
+// handleClockReport starts the second attempt if the local clock is wrong. The median of a quorum is between two honest clocks.
+func (p *Prover) handleClockReport(sender peer.ID, report *protocol.ClockReport) {
 	b := p.current
-	if b != nil && share.Request == b.request && b.shares.Add(sender.Index, share.Signature) {
-		p.combineShares(b)
+	if b == nil || report.Root != b.tree.Root() || len(b.attempts) > 1 {
+		return
+	}
+	b.clockOffsetsMs[sender.Index] = int64(report.TimeMs) - p.env.Now().UnixMilli()
+	if len(b.clockOffsetsMs) < p.committee.GetQuorum() {
+		return
+	}
+	medianMs := slices.Sorted(maps.Values(b.clockOffsetsMs))[len(b.clockOffsetsMs)/2]
+	if max(medianMs, -medianMs) > maxClockOffset.Milliseconds() {
+		p.startAttempt(b, medianMs)
 	}
 }
 
-func (p *Prover) combineShares(b *batch) {
-	committee := p.committee
-	if b.isCombining || b.shares.Count() < committee.GetQuorum() {
+func (p *Prover) handleShare(sender peer.ID, share *protocol.TimeShare) {
+	if p.current == nil {
 		return
 	}
-	b.isCombining = true
-	shares, statement := b.shares.Shares(), committee.MakeTimeStatement(b.request)
+	for _, a := range p.current.attempts {
+		if share.Request == a.request && a.shares.Add(sender.Index, share.Signature) {
+			p.combineShares(p.current, a)
+		}
+	}
+}
+
+func (p *Prover) combineShares(b *batch, a *attempt) {
+	committee := p.committee
+	if a.isCombining || a.shares.Count() < committee.GetQuorum() {
+		return
+	}
+	a.isCombining = true
+	shares, statement := a.shares.Shares(), committee.MakeTimeStatement(a.request)
 	var signature bls.Signature
 	var isValid bool
 	var invalid []int
@@ -115,19 +155,19 @@ func (p *Prover) combineShares(b *batch) {
 		signature, isValid, invalid = bls.CombineValid(
 			committee.SealKey, committee.ShareKeys, committee.GetQuorum(), statement, shares)
 	}, func() {
-		b.isCombining = false
-		b.shares.Reject(invalid)
+		a.isCombining = false
+		a.shares.Reject(invalid)
 		switch {
 		case p.current != b:
 		case isValid:
-			p.finishBatch(signature, nil)
+			p.finishBatch(a.request, signature, nil)
 		case len(invalid) > 0:
-			p.combineShares(b)
+			p.combineShares(b, a)
 		}
 	})
 }
 
-func (p *Prover) finishBatch(signature bls.Signature, err error) {
+func (p *Prover) finishBatch(request protocol.TimeRequest, signature bls.Signature, err error) {
 	b := p.current
 	p.current = nil
 	p.env.After(batchInterval, func() {
@@ -135,6 +175,6 @@ func (p *Prover) finishBatch(signature bls.Signature, err error) {
 		p.sendBatch()
 	})
 	for index, callback := range b.callbacks {
-		callback(protocol.TimeProof{Request: b.request, Signature: signature, Path: b.tree.Prove(index)}, err)
+		callback(protocol.TimeProof{Request: request, Signature: signature, Path: b.tree.Prove(index)}, err)
 	}
 }

@@ -110,6 +110,25 @@ func TestWrongTimeGetsNoProof(t *testing.T) {
 	}
 }
 
+// The faulty node is down, or reports the gateway's wrong time or another one. The honest clocks differ by 1 s.
+func TestProofDoesNotDependOnTheClockOfTheGateway(t *testing.T) {
+	for _, skew := range []time.Duration{-24 * time.Hour, -3 * time.Second, -2 * time.Second, 0, 2 * time.Second, 15 * time.Second} {
+		for _, faultySkew := range []time.Duration{0, skew, -time.Hour, time.Hour} {
+			f, challenge := newFixture(t), protocol.Hash{1}
+			f.gateway.SetClockSkew(skew)
+			f.signers[1].SetClockSkew(-500 * time.Millisecond)
+			f.signers[2].SetClockSkew(500 * time.Millisecond)
+			if f.signers[0].SetClockSkew(faultySkew); faultySkew == 0 {
+				f.signers[0].Crash()
+			}
+			proof, err := f.proveTime(t, challenge)
+			require.NoError(t, err, "skew=%s, faultySkew=%s", skew, faultySkew)
+			require.NoError(t, f.committee.VerifyTimeProof(challenge, &proof))
+			require.WithinDuration(t, f.world.Now(), time.UnixMilli(int64(proof.Request.TimeMs)), time.Second)
+		}
+	}
+}
+
 // One challenge is in flight and one waits when the gateway's Env stops.
 func TestOpenChallengesContinueInTheNextEpoch(t *testing.T) {
 	f, provenCount := newFixture(t), 0
