@@ -17,7 +17,7 @@ import (
 
 // ProposalTerms are the choices of the operator who proposes a change.
 type ProposalTerms struct {
-	// Change needs no Version, GenesisHash, Epoch or Entries. A ClusterSize of 0 keeps the smallest.
+	// Change needs no Version, GenesisHash, Epoch or Entries. A ClusterSize of 0 keeps the smallest, as far as enough collectors remain.
 	protocol.Change
 	// Registrations holds the joining nodes and the new addresses.
 	Registrations []Registration
@@ -37,7 +37,6 @@ func MakeProposal(committee *protocol.Committee, chainState *protocol.ChainState
 	change := terms.Change
 	change.Version, change.GenesisHash, change.Epoch = protocol.Version, committee.GenesisHash, committee.Epoch+1
 	change.Entries = listEntries(committee, terms.Registrations)
-	change.ClusterSize = cmp.Or(change.ClusterSize, len(slices.MinFunc(committee.Clusters, func(a, b []int) int { return len(a) - len(b) })))
 	for role := range peer.Gateway {
 		for index, member := range committee.GetMembers(role) {
 			if chainState.GetConvicted(role).Has(index) && !slices.Contains(change.Leaving, member.NodeKey) {
@@ -45,6 +44,8 @@ func MakeProposal(committee *protocol.Committee, chainState *protocol.ChainState
 			}
 		}
 	}
+	smallestCluster := slices.MinFunc(committee.Clusters, func(a, b []int) int { return len(a) - len(b) })
+	change.ClusterSize = cmp.Or(change.ClusterSize, min(len(smallestCluster), len(committee.ListNextMembers(&change, peer.Collector))))
 	registrations, err := json.Marshal(terms.Registrations)
 	if len(registrations) > membership.MaxRegistrationBytes {
 		return nil, fmt.Errorf("the registrations have %d bytes, expected at most %d", len(registrations), membership.MaxRegistrationBytes)
