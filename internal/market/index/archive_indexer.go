@@ -186,13 +186,12 @@ func (a *archiveIndexer) runJob(id segments.IndexID) {
 			archived = archived.AddRange(span)
 			rows.Set(storage.MakeKey(levelTable, 0), wire.Encode(&archived))
 		}
-		if err == nil {
-			err = x.store.Apply(&rows)
-		}
 		if err != nil {
 			x.env.Fail(fmt.Errorf("index segment %d at level %d: %w", id.Number, id.Level, err))
 			return
 		}
+		// The blocks may be pruned already, so a start without these rows could not list their heights.
+		x.env.Persist(x.store, &rows, nil)
 		x.mutex.Lock()
 		x.archived, x.supplemented = archived, a.levels[0]
 		x.mutex.Unlock()

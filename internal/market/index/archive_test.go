@@ -116,3 +116,20 @@ func TestPinnedLocation(t *testing.T) {
 		t.Errorf("value=%d unpacks to %+v, expected 393863 and %+v", value, unpackLocation(span, value), location)
 	}
 }
+
+// No later segment of postings syncs the store before the crash.
+func TestVerifiedIndexObjectsSurviveACrash(t *testing.T) {
+	f := newFixture(t)
+	const segmentHeights = 32
+	f.ledger.archive = segments.New(objectstore.Directory(t.TempDir()), protocol.Hash{}, segmentHeights)
+	f.node.Restart()
+	for height := uint64(segmentHeights); height <= 8*segmentHeights; height += segmentHeights {
+		f.sealBlocks(segmentHeights)
+		expected := heights.MakeSet(1, height)
+		f.ledger.remote = expected
+		f.flushIndex()
+		require.Equal(t, expected, f.index.archived)
+		f.node.Restart()
+		require.Equal(t, expected, f.index.archived, "the verified heights after a crash")
+	}
+}
