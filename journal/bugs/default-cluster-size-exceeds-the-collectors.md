@@ -8,7 +8,7 @@ The operator had given no such setting, and the error did not name the flag.
 **Cause.** The default was the size of the smallest current cluster, however many collectors remained.
 
 **Fix.** The default is at most the number of collectors of the next epoch, after the convicted ones have left too. They then form one cluster, which is the
-largest possible. `membership show` prints that size before anybody approves.
+largest possible. The summary of the proposal states that size.
 
 **Test.** `ceremony.TestDefaultClusterSizeFitsTheRemainingCollectors`.
 
