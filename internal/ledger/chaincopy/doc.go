@@ -17,4 +17,5 @@
 // A consensus node that starts without a running quorum collects those proofs before it signs (Poll). After any start
 // it learns the latest draw before it attests a batch. After a loss of consensus disks it also fetches the blocks from
 // the executors. journal/restored-disks.md and journal/bugs/restored-disks-seal-an-empty-height-twice.md have the argument.
+// A gateway that starts without a quorum of consensus nodes asks the executors too.
 package chaincopy

@@ -55,7 +55,7 @@ func (r *DrawnResult) GetTimeMs() uint64 {
 	return r.Header.TimeMs
 }
 
-// TipRequest asks an executor, a collector or a verifier for a TipReply.
+// TipRequest asks an executor, a collector or a verifier for a TipReply. A verifier answers no gateway.
 type TipRequest struct{ Nonce uint64 }
 
 // Spec implements node.Message.

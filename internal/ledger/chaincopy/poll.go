@@ -36,6 +36,8 @@ type Poll struct {
 	env       node.Env
 	committee *protocol.Committee
 	nonce     uint64
+	// isExecutorsOnly is set by NewExecutorPoll.
+	isExecutorsOnly bool
 	// onChange is nil before Start and after Stop.
 	onChange func()
 	// received holds, by role, the nodes whose one reply was taken, and answered those whose reply was valid.
@@ -48,6 +50,16 @@ func NewPoll(env node.Env, committee *protocol.Committee) *Poll {
 	node.Handle(env, p.handleReply, peer.Executor, peer.Collector, peer.Verifier)
 	return p
 }
+
+// NewExecutorPoll is NewPoll for a gateway, and asks only the executors.
+func NewExecutorPoll(env node.Env, committee *protocol.Committee) *Poll {
+	p := NewPoll(env, committee)
+	p.isExecutorsOnly = true
+	return p
+}
+
+// CountAnswers returns the number of nodes of role whose reply was valid.
+func (p *Poll) CountAnswers(role peer.Role) int { return p.answered[role].Count() }
 
 // Start repeats the requests until Stop, and calls onChange after each valid reply.
 func (p *Poll) Start(onChange func()) {
@@ -107,11 +119,14 @@ func (p *Poll) sampleUnanswered(role peer.Role, maxCount int) []peer.ID {
 }
 
 func (p *Poll) isPolled(role peer.Role) bool {
+	if p.isExecutorsOnly && role != peer.Executor {
+		return false
+	}
 	return p.onChange != nil || role == peer.Verifier && p.CheckVerifiers() != nil
 }
 
 func (p *Poll) sendRequests() {
-	if !p.isPolled(peer.Verifier) {
+	if !p.isPolled(peer.Executor) && !p.isPolled(peer.Verifier) {
 		return
 	}
 	var recipients []peer.ID
@@ -121,7 +136,7 @@ func (p *Poll) sendRequests() {
 	if p.isPolled(peer.Collector) && p.answered[peer.Collector].Count() < p.getCollectorCount() {
 		recipients = append(recipients, p.sampleUnanswered(peer.Collector, maxPolledCollectors)...)
 	}
-	if p.CheckVerifiers() != nil {
+	if p.isPolled(peer.Verifier) && p.CheckVerifiers() != nil {
 		recipients = append(recipients, p.listUnanswered(peer.Verifier)...)
 	}
 	p.env.Send(&TipRequest{Nonce: p.nonce}, recipients...)

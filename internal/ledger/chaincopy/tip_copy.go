@@ -59,7 +59,7 @@ func OpenTipCopy(env node.Env, store storage.Store, getSeal func() protocol.Seal
 			reply.Seal = new(getSeal())
 		}
 		env.Send(reply, sender)
-	}, peer.Consensus)
+	}, peer.Consensus, peer.Gateway)
 	return c, nil
 }
 

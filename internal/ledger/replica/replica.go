@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/remint/remint/internal/ledger/chaincopy"
 	"github.com/remint/remint/internal/ledger/follower"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
@@ -85,6 +86,8 @@ type Replica struct {
 	poll            *follower.StatusPoll
 	nextBlockHeight uint64
 	retryScheduled  bool
+	// executorPoll is nil until poll has settled without a quorum in this epoch.
+	executorPoll *chaincopy.Poll
 	// assembledHeight is the last height that OnAssembled received.
 	assembledHeight  uint64
 	prefetchJobCount int
@@ -125,7 +128,7 @@ func (r *Replica) prefetchPart(height uint64, part *checkedPart) {
 
 func (r *Replica) startStream() {
 	if !r.hasReadyHeight {
-		r.poll = r.follower.StartPoll(r.advanceReplica)
+		r.poll, r.executorPoll = r.follower.StartPoll(r.advanceReplica), nil
 	}
 	r.window.onPart = r.prefetchPart
 	r.stream = stream{env: r.env, window: r.window, replacedAt: map[*source]time.Time{}}

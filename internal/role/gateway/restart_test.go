@@ -3,15 +3,18 @@ package gateway_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/gateway"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/knownissue"
 )
 
 // haltOrdering crashes all but f+1 consensus nodes.
@@ -70,4 +73,69 @@ func TestRestoredGatewayIsNotReadyWhileOnlyAbsentNodesKnowTheSealOfItsReceipt(t 
 	}
 	require.Less(t, g.GetStatus().Seal.Header.Height, receipt.Height)
 	require.GreaterOrEqual(t, g.GetStatus().Tip.Height, receipt.Height)
+}
+
+// The gateway reaches only a lagging consensus node and a faulty one, which repeats the status of the former.
+func TestRestoredGatewayIsNotReadyWhileFPlusOneNodesDenyTheBlockOfItsReceipt(t *testing.T) {
+	n := newNetwork(t, keyedAccountCount)
+	g := n.addGateway(gateway.Start)
+	backup := g.node.SaveDisk()
+	n.world.RunFor(3 * time.Second)
+	lagging, faulty := peer.ID{Role: peer.Consensus}, peer.ID{Role: peer.Consensus, Index: 1}
+	n.world.SetFilter(func(from, to peer.ID, _ node.Message) bool { return (from == lagging) == (to == lagging) })
+	n.world.RunFor(3 * time.Second)
+	receipt := n.submitAndWait(g, n.signTransfer(1, 0, 1))[0]
+	var laggingStatus node.Message
+	n.world.SetFilter(func(from, to peer.ID, message node.Message) bool {
+		if status, isStatus := message.(*protocol.ChainStatus); isStatus && from == lagging && to.Role == peer.Gateway {
+			laggingStatus = status
+			n.members[faulty].Env().Send(status, to)
+		}
+		if from.Role == peer.Consensus && from != lagging {
+			return from == faulty && message == laggingStatus
+		}
+		return from.Role == peer.Gateway || to.Role == peer.Gateway
+	})
+	g.node.Crash()
+	n.world.RunFor(100 * time.Millisecond)
+	g.node.RestoreDisk(backup)
+	g.node.Restart()
+	if n.world.RunUntil(func() bool { return g.IsReady() }, 5*time.Second) {
+		t.Fatalf("ready at height %d, expected at least the receipt's height %d", g.GetStatus().Seal.Header.Height, receipt.Height)
+	}
+	n.world.SetFilter(nil)
+	n.waitUntil("the gateway is ready", func() bool { return g.IsReady() })
+	require.GreaterOrEqual(t, g.GetStatus().Seal.Header.Height, receipt.Height)
+}
+
+// The copy is from a halt of sealing, whose end the f+1 reachable nodes have missed. A gateway that merely restarts
+// in that halt has the same disk and gets the same answers.
+func TestGatewayRestoredFromAHaltIsNotReadyBelowItsReceipt(t *testing.T) {
+	n := newNetwork(t, keyedAccountCount)
+	g := n.addGateway(gateway.Start)
+	hasType := func(message node.Message, prefixes ...string) bool {
+		return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(fmt.Sprintf("%T", message), prefix) })
+	}
+	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool { return !hasType(message, "*sealing.sealVote") })
+	n.world.RunFor(time.Second)
+	updates, _ := n.startSubmission(g, n.signTransfer(1, 0, 1))
+	n.world.RunFor(3 * time.Second)
+	backup := g.node.SaveDisk()
+	isSurvivor := func(id peer.ID) bool { return id.Role == peer.Consensus && id.Index < 2 }
+	n.world.SetFilter(func(_, to peer.ID, message node.Message) bool {
+		return !hasType(message, "*simplex.") && (!isSurvivor(to) || !hasType(message, "*sealing.seal", "*protocol.SealRecords"))
+	})
+	n.waitUntil("the transaction has a receipt", func() bool { return len(updates) == 1 })
+	n.world.SetFilter(func(from, to peer.ID, _ node.Message) bool {
+		return isSurvivor(from) && to.Role == peer.Gateway || from.Role == peer.Gateway && isSurvivor(to)
+	})
+	g.node.Crash()
+	n.world.RunFor(100 * time.Millisecond)
+	g.node.RestoreDisk(backup)
+	g.node.Restart()
+	var err error
+	if n.world.RunUntil(func() bool { return g.IsReady() }, 5*time.Second) && g.GetStatus().Seal.Header.Height < updates[0].Height {
+		err = fmt.Errorf("ready at height %d, expected at least the receipt's height %d", g.GetStatus().Seal.Header.Height, updates[0].Height)
+	}
+	knownissue.ExpectFailure(t, err)
 }
