@@ -30,7 +30,7 @@ func newProposeCommand() *cobra.Command {
 	flags := command.Flags()
 	leavingNames := flags.StringSlice("leave", nil, "the `NAME` or node key of a member, as in show (repeatable)")
 	registrationPaths := flags.StringArray("registration", nil, "the registration `FILE` of a node that joins or moves (repeatable)")
-	flags.IntVar(&terms.ClusterSize, "cluster-size", 0, "least collectors in a cluster (default: as in the smallest one, or all that remain)")
+	flags.IntVar(&terms.ClusterSize, "cluster-size", 0, "least collectors in a cluster (default: the smallest one, or all that remain)")
 	flags.BoolVar(&terms.Reshares, "reshare", false, "give the consensus nodes new key shares, even if none joins or leaves")
 	flags.Uint64Var(&terms.PeerProtocol, "peer-protocol", 0, "the peer protocol `VERSION` of the staged binaries (default: unchanged)")
 	addParameterChangeFlags(flags)

@@ -134,8 +134,9 @@ func TestGatewayRestoredFromAHaltIsNotReadyBelowItsReceipt(t *testing.T) {
 	g.node.RestoreDisk(backup)
 	g.node.Restart()
 	var err error
-	if n.world.RunUntil(func() bool { return g.IsReady() }, 5*time.Second) && g.GetStatus().Seal.Header.Height < updates[0].Height {
-		err = fmt.Errorf("ready at height %d, expected at least the receipt's height %d", g.GetStatus().Seal.Header.Height, updates[0].Height)
+	isReady := n.world.RunUntil(func() bool { return g.IsReady() }, 5*time.Second)
+	if height := g.GetStatus().Seal.Header.Height; isReady && height < updates[0].Height {
+		err = fmt.Errorf("ready at height %d, expected at least the receipt's height %d", height, updates[0].Height)
 	}
 	knownissue.ExpectFailure(t, err)
 }
