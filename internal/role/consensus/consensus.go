@@ -129,7 +129,7 @@ func Start(env node.Env, config Config) (*Node, error) {
 		Committee: config.Committee, VoteKey: config.Identity.VoteKey, Store: store, Chain: n.chain,
 		Application: n.orderer, OnAccepted: n.handleAccepted, OnFinalizeVote: n.sealer.HandleFinalizeVote,
 		OnUpcomingTurn: n.orderer.RequestAnnouncements, OnFinalized: n.handleFinalized, OnReady: n.handleReady, IntactNodeCount: config.IntactNodeCount,
-		Copies: n.copies, IsJoiner: isJoiner(config), IsLaunchForbidden: config.IsLaunchForbidden && config.Committee.Epoch == 0,
+		Copies: n.copies, IsJoiner: isJoiner(config), IsLaunchForbidden: isLaunchForbidden(config),
 	})
 	if err != nil {
 		return nil, err
@@ -141,6 +141,15 @@ func Start(env node.Env, config Config) (*Node, error) {
 func isJoiner(config Config) bool {
 	previous := config.Committee.Previous
 	return previous != nil && !previous.HasEverIncluded(config.Identity.NodeKey.Public())
+}
+
+// isLaunchForbidden reports whether an empty disk must be a lost one. After epoch 0 it is, except on a joiner, because the
+// other members carry their disks over.
+func isLaunchForbidden(config Config) bool {
+	if config.Committee.Epoch == 0 {
+		return config.IsLaunchForbidden
+	}
+	return !isJoiner(config)
 }
 
 // GetStatus returns the node's latest finalized header and seal.

@@ -9,7 +9,7 @@
 // request for the next transition, and is buffered meanwhile. A node therefore learns of any number
 // of epochs from its ordinary traffic. A node polls the members of all roles while it has no role, and
 // while it hears no consensus node or executor and reaches at most f executors, because those that its
-// role contacts may have left. Consensus nodes also reveal their epoch to the members that may not know them.
+// role contacts may have left. Consensus nodes and executors also reveal their epoch to each other.
 //
 // If the next epoch has a version that the binary lacks, the role stops for the life of the process (I16).
 // The Supervisor passes the transition on to its peers, and then leaves it to Config.OnUnsupported. It keeps
@@ -35,7 +35,7 @@ const (
 	pollInterval = 500 * time.Millisecond
 	// silenceTimeout is how long a role runs without a message of a consensus node or an executor before the node polls.
 	silenceTimeout = 10 * time.Second
-	// announceInterval is how often a consensus node reveals its epoch.
+	// announceInterval is how often a consensus node or an executor reveals its epoch.
 	announceInterval = 2 * time.Second
 	// drainInterval is how often the work of a stopped role is counted.
 	drainInterval = time.Millisecond
@@ -146,7 +146,7 @@ func (s *Supervisor) Start() error {
 	default:
 		s.isRunning, s.waitErr = true, nil
 		s.checkSilenceAfter(silenceTimeout)
-		if s.env.Self().Role == peer.Consensus && s.Committee.Epoch > 0 {
+		if role := s.env.Self().Role; (role == peer.Consensus || role == peer.Executor) && s.Committee.Epoch > 0 {
 			node.Repeat(s.scope, announceInterval, s.announceEpoch)
 		}
 		s.deliverBuffered()

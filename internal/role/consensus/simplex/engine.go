@@ -53,7 +53,7 @@ type Config struct {
 	Copies *chaincopy.Poll
 	// IsJoiner is true if the node was not a member of the previous epoch.
 	IsJoiner bool
-	// IsLaunchForbidden makes a node with an empty disk wait while nothing shows that the chain has begun.
+	// IsLaunchForbidden makes a node with an empty disk wait while nothing shows that the epoch has begun.
 	IsLaunchForbidden bool
 	// OnAccepted, if not nil, is called once with each block that the node expects to be notarized, parents
 	// first. The block may still lack batch certificates.

@@ -2,6 +2,7 @@ package simplex
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -265,11 +266,15 @@ func (j *rejoiner) finishIfDecided() {
 // mayBeFirstStart reports whether a node that rejoins with an empty disk has seen no sign of an earlier vote.
 func (j *rejoiner) mayBeFirstStart() bool { return !j.revealedVote && j.IntactNodeCount == nil }
 
-// checkLaunch returns an error if the node would begin the chain although it may have been restored. The members of a later
-// epoch, whom it does not know, may then be the only ones that have the chain.
+// checkLaunch returns an error if the node would begin the epoch although it may have lost its disk. The epoch's blocks may
+// then be only in archives, on nodes that are down, or with later members, whom it does not know.
 func (j *rejoiner) checkLaunch() error {
 	if !j.IsLaunchForbidden || j.record != nil || j.IntactNodeCount != nil || j.highest.View > 0 || j.hasCopiedHistory() {
 		return nil
+	}
+	if j.Committee.Epoch > 0 {
+		return fmt.Errorf("no node that answered has a block of epoch %d, which may have run: start the other nodes, "+
+			"or run remint membership join", j.Committee.Epoch)
 	}
 	return errors.New("no node that answered has a block, and this node's directory has no file named launch: if the network has " +
 		"ever run, start its other nodes or run remint membership join, and only otherwise create that file and restart")

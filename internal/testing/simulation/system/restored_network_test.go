@@ -4,8 +4,11 @@ package system
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/consensus/simplex"
@@ -13,6 +16,57 @@ import (
 	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/simulation"
 )
+
+// No node that answers has a block of epoch 1, as if that had just begun.
+func TestEmptiedNodesDoNotBeginALaterEpochAgain(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 0)
+		s.runFor(2 * time.Second)
+		require.NoError(s.t, s.requireEpochChange())
+		s.waitForSeals(10)
+		members := slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool { return !s.isCurrent(m) })
+		crashMembers(members)
+		s.runFor(time.Second)
+		intactDisks := map[*member]simulation.Disk{}
+		for _, m := range members {
+			intactDisks[m] = m.SaveDisk()
+			m.RestartWithEmptyDisk()
+		}
+		s.requireNoVotes(15 * time.Second)
+		crashMembers(members)
+		s.runFor(time.Second)
+		for _, m := range members {
+			m.RestoreDisk(intactDisks[m])
+			m.Restart()
+		}
+	})
+}
+
+// All consensus nodes lose their disks before the first block of epoch 1.
+func TestProcedureBeginsAnEpochAfterEveryDiskWasLost(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 0)
+		s.runFor(2 * time.Second)
+		require.NoError(s.t, s.requireEpochChange())
+		deliverVotes := s.addFilter(func(_ peer.ID, message node.Message) bool {
+			_, isVotes := message.(*simplex.Votes)
+			return isVotes
+		})
+		s.runFor(2 * time.Second)
+		voters := slices.DeleteFunc(s.listMembers(peer.Consensus), func(m *member) bool { return !s.isCurrent(m) })
+		restartMembers := crashMembers(s.members)
+		s.runFor(time.Second)
+		deliverVotes()
+		s.forgetUnrecordedViews(collectIDs(voters))
+		s.config.IntactNodeCount = new(0)
+		for _, m := range voters {
+			m.hadOldDisk = true
+			m.RestoreDisk(nil)
+		}
+		restartMembers()
+		s.waitUntilReady(voters...)
+	})
+}
 
 // Every node is restored from a copy of one moment, so no node that answers can tell the start from one after a crash.
 func TestNetworkRestoredFromCopiesSignsNothingAgainstALaterSeal(t *testing.T) {
