@@ -137,6 +137,9 @@ func (x *Index) Add(sealed *replica.Sealed) {
 	}
 }
 
+// SkipTo records that a snapshot has moved the ledger to sealedHeight. A later Flush catches up with it.
+func (x *Index) SkipTo(sealedHeight uint64) { x.sealedHeight = sealedHeight }
+
 func (x *Index) getCoveredHeight() uint64 { return x.indexedHeight + uint64(len(x.recent)) }
 
 // IsCurrent reports whether the store and memory cover the latest sealed heights.
@@ -172,6 +175,7 @@ func (x *Index) CheckComplete() error {
 
 // Flush indexes all sealed heights and builds the lists, off the loop.
 func (x *Index) Flush() {
+	// The installation of a snapshot raises the first height before SkipTo is called.
 	x.sealedHeight = max(x.sealedHeight, x.ledger.GetFirstHeight()-1)
 	switch {
 	case x.isFlushing:

@@ -11,6 +11,7 @@ import (
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/internal/ledger/replica"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/gateway"
 	"github.com/remint/remint/internal/runtime/node"
@@ -75,4 +76,31 @@ func TestGatewayAnswersAtEachStageAfterASnapshot(t *testing.T) {
 		}
 	}
 	require.NoError(t, readFirstEvent())
+}
+
+func TestGatewayThatRebuildsItsStateDuringAHaltFindsItsReceipts(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, keyedAccountCount)
+	g := n.addGateway(withHistory(replica.HistoryConfig{PrefersSnapshot: true, RetainedHeights: 32}))
+	n.runToHeight(g, snapshotAge)
+	// The disk then has only the retained blocks, and the index has stored the height of this first snapshot.
+	g.node.RestartWithEmptyDisk()
+	n.waitUntil("the gateway is ready", func() bool { return g.CheckReady() == nil })
+	// A lookup reads up to 16 heights without the index.
+	n.runToHeight(g, g.GetStatus().Seal.Header.Height+17)
+	transaction := n.signTransfer(1, 0, 1)
+	n.submitAndWait(g, transaction)
+	for _, id := range n.committee.ListIDs(peer.Verifier) {
+		n.members[id].Crash()
+	}
+	// Empty blocks are sealed without verifiers.
+	n.startSubmission(g, n.signTransfer(2, 0, 1))
+	n.world.RunFor(2 * time.Second)
+	g.node.RestoreStore(replica.StateStoreName, nil)
+	g.node.Restart()
+	require.Less(t, g.GetStatus().Seal.Header.Height, uint64(snapshotAge), "the disk must lack the blocks for a replay")
+	n.waitUntil("the gateway is ready", func() bool { return g.CheckReady() == nil })
+	receipt, err := g.FindReceipt(transaction.ComputeID())
+	require.NoError(t, err)
+	n.requireReceipt(receipt, transaction, protocol.CodeNone)
 }

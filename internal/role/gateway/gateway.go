@@ -104,7 +104,7 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	g.ceiling = ceiling
 	g.replica, err = replica.Follow(epochEnv, replica.Config{
 		Committee: config.Committee, State: config.State, ProcessEnv: env, AnsweredTimeMs: answeredTimeMs,
-		OnAssembled: g.handleAssembled, OnSealed: g.handleSealed,
+		OnAssembled: g.handleAssembled, OnSealed: g.handleSealed, OnSkipped: g.handleSkipped,
 		OnBlock: func(block *protocol.Block) { g.router.HandleBlock(block) },
 		History: config.History, IsConsumerBusy: func() bool { return g.index.IsBusy() },
 	})
@@ -159,6 +159,16 @@ func (g *Gateway) GetStatus() Status {
 }
 
 func (g *Gateway) getSealedHeight() uint64 { return g.replica.GetSeal().Header.Height }
+
+// handleSkipped publishes the height of a snapshot, which no further seal follows while sealing is halted.
+func (g *Gateway) handleSkipped(height uint64) {
+	if height == g.getSealedHeight() {
+		g.index.SkipTo(height)
+		g.index.Flush()
+		g.IsReady()
+		close(*g.nextSeal.Swap(new(make(chan struct{}))))
+	}
+}
 
 // waitForSeal returns once height is sealed or ctx ends. It is safe for concurrent use.
 func (g *Gateway) waitForSeal(ctx context.Context, height uint64) error {

@@ -33,6 +33,8 @@ type CodeNamer func(protocol.Code) string
 type Index interface {
 	// Add makes the next sealed height visible from memory.
 	Add(sealed *replica.Sealed)
+	// SkipTo replaces Add for the heights up to sealedHeight, which a snapshot has replaced.
+	SkipTo(sealedHeight uint64)
 	// Flush starts to index the added heights, off the loop.
 	Flush()
 	// IsCurrent reports whether the index covers the latest sealed heights.
