@@ -3,7 +3,9 @@ package pebblestore
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -45,10 +47,15 @@ type storeError struct {
 
 func (e *storeError) Unwrap() error { return e.error }
 
-// IsCorrupt reports whether err shows that a file of the store in directory has wrong content.
+// IsCorrupt reports whether err shows that a file of the store in directory is missing, or has a wrong size or content.
 func IsCorrupt(err error, directory string) bool {
 	failure, found := errors.AsType[*storeError](err)
-	return found && failure.directory == directory && pebble.IsCorruptionError(failure.error)
+	if !found || failure.directory != directory {
+		return false
+	}
+	// Pebble's comparison of the tables with the manifest marks neither result as corruption, and has no type for a wrong size.
+	return pebble.IsCorruptionError(failure.error) || errors.Is(failure, fs.ErrNotExist) ||
+		strings.Contains(failure.Error(), "object size mismatch")
 }
 
 // reportError passes err to onFailure, unless either is nil, and returns it with the store's directory.

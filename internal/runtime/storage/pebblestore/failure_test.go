@@ -116,3 +116,32 @@ func TestCorruptionIsReportedByEveryRead(t *testing.T) {
 		}
 	}
 }
+
+func TestMissingOrTruncatedFileIsCorruption(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		pattern    string
+		damageFile func(path string) error
+	}{
+		"missing table":    {"*.sst", os.Remove},
+		"truncated table":  {"*.sst", func(path string) error { return os.Truncate(path, 10) }},
+		"missing manifest": {"MANIFEST-*", os.Remove},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			store, err := Open(directory, storage.Pages, slog.Default(), nil)
+			require.NoError(t, err)
+			_, err = Open(directory, storage.Pages, slog.Default(), nil)
+			require.Error(t, err)
+			require.False(t, IsCorrupt(err, directory), "a locked store is intact")
+			require.NoError(t, errors.Join(writeValue(store, bytes.Repeat([]byte("value"), 1000)), store.db.Flush(), store.Close()))
+			paths, err := filepath.Glob(filepath.Join(directory, formatName, testCase.pattern))
+			require.NoError(t, err)
+			require.Len(t, paths, 1)
+			require.NoError(t, testCase.damageFile(paths[0]))
+
+			_, err = Open(directory, storage.Pages, slog.Default(), nil)
+			require.True(t, IsCorrupt(err, directory), "error: %v", err)
+			require.False(t, IsCorrupt(err, t.TempDir()), "another store is intact")
+		})
+	}
+}
