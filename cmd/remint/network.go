@@ -176,7 +176,7 @@ func addRunFlags(command *cobra.Command) func(directory, host string) error {
 	}
 }
 
-// startNetwork starts nodes from the running binary and waits until they are ready.
+// startNetwork starts nodes from the running binary and waits until they serve.
 func startNetwork(command *cobra.Command, directory string, options devnet.StartOptions) (network *devnet.Network, err error) {
 	if options.Executable, err = os.Executable(); err != nil {
 		return nil, err
@@ -184,7 +184,7 @@ func startNetwork(command *cobra.Command, directory string, options devnet.Start
 	if network, err = devnet.Start(command.Context(), directory, options); err != nil {
 		return nil, err
 	}
-	if err := network.WaitUntilReady(command.Context()); err != nil {
+	if err := network.WaitUntilServing(command.Context()); err != nil {
 		network.Stop()
 		return nil, err
 	}

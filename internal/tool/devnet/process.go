@@ -166,7 +166,7 @@ func startProcess(entry *NodeEntry, command *exec.Cmd) (*process, error) {
 	entry.PID = command.Process.Pid
 	started := &process{entry: entry, command: command, exited: make(chan struct{})}
 	go func() {
-		_ = command.Wait() // WaitUntilReady reports an early exit, and a later one is the user's doing.
+		_ = command.Wait() // waitForNodes reports an early exit, and a later one is the user's doing.
 		close(started.exited)
 	}()
 	return started, nil
@@ -187,15 +187,23 @@ func isAnswering(ctx context.Context, url string) bool {
 	return response.StatusCode == http.StatusOK
 }
 
-// WaitUntilReady returns when every node has started and every gateway has caught up, or with the
+// WaitUntilServing returns when every node has started and every gateway has caught up, or with the
 // last log line of a node that exited. Other nodes need not catch up, which depends on other hosts.
-func (n *Network) WaitUntilReady(ctx context.Context) error {
+func (n *Network) WaitUntilServing(ctx context.Context) error {
+	return n.waitForNodes(ctx, "/servingz")
+}
+
+// WaitUntilReady is WaitUntilServing, but also waits for the background work of the gateways, which would distort a
+// measurement. That work may not end during an outage of an archive.
+func (n *Network) WaitUntilReady(ctx context.Context) error { return n.waitForNodes(ctx, "/readyz") }
+
+func (n *Network) waitForNodes(ctx context.Context, gatewayPath string) error {
 	ticker := time.NewTicker(50 * time.Millisecond)
 	defer ticker.Stop()
 	for _, waiting := range n.processes {
 		path := "/startupz"
 		if waiting.entry.Role == peer.Gateway {
-			path = "/readyz"
+			path = gatewayPath
 		}
 		for !isAnswering(ctx, waiting.entry.Monitor+path) {
 			select {

@@ -66,6 +66,15 @@ func TestNodesOfOneHostStartStopAndResume(t *testing.T) {
 	}
 }
 
+func TestNetworkServesWhileItsGatewaysAreNotReady(t *testing.T) {
+	directory, options := prepareNetwork(t, "exec sleep 60", "/startupz", "/servingz")
+	options.Host = ""
+	network, err := Start(t.Context(), directory, options)
+	require.NoError(t, err)
+	defer network.Stop()
+	require.NoError(t, network.WaitUntilServing(t.Context()))
+}
+
 func TestEarlyExitReportsTheLastLogLine(t *testing.T) {
 	directory, options := prepareNetwork(t, `[ -z "$5" ] && exec sleep 60; echo first; echo "invalid flag $5"; exit 3`)
 	options.GetFlags = func(id peer.ID) []string {
