@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"math/rand/v2"
@@ -150,13 +151,20 @@ func (b *board) advance(inbox map[peer.ID]*update, report *Report) (faults []fau
 	return faults, err
 }
 
-// collectCopies returns the encrypted shares of the current epoch that their holders have sent, by index.
+// collectCopies returns the encrypted shares of the current epoch that their holders have sent, or that f+1 members have
+// relayed, by index.
 func (b *board) collectCopies(inbox map[peer.ID]*update) map[int]*dkg.EncryptedShare {
 	copies := map[int]*dkg.EncryptedShare{}
 	for index, member := range b.members {
 		message := inbox[member.id]
-		if message != nil && message.epoch == b.committee.Epoch {
+		if message == nil || message.epoch != b.committee.Epoch {
+			continue
+		}
+		if message.senderShare != nil {
 			copies[index] = message.senderShare
+		}
+		if holder := message.relayedIndex; message.relayedShare != nil && b.shares.countRelay(index, holder, message.relayedShare) {
+			copies[holder] = cmp.Or(copies[holder], message.relayedShare)
 		}
 	}
 	return copies
@@ -222,6 +230,7 @@ func (b *board) sendUpdates() {
 		if b.shares.ownIndex >= 0 && p.state.missingCopies.Has(b.shares.ownIndex) {
 			message.senderShare = b.shares.getOwnCopy()
 		}
+		message.relayedIndex, message.relayedShare = b.shares.drawCopy(b.random, p.state.missingCopies)
 		// A peer that is down gets no attachments, because it has no state.
 		if b.approved != nil && b.env.Now().Sub(p.updatedAt) <= stateLifetime &&
 			!slices.Contains(p.state.proposalIDs, own.approvedID) {
@@ -230,7 +239,7 @@ func (b *board) sendUpdates() {
 		b.attachRecord(message, &p.state)
 		memberIndex := slices.Index(b.members, p)
 		lacksCopy := memberIndex >= 0 && own.missingCopies.Has(memberIndex)
-		if isActive || lacksCopy || message.share != nil || message.senderShare != nil {
+		if isActive || lacksCopy || message.share != nil || message.senderShare != nil || message.relayedShare != nil {
 			b.env.Send(message, p.id)
 		}
 	}

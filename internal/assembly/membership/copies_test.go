@@ -3,13 +3,16 @@
 package membership
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/assembly/nodedir"
+	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/wire"
 )
 
 func TestReadyNodeHasItsRecoveredShareInItsKeys(t *testing.T) {
@@ -61,4 +64,34 @@ func TestExecutorsRestoreADecidedChangeAndItsShares(t *testing.T) {
 		f.waitUntilReady(m)
 	}
 	require.Equal(t, []int{1, 2, 3, 4, 5, 6, joinerIndex}, f.listHolders(next))
+}
+
+// Machine 6 is absent from the resharing, and machine 1 relays wrong copies.
+func TestRestoresInTurnKeepTheShareOfAnAbsentHolder(t *testing.T) {
+	const absent, faulty = 6, 1
+	f := newFixture(t, 1)
+	f.machines[absent].Isolate()
+	approval := &Approval{Proposal: *f.makeReplacement(), Absent: []eddsa.PublicKey{f.committee.Consensus[absent].NodeKey}}
+	for _, m := range f.machines[:absent] {
+		require.NoError(t, m.directory.WriteApproval(1, wire.Encode(approval)))
+	}
+	next := f.makeNextCommittee(f.waitForQuorum(resharingTimeout))
+	f.enterReplacement(next)
+	f.RunFor(resharingTimeout)
+	wrong := f.machines[faulty].agent.board.shares.encrypted[0]
+	f.alterUpdate = func(sender, _ int, message *update) bool {
+		if sender == faulty {
+			message.relayedIndex, message.relayedShare, message.share = absent, &wrong, nil
+		}
+		return true
+	}
+	for _, m := range slices.Concat(f.machines[faulty+1:absent], f.machines[joinerIndex:]) {
+		f.restoreOldKeys(m)
+		f.RunFor(resharingTimeout)
+		require.NoError(t, m.agent.CheckReady())
+	}
+	require.NotContains(t, f.listHolders(next), absent)
+	f.Heal()
+	f.RunFor(resharingTimeout)
+	require.Contains(t, f.listHolders(next), absent)
 }

@@ -65,6 +65,9 @@ type update struct {
 	recordProposalID protocol.Hash
 	// share is the recipient's in the current epoch, and senderShare the sender's.
 	share, senderShare *dkg.EncryptedShare
+	// relayedShare is that of the member with relayedIndex, who may be down.
+	relayedShare *dkg.EncryptedShare
+	relayedIndex int
 }
 
 func (*update) Spec() wire.MessageSpec {
@@ -81,6 +84,9 @@ func (u *update) Code(c *wire.Codec) {
 	}
 	wire.Optional(c, &u.share)
 	wire.Optional(c, &u.senderShare)
+	if wire.Optional(c, &u.relayedShare); u.relayedShare != nil {
+		wire.Uint(c, &u.relayedIndex)
+	}
 }
 
 // versionOffer lists the later versions that a member is ready to run: those of its running binary and of its

@@ -2,10 +2,12 @@ package membership
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -31,7 +33,7 @@ func (s *encryptedShares) Code(c *wire.Codec) {
 
 // shareKeeper holds the node's key share in one epoch, and the encrypted shares of the other members. From
 // those a member recovers its share after it has lost the file, or has restored older keys. A node that has lost them
-// gets each one again from its holder, who can harm only itself with a wrong one.
+// gets each one again from its holder, who can harm only itself with a wrong one, or from f+1 other members.
 type shareKeeper struct {
 	logger    *slog.Logger
 	directory *nodedir.Directory
@@ -51,11 +53,14 @@ type shareKeeper struct {
 	storedAt    time.Time
 	// hasSentShare holds the peers whose encrypted share was tried. Each gets one attempt.
 	hasSentShare map[peer.ID]bool
+	// relayedDigests holds the digest of the copy that each member has last relayed, by the indexes of its holder and of that member.
+	relayedDigests map[int]map[int]protocol.Hash
 }
 
 func newShareKeeper(logger *slog.Logger, directory *nodedir.Directory, committee *protocol.Committee) *shareKeeper {
 	return &shareKeeper{
 		logger: logger, directory: directory, committee: committee, hasSentShare: map[peer.ID]bool{},
+		relayedDigests:    map[int]map[int]protocol.Hash{},
 		ownIndex:          protocol.FindKey(committee.Consensus, directory.Identity.NodeKey.Public()),
 		resharedCommittee: committee.FindLatestResharing(),
 	}
@@ -145,8 +150,35 @@ func (k *shareKeeper) getOwnCopy() *dkg.EncryptedShare {
 	return k.ownCopy
 }
 
-// saveCopies syncs those of copies that the node lacks. copies holds what each member has sent as its own share, by
-// index.
+// drawCopy returns a random one of the other members' copies among missing, with its index, or nil.
+func (k *shareKeeper) drawCopy(random *rand.Rand, missing bitmap.Bitmap) (int, *dkg.EncryptedShare) {
+	indexes := slices.DeleteFunc(slices.Collect(missing.All()), func(index int) bool { return index == k.ownIndex || !k.hasCopy(index) })
+	if len(indexes) == 0 {
+		return 0, nil
+	}
+	index := indexes[random.IntN(len(indexes))]
+	return index, &k.encrypted[index]
+}
+
+// countRelay records the copy that sender has of the share of holder, and reports whether f+1 members have sent that copy.
+func (k *shareKeeper) countRelay(sender, holder int, encrypted *dkg.EncryptedShare) bool {
+	if holder < 0 || holder >= len(k.committee.Consensus) || k.hasCopy(holder) {
+		return false
+	}
+	if k.relayedDigests[holder] == nil {
+		k.relayedDigests[holder] = map[int]protocol.Hash{}
+	}
+	digest, equalCount := protocol.Hash(sha256.Sum256(wire.Encode(encrypted))), 0
+	k.relayedDigests[holder][sender] = digest
+	for _, other := range k.relayedDigests[holder] {
+		if other == digest {
+			equalCount++
+		}
+	}
+	return equalCount > k.committee.GetFaultBound(peer.Consensus)
+}
+
+// saveCopies syncs those of copies that the node lacks. copies holds the result of collectCopies.
 func (k *shareKeeper) saveCopies(copies map[int]*dkg.EncryptedShare) error {
 	updated, hasChanged := make(encryptedShares, len(k.committee.Consensus)), false
 	copy(updated, k.encrypted)
