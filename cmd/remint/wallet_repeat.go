@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/remint/remint/client"
@@ -138,7 +139,7 @@ func describeSigners(transaction *client.Transaction) string {
 // reportRecordedAttempt removes record once it has reported an execution. It keeps it after a success that it could
 // not print or save, because the exit code then invites a retry.
 func (s *walletSend) reportRecordedAttempt(ctx context.Context, session *walletSession, record *pendingRecord, result attempt) error {
-	if s.earlierSuccess != nil && result.hasCode(unchangedCodes[s.operation.Kind]) {
+	if s.earlierSuccess != nil && result.hasCode(unchangedCodes[s.operation.Kind]) && s.confirmKeys(ctx, session) {
 		result = *s.earlierSuccess
 	}
 	err := s.reportAttempt(ctx, session, result)
@@ -153,6 +154,22 @@ func (s *walletSend) reportRecordedAttempt(ctx context.Context, session *walletS
 		return err
 	}
 	return fmt.Errorf("%w\nOn this machine, the same command resolves this transaction and does not execute a second one", err)
+}
+
+// confirmKeys reads whether the account's keys are as earlierSuccess left them, if the unchanged code also occurs with other values.
+func (s *walletSend) confirmKeys(ctx context.Context, session *walletSession) bool {
+	if s.operation.Kind != client.KindAddKey && s.operation.Kind != client.KindSetThreshold {
+		return true
+	}
+	envelope, _ := protocol.RawTransaction(s.earlierSuccess.transaction.Bytes()).DecodeEnvelope() // A Transaction is well-formed.
+	answer, err := session.ledger.Read(ctx, client.QueryKeys(envelope.Account))
+	switch {
+	case err != nil || answer.Keys == nil:
+		return false
+	case s.operation.Kind == client.KindAddKey:
+		return slices.Contains(answer.Keys.Keys, s.operation.Key)
+	}
+	return uint64(answer.Keys.Threshold) == s.operation.Threshold
 }
 
 func explainRecordError(err error) error {

@@ -121,6 +121,46 @@ func TestSavedFailureDoesNotAnswerForAReversibleOperation(t *testing.T) {
 	}
 }
 
+func TestSavedSuccessStandsOnlyForTheSameKeysAndThreshold(t *testing.T) {
+	const addKey = "add-key --dev-account 3 --new-key b.key"
+	t.Run("limited key", func(t *testing.T) {
+		f := newWalletFixture(t, ledgertest.Faults{})
+		f.ledger.Seal(f.interruptWallet(addKey).Bytes())
+		key, err := readWalletKey("b.key")
+		require.NoError(t, err)
+		flags := " --dev-account 3 --public-key " + key.PublicKey.String()
+		f.runWallet("remove-key"+flags, false, "ok")
+		f.runWallet("add-limited-key --daily-limit 20 --permissions transfer"+flags, false, "ok")
+		f.runWallet(addKey, true, "key_exists")
+	})
+	for name, isLowered := range map[string]bool{"lower threshold": true, "same threshold": false} {
+		t.Run(name, func(t *testing.T) {
+			const setThreshold = "set-threshold --dev-account 3 --threshold 3"
+			f := newWalletFixture(t, ledgertest.Faults{})
+			f.ledger.Seal(f.interruptWallet(addKey).Bytes())
+			f.runWallet(addKey, false, "ok")
+			f.runWallet("add-key --dev-account 3 --new-key c.key", false, "ok")
+			f.ledger.Seal(f.interruptWallet(setThreshold).Bytes())
+			expected := "ok: set_threshold"
+			if isLowered {
+				expected = "too_few_signatures"
+				line := "set-threshold --dev-account 3 --threshold 2 --draft d.json"
+				for _, path := range []string{"b.key", "c.key"} {
+					key, err := readWalletKey(path)
+					require.NoError(t, err)
+					line += " --signer " + key.PublicKey.String()
+				}
+				f.runWallet(line, false, "")
+				for _, signer := range []string{"--dev-account 3", "--key b.key", "--key c.key"} {
+					f.runWallet("sign-draft d.json --yes "+signer, false, "")
+				}
+				f.runWallet("submit-draft d.json", false, "ok: atomic")
+			}
+			f.runWallet(setThreshold, isLowered, expected)
+		})
+	}
+}
+
 func TestSecondPaymentFollowsALookupOrHasANonce(t *testing.T) {
 	f := newWalletFixture(t, ledgertest.Faults{})
 	first := f.interruptWallet(repeatedTransfer)

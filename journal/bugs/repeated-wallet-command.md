@@ -16,7 +16,8 @@ refuses an older key file whose key has an account. `lookup` no longer states a 
 
 A further model tester found that a saved success also answered a later, separate command: `cancel-recovery` exited with 0, and a second recovery took the
 account. Operations that only set a value are now sent again after a saved outcome. A saved success stays in the record, and stands only if the new one finds nothing to change.
-The first version of this still reported a saved failure, as the next tester showed with two timeouts. Two equal payments
+The first version of this still reported a saved failure, as the next tester showed with two timeouts. A third showed that `key_exists` and `too_few_signatures`
+also occur with other values, so `add-key` and `set-threshold` now read the keys before they report a saved success. Two equal payments
 cannot be told from a retry, so the changelog tells scripts to pass `--nonce`.
 
 Rejected: a nonce derived from the arguments, which forbids a second equal payment; a record beside the key file, which may be
