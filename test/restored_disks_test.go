@@ -213,9 +213,23 @@ func TestNodesRestoredFromBackupsLaunchNoSecondChain(t *testing.T) {
 	n.waitForReadiness("has no file named launch", consensus...)
 
 	n.terminateNodes(consensus...)
+	n.startWithIntactCount(0, consensus...)
+	n.waitForReadiness("has no file named launch", consensus...)
+
+	n.terminateNodes(consensus...)
 	for _, name := range consensus {
 		require.NoError(t, os.WriteFile(n.getPath("nodes", name, "launch"), nil, 0o600))
 	}
 	n.startStoppedNodes()
 	n.waitUntilReady(consensus...)
+}
+
+// The operator needs the seal of an empty block to replace the verifier.
+func TestOnlyConsensusNodeSealsWithoutVerifiersByTheProcedure(t *testing.T) {
+	n := startNetwork(t, topology{"collector=1 consensus=1 verifier=1 gateway=1", 1, 1, 1}, nil)
+	n.killNodes("verifier-0")
+	n.terminateNodes("consensus-0")
+	n.startWithIntactCount(0, "consensus-0")
+	orderedHeight := n.waitForStatus("the gateway answers", func(networkStatus) bool { return true }).OrderedHeight
+	n.waitForStatus("later heights are sealed", func(status networkStatus) bool { return status.SealedHeight > orderedHeight+4 })
 }

@@ -14,7 +14,8 @@ a certificate or a copy shows the chain. That holds in a partition too, which a 
 
 The next model tester showed that this guarded only epoch 0. With empty disks, an executor's archive and `epochs/`, nodes began a later epoch again, also on an upgraded ledger without any backup.
 No file is needed there: an intact member carries its rejoin record into the next epoch, so an empty disk is a lost one unless the node has just joined.
-The same tester restored the first members with copies of `data/`. That equals a crash of their epoch, and [remains open](restored-disks-seal-an-empty-height-twice.md).
+A third tester showed the same fork through `--intact-nodes 0`, which waited only for the executors of the genesis. That flag alone now begins no epoch.
+The second tester also restored the first members with copies of `data/`. That equals a crash of their epoch, and [remains open](restored-disks-seal-an-empty-height-twice.md).
 
 Consensus nodes and executors also reveal their epoch to each other every 2 s, and they take a transition from anybody, because it proves itself.
 Anonymous senders share one verification at a time. A flood can therefore delay this path, but not that of members or `membership join`.
@@ -23,4 +24,4 @@ Anonymous senders share one verification at a time. A flood can therefore delay 
 `TestAnonymousSendersShareOneVerification`.
 
 **Cost.** Deleting every node's `data/` no longer resets a network. A ceremony that an older binary has joined, but not launched, needs the file made by hand.
-If more than f consensus nodes lose their disks just before an epoch, it now needs the manual's procedure.
+If more than f consensus nodes lose their disks just before an epoch, it now needs the manual's procedure and the file.

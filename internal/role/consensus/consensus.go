@@ -24,6 +24,7 @@ import (
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/ledger/timestamp"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/consensus/chain"
 	"github.com/remint/remint/internal/role/consensus/ordering"
 	"github.com/remint/remint/internal/role/consensus/sealing"
@@ -40,7 +41,7 @@ type Config struct {
 	// many that kept theirs and on the executors. It is off by default, because it tolerates only IntactNodeCount-f-1
 	// Byzantine nodes. Set it only for the procedure in docs/operations.md; see journal/restored-disks.md.
 	IntactNodeCount *int
-	// IsLaunchForbidden is true if the node may have run before, so that it begins no chain in epoch 0.
+	// IsLaunchForbidden is true if the node may have run before, so that it begins no epoch with an empty disk.
 	IsLaunchForbidden bool
 	// OnRejoined, if not nil, is called in each epoch once the node may vote.
 	OnRejoined func()
@@ -113,7 +114,8 @@ func Start(env node.Env, config Config) (*Node, error) {
 	n.feed = newFeed(env, config.Committee, n.GetStatus)
 	n.sealer, err = sealing.New(env, sealing.Config{
 		Application: config.Application, Committee: config.Committee, Identity: config.Identity, Chain: n.chain, OnSeal: n.handleSeal, OnDecision: n.notifyWork,
-		IntactNodeCount: *cmp.Or(config.IntactNodeCount, new(0)), Copies: n.syncs, GetDrawnTime: getDrawnTime,
+		ReliesOnIntactNodes: reliesOnIntactNodes(config),
+		IntactNodeCount:     *cmp.Or(config.IntactNodeCount, new(0)), Copies: n.syncs, GetDrawnTime: getDrawnTime,
 		LowestHeight: n.chain.GetLowestHeight(), RetainedHeights: n.retainedHeights,
 	})
 	if err != nil {
@@ -144,12 +146,18 @@ func isJoiner(config Config) bool {
 }
 
 // isLaunchForbidden reports whether an empty disk must be a lost one. After epoch 0 it is, except on a joiner, because the
-// other members carry their disks over.
+// other members carry their disks over. Only an operator who states both that and the intact nodes can overrule it.
 func isLaunchForbidden(config Config) bool {
 	if config.Committee.Epoch == 0 {
 		return config.IsLaunchForbidden
 	}
-	return !isJoiner(config)
+	return !isJoiner(config) && (config.IsLaunchForbidden || config.IntactNodeCount == nil)
+}
+
+// reliesOnIntactNodes reports whether the operator states that more than f nodes are intact, or all others.
+func reliesOnIntactNodes(config Config) bool {
+	count, committee := config.IntactNodeCount, config.Committee
+	return count != nil && (*count > committee.GetFaultBound(peer.Consensus) || *count == len(committee.Consensus)-1)
 }
 
 // GetStatus returns the node's latest finalized header and seal.

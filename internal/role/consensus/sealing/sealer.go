@@ -50,6 +50,9 @@ type Config struct {
 	OnDecision func()
 	// IntactNodeCount, if not 0, is the operator's statement that this many nodes have kept their disks.
 	IntactNodeCount int
+	// ReliesOnIntactNodes lets a vote go without verifiers, so that operators who set it on every node can end an epoch
+	// whose verifiers are lost. In a recovery, each quorum includes a node without it.
+	ReliesOnIntactNodes bool
 }
 
 // Sealer is the sealing half of a consensus node. It connects its components, none of which references it: they return
@@ -113,7 +116,7 @@ func New(env node.Env, config Config) (*Sealer, error) {
 	s.combiner = &combiner{heightTable: table, onSeal: s.advanceHeights}
 	s.votes = &voter{
 		heightTable: table, shareKey: config.Identity.ShareKey, combiner: s.combiner, copies: config.Copies,
-		reliesOnIntactNodes: config.IntactNodeCount > committee.GetFaultBound(peer.Consensus),
+		reliesOnIntactNodes: config.ReliesOnIntactNodes,
 	}
 	s.offers = &offerQueue{
 		localNode: local, results: s.results, onVerified: s.handleApproved,

@@ -19,8 +19,7 @@ type voter struct {
 	// copies is that of Config, and drawnHeight the highest height at which verifiers have approved a live result.
 	copies      CopyTracker
 	drawnHeight uint64
-	// reliesOnIntactNodes is true if Config.IntactNodeCount exceeds f. A vote then needs no verifier, so that operators who set
-	// it on every node can end an epoch whose verifiers are lost. In a recovery, each quorum includes a node without it.
+	// reliesOnIntactNodes is that of Config.
 	reliesOnIntactNodes bool
 	// awaitsCopy is true if a vote has waited for copies since Sealer.HandleCopiedHeight.
 	awaitsCopy bool

@@ -269,12 +269,12 @@ func (j *rejoiner) mayBeFirstStart() bool { return !j.revealedVote && j.IntactNo
 // checkLaunch returns an error if the node would begin the epoch although it may have lost its disk. The epoch's blocks may
 // then be only in archives, on nodes that are down, or with later members, whom it does not know.
 func (j *rejoiner) checkLaunch() error {
-	if !j.IsLaunchForbidden || j.record != nil || j.IntactNodeCount != nil || j.highest.View > 0 || j.hasCopiedHistory() {
+	if !j.IsLaunchForbidden || j.record != nil || j.highest.View > 0 || j.hasCopiedHistory() {
 		return nil
 	}
 	if j.Committee.Epoch > 0 {
-		return fmt.Errorf("no node that answered has a block of epoch %d, which may have run: start the other nodes, "+
-			"or run remint membership join", j.Committee.Epoch)
+		return fmt.Errorf("no node that answered has a block of epoch %d, which may have run: start the other nodes or run "+
+			"remint membership join, and only if it never began create a file named launch and restart with --intact-nodes", j.Committee.Epoch)
 	}
 	return errors.New("no node that answered has a block, and this node's directory has no file named launch: if the network has " +
 		"ever run, start its other nodes or run remint membership join, and only otherwise create that file and restart")
