@@ -29,7 +29,8 @@ func planNode(
 	if err != nil {
 		return plan, err
 	}
-	plan.role.IntactNodeCount, plan.role.IsLaunchForbidden = options.IntactNodeCount, !directory.HasLaunchFile()
+	plan.role.IntactNodeCount, plan.role.IsFirstStart = options.IntactNodeCount, directory.HasLaunchFile()
+	plan.role.IsLaunchForbidden = !plan.role.IsFirstStart
 	plan.role.History, err = makeHistoryConfig(ctx, directory, committee)
 	if err != nil {
 		return plan, err

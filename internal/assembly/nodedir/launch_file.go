@@ -9,11 +9,11 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 )
 
-// launchName is an empty file that a consensus node has from the ceremony until it has started to vote. A backup lacks it,
-// which tells a restored node from one of a new network.
+// launchName is an empty file that a consensus node has from its first join until it has started to vote. A backup lacks it,
+// which tells a restored node from a new one.
 const launchName = "launch"
 
-// CreateLaunchFile lets a consensus node begin the chain. It does nothing for another role.
+// CreateLaunchFile records that a consensus node has never voted. It does nothing for another role.
 func (d *Directory) CreateLaunchFile() error {
 	if d.Config.Role != peer.Consensus {
 		return nil
@@ -21,7 +21,7 @@ func (d *Directory) CreateLaunchFile() error {
 	return fileio.WriteAtomically(d.ResolvePath(launchName), nil, 0o644)
 }
 
-// HasLaunchFile reports whether the node may begin the chain.
+// HasLaunchFile reports whether the node has never voted, and so may begin the chain.
 func (d *Directory) HasLaunchFile() bool {
 	_, err := os.Stat(d.ResolvePath(launchName))
 	return err == nil

@@ -41,9 +41,10 @@ type Config struct {
 	// ClientBudget and Diagnosis are those of gateway.Config.
 	Diagnosis    http.Handler
 	ClientBudget resources.ClientBudget
-	// IntactNodeCount, IsLaunchForbidden and OnRejoined are those of consensus.Config.
+	// IntactNodeCount, IsLaunchForbidden, IsFirstStart and OnRejoined are those of consensus.Config.
 	IntactNodeCount   *int
 	IsLaunchForbidden bool
+	IsFirstStart      bool
 	OnRejoined        func()
 
 	// Supervise sets these.
@@ -87,7 +88,8 @@ func (c Config) forCollector() collector.Config {
 func (c Config) forConsensus() consensus.Config {
 	return consensus.Config{
 		Application: application, Committee: c.Committee, Identity: c.Identity, ListChanges: c.ListChanges, OnTransition: c.onTransition, IntactNodeCount: c.IntactNodeCount,
-		RetainedHeights: c.History.RetainedHeights, Memory: c.consensusMemory, IsLaunchForbidden: c.IsLaunchForbidden, OnRejoined: c.OnRejoined,
+		RetainedHeights: c.History.RetainedHeights, Memory: c.consensusMemory,
+		IsLaunchForbidden: c.IsLaunchForbidden, IsFirstStart: c.IsFirstStart, OnRejoined: c.OnRejoined,
 	}
 }
 

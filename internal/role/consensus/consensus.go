@@ -43,6 +43,8 @@ type Config struct {
 	IntactNodeCount *int
 	// IsLaunchForbidden is true if the node may have run before, so that it begins no epoch with an empty disk.
 	IsLaunchForbidden bool
+	// IsFirstStart is true if the node is known never to have voted, which a joiner then need not learn from its peers.
+	IsFirstStart bool
 	// OnRejoined, if not nil, is called in each epoch once the node may vote.
 	OnRejoined func()
 	// Memory, if not nil, is shared by the epochs of a process.
@@ -131,7 +133,7 @@ func Start(env node.Env, config Config) (*Node, error) {
 		Committee: config.Committee, VoteKey: config.Identity.VoteKey, Store: store, Chain: n.chain,
 		Application: n.orderer, OnAccepted: n.handleAccepted, OnFinalizeVote: n.sealer.HandleFinalizeVote,
 		OnUpcomingTurn: n.orderer.RequestAnnouncements, OnFinalized: n.handleFinalized, OnReady: n.handleReady, IntactNodeCount: config.IntactNodeCount,
-		Copies: n.copies, IsJoiner: isJoiner(config), IsLaunchForbidden: isLaunchForbidden(config),
+		Copies: n.copies, IsJoiner: isJoiner(config), IsLaunchForbidden: isLaunchForbidden(config), IsFirstStart: config.IsFirstStart,
 	})
 	if err != nil {
 		return nil, err

@@ -79,6 +79,11 @@ func configureNode(node *nodedir.Directory, committee *protocol.Committee, accou
 		}
 	}
 	node.Config.GenesisHash = genesis.GenesisHash
+	if node.Config.Epoch == 0 && !committee.HasEverIncluded(node.Identity.NodeKey.Public()) {
+		if err := node.CreateLaunchFile(); err != nil {
+			return err
+		}
+	}
 	if !node.IsExpectedIn(genesis) {
 		node.Config.Epoch = committee.Epoch + 1
 	}

@@ -54,3 +54,19 @@ func TestOnlyTheFirstJoinPermitsALaunch(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, node.HasLaunchFile())
 }
+
+func TestOnlyANewConsensusNodeJoinsWithALaunchFile(t *testing.T) {
+	f := newFixture(t)
+	member := f.nodes[peer.Consensus][0]
+	committee, err := f.closeRounds(dkg.Finished).Join(member)
+	require.NoError(t, err)
+	joiner, err := CreateNode(t.TempDir(), NodeSpec{Network: terms.Network, Role: peer.Consensus, Address: "joiner.invalid:1"})
+	require.NoError(t, err)
+	require.NoError(t, InstallEpochs(joiner, committee, ""))
+	require.True(t, joiner.HasLaunchFile())
+	for _, node := range []*nodedir.Directory{member, joiner} {
+		require.NoError(t, node.RemoveLaunchFile())
+		require.NoError(t, InstallEpochs(node, committee, ""))
+		require.False(t, node.HasLaunchFile())
+	}
+}

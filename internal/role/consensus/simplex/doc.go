@@ -89,7 +89,8 @@
 //     disk, but waits up to launchTimeout for all nodes to be informed, so that nodes which start together need
 //     not abstain. With IsLaunchForbidden, it waits for a certificate or a copy instead.
 //   - Empty disk of a joiner, and q-1 nodes that have kept their disks in this epoch hold no vote of it: this
-//     is its first start, however late. It continues as in a new network.
+//     is its first start, however late. It continues as in a new network. With IsFirstStart any q-1 replies suffice,
+//     so that late joiners do not wait for each other.
 //   - Any other empty disk: it waits for q informed replies from other nodes, and records the view C
 //     of the highest certificate. It then abstains from Nullify through view C+L+1, and from
 //     Notarize and Finalize through C+2L+2.

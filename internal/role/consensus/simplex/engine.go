@@ -53,6 +53,8 @@ type Config struct {
 	Copies *chaincopy.Poll
 	// IsJoiner is true if the node was not a member of the previous epoch.
 	IsJoiner bool
+	// IsFirstStart is true if the node is known never to have voted.
+	IsFirstStart bool
 	// IsLaunchForbidden makes a node with an empty disk wait while nothing shows that the epoch has begun.
 	IsLaunchForbidden bool
 	// OnAccepted, if not nil, is called once with each block that the node expects to be notarized, parents

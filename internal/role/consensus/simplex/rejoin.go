@@ -284,7 +284,7 @@ func (j *rejoiner) checkLaunch() error {
 // of a joiner, whose launch vote one of them would otherwise hold.
 func (j *rejoiner) hasNeverVoted() bool {
 	isNewEpoch := j.highest.View == 0 && !j.hasCopiedHistory()
-	isNewJoiner := j.IsJoiner && j.complete.Count()+1 >= j.Committee.GetQuorum()
+	isNewJoiner := j.IsJoiner && (j.IsFirstStart || j.complete.Count()+1 >= j.Committee.GetQuorum())
 	return j.mayBeFirstStart() && (isNewEpoch || isNewJoiner)
 }
 

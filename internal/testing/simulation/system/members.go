@@ -54,6 +54,8 @@ type member struct {
 	isFaulty bool
 	// hadOldDisk permits conflicting votes, because a rollback need not be detectable.
 	hadOldDisk bool
+	// hasLaunchFile stands for that file of a joiner's directory.
+	hasLaunchFile bool
 	// replayingEnv is the mutator's Env of the current process in a run with replays, and otherwise nil.
 	replayingEnv node.Env
 }
@@ -207,6 +209,7 @@ func (r *run) addMember(id peer.ID, m *member, identity protocol.Identity) {
 	m.Node = r.world.AddNode(id, func(env node.Env) error {
 		config, host := r.config, operator{r, m}
 		config.Committee, config.Identity, config.ListChanges, m.role = m.committee, identity, host.listChanges, nil
+		config.IsFirstStart, config.OnRejoined = m.hasLaunchFile, func() { m.hasLaunchFile = false }
 		if r.mutator != nil {
 			env = r.prepareMutation(env, m, &config)
 		}

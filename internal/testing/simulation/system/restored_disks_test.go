@@ -553,13 +553,15 @@ func TestRestartAmongRunningPeersNeedsNoOtherRole(t *testing.T) {
 	})
 }
 
-// approveReplacement starts a new consensus node, and approves the first change, in which it replaces leaving.
-func (s diskScenario) approveReplacement(leaving *member) (joiner *member) {
+// approveReplacement starts new consensus nodes, and approves the first change, in which they replace leaving. It returns the last.
+func (s diskScenario) approveReplacement(leaving ...*member) (joiner *member) {
 	change := &protocol.Change{
 		Version: protocol.Version, GenesisHash: s.committee.GenesisHash, Epoch: 1, ClusterSize: 3,
 	}
-	change.Leaving = append(change.Leaving, leaving.identity.NodeKey.Public())
-	change.Entries = append(change.Entries, s.addJoiningMember(peer.Consensus))
+	for _, m := range leaving {
+		change.Leaving = append(change.Leaving, m.identity.NodeKey.Public())
+		change.Entries = append(change.Entries, s.addJoiningMember(peer.Consensus))
+	}
 	for _, share := range s.dealShares(len(s.committee.Consensus)) {
 		change.ShareKeys = append(change.ShareKeys, share.Public())
 	}
@@ -608,6 +610,36 @@ func TestLateJoinerDoesNotCountAgainstF(t *testing.T) {
 		joiner.RestartWithEmptyDisk()
 		s.runFor(5 * time.Second)
 		require.ErrorContains(s.t, checkReady(joiner), "empty or old disk")
+	})
+}
+
+// The f joiners first start while f other nodes are down, so fewer than q-1 nodes can show that they have never voted.
+func TestLateJoinersCountEachOther(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 6*time.Second)
+		s.runFor(2 * time.Second)
+		members, faultBound := s.listMembers(peer.Consensus), s.committee.GetFaultBound(peer.Consensus)
+		s.approveReplacement(members[:faultBound]...)
+		joiners := s.members[len(s.members)-faultBound:]
+		crashMembers(joiners)
+		s.waitUntil("the epoch begins", func() bool { return s.checker.committee.Epoch == 1 })
+		s.waitForSeals(8)
+
+		crashMembers(members[faultBound : 2*faultBound])
+		s.runFor(time.Second)
+		for _, m := range joiners {
+			m.hasLaunchFile = true
+			m.Restart()
+		}
+		s.waitForSeals(8)
+		s.waitUntilReady(joiners...)
+
+		joiners[0].RestartWithEmptyDisk()
+		s.runFor(5 * time.Second)
+		require.ErrorContains(s.t, checkReady(joiners[0]), "empty or old disk")
+		for _, m := range members[faultBound : 2*faultBound] {
+			m.Restart()
+		}
 	})
 }
 
