@@ -238,7 +238,7 @@ func (b *board) sendUpdates() {
 		}
 		b.attachRecord(message, &p.state)
 		memberIndex := slices.Index(b.members, p)
-		lacksCopy := memberIndex >= 0 && own.missingCopies.Has(memberIndex)
+		lacksCopy := memberIndex >= 0 && own.missingCopies.Count() > 0
 		if isActive || lacksCopy || message.share != nil || message.senderShare != nil || message.relayedShare != nil {
 			b.env.Send(message, p.id)
 		}

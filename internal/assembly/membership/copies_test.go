@@ -79,14 +79,22 @@ func TestRestoresInTurnKeepTheShareOfAnAbsentHolder(t *testing.T) {
 	f.enterReplacement(next)
 	f.RunFor(resharingTimeout)
 	wrong := f.machines[faulty].agent.board.shares.encrypted[0]
+	areRelaysLost := false
 	f.alterUpdate = func(sender, _ int, message *update) bool {
 		if sender == faulty {
 			message.relayedIndex, message.relayedShare, message.share = absent, &wrong, nil
+		} else if areRelaysLost {
+			message.relayedShare = nil
 		}
 		return true
 	}
 	for _, m := range slices.Concat(f.machines[faulty+1:absent], f.machines[joinerIndex:]) {
+		// The node stores the holders' own copies, and restarts before any relay arrives.
+		areRelaysLost = true
 		f.restoreOldKeys(m)
+		f.RunFor(resharingTimeout + stateLifetime)
+		m.Restart()
+		areRelaysLost = false
 		f.RunFor(resharingTimeout)
 		require.NoError(t, m.agent.CheckReady())
 	}
