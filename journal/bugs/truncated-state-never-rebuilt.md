@@ -16,3 +16,5 @@ Rejected (reasoned): a rebuild after any failure to open the store. A full disk 
 **Test.** `TestMissingOrTruncatedFileIsCorruption`.
 
 **Cost.** None.
+
+**Later.** Another model tester found that a missing format marker was not rebuilt either. `IsCorrupt` now includes it.

@@ -54,7 +54,7 @@ func IsCorrupt(err error, directory string) bool {
 		return false
 	}
 	// Pebble's comparison of the tables with the manifest marks neither result as corruption, and has no type for a wrong size.
-	return pebble.IsCorruptionError(failure.error) || errors.Is(failure, fs.ErrNotExist) ||
+	return pebble.IsCorruptionError(failure.error) || errors.Is(failure, fs.ErrNotExist) || errors.Is(failure, pebble.ErrDBNotPristine) ||
 		strings.Contains(failure.Error(), "object size mismatch")
 }
 

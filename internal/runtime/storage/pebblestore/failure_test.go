@@ -125,6 +125,7 @@ func TestMissingOrTruncatedFileIsCorruption(t *testing.T) {
 		"missing table":    {"*.sst", os.Remove},
 		"truncated table":  {"*.sst", func(path string) error { return os.Truncate(path, 10) }},
 		"missing manifest": {"MANIFEST-*", os.Remove},
+		"missing marker":   {"marker.format-version.*", os.Remove},
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory := t.TempDir()
