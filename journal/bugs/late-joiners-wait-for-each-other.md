@@ -11,6 +11,9 @@ No disk was lost, but nothing was ordered until one of those returned.
 unless one of them shows a vote. A repeated `join`, or one of a node that has ever been a member, writes no file. Counting other empty nodes without the file was rejected,
 because two lost disks would then hide each other's votes.
 
-**Tests.** `TestLateJoinersCountEachOther` and `TestOnlyANewConsensusNodeJoinsWithALaunchFile`.
+The next model tester found that the file did not count for a joiner that had missed its whole first epoch, or under `--intact-nodes`. It now does, for any node that is not of the genesis.
+Those of the genesis are left out, because their directories are often deployed again from the ceremony's output.
+
+**Tests.** `TestLateJoinersCountEachOther`, `TestFirstStartCountsInALaterEpochAndInTheProcedure` and `TestOnlyANewConsensusNodeJoinsWithALaunchFile`.
 
 **Cost.** A copy of a joiner's whole directory from before its first vote is a rollback that only its peers can reveal.

@@ -144,6 +144,10 @@ func Start(env node.Env, config Config) (*Node, error) {
 
 func isJoiner(config Config) bool {
 	previous := config.Committee.Previous
+	if previous != nil && config.IsFirstStart {
+		// The node may have missed the epoch in which it joined.
+		previous = previous.FindByEpoch(0)
+	}
 	return previous != nil && !previous.HasEverIncluded(config.Identity.NodeKey.Public())
 }
 

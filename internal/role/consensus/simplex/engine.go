@@ -51,7 +51,7 @@ type Config struct {
 	IntactNodeCount *int
 	// Copies is a poll that has not started. It is nil if the process has rejoined in an earlier epoch.
 	Copies *chaincopy.Poll
-	// IsJoiner is true if the node was not a member of the previous epoch.
+	// IsJoiner is true if the node was not a member of the previous epoch, or has joined earlier and never voted.
 	IsJoiner bool
 	// IsFirstStart is true if the node is known never to have voted.
 	IsFirstStart bool

@@ -264,7 +264,9 @@ func (j *rejoiner) finishIfDecided() {
 }
 
 // mayBeFirstStart reports whether a node that rejoins with an empty disk has seen no sign of an earlier vote.
-func (j *rejoiner) mayBeFirstStart() bool { return !j.revealedVote && j.IntactNodeCount == nil }
+func (j *rejoiner) mayBeFirstStart() bool {
+	return !j.revealedVote && (j.IntactNodeCount == nil || j.IsJoiner && j.IsFirstStart)
+}
 
 // checkLaunch returns an error if the node would begin the epoch although it may have lost its disk. The epoch's blocks may
 // then be only in archives, on nodes that are down, or with later members, whom it does not know.

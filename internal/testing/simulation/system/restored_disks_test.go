@@ -643,6 +643,39 @@ func TestLateJoinersCountEachOther(t *testing.T) {
 	})
 }
 
+// The joiner first starts while f other nodes are down, so every quorum needs it.
+func TestFirstStartCountsInALaterEpochAndInTheProcedure(t *testing.T) {
+	for name, isProcedure := range map[string]bool{"later epoch": false, "procedure": true} {
+		t.Run(name, func(t *testing.T) {
+			runDiskScenarios(t, func(s diskScenario) {
+				s.client = startClient(s.run, 0)
+				s.runFor(2 * time.Second)
+				members := s.listMembers(peer.Consensus)
+				joiner := s.approveReplacement(members[0])
+				joiner.Crash()
+				s.waitUntil("epoch 1 begins", func() bool { return s.checker.committee.Epoch == 1 })
+				if isProcedure {
+					s.config.IntactNodeCount = new(len(members) - 1)
+				} else {
+					data, err := json.Marshal(protocol.Change{Version: protocol.Version, GenesisHash: s.committee.GenesisHash, Epoch: 2, ClusterSize: 3})
+					require.NoError(s.t, err)
+					s.changes = append(s.changes, approvedChange{2, data})
+					s.waitUntil("epoch 2 begins", func() bool { return s.checker.committee.Epoch == 2 })
+				}
+				s.waitForSeals(8)
+
+				crashMembers(members[1 : 1+s.committee.GetFaultBound(peer.Consensus)])
+				s.runFor(time.Second)
+				joiner.hasLaunchFile = true
+				joiner.Restart()
+				s.waitForSeals(8)
+				s.waitUntilReady(joiner)
+				s.config.IntactNodeCount = nil
+			})
+		})
+	}
+}
+
 func TestNodeWithSlowClockIsNotReady(t *testing.T) {
 	runDiskScenarios(t, func(s diskScenario) {
 		s.client = startClient(s.run, 0)
