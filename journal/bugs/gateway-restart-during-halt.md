@@ -25,6 +25,6 @@ Syncing the exact height before each receipt was rejected by reasoning: it adds 
 `TestGatewayThatRestartsDuringAHaltOfALargeCommitteeIsReady` and `TestGatewayThatIsRestoredFromAPartitionIsNotReadyBelowItsReceipt`.
 
 **Cost.** Two small syncs per second, and one before the first receipt after a pause of 1 s. A restart takes up to 1 s longer, or 2 s in a halt, and needs links to more
-than f consensus nodes, or to a quorum with an empty disk. A gateway that stops within 1 s of the start of a halt waits for its end. So does one that was down when
+than f consensus nodes, or to a quorum with an empty disk. A gateway that stops within 1 s of the start of a halt waits for its end (`TestGatewayThatStopsAsSealingHaltsIsReady`, expected to fail). So does one that was down when
 ordering halted with unsealed transactions: `TestRestoredGatewayIsNotReadyWhileOnlyAbsentNodesKnowTheSealOfItsReceipt` gives a restored gateway the same disk and
 answers, and readiness there would deny a receipt. The other gateways answer for only 20 s of such a halt.

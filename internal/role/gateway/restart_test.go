@@ -140,3 +140,21 @@ func TestGatewayRestoredFromAHaltIsNotReadyBelowItsReceipt(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, err)
 }
+
+// The gateway has the last seal, but its disk allows for receipts of the following second.
+func TestGatewayThatStopsAsSealingHaltsIsReady(t *testing.T) {
+	n := newNetwork(t, keyedAccountCount)
+	g := n.addGateway(gateway.Start)
+	n.submitAndWait(g, n.signTransfer(1, 0, 1))
+	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
+		return fmt.Sprintf("%T", message) != "*sealing.sealVote"
+	})
+	g.node.Crash()
+	n.world.RunFor(3 * time.Second)
+	g.node.Restart()
+	var readyErr error
+	if !n.world.RunUntil(func() bool { return g.IsReady() }, 10*time.Second) {
+		readyErr = fmt.Errorf("not ready at the last sealed height %d", g.GetStatus().Seal.Header.Height)
+	}
+	knownissue.ExpectFailure(t, readyErr)
+}
