@@ -12,6 +12,7 @@ unless one of them shows a vote. A repeated `join`, or one of a node that has ev
 because two lost disks would then hide each other's votes.
 
 The next model tester found that the file did not count for a joiner that had missed its whole first epoch, or under `--intact-nodes`. It now does, for any node that is not of the genesis.
+Under the flag that applies only to the count n-1: a further tester showed that a recovery from lost disks needs the joiner to abstain with the others.
 Those of the genesis are left out, because their directories are often deployed again from the ceremony's output.
 
 **Tests.** `TestLateJoinersCountEachOther`, `TestFirstStartCountsInALaterEpochAndInTheProcedure` and `TestOnlyANewConsensusNodeJoinsWithALaunchFile`.

@@ -264,8 +264,9 @@ func (j *rejoiner) finishIfDecided() {
 }
 
 // mayBeFirstStart reports whether a node that rejoins with an empty disk has seen no sign of an earlier vote.
+// In a recovery from lost disks, a joiner abstains like those, and so adds to their claims in sealing.
 func (j *rejoiner) mayBeFirstStart() bool {
-	return !j.revealedVote && (j.IntactNodeCount == nil || j.IsJoiner && j.IsFirstStart)
+	return !j.revealedVote && (j.IntactNodeCount == nil || j.IsJoiner && j.IsFirstStart && *j.IntactNodeCount == len(j.others))
 }
 
 // checkLaunch returns an error if the node would begin the epoch although it may have lost its disk. The epoch's blocks may

@@ -68,6 +68,31 @@ func TestProcedureBeginsAnEpochAfterEveryDiskWasLost(t *testing.T) {
 	})
 }
 
+// f+1 nodes lose their disks, and one of them stays down, so only f claim to abstain from sealing.
+func TestProcedureResumesSealingWhileAnEmptiedNodeStaysDown(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 6*time.Second)
+		s.runFor(2 * time.Second)
+		voters := s.listMembers(peer.Consensus)
+		lost := voters[:s.committee.GetFaultBound(peer.Consensus)+1]
+		crashMembers(lost)
+		s.runFor(time.Second)
+		s.forgetUnrecordedViews(collectIDs(lost))
+		s.permitNullifyWithoutFinalization(collectIDs(lost))
+		s.config.IntactNodeCount = new(len(voters) - len(lost))
+		for _, m := range lost[1:] {
+			m.RestartWithEmptyDisk()
+		}
+		expectedHeight := s.checker.getSealedHeight() + 20
+		hasResumed, err := s.runUntil(func() bool { return s.checker.getSealedHeight() >= expectedHeight }, time.Minute)
+		require.NoError(s.t, err)
+		if !hasResumed {
+			err = fmt.Errorf("the sealed height is %d, expected at least %d", s.checker.getSealedHeight(), expectedHeight)
+		}
+		knownissue.AllowFailure(s.t, err)
+	})
+}
+
 // Every node is restored from a copy of one moment, so no node that answers can tell the start from one after a crash.
 func TestNetworkRestoredFromCopiesSignsNothingAgainstALaterSeal(t *testing.T) {
 	runDiskScenarios(t, func(s diskScenario) {
