@@ -219,8 +219,10 @@ func TestPromiseArchive(t *testing.T) {
 		for _, p := range s.probes {
 			p.stopRounds()
 		}
-		s.damageAndRepairSegment(func(path string, _ []byte) error { return os.Remove(path) })
-		s.damageAndRepairSegment(func(path string, content []byte) error {
+		// The segments differ, because a node's repair of the first may still be under way.
+		indexes := s.random.Perm(4)
+		s.damageAndRepairSegment(indexes[0], func(path string, _ []byte) error { return os.Remove(path) })
+		s.damageAndRepairSegment(indexes[1], func(path string, content []byte) error {
 			content[s.random.IntN(len(content)/2)] ^= 0x55
 			return os.WriteFile(path, content, 0o600)
 		})
@@ -228,9 +230,9 @@ func TestPromiseArchive(t *testing.T) {
 	})
 }
 
-// damageAndRepairSegment requires that an audit names a pruned segment after damage, and then copies the
+// damageAndRepairSegment requires that an audit names the pruned segment with index after damage, and then copies the
 // segment back as docs/storage.md says.
-func (s *scenario) damageAndRepairSegment(damage func(path string, content []byte) error) {
+func (s *scenario) damageAndRepairSegment(index int, damage func(path string, content []byte) error) {
 	var paths []string
 	require.NoError(s.T, filepath.WalkDir(s.getPath("segments"), func(path string, entry os.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() && entry.Name()[0] != '.' && strings.Contains(path, "/blocks/") {
@@ -238,7 +240,7 @@ func (s *scenario) damageAndRepairSegment(damage func(path string, content []byt
 		}
 		return err
 	}))
-	path := paths[s.random.IntN(4)]
+	path := paths[index]
 	s.logStep("damage %s", path)
 	original := readFile(s.T, path)
 	require.NoError(s.T, damage(path, slices.Clone(original)))
