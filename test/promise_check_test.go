@@ -243,10 +243,11 @@ func (s *scenario) damageAndRepairSegment(index int, damage func(path string, co
 	path := paths[index]
 	s.logStep("damage %s", path)
 	original := readFile(s.T, path)
+	// The restart empties the caches, from which any replica could repair the segment.
+	s.killNodes(s.listReplicas()...)
 	require.NoError(s.T, damage(path, slices.Clone(original)))
-	// The restart empties the gateway's caches.
-	s.killNodes("gateway-1")
-	s.startNodes("gateway-1")
+	s.startNodes(s.listReplicas()...)
+	s.waitUntilReady(s.listReplicas()...)
 	height := s.getStatus().SealedHeight
 	s.waitForMetric("remint_replica_sealed_height", float64(height), "gateway-1")
 	s.requireRefusal(filepath.Base(path), "audit", "--dir", s.directory, "--gateway", s.Gateways[1])
