@@ -229,7 +229,7 @@ func (s *Supervisor) retryStart(delay time.Duration) {
 // SubmitTransition takes a transition that ends epoch and did not arrive in a message. source is this node,
 // if its role has assembled the transition, or a peer that speaks another protocol.
 func (s *Supervisor) SubmitTransition(source peer.ID, epoch uint64, transition *protocol.Transition) {
-	s.handleNotice(source, &transitionNotice{Epoch: epoch, Transition: *transition})
+	s.admitNotice(source, &transitionNotice{Epoch: epoch, Transition: *transition})
 }
 
 // enterEpoch saves next, which follows Committee, and then replaces the role.
