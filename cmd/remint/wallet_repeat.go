@@ -20,18 +20,26 @@ var unchangedCodes = map[client.OperationKind]string{
 	client.KindCancelRecovery: "no_recovery",
 }
 
+// repeatableKinds has the operations that can succeed twice with the same fields, and then have their effect twice.
+var repeatableKinds = []client.OperationKind{
+	client.KindTransfer, client.KindBuyDrop, client.KindBuyItem, client.KindTransferItem, client.KindEnterRaffle,
+	client.KindCreateAccount, client.KindRotateKey, client.KindFinishRecovery,
+}
+
 // attempt is the result of submitting transaction.
 type attempt struct {
 	transaction *client.Transaction
 	receipt     *client.Receipt
 	err         error
+	// isOfEarlierRun is set if an earlier run of the command signed transaction.
+	isOfEarlierRun bool
 }
 
 func makeAttempt(ctx context.Context, session *walletSession, transaction *client.Transaction) attempt {
 	// The ID is printed first, so that it survives an interruption.
 	fmt.Fprintln(session.ErrOrStderr(), "Sending transaction", transaction.ID())
 	receipt, err := session.ledger.Submit(ctx, transaction)
-	return attempt{transaction, receipt, err}
+	return attempt{transaction: transaction, receipt: receipt, err: err}
 }
 
 func (a attempt) isExecuted() bool { return a.err == nil && a.receipt.Status != client.StatusSkipped }
@@ -73,6 +81,7 @@ func (s *walletSend) sendOnce(ctx context.Context, session *walletSession, accou
 		fmt.Fprintf(session.ErrOrStderr(), "An earlier run of this command did not finish. Resolving its transaction, "+
 			"which has expiry %s.\n", transaction.Expiry().Format(time.RFC3339))
 		result := makeAttempt(ctx, session, transaction)
+		result.isOfEarlierRun = true
 		if errors.Is(result.err, client.ErrNonceEvicted) {
 			result.err = checkEvictedNonce(ctx, session.ledger, account, transaction)
 		}
@@ -83,6 +92,10 @@ func (s *walletSend) sendOnce(ctx context.Context, session *walletSession, accou
 				fmt.Fprintf(session.ErrOrStderr(), "It succeeded at height %d, but may have been undone.\n", result.receipt.Height)
 				s.earlierSuccess = &result
 			}
+		case s.isAmbiguousSuccess(ctx, session, result):
+			return fmt.Errorf("this run sent no new transaction: an earlier run of the command succeeded at %s, with transaction %s\n"+
+				"If this was a retry, nothing is left to send. To execute the operation again, add a new --nonce, or run "+
+				"`remint wallet lookup %[2]s` and then repeat the command", result.receipt.Time.UTC().Format(time.RFC3339), transaction.ID())
 		case result.isExpired():
 		case result.isRejected():
 			rejected = append(rejected, result)
@@ -97,6 +110,17 @@ func (s *walletSend) sendOnce(ctx context.Context, session *walletSession, accou
 			"again, add a new --nonce or delete %s", nonceErr, account, record.path)
 	}
 	return s.signAndRecord(ctx, session, record, rejected, account, key)
+}
+
+// isAmbiguousSuccess reports whether the saved transaction of result has succeeded, but this run may ask for a second execution. A run
+// counts as a retry until that transaction's expiry, or if its file of --new-key still lacks the account.
+func (s *walletSend) isAmbiguousSuccess(ctx context.Context, session *walletSession, result attempt) bool {
+	if !result.isExecuted() || result.receipt.Status != client.StatusOK ||
+		!slices.Contains(repeatableKinds, s.operation.Kind) || s.keyArgument.newKey != nil {
+		return false
+	}
+	session.correctClock(ctx)
+	return session.ledger.Now().After(result.transaction.Expiry())
 }
 
 // signAndRecord saves and sends a new transaction. It shares the nonce of the rejected ones, and is needed only if

@@ -3,14 +3,17 @@ package main
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/ledgertest"
 )
 
@@ -71,6 +74,58 @@ func TestRepeatedCommandResolvesItsTransaction(t *testing.T) {
 			f.requireBalance(2, 1_000_010)
 		})
 	}
+}
+
+func TestOutcomeOfAnEarlierRunIsMarked(t *testing.T) {
+	for flag, mark := range map[string]string{"": " earlier_run=true\n", " --json": `,"earlier_run":true}`} {
+		f := newWalletFixture(t, ledgertest.Faults{})
+		f.ledger.Seal(f.interruptWallet(repeatedTransfer).Bytes())
+		f.runWallet(repeatedTransfer+flag, false, mark)
+		output, err := f.executeWallet(t.Context(), repeatedTransfer+flag)
+		require.NoError(t, err)
+		require.NotContains(t, output, "earlier_run")
+	}
+}
+
+func TestEqualPaymentAfterTheExpiryIsNeitherReportedNorPaid(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	first := f.interruptWallet(repeatedTransfer)
+	f.ledger.Seal(first.Bytes())
+	f.ledger.SetClockOffset(2 * client.DefaultLifetime)
+	f.ledger.Seal()
+	for range 2 {
+		output, err := f.executeWallet(t.Context(), repeatedTransfer)
+		require.ErrorContains(t, err, "this run sent no new transaction: an earlier run of the command succeeded")
+		require.ErrorContains(t, err, "add a new --nonce, or run `remint wallet lookup "+first.ID().String())
+		require.Empty(t, output)
+	}
+	f.runWallet("lookup "+first.ID().String(), false, "ok")
+	f.requireBalance(2, 1_000_005)
+	f.runWallet(repeatedTransfer, false, "ok")
+	f.requireBalance(2, 1_000_010)
+}
+
+func TestLateRetryOfAOneTimeOperationSucceeds(t *testing.T) {
+	for _, line := range []string{"create-account --new-key a.key", "create-drop --drop 7 --supply 1 --price 10"} {
+		f := newWalletFixture(t, ledgertest.Faults{})
+		line += " --dev-account 1"
+		first := f.interruptWallet(line)
+		f.ledger.Seal(first.Bytes())
+		f.ledger.SetClockOffset(2 * client.DefaultLifetime)
+		f.ledger.Seal()
+		f.runWallet(line, false, first.ID().String())
+	}
+}
+
+func TestEqualPaymentBeforeTheExpirySucceedsOnlyIfItPays(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	first := f.interruptWallet(repeatedTransfer)
+	f.ledger.Seal(first.Bytes())
+	var checkErr error
+	if output, err := f.executeWallet(t.Context(), repeatedTransfer); err == nil && strings.Contains(output, first.ID().String()) {
+		checkErr = fmt.Errorf("the second payment succeeded with the transaction of the first: %s", output)
+	}
+	knownissue.ExpectFailure(t, checkErr)
 }
 
 func TestSavedSuccessDoesNotAnswerForAnOperationThatWasUndone(t *testing.T) {

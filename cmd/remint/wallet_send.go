@@ -209,7 +209,7 @@ func (s *walletSend) reportAttempt(ctx context.Context, session *walletSession, 
 			fmt.Fprintf(session.ErrOrStderr(), "The proof of the amounts is missing: %v. Fetch it with `remint wallet lookup %s`.\n", err, transaction.ID())
 		}
 	}
-	err = session.printLine(formatEvent(event, session.isJSON))
+	err = session.printLine(formatOutcome(event, result.isOfEarlierRun, session.isJSON))
 	if receipt.Status == client.StatusOK {
 		err = errors.Join(err, s.keyArgument.recordAccount(event), recordNewKeys(session.ledger, event),
 			checkRevocation(ctx, session.ledger, event))
@@ -220,6 +220,18 @@ func (s *walletSend) reportAttempt(ctx context.Context, session *walletSession, 
 		err = fmt.Errorf("%w\n%s", err, describeOpenOutcome(transaction))
 	}
 	return errors.Join(err, writeReceiptFile(s.receiptPath, event))
+}
+
+// formatOutcome is formatEvent with a mark for the transaction of an earlier run.
+func formatOutcome(event client.Event, isOfEarlierRun, isJSON bool) string {
+	switch text := formatEvent(event, isJSON); {
+	case !isOfEarlierRun:
+		return text
+	case isJSON:
+		return strings.TrimSuffix(text, "}") + `,"earlier_run":true}`
+	default:
+		return text + " earlier_run=true"
+	}
 }
 
 // adaptToRules makes ledger learn the rules version, and gives the operation a form that is valid in

@@ -17,13 +17,18 @@ refuses an older key file whose key has an account. `lookup` no longer states a 
 A further model tester found that a saved success also answered a later, separate command: `cancel-recovery` exited with 0, and a second recovery took the
 account. Operations that only set a value are now sent again after a saved outcome. A saved success stays in the record, and stands only if the new one finds nothing to change.
 The first version of this still reported a saved failure, as the next tester showed with two timeouts. A third showed that `key_exists` and `too_few_signatures`
-also occur with other values, so `add-key` and `set-threshold` now read the keys before they report a saved success. Two equal payments
-cannot be told from a retry, so the changelog tells scripts to pass `--nonce`.
+also occur with other values, so `add-key` and `set-threshold` now read the keys before they report a saved success.
+
+**A second equal payment (partly open).** It has the same input as a retry, so no wallet can tell them apart. If a retry must not pay twice, an equal command either
+exits with 0 without paying, or fails until the user acts. It first did the former however much later it ran, so next month's equal payment was reported and not made.
+Now it does so only until the saved transaction's expiry, and marks its output with `earlier_run`. Later it fails and names that transaction, until `lookup` has printed it.
+Failing before the expiry too was rejected: a program that repeats a command until it succeeds, as the manual advises, would then never end after any timeout.
+Failing only once was rejected, because that loop would then pay twice. So the changelog tells scripts to pass `--nonce`.
 
 Rejected: a nonce derived from the arguments, which forbids a second equal payment; a record beside the key file, which may be
 read-only; and expiring a record, because a late retry would then pay twice.
 
-**Tests.** `wallet_repeat_test.go` in `cmd/remint`.
+**Tests.** `wallet_repeat_test.go` in `cmd/remint`. Its `TestEqualPaymentBeforeTheExpirySucceedsOnlyIfItPays` is expected to fail.
 
-**Cost.** Three syncs for each command. Without `--nonce`, the wallet needs a writable configuration directory. A user who learns
-of a success from the balance alone gets that old receipt from the next equal command, with a notice, and must run it once more.
+**Cost.** Three syncs for each command. Without `--nonce`, the wallet needs a writable configuration directory. A retry of a payment
+after over 5 minutes needs a `lookup`.
