@@ -24,8 +24,10 @@ type walletKey struct {
 	Account   *uint64          `json:"account,omitempty"`
 	PublicKey client.PublicKey `json:"public_key"`
 	Seed      client.Hash      `json:"secret_seed"`
-	// MayHaveAccount is set from the signing of a create_account for the key until Account is.
+	// MayHaveAccount is set from the signing of a create_account or open_account for the key until Account is.
 	MayHaveAccount bool `json:"may_have_account,omitempty"`
+	// CreationID is the makeCreationID of that operation.
+	CreationID string `json:"creation_id,omitempty"`
 }
 
 func newWalletKeyCommand() *cobra.Command {

@@ -100,15 +100,43 @@ func (k *keyArgumentFlags) checkKeyHasNoAccount(ctx context.Context, ledger *cli
 		"if that account is yours, and otherwise choose another file name", k.newKeyPath, account)
 }
 
-// runOffline calls output, which hands the operation of account to another command. No offline command can ask the ledger,
-// so it refuses a create_account after markCreation.
+// createsAccount reports whether the operation creates an account for the file of --new-key.
+func (k *keyArgumentFlags) createsAccount() bool {
+	return k.newKey != nil && (k.operation.Kind == market.CreateAccount || k.operation.Kind == market.OpenAccount)
+}
+
+// makeCreationID returns a name for the operation of account with the chosen nonce, which may be nil. Of all operations with
+// one name, the ledger executes at most one successfully. The name is empty if there is no such guarantee.
+func (k *keyArgumentFlags) makeCreationID(account uint64, nonce *uint64) string {
+	switch {
+	case k.operation.Kind == market.OpenAccount:
+		return k.operation.Kind.String()
+	case nonce != nil:
+		return fmt.Sprintf("account=%d nonce=%d", account, *nonce)
+	}
+	return ""
+}
+
+// checkCreation refuses an operation with creationID that could succeed besides the one of an earlier markCreation.
+// The ledger cannot rule that out, because it does not know of a transaction before its execution.
+func (k *keyArgumentFlags) checkCreation(creationID string) error {
+	if !k.createsAccount() || !k.newKey.MayHaveAccount || creationID != "" && creationID == k.newKey.CreationID {
+		return nil
+	}
+	return fmt.Errorf("key file %s may have an account that it could not record, or may still get one, from an earlier command: "+
+		"finish that command, choose another file name, or use --public-key %s if its transaction has expired unexecuted",
+		k.newKeyPath, client.MakeAccountKey(k.newKey.PublicKey))
+}
+
+// runOffline calls output, which hands the operation of account to another command.
 func (k *keyArgumentFlags) runOffline(session *walletSession, account uint64, output func() error) error {
 	if k.newKey == nil {
 		return output()
 	}
-	if k.operation.Kind == market.CreateAccount && k.newKey.MayHaveAccount {
-		return fmt.Errorf("key file %s may have an account that it could not record, from an earlier create-account: "+
-			"choose another file name, or use --public-key %s if the key has no account", k.newKeyPath, client.MakeAccountKey(k.newKey.PublicKey))
+	// A nonce does not exclude a second operation in the same draft.
+	creationID := k.makeCreationID(account, nil)
+	if err := k.checkCreation(creationID); err != nil {
+		return err
 	}
 	if err := output(); err != nil {
 		return err
@@ -116,15 +144,15 @@ func (k *keyArgumentFlags) runOffline(session *walletSession, account uint64, ou
 	if err := k.saveKeyPath(session, account); err != nil {
 		fmt.Fprintf(session.ErrOrStderr(), "Key file %s will not record its account, so use it with --account: %v\n", k.newKeyPath, err)
 	}
-	return k.markCreation()
+	return k.markCreation(creationID)
 }
 
-// markCreation records in the file of --new-key, if there is one, that a create_account for its key may execute.
-func (k *keyArgumentFlags) markCreation() error {
-	if k.newKey == nil || k.operation.Kind != market.CreateAccount {
+// markCreation records in the file of --new-key, if there is one, that the operation with creationID may give its key an account.
+func (k *keyArgumentFlags) markCreation(creationID string) error {
+	if !k.createsAccount() {
 		return nil
 	}
-	k.newKey.MayHaveAccount = true
+	k.newKey.MayHaveAccount, k.newKey.CreationID = true, creationID
 	return k.newKey.writeFile(k.newKeyPath)
 }
 
@@ -136,7 +164,7 @@ func (k *keyArgumentFlags) recordAccount(event client.Event) error {
 	if k.newKey.Account = &event.Account; k.operation.Kind.GetAllocatedName() != "" {
 		k.newKey.Account = &event.Receipt.Allocated
 	}
-	k.newKey.MayHaveAccount = false
+	k.newKey.MayHaveAccount, k.newKey.CreationID = false, ""
 	return k.newKey.writeFile(k.newKeyPath)
 }
 

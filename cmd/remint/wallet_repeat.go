@@ -131,7 +131,7 @@ func (s *walletSend) signAndRecord(
 	if len(rejected) > 0 {
 		s.options.Nonce = new(rejected[0].transaction.Nonce())
 	}
-	transaction, err := s.signOperation(ctx, session, account, key)
+	transaction, err := s.signOperation(ctx, session, account, key, len(record.transactions) > 0)
 	if err != nil {
 		return err
 	}

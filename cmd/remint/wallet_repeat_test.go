@@ -287,13 +287,9 @@ func TestKeyGetsOneOfflineCreation(t *testing.T) {
 	f.runWallet("create-account --dev-account 1 --new-key a.key --draft missing/a.json", true, "missing")
 	f.runWallet("create-account --dev-account 1 --new-key a.key --sign-only", false, "")
 	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
-	for _, flag := range []string{"--draft b.json", "--sign-only"} {
+	for _, flag := range []string{"--draft b.json", "--sign-only", ""} {
 		f.runWallet("create-account --dev-account 2 --new-key a.key "+flag, true, "may have an account that it could not record")
 	}
-	f.runWallet("create-account --dev-account 1 --new-key a.key", false, "new_account=1000")
-	key, err := readWalletKey("a.key")
-	require.NoError(t, err)
-	require.False(t, key.MayHaveAccount)
 }
 
 func TestLinkedKeyGetsNoSecondAccount(t *testing.T) {

@@ -158,7 +158,7 @@ func (s *walletSend) sendOperation(ctx context.Context, session *walletSession) 
 	if !s.isSignOnly && s.options.Nonce == nil {
 		return s.sendOnce(ctx, session, account, key)
 	}
-	transaction, err := s.signOperation(ctx, session, account, key)
+	transaction, err := s.signOperation(ctx, session, account, key, false)
 	if err != nil {
 		return err
 	}
@@ -168,20 +168,27 @@ func (s *walletSend) sendOperation(ctx context.Context, session *walletSession) 
 	return s.keyArgument.runOffline(session, account, func() error { return printSignedTransaction(session, transaction) })
 }
 
+// signOperation signs the operation. isReplacement is set if each transaction of an earlier run has expired or shares its nonce.
 func (s *walletSend) signOperation(
-	ctx context.Context, session *walletSession, account uint64, key client.Signer,
+	ctx context.Context, session *walletSession, account uint64, key client.Signer, isReplacement bool,
 ) (*client.Transaction, error) {
-	if !s.isSignOnly {
-		session.correctClock(ctx)
-		err := s.keyArgument.checkKeyHasNoAccount(ctx, session.ledger)
-		if err == nil {
-			err = s.keyArgument.markCreation()
-		}
-		if err != nil {
-			return nil, err
-		}
+	if s.isSignOnly {
+		return session.ledger.SignWithOptions(ctx, account, key, s.operation, s.options)
 	}
-	return session.ledger.SignWithOptions(ctx, account, key, s.operation, s.options)
+	session.correctClock(ctx)
+	creationID := s.keyArgument.makeCreationID(account, s.options.Nonce)
+	err := s.keyArgument.checkKeyHasNoAccount(ctx, session.ledger)
+	if err == nil && !isReplacement {
+		err = s.keyArgument.checkCreation(creationID)
+	}
+	if err != nil {
+		return nil, err
+	}
+	transaction, err := session.ledger.SignWithOptions(ctx, account, key, s.operation, s.options)
+	if err != nil {
+		return nil, err
+	}
+	return transaction, s.keyArgument.markCreation(creationID)
 }
 
 // correctClock learns the ledger's time before an expiry is chosen. Without a gateway, the local clock remains.

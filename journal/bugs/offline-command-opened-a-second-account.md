@@ -10,9 +10,13 @@ directory records. The direct command asked only for accounts without a link.
 
 **Fix.** Each `create-account` marks the key file, and an offline one refuses a marked file. Its error names `--public-key` for a key that has no account. The direct
 command also reads the link. Asking the ledger was rejected, because offline commands must work without a gateway. A first fix refused every existing file
-if there was no configuration directory, which missed the other cases and broke a first use. An offline command still cannot know of an account that the key got
-by other means, and a draft that is submitted after a direct command creates what it says.
+if there was no configuration directory, which missed the other cases and broke a first use.
 
-**Test.** `TestUnrecordedKeyGetsNoSecondAccountOffline`, `TestKeyGetsOneOfflineCreation`, `TestUnfinishedCreationPreventsAnOfflineOne` and `TestLinkedKeyGetsNoSecondAccount`.
+A direct command then still ignored the mark, as a model reproduced: it found no account in the ledger, and the earlier draft or unfinished transaction executed afterwards.
+`open-account` neither set nor read the mark. Both commands now refuse a marked file, unless the ledger lets only one of the two operations succeed: both are `open_account`,
+they share a nonce, or the saved transaction has provably expired. An expiry in the mark was rejected, because a later `--lifetime` extends a draft.
+An offline command still cannot know of an account that the key got by other means, and two different commands that start at once can both read the file unmarked.
 
-**Cost.** Replacing an expired draft needs `--public-key` or a new file. An older wallet cannot read a marked file until it has recorded its account.
+**Test.** `TestUnrecordedKeyGetsNoSecondAccountOffline`, `TestKeyGetsOneOfflineCreation`, `TestLinkedKeyGetsNoSecondAccount` and `wallet_creation_test.go`.
+
+**Cost.** Replacing an expired draft, or changing the payer of `create-account`, needs `--public-key` or a new file. An older wallet cannot read a marked file until it has recorded its account.
