@@ -37,6 +37,8 @@ type ChainStatus struct {
 	Seal         Seal
 	// Backlog is the unproven number of certified or ordered transactions that are not sealed.
 	Backlog uint64
+	// SealVoteHeight is an unproven height above which the sender has signed no seal share in this epoch.
+	SealVoteHeight uint64
 }
 
 // Spec implements node.Message.
@@ -48,6 +50,7 @@ func (m *ChainStatus) Code(c *wire.Codec) {
 	m.Finalization.Code(c)
 	m.Seal.Code(c)
 	wire.Uint(c, &m.Backlog)
+	wire.Uint(c, &m.SealVoteHeight)
 }
 
 // BlockRequest asks a consensus node for the finalized blocks from FromHeight.

@@ -8,7 +8,7 @@ instead became ready below receipts that it had sent.
 **Cause.** A receipt leaves before its block is on the gateway's disk. To stay above those receipts, a new process waited for a sealed
 block whose time was after its own start. A halt produces none, and a slow clock accepts an older one.
 
-**Fix.** The gateway stores a ceiling: a block time that no receipt exceeds. While blocks are sealed, it runs up to 1 s ahead, so a receipt does not
+**Fix**, of which [a later one](restored-gateway-in-a-halt.md) kept only the poll. The gateway stores a ceiling: a block time that no receipt exceeds. While blocks are sealed, it runs up to 1 s ahead, so a receipt does not
 wait for a sync. After 1 s without a seal it becomes exact. A restored or empty disk lacks the right ceiling, so a new process also polls all consensus
 nodes. A quorum has finalized each sealed block, so the highest tip of any quorum bounds every receipt. `internal/README.md` lists what suffices in a halt.
 
@@ -25,6 +25,6 @@ Syncing the exact height before each receipt was rejected by reasoning: it adds 
 `TestGatewayThatRestartsDuringAHaltOfALargeCommitteeIsReady` and `TestGatewayThatIsRestoredFromAPartitionIsNotReadyBelowItsReceipt`.
 
 **Cost.** Two small syncs per second, and one before the first receipt after a pause of 1 s. A restart takes up to 1 s longer, or 2 s in a halt, and needs links to more
-than f consensus nodes, or to a quorum with an empty disk. A gateway that stops within 1 s of the start of a halt waits for its end (`TestGatewayThatStopsAsSealingHaltsIsReady`, expected to fail). So does one that was down when
+than f consensus nodes, or to a quorum with an empty disk. A gateway that stops within 1 s of the start of a halt waits for its end. So does one that was down when
 ordering halted with unsealed transactions: `TestRestoredGatewayIsNotReadyWhileOnlyAbsentNodesKnowTheSealOfItsReceipt` gives a restored gateway the same disk and
 answers, and readiness there would deny a receipt. The other gateways answer for only 20 s of such a halt.

@@ -14,8 +14,5 @@ and needs all but f to answer with no further transaction. That is certain while
 
 **Cost.** A gateway that was down when ordering halted waits if more than f executors are down too. It would have answered for at most 20 s.
 
-**Still open.** A disk that was copied during a halt of sealing has an exact ceiling. Suppose that the halt ends with a receipt, the gateway is restored from that copy, and every
-consensus node that it reaches has missed the new seals. It then resumes at the old seal, until the last block is 20 s old. A gateway that merely restarts in the first halt has
-the same disk and gets the same answers. The executors do not settle that: they sync a block before its seal, but need not learn the seal before a client does. The only
-certain rule is that no gateway answers after a restart in a halt with unsealed transactions, which was the bug before.
-`TestGatewayRestoredFromAHaltIsNotReadyBelowItsReceipt` is expected to fail.
+**Later.** A faulty executor and f unreachable ones defeated this rule, and a disk that was copied during a halt of sealing bypassed it.
+[The next fix](restored-gateway-in-a-halt.md) asks every executor.

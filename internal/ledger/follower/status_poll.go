@@ -12,12 +12,14 @@ const pollGraceTicks = 2
 
 // StatusPoll asks every consensus node for its status, to bound the heights that were sealed before the poll began. It uses
 // no clock. A quorum signs each seal, and only for a block that it has finalized. That block is therefore at most the highest
-// tip of any quorum, and, unless a node is Byzantine, of any f+1 nodes.
+// tip of any quorum, and at most its highest seal vote, because two quorums share an honest node.
 type StatusPoll struct {
 	follower   *Follower
 	onProgress func()
 	// statuses holds the first status of each consensus node, which may be unverified, or nil.
 	statuses []*protocol.ChainStatus
+	// voteHeights holds the latest SealVoteHeight of each node that has answered, by index.
+	voteHeights map[int]uint64
 	// graceTickCount counts the ticks since more than f nodes have answered.
 	graceTickCount int
 	quorumHeight   uint64
@@ -26,7 +28,10 @@ type StatusPoll struct {
 
 // StartPoll polls until StopPoll. onProgress is called after each answer and each tick.
 func (f *Follower) StartPoll(onProgress func()) *StatusPoll {
-	f.poll = &StatusPoll{follower: f, onProgress: onProgress, statuses: make([]*protocol.ChainStatus, len(f.config.Committee.Consensus))}
+	f.poll = &StatusPoll{
+		follower: f, onProgress: onProgress, voteHeights: map[int]uint64{},
+		statuses: make([]*protocol.ChainStatus, len(f.config.Committee.Consensus)),
+	}
 	f.poll.requestStatuses()
 	return f.poll
 }
@@ -40,6 +45,17 @@ func (p *StatusPoll) GetQuorumHeight() (height uint64, hasQuorum bool) {
 		p.quorumHeight, p.hasQuorum = p.follower.tip.Height, true
 	}
 	return p.quorumHeight, p.hasQuorum
+}
+
+// ExcludesSealAbove reports whether a quorum has cast no seal vote above height.
+func (p *StatusPoll) ExcludesSealAbove(height uint64) bool {
+	count := 0
+	for _, voteHeight := range p.voteHeights {
+		if voteHeight <= height {
+			count++
+		}
+	}
+	return count >= p.follower.config.Committee.GetQuorum()
 }
 
 // IsSettled reports whether more than f nodes have answered, and the others have had time to.
@@ -65,6 +81,7 @@ func (p *StatusPoll) handleStatus(sender peer.ID, status *protocol.ChainStatus) 
 	if p.statuses[sender.Index] == nil {
 		p.statuses[sender.Index] = status
 	}
+	p.voteHeights[sender.Index] = status.SealVoteHeight
 	if !p.follower.IsSource(sender) {
 		p.follower.verifyStatus(sender, status)
 	}

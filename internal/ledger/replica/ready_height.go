@@ -16,25 +16,25 @@ func (r *Replica) updateReadyHeight() {
 	}
 }
 
-// isPreviousProcessCovered reports whether no receipt of a previous process can be above GetNetworkHeight. AnsweredTimeMs alone
-// does not show that, because it may come from an old copy of the disk.
+// isPreviousProcessCovered reports whether no receipt of a previous process can be above GetNetworkHeight. It relies only on
+// the answers of other nodes, because the disk may be an old copy, and on no clock.
 func (r *Replica) isPreviousProcessCovered() bool {
+	networkHeight := r.GetNetworkHeight()
 	quorumHeight, hasQuorum := r.poll.GetQuorumHeight()
-	if hasQuorum && r.GetNetworkHeight() >= max(quorumHeight, 1) {
+	switch {
+	case networkHeight == 0:
+		return false
+	case hasQuorum && networkHeight >= quorumHeight:
 		return true
-	}
-	// Sealing is halted or lags, or the replica is cut off.
-	if r.config.AnsweredTimeMs == nil || !r.poll.IsSettled() {
+	case !r.poll.IsSettled():
 		return false
 	}
-	// Nodes that finalize blocks together also learn each other's seals.
-	isOrdering := hasQuorum && r.follower.GetTip().Height > quorumHeight
-	isSameHalt := r.follower.GetLatestSeal().Header.TimeMs == *r.config.AnsweredTimeMs
-	return isOrdering || isSameHalt || r.hasAllOrderedTransactions() && (hasQuorum || r.isTipConfirmedByExecutors())
+	// Sealing is halted or lags, or the replica is cut off.
+	return r.poll.ExcludesSealAbove(networkHeight) || r.hasAllOrderedTransactions() && (hasQuorum || r.isTipConfirmedByExecutors())
 }
 
-// isTipConfirmedByExecutors reports whether all but f executors have no transaction above the tip, and asks them if necessary.
-// Fewer than a quorum of consensus nodes can all lag or lie, but f+1 executors have synced the block of each receipt.
+// isTipConfirmedByExecutors reports whether no executor has a transaction above the tip, and asks them if necessary. Fewer than
+// a quorum of consensus nodes can all lag or lie. f+1 executors have synced the block of each receipt, but f of them may lie too.
 func (r *Replica) isTipConfirmedByExecutors() bool {
 	committee := r.config.Committee
 	if r.executorPoll == nil {
@@ -42,7 +42,7 @@ func (r *Replica) isTipConfirmedByExecutors() bool {
 		r.executorPoll.Start(r.advanceReplica)
 	}
 	tip := r.executorPoll.ExecutorTip
-	return r.executorPoll.CountAnswers(peer.Executor) >= len(committee.Executors)-committee.GetFaultBound(peer.Executor) &&
+	return r.executorPoll.CountAnswers(peer.Executor) == len(committee.Executors) &&
 		(tip == nil || tip.Header.OrderedTransactions <= r.follower.GetTip().OrderedTransactions)
 }
 

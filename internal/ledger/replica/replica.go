@@ -43,9 +43,6 @@ type Config struct {
 	OnBlock func(*protocol.Block)
 	// OnRun is that of follower.Config.
 	OnRun func(*protocol.FinalizedBlocks)
-	// AnsweredTimeMs, if not nil, is a block time that no receipt of a previous process on this disk exceeds. A Replica
-	// is not ready below it, and can become ready while sealing is halted.
-	AnsweredTimeMs *uint64
 	// IsConsumerBusy makes a Replica postpone the next heights while it returns true.
 	IsConsumerBusy func() bool
 	// DelegateEvidence may take over Committee.VerifyApprovedResult. If it returns true, it calls done
@@ -137,9 +134,6 @@ func (r *Replica) startStream() {
 
 // IsReady reports whether the replica has caught up with the network and is still close to it.
 func (r *Replica) IsReady() bool {
-	if answeredTimeMs := r.config.AnsweredTimeMs; answeredTimeMs != nil && r.GetSeal().Header.TimeMs < *answeredTimeMs {
-		return false
-	}
 	return r.hasReadyHeight && r.follower.IsCurrent() && r.ledger.getHeight() >= r.readyHeight && r.ledger.state.isComplete()
 }
 

@@ -170,6 +170,7 @@ func reliesOnIntactNodes(config Config) bool {
 func (n *Node) GetStatus() *protocol.ChainStatus {
 	return &protocol.ChainStatus{
 		Tip: *n.chain.GetTip(), Finalization: n.chain.GetFinalization(), Seal: n.sealer.GetLatestSeal(), Backlog: n.orderer.GetBacklog(),
+		SealVoteHeight: n.sealer.GetVoteHeight(),
 	}
 }
 

@@ -37,6 +37,6 @@
 //
 // # Persisted state
 //
-// The stores of package replica and of the Index, and "ceiling", with a block time that no receipt exceeds. Pending
-// submissions are not persisted: after a crash, clients submit again and get the first outcome.
+// The stores of package replica and of the Index. Pending submissions are not persisted: after a crash,
+// clients submit again and get the first outcome.
 package gateway

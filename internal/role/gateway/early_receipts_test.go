@@ -186,7 +186,6 @@ func restartBelowReceipt(t *testing.T, clockSkew time.Duration, disk string) {
 	g := n.addGateway(gateway.Start)
 	n.submitAndWait(g, n.signTransfer(2, 0, 1))
 	backup := g.node.SaveDisk()
-	// The sources pass the ceiling of the backup.
 	n.world.RunFor(3 * time.Second)
 	// The restored gateway needs an executor for the blocks after its backup.
 	isLagging := func(id peer.ID) bool {
@@ -250,7 +249,7 @@ func TestGatewayThatRestartsDuringAHaltIsReady(t *testing.T) {
 	}
 }
 
-func TestGatewayThatRestartsOnAnIdleNetworkIsReadyAfterTheLeadOfItsCeiling(t *testing.T) {
+func TestGatewayThatRestartsOnAnIdleNetworkIsReadyPromptly(t *testing.T) {
 	n := newNetworkWithOptions(t, networkOptions{blockIntervalMs: 10})
 	g := n.addGateway(gateway.Start)
 	n.submitAndWait(g, n.signTransfer(1, 0, 1))

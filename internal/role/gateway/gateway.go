@@ -52,7 +52,6 @@ type Gateway struct {
 	router    *routing.Router
 	limiter   *admission.Limiter
 	fetcher   *executorFetcher
-	ceiling   *answerCeiling
 	metrics   metrics
 
 	archiveLookups *archiveLookups
@@ -97,13 +96,9 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	g.answered.Store(&answeredBlock{})
 	g.timeProver = timestamp.NewProver(epochEnv, config.Committee)
 	g.nextSeal.Store(new(make(chan struct{})))
-	ceiling, answeredTimeMs, err := openCeiling(env)
-	if err != nil {
-		return nil, err
-	}
-	g.ceiling = ceiling
+	var err error
 	g.replica, err = replica.Follow(epochEnv, replica.Config{
-		Committee: config.Committee, State: config.State, ProcessEnv: env, AnsweredTimeMs: answeredTimeMs,
+		Committee: config.Committee, State: config.State, ProcessEnv: env,
 		OnAssembled: g.handleAssembled, OnSealed: g.handleSealed, OnSkipped: g.handleSkipped,
 		OnBlock: func(block *protocol.Block) { g.router.HandleBlock(block) },
 		History: config.History, IsConsumerBusy: func() bool { return g.index.IsBusy() },
@@ -115,10 +110,7 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open index: %w", err)
 	}
-	node.Repeat(env, readinessInterval, func() {
-		g.IsReady()
-		g.ceiling.lowerIfIdle()
-	})
+	node.Repeat(env, readinessInterval, func() { g.IsReady() })
 	node.Repeat(env, admission.UpdateInterval, g.applyBackpressure)
 	return g, nil
 }

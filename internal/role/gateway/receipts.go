@@ -54,9 +54,7 @@ func (g *Gateway) handleSealed(sealed *replica.Sealed) {
 	g.routePending(g.credits.takeFunded(g.retainIfAwaited)...)
 	g.refuseOversized(sealed.Block.Block.Header.Height)
 	g.limiter.RecordSeal(sealed.Block.Block.Payload.CountTransactions())
-	if g.IsReady() {
-		g.ceiling.coverBlock(sealed.Block.Block.Header.TimeMs, nil)
-	}
+	g.IsReady()
 	close(*g.nextSeal.Swap(new(make(chan struct{}))))
 }
 
@@ -92,11 +90,9 @@ func addPriorityTokens(matches [][]match) {
 
 func (g *Gateway) sendReceipts(sealed *replica.Sealed, matches [][]match) {
 	height := sealed.Block.Block.Header.Height
-	g.ceiling.coverBlock(sealed.Block.Block.Header.TimeMs, func() {
-		g.env.Go(func() { g.buildReceipts(sealed, matches) }, func() {
-			g.answerMatches(slices.Concat(matches...))
-			trace.Record(g.env, trace.Answered, height)
-		})
+	g.env.Go(func() { g.buildReceipts(sealed, matches) }, func() {
+		g.answerMatches(slices.Concat(matches...))
+		trace.Record(g.env, trace.Answered, height)
 	})
 }
 

@@ -14,8 +14,20 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/gateway"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/testing/knownissue"
 )
+
+// hasType reports whether the name of the type of message begins with one of prefixes.
+func hasType(message node.Message, prefixes ...string) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(fmt.Sprintf("%T", message), prefix) })
+}
+
+// requireNoReadinessBelow runs the network for 5 s, and fails if g becomes ready below the height of a receipt.
+func (n *network) requireNoReadinessBelow(g *testGateway, receiptHeight uint64) {
+	n.Helper()
+	if n.world.RunUntil(func() bool { return g.IsReady() }, 5*time.Second) {
+		require.GreaterOrEqual(n, g.GetStatus().Seal.Header.Height, receiptHeight, "ready below the height of a receipt")
+	}
+}
 
 // haltOrdering crashes all but f+1 consensus nodes.
 func (n *network) haltOrdering() {
@@ -109,13 +121,10 @@ func TestRestoredGatewayIsNotReadyWhileFPlusOneNodesDenyTheBlockOfItsReceipt(t *
 }
 
 // The copy is from a halt of sealing, whose end the f+1 reachable nodes have missed. A gateway that merely restarts
-// in that halt has the same disk and gets the same answers.
+// in that halt has the same disk and gets the same answers, so it must wait too.
 func TestGatewayRestoredFromAHaltIsNotReadyBelowItsReceipt(t *testing.T) {
 	n := newNetwork(t, keyedAccountCount)
 	g := n.addGateway(gateway.Start)
-	hasType := func(message node.Message, prefixes ...string) bool {
-		return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(fmt.Sprintf("%T", message), prefix) })
-	}
 	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool { return !hasType(message, "*sealing.sealVote") })
 	n.world.RunFor(time.Second)
 	updates, _ := n.startSubmission(g, n.signTransfer(1, 0, 1))
@@ -133,15 +142,76 @@ func TestGatewayRestoredFromAHaltIsNotReadyBelowItsReceipt(t *testing.T) {
 	n.world.RunFor(100 * time.Millisecond)
 	g.node.RestoreDisk(backup)
 	g.node.Restart()
-	var err error
-	isReady := n.world.RunUntil(func() bool { return g.IsReady() }, 5*time.Second)
-	if height := g.GetStatus().Seal.Header.Height; isReady && height < updates[0].Height {
-		err = fmt.Errorf("ready at height %d, expected at least the receipt's height %d", height, updates[0].Height)
-	}
-	knownissue.ExpectFailure(t, err)
+	n.requireNoReadinessBelow(g, updates[0].Height)
+	n.world.SetFilter(nil)
+	n.waitUntil("the gateway is ready", func() bool { return g.IsReady() })
+	require.GreaterOrEqual(t, g.GetStatus().Seal.Header.Height, updates[0].Height)
 }
 
-// The gateway has the last seal, but its disk allows for receipts of the following second.
+// One consensus node combines the seal of the receipt and stops. The others continue to order, and lack that seal.
+func TestGatewayIsNotReadyBelowAReceiptWhoseSealAnOrderingQuorumLacks(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isRestored=%t", isRestored), func(t *testing.T) {
+			n := newNetwork(t, keyedAccountCount)
+			g := n.addGateway(gateway.Start)
+			backup, combiner := g.node.SaveDisk(), peer.ID{Role: peer.Consensus}
+			n.world.RunFor(3 * time.Second)
+			isSeal := func(message node.Message) bool { return hasType(message, "*sealing.seal", "*protocol.SealRecords") }
+			// The combiner's blocks would record the seal.
+			n.world.SetFilter(func(from, to peer.ID, message node.Message) bool {
+				isPeer := to.Role == peer.Consensus && to != combiner
+				return !isPeer || !isSeal(message) && (from != combiner || !hasType(message, "*simplex."))
+			})
+			receipt, _ := n.obtainEarlyReceipt(g, 1, market.Operation{Kind: market.Transfer, Amount: 1})
+			n.members[combiner].Crash()
+			n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool { return !isSeal(message) })
+			g.node.Crash()
+			n.world.RunFor(100 * time.Millisecond)
+			if isRestored {
+				g.node.RestoreDisk(backup)
+			}
+			g.node.Restart()
+			n.requireNoReadinessBelow(g, receipt.Height)
+			require.Less(t, g.GetStatus().Seal.Header.Height, receipt.Height)
+			n.world.SetFilter(nil)
+			n.waitUntil("the gateway is ready", func() bool { return g.IsReady() })
+			require.GreaterOrEqual(t, g.GetStatus().Seal.Header.Height, receipt.Height)
+		})
+	}
+}
+
+// The f+1 executors that have synced the block of the receipt are a faulty one, which repeats the reply of a lagging one,
+// and one that the gateway cannot reach. The consensus nodes that it reaches deny the block too.
+func TestRestoredGatewayIsNotReadyWhileAllButFExecutorsDenyTheBlockOfItsReceipt(t *testing.T) {
+	n := newNetwork(t, keyedAccountCount)
+	g := n.addGateway(gateway.Start)
+	backup := g.node.SaveDisk()
+	n.world.RunFor(3 * time.Second)
+	isLagging := func(id peer.ID) bool {
+		return id == peer.ID{Role: peer.Consensus} || id.Role == peer.Executor && id.Index >= 2
+	}
+	// A batch needs the signatures of f+2 executors.
+	n.world.SetFilter(func(from, to peer.ID, _ node.Message) bool {
+		return isLagging(from) == isLagging(to) || from.Role == peer.Collector || to.Role == peer.Collector
+	})
+	n.world.RunFor(3 * time.Second)
+	receipt := n.submitAndWait(g, n.signTransfer(1, 0, 1))[0]
+	repeated := map[node.Message]bool{}
+	n.world.SetFilter(func(from, to peer.ID, message node.Message) bool {
+		if isLagging(from) && to.Role == peer.Gateway && hasType(message, "*protocol.ChainStatus", "*chaincopy.TipReply") {
+			repeated[message] = true
+			n.members[peer.ID{Role: from.Role, Index: 1}].Env().Send(message, to)
+		}
+		return from.Role == peer.Gateway || to.Role == peer.Gateway && (isLagging(from) || repeated[message])
+	})
+	g.node.Crash()
+	n.world.RunFor(100 * time.Millisecond)
+	g.node.RestoreDisk(backup)
+	g.node.Restart()
+	n.requireNoReadinessBelow(g, receipt.Height)
+}
+
+// The gateway crashes with the last seal. A quorum has voted for later seals, but only for those of empty blocks.
 func TestGatewayThatStopsAsSealingHaltsIsReady(t *testing.T) {
 	n := newNetwork(t, keyedAccountCount)
 	g := n.addGateway(gateway.Start)
@@ -152,9 +222,29 @@ func TestGatewayThatStopsAsSealingHaltsIsReady(t *testing.T) {
 	g.node.Crash()
 	n.world.RunFor(3 * time.Second)
 	g.node.Restart()
-	var readyErr error
-	if !n.world.RunUntil(func() bool { return g.IsReady() }, 10*time.Second) {
-		readyErr = fmt.Errorf("not ready at the last sealed height %d", g.GetStatus().Seal.Header.Height)
+	require.True(t, n.world.RunUntil(func() bool { return g.IsReady() }, 10*time.Second))
+}
+
+// A transaction is ordered, but no consensus node can vote for its seal. f of them are down.
+func TestGatewayThatStopsWithTheVerifiersUnderLoadIsReady(t *testing.T) {
+	for _, hasEmptyDisk := range []bool{false, true} {
+		t.Run(fmt.Sprintf("hasEmptyDisk=%t", hasEmptyDisk), func(t *testing.T) {
+			n := newNetwork(t, keyedAccountCount)
+			g := n.addGateway(gateway.Start)
+			n.members[peer.ID{Role: peer.Consensus}].Crash()
+			receipt := n.submitAndWait(g, n.signTransfer(1, 0, 1))[0]
+			for _, id := range n.committee.ListIDs(peer.Verifier) {
+				n.members[id].Crash()
+			}
+			n.startSubmission(g, n.signTransfer(1, 1, 1))
+			n.waitUntil("the second transaction is ordered", func() bool { return g.GetStatus().Tip.OrderedTransactions > 1 })
+			if hasEmptyDisk {
+				g.node.RestartWithEmptyDisk()
+			} else {
+				g.node.Restart()
+			}
+			require.True(t, n.world.RunUntil(func() bool { return g.IsReady() }, 10*time.Second))
+			require.GreaterOrEqual(t, g.GetStatus().Seal.Header.Height, receipt.Height)
+		})
 	}
-	knownissue.ExpectFailure(t, readyErr)
 }

@@ -82,6 +82,15 @@ func (c *Commitments) HasVoted(height uint64, resultID protocol.Hash) bool {
 	return slices.ContainsFunc(c.votes[height], func(cast vote) bool { return cast.resultID == resultID })
 }
 
+// GetVoteHeight returns the highest unsealed height with a vote, or the abstention height if that is greater.
+func (c *Commitments) GetVoteHeight() uint64 {
+	voteHeight := c.throughHeight
+	for height := range c.votes {
+		voteHeight = max(voteHeight, height)
+	}
+	return voteHeight
+}
+
 // AttestVoid reports whether the node may attest that a batch is missing, as attesterCount nodes have, and
 // records that if so. It may not after a vote for a result of the batch's height that can still be sealed.
 // A vote at a greater height implies such a vote, or a seal.

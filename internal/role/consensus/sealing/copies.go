@@ -17,6 +17,18 @@ func (t *heightTable) mayBeSealed(height uint64) bool {
 	return block == nil || !isKnown || block.Header.TimeMs <= drawnTimeMs
 }
 
+// GetVoteHeight returns a height above which the node has cast no seal vote, not even one that it has forgotten.
+// It is valid after Start.
+func (s *Sealer) GetVoteHeight() uint64 {
+	t := s.table
+	height := max(t.getNextHeight()-1, t.commitments.GetVoteHeight())
+	if t.getDrawnTime != nil {
+		// The start may have followed a restore.
+		return max(height, t.startHeight)
+	}
+	return height
+}
+
 // CopyTracker reports how far the other roles have synced the finalized chain.
 type CopyTracker interface {
 	// GetCopiedHeight returns the height through which f+1 executors have synced the blocks.
