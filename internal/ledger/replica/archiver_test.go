@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -196,5 +197,55 @@ func TestCorruptLocalBlockIsNotUploaded(t *testing.T) {
 	require.ErrorContains(t, n.world.Err(), "corrupt record")
 	if stored, err := n.template.History.Archive.ListHeights(); err != nil || len(stored) > 0 {
 		t.Errorf("the archive has heights %s and error %v, expected neither", stored, err)
+	}
+}
+
+// A network that was cloned or restored from copies seals other results under the same genesis, and so shares segment names.
+func TestSegmentOfAForkIsNeitherOverwrittenNorTakenForACopy(t *testing.T) {
+	for name, signerCount := range map[string]int{"same executors": 4, "other executors": 0} {
+		t.Run(name, func(t *testing.T) {
+			const forkHeight = 2
+			n, directory := newArchivedNetwork(t)
+			n.runEmptyBlocks(2 * testSegmentHeights)
+			n.world.RunFor(2 * time.Second)
+			e, committee := n.executors[0], n.chain.Committee
+			require.NoError(t, n.template.History.Archive.WriteSegment(0, func(height uint64) ([]byte, error) {
+				block, err := e.primary.ledger.archive.getBlock(height)
+				if err == nil && height == forkHeight {
+					approved := &block.Record.Approved
+					approved.Result.Header.StateRoot[0]++
+					resultID := approved.Result.Header.ComputeID()
+					block.Record.Signature = n.chain.SignByThreshold(committee.MakeSealStatement(resultID))
+					approved.Executors = approved.Executors[:signerCount]
+					for index := range approved.Executors {
+						nodeKey := n.chain.Identities[peer.ID{Role: peer.Executor, Index: index}].NodeKey
+						approved.Executors[index].Signature = nodeKey.Sign(committee.MakeResultStatement(resultID))
+					}
+				}
+				return wire.Encode(block), err
+			}))
+			path := filepath.Join(directory, n.template.History.Archive.GetSegmentName(forkHeight))
+			forked, err := os.ReadFile(path)
+			require.NoError(t, err)
+
+			n.runUntil("a deletion of the next segment", func() bool {
+				_, err := e.primary.ledger.archive.getHead(testSegmentHeights + 1)
+				return err != nil
+			})
+			n.world.RunFor(2 * minListingInterval)
+			stored, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(forked, stored), "the segment of the fork was overwritten")
+			n.waitUntilCurrent(&e.primary.core)
+			head, err := e.primary.core.GetHead(forkHeight)
+			require.NoError(t, err)
+			require.Equal(t, n.sealed[forkHeight].Result.Header, head.Record.Approved.Result.Header)
+			require.NotZero(t, e.getMetric(t, "remint_archive_failures_total"))
+
+			require.NoError(t, os.Remove(path))
+			n.runUntilPruned(testSegmentHeights)
+			n.waitUntilCurrent(&e.primary.core)
+			n.checkArchive(&e.primary.core)
+		})
 	}
 }

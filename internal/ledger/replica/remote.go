@@ -14,6 +14,9 @@ import (
 // remoteGenerationSize bounds the verified blocks in memory, each usually below 1 MB.
 const remoteGenerationSize = 16
 
+// errForked reports a segment of a network that was cloned from this one, or from which this one was restored.
+var errForked = errors.New("it has a valid seal of another result, so another ledger with this genesis has used the archive")
+
 // remoteBlocks moves blocks between the local store and the external archive, and verifies all that it
 // reads there. It is safe for concurrent use, and its calls block.
 type remoteBlocks struct {
@@ -104,17 +107,34 @@ func (r *remoteBlocks) encodeLocal(height uint64) ([]byte, error) {
 // signatures verified, because another node may have stored other evidence.
 func (r *remoteBlocks) verifySegment(number uint64) error {
 	return r.CheckSegment(number, func(height uint64, data []byte) error {
-		local, err := r.encodeLocal(height)
-		if err != nil || !bytes.Equal(local, data) {
-			_, err = r.verifyEncoding(height, data)
+		local, err := r.local.getCheckedBlock(height)
+		if err == nil && bytes.Equal(wire.Encode(local.Block), data) {
+			return nil
 		}
+		if err == nil && r.isForked(local.Block.Record.GetSeal(), data) {
+			return errForked
+		}
+		_, err = r.verifyEncoding(height, data)
 		return err
 	})
 }
 
-// storeSegment writes a segment from the local blocks, unless another node has stored a valid one.
+// isForked reports whether data encodes a block with a valid seal of another result at the height of local. It ignores
+// the evidence, because a fork may have other members.
+func (r *remoteBlocks) isForked(local protocol.Seal, data []byte) bool {
+	var block protocol.SealedBlock
+	if wire.Decode(data, &block) != nil {
+		return false
+	}
+	seal := block.Record.GetSeal()
+	return seal.Header.Height == local.Header.Height && seal.Header.ComputeID() != local.Header.ComputeID() &&
+		r.committee.Load().VerifySeal(&seal) == nil
+}
+
+// storeSegment writes a segment from the local blocks, unless another node has stored a valid one. It keeps the segment
+// of a fork too, which may be the last copy of that.
 func (r *remoteBlocks) storeSegment(number uint64) error {
-	if err := r.verifySegment(number); !errors.Is(err, segments.ErrDamaged) {
+	if err := r.verifySegment(number); !errors.Is(err, segments.ErrDamaged) || errors.Is(err, errForked) {
 		return err
 	}
 	if err := r.WriteSegment(number, r.encodeLocal); !errors.Is(err, segments.ErrDamaged) {
