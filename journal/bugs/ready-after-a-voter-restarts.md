@@ -11,8 +11,7 @@ now failed, it never did.
 **Fix.** When a node opens the session of a proposal, it looks in `changes/` for a vote for any outcome of that proposal. A withdrawal
 still ends the report, because the node that completes the quorum checks the members again.
 
-**Limit.** A voter that is down reports nothing. If more than f stop between the last vote and its block, other members stay ready
-until they miss a recent block. Requiring a quorum of answers was rejected: no verifier could be restarted during an ordering stall.
+**Limit.** A voter that is down reports nothing. [A later fix](ready-after-the-voters-stop.md) covers that.
 
 **Test.** `TestEpochIsStillEndingAfterAVoterRestarts`.
 

@@ -310,7 +310,7 @@ func FuzzReport(f *testing.F) {
 	committee := &protocol.Committee{Genesis: protocol.Genesis{Consensus: make([]protocol.Member, 4)}}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		p := prober{committee: committee, query: func(context.Context, *protocol.Member) ([]byte, error) { return data, nil }}
-		convicted, _ := p.pollChainState(t.Context())
+		convicted, _, _ := p.pollChainState(t.Context())
 		polled := report{Findings: p.pollConsensus(t.Context()), Absent: p.pollAbsences(t.Context()), Convicted: convicted}
 		for _, stall := range newSnapshot(committee, polled).stalls {
 			require.LessOrEqual(t, len(stall.Missing), stall.NodeCount)

@@ -31,8 +31,8 @@ func (s *sharedProbe) runProbe(probe func() error) error {
 }
 
 // ProbeReady returns an error while it is not safe to stop or empty this node (I15): a stage waits for its role, the epoch
-// is ending, or f other nodes of the role are convicted or do not serve. It asks those nodes themselves, after the call
-// has begun.
+// may be ending, or f other nodes of the role are convicted or do not serve. It asks those nodes themselves, after the
+// call has begun.
 func (m *Monitor) ProbeReady(ctx context.Context) error {
 	if err := m.checkStalls(); err != nil || m.config.Role == peer.Gateway {
 		return err
@@ -44,15 +44,20 @@ func (m *Monitor) ProbeReady(ctx context.Context) error {
 		}
 		// Other callers may share the result, and queryTimeout bounds each query.
 		ctx := context.WithoutCancel(ctx)
-		convicted, isEnding := p.pollChainState(ctx)
-		if isEnding {
+		convicted, endingCount, continuingCount := p.pollChainState(ctx)
+		if endingCount > p.committee.GetFaultBound(peer.Consensus) {
 			return fmt.Errorf("epoch %d is ending, and its change was checked with this node running", p.committee.Epoch)
 		}
 		absent := p.listAbsentPeers(ctx, m.config.Role, m.listPeers(p.committee), convicted[m.config.Role])
 		if m.config.GetCommittee().Epoch != p.committee.Epoch {
 			return fmt.Errorf("epoch %d has just ended", p.committee.Epoch)
 		}
-		return m.checkAbsentPeers(p.committee, absent)
+		err := m.checkAbsentPeers(p.committee, absent)
+		if err == nil && continuingCount < p.committee.GetQuorum() {
+			return fmt.Errorf("epoch %d may be ending: %d consensus nodes have answered that they have not voted for a change, expected %d",
+				p.committee.Epoch, continuingCount, p.committee.GetQuorum())
+		}
+		return err
 	})
 }
 
@@ -110,13 +115,12 @@ func (p prober) listAbsentPeers(ctx context.Context, role peer.Role, peers []pee
 	return absent
 }
 
-// pollChainState returns the convictions that more than f consensus nodes report, and whether as many report that the epoch
-// is ending or over. It waits for a quorum of nodes that follow the chain and have not voted to end the epoch: those include
-// f+1 honest ones, so the others cannot have decided that.
-func (p prober) pollChainState(ctx context.Context) (convicted *Absences, isEnding bool) {
+// pollChainState returns the convictions that more than f consensus nodes report, the number of those that report that the
+// epoch is ending or over, and the number of the other answers. It waits for a quorum of nodes that follow the chain and have not
+// voted to end the epoch: those include f+1 honest ones, so the others cannot have decided that.
+func (p prober) pollChainState(ctx context.Context) (convicted *Absences, endingCount, continuingCount int) {
 	isCurrent := func(answer *report) bool { return answer != nil && answer.Absent != nil && !answer.IsEnding }
 	var claims []*Absences
-	endingCount := 0
 	for _, answer := range fetchUntil(ctx, p.committee.ListIDs(peer.Consensus), p.fetchReport, isCurrent, p.committee.GetQuorum()) {
 		if answer == nil {
 			continue
@@ -125,5 +129,5 @@ func (p prober) pollChainState(ctx context.Context) (convicted *Absences, isEndi
 			endingCount++
 		}
 	}
-	return computeAgreedAbsences(p.committee, claims), endingCount > p.committee.GetFaultBound(peer.Consensus)
+	return computeAgreedAbsences(p.committee, claims), endingCount, len(claims) - endingCount
 }

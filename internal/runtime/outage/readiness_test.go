@@ -117,7 +117,7 @@ func TestVerifierSeesAbsencesDuringAnOrderingStall(t *testing.T) {
 		n, self := startSmallNetwork(t), peer.ID{Role: peer.Verifier, Index: 6}
 		n.replaceAnswers(peer.Consensus, 7, nil)
 		time.Sleep(time.Minute)
-		require.NoError(t, n.probeReady(t.Context(), self))
+		require.ErrorContains(t, n.probeReady(t.Context(), self), "epoch 0 may be ending: 0 consensus nodes have answered")
 		n.replaceAnswers(peer.Verifier, 2, nil)
 		require.ErrorContains(t, n.probeReady(t.Context(), self), "[verifier-0 verifier-1]")
 	})
@@ -155,4 +155,30 @@ func TestCallerDoesNotShareAnEarlierProbe(t *testing.T) {
 	go func() { laterResult <- shared.runProbe(func() error { return errLater }) }()
 	require.ErrorIs(t, <-laterResult, errLater)
 	earlierCall.Wait()
+}
+
+func TestNoMemberIsReadyAfterTheVotersStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startSmallNetwork(t)
+		time.Sleep(time.Minute)
+		for role := range peer.Gateway {
+			self := peer.ID{Role: role, Index: 6}
+			for _, id := range n.committee.ListIDs(peer.Consensus)[:n.committee.GetQuorum()] {
+				n.monitors[id.String()].SetEnding(n.committee, true)
+			}
+			for stoppedCount := range n.committee.GetQuorum() + 1 {
+				n.replaceAnswers(peer.Consensus, stoppedCount, nil)
+				require.Error(t, n.probeReady(t.Context(), self), "%s with %d stopped voters", self, stoppedCount)
+			}
+			n.answers.Clear()
+			for _, id := range n.committee.ListIDs(peer.Consensus) {
+				n.monitors[id.String()].SetEnding(n.committee, false)
+			}
+			if role != peer.Consensus {
+				n.replaceAnswers(peer.Consensus, n.committee.GetFaultBound(peer.Consensus), nil)
+			}
+			require.NoError(t, n.probeReady(t.Context(), self))
+			n.answers.Clear()
+		}
+	})
 }
