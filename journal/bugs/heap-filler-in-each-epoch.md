@@ -10,6 +10,6 @@ replica in each epoch, and each reports its preload.
 
 **Fix.** The callback runs once for the process.
 
-**Test.** None. The change is one `sync.OnceFunc` in the start of a node.
+**Test.** `launch.TestOnlyTheFirstPreloadStartsAHeapFiller`.
 
 **Cost.** None.
