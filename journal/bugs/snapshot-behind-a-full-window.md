@@ -17,7 +17,7 @@ requests may still time out, but their retries cost only their proofs. The slowe
 Rejected: longer timeouts, which keep the cost of each 64 pages, and a second trie of the sealed state, which costs every block.
 
 **Limit.** While execution continues far ahead of the seals, each group of pages still costs a reversal, and delays execution.
-That delay grows only with the executor's lead over the seals. A requester whose pages time out replays instead.
+That delay grows only with the executor's lead over the seals. A requester whose pages time out [waits longer](snapshot-pages-always-time-out.md) the next time.
 
 **Other runs.** With 6,000,000 entries, caches of 64 MiB and sealing halted, an executor and a gateway fetched a snapshot while one source
 was killed, another paused and the executor itself killed midway. Both became ready, and sealing resumed. That run had no full window.

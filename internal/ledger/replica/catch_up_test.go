@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -189,4 +190,73 @@ func TestUnsealedWritesAreReversedOnceDuringAHalt(t *testing.T) {
 	n.runBlocks(10)
 	n.waitUntilCurrent(&primary.core)
 	require.Zero(t, n.executors[0].conflictCount)
+}
+
+// slowEnv starts the work that has a completion callback after delay.
+type slowEnv struct {
+	node.Env
+	delay time.Duration
+}
+
+func (e slowEnv) Go(work, done func()) {
+	if done == nil {
+		e.Env.Go(work, nil)
+		return
+	}
+	e.After(e.delay, func() { e.Env.Go(work, done) })
+}
+
+// waitForSnapshot seals one height every 5 s, as far behind the execution as before, until r has installed a snapshot.
+func (n *network) waitForSnapshot(r *Replica, timeout time.Duration) {
+	n.Helper()
+	for deadline := n.world.Now().Add(timeout); r.ledger.checkpointer.getSnapshotHeight() == 0; n.world.RunFor(5 * time.Second) {
+		require.True(n, n.world.Now().Before(deadline), "no snapshot within %s; error: %v", timeout, n.world.Err())
+		n.finalizeBlock(1)
+		n.sealNext(nil)
+	}
+	n.waitUntilCurrent(&r.core)
+}
+
+// newNetworkWithoutReplay returns executors that are ahead of the seals, and serve a gateway no block of the heights so far.
+func newNetworkWithoutReplay(t *testing.T) *network {
+	t.Parallel()
+	n := newNetwork(t, pagedWorkload, Config{State: StateConfig{CheckpointBytes: 1}, History: HistoryConfig{RetainedHeights: 1000}})
+	n.runBlocks(5)
+	n.runEmptyBlocks(maxReadyLag)
+	for _, e := range n.executors {
+		n.waitUntilCurrent(&e.primary.core)
+		n.dropHistory(e, heights.Range{First: 1, Last: 2})
+	}
+	n.haltSealing()
+	return n
+}
+
+func TestSnapshotIsServedIfEachReversalOutlastsARequest(t *testing.T) {
+	n := newNetworkWithoutReplay(t)
+	var servers []*snapshotServer
+	for _, e := range n.executors {
+		servers = append(servers, newSnapshotServer(slowEnv{e.Env(), 2 * pageRequestTimeout}, e.primary.State()))
+	}
+	n.world.SetFilter(func(from, to peer.ID, message node.Message) bool {
+		request, isRequest := message.(*PageRequest)
+		if isRequest {
+			servers[to.Index].env.Post(func() { servers[to.Index].handleRequest(from, request) })
+		}
+		return !isRequest
+	})
+	n.waitForSnapshot(n.addGateway(0).replica, 5*time.Minute)
+}
+
+func TestSnapshotIsFetchedPastTheNearestExecutorsIfTheyAreSilent(t *testing.T) {
+	n := newNetworkWithoutReplay(t)
+	r := n.addGateway(0).replica
+	var asked []peer.ID
+	n.world.SetFilter(func(_, to peer.ID, message node.Message) bool {
+		_, isRequest := message.(*PageRequest)
+		if isRequest && len(asked) < 2 && !slices.Contains(asked, to) {
+			asked = append(asked, to)
+		}
+		return !isRequest || !slices.Contains(asked, to)
+	})
+	n.waitForSnapshot(r, 5*time.Minute)
 }

@@ -25,6 +25,9 @@ const (
 	pageRequestTimeout = pageSealTimeout + time.Second
 	// A sync that stores no page for snapshotTimeout is abandoned, and replay continues.
 	snapshotTimeout = 10 * time.Second
+	// Both timeouts double, up to maxTimeoutDoublings times, after each abandoned sync in which a request has timed out.
+	// An executor that is far ahead of the seals may need longer for every page.
+	maxTimeoutDoublings = 3
 )
 
 // pageFetch is one request, and then its reply.
@@ -47,6 +50,7 @@ type snapshot struct {
 	// pageCount and entryCount count what has been stored.
 	pageCount, entryCount int
 	startedAt, progressAt time.Time
+	hasTimedOut           bool
 	cancelRetry           func()
 	done                  func(isInstalled bool)
 }
@@ -62,6 +66,8 @@ type snapshotClient struct {
 	sources   *sourceSet
 	// current is nil unless pages are being fetched.
 	current *snapshot
+	// timeoutDoublings is reset by a complete sync.
+	timeoutDoublings int
 
 	entryCounter, invalidCounter prometheus.Counter
 }
@@ -104,21 +110,23 @@ func (c *snapshotClient) advanceSync() {
 		s.jobCount++
 		c.ledger.checkpointer.waitForSpace(func() { c.startJob(fetch) })
 	}
-	switch {
+	switch isStalled := c.env.Now().Sub(s.progressAt) > snapshotTimeout<<c.timeoutDoublings; {
 	case len(s.missing) == 0 && s.countActive() == 0:
-		c.current = nil
+		c.current, c.timeoutDoublings = nil, 0
 		c.ledger.installSnapshot(s.record, func() {
 			c.env.Logger().Info("fetched a snapshot", "entry_count", s.entryCount, "page_count", s.pageCount,
 				"complete_height", s.record.CompleteHeight, "duration", c.env.Now().Sub(s.startedAt))
 			s.done(true)
 		})
-	case s.countActive() == 0 && c.env.Now().Sub(s.progressAt) > snapshotTimeout:
+	case s.countActive() == 0 && isStalled:
 		c.current = nil
+		if s.hasTimedOut {
+			c.timeoutDoublings = min(c.timeoutDoublings+1, maxTimeoutDoublings)
+		}
 		c.env.Logger().Warn("abandoned a snapshot that no executor serves", "entry_count", s.entryCount)
 		c.ledger.state.completeHeight.Store(s.record.CompleteHeight)
 		s.done(false)
 	default:
-		isStalled := c.env.Now().Sub(s.progressAt) > snapshotTimeout
 		for !isStalled && len(s.missing) > 0 && s.countActive() < maxActivePages && c.requestPage(s.missing[0]) {
 			s.missing = s.missing[1:]
 		}
@@ -128,15 +136,19 @@ func (c *snapshotClient) advanceSync() {
 
 // requestPage returns false if no executor can be asked now.
 func (c *snapshotClient) requestPage(keys state.KeyRange) bool {
-	s := c.current
+	s, timeout := c.current, pageRequestTimeout<<c.timeoutDoublings
 	target := c.sources.selectSource(func(candidate *source, roundTrip time.Duration) (time.Duration, bool) {
-		return candidate.estimateWait(roundTrip), candidate.requestCount < maxSourcePageRequests
+		// Two silent executors that are nearest would otherwise take turns.
+		lostTime := time.Duration(candidate.timeoutCount) * timeout
+		return candidate.estimateWait(roundTrip) + lostTime, candidate.requestCount < maxSourcePageRequests
 	})
 	if target == nil {
 		return false
 	}
 	fetch := &pageFetch{keys: keys, source: target}
-	fetch.cancelTimeout = c.env.After(pageRequestTimeout, func() {
+	fetch.cancelTimeout = c.env.After(timeout, func() {
+		s.hasTimedOut = true
+		target.timeoutCount++
 		c.finishRequest(fetch)
 		c.sources.reportFailure(fetch.source.id, pageRequestTimeout)
 		c.retryFetch(fetch)
@@ -172,7 +184,7 @@ func (c *snapshotClient) handlePage(sender peer.ID, page *StatePage) {
 		c.retryFetch(fetch)
 		return
 	}
-	fetch.reply = page
+	fetch.reply, fetch.source.timeoutCount = page, 0
 	c.current.replies = append(c.current.replies, fetch)
 	c.advanceSync()
 }

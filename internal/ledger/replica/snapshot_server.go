@@ -13,7 +13,8 @@ import (
 const (
 	// pageBytesPerSecond is about 100 pages per second for each peer.
 	pageBytesPerSecond = 12 << 20
-	// pageSealTimeout is the time for which a request may wait for its proof and its seal.
+	// pageSealTimeout is the time within which a page is usually answered. A later answer is sent too, because a requester
+	// whose pages keep timing out waits longer.
 	pageSealTimeout = 3 * time.Second
 	// overduePageDelay is the time after which a page is proven against the sealed state instead.
 	overduePageDelay = time.Second
@@ -67,7 +68,6 @@ func (s *snapshotServer) handleRequest(sender peer.ID, request *PageRequest) {
 	page.isOverdue = s.revertedSeal == s.state.seal.Load()
 	page.cancelTimeout = s.env.After(overduePageDelay, func() {
 		page.isOverdue = true
-		page.cancelTimeout = s.env.After(pageSealTimeout-overduePageDelay, func() { s.closePage(page, nil) })
 		s.readNext()
 	})
 	s.pages = append(s.pages, page)

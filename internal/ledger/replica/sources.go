@@ -24,6 +24,8 @@ const maxSourceRequests = 32
 type source struct {
 	id           peer.ID
 	requestCount int
+	// timeoutCount counts the page requests that have timed out since its last page.
+	timeoutCount int
 	// firstHeight is the FirstHeight of its last refusal, which arrived at refusedAt.
 	firstHeight uint64
 	refusedAt   time.Time
