@@ -38,8 +38,8 @@ func (s *service) GetTransaction(ctx context.Context, request *connect.Request[r
 }
 
 func (s *service) StreamEvents(ctx context.Context, request *connect.Request[remintv1.StreamEventsRequest], stream *connect.ServerStream[remintv1.StreamEventsResponse]) error {
-	if request.Msg.Cursor == "" && !s.backend.IsReady() {
-		return gateway.ConvertError(gateway.ErrNotReady)
+	if err := s.backend.CheckCaughtUp(); err != nil && request.Msg.Cursor == "" {
+		return gateway.ConvertError(err)
 	}
 	cursor, err := parseLocation(request.Msg.Cursor, s.backend.GetSealedHeight())
 	if err != nil {

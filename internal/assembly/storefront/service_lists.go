@@ -28,8 +28,8 @@ const (
 
 // answerList is gateway.AnswerFromArchive for an answer from the index.
 func answerList[T any](ctx context.Context, s *service, request connect.AnyRequest, firstHeight uint64, answer func(index.Lists) (*T, error)) (*connect.Response[T], error) {
-	if !s.backend.IsReady() {
-		return nil, gateway.ConvertError(gateway.ErrNotReady)
+	if err := s.backend.CheckCaughtUp(); err != nil {
+		return nil, gateway.ConvertError(err)
 	}
 	sealedHeight, deadline := s.backend.GetSealedHeight(), time.Now().Add(maxIndexWait)
 	for s.index.OpenLists().Height < sealedHeight && time.Now().Before(deadline) {

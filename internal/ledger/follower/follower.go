@@ -10,7 +10,6 @@ package follower
 
 import (
 	"slices"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -62,6 +61,7 @@ type Follower struct {
 	requestCount     int
 	// currentUntil is the tick at which the last verified contact with a source becomes too old.
 	currentUntil int
+	arrivals     arrivalAges
 	// nextSealTick is the first tick at which a status-only follower verifies another seal.
 	nextSealTick int
 
@@ -141,11 +141,6 @@ func (f *Follower) GetLatestSeal() protocol.Seal { return f.seal }
 // IsSource reports whether the follower subscribes to the consensus node with id.
 func (f *Follower) IsSource(id peer.ID) bool { return f.findSource(id) >= 0 }
 
-// IsCurrent reports whether a source has recently confirmed the tip, and the tip is recent too.
-func (f *Follower) IsCurrent() bool {
-	return f.tickCount < f.currentUntil && f.getTipAge() < f.config.Committee.Parameters.GetMaxTipAge()
-}
-
 // GetBacklog returns the lower median of the unproven backlogs that the sources report.
 func (f *Follower) GetBacklog() uint64 {
 	backlogs := make([]uint64, 0, feedSourceCount)
@@ -161,10 +156,6 @@ func (f *Follower) GetBacklog() uint64 {
 	return backlogs[(len(backlogs)-1)/2]
 }
 
-func (f *Follower) getTipAge() time.Duration {
-	return f.env.Now().Sub(time.UnixMilli(int64(f.tip.TimeMs)))
-}
-
 func (f *Follower) isStatusOnly() bool { return f.config.OnBlock == nil && f.config.OnSeal == nil }
 
 func (f *Follower) getHeight(k kind) uint64 {
@@ -174,8 +165,6 @@ func (f *Follower) getHeight(k kind) uint64 {
 	return f.seal.Header.Height
 }
 
-func (f *Follower) recordContact() { f.currentUntil = f.tickCount + contactTicks }
-
 // advance adopts tip and seal, which are verified or nil, where they are higher, and delivers.
 func (f *Follower) advance(tip *protocol.BlockHeader, finalization protocol.QuorumSignature, seal *protocol.Seal) {
 	changed := false
@@ -183,6 +172,7 @@ func (f *Follower) advance(tip *protocol.BlockHeader, finalization protocol.Quor
 		header := *tip // A copy does not retain the message.
 		f.tip, f.finalization, changed = &header, finalization, true
 		f.recordContact()
+		f.recordArrivalAge()
 	}
 	if seal != nil && seal.Header.Height > f.seal.Header.Height {
 		f.seal, changed = *seal, true

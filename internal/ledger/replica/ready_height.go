@@ -1,9 +1,21 @@
 package replica
 
 import (
+	"errors"
+
 	"github.com/remint/remint/internal/ledger/chaincopy"
 	"github.com/remint/remint/internal/protocol/peer"
 )
+
+var errUnconfirmedSeal = errors.New("too few nodes have confirmed that no later height is sealed")
+
+// CheckNetwork returns the reason for which the replica cannot be ready at any height, or nil.
+func (r *Replica) CheckNetwork() error {
+	if err := r.follower.CheckCurrent(); err != nil || r.hasReadyHeight {
+		return err
+	}
+	return errUnconfirmedSeal
+}
 
 // updateReadyHeight sets readyHeight once the sealed heights include every receipt of a previous process.
 func (r *Replica) updateReadyHeight() {

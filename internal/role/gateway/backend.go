@@ -16,8 +16,8 @@ import (
 // It is safe for concurrent use.
 type Backend struct{ service *service }
 
-// IsReady reports whether the gateway has caught up.
-func (b Backend) IsReady() bool { return b.service.gateway.isReady.Load() }
+// CheckCaughtUp returns nil if the gateway has caught up, or else ErrNotReady with its cause.
+func (b Backend) CheckCaughtUp() error { return b.service.gateway.checkCaughtUp() }
 
 // GetCommittee returns that of the current epoch.
 func (b Backend) GetCommittee() *protocol.Committee { return b.service.gateway.latest.Load() }

@@ -68,8 +68,8 @@ type Gateway struct {
 	// oversized holds the transactions in stateOversized, and some that have ended since.
 	oversized []*pendingTransaction
 
-	// isReady repeats IsReady for other goroutines.
-	isReady atomic.Bool
+	// readinessErr is the reason for which IsReady last returned false, or points to nil.
+	readinessErr atomic.Pointer[error]
 	// answered is the highest block of which receipts may have been sent before its commit.
 	answered atomic.Pointer[answeredBlock]
 	// nextSeal is closed and replaced at each sealed height.
@@ -93,6 +93,7 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	}
 	g.screenQueue = screenQueue{env: env, screenTransactions: g.screenTransactions, applyVerdicts: g.applyVerdicts}
 	g.latest.Store(config.Committee)
+	g.readinessErr.Store(&ErrNotReady)
 	g.answered.Store(&answeredBlock{})
 	g.timeProver = timestamp.NewProver(epochEnv, config.Committee)
 	g.nextSeal.Store(new(make(chan struct{})))
@@ -127,13 +128,6 @@ func (g *Gateway) EnterEpoch(epochEnv node.Env, committee *protocol.Committee) {
 	for _, fetch := range fetches {
 		g.fetcher.startFetch(fetch)
 	}
-}
-
-// IsReady reports whether the gateway has caught up, and publishes that to concurrent readers.
-func (g *Gateway) IsReady() bool {
-	isReady := g.replica.IsReady() && g.index.IsCurrent()
-	g.isReady.Store(isReady)
-	return isReady
 }
 
 // Status is a gateway's view of the network.

@@ -86,5 +86,5 @@ func (g *Gateway) deliverDirectly(deliver func([]Update), updates ...Update) {
 
 // needsPrefilter reports whether client has exhausted its unpaid budget. It is safe for concurrent use.
 func (g *Gateway) needsPrefilter(client string, now time.Time) bool {
-	return g.isReady.Load() && g.getClientLimits(client).unpaid.TokensAt(now) < 0
+	return g.checkCaughtUp() == nil && g.getClientLimits(client).unpaid.TokensAt(now) < 0
 }

@@ -21,7 +21,7 @@ func (g *Gateway) reportProgress(next http.Handler) http.Handler {
 		// nginx otherwise buffers the messages of a stream.
 		header.Set("X-Accel-Buffering", "no")
 		// A browser cannot close a connection, which a TCP load balancer would keep on this gateway.
-		if !g.isReady.Load() && request.Header.Get("Origin") != "" {
+		if g.checkCaughtUp() != nil && request.Header.Get("Origin") != "" {
 			header.Set("Connection", "close")
 		}
 		next.ServeHTTP(writer, request)

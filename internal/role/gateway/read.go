@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,8 +30,8 @@ type ProvenValue struct {
 // that is nil. It returns ErrNotReady or ErrNotSealed if that height is not available. It is safe for
 // concurrent use.
 func (g *Gateway) ReadValues(keys []state.Key, requestedHeight *uint64) (height uint64, values []ProvenValue, err error) {
-	if requestedHeight == nil && !g.isReady.Load() {
-		return 0, nil, ErrNotReady
+	if err := g.checkCaughtUp(); err != nil && requestedHeight == nil {
+		return 0, nil, err
 	}
 	values = make([]ProvenValue, len(keys))
 	var seal protocol.Seal
@@ -85,8 +86,8 @@ type LatestProof struct {
 // ProveLatest proves keys, which it reorders, unless the latest seal is below minHeight. It returns
 // ErrNotReady while the gateway catches up. It is safe for concurrent use.
 func (g *Gateway) ProveLatest(keys []state.Key, minHeight uint64) (proof LatestProof, err error) {
-	if !g.isReady.Load() {
-		return proof, ErrNotReady
+	if err := g.checkCaughtUp(); err != nil {
+		return proof, err
 	}
 	slices.SortFunc(keys, state.CompareKeys)
 	distinctKeys := slices.Compact(keys)
@@ -109,10 +110,7 @@ func (g *Gateway) checkSealed(height, sealedHeight uint64) error {
 	if height <= sealedHeight {
 		return nil
 	}
-	reason := ErrNotSealed
-	if !g.isReady.Load() {
-		reason = ErrNotReady
-	}
+	reason := cmp.Or(g.checkCaughtUp(), ErrNotSealed)
 	return fmt.Errorf("%w: height=%d exceeds sealed_height=%d", reason, height, sealedHeight)
 }
 
@@ -142,11 +140,11 @@ func (g *Gateway) FindReceipt(id protocol.Hash) (Update, error) {
 
 // findTransaction locates an executed transaction, with the errors of FindReceipt.
 func (g *Gateway) findTransaction(id protocol.Hash) (*sealedChunk, protocol.Location, error) {
-	isReady := g.isReady.Load()
+	readinessErr := g.checkCaughtUp()
 	finder := proofFinder{gateway: g, height: g.getSealedHeight()}
 	chunk, location, err := finder.findTransaction(id, 0)
-	if errors.Is(err, ErrNotFound) && !isReady {
-		err = ErrNotReady
+	if errors.Is(err, ErrNotFound) && readinessErr != nil {
+		err = readinessErr
 	}
 	return chunk, location, err
 }
