@@ -21,6 +21,28 @@ func TestOnsetOfOverloadAdmitsNoStaleRequest(t *testing.T) {
 	}
 }
 
+// The times are those of docs/api.md. An earlier refusal would also hit a step within the capacity.
+func TestRefusalsBeginWhenTheManualSays(t *testing.T) {
+	for _, test := range []struct {
+		percent          int
+		minTime, maxTime time.Duration
+	}{
+		{1000, 500 * ms, 2 * time.Second}, {200, 2 * time.Second, 4 * time.Second}, {115, 7500 * ms, 16_500 * ms},
+	} {
+		for _, delay := range delays {
+			for _, priorRate := range []int{360, 2400} {
+				m := newModel(4, 3000, delay)
+				m.runLoad(10*time.Second, priorRate)
+				result := m.runLoad(20*time.Second, 30*test.percent)
+				label := fmt.Sprintf("percent=%d delay=%s priorRate=%d", test.percent, delay, priorRate)
+				assert.GreaterOrEqual(t, result.firstRefusal, test.minTime, label)
+				assert.LessOrEqual(t, result.firstRefusal, test.maxTime, label)
+				assert.LessOrEqual(t, result.getWait(100), 3500*ms, label)
+			}
+		}
+	}
+}
+
 func TestSteadyOverloadBoundsEveryWaitAndEnds(t *testing.T) {
 	for _, test := range []struct{ gatewayCount, capacity, rateFactor int }{
 		{4, 2000, 4}, {4, 30_000, 4}, {4, 100_000, 4}, {3, 4200, 2}, {3, 4200, 4}, {3, 30_000, 2},
