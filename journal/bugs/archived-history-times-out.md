@@ -15,4 +15,4 @@ A longer timeout in the clients was rejected by reasoning, because no fixed one 
 in 110 s at first and in about 50 s afterwards.
 
 **Cost.** More pages are short, so a program must follow `nextCursor`, as the manual already required. A full page takes up to 7 searches of the index instead of one.
-One search is not interrupted, so an archive that takes seconds for each read can still exceed a client's timeout.
+One search was not interrupted until [a later fix](first-search-of-a-page-has-no-limit.md).

@@ -33,11 +33,13 @@ func (s *service) ListTransactions(ctx context.Context, request *connect.Request
 		return nil, err
 	}
 	return answerList(ctx, s, request, 1, func(lists index.Lists) (*remintv1.ListTransactionsResponse, error) {
-		listSpans := lists.ListHistory
+		listSpans := index.Lists.ListHistory
 		if message.WithEarnings || message.WithSponsored {
-			listSpans = lists.ListFullHistory
+			listSpans = index.Lists.ListFullHistory
 		}
-		nextCursor, err := page.readSpans(lists, func(limit int) index.SpanList { return listSpans(message.Account, page.newest, limit) })
+		nextCursor, err := page.readSpans(lists, func(lists index.Lists, limit int) index.SpanList {
+			return listSpans(lists, message.Account, page.newest, limit)
+		})
 		return &remintv1.ListTransactionsResponse{Events: page.events, NextCursor: nextCursor, IndexedHeight: lists.Height}, err
 	})
 }
@@ -53,7 +55,9 @@ func (s *service) ListItemHistory(ctx context.Context, request *connect.Request[
 		return nil, err
 	}
 	return answerList(ctx, s, request, 1, func(lists index.Lists) (*remintv1.ListItemHistoryResponse, error) {
-		nextCursor, err := page.readSpans(lists, func(limit int) index.SpanList { return lists.ListItemHistory(item, page.newest, limit) })
+		nextCursor, err := page.readSpans(lists, func(lists index.Lists, limit int) index.SpanList {
+			return lists.ListItemHistory(item, page.newest, limit)
+		})
 		// The history is complete, even if the index lacks older heights.
 		if hasMint {
 			nextCursor = ""
@@ -94,12 +98,13 @@ func (p *historyPage) mustEnd() bool {
 }
 
 // readSpans adds the selected events until the page must end. search returns at most limit spans of lists, from p.newest down.
-func (p *historyPage) readSpans(lists index.Lists, search func(limit int) index.SpanList) (nextCursor string, err error) {
+func (p *historyPage) readSpans(lists index.Lists, search func(lists index.Lists, limit int) index.SpanList) (nextCursor string, err error) {
 	if err := checkCursorHeight(lists, p.page, p.newest.Height); err != nil {
 		return "", err
 	}
+	lists.IsOverdue = p.isOverdue
 	for spanCount := firstSearchSpans; ; spanCount = min(2*spanCount, maxPageRows) {
-		list := search(min(spanCount, p.limit))
+		list := search(lists, min(spanCount, p.limit))
 		for _, span := range list.Spans {
 			if span.Last.IsBefore(p.newest) {
 				p.newest = span.Last

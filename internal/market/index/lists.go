@@ -17,6 +17,8 @@ type Listing struct{ Price, Serial uint64 }
 // already include later ones. It is safe for concurrent use.
 type Lists struct {
 	Height uint64
+	// IsOverdue, if not nil, ends the search of a history at the first span for which it returns true.
+	IsOverdue func() bool
 	coverage
 	build, keyBuild listBuild
 }

@@ -51,6 +51,7 @@ func (l Lists) listChunks(table postingTable, key []byte, newest protocol.Locati
 		if isFull = len(list.Spans) == limit; !isFull {
 			last := protocol.Location{Height: first.Height, ChunkIndex: first.ChunkIndex, Index: protocol.MaxLocationIndex}
 			list.Spans, list.floor = append(list.Spans, Span{first, last}), first
+			isFull = l.IsOverdue != nil && l.IsOverdue()
 		}
 		return isFull, nil
 	}
