@@ -134,6 +134,13 @@ func (n *network) waitUntil(description string, condition func() bool) {
 	}
 }
 
+// finishGatewayWork lets the gateways commit and index what they have received, so that a request needs no further event.
+func (n *network) finishGatewayWork() {
+	n.world.SetFilter(func(_, to peer.ID, _ node.Message) bool { return to.Role != peer.Gateway })
+	n.world.RunFor(200 * time.Millisecond)
+	n.world.SetFilter(nil)
+}
+
 func (n *network) signTransaction(account, nonce uint64, operation market.Operation) protocol.RawTransaction {
 	transaction := protocol.Transaction{
 		ChainID: n.committee.ChainID, Account: account, Nonce: nonce, Payload: operation.Encode(), ExpiryMs: uint64(n.world.Now().Add(time.Minute).UnixMilli()),

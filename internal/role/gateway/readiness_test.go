@@ -59,6 +59,7 @@ func TestGatewayWithAFastClockNamesIt(t *testing.T) {
 		g.node.SetClockSkew(time.Minute)
 		g.node.Restart()
 		n.world.RunFor(6 * time.Second)
+		n.finishGatewayWork()
 		requireUnavailable(t, g, reason)
 		require.Equal(t, 1, strings.Count(log.String(), reason), log.String())
 		g.node.SetClockSkew(0)

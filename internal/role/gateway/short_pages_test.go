@@ -58,6 +58,7 @@ func TestPageOfASlowArchiveEndsEarly(t *testing.T) {
 	n, store := newNetwork(t, keyedAccountCount), &slowStore{Store: objectstore.Directory(t.TempDir())}
 	g, transactions := n.rebuildAfterMarket(segments.New(store, n.committee.GenesisHash, 4))
 	n.waitUntil("the archive is verified", func() bool { return errors.Is(getError(g.FindReceipt(protocol.Hash{1})), gateway.ErrNotFound) })
+	n.finishGatewayWork()
 	// The simulator stands still, so that only the request reads the archive.
 	server := httptest.NewServer(g.Handler())
 	defer server.Close()
