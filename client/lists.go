@@ -161,6 +161,7 @@ type storefront = remintv1connect.StorefrontServiceClient
 
 // requestPage returns the first page from a recent index that covers every seal that c had verified before. A gateway
 // could answer with empty pages forever, so such a page is returned only if no other gateway has a better one.
+// An ejected gateway is not asked for that, because each page would wait for its timeout.
 func requestPage[Request, Response, Row any](
 	ctx context.Context, c *Client,
 	method func(storefront, context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
@@ -170,6 +171,9 @@ func requestPage[Request, Response, Row any](
 	var furthest Page[Row]
 	attemptCount := 0
 	return callWithFailover(ctx, c, required, func(ctx context.Context, g *connection) (Page[Row], error) {
+		if furthest.NextCursor != "" && g.isEjected.Load() {
+			return furthest, nil // selectGateway returns the ejected ones last.
+		}
 		attemptCount++
 		response, err := method(g.storefront, ctx, connect.NewRequest(request))
 		if err != nil {

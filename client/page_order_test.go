@@ -91,6 +91,36 @@ func TestEndlessEmptyPagesYieldToAnotherGateway(t *testing.T) {
 	require.Len(t, page.Rows, 3)
 }
 
+func TestSilentGatewayDelaysOnlyOneEmptyPage(t *testing.T) {
+	ledger := ledgertest.New()
+	sparse := startHistory(t, ledger, func(cursor string) (string, []*remintv1.Event) {
+		height, _ := strconv.Atoi(cursor)
+		return strconv.Itoa(height - 1), nil
+	})
+	var requestCount atomic.Int64
+	silent := ledgertest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == remintv1connect.StorefrontServiceListTransactionsProcedure {
+			requestCount.Add(1)
+		}
+		select {
+		case <-request.Context().Done():
+		case <-t.Context().Done():
+		}
+	}))
+	silent.Start()
+	t.Cleanup(silent.Close)
+	config := client.Config{Gateways: []string{sparse, silent.URL}, PreferredCount: 1, SilenceTimeout: 500 * time.Millisecond}
+	c, err := client.New(ledger.GenesisFile, config)
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	for cursor := "3"; cursor != "0"; {
+		page, err := c.ListTransactions(makeContext(t), 1, client.PageRequest{Cursor: cursor})
+		require.NoError(t, err)
+		cursor = page.NextCursor
+	}
+	require.LessOrEqual(t, requestCount.Load(), int64(1))
+}
+
 func TestGatewayThatCannotTellGivesNoErrNotFound(t *testing.T) {
 	ledger := ledgertest.New()
 	startRejecting := func(code connect.Code) string {

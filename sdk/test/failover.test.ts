@@ -172,6 +172,29 @@ test("endless empty pages yield to another gateway", async (context) => {
   assert.deepEqual((await client.storefront.listDrops()).rows, [7n]);
 });
 
+test("a gateway that has failed is compared with an empty page only after a backoff", async (context) => {
+  let nowMs = 1;
+  context.mock.method(performance, "now", () => nowMs);
+  let requestCount = 0;
+  const client = createScriptedClient(context, [
+    (router) => router.rpc(StorefrontService.method.listDrops, () => ({ nextCursor: "1" })),
+    (router) =>
+      router.rpc(StorefrontService.method.listDrops, () => {
+        requestCount++;
+        throw new ConnectError("no response", Code.DeadlineExceeded);
+      }),
+  ]);
+  for (const [elapsedMs, expectedCount] of [
+    [0, 1],
+    [10_000, 1],
+    [30_000, 2],
+  ] as const) {
+    nowMs += elapsedMs;
+    assert.equal((await client.storefront.listDrops()).nextCursor, "1");
+    assert.equal(requestCount, expectedCount);
+  }
+});
+
 test("a list of drops has no invented ID", async (context) => {
   const client = createScriptedClient(context, [serveDrops(7n, ABSENT_DROP), serveDrops(7n)]);
   assert.deepEqual((await client.storefront.listDrops()).rows, [7n]);

@@ -13,6 +13,8 @@ import { createGatewayTransport } from "./transport.js";
 
 const FAILURE_BACKOFF_MS = 2000;
 const FORGERY_BACKOFF_MS = 60_000;
+/** How long a failure stays recent after its backoff. */
+const RECENT_FAILURE_MS = 30_000;
 /** A browser opens at most 6 HTTP/1.1 connections to a host, and a queued request would appear silent. */
 const IS_BROWSER = "document" in globalThis || "WorkerGlobalScope" in globalThis;
 const MAX_SUBMIT_REQUESTS = IS_BROWSER ? 3 : 64;
@@ -106,6 +108,10 @@ export class Gateway {
 
   isAvoided(): boolean {
     return performance.now() < this.avoidedUntilMs;
+  }
+
+  hasFailedRecently(): boolean {
+    return this.avoidedUntilMs > 0 && performance.now() < this.avoidedUntilMs + RECENT_FAILURE_MS;
   }
 
   /** Avoids the gateway, and fails the calls that wait for a request to it with error. */

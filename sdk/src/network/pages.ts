@@ -49,7 +49,8 @@ function checkPage<Row>(order: PageOrder<Row>, cursor: string, rows: Row[], next
 
 /**
  * Returns the first page at cursor that request obtains and that is in order. A gateway could answer with empty pages
- * forever, so such a page is returned only if no other gateway has a better one.
+ * forever, so such a page is returned only if no other gateway has a better one. A gateway that has failed recently is not
+ * asked for that, because each page would wait for its timeout.
  */
 export function fetchPage<Row, Page extends { rows: Row[]; nextCursor: string | undefined }>(
   session: Session,
@@ -62,7 +63,7 @@ export function fetchPage<Row, Page extends { rows: Row[]; nextCursor: string | 
   let attemptCount = 0;
   return session.requestWithFailover(deadline, async (gateway, signal, attempt) => {
     attemptCount++;
-    const page = await request(gateway, signal, attempt);
+    const page = furthest && gateway.hasFailedRecently() ? furthest.page : await request(gateway, signal, attempt);
     const rank = checkPage(order, cursor, page.rows, page.nextCursor ?? "");
     if (rank === undefined || page.rows.length > 0) return page;
     if (!furthest || furthest.rank < rank) furthest = { page, rank };
