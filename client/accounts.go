@@ -122,7 +122,7 @@ func (c *Client) checkAccountKey(ctx context.Context, account uint64, key Accoun
 // FindOrOpenAccount returns the account of newKey, and opens it at the expense of payer if there is none. It is
 // safe to repeat after any error, and to call concurrently: a key never opens a second account. A key that
 // AddKey, FinishRecovery, RotateKey or CreateAccount gave to an account, or the genesis, gets an UnlinkedKeyError
-// until it is linked. CheckKeyIsUnused states when that needs one honest gateway.
+// until it is linked. CheckKeyIsUnused states when that needs one honest gateway, and its limit.
 func (c *Client) FindOrOpenAccount(
 	ctx context.Context, payer uint64, payerKey Signer, newKey AccountKey,
 ) (uint64, error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -19,9 +20,16 @@ import (
 // keyAccountPageRows bounds the accounts whose keys are read at once for one gateway.
 const keyAccountPageRows = maxPageRows
 
+// maxKeyHolders bounds the proofs that one call reads, because any account can lengthen the list of a key's holders.
+const maxKeyHolders = 16_384
+
+// ErrTooManyHolders reports that accounts got a key too often to prove that none of them can sign with it.
+var ErrTooManyHolders = errors.New("the key has had too many holders to check")
+
 // CheckKeyIsUnused returns an UnlinkedKeyError if key, which has no link, can sign for an account. A proof covers every
 // account that got key under rules version 5. Finding an older one, or one of a development genesis, needs one honest
-// gateway, so it also asks all, and waits up to Config.SilenceTimeout for each page.
+// gateway, so it also asks all, and waits up to Config.SilenceTimeout for each page. It returns ErrTooManyHolders if
+// accounts got key over 16,384 times.
 func (c *Client) CheckKeyIsUnused(ctx context.Context, key AccountKey) error {
 	if err := c.checkListedAccounts(ctx, key); err != nil {
 		return err
@@ -38,6 +46,10 @@ func (c *Client) CheckKeyIsUnused(ctx context.Context, key AccountKey) error {
 // checkKeyHolders is CheckKeyIsUnused for the accounts in the state's list of the holders of key.
 func (c *Client) checkKeyHolders(ctx context.Context, key AccountKey) error {
 	head, err := c.Read(ctx, Query{kind: queryKeyHolder, key: key})
+	if err == nil && head.keyHolderCount > maxKeyHolders {
+		return fmt.Errorf("%w: accounts got key %s %d times, expected at most %d: sign link_key with it if its holder has an account, "+
+			"and otherwise send open_account", ErrTooManyHolders, key, head.keyHolderCount, maxKeyHolders)
+	}
 	isChecked := map[uint64]bool{}
 	for first := uint64(0); first < head.keyHolderCount && err == nil; first += keyAccountPageRows {
 		accounts := make([]uint64, min(keyAccountPageRows, head.keyHolderCount-first))

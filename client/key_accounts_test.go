@@ -16,6 +16,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/ledgertest"
+	"github.com/remint/remint/internal/testing/long"
 )
 
 // startListingGateway returns a gateway that answers ListKeyAccounts with listAccounts.
@@ -147,6 +148,29 @@ func TestFormerHoldersNeitherPreventASignUpNorHideAnAccount(t *testing.T) {
 	require.NoError(t, c.CheckKeyIsUnused(makeContext(t), key))
 	submitExpecting(t, c, signOperation(t, c, 5, client.AddKey(key)), client.StatusOK, "")
 	require.Equal(t, &client.UnlinkedKeyError{Key: key, Account: 5}, c.CheckKeyIsUnused(makeContext(t), key))
+}
+
+func TestSignUpRefusesAKeyWithTooManyHolders(t *testing.T) {
+	long.SkipByDefault(t)
+	const holderCount, chunkLength = 16_385, 113
+	ledger := ledgertest.New()
+	c := openClient(t, ledger, startOmittingGateway(t, ledger, false))
+	publicKey := client.GenerateKey().Public()
+	key := client.MakeAccountKey(publicKey)
+	for range holderCount / chunkLength {
+		transactions := make([]protocol.RawTransaction, chunkLength)
+		for account := range transactions {
+			transactions[account] = signOperation(t, c, uint64(account), client.CreateAccount(publicKey)).Bytes()
+		}
+		ledger.Seal(transactions...)
+	}
+	payerKey, _ := c.DeriveDevelopmentKey(1)
+	_, err := c.FindOrOpenAccount(makeContext(t), 1, payerKey, key)
+	require.ErrorIs(t, err, client.ErrTooManyHolders)
+	submitExpecting(t, c, signOperation(t, c, 1, client.OpenAccount(key)), client.StatusOK, "")
+	account, err := c.FindOrOpenAccount(makeContext(t), 1, payerKey, key)
+	require.NoError(t, err)
+	require.EqualValues(t, ledgertest.AccountCount+holderCount, account)
 }
 
 func TestOnlyDishonestGatewaysOpenNoSecondAccountForAKeyOfEarlierRules(t *testing.T) {

@@ -21,13 +21,12 @@ the only proof that no older account has a key is every older account, up to 60 
 each state change must fit in a chunk that a verifier can check. Refusing without a proof would end all sign-ups on every upgraded ledger. What remains is an
 operation that lists the older accounts one by one behind a cursor, at a fee each. It was not built. A development genesis lists nothing, because its keys are public.
 
-A model tester made the SDK time out after 30 s with 76,000 entries, for 152,000 fees. The clients now read each account once, but still every entry, and the SDK still times out. Go takes 3 s. Omitting repeated
-accounts from the list would not bound it, because a new holder also costs two fees, and a limit on the reads would either block sooner or let a gateway buy a second account.
-The remedy is `open_account`, as for the stranger who holds the key at one fee.
+Reading every account was built and measured. It passes the test, which has 1,000 accounts, but added 3.3 and 5.9 s to a sign-up on 100,000 (Go, loopback, a busy machine).
+That extrapolates to over 3 minutes for each sign-up on 6,000,000, so it was not kept. Strangers can also [lengthen a list](long-holder-list-times-out.md).
 
 **Tests.** `TestOnlyDishonestGatewaysOpenNoSecondAccount`, `TestFormerHoldersNeitherPreventASignUpNorHideAnAccount`, `TestOneHonestGatewayPreventsASecondAccount`,
 `TestGatewayCannotHideTheActivationOfHolderLists`, `TestGenesisListsTheHoldersOfItsKeysFromRules5`, `TestAccountsOfOneKeyAreListedWithoutCongestion`, and `network.test.ts` and `key-accounts.test.ts` in the SDK.
-`TestOnlyDishonestGatewaysOpenNoSecondAccountForAKeyOfEarlierRules` and the SDK's "former holders of a key do not make its sign-up time out" are expected to fail.
+`TestOnlyDishonestGatewaysOpenNoSecondAccountForAKeyOfEarlierRules` is expected to fail.
 
 **Cost.** One state entry for each genesis account and each operation that gives a key, and 16 bytes of memory for each account while the genesis state is built.
 Opening an account takes one or two more reads, and two for each former holder, which paid two fees. It also sends one request to each gateway, and a silent one delays it by the

@@ -14,6 +14,9 @@ against a flood through the same gateway. Not counting a failed draw would let o
 the chunk, like a bad signature, would make each pairing free. And a flood of valid draws, at three fees each, fills the same four places. Only a fee that grows with
 the demand would end the contention, and the ledger has one fixed fee. All were only reasoned about.
 
+The delay cannot change the winners, which the seal of the close and the entries fix. It could make a raffle expire, with a refund of every entry, only if four
+draws preceded the valid one in every attempt for 30 days. That is over a million attempts, and four fees for each chunk of that time. This too was only reasoned about.
+
 **Test:** `TestFailingDrawsDoNotDelayAValidOne` is expected to fail. `TestChunkVerifiesABoundedNumberOfSeals` shows the limit.
 
 **Cost:** None.

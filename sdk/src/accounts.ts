@@ -1,6 +1,6 @@
 // The lookups of an account by its key.
 import { hexToBytes } from "@noble/hashes/utils.js";
-import { InvalidProofError } from "./errors.js";
+import { InvalidProofError, TooManyHoldersError } from "./errors.js";
 import type { Gateway } from "./network/gateway.js";
 import type { Session } from "./network/session.js";
 import { runWithDeadline, waitUnlessAborted, type Deadline } from "./network/timing.js";
@@ -21,6 +21,8 @@ export async function findAccount(
 
 /** Bounds the accounts whose keys are read at once for one gateway. */
 const PAGE_ROW_COUNT = 256;
+/** Bounds the proofs that one call reads, because any account can lengthen the list of a key's holders. */
+const MAX_HOLDER_COUNT = 16_384;
 
 /** Returns the first of accounts for which publicKey provably can sign. */
 async function findSigningAccount(
@@ -45,6 +47,11 @@ export async function findKeyHolder(
   const readHolder = async (index: number) =>
     (await session.readValue(deadline, queryKeyHolder(publicKey, BigInt(index)))).value;
   const holderCount = Number((await readHolder(0))?.holderCount ?? 0);
+  if (holderCount > MAX_HOLDER_COUNT)
+    throw new TooManyHoldersError(
+      `accounts got key ${publicKey} ${holderCount} times, expected at most ${MAX_HOLDER_COUNT}: ` +
+        "sign link_key with it if its holder has an account, and otherwise send open_account",
+    );
   const checked = new Set<bigint>();
   for (let first = 0; first < holderCount; first += PAGE_ROW_COUNT) {
     const length = Math.min(PAGE_ROW_COUNT, holderCount - first);

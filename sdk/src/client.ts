@@ -376,7 +376,8 @@ export class Client {
    * Returns the account of publicKey, and opens it at the expense of payer if there is none. It is safe to repeat after
    * any error, and to call concurrently: a key never opens a second account. It may throw KeyRemovedError, and throws
    * UnlinkedKeyError for a key that add_key, finish_recovery, rotate_key or create_account gave to an account. For a key
-   * from before rules version 5, that needs one honest gateway.
+   * from before rules version 5, that needs one honest gateway. It throws TooManyHoldersError if accounts got the key
+   * over 16,384 times.
    */
   async findOrOpenAccount(
     payer: Uint64,

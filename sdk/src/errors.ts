@@ -86,6 +86,11 @@ export class KeyRemovedError extends RemintError {
   override name = "KeyRemovedError";
 }
 
+/** Accounts got a key too often to prove that none of them can sign with it. Send link_key or open_account. */
+export class TooManyHoldersError extends RemintError {
+  override name = "TooManyHoldersError";
+}
+
 /**
  * A key without a link can sign for account. That does not show that account belongs to the key's holder, because
  * anybody can add a known key to an account. The holder confirms it with link_key, or declines it with open_account.

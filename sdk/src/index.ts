@@ -19,6 +19,7 @@ export {
   RemintError,
   StaleAnswerError,
   TimeoutError,
+  TooManyHoldersError,
   UnavailableError,
   UnknownRecordError,
   UnlinkedKeyError,

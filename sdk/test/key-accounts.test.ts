@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { findKeyHolder, findUnlinkedAccount } from "../src/accounts.js";
-import { UnavailableError } from "../src/errors.js";
+import { TooManyHoldersError, UnavailableError } from "../src/errors.js";
 import { StorefrontService } from "../src/generated/remint/v1/storefront_pb.js";
 import { Session } from "../src/network/session.js";
 import type { Deadline } from "../src/network/timing.js";
@@ -49,9 +49,9 @@ test("a listed account without a proof is an error, whatever another gateway omi
   await assert.rejects(searchGateways(context, omitAccount, listUnprovenAccount), UnavailableError);
 });
 
-// A real gateway and the SDK prove fewer than 76,000 entries within the default timeout.
-test("former holders of a key do not make its sign-up time out", { todo: "known issue" }, async () => {
-  const holderCount = 76_000n;
+// A real gateway and the SDK prove fewer than 76,000 entries within the default timeout, so such a list is refused.
+test("former holders of a key do not make its sign-up time out", async () => {
+  let holderCount = 76_000n;
   let readCount = 0;
   const session = Object.assign(new Session(genesis, { gateways: ["http://127.0.0.1/unused"] }), {
     readValue: (_: Deadline, { message }: Query<unknown>) => {
@@ -61,6 +61,9 @@ test("former holders of a key do not make its sign-up time out", { todo: "known 
       });
     },
   });
-  assert.equal(await session.runCall({}, (deadline) => findKeyHolder(session, deadline, PUBLIC_KEY, 5)), null);
-  assert.ok(readCount < holderCount / 10n, `${readCount} reads for one former holder`);
+  const findHolder = () => session.runCall({}, (deadline) => findKeyHolder(session, deadline, PUBLIC_KEY, 5));
+  await assert.rejects(findHolder(), TooManyHoldersError);
+  assert.equal(readCount, 1);
+  holderCount = 16_384n;
+  assert.equal(await findHolder(), null);
 });

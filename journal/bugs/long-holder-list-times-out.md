@@ -1,0 +1,22 @@
+# A long list of former holders made a sign-up time out
+
+**Found by** an independent model tester, in the [lists of a key's holders](dishonest-gateway-omits-key-account.md).
+
+**Symptom.** Strangers added and removed a key 76,000 times, for 152,000 fees. Every `findOrOpenAccount` for it then ended with `TimeoutError` after 30 s,
+which names no remedy and invites a retry. Go needed 3 s, but its time also grew without a bound.
+
+**Cause.** The clients proved every entry of a list that any account can lengthen.
+
+**Fix.** Both clients refuse a list of over 16,384 entries after one read, with an error that names `link_key` and `open_account`. With real processes, the SDK
+opened the account in 8.7 s at 16,340 entries, and refused in 1 s at 16,530. So strangers can still make the call fail, for 32,770 fees. One of them can do that
+for one fee by keeping the key, which gives `UnlinkedKeyError` and has the same remedy.
+
+These were only reasoned about:
+
+- Opening the account after a partial check lets a dishonest gateway buy a second account.
+- Omitting repeated accounts does not bound the list, because a new holder costs about as much.
+- Nor does removing former holders, because `finish_recovery` removes keys that it does not name.
+
+**Tests.** `TestSignUpRefusesAKeyWithTooManyHolders`, and "former holders of a key do not make its sign-up time out" in `sdk/test/key-accounts.test.ts`.
+
+**Cost.** A list above the limit fails also where the timeout would have sufficed.
