@@ -24,6 +24,8 @@ const testTimeout = 30 * time.Second
 var (
 	controlSpec = wire.MessageSpec{Type: 1, MaxBytes: kibibyte}
 	bulkSpec    = wire.MessageSpec{Type: 2, Bulk: true, MaxBytes: 64 * mebibyte}
+	// oversizeSpec exceeds the pendingBytes of an anonymous control lane.
+	oversizeSpec = wire.MessageSpec{Type: 4, MaxBytes: 512 * kibibyte}
 	// executorSpec is accepted from executors only.
 	executorSpec = wire.MessageSpec{Type: 3, MaxBytes: kibibyte}
 )
@@ -104,6 +106,7 @@ func startNode(t testing.TB, config Config) *testNode {
 	}
 	for spec, senders := range map[wire.MessageSpec][]peer.Role{
 		controlSpec: {peer.Consensus, peer.Gateway}, bulkSpec: {peer.Consensus, peer.Gateway}, executorSpec: {peer.Executor},
+		oversizeSpec: {peer.Consensus, peer.Gateway},
 	} {
 		config.Router.Register(node.Route{Spec: spec, Senders: senders, New: func() node.Message { return &testMessage{spec: spec} }})
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -107,4 +108,27 @@ func TestOversizedHandshakeIsRefused(t *testing.T) {
 	clientConfig := makeTLSConfig(server.certificate, server.listProtocolNames()[controlLane])
 	clientConfig.Certificates = []tls.Certificate{certificate}
 	expectClosed(t, tls.Client(dialFrom(t, 1, config.Listener), clientConfig))
+}
+
+func TestAnonymousPeersShareTheSlotsForOversizeMessages(t *testing.T) {
+	configs := makeConfigs(t, 2)
+	configs[0].AllowAnonymous = true
+	server, member := startNode(t, configs[0]), startNode(t, configs[1])
+	oversize := strings.Repeat("x", anonymousLimits[controlLane].pendingBytes)
+	var gateways []*testNode
+	for index := range maxOversizeMessages + 1 {
+		gateways = append(gateways, startNode(t, makeGatewayConfig(configs[0].Peers, index)))
+		gateways[index].sendText(oversizeSpec, oversize, firstID)
+	}
+	waitUntil(t, "every message has arrived", func() bool { return len(server.inbox)+server.countDrops(dropNoSlot) == len(gateways) })
+	require.Len(t, server.inbox, maxOversizeMessages)
+
+	member.sendText(oversizeSpec, oversize, firstID)
+	gateways[0].sendText(bulkSpec, oversize, firstID)
+	waitUntil(t, "the messages without a slot have arrived", func() bool { return len(server.inbox) == maxOversizeMessages+2 })
+	for range maxOversizeMessages + 2 {
+		server.expectText(t, oversize)
+	}
+	gateways[0].sendText(oversizeSpec, oversize, firstID)
+	server.expectText(t, oversize)
 }

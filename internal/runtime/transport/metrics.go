@@ -22,6 +22,7 @@ const (
 	dropForbiddenSender = "forbidden_sender"
 	dropTooLarge        = "too_large"
 	dropMalformed       = "malformed"
+	dropNoSlot          = "no_slot"
 )
 
 type metrics struct {
@@ -55,7 +56,7 @@ func (m *metrics) countMessages(direction string, messageType wire.MessageType, 
 
 func (m *metrics) countDrop(reason string) { m.drops.WithLabelValues(reason).Inc() }
 
-// countRefusal counts a message that the router did not admit or decode.
+// countRefusal counts a message that was not admitted or decoded.
 func (m *metrics) countRefusal(err error) {
 	switch {
 	case errors.Is(err, node.ErrUnknownType):
@@ -64,6 +65,8 @@ func (m *metrics) countRefusal(err error) {
 		m.countDrop(dropForbiddenSender)
 	case errors.Is(err, node.ErrTooLarge):
 		m.countDrop(dropTooLarge)
+	case errors.Is(err, errNoSlot):
+		m.countDrop(dropNoSlot)
 	default:
 		m.countDrop(dropMalformed)
 	}

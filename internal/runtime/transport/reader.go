@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	// payloadGrowth is the most by which a payload's buffer exceeds the bytes received, after one step.
 	payloadGrowth = 8
 )
+
+var errNoSlot = errors.New("no slot for an oversize message")
 
 // readFrames handles the frames of c and returns the error that ended it.
 func (l *link) readFrames(ctx context.Context, c *connection) error {
@@ -65,12 +68,24 @@ func (l *link) readMessage(ctx context.Context, c *connection, header frameHeade
 	if err := l.pending.Acquire(ctx, cost); err != nil {
 		return err
 	}
+	release := func() { l.pending.Release(cost) }
+	if l.limits == &anonymousLimits[l.lane] && !route.Spec.Bulk && header.size > anonymousLimits[controlLane].pendingBytes {
+		releaseSlot, isAdmitted := l.transport.oversize.AcquireSlot(c.socket, false)
+		if !isAdmitted {
+			release()
+			return l.skipPayload(ctx, c, header.size, errNoSlot)
+		}
+		release = func() {
+			releaseSlot()
+			l.pending.Release(cost)
+		}
+	}
 	payload, err := l.readPayload(ctx, c, header.size)
 	if err != nil {
-		l.pending.Release(cost)
+		release()
 		return err
 	}
-	l.transport.deliverPayload(l.remote.ID, route, payload, func() { l.pending.Release(cost) })
+	l.transport.deliverPayload(l.remote.ID, route, payload, release)
 	return nil
 }
 

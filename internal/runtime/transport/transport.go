@@ -68,6 +68,7 @@ type Transport struct {
 	metrics     *metrics
 	selfBudget  *semaphore.Weighted
 	answerRate  *rate.Limiter
+	oversize    *AddressLimiter
 	warnings    rate.Sometimes
 	started     chan struct{}
 	ctx         context.Context
@@ -100,6 +101,7 @@ func New(ctx context.Context, config Config) (*Transport, error) {
 		metrics:     newMetrics(config.Metrics),
 		selfBudget:  semaphore.NewWeighted(selfPendingBytes),
 		answerRate:  rate.NewLimiter(answerBytesPerSecond, maxAnswerBytes),
+		oversize:    NewAddressLimiter(maxOversizeMessages, maxOversizeMessagesPerAddress),
 		warnings:    rate.Sometimes{First: 8, Interval: 5 * time.Second},
 		started:     make(chan struct{}),
 		ctx:         ctx,
