@@ -12,12 +12,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/ledger/replica"
+	"github.com/remint/remint/internal/ledger/segments"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/objectstore"
 	"github.com/remint/remint/internal/runtime/storage"
 )
 
-const testRetainedHeights = 320
+const testRetainedHeights, testSegmentHeights = 320, 64
 
 func (r *run) sealHeights(count uint64) error {
 	expected := r.checker.getSealedHeight() + count
@@ -39,17 +41,23 @@ func countStoredRows(t *testing.T, env node.Env, name string) (rowCount int) {
 
 func TestNodesReturnAfterConsensusHasDeletedTheirNextHeight(t *testing.T) {
 	for seed := range uint64(4) {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			_, err := runScenario(seed, getLog(), func(r *run) error { return r.runLongAbsence(t) }, func(r *run) { r.isFaultFree = true })
-			require.NoError(t, err)
-		})
+		for _, hasArchive := range []bool{false, true} {
+			t.Run(fmt.Sprintf("seed=%d hasArchive=%t", seed, hasArchive), func(t *testing.T) {
+				scenario := func(r *run) error { return r.runLongAbsence(t, hasArchive) }
+				_, err := runScenario(seed, getLog(), scenario, func(r *run) { r.isFaultFree = true })
+				require.NoError(t, err)
+			})
+		}
 	}
 }
 
 // runLongAbsence stops one node of each role that follows the chain for two retention periods, restarts
 // it several times during its catch-up, and then makes every quorum depend on it.
-func (r *run) runLongAbsence(t *testing.T) error {
+func (r *run) runLongAbsence(t *testing.T, hasArchive bool) error {
 	r.config.History.RetainedHeights = testRetainedHeights
+	if hasArchive {
+		r.config.History.Archive = segments.New(objectstore.Directory(t.TempDir()), r.committee.GenesisHash, testSegmentHeights)
+	}
 	var absent, spare []*member
 	for _, m := range r.members {
 		switch id := m.ID(); {
@@ -89,9 +97,12 @@ func (r *run) runLongAbsence(t *testing.T) error {
 	}
 	for _, m := range absent {
 		checkReady := m.role.(interface{ CheckReady() error }).CheckReady
-		// These executors prune without an archive, which no real one does, so the gateway may have the last copy of a
+		// Without an archive, these executors prune although no real one does, so the gateway may have the last copy of a
 		// block. That is the last of its reasons.
-		hasCaughtUp := func() bool { return checkReady() == nil || errors.Is(checkReady(), replica.ErrFewCopies) }
+		hasCaughtUp := func() bool {
+			err := checkReady()
+			return err == nil || !hasArchive && m.ID().Role == peer.Gateway && errors.Is(err, replica.ErrFewCopies)
+		}
 		if isReady, err := r.runUntil(hasCaughtUp, time.Minute); err != nil || !isReady {
 			return cmp.Or(err, fmt.Errorf("%s is not ready: %w", m.ID(), checkReady()))
 		}
