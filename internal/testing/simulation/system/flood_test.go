@@ -54,7 +54,8 @@ func (r *run) runFlood(t *testing.T) error {
 		}
 	})
 	r.client = startClient(r, 0)
-	// A gateway refuses until it has a seal, and the client's next attempt would take half of failoverTimeout.
+	// A gateway refuses until it has a seal, and the client's next attempt would take half of failoverTimeout. The wait
+	// for the gateways counts towards the failoverTimeout of the first group.
 	areGatewaysReady := func() bool {
 		return !slices.ContainsFunc(r.client.gateways, func(m *member) bool { return !m.role.(*gateway.Gateway).IsReady() })
 	}
@@ -62,11 +63,13 @@ func (r *run) runFlood(t *testing.T) error {
 		if _, err := r.runUntil(func() bool { return false }, warmUpDuration); err != nil {
 			return err
 		}
+		deadline := r.world.Now().Add(failoverTimeout)
 		if isReady, err := r.runUntil(func() bool { return round > 0 || areGatewaysReady() }, resubmitInterval); err != nil || !isReady {
 			return cmp.Or(err, fmt.Errorf("a gateway is not ready after a further %s", resubmitInterval))
 		}
 		r.client.submitNew()
-		if isAnswered, err := r.runUntil(func() bool { return r.client.pendingCount == 0 }, failoverTimeout); err != nil || !isAnswered {
+		isAnswered, err := r.runUntil(func() bool { return r.client.pendingCount == 0 }, deadline.Sub(r.world.Now()))
+		if err != nil || !isAnswered {
 			return cmp.Or(err, fmt.Errorf("pendingCount=%d after %s, expected 0", r.client.pendingCount, failoverTimeout))
 		}
 	}
