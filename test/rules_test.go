@@ -32,7 +32,7 @@ func TestStoredLedgerActivatesRules2(t *testing.T) {
 	c.runWallet(strings.Fields("buy-drop --dev-account 42 --drop 70 --max-price 50 --creator 40")...)
 
 	// The other parameters show that workers, gateways, the audit and the model follow the epoch.
-	workload := c.startLoadCommand(strings.Fields("--workload drop --rate 200 --duration 4s --retry-overloaded")...)
+	workload := c.startLoadCommand(strings.Fields("--workload drop --rate 200 --duration 4s")...)
 	c.waitForMetric("remint_executor_transactions_total", 100, "executor-0")
 	c.beginChange()
 	proposal := c.proposeChange(strings.Fields("--rules-version 2 --fee 3 --work 17 --chunk-transactions 5 --security-bits 20")...)
@@ -49,12 +49,18 @@ func TestStoredLedgerActivatesRules2(t *testing.T) {
 	`)
 	c.requireWalletRefusal("failed with over_max_price", "buy-drop --dev-account 42 --drop 70 --max-price 49")
 	workload.stop()
+	// A generator that falls behind its schedule sends a burst, which is a real overload with chunk_transactions=5.
+	const minBurstLagMs = 500
+	sendLagMs := decodeJSON[struct {
+		MaxMs float64 `json:"send_lag_max_ms"`
+	}](t, workload.output.Bytes()).MaxMs
 	// The stored ledger has emptied three of the workload's accounts. A gateway orders their transactions only while it
 	// has no queue, and otherwise refuses them with the code of the skip.
 	for _, record := range workload.readHistory() {
 		isUnfunded := record.Code == "cannot_pay_fee" && slices.Contains([]int{4, 6, 19}, record.Account)
-		if record.Status != "ok" && record.Status != "failed" && !isUnfunded {
-			t.Errorf("the workload has %+v, expected an execution", record)
+		isBurstRefusal := record.Code == "overloaded" && sendLagMs >= minBurstLagMs
+		if record.Status != "ok" && record.Status != "failed" && !isUnfunded && !isBurstRefusal {
+			t.Errorf("the workload has %+v with send_lag_max_ms=%.0f, expected an execution", record, sendLagMs)
 		}
 	}
 	c.checkSafety()
