@@ -1,11 +1,12 @@
 # A fork's segment replaced the last copy of a block
 
-Suspected by a model, and reproduced in a package test.
+Suspected by a model, and reproduced in a package test and with real processes.
 
 **How it showed.** A network that is cloned from copies of its directories, or restored from old ones, seals other results under the
 same genesis. Its `config.json` names the same archive, so its segments have the same names. A node that found such a segment deleted
 its own blocks, and then served those of the fork. If the fork had other members, the node overwrote the segment instead, although the
-fork's nodes may have deleted their copies.
+fork's nodes may have deleted their copies. With real processes, a restored copy of a network gave up its first 832 heights, and its
+audit failed at the next one. With the fix, that audit passes.
 
 **Cause.** A block that differed from the local one was accepted if its seal and evidence were valid, because nodes store different
 evidence. The results were never compared. Any other block counted as damage, which a node repairs.
