@@ -12,6 +12,7 @@ import (
 	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/testing/simulation"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 const (
@@ -45,7 +46,9 @@ func (n *network) drawExponential(mean time.Duration) time.Duration {
 
 func (n *network) scheduleStall(m *machine) {
 	n.world.After(n.drawExponential(meanStallInterval), func() {
-		n.reduceSpeed(m, stallSpeed, n.drawExponential(meanStallDuration))
+		now, duration := n.world.Now(), n.drawExponential(meanStallDuration)
+		m.hasFrozen, m.stallEnd = m.hasFrozen || now.Before(m.stallEnd), now.Add(duration)
+		n.reduceSpeed(m, stallSpeed, duration)
 		n.scheduleStall(m)
 	})
 }
@@ -62,11 +65,25 @@ func (n *network) schedulePause(m *machine) {
 }
 
 func (n *network) pauseMachine(m *machine, duration time.Duration) {
+	m.hasFrozen = true
 	n.reduceSpeed(m, stallSpeed, duration)
 	for _, paused := range m.members {
 		paused.Pause()
 		n.world.After(duration, paused.Resume)
 	}
+}
+
+// takeFrozenVerifiers returns those whose machine has frozen since the last call, and so may have missed a heartbeat.
+func (n *network) takeFrozenVerifiers() (frozen bitmap.Bitmap) {
+	for _, m := range n.machines[peer.Verifier] {
+		for _, verifier := range m.members {
+			if m.hasFrozen {
+				frozen.Set(verifier.ID().Index)
+			}
+		}
+		m.hasFrozen = false
+	}
+	return frozen
 }
 
 // pauseRoles pauses one machine in the middle of each second, taking it from roles in turn.

@@ -109,6 +109,9 @@ type machine struct {
 	// speed is the product of the processor's speed and of the current faults.
 	speed    float64
 	isCutOff bool
+	// stallEnd is the end of the latest stall. hasFrozen is set by a pause, and by overlapping stalls, whose factors multiply.
+	stallEnd  time.Time
+	hasFrozen bool
 }
 
 func (m *machine) multiplySpeed(factor float64) {

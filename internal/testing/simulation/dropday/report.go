@@ -34,8 +34,10 @@ type Report struct {
 // Second describes one second of the load.
 type Second struct {
 	// ReceiptCount is that of the receipts which arrived in this second.
-	ReceiptCount  int
-	Demoted       bitmap.Bitmap
+	ReceiptCount int
+	Demoted      bitmap.Bitmap
+	// Frozen holds the verifiers whose machine paused, or had overlapping stalls, in this second.
+	Frozen        bitmap.Bitmap
 	VerifierCores float64
 	waits         []time.Duration
 }

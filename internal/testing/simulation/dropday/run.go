@@ -120,10 +120,13 @@ func (g *generator) measureLoad(duration time.Duration) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	g.takeFrozenVerifiers()
 	for range duration / time.Second {
 		cpuTime := g.sumVerifierTime()
 		g.world.RunFor(time.Second)
-		report.Seconds = append(report.Seconds, Second{Demoted: g.getDemoted(), VerifierCores: (g.sumVerifierTime() - cpuTime).Seconds()})
+		report.Seconds = append(report.Seconds, Second{
+			Demoted: g.getDemoted(), Frozen: g.takeFrozenVerifiers(), VerifierCores: (g.sumVerifierTime() - cpuTime).Seconds(),
+		})
 	}
 	after, err := g.takeSnapshots()
 	if err != nil {
