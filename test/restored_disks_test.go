@@ -224,6 +224,47 @@ func TestNodesRestoredFromBackupsLaunchNoSecondChain(t *testing.T) {
 	n.waitUntilReady(consensus...)
 }
 
+// A copy of the executor's directory may be from an epoch that has ended, which only the operator can rule out.
+func TestProcedureNeedsTheEpochAfterTheExecutorWasRestored(t *testing.T) {
+	n := startNetwork(t, topology{"collector=1 consensus=1 verifier=1 gateway=1", 1, 1, 1}, nil)
+	executorPath := n.getPath("nodes", "executor-0")
+	hasOriginFile := func() bool {
+		_, err := os.Stat(filepath.Join(executorPath, "origin"))
+		return err == nil
+	}
+	n.waitUntil("the executor has written its origin file", hasOriginFile)
+	loseConsensusDisk := func() {
+		n.terminateNodes("consensus-0")
+		require.NoError(t, os.RemoveAll(n.getDataPath("consensus-0")))
+	}
+	startConsensusNode := func(flags ...string) {
+		arguments := append([]string{"node", "--dir", n.getPath("nodes", "consensus-0"), "--intact-nodes", "0"}, flags...)
+		n.running["consensus-0"] = startProcess(t, newCommand(context.Background(), arguments...), n.getLogPath("consensus-0"))
+		n.startStoppedNodes()
+	}
+	n.killAllNodes()
+	loseConsensusDisk()
+	require.NoError(t, os.Rename(executorPath, n.getPath("backup")))
+	require.NoError(t, os.CopyFS(executorPath, os.DirFS(n.getPath("backup"))))
+	startConsensusNode()
+	n.waitForReadiness("epoch 0 may have ended, because the directories of [executor-0]", "consensus-0")
+
+	loseConsensusDisk()
+	startConsensusNode("--latest-epoch", "1")
+	n.waitForReadiness("it is in epoch 0, and --latest-epoch is 1", "consensus-0")
+
+	loseConsensusDisk()
+	require.NoError(t, os.Remove(filepath.Join(executorPath, "origin")))
+	startConsensusNode("--latest-epoch", "0")
+	n.waitForReadiness("", "consensus-0")
+
+	// The copy has followed the network since, so the next recovery can rely on it.
+	n.waitUntil("the executor has written its origin file", hasOriginFile)
+	n.killAllNodes()
+	n.recoverConsensusNodes("consensus-0")
+	n.waitForIncrease("remint_sealing_height", "consensus-0")
+}
+
 // The operator needs the seal of an empty block to replace the verifier.
 func TestOnlyConsensusNodeSealsWithoutVerifiersByTheProcedure(t *testing.T) {
 	n := startNetwork(t, topology{"collector=1 consensus=1 verifier=1 gateway=1", 1, 1, 1}, nil)

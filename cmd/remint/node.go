@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 
@@ -47,6 +48,12 @@ func newLaunchCommand(name, description string, acceptsRole func(peer.Role) bool
 			options.IntactNodeCount = &count
 			return err
 		})
+		const epochUsage = "with --intact-nodes, recover no earlier epoch than `EPOCH`, the latest that the network has reached"
+		command.Flags().Func("latest-epoch", epochUsage, func(text string) error {
+			epoch, err := strconv.ParseUint(text, 10, 64)
+			options.LatestEpoch = &epoch
+			return err
+		})
 	}
 	addBehaviorFlag(command, &options)
 	scratchPath := command.Flags().String(upgrade.TrialFlag, "",
@@ -68,6 +75,9 @@ func newLaunchCommand(name, description string, acceptsRole func(peer.Role) bool
 		}
 		if options.IntactNodeCount != nil && directory.Config.Role != peer.Consensus {
 			return fmt.Errorf("--intact-nodes is for consensus nodes, but %s is the directory of a %s", *path, directory.Config.Role)
+		}
+		if options.LatestEpoch != nil && options.IntactNodeCount == nil {
+			return errors.New("--latest-epoch requires --intact-nodes")
 		}
 		options.EmulatedSites, err = readEmulatedSites(command.Flags())
 		if err != nil {

@@ -30,7 +30,7 @@ func planNode(
 		return plan, err
 	}
 	plan.role.IntactNodeCount, plan.role.IsFirstStart = options.IntactNodeCount, directory.HasLaunchFile()
-	plan.role.IsLaunchForbidden = !plan.role.IsFirstStart
+	plan.role.IsLaunchForbidden, plan.role.LatestEpoch = !plan.role.IsFirstStart, options.LatestEpoch
 	plan.role.History, err = makeHistoryConfig(ctx, directory, committee)
 	if err != nil {
 		return plan, err

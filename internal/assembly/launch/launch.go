@@ -39,8 +39,9 @@ type Options struct {
 	// TraceDirectory, if not empty, gets a trace file, which explains late heights. It is off by default because
 	// the file grows without bound. Set it for benchmarks; see journal/height-trace.md.
 	TraceDirectory string
-	// IntactNodeCount is that of consensus.Config.
+	// IntactNodeCount and LatestEpoch are those of consensus.Config.
 	IntactNodeCount *int
+	LatestEpoch     *uint64
 	// StateCacheMebibytes applies if the configuration has no state_cache_mib. 0 selects the default.
 	StateCacheMebibytes uint32
 	// Start constructs the role. It is roles.Start, except in Byzantine test builds.

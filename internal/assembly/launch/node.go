@@ -12,6 +12,7 @@ import (
 	"github.com/remint/remint/internal/assembly/membership"
 	"github.com/remint/remint/internal/assembly/nodedir"
 	"github.com/remint/remint/internal/assembly/roles"
+	"github.com/remint/remint/internal/ledger/chaincopy"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
@@ -91,6 +92,13 @@ func startNode(
 	}
 	if directory.Config.Role == peer.Executor {
 		epochs.observers = append(epochs.observers, membership.StartCopyServer(env, directory).EnterEpoch)
+		config.Origin = &chaincopy.Origin{MayBeRestored: directory.MayBeRestored(), OnCurrent: func() {
+			env.Go(func() {
+				if err := directory.WriteOriginFile(); err != nil {
+					env.Logger().Warn("write the origin file, without which a recovery may need --latest-epoch", "error", err)
+				}
+			}, nil)
+		}}
 	}
 	n.switcher = upgrade.StartSwitcher(ctx, env, directory.Path, func(staged protocol.Versions) {
 		// A hung node cannot switch, so its offer must expire.

@@ -39,7 +39,7 @@ func RunTrial(ctx context.Context, directory *nodedir.Directory, scratchPath str
 	defer cancel(nil)
 	errFinished := errors.New("the trial has finished")
 	startRole := options.Start
-	options.TraceDirectory, options.IntactNodeCount = "", nil
+	options.TraceDirectory, options.IntactNodeCount, options.LatestEpoch = "", nil, nil
 	options.LogLevel = slog.LevelError
 	options.StateCacheMebibytes = resources.MinStateCacheBytes >> 20
 	options.Start = func(env node.Env, config roles.Config) (roles.Running, error) {

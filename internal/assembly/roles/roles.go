@@ -7,6 +7,7 @@ import (
 
 	"github.com/remint/remint/internal/assembly/storefront"
 	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/ledger/chaincopy"
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/market"
@@ -41,8 +42,11 @@ type Config struct {
 	// ClientBudget and Diagnosis are those of gateway.Config.
 	Diagnosis    http.Handler
 	ClientBudget resources.ClientBudget
-	// IntactNodeCount, IsLaunchForbidden, IsFirstStart and OnRejoined are those of consensus.Config.
+	// Origin is that of executor.Config.
+	Origin *chaincopy.Origin
+	// IntactNodeCount and the following fields are those of consensus.Config.
 	IntactNodeCount   *int
+	LatestEpoch       *uint64
 	IsLaunchForbidden bool
 	IsFirstStart      bool
 	OnRejoined        func()
@@ -88,7 +92,7 @@ func (c Config) forCollector() collector.Config {
 func (c Config) forConsensus() consensus.Config {
 	return consensus.Config{
 		Application: application, Committee: c.Committee, Identity: c.Identity, ListChanges: c.ListChanges, OnTransition: c.onTransition, IntactNodeCount: c.IntactNodeCount,
-		RetainedHeights: c.History.RetainedHeights, Memory: c.consensusMemory,
+		RetainedHeights: c.History.RetainedHeights, Memory: c.consensusMemory, LatestEpoch: c.LatestEpoch,
 		IsLaunchForbidden: c.IsLaunchForbidden, IsFirstStart: c.IsFirstStart, OnRejoined: c.OnRejoined,
 	}
 }
@@ -96,7 +100,7 @@ func (c Config) forConsensus() consensus.Config {
 func (c Config) forExecutor() executor.Config {
 	return executor.Config{
 		Application: application, Committee: c.Committee, Identity: c.Identity, State: c.State, Workers: c.Workers, WorkerKeys: c.WorkerKeys,
-		Memory: c.memory, History: c.History,
+		Memory: c.memory, History: c.History, Origin: c.Origin,
 	}
 }
 

@@ -24,6 +24,14 @@ const (
 	pruneInterval   = 1024
 )
 
+// Origin is what an executor knows about its directory. The epochs of a process share it.
+type Origin struct {
+	// MayBeRestored is true if the directory may come from a backup, and so may lack later epochs. It ends, with one call
+	// of OnCurrent, once the executor has synced a block that was proposed after its start.
+	MayBeRestored bool
+	OnCurrent     func()
+}
+
 // BlockCopyConfig configures a BlockCopy. Its functions run on the loop.
 type BlockCopyConfig struct {
 	Committee *protocol.Committee
@@ -34,6 +42,8 @@ type BlockCopyConfig struct {
 	RequestRun func(height uint64)
 	// ReadSealedBlock, if not nil, supplies the blocks that were sealed while the executor was absent. It runs off the loop.
 	ReadSealedBlock blocktable.GapReader
+	// Origin may be nil for a directory that was not restored.
+	Origin *Origin
 }
 
 // BlockCopy is an executor's copy of the finalized chain. It has every block from the sealed height to its tip, and
@@ -46,6 +56,7 @@ type BlockCopy struct {
 	sender *tipSender
 	// firstHeight is that of the epoch's first block, which every node can construct.
 	firstHeight uint64
+	startedAt   time.Time
 	// waiting holds verified runs above a gap, in ascending order of their first heights.
 	waiting                    []*protocol.FinalizedBlocks
 	syncedHeight, prunedHeight uint64
@@ -62,7 +73,8 @@ func OpenBlockCopy(env node.Env, config BlockCopyConfig) (*BlockCopy, error) {
 		return nil, err
 	}
 	// Opening a store syncs it.
-	c := &BlockCopy{env: env, config: config, tips: tips, syncedHeight: tips.tip.GetHeight()}
+	c := &BlockCopy{env: env, config: config, tips: tips, syncedHeight: tips.tip.GetHeight(), startedAt: env.Now()}
+	tips.origin = cmp.Or(config.Origin, &Origin{})
 	c.firstHeight = config.Committee.MakeFirstBlock().Header.Height
 	blocktable.StartServer(env, store, func() uint64 { return tips.tip.GetHeight() }, config.ReadSealedBlock, peer.Consensus)
 	c.sender = startTipSender(env, config.Committee, c.sendNotice)
@@ -140,6 +152,10 @@ func (c *BlockCopy) storeRun(run *protocol.FinalizedBlocks) {
 	c.tips.persistTip(tip, &batch, func() {
 		c.syncedHeight = tip.Header.Height
 		c.sendNotice()
+		if origin := c.tips.origin; origin.MayBeRestored && time.UnixMilli(int64(tip.Header.TimeMs)).After(c.startedAt) {
+			origin.MayBeRestored = false
+			origin.OnCurrent()
+		}
 	})
 }
 

@@ -74,6 +74,8 @@ type TipReply struct {
 	Seal *protocol.Seal
 	// Drawn is the latest result of the epoch that a verifier has answered, or nil.
 	Drawn *DrawnResult
+	// MayBeRestored is that of an executor's Origin.
+	MayBeRestored bool
 }
 
 // Spec implements node.Message.
@@ -85,6 +87,7 @@ func (m *TipReply) Code(c *wire.Codec) {
 	wire.Optional(c, &m.Tip)
 	wire.Optional(c, &m.Seal)
 	wire.Optional(c, &m.Drawn)
+	c.Bool(&m.MayBeRestored)
 }
 
 // SyncNotice is an executor's claim that it has synced a finalization at Height, and every unsealed block up to it.

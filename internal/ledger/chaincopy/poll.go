@@ -28,6 +28,8 @@ type Evidence struct {
 	SealedHeight uint64
 	// Drawn is the latest result with a draw, or nil.
 	Drawn *DrawnResult
+	// RestoredExecutors lists those whose reply had MayBeRestored.
+	RestoredExecutors []peer.ID
 }
 
 // Poll asks the executors, some collectors and the verifiers what they hold of the chain. Its methods run on the loop.
@@ -210,6 +212,9 @@ func (p *Poll) verifyProofs(proofs *TipReply) error {
 
 func (p *Poll) addProofs(sender peer.ID, proofs *TipReply) {
 	p.answered[sender.Role].Set(sender.Index)
+	if sender.Role == peer.Executor && proofs.MayBeRestored {
+		p.RestoredExecutors = append(p.RestoredExecutors, sender)
+	}
 	if p.isLaterTip(sender.Role, proofs.Tip) {
 		*p.selectTip(sender.Role) = proofs.Tip
 		p.SealedHeight = max(p.SealedHeight, proofs.Tip.Header.ChainState.SealedHeight)

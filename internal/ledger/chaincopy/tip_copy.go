@@ -37,6 +37,8 @@ type TipCopy struct {
 	store storage.Store
 	// tip is nil if store has none.
 	tip *Tip
+	// origin is nil except on an executor.
+	origin *Origin
 	// sealedHeightGauge follows tip once that is synced.
 	sealedHeightGauge prometheus.Gauge
 }
@@ -54,7 +56,7 @@ func OpenTipCopy(env node.Env, store storage.Store, getSeal func() protocol.Seal
 		c.sealedHeightGauge.Set(float64(c.tip.Header.ChainState.SealedHeight))
 	}
 	node.Handle(env, func(sender peer.ID, request *TipRequest) {
-		reply := &TipReply{Nonce: request.Nonce, Tip: c.tip}
+		reply := &TipReply{Nonce: request.Nonce, Tip: c.tip, MayBeRestored: c.origin != nil && c.origin.MayBeRestored}
 		if getSeal != nil {
 			reply.Seal = new(getSeal())
 		}

@@ -19,6 +19,7 @@ package consensus
 
 import (
 	"cmp"
+	"fmt"
 
 	"github.com/remint/remint/internal/ledger/chaincopy"
 	"github.com/remint/remint/internal/ledger/execution"
@@ -41,6 +42,8 @@ type Config struct {
 	// many that kept theirs and on the executors. It is off by default, because it tolerates only IntactNodeCount-f-1
 	// Byzantine nodes. Set it only for the procedure in docs/operations.md; see journal/restored-disks.md.
 	IntactNodeCount *int
+	// LatestEpoch, if not nil, is the operator's statement of the network's epoch. The node waits in any earlier one.
+	LatestEpoch *uint64
 	// IsLaunchForbidden is true if the node may have run before, so that it begins no epoch with an empty disk.
 	IsLaunchForbidden bool
 	// IsFirstStart is true if the node is known never to have voted, which a joiner then need not learn from its peers.
@@ -90,6 +93,9 @@ func Start(env node.Env, config Config) (*Node, error) {
 	if err := checkIntactNodeCount(env, config); err != nil {
 		return nil, err
 	}
+	if epoch := config.Committee.Epoch; config.LatestEpoch != nil && epoch < *config.LatestEpoch {
+		return nil, fmt.Errorf("%w: it is in epoch %d, and --latest-epoch is %d", node.ErrLaterEpoch, epoch, *config.LatestEpoch)
+	}
 	store, err := openStores(env, config.Committee.Epoch)
 	if err != nil {
 		return nil, err
@@ -134,6 +140,7 @@ func Start(env node.Env, config Config) (*Node, error) {
 		Application: n.orderer, OnAccepted: n.handleAccepted, OnFinalizeVote: n.sealer.HandleFinalizeVote,
 		OnUpcomingTurn: n.orderer.RequestAnnouncements, OnFinalized: n.handleFinalized, OnReady: n.handleReady, IntactNodeCount: config.IntactNodeCount,
 		Copies: n.copies, IsJoiner: isJoiner(config), IsLaunchForbidden: isLaunchForbidden(config), IsFirstStart: config.IsFirstStart,
+		IsLatestEpoch: config.LatestEpoch != nil && *config.LatestEpoch == config.Committee.Epoch,
 	})
 	if err != nil {
 		return nil, err

@@ -33,6 +33,8 @@ type Config struct {
 	WorkerKeys []eddsa.PublicKey
 	// Memory, if not nil, keeps the state between the epochs of a process.
 	Memory *replica.Memory
+	// Origin is that of chaincopy.BlockCopyConfig.
+	Origin *chaincopy.Origin
 }
 
 // engine is the part of execution.Engine that an executor uses.
@@ -97,6 +99,7 @@ func Start(env node.Env, config Config) (*Executor, error) {
 		Committee: config.Committee, GetSeal: e.primary.GetSeal, GetSealedHeight: e.primary.GetNetworkHeight,
 		ReadSealedBlock: e.primary.ReadChainBlock,
 		RequestRun:      e.primary.Follower().RequestRun,
+		Origin:          config.Origin,
 	})
 	if err != nil {
 		return nil, err

@@ -33,10 +33,26 @@ func (j *rejoiner) hasCopiedHistory() bool {
 		(cmp.Or(c.ExecutorTip, c.CollectorTip, c.VerifierTip) != nil || c.Drawn != nil || c.SealedHeight > j.Committee.GetBaseHeight())
 }
 
+// reliesOnExecutors reports whether the operator states that at most f nodes are intact.
+func (j *rejoiner) reliesOnExecutors() bool {
+	return j.IntactNodeCount != nil && *j.IntactNodeCount <= j.getFaultBound()
+}
+
+// checkEpoch returns an error if a node with an empty disk relies on executors that may all have missed the end of the
+// epoch. f+1 of them signed any transition, so one still knows it unless more than f were restored.
+func (j *rejoiner) checkEpoch() error {
+	restored := j.Copies.RestoredExecutors
+	if !j.reliesOnExecutors() || j.record != nil || j.IsLatestEpoch || len(restored) <= j.Committee.GetFaultBound(peer.Executor) {
+		return nil
+	}
+	return fmt.Errorf("epoch %d may have ended, because the directories of %v may be backups or copies: start the later members, "+
+		"or restart with --latest-epoch and the highest epoch that any node has reached", j.Committee.Epoch, restored)
+}
+
 // countRequiredExecutors returns all but f. With at most f intact nodes it returns all, because the executors are
 // then the only evidence, and up to f of the f+1 that have a sealed block may be faulty or restored.
 func (j *rejoiner) countRequiredExecutors() int {
-	if j.IntactNodeCount != nil && *j.IntactNodeCount <= j.getFaultBound() {
+	if j.reliesOnExecutors() {
 		return len(j.Committee.Executors)
 	}
 	return len(j.Committee.Executors) - j.Committee.GetFaultBound(peer.Executor)
@@ -53,7 +69,7 @@ func (j *rejoiner) checkCopies() error {
 	if !j.needsCopies() {
 		return nil
 	}
-	err := j.Copies.CheckComplete(j.countRequiredExecutors())
+	err := cmp.Or(j.Copies.CheckComplete(j.countRequiredExecutors()), j.checkEpoch())
 	if err != nil {
 		return err
 	}

@@ -126,7 +126,8 @@
 // in a view through C+L+1 once m others have. Any quorum includes m-f of those m nodes. If one of these is
 // honest, C still bounds the certificates, and a view that they nullify has no finalization. Such a node
 // never takes the network to be new. It accepts a finalization that only the executors have, and fetches the
-// blocks from them. With m <= f they are the only evidence, so it waits for all of them.
+// blocks from them. With m <= f they are the only evidence, so it waits for all of them. If more than f of those may be
+// restored, none may know that the epoch has ended, so it also needs Config.IsLatestEpoch.
 //
 // # Components
 //

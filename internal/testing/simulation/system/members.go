@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/remint/remint/internal/assembly/roles"
+	"github.com/remint/remint/internal/ledger/chaincopy"
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
@@ -56,6 +57,8 @@ type member struct {
 	hadOldDisk bool
 	// hasLaunchFile stands for that file of a joiner's directory.
 	hasLaunchFile bool
+	// origin stands for that file of an executor's directory.
+	origin *chaincopy.Origin
 	// replayingEnv is the mutator's Env of the current process in a run with replays, and otherwise nil.
 	replayingEnv node.Env
 }
@@ -210,6 +213,7 @@ func (r *run) addMember(id peer.ID, m *member, identity protocol.Identity) {
 		config, host := r.config, operator{r, m}
 		config.Committee, config.Identity, config.ListChanges, m.role = m.committee, identity, host.listChanges, nil
 		config.IsFirstStart, config.OnRejoined = m.hasLaunchFile, func() { m.hasLaunchFile = false }
+		config.Origin = m.origin
 		if r.mutator != nil {
 			env = r.prepareMutation(env, m, &config)
 		}

@@ -3,6 +3,7 @@
 package system
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/ledger/chaincopy"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/consensus/simplex"
 	"github.com/remint/remint/internal/runtime/node"
@@ -65,6 +68,71 @@ func TestProcedureBeginsAnEpochAfterEveryDiskWasLost(t *testing.T) {
 		}
 		restartMembers()
 		s.waitUntilReady(voters...)
+	})
+}
+
+// Every consensus node loses its disk in epoch 1, and the others get copies from epoch 0. They stand for the first members
+// of a network that has grown, and their later disks for the members that they do not know.
+func TestProcedureResumesNoEpochThatHasEnded(t *testing.T) {
+	for name, latestEpoch := range map[string]*uint64{"restored executors": nil, "named epoch": new(uint64(1))} {
+		t.Run(name, func(t *testing.T) {
+			runDiskScenarios(t, func(s diskScenario) {
+				s.client = startClient(s.run, 0)
+				s.runFor(2 * time.Second)
+				genesis, backups := s.checker.committee, map[*member]simulation.Disk{}
+				for _, m := range s.members {
+					backups[m] = m.SaveDisk()
+				}
+				data, err := json.Marshal(protocol.Change{Version: protocol.Version, GenesisHash: genesis.GenesisHash, Epoch: 1, ClusterSize: 3})
+				require.NoError(s.t, err)
+				s.changes = append(s.changes, approvedChange{1, data})
+				s.waitUntil("epoch 1 begins", func() bool { return s.checker.committee.Epoch == 1 })
+				s.waitForSeals(10)
+				crashMembers(s.members)
+				s.runFor(time.Second)
+
+				voters, intactDisks := s.listMembers(peer.Consensus), map[*member]simulation.Disk{}
+				s.config.IntactNodeCount, s.config.LatestEpoch = new(0), latestEpoch
+				for _, m := range s.members {
+					intactDisks[m], m.committee = m.SaveDisk(), genesis
+					// A volume snapshot is not recognized, and needs the named epoch.
+					m.origin = &chaincopy.Origin{MayBeRestored: latestEpoch == nil, OnCurrent: func() {}}
+					if m.RestoreDisk(backups[m]); slices.Contains(voters, m) {
+						m.RestoreDisk(nil)
+					}
+					m.Restart()
+				}
+				s.requireNoVotes(15 * time.Second)
+
+				s.forgetUnrecordedViews(collectIDs(voters))
+				s.permitNullifyWithoutFinalization(collectIDs(voters))
+				for _, m := range s.members {
+					if !slices.Contains(voters, m) {
+						m.RestoreDisk(intactDisks[m])
+						m.committee, m.origin = s.checker.committee, nil
+						m.Restart()
+					}
+				}
+				s.waitForSeals(10)
+				s.waitUntilReady(voters...)
+			})
+		})
+	}
+}
+
+// f executors may be restored or claim to be, because the others know any later epoch.
+func TestProcedureNeedsNoNamedEpochWithFRestoredExecutors(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 0)
+		s.runFor(2 * time.Second)
+		voters, executor, callCount := s.listMembers(peer.Consensus), s.listMembers(peer.Executor)[0], 0
+		crashMembers(voters)
+		s.runFor(time.Second)
+		executor.Crash()
+		executor.origin = &chaincopy.Origin{MayBeRestored: true, OnCurrent: func() { callCount++ }}
+		s.resumeOrderingAfterFullStop(voters)
+		s.waitUntilReady(voters...)
+		require.Equal(s.t, 1, callCount)
 	})
 }
 
