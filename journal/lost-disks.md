@@ -36,7 +36,7 @@ Suppose that result R is sealed and V is the first finalized void that supersede
 
 The price is that a lost disk renews the executors' attempts at that node once. f Byzantine nodes and one lost disk can trigger
 the rule, which costs the same and nothing else. Triggering it by a stall instead was rejected, since colluding executors can
-cause a stall.
+cause a stall. The operator's count [stands for the claims of nodes that are down](bugs/recovery-waits-for-an-emptied-node.md).
 
 ## Ordering needs the operators
 

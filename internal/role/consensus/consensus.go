@@ -122,8 +122,8 @@ func Start(env node.Env, config Config) (*Node, error) {
 	n.feed = newFeed(env, config.Committee, n.GetStatus)
 	n.sealer, err = sealing.New(env, sealing.Config{
 		Application: config.Application, Committee: config.Committee, Identity: config.Identity, Chain: n.chain, OnSeal: n.handleSeal, OnDecision: n.notifyWork,
-		ReliesOnIntactNodes: reliesOnIntactNodes(config),
-		IntactNodeCount:     *cmp.Or(config.IntactNodeCount, new(0)), Copies: n.syncs, GetDrawnTime: getDrawnTime,
+		ReliesOnIntactNodes: reliesOnIntactNodes(config), IsRecovery: isRecovery(config),
+		IntactNodeCount: *cmp.Or(config.IntactNodeCount, new(0)), Copies: n.syncs, GetDrawnTime: getDrawnTime,
 		LowestHeight: n.chain.GetLowestHeight(), RetainedHeights: n.retainedHeights,
 	})
 	if err != nil {
@@ -165,6 +165,11 @@ func isLaunchForbidden(config Config) bool {
 		return config.IsLaunchForbidden
 	}
 	return !isJoiner(config) && (config.IsLaunchForbidden || config.IntactNodeCount == nil)
+}
+
+// isRecovery reports whether the operator states that more than f nodes have lost their disks.
+func isRecovery(config Config) bool {
+	return config.IntactNodeCount != nil && *config.IntactNodeCount < config.Committee.GetQuorum()
 }
 
 // reliesOnIntactNodes reports whether the operator states that more than f nodes are intact, or all others.

@@ -18,8 +18,8 @@ type abstention struct {
 	intactNodeCount int
 	isStarted       bool
 	throughHeight   uint64
-	// claims holds the height through which each consensus node claims to abstain, by index, and more
-	// than f of them reach recoveryHeight.
+	// claims holds the height through which each consensus node claims to abstain, by index. More
+	// than f of them reach recoveryHeight, unless AssumeRecovery has raised it.
 	claims         []uint64
 	recoveryHeight uint64
 }
@@ -43,6 +43,10 @@ func (a *abstention) GetAbstentionHeight() uint64 { return a.throughHeight }
 // GetRecoveryHeight returns the height through which more than f nodes abstain.
 func (a *abstention) GetRecoveryHeight() uint64 { return a.recoveryHeight }
 
+// AssumeRecovery recovers every height at which this node abstains. It stands for the claims of the nodes that are down,
+// so only the operator's statement that more than f nodes lost their disks permits it.
+func (a *abstention) AssumeRecovery() { a.recoveryHeight = max(a.recoveryHeight, a.throughHeight) }
+
 // RecordAbstention notes the claim of the consensus node with index, and reports whether the recovery height rose.
 func (a *abstention) RecordAbstention(index int, throughHeight uint64) bool {
 	if throughHeight <= a.claims[index] {
@@ -50,7 +54,7 @@ func (a *abstention) RecordAbstention(index int, throughHeight uint64) bool {
 	}
 	a.claims[index] = throughHeight
 	previousHeight, sorted := a.recoveryHeight, slices.Sorted(slices.Values(a.claims))
-	a.recoveryHeight = sorted[len(sorted)-1-a.committee.GetFaultBound(peer.Consensus)]
+	a.recoveryHeight = max(previousHeight, sorted[len(sorted)-1-a.committee.GetFaultBound(peer.Consensus)])
 	return a.recoveryHeight > previousHeight
 }
 

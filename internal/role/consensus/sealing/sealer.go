@@ -50,6 +50,9 @@ type Config struct {
 	OnDecision func()
 	// IntactNodeCount, if not 0, is the operator's statement that this many nodes have kept their disks.
 	IntactNodeCount int
+	// IsRecovery is true if the operator states that more than f nodes have lost their disks. The node then votes to keep
+	// the heights at which it abstains, and the others join that vote as in any stall.
+	IsRecovery bool
 	// ReliesOnIntactNodes lets a vote go without verifiers, so that operators who set it on every node can end an epoch
 	// whose verifiers are lost. In a recovery, each quorum includes a node without it.
 	ReliesOnIntactNodes bool
@@ -59,7 +62,8 @@ type Config struct {
 // their outputs, or pass those of background work to a callback. Its methods run on the event loop.
 type Sealer struct {
 	*localNode
-	onSeal func(*protocol.SealRecord)
+	onSeal     func(*protocol.SealRecord)
+	isRecovery bool
 
 	table    *heightTable
 	results  *resultTracker
@@ -101,7 +105,7 @@ func New(env node.Env, config Config) (*Sealer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load sealing store: %w", err)
 	}
-	s := &Sealer{localNode: local, onSeal: config.OnSeal, table: table, results: &resultTracker{table}}
+	s := &Sealer{localNode: local, onSeal: config.OnSeal, isRecovery: config.IsRecovery, table: table, results: &resultTracker{table}}
 	s.stall.restart(env.Now())
 	s.demotions = newDemotionPool(local)
 	s.decisions = newDecisionPool(local, &table.chainPosition, table.commitments, config.Identity.VoteKey,
@@ -153,6 +157,9 @@ func (s *Sealer) Start(abstainThroughHeight uint64) {
 	commitments := s.table.commitments
 	if commitments.AbstainThrough(abstainThroughHeight) {
 		s.table.saveAbstention()
+	}
+	if s.isRecovery {
+		commitments.AssumeRecovery()
 	}
 	commitments.Start()
 	s.table.startHeight = s.table.tip.Height

@@ -151,13 +151,42 @@ func TestProcedureResumesSealingWhileAnEmptiedNodeStaysDown(t *testing.T) {
 		for _, m := range lost[1:] {
 			m.RestartWithEmptyDisk()
 		}
-		expectedHeight := s.checker.getSealedHeight() + 20
-		hasResumed, err := s.runUntil(func() bool { return s.checker.getSealedHeight() >= expectedHeight }, time.Minute)
-		require.NoError(s.t, err)
-		if !hasResumed {
-			err = fmt.Errorf("the sealed height is %d, expected at least %d", s.checker.getSealedHeight(), expectedHeight)
+		s.waitUntilReady(lost[1:]...)
+		s.waitForSeals(20)
+	})
+}
+
+// f emptied nodes stay down, so every quorum needs all others. The intact nodes run without the count.
+func TestProcedureResumesSealingWithFEmptiedNodesDown(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 6*time.Second)
+		s.runFor(2 * time.Second)
+		voters, faultBound := s.shuffleMembers(peer.Consensus), s.committee.GetFaultBound(peer.Consensus)
+		lost := voters[:faultBound+1+s.random.IntN(len(voters)-faultBound)]
+		endStall := s.dropMessages(pickOne(s.random, sealVoteType, new(protocol.SignedResult).Spec().Type))
+		s.runFor(s.drawDuration(0, 2*time.Second))
+		crashMembers(s.members)
+		s.runFor(time.Second)
+		endStall()
+		s.forgetUnrecordedViews(collectIDs(lost))
+		s.permitNullifyWithoutFinalization(collectIDs(lost))
+		for _, m := range s.members {
+			if !slices.Contains(lost, m) {
+				m.Restart()
+			}
 		}
-		knownissue.AllowFailure(s.t, err)
+		s.config.IntactNodeCount = new(len(voters) - len(lost))
+		for _, m := range lost[faultBound:] {
+			m.RestartWithEmptyDisk()
+			s.runFor(s.drawDuration(0, time.Second))
+		}
+		s.config.IntactNodeCount = nil
+		s.waitUntilReady(lost[faultBound:]...)
+		s.waitForSeals(20)
+		for _, m := range lost[:faultBound] {
+			m.RestartWithEmptyDisk()
+			s.waitUntilReady(m)
+		}
 	})
 }
 
