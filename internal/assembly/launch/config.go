@@ -29,8 +29,13 @@ func planNode(
 	if err != nil {
 		return plan, err
 	}
-	plan.role.IntactNodeCount, plan.role.IsFirstStart = options.IntactNodeCount, directory.HasLaunchFile()
-	plan.role.IsLaunchForbidden, plan.role.LatestEpoch = !plan.role.IsFirstStart, options.LatestEpoch
+	plan.role.IntactNodeCount, plan.role.LatestEpoch = options.IntactNodeCount, options.LatestEpoch
+	plan.role.LaunchEpoch, err = directory.ReadLaunchEpoch()
+	if err != nil {
+		return plan, err
+	}
+	plan.role.IsLaunchForbidden = !directory.HasLaunchFile()
+	plan.role.IsFirstStart = !plan.role.IsLaunchForbidden && plan.role.LaunchEpoch == 0
 	plan.role.History, err = makeHistoryConfig(ctx, directory, committee)
 	if err != nil {
 		return plan, err

@@ -48,6 +48,7 @@ type Config struct {
 	IntactNodeCount   *int
 	LatestEpoch       *uint64
 	IsLaunchForbidden bool
+	LaunchEpoch       uint64
 	IsFirstStart      bool
 	OnRejoined        func()
 
@@ -93,7 +94,7 @@ func (c Config) forConsensus() consensus.Config {
 	return consensus.Config{
 		Application: application, Committee: c.Committee, Identity: c.Identity, ListChanges: c.ListChanges, OnTransition: c.onTransition, IntactNodeCount: c.IntactNodeCount,
 		RetainedHeights: c.History.RetainedHeights, Memory: c.consensusMemory, LatestEpoch: c.LatestEpoch,
-		IsLaunchForbidden: c.IsLaunchForbidden, IsFirstStart: c.IsFirstStart, OnRejoined: c.OnRejoined,
+		IsLaunchForbidden: c.IsLaunchForbidden, LaunchEpoch: c.LaunchEpoch, IsFirstStart: c.IsFirstStart, OnRejoined: c.OnRejoined,
 	}
 }
 

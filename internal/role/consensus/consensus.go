@@ -46,6 +46,8 @@ type Config struct {
 	LatestEpoch *uint64
 	// IsLaunchForbidden is true if the node may have run before, so that it begins no epoch with an empty disk.
 	IsLaunchForbidden bool
+	// LaunchEpoch is the only epoch that the node may otherwise begin with an empty disk, unless it is a joiner.
+	LaunchEpoch uint64
 	// IsFirstStart is true if the node is known never to have voted, which a joiner then need not learn from its peers.
 	IsFirstStart bool
 	// OnRejoined, if not nil, is called in each epoch once the node may vote.
@@ -161,10 +163,12 @@ func isJoiner(config Config) bool {
 // isLaunchForbidden reports whether an empty disk must be a lost one. After epoch 0 it is, except on a joiner, because the
 // other members carry their disks over. Only an operator who states both that and the intact nodes can overrule it.
 func isLaunchForbidden(config Config) bool {
-	if config.Committee.Epoch == 0 {
-		return config.IsLaunchForbidden
+	if config.Committee.Epoch > 0 && config.IntactNodeCount == nil {
+		// The joiners and the intact nodes that have missed the epoch are at most f each, and so no quorum.
+		return !isJoiner(config)
 	}
-	return !isJoiner(config) && (config.IsLaunchForbidden || config.IntactNodeCount == nil)
+	isPermitted := !config.IsLaunchForbidden && config.LaunchEpoch == config.Committee.Epoch
+	return !isPermitted && (!config.IsFirstStart || !isJoiner(config))
 }
 
 // isRecovery reports whether the operator states that more than f nodes have lost their disks.

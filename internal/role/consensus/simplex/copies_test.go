@@ -79,3 +79,14 @@ func TestRejoinAdoptsTheNotarizationOfABlockThatMayBeSealed(t *testing.T) {
 		})
 	}
 }
+
+// The notarized block may decide a void that the disk lacks, so the node must not sign in sealing without it.
+func TestNodeIsReadyOnlyOnceItsTipReachesTheNotarizedView(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, f.engine.CheckVoting())
+	block := &f.makeProposal(f.engine.Chain.GetTip()).Block.Header
+	f.reply.Certificates = []Certificate{f.makeCertificate(Ballot{Kind: Notarize, View: block.View, BlockID: block.ComputeID()})}
+	f.restartWithCopies(nil)
+	f.RunFor(5 * time.Second)
+	require.ErrorContains(t, f.engine.CheckVoting(), "waiting for finalized blocks: at height 0 and view 0, expected view 1")
+}

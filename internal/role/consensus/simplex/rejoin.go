@@ -277,10 +277,11 @@ func (j *rejoiner) checkLaunch() error {
 	}
 	if j.Committee.Epoch > 0 {
 		return fmt.Errorf("no node that answered has a block of epoch %d, which may have run: start the other nodes or run "+
-			"remint membership join, and only if it never began create a file named launch and restart with --intact-nodes", j.Committee.Epoch)
+			"remint membership join, and only if it never began write %[1]d to a file named launch and restart with --intact-nodes",
+			j.Committee.Epoch)
 	}
-	return errors.New("no node that answered has a block, and this node's directory has no file named launch: if the network has " +
-		"ever run, start its other nodes or run remint membership join, and only otherwise create that file and restart")
+	return errors.New("no node that answered has a block, and this node's directory has no file named launch for epoch 0: if the " +
+		"network has ever run, start its other nodes or run remint membership join, and only otherwise create that empty file and restart")
 }
 
 // hasNeverVoted reports whether the replies of q-1 nodes show that the epoch is new, or that this is the first start

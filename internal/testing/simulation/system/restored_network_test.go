@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -61,13 +62,73 @@ func TestProcedureBeginsAnEpochAfterEveryDiskWasLost(t *testing.T) {
 		s.runFor(time.Second)
 		deliverVotes()
 		s.forgetUnrecordedViews(collectIDs(voters))
-		s.config.IntactNodeCount = new(0)
+		s.config.IntactNodeCount, s.config.LaunchEpoch = new(0), 1
 		for _, m := range voters {
 			m.hadOldDisk = true
 			m.RestoreDisk(nil)
 		}
 		restartMembers()
 		s.waitUntilReady(voters...)
+	})
+}
+
+// f joiners and the other members lose their disks in epoch 1, except for f consensus nodes that have missed it.
+// Each directory has the launch file of epoch 0, as if it had been deployed again.
+func TestEmptiedJoinersAndAnOldLaunchFileBeginNoEpochAgain(t *testing.T) {
+	for name, intactCount := range map[string]*int{"restart": nil, "procedure": new(0)} {
+		t.Run(name, func(t *testing.T) {
+			runDiskScenarios(t, func(s diskScenario) {
+				s.client = startClient(s.run, 0)
+				s.runFor(2 * time.Second)
+				voters, faultBound := s.listMembers(peer.Consensus), s.committee.GetFaultBound(peer.Consensus)
+				s.approveReplacement(voters[:faultBound]...)
+				lagging := voters[faultBound : 2*faultBound]
+				crashMembers(lagging)
+				s.waitUntil("epoch 1 begins", func() bool { return s.checker.committee.Epoch == 1 })
+				s.waitForSeals(10)
+				crashMembers(s.members)
+				s.runFor(time.Second)
+				s.config.IntactNodeCount = intactCount
+				intactDisks := map[*member]simulation.Disk{}
+				for _, m := range s.members {
+					if intactDisks[m] = m.SaveDisk(); !slices.Contains(lagging, m) {
+						m.RestoreDisk(nil)
+					}
+					m.Restart()
+				}
+				s.requireNoVotes(15 * time.Second)
+				crashMembers(s.members)
+				s.runFor(time.Second)
+				s.config.IntactNodeCount = nil
+				for _, m := range s.members {
+					m.RestoreDisk(intactDisks[m])
+					m.Restart()
+				}
+			})
+		})
+	}
+}
+
+// The joiner's directory is deployed again as it was before its first vote.
+func TestPeersRevealTheVotesOfAJoinerWithAnOldLaunchFile(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 0)
+		s.runFor(2 * time.Second)
+		joiner := s.approveReplacement(s.listMembers(peer.Consensus)[0])
+		s.waitUntil("epoch 1 begins", func() bool { return s.checker.committee.Epoch == 1 })
+		s.waitForSeals(8)
+		s.waitUntilReady(joiner)
+		joiner.Crash()
+		s.waitForSeals(20)
+		restartMembers := crashMembers(s.members)
+		s.runFor(time.Second)
+		joiner.RestoreDisk(nil)
+		joiner.hasLaunchFile = true
+		restartMembers()
+		s.waitUntil("the joiner abstains", func() bool {
+			return joiner.role != nil && strings.Contains(fmt.Sprint(checkReady(joiner)), "abstaining from")
+		})
+		s.waitUntilReady(joiner)
 	})
 }
 

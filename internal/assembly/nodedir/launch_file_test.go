@@ -1,0 +1,21 @@
+package nodedir
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLaunchFileNamesItsEpoch(t *testing.T) {
+	directory := &Directory{Path: t.TempDir()}
+	for text, expected := range map[string]uint64{"": 0, "\n": 0, "3\n": 3} {
+		require.NoError(t, os.WriteFile(directory.ResolvePath(launchName), []byte(text), 0o600))
+		epoch, err := directory.ReadLaunchEpoch()
+		require.NoError(t, err)
+		require.Equal(t, expected, epoch)
+	}
+	require.NoError(t, os.WriteFile(directory.ResolvePath(launchName), []byte("yes"), 0o600))
+	_, err := directory.ReadLaunchEpoch()
+	require.ErrorContains(t, err, `contains "yes", expected nothing or the number of an epoch`)
+}
