@@ -18,7 +18,8 @@ Rejected, by reasoning:
 
 - Requiring the epoch always. That breaks a released command line where it is safe. The manual's procedure has the flag, though.
 - A mark in `data/`. An executor whose `data/` alone was emptied or rolled back still has its epochs, and a snapshot of that volume would keep the mark.
-- The same rule for a start without `--intact-nodes`. A moved network equals one that was restored from copies of a later moment, so it would not start either.
+- The same rule for a start without `--intact-nodes`. A moved network equals one that was restored from copies, so it would not start either.
+  That also holds if only a missing file counts, because a move may take just the backup's files and `data/`, and a node that eabed06 ran has none.
   Waiting only while a member is silent stops a moved network with one dead node, and misses this case, in which every member of the old epoch answers.
 
 **Tests.** `system.TestProcedureResumesNoEpochThatHasEnded`, `system.TestProcedureNeedsNoNamedEpochWithFRestoredExecutors`, `TestProcedureNeedsTheEpochAfterTheExecutorWasRestored`
@@ -27,3 +28,4 @@ and `nodedir.TestOnlyTheDirectoryThatWroteTheOriginFileIsNotRestored`.
 **Cost.** One file per executor, and one byte in `TipReply`. A recovery needs `--latest-epoch` if more than f executors were moved, upgraded from eabed06 or given another `keys.json` file after the halt.
 
 **What remains.** A snapshot of the volume with the whole directory keeps both numbers. Nothing on the machine differs then, and only `--latest-epoch` keeps the old epoch from resuming.
+`system.TestProcedureResumesNoEndedEpochFromVolumeSnapshots` is expected to fail.

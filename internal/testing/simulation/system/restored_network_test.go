@@ -132,39 +132,45 @@ func TestPeersRevealTheVotesOfAJoinerWithAnOldLaunchFile(t *testing.T) {
 	})
 }
 
-// Every consensus node loses its disk in epoch 1, and the others get copies from epoch 0. They stand for the first members
-// of a network that has grown, and their later disks for the members that they do not know.
+// recoverInEndedEpoch starts the procedure with empty consensus disks, and with copies from epoch 0 on the other nodes,
+// although epoch 1 has seals. The nodes stand for the first members of a network that has grown, and the returned disks
+// of epoch 1 for the members that they do not know.
+func (s diskScenario) recoverInEndedEpoch(isCopyRecognized bool, latestEpoch *uint64) (intactDisks map[*member]simulation.Disk) {
+	s.client = startClient(s.run, 0)
+	s.runFor(2 * time.Second)
+	genesis, backups := s.checker.committee, map[*member]simulation.Disk{}
+	for _, m := range s.members {
+		if m.ID().Role != peer.Consensus {
+			backups[m] = m.SaveDisk()
+		}
+	}
+	data, err := json.Marshal(protocol.Change{Version: protocol.Version, GenesisHash: genesis.GenesisHash, Epoch: 1, ClusterSize: 3})
+	require.NoError(s.t, err)
+	s.changes = append(s.changes, approvedChange{1, data})
+	s.waitUntil("epoch 1 begins", func() bool { return s.checker.committee.Epoch == 1 })
+	s.waitForSeals(10)
+	crashMembers(s.members)
+	s.runFor(time.Second)
+
+	intactDisks = map[*member]simulation.Disk{}
+	s.config.IntactNodeCount, s.config.LatestEpoch = new(0), latestEpoch
+	for _, m := range s.members {
+		intactDisks[m], m.committee = m.SaveDisk(), genesis
+		m.origin = &chaincopy.Origin{MayBeRestored: isCopyRecognized, OnCurrent: func() {}}
+		m.RestoreDisk(backups[m])
+		m.Restart()
+	}
+	return intactDisks
+}
+
 func TestProcedureResumesNoEpochThatHasEnded(t *testing.T) {
-	for name, latestEpoch := range map[string]*uint64{"restored executors": nil, "named epoch": new(uint64(1))} {
+	for name, latestEpoch := range map[string]*uint64{"copies": nil, "snapshots and a named epoch": new(uint64(1))} {
 		t.Run(name, func(t *testing.T) {
 			runDiskScenarios(t, func(s diskScenario) {
-				s.client = startClient(s.run, 0)
-				s.runFor(2 * time.Second)
-				genesis, backups := s.checker.committee, map[*member]simulation.Disk{}
-				for _, m := range s.members {
-					backups[m] = m.SaveDisk()
-				}
-				data, err := json.Marshal(protocol.Change{Version: protocol.Version, GenesisHash: genesis.GenesisHash, Epoch: 1, ClusterSize: 3})
-				require.NoError(s.t, err)
-				s.changes = append(s.changes, approvedChange{1, data})
-				s.waitUntil("epoch 1 begins", func() bool { return s.checker.committee.Epoch == 1 })
-				s.waitForSeals(10)
-				crashMembers(s.members)
-				s.runFor(time.Second)
-
-				voters, intactDisks := s.listMembers(peer.Consensus), map[*member]simulation.Disk{}
-				s.config.IntactNodeCount, s.config.LatestEpoch = new(0), latestEpoch
-				for _, m := range s.members {
-					intactDisks[m], m.committee = m.SaveDisk(), genesis
-					// A volume snapshot is not recognized, and needs the named epoch.
-					m.origin = &chaincopy.Origin{MayBeRestored: latestEpoch == nil, OnCurrent: func() {}}
-					if m.RestoreDisk(backups[m]); slices.Contains(voters, m) {
-						m.RestoreDisk(nil)
-					}
-					m.Restart()
-				}
+				intactDisks := s.recoverInEndedEpoch(latestEpoch == nil, latestEpoch)
 				s.requireNoVotes(15 * time.Second)
 
+				voters := s.listMembers(peer.Consensus)
 				s.forgetUnrecordedViews(collectIDs(voters))
 				s.permitNullifyWithoutFinalization(collectIDs(voters))
 				for _, m := range s.members {
@@ -179,6 +185,26 @@ func TestProcedureResumesNoEpochThatHasEnded(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A snapshot of a whole volume keeps the origin file valid, and the operator names no epoch.
+func TestProcedureResumesNoEndedEpochFromVolumeSnapshots(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.recoverInEndedEpoch(false, nil)
+		for _, m := range s.members {
+			m.hadOldDisk = true
+		}
+		var voteErr error
+		s.addFilter(func(_ peer.ID, message node.Message) bool {
+			votes, isVotes := message.(*simplex.Votes)
+			if isVotes && len(votes.Votes) > 0 {
+				voteErr = fmt.Errorf("%+v was signed in epoch 0, expected no vote", votes.Votes[0].Ballot)
+			}
+			return isVotes
+		})
+		s.runFor(5 * time.Second)
+		knownissue.ExpectFailure(s.t, voteErr)
+	})
 }
 
 // f executors may be restored or claim to be, because the others know any later epoch.
