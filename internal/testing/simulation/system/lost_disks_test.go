@@ -337,6 +337,7 @@ func TestBlocksThatNoIntactNodeHasAreReplaced(t *testing.T) {
 		s.resumeOrderingAfterFullStop(members[1:])
 		deliverVotes()
 		s.waitUntilReady(members...)
+		s.waitUntil("the lost height is finalized again", func() bool { return len(s.checker.chain) > lostHeight })
 		require.NotEqual(s.t, lostID, s.checker.chain[lostHeight])
 	})
 }
