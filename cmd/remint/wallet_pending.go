@@ -124,9 +124,31 @@ func (r *pendingRecord) removeFile() error {
 	return errors.Join(os.Remove(r.path), fileio.SyncDirectory(filepath.Dir(r.path)))
 }
 
+func (r *pendingRecord) hasTransaction(id client.Hash) bool {
+	return slices.ContainsFunc(r.transactions, func(t *client.Transaction) bool { return t.ID() == id })
+}
+
+// findPendingPath searches the records of the sender of event for its transaction, without their locks. A record is named
+// after the operation of its command line, which the transaction may have in another form.
+func findPendingPath(ledger *client.Client, event client.Event) (path string, found bool) {
+	path, err := getStatePath(ledger, "pending", event.Account, event.Operation)
+	if err != nil {
+		return "", false
+	}
+	directory := filepath.Dir(path)
+	names, _ := fs.Glob(os.DirFS(directory), fmt.Sprintf("pending-%d-*.json", event.Account)) // The pattern is well-formed.
+	for _, name := range names {
+		record := pendingRecord{path: filepath.Join(directory, name)}
+		if record.readTransactions(ledger) == nil && record.hasTransaction(event.Transaction.ID()) {
+			return record.path, true
+		}
+	}
+	return "", false
+}
+
 // removePendingRecord removes the record that holds the transaction of event, whose outcome the wallet has printed.
 func removePendingRecord(ctx context.Context, session *walletSession, event client.Event) error {
-	path, found := findStateFile(session.ledger, "pending", event.Account, event.Operation)
+	path, found := findPendingPath(session.ledger, event)
 	if !found {
 		return nil
 	}
@@ -135,7 +157,7 @@ func removePendingRecord(ctx context.Context, session *walletSession, event clie
 		return err
 	}
 	defer record.releaseLock()
-	if !slices.ContainsFunc(record.transactions, func(t *client.Transaction) bool { return t.ID() == event.Transaction.ID() }) {
+	if !record.hasTransaction(event.Transaction.ID()) {
 		return nil
 	}
 	fmt.Fprintln(session.ErrOrStderr(), "This is the outcome of the unfinished command. Repeating it now sends a new transaction.")

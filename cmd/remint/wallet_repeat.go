@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,7 +67,8 @@ func (a attempt) isRejected() bool {
 // final outcome, it resolves the transaction of that run instead.
 func (s *walletSend) sendOnce(ctx context.Context, session *walletSession, account uint64, key client.Signer) error {
 	var record *pendingRecord
-	path, err := getStatePath(session.ledger, "pending", account, s.operation)
+	// The name of the record must not depend on the rules, which can change before a repetition.
+	path, err := getStatePath(session.ledger, "pending", account, *cmp.Or(s.boundedPurchase, &s.operation))
 	if err == nil {
 		record, err = openPendingRecord(ctx, session.ledger, path)
 	}

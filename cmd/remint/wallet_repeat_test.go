@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/ledgertest"
 )
@@ -224,6 +225,35 @@ func TestSecondPaymentFollowsALookupOrHasANonce(t *testing.T) {
 	f.runWallet("lookup "+first.ID().String(), false, "ok")
 	f.runWallet(repeatedTransfer, false, "ok")
 	f.requireBalance(2, 1_000_015)
+}
+
+// The gateway of ledgertest serves no activation, so the test checks that the record has the name that later rules give it.
+func TestRecordOfAPurchaseDoesNotDependOnTheRules(t *testing.T) {
+	f := newLedgerFixture(t, ledgertest.NewWithRules(protocol.Rules1), ledgertest.Faults{})
+	f.runWallet("create-drop --dev-account 2 --drop 7 --supply 2 --price 10", false, "ok")
+	// The purchase fails, because that gateway has no proofs of amounts for lookup.
+	f.runWallet("transfer --dev-account 1 --to 2 --amount 999995", false, "ok")
+	first := f.interruptWallet("buy-drop --dev-account 1 --drop 7 --max-price 10")
+	expected, err := getStatePath(f.openClient(), "pending", 1, client.BuyDrop(7, 10))
+	require.NoError(t, err)
+	require.Equal(t, expected, f.findPendingRecord())
+	f.ledger.Seal(first.Bytes())
+	f.runWallet("lookup "+first.ID().String(), false, "buy_drop")
+	require.NoFileExists(t, expected)
+}
+
+func TestRepeatedRotationOfALinkedKeyResolvesItsTransaction(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	key, err := createWalletKey("old.key")
+	require.NoError(t, err)
+	f.runWallet("open-account --dev-account 1 --public-key "+key.PublicKey.String(), false, "new_account=1000")
+	f.runWallet("transfer --dev-account 1 --to 1000 --amount 100", false, "ok")
+	const rotation = "rotate-key --key old.key --new-key new.key"
+	first := f.interruptWallet(rotation)
+	f.ledger.Seal(first.Bytes())
+	f.runWallet(rotation, false, first.ID().String())
+	f.runWallet("transfer --key new.key --to 1 --amount 1", false, "account=1000")
+	f.runWallet("transfer --key old.key --to 1 --amount 2", true, "wrong_key")
 }
 
 func TestRepeatedCommandReplacesAnExpiredTransaction(t *testing.T) {

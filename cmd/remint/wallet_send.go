@@ -52,6 +52,8 @@ type walletSend struct {
 	receiptPath, metadata string
 	isSignOnly            bool
 	options               client.SignOptions
+	// boundedPurchase is the operation of the command line, if rules version 1 has required another form.
+	boundedPurchase *client.Operation
 	// earlierSuccess is the transaction of an interrupted run, if this run sends the operation again.
 	earlierSuccess *attempt
 }
@@ -252,6 +254,7 @@ func (s *walletSend) adaptToRules(ctx context.Context, ledger *client.Client) er
 	}
 	rules, err := ledger.GetRulesVersion(ctx)
 	if err == nil && rules == protocol.Rules1 && s.operation.Kind == market.BuyDrop {
+		s.boundedPurchase = new(s.operation)
 		s.operation, err = checkPurchaseLocally(ctx, ledger, s.operation)
 	}
 	requiredRules := s.operation.GetRequiredRules()

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -63,11 +62,16 @@ func (s *signerFlags) loadSigner(
 	case storedAccount != nil:
 		account = *storedAccount
 	default:
-		account, err = session.ledger.FindAccount(ctx, client.MakeAccountKey(key.Public()))
-		if errors.Is(err, client.ErrNoAccount) {
-			err = fmt.Errorf("key file %[1]s names no account: add --%[2]saccount ID, or register the key with `remint wallet create-account --new-key %[1]s`", s.keyPath, s.prefix)
-		} else if err != nil {
+		// The link counts also after the key's removal, so that a repeated command finds its record.
+		var link client.Answer
+		link, err = session.ledger.Read(ctx, client.QueryKeyLink(client.MakeAccountKey(key.Public())))
+		switch {
+		case err != nil:
 			err = fmt.Errorf("key file %s names no account: add --%saccount ID, because the lookup failed: %w", s.keyPath, s.prefix, err)
+		case link.KeyLink == nil:
+			err = fmt.Errorf("key file %[1]s names no account: add --%[2]saccount ID, or register the key with `remint wallet create-account --new-key %[1]s`", s.keyPath, s.prefix)
+		default:
+			account = link.KeyLink.Account
 		}
 	}
 	return account, key, err

@@ -23,9 +23,12 @@ type walletFixture struct {
 }
 
 func newWalletFixture(t *testing.T, faults ledgertest.Faults) walletFixture {
+	return newLedgerFixture(t, ledgertest.New(), faults)
+}
+
+func newLedgerFixture(t *testing.T, ledger *ledgertest.Ledger, faults ledgertest.Faults) walletFixture {
 	t.Chdir(t.TempDir())
 	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
-	ledger := ledgertest.New()
 	server := ledger.StartGateway(faults)
 	t.Cleanup(server.Close)
 	if err := os.WriteFile("genesis.json", ledger.GenesisFile, 0o644); err != nil {
