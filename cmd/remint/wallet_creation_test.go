@@ -1,6 +1,9 @@
 package main
 
 import (
+	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -53,4 +56,21 @@ func TestCreationThatExecutesOnceCanBeRepeated(t *testing.T) {
 
 	f.runWallet("open-account --dev-account 1 --new-key b.key --sign-only", false, "")
 	f.runWallet("open-account --dev-account 2 --new-key b.key", false, "new_account=1002")
+}
+
+func TestConcurrentCommandsCreateOneAccount(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	_, err := createWalletKey("a.key")
+	require.NoError(t, err)
+	var commands sync.WaitGroup
+	var successCount atomic.Int64
+	for payer := range 4 {
+		commands.Go(func() {
+			if _, err := f.executeWallet(t.Context(), fmt.Sprint("create-account --new-key a.key --dev-account ", payer)); err == nil {
+				successCount.Add(1)
+			}
+		})
+	}
+	commands.Wait()
+	require.EqualValues(t, 1, successCount.Load())
 }

@@ -102,7 +102,7 @@ func (k *keyArgumentFlags) checkKeyHasNoAccount(ctx context.Context, ledger *cli
 
 // createsAccount reports whether the operation creates an account for the file of --new-key.
 func (k *keyArgumentFlags) createsAccount() bool {
-	return k.newKey != nil && (k.operation.Kind == market.CreateAccount || k.operation.Kind == market.OpenAccount)
+	return k.newKeyPath != "" && (k.operation.Kind == market.CreateAccount || k.operation.Kind == market.OpenAccount)
 }
 
 // makeCreationID returns a name for the operation of account with the chosen nonce, which may be nil. Of all operations with

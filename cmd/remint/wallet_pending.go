@@ -86,10 +86,12 @@ func acquireLock(ctx context.Context, path string) (*os.File, error) {
 	}
 }
 
-func (r *pendingRecord) releaseLock() {
-	_ = os.Remove(r.lock.Name()) // A remaining file is reused.
-	r.lock.Close()
+func releaseLock(lock *os.File) {
+	_ = os.Remove(lock.Name()) // A remaining file is reused.
+	lock.Close()
 }
+
+func (r *pendingRecord) releaseLock() { releaseLock(r.lock) }
 
 func (r *pendingRecord) readTransactions(ledger *client.Client) error {
 	var saved pendingFile

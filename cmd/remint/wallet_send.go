@@ -88,6 +88,14 @@ func newWalletSendCommand(kind market.OperationKind) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if send.keyArgument.createsAccount() {
+			// Concurrent commands would otherwise all read the key file before markCreation.
+			lock, err := acquireLock(ctx, send.keyArgument.newKeyPath+".lock")
+			if err != nil {
+				return fmt.Errorf("--new-key %s: %w", send.keyArgument.newKeyPath, err)
+			}
+			defer releaseLock(lock)
+		}
 		if flags.Changed("draft") {
 			return send.draftOperation(ctx, session)
 		}

@@ -15,7 +15,7 @@ if there was no configuration directory, which missed the other cases and broke 
 A direct command then still ignored the mark, as a model reproduced: it found no account in the ledger, and the earlier draft or unfinished transaction executed afterwards.
 `open-account` neither set nor read the mark. Both commands now refuse a marked file, unless the ledger lets only one of the two operations succeed: both are `open_account`,
 they share a nonce, or the saved transaction has provably expired. An expiry in the mark was rejected, because a later `--lifetime` extends a draft.
-An offline command still cannot know of an account that the key got by other means, and two different commands that start at once can both read the file unmarked.
+A file lock makes concurrent commands take turns. An offline command still cannot know of an account that the key got by other means.
 
 **Test.** `TestUnrecordedKeyGetsNoSecondAccountOffline`, `TestKeyGetsOneOfflineCreation`, `TestLinkedKeyGetsNoSecondAccount` and `wallet_creation_test.go`.
 
