@@ -314,6 +314,16 @@ test("an overloaded gateway that may hold the receipt prevents NonceUsedError", 
   await assert.rejects(createScriptedClient(context, [pruned]).submitTransaction(transfer), sdk.NonceUsedError);
 });
 
+test("a used nonce is reported although the gateway answers unavailable", async (context) => {
+  const withoutHistory = scriptSubmissions(
+    () => ({ case: "refusal", value: { code: "unavailable" } }),
+    () => {
+      throw new ConnectError("pruned", Code.FailedPrecondition);
+    },
+  );
+  await assert.rejects(createScriptedClient(context, [withoutHistory]).submitTransaction(transfer), sdk.NonceUsedError);
+});
+
 test("an event stream fails if every gateway has pruned its cursor", async (context) => {
   const pruned: Script = (router) =>
     router.rpc(StorefrontService.method.streamEvents, async function* ({ cursor }) {

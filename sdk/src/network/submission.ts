@@ -83,7 +83,7 @@ export class Submission {
         if (attempt) attempts.delete(attempt.gateway);
         if (attempt && "code" in attempt)
           delayMs = Math.max(delayMs, Math.min(attempt.retryDelayMs, MAX_RETRY_DELAY_MS));
-        const receipt = await this.evaluateAttempt(attempt);
+        const receipt = await this.evaluateAttempt(attempt, roundCount);
         if (!receipt) continue;
         if (!attempt) return receipt;
         const bypassed = [...tried].slice(0, [...tried].indexOf(attempt.gateway)).filter((slow) => attempts.has(slow));
@@ -126,7 +126,7 @@ export class Submission {
   }
 
   /** Returns the receipt, throws a proven failure, or returns undefined to continue. attempt is undefined after hedgeDelayMs. */
-  private async evaluateAttempt(attempt: Attempt | undefined): Promise<Receipt | undefined> {
+  private async evaluateAttempt(attempt: Attempt | undefined, roundCount: number): Promise<Receipt | undefined> {
     if (attempt && "receipt" in attempt) return attempt.receipt;
     let isRefused = false;
     if (attempt) {
@@ -135,6 +135,8 @@ export class Submission {
           ? attempt.code === "outcome_unknown"
           : ConnectError.from(attempt.error).code !== Code.ResourceExhausted;
       isRefused = "code" in attempt && !TEMPORARY_CODES.includes(attempt.code);
+      // A gateway that lacks old heights gives this code for a used nonce. The first round tries the others without reads.
+      isRefused ||= "code" in attempt && attempt.code === "unavailable" && roundCount > 0;
       const error = "code" in attempt ? new Error(`answered with code ${attempt.code}`) : attempt.error;
       if ("code" in attempt && attempt.skippedHeight !== undefined)
         this.refusals.recordSkip(attempt.code, attempt.skippedHeight);
