@@ -417,6 +417,22 @@ test("a raffle shows its verified draw, its winner and the result of each entry"
   );
 });
 
+test("a raffle at a past height has the phase of that height", async (context) => {
+  const drop = 99;
+  let endTimeMs = 0;
+  let height: bigint | undefined;
+  // The creation succeeds only in a block before the end time.
+  for (let windowMs = 1000; height === undefined; windowMs *= 2) {
+    endTimeMs = Date.now() + windowMs;
+    const receipt = await submitOperation(client, 60, { op: "create_raffle", drop, supply: 1, price: 10, endTimeMs });
+    if (receipt.status === "ok") height = receipt.height;
+  }
+  while ((await client.getStatus()).seal.timeMs < endTimeMs) await setTimeout(100);
+  const explorer = await openExplorer(context);
+  await explorer.openRoute(`drop/${drop}/at/${height}`, "Escrow");
+  assert.equal(await explorer.getField("Phase"), "Before the end time");
+});
+
 test("a page at a past height says what it omits, and its links keep that height", async (context) => {
   const explorer = await openExplorer(context);
   await explorer.openRoute(`item/1/0/at/${failure.height}`, "shows the history");

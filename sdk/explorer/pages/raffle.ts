@@ -54,6 +54,13 @@ function renderWinners(context: PageContext, raffle: Raffle, height: bigint, pas
   });
 }
 
+/** Returns the raffle drop at height. If its phase depends on the time, the answer has the seal of that height, not a later one. */
+async function loadRaffle(context: PageContext, drop: bigint, height?: string): Promise<Answer<Raffle | null>> {
+  const answer = await context.client.getRaffle(drop, makeReadOptions(context, height));
+  if (answer.value?.seed !== null || answer.value.isCanceled || answer.seal.height === answer.height) return answer;
+  return { ...answer, seal: await context.client.getSeal(answer.height, context.options) };
+}
+
 /** Returns the cards for a result of Client.getRaffle, which has verified the seed. */
 function renderRaffleCards(
   { value: raffle, seal, height }: Answer<Raffle | null>,
@@ -87,7 +94,7 @@ export function renderRaffle(context: PageContext, drop: bigint, height?: string
   const getWinners = (raffle: Raffle, readHeight: bigint) =>
     (winners ??= renderWinners(context, raffle, readHeight, height));
   return renderLive(context, {
-    load: () => context.client.getRaffle(drop, makeReadOptions(context, height)),
+    load: () => loadRaffle(context, drop, height),
     render: (answer) => renderRaffleCards(answer, getWinners),
     getVersion: ({ value, seal }) =>
       value
