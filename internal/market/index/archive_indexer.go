@@ -31,7 +31,7 @@ type archiveIndexer struct {
 	levels [segments.LevelCount]heights.Set
 	// postponed holds the same for failed jobs, which wait until no other job is left.
 	postponed [segments.LevelCount]heights.Set
-	// failed holds the heights of level 0 that a job of this process could not index.
+	// failed holds the heights of level 0 whose segment a job of this process found damaged.
 	failed heights.Set
 	// nextLevel makes the levels take turns.
 	nextLevel int
@@ -91,10 +91,10 @@ func (a *archiveIndexer) listDueHeights(level int) heights.Set {
 	if sources = sources.IntersectSet(heights.MakeSet(1, a.index.sealedHeight)); level > 0 {
 		sources = a.levels[level-1]
 	}
-	return a.archive.TrimToGroups(sources, level).RemoveRanges(a.levels[level]...).RemoveRanges(a.postponed[level]...)
+	return a.archive.TrimToGroups(sources, level).RemoveRanges(a.levels[level]...)
 }
 
-// listPendingHeights returns the heights that have no complete postings until their first job. a may be nil.
+// listPendingHeights returns the heights that have no complete postings yet, except those of damaged segments. a may be nil.
 func (a *archiveIndexer) listPendingHeights() heights.Set {
 	if a == nil {
 		return nil
@@ -123,7 +123,7 @@ func (a *archiveIndexer) startJob() {
 	for range a.levels {
 		level := a.nextLevel
 		a.nextLevel = (level + 1) % len(a.levels)
-		if due := a.listDueHeights(level); len(due) > 0 {
+		if due := a.listDueHeights(level).RemoveRanges(a.postponed[level]...); len(due) > 0 {
 			a.runJob(segments.IndexID{Level: level, Number: a.archive.FindSegment(due[len(due)-1].Last)})
 			return
 		}
@@ -173,7 +173,7 @@ func (a *archiveIndexer) runJob(id segments.IndexID) {
 	x.env.Go(func() { err = a.storeObjects(id, &rows) }, func() {
 		if a.isBusy = false; errors.Is(err, segments.ErrDamaged) || errors.Is(err, segments.ErrUnavailable) {
 			a.postponed[id.Level] = a.postponed[id.Level].AddRange(span)
-			if id.Level == 0 {
+			if id.Level == 0 && errors.Is(err, segments.ErrDamaged) {
 				a.failed = a.failed.AddRange(span)
 			}
 			a.failures.ReportFailure("cannot index a segment", err)

@@ -33,6 +33,8 @@ type testLedger struct {
 	// absent holds the heights that are not local, and remote those in archive.
 	absent, remote heights.Set
 	archive        *segments.Archive
+	// readErr, if not nil, is the result of each read of an absent height.
+	readErr error
 	// entries is the sealed state.
 	entries map[state.Key][]byte
 }
@@ -44,6 +46,9 @@ func makeTransaction(height uint64) protocol.RawTransaction {
 }
 
 func (a *testLedger) GetCheckedBlock(height uint64) (*replica.Sealed, error) {
+	if a.readErr != nil && a.absent.ContainsRange(heights.Range{First: height, Last: height}) {
+		return nil, a.readErr
+	}
 	return a.blocks[height-1], nil
 }
 

@@ -180,6 +180,28 @@ func TestIndexIsPartialUntilTheArchiveIsListed(t *testing.T) {
 	require.NoError(t, f.listTransfers().Err, "the new archive lacked the index objects")
 }
 
+func TestIndexIsPartialWhileArchivedBlocksAreUnreadable(t *testing.T) {
+	t.Parallel()
+	f := newTransferFixture(t, t.TempDir())
+	isComplete := func() bool { return f.index.CheckComplete() == nil }
+	restartWithoutIndex := func(readErr error) {
+		f.ledger.readErr = readErr
+		f.node.Crash()
+		f.node.RestoreStore("index", nil)
+		f.node.Restart()
+		f.flushIndex()
+	}
+	restartWithoutIndex(segments.ErrUnavailable)
+	require.False(t, f.world.RunUntil(isComplete, time.Minute), "complete while no segment can be read")
+	require.ErrorIs(t, f.index.CheckComplete(), replica.ErrIndexPartial)
+	f.ledger.readErr = nil
+	require.True(t, f.world.RunUntil(isComplete, time.Minute))
+	require.NoError(t, f.listTransfers().Err)
+
+	restartWithoutIndex(segments.ErrDamaged)
+	require.True(t, f.world.RunUntil(isComplete, time.Minute), "a damaged segment may never return")
+}
+
 func TestArchiveWithShorterSegmentsIsIndexedAgain(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
