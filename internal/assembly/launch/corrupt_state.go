@@ -20,9 +20,13 @@ const corruptionMarkerName = "corrupt"
 // needs no operator.
 type stateDirectory string
 
-// markIfCorrupt returns err, the failure that stops the node. If that shows corruption of d, it first writes the marker.
+// markIfCorrupt returns err, the failure that stops the node, with the remedy for a corrupt store. If that is d, it first
+// writes the marker.
 func (d stateDirectory) markIfCorrupt(err error) error {
-	if !errors.Is(err, state.ErrCorruptPage) && !pebblestore.IsCorrupt(err, string(d)) {
+	if !errors.Is(err, state.ErrCorruptPage) && !errors.Is(err, state.ErrNoState) && !pebblestore.IsCorrupt(err, string(d)) {
+		if directory, found := pebblestore.FindCorruptStore(err); found {
+			return fmt.Errorf("%w; check the disk, move %s away and start the node, which then catches up from its peers", err, directory)
+		}
 		return err
 	}
 	if writeErr := fileio.WriteAtomically(filepath.Join(string(d), corruptionMarkerName), nil, 0o600); writeErr != nil {

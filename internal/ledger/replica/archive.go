@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -42,6 +43,8 @@ type archive struct {
 	firstHeight *atomic.Uint64
 	// uncheckedHeight is the highest height that the extent may name wrongly, or 0.
 	uncheckedHeight *atomic.Uint64
+	// sealedHeight is the sealed height at the last publication of the extent.
+	sealedHeight *atomic.Uint64
 	// failNode stops the node after a stored record has proved to be corrupt.
 	failNode func(error)
 }
@@ -73,6 +76,7 @@ func (a archive) appendBlocks(blocks []*Sealed) (byteCount int, err error) {
 }
 
 func (a archive) getValue(key []byte) ([]byte, error) {
+	sealedHeight := a.sealedHeight.Load()
 	data, found, err := a.store.Get(key)
 	if err != nil || found {
 		return data, err
@@ -80,6 +84,10 @@ func (a archive) getValue(key []byte) ([]byte, error) {
 	height, firstHeight := binary.BigEndian.Uint64(key[1:]), max(a.uncheckedHeight.Load()+1, a.firstHeight.Load())
 	if height > 0 && height < firstHeight {
 		return nil, fmt.Errorf("%w: first_height=%d", ErrNotRetained, firstHeight)
+	}
+	// ErrNotFound would deny a sealed block.
+	if height > 0 && height <= sealedHeight && bytes.Equal(key, makeHeadKey(height)) {
+		return nil, fmt.Errorf("%w: the disk lacks it although first_height=%d", ErrNotRetained, firstHeight)
 	}
 	return nil, ErrNotFound
 }

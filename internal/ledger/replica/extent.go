@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/remint/remint/internal/ledger/heights"
@@ -14,6 +16,9 @@ const (
 	// checkStepHeights is the number of heights that one step of a check looks up. The first step precedes the
 	// node's start, and covers the heights that a gateway's index replays.
 	checkStepHeights = 16384
+	// checkedMarker replaces the openExtent once a check of the extent has begun. Binaries that wrote 3 could open
+	// a store that had lost tables.
+	checkedMarker = 4
 )
 
 // extent describes the heights in the archive. Its record names only blocks that were written before it, so it is true
@@ -21,7 +26,7 @@ const (
 type extent struct {
 	// stored includes heights above the sealed one if the node has lost a later state.
 	stored heights.Set
-	// unchecked holds the heights of an openExtent that have not been looked up yet.
+	// unchecked holds the heights that an earlier binary has recorded and that have not been looked up yet.
 	unchecked heights.Set
 
 	// nextHeight is the height of the next commit, and held is stored with all heights from there on. Neither is persisted.
@@ -79,12 +84,15 @@ func (l *ledger) loadExtent() error {
 		open := openExtent{heights.MakeSet(1, unknownHeight)}
 		_, err = loadRecord(l.archive.store, openExtentTable, &open)
 		e.stored = open.held.IntersectSet(heights.MakeSet(1, topHeight))
+	}
+	marker, _, markerErr := l.archive.store.Get(storage.MakeKey(openExtentTable))
+	if err = errors.Join(err, markerErr); err != nil {
+		return fmt.Errorf("read the archive's extent: %w", err)
+	}
+	if !bytes.Equal(marker, []byte{checkedMarker}) {
 		e.unchecked = e.stored
 		// A binary that knows only an openExtent must refuse the store.
-		batch.Set(storage.MakeKey(openExtentTable), []byte{extentVersion})
-	}
-	if err != nil {
-		return fmt.Errorf("read the archive's extent: %w", err)
+		batch.Set(storage.MakeKey(openExtentTable), []byte{checkedMarker})
 	}
 	// The record lacks the commits since the last sync.
 	for _, height := range []uint64{l.getHeight(), topHeight} {
@@ -145,6 +153,7 @@ func (l *ledger) publishExtent(stored heights.Set, batch *storage.Batch) {
 	e.stored, e.held = stored, stored.AddRange(heights.Range{First: e.nextHeight, Last: unknownHeight})
 	l.archive.firstHeight.Store(e.getFirstHeight())
 	l.archive.uncheckedHeight.Store(e.selectCheckRange().Last)
+	l.archive.sealedHeight.Store(l.getHeight())
 	l.firstHeightGauge.Set(float64(e.getFirstHeight()))
 	batch.Set(storage.MakeKey(extentTable), wire.Encode(e))
 }

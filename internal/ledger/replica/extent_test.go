@@ -104,6 +104,7 @@ func TestUncheckedHeightsAreNotClaimedAndTheirCheckSurvivesARestart(t *testing.T
 		}
 		require.NoError(t, store.Apply(&batch))
 		l = &ledger{env: env, archive: archive{store: store, firstHeight: new(atomic.Uint64), uncheckedHeight: new(atomic.Uint64)}}
+		l.archive.sealedHeight = new(atomic.Uint64)
 		l.seal.Header.Height, l.firstHeightGauge = topHeight, node.NewGauge(env, "first_height", "")
 		require.NoError(t, l.loadExtent())
 		return store.Sync()
@@ -117,4 +118,30 @@ func TestUncheckedHeightsAreNotClaimedAndTheirCheckSurvivesARestart(t *testing.T
 	require.Equal(t, heights.MakeSet(11, topHeight), l.listHeldHeights())
 	world.RunFor(time.Second)
 	require.Equal(t, expected, l.listHeldHeights())
+}
+
+// An earlier binary opened a store that had lost tables, among them the one with its marker or not.
+func TestBlocksThatADamagedStoreLostAreNotDeniedAndAreFetchedAgain(t *testing.T) {
+	t.Parallel()
+	for _, isMarkerLost := range []bool{false, true} {
+		n, _ := newAgedNetwork(t)
+		e := n.executors[0]
+		// The snapshot puts the checkpoint above the lost blocks.
+		e.RestartWithEmptyDisk()
+		n.checkBackfill(&e.primary.core)
+		var batch storage.Batch
+		batch.DeleteRange(makeHeadKey(2), makeHeadKey(5))
+		if batch.Set(storage.MakeKey(openExtentTable), []byte{3}); isMarkerLost {
+			batch.Delete(storage.MakeKey(openExtentTable))
+		}
+		store := e.primary.ledger.archive.store
+		require.NoError(t, store.Apply(&batch))
+		require.NoError(t, store.Sync())
+		_, err := e.primary.GetBlock(3)
+		require.ErrorIs(t, err, ErrNotRetained)
+		e.Restart()
+		n.checkHeldHeights(&e.primary.core)
+		require.Error(t, e.primary.CheckHistory())
+		n.checkBackfill(&e.primary.core)
+	}
 }

@@ -43,7 +43,8 @@ func openLedger(env node.Env, config *Config) (*ledger, error) {
 		return nil, err
 	}
 	l := &ledger{
-		env: env, archive: archive{archiveStore, new(atomic.Uint64), new(atomic.Uint64), env.Fail}, history: config.History,
+		env: env, archive: archive{archiveStore, new(atomic.Uint64), new(atomic.Uint64), new(atomic.Uint64), env.Fail},
+		history:           config.History,
 		sealedHeightGauge: node.NewGauge(env, "remint_replica_sealed_height", "Highest sealed height in the local state."),
 		firstHeightGauge:  node.NewGauge(env, "remint_replica_first_height", "Height from which the archive is complete."),
 		commitWaitTimer:   node.NewStageTimer(env, "replica_seal_to_commit"),

@@ -21,10 +21,10 @@ func checkBlobFiles(db *pebble.DB, files vfs.FS, directory string) error {
 		path := files.PathJoin(directory, metadata.Physical.FileNum.String()+blobExtension)
 		info, err := files.Stat(path)
 		if err != nil {
-			return fmt.Errorf("corrupt store: %w", err)
+			return fmt.Errorf("%w: %w", errCorrupt, err)
 		}
 		if uint64(info.Size()) != metadata.Physical.Size {
-			return fmt.Errorf("corrupt file %s: it has %d bytes, expected %d", path, info.Size(), metadata.Physical.Size)
+			return fmt.Errorf("%w: %s has %d bytes, expected %d", errCorrupt, path, info.Size(), metadata.Physical.Size)
 		}
 		file, err := files.Open(path) // reportingFS reads the footer.
 		if err != nil {
@@ -42,7 +42,7 @@ func checkBlobFiles(db *pebble.DB, files vfs.FS, directory string) error {
 func (f reportingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	if filepath.Ext(name) == blobExtension {
 		if err := checkBlobFooter(f.FS, name); err != nil {
-			return nil, f.reporter.reportError(fmt.Errorf("corrupt or unreadable file %s: %s", name, err.Error()))
+			return nil, f.reporter.reportError(fmt.Errorf("%w: invalid or unreadable file %s: %s", errCorrupt, name, err.Error()))
 		}
 	}
 	return f.FS.Open(name, options...)

@@ -47,15 +47,21 @@ type storeError struct {
 
 func (e *storeError) Unwrap() error { return e.error }
 
-// IsCorrupt reports whether err shows that a file of the store in directory is missing, or has a wrong size or content.
-func IsCorrupt(err error, directory string) bool {
+// FindCorruptStore returns the directory of the store of which err shows a file to be missing, or to have a wrong size or content.
+func FindCorruptStore(err error) (directory string, found bool) {
 	failure, found := errors.AsType[*storeError](err)
-	if !found || failure.directory != directory {
-		return false
+	if !found {
+		return "", false
 	}
 	// Pebble's comparison of the tables with the manifest marks neither result as corruption, and has no type for a wrong size.
-	return pebble.IsCorruptionError(failure.error) || errors.Is(failure, fs.ErrNotExist) || errors.Is(failure, pebble.ErrDBNotPristine) ||
-		strings.Contains(failure.Error(), "object size mismatch")
+	return failure.directory, pebble.IsCorruptionError(failure.error) || errors.Is(failure, errCorrupt) || errors.Is(failure, fs.ErrNotExist) ||
+		errors.Is(failure, pebble.ErrDBNotPristine) || strings.Contains(failure.Error(), "object size mismatch")
+}
+
+// IsCorrupt reports whether FindCorruptStore finds the store in directory.
+func IsCorrupt(err error, directory string) bool {
+	corruptDirectory, found := FindCorruptStore(err)
+	return found && corruptDirectory == directory
 }
 
 // reportError passes err to onFailure, unless either is nil, and returns it with the store's directory.

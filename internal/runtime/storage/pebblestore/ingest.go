@@ -16,7 +16,7 @@ import (
 // ingestTableBytes is the approximate size of the tables that Ingest writes concurrently.
 const ingestTableBytes = 32 * mebibyte
 
-// Ingest implements storage.Store. Calls must not be concurrent.
+// Ingest implements storage.Store. It must not be concurrent with another write.
 func (p *Pebble) Ingest(batch *storage.Batch) error {
 	if !p.open.TryRLock() {
 		return storage.ErrClosed
@@ -33,7 +33,8 @@ func (p *Pebble) Ingest(batch *storage.Batch) error {
 		paths[index] = p.options.FS.PathJoin(p.reporter.directory, fmt.Sprintf("ingest-%d.tmp", index))
 		errs[index] = p.writeTable(paths[index], operations[index*len(operations)/tableCount:(index+1)*len(operations)/tableCount])
 	})
-	err := errors.Join(errs...)
+	// Without the flush, the sequence numbers of the tables could lie between two logs, which checkLogs takes for a loss.
+	err := errors.Join(errors.Join(errs...), p.db.Flush())
 	if err == nil {
 		err = p.db.Ingest(context.Background(), paths)
 	}

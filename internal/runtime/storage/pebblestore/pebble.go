@@ -55,15 +55,27 @@ func openOnFS(files vfs.FS, directory string, profile storage.Profile, logger *s
 	options.Experimental.CompactionScheduler = gate
 	options.EnsureDefaults()
 	options.FS = reportingFS{markerSyncFS{options.FS}, reporter}
-	db, err := pebble.Open(filepath.Join(directory, formatName), options)
+	db, err := openDatabase(filepath.Join(directory, formatName), options)
 	if err != nil {
 		return nil, &storeError{directory, fmt.Errorf("open store %s: %w", directory, err)}
 	}
-	if err := checkBlobFiles(db, options.FS, filepath.Join(directory, formatName)); err != nil {
-		return nil, fmt.Errorf("open store %s: %w", directory, errors.Join(err, db.Close()))
-	}
 	gate.enableCompactions()
 	return &Pebble{db: db, options: options, reporter: reporter}, nil
+}
+
+// openDatabase is pebble.Open with the checks that it lacks.
+func openDatabase(directory string, options *pebble.Options) (*pebble.DB, error) {
+	if err := checkIntegrity(directory, options); err != nil {
+		return nil, err
+	}
+	db, err := pebble.Open(directory, options)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkBlobFiles(db, options.FS, directory); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return db, nil
 }
 
 func checkFormat(directory string) error {
