@@ -51,16 +51,22 @@ func ingestKey(t *testing.T, store *Pebble, index uint64) {
 	require.NoError(t, store.Ingest(&batch))
 }
 
-// reuseLockFS holds mutex during ReuseForWrite, which in a MemFS deadlocks with a concurrent CrashClone.
-type reuseLockFS struct {
+// cloneSafeFS holds mutex during the operations in which a MemFS deadlocks with a concurrent CrashClone.
+type cloneSafeFS struct {
 	vfs.FS
 	mutex *sync.Mutex
 }
 
-func (f reuseLockFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (f cloneSafeFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.FS.ReuseForWrite(oldName, newName, category)
+}
+
+func (f cloneSafeFS) Link(oldName, newName string) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.FS.Link(oldName, newName)
 }
 
 // recordCrashes runs a store on initial, and returns what a crash or a power loss leaves at each change of a file.
@@ -68,7 +74,7 @@ func recordCrashes(t *testing.T, initial disk, maxManifestBytes int64, random *r
 	var mutex sync.Mutex
 	var syncedCount atomic.Uint64
 	syncedCount.Store(initial.syncedCount)
-	store, err := openSmallStore(vfs.WithLogging(reuseLockFS{initial.files, &mutex}, func(format string, arguments ...any) {
+	store, err := openSmallStore(vfs.WithLogging(cloneSafeFS{initial.files, &mutex}, func(format string, arguments ...any) {
 		operation := fmt.Sprintf(format, arguments...)
 		if strings.HasPrefix(operation, "read") || strings.HasPrefix(operation, "open") || strings.HasPrefix(operation, "sync-") {
 			return
