@@ -43,7 +43,11 @@ func (s *service) ListHeights(ctx context.Context, request *connect.Request[remi
 	isOverdue := startPageTimer(ctx)
 	buildResponse := func() (*remintv1.ListHeightsResponse, error) {
 		response := &remintv1.ListHeightsResponse{}
-		height = min(height, s.backend.GetSealedHeight())
+		sealedHeight := s.backend.GetSealedHeight()
+		if cursor := request.Msg.Page.GetCursor(); cursor != "" && height > sealedHeight {
+			return nil, fmt.Errorf("%w: cursor=%s is above sealed_height=%d", gateway.ErrNotReady, cursor, sealedHeight)
+		}
+		height = min(height, sealedHeight)
 		for ; height > 0 && len(response.Heights) < limit && (len(response.Heights) == 0 || !isOverdue()); height-- {
 			head, err := s.backend.GetHead(height)
 			if err != nil {

@@ -2,6 +2,7 @@ package storefront
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/market/index"
@@ -28,10 +30,14 @@ func (s *service) ListPayouts(
 	}
 	isOverdue := startPageTimer(ctx)
 	return answerList(ctx, s, request, 1, func(lists index.Lists) (*remintv1.ListPayoutsResponse, error) {
+		// A cursor follows a later epoch. The payout of its own is certain only once that epoch has ended.
+		current := s.backend.GetCommittee().FindByHeight(lists.Height)
+		if cursor := request.Msg.Page.GetCursor(); cursor != "" && newestEpoch >= current.Epoch {
+			return nil, fmt.Errorf("%w: cursor=%s is not below epoch=%d of indexed_height=%d",
+				replica.ErrIndexLagging, cursor, current.Epoch, lists.Height)
+		}
 		response := &remintv1.ListPayoutsResponse{IndexedHeight: lists.Height}
-		epochs := listPayingEpochs(
-			s.backend.GetCommittee().FindByHeight(lists.Height).FindByEpoch(newestEpoch), account,
-		)
+		epochs := listPayingEpochs(current.FindByEpoch(newestEpoch), account)
 		epochs, response.NextCursor = splitPage(epochs, limit, func(committee *protocol.Committee) string {
 			return formatNumber(committee.Epoch)
 		})

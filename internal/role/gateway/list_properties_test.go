@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
@@ -211,6 +212,23 @@ func TestCursorAboveTheIndexIsAnError(t *testing.T) {
 		require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
 		require.ErrorContains(t, err, "is above indexed_height=")
 	}
+}
+
+// Only a gateway in a later epoch gives the cursor of an epoch's payout, and only one that has a height gives the cursor below it.
+func TestPayoutAndHeightCursorsOfAMoreRecentGatewayAreErrors(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, keyedAccountCount)
+	ctx, server := n.startServer(n.addGateway(gateway.Start))
+	service := remintv1connect.NewStorefrontServiceClient(server.Client(), server.URL)
+	explorer := remintv1connect.NewExplorerServiceClient(server.Client(), server.URL)
+	for _, cursor := range []string{"0", "1"} {
+		_, err := service.ListPayouts(ctx, connect.NewRequest(&remintv1.ListPayoutsRequest{Page: &remintv1.Page{Cursor: cursor}}))
+		assert.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), "payouts with cursor=%s", cursor)
+	}
+	_, err := explorer.ListHeights(ctx, connect.NewRequest(&remintv1.ListHeightsRequest{Page: &remintv1.Page{Cursor: "100000"}}))
+	assert.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), "heights")
+	require.NoError(t, getError(service.ListPayouts(ctx, connect.NewRequest(&remintv1.ListPayoutsRequest{}))))
+	require.NoError(t, getError(explorer.ListHeights(ctx, connect.NewRequest(&remintv1.ListHeightsRequest{Page: &remintv1.Page{Cursor: "1"}}))))
 }
 
 func TestKeysOfTheGenesisAndOfMissingHeightsOpenNoSecondAccount(t *testing.T) {
