@@ -8,8 +8,8 @@ from epoch 0. With `--intact-nodes 0` they sealed epoch 0 again, and a receipt w
 **Cause.** The recovery waits for every executor of the epoch that the node knows, and assumed that at most f of them were restored. For the restored nodes that was epoch 0,
 whose only executor was the old copy. Its `data/` equals that of a network which has never left epoch 0, and which the procedure must resume.
 
-**Fix.** The recovery now checks that assumption. Once an executor has synced a block that is newer than its start, it writes the file `origin` with the inode number and change time of `keys.json`.
-A directory from a backup lacks the file, and in a copy of the whole directory it does not match. The executor reports that with its tip.
+**Fix.** The recovery now checks that assumption. Once an executor has synced a block that is newer than its start, it writes the file `origin` with the inode number and change time of `epochs/`, and renews it with each epoch.
+A directory from a backup lacks the file. It does not match in a copy of the whole directory, or after a restore that removed an epoch. The executor reports that with its tip.
 f+1 executors sign each transition, so one of them still has it in `epochs/` unless more than f were restored. If more than f may be, an emptied node with a count of at most f waits.
 It goes on in a later epoch that it learns of, or once the operator names its epoch with `--latest-epoch`. With that flag it also waits in every earlier epoch.
 A count above f needs no such rule, because one of those intact nodes voted for the epoch's last block.
@@ -25,7 +25,7 @@ Rejected, by reasoning:
 **Tests.** `system.TestProcedureResumesNoEpochThatHasEnded`, `system.TestProcedureNeedsNoNamedEpochWithFRestoredExecutors`, `TestProcedureNeedsTheEpochAfterTheExecutorWasRestored`
 and `nodedir.TestOnlyTheDirectoryThatWroteTheOriginFileIsNotRestored`.
 
-**Cost.** One file per executor, and one byte in `TipReply`. A recovery needs `--latest-epoch` if more than f executors were moved, upgraded from eabed06 or given another `keys.json` file after the halt.
+**Cost.** One file per executor, and one byte in `TipReply`. A recovery needs `--latest-epoch` if more than f executors were moved, upgraded from eabed06 or given another owner after the halt.
 
 **What remains.** A snapshot of the volume with the whole directory keeps both numbers. Nothing on the machine differs then, and only `--latest-epoch` keeps the old epoch from resuming.
 `system.TestProcedureResumesNoEndedEpochFromVolumeSnapshots` is expected to fail.

@@ -12,11 +12,11 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
-// epochsName is the subdirectory with the encoded Transition into each epoch.
-const epochsName = "epochs"
+// EpochsName is the subdirectory with the encoded Transition into each epoch.
+const EpochsName = "epochs"
 
 func getTransitionPath(directory string, epoch uint64) string {
-	return filepath.Join(directory, epochsName, fmt.Sprintf("%d.bin", epoch))
+	return filepath.Join(directory, EpochsName, fmt.Sprintf("%d.bin", epoch))
 }
 
 // LoadEpochs verifies the transitions in directory that follow committee, and returns the last epoch.

@@ -29,7 +29,7 @@ func (d *Directory) IsExpectedIn(committee *protocol.Committee) bool {
 // SaveCommittee records the epoch of committee, replaces a consensus node's share in keys.json, and deletes the obsolete
 // files of changes. It is idempotent. The node runs on if keys.json cannot take the share, which StoreShare reports.
 func (d *Directory) SaveCommittee(committee *protocol.Committee) error {
-	if err := genesisfile.SaveEpochs(d.Path, committee); err != nil {
+	if err := d.saveEpochs(committee); err != nil {
 		return err
 	}
 	if d.Config.Role != peer.Consensus {
