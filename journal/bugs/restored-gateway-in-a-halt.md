@@ -23,4 +23,4 @@ Rejected, by reasoning: recognizing a copy by its inodes misses snapshots. The v
 
 **Cost.** One integer in a status per second. The ceiling's two syncs per second are gone, as is the one before the first receipt after a pause.
 A gateway that restarts while ordering is halted gives no latest value if a transaction is unsealed or an executor is down. The others give them for 20 s.
-In a halt of sealing with unsealed transactions, it waits if more than f consensus nodes are down, abstain, have voted above the seal or have restarted in the halt.
+In a halt of sealing with unsealed transactions, it waits if more than f consensus nodes are down, abstain, have voted above the seal or [have restarted after a draw](gateway-waits-after-consensus-restarts.md).

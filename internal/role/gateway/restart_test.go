@@ -14,6 +14,7 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/gateway"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/simulation"
 )
 
 // hasType reports whether the name of the type of message begins with one of prefixes.
@@ -247,4 +248,70 @@ func TestGatewayThatStopsWithTheVerifiersUnderLoadIsReady(t *testing.T) {
 			require.GreaterOrEqual(t, g.GetStatus().Seal.Header.Height, receipt.Height)
 		})
 	}
+}
+
+// No verifier can tell a restarted consensus node whether the unsealed block had a draw.
+func TestGatewayIsReadyAfterConsensusNodesRestartInAHaltOfSealing(t *testing.T) {
+	n := newNetwork(t, keyedAccountCount)
+	g := n.addGateway(gateway.Start)
+	receipt := n.submitAndWait(g, n.signTransfer(1, 0, 1))[0]
+	for _, id := range n.committee.ListIDs(peer.Verifier) {
+		n.members[id].Crash()
+	}
+	n.startSubmission(g, n.signTransfer(1, 1, 1))
+	n.waitUntil("the second transaction is ordered", func() bool { return g.GetStatus().Tip.OrderedTransactions > 1 })
+	for _, id := range n.committee.ListIDs(peer.Consensus)[:2] {
+		n.members[id].Restart()
+		n.world.RunFor(3 * time.Second)
+	}
+	g.node.Restart()
+	require.True(t, n.world.RunUntil(func() bool { return g.IsReady() }, 10*time.Second))
+	require.GreaterOrEqual(t, g.GetStatus().Seal.Header.Height, receipt.Height)
+}
+
+// Every consensus node is restored from between its last vote in ordering and its seal vote, which no peer can reveal.
+func TestGatewayIsNotReadyBelowAReceiptWhoseVotesAllNodesHaveForgotten(t *testing.T) {
+	n := newNetwork(t, keyedAccountCount)
+	g := n.addGateway(gateway.Start)
+	dropMessages := func(prefixes ...string) {
+		n.world.SetFilter(func(_, to peer.ID, message node.Message) bool {
+			return !hasType(message, prefixes...) && (to.Role != peer.Executor || !hasType(message, "*protocol.SealRecords", "*protocol.ChainStatus"))
+		})
+	}
+	const sums = "*protocol.ApprovalSums"
+	dropMessages(sums)
+	updates, _ := n.startSubmission(g, n.signTransfer(1, 0, 1))
+	n.waitUntil("the transaction is ordered", func() bool { return g.GetStatus().Tip.OrderedTransactions > 0 })
+	dropMessages(sums, "*simplex.")
+	n.world.RunFor(2 * time.Second)
+	restorers := []func(){}
+	for _, member := range append([]*simulation.Node{g.node}, n.listMembers(peer.Consensus)...) {
+		backup := member.SaveDisk()
+		restorers = append(restorers, func() {
+			member.Crash()
+			member.RestoreDisk(backup)
+		})
+	}
+	dropMessages("*simplex.")
+	n.waitUntil("the transaction has a receipt", func() bool { return len(updates) == 1 })
+	dropMessages(sums)
+	for _, restore := range restorers {
+		restore()
+	}
+	n.world.RunFor(100 * time.Millisecond)
+	for _, member := range append(n.listMembers(peer.Consensus), g.node) {
+		member.Restart()
+	}
+	n.world.RunFor(3 * time.Second)
+	n.requireNoReadinessBelow(g, updates[0].Height)
+	n.world.SetFilter(nil)
+	n.waitUntil("the gateway is ready", func() bool { return g.IsReady() })
+	require.GreaterOrEqual(t, g.GetStatus().Seal.Header.Height, updates[0].Height)
+}
+
+func (n *network) listMembers(role peer.Role) (members []*simulation.Node) {
+	for _, id := range n.committee.ListIDs(role) {
+		members = append(members, n.members[id])
+	}
+	return members
 }

@@ -17,14 +17,19 @@ func (t *heightTable) mayBeSealed(height uint64) bool {
 	return block == nil || !isKnown || block.Header.TimeMs <= drawnTimeMs
 }
 
-// GetVoteHeight returns a height above which the node has cast no seal vote, not even one that it has forgotten.
-// It is valid after Start.
+// GetVoteHeight returns a height above which the node has cast no seal vote. It is valid after Start.
+//
+// A restore of many disks ends in a start without a running quorum, which learns the latest draw, and the heights up to that
+// count as votes. A node that has joined a running quorum may never learn it. A rollback that no peer reveals counts against f.
 func (s *Sealer) GetVoteHeight() uint64 {
 	t := s.table
-	height := max(t.getNextHeight()-1, t.commitments.GetVoteHeight())
-	if t.getDrawnTime != nil {
-		// The start may have followed a restore.
-		return max(height, t.startHeight)
+	height := max(t.getNextHeight()-1, t.provenHeight, t.commitments.GetVoteHeight())
+	if t.getDrawnTime == nil {
+		return height
+	}
+	_, isDrawKnown := t.getDrawnTime()
+	for isDrawKnown && height < t.startHeight && t.mayBeSealed(height+1) {
+		height++
 	}
 	return height
 }
