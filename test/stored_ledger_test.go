@@ -116,6 +116,11 @@ func testStoredLedger(t *testing.T, fixturePath string) {
 		n.waitForMetric("remint_epoch", 0, name)
 		n.waitForMetric(probe.heightMetric, float64(stored.SealedHeight-1), name)
 		if name == "gateway-0" {
+			// The metrics appear before the API listens.
+			n.waitUntil(name+" has started", func() bool {
+				_, isOK := n.fetchMonitorPage(name, "/startupz")
+				return isOK
+			})
 			if actual, expected := n.exportUpTo(stored.SealedHeight), readFile(t, n.getPath(exportName)); !bytes.Equal(actual, expected) {
 				t.Errorf("the export is:\n%s\nexpected:\n%s", actual, expected)
 			}
