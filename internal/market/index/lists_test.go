@@ -2,6 +2,7 @@ package index
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/storage"
+	"github.com/remint/remint/internal/testing/knownissue"
 )
 
 const ownerCount, itemCount = 5, 3 * buildPageEntries
@@ -138,4 +140,29 @@ func TestScanSkipsGenesisItems(t *testing.T) {
 	drops, err := f.index.OpenLists().ListDrops(0, 2)
 	require.NoError(t, err)
 	require.Equal(t, []uint64{0}, drops)
+}
+
+// An earlier release opened a store whose damaged manifest had dropped tables, and kept no sign of that.
+func TestConversionRestoresTheRowsThatVersion2HasLost(t *testing.T) {
+	f, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
+	f.createItems(random)
+	f.tradeItems(random)
+	f.ledger.absent = heights.MakeSet(1, 1)
+	f.flushIndex()
+	f.checkLists()
+	expected, err := f.index.OpenLists().ListItems(0, market.ItemID{Drop: 1}, itemCount)
+	require.NoError(t, err)
+	var batch storage.Batch
+	batch.DeleteRange([]byte{ownerTable}, []byte{ownerTable + 1})
+	require.NoError(t, f.index.store.Apply(&batch))
+	previous := f.index
+	f.restartWithVersion2()
+	require.True(t, f.world.RunUntil(func() bool { return f.index != previous }, time.Second))
+	f.flushIndex()
+	items, err := f.index.OpenLists().ListItems(0, market.ItemID{Drop: 1}, itemCount)
+	require.NoError(t, err)
+	if !slices.Equal(items, expected) {
+		err = fmt.Errorf("account 0 has %d items, expected %d", len(items), len(expected))
+	}
+	knownissue.ExpectFailure(t, err)
 }
