@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -18,7 +19,8 @@ import (
 )
 
 const (
-	// readTimeout bounds one read, and progressTimeout each part of an upload or a listing.
+	// readTimeout bounds each readStepBytes of a read, and progressTimeout each part of an upload or a listing.
+	readStepBytes   = 256 << 10
 	readTimeout     = 10 * time.Second
 	progressTimeout = time.Minute
 )
@@ -86,8 +88,10 @@ func (b *Bucket) ReadSuffix(name string, byteCount int) ([]byte, error) {
 }
 
 func (b *Bucket) readObject(name string, start, end int64, byteCount int) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(b.ctx, readTimeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(b.ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(readTimeout, func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
 	var options minio.GetObjectOptions
 	if err := options.SetRange(start, end); err != nil {
 		return nil, err
@@ -104,7 +108,17 @@ func (b *Bucket) readObject(name string, start, end int64, byteCount int) ([]byt
 		return nil, err
 	}
 	defer body.Close()
-	return readUpTo(body, byteCount)
+	data := bytes.NewBuffer(make([]byte, 0, byteCount+bytes.MinRead))
+	for data.Len() < byteCount {
+		_, err := io.CopyN(data, body, int64(min(byteCount-data.Len(), readStepBytes)))
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		timer.Reset(readTimeout)
+	}
+	return data.Bytes(), nil
 }
 
 // explainDenial returns ErrNotFound if key is absent, and otherwise denial. S3 denies the read of an absent key if
@@ -119,7 +133,7 @@ func (b *Bucket) explainDenial(ctx context.Context, key string, denial error) er
 		}
 		break
 	}
-	return cmp.Or(ctx.Err(), ErrNotFound)
+	return cmp.Or(context.Cause(ctx), ErrNotFound)
 }
 
 // ListObjects implements Store.
