@@ -32,7 +32,8 @@ type executorFetch struct {
 	absenceErr error
 	// executors holds those that have not failed. The first one has been asked.
 	executors []peer.ID
-	// cancelTimeout is nil while no reply is expected.
+	// unanswered holds those that were asked and have not replied. Their replies are accepted after a timeout too.
+	unanswered    []peer.ID
 	cancelTimeout func()
 }
 
@@ -98,6 +99,7 @@ func (f *executorFetcher) startFetch(fetch *executorFetch) {
 
 func (f *executorFetcher) sendRequest(fetch *executorFetch) {
 	f.env.Send(fetch.request, fetch.executors[0])
+	fetch.unanswered = append(fetch.unanswered, fetch.executors[0])
 	fetch.cancelTimeout = f.env.After(fetchReplyTimeout, func() { f.skipExecutor(fetch) })
 }
 
@@ -111,25 +113,31 @@ func (f *executorFetcher) skipExecutor(fetch *executorFetch) {
 }
 
 func (f *executorFetcher) finishFetch(fetch *executorFetch, data []byte, err error) {
+	fetch.cancelTimeout()
 	f.fetches = slices.DeleteFunc(f.fetches, func(other *executorFetch) bool { return other == fetch })
 	fetch.deliver(data, err)
 }
 
 func (f *executorFetcher) handleReply(sender peer.ID, subject fetchSubject, data []byte) {
 	index := slices.IndexFunc(f.fetches, func(fetch *executorFetch) bool {
-		return fetch.cancelTimeout != nil && fetch.executors[0] == sender && fetch.subject == subject
+		return fetch.subject == subject && slices.Contains(fetch.unanswered, sender)
 	})
 	if index < 0 {
 		return
 	}
 	fetch := f.fetches[index]
-	fetch.cancelTimeout()
-	fetch.cancelTimeout = nil
+	fetch.unanswered = slices.DeleteFunc(fetch.unanswered, func(id peer.ID) bool { return id == sender })
+	isLate := sender != fetch.executors[0]
+	if !isLate {
+		fetch.cancelTimeout()
+	}
 	var isValid bool
 	f.env.Go(func() { isValid = fetch.isValid(data) }, func() {
-		if isValid {
+		switch {
+		case !slices.Contains(f.fetches, fetch):
+		case isValid:
 			f.finishFetch(fetch, data, nil)
-		} else {
+		case !isLate:
 			f.skipExecutor(fetch)
 		}
 	})
