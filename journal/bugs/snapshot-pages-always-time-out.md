@@ -11,9 +11,10 @@ executor was excluded only for the time of one request, so two of them took turn
 
 **Fix.** An executor answers every request that it has admitted, however late. After an abandoned attempt with a timeout, the
 requester doubles its timeouts, up to 32 s for a page. It also prefers the executors with the fewest timeouts since their last page.
-Faulty executors cannot lengthen the timeouts while others serve, because only an abandoned attempt does that.
+Faulty executors cannot lengthen the timeouts while others serve, because that takes an abandoned attempt or f+1 late executors.
 
-Rejected (reasoned): accepting late replies, which needs a record of every expired request, and proving the requests that are open
+Rejected (reasoned): accepting late replies, which needs a record of every expired request ([slow links](snapshot-on-a-slow-link.md) later required it),
+and proving the requests that are open
 when a reversal ends, which misses a requester that has just moved to another executor.
 
 **Tests.** `TestSnapshotIsServedIfEachReversalOutlastsARequest`, with 8 s for each read, and

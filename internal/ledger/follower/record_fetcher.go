@@ -66,13 +66,15 @@ func (f *RecordFetcher) CloseRequest(source peer.ID) bool {
 func (f *RecordFetcher) IsVerifying() bool { return f.isVerifying }
 
 func (f *RecordFetcher) handleReply(sender peer.ID, reply *protocol.SealRecords) {
-	if f.isVerifying || !f.CloseRequest(sender) || len(reply.Records) == 0 {
+	if f.isVerifying || !f.HasOpenRequest(sender) || len(reply.Records) == 0 {
 		return
 	}
 	records := selectConsecutiveRecords(reply.Records, f.config.SelectHeights(reply.Records[0].Approved.Result.Header.Height))
 	if len(records) == 0 {
+		// It may answer an earlier request, with the reply to the open one still to come.
 		return
 	}
+	f.CloseRequest(sender)
 	f.isVerifying = true
 	errs := make([]error, len(records))
 	f.env.Go(func() {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -17,7 +16,6 @@ import (
 const (
 	// backfillBytesPerSecond, about 40,000 tx/s, leaves the cores, the links and the disk to the live heights.
 	backfillBytesPerSecond = 12 << 20
-	blocksTimeout          = 5 * time.Second
 	// maxStallCount is the number of holdingsIntervals after which a node that gets no block although
 	// it is behind asks the holders for whole blocks.
 	maxStallCount = 3
@@ -25,16 +23,6 @@ const (
 
 func getBackfillDelay(byteCount int) time.Duration {
 	return time.Duration(byteCount) * time.Second / backfillBytesPerSecond
-}
-
-// blocksFetch is a BlocksRequest with the fragments of its reply.
-type blocksFetch struct {
-	request BlocksRequest
-	holder  *holder
-	// prefix is nil, or holds the verified chunks of the first block that earlier replies had.
-	prefix        *Sealed
-	fragments     [][]byte
-	cancelTimeout func()
 }
 
 // backfillConfig holds the dependencies of a backfill.
@@ -51,14 +39,17 @@ type backfillConfig struct {
 
 // backfill fetches whole blocks from the external archive or any peer that claims them: the missing
 // heights, and the next heights if no executor serves their parts. Each block is verified alone, by its
-// seal and evidence. One request is open at a time, which bounds what a false claim costs.
+// seal and evidence. It waits for one request at a time, which bounds what a false claim costs. On a slow link, the
+// replies shrink until they take less than blocksTimeout, and an executor's late reply is still used.
 type backfill struct {
 	backfillConfig
 	env     node.Env
 	holders *holders
-	// current is nil unless fragments are expected. isBusy lasts from a request to the pause after its write.
+	// current is the request whose timeout runs, or nil. isBusy lasts from a request to the pause after its write.
 	current *blocksFetch
 	isBusy  bool
+	// prefix is nil, or the verified start of a block, which any holder may continue.
+	prefix *Sealed
 	// prefersGateway is true after an executor failed, so that false claims cannot keep gateways out.
 	prefersGateway bool
 	// stallCount counts the intervals that the node has spent behind the network at stalledHeight.
@@ -209,77 +200,6 @@ func (b *backfill) requestBlocks(selectRange rangeSelector) {
 			b.storeBlocks(blocks)
 		} else {
 			b.requestFromPeer(selectRange)
-		}
-	})
-}
-
-func (b *backfill) requestFromPeer(selectRange rangeSelector) {
-	groups := [][]*holder{b.holders.executors, b.holders.gateways}
-	if b.prefersGateway {
-		slices.Reverse(groups)
-	}
-	for _, candidates := range groups {
-		target, span := b.holders.selectHolder(candidates, getServed, selectRange)
-		if target != nil {
-			b.sendRequest(target, span, nil)
-			return
-		}
-	}
-}
-
-func (b *backfill) sendRequest(target *holder, span heights.Range, prefix *Sealed) {
-	fetch := &blocksFetch{
-		request: BlocksRequest{ID: b.env.Random().Uint64(), Heights: span}, holder: target, prefix: prefix,
-	}
-	if prefix != nil {
-		fetch.request.FirstChunk = len(prefix.Checked)
-	}
-	fetch.cancelTimeout = b.env.After(blocksTimeout, func() { b.failFetch(fetch, 2*blocksTimeout) })
-	b.current, b.isBusy = fetch, true
-	b.env.Send(&fetch.request, target.id)
-}
-
-// failFetch starts the next fetch. penalty is the time for which the holder is not asked.
-func (b *backfill) failFetch(fetch *blocksFetch, penalty time.Duration) {
-	b.holders.bans.BanWithoutBlame(b.env, fetch.holder.id, penalty)
-	b.current, b.isBusy, b.prefersGateway = nil, false, fetch.holder.id.Role == peer.Executor
-	b.startFetch()
-}
-
-func (b *backfill) handleFragment(sender peer.ID, fragment *BlocksFragment) {
-	fetch := b.current
-	if fetch == nil || sender != fetch.holder.id || fragment.RequestID != fetch.request.ID {
-		return
-	}
-	if fetch.fragments == nil {
-		fetch.fragments = make([][]byte, fragment.Count)
-	} else if fragment.Count != len(fetch.fragments) {
-		return
-	}
-	if fetch.fragments[fragment.Index] = fragment.Data; slices.ContainsFunc(fetch.fragments, func(data []byte) bool { return data == nil }) {
-		return
-	}
-	fetch.cancelTimeout()
-	b.current = nil
-	var blocks []*Sealed
-	var prefix *Sealed
-	var err error
-	b.env.Go(func() {
-		blocks, prefix, err = verifyReply(b.committee, slices.Concat(fetch.fragments...),
-			fetch.request.Heights, fetch.prefix)
-	}, func() {
-		switch {
-		case errors.Is(err, errShortReply):
-			b.failFetch(fetch, holdingsInterval)
-		case err != nil:
-			b.window.invalidCounter.Inc()
-			node.BlamePeer(b.env, sender, err)
-			// The pause bounds the verifications that gateways with new keys can cause.
-			b.env.After(refusalPenalty, func() { b.failFetch(fetch, node.TemporaryBan) })
-		case prefix != nil:
-			b.sendRequest(fetch.holder, fetch.request.Heights, prefix)
-		default:
-			b.storeBlocks(blocks)
 		}
 	})
 }

@@ -9,10 +9,11 @@ import (
 const (
 	// maxHeldRanges bounds the ranges of a Holdings message.
 	maxHeldRanges = 64
-	// A reply to a BlocksRequest ends at maxRequestHeights, or with the block that reaches replyBytes. It cuts that
-	// block after the chunk that reaches cutReplyBytes, so that a reply fits a send queue whatever the block's size.
+	// A reply to a BlocksRequest ends at maxRequestHeights, or with the block that reaches its getReplyBytes. It cuts that
+	// block after the chunk that reaches twice as much, so that a reply fits a send queue whatever the block's size.
 	maxRequestHeights = 64
 	replyBytes        = 4 << 20
+	maxReplyHalvings  = 6
 	cutReplyBytes     = 2 * replyBytes
 	maxReplyBytes     = cutReplyBytes + protocol.MaxSealedHeadBytes + protocol.MaxChunkEffectsBytes
 	// A reply travels in fragments, so that no anonymous peer can make a node buffer a large message.
@@ -53,16 +54,23 @@ type BlocksRequest struct {
 	Heights heights.Range
 	// FirstChunk is the number of chunks of the first block that the sender already has.
 	FirstChunk int
+	// ReplyHalvings is the number of times that replyBytes is halved for this request.
+	ReplyHalvings int
 }
 
+func (m *BlocksRequest) getReplyBytes() int { return replyBytes >> m.ReplyHalvings }
+
 // Spec implements node.Message.
-func (*BlocksRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 157, MaxBytes: 40} }
+func (*BlocksRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 157, MaxBytes: 48} }
 
 // Code implements wire.Coder.
 func (m *BlocksRequest) Code(c *wire.Codec) {
 	wire.Uint(c, &m.ID)
 	m.Heights.Code(c)
 	wire.Uint(c, &m.FirstChunk)
+	if wire.Uint(c, &m.ReplyHalvings); m.ReplyHalvings > maxReplyHalvings {
+		c.Reject("ReplyHalvings=%d, expected at most %d", m.ReplyHalvings, maxReplyHalvings)
+	}
 }
 
 // blockSlice is a sealed block with the encoded ChunkEffects of consecutive chunks.

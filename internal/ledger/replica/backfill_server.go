@@ -56,8 +56,8 @@ func (s *blockServer) encodeReply(request *BlocksRequest) (reply []byte, remoteB
 	var body []byte
 	var count uint64
 	span, firstChunk := request.Heights, request.FirstChunk
-	for ; count <= span.Last-span.First && count < maxRequestHeights && len(body) < replyBytes; count++ {
-		height, maxBytes := span.First+count, cutReplyBytes-len(body)
+	for ; count <= span.Last-span.First && count < maxRequestHeights && len(body) < request.getReplyBytes(); count++ {
+		height, maxBytes := span.First+count, cutReplyBytes>>request.ReplyHalvings-len(body)
 		slice, err := s.readLocalSlice(height, firstChunk, maxBytes)
 		if errors.Is(err, ErrNotRetained) && s.remote != nil {
 			var blockBytes int

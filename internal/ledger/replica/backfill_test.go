@@ -156,7 +156,7 @@ func FuzzBlocksReply(f *testing.F) {
 	f.Add(reply)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = wire.Decode(data, &Holdings{}), wire.Decode(data, &BlocksFragment{})
-		blocks, _, _ := verifyReply(n.chain.Committee, data, request.Heights, nil)
+		blocks, _, _ := verifyReply(n.chain.Committee, data, request, nil)
 		for index, sealed := range blocks {
 			if expected := n.sealed[uint64(3+index)]; sealed.Block.Record.Approved.Result.Header.ComputeID() != expected.Result.Header.ComputeID() {
 				t.Fatalf("accepted another result at height %d", 3+index)

@@ -47,6 +47,7 @@
 // # Faults
 //
 // No executor is trusted: one that is silent, refuses or sends a wrong part is skipped for a time.
+// Its late reply is still used, so a slow link costs only time.
 // Progress needs one reachable honest executor that has the height. A wrong state root after sealed
 // writes, or a sealed result that does not extend the last one, stops the node.
 //

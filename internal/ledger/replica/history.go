@@ -8,6 +8,7 @@ import (
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/backoff"
 	"github.com/remint/remint/internal/runtime/node"
 )
 
@@ -17,7 +18,8 @@ const (
 	maxHistoryChunks  = 1024
 	// historyChunkBytes estimates a chunk's share of a record, with its approvals.
 	historyChunkBytes = 512
-	// historyTimeout is the time after which another executor is asked.
+	// historyTimeout is the time after which another executor is asked. It doubles, up to maxRequestTimeout, while no
+	// executor answers, because further copies of a reply would only fill a slow link.
 	historyTimeout = 250 * time.Millisecond
 )
 
@@ -31,6 +33,8 @@ type historyFetcher struct {
 	records     *recordCursor
 	fetcher     *follower.RecordFetcher
 	cancelTimer func()
+	// unansweredCount counts the requests since the last valid records or refusal.
+	unansweredCount int
 }
 
 func startHistoryFetcher(env node.Env, committee *protocol.Committee, l *ledger, w *window, records *recordCursor) {
@@ -44,7 +48,7 @@ func startHistoryFetcher(env node.Env, committee *protocol.Committee, l *ledger,
 }
 
 func (h *historyFetcher) fetchNext() {
-	baseHeight := h.committee.GetBaseHeight()
+	baseHeight, timeout := h.committee.GetBaseHeight(), historyTimeout
 	h.cancelTimer()
 	h.records.skipCommittedHeights()
 	switch height := h.records.nextHeight; {
@@ -60,14 +64,17 @@ func (h *historyFetcher) fetchNext() {
 		h.window.onChange()
 		return
 	default:
-		h.sendRequest(height)
+		if h.sendRequest(height) {
+			timeout = backoff.ComputeDelay(historyTimeout, h.unansweredCount, maxRequestTimeout)
+			h.unansweredCount++
+		}
 	}
-	h.cancelTimer = h.env.After(historyTimeout, h.fetchNext)
+	h.cancelTimer = h.env.After(timeout, h.fetchNext)
 }
 
 // sendRequest asks a random executor, and avoids those that have not answered. It replaces an earlier
-// request to that executor.
-func (h *historyFetcher) sendRequest(height uint64) {
+// request to that executor. It returns false if no executor can be asked now.
+func (h *historyFetcher) sendRequest(height uint64) bool {
 	target := h.window.sources.selectSource(func(candidate *source, _ time.Duration) (time.Duration, bool) {
 		cost := time.Duration(h.env.Random().Int64N(int64(2 * historyTimeout)))
 		if h.fetcher.HasOpenRequest(candidate.id) {
@@ -79,6 +86,7 @@ func (h *historyFetcher) sendRequest(height uint64) {
 		h.fetcher.CloseRequest(target.id)
 		h.fetcher.SendRequest(target.id, height)
 	}
+	return target != nil
 }
 
 // selectHeights returns the next heights that are in the window and below the base height.
@@ -91,6 +99,7 @@ func (h *historyFetcher) addRecords(sender peer.ID, records []*protocol.SealReco
 	for _, record := range records {
 		if record.Approved.Result.Header.Height == h.records.nextHeight {
 			h.addRecord(record)
+			h.unansweredCount = 0
 		}
 	}
 	if err != nil {
@@ -112,6 +121,7 @@ func (h *historyFetcher) addRecord(record *protocol.SealRecord) *slot {
 func (h *historyFetcher) handleRefusal(sender peer.ID, refusal *PartRefusal) {
 	if source := h.window.sources.members[sender.Index]; h.fetcher.HasOpenRequest(sender) {
 		source.firstHeight, source.refusedAt = refusal.FirstHeight, h.env.Now()
+		h.unansweredCount = 0
 		h.window.onChange()
 	}
 }

@@ -31,6 +31,12 @@ type holder struct {
 	reportedAt                    time.Time
 	// localHeight is this node's sealed height at the time of the claim, which denies no height above that.
 	localHeight uint64
+	// lateFetch is nil, or the last request to the peer if the backfill no longer waits for its reply.
+	lateFetch *blocksFetch
+	// replyDoublings sizes the next reply, from the smallest size.
+	replyDoublings int
+	// isSlow is true from a timeout until a reply arrives within blocksTimeout.
+	isSlow bool
 }
 
 func getClaimed(h *holder) heights.Set { return h.claimed }
@@ -69,7 +75,7 @@ func newHolders(env node.Env, committee *protocol.Committee, l *ledger, a *archi
 	}
 	for _, id := range committee.ListIDs(peer.Executor) {
 		if id != env.Self() {
-			h.executors = append(h.executors, &holder{id: id})
+			h.executors = append(h.executors, &holder{id: id, replyDoublings: initialReplyDoublings})
 		}
 	}
 	node.Handle(env, h.handleHoldings, peer.Executor, peer.Gateway)
@@ -111,7 +117,7 @@ func (h *holders) handleHoldings(sender peer.ID, message *Holdings) {
 	if sender.Role == peer.Gateway {
 		if h.leases.RenewLease(sender, struct{}{}) && !slices.ContainsFunc(h.gateways, isSender) {
 			h.removeExpiredGateways()
-			h.gateways = append(h.gateways, &holder{id: sender, hasReported: true})
+			h.gateways = append(h.gateways, &holder{id: sender, hasReported: true, replyDoublings: initialReplyDoublings})
 		}
 		known = h.gateways
 	}

@@ -248,7 +248,7 @@ func (p *Primary) startWork() {
 		p.startNextUpdate()
 	}
 	if p.IsCatchingUp() && len(p.unsealed) == 0 {
-		p.window.pullParts()
+		p.pullParts()
 	}
 }
 

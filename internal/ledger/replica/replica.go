@@ -162,7 +162,7 @@ func (r *Replica) advanceReplica() {
 	if isLagging && r.follower.IsCurrent() {
 		r.readyHeight = max(r.readyHeight, networkHeight)
 	}
-	r.window.pullParts()
+	r.pullParts()
 	if !isLagging {
 		r.stream.maintainLease()
 	}

@@ -22,11 +22,13 @@ const (
 	// maxRangeSplits bounds the ranges that one page adds. Only the largest subtrees are worth it.
 	maxRangeSplits = 3
 
+	pageRateInterval = time.Second
+	// After pageRequestTimeout a range is requested again, and the first reply to any of its requests is used.
 	pageRequestTimeout = pageSealTimeout + time.Second
 	// A sync that stores no page for snapshotTimeout is abandoned, and replay continues.
 	snapshotTimeout = 10 * time.Second
-	// Both timeouts double, up to maxTimeoutDoublings times, after each abandoned sync in which a request has timed out.
-	// An executor that is far ahead of the seals may need longer for every page.
+	// Both timeouts double, up to maxTimeoutDoublings times, after each abandoned sync in which a request has timed out,
+	// and whenever f+1 executors have sent late pages. A slow link, or an executor that is far ahead of the seals, delays every page.
 	maxTimeoutDoublings = 3
 )
 
@@ -45,8 +47,12 @@ type snapshot struct {
 	// missing holds the ranges without a request, and requests the unanswered ones by their start.
 	missing  []state.KeyRange
 	requests map[state.Key]*pageFetch
-	replies  []*pageFetch
-	jobCount int
+	// lateSources holds, for each range that is not stored, the executors whose requests have ended without a reply.
+	lateSources map[state.KeyRange][]*source
+	// slowExecutors holds those that have sent a late page since the timeouts last doubled.
+	slowExecutors []*source
+	replies       []*pageFetch
+	jobCount      int
 	// pageCount and entryCount count what has been stored.
 	pageCount, entryCount int
 	startedAt, progressAt time.Time
@@ -84,6 +90,8 @@ func (c *snapshotClient) followEpoch(env node.Env, committee *protocol.Committee
 			s.missing = append(s.missing, s.requests[start].keys)
 			c.finishRequest(s.requests[start])
 		}
+		clear(s.lateSources)
+		s.slowExecutors = nil
 		c.advanceSync()
 	}
 }
@@ -94,7 +102,7 @@ func (c *snapshotClient) startSync(base snapshotRecord, done func(isInstalled bo
 	now := c.env.Now()
 	base.CompleteHeight = c.ledger.state.completeHeight.Swap(unknownHeight)
 	s := &snapshot{
-		record: base, missing: []state.KeyRange{{}}, requests: map[state.Key]*pageFetch{},
+		record: base, missing: []state.KeyRange{{}}, requests: map[state.Key]*pageFetch{}, lateSources: map[state.KeyRange][]*source{},
 		startedAt: now, progressAt: now, cancelRetry: func() {}, done: done,
 	}
 	c.env.Logger().Info("fetching a snapshot", "sealed_height", c.ledger.getHeight(), "base_height", base.Seal.Header.Height)
@@ -140,7 +148,7 @@ func (c *snapshotClient) requestPage(keys state.KeyRange) bool {
 	target := c.sources.selectSource(func(candidate *source, roundTrip time.Duration) (time.Duration, bool) {
 		// Two silent executors that are nearest would otherwise take turns.
 		lostTime := time.Duration(candidate.timeoutCount) * timeout
-		return candidate.estimateWait(roundTrip) + lostTime, candidate.requestCount < maxSourcePageRequests
+		return candidate.estimateWait(roundTrip) + lostTime, candidate.requestCount < candidate.getPageLimit()
 	})
 	if target == nil {
 		return false
@@ -149,7 +157,7 @@ func (c *snapshotClient) requestPage(keys state.KeyRange) bool {
 	fetch.cancelTimeout = c.env.After(timeout, func() {
 		s.hasTimedOut = true
 		target.timeoutCount++
-		c.finishRequest(fetch)
+		c.expireRequest(fetch)
 		c.sources.reportFailure(fetch.source.id, pageRequestTimeout)
 		c.retryFetch(fetch)
 	})
@@ -165,6 +173,43 @@ func (c *snapshotClient) finishRequest(fetch *pageFetch) {
 	delete(c.current.requests, fetch.keys.Start)
 }
 
+// expireRequest ends the wait for fetch, whose reply is still accepted.
+func (c *snapshotClient) expireRequest(fetch *pageFetch) {
+	c.finishRequest(fetch)
+	if late := c.current.lateSources; !slices.Contains(late[fetch.keys], fetch.source) {
+		late[fetch.keys] = append(late[fetch.keys], fetch.source)
+	}
+}
+
+// recordLatePage doubles the timeouts once an honest executor has been late too.
+func (c *snapshotClient) recordLatePage(from *source) {
+	s := c.current
+	if from.timeoutCount == 0 || slices.Contains(s.slowExecutors, from) {
+		return
+	}
+	if s.slowExecutors = append(s.slowExecutors, from); len(s.slowExecutors) > c.committee.GetFaultBound(peer.Executor) {
+		s.slowExecutors, c.timeoutDoublings = nil, min(c.timeoutDoublings+1, maxTimeoutDoublings)
+	}
+}
+
+// takeLateFetch returns a fetch for page if it is a late reply that is still needed, or nil. It replaces any later request.
+func (c *snapshotClient) takeLateFetch(from *source, page *StatePage) *pageFetch {
+	s := c.current
+	lateIndex := slices.Index(s.lateSources[page.Keys], from)
+	if lateIndex < 0 {
+		return nil
+	}
+	s.lateSources[page.Keys] = slices.Delete(s.lateSources[page.Keys], lateIndex, lateIndex+1)
+	if index := slices.Index(s.missing, page.Keys); index >= 0 {
+		s.missing = slices.Delete(s.missing, index, index+1)
+	} else if later := s.requests[page.Keys.Start]; later != nil && later.keys == page.Keys {
+		c.expireRequest(later)
+	} else {
+		return nil
+	}
+	return &pageFetch{keys: page.Keys, source: from}
+}
+
 func (c *snapshotClient) retryFetch(fetch *pageFetch) {
 	c.current.missing = append(c.current.missing, fetch.keys)
 	c.advanceSync()
@@ -175,16 +220,25 @@ func (c *snapshotClient) handlePage(sender peer.ID, page *StatePage) {
 		return
 	}
 	fetch := c.current.requests[page.Keys.Start]
-	if fetch == nil || fetch.source.id != sender || fetch.keys != page.Keys {
+	from, isRefusal := c.sources.members[sender.Index], page.Seal == nil || page.Seal.Header.Height < c.current.record.Seal.Header.Height
+	switch {
+	case fetch != nil && fetch.source == from && fetch.keys == page.Keys:
+		if c.finishRequest(fetch); isRefusal {
+			c.sources.reportFailure(sender, refusalPenalty)
+			c.retryFetch(fetch)
+			return
+		}
+		from.timeoutCount = 0
+	case isRefusal:
 		return
+	default:
+		c.recordLatePage(from)
+		if fetch = c.takeLateFetch(from, page); fetch == nil {
+			return
+		}
 	}
-	c.finishRequest(fetch)
-	if page.Seal == nil || page.Seal.Header.Height < c.current.record.Seal.Header.Height {
-		c.sources.reportFailure(fetch.source.id, refusalPenalty)
-		c.retryFetch(fetch)
-		return
-	}
-	fetch.reply, fetch.source.timeoutCount = page, 0
+	fetch.reply = page
+	from.recordPage(c.env.Now())
 	c.current.replies = append(c.current.replies, fetch)
 	c.advanceSync()
 }
@@ -218,6 +272,7 @@ func (c *snapshotClient) startJob(fetch *pageFetch) {
 		}
 		s.pageCount, s.entryCount, s.progressAt = s.pageCount+1, s.entryCount+len(page.Entries), c.env.Now()
 		s.record.CompleteHeight = max(s.record.CompleteHeight, height)
+		delete(s.lateSources, fetch.keys)
 		s.addMissing(page.Remainder)
 		c.ledger.checkpointer.replayBytes++ // A sweep needs a change, and snapshot pages add no replay.
 		c.entryCounter.Add(float64(len(page.Entries)))

@@ -57,6 +57,13 @@ func (c *core) isSnapshotDue(baseHeight uint64) bool {
 		(c.config.History.PrefersSnapshot && height == c.startHeight || c.isSnapshotCheaper(baseHeight-height))
 }
 
+// pullParts requests no parts during a snapshot, which replaces their heights and needs the bandwidth.
+func (c *core) pullParts() {
+	if c.update != syncingSnapshot {
+		c.window.pullParts()
+	}
+}
+
 // startSnapshot starts a snapshot sync if one is due, in place of a commit, and reports whether it
 // did. The state must have no unsealed writes.
 func (c *core) startSnapshot() bool {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/remint/remint/internal/protocol"
@@ -26,6 +27,8 @@ type source struct {
 	requestCount int
 	// timeoutCount counts the page requests that have timed out since its last page.
 	timeoutCount int
+	// pageTimes holds the arrival times of its last page and of those within pageRateInterval before it.
+	pageTimes []time.Time
 	// firstHeight is the FirstHeight of its last refusal, which arrived at refusedAt.
 	firstHeight uint64
 	refusedAt   time.Time
@@ -35,6 +38,16 @@ type source struct {
 func (s *source) lacksHeight(height uint64, now time.Time) bool {
 	return height < s.firstHeight && now.Sub(s.refusedAt) < firstHeightLifetime
 }
+
+// recordPage notes that a page has arrived from s at now.
+func (s *source) recordPage(now time.Time) {
+	s.pageTimes = slices.DeleteFunc(s.pageTimes, func(arrivedAt time.Time) bool { return now.Sub(arrivedAt) > pageRateInterval })
+	s.pageTimes = append(s.pageTimes, now)
+}
+
+// getPageLimit returns the number of page requests that s may have open: twice what it has delivered in pageRateInterval.
+// Its replies then queue for about two such intervals on a slow link. An executor that answers late but all at once gets more.
+func (s *source) getPageLimit() int { return min(2*max(len(s.pageTimes), 1), maxSourcePageRequests) }
 
 // estimateWait returns the time that a further request would take.
 func (s *source) estimateWait(roundTrip time.Duration) time.Duration {

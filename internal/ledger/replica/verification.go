@@ -3,8 +3,8 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 
-	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
@@ -13,12 +13,13 @@ import (
 // errShortReply reports that a peer no longer holds all that it claimed.
 var errShortReply = errors.New("the reply lacks requested blocks")
 
-// verifyReply returns the verified blocks of the reply to a request for span. prefix, if not nil, holds the chunks of
-// the first block that earlier replies had. If the reply completes no block, the result is a longer prefix instead.
+// verifyReply returns the verified blocks of the reply to request. prefix, if not nil, holds the chunks of the first
+// block that earlier replies had, and is not modified. nextPrefix is nil, or the block that the reply cuts.
 func verifyReply(
-	committee *protocol.Committee, reply []byte, span heights.Range, prefix *Sealed,
-) (blocks []*Sealed, longerPrefix *Sealed, err error) {
+	committee *protocol.Committee, reply []byte, request *BlocksRequest, prefix *Sealed,
+) (blocks []*Sealed, nextPrefix *Sealed, err error) {
 	var decoded []blockSlice
+	span := request.Heights
 	requestedCount := int(span.CountHeights())
 	err = wire.Decode(reply, wire.Func(func(c *wire.Codec) { wire.List(c, &decoded, requestedCount) }))
 	if err != nil {
@@ -26,7 +27,9 @@ func verifyReply(
 	}
 	blocks, errs := make([]*Sealed, len(decoded)), make([]error, len(decoded))
 	if prefix != nil && len(blocks) > 0 {
-		blocks[0] = prefix
+		block := *prefix.Block
+		block.Effects = slices.Clone(block.Effects)
+		blocks[0] = &Sealed{Block: &block, Checked: slices.Clone(prefix.Checked)}
 	}
 	parallel.ForEach(len(decoded), func(index int) {
 		blocks[index], errs[index] = verifySlice(committee, &decoded[index], span.First+uint64(index), blocks[index])
@@ -41,14 +44,14 @@ func verifyReply(
 		}
 	}
 	switch {
-	case completeCount < requestedCount && len(reply) < replyBytes:
+	case completeCount < requestedCount && len(reply) < request.getReplyBytes():
 		return nil, nil, errShortReply
-	case completeCount > 0:
-		return blocks[:completeCount], nil, nil
-	case len(blocks) > 1 || len(decoded[0].effects) == 0:
+	case completeCount == len(blocks):
+		return blocks, nil, nil
+	case completeCount == 0 && (len(blocks) > 1 || len(decoded[0].effects) == 0):
 		return nil, nil, fmt.Errorf("the reply cuts block %d early", span.First)
 	}
-	return nil, blocks[0], nil
+	return blocks[:completeCount], blocks[completeCount], nil
 }
 
 // verifySlice appends the verified chunks of slice to sealed, or to a new block if that is nil.
