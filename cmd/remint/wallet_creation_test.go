@@ -74,3 +74,13 @@ func TestConcurrentCommandsCreateOneAccount(t *testing.T) {
 	commands.Wait()
 	require.EqualValues(t, 1, successCount.Load())
 }
+
+func TestFileOfALinkedKeyKeepsItsAccount(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	key, err := createWalletKey("a.key")
+	require.NoError(t, err)
+	f.runWallet("open-account --dev-account 1 --public-key "+key.PublicKey.String(), false, "new_account=1000")
+	f.runWallet("add-key --dev-account 2 --new-key a.key", true, "already belongs to account 1000")
+	f.runWallet("add-key --dev-account 2 --public-key "+key.PublicKey.String(), false, "ok")
+	f.runWallet("transfer --key a.key --to 3 --amount 0 --sponsor-dev-account 1", false, "account=1000")
+}

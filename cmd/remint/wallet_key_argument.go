@@ -100,6 +100,22 @@ func (k *keyArgumentFlags) checkKeyHasNoAccount(ctx context.Context, ledger *cli
 		"if that account is yours, and otherwise choose another file name", k.newKeyPath, account)
 }
 
+// checkLinkedAccount keeps an operation of account from recording it in an older file of --new-key that finds another by its link.
+func (k *keyArgumentFlags) checkLinkedAccount(ctx context.Context, ledger *client.Client, account uint64) error {
+	if !k.isNewKeyReused || k.createsAccount() {
+		return nil
+	}
+	switch linked, err := ledger.FindAccount(ctx, client.MakeAccountKey(k.newKey.PublicKey)); {
+	case errors.Is(err, client.ErrNoAccount):
+		return nil
+	case err != nil || linked == account:
+		return err
+	default:
+		return fmt.Errorf("nothing was sent: key file %s already belongs to account %d: choose another file name, or use --public-key %s",
+			k.newKeyPath, linked, client.MakeAccountKey(k.newKey.PublicKey))
+	}
+}
+
 // createsAccount reports whether the operation creates an account for the file of --new-key.
 func (k *keyArgumentFlags) createsAccount() bool {
 	return k.newKeyPath != "" && (k.operation.Kind == market.CreateAccount || k.operation.Kind == market.OpenAccount)

@@ -187,7 +187,7 @@ func (s *walletSend) signOperation(
 	}
 	session.correctClock(ctx)
 	creationID := s.keyArgument.makeCreationID(account, s.options.Nonce)
-	err := s.keyArgument.checkKeyHasNoAccount(ctx, session.ledger)
+	err := cmp.Or(s.keyArgument.checkKeyHasNoAccount(ctx, session.ledger), s.keyArgument.checkLinkedAccount(ctx, session.ledger, account))
 	if err == nil && !isReplacement {
 		err = s.keyArgument.checkCreation(creationID)
 	}
