@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -161,20 +162,13 @@ type storefront = remintv1connect.StorefrontServiceClient
 
 // requestPage returns the first page from a recent index that covers every seal that c had verified before. A gateway
 // could answer with empty pages forever, so such a page is returned only if no other gateway has a better one.
-// An ejected gateway is not asked for that, because each page would wait for its timeout.
 func requestPage[Request, Response, Row any](
 	ctx context.Context, c *Client,
 	method func(storefront, context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
 	request *Request, order pageOrder[Row], verify func(*Response) (Page[Row], error),
 ) (Page[Row], error) {
 	required, cursor := c.requireLatest(), any(request).(interface{ GetPage() *remintv1.Page }).GetPage().GetCursor()
-	var furthest Page[Row]
-	attemptCount := 0
-	return callWithFailover(ctx, c, required, func(ctx context.Context, g *connection) (Page[Row], error) {
-		if furthest.NextCursor != "" && g.isEjected.Load() {
-			return furthest, nil // selectGateway returns the ejected ones last.
-		}
-		attemptCount++
+	fetchPage := func(ctx context.Context, g *connection) (Page[Row], error) {
 		response, err := method(g.storefront, ctx, connect.NewRequest(request))
 		if err != nil {
 			return Page[Row]{}, err
@@ -186,17 +180,55 @@ func requestPage[Request, Response, Row any](
 		if err == nil {
 			err = cmp.Or(order.checkPage(cursor, page), c.checkHeight(page.IndexedHeight, required.minHeight))
 		}
-		if err != nil || len(page.Rows) > 0 || page.NextCursor == "" {
-			return page, err
-		}
-		if furthest.NextCursor == "" || order.comparePositions(parsePosition(furthest.NextCursor), parsePosition(page.NextCursor)) < 0 {
-			furthest = page
-		}
-		if attemptCount < len(c.gateways) {
-			return page, errEmptyPage
-		}
-		return furthest, nil
+		return page, err
+	}
+	var source *gateway
+	best, err := callWithFailover(ctx, c, required, func(ctx context.Context, g *connection) (Page[Row], error) {
+		source = g.gateway
+		return fetchPage(ctx, g)
 	})
+	if err != nil || !best.isEmptyBeforeEnd() {
+		return best, err
+	}
+	for _, page := range askOtherGateways(ctx, c, source, fetchPage) {
+		if !page.isEmptyBeforeEnd() {
+			return page, nil
+		}
+		if order.comparePositions(parsePosition(best.NextCursor), parsePosition(page.NextCursor)) < 0 {
+			best = page
+		}
+	}
+	return best, nil
+}
+
+func (p Page[T]) isEmptyBeforeEnd() bool { return len(p.Rows) == 0 && p.NextCursor != "" }
+
+// askOtherGateways returns the answers that the gateways other than source give within one shared timeout. It omits
+// the ejected ones, for whose timeout each call would otherwise wait.
+func askOtherGateways[T any](ctx context.Context, c *Client, source *gateway, ask question[T]) (answers []T) {
+	askCtx, cancel := context.WithTimeout(ctx, c.getArchiveTimeout())
+	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
+	var requests sync.WaitGroup
+	var mutex sync.Mutex
+	for _, g := range c.gateways {
+		if g == source || g.isEjected.Load() {
+			continue
+		}
+		requests.Go(func() {
+			connection := g.getConnection()
+			switch answer, err := ask(askCtx, connection); {
+			case err == nil:
+				mutex.Lock()
+				defer mutex.Unlock()
+				answers = append(answers, answer)
+			case ctx.Err() == nil && !errors.As(err, new(finalError)):
+				_ = connection.recordFailure(err)
+			}
+		})
+	}
+	requests.Wait()
+	return answers
 }
 
 // itemResponse is a ListItemsResponse or a ListListingsResponse.

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -9,9 +8,6 @@ import (
 
 	"github.com/remint/remint/internal/protocol"
 )
-
-// errEmptyPage makes a list ask the next gateway. Like errBehind, it is no reason to eject this one.
-var errEmptyPage = fmt.Errorf("%w: its page is empty although the list continues", errBehind)
 
 // pageOrder is the order of a list. A position is the sort key of a row. A cursor is the position at which its
 // page starts, with dots between the numbers.

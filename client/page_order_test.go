@@ -121,6 +121,26 @@ func TestSilentGatewayDelaysOnlyOneEmptyPage(t *testing.T) {
 	require.LessOrEqual(t, requestCount.Load(), int64(1))
 }
 
+func TestOtherGatewaysAreComparedWithAnEmptyPageAtOnce(t *testing.T) {
+	ledger := ledgertest.New()
+	var requestCount atomic.Int64
+	startEmptyHistory := func(nextCursor string, minRequestCount int64) string {
+		return startHistory(t, ledger, func(string) (string, []*remintv1.Event) {
+			for requestCount.Add(1); requestCount.Load() < minRequestCount && t.Context().Err() == nil; {
+				time.Sleep(time.Millisecond)
+			}
+			return nextCursor, nil
+		})
+	}
+	gateways := []string{startEmptyHistory("8", 1), startEmptyHistory("6", 3), startEmptyHistory("7", 3)}
+	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, PreferredCount: 1, SilenceTimeout: time.Minute})
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	page, err := c.ListTransactions(makeContext(t), 1, client.PageRequest{Cursor: "9"})
+	require.NoError(t, err)
+	require.Equal(t, "6", page.NextCursor)
+}
+
 func TestGatewayThatCannotTellGivesNoErrNotFound(t *testing.T) {
 	ledger := ledgertest.New()
 	startRejecting := func(code connect.Code) string {

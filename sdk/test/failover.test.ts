@@ -195,6 +195,24 @@ test("a gateway that has failed is compared with an empty page only after a back
   }
 });
 
+test("the other gateways are compared with an empty page at once", async (context) => {
+  let requestCount = 0;
+  const scriptEmptyPage =
+    (nextCursor: string, minRequestCount: number): Script =>
+    (router) =>
+      router.rpc(StorefrontService.method.listDrops, async (_, { signal }) => {
+        requestCount++;
+        while (requestCount < minRequestCount) await setTimeout(5, undefined, { signal });
+        return { nextCursor };
+      });
+  const client = createScriptedClient(context, [
+    scriptEmptyPage("1", 1),
+    scriptEmptyPage("3", 3),
+    scriptEmptyPage("2", 3),
+  ]);
+  assert.equal((await client.storefront.listDrops()).nextCursor, "3");
+});
+
 test("a list of drops has no invented ID", async (context) => {
   const client = createScriptedClient(context, [serveDrops(7n, ABSENT_DROP), serveDrops(7n)]);
   assert.deepEqual((await client.storefront.listDrops()).rows, [7n]);

@@ -1,10 +1,9 @@
 // The order of a list's pages. A position is the sort key of a row. A cursor is the position at which its page starts,
 // with dots between the numbers.
 import { InvalidProofError } from "../errors.js";
-import { BehindError } from "./freshness.js";
-import type { Gateway } from "./gateway.js";
+import { ARCHIVE_TIMEOUT_FACTOR, type Gateway } from "./gateway.js";
 import type { Session } from "./session.js";
-import type { Deadline } from "./timing.js";
+import { runWithDeadline, waitUnlessAborted, type Deadline } from "./timing.js";
 
 const MAX_UINT64 = 2n ** 64n - 1n;
 
@@ -49,25 +48,37 @@ function checkPage<Row>(order: PageOrder<Row>, cursor: string, rows: Row[], next
 
 /**
  * Returns the first page at cursor that request obtains and that is in order. A gateway could answer with empty pages
- * forever, so such a page is returned only if no other gateway has a better one. A gateway that has failed recently is not
- * asked for that, because each page would wait for its timeout.
+ * forever, so such a page is returned only if no other gateway has a better one. Those are asked at once, except
+ * the ones that have failed recently, for whose timeout each page would otherwise wait.
  */
-export function fetchPage<Row, Page extends { rows: Row[]; nextCursor: string | undefined }>(
+export async function fetchPage<Row, Page extends { rows: Row[]; nextCursor: string | undefined }>(
   session: Session,
   deadline: Deadline,
   order: PageOrder<Row>,
   cursor: string,
   request: (gateway: Gateway, signal: AbortSignal, attempt: Deadline) => Promise<Page>,
 ): Promise<Page> {
-  let furthest: { page: Page; rank: bigint } | undefined;
-  let attemptCount = 0;
-  return session.requestWithFailover(deadline, async (gateway, signal, attempt) => {
-    attemptCount++;
-    const page = furthest && gateway.hasFailedRecently() ? furthest.page : await request(gateway, signal, attempt);
+  // rank is set only for an empty page before the end.
+  const ask = async (gateway: Gateway, signal: AbortSignal, attempt: Deadline) => {
+    const page = await request(gateway, signal, attempt);
     const rank = checkPage(order, cursor, page.rows, page.nextCursor ?? "");
-    if (rank === undefined || page.rows.length > 0) return page;
-    if (!furthest || furthest.rank < rank) furthest = { page, rank };
-    if (attemptCount < session.gateways.length) throw new BehindError("the page is empty although the list continues");
-    return furthest.page;
-  });
+    return { gateway, page, rank: page.rows.length > 0 ? undefined : rank };
+  };
+  const first = await session.requestWithFailover(deadline, ask);
+  if (first.rank === undefined) return first.page;
+  const askOnce = (gateway: Gateway) =>
+    runWithDeadline(ARCHIVE_TIMEOUT_FACTOR * session.silenceTimeoutMs, deadline.signal, (attempt) =>
+      waitUnlessAborted(ask(gateway, attempt.signal, attempt), attempt.signal),
+    ).catch((error: unknown) => {
+      deadline.signal.throwIfAborted();
+      gateway.recordFailure(error);
+      return first;
+    });
+  const others = session.gateways.filter((gateway) => gateway !== first.gateway && !gateway.hasFailedRecently());
+  let furthest = { page: first.page, rank: first.rank };
+  for (const { page, rank } of await Promise.all(others.map(askOnce))) {
+    if (rank === undefined) return page;
+    if (furthest.rank < rank) furthest = { page, rank };
+  }
+  return furthest.page;
 }
