@@ -359,6 +359,18 @@ test("a public key finds its account, which shows all keys and a pending recover
   await explorer.submitSearch(`key ${recoveryKey.publicKey}`, "This key finds no account");
 });
 
+test("a public key is found although the gateway lacks old heights", async (context) => {
+  const { publicKey } = new sdk.PrivateKey();
+  const account = await client.findOrOpenAccount(40, deriveKey(40), publicKey);
+  const explorer = await openExplorer(context);
+  await explorer.openRoute("funds", "Fee pool");
+  await explorer.page.route("**/remint.v1.*/GetTransaction", (route) =>
+    route.fulfill({ status: 400, json: { code: "failed_precondition", message: "the height is pruned" } }),
+  );
+  await explorer.submitSearch(publicKey, `Account ${account}`);
+  await explorer.submitSearch("ab".repeat(32), "Request rejected");
+});
+
 test("the supply, the fee pool, a payment and a paused drop are shown", async (context) => {
   await submitOperation(client, 50, { op: "create_drop", drop: 50, supply: 1, price: 1, cosigner: 40 });
   await submitOperation(client, 50, { op: "pause_drop", drop: 50 });
@@ -373,9 +385,13 @@ test("the supply, the fee pool, a payment and a paused drop are shown", async (c
   assert.equal(await explorer.getField("Cosigner"), "40");
 });
 
-/** Returns the ID of a raffle with one item and entries of accounts. It doubles the window until all entries fit in it. */
-async function createRaffleWithEntries(accounts: number[]): Promise<number> {
-  for (let windowMs = 3000; ; windowMs *= 2) {
+/**
+ * Returns the ID of a raffle with one item and two entries. It doubles the window until both fit in it. Each attempt has
+ * new accounts, whose histories thus show only the returned raffle.
+ */
+async function createRaffleWithEntries(): Promise<number> {
+  for (let windowMs = 3000, firstAccount = 161; ; windowMs *= 2, firstAccount += 2) {
+    const accounts = [firstAccount, firstAccount + 1];
     const [drop, endTimeMs] = [windowMs, Date.now() + windowMs];
     await submitOperation(client, 60, { op: "create_raffle", drop, supply: 1, price: 10, endTimeMs });
     const receipts = await Promise.all(
@@ -388,7 +404,7 @@ async function createRaffleWithEntries(accounts: number[]): Promise<number> {
 }
 
 test("a raffle shows its verified draw, its winner and the result of each entry", async (context) => {
-  const drop = await createRaffleWithEntries([61, 62]);
+  const drop = await createRaffleWithEntries();
   const explorer = await openExplorer(context);
   await explorer.openRoute(`drop/${drop}`, "Escrow");
   assert.deepEqual(await explorer.getFields("Entries", "Escrow"), ["2", "20"]);

@@ -39,9 +39,12 @@ export async function renderHexSearchPage(context: PageContext, identifier: stri
   try {
     return await renderTransactionPage(context, identifier);
   } catch (cause) {
-    if (classifyError(cause) !== "absence") throw cause;
+    // A gateway that lacks old heights rejects every unknown transaction ID.
+    const kind = classifyError(cause);
+    if (kind !== "absence" && kind !== "rejection") throw cause;
     const account = await context.client.findAccount(identifier, makeReadOptions(context));
     if (account !== null) return renderAccountPage(context, String(account));
+    if (kind === "rejection") throw cause;
     throw new NotFoundError(`the gateway has no executed transaction and no linked key ${identifier}`, { cause });
   }
 }
