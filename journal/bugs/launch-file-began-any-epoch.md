@@ -22,3 +22,5 @@ Under `--intact-nodes`, a joiner is exempt only with that file.
   (`system.TestPeersRevealTheVotesOfAJoinerWithAnOldLaunchFile`). Beyond that bound it is a restored copy like any other.
 - A joiner that ran the `join` of eabed06 has no file. It starts as it did there, once q-1 nodes with a disk hold no vote of it (`system.TestLateJoinerDoesNotCountAgainstF`).
   Only [several late joiners](late-joiners-wait-for-each-other.md) and the procedure need the file, which the upgrade steps say.
+
+**Follow-up.** A model tester saw that every role parsed the file, so a gateway with a start script named `launch` did not start. Only a consensus node reads it now (`nodedir.TestLaunchFileNamesItsEpoch`).

@@ -31,8 +31,11 @@ func (d *Directory) HasLaunchFile() bool {
 	return err == nil
 }
 
-// ReadLaunchEpoch returns the number in the file, or 0 if that is empty or missing.
+// ReadLaunchEpoch returns the number in the file, or 0 if that is empty or missing. Other roles may use its name for anything.
 func (d *Directory) ReadLaunchEpoch() (uint64, error) {
+	if d.Config.Role != peer.Consensus {
+		return 0, nil
+	}
 	path := d.ResolvePath(launchName)
 	data, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
