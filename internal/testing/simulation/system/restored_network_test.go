@@ -226,21 +226,50 @@ func TestProcedureNeedsNoNamedEpochWithFRestoredExecutors(t *testing.T) {
 // f+1 nodes lose their disks, and one of them stays down, so only f claim to abstain from sealing.
 func TestProcedureResumesSealingWhileAnEmptiedNodeStaysDown(t *testing.T) {
 	runDiskScenarios(t, func(s diskScenario) {
-		s.client = startClient(s.run, 6*time.Second)
-		s.runFor(2 * time.Second)
-		voters := s.listMembers(peer.Consensus)
-		lost := voters[:s.committee.GetFaultBound(peer.Consensus)+1]
+		recovering := s.recoverWithOneNodeDown(1)
+		require.NoError(s.t, s.checkSealingResumes())
+		s.waitUntilReady(recovering...)
+	})
+}
+
+// Each start with an empty disk abstains from further views, which the intact nodes leave by growing timeouts.
+func TestRepeatedProcedureResumesSealingWhileAnEmptiedNodeStaysDown(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.recoverWithOneNodeDown(3)
+		knownissue.AllowFailure(s.t, s.checkSealingResumes())
+	})
+}
+
+// recoverWithOneNodeDown crashes f+1 consensus nodes, and starts all but one of them startCount times with an empty disk.
+func (s diskScenario) recoverWithOneNodeDown(startCount int) (recovering []*member) {
+	s.client = startClient(s.run, 6*time.Second)
+	s.runFor(2 * time.Second)
+	voters := s.listMembers(peer.Consensus)
+	lost := voters[:s.committee.GetFaultBound(peer.Consensus)+1]
+	s.config.IntactNodeCount = new(len(voters) - len(lost))
+	for index := range startCount {
+		if index > 0 {
+			s.runFor(4 * time.Second)
+		}
 		crashMembers(lost)
 		s.runFor(time.Second)
 		s.forgetUnrecordedViews(collectIDs(lost))
 		s.permitNullifyWithoutFinalization(collectIDs(lost))
-		s.config.IntactNodeCount = new(len(voters) - len(lost))
 		for _, m := range lost[1:] {
 			m.RestartWithEmptyDisk()
 		}
-		s.waitUntilReady(lost[1:]...)
-		s.waitForSeals(20)
-	})
+	}
+	return lost[1:]
+}
+
+func (s diskScenario) checkSealingResumes() error {
+	expectedHeight := s.checker.getSealedHeight() + 20
+	hasResumed, err := s.runUntil(func() bool { return s.checker.getSealedHeight() >= expectedHeight }, time.Minute)
+	require.NoError(s.t, err)
+	if !hasResumed {
+		return fmt.Errorf("the sealed height is %d, expected at least %d", s.checker.getSealedHeight(), expectedHeight)
+	}
+	return nil
 }
 
 // f emptied nodes stay down, so every quorum needs all others. The intact nodes run without the count.
