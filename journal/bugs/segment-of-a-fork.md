@@ -18,6 +18,7 @@ failure until an operator removes the segment. An attacker cannot cause that, be
 segment that fails its verification, and writes atomically. Whoever has the credentials can destroy an archive, as the manual says.
 
 **Limit.** A node that no longer has a height, or never had it, has nothing to compare, and accepts any valid seal of it.
+[Readiness](ready-with-a-forked-archive.md) and [replay](replay-from-a-forked-archive.md) needed further fixes.
 
 **Test.** `TestSegmentOfAForkIsNeitherOverwrittenNorTakenForACopy`.
 

@@ -44,13 +44,15 @@ func (n *runningNode) checkDisk() error {
 
 // checkServing returns nil if the node does its own work, whatever the state of the other nodes of its role.
 func (n *runningNode) checkServing(ctx context.Context) error {
-	if err := n.checkRole(ctx); !errors.Is(err, replica.ErrIndexPartial) && !errors.Is(err, replica.ErrFewCopies) {
-		return err
+	err := n.checkRole(ctx)
+	if errors.Is(err, replica.ErrIndexPartial) || errors.Is(err, replica.ErrFewCopies) || errors.Is(err, replica.ErrForkedArchive) {
+		return nil
 	}
-	return nil
+	return err
 }
 
-// checkRole is checkServing, but also fails for a gateway whose index is partial, or whose blocks have too few copies.
+// checkRole is checkServing, but also fails for a gateway whose index is partial, or whose blocks have too few copies,
+// and for a node whose archive is forked.
 func (n *runningNode) checkRole(ctx context.Context) error {
 	reason, isAnswered := callOnLoop(ctx, n.env, func() error {
 		if err := n.checkDisk(); err != nil {

@@ -24,7 +24,7 @@ var errVanished = errors.New("a listing lacks them")
 
 // archiver copies each complete segment to the external archive, and deletes the local blocks below the
 // retention floor. It reads and verifies a segment immediately before that deletion (I17), so it
-// persists nothing. One job runs at a time, and nothing waits for it.
+// persists only the heights of forked segments. One job runs at a time, and nothing waits for it.
 //
 // A segment that vanishes or is damaged leaves stored. The backfill then fetches its heights from peers, and the
 // archiver stores them again.
@@ -158,7 +158,9 @@ func (a *archiver) listSegments() {
 			return
 		}
 		a.damaged = a.damaged.IntersectSet(listed).RemoveRanges(repaired...)
-		a.recordListing(listed.RemoveRanges(a.damaged...))
+		// Only a comparison with the local blocks, in storeSegment, shows that a forked segment was replaced.
+		a.ledger.storeForkedHeights(a.ledger.forked.IntersectSet(listed))
+		a.recordListing(listed.RemoveRanges(a.damaged...).RemoveRanges(a.ledger.forked...))
 		a.listedAt, a.listingDuration = a.env.Now(), a.env.Now().Sub(startedAt)
 		a.startJob()
 	})
@@ -180,6 +182,7 @@ func (a *archiver) recordListing(intact heights.Set) {
 
 func (a *archiver) recordStored(span heights.Range) {
 	a.stored, a.damaged = a.stored.AddRange(span), a.damaged.RemoveRanges(span)
+	a.ledger.storeForkedHeights(a.ledger.forked.RemoveRanges(span))
 }
 
 // recordDamage makes a segment count as absent, so that it is fetched and stored again.
@@ -187,7 +190,9 @@ func (a *archiver) recordDamage(number uint64, cause error) {
 	span := a.remote.GetHeights(number)
 	a.recordLoss(a.stored.IntersectSet(heights.Set{span}), cause)
 	a.stored = a.stored.RemoveRanges(span)
-	if !errors.Is(cause, objectstore.ErrNotFound) {
+	if errors.Is(cause, errForked) {
+		a.ledger.storeForkedHeights(a.ledger.forked.AddRange(span))
+	} else if !errors.Is(cause, objectstore.ErrNotFound) {
 		a.damaged = a.damaged.AddRange(span)
 	}
 }
@@ -216,7 +221,7 @@ func (a *archiver) runSegmentJob(height uint64, job func(number uint64) error, o
 }
 
 func (a *archiver) reportFailure(height uint64, err error) {
-	if errors.Is(err, segments.ErrDamaged) {
+	if errors.Is(err, segments.ErrDamaged) || errors.Is(err, errForked) {
 		a.recordDamage(a.remote.FindSegment(height), err)
 	}
 	a.failures.ReportFailure("cannot store or verify a segment", err)

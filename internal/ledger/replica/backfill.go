@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -169,7 +170,12 @@ func (b *backfill) requestNextBlocks() {
 	var err error
 	b.env.Go(func() { blocks, err = loadBlocks(span, b.ledger.archive.getCheckedBlock) }, func() {
 		// A snapshot may have passed the heights meanwhile, and pruning may then have deleted them.
-		if b.isBusy = err == nil; b.isBusy {
+		if b.isBusy = err == nil; !b.isBusy {
+			return
+		}
+		if _, err := b.window.checkResults(blocks); err != nil {
+			b.env.Fail(fmt.Errorf("replay the blocks on the disk: %w", err))
+		} else {
 			b.storeBlocks(blocks)
 		}
 	})
@@ -196,6 +202,10 @@ func (b *backfill) requestBlocks(selectRange rangeSelector) {
 	}
 	b.isBusy = true
 	b.archiver.fetchBlocks(span, func(blocks []*Sealed) {
+		blocks, err := b.window.checkResults(blocks)
+		if err != nil {
+			b.archiver.reportFailure(span.First+uint64(len(blocks)), err)
+		}
 		if b.isBusy = len(blocks) > 0; b.isBusy {
 			b.storeBlocks(blocks)
 		} else {

@@ -186,8 +186,24 @@ func (b *backfill) checkReply(fetch *blocksFetch, done func(blocks []*Sealed, pr
 			b.window.invalidCounter.Inc()
 			node.BlamePeer(b.env, fetch.holder.id, err)
 		}
+		if err == nil {
+			err = b.checkFork(fetch.holder.id, blocks, prefix)
+		}
 		done(blocks, prefix, err)
 	})
+}
+
+// checkFork refuses a reply with a block of a fork. It blames nobody, because an honest sender serves its archive unverified.
+func (b *backfill) checkFork(sender peer.ID, blocks []*Sealed, prefix *Sealed) error {
+	if prefix != nil {
+		blocks = append(slices.Clip(blocks), prefix)
+	}
+	_, err := b.window.checkResults(blocks)
+	if err != nil {
+		b.prefix = nil
+		b.env.Logger().Warn("refusing the blocks of a peer", "peer", sender.String(), "error", err)
+	}
+	return err
 }
 
 // useReply stores blocks, which may be empty, and then asks for the rest of prefix.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
@@ -30,6 +31,8 @@ type ledger struct {
 	orderedTransactions uint64
 	extent              extent
 	history             HistoryConfig
+	// forked holds the heights of the external archive's segments that were found to be of a fork.
+	forked heights.Set
 
 	sealedHeightGauge, firstHeightGauge prometheus.Gauge
 	// commitWaitTimer spans the wait of a seal record for its evidence check, its parts and earlier heights.
@@ -55,6 +58,9 @@ func openLedger(env node.Env, config *Config) (*ledger, error) {
 		return nil, fmt.Errorf("sync the archive: %w", err)
 	}
 	if err := l.restoreState(config); err != nil {
+		return nil, err
+	}
+	if err := l.loadForkedHeights(); err != nil {
 		return nil, err
 	}
 	l.sealedHeightGauge.Set(float64(l.getHeight()))

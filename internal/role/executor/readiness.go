@@ -10,6 +10,6 @@ func (e *Executor) CheckReady() error {
 	if !e.IsReady() {
 		return cmp.Or(e.primary.Follower().CheckCurrent(), errors.New("catching up with the sealed height"))
 	}
-	// The history comes last, so that a replica.BackfillError is the only reason.
-	return cmp.Or(e.batchLoss.CheckReady(), e.primary.CheckHistory())
+	// A replica.BackfillError must be the only reason not to serve, and an executor with a forked archive still serves.
+	return cmp.Or(e.batchLoss.CheckReady(), e.primary.CheckHistory(), e.primary.CheckForks())
 }

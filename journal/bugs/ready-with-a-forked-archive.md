@@ -1,0 +1,22 @@
+# Nodes that had found a fork's segment were ready
+
+**Found by** an independent model tester, with real processes.
+
+**How it showed.** All executors logged `another ledger with this genesis` and kept the only copies of about 400 heights, but were
+ready. Emptied one at a time, each took the fork's segments for its history. A confirmed payment was then lost.
+
+**Cause.** A [forked segment](segment-of-a-fork.md) counted only as damage, which readiness ignores if the node has the blocks.
+
+**Fix.** The node records the heights of such segments in its `archive` store, and serves but is not ready while there are any. A
+segment leaves the record when a listing lacks it, or when it matches the local blocks. Finding the segments again after each start
+was rejected, by reasoning: the node would be ready meanwhile, or every node would have to wait for its backlog of deletions.
+
+**Still open.** A node without its own copy of a height accepts a fork's block from the archive, and answers with it. Nodes compare a
+listed segment only when they delete its heights, so they are ready until then. A block's parent hash does not help by itself, because
+the fork's segments link to each other and to the common past. Only the end of the last one shows the break, so a node would have to
+read a boundary of every segment between its own chain and the height, and store the result. That was too large a change, and was not tried.
+
+**Tests.** `TestForkIsReportedUntilItsSegmentIsRemoved` and `launch.TestNodeWithAForkedArchiveServesButIsNotReady`.
+`TestNodeWithoutItsOwnCopyRefusesTheBlockOfAFork` is expected to fail.
+
+**Cost.** One new key, written only after a fork. Transactions are not affected.
