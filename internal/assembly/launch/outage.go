@@ -48,8 +48,11 @@ func (q *queryService) makeQueryFunc(request membership.Request) outage.QueryFun
 	}
 }
 
-// encodeStallReport returns nil while the node is hung, so that a stall names it.
+// encodeStallReport returns nil while the node is hung, so that a stall names it, and while the report could deny a stored vote.
 func (n *runningNode) encodeStallReport() []byte {
+	if n.agent != nil && !n.agent.HasPublished() {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), servingQueryTimeout)
 	defer cancel()
 	if err, isAnswered := callOnLoop(ctx, n.env, n.checkDisk); err != nil || !isAnswered {

@@ -71,3 +71,19 @@ func TestGatewayWithAPartialIndexServesButIsNotReady(t *testing.T) {
 	reason = replica.ErrIndexLagging
 	require.ErrorIs(t, n.checkServing(t.Context()), reason)
 }
+
+func TestNodeWithAForkedArchiveServesButIsNotReady(t *testing.T) {
+	n := &runningNode{env: inlineEnv{}, role: roles.Running{CheckReady: func() error { return replica.ErrForkedArchive }}}
+	require.NoError(t, n.checkServing(t.Context()))
+	require.ErrorIs(t, n.refreshAndCheckReady(t.Context()), replica.ErrForkedArchive)
+}
+
+func TestConsensusNodeSendsNoReportBeforeItHasLoadedItsVote(t *testing.T) {
+	committee := &protocol.Committee{Clusters: make([][]int, 1)}
+	queries := &queryService{key: make(ed25519.PrivateKey, ed25519.PrivateKeySize)}
+	queries.committee.Store(committee)
+	n := &runningNode{env: inlineEnv{}, outages: newOutageMonitor(peer.Consensus, committee, queries, slog.New(slog.DiscardHandler))}
+	require.NotEmpty(t, n.encodeStallReport())
+	n.agent = &membership.Agent{}
+	require.Empty(t, n.encodeStallReport())
+}

@@ -82,6 +82,9 @@ func (a *Agent) SetStagedVersions(staged protocol.Versions) { a.stagedVersions =
 // would recover theirs (I15).
 func (a *Agent) CheckReady() error { return a.copiesErr }
 
+// HasPublished reports whether the first tick has ended, and so has called SetEnding. It is safe for concurrent use.
+func (a *Agent) HasPublished() bool { return a.snapshot.Load() != nil }
+
 // AnswerRequest returns the report or the proposal that request asks for, or nil. It is safe for concurrent use.
 func (a *Agent) AnswerRequest(request *Request) []byte {
 	switch latest := a.snapshot.Load(); {
