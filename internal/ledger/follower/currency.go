@@ -5,10 +5,14 @@ import (
 	"time"
 )
 
+// maxAgeGrowth is the most by which the age of arriving tips rises while the chain advances.
+const maxAgeGrowth = time.Second
+
 // arrivalAges tells a fast clock from a halt. In a halt, only the first tips that a follower learns are old on arrival.
 type arrivalAges struct {
-	// firstTick is that of the first of the consecutive tips that were too old on arrival, if hasOldTip.
+	// firstTick and firstAge are those of the first of the consecutive tips that were too old on arrival, if hasOldTip.
 	firstTick int
+	firstAge  time.Duration
 	hasOldTip bool
 	// clockErr is not nil once such tips have arrived for lagTicks.
 	clockErr error
@@ -45,8 +49,9 @@ func (f *Follower) recordArrivalAge() {
 	switch a := &f.arrivals; {
 	case age < maxAge:
 		*a = arrivalAges{}
-	case !a.hasOldTip:
-		a.firstTick, a.hasOldTip = f.tickCount, true
+	case !a.hasOldTip || age > a.firstAge+maxAgeGrowth:
+		// A halt may end with a block that was proposed before it.
+		a.firstTick, a.firstAge, a.hasOldTip = f.tickCount, age, true
 	case f.tickCount-a.firstTick >= lagTicks:
 		err := fmt.Errorf("this node's clock is %s ahead of the blocks that it receives, expected less than %s",
 			age.Round(time.Second), maxAge)
