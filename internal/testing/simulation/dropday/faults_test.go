@@ -35,12 +35,12 @@ func TestFaultsCauseNoRefusalAndBoundedDemotion(t *testing.T) {
 		require.True(t, slices.ContainsFunc(report.Seconds, func(second Second) bool {
 			return report.StoppedVerifiers.Without(second.Demoted).Count() == 0
 		}), "no second has all stopped verifiers demoted: demotedCounts=%v", demotedCounts)
-		// The latest 2% of the 150 verifiers are demoted while they work off a backlog, and those of a frozen machine while
-		// they are silent. An ejection would last for 4 s.
+		// Only the 5 verifiers of one frozen machine may be demoted, while they are silent. An ejection would last for 4 s.
 		var previous bitmap.Bitmap
 		for index, second := range report.Seconds {
 			running := second.Demoted.Without(report.StoppedVerifiers)
-			require.LessOrEqual(t, running.Without(second.Frozen).Count(), 3, "second=%d", index)
+			require.LessOrEqual(t, running.Count(), 5, "second=%d", index)
+			require.Zero(t, running.Without(second.Frozen).Count(), "second=%d", index)
 			require.Equal(t, running.Count(), running.Without(previous).Count(), "a running verifier is still demoted: second=%d", index)
 			previous = running
 		}
