@@ -80,7 +80,7 @@ func (b *backfill) handleTick() {
 	height, networkHeight := b.ledger.getHeight(), b.getNetworkHeight()
 	if b.stallCount++; height != b.stalledHeight || height >= networkHeight {
 		b.stallCount, b.stalledHeight = 0, height
-	} else if b.stallCount >= maxStallCount {
+	} else if b.stallCount >= maxStallCount && !b.window.isLinkSaturated() {
 		b.restoreHeight = networkHeight
 		// A snapshot may have become due, and no message arrives while the network is halted.
 		b.window.onChange()

@@ -276,7 +276,7 @@ func (p *Primary) startCatchUp(height uint64) {
 func (p *Primary) startCatchUpTimer() {
 	sealedHeight := p.GetSealedHeight()
 	p.catchUp.cancelTimer = p.env.After(catchUpTimeout, func() {
-		if p.update != noUpdate || p.GetSealedHeight() > sealedHeight {
+		if p.update != noUpdate || p.GetSealedHeight() > sealedHeight || p.window.isLinkSaturated() {
 			p.startCatchUpTimer()
 			return
 		}

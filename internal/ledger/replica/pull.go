@@ -18,6 +18,7 @@ const (
 
 // pullParts requests the missing parts of the lowest sealed heights.
 func (w *window) pullParts() {
+	w.hasBacklog = false
 	chunkCount := 0
 	for height := w.baseHeight + 1; w.getRecord(height) != nil && chunkCount < maxPulledChunks; height++ {
 		s := w.slots[height]
@@ -25,36 +26,74 @@ func (w *window) pullParts() {
 		for partIndex := range countParts(s.countChunks()) {
 			if part := s.getPart(partIndex); !part.isReceived() && part.source == nil && !w.requestPart(s, height, partIndex) {
 				w.scheduleRetry()
-				return
+				// An executor that may not repeat a request may still take a new one.
+				if part.timeoutCount == 0 {
+					w.hasBacklog = true
+					return
+				}
 			}
 		}
 	}
 }
 
-// requestPart returns false if no executor can be asked now. The stream source comes last, because
-// it has just failed to push the part, and so do executors that were asked before.
-func (w *window) requestPart(s *slot, height uint64, partIndex int) bool {
-	part := s.getPart(partIndex)
-	target := w.sources.selectSource(func(candidate *source, roundTrip time.Duration) (time.Duration, bool) {
-		cost := candidate.estimateWait(roundTrip)
+// isLinkSaturated reports whether more executors than may be faulty are sending requested parts, but late. That ends
+// once the parts that they can serve within the window have arrived.
+func (w *window) isLinkSaturated() bool {
+	now, lateCount := w.env.Now(), 0
+	for index := range w.queues {
+		if queue := &w.queues[index]; queue.isLate(now) && now.Sub(queue.repliedAt) < maxRequestTimeout {
+			lateCount++
+		}
+	}
+	return lateCount > w.committee.GetFaultBound(peer.Executor)
+}
+
+// selectPartSource returns nil if no executor can be asked now. The stream source is avoided, because it has just failed to
+// push the part, and so are executors that were asked before.
+//
+// Late executors come last. All are late if the node's own link is the bottleneck, and a repeated request would then only
+// add a duplicate. So a late executor gets one only if it has answered in half the time that the previous request has taken.
+func (w *window) selectPartSource(part *partState, height uint64, partIndex int) *source {
+	now := w.env.Now()
+	return w.sources.selectSource(func(candidate *source, roundTrip time.Duration) (time.Duration, bool) {
+		queue, cost := &w.queues[candidate.id.Index], candidate.estimateWait(roundTrip)
 		if candidate == w.streamSource || part.asked.Has(candidate.id.Index) {
 			cost += time.Second
 		}
-		return cost, candidate.requestCount < maxSourceRequests && !candidate.lacksHeight(height, w.env.Now())
+		hasCapacity := max(candidate.requestCount, len(queue.requests)) < queue.getLimit(now)
+		if queue.isProbeDue(now) {
+			hasCapacity = true
+		} else if queue.isLate(now) {
+			isFaster := now.Sub(part.requestedAt) > 2*queue.estimateLatency(now)
+			hasCapacity = hasCapacity && (part.timeoutCount == 0 || isFaster) && queue.findRequest(height, partIndex) < 0
+			cost += maxRequestTimeout + time.Duration(len(queue.requests))*partServiceTime
+		}
+		return cost, hasCapacity && !candidate.lacksHeight(height, now)
 	})
+}
+
+// requestPart returns false if no executor can be asked now.
+func (w *window) requestPart(s *slot, height uint64, partIndex int) bool {
+	part := s.getPart(partIndex)
+	target := w.selectPartSource(part, height, partIndex)
 	if target == nil {
 		return false
 	}
-	roundTrip := w.env.GetLink(target.id).RoundTrip
+	now, queue, roundTrip := w.env.Now(), &w.queues[target.id.Index], w.env.GetLink(target.id).RoundTrip
 	timeout := backoff.ComputeDelay(baseRequestTimeout+roundTrip+target.estimateWait(roundTrip), part.timeoutCount, maxRequestTimeout)
 	target.requestCount++
-	part.source = target
+	queue.addRequest(sentRequest{height: height, partIndex: partIndex, sentAt: now, deadline: now.Add(timeout)})
+	part.source, part.requestedAt = target, now
 	part.asked.Set(target.id.Index)
 	part.cancelTimeout = w.env.After(timeout, func() {
 		expired := s.getPart(partIndex)
 		expired.finishRequest()
 		expired.timeoutCount++
-		w.sources.reportFailure(target.id, timeoutPenalty)
+		queue.recordTimeout(w.env.Now())
+		if queue.findRequest(height, partIndex) < 0 {
+			// Its reply was false, or it has skipped the request.
+			w.sources.reportFailure(target.id, timeoutPenalty)
+		}
 		w.onChange()
 	})
 	w.pulledCounter.Inc()
@@ -74,6 +113,7 @@ func (w *window) scheduleRetry() {
 
 func (w *window) handleRefusal(sender peer.ID, message *PartRefusal) {
 	s, from := w.slots[message.Request.Height], w.sources.members[sender.Index]
+	w.queues[sender.Index].dropRequest(message.Request.Height, message.Request.PartIndex)
 	if s == nil || message.Request.PartIndex >= len(s.parts) || s.parts[message.Request.PartIndex].source != from {
 		return
 	}

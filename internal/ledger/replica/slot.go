@@ -24,6 +24,8 @@ type partState struct {
 	// asked holds the executors that were asked, whose replies are still accepted after a timeout.
 	asked        bitmap.Bitmap
 	timeoutCount int
+	// requestedAt is the time of the last request.
+	requestedAt time.Time
 	// source and cancelTimeout are set while a request is unanswered.
 	source        *source
 	cancelTimeout func()

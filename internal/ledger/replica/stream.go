@@ -26,18 +26,28 @@ type stream struct {
 	leasedAt  time.Time
 	renewedAt time.Time
 	missCount int
+	// isLeased is true from a renewal to the next cancellation for a saturated link.
+	isLeased bool
 	// replacedAt holds the time at which each executor was last replaced.
 	replacedAt map[*source]time.Time
 }
 
-// maintainLease renews the lease, or takes one if there is no usable source.
+// maintainLease renews the lease, or takes one if there is no usable source. It cancels the lease on a saturated
+// link, where pushes arrive after their seals and are pulled as well.
 func (s *stream) maintainLease() {
+	if s.window.hasBacklog && s.window.isLinkSaturated() {
+		if s.isLeased {
+			s.isLeased = false
+			s.env.Send(&StreamRequest{Cancel: true}, s.window.streamSource.id)
+		}
+		return
+	}
 	now, current := s.env.Now(), s.window.streamSource
 	if current == nil || !s.env.GetLink(current.id).Up || (s.missCount >= maxMissCount && now.Sub(s.leasedAt) >= streamWarmUp) {
 		s.replaceSource(now)
 	}
 	if current = s.window.streamSource; current != nil && now.Sub(s.renewedAt) >= streamRenewalInterval {
-		s.renewedAt = now
+		s.renewedAt, s.isLeased = now, true
 		s.env.Send(&StreamRequest{}, current.id)
 	}
 }
@@ -45,8 +55,10 @@ func (s *stream) maintainLease() {
 func (s *stream) replaceSource(now time.Time) {
 	previous := s.window.streamSource
 	next := s.window.sources.selectSource(func(candidate *source, roundTrip time.Duration) (time.Duration, bool) {
+		queue := &s.window.queues[candidate.id.Index]
+		isEligible := candidate != previous && (!queue.isLate(now) || queue.isProbeDue(now))
 		penalty := max(0, streamPenalty-now.Sub(s.replacedAt[candidate]))
-		return roundTrip + penalty + time.Duration(s.env.Random().Int64N(int64(streamJitter))), candidate != previous
+		return roundTrip + penalty + time.Duration(s.env.Random().Int64N(int64(streamJitter))), isEligible
 	})
 	if next == nil {
 		return

@@ -31,6 +31,10 @@ type window struct {
 	baseHeight uint64
 	slots      map[uint64]*slot
 	sources    *sourceSet
+	// queues is indexed by executor.
+	queues []pullQueue
+	// hasBacklog is true if the last pullParts found no executor for a part that has not timed out.
+	hasBacklog bool
 	// streamSource is the executor whose pushes are accepted, or nil.
 	streamSource   *source
 	bufferedBytes  int
@@ -50,6 +54,7 @@ func newWindow(env node.Env, committee *protocol.Committee, baseHeight uint64, o
 		pulledCounter:  node.NewCounter(env, "remint_replica_part_requests_total", "Parts of sealed blocks requested from executors."),
 		invalidCounter: node.NewCounter(env, "remint_replica_invalid_parts_total", "Parts and whole blocks that failed their checks."),
 	}
+	w.queues = make([]pullQueue, len(w.sources.members))
 	for _, id := range committee.ListIDs(peer.Executor) {
 		if id != env.Self() {
 			env.Connect(id)
@@ -138,6 +143,7 @@ func (w *window) releaseSlot(height uint64) {
 
 func (w *window) handlePart(sender peer.ID, message *BlockPart) {
 	header, from := &message.Result.Header, w.sources.members[sender.Index]
+	w.queues[sender.Index].recordReply(header.Height, message.PartIndex, w.env.Now())
 	s := w.getSlot(header.Height)
 	if s == nil || message.PartIndex >= countParts(len(message.Result.Chunks)) {
 		return

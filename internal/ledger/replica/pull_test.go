@@ -1,0 +1,167 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/long"
+	"github.com/remint/remint/internal/wire"
+)
+
+// sharedLink carries the bulk messages from executors to one node. The executors' connections get equal shares of it, as with TCP.
+type sharedLink struct {
+	queues            [4][]*queuedMessage
+	receivedByteCount int
+	// isSilent holds the executors whose messages are dropped.
+	isSilent [4]bool
+}
+
+type queuedMessage struct {
+	message            node.Message
+	remainingByteCount int
+}
+
+func (n *network) addSharedLink(recipient peer.ID, bytesPerSecond int) *sharedLink {
+	const tickInterval, ticksPerSecond = 2 * time.Millisecond, 500
+	link, isDelivering := &sharedLink{}, false
+	n.world.SetFilter(func(from, to peer.ID, message node.Message) bool {
+		if !message.Spec().Bulk || from.Role != peer.Executor || to != recipient || isDelivering {
+			return true
+		}
+		if !link.isSilent[from.Index] {
+			link.queues[from.Index] = append(link.queues[from.Index], &queuedMessage{message, len(wire.Encode(message))})
+		}
+		return false
+	})
+	nextIndex := 0
+	node.Repeat(n.chain.Nodes[0].Env(), tickInterval, func() {
+		for budget, visitCount := bytesPerSecond/ticksPerSecond, 0; budget > 0 && visitCount < len(link.queues); visitCount++ {
+			nextIndex = (nextIndex + 1) % len(link.queues)
+			for queue := &link.queues[nextIndex]; budget > 0 && len(*queue) > 0; {
+				head := (*queue)[0]
+				byteCount := min(budget, head.remainingByteCount)
+				budget, link.receivedByteCount = budget-byteCount, link.receivedByteCount+byteCount
+				if head.remainingByteCount -= byteCount; head.remainingByteCount == 0 {
+					*queue, isDelivering = (*queue)[1:], true
+					n.executors[nextIndex].Env().Send(head.message, recipient)
+					isDelivering = false
+				}
+			}
+		}
+	})
+	return link
+}
+
+// runSteadyLoad finalizes blockCount blocks of one chunk, and seals each one interval later.
+func (n *network) runSteadyLoad(blockCount int, interval time.Duration) {
+	for range blockCount {
+		if n.chain.GetTip().Header.Height > n.getSealedHeight() {
+			n.sealNext(nil)
+		}
+		n.finalizeBlock(1)
+		n.world.RunFor(interval)
+	}
+}
+
+func TestNodeCatchesUpOnALinkWithLittleSpareRate(t *testing.T) {
+	long.SkipByDefault(t)
+	const missedBlockCount, maxFinalLag = 80, 16
+	for _, c := range []struct {
+		role     peer.Role
+		interval time.Duration
+		// rateFactor is the link's rate divided by that of the blocks.
+		rateFactor        float64
+		hasSilentExecutor bool
+	}{
+		{peer.Gateway, 50 * time.Millisecond, 1.5, false},
+		{peer.Gateway, 250 * time.Millisecond, 1.5, false},
+		{peer.Gateway, 250 * time.Millisecond, 2, true},
+		{peer.Gateway, time.Second, 2, false},
+		{peer.Executor, 250 * time.Millisecond, 1.5, false},
+	} {
+		t.Run(fmt.Sprint(c.role, c.interval, c.rateFactor, c.hasSilentExecutor), func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t, smallWorkload, Config{})
+			e := n.executors[3]
+			if c.role == peer.Executor {
+				e.Crash()
+			}
+			n.runSteadyLoad(missedBlockCount, c.interval)
+			partBytes := len(wire.Encode(makePart(n.sealed[n.getSealedHeight()], 0)))
+			link := n.addSharedLink(peer.ID{Role: c.role, Index: 3}, int(c.rateFactor*float64(partBytes)/c.interval.Seconds()))
+			link.isSilent[0] = c.hasSilentExecutor
+			var lagging *core
+			if c.role == peer.Executor {
+				n.expiredHeight = n.getSealedHeight()
+				e.Restart()
+				lagging = &e.primary.core
+			} else {
+				lagging = &n.addGateway(3).replica.core
+			}
+			// Twice as long as a transfer without any duplicate.
+			n.runSteadyLoad(int(2*missedBlockCount/(c.rateFactor-1)), c.interval)
+			for range 10 {
+				require.LessOrEqual(t, n.getSealedHeight()-lagging.ledger.getHeight(), uint64(maxFinalLag),
+					"lag at height %d, after receiving %d parts", n.getSealedHeight(), link.receivedByteCount/partBytes)
+				n.runSteadyLoad(5, c.interval)
+			}
+		})
+	}
+}
+
+func TestPullsFailOverFromAFaultyExecutorAfterOneTimeout(t *testing.T) {
+	// Each executor is the faulty one once, because the choice of the first is not the test's.
+	for faultyIndex := range 4 {
+		for _, replyDelay := range []time.Duration{400 * time.Millisecond, 3 * time.Second, time.Hour} {
+			t.Run(fmt.Sprint(faultyIndex, replyDelay), func(t *testing.T) {
+				t.Parallel()
+				n := newNetwork(t, smallWorkload, Config{})
+				g := n.addGateway(0)
+				// No push arrives, so that every height is pulled.
+				n.world.SetFilter(func(from, to peer.ID, message node.Message) bool {
+					if part, isPart := message.(*BlockPart); isPart && from.Index == faultyIndex {
+						delayed := delayedPart{part}
+						n.executors[faultyIndex].Env().After(replyDelay, func() { n.executors[faultyIndex].Env().Send(delayed, to) })
+						return false
+					}
+					_, isLease := message.(*StreamRequest)
+					return !isLease
+				})
+				n.world.RunFor(2 * time.Second)
+				for range 40 {
+					n.finalizeBlock(0)
+					n.world.RunFor(100 * time.Millisecond)
+					n.sealNext(nil)
+				}
+				n.waitUntilCurrent(&g.replica.core)
+				n.world.RunFor(time.Second)
+				for height, sealedAt := range n.sealedAt {
+					require.Less(t, g.deliveredAt[height].Sub(sealedAt), 350*time.Millisecond, "delay of height %d", height)
+				}
+			})
+		}
+	}
+}
+
+// delayedPart is a BlockPart that passes a filter for that type.
+type delayedPart struct{ *BlockPart }
+
+func TestPullsResumeAfterAllRepliesWereLost(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, smallWorkload, Config{})
+	n.runEmptyBlocks(maxReadyLag)
+	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
+		_, isPart := message.(*BlockPart)
+		return !isPart
+	})
+	g := n.addGateway(0)
+	n.world.RunFor(time.Second)
+	n.world.SetFilter(nil)
+	isCurrent := func() bool { return g.replica.ledger.getHeight() == n.getSealedHeight() }
+	require.True(t, n.world.RunUntil(isCurrent, timeoutPenalty), "height %d of %d", g.replica.ledger.getHeight(), n.getSealedHeight())
+}
