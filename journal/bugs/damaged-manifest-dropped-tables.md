@@ -26,6 +26,7 @@ Stopping the node at an absent block could race with the pruning of the next epo
 **Cost.** A start reads the manifest and the unflushed logs twice, and an import flushes before each ingestion. The path of a transaction
 is unchanged. The check relies on the order in which Pebble creates files, which the crash test would show to have changed.
 
-**What remains.** An index that an earlier release opened with this damage keeps no sign of it, and its lists lack the lost rows until the operator deletes it.
-Clearing the lists in the conversion to index version 3 repaired that in `TestConversionRestoresTheRowsThatVersion2HasLost`, and was withdrawn: an activation converts
-every gateway at the same moment, so all of them would stop serving lists while they read the items. The test is expected to fail.
+**An index that is already damaged.** A further model tester showed that its lists still omitted the lost rows after the upgrade. Clearing the lists in the conversion
+repaired that, and was withdrawn: an activation converts every gateway at the same moment, so all would stop serving while they read the items. The conversion now scans the
+items once and adds their rows again while the lists answer. The gateway is ready after that. Surplus rows do no harm, because each is checked against the state.
+`TestConversionRestoresTheRowsThatVersion2HasLost` shows it.

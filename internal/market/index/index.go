@@ -15,6 +15,7 @@
 //	'l' drop price serial      a listing
 //	'd' drop                   a drop
 //	'b'                        how far those three tables have been built from the state
+//	'R'                        how far a converted store has added their rows again, while they answer
 //	'k' key account            a key that was given to an account
 //	'j' bucket state-key       the postings of one bucket of keys, in the state from that key on
 //	'K'                        how far that table has been built from the state
@@ -82,6 +83,8 @@ type Index struct {
 	archiveIndexer *archiveIndexer
 	// keyBuffer belongs to the running flush.
 	keyBuffer *keyBuffer
+	// repair is the progress of a scan that adds the rows of a converted store again.
+	repair listBuild
 
 	// mutex guards writes from the loop and reads from elsewhere.
 	mutex sync.Mutex
@@ -167,6 +170,9 @@ func (x *Index) CheckComplete() error {
 		return err
 	}
 	err := cmp.Or(checkHeights(x.history.listOutdatedHeights()), checkHeights(x.archiveIndexer.listPendingHeights()), lists.checkKeys())
+	if err == nil && !x.repair.isComplete {
+		err = fmt.Errorf("%w: it is checking the converted lists against the state", replica.ErrIndexLagging)
+	}
 	if err != nil {
 		return fmt.Errorf("%w (%w)", err, replica.ErrIndexPartial)
 	}
@@ -181,9 +187,9 @@ func (x *Index) Flush() {
 	case x.isFlushing:
 	case len(x.recent) == 0 && (x.indexedHeight+1 < x.ledger.GetFirstHeight() || x.indexedHeight+maxReplayHeights < x.sealedHeight):
 		x.skipHeights()
-	case x.indexedHeight < x.sealedHeight || !x.build.isComplete || !x.keyBuild.isComplete:
+	case x.indexedHeight < x.sealedHeight || !x.build.isComplete || !x.keyBuild.isComplete || !x.repair.isComplete:
 		height, sealedHeight, recent, current := x.indexedHeight, x.sealedHeight, x.recent, x.segment
-		result := flushResult{build: x.build, keyBuild: x.keyBuild}
+		result := flushResult{build: x.build, keyBuild: x.keyBuild, repair: x.repair}
 		x.runFlush(func() (_ flushResult, err error) {
 			if result.height, err = x.indexHeights(current, height, sealedHeight, recent); err != nil {
 				return result, err
@@ -193,9 +199,11 @@ func (x *Index) Flush() {
 			case err != nil || result.height > sealedHeight:
 				// A state below the indexed height lacks writes that no later flush adds.
 			case !result.build.isComplete:
-				result.build, err = x.buildLists(result.build)
-			default:
+				result.build, err = x.buildLists(buildTable, result.build)
+			case !result.keyBuild.isComplete:
 				result.keyBuild, err = x.buildKeyRows(result.keyBuild, current.seed)
+			default:
+				result.repair, err = x.buildLists(repairTable, result.repair)
 			}
 			return result, err
 		})
@@ -213,16 +221,16 @@ func (x *Index) skipHeights() {
 		current.addRows(&batch, height)
 		addMarker(&batch, next)
 		clearLists(&batch)
-		return flushResult{height: next.baseHeight, segment: next, isSkip: true}, x.store.Apply(&batch)
+		return flushResult{height: next.baseHeight, segment: next, repair: listBuild{isComplete: true}, isSkip: true}, x.store.Apply(&batch)
 	})
 }
 
 // flushResult is the state of the index after a flush.
 type flushResult struct {
-	height          uint64
-	segment         *segment
-	build, keyBuild listBuild
-	isSkip          bool
+	height                  uint64
+	segment                 *segment
+	build, keyBuild, repair listBuild
+	isSkip                  bool
 }
 
 func (x *Index) runFlush(work func() (flushResult, error)) {
@@ -234,7 +242,7 @@ func (x *Index) runFlush(work func() (flushResult, error)) {
 			x.env.Fail(fmt.Errorf("index height %d: %w", result.height, err))
 			return
 		}
-		hasProgress := result.height != x.indexedHeight || result.build != x.build || result.keyBuild != x.keyBuild
+		hasProgress := result.height != x.indexedHeight || result.build != x.build || result.keyBuild != x.keyBuild || result.repair != x.repair
 		storedHeight := result.segment.baseHeight
 		if result.isSkip {
 			storedHeight = x.indexedHeight
@@ -244,6 +252,7 @@ func (x *Index) runFlush(work func() (flushResult, error)) {
 		x.recent = slices.Clone(x.recent[min(result.height-x.indexedHeight, uint64(len(x.recent))):])
 		x.indexedHeight, x.segment, x.build, x.keyBuild = result.height, result.segment, result.build, result.keyBuild
 		x.mutex.Unlock()
+		x.repair = result.repair
 		if x.isFlushing = false; hasProgress || x.indexedHeight < x.sealedHeight {
 			x.Flush()
 		}

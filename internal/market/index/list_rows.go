@@ -41,18 +41,18 @@ func (l Lists) checkItems() error {
 }
 
 func clearLists(batch *storage.Batch) {
-	for _, table := range []byte{ownerTable, listingTable, dropTable, buildTable, keyBucketTable, keyBuildTable} {
+	for _, table := range []byte{ownerTable, listingTable, dropTable, buildTable, keyBucketTable, keyBuildTable, repairTable} {
 		batch.DeleteRange([]byte{table}, []byte{table + 1})
 	}
 }
 
-// buildLists adds the next page of the state, if there is one. No height may be indexed meanwhile.
-func (x *Index) buildLists(build listBuild) (listBuild, error) {
+// buildLists adds the next page of the state, if there is one, and records the progress in table. No height may be indexed meanwhile.
+func (x *Index) buildLists(table byte, build listBuild) (listBuild, error) {
 	next, entries, err := x.readStatePage(build, market.MakeDropKey(0))
 	if err != nil || next == build {
 		return build, err
 	}
-	return next, x.storeListRows(entries, next)
+	return next, x.storeListRows(entries, table, next)
 }
 
 // readStatePage returns the next entries of build, which starts at firstKey, and the progress after them. That is
@@ -85,16 +85,16 @@ func (x *Index) skipGenesisItems() error {
 		return err
 	}
 	x.build = listBuild{nextKey: market.MakeDropKey(1)}
-	return x.storeListRows(entries, x.build)
+	return x.storeListRows(entries, buildTable, x.build)
 }
 
 // storeListRows stores the rows of entries together with build, the progress after them.
-func (x *Index) storeListRows(entries []state.Entry, build listBuild) error {
+func (x *Index) storeListRows(entries []state.Entry, table byte, build listBuild) error {
 	var rows storage.Batch
 	for _, entry := range entries {
 		addListChange(&rows, entry.Key, nil, entry.Leaf.Value)
 	}
-	return x.storeProgress(&rows, buildTable, build)
+	return x.storeProgress(&rows, table, build)
 }
 
 // storeProgress applies rows together with build, as the record of table.

@@ -2,7 +2,6 @@ package index
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -12,11 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/ledger/heights"
+	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/storage"
-	"github.com/remint/remint/internal/testing/knownissue"
 )
 
 const ownerCount, itemCount = 5, 3 * buildPageEntries
@@ -150,19 +149,23 @@ func TestConversionRestoresTheRowsThatVersion2HasLost(t *testing.T) {
 	f.ledger.absent = heights.MakeSet(1, 1)
 	f.flushIndex()
 	f.checkLists()
-	expected, err := f.index.OpenLists().ListItems(0, market.ItemID{Drop: 1}, itemCount)
-	require.NoError(t, err)
 	var batch storage.Batch
 	batch.DeleteRange([]byte{ownerTable}, []byte{ownerTable + 1})
 	require.NoError(t, f.index.store.Apply(&batch))
 	previous := f.index
 	f.restartWithVersion2()
 	require.True(t, f.world.RunUntil(func() bool { return f.index != previous }, time.Second))
+	// Every gateway converts its store at the same activation, so the lists must answer meanwhile.
+	require.True(t, f.world.RunUntil(func() bool { return f.index.repair.nextKey != state.Key{} }, time.Second))
+	_, err := f.index.OpenLists().ListListings(1, Listing{}, 1)
+	require.NoError(t, errors.Join(err, f.index.store.Sync()))
+	require.ErrorIs(t, f.index.CheckComplete(), replica.ErrIndexPartial)
+	previous = f.index
+	f.node.Restart()
+	require.True(t, f.world.RunUntil(func() bool { return f.index != previous }, time.Second))
+	f.tradeItems(random)
+	f.index.Add(f.ledger.blocks[len(f.ledger.blocks)-1])
 	f.flushIndex()
-	items, err := f.index.OpenLists().ListItems(0, market.ItemID{Drop: 1}, itemCount)
-	require.NoError(t, err)
-	if !slices.Equal(items, expected) {
-		err = fmt.Errorf("account 0 has %d items, expected %d", len(items), len(expected))
-	}
-	knownissue.ExpectFailure(t, err)
+	require.True(t, f.world.RunUntil(func() bool { return f.index.repair.isComplete }, time.Second))
+	f.checkLists()
 }

@@ -29,6 +29,7 @@ const (
 	supplementCatalogTable = 'e'
 	supplementLevelTable   = 'E'
 	firstSegmentTable      = 'F'
+	repairTable            = 'R'
 
 	formatVersion = 3
 )
@@ -88,8 +89,10 @@ func (x *Index) loadRecords() error {
 	if err := x.convertStore(stored); err != nil {
 		return fmt.Errorf("convert version %d: %w", stored.version, err)
 	}
+	x.repair.isComplete = true
 	return errors.Join(loadRecord(x.store, []byte{buildTable}, &x.build), loadRecord(x.store, []byte{keyBuildTable}, &x.keyBuild),
 		loadRecord(x.store, []byte{pruningTable}, &x.history.pruning), loadRecord(x.store, []byte{outdatedTable}, &x.outdated),
+		loadRecord(x.store, []byte{repairTable}, &x.repair),
 		scanRanges(x.store, 1, func(span heights.Range) bool {
 			x.stored = x.stored.AddRange(span)
 			return true
@@ -111,6 +114,9 @@ func (x *Index) convertStore(stored marker) error {
 		addRangeRow(&batch, heights.Range{First: 1, Last: stored.height})
 		batch.DeleteRange([]byte{segmentTable, byte(unchangedItemPostings)}, []byte{segmentTable + 1})
 		clearLists(&batch)
+	} else {
+		// Earlier releases opened a store that had lost tables, so its lists may lack rows.
+		batch.Set([]byte{repairTable}, wire.Encode(&listBuild{}))
 	}
 	err := scanRanges(x.store, 1, func(span heights.Range) bool {
 		outdated = outdated.AddRange(span)
