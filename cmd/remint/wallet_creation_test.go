@@ -84,3 +84,24 @@ func TestFileOfALinkedKeyKeepsItsAccount(t *testing.T) {
 	f.runWallet("add-key --dev-account 2 --public-key "+key.PublicKey.String(), false, "ok")
 	f.runWallet("transfer --key a.key --to 3 --amount 0 --sponsor-dev-account 1", false, "account=1000")
 }
+
+func TestDraftKeepsTheAccountOfALinkedKeyFile(t *testing.T) {
+	for _, command := range []string{"add-key", "rotate-key", "create-account"} {
+		f := newWalletFixture(t, ledgertest.Faults{})
+		key, err := createWalletKey("a.key")
+		require.NoError(t, err)
+		f.runWallet("open-account --dev-account 1 --public-key "+key.PublicKey.String(), false, "new_account=1000")
+		f.runWallet(command+" --dev-account 2 --new-key a.key --draft a.json", false, "")
+		f.runWallet("sign-draft a.json --dev-account 2 --yes", false, "")
+		f.runWallet("submit-draft a.json", false, "ok")
+		f.runWallet("transfer --key a.key --to 3 --amount 0 --sponsor-dev-account 1", false, "account=1000")
+	}
+}
+
+func TestUsedNonceDoesNotBlockTheKeyFile(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	f.runWallet("transfer --dev-account 1 --to 2 --amount 1 --nonce 7", false, "ok")
+	const creation = "create-account --dev-account 1 --new-key a.key --nonce "
+	f.runWallet(creation+"7", true, "is used")
+	f.runWallet(creation+"8", false, "new_account=1000")
+}

@@ -140,8 +140,22 @@ func (k *keyArgumentFlags) checkCreation(creationID string) error {
 		return nil
 	}
 	return fmt.Errorf("key file %s may have an account that it could not record, or may still get one, from an earlier command: "+
-		"finish that command, choose another file name, or use --public-key %s if its transaction has expired unexecuted",
+		"finish that command, choose another file name, or use --public-key %s if its transaction has expired unexecuted. "+
+		"A skipped or refused transaction can still execute until its expiry",
 		k.newKeyPath, client.MakeAccountKey(k.newKey.PublicKey))
+}
+
+// checkCreationNonce refuses a first creation whose chosen nonce, which may be nil, is used. After a submission, ErrNonceUsed
+// would not rule out the transaction itself, so the mark of markCreation would have to stay.
+func (k *keyArgumentFlags) checkCreationNonce(ctx context.Context, ledger *client.Client, account uint64, nonce *uint64) error {
+	if !k.createsAccount() || k.newKey.MayHaveAccount || nonce == nil {
+		return nil
+	}
+	answer, err := ledger.Read(ctx, client.QueryNonce(account, *nonce))
+	if err == nil && answer.IsNonceUsed {
+		return fmt.Errorf("nothing was sent: nonce %d of account %d is used: choose another --nonce", *nonce, account)
+	}
+	return err
 }
 
 // runOffline calls output, which hands the operation of account to another command.
@@ -177,11 +191,17 @@ func (k *keyArgumentFlags) recordAccount(event client.Event) error {
 	if k.newKey == nil {
 		return nil
 	}
-	if k.newKey.Account = &event.Account; k.operation.Kind.GetAllocatedName() != "" {
-		k.newKey.Account = &event.Receipt.Allocated
-	}
+	k.newKey.Account = new(getKeyAccount(event))
 	k.newKey.MayHaveAccount, k.newKey.CreationID = false, ""
 	return k.newKey.writeFile(k.newKeyPath)
+}
+
+// getKeyAccount returns the account that the successful event gave the key of its operation.
+func getKeyAccount(event client.Event) uint64 {
+	if event.Operation.Kind.GetAllocatedName() != "" {
+		return event.Receipt.Allocated
+	}
+	return event.Account
 }
 
 // newKeyFile names the file of --new-key for an operation that another command will send.
@@ -204,15 +224,16 @@ func (k *keyArgumentFlags) saveKeyPath(session *walletSession, account uint64) e
 	return err
 }
 
-// recordNewKeys calls recordAccount for each successful operation of event that has had a saveKeyPath.
-func recordNewKeys(ledger *client.Client, event client.Event) (err error) {
+// recordNewKeys calls recordAccount for each successful operation of event that has had a saveKeyPath. It leaves a key file
+// unchanged that finds another account by its link, which the offline command could not read.
+func recordNewKeys(ctx context.Context, session *walletSession, event client.Event) (err error) {
 	for _, step := range event.Steps {
 		// Only the proof of the amounts shows what a step has allocated.
 		if event.AmountsProof != nil || step.Operation.Kind.GetAllocatedName() == "" {
-			err = errors.Join(err, recordNewKeys(ledger, step))
+			err = errors.Join(err, recordNewKeys(ctx, session, step))
 		}
 	}
-	path, found := findStateFile(ledger, "new-key", event.Account, event.Operation)
+	path, found := findStateFile(session.ledger, "new-key", event.Account, event.Operation)
 	if !found || event.Receipt.Status != client.StatusOK {
 		return err
 	}
@@ -224,10 +245,18 @@ func recordNewKeys(ledger *client.Client, event client.Event) (err error) {
 	// The user may since have moved or replaced the key file.
 	key, err := readWalletKey(saved.Path)
 	if err == nil && key.PublicKey == saved.PublicKey && key.Account == nil {
-		flags := keyArgumentFlags{operation: &event.Operation, newKeyPath: saved.Path, newKey: key}
-		err = flags.recordAccount(event)
-		if err != nil {
-			return err
+		switch linked, err := session.ledger.FindAccount(ctx, client.MakeAccountKey(key.PublicKey)); {
+		case err != nil && !errors.Is(err, client.ErrNoAccount):
+			return fmt.Errorf("the operation succeeded, but key file %s lacks its account until `remint wallet lookup %s`: %w",
+				saved.Path, event.Transaction.ID(), err)
+		case err == nil && linked != getKeyAccount(event):
+			fmt.Fprintf(session.ErrOrStderr(), "Key file %s still belongs to account %d. To sign for account %[3]d, add --account %[3]d.\n",
+				saved.Path, linked, getKeyAccount(event))
+		default:
+			flags := keyArgumentFlags{operation: &event.Operation, newKeyPath: saved.Path, newKey: key}
+			if err := flags.recordAccount(event); err != nil {
+				return err
+			}
 		}
 	}
 	return os.Remove(path)

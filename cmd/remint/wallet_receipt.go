@@ -109,7 +109,7 @@ func newWalletLookupCommand() *cobra.Command {
 				"that its command or `remint wallet show-draft` printed. Check `remint status` and look again", err)
 		}
 		err = errors.Join(session.printLine(formatEvent(event, session.isJSON)), writeReceiptFile(receiptPath, event),
-			recordNewKeys(session.ledger, event))
+			recordNewKeys(ctx, session, event))
 		if err != nil {
 			return err
 		}

@@ -189,7 +189,7 @@ func (s *walletSend) signOperation(
 	creationID := s.keyArgument.makeCreationID(account, s.options.Nonce)
 	err := cmp.Or(s.keyArgument.checkKeyHasNoAccount(ctx, session.ledger), s.keyArgument.checkLinkedAccount(ctx, session.ledger, account))
 	if err == nil && !isReplacement {
-		err = s.keyArgument.checkCreation(creationID)
+		err = cmp.Or(s.keyArgument.checkCreation(creationID), s.keyArgument.checkCreationNonce(ctx, session.ledger, account, s.options.Nonce))
 	}
 	if err != nil {
 		return nil, err
@@ -228,7 +228,7 @@ func (s *walletSend) reportAttempt(ctx context.Context, session *walletSession, 
 	}
 	err = session.printLine(formatOutcome(event, result.isOfEarlierRun, session.isJSON))
 	if receipt.Status == client.StatusOK {
-		err = errors.Join(err, s.keyArgument.recordAccount(event), recordNewKeys(session.ledger, event),
+		err = errors.Join(err, s.keyArgument.recordAccount(event), recordNewKeys(ctx, session, event),
 			checkRevocation(ctx, session.ledger, event))
 	} else {
 		err = errors.Join(err, explainOutcome(event))

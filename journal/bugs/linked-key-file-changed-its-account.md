@@ -7,8 +7,9 @@
 **Cause.** The wallet refused only a file that records its account. A file that finds it by the link records none, and a recorded account takes precedence.
 
 **Fix.** A direct command reads the link of an existing file, and refuses it if the key can sign for another linked account. `--public-key` still adds the key,
-and leaves the file unchanged. `--draft` and `--sign-only` cannot ask the ledger, and still record the account.
+and leaves the file unchanged. `--draft` and `--sign-only` cannot ask the ledger, and the tester showed the same payment through a draft. So the
+command that later sees the success reads the link too. If that names another account, it leaves the file unchanged and prints the `--account` to use.
 
-**Test.** `TestFileOfALinkedKeyKeepsItsAccount`.
+**Test.** `TestFileOfALinkedKeyKeepsItsAccount` and `TestDraftKeepsTheAccountOfALinkedKeyFile`.
 
 **Cost.** One or two reads if the file of `--new-key` exists.

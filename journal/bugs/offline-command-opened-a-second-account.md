@@ -17,6 +17,9 @@ A direct command then still ignored the mark, as a model reproduced: it found no
 they share a nonce, or the saved transaction has provably expired. An expiry in the mark was rejected, because a later `--lifetime` extends a draft.
 A file lock makes concurrent commands take turns. An offline command still cannot know of an account that the key got by other means.
 
+The tester then found that the mark also blocks the correction of a used `--nonce`. The wallet now reads that nonce first, and signs and marks nothing if it is used.
+A skip keeps the mark, because anyone can submit that transaction again until its expiry.
+
 **Test.** `TestUnrecordedKeyGetsNoSecondAccountOffline`, `TestKeyGetsOneOfflineCreation`, `TestLinkedKeyGetsNoSecondAccount` and `wallet_creation_test.go`.
 
 **Cost.** Replacing an expired draft, or changing the payer of `create-account`, needs `--public-key` or a new file. An older wallet cannot read a marked file until it has recorded its account.
