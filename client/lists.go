@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -204,9 +205,13 @@ func requestPage[Request, Response, Row any](
 func (p Page[T]) isEmptyBeforeEnd() bool { return len(p.Rows) == 0 && p.NextCursor != "" }
 
 // askOtherGateways returns the answers that the gateways other than source give within one shared timeout. It omits
-// the ejected ones, for whose timeout each call would otherwise wait.
+// the ejected ones, for whose timeout each call would otherwise wait. It uses at most half of the time that ctx has left.
 func askOtherGateways[T any](ctx context.Context, c *Client, source *gateway, ask question[T]) (answers []T) {
-	askCtx, cancel := context.WithTimeout(ctx, c.getArchiveTimeout())
+	timeout := c.getArchiveTimeout()
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, time.Until(deadline)/2)
+	}
+	askCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
 	var requests sync.WaitGroup
@@ -222,6 +227,8 @@ func askOtherGateways[T any](ctx context.Context, c *Client, source *gateway, as
 				mutex.Lock()
 				defer mutex.Unlock()
 				answers = append(answers, answer)
+			case timeout < c.config.SilenceTimeout && (askCtx.Err() != nil || connect.CodeOf(err) == connect.CodeDeadlineExceeded):
+				// A late answer of source must not eject an honest gateway.
 			case ctx.Err() == nil && !errors.As(err, new(finalError)):
 				_ = connection.recordFailure(err)
 			}

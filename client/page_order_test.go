@@ -121,6 +121,24 @@ func TestSilentGatewayDelaysOnlyOneEmptyPage(t *testing.T) {
 	require.LessOrEqual(t, requestCount.Load(), int64(1))
 }
 
+func TestSilentGatewayLeavesTimeAfterAnEmptyPage(t *testing.T) {
+	ledger := ledgertest.New()
+	sparse := startHistory(t, ledger, func(string) (string, []*remintv1.Event) { return "8", nil })
+	silent := startHistory(t, ledger, func(string) (string, []*remintv1.Event) {
+		<-t.Context().Done()
+		return "", nil
+	})
+	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: []string{sparse, silent}, PreferredCount: 1, SilenceTimeout: time.Minute})
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+	defer cancel()
+	page, err := c.ListTransactions(ctx, 1, client.PageRequest{Cursor: "9"})
+	require.NoError(t, err)
+	require.Equal(t, "8", page.NextCursor)
+	require.NoError(t, ctx.Err())
+}
+
 func TestOtherGatewaysAreComparedWithAnEmptyPageAtOnce(t *testing.T) {
 	ledger := ledgertest.New()
 	var requestCount atomic.Int64

@@ -213,6 +213,28 @@ test("the other gateways are compared with an empty page at once", async (contex
   assert.equal((await client.storefront.listDrops()).nextCursor, "3");
 });
 
+test("a silent gateway does not make an empty page exceed a short timeout", async (context) => {
+  let requestCount = 0;
+  const client = createScriptedClient(
+    context,
+    [
+      (router) => router.rpc(StorefrontService.method.listDrops, () => ({ nextCursor: "1" })),
+      (router) =>
+        router.rpc(StorefrontService.method.listDrops, (_, { signal }) => {
+          requestCount++;
+          return setTimeout(60_000, {}, { signal });
+        }),
+    ],
+    0,
+    60_000,
+  );
+  // So short a silence is no failure, and the gateway is asked again.
+  for (const expectedCount of [1, 2]) {
+    assert.equal((await client.storefront.listDrops({ timeoutMs: 3000 })).nextCursor, "1");
+    assert.equal(requestCount, expectedCount);
+  }
+});
+
 test("a list of drops has no invented ID", async (context) => {
   const client = createScriptedClient(context, [serveDrops(7n, ABSENT_DROP), serveDrops(7n)]);
   assert.deepEqual((await client.storefront.listDrops()).rows, [7n]);

@@ -1,6 +1,6 @@
 // The order of a list's pages. A position is the sort key of a row. A cursor is the position at which its page starts,
 // with dots between the numbers.
-import { InvalidProofError } from "../errors.js";
+import { InvalidProofError, TimeoutError } from "../errors.js";
 import { ARCHIVE_TIMEOUT_FACTOR, type Gateway } from "./gateway.js";
 import type { Session } from "./session.js";
 import { runWithDeadline, waitUnlessAborted, type Deadline } from "./timing.js";
@@ -49,7 +49,8 @@ function checkPage<Row>(order: PageOrder<Row>, cursor: string, rows: Row[], next
 /**
  * Returns the first page at cursor that request obtains and that is in order. A gateway could answer with empty pages
  * forever, so such a page is returned only if no other gateway has a better one. Those are asked at once, except
- * the ones that have failed recently, for whose timeout each page would otherwise wait.
+ * the ones that have failed recently, for whose timeout each page would otherwise wait. They get at most half of
+ * the time that deadline has left.
  */
 export async function fetchPage<Row, Page extends { rows: Row[]; nextCursor: string | undefined }>(
   session: Session,
@@ -66,12 +67,14 @@ export async function fetchPage<Row, Page extends { rows: Row[]; nextCursor: str
   };
   const first = await session.requestWithFailover(deadline, ask);
   if (first.rank === undefined) return first.page;
+  const timeoutMs = Math.min(ARCHIVE_TIMEOUT_FACTOR * session.silenceTimeoutMs, deadline.getRemainingMs() / 2);
   const askOnce = (gateway: Gateway) =>
-    runWithDeadline(ARCHIVE_TIMEOUT_FACTOR * session.silenceTimeoutMs, deadline.signal, (attempt) =>
+    runWithDeadline(timeoutMs, deadline.signal, (attempt) =>
       waitUnlessAborted(ask(gateway, attempt.signal, attempt), attempt.signal),
     ).catch((error: unknown) => {
       deadline.signal.throwIfAborted();
-      gateway.recordFailure(error);
+      // A late first answer must not exclude an honest gateway from the next comparisons.
+      if (!(error instanceof TimeoutError) || timeoutMs >= session.silenceTimeoutMs) gateway.recordFailure(error);
       return first;
     });
   const others = session.gateways.filter((gateway) => gateway !== first.gateway && !gateway.hasFailedRecently());

@@ -88,6 +88,7 @@ export class Deadline {
   private readonly controller = new AbortController();
   readonly signal = this.controller.signal;
   private timer: ReturnType<typeof setTimeout> | undefined;
+  private endTimeMs = Infinity;
   private readonly followParent = () => {
     this.controller.abort(this.parent?.reason);
   };
@@ -103,6 +104,7 @@ export class Deadline {
 
   restartTimer(): void {
     this.stopTimer();
+    this.endTimeMs = performance.now() + this.timeoutMs;
     this.timer = setTimeout(() => {
       const suffix = this.lastFailure === undefined ? "" : ` (last failure: ${describeError(this.lastFailure)})`;
       this.controller.abort(
@@ -113,6 +115,12 @@ export class Deadline {
 
   stopTimer(): void {
     clearTimeout(this.timer);
+    this.endTimeMs = Infinity;
+  }
+
+  /** Returns the time until the timer aborts the signal. The parent can abort it earlier. */
+  getRemainingMs(): number {
+    return Math.max(0, this.endTimeMs - performance.now());
   }
 
   /** Aborts the remaining work and releases the timer and the listener. */
