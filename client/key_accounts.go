@@ -31,20 +31,21 @@ var ErrTooManyHolders = errors.New("the key has had too many holders to check")
 // gateway, so it also asks all, and waits up to Config.SilenceTimeout for each page. It returns ErrTooManyHolders if
 // accounts got key over 16,384 times.
 func (c *Client) CheckKeyIsUnused(ctx context.Context, key AccountKey) error {
-	if err := c.checkListedAccounts(ctx, key); err != nil {
+	// The holders come first, because only their list has a known length, and the gateways' lists repeat them.
+	if err := c.checkKeyHolders(ctx, key); err != nil {
 		return err
 	}
+	return c.checkListedAccounts(ctx, key)
+}
+
+// checkKeyHolders is CheckKeyIsUnused for the accounts in the state's list of the holders of key.
+func (c *Client) checkKeyHolders(ctx context.Context, key AccountKey) error {
 	// A gateway that lacks rules version 5 rejects a query for a holder.
 	if c.getKnownRules() < protocol.Rules5 {
 		if counter, err := c.Read(ctx, QueryKeyLink(market.HolderCounterKey)); err != nil || counter.KeyLink == nil {
 			return err
 		}
 	}
-	return c.checkKeyHolders(ctx, key)
-}
-
-// checkKeyHolders is CheckKeyIsUnused for the accounts in the state's list of the holders of key.
-func (c *Client) checkKeyHolders(ctx context.Context, key AccountKey) error {
 	head, err := c.Read(ctx, Query{kind: queryKeyHolder, key: key})
 	if err == nil && head.keyHolderCount > maxKeyHolders {
 		return fmt.Errorf("%w: accounts got key %s %d times, expected at most %d: sign link_key with it if its holder has an account, "+

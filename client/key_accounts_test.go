@@ -167,6 +167,12 @@ func TestSignUpRefusesAKeyWithTooManyHolders(t *testing.T) {
 	payerKey, _ := c.DeriveDevelopmentKey(1)
 	_, err := c.FindOrOpenAccount(makeContext(t), 1, payerKey, key)
 	require.ErrorIs(t, err, client.ErrTooManyHolders)
+	rejectListing := func(context.Context, *remintv1.ListKeyAccountsRequest) (*remintv1.ListKeyAccountsResponse, error) {
+		t.Error("the gateway's list was read before the limit was checked")
+		return &remintv1.ListKeyAccountsResponse{IndexedHeight: 1 << 32}, nil
+	}
+	err = openClient(t, ledger, startListingGateway(t, ledger, rejectListing)).CheckKeyIsUnused(makeContext(t), key)
+	require.ErrorIs(t, err, client.ErrTooManyHolders)
 	submitExpecting(t, c, signOperation(t, c, 1, client.OpenAccount(key)), client.StatusOK, "")
 	account, err := c.FindOrOpenAccount(makeContext(t), 1, payerKey, key)
 	require.NoError(t, err)

@@ -11,12 +11,15 @@ which names no remedy and invites a retry. Go needed 3 s, but its time also grew
 opened the account in 8.7 s at 16,340 entries, and refused in 1 s at 16,530. So strangers can still make the call fail, for 32,770 fees. One of them can do that
 for one fee by keeping the key, which gives `UnlinkedKeyError` and has the same remedy.
 
+The tester then used 76,000 distinct accounts, and the SDK timed out in the gateways' lists, which it read first. Both clients now start with the proven list and its limit,
+and the SDK skips the accounts of that list in the others.
+
 These were only reasoned about:
 
 - Opening the account after a partial check lets a dishonest gateway buy a second account.
 - Omitting repeated accounts does not bound the list, because a new holder costs about as much.
 - Nor does removing former holders, because `finish_recovery` removes keys that it does not name.
 
-**Tests.** `TestSignUpRefusesAKeyWithTooManyHolders`, and "former holders of a key do not make its sign-up time out" in `sdk/test/key-accounts.test.ts`.
+**Tests.** `TestSignUpRefusesAKeyWithTooManyHolders`, and "former holders of a key do not make its sign-up time out" and "a gateway's list of former holders adds no proofs to a sign-up" in `sdk/test/key-accounts.test.ts`.
 
 **Cost.** A list above the limit fails also where the timeout would have sufficed.

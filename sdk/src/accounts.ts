@@ -35,12 +35,33 @@ async function findSigningAccount(
   return accounts.find((_, index) => answers[index]?.value?.keys.includes(publicKey.toLowerCase()));
 }
 
-/** Returns an account that got publicKey under rules version 5 and for which it can sign, or null. Both are proven. */
+/**
+ * Returns an account for which publicKey can sign, or null. The proven holders come first, because only their list has
+ * a known length, and the gateways' lists repeat them.
+ */
+export async function findKeyAccount(
+  session: Session,
+  deadline: Deadline,
+  publicKey: string,
+  knownRules: number,
+): Promise<bigint | null> {
+  const checked = new Set<bigint>();
+  return (
+    (await findKeyHolder(session, deadline, publicKey, knownRules, checked)) ??
+    (await findUnlinkedAccount(session, deadline, publicKey, checked))
+  );
+}
+
+/**
+ * Returns an account that got publicKey under rules version 5 and for which it can sign, or null. Both are proven.
+ * It adds the accounts that it reads to checked.
+ */
 export async function findKeyHolder(
   session: Session,
   deadline: Deadline,
   publicKey: string,
   knownRules: number,
+  checked = new Set<bigint>(),
 ): Promise<bigint | null> {
   // A gateway that lacks rules version 5 rejects a query for a holder.
   if (knownRules < 5 && (await session.readValue(deadline, queryHolderCounter())).value === null) return null;
@@ -52,7 +73,6 @@ export async function findKeyHolder(
       `accounts got key ${publicKey} ${holderCount} times, expected at most ${MAX_HOLDER_COUNT}: ` +
         "sign link_key with it if its holder has an account, and otherwise send open_account",
     );
-  const checked = new Set<bigint>();
   for (let first = 0; first < holderCount; first += PAGE_ROW_COUNT) {
     const length = Math.min(PAGE_ROW_COUNT, holderCount - first);
     const holders = await Promise.all(Array.from({ length }, (_, offset) => readHolder(first + offset)));
@@ -77,6 +97,7 @@ async function searchKeyAccounts(
   signal: AbortSignal,
   publicKey: string,
   minHeight: bigint,
+  checked: ReadonlySet<bigint>,
   onReadError: (error: unknown) => void,
 ): Promise<{ account: bigint | null }> {
   let cursor = "";
@@ -86,7 +107,8 @@ async function searchKeyAccounts(
     const page = await waitUnlessAborted(gateway.storefront.listKeyAccounts(request, { signal }), signal);
     if (page.accounts.length > PAGE_ROW_COUNT || (cursor && page.nextCursor === cursor))
       throw new InvalidProofError(`a page of ${page.accounts.length} accounts exceeds its limit or repeats its cursor`);
-    const search = findSigningAccount(session, deadline, publicKey, page.accounts);
+    const unchecked = page.accounts.filter((id) => !checked.has(id));
+    const search = findSigningAccount(session, deadline, publicKey, unchecked);
     search.catch(onReadError);
     const account = await search;
     if (account !== undefined) return { account };
@@ -99,17 +121,21 @@ async function searchKeyAccounts(
 
 /**
  * Returns an account that a gateway's index names and for which publicKey provably can sign, or null. No proof shows
- * that a list is complete, so it asks every gateway, and waits up to silenceTimeoutMs for each.
+ * that a list is complete, so it asks every gateway, and waits up to silenceTimeoutMs for each. It skips the accounts
+ * in checked.
  */
 export async function findUnlinkedAccount(
   session: Session,
   deadline: Deadline,
   publicKey: string,
+  checked: ReadonlySet<bigint> = new Set(),
 ): Promise<bigint | null> {
   const minHeight = session.verifier.sealedHeight;
   const readErrors: unknown[] = [];
   const search = (gateway: Gateway, signal: AbortSignal) =>
-    searchKeyAccounts(session, deadline, gateway, signal, publicKey, minHeight, (error) => readErrors.push(error));
+    searchKeyAccounts(session, deadline, gateway, signal, publicKey, minHeight, checked, (error) =>
+      readErrors.push(error),
+    );
   const settled = await runWithDeadline(session.silenceTimeoutMs, deadline.signal, ({ signal }) =>
     Promise.allSettled(session.gateways.map((gateway) => search(gateway, signal))),
   );

@@ -1,5 +1,5 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { findAccount, findKeyHolder, findUnlinkedAccount } from "./accounts.js";
+import { findAccount, findKeyAccount } from "./accounts.js";
 import {
   ExpiredError,
   InvalidProofError,
@@ -389,9 +389,7 @@ export class Client {
     const { session } = this;
     return session.runCall(options, async (deadline) => {
       if ((await session.readValue(deadline, queryKeyLink(publicKey))).value === null) {
-        const unlinked =
-          (await findUnlinkedAccount(session, deadline, publicKey)) ??
-          (await findKeyHolder(session, deadline, publicKey, this.rulesVersion));
+        const unlinked = await findKeyAccount(session, deadline, publicKey, this.rulesVersion);
         if (unlinked !== null) throw new UnlinkedKeyError(publicKey, unlinked);
         const operation = { op: "open_account", key: publicKey } as const;
         const receipt = await this.signAndSubmit(deadline, payer, signer, operation, options);

@@ -3,7 +3,7 @@ import { createRouterTransport } from "@connectrpc/connect";
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { findKeyHolder, findUnlinkedAccount } from "../src/accounts.js";
+import { findKeyAccount, findKeyHolder, findUnlinkedAccount } from "../src/accounts.js";
 import { TooManyHoldersError, UnavailableError } from "../src/errors.js";
 import { StorefrontService } from "../src/generated/remint/v1/storefront_pb.js";
 import { Session } from "../src/network/session.js";
@@ -66,4 +66,24 @@ test("former holders of a key do not make its sign-up time out", async () => {
   assert.equal(readCount, 1);
   holderCount = 16_384n;
   assert.equal(await findHolder(), null);
+});
+
+test("a gateway's list of former holders adds no proofs to a sign-up", async () => {
+  let holderCount = 76_000n;
+  let keyReadCount = 0;
+  const createTransport = () =>
+    createRouterTransport((router) => router.service(StorefrontService, { listKeyAccounts: () => listAccount("") }));
+  const session = Object.assign(new Session(genesis, { gateways: ["http://127.0.0.1/0"], createTransport }), {
+    readValue: (_: Deadline, { message }: Query<unknown>) => {
+      if (message.target?.case === "keyHolder") return Promise.resolve({ value: { holderCount, account: 5n } });
+      keyReadCount++;
+      return Promise.resolve({ value: { keys: [] } });
+    },
+  });
+  const findAccount = () => session.runCall({}, (deadline) => findKeyAccount(session, deadline, PUBLIC_KEY, 5));
+  await assert.rejects(findAccount(), TooManyHoldersError);
+  assert.equal(keyReadCount, 0);
+  holderCount = 1n;
+  assert.equal(await findAccount(), null);
+  assert.equal(keyReadCount, 1);
 });
