@@ -3,13 +3,14 @@ import { createRouterTransport } from "@connectrpc/connect";
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { findKeyAccount, findKeyHolder, findUnlinkedAccount } from "../src/accounts.js";
+import { findKeyHolder, findUnlinkedAccount } from "../src/accounts.js";
 import { TooManyHoldersError, UnavailableError } from "../src/errors.js";
 import { StorefrontService } from "../src/generated/remint/v1/storefront_pb.js";
+import { Client, PrivateKey } from "../src/index.js";
 import { Session } from "../src/network/session.js";
 import type { Deadline } from "../src/network/timing.js";
 import type { Query } from "../src/protocol/query.js";
-import { genesis, requireValue } from "./vectors.js";
+import { genesis, genesisText, requireValue } from "./vectors.js";
 
 type Script = (cursor: string) => { accounts?: bigint[]; nextCursor?: string };
 
@@ -65,25 +66,40 @@ test("former holders of a key do not make its sign-up time out", async () => {
   await assert.rejects(findHolder(), TooManyHoldersError);
   assert.equal(readCount, 1);
   holderCount = 16_384n;
+  readCount = 0;
   assert.equal(await findHolder(), null);
+  assert.ok(readCount <= holderCount + 2n, `${readCount} reads for one former holder`);
 });
 
-test("a gateway's list of former holders adds no proofs to a sign-up", async () => {
-  let holderCount = 76_000n;
-  let keyReadCount = 0;
+test("a gateway's list of former holders adds no proofs to a sign-up", async (context) => {
+  // The accounts below holderCount are former holders. Only the gateway's list has the next one, which can sign.
+  let holderCount = 76_000;
+  const listKeyAccounts = ({ page }: { page?: { cursor: string } | undefined }) => {
+    const first = Number(page?.cursor);
+    const length = Math.min(256, holderCount + 1 - first);
+    const accounts = Array.from({ length }, (_, offset) => BigInt(first + offset));
+    return { accounts, nextCursor: first + length > holderCount ? "" : String(first + length) };
+  };
   const createTransport = () =>
-    createRouterTransport((router) => router.service(StorefrontService, { listKeyAccounts: () => listAccount("") }));
-  const session = Object.assign(new Session(genesis, { gateways: ["http://127.0.0.1/0"], createTransport }), {
-    readValue: (_: Deadline, { message }: Query<unknown>) => {
-      if (message.target?.case === "keyHolder") return Promise.resolve({ value: { holderCount, account: 5n } });
-      keyReadCount++;
-      return Promise.resolve({ value: { keys: [] } });
-    },
+    createRouterTransport((router) => router.service(StorefrontService, { listKeyAccounts }));
+  let readCount = 0;
+  context.mock.method(Session.prototype, "readValue", (_: Deadline, { message: { target } }: Query<unknown>) => {
+    readCount++;
+    if (target?.case === "keyHolder")
+      return Promise.resolve({ value: { holderCount: BigInt(holderCount), account: target.value.index } });
+    if (target?.case !== "keys") return Promise.resolve({ value: null });
+    return Promise.resolve({ value: { keys: target.value === BigInt(holderCount) ? [PUBLIC_KEY] : [] } });
   });
-  const findAccount = () => session.runCall({}, (deadline) => findKeyAccount(session, deadline, PUBLIC_KEY, 5));
-  await assert.rejects(findAccount(), TooManyHoldersError);
-  assert.equal(keyReadCount, 0);
-  holderCount = 1n;
-  assert.equal(await findAccount(), null);
-  assert.equal(keyReadCount, 1);
+  const client = new Client({
+    genesis: genesisText,
+    gateways: ["http://127.0.0.1/0"],
+    createTransport,
+    rulesVersion: 5,
+  });
+  const signUp = () => client.findOrOpenAccount(1, new PrivateKey(), PUBLIC_KEY, { timeoutMs: 300_000 });
+  await assert.rejects(signUp(), TooManyHoldersError);
+  assert.equal(readCount, 2);
+  [holderCount, readCount] = [1000, 0];
+  await assert.rejects(signUp(), { name: "UnlinkedKeyError", account: 1000n });
+  assert.equal(readCount, 2 * holderCount + 3);
 });
