@@ -76,13 +76,18 @@ func (h *host) OpenStore(name string, profile storage.Profile) (storage.Store, e
 		return nil, err
 	}
 	s := &openStore{name: name}
-	if s.database, err = pebblestore.Open(directory, profile, h.config.Logger, h.config.OnStorageFailure); err != nil {
+	if s.witness, err = openWitnessFile(h.config.DataDirectory, name); err != nil {
 		return nil, err
 	}
-	if s.witness, err = openWitnessFile(h.config.DataDirectory, name); err != nil {
-		return nil, errors.Join(err, s.database.Close())
+	if len(files) == 0 {
+		if err := node.MarkNewStore(s.witness); err != nil {
+			return nil, errors.Join(fmt.Errorf("mark store %q as new: %w", name, err), s.witness.Close())
+		}
 	}
-	if s.WitnessedStore, err = node.NewWitnessedStore(s.database, len(files) == 0, s.witness, h.config.Logger.With("store", name)); err != nil {
+	if s.database, err = pebblestore.Open(directory, profile, h.config.Logger, h.config.OnStorageFailure); err != nil {
+		return nil, errors.Join(err, s.witness.Close())
+	}
+	if s.WitnessedStore, err = node.NewWitnessedStore(s.database, s.witness, h.config.Logger.With("store", name)); err != nil {
 		return nil, errors.Join(fmt.Errorf("compare store %q with %s: %w", name, s.witness.path, err), s.Close())
 	}
 	h.stores = append(h.stores, s)

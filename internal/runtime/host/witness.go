@@ -3,6 +3,7 @@ package host
 import (
 	"errors"
 	"io"
+	"math"
 	"path/filepath"
 	"slices"
 
@@ -38,7 +39,7 @@ func openWitnessFile(dataDirectory, storeName string) (witnessFile, error) {
 
 // ReadRecord ignores a file of zeros, which a power loss can leave during the first write.
 func (w witnessFile) ReadRecord() ([]byte, error) {
-	record, err := io.ReadAll(w)
+	record, err := io.ReadAll(io.NewSectionReader(w, 0, math.MaxInt64))
 	if !slices.ContainsFunc(record, func(value byte) bool { return value != 0 }) {
 		return nil, err
 	}

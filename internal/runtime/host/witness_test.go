@@ -93,6 +93,21 @@ func TestStoreWithoutSyncCountIsIntact(t *testing.T) {
 	}
 }
 
+func TestInterruptedCreationLeavesTheStoreNew(t *testing.T) {
+	config := makeConfig(t, peer.Collector)
+	directory := filepath.Join(config.DataDirectory, "test")
+	// The creation fails at a file that pebblestore.Open refuses, and is then completed without a sync count.
+	require.NoError(t, errors.Join(os.MkdirAll(directory, 0o700), os.WriteFile(filepath.Join(directory, "format-0"), nil, 0o600)))
+	require.ErrorIs(t, Run(t.Context(), config, openTestStore), pebblestore.ErrUnsupportedFormat)
+	require.NoError(t, os.RemoveAll(directory))
+	store, err := pebblestore.Open(directory, storage.Small, nil, nil)
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
+
+	require.True(t, syncOnce(t, config, nil), "HasLostWrites after the interrupted creation")
+	require.False(t, syncOnce(t, config, nil), "HasLostWrites after ClearLostWrites")
+}
+
 func TestWitnessOfAnotherVersionIsRefused(t *testing.T) {
 	config := makeConfig(t, peer.Consensus)
 	syncOnce(t, config, nil)

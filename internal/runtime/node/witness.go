@@ -38,9 +38,18 @@ type WitnessedStore struct {
 	startedCount, witnessedCount uint64
 }
 
-// NewWitnessedStore wraps store, and sets HasLostWrites if it is older than witness. So does isNew,
+// MarkNewStore gives witness a record, unless it has one. It must precede the creation of the store, because a crash
+// during that leaves a store without a count, which is otherwise taken for an intact one of a release without counts.
+func MarkNewStore(witness Witness) error {
+	if record, err := witness.ReadRecord(); err != nil || len(record) > 0 {
+		return err
+	}
+	return witness.WriteRecord(encodeSyncCount(0))
+}
+
+// NewWitnessedStore wraps store, and sets HasLostWrites if it is older than witness. So does MarkNewStore,
 // since a new store may replace one that was deleted together with its witness.
-func NewWitnessedStore(store storage.Store, isNew bool, witness Witness, logger *slog.Logger) (*WitnessedStore, error) {
+func NewWitnessedStore(store storage.Store, witness Witness, logger *slog.Logger) (*WitnessedStore, error) {
 	s := &WitnessedStore{Store: store, witness: witness}
 	stored, _, err := store.Get(syncCountKey)
 	if err != nil {
@@ -59,7 +68,7 @@ func NewWitnessedStore(store storage.Store, isNew bool, witness Witness, logger 
 	if s.startedCount < s.witnessedCount {
 		logger.Warn("the store lacks synced writes: it was deleted, damaged or replaced by an older copy",
 			"sync_count", s.startedCount, "expected_sync_count", s.witnessedCount)
-	} else if !isNew {
+	} else if isNew := len(stored) == 0 && len(witnessed) > 0; !isNew {
 		// A crash may have come between the two syncs.
 		return s, s.Sync()
 	}

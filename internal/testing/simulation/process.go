@@ -104,7 +104,13 @@ func (p *process) OpenStore(name string, _ storage.Profile) (storage.Store, erro
 	memory, isNew := p.node.disk.openStore(name)
 	records, _ := p.node.disk.openStore(witnessStoreName)
 	memory.SetWriteError(p.node.writeErr)
-	store, err := node.NewWitnessedStore(memory, isNew, &witness{records: records, key: []byte(name)}, p.logger.With("store", name))
+	storeWitness := &witness{records: records, key: []byte(name)}
+	if isNew {
+		if err := node.MarkNewStore(storeWitness); err != nil {
+			return nil, err
+		}
+	}
+	store, err := node.NewWitnessedStore(memory, storeWitness, p.logger.With("store", name))
 	if err != nil {
 		return nil, err
 	}
