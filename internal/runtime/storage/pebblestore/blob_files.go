@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,7 +22,7 @@ func checkBlobFiles(db *pebble.DB, files vfs.FS, directory string) error {
 		path := files.PathJoin(directory, metadata.Physical.FileNum.String()+blobExtension)
 		info, err := files.Stat(path)
 		if err != nil {
-			return fmt.Errorf("%w: %w", errCorrupt, err)
+			return classifyBlobError(path, err)
 		}
 		if uint64(info.Size()) != metadata.Physical.Size {
 			return fmt.Errorf("%w: %s has %d bytes, expected %d", errCorrupt, path, info.Size(), metadata.Physical.Size)
@@ -37,12 +38,20 @@ func checkBlobFiles(db *pebble.DB, files vfs.FS, directory string) error {
 	return nil
 }
 
-// Open reports a blob file that is missing or has an invalid footer. Pebble panics on either without calling its
-// event listener, so the error does not wrap the cause, which Pebble would recognize.
+// classifyBlobError returns errCorrupt only if err shows the file to be missing or invalid, since an unreadable one may be intact.
+// The result does not wrap such a cause, which Pebble would recognize.
+func classifyBlobError(path string, err error) error {
+	if errors.Is(err, fs.ErrNotExist) || pebble.IsCorruptionError(err) {
+		return fmt.Errorf("%w: missing or invalid file %s: %s", errCorrupt, path, err.Error())
+	}
+	return fmt.Errorf("read %s: %w", path, err)
+}
+
+// Open reports a blob file that is missing or has an invalid footer. Pebble panics on either without calling its event listener.
 func (f reportingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	if filepath.Ext(name) == blobExtension {
 		if err := checkBlobFooter(f.FS, name); err != nil {
-			return nil, f.reporter.reportError(fmt.Errorf("%w: invalid or unreadable file %s: %s", errCorrupt, name, err.Error()))
+			return nil, f.reporter.reportError(classifyBlobError(name, err))
 		}
 	}
 	return f.FS.Open(name, options...)

@@ -6,8 +6,11 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/runtime/storage"
@@ -45,6 +48,28 @@ func TestStoreWithAnIncompleteBlobFileDoesNotOpen(t *testing.T) {
 
 		_, err = Open(directory, storage.Bulk, slog.Default(), nil)
 		require.ErrorContains(t, err, "corrupt")
+		require.ErrorContains(t, err, path)
+	}
+}
+
+func TestUnreadableBlobFileIsNotCorruption(t *testing.T) {
+	directory := t.TempDir()
+	store, err := Open(directory, storage.Bulk, slog.Default(), nil)
+	require.NoError(t, err)
+	path := writeBlobFile(t, store, directory)
+	require.NoError(t, store.Close())
+	for kind, cause := range map[errorfs.OpKind]error{
+		errorfs.OpStat: syscall.EACCES, errorfs.OpOpen: syscall.EMFILE, errorfs.OpFileReadAt: syscall.EIO,
+	} {
+		files := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == kind && operation.Path == path {
+				return cause
+			}
+			return nil
+		}))
+		_, err = openOnFS(files, directory, storage.Bulk, slog.Default(), nil)
+		require.False(t, IsCorrupt(err, directory), "error: %v", err)
+		require.ErrorIs(t, err, cause)
 		require.ErrorContains(t, err, path)
 	}
 }
