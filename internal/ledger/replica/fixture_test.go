@@ -111,7 +111,7 @@ type testGateway struct {
 	deliveredAt map[uint64]time.Time
 }
 
-// network is a scripted consensus with four executors. It keeps its own reference state.
+// network is a scripted consensus with executors, four by default. It keeps its own reference state.
 type network struct {
 	testing.TB
 	workload
@@ -131,6 +131,10 @@ type network struct {
 }
 
 func newNetwork(t testing.TB, w workload, template Config) *network {
+	return newNetworkWithExecutors(t, w, template, 4)
+}
+
+func newNetworkWithExecutors(t testing.TB, w workload, template Config, executorCount int) *network {
 	n := &network{
 		TB: t, workload: w, template: template,
 		world:  simulation.NewWorld(1, simulation.Options{Network: simulation.Network{Delay: 20 * time.Millisecond, Jitter: 5 * time.Millisecond}}),
@@ -138,7 +142,7 @@ func newNetwork(t testing.TB, w workload, template Config) *network {
 	}
 	var err error
 	if n.trie, err = state.BuildTrie(w.emitGenesis); err == nil {
-		n.chain, err = chaintest.New(n.world, func(genesis *protocol.Genesis) { genesis.StateRoot = n.trie.Root() })
+		n.chain, err = chaintest.NewWithExecutors(n.world, executorCount, func(genesis *protocol.Genesis) { genesis.StateRoot = n.trie.Root() })
 	}
 	if err != nil {
 		t.Fatal(err)

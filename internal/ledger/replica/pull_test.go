@@ -9,16 +9,17 @@ import (
 
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/long"
 	"github.com/remint/remint/internal/wire"
 )
 
 // sharedLink carries the bulk messages from executors to one node. The executors' connections get equal shares of it, as with TCP.
 type sharedLink struct {
-	queues            [4][]*queuedMessage
+	queues            [][]*queuedMessage
 	receivedByteCount int
 	// isSilent holds the executors whose messages are dropped.
-	isSilent [4]bool
+	isSilent []bool
 }
 
 type queuedMessage struct {
@@ -28,7 +29,8 @@ type queuedMessage struct {
 
 func (n *network) addSharedLink(recipient peer.ID, bytesPerSecond int) *sharedLink {
 	const tickInterval, ticksPerSecond = 2 * time.Millisecond, 500
-	link, isDelivering := &sharedLink{}, false
+	link := &sharedLink{queues: make([][]*queuedMessage, len(n.executors)), isSilent: make([]bool, len(n.executors))}
+	isDelivering := false
 	n.world.SetFilter(func(from, to peer.ID, message node.Message) bool {
 		if !message.Spec().Bulk || from.Role != peer.Executor || to != recipient || isDelivering {
 			return true
@@ -109,6 +111,51 @@ func TestNodeCatchesUpOnALinkWithLittleSpareRate(t *testing.T) {
 				require.LessOrEqual(t, n.getSealedHeight()-lagging.ledger.getHeight(), uint64(maxFinalLag),
 					"lag at height %d, after receiving %d parts", n.getSealedHeight(), link.receivedByteCount/partBytes)
 				n.runSteadyLoad(5, c.interval)
+			}
+		})
+	}
+}
+
+func TestGatewayCatchesUpFromTenExecutorsOnALinkWithLittleSpareRate(t *testing.T) {
+	long.SkipByDefault(t)
+	const missedBlockCount, rateFactor = 160, 2
+	// Parts differ in size, as under a real load. The mean is one chunk.
+	chunkCounts := []int{0, 1, 0, 3, 0, 0, 2, 0, 4, 0, 1}
+	for _, c := range []struct {
+		interval    time.Duration
+		silentCount int
+	}{{70 * time.Millisecond, 0}, {250 * time.Millisecond, 0}, {70 * time.Millisecond, 3}} {
+		t.Run(fmt.Sprint(c.interval, c.silentCount), func(t *testing.T) {
+			t.Parallel()
+			n := newNetworkWithExecutors(t, smallWorkload, Config{}, 10)
+			runLoad := func(blockCount int) {
+				for range blockCount {
+					n.finalizeBlock(chunkCounts[n.getSealedHeight()%uint64(len(chunkCounts))])
+					n.world.RunFor(c.interval)
+					n.sealNext(nil)
+				}
+			}
+			runLoad(missedBlockCount)
+			cycleBytes := 0
+			for index := range chunkCounts {
+				cycleBytes += len(wire.Encode(makePart(n.sealed[uint64(index+1)], 0)))
+			}
+			partBytes := cycleBytes / len(chunkCounts)
+			link := n.addSharedLink(peer.ID{Role: peer.Gateway}, int(rateFactor*float64(partBytes)/c.interval.Seconds()))
+			for index := range c.silentCount {
+				link.isSilent[index] = true
+			}
+			g := n.addGateway(0)
+			// Twice as long as a transfer without any duplicate.
+			runLoad(int(2 * missedBlockCount / (rateFactor - 1)))
+			var maxLag uint64
+			for range 200 {
+				runLoad(1)
+				maxLag = max(maxLag, n.getSealedHeight()-g.replica.ledger.getHeight())
+			}
+			if maxLag > maxReadyLag {
+				knownissue.AllowFailure(t, fmt.Errorf("lag of up to %d heights until height %d, after receiving the bytes of %d",
+					maxLag, n.getSealedHeight(), link.receivedByteCount/partBytes))
 			}
 		})
 	}

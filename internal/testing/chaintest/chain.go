@@ -43,7 +43,13 @@ type subscriber struct {
 // New adds the consensus nodes of a network with 4 nodes in each role to world. configure completes
 // the genesis, which needs at least a StateRoot.
 func New(world *simulation.World, configure func(*protocol.Genesis)) (*Chain, error) {
-	genesis, identities := devkeys.Deal(protocol.Hash{1}, devkeys.Size{Clusters: 1, ClusterSize: 4, Consensus: 4, Executors: 4, Verifiers: 4})
+	return NewWithExecutors(world, 4, configure)
+}
+
+// NewWithExecutors is New for a network with executorCount executors.
+func NewWithExecutors(world *simulation.World, executorCount int, configure func(*protocol.Genesis)) (*Chain, error) {
+	size := devkeys.Size{Clusters: 1, ClusterSize: 4, Consensus: 4, Executors: executorCount, Verifiers: 4}
+	genesis, identities := devkeys.Deal(protocol.Hash{1}, size)
 	genesis.TimeMs = uint64(world.Now().UnixMilli())
 	configure(genesis)
 	committee, err := protocol.NewCommittee(genesis)
