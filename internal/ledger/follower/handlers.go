@@ -74,6 +74,7 @@ func (f *Follower) handleBlocks(sender peer.ID, message *protocol.FinalizedBlock
 		return
 	}
 	last := &blocks[len(blocks)-1].Header
+	f.blocks.pacers[sender.Index].recordMessage(blocks[0].Header.Height, last.Height, f.env.Now())
 	if index := f.findSource(sender); index >= 0 {
 		f.sources[index].height = max(f.sources[index].height, last.Height)
 	}
@@ -121,6 +122,9 @@ func verifyBlocks(committee *protocol.Committee, message *protocol.FinalizedBloc
 func getRecordHeight(record *protocol.SealRecord) uint64 { return record.Approved.Result.Header.Height }
 
 func (f *Follower) handleSeals(sender peer.ID, message *protocol.SealRecords) {
+	if all := message.Records; len(all) > 0 {
+		f.seals.pacers[sender.Index].recordMessage(getRecordHeight(&all[0]), getRecordHeight(&all[len(all)-1]), f.env.Now())
+	}
 	// Each record has its own signature, so those that would be discarded are not verified.
 	var records []*protocol.SealRecord
 	for index := range message.Records {

@@ -34,10 +34,15 @@ type stream[T any] struct {
 	// requestedHeight is the FromHeight of the request in progress, or 0.
 	requestedHeight uint64
 	cancelRetry     func()
+	// pacers is indexed by consensus node.
+	pacers []requestPacer
 }
 
 func newStream[T any](follower *Follower, k kind, callback func(*T)) *stream[T] {
-	return &stream[T]{follower: follower, kind: k, callback: callback, buffer: map[uint64]*T{}, cancelRetry: func() {}}
+	return &stream[T]{
+		follower: follower, kind: k, callback: callback, buffer: map[uint64]*T{}, cancelRetry: func() {},
+		pacers: make([]requestPacer, len(follower.config.Committee.Consensus)),
+	}
 }
 
 func (s *stream[T]) setRange(next, limit uint64) {
@@ -111,8 +116,10 @@ func (s *stream[T]) sendRequest(attempt int) {
 		request = &protocol.SealRequest{FromHeight: s.requestedHeight}
 	}
 	f := s.follower
-	f.requests.Inc()
-	f.env.Send(request, f.selectRequestPeer(attempt))
+	if target := f.selectRequestPeer(attempt); s.pacers[target.Index].admitRequest(s.requestedHeight, f.getHeight(s.kind), f.env.Now()) {
+		f.requests.Inc()
+		f.env.Send(request, target)
+	}
 	timeout := backoff.ComputeDelay(minRequestTimeout, attempt, maxRequestTimeout)
 	s.cancelRetry = f.env.After(timeout, func() { s.sendRequest(attempt + 1) })
 }
