@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/remint/remint/internal/protocol/peer"
@@ -17,14 +18,24 @@ const (
 )
 
 // pullParts requests the missing parts of the lowest sealed heights.
+//
+// With a backlog on a saturated link, a pending request is repeated only after twice the link's latency. Some executor
+// is usually timely there because its last part was small, and it would add a duplicate of a large one.
 func (w *window) pullParts() {
+	linkLatency, hadBacklog := w.estimateLinkLatency(), w.hasBacklog
 	w.hasBacklog = false
 	chunkCount := 0
 	for height := w.baseHeight + 1; w.getRecord(height) != nil && chunkCount < maxPulledChunks; height++ {
 		s := w.slots[height]
 		chunkCount += s.countChunks()
 		for partIndex := range countParts(s.countChunks()) {
-			if part := s.getPart(partIndex); !part.isReceived() && part.source == nil && !w.requestPart(s, height, partIndex) {
+			part := s.getPart(partIndex)
+			if part.isReceived() || part.source != nil {
+				continue
+			}
+			if hadBacklog && part.timeoutCount > 0 && w.env.Now().Sub(part.requestedAt) < 2*linkLatency && w.isReplyPending(height, partIndex) {
+				w.scheduleRetry()
+			} else if !w.requestPart(s, height, partIndex, linkLatency > 0) {
 				w.scheduleRetry()
 				// An executor that may not repeat a request may still take a new one.
 				if part.timeoutCount == 0 {
@@ -39,13 +50,39 @@ func (w *window) pullParts() {
 // isLinkSaturated reports whether more executors than may be faulty are sending requested parts, but late. That ends
 // once the parts that they can serve within the window have arrived.
 func (w *window) isLinkSaturated() bool {
-	now, lateCount := w.env.Now(), 0
+	return len(w.listLateLatencies()) > w.committee.GetFaultBound(peer.Executor)
+}
+
+// listLateLatencies returns the latencies of the executors that are sending requested parts, but late.
+func (w *window) listLateLatencies() (latencies []time.Duration) {
+	now := w.env.Now()
 	for index := range w.queues {
 		if queue := &w.queues[index]; queue.isLate(now) && now.Sub(queue.repliedAt) < maxRequestTimeout {
+			latencies = append(latencies, queue.estimateLatency(now))
+		}
+	}
+	return latencies
+}
+
+// estimateLinkLatency returns the time that a reply takes on a saturated link. It is 0 unless 2f+1 executors were recently
+// late, of which f+1 are honest. It ignores the f highest latencies, so faulty executors cannot raise it above an honest one's.
+func (w *window) estimateLinkLatency() time.Duration {
+	faultBound, latencies, lateCount := w.committee.GetFaultBound(peer.Executor), w.listLateLatencies(), 0
+	for index := range w.queues {
+		if w.queues[index].wasRecentlyLate(w.env.Now()) {
 			lateCount++
 		}
 	}
-	return lateCount > w.committee.GetFaultBound(peer.Executor)
+	if len(latencies) <= faultBound || lateCount <= 2*faultBound {
+		return 0
+	}
+	slices.Sort(latencies)
+	return latencies[len(latencies)-1-faultBound]
+}
+
+// isReplyPending reports whether an executor has a request for the part that it has neither answered nor skipped.
+func (w *window) isReplyPending(height uint64, partIndex int) bool {
+	return slices.ContainsFunc(w.queues, func(queue pullQueue) bool { return queue.findRequest(height, partIndex) >= 0 })
 }
 
 // selectPartSource returns nil if no executor can be asked now. The stream source is avoided, because it has just failed to
@@ -53,7 +90,9 @@ func (w *window) isLinkSaturated() bool {
 //
 // Late executors come last. All are late if the node's own link is the bottleneck, and a repeated request would then only
 // add a duplicate. So a late executor gets one only if it has answered in half the time that the previous request has taken.
-func (w *window) selectPartSource(part *partState, height uint64, partIndex int) *source {
+// If isSaturated, and their least limits add up to over baseRequestLimit, each gets one request at a time. A common bound
+// would let faulty executors take the others' share.
+func (w *window) selectPartSource(part *partState, height uint64, partIndex int, isSaturated bool) *source {
 	now := w.env.Now()
 	return w.sources.selectSource(func(candidate *source, roundTrip time.Duration) (time.Duration, bool) {
 		queue, cost := &w.queues[candidate.id.Index], candidate.estimateWait(roundTrip)
@@ -64,6 +103,9 @@ func (w *window) selectPartSource(part *partState, height uint64, partIndex int)
 		if queue.isProbeDue(now) {
 			hasCapacity = true
 		} else if queue.isLate(now) {
+			if isSaturated && len(queue.requests) > 0 && len(w.queues)*minRequestLimit > baseRequestLimit {
+				hasCapacity = false
+			}
 			isFaster := now.Sub(part.requestedAt) > 2*queue.estimateLatency(now)
 			hasCapacity = hasCapacity && (part.timeoutCount == 0 || isFaster) && queue.findRequest(height, partIndex) < 0
 			cost += maxRequestTimeout + time.Duration(len(queue.requests))*partServiceTime
@@ -73,9 +115,9 @@ func (w *window) selectPartSource(part *partState, height uint64, partIndex int)
 }
 
 // requestPart returns false if no executor can be asked now.
-func (w *window) requestPart(s *slot, height uint64, partIndex int) bool {
+func (w *window) requestPart(s *slot, height uint64, partIndex int, isSaturated bool) bool {
 	part := s.getPart(partIndex)
-	target := w.selectPartSource(part, height, partIndex)
+	target := w.selectPartSource(part, height, partIndex, isSaturated)
 	if target == nil {
 		return false
 	}

@@ -38,7 +38,7 @@ type pullQueue struct {
 }
 
 func (q *pullQueue) getLimit(now time.Time) int {
-	if q.isLate(now) || now.Sub(q.lateUntil) < maxRequestTimeout {
+	if q.wasRecentlyLate(now) {
 		return q.limit
 	}
 	return max(q.limit, baseRequestLimit)
@@ -79,6 +79,11 @@ func (q *pullQueue) dropRequest(height uint64, partIndex int) {
 // isLate reports whether a reply is overdue, or was within the last timeoutPenalty.
 func (q *pullQueue) isLate(now time.Time) bool {
 	return now.Before(q.lateUntil) || len(q.requests) > 0 && now.After(q.requests[0].deadline)
+}
+
+// wasRecentlyLate reports whether isLate has held within the last maxRequestTimeout.
+func (q *pullQueue) wasRecentlyLate(now time.Time) bool {
+	return q.isLate(now) || now.Sub(q.lateUntil) < maxRequestTimeout
 }
 
 // estimateLatency returns the time that the last answered request took, or the oldest open one has taken if that is longer.

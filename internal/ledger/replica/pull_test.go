@@ -9,7 +9,6 @@ import (
 
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/long"
 	"github.com/remint/remint/internal/wire"
 )
@@ -153,10 +152,8 @@ func TestGatewayCatchesUpFromTenExecutorsOnALinkWithLittleSpareRate(t *testing.T
 				runLoad(1)
 				maxLag = max(maxLag, n.getSealedHeight()-g.replica.ledger.getHeight())
 			}
-			if maxLag > maxReadyLag {
-				knownissue.AllowFailure(t, fmt.Errorf("lag of up to %d heights until height %d, after receiving the bytes of %d",
-					maxLag, n.getSealedHeight(), link.receivedByteCount/partBytes))
-			}
+			require.LessOrEqual(t, maxLag, uint64(maxReadyLag),
+				"lag until height %d, after receiving the bytes of %d", n.getSealedHeight(), link.receivedByteCount/partBytes)
 		})
 	}
 }
