@@ -71,6 +71,8 @@ func (f cloneSafeFS) Link(oldName, newName string) error {
 
 // recordCrashes runs a store on initial, and returns what a crash or a power loss leaves at each change of a file.
 func recordCrashes(t *testing.T, initial disk, maxManifestBytes int64, random *rand.Rand, run func(*Pebble, *atomic.Uint64)) (crashes []disk) {
+	// Pebble's background work draws from it too, so the caller must not share it.
+	random = rand.New(rand.NewPCG(random.Uint64(), 0))
 	var mutex sync.Mutex
 	var syncedCount atomic.Uint64
 	syncedCount.Store(initial.syncedCount)
@@ -104,14 +106,18 @@ func TestStoreOpensAfterACrashAtAnyFileOperation(t *testing.T) {
 			}
 			require.NoError(t, store.db.Compact(t.Context(), storage.MakeKey(0), storage.MakeKey(2), false))
 		})
-		for _, current := range crashes {
+		for crashIndex, current := range crashes {
 			// The next starts crash too, mostly within Open.
-			for range 3 {
-				next := recordCrashes(t, current, maxManifestBytes, random, func(store *Pebble, count *atomic.Uint64) {
-					appendBatches(t, store, count, random.IntN(3))
-				})
-				current = next[random.IntN(len(next))]
-			}
+			t.Run(fmt.Sprintf("seed=%d crash=%d", seed, crashIndex), func(t *testing.T) {
+				t.Parallel()
+				random := rand.New(rand.NewPCG(seed, uint64(crashIndex)+1))
+				for range 3 {
+					next := recordCrashes(t, current, maxManifestBytes, random, func(store *Pebble, count *atomic.Uint64) {
+						appendBatches(t, store, count, random.IntN(3))
+					})
+					current = next[random.IntN(len(next))]
+				}
+			})
 		}
 	}
 }
