@@ -66,11 +66,21 @@ func TestArchiveReplacesLocalHistory(t *testing.T) {
 		n.waitForStatus("a snapshot is due", func(status networkStatus) bool { return status.SealedHeight > height+snapshotHeight })
 		n.waitUntil("the archive catches up", func() bool { return n.sumMetric("remint_archive_unindexed_heights", "gateway-0") < 2*segmentHeights })
 		n.rebuildNodes("executor-0")
-		n.rebuildNodes("gateway-1")
-		archive.stop()
-		// The rebuilt gateway's checkpoint is above its retained heights, so only the outage delays their deletion.
-		const firstHeightMetric = "remint_replica_first_height"
-		firstHeight := n.sumMetric(firstHeightMetric, "gateway-1")
+		// Only the outage may delay the deletion, so the rebuilt gateway must hold two segments below its checkpoint. After
+		// a slow rebuild, it has deleted those already.
+		const firstHeightMetric, checkpointMetric = "remint_replica_first_height", "remint_state_checkpoint_height"
+		var firstHeight float64
+		n.waitUntil("a rebuild leaves segments to delete", func() bool {
+			n.rebuildNodes("gateway-1")
+			n.waitForMetric(checkpointMetric, 0, "gateway-1")
+			archive.stop()
+			firstHeight = n.sumMetric(firstHeightMetric, "gateway-1")
+			hasSegments := n.sumMetric(checkpointMetric, "gateway-1") >= firstHeight+2*segmentHeights
+			if !hasSegments {
+				archive.restart()
+			}
+			return hasSegments
+		})
 		n.waitForMetric("remint_replica_sealed_height", firstHeight+2*retainedHeights, "gateway-1")
 		if later := n.sumMetric(firstHeightMetric, "gateway-1"); firstHeight <= float64(height+segmentHeights) || later > firstHeight+segmentHeights {
 			t.Fatalf("the first height went from %v to %v, expected one well above %d and at most the deletion in progress", firstHeight, later, height)
