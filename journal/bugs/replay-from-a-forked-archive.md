@@ -18,3 +18,6 @@ block of this ledger, whose parent differs.
 **Test.** `TestReplayRefusesTheBlockOfAFork` panics without the fix.
 
 **Cost.** One hash for each block that is replayed whole. Transactions are not affected.
+
+**What remains.** A further model tester let the node miss an epoch change, with the other executors down. It then knows no seal to compare, commits the fork's blocks,
+and exits at every start with a wrong state root. That is the open case of a node without its own copy, which `TestNodeWithoutItsOwnCopyRefusesTheBlockOfAFork` shows.
