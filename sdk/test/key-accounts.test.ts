@@ -71,6 +71,21 @@ test("former holders of a key do not make its sign-up time out", async () => {
   assert.ok(readCount <= holderCount + 2n, `${readCount} reads for one former holder`);
 });
 
+test("former holders of a key do not prevent its sign-up", { todo: "known issue" }, async () => {
+  const holderCount = 76_000n;
+  let readCount = 0;
+  const session = Object.assign(new Session(genesis, { gateways: ["http://127.0.0.1/unused"] }), {
+    readValue: (_: Deadline, { message }: Query<unknown>) => {
+      readCount++;
+      return Promise.resolve({
+        value: message.target?.case === "keyHolder" ? { holderCount, account: 5n } : { keys: [] },
+      });
+    },
+  });
+  assert.equal(await session.runCall({}, (deadline) => findKeyHolder(session, deadline, PUBLIC_KEY, 5)), null);
+  assert.ok(readCount < holderCount / 10n, `${readCount} reads for one former holder`);
+});
+
 test("a gateway's list of former holders adds no proofs to a sign-up", async (context) => {
   // The accounts below holderCount are former holders. Only the gateway's list has the next one, which can sign.
   let holderCount = 76_000;
