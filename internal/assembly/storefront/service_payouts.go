@@ -47,6 +47,11 @@ func (s *service) ListPayouts(
 				break
 			}
 			payout, err := s.findPayout(committee, account)
+			if err != nil && offset > 0 {
+				// The page ends above an epoch that cannot be read, and the next page reports the error.
+				response.NextCursor = formatNumber(committee.Epoch)
+				break
+			}
 			if err != nil {
 				return nil, err
 			}
