@@ -1,15 +1,23 @@
 package main
 
 import (
+	"context"
+	"fmt"
+	"math"
+	"net/http"
 	"regexp"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/ledgertest"
 )
 
@@ -23,6 +31,57 @@ func TestWalletReportsTheRevocationOfAnEvictedNonceAsLate(t *testing.T) {
 
 	f.runWallet("revoke --dev-account 3 --nonce "+nonce, true, "the revocation came too late")
 	f.runWallet("revoke --dev-account 3 --nonce 77", false, "ok: revoke")
+}
+
+// evictDraftNonce executes a draft of account 3, makes the ledger evict its nonce, and returns the command that revokes it.
+func (f walletFixture) evictDraftNonce() string {
+	f.runWallet("transfer --dev-account 3 --to 4 --amount 1 --draft d.json", false, "")
+	f.runWallet("sign-draft d.json --dev-account 3 --yes", false, "")
+	f.runWallet("submit-draft d.json", false, "ok")
+	draft, err := readDraftFile(f.openClient(), "d.json")
+	require.NoError(f, err)
+	f.ledger.SetClockOffset(2 * client.NonceRetention)
+	f.runWallet("transfer --dev-account 3 --to 4 --amount 2", false, "ok: transfer")
+	return fmt.Sprint("revoke --dev-account 3 --nonce ", draft.decodeEnvelope().Nonce)
+}
+
+// omitHistories returns f with a gateway whose histories are empty.
+func (f walletFixture) omitHistories() walletFixture {
+	const procedure = remintv1connect.StorefrontServiceListTransactionsProcedure
+	honest, mux := remintv1connect.NewStorefrontServiceClient(http.DefaultClient, f.gatewayURL), http.NewServeMux()
+	mux.Handle("/", f.ledger.NewHandler(ledgertest.Faults{}))
+	mux.Handle(procedure, connect.NewUnaryHandler(procedure, func(
+		ctx context.Context, _ *connect.Request[remintv1.ListTransactionsRequest],
+	) (*connect.Response[remintv1.ListTransactionsResponse], error) {
+		return honest.ListTransactions(ctx, connect.NewRequest(&remintv1.ListTransactionsRequest{Account: math.MaxUint64}))
+	}))
+	server := ledgertest.NewServer(mux)
+	server.Start()
+	f.Cleanup(server.Close)
+	f.gatewayURL = server.URL
+	return f
+}
+
+func TestRevocationOfAnExecutedDraftIsLateAlthoughTheHistoryOmitsIt(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{}).omitHistories()
+	f.runWallet(f.evictDraftNonce(), true, "late_revocation")
+}
+
+func TestRevocationOfAnUnusedNonceSucceedsAfterAnEvictionUnderEarlierRules(t *testing.T) {
+	f := newLedgerFixture(t, ledgertest.NewWithRules(protocol.Rules4), ledgertest.Faults{})
+	f.runWallet("transfer --dev-account 3 --to 4 --amount 1", false, "ok: transfer")
+	f.ledger.SetClockOffset(2 * client.NonceRetention)
+	f.runWallet("transfer --dev-account 3 --to 4 --amount 2", false, "ok: transfer")
+	f.runWallet("revoke --dev-account 3 --nonce 77", false, "ok: revoke")
+}
+
+func TestRevocationOfADraftOfEarlierRulesFailsAlthoughTheHistoryOmitsIt(t *testing.T) {
+	f := newLedgerFixture(t, ledgertest.NewWithRules(protocol.Rules4), ledgertest.Faults{}).omitHistories()
+	var checkErr error
+	if output, err := f.executeWallet(t.Context(), f.evictDraftNonce()); err == nil {
+		checkErr = fmt.Errorf("the revocation of an executed draft succeeded: %s", output)
+	}
+	knownissue.ExpectFailure(t, checkErr)
 }
 
 func TestRevocationBesideUsedNoncesNeedsNoHistory(t *testing.T) {
