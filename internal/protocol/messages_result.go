@@ -133,11 +133,13 @@ func (m *ChunkRequest) Code(c *wire.Codec) {
 	wire.Uint(c, &m.ChunkIndex)
 }
 
-// ChunkReply answers a ChunkRequest. Data is empty if the executor lacks the chunk.
+// ChunkReply answers a ChunkRequest. Data is empty if the executor lacks the chunk, or with IsBusy.
 type ChunkReply struct {
 	ResultID   Hash
 	ChunkIndex int
-	Data       []byte
+	// IsBusy reports that the executor has the chunk, but the requester is over its rate.
+	IsBusy bool
+	Data   []byte
 }
 
 // Spec implements node.Message.
@@ -149,6 +151,7 @@ func (*ChunkReply) Spec() wire.MessageSpec {
 func (m *ChunkReply) Code(c *wire.Codec) {
 	m.ResultID.Code(c)
 	wire.Uint(c, &m.ChunkIndex)
+	c.Bool(&m.IsBusy)
 	c.Bytes(&m.Data, MaxChunkDataBytes)
 }
 

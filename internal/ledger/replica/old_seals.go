@@ -2,7 +2,9 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 
+	"github.com/remint/remint/internal/ledger/segments"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/wire"
@@ -28,7 +30,9 @@ func (m *OldSealRequest) Code(c *wire.Codec) { wire.Uint(c, &m.Height) }
 // OldSealReply answers an OldSealRequest.
 type OldSealReply struct {
 	Height uint64
-	// Seal is the encoded protocol.Seal, or empty if the executor cannot serve it now.
+	// IsBusy reports that the executor may have the seal: the gateway is over its quota, or the read failed.
+	IsBusy bool
+	// Seal is the encoded protocol.Seal. It is empty if the executor lacks it, or with IsBusy.
 	Seal []byte
 }
 
@@ -40,6 +44,7 @@ func (*OldSealReply) Spec() wire.MessageSpec {
 // Code implements wire.Coder.
 func (m *OldSealReply) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Height)
+	c.Bool(&m.IsBusy)
 	c.Bytes(&m.Seal, maxSealBytes)
 }
 
@@ -63,6 +68,7 @@ func startOldSealServer(c *core) {
 func (s *oldSealServer) handleRequest(sender peer.ID, request *OldSealRequest) {
 	env, reply := s.core.env, &OldSealReply{Height: request.Height}
 	if !s.pendingReads.hasCapacity(sender) || !s.limiter.AdmitRequest(sender) {
+		reply.IsBusy = true
 		env.Send(reply, sender)
 		return
 	}
@@ -71,6 +77,8 @@ func (s *oldSealServer) handleRequest(sender peer.ID, request *OldSealRequest) {
 		head, err := s.core.GetHead(request.Height)
 		if err == nil {
 			reply.Seal = wire.Encode(new(head.Record.GetSeal()))
+		} else {
+			reply.IsBusy = !errors.Is(err, ErrNotRetained) && !errors.Is(err, ErrNotFound) && !errors.Is(err, segments.ErrDamaged)
 		}
 	}, func() {
 		closeRequest()

@@ -11,6 +11,7 @@ import (
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/long"
 	"github.com/remint/remint/internal/wire"
 )
@@ -66,6 +67,42 @@ func TestBackfillEndsOnASlowLink(t *testing.T) {
 			n.waitForBackfill(e, 2*holdingsInterval+time.Duration(maxOverhead*float64(transferTime)))
 		})
 	}
+}
+
+// backfillFromAGateway returns an error unless executor 0 obtains chunks of about 450 kB that only a gateway holds.
+func backfillFromAGateway(t *testing.T, bitsPerSecond int) error {
+	t.Parallel()
+	n := newNetwork(t, workload{keyCount: 1000, transactionCount: 128, valuePadding: 950}, Config{})
+	g, recipient := n.addGateway(0), n.executors[0]
+	n.runEmptyBlocks(1)
+	n.finalizeBlock(3)
+	n.sealNext(nil)
+	n.runEmptyBlocks(1)
+	n.waitUntilCurrent(&g.replica.core)
+	for _, e := range n.executors {
+		n.waitUntilCurrent(&e.primary.core)
+	}
+	for _, e := range n.executors {
+		n.dropHistory(e, heights.Range{First: 1, Last: 3})
+	}
+	// The other executors must not become holders.
+	n.world.SetFilter(func(_, to peer.ID, message node.Message) bool {
+		_, isFragment := message.(*BlocksFragment)
+		return !isFragment || to == recipient.ID()
+	})
+	n.limitBandwidth(recipient.ID(), bitsPerSecond)
+	if !n.world.RunUntil(func() bool { return recipient.primary.GetFirstHeight() == 1 }, 5*time.Minute) {
+		return fmt.Errorf("missing heights after 5 minutes: %s", recipient.primary.backfill.listMissingHeights())
+	}
+	return nil
+}
+
+func TestBackfillFromAGatewayEndsOnASlowLink(t *testing.T) {
+	require.NoError(t, backfillFromAGateway(t, 2_000_000))
+}
+
+func TestBackfillFromAGatewayEndsIfAChunkOutlastsTheTimeout(t *testing.T) {
+	knownissue.ExpectFailure(t, backfillFromAGateway(t, 500_000))
 }
 
 func TestTricklingExecutorDoesNotHoldABackfill(t *testing.T) {

@@ -105,7 +105,8 @@ func (c *chunkServer) sendReply(sender peer.ID, request *protocol.ChunkRequest) 
 	if r := c.results.getResult(request.Height); r != nil && r.id == request.ResultID {
 		chunkData = r.output.ChunkData
 	}
-	if request.ChunkIndex < len(chunkData) && c.limiter.AdmitRequest(sender) {
+	hasChunk := request.ChunkIndex < len(chunkData)
+	if reply.IsBusy = hasChunk && !c.limiter.AdmitRequest(sender); hasChunk && !reply.IsBusy {
 		reply.Data = chunkData[request.ChunkIndex]
 		c.limiter.ChargeReply(sender, len(reply.Data))
 		c.pullCounter.Add(float64(len(reply.Data)))

@@ -98,6 +98,26 @@ func TestGatewayWithoutHistoryFetchesAnOldSealFromAnHonestExecutor(t *testing.T)
 	require.ErrorContains(t, err, "no executor served the seal of height 2")
 }
 
+func TestOldSealIsUnavailableWhileExecutorsLimitTheGateway(t *testing.T) {
+	t.Parallel()
+	const fetchCount = 32
+	n := newNetwork(t, keyedAccountCount)
+	g, _ := n.rebuildAfterMarket(nil)
+	counts := map[string]int{}
+	for height := range uint64(fetchCount) {
+		g.FetchSeal(height+1, func(_ []byte, err error) {
+			if err == nil {
+				counts["ok"]++
+			} else {
+				counts[connect.CodeOf(gateway.ConvertError(err)).String()]++
+			}
+		})
+	}
+	n.world.RunFor(time.Second)
+	require.Equal(t, fetchCount, counts["ok"]+counts["unavailable"], "results: %v", counts)
+	require.Positive(t, counts["unavailable"], "the executors limited no request")
+}
+
 func TestGatewayAnswersFromTheArchive(t *testing.T) {
 	t.Parallel()
 	n, directory := newNetwork(t, keyedAccountCount), t.TempDir()

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -105,5 +106,135 @@ func TestAbsenceOfAChunkNeedsRefusals(t *testing.T) {
 			world.RunFor(2 * time.Minute)
 			require.Equal(t, []connect.Code{test.expectedCode}, codes)
 		})
+	}
+}
+
+// scriptedReply is an executor's reply to every ChunkRequest.
+type scriptedReply struct {
+	delay           time.Duration
+	hasData, isBusy bool
+}
+
+// scriptedFetcher is a gateway with links to executors that send replies. An executor without an entry there is silent.
+type scriptedFetcher struct {
+	world     *simulation.World
+	gateway   *Gateway
+	executors []*simulation.Node
+	replies   map[int]scriptedReply
+}
+
+var scriptedChunk = []byte("chunk")
+
+// newScriptedFetcher gives each executor reply.
+func newScriptedFetcher(t *testing.T, executorCount int, reply scriptedReply) *scriptedFetcher {
+	f := &scriptedFetcher{world: simulation.NewWorld(1, simulation.Options{}), replies: map[int]scriptedReply{}}
+	chain, err := chaintest.NewWithExecutors(f.world, executorCount, func(*protocol.Genesis) {})
+	require.NoError(t, err)
+	for index, id := range chain.Committee.ListIDs(peer.Executor) {
+		f.executors, f.replies[index] = append(f.executors, f.world.AddNode(id, nil)), reply
+		env := f.executors[index].Env()
+		node.Handle(env, func(sender peer.ID, request *protocol.ChunkRequest) {
+			if scripted, isPresent := f.replies[index]; isPresent {
+				message := &protocol.ChunkReply{ResultID: request.ResultID, IsBusy: scripted.isBusy}
+				if scripted.hasData {
+					message.Data = scriptedChunk
+				}
+				env.After(scripted.delay, func() { env.Send(message, sender) })
+			}
+		}, peer.Gateway)
+	}
+	env := f.world.AddNode(peer.ID{Role: peer.Gateway}, nil).Env()
+	env.Connect(chain.Committee.ListIDs(peer.Executor)...)
+	f.gateway = &Gateway{fetcher: newExecutorFetcher(env, chain.Committee)}
+	return f
+}
+
+// fetchChunk returns the code 0 for a success.
+func (f *scriptedFetcher) fetchChunk(t *testing.T) (code connect.Code, duration time.Duration) {
+	startTime, deliveryCount := f.world.Now(), 0
+	result := &protocol.Result{Chunks: []protocol.Chunk{{DataHash: protocol.HashChunkData(scriptedChunk)}}}
+	f.gateway.FetchChunkData(result, 0, func(_ []byte, err error) {
+		duration = f.world.Now().Sub(startTime)
+		if deliveryCount++; err != nil {
+			code = connect.CodeOf(ConvertError(err))
+		}
+	})
+	f.world.RunFor(2 * time.Minute)
+	require.Equal(t, 1, deliveryCount)
+	return code, duration
+}
+
+func TestOnlyHolderOfAChunkIsNotOverruled(t *testing.T) {
+	for name, test := range map[string]struct {
+		reply        scriptedReply
+		expectedCode connect.Code
+	}{
+		"busy":          {scriptedReply{isBusy: true}, connect.CodeUnavailable},
+		"busy and slow": {scriptedReply{isBusy: true, delay: 2500 * time.Millisecond}, connect.CodeUnavailable},
+		"slow":          {scriptedReply{hasData: true, delay: 2500 * time.Millisecond}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newScriptedFetcher(t, 4, scriptedReply{})
+			f.replies[0] = test.reply
+			for range 20 {
+				code, _ := f.fetchChunk(t)
+				require.Equal(t, test.expectedCode, code)
+			}
+		})
+	}
+}
+
+func TestBusyExecutorsDoNotDenyAChunk(t *testing.T) {
+	f := newScriptedFetcher(t, 4, scriptedReply{isBusy: true})
+	code, duration := f.fetchChunk(t)
+	require.Equal(t, connect.CodeUnavailable, code)
+	require.Less(t, duration, fetchReplyTimeout)
+	f.replies[0] = scriptedReply{hasData: true}
+	for range 20 {
+		code, _ := f.fetchChunk(t)
+		require.Zero(t, code)
+	}
+}
+
+func TestFaultyExecutorsDoNotDelayFetchesPastTheTimeoutOfClients(t *testing.T) {
+	const clientTimeout = 4400 * time.Millisecond
+	for name, test := range map[string]struct {
+		injectFault func(f *scriptedFetcher, index int)
+		// isLinked marks a fault that only a timeout reveals, so that each faulty executor may delay one fetch.
+		isLinked bool
+	}{
+		"down":   {injectFault: func(f *scriptedFetcher, index int) { f.executors[index].Crash() }},
+		"silent": {injectFault: func(f *scriptedFetcher, index int) { delete(f.replies, index) }, isLinked: true},
+		"late":   {injectFault: func(f *scriptedFetcher, index int) { f.replies[index] = scriptedReply{delay: time.Minute} }, isLinked: true},
+	} {
+		for _, faultBound := range []int{3, 10} {
+			t.Run(fmt.Sprint(name, faultBound), func(t *testing.T) {
+				f := newScriptedFetcher(t, 3*faultBound+1, scriptedReply{hasData: true})
+				for index := range faultBound {
+					test.injectFault(f, index)
+				}
+				delayedCount, maxDelayedCount := 0, 0
+				if test.isLinked {
+					maxDelayedCount = faultBound
+				}
+				for range 200 {
+					code, duration := f.fetchChunk(t)
+					require.Zero(t, code)
+					if duration >= fetchReplyTimeout {
+						delayedCount++
+					}
+				}
+				require.LessOrEqual(t, delayedCount, maxDelayedCount)
+
+				for index := faultBound; index < len(f.executors); index++ {
+					f.replies[index] = scriptedReply{}
+				}
+				for range 20 {
+					code, duration := f.fetchChunk(t)
+					require.Equal(t, connect.CodeNotFound, code)
+					require.Less(t, duration, clientTimeout)
+				}
+			})
+		}
 	}
 }

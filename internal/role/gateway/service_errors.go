@@ -20,7 +20,7 @@ func newError(code connect.Code, format string, arguments ...any) error {
 func ConvertError(err error) error {
 	code := connect.CodeInternal
 	switch {
-	case errors.Is(err, segments.ErrUnavailable), errors.Is(err, storage.ErrClosed), errors.Is(err, errExecutorTimeout):
+	case errors.Is(err, segments.ErrUnavailable), errors.Is(err, storage.ErrClosed), errors.Is(err, errExecutorsUnavailable):
 		code = connect.CodeUnavailable
 	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return err
