@@ -159,7 +159,8 @@ func (f *scriptedFetcher) fetchChunk(t *testing.T) (code connect.Code, duration 
 			code = connect.CodeOf(ConvertError(err))
 		}
 	})
-	f.world.RunFor(2 * time.Minute)
+	require.True(t, f.world.RunUntil(func() bool { return deliveryCount > 0 }, time.Minute))
+	f.world.RunFor(maxFetchReplyTimeout + time.Second)
 	require.Equal(t, 1, deliveryCount)
 	return code, duration
 }
@@ -205,7 +206,10 @@ func TestFaultyExecutorsDoNotDelayFetchesPastTheTimeoutOfClients(t *testing.T) {
 	}{
 		"down":   {injectFault: func(f *scriptedFetcher, index int) { f.executors[index].Crash() }},
 		"silent": {injectFault: func(f *scriptedFetcher, index int) { delete(f.replies, index) }, isLinked: true},
-		"late":   {injectFault: func(f *scriptedFetcher, index int) { f.replies[index] = scriptedReply{delay: time.Minute} }, isLinked: true},
+		"late": {
+			injectFault: func(f *scriptedFetcher, index int) { f.replies[index] = scriptedReply{delay: maxFetchReplyTimeout} },
+			isLinked:    true,
+		},
 	} {
 		for _, faultBound := range []int{3, 10} {
 			t.Run(fmt.Sprint(name, faultBound), func(t *testing.T) {
