@@ -16,3 +16,5 @@ Rejected: reporting only the stored votes. After a restore of every consensus di
 `TestGatewayIsNotReadyBelowAReceiptWhoseVotesAllNodesHaveForgotten` with the rejected rule.
 
 **Cost.** A gateway still waits if the verifiers run, a drawn block stays unsealed, and more than f consensus nodes have restarted since or are down. They may have voted for it.
+
+**Later.** A rolling restore [gave a wrong answer](seal-votes-forgotten-in-turn.md) under this rule, so the gateway waits again while the verifiers are down, and the first test was replaced.

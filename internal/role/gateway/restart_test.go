@@ -250,8 +250,9 @@ func TestGatewayThatStopsWithTheVerifiersUnderLoadIsReady(t *testing.T) {
 	}
 }
 
-// No verifier can tell a restarted consensus node whether the unsealed block had a draw.
-func TestGatewayIsReadyAfterConsensusNodesRestartInAHaltOfSealing(t *testing.T) {
+// No verifier can tell a restarted consensus node whether the unsealed block had a draw. More than f such nodes may have
+// been restored, and have forgotten a seal.
+func TestGatewayIsReadyInAHaltOfSealingUnlessMoreThanFConsensusNodesHaveRestarted(t *testing.T) {
 	n := newNetwork(t, keyedAccountCount)
 	g := n.addGateway(gateway.Start)
 	receipt := n.submitAndWait(g, n.signTransfer(1, 0, 1))[0]
@@ -260,17 +261,30 @@ func TestGatewayIsReadyAfterConsensusNodesRestartInAHaltOfSealing(t *testing.T) 
 	}
 	n.startSubmission(g, n.signTransfer(1, 1, 1))
 	n.waitUntil("the second transaction is ordered", func() bool { return g.GetStatus().Tip.OrderedTransactions > 1 })
-	for _, id := range n.committee.ListIDs(peer.Consensus)[:2] {
-		n.members[id].Restart()
+	for index, isExpected := range []bool{true, false} {
+		n.listMembers(peer.Consensus)[index].Restart()
 		n.world.RunFor(3 * time.Second)
+		g.node.Restart()
+		require.Equal(t, isExpected, n.world.RunUntil(func() bool { return g.IsReady() }, 10*time.Second), "after %d restarts", index+1)
 	}
-	g.node.Restart()
+	for _, verifier := range n.listMembers(peer.Verifier) {
+		verifier.Restart()
+	}
 	require.True(t, n.world.RunUntil(func() bool { return g.IsReady() }, 10*time.Second))
 	require.GreaterOrEqual(t, g.GetStatus().Seal.Header.Height, receipt.Height)
 }
 
 // Every consensus node is restored from between its last vote in ordering and its seal vote, which no peer can reveal.
 func TestGatewayIsNotReadyBelowAReceiptWhoseVotesAllNodesHaveForgotten(t *testing.T) {
+	forgetSealVotes(t, false)
+}
+
+// The nodes are restored one at a time, so none waits for the verifiers, which are down.
+func TestGatewayIsNotReadyBelowAReceiptWhoseVotesWereForgottenInTurn(t *testing.T) {
+	forgetSealVotes(t, true)
+}
+
+func forgetSealVotes(t *testing.T, isRolling bool) {
 	n := newNetwork(t, keyedAccountCount)
 	g := n.addGateway(gateway.Start)
 	dropMessages := func(prefixes ...string) {
@@ -294,17 +308,38 @@ func TestGatewayIsNotReadyBelowAReceiptWhoseVotesAllNodesHaveForgotten(t *testin
 	}
 	dropMessages("*simplex.")
 	n.waitUntil("the transaction has a receipt", func() bool { return len(updates) == 1 })
-	dropMessages(sums)
-	for _, restore := range restorers {
-		restore()
-	}
-	n.world.RunFor(100 * time.Millisecond)
-	for _, member := range append(n.listMembers(peer.Consensus), g.node) {
-		member.Restart()
+	if isRolling {
+		// Any further vote in ordering would reveal the restores, and a peer would supply the seal.
+		dropMessages(sums, "*simplex.Votes", "*simplex.Proposal", "*sealing.", "*protocol.SealRecords")
+		restorers[0]()
+		for _, verifier := range n.listMembers(peer.Verifier) {
+			verifier.Crash()
+		}
+		for index, member := range n.listMembers(peer.Consensus) {
+			restorers[index+1]()
+			member.Restart()
+			n.world.RunFor(time.Second)
+		}
+		dropMessages(sums)
+		g.node.Restart()
+	} else {
+		dropMessages(sums)
+		for _, restore := range restorers {
+			restore()
+		}
+		n.world.RunFor(100 * time.Millisecond)
+		for _, member := range append(n.listMembers(peer.Consensus), g.node) {
+			member.Restart()
+		}
 	}
 	n.world.RunFor(3 * time.Second)
 	n.requireNoReadinessBelow(g, updates[0].Height)
 	n.world.SetFilter(nil)
+	for _, verifier := range n.listMembers(peer.Verifier) {
+		if !verifier.IsRunning() {
+			verifier.Restart()
+		}
+	}
 	n.waitUntil("the gateway is ready", func() bool { return g.IsReady() })
 	require.GreaterOrEqual(t, g.GetStatus().Seal.Header.Height, updates[0].Height)
 }

@@ -19,16 +19,14 @@ func (t *heightTable) mayBeSealed(height uint64) bool {
 
 // GetVoteHeight returns a height above which the node has cast no seal vote. It is valid after Start.
 //
-// A restore of many disks ends in a start without a running quorum, which learns the latest draw, and the heights up to that
-// count as votes. A node that has joined a running quorum may never learn it. A rollback that no peer reveals counts against f.
+// Any start may follow a restore, so the heights from before it count as votes unless the verifiers have excluded a draw there.
 func (s *Sealer) GetVoteHeight() uint64 {
 	t := s.table
 	height := max(t.getNextHeight()-1, t.provenHeight, t.commitments.GetVoteHeight())
 	if t.getDrawnTime == nil {
 		return height
 	}
-	_, isDrawKnown := t.getDrawnTime()
-	for isDrawKnown && height < t.startHeight && t.mayBeSealed(height+1) {
+	for height < t.startHeight && t.mayBeSealed(height+1) {
 		height++
 	}
 	return height

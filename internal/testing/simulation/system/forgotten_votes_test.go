@@ -3,7 +3,10 @@
 package system
 
 import (
+	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -150,6 +153,45 @@ func TestRestoredDisksBesideARunningQuorumVoidNoBatchOfAReceipt(t *testing.T) {
 		require.Positive(s.t, reportCount, "MissingBatch messages")
 		s.requireNoVoidThrough(finalizedHeight)
 		s.filters = nil
+	})
+}
+
+// A batch has a draw, and then the verifiers stop. The operators ignore readiness, and restore each consensus node in turn
+// from a copy from before that draw. Executors then report the batch as missing, and nobody serves it.
+func TestDisksRestoredInTurnWithoutVerifiersKeepADrawnBatch(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 0)
+		s.runFor(2 * time.Second)
+		voters, executors, backups := s.shuffleMembers(peer.Consensus), s.listMembers(peer.Executor), map[*member]simulation.Disk{}
+		for _, m := range slices.Concat(voters, executors) {
+			backups[m] = m.SaveDisk()
+		}
+		s.dropMessages(sealVoteType)
+		s.client.submitNew()
+		s.waitUntil("a block has a draw", func() bool { return len(s.checker.draws.blockIDs) > 0 })
+		s.runFor(s.drawDuration(0, time.Second))
+		drawnHeight := slices.Max(slices.Collect(maps.Keys(s.checker.draws.blockIDs)))
+		crashMembers(slices.Concat(s.listMembers(peer.Verifier), s.listMembers(peer.Collector), executors))
+		for _, m := range voters {
+			m.RestoreDisk(backups[m])
+			m.Restart()
+			s.waitUntil("the node orders again", func() bool { return strings.Contains(fmt.Sprint(checkReady(m)), "abstaining from sealing") })
+		}
+		s.filters = nil
+		var reportCount int
+		s.addFilter(func(_ peer.ID, message node.Message) bool {
+			if _, isReport := message.(*protocol.MissingBatch); isReport {
+				reportCount++
+			}
+			return false
+		})
+		for _, m := range executors {
+			m.RestoreDisk(backups[m])
+			m.Restart()
+		}
+		s.runFor(10 * time.Second)
+		require.Positive(s.t, reportCount, "MissingBatch messages")
+		s.requireNoVoidThrough(drawnHeight)
 	})
 }
 
