@@ -3,6 +3,8 @@ package simplex
 import (
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestForgottenViewIsNullifiedOnlyAfterTheIntactNodes(t *testing.T) {
@@ -17,5 +19,31 @@ func TestForgottenViewIsNullifiedOnlyAfterTheIntactNodes(t *testing.T) {
 	}
 	if f.RunFor(time.Second); !f.hasSent(Nullify, 1) {
 		t.Fatalf("sentVotes=%v, expected Nullify in view 1", f.sentVotes)
+	}
+}
+
+// Neither f claims nor absent peers alone may nullify the views after one that has timed out.
+func TestAbsentPeerCountsOnlyBesideAnotherThatAbstains(t *testing.T) {
+	for name, test := range map[string]struct {
+		abstaining, rejoining []int
+		isNullified           bool
+	}{
+		"claim":                {abstaining: []int{0}},
+		"claim of absent peer": {abstaining: []int{0}, rejoining: []int{0}},
+		"absent peers":         {rejoining: []int{0, 1}},
+		"claim and absence":    {abstaining: []int{0}, rejoining: []int{1}, isNullified: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			for _, offset := range test.abstaining {
+				f.peers[f.engine.others[offset].Index].Send(&Votes{View: 1, AbstainsThroughView: 30}, f.subject.ID())
+			}
+			f.RunFor(20 * time.Millisecond)
+			for _, offset := range test.rejoining {
+				f.peers[f.engine.others[offset].Index].Send(&rejoinRequest{}, f.subject.ID())
+			}
+			f.RunFor(5 * time.Second)
+			require.Equal(t, test.isNullified, f.hasSent(Nullify, 1+lookahead))
+		})
 	}
 }

@@ -209,10 +209,20 @@ func (e *Engine) nullifyFailingViews() {
 			e.voteToNullify(view, "joined")
 		case r.proposal != nil && e.views.isOrphan(r.proposal):
 			e.voteToNullify(view, "orphan")
-		case e.rejoin.record.mayHaveForgotten(Notarize, view) || e.peers.countAbstainers(view) > e.getFaultBound():
+		case e.rejoin.record.mayHaveForgotten(Notarize, view) || e.lacksVoters(view):
 			e.voteToNullify(view, "abstention")
 		}
 	}
+}
+
+// lacksVoters reports whether abstaining peers leave no quorum for view. Once a view has timed out, the absent peers
+// count too, since they cannot say that they abstain. Faulty nodes alone never reach that count.
+func (e *Engine) lacksVoters(view protocol.View) bool {
+	count := e.peers.countAbstainers(view)
+	if count > 0 && e.pacemaker.isStalled {
+		count += e.peers.countAbsentPeers(view)
+	}
+	return count > e.getFaultBound()
 }
 
 func (e *Engine) voteToNullify(view protocol.View, reason string) {

@@ -36,6 +36,8 @@ type peerState struct {
 	abstainsThroughView protocol.View
 	meanRoundTrip       time.Duration
 	latestVotes         [kindCount]Vote
+	// isRejoining is true from a rejoinRequest of the peer until its next Votes.
+	isRejoining bool
 	// nextStoredView is the lowest view of a vote that replaces the peer's stored one.
 	nextStoredView protocol.View
 	// launchSignature is the synced, unverified signature of the peer on launchBallot, or nil.
@@ -85,6 +87,17 @@ func (p *peerTable) indexPeerVote(record *peerVoteRecord) {
 func (p *peerTable) countAbstainers(view protocol.View) (count int) {
 	for index := range p.states {
 		if p.states[index].abstainsThroughView >= view {
+			count++
+		}
+	}
+	return count
+}
+
+// countAbsentPeers returns the number of peers that are disconnected or rejoining, other than those of countAbstainers.
+func (p *peerTable) countAbsentPeers(view protocol.View) (count int) {
+	for _, id := range p.others {
+		state := &p.states[id.Index]
+		if state.abstainsThroughView < view && (state.isRejoining || !p.env.GetLink(id).Up) {
 			count++
 		}
 	}

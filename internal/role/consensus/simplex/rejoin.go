@@ -101,6 +101,7 @@ func (j *rejoiner) getHighestCertificate() *Certificate {
 
 // handleRequest answers also during this node's own rejoin, so that all can restart at once.
 func (j *rejoiner) handleRequest(sender peer.ID, request *rejoinRequest) {
+	j.peers.states[sender.Index].isRejoining = true
 	if j.peers.allowRequest(sender) {
 		j.peers.persistLaunchVote(sender.Index, request.LaunchSignature, func() { j.sendReply(sender, request) })
 	}

@@ -24,7 +24,7 @@ func (e *Engine) handleVotes(sender peer.ID, message *Votes) {
 	}
 	state := &e.peers.states[sender.Index]
 	state.view = max(state.view, message.View)
-	state.heardAt = e.env.Now()
+	state.heardAt, state.isRejoining = e.env.Now(), false
 	state.abstainsThroughView = message.AbstainsThroughView
 	state.meanRoundTrip = time.Duration(message.MeanRoundTripMs) * time.Millisecond
 	for _, delegation := range message.Delegations {

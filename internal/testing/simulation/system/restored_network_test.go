@@ -232,12 +232,50 @@ func TestProcedureResumesSealingWhileAnEmptiedNodeStaysDown(t *testing.T) {
 	})
 }
 
-// Each start with an empty disk abstains from further views, which the intact nodes leave by growing timeouts.
+// Each start with an empty disk abstains from further views, which the intact nodes must not leave by growing timeouts.
 func TestRepeatedProcedureResumesSealingWhileAnEmptiedNodeStaysDown(t *testing.T) {
 	runDiskScenarios(t, func(s diskScenario) {
 		s.recoverWithOneNodeDown(3)
-		knownissue.AllowFailure(s.t, s.checkSealingResumes())
+		require.NoError(s.t, s.checkSealingResumes())
 	})
+}
+
+// Of f+1 emptied nodes, f are down, or connected but waiting without the count. Only one can say that it abstains.
+func TestRepeatedProcedureResumesSealingWithFAbsentNodes(t *testing.T) {
+	for _, isConnected := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isConnected=%t", isConnected), func(t *testing.T) {
+			runDiskScenarios(t, func(s diskScenario) {
+				s.client = startClient(s.run, 6*time.Second)
+				voters := s.shuffleMembers(peer.Consensus)
+				lost := voters[:s.committee.GetFaultBound(peer.Consensus)+1]
+				if isConnected {
+					// The waiting nodes would rejoin once the recovering one has.
+					s.runFor(2 * time.Second)
+					s.addFilter(func(to peer.ID, message node.Message) bool {
+						return collectIDs(lost[1:])[to] && fmt.Sprintf("%T", message) == "*simplex.rejoinReply"
+					})
+				}
+				for range 4 {
+					s.runFor(s.drawDuration(2*time.Second, 5*time.Second))
+					crashMembers(lost)
+					s.runFor(time.Second)
+					s.permitNullifyWithoutFinalization(collectIDs(lost))
+					for _, m := range lost[1:] {
+						m.RestoreDisk(nil)
+						if isConnected {
+							m.Restart()
+						}
+					}
+					s.config.IntactNodeCount = new(len(voters) - len(lost))
+					lost[0].RestartWithEmptyDisk()
+					s.config.IntactNodeCount = nil
+				}
+				require.NoError(s.t, s.checkSealingResumes())
+				s.waitUntilReady(lost[0])
+				s.filters = nil
+			})
+		})
+	}
 }
 
 // recoverWithOneNodeDown crashes f+1 consensus nodes, and starts all but one of them startCount times with an empty disk.
