@@ -59,12 +59,15 @@ func (s *Sealer) sendSealStatus(recipients ...peer.ID) {
 // recordAbstention notes the height through which the consensus node with index claims to abstain.
 func (s *Sealer) recordAbstention(index int, throughHeight uint64) {
 	commitments := s.table.commitments
-	if commitments.RecordAbstention(index, throughHeight) &&
-		commitments.GetRecoveryHeight() > s.table.getSealedHeight() {
-		s.env.Logger().Warn("more than f consensus nodes abstain, so heights are kept before they are sealed",
-			"through_height", commitments.GetRecoveryHeight())
-		s.advanceHeights()
+	if !commitments.RecordAbstention(index, throughHeight) || commitments.GetRecoveryHeight() <= s.table.getSealedHeight() {
+		return
 	}
+	// A claim outlasts its abstention, so a node that is catching up hears those of heights that were sealed long ago.
+	if commitments.IsStarted() && commitments.GetRecoveryHeight() > s.table.tip.ChainState.SealedHeight {
+		s.env.Logger().Warn("more than f consensus nodes abstain, so heights are kept before they are sealed: this needs no --intact-nodes",
+			"through_height", commitments.GetRecoveryHeight())
+	}
+	s.advanceHeights()
 }
 
 func (s *Sealer) handleFetchedRecords(records []*protocol.SealRecord) {

@@ -3,6 +3,7 @@
 package system
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -160,6 +161,45 @@ func TestEveryDiskIsEmptiedInTurnOnceReady(t *testing.T) {
 			})
 		})
 	}
+}
+
+// warningCounter counts the log lines that say that more than f consensus nodes abstain.
+type warningCounter int
+
+func (c *warningCounter) Write(line []byte) (int, error) {
+	*c += warningCounter(bytes.Count(line, []byte("more than f consensus nodes abstain")))
+	return len(line), nil
+}
+
+// A node that waits for its first seal records hears the claims of the nodes that were emptied before it.
+func TestNodesWarnOnlyWhileMoreThanFAbstain(t *testing.T) {
+	var warningCount warningCounter
+	_, err := runScenario(*firstSeed, &warningCount, func(r *run) error {
+		s := diskScenario{r, t}
+		s.client = startClient(r, 0)
+		voters := s.listMembers(peer.Consensus)
+		s.waitUntilReady(voters...)
+		for _, m := range voters {
+			s.waitForSeals(10)
+			deliverRecords := s.dropMessages(new(protocol.SealRecords).Spec().Type)
+			m.RestartWithEmptyDisk()
+			s.runFor(s.drawDuration(2*time.Second, 6*time.Second))
+			deliverRecords()
+			s.waitUntilReady(m)
+		}
+		require.Zero(t, warningCount)
+
+		s.dropMessages(sealVoteType)
+		for _, m := range voters[:2] {
+			m.RestartWithEmptyDisk()
+			s.runFor(10 * time.Second)
+		}
+		require.Positive(t, warningCount)
+		return nil
+	}, func(r *run) {
+		r.isFaultFree, r.size = true, devkeys.Size{Clusters: 2, ClusterSize: 3, Consensus: 4, Executors: 4, Verifiers: 4}
+	})
+	require.NoError(t, err)
 }
 
 // The operators ignore readiness and empty the disks in turn, while ordering continues and nothing is sealed.
