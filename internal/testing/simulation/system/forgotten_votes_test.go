@@ -175,7 +175,9 @@ func TestDisksRestoredInTurnWithoutVerifiersKeepADrawnBatch(t *testing.T) {
 		for _, m := range voters {
 			m.RestoreDisk(backups[m])
 			m.Restart()
-			s.waitUntil("the node orders again", func() bool { return strings.Contains(fmt.Sprint(checkReady(m)), "abstaining from sealing") })
+			s.waitUntil("the node orders again", func() bool {
+				return strings.Contains(fmt.Sprint(checkReady(m)), "abstaining from sealing")
+			})
 		}
 		s.filters = nil
 		var reportCount int
