@@ -25,6 +25,19 @@ Now it does so only until the saved transaction's expiry, and marks its output w
 Failing before the expiry too was rejected: a program that repeats a command until it succeeds, as the manual advises, would then never end after any timeout.
 Failing only once was rejected, because that loop would then pay twice. So the changelog tells scripts to pass `--nonce`.
 
+Each choice was then built and run with separate processes, once in each of three scenarios. All repeat an equal transfer after a timeout, with the same record and a first transfer that succeeds.
+*Retry* pauses the verifiers and requires one payment. *Restore* stops them, restores consensus nodes and requires exit status 0. *Loop* repeats the command for 90 s after a partition, until it exits with 0.
+
+| The equal command | Retry | Restore | Loop |
+|---|---|---|---|
+| Reports the saved success (kept) | passes | passes | passes |
+| Fails until `lookup` | passes | fails | never succeeds |
+| Fails only if the first was sealed before its start | passes | passes | never succeeds |
+| Fails once, and the next one pays | passes, but a third run would pay | fails | not run |
+| Pays again | pays twice | passes | not run |
+
+Retry forbids a payment and Restore forbids a failure for the same input, which leaves only a success without a payment. The third row keeps that answer while the first transfer is unsealed.
+
 Rejected: a nonce derived from the arguments, which forbids a second equal payment; a record beside the key file, which may be
 read-only; and expiring a record, because a late retry would then pay twice.
 
