@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -31,15 +32,21 @@ var ErrTooManyHolders = errors.New("the key has had too many holders to check")
 // gateway, so it also asks all, and waits up to Config.SilenceTimeout for each page. It returns ErrTooManyHolders if
 // accounts got key over 16,384 times.
 func (c *Client) CheckKeyIsUnused(ctx context.Context, key AccountKey) error {
-	// The holders come first, because only their list has a known length, and the gateways' lists repeat them.
-	if err := c.checkKeyHolders(ctx, key); err != nil {
-		return err
-	}
-	return c.checkListedAccounts(ctx, key)
+	return c.checkKeyIsUnused(ctx, key, c.getArchiveTimeout())
 }
 
-// checkKeyHolders is CheckKeyIsUnused for the accounts in the state's list of the holders of key.
-func (c *Client) checkKeyHolders(ctx context.Context, key AccountKey) error {
+// checkKeyIsUnused is CheckKeyIsUnused, which waits at most listTimeout for further lists if it has one.
+func (c *Client) checkKeyIsUnused(ctx context.Context, key AccountKey, listTimeout time.Duration) error {
+	// The holders come first, because only their list has a known length, and the gateways' lists repeat them.
+	isChecked := map[uint64]bool{}
+	if err := c.checkKeyHolders(ctx, key, isChecked); err != nil {
+		return err
+	}
+	return c.checkListedAccounts(ctx, key, isChecked, listTimeout)
+}
+
+// checkKeyHolders is CheckKeyIsUnused for the accounts in the state's list of the holders of key. It adds them to isChecked.
+func (c *Client) checkKeyHolders(ctx context.Context, key AccountKey, isChecked map[uint64]bool) error {
 	// A gateway that lacks rules version 5 rejects a query for a holder.
 	if c.getKnownRules() < protocol.Rules5 {
 		if counter, err := c.Read(ctx, QueryKeyLink(market.HolderCounterKey)); err != nil || counter.KeyLink == nil {
@@ -51,7 +58,6 @@ func (c *Client) checkKeyHolders(ctx context.Context, key AccountKey) error {
 		return fmt.Errorf("%w: accounts got key %s %d times, expected at most %d: sign link_key with it if its holder has an account, "+
 			"and otherwise send open_account", ErrTooManyHolders, key, head.keyHolderCount, maxKeyHolders)
 	}
-	isChecked := map[uint64]bool{}
 	for first := uint64(0); first < head.keyHolderCount && err == nil; first += keyAccountPageRows {
 		accounts := make([]uint64, min(keyAccountPageRows, head.keyHolderCount-first))
 		var reads errgroup.Group
@@ -80,16 +86,17 @@ func (c *Client) checkKeyHolders(ctx context.Context, key AccountKey) error {
 }
 
 // checkListedAccounts is CheckKeyIsUnused for the accounts that the gateways name. No proof shows that their lists are complete.
-func (c *Client) checkListedAccounts(ctx context.Context, key AccountKey) error {
+func (c *Client) checkListedAccounts(ctx context.Context, key AccountKey, isChecked map[uint64]bool, listTimeout time.Duration) error {
 	required := c.requireLatest()
 	findings, errs := make([]*UnlinkedKeyError, len(c.gateways)), make([]error, len(c.gateways))
-	listCtx, cancel := context.WithTimeout(ctx, c.getArchiveTimeout())
+	listCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
 	var searches sync.WaitGroup
 	for index, g := range c.gateways {
 		searches.Go(func() {
-			findings[index], errs[index] = c.searchKeyAccounts(ctx, listCtx, g.getConnection(), key, required.minHeight, c.config.SilenceTimeout)
+			findings[index], errs[index] = c.searchKeyAccounts(
+				ctx, startWatchdog(listCtx, listTimeout), g.getConnection(), key, isChecked, required.minHeight, c.config.SilenceTimeout)
 			if findings[index] != nil {
 				cancel()
 			}
@@ -103,7 +110,8 @@ func (c *Client) checkListedAccounts(ctx context.Context, key AccountKey) error 
 		return final.err
 	}
 	finding, err := callWithFailover(ctx, c, required, func(listCtx context.Context, g *connection) (*UnlinkedKeyError, error) {
-		return c.searchKeyAccounts(ctx, listCtx, g, key, required.minHeight, c.getArchiveTimeout())
+		timeout := c.getArchiveTimeout()
+		return c.searchKeyAccounts(ctx, startWatchdog(listCtx, timeout), g, key, isChecked, required.minHeight, timeout)
 	})
 	if finding != nil {
 		return finding
@@ -112,14 +120,16 @@ func (c *Client) checkListedAccounts(ctx context.Context, key AccountKey) error 
 }
 
 // searchKeyAccounts returns the first account in the list of g for which key can sign. Without one, it fails if the
-// list may lack a height up to minHeight. A lagging gateway thus still reveals an older account. listCtx limits only the
-// requests to g: another gateway could otherwise hide an account by delaying its proof.
+// list may lack a height up to minHeight. A lagging gateway thus still reveals an older account. w limits only the
+// requests to g: another gateway could otherwise hide an account by delaying its proof. It stops w.
 func (c *Client) searchKeyAccounts(
-	ctx, listCtx context.Context, g *connection, key AccountKey, minHeight uint64, pageTimeout time.Duration,
+	ctx context.Context, w *watchdog, g *connection, key AccountKey, isChecked map[uint64]bool, minHeight uint64, pageTimeout time.Duration,
 ) (_ *UnlinkedKeyError, staleErr error) {
+	defer func() { _ = w.stop(nil) }()
+	unlistedHolders := maps.Clone(isChecked)
 	for page := (&remintv1.Page{Limit: keyAccountPageRows}); ; {
 		request := connect.NewRequest(&remintv1.ListKeyAccountsRequest{Key: key.Bytes(), Page: page})
-		pageCtx, cancel := context.WithTimeout(listCtx, pageTimeout)
+		pageCtx, cancel := context.WithTimeout(w.ctx, pageTimeout)
 		response, err := g.storefront.ListKeyAccounts(pageCtx, request)
 		cancel()
 		if err != nil {
@@ -129,7 +139,15 @@ func (c *Client) searchKeyAccounts(
 		if len(list.Accounts) > keyAccountPageRows || list.NextCursor != "" && list.NextCursor == page.Cursor {
 			return nil, newProofError("a page of %d accounts exceeds its limit or repeats its cursor", len(list.Accounts))
 		}
-		if finding, err := c.findSigningAccount(ctx, key, list.Accounts); err != nil {
+		for _, account := range list.Accounts {
+			// Strangers can put proven holders before the account, so a page with a further one does not use up the timeout.
+			if unlistedHolders[account] {
+				delete(unlistedHolders, account)
+				w.timer.Reset(w.timeout)
+			}
+		}
+		unchecked := slices.DeleteFunc(list.Accounts, func(account uint64) bool { return isChecked[account] })
+		if finding, err := c.findSigningAccount(ctx, key, unchecked); err != nil {
 			return nil, finalError{err}
 		} else if finding != nil {
 			return finding, nil

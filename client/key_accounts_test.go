@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strconv"
 	"testing"
 	"time"
 
@@ -91,6 +92,24 @@ func TestSilentGatewayDelaysASignUpByOneSilenceTimeout(t *testing.T) {
 	require.LessOrEqual(t, <-timeouts, silenceTimeout)
 }
 
+func TestSilentGatewayLeavesTimeForASignUp(t *testing.T) {
+	ledger := ledgertest.New()
+	listNothing := func(context.Context, *remintv1.ListKeyAccountsRequest) (*remintv1.ListKeyAccountsResponse, error) {
+		<-t.Context().Done()
+		return nil, t.Context().Err()
+	}
+	gateways := []string{startGateway(t, ledger, ledgertest.Faults{}), startListingGateway(t, ledger, listNothing)}
+	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, PreferredCount: 1, SilenceTimeout: time.Minute})
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	payerKey, _ := c.DeriveDevelopmentKey(1)
+	ctx, cancel := context.WithTimeout(t.Context(), 16*time.Second)
+	defer cancel()
+	account, err := c.FindOrOpenAccount(ctx, 1, payerKey, client.MakeAccountKey(client.GenerateKey().Public()))
+	require.NoError(t, err)
+	require.EqualValues(t, ledgertest.AccountCount, account)
+}
+
 func TestOnlyDishonestGatewaysOpenNoSecondAccount(t *testing.T) {
 	ledger := ledgertest.New()
 	c := openClient(t, ledger, startOmittingGateway(t, ledger, false))
@@ -148,6 +167,29 @@ func TestFormerHoldersNeitherPreventASignUpNorHideAnAccount(t *testing.T) {
 	require.NoError(t, c.CheckKeyIsUnused(makeContext(t), key))
 	submitExpecting(t, c, signOperation(t, c, 5, client.AddKey(key)), client.StatusOK, "")
 	require.Equal(t, &client.UnlinkedKeyError{Key: key, Account: 5}, c.CheckKeyIsUnused(makeContext(t), key))
+}
+
+// The honest gateway needs longer for its list than 8 silence timeouts, which is the timeout of a list.
+func TestSlowListOfFormerHoldersHidesNoAccountOfEarlierRules(t *testing.T) {
+	long.SkipByDefault(t)
+	const owner, silenceTimeout = 50, 2 * time.Second
+	ledger := ledgertest.NewWithRules(protocol.Rules4)
+	listOneAccount := func(_ context.Context, request *remintv1.ListKeyAccountsRequest) (*remintv1.ListKeyAccountsResponse, error) {
+		time.Sleep(silenceTimeout / 5)
+		account, _ := strconv.ParseUint(request.Page.Cursor, 10, 64) // The first cursor is empty.
+		return &remintv1.ListKeyAccountsResponse{Accounts: []uint64{account}, NextCursor: fmt.Sprint(account + 1), IndexedHeight: 1 << 32}, nil
+	}
+	gateways := []string{startListingGateway(t, ledger, listOneAccount), startOmittingGateway(t, ledger, false)}
+	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, SilenceTimeout: silenceTimeout, MaxStaleness: time.Hour})
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	key := client.MakeAccountKey(client.GenerateKey().Public())
+	ledger.Seal(signOperation(t, c, owner, client.AddKey(key)).Bytes())
+	ledger.ActivateRules(protocol.Rules5)
+	for account := range uint64(owner) {
+		ledger.Seal(signOperation(t, c, account, client.AddKey(key)).Bytes(), signOperation(t, c, account, client.RemoveKey(key)).Bytes())
+	}
+	require.Equal(t, &client.UnlinkedKeyError{Key: key, Account: owner}, c.CheckKeyIsUnused(t.Context(), key))
 }
 
 func TestSignUpRefusesAKeyWithTooManyHolders(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/ledgertest"
 )
 
@@ -89,6 +90,22 @@ func TestEndlessEmptyPagesYieldToAnotherGateway(t *testing.T) {
 	page, err := c.ListTransactions(makeContext(t), 1, client.PageRequest{Cursor: "999999"})
 	require.NoError(t, err)
 	require.Len(t, page.Rows, 3)
+}
+
+func TestOtherGatewayCannotEndTheListOfThePreferredOne(t *testing.T) {
+	ledger := ledgertest.New()
+	sparse := startHistory(t, ledger, func(string) (string, []*remintv1.Event) { return "8", nil })
+	omitting := startHistory(t, ledger, func(string) (string, []*remintv1.Event) { return "", nil })
+	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: []string{sparse, omitting}, PreferredCount: 1, SilenceTimeout: time.Minute})
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	page, err := c.ListTransactions(makeContext(t), 1, client.PageRequest{Cursor: "9"})
+	require.NoError(t, err)
+	var checkErr error
+	if page.NextCursor == "" {
+		checkErr = errors.New("the list ends above the cursor of the preferred gateway")
+	}
+	knownissue.ExpectFailure(t, checkErr)
 }
 
 func TestSilentGatewayDelaysOnlyOneEmptyPage(t *testing.T) {

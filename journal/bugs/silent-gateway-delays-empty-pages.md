@@ -14,6 +14,9 @@ for 35 s. So a gateway that sends endless empty pages still yields to an honest 
 The comparison takes at most half of the call's remaining time. If that is below the silence timeout, a silent gateway does not count as failed,
 because a late first answer could otherwise exclude the honest ones. A shorter fixed timeout was rejected, because an honest gateway reads old blocks for 2 s, and one on a slow link would then never be compared.
 
+A further model tester limited the SDK's calls with an `AbortSignal` of 10 s, which always ended the comparison before the gateway was marked. An abort after the silence timeout now marks it.
+That call still throws, because the SDK cannot know a signal's timeout, and the next ones succeed.
+
 **Tests.** `TestSilentGatewayDelaysOnlyOneEmptyPage`, `TestSilentGatewayLeavesTimeAfterAnEmptyPage`, `TestOtherGatewaysAreComparedWithAnEmptyPageAtOnce`, and their counterparts in `sdk/test/failover.test.ts`.
 
 **Cost.** The first empty page still waits for the timeout, and in the SDK one page after each backoff.

@@ -23,6 +23,10 @@ export async function findAccount(
 const PAGE_ROW_COUNT = 256;
 /** Bounds the proofs that one call reads, because any account can lengthen the list of a key's holders. */
 const MAX_HOLDER_COUNT = 16_384;
+/** The most accounts of a gateway's page that are read without waiting for its longer pages. */
+const MAX_SHORT_PAGE_ROWS = 8;
+/** The end of the reads for a longer page of each gateway. Only one is read at a time, because a list is unproven. */
+const longPageReads = new WeakMap<Gateway, Promise<object>>();
 
 /** Returns the first of accounts for which publicKey provably can sign. */
 async function findSigningAccount(
@@ -86,20 +90,22 @@ export async function findKeyHolder(
 
 /**
  * Returns the first account in the list of gateway for which publicKey can sign. Without one, it throws if the list may
- * lack a height up to minHeight. A lagging gateway thus still reveals an older account. signal limits only the
- * requests to gateway: another one could otherwise hide an account by delaying its proof. onReadError receives the error
- * of a proof that no gateway supplied.
+ * lack a height up to minHeight. A lagging gateway thus still reveals an older account. attempt limits only the
+ * requests to gateway and the wait for longPageReads: another gateway could otherwise hide an account by delaying its
+ * proof. onReadError receives the error of a proof that no gateway supplied.
  */
 async function searchKeyAccounts(
   session: Session,
   deadline: Deadline,
   gateway: Gateway,
-  signal: AbortSignal,
+  attempt: Deadline,
   publicKey: string,
   minHeight: bigint,
   checked: ReadonlySet<bigint>,
   onReadError: (error: unknown) => void,
 ): Promise<{ account: bigint | null }> {
+  const { signal } = attempt;
+  const unlistedHolders = new Set(checked);
   let cursor = "";
   let indexedHeight = minHeight;
   do {
@@ -107,8 +113,17 @@ async function searchKeyAccounts(
     const page = await waitUnlessAborted(gateway.storefront.listKeyAccounts(request, { signal }), signal);
     if (page.accounts.length > PAGE_ROW_COUNT || (cursor && page.nextCursor === cursor))
       throw new InvalidProofError(`a page of ${page.accounts.length} accounts exceeds its limit or repeats its cursor`);
+    // Strangers can put proven holders before the account, so a page with a further one does not use up the timeout.
+    if (page.accounts.filter((id) => unlistedHolders.delete(id)).length > 0) attempt.restartTimer();
     const unchecked = page.accounts.filter((id) => !checked.has(id));
+    const isLong = unchecked.length > MAX_SHORT_PAGE_ROWS;
+    for (let reads; isLong && (reads = longPageReads.get(gateway));) await waitUnlessAborted(reads, signal);
     const search = findSigningAccount(session, deadline, publicKey, unchecked);
+    if (isLong)
+      longPageReads.set(
+        gateway,
+        Promise.allSettled([search]).finally(() => longPageReads.delete(gateway)),
+      );
     search.catch(onReadError);
     const account = await search;
     if (account !== undefined) return { account };
@@ -121,8 +136,8 @@ async function searchKeyAccounts(
 
 /**
  * Returns an account that a gateway's index names and for which publicKey provably can sign, or null. No proof shows
- * that a list is complete, so it asks every gateway, and waits up to silenceTimeoutMs for each. It skips the accounts
- * in checked.
+ * that a list is complete, so it asks every gateway, and waits up to silenceTimeoutMs for each, or half of the call's
+ * timeout if that is less. It skips the accounts in checked.
  */
 export async function findUnlinkedAccount(
   session: Session,
@@ -132,12 +147,16 @@ export async function findUnlinkedAccount(
 ): Promise<bigint | null> {
   const minHeight = session.verifier.sealedHeight;
   const readErrors: unknown[] = [];
-  const search = (gateway: Gateway, signal: AbortSignal) =>
-    searchKeyAccounts(session, deadline, gateway, signal, publicKey, minHeight, checked, (error) =>
+  const search = (gateway: Gateway, attempt: Deadline) =>
+    searchKeyAccounts(session, deadline, gateway, attempt, publicKey, minHeight, checked, (error) =>
       readErrors.push(error),
     );
-  const settled = await runWithDeadline(session.silenceTimeoutMs, deadline.signal, ({ signal }) =>
-    Promise.allSettled(session.gateways.map((gateway) => search(gateway, signal))),
+  // A gateway could shorten the remaining time, and thus the wait for an honest list, by delaying the earlier reads.
+  const timeoutMs = Math.min(session.silenceTimeoutMs, deadline.timeoutMs / 2);
+  const settled = await Promise.allSettled(
+    session.gateways.map((gateway) =>
+      runWithDeadline(timeoutMs, deadline.signal, (attempt) => search(gateway, attempt)),
+    ),
   );
   deadline.signal.throwIfAborted();
   const results = settled.flatMap((result) => (result.status === "fulfilled" ? [result.value] : []));
@@ -145,5 +164,5 @@ export async function findUnlinkedAccount(
   if (finding) return finding.account;
   if (readErrors.length > 0) throw readErrors[0];
   if (results.length > 0) return null;
-  return (await session.requestWithFailover(deadline, search)).account;
+  return (await session.requestWithFailover(deadline, (gateway, _, attempt) => search(gateway, attempt))).account;
 }

@@ -235,6 +235,30 @@ test("a silent gateway does not make an empty page exceed a short timeout", asyn
   }
 });
 
+test("an aborted comparison with an empty page is a failure only after the silence timeout", async (context) => {
+  let nowMs = 1;
+  context.mock.method(performance, "now", () => nowMs);
+  let onRequest: () => void;
+  const client = createScriptedClient(context, [
+    (router) => router.rpc(StorefrontService.method.listDrops, () => ({ nextCursor: "1" })),
+    (router) =>
+      router.rpc(StorefrontService.method.listDrops, (_, { signal }) => {
+        onRequest();
+        return setTimeout(60_000, {}, { signal });
+      }),
+  ]);
+  const listDrops = (silenceMs: number) => {
+    const controller = new AbortController();
+    onRequest = () => {
+      nowMs += silenceMs;
+      controller.abort();
+    };
+    return client.storefront.listDrops({ signal: controller.signal });
+  };
+  for (const silenceMs of [2999, 3000]) await assert.rejects(listDrops(silenceMs), { name: "AbortError" });
+  assert.equal((await listDrops(0)).nextCursor, "1");
+});
+
 test("a list of drops has no invented ID", async (context) => {
   const client = createScriptedClient(context, [serveDrops(7n, ABSENT_DROP), serveDrops(7n)]);
   assert.deepEqual((await client.storefront.listDrops()).rows, [7n]);

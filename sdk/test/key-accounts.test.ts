@@ -50,6 +50,73 @@ test("a listed account without a proof is an error, whatever another gateway omi
   await assert.rejects(searchGateways(context, omitAccount, listUnprovenAccount), UnavailableError);
 });
 
+/** Returns a session whose first gateway lists no account, and whose second answers with listKeyAccounts. */
+function createListingSession(listKeyAccounts: () => Promise<{ accounts?: bigint[] }>): Session {
+  const gateways = ["http://127.0.0.1/0", "http://127.0.0.1/1"];
+  const createTransport = (url: string) =>
+    createRouterTransport((router) =>
+      router.service(StorefrontService, { listKeyAccounts: url === gateways[0] ? () => ({}) : listKeyAccounts }),
+    );
+  return new Session(genesis, { gateways, createTransport, silenceTimeoutMs: 60_000 });
+}
+
+test("a silent gateway leaves time for a sign-up with a short timeout", async () => {
+  const session = createListingSession(() => new Promise(() => undefined));
+  const search = (deadline: Deadline) => findUnlinkedAccount(session, deadline, PUBLIC_KEY);
+  assert.equal(await session.runCall({ timeoutMs: 6000 }, search), null);
+});
+
+test("a gateway's false lists do not multiply the proofs of concurrent sign-ups", async () => {
+  const signUpCount = 50;
+  const accounts = Array.from({ length: 256 }, (_, index) => BigInt(index));
+  let [pendingCount, maxPendingCount] = [0, 0];
+  const session = Object.assign(
+    createListingSession(() => Promise.resolve({ accounts })),
+    {
+      readValue: async () => {
+        maxPendingCount = Math.max(maxPendingCount, ++pendingCount);
+        await setTimeout(20);
+        pendingCount--;
+        return { value: { keys: [] } };
+      },
+    },
+  );
+  const signUp = () => session.runCall({}, (deadline) => findUnlinkedAccount(session, deadline, PUBLIC_KEY));
+  await Promise.all(Array.from({ length: signUpCount }, signUp));
+  assert.ok(maxPendingCount <= 10 * signUpCount, `${maxPendingCount} concurrent reads for ${signUpCount} sign-ups`);
+});
+
+test("concurrent sign-ups each find an account at the end of a long page, also after a failed read", async () => {
+  const accounts = Array.from({ length: 20 }, (_, index) => BigInt(index));
+  let readCount = 0;
+  const session = Object.assign(
+    createListingSession(() => Promise.resolve({ accounts })),
+    {
+      readValue: (_: Deadline, { message }: Query<unknown>) =>
+        ++readCount === 1
+          ? Promise.reject(new UnavailableError("every proof is forged"))
+          : setTimeout(5, { value: { keys: message.target?.value === 19n ? [PUBLIC_KEY] : [] } }),
+    },
+  );
+  const signUp = () => session.runCall({}, (deadline) => findUnlinkedAccount(session, deadline, PUBLIC_KEY));
+  await assert.rejects(signUp(), UnavailableError);
+  assert.deepEqual(await Promise.all([signUp(), signUp(), signUp()]), [19n, 19n, 19n]);
+});
+
+test("only pages with further proven holders extend the wait for a list", async () => {
+  const holders = new Set(Array.from({ length: 20 }, (_, index) => BigInt(index)));
+  const searchList = (getAccount: (pageIndex: bigint) => bigint) => {
+    let pageIndex = 0n;
+    const listPage = () => setTimeout(200, { accounts: [getAccount(pageIndex++)], nextCursor: String(pageIndex) });
+    const session = Object.assign(createListingSession(listPage), {
+      silenceTimeoutMs: 3000,
+      readValue: () => Promise.resolve({ value: { keys: [PUBLIC_KEY] } }),
+    });
+    return session.runCall({}, (deadline) => findUnlinkedAccount(session, deadline, PUBLIC_KEY, holders));
+  };
+  assert.deepEqual(await Promise.all([searchList((pageIndex) => pageIndex), searchList(() => 0n)]), [20n, null]);
+});
+
 // A real gateway and the SDK prove fewer than 76,000 entries within the default timeout, so such a list is refused.
 test("former holders of a key do not make its sign-up time out", async () => {
   let holderCount = 76_000n;

@@ -68,10 +68,14 @@ export async function fetchPage<Row, Page extends { rows: Row[]; nextCursor: str
   const first = await session.requestWithFailover(deadline, ask);
   if (first.rank === undefined) return first.page;
   const timeoutMs = Math.min(ARCHIVE_TIMEOUT_FACTOR * session.silenceTimeoutMs, deadline.getRemainingMs() / 2);
+  const startTimeMs = performance.now();
   const askOnce = (gateway: Gateway) =>
     runWithDeadline(timeoutMs, deadline.signal, (attempt) =>
       waitUnlessAborted(ask(gateway, attempt.signal, attempt), attempt.signal),
     ).catch((error: unknown) => {
+      // The caller's signal may always abort before timeoutMs, so the next call must know of the silence.
+      if (deadline.signal.aborted && performance.now() - startTimeMs >= session.silenceTimeoutMs)
+        gateway.recordFailure(error);
       deadline.signal.throwIfAborted();
       // A late first answer must not exclude an honest gateway from the next comparisons.
       if (!(error instanceof TimeoutError) || timeoutMs >= session.silenceTimeoutMs) gateway.recordFailure(error);

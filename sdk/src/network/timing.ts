@@ -94,7 +94,7 @@ export class Deadline {
   };
 
   constructor(
-    private readonly timeoutMs: number,
+    readonly timeoutMs: number,
     private readonly parent?: AbortSignal,
   ) {
     if (parent?.aborted) this.followParent();
