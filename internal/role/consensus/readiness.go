@@ -1,10 +1,12 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/consensus/safety"
 	"github.com/remint/remint/internal/runtime/outage"
 )
 
@@ -23,7 +25,17 @@ func (n *Node) checkVoting() error {
 		return fmt.Errorf("the clock is %s behind the finalized block at height %d, expected at most %s",
 			lead.Round(100*time.Millisecond), tip.Height, maxLead)
 	}
-	return n.sealer.CheckVoting()
+	// The sealer signs nothing more than MaxPendingHeights above its own seal.
+	return cmp.Or(n.sealer.CheckVoting(), n.checkSealLag(safety.MaxPendingHeights, 0))
+}
+
+// checkSealLag returns an error if the node's seal is below minHeight, or more than maxLag below the one that its tip records.
+func (n *Node) checkSealLag(maxLag, minHeight uint64) error {
+	sealedHeight, recordedHeight := n.sealer.GetLatestSeal().Header.Height, n.chain.GetTip().ChainState.SealedHeight
+	if sealedHeight < minHeight || sealedHeight+maxLag < recordedHeight {
+		return fmt.Errorf("fetching seal records: at height %d of %d", sealedHeight, recordedHeight)
+	}
+	return nil
 }
 
 func (n *Node) getTipAge() time.Duration {
@@ -41,15 +53,12 @@ func (n *Node) CheckReady() error {
 	if err != nil {
 		return err
 	}
-	tip, sealedHeight := n.chain.GetTip(), n.sealer.GetLatestSeal().Header.Height
+	tip := n.chain.GetTip()
 	age, maxAge := n.getTipAge(), n.committee.Parameters.GetMaxTipAge()
 	if age > maxAge {
 		return fmt.Errorf("the finalized block at height %d is %s old, expected at most %s", tip.Height, age.Round(time.Second), maxAge)
 	}
-	if sealedHeight < n.rejoinSealedHeight || sealedHeight+maxReadySealLag < tip.ChainState.SealedHeight {
-		return fmt.Errorf("fetching seal records: at height %d of %d", sealedHeight, tip.ChainState.SealedHeight)
-	}
-	return nil
+	return n.checkSealLag(maxReadySealLag, n.rejoinSealedHeight)
 }
 
 // GetProgress returns what package outage needs for its diagnosis.

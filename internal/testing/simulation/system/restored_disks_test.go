@@ -695,6 +695,26 @@ func TestNodeWithSlowClockIsNotReady(t *testing.T) {
 	})
 }
 
+// The node returns with its disk and follows the chain, but can vote for no seal until it has the earlier records.
+func TestNodeFarBehindInSealsIsAbsent(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 0)
+		members := s.listMembers(peer.Consensus)
+		s.waitUntilReady(members...)
+		members[0].Crash()
+		require.NoError(s.t, s.sealHeights(300))
+		deliverRecords := s.dropMessages(new(protocol.SealRecords).Spec().Type)
+		members[0].Restart()
+		s.runFor(8 * time.Second)
+		require.ErrorContains(s.t, checkReady(members[0]), "fetching seal records")
+		require.Equal(s.t, []int{0}, listAbsent(members[1], peer.Consensus))
+
+		deliverRecords()
+		s.waitUntilReady(members[0])
+		s.waitUntil("the node is present", func() bool { return len(listAbsent(members[1], peer.Consensus)) == 0 })
+	})
+}
+
 func listAbsent(observer *member, role peer.Role) []int {
 	return slices.Collect(observer.role.(*consensus.Node).GetProgress().Absent[role].All())
 }
