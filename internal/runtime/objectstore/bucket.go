@@ -96,18 +96,22 @@ func (b *Bucket) readObject(name string, start, end int64, byteCount int) ([]byt
 	if err := options.SetRange(start, end); err != nil {
 		return nil, err
 	}
-	body, _, _, err := b.client.GetObject(ctx, b.name, b.prefix+name, options)
-	switch code := minio.ToErrorResponse(err).Code; {
-	case code == minio.NoSuchKey:
+	body, info, _, err := b.client.GetObject(ctx, b.name, b.prefix+name, options)
+	// The client also reports NoSuchKey for a 404 without an XML error document, which a proxy may have sent.
+	switch response := minio.ToErrorResponse(err); {
+	case response.Code == minio.NoSuchKey && response.XMLName.Local != "":
 		return nil, ErrNotFound
-	case code == minio.AccessDenied:
+	case response.Code == minio.NoSuchKey || response.Code == minio.AccessDenied:
 		return nil, b.explainDenial(ctx, b.prefix+name, err)
-	case code == minio.InvalidRange:
+	case response.Code == minio.InvalidRange:
 		return nil, nil
 	case err != nil:
 		return nil, err
 	}
 	defer body.Close()
+	if strings.HasPrefix(info.ContentType, "text/html") {
+		return nil, fmt.Errorf("the response has Content-Type %q, expected an object of the bucket", info.ContentType)
+	}
 	data := bytes.NewBuffer(make([]byte, 0, byteCount+bytes.MinRead))
 	for data.Len() < byteCount {
 		_, err := io.CopyN(data, body, int64(min(byteCount-data.Len(), readStepBytes)))
@@ -142,12 +146,20 @@ func (b *Bucket) ListObjects(directory string, visit func(name string)) error {
 	defer cancel(nil)
 	timer := time.AfterFunc(progressTimeout, func() { cancel(fmt.Errorf("no progress for %s", progressTimeout)) })
 	defer timer.Stop()
+	isEmpty := true
 	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + directory + "/", Recursive: true}) {
 		if object.Err != nil {
 			return fmt.Errorf("list the bucket, which needs s3:ListBucket: %w", object.Err)
 		}
 		timer.Reset(progressTimeout)
+		isEmpty = false
 		visit(strings.TrimPrefix(object.Key, b.prefix))
+	}
+	if isEmpty && ctx.Err() == nil {
+		// The client decodes an HTML page as an empty listing.
+		if _, err := b.ReadSuffix(directory+"/probe", 1); err != nil && !errors.Is(err, ErrNotFound) {
+			return fmt.Errorf("confirm an empty listing: %w", err)
+		}
 	}
 	return context.Cause(ctx)
 }

@@ -101,3 +101,46 @@ func TestDeniedReadIsResolvedByAListing(t *testing.T) {
 	_, err := bucket.ReadSuffix("absent", 1)
 	require.ErrorContains(t, err, "s3:ListBucket")
 }
+
+// A proxy in front of the service may answer every request itself. That is an outage, and says nothing about an object.
+func TestPageOfAProxyIsNeitherAbsenceNorContent(t *testing.T) {
+	const page = "<html><body>Down for maintenance</body></html>"
+	for name, reply := range map[string]struct {
+		status int
+		body   string
+	}{
+		"404 with HTML": {http.StatusNotFound, page}, "404 with text": {http.StatusNotFound, "404 page not found"},
+		"empty 404": {http.StatusNotFound, ""}, "200 with HTML": {http.StatusOK, page},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bucket := newMockBucket(t, "https://s3.invalid/ledger", &Credentials{"id", "secret", ""},
+				func(response http.ResponseWriter, _ *http.Request) {
+					response.Header().Set("Last-Modified", "Mon, 02 Jan 2006 15:04:05 GMT")
+					response.Header().Set("Content-Type", http.DetectContentType([]byte(reply.body)))
+					response.WriteHeader(reply.status)
+					fmt.Fprint(response, reply.body)
+				})
+			if _, err := bucket.ReadSuffix("blocks/object", 100); err == nil || errors.Is(err, ErrNotFound) {
+				t.Errorf("a read gives error %v, expected an outage", err)
+			}
+			require.Error(t, bucket.ListObjects("blocks", func(string) {}))
+		})
+	}
+}
+
+func TestAbsenceIsReportedWithOrWithoutAnErrorDocument(t *testing.T) {
+	for _, body := range []string{"<Error><Code>NoSuchKey</Code></Error>", ""} {
+		serve := func(response http.ResponseWriter, request *http.Request) {
+			if request.URL.Query().Has("prefix") {
+				fmt.Fprint(response, "<ListBucketResult></ListBucketResult>")
+				return
+			}
+			response.WriteHeader(http.StatusNotFound)
+			fmt.Fprint(response, body)
+		}
+		bucket := newMockBucket(t, "https://s3.invalid/ledger", &Credentials{"id", "secret", ""}, serve)
+		_, err := bucket.ReadSuffix("blocks/object", 1)
+		require.ErrorIs(t, err, ErrNotFound)
+		require.NoError(t, bucket.ListObjects("blocks", func(string) {}))
+	}
+}
