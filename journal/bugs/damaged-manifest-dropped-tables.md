@@ -30,3 +30,6 @@ is unchanged. The check relies on the order in which Pebble creates files, which
 repaired that, and was withdrawn: an activation converts every gateway at the same moment, so all would stop serving while they read the items. The conversion now scans the
 items once and adds their rows again while the lists answer. The gateway is ready after that. Surplus rows do no harm, because each is checked against the state.
 `TestConversionRestoresTheRowsThatVersion2HasLost` shows it.
+
+**An executor's `chain` that is already damaged** is not checked, and needs no check for sealed heights: their blocks are served from `archive`, as
+`TestBlocksThatADamagedCopyHasLostAreServedFromTheArchive` shows. A copy that lacks unsealed blocks counts against f until they are sealed. The next epoch erases the store.
