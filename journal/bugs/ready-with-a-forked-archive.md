@@ -11,12 +11,9 @@ ready. Emptied one at a time, each took the fork's segments for its history. A c
 segment leaves the record when a listing lacks it, or when it matches the local blocks. Finding the segments again after each start
 was rejected, by reasoning: the node would be ready meanwhile, or every node would have to wait for its backlog of deletions.
 
-**Still open.** A node without its own copy of a height accepts a fork's block from the archive, and answers with it. Nodes compare a
-listed segment only when they delete its heights, so they are ready until then. A block's parent hash does not help by itself, because
-the fork's segments link to each other and to the common past. Only the end of the last one shows the break, so a node would have to
-read a boundary of every segment between its own chain and the height, and store the result. That was too large a change, and was not tried.
+**Limit.** Nodes compare a listed segment only when they delete its heights, so they are ready until then. The first node that is
+emptied [finds the fork](fork-accepted-without-an-own-copy.md), and is not ready.
 
 **Tests.** `TestForkIsReportedUntilItsSegmentIsRemoved` and `launch.TestNodeWithAForkedArchiveServesButIsNotReady`.
-`TestNodeWithoutItsOwnCopyRefusesTheBlockOfAFork` is expected to fail.
 
 **Cost.** One new key, written only after a fork. Transactions are not affected.

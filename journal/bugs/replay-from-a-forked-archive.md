@@ -15,9 +15,9 @@ because peers serve their archives unverified. A mismatch on the node's own disk
 **Limit.** Replay needs no seals from consensus nodes. A node that has none for a height follows the fork, and stops at the first
 block of this ledger, whose parent differs.
 
-**Test.** `TestReplayRefusesTheBlockOfAFork` panics without the fix.
+**Test.** `TestReplayRefusesTheBlockOfAFork` panics without the fix. `TestForkedBlockOnTheDiskStopsTheReplay` covers the node's own disk.
 
 **Cost.** One hash for each block that is replayed whole. Transactions are not affected.
 
-**What remains.** A further model tester let the node miss an epoch change, with the other executors down. It then knows no seal to compare, commits the fork's blocks,
-and exits at every start with a wrong state root. That is the open case of a node without its own copy, which `TestNodeWithoutItsOwnCopyRefusesTheBlockOfAFork` shows.
+**A missed epoch.** A further model tester let the node miss an epoch change, with the other executors down. It then knew no seal to compare, committed the fork's blocks,
+and exited at every start with a wrong state root. [A later fix](fork-accepted-without-an-own-copy.md) makes it wait for an executor.

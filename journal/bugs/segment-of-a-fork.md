@@ -17,7 +17,7 @@ failure until an operator removes the segment. An attacker cannot cause that, be
 **Not affected.** A wrong or stale state cannot damage an archive. A node uploads only blocks that match their seals, replaces only a
 segment that fails its verification, and writes atomically. Whoever has the credentials can destroy an archive, as the manual says.
 
-**Limit.** A node that no longer has a height, or never had it, has nothing to compare, and accepts any valid seal of it.
+**Limit.** A node that no longer has a height, or never had it, has nothing to compare, and must [link the segment](fork-accepted-without-an-own-copy.md).
 [Readiness](ready-with-a-forked-archive.md) and [replay](replay-from-a-forked-archive.md) needed further fixes.
 
 **Test.** `TestSegmentOfAForkIsNeitherOverwrittenNorTakenForACopy`.

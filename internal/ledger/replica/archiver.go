@@ -24,7 +24,7 @@ var errVanished = errors.New("a listing lacks them")
 
 // archiver copies each complete segment to the external archive, and deletes the local blocks below the
 // retention floor. It reads and verifies a segment immediately before that deletion (I17), so it
-// persists only the heights of forked segments. One job runs at a time, and nothing waits for it.
+// persists only the forked and the linked heights. One job runs at a time, and nothing waits for it.
 //
 // A segment that vanishes or is damaged leaves stored. The backfill then fetches its heights from peers, and the
 // archiver stores them again.
@@ -39,6 +39,8 @@ type archiver struct {
 	listingDuration time.Duration
 	// hasListingFailed is true from a failed listing until another job has had its turn.
 	hasListingFailed bool
+	// hasLinkFailed is true from a failed check of the linker until a successful one.
+	hasLinkFailed bool
 	// damaged holds the heights of the segments that exist but failed a read.
 	damaged heights.Set
 	// postponed holds the segments whose job failed. They wait until no other job is left.
@@ -126,7 +128,10 @@ func (a *archiver) startJob() {
 		a.remote.failedHeight.Store(0)
 		a.runSegmentJob(failedHeight, a.remote.verifySegment, func(heights.Range) {})
 	case len(deletable) > 0 && !a.listedAt.IsZero():
-		a.runSegmentJob(deletable[0].First, a.remote.verifySegment, l.deleteHeights)
+		a.runSegmentJob(deletable[0].First, a.remote.verifySegment, func(span heights.Range) {
+			l.addLinkedHeights(held.IntersectSet(heights.Set{span})...)
+			l.deleteHeights(span)
+		})
 	case len(unstored) > 0:
 		a.runSegmentJob(unstored[0].First, a.remote.storeSegment, a.recordStored)
 	default:
@@ -248,11 +253,11 @@ func (a *archiver) listUnarchivedHeights() heights.Set {
 	return heights.MakeSet(1, unknownHeight).RemoveRanges(a.stored...)
 }
 
-// fetchBlocks passes to done the verified blocks of span, up to the first that fails.
+// fetchBlocks passes to done the verified blocks of span, up to the first that fails. They need not be linked.
 func (a *archiver) fetchBlocks(span heights.Range, done func([]*Sealed)) {
 	var blocks []*Sealed
 	a.runWork(func() (err error) {
-		blocks, err = loadBlocks(span, a.remote.loadBlock)
+		blocks, err = loadBlocks(span, a.remote.readVerified)
 		return err
 	}, func(err error) {
 		if err != nil {

@@ -33,6 +33,7 @@ type backfillConfig struct {
 	window    *window
 	// archiver is nil without an external archive.
 	archiver         *archiver
+	getHead          func(height uint64) (*protocol.SealedBlock, error)
 	getNetworkHeight func() uint64
 	// isLedgerIdle reports whether no ledgerUpdate is in progress.
 	isLedgerIdle func() bool
@@ -46,6 +47,7 @@ type backfill struct {
 	backfillConfig
 	env     node.Env
 	holders *holders
+	linker  *linker
 	// current is the request whose timeout runs, or nil. isBusy lasts from a request to the pause after its write.
 	current *blocksFetch
 	isBusy  bool
@@ -67,6 +69,7 @@ func startBackfill(env node.Env, config backfillConfig) *backfill {
 		missingGauge: node.NewGauge(env, "remint_replica_missing_heights", "Sealed heights that the node should hold and lacks."),
 	}
 	b.holders = newHolders(b.env, b.committee, b.ledger, b.archiver, b.startFetch)
+	b.linker = &linker{archiver: b.archiver, holders: b.holders, getHead: b.getHead, onLinked: b.startFetch}
 	node.Handle(b.env, b.handleFragment, peer.Executor, peer.Gateway)
 	node.Repeat(b.env, holdingsInterval, b.handleTick)
 	return b
@@ -124,8 +127,8 @@ func (b *backfill) selectNextRange(claimed heights.Set) (heights.Range, bool) {
 // selectMissingRange returns the highest claimed heights that the archive lacks. Once the extent has many
 // ranges they must touch one, so that scattered claims cannot make it outgrow a Holdings message.
 func (b *backfill) selectMissingRange(claimed heights.Set) (heights.Range, bool) {
-	held := b.ledger.extent.held
-	for _, usable := range slices.Backward(claimed.IntersectSet(b.listMissingHeights())) {
+	held, missing := b.ledger.extent.held, b.listMissingHeights().RemoveRanges(b.archiver.listLinkingHeights()...)
+	for _, usable := range slices.Backward(claimed.IntersectSet(missing)) {
 		usable.First = usable.Last - min(usable.Last-usable.First, maxRequestHeights-1)
 		if len(held.AddRange(usable)) <= max(len(held), maxHeldRanges/2) {
 			return usable, true
@@ -135,6 +138,7 @@ func (b *backfill) selectMissingRange(claimed heights.Set) (heights.Range, bool)
 }
 
 func (b *backfill) startFetch() {
+	b.linker.startCheck()
 	switch height := b.ledger.getHeight(); {
 	case b.isBusy:
 	case height < b.restoreHeight:
@@ -142,7 +146,7 @@ func (b *backfill) startFetch() {
 			b.requestNextBlocks()
 		}
 	case len(b.listMissingHeights()) > 0 && b.ledger.state.isComplete() && b.getNetworkHeight() <= height+maxReadyLag:
-		b.requestBlocks(b.selectMissingRange)
+		b.requestBlocks(b.selectMissingRange, b.archiver.listLinkedHeights())
 	}
 }
 
@@ -162,7 +166,7 @@ func (b *backfill) requestNextBlocks() {
 	e := &b.ledger.extent
 	span, found := b.selectNextRange(e.stored.RemoveRanges(e.unchecked...))
 	if !found {
-		b.requestBlocks(b.selectNextRange)
+		b.requestRemoteBlocks()
 		return
 	}
 	b.isBusy = true
@@ -181,6 +185,17 @@ func (b *backfill) requestNextBlocks() {
 	})
 }
 
+// requestRemoteBlocks takes the next heights from the external archive if their seals are known, because a fork's blocks
+// would corrupt the state. For other heights the archive is the last resort: no executor can be asked, although the
+// f+1 that sealing needs have been heard.
+func (b *backfill) requestRemoteBlocks() {
+	h, archived, recorded := b.holders, b.archiver.listAvailableHeights(), b.window.listRecordedHeights()
+	if len(archived) > 0 && (len(recorded) > 0 || h.countHeardExecutors() <= h.faultBound || h.hasExecutorFor(b.selectNextRange)) {
+		archived = archived.IntersectSet(recorded)
+	}
+	b.requestBlocks(b.selectNextRange, archived)
+}
+
 // loadBlocks returns the first blocks of span that fit one commit, up to the first for which loadBlock fails.
 func loadBlocks(span heights.Range, loadBlock func(height uint64) (*Sealed, error)) (blocks []*Sealed, err error) {
 	for height, chunkCount := span.First, 0; height <= span.Last && chunkCount < maxCommitChunks; height++ {
@@ -193,9 +208,9 @@ func loadBlocks(span heights.Range, loadBlock func(height uint64) (*Sealed, erro
 	return blocks, nil
 }
 
-// requestBlocks asks a peer unless the external archive delivers a block, whatever the reason for its failure.
-func (b *backfill) requestBlocks(selectRange rangeSelector) {
-	span, found := selectRange(b.archiver.listAvailableHeights())
+// requestBlocks asks a peer unless the external archive delivers a block of archived, whatever the reason for its failure.
+func (b *backfill) requestBlocks(selectRange rangeSelector, archived heights.Set) {
+	span, found := selectRange(archived)
 	if !found {
 		b.requestFromPeer(selectRange)
 		return

@@ -21,10 +21,10 @@ func (c *core) IsRemote(height uint64) bool { return c.remote != nil && height <
 // GetExternalArchive returns the external archive, or nil. It is safe for concurrent use.
 func (c *core) GetExternalArchive() *segments.Archive { return c.config.History.Archive }
 
-// ListHeights returns the sealed heights on the node's disk, and those in the external archive. A read of one that is
-// still unchecked may give ErrNotRetained.
+// ListHeights returns the sealed heights on the node's disk, and the linked ones in the external archive. A read of one that
+// is still unchecked may give ErrNotRetained.
 func (c *core) ListHeights() (local, remote heights.Set) {
-	return c.ledger.listStoredHeights(), c.archiver.listAvailableHeights()
+	return c.ledger.listStoredHeights(), c.archiver.listLinkedHeights()
 }
 
 // CheckHistory returns an error while the node lacks heights that it should hold and may still obtain

@@ -55,7 +55,7 @@ func (c *core) open(env node.Env, config Config, advance func(), onBlock func(*p
 	}
 	c.snapshots, c.startHeight = &snapshotClient{ledger: c.ledger}, c.ledger.getHeight()
 	if config.History.Archive != nil {
-		c.remote = newRemoteBlocks(config.History.Archive, c.ledger.archive)
+		c.remote = newRemoteBlocks(config.History.Archive, c.ledger)
 	}
 	c.followEpoch(env, onBlock, onSlot)
 	return nil
@@ -77,7 +77,7 @@ func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block), onSlot f
 	c.checkFirstRecords(archiveEnv)
 	startBlockServer(archiveEnv, c.ledger.archive, c.remote)
 	c.backfill = startBackfill(env, backfillConfig{
-		committee: config.Committee, ledger: c.ledger, window: c.window, archiver: c.archiver,
+		committee: config.Committee, ledger: c.ledger, window: c.window, archiver: c.archiver, getHead: c.GetHead,
 		getNetworkHeight: c.records.getNetworkHeight, isLedgerIdle: func() bool { return c.update == noUpdate },
 	})
 	evidence := newEvidenceChecker(env, config, c.window)

@@ -44,6 +44,10 @@
 // executor serves from a gateway, also those above its sealed height. A gateway therefore neither prunes a block nor
 // is ready until f+1 executors claim it, or its own external archive has it.
 //
+// A clone of the network may have written to the external archive, and its blocks have valid seals. A node therefore reads
+// only linked heights there: those that it compared with its own blocks before it deleted them, and those whose segment it has
+// traced by parent IDs from its own chain. A replay uses the archive for heights whose seals it knows, or as a last resort.
+//
 // # Faults
 //
 // No executor is trusted: one that is silent, refuses or sends a wrong part is skipped for a time.
@@ -54,7 +58,8 @@
 // # Persisted state
 //
 // The store "archive" holds the sealed blocks, with each chunk under its own key. It is synced
-// within 200 ms, together with the set of its heights, and a lost suffix is fetched again. The store "checkpoint"
+// within 200 ms, together with the set of its heights, and a lost suffix is fetched again. It also holds the forked and
+// the linked heights of the external archive. The store "checkpoint"
 // holds the pages of the state, written back while sealing continues, or fetched as a snapshot. A start replays
 // the archived writes from the height at which the last complete write-back began, and checks the state root. If the
 // archive ends below the newest page, the state is incomplete as after a snapshot.

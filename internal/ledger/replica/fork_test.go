@@ -108,7 +108,8 @@ func TestForkIsReportedUntilItsSegmentIsRemoved(t *testing.T) {
 	require.NoError(t, e.primary.CheckForks())
 }
 
-func TestNodeWithoutItsOwnCopyRefusesTheBlockOfAFork(t *testing.T) {
+// No node writes such a segment: its other blocks, the last included, are of this ledger.
+func TestForkedBlockInsideASegmentOfThisLedgerIsRefused(t *testing.T) {
 	n, directory := newArchivedNetwork(t)
 	n.writeForkedSegment()
 	n.runEmptyBlocks(2 * maxReadyLag)
@@ -116,6 +117,7 @@ func TestNodeWithoutItsOwnCopyRefusesTheBlockOfAFork(t *testing.T) {
 	n.template.History.Archive = segments.New(objectstore.Directory(directory), protocol.Hash{}, testSegmentHeights)
 	r := n.addGateway(0).replica
 	n.runUntil("a snapshot", func() bool { return r.GetFirstHeight() > forkedHeight && r.IsReady() })
+	n.runUntil("the links", func() bool { return !r.archiver.isUnknown() && len(r.archiver.listUnlinkedHeights()) == 0 })
 	var checkErr error
 	if block, err := r.GetBlock(forkedHeight); err == nil && len(block.Effects) == 0 {
 		checkErr = errors.New("GetBlock returns the block of the fork, expected that of this ledger or an error")

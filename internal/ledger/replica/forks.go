@@ -12,15 +12,18 @@ import (
 // forkedTable has one key in the archive's store, which holds ledger.forked.
 const forkedTable = 'f'
 
-// ErrForkedArchive reports that an emptied node would take the blocks of a fork for its history. The node still serves.
-var ErrForkedArchive = errors.New("the archive has segments of another ledger with this genesis")
+// ErrForkedArchive reports that the external archive is not known to hold the node's history. The node still serves.
+var ErrForkedArchive = errors.New("the archive is not confirmed")
 
-// CheckForks returns an ErrForkedArchive while the external archive is known to have segments of a fork (I15).
+// CheckForks returns an ErrForkedArchive while the external archive has segments that are forked or not linked yet (I15).
 func (c *core) CheckForks() error {
-	if c.archiver == nil || len(c.ledger.forked) == 0 {
-		return nil
+	if c.archiver != nil && len(c.ledger.forked) > 0 {
+		return fmt.Errorf("%w: it has segments of another ledger with this genesis: heights %s", ErrForkedArchive, c.ledger.forked)
 	}
-	return fmt.Errorf("%w: heights %s", ErrForkedArchive, c.ledger.forked)
+	if unlinked := c.archiver.listUnlinkedHeights(); len(unlinked) > 0 {
+		return fmt.Errorf("%w: linking heights %s to this node's chain", ErrForkedArchive, unlinked)
+	}
+	return nil
 }
 
 func (l *ledger) loadForkedHeights() error {
@@ -50,4 +53,13 @@ func (w *window) checkResults(blocks []*Sealed) ([]*Sealed, error) {
 		}
 	}
 	return blocks, nil
+}
+
+// listRecordedHeights returns the consecutive heights above the base for which the window has a seal.
+func (w *window) listRecordedHeights() heights.Set {
+	height := w.baseHeight
+	for w.getRecord(height+1) != nil {
+		height++
+	}
+	return heights.MakeSet(w.baseHeight+1, height)
 }

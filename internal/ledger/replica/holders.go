@@ -135,6 +135,25 @@ func (h *holders) handleHoldings(sender peer.ID, message *Holdings) {
 	}
 }
 
+// countHeardExecutors returns the number of executors that have sent a claim in this epoch, with this node if it is one.
+func (h *holders) countHeardExecutors() (count int) {
+	if h.env.Self().Role == peer.Executor {
+		count++
+	}
+	for _, executor := range h.executors {
+		if executor.hasReported {
+			count++
+		}
+	}
+	return count
+}
+
+// hasExecutorFor reports whether an executor can be asked now for heights that selectRange accepts.
+func (h *holders) hasExecutorFor(selectRange rangeSelector) bool {
+	executor, _ := h.selectHolder(h.executors, getServed, selectRange)
+	return executor != nil
+}
+
 // selectHolder returns a random one of candidates that is not banned and in whose getHeights
 // selectRange finds heights, with those heights. The gateways of one address count as one candidate.
 func (h *holders) selectHolder(

@@ -33,6 +33,8 @@ type ledger struct {
 	history             HistoryConfig
 	// forked holds the heights of the external archive's segments that were found to be of a fork.
 	forked heights.Set
+	// linked holds the heights whose blocks in the external archive were found to be of this ledger.
+	linked atomic.Pointer[heights.Set]
 
 	sealedHeightGauge, firstHeightGauge prometheus.Gauge
 	// commitWaitTimer spans the wait of a seal record for its evidence check, its parts and earlier heights.
@@ -62,6 +64,9 @@ func openLedger(env node.Env, config *Config) (*ledger, error) {
 	}
 	if err := l.loadForkedHeights(); err != nil {
 		return nil, err
+	}
+	if err := l.loadLinkedHeights(); err != nil {
+		return nil, fmt.Errorf("load the linked heights of the archive: %w", err)
 	}
 	l.sealedHeightGauge.Set(float64(l.getHeight()))
 	return l, l.loadExtent()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/ledger/segments"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/cache"
@@ -22,6 +23,7 @@ var errForked = errors.New("it has a valid seal of another result, so another le
 type remoteBlocks struct {
 	*segments.Archive
 	local     archive
+	linked    *atomic.Pointer[heights.Set]
 	committee atomic.Pointer[protocol.Committee]
 	blocks    *cache.Generational[uint64, func() (*Sealed, error)]
 	// damage holds the first damage that a read has found since the archiver last took it, or nil.
@@ -36,8 +38,11 @@ type segmentDamage struct {
 	err    error
 }
 
-func newRemoteBlocks(external *segments.Archive, local archive) *remoteBlocks {
-	return &remoteBlocks{Archive: external, local: local, blocks: cache.NewGenerational[uint64, func() (*Sealed, error)](remoteGenerationSize)}
+func newRemoteBlocks(external *segments.Archive, l *ledger) *remoteBlocks {
+	return &remoteBlocks{
+		Archive: external, local: l.archive, linked: &l.linked,
+		blocks: cache.NewGenerational[uint64, func() (*Sealed, error)](remoteGenerationSize),
+	}
 }
 
 func (r *remoteBlocks) verifyEncoding(height uint64, data []byte) (*Sealed, error) {
@@ -65,11 +70,43 @@ func (r *remoteBlocks) readBlock(height uint64, check segments.BlockCheck) error
 	return err
 }
 
-// loadBlock returns the verified block at height, which is read-only.
+// readLinkedBlock is readBlock, but returns errUnlinked for an intact block at a height that is not linked.
+func (r *remoteBlocks) readLinkedBlock(height uint64, check segments.BlockCheck) error {
+	isLinked := r.linked.Load().ContainsRange(heights.Range{First: height, Last: height})
+	if err := r.readBlock(height, check); err != nil || isLinked {
+		return err
+	}
+	return errUnlinked
+}
+
+// readVerified returns the verified block at height, which may be that of a fork.
+func (r *remoteBlocks) readVerified(height uint64) (sealed *Sealed, err error) {
+	err = r.readBlock(height, func(_ uint64, data []byte) (err error) {
+		sealed, err = r.verifyEncoding(height, data)
+		return err
+	})
+	return sealed, err
+}
+
+// checkResult returns an error unless the block at height has the result with expectedID.
+func (r *remoteBlocks) checkResult(height uint64, expectedID protocol.Hash) error {
+	return r.readBlock(height, func(_ uint64, data []byte) error {
+		var block protocol.SealedBlock
+		if err := wire.Decode(data, &block); err != nil || block.Record.Approved.Result.Header.ComputeID() == expectedID {
+			return err
+		}
+		if r.isForked(height, expectedID, data) {
+			return errForked
+		}
+		return errors.New("it has another result, without a valid seal")
+	})
+}
+
+// loadBlock returns the verified and linked block at height, which is read-only.
 func (r *remoteBlocks) loadBlock(height uint64) (*Sealed, error) {
 	var blockBytes int
 	sealed, err := cache.LoadValue(r.blocks, height, func() (sealed *Sealed, err error) {
-		err = r.readBlock(height, func(_ uint64, data []byte) (err error) {
+		err = r.readLinkedBlock(height, func(_ uint64, data []byte) (err error) {
 			blockBytes = len(data)
 			sealed, err = r.verifyEncoding(height, data)
 			return err
@@ -84,7 +121,7 @@ func (r *remoteBlocks) loadBlock(height uint64) (*Sealed, error) {
 
 // readUnverified returns the block at height and its size, for a peer that verifies it. It has all of its Effects.
 func (r *remoteBlocks) readUnverified(height uint64) (block *protocol.SealedBlock, blockBytes int, err error) {
-	err = r.readBlock(height, func(_ uint64, data []byte) error {
+	err = r.readLinkedBlock(height, func(_ uint64, data []byte) error {
 		block, blockBytes = &protocol.SealedBlock{}, len(data)
 		err := wire.Decode(data, block)
 		if err == nil && len(block.Effects) != len(block.Record.Approved.Result.Chunks) {
@@ -111,7 +148,7 @@ func (r *remoteBlocks) verifySegment(number uint64) error {
 		if err == nil && bytes.Equal(wire.Encode(local.Block), data) {
 			return nil
 		}
-		if err == nil && r.isForked(local.Block.Record.GetSeal(), data) {
+		if err == nil && r.isForked(height, local.Block.Record.Approved.Result.Header.ComputeID(), data) {
 			return errForked
 		}
 		_, err = r.verifyEncoding(height, data)
@@ -119,16 +156,15 @@ func (r *remoteBlocks) verifySegment(number uint64) error {
 	})
 }
 
-// isForked reports whether data encodes a block with a valid seal of another result at the height of local. It ignores
+// isForked reports whether data encodes a block with a valid seal of another result than expectedID at height. It ignores
 // the evidence, because a fork may have other members.
-func (r *remoteBlocks) isForked(local protocol.Seal, data []byte) bool {
+func (r *remoteBlocks) isForked(height uint64, expectedID protocol.Hash, data []byte) bool {
 	var block protocol.SealedBlock
 	if wire.Decode(data, &block) != nil {
 		return false
 	}
 	seal := block.Record.GetSeal()
-	return seal.Header.Height == local.Header.Height && seal.Header.ComputeID() != local.Header.ComputeID() &&
-		r.committee.Load().VerifySeal(&seal) == nil
+	return seal.Header.Height == height && seal.Header.ComputeID() != expectedID && r.committee.Load().VerifySeal(&seal) == nil
 }
 
 // storeSegment writes a segment from the local blocks, unless another node has stored a valid one. It keeps the segment

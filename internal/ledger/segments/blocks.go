@@ -94,6 +94,8 @@ func newAbsenceError(name string, height uint64) error {
 // CheckSegment reads all of a segment, past every cache, and passes each block to check in order. If it
 // succeeds, ReadBlock finds each of those blocks. A segment is damaged too if its reads keep failing while others succeed.
 func (a *Archive) CheckSegment(number uint64, check BlockCheck) (err error) {
+	// The cached table may be that of a replaced segment, whose pages are cached too.
+	defer a.objects.Remove(a.makeName(blocksKind, number))
 	for range maxReadAttempts {
 		if err = a.checkLatestVersion(number, check); !errors.Is(err, ErrUnavailable) || a.Probe() != nil || a.isEveryReadFailing(number) {
 			return err

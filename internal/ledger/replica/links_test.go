@@ -1,0 +1,232 @@
+package replica
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/ledger/heights"
+	"github.com/remint/remint/internal/ledger/segments"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/objectstore"
+	"github.com/remint/remint/internal/runtime/storage"
+	"github.com/remint/remint/internal/testing/knownissue"
+	"github.com/remint/remint/internal/wire"
+)
+
+// lastForkedHeight ends the chain of writeForkedChain.
+const lastForkedHeight = 2 * testSegmentHeights
+
+// writeForkedChain is writeForkedSegment, but the fork continues to lastForkedHeight, as that of a clone does. It returns
+// the fork's blocks by height.
+func (n *network) writeForkedChain() map[uint64]*protocol.SealedBlock {
+	n.writeForkedSegment()
+	archive, committee, blocks := n.template.History.Archive, n.chain.Committee, map[uint64]*protocol.SealedBlock{}
+	for number := range uint64(lastForkedHeight / testSegmentHeights) {
+		require.NoError(n, archive.CheckSegment(number, func(height uint64, data []byte) error {
+			blocks[height] = &protocol.SealedBlock{}
+			return wire.Decode(data, blocks[height])
+		}))
+		require.NoError(n, archive.WriteSegment(number, func(height uint64) ([]byte, error) {
+			if record := &blocks[height].Record; height > forkedHeight {
+				header, parent := &record.Approved.Result.Header, &blocks[height-1].Record.Approved.Result.Header
+				header.Parent, header.StateRoot = parent.ComputeID(), parent.StateRoot
+				record.Signature = n.chain.SignByThreshold(committee.MakeSealStatement(header.ComputeID()))
+				for index := range record.Approved.Executors {
+					nodeKey := n.chain.Identities[peer.ID{Role: peer.Executor, Index: index}].NodeKey
+					record.Approved.Executors[index].Signature = nodeKey.Sign(committee.MakeResultStatement(header.ComputeID()))
+				}
+			}
+			return wire.Encode(blocks[height]), verifyHead(committee, blocks[height], height)
+		}))
+	}
+	return blocks
+}
+
+// pruneSegments is runUntilPruned with empty blocks.
+func (n *network) pruneSegments(height uint64) {
+	n.runEmptyBlocks(int(height) + testRetainedHeights)
+	n.runUntilPruned(height)
+}
+
+// addSnapshotGateway returns a gateway that has skipped all present heights, and has the archive in directory.
+func (n *network) addSnapshotGateway(directory string) *testGateway {
+	skippedHeight := n.getSealedHeight()
+	n.runEmptyBlocks(maxReadyLag + testSegmentHeights)
+	n.template.History.PrefersSnapshot = true
+	n.template.History.Archive = segments.New(objectstore.Directory(directory), protocol.Hash{}, testSegmentHeights)
+	g := n.addGateway(0)
+	n.runUntil("a snapshot", func() bool { return g.replica.GetFirstHeight() > skippedHeight })
+	return g
+}
+
+// hasOwnBlocks reports whether c delivers each height up to lastHeight. It fails the test if c delivers a fork's block.
+func (n *network) hasOwnBlocks(c *core, lastHeight uint64) bool {
+	for height := uint64(1); height <= lastHeight; height++ {
+		block, err := c.GetBlock(height)
+		if err != nil {
+			return false
+		}
+		require.Equal(n, n.sealed[height].Result.Header.ComputeID(), block.Record.Approved.Result.Header.ComputeID(), "height=%d", height)
+	}
+	return true
+}
+
+// pollUntil is runUntil for a condition that reads blocks, which is too slow to evaluate after each event.
+func (n *network) pollUntil(description string, isReached func() bool) {
+	n.Helper()
+	for pollCount := 0; !isReached(); pollCount++ {
+		if pollCount == 200 || n.world.Err() != nil {
+			n.Fatalf("expected %s after %d polls; error: %v", description, pollCount, n.world.Err())
+		}
+		n.runEmptyBlocks(1)
+		n.world.RunFor(4 * blockInterval)
+	}
+}
+
+func TestNodeWithoutItsOwnCopyRefusesTheBlockOfAFork(t *testing.T) {
+	n, directory := newArchivedNetwork(t)
+	n.writeForkedChain()
+	n.executors[3].Crash()
+	g := n.addSnapshotGateway(directory)
+	n.pollUntil("the blocks of this ledger", func() bool {
+		require.True(t, g.replica.archiver.isUnknown() || g.replica.CheckForks() != nil, "the gateway has linked a forked archive")
+		return n.hasOwnBlocks(&g.replica.core, lastForkedHeight)
+	})
+	require.Equal(t, heights.MakeSet(1, lastForkedHeight), g.replica.ledger.forked)
+
+	for _, height := range []uint64{1, lastForkedHeight} {
+		require.NoError(t, os.Remove(filepath.Join(directory, n.template.History.Archive.GetSegmentName(height))))
+	}
+	n.pollUntil("a deletion", func() bool { return g.replica.ledger.extent.held[0].First > lastForkedHeight })
+	require.NoError(t, g.replica.CheckForks())
+	require.True(t, n.hasOwnBlocks(&g.replica.core, lastForkedHeight))
+}
+
+func TestForkThatBeginsAboveTheLastOwnBlockOfASegmentIsRefused(t *testing.T) {
+	n, _ := newArchivedNetwork(t)
+	n.template.History.PrefersSnapshot = true
+	g := n.addGateway(0)
+	n.world.RunFor(time.Second)
+	n.world.SetFilter(func(_, to peer.ID, message node.Message) bool {
+		part, isPart := message.(*BlockPart)
+		_, isFragment := message.(*BlocksFragment)
+		return to != g.ID() || !isFragment && (!isPart || part.Block.Header.Height < forkedHeight)
+	})
+	n.writeForkedChain()
+	g.Crash()
+	require.EqualValues(t, forkedHeight-1, g.replica.ledger.getHeight())
+	n.runEmptyBlocks(maxReadyLag + testSegmentHeights)
+	n.world.SetFilter(nil)
+	g.Restart()
+	n.runUntil("a snapshot", func() bool { return g.replica.GetFirstHeight() > lastForkedHeight })
+	n.pollUntil("the blocks of this ledger", func() bool { return n.hasOwnBlocks(&g.replica.core, lastForkedHeight) })
+}
+
+func TestSegmentsBelowALostOneAreReadable(t *testing.T) {
+	n, directory := newArchivedNetwork(t)
+	n.pruneSegments(2 * testSegmentHeights)
+	require.NoError(t, os.Remove(filepath.Join(directory, n.template.History.Archive.GetSegmentName(2*testSegmentHeights))))
+	n.executors[3].Crash()
+	r := n.addSnapshotGateway(directory).replica
+	n.pollUntil("the first segment", func() bool { return n.hasOwnBlocks(&r.core, testSegmentHeights) })
+	require.NoError(t, r.CheckForks())
+}
+
+func TestLinksSurviveARestartAndAnUpgrade(t *testing.T) {
+	n, directory := newArchivedNetwork(t)
+	n.pruneSegments(testSegmentHeights)
+	g := n.addSnapshotGateway(directory)
+	n.pollUntil("the links", func() bool { return n.hasOwnBlocks(&g.replica.core, testSegmentHeights) })
+	n.runEmptyBlocks(10)
+	g.Restart()
+	require.True(t, n.hasOwnBlocks(&g.replica.core, testSegmentHeights))
+
+	var batch storage.Batch
+	batch.Delete(storage.MakeKey(linkedTable))
+	store := g.replica.ledger.archive.store
+	require.NoError(t, errors.Join(store.Apply(&batch), store.Sync()))
+	g.Restart()
+	require.True(t, n.hasOwnBlocks(&g.replica.core, testSegmentHeights))
+}
+
+// missForkedEpoch ends an epoch with a forked archive, of which the late executors have nothing. Only they run afterwards.
+func (n *network) missForkedEpoch(late ...*testExecutor) {
+	for _, e := range late {
+		e.Crash()
+	}
+	n.writeForkedChain()
+	n.runBlocks(5)
+	n.endEpoch()
+	n.waitUntilCurrent(&n.executors[0].primary.core)
+	n.world.RunFor(time.Second)
+	for _, e := range n.executors {
+		e.Crash()
+	}
+	for _, e := range late {
+		e.Restart()
+	}
+	n.world.RunFor(20 * time.Second)
+}
+
+func TestNodeThatMissedAnEpochReplaysNoFork(t *testing.T) {
+	n, _ := newArchivedNetwork(t)
+	late := n.executors[3]
+	n.missForkedEpoch(late)
+	require.NoError(t, n.world.Err())
+	require.Less(t, late.primary.GetSealedHeight(), uint64(forkedHeight))
+
+	n.executors[0].Restart()
+	n.waitUntilCurrent(&late.primary.core)
+	require.True(t, n.hasOwnBlocks(&late.primary.core, lastForkedHeight))
+}
+
+func TestExecutorsThatAllMissedAnEpochReplayNoFork(t *testing.T) {
+	n, _ := newArchivedNetwork(t)
+	n.missForkedEpoch(n.executors[2:]...)
+	checkErr := n.world.Err()
+	if checkErr == nil && n.executors[3].primary.GetSealedHeight() >= forkedHeight {
+		checkErr = errors.New("the executor has committed the blocks of the fork, expected it to wait for a peer")
+	}
+	knownissue.ExpectFailure(t, checkErr)
+}
+
+func TestEmptiedExecutorsReplayAnEarlierEpochFromTheArchive(t *testing.T) {
+	n, _ := newArchivedNetwork(t)
+	n.runBlocks(2 * testSegmentHeights)
+	n.endEpoch()
+	n.world.RunFor(2 * time.Second)
+	for _, e := range n.executors {
+		e.Crash()
+	}
+	for _, e := range n.executors[:2] {
+		e.RestartWithEmptyDisk()
+	}
+	require.True(t, n.world.RunUntil(func() bool { return n.executors[0].primary.GetSealedHeight() >= testSegmentHeights }, time.Minute))
+}
+
+func TestForkedBlockOnTheDiskStopsTheReplay(t *testing.T) {
+	n, _ := newArchivedNetwork(t)
+	late := n.executors[3]
+	late.Crash()
+	forked := n.writeForkedChain()
+	n.expiredHeight = n.getSealedHeight()
+	for _, e := range n.executors {
+		e.Crash()
+	}
+	late.history = &HistoryConfig{}
+	late.Restart()
+	l := late.primary.ledger
+	_, err := l.archive.appendBlocks([]*Sealed{{Block: forked[1]}, {Block: forked[forkedHeight]}})
+	require.NoError(t, err)
+	l.storeExtent(heights.MakeSet(1, forkedHeight), &storage.Batch{}, nil)
+	n.world.RunFor(10 * time.Second)
+	require.ErrorContains(t, n.world.Err(), "replay the blocks on the disk: block 2: "+errForked.Error())
+	require.Zero(t, l.getHeight())
+}
