@@ -1,17 +1,16 @@
 # The error page of a proxy counted as damage to the archive
 
-**Found by** a model, as a suspicion, and reproduced with a mock of the service.
+**Found by** a model, as a suspicion, and an independent model tester, with real processes.
 
 **How it showed.** If a proxy answered for the bucket with its own 404, a read gave "object does not exist". With status 200 and an HTML page, a read
-gave that page as the object, and a listing was empty. By the code, a node then reports its segments as lost, and a gateway that is building its index
-stops counting them for readiness.
+gave that page as the object, and a listing was empty. The executors reported their segments as lost and denied having them, so an emptied one
+was ready without its history. By the code, a gateway that is building its index also stopped counting them.
 
 **Cause.** The S3 client turns every 404 into `NoSuchKey`, and decodes any well-formed document as a listing.
 
-**Fix.** A 404 without an S3 error document means absence only if a listing confirms it, as for a denied read. A body of type `text/html` is no object.
-An empty listing counts only if the service also answers a read. All other cases are an outage. Refusing every HTML response was rejected, because
-a compatible service may give its empty replies that type.
+**Fix.** A 404 without an S3 error document means absence only if a listing confirms it, as for a denied read. An empty listing, or a body without
+`Content-Range`, counts only if the read of an absent object fails. All other cases are an outage. A first attempt refused the type `text/html`, and missed a page without a type.
 
 **Tests.** `TestPageOfAProxyIsNeitherAbsenceNorContent` fails without the fix. `TestAbsenceIsReportedWithOrWithoutAnErrorDocument` covers real absence.
 
-**Cost.** One further request after an empty listing, or after a 404 without an error document.
+**Cost.** One further request after an empty listing, a body without `Content-Range`, or a 404 without an error document.

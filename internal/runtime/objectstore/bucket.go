@@ -96,7 +96,7 @@ func (b *Bucket) readObject(name string, start, end int64, byteCount int) ([]byt
 	if err := options.SetRange(start, end); err != nil {
 		return nil, err
 	}
-	body, info, _, err := b.client.GetObject(ctx, b.name, b.prefix+name, options)
+	body, _, header, err := b.client.GetObject(ctx, b.name, b.prefix+name, options)
 	// The client also reports NoSuchKey for a 404 without an XML error document, which a proxy may have sent.
 	switch response := minio.ToErrorResponse(err); {
 	case response.Code == minio.NoSuchKey && response.XMLName.Local != "":
@@ -109,8 +109,10 @@ func (b *Bucket) readObject(name string, start, end int64, byteCount int) ([]byt
 		return nil, err
 	}
 	defer body.Close()
-	if strings.HasPrefix(info.ContentType, "text/html") {
-		return nil, fmt.Errorf("the response has Content-Type %q, expected an object of the bucket", info.ContentType)
+	if header.Get("Content-Range") == "" {
+		if err := b.checkService(ctx, name); err != nil {
+			return nil, err
+		}
 	}
 	data := bytes.NewBuffer(make([]byte, 0, byteCount+bytes.MinRead))
 	for data.Len() < byteCount {
@@ -123,6 +125,19 @@ func (b *Bucket) readObject(name string, start, end int64, byteCount int) ([]byt
 		timer.Reset(readTimeout)
 	}
 	return data.Bytes(), nil
+}
+
+// checkService returns an error if the read of an absent object beside name succeeds, as it does while a proxy answers
+// every request with its own page.
+func (b *Bucket) checkService(ctx context.Context, name string) error {
+	body, _, _, err := b.client.GetObject(ctx, b.name, b.prefix+name+"-absent", minio.GetObjectOptions{})
+	if err == nil {
+		return errors.Join(errors.New("the read of an absent object succeeds, expected status 404"), body.Close())
+	}
+	if status := minio.ToErrorResponse(err).StatusCode; status == http.StatusNotFound || status == http.StatusForbidden {
+		return nil
+	}
+	return err
 }
 
 // explainDenial returns ErrNotFound if key is absent, and otherwise denial. S3 denies the read of an absent key if
@@ -157,7 +172,7 @@ func (b *Bucket) ListObjects(directory string, visit func(name string)) error {
 	}
 	if isEmpty && ctx.Err() == nil {
 		// The client decodes an HTML page as an empty listing.
-		if _, err := b.ReadSuffix(directory+"/probe", 1); err != nil && !errors.Is(err, ErrNotFound) {
+		if err := b.checkService(ctx, directory); err != nil {
 			return fmt.Errorf("confirm an empty listing: %w", err)
 		}
 	}

@@ -116,7 +116,6 @@ func TestPageOfAProxyIsNeitherAbsenceNorContent(t *testing.T) {
 			bucket := newMockBucket(t, "https://s3.invalid/ledger", &Credentials{"id", "secret", ""},
 				func(response http.ResponseWriter, _ *http.Request) {
 					response.Header().Set("Last-Modified", "Mon, 02 Jan 2006 15:04:05 GMT")
-					response.Header().Set("Content-Type", http.DetectContentType([]byte(reply.body)))
 					response.WriteHeader(reply.status)
 					fmt.Fprint(response, reply.body)
 				})
@@ -126,6 +125,20 @@ func TestPageOfAProxyIsNeitherAbsenceNorContent(t *testing.T) {
 			require.Error(t, bucket.ListObjects("blocks", func(string) {}))
 		})
 	}
+}
+
+func TestWholeObjectIsAcceptedWithoutContentRange(t *testing.T) {
+	serve := func(response http.ResponseWriter, request *http.Request) {
+		if !strings.HasSuffix(request.URL.Path, "/object") {
+			response.WriteHeader(http.StatusNotFound)
+			return
+		}
+		response.Header().Set("Last-Modified", "Mon, 02 Jan 2006 15:04:05 GMT")
+		fmt.Fprint(response, "data")
+	}
+	data, err := newMockBucket(t, "https://s3.invalid/ledger", &Credentials{"id", "secret", ""}, serve).ReadSuffix("object", 100)
+	require.NoError(t, err)
+	require.Equal(t, "data", string(data))
 }
 
 func TestAbsenceIsReportedWithOrWithoutAnErrorDocument(t *testing.T) {

@@ -26,6 +26,7 @@ func (s throttledService) RoundTrip(request *http.Request) (*http.Response, erro
 		}
 	}()
 	header := http.Header{"Last-Modified": {time.Now().UTC().Format(http.TimeFormat)}}
+	header.Set("Content-Range", "bytes 0-4194303/*")
 	return &http.Response{StatusCode: http.StatusPartialContent, Header: header, Body: reader, Request: request}, nil
 }
 
