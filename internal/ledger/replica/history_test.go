@@ -4,7 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/ledger/heights"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
 )
 
 // endEpoch seals a last block, and makes the nodes that start later use an epoch with the same members.
@@ -21,6 +25,51 @@ func (n *network) endEpoch() {
 		n.Fatal(err)
 	}
 	n.template.Committee, n.blocks[last.Header.Height+1] = next, next.MakeFirstBlock()
+}
+
+// startBeforeEpoch returns an empty node of role that prefers a snapshot, and knows no seal of the second epoch.
+func startBeforeEpoch(t *testing.T, role peer.Role) (*network, *core) {
+	t.Parallel()
+	n := newNetwork(t, pagedWorkload, snapshotConfig)
+	n.runEmptyBlocks(maxReadyLag + 1)
+	n.endEpoch()
+	if role == peer.Gateway {
+		return n, &n.addGateway(0).replica.core
+	}
+	n.executors[0].RestartWithEmptyDisk()
+	return n, &n.executors[0].primary.core
+}
+
+func TestSnapshotStartsFromASealOfTheCurrentEpoch(t *testing.T) {
+	for _, role := range []peer.Role{peer.Gateway, peer.Executor} {
+		t.Run(role.String(), func(t *testing.T) {
+			n, c := startBeforeEpoch(t, role)
+			seal := n.chain.GetSeal()
+			seal.Header.Height += 1000
+			seal.Signature = n.chain.SignByThreshold(n.template.Committee.MakeSealStatement(seal.Header.ComputeID()))
+			n.world.After(time.Second, func() {
+				for _, consensusNode := range n.chain.Nodes {
+					consensusNode.Env().Send(&protocol.ChainStatus{Tip: n.chain.GetTip().Header, Seal: seal}, c.env.Self())
+				}
+			})
+			require.True(t, n.world.RunUntil(func() bool { return c.snapshots.current != nil }, 2*time.Second))
+			require.Equal(t, seal.Header.Height, c.snapshots.current.record.Seal.Header.Height)
+		})
+	}
+}
+
+func TestSnapshotEndsWithoutASealOfTheCurrentEpoch(t *testing.T) {
+	for _, role := range []peer.Role{peer.Gateway, peer.Executor} {
+		t.Run(role.String(), func(t *testing.T) {
+			n, c := startBeforeEpoch(t, role)
+			for _, consensusNode := range n.chain.Nodes {
+				consensusNode.Crash()
+			}
+			require.True(t, n.world.RunUntil(func() bool { return c.snapshots.current != nil }, 6*time.Second))
+			n.waitUntilCurrent(c)
+			require.True(t, c.ledger.state.isComplete())
+		})
+	}
 }
 
 func TestOneExecutorWithoutOldHeightsSufficesAfterAnEpoch(t *testing.T) {

@@ -74,6 +74,8 @@ type snapshotClient struct {
 	current *snapshot
 	// timeoutDoublings is reset by a complete sync.
 	timeoutDoublings int
+	// hasSealWaitStarted and hasSealWaitEnded are the state of the current epoch's wait in core.awaitEpochSeal.
+	hasSealWaitStarted, hasSealWaitEnded bool
 
 	entryCounter, invalidCounter prometheus.Counter
 }
@@ -82,6 +84,7 @@ type snapshotClient struct {
 // in the ledger's Env, so only its requests ended with the previous env.
 func (c *snapshotClient) followEpoch(env node.Env, committee *protocol.Committee) {
 	c.env, c.committee, c.sources = env, committee, newSourceSet(env, committee)
+	c.hasSealWaitStarted, c.hasSealWaitEnded = false, false
 	c.entryCounter = node.NewCounter(env, "remint_replica_snapshot_entries_total", "State entries fetched from executors.")
 	c.invalidCounter = node.NewCounter(env, "remint_replica_invalid_pages_total", "State pages that failed their checks.")
 	node.Handle(env, c.handlePage, peer.Executor)

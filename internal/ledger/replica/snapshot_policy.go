@@ -17,6 +17,8 @@ const (
 	snapshotRetryDelay = 30 * time.Second
 	// historyStallTimeout is the time without a commit after which replay counts as stalled.
 	historyStallTimeout = 10 * time.Second
+	// epochSealTimeout bounds the wait for a seal of the current epoch. It covers one replacement of the follower's sources.
+	epochSealTimeout = 5 * time.Second
 )
 
 // isSnapshotCheaper compares a snapshot with the replay of heightCount heights. It assumes that
@@ -64,12 +66,33 @@ func (c *core) pullParts() {
 	}
 }
 
-// startSnapshot starts a snapshot sync if one is due, in place of a commit, and reports whether it
-// did. The state must have no unsealed writes.
+// awaitEpochSeal reports whether a snapshot must wait for a later base than baseHeight. A follower begins with the last seal of
+// the previous epoch, from which the node would replay the whole current one. The wait is bounded, because the first seal of the
+// epoch may need this node.
+func (c *core) awaitEpochSeal(baseHeight uint64) bool {
+	s := c.snapshots
+	if baseHeight > c.config.Committee.GetBaseHeight() || s.hasSealWaitEnded {
+		return false
+	}
+	if !s.hasSealWaitStarted {
+		s.hasSealWaitStarted = true
+		c.env.After(epochSealTimeout, func() {
+			s.hasSealWaitEnded = true
+			c.advance()
+		})
+	}
+	return true
+}
+
+// startSnapshot reports whether a snapshot is due, in place of a commit, and starts its sync unless
+// it awaits a seal. The state must have no unsealed writes.
 func (c *core) startSnapshot() bool {
 	base := snapshotRecord{Seal: c.follower.GetLatestSeal(), OrderedTransactions: c.follower.GetTip().OrderedTransactions}
 	if !c.isSnapshotDue(base.Seal.Header.Height) {
 		return false
+	}
+	if c.awaitEpochSeal(base.Seal.Header.Height) {
+		return true
 	}
 	c.update = syncingSnapshot
 	previousHeight := c.ledger.getHeight()
