@@ -11,6 +11,7 @@
 // and the oldest are refused soon, so that the queue adds nothing to the wait of the admitted ones.
 // Before that refusal, a request may queue for long only if a stall, a high latency or a rising seal rate explains it.
 // The newest-first order would starve the retries that a client cannot give up, so those precede its other requests
-// in three turns of four.
+// in three turns of four. The oldest of them does not count toward the length of the queue, so only its timeout or the
+// window refuses it.
 // While a few clients hold more than the limit, the others may exceed it up to their share.
 package admission

@@ -112,7 +112,7 @@ func (l *Limiter) Submit(now time.Time, request Request) {
 	freeCount := max(l.config.Window-l.queue.count, share-l.queue.countQueued(request.Client), 0)
 	if request.Count > freeCount {
 		queued.takenCount = request.Count - freeCount
-		l.refuseTaken(now, queued)
+		l.refuseTaken(now, queued, l.queue.count)
 	}
 	if queued.takenCount < request.Count {
 		l.queue.push(queued, l.isNewestFirst(now))
@@ -257,18 +257,21 @@ func (l *Limiter) trimQueue(now time.Time) {
 	if l.isOverloaded(now) {
 		timeout = congestionTime
 	}
-	for _, request := range l.queue.trim(now.Add(-timeout), maxCount) {
-		l.refuseTaken(now, request)
+	requests := l.queue.trim(now.Add(-timeout), l.config.Window)
+	excess, backlogCount := l.queue.trimExcess(maxCount)
+	for _, request := range append(requests, excess...) {
+		l.refuseTaken(now, request, backlogCount)
 	}
 	l.queueAge = l.queue.getAge(now)
 }
 
-// refuseTaken refuses the undecided transactions of request that have left the queue.
-func (l *Limiter) refuseTaken(now time.Time, request *queuedRequest) {
+// refuseTaken refuses the undecided transactions of request that have left the queue. They may return after the time
+// that backlogCount transactions take.
+func (l *Limiter) refuseTaken(now time.Time, request *queuedRequest, backlogCount int) {
 	l.refusedAt = now
 	start := request.decidedCount
 	request.decidedCount = request.takenCount
-	request.Refuse(start, request.takenCount, min(l.estimateQueueTime(now), maxWait))
+	request.Refuse(start, request.takenCount, min(l.estimateQueueTime(now, backlogCount), maxWait))
 }
 
 // getAge returns the time for which the oldest transaction has been in flight.
@@ -309,9 +312,9 @@ func (l *Limiter) getMeasuredRate() float64 {
 	return max(l.estimator.rate, float64(l.config.BatchSize))
 }
 
-// estimateQueueTime returns the time in which the queued transactions would be admitted.
-func (l *Limiter) estimateQueueTime(now time.Time) time.Duration {
-	return time.Duration(float64(l.queue.count) / l.getQueueRate(now, l.targetMissedAt) * float64(time.Second))
+// estimateQueueTime returns the time in which count queued transactions would be admitted.
+func (l *Limiter) estimateQueueTime(now time.Time, count int) time.Duration {
+	return time.Duration(float64(count) / l.getQueueRate(now, l.targetMissedAt) * float64(time.Second))
 }
 
 // isCongested reports whether the pipeline has a backlog of congestionTime.
@@ -330,7 +333,7 @@ func (l *Limiter) isNewestFirst(now time.Time) bool {
 	// The limit needs more than a round trip to follow a step, and the backlog of a stall is no overload.
 	maxQueueTime := max(congestionTime/2, l.estimator.latency*5/4+l.estimator.getStallTime())
 	isOldestLate := l.estimator.isWaitBounded() && l.queueAge > 2*UpdateInterval && l.queueAge+l.getAge(now) > minTargetWait
-	return l.isOverloaded(now) || isOldestLate || l.estimateQueueTime(now) > maxQueueTime ||
+	return l.isOverloaded(now) || isOldestLate || l.estimateQueueTime(now, l.queue.count) > maxQueueTime ||
 		l.queueAge > maxQueueTime+l.estimator.latency
 }
 
@@ -368,5 +371,5 @@ func (l *Limiter) CountQueued() int { return l.queue.count }
 
 // GetQueueTime returns the time that the backlog adds to the wait of a new transaction.
 func (l *Limiter) GetQueueTime(now time.Time) time.Duration {
-	return max(l.getAge(now)-l.estimator.latency, 0) + l.estimateQueueTime(now)
+	return max(l.getAge(now)-l.estimator.latency, 0) + l.estimateQueueTime(now, l.queue.count)
 }

@@ -435,3 +435,62 @@ func TestFalseRetryAgeDoesNotStarveItsAddress(t *testing.T) {
 		assert.Greater(t, admittedCounts[honestAge], admittedCounts[time.Hour]/10, "honestAge=%s", honestAge)
 	}
 }
+
+// After an outage, a client repeats its transactions in doubt in requests that are longer than the queue of an overload.
+func TestLargeRetryKeepsItsPriorityUntilTheTimeout(t *testing.T) {
+	const capacity, retrySize = 200, 1024
+	m := newModel(1, capacity, localDelay)
+	require.Positive(t, m.runLoad(25*time.Second, 4*capacity).refusedCount)
+	limiter, admittedCount := m.limiters[0], 0
+	var retryDelays []time.Duration
+	limiter.Submit(m.now, Request{
+		Client: "0", Count: retrySize, RetryAge: time.Minute,
+		Admit: func(start, end int) {
+			admittedCount += end - start
+			m.open.entries = append(m.open.entries, entry{limiter, "0", end - start, m.now})
+			m.open.count += end - start
+		},
+		Refuse: func(_, _ int, retryDelay time.Duration) { retryDelays = append(retryDelays, retryDelay) },
+	})
+	m.runLoad(congestionTime, 4*capacity)
+	assert.Empty(t, retryDelays)
+	assert.Greater(t, admittedCount, int(capacity*congestionTime.Seconds())/2)
+	m.runLoad(UpdateInterval, 4*capacity)
+	assert.Len(t, retryDelays, 1)
+}
+
+func TestLargeRetryDoesNotDisplaceOrPostponeOtherRequests(t *testing.T) {
+	limiter, now := NewLimiter(Config{Window: window, BatchSize: batchSize}), time.Unix(1e9, 0)
+	retryDelays := map[int]time.Duration{}
+	submit := func(count int, retryAge time.Duration) {
+		limiter.Submit(now, Request{
+			Count: count, RetryAge: retryAge, Admit: func(int, int) {},
+			Refuse: func(_, _ int, retryDelay time.Duration) { retryDelays[count] = retryDelay },
+		})
+	}
+	submit(100*batchSize, 0)
+	now = now.Add(2 * maxWait)
+	limiter.Update(now)
+	require.True(t, limiter.isOverloaded(now))
+	clear(retryDelays)
+
+	submit(10*batchSize, time.Second)
+	submit(batchSize, 0)
+	submit(20*batchSize, time.Minute)
+	limiter.Update(now.Add(UpdateInterval))
+	require.Equal(t, map[int]time.Duration{10 * batchSize: time.Second}, retryDelays)
+	require.Equal(t, 21*batchSize, limiter.CountQueued())
+}
+
+func TestWindowBoundsTheRetriesOfAllClients(t *testing.T) {
+	limiter, now := NewLimiter(Config{Window: 1000, BatchSize: batchSize}), time.Unix(1e9, 0)
+	for client := range 100 {
+		limiter.Submit(now, Request{
+			Client: strconv.Itoa(client), Count: 1000, RetryAge: time.Minute,
+			Admit: func(int, int) {}, Refuse: func(int, int, time.Duration) {},
+		})
+	}
+	require.Greater(t, limiter.CountQueued(), 1000)
+	limiter.Update(now)
+	require.LessOrEqual(t, limiter.CountQueued(), 1000)
+}
