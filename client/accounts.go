@@ -122,25 +122,19 @@ func (c *Client) checkAccountKey(ctx context.Context, account uint64, key Accoun
 // FindOrOpenAccount returns the account of newKey, and opens it at the expense of payer if there is none. It is
 // safe to repeat after any error, and to call concurrently: a key never opens a second account. A key that
 // AddKey, FinishRecovery, RotateKey or CreateAccount gave to an account, or the genesis, gets an UnlinkedKeyError
-// until it is linked. CheckKeyIsUnused states when that needs one honest gateway, and its limit. The wait for that
-// gateway takes at most half of the time that ctx has left at the start.
+// until it is linked. CheckKeyIsUnused states when that needs one honest gateway, and its limit.
 func (c *Client) FindOrOpenAccount(
 	ctx context.Context, payer uint64, payerKey Signer, newKey AccountKey,
 ) (uint64, error) {
 	if !newKey.IsSecure() {
 		return 0, fmt.Errorf("newKey=%s is not a curve point or has small order", newKey)
 	}
-	// This precedes the reads, because a gateway could shorten the wait for an honest list by delaying them.
-	listTimeout := c.getArchiveTimeout()
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		listTimeout = min(listTimeout, time.Until(deadline)/2)
-	}
 	link, err := c.Read(ctx, QueryKeyLink(newKey))
 	if err != nil {
 		return 0, err
 	}
 	if link.KeyLink == nil {
-		err := c.checkKeyIsUnused(ctx, newKey, listTimeout)
+		err := c.CheckKeyIsUnused(ctx, newKey)
 		if err != nil {
 			return 0, err
 		}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -32,17 +31,12 @@ var ErrTooManyHolders = errors.New("the key has had too many holders to check")
 // gateway, so it also asks all, and waits up to Config.SilenceTimeout for each page. It returns ErrTooManyHolders if
 // accounts got key over 16,384 times.
 func (c *Client) CheckKeyIsUnused(ctx context.Context, key AccountKey) error {
-	return c.checkKeyIsUnused(ctx, key, c.getArchiveTimeout())
-}
-
-// checkKeyIsUnused is CheckKeyIsUnused, which waits at most listTimeout for further lists if it has one.
-func (c *Client) checkKeyIsUnused(ctx context.Context, key AccountKey, listTimeout time.Duration) error {
 	// The holders come first, because only their list has a known length, and the gateways' lists repeat them.
 	isChecked := map[uint64]bool{}
 	if err := c.checkKeyHolders(ctx, key, isChecked); err != nil {
 		return err
 	}
-	return c.checkListedAccounts(ctx, key, isChecked, listTimeout)
+	return c.checkListedAccounts(ctx, key, isChecked)
 }
 
 // checkKeyHolders is CheckKeyIsUnused for the accounts in the state's list of the holders of key. It adds them to isChecked.
@@ -86,8 +80,8 @@ func (c *Client) checkKeyHolders(ctx context.Context, key AccountKey, isChecked 
 }
 
 // checkListedAccounts is CheckKeyIsUnused for the accounts that the gateways name. No proof shows that their lists are complete.
-func (c *Client) checkListedAccounts(ctx context.Context, key AccountKey, isChecked map[uint64]bool, listTimeout time.Duration) error {
-	required := c.requireLatest()
+func (c *Client) checkListedAccounts(ctx context.Context, key AccountKey, isChecked map[uint64]bool) error {
+	required, listTimeout := c.requireLatest(), c.getArchiveTimeout()
 	findings, errs := make([]*UnlinkedKeyError, len(c.gateways)), make([]error, len(c.gateways))
 	listCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -106,12 +100,15 @@ func (c *Client) checkListedAccounts(ctx context.Context, key AccountKey, isChec
 	if finding := cmp.Or(findings...); finding != nil {
 		return finding
 	}
+	// An honest gateway may not have had its time, so another one's empty list decides nothing.
+	if listCtx.Err() != nil {
+		return fmt.Errorf("list the accounts of key %s: %w", key, listCtx.Err())
+	}
 	if final, isFinal := errors.AsType[finalError](errors.Join(errs...)); isFinal || slices.Contains(errs, nil) {
 		return final.err
 	}
 	finding, err := callWithFailover(ctx, c, required, func(listCtx context.Context, g *connection) (*UnlinkedKeyError, error) {
-		timeout := c.getArchiveTimeout()
-		return c.searchKeyAccounts(ctx, startWatchdog(listCtx, timeout), g, key, isChecked, required.minHeight, timeout)
+		return c.searchKeyAccounts(ctx, startWatchdog(listCtx, listTimeout), g, key, isChecked, required.minHeight, listTimeout)
 	})
 	if finding != nil {
 		return finding
@@ -126,7 +123,7 @@ func (c *Client) searchKeyAccounts(
 	ctx context.Context, w *watchdog, g *connection, key AccountKey, isChecked map[uint64]bool, minHeight uint64, pageTimeout time.Duration,
 ) (_ *UnlinkedKeyError, staleErr error) {
 	defer func() { _ = w.stop(nil) }()
-	unlistedHolders := maps.Clone(isChecked)
+	holderPageCount := (len(isChecked) + keyAccountPageRows - 1) / keyAccountPageRows
 	for page := (&remintv1.Page{Limit: keyAccountPageRows}); ; {
 		request := connect.NewRequest(&remintv1.ListKeyAccountsRequest{Key: key.Bytes(), Page: page})
 		pageCtx, cancel := context.WithTimeout(w.ctx, pageTimeout)
@@ -139,14 +136,13 @@ func (c *Client) searchKeyAccounts(
 		if len(list.Accounts) > keyAccountPageRows || list.NextCursor != "" && list.NextCursor == page.Cursor {
 			return nil, newProofError("a page of %d accounts exceeds its limit or repeats its cursor", len(list.Accounts))
 		}
-		for _, account := range list.Accounts {
-			// Strangers can put proven holders before the account, so a page with a further one does not use up the timeout.
-			if unlistedHolders[account] {
-				delete(unlistedHolders, account)
-				w.timer.Reset(w.timeout)
-			}
-		}
+		rowCount := len(list.Accounts)
 		unchecked := slices.DeleteFunc(list.Accounts, func(account uint64) bool { return isChecked[account] })
+		// Strangers can put proven holders before the account, so the pages that those can fill do not use up the timeout.
+		if len(unchecked) < rowCount && holderPageCount > 0 {
+			holderPageCount--
+			w.timer.Reset(w.timeout)
+		}
 		if finding, err := c.findSigningAccount(ctx, key, unchecked); err != nil {
 			return nil, finalError{err}
 		} else if finding != nil {

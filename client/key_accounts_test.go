@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -92,22 +93,39 @@ func TestSilentGatewayDelaysASignUpByOneSilenceTimeout(t *testing.T) {
 	require.LessOrEqual(t, <-timeouts, silenceTimeout)
 }
 
-func TestSilentGatewayLeavesTimeForASignUp(t *testing.T) {
+func TestKeyCheckThatEndsBeforeTheHonestListFails(t *testing.T) {
 	ledger := ledgertest.New()
+	ctx, cancel := context.WithCancel(makeContext(t))
+	defer cancel()
+	cancelCall := func(context.Context, *remintv1.ListKeyAccountsRequest) (*remintv1.ListKeyAccountsResponse, error) {
+		time.AfterFunc(time.Second, cancel) // The other gateway has usually answered by then, and the check must fail in either case.
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	gateways := []string{startOmittingGateway(t, ledger, false), startListingGateway(t, ledger, cancelCall)}
+	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, PreferredCount: 1, SilenceTimeout: time.Minute})
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	require.ErrorIs(t, c.CheckKeyIsUnused(ctx, client.MakeAccountKey(client.GenerateKey().Public())), context.Canceled)
+}
+
+func TestShortDeadlineOpensNoSecondAccount(t *testing.T) {
+	ledger := ledgertest.NewWithRules(protocol.Rules4)
 	listNothing := func(context.Context, *remintv1.ListKeyAccountsRequest) (*remintv1.ListKeyAccountsResponse, error) {
 		<-t.Context().Done()
 		return nil, t.Context().Err()
 	}
-	gateways := []string{startGateway(t, ledger, ledgertest.Faults{}), startListingGateway(t, ledger, listNothing)}
+	gateways := []string{startOmittingGateway(t, ledger, false), startListingGateway(t, ledger, listNothing)}
 	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, PreferredCount: 1, SilenceTimeout: time.Minute})
 	require.NoError(t, err)
 	t.Cleanup(c.Close)
 	payerKey, _ := c.DeriveDevelopmentKey(1)
-	ctx, cancel := context.WithTimeout(t.Context(), 16*time.Second)
+	key := client.MakeAccountKey(client.GenerateKey().Public())
+	submitExpecting(t, c, signOperation(t, c, 5, client.AddKey(key)), client.StatusOK, "")
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
-	account, err := c.FindOrOpenAccount(ctx, 1, payerKey, client.MakeAccountKey(client.GenerateKey().Public()))
-	require.NoError(t, err)
-	require.EqualValues(t, ledgertest.AccountCount, account)
+	_, err = c.FindOrOpenAccount(ctx, 1, payerKey, key)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
 }
 
 func TestOnlyDishonestGatewaysOpenNoSecondAccount(t *testing.T) {
@@ -169,15 +187,19 @@ func TestFormerHoldersNeitherPreventASignUpNorHideAnAccount(t *testing.T) {
 	require.Equal(t, &client.UnlinkedKeyError{Key: key, Account: 5}, c.CheckKeyIsUnused(makeContext(t), key))
 }
 
-// The honest gateway needs longer for its list than 8 silence timeouts, which is the timeout of a list.
+// The honest gateway needs longer for its list than 8 silence timeouts, which is the timeout of a list. Its first pages are empty.
 func TestSlowListOfFormerHoldersHidesNoAccountOfEarlierRules(t *testing.T) {
 	long.SkipByDefault(t)
-	const owner, silenceTimeout = 50, 2 * time.Second
+	const owner, emptyPageCount, silenceTimeout = 22, 22, 2 * time.Second
 	ledger := ledgertest.NewWithRules(protocol.Rules4)
 	listOneAccount := func(_ context.Context, request *remintv1.ListKeyAccountsRequest) (*remintv1.ListKeyAccountsResponse, error) {
 		time.Sleep(silenceTimeout / 5)
-		account, _ := strconv.ParseUint(request.Page.Cursor, 10, 64) // The first cursor is empty.
-		return &remintv1.ListKeyAccountsResponse{Accounts: []uint64{account}, NextCursor: fmt.Sprint(account + 1), IndexedHeight: 1 << 32}, nil
+		pageIndex, _ := strconv.ParseUint(request.Page.Cursor, 10, 64) // The first cursor is empty.
+		response := &remintv1.ListKeyAccountsResponse{NextCursor: fmt.Sprint(pageIndex + 1), IndexedHeight: 1 << 32}
+		if pageIndex >= emptyPageCount {
+			response.Accounts = []uint64{pageIndex - emptyPageCount}
+		}
+		return response, nil
 	}
 	gateways := []string{startListingGateway(t, ledger, listOneAccount), startOmittingGateway(t, ledger, false)}
 	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, SilenceTimeout: silenceTimeout, MaxStaleness: time.Hour})
@@ -190,6 +212,31 @@ func TestSlowListOfFormerHoldersHidesNoAccountOfEarlierRules(t *testing.T) {
 		ledger.Seal(signOperation(t, c, account, client.AddKey(key)).Bytes(), signOperation(t, c, account, client.RemoveKey(key)).Bytes())
 	}
 	require.Equal(t, &client.UnlinkedKeyError{Key: key, Account: owner}, c.CheckKeyIsUnused(t.Context(), key))
+}
+
+// The timeout of a list is 8 silence timeouts, and the dishonest gateway would need 25 for the holders.
+func TestOneHolderPerPageDoesNotProlongAKeyCheck(t *testing.T) {
+	long.SkipByDefault(t)
+	const holderCount, silenceTimeout = 50, time.Second
+	ledger := ledgertest.New()
+	var pageCount atomic.Uint64
+	listOneHolder := func(context.Context, *remintv1.ListKeyAccountsRequest) (*remintv1.ListKeyAccountsResponse, error) {
+		time.Sleep(silenceTimeout / 2)
+		count := pageCount.Add(1)
+		return &remintv1.ListKeyAccountsResponse{Accounts: []uint64{(count - 1) % holderCount}, NextCursor: fmt.Sprint(count)}, nil
+	}
+	gateways := []string{startGateway(t, ledger, ledgertest.Faults{}), startListingGateway(t, ledger, listOneHolder)}
+	c, err := client.New(ledger.GenesisFile, client.Config{
+		Gateways: gateways, PreferredCount: 1, SilenceTimeout: silenceTimeout, MaxStaleness: time.Hour,
+	})
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	key := client.MakeAccountKey(client.GenerateKey().Public())
+	for account := range uint64(holderCount) {
+		ledger.Seal(signOperation(t, c, account, client.AddKey(key)).Bytes(), signOperation(t, c, account, client.RemoveKey(key)).Bytes())
+	}
+	require.NoError(t, c.CheckKeyIsUnused(t.Context(), key))
+	require.Less(t, pageCount.Load(), uint64(holderCount))
 }
 
 func TestSignUpRefusesAKeyWithTooManyHolders(t *testing.T) {

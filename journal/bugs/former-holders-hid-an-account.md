@@ -7,11 +7,15 @@ one that omitted every row, the SDK opened a second account.
 
 **Cause.** One timeout covered the whole list of each gateway. The honest list ran out of time among the former holders, and the empty one was accepted. Go had the same limit at 8.8 s.
 
-**Fix.** Each gateway has its own timer, which restarts after a page with a proven holder that it has not listed before. Those are at most 16,384, so endless pages still
-time out. Go now also skips the accounts that it has checked, as the SDK did, so that a gateway cannot use up the time by delaying their proofs.
+**Fix.** Each gateway has its own timer, which restarts after a page with a proven holder, once for each 256 of those. A first version restarted it for every
+further holder, and a second model tester then failed every sign-up with 40 holders and a gateway that listed one per page. Go now also skips the accounts that it has checked, as the SDK did, so that a gateway cannot use up the time by delaying their proofs.
 
 Former holders from before rules version 5 are in no proven list. An honest list of many cannot be told from a false one, so they can still use up the time.
 
-**Tests.** `TestSlowListOfFormerHoldersHidesNoAccountOfEarlierRules`, and "only pages with further proven holders extend the wait for a list" in `sdk/test/key-accounts.test.ts`.
+That tester also showed that Go accepted the empty list when the caller's context ended during the honest one. The wallet then saved a transaction that
+opened a second account at its next run. The check now fails with the context's error.
 
-**Cost.** A dishonest gateway can add one timeout for each former holder, and so make the sign-up of a key with many time out. One stranger who holds the key can make it fail anyway.
+**Tests.** `TestSlowListOfFormerHoldersHidesNoAccountOfEarlierRules`, `TestOneHolderPerPageDoesNotProlongAKeyCheck`, `TestKeyCheckThatEndsBeforeTheHonestListFails`,
+and "proven holders extend the wait for a list only by the pages that they fill" in `sdk/test/key-accounts.test.ts`.
+
+**Cost.** A dishonest gateway can add one timeout for each 256 former holders, and so make the sign-up of a key with thousands time out. One stranger who holds the key can make it fail anyway.

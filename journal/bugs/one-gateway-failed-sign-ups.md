@@ -7,13 +7,19 @@
 
 **Cause.** The wait for the lists did not depend on the call's timeout. Each named account costs a proof, and nothing bounded those proofs across calls.
 
-**Fix.** Both clients wait at most half of the call's whole timeout for further lists. Half of the remaining time was rejected, because a dishonest gateway could
-shorten that by delaying the earlier reads. The SDK proves one page of over 8 accounts at a time for each gateway, and a page that is still waiting when the lists time out counts as no answer.
-All 1,000 sign-ups then succeeded, in under 7 s for 500, with 280 MB. The Go client has no such queue, and was not measured with false lists.
+**Fix, in part.** The SDK proves one page of over 8 accounts at a time for each gateway, which bounds its memory and leaves room for its other calls. The Go client
+has no such queue, and was not measured with false lists.
 
-**Tests.** `TestSilentGatewayLeavesTimeForASignUp`, and in `sdk/test/key-accounts.test.ts` "a silent gateway leaves time for a sign-up with a short timeout" and
-"a gateway's false lists do not multiply the proofs of concurrent sign-ups".
+**Two fixes that were undone.** Each let every sign-up succeed, and a second model tester made each open second accounts for keys from before rules version 5.
 
-**Cost.** An honest gateway has less time to reveal the account of a key from before rules version 5. With scripted gateways, one that omitted the account and delayed all proofs hid it from
-the second of two concurrent calls, if 8 former holders from before that version preceded it. Without the queue that takes a list of more than one page. But the overload also made requests to honest
-gateways miss the silence timeout, which by reasoning hides an account that has no former holders at all.
+- A page that still waited in the queue when the lists timed out counted as no answer. Beside a gateway that omitted the account, 19 to 21 of 40 concurrent calls opened one. The timer now stops during that wait.
+- The lists got at most half of the call's timeout. With an honest list that took a little longer, 6 of 6 calls opened one in each client.
+
+A second account is permanent and a timeout is not, so the timeouts stay. A silent gateway cannot be told from an honest one that is about to answer, and a false
+list cannot be told from a true one without its proofs.
+
+**Tests.** `TestShortDeadlineOpensNoSecondAccount`, and in `sdk/test/key-accounts.test.ts` "a short timeout does not accept one gateway's empty list before another's answer",
+"the wait for the long pages of other sign-ups hides no account" and "a gateway's false lists do not multiply the proofs of concurrent sign-ups".
+"a gateway's false lists do not make concurrent sign-ups time out" is expected to fail.
+
+**Cost.** Concurrent sign-ups with long true lists take turns.

@@ -91,8 +91,8 @@ export async function findKeyHolder(
 /**
  * Returns the first account in the list of gateway for which publicKey can sign. Without one, it throws if the list may
  * lack a height up to minHeight. A lagging gateway thus still reveals an older account. attempt limits only the
- * requests to gateway and the wait for longPageReads: another gateway could otherwise hide an account by delaying its
- * proof. onReadError receives the error of a proof that no gateway supplied.
+ * requests to gateway: another one could otherwise hide an account by delaying its proof. onReadError receives the error
+ * of a proof that no gateway supplied.
  */
 async function searchKeyAccounts(
   session: Session,
@@ -105,7 +105,7 @@ async function searchKeyAccounts(
   onReadError: (error: unknown) => void,
 ): Promise<{ account: bigint | null }> {
   const { signal } = attempt;
-  const unlistedHolders = new Set(checked);
+  let holderPageCount = Math.ceil(checked.size / PAGE_ROW_COUNT);
   let cursor = "";
   let indexedHeight = minHeight;
   do {
@@ -113,11 +113,17 @@ async function searchKeyAccounts(
     const page = await waitUnlessAborted(gateway.storefront.listKeyAccounts(request, { signal }), signal);
     if (page.accounts.length > PAGE_ROW_COUNT || (cursor && page.nextCursor === cursor))
       throw new InvalidProofError(`a page of ${page.accounts.length} accounts exceeds its limit or repeats its cursor`);
-    // Strangers can put proven holders before the account, so a page with a further one does not use up the timeout.
-    if (page.accounts.filter((id) => unlistedHolders.delete(id)).length > 0) attempt.restartTimer();
     const unchecked = page.accounts.filter((id) => !checked.has(id));
+    // Strangers can put proven holders before the account, so the pages that those can fill do not use up the timeout.
+    if (unchecked.length < page.accounts.length && holderPageCount-- > 0) attempt.restartTimer();
     const isLong = unchecked.length > MAX_SHORT_PAGE_ROWS;
-    for (let reads; isLong && (reads = longPageReads.get(gateway));) await waitUnlessAborted(reads, signal);
+    if (isLong && longPageReads.has(gateway)) {
+      // The wait for other calls is no delay of gateway, whose list may be the only true one.
+      const remainingMs = attempt.getRemainingMs();
+      attempt.stopTimer();
+      for (let reads; (reads = longPageReads.get(gateway));) await waitUnlessAborted(reads, deadline.signal);
+      attempt.restartTimer(remainingMs);
+    }
     const search = findSigningAccount(session, deadline, publicKey, unchecked);
     if (isLong)
       longPageReads.set(
@@ -136,8 +142,8 @@ async function searchKeyAccounts(
 
 /**
  * Returns an account that a gateway's index names and for which publicKey provably can sign, or null. No proof shows
- * that a list is complete, so it asks every gateway, and waits up to silenceTimeoutMs for each, or half of the call's
- * timeout if that is less. It skips the accounts in checked.
+ * that a list is complete, so it asks every gateway, and waits up to silenceTimeoutMs for each. It skips the accounts
+ * in checked.
  */
 export async function findUnlinkedAccount(
   session: Session,
@@ -151,11 +157,9 @@ export async function findUnlinkedAccount(
     searchKeyAccounts(session, deadline, gateway, attempt, publicKey, minHeight, checked, (error) =>
       readErrors.push(error),
     );
-  // A gateway could shorten the remaining time, and thus the wait for an honest list, by delaying the earlier reads.
-  const timeoutMs = Math.min(session.silenceTimeoutMs, deadline.timeoutMs / 2);
   const settled = await Promise.allSettled(
     session.gateways.map((gateway) =>
-      runWithDeadline(timeoutMs, deadline.signal, (attempt) => search(gateway, attempt)),
+      runWithDeadline(session.silenceTimeoutMs, deadline.signal, (attempt) => search(gateway, attempt)),
     ),
   );
   deadline.signal.throwIfAborted();

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { findKeyHolder, findUnlinkedAccount } from "../src/accounts.js";
-import { TooManyHoldersError, UnavailableError } from "../src/errors.js";
+import { TimeoutError, TooManyHoldersError, UnavailableError } from "../src/errors.js";
 import { StorefrontService } from "../src/generated/remint/v1/storefront_pb.js";
 import { Client, PrivateKey } from "../src/index.js";
 import { Session } from "../src/network/session.js";
@@ -60,10 +60,32 @@ function createListingSession(listKeyAccounts: () => Promise<{ accounts?: bigint
   return new Session(genesis, { gateways, createTransport, silenceTimeoutMs: 60_000 });
 }
 
-test("a silent gateway leaves time for a sign-up with a short timeout", async () => {
+test("a short timeout does not accept one gateway's empty list before another's answer", async () => {
   const session = createListingSession(() => new Promise(() => undefined));
   const search = (deadline: Deadline) => findUnlinkedAccount(session, deadline, PUBLIC_KEY);
-  assert.equal(await session.runCall({ timeoutMs: 6000 }, search), null);
+  await assert.rejects(session.runCall({ timeoutMs: 2000 }, search), TimeoutError);
+});
+
+test("the wait for the long pages of other sign-ups hides no account", async () => {
+  const accounts = Array.from({ length: 20 }, (_, index) => BigInt(index));
+  const session = Object.assign(
+    createListingSession(() => Promise.resolve({ accounts })),
+    { silenceTimeoutMs: 3000, readValue: () => setTimeout(2000, { value: { keys: [PUBLIC_KEY] } }) },
+  );
+  const signUp = () => session.runCall({}, (deadline) => findUnlinkedAccount(session, deadline, PUBLIC_KEY));
+  assert.deepEqual(await Promise.all([signUp(), signUp(), signUp()]), [0n, 0n, 0n]);
+});
+
+test("a gateway's false lists do not make concurrent sign-ups time out", { todo: "known issue" }, async () => {
+  const accounts = Array.from({ length: 256 }, (_, index) => BigInt(index));
+  const session = Object.assign(
+    createListingSession(() => Promise.resolve({ accounts })),
+    { silenceTimeoutMs: 1000, readValue: () => setTimeout(100, { value: { keys: [] } }) },
+  );
+  const signUp = () =>
+    session.runCall({ timeoutMs: 3000 }, (deadline) => findUnlinkedAccount(session, deadline, PUBLIC_KEY));
+  const results = await Promise.allSettled(Array.from({ length: 50 }, signUp));
+  assert.equal(results.filter(({ status }) => status === "rejected").length, 0);
 });
 
 test("a gateway's false lists do not multiply the proofs of concurrent sign-ups", async () => {
@@ -103,18 +125,20 @@ test("concurrent sign-ups each find an account at the end of a long page, also a
   assert.deepEqual(await Promise.all([signUp(), signUp(), signUp()]), [19n, 19n, 19n]);
 });
 
-test("only pages with further proven holders extend the wait for a list", async () => {
-  const holders = new Set(Array.from({ length: 20 }, (_, index) => BigInt(index)));
-  const searchList = (getAccount: (pageIndex: bigint) => bigint) => {
-    let pageIndex = 0n;
-    const listPage = () => setTimeout(200, { accounts: [getAccount(pageIndex++)], nextCursor: String(pageIndex) });
+test("proven holders extend the wait for a list only by the pages that they fill", async () => {
+  const holders = Array.from({ length: 20 * 256 }, (_, index) => BigInt(index));
+  const accounts = [...holders, 9999n];
+  const searchList = (rowCount: number) => {
+    let first = 0;
+    const listPage = () =>
+      setTimeout(200, { accounts: accounts.slice(first, (first += rowCount)), nextCursor: String(first) });
     const session = Object.assign(createListingSession(listPage), {
       silenceTimeoutMs: 3000,
       readValue: () => Promise.resolve({ value: { keys: [PUBLIC_KEY] } }),
     });
-    return session.runCall({}, (deadline) => findUnlinkedAccount(session, deadline, PUBLIC_KEY, holders));
+    return session.runCall({}, (deadline) => findUnlinkedAccount(session, deadline, PUBLIC_KEY, new Set(holders)));
   };
-  assert.deepEqual(await Promise.all([searchList((pageIndex) => pageIndex), searchList(() => 0n)]), [20n, null]);
+  assert.deepEqual(await Promise.all([searchList(256), searchList(1)]), [9999n, null]);
 });
 
 // A real gateway and the SDK prove fewer than 76,000 entries within the default timeout, so such a list is refused.

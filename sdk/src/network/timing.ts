@@ -94,7 +94,7 @@ export class Deadline {
   };
 
   constructor(
-    readonly timeoutMs: number,
+    private readonly timeoutMs: number,
     private readonly parent?: AbortSignal,
   ) {
     if (parent?.aborted) this.followParent();
@@ -102,15 +102,15 @@ export class Deadline {
     this.restartTimer();
   }
 
-  restartTimer(): void {
+  restartTimer(remainingMs = this.timeoutMs): void {
     this.stopTimer();
-    this.endTimeMs = performance.now() + this.timeoutMs;
+    this.endTimeMs = performance.now() + remainingMs;
     this.timer = setTimeout(() => {
       const suffix = this.lastFailure === undefined ? "" : ` (last failure: ${describeError(this.lastFailure)})`;
       this.controller.abort(
         new TimeoutError(`no verified answer within ${this.timeoutMs} ms${suffix}`, { cause: this.lastFailure }),
       );
-    }, this.timeoutMs);
+    }, remainingMs);
   }
 
   stopTimer(): void {
