@@ -17,6 +17,9 @@ import (
 
 const maxPageRows = 256
 
+// maxEmptyPages is the number of consecutive empty pages in one call after which another gateway's page is used.
+const maxEmptyPages = 1024
+
 // PageRequest selects part of a list. Its zero value is the first 50 rows.
 type PageRequest struct {
 	// Cursor is the NextCursor of the previous page.
@@ -162,13 +165,14 @@ func (c *Client) verifyEventPage(response eventResponse, filter EventFilter) (Pa
 type storefront = remintv1connect.StorefrontServiceClient
 
 // requestPage returns the first page from a recent index that covers every seal that c had verified before. A gateway
-// could answer with empty pages forever, so such a page is returned only if no other gateway has a better one.
+// could answer with empty pages forever, so such a page is returned only if no other gateway has a better one. That
+// one may omit rows, so it is used only if the first gateway fails, or has nothing as good within maxEmptyPages.
 func requestPage[Request, Response, Row any](
 	ctx context.Context, c *Client,
 	method func(storefront, context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
 	request *Request, order pageOrder[Row], verify func(*Response) (Page[Row], error),
 ) (Page[Row], error) {
-	required, cursor := c.requireLatest(), any(request).(interface{ GetPage() *remintv1.Page }).GetPage().GetCursor()
+	required, pageMessage := c.requireLatest(), any(request).(interface{ GetPage() *remintv1.Page }).GetPage()
 	fetchPage := func(ctx context.Context, g *connection) (Page[Row], error) {
 		response, err := method(g.storefront, ctx, connect.NewRequest(request))
 		if err != nil {
@@ -179,27 +183,55 @@ func requestPage[Request, Response, Row any](
 		}
 		page, err := verify(response.Msg)
 		if err == nil {
-			err = cmp.Or(order.checkPage(cursor, page), c.checkHeight(page.IndexedHeight, required.minHeight))
+			err = cmp.Or(order.checkPage(pageMessage.Cursor, page), c.checkHeight(page.IndexedHeight, required.minHeight))
 		}
 		return page, err
 	}
 	var source *gateway
-	best, err := callWithFailover(ctx, c, required, func(ctx context.Context, g *connection) (Page[Row], error) {
+	page, err := callWithFailover(ctx, c, required, func(ctx context.Context, g *connection) (Page[Row], error) {
 		source = g.gateway
 		return fetchPage(ctx, g)
 	})
-	if err != nil || !best.isEmptyBeforeEnd() {
-		return best, err
+	if err != nil || !page.isEmptyBeforeEnd() {
+		return page, err
 	}
-	for _, page := range askOtherGateways(ctx, c, source, fetchPage) {
-		if !page.isEmptyBeforeEnd() {
-			return page, nil
-		}
-		if order.comparePositions(parsePosition(best.NextCursor), parsePosition(page.NextCursor)) < 0 {
-			best = page
+	best := page
+	for _, other := range askOtherGateways(ctx, c, source, fetchPage) {
+		if order.isBetterPage(other, best) {
+			best = other
 		}
 	}
-	return best, nil
+	for pageCount := 1; order.isBetterPage(best, page); pageCount++ {
+		if pageCount == maxEmptyPages {
+			return best, nil
+		}
+		pageMessage.Cursor = page.NextCursor
+		connection := source.getConnection()
+		pageCtx, cancel := context.WithTimeout(ctx, c.getArchiveTimeout())
+		next, err := fetchPage(pageCtx, connection)
+		cancel()
+		if final, isFinal := errors.AsType[finalError](err); isFinal {
+			return Page[Row]{}, final.err
+		}
+		if err != nil {
+			// The gateway can report the deadline of ctx before the timer of ctx fires.
+			deadline, hasDeadline := ctx.Deadline()
+			isExpiring := hasDeadline && time.Until(deadline) < c.config.SilenceTimeout && connect.CodeOf(err) == connect.CodeDeadlineExceeded
+			if isExpiring || ctx.Err() != nil || c.ctx.Err() != nil {
+				return Page[Row]{}, fmt.Errorf("read the page at cursor %q: %w", page.NextCursor, errors.Join(ctx.Err(), err))
+			}
+			_ = connection.recordFailure(err)
+			return best, nil
+		}
+		next.UnknownCount += page.UnknownCount
+		page = next
+	}
+	return page, nil
+}
+
+// isBetterPage reports whether b is empty before the end, and a is not or has a further cursor.
+func (o pageOrder[Row]) isBetterPage(a, b Page[Row]) bool {
+	return b.isEmptyBeforeEnd() && (!a.isEmptyBeforeEnd() || o.comparePositions(parsePosition(b.NextCursor), parsePosition(a.NextCursor)) < 0)
 }
 
 func (p Page[T]) isEmptyBeforeEnd() bool { return len(p.Rows) == 0 && p.NextCursor != "" }

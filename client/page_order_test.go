@@ -92,20 +92,74 @@ func TestEndlessEmptyPagesYieldToAnotherGateway(t *testing.T) {
 	require.Len(t, page.Rows, 3)
 }
 
-func TestOtherGatewayCannotEndTheListOfThePreferredOne(t *testing.T) {
-	ledger := ledgertest.New()
-	sparse := startHistory(t, ledger, func(string) (string, []*remintv1.Event) { return "8", nil })
-	omitting := startHistory(t, ledger, func(string) (string, []*remintv1.Event) { return "", nil })
-	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: []string{sparse, omitting}, PreferredCount: 1, SilenceTimeout: time.Minute})
+// listSparseHistory returns the rows of a history whose preferred gateway has events after emptyPageCount empty pages,
+// and whose other gateway answers with getOtherPage.
+func listSparseHistory(
+	t *testing.T, ledger *ledgertest.Ledger, events []*remintv1.Event, emptyPageCount int,
+	getOtherPage func(cursor string) (string, []*remintv1.Event),
+) (rows []client.Event) {
+	const eventHeight = 9
+	sparse := startHistory(t, ledger, func(cursor string) (string, []*remintv1.Event) {
+		switch height, _ := strconv.Atoi(cursor); {
+		case height > eventHeight:
+			return strconv.Itoa(height - 1), nil
+		case height == eventHeight:
+			return "", events
+		}
+		return "", nil
+	})
+	gateways := []string{sparse, startHistory(t, ledger, getOtherPage)}
+	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, PreferredCount: 1, SilenceTimeout: time.Minute})
 	require.NoError(t, err)
 	t.Cleanup(c.Close)
-	page, err := c.ListTransactions(makeContext(t), 1, client.PageRequest{Cursor: "9"})
-	require.NoError(t, err)
+	for cursor := strconv.Itoa(eventHeight + emptyPageCount); cursor != ""; {
+		page, err := c.ListTransactions(makeContext(t), 1, client.PageRequest{Cursor: cursor})
+		require.NoError(t, err)
+		rows, cursor = append(rows, page.Rows...), page.NextCursor
+	}
+	return rows
+}
+
+func endHistory(string) (string, []*remintv1.Event) { return "", nil }
+
+func TestOtherGatewayCannotEndTheListOfThePreferredOne(t *testing.T) {
+	ledger := ledgertest.New()
+	events := sealTransfers(t, ledger)
+	newestFirst := []*remintv1.Event{events[1], events[0]}
+	skipAhead := func(string) (string, []*remintv1.Event) { return "1", nil }
+	skipRow := func(string) (string, []*remintv1.Event) { return "", events[:1] }
+	for _, emptyPageCount := range []int{1, 100} {
+		require.Len(t, listSparseHistory(t, ledger, newestFirst, emptyPageCount, endHistory), 2)
+		require.Len(t, listSparseHistory(t, ledger, newestFirst, emptyPageCount, skipAhead), 2)
+		require.Len(t, listSparseHistory(t, ledger, newestFirst, emptyPageCount, skipRow), 2)
+	}
+}
+
+func TestOtherGatewayCannotEndAListAfterManyEmptyPages(t *testing.T) {
+	ledger := ledgertest.New()
 	var checkErr error
-	if page.NextCursor == "" {
-		checkErr = errors.New("the list ends above the cursor of the preferred gateway")
+	if len(listSparseHistory(t, ledger, sealTransfers(t, ledger)[:1], 1024, endHistory)) == 0 {
+		checkErr = errors.New("the list lacks the row of the preferred gateway")
 	}
 	knownissue.ExpectFailure(t, checkErr)
+}
+
+func TestTimeoutAfterAnEmptyPageDoesNotEndTheList(t *testing.T) {
+	ledger := ledgertest.New()
+	slow := startHistory(t, ledger, func(cursor string) (string, []*remintv1.Event) {
+		if cursor == "8" {
+			<-t.Context().Done()
+		}
+		return "8", nil
+	})
+	gateways := []string{slow, startHistory(t, ledger, endHistory)}
+	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, PreferredCount: 1, SilenceTimeout: time.Minute})
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	page, err := c.ListTransactions(ctx, 1, client.PageRequest{Cursor: "9"})
+	require.True(t, err != nil || page.NextCursor == "8", "the list ends without an error")
 }
 
 func TestSilentGatewayDelaysOnlyOneEmptyPage(t *testing.T) {

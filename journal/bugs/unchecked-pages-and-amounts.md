@@ -16,8 +16,6 @@ gateways return them for sparse histories. The exception for old gateways is del
 
 **Tests.** `page_order_test.go` in `client`, and their counterparts in `sdk/test/failover.test.ts`.
 
-**Still open.** A further model tester showed that any configured gateway can thus end a history early, after an empty page of the honest, preferred one. For any number of pages, a sparse
-history with an omitting second gateway gives the same answers as endless empty pages with an honest second one, so preferring the first gateway would bring the endless list back.
-That was reasoned, not built. `TestOtherGatewayCannotEndTheListOfThePreferredOne` is expected to fail.
+That let [any gateway end a history early](other-gateway-ended-a-list.md), so another page is now used only after 1,024 empty ones.
 
 **Cost.** One request to each further gateway for an empty page that is not the last.

@@ -231,7 +231,7 @@ export class Storefront {
     const { freshness, verifier } = this.session;
     const minHeight = verifier.sealedHeight;
     return this.session.runCall(options, (deadline) =>
-      fetchPage(this.session, deadline, order, cursor, async (gateway, signal, attempt) => {
+      fetchPage(this.session, deadline, order, cursor, async (gateway, signal, attempt, pageCursor) => {
         let progress: Progress | undefined;
         const call = {
           signal,
@@ -243,7 +243,7 @@ export class Storefront {
         };
         const [{ nextCursor, indexedHeight, height = indexedHeight, items }, rows] = await request(
           gateway,
-          { cursor, limit },
+          { cursor: pageCursor, limit },
           call,
         );
         await freshness.checkProgress(progress, 0n);

@@ -172,6 +172,23 @@ test("endless empty pages yield to another gateway", async (context) => {
   assert.deepEqual((await client.storefront.listDrops()).rows, [7n]);
 });
 
+test("another gateway cannot omit a row that follows empty pages of the first", async (context) => {
+  const serveSparseDrops: Script = (router) => {
+    router.rpc(StorefrontService.method.listDrops, ({ page }) => {
+      const start = Number(page?.cursor);
+      return { indexedHeight: 3n, ...(start < 7 ? { nextCursor: `${start + 1}` } : { drops: start > 7 ? [] : [7n] }) };
+    });
+    router.rpc(LedgerService.method.read, () => ({ height: 3n, answers: [{ proofs: findProofs("drop", 7) }] }));
+  };
+  for (const nextCursor of ["", "9"]) {
+    const client = createScriptedClient(context, [
+      serveSparseDrops,
+      (router) => router.rpc(StorefrontService.method.listDrops, () => ({ nextCursor, indexedHeight: 3n })),
+    ]);
+    assert.deepEqual((await client.storefront.listDrops()).rows, [7n]);
+  }
+});
+
 test("a gateway that has failed is compared with an empty page only after a backoff", async (context) => {
   let nowMs = 1;
   context.mock.method(performance, "now", () => nowMs);

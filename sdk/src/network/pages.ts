@@ -6,6 +6,8 @@ import type { Session } from "./session.js";
 import { runWithDeadline, waitUnlessAborted, type Deadline } from "./timing.js";
 
 const MAX_UINT64 = 2n ** 64n - 1n;
+/** The number of consecutive empty pages in one call after which another gateway's page is used. */
+const MAX_EMPTY_PAGES = 1024;
 
 export interface PageOrder<Row> {
   getPosition: (row: Row) => bigint[];
@@ -50,19 +52,23 @@ function checkPage<Row>(order: PageOrder<Row>, cursor: string, rows: Row[], next
  * Returns the first page at cursor that request obtains and that is in order. A gateway could answer with empty pages
  * forever, so such a page is returned only if no other gateway has a better one. Those are asked at once, except
  * the ones that have failed recently, for whose timeout each page would otherwise wait. They get at most half of
- * the time that deadline has left.
+ * the time that deadline has left. The better page may omit rows, so it is used only if the first gateway fails, or has
+ * nothing as good within MAX_EMPTY_PAGES.
  */
-export async function fetchPage<Row, Page extends { rows: Row[]; nextCursor: string | undefined }>(
+export async function fetchPage<
+  Row,
+  Page extends { rows: Row[]; nextCursor: string | undefined; unknownCount?: number },
+>(
   session: Session,
   deadline: Deadline,
   order: PageOrder<Row>,
   cursor: string,
-  request: (gateway: Gateway, signal: AbortSignal, attempt: Deadline) => Promise<Page>,
+  request: (gateway: Gateway, signal: AbortSignal, attempt: Deadline, cursor: string) => Promise<Page>,
 ): Promise<Page> {
   // rank is set only for an empty page before the end.
-  const ask = async (gateway: Gateway, signal: AbortSignal, attempt: Deadline) => {
-    const page = await request(gateway, signal, attempt);
-    const rank = checkPage(order, cursor, page.rows, page.nextCursor ?? "");
+  const ask = async (gateway: Gateway, signal: AbortSignal, attempt: Deadline, pageCursor = cursor) => {
+    const page = await request(gateway, signal, attempt, pageCursor);
+    const rank = checkPage(order, pageCursor, page.rows, page.nextCursor ?? "");
     return { gateway, page, rank: page.rows.length > 0 ? undefined : rank };
   };
   const first = await session.requestWithFailover(deadline, ask);
@@ -82,10 +88,24 @@ export async function fetchPage<Row, Page extends { rows: Row[]; nextCursor: str
       return first;
     });
   const others = session.gateways.filter((gateway) => gateway !== first.gateway && !gateway.hasFailedRecently());
-  let furthest = { page: first.page, rank: first.rank };
-  for (const { page, rank } of await Promise.all(others.map(askOnce))) {
-    if (rank === undefined) return page;
-    if (furthest.rank < rank) furthest = { page, rank };
+  const isBetter = (a: typeof first, b: typeof first) =>
+    b.rank !== undefined && (a.rank === undefined || b.rank < a.rank);
+  let best = first;
+  for (const other of await Promise.all(others.map(askOnce))) if (isBetter(other, best)) best = other;
+  let current = first;
+  for (let pageCount = 1; isBetter(best, current); pageCount++) {
+    if (pageCount === MAX_EMPTY_PAGES) return best.page;
+    const { nextCursor, unknownCount } = current.page;
+    try {
+      current = await runWithDeadline(ARCHIVE_TIMEOUT_FACTOR * session.silenceTimeoutMs, deadline.signal, (attempt) =>
+        waitUnlessAborted(ask(first.gateway, attempt.signal, attempt, nextCursor), attempt.signal),
+      );
+    } catch (error) {
+      deadline.signal.throwIfAborted();
+      first.gateway.recordFailure(error);
+      return best.page;
+    }
+    if (unknownCount) current.page.unknownCount = unknownCount + (current.page.unknownCount ?? 0);
   }
-  return furthest.page;
+  return current.page;
 }

@@ -1,0 +1,20 @@
+# Any gateway could end a list after an empty page of the preferred one
+
+**Found by** an independent model tester, in [the fix of endless empty pages](unchecked-pages-and-amounts.md).
+
+**How it showed.** A sponsor's history began with an empty page on the honest, preferred gateway. A second gateway answered with the end of the list, and the SDK returned 0 rows instead of 1.
+
+**Cause.** The comparison of an empty page chose the answer with rows, the end or the furthest cursor, which is also the one that omits the most.
+
+**Fix.** In both clients a better answer now only makes the call read on from the first gateway, until that has rows, the end or as far a cursor. The other answer is used
+if the first gateway fails, as in any failover, or after 1,024 empty pages in a row. If the call's timeout expires first, the call fails.
+
+Two options were only reasoned about. A minimum progress for each page cannot be checked, because an honest page also ends on a timer. An error after 1,024 pages would
+let a gateway with endless empty pages block every list.
+
+**Still open.** Past that limit, which is up to 262,144 chunks without a row within one call, another gateway can still omit rows. `TestOtherGatewayCannotEndAListAfterManyEmptyPages` is expected to fail.
+
+**Tests.** `TestOtherGatewayCannotEndTheListOfThePreferredOne`, `TestTimeoutAfterAnEmptyPageDoesNotEndTheList`, and "another gateway cannot omit a row that follows empty pages of the first" in `sdk/test/failover.test.ts`.
+
+**Cost.** Endless empty pages now take 1,024 round trips before an honest gateway's page is used, so slow ones make the call time out. Such a gateway could as well end the list.
+A dishonest second gateway can make a call time out in a long sparse history, which it could truncate before.
