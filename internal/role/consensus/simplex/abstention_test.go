@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/protocol"
 )
 
 func TestForgottenViewIsNullifiedOnlyAfterTheIntactNodes(t *testing.T) {
@@ -46,4 +48,29 @@ func TestAbsentPeerCountsOnlyBesideAnotherThatAbstains(t *testing.T) {
 			require.Equal(t, test.isNullified, f.hasSent(Nullify, 1+lookahead))
 		})
 	}
+}
+
+// One peer claims to abstain for ever and another is absent, so every view is nullified and none is notarized.
+func TestFalseClaimNullifiesABoundedNumberOfViewsPerTimeout(t *testing.T) {
+	f := newFixture(t)
+	faulty, absent := f.engine.others[0].Index, f.engine.others[1].Index
+	f.peers[faulty].Send(&Votes{View: 1, AbstainsThroughView: 1 << 40}, f.subject.ID())
+	f.peers[absent].Send(&rejoinRequest{}, f.subject.ID())
+	f.RunFor(5 * time.Second)
+	view := protocol.View(1)
+	for ; view < 4*maxViewsPerTimeout && f.hasSent(Nullify, view); view++ {
+		ballot := Ballot{Kind: Nullify, View: view}
+		for _, share := range f.signBallot(ballot) {
+			votes := &Votes{View: view, Votes: []Vote{{ballot, share.Signature}}}
+			if share.Index == faulty {
+				votes.AbstainsThroughView = 1 << 40
+			}
+			if share.Index != absent {
+				f.peers[share.Index].Send(votes, f.subject.ID())
+			}
+		}
+		f.RunFor(50 * time.Millisecond)
+	}
+	require.Equal(t, 1, f.engine.pacemaker.timeoutCount)
+	require.InDelta(t, maxViewsPerTimeout, int(view), lookahead)
 }

@@ -48,8 +48,8 @@
 //     no delay. A penalty ends after a number of views, and being skipped does not renew it. While a batch may be
 //     censored, an overdue vote counts only against a silent leader;
 //   - after an invalid or conflicting proposal, f+1 Nullify votes, or f+1 Notarize votes for other blocks;
-//   - if f+1 nodes say that they abstain from Notarize. After a timeout, disconnected and rejoining nodes may be all but
-//     one of those.
+//   - if f+1 nodes say that they abstain from Notarize. For maxViewsPerTimeout views after a timeout,
+//     disconnected and rejoining nodes may be all but one of those.
 //
 // A view without a proposal has a shorter timeout, which grows only if proposals turn out to be late, or more than
 // f views time out.

@@ -24,6 +24,8 @@ const (
 	resendInterval = 250 * time.Millisecond
 	// maxRetryDelay bounds the backoff of repeated requests.
 	maxRetryDelay = 500 * time.Millisecond
+	// maxViewsPerTimeout bounds the views that one unproven claim to abstain nullifies after each timeout.
+	maxViewsPerTimeout = 64
 )
 
 // pacemaker computes timeouts. They affect only speed (I2).
@@ -39,6 +41,8 @@ type pacemaker struct {
 	faultBound                         int
 	// isStalled is true if a view has timed out since the highest notarization.
 	isStalled bool
+	// timedOutView is the latest view that has timed out.
+	timedOutView protocol.View
 }
 
 func newPacemaker(committee *protocol.Committee) *pacemaker {
@@ -153,7 +157,7 @@ func (e *Engine) getMaxProposalDelay(parentID protocol.Hash) time.Duration {
 func (e *Engine) handleTimeout() {
 	e.metrics.timeouts.Inc()
 	e.env.Logger().Debug("view timed out", "view", e.views.current, "leader", e.views.getLeader(e.views.current))
-	e.pacemaker.isStalled = true
+	e.pacemaker.isStalled, e.pacemaker.timedOutView = true, e.views.current
 	e.pacemaker.timeoutCount++
 	r := e.views.getRound(e.views.current)
 	r.hasTimedOut = true
@@ -219,7 +223,7 @@ func (e *Engine) nullifyFailingViews() {
 // count too, since they cannot say that they abstain. Faulty nodes alone never reach that count.
 func (e *Engine) lacksVoters(view protocol.View) bool {
 	count := e.peers.countAbstainers(view)
-	if count > 0 && e.pacemaker.isStalled {
+	if count > 0 && e.pacemaker.isStalled && view <= e.pacemaker.timedOutView+maxViewsPerTimeout {
 		count += e.peers.countAbsentPeers(view)
 	}
 	return count > e.getFaultBound()
