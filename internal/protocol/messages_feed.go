@@ -39,6 +39,8 @@ type ChainStatus struct {
 	Backlog uint64
 	// SealVoteHeight is an unproven height above which the sender has signed no seal share in this epoch.
 	SealVoteHeight uint64
+	// PossibleVoteHeight is SealVoteHeight with the votes that an undetected restore of the sender may have erased.
+	PossibleVoteHeight uint64
 }
 
 // Spec implements node.Message.
@@ -51,6 +53,7 @@ func (m *ChainStatus) Code(c *wire.Codec) {
 	m.Seal.Code(c)
 	wire.Uint(c, &m.Backlog)
 	wire.Uint(c, &m.SealVoteHeight)
+	wire.Uint(c, &m.PossibleVoteHeight)
 }
 
 // BlockRequest asks a consensus node for the finalized blocks from FromHeight.

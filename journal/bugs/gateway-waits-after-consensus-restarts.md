@@ -17,4 +17,4 @@ Rejected: reporting only the stored votes. After a restore of every consensus di
 
 **Cost.** A gateway still waits if the verifiers run, a drawn block stays unsealed, and more than f consensus nodes have restarted since or are down. They may have voted for it.
 
-**Later.** A rolling restore [gave a wrong answer](seal-votes-forgotten-in-turn.md) under this rule, so the gateway waits again while the verifiers are down, and the first test was replaced.
+**Later.** A rolling restore [gave a wrong answer](seal-votes-forgotten-in-turn.md) under this rule, so the gateway also waits while the verifiers are down and a quorum of consensus nodes has restarted or is absent.

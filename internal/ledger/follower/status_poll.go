@@ -18,8 +18,8 @@ type StatusPoll struct {
 	onProgress func()
 	// statuses holds the first status of each consensus node, which may be unverified, or nil.
 	statuses []*protocol.ChainStatus
-	// voteHeights holds the latest SealVoteHeight of each node that has answered, by index.
-	voteHeights map[int]uint64
+	// voteHeights and possibleVoteHeights hold the latest heights of each node that has answered, by index.
+	voteHeights, possibleVoteHeights map[int]uint64
 	// graceTickCount counts the ticks since more than f nodes have answered.
 	graceTickCount int
 	quorumHeight   uint64
@@ -29,7 +29,7 @@ type StatusPoll struct {
 // StartPoll polls until StopPoll. onProgress is called after each answer and each tick.
 func (f *Follower) StartPoll(onProgress func()) *StatusPoll {
 	f.poll = &StatusPoll{
-		follower: f, onProgress: onProgress, voteHeights: map[int]uint64{},
+		follower: f, onProgress: onProgress, voteHeights: map[int]uint64{}, possibleVoteHeights: map[int]uint64{},
 		statuses: make([]*protocol.ChainStatus, len(f.config.Committee.Consensus)),
 	}
 	f.poll.requestStatuses()
@@ -47,15 +47,21 @@ func (p *StatusPoll) GetQuorumHeight() (height uint64, hasQuorum bool) {
 	return p.quorumHeight, p.hasQuorum
 }
 
-// ExcludesSealAbove reports whether a quorum has cast no seal vote above height.
+// ExcludesSealAbove reports whether a quorum has cast no seal vote above height. Nodes that were restored in turn can all deny
+// a forgotten vote, so it also requires that those which may have forgotten one, or have not answered, are less than a quorum.
 func (p *StatusPoll) ExcludesSealAbove(height uint64) bool {
-	count := 0
-	for _, voteHeight := range p.voteHeights {
-		if voteHeight <= height {
+	committee := p.follower.config.Committee
+	return countAtMost(p.voteHeights, height) >= committee.GetQuorum() &&
+		len(committee.Consensus)-countAtMost(p.possibleVoteHeights, height) < committee.GetQuorum()
+}
+
+func countAtMost(heights map[int]uint64, maxHeight uint64) (count int) {
+	for _, height := range heights {
+		if height <= maxHeight {
 			count++
 		}
 	}
-	return count >= p.follower.config.Committee.GetQuorum()
+	return count
 }
 
 // IsSettled reports whether more than f nodes have answered, and the others have had time to.
@@ -81,7 +87,7 @@ func (p *StatusPoll) handleStatus(sender peer.ID, status *protocol.ChainStatus) 
 	if p.statuses[sender.Index] == nil {
 		p.statuses[sender.Index] = status
 	}
-	p.voteHeights[sender.Index] = status.SealVoteHeight
+	p.voteHeights[sender.Index], p.possibleVoteHeights[sender.Index] = status.SealVoteHeight, status.PossibleVoteHeight
 	if !p.follower.IsSource(sender) {
 		p.follower.verifyStatus(sender, status)
 	}

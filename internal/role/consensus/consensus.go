@@ -184,9 +184,10 @@ func reliesOnIntactNodes(config Config) bool {
 
 // GetStatus returns the node's latest finalized header and seal.
 func (n *Node) GetStatus() *protocol.ChainStatus {
+	voteHeight, possibleVoteHeight := n.sealer.GetVoteHeights()
 	return &protocol.ChainStatus{
 		Tip: *n.chain.GetTip(), Finalization: n.chain.GetFinalization(), Seal: n.sealer.GetLatestSeal(), Backlog: n.orderer.GetBacklog(),
-		SealVoteHeight: n.sealer.GetVoteHeight(),
+		SealVoteHeight: voteHeight, PossibleVoteHeight: possibleVoteHeight,
 	}
 }
 

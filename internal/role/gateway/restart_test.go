@@ -250,9 +250,8 @@ func TestGatewayThatStopsWithTheVerifiersUnderLoadIsReady(t *testing.T) {
 	}
 }
 
-// No verifier can tell a restarted consensus node whether the unsealed block had a draw. More than f such nodes may have
-// been restored, and have forgotten a seal.
-func TestGatewayIsReadyInAHaltOfSealingUnlessMoreThanFConsensusNodesHaveRestarted(t *testing.T) {
+// No verifier can tell a restarted consensus node whether the unsealed block had a draw.
+func TestGatewayIsReadyAfterConsensusNodesRestartInAHaltOfSealing(t *testing.T) {
 	n := newNetwork(t, keyedAccountCount)
 	g := n.addGateway(gateway.Start)
 	receipt := n.submitAndWait(g, n.signTransfer(1, 0, 1))[0]
@@ -261,15 +260,11 @@ func TestGatewayIsReadyInAHaltOfSealingUnlessMoreThanFConsensusNodesHaveRestarte
 	}
 	n.startSubmission(g, n.signTransfer(1, 1, 1))
 	n.waitUntil("the second transaction is ordered", func() bool { return g.GetStatus().Tip.OrderedTransactions > 1 })
-	for index, isExpected := range []bool{true, false} {
-		n.listMembers(peer.Consensus)[index].Restart()
+	for _, id := range n.committee.ListIDs(peer.Consensus)[:2] {
+		n.members[id].Restart()
 		n.world.RunFor(3 * time.Second)
-		g.node.Restart()
-		require.Equal(t, isExpected, n.world.RunUntil(func() bool { return g.IsReady() }, 10*time.Second), "after %d restarts", index+1)
 	}
-	for _, verifier := range n.listMembers(peer.Verifier) {
-		verifier.Restart()
-	}
+	g.node.Restart()
 	require.True(t, n.world.RunUntil(func() bool { return g.IsReady() }, 10*time.Second))
 	require.GreaterOrEqual(t, g.GetStatus().Seal.Header.Height, receipt.Height)
 }

@@ -17,19 +17,24 @@ func (t *heightTable) mayBeSealed(height uint64) bool {
 	return block == nil || !isKnown || block.Header.TimeMs <= drawnTimeMs
 }
 
-// GetVoteHeight returns a height above which the node has cast no seal vote. It is valid after Start.
+// GetVoteHeights returns two heights above which the node has cast no seal vote. It is valid after Start.
 //
-// Any start may follow a restore, so the heights from before it count as votes unless the verifiers have excluded a draw there.
-func (s *Sealer) GetVoteHeight() uint64 {
+// Any start may follow a restore, so possibleHeight counts the heights from before it as votes, unless the verifiers have excluded
+// a draw there. height counts them only once the latest draw is known, as it is after a start without a running quorum.
+func (s *Sealer) GetVoteHeights() (height, possibleHeight uint64) {
 	t := s.table
-	height := max(t.getNextHeight()-1, t.provenHeight, t.commitments.GetVoteHeight())
+	height = max(t.getNextHeight()-1, t.provenHeight, t.commitments.GetVoteHeight())
 	if t.getDrawnTime == nil {
-		return height
+		return height, height
 	}
-	for height < t.startHeight && t.mayBeSealed(height+1) {
-		height++
+	possibleHeight = height
+	for possibleHeight < t.startHeight && t.mayBeSealed(possibleHeight+1) {
+		possibleHeight++
 	}
-	return height
+	if _, isDrawKnown := t.getDrawnTime(); isDrawKnown {
+		height = possibleHeight
+	}
+	return height, possibleHeight
 }
 
 // CopyTracker reports how far the other roles have synced the finalized chain.
