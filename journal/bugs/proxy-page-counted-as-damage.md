@@ -8,9 +8,10 @@ was ready without its history. By the code, a gateway that is building its index
 
 **Cause.** The S3 client turns every 404 into `NoSuchKey`, and decodes any well-formed document as a listing.
 
-**Fix.** A 404 without an S3 error document means absence only if a listing confirms it, as for a denied read. An empty listing, or a body without
-`Content-Range`, counts only if the read of an absent object fails. All other cases are an outage. A first attempt refused the type `text/html`, and missed a page without a type.
+**Fix.** A 404 without an S3 error document means absence only if a listing confirms it, as for a denied read. An empty listing, or a body that is HTML or lacks
+`Content-Range` counts only if the read of an absent object fails. All other cases are an outage. A first attempt refused the type `text/html`, and missed a page without a type.
+A second checked only `Content-Range`, and another model tester showed that nginx sends it with a static page.
 
-**Tests.** `TestPageOfAProxyIsNeitherAbsenceNorContent` fails without the fix. `TestAbsenceIsReportedWithOrWithoutAnErrorDocument` covers real absence.
+**Tests.** `TestPageOfAProxyIsNeitherAbsenceNorContent` and `TestStaticPageThatHonoursRangesIsNoContent` fail without the fix. `TestAbsenceIsReportedWithOrWithoutAnErrorDocument` covers real absence.
 
-**Cost.** One further request after an empty listing, a body without `Content-Range`, or a 404 without an error document.
+**Cost.** One further request in each of those cases.

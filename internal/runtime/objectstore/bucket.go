@@ -109,7 +109,8 @@ func (b *Bucket) readObject(name string, start, end int64, byteCount int) ([]byt
 		return nil, err
 	}
 	defer body.Close()
-	if header.Get("Content-Range") == "" {
+	// A web server also honours Range for its own page. No upload has the type HTML.
+	if header.Get("Content-Range") == "" || strings.HasPrefix(header.Get("Content-Type"), "text/html") {
 		if err := b.checkService(ctx, name); err != nil {
 			return nil, err
 		}

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -124,6 +125,18 @@ func TestPageOfAProxyIsNeitherAbsenceNorContent(t *testing.T) {
 			}
 			require.Error(t, bucket.ListObjects("blocks", func(string) {}))
 		})
+	}
+}
+
+func TestStaticPageThatHonoursRangesIsNoContent(t *testing.T) {
+	serve := func(response http.ResponseWriter, request *http.Request) {
+		http.ServeContent(response, request, "maintenance.html", time.Unix(1e9, 0), strings.NewReader("<html>Down for maintenance</html>"))
+	}
+	bucket := newMockBucket(t, "https://s3.invalid/ledger", &Credentials{"id", "secret", ""}, serve)
+	for _, offset := range []int64{0, 1000} {
+		_, err := bucket.ReadRange("blocks/object", offset, 10)
+		require.Error(t, err, "offset=%d", offset)
+		require.NotErrorIs(t, err, ErrNotFound, "offset=%d", offset)
 	}
 }
 
