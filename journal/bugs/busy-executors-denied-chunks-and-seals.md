@@ -12,7 +12,10 @@ The gateway counted each as a refusal. It also ended a fetch with the last execu
 A fetch ends without data only once all executors have replied, or at least 3 s after its last request.
 Rejected (reasoned): treating a busy executor like a silent one, with which the refusals of the others overrule a sole holder.
 
-**Test:** `gateway.TestOldSealIsUnavailableWhileExecutorsLimitTheGateway`, `TestBusyExecutorsDoNotDenyAChunk`, `TestOnlyHolderOfAChunkIsNotOverruled`,
+The first version kept a fetch's counts across a change of epoch. An independent model tester showed that two refusals then counted as four, and denied a seal that exists.
+
+**Test:** `gateway.TestRestartedFetchCountsNoRefusalTwice`,
+`gateway.TestOldSealIsUnavailableWhileExecutorsLimitTheGateway`, `TestBusyExecutorsDoNotDenyAChunk`, `TestOnlyHolderOfAChunkIsNotOverruled`,
 `executor.TestChunkReplyDistinguishesTheRateLimitFromAbsence`, `replica.TestOldSealReplyDistinguishesAnOutageOfTheArchiveFromAbsence`.
 
 **Cost:** One byte in each of the two replies, in peer protocol 5. A faulty executor can turn the error for absent data into `unavailable`.

@@ -117,7 +117,8 @@ func (f *executorFetcher) startFetch(fetch *executorFetch) {
 		}
 		return
 	}
-	fetch.unasked = f.rankExecutors()
+	// A fetch from the previous epoch asks every executor again, so its earlier replies must not count.
+	fetch.unasked, fetch.unanswered, fetch.refusalCount, fetch.busyCount = f.rankExecutors(), nil, 0, 0
 	f.fetches = append(f.fetches, fetch)
 	f.sendRequests(fetch)
 }

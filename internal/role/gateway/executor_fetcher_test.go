@@ -185,6 +185,24 @@ func TestOnlyHolderOfAChunkIsNotOverruled(t *testing.T) {
 	}
 }
 
+// EnterEpoch starts each open fetch again.
+func TestRestartedFetchCountsNoRefusalTwice(t *testing.T) {
+	f := newScriptedFetcher(t, 4, scriptedReply{})
+	delete(f.replies, 0)
+	delete(f.replies, 1)
+	fetcher := f.gateway.fetcher
+	var errs []error
+	result := &protocol.Result{Chunks: []protocol.Chunk{{DataHash: protocol.HashChunkData(scriptedChunk)}}}
+	f.gateway.FetchChunkData(result, 0, func(_ []byte, err error) { errs = append(errs, err) })
+	fetch := fetcher.fetches[0]
+	require.True(t, f.world.RunUntil(func() bool { return fetch.refusalCount == 2 }, time.Minute))
+	fetch.cancelTimeout()
+	fetcher.fetches = nil
+	fetcher.startFetch(fetch)
+	require.True(t, f.world.RunUntil(func() bool { return len(errs) > 0 }, time.Minute))
+	require.ErrorIs(t, errs[0], errExecutorsUnavailable)
+}
+
 func TestBusyExecutorsDoNotDenyAChunk(t *testing.T) {
 	f := newScriptedFetcher(t, 4, scriptedReply{isBusy: true})
 	code, duration := f.fetchChunk(t)
