@@ -20,6 +20,10 @@ import (
 // keyAccountPageRows bounds the accounts whose keys are read at once for one gateway.
 const keyAccountPageRows = maxPageRows
 
+// maxShortPageRows is the most accounts of a page that are proven without waiting for the other long pages of its gateway.
+// A list is unproven, so false ones could otherwise overload the client until it misses the honest list.
+const maxShortPageRows = 8
+
 // maxKeyHolders bounds the proofs that one call reads, because any account can lengthen the list of a key's holders.
 const maxKeyHolders = 16_384
 
@@ -117,12 +121,13 @@ func (c *Client) checkListedAccounts(ctx context.Context, key AccountKey, isChec
 }
 
 // searchKeyAccounts returns the first account in the list of g for which key can sign. Without one, it fails if the
-// list may lack a height up to minHeight. A lagging gateway thus still reveals an older account. w limits only the
-// requests to g: another gateway could otherwise hide an account by delaying its proof. It stops w.
+// list may lack a height up to minHeight. A lagging gateway thus still reveals an older account. w ends only the
+// requests to g, so that a delayed proof hides no account of a page that has arrived. It stops w.
 func (c *Client) searchKeyAccounts(
 	ctx context.Context, w *watchdog, g *connection, key AccountKey, isChecked map[uint64]bool, minHeight uint64, pageTimeout time.Duration,
 ) (_ *UnlinkedKeyError, staleErr error) {
 	defer func() { _ = w.stop(nil) }()
+	listDeadline := time.Now().Add(w.timeout)
 	holderPageCount := (len(isChecked) + keyAccountPageRows - 1) / keyAccountPageRows
 	for page := (&remintv1.Page{Limit: keyAccountPageRows}); ; {
 		request := connect.NewRequest(&remintv1.ListKeyAccountsRequest{Key: key.Bytes(), Page: page})
@@ -141,9 +146,27 @@ func (c *Client) searchKeyAccounts(
 		// Strangers can put proven holders before the account, so the pages that those can fill do not use up the timeout.
 		if len(unchecked) < rowCount && holderPageCount > 0 {
 			holderPageCount--
+			listDeadline = time.Now().Add(w.timeout)
 			w.timer.Reset(w.timeout)
 		}
-		if finding, err := c.findSigningAccount(ctx, key, unchecked); err != nil {
+		isLong := len(unchecked) > maxShortPageRows
+		if isLong {
+			// The wait for other calls is no delay of g, whose list may be the only true one.
+			remainingTime := time.Until(listDeadline)
+			w.timer.Stop()
+			select {
+			case g.longPageLock <- struct{}{}:
+			case <-ctx.Done():
+				return nil, finalError{ctx.Err()}
+			}
+			listDeadline = time.Now().Add(remainingTime)
+			w.timer.Reset(remainingTime)
+		}
+		finding, err := c.findSigningAccount(ctx, key, unchecked)
+		if isLong {
+			<-g.longPageLock
+		}
+		if err != nil {
 			return nil, finalError{err}
 		} else if finding != nil {
 			return finding, nil

@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
@@ -126,6 +127,52 @@ func TestShortDeadlineOpensNoSecondAccount(t *testing.T) {
 	defer cancel()
 	_, err = c.FindOrOpenAccount(ctx, 1, payerKey, key)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
+
+func TestFalseListsAreProvenOnePageAtATime(t *testing.T) {
+	const callCount, rowCount = 10, 100
+	ledger := ledgertest.New()
+	var listCount atomic.Uint64
+	listFalseAccounts := func(context.Context, *remintv1.ListKeyAccountsRequest) (*remintv1.ListKeyAccountsResponse, error) {
+		accounts, first := make([]uint64, rowCount), (listCount.Add(1)-1)*rowCount
+		for index := range accounts {
+			accounts[index] = first + uint64(index)
+		}
+		return &remintv1.ListKeyAccountsResponse{Accounts: accounts, IndexedHeight: 1 << 32}, nil
+	}
+	var pendingCount, excessCount atomic.Int64
+	ledgerService := remintv1connect.NewLedgerServiceClient(http.DefaultClient, startGateway(t, ledger, ledgertest.Faults{}))
+	const listProcedure = remintv1connect.StorefrontServiceListKeyAccountsProcedure
+	const readProcedure = remintv1connect.LedgerServiceProveLatestProcedure
+	mux := http.NewServeMux()
+	mux.Handle("/", ledger.NewHandler(ledgertest.Faults{}))
+	mux.Handle(listProcedure, connect.NewUnaryHandlerSimple(listProcedure, listFalseAccounts))
+	mux.Handle(readProcedure, connect.NewUnaryHandler(readProcedure,
+		func(
+			ctx context.Context, request *connect.Request[remintv1.ProveLatestRequest],
+		) (*connect.Response[remintv1.ProveLatestResponse], error) {
+			queryCount := int64(len(request.Msg.Queries))
+			defer pendingCount.Add(-queryCount)
+			if pendingCount.Add(queryCount) > 2*rowCount {
+				excessCount.Add(1)
+			}
+			time.Sleep(50 * time.Millisecond)
+			return ledgerService.ProveLatest(ctx, connect.NewRequest(request.Msg))
+		}))
+	server := ledgertest.NewServer(mux)
+	server.Start()
+	t.Cleanup(server.Close)
+	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: []string{server.URL}, SilenceTimeout: time.Minute})
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	var calls errgroup.Group
+	for range callCount {
+		calls.Go(func() error {
+			return c.CheckKeyIsUnused(makeContext(t), client.MakeAccountKey(client.GenerateKey().Public()))
+		})
+	}
+	require.NoError(t, calls.Wait())
+	require.Zero(t, excessCount.Load(), "requests while over %d queries were pending", 2*rowCount)
 }
 
 func TestOnlyDishonestGatewaysOpenNoSecondAccount(t *testing.T) {

@@ -12,6 +12,10 @@ further holder, and a second model tester then failed every sign-up with 40 hold
 
 Former holders from before rules version 5 are in no proven list. An honest list of many cannot be told from a false one, so they can still use up the time.
 
+**Still open.** A third model tester showed the same with later holders: a dishonest preferred gateway replays a holder count from a second ago, and delays the proofs of an honest list's first page
+until its timer has expired. Stopping the timer during the proofs of up to 64 pages fixed that script in the SDK. But one backup gateway with endless false pages then made 9 of 10 sign-ups
+of new keys time out, at only five concurrent calls, so it was not kept. "delayed proofs hide no account on a later page" is expected to fail.
+
 That tester also showed that Go accepted the empty list when the caller's context ended during the honest one. The wallet then saved a transaction that
 opened a second account at its next run. The check now fails with the context's error.
 

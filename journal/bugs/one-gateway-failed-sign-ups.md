@@ -7,8 +7,8 @@
 
 **Cause.** The wait for the lists did not depend on the call's timeout. Each named account costs a proof, and nothing bounded those proofs across calls.
 
-**Fix, in part.** The SDK proves one page of over 8 accounts at a time for each gateway, which bounds its memory and leaves room for its other calls. The Go client
-has no such queue, and was not measured with false lists.
+**Fix, in part.** Both clients prove one page of over 8 accounts at a time for each gateway, which bounds their memory and leaves room for their other calls. Without that queue, a further
+model tester's false lists overloaded the Go client so that it missed the honest lists, and up to 1,171 of 3,000 concurrent calls opened a second account.
 
 **Two fixes that were undone.** Each let every sign-up succeed, and a second model tester made each open second accounts for keys from before rules version 5.
 
@@ -18,7 +18,7 @@ has no such queue, and was not measured with false lists.
 A second account is permanent and a timeout is not, so the timeouts stay. A silent gateway cannot be told from an honest one that is about to answer, and a false
 list cannot be told from a true one without its proofs.
 
-**Tests.** `TestShortDeadlineOpensNoSecondAccount`, and in `sdk/test/key-accounts.test.ts` "a short timeout does not accept one gateway's empty list before another's answer",
+**Tests.** `TestFalseListsAreProvenOnePageAtATime`, `TestShortDeadlineOpensNoSecondAccount`, and in `sdk/test/key-accounts.test.ts` "a short timeout does not accept one gateway's empty list before another's answer",
 "the wait for the long pages of other sign-ups hides no account" and "a gateway's false lists do not multiply the proofs of concurrent sign-ups".
 "a gateway's false lists do not make concurrent sign-ups time out" is expected to fail.
 

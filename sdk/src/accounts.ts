@@ -90,9 +90,9 @@ export async function findKeyHolder(
 
 /**
  * Returns the first account in the list of gateway for which publicKey can sign. Without one, it throws if the list may
- * lack a height up to minHeight. A lagging gateway thus still reveals an older account. attempt limits only the
- * requests to gateway: another one could otherwise hide an account by delaying its proof. onReadError receives the error
- * of a proof that no gateway supplied.
+ * lack a height up to minHeight. A lagging gateway thus still reveals an older account. attempt ends only the
+ * requests to gateway, so that a delayed proof hides no account of a page that has arrived. onReadError receives the
+ * error of a proof that no gateway supplied.
  */
 async function searchKeyAccounts(
   session: Session,

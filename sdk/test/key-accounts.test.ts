@@ -42,6 +42,17 @@ test("one honest gateway reveals the account of a key", async (context) => {
   assert.equal(await searchGateways(context, omitAccount, pageForever, listAccount), 5n);
 });
 
+test("delayed proofs hide no account on a later page", { todo: "known issue" }, async () => {
+  let pageIndex = 0;
+  const listPage = () => Promise.resolve(pageIndex++ === 0 ? { accounts: [4n], nextCursor: "5" } : { accounts: [5n] });
+  const session = Object.assign(createListingSession(listPage), {
+    silenceTimeoutMs: 1000,
+    readValue: (_: Deadline, { message }: Query<unknown>) =>
+      setTimeout(1100, { value: { keys: message.target?.value === 5n ? [PUBLIC_KEY] : [] } }),
+  });
+  assert.equal(await session.runCall({}, (deadline) => findUnlinkedAccount(session, deadline, PUBLIC_KEY)), 5n);
+});
+
 test("endless pages do not prevent a new key from opening its account", async (context) => {
   assert.equal(await searchGateways(context, pageForever, omitAccount), null);
 });
