@@ -18,7 +18,7 @@ import (
 func (n *epochNetwork) addGatewayWithHistory(history replica.HistoryConfig) *testGateway {
 	config := roles.Config{Committee: n.committee, State: n.stateConfig, History: history}
 	return n.addGateway(func(env node.Env, _ gateway.Config) (g *gateway.Gateway, err error) {
-		_, err = n.superviseRole(env.(postingEnv).Env, config, func(env node.Env, config roles.Config) (roles.Running, error) {
+		_, err = n.superviseRole(env, config, func(env node.Env, config roles.Config) (roles.Running, error) {
 			running, err := roles.Start(env, config)
 			g, _ = running.Role.(*gateway.Gateway)
 			return running, err
