@@ -19,4 +19,5 @@ The first version kept a fetch's counts across a change of epoch. An independent
 `executor.TestChunkReplyDistinguishesTheRateLimitFromAbsence`, `replica.TestOldSealReplyDistinguishesAnOutageOfTheArchiveFromAbsence`.
 
 **Cost:** One byte in each of the two replies, in peer protocol 5. A faulty executor can turn the error for absent data into `unavailable`.
+`audit --sample` therefore falls back to the genesis state after that error too (`TestSampleIsExecutedFromTheStateIfProofsStayUnavailable`).
 While an executor is down, that error takes 3 s instead of 1 s. A sole holder that is silent for 3 s is still overruled, because it may be faulty.

@@ -128,7 +128,9 @@ func (a *auditor) checkLedger(ctx context.Context) error {
 	}
 	if a.RecentHeightCount > 0 || a.SampleFraction < 1 && !a.isStateFaster(status) {
 		a.report = Report{SealedHeight: lastHeight, IsStateless: true}
-		if err := a.checkHeights(ctx, nil); !errors.Is(err, client.ErrNotFound) {
+		// One faulty executor can claim to be busy with a chunk that nobody has, and the genesis state needs no executor.
+		err := a.checkHeights(ctx, nil)
+		if !errors.Is(err, client.ErrNotFound) && (a.RecentHeightCount > 0 || !errors.Is(err, client.ErrUnavailable)) {
 			return err
 		} else if a.RecentHeightCount > 0 {
 			return fmt.Errorf("recent=%d reaches beyond the state proofs that executors keep, so audit fewer heights or all: %w", a.RecentHeightCount, err)

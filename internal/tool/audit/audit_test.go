@@ -72,6 +72,16 @@ func TestLargeSampleIsExecutedFromTheState(t *testing.T) {
 	}
 }
 
+func TestSampleIsExecutedFromTheStateIfProofsStayUnavailable(t *testing.T) {
+	l := newLedger(t)
+	l.sealTransfers(nil)
+	l.beforeChunk = func() error { return connect.NewError(connect.CodeUnavailable, errors.New("an executor is busy")) }
+	report, err := Run(t.Context(), Config{Client: l.openClient(t), SampleFraction: almostAll})
+	if err != nil || report.IsStateless || report.ReexecutedCount != heightTransactionCount {
+		t.Errorf("report=%+v and err=%v, expected 1 height from the state", report, err)
+	}
+}
+
 func TestRecentHeightsNeedOnlyTheirOwnProofs(t *testing.T) {
 	l := newLedger(t)
 	for range 3 {
