@@ -87,8 +87,10 @@ func (c *Client) checkKeyHolders(ctx context.Context, key AccountKey, isChecked 
 func (c *Client) checkListedAccounts(ctx context.Context, key AccountKey, isChecked map[uint64]bool) error {
 	required, listTimeout := c.requireLatest(), c.getArchiveTimeout()
 	findings, errs := make([]*UnlinkedKeyError, len(c.gateways)), make([]error, len(c.gateways))
-	listCtx, cancel := context.WithCancel(ctx)
+	// The requests lack the deadline of ctx, because a gateway would report it before ctx ends, and so count as silent.
+	listCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
 	defer context.AfterFunc(c.ctx, cancel)()
 	var searches sync.WaitGroup
 	for index, g := range c.gateways {
@@ -105,8 +107,8 @@ func (c *Client) checkListedAccounts(ctx context.Context, key AccountKey, isChec
 		return finding
 	}
 	// An honest gateway may not have had its time, so another one's empty list decides nothing.
-	if listCtx.Err() != nil {
-		return fmt.Errorf("list the accounts of key %s: %w", key, listCtx.Err())
+	if err := cmp.Or(ctx.Err(), listCtx.Err()); err != nil {
+		return fmt.Errorf("list the accounts of key %s: %w", key, err)
 	}
 	if final, isFinal := errors.AsType[finalError](errors.Join(errs...)); isFinal || slices.Contains(errs, nil) {
 		return final.err

@@ -110,6 +110,25 @@ func TestKeyCheckThatEndsBeforeTheHonestListFails(t *testing.T) {
 	require.ErrorIs(t, c.CheckKeyIsUnused(ctx, client.MakeAccountKey(client.GenerateKey().Public())), context.Canceled)
 }
 
+// A gateway's timer for the deadline of a request can fire before the client's.
+func TestKeyCheckFailsIfTheHonestGatewayReportsItsDeadlineFirst(t *testing.T) {
+	ledger := ledgertest.New()
+	expireEarly := func(ctx context.Context, _ *remintv1.ListKeyAccountsRequest) (*remintv1.ListKeyAccountsResponse, error) {
+		deadline, _ := ctx.Deadline()
+		ctx, cancel := context.WithDeadline(ctx, deadline.Add(-time.Second))
+		defer cancel()
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	gateways := []string{startOmittingGateway(t, ledger, false), startListingGateway(t, ledger, expireEarly)}
+	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, PreferredCount: 1, SilenceTimeout: time.Minute})
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	require.ErrorIs(t, c.CheckKeyIsUnused(ctx, client.MakeAccountKey(client.GenerateKey().Public())), context.DeadlineExceeded)
+}
+
 func TestShortDeadlineOpensNoSecondAccount(t *testing.T) {
 	ledger := ledgertest.NewWithRules(protocol.Rules4)
 	listNothing := func(context.Context, *remintv1.ListKeyAccountsRequest) (*remintv1.ListKeyAccountsResponse, error) {

@@ -17,7 +17,8 @@ until its timer has expired. Stopping the timer during the proofs of up to 64 pa
 of new keys time out, at only five concurrent calls, so it was not kept. "delayed proofs hide no account on a later page" is expected to fail.
 
 That tester also showed that Go accepted the empty list when the caller's context ended during the honest one. The wallet then saved a transaction that
-opened a second account at its next run. The check now fails with the context's error.
+opened a second account at its next run. The check now fails with the context's error. A third tester showed that the gateway could report the caller's deadline first, in 5% of
+the calls that timed out, so the requests now carry only the timeout of their page (`TestKeyCheckFailsIfTheHonestGatewayReportsItsDeadlineFirst`).
 
 **Tests.** `TestSlowListOfFormerHoldersHidesNoAccountOfEarlierRules`, `TestOneHolderPerPageDoesNotProlongAKeyCheck`, `TestKeyCheckThatEndsBeforeTheHonestListFails`,
 and "proven holders extend the wait for a list only by the pages that they fill" in `sdk/test/key-accounts.test.ts`.
