@@ -20,7 +20,8 @@ its history offline for hours, so they count as linked. Stopping the walk for go
   refusing the archive would halt the network for good. `TestExecutorsThatAllMissedAnEpochReplayNoFork` is expected to fail.
 - A link proves a segment only if one chain fills it. Proving each block would make an emptied executor read the whole archive. A segment that someone splices from
   both ledgers, or replaces after its link, thus passes. `TestForkedBlockInsideASegmentOfThisLedgerIsRefused` is expected to fail.
-- The segment below a lost one is unchecked, and so are the blocks that a faulty peer takes from a fork for a backfill.
+- The segment below a lost one is unchecked. So is one below over 31 gaps that the node cannot write back, where an independent model tester showed that
+  the walk waited for ever (`TestSegmentsBelowManyGapsOfAnUnwritableArchiveAreReadable`). So are the blocks that a faulty peer takes from a fork for a backfill.
 
 **Tests.** `TestNodeWithoutItsOwnCopyRefusesTheBlockOfAFork`, `TestForkThatBeginsAboveTheLastOwnBlockOfASegmentIsRefused` and `TestNodeThatMissedAnEpochReplaysNoFork` fail without the fix.
 `TestSegmentsBelowALostOneAreReadable`, `TestLinksSurviveARestartAndAnUpgrade` and `TestEmptiedExecutorsReplayAnEarlierEpochFromTheArchive` show that history stays available.

@@ -82,8 +82,8 @@ func (a *archiver) listLinkingHeights() heights.Set {
 // linker checks the segments of the heights that a snapshot has skipped, from the newest down. A node writes a segment
 // from one chain, so the segment is of this ledger if its last block is the parent of a block of this ledger.
 //
-// Below a forked or missing segment it waits for the backfill. If the peers lack a missing one too, nothing can link
-// the next older segment, and it is accepted, so that one loss does not make all earlier history unreadable.
+// Below a forked or missing segment it waits for the backfill. If the peers lack a missing one too, or the backfill can add
+// no further range, nothing can link the next older segment. It is accepted, so that a loss does not make all earlier history unreadable.
 type linker struct {
 	// archiver is nil without an external archive.
 	archiver *archiver
@@ -108,7 +108,9 @@ func (k *linker) startCheck() {
 			k.checkLink(span)
 			return
 		}
-		if !l.forked.ContainsRange(next) && k.holders.checkUnavailable(heights.Set{next}, getServed, k.holders.faultBound) == nil {
+		isBackfillFull := len(l.extent.held) >= maxHeldRanges/2
+		isLost := k.holders.checkUnavailable(heights.Set{next}, getServed, k.holders.faultBound) == nil
+		if !l.forked.ContainsRange(next) && (isLost || isBackfillFull) {
 			l.addLinkedHeights(span)
 		}
 	}

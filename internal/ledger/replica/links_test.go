@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"github.com/remint/remint/internal/runtime/objectstore"
 	"github.com/remint/remint/internal/runtime/storage"
 	"github.com/remint/remint/internal/testing/knownissue"
+	"github.com/remint/remint/internal/testing/long"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -137,6 +139,29 @@ func TestSegmentsBelowALostOneAreReadable(t *testing.T) {
 	r := n.addSnapshotGateway(directory).replica
 	n.pollUntil("the first segment", func() bool { return n.hasOwnBlocks(&r.core, testSegmentHeights) })
 	require.NoError(t, r.CheckForks())
+}
+
+type unwritableStore struct{ objectstore.Store }
+
+func (unwritableStore) WriteObject(string, func(io.Writer) error) error { return os.ErrPermission }
+
+// The fetched gaps cannot leave the disk, so the backfill reaches its limit of ranges above the first segment.
+func TestSegmentsBelowManyGapsOfAnUnwritableArchiveAreReadable(t *testing.T) {
+	long.SkipByDefault(t)
+	const gapCount = maxHeldRanges/2 + 2
+	n, directory := newArchivedNetwork(t)
+	n.pruneSegments(2 * gapCount * testSegmentHeights)
+	copyDirectory := t.TempDir()
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(directory)))
+	for index := range uint64(gapCount) {
+		name := n.template.History.Archive.GetSegmentName(2 * (index + 1) * testSegmentHeights)
+		require.NoError(t, os.Remove(filepath.Join(copyDirectory, name)))
+	}
+	n.template.History.PrefersSnapshot = true
+	n.template.History.Archive = segments.New(unwritableStore{objectstore.Directory(copyDirectory)}, protocol.Hash{}, testSegmentHeights)
+	r := n.addGateway(0).replica
+	n.runUntil("a snapshot", func() bool { return r.GetFirstHeight() > 1 })
+	n.pollUntil("the first segment", func() bool { return n.hasOwnBlocks(&r.core, testSegmentHeights) })
 }
 
 func TestLinksSurviveARestartAndAnUpgrade(t *testing.T) {
