@@ -223,6 +223,8 @@ func requestPage[Request, Response, Row any](
 			_ = connection.recordFailure(err)
 			return best, nil
 		}
+		// The skipped positions may have gained rows since their page was empty.
+		next.IndexedHeight = min(next.IndexedHeight, page.IndexedHeight)
 		next.UnknownCount += page.UnknownCount
 		page = next
 	}

@@ -135,6 +135,26 @@ func TestOtherGatewayCannotEndTheListOfThePreferredOne(t *testing.T) {
 	}
 }
 
+func TestMergedPagesHaveTheirLowestIndexedHeight(t *testing.T) {
+	ledger := ledgertest.New()
+	const procedure = remintv1connect.StorefrontServiceListTransactionsProcedure
+	advancing := startReplacing(t, ledger, procedure, connect.NewUnaryHandlerSimple(procedure,
+		func(_ context.Context, request *remintv1.ListTransactionsRequest) (*remintv1.ListTransactionsResponse, error) {
+			if request.Page.Cursor == "" {
+				return &remintv1.ListTransactionsResponse{NextCursor: "5", IndexedHeight: 10}, nil
+			}
+			return &remintv1.ListTransactionsResponse{IndexedHeight: 11}, nil
+		}))
+	gateways := []string{advancing, startHistory(t, ledger, endHistory)}
+	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, PreferredCount: 1, SilenceTimeout: time.Minute})
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	page, err := c.ListTransactions(makeContext(t), 1, client.PageRequest{})
+	require.NoError(t, err)
+	require.Empty(t, page.NextCursor)
+	require.EqualValues(t, 10, page.IndexedHeight)
+}
+
 func TestOtherGatewayCannotEndAListAfterManyEmptyPages(t *testing.T) {
 	ledger := ledgertest.New()
 	var checkErr error

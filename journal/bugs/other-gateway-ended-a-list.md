@@ -9,6 +9,9 @@
 **Fix.** In both clients a better answer now only makes the call read on from the first gateway, until that has rows, the end or as far a cursor. The other answer is used
 if the first gateway fails, as in any failover, or after 1,024 empty pages in a row. If the call's timeout expires first, the call fails.
 
+The first version returned the `indexedHeight` of the last page that it read. Another model tester showed that it then covered a payment that the first page lacked, with honest
+gateways. It now returns the lowest (`TestMergedPagesHaveTheirLowestIndexedHeight`, and its counterpart in the SDK).
+
 Two options were only reasoned about. A minimum progress for each page cannot be checked, because an honest page also ends on a timer. An error after 1,024 pages would
 let a gateway with endless empty pages block every list.
 

@@ -189,6 +189,18 @@ test("another gateway cannot omit a row that follows empty pages of the first", 
   }
 });
 
+test("merged pages have their lowest indexedHeight", async (context) => {
+  const client = createScriptedClient(context, [
+    (router) =>
+      router.rpc(StorefrontService.method.listDrops, ({ page }) =>
+        page?.cursor ? { indexedHeight: 4n } : { nextCursor: "1", indexedHeight: 3n },
+      ),
+    (router) => router.rpc(StorefrontService.method.listDrops, () => ({ indexedHeight: 9n })),
+  ]);
+  const { nextCursor, indexedHeight } = await client.storefront.listDrops();
+  assert.deepEqual([nextCursor, indexedHeight], [undefined, 3n]);
+});
+
 test("a gateway that has failed is compared with an empty page only after a backoff", async (context) => {
   let nowMs = 1;
   context.mock.method(performance, "now", () => nowMs);

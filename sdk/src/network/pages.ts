@@ -57,7 +57,7 @@ function checkPage<Row>(order: PageOrder<Row>, cursor: string, rows: Row[], next
  */
 export async function fetchPage<
   Row,
-  Page extends { rows: Row[]; nextCursor: string | undefined; unknownCount?: number },
+  Page extends { rows: Row[]; nextCursor: string | undefined; indexedHeight: bigint; unknownCount?: number },
 >(
   session: Session,
   deadline: Deadline,
@@ -95,7 +95,7 @@ export async function fetchPage<
   let current = first;
   for (let pageCount = 1; isBetter(best, current); pageCount++) {
     if (pageCount === MAX_EMPTY_PAGES) return best.page;
-    const { nextCursor, unknownCount } = current.page;
+    const { nextCursor, indexedHeight, unknownCount } = current.page;
     try {
       current = await runWithDeadline(ARCHIVE_TIMEOUT_FACTOR * session.silenceTimeoutMs, deadline.signal, (attempt) =>
         waitUnlessAborted(ask(first.gateway, attempt.signal, attempt, nextCursor), attempt.signal),
@@ -105,6 +105,8 @@ export async function fetchPage<
       first.gateway.recordFailure(error);
       return best.page;
     }
+    // The skipped positions may have gained rows since their page was empty.
+    if (indexedHeight < current.page.indexedHeight) current.page.indexedHeight = indexedHeight;
     if (unknownCount) current.page.unknownCount = unknownCount + (current.page.unknownCount ?? 0);
   }
   return current.page;
