@@ -146,6 +146,7 @@ func TestShortDeadlineOpensNoSecondAccount(t *testing.T) {
 	defer cancel()
 	_, err = c.FindOrOpenAccount(ctx, 1, payerKey, key)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.NotContains(t, err.Error(), "submit")
 }
 
 func TestFalseListsAreProvenOnePageAtATime(t *testing.T) {
@@ -253,21 +254,24 @@ func TestFormerHoldersNeitherPreventASignUpNorHideAnAccount(t *testing.T) {
 	require.Equal(t, &client.UnlinkedKeyError{Key: key, Account: 5}, c.CheckKeyIsUnused(makeContext(t), key))
 }
 
-// The honest gateway needs longer for its list than 8 silence timeouts, which is the timeout of a list. Its first pages are empty.
+// The honest gateway needs longer for its list than 8 silence timeouts, which is the timeout of a list. Its holders fill
+// two pages, and the empty pages around them take so long that each of the two must restart the timer.
 func TestSlowListOfFormerHoldersHidesNoAccountOfEarlierRules(t *testing.T) {
 	long.SkipByDefault(t)
-	const owner, emptyPageCount, silenceTimeout = 22, 22, 2 * time.Second
+	const owner, gapPageCount, silenceTimeout = 300, 22, 2 * time.Second
 	ledger := ledgertest.NewWithRules(protocol.Rules4)
-	listOneAccount := func(_ context.Context, request *remintv1.ListKeyAccountsRequest) (*remintv1.ListKeyAccountsResponse, error) {
+	listAccounts := func(_ context.Context, request *remintv1.ListKeyAccountsRequest) (*remintv1.ListKeyAccountsResponse, error) {
 		time.Sleep(silenceTimeout / 5)
 		pageIndex, _ := strconv.ParseUint(request.Page.Cursor, 10, 64) // The first cursor is empty.
 		response := &remintv1.ListKeyAccountsResponse{NextCursor: fmt.Sprint(pageIndex + 1), IndexedHeight: 1 << 32}
-		if pageIndex >= emptyPageCount {
-			response.Accounts = []uint64{pageIndex - emptyPageCount}
+		for account := range uint64(owner + 1) {
+			if pageIndex == gapPageCount*(1+account/256+account/owner) {
+				response.Accounts = append(response.Accounts, account)
+			}
 		}
 		return response, nil
 	}
-	gateways := []string{startListingGateway(t, ledger, listOneAccount), startOmittingGateway(t, ledger, false)}
+	gateways := []string{startListingGateway(t, ledger, listAccounts), startOmittingGateway(t, ledger, false)}
 	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, SilenceTimeout: silenceTimeout, MaxStaleness: time.Hour})
 	require.NoError(t, err)
 	t.Cleanup(c.Close)
