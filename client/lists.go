@@ -167,6 +167,7 @@ type storefront = remintv1connect.StorefrontServiceClient
 // requestPage returns the first page from a recent index that covers every seal that c had verified before. A gateway
 // could answer with empty pages forever, so such a page is returned only if no other gateway has a better one. That
 // one may omit rows, so it is used only if the first gateway fails, or has nothing as good within maxEmptyPages.
+// After half of the time of ctx, the first gateway's latest cursor is returned, so that a slow gateway makes progress.
 func requestPage[Request, Response, Row any](
 	ctx context.Context, c *Client,
 	method func(storefront, context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
@@ -187,6 +188,8 @@ func requestPage[Request, Response, Row any](
 		}
 		return page, err
 	}
+	startTime := time.Now()
+	deadline, hasDeadline := ctx.Deadline()
 	var source *gateway
 	page, err := callWithFailover(ctx, c, required, func(ctx context.Context, g *connection) (Page[Row], error) {
 		source = g.gateway
@@ -205,6 +208,9 @@ func requestPage[Request, Response, Row any](
 		if pageCount == maxEmptyPages {
 			return best, nil
 		}
+		if hasDeadline && time.Since(startTime) > time.Until(deadline) {
+			break
+		}
 		pageMessage.Cursor = page.NextCursor
 		connection := source.getConnection()
 		pageCtx, cancel := context.WithTimeout(ctx, c.getArchiveTimeout())
@@ -215,7 +221,6 @@ func requestPage[Request, Response, Row any](
 		}
 		if err != nil {
 			// The gateway can report the deadline of ctx before the timer of ctx fires.
-			deadline, hasDeadline := ctx.Deadline()
 			isExpiring := hasDeadline && time.Until(deadline) < c.config.SilenceTimeout && connect.CodeOf(err) == connect.CodeDeadlineExceeded
 			if isExpiring || ctx.Err() != nil || c.ctx.Err() != nil {
 				return Page[Row]{}, fmt.Errorf("read the page at cursor %q: %w", page.NextCursor, errors.Join(ctx.Err(), err))

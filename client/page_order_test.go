@@ -164,6 +164,40 @@ func TestOtherGatewayCannotEndAListAfterManyEmptyPages(t *testing.T) {
 	knownissue.ExpectFailure(t, checkErr)
 }
 
+// listBesideASlowGateway returns the first page of a call whose preferred gateway cannot send 1,024 empty pages in time.
+func listBesideASlowGateway(t *testing.T) client.Page[client.Event] {
+	ledger := ledgertest.New()
+	slow := startHistory(t, ledger, func(cursor string) (string, []*remintv1.Event) {
+		time.Sleep(50 * time.Millisecond)
+		height, _ := strconv.Atoi(cursor)
+		return strconv.Itoa(height - 1), nil
+	})
+	gateways := []string{slow, startHistory(t, ledger, endHistory)}
+	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, PreferredCount: 1, SilenceTimeout: time.Minute})
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	page, err := c.ListTransactions(ctx, 1, client.PageRequest{Cursor: "999999"})
+	require.NoError(t, err)
+	return page
+}
+
+func TestSlowGatewayReturnsItsCursorBeforeTheDeadline(t *testing.T) {
+	t.Parallel()
+	require.NotEmpty(t, listBesideASlowGateway(t).NextCursor)
+}
+
+// A client cannot tell this gateway from the honest one of the previous test.
+func TestSlowEndlessEmptyPagesYieldToAnotherGateway(t *testing.T) {
+	t.Parallel()
+	var checkErr error
+	if listBesideASlowGateway(t).NextCursor != "" {
+		checkErr = errors.New("the list continues, expected the other gateway's end")
+	}
+	knownissue.ExpectFailure(t, checkErr)
+}
+
 func TestTimeoutAfterAnEmptyPageDoesNotEndTheList(t *testing.T) {
 	ledger := ledgertest.New()
 	slow := startHistory(t, ledger, func(cursor string) (string, []*remintv1.Event) {

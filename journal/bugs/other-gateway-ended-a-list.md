@@ -7,7 +7,8 @@
 **Cause.** The comparison of an empty page chose the answer with rows, the end or the furthest cursor, which is also the one that omits the most.
 
 **Fix.** In both clients a better answer now only makes the call read on from the first gateway, until that has rows, the end or as far a cursor. The other answer is used
-if the first gateway fails, as in any failover, or after 1,024 empty pages in a row. If the call's timeout expires first, the call fails.
+if the first gateway fails, as in any failover, or after 1,024 empty pages in a row. After half of the call's timeout, it returns the first gateway's latest cursor. A first version
+read until the timeout, and a model tester's slow but honest gateway then failed every call (`TestSlowGatewayReturnsItsCursorBeforeTheDeadline`, and its counterpart in the SDK).
 
 The first version returned the `indexedHeight` of the last page that it read. Another model tester showed that it then covered a payment that the first page lacked, with honest
 gateways. It now returns the lowest (`TestMergedPagesHaveTheirLowestIndexedHeight`, and its counterpart in the SDK).
@@ -19,5 +20,5 @@ let a gateway with endless empty pages block every list.
 
 **Tests.** `TestOtherGatewayCannotEndTheListOfThePreferredOne`, `TestTimeoutAfterAnEmptyPageDoesNotEndTheList`, and "another gateway cannot omit a row that follows empty pages of the first" in `sdk/test/failover.test.ts`.
 
-**Cost.** Endless empty pages now take 1,024 round trips before an honest gateway's page is used, so slow ones make the call time out. Such a gateway could as well end the list.
-A dishonest second gateway can make a call time out in a long sparse history, which it could truncate before.
+**Cost.** Endless empty pages now take 1,024 round trips before an honest gateway's page is used, so slow ones can keep a list from ending. Such a gateway could as well end the list,
+and cannot be told from a slow honest one. `TestSlowEndlessEmptyPagesYieldToAnotherGateway` is expected to fail.

@@ -189,6 +189,17 @@ test("another gateway cannot omit a row that follows empty pages of the first", 
   }
 });
 
+test("a slow gateway returns its cursor before the timeout", async (context) => {
+  const client = createScriptedClient(context, [
+    (router) =>
+      router.rpc(StorefrontService.method.listDrops, ({ page }) =>
+        setTimeout(50, { nextCursor: `${Number(page?.cursor) + 1}`, indexedHeight: 3n }),
+      ),
+    (router) => router.rpc(StorefrontService.method.listDrops, () => ({ indexedHeight: 3n })),
+  ]);
+  assert.ok((await client.storefront.listDrops({ timeoutMs: 6000 })).nextCursor);
+});
+
 test("merged pages have their lowest indexedHeight", async (context) => {
   const client = createScriptedClient(context, [
     (router) =>

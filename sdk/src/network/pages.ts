@@ -53,7 +53,8 @@ function checkPage<Row>(order: PageOrder<Row>, cursor: string, rows: Row[], next
  * forever, so such a page is returned only if no other gateway has a better one. Those are asked at once, except
  * the ones that have failed recently, for whose timeout each page would otherwise wait. They get at most half of
  * the time that deadline has left. The better page may omit rows, so it is used only if the first gateway fails, or has
- * nothing as good within MAX_EMPTY_PAGES.
+ * nothing as good within MAX_EMPTY_PAGES. After half of the time, the first gateway's latest cursor is returned, so that
+ * a slow gateway makes progress.
  */
 export async function fetchPage<
   Row,
@@ -71,6 +72,7 @@ export async function fetchPage<
     const rank = checkPage(order, pageCursor, page.rows, page.nextCursor ?? "");
     return { gateway, page, rank: page.rows.length > 0 ? undefined : rank };
   };
+  const reserveMs = deadline.getRemainingMs() / 2;
   const first = await session.requestWithFailover(deadline, ask);
   if (first.rank === undefined) return first.page;
   const timeoutMs = Math.min(ARCHIVE_TIMEOUT_FACTOR * session.silenceTimeoutMs, deadline.getRemainingMs() / 2);
@@ -95,6 +97,7 @@ export async function fetchPage<
   let current = first;
   for (let pageCount = 1; isBetter(best, current); pageCount++) {
     if (pageCount === MAX_EMPTY_PAGES) return best.page;
+    if (deadline.getRemainingMs() < reserveMs) break;
     const { nextCursor, indexedHeight, unknownCount } = current.page;
     try {
       current = await runWithDeadline(ARCHIVE_TIMEOUT_FACTOR * session.silenceTimeoutMs, deadline.signal, (attempt) =>
