@@ -41,19 +41,18 @@ func (s *Sealer) handleWrongChunk(height uint64, key chunkKey) {
 }
 
 func (s *Sealer) handleSealStatus(sender peer.ID, status *sealStatus) {
-	if status.Height < s.table.getSealedHeight() {
-		s.sendSealStatus(sender)
+	if !status.IsReply && status.Height < s.table.getSealedHeight() {
+		s.env.Send(s.makeSealStatus(true), sender)
 	}
 	s.requester.peerHeights[sender] = status.Height
 	s.recordAbstention(sender.Index, status.AbstainThroughHeight)
 	s.requester.requestSeals()
 }
 
-func (s *Sealer) sendSealStatus(recipients ...peer.ID) {
-	status := &sealStatus{
-		Height: s.table.getSealedHeight(), AbstainThroughHeight: s.table.commitments.GetAbstentionHeight(),
+func (s *Sealer) makeSealStatus(isReply bool) *sealStatus {
+	return &sealStatus{
+		Height: s.table.getSealedHeight(), AbstainThroughHeight: s.table.commitments.GetAbstentionHeight(), IsReply: isReply,
 	}
-	s.env.Send(status, recipients...)
 }
 
 // recordAbstention notes the height through which the consensus node with index claims to abstain.
@@ -144,7 +143,7 @@ func (s *Sealer) retryStalledHeights() {
 	if heightCount == 0 {
 		return
 	}
-	s.sendSealStatus(s.peers...)
+	s.env.Send(s.makeSealStatus(false), s.peers...)
 	// Nobody can vote above a height that lacks approvals, so repeats there would only add load.
 	isVotable := true
 	for _, state := range s.table.listLowestHeights(heightCount) {

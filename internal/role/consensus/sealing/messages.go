@@ -64,6 +64,8 @@ type sealStatus struct {
 	Height uint64
 	// AbstainThroughHeight is the last height at which the sender may have forgotten what it signed.
 	AbstainThroughHeight uint64
+	// IsReply marks an answer. It gets none, because each would be outdated on arrival while both nodes are sealing.
+	IsReply bool
 }
 
 // Spec implements node.Message.
@@ -73,6 +75,7 @@ func (*sealStatus) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 101, 
 func (m *sealStatus) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Height)
 	wire.Uint(c, &m.AbstainThroughHeight)
+	c.Bool(&m.IsReply)
 }
 
 // decisionVote is the sender's VoteKey signature of Decision.

@@ -5,12 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/simulation"
 	"github.com/remint/remint/internal/wire/bitmap"
-	"github.com/stretchr/testify/require"
 )
 
 // listFaultyPeers returns the nodes that the sealer with index ignores, in any order.
@@ -21,6 +22,23 @@ func (n *testNetwork) listFaultyPeers(index int) (ids []peer.ID) {
 		}
 	}
 	return ids
+}
+
+// While both nodes seal, each answer is behind its recipient on arrival.
+func TestAnswerToASealStatusIsNotAnswered(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{})
+	n.runBlocks(2, 1)
+	n.waitUntilSealed()
+	statuses := recordMessages[*sealStatus](n)
+	n.sealers[0].handleSealStatus(n.nodes[1].ID(), &sealStatus{})
+	n.world.RunFor(time.Second)
+	require.Len(t, *statuses, 1)
+	outdated := *(*statuses)[0].message
+	outdated.Height--
+	n.sealers[1].handleSealStatus(n.nodes[0].ID(), &outdated)
+	n.world.RunFor(time.Second)
+	require.Len(t, *statuses, 1)
 }
 
 func TestNormalPathNeedsNoRetry(t *testing.T) {
