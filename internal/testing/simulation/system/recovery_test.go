@@ -5,6 +5,7 @@ package system
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/consensus/simplex"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/simulation"
 )
 
@@ -133,4 +135,13 @@ func TestAllExecutorsReturnFarBehind(t *testing.T) {
 	if printReport(*firstSeed, report); err != nil || report.MaxSealGap > maxGap {
 		t.Errorf("error=%v and MaxSealGap=%s, expected at most %s", err, report.MaxSealGap, maxGap)
 	}
+}
+
+// The seed has this schedule only with the tag byzantine, and any change of timing gives it another.
+func TestOrderingResumesInTimeAfterPowerLossesBesideASilentNode(t *testing.T) {
+	_, err := Run(7010422, getLog())
+	if err != nil && !strings.Contains(err.Error(), "slow recovery") {
+		t.Fatal(err)
+	}
+	knownissue.AllowFailure(t, err)
 }
