@@ -15,7 +15,7 @@ type Versions struct {
 }
 
 // Implemented describes this binary. Only the initialization of a test build modifies it.
-var Implemented = Versions{PeerProtocol: 5, Rules: LatestRules}
+var Implemented = Versions{PeerProtocol: 6, Rules: LatestRules}
 
 // Covers reports whether neither version of v is below that of required.
 func (v Versions) Covers(required Versions) bool {
