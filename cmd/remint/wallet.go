@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/tool/wallet"
 )
 
 func newWalletCommand() *cobra.Command {
@@ -21,15 +21,11 @@ func newWalletCommand() *cobra.Command {
 	}
 	command.AddCommand(
 		newWalletKeyCommand(), newWalletLookupCommand(), newWalletVerifyCommand(), newWalletEventsCommand(),
-		newWalletListCommand("items ACCOUNT", "List the items of an account", adaptList((*client.Client).ListItems), formatItemRow),
-		newWalletListCommand("listings DROP", "List a drop's offers by price", adaptList((*client.Client).ListListings), formatItemRow),
-		newWalletListCommand(
-			"history ACCOUNT", "List an account's transactions, earnings and sponsorships, newest first",
-			adaptList((*client.Client).ListFullHistory), formatEvent,
-		),
-		newWalletListCommand("payouts ACCOUNT", "List an account's shares of the fee pool, newest first",
-			adaptList((*client.Client).ListPayouts), formatPayout),
-		newWalletListCommand("item-history DROP SERIAL", "List the changes of an item, newest first", listItemHistory, formatEvent),
+		newWalletListCommand("items ACCOUNT", "List the items of an account", wallet.Items),
+		newWalletListCommand("listings DROP", "List a drop's offers by price", wallet.Listings),
+		newWalletListCommand("history ACCOUNT", "List an account's transactions, earnings and sponsorships, newest first", wallet.History),
+		newWalletListCommand("payouts ACCOUNT", "List an account's shares of the fee pool, newest first", wallet.Payouts),
+		newWalletListCommand("item-history DROP SERIAL", "List the changes of an item, newest first", wallet.ItemHistory),
 		newWalletSettleCommand(), newWalletWinnersCommand(),
 		newWalletShowDraftCommand(), newWalletSignDraftCommand(), newWalletSubmitDraftCommand(),
 		newWalletRevokeDraftCommand(),
@@ -45,28 +41,27 @@ const offlineAnnotation = "offline"
 // offlineAnnotations mark a command that needs no gateway.
 var offlineAnnotations = map[string]string{offlineAnnotation: "true"}
 
-// walletSession is what a wallet command needs to reach the network and print.
-type walletSession struct {
-	*cobra.Command
-	ledger *client.Client
-	isJSON bool
+// newWalletSession returns a session without a client on the streams of command.
+func newWalletSession(command *cobra.Command, isJSON bool) *wallet.Session {
+	return &wallet.Session{Stdin: command.InOrStdin(), Stdout: command.OutOrStdout(), Stderr: command.ErrOrStderr(), IsJSON: isJSON}
 }
 
 // setWalletAction makes command run action with an open client, under the flag --timeout. A
 // defaultTimeout of 0 is none.
-func setWalletAction(command *cobra.Command, defaultTimeout time.Duration, action func(ctx context.Context, session *walletSession, arguments []string) error) {
-	connection, session := addConnectionFlags(command), &walletSession{Command: command}
+func setWalletAction(command *cobra.Command, defaultTimeout time.Duration, action func(ctx context.Context, session *wallet.Session, arguments []string) error) {
+	connection := addConnectionFlags(command)
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "how long to run at most (0: no limit)")
-	command.Flags().BoolVar(&session.isJSON, "json", false, "print JSON Lines")
+	isJSON := command.Flags().Bool("json", false, "print JSON Lines")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		// A command without the flag gets false.
 		isSignOnly, _ := command.Flags().GetBool("sign-only")
 		connection.isOffline = isSignOnly || command.Flags().Changed("draft") ||
 			command.Annotations[offlineAnnotation] != ""
-		if session.ledger, err = connection.openClient(); err != nil {
+		session := newWalletSession(command, *isJSON)
+		if session.Ledger, err = connection.openClient(); err != nil {
 			return err
 		}
-		defer session.ledger.Close()
+		defer session.Ledger.Close()
 		ctx := command.Context()
 		if *timeout > 0 {
 			var cancel context.CancelFunc
@@ -77,9 +72,37 @@ func setWalletAction(command *cobra.Command, defaultTimeout time.Duration, actio
 	}
 }
 
-func (s *walletSession) printLine(line string) error {
-	_, err := fmt.Fprintln(s.OutOrStdout(), line)
+// optionalUint64 is the pflag.Value of an integer that is nil without its flag.
+type optionalUint64 struct{ target **uint64 }
+
+func (optionalUint64) Type() string { return "uint64" }
+
+func (o optionalUint64) String() string {
+	if *o.target == nil {
+		return ""
+	}
+	return strconv.FormatUint(**o.target, 10)
+}
+
+func (o optionalUint64) Set(text string) error {
+	value, err := strconv.ParseUint(text, 10, 64)
+	*o.target = &value
 	return err
+}
+
+// addSignerFlags adds the flags of a signer, whose role completes "the key that". The name of each starts with prefix.
+func addSignerFlags(command *cobra.Command, signer *wallet.Signer, prefix, role string) {
+	signer.FlagPrefix = prefix
+	flags := command.Flags()
+	flags.StringVar(&signer.KeyPath, prefix+"key", "", "the key `FILE` that "+role)
+	flags.Var(optionalUint64{&signer.Account}, prefix+"account", "the account `ID` of --"+prefix+"key (default: the one in the key file, or to which the key is linked)")
+	flags.Var(optionalUint64{&signer.DevelopmentAccount}, prefix+"dev-account", "the genesis account `ID` of a development network that "+role)
+	command.MarkFlagsMutuallyExclusive(prefix+"key", prefix+"dev-account")
+	command.MarkFlagsMutuallyExclusive(prefix+"account", prefix+"dev-account")
+}
+
+func addReceiptFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "receipt", "", "save the transaction and its proof to the new `FILE`")
 }
 
 func parseID(argument string) (uint64, error) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/testing/ledgertest"
+	"github.com/remint/remint/internal/tool/wallet"
 )
 
 func TestUnfinishedCreationPreventsAnOfflineOne(t *testing.T) {
@@ -41,7 +42,7 @@ func TestUnfinishedCreationPreventsAnotherButNotItsReplacement(t *testing.T) {
 	f.ledger.SetClockOffset(2 * client.DefaultLifetime)
 	f.ledger.Seal()
 	f.runWallet(creation, false, "new_account=1000")
-	key, err := readWalletKey("a.key")
+	key, err := wallet.ReadKeyFile("a.key")
 	require.NoError(t, err)
 	require.False(t, key.MayHaveAccount)
 }
@@ -60,7 +61,7 @@ func TestCreationThatExecutesOnceCanBeRepeated(t *testing.T) {
 
 func TestConcurrentCommandsCreateOneAccount(t *testing.T) {
 	f := newWalletFixture(t, ledgertest.Faults{})
-	_, err := createWalletKey("a.key")
+	_, err := wallet.CreateKeyFile("a.key")
 	require.NoError(t, err)
 	var commands sync.WaitGroup
 	var successCount atomic.Int64
@@ -77,7 +78,7 @@ func TestConcurrentCommandsCreateOneAccount(t *testing.T) {
 
 func TestFileOfALinkedKeyKeepsItsAccount(t *testing.T) {
 	f := newWalletFixture(t, ledgertest.Faults{})
-	key, err := createWalletKey("a.key")
+	key, err := wallet.CreateKeyFile("a.key")
 	require.NoError(t, err)
 	f.runWallet("open-account --dev-account 1 --public-key "+key.PublicKey.String(), false, "new_account=1000")
 	f.runWallet("add-key --dev-account 2 --new-key a.key", true, "already belongs to account 1000")
@@ -88,7 +89,7 @@ func TestFileOfALinkedKeyKeepsItsAccount(t *testing.T) {
 func TestDraftKeepsTheAccountOfALinkedKeyFile(t *testing.T) {
 	for _, command := range []string{"add-key", "rotate-key", "create-account"} {
 		f := newWalletFixture(t, ledgertest.Faults{})
-		key, err := createWalletKey("a.key")
+		key, err := wallet.CreateKeyFile("a.key")
 		require.NoError(t, err)
 		f.runWallet("open-account --dev-account 1 --public-key "+key.PublicKey.String(), false, "new_account=1000")
 		f.runWallet(command+" --dev-account 2 --new-key a.key --draft a.json", false, "")

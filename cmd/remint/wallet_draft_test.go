@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/testing/ledgertest"
+	"github.com/remint/remint/internal/tool/wallet"
 )
 
 func TestWalletSwapsOnlyWithBothSignatures(t *testing.T) {
@@ -82,7 +83,7 @@ func TestWalletSignsWithSeveralKeys(t *testing.T) {
 	f.runWallet("set-threshold --dev-account 3 --threshold 2", false, "ok")
 	const transfer = "transfer --dev-account 3 --to 4 --amount 1"
 	f.runWallet(transfer, true, "too_few_signatures")
-	key, err := readWalletKey("b.key")
+	key, err := wallet.ReadKeyFile("b.key")
 	require.NoError(t, err)
 	f.runWallet(transfer+" --draft d.json --signer "+key.PublicKey.String(), false, "")
 	f.runWallet("sign-draft d.json --dev-account 3 --yes", false, "")

@@ -15,6 +15,7 @@ import (
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/testing/ledgertest"
+	"github.com/remint/remint/internal/tool/wallet"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -99,7 +100,7 @@ func TestExpirySearchContinuesAbovePrunedHeights(t *testing.T) {
 		ledger := pruned.openClient()
 		_, err := ledger.GetSeal(t.Context(), expectedHeight+8)
 		require.NoError(t, err)
-		return findLastHeight(t.Context(), ledger, uint64(time.Now().Add(time.Minute).UnixMilli()))
+		return wallet.FindLastHeight(t.Context(), ledger, uint64(time.Now().Add(time.Minute).UnixMilli()))
 	}
 	height, err := searchFrom(expectedHeight)
 	require.NoError(t, err)

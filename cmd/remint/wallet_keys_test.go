@@ -9,12 +9,13 @@ import (
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/crypto/passkey"
 	"github.com/remint/remint/internal/testing/ledgertest"
+	"github.com/remint/remint/internal/tool/wallet"
 )
 
 func TestWalletManagesTheKeysOfASponsoredAccount(t *testing.T) {
 	const sponsored = " --sponsor-dev-account 1"
 	f := newWalletFixture(t, ledgertest.Faults{})
-	first, err := createWalletKey("a.key")
+	first, err := wallet.CreateKeyFile("a.key")
 	require.NoError(t, err)
 	firstKey, phoneKey := first.PublicKey.String(), client.AccountKey(passkey.NewSoftwareAuthenticator([32]byte{}).Public()).String()
 	f.runWallet("open-account --dev-account 1 --public-key "+firstKey, false, "new_account=1000")

@@ -12,6 +12,7 @@ import (
 
 	"github.com/remint/remint/internal/testing/ledgertest"
 	"github.com/remint/remint/internal/testing/long"
+	"github.com/remint/remint/internal/tool/wallet"
 )
 
 // A gateway without a recent block still reports its status.
@@ -30,7 +31,7 @@ func TestWinnersFailsIfNoGatewayServesLatestReads(t *testing.T) {
 	halted.Start()
 	t.Cleanup(halted.Close)
 	f.gatewayURL = halted.URL
-	ctx, cancel := context.WithTimeout(t.Context(), 2*pageTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*wallet.PageTimeout)
 	defer cancel()
 	_, err := f.executeWallet(ctx, "winners 1")
 	require.ErrorContains(t, err, "the gateway is catching up")

@@ -3,19 +3,21 @@ package main
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/ledgertest"
+	"github.com/remint/remint/internal/tool/wallet"
 )
 
 const repeatedTransfer = "transfer --dev-account 1 --to 2 --amount 5"
@@ -56,9 +58,14 @@ func (f walletFixture) findPendingRecord() string {
 
 // readSavedTransaction returns the latest transaction of that record.
 func (f walletFixture) readSavedTransaction() *client.Transaction {
-	record := pendingRecord{path: f.findPendingRecord()}
-	require.NoError(f, record.readTransactions(f.openClient()))
-	return record.transactions[len(record.transactions)-1]
+	var record struct {
+		Version      int      `json:"version"`
+		Transactions [][]byte `json:"transactions"`
+	}
+	require.NoError(f, fileio.ReadJSON(f.findPendingRecord(), &record))
+	transaction, err := f.openClient().ParseTransaction(record.Transactions[len(record.Transactions)-1])
+	require.NoError(f, err)
+	return transaction
 }
 
 func TestRepeatedCommandResolvesItsTransaction(t *testing.T) {
@@ -182,7 +189,7 @@ func TestSavedSuccessStandsOnlyForTheSameKeysAndThreshold(t *testing.T) {
 	t.Run("limited key", func(t *testing.T) {
 		f := newWalletFixture(t, ledgertest.Faults{})
 		f.ledger.Seal(f.interruptWallet(addKey).Bytes())
-		key, err := readWalletKey("b.key")
+		key, err := wallet.ReadKeyFile("b.key")
 		require.NoError(t, err)
 		flags := " --dev-account 3 --public-key " + key.PublicKey.String()
 		f.runWallet("remove-key"+flags, false, "ok")
@@ -202,7 +209,7 @@ func TestSavedSuccessStandsOnlyForTheSameKeysAndThreshold(t *testing.T) {
 				expected = "too_few_signatures"
 				line := "set-threshold --dev-account 3 --threshold 2 --draft d.json"
 				for _, path := range []string{"b.key", "c.key"} {
-					key, err := readWalletKey(path)
+					key, err := wallet.ReadKeyFile(path)
 					require.NoError(t, err)
 					line += " --signer " + key.PublicKey.String()
 				}
@@ -234,17 +241,16 @@ func TestRecordOfAPurchaseDoesNotDependOnTheRules(t *testing.T) {
 	// The purchase fails, because that gateway has no proofs of amounts for lookup.
 	f.runWallet("transfer --dev-account 1 --to 2 --amount 999995", false, "ok")
 	first := f.interruptWallet("buy-drop --dev-account 1 --drop 7 --max-price 10")
-	expected, err := getStatePath(f.openClient(), "pending", 1, client.BuyDrop(7, 10))
-	require.NoError(t, err)
-	require.Equal(t, expected, f.findPendingRecord())
+	path := f.findPendingRecord()
+	require.Equal(t, fmt.Sprintf("pending-1-%x.json", sha256.Sum256(new(client.BuyDrop(7, 10)).Encode())), filepath.Base(path))
 	f.ledger.Seal(first.Bytes())
 	f.runWallet("lookup "+first.ID().String(), false, "buy_drop")
-	require.NoFileExists(t, expected)
+	require.NoFileExists(t, path)
 }
 
 func TestRepeatedRotationOfALinkedKeyResolvesItsTransaction(t *testing.T) {
 	f := newWalletFixture(t, ledgertest.Faults{})
-	key, err := createWalletKey("old.key")
+	key, err := wallet.CreateKeyFile("old.key")
 	require.NoError(t, err)
 	f.runWallet("open-account --dev-account 1 --public-key "+key.PublicKey.String(), false, "new_account=1000")
 	f.runWallet("transfer --dev-account 1 --to 1000 --amount 100", false, "ok")
@@ -312,7 +318,7 @@ func TestUnrecordedKeyGetsNoSecondAccountOffline(t *testing.T) {
 // The configuration directory is usable, but knows nothing about a submission from another machine.
 func TestKeyGetsOneOfflineCreation(t *testing.T) {
 	f := newWalletFixture(t, ledgertest.Faults{})
-	_, err := createWalletKey("a.key")
+	_, err := wallet.CreateKeyFile("a.key")
 	require.NoError(t, err)
 	f.runWallet("create-account --dev-account 1 --new-key a.key --draft missing/a.json", true, "missing")
 	f.runWallet("create-account --dev-account 1 --new-key a.key --sign-only", false, "")
@@ -324,24 +330,10 @@ func TestKeyGetsOneOfflineCreation(t *testing.T) {
 
 func TestLinkedKeyGetsNoSecondAccount(t *testing.T) {
 	f := newWalletFixture(t, ledgertest.Faults{})
-	key, err := createWalletKey("a.key")
+	key, err := wallet.CreateKeyFile("a.key")
 	require.NoError(t, err)
 	f.runWallet("open-account --dev-account 1 --public-key "+key.PublicKey.String(), false, "new_account=1000")
 	f.runWallet("create-account --dev-account 1 --new-key a.key", true, "can sign for account 1000 already")
-}
-
-func TestPendingRecordHasOneHolder(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "record")
-	first, err := openPendingRecord(t.Context(), nil, path)
-	require.NoError(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-	defer cancel()
-	_, err = openPendingRecord(ctx, nil, path)
-	require.ErrorContains(t, err, "another process")
-	first.releaseLock()
-	second, err := openPendingRecord(t.Context(), nil, path)
-	require.NoError(t, err)
-	second.releaseLock()
 }
 
 func TestLookupClaimsNoLifetime(t *testing.T) {
@@ -359,7 +351,7 @@ func TestDraftRecordsTheAccountOfANewKey(t *testing.T) {
 
 func TestNewKeyGetsNoSecondAccount(t *testing.T) {
 	f := newWalletFixture(t, ledgertest.Faults{})
-	key, err := createWalletKey("a.key")
+	key, err := wallet.CreateKeyFile("a.key")
 	require.NoError(t, err)
 	f.runWallet("create-account --dev-account 1 --public-key "+key.PublicKey.String(), false, "new_account=1000")
 	// The gateway of ledgertest lists only accounts that have sent a transaction.

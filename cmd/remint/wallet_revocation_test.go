@@ -19,6 +19,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/ledgertest"
+	"github.com/remint/remint/internal/tool/wallet"
 )
 
 func TestWalletReportsTheRevocationOfAnEvictedNonceAsLate(t *testing.T) {
@@ -38,11 +39,13 @@ func (f walletFixture) evictDraftNonce() string {
 	f.runWallet("transfer --dev-account 3 --to 4 --amount 1 --draft d.json", false, "")
 	f.runWallet("sign-draft d.json --dev-account 3 --yes", false, "")
 	f.runWallet("submit-draft d.json", false, "ok")
-	draft, err := readDraftFile(f.openClient(), "d.json")
+	draft, err := wallet.ReadDraftFile(f.openClient(), "d.json")
+	require.NoError(f, err)
+	envelope, err := protocol.RawTransaction(draft.Bytes()).DecodeEnvelope()
 	require.NoError(f, err)
 	f.ledger.SetClockOffset(2 * client.NonceRetention)
 	f.runWallet("transfer --dev-account 3 --to 4 --amount 2", false, "ok: transfer")
-	return fmt.Sprint("revoke --dev-account 3 --nonce ", draft.decodeEnvelope().Nonce)
+	return fmt.Sprint("revoke --dev-account 3 --nonce ", envelope.Nonce)
 }
 
 // omitHistories returns f with a gateway whose histories are empty.
@@ -92,7 +95,7 @@ func TestRevocationBesideUsedNoncesNeedsNoHistory(t *testing.T) {
 	ledger, err := client.New(f.ledger.GenesisFile, client.Config{Gateways: []string{f.gatewayURL}})
 	require.NoError(t, err)
 	defer ledger.Close()
-	mayHaveEvicted, err := checkEviction(t.Context(), ledger, client.Event{Account: 3, Nonce: 77})
+	mayHaveEvicted, err := wallet.CheckEviction(t.Context(), ledger, client.Event{Account: 3, Nonce: 77})
 	require.NoError(t, err)
 	require.False(t, mayHaveEvicted)
 }
@@ -114,7 +117,7 @@ func TestRevocationOfTheLastUnusedNonceOfAWordNeedsNoHistory(t *testing.T) {
 		answer, err := ledger.Read(t.Context(), client.QueryAccount(3))
 		require.NoError(t, err)
 		revocation := client.Event{Account: 3, Nonce: contract.NoncesPerWord, Receipt: &client.Receipt{Height: answer.Height + 1}}
-		mayHaveEvicted, err := checkEviction(t.Context(), ledger, revocation)
+		mayHaveEvicted, err := wallet.CheckEviction(t.Context(), ledger, revocation)
 		require.NoError(t, err)
 		return mayHaveEvicted
 	}

@@ -90,7 +90,7 @@ func TestWalletSendsEveryOperation(t *testing.T) {
 func TestWalletProtectsKeyFiles(t *testing.T) {
 	f := newWalletFixture(t, ledgertest.Faults{})
 	f.runWallet("new-key a.key", false, "")
-	if info, err := os.Stat("a.key"); err != nil || info.Mode().Perm() != privateFileMode {
+	if info, err := os.Stat("a.key"); err != nil || info.Mode().Perm() != 0o600 {
 		t.Fatalf("key file %v, expected mode 0600; error: %v", info, err)
 	}
 	f.runWallet("new-key a.key", true, "choose another file name")
@@ -112,7 +112,11 @@ func TestWalletVerifiesOnlyUnalteredReceipts(t *testing.T) {
 	f := newWalletFixture(t, ledgertest.Faults{})
 	f.runWallet("transfer --dev-account 1 --to 2 --amount 5 --receipt r.json", false, "ok")
 	f.runWallet("verify r.json", false, "ok: transfer account=1 to=2 amount=5")
-	var saved receiptFile
+	var saved struct {
+		Version     int    `json:"version"`
+		Transaction []byte `json:"transaction"`
+		Receipt     []byte `json:"receipt"`
+	}
 	if err := fileio.ReadJSON("r.json", &saved); err != nil {
 		t.Fatal(err)
 	}

@@ -1,4 +1,4 @@
-package main
+package wallet
 
 import (
 	"context"
@@ -8,52 +8,31 @@ import (
 	"slices"
 	"time"
 
-	"github.com/spf13/cobra"
-
 	"github.com/remint/remint/client"
 )
 
-// draftFlags make a command append its operation to a draft file instead of sending it.
-type draftFlags struct {
-	path       string
-	signerKeys []string
-	lifetime   time.Duration
+// DraftTarget makes a Send append its operation to the draft file at Path, unless that is empty.
+type DraftTarget struct {
+	Path string
+	// SignerKeys are public keys in hexadecimal that will sign for the account.
+	SignerKeys []string
+	// Lifetime replaces the expiry of the draft, unless it is 0.
+	Lifetime time.Duration
 }
 
-func addDraftFlags(command *cobra.Command) *draftFlags {
-	d, flags := &draftFlags{}, command.Flags()
-	flags.StringVar(&d.path, "draft", "",
-		"append the operation to the atomic transaction in `FILE`, and do not sign it")
-	flags.StringSliceVar(&d.signerKeys, "signer", nil,
-		"a public key in `HEX` that will sign --draft for the account (repeatable)")
-	flags.DurationVar(&d.lifetime, "lifetime", 0,
-		"the time from now after which --draft expires (default: 5m after its creation)")
-	command.MarkFlagsMutuallyExclusive("draft", "sign-only", "receipt")
-	return d
-}
-
-func (d *draftFlags) checkValues(command *cobra.Command) error {
-	hasLifetime := command.Flags().Changed("lifetime")
-	if d.path == "" && (d.signerKeys != nil || hasLifetime) {
-		return errors.New("--signer and --lifetime need --draft FILE")
-	}
-	if hasLifetime && d.lifetime <= 0 {
-		return fmt.Errorf("--lifetime %s, expected a positive duration", d.lifetime)
-	}
-	return nil
-}
-
-// loadParty returns the account of signer with its key, if that is on this machine, and with d.signerKeys.
-func (d *draftFlags) loadParty(ctx context.Context, session *walletSession, signer *signerFlags) (client.Party, error) {
-	party := client.Party{Account: signer.account}
-	if d.signerKeys == nil || signer.hasFlag("key") || !signer.hasFlag("account") {
+// loadParty returns the account of signer with its key, if that is on this machine, and with d.SignerKeys.
+func (d *DraftTarget) loadParty(ctx context.Context, session *Session, signer *Signer) (client.Party, error) {
+	var party client.Party
+	if d.SignerKeys != nil && signer.KeyPath == "" && signer.Account != nil {
+		party.Account = *signer.Account
+	} else {
 		account, key, err := signer.loadSigner(ctx, session)
 		if err != nil {
 			return party, fmt.Errorf("%w\nFor a key that is elsewhere, use --account ID --signer HEX", err)
 		}
 		party = client.Party{Account: account, Keys: []client.AccountKey{client.MakeAccountKey(key.Public())}}
 	}
-	for _, text := range d.signerKeys {
+	for _, text := range d.SignerKeys {
 		var key client.AccountKey
 		err := key.UnmarshalText([]byte(text))
 		if err != nil {
@@ -80,7 +59,7 @@ func mergeParty(parties []client.Party, added client.Party) []client.Party {
 
 // inheritOptions gives options, which are those of account, the nonce and expiry of previous. It fails if replacing
 // previous would lose a signature or ignore an option.
-func inheritOptions(options *client.SignOptions, account uint64, previous *walletDraft) error {
+func inheritOptions(options *client.SignOptions, account uint64, previous *Draft) error {
 	envelope := previous.decodeEnvelope()
 	switch {
 	case slices.ContainsFunc(previous.listKeys(), func(key draftKey) bool { return key.HasSigned }):
@@ -100,13 +79,13 @@ func inheritOptions(options *client.SignOptions, account uint64, previous *walle
 }
 
 // appendOperation adds the operation of party to the draft file, which it creates if there is none.
-func (d *draftFlags) appendOperation(
-	ctx context.Context, session *walletSession, party client.Party, operation client.Operation,
+func (d *DraftTarget) appendOperation(
+	ctx context.Context, session *Session, party client.Party, operation client.Operation,
 	options client.SignOptions,
 ) error {
 	var parties []client.Party
 	var steps []client.Step
-	previous, err := readDraftFile(session.ledger, d.path)
+	previous, err := ReadDraftFile(session.Ledger, d.Path)
 	if err == nil {
 		parties, steps = previous.Parties(), previous.Steps()
 		err = inheritOptions(&options, party.Account, previous)
@@ -114,15 +93,15 @@ func (d *draftFlags) appendOperation(
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if d.lifetime > 0 || options.Expiry.IsZero() {
+	if d.Lifetime > 0 || options.Expiry.IsZero() {
 		session.correctClock(ctx)
 	}
-	if d.lifetime > 0 {
-		options.Expiry = session.ledger.Now().Add(d.lifetime)
+	if d.Lifetime > 0 {
+		options.Expiry = session.Ledger.Now().Add(d.Lifetime)
 	}
 	steps = append(steps, client.Step{Account: party.Account, Operation: operation})
-	draft := &walletDraft{path: d.path}
-	draft.Draft, err = session.ledger.NewDraft(ctx, mergeParty(parties, party), steps, options)
+	draft := &Draft{path: d.Path}
+	draft.Draft, err = session.Ledger.NewDraft(ctx, mergeParty(parties, party), steps, options)
 	if err != nil {
 		return err
 	}
@@ -130,5 +109,5 @@ func (d *draftFlags) appendOperation(
 	if err != nil {
 		return err
 	}
-	return session.printLine(draft.formatContent(session.isJSON))
+	return session.printLine(draft.formatContent(session.IsJSON))
 }

@@ -1,4 +1,4 @@
-package main
+package wallet
 
 import (
 	"context"
@@ -149,12 +149,12 @@ func findPendingPath(ledger *client.Client, event client.Event) (path string, fo
 }
 
 // removePendingRecord removes the record that holds the transaction of event, whose outcome the wallet has printed.
-func removePendingRecord(ctx context.Context, session *walletSession, event client.Event) error {
-	path, found := findPendingPath(session.ledger, event)
+func removePendingRecord(ctx context.Context, session *Session, event client.Event) error {
+	path, found := findPendingPath(session.Ledger, event)
 	if !found {
 		return nil
 	}
-	record, err := openPendingRecord(ctx, session.ledger, path)
+	record, err := openPendingRecord(ctx, session.Ledger, path)
 	if err != nil {
 		return err
 	}
@@ -162,7 +162,7 @@ func removePendingRecord(ctx context.Context, session *walletSession, event clie
 	if !record.hasTransaction(event.Transaction.ID()) {
 		return nil
 	}
-	fmt.Fprintln(session.ErrOrStderr(), "This is the outcome of the unfinished command. Repeating it now sends a new transaction.")
+	fmt.Fprintln(session.Stderr, "This is the outcome of the unfinished command. Repeating it now sends a new transaction.")
 	return record.removeFile()
 }
 

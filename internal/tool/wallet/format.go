@@ -1,4 +1,4 @@
-package main
+package wallet
 
 import (
 	"encoding/json"
@@ -106,7 +106,7 @@ func formatOperation(account uint64, operation *client.Operation, sponsor *uint6
 	text := fmt.Sprintf("%s account=%d", operation.Kind, account)
 	operation.VisitFields(func(name string, value *uint64) {
 		if name == "permissions" {
-			text += fmt.Sprintf(" %s=%s", name, (*permissionsFlag)(value))
+			text += fmt.Sprintf(" %s=%s", name, (*Permissions)(value))
 		} else {
 			text += fmt.Sprintf(" %s=%d", name, *value)
 		}

@@ -1,4 +1,4 @@
-package main
+package wallet
 
 import (
 	"fmt"
@@ -11,12 +11,10 @@ import (
 
 const sponsorPermission = "sponsor"
 
-// permissionsFlag is the pflag.Value of Operation.Permissions: a list of names, separated by commas.
-type permissionsFlag uint64
+// Permissions is the text form of Operation.Permissions: a list of names, separated by commas.
+type Permissions uint64
 
-func (*permissionsFlag) Type() string { return "names" }
-
-func (p *permissionsFlag) String() string {
+func (p *Permissions) String() string {
 	var names []string
 	limits := market.MakeKeyLimits(uint64(*p), 0, 0)
 	if limits.CanSponsor {
@@ -28,7 +26,8 @@ func (p *permissionsFlag) String() string {
 	return strings.Join(names, ",")
 }
 
-func (p *permissionsFlag) Set(text string) error {
+// Set adds the permissions that text names.
+func (p *Permissions) Set(text string) error {
 	grantable := slices.DeleteFunc(slices.Clone(market.ListOperationKinds()), func(kind market.OperationKind) bool {
 		return kind.ManagesKeys() || kind == market.Revoke
 	})
@@ -41,7 +40,7 @@ func (p *permissionsFlag) Set(text string) error {
 		} else if !limits.CanSponsor {
 			return fmt.Errorf("permission %q, expected %s or one of %v", name, sponsorPermission, grantable)
 		}
-		*p |= permissionsFlag(limits.MakeOperation(client.AccountKey{}).Permissions)
+		*p |= Permissions(limits.MakeOperation(client.AccountKey{}).Permissions)
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package main
+package wallet
 
 import (
 	"context"
@@ -31,7 +31,7 @@ func checkRevocation(ctx context.Context, ledger *client.Client, event client.Ev
 
 // findEvictedUse returns an earlier transaction with the account and the nonce of revocation, or nil.
 func findEvictedUse(ctx context.Context, ledger *client.Client, revocation client.Event) (*client.Event, error) {
-	if mayHaveEvicted, err := checkEviction(ctx, ledger, revocation); err != nil || !mayHaveEvicted {
+	if mayHaveEvicted, err := CheckEviction(ctx, ledger, revocation); err != nil || !mayHaveEvicted {
 		return nil, err
 	}
 	hasNonce := func(event client.Event) bool {
@@ -53,9 +53,9 @@ func findEvictedUse(ctx context.Context, ledger *client.Client, revocation clien
 	}
 }
 
-// checkEviction reports whether the ledger may have evicted the nonce of revocation. That nonce is permanent now, which hides its
+// CheckEviction reports whether the ledger may have evicted the nonce of revocation. That nonce is permanent now, which hides its
 // buckets, so it reads an unused one of the same word, or else the state before the revocation, which a gateway keeps only briefly.
-func checkEviction(ctx context.Context, ledger *client.Client, revocation client.Event) (bool, error) {
+func CheckEviction(ctx context.Context, ledger *client.Client, revocation client.Event) (bool, error) {
 	for mask := uint64(contract.NoncesPerWord - 1); mask > 0; mask-- {
 		answer, err := ledger.Read(ctx, client.QueryNonce(revocation.Account, revocation.Nonce^mask))
 		if err != nil || !answer.IsNonceUsed {

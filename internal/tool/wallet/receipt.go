@@ -1,4 +1,4 @@
-package main
+package wallet
 
 import (
 	"context"
@@ -7,12 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
-
-	"github.com/spf13/cobra"
 
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/assembly/genesisfile"
 	"github.com/remint/remint/internal/fileio"
 )
 
@@ -64,10 +60,6 @@ func (f *receiptFile) verifyProofs(ledger *client.Client) (client.Event, error) 
 	return event, err
 }
 
-func addReceiptFlag(command *cobra.Command, path *string) {
-	command.Flags().StringVar(path, "receipt", "", "save the transaction and its proof to the new `FILE`")
-}
-
 // checkReceiptPath rejects a path before anything is sent. An existing file may be a key.
 func checkReceiptPath(path string) error {
 	if path == "" {
@@ -94,47 +86,28 @@ func writeReceiptFile(path string, event client.Event) error {
 	return nil
 }
 
-func newWalletLookupCommand() *cobra.Command {
-	command := &cobra.Command{Use: "lookup TRANSACTION_ID", Short: "Fetch and verify the outcome of an earlier transaction", Args: cobra.ExactArgs(1)}
-	var receiptPath string
-	addReceiptFlag(command, &receiptPath)
-	setWalletAction(command, 30*time.Second, func(ctx context.Context, session *walletSession, arguments []string) error {
-		var id client.Hash
-		if err := id.UnmarshalText([]byte(arguments[0])); err != nil {
-			return fmt.Errorf("transaction ID %q: %w", arguments[0], err)
-		}
-		event, err := session.ledger.GetTransaction(ctx, id)
-		if err != nil {
-			return fmt.Errorf("%w\nThat is no proof: the transaction may have executed, or may execute until the expiry "+
-				"that its command or `remint wallet show-draft` printed. Check `remint status` and look again", err)
-		}
-		err = errors.Join(session.printLine(formatEvent(event, session.isJSON)), writeReceiptFile(receiptPath, event),
-			recordNewKeys(ctx, session, event))
-		if err != nil {
-			return err
-		}
-		return removePendingRecord(ctx, session, event)
-	})
-	return command
-}
-
-func newWalletVerifyCommand() *cobra.Command {
-	command := &cobra.Command{Use: "verify FILE", Short: "Verify a saved receipt offline, from the genesis file alone", Args: cobra.ExactArgs(1)}
-	genesisPath := command.Flags().String("genesis", "", "the genesis `FILE`")
-	directory := command.Flags().String("dir", "", "the network's `DIRECTORY`, which supplies the genesis file")
-	isJSON := command.Flags().Bool("json", false, "print JSON")
-	command.MarkFlagsOneRequired("genesis", "dir")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if *genesisPath == "" {
-			*genesisPath = filepath.Join(*directory, genesisfile.GenesisName)
-		}
-		event, err := verifyReceiptFile(*genesisPath, arguments[0])
-		if err == nil {
-			_, err = fmt.Fprintln(command.OutOrStdout(), formatEvent(event, *isJSON))
-		}
+// LookUpTransaction prints the outcome of the transaction id, and saves its receipt unless receiptPath is empty.
+func LookUpTransaction(ctx context.Context, session *Session, id client.Hash, receiptPath string) error {
+	event, err := session.Ledger.GetTransaction(ctx, id)
+	if err != nil {
+		return fmt.Errorf("%w\nThat is no proof: the transaction may have executed, or may execute until the expiry "+
+			"that its command or `remint wallet show-draft` printed. Check `remint status` and look again", err)
+	}
+	err = errors.Join(session.printLine(formatEvent(event, session.IsJSON)), writeReceiptFile(receiptPath, event),
+		recordNewKeys(ctx, session, event))
+	if err != nil {
 		return err
 	}
-	return command
+	return removePendingRecord(ctx, session, event)
+}
+
+// VerifyReceipt prints the outcome that the receipt file at path proves. It needs no session.Ledger.
+func VerifyReceipt(session *Session, genesisPath, path string) error {
+	event, err := verifyReceiptFile(genesisPath, path)
+	if err != nil {
+		return err
+	}
+	return session.printLine(formatEvent(event, session.IsJSON))
 }
 
 func verifyReceiptFile(genesisPath, path string) (event client.Event, err error) {

@@ -1,4 +1,4 @@
-package main
+package wallet
 
 import (
 	"context"
@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/remint/remint/client"
@@ -19,35 +18,25 @@ const (
 	settlementProgressInterval = 5 * time.Second
 )
 
-func newWalletSettleCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "settle-raffle", Short: "Close and draw a raffle, award its items and refund the other entries", Args: cobra.NoArgs,
-		Long: "Any account can settle a raffle after its end time, for one fee per entry. A repeated command continues with the remaining entries.",
+// SettleRaffle draws the raffle drop, and settles the entry with the index entry, or all entries if that is nil.
+func SettleRaffle(ctx context.Context, session *Session, signer, sponsor *Signer, drop uint64, entry *uint64) (err error) {
+	if _, err := session.Ledger.GetStatus(ctx); err != nil {
+		return err
 	}
-	signer, sponsor := addSignerFlags(command, "", "signs"), addSignerFlags(command, "sponsor-", "pays the fees")
-	drop := command.Flags().Uint64("drop", 0, operationFields["drop"].usage)
-	entry := command.Flags().Uint64("entry", 0, "settle only the entry with this index (default: all)")
-	requireFlags(command, "drop")
-	setWalletAction(command, 0, func(ctx context.Context, session *walletSession, _ []string) (err error) {
-		if _, err := session.ledger.GetStatus(ctx); err != nil {
-			return err
-		}
-		settler := &client.Settler{Client: session.ledger}
-		if settler.Account, settler.Key, err = signer.loadSigner(ctx, session); err != nil {
-			return err
-		}
-		if settler.Sponsor, err = sponsor.loadSponsor(ctx, session); err != nil {
-			return err
-		}
-		if command.Flags().Changed("entry") {
-			return settleOneEntry(ctx, session, settler, *drop, *entry)
-		}
-		return settleAllEntries(ctx, session, settler, *drop)
-	})
-	return command
+	settler := &client.Settler{Client: session.Ledger}
+	if settler.Account, settler.Key, err = signer.loadSigner(ctx, session); err != nil {
+		return err
+	}
+	if settler.Sponsor, err = sponsor.loadSponsor(ctx, session); err != nil {
+		return err
+	}
+	if entry != nil {
+		return settleOneEntry(ctx, session, settler, drop, *entry)
+	}
+	return settleAllEntries(ctx, session, settler, drop)
 }
 
-func settleOneEntry(ctx context.Context, session *walletSession, settler *client.Settler, drop, entry uint64) error {
+func settleOneEntry(ctx context.Context, session *Session, settler *client.Settler, drop, entry uint64) error {
 	raffle, err := settler.DrawRaffle(ctx, drop)
 	if err == nil {
 		err = settler.SettleEntry(ctx, drop, raffle, entry)
@@ -58,7 +47,7 @@ func settleOneEntry(ctx context.Context, session *walletSession, settler *client
 	return printEntries(ctx, session, drop, raffle, []uint64{entry})
 }
 
-func settleAllEntries(ctx context.Context, session *walletSession, settler *client.Settler, drop uint64) error {
+func settleAllEntries(ctx context.Context, session *Session, settler *client.Settler, drop uint64) error {
 	var reporting sync.WaitGroup
 	progressCtx, stopReporting := context.WithCancel(ctx)
 	reporting.Go(func() { reportSettlement(progressCtx, session, drop) })
@@ -68,52 +57,45 @@ func settleAllEntries(ctx context.Context, session *walletSession, settler *clie
 	if err != nil {
 		return err
 	}
-	return session.printLine(formatRaffle(raffle, session.isJSON))
+	return session.printLine(formatRaffle(raffle, session.IsJSON))
 }
 
 // reportSettlement prints the progress of drop until ctx ends.
-func reportSettlement(ctx context.Context, session *walletSession, drop uint64) {
+func reportSettlement(ctx context.Context, session *Session, drop uint64) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(settlementProgressInterval):
 		}
-		if answer, _ := session.ledger.Read(ctx, client.QueryRaffle(drop)); answer.Raffle != nil {
-			fmt.Fprintf(session.ErrOrStderr(), "Settled %d of %d entries.\n", answer.Raffle.SettledCount, answer.Raffle.EntryCount)
+		if answer, _ := session.Ledger.Read(ctx, client.QueryRaffle(drop)); answer.Raffle != nil {
+			fmt.Fprintf(session.Stderr, "Settled %d of %d entries.\n", answer.Raffle.SettledCount, answer.Raffle.EntryCount)
 		}
 	}
 }
 
-func newWalletWinnersCommand() *cobra.Command {
-	command := &cobra.Command{Use: "winners DROP", Short: "Verify the draw of a raffle, and list its winners by serial", Args: cobra.ExactArgs(1)}
-	setWalletAction(command, 0, func(ctx context.Context, session *walletSession, arguments []string) error {
-		drop, err := parseID(arguments[0])
-		if err != nil {
-			return err
-		}
-		raffle, err := getLatestRaffle(ctx, session.ledger, drop)
-		if err != nil {
-			return err
-		}
-		if !raffle.IsDrawn() && !raffle.IsCanceled {
-			return fmt.Errorf("raffle %d is not drawn: after its end time, run `remint wallet settle-raffle --drop %[1]d`", drop)
-		}
-		entries := make([]uint64, 0, winnerPageSize)
-		for serial := uint64(0); serial < raffle.CountWinners() && err == nil; serial++ {
-			entry, _ := raffle.FindWinner(serial)
-			if entries = append(entries, entry); len(entries) == winnerPageSize || serial+1 == raffle.CountWinners() {
-				entries, err = entries[:0], printEntries(ctx, session, drop, raffle, entries)
-			}
-		}
-		fmt.Fprintln(session.ErrOrStderr(), formatRaffle(raffle, false))
+// ListWinners verifies the draw of the raffle drop, and prints its winners by serial.
+func ListWinners(ctx context.Context, session *Session, drop uint64) error {
+	raffle, err := getLatestRaffle(ctx, session.Ledger, drop)
+	if err != nil {
 		return err
-	})
-	return command
+	}
+	if !raffle.IsDrawn() && !raffle.IsCanceled {
+		return fmt.Errorf("raffle %d is not drawn: after its end time, run `remint wallet settle-raffle --drop %[1]d`", drop)
+	}
+	entries := make([]uint64, 0, winnerPageSize)
+	for serial := uint64(0); serial < raffle.CountWinners() && err == nil; serial++ {
+		entry, _ := raffle.FindWinner(serial)
+		if entries = append(entries, entry); len(entries) == winnerPageSize || serial+1 == raffle.CountWinners() {
+			entries, err = entries[:0], printEntries(ctx, session, drop, raffle, entries)
+		}
+	}
+	fmt.Fprintln(session.Stderr, formatRaffle(raffle, false))
+	return err
 }
 
 func getLatestRaffle(ctx context.Context, ledger *client.Client, drop uint64) (*client.Raffle, error) {
-	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	ctx, cancel := context.WithTimeout(ctx, PageTimeout)
 	defer cancel()
 	// The highest seal of all gateways becomes the least height of the answer.
 	if _, err := ledger.GetStatus(ctx); err != nil {
@@ -123,16 +105,16 @@ func getLatestRaffle(ctx context.Context, ledger *client.Client, drop uint64) (*
 }
 
 // printEntries reads the existing entries concurrently, and prints them in order.
-func printEntries(ctx context.Context, session *walletSession, drop uint64, raffle *client.Raffle, entries []uint64) error {
+func printEntries(ctx context.Context, session *Session, drop uint64, raffle *client.Raffle, entries []uint64) error {
 	lines := make([]string, len(entries))
-	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	ctx, cancel := context.WithTimeout(ctx, PageTimeout)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	for offset, entry := range entries {
 		group.Go(func() error {
-			answer, err := session.ledger.Read(ctx, client.QueryEntry(drop, entry))
+			answer, err := session.Ledger.Read(ctx, client.QueryEntry(drop, entry))
 			if err == nil {
-				lines[offset] = formatEntry(raffle, entry, answer.Entry, session.isJSON)
+				lines[offset] = formatEntry(raffle, entry, answer.Entry, session.IsJSON)
 			}
 			return err
 		})

@@ -1,4 +1,4 @@
-package main
+package wallet
 
 import (
 	"encoding/json"
@@ -18,13 +18,14 @@ type draftFile struct {
 	Draft   []byte `json:"draft"`
 }
 
-// walletDraft is a draft with the path of its file.
-type walletDraft struct {
+// Draft is a draft with the path of its file.
+type Draft struct {
 	*client.Draft
 	path string
 }
 
-func readDraftFile(ledger *client.Client, path string) (*walletDraft, error) {
+// ReadDraftFile returns the draft at path, for the network of ledger.
+func ReadDraftFile(ledger *client.Client, path string) (*Draft, error) {
 	var saved draftFile
 	err := fileio.ReadJSON(path, &saved)
 	if err != nil {
@@ -37,14 +38,14 @@ func readDraftFile(ledger *client.Client, path string) (*walletDraft, error) {
 	if err != nil {
 		return nil, fmt.Errorf("draft file %s: %w", path, err)
 	}
-	return &walletDraft{draft, path}, nil
+	return &Draft{draft, path}, nil
 }
 
-func (d *walletDraft) writeFile() error {
+func (d *Draft) writeFile() error {
 	return fileio.WriteJSON(d.path, draftFile{draftFileVersion, d.Bytes()}, 0o644)
 }
 
-func (d *walletDraft) decodeEnvelope() *protocol.Transaction {
+func (d *Draft) decodeEnvelope() *protocol.Transaction {
 	envelope, _ := protocol.RawTransaction(d.Bytes()).DecodeEnvelope() // A Draft is well-formed.
 	return &envelope
 }
@@ -57,7 +58,7 @@ type draftKey struct {
 	HasSigned bool              `json:"signed"`
 }
 
-func (d *walletDraft) listKeys() (keys []draftKey) {
+func (d *Draft) listKeys() (keys []draftKey) {
 	envelope := d.decodeEnvelope()
 	statement := envelope.MakeSenderStatement()
 	for _, party := range envelope.Atomic.Parties {
@@ -68,7 +69,7 @@ func (d *walletDraft) listKeys() (keys []draftKey) {
 	return keys
 }
 
-func (d *walletDraft) formatContent(isJSON bool) string {
+func (d *Draft) formatContent(isJSON bool) string {
 	if isJSON {
 		return d.formatJSON()
 	}
@@ -87,7 +88,7 @@ func (d *walletDraft) formatContent(isJSON bool) string {
 	return text
 }
 
-func (d *walletDraft) formatJSON() string {
+func (d *Draft) formatJSON() string {
 	var operations []json.RawMessage
 	for _, step := range d.Steps() {
 		fields := step.Operation.AppendJSONFields(fmt.Appendf(nil, `{"account":%d,`, step.Account))

@@ -1,4 +1,4 @@
-package main
+package wallet
 
 import (
 	"cmp"
@@ -8,40 +8,22 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/spf13/cobra"
-
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/market"
 )
 
-// keyArgumentFlags selects the public key that operation names, if it names one.
-type keyArgumentFlags struct {
+// keyArgument selects the public key that operation names, if it names one.
+type keyArgument struct {
 	operation             *client.Operation
 	newKeyPath, publicKey string
 	// newKey is the content of newKeyPath, or nil. isNewKeyReused is set if that file existed before the command.
-	newKey         *walletKey
+	newKey         *KeyFile
 	isNewKeyReused bool
 }
 
-func addKeyArgumentFlags(command *cobra.Command, operation *client.Operation) *keyArgumentFlags {
-	k, flags := &keyArgumentFlags{operation: operation}, command.Flags()
-	switch {
-	case operation.Kind == market.LinkKey:
-	case operation.Kind == market.RemoveKey:
-		flags.StringVar(&k.publicKey, "public-key", "", "the key to remove, in the `HEX` of \"remint get keys\"")
-		requireFlags(command, "public-key")
-	case operation.HasPublicKey() || operation.HasKey():
-		flags.StringVar(&k.newKeyPath, "new-key", "", "the new key's `FILE`, which is created if missing and then records the account")
-		flags.StringVar(&k.publicKey, "public-key", "", "the new public key in `HEX`, if its private key is elsewhere")
-		command.MarkFlagsOneRequired("new-key", "public-key")
-		command.MarkFlagsMutuallyExclusive("new-key", "public-key")
-	}
-	return k
-}
-
 // completeOperation sets the key of the operation that signer signs.
-func (k *keyArgumentFlags) completeOperation(signer client.AccountKey) error {
+func (k *keyArgument) completeOperation(signer client.AccountKey) error {
 	if !k.operation.HasPublicKey() && !k.operation.HasKey() {
 		return nil
 	}
@@ -58,14 +40,14 @@ func (k *keyArgumentFlags) completeOperation(signer client.AccountKey) error {
 	return nil
 }
 
-func (k *keyArgumentFlags) loadKey(signer client.AccountKey) (key client.AccountKey, err error) {
+func (k *keyArgument) loadKey(signer client.AccountKey) (key client.AccountKey, err error) {
 	if k.operation.Kind == market.LinkKey {
 		return signer, nil
 	}
 	if k.newKeyPath != "" {
 		_, err = os.Stat(k.newKeyPath)
 		k.isNewKeyReused = err == nil
-		if k.newKey, err = openUnusedWalletKey(k.newKeyPath); err != nil {
+		if k.newKey, err = openUnusedKeyFile(k.newKeyPath); err != nil {
 			return key, err
 		}
 		return client.MakeAccountKey(k.newKey.PublicKey), nil
@@ -80,7 +62,7 @@ func (k *keyArgumentFlags) loadKey(signer client.AccountKey) (key client.Account
 }
 
 // checkKeyHasNoAccount keeps create_account from giving a second account to the key in an older file of --new-key.
-func (k *keyArgumentFlags) checkKeyHasNoAccount(ctx context.Context, ledger *client.Client) error {
+func (k *keyArgument) checkKeyHasNoAccount(ctx context.Context, ledger *client.Client) error {
 	if !k.isNewKeyReused || k.operation.Kind != market.CreateAccount {
 		return nil
 	}
@@ -101,7 +83,7 @@ func (k *keyArgumentFlags) checkKeyHasNoAccount(ctx context.Context, ledger *cli
 }
 
 // checkLinkedAccount keeps an operation of account from recording it in an older file of --new-key that finds another by its link.
-func (k *keyArgumentFlags) checkLinkedAccount(ctx context.Context, ledger *client.Client, account uint64) error {
+func (k *keyArgument) checkLinkedAccount(ctx context.Context, ledger *client.Client, account uint64) error {
 	if !k.isNewKeyReused || k.createsAccount() {
 		return nil
 	}
@@ -117,13 +99,13 @@ func (k *keyArgumentFlags) checkLinkedAccount(ctx context.Context, ledger *clien
 }
 
 // createsAccount reports whether the operation creates an account for the file of --new-key.
-func (k *keyArgumentFlags) createsAccount() bool {
+func (k *keyArgument) createsAccount() bool {
 	return k.newKeyPath != "" && (k.operation.Kind == market.CreateAccount || k.operation.Kind == market.OpenAccount)
 }
 
 // makeCreationID returns a name for the operation of account with the chosen nonce, which may be nil. Of all operations with
 // one name, the ledger executes at most one successfully. The name is empty if there is no such guarantee.
-func (k *keyArgumentFlags) makeCreationID(account uint64, nonce *uint64) string {
+func (k *keyArgument) makeCreationID(account uint64, nonce *uint64) string {
 	switch {
 	case k.operation.Kind == market.OpenAccount:
 		return k.operation.Kind.String()
@@ -135,7 +117,7 @@ func (k *keyArgumentFlags) makeCreationID(account uint64, nonce *uint64) string 
 
 // checkCreation refuses an operation with creationID that could succeed besides the one of an earlier markCreation.
 // The ledger cannot rule that out, because it does not know of a transaction before its execution.
-func (k *keyArgumentFlags) checkCreation(creationID string) error {
+func (k *keyArgument) checkCreation(creationID string) error {
 	if !k.createsAccount() || !k.newKey.MayHaveAccount || creationID != "" && creationID == k.newKey.CreationID {
 		return nil
 	}
@@ -147,7 +129,7 @@ func (k *keyArgumentFlags) checkCreation(creationID string) error {
 
 // checkCreationNonce refuses a first creation whose chosen nonce, which may be nil, is used. After a submission, ErrNonceUsed
 // would not rule out the transaction itself, so the mark of markCreation would have to stay.
-func (k *keyArgumentFlags) checkCreationNonce(ctx context.Context, ledger *client.Client, account uint64, nonce *uint64) error {
+func (k *keyArgument) checkCreationNonce(ctx context.Context, ledger *client.Client, account uint64, nonce *uint64) error {
 	if !k.createsAccount() || k.newKey.MayHaveAccount || nonce == nil {
 		return nil
 	}
@@ -159,7 +141,7 @@ func (k *keyArgumentFlags) checkCreationNonce(ctx context.Context, ledger *clien
 }
 
 // runOffline calls output, which hands the operation of account to another command.
-func (k *keyArgumentFlags) runOffline(session *walletSession, account uint64, output func() error) error {
+func (k *keyArgument) runOffline(session *Session, account uint64, output func() error) error {
 	if k.newKey == nil {
 		return output()
 	}
@@ -172,13 +154,13 @@ func (k *keyArgumentFlags) runOffline(session *walletSession, account uint64, ou
 		return err
 	}
 	if err := k.saveKeyPath(session, account); err != nil {
-		fmt.Fprintf(session.ErrOrStderr(), "Key file %s will not record its account, so use it with --account: %v\n", k.newKeyPath, err)
+		fmt.Fprintf(session.Stderr, "Key file %s will not record its account, so use it with --account: %v\n", k.newKeyPath, err)
 	}
 	return k.markCreation(creationID)
 }
 
 // markCreation records in the file of --new-key, if there is one, that the operation with creationID may give its key an account.
-func (k *keyArgumentFlags) markCreation(creationID string) error {
+func (k *keyArgument) markCreation(creationID string) error {
 	if !k.createsAccount() {
 		return nil
 	}
@@ -187,7 +169,7 @@ func (k *keyArgumentFlags) markCreation(creationID string) error {
 }
 
 // recordAccount saves in the file of --new-key, if there is one, the account that the successful event gave its key.
-func (k *keyArgumentFlags) recordAccount(event client.Event) error {
+func (k *keyArgument) recordAccount(event client.Event) error {
 	if k.newKey == nil {
 		return nil
 	}
@@ -211,9 +193,9 @@ type newKeyFile struct {
 }
 
 // saveKeyPath lets recordNewKeys find the file of --new-key after the operation of account.
-func (k *keyArgumentFlags) saveKeyPath(session *walletSession, account uint64) error {
+func (k *keyArgument) saveKeyPath(session *Session, account uint64) error {
 	keyPath, keyErr := filepath.Abs(k.newKeyPath)
-	path, err := getStatePath(session.ledger, "new-key", account, *k.operation)
+	path, err := getStatePath(session.Ledger, "new-key", account, *k.operation)
 	err = cmp.Or(keyErr, err)
 	if err == nil {
 		err = os.MkdirAll(filepath.Dir(path), 0o700)
@@ -226,14 +208,14 @@ func (k *keyArgumentFlags) saveKeyPath(session *walletSession, account uint64) e
 
 // recordNewKeys calls recordAccount for each successful operation of event that has had a saveKeyPath. It leaves a key file
 // unchanged that finds another account by its link, which the offline command could not read.
-func recordNewKeys(ctx context.Context, session *walletSession, event client.Event) (err error) {
+func recordNewKeys(ctx context.Context, session *Session, event client.Event) (err error) {
 	for _, step := range event.Steps {
 		// Only the proof of the amounts shows what a step has allocated.
 		if event.AmountsProof != nil || step.Operation.Kind.GetAllocatedName() == "" {
 			err = errors.Join(err, recordNewKeys(ctx, session, step))
 		}
 	}
-	path, found := findStateFile(session.ledger, "new-key", event.Account, event.Operation)
+	path, found := findStateFile(session.Ledger, "new-key", event.Account, event.Operation)
 	if !found || event.Receipt.Status != client.StatusOK {
 		return err
 	}
@@ -243,18 +225,18 @@ func recordNewKeys(ctx context.Context, session *walletSession, event client.Eve
 		return err
 	}
 	// The user may since have moved or replaced the key file.
-	key, err := readWalletKey(saved.Path)
+	key, err := ReadKeyFile(saved.Path)
 	if err == nil && key.PublicKey == saved.PublicKey && key.Account == nil {
-		switch linked, err := session.ledger.FindAccount(ctx, client.MakeAccountKey(key.PublicKey)); {
+		switch linked, err := session.Ledger.FindAccount(ctx, client.MakeAccountKey(key.PublicKey)); {
 		case err != nil && !errors.Is(err, client.ErrNoAccount):
 			return fmt.Errorf("the operation succeeded, but key file %s lacks its account until `remint wallet lookup %s`: %w",
 				saved.Path, event.Transaction.ID(), err)
 		case err == nil && linked != getKeyAccount(event):
-			fmt.Fprintf(session.ErrOrStderr(), "Key file %s still belongs to account %d. To sign for account %[3]d, add --account %[3]d.\n",
+			fmt.Fprintf(session.Stderr, "Key file %s still belongs to account %d. To sign for account %[3]d, add --account %[3]d.\n",
 				saved.Path, linked, getKeyAccount(event))
 		default:
-			flags := keyArgumentFlags{operation: &event.Operation, newKeyPath: saved.Path, newKey: key}
-			if err := flags.recordAccount(event); err != nil {
+			argument := keyArgument{operation: &event.Operation, newKeyPath: saved.Path, newKey: key}
+			if err := argument.recordAccount(event); err != nil {
 				return err
 			}
 		}

@@ -1,4 +1,4 @@
-package main
+package wallet
 
 import (
 	"cmp"
@@ -36,10 +36,10 @@ type attempt struct {
 	isOfEarlierRun bool
 }
 
-func makeAttempt(ctx context.Context, session *walletSession, transaction *client.Transaction) attempt {
+func makeAttempt(ctx context.Context, session *Session, transaction *client.Transaction) attempt {
 	// The ID is printed first, so that it survives an interruption.
-	fmt.Fprintln(session.ErrOrStderr(), "Sending transaction", transaction.ID())
-	receipt, err := session.ledger.Submit(ctx, transaction)
+	fmt.Fprintln(session.Stderr, "Sending transaction", transaction.ID())
+	receipt, err := session.Ledger.Submit(ctx, transaction)
 	return attempt{transaction: transaction, receipt: receipt, err: err}
 }
 
@@ -65,12 +65,12 @@ func (a attempt) isRejected() bool {
 
 // sendOnce sends the operation of a command without --nonce. While an earlier run of the command has not reported a
 // final outcome, it resolves the transaction of that run instead.
-func (s *walletSend) sendOnce(ctx context.Context, session *walletSession, account uint64, key client.Signer) error {
+func (s *Send) sendOnce(ctx context.Context, session *Session, account uint64, key client.Signer) error {
 	var record *pendingRecord
 	// The name of the record must not depend on the rules, which can change before a repetition.
-	path, err := getStatePath(session.ledger, "pending", account, *cmp.Or(s.boundedPurchase, &s.operation))
+	path, err := getStatePath(session.Ledger, "pending", account, *cmp.Or(s.boundedPurchase, &s.Operation))
 	if err == nil {
-		record, err = openPendingRecord(ctx, session.ledger, path)
+		record, err = openPendingRecord(ctx, session.Ledger, path)
 	}
 	if err != nil {
 		return explainRecordError(err)
@@ -78,20 +78,20 @@ func (s *walletSend) sendOnce(ctx context.Context, session *walletSession, accou
 	defer record.releaseLock()
 	var rejected []attempt
 	var nonceErr error
-	_, isReversible := unchangedCodes[s.operation.Kind]
+	_, isReversible := unchangedCodes[s.Operation.Kind]
 	for _, transaction := range record.transactions {
-		fmt.Fprintf(session.ErrOrStderr(), "An earlier run of this command did not finish. Resolving its transaction, "+
+		fmt.Fprintf(session.Stderr, "An earlier run of this command did not finish. Resolving its transaction, "+
 			"which has expiry %s.\n", transaction.Expiry().Format(time.RFC3339))
 		result := makeAttempt(ctx, session, transaction)
 		result.isOfEarlierRun = true
 		if errors.Is(result.err, client.ErrNonceEvicted) {
-			result.err = checkEvictedNonce(ctx, session.ledger, account, transaction)
+			result.err = checkEvictedNonce(ctx, session.Ledger, account, transaction)
 		}
 		switch {
 		case isReversible && result.isExecuted():
 			// That outcome may concern an earlier state, so only a new transaction can answer this run.
 			if result.receipt.Status == client.StatusOK {
-				fmt.Fprintf(session.ErrOrStderr(), "It succeeded at height %d, but may have been undone.\n", result.receipt.Height)
+				fmt.Fprintf(session.Stderr, "It succeeded at height %d, but may have been undone.\n", result.receipt.Height)
 				s.earlierSuccess = &result
 			}
 		case s.isAmbiguousSuccess(ctx, session, result):
@@ -116,19 +116,19 @@ func (s *walletSend) sendOnce(ctx context.Context, session *walletSession, accou
 
 // isAmbiguousSuccess reports whether the saved transaction of result has succeeded, but this run may ask for a second execution. A run
 // counts as a retry until that transaction's expiry, or if its file of --new-key still lacks the account.
-func (s *walletSend) isAmbiguousSuccess(ctx context.Context, session *walletSession, result attempt) bool {
+func (s *Send) isAmbiguousSuccess(ctx context.Context, session *Session, result attempt) bool {
 	if !result.isExecuted() || result.receipt.Status != client.StatusOK ||
-		!slices.Contains(repeatableKinds, s.operation.Kind) || s.keyArgument.newKey != nil {
+		!slices.Contains(repeatableKinds, s.Operation.Kind) || s.keyArgument.newKey != nil {
 		return false
 	}
 	session.correctClock(ctx)
-	return session.ledger.Now().After(result.transaction.Expiry())
+	return session.Ledger.Now().After(result.transaction.Expiry())
 }
 
 // signAndRecord saves and sends a new transaction. It shares the nonce of the rejected ones, and is needed only if
 // none of those has its signers.
-func (s *walletSend) signAndRecord(
-	ctx context.Context, session *walletSession, record *pendingRecord, rejected []attempt, account uint64, key client.Signer,
+func (s *Send) signAndRecord(
+	ctx context.Context, session *Session, record *pendingRecord, rejected []attempt, account uint64, key client.Signer,
 ) error {
 	if len(rejected) > 0 {
 		s.options.Nonce = new(rejected[0].transaction.Nonce())
@@ -164,8 +164,8 @@ func describeSigners(transaction *client.Transaction) string {
 
 // reportRecordedAttempt removes record once it has reported an execution. It keeps it after a success that it could
 // not print or save, because the exit code then invites a retry.
-func (s *walletSend) reportRecordedAttempt(ctx context.Context, session *walletSession, record *pendingRecord, result attempt) error {
-	if s.earlierSuccess != nil && result.hasCode(unchangedCodes[s.operation.Kind]) && s.confirmKeys(ctx, session) {
+func (s *Send) reportRecordedAttempt(ctx context.Context, session *Session, record *pendingRecord, result attempt) error {
+	if s.earlierSuccess != nil && result.hasCode(unchangedCodes[s.Operation.Kind]) && s.confirmKeys(ctx, session) {
 		result = *s.earlierSuccess
 	}
 	err := s.reportAttempt(ctx, session, result)
@@ -183,19 +183,19 @@ func (s *walletSend) reportRecordedAttempt(ctx context.Context, session *walletS
 }
 
 // confirmKeys reads whether the account's keys are as earlierSuccess left them, if the unchanged code also occurs with other values.
-func (s *walletSend) confirmKeys(ctx context.Context, session *walletSession) bool {
-	if s.operation.Kind != client.KindAddKey && s.operation.Kind != client.KindSetThreshold {
+func (s *Send) confirmKeys(ctx context.Context, session *Session) bool {
+	if s.Operation.Kind != client.KindAddKey && s.Operation.Kind != client.KindSetThreshold {
 		return true
 	}
 	envelope, _ := protocol.RawTransaction(s.earlierSuccess.transaction.Bytes()).DecodeEnvelope() // A Transaction is well-formed.
-	answer, err := session.ledger.Read(ctx, client.QueryKeys(envelope.Account))
+	answer, err := session.Ledger.Read(ctx, client.QueryKeys(envelope.Account))
 	switch {
 	case err != nil || answer.Keys == nil:
 		return false
-	case s.operation.Kind == client.KindAddKey:
-		return slices.Contains(answer.Keys.Keys, s.operation.Key)
+	case s.Operation.Kind == client.KindAddKey:
+		return slices.Contains(answer.Keys.Keys, s.Operation.Key)
 	}
-	return uint64(answer.Keys.Threshold) == s.operation.Threshold
+	return uint64(answer.Keys.Threshold) == s.Operation.Threshold
 }
 
 func explainRecordError(err error) error {

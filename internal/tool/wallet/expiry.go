@@ -1,4 +1,4 @@
-package main
+package wallet
 
 import (
 	"context"
@@ -12,7 +12,7 @@ import (
 // the nonce at the last height at which transaction could execute, and returns client.ErrExpired if it was unused.
 func checkEvictedNonce(ctx context.Context, ledger *client.Client, account uint64, transaction *client.Transaction) error {
 	var answer client.Answer
-	height, err := findLastHeight(ctx, ledger, uint64(transaction.Expiry().UnixMilli()))
+	height, err := FindLastHeight(ctx, ledger, uint64(transaction.Expiry().UnixMilli()))
 	if err == nil {
 		answer, err = ledger.Read(ctx, client.QueryNonce(account, transaction.Nonce()).AtHeight(height))
 	}
@@ -25,9 +25,9 @@ func checkEvictedNonce(ctx context.Context, ledger *client.Client, account uint6
 	return client.ErrExpired
 }
 
-// findLastHeight returns the height before the first block with a time above timeMs. It searches backwards in steps
+// FindLastHeight returns the height before the first block with a time above timeMs. It searches backwards in steps
 // that double, because gateways may have pruned old heights.
-func findLastHeight(ctx context.Context, ledger *client.Client, timeMs uint64) (uint64, error) {
+func FindLastHeight(ctx context.Context, ledger *client.Client, timeMs uint64) (uint64, error) {
 	// The time of high is above timeMs, unless high is still endHeight.
 	endHeight := ledger.SealedHeight() + 1
 	low, high := uint64(0), endHeight
