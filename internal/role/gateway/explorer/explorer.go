@@ -7,6 +7,7 @@ package explorer
 import (
 	"embed"
 	"net/http"
+	"net/url"
 	"path"
 	"strings"
 )
@@ -36,7 +37,11 @@ func Mount(api http.Handler) http.Handler {
 			header.Set("Cache-Control", "no-cache")
 			http.ServeFileFS(writer, request, assets, path.Join("assets", name))
 		case name == "/" || name+"/" == pathPrefix:
-			http.Redirect(writer, request, pathPrefix, http.StatusFound)
+			// A relative Location keeps a proxy's path prefix, and http.Redirect would make it absolute.
+			// The query can pin the genesis.
+			location := url.URL{Path: pathPrefix[1:], RawQuery: request.URL.RawQuery}
+			writer.Header().Set("Location", location.String())
+			writer.WriteHeader(http.StatusFound)
 		default:
 			api.ServeHTTP(writer, request)
 		}

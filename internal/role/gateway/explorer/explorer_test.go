@@ -3,6 +3,7 @@ package explorer
 import (
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"strings"
 	"testing"
 )
@@ -32,6 +33,22 @@ func TestMount(t *testing.T) {
 		}
 		if policy := recorder.Header().Get("Content-Security-Policy"); recorder.Code == http.StatusOK && policy != contentSecurityPolicy {
 			t.Errorf("%s %s: Content-Security-Policy=%q, expected %q", test.method, test.path, policy, contentSecurityPolicy)
+		}
+	}
+}
+
+func TestRedirectKeepsQueryAndProxyPrefix(t *testing.T) {
+	handler := Mount(http.NotFoundHandler())
+	for _, prefix := range []string{"", "/ledger/main"} {
+		for _, path := range []string{"/", "/explorer", "/explorer/index.html"} {
+			for _, query := range []string{"", "?genesis=ab&next=%2F%2Fa"} {
+				recorder := httptest.NewRecorder()
+				handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, path+query, nil))
+				target, err := (&url.URL{Path: prefix + path}).Parse(recorder.Header().Get("Location"))
+				if expected := prefix + pathPrefix + query; err != nil || target.String() != expected {
+					t.Errorf("%s redirects to %v with error %v, expected %s", prefix+path+query, target, err, expected)
+				}
+			}
 		}
 	}
 }
