@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/ledger/archive"
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/ledger/segments"
 	"github.com/remint/remint/internal/protocol"
@@ -64,16 +65,16 @@ func TestLostSegmentsAreReportedAndRepairedFromTheArchivesOfPeers(t *testing.T) 
 	require.NoError(t, os.Truncate(paths[2], 100))
 	_, err := e.primary.GetBlock(2*testSegmentHeights + 1)
 	require.ErrorIs(t, err, segments.ErrDamaged)
-	n.world.RunFor(3 * minListingInterval)
+	n.world.RunFor(3 * archive.MinListingInterval)
 	require.EqualValues(t, 2*testSegmentHeights, e.getMetric(t, "remint_archive_missing_heights"))
 	require.EqualValues(t, 2*testSegmentHeights, e.getMetric(t, "remint_archive_lost_heights_total"))
 	require.ErrorContains(t, e.primary.CheckHistory(), "backfilling heights")
 
 	n.world.SetFilter(nil)
 	n.runUntil("a repair", func() bool {
-		return e.primary.CheckHistory() == nil && e.primary.ledger.extent.held[0].First > 3*testSegmentHeights
+		return e.primary.CheckHistory() == nil && e.primary.ledger.store.GetHeld()[0].First > 3*testSegmentHeights
 	})
-	n.world.RunFor(2 * archiveInterval)
+	n.world.RunFor(2 * archive.JobInterval)
 	require.Zero(t, e.getMetric(t, "remint_archive_missing_heights"))
 	n.waitUntilCurrent(&e.primary.core)
 	n.checkArchive(&e.primary.core)
@@ -88,10 +89,10 @@ func TestDamagedSegmentThatAnOperatorReplacesCountsAsStored(t *testing.T) {
 	require.NoError(t, os.Truncate(paths[0], 100))
 	_, err = e.primary.GetBlock(1)
 	require.ErrorIs(t, err, segments.ErrDamaged)
-	n.world.RunFor(minListingInterval)
+	n.world.RunFor(archive.MinListingInterval)
 	require.NotZero(t, e.getMetric(t, "remint_archive_missing_heights"))
 	require.NoError(t, os.WriteFile(paths[0], original, 0o600))
-	n.world.RunFor(minListingInterval)
+	n.world.RunFor(archive.MinListingInterval)
 	require.Zero(t, e.getMetric(t, "remint_archive_missing_heights"))
 }
 
@@ -214,7 +215,7 @@ func TestGatewayIsNotReadyUntilItHasFilledANewArchive(t *testing.T) {
 		return !isRequest || request.Heights.First > testSegmentHeights
 	})
 	r := n.addGateway(0).replica
-	n.runUntil("serving", func() bool { return r.IsReady() && r.CheckHistory() == nil && !r.archiver.listedAt.IsZero() })
+	n.runUntil("serving", func() bool { return r.IsReady() && r.CheckHistory() == nil && r.archiver.IsListed() })
 	require.ErrorIs(t, r.CheckArchive(), ErrIndexPartial)
 	n.world.SetFilter(nil)
 	n.runUntil("readiness", func() bool { return r.CheckArchive() == nil })

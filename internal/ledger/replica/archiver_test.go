@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/ledger/archive"
+	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/ledger/segments"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -36,7 +38,7 @@ func newArchivedNetwork(t *testing.T) (n *network, directory string) {
 func (n *network) runUntilPruned(height uint64) {
 	n.Helper()
 	for _, e := range n.executors {
-		n.runUntil("a deletion", func() bool { return e.primary.ledger.extent.held[0].First > height })
+		n.runUntil("a deletion", func() bool { return e.primary.ledger.store.GetHeld()[0].First > height })
 	}
 }
 
@@ -77,18 +79,18 @@ func (s *unlistableStore) ListObjects(directory string, visit func(name string))
 func TestFailingListingsStopNoOtherJob(t *testing.T) {
 	t.Parallel()
 	store := &unlistableStore{objectstore.Directory(t.TempDir()), os.ErrPermission}
-	archive := segments.New(store, protocol.Hash{}, testSegmentHeights)
-	history := HistoryConfig{RetainedHeights: testSegmentHeights, Archive: archive}
+	external := segments.New(store, protocol.Hash{}, testSegmentHeights)
+	history := HistoryConfig{RetainedHeights: testSegmentHeights, Archive: external}
 	n := newNetwork(t, smallWorkload, Config{History: history, State: StateConfig{CheckpointBytes: 1}})
 	n.runEmptyBlocks(3 * testSegmentHeights)
-	n.world.RunFor(3 * archiveInterval)
-	require.NoError(t, archive.ReadBlock(testSegmentHeights+1, func(uint64, []byte) error { return nil }))
+	n.world.RunFor(3 * archive.JobInterval)
+	require.NoError(t, external.ReadBlock(testSegmentHeights+1, func(uint64, []byte) error { return nil }))
 	require.EqualValues(t, 1, n.executors[0].primary.GetFirstHeight(), "a deletion needs one listing")
 
 	store.err = nil
-	n.world.RunFor(2 * archiveInterval)
+	n.world.RunFor(2 * archive.JobInterval)
 	store.err = os.ErrPermission
-	n.world.RunFor(2 * minListingInterval)
+	n.world.RunFor(2 * archive.MinListingInterval)
 	n.runUntilPruned(4 * testSegmentHeights)
 }
 
@@ -154,8 +156,8 @@ func TestEmptiedExecutorBackfillsFromTheArchive(t *testing.T) {
 	e.RestartWithEmptyDisk()
 	n.expiredHeight = n.getSealedHeight()
 	n.runUntil("a snapshot", func() bool { return e.primary.GetFirstHeight() > 1 && e.primary.ledger.state.isComplete() })
-	if !n.world.RunUntil(e.isFullyReady, 10*time.Second) || e.primary.GetFirstHeight() != e.primary.ledger.getRetentionFloor() {
-		t.Fatalf("firstHeight=%d with error %v, expected the retention floor %d", e.primary.GetFirstHeight(), e.primary.CheckHistory(), e.primary.ledger.getRetentionFloor())
+	if !n.world.RunUntil(e.isFullyReady, 10*time.Second) || e.primary.GetFirstHeight() != e.primary.ledger.store.GetRetentionFloor() {
+		t.Fatalf("firstHeight=%d with error %v, expected the retention floor %d", e.primary.GetFirstHeight(), e.primary.CheckHistory(), e.primary.ledger.store.GetRetentionFloor())
 	}
 	n.checkArchive(&e.primary.core)
 }
@@ -174,7 +176,7 @@ func TestLostSegmentIsRestoredFromAGatewayThatKeepsAll(t *testing.T) {
 	e.Restart()
 	n.runUntil("a restored segment", func() bool {
 		_, err := os.Stat(paths[0])
-		return err == nil && len(e.primary.ledger.extent.held) == 1 && e.primary.GetFirstHeight() > 1
+		return err == nil && len(e.primary.ledger.store.GetHeld()) == 1 && e.primary.GetFirstHeight() > 1
 	})
 	n.waitUntilCurrent(&e.primary.core)
 	n.checkArchive(&e.primary.core)
@@ -185,12 +187,12 @@ func TestCorruptLocalBlockIsNotUploaded(t *testing.T) {
 	n.runBlocks(testSegmentHeights / 2)
 	for _, e := range n.executors {
 		n.waitUntilCurrent(&e.primary.core)
-		effects, err := e.primary.ledger.archive.getEffects(1, 0)
+		effects, err := e.primary.ledger.store.GetEffects(1, 0)
 		require.NoError(t, err)
 		effects.Outcomes[0].Reason = protocol.CodeCongested
 		var batch storage.Batch
-		batch.Set(makeChunkKey(1, 0), wire.Encode(effects))
-		require.NoError(t, e.primary.ledger.archive.store.Apply(&batch))
+		batch.Set(blockstore.MakeChunkKey(1, 0), wire.Encode(effects))
+		require.NoError(t, e.primary.ledger.store.Records.Apply(&batch))
 	}
 	n.runEmptyBlocks(2 * testSegmentHeights)
 	n.world.RunFor(2 * time.Second)
@@ -210,7 +212,7 @@ func TestSegmentOfAForkIsNeitherOverwrittenNorTakenForACopy(t *testing.T) {
 			n.world.RunFor(2 * time.Second)
 			e, committee := n.executors[0], n.chain.Committee
 			require.NoError(t, n.template.History.Archive.WriteSegment(0, func(height uint64) ([]byte, error) {
-				block, err := e.primary.ledger.archive.getBlock(height)
+				block, err := e.primary.ledger.store.GetBlock(height)
 				if err == nil && height == forkHeight {
 					approved := &block.Record.Approved
 					approved.Result.Header.StateRoot[0]++
@@ -229,10 +231,10 @@ func TestSegmentOfAForkIsNeitherOverwrittenNorTakenForACopy(t *testing.T) {
 			require.NoError(t, err)
 
 			n.runUntil("a deletion of the next segment", func() bool {
-				_, err := e.primary.ledger.archive.getHead(testSegmentHeights + 1)
+				_, err := e.primary.ledger.store.GetHead(testSegmentHeights + 1)
 				return err != nil
 			})
-			n.world.RunFor(2 * minListingInterval)
+			n.world.RunFor(2 * archive.MinListingInterval)
 			stored, err := os.ReadFile(path)
 			require.NoError(t, err)
 			require.True(t, bytes.Equal(forked, stored), "the segment of the fork was overwritten")

@@ -7,6 +7,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/remint/remint/internal/ledger/archive"
+	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -32,7 +34,7 @@ type backfillConfig struct {
 	ledger    *ledger
 	window    *window
 	// archiver is nil without an external archive.
-	archiver         *archiver
+	archiver         *archive.Archiver
 	getHead          func(height uint64) (*protocol.SealedBlock, error)
 	getNetworkHeight func() uint64
 	// isLedgerIdle reports whether no ledgerUpdate is in progress.
@@ -47,7 +49,7 @@ type backfill struct {
 	backfillConfig
 	env     node.Env
 	holders *holders
-	linker  *linker
+	linker  *archive.Linker
 	// current is the request whose timeout runs, or nil. isBusy lasts from a request to the pause after its write.
 	current *blocksFetch
 	isBusy  bool
@@ -69,14 +71,19 @@ func startBackfill(env node.Env, config backfillConfig) *backfill {
 		missingGauge: node.NewGauge(env, "remint_replica_missing_heights", "Sealed heights that the node should hold and lacks."),
 	}
 	b.holders = newHolders(b.env, b.committee, b.ledger, b.archiver, b.startFetch)
-	b.linker = &linker{archiver: b.archiver, holders: b.holders, getHead: b.getHead, onLinked: b.startFetch}
+	b.linker = &archive.Linker{
+		Archiver: b.archiver, GetHead: b.getHead, OnLinked: b.startFetch, GetSeal: func() protocol.Seal { return b.ledger.seal },
+		IsLost: func(missing heights.Set) bool {
+			return b.holders.checkUnavailable(missing, getServed, b.holders.faultBound) == nil
+		},
+	}
 	node.Handle(b.env, b.handleFragment, peer.Executor, peer.Gateway)
 	node.Repeat(b.env, holdingsInterval, b.handleTick)
 	return b
 }
 
 func (b *backfill) listMissingHeights() heights.Set {
-	return b.ledger.listMissingHeights(b.archiver.listUnarchivedHeights())
+	return b.ledger.store.ListMissingHeights(b.archiver.ListUnarchivedHeights())
 }
 
 func (b *backfill) handleTick() {
@@ -127,10 +134,10 @@ func (b *backfill) selectNextRange(claimed heights.Set) (heights.Range, bool) {
 // selectMissingRange returns the highest claimed heights that the archive lacks. Once the extent has many
 // ranges they must touch one, so that scattered claims cannot make it outgrow a Holdings message.
 func (b *backfill) selectMissingRange(claimed heights.Set) (heights.Range, bool) {
-	held, missing := b.ledger.extent.held, b.listMissingHeights().RemoveRanges(b.archiver.listLinkingHeights()...)
+	held, missing := b.ledger.store.GetHeld(), b.listMissingHeights().RemoveRanges(b.archiver.ListLinkingHeights()...)
 	for _, usable := range slices.Backward(claimed.IntersectSet(missing)) {
 		usable.First = usable.Last - min(usable.Last-usable.First, maxRequestHeights-1)
-		if len(held.AddRange(usable)) <= max(len(held), maxHeldRanges/2) {
+		if len(held.AddRange(usable)) <= max(len(held), blockstore.MaxBackfillRanges) {
 			return usable, true
 		}
 	}
@@ -138,7 +145,7 @@ func (b *backfill) selectMissingRange(claimed heights.Set) (heights.Range, bool)
 }
 
 func (b *backfill) startFetch() {
-	b.linker.startCheck()
+	b.linker.StartCheck()
 	switch height := b.ledger.getHeight(); {
 	case b.isBusy:
 	case height < b.restoreHeight:
@@ -146,7 +153,7 @@ func (b *backfill) startFetch() {
 			b.requestNextBlocks()
 		}
 	case len(b.listMissingHeights()) > 0 && b.ledger.state.isComplete() && b.getNetworkHeight() <= height+maxReadyLag:
-		b.requestBlocks(b.selectMissingRange, b.archiver.listLinkedHeights())
+		b.requestBlocks(b.selectMissingRange, b.archiver.ListLinkedHeights())
 	}
 }
 
@@ -163,8 +170,8 @@ func (b *backfill) resumeRestore() {
 
 // requestNextBlocks prefers the node's own disk, which has the next heights if it has lost a later state.
 func (b *backfill) requestNextBlocks() {
-	e := &b.ledger.extent
-	span, found := b.selectNextRange(e.stored.RemoveRanges(e.unchecked...))
+	store := b.ledger.store
+	span, found := b.selectNextRange(store.GetStored().RemoveRanges(store.GetUnchecked()...))
 	if !found {
 		b.requestRemoteBlocks()
 		return
@@ -172,7 +179,7 @@ func (b *backfill) requestNextBlocks() {
 	b.isBusy = true
 	var blocks []*Sealed
 	var err error
-	b.env.Go(func() { blocks, err = loadBlocks(span, b.ledger.archive.getCheckedBlock) }, func() {
+	b.env.Go(func() { blocks, err = blockstore.LoadBlocks(span, b.ledger.store.GetCheckedBlock) }, func() {
 		// A snapshot may have passed the heights meanwhile, and pruning may then have deleted them.
 		if b.isBusy = err == nil; !b.isBusy {
 			return
@@ -189,23 +196,11 @@ func (b *backfill) requestNextBlocks() {
 // would corrupt the state. For other heights the archive is the last resort: no executor can be asked, although the
 // f+1 that sealing needs have been heard.
 func (b *backfill) requestRemoteBlocks() {
-	h, archived, recorded := b.holders, b.archiver.listAvailableHeights(), b.window.listRecordedHeights()
+	h, archived, recorded := b.holders, b.archiver.ListAvailableHeights(), b.window.listRecordedHeights()
 	if len(archived) > 0 && (len(recorded) > 0 || h.countHeardExecutors() <= h.faultBound || h.hasExecutorFor(b.selectNextRange)) {
 		archived = archived.IntersectSet(recorded)
 	}
 	b.requestBlocks(b.selectNextRange, archived)
-}
-
-// loadBlocks returns the first blocks of span that fit one commit, up to the first for which loadBlock fails.
-func loadBlocks(span heights.Range, loadBlock func(height uint64) (*Sealed, error)) (blocks []*Sealed, err error) {
-	for height, chunkCount := span.First, 0; height <= span.Last && chunkCount < maxCommitChunks; height++ {
-		sealed, err := loadBlock(height)
-		if err != nil {
-			return blocks, err
-		}
-		blocks, chunkCount = append(blocks, sealed), chunkCount+len(sealed.Checked)
-	}
-	return blocks, nil
 }
 
 // requestBlocks asks a peer unless the external archive delivers a block of archived, whatever the reason for its failure.
@@ -216,10 +211,10 @@ func (b *backfill) requestBlocks(selectRange rangeSelector, archived heights.Set
 		return
 	}
 	b.isBusy = true
-	b.archiver.fetchBlocks(span, func(blocks []*Sealed) {
+	b.archiver.FetchBlocks(span, func(blocks []*Sealed) {
 		blocks, err := b.window.checkResults(blocks)
 		if err != nil {
-			b.archiver.reportFailure(span.First+uint64(len(blocks)), err)
+			b.archiver.ReportFailure(span.First+uint64(len(blocks)), err)
 		}
 		if b.isBusy = len(blocks) > 0; b.isBusy {
 			b.storeBlocks(blocks)
@@ -250,8 +245,8 @@ func (b *backfill) storeBlocks(blocks []*Sealed) {
 	var err error
 	b.env.Go(func() {
 		// The extent is published before it is synced, and readiness follows from it.
-		if byteCount, err = l.archive.appendBlocks(blocks); err == nil {
-			err = l.archive.store.Sync()
+		if byteCount, err = l.store.AppendBlocks(blocks); err == nil {
+			err = l.store.Records.Sync()
 		}
 	}, func() {
 		if err != nil {
@@ -259,15 +254,15 @@ func (b *backfill) storeBlocks(blocks []*Sealed) {
 			return
 		}
 		// Pruning may have deleted the heights that are no longer required.
-		stored := l.extent.stored
+		stored := l.store.GetStored()
 		for _, added := range b.listMissingHeights().IntersectSet(heights.Set{span}) {
 			stored = stored.AddRange(added)
 		}
 		var batch storage.Batch
 		for _, dropped := range (heights.Set{span}).RemoveRanges(stored...) {
-			batch.DeleteRange(makeHeadKey(dropped.First), makeHeadKey(dropped.Last+1))
+			batch.DeleteRange(blockstore.MakeHeadKey(dropped.First), blockstore.MakeHeadKey(dropped.Last+1))
 		}
-		l.storeExtent(stored, &batch, nil)
+		l.store.StoreExtent(stored, &batch, nil)
 		b.env.After(getBackfillDelay(byteCount), done)
 	})
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
@@ -8,7 +9,7 @@ import (
 
 const (
 	// maxHeldRanges bounds the ranges of a Holdings message.
-	maxHeldRanges = 64
+	maxHeldRanges = 2 * blockstore.MaxBackfillRanges
 	// A reply to a BlocksRequest ends at maxRequestHeights, or with the block that reaches its getReplyBytes. It cuts that
 	// block after the chunk that reaches twice as much, so that a reply fits a send queue whatever the block's size.
 	maxRequestHeights = 64

@@ -6,6 +6,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/remint/remint/internal/ledger/archive"
+	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
@@ -15,20 +17,20 @@ import (
 // remoteRequestCostBytes is charged for a request that reads the external archive, which loads whole pages.
 const remoteRequestCostBytes = 512 << 10
 
-// blockServer answers each BlocksRequest from the local archive, or else from the external one.
+// blockServer answers each BlocksRequest from the local *blockstore.Store, or else from the external one.
 type blockServer struct {
-	env     node.Env
-	archive archive
+	env   node.Env
+	store *blockstore.Store
 	// remote is nil without an external archive.
-	remote *remoteBlocks
+	remote *archive.Bucket
 	// gatewayBucket limits the replies to all gateways together.
 	gatewayBucket *rate.Limiter
 }
 
 // startBlockServer serves requests in the work of env.
-func startBlockServer(env node.Env, local archive, remote *remoteBlocks) {
+func startBlockServer(env node.Env, local *blockstore.Store, remote *archive.Bucket) {
 	s := &blockServer{
-		env: env, archive: local, remote: remote, gatewayBucket: NewLimiter(env, backfillBytesPerSecond).gatewayBucket,
+		env: env, store: local, remote: remote, gatewayBucket: NewLimiter(env, backfillBytesPerSecond).gatewayBucket,
 	}
 	node.Handle(env, node.NewRequestQueue(env, s.serveRequest).AddRequest, peer.Executor, peer.Gateway)
 }
@@ -78,24 +80,24 @@ func (s *blockServer) encodeReply(request *BlocksRequest) (reply []byte, remoteB
 }
 
 func (s *blockServer) readLocalSlice(height uint64, firstChunk, maxBytes int) (*blockSlice, error) {
-	head, err := s.archive.getHead(height)
+	head, err := s.store.GetHead(height)
 	if err != nil {
 		return nil, err
 	}
 	return cutSlice(head, firstChunk, maxBytes, func(chunkIndex int) ([]byte, error) {
-		return s.archive.getValue(makeChunkKey(height, chunkIndex))
+		return s.store.GetEncodedEffects(height, chunkIndex)
 	})
 }
 
 // readRemoteSlice also returns the size of the whole block. slice is nil after a failure, which the archiver handles.
 func (s *blockServer) readRemoteSlice(height uint64, firstChunk, maxBytes int) (slice *blockSlice, blockBytes int) {
-	block, blockBytes, err := s.remote.readUnverified(height)
+	block, blockBytes, err := s.remote.ReadUnverified(height)
 	if err != nil {
 		return nil, blockBytes
 	}
 	// The function returns no error.
 	slice, _ = cutSlice(block, firstChunk, maxBytes, func(chunkIndex int) ([]byte, error) {
-		return encodeEffects(&block.Effects[chunkIndex]), nil
+		return blockstore.EncodeEffects(&block.Effects[chunkIndex]), nil
 	})
 	return slice, blockBytes
 }

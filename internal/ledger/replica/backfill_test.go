@@ -25,7 +25,7 @@ func newAgedNetwork(t testing.TB) (*network, *testGateway) {
 // dropHistory makes e lose the blocks of heights.
 func (n *network) dropHistory(e *testExecutor, span heights.Range) {
 	l := e.primary.ledger
-	l.deleteHeights(span)
+	l.store.DeleteHeights(span)
 	if _, err := e.primary.GetBlock(span.First); err == nil {
 		n.Fatalf("height %d is still held", span.First)
 	}
@@ -108,7 +108,7 @@ func TestGatewayRestoresHistoryPastFalseHolders(t *testing.T) {
 	n.addFalseHolder(1, func(node.Env, peer.ID, *BlocksRequest) { requestCounts[1]++ })
 	n.addFalseHolder(2, func(env node.Env, sender peer.ID, request *BlocksRequest) {
 		requestCounts[2]++
-		reply, _, err := (&blockServer{archive: g.replica.ledger.archive}).encodeReply(request)
+		reply, _, err := (&blockServer{store: g.replica.ledger.store}).encodeReply(request)
 		require.NoError(t, err)
 		reply[env.Random().IntN(len(reply))] ^= 1
 		env.Send(&BlocksFragment{RequestID: request.ID, Count: 1, Data: reply}, sender)
@@ -151,7 +151,7 @@ func FuzzBlocksReply(f *testing.F) {
 	c := &n.executors[0].primary.core
 	n.waitUntilCurrent(c)
 	request := &BlocksRequest{Heights: heights.Range{First: 3, Last: 4}}
-	reply, _, err := (&blockServer{archive: c.ledger.archive}).encodeReply(request)
+	reply, _, err := (&blockServer{store: c.ledger.store}).encodeReply(request)
 	require.NoError(f, err)
 	f.Add(reply)
 	f.Fuzz(func(t *testing.T, data []byte) {

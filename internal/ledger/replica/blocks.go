@@ -12,7 +12,7 @@ import (
 )
 
 // GetFirstHeight returns the height from which the node's disk has every block. It is safe for concurrent use.
-func (c *core) GetFirstHeight() uint64 { return c.ledger.archive.firstHeight.Load() }
+func (c *core) GetFirstHeight() uint64 { return c.ledger.store.GetFirstHeight() }
 
 // IsRemote reports whether the block at height may need a read of the external archive. It is safe for
 // concurrent use.
@@ -24,7 +24,7 @@ func (c *core) GetExternalArchive() *segments.Archive { return c.config.History.
 // ListHeights returns the sealed heights on the node's disk, and the linked ones in the external archive. A read of one that
 // is still unchecked may give ErrNotRetained.
 func (c *core) ListHeights() (local, remote heights.Set) {
-	return c.ledger.listStoredHeights(), c.archiver.listLinkedHeights()
+	return c.ledger.store.ListStoredHeights(), c.archiver.ListLinkedHeights()
 }
 
 // CheckHistory returns an error while the node lacks heights that it should hold and may still obtain
@@ -34,14 +34,14 @@ func (c *core) ListHeights() (local, remote heights.Set) {
 func (c *core) CheckHistory() error {
 	missing, getHeights, toleratedCount := c.backfill.listMissingHeights(), getUndenied, 0
 	if c.env.Self().Role == peer.Gateway {
-		missing, getHeights = c.ledger.listMissingHeights(nil), getClaimed
+		missing, getHeights = c.ledger.store.ListMissingHeights(nil), getClaimed
 		toleratedCount = c.config.Committee.GetFaultBound(peer.Executor)
-	} else if unchecked := c.ledger.extent.unchecked; len(unchecked) > 0 {
+	} else if unchecked := c.ledger.store.GetUnchecked(); len(unchecked) > 0 {
 		return fmt.Errorf("checking that the disk has the heights %s", unchecked)
-	} else if c.IsRemote(1) && c.archiver.listedAt.IsZero() {
+	} else if c.IsRemote(1) && !c.archiver.IsListed() {
 		return fmt.Errorf("the archive has not confirmed that it holds the heights below %d", c.GetFirstHeight())
 	}
-	if archived := missing.IntersectSet(c.archiver.listAvailableHeights()); len(archived) > 0 {
+	if archived := missing.IntersectSet(c.archiver.ListAvailableHeights()); len(archived) > 0 {
 		return fmt.Errorf("backfilling heights %s from the archive", archived)
 	}
 	return c.backfill.holders.checkUnavailable(missing, getHeights, toleratedCount)
@@ -60,14 +60,14 @@ func (r *Replica) CheckArchive() error {
 
 // GetLocalBlock is GetCheckedBlock without the external archive.
 func (c *core) GetLocalBlock(height uint64) (*Sealed, error) {
-	return c.ledger.archive.getCheckedBlock(height)
+	return c.ledger.store.GetCheckedBlock(height)
 }
 
 // GetCheckedBlock is GetBlock, but also checks a local block against its hashes. A mismatch stops the node.
 func (c *core) GetCheckedBlock(height uint64) (*Sealed, error) {
 	sealed, err := c.GetLocalBlock(height)
 	if c.remote != nil && errors.Is(err, ErrNotRetained) {
-		return c.remote.loadBlock(height)
+		return c.remote.LoadBlock(height)
 	}
 	return sealed, err
 }
@@ -76,12 +76,12 @@ func (c *core) GetCheckedBlock(height uint64) (*Sealed, error) {
 // and heights that are not stored yet. For older ones it wraps ErrNotRetained or, if the external archive fails,
 // an error of package segments. It is safe for concurrent use.
 func (c *core) GetBlock(height uint64) (*protocol.SealedBlock, error) {
-	return c.loadBlock(height, c.ledger.archive.getBlock)
+	return c.loadBlock(height, c.ledger.store.GetBlock)
 }
 
 // GetHead is GetBlock, but may omit the Effects.
 func (c *core) GetHead(height uint64) (*protocol.SealedBlock, error) {
-	return c.loadBlock(height, c.ledger.archive.getHead)
+	return c.loadBlock(height, c.ledger.store.GetHead)
 }
 
 func (c *core) loadBlock(height uint64, getLocal func(uint64) (*protocol.SealedBlock, error)) (*protocol.SealedBlock, error) {
@@ -89,7 +89,7 @@ func (c *core) loadBlock(height uint64, getLocal func(uint64) (*protocol.SealedB
 	if c.remote == nil || !errors.Is(err, ErrNotRetained) {
 		return block, err
 	}
-	sealed, remoteErr := c.remote.loadBlock(height)
+	sealed, remoteErr := c.remote.LoadBlock(height)
 	if errors.Is(remoteErr, objectstore.ErrNotFound) {
 		// The segment need not be lost, because a node stores it only after its backfill.
 		return nil, fmt.Errorf("%w; the archive's object %s does not exist", err, c.remote.GetSegmentName(height))
@@ -103,9 +103,9 @@ func (c *core) loadBlock(height uint64, getLocal func(uint64) (*protocol.SealedB
 func (c *core) GetChunk(height uint64, chunkIndex int) (*protocol.SealRecord, *protocol.ChunkEffects, error) {
 	var effects *protocol.ChunkEffects
 	block, err := c.loadBlock(height, func(uint64) (*protocol.SealedBlock, error) {
-		head, err := c.ledger.archive.getHead(height)
+		head, err := c.ledger.store.GetHead(height)
 		if err == nil {
-			effects, err = c.ledger.archive.getEffects(height, chunkIndex)
+			effects, err = c.ledger.store.GetEffects(height, chunkIndex)
 		}
 		return head, err
 	})
@@ -119,3 +119,6 @@ func (c *core) GetChunk(height uint64, chunkIndex int) (*protocol.SealRecord, *p
 	}
 	return &block.Record, &block.Effects[chunkIndex], nil
 }
+
+// CheckForks returns an ErrForkedArchive while the external archive has segments that are forked or not linked yet (I15).
+func (c *core) CheckForks() error { return c.archiver.CheckForks() }

@@ -27,7 +27,7 @@ func migrateCheckpoint(store storage.Store) (isMigrated bool, err error) {
 	}
 	var generation uint64
 	next := manifest{Base: new(snapshotRecord)}
-	hasSnapshot, err := loadRecord(store, snapshotTable, next.Base)
+	hasSnapshot, err := storage.LoadRecord(store, snapshotTable, next.Base)
 	if err = errors.Join(err, wire.Decode(data[1:], wire.Func(func(c *wire.Codec) {
 		wire.Uint(c, &generation)
 		wire.Uint(c, &next.BaseHeight)

@@ -175,7 +175,7 @@ func TestStateOutlivesItsArchive(t *testing.T) {
 	var batch storage.Batch
 	batch.DeleteRange([]byte{0}, []byte{0xff})
 	e.Crash()
-	require.NoError(t, errors.Join(e.primary.ledger.archive.store.Apply(&batch), e.primary.ledger.archive.store.Sync()))
+	require.NoError(t, errors.Join(e.primary.ledger.store.Records.Apply(&batch), e.primary.ledger.store.Records.Sync()))
 	if e.Restart(); n.world.Err() != nil || e.primary.ledger.state.isComplete() || e.genesisLoadCount != 1 {
 		t.Fatalf("error=%v and genesisLoadCount=%d, expected a start from the incomplete checkpoint", n.world.Err(), e.genesisLoadCount)
 	}

@@ -14,10 +14,7 @@ var ErrFewCopies = errors.New("this gateway may have the last copy of some block
 // honest executor is known to have (I15). It ignores the heights of the last holdingsLease, which no claim need name yet.
 func (r *Replica) CheckCopies() error {
 	h := r.backfill.holders
-	uncopied := h.listUncopiedHeights(h.recentHeights[0])
-	if r.archiver != nil {
-		uncopied = uncopied.RemoveRanges(r.archiver.stored...)
-	}
+	uncopied := h.listUncopiedHeights(h.recentHeights[0]).RemoveRanges(r.archiver.GetStored()...)
 	if len(uncopied) > 0 {
 		return fmt.Errorf("%w: at most f=%d executors have confirmed the heights %s", ErrFewCopies, h.faultBound, uncopied)
 	}
@@ -37,5 +34,5 @@ func (h *holders) listUncopiedHeights(lastHeight uint64) heights.Set {
 			claims = append(claims, executor.served)
 		}
 	}
-	return h.ledger.extent.stored.IntersectSet(heights.MakeSet(1, lastHeight)).RemoveRanges(heights.FindCommon(claims, h.faultBound+1)...)
+	return h.ledger.store.GetStored().IntersectSet(heights.MakeSet(1, lastHeight)).RemoveRanges(heights.FindCommon(claims, h.faultBound+1)...)
 }

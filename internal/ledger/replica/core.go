@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/remint/remint/internal/ledger/archive"
 	"github.com/remint/remint/internal/ledger/follower"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/node"
@@ -33,8 +34,8 @@ type core struct {
 	records  *recordCursor
 	backfill *backfill
 	// remote and archiver are nil without an external archive.
-	remote   *remoteBlocks
-	archiver *archiver
+	remote   *archive.Bucket
+	archiver *archive.Archiver
 	// snapshots starts no sync before snapshotAllowedAt.
 	snapshots         *snapshotClient
 	snapshotAllowedAt time.Time
@@ -55,7 +56,7 @@ func (c *core) open(env node.Env, config Config, advance func(), onBlock func(*p
 	}
 	c.snapshots, c.startHeight = &snapshotClient{ledger: c.ledger}, c.ledger.getHeight()
 	if config.History.Archive != nil {
-		c.remote = newRemoteBlocks(config.History.Archive, c.ledger)
+		c.remote = archive.NewBucket(config.History.Archive, c.ledger.links)
 	}
 	c.followEpoch(env, onBlock, onSlot)
 	return nil
@@ -71,11 +72,10 @@ func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block), onSlot f
 	archiveEnv := env
 	if c.remote != nil {
 		archiveEnv = detachedEnv{Env: env, workEnv: cmp.Or(config.History.WorkEnv, env)}
-		c.remote.committee.Store(config.Committee)
-		c.archiver = startArchiver(archiveEnv, c.ledger, c.remote)
+		c.archiver = archive.StartArchiver(archiveEnv, c.remote, config.Committee, c.ledger.getPruneHeight)
 	}
 	c.checkFirstRecords(archiveEnv)
-	startBlockServer(archiveEnv, c.ledger.archive, c.remote)
+	startBlockServer(archiveEnv, c.ledger.store, c.remote)
 	c.backfill = startBackfill(env, backfillConfig{
 		committee: config.Committee, ledger: c.ledger, window: c.window, archiver: c.archiver, getHead: c.GetHead,
 		getNetworkHeight: c.records.getNetworkHeight, isLedgerIdle: func() bool { return c.update == noUpdate },
@@ -126,7 +126,7 @@ func (c *core) commitBlocks(blocks []*Sealed, update ledgerUpdate, onCommitted f
 		c.records.updateSealRange()
 		c.advance()
 		c.backfill.resumeRestore()
-		c.pruneArchive()
+		c.pruneStore()
 	})
 }
 

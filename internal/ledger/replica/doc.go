@@ -44,10 +44,6 @@
 // executor serves from a gateway, also those above its sealed height. A gateway therefore neither prunes a block nor
 // is ready until f+1 executors claim it, or its own external archive has it.
 //
-// A clone of the network may have written to the external archive, and its blocks have valid seals. A node therefore reads
-// only linked heights there: those that it compared with its own blocks before it deleted them, and those whose segment it has
-// traced by parent IDs from its own chain. A replay uses the archive for heights whose seals it knows, or as a last resort.
-//
 // # Faults
 //
 // No executor is trusted: one that is silent, refuses or sends a wrong part is skipped for a time.

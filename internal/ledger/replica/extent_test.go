@@ -1,18 +1,21 @@
 package replica
 
 import (
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/storage"
 	"github.com/remint/remint/internal/testing/simulation"
 )
+
+// The tables of the block store that these tests write as an earlier release did.
+const extentTable, openExtentTable, linkedTable = 'e', 'A', 'l'
 
 // startInterruptedBackfill returns an executor that has blocks above a snapshot and none below it.
 func (n *network) startInterruptedBackfill() *testExecutor {
@@ -31,10 +34,10 @@ func (n *network) startInterruptedBackfill() *testExecutor {
 // checkHeldHeights checks that the disk of c has each height that c claims.
 func (n *network) checkHeldHeights(c *core) {
 	n.Helper()
-	for _, span := range c.ledger.listHeldHeights() {
+	for _, span := range c.ledger.store.ListHeldHeights() {
 		for height := span.First; height <= span.Last; height++ {
-			_, err := c.ledger.archive.getHead(height)
-			require.NoError(n, err, "the node claims the heights %s", c.ledger.listHeldHeights())
+			_, err := c.ledger.store.GetHead(height)
+			require.NoError(n, err, "the node claims the heights %s", c.ledger.store.ListHeldHeights())
 		}
 	}
 }
@@ -68,7 +71,42 @@ func TestBlocksAboveALostCheckpointAreHeldAfterASnapshot(t *testing.T) {
 	e.Restart()
 	n.runUntil("a snapshot", func() bool { return e.primary.GetSealedHeight() > kept })
 	n.checkHeldHeights(&e.primary.core)
-	require.True(t, e.primary.ledger.listHeldHeights().ContainsRange(heights.Range{First: kept, Last: kept}))
+	require.True(t, e.primary.ledger.store.ListHeldHeights().ContainsRange(heights.Range{First: kept, Last: kept}))
+}
+
+func TestUncheckedHeightsAreNotClaimedAndTheirCheckSurvivesARestart(t *testing.T) {
+	t.Parallel()
+	const checkStepHeights = 16384
+	const topHeight = 2*checkStepHeights + 10
+	world := simulation.NewWorld(1, simulation.Options{})
+	expected := heights.MakeSet(1, topHeight).RemoveRanges(heights.Range{First: 7, Last: 7})
+	var l *ledger
+	process := world.AddNode(peer.ID{Role: peer.Executor}, func(env node.Env) error {
+		l = &ledger{env: env}
+		var err error
+		l.store, err = blockstore.Open(env, 0, l.getHeight)
+		require.NoError(t, err)
+		store := l.store.Records
+		var batch storage.Batch
+		for _, span := range expected {
+			for height := span.First; height <= span.Last; height++ {
+				batch.Set(blockstore.MakeHeadKey(height), nil)
+			}
+		}
+		require.NoError(t, store.Apply(&batch))
+		l.seal.Header.Height = topHeight
+		require.NoError(t, l.store.LoadExtent())
+		return store.Sync()
+	})
+	require.Equal(t, heights.MakeSet(topHeight-checkStepHeights+1, topHeight), l.store.ListHeldHeights())
+	c := &core{env: process.Env(), ledger: l, backfill: &backfill{backfillConfig: backfillConfig{ledger: l}}}
+	require.ErrorContains(t, c.CheckHistory(), "checking that the disk has the heights 1-")
+	_, err := c.GetBlock(7)
+	require.ErrorIs(t, err, ErrNotRetained)
+	process.Restart()
+	require.Equal(t, heights.MakeSet(11, topHeight), l.store.ListHeldHeights())
+	world.RunFor(time.Second)
+	require.Equal(t, expected, l.store.ListHeldHeights())
 }
 
 func TestOpenExtentThatNamesAbsentBlocksIsCorrected(t *testing.T) {
@@ -79,45 +117,12 @@ func TestOpenExtentThatNamesAbsentBlocksIsCorrected(t *testing.T) {
 	var batch storage.Batch
 	batch.Delete(storage.MakeKey(extentTable))
 	batch.Set(storage.MakeKey(openExtentTable), []byte("\x02\x01\x01\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01"))
-	require.NoError(t, e.primary.ledger.archive.store.Apply(&batch))
-	require.NoError(t, e.primary.ledger.archive.store.Sync())
+	require.NoError(t, e.primary.ledger.store.Records.Apply(&batch))
+	require.NoError(t, e.primary.ledger.store.Records.Sync())
 	e.Restart()
 	require.Equal(t, firstHeight, e.primary.GetFirstHeight())
 	n.world.SetFilter(nil)
 	n.checkBackfill(&e.primary.core)
-}
-
-func TestUncheckedHeightsAreNotClaimedAndTheirCheckSurvivesARestart(t *testing.T) {
-	t.Parallel()
-	const topHeight = 2*checkStepHeights + 10
-	world := simulation.NewWorld(1, simulation.Options{})
-	expected := heights.MakeSet(1, topHeight).RemoveRanges(heights.Range{First: 7, Last: 7})
-	var l *ledger
-	process := world.AddNode(peer.ID{Role: peer.Executor}, func(env node.Env) error {
-		store, err := env.OpenStore("archive", storage.Bulk)
-		require.NoError(t, err)
-		var batch storage.Batch
-		for _, span := range expected {
-			for height := span.First; height <= span.Last; height++ {
-				batch.Set(makeHeadKey(height), nil)
-			}
-		}
-		require.NoError(t, store.Apply(&batch))
-		l = &ledger{env: env, archive: archive{store: store, firstHeight: new(atomic.Uint64), uncheckedHeight: new(atomic.Uint64)}}
-		l.archive.sealedHeight = new(atomic.Uint64)
-		l.seal.Header.Height, l.firstHeightGauge = topHeight, node.NewGauge(env, "first_height", "")
-		require.NoError(t, l.loadExtent())
-		return store.Sync()
-	})
-	require.Equal(t, heights.MakeSet(topHeight-checkStepHeights+1, topHeight), l.listHeldHeights())
-	c := &core{env: process.Env(), ledger: l, backfill: &backfill{backfillConfig: backfillConfig{ledger: l}}}
-	require.ErrorContains(t, c.CheckHistory(), "checking that the disk has the heights 1-")
-	_, err := c.GetBlock(7)
-	require.ErrorIs(t, err, ErrNotRetained)
-	process.Restart()
-	require.Equal(t, heights.MakeSet(11, topHeight), l.listHeldHeights())
-	world.RunFor(time.Second)
-	require.Equal(t, expected, l.listHeldHeights())
 }
 
 // An earlier binary opened a store that had lost tables, among them the one with its marker or not.
@@ -130,11 +135,11 @@ func TestBlocksThatADamagedStoreLostAreNotDeniedAndAreFetchedAgain(t *testing.T)
 		e.RestartWithEmptyDisk()
 		n.checkBackfill(&e.primary.core)
 		var batch storage.Batch
-		batch.DeleteRange(makeHeadKey(2), makeHeadKey(5))
+		batch.DeleteRange(blockstore.MakeHeadKey(2), blockstore.MakeHeadKey(5))
 		if batch.Set(storage.MakeKey(openExtentTable), []byte{3}); isMarkerLost {
 			batch.Delete(storage.MakeKey(openExtentTable))
 		}
-		store := e.primary.ledger.archive.store
+		store := e.primary.ledger.store.Records
 		require.NoError(t, store.Apply(&batch))
 		require.NoError(t, store.Sync())
 		_, err := e.primary.GetBlock(3)

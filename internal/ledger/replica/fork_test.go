@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/ledger/archive"
+	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/ledger/segments"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -28,8 +30,8 @@ func (n *network) writeForkedSegment() {
 	n.sealNext(nil)
 	n.runEmptyBlocks(2 * testSegmentHeights)
 	n.world.RunFor(2 * time.Second)
-	local, committee := n.executors[0].primary.ledger.archive, n.chain.Committee
-	forked, err := local.getBlock(forkedHeight + 1)
+	local, committee := n.executors[0].primary.ledger.store, n.chain.Committee
+	forked, err := local.GetBlock(forkedHeight + 1)
 	require.NoError(n, err)
 	approved := &forked.Record.Approved
 	header := &approved.Result.Header
@@ -41,12 +43,12 @@ func (n *network) writeForkedSegment() {
 		nodeKey := n.chain.Identities[peer.ID{Role: peer.Executor, Index: index}].NodeKey
 		approved.Executors[index].Signature = nodeKey.Sign(committee.MakeResultStatement(header.ComputeID()))
 	}
-	require.NoError(n, verifyHead(committee, forked, forkedHeight))
+	require.NoError(n, blockstore.VerifyHead(committee, forked, forkedHeight))
 	require.NoError(n, n.template.History.Archive.WriteSegment(0, func(height uint64) ([]byte, error) {
 		if height == forkedHeight {
 			return wire.Encode(forked), nil
 		}
-		block, err := local.getBlock(height)
+		block, err := local.GetBlock(height)
 		return wire.Encode(block), err
 	}))
 }
@@ -70,7 +72,7 @@ func TestReplayRefusesTheBlockOfAFork(t *testing.T) {
 					return !isRequest
 				})
 				// The source no longer compares the segment with blocks of its own.
-				source.primary.ledger.deleteHeights(n.template.History.Archive.GetHeights(0))
+				source.primary.ledger.store.DeleteHeights(n.template.History.Archive.GetHeights(0))
 				source.primary.ledger.history.RetainedHeights = 1
 			}
 			late.Restart()
@@ -98,7 +100,7 @@ func TestForkIsReportedUntilItsSegmentIsRemoved(t *testing.T) {
 	n.world.RunFor(time.Second)
 	e.Restart()
 	require.ErrorIs(t, e.primary.CheckForks(), ErrForkedArchive)
-	require.False(t, n.world.RunUntil(func() bool { return e.primary.CheckForks() == nil }, 2*minListingInterval))
+	require.False(t, n.world.RunUntil(func() bool { return e.primary.CheckForks() == nil }, 2*archive.MinListingInterval))
 
 	require.NoError(t, os.Remove(filepath.Join(directory, n.template.History.Archive.GetSegmentName(forkedHeight))))
 	n.runUntilPruned(testSegmentHeights)
@@ -117,7 +119,7 @@ func TestForkedBlockInsideASegmentOfThisLedgerIsRefused(t *testing.T) {
 	n.template.History.Archive = segments.New(objectstore.Directory(directory), protocol.Hash{}, testSegmentHeights)
 	r := n.addGateway(0).replica
 	n.runUntil("a snapshot", func() bool { return r.GetFirstHeight() > forkedHeight && r.IsReady() })
-	n.runUntil("the links", func() bool { return !r.archiver.isUnknown() && len(r.archiver.listUnlinkedHeights()) == 0 })
+	n.runUntil("the links", func() bool { return !r.archiver.IsUnknown() && len(r.archiver.ListUnlinkedHeights()) == 0 })
 	var checkErr error
 	if block, err := r.GetBlock(forkedHeight); err == nil && len(block.Effects) == 0 {
 		checkErr = errors.New("GetBlock returns the block of the fork, expected that of this ledger or an error")

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/crypto/bls"
-	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/storage"
@@ -44,7 +43,7 @@ func TestPinnedRecordsLoad(t *testing.T) {
 	_, err := migrateCheckpoint(store)
 	require.NoError(t, err)
 	var migrated, pinned manifest
-	_, err = loadRecord(store, manifestTable, &migrated)
+	_, err = storage.LoadRecord(store, manifestTable, &migrated)
 	require.NoError(t, errors.Join(err, wire.Decode(append(decodeHex("02", "07", "08", "01"), batch.Operations[2].Value...), &pinned)))
 	if !reflect.DeepEqual(migrated, expected) || !reflect.DeepEqual(pinned, expected) {
 		t.Errorf("the migrated manifest is %+v and that of version 2 is %+v, expected %+v", migrated, pinned, expected)
@@ -56,16 +55,4 @@ func TestPinnedRecordsLoad(t *testing.T) {
 			t.Errorf("leaf=%+v among %d, expected only the value abcd of height 6", leaf, trie.Len())
 		}
 	})
-
-	var current extent
-	require.NoError(t, wire.Decode(decodeHex("03", "0201030809", "010102"), &current))
-	require.Equal(t, heights.Set{{First: 1, Last: 3}, {First: 8, Last: 9}}, current.stored)
-	require.Equal(t, heights.MakeSet(1, 2), current.unchecked)
-	expectedExtent := openExtent{heights.Set{{First: 1, Last: 3}, {First: 8, Last: unknownHeight}}}
-	for _, encoding := range []string{"01080103", "0202010308ffffffffffffffffff01"} {
-		var loaded openExtent
-		if err := wire.Decode(decodeHex(encoding), &loaded); err != nil || !reflect.DeepEqual(loaded, expectedExtent) {
-			t.Errorf("%s gives extent=%+v and error=%v, expected %+v", encoding, loaded, err, expectedExtent)
-		}
-	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/ledger/follower"
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/protocol"
@@ -136,7 +137,7 @@ func (s *server) handleSealRequest(sender peer.ID, request *protocol.SealRequest
 	chunkCount := 0
 	s.env.Go(func() {
 		for len(reply.Records) < maxHistoryRecords && chunkCount < maxHistoryChunks {
-			head, err := s.archive.getHead(request.FromHeight + uint64(len(reply.Records)))
+			head, err := s.store.GetHead(request.FromHeight + uint64(len(reply.Records)))
 			if errors.Is(err, ErrNotFound) || errors.Is(err, ErrNotRetained) {
 				break
 			} else if err != nil {
@@ -152,6 +153,6 @@ func (s *server) handleSealRequest(sender peer.ID, request *protocol.SealRequest
 		}
 	}, func() {
 		closeRequest()
-		s.limiter.ChargeReply(sender, len(reply.Records)*heightOverheadBytes+chunkCount*historyChunkBytes)
+		s.limiter.ChargeReply(sender, len(reply.Records)*blockstore.HeightOverheadBytes+chunkCount*historyChunkBytes)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/remint/remint/internal/ledger/archive"
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -55,7 +56,7 @@ type holders struct {
 	env    node.Env
 	ledger *ledger
 	// archiver is nil without an external archive.
-	archiver            *archiver
+	archiver            *archive.Archiver
 	executors, gateways []*holder
 	leases              *node.Leases[struct{}]
 	bans                node.BanList
@@ -67,7 +68,7 @@ type holders struct {
 	onReport func()
 }
 
-func newHolders(env node.Env, committee *protocol.Committee, l *ledger, a *archiver, onReport func()) *holders {
+func newHolders(env node.Env, committee *protocol.Committee, l *ledger, a *archive.Archiver, onReport func()) *holders {
 	h := &holders{
 		env: env, ledger: l, archiver: a, onReport: onReport,
 		faultBound: committee.GetFaultBound(peer.Executor), recentHeights: []uint64{l.getHeight()},
@@ -84,10 +85,10 @@ func newHolders(env node.Env, committee *protocol.Committee, l *ledger, a *archi
 
 func (h *holders) sendHoldings(recipient peer.ID, isRequest bool) {
 	listNewest := func(set heights.Set) heights.Set { return set[max(0, len(set)-maxHeldRanges):] }
-	archived := h.archiver.listAvailableHeights().IntersectSet(heights.MakeSet(1, h.ledger.getHeight()))
+	archived := h.archiver.ListAvailableHeights().IntersectSet(heights.MakeSet(1, h.ledger.getHeight()))
 	holdings := &Holdings{
-		Heights: listNewest(h.ledger.listHeldHeights()), Archived: listNewest(archived),
-		IsArchiveUnknown: h.archiver.isUnknown(), IsRequest: isRequest,
+		Heights: listNewest(h.ledger.store.ListHeldHeights()), Archived: listNewest(archived),
+		IsArchiveUnknown: h.archiver.IsUnknown(), IsRequest: isRequest,
 	}
 	h.env.Send(holdings, recipient)
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/ledger/archive"
+	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/ledger/segments"
 	"github.com/remint/remint/internal/protocol"
@@ -45,7 +47,7 @@ func (n *network) writeForkedChain() map[uint64]*protocol.SealedBlock {
 					record.Approved.Executors[index].Signature = nodeKey.Sign(committee.MakeResultStatement(header.ComputeID()))
 				}
 			}
-			return wire.Encode(blocks[height]), verifyHead(committee, blocks[height], height)
+			return wire.Encode(blocks[height]), blockstore.VerifyHead(committee, blocks[height], height)
 		}))
 	}
 	return blocks
@@ -98,15 +100,15 @@ func TestNodeWithoutItsOwnCopyRefusesTheBlockOfAFork(t *testing.T) {
 	n.executors[3].Crash()
 	g := n.addSnapshotGateway(directory)
 	n.pollUntil("the blocks of this ledger", func() bool {
-		require.True(t, g.replica.archiver.isUnknown() || g.replica.CheckForks() != nil, "the gateway has linked a forked archive")
+		require.True(t, g.replica.archiver.IsUnknown() || g.replica.CheckForks() != nil, "the gateway has linked a forked archive")
 		return n.hasOwnBlocks(&g.replica.core, lastForkedHeight)
 	})
-	require.Equal(t, heights.MakeSet(1, lastForkedHeight), g.replica.ledger.forked)
+	require.Equal(t, heights.MakeSet(1, lastForkedHeight), g.replica.ledger.links.GetForkedHeights())
 
 	for _, height := range []uint64{1, lastForkedHeight} {
 		require.NoError(t, os.Remove(filepath.Join(directory, n.template.History.Archive.GetSegmentName(height))))
 	}
-	n.pollUntil("a deletion", func() bool { return g.replica.ledger.extent.held[0].First > lastForkedHeight })
+	n.pollUntil("a deletion", func() bool { return g.replica.ledger.store.GetHeld()[0].First > lastForkedHeight })
 	require.NoError(t, g.replica.CheckForks())
 	require.True(t, n.hasOwnBlocks(&g.replica.core, lastForkedHeight))
 }
@@ -175,7 +177,7 @@ func TestLinksSurviveARestartAndAnUpgrade(t *testing.T) {
 
 	var batch storage.Batch
 	batch.Delete(storage.MakeKey(linkedTable))
-	store := g.replica.ledger.archive.store
+	store := g.replica.ledger.store.Records
 	require.NoError(t, errors.Join(store.Apply(&batch), store.Sync()))
 	g.Restart()
 	require.True(t, n.hasOwnBlocks(&g.replica.core, testSegmentHeights))
@@ -248,10 +250,10 @@ func TestForkedBlockOnTheDiskStopsTheReplay(t *testing.T) {
 	late.history = &HistoryConfig{}
 	late.Restart()
 	l := late.primary.ledger
-	_, err := l.archive.appendBlocks([]*Sealed{{Block: forked[1]}, {Block: forked[forkedHeight]}})
+	_, err := l.store.AppendBlocks([]*Sealed{{Block: forked[1]}, {Block: forked[forkedHeight]}})
 	require.NoError(t, err)
-	l.storeExtent(heights.MakeSet(1, forkedHeight), &storage.Batch{}, nil)
+	l.store.StoreExtent(heights.MakeSet(1, forkedHeight), &storage.Batch{}, nil)
 	n.world.RunFor(10 * time.Second)
-	require.ErrorContains(t, n.world.Err(), "replay the blocks on the disk: block 2: "+errForked.Error())
+	require.ErrorContains(t, n.world.Err(), "replay the blocks on the disk: block 2: "+archive.ErrForked.Error())
 	require.Zero(t, l.getHeight())
 }

@@ -50,12 +50,3 @@ func (r *snapshotRecord) Code(c *wire.Codec) {
 	wire.Uint(c, &r.CompleteHeight)
 	wire.Uint(c, &r.OrderedTransactions)
 }
-
-// loadRecord decodes the only key of table into value, which is unchanged if the key is absent.
-func loadRecord(store storage.Store, table byte, value wire.Coder) (found bool, err error) {
-	data, found, err := store.Get(storage.MakeKey(table))
-	if err != nil || !found {
-		return false, err
-	}
-	return true, wire.Decode(data, value)
-}

@@ -29,7 +29,7 @@ func (c *core) checkFirstRecords(env node.Env) {
 		if l := c.ledger; len(invalid) > 0 {
 			env.Logger().Warn("fetching the blocks again whose evidence is of another epoch", "heights", invalid.String())
 			// The blocks stay until they are overwritten, because a restart may replay them.
-			l.storeExtent(l.extent.stored.RemoveRanges(invalid...), &storage.Batch{}, nil)
+			l.store.StoreExtent(l.store.GetStored().RemoveRanges(invalid...), &storage.Batch{}, nil)
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/storage"
@@ -57,9 +58,9 @@ func TestArchivedEvidenceOfAnEarlierEpochIsReplaced(t *testing.T) {
 		approved.Executors[index].Signature = key.Sign(previous.MakeResultStatement(approved.Result.Header.ComputeID()))
 	}
 	var batch storage.Batch
-	batch.Set(makeHeadKey(height), wire.Encode(head))
-	require.NoError(t, e.primary.ledger.archive.store.Apply(&batch))
-	require.NoError(t, e.primary.ledger.archive.store.Sync())
+	batch.Set(blockstore.MakeHeadKey(height), wire.Encode(head))
+	require.NoError(t, e.primary.ledger.store.Records.Apply(&batch))
+	require.NoError(t, e.primary.ledger.store.Records.Sync())
 	e.Restart()
 	n.runUntil("valid evidence", func() bool {
 		head, err := e.primary.core.GetHead(height)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
@@ -25,28 +26,9 @@ func makePart(executed *protocol.ExecutedBlock, partIndex int) *BlockPart {
 	part := &BlockPart{Block: executed.Block, Result: executed.Result, PartIndex: partIndex}
 	start, end := getPartRange(partIndex, len(executed.Effects))
 	for index := start; index < end; index++ {
-		part.Effects = append(part.Effects, encodeEffects(&executed.Effects[index]))
+		part.Effects = append(part.Effects, blockstore.EncodeEffects(&executed.Effects[index]))
 	}
 	return part
-}
-
-func encodeEffects(effects *protocol.ChunkEffects) []byte {
-	return wire.Append(make([]byte, 0, EstimateEffectsBytes(effects)), effects)
-}
-
-// EstimateEffectsBytes returns a slight overestimate of the length of the encoding of effects.
-func EstimateEffectsBytes(effects *protocol.ChunkEffects) int {
-	byteCount := 16 + 12*len(effects.Outcomes)
-	for index := range effects.Batches {
-		byteCount += 64
-		for _, transaction := range effects.Batches[index].Transactions {
-			byteCount += len(transaction)
-		}
-	}
-	for index := range effects.Writes {
-		byteCount += 32 + len(effects.Writes[index].Old.Value) + len(effects.Writes[index].Value)
-	}
-	return byteCount
 }
 
 func (m *BlockPart) countBytes() int {
@@ -84,4 +66,29 @@ func checkPart(part *BlockPart) (*checkedPart, error) {
 		return nil, err
 	}
 	return checked, nil
+}
+
+// readPart returns the part that request names, without decoding its effects.
+func readPart(store *blockstore.Store, request *PartRequest) (*BlockPart, error) {
+	head, err := store.GetHead(request.Height)
+	if err != nil {
+		return nil, err
+	}
+	part := &BlockPart{Block: head.Block, Result: head.Record.Approved.Result, PartIndex: request.PartIndex}
+	if !request.matchesResult(&part.Result) {
+		return nil, ErrNotFound
+	}
+	start, end := getPartRange(request.PartIndex, len(part.Result.Chunks))
+	for index := start; index < end; index++ {
+		data, err := store.GetEncodedEffects(request.Height, index)
+		if err != nil {
+			return nil, fmt.Errorf("read chunk %d of sealed block %d: %w", index, request.Height, err)
+		}
+		part.Effects = append(part.Effects, data)
+	}
+	return part, nil
+}
+
+func (m *PartRequest) matchesResult(result *protocol.Result) bool {
+	return m.PartIndex < countParts(len(result.Chunks)) && m.ResultID == result.Header.ComputeID()
 }

@@ -89,7 +89,7 @@ func OpenPrimary(env node.Env, config PrimaryConfig) (*Primary, error) {
 	if err := p.open(env, config.Config, p.advancePrimary, config.OnBlock, nil); err != nil {
 		return nil, err
 	}
-	p.server = newServer(env, p.ledger.archive, p.getUnsealed)
+	p.server = newServer(env, p.ledger.store, p.getUnsealed)
 	startOldSealServer(&p.core)
 	startOldRecordServer(&p.core, p.server)
 	pages = newSnapshotServer(env, p.ledger.state)
@@ -122,7 +122,7 @@ func (p *Primary) GetDurableSeal() protocol.Seal { return p.ledger.durableSeal }
 func (p *Primary) RequestDurability(height uint64) bool {
 	isDurable := p.GetDurableSeal().Header.Height >= height
 	if !isDurable && p.GetSealedHeight() >= height {
-		p.ledger.syncArchive(p.advancePrimary)
+		p.ledger.syncStore(p.advancePrimary)
 	}
 	return isDurable
 }

@@ -60,6 +60,6 @@ func (r *Replica) isTipConfirmedByExecutors() bool {
 
 // hasAllOrderedTransactions reports whether the blocks above the ledger, up to the tip, are empty and so have no receipt.
 func (r *Replica) hasAllOrderedTransactions() bool {
-	head, err := r.ledger.archive.getHead(r.ledger.getHeight())
+	head, err := r.ledger.store.GetHead(r.ledger.getHeight())
 	return err == nil && head.Block.Header.OrderedTransactions >= r.follower.GetTip().OrderedTransactions
 }

@@ -55,22 +55,6 @@ type Config struct {
 	Memory *Memory
 }
 
-// Sealed is a verified sealed block. It is read-only.
-type Sealed struct {
-	Block *protocol.SealedBlock
-	// Checked has one element per chunk. It is nil if a Primary executed the block itself.
-	Checked []protocol.CheckedEffects
-	// encodedEffects, if not nil, holds the encoding of each of Block.Effects.
-	encodedEffects [][]byte
-}
-
-func (s *Sealed) getEncodedEffects(chunkIndex int) []byte {
-	if s.encodedEffects != nil {
-		return s.encodedEffects[chunkIndex]
-	}
-	return encodeEffects(&s.Block.Effects[chunkIndex])
-}
-
 // Replica is a copy of the sealed state and of all sealed blocks, built without execution. Its
 // methods may be called only from the loop, unless documented otherwise.
 type Replica struct {

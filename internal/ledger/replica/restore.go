@@ -41,7 +41,7 @@ func (l *ledger) restoreState(config *Config) error {
 	if err != nil {
 		return err
 	}
-	height, byteCount, err := l.archive.replayWrites(l.state, replayHeight)
+	height, byteCount, err := replayWrites(l.store, l.state, replayHeight)
 	if err != nil {
 		return err
 	}
@@ -49,7 +49,7 @@ func (l *ledger) restoreState(config *Config) error {
 	base := cmp.Or(stored.Base, &snapshotRecord{Seal: protocol.Seal{Header: config.Committee.MakeGenesisResult()}})
 	l.seal, l.orderedTransactions = base.Seal, base.OrderedTransactions
 	if height > base.Seal.Header.Height {
-		head, err := l.archive.getHead(height)
+		head, err := l.store.GetHead(height)
 		if err != nil {
 			return err
 		}
@@ -105,7 +105,7 @@ func openCheckpoint(env node.Env, config *Config) (w *writeBack, err error) {
 		}
 		env.Fail(err)
 	}}
-	found, err := loadRecord(w.store, manifestTable, &w.manifest)
+	found, err := storage.LoadRecord(w.store, manifestTable, &w.manifest)
 	if err == nil {
 		w.database, err = state.Open(w.store, options)
 	}

@@ -5,7 +5,6 @@ import (
 	"github.com/remint/remint/internal/ledger/segments"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/runtime/storage"
 )
 
 // maxPruneStep is the most heights that may wait to be pruned together.
@@ -25,30 +24,16 @@ type HistoryConfig struct {
 	WorkEnv node.Env
 }
 
-// listMissingHeights returns the sealed heights that the node should hold and lacks: those from the
-// retention floor on, and those in unarchived, which the external archive lacks.
-func (l *ledger) listMissingHeights(unarchived heights.Set) heights.Set {
-	return unarchived.AddRange(heights.Range{First: l.getRetentionFloor(), Last: unknownHeight}).RemoveRanges(l.extent.held...)
-}
-
-// getRetentionFloor returns the lowest height that the archive should hold.
-func (l *ledger) getRetentionFloor() uint64 {
-	if l.history.RetainedHeights == 0 {
-		return 1
-	}
-	return l.getHeight() - min(l.getHeight(), l.history.RetainedHeights) + 1
-}
-
 // getPruneHeight returns the highest height below the retention floor that a restart does not replay.
 func (l *ledger) getPruneHeight() uint64 {
-	return min(l.getRetentionFloor()-1, l.checkpointer.latest.BaseHeight)
+	return min(l.store.GetRetentionFloor()-1, l.checkpointer.latest.BaseHeight)
 }
 
-// pruneArchive deletes the heights up to the prune height, unless an archiver does that. A gateway stops at the first
+// pruneStore deletes the heights up to the prune height, unless an archiver does that. A gateway stops at the first
 // that no honest executor is known to have (I17).
-func (c *core) pruneArchive() {
+func (c *core) pruneStore() {
 	l := c.ledger
-	lastHeight, minHeight := l.getPruneHeight(), l.extent.held[0].First+min(l.history.RetainedHeights, maxPruneStep)-1
+	lastHeight, minHeight := l.getPruneHeight(), l.store.GetHeld()[0].First+min(l.history.RetainedHeights, maxPruneStep)-1
 	if l.history.Archive != nil || lastHeight == 0 || lastHeight < minHeight {
 		return
 	}
@@ -58,12 +43,6 @@ func (c *core) pruneArchive() {
 		}
 	}
 	if lastHeight >= minHeight {
-		l.deleteHeights(heights.Range{First: 1, Last: lastHeight})
+		l.store.DeleteHeights(heights.Range{First: 1, Last: lastHeight})
 	}
-}
-
-func (l *ledger) deleteHeights(span heights.Range) {
-	var batch storage.Batch
-	batch.DeleteRange(makeHeadKey(span.First), makeHeadKey(span.Last+1))
-	l.storeExtent(l.extent.stored.RemoveRanges(span), &batch, nil)
 }

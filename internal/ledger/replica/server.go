@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 
+	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
@@ -19,8 +20,8 @@ const (
 
 // server gives an executor's blocks to gateways and to other executors.
 type server struct {
-	env     node.Env
-	archive archive
+	env   node.Env
+	store *blockstore.Store
 	// getUnsealed returns the executor's own result at a height that is not archived yet, or nil.
 	getUnsealed  func(height uint64) *protocol.ExecutedBlock
 	limiter      *Limiter
@@ -28,8 +29,8 @@ type server struct {
 	pendingReads *requestQuota
 }
 
-func newServer(env node.Env, a archive, getUnsealed func(uint64) *protocol.ExecutedBlock) *server {
-	s := &server{env: env, archive: a, getUnsealed: getUnsealed, limiter: NewLimiter(env, partBytesPerSecond)}
+func newServer(env node.Env, store *blockstore.Store, getUnsealed func(uint64) *protocol.ExecutedBlock) *server {
+	s := &server{env: env, store: store, getUnsealed: getUnsealed, limiter: NewLimiter(env, partBytesPerSecond)}
 	s.pendingReads = newRequestQuota(env, maxPendingReads)
 	s.leases = node.NewLeases[struct{}](env, streamLease, maxStreams)
 	node.Handle(env, s.handleStreamRequest, peer.Gateway)
@@ -84,7 +85,7 @@ func (s *server) handlePartRequest(sender peer.ID, request *PartRequest) {
 }
 
 func (s *server) sendRefusal(sender peer.ID, request *PartRequest) {
-	s.env.Send(&PartRefusal{Request: *request, FirstHeight: s.archive.firstHeight.Load()}, sender)
+	s.env.Send(&PartRefusal{Request: *request, FirstHeight: s.store.GetFirstHeight()}, sender)
 }
 
 // readPart prefers unsealed, because the requester may have seen the seal before this executor.
@@ -92,5 +93,5 @@ func (s *server) readPart(request *PartRequest, unsealed *protocol.ExecutedBlock
 	if unsealed != nil && request.matchesResult(&unsealed.Result) {
 		return makePart(unsealed, request.PartIndex), nil
 	}
-	return s.archive.getPart(request)
+	return readPart(s.store, request)
 }

@@ -170,7 +170,7 @@ func TestPrunedHeightsAreReportedAndReplacedByASnapshot(t *testing.T) {
 	n.world.RunFor(time.Second)
 	e.Restart()
 	r := n.addGateway(0).replica
-	n.runUntil("a backfill of the retained heights", func() bool { return r.IsReady() && r.GetFirstHeight() <= r.ledger.getRetentionFloor() })
+	n.runUntil("a backfill of the retained heights", func() bool { return r.IsReady() && r.GetFirstHeight() <= r.ledger.store.GetRetentionFloor() })
 	for _, c := range []*core{&e.primary.core, &r.core} {
 		n.waitUntilCurrent(c)
 		for height := uint64(1); height <= n.getSealedHeight(); height++ {

@@ -2,17 +2,17 @@ package replica
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 )
 
 // unknownHeight exceeds every height.
-const unknownHeight = math.MaxUint64
+const unknownHeight = blockstore.MaxHeight
 
 // cacheBytesPerCapturedPage makes the captures of a tiny cache, which only tests have, correspondingly small.
 const cacheBytesPerCapturedPage = 64 << 10

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
@@ -58,7 +59,7 @@ func verifyReply(
 func verifySlice(committee *protocol.Committee, slice *blockSlice, height uint64, sealed *Sealed) (*Sealed, error) {
 	if sealed == nil {
 		sealed = &Sealed{Block: &protocol.SealedBlock{Record: slice.record, Block: slice.block}}
-		err := verifyHead(committee, sealed.Block, height)
+		err := blockstore.VerifyHead(committee, sealed.Block, height)
 		if err != nil {
 			return nil, err
 		}
@@ -80,12 +81,4 @@ func verifySlice(committee *protocol.Committee, slice *blockSlice, height uint64
 		sealed.Block.Effects, sealed.Checked = append(sealed.Block.Effects, effects), append(sealed.Checked, checked)
 	}
 	return sealed, nil
-}
-
-func verifyHead(committee *protocol.Committee, block *protocol.SealedBlock, height uint64) error {
-	err := block.CheckHead(height)
-	if err != nil {
-		return err
-	}
-	return committee.VerifyRecord(&block.Record)
 }

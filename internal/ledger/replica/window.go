@@ -5,6 +5,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/remint/remint/internal/ledger/archive"
+	"github.com/remint/remint/internal/ledger/blockstore"
+	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
@@ -17,8 +20,6 @@ const (
 	maxPulledChunks = 1024
 	// maxPushedBytes is the amount of buffered parts above which pushed ones are dropped.
 	maxPushedBytes = 128 << 20
-	// maxCommitChunks bounds the chunks that one commit merges, unless a single block has more.
-	maxCommitChunks = 128
 )
 
 // window assembles the sealed blocks above the local sealed height, from verified seal records and
@@ -112,7 +113,7 @@ func (w *window) addBlock(sealed *Sealed) {
 		part := s.getPart(partIndex)
 		part.data = &checkedPart{resultID: s.resultID, block: sealed.Block.Block, effects: sealed.Block.Effects[start:end], checked: sealed.Checked[start:end]}
 		for index := start; index < end; index++ {
-			part.data.encoded = append(part.data.encoded, sealed.getEncodedEffects(index))
+			part.data.encoded = append(part.data.encoded, sealed.GetEncodedEffects(index))
 		}
 		part.isChecking = false
 		part.finishRequest()
@@ -202,7 +203,7 @@ func (w *window) assembleBlock(height uint64) *Sealed {
 	sealed := &Sealed{Block: &protocol.SealedBlock{Record: *s.record, Block: s.parts[0].data.block}}
 	for _, part := range s.parts[:countParts(s.countChunks())] {
 		sealed.Block.Effects = append(sealed.Block.Effects, part.data.effects...)
-		sealed.encodedEffects = append(sealed.encodedEffects, part.data.encoded...)
+		sealed.EncodedEffects = append(sealed.EncodedEffects, part.data.encoded...)
 		sealed.Checked = append(sealed.Checked, part.data.checked...)
 	}
 	return sealed
@@ -212,7 +213,7 @@ func (w *window) assembleBlock(height uint64) *Sealed {
 func (w *window) listComplete() []*Sealed {
 	var blocks []*Sealed
 	chunkCount := 0
-	for height := w.baseHeight + 1; w.getRecord(height) != nil && w.slots[height].evidence.isValid && chunkCount < maxCommitChunks; height++ {
+	for height := w.baseHeight + 1; w.getRecord(height) != nil && w.slots[height].evidence.isValid && chunkCount < blockstore.MaxGroupChunks; height++ {
 		sealed := w.assembleBlock(height)
 		// A seal does not name its epoch. A block of view 0 begins one, so this committee's evidence for it is void.
 		if sealed == nil || sealed.Block.Block.Header.View == 0 && height > w.committee.GetBaseHeight()+1 {
@@ -221,4 +222,25 @@ func (w *window) listComplete() []*Sealed {
 		blocks, chunkCount = append(blocks, sealed), chunkCount+len(sealed.Checked)
 	}
 	return blocks
+}
+
+// checkResults returns the blocks that precede the first for whose height the window has the seal of another result, and
+// then an error that wraps archive.ErrForked. Every block must pass it before addBlock.
+func (w *window) checkResults(blocks []*Sealed) ([]*Sealed, error) {
+	for index, sealed := range blocks {
+		header := &sealed.Block.Record.Approved.Result.Header
+		if w.getRecord(header.Height) != nil && w.slots[header.Height].resultID != header.ComputeID() {
+			return blocks[:index], fmt.Errorf("block %d: %w", header.Height, archive.ErrForked)
+		}
+	}
+	return blocks, nil
+}
+
+// listRecordedHeights returns the consecutive heights above the base for which the window has a seal.
+func (w *window) listRecordedHeights() heights.Set {
+	height := w.baseHeight
+	for w.getRecord(height+1) != nil {
+		height++
+	}
+	return heights.MakeSet(w.baseHeight+1, height)
 }

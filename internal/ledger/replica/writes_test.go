@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -43,7 +44,7 @@ func TestMergeKeepsTheLastWriteOfEachKey(t *testing.T) {
 
 // BenchmarkMergeWrites merges the chunks of one catch-up commit.
 func BenchmarkMergeWrites(b *testing.B) {
-	blocks, _ := makeRandomBlocks(maxCommitChunks, 465, 12_000_000)
+	blocks, _ := makeRandomBlocks(blockstore.MaxGroupChunks, 465, 12_000_000)
 	for b.Loop() {
 		mergeWrites(blocks)
 	}

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/ledger/execution"
-	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -30,7 +30,7 @@ type result struct {
 func newResult(output *execution.Output, executedAt time.Time) *result {
 	r := &result{output: output, id: output.Executed.Result.Header.ComputeID(), finalizedAt: executedAt, readyAt: executedAt}
 	for index, data := range output.ChunkData {
-		r.byteCount += len(data) + replica.EstimateEffectsBytes(&output.Executed.Effects[index])
+		r.byteCount += len(data) + blockstore.EstimateEffectsBytes(&output.Executed.Effects[index])
 	}
 	return r
 }

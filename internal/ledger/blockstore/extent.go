@@ -1,4 +1,4 @@
-package replica
+package blockstore
 
 import (
 	"bytes"
@@ -13,6 +13,8 @@ import (
 
 const (
 	extentVersion = 3
+	// MaxBackfillRanges is the number of ranges of the extent from which a backfill adds no further one.
+	MaxBackfillRanges = 32
 	// checkStepHeights is the number of heights that one step of a check looks up. The first step precedes the
 	// node's start, and covers the heights that a gateway's index replays.
 	checkStepHeights = 16384
@@ -21,7 +23,7 @@ const (
 	checkedMarker = 4
 )
 
-// extent describes the heights in the archive. Its record names only blocks that were written before it, so it is true
+// extent describes the heights in the store. Its record names only blocks that were written before it, so it is true
 // whichever checkpoint a start finds.
 type extent struct {
 	// stored includes heights above the sealed one if the node has lost a later state.
@@ -43,12 +45,25 @@ func (e *extent) Code(c *wire.Codec) {
 
 func (e *extent) getFirstHeight() uint64 { return e.held[len(e.held)-1].First }
 
-// appendHeights records a commit that ends at lastHeight.
-func (e *extent) appendHeights(lastHeight uint64) {
+// GetFirstHeight returns the height from which the store has every block. It is safe for concurrent use.
+func (s *Store) GetFirstHeight() uint64 { return s.firstHeight.Load() }
+
+// GetStored returns the heights of the extent, also those above the sealed one.
+func (s *Store) GetStored() heights.Set { return s.extent.stored }
+
+// GetHeld returns GetStored with all heights that are still to be committed.
+func (s *Store) GetHeld() heights.Set { return s.extent.held }
+
+// GetUnchecked returns the heights of GetStored that may name absent blocks.
+func (s *Store) GetUnchecked() heights.Set { return s.extent.unchecked }
+
+// AppendHeights records a commit that ends at lastHeight.
+func (s *Store) AppendHeights(lastHeight uint64) {
+	e := &s.extent
 	e.stored, e.nextHeight = e.stored.AddRange(heights.Range{First: e.nextHeight, Last: lastHeight}), lastHeight+1
 }
 
-// openExtent is the extent of versions 1 and 2. Its last range ends at unknownHeight, and it may name absent blocks.
+// openExtent is the extent of versions 1 and 2. Its last range ends at MaxHeight, and it may name absent blocks.
 type openExtent struct{ held heights.Set }
 
 // Code implements wire.Coder. Version 1 has the last range and at most one more.
@@ -56,7 +71,7 @@ func (e *openExtent) Code(c *wire.Codec) {
 	var version uint8
 	switch wire.Uint(c, &version); version {
 	case 1:
-		last, old := heights.Range{Last: unknownHeight}, heights.Range{}
+		last, old := heights.Range{Last: MaxHeight}, heights.Range{}
 		wire.Uint(c, &last.First)
 		wire.Uint(c, &old.First)
 		wire.Uint(c, &old.Last)
@@ -70,22 +85,22 @@ func (e *openExtent) Code(c *wire.Codec) {
 	}
 }
 
-// loadExtent reads the extent, after the ledger has restored its sealed height.
-func (l *ledger) loadExtent() error {
+// LoadExtent reads the extent, after the node has restored its sealed height.
+func (s *Store) LoadExtent() error {
 	var batch storage.Batch
-	e := &l.extent
-	e.nextHeight = l.getHeight() + 1
-	topHeight, err := l.archive.findTopHeight()
+	e := &s.extent
+	e.nextHeight = s.GetHeight() + 1
+	topHeight, err := s.FindTopHeight()
 	if err != nil {
 		return err
 	}
-	found, err := loadRecord(l.archive.store, extentTable, e)
+	found, err := storage.LoadRecord(s.Records, extentTable, e)
 	if err == nil && !found {
-		open := openExtent{heights.MakeSet(1, unknownHeight)}
-		_, err = loadRecord(l.archive.store, openExtentTable, &open)
+		open := openExtent{heights.MakeSet(1, MaxHeight)}
+		_, err = storage.LoadRecord(s.Records, openExtentTable, &open)
 		e.stored = open.held.IntersectSet(heights.MakeSet(1, topHeight))
 	}
-	marker, _, markerErr := l.archive.store.Get(storage.MakeKey(openExtentTable))
+	marker, _, markerErr := s.Records.Get(storage.MakeKey(openExtentTable))
 	if err = errors.Join(err, markerErr); err != nil {
 		return fmt.Errorf("read the archive's extent: %w", err)
 	}
@@ -95,9 +110,9 @@ func (l *ledger) loadExtent() error {
 		batch.Set(storage.MakeKey(openExtentTable), []byte{checkedMarker})
 	}
 	// The record lacks the commits since the last sync.
-	for _, height := range []uint64{l.getHeight(), topHeight} {
+	for _, height := range []uint64{s.GetHeight(), topHeight} {
 		for ; height > 0 && !e.stored.ContainsRange(heights.Range{First: height, Last: height}); height-- {
-			if isStored, err := l.archive.hasBlock(height); err != nil {
+			if isStored, err := s.hasBlock(height); err != nil {
 				return err
 			} else if !isStored {
 				break
@@ -106,11 +121,11 @@ func (l *ledger) loadExtent() error {
 		}
 	}
 	span := e.selectCheckRange()
-	absent, err := l.archive.listAbsentHeights(span)
+	absent, err := s.listAbsentHeights(span)
 	if err != nil {
 		return err
 	}
-	return l.finishCheck(span, absent, &batch)
+	return s.finishCheck(span, absent, &batch)
 }
 
 // selectCheckRange returns the highest unchecked heights, which may be none.
@@ -125,79 +140,79 @@ func (e *extent) selectCheckRange() heights.Range {
 
 // finishCheck removes absent, a subset of span, from the extent, and starts the next step. It needs no sync,
 // because a start repeats a step that was lost.
-func (l *ledger) finishCheck(span heights.Range, absent heights.Set, batch *storage.Batch) error {
-	e := &l.extent
+func (s *Store) finishCheck(span heights.Range, absent heights.Set, batch *storage.Batch) error {
+	e := &s.extent
 	if lost := e.stored.IntersectSet(absent); len(lost) > 0 {
-		l.env.Logger().Warn("the disk lacks blocks that the archive's extent names", "heights", lost.String())
+		s.env.Logger().Warn("the disk lacks blocks that the archive's extent names", "heights", lost.String())
 	}
 	e.unchecked = e.unchecked.RemoveRanges(span)
-	l.publishExtent(e.stored.RemoveRanges(absent...), batch)
-	err := l.archive.store.Apply(batch)
+	s.publishExtent(e.stored.RemoveRanges(absent...), batch)
+	err := s.Records.Apply(batch)
 	if span = e.selectCheckRange(); err != nil || span.IsEmpty() {
 		return err
 	}
-	l.env.Go(func() { absent, err = l.archive.listAbsentHeights(span) }, func() {
+	s.env.Go(func() { absent, err = s.listAbsentHeights(span) }, func() {
 		if err == nil {
-			err = l.finishCheck(span, absent, &storage.Batch{})
+			err = s.finishCheck(span, absent, &storage.Batch{})
 		}
 		if err != nil {
-			l.env.Fail(fmt.Errorf("check the archive's extent: %w", err))
+			s.env.Fail(fmt.Errorf("check the archive's extent: %w", err))
 		}
 	})
 	return nil
 }
 
 // publishExtent makes stored the heights of the extent, and adds its record to batch.
-func (l *ledger) publishExtent(stored heights.Set, batch *storage.Batch) {
-	e := &l.extent
-	e.stored, e.held = stored, stored.AddRange(heights.Range{First: e.nextHeight, Last: unknownHeight})
-	l.archive.firstHeight.Store(e.getFirstHeight())
-	l.archive.uncheckedHeight.Store(e.selectCheckRange().Last)
-	l.archive.sealedHeight.Store(l.getHeight())
-	l.firstHeightGauge.Set(float64(e.getFirstHeight()))
+func (s *Store) publishExtent(stored heights.Set, batch *storage.Batch) {
+	e := &s.extent
+	e.stored, e.held = stored, stored.AddRange(heights.Range{First: e.nextHeight, Last: MaxHeight})
+	s.firstHeight.Store(e.getFirstHeight())
+	s.uncheckedHeight.Store(e.selectCheckRange().Last)
+	s.sealedHeight.Store(s.GetHeight())
+	s.firstHeightGauge.Set(float64(e.getFirstHeight()))
 	batch.Set(storage.MakeKey(extentTable), wire.Encode(e))
 }
 
-// storeExtent is publishExtent, and then persists batch.
-func (l *ledger) storeExtent(stored heights.Set, batch *storage.Batch, durable func()) {
-	l.publishExtent(stored, batch)
-	l.env.Persist(l.archive.store, batch, durable)
+// StoreExtent is publishExtent, and then persists batch.
+func (s *Store) StoreExtent(stored heights.Set, batch *storage.Batch, durable func()) {
+	s.publishExtent(stored, batch)
+	s.env.Persist(s.Records, batch, durable)
 }
 
-// skipHeights records that the next commit follows baseHeight.
-func (l *ledger) skipHeights(baseHeight uint64, durable func()) {
-	l.extent.nextHeight = baseHeight + 1
-	l.storeExtent(l.extent.stored, &storage.Batch{}, durable)
+// SkipHeights records that the next commit follows baseHeight.
+func (s *Store) SkipHeights(baseHeight uint64, durable func()) {
+	s.extent.nextHeight = baseHeight + 1
+	s.StoreExtent(s.extent.stored, &storage.Batch{}, durable)
 }
 
-// listStoredHeights returns the sealed heights of the extent.
-func (l *ledger) listStoredHeights() heights.Set {
-	return l.extent.stored.IntersectSet(heights.MakeSet(1, l.getHeight()))
+// ListStoredHeights returns the sealed heights of the extent.
+func (s *Store) ListStoredHeights() heights.Set {
+	return s.extent.stored.IntersectSet(heights.MakeSet(1, s.GetHeight()))
 }
 
-// listHeldHeights returns the sealed heights that the archive is known to hold.
-func (l *ledger) listHeldHeights() heights.Set {
-	return l.listStoredHeights().RemoveRanges(l.extent.unchecked...)
+// ListHeldHeights returns the sealed heights that the store is known to hold.
+func (s *Store) ListHeldHeights() heights.Set {
+	return s.ListStoredHeights().RemoveRanges(s.extent.unchecked...)
 }
 
-// findTopHeight returns the highest height of any block, or 0.
-func (a archive) findTopHeight() (height uint64, err error) {
-	err = a.store.ScanReverse(makeHeadKey(0), makeHeadKey(unknownHeight), func(key, _ []byte) bool {
+// FindTopHeight returns the highest height of any block, or 0.
+func (s *Store) FindTopHeight() (height uint64, err error) {
+	err = s.Records.ScanReverse(MakeHeadKey(0), MakeHeadKey(MaxHeight), func(key, _ []byte) bool {
 		height = binary.BigEndian.Uint64(key[1:])
 		return false
 	})
 	return height, err
 }
 
-func (a archive) hasBlock(height uint64) (bool, error) {
-	_, found, err := a.store.Get(makeHeadKey(height))
+func (s *Store) hasBlock(height uint64) (bool, error) {
+	_, found, err := s.Records.Get(MakeHeadKey(height))
 	return found, err
 }
 
 // listAbsentHeights returns the heights of span that have no block.
-func (a archive) listAbsentHeights(span heights.Range) (absent heights.Set, err error) {
+func (s *Store) listAbsentHeights(span heights.Range) (absent heights.Set, err error) {
 	for height := span.First; height <= span.Last; height++ {
-		if isStored, err := a.hasBlock(height); err != nil {
+		if isStored, err := s.hasBlock(height); err != nil {
 			return nil, err
 		} else if !isStored {
 			absent = absent.AddRange(heights.Range{First: height, Last: height})

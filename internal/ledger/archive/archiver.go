@@ -1,4 +1,4 @@
-package replica
+package archive
 
 import (
 	"errors"
@@ -6,32 +6,38 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/ledger/segments"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/objectstore"
 )
 
 const (
-	archiveInterval = time.Second
+	// JobInterval is the time between two checks for a job.
+	JobInterval = time.Second
 	// Listings find the segments that have vanished. They take 1/listingShare of the time, within these intervals.
-	// While heights are missing, which another node may store meanwhile, the shortest is archiveInterval.
-	minListingInterval, maxListingInterval = 10 * time.Second, time.Hour
+	// While heights are missing, which another node may store meanwhile, the shortest is JobInterval.
+	MinListingInterval, maxListingInterval = 10 * time.Second, time.Hour
 	listingShare                           = 100
 )
 
 var errVanished = errors.New("a listing lacks them")
 
-// archiver copies each complete segment to the external archive, and deletes the local blocks below the
+// Archiver copies each complete segment to the external archive, and deletes the local blocks below the
 // retention floor. It reads and verifies a segment immediately before that deletion (I17), so it
 // persists only the forked and the linked heights. One job runs at a time, and nothing waits for it.
 //
 // A segment that vanishes or is damaged leaves stored. The backfill then fetches its heights from peers, and the
 // archiver stores them again.
-type archiver struct {
-	env    node.Env
-	ledger *ledger
-	remote *remoteBlocks
+type Archiver struct {
+	env   node.Env
+	store *blockstore.Store
+	links *Links
+	// getPruneHeight returns the highest height that may be deleted from store.
+	getPruneHeight func() uint64
+	bucket         *Bucket
 	// stored holds the heights of the segments that exist and are not known to be damaged. It is
 	// incomplete while listedAt is zero.
 	stored          heights.Set
@@ -55,11 +61,12 @@ type archiver struct {
 	lostCounter                   prometheus.Counter
 }
 
-// startArchiver runs its jobs in the work of env.
-func startArchiver(env node.Env, l *ledger, remote *remoteBlocks) *archiver {
-	a := &archiver{
-		env: env, ledger: l, remote: remote,
-		uploadLag:       env.Random().Uint64N(remote.GetHeights(0).Last/4 + 1),
+// StartArchiver starts the archiver of the epoch of committee, which runs its jobs in the work of env.
+func StartArchiver(env node.Env, bucket *Bucket, committee *protocol.Committee, getPruneHeight func() uint64) *Archiver {
+	bucket.committee.Store(committee)
+	a := &Archiver{
+		env: env, store: bucket.local, links: bucket.links, getPruneHeight: getPruneHeight, bucket: bucket,
+		uploadLag:       env.Random().Uint64N(bucket.GetHeights(0).Last/4 + 1),
 		failures:        node.NewFailureLog(env, "remint_archive_failures_total", "Failed listings, uploads and verifications of segments."),
 		unarchivedGauge: node.NewGauge(env, "remint_archive_pending_heights", "Sealed heights that are in no segment of the archive."),
 		missingGauge: node.NewGauge(env, "remint_archive_missing_heights",
@@ -67,35 +74,35 @@ func startArchiver(env node.Env, l *ledger, remote *remoteBlocks) *archiver {
 		lostCounter: node.NewCounter(env, "remint_archive_lost_heights_total",
 			"Heights of segments that vanished or were damaged after they had been stored."),
 	}
-	node.Repeat(a.env, archiveInterval, a.handleTick)
+	node.Repeat(a.env, JobInterval, a.handleTick)
 	return a
 }
 
-func (a *archiver) handleTick() {
-	damage := a.remote.damage.Swap(nil)
+func (a *Archiver) handleTick() {
+	damage := a.bucket.damage.Swap(nil)
 	if damage != nil {
 		a.recordDamage(damage.number, damage.err)
 	}
-	l := a.ledger
-	a.unarchivedGauge.Set(float64(heights.MakeSet(1, l.getHeight()).RemoveRanges(a.stored...).CountHeights()))
-	pruned := heights.MakeSet(1, l.getRetentionFloor()-1).RemoveRanges(l.extent.held...)
-	a.missingGauge.Set(float64(pruned.IntersectSet(a.listUnarchivedHeights()).CountHeights()))
-	if !a.isProbing && a.remote.NeedsProbe() {
+	l := a.store
+	a.unarchivedGauge.Set(float64(heights.MakeSet(1, l.GetHeight()).RemoveRanges(a.stored...).CountHeights()))
+	pruned := heights.MakeSet(1, l.GetRetentionFloor()-1).RemoveRanges(l.GetHeld()...)
+	a.missingGauge.Set(float64(pruned.IntersectSet(a.ListUnarchivedHeights()).CountHeights()))
+	if !a.isProbing && a.bucket.NeedsProbe() {
 		a.probeStore()
 	}
 	a.startJob()
 }
 
 // runWork runs work off the loop, and then done unless the epoch has ended.
-func (a *archiver) runWork(work func() error, done func(error)) {
+func (a *Archiver) runWork(work func() error, done func(error)) {
 	var err error
 	a.env.Go(func() { err = work() }, func() { done(err) })
 }
 
 // probeStore does not wait for the current job, which may hang during an outage.
-func (a *archiver) probeStore() {
+func (a *Archiver) probeStore() {
 	a.isProbing = true
-	a.runWork(a.remote.Probe, func(err error) {
+	a.runWork(a.bucket.Probe, func(err error) {
 		a.isProbing = false
 		if err != nil {
 			a.failures.ReportFailure("cannot reach the archive", err)
@@ -103,56 +110,56 @@ func (a *archiver) probeStore() {
 	})
 }
 
-func (a *archiver) isListingDue() bool {
-	minInterval := minListingInterval
-	if len(a.ledger.listMissingHeights(a.listUnarchivedHeights())) > 0 {
-		minInterval = archiveInterval
+func (a *Archiver) isListingDue() bool {
+	minInterval := MinListingInterval
+	if len(a.store.ListMissingHeights(a.ListUnarchivedHeights())) > 0 {
+		minInterval = JobInterval
 	}
 	return a.env.Now().Sub(a.listedAt) >= min(max(minInterval, listingShare*a.listingDuration), maxListingInterval)
 }
 
-func (a *archiver) startJob() {
-	l := a.ledger
-	held := l.listHeldHeights().RemoveRanges(a.postponed...)
-	deletable := a.remote.TrimToGroups(heights.MakeSet(1, l.getPruneHeight()), 0).IntersectSet(a.stored).IntersectSet(held)
-	unstored := a.remote.TrimToGroups(held.IntersectSet(heights.MakeSet(1, l.getHeight()-min(l.getHeight(), a.uploadLag))), 0).RemoveRanges(a.stored...)
-	if a.isBusy || a.remote.CheckAvailable() != nil {
+func (a *Archiver) startJob() {
+	l := a.store
+	held := l.ListHeldHeights().RemoveRanges(a.postponed...)
+	deletable := a.bucket.TrimToGroups(heights.MakeSet(1, a.getPruneHeight()), 0).IntersectSet(a.stored).IntersectSet(held)
+	unstored := a.bucket.TrimToGroups(held.IntersectSet(heights.MakeSet(1, l.GetHeight()-min(l.GetHeight(), a.uploadLag))), 0).RemoveRanges(a.stored...)
+	if a.isBusy || a.bucket.CheckAvailable() != nil {
 		return
 	}
 	isListingNext := a.isListingDue() && !a.hasListingFailed
 	a.hasListingFailed = false
-	switch failedHeight := a.remote.failedHeight.Load(); {
+	switch failedHeight := a.bucket.failedHeight.Load(); {
 	case isListingNext:
 		a.listSegments()
 	case failedHeight > 0 && a.stored.ContainsRange(heights.Range{First: failedHeight, Last: failedHeight}):
-		a.remote.failedHeight.Store(0)
-		a.runSegmentJob(failedHeight, a.remote.verifySegment, func(heights.Range) {})
+		a.bucket.failedHeight.Store(0)
+		a.runSegmentJob(failedHeight, a.bucket.verifySegment, func(heights.Range) {})
 	case len(deletable) > 0 && !a.listedAt.IsZero():
-		a.runSegmentJob(deletable[0].First, a.remote.verifySegment, func(span heights.Range) {
-			l.addLinkedHeights(held.IntersectSet(heights.Set{span})...)
-			l.deleteHeights(span)
+		a.runSegmentJob(deletable[0].First, a.bucket.verifySegment, func(span heights.Range) {
+			a.links.addLinkedHeights(held.IntersectSet(heights.Set{span})...)
+			l.DeleteHeights(span)
 		})
 	case len(unstored) > 0:
-		a.runSegmentJob(unstored[0].First, a.remote.storeSegment, a.recordStored)
+		a.runSegmentJob(unstored[0].First, a.bucket.storeSegment, a.recordStored)
 	default:
 		a.postponed = nil
 	}
 }
 
 // listSegments also verifies one damaged segment again, which an operator or another node may have replaced.
-func (a *archiver) listSegments() {
+func (a *Archiver) listSegments() {
 	var listed, repaired heights.Set
 	var number uint64
 	hasDamage := len(a.damaged) > 0
 	if hasDamage {
-		number = a.remote.FindSegment(a.damaged[a.env.Random().IntN(len(a.damaged))].First)
+		number = a.bucket.FindSegment(a.damaged[a.env.Random().IntN(len(a.damaged))].First)
 	}
 	startedAt := a.env.Now()
 	a.isBusy = true
 	a.runWork(func() (err error) {
-		listed, err = a.remote.ListHeights()
-		if hasDamage && a.remote.verifySegment(number) == nil {
-			repaired = heights.Set{a.remote.GetHeights(number)}
+		listed, err = a.bucket.ListHeights()
+		if hasDamage && a.bucket.verifySegment(number) == nil {
+			repaired = heights.Set{a.bucket.GetHeights(number)}
 		}
 		return err
 	}, func(err error) {
@@ -164,17 +171,17 @@ func (a *archiver) listSegments() {
 		}
 		a.damaged = a.damaged.IntersectSet(listed).RemoveRanges(repaired...)
 		// Only a comparison with the local blocks, in storeSegment, shows that a forked segment was replaced.
-		a.ledger.storeForkedHeights(a.ledger.forked.IntersectSet(listed))
-		a.recordListing(listed.RemoveRanges(a.damaged...).RemoveRanges(a.ledger.forked...))
+		a.links.storeForkedHeights(a.links.forked.IntersectSet(listed))
+		a.recordListing(listed.RemoveRanges(a.damaged...).RemoveRanges(a.links.forked...))
 		a.listedAt, a.listingDuration = a.env.Now(), a.env.Now().Sub(startedAt)
 		a.startJob()
 	})
 }
 
-func (a *archiver) recordListing(intact heights.Set) {
+func (a *Archiver) recordListing(intact heights.Set) {
 	if a.listedAt.IsZero() {
 		// The node does not know what the archive held before its start.
-		pruned := heights.MakeSet(1, a.ledger.getRetentionFloor()-1).RemoveRanges(a.ledger.extent.held...)
+		pruned := heights.MakeSet(1, a.store.GetRetentionFloor()-1).RemoveRanges(a.store.GetHeld()...)
 		absent := pruned.RemoveRanges(intact...)
 		if len(absent) > 0 {
 			a.env.Logger().Warn("fetching the old heights that the archive lacks from peers",
@@ -185,24 +192,24 @@ func (a *archiver) recordListing(intact heights.Set) {
 	a.stored = intact
 }
 
-func (a *archiver) recordStored(span heights.Range) {
+func (a *Archiver) recordStored(span heights.Range) {
 	a.stored, a.damaged = a.stored.AddRange(span), a.damaged.RemoveRanges(span)
-	a.ledger.storeForkedHeights(a.ledger.forked.RemoveRanges(span))
+	a.links.storeForkedHeights(a.links.forked.RemoveRanges(span))
 }
 
 // recordDamage makes a segment count as absent, so that it is fetched and stored again.
-func (a *archiver) recordDamage(number uint64, cause error) {
-	span := a.remote.GetHeights(number)
+func (a *Archiver) recordDamage(number uint64, cause error) {
+	span := a.bucket.GetHeights(number)
 	a.recordLoss(a.stored.IntersectSet(heights.Set{span}), cause)
 	a.stored = a.stored.RemoveRanges(span)
-	if errors.Is(cause, errForked) {
-		a.ledger.storeForkedHeights(a.ledger.forked.AddRange(span))
+	if errors.Is(cause, ErrForked) {
+		a.links.storeForkedHeights(a.links.forked.AddRange(span))
 	} else if !errors.Is(cause, objectstore.ErrNotFound) {
 		a.damaged = a.damaged.AddRange(span)
 	}
 }
 
-func (a *archiver) recordLoss(lost heights.Set, cause error) {
+func (a *Archiver) recordLoss(lost heights.Set, cause error) {
 	if len(lost) > 0 {
 		a.lostCounter.Add(float64(lost.CountHeights()))
 		a.env.Logger().Error("the archive has lost segments", "heights", lost.String(), "error", cause)
@@ -210,14 +217,14 @@ func (a *archiver) recordLoss(lost heights.Set, cause error) {
 }
 
 // runSegmentJob runs job for the segment of height, and passes its heights to onSuccess.
-func (a *archiver) runSegmentJob(height uint64, job func(number uint64) error, onSuccess func(heights.Range)) {
-	number := a.remote.FindSegment(height)
-	span := a.remote.GetHeights(number)
+func (a *Archiver) runSegmentJob(height uint64, job func(number uint64) error, onSuccess func(heights.Range)) {
+	number := a.bucket.FindSegment(height)
+	span := a.bucket.GetHeights(number)
 	a.isBusy = true
 	a.runWork(func() error { return job(number) }, func(err error) {
 		if a.isBusy = false; err != nil {
 			a.postponed = a.postponed.AddRange(span)
-			a.reportFailure(height, err)
+			a.ReportFailure(height, err)
 			return
 		}
 		onSuccess(span)
@@ -225,44 +232,56 @@ func (a *archiver) runSegmentJob(height uint64, job func(number uint64) error, o
 	})
 }
 
-func (a *archiver) reportFailure(height uint64, err error) {
-	if errors.Is(err, segments.ErrDamaged) || errors.Is(err, errForked) {
-		a.recordDamage(a.remote.FindSegment(height), err)
+// ReportFailure logs a failed read or write of height. The segment counts as absent if err shows damage or a fork.
+func (a *Archiver) ReportFailure(height uint64, err error) {
+	if errors.Is(err, segments.ErrDamaged) || errors.Is(err, ErrForked) {
+		a.recordDamage(a.bucket.FindSegment(height), err)
 	}
 	a.failures.ReportFailure("cannot store or verify a segment", err)
 }
 
-// isUnknown reports whether the archive is unavailable or has not been listed. a may be nil.
-func (a *archiver) isUnknown() bool {
-	return a != nil && (a.listedAt.IsZero() || a.remote.CheckAvailable() != nil)
+// IsUnknown reports whether the archive is unavailable or has not been listed. a may be nil.
+func (a *Archiver) IsUnknown() bool {
+	return a != nil && (a.listedAt.IsZero() || a.bucket.CheckAvailable() != nil)
 }
 
-// listAvailableHeights returns the heights that fetchBlocks can be asked for. a may be nil.
-func (a *archiver) listAvailableHeights() heights.Set {
-	if a == nil || a.isUnknown() {
+// ListAvailableHeights returns the heights that FetchBlocks can be asked for. a may be nil.
+func (a *Archiver) ListAvailableHeights() heights.Set {
+	if a == nil || a.IsUnknown() {
 		return nil
 	}
 	return a.stored
 }
 
-// listUnarchivedHeights returns the heights, future ones included, that the archive is known to lack. a may be nil.
-func (a *archiver) listUnarchivedHeights() heights.Set {
+// ListUnarchivedHeights returns the heights, future ones included, that the archive is known to lack. a may be nil.
+func (a *Archiver) ListUnarchivedHeights() heights.Set {
 	if a == nil || a.listedAt.IsZero() {
 		return nil
 	}
-	return heights.MakeSet(1, unknownHeight).RemoveRanges(a.stored...)
+	return heights.MakeSet(1, blockstore.MaxHeight).RemoveRanges(a.stored...)
 }
 
-// fetchBlocks passes to done the verified blocks of span, up to the first that fails. They need not be linked.
-func (a *archiver) fetchBlocks(span heights.Range, done func([]*Sealed)) {
-	var blocks []*Sealed
+// FetchBlocks passes to done the verified blocks of span, up to the first that fails. They need not be linked.
+func (a *Archiver) FetchBlocks(span heights.Range, done func([]*blockstore.Sealed)) {
+	var blocks []*blockstore.Sealed
 	a.runWork(func() (err error) {
-		blocks, err = loadBlocks(span, a.remote.readVerified)
+		blocks, err = blockstore.LoadBlocks(span, a.bucket.readVerified)
 		return err
 	}, func(err error) {
 		if err != nil {
-			a.reportFailure(span.First+uint64(len(blocks)), err)
+			a.ReportFailure(span.First+uint64(len(blocks)), err)
 		}
 		done(blocks)
 	})
+}
+
+// IsListed reports whether the archive has been listed in this epoch.
+func (a *Archiver) IsListed() bool { return !a.listedAt.IsZero() }
+
+// GetStored returns the heights of the segments that are known to be intact, also during an outage. a may be nil.
+func (a *Archiver) GetStored() heights.Set {
+	if a == nil {
+		return nil
+	}
+	return a.stored
 }
