@@ -19,20 +19,23 @@ print_hosts() {
 }
 
 case ${1:-} in
-A | H)
+A)
   print_hosts 9 8
   print_hosts 6 8 gateway 6
   print_hosts 16 8 consensus 64
-  print_hosts 12 4 collector 280
+  print_hosts 6 8 collector 280
+  print_hosts 10 8 executor 10
+  for _ in 1 2 3; do print_hosts 10 8 worker 10; done
+  print_hosts 110 8 verifier 546
+  ;;
+H)
+  print_hosts 6 8
+  print_hosts 6 8 gateway 6
+  print_hosts 16 8 consensus 64
+  print_hosts 9 8 collector 280
   print_hosts 10 8 executor 10
   print_hosts 10 8 worker 10
-  if [[ $1 == A ]]; then
-    print_hosts 10 8 worker 10
-    print_hosts 10 8 worker 10
-    print_hosts 110 8 verifier 546
-  else
-    print_hosts 39 8 verifier 546
-  fi
+  print_hosts 39 8 verifier 546
   ;;
 C)
   print_hosts 9 8

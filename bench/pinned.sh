@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
-# Runs scenarios of `remint bench` on network P, which needs 32 cores. Each executor, and each machine of 8
-# verifiers, has one core and cannot use another. The last lines have the summary of each scenario.
+# Runs scenarios of `remint bench` on network P, which needs 32 cores. Each member is pinned to one core, which it
+# shares only with its own role. The last lines have the summary of each scenario.
 #
 # Usage: pinned.sh REMINT_BINARY [BENCH_FLAG...] SCENARIO...
 #   SEED     selects the machines that fail, and when (default: random)
 #   SITES    a sites file with 2, 3, 6 or 12 sites (default: three, 80 ms apart, with all gateways in the first)
-#   HARNESS  the binary that runs `bench`, if REMINT_BINARY is an earlier release
+#   HARNESS  the binary that runs `bench`. An earlier release as REMINT_BINARY needs it
 #   WORK     the contract's iterations
 #   RESULTS  a directory in which to keep the raw results
 set -euo pipefail
@@ -32,8 +32,8 @@ name=\${3:-}
 case \$1/\${name##*/} in
 node/verifier-*) cores=\$((\${name##*-} % 12)) ;;
 node/executor-*) cores=\$((12 + \${name##*-})) ;;
-node/consensus-*) cores=20-25 ;;
-node/collector-*) cores=26-28 ;;
+node/consensus-*) cores=\$((20 + \${name##*-} % 6)) ;;
+node/collector-*) cores=\$((26 + \${name##*-} % 3)) ;;
 audit/* | check/*) cores=0-31 ;;
 *) cores=29-31 ;;
 esac
@@ -49,6 +49,8 @@ cat "$results/audit.txt" "$results/check-0.txt"
 for stats in "$results"/*-stats.json; do
   prefix=${stats%-stats.json}
   cores=$(jq -r '[to_entries[] | "\(.key)_cores=\(.value.cores * 10 | round / 10)"] | join(" ")' "$stats")
+  jq -r --arg name "${prefix##*/}" '"\($name) mean/max percent stolen: " + (group_by(.role) |
+    map("\(.[0].role)=\(map(.stolen_percent) | "\(add / length | round)/\(max | round)")") | join(" "))' "$prefix-cores.json"
   "$remint" load merge --json "$prefix"-report-*.json | jq -r --arg name "${prefix##*/} seed=$seed" --arg cores "$cores" '
     def format: if . == null then "inf" else round end;
     "\($name) \($cores)",

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -161,8 +162,19 @@ func Run(ctx context.Context, config Config) error {
 func runPeriods(
 	ctx context.Context, config *Config, periods []period, network *devnet.Network, generators []*generator,
 ) error {
+	cores, err := listCores(network)
+	if err != nil {
+		return err
+	}
 	var group errgroup.Group
-	for _, p := range periods {
+	for periodIndex, p := range periods {
+		if len(cores) > 0 {
+			group.Go(func() error { return config.recordUsage(ctx, cores, &p) })
+		}
+		if p.stealsTime {
+			random := rand.New(rand.NewPCG(config.Seed, uint64(crc32.ChecksumIEEE(fmt.Append(nil, config.Start.Host, periodIndex)))))
+			group.Go(func() error { return stealCores(ctx, cores, &p, random) })
+		}
 		for _, f := range p.faults {
 			if config.Start.Host == "" || config.Start.Host == f.Machine {
 				group.Go(func() error { return f.inject(ctx, network, p.startTime) })

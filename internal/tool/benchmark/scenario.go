@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -17,6 +18,8 @@ type Scenario struct {
 	loadFlags    []string
 	planFaults   faultPlanner
 	changesEpoch bool
+	// stealsTime takes CPU time from every core with nodes, as a hypervisor does.
+	stealsTime bool
 	// needsSites requires gateways in at least two sites.
 	needsSites bool
 }
@@ -25,6 +28,7 @@ var scenarios = map[string]Scenario{
 	"step":    {},
 	"copies":  {loadFlags: []string{"--copies=3"}},
 	"players": {loadFlags: []string{"--players"}},
+	"shared":  {stealsTime: true},
 	"slow":    {planFaults: planSlowTenths},
 	"mixed":   {planFaults: planMixedSpeeds},
 	"outage":  {planFaults: planOutage},
@@ -35,7 +39,7 @@ var scenarios = map[string]Scenario{
 // ListScenarioNames returns the names that ParseScenario accepts.
 func ListScenarioNames() []string { return slices.Sorted(maps.Keys(scenarios)) }
 
-// ParseScenario parses NAME[,FLAG=VALUE...], where each FLAG is one of `remint load`.
+// ParseScenario parses NAME[,FLAG=VALUE...], where each FLAG is steal or one of `remint load`.
 func ParseScenario(text string, defaultDuration time.Duration) (Scenario, error) {
 	fields := strings.Split(text, ",")
 	scenario, isKnown := scenarios[fields[0]]
@@ -44,16 +48,19 @@ func ParseScenario(text string, defaultDuration time.Duration) (Scenario, error)
 	}
 	scenario.Name, scenario.Duration, scenario.loadFlags = fields[0], defaultDuration, slices.Clone(scenario.loadFlags)
 	for _, field := range fields[1:] {
+		var err error
 		switch name, value, hasValue := strings.Cut(field, "="); {
 		case !hasValue:
 			return scenario, fmt.Errorf("scenario %q has the field %q, expected FLAG=VALUE", text, field)
 		case name == "duration":
-			var err error
-			if scenario.Duration, err = time.ParseDuration(value); err != nil {
-				return scenario, fmt.Errorf("scenario %q: %w", text, err)
-			}
+			scenario.Duration, err = time.ParseDuration(value)
+		case name == "steal":
+			scenario.stealsTime, err = strconv.ParseBool(value)
 		default:
 			scenario.loadFlags = append(scenario.loadFlags, "--"+field)
+		}
+		if err != nil {
+			return scenario, fmt.Errorf("scenario %q: %w", text, err)
 		}
 	}
 	if scenario.Duration < time.Second || scenario.Duration%time.Second != 0 {

@@ -85,6 +85,14 @@ func Start(ctx context.Context, directory string, options StartOptions) (*Networ
 // CountNodes returns the number of nodes that Start started, which excludes those of other hosts.
 func (n *Network) CountNodes() int { return len(n.processes) }
 
+// ListStartedNodes returns the nodes that CountNodes counts.
+func (n *Network) ListStartedNodes() (nodes []NodeEntry) {
+	for _, started := range n.processes {
+		nodes = append(nodes, *started.entry)
+	}
+	return nodes
+}
+
 func (n *Network) startNodes(ctx context.Context, directory string, options StartOptions) error {
 	stateFlags, err := n.prepareStateNodes(ctx, directory, options.Host)
 	if err != nil {

@@ -47,6 +47,7 @@ func (t *Timeline) WriteReport(output io.Writer, options Options) error {
 	}
 	fmt.Fprintf(table, "%d heights from %d to %d, in ms as p50/p90/p99/max\nlongest wait of a height: %s\n\n", len(heights), heights[0], heights[len(heights)-1], formatPercentiles(waits))
 	medianStepsMs := t.writeStages(table, heights)
+	t.writeTails(table, heights)
 	maxWaitMs := cmp.Or(options.MaxWait.Milliseconds(), getQuantile(waits, 0.9))
 	delays := t.listDelays(slices.DeleteFunc(heights, func(height uint64) bool { return t.getWaitMs(height) <= maxWaitMs }), medianStepsMs)
 	fmt.Fprintf(table, "\ncause of a wait above %d ms\theights\tdelays\texcess\n", maxWaitMs)

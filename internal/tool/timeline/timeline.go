@@ -117,15 +117,20 @@ func getQuantile[T any](sorted []T, quantile float64) T {
 	return sorted[min(int(quantile*float64(len(sorted))), len(sorted)-1)]
 }
 
+// listStageEvents is listEvents without those before the last proposal, which belong to a block that was replaced.
+func (t *Timeline) listStageEvents(height uint64, kind trace.Kind) []trace.Event {
+	events := t.listEvents(height, kind)
+	if proposedMs, found := t.timesMs[point{height, trace.Proposed}]; found && len(events) > 0 && events[len(events)-1].TimeMs >= proposedMs {
+		return slices.DeleteFunc(events, func(event trace.Event) bool { return event.TimeMs < proposedMs })
+	}
+	return events
+}
+
 // addPoint needs the earlier stages of height, and the previous height.
 func (t *Timeline) addPoint(height uint64, s stage) {
-	events := t.listEvents(height, s.kind)
+	events := t.listStageEvents(height, s.kind)
 	if len(events) == 0 {
 		return
-	}
-	// The events before the last proposal belong to a block that was replaced.
-	if proposedMs, found := t.timesMs[point{height, trace.Proposed}]; found && events[len(events)-1].TimeMs >= proposedMs {
-		events = slices.DeleteFunc(events, func(event trace.Event) bool { return event.TimeMs < proposedMs })
 	}
 	p := point{height, s.kind}
 	t.timesMs[p] = getQuantile(events, s.quantile).TimeMs

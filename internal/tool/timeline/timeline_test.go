@@ -77,3 +77,13 @@ func TestAlignmentRemovesAClockOffsetAndKeepsADelay(t *testing.T) {
 		require.Equal(t, expected, loaded.events[10][index].TimeMs)
 	}
 }
+
+func TestTailsNameTheNodeThatIsLast(t *testing.T) {
+	loaded := &Timeline{events: map[uint64][]trace.Event{}, timesMs: map[point]int64{{1, trace.Proposed}: 1000}}
+	for index := range int64(20) {
+		loaded.events[1] = append(loaded.events[1], trace.Event{TimeMs: 1000 + index*index, Node: "executor-" + strconv.Itoa(int(index)), Kind: trace.Executed})
+	}
+	var table strings.Builder
+	loaded.writeTails(&table, []uint64{1})
+	require.Contains(t, table.String(), "executed\t100\t324\t361\texecutor-19 100%\n")
+}
