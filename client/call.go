@@ -49,6 +49,9 @@ func (c *call[T]) start(attemptCount int) {
 	case len(c.client.gateways) == 0:
 		c.fail(ErrNoGateways)
 		return
+	case c.client.ctx.Err() != nil:
+		c.fail(context.Cause(c.client.ctx))
+		return
 	case c.ctx.Err() != nil:
 		// The watcher runs on another goroutine, so on a busy machine the request could leave first.
 		c.fail(c.ctx.Err())
@@ -92,7 +95,7 @@ func (c *call[T]) startRound() {
 // otherwise after a delay of at least minDelay. No round begins while another attempt is in progress.
 func (c *call[T]) retry(failed *gateway, failure error, minDelay time.Duration) {
 	if c.client.ctx.Err() != nil {
-		c.fail(ErrClosed)
+		c.fail(context.Cause(c.client.ctx))
 	}
 	if c.isDone.Load() {
 		return
@@ -144,6 +147,9 @@ func (c *call[T]) finish(result T, err error) {
 	}
 	c.mutex.Unlock()
 	c.client.pendingCount.Add(-1)
+	if fork := c.client.forks.fork.Load(); fork != nil {
+		result, err = *new(T), fork
+	}
 	c.callback(result, err)
 }
 

@@ -103,10 +103,11 @@ type Client struct {
 	committee                atomic.Pointer[Committee]
 	config                   Config
 	ctx                      context.Context
-	cancel                   context.CancelFunc
+	cancel                   context.CancelCauseFunc
 	gateways                 []*gateway
 	selector                 *gatewaySelector
 	seals                    *cache.Generational[sealKey, func() error]
+	forks                    forkDetector
 	heights                  heightLog
 	clock                    ledgerClock
 	challenger               challenger
@@ -135,6 +136,7 @@ func New(genesisFile []byte, config Config) (*Client, error) {
 	config.OverloadTimeout = cmp.Or(config.OverloadTimeout, 30*time.Second)
 	c := &Client{genesis: genesis, config: config, heights: heightLog{maxLag: config.HedgeDelay}, nonces: newNonceSource()}
 	c.seals = cache.NewGenerational[sealKey, func() error](sealGenerationSize)
+	c.forks.seals = cache.NewGenerational[uint64, *protocol.Seal](sealGenerationSize)
 	c.trialBudget = rate.NewLimiter(trialHedgesPerSecond, trialHedgeBurst)
 	c.probeBudget = rate.NewLimiter(rate.Every(config.HedgeDelay/4), 1)
 	c.committeeRefresh.Interval = committeeRefreshInterval
@@ -148,15 +150,18 @@ func New(genesisFile []byte, config Config) (*Client, error) {
 		}
 		c.gateways = append(c.gateways, g)
 	}
-	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	return c, nil
 }
 
 // Close ends all pending calls with ErrClosed and releases the connections.
-func (c *Client) Close() {
-	c.cancel()
+func (c *Client) Close() { c.closeWithCause(ErrClosed) }
+
+// closeWithCause ends all pending and later calls with the first cause that it gets.
+func (c *Client) closeWithCause(cause error) {
+	c.cancel(cause)
 	for _, g := range c.gateways {
-		g.getConnection().cancel(ErrClosed)
+		g.getConnection().cancel(cause)
 	}
 }
 

@@ -74,7 +74,7 @@ func (f *failover) run(ctx context.Context, attempt func(context.Context, *conne
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
-	for f.reset(); ctx.Err() == nil; {
+	for f.reset(); ctx.Err() == nil && c.ctx.Err() == nil; {
 		g := c.selectGateway(f.tried)
 		if g == nil {
 			if err := f.endRound(ctx); err != nil {
@@ -97,7 +97,7 @@ func (f *failover) run(ctx context.Context, attempt func(context.Context, *conne
 	}
 	switch {
 	case c.ctx.Err() != nil:
-		return ErrClosed
+		return context.Cause(c.ctx)
 	case f.staleErr != nil:
 		return fmt.Errorf("%w: %w", ctx.Err(), f.staleErr)
 	case f.isPersistent && f.pendingErr != nil:

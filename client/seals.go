@@ -9,7 +9,7 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
-// sealGenerationSize is the number of seals in each of the two generations of Client.seals.
+// sealGenerationSize is the number of seals in each of the two generations of Client.seals and forkDetector.seals.
 const sealGenerationSize = 2048
 
 // sealKey includes the signature, so that a forged seal never shares an entry with a genuine one.
@@ -19,8 +19,11 @@ type sealKey struct {
 }
 
 // verifySeal checks seal, and raises SealedHeight and Now to its height and time. Concurrent and repeated
-// verifications of one seal share one pairing.
+// verifications of one seal share one pairing. After a fork it returns that *ForkError for every seal.
 func (c *Client) verifySeal(seal *protocol.Seal) error {
+	if fork := c.forks.fork.Load(); fork != nil {
+		return fork
+	}
 	key := sealKey{seal.Header.ComputeID(), seal.Signature}
 	verify := c.seals.GetOrCreate(key, func() func() error { return c.makeSealVerifier(*seal) })
 	return verify()
@@ -38,6 +41,10 @@ func (c *Client) makeSealVerifier(seal protocol.Seal) func() error {
 	return sync.OnceValue(func() error {
 		if err := c.genesis.VerifySeal(&seal); err != nil {
 			return newProofError("%w", err)
+		}
+		if fork := c.forks.recordSeal(&seal); fork != nil {
+			c.closeWithCause(fork)
+			return fork
 		}
 		// The genesis time may lie in the future.
 		if seal.Header.Height > 0 {

@@ -59,7 +59,7 @@ func (c *Client) GetStatus(ctx context.Context) (*NetworkStatus, error) {
 		}
 		switch {
 		case c.ctx.Err() != nil:
-			return nil, ErrClosed
+			return nil, context.Cause(c.ctx)
 		case staleErr != nil && (ctx.Err() != nil || time.Since(startTime) > c.config.MaxStaleness):
 			return nil, errors.Join(ctx.Err(), staleErr)
 		case staleErr == nil && (err == nil && status.IsReady || roundCount >= maxStatusRounds || ctx.Err() != nil ||

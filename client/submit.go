@@ -23,7 +23,7 @@ const minAttemptTime = 3 * time.Second
 //
 // A Receipt with StatusSkipped means that a copy was skipped and that the transaction had not
 // executed at a later sealed height. Congested skips and skipped duplicates are retried instead.
-// The errors are *RefusalError, ErrExpired, ErrNonceUsed, ErrNonceEvicted, ErrClosed and that of ctx.
+// The errors are *RefusalError, *ForkError, ErrExpired, ErrNonceUsed, ErrNonceEvicted, ErrClosed and that of ctx.
 // Only ErrExpired proves that transaction will never execute.
 func (c *Client) Submit(ctx context.Context, transaction *Transaction) (*Receipt, error) {
 	return await(func(callback func(*Receipt, error)) { c.SubmitAsync(ctx, transaction, 1, callback) })

@@ -1,3 +1,5 @@
+import type { Seal } from "./protocol/seal.js";
+
 /** The base class of the errors that describe a ledger answer. Bad arguments throw RangeError or TypeError. */
 export class RemintError extends Error {
   override name = "RemintError";
@@ -6,6 +8,22 @@ export class RemintError extends Error {
 /** Bytes that are malformed or do not verify against the genesis file. */
 export class InvalidProofError extends RemintError {
   override name = "InvalidProofError";
+}
+
+/**
+ * Two valid seals of different results at one height. They prove that two ledgers have this genesis, such as a network and
+ * its clone, but not which is the original. Every pending and later call of the Client or Verifier therefore throws it.
+ */
+export class ForkError extends RemintError {
+  override name = "ForkError";
+
+  /** seals holds the seal that was verified first, and then the other. */
+  constructor(readonly seals: readonly [Seal, Seal]) {
+    super(
+      `the ledger has forked: height ${seals[0].height} has valid seals of the results ` +
+        `${seals[0].resultId} and ${seals[1].resultId}`,
+    );
+  }
 }
 
 /** A proven value whose layout belongs to later rules than this version has. */

@@ -10,6 +10,7 @@ export {
 } from "./client.js";
 export {
   ExpiredError,
+  ForkError,
   InvalidProofError,
   KeyRemovedError,
   NonceEvictedError,

@@ -19,7 +19,7 @@ export interface Answer<T> {
   readonly proofs: Uint8Array[];
 }
 
-/** Verifies proofs against a genesis, without network access. Each method throws InvalidProofError. */
+/** Verifies proofs against a genesis, without network access. Each method throws InvalidProofError or ForkError. */
 export class Verifier {
   private readonly seals: SealVerifier;
 
@@ -34,6 +34,11 @@ export class Verifier {
   /** The highest height whose seal this Verifier has verified. */
   get sealedHeight(): bigint {
     return this.seals.maxHeight;
+  }
+
+  /** Aborts with a ForkError once this Verifier has verified two seals of one height. */
+  get forkSignal(): AbortSignal {
+    return this.seals.forkSignal;
   }
 
   verifySeal(encoding: Uint8Array): Seal {

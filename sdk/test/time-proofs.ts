@@ -1,4 +1,4 @@
-// Signs time proofs for the genesis of the shared vectors.
+// Signs time proofs and seals for the genesis of the shared vectors.
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { hashNode, makeStatement } from "../src/protocol/hash.js";
@@ -16,11 +16,15 @@ const sealSecret = points
   )
   .reduce((sum, term) => Fr.add(sum, term));
 
+export function signWithSealKey(domain: "seal" | "time", ...subject: Uint8Array[]): Uint8Array {
+  const statement = makeStatement(domain, hexToBytes(genesis.hash), encodeBigEndian(0n), ...subject);
+  return bls12_381.shortSignatures.hash(statement, CIPHERSUITE).multiply(sealSecret).toBytes();
+}
+
 /** Returns the proof of timeMs for a batch that has only challenge. */
 export function signTimeProof(challenge: Uint8Array, timeMs: bigint): Uint8Array {
   const root = hashRoot(1, hashNode(0, challenge));
-  const statement = makeStatement("time", hexToBytes(genesis.hash), encodeBigEndian(0n), root, encodeBigEndian(timeMs));
-  const signature = bls12_381.shortSignatures.hash(statement, CIPHERSUITE).multiply(sealSecret).toBytes();
+  const signature = signWithSealKey("time", root, encodeBigEndian(timeMs));
   const path = [0, 1, 0].map((field) => encodeVarint(field)); // The index, the leaf count and the number of siblings.
   return concatBytes(encodeVarint(FORMAT_VERSION), root, encodeVarint(timeMs), signature, ...path);
 }

@@ -214,6 +214,7 @@ export async function* followEvents(
             yield event;
             signal.throwIfAborted();
           }
+          session.verifier.forkSignal.throwIfAborted();
           if (monitor.checkResponse(response)) rejectionLog.recordService();
           if (response.cursor && parseCursor(response.cursor) > parseCursor(claims.get(gateway) ?? cursor))
             claims.set(gateway, response.cursor);
@@ -221,6 +222,7 @@ export async function* followEvents(
         throw new Error("the event stream ended");
       } catch (error) {
         signal.throwIfAborted();
+        session.verifier.forkSignal.throwIfAborted();
         const failure = gateway.recordFailure(error);
         failures.push(failure);
         handleFailure(failure);

@@ -121,13 +121,18 @@ export class Session {
   }
 
   async runCall<T>(options: CallOptions, task: (deadline: Deadline) => Promise<T>): Promise<T> {
+    const { forkSignal } = this.verifier;
+    forkSignal.throwIfAborted();
     try {
-      return await runWithDeadline(
-        checkDuration("timeoutMs", options.timeoutMs ?? this.timeoutMs),
-        options.signal,
-        task,
-      );
+      const timeoutMs = checkDuration("timeoutMs", options.timeoutMs ?? this.timeoutMs);
+      const result = await runWithDeadline(timeoutMs, options.signal, (deadline) => {
+        deadline.addParent(forkSignal);
+        return task(deadline);
+      });
+      forkSignal.throwIfAborted();
+      return result;
     } catch (error) {
+      forkSignal.throwIfAborted();
       if (!(error instanceof TimeoutError) || error.cause || !this.freshness.isChallengePending()) throw error;
       const cause = new StaleAnswerError("no gateway has proven the time yet");
       throw new TimeoutError(`${error.message} (${cause.message})`, { cause });

@@ -81,7 +81,7 @@ export async function yieldIfBusy(): Promise<void> {
   };
 }
 
-/** An abort signal that follows a parent signal and a restartable timer. */
+/** An abort signal that follows its parent signals and a restartable timer. */
 export class Deadline {
   /** The latest reason for a retry, which the TimeoutError reports. */
   lastFailure: unknown;
@@ -89,17 +89,24 @@ export class Deadline {
   readonly signal = this.controller.signal;
   private timer: ReturnType<typeof setTimeout> | undefined;
   private endTimeMs = Infinity;
-  private readonly followParent = () => {
-    this.controller.abort(this.parent?.reason);
+  private readonly parents: AbortSignal[] = [];
+  private readonly followParents = () => {
+    this.controller.abort(this.parents.find((parent) => parent.aborted)?.reason);
   };
 
   constructor(
     private readonly timeoutMs: number,
-    private readonly parent?: AbortSignal,
+    parent?: AbortSignal,
   ) {
-    if (parent?.aborted) this.followParent();
-    if (parent) addAbortCallback(parent, this.followParent);
+    if (parent) this.addParent(parent);
     this.restartTimer();
+  }
+
+  /** Makes the signal abort with the reason of parent. */
+  addParent(parent: AbortSignal): void {
+    this.parents.push(parent);
+    if (parent.aborted) this.followParents();
+    addAbortCallback(parent, this.followParents);
   }
 
   restartTimer(remainingMs = this.timeoutMs): void {
@@ -126,7 +133,7 @@ export class Deadline {
   /** Aborts the remaining work and releases the timer and the listener. */
   releaseResources(): void {
     this.stopTimer();
-    if (this.parent) removeAbortCallback(this.parent, this.followParent);
+    for (const parent of this.parents) removeAbortCallback(parent, this.followParents);
     this.controller.abort(null);
   }
 }

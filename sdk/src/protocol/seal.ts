@@ -1,6 +1,6 @@
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
-import { InvalidProofError } from "../errors.js";
+import { ForkError, InvalidProofError } from "../errors.js";
 import type { Genesis } from "./genesis.js";
 import { hashInDomain, makeStatement } from "./hash.js";
 import { hashRoot, verifyPath } from "./merkle.js";
@@ -22,6 +22,8 @@ export interface Seal {
   readonly stateRoot: string;
   readonly chunksRoot: string;
   readonly signature: string;
+  /** The hexadecimal form of the bytes that Verifier.verifySeal accepts. */
+  readonly encoding: string;
 }
 
 /** Reads a seal without verifying it. */
@@ -43,7 +45,8 @@ export function readSeal(reader: Reader): Seal {
     };
   });
   const resultId = bytesToHex(hashInDomain("resultHeader", header));
-  return { ...fields, resultId, signature: bytesToHex(reader.readFixed(SIGNATURE_BYTES)) };
+  const signature = bytesToHex(reader.readFixed(SIGNATURE_BYTES));
+  return { ...fields, resultId, signature, encoding: bytesToHex(header) + signature };
 }
 
 /** Reads a chunk with its path, and checks that it belongs to the result of seal. */
@@ -86,8 +89,11 @@ export class SealVerifier {
   maxHeight = 0n;
   private readonly key: typeof bls12_381.G2.Point.BASE;
   private readonly genesisEntry: string;
-  /** Each entry includes the signature, so that a forged seal never matches a genuine one. */
-  private readonly verifiedEntries = new Set<string>();
+  /** The seals of the most recently verified heights, least recent first. */
+  private readonly verifiedSeals = new Map<bigint, Seal>();
+  private readonly forkController = new AbortController();
+  /** Aborts with the first ForkError. */
+  readonly forkSignal = this.forkController.signal;
 
   constructor(
     private readonly genesis: Genesis,
@@ -98,17 +104,24 @@ export class SealVerifier {
     this.genesisEntry = computeGenesisResultId(genesis) + "00".repeat(SIGNATURE_BYTES);
   }
 
-  /** Throws InvalidProofError unless seal is genuine. */
+  /** Throws InvalidProofError unless seal is genuine, and ForkError once two genuine seals have had the same height. */
   verifySeal(seal: Seal): void {
-    const entry = seal.resultId + seal.signature;
-    if (entry === this.genesisEntry || this.verifiedEntries.has(entry)) return;
+    this.forkSignal.throwIfAborted();
+    if (seal.resultId + seal.signature === this.genesisEntry) return;
+    const first = this.verifiedSeals.get(seal.height);
+    // The encoding includes the signature, so a forged seal never matches a genuine one.
+    if (first?.encoding === seal.encoding) {
+      this.retainSeal(first);
+      return;
+    }
     if (!this.hasValidSignature(hexToBytes(seal.signature), "seal", hexToBytes(seal.resultId))) {
       throw new InvalidProofError(
         `the seal at height ${seal.height} is not signed by the seal_key of genesis ${this.genesis.hash}`,
       );
     }
-    if (this.verifiedEntries.size === MAX_CACHED_SEALS) this.verifiedEntries.clear();
-    this.verifiedEntries.add(entry);
+    if (first && first.resultId !== seal.resultId) this.forkController.abort(new ForkError([first, seal]));
+    this.forkSignal.throwIfAborted();
+    this.retainSeal(seal);
     if (seal.height > this.maxHeight) this.maxHeight = seal.height;
     this.onSeal?.(seal);
   }
@@ -122,6 +135,14 @@ export class SealVerifier {
       if (this.hasValidSignature(signature, "time", root, encodeBigEndian(timeMs))) return timeMs;
       throw new InvalidProofError(`the time ${timeMs} is not signed by the seal_key of genesis ${this.genesis.hash}`);
     });
+  }
+
+  private retainSeal(seal: Seal): void {
+    this.verifiedSeals.delete(seal.height);
+    this.verifiedSeals.set(seal.height, seal);
+    if (this.verifiedSeals.size <= MAX_CACHED_SEALS) return;
+    const [leastRecentHeight = seal.height] = this.verifiedSeals.keys();
+    this.verifiedSeals.delete(leastRecentHeight);
   }
 
   private hasValidSignature(signature: Uint8Array, domain: "seal" | "time", ...subject: Uint8Array[]): boolean {
