@@ -12,13 +12,17 @@ const (
 	// MaxSealedHeadBytes bounds a SealedBlock without its Effects.
 	MaxSealedHeadBytes = maxSealRecordBytes + maxOrderedBlockBytes
 	// MaxChunkEffectsBytes bounds a ChunkEffects.
-	MaxChunkEffectsBytes = MaxBatchTransactions*maxTransactionEffectsBytes + maxPayoutBytes
+	MaxChunkEffectsBytes = MaxBatchTransactions*maxTransactionEffectsBytes + maxSystemBytes
 	// MaxSealedBlockBytes bounds a SealedBlock. It is about 1.2 GB, so nothing may allocate it in advance.
-	MaxSealedBlockBytes = MaxSealedHeadBytes + MaxBlockTransactions*maxTransactionEffectsBytes + maxPayoutBytes
+	MaxSealedBlockBytes = MaxSealedHeadBytes + MaxBlockTransactions*maxTransactionEffectsBytes + maxSystemBytes
 )
 
 // maxTransactionWrites bounds the distinct keys that a transaction writes.
 const maxTransactionWrites = 17
+
+// maxSystemWrites bounds those of the payout and of the migration step, which only the first chunk of a block has.
+// A step writes more than 160 keys only in a chunk whose unused transactions leave space for them.
+const maxSystemWrites = maxPayoutAccounts + 160
 
 const (
 	maxIntegerBytes = binary.MaxVarintLen64
@@ -42,5 +46,5 @@ const (
 	maxWriteBytes = StateKeySize + 3*maxIntegerBytes + 2*MaxStateValueBytes
 	// In the worst case each transaction has its own batch and chunk, which maxFixedBytes covers with its outcome.
 	maxTransactionEffectsBytes = maxFixedBytes + MaxTransactionBytes + maxTransactionWrites*maxWriteBytes
-	maxPayoutBytes             = maxPayoutAccounts * maxWriteBytes
+	maxSystemBytes             = maxSystemWrites * maxWriteBytes
 )

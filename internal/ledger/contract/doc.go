@@ -8,6 +8,7 @@
 //
 //	table  id       field  sub-id       value
 //	0      0        0      0            fee pool: counter, then its epoch (8 bytes) after the first payout
+//	0      0        6      0            height of the latest migration step, or 2^64-1 after the last: counter
 //	1      account  0      0            balance: counter, then the primary key
 //	1      account  1      nonce / 256  used nonces: bit n%8 of byte n%256/8, no trailing zero byte
 //	1      account  3      see below    a bucket of expiring nonces

@@ -14,6 +14,7 @@ const (
 
 	fieldFeePool      = 0
 	fieldAtomicResult = 5
+	fieldMigration    = 6
 
 	fieldAccount     = 0
 	fieldNonces      = 1

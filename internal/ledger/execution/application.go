@@ -10,6 +10,7 @@ import (
 type Application interface {
 	contract.Declarer
 	contract.Runner
+	contract.Migrator
 	// MakeAllocatedKey returns the key of the record with index in the sequence of counter, which is an
 	// input with contract.AccessAllocate. It is the only method that the serial commit calls.
 	MakeAllocatedKey(counter state.Key, index uint64) state.Key

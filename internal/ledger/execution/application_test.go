@@ -68,6 +68,8 @@ func (registers) MakeAllocatedKey(counter state.Key, index uint64) state.Key {
 	return contract.MakeKey(logTable, uint64(counter[8]), 1, index)
 }
 
+func (registers) RunMigrationStep(contract.MigrationState, int) bool { return true }
+
 func (registers) AppendReferencedKeys(keys []state.Key, _ state.Key, _ []byte) []state.Key {
 	return keys
 }

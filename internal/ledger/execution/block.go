@@ -58,7 +58,9 @@ func (b *blockInput) parseChunks(checkSignatures bool) []*chunkExecution {
 }
 
 func (b *blockInput) startTransition(chunks []*chunkExecution, trie *state.Trie) *transition {
-	return newTransition(b.application, b.committee, b.block.Header.Height, b.block.Header.TimeMs, chunks, trie.GetMany)
+	t := newTransition(b.application, b.committee, b.block.Header.Height, b.block.Header.TimeMs, chunks, trie.GetMany)
+	t.seek = trie.Seek
+	return t
 }
 
 // applySummaries writes the chunks to trie and assembles the output.

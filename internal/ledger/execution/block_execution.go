@@ -130,7 +130,7 @@ func (b *blockExecution) runPass(deliveries []delivery) passResult {
 	var requests []request
 	isCommitted := false
 	isParent := b.readParentState(func(trie *state.Trie) {
-		t.source = trie.GetMany
+		t.source, t.seek = trie.GetMany, trie.Seek
 		if isCommitted = t.commitPrefix(); !isCommitted {
 			requests = t.planRequests(b.chooseHorizon(len(deliveries)), eagerStrategy)
 		}

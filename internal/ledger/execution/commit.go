@@ -15,7 +15,7 @@ func (t *transition) commitPrefix() bool {
 		next := t.positions[t.committedCount]
 		tx, chunk := next.transaction, t.chunks[next.chunk]
 		if len(chunk.outcomes) == 0 {
-			t.payOperators()
+			t.runSystemSteps(chunk)
 		}
 		if !tx.isChecked {
 			return false
@@ -53,13 +53,6 @@ func (t *transition) commitOperation(at position) (outcome protocol.Outcome, has
 		t.chunks[at.chunk].digests = append(t.chunks[at.chunk].digests, run.digest)
 	}
 	return outcome, run != nil
-}
-
-// payOperators commits the result of contract.PayOperators. It is idempotent.
-func (t *transition) payOperators() {
-	getValue := func(key state.Key) []byte { return t.access(t.getSlot(key)).value }
-	contract.PayOperators(getValue, func(key state.Key, value []byte) { t.access(t.getSlot(key)).value = value }, t.committee)
-	t.commitJournal()
 }
 
 // admitTransaction returns the code that skips the transaction, or charges its nonce and fee.

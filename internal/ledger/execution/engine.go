@@ -42,6 +42,8 @@ type Engine struct {
 	speculator *speculator
 	// current is nil between Execute calls.
 	current *blockExecution
+	// skipsMigrationPrefetch is set while prefetchMigration loads pages, and after the migration.
+	skipsMigrationPrefetch bool
 }
 
 // NewEngine returns an idle engine and connects to its workers.
@@ -111,6 +113,7 @@ func (e *Engine) Execute(parent protocol.ResultHeader, block *protocol.Block, vo
 		engine:     e, done: done, startTime: e.env.Now(),
 	}
 	e.current.start()
+	e.prefetchMigration()
 }
 
 // AbortExecution ends the current Execute call, if any, without waiting for a run. Its done is called

@@ -77,6 +77,8 @@ type transition struct {
 	committedCount int
 	lookahead      lookahead
 	nonceBuffer    [state.MaxValueBytes]byte
+	// seek must be set with source if the ledger has a migration.
+	seek keySeeker
 	// onChunkCommitted, if not nil, is called by commitPrefix after the last transaction of a chunk.
 	onChunkCommitted func(chunkIndex int)
 }

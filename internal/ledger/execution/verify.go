@@ -2,6 +2,7 @@ package execution
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"runtime"
@@ -68,7 +69,15 @@ func executeChunkData(application Application, committee *protocol.Committee, he
 	// A key that the proof lacks reads as absent, because a prefetch or a guess may name a key that
 	// the chunk never accesses. ApplyStep rejects the chunk below if it did access one.
 	t.reset(application, committee, header.Height, header.TimeMs, t.chunks, partial.GetMany)
-	driver.commitTransition(t)
+	var seekErr error
+	t.seek = func(start state.Key) (state.Key, bool) {
+		key, isFound, err := partial.Seek(start)
+		seekErr = cmp.Or(seekErr, err)
+		return key, isFound
+	}
+	if driver.commitTransition(t); seekErr != nil {
+		return nil, seekErr
+	}
 	summary := execution.summarize(header.Height)
 	proof, endRoot, err := partial.ApplyStep(summary.step)
 	if err != nil {

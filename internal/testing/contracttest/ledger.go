@@ -67,6 +67,9 @@ func (l *Ledger) ExecuteChunk(
 	chainID protocol.ChainID, trim protocol.Trim, batches []protocol.Batch,
 ) (outcomes []protocol.Outcome, digests []protocol.Hash) {
 	l.StartChunk()
+	if l.Committee != nil && contract.HasMigration(l.Committee) {
+		l.ContinueMigration(len(protocol.ListTransactions(trim.CutBatches(batches))))
+	}
 	var paddingCounts []int
 	for _, batch := range batches {
 		for index := range batch.Transactions {
