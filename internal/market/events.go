@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -71,13 +72,19 @@ func (h *chunkHistory) completeResale(e *Event) {
 	}
 }
 
-// completeEvent sets the amounts that the chunk shows of e, its next event.
+// findWrittenValue returns the value that the chunk wrote to key, or nil.
+func (h *chunkHistory) findWrittenValue(key state.Key) []byte {
+	if index, found := protocol.SearchWrites(h.writes, key); found {
+		return h.writes[index].Value
+	}
+	return nil
+}
+
+// completeEvent sets the amounts that the chunk shows of e, its next operation.
 func (h *chunkHistory) completeEvent(e *Event) {
 	switch key, source := e.LocateAmounts(); {
 	case source == AmountsInWrite:
-		if index, found := protocol.SearchWrites(h.writes, key); found {
-			_ = e.ApplyAmounts(h.writes[index].Value) // Sealed records are valid.
-		}
+		_ = e.ApplyAmounts(h.findWrittenValue(key)) // Sealed records are valid.
 	case source == UnprovenAmounts:
 		h.completeResale(e)
 	case e.Operation.Kind == ListItem && e.Outcome.Reason == protocol.CodeNone:
@@ -85,24 +92,28 @@ func (h *chunkHistory) completeEvent(e *Event) {
 	}
 }
 
-// completeSteps is completeEvent for the event of envelope, an atomic transaction.
-func (h *chunkHistory) completeSteps(e *Event, envelope *protocol.Transaction) {
+// decodeTransaction replaces e with the event of envelope, without Raw and amounts. readValue returns a value that
+// the chunk has written.
+func (e *Event) decodeTransaction(envelope *protocol.Transaction, index int, outcome protocol.Outcome, readValue func(state.Key) []byte) {
+	*e = Event{Account: envelope.Account, Nonce: envelope.Nonce, Sponsor: envelope.Sponsor, Outcome: outcome, Index: index}
+	if envelope.Atomic == nil {
+		e.Operation.decodePayload(envelope.Payload)
+		return
+	}
 	var result contract.AtomicResult
-	writeIndex, found := protocol.SearchWrites(h.writes, contract.MakeAtomicResultKey(e.Index))
-	if found {
-		result, _ = contract.DecodeAtomicResult(h.writes[writeIndex].Value) // Sealed records are valid.
+	if outcome.Reason == protocol.CodeNone {
+		result, _ = contract.DecodeAtomicResult(readValue(contract.MakeAtomicResultKey(index))) // Sealed records are valid.
 	}
 	e.Operation, e.Steps = Operation{Kind: Atomic}, make([]Event, len(envelope.Atomic.Steps))
-	for index := range e.Steps {
-		step, fields := &e.Steps[index], envelope.ExtractStep(index)
+	for stepIndex := range e.Steps {
+		step, fields := &e.Steps[stepIndex], envelope.ExtractStep(stepIndex)
 		*step = Event{
 			Account: fields.Account, Nonce: fields.Nonce, Operation: DecodeOperation(fields.Payload),
-			Outcome: protocol.Outcome{Reason: e.Outcome.Reason}, Sponsor: e.Sponsor, Index: e.Index,
+			Outcome: protocol.Outcome{Reason: outcome.Reason}, Sponsor: e.Sponsor, Index: index,
 		}
-		if index < len(result.Allocated) {
-			step.Outcome.Allocated = result.Allocated[index]
+		if stepIndex < len(result.Allocated) {
+			step.Outcome.Allocated = result.Allocated[stepIndex]
 		}
-		h.completeEvent(step)
 	}
 }
 
@@ -118,14 +129,13 @@ func AppendEvents(events []Event, effects *protocol.ChunkEffects) []Event {
 			continue
 		}
 		envelope, _ := raw.DecodeEnvelope() // A malformed transaction is skipped, so this one decodes.
-		events = append(events, Event{Account: envelope.Account, Nonce: envelope.Nonce, Sponsor: envelope.Sponsor, Raw: raw, Outcome: outcome, Index: index})
+		events = append(events, Event{})
 		event := &events[len(events)-1]
-		if envelope.Atomic != nil {
-			chunk.completeSteps(event, &envelope)
-			continue
+		event.decodeTransaction(&envelope, index, outcome, chunk.findWrittenValue)
+		event.Raw = raw
+		for operation := range event.VisitOperations {
+			chunk.completeEvent(operation)
 		}
-		event.Operation.decodePayload(envelope.Payload)
-		chunk.completeEvent(event)
 	}
 	// The chunk does not write an item that it leaves as it was, so the item began with its last listing.
 	for _, index := range chunk.incompleteIndexes {
@@ -172,16 +182,10 @@ func (e *Event) MatchesFilter(filter EventFilter) bool {
 	if e.Operation.IsUnknown() {
 		return true
 	}
-	if filter.Account != nil && !e.matchesAccount(*filter.Account, filter) {
+	if filter.Account != nil && !e.ConcernsAccount(filter) {
 		return false
 	}
 	return filter.Drop == nil || e.Operation.Drop == *filter.Drop && e.Operation.hasField("drop")
-}
-
-func (e *Event) matchesAccount(account uint64, filter EventFilter) bool {
-	return e.Account == account || e.GetCounterparty() == account ||
-		filter.WithEarnings && !e.IsEscrow() && e.Sale.SumEarnings(account) > 0 ||
-		filter.WithSponsored && e.Sponsor != nil && e.Sponsor.Account == account
 }
 
 // FindChangedItem returns the item that e, which is not an Atomic, has minted or changed.
@@ -195,10 +199,17 @@ func (e *Event) FindChangedItem() (item ItemID, found bool) {
 	return e.getItemID(), e.Operation.hasField("serial")
 }
 
+func (e *Event) isMint() bool { return e.Operation.Kind == BuyDrop || e.Operation.Kind == AwardEntry }
+
 // MintsItem reports whether e created item, and so is the oldest event that ChangesItem selects.
-func (e *Event) MintsItem(item ItemID) bool {
+func (e *Event) MintsItem(item ItemID) bool { return e.hasChange(item, true) }
+
+// UpdatesItem reports whether e changed item after its mint, and so counts in the item's Counters.
+func (e *Event) UpdatesItem(item ItemID) bool { return e.hasChange(item, false) }
+
+func (e *Event) hasChange(item ItemID, isMint bool) bool {
 	for operation := range e.VisitOperations {
-		if kind := operation.Operation.Kind; (kind == BuyDrop || kind == AwardEntry) && operation.ChangesItem(item) {
+		if changed, found := operation.FindChangedItem(); found && changed == item && operation.isMint() == isMint {
 			return true
 		}
 	}

@@ -13,12 +13,15 @@ const (
 	tableDrop    = 2
 	tablePayment = 3
 
-	fieldAccountCount = 1
-	fieldSupply       = 2
-	fieldResaleNumber = 3
-	fieldResale       = 4
+	fieldAccountCount  = 1
+	fieldSupply        = 2
+	fieldResaleNumber  = 3
+	fieldResale        = 4
+	fieldCounterStatus = 8
 
 	fieldPurchases = 2
+	// fieldCounters, of accounts and drops, differs from the other fields in its first bit, so a proof needs no further hash.
+	fieldCounters = 128
 
 	fieldDrop         = 0
 	fieldMinted       = 1

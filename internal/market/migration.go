@@ -9,7 +9,7 @@ import (
 const fieldMigration = 7
 
 // migrations run in order, each until it is finished. Each is a contract.Migrator with its own cursor.
-var migrations = []func(s contract.MigrationState, budget int) (isFinished bool){}
+var migrations = []func(s contract.MigrationState, budget int) (isFinished bool){migrateItemCounts}
 
 // RunMigrationStep implements contract.Migrator. If a migration ends, the next one starts in the following step.
 func (Application) RunMigrationStep(s contract.MigrationState, budget int) (isFinished bool) {

@@ -42,6 +42,12 @@ func DecodeItem(value []byte) (Item, error) {
 	return Item{}, fmt.Errorf("%w: item has %d bytes, expected %d or %d", contract.ErrInvalidRecord, len(value), unlistedItemBytes, listedItemBytes)
 }
 
+// FindItemOwner returns the owner in value, that of a MakeItemKey, which may be absent.
+func FindItemOwner(value []byte) (owner uint64, found bool) {
+	item, err := DecodeItem(value)
+	return item.Owner, err == nil
+}
+
 // decodeRecord decodes value, which has the wire encoding of a T. name describes it in errors.
 func decodeRecord[T any, P wire.Pointer[T]](name string, value []byte) (record T, _ error) {
 	if err := wire.Decode(value, P(&record)); err != nil {

@@ -11,8 +11,9 @@ type Application interface {
 	contract.Declarer
 	contract.Runner
 	contract.Migrator
+	contract.ChunkFinisher
 	// MakeAllocatedKey returns the key of the record with index in the sequence of counter, which is an
-	// input with contract.AccessAllocate. It is the only method that the serial commit calls.
+	// input with contract.AccessAllocate. The serial commit calls no other method for each transaction.
 	MakeAllocatedKey(counter state.Key, index uint64) state.Key
 	// AppendReferencedKeys appends the keys that a run may increase because it reads value at key. The
 	// result serves only to prefetch state.

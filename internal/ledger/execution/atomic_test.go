@@ -65,9 +65,9 @@ func repeatTransfer(count int) []market.Operation {
 
 func TestAtomicTrafficEqualsSequentialExecutionAndVerifies(t *testing.T) {
 	seenCodes := map[p.Code]bool{}
-	for seed := range uint64(36) {
+	for seed := range uint64(42) {
 		s := newAtomicScenario(100<<(seed%6), 16, 1+int(seed%5))
-		s.committee.Parameters.RulesVersion += p.RulesVersion(seed / 24)
+		s.committee.Parameters.RulesVersion += p.RulesVersion(seed/24 + seed/36)
 		generator := keytraffic.NewGenerator(seed, s.committee.ChainID, s.newReference(t).ledger, keys[0])
 		c, reference := newCluster(t, s, seed, int(seed%2)), s.newReference(t)
 		for height := uint64(1); height <= 16; height++ {

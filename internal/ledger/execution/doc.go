@@ -26,7 +26,7 @@
 // A chunk's writes are the keys whose value it changed. Its proof covers exactly the keys that its
 // admissions and valid runs accessed. Its work digest is the Merkle root of the digests of its
 // executed transactions. Before its first transaction, a chunk applies contract.PayOperators and
-// contract.ContinueMigration.
+// contract.ContinueMigration. After its last one, it applies Application.FinishChunk.
 //
 // # Congestion
 //

@@ -37,6 +37,7 @@ func prefetchTransactions(config *Config, transactions []transactionState) {
 			}
 		}
 	}
+	keys = appendDerivedKeys(config.Application, keys)
 	config.State.Prefetch(keys)
 	keys = keys[:0]
 	config.State.Read(func(trie *state.Trie) {
@@ -48,5 +49,14 @@ func prefetchTransactions(config *Config, transactions []transactionState) {
 			}
 		}
 	})
-	config.State.Prefetch(keys)
+	config.State.Prefetch(appendDerivedKeys(config.Application, keys))
+}
+
+func appendDerivedKeys(application Application, keys []state.Key) []state.Key {
+	for _, key := range keys {
+		if derived, found := application.FindDerivedKey(key); found {
+			keys = append(keys, derived)
+		}
+	}
+	return keys
 }

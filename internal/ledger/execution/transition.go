@@ -13,8 +13,8 @@ import (
 const (
 	// loadGroupSize is the number of slots that are loaded together, while they are in the cache.
 	loadGroupSize = 120
-	// maxDeclaredSlots covers the inputs of a transaction, its two nonce keys, its sponsor, its keyring and the key that it allocates.
-	maxDeclaredSlots = contract.MaxInputs + 5
+	// maxDeclaredSlots covers the inputs of a transaction with their derived keys, its two nonce keys, its sponsor, its keyring and the key that it allocates.
+	maxDeclaredSlots = 2*contract.MaxInputs + 5
 )
 
 // transactionState is a distinct transaction of a block. All of its copies share it.
@@ -169,6 +169,10 @@ func (t *transition) declareSlots(loader *slotLoader, tx *transactionState) {
 	}
 	for inputIndex, input := range tx.GetInputs() {
 		tx.inputs[inputIndex] = loader.declareSlot(&t.table, input.Key)
+		// Speculation has height 0, and finishes no chunk.
+		if derived, found := t.application.FindDerivedKey(input.Key); found && t.height > 0 && t.parameters.RulesVersion >= protocol.Rules6 {
+			loader.declareSlot(&t.table, derived)
+		}
 		if input.Access == contract.AccessAllocate {
 			tx.allocator = tx.inputs[inputIndex]
 		}

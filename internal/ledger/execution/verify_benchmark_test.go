@@ -10,6 +10,7 @@ import (
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/resources"
+	"github.com/remint/remint/internal/wire"
 )
 
 // BenchmarkVerifyChunk verifies a full chunk of the drop workload. Run it with -cpu 1,4,8. Other
@@ -33,6 +34,7 @@ func BenchmarkVerifyChunk(b *testing.B) {
 			slices.Sort(wallTimes)
 			slices.Sort(cpuTimes)
 			b.ReportMetric(float64(len(output.ChunkData[0]))/protocol.MaxBatchTransactions, "data-B/tx")
+			b.ReportMetric(float64(len(wire.Encode(&output.Executed.Effects[0])))/protocol.MaxBatchTransactions, "effects-B/tx")
 			b.ReportMetric(wallTimes[b.N/10].Seconds()*1e3, "wall-ms")
 			b.ReportMetric(cpuTimes[b.N/10].Seconds()*1e6/protocol.MaxBatchTransactions, "cpu-us/tx")
 		})

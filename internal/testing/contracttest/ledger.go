@@ -24,15 +24,19 @@ type Ledger struct {
 	Committee      *protocol.Committee
 	Height, TimeMs uint64
 	// Changes holds the Values that the current chunk has stored.
-	Changes     map[state.Key][]byte
-	effects     []effect
-	costlyCount int
-	application execution.Application
+	Changes map[state.Key][]byte
+	// initialValues holds the previous values of Changes.
+	initialValues map[state.Key][]byte
+	copies        []executedCopy
+	effects       []effect
+	costlyCount   int
+	application   execution.Application
 }
 
 // NewLedger returns a ledger with a copy of the values of trie.
 func NewLedger(application execution.Application, trie *state.Trie, parameters protocol.Parameters) *Ledger {
 	l := &Ledger{application: application, Values: map[state.Key][]byte{}, Changes: map[state.Key][]byte{}, Parameters: parameters}
+	l.initialValues = map[state.Key][]byte{}
 	trie.Scan(state.Key{}, func(entry state.Entry) bool {
 		l.Values[entry.Key] = slices.Clone(entry.Leaf.Value)
 		return true
@@ -43,13 +47,20 @@ func NewLedger(application execution.Application, trie *state.Trie, parameters p
 // StartChunk clears Changes, and the dependencies that count towards congestion. It then pays the operators.
 func (l *Ledger) StartChunk() {
 	clear(l.Changes)
+	clear(l.initialValues)
+	l.copies = nil
 	if l.effects, l.costlyCount = nil, 0; l.Committee != nil {
 		getValue := func(key state.Key) []byte { return l.Values[key] }
-		contract.PayOperators(getValue, func(key state.Key, value []byte) { l.Values[key], l.Changes[key] = value, value }, l.Committee)
+		contract.PayOperators(getValue, func(key state.Key, value []byte) { l.applyChanges(map[state.Key][]byte{key: value}) }, l.Committee)
 	}
 }
 
 func (l *Ledger) applyChanges(changes map[state.Key][]byte) {
+	for key := range changes {
+		if _, isChanged := l.Changes[key]; !isChanged {
+			l.initialValues[key] = l.Values[key]
+		}
+	}
 	maps.Copy(l.Values, changes)
 	maps.Copy(l.Changes, changes)
 }
@@ -58,10 +69,11 @@ func (l *Ledger) applyChanges(changes map[state.Key][]byte) {
 // its first operation, or zero if it is skipped.
 func (l *Ledger) ExecuteTransaction(transaction *contract.DeclaredTransaction) (protocol.Outcome, protocol.Hash) {
 	outcome, digests := l.executeCopy(transaction, 0, protocol.CodeNone)
+	l.copies = append(l.copies, executedCopy{transaction.Transaction, outcome})
 	return outcome, append(digests, protocol.Hash{})[0]
 }
 
-// ExecuteChunk starts a chunk and applies the transactions that trim leaves of the whole batches. It returns their
+// ExecuteChunk applies, as one chunk, the transactions that trim leaves of the whole batches. It returns their
 // outcomes, and the digests of the executed operations.
 func (l *Ledger) ExecuteChunk(
 	chainID protocol.ChainID, trim protocol.Trim, batches []protocol.Batch,
@@ -87,7 +99,9 @@ func (l *Ledger) ExecuteChunk(
 		}
 		outcome, added := l.executeCopy(&transaction, index, positionCode)
 		outcomes, digests = append(outcomes, outcome), append(digests, added...)
+		l.copies = append(l.copies, executedCopy{transaction.Transaction, outcome})
 	}
+	l.FinishChunk()
 	return outcomes, digests
 }
 

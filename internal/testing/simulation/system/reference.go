@@ -83,6 +83,7 @@ func (r *reference) executeChunk(header *protocol.BlockHeader, transactions []pr
 		}
 		r.executions[key], digests = execution{transaction.ID, header.Height, outcome}, append(digests, digest)
 	}
+	r.ledger.FinishChunk()
 	var writes []protocol.Write
 	var entries []state.Entry
 	for _, key := range slices.SortedFunc(maps.Keys(r.ledger.Changes), state.CompareKeys) {

@@ -1,0 +1,30 @@
+package contract
+
+import (
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// ChunkFinisher is the part of an application that derives records from what a chunk has done. No run may access
+// those records, so they cause no conflict, rerun or congestion.
+type ChunkFinisher interface {
+	// FinishChunk is called from protocol.Rules6 on, after the last transaction of each chunk at height. hasMigration
+	// is the result of HasMigration.
+	FinishChunk(chunk FinishedChunk, height uint64, hasMigration bool)
+	// FindDerivedKey returns the key that FinishChunk probably accesses after a change of key. The result serves only to
+	// load state early.
+	FindDerivedKey(key state.Key) (derived state.Key, found bool)
+}
+
+// FinishedChunk is a chunk after its last transaction, with the state at that point.
+type FinishedChunk interface {
+	// VisitExecuted passes each transaction that was not skipped to visit, in order, with its index in the chunk.
+	VisitExecuted(visit func(index int, transaction *protocol.Transaction, outcome protocol.Outcome))
+	// VisitChanges passes each key whose value the chunk has changed to visit, in any order. visit must not call
+	// the other methods.
+	VisitChanges(visit func(key state.Key, oldValue, value []byte))
+	// Read returns the read-only value of key, which is empty if the key is absent.
+	Read(key state.Key) []byte
+	// Write replaces the value of key with a copy of value.
+	Write(key state.Key, value []byte)
+}
