@@ -36,8 +36,7 @@ func (h *BlockHeader) Code(c *wire.Codec) {
 // ComputeID returns the block ID.
 func (h *BlockHeader) ComputeID() Hash { return HashValue(DomainBlockHeader, h) }
 
-// Payload is what a block adds to the chain. The certificates of Batches accompany the proposal
-// and are not stored, because a notarization already shows that honest nodes checked them.
+// Payload is what a block adds to the chain. Its proposal also has Attachments.
 type Payload struct {
 	Batches []BatchHeader
 	// Seal, if present, raises ChainState.SealedHeight.

@@ -44,6 +44,7 @@ func TestLongestEncodingsFitTheirBounds(t *testing.T) {
 		reflect.TypeFor[[]NodeSignature]():     MaxRoleSize,
 		reflect.TypeFor[[]QuorumSignature]():   maxApprovalGroups,
 		reflect.TypeFor[[]Void]():              MaxVoids,
+		reflect.TypeFor[[]Hash]():              maxPeakVoids / voidsPerPeak,
 		reflect.TypeFor[[]BatchHeader]():       MaxBlockBatches,
 		reflect.TypeFor[[]CertifiedDecision](): MaxBlockDecisions,
 		reflect.TypeFor[[]DemotionReport]():    MaxRoleSize,

@@ -42,6 +42,8 @@ type ChainState struct {
 	// EndHeight is 0, or the height of the block with the EndEpoch decision. From there on blocks have
 	// no batches. Later ones serve only to decide voids: they are never sealed.
 	EndHeight uint64
+	// ResultPeaks holds the peaks of GetAccumulator. It is nil before Rules6.
+	ResultPeaks []Hash
 }
 
 // endMarker is the BatchIndex of a last element of the encoded Voids whose Height is EndHeight.
@@ -51,14 +53,15 @@ const endMarker = MaxBlockBatches
 func (s *ChainState) Code(c *wire.Codec) {
 	wire.Uint(c, &s.SealedHeight)
 	wire.Uint(c, &s.KeptHeight)
-	voids := s.Voids
+	voids := appendPeakVoids(slices.Clip(s.Voids), s.ResultPeaks)
 	if s.EndHeight > 0 {
-		voids = append(slices.Clip(voids), Void{s.EndHeight, endMarker})
+		voids = append(voids, Void{s.EndHeight, endMarker})
 	}
-	if wire.List(c, &voids, MaxVoids+1); c.IsDecoding() {
+	if wire.List(c, &voids, MaxVoids+maxPeakVoids+1); c.IsDecoding() {
 		if last := len(voids) - 1; last >= 0 && voids[last].BatchIndex == endMarker && voids[last].Height > 0 {
 			s.EndHeight, voids = voids[last].Height, voids[:last]
 		}
+		voids, s.ResultPeaks = cutPeakVoids(c, voids)
 		s.Voids = append(s.Voids, voids...)
 	}
 	s.Demoted.Code(c)
@@ -95,7 +98,9 @@ func (s *ChainState) GetVoided(height uint64) bitmap.Bitmap {
 func (s *ChainState) Allows(decision Decision) bool {
 	switch decision.Kind {
 	case VoidBatch:
-		return decision.Height > s.KeptHeight && decision.Index < MaxBlockBatches && len(s.Voids) < MaxVoids &&
+		// Clients of earlier releases count the peaks as voids.
+		hasSpace := len(s.Voids) < MaxVoids-maxPeakVoids || len(s.ResultPeaks) == 0 && len(s.Voids) < MaxVoids
+		return decision.Height > s.KeptHeight && decision.Index < MaxBlockBatches && hasSpace &&
 			!slices.Contains(s.Voids, Void{decision.Height, decision.Index})
 	case KeepHeight:
 		return decision.Height > s.KeptHeight && decision.Index == s.GetVoided(decision.Height).Count()
@@ -127,14 +132,14 @@ func (s ChainState) ApplyDecision(decision Decision, height uint64) ChainState {
 	return s
 }
 
-// ApplySeal returns s after a seal of height, which must exceed SealedHeight.
+// ApplySeal returns s after a seal of height, which must exceed SealedHeight. It leaves ResultPeaks to ComputeResultPeaks.
 func (s ChainState) ApplySeal(height uint64) ChainState {
 	s.SealedHeight, s.KeptHeight = height, max(s.KeptHeight, height)
 	s.Voids = slices.DeleteFunc(slices.Clone(s.Voids), func(void Void) bool { return void.Height <= height })
 	return s
 }
 
-// ComputeChainState returns the ChainState of the child of parent that has payload. It checks every
+// ComputeChainState returns the ChainState of the child of parent that has payload, except for ResultPeaks. It checks every
 // rule except the signatures, which VerifyPayloadSignatures checks.
 func (c *Committee) ComputeChainState(parent *BlockHeader, payload *Payload) (ChainState, error) {
 	chainState := parent.ChainState

@@ -102,7 +102,7 @@ func (c *Committee) MakeFirstBlock() *Block {
 		Height: last.Height + 1, Parent: last.ComputeID(), TimeMs: last.TimeMs,
 		OrderedTransactions: last.OrderedTransactions, OrderedBytes: last.OrderedBytes, PayloadHash: new(Payload).ComputeHash(),
 		ChainState: ChainState{
-			SealedHeight: last.Height, KeptHeight: last.Height,
+			SealedHeight: last.Height, KeptHeight: last.Height, ResultPeaks: c.computeFirstPeaks(),
 			ConvictedExecutors: renumberConvicted(peer.Executor), ConvictedVerifiers: renumberConvicted(peer.Verifier),
 		},
 	}}

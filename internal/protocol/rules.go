@@ -24,7 +24,7 @@ const (
 	// limit, rejects every key that is no curve point, and lets only a sole revocation be late. It keeps the holders of each key,
 	// and the nonces of atomic transactions.
 	Rules5
-	// Rules6 makes histories, inventories and the account of a key provable.
+	// Rules6 makes earlier heights, histories, inventories and the account of a key provable.
 	Rules6
 	// LatestRules is the highest version that this binary implements.
 	LatestRules = Rules6

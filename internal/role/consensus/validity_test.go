@@ -27,7 +27,7 @@ func makeProposal(parent *protocol.BlockHeader, batchCertificates ...protocol.Ce
 		block.Header.OrderedTransactions += uint64(certificate.Header.TransactionCount)
 		block.Header.OrderedBytes += uint64(certificate.Header.ByteCount)
 	}
-	return &simplex.Proposal{Block: block, BatchCertificates: batchCertificates}
+	return &simplex.Proposal{Block: block, Attachments: protocol.Attachments{BatchCertificates: batchCertificates}}
 }
 
 func TestBlockValidity(t *testing.T) {
@@ -77,7 +77,7 @@ func TestBlockValidity(t *testing.T) {
 		})},
 	} {
 		err := errors.New("no result")
-		n.nodes[0].orderer.VerifyBlock([]*protocol.Block{ancestor}, &test.proposal.Block, test.proposal.BatchCertificates, func() {}, func(result error) { err = result })
+		n.nodes[0].orderer.VerifyBlock([]*protocol.Block{ancestor}, &test.proposal.Block, test.proposal.Attachments, func() {}, func(result error) { err = result })
 		n.RunFor(10 * time.Millisecond)
 		if (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
 			t.Errorf("%s: error=%v, expected %q", test.name, err, test.expectedError)

@@ -148,6 +148,12 @@ func (c *Chain) MakeBlock(parent *protocol.BlockHeader, batches []protocol.Batch
 	}}
 	if seal := c.GetSeal(); seal.Header.Height > parent.ChainState.SealedHeight {
 		block.Payload.Seal, block.Header.ChainState = &seal, parent.ChainState.ApplySeal(seal.Header.Height)
+		var skipped []protocol.ResultHeader
+		for _, record := range c.records[parent.ChainState.SealedHeight : seal.Header.Height-1] {
+			skipped = append(skipped, record.Approved.Result.Header)
+		}
+		// A test that seals results which form no chain gets no peaks.
+		block.Header.ChainState.ResultPeaks, _ = c.Committee.ComputeResultPeaks(&parent.ChainState, &seal, skipped)
 	}
 	for _, decision := range decisions {
 		block.Header.ChainState = block.Header.ChainState.ApplyDecision(decision, block.Header.Height)

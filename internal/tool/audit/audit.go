@@ -10,7 +10,7 @@
 //
 // Each height is checked against the members and rules of its epoch, which the transitions prove.
 // The voided batches of a result are compared with the chain's decisions, except at the last few
-// heights, whose seal no sealed block records yet. Memory use depends neither on the number of heights
+// heights, whose seal no sealed block records yet. Each block's accumulator is compared with the results. Memory use depends neither on the number of heights
 // nor on the size of the state, which is on disk.
 package audit
 
@@ -176,7 +176,7 @@ func (a *auditor) streamHeights(ctx context.Context, database *state.Database, e
 	parent, hasSample := a.latest.MakeGenesisResult(), false
 	random := mathrand.New(mathrand.NewChaCha8(a.sampleSeed))
 	heights := client.BlockRange{FromHeight: max(a.startHeight, 1), ToHeight: a.report.SealedHeight, VerifyEvidence: true}
-	voids := voidChecker{startHeight: a.startHeight}
+	voids, accumulator := voidChecker{startHeight: a.startHeight}, accumulatorChecker{}
 	return a.Client.StreamBlocks(ctx, heights, func(block *client.SealedBlock) error {
 		if block.Block.Header.Height == a.startHeight {
 			parent = block.Record.Approved.Result.Header
@@ -190,6 +190,9 @@ func (a *auditor) streamHeights(ctx context.Context, database *state.Database, e
 			return newMismatchError(block, err)
 		}
 		if err := voids.addHeight(&block.Block.Header, block.Record.Approved.Result.Header.Voided); err != nil {
+			return newMismatchError(block, err)
+		}
+		if err := accumulator.addHeight(committee, block); err != nil {
 			return newMismatchError(block, err)
 		}
 		height := linkedHeight{parent: parent, block: block, isSampled: random.Float64() < a.SampleFraction || !hasSample}

@@ -10,36 +10,62 @@ import (
 // maxCertificateSignatures keeps a proposal within its message size in a network with large clusters.
 const maxCertificateSignatures = 16384
 
-// BuildBlock returns the payload, ChainState and totals of a child of ancestors, with the
-// certificates of its batches. A new seal counts as work only if batches wait for the window.
-func (o *Orderer) BuildBlock(ancestors []*protocol.Block) (block *protocol.Block, batchCertificates []protocol.Certificate, hasWork bool) {
+// BuildBlock returns the payload, ChainState and totals of a child of ancestors, with its
+// attachments. A new seal counts as work only if batches wait for the window.
+func (o *Orderer) BuildBlock(ancestors []*protocol.Block) (block *protocol.Block, attachments protocol.Attachments, hasWork bool) {
 	parent := o.getParent(ancestors)
-	block = &protocol.Block{Payload: o.selectSealingPayload(parent)}
+	seal, skipped := o.selectSeal(parent)
+	block, attachments.SkippedResults = &protocol.Block{Payload: o.selectSealingPayload(parent, seal)}, skipped
 	chainState, err := o.Committee.ComputeChainState(parent, &block.Payload)
+	if err == nil {
+		chainState.ResultPeaks, err = o.Committee.ComputeResultPeaks(&parent.ChainState, seal, skipped)
+	}
 	if err != nil {
 		o.env.Fail(fmt.Errorf("build block %d: %w", parent.Height+1, err))
-		return block, nil, false
+		return block, attachments, false
 	}
 	d := o.newDraft(ancestors, &chainState)
 	pooled, imminent := o.listCandidates(d)
 	selected, isLimited := selectEntries(d, pooled)
+	addEntry := func(e *entry) {
+		block.Payload.Batches = append(block.Payload.Batches, e.certificate.Header)
+		attachments.BatchCertificates = append(attachments.BatchCertificates, *e.certificate)
+	}
 	for _, e := range selected {
-		block.Payload.Batches, batchCertificates = append(block.Payload.Batches, e.certificate.Header), append(batchCertificates, *e.certificate)
+		addEntry(e)
 	}
 	for _, e := range imminent {
 		if !isLimited && d.addBatch(e.certificate) == nil {
-			block.Payload.Batches, batchCertificates = append(block.Payload.Batches, e.certificate.Header), append(batchCertificates, *e.certificate)
+			addEntry(e)
 		}
 	}
 	block.Header = protocol.BlockHeader{ChainState: chainState, OrderedTransactions: d.orderedTransactions, OrderedBytes: d.orderedBytes}
-	return block, batchCertificates, len(selected) > 0 || len(block.Payload.Decisions) > 0 || isLimited && block.Payload.Seal != nil
+	return block, attachments, len(selected) > 0 || len(block.Payload.Decisions) > 0 || isLimited && block.Payload.Seal != nil
 }
 
-// selectSealingPayload returns the seal, decisions and silence reports that apply after parent.
-func (o *Orderer) selectSealingPayload(parent *protocol.BlockHeader) protocol.Payload {
-	payload, chainState := protocol.Payload{DemotionReports: o.Sealer.ListDemotionReports(parent)}, parent.ChainState
-	if seal := o.Sealer.GetLatestSeal(); seal.Header.Height > chainState.SealedHeight && seal.Header.Height <= parent.Height {
-		payload.Seal, chainState = &seal, chainState.ApplySeal(seal.Header.Height)
+// selectSeal returns the highest seal that a child of parent can have, or nil, and the results that it skips.
+func (o *Orderer) selectSeal(parent *protocol.BlockHeader) (seal *protocol.Seal, skipped []protocol.ResultHeader) {
+	latest, nextHeight := o.Sealer.GetLatestSeal(), parent.ChainState.SealedHeight+1
+	if latest.Header.Height < nextHeight || latest.Header.Height > parent.Height {
+		return nil, nil
+	}
+	if latest.Header.Height == nextHeight || !o.Committee.HasAccumulator() {
+		return &latest, nil
+	}
+	for _, next := range o.Sealer.ListSeals(nextHeight, nextHeight+protocol.MaxSkippedResults) {
+		if seal != nil {
+			skipped = append(skipped, seal.Header)
+		}
+		seal = &next
+	}
+	return seal, skipped
+}
+
+// selectSealingPayload returns seal, which may be nil, with the decisions and silence reports that apply after parent.
+func (o *Orderer) selectSealingPayload(parent *protocol.BlockHeader, seal *protocol.Seal) protocol.Payload {
+	payload, chainState := protocol.Payload{Seal: seal, DemotionReports: o.Sealer.ListDemotionReports(parent)}, parent.ChainState
+	if seal != nil {
+		chainState = chainState.ApplySeal(seal.Header.Height)
 	}
 	for _, certified := range o.Sealer.ListDecisions() {
 		if decision := certified.Decision; len(payload.Decisions) < protocol.MaxBlockDecisions && decision.Height <= parent.Height && chainState.Allows(decision) {

@@ -13,7 +13,8 @@
 //   - it has no batches, or its totals exceed those of the block at its SealedHeight by at most the
 //     window;
 //   - it has no batches if its ChainState has an EndHeight;
-//   - its ChainState follows from the parent's, and its seal, decisions and silence reports verify.
+//   - its ChainState follows from the parent's, and its seal, decisions and silence reports verify. From Rules6 on, the seal
+//     is of a block of this chain, and the proposal carries the results that it skips, so that no voter needs a seal record.
 //
 // The package stores nothing. After a restart it rebuilds the set of ordered batches from the last
 // MaxBatchLifetime blocks, and authors repeat the notices that the pool lost.
@@ -42,6 +43,8 @@ type Chain interface {
 // Sealer supplies the verified parts of a payload other than batches.
 type Sealer interface {
 	GetLatestSeal() protocol.Seal
+	// ListSeals returns the stored seals of the heights from firstHeight to lastHeight, up to the first that it lacks.
+	ListSeals(firstHeight, lastHeight uint64) []protocol.Seal
 	ListDecisions() []protocol.CertifiedDecision
 	ListDemotionReports(parent *protocol.BlockHeader) []protocol.DemotionReport
 }

@@ -29,8 +29,9 @@ func (o *Orderer) RememberSeal(seal *protocol.Seal) {
 // VerifyBlock checks block as a child of ancestors, and calls done with the result in a later
 // event. It verifies no certificate of a batch for which the pool has a valid one. If block lacks only
 // the certificates of placeholders, it calls onWaiting, and calls done when those arrive or are overdue.
-func (o *Orderer) VerifyBlock(ancestors []*protocol.Block, block *protocol.Block, batchCertificates []protocol.Certificate, onWaiting func(), done func(error)) {
-	if err := o.checkRules(ancestors, block, batchCertificates); err != nil {
+func (o *Orderer) VerifyBlock(ancestors []*protocol.Block, block *protocol.Block, attachments protocol.Attachments, onWaiting func(), done func(error)) {
+	batchCertificates := attachments.BatchCertificates
+	if err := o.checkRules(ancestors, block, &attachments); err != nil {
 		o.env.After(0, func() { done(err) })
 		return
 	}
@@ -79,10 +80,26 @@ func verifySignatures(committee *protocol.Committee, payload *protocol.Payload, 
 	return committee.VerifySeal(seal)
 }
 
+// computeResultPeaks returns the ResultPeaks that block must have. Its seal, if any, is at most at the parent's height.
+func (o *Orderer) computeResultPeaks(ancestors []*protocol.Block, block *protocol.Block, attachments *protocol.Attachments) ([]protocol.Hash, error) {
+	if attachments.IsAttested {
+		return block.Header.ChainState.ResultPeaks, nil
+	}
+	seal := block.Payload.Seal
+	// The seal of a clone of the network has a valid signature too, and would stay in the accumulator.
+	if seal != nil && o.Committee.HasAccumulator() && o.getHeader(ancestors, seal.Header.Height).ComputeID() != seal.Header.BlockID {
+		return nil, fmt.Errorf("%w seal: it is not of block %d of this chain", protocol.ErrInvalid, seal.Header.Height)
+	}
+	return o.Committee.ComputeResultPeaks(&o.getParent(ancestors).ChainState, seal, attachments.SkippedResults)
+}
+
 // checkRules checks everything except signatures.
-func (o *Orderer) checkRules(ancestors []*protocol.Block, block *protocol.Block, batchCertificates []protocol.Certificate) error {
-	header, batches := &block.Header, block.Payload.Batches
+func (o *Orderer) checkRules(ancestors []*protocol.Block, block *protocol.Block, attachments *protocol.Attachments) error {
+	header, batches, batchCertificates := &block.Header, block.Payload.Batches, attachments.BatchCertificates
 	chainState, err := o.Committee.ComputeChainState(o.getParent(ancestors), &block.Payload)
+	if err == nil {
+		chainState.ResultPeaks, err = o.computeResultPeaks(ancestors, block, attachments)
+	}
 	if err != nil {
 		return err
 	}

@@ -29,6 +29,25 @@ func startSealServer(env node.Env, store storage.Store) {
 	node.Handle(env, node.NewRequestQueue(env, server.sendRecords).AddRequest, peer.Consensus, peer.Executor, peer.Gateway)
 }
 
+// ListSeals returns the stored seals of the heights from firstHeight to lastHeight, up to the first that it lacks.
+func (s *Sealer) ListSeals(firstHeight, lastHeight uint64) (seals []protocol.Seal) {
+	for height := firstHeight; height <= min(lastHeight, s.table.getSealedHeight()); height++ {
+		var record protocol.SealRecord
+		value, found, err := s.table.store.Get(storage.MakeKey(tableSeals, height))
+		if found {
+			err = decodeValue(value, &record)
+		}
+		if err != nil {
+			s.table.env.Fail(fmt.Errorf("read the seal record of height %d: %w", height, err))
+		}
+		if err != nil || !found {
+			break
+		}
+		seals = append(seals, record.GetSeal())
+	}
+	return seals
+}
+
 // sendRecords runs off the event loop. It returns the delay before the next reply to recipient.
 func (s *sealServer) sendRecords(recipient peer.ID, request *protocol.SealRequest) time.Duration {
 	var values [][]byte

@@ -39,7 +39,7 @@ func (e *Engine) adoptBlock(block *protocol.Block) {
 	if !complete {
 		return
 	}
-	proposal := &Proposal{Block: *block, ParentView: e.blocks.getHead(ancestors).View}
+	proposal := &Proposal{Block: *block, ParentView: e.blocks.getHead(ancestors).View, Attachments: protocol.Attachments{IsAttested: true}}
 	for _, header := range block.Payload.Batches {
 		proposal.BatchCertificates = append(proposal.BatchCertificates, protocol.Certificate{Header: header})
 	}

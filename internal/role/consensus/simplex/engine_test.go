@@ -85,12 +85,12 @@ func (f *fixture) startEngine(env node.Env) error {
 	return err
 }
 
-func (f *fixture) BuildBlock([]*protocol.Block) (*protocol.Block, []protocol.Certificate, bool) {
-	return &protocol.Block{}, nil, false
+func (f *fixture) BuildBlock([]*protocol.Block) (*protocol.Block, protocol.Attachments, bool) {
+	return &protocol.Block{}, protocol.Attachments{}, false
 }
 
 func (f *fixture) VerifyBlock(
-	_ []*protocol.Block, block *protocol.Block, _ []protocol.Certificate, onWaiting func(), done func(error),
+	_ []*protocol.Block, block *protocol.Block, _ protocol.Attachments, onWaiting func(), done func(error),
 ) {
 	f.verifiedViews = append(f.verifiedViews, block.Header.View)
 	if f.lacksCertificates {

@@ -88,8 +88,7 @@ type Proposal struct {
 	ParentView protocol.View
 	// IsOptimistic is true if the leader has no notarization of the parent.
 	IsOptimistic bool
-	// BatchCertificates holds the availability certificate of each batch of the block.
-	BatchCertificates []protocol.Certificate
+	protocol.Attachments
 }
 
 // Spec implements node.Message.
@@ -102,7 +101,7 @@ func (m *Proposal) Code(c *wire.Codec) {
 	m.Block.Code(c)
 	wire.Uint(c, &m.ParentView)
 	c.Bool(&m.IsOptimistic)
-	wire.List(c, &m.BatchCertificates, protocol.MaxBlockBatches)
+	m.Attachments.Code(c)
 }
 
 // Delegation names the leader of a view that the schedule gives to the sender. Only the connection authenticates it.

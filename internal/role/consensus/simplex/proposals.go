@@ -14,8 +14,8 @@ type pendingProposal struct {
 	*pendingBlock
 	parentView   protocol.View
 	isOptimistic bool
-	// batchCertificates is released when the verification starts.
-	batchCertificates        []protocol.Certificate
+	// attachments is released when the verification starts.
+	attachments              protocol.Attachments
 	started, valid, accepted bool
 }
 
@@ -28,7 +28,7 @@ func (e *Engine) handleProposal(sender peer.ID, proposal *Proposal) {
 }
 
 func (e *Engine) addProposal(proposal *Proposal) {
-	// The copy keeps a stored block from referencing the batch certificates.
+	// The copy keeps a stored block from referencing the attachments.
 	block := proposal.Block
 	header := &block.Header
 	r, id := e.views.getRound(header.View), header.ComputeID()
@@ -45,7 +45,7 @@ func (e *Engine) addProposal(proposal *Proposal) {
 	trace.Record(e.env, trace.ProposalReceived, header.Height)
 	r.proposal = &pendingProposal{
 		pendingBlock: e.blocks.addBlock(id, &block), parentView: proposal.ParentView,
-		isOptimistic: proposal.IsOptimistic, batchCertificates: proposal.BatchCertificates,
+		isOptimistic: proposal.IsOptimistic, attachments: proposal.Attachments,
 	}
 }
 
@@ -73,15 +73,15 @@ func (e *Engine) verifyProposal(c *pendingProposal) {
 			e.failView(c.Header.View)
 		}
 	}
-	batchCertificates := c.batchCertificates
-	c.started, c.batchCertificates = true, nil
+	attachments := c.attachments
+	c.started, c.attachments = true, protocol.Attachments{}
 	err := e.checkHeader(c, e.blocks.getHead(ancestors))
 	if err != nil {
 		finish(err)
 		return
 	}
 	e.voter.prepareVotes(c)
-	e.Application.VerifyBlock(ancestors, c.Block, batchCertificates, func() {
+	e.Application.VerifyBlock(ancestors, c.Block, attachments, func() {
 		c.isWellFormed = true
 		e.advance()
 	}, func(err error) {

@@ -52,7 +52,7 @@ func (e *Engine) proposeBlock(p pipeline) {
 		e.proposalTimer.set(e.env, e.pacemaker.blockInterval-age, e.advance)
 		return
 	}
-	block, batchCertificates, hasWork := e.Application.BuildBlock(ancestors)
+	block, attachments, hasWork := e.Application.BuildBlock(ancestors)
 	maxDelay := e.getMaxProposalDelay(p.headID)
 	if !hasWork && age < maxDelay {
 		e.awaitingWork = true
@@ -65,10 +65,10 @@ func (e *Engine) proposeBlock(p pipeline) {
 	header.PayloadHash = block.Payload.ComputeHash()
 	proposal := &Proposal{
 		Block: *block, ParentView: parent.View, IsOptimistic: len(p.proposals) > 0,
-		BatchCertificates: batchCertificates,
+		Attachments: attachments,
 	}
 	e.env.Send(proposal, e.others...)
-	trace.Record(e.env, trace.Proposed, header.Height, "view", header.View, "batch_count", len(batchCertificates))
+	trace.Record(e.env, trace.Proposed, header.Height, "view", header.View, "batch_count", len(block.Payload.Batches))
 	e.addProposal(proposal)
 	e.verifyProposals()
 }
