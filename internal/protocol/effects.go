@@ -10,8 +10,8 @@ import (
 // maxChunkWrites bounds the distinct keys that a chunk writes.
 const maxChunkWrites = maxTransactionWrites*MaxBatchTransactions + maxSystemWrites
 
-// Write is a chunk's net change to one key. The new leaf has Value and the chunk's height. Old,
-// the leaf before the chunk, proves the key's value at the heights from Old.Height until this one.
+// Write is a chunk's net change to one key. The new leaf has Value and the chunk's height, and an empty Value deletes
+// the key. Old, the leaf before the chunk, proves the key's value at the heights from Old.Height until this one.
 type Write struct {
 	Key   StateKey
 	Old   StateLeaf

@@ -31,6 +31,10 @@ const (
 	LastFailureCode  Code = 99
 )
 
+// CodeUnsupportedCall fails an operation whose run has made a call that contract.Host does not support, which is a defect
+// of the application.
+const CodeUnsupportedCall Code = 98
+
 // The skip codes of Rules3. contract.CheckAdmission has their precedence.
 const (
 	CodeWrongSponsorKey = LastFailureCode + 1 + iota
@@ -53,6 +57,7 @@ const (
 var codeNames = []string{
 	"", "malformed", "bad_signature", "wrong_chain", "expired", "unknown_account", "wrong_key", "nonce_used",
 	"cannot_pay_fee", "congested",
+	CodeUnsupportedCall: "unsupported_call",
 	CodeWrongSponsorKey: "wrong_sponsor_key", CodeSponsorCannotPay: "sponsor_cannot_pay",
 	CodeRecoveryPending: "recovery_pending", CodeRecoveryNotDue: "recovery_not_due",
 	CodeKeyExpired: "key_expired", CodeKeyNotPermitted: "key_not_permitted", CodeOverKeyLimit: "over_key_limit",
@@ -60,7 +65,7 @@ var codeNames = []string{
 	CodeMissingPadding: "missing_padding",
 }
 
-// String returns the name of a skip code, and "unknown(N)" for a code that this package does not define.
+// String returns the name of a code of this package, and "unknown(N)" for any other.
 func (c Code) String() string { return getName(codeNames, c) }
 
 func getName[T ~uint8](names []string, value T) string {

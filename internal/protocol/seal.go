@@ -97,7 +97,8 @@ func (p *WriteProof) Code(c *wire.Codec) {
 
 // ValueProof proves the value of one key at a height that is at most Seal's (I13). It shows a leaf
 // that was last written at or before that height: in the sealed state, or as the Old leaf of the
-// next write. Keys are never deleted, so a later absence proves an earlier one.
+// next write. A later absence proves an earlier one, unless StateKey.IsDeletable: then only StateProof proves an
+// absence, and only at Seal's height.
 type ValueProof struct {
 	Seal Seal
 	// Exactly one of StateProof and NextWrite is set.

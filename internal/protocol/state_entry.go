@@ -12,6 +12,9 @@ const (
 	StateKeySize = 18
 	// MaxStateValueBytes is the length of the longest value.
 	MaxStateValueBytes = 1024
+	// ActivationTable has one permanent key from Rules6 on, and the keys of all higher tables are deletable. The trie's root
+	// therefore separates those keys from all others, whose subtrees no deletion reshapes.
+	ActivationTable = 128
 )
 
 // StateKey is [table 1][id 8][field 1][sub-id 8] with big-endian integers. The trie does not hash keys,
@@ -20,6 +23,9 @@ type StateKey [StateKeySize]byte
 
 // Code implements wire.Coder.
 func (k *StateKey) Code(c *wire.Codec) { c.Fixed(k[:]) }
+
+// IsDeletable reports whether an operation may delete k. The absence of any other key proves that it never existed.
+func (k *StateKey) IsDeletable() bool { return k[0] > ActivationTable }
 
 // CompareStateKeys orders keys lexicographically, as the leaves of the trie are ordered.
 func CompareStateKeys(a, b StateKey) int {

@@ -8,7 +8,7 @@ import (
 // Access is how an operation may use one of its inputs.
 type Access uint8
 
-// Only AccessRead and AccessWrite reveal a value.
+// Only AccessRead, AccessWrite and AccessAttached reveal a value.
 const (
 	// AccessDeferred allows Exists, Add, Subtract, HasPublicKey, SetPublicKey, AppendElement and AppendAllocated.
 	AccessDeferred Access = iota
@@ -18,19 +18,34 @@ const (
 	AccessAllocate
 	// AccessRead allows Read, Exists, IsLongerThan and HasPrefix.
 	AccessRead
-	// AccessWrite allows the calls of AccessRead, Write, Amend, WriteAllocated, WriteHeight, StoreTime and
+	// AccessWrite allows the calls of AccessRead, Write, Amend, Delete, WriteAllocated, WriteHeight, StoreTime and
 	// StoreTrailingTime.
 	AccessWrite
+	// AccessAttached is AccessWrite for a key that changes only together with another input, which has AccessWrite.
+	// The engine orders the runs by that input alone.
+	AccessAttached
 )
 
-// MaxInputs is the largest number of inputs of one transaction, the sender's account included. It is
-// part of the worker protocol, but of no stored or signed format.
-const MaxInputs = 4
+// MaxInputs is the largest number of inputs of one transaction, the sender's account included, and MaxReferences that
+// of its references. Both are part of the worker protocol, but of no stored or signed format.
+const MaxInputs, MaxReferences = 5, 2
+
+// IsPredicted reports whether the engine tracks the pending changes of an input with access a.
+func (a Access) IsPredicted() bool { return a != AccessDeferred && a != AccessAttached }
 
 // Input is a key on which the run of a transaction may depend.
 type Input struct {
 	Key    state.Key
 	Access Access
+}
+
+// Reference is a key that a run may read from protocol.Rules6 on, and that depends on the state: Field of the account
+// whose ID is the counter of the input with InputIndex, before the run.
+type Reference struct{ InputIndex, Field uint8 }
+
+// MakeKey returns the key of r, given the value of its input.
+func (r Reference) MakeKey(value []byte) state.Key {
+	return MakeKey(TableAccount, GetCounter(value), r.Field, 0)
 }
 
 // Declaration is all that the ledger knows about an operation before its run.
@@ -42,9 +57,10 @@ type Declaration struct {
 	// MaxIssuance bounds the funds that the operation creates.
 	MaxIssuance uint64
 	// Permission holds the bits that a LimitedKey needs to sign the operation.
-	Permission uint64
-	inputs     [MaxInputs]Input
-	inputCount uint8
+	Permission                 uint64
+	inputs                     [MaxInputs]Input
+	references                 [MaxReferences]Reference
+	inputCount, referenceCount uint8
 	// Authority selects the keys that may sign the operation.
 	Authority Authority
 	// IsCostly is set if the run may take much longer than the work that its fee pays for. A chunk executes at
@@ -70,6 +86,20 @@ func (d *Declaration) AddInput(key state.Key, access Access) {
 
 // GetInputs returns the read-only inputs, the sender's account first.
 func (d *Declaration) GetInputs() []Input { return d.inputs[:d.inputCount] }
+
+// AddReference declares field of the account whose ID begins the value of the input that was added last.
+func (d *Declaration) AddReference(field uint8) {
+	d.references[d.referenceCount] = Reference{d.inputCount - 1, field}
+	d.referenceCount++
+}
+
+// GetReferences returns the read-only references under rules.
+func (d *Declaration) GetReferences(rules protocol.RulesVersion) []Reference {
+	if rules < protocol.Rules6 {
+		return nil
+	}
+	return d.references[:d.referenceCount]
+}
 
 // Declarer is the part of an application that needs no state.
 type Declarer interface {

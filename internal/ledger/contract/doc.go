@@ -14,8 +14,9 @@
 //	1      account  3      see below    a bucket of expiring nonces
 //	1      account  4      0            Keyring: the start of a recovery as a counter, then the further keys
 //	1      account  6      nonce / 256  expiring nonces of atomic transactions, in the form of the used nonces
+//	128    0        0      0            counter: the height of the first chunk under protocol.Rules6
 //
-// An absent counter is 0. No key is ever deleted.
+// An absent counter is 0. An operation may delete keys of the tables above 128, and no others.
 //
 // # Nonces
 //

@@ -41,6 +41,17 @@ func ReplaceField(key state.Key, field byte) state.Key {
 // MakeFeePoolKey returns the key of the counter that receives every fee.
 func MakeFeePoolKey() state.Key { return MakeKey(TableGlobal, 0, fieldFeePool, 0) }
 
+// MakeActivationKey returns the key of the counter that holds the height of the first chunk under protocol.Rules6. Its
+// absence proves that no transaction has executed under those rules.
+func MakeActivationKey() state.Key { return MakeKey(protocol.ActivationTable, 0, 0, 0) }
+
+// MarkActivation precedes each chunk, and creates the MakeActivationKey. set takes ownership of its value.
+func MarkActivation(get func(state.Key) []byte, set func(state.Key, []byte), rules protocol.RulesVersion, height uint64) {
+	if rules >= protocol.Rules6 && len(get(MakeActivationKey())) == 0 {
+		set(MakeActivationKey(), EncodeCounter(height))
+	}
+}
+
 // MakeAccountKey returns the key of an Account.
 func MakeAccountKey(account uint64) state.Key { return MakeKey(TableAccount, account, fieldAccount, 0) }
 

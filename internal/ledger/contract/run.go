@@ -14,6 +14,9 @@ import (
 //
 // The methods that change a counter are deferred operations: the contract learns at most whether
 // they succeeded, so transactions that share a counter can run in parallel.
+//
+// A run fails with protocol.CodeUnsupportedCall if it stores an empty value or one above MaxRecordBytes, or if it deletes
+// a key that is not deletable.
 type Host interface {
 	// Read returns the read-only value of key, which is empty if the key is absent.
 	Read(key state.Key) []byte
@@ -30,6 +33,8 @@ type Host interface {
 	// Amend is a Write whose repetition does not count towards congestion. It must not change what
 	// a run that calls Amend observes of key, so that consecutive calls do not form a dependency chain.
 	Amend(key state.Key, value []byte)
+	// Delete removes key, for which IsDeletable must hold, if it is present. It needs protocol.Rules6.
+	Delete(key state.Key)
 	// Subtract lowers the counter of key by amount, unless it would become negative.
 	Subtract(key state.Key, amount uint64) bool
 	// Add raises the counter of key by amount, unless it would exceed limit.
@@ -85,12 +90,18 @@ type Runner interface {
 // MaxHostCalls bounds the calls of one run. It is part of the worker protocol.
 const MaxHostCalls = 16
 
+// MaxRecordBytes bounds a value that a run stores or reads. It leaves space for a counter.
+const MaxRecordBytes = state.MaxValueBytes - CounterBytes
+
 // Run executes the operation of an admitted transaction and returns CodeNone or a failure code.
 // digest is the result of environment.Work iterations of SHA-256, which stand for a virtual machine, from a
 // seed that covers the transaction ID and everything that the operation observed.
 func Run(application Runner, host Host, transaction *protocol.CheckedTransaction, environment Environment) (code protocol.Code, digest protocol.Hash) {
-	observer := &observingHost{Host: host, seed: append(make([]byte, 0, 96), transaction.ID[:]...)}
+	observer := &observingHost{Host: host, rules: environment.Rules, seed: append(make([]byte, 0, 96), transaction.ID[:]...)}
 	code = application.RunOperation(observer, &transaction.Transaction, environment)
+	if observer.hasUnsupportedCall {
+		code = protocol.CodeUnsupportedCall
+	}
 	digest = sha256.Sum256(observer.seed)
 	for range environment.Work {
 		digest = sha256.Sum256(digest[:])
@@ -98,10 +109,46 @@ func Run(application Runner, host Host, transaction *protocol.CheckedTransaction
 	return code, digest
 }
 
-// observingHost appends every answer of Host to seed.
+// observingHost appends every answer of Host to seed, and passes no unsupported call to it.
 type observingHost struct {
 	Host
-	seed []byte
+	rules              protocol.RulesVersion
+	seed               []byte
+	hasUnsupportedCall bool
+}
+
+// checkCall returns isSupported, and fails the run unless that is true.
+func (h *observingHost) checkCall(isSupported bool) bool {
+	h.hasUnsupportedCall = h.hasUnsupportedCall || !isSupported
+	return isSupported
+}
+
+func (h *observingHost) checkRecord(value []byte) bool {
+	return h.checkCall(len(value) > 0 && len(value) <= MaxRecordBytes)
+}
+
+func (h *observingHost) Write(key state.Key, value []byte) {
+	if h.checkRecord(value) {
+		h.Host.Write(key, value)
+	}
+}
+
+func (h *observingHost) Amend(key state.Key, value []byte) {
+	if h.checkRecord(value) {
+		h.Host.Amend(key, value)
+	}
+}
+
+func (h *observingHost) AttachRecord(counter state.Key, field byte, record []byte) {
+	if h.checkRecord(record) {
+		h.Host.AttachRecord(counter, field, record)
+	}
+}
+
+func (h *observingHost) Delete(key state.Key) {
+	if h.checkCall(key.IsDeletable() && h.rules >= protocol.Rules6) {
+		h.Host.Delete(key)
+	}
 }
 
 func (h *observingHost) observeBool(answer bool) bool {
@@ -146,5 +193,5 @@ func (h *observingHost) Add(key state.Key, amount, limit uint64) bool {
 }
 
 func (h *observingHost) Allocate(counter state.Key, limit uint64, record []byte) bool {
-	return h.observeBool(h.Host.Allocate(counter, limit, record))
+	return h.observeBool(h.checkRecord(record) && h.Host.Allocate(counter, limit, record))
 }

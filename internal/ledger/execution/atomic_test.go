@@ -43,13 +43,22 @@ func (s *scenario) signAtomic(nonce uint64, operations ...market.Operation) []p.
 
 // signInTurns is signAtomic for the first partyCount accounts, which send operations in turns.
 func (s *scenario) signInTurns(partyCount int, nonce uint64, operations ...market.Operation) []p.RawTransaction {
+	var payloads [][]byte
+	for _, operation := range operations {
+		payloads = append(payloads, operation.Encode())
+	}
+	return s.signPayloads(partyCount, nonce, payloads...)
+}
+
+// signPayloads is signInTurns for the payloads of any application.
+func (s *scenario) signPayloads(partyCount int, nonce uint64, payloads ...[]byte) []p.RawTransaction {
 	body := new(p.Atomic)
 	for account := range uint64(partyCount) {
 		signatures := []p.KeySignature{{Key: p.MakeAccountKey(keys[0].Public())}}
 		body.Parties = append(body.Parties, p.Party{Account: account, Nonce: nonce, Signatures: signatures})
 	}
-	for index, operation := range operations {
-		body.Steps = append(body.Steps, p.Step{PartyIndex: index % partyCount, Payload: operation.Encode()})
+	for index, payload := range payloads {
+		body.Steps = append(body.Steps, p.Step{PartyIndex: index % partyCount, Payload: payload})
 	}
 	transaction := &p.Transaction{ChainID: s.committee.ChainID, Nonce: nonce, ExpiryMs: 2 * startTimeMs, Atomic: body}
 	statement := transaction.MakeSenderStatement()

@@ -100,7 +100,7 @@ func sortAccesses(accesses []protocol.Write, height uint64) (state.Step, []proto
 	order, writeCount := make([]sortKey, len(accesses)), 0
 	for index := range accesses {
 		order[index] = sortKey{binary.BigEndian.Uint64(accesses[index].Key[:]), index}
-		if accesses[index].Value != nil {
+		if isChange(&accesses[index]) {
 			writeCount++
 		}
 	}
@@ -115,7 +115,7 @@ func sortAccesses(accesses []protocol.Write, height uint64) (state.Step, []proto
 	for _, next := range order {
 		access := &accesses[next.index]
 		step.Keys = append(step.Keys, access.Key)
-		if access.Value != nil {
+		if isChange(access) {
 			writes = append(writes, *access)
 			step.Writes = append(step.Writes, state.Entry{Key: access.Key, Leaf: state.Leaf{Value: access.Value, Height: height}})
 		}

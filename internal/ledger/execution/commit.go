@@ -161,7 +161,7 @@ func (t *transition) replayRun(at position, run *contractRun) (allocated uint64,
 			return 0, false
 		}
 		switch t.recordDepth(at, call, target); {
-		case call.kind == callWrite:
+		case call.isReplacement():
 			target.unchangedCount = 0
 		case call.kind == callAmend:
 			target.unchangedCount++

@@ -48,6 +48,11 @@ func (t *transition) measureDependencies(at position, accesses []journalEntry) (
 			depth.all = max(depth.all, input.depth.getInChunk(at.chunk).record)
 		}
 	}
+	for _, reference := range tx.GetReferences(t.parameters.RulesVersion) {
+		// The input decides which key counts, so the proof needs it even if the transaction is congested.
+		referenced := t.getSlot(reference.MakeKey(t.access(tx.inputs[reference.InputIndex]).value))
+		depth.all = max(depth.all, referenced.depth.getInChunk(at.chunk).record)
+	}
 	return depth
 }
 
@@ -81,7 +86,7 @@ func (t *transition) recordDepth(at position, call *hostCall, target *slot) {
 		if call.kind == callWrite {
 			depth.record++
 		}
-	case call.kind == callWrite || call.kind == callSetPublicKey || call.kind == callWriteAllocated,
+	case call.isReplacement() || call.kind == callSetPublicKey || call.kind == callWriteAllocated,
 		call.kind == callStoreTime || call.kind == callStoreTrailingTime || call.kind == callWriteHeight:
 		depth.record = dependencies.all + 1
 	case call.kind == callAmend:

@@ -23,17 +23,17 @@
 //
 // # Chunks
 //
-// A chunk's writes are the keys whose value it changed. Its proof covers exactly the keys that its
+// A chunk's writes are the keys that it changed or deleted. Its proof covers exactly the keys that its
 // admissions and valid runs accessed. Its work digest is the Merkle root of the digests of its
-// executed transactions. Before its first transaction, a chunk applies contract.PayOperators and
-// contract.ContinueMigration. After its last one, it applies Application.FinishChunk.
+// executed transactions. Before its first transaction, a chunk applies contract.MarkActivation, contract.PayOperators
+// and contract.ContinueMigration. After its last one, it applies Application.FinishChunk.
 //
 // # Congestion
 //
-// A transaction depends on the earlier ones of its chunk that created or replaced one of its inputs.
+// A transaction depends on the earlier ones of its chunk that created, replaced or deleted one of its inputs.
 // It also depends on those that paid its sender, unless the sender's other funds cover the fee and
 // its declared MaxPayment. The same holds for a sponsor and the fee, so fees alone form no chain. A
-// sponsor's account, and a keyring that admission reads, count as inputs.
+// sponsor's account, and a keyring that admission reads, count as inputs. So do its references at admission.
 // Its depth is 1 more than the highest of theirs, and it is congested if
 // that exceeds CongestionLimit. Under protocol.Rules1, only the writes to a single key count.
 //

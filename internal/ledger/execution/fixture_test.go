@@ -189,6 +189,11 @@ func (r *reference) checkOutput(t reporter, next testBlock, output *execution.Ou
 				r.trie.Update([]state.Entry{{Key: key, Leaf: state.Leaf{Value: value, Height: height}}})
 			}
 		}
+		for key := range before {
+			if r.ledger.Values[key] == nil {
+				r.trie.Update([]state.Entry{{Key: key}})
+			}
+		}
 		if actual := output.Executed.Effects[index].Outcomes; !slices.Equal(actual, outcomes) {
 			t.Fatalf("height=%d chunk=%d: outcomes=%v, expected %v", height, index, actual, outcomes)
 		}

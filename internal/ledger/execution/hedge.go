@@ -40,6 +40,7 @@ func (t *transition) planHedge(tx *transactionState, positionIndex int) (inputs 
 		return inputs, false
 	}
 	declared := tx.GetInputs()
+	inputs = t.getInputs(tx) // The references keep their current values.
 	var searchFrom func(index int) bool
 	searchFrom = func(index int) bool {
 		if index == len(declared) {

@@ -108,7 +108,7 @@ func (t *transition) planOperation(p *plan, index int, at position, code protoco
 	switch {
 	case tx.isInFlight:
 	case forecast == forecastUnresolved:
-		next.needsRun, next.inputs = true, tx.getInputs()
+		next.needsRun, next.inputs = true, t.getInputs(tx)
 		p.isRefuted = p.isRefuted || tx.wasRefused
 		if index == 0 && !p.isStalled {
 			p.isStalled = true
@@ -117,7 +117,7 @@ func (t *transition) planOperation(p *plan, index int, at position, code protoco
 	case forecast == forecastRefused:
 		tx.wasRefused = true
 		if p.assumesFunds && !tx.isHedged {
-			next.needsRun, next.inputs, tx.isHedged = true, tx.getInputs(), true
+			next.needsRun, next.inputs, tx.isHedged = true, t.getInputs(tx), true
 			next.inputs[0] = t.arena.replaceCounter(next.inputs[0], math.MaxUint64)
 		}
 	}
@@ -226,11 +226,14 @@ func (t *transition) assumeAllocation(tx *transactionState) {
 	}
 }
 
-func (tx *transactionState) getInputs() (inputs inputValues) {
+func (t *transition) getInputs(tx *transactionState) (inputs inputValues) {
 	for index, input := range tx.inputs {
 		if input != nil {
 			inputs[index] = input.value
 		}
+	}
+	for index, reference := range tx.GetReferences(t.parameters.RulesVersion) {
+		inputs[contract.MaxInputs+index] = t.getSlot(reference.MakeKey(inputs[reference.InputIndex])).value
 	}
 	return inputs
 }

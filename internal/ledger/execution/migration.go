@@ -28,6 +28,7 @@ func (s systemState) Seek(start state.Key) (key state.Key, isFound bool) {
 // runSystemSteps commits what precedes the first transaction of chunk. It is idempotent.
 func (t *transition) runSystemSteps(chunk *chunkExecution) {
 	s := systemState{t}
+	contract.MarkActivation(s.Get, s.Set, t.parameters.RulesVersion, t.height)
 	contract.PayOperators(s.Get, s.Set, t.committee)
 	if contract.HasMigration(t.committee) {
 		contract.ContinueMigration(t.application, s, t.height, len(chunk.transactions))

@@ -57,8 +57,8 @@ func TestTransfersStopGrowingTheState(t *testing.T) {
 	load := transferLoad{accountCount: 50, senderCount: 3, transferCount: 600, instanceCount: 100, hasExpiringNonces: true}
 	s := load.newScenario()
 	c, reference := newCluster(t, s, 1, 1), s.newReference(t)
-	// The fee pool, two levels of buckets for each sender, and the counters of each account.
-	maxEntryCount := countEntries(reference.trie) + 1 + 17*load.senderCount + load.accountCount
+	// The fee pool, the activation, two levels of buckets for each sender, and the counters of each account.
+	maxEntryCount := countEntries(reference.trie) + 2 + 17*load.senderCount + load.accountCount
 	for height := uint64(1); height <= 5; height++ {
 		next := load.makeBlock(s.committee, height)
 		output := c.executeBlock(t, next)

@@ -7,7 +7,7 @@ import (
 
 // prediction is what the speculations that are not yet executed will probably do to one key.
 type prediction struct {
-	// value, if not nil, is what the run of writer stored. It overrides the state's value.
+	// value is what the run of writer stored, or nil if it deleted the key. With a writer, it overrides the state's value.
 	value  []byte
 	writer *speculation
 	// incrementCount counts the speculations that are assumed to increment the key's counter.
@@ -28,7 +28,7 @@ func (p *prediction) recordWrite(writer *speculation, write *hostCall) {
 	if write == nil {
 		return
 	}
-	if p.value, p.writer = write.value, writer; write.kind == callWrite {
+	if p.value, p.writer = write.value, writer; write.isReplacement() {
 		p.unchangedCount = 0
 	}
 }
@@ -36,7 +36,7 @@ func (p *prediction) recordWrite(writer *speculation, write *hostCall) {
 // dependency is an input of a speculation.
 type dependency struct {
 	contract.Input
-	// prediction is nil for contract.AccessDeferred, and after detachPredictions.
+	// prediction is nil unless Access.IsPredicted, and after detachPredictions.
 	prediction *prediction
 	// isRunning is set while the speculation is part of prediction.runningCount.
 	isRunning bool
@@ -52,7 +52,7 @@ func (s *speculator) attachPredictions(next *speculation) {
 	next.isCounted = true
 	for index := range next.dependencies {
 		d := &next.dependencies[index]
-		if d.Access == contract.AccessDeferred {
+		if !d.Access.IsPredicted() {
 			continue
 		}
 		if d.prediction = s.predictions[d.Key]; d.prediction == nil {
@@ -75,7 +75,7 @@ func (s *speculator) queueOrWait(next *speculation) {
 	var blocker *prediction
 	for index := range next.dependencies {
 		if p := next.dependencies[index].prediction; p != nil {
-			if p.value != nil {
+			if p.writer != nil {
 				next.task.inputs[index] = p.value
 			}
 			if p.isBlocked() {

@@ -30,7 +30,7 @@ func prefetchTransactions(config *Config, transactions []transactionState) {
 		}
 		keys = contract.AppendAdmissionKeys(keys, &tx.Transaction)
 		for _, input := range tx.GetInputs()[1:] {
-			if input.Access == contract.AccessDeferred || input.Access == contract.AccessIncrement {
+			if !input.Access.IsPredicted() || input.Access == contract.AccessIncrement {
 				keys = append(keys, input.Key)
 			} else if !slices.Contains(sources, input) {
 				keys, sources = append(keys, input.Key), append(sources, input)

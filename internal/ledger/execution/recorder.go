@@ -2,6 +2,7 @@ package execution
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/ledger/contract"
@@ -10,19 +11,24 @@ import (
 
 // recorder is the contract.Host of a run. It answers from a private copy of the inputs.
 type recorder struct {
-	inputs []contract.Input
-	values inputValues
-	timeMs uint64
-	arena  arena
-	calls  []hostCall
+	inputs         []contract.Input
+	references     [contract.MaxReferences]state.Key
+	referenceCount int
+	values         inputValues
+	timeMs         uint64
+	arena          arena
+	calls          []hostCall
 }
 
-// findValue returns the value of key, or nil if key is not an input.
+// findValue returns the value of key, or nil if key is neither an input nor a reference.
 func (r *recorder) findValue(key state.Key) *[]byte {
 	for index := range r.inputs {
 		if r.inputs[index].Key == key {
 			return &r.values[index]
 		}
+	}
+	if index := slices.Index(r.references[:r.referenceCount], key); index >= 0 {
+		return &r.values[contract.MaxInputs+index]
 	}
 	return nil
 }
@@ -71,6 +77,8 @@ func (r *recorder) Write(key state.Key, value []byte) {
 func (r *recorder) Amend(key state.Key, value []byte) {
 	r.recordCall(hostCall{kind: callAmend, key: key, value: value})
 }
+
+func (r *recorder) Delete(key state.Key) { r.recordCall(hostCall{kind: callDelete, key: key}) }
 
 func (r *recorder) Subtract(key state.Key, amount uint64) bool {
 	return r.recordCall(hostCall{kind: callSubtract, key: key, amount: amount})

@@ -34,6 +34,7 @@ const (
 	callStoreTrailingTime
 	callAppendElement
 	callAppendAllocated
+	callDelete
 )
 
 // hostCall is one call of the contract to its host.
@@ -50,7 +51,7 @@ type hostCall struct {
 // Code implements wire.Coder.
 func (h *hostCall) Code(c *wire.Codec) {
 	wire.Uint(c, &h.kind)
-	if h.kind > callAppendAllocated {
+	if h.kind > callDelete {
 		c.Reject("unknown host call %d", h.kind)
 	}
 	c.Bool(&h.answer)
@@ -59,11 +60,17 @@ func (h *hostCall) Code(c *wire.Codec) {
 	}
 	wire.Uint(c, &h.amount)
 	wire.Uint(c, &h.limit)
-	c.Bytes(&h.value, state.MaxValueBytes-contract.CounterBytes)
+	c.Bytes(&h.value, contract.MaxRecordBytes)
 	if len(h.value) == 0 && (h.kind == callWrite || h.kind == callAmend || h.kind == callAllocate || h.kind == callAttachRecord) {
 		c.Reject("host call %d stores an empty value", h.kind)
 	}
+	if h.kind == callDelete && (len(h.value) > 0 || !h.key.IsDeletable()) {
+		c.Reject("host call %d has a value, or a key %x that is not deletable", h.kind, h.key)
+	}
 }
+
+// isReplacement reports whether h is a call of Write or Delete.
+func (h *hostCall) isReplacement() bool { return h.kind == callWrite || h.kind == callDelete }
 
 // evaluate returns the answer to the call and the next value of its key, given the current value.
 // Recording and replay both use it. For callRead, the answer is whether the value is the same.
@@ -80,7 +87,7 @@ func (h *hostCall) evaluate(value []byte, timeMs uint64, values *arena) (answer 
 		return bytes.HasPrefix(value, h.value), value
 	case callHasPublicKey:
 		return bytes.HasSuffix(value, h.value), value
-	case callWrite, callAmend, callWriteAllocated, callWriteHeight:
+	case callWrite, callAmend, callDelete, callWriteAllocated, callWriteHeight:
 		return true, h.value
 	case callAttachRecord, callAppendElement, callAppendAllocated:
 		return true, value
@@ -124,10 +131,10 @@ func (r *contractRun) lacksFunds() bool {
 	return last >= 0 && r.calls[last].kind == callSubtract && !r.calls[last].answer
 }
 
-// findWrite returns the run's last call of Write or Amend for key, or nil.
+// findWrite returns the run's last call of Write, Delete or Amend for key, or nil.
 func (r *contractRun) findWrite(key *state.Key) *hostCall {
 	for index := len(r.calls) - 1; index >= 0; index-- {
-		if call := &r.calls[index]; (call.kind == callWrite || call.kind == callAmend) && call.key.Equal(key) {
+		if call := &r.calls[index]; (call.isReplacement() || call.kind == callAmend) && call.key.Equal(key) {
 			return call
 		}
 	}
@@ -143,8 +150,8 @@ func (r *contractRun) hasAccessed(key *state.Key) bool {
 	return false
 }
 
-// inputValues holds the value of each declared input, after the fee.
-type inputValues [contract.MaxInputs][]byte
+// inputValues holds the value of each declared input, after the fee, and from contract.MaxInputs on that of each reference.
+type inputValues [contract.MaxInputs + contract.MaxReferences][]byte
 
 // runEnvironment is what a run takes from its block and epoch. Each Job carries one, so that a run
 // never depends on the epoch that its worker has reached.
@@ -170,6 +177,9 @@ func (e *runEnvironment) Code(c *wire.Codec) {
 // runContract runs transaction, with the full work, on inputs.
 func runContract(application Application, transaction *contract.DeclaredTransaction, inputs *inputValues, environment runEnvironment) *contractRun {
 	host := &recorder{inputs: transaction.GetInputs(), values: *inputs, timeMs: environment.timeMs, calls: make([]hostCall, 0, 7)}
+	for index, reference := range transaction.GetReferences(environment.Rules) {
+		host.references[index], host.referenceCount = reference.MakeKey(inputs[reference.InputIndex]), index+1
+	}
 	code, digest := contract.Run(application, host, &transaction.CheckedTransaction, environment.Environment)
 	meter.Count(meter.ContractRun, 1)
 	return &contractRun{calls: host.calls, code: code, digest: digest}

@@ -135,7 +135,7 @@ func (t *transition) makeSpeculations() []*speculation {
 		}
 		// Only the chunk of a costly or an atomic transaction decides whether its run is needed.
 		if !tx.IsCostly && tx.steps == nil && t.admitTransaction(at) == protocol.CodeNone {
-			next.task.needsRun, next.task.inputs = true, tx.getInputs()
+			next.task.needsRun, next.task.inputs = true, t.getInputs(tx)
 			for index, input := range tx.GetInputs() {
 				next.dependencies[index].Input = input
 			}

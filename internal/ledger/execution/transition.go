@@ -13,8 +13,9 @@ import (
 const (
 	// loadGroupSize is the number of slots that are loaded together, while they are in the cache.
 	loadGroupSize = 120
-	// maxDeclaredSlots covers the inputs of a transaction with their derived keys, its two nonce keys, its sponsor, its keyring and the key that it allocates.
-	maxDeclaredSlots = 2*contract.MaxInputs + 5
+	// maxDeclaredSlots covers the inputs of a transaction with their derived keys, its references, its two
+	// nonce keys, its sponsor, its keyring and the key that it allocates.
+	maxDeclaredSlots = 2*contract.MaxInputs + contract.MaxReferences + 5
 )
 
 // transactionState is a distinct transaction of a block. All of its copies share it.
@@ -186,11 +187,17 @@ func (t *transition) declareSlots(loader *slotLoader, tx *transactionState) {
 	}
 }
 
-// loadAllocations loads the slots that chunk will probably allocate, which commitPrefix would
+// loadAllocations loads the slots that chunk will probably allocate or reference, which commitPrefix would
 // otherwise do on one core. Calls for different chunks may be concurrent.
 func (t *transition) loadAllocations(chunk *chunkExecution) {
 	for index := range chunk.transactions {
-		if tx := &chunk.transactions[index]; tx.allocator != nil && tx.copyCount > 0 {
+		tx := &chunk.transactions[index]
+		for _, reference := range tx.GetReferences(t.parameters.RulesVersion) {
+			if input := tx.inputs[reference.InputIndex]; input != nil {
+				chunk.loader.declareSlot(&t.table, reference.MakeKey(input.value))
+			}
+		}
+		if tx.allocator != nil && tx.copyCount > 0 {
 			allocatedIndex := contract.GetCounter(tx.allocator.value) + uint64(tx.allocationRank)
 			tx.allocated = chunk.loader.declareSlot(&t.table, t.application.MakeAllocatedKey(tx.allocator.key, allocatedIndex))
 		}

@@ -2,6 +2,7 @@ package execution
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/remint/remint/internal/ledger/state"
@@ -86,16 +87,24 @@ func (w *workingSet) commitJournal() {
 }
 
 // closeChunk returns the keys that the open chunk accessed, unsorted, and opens the next chunk.
-// The Value of a key that did not change is nil.
+// A key that did not change has neither Old nor Value.
 func (w *workingSet) closeChunk(height uint64) []protocol.Write {
 	accesses := make([]protocol.Write, len(w.accessed))
 	for index, target := range w.accessed {
 		accesses[index].Key, target.isAccessed = target.key, false
 		if !bytes.Equal(target.value, target.old.Value) {
 			accesses[index].Old, accesses[index].Value = target.old, target.value
-			target.old = state.Leaf{Value: target.value, Height: height}
+			if target.old = (state.Leaf{}); len(target.value) > 0 {
+				target.old = state.Leaf{Value: target.value, Height: height}
+			} else if !target.key.IsDeletable() {
+				// contract.Run rejects such a call, so only a defect of a system step gets here.
+				panic(fmt.Sprintf("close chunk: key %x is not deletable, but has an empty value", target.key))
+			}
 		}
 	}
 	w.accessed = w.accessed[:0]
 	return accesses
 }
+
+// isChange reports whether access, a result of closeChunk, creates, replaces or deletes its key.
+func isChange(access *protocol.Write) bool { return access.Value != nil || access.Old.Exists() }

@@ -23,7 +23,8 @@
 // key is present if the leaf that it reaches has that key, and absent if the leaf has another key
 // or the trie is empty. If it reaches a child that the proof gives only as a hash, the proof says
 // nothing about the key. An insertion adds one branch on the path of that lookup, so a proof of
-// absence also suffices to compute the root after the insertion.
+// absence also suffices to compute the root after the insertion. A deletion replaces the leaf's parent
+// with the leaf's sibling, whose hash stays the same, so a proof of presence suffices for that.
 //
 // # Proof format
 //

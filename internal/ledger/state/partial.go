@@ -85,13 +85,13 @@ func (p *Partial) checkCoverage(keys []Key) error {
 
 // ApplyStep returns the proof and the root that Trie.ApplySteps gives for step, and afterwards p holds
 // the writes. The proof equals the opened one exactly if that reveals nothing but step.Keys. It returns
-// ErrMissingProof for a key that p does not cover, and ErrInvalidEntry for an absent or oversized value.
+// ErrMissingProof for a key that p does not cover, and ErrInvalidEntry for an oversized value.
 func (p *Partial) ApplyStep(step Step) (proof []byte, root merkle.Hash, err error) {
 	if err := p.checkCoverage(step.Keys); err != nil {
 		return nil, root, err
 	}
 	for index := range step.Writes {
-		if err := checkValue(&step.Writes[index], false); err != nil {
+		if err := checkValue(&step.Writes[index], true); err != nil {
 			return nil, root, err
 		}
 	}

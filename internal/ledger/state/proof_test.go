@@ -54,7 +54,7 @@ func TestPartialRefusesUncoveredAndInvalidWrites(t *testing.T) {
 	}{
 		{nil, entries[0], ErrMissingProof},
 		{[]Key{{1}}, entries[1], ErrMissingProof},
-		{[]Key{{1}}, Entry{Key: Key{1}}, ErrInvalidEntry},
+		{[]Key{{1}}, Entry{Key: Key{2}}, ErrMissingProof},
 		{[]Key{{1}}, Entry{Key{1}, Leaf{Value: make([]byte, MaxValueBytes+1)}}, ErrInvalidEntry},
 	} {
 		partial, err := OpenProof(trie.Root(), trie.Prove(test.keys))

@@ -155,6 +155,30 @@ func (g generator) drawWrites(keys []Key, share float64) (writes []Entry) {
 	return writes
 }
 
+// drawStep reads and writes random keys. If deleteShare is positive, it also deletes that share of its writes, and
+// sometimes a run of the ascending existing keys, which may empty a shard or the trie.
+func (g generator) drawStep(keys, existing []Key, writeShare, deleteShare float64) Step {
+	writes := map[Key]Leaf{}
+	for _, entry := range g.drawWrites(keys, writeShare) {
+		if writes[entry.Key] = entry.Leaf; deleteShare > 0 && g.Float64() < deleteShare {
+			writes[entry.Key] = Leaf{}
+		}
+	}
+	if deleteShare > 0 && g.IntN(2) == 0 {
+		deleted := existing[g.IntN(len(existing)+1)*g.IntN(2):]
+		deleted = deleted[:len(deleted)>>g.IntN(6)]
+		for _, key := range deleted {
+			writes[key] = Leaf{}
+		}
+		keys = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(keys, deleted)), CompareKeys))
+	}
+	step := Step{Keys: keys}
+	for _, key := range reference(writes).listKeys() {
+		step.Writes = append(step.Writes, Entry{key, writes[key]})
+	}
+	return step
+}
+
 func buildTrie(t testing.TB, entries []Entry) *Trie {
 	t.Helper()
 	builder := NewBuilder()

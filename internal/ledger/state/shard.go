@@ -21,14 +21,16 @@ var scratchBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // shard is a subtree with the part of every step that leads into it.
 //
-// A shard is split at its top branch only if no write inserts a node above that branch, so the
-// split shards keep their structure throughout. Each unsplit shard runs all steps on one core, with
-// no barrier between steps; the hashes and proofs of the split shards are derived afterwards.
+// A shard is split at its top branch only if no write inserts a node above that branch and no step
+// empties one of its children, so the split shards keep their structure throughout. Each unsplit shard runs all
+// steps on one core, with no barrier between steps; the hashes and proofs of the split shards are derived afterwards.
 type shard struct {
 	top      subtree
 	path     keyPath
 	steps    []Step
 	keyCount int // The sum over steps.
+	// deletionCount is the sum over steps, or 0 without proofs: joinShard handles a child that the last step empties.
+	deletionCount int
 
 	children []shard // Two if the shard is split.
 	bit      uint8   // The bit of the top branch, if the shard is split.
@@ -40,10 +42,10 @@ type shard struct {
 }
 
 // applyInShards applies steps and returns the root after each. useProof, if not nil, is as in
-// ApplySteps and requires a non-empty trie.
-func (t *Trie) applyInShards(steps []Step, useProof func(stepIndex int, proof []byte)) []merkle.Hash {
+// ApplySteps and requires more entries than deletionCount, that of steps.
+func (t *Trie) applyInShards(steps []Step, deletionCount int, useProof func(stepIndex int, proof []byte)) []merkle.Hash {
 	withProofs := useProof != nil
-	root := &shard{top: t.root, steps: steps}
+	root := &shard{top: t.root, steps: steps, deletionCount: deletionCount}
 	writes := make([][]Entry, len(steps))
 	for index, step := range steps {
 		writes[index] = step.Writes
@@ -83,15 +85,22 @@ func (s *store) splitShard(unsplit []*shard, parent *shard, maxKeyCount int) []*
 		left.steps[index].Keys, right.steps[index].Keys = splitKeys(step.Keys, parent.bit)
 		leftCount := countLeftKeys(len(step.Writes), parent.bit, func(index int) *Key { return &step.Writes[index].Key })
 		left.steps[index].Writes, right.steps[index].Writes = step.Writes[:leftCount], step.Writes[leftCount:]
-		left.keyCount += len(left.steps[index].Keys)
+		if left.keyCount += len(left.steps[index].Keys); parent.deletionCount > 0 {
+			left.deletionCount += countDeletions(left.steps[index].Writes)
+		}
 	}
-	right.keyCount = parent.keyCount - left.keyCount
+	right.keyCount, right.deletionCount = parent.keyCount-left.keyCount, parent.deletionCount-left.deletionCount
+	if s.mayBecomeEmpty(left.top.node, left.deletionCount) || s.mayBecomeEmpty(right.top.node, right.deletionCount) {
+		parent.children = nil
+		return append(unsplit, parent)
+	}
 	return s.splitShard(s.splitShard(unsplit, left, maxKeyCount), right, maxKeyCount)
 }
 
 // isSplittable reports whether the top node is a branch whose prefix every written key shares.
-// A write that prevents a split adds a branch on a bit that the trie skipped so far. That happens
-// at most keyBits times on any path, so chosen keys cannot keep a large subtree unsplit.
+// A write that prevents a split adds a branch on a bit that the trie skipped so far. Without deletions that
+// happens at most keyBits times on any path, so chosen keys cannot keep a large subtree unsplit. The deletable keys
+// share a subtree with a permanent one (protocol.ActivationTable), so they can do that only to each other.
 func (s *store) isSplittable(target *shard) bool {
 	if !target.top.node.isBranch() {
 		return false
@@ -105,6 +114,18 @@ func (s *store) isSplittable(target *shard) bool {
 		}
 	}
 	return true
+}
+
+// mayBecomeEmpty reports whether the subtree at node has at most deletionCount entries. It loads no page.
+func (s *store) mayBecomeEmpty(node nodeID, deletionCount int) bool {
+	if node == noNode || deletionCount == 0 {
+		return node == noNode
+	}
+	top := subtree{node: node}
+	return s.scanAll(top.getEdge(), func(_ edge, node nodeID) bool {
+		deletionCount -= int(s.getSummary(node).leafCount)
+		return deletionCount >= 0
+	})
 }
 
 // runShard proves and applies every step in an unsplit shard.
@@ -166,8 +187,10 @@ func (s *store) joinShard(parent *shard) {
 		}
 	}
 	// Only the single step of Update can have emptied a child.
-	s.collapseBranch(parent.top.getEdge(), &parent.member)
-	parent.hashes[len(parent.steps)] = parent.top.hash
+	if emptySide := slices.Index(s.getBranch(parent.top.node).children[:], noNode); emptySide >= 0 {
+		s.collapseBranch(parent.top.getEdge(), uint8(emptySide), &parent.member)
+		parent.hashes[len(parent.steps)] = parent.top.hash
+	}
 }
 
 // assembleProofs passes the proofs of the top shard to useProof.

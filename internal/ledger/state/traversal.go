@@ -16,6 +16,8 @@ type traversal struct {
 	appliedCount int
 	// insertions holds the new keys whose branch belongs above the current node.
 	insertions []insertion
+	// deletions are applied last, because a collapsed branch could lead an insertion into a subtree that a proof left out.
+	deletions []Entry
 }
 
 // insertion is a new key, and the bit in which it differs from the leaf that it leads to.
@@ -38,6 +40,10 @@ func (t *traversal) applyStep(top edge, path keyPath, step Step) {
 	t.path, t.writes, t.appliedCount = path, step.Writes, 0
 	if t.visitNode(top, step.Keys); t.appliedCount != len(step.Writes) {
 		panic(fmt.Sprintf("apply step: Keys has %d of the %d keys of Writes", t.appliedCount, len(step.Writes)))
+	}
+	if len(t.deletions) > 0 {
+		t.writeEntries(top, t.deletions)
+		t.deletions = t.deletions[:0]
 	}
 }
 
@@ -77,7 +83,8 @@ func (t *traversal) visitNode(top edge, keys []Key) (isChanged bool) {
 	return len(t.insertions) > firstInsertion && t.insertKeys(top, firstBit, firstInsertion) || isChanged
 }
 
-// visitLeaf reports whether it has replaced the leaf at top. The other written keys become insertions.
+// visitLeaf reports whether it has replaced the leaf at top. The other written keys become insertions
+// or deletions.
 func (t *traversal) visitLeaf(top edge, keys []Key) (isChanged bool) {
 	leafKey := *t.getKey(*top.node)
 	t.proof = appendLeaf(t.proof, &t.path, &leafKey, t.getLeaf(*top.node))
@@ -86,7 +93,10 @@ func (t *traversal) visitLeaf(top edge, keys []Key) (isChanged bool) {
 		if entry == nil {
 			continue
 		}
-		t.appliedCount++
+		if t.appliedCount++; !entry.Leaf.Exists() {
+			t.deletions = append(t.deletions, *entry)
+			continue
+		}
 		if critBit := findCritBit(&leafKey, &entry.Key); critBit < keyBits {
 			t.insertions = append(t.insertions, insertion{entry, critBit})
 			continue

@@ -72,36 +72,38 @@ func (t *Trie) Prove(keys []Key) []byte {
 // Update writes copies of entries, whose keys must be strictly ascending. An absent Leaf deletes
 // its key. A large update uses several cores.
 func (t *Trie) Update(entries []Entry) {
-	requireValidWrites(entries, true)
+	requireValidWrites(entries)
 	keys := make([]Key, len(entries))
 	for index := range entries {
 		keys[index] = entries[index].Key
 	}
-	t.applyInShards([]Step{{Keys: keys, Writes: entries}}, nil)
+	t.applyInShards([]Step{{Keys: keys, Writes: entries}}, 0, nil)
 }
 
 // Step is one state transition to prove. Both lists are strictly ascending.
 type Step struct {
 	Keys   []Key   // Every key that the step reads or writes.
-	Writes []Entry // Updates and insertions of some of Keys. No Leaf may be absent.
+	Writes []Entry // Updates, insertions and deletions of some of Keys.
 }
 
 // ApplySteps has the effect of Prove and then Update for each step in turn, but uses several cores.
 // It returns the root after each step. It calls useProof, possibly concurrently, with the proof of
 // each step's Keys against the root before the step. proof is valid only during that call.
 func (t *Trie) ApplySteps(steps []Step, useProof func(stepIndex int, proof []byte)) []merkle.Hash {
+	deletionCount := 0
 	for _, step := range steps {
 		requireAscendingKeys(step.Keys)
-		requireValidWrites(step.Writes, false)
+		requireValidWrites(step.Writes)
+		deletionCount += countDeletions(step.Writes)
 	}
 	roots := make([]merkle.Hash, 0, len(steps))
-	// An empty trie has no node to prove, so its steps run one at a time.
-	for ; len(steps) > 0 && t.root.node == noNode; steps = steps[1:] {
+	// An empty trie has no node to prove, so the steps that may find one run one at a time.
+	for ; len(steps) > 0 && t.store.mayBecomeEmpty(t.root.node, deletionCount); steps = steps[1:] {
 		useProof(len(roots), t.Prove(steps[0].Keys))
 		t.Update(steps[0].Writes)
-		roots = append(roots, t.Root())
+		roots, deletionCount = append(roots, t.Root()), deletionCount-countDeletions(steps[0].Writes)
 	}
-	laterRoots := t.applyInShards(steps, func(index int, proof []byte) { useProof(len(roots)+index, proof) })
+	laterRoots := t.applyInShards(steps, deletionCount, func(index int, proof []byte) { useProof(len(roots)+index, proof) })
 	return append(roots, laterRoots...)
 }
 
@@ -113,9 +115,18 @@ func requireAscendingKeys(keys []Key) {
 	}
 }
 
-func requireValidWrites(entries []Entry, allowDeletes bool) {
+func countDeletions(entries []Entry) (count int) {
 	for index := range entries {
-		err := checkValue(&entries[index], allowDeletes)
+		if !entries[index].Leaf.Exists() {
+			count++
+		}
+	}
+	return count
+}
+
+func requireValidWrites(entries []Entry) {
+	for index := range entries {
+		err := checkValue(&entries[index], true)
 		if err == nil && index > 0 {
 			err = checkKeyOrder(&entries[index-1].Key, &entries[index].Key)
 		}

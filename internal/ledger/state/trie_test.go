@@ -160,6 +160,9 @@ func TestInvalidEntriesAreRefused(t *testing.T) {
 				t.Fatalf("Add returned %v, expected ErrInvalidEntry", err)
 			}
 			trie := builder.Finish()
+			if !entry.Leaf.Exists() {
+				return // A step deletes such a key.
+			}
 			defer func() {
 				if recover() == nil {
 					t.Error("ApplySteps returned, expected a panic")

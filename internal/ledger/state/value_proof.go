@@ -7,7 +7,7 @@ import (
 )
 
 // GetProvenValue returns the value of key at height, or nil for a proven absence. Its errors wrap
-// protocol.ErrInvalid. The caller verifies proof.Seal.
+// protocol.ErrInvalid. The caller verifies proof.Seal. Only a state proof at height shows that a deletable key is absent.
 func GetProvenValue(proof *protocol.ValueProof, key Key, height uint64) ([]byte, error) {
 	leaf, limit, err := getProvenLeaf(proof, key)
 	if err != nil {
@@ -16,6 +16,10 @@ func GetProvenValue(proof *protocol.ValueProof, key Key, height uint64) ([]byte,
 	if height < leaf.Height || height >= limit {
 		return nil, fmt.Errorf("%w value proof: it covers heights %d to below %d, expected %d",
 			protocol.ErrInvalid, leaf.Height, limit, height)
+	}
+	if !leaf.Exists() && key.IsDeletable() && height != proof.Seal.Header.Height {
+		return nil, fmt.Errorf("%w value proof: key %x is deletable, so its absence needs a state proof at height %d",
+			protocol.ErrInvalid, key, height)
 	}
 	return leaf.Value, nil
 }

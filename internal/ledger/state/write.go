@@ -1,10 +1,6 @@
 package state
 
-import (
-	"slices"
-
-	"github.com/remint/remint/internal/crypto/merkle"
-)
+import "github.com/remint/remint/internal/crypto/merkle"
 
 // subtree is a node with its hash. The zero subtree is empty.
 type subtree struct {
@@ -78,20 +74,17 @@ func (s *store) deleteKey(top edge, key *Key) {
 	s.leafCount.Add(-1)
 	target.storeSubtree(subtree{})
 	if parent.node != nil {
-		s.collapseBranch(parent, key)
+		s.collapseBranch(parent, key.GetBit(s.getBranch(*parent.node).bit), key)
 	}
 }
 
-// collapseBranch replaces the branch at top with one child if the other is empty. member is a key that
-// was under the branch.
-func (s *store) collapseBranch(top edge, member *Key) {
+// collapseBranch replaces the branch at top, whose child on emptySide is empty, with the other child. No hash
+// depends on a node's position, so that child may be a subtree that a proof left out. member is a key that was
+// under the branch.
+func (s *store) collapseBranch(top edge, emptySide uint8, member *Key) {
 	node := *top.node
 	current := s.getBranch(node)
-	emptySide := slices.Index(current.children[:], noNode)
-	if emptySide < 0 {
-		return
-	}
-	if top.storeSubtree(s.getChildEdge(node, uint8(1-emptySide)).loadSubtree()); top.node.isBranch() {
+	if top.storeSubtree(s.getChildEdge(node, 1-emptySide).loadSubtree()); top.node.isBranch() {
 		s.getBranch(*top.node).flags |= isMoved
 	}
 	if current.flags&isPageTop != 0 {

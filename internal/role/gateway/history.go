@@ -118,7 +118,7 @@ func convertLookup(update Update, err error, refusal string) *Update {
 	return &update
 }
 
-// proveOldValue proves the value of key at height by the next write, which must exist (I13).
+// proveOldValue proves the value of key at height by the next write, which must exist unless key is deletable (I13).
 func (f *proofFinder) proveOldValue(key state.Key, height uint64) (ProvenValue, error) {
 	if err := f.openView(); err != nil {
 		return ProvenValue{}, err
@@ -134,6 +134,9 @@ func (f *proofFinder) proveOldValue(key state.Key, height uint64) (ProvenValue, 
 	})
 	if err != nil {
 		return ProvenValue{}, err
+	}
+	if key.IsDeletable() && (!found || !chunk.effects.Writes[writeIndex].Old.Exists()) {
+		return ProvenValue{}, fmt.Errorf("%w: key %x is absent at height=%d, and sealed_height=%d", ErrPastAbsence, key, height, f.height)
 	}
 	if !found {
 		return ProvenValue{}, fmt.Errorf("the index has no write of key %x above height %d", key, height)

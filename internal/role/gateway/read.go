@@ -19,6 +19,8 @@ var (
 	ErrNotReady  = errors.New("the gateway is catching up")
 	ErrNotSealed = errors.New("height is not sealed")
 	ErrNotFound  = errors.New("not found")
+	// ErrPastAbsence reports a deletable key that is absent at a height below the latest one.
+	ErrPastAbsence = errors.New("the absence of a deletable record can be proven only at the latest height")
 )
 
 // ProvenValue is the value of a key, empty if absent, with its encoded protocol.ValueProof.
@@ -27,8 +29,8 @@ type ProvenValue struct {
 }
 
 // ReadValues proves keys at one sealed height, which it returns: requestedHeight, or the latest if
-// that is nil. It returns ErrNotReady or ErrNotSealed if that height is not available. It is safe for
-// concurrent use.
+// that is nil. It returns ErrNotReady or ErrNotSealed if that height is not available, or ErrPastAbsence.
+// It is safe for concurrent use.
 func (g *Gateway) ReadValues(keys []state.Key, requestedHeight *uint64) (height uint64, values []ProvenValue, err error) {
 	if err := g.checkCaughtUp(); err != nil && requestedHeight == nil {
 		return 0, nil, err
@@ -40,7 +42,7 @@ func (g *Gateway) ReadValues(keys []state.Key, requestedHeight *uint64) (height 
 			height = *requestedHeight
 		}
 		if height <= seal.Header.Height {
-			proveCurrentValues(trie, keys, height, values)
+			proveCurrentValues(trie, keys, height, height == seal.Header.Height, values)
 		}
 	})
 	if err != nil {
@@ -114,13 +116,13 @@ func (g *Gateway) checkSealed(height, sealedHeight uint64) error {
 	return fmt.Errorf("%w: height=%d exceeds sealed_height=%d", reason, height, sealedHeight)
 }
 
-// proveCurrentValues sets the value and the bare state proof of each key that has not been written
+// proveCurrentValues sets the value and the bare state proof of each key that has provably not been written
 // above height. It does no more than that, because it delays the next sealed height.
-func proveCurrentValues(trie *state.Trie, keys []state.Key, height uint64, values []ProvenValue) {
+func proveCurrentValues(trie *state.Trie, keys []state.Key, height uint64, isLatest bool, values []ProvenValue) {
 	leaves := make([]state.Leaf, len(keys))
 	trie.GetMany(keys, leaves)
 	for index, leaf := range leaves {
-		if leaf.Height <= height {
+		if leaf.Height <= height && (leaf.Exists() || isLatest || !keys[index].IsDeletable()) {
 			values[index] = ProvenValue{Value: slices.Clone(leaf.Value), Proof: trie.Prove(keys[index : index+1])}
 		}
 	}

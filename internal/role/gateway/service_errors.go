@@ -26,7 +26,7 @@ func ConvertError(err error) error {
 		return err
 	case errors.Is(err, ErrNotReady), errors.Is(err, replica.ErrIndexLagging), errors.Is(err, replica.ErrIncomplete):
 		code = connect.CodeUnavailable
-	case errors.Is(err, replica.ErrNotRetained), errors.Is(err, segments.ErrDamaged):
+	case errors.Is(err, replica.ErrNotRetained), errors.Is(err, segments.ErrDamaged), errors.Is(err, ErrPastAbsence):
 		code = connect.CodeFailedPrecondition
 	case errors.Is(err, ErrNotSealed):
 		code = connect.CodeOutOfRange

@@ -71,6 +71,9 @@ func (l *Ledger) measureDepth(transaction *contract.DeclaredTransaction, admissi
 		for _, input := range step.GetInputs() {
 			depth = max(depth, l.getRecordDepth(input.Key)+1)
 		}
+		for _, reference := range step.GetReferences(l.Parameters.RulesVersion) {
+			depth = max(depth, l.getRecordDepth(reference.MakeKey(l.Values[step.GetInputs()[reference.InputIndex].Key]))+1)
+		}
 	}
 	if transaction.Atomic != nil {
 		return depth + transaction.ChainLength - 1, depth + transaction.ChainLength - 1

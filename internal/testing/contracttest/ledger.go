@@ -23,7 +23,7 @@ type Ledger struct {
 	// Committee verifies seals and names the operators. It may be nil in epoch 0 if no operation has a seal.
 	Committee      *protocol.Committee
 	Height, TimeMs uint64
-	// Changes holds the Values that the current chunk has stored.
+	// Changes holds the Values that the current chunk has stored, and nil for each key that it has deleted.
 	Changes map[state.Key][]byte
 	// initialValues holds the previous values of Changes.
 	initialValues map[state.Key][]byte
@@ -49,20 +49,23 @@ func (l *Ledger) StartChunk() {
 	clear(l.Changes)
 	clear(l.initialValues)
 	l.copies = nil
+	getValue := func(key state.Key) []byte { return l.Values[key] }
+	setValue := func(key state.Key, value []byte) { l.applyChanges(map[state.Key][]byte{key: value}) }
+	contract.MarkActivation(getValue, setValue, l.Parameters.RulesVersion, l.Height)
 	if l.effects, l.costlyCount = nil, 0; l.Committee != nil {
-		getValue := func(key state.Key) []byte { return l.Values[key] }
-		contract.PayOperators(getValue, func(key state.Key, value []byte) { l.applyChanges(map[state.Key][]byte{key: value}) }, l.Committee)
+		contract.PayOperators(getValue, setValue, l.Committee)
 	}
 }
 
 func (l *Ledger) applyChanges(changes map[state.Key][]byte) {
-	for key := range changes {
+	for key, value := range changes {
 		if _, isChanged := l.Changes[key]; !isChanged {
 			l.initialValues[key] = l.Values[key]
 		}
+		if l.Values[key], l.Changes[key] = value, value; value == nil {
+			delete(l.Values, key)
+		}
 	}
-	maps.Copy(l.Values, changes)
-	maps.Copy(l.Changes, changes)
 }
 
 // ExecuteTransaction applies transaction as one at the start of a batch, with its padding. The digest is that of
@@ -238,6 +241,8 @@ func (h *host) HasTimeReached(timeMs uint64) bool { return h.ledger.TimeMs >= ti
 func (h *host) Write(key state.Key, value []byte) {
 	h.changes[key], h.effects = value, append(h.effects, effect{kind: effectWrite, key: key, depth: h.depth})
 }
+
+func (h *host) Delete(key state.Key) { h.Write(key, nil) }
 
 func (h *host) Amend(key state.Key, value []byte) {
 	h.changes[key], h.effects = value, append(h.effects, effect{kind: effectRecord, key: key, depth: h.senderDepth})

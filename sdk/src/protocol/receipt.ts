@@ -52,6 +52,7 @@ export const OUTCOME_CODES = {
   63: "not_issuer",
   64: "reference_used",
   65: "supply_out_of_range",
+  98: "unsupported_call",
   100: "wrong_sponsor_key",
   101: "sponsor_cannot_pay",
   102: "recovery_pending",

@@ -7,6 +7,8 @@ import { encodeBigEndian, Reader } from "./wire.js";
 
 export const KEY_BYTES = 18;
 export const MAX_VALUE_BYTES = 1024;
+/** The last table whose keys are permanent. */
+export const ACTIVATION_TABLE = 128;
 const KEY_BITS = 8 * KEY_BYTES;
 const LEAF_TAG = 0x10;
 const BRANCH_TAG = 0x11;
@@ -16,6 +18,11 @@ export interface Leaf {
   value: Uint8Array;
   /** The height of the last write. */
   height: bigint;
+}
+
+/** Reports whether an operation may delete key. The absence of any other key proves that it never existed. */
+export function isDeletable(key: Uint8Array): boolean {
+  return (key[0] ?? 0) > ACTIVATION_TABLE;
 }
 
 export const ABSENT_LEAF: Leaf = { value: new Uint8Array(), height: 0n };

@@ -3,7 +3,7 @@ import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { InvalidProofError } from "../errors.js";
 import { verifyPath } from "./merkle.js";
 import { readSeal, verifyChunk, type Seal } from "./seal.js";
-import { ABSENT_LEAF, KEY_BYTES, MAX_VALUE_BYTES, verifyStateProof, type Leaf } from "./state.js";
+import { ABSENT_LEAF, isDeletable, KEY_BYTES, MAX_VALUE_BYTES, verifyStateProof, type Leaf } from "./state.js";
 import { Reader } from "./wire.js";
 
 const MAX_STATE_PROOF_BYTES = 16 << 10;
@@ -43,13 +43,19 @@ export function readValueProof(proof: Uint8Array, key: Uint8Array): ValueProof {
 
 /**
  * Returns the value of key at height, which is empty for a proven absence. The proof shows a leaf in a sealed
- * state, or the leaf that a later write replaced. The caller verifies the seal.
+ * state, or the leaf that a later write replaced. Only a state proof at height shows that a deletable key is absent.
+ * The caller verifies the seal.
  */
 export function openValueProof(proof: Uint8Array, key: Uint8Array, height: bigint): { value: Uint8Array; seal: Seal } {
   const { seal, leaf, write } = readValueProof(proof, key);
   const lastHeight = write ? seal.height - 1n : seal.height;
   if (height < leaf.height || height > lastHeight) {
     throw new InvalidProofError(`the value proof covers heights ${leaf.height} to ${lastHeight}, expected ${height}`);
+  }
+  if (leaf.value.length === 0 && isDeletable(key) && height !== seal.height) {
+    throw new InvalidProofError(
+      `key ${bytesToHex(key)} is deletable, so its absence needs a state proof at height ${height}`,
+    );
   }
   return { value: leaf.value, seal };
 }
