@@ -52,7 +52,7 @@ func (Application) MakeAllocatedKey(counter state.Key, index uint64) state.Key {
 func (Application) AppendReferencedKeys(keys []state.Key, key state.Key, value []byte) []state.Key {
 	if dropID, subID, isItem := ParseItemKey(key); isItem {
 		if item, err := DecodeItem(value); err == nil {
-			return append(keys, contract.MakeAccountKey(item.Owner))
+			return append(keys, contract.MakeAccountKey(item.Owner), contract.MakeKeyringKey(item.Owner), makeGrantsKey(item.Owner))
 		}
 	} else if key == MakeDropKey(dropID) {
 		if drop, err := DecodeDrop(value); err == nil {

@@ -15,6 +15,7 @@
 //	0      0        4      n%128   the Sale with the number 2n+1, until a later chunk reuses the key
 //	0      0        8      0       CounterStatus
 //	1      account  2      drop    purchases from a drop that has a limit: counter
+//	1      account  64     0       the grants of its limited keys, from their first change
 //	1      account  128    0       Counters
 //	2      drop     0      0       Drop, in the wire encoding
 //	2      drop     1      0       number of minted items: counter
@@ -23,6 +24,7 @@
 //	2      drop     4      entry   Entry
 //	2      drop     5      0       number of settled entries: counter
 //	2      drop     6      0       height of close_raffle: counter
+//	2      drop     16     serial  the account and grant of the last listing by an account that has had a limited key
 //	2      drop     128    serial  Counters, from the first change after the mint
 //	3      136 bits of a reference's hash  Payment
 //	4      64 bits of a key's hash, 0, index  an account that got that key: contract.MakeListElementKey

@@ -6,16 +6,20 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
+// listItemNumber is also the index of the permission's bit.
+const listItemNumber = 6
+
 var listItemDefinition = definition{
 	name: "list_item", summary: "Offer an item for sale, or change its price",
-	layouts: []layout{{prefix: []byte{6}, fields: []string{"drop", "serial", "price"}}},
-	declare: declareItem,
+	layouts: []layout{{prefix: []byte{listItemNumber}, fields: []string{"drop", "serial", "price"}}},
+	declare: declareListing,
 	run: requireOwner(func(c runContext, o Operation, key state.Key) protocol.Code {
 		if listed := (Item{Owner: c.sender, Listed: true, Price: o.Price}).Encode(); isListed(c, key) {
 			c.Amend(key, listed)
 		} else {
 			c.Write(key, listed)
 		}
+		c.recordListingGrant(key)
 		return protocol.CodeNone
 	}),
 }
@@ -54,7 +58,7 @@ var buyItemDefinition = definition{
 	name: "buy_item", summary: "Buy a listed item",
 	layouts: []layout{{prefix: []byte{8}, fields: []string{"drop", "serial", "max_price"}}},
 	declare: func(d *contract.Declaration, sender uint64, o Operation) {
-		declareItem(d, sender, o)
+		declareListing(d, sender, o)
 		d.AddInput(MakeDropKey(o.Drop), contract.AccessRead)
 		d.AddInput(makeResaleNumberKey(), contract.AccessAllocate)
 		d.MaxPayment = o.MaxPrice
@@ -77,6 +81,8 @@ func buyItem(c runContext, o Operation) protocol.Code {
 	switch {
 	case err != nil: // Only a forged start state has an invalid item.
 		return CodeUnknownItem
+	case c.hasListingEnded(key, item.Owner):
+		return CodeNotListed
 	case item.Price > o.MaxPrice:
 		return CodeOverMaxPrice
 	case !c.chargeSender(item.Price):

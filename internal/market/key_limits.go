@@ -114,7 +114,7 @@ var addLimitedKeyDefinition = definition{
 		default:
 			keyring.LimitedKeys = append(keyring.LimitedKeys, added)
 		}
-		c.writeKeyring(keyring)
+		c.writeKeyring(keyring, o.Key)
 		return protocol.CodeNone
 	},
 }

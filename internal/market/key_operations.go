@@ -90,6 +90,7 @@ var removeKeyDefinition = definition{
 
 func declareKeyring(d *contract.Declaration, sender uint64, _ Operation) {
 	d.AddInput(contract.MakeKeyringKey(sender), contract.AccessWrite)
+	d.AddInput(makeGrantsKey(sender), contract.AccessAttached)
 }
 
 // listSenderKeys returns the keys that sign for the sender. Before protocol.Rules5, only the first one counts.
@@ -104,7 +105,11 @@ func (c runContext) readKeyring() contract.Keyring {
 	return contract.ReadKeyring(c.Read, c.sender).ApplyDueChange(c.HasTimeReached)
 }
 
-func (c runContext) writeKeyring(keyring contract.Keyring) {
+// writeKeyring also ends the orders of the limited keys that keyring lacks, and of those in renewedKeys.
+func (c runContext) writeKeyring(keyring contract.Keyring, renewedKeys ...protocol.AccountKey) {
+	if c.Rules >= protocol.Rules6 {
+		c.updateGrants(keyring, renewedKeys)
+	}
 	c.Write(contract.MakeKeyringKey(c.sender), keyring.Encode())
 }
 

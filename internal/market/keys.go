@@ -20,6 +20,7 @@ const (
 	fieldCounterStatus = 8
 
 	fieldPurchases = 2
+	fieldGrants    = 64
 	// fieldCounters, of accounts and drops, differs from the other fields in its first bit, so a proof needs no further hash.
 	fieldCounters = 128
 
@@ -30,6 +31,7 @@ const (
 	fieldEntry        = 4
 	fieldSettledCount = 5
 	fieldCloseHeight  = 6
+	fieldListingGrant = 16
 )
 
 // MakeAccountCountKey returns the key of the counter that holds the next account ID.

@@ -12,9 +12,9 @@ const (
 	StateKeySize = 18
 	// MaxStateValueBytes is the length of the longest value.
 	MaxStateValueBytes = 1024
-	// ActivationTable has one permanent key from Rules6 on, and the keys of all higher tables are deletable. The trie's root
-	// therefore separates those keys from all others, whose subtrees no deletion reshapes.
-	ActivationTable = 128
+	// ActivationTable has one permanent key from Rules6 on, and the tables after it up to LastDeletableTable are deletable.
+	// Together they are one subtree of the trie, which is never empty, so no deletion changes a branch above other keys.
+	ActivationTable, LastDeletableTable = 128, 191
 )
 
 // StateKey is [table 1][id 8][field 1][sub-id 8] with big-endian integers. The trie does not hash keys,
@@ -25,7 +25,7 @@ type StateKey [StateKeySize]byte
 func (k *StateKey) Code(c *wire.Codec) { c.Fixed(k[:]) }
 
 // IsDeletable reports whether an operation may delete k. The absence of any other key proves that it never existed.
-func (k *StateKey) IsDeletable() bool { return k[0] > ActivationTable }
+func (k *StateKey) IsDeletable() bool { return k[0] > ActivationTable && k[0] <= LastDeletableTable }
 
 // CompareStateKeys orders keys lexicographically, as the leaves of the trie are ordered.
 func CompareStateKeys(a, b StateKey) int {

@@ -16,7 +16,7 @@
 //	1      account  6      nonce / 256  expiring nonces of atomic transactions, in the form of the used nonces
 //	128    0        0      0            counter: the height of the first chunk under protocol.Rules6
 //
-// An absent counter is 0. An operation may delete keys of the tables above 128, and no others.
+// An absent counter is 0. An operation may delete keys of the tables 129 to 191, and no others.
 //
 // # Nonces
 //

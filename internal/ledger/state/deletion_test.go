@@ -134,7 +134,7 @@ func TestEmptiedDeletableTableKeepsOtherTablesSharded(t *testing.T) {
 	entries := makeAccounts(4096)
 	activation := Entry{Key{protocol.ActivationTable}, Leaf{Value: []byte{1}}}
 	trie := buildTrie(t, append(entries, activation, Entry{makeDeletableKey(0), activation.Leaf}))
-	step := Step{Writes: append(entries, Entry{Key: makeDeletableKey(0)}, Entry{Key{255}, activation.Leaf})}
+	step := Step{Writes: append(entries, Entry{Key: makeDeletableKey(0)}, Entry{Key{protocol.LastDeletableTable}, activation.Leaf})}
 	step.Keys = listKeys(step.Writes)
 	root := &shard{top: trie.root, steps: []Step{step}, keyCount: len(step.Keys), deletionCount: 1}
 	for _, unsplit := range trie.store.splitShard(nil, root, minShardKeyCount) {
@@ -154,7 +154,7 @@ func TestAbsenceOfADeletableKeyProvesOnlyItsHeight(t *testing.T) {
 		isProven bool
 	}{
 		{absent, sealedHeight, true}, {absent, sealedHeight - 1, false}, {absent, sealedHeight + 1, false},
-		{present, 3, true}, {present, 2, false}, {permanent, 0, true},
+		{present, 3, true}, {present, 2, false}, {permanent, 0, true}, {Key{protocol.LastDeletableTable + 1}, 0, true},
 	} {
 		_, err := GetProvenValue(proof, test.key, test.height)
 		require.Equal(t, test.isProven, err == nil, "key=%x, height=%d: %v", test.key, test.height, err)

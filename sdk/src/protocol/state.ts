@@ -7,8 +7,9 @@ import { encodeBigEndian, Reader } from "./wire.js";
 
 export const KEY_BYTES = 18;
 export const MAX_VALUE_BYTES = 1024;
-/** The last table whose keys are permanent. */
+/** The tables after this one, up to LAST_DELETABLE_TABLE, are deletable. */
 export const ACTIVATION_TABLE = 128;
+const LAST_DELETABLE_TABLE = 191;
 const KEY_BITS = 8 * KEY_BYTES;
 const LEAF_TAG = 0x10;
 const BRANCH_TAG = 0x11;
@@ -22,7 +23,8 @@ export interface Leaf {
 
 /** Reports whether an operation may delete key. The absence of any other key proves that it never existed. */
 export function isDeletable(key: Uint8Array): boolean {
-  return (key[0] ?? 0) > ACTIVATION_TABLE;
+  const [table = 0] = key;
+  return table > ACTIVATION_TABLE && table <= LAST_DELETABLE_TABLE;
 }
 
 export const ABSENT_LEAF: Leaf = { value: new Uint8Array(), height: 0n };
