@@ -35,8 +35,12 @@ type Draft struct {
 }
 
 // NewDraft returns an unsigned transaction of up to 16 steps from up to 4 parties, which all take effect or none.
-// Each party pays the fees of its steps, unless options has a Sponsor. options.Nonce applies to the first party.
+// Each party pays the fees of its steps, unless options has a Sponsor. A Nonce or an IdempotencyKey applies to the first party.
 func (c *Client) NewDraft(ctx context.Context, parties []Party, steps []Step, options SignOptions) (*Draft, error) {
+	options, err := options.resolveIdempotencyKey()
+	if err != nil {
+		return nil, err
+	}
 	atomic, err := c.makeAtomic(parties, steps)
 	if err != nil {
 		return nil, fmt.Errorf("atomic transaction: %w", err)

@@ -66,6 +66,8 @@ type Answer struct {
 	// sealedTime is the time of the block at Height. Only a latest-height read sets it.
 	sealedTime  time.Time
 	nonceStatus contract.NonceStatus
+	// nonceWriteHeight is the height of the last write of any state value of a QueryNonce.
+	nonceWriteHeight uint64
 	// keyValues holds the state values of a QueryKeys.
 	keyValues [][]byte
 	// keyHolder and keyHolderCount are the answer to queryKeyHolder. Only the element with index 0 has the count.

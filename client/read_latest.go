@@ -55,8 +55,11 @@ func (p *latestProof) verifyAnswer(_ int, r *read) (answer Answer, err error) {
 			return answer, newProofError("value at height %d: %w", p.header.Height, err)
 		}
 		values = append(values, leaf.Value)
+		if r.query.kind == queryNonce {
+			answer.nonceWriteHeight = max(answer.nonceWriteHeight, leaf.Height)
+		}
 	}
-	answer = Answer{Height: p.header.Height, sealedTime: time.UnixMilli(int64(p.header.TimeMs))}
+	answer.Height, answer.sealedTime = p.header.Height, time.UnixMilli(int64(p.header.TimeMs))
 	return r.query.decodeValues(r.client.genesis, values, answer)
 }
 

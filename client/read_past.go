@@ -51,6 +51,11 @@ func (c *Client) verifyValueProofs(query Query, latestHeight uint64, proofs [][]
 		if err == nil {
 			values[index], err = state.GetProvenValue(&proof, key, answer.Height)
 		}
+		if err == nil && query.kind == queryNonce {
+			var writeHeight uint64
+			writeHeight, err = state.GetProvenWriteHeight(&proof, key)
+			answer.nonceWriteHeight = max(answer.nonceWriteHeight, writeHeight)
+		}
 		if err != nil {
 			return Answer{}, newProofError("value at height %d: %w", answer.Height, err)
 		}

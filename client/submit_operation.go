@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -26,11 +27,42 @@ func (c *Client) SubmitSponsored(
 
 // SubmitWithOptions is SubmitOperation with options. It never signs again if options has an Expiry. A call that
 // repeats the Nonce of an executed transaction returns ErrNonceUsed, or the first receipt if the bytes are equal.
+//
+// A call that repeats the IdempotencyKey of an executed transaction returns that transaction and its receipt, also of a
+// failure. Otherwise it fails like FindTransaction. It is safe to repeat after any error.
 func (c *Client) SubmitWithOptions(
 	ctx context.Context, account uint64, key Signer, operation Operation, options SignOptions,
 ) (*Transaction, *Receipt, error) {
+	resolved, err := options.resolveIdempotencyKey()
+	if err != nil {
+		return nil, nil, err
+	} else if options.IdempotencyKey == nil {
+		return c.signAndSubmit(ctx, account, key, operation, options)
+	} else if err := operation.Validate(); err != nil {
+		return nil, nil, err
+	}
+	var transaction *Transaction
+	first, err := c.FindTransaction(ctx, account, *options.IdempotencyKey, operation)
+	if first == nil && err == nil {
+		var receipt *Receipt
+		if transaction, receipt, err = c.signAndSubmit(ctx, account, key, operation, resolved); !errors.Is(err, ErrNonceUsed) {
+			return transaction, receipt, err
+		}
+		var findErr error
+		first, findErr = c.FindTransaction(ctx, account, *options.IdempotencyKey, operation)
+		err = cmp.Or(findErr, err)
+	}
+	if first == nil {
+		return transaction, nil, err
+	}
+	return first.Transaction, first.Receipt, nil
+}
+
+func (c *Client) signAndSubmit(
+	ctx context.Context, account uint64, key Signer, operation Operation, options SignOptions,
+) (*Transaction, *Receipt, error) {
 	startTime, nonce := time.Now(), c.selectNonce(account, options)
-	signAndSubmit := func() (*Transaction, *Receipt, error) {
+	submitOnce := func() (*Transaction, *Receipt, error) {
 		transaction, err := c.signOperation(ctx, account, key, operation, nonce, c.completeExpiry(options))
 		if err != nil {
 			return nil, nil, err
@@ -38,7 +70,7 @@ func (c *Client) SubmitWithOptions(
 		receipt, err := c.Submit(ctx, transaction)
 		return transaction, receipt, err
 	}
-	transaction, receipt, err := signAndSubmit()
+	transaction, receipt, err := submitOnce()
 	if transaction == nil || !options.Expiry.IsZero() {
 		return transaction, receipt, err
 	}
@@ -47,7 +79,7 @@ func (c *Client) SubmitWithOptions(
 	if !provesExpiry(receipt, err) && !errors.Is(err, ErrNonceEvicted) || elapsed > DefaultLifetime/2 {
 		return transaction, receipt, err
 	}
-	return signAndSubmit()
+	return submitOnce()
 }
 
 // provesExpiry reports whether the results of Submit prove that its transaction will never execute.

@@ -109,6 +109,9 @@ type SignOptions struct {
 	// executes, so an order number makes its order execute once. The default is a new nonce. Where rules version 2
 	// is known to apply, that one takes no space in the state after NonceRetention.
 	Nonce *uint64
+	// IdempotencyKey, if not nil, names the transaction among those of its account, and replaces Nonce with its DeriveNonce.
+	// At most one transaction with that key executes, from any machine and at any time.
+	IdempotencyKey *string
 	// Expiry is the latest block time at which the transaction can execute. The default is DefaultLifetime after Now.
 	Expiry time.Time
 	// Sponsor, if not nil, co-signs and pays the fee.
@@ -140,6 +143,10 @@ func (c *Client) SignWithNonce(
 func (c *Client) SignWithOptions(
 	ctx context.Context, account uint64, key Signer, operation Operation, options SignOptions,
 ) (*Transaction, error) {
+	options, err := options.resolveIdempotencyKey()
+	if err != nil {
+		return nil, err
+	}
 	return c.signOperation(ctx, account, key, operation, c.selectNonce(account, options), c.completeExpiry(options))
 }
 
@@ -188,7 +195,7 @@ func (c *Client) signOperation(
 func newSignedTransaction(signed *protocol.Transaction, options SignOptions) *Transaction {
 	raw := protocol.RawTransaction(wire.Encode(signed))
 	transaction := newTransaction(raw, &protocol.CheckedTransaction{Transaction: *signed, ID: raw.ComputeID()})
-	transaction.isUnsent.Store(options.Nonce == nil)
+	transaction.isUnsent.Store(options.Nonce == nil && options.IdempotencyKey == nil)
 	return transaction
 }
 

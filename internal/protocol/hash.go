@@ -39,6 +39,9 @@ const (
 	DomainStepTask
 )
 
+// DomainIdempotencyKey is the domain of the hash from which clients derive a nonce.
+const DomainIdempotencyKey Domain = 40
+
 // Domains of signatures.
 const (
 	DomainTransaction Domain = iota + 64
