@@ -10,19 +10,33 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/remint/remint/internal/tool/wallet"
 )
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := newRootCommand().ExecuteContext(ctx)
+	exitCode := getExitCode(err)
 	if errors.Is(err, context.Canceled) && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "remint:", err)
-		os.Exit(1)
+		os.Exit(exitCode)
 	}
+}
+
+// getExitCode returns 3 if the wallet has reported an earlier payment instead of sending one. A panic exits with 2.
+func getExitCode(err error) int {
+	switch {
+	case errors.Is(err, wallet.ErrEarlierPayment):
+		return 3
+	case err != nil:
+		return 1
+	}
+	return 0
 }
 
 func newRootCommand() *cobra.Command {

@@ -4,10 +4,11 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/base64"
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,12 +16,13 @@ import (
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/ledgertest"
 	"github.com/remint/remint/internal/tool/wallet"
 )
 
 const repeatedTransfer = "transfer --dev-account 1 --to 2 --amount 5"
+
+const earlierPaymentCode = 3
 
 func (f walletFixture) openClient() *client.Client {
 	ledger, err := client.New(f.ledger.GenesisFile, client.Config{Gateways: []string{f.gatewayURL}})
@@ -61,11 +63,24 @@ func (f walletFixture) readSavedTransaction() *client.Transaction {
 	var record struct {
 		Version      int      `json:"version"`
 		Transactions [][]byte `json:"transactions"`
+		IsReported   bool     `json:"reported,omitempty"`
 	}
 	require.NoError(f, fileio.ReadJSON(f.findPendingRecord(), &record))
 	transaction, err := f.openClient().ParseTransaction(record.Transactions[len(record.Transactions)-1])
 	require.NoError(f, err)
 	return transaction
+}
+
+// requireEarlierPayment checks that line reports earlier, with the exit code for that.
+func (f walletFixture) requireEarlierPayment(line string, earlier *client.Transaction) {
+	f.Helper()
+	_, err := f.executeWallet(f.Context(), line)
+	require.Equal(f, earlierPaymentCode, getExitCode(err), err)
+	require.ErrorContains(f, err, "remint wallet lookup "+earlier.ID().String())
+}
+
+func findTransactionID(output string) string {
+	return regexp.MustCompile(`id=(\w+)`).FindStringSubmatch(output)[1]
 }
 
 func TestRepeatedCommandResolvesItsTransaction(t *testing.T) {
@@ -76,8 +91,11 @@ func TestRepeatedCommandResolvesItsTransaction(t *testing.T) {
 			if isExecuted {
 				f.ledger.Seal(first.Bytes())
 			}
-			f.runWallet(repeatedTransfer, false, first.ID().String())
-			f.requireBalance(2, 1_000_005)
+			for range 3 {
+				f.requireEarlierPayment(repeatedTransfer, first)
+				f.requireBalance(2, 1_000_005)
+			}
+			f.runWallet("lookup "+first.ID().String(), false, "ok")
 			f.runWallet(repeatedTransfer, false, "ok")
 			f.requireBalance(2, 1_000_010)
 		})
@@ -88,24 +106,22 @@ func TestOutcomeOfAnEarlierRunIsMarked(t *testing.T) {
 	for flag, mark := range map[string]string{"": " earlier_run=true\n", " --json": `,"earlier_run":true}`} {
 		f := newWalletFixture(t, ledgertest.Faults{})
 		f.ledger.Seal(f.interruptWallet(repeatedTransfer).Bytes())
-		f.runWallet(repeatedTransfer+flag, false, mark)
+		f.runWallet(repeatedTransfer+flag, true, mark)
+		f.runWallet("lookup "+f.readSavedTransaction().ID().String(), false, "ok")
 		output, err := f.executeWallet(t.Context(), repeatedTransfer+flag)
 		require.NoError(t, err)
 		require.NotContains(t, output, "earlier_run")
 	}
 }
 
-func TestEqualPaymentAfterTheExpiryIsNeitherReportedNorPaid(t *testing.T) {
+func TestEqualPaymentAfterTheExpiryIsNotPaid(t *testing.T) {
 	f := newWalletFixture(t, ledgertest.Faults{})
 	first := f.interruptWallet(repeatedTransfer)
 	f.ledger.Seal(first.Bytes())
 	f.ledger.SetClockOffset(2 * client.DefaultLifetime)
 	f.ledger.Seal()
 	for range 2 {
-		output, err := f.executeWallet(t.Context(), repeatedTransfer)
-		require.ErrorContains(t, err, "this run sent no new transaction: an earlier run of the command succeeded")
-		require.ErrorContains(t, err, "add a new --nonce, or run `remint wallet lookup "+first.ID().String())
-		require.Empty(t, output)
+		f.requireEarlierPayment(repeatedTransfer, first)
 	}
 	f.runWallet("lookup "+first.ID().String(), false, "ok")
 	f.requireBalance(2, 1_000_005)
@@ -129,11 +145,65 @@ func TestEqualPaymentBeforeTheExpirySucceedsOnlyIfItPays(t *testing.T) {
 	f := newWalletFixture(t, ledgertest.Faults{})
 	first := f.interruptWallet(repeatedTransfer)
 	f.ledger.Seal(first.Bytes())
-	var checkErr error
-	if output, err := f.executeWallet(t.Context(), repeatedTransfer); err == nil && strings.Contains(output, first.ID().String()) {
-		checkErr = fmt.Errorf("the second payment succeeded with the transaction of the first: %s", output)
-	}
-	knownissue.ExpectFailure(t, checkErr)
+	f.requireEarlierPayment(repeatedTransfer+" --receipt r.json", first)
+	require.NoFileExists(t, "r.json")
+	f.requireBalance(2, 1_000_005)
+	f.runWallet(repeatedTransfer+" --idempotency-key second", false, "ok")
+	f.requireBalance(2, 1_000_010)
+	f.requireEarlierPayment(repeatedTransfer, first)
+}
+
+func TestEarlierPaymentIsReportedWhateverItsOutcome(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	const excessive = "transfer --dev-account 1 --to 2 --amount 2000000"
+	first := f.interruptWallet(excessive)
+	silent := f.withGateway(f.ledger.NewHandler(ledgertest.Faults{RefusalCode: "overloaded"}))
+	silent.requireEarlierPayment(excessive+" --timeout 100ms", first)
+	f.runWallet("lookup "+first.ID().String(), true, "That is no proof")
+	f.requireEarlierPayment(excessive, first)
+	f.runWallet(excessive, true, "insufficient_funds")
+	require.Len(t, f.ledger.CountCopies(), 1)
+}
+
+func TestLookupAcknowledgesAnExpiredPayment(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	first := f.interruptWallet(repeatedTransfer)
+	path := f.findPendingRecord()
+	f.ledger.SetClockOffset(2 * client.DefaultLifetime)
+	f.ledger.Seal()
+	f.runWallet("lookup "+first.ID().String(), true, "will never execute")
+	require.NoFileExists(t, path)
+}
+
+func TestReportedRecordOutlastsTheReplacementOfItsTransaction(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	first := f.interruptWallet(repeatedTransfer)
+	silent := f.withGateway(f.ledger.NewHandler(ledgertest.Faults{RefusalCode: "overloaded"}))
+	silent.requireEarlierPayment(repeatedTransfer+" --timeout 100ms", first)
+	f.ledger.SetClockOffset(2 * client.DefaultLifetime)
+	f.ledger.Seal()
+	f.runWallet(repeatedTransfer, false, "ok")
+	f.requireEarlierPayment(repeatedTransfer, f.readSavedTransaction())
+	f.requireBalance(2, 1_000_005)
+}
+
+// The name and the content are those that the wallet of commit d3b75baa writes.
+func TestRecordOfTheReleasedWalletIsHonored(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	ledger := f.openClient()
+	key, err := ledger.DeriveDevelopmentKey(1)
+	require.NoError(t, err)
+	first, err := ledger.Sign(1, key, client.Transfer(2, 5))
+	require.NoError(t, err)
+	directory := filepath.Join(os.Getenv("XDG_CONFIG_HOME"), "remint", ledger.Genesis().GenesisHash.String())
+	require.NoError(t, os.MkdirAll(directory, 0o700))
+	content := fmt.Appendf(nil, `{"version":1,"transactions":[%q]}`, base64.StdEncoding.EncodeToString(first.Bytes()))
+	name := fmt.Sprintf("pending-1-%x.json", sha256.Sum256(client.Transfer(2, 5).Encode()))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, name), content, 0o600))
+	f.requireEarlierPayment(repeatedTransfer, first)
+	f.runWallet("lookup "+first.ID().String(), false, "ok")
+	f.runWallet(repeatedTransfer, false, "ok")
+	f.requireBalance(2, 1_000_010)
 }
 
 func TestSavedSuccessDoesNotAnswerForAnOperationThatWasUndone(t *testing.T) {
@@ -269,6 +339,8 @@ func TestRepeatedCommandReplacesAnExpiredTransaction(t *testing.T) {
 	f.ledger.Seal()
 	f.runWallet(repeatedTransfer, false, "ok")
 	f.requireBalance(2, 1_000_005)
+	f.runWallet(repeatedTransfer, false, "ok")
+	f.requireBalance(2, 1_000_010)
 }
 
 func TestRepeatedCommandWithASponsorSharesTheNonce(t *testing.T) {

@@ -17,7 +17,6 @@ import (
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/ledgertest"
 	"github.com/remint/remint/internal/tool/wallet"
 )
@@ -52,17 +51,13 @@ func (f walletFixture) evictDraftNonce() string {
 func (f walletFixture) omitHistories() walletFixture {
 	const procedure = remintv1connect.StorefrontServiceListTransactionsProcedure
 	honest, mux := remintv1connect.NewStorefrontServiceClient(http.DefaultClient, f.gatewayURL), http.NewServeMux()
-	mux.Handle("/", f.ledger.NewHandler(ledgertest.Faults{}))
+	mux.Handle("/", f.ledger.NewHistoryHandler(ledgertest.Faults{}, 1))
 	mux.Handle(procedure, connect.NewUnaryHandler(procedure, func(
 		ctx context.Context, _ *connect.Request[remintv1.ListTransactionsRequest],
 	) (*connect.Response[remintv1.ListTransactionsResponse], error) {
 		return honest.ListTransactions(ctx, connect.NewRequest(&remintv1.ListTransactionsRequest{Account: math.MaxUint64}))
 	}))
-	server := ledgertest.NewServer(mux)
-	server.Start()
-	f.Cleanup(server.Close)
-	f.gatewayURL = server.URL
-	return f
+	return f.withGateway(mux)
 }
 
 func TestRevocationOfAnExecutedDraftIsLateAlthoughTheHistoryOmitsIt(t *testing.T) {
@@ -80,53 +75,37 @@ func TestRevocationOfAnUnusedNonceSucceedsAfterAnEvictionUnderEarlierRules(t *te
 
 func TestRevocationOfADraftOfEarlierRulesFailsAlthoughTheHistoryOmitsIt(t *testing.T) {
 	f := newLedgerFixture(t, ledgertest.NewWithRules(protocol.Rules4), ledgertest.Faults{}).omitHistories()
-	var checkErr error
-	if output, err := f.executeWallet(t.Context(), f.evictDraftNonce()); err == nil {
-		checkErr = fmt.Errorf("the revocation of an executed draft succeeded: %s", output)
-	}
-	knownissue.ExpectFailure(t, checkErr)
+	f.runWallet(f.evictDraftNonce(), true, "the revocation came too late")
+	f.runWallet("revoke --dev-account 3 --nonce 77", false, "ok: revoke")
 }
 
-func TestRevocationBesideUsedNoncesNeedsNoHistory(t *testing.T) {
+func TestRevocationWithoutOldHeightsIsUnknownUntilALookupHasThem(t *testing.T) {
+	f := newLedgerFixture(t, ledgertest.NewWithRules(protocol.Rules4), ledgertest.Faults{})
+	revocation := f.evictDraftNonce()
+	output, err := f.withGateway(f.ledger.NewHistoryHandler(ledgertest.Faults{}, 3)).executeWallet(t.Context(), revocation)
+	require.ErrorContains(t, err, "whether it had been used is unknown")
+	f.runWallet("lookup "+findTransactionID(output), true, "the revocation came too late")
+}
+
+func TestRevocationBesideUsedNoncesNeedsNoOldHeights(t *testing.T) {
 	f := newWalletFixture(t, ledgertest.Faults{})
 	for _, nonce := range []string{"76", "178"} {
 		f.runWallet("transfer --dev-account 3 --to 4 --amount 1 --nonce "+nonce, false, "ok: transfer")
 	}
-	ledger, err := client.New(f.ledger.GenesisFile, client.Config{Gateways: []string{f.gatewayURL}})
-	require.NoError(t, err)
-	defer ledger.Close()
-	mayHaveEvicted, err := wallet.CheckEviction(t.Context(), ledger, client.Event{Account: 3, Nonce: 77})
-	require.NoError(t, err)
-	require.False(t, mayHaveEvicted)
+	f.withGateway(f.ledger.NewHistoryHandler(ledgertest.Faults{}, 3)).runWallet("revoke --dev-account 3 --nonce 77", false, "ok: revoke")
 }
 
-// The test gateway proves only current values, so the test stops at the state before the revocation.
-func TestRevocationOfTheLastUnusedNonceOfAWordNeedsNoHistory(t *testing.T) {
-	f := newWalletFixture(t, ledgertest.Faults{})
-	ledger, err := client.New(f.ledger.GenesisFile, client.Config{Gateways: []string{f.gatewayURL}})
-	require.NoError(t, err)
-	defer ledger.Close()
+func TestRevocationOfTheLastUnusedNonceOfAWordSucceeds(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{}).omitHistories()
+	ledger := f.openClient()
 	key, err := ledger.DeriveDevelopmentKey(3)
 	require.NoError(t, err)
-	signTransfer := func(nonce uint64) protocol.RawTransaction {
-		transaction, err := ledger.SignWithNonce(3, key, client.Transfer(4, 1), nonce, time.Now().Add(time.Hour))
-		require.NoError(t, err)
-		return transaction.Bytes()
-	}
-	checkNextRevocation := func() bool {
-		answer, err := ledger.Read(t.Context(), client.QueryAccount(3))
-		require.NoError(t, err)
-		revocation := client.Event{Account: 3, Nonce: contract.NoncesPerWord, Receipt: &client.Receipt{Height: answer.Height + 1}}
-		mayHaveEvicted, err := wallet.CheckEviction(t.Context(), ledger, revocation)
-		require.NoError(t, err)
-		return mayHaveEvicted
-	}
 	var transactions []protocol.RawTransaction
 	for offset := uint64(1); offset < contract.NoncesPerWord; offset++ {
-		transactions = append(transactions, signTransfer(contract.NoncesPerWord+offset))
+		transaction, err := ledger.SignWithNonce(3, key, client.Transfer(4, 1), contract.NoncesPerWord+offset, time.Now().Add(time.Hour))
+		require.NoError(t, err)
+		transactions = append(transactions, transaction.Bytes())
 	}
 	f.ledger.Seal(transactions...)
-	require.False(t, checkNextRevocation())
-	f.ledger.Seal(signTransfer(contract.NoncesPerWord))
-	require.True(t, checkNextRevocation())
+	f.runWallet(fmt.Sprint("revoke --dev-account 3 --nonce ", contract.NoncesPerWord), false, "ok: revoke")
 }

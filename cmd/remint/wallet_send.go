@@ -54,9 +54,13 @@ func newWalletSendCommand(kind market.OperationKind) *cobra.Command {
 	flags.BoolVar(&send.IsSignOnly, "sign-only", false, "print the signed transaction in base64, and do not send it (its expiry follows this machine's clock)")
 	addDraftFlags(command, &send.Draft)
 	flags.Var(optionalUint64{&send.Nonce}, "nonce", "an order `NUMBER`, with which the signer executes at most one transaction ever")
+	flags.StringVar(&send.IdempotencyKey, "idempotency-key", "",
+		"the payment's unique name, such as an order ID, in at most 255 bytes of `TEXT`: a retry from any machine reports the first outcome")
+	command.MarkFlagsMutuallyExclusive("nonce", "idempotency-key")
 	if kind == market.Revoke {
+		flags.Lookup("idempotency-key").Usage = "the idempotency key `TEXT` of the transaction to revoke"
 		flags.Lookup("nonce").Usage = "the nonce `NUMBER` of the transaction to revoke"
-		requireFlags(command, "nonce")
+		command.MarkFlagsOneRequired("nonce", "idempotency-key")
 	}
 	send.Operation.VisitFields(func(name string, value *uint64) { addFieldFlag(command, kind, name, value) })
 	if send.Operation.HasReference() {

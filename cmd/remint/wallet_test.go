@@ -29,12 +29,19 @@ func newWalletFixture(t *testing.T, faults ledgertest.Faults) walletFixture {
 func newLedgerFixture(t *testing.T, ledger *ledgertest.Ledger, faults ledgertest.Faults) walletFixture {
 	t.Chdir(t.TempDir())
 	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
-	server := ledger.StartGateway(faults)
-	t.Cleanup(server.Close)
 	if err := os.WriteFile("genesis.json", ledger.GenesisFile, 0o644); err != nil {
 		t.Fatal(err)
 	}
-	return walletFixture{t, ledger, server.URL}
+	return walletFixture{T: t, ledger: ledger}.withGateway(ledger.NewHistoryHandler(faults, 1))
+}
+
+// withGateway returns f with a new gateway that runs handler.
+func (f walletFixture) withGateway(handler http.Handler) walletFixture {
+	server := ledgertest.NewServer(handler)
+	server.Start()
+	f.Cleanup(server.Close)
+	f.gatewayURL = server.URL
+	return f
 }
 
 // runWallet checks that the output of a command line, or its error if isFailure, contains expected.

@@ -73,15 +73,11 @@ func ReadKeyFile(path string) (*KeyFile, error) {
 	return &key, nil
 }
 
-// openUnusedKeyFile returns the key at path, which it creates if there is none. A repeated command
+// openKeyFile returns the key at path, which it creates if there is none. A repeated command
 // thus registers the same key again.
-func openUnusedKeyFile(path string) (*KeyFile, error) {
+func openKeyFile(path string) (*KeyFile, error) {
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		return CreateKeyFile(path)
 	}
-	key, err := ReadKeyFile(path)
-	if err == nil && key.Account != nil {
-		return nil, fmt.Errorf("key file %s already belongs to account %d: choose another file name", path, *key.Account)
-	}
-	return key, err
+	return ReadKeyFile(path)
 }

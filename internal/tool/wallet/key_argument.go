@@ -20,6 +20,8 @@ type keyArgument struct {
 	// newKey is the content of newKeyPath, or nil. isNewKeyReused is set if that file existed before the command.
 	newKey         *KeyFile
 	isNewKeyReused bool
+	// mayBeRetry defers checkFileIsUnused until the signing, because the first run may have recorded the account.
+	mayBeRetry bool
 }
 
 // completeOperation sets the key of the operation that signer signs.
@@ -47,10 +49,12 @@ func (k *keyArgument) loadKey(signer client.AccountKey) (key client.AccountKey, 
 	if k.newKeyPath != "" {
 		_, err = os.Stat(k.newKeyPath)
 		k.isNewKeyReused = err == nil
-		if k.newKey, err = openUnusedKeyFile(k.newKeyPath); err != nil {
+		if k.newKey, err = openKeyFile(k.newKeyPath); err != nil {
 			return key, err
+		} else if !k.mayBeRetry {
+			err = k.checkFileIsUnused()
 		}
-		return client.MakeAccountKey(k.newKey.PublicKey), nil
+		return client.MakeAccountKey(k.newKey.PublicKey), err
 	}
 	if err := key.UnmarshalText([]byte(k.publicKey)); err != nil {
 		return key, fmt.Errorf("--public-key: %w: use the output of `remint wallet new-key`", err)
@@ -59,6 +63,14 @@ func (k *keyArgument) loadKey(signer client.AccountKey) (key client.AccountKey, 
 		return key, fmt.Errorf("--public-key %s is not a curve point or has small order, so nobody or anybody could sign for it", key)
 	}
 	return key, nil
+}
+
+// checkFileIsUnused refuses a file of --new-key that has an account.
+func (k *keyArgument) checkFileIsUnused() error {
+	if k.newKey == nil || k.newKey.Account == nil {
+		return nil
+	}
+	return fmt.Errorf("key file %s already belongs to account %d: choose another file name", k.newKeyPath, *k.newKey.Account)
 }
 
 // checkKeyHasNoAccount keeps create_account from giving a second account to the key in an older file of --new-key.
@@ -170,7 +182,7 @@ func (k *keyArgument) markCreation(creationID string) error {
 
 // recordAccount saves in the file of --new-key, if there is one, the account that the successful event gave its key.
 func (k *keyArgument) recordAccount(event client.Event) error {
-	if k.newKey == nil {
+	if k.newKey == nil || k.newKey.Account != nil {
 		return nil
 	}
 	k.newKey.Account = new(getKeyAccount(event))

@@ -22,16 +22,23 @@ const (
 	lockPollInterval   = 20 * time.Millisecond
 )
 
+func getStateDirectory(ledger *client.Client) (string, error) {
+	directory, err := os.UserConfigDir()
+	return filepath.Join(directory, "remint", ledger.Genesis().GenesisHash.String()), err
+}
+
 // getStatePath returns the path of the wallet's file of kind for operation of account on the network of ledger.
 func getStatePath(ledger *client.Client, kind string, account uint64, operation client.Operation) (string, error) {
-	directory, err := os.UserConfigDir()
-	name := fmt.Sprintf("%s-%d-%x.json", kind, account, sha256.Sum256(operation.Encode()))
-	return filepath.Join(directory, "remint", ledger.Genesis().GenesisHash.String(), name), err
+	directory, err := getStateDirectory(ledger)
+	return filepath.Join(directory, fmt.Sprintf("%s-%d-%x.json", kind, account, sha256.Sum256(operation.Encode()))), err
 }
+
+var errLocked = errors.New("another process is sending the same operation")
 
 type pendingFile struct {
 	Version      int      `json:"version"`
 	Transactions [][]byte `json:"transactions"`
+	IsReported   bool     `json:"reported,omitempty"`
 }
 
 // pendingRecord holds what the wallet has signed for one operation of one account, until it has reported the outcome.
@@ -40,20 +47,24 @@ type pendingRecord struct {
 	path         string
 	lock         *os.File
 	transactions []*client.Transaction
+	// isReported is set once an equal payment has been refused because of the record. That command may be repeated at any
+	// time, so only a lookup removes the record.
+	isReported bool
 }
 
 // openPendingRecord waits until no other process holds the record at path. The caller calls releaseLock.
-func openPendingRecord(ctx context.Context, ledger *client.Client, path string) (*pendingRecord, error) {
+// isAnnounced is as in acquireLock.
+func openPendingRecord(ctx context.Context, ledger *client.Client, path string, isAnnounced bool) (*pendingRecord, error) {
 	err := os.MkdirAll(filepath.Dir(path), 0o700)
 	if err != nil {
 		return nil, err
 	}
 	record := &pendingRecord{path: path}
-	record.lock, err = acquireLock(ctx, path+".lock")
+	record.lock, err = acquireLock(ctx, path+".lock", isAnnounced)
 	if err != nil {
 		return nil, err
 	}
-	err = record.readTransactions(ledger)
+	err = record.readFile(ledger)
 	if err != nil {
 		record.releaseLock()
 		return nil, err
@@ -62,7 +73,8 @@ func openPendingRecord(ctx context.Context, ledger *client.Client, path string) 
 }
 
 // acquireLock returns the exclusively locked file at path. Its holder removes it, so a waiter opens it again.
-func acquireLock(ctx context.Context, path string) (*os.File, error) {
+// If isAnnounced is set, a waiter gives the file a length of 1, which the holder can see.
+func acquireLock(ctx context.Context, path string, isAnnounced bool) (*os.File, error) {
 	for {
 		file, err := os.OpenFile(path, os.O_CREATE|os.O_RDWR, privateFileMode)
 		if err != nil {
@@ -74,13 +86,16 @@ func acquireLock(ctx context.Context, path string) (*os.File, error) {
 		if err == nil && os.SameFile(locked, current) {
 			return file, nil
 		}
+		if errors.Is(err, unix.EWOULDBLOCK) && isAnnounced {
+			err = file.Truncate(1)
+		}
 		file.Close()
 		if err != nil && !errors.Is(err, unix.EWOULDBLOCK) {
 			return nil, fmt.Errorf("lock %s: %w", path, err)
 		}
 		select {
 		case <-ctx.Done():
-			return nil, fmt.Errorf("another process is sending the same operation: %w", ctx.Err())
+			return nil, fmt.Errorf("%w: %w", errLocked, ctx.Err())
 		case <-time.After(lockPollInterval):
 		}
 	}
@@ -93,7 +108,13 @@ func releaseLock(lock *os.File) {
 
 func (r *pendingRecord) releaseLock() { releaseLock(r.lock) }
 
-func (r *pendingRecord) readTransactions(ledger *client.Client) error {
+// hasWaiter reports whether an equal payment has begun while this process held the record.
+func (r *pendingRecord) hasWaiter() bool {
+	info, err := r.lock.Stat()
+	return err != nil || info.Size() > 0
+}
+
+func (r *pendingRecord) readFile(ledger *client.Client) error {
 	var saved pendingFile
 	switch err := fileio.ReadJSON(r.path, &saved); {
 	case errors.Is(err, fs.ErrNotExist):
@@ -103,6 +124,7 @@ func (r *pendingRecord) readTransactions(ledger *client.Client) error {
 	case saved.Version != pendingFileVersion:
 		return fmt.Errorf("%s has version=%d, expected %d", r.path, saved.Version, pendingFileVersion)
 	}
+	r.isReported = saved.IsReported
 	for _, data := range saved.Transactions {
 		transaction, err := ledger.ParseTransaction(data)
 		if err != nil {
@@ -113,57 +135,50 @@ func (r *pendingRecord) readTransactions(ledger *client.Client) error {
 	return nil
 }
 
-// writeTransactions durably replaces the content of the record.
-func (r *pendingRecord) writeTransactions(transactions []*client.Transaction) error {
-	saved := pendingFile{Version: pendingFileVersion}
-	for _, transaction := range transactions {
+// writeFile durably replaces the content of the record.
+func (r *pendingRecord) writeFile() error {
+	saved := pendingFile{Version: pendingFileVersion, IsReported: r.isReported}
+	for _, transaction := range r.transactions {
 		saved.Transactions = append(saved.Transactions, transaction.Bytes())
 	}
 	return fileio.WriteJSON(r.path, saved, privateFileMode)
 }
 
-func (r *pendingRecord) removeFile() error {
-	return errors.Join(os.Remove(r.path), fileio.SyncDirectory(filepath.Dir(r.path)))
+func (r *pendingRecord) markReported() error {
+	if r.isReported || len(r.transactions) == 0 {
+		return nil
+	}
+	r.isReported = true
+	return r.writeFile()
 }
+
+// removeFile is the last step of a command. It does not sync, because a kill between the removal and the exit would invite a
+// retry without a record, whereas a record that returns after a power loss only needs a lookup.
+func (r *pendingRecord) removeFile() error { return os.Remove(r.path) }
 
 func (r *pendingRecord) hasTransaction(id client.Hash) bool {
 	return slices.ContainsFunc(r.transactions, func(t *client.Transaction) bool { return t.ID() == id })
 }
 
-// findPendingPath searches the records of the sender of event for its transaction, without their locks. A record is named
-// after the operation of its command line, which the transaction may have in another form.
-func findPendingPath(ledger *client.Client, event client.Event) (path string, found bool) {
-	path, err := getStatePath(ledger, "pending", event.Account, event.Operation)
+// findPendingRecord opens the record with the transaction id, or returns nil. The caller calls releaseLock.
+func findPendingRecord(ctx context.Context, ledger *client.Client, id client.Hash) (*pendingRecord, error) {
+	directory, err := getStateDirectory(ledger)
 	if err != nil {
-		return "", false
+		return nil, nil // No command can have saved a record.
 	}
-	directory := filepath.Dir(path)
-	names, _ := fs.Glob(os.DirFS(directory), fmt.Sprintf("pending-%d-*.json", event.Account)) // The pattern is well-formed.
+	names, _ := fs.Glob(os.DirFS(directory), "pending-*.json") // The pattern is well-formed.
 	for _, name := range names {
-		record := pendingRecord{path: filepath.Join(directory, name)}
-		if record.readTransactions(ledger) == nil && record.hasTransaction(event.Transaction.ID()) {
-			return record.path, true
+		unlocked := pendingRecord{path: filepath.Join(directory, name)}
+		if unlocked.readFile(ledger) != nil || !unlocked.hasTransaction(id) {
+			continue
 		}
+		record, err := openPendingRecord(ctx, ledger, unlocked.path, false)
+		if err != nil || record.hasTransaction(id) {
+			return record, err
+		}
+		record.releaseLock()
 	}
-	return "", false
-}
-
-// removePendingRecord removes the record that holds the transaction of event, whose outcome the wallet has printed.
-func removePendingRecord(ctx context.Context, session *Session, event client.Event) error {
-	path, found := findPendingPath(session.Ledger, event)
-	if !found {
-		return nil
-	}
-	record, err := openPendingRecord(ctx, session.Ledger, path)
-	if err != nil {
-		return err
-	}
-	defer record.releaseLock()
-	if !record.hasTransaction(event.Transaction.ID()) {
-		return nil
-	}
-	fmt.Fprintln(session.Stderr, "This is the outcome of the unfinished command. Repeating it now sends a new transaction.")
-	return record.removeFile()
+	return nil, nil
 }
 
 // findStateFile returns the result of getStatePath, if that file exists.

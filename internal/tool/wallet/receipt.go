@@ -1,7 +1,7 @@
 package wallet
 
 import (
-	"context"
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -74,9 +74,15 @@ func checkReceiptPath(path string) error {
 	return nil
 }
 
-// writeReceiptFile saves event, unless path is empty.
+// writeReceiptFile saves event, unless path is empty. It replaces only a receipt of the same transaction.
 func writeReceiptFile(path string, event client.Event) error {
 	err := checkReceiptPath(path)
+	if saved := new(receiptFile); err != nil && fileio.ReadJSON(path, saved) == nil && bytes.Equal(saved.Transaction, event.Transaction.Bytes()) {
+		if saved.Amounts != nil {
+			return nil // It has every proof, which event may lack.
+		}
+		err = nil
+	}
 	if err == nil && path != "" {
 		err = fileio.WriteJSON(path, makeReceiptFile(event), 0o644)
 	}
@@ -84,21 +90,6 @@ func writeReceiptFile(path string, event client.Event) error {
 		return fmt.Errorf("save the receipt: %w; fetch it again with `remint wallet lookup %s --receipt FILE`", err, event.Transaction.ID())
 	}
 	return nil
-}
-
-// LookUpTransaction prints the outcome of the transaction id, and saves its receipt unless receiptPath is empty.
-func LookUpTransaction(ctx context.Context, session *Session, id client.Hash, receiptPath string) error {
-	event, err := session.Ledger.GetTransaction(ctx, id)
-	if err != nil {
-		return fmt.Errorf("%w\nThat is no proof: the transaction may have executed, or may execute until the expiry "+
-			"that its command or `remint wallet show-draft` printed. Check `remint status` and look again", err)
-	}
-	err = errors.Join(session.printLine(formatEvent(event, session.IsJSON)), writeReceiptFile(receiptPath, event),
-		recordNewKeys(ctx, session, event))
-	if err != nil {
-		return err
-	}
-	return removePendingRecord(ctx, session, event)
 }
 
 // VerifyReceipt prints the outcome that the receipt file at path proves. It needs no session.Ledger.

@@ -21,12 +21,6 @@ var unchangedCodes = map[client.OperationKind]string{
 	client.KindCancelRecovery: "no_recovery",
 }
 
-// repeatableKinds has the operations that can succeed twice with the same fields, and then have their effect twice.
-var repeatableKinds = []client.OperationKind{
-	client.KindTransfer, client.KindBuyDrop, client.KindBuyItem, client.KindTransferItem, client.KindEnterRaffle,
-	client.KindCreateAccount, client.KindRotateKey, client.KindFinishRecovery,
-}
-
 // attempt is the result of submitting transaction.
 type attempt struct {
 	transaction *client.Transaction
@@ -63,29 +57,39 @@ func (a attempt) isRejected() bool {
 	return !a.isExecuted() && !a.isExpired() && (a.err == nil || errors.As(a.err, new(*client.RefusalError)))
 }
 
-// sendOnce sends the operation of a command without --nonce. While an earlier run of the command has not reported a
-// final outcome, it resolves the transaction of that run instead.
-func (s *Send) sendOnce(ctx context.Context, session *Session, account uint64, key client.Signer) error {
-	var record *pendingRecord
+// sendOnce sends the operation of a command without a nonce or an idempotency key. While a record of the command exists, it
+// first resolves the saved transactions, and signs only if none of them can take effect beside a new one.
+func (s *Send) sendOnce(ctx context.Context, session *Session, account uint64, key client.Signer) (err error) {
 	// The name of the record must not depend on the rules, which can change before a repetition.
-	path, err := getStatePath(session.Ledger, "pending", account, *cmp.Or(s.boundedPurchase, &s.Operation))
-	if err == nil {
-		record, err = openPendingRecord(ctx, session.Ledger, path)
-	}
+	path, err := getStatePath(session.Ledger, "pending", account, s.Operation)
 	if err != nil {
 		return explainRecordError(err)
 	}
-	defer record.releaseLock()
+	record, err := openPendingRecord(ctx, session.Ledger, path, s.isPayment())
+	if errors.Is(err, errLocked) && s.isPayment() {
+		if held := (pendingRecord{path: path}); held.readFile(session.Ledger) == nil && len(held.transactions) > 0 {
+			return explainEarlierPayment(held.transactions[len(held.transactions)-1], err)
+		}
+		return fmt.Errorf("%w: %w", ErrEarlierPayment, err)
+	} else if err != nil {
+		return explainRecordError(err)
+	}
+	defer func() {
+		if errors.Is(err, ErrEarlierPayment) || record.hasWaiter() {
+			err = errors.Join(err, record.markReported())
+		}
+		record.releaseLock()
+	}()
 	var rejected []attempt
-	var nonceErr error
+	var unproven *attempt
 	_, isReversible := unchangedCodes[s.Operation.Kind]
 	for _, transaction := range record.transactions {
-		fmt.Fprintf(session.Stderr, "An earlier run of this command did not finish. Resolving its transaction, "+
-			"which has expiry %s.\n", transaction.Expiry().Format(time.RFC3339))
+		fmt.Fprintf(session.Stderr, "An equal command is unresolved. Resolving its transaction, which has expiry %s.\n",
+			transaction.Expiry().Format(time.RFC3339))
 		result := makeAttempt(ctx, session, transaction)
 		result.isOfEarlierRun = true
 		if errors.Is(result.err, client.ErrNonceEvicted) {
-			result.err = checkEvictedNonce(ctx, session.Ledger, account, transaction)
+			result.err = cmp.Or(session.Ledger.CheckExpiry(ctx, transaction), result.err)
 		}
 		switch {
 		case isReversible && result.isExecuted():
@@ -94,35 +98,24 @@ func (s *Send) sendOnce(ctx context.Context, session *Session, account uint64, k
 				fmt.Fprintf(session.Stderr, "It succeeded at height %d, but may have been undone.\n", result.receipt.Height)
 				s.earlierSuccess = &result
 			}
-		case s.isAmbiguousSuccess(ctx, session, result):
-			return fmt.Errorf("this run sent no new transaction: an earlier run of the command succeeded at %s, with transaction %s\n"+
-				"If this was a retry, nothing is left to send. To execute the operation again, add a new --nonce, or run "+
-				"`remint wallet lookup %[2]s` and then repeat the command", result.receipt.Time.UTC().Format(time.RFC3339), transaction.ID())
 		case result.isExpired():
 		case result.isRejected():
 			rejected = append(rejected, result)
 		case errors.Is(result.err, client.ErrNonceUsed), errors.Is(result.err, client.ErrNonceEvicted):
-			nonceErr = result.err // A later transaction of the record may have the receipt.
+			unproven = &result // A later transaction of the record may have the receipt.
 		default:
 			return s.reportRecordedAttempt(ctx, session, record, result)
 		}
 	}
-	if nonceErr != nil && !isReversible {
-		return fmt.Errorf("the earlier run has no receipt: %w\nCheck `remint wallet history %d`. To send the operation "+
-			"again, add a new --nonce or delete %s", nonceErr, account, record.path)
+	if unproven == nil || isReversible {
+		return s.signAndRecord(ctx, session, record, rejected, account, key)
 	}
-	return s.signAndRecord(ctx, session, record, rejected, account, key)
-}
-
-// isAmbiguousSuccess reports whether the saved transaction of result has succeeded, but this run may ask for a second execution. A run
-// counts as a retry until that transaction's expiry, or if its file of --new-key still lacks the account.
-func (s *Send) isAmbiguousSuccess(ctx context.Context, session *Session, result attempt) bool {
-	if !result.isExecuted() || result.receipt.Status != client.StatusOK ||
-		!slices.Contains(repeatableKinds, s.Operation.Kind) || s.keyArgument.newKey != nil {
-		return false
+	err = fmt.Errorf("the earlier run has no receipt: %w\nCheck `remint wallet history %d`, or ask a gateway with older heights. "+
+		"Deleting %s discards that transaction", unproven.err, account, record.path)
+	if s.isPayment() {
+		return explainEarlierPayment(unproven.transaction, err)
 	}
-	session.correctClock(ctx)
-	return session.Ledger.Now().After(result.transaction.Expiry())
+	return err
 }
 
 // signAndRecord saves and sends a new transaction. It shares the nonce of the rejected ones, and is needed only if
@@ -130,6 +123,9 @@ func (s *Send) isAmbiguousSuccess(ctx context.Context, session *Session, result 
 func (s *Send) signAndRecord(
 	ctx context.Context, session *Session, record *pendingRecord, rejected []attempt, account uint64, key client.Signer,
 ) error {
+	if err := s.adaptToRules(ctx, session.Ledger); err != nil {
+		return err
+	}
 	if len(rejected) > 0 {
 		s.options.Nonce = new(rejected[0].transaction.Nonce())
 	}
@@ -147,8 +143,8 @@ func (s *Send) signAndRecord(
 		}
 		transactions = append(transactions, result.transaction)
 	}
-	err = record.writeTransactions(append(transactions, transaction))
-	if err != nil {
+	record.transactions = append(transactions, transaction)
+	if err := record.writeFile(); err != nil {
 		return explainRecordError(err)
 	}
 	return s.reportRecordedAttempt(ctx, session, record, makeAttempt(ctx, session, transaction))
@@ -165,6 +161,9 @@ func describeSigners(transaction *client.Transaction) string {
 // reportRecordedAttempt removes record once it has reported an execution. It keeps it after a success that it could
 // not print or save, because the exit code then invites a retry.
 func (s *Send) reportRecordedAttempt(ctx context.Context, session *Session, record *pendingRecord, result attempt) error {
+	if result.isOfEarlierRun && s.isPayment() {
+		return s.reportEarlierPayment(ctx, session, result)
+	}
 	if s.earlierSuccess != nil && result.hasCode(unchangedCodes[s.Operation.Kind]) && s.confirmKeys(ctx, session) {
 		result = *s.earlierSuccess
 	}
@@ -173,13 +172,21 @@ func (s *Send) reportRecordedAttempt(ctx context.Context, session *Session, reco
 		err = fmt.Errorf("%w\nAn earlier run of this command succeeded at height %d, with transaction %s",
 			err, s.earlierSuccess.receipt.Height, s.earlierSuccess.transaction.ID())
 	}
-	switch {
-	case result.isExecuted() && (err == nil || result.receipt.Status == client.StatusFailed):
+	if err == nil && errors.Is(ctx.Err(), context.Canceled) {
+		// The sender of a signal, such as timeout(1), takes the command for unfinished, whatever its exit code.
+		err = ctx.Err()
+	}
+	switch isReported := result.isExecuted() && (err == nil || result.receipt.Status == client.StatusFailed); {
+	case isReported && (record.isReported || record.hasWaiter()):
+		fmt.Fprintf(session.Stderr, "An equal command was refused meanwhile, and is refused until `remint wallet lookup %s`.\n",
+			result.transaction.ID())
+		return err
+	case isReported:
 		return errors.Join(err, record.removeFile())
 	case result.isExpired():
 		return err
 	}
-	return fmt.Errorf("%w\nOn this machine, the same command resolves this transaction and does not execute a second one", err)
+	return fmt.Errorf("%w\nOn this machine, the same command reports this transaction and does not execute a second one", err)
 }
 
 // confirmKeys reads whether the account's keys are as earlierSuccess left them, if the unchanged code also occurs with other values.
@@ -200,5 +207,5 @@ func (s *Send) confirmKeys(ctx context.Context, session *Session) bool {
 
 func explainRecordError(err error) error {
 	return fmt.Errorf("nothing was sent: the record of this command: %w\nThe wallet saves each transaction in the user's "+
-		"configuration directory, which XDG_CONFIG_HOME selects. A command with --nonce needs no record", err)
+		"configuration directory, which XDG_CONFIG_HOME selects. A command with --idempotency-key needs no record", err)
 }

@@ -24,15 +24,15 @@ type Send struct {
 	// NewKeyPath names the file of the key that Operation adds. PublicKey gives that key in hexadecimal instead.
 	NewKeyPath, PublicKey string
 	// Nonce is the permanent nonce that the user has chosen, or nil.
-	Nonce       *uint64
-	Draft       DraftTarget
-	ReceiptPath string
-	IsSignOnly  bool
+	Nonce *uint64
+	// IdempotencyKey, unless it is empty, names the transaction and selects its nonce.
+	IdempotencyKey string
+	Draft          DraftTarget
+	ReceiptPath    string
+	IsSignOnly     bool
 
 	keyArgument keyArgument
 	options     client.SignOptions
-	// boundedPurchase is the operation of the command line, if rules version 1 has required another form.
-	boundedPurchase *client.Operation
 	// earlierSuccess is the transaction of an interrupted run, if this run sends the operation again.
 	earlierSuccess *attempt
 }
@@ -41,9 +41,17 @@ type Send struct {
 func (s *Send) Run(ctx context.Context, session *Session) error {
 	s.keyArgument = keyArgument{operation: &s.Operation, newKeyPath: s.NewKeyPath, publicKey: s.PublicKey}
 	s.options.Nonce = s.Nonce
+	if s.IdempotencyKey != "" {
+		nonce, err := client.DeriveNonce(s.IdempotencyKey)
+		if err != nil {
+			return fmt.Errorf("--idempotency-key: %w", err)
+		}
+		s.options.Nonce = &nonce
+		s.keyArgument.mayBeRetry = s.Draft.Path == "" && !s.IsSignOnly
+	}
 	if s.keyArgument.createsAccount() {
 		// Concurrent commands would otherwise all read the key file before markCreation.
-		lock, err := acquireLock(ctx, s.NewKeyPath+".lock")
+		lock, err := acquireLock(ctx, s.NewKeyPath+".lock", false)
 		if err != nil {
 			return fmt.Errorf("--new-key %s: %w", s.NewKeyPath, err)
 		}
@@ -87,20 +95,24 @@ func (s *Send) draftOperation(ctx context.Context, session *Session) error {
 
 func (s *Send) sendOperation(ctx context.Context, session *Session) error {
 	account, key, err := s.Signer.loadSigner(ctx, session)
-	err = cmp.Or(err, checkReceiptPath(s.ReceiptPath))
 	if err != nil {
 		return err
 	}
-	err = s.adaptToRules(ctx, session.Ledger)
-	if err != nil {
-		return err
+	if s.Operation.MaxPrice == client.AnyPrice && !s.Operation.HasCreator {
+		s.Operation.HasMaxPrice = false
 	}
 	err = s.loadArguments(ctx, session, client.MakeAccountKey(key.Public()))
+	switch {
+	case err != nil, s.IsSignOnly: // With --sign-only there may be no network to ask for its rules.
+	case s.IdempotencyKey != "":
+		return s.sendIdempotently(ctx, session, account, key)
+	case s.options.Nonce == nil:
+		return s.sendOnce(ctx, session, account, key)
+	default:
+		err = s.adaptToRules(ctx, session.Ledger)
+	}
 	if err != nil {
 		return err
-	}
-	if !s.IsSignOnly && s.options.Nonce == nil {
-		return s.sendOnce(ctx, session, account, key)
 	}
 	transaction, err := s.signOperation(ctx, session, account, key, false)
 	if err != nil {
@@ -118,6 +130,9 @@ func (s *Send) signOperation(
 ) (*client.Transaction, error) {
 	if s.IsSignOnly {
 		return session.Ledger.SignWithOptions(ctx, account, key, s.Operation, s.options)
+	}
+	if err := cmp.Or(checkReceiptPath(s.ReceiptPath), s.keyArgument.checkFileIsUnused()); err != nil {
+		return nil, err
 	}
 	session.correctClock(ctx)
 	creationID := s.keyArgument.makeCreationID(account, s.options.Nonce)
@@ -185,18 +200,10 @@ func formatOutcome(event client.Event, isOfEarlierRun, isJSON bool) string {
 	}
 }
 
-// adaptToRules makes ledger learn the rules version, and gives the operation a form that is valid in
-// it. With --sign-only there may be no network to ask.
+// adaptToRules makes ledger learn the rules version, and gives the operation a form that is valid in it.
 func (s *Send) adaptToRules(ctx context.Context, ledger *client.Client) error {
-	if s.Operation.MaxPrice == client.AnyPrice && !s.Operation.HasCreator {
-		s.Operation.HasMaxPrice = false
-	}
-	if s.IsSignOnly {
-		return nil
-	}
 	rules, err := ledger.GetRulesVersion(ctx)
 	if err == nil && rules == protocol.Rules1 && s.Operation.Kind == market.BuyDrop {
-		s.boundedPurchase = new(s.Operation)
 		s.Operation, err = checkPurchaseLocally(ctx, ledger, s.Operation)
 	}
 	requiredRules := s.Operation.GetRequiredRules()
