@@ -66,6 +66,8 @@ func (c *core) open(env node.Env, config Config, advance func(), onBlock func(*p
 func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block), onSlot func(*slot)) {
 	config, advance := &c.config, c.advance
 	c.env = env
+	c.ledger.ancestry.EnterEpoch(config.Committee)
+	c.ledger.ancestry.AddSealed(c.ledger.seal.Header)
 	c.window = newWindow(env, config.Committee, c.ledger.getHeight(), advance)
 	c.snapshots.followEpoch(env, config.Committee)
 	c.records = &recordCursor{committee: config.Committee, ledger: c.ledger, nextHeight: c.ledger.getHeight() + 1}

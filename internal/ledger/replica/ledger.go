@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/remint/remint/internal/ledger/ancestry"
 	"github.com/remint/remint/internal/ledger/archive"
 	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/ledger/state"
@@ -24,6 +25,7 @@ type ledger struct {
 	state        *State
 	store        *blockstore.Store
 	links        *archive.Links
+	ancestry     *ancestry.Store
 	checkpointer *checkpointer
 	// seal is the latest seal whose commit has completed, and durableSeal the latest that is synced.
 	seal, durableSeal protocol.Seal
@@ -56,6 +58,9 @@ func openLedger(env node.Env, config *Config) (*ledger, error) {
 	if l.links, err = archive.LoadLinks(env, l.store); err != nil {
 		return nil, err
 	}
+	if l.ancestry, err = ancestry.Open(env); err != nil {
+		return nil, err
+	}
 	l.sealedHeightGauge.Set(float64(l.getHeight()))
 	return l, l.store.LoadExtent()
 }
@@ -71,6 +76,7 @@ func (l *ledger) installSnapshot(record snapshotRecord, done func()) {
 			l.state.seal.Store(&record.Seal)
 			l.state.completeHeight.Store(record.CompleteHeight)
 			l.sealedHeightGauge.Set(float64(baseHeight))
+			l.ancestry.AddSealed(record.Seal.Header)
 			done()
 		})
 	})
@@ -101,6 +107,7 @@ func (l *ledger) startCommit(blocks []*Sealed, seal protocol.Seal, isExecuted bo
 		parallel.ForEach(2, func(taskIndex int) {
 			if taskIndex == 0 {
 				byteCount, err = l.store.AppendBlocks(blocks)
+				l.ancestry.AddBlocks(listResults(blocks), &blocks[len(blocks)-1].Block.Block.Header.ChainState)
 			} else if !isExecuted {
 				entries = mergeWrites(blocks)
 			}

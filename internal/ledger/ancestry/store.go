@@ -1,0 +1,222 @@
+package ancestry
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/remint/remint/internal/ledger/heights"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/storage"
+	"github.com/remint/remint/internal/wire"
+)
+
+// The tables of the store. The numbers are part of the format.
+const (
+	headerTable  = 'h' // Height to ResultHeader.
+	subtreeTable = 's' // Level and index to the hash of a subtree of the accumulator.
+	extentTable  = 'x' // One key, which holds the extent.
+)
+
+const extentVersion = 1
+
+var (
+	// ErrUnproven reports a height that the node has not traced from its own seals yet.
+	ErrUnproven = errors.New("this node has not yet traced the height from its own seals")
+	// ErrOtherChain reports a result that is no ancestor of the node's seals.
+	ErrOtherChain = errors.New("it is not of this node's chain")
+)
+
+// extent describes the content of the store. It is immutable, and is written after all that it names.
+type extent struct {
+	// stored holds the heights with a header.
+	stored heights.Set
+	// accumulatedHeight is the number of leaves of the latest committed accumulator. Up to there, the store has each
+	// subtree from minStoredLevel on whose leaves are stored or omitted.
+	accumulatedHeight uint64
+}
+
+// Code implements wire.Coder.
+func (e *extent) Code(c *wire.Codec) {
+	c.Version("ancestry extent", extentVersion)
+	e.stored.Code(c)
+	wire.Uint(c, &e.accumulatedHeight)
+}
+
+// Store holds the result headers of the node's chain. It is safe for concurrent use, and its calls block. A failure of the
+// disk stops the node.
+type Store struct {
+	env     node.Env
+	records storage.Store
+	// writeMutex serializes the writes.
+	writeMutex sync.Mutex
+	extent     atomic.Pointer[extent]
+	epoch      atomic.Pointer[epoch]
+}
+
+// Open opens the store. The caller continues with EnterEpoch.
+func Open(env node.Env) (*Store, error) {
+	records, err := env.OpenStore("ancestry", storage.Small)
+	if err != nil {
+		return nil, err
+	}
+	s, stored := &Store{env: env, records: records}, &extent{}
+	if _, err := storage.LoadRecord(records, extentTable, stored); err != nil {
+		return nil, fmt.Errorf("read the extent of store ancestry: %w", err)
+	}
+	s.extent.Store(stored)
+	return s, nil
+}
+
+// EnterEpoch adds the last result of each epoch before that of committee. It must precede the epoch's first AddBlocks.
+func (s *Store) EnterEpoch(committee *protocol.Committee) {
+	s.epoch.Store(newEpoch(committee))
+	for ; committee.Previous != nil; committee = committee.Previous {
+		s.AddSealed(committee.GetBaseSeal().Header)
+	}
+}
+
+// Sync makes the headers durable. Those that a crash loses are traced again.
+func (s *Store) Sync() error { return s.reportFailure(s.records.Sync()) }
+
+func (s *Store) reportFailure(err error) error {
+	if err != nil {
+		err = fmt.Errorf("store ancestry: %w", err)
+		s.env.Fail(err)
+	}
+	return err
+}
+
+// GetStored returns the heights that have a header.
+func (s *Store) GetStored() heights.Set { return s.extent.Load().stored }
+
+// ListProven returns the heights whose result ID is known: the stored ones and their parents.
+func (s *Store) ListProven() (proven heights.Set) {
+	for _, span := range s.GetStored() {
+		proven = proven.AddRange(heights.Range{First: max(span.First-1, 1), Last: span.Last})
+	}
+	return proven
+}
+
+// GetHeader returns the result header of height, or ErrUnproven.
+func (s *Store) GetHeader(height uint64) (*protocol.ResultHeader, error) {
+	data, found, err := s.records.Get(storage.MakeKey(headerTable, height))
+	if err == nil && !found {
+		return nil, fmt.Errorf("height %d: %w", height, ErrUnproven)
+	}
+	var header protocol.ResultHeader
+	if err == nil {
+		err = wire.Decode(data, &header)
+	}
+	return &header, s.reportFailure(err)
+}
+
+// GetResultID returns the result ID of height, or ErrUnproven.
+func (s *Store) GetResultID(height uint64) (protocol.Hash, error) {
+	header, err := s.GetHeader(height)
+	if err == nil {
+		return header.ComputeID(), nil
+	}
+	if child, childErr := s.GetHeader(height + 1); childErr == nil {
+		return child.Parent, nil
+	}
+	return protocol.Hash{}, err
+}
+
+// CheckResult returns nil if header is of the node's chain, and otherwise ErrOtherChain or ErrUnproven.
+func (s *Store) CheckResult(header *protocol.ResultHeader) error {
+	expectedID, err := s.GetResultID(header.Height)
+	if err != nil {
+		return err
+	}
+	return checkID(header, expectedID)
+}
+
+func checkID(header *protocol.ResultHeader, expectedID protocol.Hash) error {
+	if resultID := header.ComputeID(); resultID != expectedID {
+		return fmt.Errorf("%w: the result of height %d is %s, expected %s", ErrOtherChain, header.Height, resultID, expectedID)
+	}
+	return nil
+}
+
+// AddSealed adds results that the node has from its own disk, its transitions or its consensus nodes.
+func (s *Store) AddSealed(headers ...protocol.ResultHeader) { s.addTrusted(headers, nil) }
+
+// AddBlocks is AddSealed for the consecutive results of a commit, which ends with the block that has chainState.
+func (s *Store) AddBlocks(headers []protocol.ResultHeader, chainState *protocol.ChainState) {
+	s.addTrusted(headers, chainState)
+}
+
+// addTrusted empties a store that contradicts headers, because it then comes from another ledger.
+func (s *Store) addTrusted(headers []protocol.ResultHeader, chainState *protocol.ChainState) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	proven := s.ListProven()
+	for index := range headers {
+		header := &headers[index]
+		if !proven.ContainsRange(heights.Range{First: header.Height, Last: header.Height}) {
+			continue
+		}
+		if err := s.CheckResult(header); errors.Is(err, ErrOtherChain) {
+			s.env.Logger().Error("tracing all heights again, because a seal contradicts the stored results", "error", err)
+			var batch storage.Batch
+			batch.DeleteRange(storage.MakeKey(headerTable), storage.MakeKey(extentTable+1))
+			s.extent.Store(&extent{})
+			_ = s.reportFailure(s.records.Apply(&batch))
+			break
+		}
+	}
+	_ = s.reportFailure(s.storeHeaders(headers, chainState))
+}
+
+// AddAncestors adds headers, which descend by one from a proven height, up to the first that is not of the node's chain.
+func (s *Store) AddAncestors(headers []protocol.ResultHeader) (addedCount int, err error) {
+	if len(headers) == 0 {
+		return 0, nil
+	}
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	for err = s.CheckResult(&headers[0]); err == nil; err = checkID(&headers[addedCount], headers[addedCount-1].Parent) {
+		if addedCount++; addedCount == len(headers) {
+			break
+		}
+	}
+	return addedCount, errors.Join(err, s.reportFailure(s.storeHeaders(headers[:addedCount], nil)))
+}
+
+// storeHeaders needs writeMutex. chainState is nil unless the headers are those of a commit.
+func (s *Store) storeHeaders(headers []protocol.ResultHeader, chainState *protocol.ChainState) error {
+	var batch storage.Batch
+	previous := s.extent.Load()
+	next := *previous
+	for index := range headers {
+		if height := headers[index].Height; height > 0 {
+			batch.Set(storage.MakeKey(headerTable, height), wire.Encode(&headers[index]))
+			next.stored = next.stored.AddRange(heights.Range{First: height, Last: height})
+		}
+	}
+	if chainState != nil && len(chainState.ResultPeaks) > 0 {
+		next.accumulatedHeight = max(next.accumulatedHeight, chainState.SealedHeight)
+		if !next.stored.ContainsRange(heights.Range{First: 1, Last: chainState.SealedHeight}) {
+			addPeaks(&batch, chainState.GetAccumulator())
+		}
+	}
+	if err := s.records.Apply(&batch); err != nil {
+		return err
+	}
+	for _, span := range next.listAccumulated().RemoveRanges(previous.listAccumulated()...) {
+		if err := s.storeSubtrees(span, next.accumulatedHeight); err != nil {
+			return err
+		}
+	}
+	batch = storage.Batch{}
+	batch.Set(storage.MakeKey(extentTable), wire.Encode(&next))
+	s.extent.Store(&next)
+	return s.records.Apply(&batch)
+}
+
+func (e *extent) listAccumulated() heights.Set {
+	return e.stored.IntersectSet(heights.MakeSet(1, e.accumulatedHeight))
+}
