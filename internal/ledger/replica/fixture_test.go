@@ -27,6 +27,16 @@ type workload struct {
 	keyCount, transactionCount int
 	// valuePadding lengthens each written value.
 	valuePadding int
+	// isDeleting makes the upper half of the keys deletable, and most writes of those deletions.
+	isDeleting bool
+}
+
+func (w workload) makeStateKey(number int) state.Key {
+	key := makeKey(number)
+	if w.isDeleting && number >= w.keyCount/2 {
+		key[0] = protocol.ActivationTable + 1
+	}
+	return key
 }
 
 func makeKey(number int) (key state.Key) {
@@ -38,7 +48,7 @@ func makeKey(number int) (key state.Key) {
 func (w workload) emitGenesis(emit func(state.Section) bool) error {
 	emit(func(add func(state.Entry)) error {
 		for number := 0; number < w.keyCount; number += 2 {
-			add(state.Entry{Key: makeKey(number), Leaf: state.Leaf{Value: make([]byte, 40)}})
+			add(state.Entry{Key: w.makeStateKey(number), Leaf: state.Leaf{Value: make([]byte, 40)}})
 		}
 		return nil
 	})
@@ -62,13 +72,15 @@ func (w workload) executeChunk(trie *state.Trie, height uint64, header protocol.
 	for _, transaction := range batch.Transactions {
 		outcomeLeaves = append(outcomeLeaves, protocol.HashOutcome(transaction.ComputeID(), protocol.Outcome{}))
 		for range 3 {
-			keys[makeKey(random.IntN(w.keyCount))] = true
+			keys[w.makeStateKey(random.IntN(w.keyCount))] = true
 		}
 	}
 	var entries []state.Entry
 	for _, key := range slices.SortedFunc(maps.Keys(keys), state.CompareKeys) {
 		old, value := trie.Get(key), binary.BigEndian.AppendUint64(make([]byte, 32+w.valuePadding), random.Uint64())
-		old.Value = slices.Clone(old.Value)
+		if old.Value = slices.Clone(old.Value); key.IsDeletable() && old.Exists() && random.IntN(4) > 0 {
+			value = nil
+		}
 		effects.Writes = append(effects.Writes, protocol.Write{Key: key, Old: old, Value: value})
 		entries = append(entries, state.Entry{Key: key, Leaf: state.Leaf{Value: value, Height: height}})
 	}

@@ -261,7 +261,7 @@ func (c *snapshotClient) startJob(fetch *pageFetch) {
 	var err error
 	c.ledger.env.Go(func() {
 		if page, err = checkPage(committee, fetch.reply); err == nil {
-			c.ledger.state.applyPage(page.Entries, height)
+			c.ledger.state.applyPage(page, height)
 		}
 	}, func() {
 		if s.jobCount--; err != nil {

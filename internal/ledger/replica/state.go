@@ -139,12 +139,21 @@ func (s *State) applySealed(entries []state.Entry, seal protocol.Seal) (err erro
 	return err
 }
 
-// applyPage writes the entries of a snapshot page of height that are newer than the seal. The undo log must
-// be empty and the state incomplete.
-func (s *State) applyPage(entries []state.Entry, height uint64) {
+// applyPage writes the entries of a snapshot page of height that are newer than the seal, and deletes the keys of its range
+// that it lacks. The undo log must be empty and the state incomplete.
+func (s *State) applyPage(page *state.RangePage, height uint64) {
 	sealedHeight := s.seal.Load().Header.Height
-	changed := slices.DeleteFunc(slices.Clone(entries), func(entry state.Entry) bool { return entry.Leaf.Height <= sealedHeight })
-	s.updateTrie(changed, func(*state.Trie) { s.snapshotHeight = max(s.snapshotHeight, height) })
+	raiseHeight := func(*state.Trie) { s.snapshotHeight = max(s.snapshotHeight, height) }
+	// After a crash during an earlier snapshot, a stored hash may include a deletable key that neither the stored pages nor
+	// page have. The writes of all of its neighbours repair that hash.
+	isUnchanged := func(entry state.Entry) bool { return entry.Leaf.Height <= sealedHeight && !entry.Key.IsDeletable() }
+	s.updateTrie(slices.DeleteFunc(slices.Clone(page.Entries), isUnchanged), raiseHeight)
+	for keys, hasMore := page.Keys.SelectDeletable(); hasMore; {
+		var deletions []state.Entry
+		s.database.PrefetchRange(keys, pageLeafCount)
+		s.Read(func(trie *state.Trie) { deletions, keys, hasMore = trie.ListDeletions(keys, page.Entries, pageLeafCount) })
+		s.updateTrie(deletions, raiseHeight)
+	}
 }
 
 // proveRange returns the proof of a page of the latest trie, and the root that it is against.

@@ -53,6 +53,8 @@ func (e *Entry) Code(c *wire.Codec) {
 	e.Leaf.Code(c)
 }
 
+func compareEntryKey(entry Entry, key Key) int { return CompareKeys(entry.Key, key) }
+
 func checkKeyOrder(previous, key *Key) error {
 	critBit := findCritBit(previous, key)
 	if critBit == keyBits || key.GetBit(critBit) == 0 {

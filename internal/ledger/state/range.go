@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/remint/remint/internal/crypto/merkle"
+	"github.com/remint/remint/internal/protocol"
 )
 
 // KeyRange holds the keys from Start to below End. A zero End is unbounded, so the zero KeyRange
@@ -18,11 +19,41 @@ func (r *KeyRange) isPastEnd(key Key) bool { return r.End != Key{} && CompareKey
 
 // RangePage is the verified content of the beginning of a KeyRange.
 type RangePage struct {
-	// Entries holds every entry from the start of the range to the start of Remainder, ascending.
+	// Keys is the part of the range before Remainder, and Entries holds all of its entries, ascending.
+	Keys    KeyRange
 	Entries []Entry
 	// Remainder partitions the rest of the range, in ascending order, at the boundaries of subtrees.
 	// Later ranges tend to be larger. It is empty if Entries completes the range.
 	Remainder []KeyRange
+}
+
+// SelectDeletable returns the deletable keys of r, if it has any.
+func (r *KeyRange) SelectDeletable() (deletable KeyRange, isFound bool) {
+	deletable = KeyRange{Start: Key{protocol.ActivationTable + 1}, End: Key{protocol.LastDeletableTable + 1}}
+	if CompareKeys(r.Start, deletable.Start) > 0 {
+		deletable.Start = r.Start
+	}
+	if r.isPastEnd(deletable.End) {
+		deletable.End = r.End
+	}
+	return deletable, !deletable.isPastEnd(deletable.Start)
+}
+
+// ListDeletions examines up to entryCount entries from the start of keys, and returns the deletions of those that the
+// ascending entries lack. If it has not examined all of keys, it also returns the remaining range.
+func (t *Trie) ListDeletions(keys KeyRange, entries []Entry, entryCount int) (deletions []Entry, remainder KeyRange, hasMore bool) {
+	t.Scan(keys.Start, func(entry Entry) bool {
+		if keys.isPastEnd(entry.Key) {
+			return false
+		}
+		if entryCount--; entryCount < 0 {
+			remainder, hasMore = KeyRange{Start: entry.Key, End: keys.End}, true
+		} else if _, isKept := slices.BinarySearchFunc(entries, entry.Key, compareEntryKey); !isKept {
+			deletions = append(deletions, Entry{Key: entry.Key})
+		}
+		return !hasMore
+	})
+	return deletions, remainder, hasMore
 }
 
 // ProveRange returns a proof for OpenRange. It reveals at most leafCount consecutive leaves, from
@@ -69,7 +100,7 @@ func OpenRange(root merkle.Hash, proof []byte, keys KeyRange, leafCount int) (*R
 		return nil, err
 	}
 	if partial.root == (subtree{}) {
-		return &RangePage{}, nil
+		return &RangePage{Keys: keys}, nil
 	}
 	run := leafRun{entries: make([]Entry, 0, leafCount)}
 	run.visitNode(partial.store, partial.root.node, 0)
@@ -81,7 +112,7 @@ func OpenRange(root merkle.Hash, proof []byte, keys KeyRange, leafCount int) (*R
 		return nil, fmt.Errorf("%w: the first key is %x, expected at most %x", ErrInvalidProof, firstKey, keys.Start)
 	}
 	isComplete, revealedCount := len(run.suffixBits) == 0 || keys.isPastEnd(lastKey), len(run.entries)
-	page := &RangePage{Entries: slices.DeleteFunc(run.entries, func(entry Entry) bool {
+	page := &RangePage{Keys: keys, Entries: slices.DeleteFunc(run.entries, func(entry Entry) bool {
 		return CompareKeys(entry.Key, keys.Start) < 0 || keys.isPastEnd(entry.Key) || (!isComplete && entry.Key == lastKey)
 	})}
 	if isComplete {
@@ -90,7 +121,7 @@ func OpenRange(root merkle.Hash, proof []byte, keys KeyRange, leafCount int) (*R
 	if len(page.Entries) < leafCount-2 {
 		return nil, fmt.Errorf("%w: %d of %d leaves are in the range, expected %d", ErrInvalidProof, len(page.Entries), revealedCount, leafCount-2)
 	}
-	page.Remainder = splitRange(KeyRange{Start: lastKey, End: keys.End}, run.suffixBits)
+	page.Keys.End, page.Remainder = lastKey, splitRange(KeyRange{Start: lastKey, End: keys.End}, run.suffixBits)
 	return page, nil
 }
 

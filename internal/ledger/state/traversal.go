@@ -115,7 +115,7 @@ func (t *traversal) findWrite(key Key) *Entry {
 	}
 	isFound := t.writes[index].Key == key
 	if !isFound {
-		index, isFound = slices.BinarySearchFunc(t.writes, key, func(entry Entry, key Key) int { return CompareKeys(entry.Key, key) })
+		index, isFound = slices.BinarySearchFunc(t.writes, key, compareEntryKey)
 	}
 	if !isFound {
 		return nil
