@@ -10,8 +10,10 @@ export function renderBadge(color: Color, text: string): HTMLElement {
   return createElement(`span.badge.${color}`, text);
 }
 
-/** Returns the badge that says how far the content of a card can be trusted. */
-export function renderSource(source: "verified" | "rows" | "reported"): HTMLElement {
+/** How far the content of a card can be trusted. "rows" proves each row of a list, but not that none is missing. */
+export type Source = "verified" | "rows" | "reported";
+
+export function renderSource(source: Source): HTMLElement {
   if (source === "reported") return renderBadge("muted", "Reported by the gateway");
   return renderBadge("sealed", source === "rows" ? "✓ Each row verified" : "✓ Verified in this browser");
 }
@@ -69,23 +71,23 @@ export function renderIndexes(color: Color, indexes: number[]): Content {
 }
 
 /** height is that of a page which shows a past state, and undefined for the latest. */
-function createStateLink(route: string, text: string, height: string | undefined): HTMLElement {
+export function createStateLink(route: string, text: string, height: bigint | undefined): HTMLElement {
   return createLink(height === undefined ? route : `${route}/at/${height}`, text);
 }
 
-export function renderIdLink(kind: "account" | "drop" | "height", id: bigint, height?: string): HTMLElement {
+export function renderIdLink(kind: "account" | "drop" | "height", id: bigint, height?: bigint): HTMLElement {
   return createStateLink(`${kind}/${id}`, String(id), height);
 }
 
-export function renderItemLink(drop: bigint, serial: bigint, height?: string): HTMLElement {
+export function renderItemLink(drop: bigint, serial: bigint, height?: bigint): HTMLElement {
   return createStateLink(`item/${drop}/${serial}`, `Item ${drop}/${serial}`, height);
 }
 
-export function renderEntryLink(drop: bigint, index: bigint, height?: string): HTMLElement {
+export function renderEntryLink(drop: bigint, index: bigint, height?: bigint): HTMLElement {
   return createStateLink(`entry/${drop}/${index}`, `Entry ${drop}/${index}`, height);
 }
 
-/** Returns the note of a page at a past height, which lacks the lists with the names in omitted. */
+/** Returns the note of a page at a past height, which lacks the list with the name omitted. */
 export function renderOmission(route: string, omitted: string): HTMLElement {
   return createElement("p.muted", `Only the `, createLink(route, "latest page"), ` shows ${omitted}.`);
 }

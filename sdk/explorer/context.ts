@@ -5,6 +5,8 @@ import { Client, InvalidProofError } from "../src/index.js";
 import { createGatewayTransport } from "../src/network/transport.js";
 
 export const TIMEOUT_MS = 15_000;
+/** For a request that a stall blocks, and without which a page can appear. */
+export const SHORT_TIMEOUT_MS = 2000;
 /** A gateway without a current view of the chain refuses lists, so the wait for one is short during a stall. */
 const STALLED_TIMEOUT_MS = 3000;
 /** The largest duration that a Client accepts, 24 days. */
@@ -29,6 +31,10 @@ export interface PageContext extends Connection {
   options: { signal: AbortSignal; timeoutMs: number };
   /** During a stall, the height of the gateway's last seal, which stands for the latest state. */
   stalledHeight?: bigint;
+  /** The number of pages that each list has loaded, by its title. */
+  pageCounts: Map<string, number>;
+  /** Each list adds a promise that resolves when it first shows its rows or a failure. */
+  pendingLists: Promise<void>[];
 }
 
 /** Loads the genesis from the serving gateway, and checks it against the URL's genesis parameter if there is one. */
@@ -54,7 +60,8 @@ export async function connectToGateway(): Promise<Connection> {
 }
 
 export function createPageContext(connection: Connection, signal: AbortSignal, stalledHeight?: bigint): PageContext {
-  if (stalledHeight === undefined) return { ...connection, options: { signal, timeoutMs: TIMEOUT_MS } };
+  const context = { ...connection, pageCounts: new Map<string, number>(), pendingLists: [] };
+  if (stalledHeight === undefined) return { ...context, options: { signal, timeoutMs: TIMEOUT_MS } };
   const options = { signal, timeoutMs: STALLED_TIMEOUT_MS };
-  return { ...connection, client: connection.staleClient, options, stalledHeight };
+  return { ...context, client: connection.staleClient, options, stalledHeight };
 }

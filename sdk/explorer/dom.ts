@@ -30,6 +30,24 @@ export function updateChildren(container: HTMLElement, ...children: Content[]): 
   });
 }
 
+/** Replaces the content of container with page, whose controls take over the focus, the typed text and the open state. */
+export function replaceKeepingInput(container: HTMLElement, page: HTMLElement): void {
+  const pairElements = <Tag extends keyof HTMLElementTagNameMap>(tag: Tag) => {
+    const successors = page.querySelectorAll(tag);
+    return [...container.querySelectorAll(tag)].flatMap((current, index) => {
+      const next = successors[index];
+      return next ? [{ current, next }] : [];
+    });
+  };
+  for (const { current, next } of pairElements("input")) next.value = current.value;
+  for (const { current, next } of pairElements("details")) next.open = current.open;
+  const focused = (["input", "button", "summary"] as const)
+    .flatMap(pairElements)
+    .find(({ current }) => current === document.activeElement);
+  container.replaceChildren(page);
+  focused?.next.focus({ preventScroll: true });
+}
+
 export function createSvgElement(
   tag: string,
   attributes: Record<string, string | number>,

@@ -1,5 +1,6 @@
 import { Code, ConnectError } from "@connectrpc/connect";
-import { describeError, InvalidProofError, UnknownRecordError } from "../src/errors.js";
+import { describeError, InvalidProofError, StaleAnswerError, UnknownRecordError } from "../src/errors.js";
+import { parseProgress } from "../src/network/freshness.js";
 import { isRejection } from "../src/network/gateway.js";
 import { waitForDelay } from "../src/network/timing.js";
 import { renderBadge, renderCard, renderNote } from "./components.js";
@@ -13,6 +14,7 @@ const FAILURE_KINDS = {
   rejection: { title: "Request rejected", color: "warning", badge: "No verified answer", isRetried: false },
   forgery: { title: "Verification failed", color: "error", badge: "The gateway's proof is invalid", isRetried: false },
   outage: { title: "Request failed", color: "error", badge: "No answer from the gateway", isRetried: true },
+  unready: { title: "No current answer", color: "warning", badge: "The network or the gateway lags", isRetried: true },
   stall: { title: "Unavailable during the stall", color: "warning", badge: "No new seals", isRetried: true },
 } as const;
 
@@ -23,13 +25,18 @@ export function classifyError(error: unknown): keyof typeof FAILURE_KINDS {
     if (cause instanceof InvalidProofError) return "forgery";
     if (cause instanceof ConnectError && [Code.NotFound, Code.OutOfRange].includes(cause.code)) return "absence";
     if (isRejection(cause)) return "rejection";
+    if (cause instanceof StaleAnswerError) return "unready";
+    // Only the gateway itself reports its progress. A proxy's status 503 has the same code.
+    if (cause instanceof ConnectError && cause.code === Code.Unavailable && parseProgress(cause.metadata))
+      return "unready";
   }
   return "outage";
 }
 
 export function renderError(error: unknown, isStalled = false): HTMLElement {
   const kind = classifyError(error);
-  const { title, color, badge, isRetried } = FAILURE_KINDS[isStalled && kind === "outage" ? "stall" : kind];
+  const { title, color, badge, isRetried } =
+    FAILURE_KINDS[isStalled && (kind === "outage" || kind === "unready") ? "stall" : kind];
   return renderCard(
     title,
     renderBadge(color, badge),

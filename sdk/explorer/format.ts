@@ -47,9 +47,11 @@ function extractName(metadata: string): string {
   }
 }
 
-/** Returns the name in the metadata of a drop, truncated at a grapheme boundary. */
+/** Returns the name in the metadata of a drop, on one line and truncated at a grapheme boundary. */
 export function formatDropName(metadata: string): string {
-  const name = extractName(metadata);
+  const name = extractName(metadata)
+    .replace(/[\s\p{Cc}]+/gu, " ")
+    .trim();
   const firstOmitted = [...new Intl.Segmenter().segment(name)][MAX_NAME_GRAPHEMES];
   return firstOmitted ? `${name.slice(0, firstOmitted.index)}…` : name;
 }

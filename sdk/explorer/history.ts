@@ -1,19 +1,62 @@
-import { changesItem } from "../src/network/events.js";
-import { sumEarnings, type LedgerEvent } from "../src/index.js";
-import { renderIdLink, renderItemLink, renderOutcome } from "./components.js";
-import type { PageContext } from "./context.js";
-import { createLink, type Content } from "./dom.js";
+import { changesItem, matchesFilter } from "../src/network/events.js";
+import { sumEarnings, type LedgerEvent, type PageOptions, type Raffle } from "../src/index.js";
+import {
+  createStateLink,
+  renderEntryLink,
+  renderIdLink,
+  renderItemLink,
+  renderOutcome,
+  renderSource,
+} from "./components.js";
+import { createElement, createLink, type Content } from "./dom.js";
 import { formatInteger, formatName, formatTime } from "./format.js";
-import { renderList, type ListDefinition } from "./list.js";
+import { renderList, type ListPage } from "./list.js";
+import { renderDrawResult } from "./pages/raffle.js";
+import type { Snapshot } from "./snapshot.js";
 
 /** Each row may cost one pairing. */
 const PAGE_LIMIT = 10;
 
+/** A transaction, or one operation of an atomic one. */
+interface HistoryRow extends LedgerEvent {
+  isStep: boolean;
+}
+
+interface HistoryDefinition {
+  loadPage: (options: PageOptions) => Promise<ListPage<LedgerEvent>>;
+  /** Selects the operations of an atomic transaction that concern the subject of the history. */
+  isRelevant: (step: LedgerEvent) => boolean;
+  /** Loads what columns needs for rows. */
+  loadDetails?: (rows: HistoryRow[]) => Promise<unknown>;
+  /** Maps the headings of the columns between the outcome and the time to their cells. */
+  columns: Record<string, (event: LedgerEvent) => Content>;
+}
+
 /** Returns a link to the item or drop that event concerns, or "" if there is none. */
-export function renderSubject({ transaction: { operation }, receipt }: LedgerEvent): Content {
-  if ("serial" in operation) return renderItemLink(operation.drop, operation.serial);
-  if (operation.op === "buy_drop" && receipt.status === "ok") return renderItemLink(operation.drop, receipt.allocated);
-  return "drop" in operation ? createLink(`drop/${operation.drop}`, `Drop ${operation.drop}`) : "";
+export function renderSubject({ transaction: { operation }, receipt }: LedgerEvent, height?: bigint): Content {
+  if ("serial" in operation) return renderItemLink(operation.drop, operation.serial, height);
+  if (operation.op === "buy_drop" && receipt.status === "ok")
+    return renderItemLink(operation.drop, receipt.allocated, height);
+  return "drop" in operation ? createStateLink(`drop/${operation.drop}`, `Drop ${operation.drop}`, height) : "";
+}
+
+/** Returns the raffle entry that event has created or settled. */
+function findEntry({ transaction: { operation }, receipt }: LedgerEvent): { drop: bigint; entry: bigint } | undefined {
+  if (receipt.status !== "ok") return undefined;
+  if (operation.op === "enter_raffle") return { drop: operation.drop, entry: receipt.allocated };
+  return "entry" in operation ? operation : undefined;
+}
+
+/** Returns the account that got the item, the amount or the refund of event. */
+function findRecipient({ transaction: { operation }, receipt, sale, escrow }: LedgerEvent): bigint | undefined {
+  if (receipt.status !== "ok") return undefined;
+  if (operation.op === "refund_entry") return escrow?.account;
+  if (operation.op === "create_account" || operation.op === "open_account") return receipt.allocated;
+  return "to" in operation ? operation.to : sale?.buyer;
+}
+
+function renderAccountLink({ linkHeight }: Snapshot, account: bigint | undefined): Content {
+  return account === undefined ? "" : renderIdLink("account", account, linkHeight);
 }
 
 /** Returns the effect of event on the balance of account, without the transaction fee. */
@@ -39,52 +82,65 @@ function formatFee({ transaction, reportedFee }: LedgerEvent, account: bigint): 
   return payer === account && reportedFee !== undefined ? formatInteger(-reportedFee) : "";
 }
 
-/**
- * columns maps the headings of the additional columns to their cells. An atomic transaction has a row for each
- * operation that showsStep selects.
- */
+function renderTransactionCell({ transaction: { id, operation }, isStep }: HistoryRow): Content {
+  const link = createLink(`transaction/${id}`, formatName(operation.op) + (isStep ? " (atomic)" : ""));
+  // No proof shows that an unknown operation belongs to the history.
+  return operation.op === "unknown" ? createElement("div", link, " ", renderSource("reported")) : link;
+}
+
+/** Returns the history up to the height of snapshot. */
 function renderHistory(
-  context: PageContext,
-  loadPage: ListDefinition<LedgerEvent>["loadPage"],
-  columns: Record<string, (event: LedgerEvent) => Content>,
-  showsStep: (step: LedgerEvent) => boolean = () => true,
+  snapshot: Snapshot,
+  { loadPage, isRelevant, loadDetails, columns }: HistoryDefinition,
 ): HTMLElement {
-  return renderList(context, {
+  const listRows = (event: LedgerEvent) =>
+    (event.steps?.filter(isRelevant).reverse() ?? [event]).map((row) => ({ ...row, isStep: row !== event }));
+  return renderList(snapshot, {
     title: "History",
     source: "rows",
-    headings: ["Transaction", "Outcome", ...Object.keys(columns), "Sender", "Time"],
+    headings: ["Transaction", "Outcome", ...Object.keys(columns), "Time"],
     emptyText: "No transactions.",
+    height: snapshot.height,
     limit: PAGE_LIMIT,
     async loadPage(options) {
-      const page = await loadPage(options);
-      return { ...page, rows: page.rows.flatMap((event) => event.steps?.filter(showsStep).reverse() ?? event) };
+      const page = await loadPage({ ...options, cursor: options.cursor || String(snapshot.height) });
+      const rows = page.rows.flatMap(listRows);
+      await loadDetails?.(rows);
+      return { ...page, rows };
     },
-    renderRow: (event) => [
-      createLink(`transaction/${event.transaction.id}`, formatName(event.transaction.operation.op)),
-      renderOutcome(event.receipt),
-      ...Object.values(columns).map((renderCell) => renderCell(event)),
-      renderIdLink("account", event.transaction.account),
-      formatTime(event.receipt.seal.timeMs),
+    renderRow: (row) => [
+      renderTransactionCell(row),
+      renderOutcome(row.receipt),
+      ...Object.values(columns).map((renderCell) => renderCell(row)),
+      formatTime(row.receipt.seal.timeMs),
     ],
   });
 }
 
-export function renderAccountHistory(context: PageContext, account: bigint): HTMLElement {
-  const { storefront } = context.client;
-  return renderHistory(
-    context,
-    (options) => storefront.listTransactions(account, { ...options, withEarnings: true, withSponsored: true }),
-    {
-      Subject: renderSubject,
+export function renderAccountHistory(snapshot: Snapshot, account: bigint): HTMLElement {
+  const { client, readOptions, linkHeight } = snapshot;
+  const selection = { withEarnings: true, withSponsored: true };
+  const raffles = new Map<bigint, Raffle | null>();
+  const loadRaffle = async (drop: bigint) => raffles.set(drop, (await client.getRaffle(drop, readOptions)).value);
+  const renderSubjectOrEntry = (event: LedgerEvent) => {
+    const subject = findEntry(event);
+    const raffle = subject && raffles.get(subject.drop);
+    if (!raffle) return renderSubject(event, linkHeight);
+    const link = renderEntryLink(subject.drop, subject.entry, linkHeight);
+    return createElement("span", link, ": ", renderDrawResult(raffle, subject.entry, linkHeight));
+  };
+  return renderHistory(snapshot, {
+    loadPage: (options) => client.storefront.listTransactions(account, { ...options, ...selection }),
+    isRelevant: (step) => matchesFilter(step, { account, drop: undefined, ...selection }),
+    loadDetails: (rows) => Promise.all([...new Set(rows.flatMap((row) => findEntry(row)?.drop ?? []))].map(loadRaffle)),
+    columns: {
+      Subject: renderSubjectOrEntry,
       "Amount before the fee": (event) => formatAmount(event, computeBalanceChange(event, account), "+"),
       "Fee, as reported": (event) => formatFee(event, account),
+      Sender: (event) => renderAccountLink(snapshot, event.transaction.account),
+      Recipient: (event) => renderAccountLink(snapshot, findRecipient(event)),
     },
-  );
-}
-
-function renderNewOwner({ transaction: { operation }, sale }: LedgerEvent): Content {
-  const owner = operation.op === "transfer_item" ? operation.to : sale?.buyer;
-  return owner === undefined ? "" : renderIdLink("account", owner);
+  });
 }
 
 function formatPrice(event: LedgerEvent): string {
@@ -92,12 +148,14 @@ function formatPrice(event: LedgerEvent): string {
   return formatAmount(event, operation.op === "list_item" ? operation.price : event.sale?.price);
 }
 
-export function renderItemHistory(context: PageContext, drop: bigint, serial: bigint): HTMLElement {
-  const columns = { "New owner": renderNewOwner, Price: formatPrice };
-  return renderHistory(
-    context,
-    (options) => context.client.storefront.listItemHistory(drop, serial, options),
-    columns,
-    (step) => changesItem(step, drop, serial),
-  );
+export function renderItemHistory(snapshot: Snapshot, drop: bigint, serial: bigint): HTMLElement {
+  return renderHistory(snapshot, {
+    loadPage: (options) => snapshot.client.storefront.listItemHistory(drop, serial, options),
+    isRelevant: (step) => changesItem(step, drop, serial),
+    columns: {
+      "New owner": (event) => renderAccountLink(snapshot, findRecipient(event)),
+      Price: formatPrice,
+      Sender: (event) => renderAccountLink(snapshot, event.transaction.account),
+    },
+  });
 }

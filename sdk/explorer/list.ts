@@ -1,83 +1,95 @@
 import type { PageOptions } from "../src/index.js";
-import { renderBadge, renderCard, renderNote, renderSource, renderTable } from "./components.js";
+import { renderBadge, renderCard, renderNote, renderSource, renderTable, type Source } from "./components.js";
 import type { PageContext } from "./context.js";
 import { createElement, updateChildren, type Content } from "./dom.js";
 import { classifyError, loadWithRetries, renderError } from "./failure.js";
 
+export interface ListPage<Row> {
+  rows: Row[];
+  nextCursor: string | undefined;
+  unknownCount?: number;
+}
+
 export interface ListDefinition<Row> {
+  /** Unique on its page. */
   title: string;
-  source: "rows" | "reported";
+  /** "verified" also states that no row is missing. */
+  source: Source;
   headings: string[];
   emptyText: string;
-  /** The height at which all rows hold, if they describe a state. */
+  /** The height at which all rows hold, if the list is part of a snapshot. */
   height?: bigint;
-  /** Returns the height at which row holds, if the rows describe a state that can change between pages. */
-  getRowHeight?: (row: Row) => bigint;
   /** Hides the card until it has a row or a failure. */
   isOptional?: boolean;
+  /** The content below the rows. */
+  notes?: Content[];
+  buttonText?: string;
   /** The number of rows in a page. */
   limit: number;
-  loadPage: (
-    options: PageOptions & { cursor: string; limit: number },
-  ) => Promise<{ rows: Row[]; nextCursor: string | undefined; unknownCount?: number }>;
-  /** Returns the rows to show for those of all pages. The default is their concatenation. */
-  arrangeRows?: (rows: Row[]) => Row[];
+  /** The cursor of the first page is empty. */
+  loadPage: (options: PageOptions & { cursor: string; limit: number }) => Promise<ListPage<Row>>;
   renderRow: (row: Row, index: number, loadedRows: Row[]) => Content[];
 }
 
-/** Returns a note on the heights at which the rows of a list were proven, or "" if there are none. */
-function describeHeights(heights: bigint[]): Content {
-  const sorted = [...heights].sort((a, b) => Number(a - b));
-  const [first, last] = [sorted.at(0), sorted.at(-1)];
-  if (first === undefined) return "";
-  const range = first === last ? `height ${first}` : `heights ${first} to ${last}`;
-  return renderNote(`These rows are from ${range}. An item that changed while the list was loading may be missing.`);
+/** Returns the label of a list with the loaded pages. Without a row, a list of verified rows has no proof at all. */
+function selectSource<Row>({ source }: ListDefinition<Row>, pages: ListPage<Row>[]): Source {
+  return source === "rows" && pages.every(({ rows }) => rows.length === 0) ? "reported" : source;
 }
 
-/** Returns a card that loads the first page at once, and each further page on a click. A failure keeps the loaded rows. */
-export function renderList<Row>({ options, stalledHeight }: PageContext, list: ListDefinition<Row>): HTMLElement {
+/**
+ * Returns a card that loads the first page at once, or as many as the card that it replaces had, and each further page
+ * on a click. A failure keeps the loaded rows.
+ */
+export function renderList<Row>(context: PageContext, list: ListDefinition<Row>): HTMLElement {
+  const { options, stalledHeight, pageCounts, pendingLists } = context;
   const badge = createElement("span");
   const table = createElement("div.stack");
   const status = createElement("div.stack");
-  const button = createElement("button", "Show more");
+  const button = createElement("button");
   const title = list.height === undefined ? list.title : `${list.title} at height ${list.height}`;
-  const card = renderCard(title, badge, table, button, status);
-  const rows: Row[] = [];
-  let [cursor, unknownCount] = ["", 0];
+  const card = renderCard(title, badge, table, ...(list.notes ?? []), button, status);
+  const pages: ListPage<Row>[] = [];
+  const getCursor = () => pages.at(-1)?.nextCursor ?? "";
+  let endPending: () => void;
+  pendingLists.push(new Promise((resolve) => (endPending = resolve)));
 
   const showError = (error: unknown) => {
     if (classifyError(error) === "forgery") badge.replaceChildren(renderBadge("error", "A page failed verification"));
     updateChildren(status, renderError(error, stalledHeight !== undefined));
     card.hidden = false;
+    endPending();
   };
-  const appendPage = async () => {
+  const showPages = () => {
+    const rows = pages.flatMap((page) => page.rows);
+    const unknownCount = pages.reduce((sum, page) => sum + (page.unknownCount ?? 0), 0);
+    const emptyText = getCursor() ? "No rows on this page." : list.emptyText;
+    card.hidden = list.isOptional === true && rows.length === 0 && !getCursor();
+    badge.replaceChildren(renderSource(selectSource(list, pages)));
+    updateChildren(table, renderTable(list.headings, rows.map(list.renderRow), emptyText));
+    status.replaceChildren(unknownCount > 0 ? renderNote(`Rows of an unknown kind: ${unknownCount}.`) : "");
+  };
+  const loadPages = async (pageCount: number) => {
     // The disabled attribute would remove the focus.
     if (button.ariaDisabled) return;
     button.ariaDisabled = card.ariaBusy = "true";
     status.replaceChildren(renderNote("Loading…"));
-    const request = { ...options, cursor, limit: list.limit };
-    const page = await loadWithRetries(options.signal, () => list.loadPage(request), showError);
+    let page;
+    do {
+      const request = { ...options, cursor: getCursor(), limit: list.limit };
+      page = await loadWithRetries(options.signal, () => list.loadPage(request), showError);
+      if (!page) break;
+      pages.push(page);
+      pageCounts.set(list.title, Math.max(pageCounts.get(list.title) ?? 0, pages.length));
+      showPages();
+    } while (page.nextCursor && pages.length < pageCount);
     button.ariaDisabled = card.ariaBusy = null;
-    button.textContent = page ? "Show more" : "Retry";
+    button.textContent = page ? (list.buttonText ?? "Show more") : "Retry";
     button.hidden = page !== undefined && !page.nextCursor;
-    if (!page) return;
-    rows.push(...page.rows);
-    cursor = page.nextCursor ?? "";
-    unknownCount += page.unknownCount ?? 0;
-    card.hidden = list.isOptional === true && rows.length === 0 && !cursor;
-    const shownRows = list.arrangeRows?.(rows) ?? rows;
-    const heights = list.getRowHeight ? shownRows.map(list.getRowHeight) : [];
-    badge.replaceChildren(renderSource(list.source));
-    updateChildren(
-      table,
-      renderTable(list.headings, shownRows.map(list.renderRow), cursor ? "No rows on this page." : list.emptyText),
-      describeHeights(heights),
-    );
-    status.replaceChildren(unknownCount > 0 ? renderNote(`Rows of an unknown kind: ${unknownCount}.`) : "");
+    endPending();
   };
   button.hidden = true;
   card.hidden = list.isOptional === true;
-  button.addEventListener("click", () => void appendPage());
-  void appendPage();
+  button.addEventListener("click", () => void loadPages(pages.length + 1));
+  void loadPages(pageCounts.get(list.title) ?? 1);
   return card;
 }

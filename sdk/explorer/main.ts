@@ -13,7 +13,7 @@ import { renderPipelinePage } from "./pages/pipeline.js";
 import { renderEntryPage } from "./pages/raffle.js";
 import { renderHexSearchPage, renderKeyPage, renderNumberSearchPage } from "./pages/search.js";
 import { renderTransactionPage } from "./pages/transaction.js";
-import { convertSearchToRoute, describeUnknownRoute } from "./search.js";
+import { convertSearchToRoute, describeUnknownRoute, parseRoute } from "./search.js";
 import { renderSealStall, watchForStall } from "./stall.js";
 import { discardKeptPages, enterVisit, restoreScrollOffset } from "./visits.js";
 
@@ -50,25 +50,34 @@ async function renderRoute(context: PageContext, route: string): Promise<HTMLEle
   throw new RangeError(describeUnknownRoute(route));
 }
 
+/** Names the tab after the page's heading, or else after the route. */
+function showTitle(): void {
+  const route = parseRoute(location.hash);
+  const name = document.querySelector("main h1")?.textContent ?? (route === "" ? "Pipeline" : route);
+  const height = /\/at\/(\d+)$/.exec(route)?.[1];
+  document.title = `${name}${height && name !== route ? ` at height ${height}` : ""} · Remint explorer`;
+}
+
 function showError(error: unknown): void {
   updateChildren(getElement("main"), renderError(error, stalledSeal !== undefined));
 }
 
 /** The pipeline page, whose route is empty, reports a stall itself. */
 function showStall(route: string): void {
-  const note = createElement("p", "Pages show the state at that height. ", createLink("", "See the cause"));
+  const note = createElement("p", "It stands for the latest state. ", createLink("", "See the cause"));
   const cards = stalledSeal && route !== "" ? [createElement("div.alerts", renderSealStall(stalledSeal, note))] : [];
   getElement("aside").replaceChildren(...cards);
 }
 
 async function showCurrentRoute(connection: Connection): Promise<void> {
   const visit = enterVisit();
-  const [main, route] = [getElement("main"), location.hash.slice(2)];
+  const [main, route] = [getElement("main"), parseRoute(location.hash)];
   for (const link of document.querySelectorAll("nav a"))
     link.ariaCurrent = link.getAttribute("href") === `#/${route}` ? "page" : null;
   showStall(route);
   main.replaceChildren(visit.page ?? renderNote("Loading…"));
   main.ariaBusy = visit.page ? null : "true";
+  showTitle();
   restoreScrollOffset(visit);
   if (visit.page) return;
   const { signal } = visit.controller;
@@ -78,6 +87,7 @@ async function showCurrentRoute(connection: Connection): Promise<void> {
   main.ariaBusy = null;
   visit.page = page;
   if (page) main.replaceChildren(page);
+  showTitle();
 }
 
 function showGenesis({ client: { genesis }, isPinned }: Connection): void {

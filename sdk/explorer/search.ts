@@ -36,6 +36,13 @@ export function convertSearchToRoute(text: string): string {
   return /^\d+\/\d+$/.test(route) ? `item/${route}` : route;
 }
 
+/** Returns the route of a URL's fragment in lower case and without digit separators. A payment's reference stays exact. */
+export function parseRoute(fragment: string): string {
+  const [, reference, rest = ""] = /^#?\/?(?:payment\/([^/]+))?(.*)$/i.exec(fragment) ?? [];
+  const normalized = rest.toLowerCase().replace(/,(?=\d{3})|\/$/g, "");
+  return reference === undefined ? normalized : `payment/${reference}${normalized}`;
+}
+
 /** Returns the reason why no page has route. */
 export function describeUnknownRoute(route: string): string {
   const identifier = /[0-9a-z]{21,}/.exec(route)?.[0] ?? "";

@@ -1,14 +1,15 @@
 import type { Seal } from "../src/index.js";
 import { renderBadge, renderCard, renderSource, renderTable } from "./components.js";
-import { TIMEOUT_MS, type PageContext } from "./context.js";
+import { SHORT_TIMEOUT_MS, TIMEOUT_MS, type PageContext } from "./context.js";
 import { createElement, isLoading, type Content } from "./dom.js";
+import { classifyError } from "./failure.js";
 import { formatInteger, formatName, formatTime } from "./format.js";
 import { startPolling } from "./poller.js";
 
 /** The time without a new seal after which the page reports a stall. An idle network may seal only every 10 s. */
 const STALL_TIMEOUT_MS = 15_000;
-/** It suffices for a gateway that is not ready, if the local clock also finds the seal older than STALL_TIMEOUT_MS. */
-const OLD_SEAL_TIMEOUT_MS = 1500;
+/** It suffices for a gateway that cannot prove its seal to be the latest. */
+const SHORT_STALL_TIMEOUT_MS = 900;
 
 export interface SealProgress {
   seal: Seal;
@@ -25,13 +26,21 @@ interface StageStall {
 /** Returns a function that verifies the gateway's latest seal. Unlike Client.getStatus, it accepts a seal of any age. */
 export function createSealLoader({ client, ledger, options }: PageContext): () => Promise<SealProgress> {
   let [highestHeight, advanceTimeMs] = [-1n, 0];
+  // The call fails if the seal is old by a proven time, or if ordering proves no time. The local clock decides nothing.
+  const isStale = () =>
+    client.getStatus({ ...options, timeoutMs: SHORT_TIMEOUT_MS }).then(
+      () => false,
+      (error: unknown) => classifyError(error) === "unready",
+    );
   return async () => {
     const requestTimeMs = performance.now();
     const status = await ledger.getStatus({}, options);
     const seal = client.verifier.verifySeal(status.seal);
     if (seal.height > highestHeight) [highestHeight, advanceTimeMs] = [seal.height, performance.now()];
-    const isOld = !status.ready && Date.now() - Number(seal.timeMs) > STALL_TIMEOUT_MS;
-    return { seal, isStalled: requestTimeMs - advanceTimeMs > (isOld ? OLD_SEAL_TIMEOUT_MS : STALL_TIMEOUT_MS) };
+    const idleMs = requestTimeMs - advanceTimeMs;
+    const isStalled =
+      idleMs > STALL_TIMEOUT_MS || (idleMs > SHORT_STALL_TIMEOUT_MS && (!status.ready || (await isStale())));
+    return { seal, isStalled };
   };
 }
 

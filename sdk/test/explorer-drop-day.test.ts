@@ -40,15 +40,8 @@ await Promise.all(
 const listing = await submitOperation(client, BUYER, { op: "list_item", drop: 1, serial: 0, price: 3000 });
 await waitUntilIndexed(client, listing.height);
 
-async function openExplorer(context: TestContext, width?: number): Promise<ExplorerPage> {
-  const explorer = await ExplorerPage.openTab(browser, requireValue(devnet.gateways[1]), width);
-  context.after(async () => {
-    await explorer.restoreResponses();
-    await explorer.page.close();
-    assert.deepEqual(explorer.errors, []);
-  });
-  return explorer;
-}
+const openExplorer = (context: TestContext, width?: number) =>
+  ExplorerPage.openTestTab(context, browser, requireValue(devnet.gateways[1]), width);
 
 /** Overwrites the signature of seal in body with the valid signature of another height. */
 function replaceSignature(body: Buffer, seal: sdk.Seal): void {
@@ -148,7 +141,7 @@ test("an ID is found in quotes, after a name and in a line of output", async (co
   await explorer.openRoute(`tx/${id}`, "unknown page");
 });
 
-test("more rows state their heights, and Back returns to them and to the scroll offset", async (context) => {
+test("more rows have the latest order, and Back returns to them and to the scroll offset", async (context) => {
   const [drop, owner, serials] = [35, 35, [...Array(25).keys()]];
   await submitOperation(client, owner, { op: "create_drop", drop, supply: serials.length, price: 1 });
   await Promise.all(serials.map(() => submitOperation(client, owner, { op: "buy_drop", drop, maxPrice: 1 })));
@@ -171,8 +164,6 @@ test("more rows state their heights, and Back returns to them and to the scroll 
   ];
   const expected = prices.map(([serial, price]) => [`Item ${drop}/${String(serial)}`, String(price), String(owner)]);
   assert.deepEqual(await explorer.getRows("Listings", serials.length), expected);
-  assert.equal(await explorer.locateCard("Listings").locator("h2").textContent(), "Listings by price");
-  await explorer.waitForText(/These rows are from heights \d+ to \d+\. An item that changed/);
 
   const link = page.getByRole("link", { name: `Item ${drop}/24` });
   await link.scrollIntoViewIfNeeded();
@@ -451,9 +442,9 @@ test("a raffle at a past height has the phase of that height", async (context) =
 
 test("a page at a past height says what it omits, and its links keep that height", async (context) => {
   const explorer = await openExplorer(context);
-  await explorer.openRoute(`item/1/0/at/${failure.height}`, "shows the history");
+  await explorer.openRoute(`item/1/0/at/${failure.height}`, "History at height");
   await explorer.clickLink(String(SELLER));
-  await explorer.waitForText("the history, the payouts and the items");
+  await explorer.waitForText("shows the items");
   await explorer.waitForText(`State at height ${failure.height}`);
 });
 
@@ -485,13 +476,17 @@ test("counts name their unit and epoch, and a change of the epoch is no convicti
 
 test("seals that are 10 s apart are no stall, whatever the local clock", async (context) => {
   const explorer = await openExplorer(context);
-  let [body, fetchTimeMs, fetchCount]: [Buffer, number, number] = [Buffer.alloc(0), -Infinity, 0];
+  let [body, fetchTimeMs, fetchCount]: [Promise<Buffer>, number, number] = [
+    Promise.resolve(Buffer.alloc(0)),
+    -Infinity,
+    0,
+  ];
   await explorer.page.route("**/GetStatus", async (route) => {
     if (performance.now() - fetchTimeMs > 9000) {
-      [body, fetchTimeMs] = [await (await route.fetch()).body(), performance.now()];
+      [body, fetchTimeMs] = [route.fetch().then((response) => response.body()), performance.now()];
       fetchCount++;
     }
-    await route.fulfill({ body, contentType: "application/proto" });
+    await route.fulfill({ body: await body, contentType: "application/proto" });
   });
   await explorer.page.clock.setSystemTime(Date.now() + 60_000);
   await explorer.openRoute("", /Seal [\d,]+ verified/);

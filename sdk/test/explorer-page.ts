@@ -1,3 +1,5 @@
+import assert from "node:assert/strict";
+import type { TestContext } from "node:test";
 import type { Browser, Locator, Page } from "playwright-core";
 import { TIMEOUT_MS } from "./devnet.js";
 
@@ -20,6 +22,22 @@ export class ExplorerPage {
 
   static async openTab(browser: Browser, origin: string, width = 1280): Promise<ExplorerPage> {
     return new ExplorerPage(await browser.newPage({ viewport: { width, height: 800 } }), origin);
+  }
+
+  /** Opens a tab that the test of context closes, and which fails that test after an uncaught exception. */
+  static async openTestTab(
+    context: TestContext,
+    browser: Browser,
+    origin: string,
+    width?: number,
+  ): Promise<ExplorerPage> {
+    const explorer = await ExplorerPage.openTab(browser, origin, width);
+    context.after(async () => {
+      await explorer.restoreResponses();
+      await explorer.page.close();
+      assert.deepEqual(explorer.errors, []);
+    });
+    return explorer;
   }
 
   async openRoute(route: string, expectedText: string | RegExp): Promise<void> {
@@ -49,6 +67,16 @@ export class ExplorerPage {
     const rows = this.locateCard(title).locator("tbody tr");
     await rows.nth(minRowCount - 1).waitFor();
     return rows.evaluateAll((elements) => elements.map((row) => [...row.children].map((cell) => cell.textContent)));
+  }
+
+  /** Returns the distinct heights that the titles of the cards name. */
+  async getHeights(): Promise<bigint[]> {
+    const titles = await this.page.locator("main h2").allTextContents();
+    return [...new Set(titles.flatMap((title) => /at height (\d+)$/.exec(title)?.[1] ?? []))].map(BigInt);
+  }
+
+  clickButton(cardTitle: string): Promise<void> {
+    return this.locateCard(cardTitle).getByRole("button").click();
   }
 
   clickLink(name: string): Promise<void> {

@@ -83,7 +83,9 @@ test("the conviction of a false challenger is listed", async () => {
   await explorer.waitForText("false_challenge");
   await page.getByRole("link", { name: "Challenges" }).click();
   await explorer.waitForText("A consensus quorum decides");
-  await explorer.waitForText(/^Verifier \d+ of height \d+$/);
+  await explorer.waitForText(/^Verifier \d+$/);
+  // The chain does not record the height of the fault, so no cell may suggest one.
+  assert.equal(await page.locator("th").first().textContent(), "Decided at height");
 });
 
 test("a forged proof and an unexpected genesis are reported", async () => {

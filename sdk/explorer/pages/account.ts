@@ -5,7 +5,6 @@ import {
   renderIdLink,
   renderItemLink,
   renderKey,
-  renderOmission,
   renderPage,
   renderSource,
   renderTable,
@@ -14,9 +13,10 @@ import type { PageContext } from "../context.js";
 import { createElement, type Content } from "../dom.js";
 import { formatExactDuration, formatInteger, formatName, formatTime } from "../format.js";
 import { renderAccountHistory } from "../history.js";
-import { arrangeItems } from "../items.js";
+import { renderItems } from "../items.js";
 import { renderList } from "../list.js";
-import { makeReadOptions, renderValue } from "./value.js";
+import { renderSnapshot, type Snapshot } from "../snapshot.js";
+import { renderValue } from "./value.js";
 
 function listKeyFields({ keys, threshold, recovery }: AccountKeys): Record<string, Content> {
   return {
@@ -51,15 +51,19 @@ function renderLimitedKeys(limitedKeys: Required<LimitedKey>[]): HTMLElement {
   return renderCard("Limited keys", renderSource("verified"), table);
 }
 
-function renderPayouts(context: PageContext, account: bigint): HTMLElement {
-  return renderList(context, {
+function renderPayouts(snapshot: Snapshot, account: bigint): HTMLElement {
+  return renderList(snapshot, {
     title: "Fee payouts",
     source: "reported",
     headings: ["Epoch", "Amount", "Height", "Time"],
     emptyText: "No payouts.",
+    height: snapshot.height,
     isOptional: true,
     limit: 10,
-    loadPage: (options) => context.client.storefront.listPayouts(account, options),
+    loadPage: async (options) => {
+      const page = await snapshot.client.storefront.listPayouts(account, options);
+      return { ...page, rows: page.rows.filter(({ height }) => height <= snapshot.height) };
+    },
     renderRow: ({ epoch, amount, height, timeMs }) => [
       String(epoch),
       `+${formatInteger(amount)}`,
@@ -69,11 +73,12 @@ function renderPayouts(context: PageContext, account: bigint): HTMLElement {
   });
 }
 
-export async function renderAccountPage(context: PageContext, id: string, height?: string): Promise<HTMLElement> {
-  const { client } = context;
-  const account = BigInt(id);
-  const answer = await client.getAccount(account, makeReadOptions(context, height));
-  const { value: keys } = await client.getKeys(account, makeReadOptions(context, answer.height));
+async function renderAccount(snapshot: Snapshot, id: bigint): Promise<HTMLElement> {
+  const { client, readOptions } = snapshot;
+  const [answer, { value: keys }] = await Promise.all([
+    client.getAccount(id, readOptions),
+    client.getKeys(id, readOptions),
+  ]);
   const page = renderPage(
     `Account ${id}`,
     renderValue(`account/${id}`, answer, ({ balance }) => ({
@@ -83,21 +88,13 @@ export async function renderAccountPage(context: PageContext, id: string, height
     keys?.limitedKeys ? renderLimitedKeys(keys.limitedKeys) : "",
   );
   if (!answer.value) return page;
-  if (height !== undefined) {
-    page.append(renderOmission(`account/${id}`, "the history, the payouts and the items"));
-    return page;
-  }
   page.append(
-    renderAccountHistory(context, account),
-    renderPayouts(context, account),
-    renderList(context, {
+    renderAccountHistory(snapshot, id),
+    renderPayouts(snapshot, id),
+    renderItems(snapshot, `account/${id}`, {
       title: "Items",
-      source: "rows",
       headings: ["Item", "Listed for"],
       emptyText: "No items.",
-      limit: 20,
-      loadPage: (options) => client.storefront.listItems(account, options),
-      ...arrangeItems(({ drop, serial }) => (drop << 64n) | serial),
       renderRow: ({ drop, serial, price }) => [
         renderItemLink(drop, serial),
         price === null ? "–" : formatInteger(price),
@@ -105,4 +102,11 @@ export async function renderAccountPage(context: PageContext, id: string, height
     }),
   );
   return page;
+}
+
+export function renderAccountPage(context: PageContext, id: string, height?: string): Promise<HTMLElement> {
+  return renderSnapshot(context, height, {
+    loadItems: (options) => context.client.storefront.listItems(BigInt(id), options),
+    render: (snapshot) => renderAccount(snapshot, BigInt(id)),
+  });
 }

@@ -1,19 +1,23 @@
 import type { Decision } from "../../src/generated/remint/v1/explorer_pb.js";
 import { renderBadge, renderIdLink, renderNote, renderPage } from "../components.js";
 import type { PageContext } from "../context.js";
-import type { Content } from "../dom.js";
+import { createElement, type Content } from "../dom.js";
 import { renderList } from "../list.js";
 
-export const DECISION_HEADINGS = ["Height", "Decision", "Subject", "Signers"];
+export const DECISION_HEADINGS = ["Decided at height", "Decision", "Subject", "Signers"];
 export const NO_DECISIONS_TEXT = "No challenge has been decided and no node convicted.";
 
+export const CONVICTION_NOTE =
+  "A conviction follows its fault, whose height the chain does not record. It names a member of its own epoch.";
+
 export function renderDecisionRow({ height, kind, index, subjectHeight, signers }: Decision): Content[] {
-  const subjects: Partial<Record<string, string>> = {
-    void_batch: `Batch ${index} of height ${subjectHeight}`,
-    keep_height: `Height ${subjectHeight}`,
-    wrong_result: `Executor ${index} of height ${height}`,
-    false_challenge: `Verifier ${index} of height ${height}`,
-    wrong_approval: `Verifier ${index} of height ${height}`,
+  const subjectLink = renderIdLink("height", subjectHeight);
+  const subjects: Partial<Record<string, Content>> = {
+    void_batch: createElement("span", `Batch ${index} of height `, subjectLink),
+    keep_height: createElement("span", "Height ", subjectLink),
+    wrong_result: `Executor ${index}`,
+    false_challenge: `Verifier ${index}`,
+    wrong_approval: `Verifier ${index}`,
     end_epoch: "An approved change",
   };
   const color = subjectHeight > 0n ? "warning" : "error";
@@ -41,7 +45,7 @@ export function renderDecisionsPage(context: PageContext): HTMLElement {
   const note = renderNote(
     "A consensus quorum decides each challenge. void_batch and keep_height end a challenge for missing data. " +
       "wrong_result convicts an executor. false_challenge and wrong_approval convict a verifier. " +
-      "A later member may have the same number. end_epoch approves a change of the members, rules or parameters.",
+      `${CONVICTION_NOTE} end_epoch approves a change of the members, rules or parameters.`,
   );
   return renderPage("Challenges and convictions", note, list);
 }

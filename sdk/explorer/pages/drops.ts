@@ -1,13 +1,14 @@
 import type { Drop } from "../../src/index.js";
 import { waitForDelay } from "../../src/network/timing.js";
-import { renderBadge, renderBar, renderIdLink, renderItemLink, renderOmission, renderPage } from "../components.js";
+import { renderBadge, renderBar, renderIdLink, renderItemLink, renderPage } from "../components.js";
 import type { PageContext } from "../context.js";
 import { createElement } from "../dom.js";
 import { formatDropName, formatInteger, formatName, formatTime } from "../format.js";
-import { arrangeItems } from "../items.js";
+import { renderItems } from "../items.js";
 import { renderList } from "../list.js";
+import { renderSnapshot, type Snapshot } from "../snapshot.js";
 import { renderRaffle } from "./raffle.js";
-import { makeReadOptions, renderValue } from "./value.js";
+import { renderValue } from "./value.js";
 
 const PAGE_LIMIT = 20;
 const INDEX_POLL_INTERVAL_MS = 250;
@@ -28,14 +29,13 @@ function renderKind({ endTimeMs, status }: Drop): HTMLElement {
   );
 }
 
-export async function renderDropsPage(context: PageContext): Promise<HTMLElement> {
-  const { client } = context;
-  const { height } = await client.getDrop(0, makeReadOptions(context));
+function renderDrops(snapshot: Snapshot): HTMLElement {
+  const { client, height, readOptions } = snapshot;
   const loadDrop = async (id: bigint) => {
-    const { value } = await client.getDrop(id, makeReadOptions(context, height));
+    const { value } = await client.getDrop(id, readOptions);
     return value ? [{ ...value, id }] : [];
   };
-  const list = renderList(context, {
+  const list = renderList(snapshot, {
     title: "Drops by ID",
     source: "rows",
     headings: ["Drop", "Name", "Kind", "Creator", "Price", "Minted"],
@@ -46,7 +46,7 @@ export async function renderDropsPage(context: PageContext): Promise<HTMLElement
       let page = await client.storefront.listDrops(options);
       // No drop is ever deleted, so every later index has all drops of height.
       while (page.indexedHeight < height) {
-        await waitForDelay(INDEX_POLL_INTERVAL_MS, context.options.signal);
+        await waitForDelay(INDEX_POLL_INTERVAL_MS, snapshot.options.signal);
         page = await client.storefront.listDrops(options);
       }
       return { rows: (await Promise.all(page.rows.map(loadDrop))).flat(), nextCursor: page.nextCursor };
@@ -63,18 +63,21 @@ export async function renderDropsPage(context: PageContext): Promise<HTMLElement
   return renderPage("Drops", list);
 }
 
-export async function renderDropPage(context: PageContext, idText: string, height?: string): Promise<HTMLElement> {
-  const { client } = context;
-  const id = BigInt(idText);
-  const answer = await client.getDrop(id, makeReadOptions(context, height));
+export function renderDropsPage(context: PageContext): Promise<HTMLElement> {
+  return renderSnapshot(context, undefined, { render: renderDrops });
+}
+
+async function renderDrop(snapshot: Snapshot, id: bigint): Promise<HTMLElement> {
+  const { client, readOptions, linkHeight } = snapshot;
+  const answer = await client.getDrop(id, readOptions);
   const page = renderPage(
     `Drop ${id}`,
     renderValue(`drop/${id}`, answer, (drop) => ({
       Kind: renderKind(drop),
       Minted: renderSupply(drop),
       Price: formatInteger(drop.price),
-      Creator: renderIdLink("account", drop.creator, height),
-      ...(drop.cosigner !== undefined && { Cosigner: renderIdLink("account", drop.cosigner, height) }),
+      Creator: renderIdLink("account", drop.creator, linkHeight),
+      ...(drop.cosigner !== undefined && { Cosigner: renderIdLink("account", drop.cosigner, linkHeight) }),
       "Limit per account": drop.limit === 0n ? "None" : formatInteger(drop.limit),
       Royalty: `${Number(drop.royaltyBps) / 100}%`,
       "Start time": drop.startTimeMs === 0n ? "On creation" : formatTime(drop.startTimeMs),
@@ -82,20 +85,12 @@ export async function renderDropPage(context: PageContext, idText: string, heigh
     })),
   );
   if (!answer.value) return page;
-  if (answer.value.endTimeMs !== undefined) page.append(await renderRaffle(context, id, height));
-  if (height !== undefined) {
-    page.append(renderOmission(`drop/${id}`, "the listings"));
-    return page;
-  }
+  if (answer.value.endTimeMs !== undefined) page.append(...(await renderRaffle(snapshot, id)));
   page.append(
-    renderList(context, {
+    renderItems(snapshot, `drop/${id}`, {
       title: "Listings by price",
-      source: "rows",
       headings: ["Item", "Price", "Seller"],
       emptyText: "No item is listed.",
-      limit: PAGE_LIMIT,
-      loadPage: (options) => client.storefront.listListings(id, options),
-      ...arrangeItems(({ price, serial }) => ((price ?? 0n) << 64n) | serial),
       renderRow: ({ serial, price, owner }) => [
         renderItemLink(id, serial),
         formatInteger(price ?? 0n),
@@ -104,4 +99,11 @@ export async function renderDropPage(context: PageContext, idText: string, heigh
     }),
   );
   return page;
+}
+
+export function renderDropPage(context: PageContext, id: string, height?: string): Promise<HTMLElement> {
+  return renderSnapshot(context, height, {
+    loadItems: (options) => context.client.storefront.listListings(BigInt(id), options),
+    render: (snapshot) => renderDrop(snapshot, BigInt(id)),
+  });
 }

@@ -20,7 +20,7 @@ import { createElement, createLink, type Content } from "../dom.js";
 import { formatInteger, formatName, formatTime } from "../format.js";
 import { renderList } from "../list.js";
 import { renderProof } from "../proof.js";
-import { DECISION_HEADINGS, renderDecisionRow } from "./decisions.js";
+import { CONVICTION_NOTE, DECISION_HEADINGS, renderDecisionRow } from "./decisions.js";
 
 const OPERATIONS_NOTE = "Counts include skipped transactions, and each operation of an atomic one.";
 
@@ -112,6 +112,7 @@ export async function renderHeightPage(
         "Decisions",
         renderSource("reported"),
         renderTable(DECISION_HEADINGS, report.decisions.map(renderDecisionRow), ""),
+        renderNote(CONVICTION_NOTE),
       ),
     );
   }

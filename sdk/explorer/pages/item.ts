@@ -1,18 +1,13 @@
-import { renderIdLink, renderOmission, renderPage } from "../components.js";
+import { renderIdLink, renderPage } from "../components.js";
 import type { PageContext } from "../context.js";
 import { createElement } from "../dom.js";
 import { formatDropName, formatInteger } from "../format.js";
 import { renderItemHistory } from "../history.js";
-import { makeReadOptions, renderValue } from "./value.js";
+import { renderSnapshot, type Snapshot } from "../snapshot.js";
+import { renderValue } from "./value.js";
 
-export async function renderItemPage(
-  context: PageContext,
-  dropText: string,
-  serialText: string,
-  height?: string,
-): Promise<HTMLElement> {
-  const { client } = context;
-  const [drop, serial, readOptions] = [BigInt(dropText), BigInt(serialText), makeReadOptions(context, height)];
+async function renderItem(snapshot: Snapshot, drop: bigint, serial: bigint): Promise<HTMLElement> {
+  const { client, readOptions, linkHeight } = snapshot;
   const [answer, { value: terms }] = await Promise.all([
     client.getItem(drop, serial, readOptions),
     client.getDrop(drop, readOptions),
@@ -21,17 +16,21 @@ export async function renderItemPage(
     `Item ${drop}/${serial}`,
     renderValue(`item/${drop}/${serial}`, answer, ({ owner, price }) => ({
       Name: createElement("pre", formatDropName(terms?.metadata ?? "")),
-      Drop: renderIdLink("drop", drop, height),
+      Drop: renderIdLink("drop", drop, linkHeight),
       Serial: String(serial),
-      Owner: renderIdLink("account", owner, height),
+      Owner: renderIdLink("account", owner, linkHeight),
       "Listed for": price === null ? "Not listed" : formatInteger(price),
     })),
   );
-  if (!answer.value) return page;
-  page.append(
-    height === undefined
-      ? renderItemHistory(context, drop, serial)
-      : renderOmission(`item/${drop}/${serial}`, "the history"),
-  );
+  if (answer.value) page.append(renderItemHistory(snapshot, drop, serial));
   return page;
+}
+
+export function renderItemPage(
+  context: PageContext,
+  drop: string,
+  serial: string,
+  height?: string,
+): Promise<HTMLElement> {
+  return renderSnapshot(context, height, { render: (snapshot) => renderItem(snapshot, BigInt(drop), BigInt(serial)) });
 }

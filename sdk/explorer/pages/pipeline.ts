@@ -135,7 +135,11 @@ export function renderPipelinePage(context: PageContext): HTMLElement {
   });
 
   function renderAlerts(): HTMLElement {
-    const failed = [progress, pipeline, heights, decisions, stalls].find(({ error }) => error);
+    const isStalled = progress.value?.isStalled === true;
+    // A stall explains why the gateway refuses its lists.
+    const failed = [progress, pipeline, heights, decisions, stalls].find(
+      ({ error }) => error && !(isStalled && classifyError(error) === "unready"),
+    );
     return createElement(
       "div.stack.alerts",
       ...(failed ? [renderError(failed.error), renderNote("The figures below may be out of date.")] : []),

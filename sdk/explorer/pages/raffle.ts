@@ -1,4 +1,4 @@
-import { findSerial, findWinner, type Answer, type Raffle } from "../../src/index.js";
+import { findSerial, findWinner, type Answer, type Raffle, type ReadOptions } from "../../src/index.js";
 import { DRAW_WINDOW_MS } from "../../src/protocol/raffle.js";
 import {
   renderCard,
@@ -13,8 +13,8 @@ import type { PageContext } from "../context.js";
 import { createElement, type Content } from "../dom.js";
 import { formatInteger, formatName, formatTime } from "../format.js";
 import { renderList } from "../list.js";
-import { renderLive } from "../live.js";
-import { makeReadOptions, renderValue } from "./value.js";
+import { renderSnapshot, type Snapshot } from "../snapshot.js";
+import { renderValue } from "./value.js";
 
 function describePhase(raffle: Raffle, timeMs: bigint): string {
   if (raffle.isCanceled) return "Canceled";
@@ -23,16 +23,17 @@ function describePhase(raffle: Raffle, timeMs: bigint): string {
   return timeMs < raffle.endTimeMs ? "Before the end time" : "Waiting for the draw";
 }
 
-function renderWinners(context: PageContext, raffle: Raffle, height: bigint, pastHeight?: string): HTMLElement {
+function renderWinners(snapshot: Snapshot, raffle: Raffle): HTMLElement {
+  const { client, height, readOptions, linkHeight } = snapshot;
   const winnerCount = Number(raffle.supply < raffle.entryCount ? raffle.supply : raffle.entryCount);
   const loadWinner = async (serial: bigint) => {
     const index = findWinner(raffle, serial) ?? 0n;
-    const { value: entry } = await context.client.getEntry(raffle.drop, index, makeReadOptions(context, height));
+    const { value: entry } = await client.getEntry(raffle.drop, index, readOptions);
     return { serial, index, entry };
   };
-  return renderList(context, {
+  return renderList(snapshot, {
     title: "Winners, computed in this browser,",
-    source: "rows",
+    source: "verified",
     headings: ["Item", "Entry", "Account", "Status"],
     emptyText: "The raffle has no entries.",
     height,
@@ -46,27 +47,42 @@ function renderWinners(context: PageContext, raffle: Raffle, height: bigint, pas
       return { rows, nextCursor: end < winnerCount ? String(end) : undefined };
     },
     renderRow: ({ serial, index, entry }) => [
-      renderItemLink(raffle.drop, serial, pastHeight),
-      renderEntryLink(raffle.drop, index, pastHeight),
-      entry ? renderIdLink("account", entry.account, pastHeight) : "",
+      renderItemLink(raffle.drop, serial, linkHeight),
+      renderEntryLink(raffle.drop, index, linkHeight),
+      entry ? renderIdLink("account", entry.account, linkHeight) : "",
       formatName(entry?.status ?? ""),
     ],
   });
 }
 
-/** Returns the raffle drop at height. If its phase depends on the time, the answer has the seal of that height, not a later one. */
-async function loadRaffle(context: PageContext, drop: bigint, height?: string): Promise<Answer<Raffle | null>> {
-  const answer = await context.client.getRaffle(drop, makeReadOptions(context, height));
+/** Reads the raffle drop. If its phase depends on the time, the answer has the seal of its height, not a later one. */
+async function loadRaffle(
+  { client, options }: Snapshot,
+  drop: bigint,
+  readOptions: ReadOptions,
+): Promise<Answer<Raffle | null>> {
+  const answer = await client.getRaffle(drop, readOptions);
   if (answer.value?.seed !== null || answer.value.isCanceled || answer.seal.height === answer.height) return answer;
-  return { ...answer, seal: await context.client.getSeal(answer.height, context.options) };
+  return { ...answer, seal: await client.getSeal(answer.height, options) };
 }
 
-/** Returns the cards for a result of Client.getRaffle, which has verified the seed. */
-function renderRaffleCards(
-  { value: raffle, seal, height }: Answer<Raffle | null>,
-  getWinners: (raffle: Raffle, height: bigint) => HTMLElement,
-): HTMLElement[] {
+/** Returns a text that changes with the content of the raffle's cards. */
+function describeProgress({ value, seal }: Answer<Raffle | null>): string {
+  return value
+    ? `${describePhase(value, seal.timeMs)} ${value.entryCount} ${value.closeHeight} ${value.settledCount}`
+    : "";
+}
+
+/** Returns the cards of the raffle drop. The latest page follows it until every entry is settled. */
+export async function renderRaffle(snapshot: Snapshot, drop: bigint): Promise<HTMLElement[]> {
+  const answer = await loadRaffle(snapshot, drop, snapshot.readOptions);
+  const { value: raffle, seal, height } = answer;
   if (!raffle) return [];
+  if ((raffle.seed === null && !raffle.isCanceled) || raffle.settledCount < raffle.entryCount) {
+    snapshot.followLatest(
+      async (options) => describeProgress(await loadRaffle(snapshot, drop, options)) !== describeProgress(answer),
+    );
+  }
   const { closeHeight, seed } = raffle;
   const fields = renderFields({
     Phase: describePhase(raffle, seal.timeMs),
@@ -84,59 +100,43 @@ function renderRaffleCards(
     }),
   });
   const card = renderCard(`Raffle at height ${height}`, renderSource("verified"), fields);
-  return seed === null ? [card] : [card, getWinners(raffle, height)];
+  return seed === null ? [card] : [card, renderWinners(snapshot, raffle)];
 }
 
-/** Returns the cards of the raffle drop at height. Without one, they follow it until every entry is settled. */
-export function renderRaffle(context: PageContext, drop: bigint, height?: string): Promise<HTMLElement> {
-  // The list names its height, and keeps its loaded rows while the entries are settled.
-  let winners: HTMLElement | undefined;
-  const getWinners = (raffle: Raffle, readHeight: bigint) =>
-    (winners ??= renderWinners(context, raffle, readHeight, height));
-  return renderLive(context, {
-    load: () => loadRaffle(context, drop, height),
-    render: (answer) => renderRaffleCards(answer, getWinners),
-    getVersion: ({ value, seal }) =>
-      value
-        ? `${describePhase(value, seal.timeMs)} ${value.entryCount} ${value.closeHeight} ${value.settledCount}`
-        : "",
-    isFinal: ({ value }) =>
-      height !== undefined ||
-      !value ||
-      ((value.seed !== null || value.isCanceled) && value.settledCount === value.entryCount),
-  });
-}
-
-function renderDrawResult(raffle: Raffle, index: bigint, height?: string): Content {
+export function renderDrawResult(raffle: Raffle, index: bigint, height?: bigint): Content {
   if (raffle.seed === null) return raffle.isCanceled ? "Canceled" : "Not drawn yet";
   const serial = findSerial(raffle, index);
   return serial === null ? "Lost" : createElement("span", "Won ", renderItemLink(raffle.drop, serial, height));
 }
 
-export async function renderEntryPage(
+async function renderEntry(snapshot: Snapshot, drop: bigint, index: bigint): Promise<HTMLElement> {
+  const { client, readOptions, linkHeight } = snapshot;
+  const loadEntry = async (options: ReadOptions) => {
+    const [answer, { value: raffle }] = await Promise.all([
+      client.getEntry(drop, index, options),
+      client.getRaffle(drop, options),
+    ]);
+    return { answer, raffle, progress: `${answer.value?.status} ${raffle?.seed} ${raffle?.isCanceled}` };
+  };
+  const { answer, raffle, progress } = await loadEntry(readOptions);
+  if (answer.value?.status === "pending")
+    snapshot.followLatest(async (options) => (await loadEntry(options)).progress !== progress);
+  return renderPage(
+    `Entry ${drop}/${index}`,
+    renderValue(`entry/${drop}/${index}`, answer, ({ account, status }) => ({
+      Drop: renderIdLink("drop", drop, linkHeight),
+      Account: renderIdLink("account", account, linkHeight),
+      ...(raffle && { Result: renderDrawResult(raffle, index, linkHeight) }),
+      Status: formatName(status),
+    })),
+  );
+}
+
+export function renderEntryPage(
   context: PageContext,
-  dropText: string,
-  indexText: string,
+  drop: string,
+  index: string,
   height?: string,
 ): Promise<HTMLElement> {
-  const [drop, index] = [BigInt(dropText), BigInt(indexText)];
-  const loadEntry = async () => {
-    const answer = await context.client.getEntry(drop, index, makeReadOptions(context, height));
-    const { value: raffle } = await context.client.getRaffle(drop, makeReadOptions(context, answer.height));
-    return { answer, raffle };
-  };
-  const content = await renderLive(context, {
-    load: loadEntry,
-    render: ({ answer, raffle }) => [
-      renderValue(`entry/${drop}/${index}`, answer, ({ account, status }) => ({
-        Drop: renderIdLink("drop", drop, height),
-        Account: renderIdLink("account", account, height),
-        ...(raffle && { Result: renderDrawResult(raffle, index, height) }),
-        Status: formatName(status),
-      })),
-    ],
-    getVersion: ({ answer, raffle }) => `${answer.value?.status} ${raffle?.seed} ${raffle?.isCanceled}`,
-    isFinal: ({ answer }) => height !== undefined || answer.value?.status !== "pending",
-  });
-  return renderPage(`Entry ${drop}/${index}`, content);
+  return renderSnapshot(context, height, { render: (snapshot) => renderEntry(snapshot, BigInt(drop), BigInt(index)) });
 }

@@ -1,25 +1,21 @@
-import type { Answer, ReadOptions } from "../../src/index.js";
+import type { Answer } from "../../src/index.js";
 import { renderCard, renderFields, renderNote, renderSource } from "../components.js";
-import type { PageContext } from "../context.js";
-import { createElement, openRoute, type Content } from "../dom.js";
+import { createElement, createLink, openRoute, type Content } from "../dom.js";
 import { renderAnswerProof } from "../proof.js";
-
-/** height is undefined for the latest sealed height. */
-export function makeReadOptions({ options, stalledHeight }: PageContext, height?: string | bigint): ReadOptions {
-  return { ...options, height: height === undefined ? stalledHeight : BigInt(height) };
-}
 
 /** Returns a form that opens route at another height. */
 function renderHeightForm(route: string): HTMLElement {
   const input = Object.assign(document.createElement("input"), {
-    pattern: "\\d{0,19}",
+    pattern: String.raw`\s*(\d{0,19}|\d{1,3}([, _]\d{3}){1,5})\s*`,
+    title: "A height, such as 1000 or 1,000",
     placeholder: "Read at another height",
     ariaLabel: "Height",
   });
-  const form = createElement("form", input);
+  const form = createElement("form.height", input, createLink(route, "Show the latest state"));
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    openRoute(input.value ? `${route}/at/${input.value}` : route);
+    const digits = input.value.replace(/\D/g, "");
+    openRoute(digits ? `${route}/at/${digits}` : route);
   });
   return form;
 }

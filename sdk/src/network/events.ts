@@ -36,7 +36,11 @@ export interface EventFilter {
   withSponsored: boolean;
 }
 
-function matchesFilter({ transaction, receipt, sale, escrow, steps = [] }: LedgerEvent, filter: EventFilter): boolean {
+/** Reports whether filter selects event, or one of its steps. An unknown operation may match any filter. */
+export function matchesFilter(
+  { transaction, receipt, sale, escrow, steps = [] }: LedgerEvent,
+  filter: EventFilter,
+): boolean {
   const [{ operation }, { account, drop }] = [transaction, filter];
   if (operation.op === "unknown") return true;
   if (operation.op === "atomic") return steps.some((step) => matchesFilter(step, filter));
