@@ -147,6 +147,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [late-revocation](late-revocation.md) | Let a revocation make a used expiring nonce permanent | |
 | [explorer-resilience](explorer-resilience.md) | Keep the explorer's pages working through stalls | |
 | [explorer-navigation](explorer-navigation.md) | Show the last sealed state in a stall, page at one height, and keep visited pages | |
+| [explorer-snapshots](explorer-snapshots.md) | Make each explorer page a function of one sealed height | |
 
 ## Runtime and structure
 

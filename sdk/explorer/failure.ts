@@ -1,5 +1,5 @@
 import { Code, ConnectError } from "@connectrpc/connect";
-import { describeError, InvalidProofError, StaleAnswerError, UnknownRecordError } from "../src/errors.js";
+import { describeError, ForkError, InvalidProofError, StaleAnswerError, UnknownRecordError } from "../src/errors.js";
 import { parseProgress } from "../src/network/freshness.js";
 import { isRejection } from "../src/network/gateway.js";
 import { waitForDelay } from "../src/network/timing.js";
@@ -13,6 +13,7 @@ const FAILURE_KINDS = {
   absence: { title: "Not found", color: "warning", badge: "Mistyped, skipped or not sealed yet", isRetried: true },
   rejection: { title: "Request rejected", color: "warning", badge: "No verified answer", isRetried: false },
   forgery: { title: "Verification failed", color: "error", badge: "The gateway's proof is invalid", isRetried: false },
+  fork: { title: "The chain has forked", color: "error", badge: "Two seals of one height", isRetried: false },
   outage: { title: "Request failed", color: "error", badge: "No answer from the gateway", isRetried: true },
   unready: { title: "No current answer", color: "warning", badge: "The network or the gateway lags", isRetried: true },
   stall: { title: "Unavailable during the stall", color: "warning", badge: "No new seals", isRetried: true },
@@ -22,6 +23,7 @@ export function classifyError(error: unknown): keyof typeof FAILURE_KINDS {
   if (error instanceof RangeError || error instanceof URIError) return "input";
   if (error instanceof UnknownRecordError) return "rejection";
   for (let cause = error; cause instanceof Error; cause = cause.cause) {
+    if (cause instanceof ForkError) return "fork";
     if (cause instanceof InvalidProofError) return "forgery";
     if (cause instanceof ConnectError && [Code.NotFound, Code.OutOfRange].includes(cause.code)) return "absence";
     if (isRejection(cause)) return "rejection";

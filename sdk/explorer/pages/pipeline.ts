@@ -45,7 +45,7 @@ function renderTiles(pipeline: GetPipelineResponse): HTMLElement {
       formatInteger(pipeline.orderedHeight),
       `${pipeline.orderedHeight - pipeline.sealedHeight} ahead of sealed`,
     ),
-    renderTile("Sealed height", formatInteger(pipeline.sealedHeight), "at this gateway"),
+    renderTile("Sealed height", formatInteger(pipeline.sealedHeight), "sampled once a second"),
     renderTile(
       "Ordered, not sealed",
       formatInteger(pipeline.orderedTransactions - pipeline.sealedTransactions),
