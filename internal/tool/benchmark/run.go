@@ -19,7 +19,7 @@ import (
 )
 
 // setupTime precedes each warm-up. In it the last scenario drains, and the next one's drops are created.
-const setupTime = 6 * time.Second
+const setupTime = 10 * time.Second
 
 // Config describes a benchmark. All machines need the same one, apart from Start.Host.
 type Config struct {
