@@ -21,7 +21,11 @@ var sweptWorkload = workload{keyCount: 20_000, transactionCount: 32}
 
 func TestRestartsAndRollbacksDuringWriteBack(t *testing.T) {
 	t.Parallel()
-	n := newNetwork(t, sweptWorkload, Config{State: StateConfig{CacheBytes: 200_000, CheckpointBytes: 1}})
+	requireRestartsAndRollbacks(t, sweptWorkload)
+}
+
+func requireRestartsAndRollbacks(t *testing.T, load workload) {
+	n := newNetwork(t, load, Config{State: StateConfig{CacheBytes: 200_000, CheckpointBytes: 1}})
 	for _, e := range n.executors[2:] {
 		e.Crash()
 	}

@@ -49,3 +49,10 @@ func TestSnapshotDeletesTheKeysThatItsPagesLack(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartsAndRollbacksDuringWriteBackOfDeletions(t *testing.T) {
+	t.Parallel()
+	load := sweptWorkload
+	load.isDeleting = true
+	requireRestartsAndRollbacks(t, load)
+}

@@ -69,7 +69,9 @@ func (r *reference) checkResult(result *protocol.Result, parent *protocol.Result
 
 func (r *reference) executeChunk(header *protocol.BlockHeader, transactions []protocol.RawTransaction) (protocol.Chunk, error) {
 	r.ledger.Height, r.ledger.TimeMs = header.Height, header.TimeMs
-	r.ledger.StartChunk()
+	if r.ledger.StartChunk(); contract.HasMigration(r.ledger.Committee) {
+		r.ledger.ContinueMigration(len(transactions))
+	}
 	var outcomeLeaves, digests []protocol.Hash
 	for _, transaction := range contract.CheckTransactions(market.Application{}, r.committee.ChainID, transactions) {
 		outcome, digest := r.ledger.ExecuteTransaction(&transaction)
