@@ -33,16 +33,16 @@ const NoDailyLimit = contract.NoDailyLimit
 // ErrNoAccount reports a proof that a key is linked to no account for which it can sign.
 var ErrNoAccount = errors.New("the key finds no account")
 
-// UnlinkedKeyError reports that a key without a link can sign for Account. That does not show that Account belongs
-// to the key's holder, because anybody can add a known key to an account. The holder confirms it with LinkKey, or
-// declines it with OpenAccount.
+// UnlinkedKeyError reports that Account had a key without a link at the activation of rules version 6, or in a development
+// genesis. That does not show that Account belongs to the key's holder, because anybody can add a known key to an account. The
+// holder confirms it with LinkKey, or declines it with OpenAccount.
 type UnlinkedKeyError struct {
 	Key     AccountKey
 	Account uint64
 }
 
 func (e *UnlinkedKeyError) Error() string {
-	return fmt.Sprintf("key %s can sign for account %d but is not linked: "+
+	return fmt.Sprintf("key %s was given to account %d but is not linked: "+
 		"sign link_key with it if that account is its holder's, and otherwise send open_account", e.Key, e.Account)
 }
 
@@ -56,7 +56,7 @@ func OpenAccount(key AccountKey) Operation { return Operation{Kind: market.OpenA
 // LinkKey lets FindAccount find the signing account by key, which must be the key that signs.
 func LinkKey(key AccountKey) Operation { return Operation{Kind: market.LinkKey, Key: key} }
 
-// AddKey lets key sign for the signing account, with the same authority as its other keys.
+// AddKey lets key sign for the signing account, with the same authority as its other keys. key finds the account only after LinkKey.
 func AddKey(key AccountKey) Operation { return Operation{Kind: market.AddKey, Key: key} }
 
 // AddLimitedKey lets key sign alone for the signing account, within limits, or replaces the limits of key. It,
@@ -102,7 +102,11 @@ func (c *Client) FindAccount(ctx context.Context, key AccountKey) (uint64, error
 	if link.KeyLink == nil {
 		return 0, fmt.Errorf("%w: key %s is not linked at height %d", ErrNoAccount, key, link.Height)
 	}
-	account := link.KeyLink.Account
+	return c.confirmLink(ctx, link.KeyLink.Account, key)
+}
+
+// confirmLink returns account, to which key is linked, if key can still sign for it.
+func (c *Client) confirmLink(ctx context.Context, account uint64, key AccountKey) (uint64, error) {
 	canSign, err := c.checkAccountKey(ctx, account, key)
 	if err != nil {
 		return 0, err
@@ -120,32 +124,27 @@ func (c *Client) checkAccountKey(ctx context.Context, account uint64, key Accoun
 }
 
 // FindOrOpenAccount returns the account of newKey, and opens it at the expense of payer if there is none. It is
-// safe to repeat after any error, and to call concurrently: a key never opens a second account. A key that
-// AddKey, FinishRecovery, RotateKey or CreateAccount gave to an account, or the genesis, gets an UnlinkedKeyError
-// until it is linked. CheckKeyIsUnused states when that needs one honest gateway, and its limit.
+// safe to repeat after any error, and to call concurrently: a linked key never opens a second account. A key that AddKey,
+// FinishRecovery or RotateKey gave to an account must first sign LinkKey, or else it opens its own. One from before rules
+// version 6 may get an UnlinkedKeyError. Until the network has migrated those, the call waits or returns ErrKeysNotMigrated.
 func (c *Client) FindOrOpenAccount(
 	ctx context.Context, payer uint64, payerKey Signer, newKey AccountKey,
 ) (uint64, error) {
 	if !newKey.IsSecure() {
 		return 0, fmt.Errorf("newKey=%s is not a curve point or has small order", newKey)
 	}
-	link, err := c.Read(ctx, QueryKeyLink(newKey))
-	if err != nil {
+	if account, err := c.findKeyLink(ctx, newKey); err != nil {
 		return 0, err
+	} else if account != nil {
+		return c.confirmLink(ctx, *account, newKey)
 	}
-	if link.KeyLink == nil {
-		err := c.CheckKeyIsUnused(ctx, newKey)
-		if err != nil {
-			return 0, err
-		}
-		switch _, receipt, err := c.SubmitOperation(ctx, payer, payerKey, OpenAccount(newKey)); {
-		case err != nil:
-			return 0, err
-		case receipt.Status == StatusOK:
-			return receipt.Allocated, nil
-		case receipt.reason != market.CodeAccountExists:
-			return 0, fmt.Errorf("open_account of payer=%d %s with %s", payer, receipt.Status, receipt.Code)
-		}
+	switch _, receipt, err := c.SubmitOperation(ctx, payer, payerKey, OpenAccount(newKey)); {
+	case err != nil:
+		return 0, err
+	case receipt.Status == StatusOK:
+		return receipt.Allocated, nil
+	case receipt.reason != market.CodeAccountExists:
+		return 0, fmt.Errorf("open_account of payer=%d %s with %s", payer, receipt.Status, receipt.Code)
 	}
 	return c.FindAccount(ctx, newKey)
 }

@@ -36,8 +36,6 @@ type gateway struct {
 	isEjected atomic.Bool
 	// withheldCount is the number of streams that have withheld the outcome of a trial.
 	withheldCount atomic.Int64
-	// longPageLock is held while the accounts of a long page from ListKeyAccounts are proven.
-	longPageLock chan struct{}
 }
 
 func newGateway(c *Client, index int, address string) (*gateway, error) {
@@ -46,7 +44,6 @@ func newGateway(c *Client, index int, address string) (*gateway, error) {
 	}
 	g := &gateway{client: c, address: address, bit: 1 << index, reconnectBudget: rate.NewLimiter(reconnectsPerSecond, reconnectBurst)}
 	g.isPreferred = c.config.PreferredCount == 0 || index < c.config.PreferredCount
-	g.longPageLock = make(chan struct{}, 1)
 	g.current.Store(newConnection(g))
 	g.submissions.send = func(submissions []*submission) { g.sendSubmissions(submissions, 0) }
 	g.retries.send, g.reads.send = g.sendRetries, g.sendReads

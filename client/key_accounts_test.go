@@ -2,347 +2,234 @@ package client_test
 
 import (
 	"context"
-	"fmt"
-	"net/http"
-	"strconv"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
-	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/testing/knownissue"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/testing/ledgertest"
-	"github.com/remint/remint/internal/testing/long"
 )
 
-// startListingGateway returns a gateway that answers ListKeyAccounts with listAccounts.
-func startListingGateway(
-	t *testing.T, ledger *ledgertest.Ledger,
-	listAccounts func(context.Context, *remintv1.ListKeyAccountsRequest) (*remintv1.ListKeyAccountsResponse, error),
-) string {
-	const procedure = remintv1connect.StorefrontServiceListKeyAccountsProcedure
-	mux := http.NewServeMux()
-	mux.Handle("/", ledger.NewHandler(ledgertest.Faults{}))
-	mux.Handle(procedure, connect.NewUnaryHandlerSimple(procedure, listAccounts))
-	server := ledgertest.NewServer(mux)
-	server.Start()
-	t.Cleanup(server.Close)
-	return server.URL
+// signUpFixture has a ledger whose only gateway lists no account of any key.
+type signUpFixture struct {
+	*testing.T
+	ledger *ledgertest.Ledger
+	client *client.Client
+	seed   protocol.Hash
 }
 
-// startOmittingGateway returns a gateway that lists no account of any key, in one page or in endless ones.
-func startOmittingGateway(t *testing.T, ledger *ledgertest.Ledger, isEndless bool) string {
-	return startListingGateway(t, ledger,
-		func(_ context.Context, request *remintv1.ListKeyAccountsRequest) (*remintv1.ListKeyAccountsResponse, error) {
-			response := &remintv1.ListKeyAccountsResponse{IndexedHeight: 1 << 32}
-			if isEndless {
-				response.NextCursor = map[bool]string{false: "1", true: "2"}[request.Page.Cursor == "1"]
-			}
-			return response, nil
-		})
-}
-
-// signInWithAddedKey adds a new key to account 5, and returns the result of FindOrOpenAccount for it.
-func signInWithAddedKey(t *testing.T, c *client.Client) (account uint64, err error) {
-	payerKey, _ := c.DeriveDevelopmentKey(1)
-	key := client.MakeAccountKey(client.GenerateKey().Public())
-	submitExpecting(t, c, signOperation(t, c, 5, client.AddKey(key)), client.StatusOK, "")
-	return c.FindOrOpenAccount(makeContext(t), 1, payerKey, key)
-}
-
-func TestOneHonestGatewayPreventsASecondAccount(t *testing.T) {
-	for _, isEndless := range []bool{false, true} {
-		ledger := ledgertest.NewWithRules(protocol.Rules4)
-		gateways := []string{startOmittingGateway(t, ledger, isEndless), startGateway(t, ledger, ledgertest.Faults{})}
-		// The honest gateway must not count as silent on a busy machine.
-		c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, PreferredCount: 1, SilenceTimeout: time.Minute})
-		require.NoError(t, err)
-		t.Cleanup(c.Close)
-		_, err = signInWithAddedKey(t, c)
-		var unlinked *client.UnlinkedKeyError
-		require.ErrorAs(t, err, &unlinked)
-		require.EqualValues(t, 5, unlinked.Account)
-		unusedKey := client.MakeAccountKey(client.GenerateKey().Public())
-		require.NoError(t, openClient(t, ledger, gateways...).CheckKeyIsUnused(makeContext(t), unusedKey))
-	}
-}
-
-func TestSilentGatewayDelaysASignUpByOneSilenceTimeout(t *testing.T) {
-	const silenceTimeout = 2 * time.Second
-	ledger := ledgertest.New()
-	timeouts := make(chan time.Duration, 16)
-	listNothing := func(ctx context.Context, _ *remintv1.ListKeyAccountsRequest) (*remintv1.ListKeyAccountsResponse, error) {
-		deadline, _ := ctx.Deadline()
-		timeouts <- time.Until(deadline)
-		<-ctx.Done()
-		return nil, ctx.Err()
-	}
-	gateways := []string{startGateway(t, ledger, ledgertest.Faults{}), startListingGateway(t, ledger, listNothing)}
-	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, PreferredCount: 1, SilenceTimeout: silenceTimeout})
-	require.NoError(t, err)
-	t.Cleanup(c.Close)
-	for len(timeouts) == 0 {
-		require.NoError(t, c.CheckKeyIsUnused(makeContext(t), client.MakeAccountKey(client.GenerateKey().Public())))
-	}
-	require.LessOrEqual(t, <-timeouts, silenceTimeout)
-}
-
-func TestKeyCheckThatEndsBeforeTheHonestListFails(t *testing.T) {
-	ledger := ledgertest.New()
-	ctx, cancel := context.WithCancel(makeContext(t))
-	defer cancel()
-	cancelCall := func(context.Context, *remintv1.ListKeyAccountsRequest) (*remintv1.ListKeyAccountsResponse, error) {
-		time.AfterFunc(time.Second, cancel) // The other gateway has usually answered by then, and the check must fail in either case.
-		<-ctx.Done()
-		return nil, ctx.Err()
-	}
-	gateways := []string{startOmittingGateway(t, ledger, false), startListingGateway(t, ledger, cancelCall)}
-	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, PreferredCount: 1, SilenceTimeout: time.Minute})
-	require.NoError(t, err)
-	t.Cleanup(c.Close)
-	require.ErrorIs(t, c.CheckKeyIsUnused(ctx, client.MakeAccountKey(client.GenerateKey().Public())), context.Canceled)
-}
-
-// A gateway's timer for the deadline of a request can fire before the client's.
-func TestKeyCheckFailsIfTheHonestGatewayReportsItsDeadlineFirst(t *testing.T) {
-	ledger := ledgertest.New()
-	expireEarly := func(ctx context.Context, _ *remintv1.ListKeyAccountsRequest) (*remintv1.ListKeyAccountsResponse, error) {
-		deadline, _ := ctx.Deadline()
-		ctx, cancel := context.WithDeadline(ctx, deadline.Add(-time.Second))
-		defer cancel()
-		<-ctx.Done()
-		return nil, ctx.Err()
-	}
-	gateways := []string{startOmittingGateway(t, ledger, false), startListingGateway(t, ledger, expireEarly)}
-	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, PreferredCount: 1, SilenceTimeout: time.Minute})
-	require.NoError(t, err)
-	t.Cleanup(c.Close)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	require.ErrorIs(t, c.CheckKeyIsUnused(ctx, client.MakeAccountKey(client.GenerateKey().Public())), context.DeadlineExceeded)
-}
-
-func TestShortDeadlineOpensNoSecondAccount(t *testing.T) {
-	ledger := ledgertest.NewWithRules(protocol.Rules4)
-	listNothing := func(context.Context, *remintv1.ListKeyAccountsRequest) (*remintv1.ListKeyAccountsResponse, error) {
-		<-t.Context().Done()
-		return nil, t.Context().Err()
-	}
-	gateways := []string{startOmittingGateway(t, ledger, false), startListingGateway(t, ledger, listNothing)}
-	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, PreferredCount: 1, SilenceTimeout: time.Minute})
-	require.NoError(t, err)
-	t.Cleanup(c.Close)
-	payerKey, _ := c.DeriveDevelopmentKey(1)
-	key := client.MakeAccountKey(client.GenerateKey().Public())
-	submitExpecting(t, c, signOperation(t, c, 5, client.AddKey(key)), client.StatusOK, "")
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-	defer cancel()
-	_, err = c.FindOrOpenAccount(ctx, 1, payerKey, key)
-	require.ErrorIs(t, err, context.DeadlineExceeded)
-	require.NotContains(t, err.Error(), "submit")
-}
-
-func TestFalseListsAreProvenOnePageAtATime(t *testing.T) {
-	const callCount, rowCount = 10, 100
-	ledger := ledgertest.New()
-	var listCount atomic.Uint64
-	listFalseAccounts := func(context.Context, *remintv1.ListKeyAccountsRequest) (*remintv1.ListKeyAccountsResponse, error) {
-		accounts, first := make([]uint64, rowCount), (listCount.Add(1)-1)*rowCount
-		for index := range accounts {
-			accounts[index] = first + uint64(index)
+func newSignUpFixture(t *testing.T, rules protocol.RulesVersion, isDevelopment bool) *signUpFixture {
+	f := &signUpFixture{T: t}
+	f.ledger = ledgertest.NewWithGenesis(func(genesis *protocol.Genesis) {
+		if genesis.Parameters.RulesVersion, genesis.Development = rules, isDevelopment; !isDevelopment {
+			genesis.DevelopmentSeed = protocol.Hash{}
 		}
-		return &remintv1.ListKeyAccountsResponse{Accounts: accounts, IndexedHeight: 1 << 32}, nil
+		f.seed = genesis.DevelopmentSeed
+	})
+	f.client = openClient(t, f.ledger, startGateway(t, f.ledger, ledgertest.Faults{}))
+	return f
+}
+
+func generateAccountKey() client.AccountKey {
+	return client.MakeAccountKey(client.GenerateKey().Public())
+}
+
+func (f *signUpFixture) deriveKey(account uint64) *client.PrivateKey {
+	return devkeys.DeriveAccountKey(f.seed, account)
+}
+
+func (f *signUpFixture) submitWithKey(account uint64, key *client.PrivateKey, operation client.Operation) uint64 {
+	f.Helper()
+	_, receipt, err := f.client.SubmitOperation(makeContext(f.T), account, key, operation)
+	require.NoError(f, err)
+	require.Equal(f, client.StatusOK, receipt.Status, receipt.Code)
+	return receipt.Allocated
+}
+
+func (f *signUpFixture) submitOperation(account uint64, operation client.Operation) uint64 {
+	f.Helper()
+	return f.submitWithKey(account, f.deriveKey(account), operation)
+}
+
+func (f *signUpFixture) signUp(key client.AccountKey) (uint64, error) {
+	return f.client.FindOrOpenAccount(makeContext(f.T), 1, f.deriveKey(1), key)
+}
+
+func (f *signUpFixture) requireAccount(key client.AccountKey, expected uint64) {
+	f.Helper()
+	account, err := f.signUp(key)
+	require.NoError(f, err)
+	require.Equal(f, expected, account)
+}
+
+func (f *signUpFixture) requireUnlinked(key client.AccountKey, account uint64) {
+	f.Helper()
+	_, err := f.signUp(key)
+	require.Equal(f, &client.UnlinkedKeyError{Key: key, Account: account}, err)
+}
+
+// runMigrationStep seals a chunk of 8 transactions, which migrates 128 keys.
+func (f *signUpFixture) runMigrationStep() (isFinished bool) {
+	fillers := make([]protocol.RawTransaction, 8)
+	for index := range fillers {
+		fillers[index] = protocol.RawTransaction{0xff, byte(index)}
 	}
-	var pendingCount, excessCount atomic.Int64
-	ledgerService := remintv1connect.NewLedgerServiceClient(http.DefaultClient, startGateway(t, ledger, ledgertest.Faults{}))
-	const listProcedure = remintv1connect.StorefrontServiceListKeyAccountsProcedure
-	const readProcedure = remintv1connect.LedgerServiceProveLatestProcedure
-	mux := http.NewServeMux()
-	mux.Handle("/", ledger.NewHandler(ledgertest.Faults{}))
-	mux.Handle(listProcedure, connect.NewUnaryHandlerSimple(listProcedure, listFalseAccounts))
-	mux.Handle(readProcedure, connect.NewUnaryHandler(readProcedure,
-		func(
-			ctx context.Context, request *connect.Request[remintv1.ProveLatestRequest],
-		) (*connect.Response[remintv1.ProveLatestResponse], error) {
-			queryCount := int64(len(request.Msg.Queries))
-			defer pendingCount.Add(-queryCount)
-			if pendingCount.Add(queryCount) > 2*rowCount {
-				excessCount.Add(1)
-			}
-			time.Sleep(50 * time.Millisecond)
-			return ledgerService.ProveLatest(ctx, connect.NewRequest(request.Msg))
-		}))
-	server := ledgertest.NewServer(mux)
-	server.Start()
-	t.Cleanup(server.Close)
-	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: []string{server.URL}, SilenceTimeout: time.Minute})
+	f.ledger.Seal(fillers...)
+	answer, err := f.client.Read(makeContext(f.T), client.QueryMigration())
+	require.NoError(f, err)
+	return answer.Migration.IsFinished
+}
+
+func (f *signUpFixture) finishMigration() {
+	for stepCount := 0; !f.runMigrationStep(); stepCount++ {
+		require.Less(f, stepCount, 1000)
+	}
+}
+
+// giveKeys gives a key to each of the accounts first to first+2, by add_key, rotate_key and a recovery.
+func (f *signUpFixture) giveKeys(first uint64) []*client.PrivateKey {
+	keys, recoveryKey := []*client.PrivateKey{client.GenerateKey(), client.GenerateKey(), client.GenerateKey()}, client.GenerateKey()
+	f.submitOperation(first, client.AddKey(client.MakeAccountKey(keys[0].Public())))
+	f.submitOperation(first+1, client.RotateKey(keys[1].Public()))
+	f.submitOperation(first+2, client.SetRecovery(client.MakeAccountKey(recoveryKey.Public()), time.Millisecond))
+	f.submitWithKey(first+2, recoveryKey, client.StartRecovery())
+	f.ledger.SetClockOffset(time.Second)
+	f.submitWithKey(first+2, recoveryKey, client.FinishRecovery(client.MakeAccountKey(keys[2].Public())))
+	return keys
+}
+
+func TestOnlyDishonestGatewaysOpenNoSecondAccountForAKeyOfEarlierRules(t *testing.T) {
+	for _, rules := range []protocol.RulesVersion{protocol.Rules4, protocol.Rules5} {
+		f := newSignUpFixture(t, rules, true)
+		given, created := f.giveKeys(995), client.GenerateKey().Public()
+		createdAccount := f.submitOperation(2, client.CreateAccount(created))
+		var keys []client.AccountKey
+		for _, key := range []client.PublicKey{given[0].Public(), given[1].Public(), given[2].Public(), created, f.deriveKey(999).Public()} {
+			keys = append(keys, client.MakeAccountKey(key))
+			_, err := f.signUp(client.MakeAccountKey(key))
+			require.ErrorIs(t, err, client.ErrKeysNotMigrated)
+		}
+		f.ledger.ActivateRules(protocol.Rules6)
+		f.finishMigration()
+		f.requireUnlinked(keys[0], 995)
+		f.requireAccount(keys[1], 996)
+		f.requireUnlinked(keys[2], 997)
+		f.requireAccount(keys[3], createdAccount)
+		f.requireAccount(keys[4], 999)
+		f.requireAccount(generateAccountKey(), createdAccount+1)
+
+		f.submitWithKey(995, given[0], client.LinkKey(keys[0]))
+		f.requireAccount(keys[0], 995)
+		f.requireAccount(keys[2], f.submitOperation(1, client.OpenAccount(keys[2])))
+	}
+}
+
+func TestSignUpDuringTheMigrationWaitsOnlyForUnlinkedKeys(t *testing.T) {
+	f := newSignUpFixture(t, protocol.Rules5, true)
+	f.ledger.ActivateRules(protocol.Rules6)
+	require.False(t, f.runMigrationStep())
+	f.requireAccount(client.MakeAccountKey(f.deriveKey(127).Public()), 127)
+
+	// The first read of each call finds the migration unfinished, and the second runs the action of that call.
+	actions := make(chan func(), 2)
+	c := openClient(t, f.ledger, startGateway(t, f.ledger, ledgertest.Faults{AlterLatest: func(*remintv1.ProveLatestResponse) {
+		if len(actions) > 0 {
+			(<-actions)()
+		}
+	}}))
+	ctx, cancel := context.WithCancel(makeContext(t))
+	actions <- func() {}
+	actions <- cancel
+	lastKey := client.MakeAccountKey(f.deriveKey(999).Public())
+	_, err := c.FindOrOpenAccount(ctx, 1, f.deriveKey(1), lastKey)
+	require.ErrorIs(t, err, client.ErrKeysNotMigrated)
+	require.ErrorContains(t, err, "128 of 1000 accounts")
+
+	isWaiting, accounts := make(chan struct{}), make(chan uint64)
+	actions <- func() { close(isWaiting) }
+	go func() {
+		var account uint64
+		account, err = c.FindOrOpenAccount(makeContext(t), 1, f.deriveKey(1), lastKey)
+		accounts <- account
+	}()
+	<-isWaiting
+	f.finishMigration()
+	require.EqualValues(t, 999, <-accounts)
 	require.NoError(t, err)
-	t.Cleanup(c.Close)
-	var calls errgroup.Group
-	for range callCount {
-		calls.Go(func() error {
-			return c.CheckKeyIsUnused(makeContext(t), client.MakeAccountKey(client.GenerateKey().Public()))
+}
+
+func TestNewKeyNeedsNoMigrationIfTheGenesisListsItsHolders(t *testing.T) {
+	f := newSignUpFixture(t, protocol.Rules5, false)
+	added := generateAccountKey()
+	f.submitOperation(5, client.AddKey(added))
+	for _, key := range []client.AccountKey{added, client.MakeAccountKey(f.deriveKey(999).Public())} {
+		_, err := f.signUp(key)
+		require.ErrorIs(t, err, client.ErrKeysNotMigrated)
+	}
+	f.requireAccount(generateAccountKey(), ledgertest.AccountCount)
+	f.ledger.ActivateRules(protocol.Rules6)
+	require.False(t, f.runMigrationStep())
+	f.requireAccount(generateAccountKey(), ledgertest.AccountCount+1)
+}
+
+func TestGenesisOfRules6NeedsNoMigration(t *testing.T) {
+	production, development := newSignUpFixture(t, protocol.Rules6, false), newSignUpFixture(t, protocol.Rules6, true)
+	for _, account := range []uint64{0, 500, ledgertest.AccountCount - 1} {
+		production.requireAccount(client.MakeAccountKey(production.deriveKey(account).Public()), account)
+		development.requireUnlinked(client.MakeAccountKey(development.deriveKey(account).Public()), account)
+	}
+	require.True(t, production.runMigrationStep())
+	development.submitOperation(7, client.RotateKey(client.GenerateKey().Public()))
+	development.requireAccount(client.MakeAccountKey(development.deriveKey(7).Public()), ledgertest.AccountCount)
+}
+
+// The first transaction after the activation migrates the accounts below 1,024.
+func TestKeyThatAnAccountGetsAfterTheActivationAffectsNoSignUp(t *testing.T) {
+	for _, rules := range []protocol.RulesVersion{protocol.Rules5, protocol.Rules6} {
+		const accountCount, stranger = 10_000, 9_000
+		f := &signUpFixture{T: t}
+		f.ledger = ledgertest.NewWithGenesis(func(genesis *protocol.Genesis) {
+			genesis.Parameters.RulesVersion, genesis.AccountCount, f.seed = rules, accountCount, genesis.DevelopmentSeed
 		})
-	}
-	require.NoError(t, calls.Wait())
-	require.Zero(t, excessCount.Load(), "requests while over %d queries were pending", 2*rowCount)
-}
-
-func TestOnlyDishonestGatewaysOpenNoSecondAccount(t *testing.T) {
-	ledger := ledgertest.New()
-	c := openClient(t, ledger, startOmittingGateway(t, ledger, false))
-	payerKey, _ := c.DeriveDevelopmentKey(1)
-	recoveryKey := client.GenerateKey()
-	submitOperation := func(account uint64, operation client.Operation) {
-		submitExpecting(t, c, signOperation(t, c, account, operation), client.StatusOK, "")
-	}
-	recoverAccount := func(operation client.Operation) {
-		_, receipt, err := c.SubmitOperation(makeContext(t), 7, recoveryKey, operation)
-		require.NoError(t, err)
-		require.Equal(t, client.StatusOK, receipt.Status)
-	}
-	submitOperation(7, client.SetRecovery(client.MakeAccountKey(recoveryKey.Public()), time.Millisecond))
-	recoverAccount(client.StartRecovery())
-	ledger.SetClockOffset(time.Second)
-	for account, giveKey := range map[uint64]func(client.PublicKey){
-		5:                       func(key client.PublicKey) { submitOperation(5, client.AddKey(client.MakeAccountKey(key))) },
-		6:                       func(key client.PublicKey) { submitOperation(6, client.RotateKey(key)) },
-		7:                       func(key client.PublicKey) { recoverAccount(client.FinishRecovery(client.MakeAccountKey(key))) },
-		ledgertest.AccountCount: func(key client.PublicKey) { submitOperation(8, client.CreateAccount(key)) },
-	} {
-		publicKey := client.GenerateKey().Public()
-		key := client.MakeAccountKey(publicKey)
-		// A stranger that holds the key before and after the account does not hide it.
-		addAndRemoveKey(t, c, ledger, key, 1)
-		giveKey(publicKey)
-		addAndRemoveKey(t, c, ledger, key, 1)
-		_, err := c.FindOrOpenAccount(makeContext(t), 1, payerKey, key)
-		require.Equal(t, &client.UnlinkedKeyError{Key: key, Account: account}, err)
-	}
-}
-
-func TestGatewayCannotHideTheActivationOfHolderLists(t *testing.T) {
-	ledger := ledgertest.NewWithRules(protocol.Rules4)
-	ledger.ActivateRules(protocol.Rules5)
-	_, err := signInWithAddedKey(t, openClient(t, ledger, startOmittingGateway(t, ledger, false)))
-	var unlinked *client.UnlinkedKeyError
-	require.ErrorAs(t, err, &unlinked)
-	require.EqualValues(t, 5, unlinked.Account)
-}
-
-// addAndRemoveKey makes account 9 a former holder of key, count times.
-func addAndRemoveKey(t *testing.T, c *client.Client, ledger *ledgertest.Ledger, key client.AccountKey, count int) {
-	for range count {
-		ledger.Seal(signOperation(t, c, 9, client.AddKey(key)).Bytes(), signOperation(t, c, 9, client.RemoveKey(key)).Bytes())
+		f.client = openClient(t, f.ledger, startGateway(t, f.ledger, ledgertest.Faults{}))
+		f.ledger.ActivateRules(protocol.Rules6)
+		keys := f.giveKeys(stranger)
+		f.finishMigration()
+		for index, key := range keys {
+			accountKey := client.MakeAccountKey(key.Public())
+			f.requireAccount(accountKey, accountCount+uint64(index))
+			f.submitWithKey(stranger+uint64(index), key, client.LinkKey(accountKey))
+			f.requireAccount(accountKey, stranger+uint64(index))
+		}
 	}
 }
 
 func TestFormerHoldersNeitherPreventASignUpNorHideAnAccount(t *testing.T) {
-	ledger := ledgertest.New()
-	c := openClient(t, ledger, startOmittingGateway(t, ledger, false))
-	key := client.MakeAccountKey(client.GenerateKey().Public())
-	addAndRemoveKey(t, c, ledger, key, 257)
-	require.NoError(t, c.CheckKeyIsUnused(makeContext(t), key))
-	submitExpecting(t, c, signOperation(t, c, 5, client.AddKey(key)), client.StatusOK, "")
-	require.Equal(t, &client.UnlinkedKeyError{Key: key, Account: 5}, c.CheckKeyIsUnused(makeContext(t), key))
+	f := newSignUpFixture(t, protocol.Rules5, true)
+	unused, removed, shared := generateAccountKey(), generateAccountKey(), generateAccountKey()
+	for account := range uint64(50) {
+		f.submitOperation(account, client.AddKey(unused))
+		f.submitOperation(account, client.RemoveKey(unused))
+	}
+	f.submitOperation(3, client.AddKey(removed))
+	f.submitOperation(3, client.AddKey(shared))
+	f.submitOperation(5, client.AddKey(shared))
+	f.ledger.ActivateRules(protocol.Rules6)
+	f.finishMigration()
+	f.submitOperation(3, client.RemoveKey(removed))
+	f.submitOperation(3, client.RemoveKey(shared))
+	f.requireAccount(unused, ledgertest.AccountCount)
+	f.requireAccount(removed, ledgertest.AccountCount+1)
+	f.requireUnlinked(shared, 3)
 }
 
-// The honest gateway needs longer for its list than 8 silence timeouts, which is the timeout of a list. Its holders fill
-// two pages, and the empty pages around them take so long that each of the two must restart the timer.
-func TestSlowListOfFormerHoldersHidesNoAccountOfEarlierRules(t *testing.T) {
-	long.SkipByDefault(t)
-	const owner, gapPageCount, silenceTimeout = 300, 22, 2 * time.Second
-	ledger := ledgertest.NewWithRules(protocol.Rules4)
-	listAccounts := func(_ context.Context, request *remintv1.ListKeyAccountsRequest) (*remintv1.ListKeyAccountsResponse, error) {
-		time.Sleep(silenceTimeout / 5)
-		pageIndex, _ := strconv.ParseUint(request.Page.Cursor, 10, 64) // The first cursor is empty.
-		response := &remintv1.ListKeyAccountsResponse{NextCursor: fmt.Sprint(pageIndex + 1), IndexedHeight: 1 << 32}
-		for account := range uint64(owner + 1) {
-			if pageIndex == gapPageCount*(1+account/256+account/owner) {
-				response.Accounts = append(response.Accounts, account)
-			}
-		}
-		return response, nil
-	}
-	gateways := []string{startListingGateway(t, ledger, listAccounts), startOmittingGateway(t, ledger, false)}
-	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, SilenceTimeout: silenceTimeout, MaxStaleness: time.Hour})
-	require.NoError(t, err)
-	t.Cleanup(c.Close)
-	key := client.MakeAccountKey(client.GenerateKey().Public())
-	ledger.Seal(signOperation(t, c, owner, client.AddKey(key)).Bytes())
-	ledger.ActivateRules(protocol.Rules5)
-	for account := range uint64(owner) {
-		ledger.Seal(signOperation(t, c, account, client.AddKey(key)).Bytes(), signOperation(t, c, account, client.RemoveKey(key)).Bytes())
-	}
-	require.Equal(t, &client.UnlinkedKeyError{Key: key, Account: owner}, c.CheckKeyIsUnused(t.Context(), key))
-}
-
-// The timeout of a list is 8 silence timeouts, and the dishonest gateway would need 25 for the holders.
-func TestOneHolderPerPageDoesNotProlongAKeyCheck(t *testing.T) {
-	long.SkipByDefault(t)
-	const holderCount, silenceTimeout = 50, time.Second
-	ledger := ledgertest.New()
-	var pageCount atomic.Uint64
-	listOneHolder := func(context.Context, *remintv1.ListKeyAccountsRequest) (*remintv1.ListKeyAccountsResponse, error) {
-		time.Sleep(silenceTimeout / 2)
-		count := pageCount.Add(1)
-		return &remintv1.ListKeyAccountsResponse{Accounts: []uint64{(count - 1) % holderCount}, NextCursor: fmt.Sprint(count)}, nil
-	}
-	gateways := []string{startGateway(t, ledger, ledgertest.Faults{}), startListingGateway(t, ledger, listOneHolder)}
-	c, err := client.New(ledger.GenesisFile, client.Config{
-		Gateways: gateways, PreferredCount: 1, SilenceTimeout: silenceTimeout, MaxStaleness: time.Hour,
-	})
-	require.NoError(t, err)
-	t.Cleanup(c.Close)
-	key := client.MakeAccountKey(client.GenerateKey().Public())
-	for account := range uint64(holderCount) {
-		ledger.Seal(signOperation(t, c, account, client.AddKey(key)).Bytes(), signOperation(t, c, account, client.RemoveKey(key)).Bytes())
-	}
-	require.NoError(t, c.CheckKeyIsUnused(t.Context(), key))
-	require.Less(t, pageCount.Load(), uint64(holderCount))
-}
-
-func TestSignUpRefusesAKeyWithTooManyHolders(t *testing.T) {
-	long.SkipByDefault(t)
-	const holderCount, chunkLength = 16_385, 113
-	ledger := ledgertest.New()
-	c := openClient(t, ledger, startOmittingGateway(t, ledger, false))
-	publicKey := client.GenerateKey().Public()
-	key := client.MakeAccountKey(publicKey)
-	for range holderCount / chunkLength {
-		transactions := make([]protocol.RawTransaction, chunkLength)
-		for account := range transactions {
-			transactions[account] = signOperation(t, c, uint64(account), client.CreateAccount(publicKey)).Bytes()
-		}
-		ledger.Seal(transactions...)
-	}
-	payerKey, _ := c.DeriveDevelopmentKey(1)
-	_, err := c.FindOrOpenAccount(makeContext(t), 1, payerKey, key)
-	require.ErrorIs(t, err, client.ErrTooManyHolders)
-	rejectListing := func(context.Context, *remintv1.ListKeyAccountsRequest) (*remintv1.ListKeyAccountsResponse, error) {
-		t.Error("the gateway's list was read before the limit was checked")
-		return &remintv1.ListKeyAccountsResponse{IndexedHeight: 1 << 32}, nil
-	}
-	err = openClient(t, ledger, startListingGateway(t, ledger, rejectListing)).CheckKeyIsUnused(makeContext(t), key)
-	require.ErrorIs(t, err, client.ErrTooManyHolders)
-	submitExpecting(t, c, signOperation(t, c, 1, client.OpenAccount(key)), client.StatusOK, "")
-	account, err := c.FindOrOpenAccount(makeContext(t), 1, payerKey, key)
-	require.NoError(t, err)
-	require.EqualValues(t, ledgertest.AccountCount+holderCount, account)
-}
-
-func TestOnlyDishonestGatewaysOpenNoSecondAccountForAKeyOfEarlierRules(t *testing.T) {
-	ledger := ledgertest.NewWithRules(protocol.Rules4)
-	var checkErr error
-	if account, err := signInWithAddedKey(t, openClient(t, ledger, startOmittingGateway(t, ledger, false))); err == nil {
-		checkErr = fmt.Errorf("the key of account 5 has opened account %d", account)
-	}
-	knownissue.ExpectFailure(t, checkErr)
+func TestCreateAccountLinksOnlyAnUnlinkedKey(t *testing.T) {
+	f, key := newSignUpFixture(t, protocol.Rules6, true), client.GenerateKey().Public()
+	first := f.submitOperation(2, client.CreateAccount(key))
+	require.Equal(t, first+1, f.submitOperation(3, client.CreateAccount(key)))
+	f.requireAccount(client.MakeAccountKey(key), first)
 }

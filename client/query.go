@@ -58,6 +58,7 @@ type Answer struct {
 	Entry       *Entry
 	Funds       *Funds
 	Payment     *Payment
+	Migration   *Migration
 	IsNonceUsed bool
 	// MayHaveEvictedNonce is set if the ledger has dropped expiring nonces of the account, so that an unused one may have been used.
 	MayHaveEvictedNonce bool
@@ -70,8 +71,9 @@ type Answer struct {
 	nonceWriteHeight uint64
 	// keyValues holds the state values of a QueryKeys.
 	keyValues [][]byte
-	// keyHolder and keyHolderCount are the answer to queryKeyHolder. Only the element with index 0 has the count.
-	keyHolder, keyHolderCount uint64
+	// keyHolderCount is the answer to queryKeyHolder, and keyStatus that to queryKeyStatus.
+	keyHolderCount uint64
+	keyStatus      *market.KeyStatus
 }
 
 // ReadTrace describes how a Client obtained an Answer.
@@ -106,6 +108,8 @@ func (a Answer) Value() any {
 		return a.Funds
 	case a.Payment != nil:
 		return a.Payment
+	case a.Migration != nil:
+		return a.Migration
 	}
 	return nil
 }
@@ -124,6 +128,8 @@ const (
 	queryFunds
 	queryPayment
 	queryKeyHolder
+	queryKeyStatus
+	queryMigration
 )
 
 // Query selects a value, by default at the latest sealed height.
@@ -135,6 +141,8 @@ type Query struct {
 	height    queryHeight
 	// provenTimeMs is the block time of a fixed height, or 0 if that is not known.
 	provenTimeMs uint64
+	// hasKeyBucket is set if id is the genesis bucket of a queryKeyStatus.
+	hasKeyBucket bool
 }
 
 // queryHeight is a sealed height. Its zero value is the latest one.
@@ -176,7 +184,12 @@ func (q Query) makeMessage() *remintv1.Query {
 	case queryKeyLink:
 		return &remintv1.Query{Target: &remintv1.Query_KeyLink{KeyLink: q.key.Bytes()}}
 	case queryKeyHolder:
-		return &remintv1.Query{Target: &remintv1.Query_KeyHolder{KeyHolder: &remintv1.KeyHolderID{Key: q.key.Bytes(), Index: q.subID}}}
+		return &remintv1.Query{Target: &remintv1.Query_KeyHolder{KeyHolder: &remintv1.KeyHolderID{Key: q.key.Bytes()}}}
+	case queryKeyStatus:
+		target := &remintv1.KeyStatusID{Key: q.key.Bytes(), GenesisBucket: q.getKeyBucket()}
+		return &remintv1.Query{Target: &remintv1.Query_KeyStatus{KeyStatus: target}}
+	case queryMigration:
+		return &remintv1.Query{Target: &remintv1.Query_Migration{Migration: true}}
 	case queryItem:
 		return &remintv1.Query{Target: &remintv1.Query_Item{Item: &remintv1.ItemID{Drop: q.id, Serial: q.subID}}}
 	case queryDrop:
@@ -203,7 +216,11 @@ func (q Query) makeKeys() []state.Key {
 	case queryKeyLink:
 		return []state.Key{market.MakeKeyLinkKey(q.key)}
 	case queryKeyHolder:
-		return []state.Key{market.MakeKeyHolderKey(q.key, q.subID)}
+		return []state.Key{market.MakeKeyHolderKey(q.key, 0)}
+	case queryKeyStatus:
+		return market.ListKeyStatusKeys(q.key, q.getKeyBucket())
+	case queryMigration:
+		return market.ListMigrationKeys()
 	case queryItem:
 		return []state.Key{market.MakeItemKey(q.id, q.subID)}
 	case queryDrop:
@@ -245,6 +262,13 @@ func (q Query) setValue(genesis *Genesis, values [][]byte, answer *Answer) error
 	case q.kind == queryFunds:
 		answer.Funds = new(market.DecodeFunds(values, genesis.Parameters.GenesisSupply))
 		return nil
+	case q.kind == queryMigration:
+		answer.Migration = new(market.DecodeMigration(values, genesis.Parameters.RulesVersion))
+		return nil
+	case q.kind == queryKeyStatus:
+		status, err := market.DecodeKeyStatus(values, q.key)
+		answer.keyStatus = &status
+		return err
 	case len(values[0]) == 0:
 		return nil
 	case q.kind == queryRaffle:
@@ -274,7 +298,7 @@ func (q Query) setValue(genesis *Genesis, values [][]byte, answer *Answer) error
 		return err
 	case q.kind == queryKeyHolder:
 		var err error
-		answer.keyHolder, answer.keyHolderCount, err = contract.DecodeListElement(values[0], q.subID)
+		_, answer.keyHolderCount, err = contract.DecodeListElement(values[0], 0)
 		return err
 	case q.kind == queryItem:
 		item, err := market.DecodeItem(values[0])

@@ -12,7 +12,7 @@ import (
 	"github.com/remint/remint/client"
 )
 
-const getTargets = "account ID | keys ACCOUNT | key PUBLIC_KEY | item DROP SERIAL | drop ID | raffle DROP | entry DROP INDEX | funds | payment REFERENCE"
+const getTargets = "account ID | keys ACCOUNT | key PUBLIC_KEY | item DROP SERIAL | drop ID | raffle DROP | entry DROP INDEX | funds | payment REFERENCE | migration"
 
 func newGetCommand() *cobra.Command {
 	command := &cobra.Command{Use: "get (" + getTargets + ")", Short: "Read one value and verify its proof"}
@@ -74,6 +74,8 @@ func parseQuery(arguments []string) (client.Query, error) {
 		return client.Query{}, err
 	case len(arguments) == 1 && arguments[0] == "funds":
 		return client.QueryFunds(), nil
+	case len(arguments) == 1 && arguments[0] == "migration":
+		return client.QueryMigration(), nil
 	case len(ids) == 1 && arguments[0] == "raffle":
 		return client.QueryRaffle(ids[0]), nil
 	case len(ids) == 2 && arguments[0] == "entry":

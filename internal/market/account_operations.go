@@ -37,15 +37,19 @@ var createAccountDefinition = definition{
 	declare: func(d *contract.Declaration, _ uint64, o Operation) {
 		d.AddInput(MakeAccountCountKey(), contract.AccessAllocate)
 		d.AddInput(MakeKeyHolderKey(protocol.MakeAccountKey(o.PublicKey), 0), contract.AccessDeferred)
+		d.AddInput(MakeKeyLinkKey(protocol.MakeAccountKey(o.PublicKey)), contract.AccessInitialize)
 	},
 	run: func(c runContext, o Operation) protocol.Code {
 		if !isKeyAllowed(o.PublicKey, c.Rules) {
 			return CodeInvalidArgument
 		}
 		c.Allocate(MakeAccountCountKey(), math.MaxUint64, contract.Account{PublicKey: o.PublicKey}.Encode())
-		if c.Rules >= protocol.Rules5 {
-			c.AppendAllocated(MakeKeyHolderKey(protocol.MakeAccountKey(o.PublicKey), 0))
-			c.Increase(MakeKeyLinkKey(HolderCounterKey), 1)
+		switch key := protocol.MakeAccountKey(o.PublicKey); {
+		case c.Rules == protocol.Rules5:
+			c.AppendAllocated(MakeKeyHolderKey(key, 0))
+			c.Increase(MakeKeyLinkKey(holderCounterKey), 1)
+		case c.Rules >= protocol.Rules6:
+			c.InitializeAllocated(MakeKeyLinkKey(key))
 		}
 		return protocol.CodeNone
 	},

@@ -13,8 +13,11 @@
 //	0      0        2      0       total supply, from the first issue or redemption: counter
 //	0      0        3      0       twice the number of resales: counter
 //	0      0        4      n%128   the Sale with the number 2n+1, until a later chunk reuses the key
+//	0      0        7      0       number of finished migrations: counter
 //	0      0        8      0       CounterStatus
+//	0      0        9      0       KeyCursor: two counters
 //	1      account  2      drop    purchases from a drop that has a limit: counter
+//	1      account  7      8 bytes of a key  how often the account got that key during the migration: counter
 //	1      account  64     0       the grants of its limited keys, from their first change
 //	1      account  128    0       Counters
 //	2      drop     0      0       Drop, in the wire encoding
@@ -27,6 +30,8 @@
 //	2      drop     16     serial  the account and grant of the last listing by an account that has had a limited key
 //	2      drop     128    serial  Counters, from the first change after the mint
 //	3      136 bits of a reference's hash  Payment
-//	4      64 bits of a key's hash, 0, index  an account that got that key: contract.MakeListElementKey
-//	255    136 bits of a key's hash  the account to which that key is linked: counter, except for HolderCounterKey
+//	4      64 bits of a key's hash, 0, index  an account that got that key under rules version 5: contract.MakeListElementKey
+//	6      bucket   0      0       the keys of a development genesis: MakeKeyBucketKey
+//	255    136 bits of a key's hash  the account to which that key is linked: counter, except for holderCounterKey
+//	255    the same with the last bit inverted  OldHolder
 package market

@@ -22,8 +22,7 @@ type Genesis struct {
 	// IsDevelopment adds the sold-out drop 0, whose item a belongs to account a, and the entries of Aging.
 	IsDevelopment bool
 	Aging         Aging
-	// Rules is the rules version of the genesis. From protocol.Rules5 on, the state lists the holders of the genesis keys,
-	// unless IsDevelopment makes those public.
+	// Rules is the rules version of the genesis, which decides how a key finds its genesis account.
 	Rules protocol.RulesVersion
 	// Supply, if not 0, is the expected sum of the balances.
 	Supply uint64
@@ -98,10 +97,8 @@ func (g Genesis) EmitSections(emit func(state.Section) bool) error {
 	if g.IsDevelopment {
 		emitter.emitDrop(0, Drop{Supply: g.AccountCount}, func(serial uint64) uint64 { return serial })
 		g.Aging.emitDrops(&emitter)
-	} else if g.Rules >= protocol.Rules5 && !emitter.isStopped {
-		return g.emitKeyHolders(&emitter)
 	}
-	return nil
+	return g.emitKeys(&emitter)
 }
 
 // SumBalances may overflow only for accounts that Genesis rejects.

@@ -12,11 +12,11 @@ import (
 
 const tableKeyHolders = 4
 
-// HolderCounterKey is no curve point, so nobody can link it. Its MakeKeyLinkKey instead counts the holders that transactions
-// have appended. A gateway of any release can prove that entry, so none can deny that an epoch has activated the lists.
-var HolderCounterKey = protocol.MakeAccountKey(contract.NoPrimaryKey)
+// holderCounterKey is no curve point, so nobody can link it. Its MakeKeyLinkKey instead counts the holders that transactions
+// have appended, from which older clients learn of the lists.
+var holderCounterKey = protocol.MakeAccountKey(contract.NoPrimaryKey)
 
-// MakeKeyHolderKey returns the state key of the element with index in the list of the holders of key. From protocol.Rules5 on,
+// MakeKeyHolderKey returns the state key of the element with index in the list of the holders of key. Under protocol.Rules5,
 // an account is appended whenever it gets key as an unlimited one, unless that links key. So the list proves that no other account
 // got key. Keys whose hashes collide share a list, which only makes it longer.
 func MakeKeyHolderKey(key protocol.AccountKey, index uint64) state.Key {
@@ -36,13 +36,18 @@ func hashKeyHolders(key protocol.AccountKey) uint64 {
 func declareNewKey(d *contract.Declaration, sender uint64, o Operation) {
 	declareKeyring(d, sender, o)
 	d.AddInput(MakeKeyHolderKey(o.Key, 0), contract.AccessDeferred)
+	d.AddInput(contract.MakeMigrationKey(), contract.AccessRead)
 }
 
-// recordKeyHolder appends the sender to the holders of key.
+// recordKeyHolder records that the sender has got key without its signature. From protocol.Rules6 on, that only keeps the
+// migration from taking key for an old one.
 func (c runContext) recordKeyHolder(key protocol.AccountKey) {
-	if c.Rules >= protocol.Rules5 {
+	switch {
+	case c.Rules == protocol.Rules5:
 		c.AppendElement(MakeKeyHolderKey(key, 0), c.sender)
-		c.Increase(MakeKeyLinkKey(HolderCounterKey), 1)
+		c.Increase(MakeKeyLinkKey(holderCounterKey), 1)
+	case c.Rules >= protocol.Rules6 && contract.IsMigrationRunning(c.Host):
+		c.Increase(makeNewKeyKey(c.sender, key), 1)
 	}
 }
 
@@ -51,15 +56,11 @@ type genesisHolder struct{ hash, account uint64 }
 
 // emitKeyHolders emits the lists of the genesis keys. Their order needs 16 bytes of memory for each account.
 func (g Genesis) emitKeyHolders(emitter *sectionEmitter) error {
-	holders, buffer := make([]genesisHolder, 0, g.AccountCount), make([]contract.Account, state.SectionEntries)
-	for first := uint64(0); first < g.AccountCount; first += state.SectionEntries {
-		accounts := buffer[:min(state.SectionEntries, g.AccountCount-first)]
-		if err := g.ReadAccounts(first, accounts); err != nil {
-			return err
-		}
-		for offset, account := range accounts {
-			holders = append(holders, genesisHolder{hashKeyHolders(protocol.MakeAccountKey(account.PublicKey)), first + uint64(offset)})
-		}
+	holders, err := mapGenesisKeys(g, func(account uint64, key protocol.AccountKey) genesisHolder {
+		return genesisHolder{hashKeyHolders(key), account}
+	})
+	if err != nil {
+		return err
 	}
 	compareHolders := func(a, b genesisHolder) int {
 		return cmp.Or(cmp.Compare(a.hash, b.hash), cmp.Compare(a.account, b.account))

@@ -13,8 +13,8 @@ const tableKeyLink = 255
 
 // MakeKeyLinkKey returns the state key of the counter that holds the account to which key is linked.
 //
-// Only a signature of key can link it to an account that another key controls. So whoever acts first
-// cannot lead the holder of key to somebody else's account.
+// Only a signature of key can link it to an account that another key controls, and only that replaces a link. So whoever
+// acts first cannot lead the holder of key to somebody else's account.
 func MakeKeyLinkKey(key protocol.AccountKey) state.Key {
 	return makeHashedKey(tableKeyLink, protocol.DomainAccountKey, key[:])
 }

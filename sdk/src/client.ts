@@ -1,5 +1,5 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { findAccount, findKeyAccount } from "./accounts.js";
+import { checkAccountKey, findAccount, findKeyLink } from "./accounts.js";
 import {
   ExpiredError,
   InvalidProofError,
@@ -7,7 +7,6 @@ import {
   NonceEvictedError,
   NonceUsedError,
   StaleAnswerError,
-  UnlinkedKeyError,
 } from "./errors.js";
 import { NETWORK_OPTIONS, Session, type CallOptions, type NetworkOptions } from "./network/session.js";
 import { fetchReceipt, Submission } from "./network/submission.js";
@@ -19,7 +18,7 @@ import { checkDependencies } from "./protocol/dependencies.js";
 import { completeDraft, makeDraft, signDraft, type Draft } from "./protocol/draft.js";
 import { parseGenesis, type Genesis } from "./protocol/genesis.js";
 import { isPasskey, type PrivateKey, type Signer } from "./protocol/key.js";
-import { applyRecoveryChange, queryKeyLink, queryKeys, type AccountKeys } from "./protocol/keyring.js";
+import { applyRecoveryChange, queryKeys, type AccountKeys } from "./protocol/keyring.js";
 import { queryFunds, queryPayment, type Funds, type Payment } from "./protocol/money.js";
 import { checkMistakes } from "./protocol/mistakes.js";
 import { getRequiredRules, type Operation } from "./protocol/operation.js";
@@ -374,10 +373,10 @@ export class Client {
 
   /**
    * Returns the account of publicKey, and opens it at the expense of payer if there is none. It is safe to repeat after
-   * any error, and to call concurrently: a key never opens a second account. It may throw KeyRemovedError, and throws
-   * UnlinkedKeyError for a key that add_key, finish_recovery, rotate_key or create_account gave to an account. For a key
-   * from before rules version 5, that needs one honest gateway. It throws TooManyHoldersError if accounts got the key
-   * over 16,384 times.
+   * any error, and to call concurrently: a linked key never opens a second account. A key that add_key, finish_recovery
+   * or rotate_key gave to an account must first sign link_key, or else it opens its own. It may throw KeyRemovedError,
+   * or UnlinkedKeyError for a key from before rules version 6. Until the network has migrated those, it waits or throws
+   * KeysNotMigratedError.
    */
   async findOrOpenAccount(
     payer: Uint64,
@@ -388,17 +387,17 @@ export class Client {
     checkOptions(options, SUBMIT_OPTIONS);
     const { session } = this;
     return session.runCall(options, async (deadline) => {
-      if ((await session.readValue(deadline, queryKeyLink(publicKey))).value === null) {
-        const unlinked = await findKeyAccount(session, deadline, publicKey, this.rulesVersion);
-        if (unlinked !== null) throw new UnlinkedKeyError(publicKey, unlinked);
+      let account = await findKeyLink(session, deadline, this.genesis, publicKey);
+      if (account === null) {
         const operation = { op: "open_account", key: publicKey } as const;
         const receipt = await this.signAndSubmit(deadline, payer, signer, operation, options);
         if (receipt.status === "ok") return receipt.allocated;
         if (receipt.code !== "account_exists")
           throw new RangeError(`open_account failed with ${receipt.code} for publicKey=${publicKey}`);
+        account = await findKeyLink(session, deadline, this.genesis, publicKey);
       }
-      const account = await findAccount(session, deadline, publicKey);
-      if (account === null) throw new KeyRemovedError(`key ${publicKey} was removed from its account`);
+      if (account === null || !(await checkAccountKey(session, deadline, account, publicKey)))
+        throw new KeyRemovedError(`key ${publicKey} was removed from its account`);
       return account;
     });
   }

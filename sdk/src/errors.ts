@@ -104,14 +104,15 @@ export class KeyRemovedError extends RemintError {
   override name = "KeyRemovedError";
 }
 
-/** Accounts got a key too often to prove that none of them can sign with it. Send link_key or open_account. */
-export class TooManyHoldersError extends RemintError {
-  override name = "TooManyHoldersError";
+/** The state cannot yet prove that a key has no account. A key that has just been generated can send open_account. */
+export class KeysNotMigratedError extends RemintError {
+  override name = "KeysNotMigratedError";
 }
 
 /**
- * A key without a link can sign for account. That does not show that account belongs to the key's holder, because
- * anybody can add a known key to an account. The holder confirms it with link_key, or declines it with open_account.
+ * account had a key without a link at the activation of rules version 6, or in a development genesis. That does not
+ * show that account belongs to the key's holder, because anybody can add a known key to an account. The holder confirms
+ * it with link_key, or declines it with open_account.
  */
 export class UnlinkedKeyError extends RemintError {
   override name = "UnlinkedKeyError";
@@ -121,7 +122,7 @@ export class UnlinkedKeyError extends RemintError {
     readonly account: bigint,
   ) {
     super(
-      `key ${publicKey} can sign for account ${account} but is not linked: ` +
+      `key ${publicKey} was given to account ${account} but is not linked: ` +
         "sign link_key with it if that account is its holder's, and otherwise send open_account",
     );
   }

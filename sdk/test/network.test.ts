@@ -1,4 +1,3 @@
-import { createConnectTransport } from "@connectrpc/connect-web";
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import * as sdk from "../src/index.js";
@@ -122,7 +121,7 @@ test("a wrong clock is corrected by the consensus nodes' time proof", async (con
   }
 });
 
-test("a key that was given to an account opens no second one", async () => {
+test("a key that was given to an account finds it only after its own signature", async () => {
   const [added, rotated, recovered, recovery] = Array.from({ length: 4 }, () => new sdk.PrivateKey());
   assert.ok(added && rotated && recovered && recovery);
   await submitOperation(client, 80, { op: "add_key", key: added.publicKey });
@@ -134,36 +133,18 @@ test("a key that was given to an account opens no second one", async () => {
   for (const [index, key] of [added, rotated, recovered].entries()) {
     const account = BigInt(80 + index);
     const signIn = () => client.findOrOpenAccount(83, deriveKey(83), key.publicKey);
-    await assert.rejects(signIn(), { name: "UnlinkedKeyError", account });
+    assert.ok((await signIn()) >= client.genesis.accountCount);
     await client.submitOperation(account, key, { op: "link_key", key: key.publicKey });
     assert.equal(await signIn(), account);
   }
 });
 
-test("a gateway that omits the account of a key cannot open a second one", async () => {
-  const reader = devnet.createClient([1], {
-    createTransport: (baseUrl) =>
-      createConnectTransport({
-        baseUrl,
-        interceptors: [
-          (next) => async (request) => {
-            const response = await next(request);
-            if (request.method.name === "ListKeyAccounts") Object.assign(response.message, { accounts: [] });
-            return response;
-          },
-        ],
-      }),
-  });
-  const [held, removed] = [new sdk.PrivateKey().publicKey, new sdk.PrivateKey().publicKey];
-  for (const key of [held, removed]) {
-    await submitOperation(reader, 84, { op: "add_key", key });
-    await submitOperation(reader, 84, { op: "remove_key", key });
-  }
-  await submitOperation(reader, 85, { op: "add_key", key: held });
-  // A client of an upgraded ledger may know only earlier rules.
-  Object.assign(reader, { rulesVersion: 4 });
-  await assert.rejects(reader.findOrOpenAccount(83, deriveKey(83), held), { name: "UnlinkedKeyError", account: 85n });
-  assert.equal(await reader.findOrOpenAccount(83, deriveKey(83), removed), await reader.findAccount(removed));
+test("a key of the genesis or of create_account opens no second account", async () => {
+  const signIn = (publicKey: string) => client.findOrOpenAccount(83, deriveKey(83), publicKey);
+  await assert.rejects(signIn(deriveKey(85).publicKey), { name: "UnlinkedKeyError", account: 85n });
+  const { publicKey } = new sdk.PrivateKey();
+  const { allocated } = await client.submitOperation(84, deriveKey(84), { op: "create_account", publicKey });
+  assert.equal(await signIn(publicKey), allocated);
 });
 
 test("an event stream from an unsealed height fails", async () => {

@@ -553,6 +553,8 @@ type Query struct {
 	//	*Query_Keys
 	//	*Query_KeyLink
 	//	*Query_KeyHolder
+	//	*Query_KeyStatus
+	//	*Query_Migration
 	//	*Query_Raffle
 	//	*Query_Entry
 	//	*Query_Funds
@@ -662,6 +664,24 @@ func (x *Query) GetKeyHolder() *KeyHolderID {
 	return nil
 }
 
+func (x *Query) GetKeyStatus() *KeyStatusID {
+	if x != nil {
+		if x, ok := x.Target.(*Query_KeyStatus); ok {
+			return x.KeyStatus
+		}
+	}
+	return nil
+}
+
+func (x *Query) GetMigration() bool {
+	if x != nil {
+		if x, ok := x.Target.(*Query_Migration); ok {
+			return x.Migration
+		}
+	}
+	return false
+}
+
 func (x *Query) GetRaffle() uint64 {
 	if x != nil {
 		if x, ok := x.Target.(*Query_Raffle); ok {
@@ -732,6 +752,15 @@ type Query_KeyHolder struct {
 	KeyHolder *KeyHolderID `protobuf:"bytes,22,opt,name=key_holder,json=keyHolder,proto3,oneof"`
 }
 
+type Query_KeyStatus struct {
+	KeyStatus *KeyStatusID `protobuf:"bytes,23,opt,name=key_status,json=keyStatus,proto3,oneof"`
+}
+
+type Query_Migration struct {
+	// The progress of the migration to rules version 6. The value is ignored.
+	Migration bool `protobuf:"varint,24,opt,name=migration,proto3,oneof"`
+}
+
 type Query_Raffle struct {
 	// The drop whose raffle to read.
 	Raffle uint64 `protobuf:"varint,30,opt,name=raffle,proto3,oneof"`
@@ -764,6 +793,10 @@ func (*Query_Keys) isQuery_Target() {}
 func (*Query_KeyLink) isQuery_Target() {}
 
 func (*Query_KeyHolder) isQuery_Target() {}
+
+func (*Query_KeyStatus) isQuery_Target() {}
+
+func (*Query_Migration) isQuery_Target() {}
 
 func (*Query_Raffle) isQuery_Target() {}
 
@@ -877,7 +910,7 @@ func (x *EntryID) GetEntry() uint64 {
 	return 0
 }
 
-// An element of the list of the accounts that got a key, which rules version 5 keeps.
+// An element of the list of the accounts that got a key under rules version 5.
 type KeyHolderID struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in Query.key_link.
@@ -931,6 +964,62 @@ func (x *KeyHolderID) GetIndex() uint64 {
 	return 0
 }
 
+// All that a sign-up needs to know about a key.
+type KeyStatusID struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Query.key_link.
+	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Only for a development genesis of rules version 6: the first 8 bytes of key as a big-endian number, times
+	// (account_count / 32 + 1), divided by 2^64.
+	GenesisBucket *uint64 `protobuf:"varint,2,opt,name=genesis_bucket,json=genesisBucket,proto3,oneof" json:"genesis_bucket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyStatusID) Reset() {
+	*x = KeyStatusID{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyStatusID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyStatusID) ProtoMessage() {}
+
+func (x *KeyStatusID) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyStatusID.ProtoReflect.Descriptor instead.
+func (*KeyStatusID) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *KeyStatusID) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *KeyStatusID) GetGenesisBucket() uint64 {
+	if x != nil && x.GenesisBucket != nil {
+		return *x.GenesisBucket
+	}
+	return 0
+}
+
 type NonceID struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -944,7 +1033,7 @@ type NonceID struct {
 
 func (x *NonceID) Reset() {
 	*x = NonceID{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[13]
+	mi := &file_remint_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1045,7 @@ func (x *NonceID) String() string {
 func (*NonceID) ProtoMessage() {}
 
 func (x *NonceID) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[13]
+	mi := &file_remint_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1058,7 @@ func (x *NonceID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NonceID.ProtoReflect.Descriptor instead.
 func (*NonceID) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NonceID) GetAccount() uint64 {
@@ -1003,7 +1092,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[14]
+	mi := &file_remint_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1104,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[14]
+	mi := &file_remint_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1117,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadResponse) GetHeight() uint64 {
@@ -1057,7 +1146,7 @@ type ProveLatestRequest struct {
 
 func (x *ProveLatestRequest) Reset() {
 	*x = ProveLatestRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[15]
+	mi := &file_remint_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1158,7 @@ func (x *ProveLatestRequest) String() string {
 func (*ProveLatestRequest) ProtoMessage() {}
 
 func (x *ProveLatestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[15]
+	mi := &file_remint_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1171,7 @@ func (x *ProveLatestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveLatestRequest.ProtoReflect.Descriptor instead.
 func (*ProveLatestRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProveLatestRequest) GetQueries() []*Query {
@@ -1112,7 +1201,7 @@ type ProveLatestResponse struct {
 
 func (x *ProveLatestResponse) Reset() {
 	*x = ProveLatestResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[16]
+	mi := &file_remint_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1213,7 @@ func (x *ProveLatestResponse) String() string {
 func (*ProveLatestResponse) ProtoMessage() {}
 
 func (x *ProveLatestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[16]
+	mi := &file_remint_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1226,7 @@ func (x *ProveLatestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveLatestResponse.ProtoReflect.Descriptor instead.
 func (*ProveLatestResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProveLatestResponse) GetSeal() []byte {
@@ -1164,7 +1253,7 @@ type ProveTimeRequest struct {
 
 func (x *ProveTimeRequest) Reset() {
 	*x = ProveTimeRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[17]
+	mi := &file_remint_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1265,7 @@ func (x *ProveTimeRequest) String() string {
 func (*ProveTimeRequest) ProtoMessage() {}
 
 func (x *ProveTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[17]
+	mi := &file_remint_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1278,7 @@ func (x *ProveTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveTimeRequest.ProtoReflect.Descriptor instead.
 func (*ProveTimeRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProveTimeRequest) GetChallenge() []byte {
@@ -1208,7 +1297,7 @@ type ProveTimeResponse struct {
 
 func (x *ProveTimeResponse) Reset() {
 	*x = ProveTimeResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[18]
+	mi := &file_remint_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1309,7 @@ func (x *ProveTimeResponse) String() string {
 func (*ProveTimeResponse) ProtoMessage() {}
 
 func (x *ProveTimeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[18]
+	mi := &file_remint_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1322,7 @@ func (x *ProveTimeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveTimeResponse.ProtoReflect.Descriptor instead.
 func (*ProveTimeResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProveTimeResponse) GetProof() []byte {
@@ -1258,6 +1347,8 @@ type Answer struct {
 	//	*Answer_Keys
 	//	*Answer_LinkedAccount
 	//	*Answer_KeyHolder
+	//	*Answer_KeyStatus
+	//	*Answer_Migration
 	//	*Answer_Raffle
 	//	*Answer_Entry
 	//	*Answer_Funds
@@ -1269,7 +1360,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[19]
+	mi := &file_remint_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1372,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[19]
+	mi := &file_remint_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1385,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Answer) GetProofs() [][]byte {
@@ -1374,6 +1465,24 @@ func (x *Answer) GetKeyHolder() *KeyHolder {
 	return nil
 }
 
+func (x *Answer) GetKeyStatus() *KeyStatus {
+	if x != nil {
+		if x, ok := x.Value.(*Answer_KeyStatus); ok {
+			return x.KeyStatus
+		}
+	}
+	return nil
+}
+
+func (x *Answer) GetMigration() *Migration {
+	if x != nil {
+		if x, ok := x.Value.(*Answer_Migration); ok {
+			return x.Migration
+		}
+	}
+	return nil
+}
+
 func (x *Answer) GetRaffle() *Raffle {
 	if x != nil {
 		if x, ok := x.Value.(*Answer_Raffle); ok {
@@ -1443,6 +1552,14 @@ type Answer_KeyHolder struct {
 	KeyHolder *KeyHolder `protobuf:"bytes,22,opt,name=key_holder,json=keyHolder,proto3,oneof"`
 }
 
+type Answer_KeyStatus struct {
+	KeyStatus *KeyStatus `protobuf:"bytes,23,opt,name=key_status,json=keyStatus,proto3,oneof"`
+}
+
+type Answer_Migration struct {
+	Migration *Migration `protobuf:"bytes,24,opt,name=migration,proto3,oneof"`
+}
+
 type Answer_Raffle struct {
 	Raffle *Raffle `protobuf:"bytes,30,opt,name=raffle,proto3,oneof"`
 }
@@ -1473,6 +1590,10 @@ func (*Answer_LinkedAccount) isAnswer_Value() {}
 
 func (*Answer_KeyHolder) isAnswer_Value() {}
 
+func (*Answer_KeyStatus) isAnswer_Value() {}
+
+func (*Answer_Migration) isAnswer_Value() {}
+
 func (*Answer_Raffle) isAnswer_Value() {}
 
 func (*Answer_Entry) isAnswer_Value() {}
@@ -1493,7 +1614,7 @@ type KeyHolder struct {
 
 func (x *KeyHolder) Reset() {
 	*x = KeyHolder{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[20]
+	mi := &file_remint_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1626,7 @@ func (x *KeyHolder) String() string {
 func (*KeyHolder) ProtoMessage() {}
 
 func (x *KeyHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[20]
+	mi := &file_remint_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1639,7 @@ func (x *KeyHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
 func (*KeyHolder) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *KeyHolder) GetAccount() uint64 {
@@ -1535,6 +1656,190 @@ func (x *KeyHolder) GetHolderCount() uint64 {
 	return 0
 }
 
+type KeyStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key may since have been removed from any of these accounts.
+	LinkedAccount *uint64 `protobuf:"varint,1,opt,name=linked_account,json=linkedAccount,proto3,oneof" json:"linked_account,omitempty"`
+	// The first account that had the unlinked key beside another at the activation of rules version 6.
+	OldHolder       *uint64 `protobuf:"varint,2,opt,name=old_holder,json=oldHolder,proto3,oneof" json:"old_holder,omitempty"`
+	HasOtherHolders bool    `protobuf:"varint,3,opt,name=has_other_holders,json=hasOtherHolders,proto3" json:"has_other_holders,omitempty"`
+	// The accounts in genesis_bucket whose genesis key may be this one.
+	GenesisAccounts []uint64   `protobuf:"varint,4,rep,packed,name=genesis_accounts,json=genesisAccounts,proto3" json:"genesis_accounts,omitempty"`
+	Cursor          *KeyCursor `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *KeyStatus) Reset() {
+	*x = KeyStatus{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyStatus) ProtoMessage() {}
+
+func (x *KeyStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyStatus.ProtoReflect.Descriptor instead.
+func (*KeyStatus) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *KeyStatus) GetLinkedAccount() uint64 {
+	if x != nil && x.LinkedAccount != nil {
+		return *x.LinkedAccount
+	}
+	return 0
+}
+
+func (x *KeyStatus) GetOldHolder() uint64 {
+	if x != nil && x.OldHolder != nil {
+		return *x.OldHolder
+	}
+	return 0
+}
+
+func (x *KeyStatus) GetHasOtherHolders() bool {
+	if x != nil {
+		return x.HasOtherHolders
+	}
+	return false
+}
+
+func (x *KeyStatus) GetGenesisAccounts() []uint64 {
+	if x != nil {
+		return x.GenesisAccounts
+	}
+	return nil
+}
+
+func (x *KeyStatus) GetCursor() *KeyCursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+// The progress of the migration of keys. It is zero before the activation, and if the genesis has rules version 6.
+type KeyCursor struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	MigratedAccounts uint64                 `protobuf:"varint,1,opt,name=migrated_accounts,json=migratedAccounts,proto3" json:"migrated_accounts,omitempty"`
+	Accounts         uint64                 `protobuf:"varint,2,opt,name=accounts,proto3" json:"accounts,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *KeyCursor) Reset() {
+	*x = KeyCursor{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyCursor) ProtoMessage() {}
+
+func (x *KeyCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyCursor.ProtoReflect.Descriptor instead.
+func (*KeyCursor) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *KeyCursor) GetMigratedAccounts() uint64 {
+	if x != nil {
+		return x.MigratedAccounts
+	}
+	return 0
+}
+
+func (x *KeyCursor) GetAccounts() uint64 {
+	if x != nil {
+		return x.Accounts
+	}
+	return 0
+}
+
+type Migration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Finished      bool                   `protobuf:"varint,1,opt,name=finished,proto3" json:"finished,omitempty"`
+	Keys          *KeyCursor             `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Migration) Reset() {
+	*x = Migration{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Migration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Migration) ProtoMessage() {}
+
+func (x *Migration) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Migration.ProtoReflect.Descriptor instead.
+func (*Migration) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Migration) GetFinished() bool {
+	if x != nil {
+		return x.Finished
+	}
+	return false
+}
+
+func (x *Migration) GetKeys() *KeyCursor {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type Account struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Balance uint64                 `protobuf:"varint,1,opt,name=balance,proto3" json:"balance,omitempty"`
@@ -1546,7 +1851,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[21]
+	mi := &file_remint_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1863,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[21]
+	mi := &file_remint_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1876,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Account) GetBalance() uint64 {
@@ -1602,7 +1907,7 @@ type AccountKeys struct {
 
 func (x *AccountKeys) Reset() {
 	*x = AccountKeys{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	mi := &file_remint_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1919,7 @@ func (x *AccountKeys) String() string {
 func (*AccountKeys) ProtoMessage() {}
 
 func (x *AccountKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	mi := &file_remint_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1932,7 @@ func (x *AccountKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountKeys.ProtoReflect.Descriptor instead.
 func (*AccountKeys) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AccountKeys) GetKeys() [][]byte {
@@ -1675,7 +1980,7 @@ type LimitedKey struct {
 
 func (x *LimitedKey) Reset() {
 	*x = LimitedKey{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	mi := &file_remint_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1992,7 @@ func (x *LimitedKey) String() string {
 func (*LimitedKey) ProtoMessage() {}
 
 func (x *LimitedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	mi := &file_remint_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +2005,7 @@ func (x *LimitedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitedKey.ProtoReflect.Descriptor instead.
 func (*LimitedKey) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LimitedKey) GetKey() []byte {
@@ -1752,7 +2057,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[24]
+	mi := &file_remint_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +2069,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[24]
+	mi := &file_remint_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +2082,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Recovery) GetKey() []byte {
@@ -1820,7 +2125,7 @@ type RecoveryChange struct {
 
 func (x *RecoveryChange) Reset() {
 	*x = RecoveryChange{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[25]
+	mi := &file_remint_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +2137,7 @@ func (x *RecoveryChange) String() string {
 func (*RecoveryChange) ProtoMessage() {}
 
 func (x *RecoveryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[25]
+	mi := &file_remint_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +2150,7 @@ func (x *RecoveryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryChange.ProtoReflect.Descriptor instead.
 func (*RecoveryChange) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RecoveryChange) GetKey() []byte {
@@ -1880,7 +2185,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[26]
+	mi := &file_remint_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +2197,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[26]
+	mi := &file_remint_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +2210,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Item) GetOwner() uint64 {
@@ -1944,7 +2249,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[27]
+	mi := &file_remint_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2261,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[27]
+	mi := &file_remint_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2274,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Drop) GetCreator() uint64 {
@@ -2068,7 +2373,7 @@ type Raffle struct {
 
 func (x *Raffle) Reset() {
 	*x = Raffle{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[28]
+	mi := &file_remint_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2385,7 @@ func (x *Raffle) String() string {
 func (*Raffle) ProtoMessage() {}
 
 func (x *Raffle) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[28]
+	mi := &file_remint_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2398,7 @@ func (x *Raffle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raffle.ProtoReflect.Descriptor instead.
 func (*Raffle) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Raffle) GetSupply() uint64 {
@@ -2163,7 +2468,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[29]
+	mi := &file_remint_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2480,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[29]
+	mi := &file_remint_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2493,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Entry) GetAccount() uint64 {
@@ -2216,7 +2521,7 @@ type Funds struct {
 
 func (x *Funds) Reset() {
 	*x = Funds{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[30]
+	mi := &file_remint_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2533,7 @@ func (x *Funds) String() string {
 func (*Funds) ProtoMessage() {}
 
 func (x *Funds) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[30]
+	mi := &file_remint_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2546,7 @@ func (x *Funds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Funds.ProtoReflect.Descriptor instead.
 func (*Funds) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Funds) GetSupply() uint64 {
@@ -2269,7 +2574,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[31]
+	mi := &file_remint_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2586,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[31]
+	mi := &file_remint_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2599,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Payment) GetRedemption() bool {
@@ -2326,7 +2631,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[32]
+	mi := &file_remint_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2643,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[32]
+	mi := &file_remint_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2656,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 type GetStatusResponse struct {
@@ -2373,7 +2678,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[33]
+	mi := &file_remint_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2690,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[33]
+	mi := &file_remint_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2703,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetStatusResponse) GetGenesisHash() []byte {
@@ -2483,7 +2788,7 @@ type StreamBlocksRequest struct {
 
 func (x *StreamBlocksRequest) Reset() {
 	*x = StreamBlocksRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[34]
+	mi := &file_remint_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2800,7 @@ func (x *StreamBlocksRequest) String() string {
 func (*StreamBlocksRequest) ProtoMessage() {}
 
 func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[34]
+	mi := &file_remint_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2813,7 @@ func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksRequest.ProtoReflect.Descriptor instead.
 func (*StreamBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StreamBlocksRequest) GetFromHeight() uint64 {
@@ -2534,7 +2839,7 @@ type StreamBlocksResponse struct {
 
 func (x *StreamBlocksResponse) Reset() {
 	*x = StreamBlocksResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[35]
+	mi := &file_remint_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2851,7 @@ func (x *StreamBlocksResponse) String() string {
 func (*StreamBlocksResponse) ProtoMessage() {}
 
 func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[35]
+	mi := &file_remint_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2864,7 @@ func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksResponse.ProtoReflect.Descriptor instead.
 func (*StreamBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StreamBlocksResponse) GetBlock() []byte {
@@ -2579,7 +2884,7 @@ type GetChunkDataRequest struct {
 
 func (x *GetChunkDataRequest) Reset() {
 	*x = GetChunkDataRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[36]
+	mi := &file_remint_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2896,7 @@ func (x *GetChunkDataRequest) String() string {
 func (*GetChunkDataRequest) ProtoMessage() {}
 
 func (x *GetChunkDataRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[36]
+	mi := &file_remint_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2909,7 @@ func (x *GetChunkDataRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkDataRequest.ProtoReflect.Descriptor instead.
 func (*GetChunkDataRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetChunkDataRequest) GetHeight() uint64 {
@@ -2630,7 +2935,7 @@ type GetChunkDataResponse struct {
 
 func (x *GetChunkDataResponse) Reset() {
 	*x = GetChunkDataResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[37]
+	mi := &file_remint_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2642,7 +2947,7 @@ func (x *GetChunkDataResponse) String() string {
 func (*GetChunkDataResponse) ProtoMessage() {}
 
 func (x *GetChunkDataResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[37]
+	mi := &file_remint_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2655,7 +2960,7 @@ func (x *GetChunkDataResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkDataResponse.ProtoReflect.Descriptor instead.
 func (*GetChunkDataResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetChunkDataResponse) GetData() []byte {
@@ -2675,7 +2980,7 @@ type GetTransitionRequest struct {
 
 func (x *GetTransitionRequest) Reset() {
 	*x = GetTransitionRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[38]
+	mi := &file_remint_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2687,7 +2992,7 @@ func (x *GetTransitionRequest) String() string {
 func (*GetTransitionRequest) ProtoMessage() {}
 
 func (x *GetTransitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[38]
+	mi := &file_remint_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2700,7 +3005,7 @@ func (x *GetTransitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransitionRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetTransitionRequest) GetEpoch() uint64 {
@@ -2720,7 +3025,7 @@ type GetTransitionResponse struct {
 
 func (x *GetTransitionResponse) Reset() {
 	*x = GetTransitionResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[39]
+	mi := &file_remint_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2732,7 +3037,7 @@ func (x *GetTransitionResponse) String() string {
 func (*GetTransitionResponse) ProtoMessage() {}
 
 func (x *GetTransitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[39]
+	mi := &file_remint_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2745,7 +3050,7 @@ func (x *GetTransitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransitionResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetTransitionResponse) GetTransition() []byte {
@@ -2789,7 +3094,7 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\vReadRequest\x12*\n" +
 	"\aqueries\x18\x01 \x03(\v2\x10.remint.v1.QueryR\aqueries\x12\x1b\n" +
 	"\x06height\x18\x02 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +
-	"\a_height\"\xfe\x02\n" +
+	"\a_height\"\xd7\x03\n" +
 	"\x05Query\x12\x1a\n" +
 	"\aaccount\x18\x01 \x01(\x04H\x00R\aaccount\x12'\n" +
 	"\x04item\x18\x02 \x01(\v2\x11.remint.v1.ItemIDH\x00R\x04item\x12\x14\n" +
@@ -2798,7 +3103,10 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x04keys\x18\x14 \x01(\x04H\x00R\x04keys\x12\x1b\n" +
 	"\bkey_link\x18\x15 \x01(\fH\x00R\akeyLink\x127\n" +
 	"\n" +
-	"key_holder\x18\x16 \x01(\v2\x16.remint.v1.KeyHolderIDH\x00R\tkeyHolder\x12\x18\n" +
+	"key_holder\x18\x16 \x01(\v2\x16.remint.v1.KeyHolderIDH\x00R\tkeyHolder\x127\n" +
+	"\n" +
+	"key_status\x18\x17 \x01(\v2\x16.remint.v1.KeyStatusIDH\x00R\tkeyStatus\x12\x1e\n" +
+	"\tmigration\x18\x18 \x01(\bH\x00R\tmigration\x12\x18\n" +
 	"\x06raffle\x18\x1e \x01(\x04H\x00R\x06raffle\x12*\n" +
 	"\x05entry\x18\x1f \x01(\v2\x12.remint.v1.EntryIDH\x00R\x05entry\x12\x16\n" +
 	"\x05funds\x18  \x01(\bH\x00R\x05funds\x12\x1a\n" +
@@ -2812,7 +3120,11 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x05entry\x18\x02 \x01(\x04R\x05entry\"5\n" +
 	"\vKeyHolderID\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"d\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"^\n" +
+	"\vKeyStatusID\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12*\n" +
+	"\x0egenesis_bucket\x18\x02 \x01(\x04H\x00R\rgenesisBucket\x88\x01\x01B\x11\n" +
+	"\x0f_genesis_bucket\"d\n" +
 	"\aNonceID\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x04R\x05nonce\x12)\n" +
@@ -2831,7 +3143,7 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x10ProveTimeRequest\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\")\n" +
 	"\x11ProveTimeResponse\x12\x14\n" +
-	"\x05proof\x18\x01 \x01(\fR\x05proof\"\x87\x04\n" +
+	"\x05proof\x18\x01 \x01(\fR\x05proof\"\xf4\x04\n" +
 	"\x06Answer\x12\x16\n" +
 	"\x06proofs\x18\x01 \x03(\fR\x06proofs\x12.\n" +
 	"\aaccount\x18\x02 \x01(\v2\x12.remint.v1.AccountH\x00R\aaccount\x12%\n" +
@@ -2842,7 +3154,10 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x04keys\x18\x14 \x01(\v2\x16.remint.v1.AccountKeysH\x00R\x04keys\x12'\n" +
 	"\x0elinked_account\x18\x15 \x01(\x04H\x00R\rlinkedAccount\x125\n" +
 	"\n" +
-	"key_holder\x18\x16 \x01(\v2\x14.remint.v1.KeyHolderH\x00R\tkeyHolder\x12+\n" +
+	"key_holder\x18\x16 \x01(\v2\x14.remint.v1.KeyHolderH\x00R\tkeyHolder\x125\n" +
+	"\n" +
+	"key_status\x18\x17 \x01(\v2\x14.remint.v1.KeyStatusH\x00R\tkeyStatus\x124\n" +
+	"\tmigration\x18\x18 \x01(\v2\x14.remint.v1.MigrationH\x00R\tmigration\x12+\n" +
 	"\x06raffle\x18\x1e \x01(\v2\x11.remint.v1.RaffleH\x00R\x06raffle\x12(\n" +
 	"\x05entry\x18\x1f \x01(\v2\x10.remint.v1.EntryH\x00R\x05entry\x12(\n" +
 	"\x05funds\x18  \x01(\v2\x10.remint.v1.FundsH\x00R\x05funds\x12.\n" +
@@ -2850,7 +3165,22 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x05value\"H\n" +
 	"\tKeyHolder\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12!\n" +
-	"\fholder_count\x18\x02 \x01(\x04R\vholderCount\"B\n" +
+	"\fholder_count\x18\x02 \x01(\x04R\vholderCount\"\x82\x02\n" +
+	"\tKeyStatus\x12*\n" +
+	"\x0elinked_account\x18\x01 \x01(\x04H\x00R\rlinkedAccount\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"old_holder\x18\x02 \x01(\x04H\x01R\toldHolder\x88\x01\x01\x12*\n" +
+	"\x11has_other_holders\x18\x03 \x01(\bR\x0fhasOtherHolders\x12)\n" +
+	"\x10genesis_accounts\x18\x04 \x03(\x04R\x0fgenesisAccounts\x12,\n" +
+	"\x06cursor\x18\x05 \x01(\v2\x14.remint.v1.KeyCursorR\x06cursorB\x11\n" +
+	"\x0f_linked_accountB\r\n" +
+	"\v_old_holder\"T\n" +
+	"\tKeyCursor\x12+\n" +
+	"\x11migrated_accounts\x18\x01 \x01(\x04R\x10migratedAccounts\x12\x1a\n" +
+	"\baccounts\x18\x02 \x01(\x04R\baccounts\"Q\n" +
+	"\tMigration\x12\x1a\n" +
+	"\bfinished\x18\x01 \x01(\bR\bfinished\x12(\n" +
+	"\x04keys\x18\x02 \x01(\v2\x14.remint.v1.KeyCursorR\x04keys\"B\n" +
 	"\aAccount\x12\x18\n" +
 	"\abalance\x18\x01 \x01(\x04R\abalance\x12\x1d\n" +
 	"\n" +
@@ -2977,7 +3307,7 @@ func file_remint_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_remint_v1_ledger_proto_rawDescData
 }
 
-var file_remint_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_remint_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_remint_v1_ledger_proto_goTypes = []any{
 	(*SubmitRequest)(nil),         // 0: remint.v1.SubmitRequest
 	(*SubmitResponse)(nil),        // 1: remint.v1.SubmitResponse
@@ -2992,33 +3322,37 @@ var file_remint_v1_ledger_proto_goTypes = []any{
 	(*ItemID)(nil),                // 10: remint.v1.ItemID
 	(*EntryID)(nil),               // 11: remint.v1.EntryID
 	(*KeyHolderID)(nil),           // 12: remint.v1.KeyHolderID
-	(*NonceID)(nil),               // 13: remint.v1.NonceID
-	(*ReadResponse)(nil),          // 14: remint.v1.ReadResponse
-	(*ProveLatestRequest)(nil),    // 15: remint.v1.ProveLatestRequest
-	(*ProveLatestResponse)(nil),   // 16: remint.v1.ProveLatestResponse
-	(*ProveTimeRequest)(nil),      // 17: remint.v1.ProveTimeRequest
-	(*ProveTimeResponse)(nil),     // 18: remint.v1.ProveTimeResponse
-	(*Answer)(nil),                // 19: remint.v1.Answer
-	(*KeyHolder)(nil),             // 20: remint.v1.KeyHolder
-	(*Account)(nil),               // 21: remint.v1.Account
-	(*AccountKeys)(nil),           // 22: remint.v1.AccountKeys
-	(*LimitedKey)(nil),            // 23: remint.v1.LimitedKey
-	(*Recovery)(nil),              // 24: remint.v1.Recovery
-	(*RecoveryChange)(nil),        // 25: remint.v1.RecoveryChange
-	(*Item)(nil),                  // 26: remint.v1.Item
-	(*Drop)(nil),                  // 27: remint.v1.Drop
-	(*Raffle)(nil),                // 28: remint.v1.Raffle
-	(*Entry)(nil),                 // 29: remint.v1.Entry
-	(*Funds)(nil),                 // 30: remint.v1.Funds
-	(*Payment)(nil),               // 31: remint.v1.Payment
-	(*GetStatusRequest)(nil),      // 32: remint.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 33: remint.v1.GetStatusResponse
-	(*StreamBlocksRequest)(nil),   // 34: remint.v1.StreamBlocksRequest
-	(*StreamBlocksResponse)(nil),  // 35: remint.v1.StreamBlocksResponse
-	(*GetChunkDataRequest)(nil),   // 36: remint.v1.GetChunkDataRequest
-	(*GetChunkDataResponse)(nil),  // 37: remint.v1.GetChunkDataResponse
-	(*GetTransitionRequest)(nil),  // 38: remint.v1.GetTransitionRequest
-	(*GetTransitionResponse)(nil), // 39: remint.v1.GetTransitionResponse
+	(*KeyStatusID)(nil),           // 13: remint.v1.KeyStatusID
+	(*NonceID)(nil),               // 14: remint.v1.NonceID
+	(*ReadResponse)(nil),          // 15: remint.v1.ReadResponse
+	(*ProveLatestRequest)(nil),    // 16: remint.v1.ProveLatestRequest
+	(*ProveLatestResponse)(nil),   // 17: remint.v1.ProveLatestResponse
+	(*ProveTimeRequest)(nil),      // 18: remint.v1.ProveTimeRequest
+	(*ProveTimeResponse)(nil),     // 19: remint.v1.ProveTimeResponse
+	(*Answer)(nil),                // 20: remint.v1.Answer
+	(*KeyHolder)(nil),             // 21: remint.v1.KeyHolder
+	(*KeyStatus)(nil),             // 22: remint.v1.KeyStatus
+	(*KeyCursor)(nil),             // 23: remint.v1.KeyCursor
+	(*Migration)(nil),             // 24: remint.v1.Migration
+	(*Account)(nil),               // 25: remint.v1.Account
+	(*AccountKeys)(nil),           // 26: remint.v1.AccountKeys
+	(*LimitedKey)(nil),            // 27: remint.v1.LimitedKey
+	(*Recovery)(nil),              // 28: remint.v1.Recovery
+	(*RecoveryChange)(nil),        // 29: remint.v1.RecoveryChange
+	(*Item)(nil),                  // 30: remint.v1.Item
+	(*Drop)(nil),                  // 31: remint.v1.Drop
+	(*Raffle)(nil),                // 32: remint.v1.Raffle
+	(*Entry)(nil),                 // 33: remint.v1.Entry
+	(*Funds)(nil),                 // 34: remint.v1.Funds
+	(*Payment)(nil),               // 35: remint.v1.Payment
+	(*GetStatusRequest)(nil),      // 36: remint.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 37: remint.v1.GetStatusResponse
+	(*StreamBlocksRequest)(nil),   // 38: remint.v1.StreamBlocksRequest
+	(*StreamBlocksResponse)(nil),  // 39: remint.v1.StreamBlocksResponse
+	(*GetChunkDataRequest)(nil),   // 40: remint.v1.GetChunkDataRequest
+	(*GetChunkDataResponse)(nil),  // 41: remint.v1.GetChunkDataResponse
+	(*GetTransitionRequest)(nil),  // 42: remint.v1.GetTransitionRequest
+	(*GetTransitionResponse)(nil), // 43: remint.v1.GetTransitionResponse
 }
 var file_remint_v1_ledger_proto_depIdxs = []int32{
 	3,  // 0: remint.v1.SubmitResponse.updates:type_name -> remint.v1.TransactionUpdate
@@ -3028,46 +3362,51 @@ var file_remint_v1_ledger_proto_depIdxs = []int32{
 	4,  // 4: remint.v1.GetReceiptResponse.outcome:type_name -> remint.v1.SealedOutcome
 	9,  // 5: remint.v1.ReadRequest.queries:type_name -> remint.v1.Query
 	10, // 6: remint.v1.Query.item:type_name -> remint.v1.ItemID
-	13, // 7: remint.v1.Query.nonce:type_name -> remint.v1.NonceID
+	14, // 7: remint.v1.Query.nonce:type_name -> remint.v1.NonceID
 	12, // 8: remint.v1.Query.key_holder:type_name -> remint.v1.KeyHolderID
-	11, // 9: remint.v1.Query.entry:type_name -> remint.v1.EntryID
-	19, // 10: remint.v1.ReadResponse.answers:type_name -> remint.v1.Answer
-	9,  // 11: remint.v1.ProveLatestRequest.queries:type_name -> remint.v1.Query
-	21, // 12: remint.v1.Answer.account:type_name -> remint.v1.Account
-	26, // 13: remint.v1.Answer.item:type_name -> remint.v1.Item
-	27, // 14: remint.v1.Answer.drop:type_name -> remint.v1.Drop
-	22, // 15: remint.v1.Answer.keys:type_name -> remint.v1.AccountKeys
-	20, // 16: remint.v1.Answer.key_holder:type_name -> remint.v1.KeyHolder
-	28, // 17: remint.v1.Answer.raffle:type_name -> remint.v1.Raffle
-	29, // 18: remint.v1.Answer.entry:type_name -> remint.v1.Entry
-	30, // 19: remint.v1.Answer.funds:type_name -> remint.v1.Funds
-	31, // 20: remint.v1.Answer.payment:type_name -> remint.v1.Payment
-	24, // 21: remint.v1.AccountKeys.recovery:type_name -> remint.v1.Recovery
-	23, // 22: remint.v1.AccountKeys.limited_keys:type_name -> remint.v1.LimitedKey
-	25, // 23: remint.v1.Recovery.change:type_name -> remint.v1.RecoveryChange
-	0,  // 24: remint.v1.LedgerService.Submit:input_type -> remint.v1.SubmitRequest
-	6,  // 25: remint.v1.LedgerService.GetReceipt:input_type -> remint.v1.GetReceiptRequest
-	8,  // 26: remint.v1.LedgerService.Read:input_type -> remint.v1.ReadRequest
-	15, // 27: remint.v1.LedgerService.ProveLatest:input_type -> remint.v1.ProveLatestRequest
-	17, // 28: remint.v1.LedgerService.ProveTime:input_type -> remint.v1.ProveTimeRequest
-	32, // 29: remint.v1.LedgerService.GetStatus:input_type -> remint.v1.GetStatusRequest
-	34, // 30: remint.v1.LedgerService.StreamBlocks:input_type -> remint.v1.StreamBlocksRequest
-	36, // 31: remint.v1.LedgerService.GetChunkData:input_type -> remint.v1.GetChunkDataRequest
-	38, // 32: remint.v1.LedgerService.GetTransition:input_type -> remint.v1.GetTransitionRequest
-	1,  // 33: remint.v1.LedgerService.Submit:output_type -> remint.v1.SubmitResponse
-	7,  // 34: remint.v1.LedgerService.GetReceipt:output_type -> remint.v1.GetReceiptResponse
-	14, // 35: remint.v1.LedgerService.Read:output_type -> remint.v1.ReadResponse
-	16, // 36: remint.v1.LedgerService.ProveLatest:output_type -> remint.v1.ProveLatestResponse
-	18, // 37: remint.v1.LedgerService.ProveTime:output_type -> remint.v1.ProveTimeResponse
-	33, // 38: remint.v1.LedgerService.GetStatus:output_type -> remint.v1.GetStatusResponse
-	35, // 39: remint.v1.LedgerService.StreamBlocks:output_type -> remint.v1.StreamBlocksResponse
-	37, // 40: remint.v1.LedgerService.GetChunkData:output_type -> remint.v1.GetChunkDataResponse
-	39, // 41: remint.v1.LedgerService.GetTransition:output_type -> remint.v1.GetTransitionResponse
-	33, // [33:42] is the sub-list for method output_type
-	24, // [24:33] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	13, // 9: remint.v1.Query.key_status:type_name -> remint.v1.KeyStatusID
+	11, // 10: remint.v1.Query.entry:type_name -> remint.v1.EntryID
+	20, // 11: remint.v1.ReadResponse.answers:type_name -> remint.v1.Answer
+	9,  // 12: remint.v1.ProveLatestRequest.queries:type_name -> remint.v1.Query
+	25, // 13: remint.v1.Answer.account:type_name -> remint.v1.Account
+	30, // 14: remint.v1.Answer.item:type_name -> remint.v1.Item
+	31, // 15: remint.v1.Answer.drop:type_name -> remint.v1.Drop
+	26, // 16: remint.v1.Answer.keys:type_name -> remint.v1.AccountKeys
+	21, // 17: remint.v1.Answer.key_holder:type_name -> remint.v1.KeyHolder
+	22, // 18: remint.v1.Answer.key_status:type_name -> remint.v1.KeyStatus
+	24, // 19: remint.v1.Answer.migration:type_name -> remint.v1.Migration
+	32, // 20: remint.v1.Answer.raffle:type_name -> remint.v1.Raffle
+	33, // 21: remint.v1.Answer.entry:type_name -> remint.v1.Entry
+	34, // 22: remint.v1.Answer.funds:type_name -> remint.v1.Funds
+	35, // 23: remint.v1.Answer.payment:type_name -> remint.v1.Payment
+	23, // 24: remint.v1.KeyStatus.cursor:type_name -> remint.v1.KeyCursor
+	23, // 25: remint.v1.Migration.keys:type_name -> remint.v1.KeyCursor
+	28, // 26: remint.v1.AccountKeys.recovery:type_name -> remint.v1.Recovery
+	27, // 27: remint.v1.AccountKeys.limited_keys:type_name -> remint.v1.LimitedKey
+	29, // 28: remint.v1.Recovery.change:type_name -> remint.v1.RecoveryChange
+	0,  // 29: remint.v1.LedgerService.Submit:input_type -> remint.v1.SubmitRequest
+	6,  // 30: remint.v1.LedgerService.GetReceipt:input_type -> remint.v1.GetReceiptRequest
+	8,  // 31: remint.v1.LedgerService.Read:input_type -> remint.v1.ReadRequest
+	16, // 32: remint.v1.LedgerService.ProveLatest:input_type -> remint.v1.ProveLatestRequest
+	18, // 33: remint.v1.LedgerService.ProveTime:input_type -> remint.v1.ProveTimeRequest
+	36, // 34: remint.v1.LedgerService.GetStatus:input_type -> remint.v1.GetStatusRequest
+	38, // 35: remint.v1.LedgerService.StreamBlocks:input_type -> remint.v1.StreamBlocksRequest
+	40, // 36: remint.v1.LedgerService.GetChunkData:input_type -> remint.v1.GetChunkDataRequest
+	42, // 37: remint.v1.LedgerService.GetTransition:input_type -> remint.v1.GetTransitionRequest
+	1,  // 38: remint.v1.LedgerService.Submit:output_type -> remint.v1.SubmitResponse
+	7,  // 39: remint.v1.LedgerService.GetReceipt:output_type -> remint.v1.GetReceiptResponse
+	15, // 40: remint.v1.LedgerService.Read:output_type -> remint.v1.ReadResponse
+	17, // 41: remint.v1.LedgerService.ProveLatest:output_type -> remint.v1.ProveLatestResponse
+	19, // 42: remint.v1.LedgerService.ProveTime:output_type -> remint.v1.ProveTimeResponse
+	37, // 43: remint.v1.LedgerService.GetStatus:output_type -> remint.v1.GetStatusResponse
+	39, // 44: remint.v1.LedgerService.StreamBlocks:output_type -> remint.v1.StreamBlocksResponse
+	41, // 45: remint.v1.LedgerService.GetChunkData:output_type -> remint.v1.GetChunkDataResponse
+	43, // 46: remint.v1.LedgerService.GetTransition:output_type -> remint.v1.GetTransitionResponse
+	38, // [38:47] is the sub-list for method output_type
+	29, // [29:38] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_remint_v1_ledger_proto_init() }
@@ -3088,12 +3427,15 @@ func file_remint_v1_ledger_proto_init() {
 		(*Query_Keys)(nil),
 		(*Query_KeyLink)(nil),
 		(*Query_KeyHolder)(nil),
+		(*Query_KeyStatus)(nil),
+		(*Query_Migration)(nil),
 		(*Query_Raffle)(nil),
 		(*Query_Entry)(nil),
 		(*Query_Funds)(nil),
 		(*Query_Payment)(nil),
 	}
-	file_remint_v1_ledger_proto_msgTypes[19].OneofWrappers = []any{
+	file_remint_v1_ledger_proto_msgTypes[13].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[20].OneofWrappers = []any{
 		(*Answer_Account)(nil),
 		(*Answer_Item)(nil),
 		(*Answer_Drop)(nil),
@@ -3101,22 +3443,25 @@ func file_remint_v1_ledger_proto_init() {
 		(*Answer_Keys)(nil),
 		(*Answer_LinkedAccount)(nil),
 		(*Answer_KeyHolder)(nil),
+		(*Answer_KeyStatus)(nil),
+		(*Answer_Migration)(nil),
 		(*Answer_Raffle)(nil),
 		(*Answer_Entry)(nil),
 		(*Answer_Funds)(nil),
 		(*Answer_Payment)(nil),
 	}
-	file_remint_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{}
 	file_remint_v1_ledger_proto_msgTypes[30].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[31].OneofWrappers = []any{}
 	file_remint_v1_ledger_proto_msgTypes[34].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remint_v1_ledger_proto_rawDesc), len(file_remint_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

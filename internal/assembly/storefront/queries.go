@@ -25,6 +25,12 @@ func (Storefront) AppendQueryKeys(keys []state.Key, query *remintv1.Query) []sta
 		if key, err := protocol.ParseAccountKey(target.KeyHolder.GetKey()); err == nil {
 			return append(keys, market.MakeKeyHolderKey(key, target.KeyHolder.GetIndex()))
 		}
+	case *remintv1.Query_KeyStatus:
+		if key, err := protocol.ParseAccountKey(target.KeyStatus.GetKey()); err == nil {
+			return append(keys, market.ListKeyStatusKeys(key, target.KeyStatus.GenesisBucket)...)
+		}
+	case *remintv1.Query_Migration:
+		return append(keys, market.ListMigrationKeys()...)
 	case *remintv1.Query_Item:
 		return append(keys, market.MakeItemKey(target.Item.GetDrop(), target.Item.GetSerial()))
 	case *remintv1.Query_Drop:
@@ -59,6 +65,12 @@ func (Storefront) DecodeAnswer(
 		funds := market.DecodeFunds(records, parameters.GenesisSupply)
 		answer.Value = &remintv1.Answer_Funds{Funds: &remintv1.Funds{Supply: funds.Supply, FeePool: funds.FeePool}}
 		return answer, nil
+	}
+	if target := query.GetKeyStatus(); target != nil {
+		return decodeKeyStatus(target, records)
+	}
+	if _, isMigration := query.Target.(*remintv1.Query_Migration); isMigration {
+		return decodeMigration(records, parameters), nil
 	}
 	if len(value) == 0 {
 		return answer, nil

@@ -51,3 +51,28 @@ func (s *service) removeLinkedAccount(key protocol.AccountKey, accounts []uint64
 	}
 	return slices.DeleteFunc(accounts, func(account uint64) bool { return account == contract.GetCounter(values[0].Value) }), nil
 }
+
+func decodeKeyStatus(target *remintv1.KeyStatusID, records [][]byte) (*remintv1.Answer, error) {
+	key, _ := protocol.ParseAccountKey(target.Key) // AppendQueryKeys has accepted it.
+	status, err := market.DecodeKeyStatus(records, key)
+	message := &remintv1.KeyStatus{
+		LinkedAccount: status.LinkedAccount, GenesisAccounts: status.GenesisAccounts, Cursor: convertKeyCursor(status.Cursor),
+	}
+	if holder := status.OldHolder; holder != nil {
+		message.OldHolder, message.HasOtherHolders = &holder.Account, holder.HasOthers
+	}
+	return &remintv1.Answer{Value: &remintv1.Answer_KeyStatus{KeyStatus: message}}, err
+}
+
+func decodeMigration(records [][]byte, parameters *protocol.Parameters) *remintv1.Answer {
+	migration := market.DecodeMigration(records, parameters.RulesVersion)
+	message := &remintv1.Migration{Finished: migration.IsFinished, Keys: convertKeyCursor(migration.Keys)}
+	return &remintv1.Answer{Value: &remintv1.Answer_Migration{Migration: message}}
+}
+
+func convertKeyCursor(cursor market.KeyCursor) *remintv1.KeyCursor {
+	return &remintv1.KeyCursor{MigratedAccounts: cursor.MigratedCount, Accounts: cursor.AccountCount}
+}
+
+// MakeFillerPayload implements gateway.Storefront.
+func (Storefront) MakeFillerPayload() []byte { return market.Operation{Kind: market.Revoke}.Encode() }

@@ -24,6 +24,8 @@ const (
 	// AccessAttached is AccessWrite for a key that changes only together with another input, which has AccessWrite.
 	// The engine orders the runs by that input alone.
 	AccessAttached
+	// AccessInitialize allows InitializeAllocated. The input does not count towards congestion.
+	AccessInitialize
 )
 
 // MaxInputs is the largest number of inputs of one transaction, the sender's account included, and MaxReferences that
@@ -31,7 +33,7 @@ const (
 const MaxInputs, MaxReferences = 5, 2
 
 // IsPredicted reports whether the engine tracks the pending changes of an input with access a.
-func (a Access) IsPredicted() bool { return a != AccessDeferred && a != AccessAttached }
+func (a Access) IsPredicted() bool { return a != AccessDeferred && a != AccessAttached && a != AccessInitialize }
 
 // Input is a key on which the run of a transaction may depend.
 type Input struct {

@@ -45,6 +45,11 @@ func HasMigration(committee *protocol.Committee) bool {
 // IsMigrationFinished decodes the value of MakeMigrationKey.
 func IsMigrationFinished(value []byte) bool { return GetCounter(value) == finishedHeight }
 
+// IsMigrationRunning is for a run that has declared MakeMigrationKey with AccessRead. The steps do not invalidate that run.
+func IsMigrationRunning(host Host) bool {
+	return host.Exists(MakeMigrationKey()) && !host.HasPrefix(MakeMigrationKey(), EncodeCounter(finishedHeight))
+}
+
 // ContinueMigration precedes each chunk if HasMigration. In the first chunk of the block at height, it runs one step
 // of an unfinished migration. transactionCount is the length of the chunk.
 func ContinueMigration(application Migrator, s MigrationState, height uint64, transactionCount int) {

@@ -53,6 +53,8 @@ type Host interface {
 	// WriteAllocated replaces the value of key with the index of the run's Allocate, as a counter. The run
 	// must not access key afterwards.
 	WriteAllocated(key state.Key)
+	// InitializeAllocated is WriteAllocated if key is absent, and otherwise has no effect. The run does not learn which.
+	InitializeAllocated(key state.Key)
 	// AppendElement is AppendListElement. The run learns nothing about the list, so its calls form no dependency chain.
 	AppendElement(list state.Key, element uint64)
 	// AppendAllocated is AppendElement for the index of the run's Allocate.

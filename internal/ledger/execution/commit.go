@@ -170,6 +170,8 @@ func (t *transition) replayRun(at position, run *contractRun) (allocated uint64,
 			t.storeAllocatedRecord(at, key, call.value, target)
 		case call.kind == callWriteAllocated:
 			next, target.unchangedCount = t.arena.replaceCounter(nil, allocated), 0
+		case call.kind == callInitializeAllocated && len(next) == 0:
+			next = t.arena.replaceCounter(nil, allocated)
 		case call.kind == callAppendElement:
 			next = t.appendElement(target, call.amount)
 		case call.kind == callAppendAllocated:

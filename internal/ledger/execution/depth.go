@@ -43,8 +43,8 @@ func (t *transition) measureDependencies(at position, accesses []journalEntry) (
 		depth.sender = max(depth.sender, sender.getFundingDepth(at.chunk, 0, tx.MaxPayment), tx.payer.getFundingDepth(at.chunk, fee, 0))
 	}
 	depth.all = depth.sender
-	for _, input := range tx.inputs {
-		if input != nil {
+	for index, input := range tx.inputs {
+		if input != nil && tx.GetInputs()[index].Access != contract.AccessInitialize {
 			depth.all = max(depth.all, input.depth.getInChunk(at.chunk).record)
 		}
 	}

@@ -113,6 +113,10 @@ func (r *recorder) WriteAllocated(key state.Key) {
 	r.recordCall(hostCall{kind: callWriteAllocated, key: key})
 }
 
+func (r *recorder) InitializeAllocated(key state.Key) {
+	r.recordCall(hostCall{kind: callInitializeAllocated, key: key})
+}
+
 func (r *recorder) AppendElement(list state.Key, element uint64) {
 	r.recordCall(hostCall{kind: callAppendElement, key: list, amount: element})
 }

@@ -35,6 +35,7 @@ const (
 	callAppendElement
 	callAppendAllocated
 	callDelete
+	callInitializeAllocated
 )
 
 // hostCall is one call of the contract to its host.
@@ -51,7 +52,7 @@ type hostCall struct {
 // Code implements wire.Coder.
 func (h *hostCall) Code(c *wire.Codec) {
 	wire.Uint(c, &h.kind)
-	if h.kind > callDelete {
+	if h.kind > callInitializeAllocated {
 		c.Reject("unknown host call %d", h.kind)
 	}
 	c.Bool(&h.answer)
@@ -89,7 +90,7 @@ func (h *hostCall) evaluate(value []byte, timeMs uint64, values *arena) (answer 
 		return bytes.HasSuffix(value, h.value), value
 	case callWrite, callAmend, callDelete, callWriteAllocated, callWriteHeight:
 		return true, h.value
-	case callAttachRecord, callAppendElement, callAppendAllocated:
+	case callAttachRecord, callAppendElement, callAppendAllocated, callInitializeAllocated:
 		return true, value
 	case callStoreTime:
 		return true, values.replaceCounter(value, max(timeMs, 1))

@@ -76,7 +76,7 @@ func TestFurtherPartyRegainsItsCredit(t *testing.T) {
 }
 
 // An account with a threshold can add a key only in an atomic transaction.
-func TestKeyFromAnAtomicTransactionOpensNoSecondAccount(t *testing.T) {
+func TestKeyFromAnAtomicTransactionIsListedOrLinked(t *testing.T) {
 	n := newNetwork(t, keyedAccountCount)
 	g := n.addGateway(gateway.Start)
 	added, created := client.MakeAccountKey(client.GenerateKey().Public()), client.GenerateKey().Public()
@@ -85,10 +85,8 @@ func TestKeyFromAnAtomicTransactionOpensNoSecondAccount(t *testing.T) {
 		n.signAtomic([]protocol.Party{{Account: 3}}, client.Revoke(), client.CreateAccount(created)))
 	ctx, server := n.startServer(g)
 	ledger, payerKey := n.openClient(server.URL), devkeys.DeriveAccountKey(protocol.Hash{}, 1)
-	for key, account := range map[client.AccountKey]uint64{
-		added: 2, client.MakeAccountKey(created): keyedAccountCount,
-	} {
-		_, err := ledger.FindOrOpenAccount(ctx, 1, payerKey, key)
-		require.Equal(t, &client.UnlinkedKeyError{Key: key, Account: account}, err)
-	}
+	require.Equal(t, []uint64{2}, listKeyAccounts(ctx, t, server, added))
+	account, err := ledger.FindOrOpenAccount(ctx, 1, payerKey, client.MakeAccountKey(created))
+	require.NoError(t, err)
+	require.EqualValues(t, keyedAccountCount, account)
 }

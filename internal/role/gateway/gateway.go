@@ -56,6 +56,7 @@ type Gateway struct {
 
 	archiveLookups *archiveLookups
 	timeProver     *timestamp.Prover
+	migration      migrationDriver
 
 	screenQueue  screenQueue
 	credits      *senderCredits
@@ -124,6 +125,7 @@ func (g *Gateway) EnterEpoch(epochEnv node.Env, committee *protocol.Committee) {
 	g.limiter.SetConfig(admission.MakeConfig(committee))
 	g.timeProver = g.timeProver.EnterEpoch(epochEnv, committee)
 	g.reroutePending()
+	g.migration.filler = nil
 	g.replica.EnterEpoch(epochEnv, committee)
 	for _, fetch := range fetches {
 		g.fetcher.startFetch(fetch)

@@ -1,6 +1,8 @@
 package gateway_test
 
 import (
+	"context"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -60,4 +62,12 @@ func TestRecoveryChangeAppliesFromTheHeightAtWhichItIsDue(t *testing.T) {
 		require.Equal(t, test.expectedKey, answer.Keys.Recovery.Key, name)
 		require.Equal(t, isPending, answer.Keys.HasRecoveryChange(), name)
 	}
+}
+
+// listKeyAccounts returns the list with which the clients of earlier releases find the unlinked account of key.
+func listKeyAccounts(ctx context.Context, t *testing.T, server *httptest.Server, key client.AccountKey) []uint64 {
+	service := remintv1connect.NewStorefrontServiceClient(server.Client(), server.URL)
+	response, err := service.ListKeyAccounts(ctx, connect.NewRequest(&remintv1.ListKeyAccountsRequest{Key: key.Bytes()}))
+	require.NoError(t, err)
+	return response.Msg.Accounts
 }

@@ -165,10 +165,11 @@ func (n *network) requireLists(t *testing.T, g *testGateway, eventCount int) {
 	}
 	// The key of a genesis account has a second one from create_account.
 	key := client.MakeAccountKey(devkeys.DeriveAccountKey(protocol.Hash{}, 3).Public())
-	service := remintv1connect.NewStorefrontServiceClient(server.Client(), server.URL)
-	response, err := service.ListKeyAccounts(ctx, connect.NewRequest(&remintv1.ListKeyAccountsRequest{Key: key.Bytes()}))
-	require.NoError(t, err)
-	require.Equal(t, []uint64{3, keyedAccountCount}, response.Msg.Accounts)
+	expectedAccounts := []uint64{3, keyedAccountCount}
+	if n.committee.Parameters.RulesVersion >= protocol.Rules6 {
+		expectedAccounts = []uint64{3} // The list omits the linked account.
+	}
+	require.Equal(t, expectedAccounts, listKeyAccounts(ctx, t, server, key))
 }
 
 func TestListsEqualAFilterOfAllEvents(t *testing.T) {
@@ -231,7 +232,7 @@ func TestPayoutAndHeightCursorsOfAMoreRecentGatewayAreErrors(t *testing.T) {
 	require.NoError(t, getError(explorer.ListHeights(ctx, connect.NewRequest(&remintv1.ListHeightsRequest{Page: &remintv1.Page{Cursor: "1"}}))))
 }
 
-func TestKeysOfTheGenesisAndOfMissingHeightsOpenNoSecondAccount(t *testing.T) {
+func TestKeysOfTheGenesisAndOfMissingHeightsAreListed(t *testing.T) {
 	long.SkipByDefault(t)
 	t.Parallel()
 	n := newNetwork(t, keyedAccountCount)
@@ -242,11 +243,8 @@ func TestKeysOfTheGenesisAndOfMissingHeightsOpenNoSecondAccount(t *testing.T) {
 	g.node.RestartWithEmptyDisk()
 	n.waitUntil("the gateway is ready", func() bool { return g.CheckReady() == nil })
 	ctx, server := n.startServer(g)
-	ledger, payerKey := n.openClient(server.URL), devkeys.DeriveAccountKey(protocol.Hash{}, 1)
-	for key, account := range map[client.AccountKey]uint64{added: 2, client.MakeAccountKey(payerKey.Public()): 1} {
-		_, err := ledger.FindOrOpenAccount(ctx, 1, payerKey, key)
-		require.Equal(t, &client.UnlinkedKeyError{Key: key, Account: account}, err)
-	}
-	// A concurrent FindOrOpenAccount must not take the account of open_account for an unlinked one.
-	require.NoError(t, ledger.CheckKeyIsUnused(ctx, opened))
+	require.Equal(t, []uint64{2}, listKeyAccounts(ctx, t, server, added))
+	require.Equal(t, []uint64{1}, listKeyAccounts(ctx, t, server, client.MakeAccountKey(devkeys.DeriveAccountKey(protocol.Hash{}, 1).Public())))
+	// A concurrent sign-up must not take the account of open_account for an unlinked one.
+	require.Empty(t, listKeyAccounts(ctx, t, server, opened))
 }

@@ -74,8 +74,8 @@ func (s *service) listKeys(queries []*remintv1.Query) (keys []state.Key, keyCoun
 		keyCounts[index] = len(keys) - previousCount
 		if keyCounts[index] == 0 {
 			return nil, nil, newError(
-				connect.CodeInvalidArgument, "query %d has no target, such as account or item, or the key of its key_link "+
-					"or key_holder is not a public key of 32 or 33 bytes", index,
+				connect.CodeInvalidArgument, "query %d has no target, such as account or item, or the key of its key_link, "+
+					"key_holder or key_status is not a public key of 32 or 33 bytes", index,
 			)
 		}
 	}

@@ -21,6 +21,8 @@ type Storefront interface {
 	DecodeAnswer(
 		query *remintv1.Query, records [][]byte, parameters *protocol.Parameters, getTimeMs func() uint64,
 	) (*remintv1.Answer, error)
+	// MakeFillerPayload returns a well-formed payload for the transactions that keep a migration running.
+	MakeFillerPayload() []byte
 	// OpenIndex starts to index the blocks of ledger. committee is that of epoch 0.
 	OpenIndex(env node.Env, ledger *replica.Replica, committee *protocol.Committee) (Index, error)
 }

@@ -69,7 +69,9 @@ func (l *Ledger) measureDepth(transaction *contract.DeclaredTransaction, admissi
 	senderDepth = depth
 	for _, step := range listSteps(transaction) {
 		for _, input := range step.GetInputs() {
-			depth = max(depth, l.getRecordDepth(input.Key)+1)
+			if input.Access != contract.AccessInitialize {
+				depth = max(depth, l.getRecordDepth(input.Key)+1)
+			}
 		}
 		for _, reference := range step.GetReferences(l.Parameters.RulesVersion) {
 			depth = max(depth, l.getRecordDepth(reference.MakeKey(l.Values[step.GetInputs()[reference.InputIndex].Key]))+1)

@@ -301,6 +301,12 @@ func (h *host) AttachRecord(counter state.Key, field byte, record []byte) {
 
 func (h *host) WriteAllocated(key state.Key) { h.Write(key, contract.EncodeCounter(h.allocated)) }
 
+func (h *host) InitializeAllocated(key state.Key) {
+	if !h.Exists(key) {
+		h.changes[key] = contract.EncodeCounter(h.allocated)
+	}
+}
+
 func (h *host) AppendElement(list state.Key, element uint64) {
 	contract.AppendListElement(h.Read, func(key state.Key, value []byte) { h.changes[key] = value }, list, element)
 }

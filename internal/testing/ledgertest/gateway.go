@@ -219,6 +219,11 @@ func listKeys(query *remintv1.Query) []state.Key {
 	case *remintv1.Query_KeyHolder:
 		key, _ := protocol.ParseAccountKey(target.KeyHolder.Key)
 		return []state.Key{market.MakeKeyHolderKey(key, target.KeyHolder.Index)}
+	case *remintv1.Query_KeyStatus:
+		key, _ := protocol.ParseAccountKey(target.KeyStatus.Key)
+		return market.ListKeyStatusKeys(key, target.KeyStatus.GenesisBucket)
+	case *remintv1.Query_Migration:
+		return market.ListMigrationKeys()
 	case *remintv1.Query_Item:
 		return []state.Key{market.MakeItemKey(target.Item.Drop, target.Item.Serial)}
 	case *remintv1.Query_Drop:

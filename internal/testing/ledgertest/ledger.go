@@ -45,29 +45,41 @@ type Ledger struct {
 func New() *Ledger { return NewWithClockOffset(0) }
 
 // NewWithClockOffset is New with SetClockOffset applied from height 1.
-func NewWithClockOffset(offset time.Duration) *Ledger { return newLedger(offset, protocol.LatestRules) }
+func NewWithClockOffset(offset time.Duration) *Ledger {
+	return newLedger(offset, func(*protocol.Genesis) {})
+}
 
 // NewWithRules is New with another rules version.
-func NewWithRules(rules protocol.RulesVersion) *Ledger { return newLedger(0, rules) }
+func NewWithRules(rules protocol.RulesVersion) *Ledger {
+	return NewWithGenesis(func(genesis *protocol.Genesis) { genesis.Parameters.RulesVersion = rules })
+}
 
-func newLedger(offset time.Duration, rules protocol.RulesVersion) *Ledger {
+// NewWithGenesis is New with a genesis that configure has changed.
+func NewWithGenesis(configure func(*protocol.Genesis)) *Ledger { return newLedger(0, configure) }
+
+func buildGenesisState(genesis *protocol.Genesis) *state.Trie {
+	content := market.MakeGenesis(genesisfile.DeriveAccounts(genesis), genesis.Development)
+	content.Rules = genesis.Parameters.RulesVersion
+	trie, err := state.BuildTrie(content.EmitSections)
+	panicOnError(err)
+	return trie
+}
+
+func newLedger(offset time.Duration, configure func(*protocol.Genesis)) *Ledger {
 	l := &Ledger{clockOffset: offset, executed: map[protocol.Hash][]byte{}, copyCounts: map[protocol.Hash]int{}}
 	var err error
 	l.chain, err = chaintest.New(simulation.NewWorld(1, simulation.Options{}), func(genesis *protocol.Genesis) {
 		genesis.AccountCount, genesis.Parameters.Work, genesis.Parameters.ChunkTransactions = AccountCount, 1, protocol.MaxBatchTransactions
-		genesis.Parameters.RulesVersion = rules
-		l.trie, err = market.BuildGenesisState(genesisfile.DeriveAccounts(genesis), true)
-		panicOnError(err)
+		genesis.Parameters.RulesVersion = protocol.LatestRules
+		configure(genesis)
+		l.trie = buildGenesisState(genesis)
 		genesis.StateRoot = l.trie.Root()
 	})
 	panicOnError(err)
 	l.GenesisFile, err = json.Marshal(&l.chain.Committee.Genesis)
 	panicOnError(err)
-	l.getGenesisState = sync.OnceValue(func() *state.Trie {
-		trie, err := market.BuildGenesisState(genesisfile.DeriveAccounts(&l.chain.Committee.Genesis), true)
-		panicOnError(err)
-		return trie
-	})
+	genesis := l.chain.Committee.Genesis
+	l.getGenesisState = sync.OnceValue(func() *state.Trie { return buildGenesisState(&genesis) })
 	l.seal = l.chain.GetSeal()
 	l.Seal()
 	return l
@@ -90,7 +102,9 @@ func (l *Ledger) SetClockOffset(offset time.Duration) {
 func (l *Ledger) ActivateRules(rules protocol.RulesVersion) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.chain.Committee.Parameters.RulesVersion = rules
+	committee, previous := l.chain.Committee, *l.chain.Committee
+	committee.Epoch, committee.Previous, committee.Transition = previous.Epoch+1, &previous, new(protocol.Transition)
+	committee.Parameters.RulesVersion = rules
 }
 
 // CountCopies returns how often each transaction was ordered.

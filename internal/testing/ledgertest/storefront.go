@@ -57,20 +57,6 @@ func (g *gateway) ListDrops(context.Context, *connect.Request[remintv1.ListDrops
 	return connect.NewResponse(&remintv1.ListDropsResponse{Drops: []uint64{0}, IndexedHeight: g.getProgress().Height}), nil
 }
 
-// ListKeyAccounts lists the senders of all events, whatever their keys.
-func (g *gateway) ListKeyAccounts(
-	context.Context, *connect.Request[remintv1.ListKeyAccountsRequest],
-) (*connect.Response[remintv1.ListKeyAccountsResponse], error) {
-	response := &remintv1.ListKeyAccountsResponse{IndexedHeight: g.getProgress().Height}
-	for _, event := range g.listEvents(nil) {
-		parsed, _ := market.DescribeTransaction(g.ledger.chain.Committee.ChainID, event.Transaction)
-		response.Accounts = append(response.Accounts, parsed.Account)
-	}
-	slices.Sort(response.Accounts)
-	response.Accounts = slices.Compact(response.Accounts)
-	return connect.NewResponse(response), nil
-}
-
 func (g *gateway) ListTransactions(_ context.Context, request *connect.Request[remintv1.ListTransactionsRequest]) (*connect.Response[remintv1.ListTransactionsResponse], error) {
 	response := &remintv1.ListTransactionsResponse{IndexedHeight: g.getProgress().Height, Events: g.listEvents(&request.Msg.Account)}
 	slices.Reverse(response.Events)

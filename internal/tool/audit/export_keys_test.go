@@ -49,7 +49,7 @@ func checkExport(t *testing.T, accountCount uint64, export []byte) *history.Repo
 
 func TestKeyTrafficMatchesTheModel(t *testing.T) {
 	var exports [][]byte
-	for seed := range uint64(48) {
+	for seed := range uint64(64) {
 		exports = append(exports, exportKeyTraffic(t, seed))
 		report := checkExport(t, 2, exports[seed])
 		require.Zero(t, report.ViolationCount, "seed=%d: %+v", seed, report)

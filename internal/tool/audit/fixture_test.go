@@ -54,7 +54,7 @@ func newLedgerAt(t *testing.T, startTime time.Time) *ledger {
 	l.chain, err = chaintest.New(simulation.NewWorld(1, simulation.Options{StartTime: startTime}), func(genesis *protocol.Genesis) {
 		genesis.Development, genesis.DevelopmentSeed, genesis.AccountCount = true, protocol.Hash{7}, accountCount
 		genesis.Parameters.Work, genesis.Parameters.ChunkTransactions = 10, batchSize
-		if l.trie, err = market.BuildGenesisState(genesisfile.DeriveAccounts(genesis), true); err != nil {
+		if l.trie, err = state.BuildTrie(genesisfile.MakeSource("", genesis)); err != nil {
 			t.Fatal(err)
 		}
 		genesis.StateRoot = l.trie.Root()

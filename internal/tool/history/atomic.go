@@ -101,6 +101,7 @@ func (m *model) saveState(undo *undoLog, operation *Record) {
 	saveValue(undo, &m.escrow)
 	saveEntry(undo, m.references, operation.Reference)
 	saveEntry(undo, m.linkedKeys, operation.Key)
+	saveEntry(undo, m.linkedKeys, operation.PublicKey)
 	saveEntry(undo, m.keySets, uint64(len(m.balances)))
 	saveEntry(undo, m.drops, operation.Drop)
 	saveEntry(undo, m.items, itemKey{operation.Drop, operation.Serial})

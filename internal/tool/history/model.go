@@ -219,6 +219,9 @@ func (m *model) executeOperation(record *Record) string {
 		}
 		if operation.Op == "create_account" {
 			m.balances = append(m.balances, 0)
+			if m.rulesVersion >= 6 {
+				m.linkedKeys[record.PublicKey] = true
+			}
 		} else if record.SignerKey != "" {
 			return m.manageKeys(record)
 		}
@@ -226,7 +229,7 @@ func (m *model) executeOperation(record *Record) string {
 	case "revoke":
 		return ""
 	case "open_account":
-		return m.openAccount(record.Key)
+		return m.openAccount(record)
 	case "link_key", "add_key", "remove_key", "set_recovery", "start_recovery", "cancel_recovery", "finish_recovery",
 		"add_limited_key", "set_threshold":
 		return m.manageKeys(record)

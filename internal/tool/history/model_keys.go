@@ -57,7 +57,12 @@ func (k *keySet) findSkipCode(record *Record) string {
 	return ""
 }
 
-func (m *model) openAccount(key string) string {
+func (m *model) openAccount(record *Record) string {
+	key := record.Key
+	// An export shows neither the keys of the genesis nor the steps of the migration, which may have linked key.
+	if m.genesis.RulesVersion < 6 && m.rulesVersion >= 6 && record.Code == "account_exists" && isSecure(key) {
+		m.linkedKeys[key] = true
+	}
 	switch {
 	case !isSecure(key):
 		return "invalid_argument"

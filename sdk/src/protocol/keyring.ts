@@ -1,15 +1,27 @@
 // The state keys and records of accounts' keys, which need rules version 3.
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { MAX_PARTY_KEYS } from "./atomic.js";
+import type { Genesis } from "./genesis.js";
 import { hashInDomain } from "./hash.js";
 import { encodeAccountKey, readAccountKey } from "./key.js";
 import { readPermissions, type LimitedKey } from "./operation.js";
-import { ACCOUNT_TABLE, decodeRecord, makeHashedKey, makeKey, queryAccount, type Query } from "./query.js";
+import {
+  ACCOUNT_TABLE,
+  decodeRecord,
+  GLOBAL_TABLE,
+  makeHashedKey,
+  makeKey,
+  queryAccount,
+  type Query,
+} from "./query.js";
 import { convertUint64, type Reader, type Uint64 } from "./wire.js";
 
 const KEYRING_FIELD = 4;
 const MAX_KEYRING_KEYS = 8;
+const KEY_CURSOR_FIELD = 9;
 const KEY_HOLDER_TABLE = 4;
+const KEY_BUCKET_TABLE = 6;
+const MEAN_BUCKET_LENGTH = 32n;
 const KEY_LINK_TABLE = 255;
 /** The Account.publicKey of an account without a primary key. */
 const NO_PRIMARY_KEY = "02".padEnd(64, "0");
@@ -90,36 +102,72 @@ export function queryKeys(account: Uint64): Query<AccountKeys | null> {
   };
 }
 
+const hashKey = (publicKey: string) => hashInDomain("accountKey", encodeAccountKey("publicKey", publicKey));
+const readPrefix = (bytes: Uint8Array) => new DataView(bytes.buffer, bytes.byteOffset).getBigUint64(0);
+const decodeLink = (value: Uint8Array) => decodeRecord("key link", value, (reader) => reader.readBigEndian());
+
 /** Selects the account to which publicKey is linked. Client.findAccount also checks that the key can still sign. */
 export function queryKeyLink(publicKey: string): Query<bigint | null> {
-  const hash = hashInDomain("accountKey", encodeAccountKey("publicKey", publicKey));
+  const hash = hashKey(publicKey);
   return {
     message: { target: { case: "keyLink", value: hexToBytes(publicKey) } },
     keys: [makeHashedKey(KEY_LINK_TABLE, hash)],
-    decodeValues: (value) => decodeRecord("key link", value, (reader) => reader.readBigEndian()),
+    decodeValues: decodeLink,
   };
 }
 
-/** An element of the list of the accounts that got a key. Only the one with index 0 has the list's holderCount. */
-export interface KeyHolder {
-  readonly holderCount: bigint;
-  readonly account: bigint;
-}
-
-/** Selects the element with index in the list that rules version 5 keeps of the accounts that got publicKey. */
-export function queryKeyHolder(publicKey: string, index: bigint): Query<KeyHolder | null> {
-  const hash = hashInDomain("accountKey", encodeAccountKey("publicKey", publicKey));
-  const listId = new DataView(hash.buffer, hash.byteOffset).getBigUint64(0);
+/** Selects whether any account got publicKey without a link under rules version 5. */
+export function queryHasHolders(publicKey: string): Query<boolean> {
+  const hash = hashKey(publicKey);
   return {
-    message: { target: { case: "keyHolder", value: { key: hexToBytes(publicKey), index } } },
-    keys: [makeKey(KEY_HOLDER_TABLE, listId, 0, index)],
-    decodeValues: (value) =>
-      decodeRecord("key holder", value, (reader) => ({
-        holderCount: index === 0n ? reader.readBigEndian() : 0n,
-        account: reader.readBigEndian(),
-      })),
+    message: { target: { case: "keyHolder", value: { key: hexToBytes(publicKey) } } },
+    keys: [makeKey(KEY_HOLDER_TABLE, readPrefix(hash), 0)],
+    decodeValues: (value) => value.length > 0,
   };
 }
 
-/** Selects the number of holders that transactions have appended. It is stored as the link of a key that cannot have one. */
-export const queryHolderCounter = () => queryKeyLink(NO_PRIMARY_KEY);
+/** All that a sign-up needs to know about a key, which may since have been removed from any of these accounts. */
+export interface KeyStatus {
+  readonly linkedAccount: bigint | null;
+  /** The first account that had the unlinked key beside another at the activation of rules version 6. */
+  readonly oldHolder: { readonly account: bigint; readonly hasOthers: boolean } | null;
+  /** The progress of the migration of keys. It is zero before the activation, and if the genesis has version 6. */
+  readonly cursor: { readonly migratedCount: bigint; readonly accountCount: bigint };
+  /** The accounts of a development genesis of version 6 whose genesis key may be this one. */
+  readonly genesisAccounts: bigint[];
+}
+
+export function queryKeyStatus(genesis: Genesis, publicKey: string): Query<KeyStatus> {
+  const linkKey = makeHashedKey(KEY_LINK_TABLE, hashKey(publicKey));
+  const holderKey = linkKey.map((byte, index) => (index === linkKey.length - 1 ? byte ^ 1 : byte));
+  const keys = [linkKey, holderKey, makeKey(GLOBAL_TABLE, 0n, KEY_CURSOR_FIELD)];
+  const key = hexToBytes(publicKey);
+  const hasBuckets = genesis.rulesVersion >= 6 && genesis.developmentSeed !== undefined;
+  const genesisBucket = (readPrefix(key) * (genesis.accountCount / MEAN_BUCKET_LENGTH + 1n)) >> 64n;
+  return {
+    message: { target: { case: "keyStatus", value: hasBuckets ? { key, genesisBucket } : { key } } },
+    keys: hasBuckets ? [...keys, makeKey(KEY_BUCKET_TABLE, genesisBucket, 0)] : keys,
+    decodeValues: (link, holder, cursor, bucket = new Uint8Array()) => ({
+      linkedAccount: decodeLink(link),
+      oldHolder: decodeRecord("old holder", holder, (reader) => ({
+        account: reader.readBigEndian(),
+        hasOthers: reader.hasInput() && reader.readNumber(1) === 1,
+      })),
+      cursor: decodeRecord("key cursor", cursor, (reader) => ({
+        migratedCount: reader.readBigEndian(),
+        accountCount: reader.readBigEndian(),
+      })) ?? { migratedCount: 0n, accountCount: 0n },
+      genesisAccounts: decodeRecord("key bucket", bucket, (reader) => searchBucket(reader, key)) ?? [],
+    }),
+  };
+}
+
+/** A posting of a bucket is bytes 4 to 7 of a key, and its account as 4 bytes. */
+function searchBucket(reader: Reader, key: Uint8Array): bigint[] {
+  const [accounts, fingerprint] = [[] as bigint[], BigInt.asUintN(32, readPrefix(key))];
+  while (reader.hasInput()) {
+    const posting = reader.readBigEndian();
+    if (posting >> 32n === fingerprint) accounts.push(BigInt.asUintN(32, posting));
+  }
+  return accounts;
+}

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file remint/v1/ledger.proto.
  */
 export const file_remint_v1_ledger: GenFile = /*@__PURE__*/
-  fileDesc("ChZyZW1pbnQvdjEvbGVkZ2VyLnByb3RvEglyZW1pbnQudjEiJQoNU3VibWl0UmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwiZgoOU3VibWl0UmVzcG9uc2USLQoHdXBkYXRlcxgBIAMoCzIcLnJlbWludC52MS5UcmFuc2FjdGlvblVwZGF0ZRIlCghwcm9ncmVzcxgCIAEoCzITLnJlbWludC52MS5Qcm9ncmVzcyIrCghQcm9ncmVzcxIOCgZoZWlnaHQYASABKAQSDwoHdGltZV9tcxgCIAEoBCKAAQoRVHJhbnNhY3Rpb25VcGRhdGUSDQoFaW5kZXgYASABKA0SKwoHb3V0Y29tZRgCIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lSAASJQoHcmVmdXNhbBgDIAEoCzISLnJlbWludC52MS5SZWZ1c2FsSABCCAoGdXBkYXRlImEKDVNlYWxlZE91dGNvbWUSDwoHcmVjZWlwdBgBIAEoDBIOCgZzdGF0dXMYAiABKAkSDAoEY29kZRgDIAEoCRIOCgZoZWlnaHQYBCABKAQSEQoJYWxsb2NhdGVkGAUgASgEIi8KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIWCg5yZXRyeV9kZWxheV9tcxgCIAEoDSIrChFHZXRSZWNlaXB0UmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoDCI/ChJHZXRSZWNlaXB0UmVzcG9uc2USKQoHb3V0Y29tZRgBIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lIlAKC1JlYWRSZXF1ZXN0EiEKB3F1ZXJpZXMYASADKAsyEC5yZW1pbnQudjEuUXVlcnkSEwoGaGVpZ2h0GAIgASgESACIAQFCCQoHX2hlaWdodCKpAgoFUXVlcnkSEQoHYWNjb3VudBgBIAEoBEgAEiEKBGl0ZW0YAiABKAsyES5yZW1pbnQudjEuSXRlbUlESAASDgoEZHJvcBgDIAEoBEgAEiMKBW5vbmNlGAQgASgLMhIucmVtaW50LnYxLk5vbmNlSURIABIOCgRrZXlzGBQgASgESAASEgoIa2V5X2xpbmsYFSABKAxIABIsCgprZXlfaG9sZGVyGBYgASgLMhYucmVtaW50LnYxLktleUhvbGRlcklESAASEAoGcmFmZmxlGB4gASgESAASIwoFZW50cnkYHyABKAsyEi5yZW1pbnQudjEuRW50cnlJREgAEg8KBWZ1bmRzGCAgASgISAASEQoHcGF5bWVudBghIAEoCUgAQggKBnRhcmdldCImCgZJdGVtSUQSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQiJgoHRW50cnlJRBIMCgRkcm9wGAEgASgEEg0KBWVudHJ5GAIgASgEIikKC0tleUhvbGRlcklEEgsKA2tleRgBIAEoDBINCgVpbmRleBgCIAEoBCJDCgdOb25jZUlEEg8KB2FjY291bnQYASABKAQSDQoFbm9uY2UYAiABKAQSGAoQaW5jbHVkZV9leHBpcmluZxgDIAEoCCJCCgxSZWFkUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEiIKB2Fuc3dlcnMYAiADKAsyES5yZW1pbnQudjEuQW5zd2VyIksKElByb3ZlTGF0ZXN0UmVxdWVzdBIhCgdxdWVyaWVzGAEgAygLMhAucmVtaW50LnYxLlF1ZXJ5EhIKCm1pbl9oZWlnaHQYAiABKAQiOAoTUHJvdmVMYXRlc3RSZXNwb25zZRIMCgRzZWFsGAEgASgMEhMKC3N0YXRlX3Byb29mGAIgASgMIiUKEFByb3ZlVGltZVJlcXVlc3QSEQoJY2hhbGxlbmdlGAEgASgMIiIKEVByb3ZlVGltZVJlc3BvbnNlEg0KBXByb29mGAEgASgMIqADCgZBbnN3ZXISDgoGcHJvb2ZzGAEgAygMEiUKB2FjY291bnQYAiABKAsyEi5yZW1pbnQudjEuQWNjb3VudEgAEh8KBGl0ZW0YAyABKAsyDy5yZW1pbnQudjEuSXRlbUgAEh8KBGRyb3AYBCABKAsyDy5yZW1pbnQudjEuRHJvcEgAEhQKCm5vbmNlX3VzZWQYBSABKAhIABImCgRrZXlzGBQgASgLMhYucmVtaW50LnYxLkFjY291bnRLZXlzSAASGAoObGlua2VkX2FjY291bnQYFSABKARIABIqCgprZXlfaG9sZGVyGBYgASgLMhQucmVtaW50LnYxLktleUhvbGRlckgAEiMKBnJhZmZsZRgeIAEoCzIRLnJlbWludC52MS5SYWZmbGVIABIhCgVlbnRyeRgfIAEoCzIQLnJlbWludC52MS5FbnRyeUgAEiEKBWZ1bmRzGCAgASgLMhAucmVtaW50LnYxLkZ1bmRzSAASJQoHcGF5bWVudBghIAEoCzISLnJlbWludC52MS5QYXltZW50SABCBwoFdmFsdWUiMgoJS2V5SG9sZGVyEg8KB2FjY291bnQYASABKAQSFAoMaG9sZGVyX2NvdW50GAIgASgEIi4KB0FjY291bnQSDwoHYmFsYW5jZRgBIAEoBBISCgpwdWJsaWNfa2V5GAIgASgMIoIBCgtBY2NvdW50S2V5cxIMCgRrZXlzGAEgAygMEiUKCHJlY292ZXJ5GAIgASgLMhMucmVtaW50LnYxLlJlY292ZXJ5EhEKCXRocmVzaG9sZBgDIAEoDRIrCgxsaW1pdGVkX2tleXMYBCADKAsyFS5yZW1pbnQudjEuTGltaXRlZEtleSJnCgpMaW1pdGVkS2V5EgsKA2tleRgBIAEoDBINCgVraW5kcxgCIAMoCRITCgtjYW5fc3BvbnNvchgDIAEoCBITCgtkYWlseV9saW1pdBgEIAEoBBITCgtlbmRfdGltZV9tcxgFIAEoBCJpCghSZWNvdmVyeRILCgNrZXkYASABKAwSEAoIZGVsYXlfbXMYAiABKAQSEwoLZHVlX3RpbWVfbXMYAyABKAQSKQoGY2hhbmdlGAQgASgLMhkucmVtaW50LnYxLlJlY292ZXJ5Q2hhbmdlIkQKDlJlY292ZXJ5Q2hhbmdlEgsKA2tleRgBIAEoDBIQCghkZWxheV9tcxgCIAEoBBITCgtkdWVfdGltZV9tcxgDIAEoBCIzCgRJdGVtEg0KBW93bmVyGAEgASgEEhIKBXByaWNlGAIgASgESACIAQFCCAoGX3ByaWNlItwBCgREcm9wEg8KB2NyZWF0b3IYASABKAQSDgoGc3VwcGx5GAIgASgEEg4KBm1pbnRlZBgDIAEoBBINCgVwcmljZRgEIAEoBBINCgVsaW1pdBgFIAEoBBITCgtyb3lhbHR5X2JwcxgGIAEoBBIVCg1zdGFydF90aW1lX21zGAcgASgEEhAKCG1ldGFkYXRhGAggASgMEg4KBnN0YXR1cxgJIAEoCRIVCghjb3NpZ25lchgKIAEoBEgAiAEBEhMKC2VuZF90aW1lX21zGAsgASgEQgsKCV9jb3NpZ25lciKfAQoGUmFmZmxlEg4KBnN1cHBseRgBIAEoBBITCgtlbmRfdGltZV9tcxgCIAEoBBIQCghjYW5jZWxlZBgDIAEoCBITCgtlbnRyeV9jb3VudBgEIAEoBBIVCg1zZXR0bGVkX2NvdW50GAUgASgEEg4KBmVzY3JvdxgGIAEoBBIUCgxjbG9zZV9oZWlnaHQYByABKAQSDAoEc2VlZBgIIAEoDCIoCgVFbnRyeRIPCgdhY2NvdW50GAEgASgEEg4KBnN0YXR1cxgCIAEoCSI5CgVGdW5kcxITCgZzdXBwbHkYASABKARIAIgBARIQCghmZWVfcG9vbBgCIAEoBEIJCgdfc3VwcGx5Ij4KB1BheW1lbnQSEgoKcmVkZW1wdGlvbhgBIAEoCBIPCgdhY2NvdW50GAIgASgEEg4KBmFtb3VudBgDIAEoBCISChBHZXRTdGF0dXNSZXF1ZXN0IoUCChFHZXRTdGF0dXNSZXNwb25zZRIUCgxnZW5lc2lzX2hhc2gYASABKAwSDQoFcmVhZHkYAiABKAgSFgoOb3JkZXJlZF9oZWlnaHQYAyABKAQSFQoNc2VhbGVkX2hlaWdodBgEIAEoBBIMCgRzZWFsGAUgASgMEhwKFG9yZGVyZWRfdHJhbnNhY3Rpb25zGAYgASgEEhsKE3NlYWxlZF90cmFuc2FjdGlvbnMYByABKAQSGwoTY29udmljdGVkX2V4ZWN1dG9ycxgIIAMoDRIbChNjb252aWN0ZWRfdmVyaWZpZXJzGAkgAygNEhkKEWRlbW90ZWRfdmVyaWZpZXJzGAogAygNIlAKE1N0cmVhbUJsb2Nrc1JlcXVlc3QSEwoLZnJvbV9oZWlnaHQYASABKAQSFgoJdG9faGVpZ2h0GAIgASgESACIAQFCDAoKX3RvX2hlaWdodCIlChRTdHJlYW1CbG9ja3NSZXNwb25zZRINCgVibG9jaxgBIAEoDCI6ChNHZXRDaHVua0RhdGFSZXF1ZXN0Eg4KBmhlaWdodBgBIAEoBBITCgtjaHVua19pbmRleBgCIAEoDSIkChRHZXRDaHVua0RhdGFSZXNwb25zZRIMCgRkYXRhGAEgASgMIiUKFEdldFRyYW5zaXRpb25SZXF1ZXN0Eg0KBWVwb2NoGAEgASgEIisKFUdldFRyYW5zaXRpb25SZXNwb25zZRISCgp0cmFuc2l0aW9uGAEgASgMMqoFCg1MZWRnZXJTZXJ2aWNlEj8KBlN1Ym1pdBIYLnJlbWludC52MS5TdWJtaXRSZXF1ZXN0GhkucmVtaW50LnYxLlN1Ym1pdFJlc3BvbnNlMAESSQoKR2V0UmVjZWlwdBIcLnJlbWludC52MS5HZXRSZWNlaXB0UmVxdWVzdBodLnJlbWludC52MS5HZXRSZWNlaXB0UmVzcG9uc2USNwoEUmVhZBIWLnJlbWludC52MS5SZWFkUmVxdWVzdBoXLnJlbWludC52MS5SZWFkUmVzcG9uc2USTAoLUHJvdmVMYXRlc3QSHS5yZW1pbnQudjEuUHJvdmVMYXRlc3RSZXF1ZXN0Gh4ucmVtaW50LnYxLlByb3ZlTGF0ZXN0UmVzcG9uc2USRgoJUHJvdmVUaW1lEhsucmVtaW50LnYxLlByb3ZlVGltZVJlcXVlc3QaHC5yZW1pbnQudjEuUHJvdmVUaW1lUmVzcG9uc2USRgoJR2V0U3RhdHVzEhsucmVtaW50LnYxLkdldFN0YXR1c1JlcXVlc3QaHC5yZW1pbnQudjEuR2V0U3RhdHVzUmVzcG9uc2USUQoMU3RyZWFtQmxvY2tzEh4ucmVtaW50LnYxLlN0cmVhbUJsb2Nrc1JlcXVlc3QaHy5yZW1pbnQudjEuU3RyZWFtQmxvY2tzUmVzcG9uc2UwARJPCgxHZXRDaHVua0RhdGESHi5yZW1pbnQudjEuR2V0Q2h1bmtEYXRhUmVxdWVzdBofLnJlbWludC52MS5HZXRDaHVua0RhdGFSZXNwb25zZRJSCg1HZXRUcmFuc2l0aW9uEh8ucmVtaW50LnYxLkdldFRyYW5zaXRpb25SZXF1ZXN0GiAucmVtaW50LnYxLkdldFRyYW5zaXRpb25SZXNwb25zZUIxWi9naXRodWIuY29tL3JlbWludC9yZW1pbnQvYXBpL3JlbWludC92MTtyZW1pbnR2MWIGcHJvdG8z");
+  fileDesc("ChZyZW1pbnQvdjEvbGVkZ2VyLnByb3RvEglyZW1pbnQudjEiJQoNU3VibWl0UmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwiZgoOU3VibWl0UmVzcG9uc2USLQoHdXBkYXRlcxgBIAMoCzIcLnJlbWludC52MS5UcmFuc2FjdGlvblVwZGF0ZRIlCghwcm9ncmVzcxgCIAEoCzITLnJlbWludC52MS5Qcm9ncmVzcyIrCghQcm9ncmVzcxIOCgZoZWlnaHQYASABKAQSDwoHdGltZV9tcxgCIAEoBCKAAQoRVHJhbnNhY3Rpb25VcGRhdGUSDQoFaW5kZXgYASABKA0SKwoHb3V0Y29tZRgCIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lSAASJQoHcmVmdXNhbBgDIAEoCzISLnJlbWludC52MS5SZWZ1c2FsSABCCAoGdXBkYXRlImEKDVNlYWxlZE91dGNvbWUSDwoHcmVjZWlwdBgBIAEoDBIOCgZzdGF0dXMYAiABKAkSDAoEY29kZRgDIAEoCRIOCgZoZWlnaHQYBCABKAQSEQoJYWxsb2NhdGVkGAUgASgEIi8KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIWCg5yZXRyeV9kZWxheV9tcxgCIAEoDSIrChFHZXRSZWNlaXB0UmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoDCI/ChJHZXRSZWNlaXB0UmVzcG9uc2USKQoHb3V0Y29tZRgBIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lIlAKC1JlYWRSZXF1ZXN0EiEKB3F1ZXJpZXMYASADKAsyEC5yZW1pbnQudjEuUXVlcnkSEwoGaGVpZ2h0GAIgASgESACIAQFCCQoHX2hlaWdodCLsAgoFUXVlcnkSEQoHYWNjb3VudBgBIAEoBEgAEiEKBGl0ZW0YAiABKAsyES5yZW1pbnQudjEuSXRlbUlESAASDgoEZHJvcBgDIAEoBEgAEiMKBW5vbmNlGAQgASgLMhIucmVtaW50LnYxLk5vbmNlSURIABIOCgRrZXlzGBQgASgESAASEgoIa2V5X2xpbmsYFSABKAxIABIsCgprZXlfaG9sZGVyGBYgASgLMhYucmVtaW50LnYxLktleUhvbGRlcklESAASLAoKa2V5X3N0YXR1cxgXIAEoCzIWLnJlbWludC52MS5LZXlTdGF0dXNJREgAEhMKCW1pZ3JhdGlvbhgYIAEoCEgAEhAKBnJhZmZsZRgeIAEoBEgAEiMKBWVudHJ5GB8gASgLMhIucmVtaW50LnYxLkVudHJ5SURIABIPCgVmdW5kcxggIAEoCEgAEhEKB3BheW1lbnQYISABKAlIAEIICgZ0YXJnZXQiJgoGSXRlbUlEEgwKBGRyb3AYASABKAQSDgoGc2VyaWFsGAIgASgEIiYKB0VudHJ5SUQSDAoEZHJvcBgBIAEoBBINCgVlbnRyeRgCIAEoBCIpCgtLZXlIb2xkZXJJRBILCgNrZXkYASABKAwSDQoFaW5kZXgYAiABKAQiSgoLS2V5U3RhdHVzSUQSCwoDa2V5GAEgASgMEhsKDmdlbmVzaXNfYnVja2V0GAIgASgESACIAQFCEQoPX2dlbmVzaXNfYnVja2V0IkMKB05vbmNlSUQSDwoHYWNjb3VudBgBIAEoBBINCgVub25jZRgCIAEoBBIYChBpbmNsdWRlX2V4cGlyaW5nGAMgASgIIkIKDFJlYWRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIgoHYW5zd2VycxgCIAMoCzIRLnJlbWludC52MS5BbnN3ZXIiSwoSUHJvdmVMYXRlc3RSZXF1ZXN0EiEKB3F1ZXJpZXMYASADKAsyEC5yZW1pbnQudjEuUXVlcnkSEgoKbWluX2hlaWdodBgCIAEoBCI4ChNQcm92ZUxhdGVzdFJlc3BvbnNlEgwKBHNlYWwYASABKAwSEwoLc3RhdGVfcHJvb2YYAiABKAwiJQoQUHJvdmVUaW1lUmVxdWVzdBIRCgljaGFsbGVuZ2UYASABKAwiIgoRUHJvdmVUaW1lUmVzcG9uc2USDQoFcHJvb2YYASABKAwi9wMKBkFuc3dlchIOCgZwcm9vZnMYASADKAwSJQoHYWNjb3VudBgCIAEoCzISLnJlbWludC52MS5BY2NvdW50SAASHwoEaXRlbRgDIAEoCzIPLnJlbWludC52MS5JdGVtSAASHwoEZHJvcBgEIAEoCzIPLnJlbWludC52MS5Ecm9wSAASFAoKbm9uY2VfdXNlZBgFIAEoCEgAEiYKBGtleXMYFCABKAsyFi5yZW1pbnQudjEuQWNjb3VudEtleXNIABIYCg5saW5rZWRfYWNjb3VudBgVIAEoBEgAEioKCmtleV9ob2xkZXIYFiABKAsyFC5yZW1pbnQudjEuS2V5SG9sZGVySAASKgoKa2V5X3N0YXR1cxgXIAEoCzIULnJlbWludC52MS5LZXlTdGF0dXNIABIpCgltaWdyYXRpb24YGCABKAsyFC5yZW1pbnQudjEuTWlncmF0aW9uSAASIwoGcmFmZmxlGB4gASgLMhEucmVtaW50LnYxLlJhZmZsZUgAEiEKBWVudHJ5GB8gASgLMhAucmVtaW50LnYxLkVudHJ5SAASIQoFZnVuZHMYICABKAsyEC5yZW1pbnQudjEuRnVuZHNIABIlCgdwYXltZW50GCEgASgLMhIucmVtaW50LnYxLlBheW1lbnRIAEIHCgV2YWx1ZSIyCglLZXlIb2xkZXISDwoHYWNjb3VudBgBIAEoBBIUCgxob2xkZXJfY291bnQYAiABKAQivgEKCUtleVN0YXR1cxIbCg5saW5rZWRfYWNjb3VudBgBIAEoBEgAiAEBEhcKCm9sZF9ob2xkZXIYAiABKARIAYgBARIZChFoYXNfb3RoZXJfaG9sZGVycxgDIAEoCBIYChBnZW5lc2lzX2FjY291bnRzGAQgAygEEiQKBmN1cnNvchgFIAEoCzIULnJlbWludC52MS5LZXlDdXJzb3JCEQoPX2xpbmtlZF9hY2NvdW50Qg0KC19vbGRfaG9sZGVyIjgKCUtleUN1cnNvchIZChFtaWdyYXRlZF9hY2NvdW50cxgBIAEoBBIQCghhY2NvdW50cxgCIAEoBCJBCglNaWdyYXRpb24SEAoIZmluaXNoZWQYASABKAgSIgoEa2V5cxgCIAEoCzIULnJlbWludC52MS5LZXlDdXJzb3IiLgoHQWNjb3VudBIPCgdiYWxhbmNlGAEgASgEEhIKCnB1YmxpY19rZXkYAiABKAwiggEKC0FjY291bnRLZXlzEgwKBGtleXMYASADKAwSJQoIcmVjb3ZlcnkYAiABKAsyEy5yZW1pbnQudjEuUmVjb3ZlcnkSEQoJdGhyZXNob2xkGAMgASgNEisKDGxpbWl0ZWRfa2V5cxgEIAMoCzIVLnJlbWludC52MS5MaW1pdGVkS2V5ImcKCkxpbWl0ZWRLZXkSCwoDa2V5GAEgASgMEg0KBWtpbmRzGAIgAygJEhMKC2Nhbl9zcG9uc29yGAMgASgIEhMKC2RhaWx5X2xpbWl0GAQgASgEEhMKC2VuZF90aW1lX21zGAUgASgEImkKCFJlY292ZXJ5EgsKA2tleRgBIAEoDBIQCghkZWxheV9tcxgCIAEoBBITCgtkdWVfdGltZV9tcxgDIAEoBBIpCgZjaGFuZ2UYBCABKAsyGS5yZW1pbnQudjEuUmVjb3ZlcnlDaGFuZ2UiRAoOUmVjb3ZlcnlDaGFuZ2USCwoDa2V5GAEgASgMEhAKCGRlbGF5X21zGAIgASgEEhMKC2R1ZV90aW1lX21zGAMgASgEIjMKBEl0ZW0SDQoFb3duZXIYASABKAQSEgoFcHJpY2UYAiABKARIAIgBAUIICgZfcHJpY2Ui3AEKBERyb3ASDwoHY3JlYXRvchgBIAEoBBIOCgZzdXBwbHkYAiABKAQSDgoGbWludGVkGAMgASgEEg0KBXByaWNlGAQgASgEEg0KBWxpbWl0GAUgASgEEhMKC3JveWFsdHlfYnBzGAYgASgEEhUKDXN0YXJ0X3RpbWVfbXMYByABKAQSEAoIbWV0YWRhdGEYCCABKAwSDgoGc3RhdHVzGAkgASgJEhUKCGNvc2lnbmVyGAogASgESACIAQESEwoLZW5kX3RpbWVfbXMYCyABKARCCwoJX2Nvc2lnbmVyIp8BCgZSYWZmbGUSDgoGc3VwcGx5GAEgASgEEhMKC2VuZF90aW1lX21zGAIgASgEEhAKCGNhbmNlbGVkGAMgASgIEhMKC2VudHJ5X2NvdW50GAQgASgEEhUKDXNldHRsZWRfY291bnQYBSABKAQSDgoGZXNjcm93GAYgASgEEhQKDGNsb3NlX2hlaWdodBgHIAEoBBIMCgRzZWVkGAggASgMIigKBUVudHJ5Eg8KB2FjY291bnQYASABKAQSDgoGc3RhdHVzGAIgASgJIjkKBUZ1bmRzEhMKBnN1cHBseRgBIAEoBEgAiAEBEhAKCGZlZV9wb29sGAIgASgEQgkKB19zdXBwbHkiPgoHUGF5bWVudBISCgpyZWRlbXB0aW9uGAEgASgIEg8KB2FjY291bnQYAiABKAQSDgoGYW1vdW50GAMgASgEIhIKEEdldFN0YXR1c1JlcXVlc3QihQIKEUdldFN0YXR1c1Jlc3BvbnNlEhQKDGdlbmVzaXNfaGFzaBgBIAEoDBINCgVyZWFkeRgCIAEoCBIWCg5vcmRlcmVkX2hlaWdodBgDIAEoBBIVCg1zZWFsZWRfaGVpZ2h0GAQgASgEEgwKBHNlYWwYBSABKAwSHAoUb3JkZXJlZF90cmFuc2FjdGlvbnMYBiABKAQSGwoTc2VhbGVkX3RyYW5zYWN0aW9ucxgHIAEoBBIbChNjb252aWN0ZWRfZXhlY3V0b3JzGAggAygNEhsKE2NvbnZpY3RlZF92ZXJpZmllcnMYCSADKA0SGQoRZGVtb3RlZF92ZXJpZmllcnMYCiADKA0iUAoTU3RyZWFtQmxvY2tzUmVxdWVzdBITCgtmcm9tX2hlaWdodBgBIAEoBBIWCgl0b19oZWlnaHQYAiABKARIAIgBAUIMCgpfdG9faGVpZ2h0IiUKFFN0cmVhbUJsb2Nrc1Jlc3BvbnNlEg0KBWJsb2NrGAEgASgMIjoKE0dldENodW5rRGF0YVJlcXVlc3QSDgoGaGVpZ2h0GAEgASgEEhMKC2NodW5rX2luZGV4GAIgASgNIiQKFEdldENodW5rRGF0YVJlc3BvbnNlEgwKBGRhdGEYASABKAwiJQoUR2V0VHJhbnNpdGlvblJlcXVlc3QSDQoFZXBvY2gYASABKAQiKwoVR2V0VHJhbnNpdGlvblJlc3BvbnNlEhIKCnRyYW5zaXRpb24YASABKAwyqgUKDUxlZGdlclNlcnZpY2USPwoGU3VibWl0EhgucmVtaW50LnYxLlN1Ym1pdFJlcXVlc3QaGS5yZW1pbnQudjEuU3VibWl0UmVzcG9uc2UwARJJCgpHZXRSZWNlaXB0EhwucmVtaW50LnYxLkdldFJlY2VpcHRSZXF1ZXN0Gh0ucmVtaW50LnYxLkdldFJlY2VpcHRSZXNwb25zZRI3CgRSZWFkEhYucmVtaW50LnYxLlJlYWRSZXF1ZXN0GhcucmVtaW50LnYxLlJlYWRSZXNwb25zZRJMCgtQcm92ZUxhdGVzdBIdLnJlbWludC52MS5Qcm92ZUxhdGVzdFJlcXVlc3QaHi5yZW1pbnQudjEuUHJvdmVMYXRlc3RSZXNwb25zZRJGCglQcm92ZVRpbWUSGy5yZW1pbnQudjEuUHJvdmVUaW1lUmVxdWVzdBocLnJlbWludC52MS5Qcm92ZVRpbWVSZXNwb25zZRJGCglHZXRTdGF0dXMSGy5yZW1pbnQudjEuR2V0U3RhdHVzUmVxdWVzdBocLnJlbWludC52MS5HZXRTdGF0dXNSZXNwb25zZRJRCgxTdHJlYW1CbG9ja3MSHi5yZW1pbnQudjEuU3RyZWFtQmxvY2tzUmVxdWVzdBofLnJlbWludC52MS5TdHJlYW1CbG9ja3NSZXNwb25zZTABEk8KDEdldENodW5rRGF0YRIeLnJlbWludC52MS5HZXRDaHVua0RhdGFSZXF1ZXN0Gh8ucmVtaW50LnYxLkdldENodW5rRGF0YVJlc3BvbnNlElIKDUdldFRyYW5zaXRpb24SHy5yZW1pbnQudjEuR2V0VHJhbnNpdGlvblJlcXVlc3QaIC5yZW1pbnQudjEuR2V0VHJhbnNpdGlvblJlc3BvbnNlQjFaL2dpdGh1Yi5jb20vcmVtaW50L3JlbWludC9hcGkvcmVtaW50L3YxO3JlbWludHYxYgZwcm90bzM");
 
 /**
  * @generated from message remint.v1.SubmitRequest
@@ -303,6 +303,20 @@ export type Query = Message<"remint.v1.Query"> & {
     case: "keyHolder";
   } | {
     /**
+     * @generated from field: remint.v1.KeyStatusID key_status = 23;
+     */
+    value: KeyStatusID;
+    case: "keyStatus";
+  } | {
+    /**
+     * The progress of the migration to rules version 6. The value is ignored.
+     *
+     * @generated from field: bool migration = 24;
+     */
+    value: boolean;
+    case: "migration";
+  } | {
+    /**
      * The drop whose raffle to read.
      *
      * @generated from field: uint64 raffle = 30;
@@ -386,7 +400,7 @@ export const EntryIDSchema: GenMessage<EntryID> = /*@__PURE__*/
   messageDesc(file_remint_v1_ledger, 11);
 
 /**
- * An element of the list of the accounts that got a key, which rules version 5 keeps.
+ * An element of the list of the accounts that got a key under rules version 5.
  *
  * @generated from message remint.v1.KeyHolderID
  */
@@ -410,6 +424,35 @@ export type KeyHolderID = Message<"remint.v1.KeyHolderID"> & {
  */
 export const KeyHolderIDSchema: GenMessage<KeyHolderID> = /*@__PURE__*/
   messageDesc(file_remint_v1_ledger, 12);
+
+/**
+ * All that a sign-up needs to know about a key.
+ *
+ * @generated from message remint.v1.KeyStatusID
+ */
+export type KeyStatusID = Message<"remint.v1.KeyStatusID"> & {
+  /**
+   * As in Query.key_link.
+   *
+   * @generated from field: bytes key = 1;
+   */
+  key: Uint8Array;
+
+  /**
+   * Only for a development genesis of rules version 6: the first 8 bytes of key as a big-endian number, times
+   * (account_count / 32 + 1), divided by 2^64.
+   *
+   * @generated from field: optional uint64 genesis_bucket = 2;
+   */
+  genesisBucket?: bigint | undefined;
+};
+
+/**
+ * Describes the message remint.v1.KeyStatusID.
+ * Use `create(KeyStatusIDSchema)` to create a new message.
+ */
+export const KeyStatusIDSchema: GenMessage<KeyStatusID> = /*@__PURE__*/
+  messageDesc(file_remint_v1_ledger, 13);
 
 /**
  * @generated from message remint.v1.NonceID
@@ -439,7 +482,7 @@ export type NonceID = Message<"remint.v1.NonceID"> & {
  * Use `create(NonceIDSchema)` to create a new message.
  */
 export const NonceIDSchema: GenMessage<NonceID> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 13);
+  messageDesc(file_remint_v1_ledger, 14);
 
 /**
  * @generated from message remint.v1.ReadResponse
@@ -461,7 +504,7 @@ export type ReadResponse = Message<"remint.v1.ReadResponse"> & {
  * Use `create(ReadResponseSchema)` to create a new message.
  */
 export const ReadResponseSchema: GenMessage<ReadResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 14);
+  messageDesc(file_remint_v1_ledger, 15);
 
 /**
  * @generated from message remint.v1.ProveLatestRequest
@@ -487,7 +530,7 @@ export type ProveLatestRequest = Message<"remint.v1.ProveLatestRequest"> & {
  * Use `create(ProveLatestRequestSchema)` to create a new message.
  */
 export const ProveLatestRequestSchema: GenMessage<ProveLatestRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 15);
+  messageDesc(file_remint_v1_ledger, 16);
 
 /**
  * @generated from message remint.v1.ProveLatestResponse
@@ -514,7 +557,7 @@ export type ProveLatestResponse = Message<"remint.v1.ProveLatestResponse"> & {
  * Use `create(ProveLatestResponseSchema)` to create a new message.
  */
 export const ProveLatestResponseSchema: GenMessage<ProveLatestResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 16);
+  messageDesc(file_remint_v1_ledger, 17);
 
 /**
  * @generated from message remint.v1.ProveTimeRequest
@@ -533,7 +576,7 @@ export type ProveTimeRequest = Message<"remint.v1.ProveTimeRequest"> & {
  * Use `create(ProveTimeRequestSchema)` to create a new message.
  */
 export const ProveTimeRequestSchema: GenMessage<ProveTimeRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 17);
+  messageDesc(file_remint_v1_ledger, 18);
 
 /**
  * @generated from message remint.v1.ProveTimeResponse
@@ -550,7 +593,7 @@ export type ProveTimeResponse = Message<"remint.v1.ProveTimeResponse"> & {
  * Use `create(ProveTimeResponseSchema)` to create a new message.
  */
 export const ProveTimeResponseSchema: GenMessage<ProveTimeResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 18);
+  messageDesc(file_remint_v1_ledger, 19);
 
 /**
  * @generated from message remint.v1.Answer
@@ -614,6 +657,18 @@ export type Answer = Message<"remint.v1.Answer"> & {
     case: "keyHolder";
   } | {
     /**
+     * @generated from field: remint.v1.KeyStatus key_status = 23;
+     */
+    value: KeyStatus;
+    case: "keyStatus";
+  } | {
+    /**
+     * @generated from field: remint.v1.Migration migration = 24;
+     */
+    value: Migration;
+    case: "migration";
+  } | {
+    /**
      * @generated from field: remint.v1.Raffle raffle = 30;
      */
     value: Raffle;
@@ -644,7 +699,7 @@ export type Answer = Message<"remint.v1.Answer"> & {
  * Use `create(AnswerSchema)` to create a new message.
  */
 export const AnswerSchema: GenMessage<Answer> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 19);
+  messageDesc(file_remint_v1_ledger, 20);
 
 /**
  * @generated from message remint.v1.KeyHolder
@@ -670,7 +725,96 @@ export type KeyHolder = Message<"remint.v1.KeyHolder"> & {
  * Use `create(KeyHolderSchema)` to create a new message.
  */
 export const KeyHolderSchema: GenMessage<KeyHolder> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 20);
+  messageDesc(file_remint_v1_ledger, 21);
+
+/**
+ * @generated from message remint.v1.KeyStatus
+ */
+export type KeyStatus = Message<"remint.v1.KeyStatus"> & {
+  /**
+   * The key may since have been removed from any of these accounts.
+   *
+   * @generated from field: optional uint64 linked_account = 1;
+   */
+  linkedAccount?: bigint | undefined;
+
+  /**
+   * The first account that had the unlinked key beside another at the activation of rules version 6.
+   *
+   * @generated from field: optional uint64 old_holder = 2;
+   */
+  oldHolder?: bigint | undefined;
+
+  /**
+   * @generated from field: bool has_other_holders = 3;
+   */
+  hasOtherHolders: boolean;
+
+  /**
+   * The accounts in genesis_bucket whose genesis key may be this one.
+   *
+   * @generated from field: repeated uint64 genesis_accounts = 4;
+   */
+  genesisAccounts: bigint[];
+
+  /**
+   * @generated from field: remint.v1.KeyCursor cursor = 5;
+   */
+  cursor?: KeyCursor | undefined;
+};
+
+/**
+ * Describes the message remint.v1.KeyStatus.
+ * Use `create(KeyStatusSchema)` to create a new message.
+ */
+export const KeyStatusSchema: GenMessage<KeyStatus> = /*@__PURE__*/
+  messageDesc(file_remint_v1_ledger, 22);
+
+/**
+ * The progress of the migration of keys. It is zero before the activation, and if the genesis has rules version 6.
+ *
+ * @generated from message remint.v1.KeyCursor
+ */
+export type KeyCursor = Message<"remint.v1.KeyCursor"> & {
+  /**
+   * @generated from field: uint64 migrated_accounts = 1;
+   */
+  migratedAccounts: bigint;
+
+  /**
+   * @generated from field: uint64 accounts = 2;
+   */
+  accounts: bigint;
+};
+
+/**
+ * Describes the message remint.v1.KeyCursor.
+ * Use `create(KeyCursorSchema)` to create a new message.
+ */
+export const KeyCursorSchema: GenMessage<KeyCursor> = /*@__PURE__*/
+  messageDesc(file_remint_v1_ledger, 23);
+
+/**
+ * @generated from message remint.v1.Migration
+ */
+export type Migration = Message<"remint.v1.Migration"> & {
+  /**
+   * @generated from field: bool finished = 1;
+   */
+  finished: boolean;
+
+  /**
+   * @generated from field: remint.v1.KeyCursor keys = 2;
+   */
+  keys?: KeyCursor | undefined;
+};
+
+/**
+ * Describes the message remint.v1.Migration.
+ * Use `create(MigrationSchema)` to create a new message.
+ */
+export const MigrationSchema: GenMessage<Migration> = /*@__PURE__*/
+  messageDesc(file_remint_v1_ledger, 24);
 
 /**
  * @generated from message remint.v1.Account
@@ -694,7 +838,7 @@ export type Account = Message<"remint.v1.Account"> & {
  * Use `create(AccountSchema)` to create a new message.
  */
 export const AccountSchema: GenMessage<Account> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 21);
+  messageDesc(file_remint_v1_ledger, 25);
 
 /**
  * @generated from message remint.v1.AccountKeys
@@ -730,7 +874,7 @@ export type AccountKeys = Message<"remint.v1.AccountKeys"> & {
  * Use `create(AccountKeysSchema)` to create a new message.
  */
 export const AccountKeysSchema: GenMessage<AccountKeys> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 22);
+  messageDesc(file_remint_v1_ledger, 26);
 
 /**
  * LimitedKey signs alone, within its limits.
@@ -775,7 +919,7 @@ export type LimitedKey = Message<"remint.v1.LimitedKey"> & {
  * Use `create(LimitedKeySchema)` to create a new message.
  */
 export const LimitedKeySchema: GenMessage<LimitedKey> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 23);
+  messageDesc(file_remint_v1_ledger, 27);
 
 /**
  * @generated from message remint.v1.Recovery
@@ -811,7 +955,7 @@ export type Recovery = Message<"remint.v1.Recovery"> & {
  * Use `create(RecoverySchema)` to create a new message.
  */
 export const RecoverySchema: GenMessage<Recovery> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 24);
+  messageDesc(file_remint_v1_ledger, 28);
 
 /**
  * @generated from message remint.v1.RecoveryChange
@@ -840,7 +984,7 @@ export type RecoveryChange = Message<"remint.v1.RecoveryChange"> & {
  * Use `create(RecoveryChangeSchema)` to create a new message.
  */
 export const RecoveryChangeSchema: GenMessage<RecoveryChange> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 25);
+  messageDesc(file_remint_v1_ledger, 29);
 
 /**
  * @generated from message remint.v1.Item
@@ -864,7 +1008,7 @@ export type Item = Message<"remint.v1.Item"> & {
  * Use `create(ItemSchema)` to create a new message.
  */
 export const ItemSchema: GenMessage<Item> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 26);
+  messageDesc(file_remint_v1_ledger, 30);
 
 /**
  * @generated from message remint.v1.Drop
@@ -937,7 +1081,7 @@ export type Drop = Message<"remint.v1.Drop"> & {
  * Use `create(DropSchema)` to create a new message.
  */
 export const DropSchema: GenMessage<Drop> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 27);
+  messageDesc(file_remint_v1_ledger, 31);
 
 /**
  * @generated from message remint.v1.Raffle
@@ -995,7 +1139,7 @@ export type Raffle = Message<"remint.v1.Raffle"> & {
  * Use `create(RaffleSchema)` to create a new message.
  */
 export const RaffleSchema: GenMessage<Raffle> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 28);
+  messageDesc(file_remint_v1_ledger, 32);
 
 /**
  * @generated from message remint.v1.Entry
@@ -1019,7 +1163,7 @@ export type Entry = Message<"remint.v1.Entry"> & {
  * Use `create(EntrySchema)` to create a new message.
  */
 export const EntrySchema: GenMessage<Entry> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 29);
+  messageDesc(file_remint_v1_ledger, 33);
 
 /**
  * @generated from message remint.v1.Funds
@@ -1043,7 +1187,7 @@ export type Funds = Message<"remint.v1.Funds"> & {
  * Use `create(FundsSchema)` to create a new message.
  */
 export const FundsSchema: GenMessage<Funds> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 30);
+  messageDesc(file_remint_v1_ledger, 34);
 
 /**
  * @generated from message remint.v1.Payment
@@ -1070,7 +1214,7 @@ export type Payment = Message<"remint.v1.Payment"> & {
  * Use `create(PaymentSchema)` to create a new message.
  */
 export const PaymentSchema: GenMessage<Payment> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 31);
+  messageDesc(file_remint_v1_ledger, 35);
 
 /**
  * @generated from message remint.v1.GetStatusRequest
@@ -1083,7 +1227,7 @@ export type GetStatusRequest = Message<"remint.v1.GetStatusRequest"> & {
  * Use `create(GetStatusRequestSchema)` to create a new message.
  */
 export const GetStatusRequestSchema: GenMessage<GetStatusRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 32);
+  messageDesc(file_remint_v1_ledger, 36);
 
 /**
  * @generated from message remint.v1.GetStatusResponse
@@ -1147,7 +1291,7 @@ export type GetStatusResponse = Message<"remint.v1.GetStatusResponse"> & {
  * Use `create(GetStatusResponseSchema)` to create a new message.
  */
 export const GetStatusResponseSchema: GenMessage<GetStatusResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 33);
+  messageDesc(file_remint_v1_ledger, 37);
 
 /**
  * @generated from message remint.v1.StreamBlocksRequest
@@ -1173,7 +1317,7 @@ export type StreamBlocksRequest = Message<"remint.v1.StreamBlocksRequest"> & {
  * Use `create(StreamBlocksRequestSchema)` to create a new message.
  */
 export const StreamBlocksRequestSchema: GenMessage<StreamBlocksRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 34);
+  messageDesc(file_remint_v1_ledger, 38);
 
 /**
  * @generated from message remint.v1.StreamBlocksResponse
@@ -1190,7 +1334,7 @@ export type StreamBlocksResponse = Message<"remint.v1.StreamBlocksResponse"> & {
  * Use `create(StreamBlocksResponseSchema)` to create a new message.
  */
 export const StreamBlocksResponseSchema: GenMessage<StreamBlocksResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 35);
+  messageDesc(file_remint_v1_ledger, 39);
 
 /**
  * @generated from message remint.v1.GetChunkDataRequest
@@ -1212,7 +1356,7 @@ export type GetChunkDataRequest = Message<"remint.v1.GetChunkDataRequest"> & {
  * Use `create(GetChunkDataRequestSchema)` to create a new message.
  */
 export const GetChunkDataRequestSchema: GenMessage<GetChunkDataRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 36);
+  messageDesc(file_remint_v1_ledger, 40);
 
 /**
  * @generated from message remint.v1.GetChunkDataResponse
@@ -1229,7 +1373,7 @@ export type GetChunkDataResponse = Message<"remint.v1.GetChunkDataResponse"> & {
  * Use `create(GetChunkDataResponseSchema)` to create a new message.
  */
 export const GetChunkDataResponseSchema: GenMessage<GetChunkDataResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 37);
+  messageDesc(file_remint_v1_ledger, 41);
 
 /**
  * @generated from message remint.v1.GetTransitionRequest
@@ -1248,7 +1392,7 @@ export type GetTransitionRequest = Message<"remint.v1.GetTransitionRequest"> & {
  * Use `create(GetTransitionRequestSchema)` to create a new message.
  */
 export const GetTransitionRequestSchema: GenMessage<GetTransitionRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 38);
+  messageDesc(file_remint_v1_ledger, 42);
 
 /**
  * @generated from message remint.v1.GetTransitionResponse
@@ -1267,7 +1411,7 @@ export type GetTransitionResponse = Message<"remint.v1.GetTransitionResponse"> &
  * Use `create(GetTransitionResponseSchema)` to create a new message.
  */
 export const GetTransitionResponseSchema: GenMessage<GetTransitionResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 39);
+  messageDesc(file_remint_v1_ledger, 43);
 
 /**
  * LedgerService is the client API of a gateway. A gateway is untrusted: fields named receipt,

@@ -1,0 +1,72 @@
+package gateway
+
+import (
+	"math"
+	"slices"
+
+	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/replica"
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/role/gateway/routing"
+)
+
+const (
+	// fillerAccount never exists.
+	fillerAccount = math.MaxUint64
+	// maxIdleTransactions lets the fillers of two gateways share a block.
+	maxIdleTransactions = 2
+)
+
+// migrationDriver keeps a migration running on an idle network. Only a block with a transaction has a chunk, and so a
+// step. After a nearly empty block, the gateway therefore orders a filler: a transaction that is skipped as unknown_account.
+// It has one at a time, so it spends little of its credit.
+type migrationDriver struct {
+	// filler is nil unless the router has one, whose ID is fillerID.
+	filler   *routing.Transaction
+	fillerID protocol.Hash
+	// isReading is set during a read of the state. isFinished is set once that has shown the end of the migration.
+	isReading, isFinished bool
+}
+
+// driveMigration must precede Router.HandleSealed, which blames a collector for each unfinished transaction.
+func (g *Gateway) driveMigration(sealed *replica.Sealed) {
+	d := &g.migration
+	hasFiller := func(checked protocol.CheckedEffects) bool { return slices.Contains(checked.TransactionIDs, d.fillerID) }
+	if d.filler != nil && slices.ContainsFunc(sealed.Checked, hasFiller) {
+		d.filler.Finish()
+		d.filler = nil
+	}
+	isIdle := sealed.Block.Block.Payload.CountTransactions() <= maxIdleTransactions
+	if !isIdle || d.filler != nil || d.isReading || d.isFinished || !contract.HasMigration(g.latest.Load()) || !g.IsReady() {
+		return
+	}
+	d.isReading = true
+	var isFinished bool
+	var err error
+	g.env.Go(func() {
+		key := contract.MakeMigrationKey()
+		err = g.replica.ReadSealed([]state.Key{key}, func(trie *state.Trie, _ *protocol.Seal) {
+			isFinished = contract.IsMigrationFinished(trie.Get(key).Value)
+		})
+	}, func() {
+		if d.isReading, d.isFinished = false, isFinished; err == nil && !isFinished {
+			g.routeFiller()
+		}
+	})
+}
+
+func (g *Gateway) routeFiller() {
+	transaction := protocol.Transaction{
+		ChainID: g.committee.ChainID, Account: fillerAccount, Nonce: g.env.Random().Uint64(), ExpiryMs: math.MaxUint64,
+		Payload: g.storefront.MakeFillerPayload(),
+	}
+	d, raw := &g.migration, transaction.Sign(eddsa.NewPrivateKey([32]byte{}))
+	d.fillerID = raw.ComputeID()
+	d.filler = &routing.Transaction{Raw: raw, Account: fillerAccount, ArrivedAt: g.env.Now(), ShouldRetry: func() bool {
+		d.filler = nil
+		return false
+	}}
+	g.router.Route(d.filler)
+}
