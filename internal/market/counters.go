@@ -34,16 +34,6 @@ type Counters struct {
 	ItemCount int64
 }
 
-// CountEvents returns the number of events that filter selects, whose Account has c and whose Drop is nil.
-func (c *Counters) CountEvents(filter EventFilter) (count uint64) {
-	for role, roleCount := range c.Events {
-		if filter.SelectsRole(Role(role)) {
-			count += roleCount
-		}
-	}
-	return count
-}
-
 func (c *Counters) appendTo(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(buffer, c.Events[RoleParty])
 	firstLength := len(buffer)

@@ -201,12 +201,7 @@ func (e *Event) FindChangedItem() (item ItemID, found bool) {
 
 func (e *Event) isMint() bool { return e.Operation.Kind == BuyDrop || e.Operation.Kind == AwardEntry }
 
-// MintsItem reports whether e created item, and so is the oldest event that ChangesItem selects.
-func (e *Event) MintsItem(item ItemID) bool { return e.hasChange(item, true) }
-
-// UpdatesItem reports whether e changed item after its mint, and so counts in the item's Counters.
-func (e *Event) UpdatesItem(item ItemID) bool { return e.hasChange(item, false) }
-
+// hasChange reports whether e has minted item if isMint, and otherwise whether it has changed item after the mint.
 func (e *Event) hasChange(item ItemID, isMint bool) bool {
 	for operation := range e.VisitOperations {
 		if changed, found := operation.FindChangedItem(); found && changed == item && operation.isMint() == isMint {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -46,6 +47,17 @@ func DecodeItem(value []byte) (Item, error) {
 func FindItemOwner(value []byte) (owner uint64, found bool) {
 	item, err := DecodeItem(value)
 	return item.Owner, err == nil
+}
+
+// FindLostItem returns the item that write takes from its owner.
+func FindLostItem(write *protocol.Write) (owner uint64, item ItemID, isLost bool) {
+	drop, serial, isItem := ParseItemKey(write.Key)
+	if !isItem || len(write.Old.Value) == 0 {
+		return 0, ItemID{}, false
+	}
+	owner, hadOwner := FindItemOwner(write.Old.Value)
+	newOwner, hasOwner := FindItemOwner(write.Value)
+	return owner, ItemID{drop, serial}, hadOwner && (!hasOwner || newOwner != owner)
 }
 
 // decodeRecord decodes value, which has the wire encoding of a T. name describes it in errors.

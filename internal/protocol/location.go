@@ -29,6 +29,15 @@ func MakeEndLocation(height uint64) Location {
 	return Location{height, MaxLocationIndex, MaxLocationIndex}
 }
 
+// GetChunkStart returns the first location of the chunk of l.
+func (l Location) GetChunkStart() Location { return Location{l.Height, l.ChunkIndex, 0} }
+
+// GetChunkEnd returns the location that follows every transaction of the chunk of l.
+func (l Location) GetChunkEnd() Location { return Location{l.Height, l.ChunkIndex, MaxLocationIndex} }
+
+// GetPrevious returns the highest location before l, whose Height must be positive.
+func (l Location) GetPrevious() Location { return UnpackLocation(l.Pack() - 1) }
+
 // IsBefore reports whether l precedes other in ledger order.
 func (l Location) IsBefore(other Location) bool { return l.Pack() < other.Pack() }
 
@@ -61,4 +70,12 @@ func ParseCursor(cursor string) (Location, error) {
 		numbers[index] = number
 	}
 	return Location{numbers[0], int(numbers[1]), int(numbers[2])}, nil
+}
+
+// GetLocation returns the start of the chunk of NextWrite, or else the end of the sealed height.
+func (p *ValueProof) GetLocation() Location {
+	if p.NextWrite == nil {
+		return MakeEndLocation(p.Seal.Header.Height)
+	}
+	return Location{Height: p.Seal.Header.Height, ChunkIndex: p.NextWrite.Chunk.Path.Index}
 }

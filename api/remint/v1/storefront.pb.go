@@ -156,10 +156,14 @@ func (x *ItemRow) GetProof() []byte {
 }
 
 type ListItemsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
-	Page          *Page                  `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
-	WithProofs    bool                   `protobuf:"varint,3,opt,name=with_proofs,json=withProofs,proto3" json:"with_proofs,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Account    uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Page       *Page                  `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
+	WithProofs bool                   `protobuf:"varint,3,opt,name=with_proofs,json=withProofs,proto3" json:"with_proofs,omitempty"`
+	// Lists the items at one height, with the proof of their number. A row's proof may then have a later seal.
+	WithCompleteness bool `protobuf:"varint,50,opt,name=with_completeness,json=withCompleteness,proto3" json:"with_completeness,omitempty"`
+	// With with_completeness: the height of the first page. The default is the latest.
+	Height        *uint64 `protobuf:"varint,51,opt,name=height,proto3,oneof" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +219,20 @@ func (x *ListItemsRequest) GetWithProofs() bool {
 	return false
 }
 
+func (x *ListItemsRequest) GetWithCompleteness() bool {
+	if x != nil {
+		return x.WithCompleteness
+	}
+	return false
+}
+
+func (x *ListItemsRequest) GetHeight() uint64 {
+	if x != nil && x.Height != nil {
+		return *x.Height
+	}
+	return 0
+}
+
 type ListItemsResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Items      []*ItemRow             `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
@@ -223,6 +241,10 @@ type ListItemsResponse struct {
 	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
 	// Rows that appeared above this height may be missing.
 	IndexedHeight uint64 `protobuf:"varint,4,opt,name=indexed_height,json=indexedHeight,proto3" json:"indexed_height,omitempty"`
+	// With with_completeness: the value proofs, at height, of the account's counters and, if the genesis
+	// precedes rules version 6, of the counter status.
+	CountersProof []byte `protobuf:"bytes,50,opt,name=counters_proof,json=countersProof,proto3" json:"counters_proof,omitempty"`
+	StatusProof   []byte `protobuf:"bytes,51,opt,name=status_proof,json=statusProof,proto3" json:"status_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +305,20 @@ func (x *ListItemsResponse) GetIndexedHeight() uint64 {
 		return x.IndexedHeight
 	}
 	return 0
+}
+
+func (x *ListItemsResponse) GetCountersProof() []byte {
+	if x != nil {
+		return x.CountersProof
+	}
+	return nil
+}
+
+func (x *ListItemsResponse) GetStatusProof() []byte {
+	if x != nil {
+		return x.StatusProof
+	}
+	return nil
 }
 
 type ListListingsRequest struct {
@@ -1188,8 +1224,10 @@ type ListTransactionsRequest struct {
 	WithEarnings bool `protobuf:"varint,4,opt,name=with_earnings,json=withEarnings,proto3" json:"with_earnings,omitempty"`
 	// Also list the transactions whose fee the account paid as their sponsor.
 	WithSponsored bool `protobuf:"varint,5,opt,name=with_sponsored,json=withSponsored,proto3" json:"with_sponsored,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Adds a HistoryProof. The page may then exceed its limit.
+	WithCompleteness bool `protobuf:"varint,50,opt,name=with_completeness,json=withCompleteness,proto3" json:"with_completeness,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListTransactionsRequest) Reset() {
@@ -1257,12 +1295,20 @@ func (x *ListTransactionsRequest) GetWithSponsored() bool {
 	return false
 }
 
+func (x *ListTransactionsRequest) GetWithCompleteness() bool {
+	if x != nil {
+		return x.WithCompleteness
+	}
+	return false
+}
+
 type ListTransactionsResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Events     []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	NextCursor string                 `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	// Transactions above this height are missing.
-	IndexedHeight uint64 `protobuf:"varint,3,opt,name=indexed_height,json=indexedHeight,proto3" json:"indexed_height,omitempty"`
+	IndexedHeight uint64        `protobuf:"varint,3,opt,name=indexed_height,json=indexedHeight,proto3" json:"indexed_height,omitempty"`
+	Completeness  *HistoryProof `protobuf:"bytes,50,opt,name=completeness,proto3" json:"completeness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1318,19 +1364,113 @@ func (x *ListTransactionsResponse) GetIndexedHeight() uint64 {
 	return 0
 }
 
-type ListItemHistoryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Drop          uint64                 `protobuf:"varint,1,opt,name=drop,proto3" json:"drop,omitempty"`
-	Serial        uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
-	Page          *Page                  `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`
-	WithReceipts  bool                   `protobuf:"varint,4,opt,name=with_receipts,json=withReceipts,proto3" json:"with_receipts,omitempty"`
+func (x *ListTransactionsResponse) GetCompleteness() *HistoryProof {
+	if x != nil {
+		return x.Completeness
+	}
+	return nil
+}
+
+// HistoryProof shows that a page omits no event of rules version 6 or later. Each field is a value proof.
+// The page starts at its cursor, or at the end of indexed_height. While the counters at that point
+// are not 0, it consists of whole chunks, so it may have events after the cursor.
+type HistoryProof struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The counters of the account or item: the first write from the chunk of the start on, or else the state.
+	Upper []byte `protobuf:"bytes,1,opt,name=upper,proto3" json:"upper,omitempty"`
+	// Unless upper counts no event: the write of those counters in the oldest chunk with a counted event.
+	Lower []byte `protobuf:"bytes,2,opt,name=lower,proto3" json:"lower,omitempty"`
+	// For an item, if the page has no mint and either reaches the count 0 or ends the list: the item
+	// before the page's oldest chunk, or else at its start, in the form of upper.
+	Origin []byte `protobuf:"bytes,3,opt,name=origin,proto3" json:"origin,omitempty"`
+	// For an item, if the genesis precedes rules version 6: the counter status in the state.
+	Status []byte `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
+	// For an account's page without events before the end: a write of the account in a searched chunk.
+	Progress      []byte `protobuf:"bytes,5,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *HistoryProof) Reset() {
+	*x = HistoryProof{}
+	mi := &file_remint_v1_storefront_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryProof) ProtoMessage() {}
+
+func (x *HistoryProof) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_storefront_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryProof.ProtoReflect.Descriptor instead.
+func (*HistoryProof) Descriptor() ([]byte, []int) {
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *HistoryProof) GetUpper() []byte {
+	if x != nil {
+		return x.Upper
+	}
+	return nil
+}
+
+func (x *HistoryProof) GetLower() []byte {
+	if x != nil {
+		return x.Lower
+	}
+	return nil
+}
+
+func (x *HistoryProof) GetOrigin() []byte {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *HistoryProof) GetStatus() []byte {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *HistoryProof) GetProgress() []byte {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+type ListItemHistoryRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Drop         uint64                 `protobuf:"varint,1,opt,name=drop,proto3" json:"drop,omitempty"`
+	Serial       uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	Page         *Page                  `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`
+	WithReceipts bool                   `protobuf:"varint,4,opt,name=with_receipts,json=withReceipts,proto3" json:"with_receipts,omitempty"`
+	// As in ListTransactions.
+	WithCompleteness bool `protobuf:"varint,50,opt,name=with_completeness,json=withCompleteness,proto3" json:"with_completeness,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
 func (x *ListItemHistoryRequest) Reset() {
 	*x = ListItemHistoryRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[16]
+	mi := &file_remint_v1_storefront_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1482,7 @@ func (x *ListItemHistoryRequest) String() string {
 func (*ListItemHistoryRequest) ProtoMessage() {}
 
 func (x *ListItemHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[16]
+	mi := &file_remint_v1_storefront_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1495,7 @@ func (x *ListItemHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ListItemHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{16}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListItemHistoryRequest) GetDrop() uint64 {
@@ -1386,19 +1526,27 @@ func (x *ListItemHistoryRequest) GetWithReceipts() bool {
 	return false
 }
 
+func (x *ListItemHistoryRequest) GetWithCompleteness() bool {
+	if x != nil {
+		return x.WithCompleteness
+	}
+	return false
+}
+
 type ListItemHistoryResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Events     []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	NextCursor string                 `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	// Transactions above this height are missing.
-	IndexedHeight uint64 `protobuf:"varint,3,opt,name=indexed_height,json=indexedHeight,proto3" json:"indexed_height,omitempty"`
+	IndexedHeight uint64        `protobuf:"varint,3,opt,name=indexed_height,json=indexedHeight,proto3" json:"indexed_height,omitempty"`
+	Completeness  *HistoryProof `protobuf:"bytes,50,opt,name=completeness,proto3" json:"completeness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListItemHistoryResponse) Reset() {
 	*x = ListItemHistoryResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[17]
+	mi := &file_remint_v1_storefront_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1558,7 @@ func (x *ListItemHistoryResponse) String() string {
 func (*ListItemHistoryResponse) ProtoMessage() {}
 
 func (x *ListItemHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[17]
+	mi := &file_remint_v1_storefront_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1571,7 @@ func (x *ListItemHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ListItemHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{17}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListItemHistoryResponse) GetEvents() []*Event {
@@ -1447,6 +1595,13 @@ func (x *ListItemHistoryResponse) GetIndexedHeight() uint64 {
 	return 0
 }
 
+func (x *ListItemHistoryResponse) GetCompleteness() *HistoryProof {
+	if x != nil {
+		return x.Completeness
+	}
+	return nil
+}
+
 type ListPayoutsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -1457,7 +1612,7 @@ type ListPayoutsRequest struct {
 
 func (x *ListPayoutsRequest) Reset() {
 	*x = ListPayoutsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[18]
+	mi := &file_remint_v1_storefront_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1624,7 @@ func (x *ListPayoutsRequest) String() string {
 func (*ListPayoutsRequest) ProtoMessage() {}
 
 func (x *ListPayoutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[18]
+	mi := &file_remint_v1_storefront_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1637,7 @@ func (x *ListPayoutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPayoutsRequest.ProtoReflect.Descriptor instead.
 func (*ListPayoutsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{18}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListPayoutsRequest) GetAccount() uint64 {
@@ -1511,7 +1666,7 @@ type ListPayoutsResponse struct {
 
 func (x *ListPayoutsResponse) Reset() {
 	*x = ListPayoutsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[19]
+	mi := &file_remint_v1_storefront_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1678,7 @@ func (x *ListPayoutsResponse) String() string {
 func (*ListPayoutsResponse) ProtoMessage() {}
 
 func (x *ListPayoutsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[19]
+	mi := &file_remint_v1_storefront_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1691,7 @@ func (x *ListPayoutsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPayoutsResponse.ProtoReflect.Descriptor instead.
 func (*ListPayoutsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{19}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListPayoutsResponse) GetPayouts() []*Payout {
@@ -1578,7 +1733,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[20]
+	mi := &file_remint_v1_storefront_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1745,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[20]
+	mi := &file_remint_v1_storefront_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1758,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{20}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Payout) GetEpoch() uint64 {
@@ -1657,7 +1812,7 @@ type GetTransactionRequest struct {
 
 func (x *GetTransactionRequest) Reset() {
 	*x = GetTransactionRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[21]
+	mi := &file_remint_v1_storefront_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1824,7 @@ func (x *GetTransactionRequest) String() string {
 func (*GetTransactionRequest) ProtoMessage() {}
 
 func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[21]
+	mi := &file_remint_v1_storefront_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1837,7 @@ func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{21}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetTransactionRequest) GetTransactionId() []byte {
@@ -1701,7 +1856,7 @@ type GetTransactionResponse struct {
 
 func (x *GetTransactionResponse) Reset() {
 	*x = GetTransactionResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[22]
+	mi := &file_remint_v1_storefront_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1868,7 @@ func (x *GetTransactionResponse) String() string {
 func (*GetTransactionResponse) ProtoMessage() {}
 
 func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[22]
+	mi := &file_remint_v1_storefront_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1881,7 @@ func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{22}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetTransactionResponse) GetEvent() *Event {
@@ -1755,7 +1910,7 @@ type StreamEventsRequest struct {
 
 func (x *StreamEventsRequest) Reset() {
 	*x = StreamEventsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[23]
+	mi := &file_remint_v1_storefront_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1922,7 @@ func (x *StreamEventsRequest) String() string {
 func (*StreamEventsRequest) ProtoMessage() {}
 
 func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[23]
+	mi := &file_remint_v1_storefront_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1935,7 @@ func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsRequest.ProtoReflect.Descriptor instead.
 func (*StreamEventsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{23}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StreamEventsRequest) GetCursor() string {
@@ -1838,7 +1993,7 @@ type StreamEventsResponse struct {
 
 func (x *StreamEventsResponse) Reset() {
 	*x = StreamEventsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[24]
+	mi := &file_remint_v1_storefront_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +2005,7 @@ func (x *StreamEventsResponse) String() string {
 func (*StreamEventsResponse) ProtoMessage() {}
 
 func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[24]
+	mi := &file_remint_v1_storefront_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +2018,7 @@ func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsResponse.ProtoReflect.Descriptor instead.
 func (*StreamEventsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{24}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StreamEventsResponse) GetEvents() []*Event {
@@ -1901,18 +2056,23 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\x05owner\x18\x03 \x01(\x04R\x05owner\x12\x19\n" +
 	"\x05price\x18\x04 \x01(\x04H\x00R\x05price\x88\x01\x01\x12\x14\n" +
 	"\x05proof\x18\x05 \x01(\fR\x05proofB\b\n" +
-	"\x06_price\"r\n" +
+	"\x06_price\"\xc7\x01\n" +
 	"\x10ListItemsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12#\n" +
 	"\x04page\x18\x02 \x01(\v2\x0f.remint.v1.PageR\x04page\x12\x1f\n" +
 	"\vwith_proofs\x18\x03 \x01(\bR\n" +
-	"withProofs\"\x9d\x01\n" +
+	"withProofs\x12+\n" +
+	"\x11with_completeness\x182 \x01(\bR\x10withCompleteness\x12\x1b\n" +
+	"\x06height\x183 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +
+	"\a_height\"\xe7\x01\n" +
 	"\x11ListItemsResponse\x12(\n" +
 	"\x05items\x18\x01 \x03(\v2\x12.remint.v1.ItemRowR\x05items\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12%\n" +
-	"\x0eindexed_height\x18\x04 \x01(\x04R\rindexedHeight\"o\n" +
+	"\x0eindexed_height\x18\x04 \x01(\x04R\rindexedHeight\x12%\n" +
+	"\x0ecounters_proof\x182 \x01(\fR\rcountersProof\x12!\n" +
+	"\fstatus_proof\x183 \x01(\fR\vstatusProof\"o\n" +
 	"\x13ListListingsRequest\x12\x12\n" +
 	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12#\n" +
 	"\x04page\x18\x02 \x01(\v2\x0f.remint.v1.PageR\x04page\x12\x1f\n" +
@@ -2020,28 +2180,38 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\baccounts\x18\x01 \x03(\x04R\baccounts\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12%\n" +
-	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\"\xc9\x01\n" +
+	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\"\xf6\x01\n" +
 	"\x17ListTransactionsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12#\n" +
 	"\x04page\x18\x02 \x01(\v2\x0f.remint.v1.PageR\x04page\x12#\n" +
 	"\rwith_receipts\x18\x03 \x01(\bR\fwithReceipts\x12#\n" +
 	"\rwith_earnings\x18\x04 \x01(\bR\fwithEarnings\x12%\n" +
-	"\x0ewith_sponsored\x18\x05 \x01(\bR\rwithSponsored\"\x8c\x01\n" +
+	"\x0ewith_sponsored\x18\x05 \x01(\bR\rwithSponsored\x12+\n" +
+	"\x11with_completeness\x182 \x01(\bR\x10withCompleteness\"\xc9\x01\n" +
 	"\x18ListTransactionsResponse\x12(\n" +
 	"\x06events\x18\x01 \x03(\v2\x10.remint.v1.EventR\x06events\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12%\n" +
-	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\"\x8e\x01\n" +
+	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\x12;\n" +
+	"\fcompleteness\x182 \x01(\v2\x17.remint.v1.HistoryProofR\fcompleteness\"\x86\x01\n" +
+	"\fHistoryProof\x12\x14\n" +
+	"\x05upper\x18\x01 \x01(\fR\x05upper\x12\x14\n" +
+	"\x05lower\x18\x02 \x01(\fR\x05lower\x12\x16\n" +
+	"\x06origin\x18\x03 \x01(\fR\x06origin\x12\x16\n" +
+	"\x06status\x18\x04 \x01(\fR\x06status\x12\x1a\n" +
+	"\bprogress\x18\x05 \x01(\fR\bprogress\"\xbb\x01\n" +
 	"\x16ListItemHistoryRequest\x12\x12\n" +
 	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12#\n" +
 	"\x04page\x18\x03 \x01(\v2\x0f.remint.v1.PageR\x04page\x12#\n" +
-	"\rwith_receipts\x18\x04 \x01(\bR\fwithReceipts\"\x8b\x01\n" +
+	"\rwith_receipts\x18\x04 \x01(\bR\fwithReceipts\x12+\n" +
+	"\x11with_completeness\x182 \x01(\bR\x10withCompleteness\"\xc8\x01\n" +
 	"\x17ListItemHistoryResponse\x12(\n" +
 	"\x06events\x18\x01 \x03(\v2\x10.remint.v1.EventR\x06events\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12%\n" +
-	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\"S\n" +
+	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\x12;\n" +
+	"\fcompleteness\x182 \x01(\v2\x17.remint.v1.HistoryProofR\fcompleteness\"S\n" +
 	"\x12ListPayoutsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12#\n" +
 	"\x04page\x18\x02 \x01(\v2\x0f.remint.v1.PageR\x04page\"\x8a\x01\n" +
@@ -2099,7 +2269,7 @@ func file_remint_v1_storefront_proto_rawDescGZIP() []byte {
 	return file_remint_v1_storefront_proto_rawDescData
 }
 
-var file_remint_v1_storefront_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_remint_v1_storefront_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_remint_v1_storefront_proto_goTypes = []any{
 	(*Page)(nil),                     // 0: remint.v1.Page
 	(*ItemRow)(nil),                  // 1: remint.v1.ItemRow
@@ -2117,17 +2287,18 @@ var file_remint_v1_storefront_proto_goTypes = []any{
 	(*ListKeyAccountsResponse)(nil),  // 13: remint.v1.ListKeyAccountsResponse
 	(*ListTransactionsRequest)(nil),  // 14: remint.v1.ListTransactionsRequest
 	(*ListTransactionsResponse)(nil), // 15: remint.v1.ListTransactionsResponse
-	(*ListItemHistoryRequest)(nil),   // 16: remint.v1.ListItemHistoryRequest
-	(*ListItemHistoryResponse)(nil),  // 17: remint.v1.ListItemHistoryResponse
-	(*ListPayoutsRequest)(nil),       // 18: remint.v1.ListPayoutsRequest
-	(*ListPayoutsResponse)(nil),      // 19: remint.v1.ListPayoutsResponse
-	(*Payout)(nil),                   // 20: remint.v1.Payout
-	(*GetTransactionRequest)(nil),    // 21: remint.v1.GetTransactionRequest
-	(*GetTransactionResponse)(nil),   // 22: remint.v1.GetTransactionResponse
-	(*StreamEventsRequest)(nil),      // 23: remint.v1.StreamEventsRequest
-	(*StreamEventsResponse)(nil),     // 24: remint.v1.StreamEventsResponse
-	(*SealedOutcome)(nil),            // 25: remint.v1.SealedOutcome
-	(*Progress)(nil),                 // 26: remint.v1.Progress
+	(*HistoryProof)(nil),             // 16: remint.v1.HistoryProof
+	(*ListItemHistoryRequest)(nil),   // 17: remint.v1.ListItemHistoryRequest
+	(*ListItemHistoryResponse)(nil),  // 18: remint.v1.ListItemHistoryResponse
+	(*ListPayoutsRequest)(nil),       // 19: remint.v1.ListPayoutsRequest
+	(*ListPayoutsResponse)(nil),      // 20: remint.v1.ListPayoutsResponse
+	(*Payout)(nil),                   // 21: remint.v1.Payout
+	(*GetTransactionRequest)(nil),    // 22: remint.v1.GetTransactionRequest
+	(*GetTransactionResponse)(nil),   // 23: remint.v1.GetTransactionResponse
+	(*StreamEventsRequest)(nil),      // 24: remint.v1.StreamEventsRequest
+	(*StreamEventsResponse)(nil),     // 25: remint.v1.StreamEventsResponse
+	(*SealedOutcome)(nil),            // 26: remint.v1.SealedOutcome
+	(*Progress)(nil),                 // 27: remint.v1.Progress
 }
 var file_remint_v1_storefront_proto_depIdxs = []int32{
 	0,  // 0: remint.v1.ListItemsRequest.page:type_name -> remint.v1.Page
@@ -2136,43 +2307,45 @@ var file_remint_v1_storefront_proto_depIdxs = []int32{
 	1,  // 3: remint.v1.ListListingsResponse.items:type_name -> remint.v1.ItemRow
 	0,  // 4: remint.v1.ListDropsRequest.page:type_name -> remint.v1.Page
 	9,  // 5: remint.v1.Event.operation:type_name -> remint.v1.Operation
-	25, // 6: remint.v1.Event.outcome:type_name -> remint.v1.SealedOutcome
+	26, // 6: remint.v1.Event.outcome:type_name -> remint.v1.SealedOutcome
 	10, // 7: remint.v1.Event.sale:type_name -> remint.v1.Sale
 	11, // 8: remint.v1.Event.escrow:type_name -> remint.v1.Escrow
 	8,  // 9: remint.v1.Event.operations:type_name -> remint.v1.Event
 	0,  // 10: remint.v1.ListKeyAccountsRequest.page:type_name -> remint.v1.Page
 	0,  // 11: remint.v1.ListTransactionsRequest.page:type_name -> remint.v1.Page
 	8,  // 12: remint.v1.ListTransactionsResponse.events:type_name -> remint.v1.Event
-	0,  // 13: remint.v1.ListItemHistoryRequest.page:type_name -> remint.v1.Page
-	8,  // 14: remint.v1.ListItemHistoryResponse.events:type_name -> remint.v1.Event
-	0,  // 15: remint.v1.ListPayoutsRequest.page:type_name -> remint.v1.Page
-	20, // 16: remint.v1.ListPayoutsResponse.payouts:type_name -> remint.v1.Payout
-	8,  // 17: remint.v1.GetTransactionResponse.event:type_name -> remint.v1.Event
-	8,  // 18: remint.v1.StreamEventsResponse.events:type_name -> remint.v1.Event
-	26, // 19: remint.v1.StreamEventsResponse.progress:type_name -> remint.v1.Progress
-	2,  // 20: remint.v1.StorefrontService.ListItems:input_type -> remint.v1.ListItemsRequest
-	4,  // 21: remint.v1.StorefrontService.ListListings:input_type -> remint.v1.ListListingsRequest
-	6,  // 22: remint.v1.StorefrontService.ListDrops:input_type -> remint.v1.ListDropsRequest
-	12, // 23: remint.v1.StorefrontService.ListKeyAccounts:input_type -> remint.v1.ListKeyAccountsRequest
-	14, // 24: remint.v1.StorefrontService.ListTransactions:input_type -> remint.v1.ListTransactionsRequest
-	16, // 25: remint.v1.StorefrontService.ListItemHistory:input_type -> remint.v1.ListItemHistoryRequest
-	18, // 26: remint.v1.StorefrontService.ListPayouts:input_type -> remint.v1.ListPayoutsRequest
-	21, // 27: remint.v1.StorefrontService.GetTransaction:input_type -> remint.v1.GetTransactionRequest
-	23, // 28: remint.v1.StorefrontService.StreamEvents:input_type -> remint.v1.StreamEventsRequest
-	3,  // 29: remint.v1.StorefrontService.ListItems:output_type -> remint.v1.ListItemsResponse
-	5,  // 30: remint.v1.StorefrontService.ListListings:output_type -> remint.v1.ListListingsResponse
-	7,  // 31: remint.v1.StorefrontService.ListDrops:output_type -> remint.v1.ListDropsResponse
-	13, // 32: remint.v1.StorefrontService.ListKeyAccounts:output_type -> remint.v1.ListKeyAccountsResponse
-	15, // 33: remint.v1.StorefrontService.ListTransactions:output_type -> remint.v1.ListTransactionsResponse
-	17, // 34: remint.v1.StorefrontService.ListItemHistory:output_type -> remint.v1.ListItemHistoryResponse
-	19, // 35: remint.v1.StorefrontService.ListPayouts:output_type -> remint.v1.ListPayoutsResponse
-	22, // 36: remint.v1.StorefrontService.GetTransaction:output_type -> remint.v1.GetTransactionResponse
-	24, // 37: remint.v1.StorefrontService.StreamEvents:output_type -> remint.v1.StreamEventsResponse
-	29, // [29:38] is the sub-list for method output_type
-	20, // [20:29] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	16, // 13: remint.v1.ListTransactionsResponse.completeness:type_name -> remint.v1.HistoryProof
+	0,  // 14: remint.v1.ListItemHistoryRequest.page:type_name -> remint.v1.Page
+	8,  // 15: remint.v1.ListItemHistoryResponse.events:type_name -> remint.v1.Event
+	16, // 16: remint.v1.ListItemHistoryResponse.completeness:type_name -> remint.v1.HistoryProof
+	0,  // 17: remint.v1.ListPayoutsRequest.page:type_name -> remint.v1.Page
+	21, // 18: remint.v1.ListPayoutsResponse.payouts:type_name -> remint.v1.Payout
+	8,  // 19: remint.v1.GetTransactionResponse.event:type_name -> remint.v1.Event
+	8,  // 20: remint.v1.StreamEventsResponse.events:type_name -> remint.v1.Event
+	27, // 21: remint.v1.StreamEventsResponse.progress:type_name -> remint.v1.Progress
+	2,  // 22: remint.v1.StorefrontService.ListItems:input_type -> remint.v1.ListItemsRequest
+	4,  // 23: remint.v1.StorefrontService.ListListings:input_type -> remint.v1.ListListingsRequest
+	6,  // 24: remint.v1.StorefrontService.ListDrops:input_type -> remint.v1.ListDropsRequest
+	12, // 25: remint.v1.StorefrontService.ListKeyAccounts:input_type -> remint.v1.ListKeyAccountsRequest
+	14, // 26: remint.v1.StorefrontService.ListTransactions:input_type -> remint.v1.ListTransactionsRequest
+	17, // 27: remint.v1.StorefrontService.ListItemHistory:input_type -> remint.v1.ListItemHistoryRequest
+	19, // 28: remint.v1.StorefrontService.ListPayouts:input_type -> remint.v1.ListPayoutsRequest
+	22, // 29: remint.v1.StorefrontService.GetTransaction:input_type -> remint.v1.GetTransactionRequest
+	24, // 30: remint.v1.StorefrontService.StreamEvents:input_type -> remint.v1.StreamEventsRequest
+	3,  // 31: remint.v1.StorefrontService.ListItems:output_type -> remint.v1.ListItemsResponse
+	5,  // 32: remint.v1.StorefrontService.ListListings:output_type -> remint.v1.ListListingsResponse
+	7,  // 33: remint.v1.StorefrontService.ListDrops:output_type -> remint.v1.ListDropsResponse
+	13, // 34: remint.v1.StorefrontService.ListKeyAccounts:output_type -> remint.v1.ListKeyAccountsResponse
+	15, // 35: remint.v1.StorefrontService.ListTransactions:output_type -> remint.v1.ListTransactionsResponse
+	18, // 36: remint.v1.StorefrontService.ListItemHistory:output_type -> remint.v1.ListItemHistoryResponse
+	20, // 37: remint.v1.StorefrontService.ListPayouts:output_type -> remint.v1.ListPayoutsResponse
+	23, // 38: remint.v1.StorefrontService.GetTransaction:output_type -> remint.v1.GetTransactionResponse
+	25, // 39: remint.v1.StorefrontService.StreamEvents:output_type -> remint.v1.StreamEventsResponse
+	31, // [31:40] is the sub-list for method output_type
+	22, // [22:31] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_remint_v1_storefront_proto_init() }
@@ -2182,16 +2355,17 @@ func file_remint_v1_storefront_proto_init() {
 	}
 	file_remint_v1_ledger_proto_init()
 	file_remint_v1_storefront_proto_msgTypes[1].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[2].OneofWrappers = []any{}
 	file_remint_v1_storefront_proto_msgTypes[8].OneofWrappers = []any{}
 	file_remint_v1_storefront_proto_msgTypes[9].OneofWrappers = []any{}
-	file_remint_v1_storefront_proto_msgTypes[23].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remint_v1_storefront_proto_rawDesc), len(file_remint_v1_storefront_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

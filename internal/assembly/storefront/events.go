@@ -18,6 +18,7 @@ type eventChunk struct {
 	location    protocol.Location
 	timeMs, fee uint64
 	events      []market.Event
+	writes      []protocol.Write
 	// getProver hashes the chunk on first use.
 	getProver func() (gateway.ChunkProver, error)
 }
@@ -35,13 +36,18 @@ func (s *service) loadEvents(location protocol.Location) (*eventChunk, error) {
 			return nil, err
 		}
 		return &eventChunk{
-			location: location, timeMs: record.Approved.Result.Header.TimeMs, events: events,
+			location: location, timeMs: record.Approved.Result.Header.TimeMs, events: events, writes: effects.Writes,
 			fee: s.backend.GetCommittee().FindByHeight(location.Height).Parameters.Fee,
 			getProver: sync.OnceValues(func() (gateway.ChunkProver, error) {
 				return s.backend.NewChunkProver(record, effects, location)
 			}),
 		}, nil
 	})
+}
+
+func (c *eventChunk) hasWrite(key protocol.StateKey) bool {
+	_, found := protocol.SearchWrites(c.writes, key)
+	return found
 }
 
 func (c *eventChunk) getLocation(event *market.Event) protocol.Location {

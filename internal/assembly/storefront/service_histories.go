@@ -26,85 +26,101 @@ func (s *service) ListTransactions(ctx context.Context, request *connect.Request
 	filter := market.EventFilter{
 		Account: &message.Account, WithEarnings: message.WithEarnings, WithSponsored: message.WithSponsored,
 	}
-	page, err := s.newHistoryPage(ctx, message.Page, message.WithReceipts, func(event *market.Event) bool {
-		return event.MatchesFilter(filter)
-	})
+	page, err := s.newHistoryPage(ctx, message, market.History{Filter: filter})
 	if err != nil {
 		return nil, err
 	}
 	return answerList(ctx, s, request, 1, func(lists index.Lists) (*remintv1.ListTransactionsResponse, error) {
-		listSpans := index.Lists.ListHistory
-		if message.WithEarnings || message.WithSponsored {
-			listSpans = index.Lists.ListFullHistory
-		}
-		nextCursor, err := page.readSpans(lists, func(lists index.Lists, limit int) index.SpanList {
-			return listSpans(lists, message.Account, page.newest, limit)
-		})
-		return &remintv1.ListTransactionsResponse{Events: page.events, NextCursor: nextCursor, IndexedHeight: lists.Height}, err
+		nextCursor, err := page.readPage(lists)
+		return &remintv1.ListTransactionsResponse{Events: page.events, NextCursor: nextCursor, IndexedHeight: lists.Height, Completeness: page.proof}, err
 	})
 }
 
 func (s *service) ListItemHistory(ctx context.Context, request *connect.Request[remintv1.ListItemHistoryRequest]) (*connect.Response[remintv1.ListItemHistoryResponse], error) {
-	item := market.ItemID{Drop: request.Msg.Drop, Serial: request.Msg.Serial}
-	hasMint := false
-	page, err := s.newHistoryPage(ctx, request.Msg.Page, request.Msg.WithReceipts, func(event *market.Event) bool {
-		hasMint = hasMint || event.MintsItem(item)
-		return event.ChangesItem(item)
-	})
+	page, err := s.newHistoryPage(ctx, request.Msg, market.History{Item: &market.ItemID{Drop: request.Msg.Drop, Serial: request.Msg.Serial}})
 	if err != nil {
 		return nil, err
 	}
 	return answerList(ctx, s, request, 1, func(lists index.Lists) (*remintv1.ListItemHistoryResponse, error) {
-		nextCursor, err := page.readSpans(lists, func(lists index.Lists, limit int) index.SpanList {
-			return lists.ListItemHistory(item, page.newest, limit)
-		})
-		// The history is complete, even if the index lacks older heights.
-		if hasMint {
-			nextCursor = ""
-		}
-		return &remintv1.ListItemHistoryResponse{Events: page.events, NextCursor: nextCursor, IndexedHeight: lists.Height}, err
+		nextCursor, err := page.readPage(lists)
+		return &remintv1.ListItemHistoryResponse{Events: page.events, NextCursor: nextCursor, IndexedHeight: lists.Height, Completeness: page.proof}, err
 	})
+}
+
+// historyRequest is a ListTransactionsRequest or a ListItemHistoryRequest.
+type historyRequest interface {
+	GetPage() *remintv1.Page
+	GetWithReceipts() bool
+	GetWithCompleteness() bool
 }
 
 // historyPage collects the events of one page, newest first.
 type historyPage struct {
-	service      *service
-	page         *remintv1.Page
-	limit        int
-	withReceipts bool
-	isSelected   func(*market.Event) bool
-	isOverdue    func() bool
-	// newest is the highest location that has not been read.
-	newest                protocol.Location
+	service   *service
+	request   historyRequest
+	history   market.History
+	limit     int
+	isOverdue func() bool
+	// start is the location of the cursor, newest the highest one that has not been read, and oldest that of the last event.
+	start, newest, oldest protocol.Location
 	events                []*remintv1.Event
-	chunkCount, byteCount int
+	// rowCount counts the events up to start.
+	rowCount, chunkCount, byteCount int
+	// hasBeginning is set once the page has the oldest event of history.
+	hasBeginning bool
+
+	// The remaining fields are those of readWithProof.
+	proof *remintv1.HistoryProof
+	// readsWholeChunks is set for counted events, of which remainingCount have not been read.
+	readsWholeChunks bool
+	remainingCount   uint64
+	// searchedWrite is the oldest read chunk that wrote the account, or the zero Location.
+	searchedWrite protocol.Location
 }
 
-func (s *service) newHistoryPage(
-	ctx context.Context, page *remintv1.Page, withReceipts bool, isSelected func(*market.Event) bool,
-) (*historyPage, error) {
-	newest, cursorErr := parseLocation(page.GetCursor(), protocol.MaxLocationHeight)
-	limit, limitErr := getPageLimit(page)
+func (s *service) newHistoryPage(ctx context.Context, request historyRequest, history market.History) (*historyPage, error) {
+	start, cursorErr := parseLocation(request.GetPage().GetCursor(), protocol.MaxLocationHeight)
+	limit, limitErr := getPageLimit(request.GetPage())
 	return &historyPage{
-		service: s, page: page, limit: limit, withReceipts: withReceipts, isSelected: isSelected, isOverdue: startPageTimer(ctx), newest: newest,
+		service: s, request: request, history: history, limit: limit, isOverdue: startPageTimer(ctx), start: start, newest: start,
 	}, cmp.Or(cursorErr, limitErr)
 }
 
-func (p *historyPage) isFull() bool { return len(p.events) == p.limit || p.byteCount >= maxPageBytes }
-
-// mustEnd reports whether p reads no further chunk. It reads at least one, so that the cursor advances.
-func (p *historyPage) mustEnd() bool {
-	return p.isFull() || p.chunkCount == maxPageChunks || p.chunkCount > 0 && p.isOverdue()
-}
-
-// readSpans adds the selected events until the page must end. search returns at most limit spans of lists, from p.newest down.
-func (p *historyPage) readSpans(lists index.Lists, search func(lists index.Lists, limit int) index.SpanList) (nextCursor string, err error) {
-	if err := checkCursorHeight(lists, p.page, p.newest.Height); err != nil {
+func (p *historyPage) readPage(lists index.Lists) (nextCursor string, err error) {
+	if err := checkCursorHeight(lists, p.request.GetPage(), p.start.Height); err != nil {
 		return "", err
 	}
+	if p.request.GetWithCompleteness() {
+		return p.readWithProof(lists)
+	}
+	return p.readSpans(lists)
+}
+
+func (p *historyPage) isFull() bool { return p.rowCount >= p.limit || p.byteCount >= maxPageBytes }
+
+// mustEnd reports whether p reads no further chunk.
+func (p *historyPage) mustEnd() bool {
+	return p.readsWholeChunks && p.remainingCount == 0 || p.canEnd() && (p.isFull() || p.chunkCount >= maxPageChunks || p.isOverdue())
+}
+
+// searchIndex returns at most limit spans of the history, from p.newest down.
+func (p *historyPage) searchIndex(lists index.Lists, limit int) index.SpanList {
+	switch filter := p.history.Filter; {
+	case p.history.Item != nil:
+		return lists.ListItemHistory(*p.history.Item, p.newest, limit)
+	case p.readsWholeChunks:
+		return lists.ListCountedHistory(filter, p.newest, limit)
+	case filter.WithEarnings || filter.WithSponsored:
+		return lists.ListFullHistory(*filter.Account, p.newest, limit)
+	}
+	return lists.ListHistory(*p.history.Filter.Account, p.newest, limit)
+}
+
+// readSpans adds the events of the history until the page must end.
+func (p *historyPage) readSpans(lists index.Lists) (nextCursor string, err error) {
 	lists.IsOverdue = p.isOverdue
 	for spanCount := firstSearchSpans; ; spanCount = min(2*spanCount, maxPageRows) {
-		list := search(lists, min(spanCount, p.limit))
+		list := p.searchIndex(lists, min(spanCount, p.limit))
 		for _, span := range list.Spans {
 			if span.Last.IsBefore(p.newest) {
 				p.newest = span.Last
@@ -113,16 +129,18 @@ func (p *historyPage) readSpans(lists index.Lists, search func(lists index.Lists
 				if p.mustEnd() {
 					return p.newest.FormatCursor(), nil
 				}
-				if err := p.readChunk(span.First); err != nil {
+				// The history is complete after its oldest event, even if the index lacks older heights.
+				if err := p.readChunk(span.First); err != nil || p.hasBeginning {
 					return "", err
 				}
 			}
 		}
-		if list.IsComplete || p.chunkCount == 0 {
+		isStuck := list.Err != nil || len(list.Spans) == 0
+		if list.IsComplete || isStuck && !p.canEnd() {
 			return "", list.Err
 		}
 		// The page ends above the heights that could not be searched, and the next page reports them.
-		if list.Err != nil || len(list.Spans) == 0 || p.mustEnd() {
+		if isStuck || p.mustEnd() {
 			return p.newest.FormatCursor(), nil
 		}
 	}
@@ -145,20 +163,33 @@ func (p *historyPage) readChunk(oldest protocol.Location) error {
 	if oldest.IsBefore(chunk.location) {
 		oldest = chunk.location
 	}
+	if p.history.Item == nil && chunk.hasWrite(p.history.MakeRecordKey()) {
+		p.searchedWrite = chunk.location
+	}
 	for offset := range slices.Backward(chunk.events) {
 		event := &chunk.events[offset]
 		location := chunk.getLocation(event)
-		if p.newest.IsBefore(location) || location.IsBefore(oldest) || !p.isSelected(event) {
+		if p.newest.IsBefore(location) || location.IsBefore(oldest) || !p.history.Contains(event) {
 			continue
 		}
-		message, err := p.service.convertEvent(chunk, event, p.withReceipts)
+		message, err := p.service.convertEvent(chunk, event, p.request.GetWithReceipts())
 		if err != nil {
 			return err
 		}
-		if p.events, p.byteCount = append(p.events, message), p.byteCount+proto.Size(message); p.isFull() {
+		if p.addEvent(event, message, location); p.isFull() && !p.readsWholeChunks {
 			oldest = location
 		}
 	}
-	p.newest = protocol.UnpackLocation(oldest.Pack() - 1)
+	p.newest = oldest.GetPrevious()
 	return nil
+}
+
+func (p *historyPage) addEvent(event *market.Event, message *remintv1.Event, location protocol.Location) {
+	p.events, p.oldest, p.hasBeginning = append(p.events, message), location, p.history.BeginsWith(event)
+	if !p.start.IsBefore(location) {
+		p.rowCount, p.byteCount = p.rowCount+1, p.byteCount+proto.Size(message)
+	}
+	if p.readsWholeChunks && p.history.IsCounted(event) {
+		p.remainingCount--
+	}
 }

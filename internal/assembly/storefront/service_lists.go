@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -22,6 +21,8 @@ const (
 	// A list waits up to maxIndexWait for the index, so that it includes what a receipt just showed, and then fails.
 	maxIndexWait      = 300 * time.Millisecond
 	indexPollInterval = 2 * time.Millisecond
+	// maxEmptyReads bounds the pages of the index, all of whose rows the state lacks, that one request skips.
+	maxEmptyReads = 64
 	// noHeight is the firstHeight of an answer that reads no block.
 	noHeight = math.MaxUint64
 )
@@ -31,46 +32,42 @@ func answerList[T any](ctx context.Context, s *service, request connect.AnyReque
 	if err := s.backend.CheckCaughtUp(); err != nil {
 		return nil, gateway.ConvertError(err)
 	}
-	sealedHeight, deadline := s.backend.GetSealedHeight(), time.Now().Add(maxIndexWait)
-	for s.index.OpenLists().Height < sealedHeight && time.Now().Before(deadline) {
-		time.Sleep(indexPollInterval)
-	}
+	sealedHeight := s.backend.GetSealedHeight()
+	s.waitForIndex(sealedHeight)
 	return gateway.AnswerFromArchive(ctx, s.backend, request, firstHeight, func() (*T, error) {
-		lists := s.index.OpenLists()
-		if lists.Height < sealedHeight {
-			return nil, fmt.Errorf("%w: indexed_height=%d is below sealed_height=%d", replica.ErrIndexLagging, lists.Height, sealedHeight)
+		lists, err := s.openLists(sealedHeight)
+		if err != nil {
+			return nil, err
 		}
-		// After a crash, the index may be ahead of the archive.
-		lists.Height = min(lists.Height, s.backend.GetSealedHeight())
 		return answer(lists)
 	})
 }
 
-func (s *service) ListItems(ctx context.Context, request *connect.Request[remintv1.ListItemsRequest]) (*connect.Response[remintv1.ListItemsResponse], error) {
-	account := request.Msg.Account
-	var first market.ItemID
-	limit, err := parsePage(request.Msg.Page, &first.Drop, &first.Serial)
-	if err != nil {
-		return nil, err
+func (s *service) waitForIndex(height uint64) {
+	for deadline := time.Now().Add(maxIndexWait); s.index.OpenLists().Height < height && time.Now().Before(deadline); {
+		time.Sleep(indexPollInterval)
 	}
-	return answerList(ctx, s, request, noHeight, func(lists index.Lists) (*remintv1.ListItemsResponse, error) {
-		owned, err := lists.ListItems(account, first, limit+1)
-		if err == nil {
-			owned, err = s.removeGenesisItem(account, owned)
+}
+
+// openLists returns an error unless the lists include sealedHeight.
+func (s *service) openLists(sealedHeight uint64) (index.Lists, error) {
+	lists := s.index.OpenLists()
+	if lists.Height < sealedHeight {
+		return lists, fmt.Errorf("%w: indexed_height=%d is below sealed_height=%d", replica.ErrIndexLagging, lists.Height, sealedHeight)
+	}
+	// After a crash, the index may be ahead of the archive.
+	lists.Height = min(lists.Height, s.backend.GetSealedHeight())
+	return lists, nil
+}
+
+// readNonEmptyPage calls readPage, which continues where it ended, until that has a row or reaches the end of its list.
+func readNonEmptyPage(readPage func() (isEmptyBeforeEnd bool, _ error)) error {
+	for range maxEmptyReads {
+		if isEmptyBeforeEnd, err := readPage(); err != nil || !isEmptyBeforeEnd {
+			return err
 		}
-		if err != nil {
-			return nil, err
-		}
-		response := &remintv1.ListItemsResponse{IndexedHeight: lists.Height}
-		owned, response.NextCursor = splitPage(owned, limit, func(item market.ItemID) string { return formatCursor(item.Drop, item.Serial) })
-		response.Height, response.Items, err = s.readItemRows(owned, request.Msg.WithProofs,
-			func(_ int, item market.Item) bool { return item.Owner == account })
-		if count := countFittingRows(response.Items); count < len(response.Items) {
-			next := response.Items[count]
-			response.Items, response.NextCursor = response.Items[:count], formatCursor(next.Drop, next.Serial)
-		}
-		return response, err
-	})
+	}
+	return fmt.Errorf("%w: %d pages of it had no row of the state", replica.ErrIndexLagging, maxEmptyReads)
 }
 
 func (s *service) ListListings(ctx context.Context, request *connect.Request[remintv1.ListListingsRequest]) (*connect.Response[remintv1.ListListingsResponse], error) {
@@ -80,25 +77,30 @@ func (s *service) ListListings(ctx context.Context, request *connect.Request[rem
 		return nil, err
 	}
 	return answerList(ctx, s, request, noHeight, func(lists index.Lists) (*remintv1.ListListingsResponse, error) {
-		listings, err := lists.ListListings(request.Msg.Drop, first, limit+1)
-		if err != nil {
-			return nil, err
-		}
 		response := &remintv1.ListListingsResponse{IndexedHeight: lists.Height}
-		listings, response.NextCursor = splitPage(listings, limit, func(listing index.Listing) string { return formatCursor(listing.Price, listing.Serial) })
-		items := make([]market.ItemID, len(listings))
-		for offset, listing := range listings {
-			items[offset] = market.ItemID{Drop: request.Msg.Drop, Serial: listing.Serial}
-		}
-		response.Height, response.Items, err = s.readItemRows(items, request.Msg.WithProofs,
-			func(offset int, item market.Item) bool {
-				return item.Listed && item.Price == listings[offset].Price
+		return response, readNonEmptyPage(func() (isEmptyBeforeEnd bool, err error) {
+			listings, err := lists.ListListings(request.Msg.Drop, first, limit+1)
+			if err != nil {
+				return false, err
+			}
+			listings, response.NextCursor = splitPage(listings, limit, func(next index.Listing) string {
+				first = next
+				return formatCursor(next.Price, next.Serial)
 			})
-		if count := countFittingRows(response.Items); count < len(response.Items) {
-			next := response.Items[count]
-			response.Items, response.NextCursor = response.Items[:count], formatCursor(next.GetPrice(), next.Serial)
-		}
-		return response, err
+			items := make([]market.ItemID, len(listings))
+			for offset, listing := range listings {
+				items[offset] = market.ItemID{Drop: request.Msg.Drop, Serial: listing.Serial}
+			}
+			response.Height, response.Items, err = s.readItemRows(items, nil, request.Msg.WithProofs,
+				func(offset int, item market.Item) bool {
+					return item.Listed && item.Price == listings[offset].Price
+				})
+			if count := countFittingRows(response.Items); count < len(response.Items) {
+				next := response.Items[count]
+				response.Items, response.NextCursor = response.Items[:count], formatCursor(next.GetPrice(), next.Serial)
+			}
+			return len(response.Items) == 0 && response.NextCursor != "", err
+		})
 	})
 }
 
@@ -132,29 +134,13 @@ func makeItemKeys(items []market.ItemID) []state.Key {
 	return keys
 }
 
-// removeGenesisItem removes from items the one that a development genesis gives account, unless account
-// owns it in the sealed state.
-func (s *service) removeGenesisItem(account uint64, items []market.ItemID) ([]market.ItemID, error) {
-	offset := slices.Index(items, market.ItemID{Serial: account})
-	if offset < 0 {
-		return items, nil
-	}
-	_, rows, err := s.readItemRows(items[offset:offset+1], false, func(_ int, item market.Item) bool {
-		return item.Owner == account
-	})
-	if len(rows) == 0 {
-		items = slices.Delete(items, offset, offset+1)
-	}
-	return items, err
-}
-
-// readItemRows returns the items that isCurrent accepts at the latest sealed height, which it also
+// readItemRows returns the items that isCurrent accepts at requestedHeight or else the latest sealed one, which it also
 // returns. A lagging index can therefore omit a row, but cannot return an outdated one.
 func (s *service) readItemRows(
-	items []market.ItemID, withProofs bool, isCurrent func(offset int, item market.Item) bool,
+	items []market.ItemID, requestedHeight *uint64, withProofs bool, isCurrent func(offset int, item market.Item) bool,
 ) (height uint64, rows []*remintv1.ItemRow, err error) {
 	keys := makeItemKeys(items)
-	height, values, err := s.backend.ReadValues(keys, nil)
+	height, values, err := s.backend.ReadValues(keys, requestedHeight)
 	for offset, value := range values {
 		item, decodeErr := market.DecodeItem(value.Value)
 		if decodeErr != nil && len(value.Value) > 0 {

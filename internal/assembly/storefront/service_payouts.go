@@ -38,16 +38,14 @@ func (s *service) ListPayouts(
 		}
 		response := &remintv1.ListPayoutsResponse{IndexedHeight: lists.Height}
 		epochs := listPayingEpochs(current.FindByEpoch(newestEpoch), account)
-		epochs, response.NextCursor = splitPage(epochs, limit, func(committee *protocol.Committee) string {
-			return formatNumber(committee.Epoch)
-		})
-		for offset, committee := range epochs {
-			if offset > 0 && (isOverdue() || proto.Size(response) >= maxPageBytes) {
+		for _, committee := range epochs {
+			hasRows := len(response.Payouts) > 0
+			if hasRows && (len(response.Payouts) == limit || isOverdue() || proto.Size(response) >= maxPageBytes) {
 				response.NextCursor = formatNumber(committee.Epoch)
 				break
 			}
 			payout, err := s.findPayout(committee, account)
-			if err != nil && offset > 0 {
+			if err != nil && hasRows {
 				// The page ends above an epoch that cannot be read, and the next page reports the error.
 				response.NextCursor = formatNumber(committee.Epoch)
 				break

@@ -14,20 +14,30 @@ import (
 
 func makeAccountKey(account uint64) []byte { return binary.BigEndian.AppendUint64(nil, account) }
 
+// lossTag follows the numbers of all roles in the keys of makeTaggedKey.
+const lossTag = 0xff
+
+// makeTaggedKey returns the key of historyPostings for the chunks in which account has the market.Role tag other than
+// market.RoleParty, or loses an item if tag is lossTag.
+func makeTaggedKey(account uint64, tag byte) []byte { return append(makeAccountKey(account), tag) }
+
 // postingWriter derives the postings of sealed blocks.
 type postingWriter struct {
-	addPosting func(table postingTable, key []byte, location protocol.Location)
-	events     []market.Event
-	accountKey [8]byte
+	addPosting   func(table postingTable, key []byte, location protocol.Location)
+	events       []market.Event
+	participants []market.Participant
+	accountKey   [8]byte
 }
 
 func (w *postingWriter) addChunk(sealed *replica.Sealed, chunkIndex int) {
 	effects := &sealed.Block.Effects[chunkIndex]
 	location := protocol.Location{Height: sealed.Block.Block.Header.Height, ChunkIndex: chunkIndex}
 	for offset := range effects.Writes {
-		if write := &effects.Writes[offset]; write.Old.Height != location.Height {
+		write := &effects.Writes[offset]
+		if write.Old.Height != location.Height {
 			w.addPosting(writePostings, write.Key[:], location)
 		}
+		w.addTaggedHistories(write, location)
 	}
 	w.events = market.AppendEvents(w.events[:0], effects)
 	for offset := range w.events {
@@ -39,6 +49,20 @@ func (w *postingWriter) addChunk(sealed *replica.Sealed, chunkIndex int) {
 	location.Index = 0
 	w.addUnchangedSponsors(effects.Writes, location)
 	w.addUnchangedItems(effects.Writes, location)
+}
+
+// addTaggedHistories adds the postings of makeTaggedKey that write shows of the chunk at location.
+func (w *postingWriter) addTaggedHistories(write *protocol.Write, location protocol.Location) {
+	if owner, _, isLost := market.FindLostItem(write); isLost {
+		w.addPosting(historyPostings, makeTaggedKey(owner, lossTag), location)
+	} else if account, isCounters := market.ParseAccountCountersKey(write.Key); isCounters {
+		before, after := market.DecodeCounters(write.Old.Value), market.DecodeCounters(write.Value)
+		for role := market.RoleParty + 1; role < market.RoleCount; role++ {
+			if before.Events[role] != after.Events[role] {
+				w.addPosting(historyPostings, makeTaggedKey(account, byte(role)), location)
+			}
+		}
+	}
 }
 
 // addUnchangedItems adds the unchangedItemPostings of the chunk at location.
@@ -72,13 +96,10 @@ func (w *postingWriter) addUnchangedSponsors(writes []protocol.Write, location p
 
 // addHistories adds event once to the history of each of its senders and counterparties.
 func (w *postingWriter) addHistories(event *market.Event, location protocol.Location) {
-	accounts := make([]uint64, 0, 2)
-	for operation := range event.VisitOperations {
-		for _, account := range [...]uint64{operation.Account, operation.GetCounterparty()} {
-			if !slices.Contains(accounts, account) {
-				accounts = append(accounts, account)
-				w.addPosting(historyPostings, binary.BigEndian.AppendUint64(w.accountKey[:0], account), location)
-			}
+	w.participants = event.AppendParticipants(w.participants[:0])
+	for _, participant := range w.participants {
+		if participant.Role == market.RoleParty {
+			w.addPosting(historyPostings, binary.BigEndian.AppendUint64(w.accountKey[:0], participant.Account), location)
 		}
 	}
 }

@@ -47,7 +47,8 @@ func makeEndKey(table byte, number uint64) []byte {
 	return append(storage.MakeKey(table, number, math.MaxUint64, math.MaxUint64), 0)
 }
 
-func compareItems(a, b market.ItemID) int {
+// CompareItems orders items by drop and serial.
+func CompareItems(a, b market.ItemID) int {
 	return cmp.Or(cmp.Compare(a.Drop, b.Drop), cmp.Compare(a.Serial, b.Serial))
 }
 
@@ -59,7 +60,7 @@ func (l Lists) ListItems(account uint64, first market.ItemID, limit int) ([]mark
 		return market.ItemID{Drop: getKeyNumber(key, 1), Serial: getKeyNumber(key, 2)}
 	})
 	genesisItem := market.ItemID{Serial: account}
-	if offset, _ := slices.BinarySearchFunc(items, genesisItem, compareItems); offset < limit && compareItems(genesisItem, first) >= 0 {
+	if offset, _ := slices.BinarySearchFunc(items, genesisItem, CompareItems); offset < limit && CompareItems(genesisItem, first) >= 0 {
 		items = slices.Insert(items, offset, genesisItem)
 	}
 	return items, err

@@ -21,7 +21,7 @@ const (
 	transactionPostings postingTable = iota
 	// writePostings maps a state key to the first chunk that wrote it in each height (I13).
 	writePostings
-	// historyPostings maps an account to the Location of each Event that involves it.
+	// historyPostings maps an account to the Location of each Event that has it as a party, and a makeTaggedKey to chunks.
 	historyPostings
 	// unchangedItemPostings maps the state key of an item to each chunk that changed the item and then restored it, and
 	// so has no write of it. The external archive has this table in its supplement.

@@ -32,13 +32,38 @@ func (l Lists) ListHistory(account uint64, newest protocol.Location, limit int) 
 // the account unless its debits equal its earnings. The account is then a sender or an unchanged sponsor of the chunk.
 func (l Lists) ListFullHistory(account uint64, newest protocol.Location, limit int) SpanList {
 	key := contract.MakeAccountKey(account)
-	return mergeSpans(l.ListHistory(account, newest, limit), l.listChunks(writePostings, key[:], newest, limit))
+	return mergeWriteSpans(l.ListHistory(account, newest, limit), l.listChunks(writePostings, key[:], newest, limit))
+}
+
+// ListCountedHistory is ListHistory with exactly the further chunks of filter, among those under protocol.Rules6 and later.
+func (l Lists) ListCountedHistory(filter market.EventFilter, newest protocol.Location, limit int) SpanList {
+	list := l.ListHistory(*filter.Account, newest, limit)
+	for role := market.RoleParty + 1; role < market.RoleCount; role++ {
+		if filter.SelectsRole(role) {
+			list = mergeSpans(list, l.listChunks(historyPostings, makeTaggedKey(*filter.Account, byte(role)), newest, limit))
+		}
+	}
+	return list
+}
+
+// ListItemLosses returns, newest first, the first limit chunks above baseHeight in which account may have lost an item.
+func (l Lists) ListItemLosses(account, baseHeight uint64, limit int) (chunks []protocol.Location, _ error) {
+	query := postingQuery{
+		table: historyPostings, key: makeTaggedKey(account, lossTag), heights: heights.Range{First: baseHeight + 1, Last: l.Height}, isNewestFirst: true,
+	}
+	_, err := l.findPosting(query, func(location protocol.Location) (isFull bool, _ error) {
+		if len(chunks) == 0 || chunks[len(chunks)-1] != location {
+			chunks = append(chunks, location)
+		}
+		return len(chunks) == limit, nil
+	})
+	return chunks, err
 }
 
 // ListItemHistory returns the first limit spans up to newest whose transactions may have changed item.
 func (l Lists) ListItemHistory(item market.ItemID, newest protocol.Location, limit int) SpanList {
 	key := market.MakeItemKey(item.Drop, item.Serial)
-	return mergeSpans(l.listChunks(writePostings, key[:], newest, limit), l.listChunks(unchangedItemPostings, key[:], newest, limit))
+	return mergeWriteSpans(l.listChunks(writePostings, key[:], newest, limit), l.listChunks(unchangedItemPostings, key[:], newest, limit))
 }
 
 // listChunks returns a span for each of the first limit chunks up to newest that have a posting of key.
@@ -72,8 +97,17 @@ func (l Lists) listChunks(table postingTable, key []byte, newest protocol.Locati
 	return list
 }
 
-// mergeSpans returns the union of a and b, as far as both cover it. Only the first write of a height has a posting, so
-// each span extends to the end of its height.
+// mergeWriteSpans is mergeSpans for writePostings. Only the first write of a height has one, so each span extends to the
+// end of its height.
+func mergeWriteSpans(a, b SpanList) SpanList {
+	merged := mergeSpans(a, b)
+	for offset, span := range merged.Spans {
+		merged.Spans[offset].Last = protocol.MakeEndLocation(span.First.Height)
+	}
+	return merged
+}
+
+// mergeSpans returns the union of a and b, as far as both cover it.
 func mergeSpans(a, b SpanList) SpanList {
 	merged := SpanList{floor: a.floor, IsComplete: a.IsComplete && b.IsComplete, Err: cmp.Or(a.Err, b.Err)}
 	if a.floor.IsBefore(b.floor) {
@@ -81,7 +115,7 @@ func mergeSpans(a, b SpanList) SpanList {
 	}
 	for _, span := range slices.Concat(a.Spans, b.Spans) {
 		if !span.First.IsBefore(merged.floor) {
-			merged.Spans = append(merged.Spans, Span{span.First, protocol.MakeEndLocation(span.First.Height)})
+			merged.Spans = append(merged.Spans, span)
 		}
 	}
 	slices.SortFunc(merged.Spans, func(a, b Span) int { return cmp.Compare(b.First.Pack(), a.First.Pack()) })

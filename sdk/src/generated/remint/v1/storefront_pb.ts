@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file remint/v1/storefront.proto.
  */
 export const file_remint_v1_storefront: GenFile = /*@__PURE__*/
-  fileDesc("ChpyZW1pbnQvdjEvc3RvcmVmcm9udC5wcm90bxIJcmVtaW50LnYxIiUKBFBhZ2USDgoGY3Vyc29yGAEgASgJEg0KBWxpbWl0GAIgASgNImMKB0l0ZW1Sb3cSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQSDQoFb3duZXIYAyABKAQSEgoFcHJpY2UYBCABKARIAIgBARINCgVwcm9vZhgFIAEoDEIICgZfcHJpY2UiVwoQTGlzdEl0ZW1zUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZRITCgt3aXRoX3Byb29mcxgDIAEoCCJzChFMaXN0SXRlbXNSZXNwb25zZRIhCgVpdGVtcxgBIAMoCzISLnJlbWludC52MS5JdGVtUm93EhMKC25leHRfY3Vyc29yGAIgASgJEg4KBmhlaWdodBgDIAEoBBIWCg5pbmRleGVkX2hlaWdodBgEIAEoBCJXChNMaXN0TGlzdGluZ3NSZXF1ZXN0EgwKBGRyb3AYASABKAQSHQoEcGFnZRgCIAEoCzIPLnJlbWludC52MS5QYWdlEhMKC3dpdGhfcHJvb2ZzGAMgASgIInYKFExpc3RMaXN0aW5nc1Jlc3BvbnNlEiEKBWl0ZW1zGAEgAygLMhIucmVtaW50LnYxLkl0ZW1Sb3cSEwoLbmV4dF9jdXJzb3IYAiABKAkSDgoGaGVpZ2h0GAMgASgEEhYKDmluZGV4ZWRfaGVpZ2h0GAQgASgEIjEKEExpc3REcm9wc1JlcXVlc3QSHQoEcGFnZRgBIAEoCzIPLnJlbWludC52MS5QYWdlIk8KEUxpc3REcm9wc1Jlc3BvbnNlEg0KBWRyb3BzGAEgAygEEhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEIoQDCgVFdmVudBIOCgZjdXJzb3IYASABKAkSFgoOdHJhbnNhY3Rpb25faWQYAiABKAwSEwoLdHJhbnNhY3Rpb24YAyABKAwSDwoHYWNjb3VudBgEIAEoBBINCgVub25jZRgFIAEoBBIUCgdzcG9uc29yGBQgASgESACIAQESJwoJb3BlcmF0aW9uGAYgASgLMhQucmVtaW50LnYxLk9wZXJhdGlvbhIpCgdvdXRjb21lGAcgASgLMhgucmVtaW50LnYxLlNlYWxlZE91dGNvbWUSDwoHdGltZV9tcxgIIAEoBBIdCgRzYWxlGAkgASgLMg8ucmVtaW50LnYxLlNhbGUSIQoGZXNjcm93GB4gASgLMhEucmVtaW50LnYxLkVzY3JvdxIVCg1hbW91bnRzX3Byb29mGB8gASgMEhAKA2ZlZRggIAEoBEgBiAEBEiQKCm9wZXJhdGlvbnMYKCADKAsyEC5yZW1pbnQudjEuRXZlbnRCCgoIX3Nwb25zb3JCBgoEX2ZlZSLlBQoJT3BlcmF0aW9uEgoKAm9wGAEgASgJEg8KAnRvGAIgASgESACIAQESEwoGYW1vdW50GAMgASgESAGIAQESEQoEZHJvcBgEIAEoBEgCiAEBEhMKBnNlcmlhbBgFIAEoBEgDiAEBEhIKBXByaWNlGAYgASgESASIAQESFgoJbWF4X3ByaWNlGAcgASgESAWIAQESEwoGc3VwcGx5GAggASgESAaIAQESEgoFbGltaXQYCSABKARIB4gBARIYCgtyb3lhbHR5X2JwcxgKIAEoBEgIiAEBEhoKDXN0YXJ0X3RpbWVfbXMYCyABKARICYgBARISCgpwdWJsaWNfa2V5GAwgASgMEgsKA2tleRgUIAEoDBIVCghkZWxheV9tcxgVIAEoBEgKiAEBEhAKCG1ldGFkYXRhGA0gASgMEhQKB2NyZWF0b3IYDiABKARIC4gBARIVCghjb3NpZ25lchgeIAEoBEgMiAEBEhgKC2VuZF90aW1lX21zGB8gASgESA2IAQESEgoFZW50cnkYICABKARIDogBARIMCgRzZWFsGCEgASgMEhEKCXJlZmVyZW5jZRgiIAEoCRIYCgtwZXJtaXNzaW9ucxgoIAEoBEgPiAEBEhgKC2RhaWx5X2xpbWl0GCkgASgESBCIAQESFgoJdGhyZXNob2xkGCogASgESBGIAQFCBQoDX3RvQgkKB19hbW91bnRCBwoFX2Ryb3BCCQoHX3NlcmlhbEIICgZfcHJpY2VCDAoKX21heF9wcmljZUIJCgdfc3VwcGx5QggKBl9saW1pdEIOCgxfcm95YWx0eV9icHNCEAoOX3N0YXJ0X3RpbWVfbXNCCwoJX2RlbGF5X21zQgoKCF9jcmVhdG9yQgsKCV9jb3NpZ25lckIOCgxfZW5kX3RpbWVfbXNCCAoGX2VudHJ5Qg4KDF9wZXJtaXNzaW9uc0IOCgxfZGFpbHlfbGltaXRCDAoKX3RocmVzaG9sZCKEAQoEU2FsZRIOCgZzZWxsZXIYASABKAQSDQoFcHJpY2UYAiABKAQSDQoFYnV5ZXIYAyABKAQSDwoHY3JlYXRvchgEIAEoBBIPCgdyb3lhbHR5GAUgASgEEhMKC21hcmtldHBsYWNlGAYgASgEEhcKD21hcmtldHBsYWNlX2ZlZRgHIAEoBCIpCgZFc2Nyb3cSDwoHYWNjb3VudBgBIAEoBBIOCgZhbW91bnQYAiABKAQiRAoWTGlzdEtleUFjY291bnRzUmVxdWVzdBILCgNrZXkYASABKAwSHQoEcGFnZRgCIAEoCzIPLnJlbWludC52MS5QYWdlIlgKF0xpc3RLZXlBY2NvdW50c1Jlc3BvbnNlEhAKCGFjY291bnRzGAEgAygEEhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEIo8BChdMaXN0VHJhbnNhY3Rpb25zUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZRIVCg13aXRoX3JlY2VpcHRzGAMgASgIEhUKDXdpdGhfZWFybmluZ3MYBCABKAgSFgoOd2l0aF9zcG9uc29yZWQYBSABKAgiaQoYTGlzdFRyYW5zYWN0aW9uc1Jlc3BvbnNlEiAKBmV2ZW50cxgBIAMoCzIQLnJlbWludC52MS5FdmVudBITCgtuZXh0X2N1cnNvchgCIAEoCRIWCg5pbmRleGVkX2hlaWdodBgDIAEoBCJsChZMaXN0SXRlbUhpc3RvcnlSZXF1ZXN0EgwKBGRyb3AYASABKAQSDgoGc2VyaWFsGAIgASgEEh0KBHBhZ2UYAyABKAsyDy5yZW1pbnQudjEuUGFnZRIVCg13aXRoX3JlY2VpcHRzGAQgASgIImgKF0xpc3RJdGVtSGlzdG9yeVJlc3BvbnNlEiAKBmV2ZW50cxgBIAMoCzIQLnJlbWludC52MS5FdmVudBITCgtuZXh0X2N1cnNvchgCIAEoCRIWCg5pbmRleGVkX2hlaWdodBgDIAEoBCJEChJMaXN0UGF5b3V0c1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIdCgRwYWdlGAIgASgLMg8ucmVtaW50LnYxLlBhZ2UiZgoTTGlzdFBheW91dHNSZXNwb25zZRIiCgdwYXlvdXRzGAEgAygLMhEucmVtaW50LnYxLlBheW91dBITCgtuZXh0X2N1cnNvchgCIAEoCRIWCg5pbmRleGVkX2hlaWdodBgDIAEoBCJzCgZQYXlvdXQSDQoFZXBvY2gYASABKAQSDgoGaGVpZ2h0GAIgASgEEg8KB3RpbWVfbXMYAyABKAQSDgoGYW1vdW50GAQgASgEEhIKCnBvb2xfcHJvb2YYBSABKAwSFQoNYWNjb3VudF9wcm9vZhgGIAEoDCIvChVHZXRUcmFuc2FjdGlvblJlcXVlc3QSFgoOdHJhbnNhY3Rpb25faWQYASABKAwiOQoWR2V0VHJhbnNhY3Rpb25SZXNwb25zZRIfCgVldmVudBgBIAEoCzIQLnJlbWludC52MS5FdmVudCKpAQoTU3RyZWFtRXZlbnRzUmVxdWVzdBIOCgZjdXJzb3IYASABKAkSFAoHYWNjb3VudBgCIAEoBEgAiAEBEhEKBGRyb3AYAyABKARIAYgBARIVCg13aXRoX3JlY2VpcHRzGAQgASgIEhUKDXdpdGhfZWFybmluZ3MYBSABKAgSFgoOd2l0aF9zcG9uc29yZWQYBiABKAhCCgoIX2FjY291bnRCBwoFX2Ryb3AibwoUU3RyZWFtRXZlbnRzUmVzcG9uc2USIAoGZXZlbnRzGAEgAygLMhAucmVtaW50LnYxLkV2ZW50Eg4KBmN1cnNvchgCIAEoCRIlCghwcm9ncmVzcxgDIAEoCzITLnJlbWludC52MS5Qcm9ncmVzczL9BQoRU3RvcmVmcm9udFNlcnZpY2USRgoJTGlzdEl0ZW1zEhsucmVtaW50LnYxLkxpc3RJdGVtc1JlcXVlc3QaHC5yZW1pbnQudjEuTGlzdEl0ZW1zUmVzcG9uc2USTwoMTGlzdExpc3RpbmdzEh4ucmVtaW50LnYxLkxpc3RMaXN0aW5nc1JlcXVlc3QaHy5yZW1pbnQudjEuTGlzdExpc3RpbmdzUmVzcG9uc2USRgoJTGlzdERyb3BzEhsucmVtaW50LnYxLkxpc3REcm9wc1JlcXVlc3QaHC5yZW1pbnQudjEuTGlzdERyb3BzUmVzcG9uc2USWAoPTGlzdEtleUFjY291bnRzEiEucmVtaW50LnYxLkxpc3RLZXlBY2NvdW50c1JlcXVlc3QaIi5yZW1pbnQudjEuTGlzdEtleUFjY291bnRzUmVzcG9uc2USWwoQTGlzdFRyYW5zYWN0aW9ucxIiLnJlbWludC52MS5MaXN0VHJhbnNhY3Rpb25zUmVxdWVzdBojLnJlbWludC52MS5MaXN0VHJhbnNhY3Rpb25zUmVzcG9uc2USWAoPTGlzdEl0ZW1IaXN0b3J5EiEucmVtaW50LnYxLkxpc3RJdGVtSGlzdG9yeVJlcXVlc3QaIi5yZW1pbnQudjEuTGlzdEl0ZW1IaXN0b3J5UmVzcG9uc2USTAoLTGlzdFBheW91dHMSHS5yZW1pbnQudjEuTGlzdFBheW91dHNSZXF1ZXN0Gh4ucmVtaW50LnYxLkxpc3RQYXlvdXRzUmVzcG9uc2USVQoOR2V0VHJhbnNhY3Rpb24SIC5yZW1pbnQudjEuR2V0VHJhbnNhY3Rpb25SZXF1ZXN0GiEucmVtaW50LnYxLkdldFRyYW5zYWN0aW9uUmVzcG9uc2USUQoMU3RyZWFtRXZlbnRzEh4ucmVtaW50LnYxLlN0cmVhbUV2ZW50c1JlcXVlc3QaHy5yZW1pbnQudjEuU3RyZWFtRXZlbnRzUmVzcG9uc2UwAUIxWi9naXRodWIuY29tL3JlbWludC9yZW1pbnQvYXBpL3JlbWludC92MTtyZW1pbnR2MWIGcHJvdG8z", [file_remint_v1_ledger]);
+  fileDesc("ChpyZW1pbnQvdjEvc3RvcmVmcm9udC5wcm90bxIJcmVtaW50LnYxIiUKBFBhZ2USDgoGY3Vyc29yGAEgASgJEg0KBWxpbWl0GAIgASgNImMKB0l0ZW1Sb3cSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQSDQoFb3duZXIYAyABKAQSEgoFcHJpY2UYBCABKARIAIgBARINCgVwcm9vZhgFIAEoDEIICgZfcHJpY2UikgEKEExpc3RJdGVtc1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIdCgRwYWdlGAIgASgLMg8ucmVtaW50LnYxLlBhZ2USEwoLd2l0aF9wcm9vZnMYAyABKAgSGQoRd2l0aF9jb21wbGV0ZW5lc3MYMiABKAgSEwoGaGVpZ2h0GDMgASgESACIAQFCCQoHX2hlaWdodCKhAQoRTGlzdEl0ZW1zUmVzcG9uc2USIQoFaXRlbXMYASADKAsyEi5yZW1pbnQudjEuSXRlbVJvdxITCgtuZXh0X2N1cnNvchgCIAEoCRIOCgZoZWlnaHQYAyABKAQSFgoOaW5kZXhlZF9oZWlnaHQYBCABKAQSFgoOY291bnRlcnNfcHJvb2YYMiABKAwSFAoMc3RhdHVzX3Byb29mGDMgASgMIlcKE0xpc3RMaXN0aW5nc1JlcXVlc3QSDAoEZHJvcBgBIAEoBBIdCgRwYWdlGAIgASgLMg8ucmVtaW50LnYxLlBhZ2USEwoLd2l0aF9wcm9vZnMYAyABKAgidgoUTGlzdExpc3RpbmdzUmVzcG9uc2USIQoFaXRlbXMYASADKAsyEi5yZW1pbnQudjEuSXRlbVJvdxITCgtuZXh0X2N1cnNvchgCIAEoCRIOCgZoZWlnaHQYAyABKAQSFgoOaW5kZXhlZF9oZWlnaHQYBCABKAQiMQoQTGlzdERyb3BzUmVxdWVzdBIdCgRwYWdlGAEgASgLMg8ucmVtaW50LnYxLlBhZ2UiTwoRTGlzdERyb3BzUmVzcG9uc2USDQoFZHJvcHMYASADKAQSEwoLbmV4dF9jdXJzb3IYAiABKAkSFgoOaW5kZXhlZF9oZWlnaHQYAyABKAQihAMKBUV2ZW50Eg4KBmN1cnNvchgBIAEoCRIWCg50cmFuc2FjdGlvbl9pZBgCIAEoDBITCgt0cmFuc2FjdGlvbhgDIAEoDBIPCgdhY2NvdW50GAQgASgEEg0KBW5vbmNlGAUgASgEEhQKB3Nwb25zb3IYFCABKARIAIgBARInCglvcGVyYXRpb24YBiABKAsyFC5yZW1pbnQudjEuT3BlcmF0aW9uEikKB291dGNvbWUYByABKAsyGC5yZW1pbnQudjEuU2VhbGVkT3V0Y29tZRIPCgd0aW1lX21zGAggASgEEh0KBHNhbGUYCSABKAsyDy5yZW1pbnQudjEuU2FsZRIhCgZlc2Nyb3cYHiABKAsyES5yZW1pbnQudjEuRXNjcm93EhUKDWFtb3VudHNfcHJvb2YYHyABKAwSEAoDZmVlGCAgASgESAGIAQESJAoKb3BlcmF0aW9ucxgoIAMoCzIQLnJlbWludC52MS5FdmVudEIKCghfc3BvbnNvckIGCgRfZmVlIuUFCglPcGVyYXRpb24SCgoCb3AYASABKAkSDwoCdG8YAiABKARIAIgBARITCgZhbW91bnQYAyABKARIAYgBARIRCgRkcm9wGAQgASgESAKIAQESEwoGc2VyaWFsGAUgASgESAOIAQESEgoFcHJpY2UYBiABKARIBIgBARIWCgltYXhfcHJpY2UYByABKARIBYgBARITCgZzdXBwbHkYCCABKARIBogBARISCgVsaW1pdBgJIAEoBEgHiAEBEhgKC3JveWFsdHlfYnBzGAogASgESAiIAQESGgoNc3RhcnRfdGltZV9tcxgLIAEoBEgJiAEBEhIKCnB1YmxpY19rZXkYDCABKAwSCwoDa2V5GBQgASgMEhUKCGRlbGF5X21zGBUgASgESAqIAQESEAoIbWV0YWRhdGEYDSABKAwSFAoHY3JlYXRvchgOIAEoBEgLiAEBEhUKCGNvc2lnbmVyGB4gASgESAyIAQESGAoLZW5kX3RpbWVfbXMYHyABKARIDYgBARISCgVlbnRyeRggIAEoBEgOiAEBEgwKBHNlYWwYISABKAwSEQoJcmVmZXJlbmNlGCIgASgJEhgKC3Blcm1pc3Npb25zGCggASgESA+IAQESGAoLZGFpbHlfbGltaXQYKSABKARIEIgBARIWCgl0aHJlc2hvbGQYKiABKARIEYgBAUIFCgNfdG9CCQoHX2Ftb3VudEIHCgVfZHJvcEIJCgdfc2VyaWFsQggKBl9wcmljZUIMCgpfbWF4X3ByaWNlQgkKB19zdXBwbHlCCAoGX2xpbWl0Qg4KDF9yb3lhbHR5X2Jwc0IQCg5fc3RhcnRfdGltZV9tc0ILCglfZGVsYXlfbXNCCgoIX2NyZWF0b3JCCwoJX2Nvc2lnbmVyQg4KDF9lbmRfdGltZV9tc0IICgZfZW50cnlCDgoMX3Blcm1pc3Npb25zQg4KDF9kYWlseV9saW1pdEIMCgpfdGhyZXNob2xkIoQBCgRTYWxlEg4KBnNlbGxlchgBIAEoBBINCgVwcmljZRgCIAEoBBINCgVidXllchgDIAEoBBIPCgdjcmVhdG9yGAQgASgEEg8KB3JveWFsdHkYBSABKAQSEwoLbWFya2V0cGxhY2UYBiABKAQSFwoPbWFya2V0cGxhY2VfZmVlGAcgASgEIikKBkVzY3JvdxIPCgdhY2NvdW50GAEgASgEEg4KBmFtb3VudBgCIAEoBCJEChZMaXN0S2V5QWNjb3VudHNSZXF1ZXN0EgsKA2tleRgBIAEoDBIdCgRwYWdlGAIgASgLMg8ucmVtaW50LnYxLlBhZ2UiWAoXTGlzdEtleUFjY291bnRzUmVzcG9uc2USEAoIYWNjb3VudHMYASADKAQSEwoLbmV4dF9jdXJzb3IYAiABKAkSFgoOaW5kZXhlZF9oZWlnaHQYAyABKAQiqgEKF0xpc3RUcmFuc2FjdGlvbnNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSHQoEcGFnZRgCIAEoCzIPLnJlbWludC52MS5QYWdlEhUKDXdpdGhfcmVjZWlwdHMYAyABKAgSFQoNd2l0aF9lYXJuaW5ncxgEIAEoCBIWCg53aXRoX3Nwb25zb3JlZBgFIAEoCBIZChF3aXRoX2NvbXBsZXRlbmVzcxgyIAEoCCKYAQoYTGlzdFRyYW5zYWN0aW9uc1Jlc3BvbnNlEiAKBmV2ZW50cxgBIAMoCzIQLnJlbWludC52MS5FdmVudBITCgtuZXh0X2N1cnNvchgCIAEoCRIWCg5pbmRleGVkX2hlaWdodBgDIAEoBBItCgxjb21wbGV0ZW5lc3MYMiABKAsyFy5yZW1pbnQudjEuSGlzdG9yeVByb29mIl4KDEhpc3RvcnlQcm9vZhINCgV1cHBlchgBIAEoDBINCgVsb3dlchgCIAEoDBIOCgZvcmlnaW4YAyABKAwSDgoGc3RhdHVzGAQgASgMEhAKCHByb2dyZXNzGAUgASgMIocBChZMaXN0SXRlbUhpc3RvcnlSZXF1ZXN0EgwKBGRyb3AYASABKAQSDgoGc2VyaWFsGAIgASgEEh0KBHBhZ2UYAyABKAsyDy5yZW1pbnQudjEuUGFnZRIVCg13aXRoX3JlY2VpcHRzGAQgASgIEhkKEXdpdGhfY29tcGxldGVuZXNzGDIgASgIIpcBChdMaXN0SXRlbUhpc3RvcnlSZXNwb25zZRIgCgZldmVudHMYASADKAsyEC5yZW1pbnQudjEuRXZlbnQSEwoLbmV4dF9jdXJzb3IYAiABKAkSFgoOaW5kZXhlZF9oZWlnaHQYAyABKAQSLQoMY29tcGxldGVuZXNzGDIgASgLMhcucmVtaW50LnYxLkhpc3RvcnlQcm9vZiJEChJMaXN0UGF5b3V0c1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIdCgRwYWdlGAIgASgLMg8ucmVtaW50LnYxLlBhZ2UiZgoTTGlzdFBheW91dHNSZXNwb25zZRIiCgdwYXlvdXRzGAEgAygLMhEucmVtaW50LnYxLlBheW91dBITCgtuZXh0X2N1cnNvchgCIAEoCRIWCg5pbmRleGVkX2hlaWdodBgDIAEoBCJzCgZQYXlvdXQSDQoFZXBvY2gYASABKAQSDgoGaGVpZ2h0GAIgASgEEg8KB3RpbWVfbXMYAyABKAQSDgoGYW1vdW50GAQgASgEEhIKCnBvb2xfcHJvb2YYBSABKAwSFQoNYWNjb3VudF9wcm9vZhgGIAEoDCIvChVHZXRUcmFuc2FjdGlvblJlcXVlc3QSFgoOdHJhbnNhY3Rpb25faWQYASABKAwiOQoWR2V0VHJhbnNhY3Rpb25SZXNwb25zZRIfCgVldmVudBgBIAEoCzIQLnJlbWludC52MS5FdmVudCKpAQoTU3RyZWFtRXZlbnRzUmVxdWVzdBIOCgZjdXJzb3IYASABKAkSFAoHYWNjb3VudBgCIAEoBEgAiAEBEhEKBGRyb3AYAyABKARIAYgBARIVCg13aXRoX3JlY2VpcHRzGAQgASgIEhUKDXdpdGhfZWFybmluZ3MYBSABKAgSFgoOd2l0aF9zcG9uc29yZWQYBiABKAhCCgoIX2FjY291bnRCBwoFX2Ryb3AibwoUU3RyZWFtRXZlbnRzUmVzcG9uc2USIAoGZXZlbnRzGAEgAygLMhAucmVtaW50LnYxLkV2ZW50Eg4KBmN1cnNvchgCIAEoCRIlCghwcm9ncmVzcxgDIAEoCzITLnJlbWludC52MS5Qcm9ncmVzczL9BQoRU3RvcmVmcm9udFNlcnZpY2USRgoJTGlzdEl0ZW1zEhsucmVtaW50LnYxLkxpc3RJdGVtc1JlcXVlc3QaHC5yZW1pbnQudjEuTGlzdEl0ZW1zUmVzcG9uc2USTwoMTGlzdExpc3RpbmdzEh4ucmVtaW50LnYxLkxpc3RMaXN0aW5nc1JlcXVlc3QaHy5yZW1pbnQudjEuTGlzdExpc3RpbmdzUmVzcG9uc2USRgoJTGlzdERyb3BzEhsucmVtaW50LnYxLkxpc3REcm9wc1JlcXVlc3QaHC5yZW1pbnQudjEuTGlzdERyb3BzUmVzcG9uc2USWAoPTGlzdEtleUFjY291bnRzEiEucmVtaW50LnYxLkxpc3RLZXlBY2NvdW50c1JlcXVlc3QaIi5yZW1pbnQudjEuTGlzdEtleUFjY291bnRzUmVzcG9uc2USWwoQTGlzdFRyYW5zYWN0aW9ucxIiLnJlbWludC52MS5MaXN0VHJhbnNhY3Rpb25zUmVxdWVzdBojLnJlbWludC52MS5MaXN0VHJhbnNhY3Rpb25zUmVzcG9uc2USWAoPTGlzdEl0ZW1IaXN0b3J5EiEucmVtaW50LnYxLkxpc3RJdGVtSGlzdG9yeVJlcXVlc3QaIi5yZW1pbnQudjEuTGlzdEl0ZW1IaXN0b3J5UmVzcG9uc2USTAoLTGlzdFBheW91dHMSHS5yZW1pbnQudjEuTGlzdFBheW91dHNSZXF1ZXN0Gh4ucmVtaW50LnYxLkxpc3RQYXlvdXRzUmVzcG9uc2USVQoOR2V0VHJhbnNhY3Rpb24SIC5yZW1pbnQudjEuR2V0VHJhbnNhY3Rpb25SZXF1ZXN0GiEucmVtaW50LnYxLkdldFRyYW5zYWN0aW9uUmVzcG9uc2USUQoMU3RyZWFtRXZlbnRzEh4ucmVtaW50LnYxLlN0cmVhbUV2ZW50c1JlcXVlc3QaHy5yZW1pbnQudjEuU3RyZWFtRXZlbnRzUmVzcG9uc2UwAUIxWi9naXRodWIuY29tL3JlbWludC9yZW1pbnQvYXBpL3JlbWludC92MTtyZW1pbnR2MWIGcHJvdG8z", [file_remint_v1_ledger]);
 
 /**
  * Page selects part of a list. A page may be short or empty before the end of the list: only an
@@ -102,6 +102,20 @@ export type ListItemsRequest = Message<"remint.v1.ListItemsRequest"> & {
    * @generated from field: bool with_proofs = 3;
    */
   withProofs: boolean;
+
+  /**
+   * Lists the items at one height, with the proof of their number. A row's proof may then have a later seal.
+   *
+   * @generated from field: bool with_completeness = 50;
+   */
+  withCompleteness: boolean;
+
+  /**
+   * With with_completeness: the height of the first page. The default is the latest.
+   *
+   * @generated from field: optional uint64 height = 51;
+   */
+  height?: bigint | undefined;
 };
 
 /**
@@ -138,6 +152,19 @@ export type ListItemsResponse = Message<"remint.v1.ListItemsResponse"> & {
    * @generated from field: uint64 indexed_height = 4;
    */
   indexedHeight: bigint;
+
+  /**
+   * With with_completeness: the value proofs, at height, of the account's counters and, if the genesis
+   * precedes rules version 6, of the counter status.
+   *
+   * @generated from field: bytes counters_proof = 50;
+   */
+  countersProof: Uint8Array;
+
+  /**
+   * @generated from field: bytes status_proof = 51;
+   */
+  statusProof: Uint8Array;
 };
 
 /**
@@ -667,6 +694,13 @@ export type ListTransactionsRequest = Message<"remint.v1.ListTransactionsRequest
    * @generated from field: bool with_sponsored = 5;
    */
   withSponsored: boolean;
+
+  /**
+   * Adds a HistoryProof. The page may then exceed its limit.
+   *
+   * @generated from field: bool with_completeness = 50;
+   */
+  withCompleteness: boolean;
 };
 
 /**
@@ -696,6 +730,11 @@ export type ListTransactionsResponse = Message<"remint.v1.ListTransactionsRespon
    * @generated from field: uint64 indexed_height = 3;
    */
   indexedHeight: bigint;
+
+  /**
+   * @generated from field: remint.v1.HistoryProof completeness = 50;
+   */
+  completeness?: HistoryProof | undefined;
 };
 
 /**
@@ -704,6 +743,58 @@ export type ListTransactionsResponse = Message<"remint.v1.ListTransactionsRespon
  */
 export const ListTransactionsResponseSchema: GenMessage<ListTransactionsResponse> = /*@__PURE__*/
   messageDesc(file_remint_v1_storefront, 15);
+
+/**
+ * HistoryProof shows that a page omits no event of rules version 6 or later. Each field is a value proof.
+ * The page starts at its cursor, or at the end of indexed_height. While the counters at that point
+ * are not 0, it consists of whole chunks, so it may have events after the cursor.
+ *
+ * @generated from message remint.v1.HistoryProof
+ */
+export type HistoryProof = Message<"remint.v1.HistoryProof"> & {
+  /**
+   * The counters of the account or item: the first write from the chunk of the start on, or else the state.
+   *
+   * @generated from field: bytes upper = 1;
+   */
+  upper: Uint8Array;
+
+  /**
+   * Unless upper counts no event: the write of those counters in the oldest chunk with a counted event.
+   *
+   * @generated from field: bytes lower = 2;
+   */
+  lower: Uint8Array;
+
+  /**
+   * For an item, if the page has no mint and either reaches the count 0 or ends the list: the item
+   * before the page's oldest chunk, or else at its start, in the form of upper.
+   *
+   * @generated from field: bytes origin = 3;
+   */
+  origin: Uint8Array;
+
+  /**
+   * For an item, if the genesis precedes rules version 6: the counter status in the state.
+   *
+   * @generated from field: bytes status = 4;
+   */
+  status: Uint8Array;
+
+  /**
+   * For an account's page without events before the end: a write of the account in a searched chunk.
+   *
+   * @generated from field: bytes progress = 5;
+   */
+  progress: Uint8Array;
+};
+
+/**
+ * Describes the message remint.v1.HistoryProof.
+ * Use `create(HistoryProofSchema)` to create a new message.
+ */
+export const HistoryProofSchema: GenMessage<HistoryProof> = /*@__PURE__*/
+  messageDesc(file_remint_v1_storefront, 16);
 
 /**
  * @generated from message remint.v1.ListItemHistoryRequest
@@ -728,6 +819,13 @@ export type ListItemHistoryRequest = Message<"remint.v1.ListItemHistoryRequest">
    * @generated from field: bool with_receipts = 4;
    */
   withReceipts: boolean;
+
+  /**
+   * As in ListTransactions.
+   *
+   * @generated from field: bool with_completeness = 50;
+   */
+  withCompleteness: boolean;
 };
 
 /**
@@ -735,7 +833,7 @@ export type ListItemHistoryRequest = Message<"remint.v1.ListItemHistoryRequest">
  * Use `create(ListItemHistoryRequestSchema)` to create a new message.
  */
 export const ListItemHistoryRequestSchema: GenMessage<ListItemHistoryRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 16);
+  messageDesc(file_remint_v1_storefront, 17);
 
 /**
  * @generated from message remint.v1.ListItemHistoryResponse
@@ -757,6 +855,11 @@ export type ListItemHistoryResponse = Message<"remint.v1.ListItemHistoryResponse
    * @generated from field: uint64 indexed_height = 3;
    */
   indexedHeight: bigint;
+
+  /**
+   * @generated from field: remint.v1.HistoryProof completeness = 50;
+   */
+  completeness?: HistoryProof | undefined;
 };
 
 /**
@@ -764,7 +867,7 @@ export type ListItemHistoryResponse = Message<"remint.v1.ListItemHistoryResponse
  * Use `create(ListItemHistoryResponseSchema)` to create a new message.
  */
 export const ListItemHistoryResponseSchema: GenMessage<ListItemHistoryResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 17);
+  messageDesc(file_remint_v1_storefront, 18);
 
 /**
  * @generated from message remint.v1.ListPayoutsRequest
@@ -786,7 +889,7 @@ export type ListPayoutsRequest = Message<"remint.v1.ListPayoutsRequest"> & {
  * Use `create(ListPayoutsRequestSchema)` to create a new message.
  */
 export const ListPayoutsRequestSchema: GenMessage<ListPayoutsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 18);
+  messageDesc(file_remint_v1_storefront, 19);
 
 /**
  * @generated from message remint.v1.ListPayoutsResponse
@@ -815,7 +918,7 @@ export type ListPayoutsResponse = Message<"remint.v1.ListPayoutsResponse"> & {
  * Use `create(ListPayoutsResponseSchema)` to create a new message.
  */
 export const ListPayoutsResponseSchema: GenMessage<ListPayoutsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 19);
+  messageDesc(file_remint_v1_storefront, 20);
 
 /**
  * Payout is an account's part of one division of the fee pool. It follows from the two proofs and
@@ -864,7 +967,7 @@ export type Payout = Message<"remint.v1.Payout"> & {
  * Use `create(PayoutSchema)` to create a new message.
  */
 export const PayoutSchema: GenMessage<Payout> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 20);
+  messageDesc(file_remint_v1_storefront, 21);
 
 /**
  * @generated from message remint.v1.GetTransactionRequest
@@ -881,7 +984,7 @@ export type GetTransactionRequest = Message<"remint.v1.GetTransactionRequest"> &
  * Use `create(GetTransactionRequestSchema)` to create a new message.
  */
 export const GetTransactionRequestSchema: GenMessage<GetTransactionRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 21);
+  messageDesc(file_remint_v1_storefront, 22);
 
 /**
  * @generated from message remint.v1.GetTransactionResponse
@@ -898,7 +1001,7 @@ export type GetTransactionResponse = Message<"remint.v1.GetTransactionResponse">
  * Use `create(GetTransactionResponseSchema)` to create a new message.
  */
 export const GetTransactionResponseSchema: GenMessage<GetTransactionResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 22);
+  messageDesc(file_remint_v1_storefront, 23);
 
 /**
  * @generated from message remint.v1.StreamEventsRequest
@@ -949,7 +1052,7 @@ export type StreamEventsRequest = Message<"remint.v1.StreamEventsRequest"> & {
  * Use `create(StreamEventsRequestSchema)` to create a new message.
  */
 export const StreamEventsRequestSchema: GenMessage<StreamEventsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 23);
+  messageDesc(file_remint_v1_storefront, 24);
 
 /**
  * The first response is sent at once, and later ones at least once a second, also without events.
@@ -980,11 +1083,11 @@ export type StreamEventsResponse = Message<"remint.v1.StreamEventsResponse"> & {
  * Use `create(StreamEventsResponseSchema)` to create a new message.
  */
 export const StreamEventsResponseSchema: GenMessage<StreamEventsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 24);
+  messageDesc(file_remint_v1_storefront, 25);
 
 /**
- * StorefrontService answers from a gateway's indexes. Each row can be proven, but a list is only
- * indexed: no proof shows that the gateway omitted nothing.
+ * StorefrontService answers from a gateway's indexes. Each row can be proven. Histories and the items of an
+ * account can also be proven complete, whereas a gateway can omit rows of the other lists.
  *
  * @generated from service remint.v1.StorefrontService
  */
