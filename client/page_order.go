@@ -1,12 +1,9 @@
 package client
 
 import (
-	"math"
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/remint/remint/internal/protocol"
 )
 
 // pageOrder is the order of a list. A position is the sort key of a row. A cursor is the position at which its
@@ -21,16 +18,11 @@ var (
 	itemOrder    = pageOrder[ItemRow]{getPosition: func(row ItemRow) []uint64 { return []uint64{row.Drop, row.Serial} }}
 	listingOrder = pageOrder[ItemRow]{getPosition: func(row ItemRow) []uint64 { return []uint64{*row.Price, row.Serial} }}
 	payoutOrder  = pageOrder[Payout]{func(row Payout) []uint64 { return []uint64{row.Epoch} }, true}
-	eventOrder   = pageOrder[Event]{func(row Event) []uint64 { return convertLocation(row.location) }, true}
 )
-
-func convertLocation(location protocol.Location) []uint64 {
-	return []uint64{location.Height, uint64(location.ChunkIndex), uint64(location.Index)}
-}
 
 // parsePosition returns nil for an empty or malformed cursor.
 func parsePosition(cursor string) (position []uint64) {
-	for _, part := range strings.SplitN(cursor, ".", 3) {
+	for _, part := range strings.SplitN(cursor, ".", 4) {
 		number, err := strconv.ParseUint(part, 10, 64)
 		if err != nil {
 			return nil
@@ -40,18 +32,20 @@ func parsePosition(cursor string) (position []uint64) {
 	return position
 }
 
-// comparePositions is negative if a precedes b in the list. A height alone is the end of that height.
+// comparePositions is negative if a precedes b in the list.
 func (o pageOrder[Row]) comparePositions(a, b []uint64) int {
-	if !o.isDescending {
-		return slices.Compare(a, b)
+	if o.isDescending {
+		return slices.Compare(b, a)
 	}
-	padding := []uint64{math.MaxUint64, math.MaxUint64}
-	return slices.Compare(slices.Concat(b, padding)[:3], slices.Concat(a, padding)[:3])
+	return slices.Compare(a, b)
 }
 
 // checkPage returns ErrInvalidProof unless the rows of page are in order from cursor, and its NextCursor follows
-// both. No row can then appear in two pages.
+// both. No row can then appear in two pages. Each page before the end must have a row, so that every list ends.
 func (o pageOrder[Row]) checkPage(cursor string, page Page[Row]) error {
+	if len(page.Rows)+page.UnknownCount == 0 && page.NextCursor != "" {
+		return newProofError("the page at cursor %q has no row, but does not end the list", cursor)
+	}
 	previous := parsePosition(cursor)
 	for index, row := range page.Rows {
 		position := o.getPosition(row)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,7 +16,6 @@ import (
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/ledgertest"
 )
 
@@ -32,44 +30,6 @@ func startReplacing(t *testing.T, ledger *ledgertest.Ledger, procedure string, h
 	return server.URL
 }
 
-func startHistory(t *testing.T, ledger *ledgertest.Ledger, getPage func(cursor string) (nextCursor string, _ []*remintv1.Event)) string {
-	const procedure = remintv1connect.StorefrontServiceListTransactionsProcedure
-	return startReplacing(t, ledger, procedure, connect.NewUnaryHandlerSimple(procedure,
-		func(_ context.Context, request *remintv1.ListTransactionsRequest) (*remintv1.ListTransactionsResponse, error) {
-			nextCursor, events := getPage(request.Page.Cursor)
-			return &remintv1.ListTransactionsResponse{Events: events, NextCursor: nextCursor, IndexedHeight: 999}, nil
-		}))
-}
-
-func TestPageLiesBetweenItsCursors(t *testing.T) {
-	ledger := ledgertest.New()
-	events := sealTransfers(t, ledger)[1:2] // Its position is 3.0.0.
-	for _, test := range []struct {
-		cursor, nextCursor string
-		events             []*remintv1.Event
-		isValid            bool
-	}{
-		{"", "2", events, true},
-		{"3", "2.5.0", events, true},
-		{"3.0.0", "", events, true},
-		{"3", "3.0.0", nil, true},
-		{"2", "", events, false},
-		{"", "3.0.0", events, false},
-		{"", "3", events, false},
-		{"3", "3", nil, false},
-		{"3", "4", nil, false},
-		{"", "x", nil, false},
-	} {
-		url := startHistory(t, ledger, func(string) (string, []*remintv1.Event) { return test.nextCursor, test.events })
-		_, err := openClient(t, ledger, url).ListTransactions(makeContext(t), 1, client.PageRequest{Cursor: test.cursor})
-		if test.isValid {
-			require.NoError(t, err, "%+v", test)
-		} else {
-			require.ErrorIs(t, err, client.ErrInvalidProof, "%+v", test)
-		}
-	}
-}
-
 func TestItemsFollowTheirCursor(t *testing.T) {
 	ledger := ledgertest.New()
 	c := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{})) // It ignores cursors.
@@ -79,209 +39,88 @@ func TestItemsFollowTheirCursor(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrInvalidProof)
 }
 
-func TestEndlessEmptyPagesYieldToAnotherGateway(t *testing.T) {
-	ledger := ledgertest.New()
-	sealTransfers(t, ledger)
-	endless := startHistory(t, ledger, func(cursor string) (string, []*remintv1.Event) {
-		height, _ := strconv.Atoi(cursor)
-		return strconv.Itoa(height - 1), nil
-	})
-	c := openClient(t, ledger, endless, startGateway(t, ledger, ledgertest.Faults{}))
-	page, err := c.ListTransactions(makeContext(t), 1, client.PageRequest{Cursor: "999999"})
-	require.NoError(t, err)
-	require.Len(t, page.Rows, 3)
-}
-
-// listSparseHistory returns the rows of a history whose preferred gateway has events after emptyPageCount empty pages,
-// and whose other gateway answers with getOtherPage.
-func listSparseHistory(
-	t *testing.T, ledger *ledgertest.Ledger, events []*remintv1.Event, emptyPageCount int,
-	getOtherPage func(cursor string) (string, []*remintv1.Event),
-) (rows []client.Event) {
-	const eventHeight = 9
-	sparse := startHistory(t, ledger, func(cursor string) (string, []*remintv1.Event) {
-		switch height, _ := strconv.Atoi(cursor); {
-		case height > eventHeight:
-			return strconv.Itoa(height - 1), nil
-		case height == eventHeight:
-			return "", events
-		}
-		return "", nil
-	})
-	gateways := []string{sparse, startHistory(t, ledger, getOtherPage)}
-	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, PreferredCount: 1, SilenceTimeout: time.Minute})
-	require.NoError(t, err)
-	t.Cleanup(c.Close)
-	for cursor := strconv.Itoa(eventHeight + emptyPageCount); cursor != ""; {
-		page, err := c.ListTransactions(makeContext(t), 1, client.PageRequest{Cursor: cursor})
-		require.NoError(t, err)
-		rows, cursor = append(rows, page.Rows...), page.NextCursor
-	}
-	return rows
-}
-
-func endHistory(string) (string, []*remintv1.Event) { return "", nil }
-
-func TestOtherGatewayCannotEndTheListOfThePreferredOne(t *testing.T) {
-	ledger := ledgertest.New()
-	events := sealTransfers(t, ledger)
-	newestFirst := []*remintv1.Event{events[1], events[0]}
-	skipAhead := func(string) (string, []*remintv1.Event) { return "1", nil }
-	skipRow := func(string) (string, []*remintv1.Event) { return "", events[:1] }
-	for _, emptyPageCount := range []int{1, 100} {
-		require.Len(t, listSparseHistory(t, ledger, newestFirst, emptyPageCount, endHistory), 2)
-		require.Len(t, listSparseHistory(t, ledger, newestFirst, emptyPageCount, skipAhead), 2)
-		require.Len(t, listSparseHistory(t, ledger, newestFirst, emptyPageCount, skipRow), 2)
-	}
-}
-
-func TestMergedPagesHaveTheirLowestIndexedHeight(t *testing.T) {
-	ledger := ledgertest.New()
-	const procedure = remintv1connect.StorefrontServiceListTransactionsProcedure
-	advancing := startReplacing(t, ledger, procedure, connect.NewUnaryHandlerSimple(procedure,
-		func(_ context.Context, request *remintv1.ListTransactionsRequest) (*remintv1.ListTransactionsResponse, error) {
-			if request.Page.Cursor == "" {
-				return &remintv1.ListTransactionsResponse{NextCursor: "5", IndexedHeight: 10}, nil
-			}
-			return &remintv1.ListTransactionsResponse{IndexedHeight: 11}, nil
+// startDropList serves the list of drops, whose completeness is a claim, with getPage.
+func startDropList(t *testing.T, ledger *ledgertest.Ledger, getPage func(cursor string) (nextCursor string, drops []uint64)) string {
+	const procedure = remintv1connect.StorefrontServiceListDropsProcedure
+	return startReplacing(t, ledger, procedure, connect.NewUnaryHandlerSimple(procedure,
+		func(_ context.Context, request *remintv1.ListDropsRequest) (*remintv1.ListDropsResponse, error) {
+			nextCursor, drops := getPage(request.Page.Cursor)
+			return &remintv1.ListDropsResponse{Drops: drops, NextCursor: nextCursor, IndexedHeight: 999}, nil
 		}))
-	gateways := []string{advancing, startHistory(t, ledger, endHistory)}
-	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, PreferredCount: 1, SilenceTimeout: time.Minute})
-	require.NoError(t, err)
-	t.Cleanup(c.Close)
-	page, err := c.ListTransactions(makeContext(t), 1, client.PageRequest{})
-	require.NoError(t, err)
-	require.Empty(t, page.NextCursor)
-	require.EqualValues(t, 10, page.IndexedHeight)
 }
 
-func TestOtherGatewayCannotEndAListAfterManyEmptyPages(t *testing.T) {
+func TestPageLiesBetweenItsCursors(t *testing.T) {
 	ledger := ledgertest.New()
-	var checkErr error
-	if len(listSparseHistory(t, ledger, sealTransfers(t, ledger)[:1], 1024, endHistory)) == 0 {
-		checkErr = errors.New("the list lacks the row of the preferred gateway")
-	}
-	knownissue.ExpectFailure(t, checkErr)
-}
-
-// listBesideASlowGateway returns the first page of a call whose preferred gateway cannot send 1,024 empty pages in time.
-func listBesideASlowGateway(t *testing.T) client.Page[client.Event] {
-	ledger := ledgertest.New()
-	slow := startHistory(t, ledger, func(cursor string) (string, []*remintv1.Event) {
-		time.Sleep(50 * time.Millisecond)
-		height, _ := strconv.Atoi(cursor)
-		return strconv.Itoa(height - 1), nil
-	})
-	gateways := []string{slow, startHistory(t, ledger, endHistory)}
-	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, PreferredCount: 1, SilenceTimeout: time.Minute})
-	require.NoError(t, err)
-	t.Cleanup(c.Close)
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-	defer cancel()
-	page, err := c.ListTransactions(ctx, 1, client.PageRequest{Cursor: "999999"})
-	require.NoError(t, err)
-	return page
-}
-
-func TestSlowGatewayReturnsItsCursorBeforeTheDeadline(t *testing.T) {
-	t.Parallel()
-	require.NotEmpty(t, listBesideASlowGateway(t).NextCursor)
-}
-
-// A client cannot tell this gateway from the honest one of the previous test.
-func TestSlowEndlessEmptyPagesYieldToAnotherGateway(t *testing.T) {
-	t.Parallel()
-	var checkErr error
-	if listBesideASlowGateway(t).NextCursor != "" {
-		checkErr = errors.New("the list continues, expected the other gateway's end")
-	}
-	knownissue.ExpectFailure(t, checkErr)
-}
-
-func TestTimeoutAfterAnEmptyPageDoesNotEndTheList(t *testing.T) {
-	ledger := ledgertest.New()
-	slow := startHistory(t, ledger, func(cursor string) (string, []*remintv1.Event) {
-		if cursor == "8" {
-			<-t.Context().Done()
+	ledger.Seal(signOperation(t, openClient(t, ledger), 1, client.CreateDrop(7, client.DropTerms{Supply: 1})).Bytes())
+	for _, test := range []struct {
+		cursor, nextCursor string
+		drops              []uint64
+		isValid            bool
+	}{
+		{"", "8", []uint64{0, 7}, true},
+		{"7", "", []uint64{7}, true},
+		{"8", "", nil, true},
+		{"", "", []uint64{7, 0}, false},
+		{"", "", []uint64{7, 7}, false},
+		{"8", "", []uint64{7}, false},
+		{"", "7", []uint64{7}, false},
+		{"", "x", []uint64{7}, false},
+		{"3", "4", nil, false},
+	} {
+		url := startDropList(t, ledger, func(string) (string, []uint64) { return test.nextCursor, test.drops })
+		page, err := openClient(t, ledger, url).ListDrops(makeContext(t), client.PageRequest{Cursor: test.cursor})
+		if test.isValid {
+			require.NoError(t, err, "%+v", test)
+			require.False(t, page.IsComplete)
+		} else {
+			require.ErrorIs(t, err, client.ErrInvalidProof, "%+v", test)
 		}
-		return "8", nil
-	})
-	gateways := []string{slow, startHistory(t, ledger, endHistory)}
-	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, PreferredCount: 1, SilenceTimeout: time.Minute})
-	require.NoError(t, err)
-	t.Cleanup(c.Close)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	page, err := c.ListTransactions(ctx, 1, client.PageRequest{Cursor: "9"})
-	require.True(t, err != nil || page.NextCursor == "8", "the list ends without an error")
+	}
 }
 
-func TestSilentGatewayDelaysOnlyOneEmptyPage(t *testing.T) {
-	ledger := ledgertest.New()
-	sparse := startHistory(t, ledger, func(cursor string) (string, []*remintv1.Event) {
-		height, _ := strconv.Atoi(cursor)
-		return strconv.Itoa(height - 1), nil
-	})
-	var requestCount atomic.Int64
-	silent := ledgertest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == remintv1connect.StorefrontServiceListTransactionsProcedure {
+// startAlteringHistory serves the histories of an honest gateway of ledger after alter, and counts the requests.
+func startAlteringHistory(t *testing.T, ledger *ledgertest.Ledger, requestCount *atomic.Int64, alter func(*remintv1.ListTransactionsResponse)) string {
+	const procedure = remintv1connect.StorefrontServiceListTransactionsProcedure
+	honest := remintv1connect.NewStorefrontServiceClient(http.DefaultClient, startGateway(t, ledger, ledgertest.Faults{}))
+	return startReplacing(t, ledger, procedure, connect.NewUnaryHandler(procedure,
+		func(ctx context.Context, request *connect.Request[remintv1.ListTransactionsRequest]) (*connect.Response[remintv1.ListTransactionsResponse], error) {
 			requestCount.Add(1)
-		}
-		select {
-		case <-request.Context().Done():
-		case <-t.Context().Done():
-		}
-	}))
-	silent.Start()
-	t.Cleanup(silent.Close)
-	config := client.Config{Gateways: []string{sparse, silent.URL}, PreferredCount: 1, SilenceTimeout: 500 * time.Millisecond}
-	c, err := client.New(ledger.GenesisFile, config)
-	require.NoError(t, err)
-	t.Cleanup(c.Close)
-	for cursor := "3"; cursor != "0"; {
-		page, err := c.ListTransactions(makeContext(t), 1, client.PageRequest{Cursor: cursor})
-		require.NoError(t, err)
-		cursor = page.NextCursor
-	}
-	require.LessOrEqual(t, requestCount.Load(), int64(1))
-}
-
-func TestSilentGatewayLeavesTimeAfterAnEmptyPage(t *testing.T) {
-	ledger := ledgertest.New()
-	sparse := startHistory(t, ledger, func(string) (string, []*remintv1.Event) { return "8", nil })
-	silent := startHistory(t, ledger, func(string) (string, []*remintv1.Event) {
-		<-t.Context().Done()
-		return "", nil
-	})
-	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: []string{sparse, silent}, PreferredCount: 1, SilenceTimeout: time.Minute})
-	require.NoError(t, err)
-	t.Cleanup(c.Close)
-	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
-	defer cancel()
-	page, err := c.ListTransactions(ctx, 1, client.PageRequest{Cursor: "9"})
-	require.NoError(t, err)
-	require.Equal(t, "8", page.NextCursor)
-	require.NoError(t, ctx.Err())
-}
-
-func TestOtherGatewaysAreComparedWithAnEmptyPageAtOnce(t *testing.T) {
-	ledger := ledgertest.New()
-	var requestCount atomic.Int64
-	startEmptyHistory := func(nextCursor string, minRequestCount int64) string {
-		return startHistory(t, ledger, func(string) (string, []*remintv1.Event) {
-			for requestCount.Add(1); requestCount.Load() < minRequestCount && t.Context().Err() == nil; {
-				time.Sleep(time.Millisecond)
+			response, err := honest.ListTransactions(ctx, connect.NewRequest(request.Msg))
+			if err != nil {
+				return nil, err
 			}
-			return nextCursor, nil
-		})
+			alter(response.Msg)
+			return connect.NewResponse(response.Msg), nil
+		}))
+}
+
+// No gateway can end a history early or keep it from ending, and one page suffices to tell.
+func TestEmptyPageOfAHistoryWithRowsIsRejectedAtOnce(t *testing.T) {
+	for _, rules := range []protocol.RulesVersion{protocol.Rules5, protocol.LatestRules} {
+		ledger := ledgertest.NewWithRules(rules)
+		sealTransfers(t, ledger)
+		for _, nextCursor := range []string{"3", ""} {
+			if rules < protocol.Rules6 && nextCursor == "" {
+				continue // The end of an older history is a claim.
+			}
+			var requestCount atomic.Int64
+			empty := startAlteringHistory(t, ledger, &requestCount, func(response *remintv1.ListTransactionsResponse) {
+				response.Events, response.NextCursor = nil, nextCursor
+			})
+			c, err := client.New(ledger.GenesisFile, client.Config{Gateways: []string{empty, startGateway(t, ledger, ledgertest.Faults{})}, PreferredCount: 1})
+			require.NoError(t, err)
+			t.Cleanup(c.Close)
+			page, err := c.ListTransactions(makeContext(t), 1, client.PageRequest{})
+			require.NoError(t, err)
+			require.Len(t, page.Rows, 3)
+			require.Empty(t, page.NextCursor)
+			require.Equal(t, rules >= protocol.Rules6, page.IsComplete)
+			require.EqualValues(t, 1, requestCount.Load())
+
+			_, err = openClient(t, ledger, empty).ListTransactions(makeContext(t), 1, client.PageRequest{})
+			require.ErrorIs(t, err, client.ErrInvalidProof)
+		}
 	}
-	gateways := []string{startEmptyHistory("8", 1), startEmptyHistory("6", 3), startEmptyHistory("7", 3)}
-	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: gateways, PreferredCount: 1, SilenceTimeout: time.Minute})
-	require.NoError(t, err)
-	t.Cleanup(c.Close)
-	page, err := c.ListTransactions(makeContext(t), 1, client.PageRequest{Cursor: "9"})
-	require.NoError(t, err)
-	require.Equal(t, "6", page.NextCursor)
 }
 
 func TestGatewayThatCannotTellGivesNoErrNotFound(t *testing.T) {

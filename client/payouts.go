@@ -32,7 +32,7 @@ func (c *Client) ListPayouts(ctx context.Context, account uint64, page PageReque
 		}
 		return verified, nil
 	}
-	return requestPage(ctx, c, storefront.ListPayouts, request, payoutOrder, verifyPage)
+	return requestClaimedPage(ctx, c, storefront.ListPayouts, request, payoutOrder, verifyPage)
 }
 
 // verifyPayout derives the payout of message from its proofs and the proven members.

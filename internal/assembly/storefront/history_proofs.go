@@ -134,6 +134,7 @@ func (p *historyPage) readCountedEvents(lists index.Lists, firstCountedHeight ui
 // readOlderEvents reads the events below the counted ones: a mint, or events under earlier rules.
 func (p *historyPage) readOlderEvents(lists index.Lists) (nextCursor string, err error) {
 	if p.history.Item != nil {
+		p.newest = p.newest.GetChunkEnd() // The mint may follow the cursor.
 		item, err := p.proveOrigin()
 		if err != nil || item.Height == 0 && (len(item.Value) == 0 || !p.service.hasOlderRules()) {
 			return "", err

@@ -30,19 +30,24 @@ func (g *gateway) listEvents(account *uint64) (selected []*remintv1.Event) {
 	return selected
 }
 
-// ListItems lists only the items of drop 0.
+// ListItems ignores the cursor and the limit.
 func (g *gateway) ListItems(_ context.Context, request *connect.Request[remintv1.ListItemsRequest]) (*connect.Response[remintv1.ListItemsResponse], error) {
 	g.ledger.mutex.Lock()
 	defer g.ledger.mutex.Unlock()
 	seal, trie := g.getState()
 	response := &remintv1.ListItemsResponse{Height: seal.Header.Height, IndexedHeight: seal.Header.Height}
-	for serial := range uint64(AccountCount) {
-		key := market.MakeItemKey(0, serial)
-		if bytes.HasPrefix(trie.Get(key).Value, market.Item{Owner: request.Msg.Account}.Encode()) {
-			proof := protocol.ValueProof{Seal: seal, StateProof: trie.Prove([]state.Key{key})}
-			response.Items = append(response.Items, &remintv1.ItemRow{Serial: serial, Proof: wire.Encode(&proof)})
-		}
+	proveValue := func(key state.Key) []byte {
+		return wire.Encode(&protocol.ValueProof{Seal: seal, StateProof: trie.Prove([]state.Key{key})})
 	}
+	response.CountersProof = proveValue(market.MakeAccountCountersKey(request.Msg.Account))
+	response.StatusProof = proveValue(market.MakeCounterStatusKey())
+	trie.Scan(market.MakeDropKey(0), func(entry state.Entry) bool {
+		drop, serial, isItem := market.ParseItemKey(entry.Key)
+		if isItem && bytes.HasPrefix(entry.Leaf.Value, market.Item{Owner: request.Msg.Account}.Encode()) {
+			response.Items = append(response.Items, &remintv1.ItemRow{Drop: drop, Serial: serial, Proof: proveValue(entry.Key)})
+		}
+		return true
+	})
 	return connect.NewResponse(response), nil
 }
 
@@ -59,8 +64,32 @@ func (g *gateway) ListDrops(context.Context, *connect.Request[remintv1.ListDrops
 
 func (g *gateway) ListTransactions(_ context.Context, request *connect.Request[remintv1.ListTransactionsRequest]) (*connect.Response[remintv1.ListTransactionsResponse], error) {
 	response := &remintv1.ListTransactionsResponse{IndexedHeight: g.getProgress().Height, Events: g.listEvents(&request.Msg.Account)}
+	if request.Msg.WithCompleteness {
+		response.Events, response.Completeness = g.listCountedEvents(request.Msg)
+	}
 	slices.Reverse(response.Events)
 	return connect.NewResponse(response), nil
+}
+
+// listCountedEvents returns the whole history of request, which must not span an activation of protocol.Rules6, in ledger order.
+func (g *gateway) listCountedEvents(request *remintv1.ListTransactionsRequest) (selected []*remintv1.Event, _ *remintv1.HistoryProof) {
+	events, l := g.listEvents(nil), g.ledger
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	filter := market.EventFilter{Account: &request.Account, WithEarnings: request.WithEarnings, WithSponsored: request.WithSponsored}
+	for _, event := range events {
+		location, _ := protocol.ParseCursor(event.Cursor)
+		decoded := market.AppendEvents(nil, &l.blocks[location.Height-1].Effects[location.ChunkIndex])
+		if slices.ContainsFunc(decoded, func(e market.Event) bool { return e.Index == location.Index && e.MatchesFilter(filter) }) {
+			selected = append(selected, event)
+		}
+	}
+	seal, trie := g.getState()
+	key := market.MakeAccountCountersKey(request.Account)
+	return selected, &remintv1.HistoryProof{
+		Upper: wire.Encode(&protocol.ValueProof{Seal: seal, StateProof: trie.Prove([]state.Key{key})}),
+		Lower: wire.Encode(history{Ledger: l}.proveValue(key, 0)),
+	}
 }
 
 func (g *gateway) GetTransaction(_ context.Context, request *connect.Request[remintv1.GetTransactionRequest]) (*connect.Response[remintv1.GetTransactionResponse], error) {

@@ -62,6 +62,7 @@ func makeList[T any](getPage pageSource[T], format func(row T, isJSON bool) stri
 				return err
 			}
 			progress.addPage(len(page.Rows), page.UnknownCount, page.IndexedHeight, page.NextCursor)
+			progress.addCompleteness(page.IsComplete, page.TotalCount != nil)
 		}
 		return nil
 	}
@@ -72,6 +73,9 @@ type listProgress struct {
 	cursor                         string
 	limit, rowCount, indexedHeight uint64
 	pageCount, unknownCount        int
+	// No row is missing among the first completeCount. isComplete is set if that includes the latest page.
+	completeCount uint64
+	isComplete    bool
 }
 
 func (p *listProgress) isFinished() bool {
@@ -89,11 +93,26 @@ func (p *listProgress) addPage(rowCount, unknownCount int, indexedHeight uint64,
 	p.cursor, p.rowCount, p.unknownCount = nextCursor, p.rowCount+uint64(rowCount), p.unknownCount+unknownCount
 }
 
+// addCompleteness follows addPage. A page with a total count also proves the earlier ones.
+func (p *listProgress) addCompleteness(isComplete, hasTotalCount bool) {
+	if p.isComplete = isComplete && (p.isComplete || p.pageCount == 1 || hasTotalCount); p.isComplete {
+		p.completeCount = p.rowCount
+	}
+}
+
 func (p *listProgress) printSummary(output io.Writer) {
 	if p.pageCount == 0 {
 		return
 	}
 	fmt.Fprintf(output, "Verified rows: %d. Indexed height: %d.\n", p.rowCount, p.indexedHeight)
+	switch {
+	case p.isComplete:
+		fmt.Fprintln(output, "Proofs show that no row is missing.")
+	case p.completeCount > 0:
+		fmt.Fprintf(output, "Proofs show that no row is missing among the first %d. Older ones precede rules version 6, and a gateway can omit them.\n", p.completeCount)
+	default:
+		fmt.Fprintln(output, "No proof shows that the gateway has omitted no row.")
+	}
 	if p.unknownCount > 0 {
 		fmt.Fprintf(output, "Rows of an unknown kind: %d. Install a newer remint to see them.\n", p.unknownCount)
 	}

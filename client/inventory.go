@@ -1,0 +1,132 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/market"
+)
+
+// ListItems returns the items of account, in ascending order of drop and serial. All pages are of the height of the first.
+//
+// Page.TotalCount proves their number, so the list ends with every item or with an error. Only its last page
+// has IsComplete, because only that one reveals an omission from an earlier one. Both are unset while a ledger
+// that began before rules version 6 has not counted its older items.
+func (c *Client) ListItems(ctx context.Context, account uint64, page PageRequest) (Page[ItemRow], error) {
+	cursor, err := parseInventoryCursor(page.Cursor)
+	if err != nil {
+		return Page[ItemRow]{}, err
+	}
+	if page.Cursor != "" {
+		page.Cursor = cursor.formatPosition()
+	}
+	request := &remintv1.ListItemsRequest{Account: account, Page: page.makeMessage(), WithProofs: true, WithCompleteness: true, Height: cursor.height}
+	return requestPage(ctx, c, storefront.ListItems, request, func(response *remintv1.ListItemsResponse) (Page[ItemRow], error) {
+		return c.verifyInventoryPage(ctx, account, cursor, response)
+	})
+}
+
+// inventoryCursor is "DROP.SERIAL.HEIGHT.COUNT", where COUNT rows precede the item at HEIGHT. With only "DROP.SERIAL",
+// the rest of the list is a claim.
+type inventoryCursor struct {
+	first     market.ItemID
+	height    *uint64
+	rowCount  uint64
+	isCounted bool
+}
+
+// formatPosition returns the cursor for the gateway.
+func (c inventoryCursor) formatPosition() string {
+	return fmt.Sprintf("%d.%d", c.first.Drop, c.first.Serial)
+}
+
+func parseInventoryCursor(text string) (inventoryCursor, error) {
+	switch numbers := parsePosition(text); {
+	case text == "":
+		return inventoryCursor{isCounted: true}, nil
+	case len(numbers) == 2:
+		return inventoryCursor{first: market.ItemID{Drop: numbers[0], Serial: numbers[1]}}, nil
+	case len(numbers) == 4:
+		return inventoryCursor{market.ItemID{Drop: numbers[0], Serial: numbers[1]}, &numbers[2], numbers[3], true}, nil
+	}
+	return inventoryCursor{}, fmt.Errorf("cursor=%.64q, expected a NextCursor of ListItems", text)
+}
+
+func (c *Client) verifyInventoryPage(ctx context.Context, account uint64, cursor inventoryCursor, response *remintv1.ListItemsResponse) (Page[ItemRow], error) {
+	height := response.Height
+	if cursor.height != nil && *cursor.height != height {
+		return Page[ItemRow]{}, newProofError("the page has height %d, expected %d", height, *cursor.height)
+	}
+	totalCount, err := c.verifyItemCount(ctx, account, cursor.height == nil, response)
+	if err != nil {
+		return Page[ItemRow]{}, err
+	}
+	page, err := c.verifyItemRows(ctx, response, true, func(row ItemRow) bool { return row.Owner == account })
+	if err == nil {
+		err = itemOrder.checkPage(cursor.formatPosition(), page)
+	}
+	// The gateway must not choose the count of a cursor.
+	if err == nil && len(parsePosition(page.NextCursor)) > 2 {
+		err = newProofError("next cursor %.64q, expected DROP.SERIAL", page.NextCursor)
+	}
+	// An item with an unknown record shows no owner.
+	if err != nil || totalCount == nil || !cursor.isCounted || page.UnknownCount > 0 {
+		return page, err
+	}
+	rowCount := cursor.rowCount + uint64(len(page.Rows))
+	switch page.TotalCount = totalCount; {
+	case rowCount == *totalCount:
+		page.NextCursor, page.IsComplete = "", true
+	case rowCount > *totalCount || page.NextCursor == "":
+		return page, newProofError("the list has %d items of account %d at height %d, expected %d", rowCount, account, height, *totalCount)
+	default:
+		last := page.Rows[len(page.Rows)-1]
+		page.NextCursor = fmt.Sprintf("%d.%d.%d.%d", last.Drop, last.Serial+1, height, rowCount) // A serial is below a supply.
+	}
+	return page, nil
+}
+
+// verifyItemCount returns the number of items of account at the height of response, or nil if the ledger lacks it.
+// With isLatest, that height must be recent.
+func (c *Client) verifyItemCount(ctx context.Context, account uint64, isLatest bool, response *remintv1.ListItemsResponse) (*uint64, error) {
+	verifyValue := func(name string, data []byte, key state.Key) ([]byte, error) {
+		proof, err := c.openListProof(name, data)
+		if err != nil {
+			return nil, err
+		}
+		value, err := state.GetProvenValue(proof, key, response.Height)
+		switch header := &proof.Seal.Header; {
+		case err != nil:
+			return nil, newProofError("%s proof: %w", name, err)
+		case !isLatest:
+			return value, nil
+		case header.Height != response.Height:
+			return nil, newProofError("%s proof has a seal at height %d, expected %d", name, header.Height, response.Height)
+		default:
+			return value, c.checkAge(ctx, time.UnixMilli(int64(header.TimeMs)))
+		}
+	}
+	value, err := verifyValue("counters", response.CountersProof, market.MakeAccountCountersKey(account))
+	// Gateways do not index the old items of an aged development genesis.
+	if err != nil || c.genesis.AgedEntryCount > 0 {
+		return nil, err
+	}
+	count := uint64(market.DecodeCounters(value).ItemCount)
+	if !c.hasOlderRules() {
+		if c.genesis.Development && account < c.genesis.AccountCount {
+			count++
+		}
+		return &count, nil
+	}
+	if value, err = verifyValue("status", response.StatusProof, market.MakeCounterStatusKey()); err != nil {
+		return nil, err
+	}
+	status, err := market.DecodeCounterStatus(value)
+	if err != nil || !status.HasItemCounts {
+		return nil, err
+	}
+	return &count, nil
+}
