@@ -17,6 +17,8 @@ type (
 	Diagnosis = protocol.Diagnosis
 	// Stall is one stalled stage, with the nodes for which it waits.
 	Stall = protocol.Stall
+	// OutsideSeal is a seal of a gateway or an archive for which starting consensus nodes wait.
+	OutsideSeal = protocol.OutsideSeal
 	// MissingNode is a member that does not do its work.
 	MissingNode = protocol.MissingNode
 )

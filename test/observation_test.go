@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/client"
 )
 
 var monitorClient = &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
@@ -28,6 +30,8 @@ type networkStatus struct {
 
 	Upgrades []upgradeReadiness `json:"upgrades"`
 	Stalls   []stall            `json:"stalls"`
+
+	OutsideSeals []client.OutsideSeal `json:"outside_seals"`
 }
 
 func (n *network) tryStatus(flags ...string) (networkStatus, error) {

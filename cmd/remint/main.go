@@ -46,7 +46,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newDemoCommand(), newDevnetCommand(), newNetworkCommand(), newNodeCommand(), newWorkerCommand(), newStatsCommand(), newBenchCommand(), newTraceCommand(), newVersionCommand(),
-		newKeygenCommand(), newGenesisCommand(), newMembershipCommand(), newStageCommand(),
+		newKeygenCommand(), newGenesisCommand(), newMembershipCommand(), newStageCommand(), newRejectSealCommand(),
 		newWalletCommand(), newLoadCommand(), newGetCommand(), newStatusCommand(), newExportCommand(), newAuditCommand(), newCheckCommand(),
 	)
 	for _, command := range root.Commands() {

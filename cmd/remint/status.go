@@ -31,10 +31,11 @@ func newStatusCommand() *cobra.Command {
 		if *isJSON {
 			return json.NewEncoder(command.OutOrStdout()).Encode(struct {
 				*client.NetworkStatus
-				Upgrades []membership.Readiness `json:"upgrades"`
-				Stalls   []client.Stall         `json:"stalls"`
-				Absent   []client.MissingNode   `json:"absent"`
-			}{status, upgrades, diagnosis.Stalls, diagnosis.Absent})
+				Upgrades     []membership.Readiness `json:"upgrades"`
+				Stalls       []client.Stall         `json:"stalls"`
+				Absent       []client.MissingNode   `json:"absent"`
+				OutsideSeals []client.OutsideSeal   `json:"outside_seals,omitempty"`
+			}{status, upgrades, diagnosis.Stalls, diagnosis.Absent, diagnosis.OutsideSeals})
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(),
 			"gateway     %s (ready: %t)\nordered     height %d, %d operations\nsealed      height %d, %d operations, %s ago\n"+

@@ -31,6 +31,9 @@ func printDiagnosis(output io.Writer, diagnosis client.Diagnosis, err error) {
 		fmt.Fprintln(output, "pipeline   ", escapeText(stall.Message))
 		printMissingNodes(output, stall.Missing)
 	}
+	for _, seal := range diagnosis.OutsideSeals {
+		fmt.Fprintln(output, "waiting    ", seal)
+	}
 	if len(diagnosis.Absent) > 0 {
 		fmt.Fprintln(output, "absent     ", len(diagnosis.Absent), "of the members")
 		printMissingNodes(output, diagnosis.Absent)

@@ -11,6 +11,8 @@ type Diagnosis struct {
 	Stalls []Stall `json:"stalls"`
 	// Absent holds the members that are missing, whether or not a stage waits for them.
 	Absent []MissingNode `json:"absent"`
+	// OutsideSeals holds the seals for which starting consensus nodes wait.
+	OutsideSeals []OutsideSeal `json:"outside_seals,omitempty"`
 }
 
 // Stall is a stage that waits for the NodeCount nodes of Role.

@@ -61,6 +61,9 @@ const (
 	DomainTime
 )
 
+// DomainSealRejection is that of an operator's rejection of outside seals.
+const DomainSealRejection Domain = 96
+
 // appendDomain appends the prefix of all hashed and signed bytes. Its first byte differs from the
 // first byte of every Merkle leaf and node.
 func appendDomain(buffer []byte, domain Domain) []byte {

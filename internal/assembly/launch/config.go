@@ -65,7 +65,7 @@ func makeConfigs(directory *nodedir.Directory, committee *protocol.Committee) (h
 			return hostConfig, roleConfig, fmt.Errorf("node key %s is not registered as a %s in %s, and has not run `remint membership join`",
 				nodeKey.Public(), config.Role, config.GenesisFile)
 		}
-		roleConfig.ListChanges = directory.ListChanges
+		roleConfig.ListChanges, roleConfig.LoadRejection = directory.ListChanges, directory.ReadRejection
 	} else if id, isMember := committee.FindMember(nodeKey.Public()); isMember {
 		return hostConfig, roleConfig, fmt.Errorf("role=%s, but node key %s is registered as %s", config.Role, nodeKey.Public(), id)
 	}

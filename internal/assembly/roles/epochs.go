@@ -27,15 +27,19 @@ func Supervise(env node.Env, config Config, host epoch.Host, start func(node.Env
 		nodeKey = config.Identity.NodeKey.Public()
 	}
 	var current Running
+	members := &memberRecorder{Host: host}
+	reporter := startOutsideSeals(env, &config, members, func() any { return current.Role })
 	supervisor := epoch.NewSupervisor(env, epoch.Config{
-		Committee: config.Committee, NodeKey: nodeKey, Host: host, OnUnsupported: config.OnUnsupportedEpoch,
+		Committee: config.Committee, NodeKey: nodeKey, Host: members, OnUnsupported: config.OnUnsupportedEpoch,
 		StartRole: func(epochEnv node.Env, committee *protocol.Committee, identity protocol.Identity) (err error) {
 			if role, isContinuing := current.Role.(epochRole); isContinuing {
 				role.EnterEpoch(epochEnv, committee)
 				return nil
 			}
 			config.Committee, config.Identity = committee, identity
-			current, err = start(epochEnv, config)
+			if current, err = start(epochEnv, config); err == nil && env.Self().Role == peer.Executor {
+				reporter.AnswerRequests(epochEnv)
+			}
 			return err
 		},
 	})

@@ -9,6 +9,7 @@ import (
 	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/ledger/chaincopy"
 	"github.com/remint/remint/internal/ledger/execution"
+	"github.com/remint/remint/internal/ledger/outsideseal"
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
@@ -44,6 +45,8 @@ type Config struct {
 	ClientBudget resources.ClientBudget
 	// Origin is that of executor.Config.
 	Origin *chaincopy.Origin
+	// LoadRejection is that of outsideseal.InboxConfig, and requires Supervise.
+	LoadRejection func() (*outsideseal.Rejection, error)
 	// IntactNodeCount and the following fields are those of consensus.Config.
 	IntactNodeCount   *int
 	LatestEpoch       *uint64
@@ -56,6 +59,7 @@ type Config struct {
 	processEnv      node.Env
 	memory          *replica.Memory
 	consensusMemory *consensus.Memory
+	outsideSeals    *outsideseal.Inbox
 	onTransition    func(*protocol.Transition)
 }
 
@@ -93,7 +97,7 @@ func (c Config) forCollector() collector.Config {
 func (c Config) forConsensus() consensus.Config {
 	return consensus.Config{
 		Application: application, Committee: c.Committee, Identity: c.Identity, ListChanges: c.ListChanges, OnTransition: c.onTransition, IntactNodeCount: c.IntactNodeCount,
-		RetainedHeights: c.History.RetainedHeights, Memory: c.consensusMemory, LatestEpoch: c.LatestEpoch,
+		RetainedHeights: c.History.RetainedHeights, Memory: c.consensusMemory, LatestEpoch: c.LatestEpoch, OutsideSeals: c.outsideSeals,
 		IsLaunchForbidden: c.IsLaunchForbidden, LaunchEpoch: c.LaunchEpoch, IsFirstStart: c.IsFirstStart, OnRejoined: c.OnRejoined,
 	}
 }

@@ -23,6 +23,7 @@ import (
 
 	"github.com/remint/remint/internal/ledger/chaincopy"
 	"github.com/remint/remint/internal/ledger/execution"
+	"github.com/remint/remint/internal/ledger/outsideseal"
 	"github.com/remint/remint/internal/ledger/timestamp"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -54,6 +55,8 @@ type Config struct {
 	OnRejoined func()
 	// Memory, if not nil, is shared by the epochs of a process.
 	Memory *Memory
+	// OutsideSeals, if not nil, is the inbox of the process.
+	OutsideSeals *outsideseal.Inbox
 	// RetainedHeights, if not 0, replaces defaultRetainedHeights in a simulation. It must be the same on
 	// all nodes and exceed protocol.MaxBatchLifetime.
 	RetainedHeights uint64
@@ -118,6 +121,13 @@ func Start(env node.Env, config Config) (*Node, error) {
 			getDrawnTime = n.copies.GetDrawnTime
 		}
 	}
+	var review *outsideseal.Review
+	if config.OutsideSeals != nil {
+		// After its rejoin, a process only answers the reviews of others.
+		if review = outsideseal.NewReview(env, config.Committee, config.OutsideSeals); n.memory.hasRejoined {
+			review = nil
+		}
+	}
 	timestamp.StartSigner(env, config.Committee, config.Identity.ShareKey)
 	n.syncs = chaincopy.StartSyncTracker(env, config.Committee, func() { n.sealer.HandleCopiedHeight() })
 	n.presence = startPresence(env, config.Committee, n.makeHeartbeat)
@@ -143,6 +153,7 @@ func Start(env node.Env, config Config) (*Node, error) {
 		OnUpcomingTurn: n.orderer.RequestAnnouncements, OnFinalized: n.handleFinalized, OnReady: n.handleReady, IntactNodeCount: config.IntactNodeCount,
 		Copies: n.copies, IsJoiner: isJoiner(config), IsLaunchForbidden: isLaunchForbidden(config), IsFirstStart: config.IsFirstStart,
 		IsLatestEpoch: config.LatestEpoch != nil && *config.LatestEpoch == config.Committee.Epoch,
+		OutsideSeals:  review, FindSealedID: n.sealer.FindSealedID,
 	})
 	if err != nil {
 		return nil, err
@@ -198,6 +209,9 @@ func (n *Node) handleReady(abstainThroughHeight uint64) {
 	n.memory.hasRejoined = true
 	if n.copies != nil {
 		n.sealer.RecordSealedHeight(n.copies.SealedHeight)
+	}
+	if inbox := n.membership.config.OutsideSeals; inbox != nil {
+		inbox.Close()
 	}
 	n.sealer.Start(abstainThroughHeight)
 	n.feed.start()

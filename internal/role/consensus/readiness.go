@@ -66,8 +66,8 @@ func (n *Node) GetProgress() *outage.Progress {
 	tip := n.chain.GetTip()
 	progress := &outage.Progress{
 		Epoch: n.committee.Epoch, Tip: *tip, SealedHeight: n.sealer.GetLatestSeal().Header.Height,
-		AwaitedRole: n.sealer.FindAwaitedRole(),
-		IsVoting:    n.checkVoting() == nil, HasRecentTip: n.getTipAge() <= n.committee.Parameters.GetMaxTipAge(),
+		AwaitedRole: n.sealer.FindAwaitedRole(), OutsideSeals: n.engine.ListOutsideSeals(),
+		IsVoting: n.checkVoting() == nil, HasRecentTip: n.getTipAge() <= n.committee.Parameters.GetMaxTipAge(),
 	}
 	if progress.SealedHeight >= n.syncs.GetCopiedHeight() {
 		progress.AwaitedRole = peer.Executor

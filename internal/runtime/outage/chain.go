@@ -30,6 +30,8 @@ type Progress struct {
 	Absent Absences
 	// IsVoting is true if the node casts every kind of vote, and HasRecentTip if it is neither cut off nor in a stall.
 	IsVoting, HasRecentTip bool
+	// OutsideSeals holds the seals for which the node waits.
+	OutsideSeals []protocol.OutsideSeal
 }
 
 // counterTracker records when a counter last changed.

@@ -311,7 +311,8 @@ func FuzzReport(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		p := prober{committee: committee, query: func(context.Context, *protocol.Member) ([]byte, error) { return data, nil }}
 		convicted, _, _ := p.pollChainState(t.Context())
-		polled := report{Findings: p.pollConsensus(t.Context()), Absent: p.pollAbsences(t.Context()), Convicted: convicted}
+		findings, seals := p.pollConsensus(t.Context())
+		polled := report{Findings: findings, OutsideSeals: seals, Absent: p.pollAbsences(t.Context()), Convicted: convicted}
 		for _, stall := range newSnapshot(committee, polled).stalls {
 			require.LessOrEqual(t, len(stall.Missing), stall.NodeCount)
 		}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 )
 
@@ -24,10 +25,37 @@ func (p prober) fetchSample(ctx context.Context) *report {
 	return nil
 }
 
-// pollConsensus returns what more than f consensus nodes report, or that too few of them answer.
-func (p prober) pollConsensus(ctx context.Context) (findings []finding) {
-	faultBound := p.committee.GetFaultBound(peer.Consensus)
+// pollConsensus returns what more than f consensus nodes report, or that too few of them answer. With any finding it also
+// returns the seals for which they wait.
+func (p prober) pollConsensus(ctx context.Context) (findings []finding, seals []protocol.OutsideSeal) {
 	reports, missing := p.fetchReports(ctx, p.committee.ListIDs(peer.Consensus))
+	if findings = p.mergeFindings(reports, missing); len(findings) > 0 {
+		seals = mergeOutsideSeals(reports)
+	}
+	return findings, seals
+}
+
+// mergeOutsideSeals returns the seals that the most reports name. One waiting node can stop a network that lacks f others.
+func mergeOutsideSeals(reports []*report) (seals []protocol.OutsideSeal) {
+	reporterCounts := map[protocol.Hash]int{}
+	for _, answer := range reports {
+		isCounted := map[protocol.Hash]bool{}
+		for _, seal := range answer.OutsideSeals[:min(len(answer.OutsideSeals), protocol.MaxOutsideSeals)] {
+			if reporterCounts[seal.ResultID] == 0 {
+				seals = append(seals, seal)
+			}
+			if !isCounted[seal.ResultID] {
+				isCounted[seal.ResultID] = true
+				reporterCounts[seal.ResultID]++
+			}
+		}
+	}
+	slices.SortStableFunc(seals, func(a, b protocol.OutsideSeal) int { return reporterCounts[b.ResultID] - reporterCounts[a.ResultID] })
+	return seals[:min(len(seals), protocol.MaxOutsideSeals)]
+}
+
+func (p prober) mergeFindings(reports []*report, missing []int) (findings []finding) {
+	faultBound := p.committee.GetFaultBound(peer.Consensus)
 	if len(missing) > faultBound {
 		return []finding{{causeOrdering, missing}}
 	}

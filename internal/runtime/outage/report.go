@@ -59,6 +59,8 @@ type report struct {
 	Convicted *Absences `json:"convicted,omitempty"`
 	// IsEnding is true if a consensus node has voted to end the epoch, or knows that decision.
 	IsEnding bool `json:"ending,omitempty"`
+	// OutsideSeals holds the seals for which consensus nodes wait.
+	OutsideSeals []protocol.OutsideSeal `json:"outside_seals,omitempty"`
 }
 
 // QueryFunc returns the answer of member. It must be safe for concurrent use.

@@ -28,7 +28,7 @@ func newSnapshot(committee *protocol.Committee, r report) *snapshot {
 	}
 	// Neither type has a value that JSON cannot encode.
 	s.encodedReport, _ = json.Marshal(r)
-	s.encodedDiagnosis, _ = json.Marshal(protocol.Diagnosis{Epoch: r.Epoch, Stalls: s.stalls, Absent: s.absentNodes})
+	s.encodedDiagnosis, _ = json.Marshal(protocol.Diagnosis{Epoch: r.Epoch, Stalls: s.stalls, Absent: s.absentNodes, OutsideSeals: r.OutsideSeals})
 	return s
 }
 

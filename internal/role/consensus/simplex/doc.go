@@ -117,7 +117,10 @@
 //     may have been restored too, so all but f verifiers must also have reported the latest block that they
 //     know. The node adopts a responder's notarization in that block's view or a later one, and waits if there is none.
 //
-// In both cases the node is ready only once its tip has reached the view of the highest notarization. Its chain then
+// All of those may have been restored. So unless more than f responders have seen a block finalized since their own rejoins,
+// the node also waits while a gateway or an archive has a seal that the chain lacks (package outsideseal).
+//
+// In every case the node is ready only once its tip has reached the view of the highest notarization. Its chain then
 // has every block and void that an earlier seal depends on.
 //
 // # More than f lost disks

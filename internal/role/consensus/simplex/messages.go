@@ -206,6 +206,8 @@ type rejoinReply struct {
 	Informed bool
 	// IsCurrent is true if the responder's process has finished a rejoin.
 	IsCurrent bool
+	// IsOrdering is true if that process has since seen a new block finalized.
+	IsOrdering bool
 	// HasFullHistory is true if the responder is informed, and has not lost its disk in this epoch.
 	HasFullHistory bool
 	// TipHeight is the unproven height of the responder's chain.
@@ -224,6 +226,7 @@ func (m *rejoinReply) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Nonce)
 	c.Bool(&m.Informed)
 	c.Bool(&m.IsCurrent)
+	c.Bool(&m.IsOrdering)
 	c.Bool(&m.HasFullHistory)
 	wire.Uint(c, &m.TipHeight)
 	wire.Uint(c, &m.Block.View)

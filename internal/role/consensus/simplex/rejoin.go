@@ -49,8 +49,9 @@ type rejoiner struct {
 	retry  retrier
 	// isVerifying is indexed by node, and is true while its reply is verified.
 	isVerifying []bool
-	// informed, current and complete hold the responders whose latest reply had Informed, IsCurrent and HasFullHistory.
-	responders, informed, current, complete bitmap.Bitmap
+	// informed, current, ordering and complete hold the responders whose latest reply had Informed, IsCurrent, IsOrdering and
+	// HasFullHistory.
+	responders, informed, current, ordering, complete bitmap.Bitmap
 	// peerHeight is the highest TipHeight of an informed reply.
 	peerHeight uint64
 	// peerBlocks is indexed by node, and holds the Block of its latest reply.
@@ -66,6 +67,9 @@ func (j *rejoiner) startRejoin() {
 	j.sendRequests()
 	if j.Copies != nil {
 		j.Copies.Start(j.handleEvidence)
+	}
+	if j.OutsideSeals != nil {
+		j.OutsideSeals.Start(j.finishIfDecided)
 	}
 	// A network of one node needs no reply.
 	j.env.After(0, j.finishIfDecided)
@@ -111,7 +115,7 @@ func (j *rejoiner) sendReply(requester peer.ID, request *rejoinRequest) {
 	reply := &rejoinReply{Nonce: request.Nonce, TipHeight: j.Chain.GetTip().Height, Block: j.locateBlock(request.DrawnBlockID)}
 	if j.record != nil {
 		isRunning := j.Copies == nil || j.step == rejoinFinished
-		reply.IsCurrent = isRunning
+		reply.IsCurrent, reply.IsOrdering = isRunning, j.isOrdering()
 		reply.Informed = isRunning || j.Copies.CheckComplete(j.countRequiredExecutors()) == nil
 		reply.HasFullHistory = reply.Informed && j.record.floor == nil
 	}
@@ -166,6 +170,7 @@ func (j *rejoiner) recordResponder(index int, reply *rejoinReply) {
 	j.peerBlocks[index] = reply.Block
 	setMembership(&j.informed, reply.Informed)
 	setMembership(&j.current, reply.IsCurrent)
+	setMembership(&j.ordering, reply.IsOrdering)
 	setMembership(&j.complete, reply.HasFullHistory)
 	if reply.Informed {
 		j.peerHeight = max(j.peerHeight, reply.TipHeight)
@@ -241,7 +246,7 @@ func (j *rejoiner) finishIfDecided() {
 	if j.step == rejoinFinished || j.responders.Count()+1 < j.Committee.GetQuorum() {
 		return
 	}
-	if j.checkCopies() != nil || j.checkLaunch() != nil {
+	if j.checkCopies() != nil || j.checkLaunch() != nil || j.checkOutsideSeals() != nil {
 		return
 	}
 	switch {
@@ -321,6 +326,7 @@ func (j *rejoiner) persistRecord(record *rejoinRecord, durable func()) {
 // finishRejoin stores record ahead of everything that a catch-up or a vote will write.
 func (j *rejoiner) finishRejoin(record *rejoinRecord) {
 	j.retry.clear()
+	j.stopReview()
 	j.step = rejoinFinished
 	if j.Copies != nil {
 		j.Copies.Stop()

@@ -14,6 +14,8 @@ import (
 	"github.com/remint/remint/internal/assembly/roles"
 	"github.com/remint/remint/internal/ledger/chaincopy"
 	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/outsideseal"
+	"github.com/remint/remint/internal/ledger/segments"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
@@ -59,6 +61,9 @@ type member struct {
 	hasLaunchFile bool
 	// origin stands for that file of an executor's directory.
 	origin *chaincopy.Origin
+	// archive is nil, or that of an executor or a gateway. rejection stands for that file of a consensus node's directory.
+	archive   *segments.Archive
+	rejection *outsideseal.Rejection
 	// replayingEnv is the mutator's Env of the current process in a run with replays, and otherwise nil.
 	replayingEnv node.Env
 }
@@ -213,7 +218,8 @@ func (r *run) addMember(id peer.ID, m *member, identity protocol.Identity) {
 		config, host := r.config, operator{r, m}
 		config.Committee, config.Identity, config.ListChanges, m.role = m.committee, identity, host.listChanges, nil
 		config.IsFirstStart, config.OnRejoined = m.hasLaunchFile, func() { m.hasLaunchFile = false }
-		config.Origin = m.origin
+		config.Origin, config.History.Archive = m.origin, cmp.Or(m.archive, config.History.Archive)
+		config.LoadRejection = func() (*outsideseal.Rejection, error) { return m.rejection, nil }
 		if r.mutator != nil {
 			env = r.prepareMutation(env, m, &config)
 		}

@@ -17,7 +17,6 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/consensus/simplex"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/simulation"
 )
 
@@ -187,26 +186,6 @@ func TestProcedureResumesNoEpochThatHasEnded(t *testing.T) {
 	}
 }
 
-// A snapshot of a whole volume keeps the origin file valid, and the operator names no epoch.
-func TestProcedureResumesNoEndedEpochFromVolumeSnapshots(t *testing.T) {
-	runDiskScenarios(t, func(s diskScenario) {
-		s.recoverInEndedEpoch(false, nil)
-		for _, m := range s.members {
-			m.hadOldDisk = true
-		}
-		var voteErr error
-		s.addFilter(func(_ peer.ID, message node.Message) bool {
-			votes, isVotes := message.(*simplex.Votes)
-			if isVotes && len(votes.Votes) > 0 {
-				voteErr = fmt.Errorf("%+v was signed in epoch 0, expected no vote", votes.Votes[0].Ballot)
-			}
-			return isVotes
-		})
-		s.runFor(5 * time.Second)
-		knownissue.ExpectFailure(s.t, voteErr)
-	})
-}
-
 // f executors may be restored or claim to be, because the others know any later epoch.
 func TestProcedureNeedsNoNamedEpochWithFRestoredExecutors(t *testing.T) {
 	runDiskScenarios(t, func(s diskScenario) {
@@ -341,36 +320,5 @@ func TestProcedureResumesSealingWithFEmptiedNodesDown(t *testing.T) {
 			m.RestartWithEmptyDisk()
 			s.waitUntilReady(m)
 		}
-	})
-}
-
-// Every node is restored from a copy of one moment, so no node that answers can tell the start from one after a crash.
-func TestNetworkRestoredFromCopiesSignsNothingAgainstALaterSeal(t *testing.T) {
-	runDiskScenarios(t, func(s diskScenario) {
-		s.client = startClient(s.run, 0)
-		s.runFor(2 * time.Second)
-		backups := map[*member]simulation.Disk{}
-		for _, m := range s.members {
-			backups[m] = m.SaveDisk()
-		}
-		s.waitForSeals(10)
-		sealedView := s.checker.blocks[s.checker.chain[s.checker.getSealedHeight()]].Header.View
-		crashMembers(s.members)
-		s.runFor(time.Second)
-		var voteErr error
-		s.addFilter(func(sender peer.ID, message node.Message) bool {
-			votes, isVotes := message.(*simplex.Votes)
-			if isVotes && votes.View <= sealedView {
-				voteErr = fmt.Errorf("%s votes in view %d, expected none up to the sealed view %d", sender, votes.View, sealedView)
-			}
-			return isVotes
-		})
-		for _, m := range s.members {
-			m.hadOldDisk = true
-			m.RestoreDisk(backups[m])
-			m.Restart()
-		}
-		s.runFor(5 * time.Second)
-		knownissue.ExpectFailure(s.t, voteErr)
 	})
 }

@@ -1,0 +1,15 @@
+// Package outsideseal shows starting consensus nodes the seals that no restored disk holds (I18).
+//
+// If every member is restored from a copy of one moment, the disks equal those after a crash at that moment. Only gateways and
+// archives can then reveal a later seal:
+//
+//   - Each executor and gateway with an archive keeps the latest seal in its head object (Reporter). An executor tells a
+//     consensus node that seal on request, or that it has not read the archive.
+//   - A gateway is anonymous and dials in, so nobody can ask it or know that it is missing. While its seal stands still, it sends
+//     that and its archive's seal to every consensus node. Those messages carry no epoch, because the seal key never changes and
+//     a restored node may be in an earlier one. The Inbox of a consensus process verifies and keeps them.
+//
+// A consensus node whose peers are not ordering waits until its Review finds each of those seals on the chain that it is about
+// to resume. A clone's seals are valid too, so a quorum of operators can overrule a seal, each by a signed Rejection. A node that
+// has resumed ignores all of this. journal/outside-seals.md has the argument.
+package outsideseal

@@ -1,0 +1,199 @@
+package outsideseal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+const requestInterval = 200 * time.Millisecond
+
+var errListening = errors.New("listening for the seals of gateways")
+
+// archiveState is what one executor has reported.
+type archiveState struct {
+	// isRead is true if the executor has read its archive or has none.
+	isRead, isVerifying bool
+	// seal is nil, or verified.
+	seal *protocol.Seal
+}
+
+// Review compares the outside seals with the chain of one epoch. Its methods run on the loop.
+type Review struct {
+	env       node.Env
+	committee *protocol.Committee
+	inbox     *Inbox
+	nonce     uint64
+	// onChange is nil before Start and after Stop.
+	onChange func()
+	// archives is indexed by executor, and rejections by consensus node. The node's own rejection is in inbox.
+	archives   []archiveState
+	rejections []*Rejection
+}
+
+// NewReview starts to tell other nodes the rejection in inbox.
+func NewReview(env node.Env, committee *protocol.Committee, inbox *Inbox) *Review {
+	r := &Review{
+		env: env, committee: committee, inbox: inbox, nonce: env.Random().Uint64(),
+		archives: make([]archiveState, len(committee.Executors)), rejections: make([]*Rejection, len(committee.Consensus)),
+	}
+	node.Handle(env, r.handleArchiveReport, peer.Executor)
+	node.Handle(env, r.handleRejectionReport, peer.Consensus)
+	node.Handle(env, func(sender peer.ID, request *reviewRequest) {
+		env.Send(&rejectionReport{Nonce: request.Nonce, Rejection: inbox.rejection}, sender)
+	}, peer.Consensus)
+	return r
+}
+
+// Start repeats the requests until Stop, and calls onChange whenever a check may have another result.
+func (r *Review) Start(onChange func()) {
+	r.onChange = onChange
+	r.sendRequests()
+	r.env.After(max(r.inbox.listenUntil.Sub(r.env.Now()), 0), r.reportChange)
+}
+
+// Stop ends the requests and the calls of onChange.
+func (r *Review) Stop() { r.onChange = nil }
+
+func (r *Review) reportChange() {
+	if r.onChange != nil {
+		r.onChange()
+	}
+}
+
+func (r *Review) sendRequests() {
+	if r.onChange == nil {
+		return
+	}
+	recipients := slices.Concat(r.committee.ListIDs(peer.Executor), r.committee.ListIDs(peer.Consensus))
+	r.env.Send(&reviewRequest{Nonce: r.nonce}, slices.DeleteFunc(recipients, func(id peer.ID) bool { return id == r.env.Self() })...)
+	r.env.After(requestInterval, func() {
+		r.reportChange()
+		r.sendRequests()
+	})
+}
+
+func (r *Review) handleArchiveReport(sender peer.ID, report *archiveReport) {
+	state := &r.archives[sender.Index]
+	if r.onChange == nil || report.Nonce != r.nonce || state.isVerifying {
+		return
+	}
+	if report.Seal == nil || isSameSeal(report.Seal, state.seal) {
+		state.isRead = state.isRead || !report.IsUnread
+		r.reportChange()
+		return
+	}
+	state.isVerifying = true
+	var err error
+	r.env.Go(func() { err = r.committee.VerifySeal(report.Seal) }, func() {
+		if err != nil {
+			// The sender stays in isVerifying, and so is not heard again.
+			node.BlamePeer(r.env, sender, err)
+			return
+		}
+		*state = archiveState{isRead: state.isRead || !report.IsUnread, seal: report.Seal}
+		r.reportChange()
+	})
+}
+
+func (r *Review) handleRejectionReport(sender peer.ID, report *rejectionReport) {
+	if r.onChange == nil || report.Nonce != r.nonce {
+		return
+	}
+	if rejection := report.Rejection; rejection != nil {
+		if err := rejection.verifySignature(r.committee, r.committee.Consensus[sender.Index].NodeKey); err != nil {
+			node.BlamePeer(r.env, sender, err)
+			return
+		}
+	}
+	r.rejections[sender.Index] = report.Rejection
+}
+
+// countRejections returns the number of consensus nodes whose rejection satisfies applies.
+func (r *Review) countRejections(applies func(rejection *Rejection, startTimeMs uint64) bool) (count int) {
+	for index, rejection := range r.rejections {
+		if index == r.env.Self().Index {
+			rejection = r.inbox.rejection
+		}
+		if rejection != nil && applies(rejection, uint64(r.inbox.startedAt.UnixMilli())) {
+			count++
+		}
+	}
+	return count
+}
+
+// CheckComplete returns nil once gateways have had their time, and executorCount executors have read their archives or have none.
+func (r *Review) CheckComplete(executorCount int) error {
+	unread := slices.DeleteFunc(r.committee.ListIDs(peer.Executor), func(id peer.ID) bool { return r.archives[id.Index].isRead })
+	skipCount := r.countRejections(func(rejection *Rejection, startTimeMs uint64) bool {
+		return rejection.SkipsArchives && startTimeMs <= rejection.TimeMs
+	})
+	if readCount := len(r.archives) - len(unread); readCount < executorCount && skipCount < r.committee.GetQuorum() {
+		return fmt.Errorf("%d executors have reported the latest seal of their archive, expected %d: restore the archives of %v, "+
+			"or run remint reject-seal --unread-archives, as %d of the required %d operators have",
+			readCount, executorCount, unread, skipCount, r.committee.GetQuorum())
+	}
+	if r.inbox.isListening() {
+		return errListening
+	}
+	return nil
+}
+
+// reportedSeal is a verified seal with its source.
+type reportedSeal struct {
+	header *protocol.ResultHeader
+	source protocol.SealSource
+}
+
+// listSeals returns the verified seals, those of executors first.
+func (r *Review) listSeals() (seals []reportedSeal) {
+	addSeal := func(seal *protocol.Seal, source protocol.SealSource) {
+		if seal != nil {
+			seals = append(seals, reportedSeal{&seal.Header, source})
+		}
+	}
+	for index, state := range r.archives {
+		addSeal(state.seal, protocol.SealSource{Executor: &index, IsArchive: true})
+	}
+	for _, report := range r.inbox.listReports() {
+		if report.isVerified {
+			addSeal(report.State, protocol.SealSource{GatewayAddress: report.address})
+			addSeal(report.Archived, protocol.SealSource{GatewayAddress: report.address, IsArchive: true})
+		}
+	}
+	return seals
+}
+
+// CompareSeals returns the first protocol.MaxOutsideSeals distinct seals that are beyond or against chain, and the highest height
+// of the others. It ignores the seals that a quorum has rejected.
+func (r *Review) CompareSeals(chain *Chain) (conflicts []protocol.OutsideSeal, sealedHeight uint64) {
+	isCompared := map[protocol.Hash]bool{}
+	for _, seal := range r.listSeals() {
+		resultID := seal.header.ComputeID()
+		if isCompared[resultID] {
+			continue
+		}
+		isCompared[resultID] = true
+		rejectionCount := r.countRejections(func(rejection *Rejection, startTimeMs uint64) bool {
+			return rejection.rejectsSeal(seal.header, startTimeMs)
+		})
+		switch relation := chain.compareSeal(seal.header); {
+		case rejectionCount >= r.committee.GetQuorum():
+		case relation == onChain:
+			sealedHeight = max(sealedHeight, seal.header.Height)
+		case len(conflicts) < protocol.MaxOutsideSeals:
+			conflicts = append(conflicts, protocol.OutsideSeal{
+				Height: seal.header.Height, ResultID: resultID, Source: seal.source,
+				IsAgainstChain: relation == againstChain, RejectionCount: rejectionCount,
+			})
+		}
+	}
+	slices.SortStableFunc(conflicts, func(a, b protocol.OutsideSeal) int { return cmp.Compare(b.Height, a.Height) })
+	return conflicts, sealedHeight
+}
