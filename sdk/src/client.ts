@@ -8,10 +8,11 @@ import {
   NonceUsedError,
   StaleAnswerError,
 } from "./errors.js";
+import { findTransaction, type ExecutedTransaction } from "./network/idempotency.js";
 import { NETWORK_OPTIONS, Session, type CallOptions, type NetworkOptions } from "./network/session.js";
 import { fetchReceipt, Submission } from "./network/submission.js";
 import { waitUnlessAborted, type Deadline } from "./network/timing.js";
-import { NonceAllocator } from "./nonces.js";
+import { getChosenNonce, NonceAllocator, type NonceOptions } from "./nonces.js";
 import { CALL_OPTIONS, checkOptions } from "./options.js";
 import type { Step } from "./protocol/atomic.js";
 import { checkDependencies } from "./protocol/dependencies.js";
@@ -41,7 +42,7 @@ import { Storefront } from "./storefront.js";
 import type { Answer, Verifier } from "./verifier.js";
 
 const DEFAULT_LIFETIME_MS = 5 * 60_000;
-const SIGN_OPTIONS = ["nonce", "expiryMs"] as const;
+const SIGN_OPTIONS = ["nonce", "idempotencyKey", "expiryMs"] as const;
 const READ_OPTIONS = [...CALL_OPTIONS, "height"] as const;
 export const SUBMIT_OPTIONS = [...CALL_OPTIONS, "sponsor", "onSigned"] as const;
 
@@ -52,9 +53,7 @@ export interface ClientOptions extends NetworkOptions {
   rulesVersion?: number;
 }
 
-export interface SignOptions {
-  /** A nonce that the ledger keeps forever. The default is a new one, which expires under rules version 2. */
-  nonce?: Uint64 | undefined;
+export interface SignOptions extends NonceOptions {
   /** The expiry in Unix milliseconds. The default is 5 minutes after Client.getTime. */
   expiryMs?: Uint64 | undefined;
 }
@@ -65,7 +64,7 @@ export interface SponsorOptions {
 }
 
 /** An account that will sign a draft with all of publicKeys. */
-export interface DraftParty extends Pick<SignOptions, "nonce"> {
+export interface DraftParty extends NonceOptions {
   account: Uint64;
   publicKeys: readonly string[];
 }
@@ -126,6 +125,9 @@ export class Client {
    * Signs operation and submits it. If a slow local clock makes that transaction expire early, it signs once more with
    * the ledger's time and the same nonce, after the proof that the first will never execute. It never extends a chosen
    * expiryMs. A call that repeats the nonce of an executed transaction throws NonceUsedError.
+   *
+   * A call that repeats the idempotencyKey of an executed transaction returns its receipt, also of a failure. Otherwise
+   * it throws like findTransaction. It is safe to repeat after any error.
    */
   async submitOperation(
     account: Uint64,
@@ -134,8 +136,35 @@ export class Client {
     options: SubmitOptions & SignOptions = {},
   ): Promise<Receipt> {
     checkOptions(options, [...SUBMIT_OPTIONS, ...SIGN_OPTIONS]);
+    return this.session.runCall(options, async (deadline) => {
+      const submit = () => this.signAndSubmit(deadline, account, signer, operation, options);
+      const { idempotencyKey } = options;
+      if (getChosenNonce(options) === undefined || idempotencyKey === undefined) return submit();
+      const findFirst = () =>
+        findTransaction(this.session, deadline, convertUint64("account", account), idempotencyKey, [operation]);
+      const first = await findFirst();
+      if (first) return first.receipt;
+      return submit().catch(async (error: unknown) => {
+        const concurrent = error instanceof NonceUsedError && (await findFirst());
+        if (concurrent) return concurrent.receipt;
+        throw error;
+      });
+    });
+  }
+
+  /**
+   * Returns the transaction that account has executed with idempotencyKey, or null after a proof that there is none yet.
+   * It throws IdempotencyConflictError if that has other operations than options.operations, and NonceUsedError if the
+   * key is used and no gateway supplies its transaction.
+   */
+  async findTransaction(
+    account: Uint64,
+    idempotencyKey: string,
+    options: CallOptions & { operations?: readonly Operation[] } = {},
+  ): Promise<ExecutedTransaction | null> {
+    checkOptions(options, [...CALL_OPTIONS, "operations"]);
     return this.session.runCall(options, (deadline) =>
-      this.signAndSubmit(deadline, account, signer, operation, options),
+      findTransaction(this.session, deadline, convertUint64("account", account), idempotencyKey, options.operations),
     );
   }
 
@@ -222,16 +251,16 @@ export class Client {
       steps.map(({ operation }) => operation),
     );
     const convertParty = (party: DraftParty) => {
-      checkOptions(party, ["account", "publicKeys", "nonce"]);
+      checkOptions(party, ["account", "publicKeys", "nonce", "idempotencyKey"]);
       const account = convertUint64("account", party.account);
-      const nonce = convertUint64("nonce", party.nonce ?? this.nonces.allocateNonce(account));
+      const nonce = getChosenNonce(party) ?? this.nonces.allocateNonce(account);
       return { account, nonce, publicKeys: party.publicKeys.map((key) => key.toLowerCase()) };
     };
     const terms = {
       parties: parties.map(convertParty),
       steps,
       expiryMs: options.expiryMs ?? this.getTime() + DEFAULT_LIFETIME_MS,
-      hasExpiringNonce: parties.every(({ nonce }) => nonce === undefined),
+      hasExpiringNonce: parties.every((party) => getChosenNonce(party) === undefined),
     };
     return makeDraft({ ...this.genesis, rulesVersion: this.rulesVersion }, terms, options.sponsor);
   }
@@ -244,9 +273,9 @@ export class Client {
     options: SignOptions & SponsorOptions = {},
   ): Promise<Transaction> {
     checkOptions(options, [...SIGN_OPTIONS, "sponsor"]);
-    const { nonce, ...draftOptions } = options;
+    const { nonce, idempotencyKey, ...draftOptions } = options;
     const signerList = [signers].flat();
-    const party = { account, nonce, publicKeys: signerList.map(({ publicKey }) => publicKey) };
+    const party = { account, nonce, idempotencyKey, publicKeys: signerList.map(({ publicKey }) => publicKey) };
     const steps = operations.map((operation) => ({ account, operation }));
     let draft = await this.createDraft([party], steps, draftOptions);
     for (const signer of signerList) draft = await signDraft(draft, signer);
@@ -302,10 +331,11 @@ export class Client {
     const minRules = options.sponsor || isPasskey(signer.publicKey) ? 3 : 1;
     const rules = Math.max(this.rulesVersion, getRequiredRules(operation), minRules);
     checkMistakes(operation, options.expiryMs);
+    const nonce = getChosenNonce(options);
     return {
       account,
-      nonce: options.nonce ?? this.nonces.allocateNonce(convertUint64("account", account)),
-      hasExpiringNonce: options.nonce === undefined && rules >= 2,
+      nonce: nonce ?? this.nonces.allocateNonce(convertUint64("account", account)),
+      hasExpiringNonce: nonce === undefined && rules >= 2,
       expiryMs: options.expiryMs ?? this.getTime() + DEFAULT_LIFETIME_MS,
       operation,
     };

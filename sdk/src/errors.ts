@@ -66,6 +66,11 @@ export class NonceUsedError extends RemintError {
   override name = "NonceUsedError";
 }
 
+/** A proof that the account has used an idempotency key for another operation. */
+export class IdempotencyConflictError extends RemintError {
+  override name = "IdempotencyConflictError";
+}
+
 /**
  * A proof that the transaction had not executed at height, and that its signers could not send it.
  * A copy may still execute until the expiry if their accounts change.

@@ -11,6 +11,7 @@ export {
 export {
   ExpiredError,
   ForkError,
+  IdempotencyConflictError,
   InvalidProofError,
   KeyRemovedError,
   KeysNotMigratedError,
@@ -26,7 +27,9 @@ export {
   UnlinkedKeyError,
 } from "./errors.js";
 export type { LedgerEvent } from "./network/events.js";
+export type { ExecutedTransaction } from "./network/idempotency.js";
 export type { CallOptions } from "./network/session.js";
+export { deriveNonce, type NonceOptions } from "./nonces.js";
 export { Passkey, type PasskeyCreationOptions, type PasskeyDescriptor, type PasskeyScope } from "./passkey.js";
 export { sumEarnings, type Amounts, type Escrow, type Sale } from "./protocol/amounts.js";
 export type { AtomicOperation, Party, Step } from "./protocol/atomic.js";

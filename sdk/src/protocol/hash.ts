@@ -13,6 +13,7 @@ const DOMAINS = {
   raffleSeed: 15,
   raffleShuffle: 16,
   paymentReference: 17,
+  idempotencyKey: 40,
   transaction: 64,
   seal: 74,
   sponsorship: 77,

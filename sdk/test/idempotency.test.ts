@@ -1,0 +1,67 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { after, test } from "node:test";
+import * as sdk from "../src/index.js";
+import { FORGING_GATEWAY, startDevnet } from "./devnet.js";
+
+const devnet = await startDevnet();
+after(() => devnet.stopNetwork());
+const client = devnet.createClient([FORGING_GATEWAY, 1]);
+const getKey = (account: number) => sdk.deriveDevelopmentKey(client.genesis, account);
+const getBalance = async (account: number) => (await client.getAccount(account)).value?.balance;
+const makeTransfer = (to: number, amount = 5) => ({ op: "transfer", to, amount }) as const;
+
+test("idempotency keys have the nonces that Go derives", () => {
+  const path = new URL("../testdata/idempotency_vectors.json", import.meta.url);
+  const vectors = Object.entries(JSON.parse(readFileSync(path, "utf8")) as Record<string, string>);
+  assert.ok(vectors.length > 0);
+  for (const [key, nonce] of vectors) assert.equal(sdk.deriveNonce(key), BigInt(nonce), key);
+});
+
+test("an invalid idempotency key sends nothing", async () => {
+  const submit = (options: sdk.SignOptions) => client.submitOperation(10, getKey(10), makeTransfer(11), options);
+  for (const idempotencyKey of ["", "\ud800", "é".repeat(128)])
+    await assert.rejects(submit({ idempotencyKey }), RangeError);
+  await assert.rejects(submit({ idempotencyKey: 7 as unknown as string }), TypeError);
+  await assert.rejects(submit({ idempotencyKey: "a", nonce: 7 }), /both nonce and idempotencyKey/);
+  assert.equal(await getBalance(11), 1_000_000n);
+});
+
+test("concurrent and later calls with one idempotency key get the first receipt", async () => {
+  const options = { idempotencyKey: "order-1" };
+  const receipts = await Promise.all(
+    [0, 1, 2, 3].map((index) =>
+      devnet
+        .createClient([FORGING_GATEWAY, 1])
+        .submitOperation(20, getKey(20), makeTransfer(21), { ...options, expiryMs: Date.now() + 600_000 + index }),
+    ),
+  );
+  await client.submitOperation(20, getKey(20), makeTransfer(22));
+  const signer = { publicKey: getKey(20).publicKey, signMessage: () => assert.fail("a retry needs no signature") };
+  const retried = await client.submitOperation(20, signer, makeTransfer(21), options);
+  assert.equal(retried.status, "ok");
+  for (const { transactionId } of receipts) assert.equal(transactionId, retried.transactionId);
+  await assert.rejects(client.submitOperation(20, signer, makeTransfer(21, 6), options), sdk.IdempotencyConflictError);
+  assert.equal(await getBalance(21), 1_000_005n);
+});
+
+test("an idempotency key keeps a failure", async () => {
+  const submit = () => client.submitOperation(30, getKey(30), makeTransfer(31, 1_500_000), { idempotencyKey: "a" });
+  const first = await submit();
+  await client.submitOperation(32, getKey(32), makeTransfer(30, 900_000));
+  const retried = await submit();
+  assert.deepEqual([retried.code, retried.transactionId], ["insufficient_funds", first.transactionId]);
+});
+
+test("findTransaction finds and compares an atomic transaction", async () => {
+  const operations = [makeTransfer(41), makeTransfer(42)];
+  assert.equal(await client.findTransaction(40, "cart", { operations }), null);
+  const cart = await client.signAtomic(40, getKey(40), operations, { idempotencyKey: "cart" });
+  assert.equal(cart.hasExpiringNonce, false);
+  await client.submitTransaction(cart);
+  assert.equal((await client.findTransaction(40, "cart", { operations }))?.transaction.id, cart.id);
+  await assert.rejects(
+    client.findTransaction(40, "cart", { operations: operations.slice(1) }),
+    sdk.IdempotencyConflictError,
+  );
+});
