@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -34,4 +35,17 @@ func TestWalletManagesTheKeysOfASponsoredAccount(t *testing.T) {
 	f.runWallet("start-recovery --key r.key"+sponsored, false, "ok: start_recovery")
 	f.runWallet("finish-recovery --key r.key --new-key c.key"+sponsored, true, "recovery_not_due")
 	f.runWallet("cancel-recovery --key b.key"+sponsored, false, "ok: cancel_recovery")
+}
+
+func TestHistoryNamesTheKeyOfEachSigner(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	f.runWallet("add-key --dev-account 3 --new-key b.key", false, "ok")
+	f.runWallet("transfer --key b.key --to 4 --amount 1 --sponsor-dev-account 1", false, "ok")
+	added, err := wallet.ReadKeyFile("b.key")
+	require.NoError(t, err)
+	sponsor, err := f.openClient().DeriveDevelopmentKey(1)
+	require.NoError(t, err)
+	f.runWallet("history 3", false, fmt.Sprintf(" signer=3:%s signer=1:%s\n", added.PublicKey, sponsor.Public()))
+	f.runWallet("history 3 --json", false,
+		fmt.Sprintf(`,"signers":[{"account":3,"key":"%s"},{"account":1,"key":"%s"}]}`, added.PublicKey, sponsor.Public()))
 }

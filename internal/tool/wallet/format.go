@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/protocol"
 )
 
 func formatItemRow(row client.ItemRow, isJSON bool) string {
@@ -45,6 +46,47 @@ func formatEvent(event client.Event, isJSON bool) string {
 		text += fmt.Sprintf("\n  operation %d: %s", index, formatEffect(hideUnprovenResult(step, event), nil))
 	}
 	return text
+}
+
+// eventSigner is a key that has signed a transaction for an account.
+type eventSigner struct {
+	Account uint64            `json:"account"`
+	Key     client.AccountKey `json:"key"`
+}
+
+// listSigners returns the keys of each party of transaction, and then that of its sponsor.
+func listSigners(transaction *client.Transaction) (signers []eventSigner) {
+	envelope, err := protocol.RawTransaction(transaction.Bytes()).DecodeEnvelope()
+	switch {
+	case err != nil: // A format of later rules has no known keys.
+		return []eventSigner{}
+	case envelope.Atomic == nil:
+		signers = append(signers, eventSigner{envelope.Account, envelope.GetSenderKey()})
+	default:
+		for _, party := range envelope.Atomic.Parties {
+			for _, key := range party.ListKeys() {
+				signers = append(signers, eventSigner{party.Account, key})
+			}
+		}
+	}
+	if envelope.Sponsor != nil {
+		signers = append(signers, eventSigner{envelope.Sponsor.Account, client.MakeAccountKey(envelope.Sponsor.PublicKey)})
+	}
+	return signers
+}
+
+// formatSignedEvent is formatEvent with the signers.
+func formatSignedEvent(event client.Event, isJSON bool) string {
+	text, signers := formatEvent(event, isJSON), listSigners(event.Transaction)
+	if isJSON {
+		encoded, _ := json.Marshal(signers) // Encoding integers and keys cannot fail.
+		return fmt.Sprintf(`%s,"signers":%s}`, strings.TrimSuffix(text, "}"), encoded)
+	}
+	lines := strings.SplitN(text, "\n", 2)
+	for _, signer := range signers {
+		lines[0] += fmt.Sprintf(" signer=%d:%s", signer.Account, signer.Key)
+	}
+	return strings.Join(lines, "\n")
 }
 
 func formatJSONEvent(event client.Event) string {

@@ -38,7 +38,7 @@ type List func(ctx context.Context, session *Session, ids []uint64, cursor strin
 var (
 	Items       = makeList(adaptList((*client.Client).ListItems), formatItemRow)
 	Listings    = makeList(adaptList((*client.Client).ListListings), formatItemRow)
-	History     = makeList(adaptList((*client.Client).ListFullHistory), formatEvent)
+	History     = makeList(adaptList((*client.Client).ListFullHistory), formatSignedEvent)
 	Payouts     = makeList(adaptList((*client.Client).ListPayouts), formatPayout)
 	ItemHistory = makeList(listItemHistory, formatEvent)
 )

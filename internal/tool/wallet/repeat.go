@@ -138,7 +138,7 @@ func (s *Send) signAndRecord(
 		transactions = append(transactions, s.earlierSuccess.transaction)
 	}
 	for _, result := range rejected {
-		if describeSigners(result.transaction) == describeSigners(transaction) {
+		if slices.Equal(listSigners(result.transaction), listSigners(transaction)) {
 			return s.reportRecordedAttempt(ctx, session, record, result)
 		}
 		transactions = append(transactions, result.transaction)
@@ -148,14 +148,6 @@ func (s *Send) signAndRecord(
 		return explainRecordError(err)
 	}
 	return s.reportRecordedAttempt(ctx, session, record, makeAttempt(ctx, session, transaction))
-}
-
-func describeSigners(transaction *client.Transaction) string {
-	envelope, _ := protocol.RawTransaction(transaction.Bytes()).DecodeEnvelope() // A Transaction is well-formed.
-	if envelope.Sponsor == nil {
-		return envelope.PublicKey.String()
-	}
-	return fmt.Sprint(envelope.PublicKey, envelope.Sponsor.Account, envelope.Sponsor.PublicKey)
 }
 
 // reportRecordedAttempt removes record once it has reported an execution. It keeps it after a success that it could
