@@ -120,6 +120,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 |---|---|---|
 | [replay-protection](replay-protection.md) | Keep unordered nonces in bitmap words | Permanent words: [expiring-nonces](expiring-nonces.md) |
 | [expiring-nonces](expiring-nonces.md) | Keep nonce words in buckets that expire | |
+| [idempotency-keys](idempotency-keys.md) | Hash a key to a permanent nonce, and refuse a payment without one while an equal one is unresolved | |
 | [atomic-transactions](atomic-transactions.md) | Pad an atomic transaction to one slot per operation, and run each step separately | |
 | [limited-keys](limited-keys.md) | Count the spending of a limited key in the serial commit | |
 | [keys](keys.md) | Keep further keys, passkeys and recovery in one record beside the account | |

@@ -19,18 +19,18 @@ account. Operations that only set a value are now sent again after a saved outco
 The first version of this still reported a saved failure, as the next tester showed with two timeouts. A third showed that `key_exists` and `too_few_signatures`
 also occur with other values, so `add-key` and `set-threshold` now read the keys before they report a saved success.
 
-**A second equal payment (partly open).** It has the same input as a retry, so no wallet can tell them apart. If a retry must not pay twice, an equal command either
+**A second equal payment.** It has the same input as a retry, so no wallet can tell them apart. If a retry must not pay twice, an equal command either
 exits with 0 without paying, or fails until the user acts. It first did the former however much later it ran, so next month's equal payment was reported and not made.
-Now it does so only until the saved transaction's expiry, and marks its output with `earlier_run`. Later it fails and names that transaction, until `lookup` has printed it.
+The next version did so only until the saved transaction's expiry, and marks its output with `earlier_run`. Later it fails and names that transaction, until `lookup` has printed it.
 Failing before the expiry too was rejected: a program that repeats a command until it succeeds, as the manual advises, would then never end after any timeout.
-Failing only once was rejected, because that loop would then pay twice. So the changelog tells scripts to pass `--nonce`.
+Failing only once was rejected, because that loop would then pay twice. 
 
 Each choice was then built and run with separate processes, once in each of three scenarios. All repeat an equal transfer after a timeout, with the same record and a first transfer that succeeds.
 *Retry* pauses the verifiers and requires one payment. *Restore* stops them, restores consensus nodes and requires exit status 0. *Loop* repeats the command for 90 s after a partition, until it exits with 0.
 
 | The equal command | Retry | Restore | Loop |
 |---|---|---|---|
-| Reports the saved success (kept) | passes | passes | passes |
+| Reports the saved success | passes | passes | passes |
 | Fails until `lookup` | passes | fails | never succeeds |
 | Fails only if the first was sealed before its start | passes | passes | never succeeds |
 | Fails once, and the next one pays | passes, but a third run would pay | fails | not run |
@@ -41,7 +41,8 @@ Retry forbids a payment and Restore forbids a failure for the same input, which 
 Rejected: a nonce derived from the arguments, which forbids a second equal payment; a record beside the key file, which may be
 read-only; and expiring a record, because a late retry would then pay twice.
 
-**Tests.** `wallet_repeat_test.go` in `cmd/remint`. Its `TestEqualPaymentBeforeTheExpirySucceedsOnlyIfItPays` is expected to fail.
+That comparison took the scripts as fixed. The way out was to change the input: the wallet now fails until `lookup`, and a loop passes an [idempotency key](../idempotency-keys.md).
 
-**Cost.** Three syncs for each command. Without `--nonce`, the wallet needs a writable configuration directory. A retry of a payment
-after over 5 minutes needs a `lookup`.
+**Tests.** `wallet_repeat_test.go`, `wallet_idempotency_test.go` and `wallet_process_test.go` in `cmd/remint`.
+
+**Cost.** Two syncs for each command. Without a key or a nonce, the wallet needs a writable configuration directory, and a retry of a payment needs a `lookup`.
