@@ -64,8 +64,23 @@ func (c *Client) waitForKeyStatus(ctx context.Context, key AccountKey) (_ market
 	if genesisRules >= protocol.Rules6 && c.genesis.Development {
 		query.id, query.hasKeyBucket = market.SelectKeyBucket(key, c.genesis.AccountCount), true
 	}
+	// A gateway that lacks rules version 6 rejects query.
+	if c.getKnownRules() < protocol.Rules6 {
+		link, err := c.Read(ctx, QueryKeyLink(key))
+		if link.KeyLink != nil {
+			return market.KeyStatus{LinkedAccount: &link.KeyLink.Account}, err
+		} else if err != nil {
+			return market.KeyStatus{}, err
+		}
+		if isNew, err := c.checkKeyIsNew(ctx, key); isNew || err != nil {
+			return market.KeyStatus{}, err
+		}
+	}
 	for {
 		answer, err := c.Read(ctx, query)
+		if errors.Is(err, ErrUnavailable) && c.getKnownRules() < protocol.Rules6 {
+			pendingErr = makeActivationError(key)
+		}
 		if err != nil {
 			return market.KeyStatus{}, errors.Join(pendingErr, err)
 		}
@@ -73,19 +88,30 @@ func (c *Client) waitForKeyStatus(ctx context.Context, key AccountKey) (_ market
 		if status.LinkedAccount != nil || genesisRules >= protocol.Rules6 || status.Cursor.IsFinished() {
 			return status, nil
 		}
-		// With such a genesis, a key without a list of holders is in no account that awaits its migration.
-		if genesisRules == protocol.Rules5 && !c.genesis.Development {
-			if list, err := c.Read(ctx, Query{kind: queryKeyHolder, key: key}); err != nil || list.keyHolderCount == 0 {
-				return status, err
-			}
+		if isNew, err := c.checkKeyIsNew(ctx, key); isNew || err != nil {
+			return status, err
 		}
 		if status.Cursor.AccountCount == 0 {
-			return status, fmt.Errorf("%w: key %s has no link at height %d, and only rules version 6 can prove that it has no account: "+
-				"send open_account if the key is new, or link_key if it has an account", ErrKeysNotMigrated, key, answer.Height)
+			return status, makeActivationError(key)
 		}
 		pendingErr = fmt.Errorf("%w: %d of %d accounts are migrated", ErrKeysNotMigrated, status.Cursor.MigratedCount, status.Cursor.AccountCount)
 		if err := sleep(ctx, migrationPollInterval); err != nil {
 			return status, errors.Join(pendingErr, err)
 		}
 	}
+}
+
+// checkKeyIsNew reports whether the lists of holders prove that the migration does not concern key. Only a genesis of rules
+// version 5 that is no development one makes them complete.
+func (c *Client) checkKeyIsNew(ctx context.Context, key AccountKey) (bool, error) {
+	if c.genesis.Parameters.RulesVersion != protocol.Rules5 || c.genesis.Development {
+		return false, nil
+	}
+	list, err := c.Read(ctx, Query{kind: queryKeyHolder, key: key})
+	return err == nil && list.keyHolderCount == 0, err
+}
+
+func makeActivationError(key AccountKey) error {
+	return fmt.Errorf("%w: key %s has no link, and only rules version 6 can prove that it has no account: "+
+		"send open_account if the key is new, or link_key if it has an account", ErrKeysNotMigrated, key)
 }

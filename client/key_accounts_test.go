@@ -134,14 +134,15 @@ func TestSignUpDuringTheMigrationWaitsOnlyForUnlinkedKeys(t *testing.T) {
 	require.False(t, f.runMigrationStep())
 	f.requireAccount(client.MakeAccountKey(f.deriveKey(127).Public()), 127)
 
-	// The first read of each call finds the migration unfinished, and the second runs the action of that call.
-	actions := make(chan func(), 2)
+	// Each read runs an action. The first of a call is that of the link, and the second finds the migration unfinished.
+	actions := make(chan func(), 3)
 	c := openClient(t, f.ledger, startGateway(t, f.ledger, ledgertest.Faults{AlterLatest: func(*remintv1.ProveLatestResponse) {
 		if len(actions) > 0 {
 			(<-actions)()
 		}
 	}}))
 	ctx, cancel := context.WithCancel(makeContext(t))
+	actions <- func() {}
 	actions <- func() {}
 	actions <- cancel
 	lastKey := client.MakeAccountKey(f.deriveKey(999).Public())
@@ -150,6 +151,7 @@ func TestSignUpDuringTheMigrationWaitsOnlyForUnlinkedKeys(t *testing.T) {
 	require.ErrorContains(t, err, "128 of 1000 accounts")
 
 	isWaiting, accounts := make(chan struct{}), make(chan uint64)
+	actions <- func() {}
 	actions <- func() { close(isWaiting) }
 	go func() {
 		var account uint64

@@ -36,8 +36,14 @@ export async function findKeyLink(
   session: Session,
   deadline: Deadline,
   genesis: Genesis,
+  knownRules: number,
   publicKey: string,
 ): Promise<bigint | null> {
+  // A gateway that lacks rules version 6 rejects queryKeyStatus.
+  if (knownRules < 6) {
+    const { value: account } = await session.readValue(deadline, queryKeyLink(publicKey));
+    if (account !== null || (await checkKeyIsNew(session, deadline, genesis, publicKey))) return account;
+  }
   const { linkedAccount, oldHolder, genesisAccounts } = await waitForKeyStatus(session, deadline, genesis, publicKey);
   if (linkedAccount !== null) return linkedAccount;
   if (oldHolder?.hasOthers) throw new UnlinkedKeyError(publicKey, oldHolder.account);
@@ -54,14 +60,12 @@ async function waitForKeyStatus(
   publicKey: string,
 ): Promise<KeyStatus> {
   const query = queryKeyStatus(genesis, publicKey);
-  // With such a genesis, a key without a list of holders is in no account that awaits its migration.
-  const listsAllHolders = genesis.rulesVersion === 5 && genesis.developmentSeed === undefined;
   for (;;) {
     const { value: status, height } = await session.readValue(deadline, query);
     const { migratedCount, accountCount } = status.cursor;
     const isMigrated = genesis.rulesVersion >= 6 || (accountCount > 0n && migratedCount >= accountCount);
     if (status.linkedAccount !== null || isMigrated) return status;
-    if (listsAllHolders && !(await session.readValue(deadline, queryHasHolders(publicKey))).value) return status;
+    if (await checkKeyIsNew(session, deadline, genesis, publicKey)) return status;
     if (accountCount === 0n)
       throw new KeysNotMigratedError(
         `key ${publicKey} has no link at height ${height}, and only rules version 6 can prove that it has no account: ` +
@@ -70,4 +74,18 @@ async function waitForKeyStatus(
     deadline.lastFailure = new KeysNotMigratedError(`${migratedCount} of ${accountCount} accounts are migrated`);
     await waitForDelay(MIGRATION_POLL_INTERVAL_MS, deadline.signal);
   }
+}
+
+/**
+ * Reports whether the lists of holders prove that the migration does not concern publicKey. Only a genesis of rules
+ * version 5 that is no development one makes them complete.
+ */
+async function checkKeyIsNew(
+  session: Session,
+  deadline: Deadline,
+  genesis: Genesis,
+  publicKey: string,
+): Promise<boolean> {
+  if (genesis.rulesVersion !== 5 || genesis.developmentSeed !== undefined) return false;
+  return !(await session.readValue(deadline, queryHasHolders(publicKey))).value;
 }

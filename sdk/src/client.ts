@@ -417,14 +417,15 @@ export class Client {
     checkOptions(options, SUBMIT_OPTIONS);
     const { session } = this;
     return session.runCall(options, async (deadline) => {
-      let account = await findKeyLink(session, deadline, this.genesis, publicKey);
+      const findLink = () => findKeyLink(session, deadline, this.genesis, this.rulesVersion, publicKey);
+      let account = await findLink();
       if (account === null) {
         const operation = { op: "open_account", key: publicKey } as const;
         const receipt = await this.signAndSubmit(deadline, payer, signer, operation, options);
         if (receipt.status === "ok") return receipt.allocated;
         if (receipt.code !== "account_exists")
           throw new RangeError(`open_account failed with ${receipt.code} for publicKey=${publicKey}`);
-        account = await findKeyLink(session, deadline, this.genesis, publicKey);
+        account = await findLink();
       }
       if (account === null || !(await checkAccountKey(session, deadline, account, publicKey)))
         throw new KeyRemovedError(`key ${publicKey} was removed from its account`);

@@ -183,3 +183,22 @@ func TestAccountsOfOneKeyAreListedWithoutCongestion(t *testing.T) {
 		require.Equal(t, uint64(s.accountCount)+index, holder)
 	}
 }
+
+// create_account declares the link for protocol.Rules6, which must not change a depth under earlier rules.
+func TestCreationAfterTheLinkOfItsKeyIsNotCongested(t *testing.T) {
+	for _, rules := range []p.RulesVersion{p.Rules5, p.Rules6} {
+		s := newAtomicScenario(100, 16, 1)
+		s.committee.Parameters.RulesVersion = rules
+		key, transactions := p.MakeAccountKey(keys[1].Public()), []p.RawTransaction(nil)
+		creation := market.Operation{Kind: market.CreateAccount, PublicKey: keys[1].Public()}
+		for nonce, operation := range []market.Operation{{Kind: market.OpenAccount, Key: key}, creation, creation} {
+			transaction := p.Transaction{ChainID: s.committee.ChainID, Nonce: uint64(nonce), ExpiryMs: math.MaxUint64, Payload: operation.Encode()}
+			transactions = append(transactions, transaction.Sign(keys[0]))
+		}
+		reference, next := s.newReference(t), makeBlock(1, 16, transactions)
+		output := newCluster(t, s, 1, 1).executeBlock(t, next)
+		reference.checkOutput(t, next, output)
+		require.Zero(t, countCongested(output))
+		require.EqualValues(t, s.accountCount, contract.GetCounter(reference.ledger.Values[market.MakeKeyLinkKey(key)]))
+	}
+}
