@@ -9,6 +9,7 @@ import (
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
+	"github.com/remint/remint/internal/market"
 )
 
 const defaultPageRows, maxPageRows = 50, 256
@@ -52,9 +53,31 @@ type ItemRow struct {
 // ListListings returns the listed items of drop, in ascending order of price and serial. A gateway can omit some.
 func (c *Client) ListListings(ctx context.Context, drop uint64, page PageRequest) (Page[ItemRow], error) {
 	request := &remintv1.ListListingsRequest{Drop: drop, Page: page.makeMessage(), WithProofs: true}
-	return requestClaimedPage(ctx, c, storefront.ListListings, request, listingOrder, func(response *remintv1.ListListingsResponse) (Page[ItemRow], error) {
-		return c.verifyItemRows(ctx, response, false, func(row ItemRow) bool { return row.Drop == drop && row.Price != nil })
+	return requestPage(ctx, c, storefront.ListListings, request, func(response *remintv1.ListListingsResponse) (Page[ItemRow], error) {
+		verified, err := c.verifyItemRows(ctx, response, false, func(row ItemRow) bool { return row.Drop == drop && row.Price != nil })
+		ordered := verified
+		if err == nil && len(verified.Rows) == 0 && response.SkippedItem != nil {
+			ordered.Rows, err = c.verifySkippedListing(drop, response.SkippedItem, response.Height)
+		}
+		if err == nil {
+			err = listingOrder.checkPage(page.Cursor, ordered)
+		}
+		return verified, err
 	})
+}
+
+// verifySkippedListing returns the row that an empty page has skipped. Such a page thus passes a stored listing, like any
+// other page, so that the list is finite.
+func (c *Client) verifySkippedListing(drop uint64, row *remintv1.ItemRow, height uint64) ([]ItemRow, error) {
+	value, err := c.findReference([][]byte{row.Proof}, market.MakeItemKey(drop, row.Serial), height)
+	if err != nil {
+		return nil, err
+	}
+	item, err := market.DecodeItem(value)
+	if err != nil || !item.Listed {
+		return nil, newProofError("the skipped item %d of drop %d has no listing", row.Serial, drop)
+	}
+	return []ItemRow{{Drop: drop, Serial: row.Serial, Item: Item{Price: &item.Price}}}, nil
 }
 
 // ListDrops returns drop IDs in ascending order, after a read has proven that each drop exists. A gateway can omit some.
@@ -154,7 +177,7 @@ func (c *Client) verifyItemRows(ctx context.Context, response itemResponse, isHe
 		if isHeightVerified {
 			query = query.AtHeight(response.GetHeight())
 		}
-		answer, err := c.verifyValueProofs(query, response.GetHeight(), [][]byte{message.Proof})
+		answer, err := c.verifyValueProofs(query, response.GetHeight(), [][]byte{message.Proof}, message.ReferenceProofs...)
 		if errors.Is(err, ErrUnknownRecord) {
 			page.UnknownCount++
 			continue
@@ -163,6 +186,9 @@ func (c *Client) verifyItemRows(ctx context.Context, response itemResponse, isHe
 			err = c.checkAge(ctx, answer.sealedTime)
 		}
 		if err != nil {
+			return page, err
+		}
+		if err := c.applyListingEnd(ctx, &answer); err != nil {
 			return page, err
 		}
 		if answer.Item == nil {

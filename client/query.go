@@ -22,12 +22,6 @@ type KeyLink struct {
 	Account uint64 `json:"account"`
 }
 
-// Item is the state of an item. Price is nil unless the item is listed.
-type Item struct {
-	Owner uint64  `json:"owner"`
-	Price *uint64 `json:"price"`
-}
-
 // Drop is the state of a drop.
 type Drop struct {
 	Creator uint64 `json:"creator"`
@@ -69,6 +63,8 @@ type Answer struct {
 	nonceStatus contract.NonceStatus
 	// nonceWriteHeight is the height of the last write of any state value of a QueryNonce.
 	nonceWriteHeight uint64
+	// mayHaveEnded is set if only the time of Height shows whether the listing of Item has ended.
+	mayHaveEnded bool
 	// keyValues holds the state values of a QueryKeys.
 	keyValues [][]byte
 	// keyHolderCount is the answer to queryKeyHolder, and keyStatus that to queryKeyStatus.
@@ -239,8 +235,8 @@ func (q Query) makeKeys() []state.Key {
 	return []state.Key{contract.MakeAccountKey(q.id)}
 }
 
-// decodeValues returns answer with the value of q, from the proven values of makeKeys. With
-// ErrUnknownRecord, its only error, it returns answer unchanged.
+// decodeValues returns answer with the value of q, which is not that of an item, from the proven values of makeKeys.
+// With ErrUnknownRecord, its only error, it returns answer unchanged.
 func (q Query) decodeValues(genesis *Genesis, values [][]byte, answer Answer) (Answer, error) {
 	decoded := answer
 	if q.kind == queryKeys {
@@ -299,12 +295,6 @@ func (q Query) setValue(genesis *Genesis, values [][]byte, answer *Answer) error
 	case q.kind == queryKeyHolder:
 		var err error
 		_, answer.keyHolderCount, err = contract.DecodeListElement(values[0], 0)
-		return err
-	case q.kind == queryItem:
-		item, err := market.DecodeItem(values[0])
-		if answer.Item = (&Item{Owner: item.Owner}); item.Listed {
-			answer.Item.Price = &item.Price
-		}
 		return err
 	}
 	drop, dropErr := market.DecodeDrop(values[0])

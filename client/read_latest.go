@@ -50,9 +50,9 @@ func (p *latestProof) verifyAnswer(_ int, r *read) (answer Answer, err error) {
 	}
 	var values [][]byte
 	for _, key := range r.query.makeKeys() {
-		leaf, err := p.partial.Get(key)
+		leaf, err := p.getLeaf(key)
 		if err != nil {
-			return answer, newProofError("value at height %d: %w", p.header.Height, err)
+			return answer, err
 		}
 		values = append(values, leaf.Value)
 		if r.query.kind == queryNonce {
@@ -60,7 +60,21 @@ func (p *latestProof) verifyAnswer(_ int, r *read) (answer Answer, err error) {
 		}
 	}
 	answer.Height, answer.sealedTime = p.header.Height, time.UnixMilli(int64(p.header.TimeMs))
+	if r.query.kind == queryItem {
+		return r.query.decodeItem(values[0], p.header, func(key state.Key) ([]byte, error) {
+			leaf, err := p.getLeaf(key)
+			return leaf.Value, err
+		}, answer)
+	}
 	return r.query.decodeValues(r.client.genesis, values, answer)
+}
+
+func (p *latestProof) getLeaf(key state.Key) (state.Leaf, error) {
+	leaf, err := p.partial.Get(key)
+	if err != nil {
+		return leaf, newProofError("value at height %d: %w", p.header.Height, err)
+	}
+	return leaf, nil
 }
 
 // verifyRecentSeal returns the header of an encoded seal, unless it is older than Config.MaxStaleness.

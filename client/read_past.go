@@ -30,12 +30,12 @@ func (g *connection) requestPastValues(queries []*remintv1.Query, height uint64)
 }
 
 func (p *pastValues) verifyAnswer(index int, r *read) (Answer, error) {
-	return p.client.verifyValueProofs(r.query, r.query.height.value, p.answers[index].GetProofs())
+	return p.client.verifyValueProofs(r.query, r.query.height.value, p.answers[index].GetProofs(), p.answers[index].GetReferenceProofs()...)
 }
 
 // verifyValueProofs derives the answer to query from one value proof for each key. latestHeight is the
 // gateway's claim for a query without a fixed height, such as a row of a list.
-func (c *Client) verifyValueProofs(query Query, latestHeight uint64, proofs [][]byte) (Answer, error) {
+func (c *Client) verifyValueProofs(query Query, latestHeight uint64, proofs [][]byte, referenceProofs ...[]byte) (Answer, error) {
 	answer := Answer{Height: latestHeight}
 	if query.height.isFixed {
 		answer.Height = query.height.value
@@ -68,6 +68,10 @@ func (c *Client) verifyValueProofs(query Query, latestHeight uint64, proofs [][]
 				return Answer{}, newProofError("latest value has a seal at height %d, expected %d", header.Height, answer.Height)
 			}
 			answer.sealedTime = time.UnixMilli(int64(header.TimeMs))
+		}
+		if query.kind == queryItem {
+			getReference := func(key state.Key) ([]byte, error) { return c.findReference(referenceProofs, key, answer.Height) }
+			return query.decodeItem(values[index], &proof.Seal.Header, getReference, answer)
 		}
 	}
 	return query.decodeValues(c.genesis, values, answer)

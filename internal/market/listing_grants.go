@@ -64,6 +64,9 @@ func readListingEnd(get func(state.Key) []byte, key state.Key, owner uint64) (en
 	return g.oldListingEnd, true, nil
 }
 
+// MaxReferences bounds the keys that AppendReferences appends.
+const MaxReferences = 4
+
 // ItemState is an item as a reader sees it.
 type ItemState struct {
 	Item
@@ -71,8 +74,8 @@ type ItemState struct {
 	End OrderEnd
 }
 
-// ReadItemState decodes value, that of the item at key. For a listed item, it calls get for up to 4 further keys of the
-// same height, which a gateway therefore proves. The caller then applies the time of that height with ApplyTime.
+// ReadItemState decodes value, that of the item at key. For a listed item, it calls get for up to MaxReferences further keys
+// of the same height. The caller then applies the time of that height with ApplyTime.
 func ReadItemState(get func(state.Key) []byte, key state.Key, value []byte) (ItemState, error) {
 	item, err := DecodeItem(value)
 	if err != nil || !item.Listed {
@@ -83,6 +86,18 @@ func ReadItemState(get func(state.Key) []byte, key state.Key, value []byte) (Ite
 		end = 0 // Under earlier rules, a listing outlives its key.
 	}
 	return ItemState{item, end}.ApplyTime(0), err
+}
+
+// AppendReferences appends the keys that a reader of value, that of key, needs in addition. get returns their values.
+func AppendReferences(keys []state.Key, key state.Key, value []byte, get func(state.Key) []byte) []state.Key {
+	if _, _, isItem := ParseItemKey(key); isItem && len(value) > unlistedItemBytes {
+		// The reader reports an invalid record.
+		_, _ = ReadItemState(func(reference state.Key) []byte {
+			keys = append(keys, reference)
+			return get(reference)
+		}, key, value)
+	}
+	return keys
 }
 
 // ApplyTime returns s in a block with timeMs, where its listing may have ended.

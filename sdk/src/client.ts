@@ -1,4 +1,3 @@
-import { bytesToHex } from "@noble/hashes/utils.js";
 import { checkAccountKey, findAccount, findKeyLink } from "./accounts.js";
 import {
   ExpiredError,
@@ -19,19 +18,12 @@ import { checkDependencies } from "./protocol/dependencies.js";
 import { completeDraft, makeDraft, signDraft, type Draft } from "./protocol/draft.js";
 import { parseGenesis, type Genesis } from "./protocol/genesis.js";
 import { isPasskey, type PrivateKey, type Signer } from "./protocol/key.js";
+import { queryItem, type Item } from "./protocol/item.js";
 import { applyRecoveryChange, queryKeys, type AccountKeys } from "./protocol/keyring.js";
 import { queryFunds, queryPayment, type Funds, type Payment } from "./protocol/money.js";
 import { checkMistakes } from "./protocol/mistakes.js";
 import { getRequiredRules, type Operation } from "./protocol/operation.js";
-import {
-  queryAccount,
-  queryDrop,
-  queryItem,
-  type Account,
-  type Drop,
-  type Item,
-  type Query,
-} from "./protocol/query.js";
+import { queryAccount, queryDrop, type Account, type Drop, type Query } from "./protocol/query.js";
 import { computeSeed, queryEntry, queryRaffle, type Entry, type Raffle } from "./protocol/raffle.js";
 import type { Receipt } from "./protocol/receipt.js";
 import type { Seal } from "./protocol/seal.js";
@@ -391,7 +383,8 @@ export class Client {
       const answer = await this.session.readValue(deadline, queryKeys(account), height);
       if (!answer.value?.recovery?.change) return answer;
       // A later seal does not show the time of the answer's height.
-      const seal = answer.seal.height === answer.height ? answer.seal : await this.fetchSeal(deadline, answer.height);
+      const seal =
+        answer.seal.height === answer.height ? answer.seal : await this.session.fetchSeal(deadline, answer.height);
       return { ...answer, value: applyRecoveryChange(answer.value, seal.timeMs) };
     });
   }
@@ -459,7 +452,7 @@ export class Client {
       const answer = await this.session.readValue(deadline, queryRaffle(drop), height);
       const raffle = answer.value;
       if (!raffle?.seed) return answer;
-      const expected = computeSeed(raffle.drop, await this.fetchSeal(deadline, raffle.closeHeight ?? 0n));
+      const expected = computeSeed(raffle.drop, await this.session.fetchSeal(deadline, raffle.closeHeight ?? 0n));
       if (raffle.seed !== expected)
         throw new InvalidProofError(`raffle ${drop} has seed ${raffle.seed}, expected ${expected}`);
       return answer;
@@ -469,16 +462,9 @@ export class Client {
   /** Returns the verified seal of height, with the hexadecimal encoding that draw_raffle takes. */
   async getSeal(height: Uint64, options: CallOptions = {}): Promise<Seal & { encoding: string }> {
     checkOptions(options, CALL_OPTIONS);
-    return this.session.runCall(options, (deadline) => this.fetchSeal(deadline, convertUint64("height", height)));
-  }
-
-  private fetchSeal(deadline: Deadline, height: bigint): Promise<Seal & { encoding: string }> {
-    return this.session.requestWithFailover(deadline, async (gateway, signal) => {
-      const response = await gateway.explorer.getHeight({ height, sealSuffices: true }, { signal });
-      const seal = this.verifier.verifySeal(response.seal);
-      if (seal.height === height) return { ...seal, encoding: bytesToHex(response.seal) };
-      throw new InvalidProofError(`the seal has height ${seal.height}, expected ${height}`);
-    });
+    return this.session.runCall(options, (deadline) =>
+      this.session.fetchSeal(deadline, convertUint64("height", height)),
+    );
   }
 
   /** Returns the status of the first gateway that is ready and has a recent seal. */

@@ -47,15 +47,8 @@ export {
   type Permission,
   type UnknownOperation,
 } from "./protocol/operation.js";
-export {
-  queryAccount,
-  queryDrop,
-  queryItem,
-  type Account,
-  type Drop,
-  type Item,
-  type Query,
-} from "./protocol/query.js";
+export { queryItem, type Item } from "./protocol/item.js";
+export { queryAccount, queryDrop, type Account, type Drop, type Query } from "./protocol/query.js";
 export { findSerial, findWinner, queryEntry, queryRaffle, type Entry, type Raffle } from "./protocol/raffle.js";
 export type { OutcomeCode, Receipt } from "./protocol/receipt.js";
 export type { Seal } from "./protocol/seal.js";

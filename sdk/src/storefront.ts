@@ -14,7 +14,8 @@ import { fetchPage, ID_ORDER, parsePosition, type PageOrder } from "./network/pa
 import type { CallOptions, Session } from "./network/session.js";
 import { yieldIfBusy, type Deadline } from "./network/timing.js";
 import { CALL_OPTIONS, checkOptions } from "./options.js";
-import { deferDecoding, queryDrop, queryItem, type Item } from "./protocol/query.js";
+import { queryItem, type Item } from "./protocol/item.js";
+import { deferDecoding, queryDrop } from "./protocol/query.js";
 import { convertUint64, decodeHex, HASH_BYTES, type Uint64 } from "./protocol/wire.js";
 
 const MAX_PAGE_LIMIT = 256;
@@ -279,8 +280,11 @@ export class Storefront {
     isExpected: (row: ItemRow) => boolean,
   ): Promise<ItemRow[]> {
     const rows = [];
-    for (const { drop, serial, proof } of items) {
-      const answer = this.session.verifier.verifyAnswer(deferDecoding(queryItem(drop, serial)), height, [proof]);
+    for (const { drop, serial, proof, referenceProofs } of items) {
+      const answer = this.session.verifier.verifyAnswer(deferDecoding(queryItem(drop, serial)), height, [
+        proof,
+        ...referenceProofs,
+      ]);
       await this.session.freshness.checkLatest(answer, 0n);
       try {
         const item = answer.value();

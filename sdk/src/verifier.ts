@@ -1,19 +1,22 @@
+import { bytesToHex } from "@noble/hashes/utils.js";
 import { InvalidProofError } from "./errors.js";
 import { locateAmounts, openAmountsProof, openAtomicResult, type Amounts } from "./protocol/amounts.js";
 import type { Genesis } from "./protocol/genesis.js";
-import type { Query } from "./protocol/query.js";
+import { isDependent, type Query } from "./protocol/query.js";
 import { openReceipt, type Receipt } from "./protocol/receipt.js";
 import { readSeal, SealVerifier, type Seal } from "./protocol/seal.js";
 import type { DescribedTransaction } from "./protocol/transaction.js";
 import { openValueProof } from "./protocol/value.js";
 import { Reader } from "./protocol/wire.js";
 
+const MAX_REFERENCES = 4;
+
 /** A verified value. A value of null is a proven absence. */
 export interface Answer<T> {
   readonly value: T;
   /** The sealed height at which value holds. */
   readonly height: bigint;
-  /** The earliest seal that the proofs use. Its height is at least height. */
+  /** The earliest seal that the proofs of the query's keys use. Its height is at least height. */
   readonly seal: Seal;
   /** The encodings that Verifier.verifyAnswer accepts. */
   readonly proofs: Uint8Array[];
@@ -80,19 +83,42 @@ export class Verifier {
     return allocations;
   }
 
-  /** Returns the answer that proofs show for query at height. It does not check that height is recent. */
+  /**
+   * Returns the answer that proofs show for query at height. They are those of the query's keys, and then those of its
+   * references. It does not check that height is recent.
+   */
   verifyAnswer<T>(query: Query<T>, height: bigint, proofs: Uint8Array[]): Answer<T> {
-    if (proofs.length !== query.keys.length) {
+    const referenceProofs = proofs.slice(query.keys.length);
+    if (proofs.length < query.keys.length || referenceProofs.length > (isDependent(query) ? MAX_REFERENCES : 0)) {
       throw new InvalidProofError(`the answer has ${proofs.length} value proofs, expected ${query.keys.length}`);
     }
     const opened = query.keys.map((key, index) => openValueProof(proofs[index] ?? new Uint8Array(), key, height));
     const seals = opened.map(({ seal }) => seal);
     for (const seal of seals) this.seals.verifySeal(seal);
-    return {
-      value: query.decodeValues(...opened.map(({ value }) => value)),
-      height,
-      seal: seals.reduce((earliest, seal) => (seal.height < earliest.height ? seal : earliest)),
-      proofs,
-    };
+    const seal = seals.reduce((earliest, seal) => (seal.height < earliest.height ? seal : earliest));
+    let value = query.decodeValues(...opened.map(({ value }) => value));
+    if (isDependent(query)) {
+      value = query.applyReferences(value, (key) => this.findReference(referenceProofs, key, height));
+      if (seal.height === height) value = query.applyTime(value, seal.timeMs);
+    }
+    return { value, height, seal, proofs };
+  }
+
+  /** Returns the value of key at height, from the first of proofs that covers it. */
+  private findReference(proofs: Uint8Array[], key: Uint8Array, height: bigint): Uint8Array {
+    for (const proof of proofs) {
+      let opened;
+      try {
+        opened = openValueProof(proof, key, height);
+      } catch (error) {
+        if (error instanceof InvalidProofError) continue;
+        throw error;
+      }
+      this.seals.verifySeal(opened.seal);
+      return opened.value;
+    }
+    throw new InvalidProofError(
+      `none of ${proofs.length} reference proofs covers key ${bytesToHex(key)} at height ${height}`,
+    );
   }
 }

@@ -5,8 +5,9 @@ import { test } from "node:test";
 import { inspect } from "node:util";
 import * as sdk from "../src/index.js";
 import { NonceAllocator } from "../src/nonces.js";
+import { makeKey } from "../src/protocol/query.js";
 import { OUTCOME_CODES } from "../src/protocol/receipt.js";
-import { verifyStateProof } from "../src/protocol/state.js";
+import { ACTIVATION_TABLE, verifyStateProof } from "../src/protocol/state.js";
 import { genesis, genesisText, requireValue, vectors } from "./vectors.js";
 
 const QUERIES = {
@@ -15,6 +16,7 @@ const QUERIES = {
   item: sdk.queryItem,
   drop: sdk.queryDrop,
   nonce: sdk.queryNonce,
+  deletable: () => ({ ...sdk.queryAccount(0), keys: [makeKey(ACTIVATION_TABLE + 1, 0n, 0)] }),
 };
 const verifier = new sdk.Verifier(genesis);
 
@@ -71,10 +73,8 @@ test("every operation signs to the bytes that Go signs, and its receipt verifies
 
 test("value proofs cover exactly the heights that they cover in Go", () => {
   for (const vector of vectors.reads) {
-    const query = {
-      ...QUERIES[vector.query](...vector.ids),
-      decodeValues: (...values: Uint8Array[]) => values.map(bytesToHex),
-    };
+    const { message, keys } = QUERIES[vector.query](...vector.ids);
+    const query = { message, keys, decodeValues: (...values: Uint8Array[]) => values.map(bytesToHex) };
     for (const [height, expected] of vector.values.entries()) {
       const verifyProofs = () => verifier.verifyAnswer(query, BigInt(height), vector.proofs.map(hexToBytes)).value;
       if (expected) assert.deepEqual(verifyProofs(), expected);
@@ -88,8 +88,8 @@ test("records decode to the values of the scenario", () => {
     const vector = requireValue(
       vectors.reads.find((read) => read.query === kind && read.ids.join() === ids.join() && read.values[height]),
     );
-    return verifier.verifyAnswer<unknown>(QUERIES[kind](...vector.ids), BigInt(height), vector.proofs.map(hexToBytes))
-      .value;
+    const proofs = [...vector.proofs, ...(vector.referenceProofs ?? [])].map(hexToBytes);
+    return verifier.verifyAnswer<unknown>(QUERIES[kind](...vector.ids), BigInt(height), proofs).value;
   };
   assert.deepEqual(readValue("account", [2], 1), {
     balance: 999_871n,

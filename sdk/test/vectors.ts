@@ -25,10 +25,11 @@ interface Vectors {
     allocated: number;
   }[];
   reads: {
-    query: "account" | "keys" | "item" | "drop" | "nonce";
+    query: "account" | "keys" | "item" | "drop" | "nonce" | "deletable";
     ids: [number, number];
     proofs: string[];
     values: (string[] | null)[];
+    referenceProofs?: string[];
   }[];
   evictedReads: Vectors["reads"];
   shareKeys: string[];

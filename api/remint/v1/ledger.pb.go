@@ -1192,8 +1192,8 @@ type ProveLatestResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The gateway's latest seal.
 	Seal []byte `protobuf:"bytes,1,opt,name=seal,proto3" json:"seal,omitempty"`
-	// A state proof of every key of the queries against the seal. It is empty if the seal is below
-	// min_height.
+	// A state proof of every key of the queries, and of those of Answer.reference_proofs, against the
+	// seal. It is empty if the seal is below min_height.
 	StateProof    []byte `protobuf:"bytes,2,opt,name=state_proof,json=stateProof,proto3" json:"state_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1336,6 +1336,9 @@ type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One value proof for each state key of the query.
 	Proofs [][]byte `protobuf:"bytes,1,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	// Up to 4 value proofs, in no fixed order, of the further keys on which the value depends. Those of a
+	// listed item show when its listing ends. One proof may cover several keys.
+	ReferenceProofs [][]byte `protobuf:"bytes,60,rep,name=reference_proofs,json=referenceProofs,proto3" json:"reference_proofs,omitempty"`
 	// Unset if the target does not exist.
 	//
 	// Types that are valid to be assigned to Value:
@@ -1391,6 +1394,13 @@ func (*Answer) Descriptor() ([]byte, []int) {
 func (x *Answer) GetProofs() [][]byte {
 	if x != nil {
 		return x.Proofs
+	}
+	return nil
+}
+
+func (x *Answer) GetReferenceProofs() [][]byte {
+	if x != nil {
+		return x.ReferenceProofs
 	}
 	return nil
 }
@@ -2178,7 +2188,9 @@ type Item struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Owner uint64                 `protobuf:"varint,1,opt,name=owner,proto3" json:"owner,omitempty"`
 	// Unset if the item is not listed.
-	Price         *uint64 `protobuf:"varint,2,opt,name=price,proto3,oneof" json:"price,omitempty"`
+	Price *uint64 `protobuf:"varint,2,opt,name=price,proto3,oneof" json:"price,omitempty"`
+	// The Unix time at which the listing ends, because its limited key expires, or 0.
+	EndTimeMs     uint64 `protobuf:"varint,3,opt,name=end_time_ms,json=endTimeMs,proto3" json:"end_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2223,6 +2235,13 @@ func (x *Item) GetOwner() uint64 {
 func (x *Item) GetPrice() uint64 {
 	if x != nil && x.Price != nil {
 		return *x.Price
+	}
+	return 0
+}
+
+func (x *Item) GetEndTimeMs() uint64 {
+	if x != nil {
+		return x.EndTimeMs
 	}
 	return 0
 }
@@ -3143,9 +3162,10 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x10ProveTimeRequest\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\")\n" +
 	"\x11ProveTimeResponse\x12\x14\n" +
-	"\x05proof\x18\x01 \x01(\fR\x05proof\"\xf4\x04\n" +
+	"\x05proof\x18\x01 \x01(\fR\x05proof\"\x9f\x05\n" +
 	"\x06Answer\x12\x16\n" +
-	"\x06proofs\x18\x01 \x03(\fR\x06proofs\x12.\n" +
+	"\x06proofs\x18\x01 \x03(\fR\x06proofs\x12)\n" +
+	"\x10reference_proofs\x18< \x03(\fR\x0freferenceProofs\x12.\n" +
 	"\aaccount\x18\x02 \x01(\v2\x12.remint.v1.AccountH\x00R\aaccount\x12%\n" +
 	"\x04item\x18\x03 \x01(\v2\x0f.remint.v1.ItemH\x00R\x04item\x12%\n" +
 	"\x04drop\x18\x04 \x01(\v2\x0f.remint.v1.DropH\x00R\x04drop\x12\x1f\n" +
@@ -3207,10 +3227,11 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x0eRecoveryChange\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\bdelay_ms\x18\x02 \x01(\x04R\adelayMs\x12\x1e\n" +
-	"\vdue_time_ms\x18\x03 \x01(\x04R\tdueTimeMs\"A\n" +
+	"\vdue_time_ms\x18\x03 \x01(\x04R\tdueTimeMs\"a\n" +
 	"\x04Item\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x19\n" +
-	"\x05price\x18\x02 \x01(\x04H\x00R\x05price\x88\x01\x01B\b\n" +
+	"\x05price\x18\x02 \x01(\x04H\x00R\x05price\x88\x01\x01\x12\x1e\n" +
+	"\vend_time_ms\x18\x03 \x01(\x04R\tendTimeMsB\b\n" +
 	"\x06_price\"\xc3\x02\n" +
 	"\x04Drop\x12\x18\n" +
 	"\acreator\x18\x01 \x01(\x04R\acreator\x12\x16\n" +

@@ -85,7 +85,11 @@ type ItemRow struct {
 	// Unset if the item is not listed.
 	Price *uint64 `protobuf:"varint,4,opt,name=price,proto3,oneof" json:"price,omitempty"`
 	// The value proof of the item at the response's height, if requested.
-	Proof         []byte `protobuf:"bytes,5,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof []byte `protobuf:"bytes,5,opt,name=proof,proto3" json:"proof,omitempty"`
+	// As in Answer, if requested.
+	ReferenceProofs [][]byte `protobuf:"bytes,60,rep,name=reference_proofs,json=referenceProofs,proto3" json:"reference_proofs,omitempty"`
+	// As in Item.
+	EndTimeMs     uint64 `protobuf:"varint,61,opt,name=end_time_ms,json=endTimeMs,proto3" json:"end_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +157,20 @@ func (x *ItemRow) GetProof() []byte {
 		return x.Proof
 	}
 	return nil
+}
+
+func (x *ItemRow) GetReferenceProofs() [][]byte {
+	if x != nil {
+		return x.ReferenceProofs
+	}
+	return nil
+}
+
+func (x *ItemRow) GetEndTimeMs() uint64 {
+	if x != nil {
+		return x.EndTimeMs
+	}
+	return 0
 }
 
 type ListItemsRequest struct {
@@ -389,6 +407,9 @@ type ListListingsResponse struct {
 	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
 	// Rows that appeared above this height may be missing.
 	IndexedHeight uint64 `protobuf:"varint,4,opt,name=indexed_height,json=indexedHeight,proto3" json:"indexed_height,omitempty"`
+	// Set on a page without items before the end: the last of the many ended listings that it has skipped,
+	// with the value proof of the item's record, which still has the price.
+	SkippedItem   *ItemRow `protobuf:"bytes,60,opt,name=skipped_item,json=skippedItem,proto3" json:"skipped_item,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -449,6 +470,13 @@ func (x *ListListingsResponse) GetIndexedHeight() uint64 {
 		return x.IndexedHeight
 	}
 	return 0
+}
+
+func (x *ListListingsResponse) GetSkippedItem() *ItemRow {
+	if x != nil {
+		return x.SkippedItem
+	}
+	return nil
 }
 
 type ListDropsRequest struct {
@@ -2049,13 +2077,15 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\x1aremint/v1/storefront.proto\x12\tremint.v1\x1a\x16remint/v1/ledger.proto\"4\n" +
 	"\x04Page\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x86\x01\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xd1\x01\n" +
 	"\aItemRow\x12\x12\n" +
 	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\x04R\x05owner\x12\x19\n" +
 	"\x05price\x18\x04 \x01(\x04H\x00R\x05price\x88\x01\x01\x12\x14\n" +
-	"\x05proof\x18\x05 \x01(\fR\x05proofB\b\n" +
+	"\x05proof\x18\x05 \x01(\fR\x05proof\x12)\n" +
+	"\x10reference_proofs\x18< \x03(\fR\x0freferenceProofs\x12\x1e\n" +
+	"\vend_time_ms\x18= \x01(\x04R\tendTimeMsB\b\n" +
 	"\x06_price\"\xc7\x01\n" +
 	"\x10ListItemsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12#\n" +
@@ -2077,13 +2107,14 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12#\n" +
 	"\x04page\x18\x02 \x01(\v2\x0f.remint.v1.PageR\x04page\x12\x1f\n" +
 	"\vwith_proofs\x18\x03 \x01(\bR\n" +
-	"withProofs\"\xa0\x01\n" +
+	"withProofs\"\xd7\x01\n" +
 	"\x14ListListingsResponse\x12(\n" +
 	"\x05items\x18\x01 \x03(\v2\x12.remint.v1.ItemRowR\x05items\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12%\n" +
-	"\x0eindexed_height\x18\x04 \x01(\x04R\rindexedHeight\"7\n" +
+	"\x0eindexed_height\x18\x04 \x01(\x04R\rindexedHeight\x125\n" +
+	"\fskipped_item\x18< \x01(\v2\x12.remint.v1.ItemRowR\vskippedItem\"7\n" +
 	"\x10ListDropsRequest\x12#\n" +
 	"\x04page\x18\x01 \x01(\v2\x0f.remint.v1.PageR\x04page\"q\n" +
 	"\x11ListDropsResponse\x12\x14\n" +
@@ -2305,47 +2336,48 @@ var file_remint_v1_storefront_proto_depIdxs = []int32{
 	1,  // 1: remint.v1.ListItemsResponse.items:type_name -> remint.v1.ItemRow
 	0,  // 2: remint.v1.ListListingsRequest.page:type_name -> remint.v1.Page
 	1,  // 3: remint.v1.ListListingsResponse.items:type_name -> remint.v1.ItemRow
-	0,  // 4: remint.v1.ListDropsRequest.page:type_name -> remint.v1.Page
-	9,  // 5: remint.v1.Event.operation:type_name -> remint.v1.Operation
-	26, // 6: remint.v1.Event.outcome:type_name -> remint.v1.SealedOutcome
-	10, // 7: remint.v1.Event.sale:type_name -> remint.v1.Sale
-	11, // 8: remint.v1.Event.escrow:type_name -> remint.v1.Escrow
-	8,  // 9: remint.v1.Event.operations:type_name -> remint.v1.Event
-	0,  // 10: remint.v1.ListKeyAccountsRequest.page:type_name -> remint.v1.Page
-	0,  // 11: remint.v1.ListTransactionsRequest.page:type_name -> remint.v1.Page
-	8,  // 12: remint.v1.ListTransactionsResponse.events:type_name -> remint.v1.Event
-	16, // 13: remint.v1.ListTransactionsResponse.completeness:type_name -> remint.v1.HistoryProof
-	0,  // 14: remint.v1.ListItemHistoryRequest.page:type_name -> remint.v1.Page
-	8,  // 15: remint.v1.ListItemHistoryResponse.events:type_name -> remint.v1.Event
-	16, // 16: remint.v1.ListItemHistoryResponse.completeness:type_name -> remint.v1.HistoryProof
-	0,  // 17: remint.v1.ListPayoutsRequest.page:type_name -> remint.v1.Page
-	21, // 18: remint.v1.ListPayoutsResponse.payouts:type_name -> remint.v1.Payout
-	8,  // 19: remint.v1.GetTransactionResponse.event:type_name -> remint.v1.Event
-	8,  // 20: remint.v1.StreamEventsResponse.events:type_name -> remint.v1.Event
-	27, // 21: remint.v1.StreamEventsResponse.progress:type_name -> remint.v1.Progress
-	2,  // 22: remint.v1.StorefrontService.ListItems:input_type -> remint.v1.ListItemsRequest
-	4,  // 23: remint.v1.StorefrontService.ListListings:input_type -> remint.v1.ListListingsRequest
-	6,  // 24: remint.v1.StorefrontService.ListDrops:input_type -> remint.v1.ListDropsRequest
-	12, // 25: remint.v1.StorefrontService.ListKeyAccounts:input_type -> remint.v1.ListKeyAccountsRequest
-	14, // 26: remint.v1.StorefrontService.ListTransactions:input_type -> remint.v1.ListTransactionsRequest
-	17, // 27: remint.v1.StorefrontService.ListItemHistory:input_type -> remint.v1.ListItemHistoryRequest
-	19, // 28: remint.v1.StorefrontService.ListPayouts:input_type -> remint.v1.ListPayoutsRequest
-	22, // 29: remint.v1.StorefrontService.GetTransaction:input_type -> remint.v1.GetTransactionRequest
-	24, // 30: remint.v1.StorefrontService.StreamEvents:input_type -> remint.v1.StreamEventsRequest
-	3,  // 31: remint.v1.StorefrontService.ListItems:output_type -> remint.v1.ListItemsResponse
-	5,  // 32: remint.v1.StorefrontService.ListListings:output_type -> remint.v1.ListListingsResponse
-	7,  // 33: remint.v1.StorefrontService.ListDrops:output_type -> remint.v1.ListDropsResponse
-	13, // 34: remint.v1.StorefrontService.ListKeyAccounts:output_type -> remint.v1.ListKeyAccountsResponse
-	15, // 35: remint.v1.StorefrontService.ListTransactions:output_type -> remint.v1.ListTransactionsResponse
-	18, // 36: remint.v1.StorefrontService.ListItemHistory:output_type -> remint.v1.ListItemHistoryResponse
-	20, // 37: remint.v1.StorefrontService.ListPayouts:output_type -> remint.v1.ListPayoutsResponse
-	23, // 38: remint.v1.StorefrontService.GetTransaction:output_type -> remint.v1.GetTransactionResponse
-	25, // 39: remint.v1.StorefrontService.StreamEvents:output_type -> remint.v1.StreamEventsResponse
-	31, // [31:40] is the sub-list for method output_type
-	22, // [22:31] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	1,  // 4: remint.v1.ListListingsResponse.skipped_item:type_name -> remint.v1.ItemRow
+	0,  // 5: remint.v1.ListDropsRequest.page:type_name -> remint.v1.Page
+	9,  // 6: remint.v1.Event.operation:type_name -> remint.v1.Operation
+	26, // 7: remint.v1.Event.outcome:type_name -> remint.v1.SealedOutcome
+	10, // 8: remint.v1.Event.sale:type_name -> remint.v1.Sale
+	11, // 9: remint.v1.Event.escrow:type_name -> remint.v1.Escrow
+	8,  // 10: remint.v1.Event.operations:type_name -> remint.v1.Event
+	0,  // 11: remint.v1.ListKeyAccountsRequest.page:type_name -> remint.v1.Page
+	0,  // 12: remint.v1.ListTransactionsRequest.page:type_name -> remint.v1.Page
+	8,  // 13: remint.v1.ListTransactionsResponse.events:type_name -> remint.v1.Event
+	16, // 14: remint.v1.ListTransactionsResponse.completeness:type_name -> remint.v1.HistoryProof
+	0,  // 15: remint.v1.ListItemHistoryRequest.page:type_name -> remint.v1.Page
+	8,  // 16: remint.v1.ListItemHistoryResponse.events:type_name -> remint.v1.Event
+	16, // 17: remint.v1.ListItemHistoryResponse.completeness:type_name -> remint.v1.HistoryProof
+	0,  // 18: remint.v1.ListPayoutsRequest.page:type_name -> remint.v1.Page
+	21, // 19: remint.v1.ListPayoutsResponse.payouts:type_name -> remint.v1.Payout
+	8,  // 20: remint.v1.GetTransactionResponse.event:type_name -> remint.v1.Event
+	8,  // 21: remint.v1.StreamEventsResponse.events:type_name -> remint.v1.Event
+	27, // 22: remint.v1.StreamEventsResponse.progress:type_name -> remint.v1.Progress
+	2,  // 23: remint.v1.StorefrontService.ListItems:input_type -> remint.v1.ListItemsRequest
+	4,  // 24: remint.v1.StorefrontService.ListListings:input_type -> remint.v1.ListListingsRequest
+	6,  // 25: remint.v1.StorefrontService.ListDrops:input_type -> remint.v1.ListDropsRequest
+	12, // 26: remint.v1.StorefrontService.ListKeyAccounts:input_type -> remint.v1.ListKeyAccountsRequest
+	14, // 27: remint.v1.StorefrontService.ListTransactions:input_type -> remint.v1.ListTransactionsRequest
+	17, // 28: remint.v1.StorefrontService.ListItemHistory:input_type -> remint.v1.ListItemHistoryRequest
+	19, // 29: remint.v1.StorefrontService.ListPayouts:input_type -> remint.v1.ListPayoutsRequest
+	22, // 30: remint.v1.StorefrontService.GetTransaction:input_type -> remint.v1.GetTransactionRequest
+	24, // 31: remint.v1.StorefrontService.StreamEvents:input_type -> remint.v1.StreamEventsRequest
+	3,  // 32: remint.v1.StorefrontService.ListItems:output_type -> remint.v1.ListItemsResponse
+	5,  // 33: remint.v1.StorefrontService.ListListings:output_type -> remint.v1.ListListingsResponse
+	7,  // 34: remint.v1.StorefrontService.ListDrops:output_type -> remint.v1.ListDropsResponse
+	13, // 35: remint.v1.StorefrontService.ListKeyAccounts:output_type -> remint.v1.ListKeyAccountsResponse
+	15, // 36: remint.v1.StorefrontService.ListTransactions:output_type -> remint.v1.ListTransactionsResponse
+	18, // 37: remint.v1.StorefrontService.ListItemHistory:output_type -> remint.v1.ListItemHistoryResponse
+	20, // 38: remint.v1.StorefrontService.ListPayouts:output_type -> remint.v1.ListPayoutsResponse
+	23, // 39: remint.v1.StorefrontService.GetTransaction:output_type -> remint.v1.GetTransactionResponse
+	25, // 40: remint.v1.StorefrontService.StreamEvents:output_type -> remint.v1.StreamEventsResponse
+	32, // [32:41] is the sub-list for method output_type
+	23, // [23:32] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_remint_v1_storefront_proto_init() }

@@ -8,6 +8,7 @@ import (
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/role/gateway"
 )
 
 // AppendQueryKeys implements gateway.Storefront.
@@ -52,9 +53,24 @@ func (Storefront) AppendQueryKeys(keys []state.Key, query *remintv1.Query) []sta
 	return keys
 }
 
+// AppendReferences implements gateway.Storefront.
+func (Storefront) AppendReferences(keys []state.Key, key state.Key, value []byte, get func(state.Key) []byte) []state.Key {
+	return market.AppendReferences(keys, key, value, get)
+}
+
+// readItem decodes value, that of the item at key, in the block whose time getTimeMs returns.
+func readItem(key state.Key, value []byte, references gateway.References, getTimeMs func() uint64) (market.ItemState, error) {
+	item, err := market.ReadItemState(references.GetValue, key, value)
+	if item.End != 0 {
+		item = item.ApplyTime(getTimeMs())
+	}
+	return item, err
+}
+
 // DecodeAnswer implements gateway.Storefront.
 func (Storefront) DecodeAnswer(
-	query *remintv1.Query, records [][]byte, parameters *protocol.Parameters, getTimeMs func() uint64,
+	query *remintv1.Query, records [][]byte, references gateway.References, parameters *protocol.Parameters,
+	getTimeMs func() uint64,
 ) (*remintv1.Answer, error) {
 	answer, value := &remintv1.Answer{}, records[0]
 	if nonce := query.GetNonce(); nonce != nil {
@@ -96,8 +112,8 @@ func (Storefront) DecodeAnswer(
 		answer.Value = &remintv1.Answer_KeyHolder{KeyHolder: &remintv1.KeyHolder{Account: account, HolderCount: count}}
 		return answer, err
 	case *remintv1.Query_Item:
-		item, err := market.DecodeItem(value)
-		converted := &remintv1.Item{Owner: item.Owner}
+		item, err := readItem(market.MakeItemKey(query.GetItem().GetDrop(), query.GetItem().GetSerial()), value, references, getTimeMs)
+		converted := &remintv1.Item{Owner: item.Owner, EndTimeMs: uint64(item.End)}
 		if item.Listed {
 			converted.Price = &item.Price
 		}

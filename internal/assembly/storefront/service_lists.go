@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -23,6 +24,8 @@ const (
 	indexPollInterval = 2 * time.Millisecond
 	// maxEmptyReads bounds the pages of the index, all of whose rows the state lacks, that one request skips.
 	maxEmptyReads = 64
+	// After maxSkippedListings rows that have ended, a page of listings is returned although it is empty.
+	maxSkippedListings = 1024
 	// noHeight is the firstHeight of an answer that reads no block.
 	noHeight = math.MaxUint64
 )
@@ -78,12 +81,13 @@ func (s *service) ListListings(ctx context.Context, request *connect.Request[rem
 	}
 	return answerList(ctx, s, request, noHeight, func(lists index.Lists) (*remintv1.ListListingsResponse, error) {
 		response := &remintv1.ListListingsResponse{IndexedHeight: lists.Height}
+		rowCount, skippedCount := limit, 0
 		return response, readNonEmptyPage(func() (isEmptyBeforeEnd bool, err error) {
-			listings, err := lists.ListListings(request.Msg.Drop, first, limit+1)
+			listings, err := lists.ListListings(request.Msg.Drop, first, rowCount+1)
 			if err != nil {
 				return false, err
 			}
-			listings, response.NextCursor = splitPage(listings, limit, func(next index.Listing) string {
+			listings, response.NextCursor = splitPage(listings, rowCount, func(next index.Listing) string {
 				first = next
 				return formatCursor(next.Price, next.Serial)
 			})
@@ -95,13 +99,33 @@ func (s *service) ListListings(ctx context.Context, request *connect.Request[rem
 				func(offset int, item market.Item) bool {
 					return item.Listed && item.Price == listings[offset].Price
 				})
-			if count := countFittingRows(response.Items); count < len(response.Items) {
+			if count := min(countFittingRows(response.Items), limit); count < len(response.Items) {
 				next := response.Items[count]
 				response.Items, response.NextCursor = response.Items[:count], formatCursor(next.GetPrice(), next.Serial)
 			}
-			return len(response.Items) == 0 && response.NextCursor != "", err
+			if err != nil || len(response.Items) > 0 || response.NextCursor == "" {
+				return false, err
+			}
+			// The index keeps a listing that has ended with its key.
+			if rowCount, skippedCount = maxPageRows, skippedCount+len(items); skippedCount >= maxSkippedListings {
+				response.SkippedItem, err = s.proveSkippedListing(request.Msg.Drop, listings[len(listings)-1], response.Height)
+			}
+			return response.SkippedItem == nil, err
 		})
 	})
+}
+
+// proveSkippedListing returns the row of listing, or nil if the item's record at height no longer has it.
+func (s *service) proveSkippedListing(drop uint64, listing index.Listing, height uint64) (*remintv1.ItemRow, error) {
+	_, values, err := s.backend.ReadValues([]state.Key{market.MakeItemKey(drop, listing.Serial)}, &height)
+	if err != nil {
+		return nil, err
+	}
+	// readItemRows has reported an invalid record.
+	if item, _ := market.DecodeItem(values[0].Value); item.Listed && item.Price == listing.Price {
+		return &remintv1.ItemRow{Drop: drop, Serial: listing.Serial, Owner: item.Owner, Proof: values[0].Proof}, nil
+	}
+	return nil, nil
 }
 
 func (s *service) ListDrops(ctx context.Context, request *connect.Request[remintv1.ListDropsRequest]) (*connect.Response[remintv1.ListDropsResponse], error) {
@@ -141,20 +165,31 @@ func (s *service) readItemRows(
 ) (height uint64, rows []*remintv1.ItemRow, err error) {
 	keys := makeItemKeys(items)
 	height, values, err := s.backend.ReadValues(keys, requestedHeight)
+	if err != nil {
+		return 0, nil, err
+	}
+	references, err := s.backend.ReadReferences(keys, values, height)
+	if err != nil {
+		return 0, nil, err
+	}
+	getTimeMs := sync.OnceValue(func() (timeMs uint64) {
+		timeMs, err = s.backend.GetBlockTimeMs(height)
+		return timeMs
+	})
 	for offset, value := range values {
-		item, decodeErr := market.DecodeItem(value.Value)
+		item, decodeErr := readItem(keys[offset], value.Value, references, getTimeMs)
 		if decodeErr != nil && len(value.Value) > 0 {
 			return 0, nil, s.backend.ReportInvalidRecord(keys[offset], decodeErr)
 		}
-		if decodeErr != nil || !isCurrent(offset, item) {
+		if decodeErr != nil || !isCurrent(offset, item.Item) {
 			continue
 		}
-		row := &remintv1.ItemRow{Drop: items[offset].Drop, Serial: items[offset].Serial, Owner: item.Owner}
+		row := &remintv1.ItemRow{Drop: items[offset].Drop, Serial: items[offset].Serial, Owner: item.Owner, EndTimeMs: uint64(item.End)}
 		if item.Listed {
 			row.Price = &item.Price
 		}
 		if withProofs {
-			row.Proof = value.Proof
+			row.Proof, row.ReferenceProofs = value.Proof, references.AppendProofs(nil, keys[offset], value.Value)
 		}
 		rows = append(rows, row)
 	}

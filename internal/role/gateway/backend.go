@@ -69,6 +69,14 @@ func (b Backend) ReadValues(keys []state.Key, requestedHeight *uint64) (uint64, 
 	return b.service.gateway.ReadValues(keys, requestedHeight)
 }
 
+// ReadReferences proves the references of values, the result of ReadValues for keys at height.
+func (b Backend) ReadReferences(keys []state.Key, values []ProvenValue, height uint64) (References, error) {
+	return b.service.gateway.readReferences(keys, values, height)
+}
+
+// GetBlockTimeMs returns the time of a sealed height. Only the latest one needs no history.
+func (b Backend) GetBlockTimeMs(height uint64) (uint64, error) { return b.service.gateway.getBlockTimeMs(height) }
+
 // ProveExistingValue proves key at the local seal, even while the gateway catches up. It returns ErrNotReady
 // if key is absent there.
 func (b Backend) ProveExistingValue(key state.Key) (proven ProvenValue, err error) {

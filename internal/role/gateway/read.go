@@ -85,19 +85,17 @@ type LatestProof struct {
 	StateProof []byte
 }
 
-// ProveLatest proves keys, which it reorders, unless the latest seal is below minHeight. It returns
-// ErrNotReady while the gateway catches up. It is safe for concurrent use.
+// ProveLatest proves keys, which it reorders, and their references, unless the latest seal is below minHeight.
+// It returns ErrNotReady while the gateway catches up. It is safe for concurrent use.
 func (g *Gateway) ProveLatest(keys []state.Key, minHeight uint64) (proof LatestProof, err error) {
 	if err := g.checkCaughtUp(); err != nil {
 		return proof, err
 	}
-	slices.SortFunc(keys, state.CompareKeys)
-	distinctKeys := slices.Compact(keys)
 	requestedAt := g.env.Now()
-	err = g.replica.ReadSealed(distinctKeys, func(trie *state.Trie, seal *protocol.Seal) {
+	err = g.readWithReferences(sortDistinctKeys(keys), func(trie *state.Trie, seal *protocol.Seal, allKeys []state.Key) {
 		g.metrics.readLockTimer.Observe(g.env.Now().Sub(requestedAt))
 		if proof.Seal = *seal; seal.Header.Height >= minHeight {
-			proof.StateProof = trie.Prove(distinctKeys)
+			proof.StateProof = trie.Prove(allKeys)
 			g.metrics.reads.Add(float64(len(keys)))
 		}
 	})

@@ -87,6 +87,10 @@ func (s *service) makeAnswers(
 	queries []*remintv1.Query, keys []state.Key, keyCounts []int, height uint64, values []ProvenValue,
 ) ([]*remintv1.Answer, error) {
 	g := s.gateway
+	references, err := g.readReferences(keys, values, height)
+	if err != nil {
+		return nil, err
+	}
 	var timeErr error
 	getTimeMs := sync.OnceValue(func() (timeMs uint64) {
 		timeMs, timeErr = g.getBlockTimeMs(height)
@@ -95,14 +99,16 @@ func (s *service) makeAnswers(
 	answers := make([]*remintv1.Answer, len(queries))
 	for queryIndex, keyCount := range keyCounts {
 		records, proofs := make([][]byte, keyCount), make([][]byte, keyCount)
+		var referenceProofs [][]byte
 		for index, value := range values[:keyCount] {
 			records[index], proofs[index] = value.Value, value.Proof
+			referenceProofs = references.AppendProofs(referenceProofs, keys[index], value.Value)
 		}
-		answer, err := g.storefront.DecodeAnswer(queries[queryIndex], records, &g.committee.Parameters, getTimeMs)
+		answer, err := g.storefront.DecodeAnswer(queries[queryIndex], records, references, &g.committee.Parameters, getTimeMs)
 		if err != nil {
 			return nil, g.reportInvalidRecord(keys[0], err)
 		}
-		answer.Proofs = proofs
+		answer.Proofs, answer.ReferenceProofs = proofs, referenceProofs
 		answers[queryIndex] = answer
 		keys, values = keys[keyCount:], values[keyCount:]
 	}

@@ -15,11 +15,14 @@ type Storefront interface {
 	GetCodeName(code protocol.Code) string
 	// AppendQueryKeys appends the state keys of query in the order of its proofs, or none if it is malformed.
 	AppendQueryKeys(keys []state.Key, query *remintv1.Query) []state.Key
-	// DecodeAnswer decodes records, the values of the keys of query. An error means that a record is corrupt.
+	// AppendReferences appends the further keys on which the meaning of value, that of key, depends. get returns the value of
+	// each, on which the next one may depend.
+	AppendReferences(keys []state.Key, key state.Key, value []byte, get func(state.Key) []byte) []state.Key
+	// DecodeAnswer decodes records, the values of the keys of query, with their references. An error means that a record is corrupt.
 	// parameters are those of the genesis. getTimeMs returns the block time of the records' height. It may read
 	// the history, so it is called only if the answer depends on that time.
 	DecodeAnswer(
-		query *remintv1.Query, records [][]byte, parameters *protocol.Parameters, getTimeMs func() uint64,
+		query *remintv1.Query, records [][]byte, references References, parameters *protocol.Parameters, getTimeMs func() uint64,
 	) (*remintv1.Answer, error)
 	// MakeFillerPayload returns a well-formed payload for the transactions that keep a migration running.
 	MakeFillerPayload() []byte

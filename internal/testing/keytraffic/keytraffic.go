@@ -31,6 +31,9 @@ var Codes = []protocol.Code{
 
 // Generator executes each of its transactions, so that it can sign most with a key that is then authorized.
 type Generator struct {
+	// ListingShare is the share of the transactions that trade two items with limited keys. It needs protocol.Rules4.
+	ListingShare float64
+
 	random         *rand.Rand
 	chainID        protocol.ChainID
 	ledger         *contracttest.Ledger
@@ -68,6 +71,9 @@ func (g *Generator) GenerateChunk(timeMs uint64, count int) (transactions []prot
 }
 
 func (g *Generator) generateTransaction() protocol.RawTransaction {
+	if g.ListingShare > 0 && g.random.Float64() < g.ListingShare {
+		return g.generateListingTransaction()
+	}
 	if g.ledger.Parameters.RulesVersion >= protocol.Rules4 && g.random.IntN(2) == 0 {
 		return g.generateAtomic()
 	}
@@ -84,6 +90,10 @@ func (g *Generator) generateTransaction() protocol.RawTransaction {
 	transaction.Payload = operation.Encode()
 	transaction.SetSenderKey(signer)
 	g.drawSponsor(&transaction)
+	return g.signTransaction(&transaction, signer)
+}
+
+func (g *Generator) signTransaction(transaction *protocol.Transaction, signer protocol.AccountKey) protocol.RawTransaction {
 	if signer.IsPasskey() {
 		return transaction.SignWithPasskey(g.authenticators[signer])
 	}

@@ -179,7 +179,8 @@ func (g *gateway) Read(_ context.Context, request *connect.Request[remintv1.Read
 	for _, query := range request.Msg.Queries {
 		answer := &remintv1.Answer{}
 		for _, key := range listKeys(query) {
-			answer.Proofs = append(answer.Proofs, wire.Encode(&protocol.ValueProof{Seal: seal, StateProof: trie.Prove([]state.Key{key})}))
+			answer.Proofs = append(answer.Proofs, proveKey(seal, trie, key))
+			answer.ReferenceProofs = append(answer.ReferenceProofs, proveReferences(seal, trie, key)...)
 		}
 		response.Answers = append(response.Answers, answer)
 	}
@@ -196,7 +197,9 @@ func (g *gateway) ProveLatest(_ context.Context, request *connect.Request[remint
 	seal, trie := g.getState()
 	var keys []state.Key
 	for _, query := range request.Msg.Queries {
-		keys = append(keys, listKeys(query)...)
+		for _, key := range listKeys(query) {
+			keys = appendReferences(append(keys, key), trie, key)
+		}
 	}
 	slices.SortFunc(keys, state.CompareKeys)
 	response := &remintv1.ProveLatestResponse{Seal: wire.Encode(&seal)}
@@ -207,6 +210,21 @@ func (g *gateway) ProveLatest(_ context.Context, request *connect.Request[remint
 		g.faults.AlterLatest(response)
 	}
 	return connect.NewResponse(response), nil
+}
+
+func proveKey(seal protocol.Seal, trie *state.Trie, key state.Key) []byte {
+	return wire.Encode(&protocol.ValueProof{Seal: seal, StateProof: trie.Prove([]state.Key{key})})
+}
+
+func appendReferences(keys []state.Key, trie *state.Trie, key state.Key) []state.Key {
+	return market.AppendReferences(keys, key, trie.Get(key).Value, func(key state.Key) []byte { return trie.Get(key).Value })
+}
+
+func proveReferences(seal protocol.Seal, trie *state.Trie, key state.Key) (proofs [][]byte) {
+	for _, reference := range appendReferences(nil, trie, key) {
+		proofs = append(proofs, proveKey(seal, trie, reference))
+	}
+	return proofs
 }
 
 func listKeys(query *remintv1.Query) []state.Key {

@@ -36,15 +36,14 @@ func (g *gateway) ListItems(_ context.Context, request *connect.Request[remintv1
 	defer g.ledger.mutex.Unlock()
 	seal, trie := g.getState()
 	response := &remintv1.ListItemsResponse{Height: seal.Header.Height, IndexedHeight: seal.Header.Height}
-	proveValue := func(key state.Key) []byte {
-		return wire.Encode(&protocol.ValueProof{Seal: seal, StateProof: trie.Prove([]state.Key{key})})
-	}
-	response.CountersProof = proveValue(market.MakeAccountCountersKey(request.Msg.Account))
-	response.StatusProof = proveValue(market.MakeCounterStatusKey())
+	response.CountersProof = proveKey(seal, trie, market.MakeAccountCountersKey(request.Msg.Account))
+	response.StatusProof = proveKey(seal, trie, market.MakeCounterStatusKey())
 	trie.Scan(market.MakeDropKey(0), func(entry state.Entry) bool {
 		drop, serial, isItem := market.ParseItemKey(entry.Key)
 		if isItem && bytes.HasPrefix(entry.Leaf.Value, market.Item{Owner: request.Msg.Account}.Encode()) {
-			response.Items = append(response.Items, &remintv1.ItemRow{Drop: drop, Serial: serial, Proof: proveValue(entry.Key)})
+			response.Items = append(response.Items, &remintv1.ItemRow{
+				Drop: drop, Serial: serial, Proof: proveKey(seal, trie, entry.Key), ReferenceProofs: proveReferences(seal, trie, entry.Key),
+			})
 		}
 		return true
 	})

@@ -7,6 +7,7 @@ import (
 	"flag"
 	"math"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -65,6 +66,8 @@ type readVector struct {
 	IDs    []uint64   `json:"ids"`
 	Proofs []string   `json:"proofs"`
 	Values [][]string `json:"values"`
+	// ReferenceProofs holds those of the first key at each of those heights.
+	ReferenceProofs []string `json:"referenceProofs,omitempty"`
 }
 
 func listBlocks(c *chain) [][]request {
@@ -115,6 +118,10 @@ func (v *vectorFile) addReads(c *chain, query string, ids []uint64, keys ...stat
 					break
 				}
 				vector.Values[height] = append(vector.Values[height], hex.EncodeToString(value))
+				for _, key := range market.AppendReferences(nil, keys[index], value, func(state.Key) []byte { return nil }) {
+					encoding := hex.EncodeToString(wire.Encode(&c.listValueProofs([]state.Key{key})[0][0]))
+					vector.ReferenceProofs = slices.Compact(append(vector.ReferenceProofs, encoding))
+				}
 			}
 		}
 		v.Reads = append(v.Reads, vector)
@@ -145,6 +152,7 @@ func generateVectors(t *testing.T) *vectorFile {
 	for _, serial := range []uint64{0, 2} {
 		v.addReads(c, "item", []uint64{7, serial}, market.MakeItemKey(7, serial))
 	}
+	v.addReads(c, "deletable", []uint64{}, state.Key{protocol.ActivationTable + 1})
 	for _, drop := range []uint64{0, 7, 8} {
 		v.addReads(c, "drop", []uint64{drop}, market.MakeDropKey(drop), market.MakeMintedKey(drop))
 	}

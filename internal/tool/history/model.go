@@ -36,6 +36,8 @@ type (
 type item struct {
 	owner, price uint64
 	isListed     bool
+	// terms are those of the limited keys with which the listing ends.
+	terms []keyTerm
 }
 
 // model is the marketplace's state. Funds are conserved, so no balance can overflow.
@@ -57,6 +59,7 @@ type model struct {
 	keySets    map[uint64]*keySet
 	linkedKeys map[string]bool
 	spending   map[spendingKey]uint64
+	termCounts map[accountKey]uint64
 	// The current block's time is known to be from minTimeMs to maxTimeMs.
 	minTimeMs, maxTimeMs uint64
 	// rulesVersion and fee are those of the current block.
@@ -70,7 +73,8 @@ func newModel(genesis Genesis) *model {
 		drops:    map[uint64]*drop{0: {supply: genesis.AccountCount, minted: genesis.AccountCount}},
 		items:    map[itemKey]item{}, purchaseCounts: map[purchaseKey]uint64{}, usedNonces: map[nonceKey]uint64{},
 		keySets: map[uint64]*keySet{}, linkedKeys: map[string]bool{}, spending: map[spendingKey]uint64{},
-		supply: genesis.AccountCount * genesisBalance, references: map[string]bool{}, draftNonces: map[nonceKey]bool{},
+		termCounts: map[accountKey]uint64{},
+		supply:     genesis.AccountCount * genesisBalance, references: map[string]bool{}, draftNonces: map[nonceKey]bool{},
 		minTimeMs: genesis.TimeMs, maxTimeMs: math.MaxUint64, rulesVersion: genesis.RulesVersion, fee: genesis.Fee,
 	}
 	for _, old := range genesis.OldDrops {
@@ -84,8 +88,12 @@ func (m *model) startBlock(record *Record) {
 	if m.maxTimeMs = math.MaxUint64; record.TimeMs != 0 {
 		m.minTimeMs, m.maxTimeMs = record.TimeMs, record.TimeMs
 	}
+	previousRules := m.rulesVersion
 	if m.rulesVersion, m.fee = m.genesis.RulesVersion, m.genesis.Fee; record.RulesVersion != 0 {
 		m.rulesVersion, m.fee = record.RulesVersion, record.Fee
+	}
+	if previousRules < 6 && m.rulesVersion >= 6 {
+		m.bindOldListings()
 	}
 }
 
@@ -248,7 +256,7 @@ func (m *model) executeOperation(record *Record) string {
 	case "issue", "redeem":
 		return m.changeSupply(record)
 	case "list_item", "cancel_listing", "transfer_item":
-		return m.updateOwnedItem(operation)
+		return m.updateOwnedItem(record)
 	case "buy_item":
 		return m.buyItem(operation, record.MarketplaceAccount, record.MarketplaceFeeBps)
 	}
@@ -271,7 +279,8 @@ func (m *model) transferFunds(operation *Operation) string {
 	return ""
 }
 
-func (m *model) updateOwnedItem(operation *Operation) string {
+func (m *model) updateOwnedItem(record *Record) string {
+	operation := &record.Operation
 	key := itemKey{operation.Drop, operation.Serial}
 	target, exists := m.findItem(key)
 	switch {
@@ -280,7 +289,7 @@ func (m *model) updateOwnedItem(operation *Operation) string {
 	case target.owner != operation.Account:
 		return "not_owner"
 	case operation.Op == "list_item":
-		m.items[key] = item{owner: target.owner, price: operation.Price, isListed: true}
+		m.items[key] = m.makeListing(record)
 	case operation.Op == "cancel_listing" && !target.isListed:
 		return "not_listed"
 	case operation.Op == "cancel_listing":
@@ -299,7 +308,7 @@ func (m *model) buyItem(operation *Operation, marketplace, feeBps uint64) string
 	switch {
 	case !exists:
 		return "unknown_item"
-	case !target.isListed:
+	case !m.isForSale(target, m.minTimeMs):
 		return "not_listed"
 	case target.price > operation.MaxPrice.Value:
 		return "over_max_price"

@@ -116,7 +116,11 @@ func (m *model) manageKeys(record *Record) string {
 		change.key, change.delayMs = record.Key, record.DelayMs
 		return keys.setRecovery(change)
 	case "add_limited_key":
-		return keys.addLimitedKey(record.Key, keyLimits{record.Permissions, record.DailyLimit, record.EndTimeMs})
+		code := keys.addLimitedKey(record.Key, keyLimits{record.Permissions, record.DailyLimit, record.EndTimeMs})
+		if code == "" {
+			m.termCounts[accountKey{record.Account, record.Key}]++
+		}
+		return code
 	case "set_threshold":
 		return keys.setThreshold(signerKeys, record.Threshold, m.rulesVersion)
 	}

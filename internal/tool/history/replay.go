@@ -30,7 +30,7 @@ func (r *replay) addRecord(record *Record, lineNumber int) {
 	if record.Height < r.height {
 		r.report.addViolation(InvalidRecord, source, "height=%d follows height=%d", record.Height, r.height)
 	} else if record.Height > r.height {
-		r.advanceTo(record.Height)
+		r.advanceTo(record.Height, record.TimeMs)
 		r.model.startBlock(record)
 	}
 	if record.Payout != nil {
@@ -91,20 +91,23 @@ func (r *replay) compareCode(record *Record, expectedCode string, source positio
 		record.Op, record.ID, record.Height, record.Status, record.Code, expectedStatus, expectedCode)
 }
 
-// advanceTo checks the reads below height, and starts to expect the outcomes up to height.
-func (r *replay) advanceTo(height uint64) {
-	r.height = height
+// advanceTo checks the reads below height, and starts to expect the outcomes up to height, whose block has timeMs.
+func (r *replay) advanceTo(height, timeMs uint64) {
 	observed := r.observed
 	for ; len(observed.reads) > 0 && observed.reads[0].height < height; observed.reads = observed.reads[1:] {
-		r.checkRead(&observed.reads[0])
+		r.checkRead(&observed.reads[0], timeMs)
 	}
+	r.height = height
 	for ; len(observed.outcomes) > 0 && observed.outcomes[0].height <= height; observed.outcomes = observed.outcomes[1:] {
 		r.unmatched[observed.outcomes[0].outcomeDigest] = observed.outcomes[0]
 	}
 }
 
-func (r *replay) checkRead(read *observedRead) {
-	if expected := r.model.getValue(read); !expected.isEncodedBy(read.value) {
+// checkRead checks a read at the current height or at a later one without transactions, whose time the export does not
+// show: it is at most nextTimeMs.
+func (r *replay) checkRead(read *observedRead, nextTimeMs uint64) {
+	expected := r.model.getValue(read, r.model.minTimeMs)
+	if !expected.isEncodedBy(read.value) && (read.height == r.height || !r.model.getValue(read, nextTimeMs).isEncodedBy(read.value)) {
 		r.report.addViolation(WrongRead, read.position, "%s at height=%d has value=%s, expected %s", read.op, read.height, read.value, expected)
 	}
 }
@@ -112,9 +115,9 @@ func (r *replay) checkRead(read *observedRead) {
 // checkRemainder checks the final state and the observations that the export did not account for.
 func (r *replay) checkRemainder() {
 	r.report.LastHeight, r.report.FeePool = r.height, r.model.feePool
-	r.advanceTo(math.MaxUint64)
+	r.advanceTo(math.MaxUint64, math.MaxUint64)
 	for index := range r.observed.reads {
-		r.checkRead(&r.observed.reads[index])
+		r.checkRead(&r.observed.reads[index], math.MaxUint64)
 	}
 	for _, lost := range slices.SortedFunc(maps.Values(r.unmatched), func(a, b observedOutcome) int { return a.lineNumber - b.lineNumber }) {
 		r.report.addViolation(LostOutcome, lost.position, "%s (last height=%d) has no transaction at height=%d with this ID, nonce, operation, status and code",

@@ -28,15 +28,15 @@ func (v *readValue) isEncodedBy(text []byte) bool {
 	return json.Unmarshal(text, &decoded) == nil && reflect.DeepEqual(v, decoded)
 }
 
-// getValue returns the answer to a read. It is valid until the next transaction.
-func (m *model) getValue(read *observedRead) *readValue {
+// getValue returns the answer to a read whose block has timeMs. It is valid until the next transaction.
+func (m *model) getValue(read *observedRead, timeMs uint64) *readValue {
 	switch read.op {
 	case "get_account":
 		if m.hasAccount(read.account) {
 			return &readValue{Balance: &m.balances[read.account]}
 		}
 	case "get_item":
-		if found, exists := m.findItem(itemKey{read.drop, read.serial}); found.isListed {
+		if found, exists := m.findItem(itemKey{read.drop, read.serial}); m.isForSale(found, timeMs) {
 			return &readValue{Owner: &found.owner, Price: &found.price}
 		} else if exists {
 			return &readValue{Owner: &found.owner}

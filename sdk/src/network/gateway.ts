@@ -180,7 +180,8 @@ export class Gateway {
           this.ledger.read(request, { signal }),
         );
         for (const [index, entry] of group.entries()) {
-          entry.resolve({ height: height ?? response.height, proofs: response.answers[index]?.proofs ?? [] });
+          const { proofs = [], referenceProofs = [] } = response.answers[index] ?? {};
+          entry.resolve({ height: height ?? response.height, proofs: [...proofs, ...referenceProofs] });
         }
       } catch (error) {
         const isDenial = error instanceof ConnectError && [Code.NotFound, Code.OutOfRange].includes(error.code);

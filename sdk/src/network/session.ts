@@ -1,8 +1,9 @@
 import type { Transport } from "@connectrpc/connect";
-import { randomBytes } from "@noble/hashes/utils.js";
-import { describeError, StaleAnswerError, TimeoutError } from "../errors.js";
+import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
+import { describeError, InvalidProofError, StaleAnswerError, TimeoutError } from "../errors.js";
 import type { Genesis } from "../protocol/genesis.js";
-import { deferDecoding, type Query } from "../protocol/query.js";
+import { deferDecoding, isDependent, type Query } from "../protocol/query.js";
+import type { Seal } from "../protocol/seal.js";
 import { Verifier, type Answer } from "../verifier.js";
 import { TIME_TOLERANCE_MS } from "./clock.js";
 import { BehindError, Freshness } from "./freshness.js";
@@ -212,6 +213,21 @@ export class Session {
       if (height === undefined) await this.freshness.checkLatest(answer, minHeight);
       return answer;
     });
-    return { ...verified, value: verified.value() };
+    return this.applyTime(deadline, query, { ...verified, value: verified.value() });
+  }
+
+  /** Completes an answer whose seal is later than its height, and so does not show the time of that height. */
+  async applyTime<T>(deadline: Deadline, query: Query<T>, answer: Answer<T>): Promise<Answer<T>> {
+    if (!isDependent(query) || query.applyTime(answer.value, answer.seal.timeMs) === answer.value) return answer;
+    return { ...answer, value: query.applyTime(answer.value, (await this.fetchSeal(deadline, answer.height)).timeMs) };
+  }
+
+  fetchSeal(deadline: Deadline, height: bigint): Promise<Seal & { encoding: string }> {
+    return this.requestWithFailover(deadline, async (gateway, signal) => {
+      const response = await gateway.explorer.getHeight({ height, sealSuffices: true }, { signal });
+      const seal = this.verifier.verifySeal(response.seal);
+      if (seal.height === height) return { ...seal, encoding: bytesToHex(response.seal) };
+      throw new InvalidProofError(`the seal has height ${seal.height}, expected ${height}`);
+    });
   }
 }

@@ -16,8 +16,8 @@ import {
 } from "./query.js";
 import { convertUint64, type Reader, type Uint64 } from "./wire.js";
 
-const KEYRING_FIELD = 4;
-const MAX_KEYRING_KEYS = 8;
+export const KEYRING_FIELD = 4;
+export const MAX_KEYRING_KEYS = 8;
 const KEY_CURSOR_FIELD = 9;
 const KEY_HOLDER_TABLE = 4;
 const KEY_BUCKET_TABLE = 6;
@@ -52,7 +52,7 @@ function readRecoveryKey(reader: Reader): { key: string | null; delayMs: bigint 
   return { key: delayMs > 0n ? readAccountKey(reader) : null, delayMs };
 }
 
-function readKeyring(reader: Reader): AccountKeys {
+export function readKeyring(reader: Reader): AccountKeys {
   const startMs = reader.readBigEndian();
   const keys = reader.readList(MAX_KEYRING_KEYS, () => readAccountKey(reader));
   const { key, delayMs } = readRecoveryKey(reader);

@@ -19,12 +19,6 @@ export interface Account {
   readonly publicKey: string;
 }
 
-export interface Item {
-  readonly owner: bigint;
-  /** null unless the item is listed. */
-  readonly price: bigint | null;
-}
-
 export interface Drop {
   readonly creator: bigint;
   readonly supply: bigint;
@@ -53,6 +47,18 @@ export interface Query<T> {
   decodeValues(...values: Uint8Array[]): T;
 }
 
+/** A query whose value also depends on further keys, its references, and on the block's time. */
+export interface DependentQuery<T> extends Query<T> {
+  /** Completes a decoded value. readReference returns the proven value of a key. */
+  applyReferences(value: T, readReference: (key: Uint8Array) => Uint8Array): T;
+  /** Returns value in a block with timeMs, or value itself if that time changes nothing. */
+  applyTime(value: T, timeMs: bigint): T;
+}
+
+export function isDependent<T>(query: Query<T>): query is DependentQuery<T> {
+  return "applyReferences" in query;
+}
+
 export function makeKey(table: number, id: bigint, field: number, subId = 0n): Uint8Array {
   return concatBytes(Uint8Array.of(table), encodeBigEndian(id), Uint8Array.of(field), encodeBigEndian(subId));
 }
@@ -69,14 +75,28 @@ export function decodeRecord<T>(format: string, value: Uint8Array, read: (reader
   }
 }
 
+/** Returns the result of decode as a function, which throws an UnknownRecordError of decode. */
+function deferUnknownRecord<T>(decode: () => T): () => T {
+  try {
+    const value = decode();
+    return () => value;
+  } catch (error) {
+    if (!(error instanceof UnknownRecordError)) throw error;
+    return () => {
+      throw error;
+    };
+  }
+}
+
 /** Returns query with a value that decodes when it is called, so that an UnknownRecordError is no gateway's failure. */
-export function deferDecoding<T>(query: Query<T>): Query<() => T> {
+export function deferDecoding<T>(query: Query<T>): Query<() => T> | DependentQuery<() => T> {
+  const decodeValues = (...values: Uint8Array[]) => deferUnknownRecord(() => query.decodeValues(...values));
+  if (!isDependent(query)) return { ...query, decodeValues };
   return {
     ...query,
-    decodeValues:
-      (...values) =>
-      () =>
-        query.decodeValues(...values),
+    decodeValues,
+    applyReferences: (getValue, read) => deferUnknownRecord(() => query.applyReferences(getValue(), read)),
+    applyTime: (getValue, timeMs) => () => query.applyTime(getValue(), timeMs),
   };
 }
 
@@ -89,19 +109,6 @@ export function queryAccount(account: Uint64): Query<Account | null> {
       decodeRecord("account", value, (reader) => ({
         balance: reader.readBigEndian(),
         publicKey: bytesToHex(reader.readFixed(PUBLIC_KEY_BYTES)),
-      })),
-  };
-}
-
-export function queryItem(drop: Uint64, serial: Uint64): Query<Item | null> {
-  const id = { drop: convertUint64("drop", drop), serial: convertUint64("serial", serial) };
-  return {
-    message: { target: { case: "item", value: id } },
-    keys: [makeKey(DROP_TABLE, id.drop, FIELDS.item, id.serial)],
-    decodeValues: (value) =>
-      decodeRecord("item", value, (reader) => ({
-        owner: reader.readBigEndian(),
-        price: value.length > 8 ? reader.readBigEndian() : null,
       })),
   };
 }
