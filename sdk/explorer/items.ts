@@ -35,7 +35,8 @@ export function renderItems(
     loadPage: async ({ cursor }) => {
       if (requestCount++ === 0) {
         if ("error" in items) throw items.error;
-        return items.page;
+        // The last page of several proves the earlier ones, which the card does not show.
+        return { ...items.page, isComplete: items.page.isComplete && range.cursor === "" };
       }
       const nextRange = { cursor: range.limit < MAX_LIMIT ? range.cursor : cursor, limit: MAX_LIMIT };
       await snapshot.moveToLatest("error" in items ? range : nextRange);

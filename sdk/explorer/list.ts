@@ -8,6 +8,8 @@ export interface ListPage<Row> {
   rows: Row[];
   nextCursor: string | undefined;
   unknownCount?: number;
+  /** Set if proofs show that no row is missing from this page. */
+  isComplete?: boolean;
 }
 
 export interface ListDefinition<Row> {
@@ -33,6 +35,7 @@ export interface ListDefinition<Row> {
 
 /** Returns the label of a list with the loaded pages. Without a row, a list of verified rows has no proof at all. */
 function selectSource<Row>({ source }: ListDefinition<Row>, pages: ListPage<Row>[]): Source {
+  if (source === "rows" && pages.every(({ isComplete }) => isComplete)) return "verified";
   return source === "rows" && pages.every(({ rows }) => rows.length === 0) ? "reported" : source;
 }
 

@@ -1,16 +1,11 @@
 import { InvalidProofError, UnknownRecordError } from "./errors.js";
-import type { Event as EventMessage, ItemRow as ItemRowMessage } from "./generated/remint/v1/storefront_pb.js";
-import {
-  changesItem,
-  followEvents,
-  parseCursor,
-  verifyEvent,
-  type EventFilter,
-  type LedgerEvent,
-} from "./network/events.js";
+import type { ItemRow as ItemRowMessage, ListItemHistoryResponse } from "./generated/remint/v1/storefront_pb.js";
+import { followEvents, parseCursor, verifyEvent, type LedgerEvent } from "./network/events.js";
 import { BehindError, parseProgress, type Progress } from "./network/freshness.js";
 import type { Gateway } from "./network/gateway.js";
-import { fetchPage, ID_ORDER, parsePosition, type PageOrder } from "./network/pages.js";
+import { HistoryCheck, makeAccountHistory, makeItemHistory, type History } from "./network/history.js";
+import { findInventoryEnd, parseInventoryCursor, verifyItemCount } from "./network/inventory.js";
+import { checkPage, type PageOrder } from "./network/pages.js";
 import type { CallOptions, Session } from "./network/session.js";
 import { yieldIfBusy, type Deadline } from "./network/timing.js";
 import { CALL_OPTIONS, checkOptions } from "./options.js";
@@ -19,6 +14,8 @@ import { deferDecoding, queryDrop } from "./protocol/query.js";
 import { convertUint64, decodeHex, HASH_BYTES, type Uint64 } from "./protocol/wire.js";
 
 const MAX_PAGE_LIMIT = 256;
+/** A page of a history has whole chunks of up to 128 events at both ends. */
+const MAX_PAGE_EVENTS = MAX_PAGE_LIMIT + 2 * 128;
 const PAGE_OPTIONS = [...CALL_OPTIONS, "cursor", "limit"] as const;
 
 export interface PageOptions extends CallOptions {
@@ -28,12 +25,19 @@ export interface PageOptions extends CallOptions {
   limit?: number;
 }
 
-/** Part of a list, whose rows follow those of the earlier pages. No proof shows that the gateway omitted nothing. */
+/** Part of a list, whose rows follow those of the earlier pages. */
 export interface Page<Row> {
   readonly rows: Row[];
-  /** undefined at the end of the list. A page may be short or empty before the end. */
+  /** undefined at the end of the list. An earlier page may be short, and that of a history empty. */
   readonly nextCursor: string | undefined;
-  /** The gateway's claim. Rows that appeared above this height may be missing. */
+  /**
+   * Set if proofs show that no row is missing up to nextCursor, or up to the end of the list. Otherwise that is the
+   * gateway's claim. Only histories and listItems can have it.
+   */
+  readonly isComplete: boolean;
+  /** The proven number of rows of all pages of listItems. */
+  readonly totalCount?: bigint;
+  /** Rows above this height may be missing. It is proven only in a first page with isComplete or totalCount. */
   readonly indexedHeight: bigint;
   /** The number of items that rows omits because their records are of an unknown kind. */
   readonly unknownCount: number;
@@ -75,27 +79,35 @@ export interface StreamOptions extends EarningsOptions {
   onFailure?: (failure: Error) => void;
 }
 
+const ID_ORDER: PageOrder<bigint> = { getPosition: (id) => [id] };
 const ITEM_ORDER: PageOrder<ItemRow> = { getPosition: ({ drop, serial }) => [drop, serial] };
 const LISTING_ORDER: PageOrder<ItemRow> = { getPosition: ({ price, serial }) => [price ?? 0n, serial] };
 const PAYOUT_ORDER: PageOrder<ReportedPayout> = { getPosition: ({ epoch }) => [epoch], isDescending: true };
-const EVENT_ORDER: PageOrder<LedgerEvent> = {
-  getPosition: ({ cursor }) => parsePosition(cursor) ?? [],
-  isDescending: true,
-};
 
-interface PageResponse {
-  nextCursor: string;
+/** What a request has verified of a response. An empty nextCursor ends the list. */
+interface VerifiedPage<Row> {
+  rows: Row[];
+  nextCursor?: string;
   indexedHeight: bigint;
-  /** The height of the rows' state, if they have one. */
-  height?: bigint;
-  items?: unknown[];
+  isComplete?: boolean;
+  totalCount?: bigint;
+  unknownCount?: number;
 }
 
 type PageRequest<Row> = (
   gateway: Gateway,
   page: { cursor: string; limit: number },
   call: { signal: AbortSignal; onHeader: (headers: Headers) => void; onTrailer: () => void },
-) => Promise<[PageResponse, Row[]]>;
+  attempt: Deadline,
+) => Promise<VerifiedPage<Row>>;
+
+interface PageChecks<Row> {
+  /** The order of a list whose cursors are the gateway's. */
+  order?: PageOrder<Row>;
+  /** Set if the cursor names the height of the page, which then need not be recent. */
+  hasFixedHeight?: boolean;
+  readRow?: (deadline: Deadline, row: Row, indexedHeight: bigint) => Promise<void>;
+}
 
 /** Lists and events from the indexes of gateways. Each item and event is verified. */
 export class Storefront {
@@ -104,39 +116,63 @@ export class Storefront {
     private readonly getSealedHeight: (options: CallOptions) => Promise<bigint>,
   ) {}
 
-  /** Returns the items of account, in ascending order of drop and serial. */
+  /**
+   * Returns the items of account, in ascending order of drop and serial. All pages are of the height of the first.
+   * totalCount proves their number, so the list ends with every item or with an error. Only its last page has
+   * isComplete, because only that one reveals an omission from an earlier one. Both are unset while a ledger that began
+   * before rules version 6 has not counted its older items.
+   */
   async listItems(account: Uint64, options: PageOptions = {}): Promise<Page<ItemRow>> {
     const id = convertUint64("account", account);
-    return this.requestPage(options, ITEM_ORDER, async (gateway, page, call) => {
-      const response = await gateway.storefront.listItems({ account: id, page, withProofs: true }, call);
-      const rows = await this.verifyItems(response, (row) => row.owner === id);
-      return [response, rows];
-    });
-  }
-
-  /** Returns the listed items of drop, in ascending order of price and serial. */
-  async listListings(drop: Uint64, options: PageOptions = {}): Promise<Page<ItemRow>> {
-    const id = convertUint64("drop", drop);
-    return this.requestPage(options, LISTING_ORDER, async (gateway, page, call) => {
-      const response = await gateway.storefront.listListings({ drop: id, page, withProofs: true }, call);
-      const rows = await this.verifyItems(response, (row) => row.drop === id && row.price !== null);
-      return [response, rows];
-    });
-  }
-
-  /** Returns drop IDs in ascending order, after a read has proven that each drop exists. */
-  async listDrops(options: PageOptions = {}): Promise<Page<bigint>> {
+    const cursor = parseInventoryCursor(options.cursor ?? "");
+    const { position, height, rowCount } = cursor;
+    const request = { account: id, withProofs: true, withCompleteness: true, ...(height !== undefined && { height }) };
     return this.requestPage(
       options,
-      ID_ORDER,
-      async (gateway, page, call) => {
-        const response = await gateway.storefront.listDrops({ page }, call);
-        if (response.drops.length > MAX_PAGE_LIMIT)
-          throw new InvalidProofError(`a page has ${response.drops.length} drops, expected at most ${MAX_PAGE_LIMIT}`);
-        return [response, response.drops];
+      { hasFixedHeight: height !== undefined },
+      async (gateway, { limit }, call, attempt) => {
+        const response = await gateway.storefront.listItems({ ...request, page: { cursor: position, limit } }, call);
+        const totalCount = await verifyItemCount(this.session, id, cursor, response);
+        const page = await this.verifyItems(attempt, response, true, (row) => row.owner === id);
+        checkPage(ITEM_ORDER, position, page);
+        // An item with an unknown record shows no owner.
+        if (totalCount === undefined || rowCount === undefined || page.unknownCount > 0) return page;
+        return { ...page, ...findInventoryEnd(page.rows, response, rowCount, totalCount) };
       },
-      (deadline, drop, indexedHeight) => this.verifyDrop(deadline, drop, indexedHeight),
     );
+  }
+
+  /** Returns the listed items of drop, in ascending order of price and serial. A gateway can omit some. */
+  async listListings(drop: Uint64, options: PageOptions = {}): Promise<Page<ItemRow>> {
+    const id = convertUint64("drop", drop);
+    return this.requestPage(options, {}, async (gateway, page, call, attempt) => {
+      const response = await gateway.storefront.listListings({ drop: id, page, withProofs: true }, call);
+      const verified = await this.verifyItems(attempt, response, false, (row) => row.drop === id && row.price !== null);
+      const skipped = verified.rows.length === 0 && response.skippedItem;
+      const rows = skipped ? [this.verifySkippedListing(id, skipped, response.height)] : verified.rows;
+      checkPage(LISTING_ORDER, page.cursor, { ...verified, rows });
+      return verified;
+    });
+  }
+
+  /** Returns the stored listing that an empty page has passed, because its key has ended. The list is thus finite. */
+  private verifySkippedListing(drop: bigint, { serial, proof }: ItemRowMessage, height: bigint): ItemRow {
+    const query = queryItem(drop, serial);
+    const storedItem = { message: query.message, keys: query.keys, decodeValues: query.decodeValues.bind(query) };
+    const item = this.session.verifier.verifyAnswer(storedItem, height, [proof]).value;
+    if (typeof item?.price === "bigint") return { drop, serial, height, ...item };
+    throw new InvalidProofError(`the skipped item ${serial} of drop ${drop} has no listing`);
+  }
+
+  /** Returns drop IDs in ascending order, after a read has proven that each drop exists. A gateway can omit some. */
+  async listDrops(options: PageOptions = {}): Promise<Page<bigint>> {
+    const checks = { order: ID_ORDER, readRow: this.verifyDrop.bind(this) };
+    return this.requestPage(options, checks, async (gateway, page, call) => {
+      const { drops, nextCursor, indexedHeight } = await gateway.storefront.listDrops({ page }, call);
+      if (drops.length > MAX_PAGE_LIMIT)
+        throw new InvalidProofError(`a page has ${drops.length} drops, expected at most ${MAX_PAGE_LIMIT}`);
+      return { rows: drops, nextCursor, indexedHeight };
+    });
   }
 
   /** Throws unless drop exists. An absence below indexedHeight may only show that the read lags. */
@@ -148,39 +184,38 @@ export class Storefront {
     throw height < indexedHeight ? new BehindError(message) : new InvalidProofError(message);
   }
 
-  /** Returns the executed transactions that involve account, newest first. */
+  /**
+   * Returns the executed transactions that involve account, newest first. It has each one under rules version 6 or
+   * later, in pages with isComplete. Older transactions follow in pages without it.
+   */
   async listTransactions(account: Uint64, options: PageOptions & EarningsOptions = {}): Promise<Page<LedgerEvent>> {
     checkOptions(options, [...PAGE_OPTIONS, "withEarnings", "withSponsored"]);
     const { withEarnings = false, withSponsored = false, ...pageOptions } = options;
-    const request = { account: convertUint64("account", account), withEarnings, withSponsored };
-    return this.requestPage(pageOptions, EVENT_ORDER, async (gateway, page, call) => {
-      const response = await gateway.storefront.listTransactions({ ...request, page, withReceipts: true }, call);
-      return [response, await this.verifyHistory(response.events, call.signal, { ...request, drop: undefined })];
+    const filter = { account: convertUint64("account", account), withEarnings, withSponsored };
+    const history = makeAccountHistory({ ...filter, drop: undefined });
+    return this.requestPage(pageOptions, {}, async (gateway, page, call) => {
+      const request = { ...filter, page, withReceipts: true, withCompleteness: true };
+      return this.verifyHistory(history, page, await gateway.storefront.listTransactions(request, call), call.signal);
     });
   }
 
   /** Returns the payouts of account, newest first. Only the Go client and the wallet can prove them. */
   async listPayouts(account: Uint64, options: PageOptions = {}): Promise<Page<ReportedPayout>> {
     const id = convertUint64("account", account);
-    return this.requestPage(options, PAYOUT_ORDER, async (gateway, page, call) => {
-      const response = await gateway.storefront.listPayouts({ account: id, page }, call);
-      return [
-        response,
-        response.payouts.map(({ epoch, height, timeMs, amount }) => ({ epoch, height, timeMs, amount })),
-      ];
+    return this.requestPage(options, { order: PAYOUT_ORDER }, async (gateway, page, call) => {
+      const { payouts, nextCursor, indexedHeight } = await gateway.storefront.listPayouts({ account: id, page }, call);
+      const rows = payouts.map(({ epoch, height, timeMs, amount }) => ({ epoch, height, timeMs, amount }));
+      return { rows, nextCursor, indexedHeight };
     });
   }
 
-  /** Returns the successful transactions that minted or changed an item, newest first. */
+  /** Returns the successful transactions that minted or changed an item. It is as complete as listTransactions. */
   async listItemHistory(drop: Uint64, serial: Uint64, options: PageOptions = {}): Promise<Page<LedgerEvent>> {
     const item = { drop: convertUint64("drop", drop), serial: convertUint64("serial", serial) };
-    return this.requestPage(options, EVENT_ORDER, async (gateway, page, call) => {
-      const response = await gateway.storefront.listItemHistory({ ...item, page, withReceipts: true }, call);
-      const events = await this.verifyHistory(response.events, call.signal);
-      const unrelated = events.find((event) => !changesItem(event, item.drop, item.serial));
-      if (unrelated)
-        throw new InvalidProofError(`event ${unrelated.cursor} does not change item ${serial} of drop ${drop}`);
-      return [response, events];
+    const history = makeItemHistory(item.drop, item.serial);
+    return this.requestPage(options, {}, async (gateway, page, call) => {
+      const request = { ...item, page, withReceipts: true, withCompleteness: true };
+      return this.verifyHistory(history, page, await gateway.storefront.listItemHistory(request, call), call.signal);
     });
   }
 
@@ -221,9 +256,8 @@ export class Storefront {
 
   private requestPage<Row>(
     options: PageOptions,
-    order: PageOrder<Row>,
+    { order, hasFixedHeight, readRow }: PageChecks<Row>,
     request: PageRequest<Row>,
-    readRow?: (deadline: Deadline, row: Row, indexedHeight: bigint) => Promise<void>,
   ): Promise<Page<Row>> {
     checkOptions(options, PAGE_OPTIONS);
     const { cursor = "", limit = 50 } = options;
@@ -232,7 +266,7 @@ export class Storefront {
     const { freshness, verifier } = this.session;
     const minHeight = verifier.sealedHeight;
     return this.session.runCall(options, (deadline) =>
-      fetchPage(this.session, deadline, order, cursor, async (gateway, signal, attempt, pageCursor) => {
+      this.session.requestWithFailover(deadline, async (gateway, signal, attempt) => {
         let progress: Progress | undefined;
         const call = {
           signal,
@@ -242,52 +276,55 @@ export class Storefront {
             attempt.stopTimer();
           },
         };
-        const [{ nextCursor, indexedHeight, height = indexedHeight, items }, rows] = await request(
-          gateway,
-          { cursor: pageCursor, limit },
-          call,
-        );
-        await freshness.checkProgress(progress, 0n);
-        freshness.checkHeight(height < indexedHeight ? height : indexedHeight, minHeight);
-        // A read must follow these checks. It would replace the connection of a stale page, and their failure the new one.
-        if (readRow) await Promise.all(rows.map((row) => readRow(attempt, row, indexedHeight)));
-        return {
-          rows,
-          nextCursor: nextCursor || undefined,
-          indexedHeight,
-          unknownCount: (items ?? rows).length - rows.length,
+        const page = {
+          nextCursor: "",
+          isComplete: false,
+          unknownCount: 0,
+          ...(await request(gateway, { cursor, limit }, call, attempt)),
         };
+        await freshness.checkProgress(progress, 0n);
+        if (!hasFixedHeight) freshness.checkHeight(page.indexedHeight, minHeight);
+        if (order) checkPage(order, cursor, page);
+        // A read must follow these checks. It would replace the connection of a stale page, and their failure the new one.
+        if (readRow) await Promise.all(page.rows.map((row) => readRow(attempt, row, page.indexedHeight)));
+        return { ...page, nextCursor: page.nextCursor || undefined };
       }),
     );
   }
 
   private async verifyHistory(
-    messages: EventMessage[],
+    history: History,
+    { cursor, limit }: { cursor: string; limit: number },
+    response: Omit<ListItemHistoryResponse, "$typeName">,
     signal: AbortSignal,
-    filter?: EventFilter,
-  ): Promise<LedgerEvent[]> {
+  ): Promise<VerifiedPage<LedgerEvent>> {
+    if (response.events.length > MAX_PAGE_EVENTS)
+      throw new InvalidProofError(`a page has ${response.events.length} events, expected at most ${MAX_PAGE_EVENTS}`);
     const events = [];
-    for (const message of messages) {
+    for (const message of response.events) {
       await yieldIfBusy();
       signal.throwIfAborted();
-      events.push(verifyEvent(this.session.verifier, message, filter));
+      events.push(verifyEvent(this.session.verifier, message));
     }
-    return events;
+    const page = await new HistoryCheck(this.session, history, cursor, response, events).verifyPage(limit);
+    return { ...page, indexedHeight: response.indexedHeight };
   }
 
+  /** Derives each row from its proof, which must be recent unless the caller has verified the height. */
   private async verifyItems(
-    { items, height }: { items: ItemRowMessage[]; height: bigint },
+    deadline: Deadline,
+    response: { items: ItemRowMessage[]; nextCursor: string; height: bigint; indexedHeight: bigint },
+    isHeightVerified: boolean,
     isExpected: (row: ItemRow) => boolean,
-  ): Promise<ItemRow[]> {
+  ) {
+    const { items, nextCursor, height } = response;
     const rows = [];
     for (const { drop, serial, proof, referenceProofs } of items) {
-      const answer = this.session.verifier.verifyAnswer(deferDecoding(queryItem(drop, serial)), height, [
-        proof,
-        ...referenceProofs,
-      ]);
-      await this.session.freshness.checkLatest(answer, 0n);
+      const query = queryItem(drop, serial);
+      const answer = this.session.verifier.verifyAnswer(deferDecoding(query), height, [proof, ...referenceProofs]);
+      if (!isHeightVerified) await this.session.freshness.checkLatest(answer, 0n);
       try {
-        const item = answer.value();
+        const { value: item } = await this.session.applyTime(deadline, query, { ...answer, value: answer.value() });
         if (!item) throw new InvalidProofError(`item ${serial} of drop ${drop} does not exist at height ${height}`);
         rows.push({ drop, serial, height, ...item });
       } catch (error) {
@@ -295,6 +332,7 @@ export class Storefront {
       }
     }
     if (!rows.every(isExpected)) throw new InvalidProofError("a row does not belong to the list");
-    return rows;
+    const indexedHeight = height < response.indexedHeight ? height : response.indexedHeight;
+    return { rows, nextCursor, indexedHeight, unknownCount: items.length - rows.length };
   }
 }

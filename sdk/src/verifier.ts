@@ -6,7 +6,7 @@ import { isDependent, type Query } from "./protocol/query.js";
 import { openReceipt, type Receipt } from "./protocol/receipt.js";
 import { readSeal, SealVerifier, type Seal } from "./protocol/seal.js";
 import type { DescribedTransaction } from "./protocol/transaction.js";
-import { openValueProof } from "./protocol/value.js";
+import { openValueProof, readValueProof, type ValueProof } from "./protocol/value.js";
 import { Reader } from "./protocol/wire.js";
 
 const MAX_REFERENCES = 4;
@@ -81,6 +81,13 @@ export class Verifier {
     const { allocations, seal } = openAtomicResult(receipt, proof);
     this.seals.verifySeal(seal);
     return allocations;
+  }
+
+  /** Returns the leaf or the write of key that proof shows. */
+  verifyValueProof(proof: Uint8Array, key: Uint8Array): ValueProof {
+    const opened = readValueProof(proof, key);
+    this.seals.verifySeal(opened.seal);
+    return opened;
   }
 
   /**

@@ -131,31 +131,13 @@ test("an unproven denial of a latest value does not mean not found", async (cont
   await assert.rejects(client.getAccount(2), sdk.UnavailableError);
 });
 
-test("a page lies between its cursors", async (context) => {
-  const { height, chunkIndex, transactionIndex } = new sdk.Verifier(genesis).verifyReceipt(
-    transfer.id,
-    outcome.receipt,
-  );
-  const position = `${height}.${chunkIndex}.${transactionIndex}`;
-  const [lower, same, higher] = [`${height - 1n}`, `${height}`, `${height + 1n}`];
-  const events = [{ transaction: transfer.bytes, outcome }];
-  const listPage = (cursor: string, nextCursor: string, pageEvents = events) => {
-    const response = { events: pageEvents, nextCursor, indexedHeight: 3n };
-    const script: Script = (router) => router.rpc(StorefrontService.method.listTransactions, () => response);
-    return createScriptedClient(context, [script]).storefront.listTransactions(2, { cursor });
-  };
-  await Promise.all([listPage("", lower), listPage(same, ""), listPage(position, lower), listPage(same, position, [])]);
-  await assert.rejects(listPage(lower, ""), /out of order/);
-  for (const nextCursor of [position, same, "x"]) await assert.rejects(listPage("", nextCursor), /does not follow/);
-  for (const nextCursor of [same, higher]) await assert.rejects(listPage(same, nextCursor, []), /does not follow/);
-});
-
-const ABSENT_DROP = 8n;
-
-/** Returns a gateway that lists drops, and proves the drops of the vectors. */
-function serveDrops(...drops: bigint[]): Script {
+/** Serves a list of drops with getPage. Drop 7 exists. */
+function scriptDrops(getPage: (cursor: string) => { drops?: bigint[]; nextCursor?: string }): Script {
   return (router) => {
-    router.rpc(StorefrontService.method.listDrops, () => ({ drops, indexedHeight: 3n }));
+    router.rpc(StorefrontService.method.listDrops, ({ page }) => ({
+      ...getPage(page?.cursor ?? ""),
+      indexedHeight: 3n,
+    }));
     router.rpc(LedgerService.method.read, ({ queries }) => ({
       height: 3n,
       answers: queries.map(({ target }) => ({ proofs: findProofs("drop", Number(target.value)) })),
@@ -163,141 +145,32 @@ function serveDrops(...drops: bigint[]): Script {
   };
 }
 
-test("endless empty pages yield to another gateway", async (context) => {
-  const client = createScriptedClient(context, [
-    (router) =>
-      router.rpc(StorefrontService.method.listDrops, ({ page }) => ({ nextCursor: `${Number(page?.cursor) + 1}` })),
-    serveDrops(7n),
-  ]);
+test("a page lies between its cursors", async (context) => {
+  const listDrops = (cursor: string, drops: bigint[], nextCursor: string) =>
+    createScriptedClient(context, [scriptDrops(() => ({ drops, nextCursor }))]).storefront.listDrops({ cursor });
+  assert.equal((await listDrops("", [7n], "8")).nextCursor, "8");
+  assert.equal((await listDrops("7", [7n], "")).isComplete, false);
+  await assert.rejects(listDrops("8", [7n], ""), /out of order/);
+  await assert.rejects(listDrops("", [7n, 7n], ""), /out of order/);
+  for (const nextCursor of ["7", "x", "8.0.3.1"]) await assert.rejects(listDrops("", [7n], nextCursor), /not follow/);
+});
+
+test("an empty page before the end is rejected at once", async (context) => {
+  let requestCount = 0;
+  const endless = scriptDrops((cursor) => {
+    requestCount++;
+    return { nextCursor: `${Number(cursor) + 1}` };
+  });
+  const client = createScriptedClient(context, [endless, scriptDrops(() => ({ drops: [7n] }))]);
   assert.deepEqual((await client.storefront.listDrops()).rows, [7n]);
+  assert.equal(requestCount, 1);
+  await assert.rejects(createScriptedClient(context, [endless]).storefront.listDrops(), /has no row/);
 });
 
-test("another gateway cannot omit a row that follows empty pages of the first", async (context) => {
-  const serveSparseDrops: Script = (router) => {
-    router.rpc(StorefrontService.method.listDrops, ({ page }) => {
-      const start = Number(page?.cursor);
-      return { indexedHeight: 3n, ...(start < 7 ? { nextCursor: `${start + 1}` } : { drops: start > 7 ? [] : [7n] }) };
-    });
-    router.rpc(LedgerService.method.read, () => ({ height: 3n, answers: [{ proofs: findProofs("drop", 7) }] }));
-  };
-  for (const nextCursor of ["", "9"]) {
-    const client = createScriptedClient(context, [
-      serveSparseDrops,
-      (router) => router.rpc(StorefrontService.method.listDrops, () => ({ nextCursor, indexedHeight: 3n })),
-    ]);
-    assert.deepEqual((await client.storefront.listDrops()).rows, [7n]);
-  }
-});
+const ABSENT_DROP = 8n;
 
-test("a slow gateway returns its cursor before the timeout", async (context) => {
-  const client = createScriptedClient(context, [
-    (router) =>
-      router.rpc(StorefrontService.method.listDrops, ({ page }) =>
-        setTimeout(50, { nextCursor: `${Number(page?.cursor) + 1}`, indexedHeight: 3n }),
-      ),
-    (router) => router.rpc(StorefrontService.method.listDrops, () => ({ indexedHeight: 3n })),
-  ]);
-  assert.ok((await client.storefront.listDrops({ timeoutMs: 6000 })).nextCursor);
-});
-
-test("merged pages have their lowest indexedHeight", async (context) => {
-  const client = createScriptedClient(context, [
-    (router) =>
-      router.rpc(StorefrontService.method.listDrops, ({ page }) =>
-        page?.cursor ? { indexedHeight: 4n } : { nextCursor: "1", indexedHeight: 3n },
-      ),
-    (router) => router.rpc(StorefrontService.method.listDrops, () => ({ indexedHeight: 9n })),
-  ]);
-  const { nextCursor, indexedHeight } = await client.storefront.listDrops();
-  assert.deepEqual([nextCursor, indexedHeight], [undefined, 3n]);
-});
-
-test("a gateway that has failed is compared with an empty page only after a backoff", async (context) => {
-  let nowMs = 1;
-  context.mock.method(performance, "now", () => nowMs);
-  let requestCount = 0;
-  const client = createScriptedClient(context, [
-    (router) => router.rpc(StorefrontService.method.listDrops, () => ({ nextCursor: "1" })),
-    (router) =>
-      router.rpc(StorefrontService.method.listDrops, () => {
-        requestCount++;
-        throw new ConnectError("no response", Code.DeadlineExceeded);
-      }),
-  ]);
-  for (const [elapsedMs, expectedCount] of [
-    [0, 1],
-    [10_000, 1],
-    [30_000, 2],
-  ] as const) {
-    nowMs += elapsedMs;
-    assert.equal((await client.storefront.listDrops()).nextCursor, "1");
-    assert.equal(requestCount, expectedCount);
-  }
-});
-
-test("the other gateways are compared with an empty page at once", async (context) => {
-  let requestCount = 0;
-  const scriptEmptyPage =
-    (nextCursor: string, minRequestCount: number): Script =>
-    (router) =>
-      router.rpc(StorefrontService.method.listDrops, async (_, { signal }) => {
-        requestCount++;
-        while (requestCount < minRequestCount) await setTimeout(5, undefined, { signal });
-        return { nextCursor };
-      });
-  const client = createScriptedClient(context, [
-    scriptEmptyPage("1", 1),
-    scriptEmptyPage("3", 3),
-    scriptEmptyPage("2", 3),
-  ]);
-  assert.equal((await client.storefront.listDrops()).nextCursor, "3");
-});
-
-test("a silent gateway does not make an empty page exceed a short timeout", async (context) => {
-  let requestCount = 0;
-  const client = createScriptedClient(
-    context,
-    [
-      (router) => router.rpc(StorefrontService.method.listDrops, () => ({ nextCursor: "1" })),
-      (router) =>
-        router.rpc(StorefrontService.method.listDrops, (_, { signal }) => {
-          requestCount++;
-          return setTimeout(60_000, {}, { signal });
-        }),
-    ],
-    0,
-    60_000,
-  );
-  // So short a silence is no failure, and the gateway is asked again.
-  for (const expectedCount of [1, 2]) {
-    assert.equal((await client.storefront.listDrops({ timeoutMs: 3000 })).nextCursor, "1");
-    assert.equal(requestCount, expectedCount);
-  }
-});
-
-test("an aborted comparison with an empty page is a failure only after the silence timeout", async (context) => {
-  let nowMs = 1;
-  context.mock.method(performance, "now", () => nowMs);
-  let onRequest: () => void;
-  const client = createScriptedClient(context, [
-    (router) => router.rpc(StorefrontService.method.listDrops, () => ({ nextCursor: "1" })),
-    (router) =>
-      router.rpc(StorefrontService.method.listDrops, (_, { signal }) => {
-        onRequest();
-        return setTimeout(60_000, {}, { signal });
-      }),
-  ]);
-  const listDrops = (silenceMs: number) => {
-    const controller = new AbortController();
-    onRequest = () => {
-      nowMs += silenceMs;
-      controller.abort();
-    };
-    return client.storefront.listDrops({ signal: controller.signal });
-  };
-  for (const silenceMs of [2999, 3000]) await assert.rejects(listDrops(silenceMs), { name: "AbortError" });
-  assert.equal((await listDrops(0)).nextCursor, "1");
-});
+/** Returns a gateway that lists drops, and proves the drops of the vectors. */
+const serveDrops = (...drops: bigint[]) => scriptDrops(() => ({ drops }));
 
 test("a list of drops has no invented ID", async (context) => {
   const client = createScriptedClient(context, [serveDrops(7n, ABSENT_DROP), serveDrops(7n)]);

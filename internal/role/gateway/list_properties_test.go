@@ -66,24 +66,30 @@ func (m *hotMarket) addSequence(serial uint64, item market.Item) {
 	}
 }
 
+func (m *hotMarket) sealRound(g *testGateway, addOperations func()) {
+	start := len(m.transactions)
+	addOperations()
+	m.submitAndWait(g, m.transactions[start:]...)
+}
+
 // runRounds seals the traffic, and returns the number of its transactions.
 func (m *hotMarket) runRounds(g *testGateway) int {
-	sealRound := func(addOperations func()) {
-		start := len(m.transactions)
-		addOperations()
-		m.submitAndWait(g, m.transactions[start:]...)
-	}
-	sealRound(func() {
+	m.sealRound(g, func() {
 		m.addOperation(hotCreator, client.CreateDrop(hotDrop, client.DropTerms{Supply: 99, Price: 1, RoyaltyBps: 5000}))
 	})
-	sealRound(func() {
+	m.sealRound(g, func() {
 		for account := range uint64(hotItemCount) {
 			m.addOperation(1+account, client.BuyDrop(hotDrop, 1))
 		}
 		m.addOperation(2, client.CreateAccount(devkeys.DeriveAccountKey(protocol.Hash{}, 3).Public()))
 	})
-	for round := range 14 {
-		sealRound(func() {
+	m.runTrades(g, 14)
+	return len(m.transactions)
+}
+
+func (m *hotMarket) runTrades(g *testGateway, roundCount int) {
+	for round := range roundCount {
+		m.sealRound(g, func() {
 			for serial := range uint64(hotItemCount) {
 				_, values, err := g.ReadValues([]state.Key{market.MakeItemKey(hotDrop, serial)}, nil)
 				require.NoError(m, err)
@@ -98,7 +104,6 @@ func (m *hotMarket) runRounds(g *testGateway) int {
 			m.addOperation(hotCreator, client.Transfer(2, 0))
 		})
 	}
-	return len(m.transactions)
 }
 
 // expectedLists follows the operations of all events, without the gateway's amounts and filters. Histories are newest first.

@@ -38,6 +38,8 @@ export interface Genesis {
   readonly sealKey: string;
   /** The public seed of the account keys. Only a development network has one. */
   readonly developmentSeed: string | undefined;
+  /** Set if a development genesis has old items, which no gateway lists. */
+  readonly isAged: boolean;
   readonly nodeCounts: Readonly<Record<(typeof ROLES)[number], number>>;
 }
 
@@ -139,6 +141,7 @@ function convertGenesis(file: JsonObject): Genesis {
     stateRoot: bytesToHex(stateRoot),
     sealKey: bytesToHex(sealKey),
     developmentSeed: isDevelopment ? bytesToHex(seed) : undefined,
+    isAged: Boolean(file.aged_entry_count),
     nodeCounts,
   };
 }

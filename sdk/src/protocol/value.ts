@@ -8,7 +8,7 @@ import { Reader } from "./wire.js";
 
 const MAX_STATE_PROOF_BYTES = 16 << 10;
 
-interface ValueProof {
+export interface ValueProof {
   seal: Seal;
   /** The leaf in the sealed state, or the one that write replaced. */
   leaf: Leaf;

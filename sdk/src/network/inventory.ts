@@ -1,0 +1,69 @@
+// Verifies that the pages of an account's items are complete, like client/inventory.go.
+import { InvalidProofError } from "../errors.js";
+import type { ListItemsResponse } from "../generated/remint/v1/storefront_pb.js";
+import {
+  COUNTER_RULES,
+  COUNTER_STATUS_KEY,
+  countItems,
+  decodeCounterStatus,
+  makeAccountCountersKey,
+} from "../protocol/counters.js";
+import { parsePosition } from "./pages.js";
+import type { Session } from "./session.js";
+
+/**
+ * The text "DROP.SERIAL.HEIGHT.COUNT", where COUNT rows precede the item at HEIGHT. With only "DROP.SERIAL", the rest of
+ * the list is a claim.
+ */
+export interface InventoryCursor {
+  /** The cursor for the gateway. */
+  position: string;
+  height?: bigint | undefined;
+  rowCount?: bigint | undefined;
+}
+
+export function parseInventoryCursor(text: string): InventoryCursor {
+  if (text === "") return { position: "", rowCount: 0n };
+  const numbers = parsePosition(text) ?? [];
+  if (numbers.length !== 2 && numbers.length !== 4)
+    throw new RangeError(`cursor="${text.slice(0, 90)}", expected a nextCursor of listItems`);
+  return { position: numbers.slice(0, 2).join("."), height: numbers[2], rowCount: numbers[3] };
+}
+
+/** Returns the number of items of account at the height of response, or undefined if the ledger lacks it. */
+export async function verifyItemCount(
+  { verifier, freshness }: Session,
+  account: bigint,
+  cursor: InventoryCursor,
+  { height, countersProof, statusProof }: ListItemsResponse,
+): Promise<bigint | undefined> {
+  if (height !== (cursor.height ?? height))
+    throw new InvalidProofError(`the page has height ${height}, expected ${cursor.height}`);
+  const { rulesVersion, developmentSeed, accountCount, isAged } = verifier.genesis;
+  const hasOlderRules = rulesVersion < COUNTER_RULES;
+  const verifyValue = async (key: Uint8Array, proof: Uint8Array) => {
+    const query = { message: {}, keys: [key], decodeValues: (value: Uint8Array) => value };
+    const answer = verifier.verifyAnswer(query, height, [proof]);
+    if (cursor.height === undefined) await freshness.checkLatest(answer, 0n);
+    return answer.value;
+  };
+  const count = countItems(await verifyValue(makeAccountCountersKey(account), countersProof));
+  // Gateways do not index the old items of an aged development genesis.
+  if (isAged) return undefined;
+  if (!hasOlderRules) return developmentSeed !== undefined && account < accountCount ? count + 1n : count;
+  return decodeCounterStatus(await verifyValue(COUNTER_STATUS_KEY, statusProof)).hasItemCounts ? count : undefined;
+}
+
+/** Returns the end of a page whose rows are in order, in a list of totalCount rows of which rowCount precede it. */
+export function findInventoryEnd(
+  rows: { drop: bigint; serial: bigint }[],
+  { height, nextCursor }: ListItemsResponse,
+  rowCount: bigint,
+  totalCount: bigint,
+): { nextCursor: string; isComplete: boolean; totalCount: bigint } {
+  const [count, last] = [rowCount + BigInt(rows.length), rows.at(-1)];
+  if (count === totalCount) return { nextCursor: "", isComplete: true, totalCount };
+  if (count > totalCount || nextCursor === "" || !last)
+    throw new InvalidProofError(`the list has ${count} items at height ${height}, expected ${totalCount}`);
+  return { nextCursor: [last.drop, last.serial + 1n, height, count].join("."), isComplete: false, totalCount };
+}
