@@ -115,8 +115,8 @@ func (r *ChunkReference) Code(c *wire.Codec) {
 	wire.Uint(c, &r.ChunkIndex)
 }
 
-// ChunkRequest asks an executor for chunk data. Verifiers send it for unsealed results, and
-// gateways for recently sealed ones.
+// ChunkRequest asks an executor for chunk data. Verifiers send it for unsealed results. For a
+// gateway, it is the name of a fetched chunk of a recently sealed result.
 type ChunkRequest struct {
 	Height     uint64
 	ResultID   Hash
@@ -133,13 +133,11 @@ func (m *ChunkRequest) Code(c *wire.Codec) {
 	wire.Uint(c, &m.ChunkIndex)
 }
 
-// ChunkReply answers a ChunkRequest. Data is empty if the executor lacks the chunk, or with IsBusy.
+// ChunkReply answers a ChunkRequest. Data is empty if the executor lacks the chunk, or the verifier is over its rate.
 type ChunkReply struct {
 	ResultID   Hash
 	ChunkIndex int
-	// IsBusy reports that the executor has the chunk, but the requester is over its rate.
-	IsBusy bool
-	Data   []byte
+	Data       []byte
 }
 
 // Spec implements node.Message.
@@ -151,7 +149,6 @@ func (*ChunkReply) Spec() wire.MessageSpec {
 func (m *ChunkReply) Code(c *wire.Codec) {
 	m.ResultID.Code(c)
 	wire.Uint(c, &m.ChunkIndex)
-	c.Bool(&m.IsBusy)
 	c.Bytes(&m.Data, MaxChunkDataBytes)
 }
 

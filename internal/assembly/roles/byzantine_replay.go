@@ -8,12 +8,14 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/wire"
 )
 
 // replayRates holds the behaviours that every role has, with their messages per second. The node runs
@@ -51,10 +53,17 @@ func (r *requestRecorder) recordRequests() {
 	record(&protocol.BlockRequest{FromHeight: oldHeight}, r.consensus, role)
 	record(&protocol.SealRequest{FromHeight: oldHeight}, slices.Concat(r.consensus, r.executors), peer.Consensus, peer.Executor, peer.Gateway)
 	record(&protocol.Subscribe{Blocks: true, Seals: true, Status: true}, r.consensus, peer.Collector, peer.Executor, peer.Verifier, peer.Gateway)
-	record(&protocol.ChunkRequest{Height: r.sealed.Height, ResultID: r.sealed.ComputeID()}, r.executors, peer.Verifier, peer.Gateway)
-	record(&replica.PartRequest{Height: r.sealed.Height, ResultID: r.sealed.ComputeID()}, r.executors, peer.Executor, peer.Gateway)
-	record(&replica.PageRequest{}, r.executors, peer.Executor, peer.Gateway)
-	record(&replica.BlocksRequest{Heights: allHeights}, r.executors, peer.Executor, peer.Gateway)
+	record(&protocol.ChunkRequest{Height: r.sealed.Height, ResultID: r.sealed.ComputeID()}, r.executors, peer.Verifier)
+	recordFetch := func(kind fetch.Kind, name wire.Coder) {
+		request := &fetch.Request{ID: r.env.Random().Uint64(), Kind: kind, Name: wire.Encode(name), Length: 16 << 20}
+		record(request, r.executors, peer.Executor, peer.Gateway)
+	}
+	recordFetch(fetch.Chunk, &protocol.ChunkRequest{Height: r.sealed.Height, ResultID: r.sealed.ComputeID()})
+	recordFetch(fetch.Part, &replica.PartName{Height: r.sealed.Height, ResultID: r.sealed.ComputeID()})
+	recordFetch(fetch.Page, &replica.PageName{})
+	recordFetch(fetch.Blocks, &replica.BlocksName{Heights: allHeights})
+	recordFetch(fetch.Records, &allHeights)
+	recordFetch(fetch.Seal, &replica.SealName{Height: oldHeight})
 	record(&replica.Holdings{Heights: heights.Set{allHeights}, IsRequest: true}, r.executors, peer.Executor, peer.Gateway)
 	record(&replica.StreamRequest{}, r.executors, peer.Gateway)
 	if role == peer.Gateway {

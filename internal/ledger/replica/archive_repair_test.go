@@ -12,12 +12,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/ledger/archive"
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/ledger/segments"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/objectstore"
+	"github.com/remint/remint/internal/testing/fetchtest"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -57,7 +59,7 @@ func TestLostSegmentsAreReportedAndRepairedFromTheArchivesOfPeers(t *testing.T) 
 	n, paths := newPrunedNetwork(t)
 	e := n.executors[0]
 	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
-		_, isRequest := message.(*BlocksRequest)
+		isRequest := fetchtest.IsRequest(message, fetch.Blocks)
 		return !isRequest
 	})
 	// A listing finds a deleted segment, and only a read finds a truncated one.
@@ -111,7 +113,7 @@ func TestBackfillOfABlockThatExceedsOneReply(t *testing.T) {
 	n.finalizeBlock(40)
 	n.sealNext(nil)
 	n.runEmptyBlocks(1)
-	require.Greater(t, len(wire.Encode(n.sealed[2])), 2*cutReplyBytes)
+	require.Greater(t, len(wire.Encode(n.sealed[2])), 8*replyBytes)
 	for _, e := range n.executors {
 		n.waitUntilCurrent(&e.primary.core)
 	}
@@ -211,7 +213,7 @@ func TestGatewayIsNotReadyUntilItHasFilledANewArchive(t *testing.T) {
 		RetainedHeights: testSegmentHeights, Archive: segments.New(objectstore.Directory(t.TempDir()), protocol.Hash{}, testSegmentHeights),
 	}
 	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
-		request, isRequest := message.(*BlocksRequest)
+		request, isRequest := fetchtest.GetName[BlocksName](message, fetch.Blocks)
 		return !isRequest || request.Heights.First > testSegmentHeights
 	})
 	r := n.addGateway(0).replica

@@ -12,12 +12,14 @@ import (
 
 	"github.com/remint/remint/internal/ledger/archive"
 	"github.com/remint/remint/internal/ledger/blockstore"
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/segments"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/objectstore"
 	"github.com/remint/remint/internal/runtime/storage"
+	"github.com/remint/remint/internal/testing/fetchtest"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -145,7 +147,7 @@ func TestEmptiedExecutorBackfillsFromTheArchive(t *testing.T) {
 	n.runBlocks(10)
 	n.runUntilPruned(testSegmentHeights)
 	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
-		request, isRequest := message.(*BlocksRequest)
+		request, isRequest := fetchtest.GetName[BlocksName](message, fetch.Blocks)
 		if isRequest && request.Heights.CountHeights() > 2*testSegmentHeights {
 			t.Errorf("a peer is asked for heights %v, most of which the archive has", request.Heights)
 		}

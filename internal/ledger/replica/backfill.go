@@ -9,9 +9,9 @@ import (
 
 	"github.com/remint/remint/internal/ledger/archive"
 	"github.com/remint/remint/internal/ledger/blockstore"
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/storage"
 )
@@ -43,20 +43,20 @@ type backfillConfig struct {
 
 // backfill fetches whole blocks from the external archive or any peer that claims them: the missing
 // heights, and the next heights if no executor serves their parts. Each block is verified alone, by its
-// seal and evidence. It waits for one request at a time, which bounds what a false claim costs. On a slow link, the
-// replies shrink until they take less than blocksTimeout, and an executor's late reply is still used.
+// seal and evidence. It runs one job at a time, which bounds what a false claim costs.
 type backfill struct {
 	backfillConfig
 	env     node.Env
 	holders *holders
 	linker  *archive.Linker
-	// current is the request whose timeout runs, or nil. isBusy lasts from a request to the pause after its write.
-	current *blocksFetch
-	isBusy  bool
+	// job is nil, or fetches blocks from peers: the next heights if isJobRestoring, and otherwise missing ones.
+	job            *fetch.Job
+	isJobRestoring bool
+	// isBusy lasts for a read of the disk or the archive, and from a write to the end of its pause. The fetch began at startedAt.
+	isBusy    bool
+	startedAt time.Time
 	// prefix is nil, or the verified start of a block, which any holder may continue.
 	prefix *Sealed
-	// prefersGateway is true after an executor failed, so that false claims cannot keep gateways out.
-	prefersGateway bool
 	// stallCount counts the intervals that the node has spent behind the network at stalledHeight.
 	stallCount    int
 	stalledHeight uint64
@@ -70,14 +70,19 @@ func startBackfill(env node.Env, config backfillConfig) *backfill {
 		backfillConfig: config, env: env,
 		missingGauge: node.NewGauge(env, "remint_replica_missing_heights", "Sealed heights that the node should hold and lacks."),
 	}
-	b.holders = newHolders(b.env, b.committee, b.ledger, b.archiver, b.startFetch)
+	b.holders = newHolders(b.env, b.committee, b.ledger, b.archiver, func() {
+		// The time for which a job has waited without this executor says nothing about it.
+		if b.job != nil && b.job.IsWaiting() && !b.isBusy {
+			b.cancelJob()
+		}
+		b.startFetch()
+	})
 	b.linker = &archive.Linker{
 		Archiver: b.archiver, GetHead: b.getHead, OnLinked: b.startFetch, GetSeal: func() protocol.Seal { return b.ledger.seal },
 		IsLost: func(missing heights.Set) bool {
 			return b.holders.checkUnavailable(missing, getServed, b.holders.faultBound) == nil
 		},
 	}
-	node.Handle(b.env, b.handleFragment, peer.Executor, peer.Gateway)
 	node.Repeat(b.env, holdingsInterval, b.handleTick)
 	return b
 }
@@ -107,7 +112,7 @@ func (b *backfill) hasStalledFor(duration time.Duration) bool {
 }
 
 // countPrunedHolders returns the number of executors that are ahead of a stalled node and lack its next
-// height. Such a node may get no seal record either, and so no PartRefusal.
+// height. Such a node may get no seal record either, and so no refusal.
 func (b *backfill) countPrunedHolders() (count int) {
 	next := heights.Range{First: b.ledger.getHeight() + 1, Last: b.ledger.getHeight() + 1}
 	if !b.hasStalledFor(maxStallCount * holdingsInterval) {
@@ -144,11 +149,23 @@ func (b *backfill) selectMissingRange(claimed heights.Set) (heights.Range, bool)
 	return heights.Range{}, false
 }
 
+// isRestoring reports whether the next heights are fetched as whole blocks.
+func (b *backfill) isRestoring() bool { return b.ledger.getHeight() < b.restoreHeight }
+
+// startFetch leaves a job alone while it makes progress. Otherwise the disk and the archive are tried again.
 func (b *backfill) startFetch() {
-	b.linker.StartCheck()
+	if b.linker.StartCheck(); b.isBusy {
+		return
+	}
+	if b.job != nil && (b.isJobRestoring != b.isRestoring() || !b.isJobRestoring && len(b.listMissingHeights()) == 0) {
+		b.cancelJob()
+	}
+	if b.job == nil {
+		b.startedAt = b.env.Now()
+	}
 	switch height := b.ledger.getHeight(); {
-	case b.isBusy:
-	case height < b.restoreHeight:
+	case b.job != nil && !b.job.IsWaiting() && b.job.GetIdleTime() < blocksTimeout:
+	case b.isRestoring():
 		if b.isLedgerIdle() && height >= b.window.restoredHeight {
 			b.requestNextBlocks()
 		}
@@ -176,6 +193,7 @@ func (b *backfill) requestNextBlocks() {
 		b.requestRemoteBlocks()
 		return
 	}
+	b.cancelJob()
 	b.isBusy = true
 	var blocks []*Sealed
 	var err error
@@ -197,10 +215,18 @@ func (b *backfill) requestNextBlocks() {
 // f+1 that sealing needs have been heard.
 func (b *backfill) requestRemoteBlocks() {
 	h, archived, recorded := b.holders, b.archiver.ListAvailableHeights(), b.window.listRecordedHeights()
-	if len(archived) > 0 && (len(recorded) > 0 || h.countHeardExecutors() <= h.faultBound || h.hasExecutorFor(b.selectNextRange)) {
+	if len(archived) > 0 && (len(recorded) > 0 || h.countHeardExecutors() <= h.faultBound || b.mayExecutorServe()) {
 		archived = archived.IntersectSet(recorded)
 	}
 	b.requestBlocks(b.selectNextRange, archived)
+}
+
+// mayExecutorServe reports whether a reachable executor may have the next heights, unless the open job has tried all in vain.
+func (b *backfill) mayExecutorServe() bool {
+	return (b.job == nil || b.job.GetIdleTime() < 2*blocksTimeout) && slices.ContainsFunc(b.holders.executors, func(executor *holder) bool {
+		_, found := b.selectNextRange(getUndenied(executor))
+		return found && b.env.GetLink(executor.id).Up && !b.window.fetcher.IsBanned(fetch.Blocks, executor.id)
+	})
 }
 
 // requestBlocks asks a peer unless the external archive delivers a block of archived, whatever the reason for its failure.
@@ -211,12 +237,17 @@ func (b *backfill) requestBlocks(selectRange rangeSelector, archived heights.Set
 		return
 	}
 	b.isBusy = true
+	job := b.job
 	b.archiver.FetchBlocks(span, func(blocks []*Sealed) {
+		if b.job != job {
+			return
+		}
 		blocks, err := b.window.checkResults(blocks)
 		if err != nil {
 			b.archiver.ReportFailure(span.First+uint64(len(blocks)), err)
 		}
 		if b.isBusy = len(blocks) > 0; b.isBusy {
+			b.cancelJob()
 			b.storeBlocks(blocks)
 		} else {
 			b.requestFromPeer(selectRange)
@@ -228,7 +259,7 @@ func (b *backfill) requestBlocks(selectRange rangeSelector, archived heights.Set
 // the archive, and pauses before the next fetch.
 func (b *backfill) storeBlocks(blocks []*Sealed) {
 	done := func() {
-		b.isBusy, b.prefersGateway = false, false
+		b.isBusy = false
 		b.startFetch()
 	}
 	l, firstHeight := b.ledger, blocks[0].Block.Block.Header.Height
@@ -263,6 +294,6 @@ func (b *backfill) storeBlocks(blocks []*Sealed) {
 			batch.DeleteRange(blockstore.MakeHeadKey(dropped.First), blockstore.MakeHeadKey(dropped.Last+1))
 		}
 		l.store.StoreExtent(stored, &batch, nil)
-		b.env.After(getBackfillDelay(byteCount), done)
+		b.env.After(max(getBackfillDelay(byteCount)-b.env.Now().Sub(b.startedAt).Abs(), 0), done)
 	})
 }

@@ -7,9 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/fetchtest"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -90,13 +92,13 @@ func TestExecutorRecoversFromTheLossOfOneStoreAfterASnapshot(t *testing.T) {
 	}
 }
 
-// addFalseHolder adds a gateway that claims every height, and passes each request to handleRequest.
-func (n *network) addFalseHolder(index int, handleRequest func(env node.Env, sender peer.ID, request *BlocksRequest)) {
+// addFalseHolder adds a gateway that claims every height, and answers requests with load.
+func (n *network) addFalseHolder(index int, load func(*BlocksName, func(fetch.Result))) {
 	n.world.AddNode(peer.ID{Role: peer.Gateway, Index: index}, func(env node.Env) error {
 		node.Repeat(env, holdingsInterval/4, func() {
 			env.Send(&Holdings{Heights: heights.Set{{First: 1, Last: unknownHeight}}}, n.chain.Committee.ListIDs(peer.Executor)...)
 		})
-		node.Handle(env, func(sender peer.ID, request *BlocksRequest) { handleRequest(env, sender, request) }, peer.Executor)
+		fetchtest.Serve(env, fetch.NewServer(env), fetch.Blocks, load)
 		return nil
 	})
 }
@@ -105,13 +107,13 @@ func TestGatewayRestoresHistoryPastFalseHolders(t *testing.T) {
 	t.Parallel()
 	n, g := newAgedNetwork(t)
 	requestCounts := map[int]int{}
-	n.addFalseHolder(1, func(node.Env, peer.ID, *BlocksRequest) { requestCounts[1]++ })
-	n.addFalseHolder(2, func(env node.Env, sender peer.ID, request *BlocksRequest) {
+	n.addFalseHolder(1, func(*BlocksName, func(fetch.Result)) { requestCounts[1]++ })
+	n.addFalseHolder(2, func(request *BlocksName, done func(fetch.Result)) {
 		requestCounts[2]++
-		reply, _, err := (&blockServer{store: g.replica.ledger.store}).encodeReply(request)
+		reply, _, err := (&blockReader{store: g.replica.ledger.store}).encodeReply(request)
 		require.NoError(t, err)
-		reply[env.Random().IntN(len(reply))] ^= 1
-		env.Send(&BlocksFragment{RequestID: request.ID, Count: 1, Data: reply}, sender)
+		reply[n.world.Random().IntN(len(reply))] ^= 1
+		done(fetch.Result{Data: reply})
 	})
 	n.world.RunFor(time.Second)
 	for _, e := range n.executors {
@@ -150,12 +152,12 @@ func FuzzBlocksReply(f *testing.F) {
 	n.runBlocks(10)
 	c := &n.executors[0].primary.core
 	n.waitUntilCurrent(c)
-	request := &BlocksRequest{Heights: heights.Range{First: 3, Last: 4}}
-	reply, _, err := (&blockServer{store: c.ledger.store}).encodeReply(request)
+	request := &BlocksName{Heights: heights.Range{First: 3, Last: 4}}
+	reply, _, err := (&blockReader{store: c.ledger.store}).encodeReply(request)
 	require.NoError(f, err)
 	f.Add(reply)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_, _ = wire.Decode(data, &Holdings{}), wire.Decode(data, &BlocksFragment{})
+		_, _ = wire.Decode(data, &Holdings{}), wire.Decode(data, &BlocksName{})
 		blocks, _, _ := verifyReply(n.chain.Committee, data, request, nil)
 		for index, sealed := range blocks {
 			if expected := n.sealed[uint64(3+index)]; sealed.Block.Record.Approved.Result.Header.ComputeID() != expected.Result.Header.ComputeID() {

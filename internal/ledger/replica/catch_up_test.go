@@ -7,11 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/fetchtest"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -103,10 +105,7 @@ func TestSnapshotIsNotRepeatedIfItsNextHeightIsOnlyInArchives(t *testing.T) {
 	r := n.addGateway(0).replica
 	n.runUntil("a snapshot in progress", func() bool { return r.snapshots.current != nil })
 	baseHeight := r.snapshots.current.record.Seal.Header.Height
-	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
-		_, isPage := message.(*StatePage)
-		return !isPage
-	})
+	n.dropData(fetch.Page)
 	n.runUntilPruned(baseHeight + 1)
 	n.world.SetFilter(nil)
 	n.runUntil("readiness", func() bool {
@@ -233,17 +232,9 @@ func newNetworkWithoutReplay(t *testing.T) *network {
 
 func TestSnapshotIsServedIfEachReversalOutlastsARequest(t *testing.T) {
 	n := newNetworkWithoutReplay(t)
-	var servers []*snapshotServer
 	for _, e := range n.executors {
-		servers = append(servers, newSnapshotServer(slowEnv{e.Env(), 2 * pageRequestTimeout}, e.primary.State()))
+		newSnapshotServer(slowEnv{e.Env(), 2 * pageTimeout}, e.primary.server, e.primary.State())
 	}
-	n.world.SetFilter(func(from, to peer.ID, message node.Message) bool {
-		request, isRequest := message.(*PageRequest)
-		if isRequest {
-			servers[to.Index].env.Post(func() { servers[to.Index].handleRequest(from, request) })
-		}
-		return !isRequest
-	})
 	n.waitForSnapshot(n.addGateway(0).replica, 5*time.Minute)
 }
 
@@ -252,7 +243,7 @@ func TestSnapshotIsFetchedPastTheNearestExecutorsIfTheyAreSilent(t *testing.T) {
 	r := n.addGateway(0).replica
 	var asked []peer.ID
 	n.world.SetFilter(func(_, to peer.ID, message node.Message) bool {
-		_, isRequest := message.(*PageRequest)
+		isRequest := fetchtest.IsRequest(message, fetch.Page)
 		if isRequest && len(asked) < 2 && !slices.Contains(asked, to) {
 			asked = append(asked, to)
 		}

@@ -6,16 +6,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/fetchtest"
 )
 
 // loseHistory makes the executors lose span, and keeps them from fetching any block until the filter is removed. The last
 // executor still claims span, as a faulty one may.
 func (n *network) loseHistory(span heights.Range) {
 	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
-		_, isRequest := message.(*BlocksRequest)
+		isRequest := fetchtest.IsRequest(message, fetch.Blocks)
 		return !isRequest
 	})
 	for _, e := range n.executors[:len(n.executors)-1] {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/ledger/archive"
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/follower"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/node"
@@ -33,6 +34,10 @@ type core struct {
 	follower *follower.Follower
 	records  *recordCursor
 	backfill *backfill
+	fetcher  *fetch.Fetcher
+	server   *fetch.Server
+	// getUnsealed, if not nil, returns the node's own result at a height that is not stored yet, or nil.
+	getUnsealed func(height uint64) *protocol.ExecutedBlock
 	// remote and archiver are nil without an external archive.
 	remote   *archive.Bucket
 	archiver *archive.Archiver
@@ -65,11 +70,11 @@ func (c *core) open(env node.Env, config Config, advance func(), onBlock func(*p
 // followEpoch starts everything that depends on the members of config.Committee.
 func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block), onSlot func(*slot)) {
 	config, advance := &c.config, c.advance
-	c.env = env
+	c.env, c.fetcher = env, fetch.NewFetcher(env)
 	c.ledger.ancestry.EnterEpoch(config.Committee)
 	c.ledger.ancestry.AddSealed(c.ledger.seal.Header)
-	c.window = newWindow(env, config.Committee, c.ledger.getHeight(), advance)
-	c.snapshots.followEpoch(env, config.Committee)
+	c.window = newWindow(env, c.fetcher, config.Committee, c.ledger.getHeight(), advance)
+	c.snapshots.followEpoch(env, c.fetcher, config.Committee)
 	c.records = &recordCursor{committee: config.Committee, ledger: c.ledger, nextHeight: c.ledger.getHeight() + 1}
 	archiveEnv := env
 	if c.remote != nil {
@@ -77,7 +82,7 @@ func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block), onSlot f
 		c.archiver = archive.StartArchiver(archiveEnv, c.remote, config.Committee, c.ledger.getPruneHeight)
 	}
 	c.checkFirstRecords(archiveEnv)
-	startBlockServer(archiveEnv, c.ledger.store, c.remote)
+	c.startServer(archiveEnv)
 	c.backfill = startBackfill(env, backfillConfig{
 		committee: config.Committee, ledger: c.ledger, window: c.window, archiver: c.archiver, getHead: c.GetHead,
 		getNetworkHeight: c.records.getNetworkHeight, isLedgerIdle: func() bool { return c.update == noUpdate },
@@ -137,6 +142,9 @@ func (c *core) GetNetworkHeight() uint64 { return c.records.getNetworkHeight() }
 
 // Follower returns the follower of the consensus chain. The caller must not set its seal range.
 func (c *core) Follower() *follower.Follower { return c.follower }
+
+// Fetcher returns the fetcher of the current epoch.
+func (c *core) Fetcher() *fetch.Fetcher { return c.fetcher }
 
 // GetSeal returns the seal of the local sealed state. It is safe for concurrent use.
 func (c *core) GetSeal() protocol.Seal { return *c.ledger.state.seal.Load() }

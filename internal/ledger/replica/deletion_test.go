@@ -3,8 +3,7 @@ package replica
 import (
 	"testing"
 
-	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/ledger/fetch"
 )
 
 // deletingWorkload is pagedWorkload with deletions.
@@ -23,10 +22,7 @@ func TestSnapshotDeletesTheKeysThatItsPagesLack(t *testing.T) {
 		},
 		"abandoned": func(n *network, e *testExecutor) {
 			n.runUntil("some pages", func() bool { return e.primary.snapshots.current != nil && e.primary.snapshots.current.pageCount > 3 })
-			n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
-				_, isPage := message.(*StatePage)
-				return !isPage
-			})
+			n.dropData(fetch.Page)
 			n.world.RunFor(2 * snapshotTimeout)
 		},
 	} {

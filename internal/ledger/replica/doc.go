@@ -10,12 +10,12 @@
 //
 //	StreamRequest  gateway to executor        push each executed, finalized block, for 3 s
 //	BlockPart      executor to either         pushed before the seal, or requested
-//	PartRequest    either to executor         one part of a sealed block
+//	PartName    either to executor         one part of a sealed block
 //	PartRefusal    executor to either         the part is absent or the sender is over its rate
-//	PageRequest    either to executor         the first entries of a key range
+//	PageName    either to executor         the first entries of a key range
 //	StatePage      executor to either         their range proof with a seal, or a refusal
 //	Holdings       either to either           the sealed heights that the sender has
-//	BlocksRequest  either to either           blocks for a backfill, also from the external archive
+//	BlocksName  either to either           blocks for a backfill, also from the external archive
 //	BlocksFragment either to either           a piece of their encoding
 //	OldSealRequest gateway to executor        the seal of a pruned height
 //	OldSealReply   executor to gateway        that seal, or a refusal

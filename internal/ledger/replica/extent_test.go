@@ -7,10 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/ledger/blockstore"
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/storage"
+	"github.com/remint/remint/internal/testing/fetchtest"
 	"github.com/remint/remint/internal/testing/simulation"
 )
 
@@ -21,7 +23,7 @@ const extentTable, openExtentTable, linkedTable = 'e', 'A', 'l'
 func (n *network) startInterruptedBackfill() *testExecutor {
 	e := n.executors[0]
 	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
-		_, isRequest := message.(*BlocksRequest)
+		isRequest := fetchtest.IsRequest(message, fetch.Blocks)
 		return !isRequest
 	})
 	e.RestartWithEmptyDisk()

@@ -11,11 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/crypto/merkle"
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/chaintest"
+	"github.com/remint/remint/internal/testing/fetchtest"
 	"github.com/remint/remint/internal/testing/simulation"
 	"github.com/remint/remint/internal/wire/bitmap"
 )
@@ -129,6 +131,7 @@ type network struct {
 	workload
 	world     *simulation.World
 	chain     *chaintest.Chain
+	transfers *fetchtest.Tracker
 	executors []*testExecutor
 	trie      *state.Trie
 	// blocks holds the finalized blocks, and sealed the reference execution of each sealed height.
@@ -152,6 +155,7 @@ func newNetworkWithExecutors(t testing.TB, w workload, template Config, executor
 		world:  simulation.NewWorld(1, simulation.Options{Network: simulation.Network{Delay: 20 * time.Millisecond, Jitter: 5 * time.Millisecond}}),
 		blocks: map[uint64]*protocol.Block{}, sealed: map[uint64]*protocol.ExecutedBlock{}, sealedAt: map[uint64]time.Time{},
 	}
+	n.transfers = fetchtest.NewTracker(n.world)
 	var err error
 	if n.trie, err = state.BuildTrie(w.emitGenesis); err == nil {
 		n.chain, err = chaintest.NewWithExecutors(n.world, executorCount, func(genesis *protocol.Genesis) { genesis.StateRoot = n.trie.Root() })
@@ -286,4 +290,15 @@ func (n *network) waitUntilCurrent(c *core) {
 	if root := sealed.Root(); root != n.trie.Root() {
 		n.Fatalf("%s has sealed root %s, expected %s", c.env.Self(), root, n.trie.Root())
 	}
+}
+
+// isPart reports whether message carries a pushed or a pulled part to recipient.
+func (n *network) isPart(recipient peer.ID, message node.Message) bool {
+	_, isPush := message.(*BlockPart)
+	return isPush || n.transfers.IsData(recipient, message, fetch.Part)
+}
+
+// dropData drops all fragments of kind.
+func (n *network) dropData(kind fetch.Kind) {
+	n.world.SetFilter(func(_, to peer.ID, message node.Message) bool { return !n.transfers.IsData(to, message, kind) })
 }

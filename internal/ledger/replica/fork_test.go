@@ -11,11 +11,13 @@ import (
 
 	"github.com/remint/remint/internal/ledger/archive"
 	"github.com/remint/remint/internal/ledger/blockstore"
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/segments"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/objectstore"
+	"github.com/remint/remint/internal/testing/fetchtest"
 	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/wire"
 )
@@ -68,8 +70,7 @@ func TestReplayRefusesTheBlockOfAFork(t *testing.T) {
 				late.history = &HistoryConfig{}
 				source.Restart()
 				n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
-					_, isRequest := message.(*PartRequest)
-					return !isRequest
+					return !fetchtest.IsRequest(message, fetch.Part)
 				})
 				// The source no longer compares the segment with blocks of its own.
 				source.primary.ledger.store.DeleteHeights(n.template.History.Archive.GetHeights(0))

@@ -1,62 +1,58 @@
 package replica
 
 import (
-	"errors"
+	"cmp"
+	"fmt"
 	"time"
 
-	"github.com/remint/remint/internal/ledger/blockstore"
-	"github.com/remint/remint/internal/ledger/follower"
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/heights"
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/backoff"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/wire"
 )
 
 const (
-	// A reply from the archive ends at maxHistoryRecords or maxHistoryChunks.
-	maxHistoryRecords = 128
-	maxHistoryChunks  = 1024
-	// historyChunkBytes estimates a chunk's share of a record, with its approvals.
-	historyChunkBytes = 512
-	// historyTimeout is the time after which another executor is asked. It doubles, up to maxRequestTimeout, while no
-	// executor answers, because further copies of a reply would only fill a slow link.
-	historyTimeout = 250 * time.Millisecond
+	// historyTimeout is the least time after which a further executor is asked, and the time between two checks for space in the window.
+	historyTimeout       = 250 * time.Millisecond
+	expectedRecordsBytes = 256 << 10
 )
 
 // historyFetcher obtains the seal records of earlier epochs, which consensus nodes do not keep, from
-// the archives of executors. The last one, and its block, come from the committee's Transition.
+// the stores of executors. The last one, and its block, come from the committee's Transition.
 type historyFetcher struct {
 	env         node.Env
 	committee   *protocol.Committee
 	ledger      *ledger
 	window      *window
 	records     *recordCursor
-	fetcher     *follower.RecordFetcher
 	cancelTimer func()
-	// unansweredCount counts the requests since the last valid records or refusal.
-	unansweredCount int
+	// job is nil, or fetches the records from jobHeight on.
+	job       *fetch.Job
+	jobHeight uint64
 }
 
 func startHistoryFetcher(env node.Env, committee *protocol.Committee, l *ledger, w *window, records *recordCursor) {
 	h := &historyFetcher{env: env, committee: committee, ledger: l, window: w, records: records, cancelTimer: func() {}}
-	h.fetcher = follower.NewRecordFetcher(env, follower.RecordFetcherConfig{
-		Committee: committee, SourceRoles: []peer.Role{peer.Executor}, MaxOpenRequests: len(committee.Executors),
-		SelectHeights: h.selectHeights, OnVerified: h.addRecords,
-	})
-	node.Handle(env, h.handleRefusal, peer.Executor)
 	env.After(0, h.fetchNext)
 }
 
 func (h *historyFetcher) fetchNext() {
-	baseHeight, timeout := h.committee.GetBaseHeight(), historyTimeout
+	baseHeight := h.committee.GetBaseHeight()
 	h.cancelTimer()
 	h.records.skipCommittedHeights()
-	switch height := h.records.nextHeight; {
+	height := h.records.nextHeight
+	if height != h.jobHeight {
+		h.job.Cancel()
+		h.job = nil
+	}
+	switch {
 	case height > baseHeight:
 		h.records.updateSealRange()
 		return
-	case h.fetcher.IsVerifying() || height+maxHistoryRecords > h.ledger.getHeight()+windowHeights:
+	case h.job != nil || height+maxHistoryRecords > h.ledger.getHeight()+windowHeights:
 	case height == baseHeight:
 		transition := h.committee.Transition
 		s := h.addRecord(&transition.Record)
@@ -65,49 +61,52 @@ func (h *historyFetcher) fetchNext() {
 		h.window.onChange()
 		return
 	default:
-		if h.sendRequest(height) {
-			timeout = backoff.ComputeDelay(historyTimeout, h.unansweredCount, maxRequestTimeout)
-			h.unansweredCount++
-		}
+		h.startJob(heights.Range{First: height, Last: min(height+maxHistoryRecords, baseHeight) - 1})
 	}
-	h.cancelTimer = h.env.After(timeout, h.fetchNext)
+	h.cancelTimer = h.env.After(historyTimeout, h.fetchNext)
 }
 
-// sendRequest asks a random executor, and avoids those that have not answered. It replaces an earlier
-// request to that executor. It returns false if no executor can be asked now.
-func (h *historyFetcher) sendRequest(height uint64) bool {
-	target := h.window.sources.selectSource(func(candidate *source, _ time.Duration) (time.Duration, bool) {
-		cost := time.Duration(h.env.Random().Int64N(int64(2 * historyTimeout)))
-		if h.fetcher.HasOpenRequest(candidate.id) {
-			cost += historyTimeout
+func (h *historyFetcher) startJob(span heights.Range) {
+	h.jobHeight = span.First
+	h.job = fetch.Start(h.window.fetcher, fetch.Spec{
+		Kind: fetch.Records, GetName: fetch.UseName(&span), Timeout: historyTimeout, KeepsOrder: true,
+		ExpectedBytes: expectedRecordsBytes, MaxBytes: new(protocol.SealRecords).Spec().MaxBytes,
+		ListSources: func() []peer.ID { return shuffleSlice(h.env, h.window.sources.listSources(span.First)) },
+		OnFailure:   h.window.handleFailure,
+	}, func(_, data []byte) ([]protocol.SealRecord, error) {
+		return verifyRecords(h.committee, data, span)
+	}, func(_ peer.ID, records []protocol.SealRecord) {
+		h.job = nil
+		h.records.skipCommittedHeights()
+		for index := range records {
+			if records[index].Approved.Result.Header.Height == h.records.nextHeight {
+				h.addRecord(&records[index])
+			}
 		}
-		return cost, !candidate.lacksHeight(height, h.env.Now())
+		h.fetchNext()
+		h.window.onChange()
 	})
-	if target != nil {
-		h.fetcher.CloseRequest(target.id)
-		h.fetcher.SendRequest(target.id, height)
+}
+
+// verifyRecords returns the records in data, which must be the first of span, with valid seals and evidence.
+func verifyRecords(committee *protocol.Committee, data []byte, span heights.Range) ([]protocol.SealRecord, error) {
+	var reply protocol.SealRecords
+	if err := wire.Decode(data, &reply); err != nil {
+		return nil, err
 	}
-	return target != nil
-}
-
-// selectHeights returns the next heights that are in the window and below the base height.
-func (h *historyFetcher) selectHeights(uint64) heights.Range {
-	return heights.Range{First: h.records.nextHeight, Last: min(h.committee.GetBaseHeight()-1, h.window.baseHeight+windowHeights)}
-}
-
-func (h *historyFetcher) addRecords(sender peer.ID, records []*protocol.SealRecord, err error) {
-	h.records.skipCommittedHeights()
-	for _, record := range records {
-		if record.Approved.Result.Header.Height == h.records.nextHeight {
-			h.addRecord(record)
-			h.unansweredCount = 0
+	records := reply.Records
+	if len(records) == 0 || uint64(len(records)) > span.CountHeights() {
+		return nil, fmt.Errorf("%d seal records, expected 1 to %d", len(records), span.CountHeights())
+	}
+	errs := make([]error, len(records))
+	parallel.ForEach(len(records), func(index int) {
+		if height, expected := records[index].Approved.Result.Header.Height, span.First+uint64(index); height != expected {
+			errs[index] = fmt.Errorf("seal record of height %d, expected %d", height, expected)
+		} else {
+			errs[index] = committee.VerifyRecord(&records[index])
 		}
-	}
-	if err != nil {
-		h.window.sources.reportInvalid(sender, err)
-	}
-	h.fetchNext()
-	h.window.onChange()
+	})
+	return records, cmp.Or(errs...)
 }
 
 // addRecord adds the next record, whose seal and evidence are verified and which is in the window.
@@ -116,43 +115,4 @@ func (h *historyFetcher) addRecord(record *protocol.SealRecord) *slot {
 	s.evidence = evidenceState{isValid: true}
 	h.records.nextHeight++
 	return s
-}
-
-// handleRefusal notes a pruned archive, so that enough of them start a snapshot.
-func (h *historyFetcher) handleRefusal(sender peer.ID, refusal *PartRefusal) {
-	if source := h.window.sources.members[sender.Index]; h.fetcher.HasOpenRequest(sender) {
-		source.firstHeight, source.refusedAt = refusal.FirstHeight, h.env.Now()
-		h.unansweredCount = 0
-		h.window.onChange()
-	}
-}
-
-// handleSealRequest serves a historyFetcher, or a consensus node whose peers have lost the records.
-func (s *server) handleSealRequest(sender peer.ID, request *protocol.SealRequest) {
-	if !s.pendingReads.hasCapacity(sender) || !s.limiter.AdmitRequest(sender) {
-		return
-	}
-	closeRequest := s.pendingReads.openRequest(sender)
-	var reply protocol.SealRecords
-	chunkCount := 0
-	s.env.Go(func() {
-		for len(reply.Records) < maxHistoryRecords && chunkCount < maxHistoryChunks {
-			head, err := s.store.GetHead(request.FromHeight + uint64(len(reply.Records)))
-			if errors.Is(err, ErrNotFound) || errors.Is(err, ErrNotRetained) {
-				break
-			} else if err != nil {
-				s.env.Fail(err)
-				return
-			}
-			reply.Records, chunkCount = append(reply.Records, head.Record), chunkCount+len(head.Record.Approved.Result.Chunks)
-		}
-		if len(reply.Records) > 0 {
-			s.env.Send(&reply, sender)
-		} else {
-			s.sendRefusal(sender, &PartRequest{Height: request.FromHeight})
-		}
-	}, func() {
-		closeRequest()
-		s.limiter.ChargeReply(sender, len(reply.Records)*blockstore.HeightOverheadBytes+chunkCount*historyChunkBytes)
-	})
 }

@@ -32,12 +32,6 @@ type holder struct {
 	reportedAt                    time.Time
 	// localHeight is this node's sealed height at the time of the claim, which denies no height above that.
 	localHeight uint64
-	// lateFetch is nil, or the last request to the peer if the backfill no longer waits for its reply.
-	lateFetch *blocksFetch
-	// replyDoublings sizes the next reply, from the smallest size.
-	replyDoublings int
-	// isSlow is true from a timeout until a reply arrives within blocksTimeout.
-	isSlow bool
 }
 
 func getClaimed(h *holder) heights.Set { return h.claimed }
@@ -59,7 +53,6 @@ type holders struct {
 	archiver            *archive.Archiver
 	executors, gateways []*holder
 	leases              *node.Leases[struct{}]
-	bans                node.BanList
 	// faultBound is that of the executors.
 	faultBound int
 	// recentHeights holds the sealed height at each holdingsInterval of the last holdingsLease, oldest first.
@@ -76,7 +69,7 @@ func newHolders(env node.Env, committee *protocol.Committee, l *ledger, a *archi
 	}
 	for _, id := range committee.ListIDs(peer.Executor) {
 		if id != env.Self() {
-			h.executors = append(h.executors, &holder{id: id, replyDoublings: initialReplyDoublings})
+			h.executors = append(h.executors, &holder{id: id})
 		}
 	}
 	node.Handle(env, h.handleHoldings, peer.Executor, peer.Gateway)
@@ -118,7 +111,7 @@ func (h *holders) handleHoldings(sender peer.ID, message *Holdings) {
 	if sender.Role == peer.Gateway {
 		if h.leases.RenewLease(sender, struct{}{}) && !slices.ContainsFunc(h.gateways, isSender) {
 			h.removeExpiredGateways()
-			h.gateways = append(h.gateways, &holder{id: sender, hasReported: true, replyDoublings: initialReplyDoublings})
+			h.gateways = append(h.gateways, &holder{id: sender, hasReported: true})
 		}
 		known = h.gateways
 	}
@@ -149,34 +142,23 @@ func (h *holders) countHeardExecutors() (count int) {
 	return count
 }
 
-// hasExecutorFor reports whether an executor can be asked now for heights that selectRange accepts.
-func (h *holders) hasExecutorFor(selectRange rangeSelector) bool {
-	executor, _ := h.selectHolder(h.executors, getServed, selectRange)
-	return executor != nil
-}
-
-// selectHolder returns a random one of candidates that is not banned and in whose getHeights
-// selectRange finds heights, with those heights. The gateways of one address count as one candidate.
-func (h *holders) selectHolder(
-	candidates []*holder, getHeights func(*holder) heights.Set, selectRange rangeSelector,
-) (*holder, heights.Range) {
-	var selected *holder
-	var selectedSpan heights.Range
+// listCandidates returns the holders that pass isUsable, in random order. The gateways of one address count as one candidate.
+func (h *holders) listCandidates(isUsable func(*holder) bool) (candidates []*holder) {
+	usable := slices.DeleteFunc(slices.Concat(h.executors, h.gateways), func(candidate *holder) bool { return !isUsable(candidate) })
+	shuffleSlice(h.env, usable)
 	parties := map[node.Party]bool{}
-	for _, index := range h.env.Random().Perm(len(candidates)) {
-		candidate := candidates[index]
-		if h.bans.IsBanned(h.env, candidate.id) || candidate.id.Role == peer.Executor && !h.env.GetLink(candidate.id).Up {
-			continue
-		}
-		party := node.GetParty(h.env, candidate.id)
-		span, found := selectRange(getHeights(candidate))
-		if found && !parties[party] {
-			if parties[party] = true; h.env.Random().IntN(len(parties)) == 0 {
-				selected, selectedSpan = candidate, span
-			}
+	for _, candidate := range usable {
+		if party := node.GetParty(h.env, candidate.id); !parties[party] {
+			parties[party], candidates = true, append(candidates, candidate)
 		}
 	}
-	return selected, selectedSpan
+	return shuffleSlice(h.env, candidates)
+}
+
+// findHolder returns the holder with id, which must be known.
+func (h *holders) findHolder(id peer.ID) *holder {
+	known := slices.Concat(h.executors, h.gateways)
+	return known[slices.IndexFunc(known, func(candidate *holder) bool { return candidate.id == id })]
 }
 
 // BackfillError reports sealed heights that a node lacks and may still obtain.

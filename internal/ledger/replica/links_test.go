@@ -12,6 +12,7 @@ import (
 
 	"github.com/remint/remint/internal/ledger/archive"
 	"github.com/remint/remint/internal/ledger/blockstore"
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/ledger/segments"
 	"github.com/remint/remint/internal/protocol"
@@ -120,7 +121,7 @@ func TestForkThatBeginsAboveTheLastOwnBlockOfASegmentIsRefused(t *testing.T) {
 	n.world.RunFor(time.Second)
 	n.world.SetFilter(func(_, to peer.ID, message node.Message) bool {
 		part, isPart := message.(*BlockPart)
-		_, isFragment := message.(*BlocksFragment)
+		_, isFragment := message.(*fetch.Fragment)
 		return to != g.ID() || !isFragment && (!isPart || part.Block.Header.Height < forkedHeight)
 	})
 	n.writeForkedChain()

@@ -15,7 +15,7 @@ const (
 	maxPartBytes   = protocol.MaxSealedHeadBytes + partChunkCount*protocol.MaxChunkEffectsBytes
 	// streamLease is the time for which a StreamRequest holds.
 	streamLease = 3 * time.Second
-	// pageLeafCount is the number of leaves in a StatePage, usually about 120 kB.
+	// pageLeafCount is the number of leaves in a statePage, usually about 120 kB.
 	pageLeafCount = 4096
 	// maxPageProofBytes allows 64 bytes per leaf for its key, height and branch, and two paths.
 	maxPageProofBytes = pageLeafCount*(state.MaxValueBytes+64) + 16<<10
@@ -41,37 +41,18 @@ func (*StreamRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 14
 // Code implements wire.Coder.
 func (m *StreamRequest) Code(c *wire.Codec) { c.Bool(&m.Cancel) }
 
-// PartRequest asks an executor for one part of a sealed block.
-type PartRequest struct {
+// PartName names a fetch.Part, which is an encoded BlockPart.
+type PartName struct {
 	Height    uint64
 	ResultID  protocol.Hash
 	PartIndex int
 }
 
-// Spec implements node.Message.
-func (*PartRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 145, MaxBytes: 64} }
-
 // Code implements wire.Coder.
-func (m *PartRequest) Code(c *wire.Codec) {
+func (m *PartName) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Height)
 	m.ResultID.Code(c)
 	wire.Uint(c, &m.PartIndex)
-}
-
-// PartRefusal answers a PartRequest that the executor cannot serve now.
-type PartRefusal struct {
-	Request PartRequest
-	// FirstHeight is the height from which the executor's archive is complete.
-	FirstHeight uint64
-}
-
-// Spec implements node.Message.
-func (*PartRefusal) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 146, MaxBytes: 80} }
-
-// Code implements wire.Coder.
-func (m *PartRefusal) Code(c *wire.Codec) {
-	m.Request.Code(c)
-	wire.Uint(c, &m.FirstHeight)
 }
 
 // BlockPart carries the effects of consecutive chunks, pushed or requested. It repeats the block
@@ -99,40 +80,33 @@ func (m *BlockPart) Code(c *wire.Codec) {
 
 func codeEffects(c *wire.Codec, encoding *[]byte) { c.Bytes(encoding, protocol.MaxChunkEffectsBytes) }
 
-// PageRequest asks an executor for the first entries of Keys, at a sealed height from MinHeight on.
-type PageRequest struct {
+// PageName names a fetch.Page: the statePage with the first entries of Keys, at a sealed height from MinHeight on.
+type PageName struct {
 	Keys      state.KeyRange
 	MinHeight uint64
 }
 
-// Spec implements node.Message.
-func (*PageRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 148, MaxBytes: 64} }
-
 // Code implements wire.Coder.
-func (m *PageRequest) Code(c *wire.Codec) {
+func (m *PageName) Code(c *wire.Codec) {
 	m.Keys.Start.Code(c)
 	m.Keys.End.Code(c)
 	wire.Uint(c, &m.MinHeight)
 }
 
-// StatePage answers a PageRequest with a range proof against the state root of Seal. It is a
-// refusal if Seal is nil.
-type StatePage struct {
-	Keys  state.KeyRange
-	Seal  *protocol.Seal
-	Proof []byte
-}
-
-// Spec implements node.Message.
-func (*StatePage) Spec() wire.MessageSpec {
-	return wire.MessageSpec{Type: 149, Bulk: true, MaxBytes: maxPageProofBytes + 16<<10}
+// statePage is a range proof against the state root of seal.
+type statePage struct {
+	seal  protocol.Seal
+	proof []byte
 }
 
 // Code implements wire.Coder.
-func (m *StatePage) Code(c *wire.Codec) {
-	m.Keys.Start.Code(c)
-	m.Keys.End.Code(c)
-	if wire.Optional(c, &m.Seal); m.Seal != nil {
-		c.Bytes(&m.Proof, maxPageProofBytes)
-	}
+func (p *statePage) Code(c *wire.Codec) {
+	p.seal.Code(c)
+	c.Bytes(&p.proof, maxPageProofBytes)
 }
+
+// SealName names a fetch.Seal, which is the encoded protocol.Seal of Height.
+type SealName struct{ Height uint64 }
+
+// Code implements wire.Coder.
+func (n *SealName) Code(c *wire.Codec) { wire.Uint(c, &n.Height) }

@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/fetchtest"
 )
 
 func TestOldSealReplyDistinguishesAnOutageOfTheArchiveFromAbsence(t *testing.T) {
@@ -16,15 +18,16 @@ func TestOldSealReplyDistinguishesAnOutageOfTheArchiveFromAbsence(t *testing.T) 
 	n.runEmptyBlocks(2 * testRetainedHeights)
 	n.runUntilPruned(testSegmentHeights)
 	env := n.world.AddNode(peer.ID{Role: peer.Gateway}, nil).Env()
-	var reply *OldSealReply
-	node.Handle(env, func(_ peer.ID, received *OldSealReply) { reply = received }, peer.Executor)
+	var reply *fetch.Result
+	node.Handle(env, func(_ peer.ID, fragment *fetch.Fragment) { reply = &fetch.Result{Data: fragment.Data} }, peer.Executor)
+	node.Handle(env, func(_ peer.ID, refusal *fetch.Refusal) { reply = &fetch.Result{IsBusy: refusal.IsBusy} }, peer.Executor)
 	checkReply := func(height uint64, hasSeal, isBusy bool) {
 		t.Helper()
 		reply = nil
-		env.Send(&OldSealRequest{Height: height}, n.executors[0].ID())
+		fetchtest.SendRequest(env, n.executors[0].ID(), fetch.Seal, &SealName{Height: height})
 		n.world.RunFor(time.Second)
 		require.NotNil(t, reply)
-		require.Equal(t, hasSeal, len(reply.Seal) > 0)
+		require.Equal(t, hasSeal, len(reply.Data) > 0)
 		require.Equal(t, isBusy, reply.IsBusy)
 	}
 	require.NoError(t, os.Rename(directory, directory+".unmounted"))

@@ -69,7 +69,7 @@ func checkPart(part *BlockPart) (*checkedPart, error) {
 }
 
 // readPart returns the part that request names, without decoding its effects.
-func readPart(store *blockstore.Store, request *PartRequest) (*BlockPart, error) {
+func readPart(store *blockstore.Store, request *PartName) (*BlockPart, error) {
 	head, err := store.GetHead(request.Height)
 	if err != nil {
 		return nil, err
@@ -89,6 +89,6 @@ func readPart(store *blockstore.Store, request *PartRequest) (*BlockPart, error)
 	return part, nil
 }
 
-func (m *PartRequest) matchesResult(result *protocol.Result) bool {
+func (m *PartName) matchesResult(result *protocol.Result) bool {
 	return m.PartIndex < countParts(len(result.Chunks)) && m.ResultID == result.Header.ComputeID()
 }

@@ -45,7 +45,7 @@ type PrimaryConfig struct {
 type Primary struct {
 	core
 	callbacks PrimaryConfig
-	server    *server
+	streams   *streamServer
 	// unsealed holds the executor's results above the sealed height, in order.
 	unsealed []*protocol.ExecutedBlock
 	// expectedIDs holds the block IDs of ExpectBlock, by height.
@@ -89,10 +89,9 @@ func OpenPrimary(env node.Env, config PrimaryConfig) (*Primary, error) {
 	if err := p.open(env, config.Config, p.advancePrimary, config.OnBlock, nil); err != nil {
 		return nil, err
 	}
-	p.server = newServer(env, p.ledger.store, p.getUnsealed)
-	startOldSealServer(&p.core)
-	startOldRecordServer(&p.core, p.server)
-	pages = newSnapshotServer(env, p.ledger.state)
+	p.getUnsealed, p.streams = p.findUnsealed, newStreamServer(env)
+	p.serveConsensus()
+	pages = newSnapshotServer(env, p.server, p.ledger.state)
 	return p, nil
 }
 
@@ -183,14 +182,14 @@ func (p *Primary) FinishExecution(executed *protocol.ExecutedBlock) {
 }
 
 // PushBlock sends executed, whose block must be finalized, to the gateways that hold a lease.
-func (p *Primary) PushBlock(executed *protocol.ExecutedBlock) { p.server.pushBlock(executed) }
+func (p *Primary) PushBlock(executed *protocol.ExecutedBlock) { p.streams.pushBlock(executed) }
 
 // ExpectBlock notes that the block with id was, or will probably be, finalized at height. A result of another block at
 // height is rolled back with its descendants, whether FinishExecution records it before or after this call, unless it is sealed.
 func (p *Primary) ExpectBlock(height uint64, id protocol.Hash) {
 	maps.DeleteFunc(p.expectedIDs, func(other uint64, _ protocol.Hash) bool { return other <= p.GetSealedHeight() })
 	p.expectedIDs[height] = id
-	if own := p.getUnsealed(height); own != nil && own.Result.Header.BlockID != id {
+	if own := p.findUnsealed(height); own != nil && own.Result.Header.BlockID != id {
 		p.startWork()
 	}
 }
@@ -201,7 +200,7 @@ func (p *Primary) SkipExecution(height uint64) {
 	p.startWork()
 }
 
-func (p *Primary) getUnsealed(height uint64) *protocol.ExecutedBlock {
+func (p *Primary) findUnsealed(height uint64) *protocol.ExecutedBlock {
 	if distance := height - p.GetSealedHeight(); height > p.GetSealedHeight() && distance <= uint64(len(p.unsealed)) {
 		return p.unsealed[distance-1]
 	}
@@ -247,9 +246,7 @@ func (p *Primary) startWork() {
 	if p.update == noUpdate {
 		p.startNextUpdate()
 	}
-	if p.IsCatchingUp() && len(p.unsealed) == 0 {
-		p.pullParts()
-	}
+	p.pullParts(p.IsCatchingUp() && len(p.unsealed) == 0)
 }
 
 // isFallingBack reports whether sealed heights are executed again after a catch-up without progress. That

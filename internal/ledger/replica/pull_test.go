@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/long"
@@ -168,8 +169,8 @@ func TestPullsFailOverFromAFaultyExecutorAfterOneTimeout(t *testing.T) {
 				g := n.addGateway(0)
 				// No push arrives, so that every height is pulled.
 				n.world.SetFilter(func(from, to peer.ID, message node.Message) bool {
-					if part, isPart := message.(*BlockPart); isPart && from.Index == faultyIndex {
-						delayed := delayedPart{part}
+					if part, isPart := message.(*fetch.Fragment); isPart && from.Index == faultyIndex {
+						delayed := delayedFragment{part}
 						n.executors[faultyIndex].Env().After(replyDelay, func() { n.executors[faultyIndex].Env().Send(delayed, to) })
 						return false
 					}
@@ -192,20 +193,19 @@ func TestPullsFailOverFromAFaultyExecutorAfterOneTimeout(t *testing.T) {
 	}
 }
 
-// delayedPart is a BlockPart that passes a filter for that type.
-type delayedPart struct{ *BlockPart }
+// delayedFragment is a Fragment that passes a filter for that type.
+type delayedFragment struct{ *fetch.Fragment }
 
 func TestPullsResumeAfterAllRepliesWereLost(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, smallWorkload, Config{})
 	n.runEmptyBlocks(maxReadyLag)
-	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
-		_, isPart := message.(*BlockPart)
-		return !isPart
+	n.world.SetFilter(func(from, _ peer.ID, message node.Message) bool {
+		return from.Role != peer.Executor || !message.Spec().Bulk
 	})
 	g := n.addGateway(0)
 	n.world.RunFor(time.Second)
 	n.world.SetFilter(nil)
 	isCurrent := func() bool { return g.replica.ledger.getHeight() == n.getSealedHeight() }
-	require.True(t, n.world.RunUntil(isCurrent, timeoutPenalty), "height %d of %d", g.replica.ledger.getHeight(), n.getSealedHeight())
+	require.True(t, n.world.RunUntil(isCurrent, time.Second), "height %d of %d", g.replica.ledger.getHeight(), n.getSealedHeight())
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/remint/remint/internal/ledger/follower"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 )
 
@@ -112,7 +113,7 @@ func (r *Replica) startStream() {
 		r.poll, r.executorPoll = r.follower.StartPoll(r.advanceReplica), nil
 	}
 	r.window.onPart = r.prefetchPart
-	r.stream = stream{env: r.env, window: r.window, replacedAt: map[*source]time.Time{}}
+	r.stream = stream{env: r.env, window: r.window, replacedAt: map[peer.ID]time.Time{}}
 	node.Repeat(r.env, streamRenewalInterval/2, r.advanceReplica)
 }
 
@@ -146,10 +147,8 @@ func (r *Replica) advanceReplica() {
 	if isLagging && r.follower.IsCurrent() {
 		r.readyHeight = max(r.readyHeight, networkHeight)
 	}
-	r.pullParts()
-	if !isLagging {
-		r.stream.maintainLease()
-	}
+	r.pullParts(true)
+	r.stream.maintainLease(isLagging)
 	if r.config.OnBlock != nil {
 		r.updateBlockRange()
 	}

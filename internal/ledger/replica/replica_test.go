@@ -8,10 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/fetchtest"
 	"github.com/remint/remint/internal/testing/simulation"
 	"github.com/remint/remint/internal/wire"
 	"github.com/remint/remint/internal/wire/bitmap"
@@ -42,7 +44,7 @@ func TestGatewayStreamsBlocksAndSurvivesItsSource(t *testing.T) {
 	g := n.addGateway(0)
 	requestCount := 0
 	n.world.AddObserver(func(_, _ peer.ID, message node.Message) {
-		if _, isRequest := message.(*PartRequest); isRequest {
+		if fetchtest.IsRequest(message, fetch.Part) {
 			requestCount++
 		}
 	})
@@ -51,7 +53,7 @@ func TestGatewayStreamsBlocksAndSurvivesItsSource(t *testing.T) {
 	if requestCount > 0 || !g.replica.IsReady() {
 		t.Fatalf("requestCount=%d and IsReady=%t with a live source, expected 0 and true", requestCount, g.replica.IsReady())
 	}
-	n.executors[g.replica.window.streamSource.id.Index].Crash()
+	n.executors[g.replica.window.streamSource.Index].Crash()
 	n.runBlocks(25)
 	requestCount = 0
 	n.runBlocks(10)
@@ -83,15 +85,15 @@ func TestGatewayCatchesUpPastFaultyPeers(t *testing.T) {
 	n := newNetwork(t, smallWorkload, Config{})
 	n.runBlocks(30)
 	// Executor 0 is silent, executor 1 alters blocks, and three consensus nodes drop the evidence.
-	n.world.SetFilter(func(from, _ peer.ID, message node.Message) bool {
-		part, isPart := message.(*BlockPart)
-		return !isPart || from.Index > 1 || (from.Index == 1 && part.Block.Header.TimeMs == 0)
+	n.world.SetFilter(func(from, to peer.ID, message node.Message) bool {
+		_, isPush := message.(*BlockPart)
+		return !n.isPart(to, message) || from.Index > 1 || from.Index == 1 && !isPush
 	})
-	node.Handle(n.executors[1].Env(), func(sender peer.ID, request *PartRequest) {
-		part := makePart(n.sealed[request.Height], request.PartIndex)
+	fetchtest.Serve(n.executors[1].Env(), n.executors[1].primary.server, fetch.Part, func(name *PartName, done func(fetch.Result)) {
+		part := makePart(n.sealed[name.Height], name.PartIndex)
 		part.Block.Header.TimeMs = 0
-		n.executors[1].Env().Send(part, sender)
-	}, peer.Gateway)
+		done(fetch.Result{Data: wire.Encode(part)})
+	})
 	n.chain.AlterRecord = func(sender peer.ID, record protocol.SealRecord) protocol.SealRecord {
 		if sender.Index > 0 {
 			record.Approved.Executors = nil
@@ -146,8 +148,7 @@ func TestVoidsAndOtherSealsRollBack(t *testing.T) {
 	// Executor 0 misses the next void and learns of it from the seal.
 	n.world.SetFilter(func(_, to peer.ID, message node.Message) bool {
 		_, isSeal := message.(*protocol.SealRecords)
-		_, isPart := message.(*BlockPart)
-		return to != e.ID() || isSeal || isPart
+		return to != e.ID() || isSeal || n.isPart(to, message)
 	})
 	n.finalizeBlock(0, protocol.Decision{Kind: protocol.VoidBatch, Height: 3, Index: 0})
 	n.world.RunFor(200 * time.Millisecond)
@@ -167,26 +168,6 @@ func TestWrongGenesisStateIsRefused(t *testing.T) {
 	})
 	if err := n.world.Err(); err == nil || !strings.Contains(err.Error(), "state root") {
 		t.Fatalf("error is %v, expected a state root mismatch", err)
-	}
-}
-
-func TestLimiterBoundsEachPeerAndAllGateways(t *testing.T) {
-	world := simulation.NewWorld(1, simulation.Options{})
-	limiter := NewLimiter(world.AddNode(peer.ID{Role: peer.Executor}, nil).Env(), 1<<20)
-	countAdmitted := func(role peer.Role) (count int) {
-		for _, id := range peer.ListIDs(role, 100) {
-			for limiter.AdmitRequest(id) {
-				limiter.ChargeReply(id, 1<<19)
-				count++
-			}
-		}
-		return count
-	}
-	for range 2 {
-		if verifierCount, gatewayCount := countAdmitted(peer.Verifier), countAdmitted(peer.Gateway); verifierCount != 100 || gatewayCount != gatewayShareCount {
-			t.Fatalf("admitted %d verifier and %d gateway requests, expected 100 and %d", verifierCount, gatewayCount, gatewayShareCount)
-		}
-		world.RunFor(time.Second)
 	}
 }
 

@@ -3,95 +3,102 @@ package replica
 import (
 	"errors"
 
-	"github.com/remint/remint/internal/ledger/blockstore"
+	"github.com/remint/remint/internal/ledger/fetch"
+	"github.com/remint/remint/internal/ledger/heights"
+	"github.com/remint/remint/internal/ledger/segments"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/wire"
 )
 
 const (
-	// maxStreams bounds the leases, each of which costs about 10 MB/s at 25,000 tx/s.
-	maxStreams = 12
 	// partBytesPerSecond is about what one connection carries.
 	partBytesPerSecond = 48 << 20
-	// maxPendingReads bounds the requests of one executor that are being read from disk.
-	maxPendingReads = 2 * maxSourceRequests
+	// maxPartLoads bounds the parts that are being read for one member.
+	maxPartLoads = 64
+	// sealBytesPerSecond allows 8 seals per second. Each may read a block from the external archive.
+	sealBytesPerSecond = 8 * fetch.RequestCostBytes
+	// A reply with records ends at maxHistoryRecords or maxHistoryChunks.
+	maxHistoryRecords = 128
+	maxHistoryChunks  = 1024
+	// maxArchivedRecords bounds a reply from the external archive, each of whose records costs the verification of its block.
+	maxArchivedRecords = 64
 )
 
-// server gives an executor's blocks to gateways and to other executors.
-type server struct {
-	env   node.Env
-	store *blockstore.Store
-	// getUnsealed returns the executor's own result at a height that is not archived yet, or nil.
-	getUnsealed  func(height uint64) *protocol.ExecutedBlock
-	limiter      *Limiter
-	leases       *node.Leases[struct{}]
-	pendingReads *requestQuota
-}
-
-func newServer(env node.Env, store *blockstore.Store, getUnsealed func(uint64) *protocol.ExecutedBlock) *server {
-	s := &server{env: env, store: store, getUnsealed: getUnsealed, limiter: NewLimiter(env, partBytesPerSecond)}
-	s.pendingReads = newRequestQuota(env, maxPendingReads)
-	s.leases = node.NewLeases[struct{}](env, streamLease, maxStreams)
-	node.Handle(env, s.handleStreamRequest, peer.Gateway)
-	node.Handle(env, s.handlePartRequest, peer.Gateway, peer.Executor)
-	node.Handle(env, s.handleSealRequest, peer.Gateway, peer.Executor)
-	return s
-}
-
-func (s *server) handleStreamRequest(sender peer.ID, request *StreamRequest) {
-	if request.Cancel {
-		s.leases.CancelLease(sender)
-	} else {
-		s.leases.RenewLease(sender, struct{}{})
+// startServer serves the node's sealed blocks, whatever its role. The reads that may wait for the external archive run in archiveEnv.
+func (c *core) startServer(archiveEnv node.Env) {
+	env, roles := c.env, []peer.Role{peer.Executor, peer.Gateway}
+	makeQuota := func(bytesPerSecond, maxLoads int) fetch.Quota {
+		return fetch.Quota{Limiter: fetch.NewLimiter(env, bytesPerSecond), MaxLoads: maxLoads}
 	}
+	c.server = fetch.NewServer(env)
+	fetch.Serve(c.server, fetch.Part, makeQuota(partBytesPerSecond, maxPartLoads), c.loadPart, roles...)
+	fetch.Serve(c.server, fetch.Blocks, makeQuota(backfillBytesPerSecond, 2), fetch.LoadOffLoop(archiveEnv, c.readBlocks), roles...)
+	fetch.Serve(c.server, fetch.Seal, makeQuota(sealBytesPerSecond, 1), fetch.LoadOffLoop(archiveEnv, c.readSeal), roles...)
+	fetch.Serve(c.server, fetch.Records, makeQuota(partBytesPerSecond, 2), fetch.LoadOffLoop(env, func(span *heights.Range) fetch.Result {
+		return c.makeResult(readRecords(*span, maxHistoryRecords, c.ledger.store.GetHead))
+	}), roles...)
 }
 
-// pushBlock sends executed to the gateways that hold a lease.
-func (s *server) pushBlock(executed *protocol.ExecutedBlock) {
-	gateways := s.leases.ListHolders(nil)
-	if len(gateways) == 0 {
-		return
+// Server returns the server of the current epoch, to which a role may add kinds.
+func (c *core) Server() *fetch.Server { return c.server }
+
+// makeResult converts the outcome of a read of the local store. An error other than absence stops the node.
+func (c *core) makeResult(object wire.Coder, err error) fetch.Result {
+	if err == nil {
+		return fetch.Result{Data: wire.Encode(object)}
 	}
-	s.env.Go(func() {
-		for partIndex := range countParts(len(executed.Effects)) {
-			s.env.Send(makePart(executed, partIndex), gateways...)
+	if !isAbsence(err) {
+		c.ledger.env.Fail(err)
+	}
+	return fetch.Result{FirstHeight: c.GetFirstHeight()}
+}
+
+func isAbsence(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, ErrNotRetained) }
+
+// loadPart prefers the node's unsealed result, because the requester may have seen the seal first.
+func (c *core) loadPart(name *PartName, done func(fetch.Result)) {
+	var unsealed *protocol.ExecutedBlock
+	if c.getUnsealed != nil {
+		unsealed = c.getUnsealed(name.Height)
+	}
+	fetch.LoadOffLoop(c.env, func(name *PartName) fetch.Result {
+		if unsealed != nil && name.matchesResult(&unsealed.Result) {
+			return c.makeResult(makePart(unsealed, name.PartIndex), nil)
 		}
-	}, nil)
+		return c.makeResult(readPart(c.ledger.store, name))
+	})(name, done)
 }
 
-func (s *server) handlePartRequest(sender peer.ID, request *PartRequest) {
-	if !s.pendingReads.hasCapacity(sender) || !s.limiter.AdmitRequest(sender) {
-		s.sendRefusal(sender, request)
-		return
+func (c *core) readBlocks(name *BlocksName) fetch.Result {
+	reply, remoteBytes, err := (&blockReader{store: c.ledger.store, remote: c.remote}).encodeReply(name)
+	if err != nil {
+		return c.makeResult(nil, err)
 	}
-	closeRequest := s.pendingReads.openRequest(sender)
-	unsealed, byteCount := s.getUnsealed(request.Height), 0
-	s.env.Go(func() {
-		part, err := s.readPart(request, unsealed)
-		switch {
-		case err == nil:
-			byteCount = part.countBytes()
-			s.env.Send(part, sender)
-		case errors.Is(err, ErrNotFound), errors.Is(err, ErrNotRetained):
-			s.sendRefusal(sender, request)
-		default:
-			s.env.Fail(err)
+	return fetch.Result{Data: reply, ExtraCostBytes: max(remoteBytes-len(reply), 0)}
+}
+
+// readSeal reports an outage of the external archive as busy, because that is no absence.
+func (c *core) readSeal(name *SealName) fetch.Result {
+	head, err := c.GetHead(name.Height)
+	if err != nil {
+		return fetch.Result{IsBusy: !isAbsence(err) && !errors.Is(err, segments.ErrDamaged)}
+	}
+	return fetch.Result{Data: wire.Encode(new(head.Record.GetSeal()))}
+}
+
+// readRecords returns at most maxCount of the first records of span. It returns the error of getHead only for the first.
+func readRecords(span heights.Range, maxCount int, getHead func(uint64) (*protocol.SealedBlock, error)) (*protocol.SealRecords, error) {
+	var reply protocol.SealRecords
+	for chunkCount := 0; uint64(len(reply.Records)) < min(span.CountHeights(), uint64(maxCount)) && chunkCount < maxHistoryChunks; {
+		head, err := getHead(span.First + uint64(len(reply.Records)))
+		if err != nil && len(reply.Records) == 0 {
+			return nil, err
+		} else if err != nil {
+			break
 		}
-	}, func() {
-		closeRequest()
-		s.limiter.ChargeReply(sender, byteCount)
-	})
-}
-
-func (s *server) sendRefusal(sender peer.ID, request *PartRequest) {
-	s.env.Send(&PartRefusal{Request: *request, FirstHeight: s.store.GetFirstHeight()}, sender)
-}
-
-// readPart prefers unsealed, because the requester may have seen the seal before this executor.
-func (s *server) readPart(request *PartRequest, unsealed *protocol.ExecutedBlock) (*BlockPart, error) {
-	if unsealed != nil && request.matchesResult(&unsealed.Result) {
-		return makePart(unsealed, request.PartIndex), nil
+		reply.Records, chunkCount = append(reply.Records, head.Record), chunkCount+len(head.Record.Approved.Result.Chunks)
 	}
-	return readPart(s.store, request)
+	return &reply, nil
 }

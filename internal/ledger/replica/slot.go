@@ -3,8 +3,8 @@ package replica
 import (
 	"time"
 
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // slot collects the seal record and the parts of one height, which arrive in any order.
@@ -21,14 +21,8 @@ type partState struct {
 	data       *checkedPart
 	byteCount  int
 	isChecking bool
-	// asked holds the executors that were asked, whose replies are still accepted after a timeout.
-	asked        bitmap.Bitmap
-	timeoutCount int
-	// requestedAt is the time of the last request.
-	requestedAt time.Time
-	// source and cancelTimeout are set while a request is unanswered.
-	source        *source
-	cancelTimeout func()
+	// pull is the fetch of the part, or nil.
+	pull *fetch.Job
 }
 
 func (s *slot) countChunks() int { return len(s.record.Approved.Result.Chunks) }
@@ -55,10 +49,7 @@ func (p *partState) isChecked() bool { return p.data != nil }
 
 func (p *partState) isReceived() bool { return p.data != nil || p.isChecking }
 
-func (p *partState) finishRequest() {
-	if p.source != nil {
-		p.source.requestCount--
-		p.cancelTimeout()
-		p.source = nil
-	}
+func (p *partState) cancelPull() {
+	p.pull.Cancel()
+	p.pull = nil
 }

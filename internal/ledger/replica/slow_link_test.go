@@ -7,11 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/long"
 	"github.com/remint/remint/internal/wire"
 )
@@ -87,8 +87,7 @@ func backfillFromAGateway(t *testing.T, bitsPerSecond int) error {
 	}
 	// The other executors must not become holders.
 	n.world.SetFilter(func(_, to peer.ID, message node.Message) bool {
-		_, isFragment := message.(*BlocksFragment)
-		return !isFragment || to == recipient.ID()
+		return !n.transfers.IsData(to, message, fetch.Blocks) || to == recipient.ID()
 	})
 	n.limitBandwidth(recipient.ID(), bitsPerSecond)
 	if !n.world.RunUntil(func() bool { return recipient.primary.GetFirstHeight() == 1 }, 5*time.Minute) {
@@ -102,7 +101,7 @@ func TestBackfillFromAGatewayEndsOnASlowLink(t *testing.T) {
 }
 
 func TestBackfillFromAGatewayEndsIfAChunkOutlastsTheTimeout(t *testing.T) {
-	knownissue.ExpectFailure(t, backfillFromAGateway(t, 500_000))
+	require.NoError(t, backfillFromAGateway(t, 500_000))
 }
 
 func TestTricklingExecutorDoesNotHoldABackfill(t *testing.T) {
@@ -114,11 +113,11 @@ func TestTricklingExecutorDoesNotHoldABackfill(t *testing.T) {
 	n.world.AddObserver(func(from, to peer.ID, message node.Message) {
 		delay = 0
 		switch message.(type) {
-		case *BlocksRequest:
+		case *fetch.Request:
 			if askedCount[to]++; trickling == nil {
 				trickling = &to
 			}
-		case *BlocksFragment:
+		case *fetch.Fragment:
 			if from == *trickling {
 				delay = blocksTimeout - time.Second/2
 			}
@@ -130,7 +129,7 @@ func TestTricklingExecutorDoesNotHoldABackfill(t *testing.T) {
 }
 
 func TestSnapshotEndsOnASlowLink(t *testing.T) {
-	// At the lower rate, the least number of pages in flight outlasts pageRequestTimeout.
+	// At the lower rate, the least number of pages in flight outlasts pageTimeout.
 	for bitsPerSecond, maxOverhead := range map[int]float64{2_000_000: 1.3, 500_000: 2} {
 		t.Run(fmt.Sprint(bitsPerSecond), func(t *testing.T) {
 			t.Parallel()

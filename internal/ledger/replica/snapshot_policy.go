@@ -38,7 +38,7 @@ func (c *core) isSnapshotCheaper(heightCount uint64) bool {
 // Once replay has stalled, one executor suffices if the node cannot execute its way to the seal, because all others
 // may be down or behind as well.
 func (c *core) isNextHeightPruned() bool {
-	prunedCount := max(c.window.countPrunedSources(), c.backfill.countPrunedHolders())
+	prunedCount := max(c.window.sources.countLacking(c.window.baseHeight+1), c.backfill.countPrunedHolders())
 	isStalled := c.backfill.hasStalledFor(historyStallTimeout)
 	if prunedCount > c.config.Committee.GetFaultBound(peer.Executor) {
 		return isStalled || !c.isReplayingSnapshot
@@ -59,9 +59,9 @@ func (c *core) isSnapshotDue(baseHeight uint64) bool {
 		(c.config.History.PrefersSnapshot && height == c.startHeight || c.isSnapshotCheaper(baseHeight-height))
 }
 
-// pullParts requests no parts during a snapshot, which replaces their heights and needs the bandwidth.
-func (c *core) pullParts() {
-	if c.update != syncingSnapshot {
+// pullParts requests no parts unless isNeeded, nor during a snapshot, which replaces their heights and needs the bandwidth.
+func (c *core) pullParts(isNeeded bool) {
+	if c.window.isPulling = isNeeded && c.update != syncingSnapshot; c.window.isPulling {
 		c.window.pullParts()
 	}
 }

@@ -4,17 +4,20 @@ import (
 	"slices"
 	"time"
 
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/wire"
 )
 
 const (
 	// pageBytesPerSecond is about 100 pages per second for each peer.
 	pageBytesPerSecond = 12 << 20
-	// pageSealTimeout is the time within which a page is usually answered. A later answer is sent too, because a requester
-	// whose pages keep timing out waits longer.
+	// maxOpenPages bounds the unanswered requests of one member.
+	maxOpenPages = 48
+	// pageSealTimeout is the time within which a page is usually answered. A later answer is sent too.
 	pageSealTimeout = 3 * time.Second
 	// overduePageDelay is the time after which a page is proven against the sealed state instead.
 	overduePageDelay = time.Second
@@ -22,16 +25,15 @@ const (
 	maxOverduePages = 64
 )
 
-// openPage is an unanswered PageRequest. proof and root are set once the trie has been read.
+// openPage is an unanswered request. proof and root are set once the trie has been read.
 type openPage struct {
-	sender  peer.ID
-	request *PageRequest
-	proof   []byte
-	root    protocol.Hash
+	keys  state.KeyRange
+	proof []byte
+	root  protocol.Hash
 	// isOverdue is true if the page no longer waits for the seal of root.
 	isOverdue     bool
 	cancelTimeout func()
-	closeRequest  func()
+	done          func(fetch.Result)
 }
 
 // snapshotServer proves pages of an executor's state. The trie includes unsealed writes, so a proof
@@ -41,10 +43,8 @@ type openPage struct {
 // That seal may be late, or may need the requester's own signature. Overdue pages are therefore proven with the
 // unsealed writes reversed, which during a halt is done only once. That excludes execution, so a pause follows.
 type snapshotServer struct {
-	env     node.Env
-	state   *State
-	limiter *Limiter
-	quota   *requestQuota
+	env   node.Env
+	state *State
 	// pages is in order of arrival.
 	pages     []*openPage
 	isReading bool
@@ -52,19 +52,19 @@ type snapshotServer struct {
 	revertedSeal *protocol.Seal
 }
 
-func newSnapshotServer(env node.Env, source *State) *snapshotServer {
-	s := &snapshotServer{env: env, state: source, limiter: NewLimiter(env, pageBytesPerSecond), quota: newRequestQuota(env, maxSourcePageRequests)}
-	node.Handle(env, s.handleRequest, peer.Executor, peer.Gateway)
+func newSnapshotServer(env node.Env, server *fetch.Server, source *State) *snapshotServer {
+	s := &snapshotServer{env: env, state: source}
+	quota := fetch.Quota{Limiter: fetch.NewLimiter(env, pageBytesPerSecond), MaxLoads: maxOpenPages}
+	fetch.Serve(server, fetch.Page, quota, s.loadPage, peer.Executor, peer.Gateway)
 	return s
 }
 
-func (s *snapshotServer) handleRequest(sender peer.ID, request *PageRequest) {
-	if s.state.seal.Load().Header.Height < request.MinHeight || !s.state.isComplete() ||
-		!s.quota.hasCapacity(sender) || !s.limiter.AdmitRequest(sender) {
-		s.env.Send(&StatePage{Keys: request.Keys}, sender)
+func (s *snapshotServer) loadPage(name *PageName, done func(fetch.Result)) {
+	if s.state.seal.Load().Header.Height < name.MinHeight || !s.state.isComplete() {
+		done(fetch.Result{IsBusy: true})
 		return
 	}
-	page := &openPage{sender: sender, request: request, closeRequest: s.quota.openRequest(sender)}
+	page := &openPage{keys: name.Keys, done: done}
 	page.isOverdue = s.revertedSeal == s.state.seal.Load()
 	page.cancelTimeout = s.env.After(overduePageDelay, func() {
 		page.isOverdue = true
@@ -90,9 +90,8 @@ func (s *snapshotServer) readNext() {
 	page := s.pages[index]
 	var proof []byte
 	var root protocol.Hash
-	s.env.Go(func() { proof, root = s.state.proveRange(page.request.Keys) }, func() {
+	s.env.Go(func() { proof, root = s.state.proveRange(page.keys) }, func() {
 		s.isReading, page.proof, page.root = false, proof, root
-		s.limiter.ChargeReply(page.sender, len(proof))
 		s.sendSealedPages(*s.state.seal.Load())
 		s.readNext()
 	})
@@ -103,7 +102,7 @@ func (s *snapshotServer) readOverdue(pages []*openPage) {
 	s.isReading = true
 	ranges, startedAt := make([]state.KeyRange, len(pages)), s.env.Now()
 	for index, page := range pages {
-		ranges[index] = page.request.Keys
+		ranges[index] = page.keys
 	}
 	var proofs [][]byte
 	var seal *protocol.Seal
@@ -114,7 +113,6 @@ func (s *snapshotServer) readOverdue(pages []*openPage) {
 				continue
 			}
 			page.proof = proofs[index]
-			s.limiter.ChargeReply(page.sender, len(page.proof))
 			s.closePage(page, seal)
 		}
 		s.env.After(min(s.env.Now().Sub(startedAt), pageSealTimeout), func() {
@@ -136,8 +134,10 @@ func (s *snapshotServer) sendSealedPages(seal protocol.Seal) {
 // closePage sends the proof of page with seal, or a refusal if seal is nil.
 func (s *snapshotServer) closePage(page *openPage, seal *protocol.Seal) {
 	page.cancelTimeout()
-	page.closeRequest()
 	s.pages = slices.DeleteFunc(s.pages, func(other *openPage) bool { return other == page })
-	reply := &StatePage{Keys: page.request.Keys, Seal: seal, Proof: page.proof}
-	s.env.Go(func() { s.env.Send(reply, page.sender) }, nil)
+	if seal == nil {
+		page.done(fetch.Result{IsBusy: true})
+	} else {
+		page.done(fetch.Result{Data: wire.Encode(&statePage{seal: *seal, proof: page.proof})})
+	}
 }

@@ -5,21 +5,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/fetchtest"
 	"github.com/remint/remint/internal/testing/simulation"
 	"github.com/remint/remint/internal/wire"
 )
-
-// fixedClock is an Env that has only the time now.
-type fixedClock struct {
-	node.Env
-	now time.Time
-}
-
-func (c fixedClock) Now() time.Time { return c.now }
 
 // pagedWorkload has a state of several pages, each of which changes every few heights.
 var pagedWorkload = workload{keyCount: 10 * pageLeafCount, transactionCount: 16}
@@ -66,19 +60,15 @@ func TestGatewaySyncsASnapshotPastFaultyExecutorsAndBackfills(t *testing.T) {
 	n.runEmptyBlocks(maxReadyLag)
 	// Executor 0 proves another range, executor 1 pairs a false state with a forged seal, and three
 	// consensus nodes drop the evidence of old heights.
-	n.world.SetFilter(func(from, _ peer.ID, message node.Message) bool {
-		page, isPage := message.(*StatePage)
-		return !isPage || from.Index > 1 || page.Seal != nil && len(page.Proof) < pageLeafCount
-	})
 	for index, e := range n.executors[:2] {
-		node.Handle(e.Env(), func(sender peer.ID, request *PageRequest) {
+		fetchtest.Serve(e.Env(), e.primary.server, fetch.Page, func(request *PageName, done func(fetch.Result)) {
 			seal, trie := n.chain.GetSeal(), n.trie
 			if index == 1 {
 				trie = state.NewTrie()
 				seal.Header.StateRoot = trie.Root()
 			}
-			e.Env().Send(&StatePage{Keys: request.Keys, Seal: &seal, Proof: trie.ProveRange(request.Keys, 10)}, sender)
-		}, peer.Gateway)
+			done(fetch.Result{Data: wire.Encode(&statePage{seal: seal, proof: trie.ProveRange(request.Keys, 10)})})
+		})
 	}
 	n.chain.AlterRecord = func(sender peer.ID, record protocol.SealRecord) protocol.SealRecord {
 		if sender.Index > 1 && record.Approved.Result.Header.Height < 10 {
@@ -97,9 +87,9 @@ func TestGatewaySyncsASnapshotPastFaultyExecutorsAndBackfills(t *testing.T) {
 	if _, err := r.GetBlock(maxReadyLag); !errors.Is(err, ErrNotRetained) {
 		t.Errorf("GetBlock has error %v before the backfill, expected ErrNotRetained", err)
 	}
-	for _, faulty := range r.snapshots.sources.members[:2] {
-		if !r.snapshots.sources.bans.IsBanned(fixedClock{now: n.world.Now().Add(pageRequestTimeout)}, faulty.id) {
-			t.Errorf("%s is banned for at most %s, expected the ban for an invalid page", faulty.id, pageRequestTimeout)
+	for _, faulty := range n.executors[:2] {
+		if !r.fetcher.IsBanned(fetch.Page, faulty.ID()) {
+			t.Errorf("%s is not banned, expected the ban for an invalid page", faulty.ID())
 		}
 	}
 	n.checkBackfill(&r.core)
@@ -148,10 +138,7 @@ func TestAbandonedSnapshotContinuesByReplay(t *testing.T) {
 	n.runEmptyBlocks(maxReadyLag)
 	r := n.addGateway(0).replica
 	n.runUntil("two stored pages", func() bool { return r.snapshots.current != nil && r.snapshots.current.pageCount >= 2 })
-	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
-		_, isPage := message.(*StatePage)
-		return !isPage
-	})
+	n.dropData(fetch.Page)
 	n.world.RunFor(snapshotTimeout)
 	n.runUntil("readiness", r.IsReady)
 	n.checkBackfill(&r.core)
@@ -185,14 +172,10 @@ func TestPrunedHeightsAreReportedAndReplacedByASnapshot(t *testing.T) {
 // FuzzStatePage checks that no bytes cause a panic, and that only genuine entries are accepted.
 func FuzzStatePage(f *testing.F) {
 	n := newNetwork(f, smallWorkload, Config{})
-	f.Add(wire.Encode(&StatePage{Seal: new(n.chain.GetSeal()), Proof: n.trie.ProveRange(state.KeyRange{}, pageLeafCount)}))
+	f.Add(wire.Encode(&statePage{seal: n.chain.GetSeal(), proof: n.trie.ProveRange(state.KeyRange{}, pageLeafCount)}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var reply StatePage
-		if wire.Decode(data, &reply) != nil || reply.Seal == nil {
-			return
-		}
-		page, err := checkPage(n.chain.Committee, &reply)
-		if err == nil && reply.Keys == (state.KeyRange{}) && len(page.Entries) != n.trie.Len() {
+		page, err := checkPage(n.chain.Committee, data, &PageName{})
+		if err == nil && len(page.Entries) != n.trie.Len() {
 			t.Fatalf("accepted %d entries, expected %d", len(page.Entries), n.trie.Len())
 		}
 	})
@@ -205,16 +188,15 @@ func TestFaultyExecutorDoesNotExcludePageRequests(t *testing.T) {
 	n.finalizeBlock(1)
 	n.world.RunFor(time.Second)
 	server, faulty, requester := n.executors[0].ID(), n.executors[1].Env(), n.executors[2].Env()
-	for range 2 * gatewayShareCount * maxSourcePageRequests {
-		faulty.Send(&PageRequest{Keys: state.KeyRange{End: makeKey(1)}}, server)
+	for range 6 * maxOpenPages {
+		fetchtest.SendRequest(faulty, server, fetch.Page, &PageName{Keys: state.KeyRange{End: makeKey(1)}})
 	}
 	n.world.RunFor(time.Second)
-	var reply *StatePage
-	node.Handle(requester, func(_ peer.ID, page *StatePage) { reply = page }, peer.Executor)
-	requester.Send(&PageRequest{}, server)
+	hasPage := false
+	node.Handle(requester, func(peer.ID, *fetch.Fragment) { hasPage = true }, peer.Executor)
+	node.Handle(requester, func(peer.ID, *fetch.Refusal) { t.Error("the request was refused") }, peer.Executor)
+	fetchtest.SendRequest(requester, server, fetch.Page, &PageName{})
 	n.world.RunFor(100 * time.Millisecond)
 	n.sealNext(nil)
-	if n.runUntil("a reply", func() bool { return reply != nil }); reply.Seal == nil {
-		t.Fatal("the request was refused")
-	}
+	n.runUntil("a page", func() bool { return hasPage })
 }

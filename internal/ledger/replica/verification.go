@@ -1,23 +1,23 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/remint/remint/internal/ledger/blockstore"
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
 )
 
 // errShortReply reports that a peer no longer holds all that it claimed.
-var errShortReply = errors.New("the reply lacks requested blocks")
+var errShortReply = fmt.Errorf("%w: it lacks requested blocks", fetch.ErrUnusable)
 
 // verifyReply returns the verified blocks of the reply to request. prefix, if not nil, holds the chunks of the first
 // block that earlier replies had, and is not modified. nextPrefix is nil, or the block that the reply cuts.
 func verifyReply(
-	committee *protocol.Committee, reply []byte, request *BlocksRequest, prefix *Sealed,
+	committee *protocol.Committee, reply []byte, request *BlocksName, prefix *Sealed,
 ) (blocks []*Sealed, nextPrefix *Sealed, err error) {
 	var decoded []blockSlice
 	span := request.Heights
@@ -45,7 +45,7 @@ func verifyReply(
 		}
 	}
 	switch {
-	case completeCount < requestedCount && len(reply) < request.getReplyBytes():
+	case completeCount < requestedCount && len(reply) < replyBytes:
 		return nil, nil, errShortReply
 	case completeCount == len(blocks):
 		return blocks, nil, nil

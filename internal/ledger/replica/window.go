@@ -2,11 +2,13 @@ package replica
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/remint/remint/internal/ledger/archive"
 	"github.com/remint/remint/internal/ledger/blockstore"
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -32,14 +34,13 @@ type window struct {
 	baseHeight uint64
 	slots      map[uint64]*slot
 	sources    *sourceSet
-	// queues is indexed by executor.
-	queues []pullQueue
-	// hasBacklog is true if the last pullParts found no executor for a part that has not timed out.
-	hasBacklog bool
-	// streamSource is the executor whose pushes are accepted, or nil.
-	streamSource   *source
-	bufferedBytes  int
-	retryScheduled bool
+	fetcher    *fetch.Fetcher
+	// isPulling is false while no executor is asked for parts. hasBacklog is true if the last pullParts left many open or one waiting.
+	isPulling, hasBacklog bool
+	// streamSource is the executor whose pushes are accepted, or nil. Its lease lasts until streamEndsAt, which is zero after a cancellation.
+	streamSource  *peer.ID
+	streamEndsAt  time.Time
+	bufferedBytes int
 	// onPart, if not nil, receives each checked part.
 	onPart func(height uint64, part *checkedPart)
 	// restoredHeight is the highest height that addBlock has received.
@@ -48,21 +49,14 @@ type window struct {
 	pulledCounter, invalidCounter prometheus.Counter
 }
 
-func newWindow(env node.Env, committee *protocol.Committee, baseHeight uint64, onChange func()) *window {
+func newWindow(env node.Env, fetcher *fetch.Fetcher, committee *protocol.Committee, baseHeight uint64, onChange func()) *window {
 	w := &window{
-		env: env, committee: committee, onChange: onChange, baseHeight: baseHeight, slots: map[uint64]*slot{},
+		env: env, fetcher: fetcher, committee: committee, onChange: onChange, baseHeight: baseHeight, slots: map[uint64]*slot{},
 		sources:        newSourceSet(env, committee),
 		pulledCounter:  node.NewCounter(env, "remint_replica_part_requests_total", "Parts of sealed blocks requested from executors."),
-		invalidCounter: node.NewCounter(env, "remint_replica_invalid_parts_total", "Parts and whole blocks that failed their checks."),
+		invalidCounter: node.NewCounter(env, "remint_replica_invalid_parts_total", "Pushed parts that failed their checks."),
 	}
-	w.queues = make([]pullQueue, len(w.sources.members))
-	for _, id := range committee.ListIDs(peer.Executor) {
-		if id != env.Self() {
-			env.Connect(id)
-		}
-	}
-	node.Handle(env, w.handlePart, peer.Executor)
-	node.Handle(env, w.handleRefusal, peer.Executor)
+	node.Handle(env, w.handlePush, peer.Executor)
 	return w
 }
 
@@ -116,7 +110,7 @@ func (w *window) addBlock(sealed *Sealed) {
 			part.data.encoded = append(part.data.encoded, sealed.GetEncodedEffects(index))
 		}
 		part.isChecking = false
-		part.finishRequest()
+		part.cancelPull()
 	}
 }
 
@@ -135,31 +129,28 @@ func (w *window) advanceBase(height uint64) {
 func (w *window) releaseSlot(height uint64) {
 	if s := w.slots[height]; s != nil {
 		for index := range s.parts {
-			s.parts[index].finishRequest()
+			s.parts[index].cancelPull()
 			w.dropPart(&s.parts[index])
 		}
 		delete(w.slots, height)
 	}
 }
 
-func (w *window) handlePart(sender peer.ID, message *BlockPart) {
-	header, from := &message.Result.Header, w.sources.members[sender.Index]
-	w.queues[sender.Index].recordReply(header.Height, message.PartIndex, w.env.Now())
-	s := w.getSlot(header.Height)
-	if s == nil || message.PartIndex >= countParts(len(message.Result.Chunks)) {
+// handlePush checks a part from the stream source. One of another result than the sealed one is no fault.
+func (w *window) handlePush(sender peer.ID, message *BlockPart) {
+	height, resultID := message.Result.Header.Height, message.Result.Header.ComputeID()
+	if w.streamSource == nil || sender != *w.streamSource || w.bufferedBytes > maxPushedBytes {
 		return
 	}
-	part, resultID := s.getPart(message.PartIndex), header.ComputeID()
-	if !part.asked.Has(sender.Index) && (from != w.streamSource || w.bufferedBytes > maxPushedBytes) {
+	if w.streamEndsAt.IsZero() {
+		// The cancellation may have been lost.
+		w.env.Send(&StreamRequest{Cancel: true}, sender)
+	}
+	s := w.getSlot(height)
+	if s == nil || message.PartIndex >= countParts(len(message.Result.Chunks)) || s.record != nil && resultID != s.resultID {
 		return
 	}
-	// A push of another result is no fault, and a false reply to a request runs into its timeout.
-	if s.record != nil && resultID != s.resultID {
-		return
-	}
-	if part.source == from {
-		part.finishRequest()
-	}
+	part := s.getPart(message.PartIndex)
 	if part.isChecking || (part.data != nil && part.data.resultID == resultID) {
 		return
 	}
@@ -171,23 +162,25 @@ func (w *window) handlePart(sender peer.ID, message *BlockPart) {
 	w.env.Go(func() { data, err = checkPart(message) }, func() {
 		if err != nil {
 			w.invalidCounter.Inc()
-			w.sources.reportInvalid(sender, fmt.Errorf("part of height %d: %w", header.Height, err))
+			node.BlamePeer(w.env, sender, fmt.Errorf("part of height %d: %w", height, err))
+			w.fetcher.BanSource(fetch.Part, sender)
 		}
-		w.storePart(header.Height, message.PartIndex, data)
+		switch part := s.getPart(message.PartIndex); {
+		case w.slots[height] != s || !part.isChecking:
+		case err != nil || s.record != nil && resultID != s.resultID:
+			part.isChecking = false
+			w.dropPart(part)
+			w.onChange()
+		default:
+			w.storePart(height, part, data)
+		}
 	})
 }
 
-// storePart ends the check of a part. data is nil if the check failed.
-func (w *window) storePart(height uint64, partIndex int, data *checkedPart) {
-	s := w.slots[height]
-	if s == nil || !s.getPart(partIndex).isChecking {
-		return
-	}
-	part := s.getPart(partIndex)
+// storePart gives part of height its checked data.
+func (w *window) storePart(height uint64, part *partState, data *checkedPart) {
 	part.isChecking, part.data = false, data
-	if data == nil || (s.record != nil && data.resultID != s.resultID) {
-		w.dropPart(part)
-	} else if part.finishRequest(); w.onPart != nil {
+	if part.cancelPull(); w.onPart != nil {
 		w.onPart(height, data)
 	}
 	w.onChange()

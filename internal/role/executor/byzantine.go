@@ -11,6 +11,7 @@ import (
 	"github.com/remint/remint/internal/crypto/merkle"
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/execution"
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
@@ -76,7 +77,7 @@ type withholdingEnv struct {
 
 func (w withholdingEnv) Send(message node.Message, recipients ...peer.ID) {
 	switch message.(type) {
-	case *protocol.BatchReply, *protocol.ChunkPush, *protocol.ChunkReply, *replica.BlockPart:
+	case *protocol.BatchReply, *protocol.ChunkPush, *protocol.ChunkReply, *replica.BlockPart, *fetch.Fragment:
 		w.reportFault()
 	default:
 		w.Env.Send(message, recipients...)

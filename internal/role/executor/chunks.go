@@ -3,6 +3,7 @@ package executor
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -42,7 +43,7 @@ type chunkServer struct {
 	env     node.Env
 	primary *replica.Primary
 	results *resultList
-	limiter *replica.Limiter
+	limiter *fetch.Limiter
 	waiting map[uint64]*waitingList
 
 	// cache holds the chunk data of sealed results by result ID.
@@ -55,11 +56,16 @@ func newChunkServer(env node.Env, committee *protocol.Committee, primary *replic
 	pullRate := max(minPullBytesPerSecond, totalPullBytesPerSecond/len(committee.Verifiers))
 	c := &chunkServer{
 		env: env, primary: primary, results: results,
-		limiter: replica.NewLimiterWithBurst(env, pullRate, max(pullRate/2, minPullBurstBytes)),
+		limiter: fetch.NewLimiterWithBurst(env, pullRate, max(pullRate/2, minPullBurstBytes)),
 		waiting: map[uint64]*waitingList{}, cache: cache.NewFIFO[protocol.Hash, [][]byte](int(resources.ScaleToMemory(maxCachedBytes))),
 		pullCounter: node.NewCounter(env, "remint_executor_pulled_bytes_total", "Chunk data sent on request."),
 	}
-	node.Handle(env, c.handleRequest, peer.Verifier, peer.Gateway)
+	node.Handle(env, c.handleRequest, peer.Verifier)
+	fetch.Serve(primary.Server(), fetch.Chunk, fetch.Quota{Limiter: c.limiter, MaxLoads: 1}, func(name *protocol.ChunkRequest, done func(fetch.Result)) {
+		data := c.findChunk(name)
+		c.pullCounter.Add(float64(len(data)))
+		done(fetch.Result{Data: data})
+	}, peer.Gateway)
 	return c
 }
 
@@ -72,7 +78,7 @@ func (c *chunkServer) handleRequest(sender peer.ID, request *protocol.ChunkReque
 // addWaiting defers a verifier's request for a result that the executor is about to finish.
 func (c *chunkServer) addWaiting(sender peer.ID, request *protocol.ChunkRequest) bool {
 	headHeight := c.primary.GetHead().Height
-	if sender.Role != peer.Verifier || c.primary.IsCatchingUp() || request.Height <= headHeight || request.Height-headHeight > maxWaitingDistance {
+	if c.primary.IsCatchingUp() || request.Height <= headHeight || request.Height-headHeight > maxWaitingDistance {
 		return false
 	}
 	list := c.waiting[request.Height]
@@ -98,16 +104,23 @@ func (c *chunkServer) answerWaiting(height uint64) {
 	}
 }
 
-// sendReply sends no data if the chunk is absent or sender is over its rate.
-func (c *chunkServer) sendReply(sender peer.ID, request *protocol.ChunkRequest) {
-	reply := &protocol.ChunkReply{ResultID: request.ResultID, ChunkIndex: request.ChunkIndex}
+// findChunk returns the data of a chunk, or nil.
+func (c *chunkServer) findChunk(request *protocol.ChunkRequest) []byte {
 	chunkData := c.cache.Get(request.ResultID)
 	if r := c.results.getResult(request.Height); r != nil && r.id == request.ResultID {
 		chunkData = r.output.ChunkData
 	}
-	hasChunk := request.ChunkIndex < len(chunkData)
-	if reply.IsBusy = hasChunk && !c.limiter.AdmitRequest(sender); hasChunk && !reply.IsBusy {
-		reply.Data = chunkData[request.ChunkIndex]
+	if request.ChunkIndex >= len(chunkData) {
+		return nil
+	}
+	return chunkData[request.ChunkIndex]
+}
+
+// sendReply sends no data if the chunk is absent or sender is over its rate.
+func (c *chunkServer) sendReply(sender peer.ID, request *protocol.ChunkRequest) {
+	reply := &protocol.ChunkReply{ResultID: request.ResultID, ChunkIndex: request.ChunkIndex}
+	if data := c.findChunk(request); data != nil && c.limiter.AdmitRequest(sender) {
+		reply.Data = data
 		c.limiter.ChargeReply(sender, len(reply.Data))
 		c.pullCounter.Add(float64(len(reply.Data)))
 	}

@@ -14,6 +14,7 @@ import (
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/ledger/segments"
 	"github.com/remint/remint/internal/ledger/state"
@@ -23,6 +24,7 @@ import (
 	"github.com/remint/remint/internal/role/gateway"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/objectstore"
+	"github.com/remint/remint/internal/testing/fetchtest"
 )
 
 // rebuildAfterMarket returns the transactions of runMarket, and a gateway that has never had their blocks
@@ -70,15 +72,16 @@ func TestGatewayWithoutHistoryFetchesAnOldSealFromAnHonestExecutor(t *testing.T)
 	g, _ := n.rebuildAfterMarket(nil)
 	// Executor 0 is honest until isLost, executor 1 is silent, and the others forge the signature.
 	var isLost atomic.Bool
-	var forged *replica.OldSealReply
+	var forged *fetch.Fragment
+	transfers := fetchtest.NewTracker(n.world)
 	n.world.SetFilter(func(from, to peer.ID, message node.Message) bool {
-		reply, isReply := message.(*replica.OldSealReply)
-		if !isReply || reply == forged || from.Index == 0 && !isLost.Load() {
+		reply, _ := message.(*fetch.Fragment)
+		if !transfers.IsData(to, message, fetch.Seal) || reply == forged || from.Index == 0 && !isLost.Load() {
 			return true
 		}
-		if from.Index != 1 && len(reply.Seal) > 0 {
-			forged = &replica.OldSealReply{Height: reply.Height, Seal: slices.Clone(reply.Seal)}
-			forged.Seal[len(forged.Seal)-1] ^= 1
+		if from.Index != 1 {
+			forged = &fetch.Fragment{ID: reply.ID, Size: reply.Size, Data: slices.Clone(reply.Data)}
+			forged.Data[len(forged.Data)-1] ^= 1
 			n.members[from].Env().Send(forged, to)
 		}
 		return false

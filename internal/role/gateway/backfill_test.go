@@ -10,11 +10,13 @@ import (
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/gateway"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/fetchtest"
 )
 
 // snapshotAge is a ledger age at which a gateway with PrefersSnapshot takes one.
@@ -42,10 +44,11 @@ func TestGatewayAnswersAtEachStageAfterASnapshot(t *testing.T) {
 	n.submitAndWait(g, n.signTransfer(1, 0, 1))
 	n.runToHeight(g, snapshotAge)
 	var isDelivering atomic.Bool
+	transfers := fetchtest.NewTracker(n.world)
 	n.world.SetFilter(func(_, to peer.ID, message node.Message) bool {
 		switch message.(type) {
-		case *replica.BlockPart, *replica.BlocksFragment:
-			return to.Role != peer.Gateway || isDelivering.Load()
+		case *replica.BlockPart, *fetch.Fragment:
+			return to.Role != peer.Gateway || isDelivering.Load() || transfers.IsData(to, message, fetch.Page)
 		}
 		return true
 	})

@@ -8,12 +8,22 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/chaintest"
+	"github.com/remint/remint/internal/testing/fetchtest"
 	"github.com/remint/remint/internal/testing/simulation"
 )
+
+func newExecutorFetcher(env node.Env, committee *protocol.Committee) *executorFetcher {
+	return &executorFetcher{env: env, fetcher: fetch.NewFetcher(env), committee: committee}
+}
+
+func serveChunks(env node.Env, load func(*protocol.ChunkRequest, func(fetch.Result))) {
+	fetchtest.Serve(env, fetch.NewServer(env), fetch.Chunk, load)
+}
 
 func TestLateChunkIsDeliveredOnce(t *testing.T) {
 	world := simulation.NewWorld(1, simulation.Options{})
@@ -22,13 +32,13 @@ func TestLateChunkIsDeliveredOnce(t *testing.T) {
 	data, requestCount := []byte("chunk"), 0
 	for _, id := range chain.Committee.ListIDs(peer.Executor) {
 		env := world.AddNode(id, nil).Env()
-		node.Handle(env, func(sender peer.ID, request *protocol.ChunkRequest) {
-			reply := &protocol.ChunkReply{ResultID: request.ResultID, Data: data}
+		serveChunks(env, func(_ *protocol.ChunkRequest, done func(fetch.Result)) {
+			reply := fetch.Result{Data: data}
 			if requestCount++; requestCount == 1 {
 				reply.Data = []byte("false chunk")
 			}
-			env.After(3*fetchReplyTimeout/2, func() { env.Send(reply, sender) })
-		}, peer.Gateway)
+			env.After(3*fetchReplyTimeout/2, func() { done(reply) })
+		})
 	}
 	g := &Gateway{fetcher: newExecutorFetcher(world.AddNode(peer.ID{Role: peer.Gateway}, nil).Env(), chain.Committee)}
 	var delivered [][]byte
@@ -47,10 +57,10 @@ func TestSlowRepliesAreNotRequestedAgain(t *testing.T) {
 	chunk, requestCount, deliveryCount := []byte("chunk"), 0, 0
 	for _, id := range chain.Committee.ListIDs(peer.Executor) {
 		env := world.AddNode(id, nil).Env()
-		node.Handle(env, func(sender peer.ID, request *protocol.ChunkRequest) {
+		serveChunks(env, func(_ *protocol.ChunkRequest, done func(fetch.Result)) {
 			requestCount++
-			env.After(3*fetchReplyTimeout/2, func() { env.Send(&protocol.ChunkReply{ResultID: request.ResultID, Data: chunk}, sender) })
-		}, peer.Gateway)
+			env.After(3*fetchReplyTimeout/2, func() { done(fetch.Result{Data: chunk}) })
+		})
 	}
 	g := &Gateway{fetcher: newExecutorFetcher(world.AddNode(peer.ID{Role: peer.Gateway}, nil).Env(), chain.Committee)}
 	for _, expectedRequestCount := range []int{2, 1} {
@@ -90,9 +100,9 @@ func TestAbsenceOfAChunkNeedsRefusals(t *testing.T) {
 			require.Len(t, chain.Committee.Executors, 4)
 			for _, id := range chain.Committee.ListIDs(peer.Executor)[test.silentCount:] {
 				env := world.AddNode(id, nil).Env()
-				node.Handle(env, func(sender peer.ID, request *protocol.ChunkRequest) {
-					env.After(test.replyDelay, func() { env.Send(&protocol.ChunkReply{ResultID: request.ResultID, Data: test.replyData}, sender) })
-				}, peer.Gateway)
+				serveChunks(env, func(_ *protocol.ChunkRequest, done func(fetch.Result)) {
+					env.After(test.replyDelay, func() { done(fetch.Result{Data: test.replyData}) })
+				})
 			}
 			g := &Gateway{fetcher: newExecutorFetcher(world.AddNode(peer.ID{Role: peer.Gateway}, nil).Env(), chain.Committee)}
 			var codes []connect.Code
@@ -133,15 +143,15 @@ func newScriptedFetcher(t *testing.T, executorCount int, reply scriptedReply) *s
 	for index, id := range chain.Committee.ListIDs(peer.Executor) {
 		f.executors, f.replies[index] = append(f.executors, f.world.AddNode(id, nil)), reply
 		env := f.executors[index].Env()
-		node.Handle(env, func(sender peer.ID, request *protocol.ChunkRequest) {
+		serveChunks(env, func(_ *protocol.ChunkRequest, done func(fetch.Result)) {
 			if scripted, isPresent := f.replies[index]; isPresent {
-				message := &protocol.ChunkReply{ResultID: request.ResultID, IsBusy: scripted.isBusy}
+				message := fetch.Result{IsBusy: scripted.isBusy}
 				if scripted.hasData {
 					message.Data = scriptedChunk
 				}
-				env.After(scripted.delay, func() { env.Send(message, sender) })
+				env.After(scripted.delay, func() { done(message) })
 			}
-		}, peer.Gateway)
+		})
 	}
 	env := f.world.AddNode(peer.ID{Role: peer.Gateway}, nil).Env()
 	env.Connect(chain.Committee.ListIDs(peer.Executor)...)
@@ -160,7 +170,7 @@ func (f *scriptedFetcher) fetchChunk(t *testing.T) (code connect.Code, duration 
 		}
 	})
 	require.True(t, f.world.RunUntil(func() bool { return deliveryCount > 0 }, time.Minute))
-	f.world.RunFor(maxFetchReplyTimeout + time.Second)
+	f.world.RunFor(4*fetchReplyTimeout + time.Second)
 	require.Equal(t, 1, deliveryCount)
 	return code, duration
 }
@@ -194,11 +204,12 @@ func TestRestartedFetchCountsNoRefusalTwice(t *testing.T) {
 	var errs []error
 	result := &protocol.Result{Chunks: []protocol.Chunk{{DataHash: protocol.HashChunkData(scriptedChunk)}}}
 	f.gateway.FetchChunkData(result, 0, func(_ []byte, err error) { errs = append(errs, err) })
-	fetch := fetcher.fetches[0]
-	require.True(t, f.world.RunUntil(func() bool { return fetch.refusalCount == 2 }, time.Minute))
-	fetch.cancelTimeout()
+	open := fetcher.fetches[0]
+	require.True(t, f.world.RunUntil(func() bool { return len(open.unanswered) == 2 }, time.Minute))
+	open.cancelTimer()
+	open.job.Cancel()
 	fetcher.fetches = nil
-	fetcher.startFetch(fetch)
+	fetcher.startFetch(open)
 	require.True(t, f.world.RunUntil(func() bool { return len(errs) > 0 }, time.Minute))
 	require.ErrorIs(t, errs[0], errExecutorsUnavailable)
 }
@@ -225,7 +236,7 @@ func TestFaultyExecutorsDoNotDelayFetchesPastTheTimeoutOfClients(t *testing.T) {
 		"down":   {injectFault: func(f *scriptedFetcher, index int) { f.executors[index].Crash() }},
 		"silent": {injectFault: func(f *scriptedFetcher, index int) { delete(f.replies, index) }, isLinked: true},
 		"late": {
-			injectFault: func(f *scriptedFetcher, index int) { f.replies[index] = scriptedReply{delay: maxFetchReplyTimeout} },
+			injectFault: func(f *scriptedFetcher, index int) { f.replies[index] = scriptedReply{delay: 4 * fetchReplyTimeout} },
 			isLinked:    true,
 		},
 	} {

@@ -87,7 +87,6 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 		diagnosis: config.Diagnosis, storefront: config.Storefront,
 		router:  routing.NewRouter(epochEnv, config.Committee),
 		limiter: admission.NewLimiter(admission.MakeConfig(config.Committee)),
-		fetcher: newExecutorFetcher(epochEnv, config.Committee),
 		credits: newSenderCredits(config.Committee),
 		clients: cache.NewGenerational[string, *clientLimits](clientGenerationSize),
 		pending: map[protocol.Hash]*pendingTransaction{},
@@ -108,6 +107,7 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start replica: %w", err)
 	}
+	g.fetcher = &executorFetcher{env: epochEnv, fetcher: g.replica.Fetcher(), committee: config.Committee}
 	g.index, err = config.Storefront.OpenIndex(env, g.replica, g.committee)
 	if err != nil {
 		return nil, fmt.Errorf("open index: %w", err)
@@ -121,14 +121,15 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 func (g *Gateway) EnterEpoch(epochEnv node.Env, committee *protocol.Committee) {
 	fetches := g.fetcher.fetches
 	g.latest.Store(committee)
-	g.router, g.fetcher = routing.NewRouter(epochEnv, committee), newExecutorFetcher(epochEnv, committee)
+	g.router = routing.NewRouter(epochEnv, committee)
 	g.limiter.SetConfig(admission.MakeConfig(committee))
 	g.timeProver = g.timeProver.EnterEpoch(epochEnv, committee)
 	g.reroutePending()
 	g.migration.filler = nil
 	g.replica.EnterEpoch(epochEnv, committee)
-	for _, fetch := range fetches {
-		g.fetcher.startFetch(fetch)
+	g.fetcher = &executorFetcher{env: epochEnv, fetcher: g.replica.Fetcher(), committee: committee}
+	for _, open := range fetches {
+		g.fetcher.startFetch(open)
 	}
 }
 

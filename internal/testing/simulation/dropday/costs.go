@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/ledger/execution"
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/meter"
 	"github.com/remint/remint/internal/protocol"
@@ -75,7 +76,7 @@ func getByteScale(message node.Message, scale int) int {
 	switch message.(type) {
 	case *protocol.SubmitRequest, *protocol.BatchOffer, *protocol.BatchReply, *execution.Job, *execution.JobResult,
 		*protocol.ChunkPush, *protocol.ChunkReply, *protocol.RelayRequest, *protocol.RelayedPush, *protocol.Challenge,
-		*replica.BlockPart, *replica.BlocksFragment, *replica.StatePage:
+		*replica.BlockPart, *fetch.Fragment:
 		return scale
 	}
 	return 1

@@ -1,4 +1,4 @@
-package replica
+package fetch
 
 import (
 	"maps"
@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// requestCostBytes is charged for every request, which bounds the rate of small replies.
-	requestCostBytes = 8 << 10
+	// RequestCostBytes is charged for every request, which bounds the rate of small replies.
+	RequestCostBytes = 8 << 10
 	// gatewayShareCount is the number of full peer rates that all gateways together may use. They are
 	// anonymous, so their number proves nothing.
 	gatewayShareCount = 3
@@ -73,7 +73,7 @@ func (l *Limiter) listBuckets(id peer.ID, now time.Time) []*rate.Limiter {
 func (l *Limiter) AdmitRequest(id peer.ID) bool {
 	now := l.env.Now()
 	for _, bucket := range l.listBuckets(id, now) {
-		if !bucket.AllowN(now, requestCostBytes) {
+		if !bucket.AllowN(now, RequestCostBytes) {
 			return false
 		}
 	}

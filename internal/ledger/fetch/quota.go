@@ -1,0 +1,38 @@
+package fetch
+
+import (
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+// Quota is what one member may use of a Server for one kind. All gateways together get 3 times as much, and those of one
+// address twice (I14).
+type Quota struct {
+	// Limiter bounds the bytes.
+	Limiter *Limiter
+	// MaxLoads bounds the objects that are being loaded.
+	MaxLoads int
+}
+
+// loadCounter counts the objects that are being loaded for each party.
+type loadCounter struct {
+	counts       map[node.Party]int
+	gatewayCount int
+}
+
+// hasCapacity reports whether a peer with role and party may start another load.
+func (c *loadCounter) hasCapacity(role peer.Role, party node.Party, maxLoads int) bool {
+	if role != peer.Gateway {
+		return c.counts[party] < maxLoads
+	}
+	return c.counts[party] < addressShareCount*maxLoads && c.gatewayCount < gatewayShareCount*maxLoads
+}
+
+func (c *loadCounter) addCount(role peer.Role, party node.Party, change int) {
+	if c.counts[party] += change; c.counts[party] == 0 {
+		delete(c.counts, party)
+	}
+	if role == peer.Gateway {
+		c.gatewayCount += change
+	}
+}
