@@ -42,7 +42,10 @@ func (n *network) requireWaitForSeal(source string) client.OutsideSeal {
 	seal := status.OutsideSeals[0]
 	description := fmt.Sprintf("has a valid seal of height %d with result %s, which is beyond", seal.Height, seal.ResultID)
 	n.waitForReadiness(description, consensus...)
-	require.Contains(n.T, string(runCommand(n.T, "status", "--dir", n.directory)), description)
+	// The command may select a gateway that has not made its diagnosis yet.
+	n.waitUntil("the status text names the seal", func() bool {
+		return strings.Contains(string(runCommand(n.T, "status", "--dir", n.directory)), description)
+	})
 	n.waitUntil("the log names the seal", func() bool { return n.countLogLines(description, consensus[0]) > 0 })
 	require.Zero(n.T, n.sumMetric("remint_consensus_views_total", consensus...))
 	return seal

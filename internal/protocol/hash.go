@@ -59,10 +59,8 @@ const (
 	DomainDemotionReport
 	DomainSponsorship
 	DomainTime
+	DomainSealRejection Domain = 96
 )
-
-// DomainSealRejection is that of an operator's rejection of outside seals.
-const DomainSealRejection Domain = 96
 
 // appendDomain appends the prefix of all hashed and signed bytes. Its first byte differs from the
 // first byte of every Merkle leaf and node.

@@ -26,11 +26,12 @@ func (p prober) fetchSample(ctx context.Context) *report {
 }
 
 // pollConsensus returns what more than f consensus nodes report, or that too few of them answer. With any finding it also
-// returns the seals for which they wait.
+// returns the seals for which they wait, in any epoch, because restored nodes may be in an earlier one.
 func (p prober) pollConsensus(ctx context.Context) (findings []finding, seals []protocol.OutsideSeal) {
-	reports, missing := p.fetchReports(ctx, p.committee.ListIDs(peer.Consensus))
-	if findings = p.mergeFindings(reports, missing); len(findings) > 0 {
-		seals = mergeOutsideSeals(reports)
+	ids := p.committee.ListIDs(peer.Consensus)
+	answers := fetchAll(ctx, ids, p.queryReport)
+	if findings = p.mergeFindings(p.splitReports(ids, answers)); len(findings) > 0 {
+		seals = mergeOutsideSeals(slices.DeleteFunc(answers, func(answer *report) bool { return answer == nil }))
 	}
 	return findings, seals
 }

@@ -74,14 +74,27 @@ type prober struct {
 
 // fetchReport returns nil if the member with id is unreachable or in an earlier epoch.
 func (p prober) fetchReport(ctx context.Context, id peer.ID) *report {
+	return p.adaptReport(p.queryReport(ctx, id))
+}
+
+// queryReport returns the report of any epoch, or nil.
+func (p prober) queryReport(ctx context.Context, id peer.ID) *report {
 	var answer report
-	if !sendQuery(ctx, p.query, &p.committee.GetMembers(id.Role)[id.Index], &answer) || answer.Epoch < p.committee.Epoch {
+	if !sendQuery(ctx, p.query, &p.committee.GetMembers(id.Role)[id.Index], &answer) {
+		return nil
+	}
+	return &answer
+}
+
+// adaptReport returns what answer, which may be nil, says in the epoch of p.
+func (p prober) adaptReport(answer *report) *report {
+	if answer == nil || answer.Epoch < p.committee.Epoch {
 		return nil
 	}
 	if answer.Epoch > p.committee.Epoch {
-		answer = report{Epoch: answer.Epoch} // Their indexes mean other nodes.
+		return &report{Epoch: answer.Epoch} // Their indexes mean other nodes.
 	}
-	return &answer
+	return answer
 }
 
 // fetchAll returns the result of fetch for each of targets.
@@ -119,8 +132,13 @@ func fetchUntil[Answer any](
 
 // fetchReports returns the reports of ids, and the indexes of those that have none.
 func (p prober) fetchReports(ctx context.Context, ids []peer.ID) (reports []*report, missing []int) {
-	for offset, answer := range fetchAll(ctx, ids, p.fetchReport) {
-		if answer == nil {
+	return p.splitReports(ids, fetchAll(ctx, ids, p.queryReport))
+}
+
+// splitReports is fetchReports for the results of queryReport.
+func (p prober) splitReports(ids []peer.ID, answers []*report) (reports []*report, missing []int) {
+	for offset, answer := range answers {
+		if answer = p.adaptReport(answer); answer == nil {
 			missing = append(missing, ids[offset].Index)
 		} else {
 			reports = append(reports, answer)
