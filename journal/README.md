@@ -100,6 +100,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [recovery](recovery.md) | After a fault, probe with the lowest height instead of waiting for backoffs | |
 | [lost-disks](lost-disks.md) | Resume sealing by keeping heights, and ordering by the operators' count of intact nodes | The check of seals: [restored-disks](restored-disks.md) |
 | [restored-disks](restored-disks.md) | Let executors sync each block before its seal, and compare every cold start with their copies | |
+| [outside-seals](outside-seals.md) | Compare a cold start with the seals of gateways and archives, and let a quorum of operators reject one | |
 | [lost-stores](lost-stores.md) | Detect a lost store by a sync count and its witness file | |
 | [outage-diagnosis](outage-diagnosis.md) | Let consensus nodes probe on a stall, and the others poll them | |
 | [absent-nodes](absent-nodes.md) | Let a joiner vote at once, reshare without a declared absent holder, and fail readiness at f absent nodes | |

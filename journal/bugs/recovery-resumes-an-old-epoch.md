@@ -27,5 +27,5 @@ and `nodedir.TestOnlyTheDirectoryThatWroteTheOriginFileIsNotRestored`.
 
 **Cost.** One file per executor, and one byte in `TipReply`. A recovery needs `--latest-epoch` if more than f executors were moved, upgraded from eabed06 or given another owner after the halt.
 
-**What remains.** A snapshot of the volume with the whole directory keeps both numbers, and so does the original of a directory whose copy ran on, as a model tester showed. Nothing on the machine differs then, and only `--latest-epoch` keeps the old epoch from resuming.
-`system.TestProcedureResumesNoEndedEpochFromVolumeSnapshots` is expected to fail.
+**What remains.** A snapshot of the volume with the whole directory keeps both numbers, and so does the original of a directory whose copy ran on, as a model tester showed. Nothing on the machine differs then, and the old epoch resumed without `--latest-epoch`.
+The recovery now also [waits for a later seal of a gateway or an archive](../outside-seals.md), which `system.TestProcedureResumesNoEndedEpochFromVolumeSnapshots` tests.

@@ -28,4 +28,5 @@ With fewer than f+1 verifiers, empty blocks are no longer sealed. `--intact-node
 
 **What no rule can detect.** If every node that answers, in every role, was restored or lies, each disk equals one after a crash at the time of the copies.
 A network must resume from that state with f nodes of each role down, so it also resumes here. The rule is certain while at most f verifiers are down, faulty or restored.
-`TestNetworkRestoredFromCopiesSignsNothingAgainstALaterSeal` keeps that case as an expected failure. It includes copies of an earlier epoch's members, who do not know the later ones.
+That includes copies of an earlier epoch's members, who do not know the later ones. A [gateway or an archive](../outside-seals.md) now reveals such a restore
+(`TestNetworkRestoredFromCopiesSignsNothingAgainstALaterSeal`), and `TestNetworkRestoredWithoutAnyEvidenceResumesAsAfterACrash` keeps the case without either.

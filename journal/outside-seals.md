@@ -1,0 +1,43 @@
+# Seals that no restored disk holds
+
+## Problem
+
+If every member is restored from a copy of one moment, no member can tell that from a crash, and the network sealed heights twice (I18). Two expected-failure
+tests showed it, one for a plain start and one for `--intact-nodes` on volume snapshots of an ended epoch. The journal had called it undetectable. That is true only
+of the members: gateways and archives have later seals, and a seal verifies in every epoch.
+
+## Options (all reasoned)
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who reads the archive? | Executors and gateways, which have it already | Consensus nodes: new settings and credentials, and the default would protect nothing |
+| How recent is it? | An object `head`, replaced each second. Without one, the last segment | Segments alone are up to 1,024 heights old. A write before each seal makes the bucket part of every receipt's wait |
+| Who may replace `head`? | A node whose seal has a later time | Any writer: a restored executor would erase the evidence. A greater height: a stopped clone's seal would stay for long. One object per node: a reader needs a listing |
+| An unreadable archive | Its executor counts as silent, so the start waits beyond f | Ignoring it is unsafe. Waiting for each lets one faulty executor halt every start |
+| How are gateways heard? | They send their seals while sealing stands still, and a start listens for 1.5 s | They are anonymous, so no list of them can be awaited: a listed one could halt a start by silence |
+| A gateway in a later epoch | Its report has no epoch | An ordinary message would be buffered until the restored node reaches that epoch, which is never |
+| When is a network running? | More than f peers have seen a block finalized since their rejoins | "A quorum has finished its rejoin": nodes that missed a gateway would pull in those that heard it, and a clone's seal would block the restart of two nodes beside running ones |
+| Who overrules a seal? | A quorum of signatures by node keys | A local flag: the last node of a quorum follows the others, so 2 of 4 operators would decide |
+| What does a rejection cover? | Named results, or with `--all` everything up to its time and during this start | Only results: a running clone always has another. Only everything: a clone's seal would mask a lost one of this network |
+
+## The comparison
+
+A starting node has not fetched the blocks that it lacks. It compares a seal with its own block and result at that height, with the executors' verified tip, and with the heights
+that its peers claim. Times rise along a chain, which also exposes a clone's seal below the lowest or between two known blocks. After an ordinary crash f+1 executors have every sealed
+block, so a gateway's seal is never beyond the chain for longer than they take to answer. A seal that passes forbids voids up to its height.
+
+One case passes wrongly. The copies have the sealed block, a later block that they lack voided a batch of an earlier height, and every witness stopped before a seal above the copies' tip.
+The seal's header shows only its own voids.
+
+## Cost
+
+Measured on a shared machine, with 4 consensus nodes as processes that were all killed with every other node: ordering resumed after 1.78 to 1.81 s, against 0.34 to 0.84 s at d3b75baa
+(8 restarts each, in alternating groups of 4). The difference is the wait for gateways, which a node beside more than f ordering peers skips.
+
+Nothing is added to a transaction, and a gateway that sees seals sends nothing. A node with an archive reads and writes one object of about 200 bytes per second, and verifies one seal if another node has
+written it: 3.5 ms with a directory's syncs (`BenchmarkUpdateHead`). A consensus node looks for its operator's rejection twice per second.
+
+## Clients
+
+Both clients keep the seals of their most recently verified heights, 2,048 to 4,096 in Go and 4,096 in the SDK, and compare each new seal with that of its height. A fork fails every later call too.
+Treating the second seal as one gateway's forgery would be wrong half of the time, because neither seal shows which ledger is the original.
