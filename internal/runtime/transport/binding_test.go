@@ -75,7 +75,7 @@ func TestVerifierRefusesAnUnboundKeyWithoutWarning(t *testing.T) {
 	config := makeConfigs(t, 1)[0]
 	config.Self.Role, config.Peers[0].ID.Role = peer.Verifier, peer.Verifier
 	verifier, worker := startNode(t, config), startNode(t, makeGatewayConfig(config.Peers, 0))
-	c, err := worker.dialPeer(config.Peers[0], 0)
+	c, err := worker.dialLane(config.Peers[0], controlLane)
 	if err != nil {
 		t.Fatal(err)
 	}

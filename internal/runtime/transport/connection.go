@@ -23,6 +23,7 @@ type connection struct {
 
 	// The remote's mutex guards these fields.
 	writing, retired, readFinished bool
+	stall                          stallDetector
 }
 
 // close omits TLS's closing alert, which could block. Frames are delimited, so truncation is detected.

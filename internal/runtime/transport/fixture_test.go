@@ -126,6 +126,11 @@ func startNode(t testing.TB, config Config) *testNode {
 	return n
 }
 
+// dialLane returns a connection that belongs to no link.
+func (n *testNode) dialLane(entry Peer, dialled lane) (*connection, error) {
+	return dialProtocol(n.ctx, n.certificate, entry, n.listProtocolNames()[dialled], 0)
+}
+
 func (n *testNode) sendText(spec wire.MessageSpec, text string, to peer.ID) {
 	n.Send(&testMessage{spec, []byte(text)}, to)
 }

@@ -20,8 +20,10 @@ const (
 	// pingFrame has a sequence number as its tag, which pongFrame repeats.
 	pingFrame
 	pongFrame
-	// dialRequestFrame asks a peer that does not listen to dial the other lane.
+	// dialRequestFrame asks a peer that does not listen to open the other lane, or to test its connection there.
 	dialRequestFrame
+	// paddingFrame has no effect. It opens or tests a connection.
+	paddingFrame
 )
 
 type frameHeader struct {

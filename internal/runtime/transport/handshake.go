@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -73,30 +74,38 @@ func (t *Transport) makeServerConfig() *tls.Config {
 	return config
 }
 
-// dialPeer returns an authenticated connection of a lane to entry.
-func (t *Transport) dialPeer(entry Peer, dialled lane) (*connection, error) {
-	return dialProtocol(t.ctx, t.certificate, entry, t.listProtocolNames()[dialled], t.config.extraTimeout)
-}
-
-// dialProtocol returns an authenticated connection to entry, with the ALPN protocol name.
-func dialProtocol(ctx context.Context, certificate tls.Certificate, entry Peer, name string, extraTimeout time.Duration) (*connection, error) {
-	dialer := net.Dialer{Timeout: connectTimeout + extraTimeout, KeepAlive: keepAliveInterval, Control: AllowAddressReuse}
-	tcp, err := dialer.DialContext(ctx, "tcp", entry.Address)
+// dialAddress returns a connection that has no TLS session yet.
+func dialAddress(ctx context.Context, address string, extraTimeout time.Duration) (*connection, error) {
+	dialer := net.Dialer{Timeout: connectTimeout + extraTimeout, KeepAliveConfig: handshakeKeepAlive, Control: AllowAddressReuse}
+	tcp, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{socket: &socket{TCPConn: tcp.(*net.TCPConn)}, outbound: true}
-	if err = c.completeHandshake(ctx, tls.Client, makeTLSConfig(certificate, name), extraTimeout); err == nil && c.key != entry.Key {
-		err = fmt.Errorf("%w %x, expected %x", errUnexpectedKey, c.key, entry.Key)
+	return &connection{socket: &socket{TCPConn: tcp.(*net.TCPConn)}, outbound: true}, nil
+}
+
+// authenticatePeer completes the handshake of an outbound connection with the ALPN protocol name. It closes c after an error.
+func (c *connection) authenticatePeer(ctx context.Context, certificate tls.Certificate, key [32]byte, name string, extraTimeout time.Duration) error {
+	err := c.completeHandshake(ctx, tls.Client, makeTLSConfig(certificate, name), extraTimeout)
+	if err == nil && c.key != key {
+		err = fmt.Errorf("%w %x, expected %x", errUnexpectedKey, c.key, key)
 	} else if err != nil && strings.Contains(err.Error(), "no application protocol") {
 		// Package tls does not export the type of a received alert.
 		err = fmt.Errorf("%w: peer refused %s", errProtocolMismatch, name)
 	}
 	if err != nil {
 		c.close()
+	}
+	return err
+}
+
+// dialProtocol returns an authenticated connection to entry, with the ALPN protocol name.
+func dialProtocol(ctx context.Context, certificate tls.Certificate, entry Peer, name string, extraTimeout time.Duration) (*connection, error) {
+	c, err := dialAddress(ctx, entry.Address, extraTimeout)
+	if err != nil {
 		return nil, err
 	}
-	return c, nil
+	return c, c.authenticatePeer(ctx, certificate, entry.Key, name, extraTimeout)
 }
 
 // handshakeSocket fails a handshake that exceeds maxHandshakeBytes.
@@ -125,7 +134,8 @@ func (c *connection) completeHandshake(
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout+extraTimeout)
 	defer cancel()
 	c.socket.tuneLossRecovery()
-	if err := c.tls.HandshakeContext(ctx); err != nil {
+	err := c.socket.setAcknowledgementTimeout(acknowledgementTimeouts[controlLane] + extraTimeout)
+	if err = cmp.Or(err, c.tls.HandshakeContext(ctx), c.socket.SetKeepAliveConfig(idleKeepAlive)); err != nil {
 		return err
 	}
 	limited.isComplete = true
@@ -141,7 +151,7 @@ func (c *connection) completeHandshake(
 	c.key, c.incarnation, c.establishedAt = [32]byte(key), certificate.SerialNumber.Uint64(), time.Now()
 	laneIndex := slices.Index(laneNames[:], path.Base(state.NegotiatedProtocol))
 	if c.isQuery = laneIndex < 0; c.isQuery {
-		return nil
+		return c.socket.setAcknowledgementTimeout(0)
 	}
 	c.lane = lane(laneIndex)
 	return c.socket.setAcknowledgementTimeout(acknowledgementTimeouts[c.lane] + extraTimeout)

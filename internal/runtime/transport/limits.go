@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"time"
 
 	"github.com/remint/remint/internal/wire"
@@ -90,7 +91,12 @@ const (
 	simultaneousDialWindow = 5 * time.Second
 	// minDistantRoundTrip separates the peers in other sites from those nearby.
 	minDistantRoundTrip = 10 * time.Millisecond
-	keepAliveInterval   = 30 * time.Second
+)
+
+var (
+	// handshakeKeepAlive reveals a connection that dies while the dialer waits for the peer's part of the handshake.
+	handshakeKeepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second}
+	idleKeepAlive      = net.KeepAliveConfig{Enable: true, Idle: 30 * time.Second}
 )
 
 // acknowledgementTimeouts is how long sent bytes may stay unacknowledged by the peer's kernel, which

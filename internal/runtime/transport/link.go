@@ -34,8 +34,9 @@ type link struct {
 	dialing bool
 	// failedDialCount counts the failed dials since the last connection.
 	failedDialCount int
-	// backoff is the delay before the next dial.
-	backoff time.Duration
+	// backoff is the delay between the starts of two dials, so that a SYN segment leaves every second of a partition.
+	backoff   time.Duration
+	dialledAt time.Time
 }
 
 func newLink(r *remote, linkLane lane, limits *laneLimits) *link {
@@ -85,17 +86,22 @@ func (l *link) expireFrames(now time.Time) {
 }
 
 func (l *link) needsConnection() bool {
-	return l.active == nil && (!l.queue.isEmpty() || l.used && l.remote.persistent)
+	if l.active != nil {
+		return l.active.stall.isStalled
+	}
+	return !l.queue.isEmpty() || l.used && l.remote.persistent
 }
 
-// advance starts the writer or the dialer, if one is needed and not running.
+// advance starts the writer and the dialer, if they are needed and not running.
 func (l *link) advance() {
-	switch c := l.active; {
-	case l.transport.ctx.Err() != nil:
-	case c != nil && !c.writing && !l.queue.isEmpty():
-		c.writing = true
+	if l.transport.ctx.Err() != nil {
+		return
+	}
+	if c := l.active; c != nil && !c.writing && !l.queue.isEmpty() {
+		c.writing, c.stall.hasWrites = true, true
 		l.transport.goroutines.Go(func() { l.runWriter(c) })
-	case !l.dialing && l.needsConnection():
+	}
+	if !l.dialing && l.needsConnection() {
 		l.dialing = true
 		l.transport.goroutines.Go(l.runDialer)
 	}
@@ -129,7 +135,7 @@ func (l *link) runWriter(c *connection) {
 	}
 }
 
-// runDialer takes the mutex and dials until the link has a connection or no longer needs one.
+// runDialer takes the mutex and dials until the link has a working connection or no longer needs one.
 func (l *link) runDialer() {
 	l.transport.waitUntilStarted()
 	for l.transport.sleep(l.drawBackoff()) && l.continueDialing() {
@@ -138,13 +144,28 @@ func (l *link) runDialer() {
 			l.requestDial()
 			continue
 		}
-		c, err := l.transport.dialPeer(entry, l.lane)
-		if err != nil {
+		if err := l.dialPeer(entry); err != nil {
 			l.handleFailedDial(entry, err)
-			continue
 		}
+	}
+}
+
+// dialPeer takes the mutex and adds a connection to entry, unless the link has a working one by the time that the
+// peer's kernel answers.
+func (l *link) dialPeer(entry Peer) error {
+	t := l.transport
+	c, err := dialAddress(t.ctx, entry.Address, t.config.extraTimeout)
+	if err != nil {
+		return err
+	}
+	if !l.retireIfStalled() {
+		c.close()
+		return nil
+	}
+	if err = c.authenticatePeer(t.ctx, t.certificate, entry.Key, t.listProtocolNames()[l.lane], t.config.extraTimeout); err == nil {
 		l.addConnection(c, func() {})
 	}
+	return err
 }
 
 // handleFailedDial takes the mutex and records that the dial to entry failed with err.
@@ -168,7 +189,7 @@ func (l *link) handleFailedDial(entry Peer, err error) {
 func (l *link) drawBackoff() time.Duration {
 	l.remote.mutex.Lock()
 	defer l.remote.mutex.Unlock()
-	return l.backoff/2 + rand.N(l.backoff/2+1)
+	return l.backoff/2 + rand.N(l.backoff/2+1) - time.Since(l.dialledAt)
 }
 
 // continueDialing takes the mutex and reports whether the dialer makes another attempt or exits.
@@ -177,7 +198,7 @@ func (l *link) continueDialing() bool {
 	defer l.remote.mutex.Unlock()
 	l.expireFrames(time.Now())
 	if l.dialing = l.needsConnection(); l.dialing {
-		l.backoff = backoff.DoubleDelay(l.backoff, minDialBackoff, maxDialBackoff)
+		l.backoff, l.dialledAt = backoff.DoubleDelay(l.backoff, minDialBackoff, maxDialBackoff), time.Now()
 	}
 	return l.dialing
 }
@@ -191,12 +212,12 @@ func (l *link) requestDial() {
 	}
 }
 
-// handleDialRequest takes the mutex and opens this lane, by queueing a frame that has no effect.
+// handleDialRequest takes the mutex and opens this lane, or tests the connection that the peer may have lost.
 func (l *link) handleDialRequest() {
 	l.remote.mutex.Lock()
 	defer l.remote.mutex.Unlock()
-	if l.active == nil && l.queue.isEmpty() {
-		l.enqueueFrame(makeEmptyFrame(dialRequestFrame, 0), time.Now())
+	if l.queue.isEmpty() {
+		l.enqueueFrame(makeEmptyFrame(paddingFrame, 0), time.Now())
 	}
 }
 
@@ -226,6 +247,7 @@ func (l *link) addConnection(c *connection, onClosed func()) {
 	}
 	l.expireFrames(c.establishedAt)
 	l.selectActive(c)
+	l.getOtherLink().testConnection()
 	l.advance()
 }
 
@@ -236,10 +258,12 @@ func (l *link) selectActive(c *connection) {
 	if previous != nil && previous.outbound != c.outbound && time.Since(previous.establishedAt) < simultaneousDialWindow {
 		if hasLowerKey := bytes.Compare(l.transport.publicKey[:], c.key[:]) < 0; previous.outbound == hasLowerKey {
 			l.retireConnection(c)
+			l.testConnection()
 			return
 		}
 	}
-	l.active, l.failedDialCount = c, 0
+	// The end of the handshake may be unacknowledged.
+	l.active, l.failedDialCount, c.stall.hasWrites = c, 0, true
 	if previous != nil {
 		l.retireConnection(previous)
 	}

@@ -38,8 +38,6 @@ func (t *Transport) acceptConnections() {
 		}
 		t.goroutines.Go(func() {
 			defer release()
-			// A failure leaves the listener's own keep-alive period in effect.
-			_ = c.socket.SetKeepAlivePeriod(keepAliveInterval)
 			if err := c.completeHandshake(t.ctx, tls.Server, config, t.config.extraTimeout); err != nil {
 				c.close()
 				t.config.Logger.Debug("inbound handshake failed", "address", address, "error", err)

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	// with GetLink, and otherwise only to notice a stale connection before it is needed.
 	watchedIdleLimit   = 400 * time.Millisecond
 	unwatchedIdleLimit = 5 * time.Second
+	// undialableIdleLimit replaces the latter in a node that does not listen, whose peers cannot replace a dead connection.
+	undialableIdleLimit = time.Second
 	// roundTripRefreshInterval is how often a watched link is pinged although it is busy.
 	roundTripRefreshInterval = 3 * time.Second
 	// An unanswered ping marks the link down after downTimeout plus the round trip. The connection is
@@ -29,9 +32,10 @@ type probe struct {
 	watched bool
 	// onDemand ends the watch with each ping of an idle link, so that such a link is pinged no more
 	// often than it is read. A busy link that falls silent is pinged as early as without it.
-	onDemand   bool
-	receivedAt time.Time
-	pingSentAt time.Time
+	onDemand     bool
+	isUndialable bool
+	receivedAt   time.Time
+	pingSentAt   time.Time
 	// silentSince is the time of the first ping after which nothing has arrived, or zero.
 	silentSince  time.Time
 	sequence     uint8
@@ -44,7 +48,7 @@ type probe struct {
 func usesOnDemandProbes(role peer.Role) bool { return role == peer.Collector || role == peer.Verifier }
 
 func (p *probe) restart(now time.Time) {
-	*p = probe{watched: p.watched, onDemand: p.onDemand, sequence: p.sequence, receivedAt: now}
+	*p = probe{watched: p.watched, onDemand: p.onDemand, isUndialable: p.isUndialable, sequence: p.sequence, receivedAt: now}
 }
 
 func (p *probe) getSilence(now time.Time) time.Duration {
@@ -58,6 +62,8 @@ func (p *probe) needsPing(now time.Time) bool {
 	idleLimit := unwatchedIdleLimit
 	if p.watched {
 		idleLimit = watchedIdleLimit
+	} else if p.isUndialable {
+		idleLimit = undialableIdleLimit
 	}
 	isIdle := p.silentSince.IsZero() && now.Sub(p.receivedAt) >= idleLimit
 	needsSample := (p.watched || len(p.samples) == 0) && now.Sub(p.pingSentAt) >= roundTripRefreshInterval
@@ -110,16 +116,21 @@ func (r *remote) checkLiveness(now time.Time) {
 	}
 }
 
-// monitorPeers checks the peers named in Connect until the context ends.
+// monitorPeers checks all connections until the context ends.
 func (t *Transport) monitorPeers() {
+	var remotes []*remote
 	for t.sleep(monitorInterval) {
 		t.mutex.RLock()
-		monitored := t.monitored
+		remotes = slices.AppendSeq(remotes[:0], maps.Values(t.remotes))
 		t.mutex.RUnlock()
-		for _, r := range monitored {
+		for _, r := range remotes {
 			r.mutex.Lock()
 			r.checkLiveness(time.Now())
+			for _, l := range r.links {
+				l.checkStall()
+			}
 			r.mutex.Unlock()
 		}
+		clear(remotes)
 	}
 }

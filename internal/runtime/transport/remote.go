@@ -31,7 +31,7 @@ type remote struct {
 }
 
 func newRemote(t *Transport, entry Peer, limits *[laneCount]laneLimits) *remote {
-	r := &remote{Peer: entry, transport: t, probe: probe{onDemand: usesOnDemandProbes(t.config.Self.Role)}}
+	r := &remote{Peer: entry, transport: t, probe: probe{onDemand: usesOnDemandProbes(t.config.Self.Role), isUndialable: t.config.Listener == nil}}
 	r.updateDelay()
 	for index := range r.links {
 		r.links[index] = newLink(r, lane(index), &limits[index])
@@ -47,11 +47,10 @@ func (r *remote) updateDelay() {
 	}
 }
 
-// keepConnected makes the peer persistent and reports whether it was not already.
-func (r *remote) keepConnected() bool {
+// keepConnected makes the peer persistent.
+func (r *remote) keepConnected() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	changed := !r.persistent
 	r.persistent = true
 	for _, l := range r.links {
 		if l.lane == controlLane || opensBulkLaneEarly(r.transport.config.Self.Role, r.ID.Role) {
@@ -59,7 +58,6 @@ func (r *remote) keepConnected() bool {
 			l.advance()
 		}
 	}
-	return changed
 }
 
 // opensBulkLaneEarly reports whether Connect opens the bulk lane too, which saves its first message two round

@@ -14,6 +14,10 @@ import (
 // These are the lowest values that every build of Linux accepts.
 const minRetransmissionTimeout, maxRetransmissionTimeout = 20 * time.Millisecond, time.Second
 
+// maxProbeSilenceMs exceeds the time between the answers to the probes of a closed window, of which Linux sends
+// at most one in 500 ms.
+const maxProbeSilenceMs = 1500
+
 // setAcknowledgementTimeout makes the kernel fail the connection when sent bytes stay
 // unacknowledged for timeout.
 func (s *socket) setAcknowledgementTimeout(timeout time.Duration) error {
@@ -30,21 +34,33 @@ func (s *socket) tuneLossRecovery() {
 	// TCP's backoff could otherwise double the length of a partition.
 	_ = s.setOption(unix.TCP_RTO_MAX_MS, int(maxRetransmissionTimeout.Milliseconds()))
 	// Linux's 200 ms are hundreds of round trips within a site.
-	if s.getMinRoundTrip() < minDistantRoundTrip {
+	if time.Duration(s.getInfo().Min_rtt)*time.Microsecond < minDistantRoundTrip {
 		_ = s.setOption(unix.TCP_RTO_MIN_US, int(minRetransmissionTimeout.Microseconds()))
 	}
 }
 
-// getMinRoundTrip returns the least round trip that the kernel has measured, or 0.
-func (s *socket) getMinRoundTrip() (roundTrip time.Duration) {
+// getInfo returns the kernel's statistics, which are zero after an error.
+func (s *socket) getInfo() (info unix.TCPInfo) {
 	_ = s.controlDescriptor(func(descriptor int) error {
-		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		result, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 		if err == nil {
-			roundTrip = time.Duration(info.Min_rtt) * time.Microsecond
+			info = *result
 		}
 		return err
 	})
-	return roundTrip
+	return info
+}
+
+// getSendState needs Linux 5.4 for Snd_wnd.
+func (s *socket) getSendState() sendState {
+	info := s.getInfo()
+	return sendState{
+		isIdle:                info.Unacked == 0 && info.Notsent_bytes == 0,
+		awaitsAcknowledgement: info.Probes > 0 && info.Last_ack_recv > maxProbeSilenceMs || info.Unacked > 0 && info.Snd_wnd > 0,
+		// Inbound data is no answer by itself, because only one direction may be lost.
+		acknowledgementCount: info.Delivered + info.Segs_in - info.Data_segs_in,
+		roundTrip:            time.Duration(info.Rtt) * time.Microsecond,
+	}
 }
 
 func (s *socket) setOption(option, value int) error {

@@ -11,9 +11,7 @@ import (
 // Without SO_REUSEADDR, a node cannot listen on the connection's local port. The test does not listen
 // there, because the connections of other programs can share that port.
 func TestOutboundConnectionAllowsAddressReuse(t *testing.T) {
-	configs := makeConfigs(t, 2)
-	startNode(t, configs[1])
-	outbound, err := startNode(t, configs[0]).dialPeer(configs[0].Peers[1], controlLane)
+	outbound, err := dialAddress(t.Context(), openListener(t, "127.0.0.1:0").Addr().String(), testTimeout)
 	require.NoError(t, err)
 	defer outbound.close()
 	raw, err := outbound.socket.SyscallConn()
@@ -28,7 +26,7 @@ func TestOutboundConnectionAllowsAddressReuse(t *testing.T) {
 func TestNearConnectionHasShortRetransmissionTimeout(t *testing.T) {
 	configs := makeConfigs(t, 2)
 	startNode(t, configs[1])
-	outbound, err := startNode(t, configs[0]).dialPeer(configs[0].Peers[1], bulkLane)
+	outbound, err := startNode(t, configs[0]).dialLane(configs[0].Peers[1], bulkLane)
 	require.NoError(t, err)
 	defer outbound.close()
 	// A starved kernel can take longer than minDistantRoundTrip for the first segment, but not for all.

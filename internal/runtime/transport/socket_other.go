@@ -10,6 +10,9 @@ import (
 // setAcknowledgementTimeout has no portable equivalent. Pings and TCP's own timeouts remain.
 func (s *socket) setAcknowledgementTimeout(time.Duration) error { return nil }
 
+// getSendState reports no stall.
+func (s *socket) getSendState() sendState { return sendState{isIdle: true} }
+
 // tuneLossRecovery has no portable equivalent either.
 func (s *socket) tuneLossRecovery() {}
 

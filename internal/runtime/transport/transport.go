@@ -2,7 +2,8 @@
 //
 // Each pair of nodes shares at most one connection per lane (control and bulk), which either side
 // may dial. Delivery is best effort: Send never blocks, and drops what exceeds a peer's queue.
-// Receivers apply backpressure per peer and lane, so a peer can slow only its own messages.
+// Receivers apply backpressure per peer and lane, so a peer can slow only its own messages. A connection
+// that stalls is replaced as soon as a new one gets through: see stallTimeout.
 //
 // A peer is identified by the Ed25519 key of its self-signed certificate. The certificate's serial
 // number is random per process and reveals a restart. The ALPN protocol name carries the protocol
@@ -82,8 +83,6 @@ type Transport struct {
 	nextAnonymousIndex int
 	// registeredAddresses holds the IP addresses that the directory has ever listed.
 	registeredAddresses map[netip.Addr]bool
-	// monitored holds the peers named in Connect. It is append-only.
-	monitored []*remote
 }
 
 // New returns a Transport that queues messages until Run is called, and stops when ctx ends.
@@ -166,13 +165,8 @@ func (t *Transport) Send(message node.Message, recipients ...peer.ID) {
 // Connect implements node.Env. It ignores peers that are not in the directory.
 func (t *Transport) Connect(peers ...peer.ID) {
 	for _, id := range peers {
-		if t.findPeer(id) == nil || id == t.config.Self {
-			continue
-		}
-		if r := t.getRemote(id); r.keepConnected() {
-			t.mutex.Lock()
-			t.monitored = append(t.monitored, r)
-			t.mutex.Unlock()
+		if t.findPeer(id) != nil && id != t.config.Self {
+			t.getRemote(id).keepConnected()
 		}
 	}
 }
