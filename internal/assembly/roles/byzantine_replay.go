@@ -11,6 +11,7 @@ import (
 	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/ledger/replica"
+	"github.com/remint/remint/internal/ledger/statesync"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -60,7 +61,7 @@ func (r *requestRecorder) recordRequests() {
 	}
 	recordFetch(fetch.Chunk, &protocol.ChunkRequest{Height: r.sealed.Height, ResultID: r.sealed.ComputeID()})
 	recordFetch(fetch.Part, &replica.PartName{Height: r.sealed.Height, ResultID: r.sealed.ComputeID()})
-	recordFetch(fetch.Page, &replica.PageName{})
+	recordFetch(fetch.Page, &statesync.PageName{})
 	recordFetch(fetch.Blocks, &replica.BlocksName{Heights: allHeights})
 	recordFetch(fetch.Records, &allHeights)
 	recordFetch(fetch.Seal, &replica.SealName{Height: oldHeight})

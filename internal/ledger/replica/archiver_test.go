@@ -157,7 +157,7 @@ func TestEmptiedExecutorBackfillsFromTheArchive(t *testing.T) {
 	e := n.executors[0]
 	e.RestartWithEmptyDisk()
 	n.expiredHeight = n.getSealedHeight()
-	n.runUntil("a snapshot", func() bool { return e.primary.GetFirstHeight() > 1 && e.primary.ledger.state.isComplete() })
+	n.runUntil("a snapshot", func() bool { return e.primary.GetFirstHeight() > 1 && e.primary.ledger.state.IsComplete() })
 	if !n.world.RunUntil(e.isFullyReady, 10*time.Second) || e.primary.GetFirstHeight() != e.primary.ledger.store.GetRetentionFloor() {
 		t.Fatalf("firstHeight=%d with error %v, expected the retention floor %d", e.primary.GetFirstHeight(), e.primary.CheckHistory(), e.primary.ledger.store.GetRetentionFloor())
 	}

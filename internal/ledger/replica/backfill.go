@@ -169,7 +169,7 @@ func (b *backfill) startFetch() {
 		if b.isLedgerIdle() && height >= b.window.restoredHeight {
 			b.requestNextBlocks()
 		}
-	case len(b.listMissingHeights()) > 0 && b.ledger.state.isComplete() && b.getNetworkHeight() <= height+maxReadyLag:
+	case len(b.listMissingHeights()) > 0 && b.ledger.state.IsComplete() && b.getNetworkHeight() <= height+maxReadyLag:
 		b.requestBlocks(b.selectMissingRange, b.archiver.ListLinkedHeights())
 	}
 }

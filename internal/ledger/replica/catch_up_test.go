@@ -10,6 +10,7 @@ import (
 	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/ledger/statesync"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
@@ -45,7 +46,7 @@ func TestExecutorsReplayFromTheArchiveOfOneSurvivorDuringAHalt(t *testing.T) {
 	}
 	for _, e := range n.executors[2:] {
 		n.waitForCatchUp(e)
-		require.Zero(t, e.primary.ledger.checkpointer.getSnapshotHeight())
+		require.Zero(t, e.primary.ledger.checkpointer.GetSnapshotHeight())
 	}
 }
 
@@ -82,7 +83,7 @@ func TestExecutorsTakeTheStateOfOneSurvivorDuringAHalt(t *testing.T) {
 
 func TestSnapshotIsServedWhileSealsLag(t *testing.T) {
 	t.Parallel()
-	const sealLag = int(2 * pageSealTimeout / (4 * blockInterval))
+	const sealLag = int(2 * statesync.PageSealTimeout / (4 * blockInterval))
 	n := newNetwork(t, pagedWorkload, snapshotConfig)
 	n.runEmptyBlocks(maxReadyLag + 10)
 	for range sealLag {
@@ -90,7 +91,7 @@ func TestSnapshotIsServedWhileSealsLag(t *testing.T) {
 	}
 	n.world.RunFor(time.Second)
 	r := n.addGateway(0).replica
-	for blockCount := 0; r.ledger.checkpointer.getSnapshotHeight() == 0; blockCount++ {
+	for blockCount := 0; r.ledger.checkpointer.GetSnapshotHeight() == 0; blockCount++ {
 		require.Less(t, blockCount, 2*sealLag, "expected a snapshot")
 		n.finalizeBlock(1)
 		n.sealNext(nil)
@@ -103,18 +104,18 @@ func TestSnapshotIsServedWhileSealsLag(t *testing.T) {
 func TestSnapshotIsNotRepeatedIfItsNextHeightIsOnlyInArchives(t *testing.T) {
 	n, _ := newPrunedNetwork(t)
 	r := n.addGateway(0).replica
-	n.runUntil("a snapshot in progress", func() bool { return r.snapshots.current != nil })
-	baseHeight := r.snapshots.current.record.Seal.Header.Height
+	n.runUntil("a snapshot in progress", func() bool { return r.snapshots.GetProgress() != nil })
+	baseHeight := r.snapshots.GetProgress().BaseHeight
 	n.dropData(fetch.Page)
 	n.runUntilPruned(baseHeight + 1)
 	n.world.SetFilter(nil)
 	n.runUntil("readiness", func() bool {
-		if s := r.snapshots.current; s != nil {
-			require.Equal(t, baseHeight, s.record.Seal.Header.Height, "the base of another snapshot")
+		if s := r.snapshots.GetProgress(); s != nil {
+			require.Equal(t, baseHeight, s.BaseHeight, "the base of another snapshot")
 		}
 		return r.IsReady()
 	})
-	require.NotZero(t, r.ledger.checkpointer.getSnapshotHeight())
+	require.NotZero(t, r.ledger.checkpointer.GetSnapshotHeight())
 }
 
 func TestReplayNeedsNoRecordsFromConsensus(t *testing.T) {
@@ -168,17 +169,15 @@ func TestUnsealedWritesAreReversedOnceDuringAHalt(t *testing.T) {
 	primary := n.executors[0].primary
 	s, ranges := primary.State(), []state.KeyRange{{}}
 	requireSealedPage := func() {
-		proofs, seal := s.proveSealedRanges(ranges)
+		proofs, seal := s.ProveSealedRanges(ranges)
 		require.Equal(t, n.getSealedHeight(), seal.Header.Height)
-		_, err := state.OpenRange(seal.Header.StateRoot, proofs[0], ranges[0], pageLeafCount)
+		_, err := state.OpenRange(seal.Header.StateRoot, proofs[0], ranges[0], statesync.PageLeafCount)
 		require.NoError(t, err)
 	}
 	requireSealedPage()
-	first := s.reversal
 	n.world.RunFor(time.Minute)
 	requireSealedPage()
-	require.NotNil(t, first)
-	require.Same(t, first, s.reversal)
+	require.EqualValues(t, 1, s.CountReversals())
 
 	// A seal, a read and an execution each follow a reversal.
 	n.sealNext(nil)
@@ -208,7 +207,7 @@ func (e slowEnv) Go(work, done func()) {
 // waitForSnapshot seals one height every 5 s, as far behind the execution as before, until r has installed a snapshot.
 func (n *network) waitForSnapshot(r *Replica, timeout time.Duration) {
 	n.Helper()
-	for deadline := n.world.Now().Add(timeout); r.ledger.checkpointer.getSnapshotHeight() == 0; n.world.RunFor(5 * time.Second) {
+	for deadline := n.world.Now().Add(timeout); r.ledger.checkpointer.GetSnapshotHeight() == 0; n.world.RunFor(5 * time.Second) {
 		require.True(n, n.world.Now().Before(deadline), "no snapshot within %s; error: %v", timeout, n.world.Err())
 		n.finalizeBlock(1)
 		n.sealNext(nil)
@@ -233,7 +232,7 @@ func newNetworkWithoutReplay(t *testing.T) *network {
 func TestSnapshotIsServedIfEachReversalOutlastsARequest(t *testing.T) {
 	n := newNetworkWithoutReplay(t)
 	for _, e := range n.executors {
-		newSnapshotServer(slowEnv{e.Env(), 2 * pageTimeout}, e.primary.server, e.primary.State())
+		statesync.NewServer(slowEnv{e.Env(), 2 * statesync.PageTimeout}, e.primary.server, e.primary.State())
 	}
 	n.waitForSnapshot(n.addGateway(0).replica, 5*time.Minute)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/ledger/statesync"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/storage"
@@ -46,7 +47,7 @@ func requireRestartsAndRollbacks(t *testing.T, load workload) {
 		n.waitUntilCurrent(&e.primary.core)
 	}
 	n.checkArchive(&e.primary.core)
-	if latest := e.primary.ledger.checkpointer.latest; latest.BaseHeight < n.getSealedHeight()/2 || e.genesisLoadCount != 1 {
+	if latest := e.primary.ledger.checkpointer.GetManifest(); latest.BaseHeight < n.getSealedHeight()/2 || e.genesisLoadCount != 1 {
 		t.Errorf("checkpoint=%+v at height %d and genesisLoadCount=%d, expected a recent checkpoint and 1 load", latest, n.getSealedHeight(), e.genesisLoadCount)
 	}
 }
@@ -58,19 +59,19 @@ func TestGatewayPrefetchesWritesWithinItsCache(t *testing.T) {
 	r := n.addGateway(0).replica
 	n.world.RunFor(time.Second)
 	n.runBlocks(160)
-	statistics := r.ledger.state.database.GetStatistics()
+	statistics := r.ledger.state.GetStatistics()
 	if statistics.BlockingReads > 0 || statistics.EvictedPages == 0 || statistics.CachedBytes > cacheBytes*5/4 {
 		t.Errorf("statistics=%+v, expected evictions, no blocking read and a cache near its limit", statistics)
 	}
 	// The last blocks are not sealed yet, but their pages are loaded.
 	n.finalizeBlock(3)
 	n.world.RunFor(time.Second)
-	readCount := r.ledger.state.database.GetStatistics().PageReads
+	readCount := r.ledger.state.GetStatistics().PageReads
 	for n.getSealedHeight() < n.chain.GetTip().Header.Height {
 		n.sealNext(nil)
 	}
 	n.world.RunFor(time.Second)
-	if statistics = r.ledger.state.database.GetStatistics(); statistics.PageReads != readCount || statistics.EntryCount != int64(n.trie.Len()) {
+	if statistics = r.ledger.state.GetStatistics(); statistics.PageReads != readCount || statistics.EntryCount != int64(n.trie.Len()) {
 		t.Errorf("statistics=%+v after the seals, expected %d reads and %d entries", statistics, readCount, n.trie.Len())
 	}
 }
@@ -87,8 +88,8 @@ func TestRepeatedRestartsKeepTheReplayBounded(t *testing.T) {
 		n.sealNext(nil)
 		n.world.RunFor(time.Second)
 		e.Restart()
-		missedBytes := e.primary.ledger.state.database.GetStatistics().MissedBytes
-		require.LessOrEqual(t, missedBytes, int64(2*cacheBytes/missDivisor), "MissedBytes in round %d", round)
+		missedBytes := e.primary.ledger.state.GetStatistics().MissedBytes
+		require.LessOrEqual(t, missedBytes, int64(2*cacheBytes/statesync.MissDivisor), "MissedBytes in round %d", round)
 	}
 	n.waitUntilCurrent(&e.primary.core)
 }
@@ -135,7 +136,7 @@ func TestCheckpointOfVersion1MigratesDespitePowerLosses(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, sweptWorkload, Config{})
 	e := n.executors[0]
-	store, middle := e.primary.ledger.state.writeBack.store.(*node.WitnessedStore).Store.(*storage.Memory), makeKey(sweptWorkload.keyCount/2)
+	store, middle := e.primary.ledger.checkpointer.Store().(*node.WitnessedStore).Store.(*storage.Memory), makeKey(sweptWorkload.keyCount/2)
 	var batch storage.Batch
 	batch.DeleteRange([]byte{0}, []byte{0xff})
 	// The halves are of different heights.
@@ -150,14 +151,14 @@ func TestCheckpointOfVersion1MigratesDespitePowerLosses(t *testing.T) {
 	e.Crash()
 	for writeCount, err := 0, errPowerLoss; err != nil; writeCount++ {
 		require.NoError(t, errors.Join(store.Apply(&batch), store.Sync()))
-		if _, err = migrateCheckpoint(&failingStore{store, writeCount}); err != nil && !errors.Is(err, errPowerLoss) {
+		if _, err = statesync.MigrateCheckpoint(&failingStore{store, writeCount}); err != nil && !errors.Is(err, errPowerLoss) {
 			t.Fatal(err)
 		}
 		store.SetWriteError(nil)
 		store.Crash(rand.New(rand.NewPCG(uint64(writeCount), 0)))
 		e.Restart()
 		n.waitUntilCurrent(&e.primary.core)
-		if latest := e.primary.ledger.checkpointer.latest; latest.BaseHeight != baseHeight || e.genesisLoadCount != 1 {
+		if latest := e.primary.ledger.checkpointer.GetManifest(); latest.BaseHeight != baseHeight || e.genesisLoadCount != 1 {
 			t.Fatalf("writeCount=%d: checkpoint=%+v and genesisLoadCount=%d, expected BaseHeight=%d and 1", writeCount, latest, e.genesisLoadCount, baseHeight)
 		}
 		require.NoError(t, store.Scan([]byte("p"), []byte("q"), func(key, _ []byte) bool {
@@ -173,14 +174,14 @@ func TestStateOutlivesItsArchive(t *testing.T) {
 	n := newNetwork(t, sweptWorkload, Config{State: StateConfig{CacheBytes: 200_000, CheckpointBytes: 1}})
 	e := n.executors[0]
 	n.runUntil("a checkpoint with newer pages", func() bool {
-		latest := e.primary.ledger.checkpointer.latest
+		latest := e.primary.ledger.checkpointer.GetManifest()
 		return latest.BaseHeight > 0 && latest.CompleteHeight > latest.BaseHeight
 	})
 	var batch storage.Batch
 	batch.DeleteRange([]byte{0}, []byte{0xff})
 	e.Crash()
 	require.NoError(t, errors.Join(e.primary.ledger.store.Records.Apply(&batch), e.primary.ledger.store.Records.Sync()))
-	if e.Restart(); n.world.Err() != nil || e.primary.ledger.state.isComplete() || e.genesisLoadCount != 1 {
+	if e.Restart(); n.world.Err() != nil || e.primary.ledger.state.IsComplete() || e.genesisLoadCount != 1 {
 		t.Fatalf("error=%v and genesisLoadCount=%d, expected a start from the incomplete checkpoint", n.world.Err(), e.genesisLoadCount)
 	}
 	n.checkBackfill(&e.primary.core)
@@ -195,7 +196,7 @@ func TestArchiveIsLostAfterAReplayWrotePages(t *testing.T) {
 	n.world.RunFor(time.Second)
 	n.template.State.CacheBytes = 200_000
 	e.Restart()
-	require.NoError(t, e.primary.ledger.state.writeBack.store.Sync())
+	require.NoError(t, e.primary.ledger.checkpointer.Store().Sync())
 	e.Crash()
 	e.RestoreStore("archive", nil)
 	e.Restart()

@@ -8,6 +8,7 @@ import (
 	"github.com/remint/remint/internal/ledger/archive"
 	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/follower"
+	"github.com/remint/remint/internal/ledger/statesync"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/node"
 )
@@ -42,8 +43,10 @@ type core struct {
 	remote   *archive.Bucket
 	archiver *archive.Archiver
 	// snapshots starts no sync before snapshotAllowedAt.
-	snapshots         *snapshotClient
+	snapshots         *statesync.Client
 	snapshotAllowedAt time.Time
+	// hasSealWaitStarted and hasSealWaitEnded are the state of the current epoch's wait in awaitEpochSeal.
+	hasSealWaitStarted, hasSealWaitEnded bool
 	// isReplayingSnapshot is true from the end of a snapshot until a commit is close to the network's height.
 	isReplayingSnapshot bool
 	// startHeight is the sealed height that the node had on disk.
@@ -59,7 +62,7 @@ func (c *core) open(env node.Env, config Config, advance func(), onBlock func(*p
 	if c.ledger, err = openLedger(cmp.Or(config.ProcessEnv, env), &config); err != nil {
 		return fmt.Errorf("open ledger: %w", err)
 	}
-	c.snapshots, c.startHeight = &snapshotClient{ledger: c.ledger}, c.ledger.getHeight()
+	c.snapshots, c.startHeight = statesync.NewClient(c.ledger.checkpointer, c.ledger.installSnapshot), c.ledger.getHeight()
 	if config.History.Archive != nil {
 		c.remote = archive.NewBucket(config.History.Archive, c.ledger.links)
 	}
@@ -74,7 +77,8 @@ func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block), onSlot f
 	c.ledger.ancestry.EnterEpoch(config.Committee)
 	c.ledger.ancestry.AddSealed(c.ledger.seal.Header)
 	c.window = newWindow(env, c.fetcher, config.Committee, c.ledger.getHeight(), advance)
-	c.snapshots.followEpoch(env, c.fetcher, config.Committee)
+	c.hasSealWaitStarted, c.hasSealWaitEnded = false, false
+	c.snapshots.FollowEpoch(env, c.fetcher, config.Committee)
 	c.records = &recordCursor{committee: config.Committee, ledger: c.ledger, nextHeight: c.ledger.getHeight() + 1}
 	archiveEnv := env
 	if c.remote != nil {
@@ -147,4 +151,4 @@ func (c *core) Follower() *follower.Follower { return c.follower }
 func (c *core) Fetcher() *fetch.Fetcher { return c.fetcher }
 
 // GetSeal returns the seal of the local sealed state. It is safe for concurrent use.
-func (c *core) GetSeal() protocol.Seal { return *c.ledger.state.seal.Load() }
+func (c *core) GetSeal() protocol.Seal { return c.ledger.state.GetSeal() }

@@ -4,10 +4,11 @@ import (
 	"testing"
 
 	"github.com/remint/remint/internal/ledger/fetch"
+	"github.com/remint/remint/internal/ledger/statesync"
 )
 
 // deletingWorkload is pagedWorkload with deletions.
-var deletingWorkload = workload{keyCount: 10 * pageLeafCount, transactionCount: 16, isDeleting: true}
+var deletingWorkload = workload{keyCount: 10 * statesync.PageLeafCount, transactionCount: 16, isDeleting: true}
 
 // The executor's old state has keys that the pages lack, and checkBackfill requires the sealed root.
 func TestSnapshotDeletesTheKeysThatItsPagesLack(t *testing.T) {
@@ -15,15 +16,19 @@ func TestSnapshotDeletesTheKeysThatItsPagesLack(t *testing.T) {
 	for name, interrupt := range map[string]func(*network, *testExecutor){
 		"uninterrupted": func(*network, *testExecutor) {},
 		"restarted": func(n *network, e *testExecutor) {
-			n.runUntil("stored pages", func() bool { return e.primary.ledger.checkpointer.latest.CompleteHeight > e.primary.GetSealedHeight() })
+			n.runUntil("stored pages", func() bool {
+				return e.primary.ledger.checkpointer.GetManifest().CompleteHeight > e.primary.GetSealedHeight()
+			})
 			e.Crash()
 			n.runBlocks(10)
 			e.Restart()
 		},
 		"abandoned": func(n *network, e *testExecutor) {
-			n.runUntil("some pages", func() bool { return e.primary.snapshots.current != nil && e.primary.snapshots.current.pageCount > 3 })
+			n.runUntil("some pages", func() bool {
+				return e.primary.snapshots.GetProgress() != nil && e.primary.snapshots.GetProgress().PageCount > 3
+			})
 			n.dropData(fetch.Page)
-			n.world.RunFor(2 * snapshotTimeout)
+			n.world.RunFor(2 * statesync.SnapshotTimeout)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -36,7 +41,7 @@ func TestSnapshotDeletesTheKeysThatItsPagesLack(t *testing.T) {
 			n.runEmptyBlocks(maxReadyLag)
 			e.Restart()
 			if interrupt(n, e); name != "abandoned" {
-				n.runUntil("a fetched checkpoint", func() bool { return e.primary.ledger.checkpointer.getSnapshotHeight() > 0 })
+				n.runUntil("a fetched checkpoint", func() bool { return e.primary.ledger.checkpointer.GetSnapshotHeight() > 0 })
 			}
 			n.checkBackfill(&e.primary.core)
 			n.runBlocks(5)

@@ -12,7 +12,7 @@
 //	BlockPart      executor to either         pushed before the seal, or requested
 //	PartName    either to executor         one part of a sealed block
 //	PartRefusal    executor to either         the part is absent or the sender is over its rate
-//	PageName    either to executor         the first entries of a key range
+//	statesync.PageName    either to executor         the first entries of a key range
 //	StatePage      executor to either         their range proof with a seal, or a refusal
 //	Holdings       either to either           the sealed heights that the sender has
 //	BlocksName  either to either           blocks for a backfill, also from the external archive

@@ -286,7 +286,7 @@ func (n *network) waitUntilCurrent(c *core) {
 	var err error
 	c.ledger.state.Read(func(trie *state.Trie) { sealed, err = state.BuildTrie(trie.EmitSections) })
 	require.NoError(n, err)
-	sealed.Update(listOldEntries(c.ledger.state.undoLog))
+	sealed.Update(c.ledger.state.ListUndoEntries())
 	if root := sealed.Root(); root != n.trie.Root() {
 		n.Fatalf("%s has sealed root %s, expected %s", c.env.Self(), root, n.trie.Root())
 	}

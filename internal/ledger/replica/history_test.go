@@ -52,8 +52,8 @@ func TestSnapshotStartsFromASealOfTheCurrentEpoch(t *testing.T) {
 					consensusNode.Env().Send(&protocol.ChainStatus{Tip: n.chain.GetTip().Header, Seal: seal}, c.env.Self())
 				}
 			})
-			require.True(t, n.world.RunUntil(func() bool { return c.snapshots.current != nil }, 2*time.Second))
-			require.Equal(t, seal.Header.Height, c.snapshots.current.record.Seal.Header.Height)
+			require.True(t, n.world.RunUntil(func() bool { return c.snapshots.GetProgress() != nil }, 2*time.Second))
+			require.Equal(t, seal.Header.Height, c.snapshots.GetProgress().BaseHeight)
 		})
 	}
 }
@@ -65,9 +65,9 @@ func TestSnapshotEndsWithoutASealOfTheCurrentEpoch(t *testing.T) {
 			for _, consensusNode := range n.chain.Nodes {
 				consensusNode.Crash()
 			}
-			require.True(t, n.world.RunUntil(func() bool { return c.snapshots.current != nil }, 6*time.Second))
+			require.True(t, n.world.RunUntil(func() bool { return c.snapshots.GetProgress() != nil }, 6*time.Second))
 			n.waitUntilCurrent(c)
-			require.True(t, c.ledger.state.isComplete())
+			require.True(t, c.ledger.state.IsComplete())
 		})
 	}
 }
@@ -94,7 +94,7 @@ func TestOneExecutorWithoutOldHeightsSufficesAfterAnEpoch(t *testing.T) {
 	}
 	n.world.RunFor(time.Minute)
 	for _, e := range lagging {
-		if height := e.primary.GetSealedHeight(); n.world.Err() != nil || height != n.getSealedHeight() || !e.primary.ledger.state.isComplete() {
+		if height := e.primary.GetSealedHeight(); n.world.Err() != nil || height != n.getSealedHeight() || !e.primary.ledger.state.IsComplete() {
 			t.Errorf("%s has sealed height %d and error=%v, expected a complete state at %d", e.ID(), height, n.world.Err(), n.getSealedHeight())
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/remint/remint/internal/ledger/archive"
 	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/ledger/statesync"
 	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/node"
@@ -26,7 +27,7 @@ type ledger struct {
 	store        *blockstore.Store
 	links        *archive.Links
 	ancestry     *ancestry.Store
-	checkpointer *checkpointer
+	checkpointer *statesync.Checkpointer
 	// seal is the latest seal whose commit has completed, and durableSeal the latest that is synced.
 	seal, durableSeal protocol.Seal
 	syncScheduled     bool
@@ -52,9 +53,15 @@ func openLedger(env node.Env, config *Config) (*ledger, error) {
 	if l.store, err = blockstore.Open(env, config.History.RetainedHeights, l.getHeight); err != nil {
 		return nil, err
 	}
-	if err := l.restoreState(config); err != nil {
+	var latest statesync.Base
+	l.checkpointer, latest, err = statesync.Restore(env, l.store, config.Committee, &config.State, config.Memory, statesync.Chain{
+		GetLatest:        func() statesync.Base { return statesync.Base{Seal: l.seal, OrderedTransactions: l.orderedTransactions} },
+		GetDurableHeight: func() uint64 { return l.durableSeal.Header.Height },
+	})
+	if err != nil {
 		return nil, err
 	}
+	l.state, l.seal, l.durableSeal, l.orderedTransactions = l.checkpointer.State(), latest.Seal, latest.Seal, latest.OrderedTransactions
 	if l.links, err = archive.LoadLinks(env, l.store); err != nil {
 		return nil, err
 	}
@@ -67,14 +74,11 @@ func openLedger(env node.Env, config *Config) (*ledger, error) {
 
 // installSnapshot makes the fetched pages the checkpoint, moves the ledger to the seal of record and
 // calls done. The manifest is the commit point: until then a restart resumes from the old height.
-func (l *ledger) installSnapshot(record snapshotRecord, done func()) {
+func (l *ledger) installSnapshot(record statesync.Base, done func()) {
 	baseHeight := record.Seal.Header.Height
 	l.store.SkipHeights(baseHeight, func() {
-		l.checkpointer.installSnapshot(&record, func() {
+		l.checkpointer.InstallSnapshot(&record, func() {
 			l.seal, l.durableSeal, l.orderedTransactions = record.Seal, record.Seal, record.OrderedTransactions
-			// The seal comes first, so that no reader pairs a complete trie with the old one.
-			l.state.seal.Store(&record.Seal)
-			l.state.completeHeight.Store(record.CompleteHeight)
 			l.sealedHeightGauge.Set(float64(baseHeight))
 			l.ancestry.AddSealed(record.Seal.Header)
 			done()
@@ -96,7 +100,7 @@ func (l *ledger) commitBlocks(blocks []*Sealed, isExecuted bool, done func()) {
 		}
 		seal = next
 	}
-	l.checkpointer.waitForSpace(func() { l.startCommit(blocks, seal, isExecuted, done) })
+	l.checkpointer.WaitForSpace(func() { l.startCommit(blocks, seal, isExecuted, done) })
 }
 
 func (l *ledger) startCommit(blocks []*Sealed, seal protocol.Seal, isExecuted bool, done func()) {
@@ -109,11 +113,11 @@ func (l *ledger) startCommit(blocks []*Sealed, seal protocol.Seal, isExecuted bo
 				byteCount, err = l.store.AppendBlocks(blocks)
 				l.ancestry.AddBlocks(listResults(blocks), &blocks[len(blocks)-1].Block.Block.Header.ChainState)
 			} else if !isExecuted {
-				entries = mergeWrites(blocks)
+				entries = statesync.MergeWrites(blocks)
 			}
 		})
 		if err == nil && !isExecuted {
-			err = l.state.applySealed(entries, seal)
+			err = l.state.ApplySealed(entries, seal)
 		}
 	}, func() {
 		if err != nil {
@@ -121,13 +125,13 @@ func (l *ledger) startCommit(blocks []*Sealed, seal protocol.Seal, isExecuted bo
 			return
 		}
 		if isExecuted {
-			l.state.confirmSeal(seal)
+			l.state.ConfirmSeal(seal)
 		}
 		l.seal, l.orderedTransactions = seal, blocks[len(blocks)-1].Block.Block.Header.OrderedTransactions
 		l.sealedHeightGauge.Set(float64(l.getHeight()))
 		l.store.AppendHeights(l.getHeight())
 		l.scheduleSync()
-		l.checkpointer.replayBytes += byteCount
+		l.checkpointer.AddReplayBytes(byteCount)
 		done()
 	})
 }

@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
 )
@@ -15,10 +14,6 @@ const (
 	maxPartBytes   = protocol.MaxSealedHeadBytes + partChunkCount*protocol.MaxChunkEffectsBytes
 	// streamLease is the time for which a StreamRequest holds.
 	streamLease = 3 * time.Second
-	// pageLeafCount is the number of leaves in a statePage, usually about 120 kB.
-	pageLeafCount = 4096
-	// maxPageProofBytes allows 64 bytes per leaf for its key, height and branch, and two paths.
-	maxPageProofBytes = pageLeafCount*(state.MaxValueBytes+64) + 16<<10
 )
 
 // countParts returns the number of parts of a block. A block without chunks has one.
@@ -79,31 +74,6 @@ func (m *BlockPart) Code(c *wire.Codec) {
 }
 
 func codeEffects(c *wire.Codec, encoding *[]byte) { c.Bytes(encoding, protocol.MaxChunkEffectsBytes) }
-
-// PageName names a fetch.Page: the statePage with the first entries of Keys, at a sealed height from MinHeight on.
-type PageName struct {
-	Keys      state.KeyRange
-	MinHeight uint64
-}
-
-// Code implements wire.Coder.
-func (m *PageName) Code(c *wire.Codec) {
-	m.Keys.Start.Code(c)
-	m.Keys.End.Code(c)
-	wire.Uint(c, &m.MinHeight)
-}
-
-// statePage is a range proof against the state root of seal.
-type statePage struct {
-	seal  protocol.Seal
-	proof []byte
-}
-
-// Code implements wire.Coder.
-func (p *statePage) Code(c *wire.Codec) {
-	p.seal.Code(c)
-	c.Bytes(&p.proof, maxPageProofBytes)
-}
 
 // SealName names a fetch.Seal, which is the encoded protocol.Seal of Height.
 type SealName struct{ Height uint64 }

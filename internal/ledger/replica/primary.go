@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/remint/remint/internal/ledger/statesync"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/wire/bitmap"
@@ -78,10 +79,10 @@ func OpenPrimary(env node.Env, config PrimaryConfig) (*Primary, error) {
 		catchUpCounter:  node.NewCounter(env, "remint_replica_catch_ups_total", "Times that the executor switched to sealed write sets."),
 		rollbackCounter: node.NewCounter(env, "remint_replica_rollbacks_total", "Times that unsealed results were discarded."),
 	}
-	var pages *snapshotServer
+	var pages *statesync.Server
 	onSealed := config.OnSealed
 	config.OnSealed = func(sealed *Sealed) {
-		pages.sendSealedPages(sealed.Block.Record.GetSeal())
+		pages.SendSealedPages(sealed.Block.Record.GetSeal())
 		if onSealed != nil {
 			onSealed(sealed)
 		}
@@ -91,7 +92,7 @@ func OpenPrimary(env node.Env, config PrimaryConfig) (*Primary, error) {
 	}
 	p.getUnsealed, p.streams = p.findUnsealed, newStreamServer(env)
 	p.serveConsensus()
-	pages = newSnapshotServer(env, p.server, p.ledger.state)
+	pages = statesync.NewServer(env, p.server, p.ledger.state)
 	return p, nil
 }
 
@@ -149,7 +150,7 @@ func (p *Primary) IsCatchingUp() bool { return p.catchUp != nil }
 
 // IsReady reports whether the chain is current and the latest result is close to its seal.
 func (p *Primary) IsReady() bool {
-	return p.follower.IsCurrent() && !p.IsCatchingUp() && p.GetLag() <= maxExecutionLag && p.ledger.state.isComplete()
+	return p.follower.IsCurrent() && !p.IsCatchingUp() && p.GetLag() <= maxExecutionLag && p.ledger.state.IsComplete()
 }
 
 // GetVoided returns the voided batches of height, which must exceed the local sealed height. They
@@ -166,7 +167,7 @@ func (p *Primary) GetVoided(height uint64) (voided bitmap.Bitmap, isKnown bool) 
 // advances State once and then calls FinishExecution.
 func (p *Primary) BeginExecution() bool {
 	isTrieBusy := p.isExecuting || p.update != noUpdate && p.update != committingExecuted
-	if isTrieBusy || p.IsCatchingUp() || !p.ledger.state.isComplete() || p.countValid() < len(p.unsealed) {
+	if isTrieBusy || p.IsCatchingUp() || !p.ledger.state.IsComplete() || p.countValid() < len(p.unsealed) {
 		return false
 	}
 	p.isExecuting = true
@@ -237,7 +238,7 @@ func (p *Primary) startWork() {
 		p.startCatchUp(p.config.Committee.GetBaseHeight())
 	} else if p.window.restoredHeight > p.GetHead().Height {
 		p.startCatchUp(p.window.restoredHeight)
-	} else if lag > maxExecutionLag && !p.isFallingBack() || !p.ledger.state.isComplete() {
+	} else if lag > maxExecutionLag && !p.isFallingBack() || !p.ledger.state.IsComplete() {
 		p.startCatchUp(0)
 	} else if p.IsCatchingUp() && lag <= rejoinLag && p.GetSealedHeight() >= p.catchUp.targetHeight {
 		p.catchUp.cancelTimer()
@@ -326,7 +327,7 @@ func (p *Primary) rollBack(keptCount int) {
 	p.update = rollingBack
 	p.callbacks.OnRollback(kept.Height)
 	var err error
-	p.env.Go(func() { err = p.ledger.state.rollBack(kept) }, func() {
+	p.env.Go(func() { err = p.ledger.state.RollBack(kept) }, func() {
 		if err != nil {
 			p.env.Fail(err)
 			return

@@ -1,12 +1,12 @@
 package replica
 
 import (
-	"errors"
 	"time"
 
 	"github.com/remint/remint/internal/ledger/chaincopy"
 	"github.com/remint/remint/internal/ledger/follower"
 	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/ledger/statesync"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
@@ -22,9 +22,6 @@ const (
 	// consumerRetryDelay is the time after which a busy consumer is asked again.
 	consumerRetryDelay = 5 * time.Millisecond
 )
-
-// ErrIncomplete reports that a snapshot is being applied, so that there is no state to read.
-var ErrIncomplete = errors.New("the state is being synchronized from a snapshot")
 
 // Config configures a Replica or a Primary. Callbacks run on the loop, and nil ones are skipped.
 type Config struct {
@@ -104,7 +101,7 @@ func (r *Replica) EnterEpoch(env node.Env, committee *protocol.Committee) {
 func (r *Replica) prefetchPart(height uint64, part *checkedPart) {
 	if l := r.ledger; !l.state.IsResident() && r.prefetchJobCount < maxPrefetchJobs && height <= l.getHeight()+2*maxAssembledLead {
 		r.prefetchJobCount++
-		l.env.Go(func() { l.state.Prefetch(ListWrittenKeys(part.effects)) }, func() { r.prefetchJobCount-- })
+		l.env.Go(func() { l.state.Prefetch(statesync.ListWrittenKeys(part.effects)) }, func() { r.prefetchJobCount-- })
 	}
 }
 
@@ -119,21 +116,7 @@ func (r *Replica) startStream() {
 
 // IsReady reports whether the replica has caught up with the network and is still close to it.
 func (r *Replica) IsReady() bool {
-	return r.hasReadyHeight && r.follower.IsCurrent() && r.ledger.getHeight() >= r.readyHeight && r.ledger.state.isComplete()
-}
-
-// ReadSealed calls read with the sealed state and its seal, under a read lock that delays the next
-// height, or returns ErrIncomplete. It first loads the keys that read will access. It is safe for concurrent use.
-func (r *Replica) ReadSealed(keys []state.Key, read func(trie *state.Trie, seal *protocol.Seal)) error {
-	err := ErrIncomplete
-	r.ledger.state.Prefetch(keys)
-	r.ledger.state.Read(func(trie *state.Trie) {
-		if r.ledger.state.isComplete() {
-			err = nil
-			read(trie, r.ledger.state.seal.Load())
-		}
-	})
-	return err
+	return r.hasReadyHeight && r.follower.IsCurrent() && r.ledger.getHeight() >= r.readyHeight && r.ledger.state.IsComplete()
 }
 
 func (r *Replica) advanceReplica() {
@@ -191,4 +174,16 @@ func (r *Replica) updateBlockRange() {
 		r.nextBlockHeight = max(tipHeight, 1)
 	}
 	r.follower.SetBlockRange(r.nextBlockHeight, r.nextBlockHeight+maxReadyLag)
+}
+
+// ReadSealed calls read with the sealed state and its seal, under a read lock that delays the next
+// height, or returns ErrIncomplete. It first loads the keys that read will access. It is safe for concurrent use.
+func (r *Replica) ReadSealed(keys []state.Key, read func(trie *state.Trie, seal *protocol.Seal)) error {
+	return r.ledger.state.ReadSealed(keys, read)
+}
+
+// ListEntries returns the first limit entries of the sealed state from start on, or ErrIncomplete. It is
+// safe for concurrent use.
+func (r *Replica) ListEntries(start state.Key, limit int) ([]state.Entry, error) {
+	return r.ledger.state.ListEntries(start, limit)
 }

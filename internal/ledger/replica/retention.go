@@ -26,7 +26,7 @@ type HistoryConfig struct {
 
 // getPruneHeight returns the highest height below the retention floor that a restart does not replay.
 func (l *ledger) getPruneHeight() uint64 {
-	return min(l.store.GetRetentionFloor()-1, l.checkpointer.latest.BaseHeight)
+	return min(l.store.GetRetentionFloor()-1, l.checkpointer.GetManifest().BaseHeight)
 }
 
 // pruneStore deletes the heights up to the prune height, unless an archiver does that. A gateway stops at the first

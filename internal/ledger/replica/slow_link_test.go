@@ -10,6 +10,7 @@ import (
 	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/ledger/statesync"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/long"
@@ -129,19 +130,19 @@ func TestTricklingExecutorDoesNotHoldABackfill(t *testing.T) {
 }
 
 func TestSnapshotEndsOnASlowLink(t *testing.T) {
-	// At the lower rate, the least number of pages in flight outlasts pageTimeout.
+	// At the lower rate, the least number of pages in flight outlasts statesync.PageTimeout.
 	for bitsPerSecond, maxOverhead := range map[int]float64{2_000_000: 1.3, 500_000: 2} {
 		t.Run(fmt.Sprint(bitsPerSecond), func(t *testing.T) {
 			t.Parallel()
 			config := Config{History: HistoryConfig{PrefersSnapshot: true}}
-			n := newNetwork(t, workload{keyCount: 60 * pageLeafCount, transactionCount: 16}, config)
+			n := newNetwork(t, workload{keyCount: 60 * statesync.PageLeafCount, transactionCount: 16}, config)
 			n.runEmptyBlocks(maxReadyLag + 1)
 			byteCount := n.limitBandwidth(peer.ID{Role: peer.Gateway}, bitsPerSecond)
 			r := n.addGateway(0).replica
-			require.True(t, n.world.RunUntil(func() bool { return r.snapshots.current != nil }, time.Minute))
-			s := r.snapshots.current
-			require.True(t, n.world.RunUntil(func() bool { return r.snapshots.current == nil }, 20*time.Minute))
-			require.Equal(t, n.trie.Len(), s.entryCount, "the snapshot was abandoned")
+			require.True(t, n.world.RunUntil(func() bool { return r.snapshots.GetProgress() != nil }, time.Minute))
+			s := r.snapshots.GetProgress()
+			require.True(t, n.world.RunUntil(func() bool { return r.snapshots.GetProgress() == nil }, 20*time.Minute))
+			require.Equal(t, n.trie.Len(), s.EntryCount, "the snapshot was abandoned")
 			n.waitUntilCurrent(&r.core)
 			stateBytes := len(n.trie.ProveRange(state.KeyRange{}, n.trie.Len()))
 			require.Less(t, float64(*byteCount)/float64(stateBytes), maxOverhead)

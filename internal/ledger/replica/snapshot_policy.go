@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/remint/remint/internal/ledger/statesync"
 	"github.com/remint/remint/internal/protocol/peer"
 )
 
@@ -26,7 +27,7 @@ const (
 func (c *core) isSnapshotCheaper(heightCount uint64) bool {
 	tipCount := c.follower.GetTip().OrderedTransactions
 	transactionCount := time.Duration(tipCount - min(tipCount, c.ledger.orderedTransactions))
-	entryCount := time.Duration(c.ledger.state.countEntries()) + transactionCount
+	entryCount := time.Duration(c.ledger.state.GetStatistics().EntryCount) + transactionCount
 	return transactionCount*replayTransactionCost+time.Duration(heightCount)*replayHeightCost >
 		entryCount*snapshotEntryCost+defaultSnapshotOverhead
 }
@@ -55,7 +56,7 @@ func (c *core) isSnapshotDue(baseHeight uint64) bool {
 	if c.isNextHeightPruned() {
 		return true
 	}
-	return baseHeight > height+maxReadyLag && (c.ledger.state.isComplete() || c.ledger.checkpointer.hasPartialSnapshot()) &&
+	return baseHeight > height+maxReadyLag && (c.ledger.state.IsComplete() || c.ledger.checkpointer.HasPartialSnapshot()) &&
 		(c.config.History.PrefersSnapshot && height == c.startHeight || c.isSnapshotCheaper(baseHeight-height))
 }
 
@@ -70,14 +71,13 @@ func (c *core) pullParts(isNeeded bool) {
 // the previous epoch, from which the node would replay the whole current one. The wait is bounded, because the first seal of the
 // epoch may need this node.
 func (c *core) awaitEpochSeal(baseHeight uint64) bool {
-	s := c.snapshots
-	if baseHeight > c.config.Committee.GetBaseHeight() || s.hasSealWaitEnded {
+	if baseHeight > c.config.Committee.GetBaseHeight() || c.hasSealWaitEnded {
 		return false
 	}
-	if !s.hasSealWaitStarted {
-		s.hasSealWaitStarted = true
+	if !c.hasSealWaitStarted {
+		c.hasSealWaitStarted = true
 		c.env.After(epochSealTimeout, func() {
-			s.hasSealWaitEnded = true
+			c.hasSealWaitEnded = true
 			c.advance()
 		})
 	}
@@ -87,7 +87,7 @@ func (c *core) awaitEpochSeal(baseHeight uint64) bool {
 // startSnapshot reports whether a snapshot is due, in place of a commit, and starts its sync unless
 // it awaits a seal. The state must have no unsealed writes.
 func (c *core) startSnapshot() bool {
-	base := snapshotRecord{Seal: c.follower.GetLatestSeal(), OrderedTransactions: c.follower.GetTip().OrderedTransactions}
+	base := statesync.Base{Seal: c.follower.GetLatestSeal(), OrderedTransactions: c.follower.GetTip().OrderedTransactions}
 	if !c.isSnapshotDue(base.Seal.Header.Height) {
 		return false
 	}
@@ -96,7 +96,7 @@ func (c *core) startSnapshot() bool {
 	}
 	c.update = syncingSnapshot
 	previousHeight := c.ledger.getHeight()
-	c.snapshots.startSync(base, func(isInstalled bool) {
+	c.snapshots.StartSync(base, func(isInstalled bool) {
 		if isInstalled {
 			c.isReplayingSnapshot = true
 		} else {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/ledger/statesync"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
@@ -16,7 +17,7 @@ import (
 )
 
 // pagedWorkload has a state of several pages, each of which changes every few heights.
-var pagedWorkload = workload{keyCount: 10 * pageLeafCount, transactionCount: 16}
+var pagedWorkload = workload{keyCount: 10 * statesync.PageLeafCount, transactionCount: 16}
 
 // snapshotConfig makes any lag above maxReadyLag worth a snapshot. Its cache holds a tenth of the state.
 var snapshotConfig = Config{State: StateConfig{CacheBytes: 300_000}, History: HistoryConfig{PrefersSnapshot: true}}
@@ -47,7 +48,7 @@ func (n *network) checkBackfill(c *core) {
 	n.Helper()
 	sealedHeight := n.getSealedHeight()
 	n.runUntil("a complete archive", func() bool {
-		return c.ledger.getHeight() >= sealedHeight && c.GetFirstHeight() == 1 && c.ledger.state.isComplete()
+		return c.ledger.getHeight() >= sealedHeight && c.GetFirstHeight() == 1 && c.ledger.state.IsComplete()
 	})
 	n.waitUntilCurrent(c)
 	n.checkArchive(c)
@@ -61,13 +62,13 @@ func TestGatewaySyncsASnapshotPastFaultyExecutorsAndBackfills(t *testing.T) {
 	// Executor 0 proves another range, executor 1 pairs a false state with a forged seal, and three
 	// consensus nodes drop the evidence of old heights.
 	for index, e := range n.executors[:2] {
-		fetchtest.Serve(e.Env(), e.primary.server, fetch.Page, func(request *PageName, done func(fetch.Result)) {
+		fetchtest.Serve(e.Env(), e.primary.server, fetch.Page, func(request *statesync.PageName, done func(fetch.Result)) {
 			seal, trie := n.chain.GetSeal(), n.trie
 			if index == 1 {
 				trie = state.NewTrie()
 				seal.Header.StateRoot = trie.Root()
 			}
-			done(fetch.Result{Data: wire.Encode(&statePage{seal: seal, proof: trie.ProveRange(request.Keys, 10)})})
+			done(fetch.Result{Data: wire.Encode(&statesync.Page{Seal: seal, Proof: trie.ProveRange(request.Keys, 10)})})
 		})
 	}
 	n.chain.AlterRecord = func(sender peer.ID, record protocol.SealRecord) protocol.SealRecord {
@@ -79,7 +80,7 @@ func TestGatewaySyncsASnapshotPastFaultyExecutorsAndBackfills(t *testing.T) {
 	n.world.SetNetwork(simulation.Network{Delay: 20 * time.Millisecond, Jitter: 20 * time.Millisecond, DuplicationRate: 0.1})
 	g := n.addGateway(0)
 	r := g.replica
-	n.runUntil("a snapshot in progress", func() bool { return r.snapshots.current != nil })
+	n.runUntil("a snapshot in progress", func() bool { return r.snapshots.GetProgress() != nil })
 	if err := r.ReadSealed(nil, nil); !errors.Is(err, ErrIncomplete) || r.IsReady() {
 		t.Fatalf("ReadSealed has error %v and IsReady=%t during a snapshot, expected ErrIncomplete and false", err, r.IsReady())
 	}
@@ -101,10 +102,12 @@ func TestGatewaySyncsASnapshotPastFaultyExecutorsAndBackfills(t *testing.T) {
 func TestExecutorRestartsAtEachStageOfASnapshot(t *testing.T) {
 	t.Parallel()
 	for name, isAtStage := range map[string]func(*Primary) bool{
-		"fetching":        func(p *Primary) bool { return p.snapshots.current != nil && p.snapshots.current.pageCount > 2 },
-		"partly stored":   func(p *Primary) bool { return p.ledger.checkpointer.latest.CompleteHeight > p.GetSealedHeight() },
+		"fetching": func(p *Primary) bool {
+			return p.snapshots.GetProgress() != nil && p.snapshots.GetProgress().PageCount > 2
+		},
+		"partly stored":   func(p *Primary) bool { return p.ledger.checkpointer.GetManifest().CompleteHeight > p.GetSealedHeight() },
 		"before manifest": func(p *Primary) bool { return p.GetFirstHeight() > 1 },
-		"before replay":   func(p *Primary) bool { return p.ledger.checkpointer.getSnapshotHeight() > 0 },
+		"before replay":   func(p *Primary) bool { return p.ledger.checkpointer.GetSnapshotHeight() > 0 },
 		"backfilling":     func(p *Primary) bool { return p.GetFirstHeight() > 1 && p.GetFirstHeight() < maxReadyLag },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -119,7 +122,7 @@ func TestExecutorRestartsAtEachStageOfASnapshot(t *testing.T) {
 			e.Restart()
 			n.runUntil("the stage", func() bool { return isAtStage(e.primary) })
 			e.Restart()
-			n.runUntil("a fetched checkpoint", func() bool { return e.primary.ledger.checkpointer.getSnapshotHeight() > 0 })
+			n.runUntil("a fetched checkpoint", func() bool { return e.primary.ledger.checkpointer.GetSnapshotHeight() > 0 })
 			n.checkBackfill(&e.primary.core)
 			executionCount := e.executionCount
 			if n.runBlocks(5); e.executionCount == executionCount || e.conflictCount > 0 {
@@ -137,12 +140,12 @@ func TestAbandonedSnapshotContinuesByReplay(t *testing.T) {
 	n.runBlocks(10)
 	n.runEmptyBlocks(maxReadyLag)
 	r := n.addGateway(0).replica
-	n.runUntil("two stored pages", func() bool { return r.snapshots.current != nil && r.snapshots.current.pageCount >= 2 })
+	n.runUntil("two stored pages", func() bool { return r.snapshots.GetProgress() != nil && r.snapshots.GetProgress().PageCount >= 2 })
 	n.dropData(fetch.Page)
-	n.world.RunFor(snapshotTimeout)
+	n.world.RunFor(statesync.SnapshotTimeout)
 	n.runUntil("readiness", r.IsReady)
 	n.checkBackfill(&r.core)
-	if height := r.ledger.checkpointer.getSnapshotHeight(); height != 0 {
+	if height := r.ledger.checkpointer.GetSnapshotHeight(); height != 0 {
 		t.Errorf("the checkpoint has a snapshot of height %d, expected none", height)
 	}
 }
@@ -172,9 +175,9 @@ func TestPrunedHeightsAreReportedAndReplacedByASnapshot(t *testing.T) {
 // FuzzStatePage checks that no bytes cause a panic, and that only genuine entries are accepted.
 func FuzzStatePage(f *testing.F) {
 	n := newNetwork(f, smallWorkload, Config{})
-	f.Add(wire.Encode(&statePage{seal: n.chain.GetSeal(), proof: n.trie.ProveRange(state.KeyRange{}, pageLeafCount)}))
+	f.Add(wire.Encode(&statesync.Page{Seal: n.chain.GetSeal(), Proof: n.trie.ProveRange(state.KeyRange{}, statesync.PageLeafCount)}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		page, err := checkPage(n.chain.Committee, data, &PageName{})
+		page, err := statesync.CheckPage(n.chain.Committee, data, &statesync.PageName{})
 		if err == nil && len(page.Entries) != n.trie.Len() {
 			t.Fatalf("accepted %d entries, expected %d", len(page.Entries), n.trie.Len())
 		}
@@ -188,14 +191,14 @@ func TestFaultyExecutorDoesNotExcludePageRequests(t *testing.T) {
 	n.finalizeBlock(1)
 	n.world.RunFor(time.Second)
 	server, faulty, requester := n.executors[0].ID(), n.executors[1].Env(), n.executors[2].Env()
-	for range 6 * maxOpenPages {
-		fetchtest.SendRequest(faulty, server, fetch.Page, &PageName{Keys: state.KeyRange{End: makeKey(1)}})
+	for range 6 * statesync.MaxOpenPages {
+		fetchtest.SendRequest(faulty, server, fetch.Page, &statesync.PageName{Keys: state.KeyRange{End: makeKey(1)}})
 	}
 	n.world.RunFor(time.Second)
 	hasPage := false
 	node.Handle(requester, func(peer.ID, *fetch.Fragment) { hasPage = true }, peer.Executor)
 	node.Handle(requester, func(peer.ID, *fetch.Refusal) { t.Error("the request was refused") }, peer.Executor)
-	fetchtest.SendRequest(requester, server, fetch.Page, &PageName{})
+	fetchtest.SendRequest(requester, server, fetch.Page, &statesync.PageName{})
 	n.world.RunFor(100 * time.Millisecond)
 	n.sealNext(nil)
 	n.runUntil("a page", func() bool { return hasPage })

@@ -14,8 +14,8 @@ import (
 
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/ledger/execution"
-	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/ledger/statesync"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
@@ -33,12 +33,12 @@ const accountsPerChunkFetch = 10_000
 // advanceState applies height to database. For a sampled height it also builds the state proofs, so that
 // signatures and contract work, which are most of the cost, need not wait for earlier heights.
 func advanceState(committee *protocol.Committee, database *state.Database, height *linkedHeight) (err error) {
-	database.Prefetch(replica.ListWrittenKeys(height.block.Effects))
+	database.Prefetch(statesync.ListWrittenKeys(height.block.Effects))
 	database.Write(func(trie *state.Trie) {
 		if height.isSampled {
 			height.chunkData = execution.BuildChunkData(market.Application{}, committee, trie, &height.parent, height.block)
 		} else {
-			err = replica.ApplyWrites(trie, height.block)
+			err = statesync.ApplyWrites(trie, height.block)
 		}
 	})
 	return err

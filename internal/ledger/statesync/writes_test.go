@@ -1,6 +1,7 @@
-package replica
+package statesync
 
 import (
+	"encoding/binary"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -12,7 +13,7 @@ import (
 )
 
 // makeRandomBlocks returns one-chunk blocks, and the last height that writes each key.
-func makeRandomBlocks(blockCount, writeCount, keyCount int) (blocks []*Sealed, lastHeights map[state.Key]uint64) {
+func makeRandomBlocks(blockCount, writeCount, keyCount int) (blocks []*blockstore.Sealed, lastHeights map[state.Key]uint64) {
 	random, lastHeights := rand.New(rand.NewPCG(1, uint64(blockCount))), map[state.Key]uint64{}
 	for height := range uint64(blockCount) {
 		keys := map[state.Key]uint64{}
@@ -25,7 +26,7 @@ func makeRandomBlocks(blockCount, writeCount, keyCount int) (blocks []*Sealed, l
 			effects.Writes = append(effects.Writes, protocol.Write{Key: key, Value: []byte{1}})
 		}
 		block := &protocol.SealedBlock{Block: protocol.Block{Header: protocol.BlockHeader{Height: height}}, Effects: []protocol.ChunkEffects{effects}}
-		blocks = append(blocks, &Sealed{Block: block})
+		blocks = append(blocks, &blockstore.Sealed{Block: block})
 	}
 	return blocks, lastHeights
 }
@@ -33,7 +34,7 @@ func makeRandomBlocks(blockCount, writeCount, keyCount int) (blocks []*Sealed, l
 func TestMergeKeepsTheLastWriteOfEachKey(t *testing.T) {
 	for blockCount := range 20 {
 		blocks, lastHeights := makeRandomBlocks(blockCount, 10, 40)
-		entries := mergeWrites(blocks)
+		entries := MergeWrites(blocks)
 		if !slices.EqualFunc(entries, slices.SortedFunc(maps.Keys(lastHeights), state.CompareKeys), func(entry state.Entry, key state.Key) bool {
 			return entry.Key == key && entry.Leaf.Height == lastHeights[key]
 		}) {
@@ -46,7 +47,7 @@ func TestMergeKeepsTheLastWriteOfEachKey(t *testing.T) {
 func BenchmarkMergeWrites(b *testing.B) {
 	blocks, _ := makeRandomBlocks(blockstore.MaxGroupChunks, 465, 12_000_000)
 	for b.Loop() {
-		mergeWrites(blocks)
+		MergeWrites(blocks)
 	}
 }
 
@@ -56,4 +57,9 @@ func TestUnorderedWritesAreAnError(t *testing.T) {
 	if err := ApplyWrites(state.NewTrie(), blocks[0].Block); err == nil {
 		t.Error("ApplyWrites accepted descending keys, expected an error")
 	}
+}
+
+func makeKey(number int) (key state.Key) {
+	binary.BigEndian.PutUint64(key[1:], uint64(number))
+	return key
 }

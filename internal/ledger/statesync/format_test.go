@@ -1,4 +1,4 @@
-package replica
+package statesync
 
 import (
 	"bytes"
@@ -38,11 +38,11 @@ func TestPinnedRecordsLoad(t *testing.T) {
 	}
 
 	header := protocol.ResultHeader{Height: 7, Parent: protocol.Hash{0x11}, BlockID: protocol.Hash{0x22}, TimeMs: 9, StateRoot: protocol.Hash{0x33}, ChunksRoot: protocol.Hash{0x44}}
-	expectedRecord := snapshotRecord{Seal: protocol.Seal{Header: header, Signature: bls.Signature{0x55}}, CompleteHeight: 8, OrderedTransactions: 10}
-	expected := manifest{BaseHeight: 7, CompleteHeight: 8, Base: &expectedRecord}
-	_, err := migrateCheckpoint(store)
+	expectedRecord := Base{Seal: protocol.Seal{Header: header, Signature: bls.Signature{0x55}}, CompleteHeight: 8, OrderedTransactions: 10}
+	expected := Manifest{BaseHeight: 7, CompleteHeight: 8, Base: &expectedRecord}
+	_, err := MigrateCheckpoint(store)
 	require.NoError(t, err)
-	var migrated, pinned manifest
+	var migrated, pinned Manifest
 	_, err = storage.LoadRecord(store, manifestTable, &migrated)
 	require.NoError(t, errors.Join(err, wire.Decode(append(decodeHex("02", "07", "08", "01"), batch.Operations[2].Value...), &pinned)))
 	if !reflect.DeepEqual(migrated, expected) || !reflect.DeepEqual(pinned, expected) {

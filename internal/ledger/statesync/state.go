@@ -1,4 +1,4 @@
-package replica
+package statesync
 
 import (
 	"fmt"
@@ -6,13 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 )
-
-// unknownHeight exceeds every height.
-const unknownHeight = blockstore.MaxHeight
 
 // cacheBytesPerCapturedPage makes the captures of a tiny cache, which only tests have, correspondingly small.
 const cacheBytesPerCapturedPage = 64 << 10
@@ -30,12 +26,14 @@ type State struct {
 	undoLog [][]protocol.ChunkEffects
 
 	// completeHeight is the sealed height from which the trie is a state. Below it, the trie holds
-	// snapshot pages of several heights. It is unknownHeight while pages are being fetched.
+	// snapshot pages of several heights. It is blockstore.MaxHeight while pages are being fetched.
 	completeHeight atomic.Uint64
 	// snapshotHeight is the highest height of any snapshot page in the trie. The lock of database guards it.
 	snapshotHeight uint64
 	// reversal is nil unless the trie lacks the unsealed writes for the moment. The lock of database guards it.
 	reversal *reversal
+	// reversalCount counts the reversals.
+	reversalCount atomic.Int64
 }
 
 // newState returns the state of the checkpoint of w, which has no seal until finishReplay.
@@ -45,7 +43,7 @@ func newState(w *writeBack) *State {
 	return s
 }
 
-// replayEntries writes entries of the durable archive up to height, before finishReplay.
+// replayEntries writes entries of the durable block store up to height, before finishReplay.
 func (s *State) replayEntries(entries []state.Entry, height uint64) error {
 	if err := s.writeBack.raiseCompleteHeight(height); err != nil {
 		return err
@@ -64,16 +62,15 @@ func (s *State) replayEntries(entries []state.Entry, height uint64) error {
 // finishReplay sets the seal, and checks the root unless snapshot pages are newer.
 func (s *State) finishReplay(seal protocol.Seal) error {
 	s.seal.Store(&seal)
-	if !s.isComplete() {
+	if !s.IsComplete() {
 		return nil
 	}
 	s.database.FinishRecovery()
 	return checkDatabaseRoot(s.database, &seal.Header)
 }
 
-func (s *State) isComplete() bool { return s.seal.Load().Header.Height >= s.completeHeight.Load() }
-
-func (s *State) countEntries() int64 { return s.database.GetStatistics().EntryCount }
+// IsComplete reports whether the trie is a state, and not a mix of snapshot pages.
+func (s *State) IsComplete() bool { return s.seal.Load().Header.Height >= s.completeHeight.Load() }
 
 // IsResident reports whether the whole state is in memory, so that Prefetch is unnecessary.
 func (s *State) IsResident() bool { return s.database.IsResident() }
@@ -100,8 +97,8 @@ func (s *State) Advance(advance func(*state.Trie) *protocol.ExecutedBlock) {
 	})
 }
 
-// confirmSeal raises the seal to a height whose writes the trie already has.
-func (s *State) confirmSeal(seal protocol.Seal) {
+// ConfirmSeal raises the seal to a height whose writes the trie already has.
+func (s *State) ConfirmSeal(seal protocol.Seal) {
 	s.undoMutex.Lock()
 	defer s.undoMutex.Unlock()
 	s.undoLog = slices.Clone(s.undoLog[seal.Header.Height-s.seal.Load().Header.Height:])
@@ -119,9 +116,9 @@ func (s *State) updateTrie(entries []state.Entry, finish func(*state.Trie)) {
 	})
 }
 
-// applySealed writes entries, the net change from the sealed height to seal. The undo log must be
+// ApplySealed writes entries, the net change from the sealed height to seal. The undo log must be
 // empty.
-func (s *State) applySealed(entries []state.Entry, seal protocol.Seal) (err error) {
+func (s *State) ApplySealed(entries []state.Entry, seal protocol.Seal) (err error) {
 	isComplete := seal.Header.Height >= s.completeHeight.Load()
 	s.updateTrie(entries, func(trie *state.Trie) {
 		if isComplete {
@@ -150,16 +147,18 @@ func (s *State) applyPage(page *state.RangePage, height uint64) {
 	s.updateTrie(slices.DeleteFunc(slices.Clone(page.Entries), isUnchanged), raiseHeight)
 	for keys, hasMore := page.Keys.SelectDeletable(); hasMore; {
 		var deletions []state.Entry
-		s.database.PrefetchRange(keys, pageLeafCount)
-		s.Read(func(trie *state.Trie) { deletions, keys, hasMore = trie.ListDeletions(keys, page.Entries, pageLeafCount) })
+		s.database.PrefetchRange(keys, PageLeafCount)
+		s.Read(func(trie *state.Trie) {
+			deletions, keys, hasMore = trie.ListDeletions(keys, page.Entries, PageLeafCount)
+		})
 		s.updateTrie(deletions, raiseHeight)
 	}
 }
 
 // proveRange returns the proof of a page of the latest trie, and the root that it is against.
 func (s *State) proveRange(keys state.KeyRange) (proof []byte, root protocol.Hash) {
-	s.database.PrefetchRange(keys, pageLeafCount)
-	s.Read(func(trie *state.Trie) { proof, root = trie.ProveRange(keys, pageLeafCount), trie.Root() })
+	s.database.PrefetchRange(keys, PageLeafCount)
+	s.Read(func(trie *state.Trie) { proof, root = trie.ProveRange(keys, PageLeafCount), trie.Root() })
 	return proof, root
 }
 
@@ -177,8 +176,8 @@ func (s *State) ExecuteSibling(latest *protocol.ExecutedBlock, execute func(*sta
 	return result
 }
 
-// rollBack reverses the writes above the result with header, which is at least the sealed height.
-func (s *State) rollBack(header *protocol.ResultHeader) (err error) {
+// RollBack reverses the writes above the result with header, which is at least the sealed height.
+func (s *State) RollBack(header *protocol.ResultHeader) (err error) {
 	s.writeLatest(func(trie *state.Trie) {
 		s.undoMutex.Lock()
 		keptCount := header.Height - s.seal.Load().Header.Height

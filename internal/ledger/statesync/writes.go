@@ -1,9 +1,10 @@
-package replica
+package statesync
 
 import (
 	"fmt"
 	"slices"
 
+	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
@@ -19,7 +20,7 @@ func ApplyWrites(trie *state.Trie, block *protocol.SealedBlock) error {
 			}
 		}
 	}
-	trie.Update(mergeWrites([]*Sealed{{Block: block}}))
+	trie.Update(MergeWrites([]*blockstore.Sealed{{Block: block}}))
 	return checkRoot(trie, &block.Record.Approved.Result.Header)
 }
 
@@ -42,9 +43,9 @@ func listKeys(entries []state.Entry) []state.Key {
 	return keys
 }
 
-// mergeWrites returns the net change of consecutive blocks. One trie update for all of them hashes
+// MergeWrites returns the net change of consecutive blocks. One trie update for all of them hashes
 // each shared branch once.
-func mergeWrites(blocks []*Sealed) []state.Entry {
+func MergeWrites(blocks []*blockstore.Sealed) []state.Entry {
 	var runs [][]state.Entry
 	for _, sealed := range blocks {
 		for index := range sealed.Block.Effects {

@@ -1,4 +1,4 @@
-package replica
+package statesync
 
 import (
 	"errors"
@@ -18,15 +18,15 @@ const (
 	snapshotTable = 's'
 )
 
-// migrateCheckpoint converts a checkpoint of version 1, if store has one, and reports whether it did. One
+// MigrateCheckpoint converts a checkpoint of version 1, if store has one, and reports whether it did. One
 // batch replaces the manifest and deletes the lists, so after an earlier crash it starts over.
-func migrateCheckpoint(store storage.Store) (isMigrated bool, err error) {
+func MigrateCheckpoint(store storage.Store) (isMigrated bool, err error) {
 	data, _, err := store.Get(storage.MakeKey(manifestTable))
 	if err != nil || len(data) == 0 || data[0] != 1 {
 		return false, err
 	}
 	var generation uint64
-	next := manifest{Base: new(snapshotRecord)}
+	next := Manifest{Base: new(Base)}
 	hasSnapshot, err := storage.LoadRecord(store, snapshotTable, next.Base)
 	if err = errors.Join(err, wire.Decode(data[1:], wire.Func(func(c *wire.Codec) {
 		wire.Uint(c, &generation)
@@ -45,7 +45,7 @@ func migrateCheckpoint(store storage.Store) (isMigrated bool, err error) {
 
 // storeFirstManifest commits an import. It also deletes the records of version 1, of which an unfinished
 // checkpoint may have left some without a manifest.
-func storeFirstManifest(store storage.Store, first *manifest) error {
+func storeFirstManifest(store storage.Store, first *Manifest) error {
 	var batch storage.Batch
 	first.addTo(&batch)
 	batch.Delete(storage.MakeKey(snapshotTable))

@@ -1,4 +1,4 @@
-package replica
+package statesync
 
 import (
 	"slices"
@@ -22,11 +22,11 @@ type queuedWrite struct {
 	// height is that of the captured trie, and snapshotHeight the highest of its snapshot pages.
 	height, snapshotHeight uint64
 	// base is set if changes end a sweep.
-	base *snapshotRecord
+	base *Base
 }
 
 // writeBack stores the changed pages of a State. The trie includes unsealed writes, so captured changes wait
-// until the archive durably holds their height. The store therefore has only writes that a restart replays.
+// until the block store durably holds their height. The store therefore has only writes that a restart replays.
 type writeBack struct {
 	database *state.Database
 	store    storage.Store
@@ -37,8 +37,8 @@ type writeBack struct {
 
 	// The remaining fields belong to one job at a time. A sweep is one pass over the changed pages, after
 	// which a restart replays only the heights above sweepBase. That is nil between sweeps.
-	sweepBase     *snapshotRecord
-	manifest      manifest
+	sweepBase     *Base
+	manifest      Manifest
 	unsyncedBytes int
 	// sweepMissedBytes is the database's MissedBytes when the last sweep began. It is 0 after a restart, because
 	// another restart would repeat the misses of the replay.

@@ -1,4 +1,4 @@
-package replica
+package statesync
 
 import (
 	"github.com/remint/remint/internal/ledger/state"
@@ -38,14 +38,14 @@ func (s *State) tryReadLatest(read func(*state.Trie)) (isRead bool) {
 	return isRead
 }
 
-// proveSealedRanges returns the proof of a page for each of ranges, against seal. That is nil if the state is incomplete.
-func (s *State) proveSealedRanges(ranges []state.KeyRange) (proofs [][]byte, seal *protocol.Seal) {
+// ProveSealedRanges returns the proof of a page for each of ranges, against seal. That is nil if the state is incomplete.
+func (s *State) ProveSealedRanges(ranges []state.KeyRange) (proofs [][]byte, seal *protocol.Seal) {
 	proofs = make([][]byte, len(ranges))
 	for _, keys := range ranges {
-		s.database.PrefetchRange(keys, pageLeafCount)
+		s.database.PrefetchRange(keys, PageLeafCount)
 	}
 	s.database.Write(func(trie *state.Trie) {
-		if !s.isComplete() {
+		if !s.IsComplete() {
 			return
 		}
 		s.undoMutex.Lock()
@@ -56,10 +56,14 @@ func (s *State) proveSealedRanges(ranges []state.KeyRange) (proofs [][]byte, sea
 			s.endReversal(trie)
 			trie.Update(listOldEntries(undone))
 			s.reversal = &reversal{seal, undone}
+			s.reversalCount.Add(1)
 		}
 		for index, keys := range ranges {
-			proofs[index] = trie.ProveRange(keys, pageLeafCount)
+			proofs[index] = trie.ProveRange(keys, PageLeafCount)
 		}
 	})
 	return proofs, seal
 }
+
+// CountReversals returns the number of times that the unsealed writes were reversed for pages.
+func (s *State) CountReversals() int64 { return s.reversalCount.Load() }

@@ -1,4 +1,4 @@
-package replica
+package statesync
 
 import (
 	"slices"
@@ -15,10 +15,10 @@ import (
 const (
 	// pageBytesPerSecond is about 100 pages per second for each peer.
 	pageBytesPerSecond = 12 << 20
-	// maxOpenPages bounds the unanswered requests of one member.
-	maxOpenPages = 48
-	// pageSealTimeout is the time within which a page is usually answered. A later answer is sent too.
-	pageSealTimeout = 3 * time.Second
+	// MaxOpenPages bounds the unanswered requests of one member.
+	MaxOpenPages = 48
+	// PageSealTimeout is the time within which a page is usually answered. A later answer is sent too.
+	PageSealTimeout = 3 * time.Second
 	// overduePageDelay is the time after which a page is proven against the sealed state instead.
 	overduePageDelay = time.Second
 	// maxOverduePages bounds the pages that one reversal of the unsealed writes proves.
@@ -36,13 +36,13 @@ type openPage struct {
 	done          func(fetch.Result)
 }
 
-// snapshotServer proves pages of an executor's state. The trie includes unsealed writes, so a proof
+// Server proves pages of an executor's state. The trie includes unsealed writes, so a proof
 // waits until a result with its root is sealed. One page is read at a time, which bounds the delay
 // of an execution to one read.
 //
 // That seal may be late, or may need the requester's own signature. Overdue pages are therefore proven with the
 // unsealed writes reversed, which during a halt is done only once. That excludes execution, so a pause follows.
-type snapshotServer struct {
+type Server struct {
 	env   node.Env
 	state *State
 	// pages is in order of arrival.
@@ -52,15 +52,16 @@ type snapshotServer struct {
 	revertedSeal *protocol.Seal
 }
 
-func newSnapshotServer(env node.Env, server *fetch.Server, source *State) *snapshotServer {
-	s := &snapshotServer{env: env, state: source}
-	quota := fetch.Quota{Limiter: fetch.NewLimiter(env, pageBytesPerSecond), MaxLoads: maxOpenPages}
+// NewServer makes server answer requests for the pages of source. The caller passes each new seal to SendSealedPages.
+func NewServer(env node.Env, server *fetch.Server, source *State) *Server {
+	s := &Server{env: env, state: source}
+	quota := fetch.Quota{Limiter: fetch.NewLimiter(env, pageBytesPerSecond), MaxLoads: MaxOpenPages}
 	fetch.Serve(server, fetch.Page, quota, s.loadPage, peer.Executor, peer.Gateway)
 	return s
 }
 
-func (s *snapshotServer) loadPage(name *PageName, done func(fetch.Result)) {
-	if s.state.seal.Load().Header.Height < name.MinHeight || !s.state.isComplete() {
+func (s *Server) loadPage(name *PageName, done func(fetch.Result)) {
+	if s.state.seal.Load().Header.Height < name.MinHeight || !s.state.IsComplete() {
 		done(fetch.Result{IsBusy: true})
 		return
 	}
@@ -74,7 +75,7 @@ func (s *snapshotServer) loadPage(name *PageName, done func(fetch.Result)) {
 	s.readNext()
 }
 
-func (s *snapshotServer) readNext() {
+func (s *Server) readNext() {
 	if s.isReading {
 		return
 	}
@@ -92,13 +93,13 @@ func (s *snapshotServer) readNext() {
 	var root protocol.Hash
 	s.env.Go(func() { proof, root = s.state.proveRange(page.keys) }, func() {
 		s.isReading, page.proof, page.root = false, proof, root
-		s.sendSealedPages(*s.state.seal.Load())
+		s.SendSealedPages(*s.state.seal.Load())
 		s.readNext()
 	})
 }
 
 // readOverdue answers pages from the sealed state.
-func (s *snapshotServer) readOverdue(pages []*openPage) {
+func (s *Server) readOverdue(pages []*openPage) {
 	s.isReading = true
 	ranges, startedAt := make([]state.KeyRange, len(pages)), s.env.Now()
 	for index, page := range pages {
@@ -106,7 +107,7 @@ func (s *snapshotServer) readOverdue(pages []*openPage) {
 	}
 	var proofs [][]byte
 	var seal *protocol.Seal
-	s.env.Go(func() { proofs, seal = s.state.proveSealedRanges(ranges) }, func() {
+	s.env.Go(func() { proofs, seal = s.state.ProveSealedRanges(ranges) }, func() {
 		s.revertedSeal = seal
 		for index, page := range pages {
 			if !slices.Contains(s.pages, page) {
@@ -115,15 +116,15 @@ func (s *snapshotServer) readOverdue(pages []*openPage) {
 			page.proof = proofs[index]
 			s.closePage(page, seal)
 		}
-		s.env.After(min(s.env.Now().Sub(startedAt), pageSealTimeout), func() {
+		s.env.After(min(s.env.Now().Sub(startedAt), PageSealTimeout), func() {
 			s.isReading = false
 			s.readNext()
 		})
 	})
 }
 
-// sendSealedPages answers the requests whose proof has the state root of seal.
-func (s *snapshotServer) sendSealedPages(seal protocol.Seal) {
+// SendSealedPages answers the requests whose proof has the state root of seal.
+func (s *Server) SendSealedPages(seal protocol.Seal) {
 	for _, page := range slices.Clone(s.pages) {
 		if page.proof != nil && page.root == seal.Header.StateRoot {
 			s.closePage(page, &seal)
@@ -132,12 +133,12 @@ func (s *snapshotServer) sendSealedPages(seal protocol.Seal) {
 }
 
 // closePage sends the proof of page with seal, or a refusal if seal is nil.
-func (s *snapshotServer) closePage(page *openPage, seal *protocol.Seal) {
+func (s *Server) closePage(page *openPage, seal *protocol.Seal) {
 	page.cancelTimeout()
 	s.pages = slices.DeleteFunc(s.pages, func(other *openPage) bool { return other == page })
 	if seal == nil {
 		page.done(fetch.Result{IsBusy: true})
 	} else {
-		page.done(fetch.Result{Data: wire.Encode(&statePage{seal: *seal, proof: page.proof})})
+		page.done(fetch.Result{Data: wire.Encode(&Page{Seal: *seal, Proof: page.proof})})
 	}
 }

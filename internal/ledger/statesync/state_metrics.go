@@ -1,4 +1,4 @@
-package replica
+package statesync
 
 import (
 	"github.com/prometheus/client_golang/prometheus"

@@ -1,0 +1,14 @@
+// Package statesync keeps a node's State at the sealed height: in memory, on disk as a checkpoint, and from peers as a snapshot.
+//
+// # Checkpoints
+//
+// The store "checkpoint" holds the pages of the state, which a Checkpointer writes back while sealing continues. A start replays
+// the stored blocks from the height at which the last complete write-back began, and checks the state root. If the block
+// store ends below the newest page, the state is incomplete as after a snapshot.
+//
+// # Snapshots
+//
+// A Client takes the latest seal as its base, and overwrites the trie with pages from the Servers of executors. Each page is proven
+// against a seal from the base on. The state is incomplete, and is neither read nor executed on, until replay from the base reaches
+// the highest of those seals and the root matches.
+package statesync

@@ -1,0 +1,202 @@
+package statesync
+
+import (
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/remint/remint/internal/ledger/blockstore"
+	"github.com/remint/remint/internal/ledger/fetch"
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+const (
+	// A reply waits for a seal, so many requests must be in flight. maxActivePages includes the
+	// pages that wait for one of maxPageWrites, and bounds the memory of a sync to about 80 MB.
+	maxActivePages = 256
+	maxPageWrites  = 4
+	// maxRangeSplits bounds the ranges that one page adds. Only the largest subtrees are worth it.
+	maxRangeSplits = 3
+	// expectedPageBytes is twice a usual page.
+	expectedPageBytes = 256 << 10
+	// PageTimeout is the least time after which a range is requested from a further executor.
+	PageTimeout = PageSealTimeout + time.Second
+	// syncInterval is the time between two checks of a sync for free windows and for a stall.
+	syncInterval = 50 * time.Millisecond
+	// A sync that receives nothing for SnapshotTimeout is abandoned, and replay continues. That time doubles, up to maxTimeoutDoublings
+	// times, if an executor still owed a page then, because one that is far ahead of the seals delays every page.
+	SnapshotTimeout     = 10 * time.Second
+	maxTimeoutDoublings = 3
+)
+
+// pageFetch is the job for the first page of keys.
+type pageFetch struct {
+	keys state.KeyRange
+	job  *fetch.Job
+}
+
+// snapshot is the progress of one sync.
+type snapshot struct {
+	Progress
+	// record has the highest height of any stored page so far as its CompleteHeight.
+	record Base
+	// missing holds the ranges without a job. fetches is in the order of starting.
+	missing []state.KeyRange
+	fetches []pageFetch
+	// pages wait for their writes, of which writeCount are in progress.
+	pages               []CheckedPage
+	writeCount          int
+	startedAt, storedAt time.Time
+	cancelTimer         func()
+	done                func(isInstalled bool)
+}
+
+func (s *snapshot) countActive() int { return len(s.fetches) + len(s.pages) + s.writeCount }
+
+// Client overwrites the state with pages from executors. Each page is proven against a seal
+// of its own, from the base seal on, so together they are a checkpoint (see Manifest).
+type Client struct {
+	env          node.Env
+	fetcher      *fetch.Fetcher
+	committee    *protocol.Committee
+	checkpointer *Checkpointer
+	// install makes the stored pages the node's state, through Checkpointer.InstallSnapshot.
+	install func(record Base, done func())
+	// current is nil unless pages are being fetched.
+	current *snapshot
+	// timeoutDoublings is reset by a complete sync.
+	timeoutDoublings int
+
+	entryCounter prometheus.Counter
+}
+
+// NewClient returns a client for the state of checkpointer, which needs FollowEpoch. install must call Checkpointer.InstallSnapshot.
+func NewClient(checkpointer *Checkpointer, install func(record Base, done func())) *Client {
+	return &Client{checkpointer: checkpointer, install: install}
+}
+
+// Progress describes a sync.
+type Progress struct {
+	BaseHeight uint64
+	// PageCount and EntryCount count what has been stored.
+	PageCount, EntryCount int
+}
+
+// GetProgress returns the progress of the current sync, which it keeps updating, or nil unless pages are being fetched.
+func (c *Client) GetProgress() *Progress {
+	if c.current == nil {
+		return nil
+	}
+	return &c.current.Progress
+}
+
+// FollowEpoch makes the executors of committee the sources, also of a sync in progress. Its writes run
+// in the checkpointer's Env, so only its jobs ended with the previous env.
+func (c *Client) FollowEpoch(env node.Env, fetcher *fetch.Fetcher, committee *protocol.Committee) {
+	c.env, c.fetcher, c.committee = env, fetcher, committee
+	c.entryCounter = node.NewCounter(env, "remint_replica_snapshot_entries_total", "State entries fetched from executors.")
+	if s := c.current; s != nil {
+		for _, ended := range s.fetches {
+			s.missing = append(s.missing, ended.keys)
+		}
+		s.fetches = nil
+		c.advanceSync()
+	}
+}
+
+// StartSync fetches the state from the seal of base on. The caller writes nothing to the state
+// until done is called, with the state either at that seal or still at its previous one.
+func (c *Client) StartSync(base Base, done func(isInstalled bool)) {
+	base.CompleteHeight = c.checkpointer.state.completeHeight.Swap(blockstore.MaxHeight)
+	c.env.Logger().Info("fetching a snapshot", "sealed_height", c.checkpointer.state.GetSeal().Header.Height, "base_height", base.Seal.Header.Height)
+	c.current = &snapshot{
+		Progress: Progress{BaseHeight: base.Seal.Header.Height}, record: base, missing: []state.KeyRange{{}},
+		startedAt: c.env.Now(), cancelTimer: func() {}, done: done,
+	}
+	c.advanceSync()
+}
+
+func (c *Client) advanceSync() {
+	s := c.current
+	s.cancelTimer()
+	for ; len(s.pages) > 0 && s.writeCount < maxPageWrites; s.pages = slices.Delete(s.pages, 0, 1) {
+		page := s.pages[0]
+		s.writeCount++
+		c.checkpointer.WaitForSpace(func() { c.writePage(page) })
+	}
+	for len(s.missing) > 0 && s.countActive() < maxActivePages && (len(s.fetches) == 0 || !s.fetches[len(s.fetches)-1].job.IsWaiting()) {
+		s.fetches, s.missing = append(s.fetches, pageFetch{s.missing[0], c.startJob(s.missing[0])}), s.missing[1:]
+	}
+	isProgressing := slices.ContainsFunc(s.fetches, func(open pageFetch) bool { return open.job.GetIdleTime() <= SnapshotTimeout<<c.timeoutDoublings })
+	switch {
+	case s.countActive() == 0:
+		c.current, c.timeoutDoublings = nil, 0
+		c.install(s.record, func() {
+			c.env.Logger().Info("fetched a snapshot", "entry_count", s.EntryCount, "page_count", s.PageCount,
+				"complete_height", s.record.CompleteHeight, "duration", c.env.Now().Sub(s.startedAt))
+			s.done(true)
+		})
+	case s.writeCount > 0 || isProgressing || c.env.Now().Sub(s.storedAt) <= SnapshotTimeout<<c.timeoutDoublings:
+		s.cancelTimer = c.env.After(syncInterval, c.advanceSync)
+	default:
+		c.abandonSync()
+	}
+}
+
+func (c *Client) abandonSync() {
+	s := c.current
+	if slices.ContainsFunc(s.fetches, func(open pageFetch) bool { return !open.job.IsWaiting() }) {
+		c.timeoutDoublings = min(c.timeoutDoublings+1, maxTimeoutDoublings)
+	}
+	for _, open := range s.fetches {
+		open.job.Cancel()
+	}
+	c.current = nil
+	c.env.Logger().Warn("abandoned a snapshot that no executor serves", "entry_count", s.EntryCount)
+	c.checkpointer.state.completeHeight.Store(s.record.CompleteHeight)
+	s.done(false)
+}
+
+func (c *Client) startJob(keys state.KeyRange) *fetch.Job {
+	s, committee := c.current, c.committee
+	name := &PageName{Keys: keys, MinHeight: s.record.Seal.Header.Height}
+	return fetch.Start(c.fetcher, fetch.Spec{
+		Kind: fetch.Page, GetName: fetch.UseName(name), Timeout: PageTimeout, ExpectedBytes: expectedPageBytes, MaxBytes: maxPageProofBytes + 16<<10,
+		ListSources: func() []peer.ID { return committee.ListIDs(peer.Executor) },
+	}, func(_, data []byte) (CheckedPage, error) {
+		return CheckPage(committee, data, name)
+	}, func(_ peer.ID, page CheckedPage) {
+		s.fetches = slices.DeleteFunc(s.fetches, func(open pageFetch) bool { return open.keys == keys })
+		s.pages = append(s.pages, page)
+		c.advanceSync()
+	})
+}
+
+// writePage stores the entries of page, off the loop.
+func (c *Client) writePage(page CheckedPage) {
+	s := c.current
+	c.checkpointer.env.Go(func() { c.checkpointer.state.applyPage(page.RangePage, page.height) }, func() {
+		s.writeCount, s.PageCount, s.EntryCount, s.storedAt = s.writeCount-1, s.PageCount+1, s.EntryCount+len(page.Entries), c.env.Now()
+		s.record.CompleteHeight = max(s.record.CompleteHeight, page.height)
+		s.addMissing(page.Remainder)
+		c.checkpointer.replayBytes++ // A sweep needs a change, and snapshot pages add no replay.
+		c.entryCounter.Add(float64(len(page.Entries)))
+		c.advanceSync()
+	})
+}
+
+// addMissing adds the consecutive ranges of remainder. It joins the first ones, and all of them if
+// there are enough ranges to keep every request in use.
+func (s *snapshot) addMissing(remainder []state.KeyRange) {
+	if len(remainder) == 0 {
+		return
+	}
+	splitCount := max(0, min(len(remainder)-1, maxRangeSplits, maxActivePages-len(s.missing)-s.countActive()-1))
+	kept := remainder[len(remainder)-1-splitCount:]
+	kept[0].Start = remainder[0].Start
+	s.missing = append(s.missing, kept...)
+}
