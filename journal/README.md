@@ -82,6 +82,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 |---|---|---|
 | [state](state.md) | Prove and update in shards that each run all steps | A trie in memory: [state-on-disk](state-on-disk.md) |
 | [state-on-disk](state-on-disk.md) | Store the trie as pages with appended changes | |
+| [deletion](deletion.md) | Delete keys only in one anchored subtree, where an absence proves only its own height | |
 | [aged-ledger](aged-ledger.md) | Lower the cost of cache misses at a billion entries | |
 | [aged-hosts](aged-hosts.md) | Measure a billion entries on separate machines, and bound the replay across restarts | |
 | [replica](replica.md) | Push sealed blocks from one executor, and undo unsealed writes from their effects | No snapshots: [snapshot](snapshot.md); checkpoints: [state-on-disk](state-on-disk.md) |
@@ -124,6 +125,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [idempotency-keys](idempotency-keys.md) | Hash a key to a permanent nonce, and refuse a payment without one while an equal one is unresolved | |
 | [atomic-transactions](atomic-transactions.md) | Pad an atomic transaction to one slot per operation, and run each step separately | |
 | [limited-keys](limited-keys.md) | Count the spending of a limited key in the serial commit | |
+| [grants](grants.md) | End an order with a numbered grant of its key, which a run reads as a reference | |
 | [keys](keys.md) | Keep further keys, passkeys and recovery in one record beside the account | |
 | [sponsors](sponsors.md) | Let the sponsor sign first, and the sender over that | |
 | [money](money.md) | Issue and redeem under a proven supply, and pay the fee pool in equal shares | |

@@ -18,7 +18,8 @@ and cannot prove anything against the sealed root.
 The earlier objection was wrong: an unsealed root is usually sealed half a second later, and a page whose root is rolled
 back just times out. Pages then belong to different heights, exactly like the pages of a checkpoint, so the same rule
 makes them a state: replay from the lowest height to the highest. They are stored as a checkpoint, and its manifest is
-the one commit point. They overwrite the old trie in place, because keys are never deleted, so there is no second trie.
+the one commit point. They overwrite the old trie in place, so there is no second trie. No key was deletable then;
+a page now also deletes the keys that it lacks ([deletion](deletion.md)).
 If the sync is abandoned, replay from the old height repairs the trie in the same way.
 
 A branch hash does not commit to its key prefix, so a range proof also reveals the leaf on each side of the range. The

@@ -143,3 +143,15 @@ func TestGrantOfAnEarlierOwnerDoesNotEndAListing(t *testing.T) {
 	l.removeKey(laptopKey)
 	l.requireListed(true)
 }
+
+// The state does not show which key made such a listing, nor that the key existed.
+func TestListingOfAKeyThatEarlierRulesRemovedLastsUntilItIsCanceled(t *testing.T) {
+	l := newListingLedger(t, p.Rules5)
+	l.addLimitedKey(laptopKey, market.ListItem)
+	l.listItem(laptopKey)
+	l.removeKey(laptopKey)
+	l.Parameters.RulesVersion = p.Rules6
+	l.requireListed(true)
+	l.requireCode(genesisKey, market.Operation{Kind: market.CancelListing, Serial: seller}, p.CodeNone)
+	l.requireListed(false)
+}

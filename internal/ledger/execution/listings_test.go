@@ -37,6 +37,35 @@ func TestListingsOfLimitedKeysEqualSequentialExecutionAndVerify(t *testing.T) {
 	}
 }
 
+func TestListingOfAnAtomicTransactionEndsWithItsKey(t *testing.T) {
+	for isRemoved, expected := range map[bool]p.Outcome{false: {}, true: {Reason: market.CodeNotListed, Allocated: 1}} {
+		s := newAtomicScenario(100, 16, 4)
+		s.committee.Parameters.RulesVersion = p.Rules6
+		// keys[0], which signs the atomic transactions, becomes a limited key of account 0.
+		limitedKey := p.MakeAccountKey(keys[0].Public())
+		limits := market.KeyLimits{Kinds: market.OperationKinds{market.ListItem, market.Transfer}, DailyLimit: 100}
+		removal := map[bool]market.Operation{false: {Kind: market.Transfer}, true: {Kind: market.RemoveKey, Key: limitedKey}}[isRemoved]
+		c, reference := newCluster(t, s, 1, 0), s.newReference(t)
+		var outcomes []p.Outcome
+		for index, transactions := range [][]p.RawTransaction{
+			{s.signWithKey(0, 0, 0, market.Operation{Kind: market.RotateKey, PublicKey: keys[1].Public()})},
+			{s.signWithKey(0, 1, 1, limits.MakeOperation(limitedKey))},
+			s.signAtomic(2, repeatTransfer(1)[0], market.Operation{Kind: market.ListItem}),
+			{s.signWithKey(0, 3, 1, removal)},
+			{s.signWithKey(0, 4, 1, map[bool]market.Operation{false: removal, true: limits.MakeOperation(limitedKey)}[isRemoved])},
+			s.signInTurns(2, 5, repeatTransfer(1)[0], market.Operation{Kind: market.BuyItem}),
+		} {
+			outcomes = append(outcomes, executeAndVerify(t, c, reference, makeBlock(uint64(index)+1, 8, transactions))[0])
+		}
+		require.Equal(t, append(make([]p.Outcome, 5), expected), outcomes)
+	}
+}
+
+func (s *scenario) signWithKey(account, nonce uint64, keyIndex int, operation market.Operation) p.RawTransaction {
+	transaction := p.Transaction{ChainID: s.committee.ChainID, Account: account, Nonce: nonce, ExpiryMs: math.MaxUint64, Payload: operation.Encode()}
+	return transaction.Sign(keys[keyIndex])
+}
+
 const saleCount = 64
 
 // newSaleScenario returns blocks in which account 0 gets saleCount items, and lists them with keys[keyIndex]. In the last
@@ -45,10 +74,7 @@ func newSaleScenario(application execution.Application, keyIndex int) *scenario 
 	s := &scenario{application: application, accountCount: 1 + saleCount, balance: 1000, committee: newCommittee(p.Parameters{
 		RulesVersion: p.Rules6, Work: 2, Fee: 1, ChunkTransactions: 128, CongestionLimit: 1,
 	})}
-	sign := func(account, nonce uint64, keyIndex int, operation market.Operation) p.RawTransaction {
-		transaction := p.Transaction{ChainID: s.committee.ChainID, Account: account, Nonce: nonce, ExpiryMs: math.MaxUint64, Payload: operation.Encode()}
-		return transaction.Sign(keys[keyIndex])
-	}
+	sign := s.signWithKey
 	var blocks [3][]p.RawTransaction
 	for account := uint64(1); account <= saleCount; account++ {
 		blocks[0] = append(blocks[0], sign(account, 0, 0, market.Operation{Kind: market.TransferItem, Serial: account}))
