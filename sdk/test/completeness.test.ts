@@ -86,8 +86,10 @@ test("an altered history is an error", async (context) => {
     "an early end": (response) => Object.assign(response, { events: [], nextCursor: "" }),
     "an empty page": (response) => Object.assign(response, { events: [], nextCursor: "1" }),
     "no proof": (response) => (response.completeness = undefined),
-    "an old upper proof": ({ completeness, events }) =>
-      completeness && events.splice(0) && (completeness.upper = completeness.lower),
+    "an old upper proof": ({ completeness, events }) => {
+      events.length = 0;
+      if (completeness) completeness.upper = completeness.lower;
+    },
   };
   for (const [name, alter] of Object.entries(alterations)) {
     const earnings = createAlteredClient(context, "ListTransactions", ListTransactionsResponseSchema, alter);

@@ -28,6 +28,8 @@ type workerEnv struct {
 
 func (e *workerEnv) Register(route node.Route) { e.route = route }
 
+func (*workerEnv) GetLink(peer.ID) node.Link { return node.Link{} }
+
 func (e *workerEnv) Send(message node.Message, _ ...peer.ID) {
 	e.encodedJobs = append(e.encodedJobs, wire.Encode(message))
 }

@@ -19,7 +19,14 @@ func BenchmarkVerifyChunk(b *testing.B) {
 	for _, work := range []uint64{0, 1000, 5000} {
 		b.Run(fmt.Sprintf("work=%d", work), func(b *testing.B) {
 			g := newBenchmarkTraffic(b, work)
-			next := g.generateBlock(workloads[2], 1, protocol.MaxBatchTransactions, benchmarkBatchSize)
+			// The accounts of the chunk have been active, like most accounts of an old ledger.
+			for range 2 {
+				g.restartRandom()
+				earlier := g.generateBlock(workloads[2], 1, protocol.MaxBatchTransactions, benchmarkBatchSize)
+				execution.ExecuteBlock(market.Application{}, g.committee, benchmarkTrie, &protocol.ResultHeader{}, earlier.block, nil, earlier.batches)
+			}
+			g.restartRandom()
+			next := g.generateBlock(workloads[2], 2, protocol.MaxBatchTransactions, benchmarkBatchSize)
 			output := execution.ExecuteBlock(market.Application{}, g.committee, benchmarkTrie, &protocol.ResultHeader{}, next.block, nil, next.batches)
 			result := &output.Executed.Result
 			var wallTimes, cpuTimes []time.Duration

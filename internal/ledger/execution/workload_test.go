@@ -25,8 +25,15 @@ type traffic struct {
 }
 
 func newTraffic(committee *protocol.Committee, accountCount, offset uint64) *traffic {
-	random := rand.New(rand.NewPCG(offset, 0))
-	return &traffic{committee, accountCount, random, rand.NewZipf(random, 1.1, 10, accountCount-1), offset, 0, map[uint64]uint64{}, 0}
+	g := &traffic{committee: committee, accountCount: accountCount, offset: offset, nonces: map[uint64]uint64{}}
+	g.restartRandom()
+	return g
+}
+
+// restartRandom repeats the sequence of accounts.
+func (g *traffic) restartRandom() {
+	g.random = rand.New(rand.NewPCG(g.offset, 0))
+	g.zipf = rand.NewZipf(g.random, 1.1, 10, g.accountCount-1)
 }
 
 // scatterAccount maps rank to an account that is far from those of the neighbouring ranks.

@@ -45,6 +45,10 @@ func (m *model) executeTransaction(record *Record) (code string, failedIndex int
 		m.feePool += m.fee
 		m.addSpending(operation.getPayer(), operation.getPayerKey(), m.fee)
 	}
+	var involved, succeeded involvement
+	if m.rulesVersion >= 6 {
+		defer func() { m.countTransaction(record, succeeded) }()
+	}
 	if isLateRevocation {
 		return "late_revocation", 0
 	}
@@ -54,6 +58,7 @@ func (m *model) executeTransaction(record *Record) (code string, failedIndex int
 		if index < len(operations)-1 {
 			m.saveState(&undo, operation)
 		}
+		m.addOperation(&involved, operation)
 		code = m.executeOperation(operation)
 		isOfSameParty := func(earlier *Record) bool { return earlier.Account == operation.Account }
 		if m.rulesVersion < 5 && isRevocation(operations[index:index+1]) && slices.ContainsFunc(operations[:index], isOfSameParty) {
@@ -67,6 +72,7 @@ func (m *model) executeTransaction(record *Record) (code string, failedIndex int
 	for _, operation := range operations {
 		m.addSpending(operation.Account, operation.SignerKey, operation.getSpending())
 	}
+	succeeded = involved
 	return "", 0
 }
 

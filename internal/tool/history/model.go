@@ -51,6 +51,9 @@ type model struct {
 	// items omits the genesis items that have never changed.
 	items          map[itemKey]item
 	purchaseCounts map[purchaseKey]uint64
+	eventCounts    map[uint64]eventCounts
+	// itemChangeCounts counts the transactions that changed an item after its mint.
+	itemChangeCounts map[itemKey]uint64
 	// usedNonces holds the NonceExpiryMs of the latest use.
 	usedNonces map[nonceKey]uint64
 	// draftNonces holds those that an atomic transaction has used from rules version 5 on.
@@ -73,8 +76,8 @@ func newModel(genesis Genesis) *model {
 		drops:    map[uint64]*drop{0: {supply: genesis.AccountCount, minted: genesis.AccountCount}},
 		items:    map[itemKey]item{}, purchaseCounts: map[purchaseKey]uint64{}, usedNonces: map[nonceKey]uint64{},
 		keySets: map[uint64]*keySet{}, linkedKeys: map[string]bool{}, spending: map[spendingKey]uint64{},
-		termCounts: map[accountKey]uint64{},
-		supply:     genesis.AccountCount * genesisBalance, references: map[string]bool{}, draftNonces: map[nonceKey]bool{},
+		termCounts: map[accountKey]uint64{}, eventCounts: map[uint64]eventCounts{}, itemChangeCounts: map[itemKey]uint64{},
+		supply: genesis.AccountCount * genesisBalance, references: map[string]bool{}, draftNonces: map[nonceKey]bool{},
 		minTimeMs: genesis.TimeMs, maxTimeMs: math.MaxUint64, rulesVersion: genesis.RulesVersion, fee: genesis.Fee,
 	}
 	for _, old := range genesis.OldDrops {
@@ -302,6 +305,11 @@ func (m *model) updateOwnedItem(record *Record) string {
 	return ""
 }
 
+func dividePrice(price, royaltyBps, feeBps uint64) (royalty, fee uint64) {
+	takeShare := func(bps uint64) uint64 { return price/maxBps*bps + price%maxBps*bps/maxBps }
+	return takeShare(royaltyBps), min(takeShare(feeBps), price-takeShare(royaltyBps))
+}
+
 func (m *model) buyItem(operation *Operation, marketplace, feeBps uint64) string {
 	key := itemKey{operation.Drop, operation.Serial}
 	target, exists := m.findItem(key)
@@ -316,9 +324,7 @@ func (m *model) buyItem(operation *Operation, marketplace, feeBps uint64) string
 		return "insufficient_funds"
 	}
 	source := m.drops[operation.Drop]
-	takeShare := func(bps uint64) uint64 { return target.price/maxBps*bps + target.price%maxBps*bps/maxBps }
-	royalty := takeShare(source.royaltyBps)
-	fee := min(takeShare(feeBps), target.price-royalty)
+	royalty, fee := dividePrice(target.price, source.royaltyBps, feeBps)
 	if !m.hasAccount(marketplace) {
 		return "unknown_recipient"
 	}

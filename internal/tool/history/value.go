@@ -7,14 +7,15 @@ import (
 
 // readValue is the answer to any read. A nil *readValue is a proven absence.
 type readValue struct {
-	Balance    *uint64 `json:"balance,omitempty"`
-	Owner      *uint64 `json:"owner,omitempty"`
-	Creator    *uint64 `json:"creator,omitempty"`
-	Supply     *uint64 `json:"supply,omitempty"`
-	Minted     *uint64 `json:"minted,omitempty"`
-	Price      *uint64 `json:"price,omitempty"`
-	Limit      *uint64 `json:"limit,omitempty"`
-	RoyaltyBps *uint64 `json:"royalty_bps,omitempty"`
+	Balance    *uint64      `json:"balance,omitempty"`
+	Owner      *uint64      `json:"owner,omitempty"`
+	Creator    *uint64      `json:"creator,omitempty"`
+	Supply     *uint64      `json:"supply,omitempty"`
+	Minted     *uint64      `json:"minted,omitempty"`
+	Price      *uint64      `json:"price,omitempty"`
+	Limit      *uint64      `json:"limit,omitempty"`
+	RoyaltyBps *uint64      `json:"royalty_bps,omitempty"`
+	Events     *eventCounts `json:"events,omitempty"`
 }
 
 func (v *readValue) String() string {
@@ -41,6 +42,10 @@ func (m *model) getValue(read *observedRead, timeMs uint64) *readValue {
 		} else if exists {
 			return &readValue{Owner: &found.owner}
 		}
+	case "get_counters":
+		return &readValue{Events: new(m.eventCounts[read.account])}
+	case "get_item_counters":
+		return &readValue{Events: &eventCounts{Party: m.itemChangeCounts[itemKey{read.drop, read.serial}]}}
 	case "get_drop":
 		if found := m.drops[read.drop]; found != nil {
 			return &readValue{

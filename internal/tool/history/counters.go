@@ -1,0 +1,86 @@
+package history
+
+// eventCounts is the value of a get_counters read. Each transaction from rules version 6 on counts in at most one field.
+type eventCounts struct {
+	Party            uint64 `json:"party"`
+	Earner           uint64 `json:"earner"`
+	Sponsor          uint64 `json:"sponsor"`
+	EarnerAndSponsor uint64 `json:"earner_and_sponsor"`
+}
+
+// involvement holds the accounts and the changed items of one transaction.
+type involvement struct {
+	parties, earners map[uint64]bool
+	items            map[itemKey]bool
+}
+
+// addOperation notes what operation involves if it succeeds. It reads the state before operation.
+func (m *model) addOperation(involved *involvement, operation *Record) {
+	if involved.parties == nil {
+		*involved = involvement{map[uint64]bool{}, map[uint64]bool{}, map[itemKey]bool{}}
+	}
+	key, source := itemKey{operation.Drop, operation.Serial}, m.drops[operation.Drop]
+	addEarner := func(account, amount uint64) { involved.earners[account] = involved.earners[account] || amount > 0 }
+	switch operation.Op {
+	case "transfer", "issue":
+		involved.parties[operation.To] = true
+	case "create_account", "open_account":
+		involved.parties[uint64(len(m.balances))] = true
+	case "redeem":
+		involved.parties[operation.getPayer()] = true
+	case "list_item", "cancel_listing":
+		involved.items[key] = true
+	case "transfer_item":
+		involved.parties[operation.To], involved.items[key] = true, true
+	case "buy_item":
+		if target, exists := m.findItem(key); exists {
+			royalty, fee := dividePrice(target.price, source.royaltyBps, operation.MarketplaceFeeBps)
+			involved.parties[target.owner], involved.items[key] = true, true
+			addEarner(source.creator, royalty)
+			addEarner(operation.MarketplaceAccount, fee)
+		}
+	case "buy_drop", "award_entry", "refund_entry":
+		if source != nil && operation.Op != "refund_entry" {
+			addEarner(source.creator, source.price)
+		}
+		if source != nil && source.raffle != nil && operation.Entry < uint64(len(source.raffle.entries)) {
+			involved.parties[source.raffle.entries[operation.Entry].account] = true
+		}
+	}
+}
+
+// countTransaction counts an executed transaction. involved is empty unless it succeeded.
+func (m *model) countTransaction(record *Record, involved involvement) {
+	accounts := map[uint64]bool{}
+	for account, isEarner := range involved.earners {
+		if isEarner {
+			accounts[account] = false
+		}
+	}
+	if record.Sponsor.IsSet {
+		accounts[record.Sponsor.Value] = false
+	}
+	for account := range involved.parties {
+		accounts[account] = true
+	}
+	for _, operation := range record.listOperations() {
+		accounts[operation.Account] = true
+	}
+	for account, isParty := range accounts {
+		counts := m.eventCounts[account]
+		switch isSponsor := record.Sponsor.IsSet && record.Sponsor.Value == account; {
+		case isParty:
+			counts.Party++
+		case isSponsor && involved.earners[account]:
+			counts.EarnerAndSponsor++
+		case isSponsor:
+			counts.Sponsor++
+		default:
+			counts.Earner++
+		}
+		m.eventCounts[account] = counts
+	}
+	for key := range involved.items {
+		m.itemChangeCounts[key]++
+	}
+}
