@@ -246,7 +246,7 @@ test("a failed request for more rows keeps the loaded ones", async (context) => 
 test("a list with a forged page is not labelled as verified", async (context) => {
   const explorer = await openExplorer(context);
   await explorer.openRoute(`account/${PAYER}`, "Transfer");
-  const badges = explorer.page.locator("section:has(button:visible)").getByText("Each row verified");
+  const badges = explorer.page.locator("section:has(button:visible)").getByText("Verified in this browser");
   assert.equal(await badges.count(), 1);
   await explorer.forgeResponses("ListTransactions", (body) => {
     const { transactionId, outcome } = requireValue(fromBinary(ListTransactionsResponseSchema, body).events[0]);
