@@ -71,5 +71,6 @@ func testKeyMigration(t *testing.T, fixturePath string) {
 	account, err := ledger.FindOrOpenAccount(ctx, 60, payerKey, newKey)
 	require.NoError(t, err)
 	require.Equal(t, migration.Keys.AccountCount, account)
+	checkMigratedLists(t, ctx, ledger, migration.Keys.AccountCount, 60)
 	c.checkSafety()
 }

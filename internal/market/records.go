@@ -45,6 +45,10 @@ func DecodeItem(value []byte) (Item, error) {
 
 // FindItemOwner returns the owner in value, that of a MakeItemKey, which may be absent.
 func FindItemOwner(value []byte) (owner uint64, found bool) {
+	// An error costs allocations, and every mint has an absent old value.
+	if len(value) == 0 {
+		return 0, false
+	}
 	item, err := DecodeItem(value)
 	return item.Owner, err == nil
 }
@@ -52,7 +56,7 @@ func FindItemOwner(value []byte) (owner uint64, found bool) {
 // FindLostItem returns the item that write takes from its owner.
 func FindLostItem(write *protocol.Write) (owner uint64, item ItemID, isLost bool) {
 	drop, serial, isItem := ParseItemKey(write.Key)
-	if !isItem || len(write.Old.Value) == 0 {
+	if !isItem {
 		return 0, ItemID{}, false
 	}
 	owner, hadOwner := FindItemOwner(write.Old.Value)

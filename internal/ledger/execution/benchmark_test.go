@@ -1,7 +1,6 @@
 package execution_test
 
 import (
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -30,7 +29,6 @@ const (
 var (
 	benchmarkTrie   *state.Trie
 	benchmarkOffset uint64
-	benchmarkRules  = flag.Uint64("rules", uint64(protocol.LatestRules), "rules version of the benchmarks")
 )
 
 // newBenchmarkTraffic returns traffic on unused keys of the shared benchmarkTrie.
@@ -39,7 +37,7 @@ func newBenchmarkTraffic(b *testing.B, work uint64) *traffic {
 		benchmarkTrie = buildGenesis(b, benchmarkAccountCount, 1_000_000)
 	}
 	parameters := protocol.GetDefaultParameters()
-	parameters.Work, parameters.RulesVersion = work, protocol.RulesVersion(*benchmarkRules)
+	parameters.Work = work
 	benchmarkOffset += 100_003
 	return newTraffic(newCommittee(parameters), benchmarkAccountCount, benchmarkOffset)
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/resources"
-	"github.com/remint/remint/internal/wire"
 )
 
 // BenchmarkVerifyChunk verifies a full chunk of the drop workload. Run it with -cpu 1,4,8. Other
@@ -19,14 +18,7 @@ func BenchmarkVerifyChunk(b *testing.B) {
 	for _, work := range []uint64{0, 1000, 5000} {
 		b.Run(fmt.Sprintf("work=%d", work), func(b *testing.B) {
 			g := newBenchmarkTraffic(b, work)
-			// The accounts of the chunk have been active, like most accounts of an old ledger.
-			for range 2 {
-				g.restartRandom()
-				earlier := g.generateBlock(workloads[2], 1, protocol.MaxBatchTransactions, benchmarkBatchSize)
-				execution.ExecuteBlock(market.Application{}, g.committee, benchmarkTrie, &protocol.ResultHeader{}, earlier.block, nil, earlier.batches)
-			}
-			g.restartRandom()
-			next := g.generateBlock(workloads[2], 2, protocol.MaxBatchTransactions, benchmarkBatchSize)
+			next := g.generateBlock(workloads[2], 1, protocol.MaxBatchTransactions, benchmarkBatchSize)
 			output := execution.ExecuteBlock(market.Application{}, g.committee, benchmarkTrie, &protocol.ResultHeader{}, next.block, nil, next.batches)
 			result := &output.Executed.Result
 			var wallTimes, cpuTimes []time.Duration
@@ -41,7 +33,6 @@ func BenchmarkVerifyChunk(b *testing.B) {
 			slices.Sort(wallTimes)
 			slices.Sort(cpuTimes)
 			b.ReportMetric(float64(len(output.ChunkData[0]))/protocol.MaxBatchTransactions, "data-B/tx")
-			b.ReportMetric(float64(len(wire.Encode(&output.Executed.Effects[0])))/protocol.MaxBatchTransactions, "effects-B/tx")
 			b.ReportMetric(wallTimes[b.N/10].Seconds()*1e3, "wall-ms")
 			b.ReportMetric(cpuTimes[b.N/10].Seconds()*1e6/protocol.MaxBatchTransactions, "cpu-us/tx")
 		})

@@ -75,7 +75,9 @@ func (b Backend) ReadReferences(keys []state.Key, values []ProvenValue, height u
 }
 
 // GetBlockTimeMs returns the time of a sealed height. Only the latest one needs no history.
-func (b Backend) GetBlockTimeMs(height uint64) (uint64, error) { return b.service.gateway.getBlockTimeMs(height) }
+func (b Backend) GetBlockTimeMs(height uint64) (uint64, error) {
+	return b.service.gateway.getBlockTimeMs(height)
+}
 
 // ProveExistingValue proves key at the local seal, even while the gateway catches up. It returns ErrNotReady
 // if key is absent there.

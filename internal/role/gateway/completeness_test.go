@@ -18,14 +18,12 @@ import (
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/client"
-	"github.com/remint/remint/internal/assembly/roles"
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/role/gateway"
-	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/ledgertest"
 )
 
@@ -39,26 +37,26 @@ type tradedLedger struct {
 	firstCountedHeight uint64
 }
 
+func (n *network) addSponsor(raw protocol.RawTransaction, sponsor uint64) protocol.RawTransaction {
+	envelope, err := raw.DecodeEnvelope()
+	require.NoError(n, err)
+	envelope.SignAsSponsor(sponsor, devkeys.DeriveAccountKey(protocol.Hash{}, sponsor))
+	return envelope.Sign(devkeys.DeriveAccountKey(protocol.Hash{}, envelope.Account))
+}
+
 // sealSponsoredPurchases lets the creator, who also earns, and account 5 sponsor purchases.
 func (m *hotMarket) sealSponsoredPurchases(g *testGateway) {
 	start := len(m.transactions)
 	for _, sponsor := range []uint64{hotCreator, 5, 5} {
 		m.addOperation(6, client.BuyDrop(hotDrop, 1))
-		envelope, err := m.transactions[len(m.transactions)-1].DecodeEnvelope()
-		require.NoError(m, err)
-		envelope.SignAsSponsor(sponsor, devkeys.DeriveAccountKey(protocol.Hash{}, sponsor))
-		m.transactions[len(m.transactions)-1] = envelope.Sign(devkeys.DeriveAccountKey(protocol.Hash{}, 6))
+		m.transactions[len(m.transactions)-1] = m.addSponsor(m.transactions[len(m.transactions)-1], sponsor)
 	}
 	m.submitAndWait(g, m.transactions[start:]...)
 }
 
 // newTradedLedger trades under genesisRules, and then under protocol.Rules6.
 func newTradedLedger(t *testing.T, genesisRules protocol.RulesVersion) *tradedLedger {
-	n := &epochNetwork{changes: map[uint64][]byte{}}
-	n.network = newNetworkWithOptions(t, networkOptions{rules: genesisRules, startMember: func(env node.Env, config roles.Config) (roles.Running, error) {
-		return n.superviseRole(env, config, roles.Start)
-	}})
-	n.latest = n.committee
+	n := newEpochNetworkWithOptions(t, networkOptions{rules: genesisRules})
 	g, l := n.addGatewayWithHistory(replica.HistoryConfig{}), &tradedLedger{network: n.network}
 	m := &hotMarket{network: n.network, random: rand.New(rand.NewPCG(1, 0))}
 	m.runRounds(g)
@@ -377,4 +375,29 @@ func TestCountedHistoryNeedsNoPrunedHeight(t *testing.T) {
 	require.Len(t, page.Rows, 1)
 	_, err = ledger.ListTransactions(ctx, 2, client.PageRequest{Cursor: page.NextCursor})
 	require.ErrorIs(t, err, client.ErrUnavailable)
+}
+
+// Under earlier rules no index has the earnings alone, so a page may search only chunks in which the account sponsors.
+func TestSparseOlderHistoryAdvancesByProvenWrites(t *testing.T) {
+	t.Parallel()
+	const sponsor = 1
+	n := newEpochNetworkWithOptions(t, networkOptions{rules: protocol.Rules5})
+	g := n.addGatewayWithHistory(replica.HistoryConfig{})
+	n.submitAndWait(g, n.signTransfer(sponsor, 0, 1))
+	n.approveChunkSize(1)
+	n.waitUntil("the epoch has changed", func() bool { return n.latest.Epoch == 1 })
+	var sponsored []protocol.RawTransaction
+	for nonce := range uint64(300) {
+		sponsored = append(sponsored, n.addSponsor(n.signTransfer(2+nonce%50, nonce, 1), sponsor))
+	}
+	for group := range slices.Chunk(sponsored, 50) {
+		n.submitAndWait(g, group...)
+	}
+	ctx, server := n.startServer(g)
+	ledger := n.openClient(server.URL)
+	page, err := ledger.ListTransactionsAndEarnings(ctx, sponsor, client.PageRequest{})
+	require.NoError(t, err)
+	require.Empty(t, page.Rows)
+	require.NotEmpty(t, page.NextCursor)
+	require.Len(t, collectPages(t, ctx, ledger.ListTransactionsAndEarnings, sponsor), 1)
 }

@@ -63,11 +63,15 @@ func (h *epochHost) LoadIdentity(*protocol.Committee) (protocol.Identity, error)
 }
 
 func newEpochNetwork(t *testing.T, seed uint64) *epochNetwork {
+	return newEpochNetworkWithOptions(t, networkOptions{seed: seed})
+}
+
+func newEpochNetworkWithOptions(t *testing.T, options networkOptions) *epochNetwork {
 	n := &epochNetwork{changes: map[uint64][]byte{}}
-	startMember := func(env node.Env, config roles.Config) (roles.Running, error) {
+	options.startMember = func(env node.Env, config roles.Config) (roles.Running, error) {
 		return n.superviseRole(env, config, roles.Start)
 	}
-	n.network = newNetworkWithOptions(t, networkOptions{seed: seed, startMember: startMember})
+	n.network = newNetworkWithOptions(t, options)
 	n.latest = n.committee
 	return n
 }
