@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/ledger/execution"
+	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/resources"
@@ -18,6 +19,7 @@ import (
 // rulesMeter executes and verifies the chunks of one workload under one rules version.
 type rulesMeter struct {
 	*traffic
+	trie                      *state.Trie
 	executeTimes, verifyTimes []time.Duration
 	dataBytes, effectsBytes   int
 }
@@ -27,7 +29,7 @@ func (m *rulesMeter) measureChunk(b *testing.B, w workload) {
 	m.restartRandom()
 	next := m.generateBlock(w, uint64(len(m.executeTimes)+1), protocol.MaxBatchTransactions, benchmarkBatchSize)
 	startTime := resources.GetCPUTime()
-	output := execution.ExecuteBlock(market.Application{}, m.committee, benchmarkTrie, &protocol.ResultHeader{}, next.block, nil, next.batches)
+	output := execution.ExecuteBlock(market.Application{}, m.committee, m.trie, &protocol.ResultHeader{}, next.block, nil, next.batches)
 	executedTime, result := resources.GetCPUTime(), &output.Executed.Result
 	_, err := execution.VerifyChunk(market.Application{}, m.committee, &result.Header, &result.Chunks[0], output.ChunkData[0])
 	m.executeTimes, m.verifyTimes = append(m.executeTimes, executedTime-startTime), append(m.verifyTimes, resources.GetCPUTime()-executedTime)
@@ -43,9 +45,14 @@ func BenchmarkCounters(b *testing.B) {
 		work     uint64
 	}{{workloads[2], 0}, {workloads[2], 1000}, {workloads[0], 0}, {workload{"resale", func(g *traffic) (uint64, market.Operation) { return g.makeMarketTraffic(1, 0) }}, 0}} {
 		b.Run(fmt.Sprintf("%s/work=%d", testCase.workload.name, testCase.work), func(b *testing.B) {
-			meters := []*rulesMeter{{traffic: newBenchmarkTraffic(b, testCase.work)}, {traffic: newBenchmarkTraffic(b, testCase.work)}}
-			meters[1].seed = meters[0].seed
-			meters[0].committee.Parameters.RulesVersion, meters[1].committee.Parameters.RulesVersion = protocol.Rules5, protocol.Rules6
+			var meters []*rulesMeter
+			for _, rules := range []protocol.RulesVersion{protocol.Rules5, protocol.Rules6} {
+				parameters := protocol.GetDefaultParameters()
+				parameters.Work, parameters.RulesVersion = testCase.work, rules
+				meters = append(meters, &rulesMeter{
+					traffic: newTraffic(newCommittee(parameters), benchmarkAccountCount, 1), trie: buildGenesis(b, benchmarkAccountCount, 1_000_000),
+				})
+			}
 			for b.Loop() {
 				for _, meter := range meters {
 					meter.measureChunk(b, testCase.workload)

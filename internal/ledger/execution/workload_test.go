@@ -16,7 +16,7 @@ type traffic struct {
 	random       *rand.Rand
 	zipf         *rand.Zipf
 	// offset separates the drops and items of workloads that share a state.
-	offset, seed uint64
+	offset uint64
 	// index counts the generated transactions.
 	index  uint64
 	nonces map[uint64]uint64
@@ -25,14 +25,14 @@ type traffic struct {
 }
 
 func newTraffic(committee *protocol.Committee, accountCount, offset uint64) *traffic {
-	g := &traffic{committee: committee, accountCount: accountCount, offset: offset, seed: offset, nonces: map[uint64]uint64{}}
+	g := &traffic{committee: committee, accountCount: accountCount, offset: offset, nonces: map[uint64]uint64{}}
 	g.restartRandom()
 	return g
 }
 
 // restartRandom repeats the sequence of accounts.
 func (g *traffic) restartRandom() {
-	g.random = rand.New(rand.NewPCG(g.seed, 0))
+	g.random = rand.New(rand.NewPCG(g.offset, 0))
 	g.zipf = rand.NewZipf(g.random, 1.1, 10, g.accountCount-1)
 }
 

@@ -35,6 +35,8 @@ type tradedLedger struct {
 	// events is newest first. Those from firstCountedHeight on have protocol.Rules6.
 	events             []client.Event
 	firstCountedHeight uint64
+	// oldStatusProof shows that nothing was counted before the activation.
+	oldStatusProof []byte
 }
 
 func (n *network) addSponsor(raw protocol.RawTransaction, sponsor uint64) protocol.RawTransaction {
@@ -62,6 +64,9 @@ func newTradedLedger(t *testing.T, genesisRules protocol.RulesVersion) *tradedLe
 	m.runRounds(g)
 	m.sealSponsoredPurchases(g)
 	if genesisRules < protocol.Rules6 {
+		_, values, err := g.ReadValues([]state.Key{market.MakeCounterStatusKey()}, nil)
+		require.NoError(t, err)
+		l.oldStatusProof = values[0].Proof
 		parameters := n.latest.Parameters
 		parameters.RulesVersion = protocol.Rules6
 		data, err := json.Marshal(protocol.Change{Version: protocol.Version, GenesisHash: n.latest.GenesisHash, Epoch: 1, Parameters: &parameters, ClusterSize: 4})
@@ -283,6 +288,41 @@ func (o omittingStorefront) ListItems(ctx context.Context, request *connect.Requ
 	return connect.NewResponse(response.Msg), nil
 }
 
+// itemForger passes each history of an item through alter.
+type itemForger struct {
+	remintv1connect.UnimplementedStorefrontServiceHandler
+	honest remintv1connect.StorefrontServiceClient
+	alter  func(*remintv1.ListItemHistoryResponse)
+}
+
+func (f itemForger) ListItemHistory(ctx context.Context, request *connect.Request[remintv1.ListItemHistoryRequest]) (*connect.Response[remintv1.ListItemHistoryResponse], error) {
+	response, err := f.honest.ListItemHistory(ctx, connect.NewRequest(request.Msg))
+	if err != nil {
+		return nil, err
+	}
+	f.alter(response.Msg)
+	return connect.NewResponse(response.Msg), nil
+}
+
+// requireMints offers genuine proofs that would hide a mint, or let it seem older than the counters.
+func (l *tradedLedger) requireMints(t *testing.T, honest remintv1connect.StorefrontServiceClient) {
+	before := &remintv1.ListItemHistoryRequest{Drop: 9, Page: &remintv1.Page{Cursor: "1"}, WithCompleteness: true}
+	absence, err := honest.ListItemHistory(l.ctx, connect.NewRequest(before))
+	require.NoError(t, err)
+	hiding := l.openClientBehind(t, itemForger{honest: honest, alter: func(response *remintv1.ListItemHistoryResponse) {
+		response.Events, response.Completeness.Origin = response.Events[:1], absence.Msg.Completeness.Origin
+	}})
+	_, err = hiding.ListItemHistory(l.ctx, 9, 0, client.PageRequest{})
+	require.ErrorContains(t, err, "the page lacks the mint")
+	if l.oldStatusProof != nil {
+		denying := l.openClientBehind(t, itemForger{honest: honest, alter: func(response *remintv1.ListItemHistoryResponse) {
+			response.Completeness.Status = l.oldStatusProof
+		}})
+		_, err = denying.ListItemHistory(l.ctx, 9, 1, client.PageRequest{})
+		require.ErrorContains(t, err, "status proof")
+	}
+}
+
 func TestHistoriesAndInventoriesAreComplete(t *testing.T) {
 	for _, rules := range []protocol.RulesVersion{protocol.Rules5, protocol.Rules6} {
 		t.Run(fmt.Sprint("genesis with rules ", rules), func(t *testing.T) {
@@ -304,6 +344,7 @@ func TestHistoriesAndInventoriesAreComplete(t *testing.T) {
 					}
 				})
 			}
+			l.requireMints(t, honest)
 			omitting := l.openClientBehind(t, omittingStorefront{honest: honest})
 			for account := uint64(2); account <= 4; account++ {
 				page, err := direct.ListItems(l.ctx, account, client.PageRequest{})
