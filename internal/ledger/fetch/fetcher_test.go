@@ -244,3 +244,16 @@ func TestFloodOfUnfinishedTransfersEvictsNoOtherObject(t *testing.T) {
 	}
 	n.waitForDeliveries(1, time.Minute)
 }
+
+func TestUnrequestedProbeRepliesCauseNoRequests(t *testing.T) {
+	n := newNetwork(t, 1, 1)
+	n.load = func(int, *objectName, func(fetch.Result)) {}
+	requestCount := 0
+	node.Handle(n.executors[0].Env(), func(sender peer.ID, request *fetch.Request) {
+		requestCount++
+		n.executors[0].Env().Send(&fetch.ProbeReply{Probe: fetch.Probe{ID: request.ID, RequestCount: requestCount}}, sender)
+	}, peer.Gateway)
+	n.startJob(objectName{size: 1000})
+	n.world.RunFor(400 * time.Millisecond)
+	require.Equal(t, 1, requestCount)
+}

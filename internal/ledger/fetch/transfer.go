@@ -24,6 +24,8 @@ type transfer struct {
 	requestedBytes, receivedBytes, requestCount int
 	// isPending is true while the source says that it is loading the object.
 	isPending bool
+	// isProbed is true from a probe to its reply, so that a source cannot cause more requests than there are probes.
+	isProbed bool
 	// activeAt is the time of the last request, fragment or probe.
 	startedAt, activeAt time.Time
 }
@@ -156,17 +158,17 @@ func (f *Fetcher) scheduleProbe(from *source) {
 
 func (f *Fetcher) sendProbe(t *transfer) {
 	if now := f.env.Now(); now.Sub(t.activeAt).Abs() >= probeInterval {
-		t.activeAt = now
+		t.activeAt, t.isProbed = now, true
 		f.env.Send(&Probe{ID: t.id, RequestCount: t.requestCount}, t.source.id)
 	}
 }
 
 func (f *Fetcher) handleProbeReply(sender peer.ID, reply *ProbeReply) {
 	t := f.findTransfer(sender, reply.Probe.ID)
-	if t == nil || reply.Probe.RequestCount != t.requestCount {
+	if t == nil || !t.isProbed || reply.Probe.RequestCount != t.requestCount {
 		return
 	}
-	if t.isPending = reply.IsPending; t.job.isEnded {
+	if t.isPending, t.isProbed = reply.IsPending, false; t.job.isEnded {
 		f.endTransfer(t)
 		f.startWaitingJobs()
 	} else if !reply.IsPending {

@@ -19,7 +19,7 @@ const (
 	streamWarmUp = time.Second
 	// streamPenalty is the time for which a replaced source is only a last resort.
 	streamPenalty = 20 * time.Second
-	// saturationPause is the time without a lease after the link was saturated.
+	// saturationPause is the time without a lease after one was cancelled for a saturated link.
 	saturationPause = 5 * time.Second
 	// streamJitter spreads the gateways of a region over its executors.
 	streamJitter = 5 * time.Millisecond
@@ -44,10 +44,11 @@ type stream struct {
 // saturated link, where pushes arrive after their seals and are pulled as well.
 func (s *stream) maintainLease(isLagging bool) {
 	now, current := s.env.Now(), s.window.streamSource
-	if s.window.hasBacklog && s.window.isLinkSaturated() {
+	isSaturated := s.window.hasBacklog && s.window.isLinkSaturated()
+	if isSaturated && s.isLeased {
 		s.saturatedAt = now
 	}
-	if isLagging || now.Sub(s.saturatedAt).Abs() < saturationPause {
+	if isLagging || isSaturated || now.Sub(s.saturatedAt).Abs() < saturationPause {
 		if s.isLeased {
 			s.isLeased, s.window.streamEndsAt = false, time.Time{}
 			s.env.Send(&StreamRequest{Cancel: true}, *current)
