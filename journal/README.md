@@ -87,6 +87,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [aged-hosts](aged-hosts.md) | Measure a billion entries on separate machines, and bound the replay across restarts | |
 | [replica](replica.md) | Push sealed blocks from one executor, and undo unsealed writes from their effects | No snapshots: [snapshot](snapshot.md); checkpoints: [state-on-disk](state-on-disk.md) |
 | [snapshot](snapshot.md) | Prove pages against an unsealed root, and replay over them | Backfill: [backfill](backfill.md) |
+| [one-fetcher](one-fetcher.md) | Fetch every stored object through one protocol, in which a late transfer is hedged and never cancelled | |
 | [backfill](backfill.md) | Fetch whole blocks from any node, and be ready only with the history | |
 | [retention](retention.md) | Prune by height, and keep garbage at 1 GiB | Index and consensus stores: [archive](archive.md) |
 | [archive](archive.md) | Keep history in an untrusted bucket, with merged indexes | Outages and repair: [archive-repair](archive-repair.md) |

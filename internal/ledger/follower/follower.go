@@ -5,7 +5,7 @@
 // SealRequest. No source is trusted: every block needs a finalization and every seal its threshold
 // signature. Faulty sources can only delay, until they are replaced. Nothing is persisted.
 //
-// A RecordFetcher serves the catch-up of consensus nodes, and that of replicas through earlier epochs.
+// A RecordFetcher serves the catch-up of consensus nodes, with the same messages.
 package follower
 
 import (

@@ -10,6 +10,9 @@ import (
 	"github.com/remint/remint/internal/runtime/node"
 )
 
+// recordReplyInterval is the least time between two replies to one consensus node.
+const recordReplyInterval = 20 * time.Millisecond
+
 // serveConsensus answers the SealRequests of consensus nodes, which need every record of the chain that they have
 // recovered from the executors.
 func (c *core) serveConsensus() {
@@ -22,6 +25,6 @@ func (c *core) serveConsensus() {
 		if reply, err := readRecords(heights.Range{First: max(request.FromHeight, 1), Last: unknownHeight}, maxCount, c.GetHead); err == nil {
 			env.Send(reply, sender)
 		}
-		return 20 * time.Millisecond
+		return recordReplyInterval
 	}).AddRequest, peer.Consensus)
 }

@@ -17,7 +17,7 @@
 //	VerifyRequest  to verifiers              for an approval that no push has produced
 //	ApprovalSums   to every consensus node   once every chunk has passed
 //	DemotionReport to every consensus node   the verifiers that are dead or late
-//	ChunkRequest   from verifiers, gateways  unsealed or recently sealed chunks; see ChunkReply
+//	ChunkRequest   from verifiers            unsealed or recently sealed chunks, which gateways get through package fetch
 //	MissingBatch   to every consensus node   while nobody serves an ordered batch
 //	TagAccusation  to every consensus node   the wrong tags of a sealed result
 //

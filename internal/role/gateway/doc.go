@@ -24,9 +24,8 @@
 //	SubmitRequest  to collectors     transactions, or an empty probe
 //	SubmitReply    from collectors   the fingerprint of their batch, once it is certified
 //	SubmitRefusal  from collectors   for all of a request, or its end
-//	ChunkRequest   to executors      the data of a sealed chunk, for a client
-//	ChunkReply     from executors    checked against the sealed DataHash
 //
+// The data of a sealed chunk and the seal of a pruned height come from executors, through package fetch.
 // Packages replica and follower supply the blocks, seals and state. A Storefront supplies everything
 // that depends on the application: the index, the meaning of queries, and the storefront and explorer services.
 //
