@@ -37,7 +37,7 @@ func (w *postingWriter) addChunk(sealed *replica.Sealed, chunkIndex int) {
 		if write.Old.Height != location.Height {
 			w.addPosting(writePostings, write.Key[:], location)
 		}
-		w.addTaggedHistories(write, location)
+		w.addTaggedHistories(effects.Writes, write, location)
 	}
 	w.events = market.AppendEvents(w.events[:0], effects)
 	for offset := range w.events {
@@ -51,10 +51,13 @@ func (w *postingWriter) addChunk(sealed *replica.Sealed, chunkIndex int) {
 	w.addUnchangedItems(effects.Writes, location)
 }
 
-// addTaggedHistories adds the postings of makeTaggedKey that write shows of the chunk at location.
-func (w *postingWriter) addTaggedHistories(write *protocol.Write, location protocol.Location) {
+// addTaggedHistories adds the postings of makeTaggedKey that write, one of writes, shows of the chunk at location.
+// Each needs a write of counters, so the archived indexes of heights before protocol.Rules6 stay as they are.
+func (w *postingWriter) addTaggedHistories(writes []protocol.Write, write *protocol.Write, location protocol.Location) {
 	if owner, _, isLost := market.FindLostItem(write); isLost {
-		w.addPosting(historyPostings, makeTaggedKey(owner, lossTag), location)
+		if _, isCounted := protocol.SearchWrites(writes, market.MakeAccountCountersKey(owner)); isCounted {
+			w.addPosting(historyPostings, makeTaggedKey(owner, lossTag), location)
+		}
 	} else if account, isCounters := market.ParseAccountCountersKey(write.Key); isCounters {
 		before, after := market.DecodeCounters(write.Old.Value), market.DecodeCounters(write.Value)
 		for role := market.RoleParty + 1; role < market.RoleCount; role++ {

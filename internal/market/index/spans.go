@@ -46,7 +46,8 @@ func (l Lists) ListCountedHistory(filter market.EventFilter, newest protocol.Loc
 	return list
 }
 
-// ListItemLosses returns, newest first, the first limit chunks above baseHeight in which account may have lost an item.
+// ListItemLosses returns, newest first, the first limit chunks above baseHeight in which account may have lost an item
+// under protocol.Rules6 or later.
 func (l Lists) ListItemLosses(account, baseHeight uint64, limit int) (chunks []protocol.Location, _ error) {
 	query := postingQuery{
 		table: historyPostings, key: makeTaggedKey(account, lossTag), heights: heights.Range{First: baseHeight + 1, Last: l.Height}, isNewestFirst: true,
