@@ -33,7 +33,9 @@ const (
 const MaxInputs, MaxReferences = 5, 2
 
 // IsPredicted reports whether the engine tracks the pending changes of an input with access a.
-func (a Access) IsPredicted() bool { return a != AccessDeferred && a != AccessAttached && a != AccessInitialize }
+func (a Access) IsPredicted() bool {
+	return a != AccessDeferred && a != AccessAttached && a != AccessInitialize
+}
 
 // Input is a key on which the run of a transaction may depend.
 type Input struct {

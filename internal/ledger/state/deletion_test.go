@@ -1,9 +1,11 @@
 package state
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -158,5 +160,33 @@ func TestAbsenceOfADeletableKeyProvesOnlyItsHeight(t *testing.T) {
 	} {
 		_, err := GetProvenValue(proof, test.key, test.height)
 		require.Equal(t, test.isProven, err == nil, "key=%x, height=%d: %v", test.key, test.height, err)
+	}
+}
+
+// BenchmarkDeletion creates and then deletes 100 scattered keys of a deletable table, each time in one proven step.
+func BenchmarkDeletion(b *testing.B) {
+	const stepKeyCount = 100
+	for _, entryCount := range []uint64{1000, 1_000_000} {
+		b.Run(fmt.Sprint("entries=", entryCount), func(b *testing.B) {
+			trie, random := buildTrie(b, makeChurnStep(0, entryCount, 40).Writes), newGenerator(1)
+			var durations [2]time.Duration
+			for b.Loop() {
+				var steps [2]Step
+				for index := range uint64(stepKeyCount) {
+					key := makeDeletableKey((index*entryCount + random.Uint64N(entryCount)) / stepKeyCount)
+					key[KeySize-1] = 1
+					steps[0].Writes = append(steps[0].Writes, Entry{key, Leaf{Value: make([]byte, 40)}})
+					steps[1].Writes = append(steps[1].Writes, Entry{Key: key})
+				}
+				for index, step := range steps {
+					step.Keys = listKeys(step.Writes)
+					startTime := time.Now()
+					trie.ApplySteps([]Step{step}, func(int, []byte) {})
+					durations[index] += time.Since(startTime)
+				}
+			}
+			b.ReportMetric(float64(durations[0])/float64(b.N*stepKeyCount), "ns/insertion")
+			b.ReportMetric(float64(durations[1])/float64(b.N*stepKeyCount), "ns/deletion")
+		})
 	}
 }
