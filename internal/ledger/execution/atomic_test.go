@@ -17,12 +17,16 @@ import (
 )
 
 // executeAndVerify executes next on c, compares the result with the reference, and returns the verified outcomes.
-func executeAndVerify(t *testing.T, c *cluster, r *reference, next testBlock) (outcomes []p.Outcome) {
-	output := c.executeBlock(t, next)
+func executeAndVerify(t *testing.T, c *cluster, r *reference, next testBlock) []p.Outcome {
+	return verifyOutput(t, r, next, c.executeBlock(t, next))
+}
+
+// verifyOutput is executeAndVerify for the output of next.
+func verifyOutput(t *testing.T, r *reference, next testBlock, output *execution.Output) (outcomes []p.Outcome) {
 	r.checkOutput(t, next, output)
 	result := &output.Executed.Result
 	for index, chunk := range result.Chunks {
-		_, err := execution.VerifyChunk(market.Application{}, r.committee, &result.Header, &chunk,
+		_, err := execution.VerifyChunk(r.getApplication(), r.committee, &result.Header, &chunk,
 			output.ChunkData[index])
 		require.NoError(t, err, "height=%d chunk=%d", result.Header.Height, index)
 		outcomes = append(outcomes, output.Executed.Effects[index].Outcomes...)

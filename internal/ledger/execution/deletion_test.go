@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/ledger/contract"
-	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -135,14 +134,10 @@ func TestDeletionsAndReferencesMatchSequentialExecution(t *testing.T) {
 				c.world.RunFor(time.Duration(seed) * time.Millisecond)
 			}
 			output := c.executeBlock(t, next)
-			reference.checkOutput(t, next, output)
-			result := &output.Executed.Result
-			for index, effects := range output.Executed.Effects {
-				_, err := execution.VerifyChunk(orders{}, s.committee, &result.Header, &result.Chunks[index], output.ChunkData[index])
-				require.NoError(t, err, "seed=%d", seed)
-				for _, outcome := range effects.Outcomes {
-					codeCounts[outcome.Reason]++
-				}
+			for _, outcome := range verifyOutput(t, reference, next, output) {
+				codeCounts[outcome.Reason]++
+			}
+			for _, effects := range output.Executed.Effects {
 				for _, write := range effects.Writes {
 					if len(write.Value) == 0 {
 						deletionCount++
