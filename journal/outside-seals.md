@@ -29,6 +29,11 @@ block, so a gateway's seal is never beyond the chain for longer than they take t
 One case passes wrongly. The copies have the sealed block, a later block that they lack voided a batch of an earlier height, and every witness stopped before a seal above the copies' tip.
 The seal's header shows only its own voids.
 
+## A mistake
+
+The first inbox replaced a gateway's verified report by its next, unverified one. A node that checked in between saw no seal and resumed.
+The test with a running clone passed with the 2 default seeds, and failed in at least 7 of 20. The verified report now counts until its successor has passed.
+
 ## Cost
 
 Measured on a shared machine, with 4 consensus nodes as processes that were all killed with every other node: ordering resumed after 1.78 to 1.81 s, against 0.34 to 0.84 s at d3b75baa

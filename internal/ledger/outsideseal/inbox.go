@@ -31,13 +31,14 @@ type InboxConfig struct {
 	LoadRejection func() (*Rejection, error)
 }
 
-// receivedReport is the latest gatewayReport of one sender.
+// receivedReport is what one gateway has reported.
 type receivedReport struct {
-	gatewayReport
-	sender     peer.ID
-	address    netip.Addr
-	arrivedAt  time.Time
-	isVerified bool
+	sender  peer.ID
+	address netip.Addr
+	// verified counts until pending, which is nil or came at arrivedAt, has passed its check.
+	verified  gatewayReport
+	pending   *gatewayReport
+	arrivedAt time.Time
 }
 
 // Inbox holds what a consensus process has received from gateways and from its operator, in any epoch. Its methods run on
@@ -82,24 +83,26 @@ func (b *Inbox) listReports() []*receivedReport {
 }
 
 func (b *Inbox) handleReport(sender peer.ID, report *gatewayReport) {
-	isKnown := func(known *receivedReport) bool {
-		// A report is replaced only after its check, so that one whose seals keep changing still gets its turn.
-		return known.sender == sender &&
-			(!known.isVerified || isSameSeal(known.State, report.State) && isSameSeal(known.Archived, report.Archived))
-	}
-	if b.reports == nil || b.bans.IsBanned(b.env, sender) || slices.ContainsFunc(b.listReports(), isKnown) {
+	if b.reports == nil || b.bans.IsBanned(b.env, sender) {
 		return
 	}
-	b.reports.RenewLease(sender, &receivedReport{
-		gatewayReport: *report, sender: sender, address: b.env.GetLink(sender).Address, arrivedAt: b.env.Now(),
-	})
+	reports, received := b.listReports(), &receivedReport{sender: sender, address: b.env.GetLink(sender).Address}
+	if index := slices.IndexFunc(reports, func(known *receivedReport) bool { return known.sender == sender }); index >= 0 {
+		received = reports[index]
+	}
+	isKnown := isSameSeal(received.verified.State, report.State) && isSameSeal(received.verified.Archived, report.Archived)
+	if isKnown || received.pending != nil {
+		return
+	}
+	received.pending, received.arrivedAt = report, b.env.Now()
+	b.reports.RenewLease(sender, received)
 	b.verifyNextReport()
 }
 
 // findUnverifiedReport returns the oldest, or nil.
 func (b *Inbox) findUnverifiedReport() *receivedReport {
 	for _, report := range b.listReports() {
-		if !report.isVerified {
+		if report.pending != nil {
 			return report
 		}
 	}
@@ -114,8 +117,10 @@ func (b *Inbox) verifyNextReport() {
 	}
 	b.isVerifying = true
 	var err error
-	b.env.Go(func() { err = verifySeals(b.config.Committee, report.State, report.Archived) }, func() {
-		if b.isVerifying, report.isVerified = false, err == nil; err != nil && b.reports != nil {
+	b.env.Go(func() { err = verifySeals(b.config.Committee, report.pending.State, report.pending.Archived) }, func() {
+		if b.isVerifying = false; err == nil {
+			report.verified, report.pending = *report.pending, nil
+		} else if b.reports != nil {
 			b.reports.CancelLease(report.sender)
 			b.bans.BanPeer(b.env, report.sender, node.TemporaryBan, err)
 		}

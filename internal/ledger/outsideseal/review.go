@@ -162,10 +162,8 @@ func (r *Review) listSeals() (seals []reportedSeal) {
 		addSeal(state.seal, protocol.SealSource{Executor: &index, IsArchive: true})
 	}
 	for _, report := range r.inbox.listReports() {
-		if report.isVerified {
-			addSeal(report.State, protocol.SealSource{GatewayAddress: report.address})
-			addSeal(report.Archived, protocol.SealSource{GatewayAddress: report.address, IsArchive: true})
-		}
+		addSeal(report.verified.State, protocol.SealSource{GatewayAddress: report.address})
+		addSeal(report.verified.Archived, protocol.SealSource{GatewayAddress: report.address, IsArchive: true})
 	}
 	return seals
 }
