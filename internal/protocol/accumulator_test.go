@@ -159,3 +159,19 @@ func BenchmarkVerifyAncestryProof(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkResultPeaks measures a voter's work for a block that skips one result, with the mean number of peaks at the age of a year.
+func BenchmarkResultPeaks(b *testing.B) {
+	committee := &Committee{Genesis: Genesis{Parameters: Parameters{RulesVersion: Rules6}}}
+	parent := ChainState{SealedHeight: 0x2aaaaaa9}
+	for index := range 15 {
+		parent.ResultPeaks = append(parent.ResultPeaks, HashBytes(DomainResultHeader, []byte{byte(index)}))
+	}
+	skipped := []ResultHeader{{Height: parent.SealedHeight + 1}}
+	seal := &Seal{Header: ResultHeader{Height: parent.SealedHeight + 2, Parent: skipped[0].ComputeID()}}
+	for b.Loop() {
+		_, err := committee.ComputeResultPeaks(&parent, seal, skipped)
+		require.NoError(b, err)
+	}
+	b.ReportMetric(float64(len(wire.Encode(&parent))-len(wire.Encode(&ChainState{SealedHeight: parent.SealedHeight}))), "B/header")
+}

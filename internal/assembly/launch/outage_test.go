@@ -72,10 +72,10 @@ func TestGatewayWithAPartialIndexServesButIsNotReady(t *testing.T) {
 	require.ErrorIs(t, n.checkServing(t.Context()), reason)
 }
 
-func TestNodeWithAForkedArchiveServesButIsNotReady(t *testing.T) {
-	n := &runningNode{env: inlineEnv{}, role: roles.Running{CheckReady: func() error { return replica.ErrForkedArchive }}}
+func TestNodeThatTracesOldHeightsServesButIsNotReady(t *testing.T) {
+	n := &runningNode{env: inlineEnv{}, role: roles.Running{CheckReady: func() error { return replica.ErrTracing }}}
 	require.NoError(t, n.checkServing(t.Context()))
-	require.ErrorIs(t, n.refreshAndCheckReady(t.Context()), replica.ErrForkedArchive)
+	require.ErrorIs(t, n.refreshAndCheckReady(t.Context()), replica.ErrTracing)
 }
 
 func TestConsensusNodeSendsNoReportBeforeItHasLoadedItsVote(t *testing.T) {

@@ -45,14 +45,14 @@ func (n *runningNode) checkDisk() error {
 // checkServing returns nil if the node does its own work, whatever the state of the other nodes of its role.
 func (n *runningNode) checkServing(ctx context.Context) error {
 	err := n.checkRole(ctx)
-	if errors.Is(err, replica.ErrIndexPartial) || errors.Is(err, replica.ErrFewCopies) || errors.Is(err, replica.ErrForkedArchive) {
+	if errors.Is(err, replica.ErrIndexPartial) || errors.Is(err, replica.ErrFewCopies) || errors.Is(err, replica.ErrTracing) {
 		return nil
 	}
 	return err
 }
 
 // checkRole is checkServing, but also fails for a gateway whose index is partial, or whose blocks have too few copies,
-// and for a node whose archive is forked.
+// and for a node that is tracing old heights.
 func (n *runningNode) checkRole(ctx context.Context) error {
 	reason, isAnswered := callOnLoop(ctx, n.env, func() error {
 		if err := n.checkDisk(); err != nil {

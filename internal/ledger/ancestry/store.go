@@ -70,11 +70,13 @@ func Open(env node.Env) (*Store, error) {
 	return s, nil
 }
 
-// EnterEpoch adds the last result of each epoch before that of committee. It must precede the epoch's first AddBlocks.
-func (s *Store) EnterEpoch(committee *protocol.Committee) {
+// EnterEpoch adds the node's own sealed result, and the last result of each epoch before that of committee. It must precede the
+// epoch's first AddCommitted.
+func (s *Store) EnterEpoch(committee *protocol.Committee, own protocol.ResultHeader) {
 	s.epoch.Store(newEpoch(committee))
+	s.AddCommitted([]protocol.ResultHeader{own}, nil)
 	for ; committee.Previous != nil; committee = committee.Previous {
-		s.AddSealed(committee.GetBaseSeal().Header)
+		s.AddSealed([]protocol.ResultHeader{committee.GetBaseSeal().Header})
 	}
 }
 
@@ -141,32 +143,39 @@ func checkID(header *protocol.ResultHeader, expectedID protocol.Hash) error {
 	return nil
 }
 
-// AddSealed adds results that the node has from its own disk, its transitions or its consensus nodes.
-func (s *Store) AddSealed(headers ...protocol.ResultHeader) { s.addTrusted(headers, nil) }
-
-// AddBlocks is AddSealed for the consecutive results of a commit, which ends with the block that has chainState.
-func (s *Store) AddBlocks(headers []protocol.ResultHeader, chainState *protocol.ChainState) {
-	s.addTrusted(headers, chainState)
-}
-
-// addTrusted empties a store that contradicts headers, because it then comes from another ledger.
-func (s *Store) addTrusted(headers []protocol.ResultHeader, chainState *protocol.ChainState) {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
+// findConflict returns the ErrOtherChain of the first of headers that contradicts the store, or nil.
+func (s *Store) findConflict(headers []protocol.ResultHeader) error {
 	proven := s.ListProven()
 	for index := range headers {
-		header := &headers[index]
-		if !proven.ContainsRange(heights.Range{First: header.Height, Last: header.Height}) {
-			continue
+		if height := headers[index].Height; proven.ContainsRange(heights.Range{First: height, Last: height}) {
+			if err := s.CheckResult(&headers[index]); errors.Is(err, ErrOtherChain) {
+				return err
+			}
 		}
-		if err := s.CheckResult(header); errors.Is(err, ErrOtherChain) {
-			s.env.Logger().Error("tracing all heights again, because a seal contradicts the stored results", "error", err)
-			var batch storage.Batch
-			batch.DeleteRange(storage.MakeKey(headerTable), storage.MakeKey(extentTable+1))
-			s.extent.Store(&extent{})
-			_ = s.reportFailure(s.records.Apply(&batch))
-			break
-		}
+	}
+	return nil
+}
+
+// AddSealed adds results that the node has from its transitions or its consensus nodes, unless they contradict the store.
+func (s *Store) AddSealed(headers []protocol.ResultHeader) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if len(headers) > 0 && s.findConflict(headers) == nil {
+		_ = s.reportFailure(s.storeHeaders(headers, nil))
+	}
+}
+
+// AddCommitted adds the consecutive results that lead to the node's own state. chainState is nil, or that of the last one's block.
+// A store that contradicts them comes from another ledger, and is emptied first.
+func (s *Store) AddCommitted(headers []protocol.ResultHeader, chainState *protocol.ChainState) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if err := s.findConflict(headers); err != nil {
+		s.env.Logger().Error("tracing all heights again, because the stored results contradict the node's own", "error", err)
+		var batch storage.Batch
+		batch.DeleteRange(storage.MakeKey(headerTable), storage.MakeKey(extentTable+1))
+		s.extent.Store(&extent{})
+		_ = s.reportFailure(s.records.Apply(&batch))
 	}
 	_ = s.reportFailure(s.storeHeaders(headers, chainState))
 }
@@ -219,4 +228,13 @@ func (s *Store) storeHeaders(headers []protocol.ResultHeader, chainState *protoc
 
 func (e *extent) listAccumulated() heights.Set {
 	return e.stored.IntersectSet(heights.MakeSet(1, e.accumulatedHeight))
+}
+
+// ListGaps returns the heights without a header below the highest that has one.
+func (s *Store) ListGaps() heights.Set {
+	stored := s.GetStored()
+	if len(stored) == 0 {
+		return nil
+	}
+	return heights.MakeSet(1, stored[len(stored)-1].Last).RemoveRanges(stored...)
 }

@@ -65,9 +65,9 @@ func (c *testChain) startEpoch(rules protocol.RulesVersion) {
 func (c *testChain) commitHeights(s *Store, firstHeight uint64) {
 	for height := firstHeight; height <= c.getHeight(); height++ {
 		if committee := c.committee.FindByHeight(height); height == firstHeight || height == committee.GetBaseHeight()+1 {
-			s.EnterEpoch(committee)
+			s.EnterEpoch(committee, protocol.ResultHeader{})
 		}
-		s.AddBlocks(c.results[height:height+1], &c.blocks[height].ChainState)
+		s.AddCommitted(c.results[height:height+1], &c.blocks[height].ChainState)
 	}
 }
 
@@ -126,7 +126,7 @@ func TestCommittedHeightsAreProvenAcrossEpochsAndARestart(t *testing.T) {
 		c.commitHeights(s, 1)
 		require.NoError(t, s.Sync())
 		n.Restart()
-		s.EnterEpoch(c.committee)
+		s.EnterEpoch(c.committee, c.results[c.getHeight()])
 		c.checkProofs(s, 1)
 	}
 }
@@ -177,7 +177,34 @@ func TestOnlyAncestorsAreAdded(t *testing.T) {
 	require.Equal(t, 10, count)
 	require.Equal(t, heights.MakeSet(11, 30), s.GetStored())
 
+	s.AddSealed(clone.results[30:])
+	require.NoError(t, s.CheckResult(&own.results[30]))
 	clone.commitHeights(s, 25)
 	require.Equal(t, heights.MakeSet(25, 30), s.GetStored(), "the store of another ledger is emptied")
 	require.ErrorIs(t, s.CheckResult(&own.results[15]), ErrUnproven)
+}
+
+// BenchmarkStore uses a store in memory.
+func BenchmarkStore(b *testing.B) {
+	const heightCount = 100_000
+	var s *Store
+	c := newTestChain(b, 1, protocol.Rules6)
+	c.appendBlocks(heightCount)
+	b.Run("commit", func(b *testing.B) {
+		for b.Loop() {
+			openTestStore(&s)
+			c.commitHeights(s, 1)
+		}
+		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/heightCount, "ns/height")
+	})
+	var selected []uint64
+	for range 100 {
+		selected = append(selected, 1+c.random.Uint64N(heightCount))
+	}
+	b.Run("prove 100 heights", func(b *testing.B) {
+		for b.Loop() {
+			_, err := s.ProveAncestors(&c.results[heightCount], &c.blocks[heightCount], selected)
+			require.NoError(b, err)
+		}
+	})
 }

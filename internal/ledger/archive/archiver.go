@@ -27,14 +27,13 @@ var errVanished = errors.New("a listing lacks them")
 
 // Archiver copies each complete segment to the external archive, and deletes the local blocks below the
 // retention floor. It reads and verifies a segment immediately before that deletion (I17), so it
-// persists only the forked and the linked heights. One job runs at a time, and nothing waits for it.
+// persists nothing. One job runs at a time, and nothing waits for it.
 //
 // A segment that vanishes or is damaged leaves stored. The backfill then fetches its heights from peers, and the
 // archiver stores them again.
 type Archiver struct {
 	env   node.Env
 	store *blockstore.Store
-	links *Links
 	// getPruneHeight returns the highest height that may be deleted from store.
 	getPruneHeight func() uint64
 	bucket         *Bucket
@@ -45,8 +44,6 @@ type Archiver struct {
 	listingDuration time.Duration
 	// hasListingFailed is true from a failed listing until another job has had its turn.
 	hasListingFailed bool
-	// hasLinkFailed is true from a failed check of the linker until a successful one.
-	hasLinkFailed bool
 	// damaged holds the heights of the segments that exist but failed a read.
 	damaged heights.Set
 	// postponed holds the segments whose job failed. They wait until no other job is left.
@@ -65,7 +62,7 @@ type Archiver struct {
 func StartArchiver(env node.Env, bucket *Bucket, committee *protocol.Committee, getPruneHeight func() uint64) *Archiver {
 	bucket.committee.Store(committee)
 	a := &Archiver{
-		env: env, store: bucket.local, links: bucket.links, getPruneHeight: getPruneHeight, bucket: bucket,
+		env: env, store: bucket.local, getPruneHeight: getPruneHeight, bucket: bucket,
 		uploadLag:       env.Random().Uint64N(bucket.GetHeights(0).Last/4 + 1),
 		failures:        node.NewFailureLog(env, "remint_archive_failures_total", "Failed listings, uploads and verifications of segments."),
 		unarchivedGauge: node.NewGauge(env, "remint_archive_pending_heights", "Sealed heights that are in no segment of the archive."),
@@ -120,7 +117,7 @@ func (a *Archiver) isListingDue() bool {
 
 func (a *Archiver) startJob() {
 	l := a.store
-	held := l.ListHeldHeights().RemoveRanges(a.postponed...)
+	held := l.ListHeldHeights().IntersectSet(a.bucket.ancestry.GetStored()).RemoveRanges(a.postponed...)
 	deletable := a.bucket.TrimToGroups(heights.MakeSet(1, a.getPruneHeight()), 0).IntersectSet(a.stored).IntersectSet(held)
 	unstored := a.bucket.TrimToGroups(held.IntersectSet(heights.MakeSet(1, l.GetHeight()-min(l.GetHeight(), a.uploadLag))), 0).RemoveRanges(a.stored...)
 	if a.isBusy || a.bucket.CheckAvailable() != nil {
@@ -135,10 +132,7 @@ func (a *Archiver) startJob() {
 		a.bucket.failedHeight.Store(0)
 		a.runSegmentJob(failedHeight, a.bucket.verifySegment, func(heights.Range) {})
 	case len(deletable) > 0 && !a.listedAt.IsZero():
-		a.runSegmentJob(deletable[0].First, a.bucket.verifySegment, func(span heights.Range) {
-			a.links.addLinkedHeights(held.IntersectSet(heights.Set{span})...)
-			l.DeleteHeights(span)
-		})
+		a.runSegmentJob(deletable[0].First, a.bucket.verifyCopy, l.DeleteHeights)
 	case len(unstored) > 0:
 		a.runSegmentJob(unstored[0].First, a.bucket.storeSegment, a.recordStored)
 	default:
@@ -157,7 +151,7 @@ func (a *Archiver) listSegments() {
 	startedAt := a.env.Now()
 	a.isBusy = true
 	a.runWork(func() (err error) {
-		listed, err = a.bucket.ListHeights()
+		listed, err = a.bucket.ListWithVariants(a.bucket.getOwnVariant)
 		if hasDamage && a.bucket.verifySegment(number) == nil {
 			repaired = heights.Set{a.bucket.GetHeights(number)}
 		}
@@ -170,9 +164,7 @@ func (a *Archiver) listSegments() {
 			return
 		}
 		a.damaged = a.damaged.IntersectSet(listed).RemoveRanges(repaired...)
-		// Only a comparison with the local blocks, in storeSegment, shows that a forked segment was replaced.
-		a.links.storeForkedHeights(a.links.forked.IntersectSet(listed))
-		a.recordListing(listed.RemoveRanges(a.damaged...).RemoveRanges(a.links.forked...))
+		a.recordListing(listed.RemoveRanges(a.damaged...))
 		a.listedAt, a.listingDuration = a.env.Now(), a.env.Now().Sub(startedAt)
 		a.startJob()
 	})
@@ -194,7 +186,6 @@ func (a *Archiver) recordListing(intact heights.Set) {
 
 func (a *Archiver) recordStored(span heights.Range) {
 	a.stored, a.damaged = a.stored.AddRange(span), a.damaged.RemoveRanges(span)
-	a.links.storeForkedHeights(a.links.forked.RemoveRanges(span))
 }
 
 // recordDamage makes a segment count as absent, so that it is fetched and stored again.
@@ -202,9 +193,7 @@ func (a *Archiver) recordDamage(number uint64, cause error) {
 	span := a.bucket.GetHeights(number)
 	a.recordLoss(a.stored.IntersectSet(heights.Set{span}), cause)
 	a.stored = a.stored.RemoveRanges(span)
-	if errors.Is(cause, ErrForked) {
-		a.links.storeForkedHeights(a.links.forked.AddRange(span))
-	} else if !errors.Is(cause, objectstore.ErrNotFound) {
+	if !errors.Is(cause, objectstore.ErrNotFound) {
 		a.damaged = a.damaged.AddRange(span)
 	}
 }
@@ -224,7 +213,7 @@ func (a *Archiver) runSegmentJob(height uint64, job func(number uint64) error, o
 	a.runWork(func() error { return job(number) }, func(err error) {
 		if a.isBusy = false; err != nil {
 			a.postponed = a.postponed.AddRange(span)
-			a.ReportFailure(height, err)
+			a.reportFailure(height, err)
 			return
 		}
 		onSuccess(span)
@@ -232,9 +221,9 @@ func (a *Archiver) runSegmentJob(height uint64, job func(number uint64) error, o
 	})
 }
 
-// ReportFailure logs a failed read or write of height. The segment counts as absent if err shows damage or a fork.
-func (a *Archiver) ReportFailure(height uint64, err error) {
-	if errors.Is(err, segments.ErrDamaged) || errors.Is(err, ErrForked) {
+// reportFailure logs a failed read or write of height. The segment counts as absent if err shows damage, such as a fork.
+func (a *Archiver) reportFailure(height uint64, err error) {
+	if errors.Is(err, segments.ErrDamaged) {
 		a.recordDamage(a.bucket.FindSegment(height), err)
 	}
 	a.failures.ReportFailure("cannot store or verify a segment", err)
@@ -261,15 +250,18 @@ func (a *Archiver) ListUnarchivedHeights() heights.Set {
 	return heights.MakeSet(1, blockstore.MaxHeight).RemoveRanges(a.stored...)
 }
 
-// FetchBlocks passes to done the verified blocks of span, up to the first that fails. They need not be linked.
+// FetchBlocks passes to done the verified blocks of span, up to the first that fails.
 func (a *Archiver) FetchBlocks(span heights.Range, done func([]*blockstore.Sealed)) {
 	var blocks []*blockstore.Sealed
 	a.runWork(func() (err error) {
-		blocks, err = blockstore.LoadBlocks(span, a.bucket.readVerified)
+		blocks, err = blockstore.LoadBlocks(span, func(height uint64) (*blockstore.Sealed, error) {
+			sealed, _, err := a.bucket.readVerified(height)
+			return sealed, err
+		})
 		return err
 	}, func(err error) {
 		if err != nil {
-			a.ReportFailure(span.First+uint64(len(blocks)), err)
+			a.reportFailure(span.First+uint64(len(blocks)), err)
 		}
 		done(blocks)
 	})

@@ -28,6 +28,8 @@ const (
 	Page
 	// Chunk is the data with which a chunk is executed again.
 	Chunk
+	// Headers is a descending run of result headers.
+	Headers
 	kindCount
 )
 

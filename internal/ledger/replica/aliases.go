@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"github.com/remint/remint/internal/ledger/archive"
+	"github.com/remint/remint/internal/ledger/ancestry"
 	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/ledger/statesync"
 )
@@ -24,8 +24,8 @@ const unknownHeight = blockstore.MaxHeight
 
 // The errors of the parts of a replica that its methods return.
 var (
-	ErrIncomplete    = statesync.ErrIncomplete
-	ErrNotFound      = blockstore.ErrNotFound
-	ErrNotRetained   = blockstore.ErrNotRetained
-	ErrForkedArchive = archive.ErrForkedArchive
+	ErrIncomplete  = statesync.ErrIncomplete
+	ErrNotFound    = blockstore.ErrNotFound
+	ErrNotRetained = blockstore.ErrNotRetained
+	ErrTracing     = ancestry.ErrTracing
 )

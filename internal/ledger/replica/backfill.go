@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/remint/remint/internal/ledger/ancestry"
 	"github.com/remint/remint/internal/ledger/archive"
 	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/ledger/fetch"
@@ -34,21 +35,21 @@ type backfillConfig struct {
 	ledger    *ledger
 	window    *window
 	// archiver is nil without an external archive.
-	archiver         *archive.Archiver
-	getHead          func(height uint64) (*protocol.SealedBlock, error)
+	archiver *archive.Archiver
+	// addNextSeals makes the next heights provable.
+	addNextSeals     func()
 	getNetworkHeight func() uint64
 	// isLedgerIdle reports whether no ledgerUpdate is in progress.
 	isLedgerIdle func() bool
 }
 
 // backfill fetches whole blocks from the external archive or any peer that claims them: the missing
-// heights, and the next heights if no executor serves their parts. Each block is verified alone, by its
-// seal and evidence. It runs one job at a time, which bounds what a false claim costs.
+// heights, and the next heights if no executor serves their parts. It takes only heights that
+// the node has traced from its own seals, and verifies each block's evidence too. It runs one job at a time, which bounds what a false claim costs.
 type backfill struct {
 	backfillConfig
 	env     node.Env
 	holders *holders
-	linker  *archive.Linker
 	// job is nil, or fetches blocks from peers: the next heights if isJobRestoring, and otherwise missing ones.
 	job            *fetch.Job
 	isJobRestoring bool
@@ -77,12 +78,6 @@ func startBackfill(env node.Env, config backfillConfig) *backfill {
 		}
 		b.startFetch()
 	})
-	b.linker = &archive.Linker{
-		Archiver: b.archiver, GetHead: b.getHead, OnLinked: b.startFetch, GetSeal: func() protocol.Seal { return b.ledger.seal },
-		IsLost: func(missing heights.Set) bool {
-			return b.holders.checkUnavailable(missing, getServed, b.holders.faultBound) == nil
-		},
-	}
 	node.Repeat(b.env, holdingsInterval, b.handleTick)
 	return b
 }
@@ -129,7 +124,7 @@ func (b *backfill) countPrunedHolders() (count int) {
 // selectNextRange returns the claimed heights that continue the ledger.
 func (b *backfill) selectNextRange(claimed heights.Set) (heights.Range, bool) {
 	height := b.ledger.getHeight()
-	usable := claimed.IntersectSet(heights.Set{{First: height + 1, Last: min(height+maxRequestHeights, b.restoreHeight)}})
+	usable := claimed.IntersectSet(heights.Set{{First: height + 1, Last: min(height+maxRequestHeights, b.restoreHeight)}}).IntersectSet(b.ledger.ancestry.GetStored())
 	if len(usable) == 0 || usable[0].First != height+1 {
 		return heights.Range{}, false
 	}
@@ -139,7 +134,7 @@ func (b *backfill) selectNextRange(claimed heights.Set) (heights.Range, bool) {
 // selectMissingRange returns the highest claimed heights that the archive lacks. Once the extent has many
 // ranges they must touch one, so that scattered claims cannot make it outgrow a Holdings message.
 func (b *backfill) selectMissingRange(claimed heights.Set) (heights.Range, bool) {
-	held, missing := b.ledger.store.GetHeld(), b.listMissingHeights().RemoveRanges(b.archiver.ListLinkingHeights()...)
+	held, missing := b.ledger.store.GetHeld(), b.listMissingHeights().IntersectSet(b.ledger.ancestry.GetStored())
 	for _, usable := range slices.Backward(claimed.IntersectSet(missing)) {
 		usable.First = usable.Last - min(usable.Last-usable.First, maxRequestHeights-1)
 		if len(held.AddRange(usable)) <= max(len(held), blockstore.MaxBackfillRanges) {
@@ -154,7 +149,7 @@ func (b *backfill) isRestoring() bool { return b.ledger.getHeight() < b.restoreH
 
 // startFetch leaves a job alone while it makes progress. Otherwise the disk and the archive are tried again.
 func (b *backfill) startFetch() {
-	if b.linker.StartCheck(); b.isBusy {
+	if b.isBusy {
 		return
 	}
 	if b.job != nil && (b.isJobRestoring != b.isRestoring() || !b.isJobRestoring && len(b.listMissingHeights()) == 0) {
@@ -170,7 +165,7 @@ func (b *backfill) startFetch() {
 			b.requestNextBlocks()
 		}
 	case len(b.listMissingHeights()) > 0 && b.ledger.state.IsComplete() && b.getNetworkHeight() <= height+maxReadyLag:
-		b.requestBlocks(b.selectMissingRange, b.archiver.ListLinkedHeights())
+		b.requestBlocks(b.selectMissingRange, b.archiver.ListAvailableHeights())
 	}
 }
 
@@ -187,10 +182,11 @@ func (b *backfill) resumeRestore() {
 
 // requestNextBlocks prefers the node's own disk, which has the next heights if it has lost a later state.
 func (b *backfill) requestNextBlocks() {
+	b.addNextSeals()
 	store := b.ledger.store
 	span, found := b.selectNextRange(store.GetStored().RemoveRanges(store.GetUnchecked()...))
 	if !found {
-		b.requestRemoteBlocks()
+		b.requestBlocks(b.selectNextRange, b.archiver.ListAvailableHeights())
 		return
 	}
 	b.cancelJob()
@@ -202,30 +198,11 @@ func (b *backfill) requestNextBlocks() {
 		if b.isBusy = err == nil; !b.isBusy {
 			return
 		}
-		if _, err := b.window.checkResults(blocks); err != nil {
+		if err := b.checkResults(blocks); err != nil {
 			b.env.Fail(fmt.Errorf("replay the blocks on the disk: %w", err))
 		} else {
 			b.storeBlocks(blocks)
 		}
-	})
-}
-
-// requestRemoteBlocks takes the next heights from the external archive if their seals are known, because a fork's blocks
-// would corrupt the state. For other heights the archive is the last resort: no executor can be asked, although the
-// f+1 that sealing needs have been heard.
-func (b *backfill) requestRemoteBlocks() {
-	h, archived, recorded := b.holders, b.archiver.ListAvailableHeights(), b.window.listRecordedHeights()
-	if len(archived) > 0 && (len(recorded) > 0 || h.countHeardExecutors() <= h.faultBound || b.mayExecutorServe()) {
-		archived = archived.IntersectSet(recorded)
-	}
-	b.requestBlocks(b.selectNextRange, archived)
-}
-
-// mayExecutorServe reports whether a reachable executor may have the next heights, unless the open job has tried all in vain.
-func (b *backfill) mayExecutorServe() bool {
-	return (b.job == nil || b.job.GetIdleTime() < 2*blocksTimeout) && slices.ContainsFunc(b.holders.executors, func(executor *holder) bool {
-		_, found := b.selectNextRange(getUndenied(executor))
-		return found && b.env.GetLink(executor.id).Up && !b.window.fetcher.IsBanned(fetch.Blocks, executor.id)
 	})
 }
 
@@ -242,17 +219,27 @@ func (b *backfill) requestBlocks(selectRange rangeSelector, archived heights.Set
 		if b.job != job {
 			return
 		}
-		blocks, err := b.window.checkResults(blocks)
-		if err != nil {
-			b.archiver.ReportFailure(span.First+uint64(len(blocks)), err)
-		}
-		if b.isBusy = len(blocks) > 0; b.isBusy {
+		if b.isBusy = len(blocks) > 0 && b.checkResults(blocks) == nil; b.isBusy {
 			b.cancelJob()
 			b.storeBlocks(blocks)
 		} else {
 			b.requestFromPeer(selectRange)
 		}
 	})
+}
+
+// checkResults returns an error unless blocks are of the node's chain, and match the seal records in the window (I21). Every
+// block must pass it before storeBlocks.
+func (b *backfill) checkResults(blocks []*Sealed) error {
+	for _, header := range listResults(blocks) {
+		if err := b.ledger.ancestry.CheckResult(&header); err != nil {
+			return err
+		}
+		if b.window.getRecord(header.Height) != nil && b.window.slots[header.Height].resultID != header.ComputeID() {
+			return fmt.Errorf("%w: height %d has a seal record of another result", ancestry.ErrOtherChain, header.Height)
+		}
+	}
+	return nil
 }
 
 // storeBlocks passes consecutive blocks above the sealed height to the window. It adds older ones to

@@ -94,12 +94,12 @@ func (b *backfill) useReply(source peer.ID, reply blocksReply) {
 	}
 }
 
-// checkFork refuses a reply with a block of a fork. It blames nobody, because an honest sender serves its archive unverified.
+// checkFork refuses a reply with a block of a fork. It blames nobody, because the sender may be an honest node of that fork.
 func (b *backfill) checkFork(sender peer.ID, blocks []*Sealed, prefix *Sealed) error {
 	if prefix != nil {
 		blocks = append(slices.Clip(blocks), prefix)
 	}
-	_, err := b.window.checkResults(blocks)
+	err := b.checkResults(blocks)
 	if err != nil {
 		b.window.fetcher.BanSource(fetch.Blocks, sender)
 		b.env.Logger().Warn("refusing the blocks of a peer", "peer", sender.String(), "error", err)

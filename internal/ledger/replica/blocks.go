@@ -21,10 +21,10 @@ func (c *core) IsRemote(height uint64) bool { return c.remote != nil && height <
 // GetExternalArchive returns the external archive, or nil. It is safe for concurrent use.
 func (c *core) GetExternalArchive() *segments.Archive { return c.config.History.Archive }
 
-// ListHeights returns the sealed heights on the node's disk, and the linked ones in the external archive. A read of one that
+// ListHeights returns the sealed heights on the node's disk, and the traced ones in the external archive. A read of one that
 // is still unchecked may give ErrNotRetained.
 func (c *core) ListHeights() (local, remote heights.Set) {
-	return c.ledger.store.ListStoredHeights(), c.archiver.ListLinkedHeights()
+	return c.ledger.store.ListStoredHeights(), c.archiver.ListAvailableHeights().IntersectSet(c.ledger.ancestry.GetStored())
 }
 
 // CheckHistory returns an error while the node lacks heights that it should hold and may still obtain
@@ -41,6 +41,7 @@ func (c *core) CheckHistory() error {
 	} else if c.IsRemote(1) && !c.archiver.IsListed() {
 		return fmt.Errorf("the archive has not confirmed that it holds the heights below %d", c.GetFirstHeight())
 	}
+	missing = c.removeUnprovable(missing, toleratedCount)
 	if archived := missing.IntersectSet(c.archiver.ListAvailableHeights()); len(archived) > 0 {
 		return fmt.Errorf("backfilling heights %s from the archive", archived)
 	}
@@ -51,7 +52,7 @@ func (c *core) CheckHistory() error {
 func (r *Replica) CheckArchive() error {
 	h := r.backfill.holders
 	if r.archiver != nil {
-		if err := h.checkUnavailable(r.backfill.listMissingHeights(), getServed, h.faultBound); err != nil {
+		if err := h.checkUnavailable(r.removeUnprovable(r.backfill.listMissingHeights(), h.faultBound), getServed, h.faultBound); err != nil {
 			return fmt.Errorf("%w (%w)", err, ErrIndexPartial)
 		}
 	}
@@ -119,6 +120,3 @@ func (c *core) GetChunk(height uint64, chunkIndex int) (*protocol.SealRecord, *p
 	}
 	return &block.Record, &block.Effects[chunkIndex], nil
 }
-
-// CheckForks returns an ErrForkedArchive while the external archive has segments that are forked or not linked yet (I15).
-func (c *core) CheckForks() error { return c.archiver.CheckForks() }

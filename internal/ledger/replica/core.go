@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/remint/remint/internal/ledger/ancestry"
 	"github.com/remint/remint/internal/ledger/archive"
 	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/follower"
@@ -35,6 +36,7 @@ type core struct {
 	follower *follower.Follower
 	records  *recordCursor
 	backfill *backfill
+	tracer   *ancestry.Tracer
 	fetcher  *fetch.Fetcher
 	server   *fetch.Server
 	// getUnsealed, if not nil, returns the node's own result at a height that is not stored yet, or nil.
@@ -64,7 +66,7 @@ func (c *core) open(env node.Env, config Config, advance func(), onBlock func(*p
 	}
 	c.snapshots, c.startHeight = statesync.NewClient(c.ledger.checkpointer, c.ledger.installSnapshot), c.ledger.getHeight()
 	if config.History.Archive != nil {
-		c.remote = archive.NewBucket(config.History.Archive, c.ledger.links)
+		c.remote = archive.NewBucket(config.History.Archive, c.ledger.store, c.ledger.ancestry)
 	}
 	c.followEpoch(env, onBlock, onSlot)
 	return nil
@@ -74,8 +76,7 @@ func (c *core) open(env node.Env, config Config, advance func(), onBlock func(*p
 func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block), onSlot func(*slot)) {
 	config, advance := &c.config, c.advance
 	c.env, c.fetcher = env, fetch.NewFetcher(env)
-	c.ledger.ancestry.EnterEpoch(config.Committee)
-	c.ledger.ancestry.AddSealed(c.ledger.seal.Header)
+	c.ledger.ancestry.EnterEpoch(config.Committee, c.ledger.seal.Header)
 	c.window = newWindow(env, c.fetcher, config.Committee, c.ledger.getHeight(), advance)
 	c.hasSealWaitStarted, c.hasSealWaitEnded = false, false
 	c.snapshots.FollowEpoch(env, c.fetcher, config.Committee)
@@ -88,9 +89,10 @@ func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block), onSlot f
 	c.checkFirstRecords(archiveEnv)
 	c.startServer(archiveEnv)
 	c.backfill = startBackfill(env, backfillConfig{
-		committee: config.Committee, ledger: c.ledger, window: c.window, archiver: c.archiver, getHead: c.GetHead,
+		committee: config.Committee, ledger: c.ledger, window: c.window, archiver: c.archiver, addNextSeals: c.addNextSeals,
 		getNetworkHeight: c.records.getNetworkHeight, isLedgerIdle: func() bool { return c.update == noUpdate },
 	})
+	c.startTracer(archiveEnv)
 	evidence := newEvidenceChecker(env, config, c.window)
 	onSeal := func(record *protocol.SealRecord) {
 		c.records.nextHeight = record.Approved.Result.Header.Height + 1

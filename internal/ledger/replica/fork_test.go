@@ -1,9 +1,7 @@
 package replica
 
 import (
-	"errors"
 	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -18,7 +16,6 @@ import (
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/objectstore"
 	"github.com/remint/remint/internal/testing/fetchtest"
-	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -80,7 +77,9 @@ func TestReplayRefusesTheBlockOfAFork(t *testing.T) {
 			n.world.RunFor(8 * time.Second)
 			require.NoError(t, n.world.Err())
 			require.Less(t, late.primary.GetSealedHeight(), uint64(forkedHeight))
-			require.Equal(t, hasOwnArchive, errors.Is(late.primary.CheckForks(), ErrForkedArchive))
+			if hasOwnArchive {
+				require.NotZero(t, late.getMetric(t, "remint_archive_failures_total"))
+			}
 
 			n.world.SetFilter(nil)
 			n.executors[0].Restart()
@@ -93,37 +92,77 @@ func TestReplayRefusesTheBlockOfAFork(t *testing.T) {
 	}
 }
 
-func TestForkIsReportedUntilItsSegmentIsRemoved(t *testing.T) {
-	n, directory := newArchivedNetwork(t)
-	n.writeForkedSegment()
-	e := n.executors[0]
-	n.runUntil("the detection of the fork", func() bool { return e.primary.CheckForks() != nil })
-	n.world.RunFor(time.Second)
-	e.Restart()
-	require.ErrorIs(t, e.primary.CheckForks(), ErrForkedArchive)
-	require.False(t, n.world.RunUntil(func() bool { return e.primary.CheckForks() == nil }, 2*archive.MinListingInterval))
-
-	require.NoError(t, os.Remove(filepath.Join(directory, n.template.History.Archive.GetSegmentName(forkedHeight))))
-	n.runUntilPruned(testSegmentHeights)
-	require.NoError(t, e.primary.CheckForks())
-	n.world.RunFor(time.Second)
-	e.Restart()
-	require.NoError(t, e.primary.CheckForks())
-}
-
 // No node writes such a segment: its other blocks, the last included, are of this ledger.
 func TestForkedBlockInsideASegmentOfThisLedgerIsRefused(t *testing.T) {
-	n, directory := newArchivedNetwork(t)
-	n.writeForkedSegment()
-	n.runEmptyBlocks(2 * maxReadyLag)
-	n.template.History.PrefersSnapshot = true
-	n.template.History.Archive = segments.New(objectstore.Directory(directory), protocol.Hash{}, testSegmentHeights)
-	r := n.addGateway(0).replica
-	n.runUntil("a snapshot", func() bool { return r.GetFirstHeight() > forkedHeight && r.IsReady() })
-	n.runUntil("the links", func() bool { return !r.archiver.IsUnknown() && len(r.archiver.ListUnlinkedHeights()) == 0 })
-	var checkErr error
-	if block, err := r.GetBlock(forkedHeight); err == nil && len(block.Effects) == 0 {
-		checkErr = errors.New("GetBlock returns the block of the fork, expected that of this ledger or an error")
+	runWithEachRules(t, func(t *testing.T, n *network, directory string) {
+		n.writeForkedSegment()
+		spliced := n.readSegment(directory, 1)
+		n.pruneSegments(testSegmentHeights)
+		n.keepOnlySegment(directory, 1, spliced)
+		r := n.addSnapshotGateway(directory).replica
+		n.waitUntilTraced(&r.core)
+		_, err := r.GetBlock(forkedHeight)
+		require.ErrorIs(t, err, archive.ErrForked)
+		require.True(t, n.hasOwnBlocks(&r.core, forkedHeight-1))
+	})
+}
+
+func TestSegmentThatIsReplacedAfterItsCheckIsRefused(t *testing.T) {
+	runWithEachRules(t, func(t *testing.T, n *network, directory string) {
+		n.writeForkedChain()
+		forked := n.readSegment(directory, 1)
+		require.NoError(t, os.Remove(n.getSegmentPath(directory, 1)))
+		n.pruneSegments(testSegmentHeights)
+		g := n.addSnapshotGateway(directory)
+		n.pollUntil("the blocks of this ledger", func() bool { return n.hasOwnBlocks(&g.replica.core, testSegmentHeights) })
+
+		n.keepOnlySegment(directory, 1, forked)
+		n.template.History.Archive = segments.New(objectstore.Directory(directory), protocol.Hash{}, testSegmentHeights)
+		for _, e := range n.executors[:2] {
+			e.Restart()
+			n.waitUntilTraced(&e.primary.core)
+		}
+		g.Restart()
+		n.waitUntilTraced(&g.replica.core)
+		for _, c := range []*core{&g.replica.core, &n.executors[0].primary.core} {
+			for height := uint64(forkedHeight); height <= testSegmentHeights; height++ {
+				_, err := c.GetBlock(height)
+				require.ErrorIs(t, err, archive.ErrForked, "height=%d", height)
+			}
+		}
+	})
+}
+
+func TestForkedSegmentBelowALostOneIsRefused(t *testing.T) {
+	runWithEachRules(t, func(t *testing.T, n *network, directory string) {
+		n.writeForkedChain()
+		forked := n.readSegment(directory, 1)
+		n.pruneSegments(lastForkedHeight)
+		n.keepOnlySegment(directory, 1, forked)
+		n.keepOnlySegment(directory, lastForkedHeight, nil)
+		r := n.addSnapshotGateway(directory).replica
+		n.waitUntilTraced(&r.core)
+		_, err := r.GetBlock(testSegmentHeights)
+		require.ErrorIs(t, err, archive.ErrForked)
+	})
+}
+
+// The executor holds the blocks of a fork, with valid seals and evidence, as after a backfill by an earlier release.
+func TestBackfillRefusesTheForkedBlocksOfAPeer(t *testing.T) {
+	n, _ := newArchivedNetwork(t)
+	forked := n.writeForkedChain()
+	n.template.History = HistoryConfig{PrefersSnapshot: true}
+	for _, e := range n.executors {
+		e.Restart()
 	}
-	knownissue.ExpectFailure(t, checkErr)
+	n.runEmptyBlocks(2 * maxReadyLag)
+	n.executors[1].Crash()
+	for _, e := range []*testExecutor{n.executors[0], n.executors[2], n.executors[3]} {
+		n.storeBlocks(e, forked)
+	}
+	r := n.addGateway(0).replica
+	n.runUntil("a refusal", func() bool { return r.fetcher.IsBanned(fetch.Blocks, n.executors[0].ID()) })
+	require.False(t, n.hasOwnBlocks(&r.core, lastForkedHeight))
+	n.executors[1].Restart()
+	n.pollUntil("the blocks of this ledger", func() bool { return n.hasOwnBlocks(&r.core, lastForkedHeight) })
 }

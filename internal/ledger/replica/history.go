@@ -21,7 +21,7 @@ const (
 )
 
 // historyFetcher obtains the seal records of earlier epochs, which consensus nodes do not keep, from
-// the stores of executors. The last one, and its block, come from the committee's Transition.
+// the stores of executors, once it has traced their heights. The last one, and its block, come from the committee's Transition.
 type historyFetcher struct {
 	env         node.Env
 	committee   *protocol.Committee
@@ -53,6 +53,7 @@ func (h *historyFetcher) fetchNext() {
 		h.records.updateSealRange()
 		return
 	case h.job != nil || height+maxHistoryRecords > h.ledger.getHeight()+windowHeights:
+	case !h.ledger.ancestry.GetStored().ContainsRange(heights.Range{First: height, Last: min(height+maxHistoryRecords, baseHeight)}):
 	case height == baseHeight:
 		transition := h.committee.Transition
 		s := h.addRecord(&transition.Record)
@@ -74,7 +75,11 @@ func (h *historyFetcher) startJob(span heights.Range) {
 		ListSources: func() []peer.ID { return shuffleSlice(h.env, h.window.sources.listSources(span.First)) },
 		OnFailure:   h.window.handleFailure,
 	}, func(_, data []byte) ([]protocol.SealRecord, error) {
-		return verifyRecords(h.committee, data, span)
+		records, err := verifyRecords(h.committee, data, span)
+		for index := 0; err == nil && index < len(records); index++ {
+			err = h.ledger.ancestry.CheckResult(&records[index].Approved.Result.Header)
+		}
+		return records, err
 	}, func(_ peer.ID, records []protocol.SealRecord) {
 		h.job = nil
 		h.records.skipCommittedHeights()

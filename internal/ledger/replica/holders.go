@@ -129,19 +129,6 @@ func (h *holders) handleHoldings(sender peer.ID, message *Holdings) {
 	}
 }
 
-// countHeardExecutors returns the number of executors that have sent a claim in this epoch, with this node if it is one.
-func (h *holders) countHeardExecutors() (count int) {
-	if h.env.Self().Role == peer.Executor {
-		count++
-	}
-	for _, executor := range h.executors {
-		if executor.hasReported {
-			count++
-		}
-	}
-	return count
-}
-
 // listCandidates returns the holders that pass isUsable, in random order. The gateways of one address count as one candidate.
 func (h *holders) listCandidates(isUsable func(*holder) bool) (candidates []*holder) {
 	usable := slices.DeleteFunc(slices.Concat(h.executors, h.gateways), func(candidate *holder) bool { return !isUsable(candidate) })

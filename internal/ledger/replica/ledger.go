@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/remint/remint/internal/ledger/ancestry"
-	"github.com/remint/remint/internal/ledger/archive"
 	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/ledger/statesync"
@@ -25,7 +24,6 @@ type ledger struct {
 	env          node.Env
 	state        *State
 	store        *blockstore.Store
-	links        *archive.Links
 	ancestry     *ancestry.Store
 	checkpointer *statesync.Checkpointer
 	// seal is the latest seal whose commit has completed, and durableSeal the latest that is synced.
@@ -62,9 +60,6 @@ func openLedger(env node.Env, config *Config) (*ledger, error) {
 		return nil, err
 	}
 	l.state, l.seal, l.durableSeal, l.orderedTransactions = l.checkpointer.State(), latest.Seal, latest.Seal, latest.OrderedTransactions
-	if l.links, err = archive.LoadLinks(env, l.store); err != nil {
-		return nil, err
-	}
 	if l.ancestry, err = ancestry.Open(env); err != nil {
 		return nil, err
 	}
@@ -80,7 +75,7 @@ func (l *ledger) installSnapshot(record statesync.Base, done func()) {
 		l.checkpointer.InstallSnapshot(&record, func() {
 			l.seal, l.durableSeal, l.orderedTransactions = record.Seal, record.Seal, record.OrderedTransactions
 			l.sealedHeightGauge.Set(float64(baseHeight))
-			l.ancestry.AddSealed(record.Seal.Header)
+			l.ancestry.AddCommitted([]protocol.ResultHeader{record.Seal.Header}, nil)
 			done()
 		})
 	})
@@ -111,7 +106,7 @@ func (l *ledger) startCommit(blocks []*Sealed, seal protocol.Seal, isExecuted bo
 		parallel.ForEach(2, func(taskIndex int) {
 			if taskIndex == 0 {
 				byteCount, err = l.store.AppendBlocks(blocks)
-				l.ancestry.AddBlocks(listResults(blocks), &blocks[len(blocks)-1].Block.Block.Header.ChainState)
+				l.ancestry.AddCommitted(listResults(blocks), &blocks[len(blocks)-1].Block.Block.Header.ChainState)
 			} else if !isExecuted {
 				entries = statesync.MergeWrites(blocks)
 			}

@@ -105,6 +105,7 @@ func (c *core) startSnapshot() bool {
 		for height := previousHeight + 1; height <= c.ledger.getHeight() && c.config.OnSkipped != nil; height++ {
 			c.config.OnSkipped(height)
 		}
+		c.tracer.Advance()
 		c.window.advanceBase(c.ledger.getHeight())
 		c.records.skipCommittedHeights()
 		c.update = noUpdate

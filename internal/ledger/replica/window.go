@@ -6,10 +6,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/remint/remint/internal/ledger/archive"
 	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/ledger/fetch"
-	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
@@ -215,25 +213,4 @@ func (w *window) listComplete() []*Sealed {
 		blocks, chunkCount = append(blocks, sealed), chunkCount+len(sealed.Checked)
 	}
 	return blocks
-}
-
-// checkResults returns the blocks that precede the first for whose height the window has the seal of another result, and
-// then an error that wraps archive.ErrForked. Every block must pass it before addBlock.
-func (w *window) checkResults(blocks []*Sealed) ([]*Sealed, error) {
-	for index, sealed := range blocks {
-		header := &sealed.Block.Record.Approved.Result.Header
-		if w.getRecord(header.Height) != nil && w.slots[header.Height].resultID != header.ComputeID() {
-			return blocks[:index], fmt.Errorf("block %d: %w", header.Height, archive.ErrForked)
-		}
-	}
-	return blocks, nil
-}
-
-// listRecordedHeights returns the consecutive heights above the base for which the window has a seal.
-func (w *window) listRecordedHeights() heights.Set {
-	height := w.baseHeight
-	for w.getRecord(height+1) != nil {
-		height++
-	}
-	return heights.MakeSet(w.baseHeight+1, height)
 }

@@ -5,11 +5,12 @@
 // GENESIS_HASH/v1-H/:
 //
 //	blocks/GROUP/N          the blocks of segment N, in compressed pages
+//	blocks/GROUP/N-ID       the same, with the ID of its last result, if a clone of the network has taken the plain name
 //	index-0/GROUP/N         the hashed keys of segment N, each with its locations
 //	index-L/GROUP/N         one of the 16^L shards, by hash, of 16^L segments: which sixteenths have each hash
 //	supplement-L/GROUP/N    the same as index-L, for further keys
 //
-// A reader checks blocks against their seals. An index has no seal, but its bytes depend only on the
+// A reader checks blocks against its own chain. An index has no seal, but its bytes depend only on the
 // blocks, so a reader computes it once and keeps its Digest.
 package segments
 
@@ -20,6 +21,7 @@ import (
 	"io"
 	"path"
 	"strconv"
+	"strings"
 	"sync/atomic"
 
 	"github.com/remint/remint/internal/ledger/heights"
@@ -48,6 +50,8 @@ var (
 
 // Archive reads and writes the objects of one chain. It is safe for concurrent use, and its calls block.
 type Archive struct {
+	// Variant has the segments under their plain names.
+	Variant
 	store       objectstore.Store
 	root        string
 	heightCount uint64
@@ -66,11 +70,13 @@ type Archive struct {
 
 // New returns the archive of the chain with genesisHash in store, with heightCount heights per segment.
 func New(store objectstore.Store, genesisHash protocol.Hash, heightCount uint64) *Archive {
-	return &Archive{
+	a := &Archive{
 		store: store, root: fmt.Sprintf("%x/v%d-%d", genesisHash[:], formatVersion, heightCount), heightCount: heightCount,
 		objects: cache.NewGenerational[string, func() (*object, error)](objectGenerationSize),
 		pages:   cache.NewGenerational[Digest, func() ([][]byte, error)](pageGenerationSize),
 	}
+	a.Variant = Variant{archive: a}
+	return a
 }
 
 // FindSegment returns the number of the segment that holds height, which must be positive.
@@ -94,17 +100,20 @@ func (a *Archive) makeName(kind string, number uint64) string {
 	return fmt.Sprintf("%s/%s/%09d/%012d", a.root, kind, number/groupSize, number)
 }
 
-// GetSegmentName returns the name of the object that holds the block at height.
-func (a *Archive) GetSegmentName(height uint64) string {
-	return a.makeName(blocksKind, a.FindSegment(height))
+// ListHeights returns the heights of the segments that exist under their plain names, without checking their content.
+func (a *Archive) ListHeights() (heights.Set, error) { return a.listKind(blocksKind, nil) }
+
+// ListWithVariants is ListHeights, but also counts the Variant that getVariant returns for the number of a segment.
+func (a *Archive) ListWithVariants(getVariant func(number uint64) Variant) (heights.Set, error) {
+	return a.listKind(blocksKind, func(number uint64) string { return getVariant(number).makeName(number) })
 }
 
-// ListHeights returns the heights of the segments that exist, without checking their content.
-func (a *Archive) ListHeights() (heights.Set, error) { return a.listKind(blocksKind) }
-
-func (a *Archive) listKind(kind string) (listed heights.Set, err error) {
+// listKind returns the heights of the objects with a plain name, or with that of getOtherName, which may be nil.
+func (a *Archive) listKind(kind string, getOtherName func(number uint64) string) (listed heights.Set, err error) {
 	err = a.store.ListObjects(a.root+"/"+kind, func(name string) {
-		if number, err := strconv.ParseUint(path.Base(name), 10, 64); err == nil && number < maxNumber && name == a.makeName(kind, number) {
+		digits, _, _ := strings.Cut(path.Base(name), "-")
+		number, err := strconv.ParseUint(digits, 10, 64)
+		if err == nil && number < maxNumber && (name == a.makeName(kind, number) || getOtherName != nil && name == getOtherName(number)) {
 			listed = listed.AddRange(a.GetHeights(number))
 		}
 	})

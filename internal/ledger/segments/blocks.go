@@ -10,6 +10,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/remint/remint/internal/ledger/heights"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/cache"
 	"github.com/remint/remint/internal/wire"
 )
@@ -38,6 +39,26 @@ var (
 	})
 )
 
+// Variant reads and writes the segments whose names have one suffix.
+type Variant struct {
+	archive *Archive
+	suffix  string
+}
+
+// GetVariant returns the Variant of the segment whose last result has lastResultID. No other ledger writes that name.
+func (a *Archive) GetVariant(lastResultID protocol.Hash) Variant {
+	return Variant{archive: a, suffix: "-" + lastResultID.String()}
+}
+
+func (v Variant) makeName(number uint64) string {
+	return v.archive.makeName(blocksKind, number) + v.suffix
+}
+
+// GetSegmentName returns the name of the object that holds the block at height.
+func (v Variant) GetSegmentName(height uint64) string {
+	return v.makeName(v.archive.FindSegment(height))
+}
+
 // BlockCheck returns an error unless data encodes the sealed block at height. It may keep data.
 type BlockCheck func(height uint64, data []byte) error
 
@@ -60,9 +81,10 @@ func (a *Archive) decodeBlocks(name string, compressed []byte) (blocks [][]byte,
 
 // WriteSegment stores the encoded blocks that getBlock returns as a segment, and reads it back. The
 // error wraps ErrDamaged if that differs, as it does if another node has just stored its own version.
-func (a *Archive) WriteSegment(number uint64, getBlock func(height uint64) ([]byte, error)) error {
+func (v Variant) WriteSegment(number uint64, getBlock func(height uint64) ([]byte, error)) error {
+	a := v.archive
 	span := a.GetHeights(number)
-	return a.writeObject(a.makeName(blocksKind, number), func(addPage func(uint64, []byte) error) error {
+	return a.writeObject(v.makeName(number), func(addPage func(uint64, []byte) error) error {
 		for height := span.First; height <= span.Last; {
 			var blocks [][]byte
 			for byteCount := 0; height <= span.Last && byteCount < blockPageBytes; height++ {
@@ -93,22 +115,23 @@ func newAbsenceError(name string, height uint64) error {
 
 // CheckSegment reads all of a segment, past every cache, and passes each block to check in order. If it
 // succeeds, ReadBlock finds each of those blocks. A segment is damaged too if its reads keep failing while others succeed.
-func (a *Archive) CheckSegment(number uint64, check BlockCheck) (err error) {
+func (v Variant) CheckSegment(number uint64, check BlockCheck) (err error) {
+	a, name := v.archive, v.makeName(number)
 	// The cached table may be that of a replaced segment, whose pages are cached too.
-	defer a.objects.Remove(a.makeName(blocksKind, number))
+	defer a.objects.Remove(name)
 	for range maxReadAttempts {
-		if err = a.checkLatestVersion(number, check); !errors.Is(err, ErrUnavailable) || a.Probe() != nil || a.isEveryReadFailing(number) {
+		if err = a.checkLatestVersion(name, number, check); !errors.Is(err, ErrUnavailable) || a.Probe() != nil || a.isEveryReadFailing(number) {
 			return err
 		}
 	}
-	return newDamageError(a.makeName(blocksKind, number), fmt.Errorf("it is unreadable: %s", err.Error()))
+	return newDamageError(name, fmt.Errorf("it is unreadable: %s", err.Error()))
 }
 
 // checkLatestVersion starts again if the segment is replaced meanwhile.
-func (a *Archive) checkLatestVersion(number uint64, check BlockCheck) (err error) {
+func (a *Archive) checkLatestVersion(name string, number uint64, check BlockCheck) (err error) {
 	var checked Digest
 	for range maxReplacements {
-		o, loadErr := a.loadObject(a.makeName(blocksKind, number))
+		o, loadErr := a.loadObject(name)
 		if loadErr != nil || o.digest == checked {
 			return cmp.Or(loadErr, err)
 		}
@@ -138,8 +161,9 @@ func (a *Archive) checkBlocks(o *object, span heights.Range, check BlockCheck) e
 }
 
 // ReadBlock passes the block at height to check.
-func (a *Archive) ReadBlock(height uint64, check BlockCheck) error {
-	return a.useObject(a.GetSegmentName(height), func(o *object) error {
+func (v Variant) ReadBlock(height uint64, check BlockCheck) error {
+	a := v.archive
+	return a.useObject(v.GetSegmentName(height), func(o *object) error {
 		index := sort.Search(len(o.pages), func(index int) bool { return o.pages[index].firstKey > height }) - 1
 		if index < 0 {
 			return newAbsenceError(o.name, height)

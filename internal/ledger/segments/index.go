@@ -66,11 +66,11 @@ func (a *Archive) makeIndexName(id IndexID) string {
 // ListIndexHeights returns the heights of the segments whose numbers have both index objects of level, without
 // checking their content.
 func (a *Archive) ListIndexHeights(level int) (heights.Set, error) {
-	listed, err := a.listKind(makeIndexKind(level, false))
+	listed, err := a.listKind(makeIndexKind(level, false), nil)
 	if err != nil {
 		return nil, err
 	}
-	supplemented, err := a.listKind(makeIndexKind(level, true))
+	supplemented, err := a.listKind(makeIndexKind(level, true), nil)
 	return listed.IntersectSet(supplemented), err
 }
 

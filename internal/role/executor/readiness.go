@@ -11,5 +11,5 @@ func (e *Executor) CheckReady() error {
 		return cmp.Or(e.primary.Follower().CheckCurrent(), errors.New("catching up with the sealed height"))
 	}
 	// A replica.BackfillError must be the only reason not to serve, and an executor with a forked archive still serves.
-	return cmp.Or(e.batchLoss.CheckReady(), e.primary.CheckHistory(), e.primary.CheckForks())
+	return cmp.Or(e.batchLoss.CheckReady(), e.primary.CheckHistory(), e.primary.CheckAncestry())
 }

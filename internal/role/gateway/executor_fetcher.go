@@ -89,6 +89,11 @@ func (g *Gateway) FetchChunkData(result *protocol.Result, chunkIndex int, delive
 // replica.ErrNotRetained or errExecutorsUnavailable.
 func (g *Gateway) FetchSeal(height uint64, deliver func([]byte, error)) {
 	committee, name := g.fetcher.committee, replica.SealName{Height: height}
+	resultID, err := g.replica.GetResultID(height)
+	if err != nil {
+		deliver(nil, fmt.Errorf("%w: %w", errExecutorsUnavailable, err))
+		return
+	}
 	g.fetcher.startFetch(&executorFetch{
 		subject: fetchSubject{seal: name},
 		spec:    fetch.Spec{Kind: fetch.Seal, GetName: fetch.UseName(&name), ExpectedBytes: maxSealBytes, MaxBytes: maxSealBytes},
@@ -97,8 +102,8 @@ func (g *Gateway) FetchSeal(height uint64, deliver func([]byte, error)) {
 			if err := wire.Decode(data, &seal); err != nil {
 				return err
 			}
-			if seal.Header.Height != height {
-				return fmt.Errorf("seal of height %d, expected %d", seal.Header.Height, height)
+			if sealedID := seal.Header.ComputeID(); sealedID != resultID {
+				return fmt.Errorf("seal of result %s at height %d, expected %s at %d", sealedID, seal.Header.Height, resultID, height)
 			}
 			return committee.VerifySeal(&seal)
 		},

@@ -28,5 +28,5 @@ func (g *Gateway) CheckReady() error {
 		return g.checkCaughtUp()
 	}
 	// The reasons for which a gateway still serves come last.
-	return cmp.Or(g.replica.CheckHistory(), g.index.CheckComplete(), g.replica.CheckForks(), g.replica.CheckArchive(), g.replica.CheckCopies())
+	return cmp.Or(g.replica.CheckHistory(), g.index.CheckComplete(), g.replica.CheckAncestry(), g.replica.CheckArchive(), g.replica.CheckCopies())
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/crypto/merkle"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -31,6 +32,7 @@ type checker struct {
 
 	// chain holds the finalized block IDs and sealed the sealed result IDs, by height.
 	chain, sealed []protocol.Hash
+	accumulator   merkle.Accumulator
 	// closingBlocks holds the finalized block IDs above an EndHeight, by that height and their own.
 	closingBlocks map[[2]uint64]protocol.Hash
 	isOrdered     map[protocol.BatchHeader]bool
@@ -153,6 +155,7 @@ func (c *checker) recordFinalized(id protocol.Hash) {
 	if seal := block.Payload.Seal; seal != nil {
 		c.recordSealed(seal.Header.ComputeID())
 	}
+	c.checkAccumulator(block)
 }
 
 func (c *checker) checkBatches(block *protocol.Block) {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -10,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/remint/remint/internal/ledger/archive"
+	"github.com/remint/remint/internal/ledger/ancestry"
 	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/heights"
@@ -20,7 +21,6 @@ import (
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/objectstore"
 	"github.com/remint/remint/internal/runtime/storage"
-	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/long"
 	"github.com/remint/remint/internal/wire"
 )
@@ -95,23 +95,70 @@ func (n *network) pollUntil(description string, isReached func() bool) {
 	}
 }
 
+// runWithEachRules runs test on an archived network without the accumulator, and on one with it.
+func runWithEachRules(t *testing.T, test func(t *testing.T, n *network, directory string)) {
+	t.Parallel()
+	for _, rules := range []protocol.RulesVersion{protocol.Rules5, protocol.Rules6} {
+		t.Run(fmt.Sprint("rules=", rules), func(t *testing.T) {
+			n, directory := newArchivedNetwork(t)
+			n.chain.Committee.Parameters.RulesVersion = rules
+			for _, e := range n.executors {
+				e.Restart()
+			}
+			test(t, n, directory)
+		})
+	}
+}
+
+func (n *network) getSegmentPath(directory string, height uint64) string {
+	return filepath.Join(directory, n.template.History.Archive.GetSegmentName(height))
+}
+
+func (n *network) readSegment(directory string, height uint64) []byte {
+	data, err := os.ReadFile(n.getSegmentPath(directory, height))
+	require.NoError(n, err)
+	return data
+}
+
+// keepOnlySegment deletes each variant of the segment of height, and stores data, unless that is nil, as the plain one.
+func (n *network) keepOnlySegment(directory string, height uint64, data []byte) {
+	paths, err := filepath.Glob(n.getSegmentPath(directory, height) + "*")
+	for _, path := range paths {
+		err = errors.Join(err, os.Remove(path))
+	}
+	if data != nil {
+		err = errors.Join(err, os.WriteFile(n.getSegmentPath(directory, height), data, 0o600))
+	}
+	require.NoError(n, err)
+}
+
+// storeBlocks overwrites blocks on the disk of e.
+func (n *network) storeBlocks(e *testExecutor, blocks map[uint64]*protocol.SealedBlock) {
+	for _, block := range blocks {
+		_, err := e.primary.ledger.store.AppendBlocks([]*Sealed{{Block: block}})
+		require.NoError(n, err)
+	}
+	require.NoError(n, e.primary.ledger.store.Records.Sync())
+}
+
+func (n *network) waitUntilTraced(c *core) {
+	n.Helper()
+	n.runUntil("all result headers", func() bool {
+		return c.ledger.ancestry.GetStored().ContainsRange(heights.Range{First: 1, Last: max(c.ledger.getHeight(), 1)})
+	})
+}
+
 func TestNodeWithoutItsOwnCopyRefusesTheBlockOfAFork(t *testing.T) {
 	n, directory := newArchivedNetwork(t)
 	n.writeForkedChain()
+	forked := n.readSegment(directory, 1)
 	n.executors[3].Crash()
 	g := n.addSnapshotGateway(directory)
-	n.pollUntil("the blocks of this ledger", func() bool {
-		require.True(t, g.replica.archiver.IsUnknown() || g.replica.CheckForks() != nil, "the gateway has linked a forked archive")
-		return n.hasOwnBlocks(&g.replica.core, lastForkedHeight)
-	})
-	require.Equal(t, heights.MakeSet(1, lastForkedHeight), g.replica.ledger.links.GetForkedHeights())
-
-	for _, height := range []uint64{1, lastForkedHeight} {
-		require.NoError(t, os.Remove(filepath.Join(directory, n.template.History.Archive.GetSegmentName(height))))
-	}
+	n.pollUntil("the blocks of this ledger", func() bool { return n.hasOwnBlocks(&g.replica.core, lastForkedHeight) })
 	n.pollUntil("a deletion", func() bool { return g.replica.ledger.store.GetHeld()[0].First > lastForkedHeight })
-	require.NoError(t, g.replica.CheckForks())
+	require.NoError(t, g.replica.CheckAncestry())
 	require.True(t, n.hasOwnBlocks(&g.replica.core, lastForkedHeight))
+	require.Equal(t, forked, n.readSegment(directory, 1))
 }
 
 func TestForkThatBeginsAboveTheLastOwnBlockOfASegmentIsRefused(t *testing.T) {
@@ -141,7 +188,7 @@ func TestSegmentsBelowALostOneAreReadable(t *testing.T) {
 	n.executors[3].Crash()
 	r := n.addSnapshotGateway(directory).replica
 	n.pollUntil("the first segment", func() bool { return n.hasOwnBlocks(&r.core, testSegmentHeights) })
-	require.NoError(t, r.CheckForks())
+	require.NoError(t, r.CheckAncestry())
 }
 
 type unwritableStore struct{ objectstore.Store }
@@ -167,21 +214,83 @@ func TestSegmentsBelowManyGapsOfAnUnwritableArchiveAreReadable(t *testing.T) {
 	n.pollUntil("the first segment", func() bool { return n.hasOwnBlocks(&r.core, testSegmentHeights) })
 }
 
-func TestLinksSurviveARestartAndAnUpgrade(t *testing.T) {
-	n, directory := newArchivedNetwork(t)
-	n.pruneSegments(testSegmentHeights)
-	g := n.addSnapshotGateway(directory)
-	n.pollUntil("the links", func() bool { return n.hasOwnBlocks(&g.replica.core, testSegmentHeights) })
-	n.runEmptyBlocks(10)
-	g.Restart()
-	require.True(t, n.hasOwnBlocks(&g.replica.core, testSegmentHeights))
+// restartWithoutAncestry restarts nodes as after an upgrade from a release without that store.
+func restartWithoutAncestry(nodes ...*testExecutor) {
+	for _, e := range nodes {
+		e.RestoreStore("ancestry", nil)
+	}
+	for _, e := range nodes {
+		e.Restart()
+	}
+}
 
-	var batch storage.Batch
-	batch.Delete(storage.MakeKey(linkedTable))
-	store := g.replica.ledger.store.Records
-	require.NoError(t, errors.Join(store.Apply(&batch), store.Sync()))
-	g.Restart()
-	require.True(t, n.hasOwnBlocks(&g.replica.core, testSegmentHeights))
+func TestUpgradedNodesTraceTheirDisksAndTheArchive(t *testing.T) {
+	runWithEachRules(t, func(t *testing.T, n *network, _ string) {
+		n.pruneSegments(3 * testSegmentHeights)
+		restartWithoutAncestry(n.executors...)
+		c := &n.executors[0].primary.core
+		require.ErrorIs(t, c.CheckAncestry(), ErrTracing)
+		_, err := c.GetBlock(1)
+		require.ErrorIs(t, err, segments.ErrUnavailable)
+		n.waitUntilTraced(c)
+		require.NoError(t, c.CheckAncestry())
+		require.True(t, n.hasOwnBlocks(c, 3*testSegmentHeights))
+
+		require.NoError(t, c.ledger.ancestry.Sync())
+		n.executors[0].Restart()
+		require.True(t, n.hasOwnBlocks(&n.executors[0].primary.core, 3*testSegmentHeights))
+	})
+}
+
+func TestUpgradedNodesUseNothingBelowASegmentThatWasLostBefore(t *testing.T) {
+	n, directory := newArchivedNetwork(t)
+	n.pruneSegments(2 * testSegmentHeights)
+	lost := n.readSegment(directory, 2*testSegmentHeights)
+	n.keepOnlySegment(directory, 2*testSegmentHeights, nil)
+	restartWithoutAncestry(n.executors...)
+	e := n.executors[0]
+	e.history = &HistoryConfig{RetainedHeights: 1000, Archive: n.template.History.Archive}
+	e.Restart()
+	n.runEmptyBlocks(5)
+	n.runUntil("readiness", func() bool { return e.isFullyReady() && e.primary.CheckAncestry() == nil })
+	_, err := e.primary.GetBlock(1)
+	require.ErrorIs(t, err, ancestry.ErrUnproven)
+
+	n.keepOnlySegment(directory, 2*testSegmentHeights, lost)
+	n.pollUntil("all blocks", func() bool { return n.hasOwnBlocks(&e.primary.core, 2*testSegmentHeights) })
+}
+
+func TestUpgradedNodeReplacesTheForkedBlocksOnItsDisk(t *testing.T) {
+	n, _ := newArchivedNetwork(t)
+	forked := n.writeForkedChain()
+	n.template.History = HistoryConfig{}
+	for _, e := range n.executors {
+		e.Restart()
+	}
+	n.runBlocks(10)
+	e := n.executors[0]
+	n.runUntil("a checkpoint", func() bool { return e.primary.ledger.checkpointer.latest.BaseHeight > lastForkedHeight })
+	n.storeBlocks(e, forked)
+	restartWithoutAncestry(e)
+	n.waitUntilTraced(&e.primary.core)
+	n.pollUntil("the blocks of this ledger", func() bool { return n.hasOwnBlocks(&e.primary.core, lastForkedHeight) })
+}
+
+func TestGatewayProvesTheHeightsBeforeItsSnapshot(t *testing.T) {
+	n, directory := newArchivedNetwork(t)
+	n.runBlocks(30)
+	r := n.addSnapshotGateway(directory).replica
+	n.runEmptyBlocks(3)
+	n.waitUntilCurrent(&r.core)
+	n.waitUntilTraced(&r.core)
+	sealed, selected := r.GetSeal().Header, []uint64{1, 17, 70, r.GetSeal().Header.Height - 1}
+	proof, err := r.ProveAncestors(sealed.Height, selected)
+	require.NoError(t, err)
+	proven, err := proof.Verify(&sealed)
+	require.NoError(t, err)
+	for _, height := range selected {
+		require.Equal(t, n.sealed[height].Result.Header.ComputeID(), proven[height].ComputeID())
+	}
 }
 
 // missForkedEpoch ends an epoch with a forked archive, of which the late executors have nothing. Only they run afterwards.
@@ -216,27 +325,40 @@ func TestNodeThatMissedAnEpochReplaysNoFork(t *testing.T) {
 }
 
 func TestExecutorsThatAllMissedAnEpochReplayNoFork(t *testing.T) {
-	n, _ := newArchivedNetwork(t)
-	n.missForkedEpoch(n.executors[2:]...)
-	checkErr := n.world.Err()
-	if checkErr == nil && n.executors[3].primary.GetSealedHeight() >= forkedHeight {
-		checkErr = errors.New("the executor has committed the blocks of the fork, expected it to wait for a peer")
-	}
-	knownissue.ExpectFailure(t, checkErr)
+	runWithEachRules(t, func(t *testing.T, n *network, _ string) {
+		n.missForkedEpoch(n.executors[2:]...)
+		n.world.RunFor(time.Minute)
+		require.NoError(t, n.world.Err())
+		for _, e := range n.executors[2:] {
+			require.Less(t, e.primary.GetSealedHeight(), uint64(forkedHeight))
+		}
+		n.executors[0].Restart()
+		for _, e := range n.executors[2:] {
+			n.waitUntilCurrent(&e.primary.core)
+			require.True(t, n.hasOwnBlocks(&e.primary.core, lastForkedHeight))
+		}
+	})
 }
 
+// The last heights, which connect the archive to the seal, are in no segment. Only a gateway that lacks the first ones has them.
 func TestEmptiedExecutorsReplayAnEarlierEpochFromTheArchive(t *testing.T) {
 	n, _ := newArchivedNetwork(t)
-	n.runBlocks(2 * testSegmentHeights)
+	history := n.template.History
+	n.template.History = HistoryConfig{}
+	g := n.addGateway(0)
+	n.template.History = history
+	n.runBlocks(2*testSegmentHeights + 5)
 	n.endEpoch()
 	n.world.RunFor(2 * time.Second)
+	g.replica.ledger.store.DeleteHeights(heights.Range{First: 1, Last: testSegmentHeights})
 	for _, e := range n.executors {
 		e.Crash()
 	}
 	for _, e := range n.executors[:2] {
 		e.RestartWithEmptyDisk()
 	}
-	require.True(t, n.world.RunUntil(func() bool { return n.executors[0].primary.GetSealedHeight() >= testSegmentHeights }, time.Minute))
+	require.True(t, n.world.RunUntil(func() bool { return n.executors[0].primary.GetSealedHeight() == n.getSealedHeight() }, time.Minute))
+	require.True(t, n.hasOwnBlocks(&n.executors[0].primary.core, n.getSealedHeight()))
 }
 
 func TestForkedBlockOnTheDiskStopsTheReplay(t *testing.T) {
@@ -255,6 +377,6 @@ func TestForkedBlockOnTheDiskStopsTheReplay(t *testing.T) {
 	require.NoError(t, err)
 	l.store.StoreExtent(heights.MakeSet(1, forkedHeight), &storage.Batch{}, nil)
 	n.world.RunFor(10 * time.Second)
-	require.ErrorContains(t, n.world.Err(), "replay the blocks on the disk: block 2: "+archive.ErrForked.Error())
+	require.ErrorContains(t, n.world.Err(), "replay the blocks on the disk: "+ancestry.ErrOtherChain.Error())
 	require.Zero(t, l.getHeight())
 }
