@@ -269,7 +269,7 @@ func TestUpgradedNodeReplacesTheForkedBlocksOnItsDisk(t *testing.T) {
 	}
 	n.runBlocks(10)
 	e := n.executors[0]
-	n.runUntil("a checkpoint", func() bool { return e.primary.ledger.checkpointer.latest.BaseHeight > lastForkedHeight })
+	n.runUntil("a checkpoint", func() bool { return e.primary.ledger.checkpointer.GetManifest().BaseHeight > lastForkedHeight })
 	n.storeBlocks(e, forked)
 	restartWithoutAncestry(e)
 	n.waitUntilTraced(&e.primary.core)

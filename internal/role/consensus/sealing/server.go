@@ -1,10 +1,13 @@
 package sealing
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/remint/remint/internal/ledger/ancestry"
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
@@ -18,7 +21,9 @@ const (
 	replyInterval = 25 * time.Millisecond
 )
 
-// sealServer answers each SealRequest for which the store has a record.
+var errNoRecord = errors.New("the store lacks the seal record")
+
+// sealServer answers each SealRequest for which the store has a record, and each request for result headers.
 type sealServer struct {
 	env   node.Env
 	store storage.Store
@@ -27,23 +32,35 @@ type sealServer struct {
 func startSealServer(env node.Env, store storage.Store) {
 	server := &sealServer{env: env, store: store}
 	node.Handle(env, node.NewRequestQueue(env, server.sendRecords).AddRequest, peer.Consensus, peer.Executor, peer.Gateway)
+	ancestry.ServeHeaders(env, fetch.NewServer(env), func(height uint64) (*protocol.ResultHeader, error) {
+		seal, err := readSeal(env, store, height)
+		return &seal.Header, err
+	})
+}
+
+// readSeal returns the stored seal of height, or errNoRecord. Any other error stops the node.
+func readSeal(env node.Env, store storage.Store, height uint64) (protocol.Seal, error) {
+	var record protocol.SealRecord
+	value, found, err := store.Get(storage.MakeKey(tableSeals, height))
+	if err == nil && !found {
+		return protocol.Seal{}, errNoRecord
+	} else if err == nil {
+		err = decodeValue(value, &record)
+	}
+	if err != nil {
+		env.Fail(fmt.Errorf("read the seal record of height %d: %w", height, err))
+	}
+	return record.GetSeal(), err
 }
 
 // ListSeals returns the stored seals of the heights from firstHeight to lastHeight, up to the first that it lacks.
 func (s *Sealer) ListSeals(firstHeight, lastHeight uint64) (seals []protocol.Seal) {
 	for height := firstHeight; height <= min(lastHeight, s.table.getSealedHeight()); height++ {
-		var record protocol.SealRecord
-		value, found, err := s.table.store.Get(storage.MakeKey(tableSeals, height))
-		if found {
-			err = decodeValue(value, &record)
-		}
+		seal, err := readSeal(s.table.env, s.table.store, height)
 		if err != nil {
-			s.table.env.Fail(fmt.Errorf("read the seal record of height %d: %w", height, err))
-		}
-		if err != nil || !found {
 			break
 		}
-		seals = append(seals, record.GetSeal())
+		seals = append(seals, seal)
 	}
 	return seals
 }

@@ -4,10 +4,34 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/ledger/fetch"
+	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/fetchtest"
+	"github.com/remint/remint/internal/wire"
 )
+
+func TestResultHeadersAreServed(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{consensusCount: 4})
+	n.runBlocks(3, 0)
+	n.waitUntilSealed()
+	var headers []protocol.ResultHeader
+	n.world.AddNode(peer.ID{Role: peer.Gateway}, func(env node.Env) error {
+		node.Handle(env, func(_ peer.ID, fragment *fetch.Fragment) {
+			require.NoError(t, wire.Decode(fragment.Data, wire.Func(func(c *wire.Codec) { wire.List(c, &headers, 3) })))
+		}, peer.Consensus)
+		fetchtest.SendRequest(env, n.nodes[0].ID(), fetch.Headers, &heights.Range{First: 2, Last: 3})
+		return nil
+	})
+	require.True(t, n.world.RunUntil(func() bool { return len(headers) > 0 }, time.Second))
+	seals := n.sealers[0].ListSeals(2, 3)
+	require.Equal(t, []protocol.ResultHeader{seals[1].Header, seals[0].Header}, headers)
+}
 
 func TestFaultyThirdDoesNotExcludeSealRequests(t *testing.T) {
 	t.Parallel()

@@ -12,16 +12,19 @@ func (c *checker) checkAccumulator(block *protocol.Block) {
 	if c.err != nil {
 		return
 	}
-	for committee.HasAccumulator() && c.accumulator.LeafCount < header.ChainState.SealedHeight {
-		// A first block seals the heights that the previous epoch left open, and has only the last of their IDs.
-		height := c.accumulator.LeafCount + 1
-		if height < committee.GetBaseHeight() {
-			c.accumulator = c.accumulator.AppendLeaf(protocol.Hash{})
-		} else {
-			c.accumulator = c.accumulator.AppendLeaf(c.sealed[height])
+	var expected []protocol.Hash
+	if committee.HasAccumulator() {
+		for height := uint64(len(c.accumulators)); height <= header.ChainState.SealedHeight; height++ {
+			// A first block seals the heights that the previous epoch left open, and has only the last of their IDs.
+			leaf := c.sealed[height]
+			if height < committee.GetBaseHeight() {
+				leaf = protocol.Hash{}
+			}
+			c.accumulators = append(c.accumulators, c.accumulators[height-1].AppendLeaf(leaf))
 		}
+		expected = c.accumulators[header.ChainState.SealedHeight].Peaks
 	}
-	if !slices.Equal(header.ChainState.ResultPeaks, c.accumulator.Peaks) {
-		c.reportViolation("wrong accumulator: block %d has the peaks %v, expected %v", header.Height, header.ChainState.ResultPeaks, c.accumulator.Peaks)
+	if !slices.Equal(header.ChainState.ResultPeaks, expected) {
+		c.reportViolation("wrong accumulator: block %d has the peaks %v, expected %v", header.Height, header.ChainState.ResultPeaks, expected)
 	}
 }

@@ -32,7 +32,8 @@ type checker struct {
 
 	// chain holds the finalized block IDs and sealed the sealed result IDs, by height.
 	chain, sealed []protocol.Hash
-	accumulator   merkle.Accumulator
+	// accumulators is indexed by the number of leaves.
+	accumulators []merkle.Accumulator
 	// closingBlocks holds the finalized block IDs above an EndHeight, by that height and their own.
 	closingBlocks map[[2]uint64]protocol.Hash
 	isOrdered     map[protocol.BatchHeader]bool
@@ -53,7 +54,7 @@ func newChecker(committee *protocol.Committee, trie *state.Trie, counts map[stri
 		}
 	}
 	return &checker{
-		idsByKey: idsByKey, closingBlocks: map[[2]uint64]protocol.Hash{},
+		idsByKey: idsByKey, closingBlocks: map[[2]uint64]protocol.Hash{}, accumulators: make([]merkle.Accumulator, 1),
 		committee: committee, isByzantine: map[peer.ID]bool{}, counts: counts,
 		blocks:  map[protocol.Hash]*protocol.Block{block.Header.ComputeID(): block},
 		results: map[protocol.Hash]*protocol.Result{result.ComputeID(): {Header: result}},
