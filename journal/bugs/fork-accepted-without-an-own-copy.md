@@ -7,7 +7,7 @@ the nodes in turn could lose the real ones. A node that missed an epoch while th
 
 **Cause.** A block of the archive needed only a valid seal, and a [fork](segment-of-a-fork.md) has those.
 
-**Fix.** A node stores the *linked* heights, and reads and serves no others from its archive. A height is linked when the node has compared it before a
+**First fix.** A node stores the *linked* heights, and reads and serves no others from its archive. A height is linked when the node has compared it before a
 deletion, or when the last block of its segment is the parent of a block that is on the disk or linked. After a snapshot, the node walks down the segments
 and is not ready meanwhile. A mismatch marks the segment as forked, the backfill fetches its heights from peers, and the walk continues from those.
 A replay takes heights without a known seal from executors. Without f+1 of them nothing is sealed, so waiting for that many delays nothing.
@@ -15,16 +15,17 @@ A replay takes heights without a known seal from executors. Without f+1 of them 
 **Rejected**, by reasoning. Markers in the archive would let the clone disable this ledger's segments. Linking the past heights of an upgraded node would take
 its history offline for hours, so they count as linked. Stopping the walk for good at a lost segment would make all earlier history unreadable.
 
-**Still open.**
+**Left open by it.**
 - If f+1 executors have missed an epoch and all others are down, they replay the archive unchecked. They cannot tell that from the loss of all other disks, in which
-  refusing the archive would halt the network for good. `TestExecutorsThatAllMissedAnEpochReplayNoFork` is expected to fail.
+  refusing the archive would halt the network for good.
 - A link proves a segment only if one chain fills it. Proving each block would make an emptied executor read the whole archive. A segment that someone splices from
-  both ledgers, or replaces after its link, thus passes. `TestForkedBlockInsideASegmentOfThisLedgerIsRefused` is expected to fail.
+  both ledgers, or replaces after its link, thus passes.
 - The segment below a lost one is unchecked. So is one below over 31 gaps that the node cannot write back, where an independent model tester showed that
   the walk waited for ever (`TestSegmentsBelowManyGapsOfAnUnwritableArchiveAreReadable`). So are the blocks that a faulty peer takes from a fork for a backfill.
 
-**Tests.** `TestNodeWithoutItsOwnCopyRefusesTheBlockOfAFork`, `TestForkThatBeginsAboveTheLastOwnBlockOfASegmentIsRefused` and `TestNodeThatMissedAnEpochReplaysNoFork` fail without the fix.
-`TestSegmentsBelowALostOneAreReadable`, `TestLinksSurviveARestartAndAnUpgrade` and `TestEmptiedExecutorsReplayAnEarlierEpochFromTheArchive` show that history stays available.
+**Fix.** A node [traces every result header](../accumulator.md) from its own seals, and compares each archived or fetched block with it. That closes all of these,
+and replaces the linked and the forked heights. The entry has the cost.
 
-**Cost.** One new key in `archive`. After a snapshot, a node reads two blocks of each skipped segment before it is ready. At an assumed 0.1 s per segment,
-that is 3 minutes per day of history. Transactions are not affected.
+**Tests.** `TestExecutorsThatAllMissedAnEpochReplayNoFork`, `TestForkedBlockInsideASegmentOfThisLedgerIsRefused`, `TestSegmentThatIsReplacedAfterItsCheckIsRefused`,
+`TestForkedSegmentBelowALostOneIsRefused` and `TestBackfillRefusesTheForkedBlocksOfAPeer` cover the cases that were open.
+`TestSegmentsBelowALostOneAreReadable`, `TestUpgradedNodesTraceTheirDisksAndTheArchive` and `TestEmptiedExecutorsReplayAnEarlierEpochFromTheArchive` show that history stays available.

@@ -17,3 +17,5 @@ emptied [finds the fork](fork-accepted-without-an-own-copy.md), and is not ready
 **Tests.** `TestForkIsReportedUntilItsSegmentIsRemoved` and `launch.TestNodeWithAForkedArchiveServesButIsNotReady`.
 
 **Cost.** One new key, written only after a fork. Transactions are not affected.
+
+**Replaced.** A node now [stores its own segment beside the fork's](../accumulator.md), so the record and its tests are gone.
