@@ -78,7 +78,7 @@ func (c *Client) waitForKeyStatus(ctx context.Context, key AccountKey) (_ market
 	}
 	for {
 		answer, err := c.Read(ctx, query)
-		if errors.Is(err, ErrUnavailable) && c.getKnownRules() < protocol.Rules6 {
+		if errors.Is(err, ErrNotFound) && c.getKnownRules() < protocol.Rules6 {
 			pendingErr = makeActivationError(key)
 		}
 		if err != nil {

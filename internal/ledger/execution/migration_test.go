@@ -1,6 +1,8 @@
 package execution_test
 
 import (
+	"encoding/binary"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -83,4 +85,52 @@ func TestVerifierRejectsAMigrationStepThatHidesASuccessor(t *testing.T) {
 	result := &output.Executed.Result
 	_, err := execution.VerifyChunk(seekingMigration{start: start}, s.committee, &result.Header, &result.Chunks[0], output.ChunkData[0])
 	require.ErrorIs(t, err, state.ErrMissingProof)
+}
+
+// BenchmarkMigrationStep verifies a full chunk of transfers without a step, and with one after half of the keys are migrated.
+func BenchmarkMigrationStep(b *testing.B) {
+	const accountCount = 1 << 20
+	accounts := make([]contract.Account, accountCount)
+	for id := range accounts {
+		accounts[id] = contract.Account{PublicKey: keys[0].Public(), Balance: 100}
+		if id%(accountCount/protocol.MaxBatchTransactions) != 0 {
+			binary.BigEndian.PutUint64(accounts[id].PublicKey[:], uint64(id))
+		}
+	}
+	committee := newCommittee(protocol.GetDefaultParameters())
+	committee.Parameters.Work = 1000
+	upgraded := makeUpgradedCommittee(committee)
+	trie, err := market.BuildGenesisState(accounts, true)
+	require.NoError(b, err)
+	height := uint64(0)
+	executeBlock := func(committee *protocol.Committee, transactionCount uint64) *execution.Output {
+		height++
+		var transactions []protocol.RawTransaction
+		for index := range transactionCount {
+			transaction := protocol.Transaction{
+				ChainID: committee.ChainID, Account: index * accountCount / protocol.MaxBatchTransactions, Nonce: height, ExpiryMs: math.MaxUint64,
+				Payload: market.Operation{Kind: market.Transfer, To: index * 7919}.Encode(),
+			}
+			transactions = append(transactions, transaction.Sign(keys[0]))
+		}
+		next := makeBlock(height, protocol.MaxBatchTransactions, transactions)
+		return execution.ExecuteBlock(market.Application{}, committee, trie, &protocol.ResultHeader{Height: height - 1, StateRoot: trie.Root()}, next.block, nil, next.batches)
+	}
+	for range accountCount / 2 / contract.MaxMigrationBudget {
+		executeBlock(upgraded, 1)
+	}
+	for _, chunk := range []struct {
+		name             string
+		committee        *protocol.Committee
+		transactionCount uint64
+	}{{"full", committee, 128}, {"full with a step", upgraded, 128}, {"filler with a step", upgraded, 1}} {
+		output := executeBlock(chunk.committee, chunk.transactionCount)
+		b.Run(chunk.name, func(b *testing.B) {
+			for result := &output.Executed.Result; b.Loop(); {
+				_, err := execution.VerifyChunk(market.Application{}, chunk.committee, &result.Header, &result.Chunks[0], output.ChunkData[0])
+				require.NoError(b, err)
+			}
+			b.ReportMetric(float64(len(output.ChunkData[0])), "bytes/chunk")
+		})
+	}
 }
