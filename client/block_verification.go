@@ -99,7 +99,7 @@ func verifyChunkEffects(data []byte, result *protocol.Result, index int, effects
 }
 
 // blockScanner is an io.Writer that verifies an encoded StreamBlocksResponse part by part while it arrives, so that a
-// forged one fails within maxResponseBytes of its first false byte. It keeps no effects, and leaves the last parts
+// forged one fails within maxPendingBytes of its first false byte. It keeps no effects, and leaves the last parts
 // unverified, so verifyBlock must follow.
 type blockScanner struct {
 	client *Client
@@ -110,11 +110,11 @@ type blockScanner struct {
 	chunkIndex int
 }
 
-// The constant overflows unless pending always holds a whole part when blockScanner decodes it.
-const _ = uint(maxResponseBytes - 2*maxBlockPartBytes)
+// maxPendingBytes ensures that pending holds a whole part when blockScanner decodes it.
+const maxPendingBytes = 2 * maxBlockPartBytes
 
 func (s *blockScanner) Write(data []byte) (int, error) {
-	for s.pending = append(s.pending, data...); len(s.pending) > maxResponseBytes; {
+	for s.pending = append(s.pending, data...); len(s.pending) > maxPendingBytes; {
 		remainder, err := s.verifyPart()
 		if err != nil {
 			return 0, err
@@ -135,7 +135,7 @@ func (s *blockScanner) verifyPart() ([]byte, error) {
 			wire.Uint(codec, &length)
 		}))
 		if err != nil || tag != protowire.EncodeTag(1, protowire.BytesType) {
-			return nil, newProofError("a message of more than %d bytes does not start with a block", maxResponseBytes)
+			return nil, newProofError("a message of more than %d bytes does not start with a block", maxPendingBytes)
 		}
 		block, data, err := s.client.verifyBlockHead(data)
 		if err != nil {
