@@ -16,9 +16,9 @@ gateways. It now returns the lowest (`TestMergedPagesHaveTheirLowestIndexedHeigh
 Two options were only reasoned about. A minimum progress for each page cannot be checked, because an honest page also ends on a timer. An error after 1,024 pages would
 let a gateway with endless empty pages block every list.
 
-**Still open.** Past that limit, which is up to 262,144 chunks without a row within one call, another gateway can still omit rows. `TestOtherGatewayCannotEndAListAfterManyEmptyPages` is expected to fail.
+**What stayed open.** Past that limit another gateway could still omit rows, and a gateway with slow, endless empty pages could keep a list from ending. Neither could be told
+from an honest gateway, because no seal covered the completeness of a list.
 
-**Tests.** `TestOtherGatewayCannotEndTheListOfThePreferredOne`, `TestTimeoutAfterAnEmptyPageDoesNotEndTheList`, and "another gateway cannot omit a row that follows empty pages of the first" in `sdk/test/failover.test.ts`.
+**Final fix.** [Counters in the state](../counters.md) prove it, and a page before the end must pass a proven row. The comparison, its timers and the tests above are deleted.
 
-**Cost.** Endless empty pages now take 1,024 round trips before an honest gateway's page is used, so slow ones can keep a list from ending. Such a gateway could as well end the list,
-and cannot be told from a slow honest one. `TestSlowEndlessEmptyPagesYieldToAnotherGateway` is expected to fail.
+**Tests.** `TestEmptyPageOfAHistoryWithRowsIsRejectedAtOnce`, `TestHistoriesAndInventoriesAreComplete` and `sdk/test/completeness.test.ts`.

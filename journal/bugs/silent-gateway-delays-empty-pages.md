@@ -17,6 +17,6 @@ because a late first answer could otherwise exclude the honest ones. A shorter f
 A further model tester limited the SDK's calls with an `AbortSignal` of 10 s, which always ended the comparison before the gateway was marked. An abort after the silence timeout now marks it.
 That call still throws, because the SDK cannot know a signal's timeout, and the next ones succeed.
 
-**Tests.** `TestSilentGatewayDelaysOnlyOneEmptyPage`, `TestSilentGatewayLeavesTimeAfterAnEmptyPage`, `TestOtherGatewaysAreComparedWithAnEmptyPageAtOnce`, and their counterparts in `sdk/test/failover.test.ts`.
+**Cost.** The first empty page still waited for the timeout, and in the SDK one page after each backoff.
 
-**Cost.** The first empty page still waits for the timeout, and in the SDK one page after each backoff.
+**Replaced.** [Counters](../counters.md) made the comparison unnecessary, and it is deleted with its tests. A list now asks one gateway at a time.

@@ -69,7 +69,13 @@ export function renderList<Row>(context: PageContext, list: ListDefinition<Row>)
     card.hidden = list.isOptional === true && rows.length === 0 && !getCursor();
     badge.replaceChildren(renderSource(selectSource(list, pages)));
     updateChildren(table, renderTable(list.headings, rows.map(list.renderRow), emptyText));
-    status.replaceChildren(unknownCount > 0 ? renderNote(`Rows of an unknown kind: ${unknownCount}.`) : "");
+    const completeCount = pages.filter((page) => page.isComplete).flatMap((page) => page.rows).length;
+    const hasOlderRows = completeCount > 0 && !pages.every((page) => page.isComplete);
+    const olderNote = `No row is missing up to row ${completeCount}. The gateway can omit older ones, from before rules version 6.`;
+    status.replaceChildren(
+      hasOlderRows ? renderNote(olderNote) : "",
+      unknownCount > 0 ? renderNote(`Rows of an unknown kind: ${unknownCount}.`) : "",
+    );
   };
   const loadPages = async (pageCount: number) => {
     // The disabled attribute would remove the focus.

@@ -107,9 +107,9 @@ func (p *listProgress) printSummary(output io.Writer) {
 	fmt.Fprintf(output, "Verified rows: %d. Indexed height: %d.\n", p.rowCount, p.indexedHeight)
 	switch {
 	case p.isComplete:
-		fmt.Fprintln(output, "Proofs show that no row is missing.")
+		fmt.Fprintln(output, "Proofs show that no row is missing among them.")
 	case p.completeCount > 0:
-		fmt.Fprintf(output, "Proofs show that no row is missing among the first %d. Older ones precede rules version 6, and a gateway can omit them.\n", p.completeCount)
+		fmt.Fprintf(output, "Proofs show that no row is missing among the first %d. Further ones precede rules version 6, and a gateway can omit them.\n", p.completeCount)
 	default:
 		fmt.Fprintln(output, "No proof shows that the gateway has omitted no row.")
 	}
