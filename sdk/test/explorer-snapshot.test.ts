@@ -141,7 +141,10 @@ test("a history ends at the page's height, and keeps its length when the page mo
     0,
   );
   await explorer.openRoute(`account/${account}/at/0`, "No transactions.");
-  assert.equal(await explorer.locateCard("History").getByText("✓").count(), 0);
+  // The counters prove an empty history, but nothing proves that a drop has no listing.
+  assert.equal(await explorer.locateCard("History").getByText("Verified in this browser").count(), 1);
+  await explorer.openRoute("drop/0", "No item is listed.");
+  assert.equal(await explorer.locateCard("Listings").getByText("✓").count(), 0);
 });
 
 test("a failed list of items leaves the other cards, and its recovery moves them", async (context) => {
