@@ -2,12 +2,15 @@ package simplex
 
 import "github.com/remint/remint/internal/protocol"
 
-// findAttested returns the ID of the block in view that has f+1 Notarize votes, and so is valid: the first
-// honest voter got it from its leader, and verified it with all of its batch certificates.
+// findAttested returns the ID of the block in view that has this node's Notarize vote or f+1 of them, and so is
+// valid: the first honest voter got it from its leader, and verified it with all of its batch certificates.
 func (v *viewTable) findAttested(view protocol.View) (id protocol.Hash, found bool) {
 	r := v.rounds[view]
 	if r == nil {
 		return id, false
+	}
+	if own := r.cast[Notarize]; own != nil {
+		return own.BlockID, true
 	}
 	for _, t := range r.tallies {
 		if t.ballot.Kind == Notarize && t.Count() > v.faultBound {
@@ -18,7 +21,8 @@ func (v *viewTable) findAttested(view protocol.View) (id protocol.Hash, found bo
 }
 
 // adoptAttestedBlocks lets the node vote for attested blocks whose proposal or batch certificates it lacks. A quorum
-// may need it when a leader, its delegation or an author has reached only some nodes.
+// may need it when a leader, its delegation or an author has reached only some nodes. After a restart it restores
+// the proposals that the node has voted for, so that it nullifies those views at once if their ancestor fails.
 func (e *Engine) adoptAttestedBlocks() {
 	for view := e.views.current; view <= e.views.current+lookahead; view++ {
 		id, found := e.views.findAttested(view)
@@ -40,6 +44,8 @@ func (e *Engine) adoptBlock(block *protocol.Block) {
 		return
 	}
 	proposal := &Proposal{Block: *block, ParentView: e.blocks.getHead(ancestors).View, Attachments: protocol.Attachments{IsAttested: true}}
+	// A block does not say whether its leader waited for the notarization of the parent.
+	proposal.IsOptimistic = e.views.getNotarization(proposal.ParentView) == nil
 	for _, header := range block.Payload.Batches {
 		proposal.BatchCertificates = append(proposal.BatchCertificates, protocol.Certificate{Header: header})
 	}

@@ -32,7 +32,8 @@
 //
 // A leader proposes one block interval after its parent, without waiting for votes, so several views are pending
 // at once. Such a proposal is optimistic. If a view fails, its optimistic descendants are nullified in the same
-// round, and their leaders are not blamed. After maxOptimisticViews views without a finalization, leaders extend
+// round, also after a restart, and their leaders are not blamed.
+// After maxOptimisticViews views without a finalization, leaders extend
 // only notarized blocks, as in the published protocol, which guarantees progress.
 //
 // # Leaders
@@ -43,16 +44,17 @@
 //
 // A node signs Nullify early:
 //
-//   - for up to f leaders that are disconnected or whose vote for a notarized block is overdue, and up to f that
-//     lagged or failed recently. It judges each just in time, so the views of dead, slow and returning nodes cost
-//     no delay. A penalty ends after a number of views, and being skipped does not renew it. While a batch may be
-//     censored, an overdue vote counts only against a silent leader;
-//   - after an invalid or conflicting proposal, f+1 Nullify votes, or f+1 Notarize votes for other blocks;
+//   - for the a <= f leaders that are absent (disconnected or silent), up to f-a whose vote for a notarized block is
+//     overdue, and up to f-a that lagged or failed recently. It judges each just in time, so the views of dead, slow
+//     and returning nodes cost no delay. A penalty ends after a number of views, and being skipped does not renew it.
+//     While a batch may be censored, an overdue vote does not count;
+//   - after an invalid or conflicting proposal, f+1 Nullify votes, or f+1 Notarize votes for other blocks. Before
+//     its own Notarize vote, f+1-a Nullify votes suffice, because they exclude a finalization;
 //   - if f+1 nodes say that they abstain from Notarize. For maxViewsPerTimeout views after a timeout,
 //     disconnected and rejoining nodes may be all but one of those.
 //
 // A view without a proposal has a shorter timeout, which grows only if proposals turn out to be late, or more than
-// f views time out.
+// f views time out. The timeouts and penalties start again when a restarted node ends the absence of a quorum.
 //
 // # Messages
 //

@@ -112,32 +112,38 @@ func (l *leaderReputation) findNextDueTime(index int) (dueTime time.Time, isPend
 	return dueTime, isMissing && index != l.self && dueTime.After(l.env.Now())
 }
 
-// isLagging reports whether a peer is too far behind to lead in time, be it slow, dead or catching up: its vote for a
+// isLagging reports whether a peer is too far behind to lead in time, be it slow or catching up: its vote for a
 // notarized block is overdue, or it has not passed the last one within a timeout.
 //
 // A faulty leader can make the votes of the next f honest leaders overdue, by withholding its proposal from them. So
-// if mayBeCensored, an overdue vote counts only against a peer that is silent, which no other node can cause.
+// if mayBeCensored, an overdue vote does not count.
 func (l *leaderReputation) isLagging(id peer.ID, mayBeCensored bool) bool {
 	link, state := l.env.GetLink(id), &l.peers.states[id.Index]
 	dueTime, isMissing := l.getDueTime(state, link.RoundTrip)
-	isSilent := l.env.Now().Sub(state.heardAt) > l.getMaxWait()
-	isOverdue := isMissing && !dueTime.After(l.env.Now()) && (isSilent || !mayBeCensored)
-	return !link.Up || isOverdue || l.pacemaker.isStalled && state.view <= l.views.notarized.View
+	isOverdue := isMissing && !dueTime.After(l.env.Now()) && !mayBeCensored
+	return isOverdue || l.pacemaker.isStalled && state.view <= l.views.notarized.View
 }
 
 func (l *leaderReputation) getMaxWait() time.Duration {
 	return maxWaitTimeouts * l.pacemaker.getTimeout()
 }
 
-// updateSkippedLeaders returns the f lagging nodes with the oldest votes, which it penalizes briefly, and the f other
-// penalized ones with the most failures. So it never returns all honest nodes.
-func (l *leaderReputation) updateSkippedLeaders() (skipped bitmap.Bitmap) {
+func (l *leaderReputation) findAbsentPeers() bitmap.Bitmap { return l.peers.findAbsentPeers(l.getMaxWait()) }
+
+// updateSkippedLeaders returns the absent nodes, which are at most f, and for each fault that remains one lagging node,
+// oldest votes first, and one penalized node, most failures first. So it never returns all honest nodes. With f nodes
+// absent it returns no other, because a single Nullify vote then prevents a finalization.
+func (l *leaderReputation) updateSkippedLeaders(absent bitmap.Bitmap) (skipped bitmap.Bitmap) {
 	var lagging, penalized []int
+	remainingFaults := l.getFaultBound() - absent.Count()
 	mayBeCensored := l.Application.GetLongestWait() > l.getMaxWait()
 	for _, id := range l.others {
-		if l.isLagging(id, mayBeCensored) {
+		switch {
+		case absent.Has(id.Index):
+			skipped.Set(id.Index)
+		case l.isLagging(id, mayBeCensored):
 			lagging = append(lagging, id.Index)
-		} else if l.penalties[id.Index].skipThroughView >= l.views.current {
+		case l.penalties[id.Index].skipThroughView >= l.views.current:
 			penalized = append(penalized, id.Index)
 		}
 	}
@@ -147,12 +153,16 @@ func (l *leaderReputation) updateSkippedLeaders() (skipped bitmap.Bitmap) {
 	slices.SortStableFunc(penalized, func(a, b int) int {
 		return cmp.Compare(l.penalties[b].failureCount, l.penalties[a].failureCount)
 	})
-	// A node without spare processor time lags intermittently, and would probably be late as a leader.
-	for _, index := range lagging[:min(l.getFaultBound(), len(lagging))] {
-		l.penalties[index].skipThroughView = max(l.penalties[index].skipThroughView, l.views.current+lookahead)
+	for _, index := range lagging[:min(remainingFaults, len(lagging))] {
 		skipped.Set(index)
 	}
-	for _, index := range penalized[:min(l.getFaultBound(), len(penalized))] {
+	// A node without spare processor time lags intermittently, and would probably be late as a leader.
+	for _, id := range l.others {
+		if penalty := &l.penalties[id.Index]; skipped.Has(id.Index) {
+			penalty.skipThroughView = max(penalty.skipThroughView, l.views.current+lookahead)
+		}
+	}
+	for _, index := range penalized[:min(remainingFaults, len(penalized))] {
 		skipped.Set(index)
 	}
 	return skipped
@@ -199,6 +209,12 @@ func (l *leaderReputation) penalizeLeader(view protocol.View, isEquivocation boo
 		}
 		penalty.skipThroughView = view + protocol.View(len(l.penalties))<<(2*penalty.failureCount)
 	}
+}
+
+func (l *leaderReputation) clearPenalties() {
+	clear(l.penalties)
+	clear(l.delegationPenalties)
+	l.notarizations = nil
 }
 
 // recordFinalization clears the penalties of the leaders that succeeded up to finalizedView. An earlier view counts if

@@ -41,8 +41,9 @@ type pacemaker struct {
 	faultBound                         int
 	// isStalled is true if a view has timed out since the highest notarization.
 	isStalled bool
-	// timedOutView is the latest view that has timed out.
+	// timedOutView is the latest view that has timed out, at timedOutAt.
 	timedOutView protocol.View
+	timedOutAt   time.Time
 }
 
 func newPacemaker(committee *protocol.Committee) *pacemaker {
@@ -71,10 +72,10 @@ func (p *pacemaker) applyBackoff(timeout time.Duration) time.Duration {
 	return max(timeout, time.Duration(min(float64(timeout)*math.Pow(backoffFactor, float64(exponent)), float64(maxViewTimeout))))
 }
 
-// recordNotarization updates the estimate, which rises faster than it falls. A view that timed out
-// gives no sample, because it may span a partition.
+// recordNotarization updates the estimate, which rises faster than it falls. A vote from before a timeout
+// gives no sample, because it may span an outage.
 func (p *pacemaker) recordNotarization(r *round, now time.Time) {
-	if r.votedAt.IsZero() || r.cast[Nullify] != nil {
+	if !r.votedAt.After(p.timedOutAt) || r.cast[Nullify] != nil {
 		return
 	}
 	sample := min(max(now.Sub(r.votedAt), minLatency), p.getTimeout())
@@ -97,8 +98,24 @@ func (e *Engine) enterView() {
 	e.views.current = view
 	e.pacemaker.roundTrips = e.measureRoundTrips()
 	e.delegator.delegateViews()
+	e.startViewTimer()
+}
+
+func (e *Engine) startViewTimer() {
 	proposalTimeout := e.pacemaker.getProposalTimeout() + e.getMaxProposalDelay(e.views.notarized.BlockID)
 	e.viewTimer.set(e.env, proposalTimeout, func() { e.checkProposal(proposalTimeout) })
+}
+
+// endOutage follows the return of a node while more than f were absent or rejoining. The timeouts since the last finalization then
+// say nothing about the network's delay or the leaders, so the backoff and the penalties start again.
+func (e *Engine) endOutage() {
+	e.pacemaker.timeoutCount, e.pacemaker.proposedTimeoutCount = 0, 0
+	e.reputation.clearPenalties()
+	if !e.views.getRound(e.views.current).hasTimedOut {
+		e.startViewTimer()
+	}
+	e.skipLeaders()
+	e.nullifyFailingViews()
 }
 
 // skipLeaders votes Nullify in each view whose leader is not expected to propose in time. It judges a leader at the
@@ -111,7 +128,12 @@ func (e *Engine) skipLeaders() {
 	if e.nextView == e.views.current {
 		e.judgedView = e.nextView - 1
 	}
-	skipped := e.reputation.updateSkippedLeaders()
+	absent := e.reputation.findAbsentPeers()
+	// Without a quorum no view can be skipped, and the votes would only outlast the outage.
+	if absent.Count() > e.getFaultBound() {
+		return
+	}
+	skipped := e.reputation.updateSkippedLeaders(absent)
 	// The last proposal has taken half a round trip to this node, and the Nullify votes take another half.
 	slack := e.pacemaker.roundTrips.quorum + e.pacemaker.blockInterval
 	for view := e.nextView; view <= e.views.current+lookahead && slack > 0; view++ {
@@ -157,7 +179,7 @@ func (e *Engine) getMaxProposalDelay(parentID protocol.Hash) time.Duration {
 func (e *Engine) handleTimeout() {
 	e.metrics.timeouts.Inc()
 	e.env.Logger().Debug("view timed out", "view", e.views.current, "leader", e.views.getLeader(e.views.current))
-	e.pacemaker.isStalled, e.pacemaker.timedOutView = true, e.views.current
+	e.pacemaker.isStalled, e.pacemaker.timedOutView, e.pacemaker.timedOutAt = true, e.views.current, e.env.Now()
 	e.pacemaker.timeoutCount++
 	r := e.views.getRound(e.views.current)
 	r.hasTimedOut = true
@@ -209,7 +231,7 @@ func (e *Engine) nullifyFailingViews() {
 		switch {
 		case r.failed:
 			e.voteToNullify(view, "failed")
-		case r.voters[Nullify].Count() > e.getFaultBound():
+		case r.voters[Nullify].Count() > e.getFaultBound() || e.lacksFinalizers(r):
 			e.voteToNullify(view, "joined")
 		case r.proposal != nil && e.views.isOrphan(r.proposal):
 			e.voteToNullify(view, "orphan")
@@ -217,6 +239,16 @@ func (e *Engine) nullifyFailingViews() {
 			e.voteToNullify(view, "abstention")
 		}
 	}
+}
+
+// lacksFinalizers reports whether r, in which this node has not voted, can get no finalization from the nodes that are
+// present, because some have signed Nullify. Faulty nodes alone never cause that.
+func (e *Engine) lacksFinalizers(r *round) bool {
+	if r.voters[Nullify].Count() == 0 || r.cast[Notarize] != nil {
+		return false
+	}
+	absent := e.reputation.findAbsentPeers()
+	return absent.Count() <= e.getFaultBound() && absent.Count()+r.voters[Nullify].Without(absent).Count() > e.getFaultBound()
 }
 
 // lacksVoters reports whether abstaining peers leave no quorum for view. Once a view has timed out, the absent peers

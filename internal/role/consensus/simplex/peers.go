@@ -12,6 +12,7 @@ import (
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/storage"
 	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // peerVoteInterval is the number of views between the stored votes of one peer. Such a vote reveals
@@ -48,7 +49,7 @@ type peerState struct {
 func newPeerTable(local *localNode, views *viewTable) *peerTable {
 	p := &peerTable{localNode: local, views: views}
 	for range local.Committee.Consensus {
-		p.states = append(p.states, peerState{requestLimiter: rate.NewLimiter(requestsPerSecond, requestsPerSecond)})
+		p.states = append(p.states, peerState{heardAt: local.env.Now(), requestLimiter: rate.NewLimiter(requestsPerSecond, requestsPerSecond)})
 	}
 	return p
 }
@@ -102,6 +103,28 @@ func (p *peerTable) countAbsentPeers(view protocol.View) (count int) {
 		}
 	}
 	return count
+}
+
+// findAbsentPeers returns the peers that are disconnected or have sent no Votes for maxSilence. No other node can
+// make a peer absent.
+func (p *peerTable) findAbsentPeers(maxSilence time.Duration) (absent bitmap.Bitmap) {
+	for _, id := range p.others {
+		if !p.env.GetLink(id).Up || p.env.Now().Sub(p.states[id.Index].heardAt) > maxSilence {
+			absent.Set(id.Index)
+		}
+	}
+	return absent
+}
+
+// lacksQuorum reports whether more than f peers are in absent or rejoining.
+func (p *peerTable) lacksQuorum(absent bitmap.Bitmap) bool {
+	count := 0
+	for index := range p.states {
+		if absent.Has(index) || p.states[index].isRejoining {
+			count++
+		}
+	}
+	return count > p.getFaultBound()
 }
 
 func (p *peerTable) allowRequest(sender peer.ID) bool {

@@ -75,7 +75,7 @@ func (e *Engine) verifyProposal(c *pendingProposal) {
 	}
 	attachments := c.attachments
 	c.started, c.attachments = true, protocol.Attachments{}
-	err := e.checkHeader(c, e.blocks.getHead(ancestors))
+	err := e.checkHeader(c, e.blocks.getHead(ancestors), attachments.IsAttested)
 	if err != nil {
 		finish(err)
 		return
@@ -98,11 +98,15 @@ func (e *Engine) hasWellFormedParent(c *pendingProposal) bool {
 		notarization != nil && notarization.BlockID == parentID
 }
 
-func (e *Engine) checkHeader(c *pendingProposal, parent *protocol.BlockHeader) error {
+func (e *Engine) checkHeader(c *pendingProposal, parent *protocol.BlockHeader, isAttested bool) error {
 	minTimeMs := parent.TimeMs + e.Committee.Parameters.BlockIntervalMs
 	if c.parentView != parent.View || c.Header.Height != parent.Height+1 || c.Header.TimeMs < minTimeMs {
 		return fmt.Errorf("%w header: ParentView=%d, Height=%d and TimeMs=%d, expected %d, %d and at least %d",
 			protocol.ErrInvalid, c.parentView, c.Header.Height, c.Header.TimeMs, parent.View, parent.Height+1, minTimeMs)
+	}
+	// An honest node has checked the age of an attested block, which may since have waited through an outage.
+	if isAttested {
+		return nil
 	}
 	return e.proposalAges.checkAge(e.Committee, e.views.getLeader(c.Header.View), c.Header.TimeMs, c.arrivedAt)
 }

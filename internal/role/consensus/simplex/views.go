@@ -162,6 +162,16 @@ func (v *viewTable) addDelegation(sender int, delegation Delegation) {
 	}
 }
 
+// dropDelegations returns to the node with index, which has restarted and forgotten them, the views that it has
+// delegated and that have no proposal.
+func (v *viewTable) dropDelegations(index int) {
+	for view, r := range v.rounds {
+		if r.proposal == nil && r.delegation != nil && v.schedule.GetLeader(view) == index {
+			r.delegation, r.isDelegatedEarly = nil, false
+		}
+	}
+}
+
 func (v *viewTable) getProposal(view protocol.View) *pendingProposal {
 	r := v.rounds[view]
 	if r == nil {

@@ -23,6 +23,10 @@ func (e *Engine) handleVotes(sender peer.ID, message *Votes) {
 		return
 	}
 	state := &e.peers.states[sender.Index]
+	endsOutage := state.isRejoining && e.peers.lacksQuorum(e.reputation.findAbsentPeers())
+	if state.isRejoining {
+		e.views.dropDelegations(sender.Index)
+	}
 	state.view = max(state.view, message.View)
 	state.heardAt, state.isRejoining = e.env.Now(), false
 	state.abstainsThroughView = message.AbstainsThroughView
@@ -39,6 +43,9 @@ func (e *Engine) handleVotes(sender peer.ID, message *Votes) {
 		}
 	}
 	if e.phase != phaseRejoining {
+		if endsOutage {
+			e.endOutage()
+		}
 		if message.AbstainsThroughView >= e.views.current {
 			e.nullifyFailingViews()
 		}

@@ -5,7 +5,6 @@ package system
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/consensus/simplex"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/simulation"
 )
 
@@ -140,8 +138,7 @@ func TestAllExecutorsReturnFarBehind(t *testing.T) {
 // The seed has this schedule only with the tag byzantine, and any change of timing gives it another.
 func TestOrderingResumesInTimeAfterPowerLossesBesideASilentNode(t *testing.T) {
 	_, err := Run(7010422, getLog())
-	if err != nil && !strings.Contains(err.Error(), "slow recovery") {
+	if err != nil {
 		t.Fatal(err)
 	}
-	knownissue.AllowFailure(t, err)
 }

@@ -1,0 +1,77 @@
+package simplex
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/protocol"
+)
+
+// restartPeers makes the first count peers rejoin, and then vote again.
+func (f *fixture) restartPeers(count int) {
+	for _, id := range f.engine.others[:count] {
+		f.peers[id.Index].Send(&rejoinRequest{}, f.subject.ID())
+	}
+	f.RunFor(20 * time.Millisecond)
+	for _, id := range f.engine.others[:count] {
+		f.peers[id.Index].Send(&Votes{View: 1}, f.subject.ID())
+	}
+	f.RunFor(20 * time.Millisecond)
+}
+
+func TestRestartedNodeNullifiesTheOrphansThatItVotedFor(t *testing.T) {
+	f := newFixture(t)
+	first := f.makeProposal(f.engine.Chain.GetTip())
+	f.sendProposal(first)
+	f.sendProposal(f.makeOptimisticProposal(first, 2))
+	f.subject.Restart()
+	f.RunFor(50 * time.Millisecond)
+	require.False(t, f.hasSent(Nullify, 2))
+	f.sendQuorum(Ballot{Kind: Nullify, View: 1})
+	require.True(t, f.hasSent(Nullify, 2))
+	require.Zero(t, f.engine.pacemaker.timeoutCount)
+}
+
+func TestBackoffEndsOnlyWhenMoreThanFNodesHaveRestarted(t *testing.T) {
+	f := newFixture(t)
+	f.engine.pacemaker.timeoutCount = 10
+	f.restartPeers(1)
+	require.Greater(t, f.engine.pacemaker.getTimeout(), f.engine.pacemaker.getBaseTimeout())
+	f.restartPeers(2)
+	require.Equal(t, f.engine.pacemaker.getBaseTimeout(), f.engine.pacemaker.getTimeout())
+}
+
+func TestVoteFromBeforeATimeoutIsNoLatencySample(t *testing.T) {
+	votedAt := time.Unix(1_000_000, 0)
+	p := &pacemaker{latency: minLatency, timedOutAt: votedAt.Add(time.Second)}
+	p.recordNotarization(&round{votedAt: votedAt}, votedAt.Add(time.Minute))
+	require.Equal(t, minLatency, p.latency)
+}
+
+func TestRestartEndsTheDelegationsOfANode(t *testing.T) {
+	f := newFixture(t)
+	scheduled, view := f.engine.others[0].Index, protocol.View(2)
+	for f.engine.views.getLeader(view) != scheduled {
+		view++
+	}
+	f.engine.views.addDelegation(scheduled, Delegation{View: view, Leader: f.engine.others[1].Index})
+	require.True(t, f.engine.views.isDelegated(view))
+	f.restartPeers(1)
+	require.Equal(t, scheduled, f.engine.views.getLeader(view))
+}
+
+func TestOneNullifyVoteIsJoinedOnlyWhileFNodesAreAbsent(t *testing.T) {
+	for _, isAbsent := range []bool{false, true} {
+		f := newFixture(t)
+		if isAbsent {
+			f.engine.peers.states[f.engine.others[2].Index].heardAt = time.Time{}
+		}
+		ballot := Ballot{Kind: Nullify, View: lookahead}
+		share := f.signBallot(ballot)[0]
+		f.peers[share.Index].Send(&Votes{View: 1, Votes: []Vote{{ballot, share.Signature}}}, f.subject.ID())
+		f.RunFor(20 * time.Millisecond)
+		require.Equal(t, isAbsent, f.hasSent(Nullify, ballot.View))
+	}
+}
