@@ -235,3 +235,22 @@ func TestCreateAccountLinksOnlyAnUnlinkedKey(t *testing.T) {
 	require.Equal(t, first+1, f.submitOperation(3, client.CreateAccount(key)))
 	f.requireAccount(client.MakeAccountKey(key), first)
 }
+
+func TestMigrationLinksNoKeyToAnAccountThatAnotherKeyControls(t *testing.T) {
+	f := newSignUpFixture(t, protocol.Rules5, true)
+	victims := map[uint64]client.PublicKey{}
+	for stranger, operation := range map[uint64]client.Operation{
+		3: client.AddKey(generateAccountKey()),
+		4: client.SetRecovery(generateAccountKey(), time.Hour),
+		5: client.AddLimitedKey(generateAccountKey(), client.KeyLimits{CanSponsor: true, DailyLimit: 1}),
+	} {
+		victims[stranger] = client.GenerateKey().Public()
+		f.submitOperation(stranger, operation)
+		f.submitOperation(stranger, client.RotateKey(victims[stranger]))
+	}
+	f.ledger.ActivateRules(protocol.Rules6)
+	f.finishMigration()
+	for stranger, victim := range victims {
+		f.requireUnlinked(client.MakeAccountKey(victim), stranger)
+	}
+}

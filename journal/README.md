@@ -129,6 +129,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [limited-keys](limited-keys.md) | Count the spending of a limited key in the serial commit | |
 | [grants](grants.md) | End an order with a numbered grant of its key, which a run reads as a reference | |
 | [keys](keys.md) | Keep further keys, passkeys and recovery in one record beside the account | |
+| [key-migration](key-migration.md) | Link a key only by its signature or to an account that it alone controls, and migrate old keys in one step per block | |
 | [sponsors](sponsors.md) | Let the sponsor sign first, and the sender over that | |
 | [money](money.md) | Issue and redeem under a proven supply, and pay the fee pool in equal shares | |
 | [raffles](raffles.md) | Draw from the seal of the close, and settle each entry separately | Pauses and pruned seals: [raffle-abuse](raffle-abuse.md) |

@@ -45,6 +45,14 @@ func testKeyMigration(t *testing.T, fixturePath string) {
 		return migration.IsFinished
 	})
 
+	sealed := c.getStatus()
+	c.waitForStatus("the gateway orders no further transaction", func(status networkStatus) bool {
+		if status.SealedTransactions > sealed.SealedTransactions {
+			sealed = status
+		}
+		return status.SealedHeight > sealed.SealedHeight+10
+	})
+
 	ctx, ledger = c.openClient(c.Gateways...)
 	holders, isSoleKey := map[client.AccountKey][]uint64{}, map[uint64]bool{}
 	for account := range migration.Keys.AccountCount {

@@ -13,7 +13,7 @@ and the gateway is not ready. The state does not show which accounts `open_accou
 key is linked. Otherwise concurrent calls would take that one for an unlinked account. Recording the indexed heights and failing on
 a gap was rejected, because a gateway without old heights could then never open an account.
 
-**Tests.** `TestKeysOfTheGenesisAndOfMissingHeightsOpenNoSecondAccount`, `TestKeysAreReadFromTheStateAfterAnUpgradeAndASnapshot`
+**Tests.** `TestKeysOfTheGenesisAndOfMissingHeightsAreListed`, `TestKeysAreReadFromTheStateAfterAnUpgradeAndASnapshot`
 and `TestKeyScanLosesNoBufferedKeyAtARestart`.
 
 **Cost.** 12 bytes for each account, and a scan of the accounts' state in those three cases. Storing 6 million keys took 7 s of CPU

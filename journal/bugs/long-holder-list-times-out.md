@@ -7,7 +7,7 @@ which names no remedy and invites a retry. Go needed 3 s, but its time also grew
 
 **Cause.** The clients proved every entry of a list that any account can lengthen.
 
-**Fix.** Both clients refuse a list of over 16,384 entries after one read, with an error that names `link_key` and `open_account`. With real processes, the SDK
+**First fix.** Both clients refuse a list of over 16,384 entries after one read, with an error that names `link_key` and `open_account`. With real processes, the SDK
 opened the account in 8.7 s at 16,340 entries, and refused in 1 s at 16,530. So strangers can still make the call fail, for 32,770 fees. One of them can do that
 for one fee by keeping the key, which gives `UnlinkedKeyError` and has the same remedy.
 
@@ -20,6 +20,8 @@ These were only reasoned about:
 - Omitting repeated accounts does not bound the list, because a new holder costs about as much.
 - Nor does removing former holders, because `finish_recovery` removes keys that it does not name.
 
-**Tests.** `TestSignUpRefusesAKeyWithTooManyHolders`, and "former holders of a key do not make its sign-up time out" and "a gateway's list of former holders adds no proofs to a sign-up" in `sdk/test/key-accounts.test.ts`.
+**Fix.** Under rules version 6, adding a key to an account [does not affect its sign-up](../key-migration.md), and the clients walk no list. The limit and its error are gone.
 
-**Cost.** A list above the limit fails also where the timeout would have sufficed.
+**Tests.** `TestKeyThatAnAccountGetsAfterTheActivationAffectsNoSignUp`, `TestFormerHoldersNeitherPreventASignUpNorHideAnAccount`, and "concurrent sign-ups take one read each, also for a key with many former holders" in the SDK.
+
+**Cost.** A key that an account has added must sign `link_key` before its sign-up, or it opens its own account.
