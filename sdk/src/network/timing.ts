@@ -88,7 +88,6 @@ export class Deadline {
   private readonly controller = new AbortController();
   readonly signal = this.controller.signal;
   private timer: ReturnType<typeof setTimeout> | undefined;
-  private endTimeMs = Infinity;
   private readonly parents: AbortSignal[] = [];
   private readonly followParents = () => {
     this.controller.abort(this.parents.find((parent) => parent.aborted)?.reason);
@@ -109,25 +108,18 @@ export class Deadline {
     addAbortCallback(parent, this.followParents);
   }
 
-  restartTimer(remainingMs = this.timeoutMs): void {
+  restartTimer(): void {
     this.stopTimer();
-    this.endTimeMs = performance.now() + remainingMs;
     this.timer = setTimeout(() => {
       const suffix = this.lastFailure === undefined ? "" : ` (last failure: ${describeError(this.lastFailure)})`;
       this.controller.abort(
         new TimeoutError(`no verified answer within ${this.timeoutMs} ms${suffix}`, { cause: this.lastFailure }),
       );
-    }, remainingMs);
+    }, this.timeoutMs);
   }
 
   stopTimer(): void {
     clearTimeout(this.timer);
-    this.endTimeMs = Infinity;
-  }
-
-  /** Returns the time until the timer aborts the signal. The parent can abort it earlier. */
-  getRemainingMs(): number {
-    return Math.max(0, this.endTimeMs - performance.now());
   }
 
   /** Aborts the remaining work and releases the timer and the listener. */
