@@ -13,8 +13,8 @@ import (
 const (
 	// blocksTimeout is the least time after which a further holder is asked.
 	blocksTimeout = 5 * time.Second
-	// expectedBlocksBytes is the first range of a reply. It bounds what a slow link carries from a holder that loses.
-	expectedBlocksBytes = replyBytes / 2
+	// expectedBlocksBytes includes the chunk with which a reply exceeds replyBytes.
+	expectedBlocksBytes = replyBytes + 256<<10
 )
 
 // blocksReply is a verified reply: whole blocks, which may be none, and then nil or the start of the next one.
