@@ -48,6 +48,11 @@ In the simulator, in virtual time, with links of unlimited rate and a round trip
 
 The simulator gives each fragment its own jitter and each step off the loop a delay, which probably explains the 2 to 3 ms.
 
+On real processes, one of four executors was stopped for 5,000 blocks under 1,000 tx/s, on a machine with a load average of 90 to 230.
+In three alternating runs it caught up in 7.1, 2.6 and 9.4 s, and d3b75baa in 4.7, 2.1 and 6.5 s. Each of the former ran under a load that was 15 to 30% higher.
+With both networks running at once, the times were 8.6 and 8.5 s, and the executor's CPU times 15.3 and 15.0 s. Every run caught up at over 9 times the live rate.
+The checks of evidence took 46% of that CPU time. No slow link was measured with real processes.
+
 ## Cost
 
 A pulled object is copied once more, and has a CRC. A silent source gets two probes per second. A server keeps up to 64 MiB for slow requesters.
