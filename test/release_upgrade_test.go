@@ -65,6 +65,11 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 	c.startLoad(defaultRate)
 	c.requireSealing()
 	require.EqualValues(t, current.RulesVersion, c.sumMetric("remint_rules_version", "executor-0"))
+
+	// The previous release decodes the blocks of both rules versions.
+	installedPath = *previousBinaryPath
+	require.NotEmpty(t, c.runClientCommand("export", "--dir", directory))
+	installedPath = binaryPath
 	c.checkPromises()
 	t.Logf("load of the previous release: %s", c.loads[0].output.Bytes())
 }

@@ -180,6 +180,14 @@ func (s *Store) AddCommitted(headers []protocol.ResultHeader, chainState *protoc
 	_ = s.reportFailure(s.storeHeaders(headers, chainState))
 }
 
+// ExtendTree stores the subtrees of the accumulator of chainState, which is that of a committed block, unless a commit has. None
+// has if the store has lost its last writes, or follows a snapshot, and nothing is sealed.
+func (s *Store) ExtendTree(chainState *protocol.ChainState) {
+	if len(chainState.ResultPeaks) > 0 && chainState.SealedHeight > s.extent.Load().accumulatedHeight {
+		s.AddCommitted(nil, chainState)
+	}
+}
+
 // AddAncestors adds headers, which descend by one from a proven height, up to the first that is not of the node's chain.
 func (s *Store) AddAncestors(headers []protocol.ResultHeader) (addedCount int, err error) {
 	if len(headers) == 0 {

@@ -41,7 +41,7 @@ const (
 // that involve the extent may be called only from the loop.
 type Store struct {
 	env node.Env
-	// Records is the underlying key-value store, in which package archive has tables too.
+	// Records is the underlying key-value store. Earlier releases have left a key in each of its tables 'f' and 'l'.
 	Records storage.Store
 	// GetHeight returns the node's sealed height.
 	GetHeight func() uint64

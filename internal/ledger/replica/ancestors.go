@@ -19,6 +19,7 @@ func (c *core) ProveAncestors(sealedHeight uint64, ancestorHeights []uint64) (*p
 	if err != nil {
 		return nil, err
 	}
+	c.ledger.ancestry.ExtendTree(&head.Block.Header.ChainState)
 	proof, err := c.ledger.ancestry.ProveAncestors(&head.Record.Approved.Result.Header, &head.Block.Header, ancestorHeights)
 	if err != nil {
 		return nil, fmt.Errorf("prove the ancestors of height %d: %w", sealedHeight, err)

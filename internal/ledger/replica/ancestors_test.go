@@ -276,20 +276,31 @@ func TestUpgradedNodeReplacesTheForkedBlocksOnItsDisk(t *testing.T) {
 	n.pollUntil("the blocks of this ledger", func() bool { return n.hasOwnBlocks(&e.primary.core, lastForkedHeight) })
 }
 
-func TestGatewayProvesTheHeightsBeforeItsSnapshot(t *testing.T) {
+func TestGatewayProvesTracedHeights(t *testing.T) {
 	n, directory := newArchivedNetwork(t)
 	n.runBlocks(30)
-	r := n.addSnapshotGateway(directory).replica
+	g := n.addSnapshotGateway(directory)
 	n.runEmptyBlocks(3)
-	n.waitUntilCurrent(&r.core)
-	n.waitUntilTraced(&r.core)
+	n.waitUntilTraced(&g.replica.core)
+	n.waitUntilCurrent(&g.replica.core)
+	n.checkAncestryProof(g.replica)
+
+	// No commit follows this restart.
+	n.world.RunFor(time.Second)
+	g.RestoreStore("ancestry", nil)
+	g.Restart()
+	require.True(t, n.world.RunUntil(func() bool { return len(g.replica.ledger.ancestry.ListGaps()) == 0 }, 10*time.Second))
+	n.checkAncestryProof(g.replica)
+}
+
+func (n *network) checkAncestryProof(r *Replica) {
 	sealed, selected := r.GetSeal().Header, []uint64{1, 17, 70, r.GetSeal().Header.Height - 1}
 	proof, err := r.ProveAncestors(sealed.Height, selected)
-	require.NoError(t, err)
+	require.NoError(n, err)
 	proven, err := proof.Verify(&sealed)
-	require.NoError(t, err)
+	require.NoError(n, err)
 	for _, height := range selected {
-		require.Equal(t, n.sealed[height].Result.Header.ComputeID(), proven[height].ComputeID())
+		require.Equal(n, n.sealed[height].Result.Header.ComputeID(), proven[height].ComputeID())
 	}
 }
 
