@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/ledger/ancestry"
 	"github.com/remint/remint/internal/ledger/archive"
 	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/ledger/fetch"
@@ -165,4 +166,44 @@ func TestBackfillRefusesTheForkedBlocksOfAPeer(t *testing.T) {
 	require.False(t, n.hasOwnBlocks(&r.core, lastForkedHeight))
 	n.executors[1].Restart()
 	n.pollUntil("the blocks of this ledger", func() bool { return n.hasOwnBlocks(&r.core, lastForkedHeight) })
+}
+
+func TestNodeThatMissedAnEpochRefusesTheHeadersAndRecordsOfAFork(t *testing.T) {
+	n, _ := newArchivedNetwork(t)
+	late, faulty, honest := n.executors[3], n.executors[0], n.executors[1]
+	late.Crash()
+	forked := n.writeForkedChain()
+	n.template.History = HistoryConfig{}
+	for _, e := range n.executors[:3] {
+		e.Restart()
+	}
+	n.runBlocks(5)
+	n.endEpoch()
+	for _, e := range n.executors[:3] {
+		require.True(t, n.world.RunUntil(func() bool { return e.primary.GetDurableSeal().Header.Height == n.getSealedHeight() }, time.Minute))
+		require.NoError(t, e.primary.ledger.ancestry.Sync())
+		e.Crash()
+	}
+	faulty.Restart()
+	n.storeBlocks(faulty, forked)
+	ancestry.ServeHeaders(faulty.Env(), faulty.primary.Server(), func(height uint64) (*protocol.ResultHeader, error) {
+		if block := forked[height]; block != nil {
+			return &block.Record.Approved.Result.Header, nil
+		}
+		return faulty.primary.ledger.ancestry.GetHeader(height)
+	})
+	late.Restart()
+	require.True(t, n.world.RunUntil(func() bool { return late.primary.fetcher.IsBanned(fetch.Headers, faulty.ID()) }, time.Minute))
+	require.Zero(t, late.primary.GetSealedHeight())
+
+	// The honest executor gives only headers, so the faulty one is asked for the records.
+	n.world.SetFilter(func(_, to peer.ID, message node.Message) bool {
+		return to != honest.ID() || !fetchtest.IsRequest(message, fetch.Records) && !fetchtest.IsRequest(message, fetch.Blocks)
+	})
+	honest.Restart()
+	require.True(t, n.world.RunUntil(func() bool { return late.primary.fetcher.IsBanned(fetch.Records, faulty.ID()) }, time.Minute))
+	require.Less(t, late.primary.GetSealedHeight(), uint64(forkedHeight))
+	n.world.SetFilter(nil)
+	n.waitUntilCurrent(&late.primary.core)
+	require.True(t, n.hasOwnBlocks(&late.primary.core, lastForkedHeight))
 }
