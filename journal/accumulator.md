@@ -38,7 +38,7 @@ and each read of an archive and each fetched block is compared with it. The opti
 |---|---|
 | One hash per segment | Each read must hash the whole segment, or needs a further object that can be lost and must be repaired. |
 | Result IDs only, 32 B | Peers cannot prove those from before the activation. There would be two mechanisms. |
-| **All headers** (chosen) | About 160 B per height with its subtrees: 280 MB a day at 20 blocks/s, beside 86 GB of blocks at 3,000 tx/s. |
+| **All headers** (chosen) | About 170 B per height with its subtrees: 300 MB a day at 20 blocks/s, beside 86 GB of blocks at 3,000 tx/s. |
 
 Headers outlive a lost segment, and a new node gets them from peers without reading the archive. An upgraded node must read its archive once, unless a peer is ahead.
 Counting the earlier linked heights as proven would have avoided that, and kept their guesses. Heights below a segment that was lost before the upgrade are now unusable down to the previous epoch.
@@ -51,7 +51,7 @@ My first tracer read 1,024 headers and then checked them. The archive refuses un
 
 ## Cost
 
-Measured with Go benchmarks on a shared machine, in one run each.
+Measured with Go benchmarks on a shared machine, in one run each. The last row is from a test that was not kept.
 
 | | |
 |---|---|
@@ -60,6 +60,7 @@ Measured with Go benchmarks on a shared machine, in one run each.
 | An executor or gateway, per height, with the store in memory | 4.5 µs |
 | A proof of 1 and of 100 heights among a million | 1.4 and 57 kB, verified in 7 and 250 µs |
 | Building a proof of 100 heights among 100,000, in memory | 2.3 ms |
+| A Pebble store of a million heights, at a load average of 224 | 170 B per height. A commit takes 17 µs, a traced header 5 µs, and a proof of 100 heights 14 to 19 ms. |
 
 ## Limits
 
