@@ -22,7 +22,9 @@ func startRegionalNetwork(t *testing.T, seed uint64, nodeCount int) *network {
 	n := newNetwork(t, seed, networkOptions{
 		size: makeSize(nodeCount), hasLinkState: true,
 		// Nothing is sealed here, so the window must hold every batch.
-		configure: func(parameters *protocol.Parameters) { parameters.WindowTransactions, parameters.WindowBytes = 1<<20, 1<<28 },
+		configure: func(parameters *protocol.Parameters) {
+			parameters.WindowTransactions, parameters.WindowBytes = 1<<20, 1<<28
+		},
 		simulation: simulation.Options{Network: simulation.Network{Delay: time.Millisecond, Jitter: 2 * time.Millisecond}},
 	})
 	siteDelay := []time.Duration{0, 30, 80, 80}[n.Random().IntN(4)] * time.Millisecond

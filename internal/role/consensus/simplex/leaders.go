@@ -128,7 +128,9 @@ func (l *leaderReputation) getMaxWait() time.Duration {
 	return maxWaitTimeouts * l.pacemaker.getTimeout()
 }
 
-func (l *leaderReputation) findAbsentPeers() bitmap.Bitmap { return l.peers.findAbsentPeers(l.getMaxWait()) }
+func (l *leaderReputation) findAbsentPeers() bitmap.Bitmap {
+	return l.peers.findAbsentPeers(l.getMaxWait())
+}
 
 // updateSkippedLeaders returns the absent nodes, which are at most f, and for each fault that remains one lagging node,
 // oldest votes first, and one penalized node, most failures first. So it never returns all honest nodes. With f nodes
