@@ -24,7 +24,7 @@ storm of handshakes. A consensus node holds 1,000 connections in 256 MiB.
   unanswered ping. Measured once, through a proxy that falls silent: 1.10 s.
 - **Closing.** `TCP_USER_TIMEOUT` (3 s control, 8 s bulk) tests the peer's kernel, which acknowledges even when
   the process is starved. An unanswered ping closes the connection only after 10 s. The kernel timeout has no test,
-  because loopback always acknowledges.
+  because loopback always acknowledges. A [later rule](bugs/lanes-stalled-after-partitions.md) replaces a silent connection sooner.
 - **Restart.** The certificate's serial number is random per process, so the first handshake with a restarted
   peer closes the stale connections of both lanes.
 
