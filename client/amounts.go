@@ -8,7 +8,6 @@ import (
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/wire"
 )
 
 // Sale holds the parties and amounts of a successful BuyDrop, BuyItem or AwardEntry.
@@ -65,7 +64,7 @@ func (c *Client) VerifyAmounts(event *Event, proof []byte) error {
 	if err != nil {
 		return newProofError("amounts of transaction %s: %w", event.Transaction.id, err)
 	}
-	if err := c.verifySeal(seal); err != nil {
+	if err := c.verifyProofSeal(seal); err != nil {
 		return err
 	}
 	if err := converted.ApplyAmounts(value); err != nil {
@@ -79,9 +78,9 @@ func (c *Client) VerifyAmounts(event *Event, proof []byte) error {
 	return nil
 }
 
-func openAmountsProof(event *market.Event, location protocol.Location, data []byte) (value []byte, _ *protocol.Seal, err error) {
+func openAmountsProof(event *market.Event, location protocol.Location, data []byte) (value []byte, seal *protocol.ProofSeal, err error) {
 	var proof protocol.ValueProof
-	if err := wire.Decode(data, &proof); err != nil {
+	if seal, err = protocol.DecodeProof(data, &proof); err != nil {
 		return nil, nil, err
 	}
 	if key, source := event.LocateAmounts(); source == market.AmountsInDrop {
@@ -92,7 +91,7 @@ func openAmountsProof(event *market.Event, location protocol.Location, data []by
 	if err == nil && len(value) == 0 {
 		err = fmt.Errorf("the drop does not exist at height %d", proof.Seal.Header.Height)
 	}
-	return value, &proof.Seal, err
+	return value, seal, err
 }
 
 // completeAmounts sets the amounts of event from the gateway's message.

@@ -136,7 +136,7 @@ func New(genesisFile []byte, config Config) (*Client, error) {
 	config.OverloadTimeout = cmp.Or(config.OverloadTimeout, 30*time.Second)
 	c := &Client{genesis: genesis, config: config, heights: heightLog{maxLag: config.HedgeDelay}, nonces: newNonceSource()}
 	c.seals = cache.NewGenerational[sealKey, func() error](sealGenerationSize)
-	c.forks.seals = cache.NewGenerational[uint64, *protocol.Seal](sealGenerationSize)
+	c.forks.seals = cache.NewGenerational[uint64, *protocol.ProofSeal](sealGenerationSize)
 	c.trialBudget = rate.NewLimiter(trialHedgesPerSecond, trialHedgeBurst)
 	c.probeBudget = rate.NewLimiter(rate.Every(config.HedgeDelay/4), 1)
 	c.committeeRefresh.Interval = committeeRefreshInterval

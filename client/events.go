@@ -173,7 +173,7 @@ func (s *eventStream) receiveFrom(ctx context.Context, g *connection) error {
 	monitor := newStreamMonitor(g, watchdog)
 	request := &remintv1.StreamEventsRequest{
 		Cursor: s.last.FormatCursor(), Account: s.filter.Account, Drop: s.filter.Drop, WithReceipts: true,
-		WithEarnings: s.filter.WithEarnings, WithSponsored: s.filter.WithSponsored,
+		WithEarnings: s.filter.WithEarnings, WithSponsored: s.filter.WithSponsored, Ancestry: new(remintv1.AncestryRequest),
 	}
 	responses, err := g.storefront.StreamEvents(watchdog.ctx, connect.NewRequest(request))
 	if err != nil {
@@ -190,7 +190,7 @@ func (s *eventStream) handleResponse(monitor *streamMonitor, response *remintv1.
 	err := monitor.checkProgress(response.Progress)
 	if err != nil {
 		// On a slow link every response with events is old when it arrives.
-		return cmp.Or(s.visitEvents(response.Events), err)
+		return cmp.Or(s.visitEvents(response), err)
 	}
 	if response.Progress != nil && response.Progress.Height < s.last.Height {
 		s.pendingErr = fmt.Errorf("cursor %s is above the sealed height %d",
@@ -206,7 +206,7 @@ func (s *eventStream) handleResponse(monitor *streamMonitor, response *remintv1.
 	if err != nil {
 		return err
 	}
-	err = s.visitEvents(response.Events)
+	err = s.visitEvents(response)
 	claim, claimErr := protocol.ParseCursor(response.Cursor)
 	if g := monitor.connection.gateway; err == nil && claimErr == nil && s.claims[g].IsBefore(claim) {
 		s.claims[g] = claim
@@ -214,8 +214,13 @@ func (s *eventStream) handleResponse(monitor *streamMonitor, response *remintv1.
 	return err
 }
 
-func (s *eventStream) visitEvents(messages []*remintv1.Event) error {
-	verified, err := s.client.verifyEvents(messages, s.filter)
+func (s *eventStream) visitEvents(response *remintv1.StreamEventsResponse) error {
+	if response.Ancestry != nil {
+		if err := s.client.restoreSeals(response, 0); err != nil {
+			return err
+		}
+	}
+	verified, err := s.client.verifyEvents(response.Events, s.filter)
 	for _, event := range verified {
 		if !s.last.IsBefore(event.location) {
 			return newProofError("event %s is not after cursor %s", event.Cursor, s.last.FormatCursor())

@@ -21,7 +21,7 @@ type ForkError struct {
 // ForkedSeal is one of the seals of a ForkError.
 type ForkedSeal struct {
 	ResultID Hash
-	// Encoding is the seal as a gateway sends it, which anybody can verify with the genesis file.
+	// Encoding is the seal, or a later one with the path to this result. VerifySeal of any other Client accepts it.
 	Encoding []byte
 }
 
@@ -32,14 +32,14 @@ func (e *ForkError) Error() string {
 
 // forkDetector compares each verified seal with those of the most recently verified heights.
 type forkDetector struct {
-	seals *cache.Generational[uint64, *protocol.Seal]
+	seals *cache.Generational[uint64, *protocol.ProofSeal]
 	// fork is nil, or the first one found.
 	fork atomic.Pointer[ForkError]
 }
 
 // recordSeal retains the verified seal, and returns the first fork found so far, or nil.
-func (d *forkDetector) recordSeal(seal *protocol.Seal) *ForkError {
-	first := d.seals.GetOrCreate(seal.Header.Height, func() *protocol.Seal { return seal })
+func (d *forkDetector) recordSeal(seal *protocol.ProofSeal) *ForkError {
+	first := d.seals.GetOrCreate(seal.Header.Height, func() *protocol.ProofSeal { return seal })
 	if first != seal && first.Header.ComputeID() != seal.Header.ComputeID() {
 		d.fork.CompareAndSwap(nil, &ForkError{Height: seal.Header.Height, Seals: [2]ForkedSeal{
 			{first.Header.ComputeID(), wire.Encode(first)}, {seal.Header.ComputeID(), wire.Encode(seal)},

@@ -30,7 +30,7 @@ func (c *Client) ListFullHistory(ctx context.Context, account uint64, page PageR
 func (c *Client) listAccountHistory(ctx context.Context, filter EventFilter, page PageRequest) (Page[Event], error) {
 	request := &remintv1.ListTransactionsRequest{
 		Account: *filter.Account, Page: page.makeMessage(), WithReceipts: true, WithCompleteness: true,
-		WithEarnings: filter.WithEarnings, WithSponsored: filter.WithSponsored,
+		WithEarnings: filter.WithEarnings, WithSponsored: filter.WithSponsored, Ancestry: c.makeAncestryRequest(),
 	}
 	return requestPage(ctx, c, storefront.ListTransactions, request, func(response *remintv1.ListTransactionsResponse) (Page[Event], error) {
 		return c.verifyHistoryPage(ctx, market.History{Filter: filter}, page, response)
@@ -40,7 +40,9 @@ func (c *Client) listAccountHistory(ctx context.Context, filter EventFilter, pag
 // ListItemHistory returns, newest first, the successful transactions that minted or changed an item. It is as
 // complete as ListTransactions.
 func (c *Client) ListItemHistory(ctx context.Context, drop, serial uint64, page PageRequest) (Page[Event], error) {
-	request := &remintv1.ListItemHistoryRequest{Drop: drop, Serial: serial, Page: page.makeMessage(), WithReceipts: true, WithCompleteness: true}
+	request := &remintv1.ListItemHistoryRequest{
+		Drop: drop, Serial: serial, Page: page.makeMessage(), WithReceipts: true, WithCompleteness: true, Ancestry: c.makeAncestryRequest(),
+	}
 	return requestPage(ctx, c, storefront.ListItemHistory, request, func(response *remintv1.ListItemHistoryResponse) (Page[Event], error) {
 		return c.verifyHistoryPage(ctx, market.History{Item: &market.ItemID{Drop: drop, Serial: serial}}, page, response)
 	})

@@ -10,7 +10,6 @@ import (
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/wire"
 )
 
 // historyResponse is a ListTransactionsResponse or a ListItemHistoryResponse.
@@ -257,10 +256,11 @@ func (h *historyCheck) verifyWrite(name string, data []byte, key state.Key) (chu
 // openListProof decodes a value proof of a list's completeness, and verifies its seal.
 func (c *Client) openListProof(name string, data []byte) (*protocol.ValueProof, error) {
 	var proof protocol.ValueProof
-	if err := wire.Decode(data, &proof); err != nil {
+	seal, err := protocol.DecodeProof(data, &proof)
+	if err != nil {
 		return nil, newProofError("%s proof: %w", name, err)
 	}
-	return &proof, c.verifySeal(&proof.Seal)
+	return &proof, c.verifyProofSeal(seal)
 }
 
 // hasOlderRules reports whether the ledger began before rules version 6, which introduced the counters.

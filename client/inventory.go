@@ -23,7 +23,9 @@ func (c *Client) ListItems(ctx context.Context, account uint64, page PageRequest
 	if page.Cursor != "" {
 		page.Cursor = cursor.formatPosition()
 	}
-	request := &remintv1.ListItemsRequest{Account: account, Page: page.makeMessage(), WithProofs: true, WithCompleteness: true, Height: cursor.height}
+	request := &remintv1.ListItemsRequest{
+		Account: account, Page: page.makeMessage(), WithProofs: true, WithCompleteness: true, Height: cursor.height, Ancestry: c.makeAncestryRequest(),
+	}
 	return requestPage(ctx, c, storefront.ListItems, request, func(response *remintv1.ListItemsResponse) (Page[ItemRow], error) {
 		return c.verifyInventoryPage(ctx, account, cursor, response)
 	})

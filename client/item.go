@@ -8,7 +8,6 @@ import (
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/wire"
 )
 
 // Item is the state of an item. Price is nil unless the item is listed. A listing that a limited key made ends with that key.
@@ -51,11 +50,12 @@ func (q Query) decodeItem(
 func (c *Client) findReference(proofs [][]byte, key state.Key, height uint64) ([]byte, error) {
 	for _, encoding := range proofs[:min(len(proofs), market.MaxReferences)] {
 		var proof protocol.ValueProof
-		if err := wire.Decode(encoding, &proof); err != nil {
+		seal, err := protocol.DecodeProof(encoding, &proof)
+		if err != nil {
 			return nil, newProofError("reference at height %d: %w", height, err)
 		}
 		if value, err := state.GetProvenValue(&proof, key, height); err == nil {
-			return value, c.verifySeal(&proof.Seal)
+			return value, c.verifyProofSeal(seal)
 		}
 	}
 	return nil, newProofError("none of %d reference proofs covers key %x at height %d", len(proofs), key, height)

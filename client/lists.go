@@ -138,6 +138,11 @@ func requestPage[Request, Response, Row any](
 		if err := c.checkProgress(ctx, remintv1.ParseProgress(response.Header()), 0); err != nil {
 			return Page[Row]{}, err
 		}
+		if anchored, isAnchored := any(request).(remintv1.AnchoredRequest); isAnchored {
+			if err := c.restoreSeals(any(response.Msg).(remintv1.AnchoredResponse), anchored.GetAncestry().GetKnownHeight()); err != nil {
+				return Page[Row]{}, err
+			}
+		}
 		page, err := verify(response.Msg)
 		if err == nil && !hasFixedHeight {
 			err = c.checkHeight(page.IndexedHeight, required.minHeight)

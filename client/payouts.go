@@ -8,7 +8,6 @@ import (
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/wire"
 )
 
 // Payout is what an account got from the fee pool for its nodes at the start of an epoch. It is not a transaction.
@@ -17,7 +16,7 @@ type Payout = market.Payout
 // ListPayouts returns the payouts of account, newest first. Page.UnknownCount counts those of epochs with later rules
 // than this package has.
 func (c *Client) ListPayouts(ctx context.Context, account uint64, page PageRequest) (Page[Payout], error) {
-	request := &remintv1.ListPayoutsRequest{Account: account, Page: page.makeMessage()}
+	request := &remintv1.ListPayoutsRequest{Account: account, Page: page.makeMessage(), Ancestry: c.makeAncestryRequest()}
 	verifyPage := func(response *remintv1.ListPayoutsResponse) (Page[Payout], error) {
 		verified := Page[Payout]{Rows: []Payout{}, NextCursor: response.NextCursor, IndexedHeight: response.IndexedHeight}
 		for _, message := range response.Payouts {
@@ -46,14 +45,15 @@ func (c *Client) verifyPayout(ctx context.Context, account uint64, message *remi
 		}
 	}
 	var proof protocol.ValueProof
-	if wire.Decode(message.PoolProof, &proof) != nil || proof.NextWrite == nil {
+	seal, err := protocol.DecodeProof(message.PoolProof, &proof)
+	if err != nil || proof.NextWrite == nil {
 		return Payout{}, newProofError("payout of epoch %d has no write of the fee pool", message.Epoch)
 	}
 	err = proof.NextWrite.Check(contract.MakeFeePoolKey(), &proof.Seal.Header)
 	if err != nil {
 		return Payout{}, newProofError("payout of epoch %d: %w", message.Epoch, err)
 	}
-	err = c.verifySeal(&proof.Seal)
+	err = c.verifyProofSeal(seal)
 	if err != nil {
 		return Payout{}, err
 	}

@@ -8,7 +8,6 @@ import (
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/wire"
 )
 
 // pastValues answers reads at a fixed height from one value proof for each key.
@@ -47,7 +46,7 @@ func (c *Client) verifyValueProofs(query Query, latestHeight uint64, proofs [][]
 	values := make([][]byte, len(keys))
 	for index, key := range keys {
 		var proof protocol.ValueProof
-		err := wire.Decode(proofs[index], &proof)
+		seal, err := protocol.DecodeProof(proofs[index], &proof)
 		if err == nil {
 			values[index], err = state.GetProvenValue(&proof, key, answer.Height)
 		}
@@ -59,7 +58,7 @@ func (c *Client) verifyValueProofs(query Query, latestHeight uint64, proofs [][]
 		if err != nil {
 			return Answer{}, newProofError("value at height %d: %w", answer.Height, err)
 		}
-		if err := c.verifySeal(&proof.Seal); err != nil {
+		if err := c.verifyProofSeal(seal); err != nil {
 			return Answer{}, err
 		}
 		if header := &proof.Seal.Header; !query.height.isFixed {

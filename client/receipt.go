@@ -10,7 +10,6 @@ import (
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/wire"
 )
 
 // Status is the class of an outcome.
@@ -37,7 +36,8 @@ type Receipt struct {
 	// Height and Time are those of the block that ordered the transaction.
 	Height uint64
 	Time   time.Time
-	// Proof is the encoding that VerifyReceipt accepts.
+	// Proof is the encoding that VerifyReceipt accepts. One from a history or an event stream may have a later seal with
+	// the path to Height in place of its own seal.
 	Proof []byte
 
 	reason   protocol.Code
@@ -48,7 +48,8 @@ type Receipt struct {
 // with transactionID. Otherwise it returns ErrInvalidProof.
 func (c *Client) VerifyReceipt(transactionID Hash, proof []byte) (*Receipt, error) {
 	var receipt protocol.Receipt
-	if err := wire.Decode(proof, &receipt); err != nil {
+	seal, err := protocol.DecodeProof(proof, &receipt)
+	if err != nil {
 		return nil, newProofError("receipt: %w", err)
 	}
 	if receipt.TransactionID != transactionID {
@@ -57,7 +58,7 @@ func (c *Client) VerifyReceipt(transactionID Hash, proof []byte) (*Receipt, erro
 	if err := receipt.CheckPaths(); err != nil {
 		return nil, newProofError("receipt: %w", err)
 	}
-	if err := c.verifySeal(&receipt.Seal); err != nil {
+	if err := c.verifyProofSeal(seal); err != nil {
 		return nil, err
 	}
 	reason, header := receipt.Outcome.Reason, &receipt.Seal.Header

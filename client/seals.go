@@ -29,6 +29,37 @@ func (c *Client) verifySeal(seal *protocol.Seal) error {
 	return verify()
 }
 
+// verifyProofSeal is verifySeal for a seal that may be anchored.
+func (c *Client) verifyProofSeal(seal *protocol.ProofSeal) error {
+	signed, err := seal.FindSignedSeal()
+	if err != nil {
+		return newProofError("seal at height %d: %w", seal.Header.Height, err)
+	}
+	if err := c.verifySeal(signed); err != nil || signed == &seal.Seal {
+		return err
+	}
+	return c.recordSeal(seal)
+}
+
+// VerifySeal checks, without network access, the Encoding of a ForkedSeal, and returns its height and result ID.
+func (c *Client) VerifySeal(encoding []byte) (height uint64, resultID Hash, _ error) {
+	var seal protocol.ProofSeal
+	if err := wire.Decode(encoding, &seal); err != nil {
+		return 0, Hash{}, newProofError("seal: %w", err)
+	}
+	return seal.Header.Height, seal.Header.ComputeID(), c.verifyProofSeal(&seal)
+}
+
+// recordSeal passes a verified seal to the fork detection.
+func (c *Client) recordSeal(seal *protocol.ProofSeal) error {
+	fork := c.forks.recordSeal(seal)
+	if fork == nil {
+		return nil
+	}
+	c.closeWithCause(fork)
+	return fork
+}
+
 func (c *Client) verifyEncodedSeal(data []byte) (*protocol.Seal, error) {
 	var seal protocol.Seal
 	if err := wire.Decode(data, &seal); err != nil {
@@ -42,9 +73,8 @@ func (c *Client) makeSealVerifier(seal protocol.Seal) func() error {
 		if err := c.genesis.VerifySeal(&seal); err != nil {
 			return newProofError("%w", err)
 		}
-		if fork := c.forks.recordSeal(&seal); fork != nil {
-			c.closeWithCause(fork)
-			return fork
+		if err := c.recordSeal(&protocol.ProofSeal{Seal: seal}); err != nil {
+			return err
 		}
 		// The genesis time may lie in the future.
 		if seal.Header.Height > 0 {

@@ -5,7 +5,6 @@ import (
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/wire"
 )
 
 // makeStepEvents returns the Steps of event, whose transaction is atomic.
@@ -21,15 +20,14 @@ func makeStepEvents(event Event, transaction *protocol.Transaction) (steps []Eve
 
 // verifyAllocations is VerifyAmounts for a successful atomic transaction.
 func (c *Client) verifyAllocations(event *Event, data []byte) error {
-	var proof protocol.ValueProof
-	result, err := openResultProof(&proof, event.location, data)
+	result, seal, err := openResultProof(event.location, data)
 	if err != nil {
 		return newProofError("steps of transaction %s: %w", event.Transaction.id, err)
 	}
 	if result.TransactionID != event.Transaction.id || len(result.Allocated) != len(event.Steps) {
 		return newProofError("steps of transaction %s: the proof is for %s", event.Transaction.id, result.TransactionID)
 	}
-	err = c.verifySeal(&proof.Seal)
+	err = c.verifyProofSeal(seal)
 	if err != nil {
 		return err
 	}
@@ -40,16 +38,16 @@ func (c *Client) verifyAllocations(event *Event, data []byte) error {
 	return nil
 }
 
-func openResultProof(proof *protocol.ValueProof, at protocol.Location, data []byte) (contract.AtomicResult, error) {
-	err := wire.Decode(data, proof)
-	if err != nil {
-		return contract.AtomicResult{}, err
+func openResultProof(at protocol.Location, data []byte) (result contract.AtomicResult, seal *protocol.ProofSeal, err error) {
+	var proof protocol.ValueProof
+	if seal, err = protocol.DecodeProof(data, &proof); err != nil {
+		return result, nil, err
 	}
 	value, err := proof.GetWrittenValue(contract.MakeAtomicResultKey(at.Index), at)
-	if err != nil {
-		return contract.AtomicResult{}, err
+	if err == nil {
+		result, err = contract.DecodeAtomicResult(value)
 	}
-	return contract.DecodeAtomicResult(value)
+	return result, seal, err
 }
 
 // completeSteps is completeAmounts for an atomic transaction.

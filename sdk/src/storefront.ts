@@ -1,5 +1,6 @@
 import { InvalidProofError, UnknownRecordError } from "./errors.js";
 import type { ItemRow as ItemRowMessage, ListItemHistoryResponse } from "./generated/remint/v1/storefront_pb.js";
+import { restoreSeals, type AnchoredResponse } from "./network/ancestry.js";
 import { followEvents, parseCursor, verifyEvent, type LedgerEvent } from "./network/events.js";
 import { BehindError, parseProgress, type Progress } from "./network/freshness.js";
 import type { Gateway } from "./network/gateway.js";
@@ -131,7 +132,9 @@ export class Storefront {
       options,
       { hasFixedHeight: height !== undefined },
       async (gateway, { limit }, call, attempt) => {
-        const response = await gateway.storefront.listItems({ ...request, page: { cursor: position, limit } }, call);
+        const response = await this.requestAnchored((ancestry) =>
+          gateway.storefront.listItems({ ...request, page: { cursor: position, limit }, ancestry }, call),
+        );
         const totalCount = await verifyItemCount(this.session, id, cursor, response);
         const page = await this.verifyItems(attempt, response, true, (row) => row.owner === id);
         checkPage(ITEM_ORDER, position, page);
@@ -195,7 +198,10 @@ export class Storefront {
     const history = makeAccountHistory({ ...filter, drop: undefined });
     return this.requestPage(pageOptions, {}, async (gateway, page, call) => {
       const request = { ...filter, page, withReceipts: true, withCompleteness: true };
-      return this.verifyHistory(history, page, await gateway.storefront.listTransactions(request, call), call.signal);
+      const response = await this.requestAnchored((ancestry) =>
+        gateway.storefront.listTransactions({ ...request, ancestry }, call),
+      );
+      return this.verifyHistory(history, page, response, call.signal);
     });
   }
 
@@ -215,7 +221,10 @@ export class Storefront {
     const history = makeItemHistory(item.drop, item.serial);
     return this.requestPage(options, {}, async (gateway, page, call) => {
       const request = { ...item, page, withReceipts: true, withCompleteness: true };
-      return this.verifyHistory(history, page, await gateway.storefront.listItemHistory(request, call), call.signal);
+      const response = await this.requestAnchored((ancestry) =>
+        gateway.storefront.listItemHistory({ ...request, ancestry }, call),
+      );
+      return this.verifyHistory(history, page, response, call.signal);
     });
   }
 
@@ -290,6 +299,16 @@ export class Storefront {
         return { ...page, nextCursor: page.nextCursor || undefined };
       }),
     );
+  }
+
+  /** Returns the response of request, whose proofs are of the same chain as the highest seal verified so far. */
+  private async requestAnchored<Response extends AnchoredResponse>(
+    request: (ancestry: { knownHeight: bigint }) => Promise<Response>,
+  ): Promise<Response> {
+    const knownHeight = this.session.verifier.sealedHeight;
+    const response = await request({ knownHeight });
+    await restoreSeals(this.session, response, knownHeight);
+    return response;
   }
 
   private async verifyHistory(

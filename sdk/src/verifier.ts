@@ -4,7 +4,7 @@ import { locateAmounts, openAmountsProof, openAtomicResult, type Amounts } from 
 import type { Genesis } from "./protocol/genesis.js";
 import { isDependent, type Query } from "./protocol/query.js";
 import { openReceipt, type Receipt } from "./protocol/receipt.js";
-import { readSeal, SealVerifier, type Seal } from "./protocol/seal.js";
+import { readSeal, SealVerifier, type Seal, type VerifiedChain } from "./protocol/seal.js";
 import type { DescribedTransaction } from "./protocol/transaction.js";
 import { openValueProof, readValueProof, type ValueProof } from "./protocol/value.js";
 import { Reader } from "./protocol/wire.js";
@@ -48,6 +48,11 @@ export class Verifier {
     const seal = Reader.decodeAll("seal", encoding, readSeal);
     this.seals.verifySeal(seal);
     return seal;
+  }
+
+  /** Verifies the anchor of a response's ancestry. */
+  verifyAnchor(anchor: Uint8Array): VerifiedChain {
+    return this.seals.verifyAnchor(anchor);
   }
 
   /** Returns the Unix time in milliseconds that the consensus nodes signed after challenge was chosen. */

@@ -77,6 +77,110 @@ func (x *Page) GetLimit() uint32 {
 	return 0
 }
 
+// AncestryRequest asks for a response with an Ancestry. Without it, each proof has its own seal.
+type AncestryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The height of a seal that the client has verified, or 0. The Ancestry proves that height too, unless
+	// the gateway has not sealed it.
+	KnownHeight   uint64 `protobuf:"varint,1,opt,name=known_height,json=knownHeight,proto3" json:"known_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AncestryRequest) Reset() {
+	*x = AncestryRequest{}
+	mi := &file_remint_v1_storefront_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AncestryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AncestryRequest) ProtoMessage() {}
+
+func (x *AncestryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_storefront_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AncestryRequest.ProtoReflect.Descriptor instead.
+func (*AncestryRequest) Descriptor() ([]byte, []int) {
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AncestryRequest) GetKnownHeight() uint64 {
+	if x != nil {
+		return x.KnownHeight
+	}
+	return 0
+}
+
+// Ancestry proves with one signature that the proofs of a response belong to one chain. Each of them
+// has only its height in place of its seal, except at height 0 and before rules version 6.
+type Ancestry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The gateway's latest seal, and the ancestry proof of the other heights.
+	Anchor []byte `protobuf:"bytes,1,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	// If anchor omits a height from before rules version 6: the value proof, in the state of its seal, of the
+	// first height that executed a transaction under those rules.
+	ActivationProof []byte `protobuf:"bytes,2,opt,name=activation_proof,json=activationProof,proto3" json:"activation_proof,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Ancestry) Reset() {
+	*x = Ancestry{}
+	mi := &file_remint_v1_storefront_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ancestry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ancestry) ProtoMessage() {}
+
+func (x *Ancestry) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_storefront_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ancestry.ProtoReflect.Descriptor instead.
+func (*Ancestry) Descriptor() ([]byte, []int) {
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Ancestry) GetAnchor() []byte {
+	if x != nil {
+		return x.Anchor
+	}
+	return nil
+}
+
+func (x *Ancestry) GetActivationProof() []byte {
+	if x != nil {
+		return x.ActivationProof
+	}
+	return nil
+}
+
 type ItemRow struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Drop   uint64                 `protobuf:"varint,1,opt,name=drop,proto3" json:"drop,omitempty"`
@@ -96,7 +200,7 @@ type ItemRow struct {
 
 func (x *ItemRow) Reset() {
 	*x = ItemRow{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[1]
+	mi := &file_remint_v1_storefront_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -108,7 +212,7 @@ func (x *ItemRow) String() string {
 func (*ItemRow) ProtoMessage() {}
 
 func (x *ItemRow) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[1]
+	mi := &file_remint_v1_storefront_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -121,7 +225,7 @@ func (x *ItemRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemRow.ProtoReflect.Descriptor instead.
 func (*ItemRow) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{1}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ItemRow) GetDrop() uint64 {
@@ -181,14 +285,15 @@ type ListItemsRequest struct {
 	// Lists the items at one height, with the proof of their number. A row's proof may then have a later seal.
 	WithCompleteness bool `protobuf:"varint,50,opt,name=with_completeness,json=withCompleteness,proto3" json:"with_completeness,omitempty"`
 	// With with_completeness: the height of the first page. The default is the latest.
-	Height        *uint64 `protobuf:"varint,51,opt,name=height,proto3,oneof" json:"height,omitempty"`
+	Height        *uint64          `protobuf:"varint,51,opt,name=height,proto3,oneof" json:"height,omitempty"`
+	Ancestry      *AncestryRequest `protobuf:"bytes,70,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListItemsRequest) Reset() {
 	*x = ListItemsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[2]
+	mi := &file_remint_v1_storefront_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -200,7 +305,7 @@ func (x *ListItemsRequest) String() string {
 func (*ListItemsRequest) ProtoMessage() {}
 
 func (x *ListItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[2]
+	mi := &file_remint_v1_storefront_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -213,7 +318,7 @@ func (x *ListItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemsRequest.ProtoReflect.Descriptor instead.
 func (*ListItemsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{2}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListItemsRequest) GetAccount() uint64 {
@@ -251,6 +356,13 @@ func (x *ListItemsRequest) GetHeight() uint64 {
 	return 0
 }
 
+func (x *ListItemsRequest) GetAncestry() *AncestryRequest {
+	if x != nil {
+		return x.Ancestry
+	}
+	return nil
+}
+
 type ListItemsResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Items      []*ItemRow             `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
@@ -261,15 +373,16 @@ type ListItemsResponse struct {
 	IndexedHeight uint64 `protobuf:"varint,4,opt,name=indexed_height,json=indexedHeight,proto3" json:"indexed_height,omitempty"`
 	// With with_completeness: the value proofs, at height, of the account's counters and, if the genesis
 	// precedes rules version 6, of the counter status.
-	CountersProof []byte `protobuf:"bytes,50,opt,name=counters_proof,json=countersProof,proto3" json:"counters_proof,omitempty"`
-	StatusProof   []byte `protobuf:"bytes,51,opt,name=status_proof,json=statusProof,proto3" json:"status_proof,omitempty"`
+	CountersProof []byte    `protobuf:"bytes,50,opt,name=counters_proof,json=countersProof,proto3" json:"counters_proof,omitempty"`
+	StatusProof   []byte    `protobuf:"bytes,51,opt,name=status_proof,json=statusProof,proto3" json:"status_proof,omitempty"`
+	Ancestry      *Ancestry `protobuf:"bytes,70,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListItemsResponse) Reset() {
 	*x = ListItemsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[3]
+	mi := &file_remint_v1_storefront_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +394,7 @@ func (x *ListItemsResponse) String() string {
 func (*ListItemsResponse) ProtoMessage() {}
 
 func (x *ListItemsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[3]
+	mi := &file_remint_v1_storefront_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +407,7 @@ func (x *ListItemsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemsResponse.ProtoReflect.Descriptor instead.
 func (*ListItemsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{3}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListItemsResponse) GetItems() []*ItemRow {
@@ -339,6 +452,13 @@ func (x *ListItemsResponse) GetStatusProof() []byte {
 	return nil
 }
 
+func (x *ListItemsResponse) GetAncestry() *Ancestry {
+	if x != nil {
+		return x.Ancestry
+	}
+	return nil
+}
+
 type ListListingsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Drop          uint64                 `protobuf:"varint,1,opt,name=drop,proto3" json:"drop,omitempty"`
@@ -350,7 +470,7 @@ type ListListingsRequest struct {
 
 func (x *ListListingsRequest) Reset() {
 	*x = ListListingsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[4]
+	mi := &file_remint_v1_storefront_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +482,7 @@ func (x *ListListingsRequest) String() string {
 func (*ListListingsRequest) ProtoMessage() {}
 
 func (x *ListListingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[4]
+	mi := &file_remint_v1_storefront_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +495,7 @@ func (x *ListListingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListListingsRequest.ProtoReflect.Descriptor instead.
 func (*ListListingsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{4}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListListingsRequest) GetDrop() uint64 {
@@ -416,7 +536,7 @@ type ListListingsResponse struct {
 
 func (x *ListListingsResponse) Reset() {
 	*x = ListListingsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[5]
+	mi := &file_remint_v1_storefront_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +548,7 @@ func (x *ListListingsResponse) String() string {
 func (*ListListingsResponse) ProtoMessage() {}
 
 func (x *ListListingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[5]
+	mi := &file_remint_v1_storefront_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +561,7 @@ func (x *ListListingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListListingsResponse.ProtoReflect.Descriptor instead.
 func (*ListListingsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{5}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListListingsResponse) GetItems() []*ItemRow {
@@ -488,7 +608,7 @@ type ListDropsRequest struct {
 
 func (x *ListDropsRequest) Reset() {
 	*x = ListDropsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[6]
+	mi := &file_remint_v1_storefront_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +620,7 @@ func (x *ListDropsRequest) String() string {
 func (*ListDropsRequest) ProtoMessage() {}
 
 func (x *ListDropsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[6]
+	mi := &file_remint_v1_storefront_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +633,7 @@ func (x *ListDropsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDropsRequest.ProtoReflect.Descriptor instead.
 func (*ListDropsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{6}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListDropsRequest) GetPage() *Page {
@@ -534,7 +654,7 @@ type ListDropsResponse struct {
 
 func (x *ListDropsResponse) Reset() {
 	*x = ListDropsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[7]
+	mi := &file_remint_v1_storefront_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +666,7 @@ func (x *ListDropsResponse) String() string {
 func (*ListDropsResponse) ProtoMessage() {}
 
 func (x *ListDropsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[7]
+	mi := &file_remint_v1_storefront_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +679,7 @@ func (x *ListDropsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDropsResponse.ProtoReflect.Descriptor instead.
 func (*ListDropsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{7}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListDropsResponse) GetDrops() []uint64 {
@@ -621,7 +741,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[8]
+	mi := &file_remint_v1_storefront_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +753,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[8]
+	mi := &file_remint_v1_storefront_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +766,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{8}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Event) GetCursor() string {
@@ -784,7 +904,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[9]
+	mi := &file_remint_v1_storefront_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +916,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[9]
+	mi := &file_remint_v1_storefront_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +929,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{9}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Operation) GetOp() string {
@@ -998,7 +1118,7 @@ type Sale struct {
 
 func (x *Sale) Reset() {
 	*x = Sale{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[10]
+	mi := &file_remint_v1_storefront_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1130,7 @@ func (x *Sale) String() string {
 func (*Sale) ProtoMessage() {}
 
 func (x *Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[10]
+	mi := &file_remint_v1_storefront_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1143,7 @@ func (x *Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sale.ProtoReflect.Descriptor instead.
 func (*Sale) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{10}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Sale) GetSeller() uint64 {
@@ -1086,7 +1206,7 @@ type Escrow struct {
 
 func (x *Escrow) Reset() {
 	*x = Escrow{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[11]
+	mi := &file_remint_v1_storefront_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1218,7 @@ func (x *Escrow) String() string {
 func (*Escrow) ProtoMessage() {}
 
 func (x *Escrow) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[11]
+	mi := &file_remint_v1_storefront_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1231,7 @@ func (x *Escrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
 func (*Escrow) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{11}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Escrow) GetAccount() uint64 {
@@ -1141,7 +1261,7 @@ type ListKeyAccountsRequest struct {
 
 func (x *ListKeyAccountsRequest) Reset() {
 	*x = ListKeyAccountsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[12]
+	mi := &file_remint_v1_storefront_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1273,7 @@ func (x *ListKeyAccountsRequest) String() string {
 func (*ListKeyAccountsRequest) ProtoMessage() {}
 
 func (x *ListKeyAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[12]
+	mi := &file_remint_v1_storefront_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1286,7 @@ func (x *ListKeyAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeyAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListKeyAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{12}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListKeyAccountsRequest) GetKey() []byte {
@@ -1194,7 +1314,7 @@ type ListKeyAccountsResponse struct {
 
 func (x *ListKeyAccountsResponse) Reset() {
 	*x = ListKeyAccountsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[13]
+	mi := &file_remint_v1_storefront_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1326,7 @@ func (x *ListKeyAccountsResponse) String() string {
 func (*ListKeyAccountsResponse) ProtoMessage() {}
 
 func (x *ListKeyAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[13]
+	mi := &file_remint_v1_storefront_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1339,7 @@ func (x *ListKeyAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeyAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListKeyAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{13}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListKeyAccountsResponse) GetAccounts() []uint64 {
@@ -1253,14 +1373,15 @@ type ListTransactionsRequest struct {
 	// Also list the transactions whose fee the account paid as their sponsor.
 	WithSponsored bool `protobuf:"varint,5,opt,name=with_sponsored,json=withSponsored,proto3" json:"with_sponsored,omitempty"`
 	// Adds a HistoryProof. The page may then exceed its limit.
-	WithCompleteness bool `protobuf:"varint,50,opt,name=with_completeness,json=withCompleteness,proto3" json:"with_completeness,omitempty"`
+	WithCompleteness bool             `protobuf:"varint,50,opt,name=with_completeness,json=withCompleteness,proto3" json:"with_completeness,omitempty"`
+	Ancestry         *AncestryRequest `protobuf:"bytes,70,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListTransactionsRequest) Reset() {
 	*x = ListTransactionsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[14]
+	mi := &file_remint_v1_storefront_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1393,7 @@ func (x *ListTransactionsRequest) String() string {
 func (*ListTransactionsRequest) ProtoMessage() {}
 
 func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[14]
+	mi := &file_remint_v1_storefront_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1406,7 @@ func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*ListTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{14}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListTransactionsRequest) GetAccount() uint64 {
@@ -1330,6 +1451,13 @@ func (x *ListTransactionsRequest) GetWithCompleteness() bool {
 	return false
 }
 
+func (x *ListTransactionsRequest) GetAncestry() *AncestryRequest {
+	if x != nil {
+		return x.Ancestry
+	}
+	return nil
+}
+
 type ListTransactionsResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Events     []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
@@ -1337,13 +1465,14 @@ type ListTransactionsResponse struct {
 	// Transactions above this height are missing.
 	IndexedHeight uint64        `protobuf:"varint,3,opt,name=indexed_height,json=indexedHeight,proto3" json:"indexed_height,omitempty"`
 	Completeness  *HistoryProof `protobuf:"bytes,50,opt,name=completeness,proto3" json:"completeness,omitempty"`
+	Ancestry      *Ancestry     `protobuf:"bytes,70,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListTransactionsResponse) Reset() {
 	*x = ListTransactionsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[15]
+	mi := &file_remint_v1_storefront_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1484,7 @@ func (x *ListTransactionsResponse) String() string {
 func (*ListTransactionsResponse) ProtoMessage() {}
 
 func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[15]
+	mi := &file_remint_v1_storefront_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1497,7 @@ func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*ListTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{15}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListTransactionsResponse) GetEvents() []*Event {
@@ -1399,6 +1528,13 @@ func (x *ListTransactionsResponse) GetCompleteness() *HistoryProof {
 	return nil
 }
 
+func (x *ListTransactionsResponse) GetAncestry() *Ancestry {
+	if x != nil {
+		return x.Ancestry
+	}
+	return nil
+}
+
 // HistoryProof shows that a page omits no event of rules version 6 or later. Each field is a value proof.
 // The page starts at its cursor, or at the end of indexed_height. While the counters at that point
 // are not 0, it consists of whole chunks, so it may have events after the cursor.
@@ -1421,7 +1557,7 @@ type HistoryProof struct {
 
 func (x *HistoryProof) Reset() {
 	*x = HistoryProof{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[16]
+	mi := &file_remint_v1_storefront_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1569,7 @@ func (x *HistoryProof) String() string {
 func (*HistoryProof) ProtoMessage() {}
 
 func (x *HistoryProof) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[16]
+	mi := &file_remint_v1_storefront_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1582,7 @@ func (x *HistoryProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryProof.ProtoReflect.Descriptor instead.
 func (*HistoryProof) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{16}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HistoryProof) GetUpper() []byte {
@@ -1491,14 +1627,15 @@ type ListItemHistoryRequest struct {
 	Page         *Page                  `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`
 	WithReceipts bool                   `protobuf:"varint,4,opt,name=with_receipts,json=withReceipts,proto3" json:"with_receipts,omitempty"`
 	// As in ListTransactions.
-	WithCompleteness bool `protobuf:"varint,50,opt,name=with_completeness,json=withCompleteness,proto3" json:"with_completeness,omitempty"`
+	WithCompleteness bool             `protobuf:"varint,50,opt,name=with_completeness,json=withCompleteness,proto3" json:"with_completeness,omitempty"`
+	Ancestry         *AncestryRequest `protobuf:"bytes,70,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListItemHistoryRequest) Reset() {
 	*x = ListItemHistoryRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[17]
+	mi := &file_remint_v1_storefront_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1647,7 @@ func (x *ListItemHistoryRequest) String() string {
 func (*ListItemHistoryRequest) ProtoMessage() {}
 
 func (x *ListItemHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[17]
+	mi := &file_remint_v1_storefront_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1660,7 @@ func (x *ListItemHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ListItemHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{17}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListItemHistoryRequest) GetDrop() uint64 {
@@ -1561,6 +1698,13 @@ func (x *ListItemHistoryRequest) GetWithCompleteness() bool {
 	return false
 }
 
+func (x *ListItemHistoryRequest) GetAncestry() *AncestryRequest {
+	if x != nil {
+		return x.Ancestry
+	}
+	return nil
+}
+
 type ListItemHistoryResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Events     []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
@@ -1568,13 +1712,14 @@ type ListItemHistoryResponse struct {
 	// Transactions above this height are missing.
 	IndexedHeight uint64        `protobuf:"varint,3,opt,name=indexed_height,json=indexedHeight,proto3" json:"indexed_height,omitempty"`
 	Completeness  *HistoryProof `protobuf:"bytes,50,opt,name=completeness,proto3" json:"completeness,omitempty"`
+	Ancestry      *Ancestry     `protobuf:"bytes,70,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListItemHistoryResponse) Reset() {
 	*x = ListItemHistoryResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[18]
+	mi := &file_remint_v1_storefront_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1731,7 @@ func (x *ListItemHistoryResponse) String() string {
 func (*ListItemHistoryResponse) ProtoMessage() {}
 
 func (x *ListItemHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[18]
+	mi := &file_remint_v1_storefront_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1744,7 @@ func (x *ListItemHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ListItemHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{18}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListItemHistoryResponse) GetEvents() []*Event {
@@ -1630,17 +1775,25 @@ func (x *ListItemHistoryResponse) GetCompleteness() *HistoryProof {
 	return nil
 }
 
+func (x *ListItemHistoryResponse) GetAncestry() *Ancestry {
+	if x != nil {
+		return x.Ancestry
+	}
+	return nil
+}
+
 type ListPayoutsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
 	Page          *Page                  `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
+	Ancestry      *AncestryRequest       `protobuf:"bytes,70,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListPayoutsRequest) Reset() {
 	*x = ListPayoutsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[19]
+	mi := &file_remint_v1_storefront_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1805,7 @@ func (x *ListPayoutsRequest) String() string {
 func (*ListPayoutsRequest) ProtoMessage() {}
 
 func (x *ListPayoutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[19]
+	mi := &file_remint_v1_storefront_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1818,7 @@ func (x *ListPayoutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPayoutsRequest.ProtoReflect.Descriptor instead.
 func (*ListPayoutsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{19}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListPayoutsRequest) GetAccount() uint64 {
@@ -1682,19 +1835,27 @@ func (x *ListPayoutsRequest) GetPage() *Page {
 	return nil
 }
 
+func (x *ListPayoutsRequest) GetAncestry() *AncestryRequest {
+	if x != nil {
+		return x.Ancestry
+	}
+	return nil
+}
+
 type ListPayoutsResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Payouts    []*Payout              `protobuf:"bytes,1,rep,name=payouts,proto3" json:"payouts,omitempty"`
 	NextCursor string                 `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	// Payouts above this height are missing.
-	IndexedHeight uint64 `protobuf:"varint,3,opt,name=indexed_height,json=indexedHeight,proto3" json:"indexed_height,omitempty"`
+	IndexedHeight uint64    `protobuf:"varint,3,opt,name=indexed_height,json=indexedHeight,proto3" json:"indexed_height,omitempty"`
+	Ancestry      *Ancestry `protobuf:"bytes,70,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListPayoutsResponse) Reset() {
 	*x = ListPayoutsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[20]
+	mi := &file_remint_v1_storefront_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1867,7 @@ func (x *ListPayoutsResponse) String() string {
 func (*ListPayoutsResponse) ProtoMessage() {}
 
 func (x *ListPayoutsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[20]
+	mi := &file_remint_v1_storefront_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1880,7 @@ func (x *ListPayoutsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPayoutsResponse.ProtoReflect.Descriptor instead.
 func (*ListPayoutsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{20}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListPayoutsResponse) GetPayouts() []*Payout {
@@ -1743,6 +1904,13 @@ func (x *ListPayoutsResponse) GetIndexedHeight() uint64 {
 	return 0
 }
 
+func (x *ListPayoutsResponse) GetAncestry() *Ancestry {
+	if x != nil {
+		return x.Ancestry
+	}
+	return nil
+}
+
 // Payout is an account's part of one division of the fee pool. It follows from the two proofs and
 // the members that LedgerService.GetTransition proves.
 type Payout struct {
@@ -1761,7 +1929,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[21]
+	mi := &file_remint_v1_storefront_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1941,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[21]
+	mi := &file_remint_v1_storefront_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1954,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{21}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Payout) GetEpoch() uint64 {
@@ -1840,7 +2008,7 @@ type GetTransactionRequest struct {
 
 func (x *GetTransactionRequest) Reset() {
 	*x = GetTransactionRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[22]
+	mi := &file_remint_v1_storefront_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +2020,7 @@ func (x *GetTransactionRequest) String() string {
 func (*GetTransactionRequest) ProtoMessage() {}
 
 func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[22]
+	mi := &file_remint_v1_storefront_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +2033,7 @@ func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{22}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetTransactionRequest) GetTransactionId() []byte {
@@ -1884,7 +2052,7 @@ type GetTransactionResponse struct {
 
 func (x *GetTransactionResponse) Reset() {
 	*x = GetTransactionResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[23]
+	mi := &file_remint_v1_storefront_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +2064,7 @@ func (x *GetTransactionResponse) String() string {
 func (*GetTransactionResponse) ProtoMessage() {}
 
 func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[23]
+	mi := &file_remint_v1_storefront_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +2077,7 @@ func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{23}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetTransactionResponse) GetEvent() *Event {
@@ -1932,13 +2100,15 @@ type StreamEventsRequest struct {
 	// As in ListTransactions.
 	WithEarnings  bool `protobuf:"varint,5,opt,name=with_earnings,json=withEarnings,proto3" json:"with_earnings,omitempty"`
 	WithSponsored bool `protobuf:"varint,6,opt,name=with_sponsored,json=withSponsored,proto3" json:"with_sponsored,omitempty"`
+	// Allows responses with an Ancestry, which the gateway sends while the stream catches up. It ignores known_height.
+	Ancestry      *AncestryRequest `protobuf:"bytes,70,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamEventsRequest) Reset() {
 	*x = StreamEventsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[24]
+	mi := &file_remint_v1_storefront_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2120,7 @@ func (x *StreamEventsRequest) String() string {
 func (*StreamEventsRequest) ProtoMessage() {}
 
 func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[24]
+	mi := &file_remint_v1_storefront_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2133,7 @@ func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsRequest.ProtoReflect.Descriptor instead.
 func (*StreamEventsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{24}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StreamEventsRequest) GetCursor() string {
@@ -2008,6 +2178,13 @@ func (x *StreamEventsRequest) GetWithSponsored() bool {
 	return false
 }
 
+func (x *StreamEventsRequest) GetAncestry() *AncestryRequest {
+	if x != nil {
+		return x.Ancestry
+	}
+	return nil
+}
+
 // The first response is sent at once, and later ones at least once a second, also without events.
 type StreamEventsResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2015,13 +2192,14 @@ type StreamEventsResponse struct {
 	// The cursor from which to resume after these events. It advances over filtered events too.
 	Cursor        string    `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Progress      *Progress `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
+	Ancestry      *Ancestry `protobuf:"bytes,70,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamEventsResponse) Reset() {
 	*x = StreamEventsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[25]
+	mi := &file_remint_v1_storefront_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2211,7 @@ func (x *StreamEventsResponse) String() string {
 func (*StreamEventsResponse) ProtoMessage() {}
 
 func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[25]
+	mi := &file_remint_v1_storefront_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2224,7 @@ func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsResponse.ProtoReflect.Descriptor instead.
 func (*StreamEventsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{25}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StreamEventsResponse) GetEvents() []*Event {
@@ -2070,6 +2248,13 @@ func (x *StreamEventsResponse) GetProgress() *Progress {
 	return nil
 }
 
+func (x *StreamEventsResponse) GetAncestry() *Ancestry {
+	if x != nil {
+		return x.Ancestry
+	}
+	return nil
+}
+
 var File_remint_v1_storefront_proto protoreflect.FileDescriptor
 
 const file_remint_v1_storefront_proto_rawDesc = "" +
@@ -2077,7 +2262,12 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\x1aremint/v1/storefront.proto\x12\tremint.v1\x1a\x16remint/v1/ledger.proto\"4\n" +
 	"\x04Page\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xd1\x01\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"4\n" +
+	"\x0fAncestryRequest\x12!\n" +
+	"\fknown_height\x18\x01 \x01(\x04R\vknownHeight\"M\n" +
+	"\bAncestry\x12\x16\n" +
+	"\x06anchor\x18\x01 \x01(\fR\x06anchor\x12)\n" +
+	"\x10activation_proof\x18\x02 \x01(\fR\x0factivationProof\"\xd1\x01\n" +
 	"\aItemRow\x12\x12\n" +
 	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x14\n" +
@@ -2086,15 +2276,16 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\x05proof\x18\x05 \x01(\fR\x05proof\x12)\n" +
 	"\x10reference_proofs\x18< \x03(\fR\x0freferenceProofs\x12\x1e\n" +
 	"\vend_time_ms\x18= \x01(\x04R\tendTimeMsB\b\n" +
-	"\x06_price\"\xc7\x01\n" +
+	"\x06_price\"\xff\x01\n" +
 	"\x10ListItemsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12#\n" +
 	"\x04page\x18\x02 \x01(\v2\x0f.remint.v1.PageR\x04page\x12\x1f\n" +
 	"\vwith_proofs\x18\x03 \x01(\bR\n" +
 	"withProofs\x12+\n" +
 	"\x11with_completeness\x182 \x01(\bR\x10withCompleteness\x12\x1b\n" +
-	"\x06height\x183 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +
-	"\a_height\"\xe7\x01\n" +
+	"\x06height\x183 \x01(\x04H\x00R\x06height\x88\x01\x01\x126\n" +
+	"\bancestry\x18F \x01(\v2\x1a.remint.v1.AncestryRequestR\bancestryB\t\n" +
+	"\a_height\"\x98\x02\n" +
 	"\x11ListItemsResponse\x12(\n" +
 	"\x05items\x18\x01 \x03(\v2\x12.remint.v1.ItemRowR\x05items\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
@@ -2102,7 +2293,8 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12%\n" +
 	"\x0eindexed_height\x18\x04 \x01(\x04R\rindexedHeight\x12%\n" +
 	"\x0ecounters_proof\x182 \x01(\fR\rcountersProof\x12!\n" +
-	"\fstatus_proof\x183 \x01(\fR\vstatusProof\"o\n" +
+	"\fstatus_proof\x183 \x01(\fR\vstatusProof\x12/\n" +
+	"\bancestry\x18F \x01(\v2\x13.remint.v1.AncestryR\bancestry\"o\n" +
 	"\x13ListListingsRequest\x12\x12\n" +
 	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12#\n" +
 	"\x04page\x18\x02 \x01(\v2\x0f.remint.v1.PageR\x04page\x12\x1f\n" +
@@ -2211,46 +2403,52 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\baccounts\x18\x01 \x03(\x04R\baccounts\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12%\n" +
-	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\"\xf6\x01\n" +
+	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\"\xae\x02\n" +
 	"\x17ListTransactionsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12#\n" +
 	"\x04page\x18\x02 \x01(\v2\x0f.remint.v1.PageR\x04page\x12#\n" +
 	"\rwith_receipts\x18\x03 \x01(\bR\fwithReceipts\x12#\n" +
 	"\rwith_earnings\x18\x04 \x01(\bR\fwithEarnings\x12%\n" +
 	"\x0ewith_sponsored\x18\x05 \x01(\bR\rwithSponsored\x12+\n" +
-	"\x11with_completeness\x182 \x01(\bR\x10withCompleteness\"\xc9\x01\n" +
+	"\x11with_completeness\x182 \x01(\bR\x10withCompleteness\x126\n" +
+	"\bancestry\x18F \x01(\v2\x1a.remint.v1.AncestryRequestR\bancestry\"\xfa\x01\n" +
 	"\x18ListTransactionsResponse\x12(\n" +
 	"\x06events\x18\x01 \x03(\v2\x10.remint.v1.EventR\x06events\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12%\n" +
 	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\x12;\n" +
-	"\fcompleteness\x182 \x01(\v2\x17.remint.v1.HistoryProofR\fcompleteness\"\x86\x01\n" +
+	"\fcompleteness\x182 \x01(\v2\x17.remint.v1.HistoryProofR\fcompleteness\x12/\n" +
+	"\bancestry\x18F \x01(\v2\x13.remint.v1.AncestryR\bancestry\"\x86\x01\n" +
 	"\fHistoryProof\x12\x14\n" +
 	"\x05upper\x18\x01 \x01(\fR\x05upper\x12\x14\n" +
 	"\x05lower\x18\x02 \x01(\fR\x05lower\x12\x16\n" +
 	"\x06origin\x18\x03 \x01(\fR\x06origin\x12\x16\n" +
 	"\x06status\x18\x04 \x01(\fR\x06status\x12\x1a\n" +
-	"\bprogress\x18\x05 \x01(\fR\bprogress\"\xbb\x01\n" +
+	"\bprogress\x18\x05 \x01(\fR\bprogress\"\xf3\x01\n" +
 	"\x16ListItemHistoryRequest\x12\x12\n" +
 	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12#\n" +
 	"\x04page\x18\x03 \x01(\v2\x0f.remint.v1.PageR\x04page\x12#\n" +
 	"\rwith_receipts\x18\x04 \x01(\bR\fwithReceipts\x12+\n" +
-	"\x11with_completeness\x182 \x01(\bR\x10withCompleteness\"\xc8\x01\n" +
+	"\x11with_completeness\x182 \x01(\bR\x10withCompleteness\x126\n" +
+	"\bancestry\x18F \x01(\v2\x1a.remint.v1.AncestryRequestR\bancestry\"\xf9\x01\n" +
 	"\x17ListItemHistoryResponse\x12(\n" +
 	"\x06events\x18\x01 \x03(\v2\x10.remint.v1.EventR\x06events\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12%\n" +
 	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\x12;\n" +
-	"\fcompleteness\x182 \x01(\v2\x17.remint.v1.HistoryProofR\fcompleteness\"S\n" +
+	"\fcompleteness\x182 \x01(\v2\x17.remint.v1.HistoryProofR\fcompleteness\x12/\n" +
+	"\bancestry\x18F \x01(\v2\x13.remint.v1.AncestryR\bancestry\"\x8b\x01\n" +
 	"\x12ListPayoutsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12#\n" +
-	"\x04page\x18\x02 \x01(\v2\x0f.remint.v1.PageR\x04page\"\x8a\x01\n" +
+	"\x04page\x18\x02 \x01(\v2\x0f.remint.v1.PageR\x04page\x126\n" +
+	"\bancestry\x18F \x01(\v2\x1a.remint.v1.AncestryRequestR\bancestry\"\xbb\x01\n" +
 	"\x13ListPayoutsResponse\x12+\n" +
 	"\apayouts\x18\x01 \x03(\v2\x11.remint.v1.PayoutR\apayouts\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12%\n" +
-	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\"\xab\x01\n" +
+	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\x12/\n" +
+	"\bancestry\x18F \x01(\v2\x13.remint.v1.AncestryR\bancestry\"\xab\x01\n" +
 	"\x06Payout\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x17\n" +
@@ -2262,21 +2460,23 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\x15GetTransactionRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\"@\n" +
 	"\x16GetTransactionResponse\x12&\n" +
-	"\x05event\x18\x01 \x01(\v2\x10.remint.v1.EventR\x05event\"\xeb\x01\n" +
+	"\x05event\x18\x01 \x01(\v2\x10.remint.v1.EventR\x05event\"\xa3\x02\n" +
 	"\x13StreamEventsRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x1d\n" +
 	"\aaccount\x18\x02 \x01(\x04H\x00R\aaccount\x88\x01\x01\x12\x17\n" +
 	"\x04drop\x18\x03 \x01(\x04H\x01R\x04drop\x88\x01\x01\x12#\n" +
 	"\rwith_receipts\x18\x04 \x01(\bR\fwithReceipts\x12#\n" +
 	"\rwith_earnings\x18\x05 \x01(\bR\fwithEarnings\x12%\n" +
-	"\x0ewith_sponsored\x18\x06 \x01(\bR\rwithSponsoredB\n" +
+	"\x0ewith_sponsored\x18\x06 \x01(\bR\rwithSponsored\x126\n" +
+	"\bancestry\x18F \x01(\v2\x1a.remint.v1.AncestryRequestR\bancestryB\n" +
 	"\n" +
 	"\b_accountB\a\n" +
-	"\x05_drop\"\x89\x01\n" +
+	"\x05_drop\"\xba\x01\n" +
 	"\x14StreamEventsResponse\x12(\n" +
 	"\x06events\x18\x01 \x03(\v2\x10.remint.v1.EventR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12/\n" +
-	"\bprogress\x18\x03 \x01(\v2\x13.remint.v1.ProgressR\bprogress2\xfd\x05\n" +
+	"\bprogress\x18\x03 \x01(\v2\x13.remint.v1.ProgressR\bprogress\x12/\n" +
+	"\bancestry\x18F \x01(\v2\x13.remint.v1.AncestryR\bancestry2\xfd\x05\n" +
 	"\x11StorefrontService\x12F\n" +
 	"\tListItems\x12\x1b.remint.v1.ListItemsRequest\x1a\x1c.remint.v1.ListItemsResponse\x12O\n" +
 	"\fListListings\x12\x1e.remint.v1.ListListingsRequest\x1a\x1f.remint.v1.ListListingsResponse\x12F\n" +
@@ -2300,84 +2500,96 @@ func file_remint_v1_storefront_proto_rawDescGZIP() []byte {
 	return file_remint_v1_storefront_proto_rawDescData
 }
 
-var file_remint_v1_storefront_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_remint_v1_storefront_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_remint_v1_storefront_proto_goTypes = []any{
 	(*Page)(nil),                     // 0: remint.v1.Page
-	(*ItemRow)(nil),                  // 1: remint.v1.ItemRow
-	(*ListItemsRequest)(nil),         // 2: remint.v1.ListItemsRequest
-	(*ListItemsResponse)(nil),        // 3: remint.v1.ListItemsResponse
-	(*ListListingsRequest)(nil),      // 4: remint.v1.ListListingsRequest
-	(*ListListingsResponse)(nil),     // 5: remint.v1.ListListingsResponse
-	(*ListDropsRequest)(nil),         // 6: remint.v1.ListDropsRequest
-	(*ListDropsResponse)(nil),        // 7: remint.v1.ListDropsResponse
-	(*Event)(nil),                    // 8: remint.v1.Event
-	(*Operation)(nil),                // 9: remint.v1.Operation
-	(*Sale)(nil),                     // 10: remint.v1.Sale
-	(*Escrow)(nil),                   // 11: remint.v1.Escrow
-	(*ListKeyAccountsRequest)(nil),   // 12: remint.v1.ListKeyAccountsRequest
-	(*ListKeyAccountsResponse)(nil),  // 13: remint.v1.ListKeyAccountsResponse
-	(*ListTransactionsRequest)(nil),  // 14: remint.v1.ListTransactionsRequest
-	(*ListTransactionsResponse)(nil), // 15: remint.v1.ListTransactionsResponse
-	(*HistoryProof)(nil),             // 16: remint.v1.HistoryProof
-	(*ListItemHistoryRequest)(nil),   // 17: remint.v1.ListItemHistoryRequest
-	(*ListItemHistoryResponse)(nil),  // 18: remint.v1.ListItemHistoryResponse
-	(*ListPayoutsRequest)(nil),       // 19: remint.v1.ListPayoutsRequest
-	(*ListPayoutsResponse)(nil),      // 20: remint.v1.ListPayoutsResponse
-	(*Payout)(nil),                   // 21: remint.v1.Payout
-	(*GetTransactionRequest)(nil),    // 22: remint.v1.GetTransactionRequest
-	(*GetTransactionResponse)(nil),   // 23: remint.v1.GetTransactionResponse
-	(*StreamEventsRequest)(nil),      // 24: remint.v1.StreamEventsRequest
-	(*StreamEventsResponse)(nil),     // 25: remint.v1.StreamEventsResponse
-	(*SealedOutcome)(nil),            // 26: remint.v1.SealedOutcome
-	(*Progress)(nil),                 // 27: remint.v1.Progress
+	(*AncestryRequest)(nil),          // 1: remint.v1.AncestryRequest
+	(*Ancestry)(nil),                 // 2: remint.v1.Ancestry
+	(*ItemRow)(nil),                  // 3: remint.v1.ItemRow
+	(*ListItemsRequest)(nil),         // 4: remint.v1.ListItemsRequest
+	(*ListItemsResponse)(nil),        // 5: remint.v1.ListItemsResponse
+	(*ListListingsRequest)(nil),      // 6: remint.v1.ListListingsRequest
+	(*ListListingsResponse)(nil),     // 7: remint.v1.ListListingsResponse
+	(*ListDropsRequest)(nil),         // 8: remint.v1.ListDropsRequest
+	(*ListDropsResponse)(nil),        // 9: remint.v1.ListDropsResponse
+	(*Event)(nil),                    // 10: remint.v1.Event
+	(*Operation)(nil),                // 11: remint.v1.Operation
+	(*Sale)(nil),                     // 12: remint.v1.Sale
+	(*Escrow)(nil),                   // 13: remint.v1.Escrow
+	(*ListKeyAccountsRequest)(nil),   // 14: remint.v1.ListKeyAccountsRequest
+	(*ListKeyAccountsResponse)(nil),  // 15: remint.v1.ListKeyAccountsResponse
+	(*ListTransactionsRequest)(nil),  // 16: remint.v1.ListTransactionsRequest
+	(*ListTransactionsResponse)(nil), // 17: remint.v1.ListTransactionsResponse
+	(*HistoryProof)(nil),             // 18: remint.v1.HistoryProof
+	(*ListItemHistoryRequest)(nil),   // 19: remint.v1.ListItemHistoryRequest
+	(*ListItemHistoryResponse)(nil),  // 20: remint.v1.ListItemHistoryResponse
+	(*ListPayoutsRequest)(nil),       // 21: remint.v1.ListPayoutsRequest
+	(*ListPayoutsResponse)(nil),      // 22: remint.v1.ListPayoutsResponse
+	(*Payout)(nil),                   // 23: remint.v1.Payout
+	(*GetTransactionRequest)(nil),    // 24: remint.v1.GetTransactionRequest
+	(*GetTransactionResponse)(nil),   // 25: remint.v1.GetTransactionResponse
+	(*StreamEventsRequest)(nil),      // 26: remint.v1.StreamEventsRequest
+	(*StreamEventsResponse)(nil),     // 27: remint.v1.StreamEventsResponse
+	(*SealedOutcome)(nil),            // 28: remint.v1.SealedOutcome
+	(*Progress)(nil),                 // 29: remint.v1.Progress
 }
 var file_remint_v1_storefront_proto_depIdxs = []int32{
 	0,  // 0: remint.v1.ListItemsRequest.page:type_name -> remint.v1.Page
-	1,  // 1: remint.v1.ListItemsResponse.items:type_name -> remint.v1.ItemRow
-	0,  // 2: remint.v1.ListListingsRequest.page:type_name -> remint.v1.Page
-	1,  // 3: remint.v1.ListListingsResponse.items:type_name -> remint.v1.ItemRow
-	1,  // 4: remint.v1.ListListingsResponse.skipped_item:type_name -> remint.v1.ItemRow
-	0,  // 5: remint.v1.ListDropsRequest.page:type_name -> remint.v1.Page
-	9,  // 6: remint.v1.Event.operation:type_name -> remint.v1.Operation
-	26, // 7: remint.v1.Event.outcome:type_name -> remint.v1.SealedOutcome
-	10, // 8: remint.v1.Event.sale:type_name -> remint.v1.Sale
-	11, // 9: remint.v1.Event.escrow:type_name -> remint.v1.Escrow
-	8,  // 10: remint.v1.Event.operations:type_name -> remint.v1.Event
-	0,  // 11: remint.v1.ListKeyAccountsRequest.page:type_name -> remint.v1.Page
-	0,  // 12: remint.v1.ListTransactionsRequest.page:type_name -> remint.v1.Page
-	8,  // 13: remint.v1.ListTransactionsResponse.events:type_name -> remint.v1.Event
-	16, // 14: remint.v1.ListTransactionsResponse.completeness:type_name -> remint.v1.HistoryProof
-	0,  // 15: remint.v1.ListItemHistoryRequest.page:type_name -> remint.v1.Page
-	8,  // 16: remint.v1.ListItemHistoryResponse.events:type_name -> remint.v1.Event
-	16, // 17: remint.v1.ListItemHistoryResponse.completeness:type_name -> remint.v1.HistoryProof
-	0,  // 18: remint.v1.ListPayoutsRequest.page:type_name -> remint.v1.Page
-	21, // 19: remint.v1.ListPayoutsResponse.payouts:type_name -> remint.v1.Payout
-	8,  // 20: remint.v1.GetTransactionResponse.event:type_name -> remint.v1.Event
-	8,  // 21: remint.v1.StreamEventsResponse.events:type_name -> remint.v1.Event
-	27, // 22: remint.v1.StreamEventsResponse.progress:type_name -> remint.v1.Progress
-	2,  // 23: remint.v1.StorefrontService.ListItems:input_type -> remint.v1.ListItemsRequest
-	4,  // 24: remint.v1.StorefrontService.ListListings:input_type -> remint.v1.ListListingsRequest
-	6,  // 25: remint.v1.StorefrontService.ListDrops:input_type -> remint.v1.ListDropsRequest
-	12, // 26: remint.v1.StorefrontService.ListKeyAccounts:input_type -> remint.v1.ListKeyAccountsRequest
-	14, // 27: remint.v1.StorefrontService.ListTransactions:input_type -> remint.v1.ListTransactionsRequest
-	17, // 28: remint.v1.StorefrontService.ListItemHistory:input_type -> remint.v1.ListItemHistoryRequest
-	19, // 29: remint.v1.StorefrontService.ListPayouts:input_type -> remint.v1.ListPayoutsRequest
-	22, // 30: remint.v1.StorefrontService.GetTransaction:input_type -> remint.v1.GetTransactionRequest
-	24, // 31: remint.v1.StorefrontService.StreamEvents:input_type -> remint.v1.StreamEventsRequest
-	3,  // 32: remint.v1.StorefrontService.ListItems:output_type -> remint.v1.ListItemsResponse
-	5,  // 33: remint.v1.StorefrontService.ListListings:output_type -> remint.v1.ListListingsResponse
-	7,  // 34: remint.v1.StorefrontService.ListDrops:output_type -> remint.v1.ListDropsResponse
-	13, // 35: remint.v1.StorefrontService.ListKeyAccounts:output_type -> remint.v1.ListKeyAccountsResponse
-	15, // 36: remint.v1.StorefrontService.ListTransactions:output_type -> remint.v1.ListTransactionsResponse
-	18, // 37: remint.v1.StorefrontService.ListItemHistory:output_type -> remint.v1.ListItemHistoryResponse
-	20, // 38: remint.v1.StorefrontService.ListPayouts:output_type -> remint.v1.ListPayoutsResponse
-	23, // 39: remint.v1.StorefrontService.GetTransaction:output_type -> remint.v1.GetTransactionResponse
-	25, // 40: remint.v1.StorefrontService.StreamEvents:output_type -> remint.v1.StreamEventsResponse
-	32, // [32:41] is the sub-list for method output_type
-	23, // [23:32] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	1,  // 1: remint.v1.ListItemsRequest.ancestry:type_name -> remint.v1.AncestryRequest
+	3,  // 2: remint.v1.ListItemsResponse.items:type_name -> remint.v1.ItemRow
+	2,  // 3: remint.v1.ListItemsResponse.ancestry:type_name -> remint.v1.Ancestry
+	0,  // 4: remint.v1.ListListingsRequest.page:type_name -> remint.v1.Page
+	3,  // 5: remint.v1.ListListingsResponse.items:type_name -> remint.v1.ItemRow
+	3,  // 6: remint.v1.ListListingsResponse.skipped_item:type_name -> remint.v1.ItemRow
+	0,  // 7: remint.v1.ListDropsRequest.page:type_name -> remint.v1.Page
+	11, // 8: remint.v1.Event.operation:type_name -> remint.v1.Operation
+	28, // 9: remint.v1.Event.outcome:type_name -> remint.v1.SealedOutcome
+	12, // 10: remint.v1.Event.sale:type_name -> remint.v1.Sale
+	13, // 11: remint.v1.Event.escrow:type_name -> remint.v1.Escrow
+	10, // 12: remint.v1.Event.operations:type_name -> remint.v1.Event
+	0,  // 13: remint.v1.ListKeyAccountsRequest.page:type_name -> remint.v1.Page
+	0,  // 14: remint.v1.ListTransactionsRequest.page:type_name -> remint.v1.Page
+	1,  // 15: remint.v1.ListTransactionsRequest.ancestry:type_name -> remint.v1.AncestryRequest
+	10, // 16: remint.v1.ListTransactionsResponse.events:type_name -> remint.v1.Event
+	18, // 17: remint.v1.ListTransactionsResponse.completeness:type_name -> remint.v1.HistoryProof
+	2,  // 18: remint.v1.ListTransactionsResponse.ancestry:type_name -> remint.v1.Ancestry
+	0,  // 19: remint.v1.ListItemHistoryRequest.page:type_name -> remint.v1.Page
+	1,  // 20: remint.v1.ListItemHistoryRequest.ancestry:type_name -> remint.v1.AncestryRequest
+	10, // 21: remint.v1.ListItemHistoryResponse.events:type_name -> remint.v1.Event
+	18, // 22: remint.v1.ListItemHistoryResponse.completeness:type_name -> remint.v1.HistoryProof
+	2,  // 23: remint.v1.ListItemHistoryResponse.ancestry:type_name -> remint.v1.Ancestry
+	0,  // 24: remint.v1.ListPayoutsRequest.page:type_name -> remint.v1.Page
+	1,  // 25: remint.v1.ListPayoutsRequest.ancestry:type_name -> remint.v1.AncestryRequest
+	23, // 26: remint.v1.ListPayoutsResponse.payouts:type_name -> remint.v1.Payout
+	2,  // 27: remint.v1.ListPayoutsResponse.ancestry:type_name -> remint.v1.Ancestry
+	10, // 28: remint.v1.GetTransactionResponse.event:type_name -> remint.v1.Event
+	1,  // 29: remint.v1.StreamEventsRequest.ancestry:type_name -> remint.v1.AncestryRequest
+	10, // 30: remint.v1.StreamEventsResponse.events:type_name -> remint.v1.Event
+	29, // 31: remint.v1.StreamEventsResponse.progress:type_name -> remint.v1.Progress
+	2,  // 32: remint.v1.StreamEventsResponse.ancestry:type_name -> remint.v1.Ancestry
+	4,  // 33: remint.v1.StorefrontService.ListItems:input_type -> remint.v1.ListItemsRequest
+	6,  // 34: remint.v1.StorefrontService.ListListings:input_type -> remint.v1.ListListingsRequest
+	8,  // 35: remint.v1.StorefrontService.ListDrops:input_type -> remint.v1.ListDropsRequest
+	14, // 36: remint.v1.StorefrontService.ListKeyAccounts:input_type -> remint.v1.ListKeyAccountsRequest
+	16, // 37: remint.v1.StorefrontService.ListTransactions:input_type -> remint.v1.ListTransactionsRequest
+	19, // 38: remint.v1.StorefrontService.ListItemHistory:input_type -> remint.v1.ListItemHistoryRequest
+	21, // 39: remint.v1.StorefrontService.ListPayouts:input_type -> remint.v1.ListPayoutsRequest
+	24, // 40: remint.v1.StorefrontService.GetTransaction:input_type -> remint.v1.GetTransactionRequest
+	26, // 41: remint.v1.StorefrontService.StreamEvents:input_type -> remint.v1.StreamEventsRequest
+	5,  // 42: remint.v1.StorefrontService.ListItems:output_type -> remint.v1.ListItemsResponse
+	7,  // 43: remint.v1.StorefrontService.ListListings:output_type -> remint.v1.ListListingsResponse
+	9,  // 44: remint.v1.StorefrontService.ListDrops:output_type -> remint.v1.ListDropsResponse
+	15, // 45: remint.v1.StorefrontService.ListKeyAccounts:output_type -> remint.v1.ListKeyAccountsResponse
+	17, // 46: remint.v1.StorefrontService.ListTransactions:output_type -> remint.v1.ListTransactionsResponse
+	20, // 47: remint.v1.StorefrontService.ListItemHistory:output_type -> remint.v1.ListItemHistoryResponse
+	22, // 48: remint.v1.StorefrontService.ListPayouts:output_type -> remint.v1.ListPayoutsResponse
+	25, // 49: remint.v1.StorefrontService.GetTransaction:output_type -> remint.v1.GetTransactionResponse
+	27, // 50: remint.v1.StorefrontService.StreamEvents:output_type -> remint.v1.StreamEventsResponse
+	42, // [42:51] is the sub-list for method output_type
+	33, // [33:42] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_remint_v1_storefront_proto_init() }
@@ -2386,18 +2598,18 @@ func file_remint_v1_storefront_proto_init() {
 		return
 	}
 	file_remint_v1_ledger_proto_init()
-	file_remint_v1_storefront_proto_msgTypes[1].OneofWrappers = []any{}
-	file_remint_v1_storefront_proto_msgTypes[2].OneofWrappers = []any{}
-	file_remint_v1_storefront_proto_msgTypes[8].OneofWrappers = []any{}
-	file_remint_v1_storefront_proto_msgTypes[9].OneofWrappers = []any{}
-	file_remint_v1_storefront_proto_msgTypes[24].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[3].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[4].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[10].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[11].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remint_v1_storefront_proto_rawDesc), len(file_remint_v1_storefront_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

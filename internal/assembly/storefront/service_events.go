@@ -3,6 +3,7 @@ package storefront
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -17,6 +18,9 @@ const (
 	// One read of an event stream ends with the chunk that reaches either bound.
 	maxResponseEvents = 512
 	maxResponseChunks = 32
+	// A stream with an Ancestry joins the reads of sealed heights up to either bound, so that their events share a signature.
+	maxBatchEvents = 128
+	maxBatchDelay  = 100 * time.Millisecond
 )
 
 func (s *service) GetTransaction(ctx context.Context, request *connect.Request[remintv1.GetTransactionRequest]) (*connect.Response[remintv1.GetTransactionResponse], error) {
@@ -53,23 +57,34 @@ func (s *service) StreamEvents(ctx context.Context, request *connect.Request[rem
 	defer release()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	isBatched := request.Msg.Ancestry != nil && request.Msg.WithReceipts
 	sender := startEventSender(cursor, cancel, func(events []*remintv1.Event, cursor protocol.Location) error {
-		return stream.Send(&remintv1.StreamEventsResponse{Events: events, Cursor: cursor.FormatCursor(), Progress: s.backend.GetProgress()})
+		response := &remintv1.StreamEventsResponse{Events: events, Cursor: cursor.FormatCursor()}
+		if isBatched && len(events) > 0 && events[0].Outcome.Height != events[len(events)-1].Outcome.Height {
+			_ = s.backend.AnchorResponse(response, 0) // After an error, the events keep their seals.
+		}
+		response.Progress = s.backend.GetProgress()
+		return stream.Send(response)
 	})
 	defer func() { _ = sender.stop() }() // The timer must also end after a panic.
 	for err == nil {
-		height := getNextChunk(cursor).Height
-		if err = s.backend.WaitForSeal(ctx, height); err != nil {
+		if err = s.backend.WaitForSeal(ctx, getNextChunk(cursor).Height); err != nil {
 			break
 		}
-		var messages []*remintv1.Event
-		err = s.backend.RunArchiveWork(ctx, client, height, func() (err error) {
-			messages, cursor, err = s.readEvents(request.Msg, cursor)
-			return err
-		})
-		if err == nil {
-			err = sender.advanceCursor(messages, cursor)
+		var batch []*remintv1.Event
+		for deadline := time.Now().Add(maxBatchDelay); err == nil; {
+			err = s.backend.RunArchiveWork(ctx, client, getNextChunk(cursor).Height, func() error {
+				messages, end, err := s.readEvents(request.Msg, cursor)
+				if err == nil {
+					batch, cursor = append(batch, messages...), end
+				}
+				return err
+			})
+			if !isBatched || len(batch) >= maxBatchEvents || getNextChunk(cursor).Height > s.backend.GetSealedHeight() || time.Now().After(deadline) {
+				break
+			}
 		}
+		err = cmp.Or(sender.advanceCursor(batch, cursor), err)
 	}
 	return cmp.Or(sender.stop(), gateway.ConvertError(err))
 }

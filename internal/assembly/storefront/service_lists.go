@@ -42,7 +42,11 @@ func answerList[T any](ctx context.Context, s *service, request connect.AnyReque
 		if err != nil {
 			return nil, err
 		}
-		return answer(lists)
+		response, err := answer(lists)
+		if anchored, isAnchored := request.Any().(remintv1.AnchoredRequest); isAnchored && err == nil && anchored.GetAncestry() != nil {
+			err = s.backend.AnchorResponse(any(response).(remintv1.AnchoredResponse), anchored.GetAncestry().KnownHeight)
+		}
+		return response, err
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/assembly/genesisfile"
+	"github.com/remint/remint/internal/crypto/merkle"
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
@@ -39,6 +40,9 @@ type Ledger struct {
 	// blocks starts at height 1. events holds the executed transactions in ledger order.
 	blocks []*protocol.SealedBlock
 	events []*remintv1.Event
+	// leaves holds those of accumulator.
+	leaves      []protocol.Hash
+	accumulator merkle.Accumulator
 }
 
 // New returns a ledger that has sealed height 1. All ledgers have the same keys.
@@ -125,6 +129,7 @@ func (l *Ledger) sealAltered(transactions []protocol.RawTransaction, alter func(
 	defer l.mutex.Unlock()
 	parent := l.seal.Header
 	block := protocol.Block{Header: protocol.BlockHeader{Height: parent.Height + 1, TimeMs: uint64(time.Now().Add(l.clockOffset).UnixMilli())}}
+	l.accumulateResults(&block.Header.ChainState)
 	var batches []protocol.Batch
 	for _, transaction := range transactions {
 		batches = append(batches,

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/ledger/state"
@@ -47,6 +48,7 @@ func (g *gateway) ListItems(_ context.Context, request *connect.Request[remintv1
 		}
 		return true
 	})
+	g.anchorResponse(request.Msg, response)
 	return connect.NewResponse(response), nil
 }
 
@@ -67,6 +69,10 @@ func (g *gateway) ListTransactions(_ context.Context, request *connect.Request[r
 		response.Events, response.Completeness = g.listCountedEvents(request.Msg)
 	}
 	slices.Reverse(response.Events)
+	response = proto.CloneOf(response)
+	g.ledger.mutex.Lock()
+	defer g.ledger.mutex.Unlock()
+	g.anchorResponse(request.Msg, response)
 	return connect.NewResponse(response), nil
 }
 

@@ -6,6 +6,7 @@ import { DEFINITIONS } from "../protocol/operation.js";
 import type { Receipt } from "../protocol/receipt.js";
 import { describeTransaction, type DescribedTransaction } from "../protocol/transaction.js";
 import type { Verifier } from "../verifier.js";
+import { restoreSeals } from "./ancestry.js";
 import type { Freshness } from "./freshness.js";
 import { ARCHIVE_TIMEOUT_FACTOR, isMissingHistory, type Gateway } from "./gateway.js";
 import { RejectionLog } from "./rejections.js";
@@ -202,12 +203,13 @@ export async function* followEvents(
   for (let failureCount = 0; ;) {
     const failures: Error[] = [];
     for (const gateway of session.rankGateways()) {
-      const request = { ...filter, cursor, withReceipts: true };
+      const request = { ...filter, cursor, withReceipts: true, ancestry: {} };
       const monitor = new CursorMonitor(session.freshness, cursor, callTimeMs);
       try {
         for await (const response of gateway.receiveStream(timeoutMs, signal, (streamSignal) =>
           gateway.storefront.streamEvents(request, { signal: streamSignal }),
         )) {
+          if (response.ancestry) await restoreSeals(session, response, 0n);
           for (const message of response.events) {
             await yieldIfBusy();
             const event = verifyEvent(session.verifier, message, filter);

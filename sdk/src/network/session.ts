@@ -226,6 +226,8 @@ export class Session {
     return this.requestWithFailover(deadline, async (gateway, signal) => {
       const response = await gateway.explorer.getHeight({ height, sealSuffices: true }, { signal });
       const seal = this.verifier.verifySeal(response.seal);
+      // The seed of a raffle follows from the signature.
+      if (seal.signature === "") throw new InvalidProofError(`the seal of height ${seal.height} has no signature`);
       if (seal.height === height) return { ...seal, encoding: bytesToHex(response.seal) };
       throw new InvalidProofError(`the seal has height ${seal.height}, expected ${height}`);
     });

@@ -14,6 +14,10 @@ export function hashRoot(leafCount: number, top: Uint8Array): Uint8Array {
   return hashNode(ROOT_TAG, encodeBigEndian(BigInt(leafCount)), top);
 }
 
+export function hashInner(left: Uint8Array, right: Uint8Array): Uint8Array {
+  return hashNode(INNER_TAG, left, right);
+}
+
 /** Reads a path, checks that it leads from the leaf with data to root, and returns the leaf's index. */
 export function verifyPath(reader: Reader, name: string, data: Uint8Array, root: Uint8Array): number {
   const index = reader.readNumber(MAX_LEAF_COUNT);
@@ -24,7 +28,7 @@ export function verifyPath(reader: Reader, name: string, data: Uint8Array, root:
     // The last node of a level with an odd length has no sibling.
     if ((position ^ 1) > last) continue;
     const sibling = reader.readHash();
-    hash = position & 1 ? hashNode(INNER_TAG, sibling, hash) : hashNode(INNER_TAG, hash, sibling);
+    hash = position & 1 ? hashInner(sibling, hash) : hashInner(hash, sibling);
     remainingCount--;
   }
   if (index >= leafCount || remainingCount !== 0 || !equalBytes(hashRoot(leafCount, hash), root)) {

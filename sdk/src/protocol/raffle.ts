@@ -88,6 +88,7 @@ export function queryEntry(drop: Uint64, entry: Uint64): Query<Entry | null> {
 
 /** Returns the seed of the raffle drop, which was closed at the height of seal. */
 export function computeSeed(drop: bigint, seal: Seal): string {
+  if (seal.signature === "") throw new RangeError(`the seal of height ${seal.height} has no signature of its own`);
   return bytesToHex(hashInDomain("raffleSeed", encodeBigEndian(drop), hexToBytes(seal.signature)));
 }
 

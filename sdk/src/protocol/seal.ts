@@ -1,14 +1,15 @@
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { ForkError, InvalidProofError } from "../errors.js";
+import { ANCHOR_MARKER, ProvenChain, SIGNATURE_BYTES } from "./ancestry.js";
 import type { Genesis } from "./genesis.js";
 import { hashInDomain, makeStatement } from "./hash.js";
 import { hashRoot, verifyPath } from "./merkle.js";
+import { readResultHeader } from "./result.js";
 import { encodeBigEndian, encodeVarint, FORMAT_VERSION, HASH_BYTES, Reader } from "./wire.js";
 
 const CIPHERSUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
-const SIGNATURE_BYTES = 48;
-const MAX_BITMAP_BYTES = 512;
+const MAX_ANCHOR_BYTES = 1 << 20;
 const EPOCH = 0n;
 const MAX_CACHED_SEALS = 4096;
 
@@ -21,32 +22,40 @@ export interface Seal {
   readonly blockId: string;
   readonly stateRoot: string;
   readonly chunksRoot: string;
+  /** Empty in a row of a list or stream whose encoding has a later seal, and the path from that one to this result. */
   readonly signature: string;
   /** The hexadecimal form of the bytes that Verifier.verifySeal accepts. */
   readonly encoding: string;
 }
 
+/** Reads a signed seal, or an anchored one, which has an anchor in place of its signature. */
+function readSealParts(reader: Reader) {
+  const header = readResultHeader(reader);
+  return reader.readMarker(ANCHOR_MARKER)
+    ? { header, signature: new Uint8Array(), anchor: reader.readBytes(MAX_ANCHOR_BYTES) }
+    : { header, signature: reader.readFixed(SIGNATURE_BYTES), anchor: new Uint8Array() };
+}
+
 /** Reads a seal without verifying it. */
 export function readSeal(reader: Reader): Seal {
-  const [fields, header] = reader.captureBytes(() => {
-    reader.readVersion();
-    const height = reader.readVarint();
-    reader.readHash(); // The parent result.
-    const blockId = bytesToHex(reader.readHash());
-    reader.readBytes(MAX_BITMAP_BYTES); // The voided batches.
-    const timeMs = reader.readVarint();
-    reader.readBytes(MAX_BITMAP_BYTES); // The demoted verifiers.
-    return {
-      height,
-      blockId,
-      timeMs,
-      stateRoot: bytesToHex(reader.readHash()),
-      chunksRoot: bytesToHex(reader.readHash()),
-    };
-  });
-  const resultId = bytesToHex(hashInDomain("resultHeader", header));
-  const signature = bytesToHex(reader.readFixed(SIGNATURE_BYTES));
-  return { ...fields, resultId, signature, encoding: bytesToHex(header) + signature };
+  const [{ header, signature }, encoding] = reader.captureBytes(() => readSealParts(reader));
+  return {
+    height: header.height,
+    timeMs: header.timeMs,
+    resultId: bytesToHex(header.id),
+    blockId: bytesToHex(header.blockId),
+    stateRoot: bytesToHex(header.stateRoot),
+    chunksRoot: bytesToHex(header.chunksRoot),
+    signature: bytesToHex(signature),
+    encoding: bytesToHex(encoding),
+  };
+}
+
+/** A verified anchor. */
+export interface VerifiedChain {
+  readonly height: bigint;
+  /** Returns the encoding of a seal of height that can be verified alone. It throws InvalidProofError or ForkError. */
+  extractSeal(height: bigint): Uint8Array;
 }
 
 /** Reads a chunk with its path, and checks that it belongs to the result of seal. */
@@ -114,16 +123,57 @@ export class SealVerifier {
       this.retainSeal(first);
       return;
     }
+    if (seal.signature === "") {
+      this.verifyAnchoredSeal(seal);
+      return;
+    }
     if (!this.hasValidSignature(hexToBytes(seal.signature), "seal", hexToBytes(seal.resultId))) {
       throw new InvalidProofError(
         `the seal at height ${seal.height} is not signed by the seal_key of genesis ${this.genesis.hash}`,
       );
     }
-    if (first && first.resultId !== seal.resultId) this.forkController.abort(new ForkError([first, seal]));
-    this.forkSignal.throwIfAborted();
-    this.retainSeal(seal);
+    this.recordSeal(seal);
     if (seal.height > this.maxHeight) this.maxHeight = seal.height;
     this.onSeal?.(seal);
+  }
+
+  /** Verifies the seal and the ancestry proof of anchor. */
+  verifyAnchor(anchor: Uint8Array): VerifiedChain {
+    const chain = this.openChain(anchor);
+    const encodings = new Map<bigint, Uint8Array>([[chain.height, chain.seal]]);
+    const extractSeal = (height: bigint) => {
+      let encoding = encodings.get(height);
+      if (!encoding) {
+        encodings.set(height, (encoding = chain.extractSeal(height)));
+        this.recordSeal(Reader.decodeAll("seal", encoding, readSeal));
+      }
+      return encoding;
+    };
+    return { height: chain.height, extractSeal };
+  }
+
+  private openChain(anchor: Uint8Array): ProvenChain {
+    const chain = new ProvenChain(anchor);
+    const seal = Reader.decodeAll("seal", chain.seal, readSeal);
+    if (seal.signature === "") throw new InvalidProofError(`the anchor at height ${seal.height} has no signature`);
+    this.verifySeal(seal);
+    return chain;
+  }
+
+  private verifyAnchoredSeal(seal: Seal): void {
+    const { anchor } = Reader.decodeAll("seal", hexToBytes(seal.encoding), readSealParts);
+    const result = this.openChain(anchor).results.at(-1);
+    if (!result || bytesToHex(result.id) !== seal.resultId)
+      throw new InvalidProofError(`the last result of the anchor is not that of height ${seal.height}`);
+    this.recordSeal(seal);
+  }
+
+  /** Compares the verified seal with the earlier one of its height, which it replaces unless only that saves a pairing. */
+  private recordSeal(seal: Seal): void {
+    const first = this.verifiedSeals.get(seal.height);
+    if (first && first.resultId !== seal.resultId) this.forkController.abort(new ForkError([first, seal]));
+    this.forkSignal.throwIfAborted();
+    this.retainSeal(first?.signature && !seal.signature ? first : seal);
   }
 
   /** Returns the Unix time in milliseconds that proof shows for challenge, or throws InvalidProofError. */

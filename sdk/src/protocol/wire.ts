@@ -87,6 +87,13 @@ export class Reader {
     return this.data[this.offset++] ?? this.rejectInput("unexpected end");
   }
 
+  /** Consumes the next byte if it is marker, and reports whether it was. */
+  readMarker(marker: number): boolean {
+    const isPresent = this.data[this.offset] === marker;
+    if (isPresent) this.offset++;
+    return isPresent;
+  }
+
   readFixed(byteCount: number): Uint8Array {
     if (byteCount > this.data.length - this.offset) this.rejectInput(`expected ${byteCount} more bytes`);
     return this.data.subarray(this.offset, (this.offset += byteCount));

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file remint/v1/storefront.proto.
  */
 export const file_remint_v1_storefront: GenFile = /*@__PURE__*/
-  fileDesc("ChpyZW1pbnQvdjEvc3RvcmVmcm9udC5wcm90bxIJcmVtaW50LnYxIiUKBFBhZ2USDgoGY3Vyc29yGAEgASgJEg0KBWxpbWl0GAIgASgNIpIBCgdJdGVtUm93EgwKBGRyb3AYASABKAQSDgoGc2VyaWFsGAIgASgEEg0KBW93bmVyGAMgASgEEhIKBXByaWNlGAQgASgESACIAQESDQoFcHJvb2YYBSABKAwSGAoQcmVmZXJlbmNlX3Byb29mcxg8IAMoDBITCgtlbmRfdGltZV9tcxg9IAEoBEIICgZfcHJpY2UikgEKEExpc3RJdGVtc1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIdCgRwYWdlGAIgASgLMg8ucmVtaW50LnYxLlBhZ2USEwoLd2l0aF9wcm9vZnMYAyABKAgSGQoRd2l0aF9jb21wbGV0ZW5lc3MYMiABKAgSEwoGaGVpZ2h0GDMgASgESACIAQFCCQoHX2hlaWdodCKhAQoRTGlzdEl0ZW1zUmVzcG9uc2USIQoFaXRlbXMYASADKAsyEi5yZW1pbnQudjEuSXRlbVJvdxITCgtuZXh0X2N1cnNvchgCIAEoCRIOCgZoZWlnaHQYAyABKAQSFgoOaW5kZXhlZF9oZWlnaHQYBCABKAQSFgoOY291bnRlcnNfcHJvb2YYMiABKAwSFAoMc3RhdHVzX3Byb29mGDMgASgMIlcKE0xpc3RMaXN0aW5nc1JlcXVlc3QSDAoEZHJvcBgBIAEoBBIdCgRwYWdlGAIgASgLMg8ucmVtaW50LnYxLlBhZ2USEwoLd2l0aF9wcm9vZnMYAyABKAgioAEKFExpc3RMaXN0aW5nc1Jlc3BvbnNlEiEKBWl0ZW1zGAEgAygLMhIucmVtaW50LnYxLkl0ZW1Sb3cSEwoLbmV4dF9jdXJzb3IYAiABKAkSDgoGaGVpZ2h0GAMgASgEEhYKDmluZGV4ZWRfaGVpZ2h0GAQgASgEEigKDHNraXBwZWRfaXRlbRg8IAEoCzISLnJlbWludC52MS5JdGVtUm93IjEKEExpc3REcm9wc1JlcXVlc3QSHQoEcGFnZRgBIAEoCzIPLnJlbWludC52MS5QYWdlIk8KEUxpc3REcm9wc1Jlc3BvbnNlEg0KBWRyb3BzGAEgAygEEhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEIoQDCgVFdmVudBIOCgZjdXJzb3IYASABKAkSFgoOdHJhbnNhY3Rpb25faWQYAiABKAwSEwoLdHJhbnNhY3Rpb24YAyABKAwSDwoHYWNjb3VudBgEIAEoBBINCgVub25jZRgFIAEoBBIUCgdzcG9uc29yGBQgASgESACIAQESJwoJb3BlcmF0aW9uGAYgASgLMhQucmVtaW50LnYxLk9wZXJhdGlvbhIpCgdvdXRjb21lGAcgASgLMhgucmVtaW50LnYxLlNlYWxlZE91dGNvbWUSDwoHdGltZV9tcxgIIAEoBBIdCgRzYWxlGAkgASgLMg8ucmVtaW50LnYxLlNhbGUSIQoGZXNjcm93GB4gASgLMhEucmVtaW50LnYxLkVzY3JvdxIVCg1hbW91bnRzX3Byb29mGB8gASgMEhAKA2ZlZRggIAEoBEgBiAEBEiQKCm9wZXJhdGlvbnMYKCADKAsyEC5yZW1pbnQudjEuRXZlbnRCCgoIX3Nwb25zb3JCBgoEX2ZlZSLlBQoJT3BlcmF0aW9uEgoKAm9wGAEgASgJEg8KAnRvGAIgASgESACIAQESEwoGYW1vdW50GAMgASgESAGIAQESEQoEZHJvcBgEIAEoBEgCiAEBEhMKBnNlcmlhbBgFIAEoBEgDiAEBEhIKBXByaWNlGAYgASgESASIAQESFgoJbWF4X3ByaWNlGAcgASgESAWIAQESEwoGc3VwcGx5GAggASgESAaIAQESEgoFbGltaXQYCSABKARIB4gBARIYCgtyb3lhbHR5X2JwcxgKIAEoBEgIiAEBEhoKDXN0YXJ0X3RpbWVfbXMYCyABKARICYgBARISCgpwdWJsaWNfa2V5GAwgASgMEgsKA2tleRgUIAEoDBIVCghkZWxheV9tcxgVIAEoBEgKiAEBEhAKCG1ldGFkYXRhGA0gASgMEhQKB2NyZWF0b3IYDiABKARIC4gBARIVCghjb3NpZ25lchgeIAEoBEgMiAEBEhgKC2VuZF90aW1lX21zGB8gASgESA2IAQESEgoFZW50cnkYICABKARIDogBARIMCgRzZWFsGCEgASgMEhEKCXJlZmVyZW5jZRgiIAEoCRIYCgtwZXJtaXNzaW9ucxgoIAEoBEgPiAEBEhgKC2RhaWx5X2xpbWl0GCkgASgESBCIAQESFgoJdGhyZXNob2xkGCogASgESBGIAQFCBQoDX3RvQgkKB19hbW91bnRCBwoFX2Ryb3BCCQoHX3NlcmlhbEIICgZfcHJpY2VCDAoKX21heF9wcmljZUIJCgdfc3VwcGx5QggKBl9saW1pdEIOCgxfcm95YWx0eV9icHNCEAoOX3N0YXJ0X3RpbWVfbXNCCwoJX2RlbGF5X21zQgoKCF9jcmVhdG9yQgsKCV9jb3NpZ25lckIOCgxfZW5kX3RpbWVfbXNCCAoGX2VudHJ5Qg4KDF9wZXJtaXNzaW9uc0IOCgxfZGFpbHlfbGltaXRCDAoKX3RocmVzaG9sZCKEAQoEU2FsZRIOCgZzZWxsZXIYASABKAQSDQoFcHJpY2UYAiABKAQSDQoFYnV5ZXIYAyABKAQSDwoHY3JlYXRvchgEIAEoBBIPCgdyb3lhbHR5GAUgASgEEhMKC21hcmtldHBsYWNlGAYgASgEEhcKD21hcmtldHBsYWNlX2ZlZRgHIAEoBCIpCgZFc2Nyb3cSDwoHYWNjb3VudBgBIAEoBBIOCgZhbW91bnQYAiABKAQiRAoWTGlzdEtleUFjY291bnRzUmVxdWVzdBILCgNrZXkYASABKAwSHQoEcGFnZRgCIAEoCzIPLnJlbWludC52MS5QYWdlIlgKF0xpc3RLZXlBY2NvdW50c1Jlc3BvbnNlEhAKCGFjY291bnRzGAEgAygEEhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEIqoBChdMaXN0VHJhbnNhY3Rpb25zUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZRIVCg13aXRoX3JlY2VpcHRzGAMgASgIEhUKDXdpdGhfZWFybmluZ3MYBCABKAgSFgoOd2l0aF9zcG9uc29yZWQYBSABKAgSGQoRd2l0aF9jb21wbGV0ZW5lc3MYMiABKAgimAEKGExpc3RUcmFuc2FjdGlvbnNSZXNwb25zZRIgCgZldmVudHMYASADKAsyEC5yZW1pbnQudjEuRXZlbnQSEwoLbmV4dF9jdXJzb3IYAiABKAkSFgoOaW5kZXhlZF9oZWlnaHQYAyABKAQSLQoMY29tcGxldGVuZXNzGDIgASgLMhcucmVtaW50LnYxLkhpc3RvcnlQcm9vZiJeCgxIaXN0b3J5UHJvb2YSDQoFdXBwZXIYASABKAwSDQoFbG93ZXIYAiABKAwSDgoGb3JpZ2luGAMgASgMEg4KBnN0YXR1cxgEIAEoDBIQCghwcm9ncmVzcxgFIAEoDCKHAQoWTGlzdEl0ZW1IaXN0b3J5UmVxdWVzdBIMCgRkcm9wGAEgASgEEg4KBnNlcmlhbBgCIAEoBBIdCgRwYWdlGAMgASgLMg8ucmVtaW50LnYxLlBhZ2USFQoNd2l0aF9yZWNlaXB0cxgEIAEoCBIZChF3aXRoX2NvbXBsZXRlbmVzcxgyIAEoCCKXAQoXTGlzdEl0ZW1IaXN0b3J5UmVzcG9uc2USIAoGZXZlbnRzGAEgAygLMhAucmVtaW50LnYxLkV2ZW50EhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEEi0KDGNvbXBsZXRlbmVzcxgyIAEoCzIXLnJlbWludC52MS5IaXN0b3J5UHJvb2YiRAoSTGlzdFBheW91dHNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSHQoEcGFnZRgCIAEoCzIPLnJlbWludC52MS5QYWdlImYKE0xpc3RQYXlvdXRzUmVzcG9uc2USIgoHcGF5b3V0cxgBIAMoCzIRLnJlbWludC52MS5QYXlvdXQSEwoLbmV4dF9jdXJzb3IYAiABKAkSFgoOaW5kZXhlZF9oZWlnaHQYAyABKAQicwoGUGF5b3V0Eg0KBWVwb2NoGAEgASgEEg4KBmhlaWdodBgCIAEoBBIPCgd0aW1lX21zGAMgASgEEg4KBmFtb3VudBgEIAEoBBISCgpwb29sX3Byb29mGAUgASgMEhUKDWFjY291bnRfcHJvb2YYBiABKAwiLwoVR2V0VHJhbnNhY3Rpb25SZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgMIjkKFkdldFRyYW5zYWN0aW9uUmVzcG9uc2USHwoFZXZlbnQYASABKAsyEC5yZW1pbnQudjEuRXZlbnQiqQEKE1N0cmVhbUV2ZW50c1JlcXVlc3QSDgoGY3Vyc29yGAEgASgJEhQKB2FjY291bnQYAiABKARIAIgBARIRCgRkcm9wGAMgASgESAGIAQESFQoNd2l0aF9yZWNlaXB0cxgEIAEoCBIVCg13aXRoX2Vhcm5pbmdzGAUgASgIEhYKDndpdGhfc3BvbnNvcmVkGAYgASgIQgoKCF9hY2NvdW50QgcKBV9kcm9wIm8KFFN0cmVhbUV2ZW50c1Jlc3BvbnNlEiAKBmV2ZW50cxgBIAMoCzIQLnJlbWludC52MS5FdmVudBIOCgZjdXJzb3IYAiABKAkSJQoIcHJvZ3Jlc3MYAyABKAsyEy5yZW1pbnQudjEuUHJvZ3Jlc3My/QUKEVN0b3JlZnJvbnRTZXJ2aWNlEkYKCUxpc3RJdGVtcxIbLnJlbWludC52MS5MaXN0SXRlbXNSZXF1ZXN0GhwucmVtaW50LnYxLkxpc3RJdGVtc1Jlc3BvbnNlEk8KDExpc3RMaXN0aW5ncxIeLnJlbWludC52MS5MaXN0TGlzdGluZ3NSZXF1ZXN0Gh8ucmVtaW50LnYxLkxpc3RMaXN0aW5nc1Jlc3BvbnNlEkYKCUxpc3REcm9wcxIbLnJlbWludC52MS5MaXN0RHJvcHNSZXF1ZXN0GhwucmVtaW50LnYxLkxpc3REcm9wc1Jlc3BvbnNlElgKD0xpc3RLZXlBY2NvdW50cxIhLnJlbWludC52MS5MaXN0S2V5QWNjb3VudHNSZXF1ZXN0GiIucmVtaW50LnYxLkxpc3RLZXlBY2NvdW50c1Jlc3BvbnNlElsKEExpc3RUcmFuc2FjdGlvbnMSIi5yZW1pbnQudjEuTGlzdFRyYW5zYWN0aW9uc1JlcXVlc3QaIy5yZW1pbnQudjEuTGlzdFRyYW5zYWN0aW9uc1Jlc3BvbnNlElgKD0xpc3RJdGVtSGlzdG9yeRIhLnJlbWludC52MS5MaXN0SXRlbUhpc3RvcnlSZXF1ZXN0GiIucmVtaW50LnYxLkxpc3RJdGVtSGlzdG9yeVJlc3BvbnNlEkwKC0xpc3RQYXlvdXRzEh0ucmVtaW50LnYxLkxpc3RQYXlvdXRzUmVxdWVzdBoeLnJlbWludC52MS5MaXN0UGF5b3V0c1Jlc3BvbnNlElUKDkdldFRyYW5zYWN0aW9uEiAucmVtaW50LnYxLkdldFRyYW5zYWN0aW9uUmVxdWVzdBohLnJlbWludC52MS5HZXRUcmFuc2FjdGlvblJlc3BvbnNlElEKDFN0cmVhbUV2ZW50cxIeLnJlbWludC52MS5TdHJlYW1FdmVudHNSZXF1ZXN0Gh8ucmVtaW50LnYxLlN0cmVhbUV2ZW50c1Jlc3BvbnNlMAFCMVovZ2l0aHViLmNvbS9yZW1pbnQvcmVtaW50L2FwaS9yZW1pbnQvdjE7cmVtaW50djFiBnByb3RvMw", [file_remint_v1_ledger]);
+  fileDesc("ChpyZW1pbnQvdjEvc3RvcmVmcm9udC5wcm90bxIJcmVtaW50LnYxIiUKBFBhZ2USDgoGY3Vyc29yGAEgASgJEg0KBWxpbWl0GAIgASgNIicKD0FuY2VzdHJ5UmVxdWVzdBIUCgxrbm93bl9oZWlnaHQYASABKAQiNAoIQW5jZXN0cnkSDgoGYW5jaG9yGAEgASgMEhgKEGFjdGl2YXRpb25fcHJvb2YYAiABKAwikgEKB0l0ZW1Sb3cSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQSDQoFb3duZXIYAyABKAQSEgoFcHJpY2UYBCABKARIAIgBARINCgVwcm9vZhgFIAEoDBIYChByZWZlcmVuY2VfcHJvb2ZzGDwgAygMEhMKC2VuZF90aW1lX21zGD0gASgEQggKBl9wcmljZSLAAQoQTGlzdEl0ZW1zUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZRITCgt3aXRoX3Byb29mcxgDIAEoCBIZChF3aXRoX2NvbXBsZXRlbmVzcxgyIAEoCBITCgZoZWlnaHQYMyABKARIAIgBARIsCghhbmNlc3RyeRhGIAEoCzIaLnJlbWludC52MS5BbmNlc3RyeVJlcXVlc3RCCQoHX2hlaWdodCLIAQoRTGlzdEl0ZW1zUmVzcG9uc2USIQoFaXRlbXMYASADKAsyEi5yZW1pbnQudjEuSXRlbVJvdxITCgtuZXh0X2N1cnNvchgCIAEoCRIOCgZoZWlnaHQYAyABKAQSFgoOaW5kZXhlZF9oZWlnaHQYBCABKAQSFgoOY291bnRlcnNfcHJvb2YYMiABKAwSFAoMc3RhdHVzX3Byb29mGDMgASgMEiUKCGFuY2VzdHJ5GEYgASgLMhMucmVtaW50LnYxLkFuY2VzdHJ5IlcKE0xpc3RMaXN0aW5nc1JlcXVlc3QSDAoEZHJvcBgBIAEoBBIdCgRwYWdlGAIgASgLMg8ucmVtaW50LnYxLlBhZ2USEwoLd2l0aF9wcm9vZnMYAyABKAgioAEKFExpc3RMaXN0aW5nc1Jlc3BvbnNlEiEKBWl0ZW1zGAEgAygLMhIucmVtaW50LnYxLkl0ZW1Sb3cSEwoLbmV4dF9jdXJzb3IYAiABKAkSDgoGaGVpZ2h0GAMgASgEEhYKDmluZGV4ZWRfaGVpZ2h0GAQgASgEEigKDHNraXBwZWRfaXRlbRg8IAEoCzISLnJlbWludC52MS5JdGVtUm93IjEKEExpc3REcm9wc1JlcXVlc3QSHQoEcGFnZRgBIAEoCzIPLnJlbWludC52MS5QYWdlIk8KEUxpc3REcm9wc1Jlc3BvbnNlEg0KBWRyb3BzGAEgAygEEhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEIoQDCgVFdmVudBIOCgZjdXJzb3IYASABKAkSFgoOdHJhbnNhY3Rpb25faWQYAiABKAwSEwoLdHJhbnNhY3Rpb24YAyABKAwSDwoHYWNjb3VudBgEIAEoBBINCgVub25jZRgFIAEoBBIUCgdzcG9uc29yGBQgASgESACIAQESJwoJb3BlcmF0aW9uGAYgASgLMhQucmVtaW50LnYxLk9wZXJhdGlvbhIpCgdvdXRjb21lGAcgASgLMhgucmVtaW50LnYxLlNlYWxlZE91dGNvbWUSDwoHdGltZV9tcxgIIAEoBBIdCgRzYWxlGAkgASgLMg8ucmVtaW50LnYxLlNhbGUSIQoGZXNjcm93GB4gASgLMhEucmVtaW50LnYxLkVzY3JvdxIVCg1hbW91bnRzX3Byb29mGB8gASgMEhAKA2ZlZRggIAEoBEgBiAEBEiQKCm9wZXJhdGlvbnMYKCADKAsyEC5yZW1pbnQudjEuRXZlbnRCCgoIX3Nwb25zb3JCBgoEX2ZlZSLlBQoJT3BlcmF0aW9uEgoKAm9wGAEgASgJEg8KAnRvGAIgASgESACIAQESEwoGYW1vdW50GAMgASgESAGIAQESEQoEZHJvcBgEIAEoBEgCiAEBEhMKBnNlcmlhbBgFIAEoBEgDiAEBEhIKBXByaWNlGAYgASgESASIAQESFgoJbWF4X3ByaWNlGAcgASgESAWIAQESEwoGc3VwcGx5GAggASgESAaIAQESEgoFbGltaXQYCSABKARIB4gBARIYCgtyb3lhbHR5X2JwcxgKIAEoBEgIiAEBEhoKDXN0YXJ0X3RpbWVfbXMYCyABKARICYgBARISCgpwdWJsaWNfa2V5GAwgASgMEgsKA2tleRgUIAEoDBIVCghkZWxheV9tcxgVIAEoBEgKiAEBEhAKCG1ldGFkYXRhGA0gASgMEhQKB2NyZWF0b3IYDiABKARIC4gBARIVCghjb3NpZ25lchgeIAEoBEgMiAEBEhgKC2VuZF90aW1lX21zGB8gASgESA2IAQESEgoFZW50cnkYICABKARIDogBARIMCgRzZWFsGCEgASgMEhEKCXJlZmVyZW5jZRgiIAEoCRIYCgtwZXJtaXNzaW9ucxgoIAEoBEgPiAEBEhgKC2RhaWx5X2xpbWl0GCkgASgESBCIAQESFgoJdGhyZXNob2xkGCogASgESBGIAQFCBQoDX3RvQgkKB19hbW91bnRCBwoFX2Ryb3BCCQoHX3NlcmlhbEIICgZfcHJpY2VCDAoKX21heF9wcmljZUIJCgdfc3VwcGx5QggKBl9saW1pdEIOCgxfcm95YWx0eV9icHNCEAoOX3N0YXJ0X3RpbWVfbXNCCwoJX2RlbGF5X21zQgoKCF9jcmVhdG9yQgsKCV9jb3NpZ25lckIOCgxfZW5kX3RpbWVfbXNCCAoGX2VudHJ5Qg4KDF9wZXJtaXNzaW9uc0IOCgxfZGFpbHlfbGltaXRCDAoKX3RocmVzaG9sZCKEAQoEU2FsZRIOCgZzZWxsZXIYASABKAQSDQoFcHJpY2UYAiABKAQSDQoFYnV5ZXIYAyABKAQSDwoHY3JlYXRvchgEIAEoBBIPCgdyb3lhbHR5GAUgASgEEhMKC21hcmtldHBsYWNlGAYgASgEEhcKD21hcmtldHBsYWNlX2ZlZRgHIAEoBCIpCgZFc2Nyb3cSDwoHYWNjb3VudBgBIAEoBBIOCgZhbW91bnQYAiABKAQiRAoWTGlzdEtleUFjY291bnRzUmVxdWVzdBILCgNrZXkYASABKAwSHQoEcGFnZRgCIAEoCzIPLnJlbWludC52MS5QYWdlIlgKF0xpc3RLZXlBY2NvdW50c1Jlc3BvbnNlEhAKCGFjY291bnRzGAEgAygEEhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEItgBChdMaXN0VHJhbnNhY3Rpb25zUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZRIVCg13aXRoX3JlY2VpcHRzGAMgASgIEhUKDXdpdGhfZWFybmluZ3MYBCABKAgSFgoOd2l0aF9zcG9uc29yZWQYBSABKAgSGQoRd2l0aF9jb21wbGV0ZW5lc3MYMiABKAgSLAoIYW5jZXN0cnkYRiABKAsyGi5yZW1pbnQudjEuQW5jZXN0cnlSZXF1ZXN0Ir8BChhMaXN0VHJhbnNhY3Rpb25zUmVzcG9uc2USIAoGZXZlbnRzGAEgAygLMhAucmVtaW50LnYxLkV2ZW50EhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEEi0KDGNvbXBsZXRlbmVzcxgyIAEoCzIXLnJlbWludC52MS5IaXN0b3J5UHJvb2YSJQoIYW5jZXN0cnkYRiABKAsyEy5yZW1pbnQudjEuQW5jZXN0cnkiXgoMSGlzdG9yeVByb29mEg0KBXVwcGVyGAEgASgMEg0KBWxvd2VyGAIgASgMEg4KBm9yaWdpbhgDIAEoDBIOCgZzdGF0dXMYBCABKAwSEAoIcHJvZ3Jlc3MYBSABKAwitQEKFkxpc3RJdGVtSGlzdG9yeVJlcXVlc3QSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQSHQoEcGFnZRgDIAEoCzIPLnJlbWludC52MS5QYWdlEhUKDXdpdGhfcmVjZWlwdHMYBCABKAgSGQoRd2l0aF9jb21wbGV0ZW5lc3MYMiABKAgSLAoIYW5jZXN0cnkYRiABKAsyGi5yZW1pbnQudjEuQW5jZXN0cnlSZXF1ZXN0Ir4BChdMaXN0SXRlbUhpc3RvcnlSZXNwb25zZRIgCgZldmVudHMYASADKAsyEC5yZW1pbnQudjEuRXZlbnQSEwoLbmV4dF9jdXJzb3IYAiABKAkSFgoOaW5kZXhlZF9oZWlnaHQYAyABKAQSLQoMY29tcGxldGVuZXNzGDIgASgLMhcucmVtaW50LnYxLkhpc3RvcnlQcm9vZhIlCghhbmNlc3RyeRhGIAEoCzITLnJlbWludC52MS5BbmNlc3RyeSJyChJMaXN0UGF5b3V0c1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIdCgRwYWdlGAIgASgLMg8ucmVtaW50LnYxLlBhZ2USLAoIYW5jZXN0cnkYRiABKAsyGi5yZW1pbnQudjEuQW5jZXN0cnlSZXF1ZXN0Io0BChNMaXN0UGF5b3V0c1Jlc3BvbnNlEiIKB3BheW91dHMYASADKAsyES5yZW1pbnQudjEuUGF5b3V0EhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEEiUKCGFuY2VzdHJ5GEYgASgLMhMucmVtaW50LnYxLkFuY2VzdHJ5InMKBlBheW91dBINCgVlcG9jaBgBIAEoBBIOCgZoZWlnaHQYAiABKAQSDwoHdGltZV9tcxgDIAEoBBIOCgZhbW91bnQYBCABKAQSEgoKcG9vbF9wcm9vZhgFIAEoDBIVCg1hY2NvdW50X3Byb29mGAYgASgMIi8KFUdldFRyYW5zYWN0aW9uUmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoDCI5ChZHZXRUcmFuc2FjdGlvblJlc3BvbnNlEh8KBWV2ZW50GAEgASgLMhAucmVtaW50LnYxLkV2ZW50ItcBChNTdHJlYW1FdmVudHNSZXF1ZXN0Eg4KBmN1cnNvchgBIAEoCRIUCgdhY2NvdW50GAIgASgESACIAQESEQoEZHJvcBgDIAEoBEgBiAEBEhUKDXdpdGhfcmVjZWlwdHMYBCABKAgSFQoNd2l0aF9lYXJuaW5ncxgFIAEoCBIWCg53aXRoX3Nwb25zb3JlZBgGIAEoCBIsCghhbmNlc3RyeRhGIAEoCzIaLnJlbWludC52MS5BbmNlc3RyeVJlcXVlc3RCCgoIX2FjY291bnRCBwoFX2Ryb3AilgEKFFN0cmVhbUV2ZW50c1Jlc3BvbnNlEiAKBmV2ZW50cxgBIAMoCzIQLnJlbWludC52MS5FdmVudBIOCgZjdXJzb3IYAiABKAkSJQoIcHJvZ3Jlc3MYAyABKAsyEy5yZW1pbnQudjEuUHJvZ3Jlc3MSJQoIYW5jZXN0cnkYRiABKAsyEy5yZW1pbnQudjEuQW5jZXN0cnky/QUKEVN0b3JlZnJvbnRTZXJ2aWNlEkYKCUxpc3RJdGVtcxIbLnJlbWludC52MS5MaXN0SXRlbXNSZXF1ZXN0GhwucmVtaW50LnYxLkxpc3RJdGVtc1Jlc3BvbnNlEk8KDExpc3RMaXN0aW5ncxIeLnJlbWludC52MS5MaXN0TGlzdGluZ3NSZXF1ZXN0Gh8ucmVtaW50LnYxLkxpc3RMaXN0aW5nc1Jlc3BvbnNlEkYKCUxpc3REcm9wcxIbLnJlbWludC52MS5MaXN0RHJvcHNSZXF1ZXN0GhwucmVtaW50LnYxLkxpc3REcm9wc1Jlc3BvbnNlElgKD0xpc3RLZXlBY2NvdW50cxIhLnJlbWludC52MS5MaXN0S2V5QWNjb3VudHNSZXF1ZXN0GiIucmVtaW50LnYxLkxpc3RLZXlBY2NvdW50c1Jlc3BvbnNlElsKEExpc3RUcmFuc2FjdGlvbnMSIi5yZW1pbnQudjEuTGlzdFRyYW5zYWN0aW9uc1JlcXVlc3QaIy5yZW1pbnQudjEuTGlzdFRyYW5zYWN0aW9uc1Jlc3BvbnNlElgKD0xpc3RJdGVtSGlzdG9yeRIhLnJlbWludC52MS5MaXN0SXRlbUhpc3RvcnlSZXF1ZXN0GiIucmVtaW50LnYxLkxpc3RJdGVtSGlzdG9yeVJlc3BvbnNlEkwKC0xpc3RQYXlvdXRzEh0ucmVtaW50LnYxLkxpc3RQYXlvdXRzUmVxdWVzdBoeLnJlbWludC52MS5MaXN0UGF5b3V0c1Jlc3BvbnNlElUKDkdldFRyYW5zYWN0aW9uEiAucmVtaW50LnYxLkdldFRyYW5zYWN0aW9uUmVxdWVzdBohLnJlbWludC52MS5HZXRUcmFuc2FjdGlvblJlc3BvbnNlElEKDFN0cmVhbUV2ZW50cxIeLnJlbWludC52MS5TdHJlYW1FdmVudHNSZXF1ZXN0Gh8ucmVtaW50LnYxLlN0cmVhbUV2ZW50c1Jlc3BvbnNlMAFCMVovZ2l0aHViLmNvbS9yZW1pbnQvcmVtaW50L2FwaS9yZW1pbnQvdjE7cmVtaW50djFiBnByb3RvMw", [file_remint_v1_ledger]);
 
 /**
  * Page selects part of a list. A page may be short or empty before the end of the list: only an
@@ -42,6 +42,58 @@ export type Page = Message<"remint.v1.Page"> & {
  */
 export const PageSchema: GenMessage<Page> = /*@__PURE__*/
   messageDesc(file_remint_v1_storefront, 0);
+
+/**
+ * AncestryRequest asks for a response with an Ancestry. Without it, each proof has its own seal.
+ *
+ * @generated from message remint.v1.AncestryRequest
+ */
+export type AncestryRequest = Message<"remint.v1.AncestryRequest"> & {
+  /**
+   * The height of a seal that the client has verified, or 0. The Ancestry proves that height too, unless
+   * the gateway has not sealed it.
+   *
+   * @generated from field: uint64 known_height = 1;
+   */
+  knownHeight: bigint;
+};
+
+/**
+ * Describes the message remint.v1.AncestryRequest.
+ * Use `create(AncestryRequestSchema)` to create a new message.
+ */
+export const AncestryRequestSchema: GenMessage<AncestryRequest> = /*@__PURE__*/
+  messageDesc(file_remint_v1_storefront, 1);
+
+/**
+ * Ancestry proves with one signature that the proofs of a response belong to one chain. Each of them
+ * has only its height in place of its seal, except at height 0 and before rules version 6.
+ *
+ * @generated from message remint.v1.Ancestry
+ */
+export type Ancestry = Message<"remint.v1.Ancestry"> & {
+  /**
+   * The gateway's latest seal, and the ancestry proof of the other heights.
+   *
+   * @generated from field: bytes anchor = 1;
+   */
+  anchor: Uint8Array;
+
+  /**
+   * If anchor omits a height from before rules version 6: the value proof, in the state of its seal, of the
+   * first height that executed a transaction under those rules.
+   *
+   * @generated from field: bytes activation_proof = 2;
+   */
+  activationProof: Uint8Array;
+};
+
+/**
+ * Describes the message remint.v1.Ancestry.
+ * Use `create(AncestrySchema)` to create a new message.
+ */
+export const AncestrySchema: GenMessage<Ancestry> = /*@__PURE__*/
+  messageDesc(file_remint_v1_storefront, 2);
 
 /**
  * @generated from message remint.v1.ItemRow
@@ -96,7 +148,7 @@ export type ItemRow = Message<"remint.v1.ItemRow"> & {
  * Use `create(ItemRowSchema)` to create a new message.
  */
 export const ItemRowSchema: GenMessage<ItemRow> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 1);
+  messageDesc(file_remint_v1_storefront, 3);
 
 /**
  * @generated from message remint.v1.ListItemsRequest
@@ -130,6 +182,11 @@ export type ListItemsRequest = Message<"remint.v1.ListItemsRequest"> & {
    * @generated from field: optional uint64 height = 51;
    */
   height?: bigint | undefined;
+
+  /**
+   * @generated from field: remint.v1.AncestryRequest ancestry = 70;
+   */
+  ancestry?: AncestryRequest | undefined;
 };
 
 /**
@@ -137,7 +194,7 @@ export type ListItemsRequest = Message<"remint.v1.ListItemsRequest"> & {
  * Use `create(ListItemsRequestSchema)` to create a new message.
  */
 export const ListItemsRequestSchema: GenMessage<ListItemsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 2);
+  messageDesc(file_remint_v1_storefront, 4);
 
 /**
  * @generated from message remint.v1.ListItemsResponse
@@ -179,6 +236,11 @@ export type ListItemsResponse = Message<"remint.v1.ListItemsResponse"> & {
    * @generated from field: bytes status_proof = 51;
    */
   statusProof: Uint8Array;
+
+  /**
+   * @generated from field: remint.v1.Ancestry ancestry = 70;
+   */
+  ancestry?: Ancestry | undefined;
 };
 
 /**
@@ -186,7 +248,7 @@ export type ListItemsResponse = Message<"remint.v1.ListItemsResponse"> & {
  * Use `create(ListItemsResponseSchema)` to create a new message.
  */
 export const ListItemsResponseSchema: GenMessage<ListItemsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 3);
+  messageDesc(file_remint_v1_storefront, 5);
 
 /**
  * @generated from message remint.v1.ListListingsRequest
@@ -213,7 +275,7 @@ export type ListListingsRequest = Message<"remint.v1.ListListingsRequest"> & {
  * Use `create(ListListingsRequestSchema)` to create a new message.
  */
 export const ListListingsRequestSchema: GenMessage<ListListingsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 4);
+  messageDesc(file_remint_v1_storefront, 6);
 
 /**
  * @generated from message remint.v1.ListListingsResponse
@@ -257,7 +319,7 @@ export type ListListingsResponse = Message<"remint.v1.ListListingsResponse"> & {
  * Use `create(ListListingsResponseSchema)` to create a new message.
  */
 export const ListListingsResponseSchema: GenMessage<ListListingsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 5);
+  messageDesc(file_remint_v1_storefront, 7);
 
 /**
  * @generated from message remint.v1.ListDropsRequest
@@ -274,7 +336,7 @@ export type ListDropsRequest = Message<"remint.v1.ListDropsRequest"> & {
  * Use `create(ListDropsRequestSchema)` to create a new message.
  */
 export const ListDropsRequestSchema: GenMessage<ListDropsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 6);
+  messageDesc(file_remint_v1_storefront, 8);
 
 /**
  * @generated from message remint.v1.ListDropsResponse
@@ -301,7 +363,7 @@ export type ListDropsResponse = Message<"remint.v1.ListDropsResponse"> & {
  * Use `create(ListDropsResponseSchema)` to create a new message.
  */
 export const ListDropsResponseSchema: GenMessage<ListDropsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 7);
+  messageDesc(file_remint_v1_storefront, 9);
 
 /**
  * Event is an executed (ok or failed) transaction. The receipt in outcome proves every field
@@ -410,7 +472,7 @@ export type Event = Message<"remint.v1.Event"> & {
  * Use `create(EventSchema)` to create a new message.
  */
 export const EventSchema: GenMessage<Event> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 8);
+  messageDesc(file_remint_v1_storefront, 10);
 
 /**
  * Operation has the fields that its op uses, and no others.
@@ -552,7 +614,7 @@ export type Operation = Message<"remint.v1.Operation"> & {
  * Use `create(OperationSchema)` to create a new message.
  */
 export const OperationSchema: GenMessage<Operation> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 9);
+  messageDesc(file_remint_v1_storefront, 11);
 
 /**
  * The seller gets the price less the royalty and the marketplace fee. In a first sale, it is the creator.
@@ -604,7 +666,7 @@ export type Sale = Message<"remint.v1.Sale"> & {
  * Use `create(SaleSchema)` to create a new message.
  */
 export const SaleSchema: GenMessage<Sale> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 10);
+  messageDesc(file_remint_v1_storefront, 12);
 
 /**
  * Escrow is the amount that an entry took from an account, or that a refund returned to it.
@@ -628,7 +690,7 @@ export type Escrow = Message<"remint.v1.Escrow"> & {
  * Use `create(EscrowSchema)` to create a new message.
  */
 export const EscrowSchema: GenMessage<Escrow> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 11);
+  messageDesc(file_remint_v1_storefront, 13);
 
 /**
  * A transaction involves its sender and, if it is ok, its recipient, the seller of its item, the
@@ -655,7 +717,7 @@ export type ListKeyAccountsRequest = Message<"remint.v1.ListKeyAccountsRequest">
  * Use `create(ListKeyAccountsRequestSchema)` to create a new message.
  */
 export const ListKeyAccountsRequestSchema: GenMessage<ListKeyAccountsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 12);
+  messageDesc(file_remint_v1_storefront, 14);
 
 /**
  * @generated from message remint.v1.ListKeyAccountsResponse
@@ -682,7 +744,7 @@ export type ListKeyAccountsResponse = Message<"remint.v1.ListKeyAccountsResponse
  * Use `create(ListKeyAccountsResponseSchema)` to create a new message.
  */
 export const ListKeyAccountsResponseSchema: GenMessage<ListKeyAccountsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 13);
+  messageDesc(file_remint_v1_storefront, 15);
 
 /**
  * @generated from message remint.v1.ListTransactionsRequest
@@ -723,6 +785,11 @@ export type ListTransactionsRequest = Message<"remint.v1.ListTransactionsRequest
    * @generated from field: bool with_completeness = 50;
    */
   withCompleteness: boolean;
+
+  /**
+   * @generated from field: remint.v1.AncestryRequest ancestry = 70;
+   */
+  ancestry?: AncestryRequest | undefined;
 };
 
 /**
@@ -730,7 +797,7 @@ export type ListTransactionsRequest = Message<"remint.v1.ListTransactionsRequest
  * Use `create(ListTransactionsRequestSchema)` to create a new message.
  */
 export const ListTransactionsRequestSchema: GenMessage<ListTransactionsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 14);
+  messageDesc(file_remint_v1_storefront, 16);
 
 /**
  * @generated from message remint.v1.ListTransactionsResponse
@@ -757,6 +824,11 @@ export type ListTransactionsResponse = Message<"remint.v1.ListTransactionsRespon
    * @generated from field: remint.v1.HistoryProof completeness = 50;
    */
   completeness?: HistoryProof | undefined;
+
+  /**
+   * @generated from field: remint.v1.Ancestry ancestry = 70;
+   */
+  ancestry?: Ancestry | undefined;
 };
 
 /**
@@ -764,7 +836,7 @@ export type ListTransactionsResponse = Message<"remint.v1.ListTransactionsRespon
  * Use `create(ListTransactionsResponseSchema)` to create a new message.
  */
 export const ListTransactionsResponseSchema: GenMessage<ListTransactionsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 15);
+  messageDesc(file_remint_v1_storefront, 17);
 
 /**
  * HistoryProof shows that a page omits no event of rules version 6 or later. Each field is a value proof.
@@ -816,7 +888,7 @@ export type HistoryProof = Message<"remint.v1.HistoryProof"> & {
  * Use `create(HistoryProofSchema)` to create a new message.
  */
 export const HistoryProofSchema: GenMessage<HistoryProof> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 16);
+  messageDesc(file_remint_v1_storefront, 18);
 
 /**
  * @generated from message remint.v1.ListItemHistoryRequest
@@ -848,6 +920,11 @@ export type ListItemHistoryRequest = Message<"remint.v1.ListItemHistoryRequest">
    * @generated from field: bool with_completeness = 50;
    */
   withCompleteness: boolean;
+
+  /**
+   * @generated from field: remint.v1.AncestryRequest ancestry = 70;
+   */
+  ancestry?: AncestryRequest | undefined;
 };
 
 /**
@@ -855,7 +932,7 @@ export type ListItemHistoryRequest = Message<"remint.v1.ListItemHistoryRequest">
  * Use `create(ListItemHistoryRequestSchema)` to create a new message.
  */
 export const ListItemHistoryRequestSchema: GenMessage<ListItemHistoryRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 17);
+  messageDesc(file_remint_v1_storefront, 19);
 
 /**
  * @generated from message remint.v1.ListItemHistoryResponse
@@ -882,6 +959,11 @@ export type ListItemHistoryResponse = Message<"remint.v1.ListItemHistoryResponse
    * @generated from field: remint.v1.HistoryProof completeness = 50;
    */
   completeness?: HistoryProof | undefined;
+
+  /**
+   * @generated from field: remint.v1.Ancestry ancestry = 70;
+   */
+  ancestry?: Ancestry | undefined;
 };
 
 /**
@@ -889,7 +971,7 @@ export type ListItemHistoryResponse = Message<"remint.v1.ListItemHistoryResponse
  * Use `create(ListItemHistoryResponseSchema)` to create a new message.
  */
 export const ListItemHistoryResponseSchema: GenMessage<ListItemHistoryResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 18);
+  messageDesc(file_remint_v1_storefront, 20);
 
 /**
  * @generated from message remint.v1.ListPayoutsRequest
@@ -904,6 +986,11 @@ export type ListPayoutsRequest = Message<"remint.v1.ListPayoutsRequest"> & {
    * @generated from field: remint.v1.Page page = 2;
    */
   page?: Page | undefined;
+
+  /**
+   * @generated from field: remint.v1.AncestryRequest ancestry = 70;
+   */
+  ancestry?: AncestryRequest | undefined;
 };
 
 /**
@@ -911,7 +998,7 @@ export type ListPayoutsRequest = Message<"remint.v1.ListPayoutsRequest"> & {
  * Use `create(ListPayoutsRequestSchema)` to create a new message.
  */
 export const ListPayoutsRequestSchema: GenMessage<ListPayoutsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 19);
+  messageDesc(file_remint_v1_storefront, 21);
 
 /**
  * @generated from message remint.v1.ListPayoutsResponse
@@ -933,6 +1020,11 @@ export type ListPayoutsResponse = Message<"remint.v1.ListPayoutsResponse"> & {
    * @generated from field: uint64 indexed_height = 3;
    */
   indexedHeight: bigint;
+
+  /**
+   * @generated from field: remint.v1.Ancestry ancestry = 70;
+   */
+  ancestry?: Ancestry | undefined;
 };
 
 /**
@@ -940,7 +1032,7 @@ export type ListPayoutsResponse = Message<"remint.v1.ListPayoutsResponse"> & {
  * Use `create(ListPayoutsResponseSchema)` to create a new message.
  */
 export const ListPayoutsResponseSchema: GenMessage<ListPayoutsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 20);
+  messageDesc(file_remint_v1_storefront, 22);
 
 /**
  * Payout is an account's part of one division of the fee pool. It follows from the two proofs and
@@ -989,7 +1081,7 @@ export type Payout = Message<"remint.v1.Payout"> & {
  * Use `create(PayoutSchema)` to create a new message.
  */
 export const PayoutSchema: GenMessage<Payout> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 21);
+  messageDesc(file_remint_v1_storefront, 23);
 
 /**
  * @generated from message remint.v1.GetTransactionRequest
@@ -1006,7 +1098,7 @@ export type GetTransactionRequest = Message<"remint.v1.GetTransactionRequest"> &
  * Use `create(GetTransactionRequestSchema)` to create a new message.
  */
 export const GetTransactionRequestSchema: GenMessage<GetTransactionRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 22);
+  messageDesc(file_remint_v1_storefront, 24);
 
 /**
  * @generated from message remint.v1.GetTransactionResponse
@@ -1023,7 +1115,7 @@ export type GetTransactionResponse = Message<"remint.v1.GetTransactionResponse">
  * Use `create(GetTransactionResponseSchema)` to create a new message.
  */
 export const GetTransactionResponseSchema: GenMessage<GetTransactionResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 23);
+  messageDesc(file_remint_v1_storefront, 25);
 
 /**
  * @generated from message remint.v1.StreamEventsRequest
@@ -1067,6 +1159,13 @@ export type StreamEventsRequest = Message<"remint.v1.StreamEventsRequest"> & {
    * @generated from field: bool with_sponsored = 6;
    */
   withSponsored: boolean;
+
+  /**
+   * Allows responses with an Ancestry, which the gateway sends while the stream catches up. It ignores known_height.
+   *
+   * @generated from field: remint.v1.AncestryRequest ancestry = 70;
+   */
+  ancestry?: AncestryRequest | undefined;
 };
 
 /**
@@ -1074,7 +1173,7 @@ export type StreamEventsRequest = Message<"remint.v1.StreamEventsRequest"> & {
  * Use `create(StreamEventsRequestSchema)` to create a new message.
  */
 export const StreamEventsRequestSchema: GenMessage<StreamEventsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 24);
+  messageDesc(file_remint_v1_storefront, 26);
 
 /**
  * The first response is sent at once, and later ones at least once a second, also without events.
@@ -1098,6 +1197,11 @@ export type StreamEventsResponse = Message<"remint.v1.StreamEventsResponse"> & {
    * @generated from field: remint.v1.Progress progress = 3;
    */
   progress?: Progress | undefined;
+
+  /**
+   * @generated from field: remint.v1.Ancestry ancestry = 70;
+   */
+  ancestry?: Ancestry | undefined;
 };
 
 /**
@@ -1105,7 +1209,7 @@ export type StreamEventsResponse = Message<"remint.v1.StreamEventsResponse"> & {
  * Use `create(StreamEventsResponseSchema)` to create a new message.
  */
 export const StreamEventsResponseSchema: GenMessage<StreamEventsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 25);
+  messageDesc(file_remint_v1_storefront, 27);
 
 /**
  * StorefrontService answers from a gateway's indexes. Each row can be proven. Histories and the items of an

@@ -1,0 +1,85 @@
+// Verifies with one signature that the proofs of a response belong to one chain, like client/ancestry.go.
+import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import { InvalidProofError } from "../errors.js";
+import type { Ancestry, Event, HistoryProof, ItemRow } from "../generated/remint/v1/storefront_pb.js";
+import { COUNTER_RULES } from "../protocol/counters.js";
+import { makeKey } from "../protocol/query.js";
+import { readSeal } from "../protocol/seal.js";
+import { ACTIVATION_TABLE } from "../protocol/state.js";
+import { openValueProof } from "../protocol/value.js";
+import { FORMAT_VERSION, Reader } from "../protocol/wire.js";
+import type { Session } from "./session.js";
+import { yieldIfBusy } from "./timing.js";
+
+/** Precedes a height in place of a seal. */
+const REFERENCE_MARKER = 0;
+/** Bounds the memory of the proofs of one response. An honest one has about 2 kB for each. */
+const MAX_RESTORED_BYTES = 64 << 20;
+
+export interface AnchoredResponse {
+  ancestry?: Ancestry | undefined;
+  events?: Event[];
+  completeness?: HistoryProof | undefined;
+  items?: ItemRow[];
+  countersProof?: Uint8Array;
+  statusProof?: Uint8Array;
+}
+
+type Restore = (proof: Uint8Array) => Uint8Array;
+
+function restoreEvent(event: Event, restore: Restore): void {
+  if (event.outcome) event.outcome.receipt = restore(event.outcome.receipt);
+  event.amountsProof = restore(event.amountsProof);
+  for (const step of event.operations) restoreEvent(step, restore);
+}
+
+/** Replaces each receipt and value proof of response by the result of restore. */
+async function replaceProofs(response: AnchoredResponse, restore: Restore): Promise<void> {
+  const { completeness, events = [], items = [] } = response;
+  for (const name of ["upper", "lower", "origin", "status", "progress"] as const)
+    if (completeness) completeness[name] = restore(completeness[name]);
+  for (const name of ["countersProof", "statusProof"] as const) response[name] &&= restore(response[name]);
+  for (const event of events) {
+    await yieldIfBusy();
+    restoreEvent(event, restore);
+  }
+  for (const row of items) {
+    await yieldIfBusy();
+    [row.proof, row.referenceProofs] = [restore(row.proof), row.referenceProofs.map(restore)];
+  }
+}
+
+/**
+ * Checks that all proofs of response and knownHeight are of one chain, and gives each proof a seal with which it can be
+ * verified alone. Only a proof from before rules version 6 may bring its own seal.
+ */
+export async function restoreSeals(session: Session, response: AnchoredResponse, knownHeight: bigint): Promise<void> {
+  const { anchor = new Uint8Array(), activationProof = new Uint8Array() } = response.ancestry ?? {};
+  const chain = session.verifier.verifyAnchor(anchor);
+  session.freshness.checkHeight(chain.height, knownHeight);
+  // firstHeight is the lowest height that chain must prove.
+  let [firstHeight, byteCount] = [1n, 0];
+  const readProof = (reader: Reader) => {
+    reader.readVersion();
+    if (reader.readMarker(REFERENCE_MARKER))
+      return concatBytes(Uint8Array.of(FORMAT_VERSION), chain.extractSeal(reader.readVarint()), reader.readRemainder());
+    const { height } = readSeal(reader);
+    if (height >= firstHeight)
+      throw new InvalidProofError(`a proof of height ${height} has its own seal, expected one in the ancestry`);
+    reader.readRemainder();
+    return reader.getConsumedBytes();
+  };
+  const restore: Restore = (proof) => {
+    const restored = proof.length > 0 ? Reader.decodeAll("proof", proof, readProof) : proof;
+    if ((byteCount += restored.length) <= MAX_RESTORED_BYTES) return restored;
+    throw new InvalidProofError(`the proofs of the response have over ${MAX_RESTORED_BYTES} bytes with their seals`);
+  };
+  if (activationProof.length > 0 && session.verifier.genesis.rulesVersion < COUNTER_RULES) {
+    const { value, seal } = openValueProof(restore(activationProof), makeKey(ACTIVATION_TABLE, 0n, 0), chain.height);
+    session.verifier.verifySeal(hexToBytes(seal.encoding));
+    const readHeight = (reader: Reader) => (reader.hasInput() ? reader.readBigEndian() : chain.height + 1n);
+    firstHeight = Reader.decodeAll("activation height", value, readHeight);
+  }
+  if (knownHeight >= firstHeight) chain.extractSeal(knownHeight);
+  await replaceProofs(response, restore);
+}
