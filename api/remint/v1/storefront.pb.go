@@ -128,7 +128,7 @@ func (x *AncestryRequest) GetKnownHeight() uint64 {
 // has only its height in place of its seal, except at height 0 and before rules version 6.
 type Ancestry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The gateway's latest seal, and the ancestry proof of the other heights.
+	// A seal, and the ancestry proof of the other heights. It is that of known_height if that suffices, or else the latest.
 	Anchor []byte `protobuf:"bytes,1,opt,name=anchor,proto3" json:"anchor,omitempty"`
 	// If anchor omits a height from before rules version 6: the value proof, in the state of its seal, of the
 	// first height that executed a transaction under those rules.

@@ -58,10 +58,11 @@ func (s *service) StreamEvents(ctx context.Context, request *connect.Request[rem
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	isBatched := request.Msg.Ancestry != nil && request.Msg.WithReceipts
+	anchorHeight := s.backend.GetSealedHeight() // The responses up to it share one seal.
 	sender := startEventSender(cursor, cancel, func(events []*remintv1.Event, cursor protocol.Location) error {
 		response := &remintv1.StreamEventsResponse{Events: events, Cursor: cursor.FormatCursor()}
 		if isBatched && len(events) > 0 && events[0].Outcome.Height != events[len(events)-1].Outcome.Height {
-			_ = s.backend.AnchorResponse(response, 0) // After an error, the events keep their seals.
+			_ = s.backend.AnchorResponse(response, anchorHeight) // After an error, the events keep their seals.
 		}
 		response.Progress = s.backend.GetProgress()
 		return stream.Send(response)

@@ -10,26 +10,58 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
-// AnchorResponse replaces the seals of response by an Ancestry with the local seal, which also proves knownHeight. After an
-// error, response is unchanged.
+// AnchorResponse replaces the seals of response by an Ancestry, which also proves knownHeight. After an error, response is unchanged.
 func (b Backend) AnchorResponse(response remintv1.AnchoredResponse, knownHeight uint64) error {
+	field, proofs := response.ListFields()
+	ancestry, err := b.anchorAtKnownHeight(proofs, knownHeight)
+	if ancestry == nil || err != nil {
+		ancestry, err = b.anchorAtLocalSeal(proofs, knownHeight)
+	}
+	*field = ancestry
+	return err
+}
+
+// anchorAtKnownHeight returns nil unless the seal of knownHeight, which costs the client no signature check, can prove all proofs.
+func (b Backend) anchorAtKnownHeight(proofs []*[]byte, knownHeight uint64) (*remintv1.Ancestry, error) {
+	firstHeight := b.GetCommittee().GetFirstAccumulatedHeight()
+	if knownHeight < firstHeight || knownHeight >= b.GetSealedHeight() {
+		return nil, nil
+	}
+	for _, proof := range proofs {
+		var seal protocol.Seal
+		if _, err := protocol.CutSeal(*proof, &seal); err != nil || seal.Header.Height < firstHeight || seal.Header.Height > knownHeight {
+			return nil, err
+		}
+	}
+	head, err := b.GetHead(knownHeight)
+	if err != nil {
+		return nil, err
+	}
+	anchor, _, err := protocol.AnchorProofs(head.Record.GetSeal(), proofs, 0, b.service.gateway.replica.ProveAncestors)
+	if err != nil {
+		return nil, err
+	}
+	return &remintv1.Ancestry{Anchor: wire.Encode(anchor)}, nil
+}
+
+func (b Backend) anchorAtLocalSeal(proofs []*[]byte, knownHeight uint64) (*remintv1.Ancestry, error) {
 	ledger, keys := b.service.gateway.replica, []state.Key{contract.MakeActivationKey()}
 	var activation protocol.ValueProof
 	err := ledger.ReadSealed(keys, func(trie *state.Trie, seal *protocol.Seal) {
 		activation = protocol.ValueProof{Seal: *seal, StateProof: trie.Prove(keys)}
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	field, proofs := response.ListFields()
 	activationProof := wire.Encode(&activation)
 	anchor, hasOlderHeights, err := protocol.AnchorProofs(activation.Seal, append(proofs, &activationProof), knownHeight, ledger.ProveAncestors)
 	if err != nil {
 		// After a snapshot, the node traces the result headers that it lacks.
-		return fmt.Errorf("%w: %v", ErrNotReady, err) //nolint:errorlint // The cause must not choose the code.
+		return nil, fmt.Errorf("%w: %s", ErrNotReady, err.Error())
 	}
-	if *field = (&remintv1.Ancestry{Anchor: wire.Encode(anchor)}); hasOlderHeights {
-		(*field).ActivationProof = activationProof
+	ancestry := &remintv1.Ancestry{Anchor: wire.Encode(anchor)}
+	if hasOlderHeights {
+		ancestry.ActivationProof = activationProof
 	}
-	return nil
+	return ancestry, nil
 }

@@ -1,4 +1,4 @@
-import { bls12_381 } from "@noble/curves/bls12-381.js";
+import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { ForkError, InvalidProofError } from "../errors.js";
 import { ANCHOR_MARKER, ProvenChain, SIGNATURE_BYTES } from "./ancestry.js";
@@ -6,9 +6,9 @@ import type { Genesis } from "./genesis.js";
 import { hashInDomain, makeStatement } from "./hash.js";
 import { hashRoot, verifyPath } from "./merkle.js";
 import { readResultHeader } from "./result.js";
+import { ThresholdKey } from "./threshold-key.js";
 import { encodeBigEndian, encodeVarint, FORMAT_VERSION, HASH_BYTES, Reader } from "./wire.js";
 
-const CIPHERSUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const MAX_ANCHOR_BYTES = 1 << 20;
 const EPOCH = 0n;
 const MAX_CACHED_SEALS = 4096;
@@ -36,10 +36,15 @@ function readSealParts(reader: Reader) {
     : { header, signature: reader.readFixed(SIGNATURE_BYTES), anchor: new Uint8Array() };
 }
 
+/** The bytes of each result of readSeal. Their hexadecimal form is slow for an anchored seal, and rarely needed. */
+const sealBytes = new WeakMap<Seal, Uint8Array>();
+const getBytes = (seal: Seal) => sealBytes.get(seal) ?? hexToBytes(seal.encoding);
+
 /** Reads a seal without verifying it. */
 export function readSeal(reader: Reader): Seal {
   const [{ header, signature }, encoding] = reader.captureBytes(() => readSealParts(reader));
-  return {
+  const bytes = new Uint8Array(encoding); // The caller may reuse its buffer.
+  const seal = {
     height: header.height,
     timeMs: header.timeMs,
     resultId: bytesToHex(header.id),
@@ -47,8 +52,12 @@ export function readSeal(reader: Reader): Seal {
     stateRoot: bytesToHex(header.stateRoot),
     chunksRoot: bytesToHex(header.chunksRoot),
     signature: bytesToHex(signature),
-    encoding: bytesToHex(encoding),
+    get encoding() {
+      return bytesToHex(bytes);
+    },
   };
+  sealBytes.set(seal, bytes);
+  return seal;
 }
 
 /** A verified anchor. */
@@ -96,7 +105,7 @@ function computeGenesisResultId(genesis: Genesis): string {
 export class SealVerifier {
   /** The highest verified height. */
   maxHeight = 0n;
-  private readonly key: typeof bls12_381.G2.Point.BASE;
+  private readonly key: ThresholdKey;
   private readonly genesisEntry: string;
   /** The seals of the most recently verified heights, least recent first. */
   private readonly verifiedSeals = new Map<bigint, Seal>();
@@ -108,8 +117,7 @@ export class SealVerifier {
     private readonly genesis: Genesis,
     private readonly onSeal?: (seal: Seal) => void,
   ) {
-    this.key = bls12_381.G2.Point.fromHex(genesis.sealKey);
-    if (this.key.is0()) throw new TypeError("invalid genesis file: seal_key is the point at infinity");
+    this.key = new ThresholdKey(genesis.sealKey);
     this.genesisEntry = computeGenesisResultId(genesis) + "00".repeat(SIGNATURE_BYTES);
   }
 
@@ -119,7 +127,7 @@ export class SealVerifier {
     if (seal.resultId + seal.signature === this.genesisEntry) return;
     const first = this.verifiedSeals.get(seal.height);
     // The encoding includes the signature, so a forged seal never matches a genuine one.
-    if (first?.encoding === seal.encoding) {
+    if (first && equalBytes(getBytes(first), getBytes(seal))) {
       this.retainSeal(first);
       return;
     }
@@ -161,7 +169,7 @@ export class SealVerifier {
   }
 
   private verifyAnchoredSeal(seal: Seal): void {
-    const { anchor } = Reader.decodeAll("seal", hexToBytes(seal.encoding), readSealParts);
+    const { anchor } = Reader.decodeAll("seal", getBytes(seal), readSealParts);
     const result = this.openChain(anchor).results.at(-1);
     if (!result || bytesToHex(result.id) !== seal.resultId)
       throw new InvalidProofError(`the last result of the anchor is not that of height ${seal.height}`);
@@ -196,12 +204,7 @@ export class SealVerifier {
   }
 
   private hasValidSignature(signature: Uint8Array, domain: "seal" | "time", ...subject: Uint8Array[]): boolean {
-    const scheme = bls12_381.shortSignatures;
     const statement = makeStatement(domain, hexToBytes(this.genesis.hash), encodeBigEndian(EPOCH), ...subject);
-    try {
-      return scheme.verify(signature, scheme.hash(statement, CIPHERSUITE), this.key);
-    } catch {
-      return false; // The signature is not a finite point of G1.
-    }
+    return this.key.verifySignature(signature, statement);
   }
 }

@@ -73,7 +73,7 @@ export const AncestryRequestSchema: GenMessage<AncestryRequest> = /*@__PURE__*/
  */
 export type Ancestry = Message<"remint.v1.Ancestry"> & {
   /**
-   * The gateway's latest seal, and the ancestry proof of the other heights.
+   * A seal, and the ancestry proof of the other heights. It is that of known_height if that suffices, or else the latest.
    *
    * @generated from field: bytes anchor = 1;
    */
