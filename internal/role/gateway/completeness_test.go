@@ -30,8 +30,9 @@ import (
 // tradedLedger is a gateway with the traffic of a hotMarket, and sponsored purchases.
 type tradedLedger struct {
 	*network
-	ctx    context.Context
-	server *httptest.Server
+	ctx     context.Context
+	server  *httptest.Server
+	backend gateway.Backend
 	// events is newest first. Those from firstCountedHeight on have protocol.Rules6.
 	events             []client.Event
 	firstCountedHeight uint64
@@ -98,6 +99,7 @@ func newTradedLedger(t *testing.T, genesisRules protocol.RulesVersion) *tradedLe
 	m.submitAndWait(g, m.transactions[start:]...)
 	m.runTrades(g, 4)
 	l.ctx, l.server = n.startServer(g)
+	l.backend = g.MakeBackend()
 	l.events = collectEvents(t, l.ctx, n.openClient(l.server.URL), "0", client.EventFilter{}, len(m.transactions))
 	slices.Reverse(l.events)
 	return l
@@ -260,11 +262,30 @@ func (f *forgingStorefront) ListTransactions(ctx context.Context, request *conne
 	}), err
 }
 
+// anchorAfter gives the responses of next a valid Ancestry, so that only their other proofs can reveal a forgery.
+func (l *tradedLedger) anchorAfter(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		message := request.Any().(proto.Message).ProtoReflect()
+		knownHeight := request.Any().(remintv1.AnchoredRequest).GetAncestry().GetKnownHeight()
+		message.Clear(message.Descriptor().Fields().ByName("ancestry"))
+		response, err := next(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		// A forger's responses share their events.
+		forged := response.Any().(proto.Message)
+		clone := proto.Clone(forged)
+		proto.Reset(forged)
+		proto.Merge(forged, clone)
+		return response, l.backend.AnchorResponse(forged.(remintv1.AnchoredResponse), knownHeight)
+	}
+}
+
 // openClientBehind returns a client whose StorefrontService is storefront, and whose other services are honest.
 func (l *tradedLedger) openClientBehind(t *testing.T, storefront remintv1connect.StorefrontServiceHandler) *client.Client {
 	mux := http.NewServeMux()
 	mux.Handle("/", l.server.Config.Handler)
-	mux.Handle(remintv1connect.NewStorefrontServiceHandler(storefront))
+	mux.Handle(remintv1connect.NewStorefrontServiceHandler(storefront, connect.WithInterceptors(connect.UnaryInterceptorFunc(l.anchorAfter))))
 	server := ledgertest.NewServer(mux)
 	server.Start()
 	t.Cleanup(server.Close)

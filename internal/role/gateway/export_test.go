@@ -24,3 +24,6 @@ func (g *Gateway) ExhaustCommonCredit() { g.credits.common.Add(g.credits.height,
 func (g *Gateway) CountPending() (transactionCount, signerCount int) {
 	return len(g.pending), len(g.credits.senders)
 }
+
+// MakeBackend returns a Backend without the limits of a server.
+func (g *Gateway) MakeBackend() Backend { return Backend{&service{gateway: g}} }
