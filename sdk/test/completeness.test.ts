@@ -17,7 +17,7 @@ after(() => devnet.stopNetwork());
 const client = devnet.createClient([1]);
 await submitOperation(client, CREATOR, { op: "create_drop", drop: DROP, supply: 100, price: 1, royaltyBps: 5000 });
 const purchase = { op: "buy_drop", drop: DROP, maxPrice: 1 } as const;
-await submitOperation(client, BUYER, purchase);
+const { proof: signedReceipt } = await submitOperation(client, BUYER, purchase);
 await Promise.all(Array.from({ length: PURCHASE_COUNT - 1 }, () => submitOperation(client, BUYER, purchase)));
 await submitOperation(client, BUYER, { op: "list_item", drop: DROP, serial: 0, price: 10 });
 await submitOperation(client, OTHER, { op: "buy_item", drop: DROP, serial: 0, maxPrice: 10 });
@@ -76,6 +76,16 @@ test("honest histories are complete on every page", async () => {
   }
 });
 
+test("the proofs of a page verify alone", async () => {
+  const { rows } = await client.storefront.listItemHistory(DROP, 0);
+  assert.ok(rows.some(({ receipt }) => receipt.seal.signature === ""));
+  for (const { transaction, receipt, amountsProof, sale } of rows) {
+    const verifier = new sdk.Verifier(client.genesis);
+    assert.deepEqual(verifier.verifyReceipt(transaction.id, receipt.proof), receipt);
+    if (amountsProof) assert.deepEqual(verifier.verifyAmounts(transaction, receipt, amountsProof).sale, sale);
+  }
+});
+
 test("an altered history is an error", async (context) => {
   const alterations: Record<string, (response: Omit<ListItemHistoryResponse, "$typeName">) => unknown> = {
     "no newest event": ({ events }) => events.shift(),
@@ -85,6 +95,9 @@ test("an altered history is an error", async (context) => {
     "ascending order": ({ events }) => events.reverse(),
     "an early end": (response) => Object.assign(response, { events: [], nextCursor: "" }),
     "an empty page": (response) => Object.assign(response, { events: [], nextCursor: "1" }),
+    "no ancestry": (response) => (response.ancestry = undefined),
+    "a receipt with its own seal": ({ events }) =>
+      Object.assign(events.at(-1)?.outcome ?? {}, { receipt: signedReceipt }),
     "no proof": (response) => (response.completeness = undefined),
     "an old upper proof": ({ completeness, events }) => {
       events.length = 0;

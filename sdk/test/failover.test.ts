@@ -1,7 +1,7 @@
 // Scripted gateways that replay genuine proofs from the shared vectors in misleading ways.
 import { create, toBinary, type MessageInitShape } from "@bufbuild/protobuf";
 import { Code, ConnectError, createRouterTransport, type ConnectRouter } from "@connectrpc/connect";
-import { hexToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer, type RequestListener } from "node:http";
@@ -354,14 +354,19 @@ test("a sale needs the proof of its amounts under every rules version", async (c
   await assert.rejects(client.storefront.getTransaction(purchase.id), sdk.UnavailableError);
 });
 
-test("timers run between the seals of a history page", async (context) => {
+test("timers run between the rows of a history page", async (context) => {
+  const seals = [3, 2, 1].map((height) => requireValue(vectors.seals[height]));
+  const parents = seals.slice(1).map((seal) => seal.slice(0, -2 * 48));
+  const ancestry = { anchor: hexToBytes(`${requireValue(seals[0])}0102${parents.join("")}000000`) };
+  const replaceSeal = (proof: string) =>
+    hexToBytes(seals.reduce((replaced, seal, index) => replaced.replace(seal, `000${3 - index}`), proof));
   const events = [3, 0].map((index) => {
     const { bytes, receipt } = requireValue(vectors.transactions[index]);
-    const amountsProof = findProofs("drop", 7)[0];
-    return { transaction: hexToBytes(bytes), outcome: { receipt: hexToBytes(receipt) }, amountsProof };
+    const amountsProof = replaceSeal(bytesToHex(requireValue(findProofs("drop", 7)[0])));
+    return { transaction: hexToBytes(bytes), outcome: { receipt: replaceSeal(receipt) }, amountsProof };
   });
   const client = createScriptedClient(context, [
-    (router) => router.rpc(StorefrontService.method.listItemHistory, () => ({ events, indexedHeight: 3n })),
+    (router) => router.rpc(StorefrontService.method.listItemHistory, () => ({ events, indexedHeight: 3n, ancestry })),
   ]);
   // Each receipt appears to take a second.
   let [nowMs, isTimerPending] = [performance.now(), false];

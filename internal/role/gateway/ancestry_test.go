@@ -40,7 +40,9 @@ func TestOnlyRowsFromBeforeRules6KeepTheirSeals(t *testing.T) {
 	}
 
 	// A page that the client's seal covers has that seal.
-	event := l.events[slices.IndexFunc(l.events, func(event client.Event) bool { return event.Operation.Kind == client.KindTransfer })]
+	event := l.events[slices.IndexFunc(l.events, func(event client.Event) bool {
+		return event.Operation.Kind == client.KindTransfer && event.Receipt.Height+1 < l.events[0].Receipt.Height
+	})]
 	knownHeight := event.Receipt.Height + 1
 	request := &remintv1.ListTransactionsRequest{
 		Account: event.Account, Page: &remintv1.Page{Cursor: event.Cursor, Limit: 1}, WithReceipts: true,
