@@ -49,47 +49,14 @@ func (e *UnlinkedKeyError) Error() string {
 // MakeAccountKey returns the AccountKey of an Ed25519 key.
 func MakeAccountKey(key PublicKey) AccountKey { return protocol.MakeAccountKey(key) }
 
-// OpenAccount creates an account whose only key is key, and links key to it. Receipt.Allocated is its ID. It
-// fails with account_exists if key is linked already. It and the other operations on an AccountKey need rules version 3.
-func OpenAccount(key AccountKey) Operation { return Operation{Kind: market.OpenAccount, Key: key} }
-
-// LinkKey lets FindAccount find the signing account by key, which must be the key that signs.
-func LinkKey(key AccountKey) Operation { return Operation{Kind: market.LinkKey, Key: key} }
-
-// AddKey lets key sign for the signing account, with the same authority as its other keys. key finds the account only after LinkKey.
-func AddKey(key AccountKey) Operation { return Operation{Kind: market.AddKey, Key: key} }
-
-// AddLimitedKey lets key sign alone for the signing account, within limits, or replaces the limits of key. It,
-// SetThreshold and Revoke need rules version 4.
+// AddLimitedKey lets key sign alone for the signing account, within limits, or replaces the limits of key. It needs
+// rules version 4.
 func AddLimitedKey(key AccountKey, limits KeyLimits) Operation { return limits.MakeOperation(key) }
-
-// SetThreshold makes the signing account require keyCount of its unlimited keys, which then sign with SignAtomic or
-// a Draft. Sign it with the first of AccountKeys.Keys.
-func SetThreshold(keyCount uint64) Operation {
-	return Operation{Kind: market.SetThreshold, Threshold: keyCount}
-}
-
-// Revoke only consumes its nonce. With SignOptions.Nonce, it invalidates every unsent transaction that has that nonce.
-func Revoke() Operation { return Operation{Kind: market.Revoke} }
-
-// RemoveKey removes the recovery key as SetRecovery replaces it, or any key but the one that signs.
-func RemoveKey(key AccountKey) Operation { return Operation{Kind: market.RemoveKey, Key: key} }
 
 // SetRecovery replaces the recovery key, and cancels a pending recovery. delay is from 1 ms to a year. From rules
 // version 4 on, a replacement takes effect after the current key's delay. The current key and delay withdraw it.
 func SetRecovery(key AccountKey, delay time.Duration) Operation {
 	return Operation{Kind: market.SetRecovery, Key: key, DelayMs: uint64(max(delay.Milliseconds(), 0))}
-}
-
-// StartRecovery starts the delay. The recovery key signs it.
-func StartRecovery() Operation { return Operation{Kind: market.StartRecovery} }
-
-// CancelRecovery ends the pending recovery. The recovery key can start another.
-func CancelRecovery() Operation { return Operation{Kind: market.CancelRecovery} }
-
-// FinishRecovery replaces all keys but the recovery key with key. The recovery key signs it after the delay.
-func FinishRecovery(key AccountKey) Operation {
-	return Operation{Kind: market.FinishRecovery, Key: key}
 }
 
 // FindAccount returns the account to which key is linked, after a proof that key can still sign for it.

@@ -6,21 +6,12 @@ import (
 	"github.com/remint/remint/internal/market"
 )
 
-// Operation is the action of a transaction. The functions below construct each kind.
+// Operation is the action of a transaction. Each kind has a constructor with its name, except that SettleEntry returns
+// an award or a refund.
 type Operation = market.Operation
 
-// Transfer moves amount to the account to.
-func Transfer(to, amount uint64) Operation {
-	return Operation{Kind: market.Transfer, To: to, Amount: amount}
-}
-
-// CreateAccount creates an account with key. Receipt.Allocated is its ID.
-func CreateAccount(key PublicKey) Operation {
-	return Operation{Kind: market.CreateAccount, PublicKey: key}
-}
-
-// RotateKey replaces the key of the signing account.
-func RotateKey(key PublicKey) Operation { return Operation{Kind: market.RotateKey, PublicKey: key} }
+// OperationKind is the type of Operation.Kind. Its String method returns the operation's name.
+type OperationKind = market.OperationKind
 
 // DropTerms are the fixed properties of a drop.
 type DropTerms struct {
@@ -49,16 +40,6 @@ func CreateDrop(drop uint64, terms DropTerms) Operation {
 	return operation
 }
 
-// PauseDrop suspends the purchases of the sender's drop. Resales continue. A raffle cannot be paused.
-func PauseDrop(drop uint64) Operation { return Operation{Kind: market.PauseDrop, Drop: drop} }
-
-// ResumeDrop undoes PauseDrop.
-func ResumeDrop(drop uint64) Operation { return Operation{Kind: market.ResumeDrop, Drop: drop} }
-
-// EndDrop is a PauseDrop for good. It cancels a raffle that is not closed yet, so that every entry can be refunded.
-// Any account can cancel a raffle that is still undrawn 30 days after its end time.
-func EndDrop(drop uint64) Operation { return Operation{Kind: market.EndDrop, Drop: drop} }
-
 // AnyPrice is the only maxPrice of BuyDrop that rules version 1 accepts. Whoever creates a drop sets
 // its price, so use AnyPrice only after a Read has shown the drop, whose terms never change.
 const AnyPrice uint64 = math.MaxUint64
@@ -74,24 +55,4 @@ func BuyDrop(drop, maxPrice uint64) Operation {
 // BuyDropFrom is a BuyDrop that fails with unknown_drop unless the account creator has created drop.
 func BuyDropFrom(creator, drop, maxPrice uint64) Operation {
 	return Operation{Kind: market.BuyDrop, Drop: drop, HasMaxPrice: true, MaxPrice: maxPrice, HasCreator: true, Creator: creator}
-}
-
-// ListItem offers an item for price, or changes its price.
-func ListItem(drop, serial, price uint64) Operation {
-	return Operation{Kind: market.ListItem, Drop: drop, Serial: serial, Price: price}
-}
-
-// CancelListing withdraws the offer of an item.
-func CancelListing(drop, serial uint64) Operation {
-	return Operation{Kind: market.CancelListing, Drop: drop, Serial: serial}
-}
-
-// BuyItem buys a listed item, unless its price exceeds maxPrice.
-func BuyItem(drop, serial, maxPrice uint64) Operation {
-	return Operation{Kind: market.BuyItem, Drop: drop, Serial: serial, MaxPrice: maxPrice}
-}
-
-// TransferItem gives an item to the account to.
-func TransferItem(drop, serial, to uint64) Operation {
-	return Operation{Kind: market.TransferItem, Drop: drop, Serial: serial, To: to}
 }

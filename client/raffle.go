@@ -35,19 +35,10 @@ func CreateRaffle(drop uint64, terms DropTerms, endTimeMs uint64) Operation {
 	return operation
 }
 
-// EnterRaffle puts the price of drop in escrow, unless it exceeds maxPrice. Receipt.Allocated is the entry's index.
-func EnterRaffle(drop, maxPrice uint64) Operation {
-	return Operation{Kind: market.EnterRaffle, Drop: drop, MaxPrice: maxPrice}
-}
-
 // EnterRaffleFrom is an EnterRaffle that fails with unknown_drop unless the account creator has created drop.
 func EnterRaffleFrom(creator, drop, maxPrice uint64) Operation {
 	return Operation{Kind: market.EnterRaffle, Drop: drop, MaxPrice: maxPrice, HasCreator: true, Creator: creator}
 }
-
-// CloseRaffle fixes the height whose seal draws the raffle. Anyone may send it after the end time, as well as
-// DrawRaffle and SettleEntry. A Settler sends all of them.
-func CloseRaffle(drop uint64) Operation { return Operation{Kind: market.CloseRaffle, Drop: drop} }
 
 // DrawRaffle draws a closed raffle. seal is the result of Client.GetSeal for Raffle.CloseHeight.
 func DrawRaffle(drop uint64, seal *Seal) Operation {

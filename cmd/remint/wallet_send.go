@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -10,30 +12,6 @@ import (
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/tool/wallet"
 )
-
-var operationFields = map[string]struct {
-	usage      string
-	isOptional bool
-}{
-	"to":            {usage: "the recipient's account"},
-	"delay_ms":      {usage: "the time in milliseconds for which the owner can cancel a recovery, such as 259200000 for 3 days"},
-	"amount":        {usage: "the funds to move"},
-	"drop":          {usage: "the drop's ID"},
-	"serial":        {usage: "the item's serial in its drop"},
-	"price":         {usage: "the price of one item"},
-	"max_price":     {usage: "the highest price to accept"},
-	"end_time_ms":   {usage: "the Unix time in milliseconds at which the entries end, or the key expires"},
-	"entry":         {usage: "the entry's index in its raffle"},
-	"permissions":   {usage: "what the key may sign: sponsor and names of operations, separated by commas"},
-	"daily_limit":   {usage: "the most that the key's fees, amounts and maximum prices add up to in a UTC day"},
-	"threshold":     {usage: "the number of unlimited keys that must sign, from 1 to 4"},
-	"supply":        {usage: "the number of items"},
-	"limit":         {"the purchases per account (default: no limit)", true},
-	"royalty_bps":   {"the creator's share of each resale, in units of 0.01%", true},
-	"start_time_ms": {"the Unix time in milliseconds from which the drop sells", true},
-	"cosigner":      {"the account that must sponsor each purchase or entry (default: none)", true},
-	"creator":       {"the account that must have created the drop (default: any)", true},
-}
 
 func newWalletKeyCommand() *cobra.Command {
 	return &cobra.Command{
@@ -45,8 +23,8 @@ func newWalletKeyCommand() *cobra.Command {
 }
 
 func newWalletSendCommand(kind market.OperationKind) *cobra.Command {
-	command := &cobra.Command{Use: strings.ReplaceAll(kind.String(), "_", "-"), Short: kind.GetSummary(), Args: cobra.NoArgs}
-	send, flags := &wallet.Send{Operation: market.MakeOperation(kind, func(string) bool { return true })}, command.Flags()
+	command := &cobra.Command{Use: makeFlagName(kind.String()), Short: kind.GetSummary(), Args: cobra.NoArgs}
+	send, flags := &wallet.Send{Operation: market.Operation{Kind: kind}}, command.Flags()
 	addSignerFlags(command, &send.Signer, "", "signs")
 	addSignerFlags(command, &send.Sponsor, "sponsor-", "co-signs and pays the fee")
 	addKeyArgumentFlags(command, send)
@@ -62,18 +40,11 @@ func newWalletSendCommand(kind market.OperationKind) *cobra.Command {
 		flags.Lookup("nonce").Usage = "the nonce `NUMBER` of the transaction to revoke"
 		command.MarkFlagsOneRequired("nonce", "idempotency-key")
 	}
-	send.Operation.VisitFields(func(name string, value *uint64) { addFieldFlag(command, kind, name, value) })
-	if send.Operation.HasReference() {
-		flags.StringVar(&send.Operation.Reference, "reference", "", "the payment's unique ID, at most 128 bytes of `TEXT`")
-		requireFlags(command, "reference")
-	}
-	var metadata string
-	if send.Operation.HasMetadata() {
-		flags.StringVar(&metadata, "metadata", "", "the drop's description, at most 512 bytes of `TEXT`")
+	for _, value := range market.ListAllValues(&send.Operation) {
+		addFieldFlag(command, market.GetDefinition(kind), value)
 	}
 	setWalletAction(command, 30*time.Second, func(ctx context.Context, session *wallet.Session, _ []string) error {
-		send.Operation.HasCreator, send.Operation.HasCosigner = flags.Changed("creator"), flags.Changed("cosigner")
-		send.Operation.Metadata = []byte(metadata)
+		market.SelectFields(&send.Operation, func(name string) bool { return flags.Changed(makeFlagName(name)) })
 		if err := checkDraftFlags(command, &send.Draft); err != nil {
 			return err
 		}
@@ -87,26 +58,63 @@ type permissionsFlag struct{ *wallet.Permissions }
 
 func (permissionsFlag) Type() string { return "names" }
 
-// addFieldFlag adds the flag that sets value, the field with name of an operation of kind.
-func addFieldFlag(command *cobra.Command, kind market.OperationKind, name string, value *uint64) {
-	flagName, field := strings.ReplaceAll(name, "_", "-"), operationFields[name]
-	if kind == market.AddLimitedKey && name == "end_time_ms" {
-		field.usage, field.isOptional = "the Unix time in milliseconds at which the key expires (default: never)", true
+// valueFlag is the pflag.Value of a field that is no integer. A list is in JSON.
+type valueFlag struct{ market.Value }
+
+func (f valueFlag) String() string {
+	if f.Field == nil || f.IsZero() {
+		return ""
 	}
-	if name == "permissions" {
-		command.Flags().Var(permissionsFlag{(*wallet.Permissions)(value)}, flagName, field.usage)
-	} else {
-		command.Flags().Uint64Var(value, flagName, 0, field.usage)
+	return string(f.AppendJSON(nil))
+}
+
+func (f valueFlag) Type() string {
+	if f.Field.Type == market.TypeBoolean {
+		return "bool"
 	}
-	if !field.isOptional {
-		requireFlags(command, flagName)
+	return "string"
+}
+
+func (f valueFlag) Set(text string) error {
+	parse := f.SetText
+	if f.Field.Type == market.TypeBoolean || f.Field.Type == market.TypeList {
+		parse = func(text string) string { return f.ParseJSON([]byte(text)) }
+	}
+	if expected := parse(text); expected != "" {
+		return errors.New("expected " + expected)
+	}
+	return nil
+}
+
+func makeFlagName(name string) string { return strings.ReplaceAll(name, "_", "-") }
+
+// addFieldFlag adds the flag that sets value. A key has those of addKeyArgumentFlags, and the wallet fetches a seal itself.
+func addFieldFlag(command *cobra.Command, definition *market.Definition, value market.Value) {
+	flags, name, usage := command.Flags(), makeFlagName(value.Name), definition.GetHelp(value.Field)
+	switch value.Type {
+	case market.TypeKey, market.TypePublicKey, market.TypeBytes:
+		return
+	case market.TypePermissions:
+		flags.Var(permissionsFlag{(*wallet.Permissions)(value.GetInteger())}, name, usage+", separated by commas")
+	case market.TypeText, market.TypeReference:
+		flags.Var(valueFlag{value}, name, fmt.Sprintf("%s, at most %d bytes of `TEXT`", usage, value.MaxLength))
+	case market.TypeList:
+		flags.Var(valueFlag{value}, name, fmt.Sprintf("%s, as a `JSON` array of at most %d objects", usage, value.MaxLength))
+	case market.TypeBoolean:
+		flags.VarPF(valueFlag{value}, name, "", usage).NoOptDefVal = "true"
+	default:
+		flags.Uint64Var(value.GetInteger(), name, 0, usage)
+	}
+	if !definition.IsOptional(value.Field) {
+		requireFlags(command, name)
 	}
 }
 
 func addKeyArgumentFlags(command *cobra.Command, send *wallet.Send) {
-	switch flags, operation := command.Flags(), &send.Operation; {
-	case operation.Kind == market.LinkKey:
-	case operation.Kind == market.RemoveKey:
+	flags, operation := command.Flags(), &send.Operation
+	switch argument := market.GetDefinition(operation.Kind).KeyArgument; {
+	case argument == market.SignerKey:
+	case argument == market.ExistingKey:
 		flags.StringVar(&send.PublicKey, "public-key", "", "the key to remove, in the `HEX` of \"remint get keys\"")
 		requireFlags(command, "public-key")
 	case operation.HasPublicKey() || operation.HasKey():
@@ -125,7 +133,7 @@ func newWalletSettleCommand() *cobra.Command {
 	var signer, sponsor wallet.Signer
 	addSignerFlags(command, &signer, "", "signs")
 	addSignerFlags(command, &sponsor, "sponsor-", "pays the fees")
-	drop := command.Flags().Uint64("drop", 0, operationFields["drop"].usage)
+	drop := command.Flags().Uint64("drop", 0, market.GetField("drop").Help)
 	var entry *uint64
 	command.Flags().Var(optionalUint64{&entry}, "entry", "settle only the entry with this index (default: all)")
 	requireFlags(command, "drop")

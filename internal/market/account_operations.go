@@ -8,9 +8,10 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-var transferDefinition = definition{
-	name: "transfer", summary: "Pay another account",
-	layouts: []layout{{prefix: []byte{1}, fields: []string{"to", "amount"}}},
+var transferDefinition = Definition{
+	Name: "transfer", Summary: "Pay another account",
+	Doc:     "moves amount to the account to.",
+	Layouts: []Layout{{Prefix: []byte{1}, Fields: []string{"to", "amount"}}},
 	declare: func(d *contract.Declaration, _ uint64, o Operation) {
 		d.AddInput(contract.MakeAccountKey(o.To), contract.AccessDeferred)
 		d.MaxPayment = o.Amount
@@ -25,15 +26,14 @@ var transferDefinition = definition{
 		c.payAccount(o.To, o.Amount)
 		return protocol.CodeNone
 	},
-	getCounterparty: getRecipient,
+	Counterparties: []string{"to"},
 }
 
-func getRecipient(e *Event) uint64 { return e.Operation.To }
-
-var createAccountDefinition = definition{
-	name: "create_account", summary: "Create an account for a new key, at the signer's expense",
-	layouts:       []layout{{prefix: []byte{2}, fields: []string{publicKeyField}}},
-	allocatedName: "new_account",
+var createAccountDefinition = Definition{
+	Name: "create_account", Summary: "Create an account for a new key, at the signer's expense",
+	Doc:           "creates an account with publicKey. Receipt.Allocated is its ID.",
+	Layouts:       []Layout{{Prefix: []byte{2}, Fields: []string{"public_key"}}},
+	AllocatedName: "new_account",
 	declare: func(d *contract.Declaration, _ uint64, o Operation) {
 		d.AddInput(MakeAccountCountKey(), contract.AccessAllocate)
 		d.AddInput(MakeKeyHolderKey(protocol.MakeAccountKey(o.PublicKey), 0), contract.AccessDeferred)
@@ -53,10 +53,8 @@ var createAccountDefinition = definition{
 		}
 		return protocol.CodeNone
 	},
-	getCounterparty: getNewAccount,
+	Counterparties: []string{"event.allocated"},
 }
-
-func getNewAccount(e *Event) uint64 { return e.Outcome.Allocated }
 
 func isKeyAllowed(key eddsa.PublicKey, rules protocol.RulesVersion) bool {
 	if rules >= protocol.Rules5 {

@@ -19,17 +19,34 @@ const (
 	AmountsInWrite
 )
 
-// amountRecord describes the state record from which the amounts of a successful operation follow.
-type amountRecord struct {
-	// isEscrow is set if the price moves between the buyer and an escrow, and nothing is sold.
-	isEscrow bool
-	locate   func(e *Event) (state.Key, AmountSource)
-	decode   func(e *Event, value []byte) (Sale, error)
+// AmountRecord describes the state record from which the amounts of a successful operation follow.
+type AmountRecord struct {
+	// Name selects the twin of locate and decode in the SDK's AMOUNT_RECORDS.
+	Name   string
+	locate func(e *Event) (state.Key, AmountSource)
+	decode func(e *Event, value []byte) (Sale, error)
 }
+
+var (
+	dropAmounts   = AmountRecord{"drop", locateDrop, decodePurchase}
+	entryAmounts  = AmountRecord{"entry", locateEntry, decodeSettlement}
+	resaleAmounts = AmountRecord{"resale", locateResale, decodeResale}
+)
+
+// EscrowFlow is how a price passes through an escrow. It is empty if the buyer pays the seller directly.
+type EscrowFlow string
+
+// EscrowDeposit and EscrowRefund move the price between the buyer and the escrow, and sell nothing. EscrowPayment is a sale
+// that the escrow pays.
+const (
+	EscrowDeposit EscrowFlow = "deposit"
+	EscrowRefund  EscrowFlow = "refund"
+	EscrowPayment EscrowFlow = "payment"
+)
 
 // LocateAmounts returns the key whose value ApplyAmounts needs.
 func (e *Event) LocateAmounts() (state.Key, AmountSource) {
-	if record := e.Operation.Kind.getDefinition().amounts; record != nil && e.Outcome.Reason == protocol.CodeNone {
+	if record := GetDefinition(e.Operation.Kind).Amounts; record != nil && e.Outcome.Reason == protocol.CodeNone {
 		return record.locate(e)
 	}
 	return state.Key{}, NoAmounts
@@ -37,14 +54,14 @@ func (e *Event) LocateAmounts() (state.Key, AmountSource) {
 
 // ApplyAmounts sets Sale from value, for an event with AmountsInDrop or AmountsInWrite.
 func (e *Event) ApplyAmounts(value []byte) (err error) {
-	e.Sale, err = e.Operation.Kind.getDefinition().amounts.decode(e, value)
+	e.Sale, err = GetDefinition(e.Operation.Kind).Amounts.decode(e, value)
 	return err
 }
 
 // IsEscrow reports whether e, if it succeeded, moved Sale.Price between Sale.Buyer and an escrow instead of selling.
 func (e *Event) IsEscrow() bool {
-	record := e.Operation.Kind.getDefinition().amounts
-	return record != nil && record.isEscrow
+	flow := GetDefinition(e.Operation.Kind).Escrow
+	return flow == EscrowDeposit || flow == EscrowRefund
 }
 
 func makeFirstSale(buyer, creator, price uint64) Sale {

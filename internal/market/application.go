@@ -19,9 +19,10 @@ func (Application) DeclareOperation(transaction *protocol.Transaction, declarati
 	if layout == nil {
 		return false
 	}
-	declaration.RequiredRules = max(declaration.RequiredRules, layout.rules)
-	definition := operation.Kind.getDefinition()
-	declaration.Authority, declaration.ChangesKeys = definition.authority, definition.managesKeys
+	declaration.RequiredRules = max(declaration.RequiredRules, layout.Rules)
+	definition := GetDefinition(operation.Kind)
+	declaration.Authority, declaration.ChangesKeys = definition.authority, definition.ManagesKeys
+	declaration.IsCostly = declaration.IsCostly || definition.IsCostly
 	declaration.Permission = operation.Kind.getPermission()
 	if definition.declare != nil {
 		definition.declare(declaration, transaction.Account, operation)
@@ -32,7 +33,7 @@ func (Application) DeclareOperation(transaction *protocol.Transaction, declarati
 // RunOperation implements contract.Runner.
 func (Application) RunOperation(host contract.Host, transaction *protocol.Transaction, environment contract.Environment) protocol.Code {
 	operation := DecodeOperation(transaction.Payload)
-	return operation.Kind.getDefinition().run(runContext{host, environment, transaction.Account, transaction}, operation)
+	return GetDefinition(operation.Kind).run(runContext{host, environment, transaction.Account, transaction}, operation)
 }
 
 // MakeAllocatedKey implements execution.Application.

@@ -51,20 +51,61 @@ const (
 	CodeSupplyOutOfRange
 )
 
-var failureNames = []string{
-	CodeUnknownRecipient: "unknown_recipient", "insufficient_funds", "invalid_argument", "drop_exists", "unknown_drop", "not_started",
-	"sold_out", "over_limit", "unknown_item", "not_owner", "not_listed", "over_max_price",
-	CodeAccountExists: "account_exists", "key_exists", "too_many_keys", "unknown_key", "key_in_use", "no_recovery",
-	"too_few_keys", "primary_key_required", "late_revocation",
-	CodeNotCreator: "not_creator", "drop_paused", "drop_ended", "cosigner_required", "wrong_drop_kind", "raffle_open", "raffle_closed",
-	"already_drawn", "wrong_seal", "not_drawn", "unknown_entry", "already_settled", "wrong_settlement", "not_issuer",
-	"reference_used", "supply_out_of_range",
+// failures holds the name of each failure code, and what a user of the wallet should do about it.
+var failures = [...]struct{ name, advice string }{
+	CodeUnknownRecipient:   {"unknown_recipient", "check --to or --cosigner with `remint get account ID`"},
+	CodeInsufficientFunds:  {"insufficient_funds", "check the balance with `remint get account ID`, and fund it with `remint wallet transfer`"},
+	CodeInvalidArgument:    {"invalid_argument", "use an --amount of at least 1 and a --reference that is not empty"},
+	CodeDropExists:         {"drop_exists", "choose another --drop"},
+	CodeUnknownDrop:        {"unknown_drop", "check --drop and --creator with `remint get drop ID`"},
+	CodeNotStarted:         {"not_started", "wait for the start time that `remint get drop ID` shows"},
+	CodeSoldOut:            {"sold_out", "look for a resale with `remint wallet listings DROP`"},
+	CodeOverLimit:          {"over_limit", "this account has reached the drop's limit; look for a resale with `remint wallet listings DROP`"},
+	CodeUnknownItem:        {"unknown_item", "check --drop and --serial with `remint get item DROP SERIAL`"},
+	CodeNotOwner:           {"not_owner", "see the account's items with `remint wallet items ACCOUNT`"},
+	CodeNotListed:          {"not_listed", "see the current offers with `remint wallet listings DROP`"},
+	CodeOverMaxPrice:       {"over_max_price", "see the price with `remint get drop ID` or `remint get item DROP SERIAL`, and raise --max-price if you accept it"},
+	CodeAccountExists:      {"account_exists", "this key has an account already, which `remint get key PUBLIC_KEY` shows"},
+	CodeKeyExists:          {"key_exists", "the account has this key already; see `remint get keys ACCOUNT`"},
+	CodeTooManyKeys:        {"too_many_keys", "remove a key with `remint wallet remove-key`"},
+	CodeUnknownKey:         {"unknown_key", "see the account's keys with `remint get keys ACCOUNT`"},
+	CodeKeyInUse:           {"key_in_use", "sign with another key of the account, because a key cannot remove itself"},
+	CodeNoRecovery:         {"no_recovery", "no recovery is pending, so there is nothing to cancel"},
+	CodeTooFewKeys:         {"too_few_keys", "add a key with `remint wallet add-key`, or choose a lower threshold"},
+	CodePrimaryKeyRequired: {"primary_key_required", "sign with the first key that `remint get keys ACCOUNT` lists"},
+	CodeLateRevocation: {"late_revocation", "the nonce cannot be used again, and `remint wallet history ACCOUNT` shows " +
+		"the transaction that used it first"},
+	CodeNotCreator:       {"not_creator", "sign as the creator that `remint get drop ID` shows"},
+	CodeDropPaused:       {"drop_paused", "wait until the creator resumes the drop"},
+	CodeDropEnded:        {"drop_ended", "the drop was ended or has expired; `remint wallet settle-raffle` refunds the entries of a raffle"},
+	CodeCosignerRequired: {"cosigner_required", "go through the drop's storefront, or sign with the cosigner that `remint get drop ID` shows as --sponsor-key"},
+	CodeWrongDropKind:    {"wrong_drop_kind", "use `remint wallet enter-raffle` for a raffle, and `remint wallet buy-drop` for any other drop"},
+	CodeRaffleOpen:       {"raffle_open", "wait for the end time that `remint get raffle DROP` shows"},
+	CodeRaffleClosed:     {"raffle_closed", "the raffle can only be settled now, with `remint wallet settle-raffle`"},
+	CodeAlreadyDrawn:     {"already_drawn", "see the result with `remint wallet winners DROP`"},
+	CodeWrongSeal:        {"wrong_seal", "use the seal of the close_height that `remint get raffle DROP` shows"},
+	CodeNotDrawn:         {"not_drawn", "draw and settle it with `remint wallet settle-raffle`"},
+	CodeUnknownEntry:     {"unknown_entry", "check --entry with `remint get entry DROP INDEX`"},
+	CodeAlreadySettled:   {"already_settled", "see the result with `remint get entry DROP INDEX`"},
+	CodeWrongSettlement:  {"wrong_settlement", "let `remint wallet settle-raffle --entry INDEX` compute the result"},
+	CodeNotIssuer:        {"not_issuer", "sign as the issuer that `remint membership show` prints"},
+	CodeReferenceUsed:    {"reference_used", "this transaction moved no funds; see the earlier one with `remint get payment REFERENCE`"},
+	CodeSupplyOutOfRange: {"supply_out_of_range", "compare --amount with the supply that `remint get funds` shows"},
 }
 
 // GetCodeName is protocol.Code.String with the names of the failure codes.
 func GetCodeName(code protocol.Code) string {
-	if int(code) < len(failureNames) && failureNames[code] != "" {
-		return failureNames[code]
+	if int(code) < len(failures) && failures[code].name != "" {
+		return failures[code].name
 	}
 	return code.String()
+}
+
+// GetAdvice returns what a user of the wallet should do after an operation of kind got code, or "" if the marketplace
+// has no advice.
+func GetAdvice(kind OperationKind, code protocol.Code) string {
+	if advice := GetDefinition(kind).Advice[code]; advice != "" || int(code) >= len(failures) {
+		return advice
+	}
+	return failures[code].advice
 }

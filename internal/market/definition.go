@@ -1,175 +1,100 @@
 package market
 
 import (
-	"fmt"
+	"cmp"
+	"slices"
 
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/protocol"
 )
 
-// OperationKind selects a definition. Its value is in no format: each layout has its own number.
-type OperationKind uint8
+//go:generate go run ../tool/bindings ../..
 
-// The marketplace operations.
-const (
-	Transfer OperationKind = iota + 1
-	CreateAccount
-	RotateKey
-	CreateDrop
-	BuyDrop
-	ListItem
-	CancelListing
-	BuyItem
-	TransferItem
-	OpenAccount
-	LinkKey
-	AddKey
-	RemoveKey
-	SetRecovery
-	StartRecovery
-	CancelRecovery
-	FinishRecovery
-	PauseDrop
-	ResumeDrop
-	EndDrop
-	CreateRaffle
-	EnterRaffle
-	CloseRaffle
-	DrawRaffle
-	AwardEntry
-	RefundEntry
-	Issue
-	Redeem
-	AddLimitedKey
-	SetThreshold
-	Revoke
+// Definition is everything about one kind of operation. The wallet, the load tool and the gateway read it at run time.
+// Package bindings generates the Go client's constructors, the SDK's types and tables and the API's message from it.
+//
+// Its functions take the Operation by value, because a pointer would escape to the heap.
+type Definition struct {
+	// Name is "op" in JSON, and the wallet's command. Summary is the help text of that command.
+	Name, Summary string
+	// Doc continues a sentence that begins with the name of the Go client's constructor. Without it, that constructor is
+	// written by hand.
+	Doc string
+	// Layouts holds the encodings. The last one has every field.
+	Layouts []Layout
+	// Defaults names the Layout.Fields that are zero if a user omits them. FieldHelp overrides Field.Help.
+	Defaults  []string
+	FieldHelp map[string]string
+	// KeyArgument says which key the field "key" is.
+	KeyArgument KeyArgument
 
-	// Atomic stands for the steps of an atomic transaction in its event. It has no payload.
-	Atomic OperationKind = 254
-	// UnknownOperation is a payload that no layout describes. Later rules may define it.
-	UnknownOperation OperationKind = 255
-)
-
-var definitions = [...]*definition{
-	Transfer:      &transferDefinition,
-	CreateAccount: &createAccountDefinition,
-	RotateKey:     &rotateKeyDefinition,
-	CreateDrop:    &createDropDefinition,
-	BuyDrop:       &buyDropDefinition,
-	ListItem:      &listItemDefinition,
-	CancelListing: &cancelListingDefinition,
-	BuyItem:       &buyItemDefinition,
-	TransferItem:  &transferItemDefinition,
-
-	OpenAccount:    &openAccountDefinition,
-	LinkKey:        &linkKeyDefinition,
-	AddKey:         &addKeyDefinition,
-	RemoveKey:      &removeKeyDefinition,
-	SetRecovery:    &setRecoveryDefinition,
-	StartRecovery:  &startRecoveryDefinition,
-	CancelRecovery: &cancelRecoveryDefinition,
-	FinishRecovery: &finishRecoveryDefinition,
-
-	PauseDrop:    &pauseDropDefinition,
-	ResumeDrop:   &resumeDropDefinition,
-	EndDrop:      &endDropDefinition,
-	CreateRaffle: &createRaffleDefinition,
-	EnterRaffle:  &enterRaffleDefinition,
-	CloseRaffle:  &closeRaffleDefinition,
-	DrawRaffle:   &drawRaffleDefinition,
-	AwardEntry:   &awardEntryDefinition,
-	RefundEntry:  &refundEntryDefinition,
-	Issue:        &issueDefinition,
-	Redeem:       &redeemDefinition,
-
-	AddLimitedKey: &addLimitedKeyDefinition,
-	SetThreshold:  &setThresholdDefinition,
-	Revoke:        &revokeDefinition,
-}
-
-var (
-	zeroDefinition    = definition{layouts: []layout{{}}}
-	atomicDefinition  = definition{name: "atomic", layouts: []layout{{}}}
-	unknownDefinition = definition{name: "unknown", layouts: []layout{{fields: []string{payloadField}}}}
-)
-
-// definition is everything about one kind of operation. Its functions take the Operation by value,
-// because a pointer would escape to the heap.
-type definition struct {
-	// name is "op" in JSON, and the wallet's command. summary is the help text of that command.
-	name, summary string
-	// layouts holds the encodings, each of which appends a field to the previous one. An operation has the
-	// last one that selects it, or else the first.
-	layouts []layout
-	// allocatedName names Outcome.Allocated, if run allocates.
-	allocatedName string
-	// authority selects the keys that may sign. managesKeys is set if run concerns the sender's keys.
-	authority   contract.Authority
-	managesKeys bool
+	// ManagesKeys is set if run concerns the sender's keys. IsCostly is that of contract.Declaration.
+	ManagesKeys, IsCostly bool
+	// authority selects the keys that may sign.
+	authority contract.Authority
 	// declare, if not nil, adds the inputs other than the sender's account, and sets MaxPayment.
 	declare func(d *contract.Declaration, sender uint64, o Operation)
 	// run returns the first failure code, or protocol.CodeNone. Its host calls and their order are
 	// part of the rules, because they decide the work digest and the chunk's proof.
 	run func(c runContext, o Operation) protocol.Code
-	// amounts is nil unless a success pays a price.
-	amounts *amountRecord
-	// getCounterparty, if not nil, returns the other account whose history has the event of a success.
-	getCounterparty func(e *Event) uint64
+
+	// AllocatedName names Outcome.Allocated, if run allocates.
+	AllocatedName string
+	// ItemEffect is what a success does to the item "serial" of "drop". That serial is a field, or the AllocatedName.
+	ItemEffect ItemEffect
+	// Amounts is nil unless a success pays a price. Escrow is the part of an escrow in that payment.
+	Amounts *AmountRecord
+	Escrow  EscrowFlow
+	// Counterparties names the other accounts whose histories have the event of a success. Each is a field with
+	// TypeAccount, or "event.allocated", "event.seller", "event.buyer" or "event.sponsor".
+	Counterparties []string
+
+	// Repetition says what a second execution with the same fields does. UnchangedCode is the code, if any, that a
+	// SetsValue gets while the value is still set.
+	Repetition    Repetition
+	UnchangedCode protocol.Code
+	// Advice overrides the result of GetAdvice for this operation.
+	Advice map[protocol.Code]string
+
+	fields         []*Field
+	counterparties []counterparty
 }
 
-// layout is one encoding of an operation: prefix, then fields.
-type layout struct {
-	// prefix starts with the number of the operation. No prefix starts with another.
-	prefix []byte
-	// fields holds JSON names.
-	fields []string
-	// rules is the first version that knows the layout. 0 stands for protocol.Rules1.
-	rules protocol.RulesVersion
-	// selects is nil in the first layout of a definition. preset holds the values that prefix implies.
-	selects func(o Operation) bool
-	preset  Operation
+// GetHelp returns the description of field in this operation.
+func (d *Definition) GetHelp(field *Field) string { return cmp.Or(d.FieldHelp[field.Name], field.Help) }
+
+// IsOptional reports whether a user of the wallet or the SDK may omit field.
+func (d *Definition) IsOptional(field *Field) bool {
+	return slices.Contains(d.Defaults, field.Name) || !slices.Contains(d.Layouts[0].Fields, field.Name) && !field.IsBound
 }
 
-func (k OperationKind) getDefinition() *definition {
-	switch {
-	case k.IsDefined():
-		return definitions[k]
-	case k == 0:
-		return &zeroDefinition
-	case k == Atomic:
-		return &atomicDefinition
-	}
-	return &unknownDefinition
-}
+// KeyArgument is the relation of an operation's key to the sender's account.
+type KeyArgument uint8
 
-// IsDefined reports whether k is one of ListOperationKinds.
-func (k OperationKind) IsDefined() bool { return k > 0 && int(k) < len(definitions) }
+// Only a NewKey may come from a new key file.
+const (
+	NewKey KeyArgument = iota
+	ExistingKey
+	SignerKey
+)
 
-func (k OperationKind) String() string { return k.getDefinition().name }
+// ItemEffect puts an event into the history of an item. It is empty if the event does not belong there.
+type ItemEffect string
 
-// GetSummary returns one line of help text.
-func (k OperationKind) GetSummary() string { return k.getDefinition().summary }
+// The effects on an item.
+const (
+	MintsItem   ItemEffect = "mint"
+	ChangesItem ItemEffect = "change"
+)
 
-// GetAllocatedName returns the JSON name of Outcome.Allocated, or "" if k allocates nothing.
-func (k OperationKind) GetAllocatedName() string { return k.getDefinition().allocatedName }
+// Repetition tells the wallet how to answer a command that equals an unresolved one.
+type Repetition uint8
 
-// ManagesKeys reports whether k concerns the keys of its sender.
-func (k OperationKind) ManagesKeys() bool { return k.getDefinition().managesKeys }
-
-// ListOperationKinds returns the kinds that have a definition.
-func ListOperationKinds() (kinds []OperationKind) {
-	for kind := OperationKind(1); kind.IsDefined(); kind++ {
-		kinds = append(kinds, kind)
-	}
-	return kinds
-}
-
-// ParseOperationKind returns the defined kind whose String is name.
-func ParseOperationKind(name string) (OperationKind, error) {
-	for kind := OperationKind(1); kind.IsDefined(); kind++ {
-		if kind.String() == name {
-			return kind, nil
-		}
-	}
-	return 0, fmt.Errorf("unknown operation %q: expected one of %v", name, ListOperationKinds())
-}
+const (
+	// PaysAgain is the safe default: a second execution may have a second effect.
+	PaysAgain Repetition = iota
+	// SucceedsOnce marks an operation that succeeds at most once with the same fields.
+	SucceedsOnce
+	// SetsValue marks one that only sets a value, which another operation may undo. It is safe to execute twice.
+	SetsValue
+)

@@ -10,19 +10,24 @@ import (
 
 // listDropFields returns the fields that create a drop, followed by extraFields.
 func listDropFields(extraFields ...string) []string {
-	return append([]string{"drop", "supply", "price", "limit", "royalty_bps", "start_time_ms", metadataField}, extraFields...)
+	return append([]string{"drop", "supply", "price", "limit", "royalty_bps", "start_time_ms", "metadata"}, extraFields...)
 }
 
-func makeCosignedLayout(prefix []byte, extraFields ...string) layout {
-	return layout{
-		prefix: prefix, fields: append(listDropFields(extraFields...), "cosigner"), rules: protocol.Rules3,
-		selects: func(o Operation) bool { return o.HasCosigner }, preset: Operation{HasCosigner: true},
+var dropDefaults = []string{"limit", "royalty_bps", "start_time_ms", "metadata"}
+
+const dropTermsAdvice = "use a --supply of at least 1 and a --royalty-bps of at most 10000"
+
+func makeCosignedLayout(prefix []byte, extraFields ...string) Layout {
+	return Layout{
+		Prefix: prefix, Fields: append(listDropFields(extraFields...), "cosigner"), Rules: protocol.Rules3,
 	}
 }
 
-var createDropDefinition = definition{
-	name: "create_drop", summary: "Create a drop",
-	layouts: []layout{{prefix: []byte{4}, fields: listDropFields()}, makeCosignedLayout([]byte{40})},
+var createDropDefinition = Definition{
+	Name: "create_drop", Summary: "Create a drop",
+	Defaults: dropDefaults, Repetition: SucceedsOnce,
+	Advice:  map[protocol.Code]string{CodeInvalidArgument: dropTermsAdvice},
+	Layouts: []Layout{{Prefix: []byte{4}, Fields: listDropFields()}, makeCosignedLayout([]byte{40})},
 	declare: declareNewDrop,
 	run:     createDrop,
 }
@@ -50,20 +55,19 @@ func createDrop(c runContext, o Operation) protocol.Code {
 	return protocol.CodeNone
 }
 
-var buyDropDefinition = definition{
-	name: "buy_drop", summary: "Mint the next item of a drop",
-	layouts: []layout{
-		{prefix: []byte{5}, fields: []string{"drop"}},
+var buyDropDefinition = Definition{
+	Name: "buy_drop", Summary: "Mint the next item of a drop",
+	ItemEffect: MintsItem,
+	Layouts: []Layout{
+		{Prefix: []byte{5}, Fields: []string{"drop"}},
 		{
-			prefix: []byte{10, 0}, fields: []string{"drop", "max_price"}, rules: protocol.Rules2,
-			selects: func(o Operation) bool { return o.HasMaxPrice }, preset: Operation{HasMaxPrice: true},
+			Prefix: []byte{10, 0}, Fields: []string{"drop", "max_price"}, Rules: protocol.Rules2,
 		},
 		{
-			prefix: []byte{10, 1}, fields: []string{"drop", "max_price", "creator"}, rules: protocol.Rules2,
-			selects: func(o Operation) bool { return o.HasMaxPrice && o.HasCreator }, preset: Operation{HasMaxPrice: true, HasCreator: true},
+			Prefix: []byte{10, 1}, Fields: []string{"drop", "max_price", "creator"}, Rules: protocol.Rules2,
 		},
 	},
-	allocatedName: "serial",
+	AllocatedName: "serial",
 	declare: func(d *contract.Declaration, sender uint64, o Operation) {
 		declarePurchase(d, sender, &o, MakeMintedKey(o.Drop))
 	},
@@ -81,7 +85,7 @@ var buyDropDefinition = definition{
 		}
 		return code
 	},
-	amounts: &amountRecord{locate: locateDrop, decode: decodePurchase},
+	Amounts: &dropAmounts,
 }
 
 // getPriceBound returns the highest price that a BuyDrop or an EnterRaffle accepts.
@@ -134,39 +138,59 @@ func (c runContext) chargePurchase(dropID uint64, drop *Drop) protocol.Code {
 	return protocol.CodeNone
 }
 
-var (
-	pauseDropDefinition = defineStatusChange("pause_drop",
-		"Suspend a drop's purchases, as its creator", 42, DropPaused)
-	resumeDropDefinition = defineStatusChange("resume_drop", "Resume a paused drop, as its creator", 43, DropActive)
-	endDropDefinition    = defineStatusChange("end_drop", "End a drop for good or cancel a raffle, as its creator or after the raffle's expiry", 44, DropEnded)
-)
+var pauseDropDefinition = Definition{
+	Name: "pause_drop", Summary: "Suspend a drop's purchases, as its creator",
+	Doc:        "suspends the purchases of the sender's drop. Resales continue. A raffle cannot be paused.",
+	Repetition: SetsValue,
+	Advice:     map[protocol.Code]string{CodeWrongDropKind: "a raffle cannot be paused; cancel it with `remint wallet end-drop`"},
+	Layouts:    []Layout{{Prefix: []byte{42}, Fields: []string{"drop"}, Rules: protocol.Rules3}},
+	declare:    declareStatusChange,
+	run:        makeStatusChange(DropPaused),
+}
 
-func defineStatusChange(name, summary string, number byte, status DropStatus) definition {
-	return definition{
-		name: name, summary: summary,
-		layouts: []layout{{prefix: []byte{number}, fields: []string{"drop"}, rules: protocol.Rules3}},
-		declare: func(d *contract.Declaration, _ uint64, o Operation) {
-			d.AddInput(MakeDropKey(o.Drop), contract.AccessWrite)
-			d.AddInput(makeCloseHeightKey(o.Drop), contract.AccessRead)
-		},
-		run: func(c runContext, o Operation) protocol.Code {
-			drop, err := DecodeDrop(c.Read(MakeDropKey(o.Drop)))
-			switch cancelsExpiredRaffle := status == DropEnded && c.isExpiredRaffle(&drop); {
-			case err != nil:
-				return CodeUnknownDrop
-			case !cancelsExpiredRaffle && drop.Creator != c.sender:
-				return CodeNotCreator
-			case drop.Status == DropEnded:
-				return CodeDropEnded
-			case !cancelsExpiredRaffle && c.Exists(makeCloseHeightKey(o.Drop)): // The creator may know the winners by now.
-				return CodeRaffleClosed
-			case status == DropPaused && drop.IsRaffle() && c.Rules >= protocol.Rules4:
-				// A pause would let the creator admit only its own entries.
-				return CodeWrongDropKind
-			}
-			drop.Status = status
-			c.Write(MakeDropKey(o.Drop), drop.Encode())
-			return protocol.CodeNone
-		},
+var resumeDropDefinition = Definition{
+	Name: "resume_drop", Summary: "Resume a paused drop, as its creator",
+	Doc:        "undoes PauseDrop.",
+	Repetition: SetsValue,
+	Layouts:    []Layout{{Prefix: []byte{43}, Fields: []string{"drop"}, Rules: protocol.Rules3}},
+	declare:    declareStatusChange,
+	run:        makeStatusChange(DropActive),
+}
+
+var endDropDefinition = Definition{
+	Name: "end_drop", Summary: "End a drop for good or cancel a raffle, as its creator or after the raffle's expiry",
+	Doc: "is a PauseDrop for good. It cancels a raffle that is not closed yet, so that every entry can be refunded. " +
+		"Any account can cancel a raffle that is still undrawn 30 days after its end time.",
+	Repetition: SucceedsOnce,
+	Layouts:    []Layout{{Prefix: []byte{44}, Fields: []string{"drop"}, Rules: protocol.Rules3}},
+	declare:    declareStatusChange,
+	run:        makeStatusChange(DropEnded),
+}
+
+func declareStatusChange(d *contract.Declaration, _ uint64, o Operation) {
+	d.AddInput(MakeDropKey(o.Drop), contract.AccessWrite)
+	d.AddInput(makeCloseHeightKey(o.Drop), contract.AccessRead)
+}
+
+// makeStatusChange returns the run that gives a drop status.
+func makeStatusChange(status DropStatus) func(runContext, Operation) protocol.Code {
+	return func(c runContext, o Operation) protocol.Code {
+		drop, err := DecodeDrop(c.Read(MakeDropKey(o.Drop)))
+		switch cancelsExpiredRaffle := status == DropEnded && c.isExpiredRaffle(&drop); {
+		case err != nil:
+			return CodeUnknownDrop
+		case !cancelsExpiredRaffle && drop.Creator != c.sender:
+			return CodeNotCreator
+		case drop.Status == DropEnded:
+			return CodeDropEnded
+		case !cancelsExpiredRaffle && c.Exists(makeCloseHeightKey(o.Drop)): // The creator may know the winners by now.
+			return CodeRaffleClosed
+		case status == DropPaused && drop.IsRaffle() && c.Rules >= protocol.Rules4:
+			// A pause would let the creator admit only its own entries.
+			return CodeWrongDropKind
+		}
+		drop.Status = status
+		c.Write(MakeDropKey(o.Drop), drop.Encode())
+		return protocol.CodeNone
 	}
 }

@@ -2,42 +2,32 @@ package market
 
 import (
 	"bytes"
-	"unicode/utf8"
+	"unsafe"
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
 )
 
-// layoutsByNumber holds copies of the layouts, with preset.Kind set, by the first byte of their prefix.
-var layoutsByNumber = func() (index [256][]layout) {
-	for _, kind := range ListOperationKinds() {
-		for _, l := range definitions[kind].layouts {
-			l.preset.Kind = kind
-			index[l.prefix[0]] = append(index[l.prefix[0]], l)
-		}
-	}
-	return index
-}()
+// layoutsByNumber holds the layouts by the first byte of their prefix.
+var layoutsByNumber [256][]*Layout
 
-func (o *Operation) getLayout() *layout {
-	layouts := o.Kind.getDefinition().layouts
-	index := len(layouts) - 1
-	for index > 0 && !layouts[index].selects(*o) {
-		index--
-	}
-	return &layouts[index]
+func (o *Operation) getLayout() *Layout {
+	return selectLayout(GetDefinition(o.Kind).Layouts, unsafe.Pointer(o))
 }
 
 // GetRequiredRules returns the first version that knows the encoding of o.
 func (o Operation) GetRequiredRules() protocol.RulesVersion {
-	return max(o.getLayout().rules, protocol.Rules1)
+	return max(o.getLayout().Rules, protocol.Rules1)
 }
 
 // Encode returns the protocol.Transaction.Payload of o.
 func (o Operation) Encode() []byte {
+	if GetDefinition(o.Kind) == &unknownDefinition {
+		return append([]byte{}, o.Payload...)
+	}
 	l := o.getLayout()
-	c := wire.MakeEncoder(append(make([]byte, 0, 48), l.prefix...))
-	o.codeFields(&c, l)
+	c := wire.MakeEncoder(append(make([]byte, 0, 48), l.Prefix...))
+	l.code(&c, unsafe.Pointer(&o))
 	return c.GetOutput()
 }
 
@@ -49,11 +39,11 @@ func DecodeOperation(payload []byte) (operation Operation) {
 }
 
 // decodePayload replaces o with the result of DecodeOperation, and returns its layout, or nil if it is unknown.
-func (o *Operation) decodePayload(payload []byte) *layout {
+func (o *Operation) decodePayload(payload []byte) *Layout {
 	if l := findLayout(payload); l != nil {
-		*o = l.preset
-		c := wire.MakeDecoder(payload[len(l.prefix):])
-		if o.codeFields(&c, l); c.FinishDecoding() == nil {
+		*o = Operation{Kind: l.kind}
+		c := wire.MakeDecoder(payload[len(l.Prefix):])
+		if l.code(&c, unsafe.Pointer(o)); c.FinishDecoding() == nil {
 			return l
 		}
 	}
@@ -61,42 +51,16 @@ func (o *Operation) decodePayload(payload []byte) *layout {
 	return nil
 }
 
-func findLayout(payload []byte) *layout {
+func findLayout(payload []byte) *Layout {
 	if len(payload) == 0 {
 		return nil
 	}
-	layouts := layoutsByNumber[payload[0]]
-	for index := range layouts {
-		if bytes.HasPrefix(payload, layouts[index].prefix) {
-			return &layouts[index]
+	for _, l := range layoutsByNumber[payload[0]] {
+		if bytes.HasPrefix(payload, l.Prefix) {
+			return l
 		}
 	}
 	return nil
-}
-
-func (o *Operation) codeFields(c *wire.Codec, l *layout) {
-	for _, name := range l.fields {
-		switch name {
-		case publicKeyField:
-			o.PublicKey.Code(c)
-		case keyField:
-			o.Key.Code(c)
-		case metadataField:
-			c.Bytes(&o.Metadata, MaxMetadataBytes)
-		case sealField:
-			c.Bytes(&o.Seal, maxSealBytes)
-		case referenceField:
-			reference := []byte(o.Reference)
-			if c.Bytes(&reference, maxReferenceBytes); !utf8.Valid(reference) {
-				c.Reject("reference is not valid UTF-8")
-			}
-			o.Reference = string(reference)
-		case payloadField:
-			c.Remainder(&o.Payload, 0)
-		default:
-			wire.Uint(c, o.findInteger(name))
-		}
-	}
 }
 
 // DescribeTransaction decodes raw for a client, which may be older than the rules that executed it. The

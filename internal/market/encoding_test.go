@@ -24,18 +24,18 @@ var (
 func listSamples(seed uint64) (samples []Operation) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	for _, l := range slices.Concat(layoutsByNumber[:]...) {
-		operation := l.preset
+		operation := MakeOperation(l.kind, func(name string) bool { return slices.Contains(l.Fields, name) })
 		operation.VisitFields(func(_ string, value *uint64) { *value = random.Uint64() >> random.IntN(64) })
 		if operation.HasPublicKey() {
 			operation.PublicKey = accountKey.Public()
 		}
-		if operation.hasField(metadataField) {
+		if operation.hasField("metadata") {
 			operation.Metadata = bytes.Repeat([]byte{0xff}, 1+random.IntN(MaxMetadataBytes))
 		}
-		if operation.hasField(sealField) {
-			operation.Seal = make([]byte, 1+random.IntN(maxSealBytes))
+		if operation.hasField("seal") {
+			operation.Seal = make([]byte, 1+random.IntN(GetField("seal").MaxLength))
 		}
-		if operation.hasField(referenceField) {
+		if operation.hasField("reference") {
 			operation.Reference = strings.Repeat("é", random.IntN(maxReferenceBytes/2+1))
 		}
 		samples = append(samples, operation)

@@ -152,15 +152,6 @@ func (e *Event) ApplyRoyalty(value []byte) error {
 	return err
 }
 
-// GetCounterparty returns the recipient, the seller or the created account of a successful
-// operation, and otherwise the sender.
-func (e *Event) GetCounterparty() uint64 {
-	if get := e.Operation.Kind.getDefinition().getCounterparty; get != nil && e.Outcome.Reason == protocol.CodeNone {
-		return get(e)
-	}
-	return e.Account
-}
-
 // EventFilter selects events. Its zero value selects all.
 type EventFilter struct {
 	// Account selects the transactions that it sent, and those of which it is the counterparty.
@@ -190,16 +181,16 @@ func (e *Event) MatchesFilter(filter EventFilter) bool {
 
 // FindChangedItem returns the item that e, which is not an Atomic, has minted or changed.
 func (e *Event) FindChangedItem() (item ItemID, found bool) {
-	switch {
-	case e.Outcome.Reason != protocol.CodeNone:
+	switch definition := GetDefinition(e.Operation.Kind); {
+	case e.Outcome.Reason != protocol.CodeNone || definition.ItemEffect == "":
 		return item, false
-	case e.Operation.Kind == BuyDrop:
+	case definition.AllocatedName == "serial":
 		return ItemID{e.Operation.Drop, e.Outcome.Allocated}, true
 	}
-	return e.getItemID(), e.Operation.hasField("serial")
+	return e.getItemID(), true
 }
 
-func (e *Event) isMint() bool { return e.Operation.Kind == BuyDrop || e.Operation.Kind == AwardEntry }
+func (e *Event) isMint() bool { return GetDefinition(e.Operation.Kind).ItemEffect == MintsItem }
 
 // hasChange reports whether e has minted item if isMint, and otherwise whether it has changed item after the mint.
 func (e *Event) hasChange(item ItemID, isMint bool) bool {

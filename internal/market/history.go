@@ -3,6 +3,7 @@ package market
 import (
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
 )
 
 // History names the events of an item if Item is set, and otherwise those that Filter selects for its Account.
@@ -52,7 +53,7 @@ func (h History) BeginsWith(e *Event) bool {
 	}
 	for operation := range e.VisitOperations {
 		if operation.Operation.Kind.GetAllocatedName() == CreateAccount.GetAllocatedName() && operation.Account != *h.Filter.Account &&
-			operation.GetCounterparty() == *h.Filter.Account {
+			operation.Outcome.Reason == protocol.CodeNone && operation.Outcome.Allocated == *h.Filter.Account {
 			return true
 		}
 	}

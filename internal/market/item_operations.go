@@ -9,9 +9,11 @@ import (
 // listItemNumber is also the index of the permission's bit.
 const listItemNumber = 6
 
-var listItemDefinition = definition{
-	name: "list_item", summary: "Offer an item for sale, or change its price",
-	layouts: []layout{{prefix: []byte{listItemNumber}, fields: []string{"drop", "serial", "price"}}},
+var listItemDefinition = Definition{
+	Name: "list_item", Summary: "Offer an item for sale, or change its price",
+	Doc:        "offers an item for price, or changes its price.",
+	ItemEffect: ChangesItem, Repetition: SetsValue,
+	Layouts: []Layout{{Prefix: []byte{listItemNumber}, Fields: []string{"drop", "serial", "price"}}},
 	declare: declareListing,
 	run: requireOwner(func(c runContext, o Operation, key state.Key) protocol.Code {
 		if listed := (Item{Owner: c.sender, Listed: true, Price: o.Price}).Encode(); isListed(c, key) {
@@ -24,9 +26,11 @@ var listItemDefinition = definition{
 	}),
 }
 
-var cancelListingDefinition = definition{
-	name: "cancel_listing", summary: "Withdraw the offer of an item",
-	layouts: []layout{{prefix: []byte{7}, fields: []string{"drop", "serial"}}},
+var cancelListingDefinition = Definition{
+	Name: "cancel_listing", Summary: "Withdraw the offer of an item",
+	Doc:        "withdraws the offer of an item.",
+	ItemEffect: ChangesItem, Repetition: SetsValue, UnchangedCode: CodeNotListed,
+	Layouts: []Layout{{Prefix: []byte{7}, Fields: []string{"drop", "serial"}}},
 	declare: declareItem,
 	run: requireOwner(func(c runContext, _ Operation, key state.Key) protocol.Code {
 		if !isListed(c, key) {
@@ -37,9 +41,11 @@ var cancelListingDefinition = definition{
 	}),
 }
 
-var transferItemDefinition = definition{
-	name: "transfer_item", summary: "Give an item to another account",
-	layouts: []layout{{prefix: []byte{9}, fields: []string{"drop", "serial", "to"}}},
+var transferItemDefinition = Definition{
+	Name: "transfer_item", Summary: "Give an item to another account",
+	Doc:        "gives an item to the account to.",
+	ItemEffect: ChangesItem,
+	Layouts:    []Layout{{Prefix: []byte{9}, Fields: []string{"drop", "serial", "to"}}},
 	declare: func(d *contract.Declaration, sender uint64, o Operation) {
 		declareItem(d, sender, o)
 		d.AddInput(contract.MakeAccountKey(o.To), contract.AccessDeferred)
@@ -51,21 +57,23 @@ var transferItemDefinition = definition{
 		c.Write(key, Item{Owner: o.To}.Encode())
 		return protocol.CodeNone
 	}),
-	getCounterparty: getRecipient,
+	Counterparties: []string{"to"},
 }
 
-var buyItemDefinition = definition{
-	name: "buy_item", summary: "Buy a listed item",
-	layouts: []layout{{prefix: []byte{8}, fields: []string{"drop", "serial", "max_price"}}},
+var buyItemDefinition = Definition{
+	Name: "buy_item", Summary: "Buy a listed item",
+	Doc:        "buys a listed item, unless its price exceeds maxPrice.",
+	ItemEffect: ChangesItem,
+	Layouts:    []Layout{{Prefix: []byte{8}, Fields: []string{"drop", "serial", "max_price"}}},
 	declare: func(d *contract.Declaration, sender uint64, o Operation) {
 		declareListing(d, sender, o)
 		d.AddInput(MakeDropKey(o.Drop), contract.AccessRead)
 		d.AddInput(makeResaleNumberKey(), contract.AccessAllocate)
 		d.MaxPayment = o.MaxPrice
 	},
-	run:             buyItem,
-	amounts:         &amountRecord{locate: locateResale, decode: decodeResale},
-	getCounterparty: func(e *Event) uint64 { return e.Sale.Seller },
+	run:            buyItem,
+	Amounts:        &resaleAmounts,
+	Counterparties: []string{"event.seller"},
 }
 
 func buyItem(c runContext, o Operation) protocol.Code {

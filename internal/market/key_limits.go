@@ -33,14 +33,22 @@ func (k OperationKinds) MarshalJSON() ([]byte, error) {
 	return json.Marshal(names)
 }
 
-// grantablePermissions holds the bits that a limited key may have. An initializer would be a cycle through definitions.
-var grantablePermissions uint64
+// ListGrantableKinds returns the operations that a limited key may get the permission for.
+func ListGrantableKinds() []OperationKind {
+	return slices.DeleteFunc(ListOperationKinds(), func(kind OperationKind) bool { return kind.ManagesKeys() || kind == Revoke })
+}
+
+// grantablePermissions holds the bits that a limited key may have, by rules version. An initializer would be a cycle
+// through definitions.
+var grantablePermissions [protocol.LatestRules + 1]uint64
 
 func init() {
-	grantablePermissions = contract.PermissionSponsor
-	for _, kind := range ListOperationKinds() {
-		if !kind.ManagesKeys() {
-			grantablePermissions |= kind.getPermission()
+	for rules := range grantablePermissions {
+		grantablePermissions[rules] = contract.PermissionSponsor
+		for _, kind := range ListGrantableKinds() {
+			if int(definitions[kind].Layouts[0].Rules) <= rules {
+				grantablePermissions[rules] |= kind.getPermission()
+			}
 		}
 	}
 }
@@ -50,7 +58,7 @@ func (k OperationKind) getPermission() uint64 {
 	if !k.IsDefined() || k == Revoke {
 		return 0
 	}
-	return 1 << definitions[k].layouts[0].prefix[0]
+	return 1 << definitions[k].Layouts[0].Prefix[0]
 }
 
 // MakeOperation returns the AddLimitedKey that gives l to key.
@@ -77,23 +85,25 @@ func MakeKeyLimits(permissions, dailyLimit, endTimeMs uint64) KeyLimits {
 	return limits
 }
 
-func areGrantable(permissions uint64) bool {
-	return permissions != 0 && permissions&^grantablePermissions == 0
+func areGrantable(permissions uint64, rules protocol.RulesVersion) bool {
+	return permissions != 0 && permissions&^grantablePermissions[min(rules, protocol.LatestRules)] == 0
 }
 
 func (o *Operation) checkPermissions() error {
-	if o.Kind == AddLimitedKey && !areGrantable(o.Permissions) {
+	if o.Kind == AddLimitedKey && !areGrantable(o.Permissions, protocol.LatestRules) {
 		return fmt.Errorf("permissions=%d grants %v, expected sponsoring or an operation, and none that manages keys",
 			o.Permissions, MakeKeyLimits(o.Permissions, 0, 0).Kinds)
 	}
 	return nil
 }
 
-var addLimitedKeyDefinition = definition{
-	name: "add_limited_key", summary: "Let a key sign within limits, or replace its limits", managesKeys: true,
-	layouts: []layout{{
-		prefix: []byte{28}, fields: []string{keyField, "permissions", "daily_limit", "end_time_ms"},
-		rules: protocol.Rules4,
+var addLimitedKeyDefinition = Definition{
+	Name: "add_limited_key", Summary: "Let a key sign within limits, or replace its limits", ManagesKeys: true,
+	Defaults: []string{"end_time_ms"}, Repetition: SetsValue,
+	FieldHelp: map[string]string{"end_time_ms": "the Unix time in milliseconds at which the key expires (default: never)"},
+	Layouts: []Layout{{
+		Prefix: []byte{28}, Fields: []string{"key", "permissions", "daily_limit", "end_time_ms"},
+		Rules: protocol.Rules4,
 	}},
 	declare: declareKeyring,
 	run: func(c runContext, o Operation) protocol.Code {
@@ -103,7 +113,7 @@ var addLimitedKeyDefinition = definition{
 		}
 		existing := keyring.FindLimitedKey(o.Key)
 		switch {
-		case !o.Key.IsSecure() || !areGrantable(o.Permissions):
+		case !o.Key.IsSecure() || !areGrantable(o.Permissions, c.Rules):
 			return CodeInvalidArgument
 		case existing != nil:
 			*existing = added
@@ -121,9 +131,12 @@ var addLimitedKeyDefinition = definition{
 
 // Admission accepts the primary key without reading the keyring, so a threshold moves that key into the keyring. A run
 // cannot read the primary key, so it must be among those that sign.
-var setThresholdDefinition = definition{
-	name: "set_threshold", summary: "Require the signatures of several unlimited keys", managesKeys: true,
-	layouts: []layout{{prefix: []byte{29}, fields: []string{"threshold"}, rules: protocol.Rules4}},
+var setThresholdDefinition = Definition{
+	Name: "set_threshold", Summary: "Require the signatures of several unlimited keys", ManagesKeys: true,
+	Doc: "makes the signing account require threshold of its unlimited keys, which then sign with SignAtomic or " +
+		"a Draft. Sign it with the first of AccountKeys.Keys.",
+	Repetition: SetsValue, UnchangedCode: protocol.CodeTooFewSignatures,
+	Layouts: []Layout{{Prefix: []byte{29}, Fields: []string{"threshold"}, Rules: protocol.Rules4}},
 	declare: declareKeyring,
 	run: func(c runContext, o Operation) protocol.Code {
 		keyring := c.readKeyring()
@@ -161,9 +174,10 @@ func needsSeveralPasskeys(keyring contract.Keyring) bool {
 	return len(slices.DeleteFunc(slices.Clone(keyring.Keys), protocol.AccountKey.IsPasskey))+1 < keyring.Threshold
 }
 
-var revokeDefinition = definition{
-	name: "revoke", summary: "Consume a nonce, so that a signed transaction with it can never execute",
-	layouts: []layout{{prefix: []byte{30}, rules: protocol.Rules4}},
+var revokeDefinition = Definition{
+	Name: "revoke", Summary: "Consume a nonce, so that a signed transaction with it can never execute",
+	Doc:     "only consumes its nonce. With SignOptions.Nonce, it invalidates every unsent transaction that has that nonce.",
+	Layouts: []Layout{{Prefix: []byte{30}, Rules: protocol.Rules4}},
 	declare: func(d *contract.Declaration, _ uint64, _ Operation) { d.UsedNonceCode = CodeLateRevocation },
 	run:     func(runContext, Operation) protocol.Code { return protocol.CodeNone },
 }

@@ -19,10 +19,13 @@ func MakeKeyLinkKey(key protocol.AccountKey) state.Key {
 	return makeHashedKey(tableKeyLink, protocol.DomainAccountKey, key[:])
 }
 
-var openAccountDefinition = definition{
-	name: "open_account", summary: "Create the one account of a key or passkey, which that key then finds",
-	layouts:       []layout{{prefix: []byte{20}, fields: []string{keyField}, rules: protocol.Rules3}},
-	allocatedName: "new_account",
+var openAccountDefinition = Definition{
+	Name: "open_account", Summary: "Create the one account of a key or passkey, which that key then finds",
+	Doc: "creates an account whose only key is key, and links key to it. Receipt.Allocated is its ID. " +
+		"It fails with account_exists if key is linked already.",
+	Repetition:    SucceedsOnce,
+	Layouts:       []Layout{{Prefix: []byte{20}, Fields: []string{"key"}, Rules: protocol.Rules3}},
+	AllocatedName: "new_account",
 	declare: func(d *contract.Declaration, _ uint64, o Operation) {
 		d.AddInput(MakeKeyLinkKey(o.Key), contract.AccessWrite)
 		d.AddInput(MakeAccountCountKey(), contract.AccessAllocate)
@@ -43,12 +46,14 @@ var openAccountDefinition = definition{
 		c.WriteAllocated(linkKey)
 		return protocol.CodeNone
 	},
-	getCounterparty: getNewAccount,
+	Counterparties: []string{"event.allocated"},
 }
 
-var linkKeyDefinition = definition{
-	name: "link_key", summary: "Let the signer's key find the signer's account", managesKeys: true,
-	layouts: []layout{{prefix: []byte{21}, fields: []string{keyField}, rules: protocol.Rules3}},
+var linkKeyDefinition = Definition{
+	Name: "link_key", Summary: "Let the signer's key find the signer's account", ManagesKeys: true,
+	Doc:         "lets FindAccount find the signing account by key, which must be the key that signs.",
+	KeyArgument: SignerKey, Repetition: SetsValue,
+	Layouts: []Layout{{Prefix: []byte{21}, Fields: []string{"key"}, Rules: protocol.Rules3}},
 	declare: func(d *contract.Declaration, _ uint64, o Operation) {
 		d.AddInput(MakeKeyLinkKey(o.Key), contract.AccessWrite)
 	},

@@ -8,9 +8,10 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-var rotateKeyDefinition = definition{
-	name: "rotate_key", summary: "Replace the signer's key", managesKeys: true,
-	layouts: []layout{{prefix: []byte{3}, fields: []string{publicKeyField}}},
+var rotateKeyDefinition = Definition{
+	Name: "rotate_key", Summary: "Replace the signer's key", ManagesKeys: true,
+	Doc:     "replaces the key of the signing account.",
+	Layouts: []Layout{{Prefix: []byte{3}, Fields: []string{"public_key"}}},
 	declare: func(d *contract.Declaration, sender uint64, o Operation) {
 		declareNewKey(d, sender, Operation{Key: protocol.MakeAccountKey(o.PublicKey)})
 	},
@@ -38,9 +39,12 @@ var rotateKeyDefinition = definition{
 	},
 }
 
-var addKeyDefinition = definition{
-	name: "add_key", summary: "Let a further key or passkey sign for the account", managesKeys: true,
-	layouts: []layout{{prefix: []byte{22}, fields: []string{keyField}, rules: protocol.Rules3}},
+var addKeyDefinition = Definition{
+	Name: "add_key", Summary: "Let a further key or passkey sign for the account", ManagesKeys: true,
+	Doc: "lets key sign for the signing account, with the same authority as its other keys. " +
+		"key finds the account only after LinkKey.",
+	Repetition: SetsValue, UnchangedCode: CodeKeyExists,
+	Layouts: []Layout{{Prefix: []byte{22}, Fields: []string{"key"}, Rules: protocol.Rules3}},
 	declare: declareNewKey,
 	run: func(c runContext, o Operation) protocol.Code {
 		keyring := c.readKeyring()
@@ -60,9 +64,11 @@ var addKeyDefinition = definition{
 }
 
 // A key cannot remove itself, so an account always keeps the keys that have just met its threshold.
-var removeKeyDefinition = definition{
-	name: "remove_key", summary: "Remove another key of the account, or its recovery key", managesKeys: true,
-	layouts: []layout{{prefix: []byte{23}, fields: []string{keyField}, rules: protocol.Rules3}},
+var removeKeyDefinition = Definition{
+	Name: "remove_key", Summary: "Remove another key of the account, or its recovery key", ManagesKeys: true,
+	Doc:         "removes the recovery key as SetRecovery replaces it, or any key but the one that signs.",
+	KeyArgument: ExistingKey, Repetition: SetsValue, UnchangedCode: CodeUnknownKey,
+	Layouts: []Layout{{Prefix: []byte{23}, Fields: []string{"key"}, Rules: protocol.Rules3}},
 	declare: declareKeyring,
 	run: func(c runContext, o Operation) protocol.Code {
 		switch keyring := c.readKeyring(); {

@@ -2,7 +2,6 @@ package market
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -32,18 +31,31 @@ const (
 // missingValueTexts are what programming languages print for a missing value.
 var missingValueTexts = []string{"undefined", "null", "NaN", "[object Object]", "[object Promise]", "None", "<nil>"}
 
-// checkMistakes returns an error for a value that the ledger may accept for good, but that is almost certainly not
-// what the caller meant. The SDK's checkMistakes has the same conditions.
-func (o *Operation) checkMistakes() error {
-	return cmp.Or(
-		checkUnixTime("start_time_ms", o.StartTimeMs),
-		checkUnixTime("end_time_ms", o.EndTimeMs),
-		checkDelay(o.DelayMs),
-		checkReference(o.Reference),
-		checkMetadata(o.Metadata),
-		o.checkNewKey(),
-		o.checkPermissions(),
-	)
+// validate returns an error if v is too long, or is a value that the ledger may accept for good, but that is almost
+// certainly not what the caller meant. The SDK's checkMistakes has the same conditions.
+func (v Value) validate() (err error) {
+	switch {
+	case v.Type == TypeTime:
+		return checkUnixTime(v.Name, *v.GetInteger())
+	case v.Type == TypeDuration:
+		return checkDuration(v.Name, *v.GetInteger())
+	case v.isInteger:
+		return nil
+	case v.Type == TypeReference:
+		reference := *getMember[string](v.base, v.offset)
+		return cmp.Or(ValidateReference(reference), checkReference(reference))
+	case v.Type == TypeList && v.getLength() > v.MaxLength:
+		return fmt.Errorf("%s has %d elements, expected at most %d", v.Name, v.getLength(), v.MaxLength)
+	case v.getLength() > v.MaxLength:
+		return fmt.Errorf("%s has %d bytes, expected at most %d", v.Name, v.getLength(), v.MaxLength)
+	case v.Type == TypeText && !utf8.Valid(v.GetBytes()):
+		return fmt.Errorf("%s is not valid UTF-8: it has another encoding, or is truncated inside a character", v.Name)
+	case v.Type == TypeList:
+		for _, member := range slices.Concat(v.ListElements()...) {
+			err = cmp.Or(err, member.validate())
+		}
+	}
+	return err
 }
 
 // checkUnixTime accepts 0 and math.MaxUint64, which mean "at once" and "never".
@@ -60,11 +72,11 @@ func checkUnixTime(name string, timeMs uint64) error {
 	return nil
 }
 
-// checkDelay rejects a short delay that is whole hours if read as seconds, unless it is also whole minutes.
-func checkDelay(delayMs uint64) error {
+// checkDuration rejects a short delay that is whole hours if read as seconds, unless it is also whole minutes.
+func checkDuration(name string, delayMs uint64) error {
 	if delayMs < hourMs && delayMs%secondsPerHour == 0 && delayMs%minuteMs != 0 {
-		return fmt.Errorf("delay_ms=%d is only %s, expected milliseconds: %d hours are %d",
-			delayMs, time.Duration(delayMs)*time.Millisecond, delayMs/secondsPerHour, delayMs*1000)
+		return fmt.Errorf("%s=%d is only %s, expected milliseconds: %d hours are %d",
+			name, delayMs, time.Duration(delayMs)*time.Millisecond, delayMs/secondsPerHour, delayMs*1000)
 	}
 	return nil
 }
@@ -79,13 +91,6 @@ func checkReference(reference string) error {
 			"so a retry with the identical-looking %+q would pay again", reference, norm.NFC.String(reference))
 	case slices.Contains(missingValueTexts, reference):
 		return fmt.Errorf("reference=%q is the text of a missing value, expected the ID of the payment", reference)
-	}
-	return nil
-}
-
-func checkMetadata(metadata []byte) error {
-	if !utf8.Valid(metadata) {
-		return errors.New("metadata is not valid UTF-8: it has another encoding, or is truncated inside a character")
 	}
 	return nil
 }
@@ -105,7 +110,7 @@ func (o *Operation) checkNewKey() error {
 	switch {
 	case o.HasPublicKey():
 		key = o.PublicKey
-	case o.HasKey() && !o.Key.IsPasskey() && o.Kind != RemoveKey:
+	case o.HasKey() && !o.Key.IsPasskey() && GetDefinition(o.Kind).KeyArgument != ExistingKey:
 		key = o.Key.GetEd25519()
 	default:
 		return nil

@@ -8,9 +8,12 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
-var issueDefinition = definition{
-	name: "issue", summary: "Create funds for a received payment, as the issuer",
-	layouts: []layout{{prefix: []byte{50}, fields: []string{"to", "amount", referenceField}, rules: protocol.Rules3}},
+var issueDefinition = Definition{
+	Name: "issue", Summary: "Create funds for a received payment, as the issuer",
+	Doc: "creates amount for the account to, and must be sent by the issuer. reference, at most 128 bytes of text, " +
+		"identifies the payment: a second use fails with reference_used, so a retry never pays twice.",
+	Repetition: SucceedsOnce,
+	Layouts:    []Layout{{Prefix: []byte{50}, Fields: []string{"to", "amount", "reference"}, Rules: protocol.Rules3}},
 	declare: func(d *contract.Declaration, _ uint64, o Operation) {
 		declarePayment(d, o)
 		d.AddInput(contract.MakeAccountKey(o.To), contract.AccessDeferred)
@@ -32,12 +35,17 @@ var issueDefinition = definition{
 		c.payAccount(o.To, o.Amount)
 		return protocol.CodeNone
 	},
-	getCounterparty: getRecipient,
+	Counterparties: []string{"to"},
 }
 
-var redeemDefinition = definition{
-	name: "redeem", summary: "Destroy the signer's funds for a payout, as the issuer or with it as the sponsor",
-	layouts: []layout{{prefix: []byte{51}, fields: []string{"amount", referenceField}, rules: protocol.Rules3}},
+var redeemDefinition = Definition{
+	Name: "redeem", Summary: "Destroy the signer's funds for a payout, as the issuer or with it as the sponsor",
+	Doc:        "destroys amount of the sender's funds. The issuer must send or sponsor it. It shares its references with Issue.",
+	Repetition: SucceedsOnce,
+	Advice: map[protocol.Code]string{
+		CodeNotIssuer: "add the issuer that `remint membership show` prints as --sponsor-key, because the signer's funds are destroyed",
+	},
+	Layouts: []Layout{{Prefix: []byte{51}, Fields: []string{"amount", "reference"}, Rules: protocol.Rules3}},
 	declare: func(d *contract.Declaration, _ uint64, o Operation) {
 		declarePayment(d, o)
 		d.MaxPayment = o.Amount
@@ -56,12 +64,7 @@ var redeemDefinition = definition{
 		}
 		return protocol.CodeNone
 	},
-	getCounterparty: func(e *Event) uint64 {
-		if e.Sponsor == nil {
-			return e.Account
-		}
-		return e.Sponsor.Account
-	},
+	Counterparties: []string{"event.sponsor"},
 }
 
 func declarePayment(d *contract.Declaration, o Operation) {

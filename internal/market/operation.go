@@ -2,132 +2,109 @@ package market
 
 import (
 	"cmp"
-	"encoding/hex"
-	"encoding/json"
 	"fmt"
-	"math"
 	"slices"
-	"strconv"
 	"unicode/utf8"
+	"unsafe"
 
 	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/protocol"
 )
 
-const (
-	// MaxMetadataBytes bounds the metadata of a drop.
-	MaxMetadataBytes  = 512
-	maxReferenceBytes = 128
-	// maxSealBytes admits a seal with the longest bitmaps.
-	maxSealBytes = 800
-)
+// MaxMetadataBytes bounds the metadata of a drop.
+const MaxMetadataBytes = 512
 
-// The names of the fields that are not integers.
-const (
-	publicKeyField = "public_key"
-	keyField       = "key"
-	metadataField  = "metadata"
-	referenceField = "reference"
-	sealField      = "seal"
-	payloadField   = "payload"
-)
-
-// Operation is the action of a transaction. Only the fields of its layout are encoded.
+// Operation is the action of a transaction. Only the fields of its layout are encoded. The tags are the one declaration
+// of each field: see Field.
 type Operation struct {
 	Kind OperationKind
-	// HasMaxPrice makes a BuyDrop fail above MaxPrice. With it, HasCreator makes a BuyDrop fail
-	// unless Creator has created the drop.
-	HasMaxPrice, HasCreator, HasCosigner   bool
-	Creator                                uint64
-	To, Amount, Drop, Serial               uint64
-	Price, MaxPrice                        uint64
-	Supply, Limit, RoyaltyBps, StartTimeMs uint64
-	// PublicKey is the new key of CreateAccount and RotateKey.
-	PublicKey eddsa.PublicKey
-	// Key is the key that another operation on keys names. DelayMs is the delay of SetRecovery.
-	Key     protocol.AccountKey
-	DelayMs uint64
-	// Metadata is the description of CreateDrop.
-	Metadata []byte
-	// With HasCosigner, a CreateDrop or CreateRaffle requires the signature of Cosigner on each purchase or entry.
-	Cosigner, EndTimeMs, Entry uint64
-	// Permissions and DailyLimit encode the KeyLimits of AddLimitedKey, with EndTimeMs.
-	Permissions, DailyLimit, Threshold uint64
-	// Seal is the encoded protocol.Seal of DrawRaffle.
-	Seal []byte
-	// Reference identifies the payment of Issue and Redeem outside the ledger.
-	Reference string
+	// HasMaxPrice makes a BuyDrop fail above MaxPrice. With it, HasCreator makes a BuyDrop fail unless Creator has created
+	// the drop. With HasCosigner, a CreateDrop or CreateRaffle requires the signature of Cosigner on each purchase or entry.
+	HasMaxPrice, HasCreator, HasCosigner bool
+
+	Creator     uint64 `api:"14" type:"account" help:"the account that must have created the drop (default: any)"`
+	To          uint64 `api:"2" type:"account" help:"the recipient's account"`
+	Amount      uint64 `api:"3" type:"integer" help:"the funds to move"`
+	Drop        uint64 `api:"4" type:"drop" help:"the drop's ID"`
+	Serial      uint64 `api:"5" type:"serial" help:"the item's serial in its drop"`
+	Price       uint64 `api:"6" type:"integer" help:"the price of one item"`
+	MaxPrice    uint64 `api:"7" type:"integer" bound:"true" help:"the highest price to accept"`
+	Supply      uint64 `api:"8" type:"integer" help:"the number of items"`
+	Limit       uint64 `api:"9" type:"integer" help:"the purchases per account (default: no limit)"`
+	RoyaltyBps  uint64 `api:"10" type:"integer" help:"the creator's share of each resale, in units of 0.01%"`
+	StartTimeMs uint64 `api:"11" type:"time" help:"the Unix time in milliseconds from which the drop sells"`
+
+	PublicKey eddsa.PublicKey     `api:"12" type:"public_key" help:"the new Ed25519 key"`
+	Key       protocol.AccountKey `api:"20" type:"key" help:"an Ed25519 key of 32 bytes, or a passkey of 33"`
+
+	DelayMs     uint64 `api:"21" type:"duration" help:"the time in milliseconds for which the owner can cancel a recovery, such as 259200000 for 3 days"`
+	Metadata    []byte `api:"13" type:"text" max:"512" help:"the drop's description"`
+	Cosigner    uint64 `api:"30" type:"account" help:"the account that must sponsor each purchase or entry (default: none)"`
+	EndTimeMs   uint64 `api:"31" type:"time" help:"the Unix time in milliseconds at which the entries end, or the key expires"`
+	Entry       uint64 `api:"32" type:"integer" help:"the entry's index in its raffle"`
+	Permissions uint64 `api:"40" type:"permissions" help:"what the key may sign: sponsor and names of operations"`
+	DailyLimit  uint64 `api:"41" type:"integer" help:"the most that the key's fees, amounts and maximum prices add up to in a UTC day"`
+	Threshold   uint64 `api:"42" type:"integer" help:"the number of unlimited keys that must sign, from 1 to 4"`
+	// The bound of Seal admits a protocol.Seal with the longest bitmaps.
+	Seal      []byte `api:"33" type:"bytes" max:"800" help:"the encoded seal of the height that closed the raffle"`
+	Reference string `api:"34" type:"reference" max:"128" help:"the payment's unique ID"`
+
 	// Payload is the encoding of an UnknownOperation.
 	Payload []byte
 }
 
-// MakeOperation returns an operation of kind whose fields are zero. It has the last layout for whose last
-// field isPresent returns true, or else the first.
-func MakeOperation(kind OperationKind, isPresent func(fieldName string) bool) (o Operation) {
-	for _, extended := range kind.getDefinition().layouts[1:] {
-		if isPresent(extended.fields[len(extended.fields)-1]) {
-			o = extended.preset
-		}
-	}
-	o.Kind = kind
+var maxReferenceBytes = GetField("reference").MaxLength
+
+// MakeOperation returns an operation of kind whose fields are zero, with the flags of SelectFields.
+func MakeOperation(kind OperationKind, isPresent func(fieldName string) bool) Operation {
+	o := Operation{Kind: kind}
+	SelectFields(&o, isPresent)
 	return o
 }
 
-// findInteger returns the integer field with name, or nil.
-func (o *Operation) findInteger(name string) *uint64 {
-	switch name {
-	case "to":
-		return &o.To
-	case "delay_ms":
-		return &o.DelayMs
-	case "amount":
-		return &o.Amount
-	case "drop":
-		return &o.Drop
-	case "serial":
-		return &o.Serial
-	case "price":
-		return &o.Price
-	case "max_price":
-		return &o.MaxPrice
-	case "supply":
-		return &o.Supply
-	case "limit":
-		return &o.Limit
-	case "royalty_bps":
-		return &o.RoyaltyBps
-	case "start_time_ms":
-		return &o.StartTimeMs
-	case "cosigner":
-		return &o.Cosigner
-	case "end_time_ms":
-		return &o.EndTimeMs
-	case "entry":
-		return &o.Entry
-	case "creator":
-		return &o.Creator
-	case "permissions":
-		return &o.Permissions
-	case "daily_limit":
-		return &o.DailyLimit
-	case "threshold":
-		return &o.Threshold
+// SelectFields sets the flags of the optional fields of o for which isPresent returns true. If such a field is the last
+// of a layout, it also sets the flags of the fields before it.
+func SelectFields(o *Operation, isPresent func(fieldName string) bool) {
+	layouts := GetDefinition(o.Kind).Layouts
+	for index := range layouts {
+		added := layouts[index].addedFields
+		for _, field := range added {
+			if isPresent(added[len(added)-1].Name) {
+				Value{field, unsafe.Pointer(o)}.setFlag(true)
+			}
+		}
+		for _, option := range layouts[index].options {
+			Value{option, unsafe.Pointer(o)}.setFlag(isPresent(option.Name))
+		}
 	}
-	return nil
+}
+
+// ListAllValues returns the values that any layout of the kind of o has.
+func ListAllValues(o *Operation) []Value {
+	fields := GetDefinition(o.Kind).fields
+	values := make([]Value, len(fields))
+	for index, field := range fields {
+		values[index] = Value{field, unsafe.Pointer(o)}
+	}
+	return values
 }
 
 // Validate returns an error if the encoding of o would be malformed or omit a field that is set, or if a value is
 // almost certainly a mistake.
-func (o *Operation) Validate() error {
-	switch {
-	case !o.Kind.IsDefined():
+func (o *Operation) Validate() (err error) {
+	if !o.Kind.IsDefined() {
 		return fmt.Errorf("operation has unknown Kind=%d", o.Kind)
-	case len(o.Metadata) > MaxMetadataBytes:
-		return fmt.Errorf("metadata has %d bytes, expected at most %d", len(o.Metadata), MaxMetadataBytes)
-	case len(o.Seal) > maxSealBytes:
-		return fmt.Errorf("seal has %d bytes, expected at most %d", len(o.Seal), maxSealBytes)
 	}
-	return cmp.Or(ValidateReference(o.Reference), o.checkMistakes(), o.checkOmittedFields())
+	var omitted *Field
+	l := o.getLayout()
+	for _, field := range operationFields {
+		if value := (Value{field, unsafe.Pointer(o)}); value.hasEffect() {
+			if err = cmp.Or(err, value.validate()); !l.hasValue(value) {
+				omitted = cmp.Or(omitted, field)
+			}
+		}
+	}
+	return cmp.Or(err, o.checkNewKey(), o.checkPermissions(), o.explainOmittedField(omitted))
 }
 
 // ValidateReference returns an error if no payment can have reference.
@@ -138,121 +115,65 @@ func ValidateReference(reference string) error {
 	return nil
 }
 
-// allFieldNames holds each field of each layout once.
-var allFieldNames = func() (names []string) {
-	for _, kind := range ListOperationKinds() {
-		for _, l := range kind.getDefinition().layouts {
-			names = append(names, l.fields...)
-		}
+// explainOmittedField returns an error for field, which is set although the layout of o lacks it. It may be nil.
+func (o *Operation) explainOmittedField(field *Field) error {
+	switch {
+	case field == nil && len(o.Payload) > 0:
+		return fmt.Errorf("%s has no field payload, so it would ignore its value", o.Kind)
+	case field == nil:
+		return nil
+	case slices.Contains(GetDefinition(o.Kind).fields, field):
+		return fmt.Errorf("%s would ignore %s, because Has%s or the flag of an earlier field is false: "+
+			"use the operation's constructor", o.Kind, field.Name, field.GoName)
 	}
-	slices.Sort(names)
-	return append(slices.Compact(names), payloadField)
-}()
-
-// checkOmittedFields returns an error for a field that is set, but that the layout of o lacks.
-func (o *Operation) checkOmittedFields() error {
-	for _, name := range allFieldNames {
-		if !o.isFieldSet(name) || o.hasField(name) {
-			continue
-		}
-		if layouts := o.Kind.getDefinition().layouts; slices.Contains(layouts[len(layouts)-1].fields, name) {
-			return fmt.Errorf("%s would ignore %s, because HasMaxPrice=%t, HasCreator=%t and HasCosigner=%t: "+
-				"use the operation's constructor", o.Kind, name, o.HasMaxPrice, o.HasCreator, o.HasCosigner)
-		}
-		return fmt.Errorf("%s has no field %s, so it would ignore its value", o.Kind, name)
-	}
-	return nil
-}
-
-// isFieldSet reports whether the field with name has an effect in a layout that includes it.
-func (o *Operation) isFieldSet(name string) bool {
-	switch name {
-	case publicKeyField:
-		return o.PublicKey != eddsa.PublicKey{}
-	case keyField:
-		return o.Key != protocol.AccountKey{}
-	case metadataField:
-		return len(o.Metadata) > 0
-	case referenceField:
-		return o.Reference != ""
-	case sealField:
-		return len(o.Seal) > 0
-	case payloadField:
-		return len(o.Payload) > 0
-	case "max_price":
-		return (o.HasMaxPrice || o.MaxPrice != 0) && o.MaxPrice != math.MaxUint64
-	case "creator":
-		return o.HasCreator || o.Creator != 0
-	case "cosigner":
-		return o.HasCosigner || o.Cosigner != 0
-	}
-	return *o.findInteger(name) != 0
+	return fmt.Errorf("%s has no field %s, so it would ignore its value", o.Kind, field.Name)
 }
 
 // IsUnknown reports whether this version cannot decode o. Only Payload is then set.
 func (o Operation) IsUnknown() bool { return o.Kind == UnknownOperation }
 
 // HasPublicKey reports whether the layout of o has PublicKey.
-func (o *Operation) HasPublicKey() bool { return o.hasField(publicKeyField) }
+func (o *Operation) HasPublicKey() bool { return o.hasField("public_key") }
 
 // HasKey reports whether the layout of o has Key.
-func (o *Operation) HasKey() bool { return o.hasField(keyField) }
+func (o *Operation) HasKey() bool { return o.hasField("key") }
 
 // HasMetadata reports whether the layout of o has Metadata.
-func (o *Operation) HasMetadata() bool { return o.hasField(metadataField) }
+func (o *Operation) HasMetadata() bool { return o.hasField("metadata") }
 
 // HasReference reports whether the layout of o has Reference.
-func (o *Operation) HasReference() bool { return o.hasField(referenceField) }
+func (o *Operation) HasReference() bool { return o.hasField("reference") }
 
 // HasSeal reports whether the layout of o has Seal.
-func (o *Operation) HasSeal() bool { return o.hasField(sealField) }
+func (o *Operation) HasSeal() bool { return o.hasField("seal") }
 
-func (o *Operation) hasField(name string) bool { return slices.Contains(o.getLayout().fields, name) }
+// hasField reports whether the encoding of o has the field with name.
+func (o *Operation) hasField(name string) (found bool) {
+	o.getLayout().visitValues(unsafe.Pointer(o), func(field *Field) { found = found || field.Name == name })
+	return found
+}
 
 // VisitFields calls visit with the JSON name and address of each integer field of o's layout, in
 // encoding order.
 func (o *Operation) VisitFields(visit func(name string, value *uint64)) {
-	for _, name := range o.getLayout().fields {
-		if value := o.findInteger(name); value != nil {
-			visit(name, value)
+	o.getLayout().visitValues(unsafe.Pointer(o), func(field *Field) {
+		if field.isInteger {
+			visit(field.Name, getMember[uint64](unsafe.Pointer(o), field.offset))
 		}
-	}
+	})
 }
 
 // AppendJSONFields appends "op" and the fields of o as members of a JSON object, without braces.
 // Metadata is written as text, in which invalid UTF-8 is replaced.
 func (o *Operation) AppendJSONFields(buffer []byte) []byte {
 	buffer = append(append(append(buffer, `"op":"`...), o.Kind.String()...), '"')
-	for _, name := range o.getLayout().fields {
-		if name == metadataField && len(o.Metadata) == 0 {
-			continue
+	o.getLayout().visitValues(unsafe.Pointer(o), func(field *Field) {
+		if value := (Value{field, unsafe.Pointer(o)}); field.isInteger || field.Type != TypeText || !value.IsZero() {
+			buffer = value.appendJSONMember(append(buffer, ','))
 		}
-		buffer = append(append(append(buffer, `,"`...), name...), `":`...)
-		switch name {
-		case publicKeyField:
-			buffer = appendHexString(buffer, o.PublicKey[:])
-		case keyField:
-			buffer = appendHexString(buffer, o.Key.Bytes())
-		case payloadField:
-			buffer = appendHexString(buffer, o.Payload)
-		case metadataField:
-			buffer = appendJSONString(buffer, string(o.Metadata))
-		case referenceField:
-			buffer = appendJSONString(buffer, o.Reference)
-		case sealField:
-			buffer = appendHexString(buffer, o.Seal)
-		default:
-			buffer = strconv.AppendUint(buffer, *o.findInteger(name), 10)
-		}
+	})
+	if GetDefinition(o.Kind) == &unknownDefinition {
+		buffer = appendHexString(append(buffer, `,"payload":`...), o.Payload)
 	}
 	return buffer
-}
-
-func appendHexString(buffer, data []byte) []byte {
-	return append(hex.AppendEncode(append(buffer, '"'), data), '"')
-}
-
-func appendJSONString(buffer []byte, text string) []byte {
-	encoded, _ := json.Marshal(text) // Encoding a string cannot fail.
-	return append(buffer, encoded...)
 }

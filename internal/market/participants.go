@@ -1,6 +1,11 @@
 package market
 
-import "slices"
+import (
+	"slices"
+	"unsafe"
+
+	"github.com/remint/remint/internal/protocol"
+)
 
 // Role is the way in which an event concerns an account. The numbers are part of the format of Counters.
 type Role uint8
@@ -23,12 +28,47 @@ type Participant struct {
 	Role    Role
 }
 
+// counterparty is an element of Definition.Counterparties. field is nil if source is a part of the event.
+type counterparty struct {
+	source string
+	field  *Field
+}
+
+func resolveCounterparty(source string) counterparty {
+	if _, isOfEvent := (counterparty{source: source}).findAccount(&Event{Sponsor: new(protocol.Sponsorship)}); isOfEvent {
+		return counterparty{source: source}
+	}
+	return counterparty{field: GetField(source)}
+}
+
+// findAccount returns the account that c names in e. The SDK's listCounterparties has the same sources.
+func (c counterparty) findAccount(e *Event) (account uint64, found bool) {
+	switch {
+	case c.field != nil:
+		value := Value{c.field, unsafe.Pointer(&e.Operation)}
+		return *value.GetInteger(), value.IsEncoded(&e.Operation)
+	case c.source == "event.allocated":
+		return e.Outcome.Allocated, true
+	case c.source == "event.seller":
+		return e.Sale.Seller, true
+	case c.source == "event.buyer":
+		return e.Sale.Buyer, true
+	case c.source == "event.sponsor" && e.Sponsor != nil:
+		return e.Sponsor.Account, true
+	}
+	return 0, false
+}
+
 // AppendParticipants adds the accounts that e concerns to participants, which has each account once. It defines the
 // histories of accounts for the rules, the index and the Go client.
 func (e *Event) AppendParticipants(participants []Participant) []Participant {
 	for operation := range e.VisitOperations {
 		participants = addParticipant(participants, operation.Account, RoleParty)
-		participants = addParticipant(participants, operation.GetCounterparty(), RoleParty)
+		for _, source := range GetDefinition(operation.Operation.Kind).counterparties {
+			if account, found := source.findAccount(operation); found && operation.Outcome.Reason == protocol.CodeNone {
+				participants = addParticipant(participants, account, RoleParty)
+			}
+		}
 		for _, share := range operation.Sale.listShares() {
 			if share.amount > 0 && !operation.IsEscrow() {
 				participants = addParticipant(participants, share.account, RoleEarner)

@@ -8,9 +8,13 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
-var createRaffleDefinition = definition{
-	name: "create_raffle", summary: "Create a drop whose items go to randomly drawn entries",
-	layouts: []layout{{prefix: []byte{41, 0}, fields: listDropFields("end_time_ms"), rules: protocol.Rules3}, makeCosignedLayout([]byte{41, 1}, "end_time_ms")},
+var createRaffleDefinition = Definition{
+	Name: "create_raffle", Summary: "Create a drop whose items go to randomly drawn entries",
+	Defaults: dropDefaults, Repetition: SucceedsOnce,
+	Advice: map[protocol.Code]string{
+		CodeInvalidArgument: dropTermsAdvice + ", and a future --end-time-ms in Unix milliseconds, at most 30 days after the start",
+	},
+	Layouts: []Layout{{Prefix: []byte{41, 0}, Fields: listDropFields("end_time_ms"), Rules: protocol.Rules3}, makeCosignedLayout([]byte{41, 1}, "end_time_ms")},
 	declare: declareNewDrop,
 	run: func(c runContext, o Operation) protocol.Code {
 		if !c.isValidWindow(o.StartTimeMs, o.EndTimeMs) {
@@ -39,16 +43,16 @@ func (c runContext) isValidWindow(startTimeMs, endTimeMs uint64) bool {
 		(endTimeMs-startTimeMs <= maxEntryWindowMs || c.HasTimeReached(endTimeMs-maxEntryWindowMs))
 }
 
-var enterRaffleDefinition = definition{
-	name: "enter_raffle", summary: "Enter a raffle, with the price in escrow",
-	layouts: []layout{
-		{prefix: []byte{45, 0}, fields: []string{"drop", "max_price"}, rules: protocol.Rules3},
+var enterRaffleDefinition = Definition{
+	Name: "enter_raffle", Summary: "Enter a raffle, with the price in escrow",
+	Doc: "puts the price of drop in escrow, unless it exceeds maxPrice. Receipt.Allocated is the entry's index.",
+	Layouts: []Layout{
+		{Prefix: []byte{45, 0}, Fields: []string{"drop", "max_price"}, Rules: protocol.Rules3},
 		{
-			prefix: []byte{45, 1}, fields: []string{"drop", "max_price", "creator"}, rules: protocol.Rules3,
-			selects: func(o Operation) bool { return o.HasCreator }, preset: Operation{HasCreator: true},
+			Prefix: []byte{45, 1}, Fields: []string{"drop", "max_price", "creator"}, Rules: protocol.Rules3,
 		},
 	},
-	allocatedName: "entry",
+	AllocatedName: "entry",
 	declare: func(d *contract.Declaration, sender uint64, o Operation) {
 		declarePurchase(d, sender, &o, makeEntryCountKey(o.Drop))
 	},
@@ -60,7 +64,7 @@ var enterRaffleDefinition = definition{
 		c.Allocate(makeEntryCountKey(o.Drop), math.MaxUint64, wire.Encode(&Entry{Account: c.sender}))
 		return c.chargePurchase(o.Drop, &drop)
 	},
-	amounts: &amountRecord{isEscrow: true, locate: locateDrop, decode: decodePurchase},
+	Amounts: &dropAmounts, Escrow: EscrowDeposit,
 }
 
 // requireRaffle returns a run that calls update if the operation's drop is a raffle.
@@ -77,9 +81,12 @@ func requireRaffle(update func(runContext, Operation, Drop) protocol.Code) func(
 	}
 }
 
-var closeRaffleDefinition = definition{
-	name: "close_raffle", summary: "Fix the height whose seal will draw a raffle, after its end time",
-	layouts: []layout{{prefix: []byte{46}, fields: []string{"drop"}, rules: protocol.Rules3}},
+var closeRaffleDefinition = Definition{
+	Name: "close_raffle", Summary: "Fix the height whose seal will draw a raffle, after its end time",
+	Doc: "fixes the height whose seal draws the raffle. Anyone may send it after the end time, as well as " +
+		"DrawRaffle and SettleEntry. A Settler sends all of them.",
+	Repetition: SucceedsOnce,
+	Layouts:    []Layout{{Prefix: []byte{46}, Fields: []string{"drop"}, Rules: protocol.Rules3}},
 	declare: func(d *contract.Declaration, _ uint64, o Operation) {
 		d.AddInput(MakeDropKey(o.Drop), contract.AccessRead)
 		d.AddInput(makeCloseHeightKey(o.Drop), contract.AccessWrite)
@@ -98,14 +105,14 @@ var closeRaffleDefinition = definition{
 	}),
 }
 
-var drawRaffleDefinition = definition{
-	name: "draw_raffle", summary: "Draw a closed raffle from the seal of its close",
-	layouts: []layout{{prefix: []byte{47}, fields: []string{"drop", sealField}, rules: protocol.Rules3}},
+var drawRaffleDefinition = Definition{
+	Name: "draw_raffle", Summary: "Draw a closed raffle from the seal of its close",
+	Repetition: SucceedsOnce, IsCostly: true, // VerifySeal is a pairing.
+	Layouts: []Layout{{Prefix: []byte{47}, Fields: []string{"drop", "seal"}, Rules: protocol.Rules3}},
 	declare: func(d *contract.Declaration, _ uint64, o Operation) {
 		d.AddInput(MakeDropKey(o.Drop), contract.AccessWrite)
 		d.AddInput(makeCloseHeightKey(o.Drop), contract.AccessRead)
 		d.AddInput(makeEntryCountKey(o.Drop), contract.AccessRead)
-		d.IsCostly = true // VerifySeal is a pairing.
 	},
 	run: requireRaffle(func(c runContext, o Operation, drop Drop) protocol.Code {
 		var seal protocol.Seal
@@ -126,28 +133,28 @@ var drawRaffleDefinition = definition{
 }
 
 // The sender of an award states the serial, because the item's key must be known before the run.
-var awardEntryDefinition = definition{
-	name: "award_entry", summary: "Give a winning entry its item, and pay the creator",
-	layouts: []layout{{prefix: []byte{48}, fields: []string{"drop", "entry", "serial"}, rules: protocol.Rules3}},
+var awardEntryDefinition = Definition{
+	Name: "award_entry", Summary: "Give a winning entry its item, and pay the creator",
+	ItemEffect: MintsItem, Repetition: SucceedsOnce,
+	Layouts: []Layout{{Prefix: []byte{48}, Fields: []string{"drop", "entry", "serial"}, Rules: protocol.Rules3}},
 	declare: func(d *contract.Declaration, sender uint64, o Operation) {
 		declareEntry(d, sender, o)
 		declareItem(d, sender, o)
 	},
-	run:             requireRaffle(settleEntry),
-	amounts:         &amountRecord{locate: locateEntry, decode: decodeSettlement},
-	getCounterparty: getBuyer,
+	run:     requireRaffle(settleEntry),
+	Amounts: &entryAmounts, Escrow: EscrowPayment,
+	Counterparties: []string{"event.buyer"},
 }
 
-var refundEntryDefinition = definition{
-	name: "refund_entry", summary: "Return the price of an entry that has lost, or whose raffle is canceled",
-	layouts:         []layout{{prefix: []byte{49}, fields: []string{"drop", "entry"}, rules: protocol.Rules3}},
-	declare:         declareEntry,
-	run:             requireRaffle(settleEntry),
-	amounts:         &amountRecord{isEscrow: true, locate: locateEntry, decode: decodeSettlement},
-	getCounterparty: getBuyer,
+var refundEntryDefinition = Definition{
+	Name: "refund_entry", Summary: "Return the price of an entry that has lost, or whose raffle is canceled",
+	Repetition: SucceedsOnce,
+	Layouts:    []Layout{{Prefix: []byte{49}, Fields: []string{"drop", "entry"}, Rules: protocol.Rules3}},
+	declare:    declareEntry,
+	run:        requireRaffle(settleEntry),
+	Amounts:    &entryAmounts, Escrow: EscrowRefund,
+	Counterparties: []string{"event.buyer"},
 }
-
-func getBuyer(e *Event) uint64 { return e.Sale.Buyer }
 
 func declareEntry(d *contract.Declaration, _ uint64, o Operation) {
 	d.AddInput(MakeDropKey(o.Drop), contract.AccessRead)

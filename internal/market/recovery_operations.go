@@ -8,10 +8,12 @@ import (
 // maxRecoveryDelayMs is a year, which rejects a Unix time or a duration in nanoseconds.
 const maxRecoveryDelayMs = 365 * 24 * 3600 * 1000
 
-var setRecoveryDefinition = definition{
-	name: "set_recovery", summary: "Name the key that can take over the account after a delay", managesKeys: true,
-	layouts: []layout{{prefix: []byte{24}, fields: []string{keyField, "delay_ms"}, rules: protocol.Rules3}},
-	declare: declareKeyring,
+var setRecoveryDefinition = Definition{
+	Name: "set_recovery", Summary: "Name the key that can take over the account after a delay", ManagesKeys: true,
+	Repetition: SetsValue,
+	Advice:     map[protocol.Code]string{CodeInvalidArgument: "use a --delay-ms from 1 to a year"},
+	Layouts:    []Layout{{Prefix: []byte{24}, Fields: []string{"key", "delay_ms"}, Rules: protocol.Rules3}},
+	declare:    declareKeyring,
 	run: func(c runContext, o Operation) protocol.Code {
 		keyring := c.readKeyring()
 		switch {
@@ -40,9 +42,11 @@ func (c runContext) changeRecoveryKey(keyring contract.Keyring, change contract.
 	c.StoreTrailingTime(contract.MakeKeyringKey(c.sender))
 }
 
-var startRecoveryDefinition = definition{
-	name: "start_recovery", summary: "Start the delay, as the recovery key", managesKeys: true,
-	layouts:   []layout{{prefix: []byte{25}, rules: protocol.Rules3}},
+var startRecoveryDefinition = Definition{
+	Name: "start_recovery", Summary: "Start the delay, as the recovery key", ManagesKeys: true,
+	Doc:        "starts the delay. The recovery key signs it.",
+	Repetition: SetsValue, UnchangedCode: protocol.CodeRecoveryPending,
+	Layouts:   []Layout{{Prefix: []byte{25}, Rules: protocol.Rules3}},
 	authority: contract.AuthorityStartRecovery,
 	declare:   declareKeyring,
 	run: func(c runContext, _ Operation) protocol.Code {
@@ -54,9 +58,11 @@ var startRecoveryDefinition = definition{
 	},
 }
 
-var cancelRecoveryDefinition = definition{
-	name: "cancel_recovery", summary: "Cancel the pending recovery, as the owner", managesKeys: true,
-	layouts: []layout{{prefix: []byte{26}, rules: protocol.Rules3}},
+var cancelRecoveryDefinition = Definition{
+	Name: "cancel_recovery", Summary: "Cancel the pending recovery, as the owner", ManagesKeys: true,
+	Doc:        "ends the pending recovery. The recovery key can start another.",
+	Repetition: SetsValue, UnchangedCode: CodeNoRecovery,
+	Layouts: []Layout{{Prefix: []byte{26}, Rules: protocol.Rules3}},
 	declare: declareKeyring,
 	run: func(c runContext, _ Operation) protocol.Code {
 		keyring := c.readKeyring()
@@ -69,9 +75,10 @@ var cancelRecoveryDefinition = definition{
 	},
 }
 
-var finishRecoveryDefinition = definition{
-	name: "finish_recovery", summary: "Replace all keys of the account with one, as the recovery key after the delay", managesKeys: true,
-	layouts:   []layout{{prefix: []byte{27}, fields: []string{keyField}, rules: protocol.Rules3}},
+var finishRecoveryDefinition = Definition{
+	Name: "finish_recovery", Summary: "Replace all keys of the account with one, as the recovery key after the delay", ManagesKeys: true,
+	Doc:       "replaces all keys but the recovery key with key. The recovery key signs it after the delay.",
+	Layouts:   []Layout{{Prefix: []byte{27}, Fields: []string{"key"}, Rules: protocol.Rules3}},
 	authority: contract.AuthorityFinishRecovery,
 	declare:   declareNewKey,
 	run: func(c runContext, o Operation) protocol.Code {

@@ -1,4 +1,5 @@
-import { changesItem, matchesFilter } from "../src/network/events.js";
+import { changesItem, findAllocated, findItem, matchesFilter } from "../src/network/events.js";
+import { getDefinition } from "../src/protocol/operation.js";
 import { sumEarnings, type LedgerEvent, type PageOptions, type Raffle } from "../src/index.js";
 import {
   createStateLink,
@@ -33,26 +34,28 @@ interface HistoryDefinition {
 }
 
 /** Returns a link to the item or drop that event concerns, or "" if there is none. */
-export function renderSubject({ transaction: { operation }, receipt }: LedgerEvent, height?: bigint): Content {
-  if ("serial" in operation) return renderItemLink(operation.drop, operation.serial, height);
-  if (operation.op === "buy_drop" && receipt.status === "ok")
-    return renderItemLink(operation.drop, receipt.allocated, height);
+export function renderSubject(event: LedgerEvent, height?: bigint): Content {
+  const [{ operation }, item] = [event.transaction, findItem(event)];
+  if (item) return renderItemLink(item.drop, item.serial, height);
   return "drop" in operation ? createStateLink(`drop/${operation.drop}`, `Drop ${operation.drop}`, height) : "";
 }
 
-/** Returns the raffle entry that event has created or settled. */
-function findEntry({ transaction: { operation }, receipt }: LedgerEvent): { drop: bigint; entry: bigint } | undefined {
-  if (receipt.status !== "ok") return undefined;
-  if (operation.op === "enter_raffle") return { drop: operation.drop, entry: receipt.allocated };
-  return "entry" in operation ? operation : undefined;
+/** Returns the raffle entry that event names or has created. */
+export function findEntry(event: LedgerEvent): { drop: bigint; entry: bigint } | undefined {
+  const { operation } = event.transaction;
+  const entry = "entry" in operation ? operation.entry : findAllocated(event, "entry");
+  return "drop" in operation && entry !== undefined ? { drop: operation.drop, entry } : undefined;
 }
 
+const findExecutedEntry = (event: LedgerEvent) => (event.receipt.status === "ok" ? findEntry(event) : undefined);
+
 /** Returns the account that got the item, the amount or the refund of event. */
-function findRecipient({ transaction: { operation }, receipt, sale, escrow }: LedgerEvent): bigint | undefined {
+function findRecipient(event: LedgerEvent): bigint | undefined {
+  const { transaction, receipt, sale, escrow } = event;
+  const { operation } = transaction;
   if (receipt.status !== "ok") return undefined;
-  if (operation.op === "refund_entry") return escrow?.account;
-  if (operation.op === "create_account" || operation.op === "open_account") return receipt.allocated;
-  return "to" in operation ? operation.to : sale?.buyer;
+  if (getDefinition(operation.op).escrow === "refund") return escrow?.account;
+  return "to" in operation ? operation.to : (sale?.buyer ?? findAllocated(event, "new_account"));
 }
 
 function renderAccountLink({ linkHeight }: Snapshot, account: bigint | undefined): Content {
@@ -63,10 +66,9 @@ function renderAccountLink({ linkHeight }: Snapshot, account: bigint | undefined
 function computeBalanceChange({ transaction, sale, escrow }: LedgerEvent, account: bigint): bigint | undefined {
   const { operation } = transaction;
   const selectAmount = (party: bigint, amount: bigint) => (party === account ? amount : 0n);
-  // The escrow pays for an award.
-  if (sale)
-    return sumEarnings(sale, account) - selectAmount(sale.buyer, operation.op === "award_entry" ? 0n : sale.price);
-  if (escrow) return selectAmount(escrow.account, operation.op === "refund_entry" ? escrow.amount : -escrow.amount);
+  const flow = getDefinition(operation.op).escrow;
+  if (sale) return sumEarnings(sale, account) - selectAmount(sale.buyer, flow === "payment" ? 0n : sale.price);
+  if (escrow) return selectAmount(escrow.account, flow === "refund" ? escrow.amount : -escrow.amount);
   if (!("amount" in operation)) return undefined;
   const credit = "to" in operation ? selectAmount(operation.to, operation.amount) : 0n;
   return operation.op === "issue" ? credit : credit - selectAmount(transaction.account, operation.amount);
@@ -123,7 +125,7 @@ export function renderAccountHistory(snapshot: Snapshot, account: bigint): HTMLE
   const raffles = new Map<bigint, Raffle | null>();
   const loadRaffle = async (drop: bigint) => raffles.set(drop, (await client.getRaffle(drop, readOptions)).value);
   const renderSubjectOrEntry = (event: LedgerEvent) => {
-    const subject = findEntry(event);
+    const subject = findExecutedEntry(event);
     const raffle = subject && raffles.get(subject.drop);
     if (!raffle) return renderSubject(event, linkHeight);
     const link = renderEntryLink(subject.drop, subject.entry, linkHeight);
@@ -132,7 +134,8 @@ export function renderAccountHistory(snapshot: Snapshot, account: bigint): HTMLE
   return renderHistory(snapshot, {
     loadPage: (options) => client.storefront.listTransactions(account, { ...options, ...selection }),
     isRelevant: (step) => matchesFilter(step, { account, drop: undefined, ...selection }),
-    loadDetails: (rows) => Promise.all([...new Set(rows.flatMap((row) => findEntry(row)?.drop ?? []))].map(loadRaffle)),
+    loadDetails: (rows) =>
+      Promise.all([...new Set(rows.flatMap((row) => findExecutedEntry(row)?.drop ?? []))].map(loadRaffle)),
     columns: {
       Subject: renderSubjectOrEntry,
       "Amount before the fee": (event) => formatAmount(event, computeBalanceChange(event, account), "+"),

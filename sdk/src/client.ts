@@ -238,10 +238,7 @@ export class Client {
       checkOptions(step, ["account", "operation"]);
       checkMistakes(step.operation, options.expiryMs);
     }
-    checkDependencies(
-      this.genesis,
-      steps.map(({ operation }) => operation),
-    );
+    checkDependencies(this.genesis, steps);
     const convertParty = (party: DraftParty) => {
       checkOptions(party, ["account", "publicKeys", "nonce", "idempotencyKey"]);
       const account = convertUint64("account", party.account);

@@ -6,7 +6,7 @@ import { inspect } from "node:util";
 import * as sdk from "../src/index.js";
 import { NonceAllocator } from "../src/nonces.js";
 import { makeKey } from "../src/protocol/query.js";
-import { OUTCOME_CODES } from "../src/protocol/receipt.js";
+import { OUTCOME_CODES } from "../src/protocol/definitions.generated.js";
 import { ACTIVATION_TABLE, verifyStateProof } from "../src/protocol/state.js";
 import { genesis, genesisText, requireValue, vectors } from "./vectors.js";
 

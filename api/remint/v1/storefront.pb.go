@@ -871,33 +871,53 @@ func (x *Event) GetOperations() []*Event {
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The name of the operation, such as transfer or buy_drop.
-	Op          string  `protobuf:"bytes,1,opt,name=op,proto3" json:"op,omitempty"`
-	To          *uint64 `protobuf:"varint,2,opt,name=to,proto3,oneof" json:"to,omitempty"`
-	Amount      *uint64 `protobuf:"varint,3,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
-	Drop        *uint64 `protobuf:"varint,4,opt,name=drop,proto3,oneof" json:"drop,omitempty"`
-	Serial      *uint64 `protobuf:"varint,5,opt,name=serial,proto3,oneof" json:"serial,omitempty"`
-	Price       *uint64 `protobuf:"varint,6,opt,name=price,proto3,oneof" json:"price,omitempty"`
-	MaxPrice    *uint64 `protobuf:"varint,7,opt,name=max_price,json=maxPrice,proto3,oneof" json:"max_price,omitempty"`
-	Supply      *uint64 `protobuf:"varint,8,opt,name=supply,proto3,oneof" json:"supply,omitempty"`
-	Limit       *uint64 `protobuf:"varint,9,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
-	RoyaltyBps  *uint64 `protobuf:"varint,10,opt,name=royalty_bps,json=royaltyBps,proto3,oneof" json:"royalty_bps,omitempty"`
+	Op string `protobuf:"bytes,1,opt,name=op,proto3" json:"op,omitempty"`
+	// The account that must have created the drop (default: any).
+	Creator *uint64 `protobuf:"varint,14,opt,name=creator,proto3,oneof" json:"creator,omitempty"`
+	// The recipient's account.
+	To *uint64 `protobuf:"varint,2,opt,name=to,proto3,oneof" json:"to,omitempty"`
+	// The funds to move.
+	Amount *uint64 `protobuf:"varint,3,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	// The drop's ID.
+	Drop *uint64 `protobuf:"varint,4,opt,name=drop,proto3,oneof" json:"drop,omitempty"`
+	// The item's serial in its drop.
+	Serial *uint64 `protobuf:"varint,5,opt,name=serial,proto3,oneof" json:"serial,omitempty"`
+	// The price of one item.
+	Price *uint64 `protobuf:"varint,6,opt,name=price,proto3,oneof" json:"price,omitempty"`
+	// The highest price to accept.
+	MaxPrice *uint64 `protobuf:"varint,7,opt,name=max_price,json=maxPrice,proto3,oneof" json:"max_price,omitempty"`
+	// The number of items.
+	Supply *uint64 `protobuf:"varint,8,opt,name=supply,proto3,oneof" json:"supply,omitempty"`
+	// The purchases per account (default: no limit).
+	Limit *uint64 `protobuf:"varint,9,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	// The creator's share of each resale, in units of 0.01%.
+	RoyaltyBps *uint64 `protobuf:"varint,10,opt,name=royalty_bps,json=royaltyBps,proto3,oneof" json:"royalty_bps,omitempty"`
+	// The Unix time in milliseconds from which the drop sells.
 	StartTimeMs *uint64 `protobuf:"varint,11,opt,name=start_time_ms,json=startTimeMs,proto3,oneof" json:"start_time_ms,omitempty"`
-	PublicKey   []byte  `protobuf:"bytes,12,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	// 32 bytes of Ed25519, or 33 of a passkey.
-	Key      []byte  `protobuf:"bytes,20,opt,name=key,proto3" json:"key,omitempty"`
-	DelayMs  *uint64 `protobuf:"varint,21,opt,name=delay_ms,json=delayMs,proto3,oneof" json:"delay_ms,omitempty"`
-	Metadata []byte  `protobuf:"bytes,13,opt,name=metadata,proto3" json:"metadata,omitempty"`
-	// The expected creator of a buy_drop.
-	Creator   *uint64 `protobuf:"varint,14,opt,name=creator,proto3,oneof" json:"creator,omitempty"`
-	Cosigner  *uint64 `protobuf:"varint,30,opt,name=cosigner,proto3,oneof" json:"cosigner,omitempty"`
+	// The new Ed25519 key.
+	PublicKey []byte `protobuf:"bytes,12,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// An Ed25519 key of 32 bytes, or a passkey of 33.
+	Key []byte `protobuf:"bytes,20,opt,name=key,proto3" json:"key,omitempty"`
+	// The time in milliseconds for which the owner can cancel a recovery, such as 259200000 for 3 days.
+	DelayMs *uint64 `protobuf:"varint,21,opt,name=delay_ms,json=delayMs,proto3,oneof" json:"delay_ms,omitempty"`
+	// The drop's description.
+	Metadata []byte `protobuf:"bytes,13,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// The account that must sponsor each purchase or entry (default: none).
+	Cosigner *uint64 `protobuf:"varint,30,opt,name=cosigner,proto3,oneof" json:"cosigner,omitempty"`
+	// The Unix time in milliseconds at which the entries end, or the key expires.
 	EndTimeMs *uint64 `protobuf:"varint,31,opt,name=end_time_ms,json=endTimeMs,proto3,oneof" json:"end_time_ms,omitempty"`
-	Entry     *uint64 `protobuf:"varint,32,opt,name=entry,proto3,oneof" json:"entry,omitempty"`
-	Seal      []byte  `protobuf:"bytes,33,opt,name=seal,proto3" json:"seal,omitempty"`
-	Reference string  `protobuf:"bytes,34,opt,name=reference,proto3" json:"reference,omitempty"`
+	// The entry's index in its raffle.
+	Entry *uint64 `protobuf:"varint,32,opt,name=entry,proto3,oneof" json:"entry,omitempty"`
 	// Bit 0 permits sponsoring, and bit N the operation with the number N.
-	Permissions   *uint64 `protobuf:"varint,40,opt,name=permissions,proto3,oneof" json:"permissions,omitempty"`
-	DailyLimit    *uint64 `protobuf:"varint,41,opt,name=daily_limit,json=dailyLimit,proto3,oneof" json:"daily_limit,omitempty"`
-	Threshold     *uint64 `protobuf:"varint,42,opt,name=threshold,proto3,oneof" json:"threshold,omitempty"`
+	Permissions *uint64 `protobuf:"varint,40,opt,name=permissions,proto3,oneof" json:"permissions,omitempty"`
+	// The most that the key's fees, amounts and maximum prices add up to in a UTC day.
+	DailyLimit *uint64 `protobuf:"varint,41,opt,name=daily_limit,json=dailyLimit,proto3,oneof" json:"daily_limit,omitempty"`
+	// The number of unlimited keys that must sign, from 1 to 4.
+	Threshold *uint64 `protobuf:"varint,42,opt,name=threshold,proto3,oneof" json:"threshold,omitempty"`
+	// The encoded seal of the height that closed the raffle.
+	Seal []byte `protobuf:"bytes,33,opt,name=seal,proto3" json:"seal,omitempty"`
+	// The payment's unique ID.
+	Reference     string `protobuf:"bytes,34,opt,name=reference,proto3" json:"reference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -937,6 +957,13 @@ func (x *Operation) GetOp() string {
 		return x.Op
 	}
 	return ""
+}
+
+func (x *Operation) GetCreator() uint64 {
+	if x != nil && x.Creator != nil {
+		return *x.Creator
+	}
+	return 0
 }
 
 func (x *Operation) GetTo() uint64 {
@@ -1037,13 +1064,6 @@ func (x *Operation) GetMetadata() []byte {
 	return nil
 }
 
-func (x *Operation) GetCreator() uint64 {
-	if x != nil && x.Creator != nil {
-		return *x.Creator
-	}
-	return 0
-}
-
 func (x *Operation) GetCosigner() uint64 {
 	if x != nil && x.Cosigner != nil {
 		return *x.Cosigner
@@ -1065,20 +1085,6 @@ func (x *Operation) GetEntry() uint64 {
 	return 0
 }
 
-func (x *Operation) GetSeal() []byte {
-	if x != nil {
-		return x.Seal
-	}
-	return nil
-}
-
-func (x *Operation) GetReference() string {
-	if x != nil {
-		return x.Reference
-	}
-	return ""
-}
-
 func (x *Operation) GetPermissions() uint64 {
 	if x != nil && x.Permissions != nil {
 		return *x.Permissions
@@ -1098,6 +1104,20 @@ func (x *Operation) GetThreshold() uint64 {
 		return *x.Threshold
 	}
 	return 0
+}
+
+func (x *Operation) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+func (x *Operation) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
 }
 
 // The seller gets the price less the royalty and the marketplace fee. In a first sale, it is the creator.
@@ -2335,35 +2355,37 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\b_sponsorB\x06\n" +
 	"\x04_fee\"\xb9\a\n" +
 	"\tOperation\x12\x0e\n" +
-	"\x02op\x18\x01 \x01(\tR\x02op\x12\x13\n" +
-	"\x02to\x18\x02 \x01(\x04H\x00R\x02to\x88\x01\x01\x12\x1b\n" +
-	"\x06amount\x18\x03 \x01(\x04H\x01R\x06amount\x88\x01\x01\x12\x17\n" +
-	"\x04drop\x18\x04 \x01(\x04H\x02R\x04drop\x88\x01\x01\x12\x1b\n" +
-	"\x06serial\x18\x05 \x01(\x04H\x03R\x06serial\x88\x01\x01\x12\x19\n" +
-	"\x05price\x18\x06 \x01(\x04H\x04R\x05price\x88\x01\x01\x12 \n" +
-	"\tmax_price\x18\a \x01(\x04H\x05R\bmaxPrice\x88\x01\x01\x12\x1b\n" +
-	"\x06supply\x18\b \x01(\x04H\x06R\x06supply\x88\x01\x01\x12\x19\n" +
-	"\x05limit\x18\t \x01(\x04H\aR\x05limit\x88\x01\x01\x12$\n" +
+	"\x02op\x18\x01 \x01(\tR\x02op\x12\x1d\n" +
+	"\acreator\x18\x0e \x01(\x04H\x00R\acreator\x88\x01\x01\x12\x13\n" +
+	"\x02to\x18\x02 \x01(\x04H\x01R\x02to\x88\x01\x01\x12\x1b\n" +
+	"\x06amount\x18\x03 \x01(\x04H\x02R\x06amount\x88\x01\x01\x12\x17\n" +
+	"\x04drop\x18\x04 \x01(\x04H\x03R\x04drop\x88\x01\x01\x12\x1b\n" +
+	"\x06serial\x18\x05 \x01(\x04H\x04R\x06serial\x88\x01\x01\x12\x19\n" +
+	"\x05price\x18\x06 \x01(\x04H\x05R\x05price\x88\x01\x01\x12 \n" +
+	"\tmax_price\x18\a \x01(\x04H\x06R\bmaxPrice\x88\x01\x01\x12\x1b\n" +
+	"\x06supply\x18\b \x01(\x04H\aR\x06supply\x88\x01\x01\x12\x19\n" +
+	"\x05limit\x18\t \x01(\x04H\bR\x05limit\x88\x01\x01\x12$\n" +
 	"\vroyalty_bps\x18\n" +
-	" \x01(\x04H\bR\n" +
+	" \x01(\x04H\tR\n" +
 	"royaltyBps\x88\x01\x01\x12'\n" +
-	"\rstart_time_ms\x18\v \x01(\x04H\tR\vstartTimeMs\x88\x01\x01\x12\x1d\n" +
+	"\rstart_time_ms\x18\v \x01(\x04H\n" +
+	"R\vstartTimeMs\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\f \x01(\fR\tpublicKey\x12\x10\n" +
 	"\x03key\x18\x14 \x01(\fR\x03key\x12\x1e\n" +
-	"\bdelay_ms\x18\x15 \x01(\x04H\n" +
-	"R\adelayMs\x88\x01\x01\x12\x1a\n" +
-	"\bmetadata\x18\r \x01(\fR\bmetadata\x12\x1d\n" +
-	"\acreator\x18\x0e \x01(\x04H\vR\acreator\x88\x01\x01\x12\x1f\n" +
+	"\bdelay_ms\x18\x15 \x01(\x04H\vR\adelayMs\x88\x01\x01\x12\x1a\n" +
+	"\bmetadata\x18\r \x01(\fR\bmetadata\x12\x1f\n" +
 	"\bcosigner\x18\x1e \x01(\x04H\fR\bcosigner\x88\x01\x01\x12#\n" +
 	"\vend_time_ms\x18\x1f \x01(\x04H\rR\tendTimeMs\x88\x01\x01\x12\x19\n" +
-	"\x05entry\x18  \x01(\x04H\x0eR\x05entry\x88\x01\x01\x12\x12\n" +
-	"\x04seal\x18! \x01(\fR\x04seal\x12\x1c\n" +
-	"\treference\x18\" \x01(\tR\treference\x12%\n" +
+	"\x05entry\x18  \x01(\x04H\x0eR\x05entry\x88\x01\x01\x12%\n" +
 	"\vpermissions\x18( \x01(\x04H\x0fR\vpermissions\x88\x01\x01\x12$\n" +
 	"\vdaily_limit\x18) \x01(\x04H\x10R\n" +
 	"dailyLimit\x88\x01\x01\x12!\n" +
-	"\tthreshold\x18* \x01(\x04H\x11R\tthreshold\x88\x01\x01B\x05\n" +
+	"\tthreshold\x18* \x01(\x04H\x11R\tthreshold\x88\x01\x01\x12\x12\n" +
+	"\x04seal\x18! \x01(\fR\x04seal\x12\x1c\n" +
+	"\treference\x18\" \x01(\tR\treferenceB\n" +
+	"\n" +
+	"\b_creatorB\x05\n" +
 	"\x03_toB\t\n" +
 	"\a_amountB\a\n" +
 	"\x05_dropB\t\n" +
@@ -2375,9 +2397,7 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\x06_limitB\x0e\n" +
 	"\f_royalty_bpsB\x10\n" +
 	"\x0e_start_time_msB\v\n" +
-	"\t_delay_msB\n" +
-	"\n" +
-	"\b_creatorB\v\n" +
+	"\t_delay_msB\v\n" +
 	"\t_cosignerB\x0e\n" +
 	"\f_end_time_msB\b\n" +
 	"\x06_entryB\x0e\n" +

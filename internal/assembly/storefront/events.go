@@ -120,22 +120,3 @@ func convertStep(step *market.Event, height uint64) *remintv1.Event {
 	message.Sale, message.Escrow = convertAmounts(step)
 	return message
 }
-
-func convertOperation(operation market.Operation) *remintv1.Operation {
-	message := &remintv1.Operation{Op: operation.Kind.String(), Metadata: operation.Metadata, Seal: operation.Seal, Reference: operation.Reference}
-	fields := map[string]**uint64{
-		"to": &message.To, "amount": &message.Amount, "drop": &message.Drop, "serial": &message.Serial, "price": &message.Price,
-		"max_price": &message.MaxPrice, "supply": &message.Supply, "limit": &message.Limit, "royalty_bps": &message.RoyaltyBps,
-		"start_time_ms": &message.StartTimeMs, "creator": &message.Creator, "delay_ms": &message.DelayMs,
-		"cosigner": &message.Cosigner, "end_time_ms": &message.EndTimeMs, "entry": &message.Entry,
-		"permissions": &message.Permissions, "daily_limit": &message.DailyLimit, "threshold": &message.Threshold,
-	}
-	operation.VisitFields(func(name string, value *uint64) { *fields[name] = value })
-	if operation.HasKey() {
-		message.Key = operation.Key.Bytes()
-	}
-	if operation.HasPublicKey() {
-		message.PublicKey = operation.PublicKey[:]
-	}
-	return message
-}

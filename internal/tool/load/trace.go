@@ -4,11 +4,11 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -111,10 +111,25 @@ func (p *lineParser) parseLine(line []byte) (event, error) {
 	return parsed, p.err
 }
 
+// omittableFields are the fields that a trace may omit although their layout has them.
+var omittableFields = []string{"start_time_ms", "metadata", "public_key"}
+
 // optionalFields maps the normalized name of each field that has a default to its name.
-var optionalFields = map[string]string{
-	"starttime": "start_time_ms", "maxprice": "max_price", "creator": "creator",
-	"cosigner": "cosigner", "metadata": "metadata", "publickey": "public_key", "sponsor": "sponsor", "copies": "copies",
+var optionalFields = func() map[string]string {
+	names := map[string]string{"sponsor": "sponsor", "copies": "copies"}
+	for _, kind := range market.ListOperationKinds() {
+		operation := &market.Operation{Kind: kind}
+		for _, value := range market.ListAllValues(operation) {
+			if slices.Contains(omittableFields, value.Name) || !value.IsEncoded(operation) {
+				names[normalizeName(value.Name)] = value.Name
+			}
+		}
+	}
+	return names
+}()
+
+func normalizeName(name string) string {
+	return strings.TrimSuffix(separatorRemover.Replace(strings.ToLower(name)), "ms")
 }
 
 var separatorRemover = strings.NewReplacer("_", "", "-", "", " ", "")
@@ -122,8 +137,7 @@ var separatorRemover = strings.NewReplacer("_", "", "-", "", " ", "")
 // rejectMisspelledFields keeps another spelling of an optional field from passing through as an unknown one.
 func (p *lineParser) rejectMisspelledFields() {
 	for name := range p.fields {
-		normalized := strings.TrimSuffix(separatorRemover.Replace(strings.ToLower(name)), "ms")
-		expected, isOptional := optionalFields[normalized]
+		expected, isOptional := optionalFields[normalizeName(name)]
 		if isOptional && name != expected && !p.hasField(expected) {
 			p.reject(name, fmt.Sprintf("it under the name %q", expected))
 		}
@@ -149,37 +163,14 @@ func (p *lineParser) parseTransaction(name string, parsed *event) {
 	p.parseInteger("account", &parsed.account)
 	parsed.operation = market.MakeOperation(kind, p.hasField)
 	operation := &parsed.operation
-	if operation.HasSeal() {
-		if operation.Seal, err = hex.DecodeString(p.parseString("seal")); err != nil {
-			p.reject("seal", "hexadecimal digits")
-		}
-	}
-	if operation.HasReference() {
-		operation.Reference = p.parseString("reference")
-	}
-	operation.VisitFields(func(name string, value *uint64) {
-		if name != "start_time_ms" || p.hasField(name) {
-			p.parseInteger(name, value)
-		}
-	})
+	p.parseOperation(operation)
 	parsed.hasPublicKey = operation.HasPublicKey() && p.hasField("public_key")
-	if parsed.hasPublicKey && operation.PublicKey.UnmarshalText([]byte(p.parseString("public_key"))) != nil {
-		p.reject("public_key", "64 hexadecimal digits")
-	}
-	if operation.HasKey() && operation.Key.UnmarshalText([]byte(p.parseString("key"))) != nil {
-		p.reject("key", "64 hexadecimal digits, or the 66 of a passkey")
-	}
 	if p.hasField("sponsor") {
 		parsed.sponsor = new(uint64)
 		p.parseInteger("sponsor", parsed.sponsor)
 	}
-	if p.hasField("metadata") {
-		if operation.Metadata = []byte(p.parseString("metadata")); len(operation.Metadata) > market.MaxMetadataBytes {
-			p.reject("metadata", fmt.Sprintf("at most %d bytes", market.MaxMetadataBytes))
-		}
-		if !operation.HasMetadata() {
-			operation.Metadata = nil // A trace may have fields that its operation lacks.
-		}
+	if p.hasField("metadata") && len(p.parseString("metadata")) > market.MaxMetadataBytes {
+		p.reject("metadata", fmt.Sprintf("at most %d bytes", market.MaxMetadataBytes))
 	}
 	if p.hasField("copies") {
 		if parsed.copyCount, err = strconv.Atoi(string(p.fields["copies"])); err != nil || parsed.copyCount < 1 || parsed.copyCount > maxCopyCount {
@@ -187,6 +178,18 @@ func (p *lineParser) parseTransaction(name string, parsed *event) {
 		}
 	}
 	p.err = cmp.Or(p.err, operation.Validate())
+}
+
+// parseOperation sets the values of operation. A trace may have fields that its operation lacks.
+func (p *lineParser) parseOperation(operation *market.Operation) {
+	for _, value := range market.ListAllValues(operation) {
+		if !p.hasField(value.Name) && (slices.Contains(omittableFields, value.Name) || !value.IsEncoded(operation)) {
+			continue
+		}
+		if expected := value.ParseJSON(p.fields[value.Name]); expected != "" {
+			p.reject(value.Name, expected)
+		}
+	}
 }
 
 func (p *lineParser) hasField(name string) bool { return p.fields[name] != nil }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -146,32 +147,30 @@ func formatEffect(event client.Event, sponsor *uint64) string {
 
 func formatOperation(account uint64, operation *client.Operation, sponsor *uint64) string {
 	text := fmt.Sprintf("%s account=%d", operation.Kind, account)
-	operation.VisitFields(func(name string, value *uint64) {
-		if name == "permissions" {
-			text += fmt.Sprintf(" %s=%s", name, (*Permissions)(value))
-		} else {
-			text += fmt.Sprintf(" %s=%d", name, *value)
+	// Keys and texts follow the sponsor.
+	var suffix string
+	for _, value := range market.ListValues(operation) {
+		switch value.Type {
+		case market.TypeBytes:
+		case market.TypeKey, market.TypePublicKey:
+			suffix += fmt.Sprintf(" %s=%x", value.Name, value.GetBytes())
+		case market.TypeText, market.TypeReference:
+			if !value.IsZero() {
+				suffix += fmt.Sprintf(" %s=%q", value.Name, value.GetBytes())
+			}
+		case market.TypePermissions:
+			text += fmt.Sprintf(" %s=%s", value.Name, (*Permissions)(value.GetInteger()))
+		default:
+			text += fmt.Sprintf(" %s=%s", value.Name, value.AppendJSON(nil))
 		}
-	})
+	}
 	if operation.IsUnknown() {
 		text += fmt.Sprintf(" payload=%x", operation.Payload)
 	}
 	if sponsor != nil {
 		text += fmt.Sprintf(" sponsor=%d", *sponsor)
 	}
-	if operation.HasKey() {
-		text += fmt.Sprintf(" key=%s", operation.Key)
-	}
-	if operation.HasPublicKey() {
-		text += fmt.Sprintf(" public_key=%s", operation.PublicKey)
-	}
-	if len(operation.Metadata) > 0 {
-		text += fmt.Sprintf(" metadata=%q", operation.Metadata)
-	}
-	if operation.Reference != "" {
-		text += fmt.Sprintf(" reference=%q", operation.Reference)
-	}
-	return text
+	return text + suffix
 }
 
 // appendJSONMember appends a comma and the member with name, unless value is nil.

@@ -43,7 +43,7 @@ func (k *keyArgument) completeOperation(signer client.AccountKey) error {
 }
 
 func (k *keyArgument) loadKey(signer client.AccountKey) (key client.AccountKey, err error) {
-	if k.operation.Kind == market.LinkKey {
+	if market.GetDefinition(k.operation.Kind).KeyArgument == market.SignerKey {
 		return signer, nil
 	}
 	if k.newKeyPath != "" {

@@ -5,25 +5,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/market"
 )
 
 // ErrEarlierPayment reports that a command has sent no new transaction, because the record of an equal one exists.
 var ErrEarlierPayment = errors.New("this command sent no new transaction, because an equal one is unresolved")
 
-// oneTimeKinds has the operations that succeed at most once with the same fields.
-var oneTimeKinds = []client.OperationKind{
-	client.KindCreateDrop, client.KindEndDrop, client.KindOpenAccount, client.KindIssue, client.KindRedeem,
-	client.KindCreateRaffle, client.KindCloseRaffle, client.KindDrawRaffle, client.KindAwardEntry, client.KindRefundEntry,
-}
-
 // isPayment reports whether a second execution of the command could have a second effect. A retry and a second payment
 // then have equal input, so an earlier outcome answers neither. A file of --new-key gets only one account.
 func (s *Send) isPayment() bool {
-	_, isReversible := unchangedCodes[s.Operation.Kind]
-	return !isReversible && !slices.Contains(oneTimeKinds, s.Operation.Kind) && s.NewKeyPath == ""
+	return market.GetDefinition(s.Operation.Kind).Repetition == market.PaysAgain && s.NewKeyPath == ""
 }
 
 // reportEarlierPayment prints the outcome of result, a saved transaction, and returns ErrEarlierPayment.

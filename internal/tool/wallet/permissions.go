@@ -28,9 +28,7 @@ func (p *Permissions) String() string {
 
 // Set adds the permissions that text names.
 func (p *Permissions) Set(text string) error {
-	grantable := slices.DeleteFunc(slices.Clone(market.ListOperationKinds()), func(kind market.OperationKind) bool {
-		return kind.ManagesKeys() || kind == market.Revoke
-	})
+	grantable := market.ListGrantableKinds()
 	for element := range strings.SplitSeq(text, ",") {
 		name := strings.ReplaceAll(strings.TrimSpace(element), "-", "_")
 		limits := client.KeyLimits{CanSponsor: name == sponsorPermission}

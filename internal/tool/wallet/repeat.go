@@ -9,17 +9,9 @@ import (
 	"time"
 
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 )
-
-// unchangedCodes has the operations that only set a value, which another operation may have undone since. Each is safe
-// to execute twice, and gets the given code, if any, while the value is still set.
-var unchangedCodes = map[client.OperationKind]string{
-	client.KindListItem: "", client.KindCancelListing: "not_listed", client.KindPauseDrop: "", client.KindResumeDrop: "",
-	client.KindLinkKey: "", client.KindAddKey: "key_exists", client.KindAddLimitedKey: "", client.KindRemoveKey: "unknown_key",
-	client.KindSetThreshold: "too_few_signatures", client.KindSetRecovery: "", client.KindStartRecovery: "recovery_pending",
-	client.KindCancelRecovery: "no_recovery",
-}
 
 // attempt is the result of submitting transaction.
 type attempt struct {
@@ -82,7 +74,7 @@ func (s *Send) sendOnce(ctx context.Context, session *Session, account uint64, k
 	}()
 	var rejected []attempt
 	var unproven *attempt
-	_, isReversible := unchangedCodes[s.Operation.Kind]
+	isReversible := market.GetDefinition(s.Operation.Kind).Repetition == market.SetsValue
 	for _, transaction := range record.transactions {
 		fmt.Fprintf(session.Stderr, "An equal command is unresolved. Resolving its transaction, which has expiry %s.\n",
 			transaction.Expiry().Format(time.RFC3339))
@@ -156,7 +148,8 @@ func (s *Send) reportRecordedAttempt(ctx context.Context, session *Session, reco
 	if result.isOfEarlierRun && s.isPayment() {
 		return s.reportEarlierPayment(ctx, session, result)
 	}
-	if s.earlierSuccess != nil && result.hasCode(unchangedCodes[s.Operation.Kind]) && s.confirmKeys(ctx, session) {
+	unchangedCode := market.GetCodeName(market.GetDefinition(s.Operation.Kind).UnchangedCode)
+	if s.earlierSuccess != nil && result.hasCode(unchangedCode) && s.confirmKeys(ctx, session) {
 		result = *s.earlierSuccess
 	}
 	err := s.reportAttempt(ctx, session, result)

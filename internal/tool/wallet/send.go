@@ -241,7 +241,7 @@ func explainSubmitError(err error, transaction *client.Transaction) error {
 	var refusal *client.RefusalError
 	switch {
 	case errors.Is(err, client.ErrExpired):
-		return fmt.Errorf("%w: %s", err, codeAdvice[protocol.CodeExpired])
+		return fmt.Errorf("%w: %s", err, skipAdvice[protocol.CodeExpired])
 	case errors.Is(err, client.ErrNonceUsed):
 		return fmt.Errorf("%w. No further transaction can execute with that nonce", err)
 	case errors.As(err, &refusal) && refusal.IsProven:

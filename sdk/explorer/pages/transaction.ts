@@ -1,4 +1,8 @@
 import { ANY_PRICE, type LedgerEvent, type Party, type Sale } from "../../src/index.js";
+import { findAllocated, findItem } from "../../src/network/events.js";
+import type { Field } from "../../src/protocol/definition.js";
+import { getField } from "../../src/protocol/field.js";
+import { getDefinition } from "../../src/protocol/operation.js";
 import {
   renderCard,
   renderEntryLink,
@@ -13,22 +17,31 @@ import {
 import type { PageContext } from "../context.js";
 import { createElement, createLink, type Content } from "../dom.js";
 import { formatExactDuration, formatInteger, formatName, formatTime } from "../format.js";
-import { renderSubject } from "../history.js";
+import { findEntry, renderSubject } from "../history.js";
 import { renderProof } from "../proof.js";
 
-type FieldValue = string | bigint | readonly string[];
+type FieldValue = string | bigint | boolean | readonly string[] | readonly Readonly<Record<string, bigint>>[];
 
-function renderOperationField(name: string, value: FieldValue): Content {
-  if (typeof value === "object") return value.map(formatName).join(", ");
-  if (name === "reference")
+const formatLabel = (name: string) => formatName(name.replace(/Ms$/, ""));
+
+function renderOperationField(value: FieldValue, { type, isBound, members = [] }: Field): Content {
+  if (typeof value === "boolean") return value ? "Yes" : "No";
+  if (type === "permissions") return (value as string[]).map(formatName).join(", ");
+  if (typeof value === "object") {
+    const rows = (value as Record<string, bigint>[]).map((element) =>
+      members.map(([name, member]) => renderOperationField(element[name] ?? "", member)),
+    );
+    const headings = members.map(([name]) => formatLabel(name));
+    return renderTable(headings, rows, "None");
+  }
+  if (type === "reference")
     return createLink(`payment/${encodeURIComponent(String(value))}`, createElement("pre", String(value)));
   if (typeof value === "string") return createElement("pre", value);
-  if (["to", "creator", "cosigner"].includes(name)) return renderIdLink("account", value);
-  if (name === "drop") return renderIdLink("drop", value);
-  if (name === "maxPrice" && value === ANY_PRICE) return "Any";
-  if (name.endsWith("TimeMs")) return value === 0n ? "None" : formatTime(value);
-  if (name === "delayMs") return formatExactDuration(value);
-  return name === "serial" ? String(value) : formatInteger(value);
+  if (type === "account" || type === "drop") return renderIdLink(type, value);
+  if (isBound && value === ANY_PRICE) return "Any";
+  if (type === "time") return value === 0n ? "None" : formatTime(value);
+  if (type === "duration") return formatExactDuration(value);
+  return type === "serial" ? String(value) : formatInteger(value);
 }
 
 function renderSale(sale: Sale): HTMLElement {
@@ -65,16 +78,16 @@ function listOperationFields(event: LedgerEvent): Record<string, Content> {
     Sender: renderIdLink("account", transaction.account),
   };
   for (const [name, value] of Object.entries<FieldValue>(parameters)) {
-    fields[formatName(name.replace(/Ms$/, ""))] = renderOperationField(name, value);
+    fields[formatLabel(name)] = renderOperationField(value, getField(name));
   }
-  if (receipt.status === "ok" && op === "buy_drop") fields["Minted serial"] = String(receipt.allocated);
-  if ("serial" in parameters || (receipt.status === "ok" && op === "buy_drop")) fields.Item = renderSubject(event);
-  if ("entry" in parameters) fields.Entry = renderEntryLink(parameters.drop, parameters.entry);
-  if (receipt.status === "ok" && transaction.operation.op === "enter_raffle")
-    fields.Entry = renderEntryLink(transaction.operation.drop, receipt.allocated);
-  if (escrow) fields[op === "refund_entry" ? "Refunded" : "Paid into escrow"] = formatInteger(escrow.amount);
-  if (receipt.status === "ok" && (op === "create_account" || op === "open_account"))
-    fields["Created account"] = renderIdLink("account", receipt.allocated);
+  const [serial, account] = [findAllocated(event, "serial"), findAllocated(event, "new_account")];
+  const entry = findEntry(event);
+  if (serial !== undefined) fields["Minted serial"] = String(serial);
+  if (findItem(event)) fields.Item = renderSubject(event);
+  if (entry) fields.Entry = renderEntryLink(entry.drop, entry.entry);
+  if (escrow)
+    fields[getDefinition(op).escrow === "refund" ? "Refunded" : "Paid into escrow"] = formatInteger(escrow.amount);
+  if (account !== undefined) fields["Created account"] = renderIdLink("account", account);
   return fields;
 }
 

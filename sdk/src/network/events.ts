@@ -2,7 +2,8 @@ import { Code, ConnectError } from "@connectrpc/connect";
 import { InvalidProofError, StaleAnswerError, UnknownRecordError } from "../errors.js";
 import type { Event as EventMessage, StreamEventsResponse } from "../generated/remint/v1/storefront_pb.js";
 import { locateAmounts, makeFirstSale, sumEarnings, type Amounts } from "../protocol/amounts.js";
-import { DEFINITIONS } from "../protocol/operation.js";
+import type { Definition } from "../protocol/definition.js";
+import { getDefinition } from "../protocol/operation.js";
 import type { Receipt } from "../protocol/receipt.js";
 import { describeTransaction, type DescribedTransaction } from "../protocol/transaction.js";
 import type { Verifier } from "../verifier.js";
@@ -38,10 +39,8 @@ export interface EventFilter {
 }
 
 /** Reports whether filter selects event, or one of its steps. An unknown operation may match any filter. */
-export function matchesFilter(
-  { transaction, receipt, sale, escrow, steps = [] }: LedgerEvent,
-  filter: EventFilter,
-): boolean {
+export function matchesFilter(event: LedgerEvent, filter: EventFilter): boolean {
+  const { transaction, receipt, sale, steps = [] } = event;
   const [{ operation }, { account, drop }] = [transaction, filter];
   if (operation.op === "unknown") return true;
   if (operation.op === "atomic") return steps.some((step) => matchesFilter(step, filter));
@@ -50,29 +49,47 @@ export function matchesFilter(
   if (filter.withSponsored && transaction.sponsor?.account === account) return true;
   if (receipt.status !== "ok") return false;
   if (filter.withEarnings && sale && sumEarnings(sale, account) > 0n) return true;
-  const { counterparty } = DEFINITIONS[operation.op];
-  const accounts = {
-    to: "to" in operation ? operation.to : undefined,
-    allocated: receipt.allocated,
-    seller: sale?.seller,
-    buyer: sale?.buyer ?? escrow?.account,
-    sponsor: transaction.sponsor?.account,
+  return listCounterparties(event).includes(account);
+}
+
+/** Returns the other accounts whose histories have event, which has succeeded and is not atomic. */
+function listCounterparties({ transaction, receipt, sale, escrow }: LedgerEvent): unknown[] {
+  const accounts: Record<string, unknown> = {
+    ...transaction.operation,
+    "event.allocated": receipt.allocated,
+    "event.seller": sale?.seller,
+    "event.buyer": sale?.buyer ?? escrow?.account,
+    "event.sponsor": transaction.sponsor?.account,
   };
-  return counterparty !== undefined && accounts[counterparty] === account;
+  return (getDefinition(transaction.operation.op).counterparties ?? []).map((source) => accounts[source]);
+}
+
+/** Returns Receipt.allocated if event has succeeded and that number is what name says. */
+export function findAllocated(
+  { transaction, receipt }: LedgerEvent,
+  name: Definition["allocated"],
+): bigint | undefined {
+  return receipt.status === "ok" && getDefinition(transaction.operation.op).allocated === name
+    ? receipt.allocated
+    : undefined;
+}
+
+/** Returns the item that event names or has minted. */
+export function findItem(event: LedgerEvent): { drop: bigint; serial: bigint } | undefined {
+  const { drop, serial = findAllocated(event, "serial") } = event.transaction.operation as {
+    drop?: bigint;
+    serial?: bigint;
+  };
+  return drop === undefined || serial === undefined ? undefined : { drop, serial };
 }
 
 /** Reports whether event succeeded and minted or changed the item. An unknown operation may change any. */
-export function changesItem(
-  { transaction: { operation }, receipt, steps }: LedgerEvent,
-  drop: bigint,
-  serial: bigint,
-): boolean {
-  if (receipt.status !== "ok") return false;
-  if (steps) return steps.some((step) => changesItem(step, drop, serial));
-  if (operation.op === "buy_drop") return operation.drop === drop && receipt.allocated === serial;
-  return (
-    operation.op === "unknown" || ("serial" in operation && operation.drop === drop && operation.serial === serial)
-  );
+export function changesItem(event: LedgerEvent, drop: bigint, serial: bigint): boolean {
+  const { op } = event.transaction.operation;
+  if (event.receipt.status !== "ok") return false;
+  if (event.steps) return event.steps.some((step) => changesItem(step, drop, serial));
+  const item = getDefinition(op).itemEffect && findItem(event);
+  return op === "unknown" || (item?.drop === drop && item.serial === serial);
 }
 
 /** Returns event with the amounts that message proves or, where no proof can exist, claims. */

@@ -10,10 +10,17 @@ import {
   makeAccountCountersKey,
   makeItemCountersKey,
 } from "../protocol/counters.js";
-import { DEFINITIONS } from "../protocol/operation.js";
+import { getDefinition } from "../protocol/operation.js";
 import { ACCOUNT_TABLE, DROP_TABLE, FIELDS, makeKey } from "../protocol/query.js";
 import type { Leaf } from "../protocol/state.js";
-import { changesItem, matchesFilter, parseCursor, type EventFilter, type LedgerEvent } from "./events.js";
+import {
+  changesItem,
+  findAllocated,
+  matchesFilter,
+  parseCursor,
+  type EventFilter,
+  type LedgerEvent,
+} from "./events.js";
 import type { Session } from "./session.js";
 
 /** The events of one account or item. */
@@ -42,15 +49,7 @@ export function makeAccountHistory(filter: EventFilter & { account: bigint }): H
       if (!matchesFilter(event, filter)) throw new InvalidProofError(`event ${event.cursor} does not match the filter`);
     },
     isCounted: () => true,
-    beginsWith: (event) =>
-      listOperations(event).some(
-        ({ transaction: { operation }, receipt }) =>
-          operation.op !== "unknown" &&
-          operation.op !== "atomic" &&
-          DEFINITIONS[operation.op].counterparty === "allocated" &&
-          receipt.status === "ok" &&
-          receipt.allocated === filter.account,
-      ),
+    beginsWith: (event) => listOperations(event).some((step) => findAllocated(step, "new_account") === filter.account),
   };
 }
 
@@ -59,7 +58,7 @@ export function makeItemHistory(drop: bigint, serial: bigint): History {
     listOperations(event).some(
       (step) =>
         changesItem(step, drop, serial) &&
-        ["buy_drop", "award_entry"].includes(step.transaction.operation.op) === isMint,
+        (getDefinition(step.transaction.operation.op).itemEffect === "mint") === isMint,
     );
   return {
     isItem: true,

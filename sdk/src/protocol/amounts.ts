@@ -2,6 +2,8 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { InvalidProofError } from "../errors.js";
 import { MAX_STEPS } from "./atomic.js";
+import type { Definition } from "./definition.js";
+import { getDefinition } from "./operation.js";
 import { decodeDrop, decodeRecord, DROP_TABLE, FIELDS, GLOBAL_TABLE, makeKey } from "./query.js";
 import { decodeEntry, makeEntryKey } from "./raffle.js";
 import type { Receipt } from "./receipt.js";
@@ -64,7 +66,7 @@ export function makeFirstSale(buyer: bigint, creator: bigint, price: bigint): Sa
   return { buyer, seller: creator, price, creator, royalty: 0n, marketplace: 0n, marketplaceFee: 0n, isProven: true };
 }
 
-function decodeResale(value: Uint8Array): Amounts | null {
+function decodeResale(value: Uint8Array): Sale | null {
   return decodeRecord("resale", value, (reader) => {
     const sale = {
       buyer: reader.readVarint(),
@@ -78,36 +80,54 @@ function decodeResale(value: Uint8Array): Amounts | null {
     };
     reader.readVarint(); // The nonce.
     reader.readVarint(); // The expiry.
-    return { sale };
+    return sale;
   });
 }
+
+/** The fields of a successful operation, with its sender and Receipt.allocated. */
+type EventFields = Record<"sender" | "allocated" | "drop" | "entry", bigint>;
+
+type SaleRecord = Pick<AmountRecord, "key" | "isWritten"> & { decodeSale: (value: Uint8Array) => Sale | null };
+
+/** The twins of the values of market.AmountRecord in Go. */
+const AMOUNT_RECORDS: Record<NonNullable<Definition["amounts"]>, (event: EventFields) => SaleRecord | undefined> = {
+  drop: ({ sender, drop }) => ({
+    key: makeKey(DROP_TABLE, drop, FIELDS.record),
+    isWritten: false,
+    decodeSale(value) {
+      const terms = decodeDrop(value)?.terms;
+      return terms ? makeFirstSale(sender, terms.creator, terms.price) : null;
+    },
+  }),
+  entry: ({ drop, entry }) => ({
+    key: makeEntryKey(drop, entry),
+    isWritten: true,
+    decodeSale(value) {
+      const settlement = decodeEntry(value);
+      return settlement && makeFirstSale(settlement.entry.account, settlement.creator, settlement.price);
+    },
+  }),
+  resale({ allocated }) {
+    const key = makeKey(GLOBAL_TABLE, 0n, RESALE_FIELD, (allocated / 2n) % RESALE_KEY_COUNT);
+    return allocated === 0n ? undefined : { key, isWritten: true, decodeSale: decodeResale };
+  },
+};
 
 /** Returns undefined if transaction paid no price, or if no record proves it. */
 export function locateAmounts(
   { account, operation }: DescribedTransaction,
   { status, allocated }: Receipt,
 ): AmountRecord | undefined {
-  const isEscrow = operation.op === "enter_raffle" || operation.op === "refund_entry";
-  const makeAmounts = (buyer: bigint, { creator, price }: { creator: bigint; price: bigint }): Amounts =>
-    isEscrow ? { escrow: { account: buyer, amount: price } } : { sale: makeFirstSale(buyer, creator, price) };
-  if (status !== "ok") return undefined;
-  if (operation.op === "buy_drop" || operation.op === "enter_raffle") {
-    const decodeAmounts = (value: Uint8Array) => {
-      const drop = decodeDrop(value);
-      return drop && makeAmounts(account, drop.terms);
-    };
-    return { key: makeKey(DROP_TABLE, operation.drop, FIELDS.record), isWritten: false, decodeAmounts };
-  }
-  if (operation.op === "award_entry" || operation.op === "refund_entry") {
-    const decodeAmounts = (value: Uint8Array) => {
-      const settlement = decodeEntry(value);
-      return settlement && makeAmounts(settlement.entry.account, settlement);
-    };
-    return { key: makeEntryKey(operation.drop, operation.entry), isWritten: true, decodeAmounts };
-  }
-  if (operation.op !== "buy_item" || allocated === 0n) return undefined;
-  const key = makeKey(GLOBAL_TABLE, 0n, RESALE_FIELD, (allocated / 2n) % RESALE_KEY_COUNT);
-  return { key, isWritten: true, decodeAmounts: decodeResale };
+  const { amounts, escrow } = getDefinition(operation.op);
+  if (status !== "ok" || !amounts) return undefined;
+  const record = AMOUNT_RECORDS[amounts]({ ...operation, sender: account, allocated } as EventFields);
+  if (!record) return undefined;
+  const decodeAmounts = (value: Uint8Array): Amounts | null => {
+    const sale = record.decodeSale(value);
+    const isEscrow = escrow === "deposit" || escrow === "refund";
+    return sale && (isEscrow ? { escrow: { account: sale.buyer, amount: sale.price } } : { sale });
+  };
+  return { key: record.key, isWritten: record.isWritten, decodeAmounts };
 }
 
 /** Returns Receipt.allocated of each operation of a successful atomic transaction. The caller verifies the seal. */

@@ -1,7 +1,7 @@
 // The body of transaction format 4, whose operations all take effect or none does. It needs rules version 4.
 import { concatBytes } from "@noble/hashes/utils.js";
 import { encodeAccountKey, readAccountKey } from "./key.js";
-import { changesKeys, decodeOperation, encodeOperation, type Operation, type UnknownOperation } from "./operation.js";
+import { decodeOperation, encodeOperation, getDefinition, type Operation, type UnknownOperation } from "./operation.js";
 import { convertUint64, encodeBytes, encodeList, encodeVarint, type Reader, type Uint64 } from "./wire.js";
 
 export const ATOMIC_FORMAT = 4;
@@ -51,7 +51,7 @@ export function encodeAtomic(parties: readonly Party[], inputSteps: readonly Ste
   const steps = inputSteps.map(({ account, operation }) => ({ account: convertUint64("account", account), operation }));
   const defect = findDefect({ op: "atomic", parties, steps });
   if (defect) throw new RangeError(`invalid atomic transaction: ${defect}`);
-  const exclusive = steps.find(({ operation: { op } }) => changesKeys(op) || op === "draw_raffle");
+  const exclusive = steps.find(({ operation: { op } }) => getDefinition(op).isExclusive);
   if (exclusive && steps.length > 1)
     throw new RangeError(`${exclusive.operation.op} must be the only operation of its transaction`);
   const encodeKeys = (party: Party) => encodeList(party.publicKeys, (key) => encodeAccountKey("publicKey", key));

@@ -4,7 +4,8 @@ import { MAX_PARTY_KEYS } from "./atomic.js";
 import type { Genesis } from "./genesis.js";
 import { hashInDomain } from "./hash.js";
 import { encodeAccountKey, readAccountKey } from "./key.js";
-import { readPermissions, type LimitedKey } from "./operation.js";
+import { readPermissions } from "./field.js";
+import type { LimitedKey } from "./operation.js";
 import {
   ACCOUNT_TABLE,
   decodeRecord,

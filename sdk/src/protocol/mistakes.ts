@@ -1,6 +1,7 @@
 // Values that the ledger may accept for good, but that are almost certainly not what the caller meant.
 import { ed25519 } from "@noble/curves/ed25519.js";
-import type { Operation } from "./operation.js";
+import { getField } from "./field.js";
+import { getDefinition, type Operation } from "./operation.js";
 import { convertUint64, type Uint64 } from "./wire.js";
 
 // The years 2001 to 5138. The present in seconds is below that range, and in microseconds above it.
@@ -17,7 +18,7 @@ const MISSING_VALUE_TEXTS = ["undefined", "null", "NaN", "[object Object]", "[ob
 /** Matches what is drawn as nothing, or as a space although it is not U+0020. No property covers the listed symbols. */
 const INVISIBLE_CHARACTER = /(?! )[\u{16fe4}\p{Cc}\p{Cf}\p{Z}\p{DI}\u2800\ufffc\u{13441}\u{13442}\u{1d159}]/u;
 
-function checkUnixTime(name: string, value: Uint64 | undefined): void {
+function checkUnixTime(name: string, value: unknown): void {
   const timeMs = convertUint64(name, value ?? 0);
   const expectation = "expected a Unix time in milliseconds";
   if (timeMs > 0n && timeMs < MIN_PLAUSIBLE_TIME_MS) {
@@ -29,11 +30,11 @@ function checkUnixTime(name: string, value: Uint64 | undefined): void {
 }
 
 /** Rejects a short delay that is whole hours if read as seconds, unless it is also whole minutes. */
-function checkDelay(delayMs: bigint): void {
+function checkDuration(name: string, delayMs: bigint): void {
   if (delayMs < HOUR_MS && delayMs % SECONDS_PER_HOUR === 0n && delayMs % MINUTE_MS !== 0n) {
     const correction = `${delayMs / SECONDS_PER_HOUR} hours are ${delayMs * 1000n}`;
     throw new RangeError(
-      `delayMs=${delayMs} is only ${Number(delayMs) / 1000} s, expected milliseconds: ${correction}`,
+      `${name}=${delayMs} is only ${Number(delayMs) / 1000} s, expected milliseconds: ${correction}`,
     );
   }
 }
@@ -53,8 +54,8 @@ function checkReference(reference: string): void {
 }
 
 /** Rejects half of a surrogate pair, which String.slice can leave and which would be signed as U+FFFD. */
-function checkText(name: string, text: string | undefined): void {
-  if (/\p{Cs}/u.test(text ?? "")) throw new RangeError(`${name} has an unpaired surrogate, expected whole characters`);
+function checkText(name: string, text: string): void {
+  if (/\p{Cs}/u.test(text)) throw new RangeError(`${name} has an unpaired surrogate, expected whole characters`);
 }
 
 function hasPrimeOrSmallOrder(publicKey: string): boolean {
@@ -76,14 +77,14 @@ function checkNewKey(name: string, publicKey: string): void {
 /** Throws a RangeError that names the cause. Operation.Validate in Go has the same conditions for an operation. */
 export function checkMistakes(operation: Operation, expiryMs: Uint64 | undefined): void {
   checkUnixTime("expiryMs", expiryMs);
-  if ("startTimeMs" in operation) checkUnixTime("startTimeMs", operation.startTimeMs);
-  if ("endTimeMs" in operation) checkUnixTime("endTimeMs", operation.endTimeMs);
-  if ("delayMs" in operation) checkDelay(convertUint64("delayMs", operation.delayMs));
-  if ("metadata" in operation) checkText("metadata", operation.metadata);
-  if ("reference" in operation && typeof operation.reference === "string") {
-    checkText("reference", operation.reference);
-    checkReference(operation.reference);
+  for (const [name, value] of Object.entries<unknown>(operation)) {
+    const { type } = getField(name);
+    if (type === "time") checkUnixTime(name, value);
+    if (type === "duration" && value !== undefined) checkDuration(name, convertUint64(name, value));
+    if (typeof value !== "string") continue;
+    if (type === "text" || type === "reference") checkText(name, value);
+    if (type === "reference") checkReference(value);
+    if (type === "public_key" || (type === "key" && !getDefinition(operation.op).hasExistingKey))
+      checkNewKey(name, value);
   }
-  if ("publicKey" in operation) checkNewKey("publicKey", operation.publicKey);
-  if ("key" in operation && operation.op !== "remove_key") checkNewKey("key", operation.key);
 }

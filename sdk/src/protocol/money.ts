@@ -1,7 +1,7 @@
 // The records of issuance and of the fee pool.
 import type { Genesis } from "./genesis.js";
 import { hashInDomain } from "./hash.js";
-import { convertText } from "./operation.js";
+import { convertText } from "./field.js";
 import { decodeCounter, decodeRecord, GLOBAL_TABLE, makeHashedKey, makeKey, type Query } from "./query.js";
 
 const PAYMENT_TABLE = 3;

@@ -4,7 +4,7 @@ import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
 import { UnknownRecordError } from "../errors.js";
 import type { QuerySchema } from "../generated/remint/v1/ledger_pb.js";
 import { PUBLIC_KEY_BYTES } from "./key.js";
-import { readText } from "./operation.js";
+import { readText } from "./field.js";
 import { KEY_BYTES } from "./state.js";
 import { convertUint64, encodeBigEndian, Reader, type Uint64 } from "./wire.js";
 

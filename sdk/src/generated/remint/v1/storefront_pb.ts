@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file remint/v1/storefront.proto.
  */
 export const file_remint_v1_storefront: GenFile = /*@__PURE__*/
-  fileDesc("ChpyZW1pbnQvdjEvc3RvcmVmcm9udC5wcm90bxIJcmVtaW50LnYxIiUKBFBhZ2USDgoGY3Vyc29yGAEgASgJEg0KBWxpbWl0GAIgASgNIicKD0FuY2VzdHJ5UmVxdWVzdBIUCgxrbm93bl9oZWlnaHQYASABKAQiNAoIQW5jZXN0cnkSDgoGYW5jaG9yGAEgASgMEhgKEGFjdGl2YXRpb25fcHJvb2YYAiABKAwikgEKB0l0ZW1Sb3cSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQSDQoFb3duZXIYAyABKAQSEgoFcHJpY2UYBCABKARIAIgBARINCgVwcm9vZhgFIAEoDBIYChByZWZlcmVuY2VfcHJvb2ZzGDwgAygMEhMKC2VuZF90aW1lX21zGD0gASgEQggKBl9wcmljZSLAAQoQTGlzdEl0ZW1zUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZRITCgt3aXRoX3Byb29mcxgDIAEoCBIZChF3aXRoX2NvbXBsZXRlbmVzcxgyIAEoCBITCgZoZWlnaHQYMyABKARIAIgBARIsCghhbmNlc3RyeRhGIAEoCzIaLnJlbWludC52MS5BbmNlc3RyeVJlcXVlc3RCCQoHX2hlaWdodCLIAQoRTGlzdEl0ZW1zUmVzcG9uc2USIQoFaXRlbXMYASADKAsyEi5yZW1pbnQudjEuSXRlbVJvdxITCgtuZXh0X2N1cnNvchgCIAEoCRIOCgZoZWlnaHQYAyABKAQSFgoOaW5kZXhlZF9oZWlnaHQYBCABKAQSFgoOY291bnRlcnNfcHJvb2YYMiABKAwSFAoMc3RhdHVzX3Byb29mGDMgASgMEiUKCGFuY2VzdHJ5GEYgASgLMhMucmVtaW50LnYxLkFuY2VzdHJ5IlcKE0xpc3RMaXN0aW5nc1JlcXVlc3QSDAoEZHJvcBgBIAEoBBIdCgRwYWdlGAIgASgLMg8ucmVtaW50LnYxLlBhZ2USEwoLd2l0aF9wcm9vZnMYAyABKAgioAEKFExpc3RMaXN0aW5nc1Jlc3BvbnNlEiEKBWl0ZW1zGAEgAygLMhIucmVtaW50LnYxLkl0ZW1Sb3cSEwoLbmV4dF9jdXJzb3IYAiABKAkSDgoGaGVpZ2h0GAMgASgEEhYKDmluZGV4ZWRfaGVpZ2h0GAQgASgEEigKDHNraXBwZWRfaXRlbRg8IAEoCzISLnJlbWludC52MS5JdGVtUm93IjEKEExpc3REcm9wc1JlcXVlc3QSHQoEcGFnZRgBIAEoCzIPLnJlbWludC52MS5QYWdlIk8KEUxpc3REcm9wc1Jlc3BvbnNlEg0KBWRyb3BzGAEgAygEEhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEIoQDCgVFdmVudBIOCgZjdXJzb3IYASABKAkSFgoOdHJhbnNhY3Rpb25faWQYAiABKAwSEwoLdHJhbnNhY3Rpb24YAyABKAwSDwoHYWNjb3VudBgEIAEoBBINCgVub25jZRgFIAEoBBIUCgdzcG9uc29yGBQgASgESACIAQESJwoJb3BlcmF0aW9uGAYgASgLMhQucmVtaW50LnYxLk9wZXJhdGlvbhIpCgdvdXRjb21lGAcgASgLMhgucmVtaW50LnYxLlNlYWxlZE91dGNvbWUSDwoHdGltZV9tcxgIIAEoBBIdCgRzYWxlGAkgASgLMg8ucmVtaW50LnYxLlNhbGUSIQoGZXNjcm93GB4gASgLMhEucmVtaW50LnYxLkVzY3JvdxIVCg1hbW91bnRzX3Byb29mGB8gASgMEhAKA2ZlZRggIAEoBEgBiAEBEiQKCm9wZXJhdGlvbnMYKCADKAsyEC5yZW1pbnQudjEuRXZlbnRCCgoIX3Nwb25zb3JCBgoEX2ZlZSLlBQoJT3BlcmF0aW9uEgoKAm9wGAEgASgJEg8KAnRvGAIgASgESACIAQESEwoGYW1vdW50GAMgASgESAGIAQESEQoEZHJvcBgEIAEoBEgCiAEBEhMKBnNlcmlhbBgFIAEoBEgDiAEBEhIKBXByaWNlGAYgASgESASIAQESFgoJbWF4X3ByaWNlGAcgASgESAWIAQESEwoGc3VwcGx5GAggASgESAaIAQESEgoFbGltaXQYCSABKARIB4gBARIYCgtyb3lhbHR5X2JwcxgKIAEoBEgIiAEBEhoKDXN0YXJ0X3RpbWVfbXMYCyABKARICYgBARISCgpwdWJsaWNfa2V5GAwgASgMEgsKA2tleRgUIAEoDBIVCghkZWxheV9tcxgVIAEoBEgKiAEBEhAKCG1ldGFkYXRhGA0gASgMEhQKB2NyZWF0b3IYDiABKARIC4gBARIVCghjb3NpZ25lchgeIAEoBEgMiAEBEhgKC2VuZF90aW1lX21zGB8gASgESA2IAQESEgoFZW50cnkYICABKARIDogBARIMCgRzZWFsGCEgASgMEhEKCXJlZmVyZW5jZRgiIAEoCRIYCgtwZXJtaXNzaW9ucxgoIAEoBEgPiAEBEhgKC2RhaWx5X2xpbWl0GCkgASgESBCIAQESFgoJdGhyZXNob2xkGCogASgESBGIAQFCBQoDX3RvQgkKB19hbW91bnRCBwoFX2Ryb3BCCQoHX3NlcmlhbEIICgZfcHJpY2VCDAoKX21heF9wcmljZUIJCgdfc3VwcGx5QggKBl9saW1pdEIOCgxfcm95YWx0eV9icHNCEAoOX3N0YXJ0X3RpbWVfbXNCCwoJX2RlbGF5X21zQgoKCF9jcmVhdG9yQgsKCV9jb3NpZ25lckIOCgxfZW5kX3RpbWVfbXNCCAoGX2VudHJ5Qg4KDF9wZXJtaXNzaW9uc0IOCgxfZGFpbHlfbGltaXRCDAoKX3RocmVzaG9sZCKEAQoEU2FsZRIOCgZzZWxsZXIYASABKAQSDQoFcHJpY2UYAiABKAQSDQoFYnV5ZXIYAyABKAQSDwoHY3JlYXRvchgEIAEoBBIPCgdyb3lhbHR5GAUgASgEEhMKC21hcmtldHBsYWNlGAYgASgEEhcKD21hcmtldHBsYWNlX2ZlZRgHIAEoBCIpCgZFc2Nyb3cSDwoHYWNjb3VudBgBIAEoBBIOCgZhbW91bnQYAiABKAQiRAoWTGlzdEtleUFjY291bnRzUmVxdWVzdBILCgNrZXkYASABKAwSHQoEcGFnZRgCIAEoCzIPLnJlbWludC52MS5QYWdlIlgKF0xpc3RLZXlBY2NvdW50c1Jlc3BvbnNlEhAKCGFjY291bnRzGAEgAygEEhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEItgBChdMaXN0VHJhbnNhY3Rpb25zUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZRIVCg13aXRoX3JlY2VpcHRzGAMgASgIEhUKDXdpdGhfZWFybmluZ3MYBCABKAgSFgoOd2l0aF9zcG9uc29yZWQYBSABKAgSGQoRd2l0aF9jb21wbGV0ZW5lc3MYMiABKAgSLAoIYW5jZXN0cnkYRiABKAsyGi5yZW1pbnQudjEuQW5jZXN0cnlSZXF1ZXN0Ir8BChhMaXN0VHJhbnNhY3Rpb25zUmVzcG9uc2USIAoGZXZlbnRzGAEgAygLMhAucmVtaW50LnYxLkV2ZW50EhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEEi0KDGNvbXBsZXRlbmVzcxgyIAEoCzIXLnJlbWludC52MS5IaXN0b3J5UHJvb2YSJQoIYW5jZXN0cnkYRiABKAsyEy5yZW1pbnQudjEuQW5jZXN0cnkiXgoMSGlzdG9yeVByb29mEg0KBXVwcGVyGAEgASgMEg0KBWxvd2VyGAIgASgMEg4KBm9yaWdpbhgDIAEoDBIOCgZzdGF0dXMYBCABKAwSEAoIcHJvZ3Jlc3MYBSABKAwitQEKFkxpc3RJdGVtSGlzdG9yeVJlcXVlc3QSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQSHQoEcGFnZRgDIAEoCzIPLnJlbWludC52MS5QYWdlEhUKDXdpdGhfcmVjZWlwdHMYBCABKAgSGQoRd2l0aF9jb21wbGV0ZW5lc3MYMiABKAgSLAoIYW5jZXN0cnkYRiABKAsyGi5yZW1pbnQudjEuQW5jZXN0cnlSZXF1ZXN0Ir4BChdMaXN0SXRlbUhpc3RvcnlSZXNwb25zZRIgCgZldmVudHMYASADKAsyEC5yZW1pbnQudjEuRXZlbnQSEwoLbmV4dF9jdXJzb3IYAiABKAkSFgoOaW5kZXhlZF9oZWlnaHQYAyABKAQSLQoMY29tcGxldGVuZXNzGDIgASgLMhcucmVtaW50LnYxLkhpc3RvcnlQcm9vZhIlCghhbmNlc3RyeRhGIAEoCzITLnJlbWludC52MS5BbmNlc3RyeSJyChJMaXN0UGF5b3V0c1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIdCgRwYWdlGAIgASgLMg8ucmVtaW50LnYxLlBhZ2USLAoIYW5jZXN0cnkYRiABKAsyGi5yZW1pbnQudjEuQW5jZXN0cnlSZXF1ZXN0Io0BChNMaXN0UGF5b3V0c1Jlc3BvbnNlEiIKB3BheW91dHMYASADKAsyES5yZW1pbnQudjEuUGF5b3V0EhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEEiUKCGFuY2VzdHJ5GEYgASgLMhMucmVtaW50LnYxLkFuY2VzdHJ5InMKBlBheW91dBINCgVlcG9jaBgBIAEoBBIOCgZoZWlnaHQYAiABKAQSDwoHdGltZV9tcxgDIAEoBBIOCgZhbW91bnQYBCABKAQSEgoKcG9vbF9wcm9vZhgFIAEoDBIVCg1hY2NvdW50X3Byb29mGAYgASgMIi8KFUdldFRyYW5zYWN0aW9uUmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoDCI5ChZHZXRUcmFuc2FjdGlvblJlc3BvbnNlEh8KBWV2ZW50GAEgASgLMhAucmVtaW50LnYxLkV2ZW50ItcBChNTdHJlYW1FdmVudHNSZXF1ZXN0Eg4KBmN1cnNvchgBIAEoCRIUCgdhY2NvdW50GAIgASgESACIAQESEQoEZHJvcBgDIAEoBEgBiAEBEhUKDXdpdGhfcmVjZWlwdHMYBCABKAgSFQoNd2l0aF9lYXJuaW5ncxgFIAEoCBIWCg53aXRoX3Nwb25zb3JlZBgGIAEoCBIsCghhbmNlc3RyeRhGIAEoCzIaLnJlbWludC52MS5BbmNlc3RyeVJlcXVlc3RCCgoIX2FjY291bnRCBwoFX2Ryb3AilgEKFFN0cmVhbUV2ZW50c1Jlc3BvbnNlEiAKBmV2ZW50cxgBIAMoCzIQLnJlbWludC52MS5FdmVudBIOCgZjdXJzb3IYAiABKAkSJQoIcHJvZ3Jlc3MYAyABKAsyEy5yZW1pbnQudjEuUHJvZ3Jlc3MSJQoIYW5jZXN0cnkYRiABKAsyEy5yZW1pbnQudjEuQW5jZXN0cnky/QUKEVN0b3JlZnJvbnRTZXJ2aWNlEkYKCUxpc3RJdGVtcxIbLnJlbWludC52MS5MaXN0SXRlbXNSZXF1ZXN0GhwucmVtaW50LnYxLkxpc3RJdGVtc1Jlc3BvbnNlEk8KDExpc3RMaXN0aW5ncxIeLnJlbWludC52MS5MaXN0TGlzdGluZ3NSZXF1ZXN0Gh8ucmVtaW50LnYxLkxpc3RMaXN0aW5nc1Jlc3BvbnNlEkYKCUxpc3REcm9wcxIbLnJlbWludC52MS5MaXN0RHJvcHNSZXF1ZXN0GhwucmVtaW50LnYxLkxpc3REcm9wc1Jlc3BvbnNlElgKD0xpc3RLZXlBY2NvdW50cxIhLnJlbWludC52MS5MaXN0S2V5QWNjb3VudHNSZXF1ZXN0GiIucmVtaW50LnYxLkxpc3RLZXlBY2NvdW50c1Jlc3BvbnNlElsKEExpc3RUcmFuc2FjdGlvbnMSIi5yZW1pbnQudjEuTGlzdFRyYW5zYWN0aW9uc1JlcXVlc3QaIy5yZW1pbnQudjEuTGlzdFRyYW5zYWN0aW9uc1Jlc3BvbnNlElgKD0xpc3RJdGVtSGlzdG9yeRIhLnJlbWludC52MS5MaXN0SXRlbUhpc3RvcnlSZXF1ZXN0GiIucmVtaW50LnYxLkxpc3RJdGVtSGlzdG9yeVJlc3BvbnNlEkwKC0xpc3RQYXlvdXRzEh0ucmVtaW50LnYxLkxpc3RQYXlvdXRzUmVxdWVzdBoeLnJlbWludC52MS5MaXN0UGF5b3V0c1Jlc3BvbnNlElUKDkdldFRyYW5zYWN0aW9uEiAucmVtaW50LnYxLkdldFRyYW5zYWN0aW9uUmVxdWVzdBohLnJlbWludC52MS5HZXRUcmFuc2FjdGlvblJlc3BvbnNlElEKDFN0cmVhbUV2ZW50cxIeLnJlbWludC52MS5TdHJlYW1FdmVudHNSZXF1ZXN0Gh8ucmVtaW50LnYxLlN0cmVhbUV2ZW50c1Jlc3BvbnNlMAFCMVovZ2l0aHViLmNvbS9yZW1pbnQvcmVtaW50L2FwaS9yZW1pbnQvdjE7cmVtaW50djFiBnByb3RvMw", [file_remint_v1_ledger]);
+  fileDesc("ChpyZW1pbnQvdjEvc3RvcmVmcm9udC5wcm90bxIJcmVtaW50LnYxIiUKBFBhZ2USDgoGY3Vyc29yGAEgASgJEg0KBWxpbWl0GAIgASgNIicKD0FuY2VzdHJ5UmVxdWVzdBIUCgxrbm93bl9oZWlnaHQYASABKAQiNAoIQW5jZXN0cnkSDgoGYW5jaG9yGAEgASgMEhgKEGFjdGl2YXRpb25fcHJvb2YYAiABKAwikgEKB0l0ZW1Sb3cSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQSDQoFb3duZXIYAyABKAQSEgoFcHJpY2UYBCABKARIAIgBARINCgVwcm9vZhgFIAEoDBIYChByZWZlcmVuY2VfcHJvb2ZzGDwgAygMEhMKC2VuZF90aW1lX21zGD0gASgEQggKBl9wcmljZSLAAQoQTGlzdEl0ZW1zUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZRITCgt3aXRoX3Byb29mcxgDIAEoCBIZChF3aXRoX2NvbXBsZXRlbmVzcxgyIAEoCBITCgZoZWlnaHQYMyABKARIAIgBARIsCghhbmNlc3RyeRhGIAEoCzIaLnJlbWludC52MS5BbmNlc3RyeVJlcXVlc3RCCQoHX2hlaWdodCLIAQoRTGlzdEl0ZW1zUmVzcG9uc2USIQoFaXRlbXMYASADKAsyEi5yZW1pbnQudjEuSXRlbVJvdxITCgtuZXh0X2N1cnNvchgCIAEoCRIOCgZoZWlnaHQYAyABKAQSFgoOaW5kZXhlZF9oZWlnaHQYBCABKAQSFgoOY291bnRlcnNfcHJvb2YYMiABKAwSFAoMc3RhdHVzX3Byb29mGDMgASgMEiUKCGFuY2VzdHJ5GEYgASgLMhMucmVtaW50LnYxLkFuY2VzdHJ5IlcKE0xpc3RMaXN0aW5nc1JlcXVlc3QSDAoEZHJvcBgBIAEoBBIdCgRwYWdlGAIgASgLMg8ucmVtaW50LnYxLlBhZ2USEwoLd2l0aF9wcm9vZnMYAyABKAgioAEKFExpc3RMaXN0aW5nc1Jlc3BvbnNlEiEKBWl0ZW1zGAEgAygLMhIucmVtaW50LnYxLkl0ZW1Sb3cSEwoLbmV4dF9jdXJzb3IYAiABKAkSDgoGaGVpZ2h0GAMgASgEEhYKDmluZGV4ZWRfaGVpZ2h0GAQgASgEEigKDHNraXBwZWRfaXRlbRg8IAEoCzISLnJlbWludC52MS5JdGVtUm93IjEKEExpc3REcm9wc1JlcXVlc3QSHQoEcGFnZRgBIAEoCzIPLnJlbWludC52MS5QYWdlIk8KEUxpc3REcm9wc1Jlc3BvbnNlEg0KBWRyb3BzGAEgAygEEhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEIoQDCgVFdmVudBIOCgZjdXJzb3IYASABKAkSFgoOdHJhbnNhY3Rpb25faWQYAiABKAwSEwoLdHJhbnNhY3Rpb24YAyABKAwSDwoHYWNjb3VudBgEIAEoBBINCgVub25jZRgFIAEoBBIUCgdzcG9uc29yGBQgASgESACIAQESJwoJb3BlcmF0aW9uGAYgASgLMhQucmVtaW50LnYxLk9wZXJhdGlvbhIpCgdvdXRjb21lGAcgASgLMhgucmVtaW50LnYxLlNlYWxlZE91dGNvbWUSDwoHdGltZV9tcxgIIAEoBBIdCgRzYWxlGAkgASgLMg8ucmVtaW50LnYxLlNhbGUSIQoGZXNjcm93GB4gASgLMhEucmVtaW50LnYxLkVzY3JvdxIVCg1hbW91bnRzX3Byb29mGB8gASgMEhAKA2ZlZRggIAEoBEgBiAEBEiQKCm9wZXJhdGlvbnMYKCADKAsyEC5yZW1pbnQudjEuRXZlbnRCCgoIX3Nwb25zb3JCBgoEX2ZlZSLlBQoJT3BlcmF0aW9uEgoKAm9wGAEgASgJEhQKB2NyZWF0b3IYDiABKARIAIgBARIPCgJ0bxgCIAEoBEgBiAEBEhMKBmFtb3VudBgDIAEoBEgCiAEBEhEKBGRyb3AYBCABKARIA4gBARITCgZzZXJpYWwYBSABKARIBIgBARISCgVwcmljZRgGIAEoBEgFiAEBEhYKCW1heF9wcmljZRgHIAEoBEgGiAEBEhMKBnN1cHBseRgIIAEoBEgHiAEBEhIKBWxpbWl0GAkgASgESAiIAQESGAoLcm95YWx0eV9icHMYCiABKARICYgBARIaCg1zdGFydF90aW1lX21zGAsgASgESAqIAQESEgoKcHVibGljX2tleRgMIAEoDBILCgNrZXkYFCABKAwSFQoIZGVsYXlfbXMYFSABKARIC4gBARIQCghtZXRhZGF0YRgNIAEoDBIVCghjb3NpZ25lchgeIAEoBEgMiAEBEhgKC2VuZF90aW1lX21zGB8gASgESA2IAQESEgoFZW50cnkYICABKARIDogBARIYCgtwZXJtaXNzaW9ucxgoIAEoBEgPiAEBEhgKC2RhaWx5X2xpbWl0GCkgASgESBCIAQESFgoJdGhyZXNob2xkGCogASgESBGIAQESDAoEc2VhbBghIAEoDBIRCglyZWZlcmVuY2UYIiABKAlCCgoIX2NyZWF0b3JCBQoDX3RvQgkKB19hbW91bnRCBwoFX2Ryb3BCCQoHX3NlcmlhbEIICgZfcHJpY2VCDAoKX21heF9wcmljZUIJCgdfc3VwcGx5QggKBl9saW1pdEIOCgxfcm95YWx0eV9icHNCEAoOX3N0YXJ0X3RpbWVfbXNCCwoJX2RlbGF5X21zQgsKCV9jb3NpZ25lckIOCgxfZW5kX3RpbWVfbXNCCAoGX2VudHJ5Qg4KDF9wZXJtaXNzaW9uc0IOCgxfZGFpbHlfbGltaXRCDAoKX3RocmVzaG9sZCKEAQoEU2FsZRIOCgZzZWxsZXIYASABKAQSDQoFcHJpY2UYAiABKAQSDQoFYnV5ZXIYAyABKAQSDwoHY3JlYXRvchgEIAEoBBIPCgdyb3lhbHR5GAUgASgEEhMKC21hcmtldHBsYWNlGAYgASgEEhcKD21hcmtldHBsYWNlX2ZlZRgHIAEoBCIpCgZFc2Nyb3cSDwoHYWNjb3VudBgBIAEoBBIOCgZhbW91bnQYAiABKAQiRAoWTGlzdEtleUFjY291bnRzUmVxdWVzdBILCgNrZXkYASABKAwSHQoEcGFnZRgCIAEoCzIPLnJlbWludC52MS5QYWdlIlgKF0xpc3RLZXlBY2NvdW50c1Jlc3BvbnNlEhAKCGFjY291bnRzGAEgAygEEhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEItgBChdMaXN0VHJhbnNhY3Rpb25zUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZRIVCg13aXRoX3JlY2VpcHRzGAMgASgIEhUKDXdpdGhfZWFybmluZ3MYBCABKAgSFgoOd2l0aF9zcG9uc29yZWQYBSABKAgSGQoRd2l0aF9jb21wbGV0ZW5lc3MYMiABKAgSLAoIYW5jZXN0cnkYRiABKAsyGi5yZW1pbnQudjEuQW5jZXN0cnlSZXF1ZXN0Ir8BChhMaXN0VHJhbnNhY3Rpb25zUmVzcG9uc2USIAoGZXZlbnRzGAEgAygLMhAucmVtaW50LnYxLkV2ZW50EhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEEi0KDGNvbXBsZXRlbmVzcxgyIAEoCzIXLnJlbWludC52MS5IaXN0b3J5UHJvb2YSJQoIYW5jZXN0cnkYRiABKAsyEy5yZW1pbnQudjEuQW5jZXN0cnkiXgoMSGlzdG9yeVByb29mEg0KBXVwcGVyGAEgASgMEg0KBWxvd2VyGAIgASgMEg4KBm9yaWdpbhgDIAEoDBIOCgZzdGF0dXMYBCABKAwSEAoIcHJvZ3Jlc3MYBSABKAwitQEKFkxpc3RJdGVtSGlzdG9yeVJlcXVlc3QSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQSHQoEcGFnZRgDIAEoCzIPLnJlbWludC52MS5QYWdlEhUKDXdpdGhfcmVjZWlwdHMYBCABKAgSGQoRd2l0aF9jb21wbGV0ZW5lc3MYMiABKAgSLAoIYW5jZXN0cnkYRiABKAsyGi5yZW1pbnQudjEuQW5jZXN0cnlSZXF1ZXN0Ir4BChdMaXN0SXRlbUhpc3RvcnlSZXNwb25zZRIgCgZldmVudHMYASADKAsyEC5yZW1pbnQudjEuRXZlbnQSEwoLbmV4dF9jdXJzb3IYAiABKAkSFgoOaW5kZXhlZF9oZWlnaHQYAyABKAQSLQoMY29tcGxldGVuZXNzGDIgASgLMhcucmVtaW50LnYxLkhpc3RvcnlQcm9vZhIlCghhbmNlc3RyeRhGIAEoCzITLnJlbWludC52MS5BbmNlc3RyeSJyChJMaXN0UGF5b3V0c1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIdCgRwYWdlGAIgASgLMg8ucmVtaW50LnYxLlBhZ2USLAoIYW5jZXN0cnkYRiABKAsyGi5yZW1pbnQudjEuQW5jZXN0cnlSZXF1ZXN0Io0BChNMaXN0UGF5b3V0c1Jlc3BvbnNlEiIKB3BheW91dHMYASADKAsyES5yZW1pbnQudjEuUGF5b3V0EhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEEiUKCGFuY2VzdHJ5GEYgASgLMhMucmVtaW50LnYxLkFuY2VzdHJ5InMKBlBheW91dBINCgVlcG9jaBgBIAEoBBIOCgZoZWlnaHQYAiABKAQSDwoHdGltZV9tcxgDIAEoBBIOCgZhbW91bnQYBCABKAQSEgoKcG9vbF9wcm9vZhgFIAEoDBIVCg1hY2NvdW50X3Byb29mGAYgASgMIi8KFUdldFRyYW5zYWN0aW9uUmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoDCI5ChZHZXRUcmFuc2FjdGlvblJlc3BvbnNlEh8KBWV2ZW50GAEgASgLMhAucmVtaW50LnYxLkV2ZW50ItcBChNTdHJlYW1FdmVudHNSZXF1ZXN0Eg4KBmN1cnNvchgBIAEoCRIUCgdhY2NvdW50GAIgASgESACIAQESEQoEZHJvcBgDIAEoBEgBiAEBEhUKDXdpdGhfcmVjZWlwdHMYBCABKAgSFQoNd2l0aF9lYXJuaW5ncxgFIAEoCBIWCg53aXRoX3Nwb25zb3JlZBgGIAEoCBIsCghhbmNlc3RyeRhGIAEoCzIaLnJlbWludC52MS5BbmNlc3RyeVJlcXVlc3RCCgoIX2FjY291bnRCBwoFX2Ryb3AilgEKFFN0cmVhbUV2ZW50c1Jlc3BvbnNlEiAKBmV2ZW50cxgBIAMoCzIQLnJlbWludC52MS5FdmVudBIOCgZjdXJzb3IYAiABKAkSJQoIcHJvZ3Jlc3MYAyABKAsyEy5yZW1pbnQudjEuUHJvZ3Jlc3MSJQoIYW5jZXN0cnkYRiABKAsyEy5yZW1pbnQudjEuQW5jZXN0cnky/QUKEVN0b3JlZnJvbnRTZXJ2aWNlEkYKCUxpc3RJdGVtcxIbLnJlbWludC52MS5MaXN0SXRlbXNSZXF1ZXN0GhwucmVtaW50LnYxLkxpc3RJdGVtc1Jlc3BvbnNlEk8KDExpc3RMaXN0aW5ncxIeLnJlbWludC52MS5MaXN0TGlzdGluZ3NSZXF1ZXN0Gh8ucmVtaW50LnYxLkxpc3RMaXN0aW5nc1Jlc3BvbnNlEkYKCUxpc3REcm9wcxIbLnJlbWludC52MS5MaXN0RHJvcHNSZXF1ZXN0GhwucmVtaW50LnYxLkxpc3REcm9wc1Jlc3BvbnNlElgKD0xpc3RLZXlBY2NvdW50cxIhLnJlbWludC52MS5MaXN0S2V5QWNjb3VudHNSZXF1ZXN0GiIucmVtaW50LnYxLkxpc3RLZXlBY2NvdW50c1Jlc3BvbnNlElsKEExpc3RUcmFuc2FjdGlvbnMSIi5yZW1pbnQudjEuTGlzdFRyYW5zYWN0aW9uc1JlcXVlc3QaIy5yZW1pbnQudjEuTGlzdFRyYW5zYWN0aW9uc1Jlc3BvbnNlElgKD0xpc3RJdGVtSGlzdG9yeRIhLnJlbWludC52MS5MaXN0SXRlbUhpc3RvcnlSZXF1ZXN0GiIucmVtaW50LnYxLkxpc3RJdGVtSGlzdG9yeVJlc3BvbnNlEkwKC0xpc3RQYXlvdXRzEh0ucmVtaW50LnYxLkxpc3RQYXlvdXRzUmVxdWVzdBoeLnJlbWludC52MS5MaXN0UGF5b3V0c1Jlc3BvbnNlElUKDkdldFRyYW5zYWN0aW9uEiAucmVtaW50LnYxLkdldFRyYW5zYWN0aW9uUmVxdWVzdBohLnJlbWludC52MS5HZXRUcmFuc2FjdGlvblJlc3BvbnNlElEKDFN0cmVhbUV2ZW50cxIeLnJlbWludC52MS5TdHJlYW1FdmVudHNSZXF1ZXN0Gh8ucmVtaW50LnYxLlN0cmVhbUV2ZW50c1Jlc3BvbnNlMAFCMVovZ2l0aHViLmNvbS9yZW1pbnQvcmVtaW50L2FwaS9yZW1pbnQvdjE7cmVtaW50djFiBnByb3RvMw", [file_remint_v1_ledger]);
 
 /**
  * Page selects part of a list. A page may be short or empty before the end of the list: only an
@@ -477,6 +477,8 @@ export const EventSchema: GenMessage<Event> = /*@__PURE__*/
 /**
  * Operation has the fields that its op uses, and no others.
  *
+ * Generated by `go generate ./internal/market`. Do not edit this message.
+ *
  * @generated from message remint.v1.Operation
  */
 export type Operation = Message<"remint.v1.Operation"> & {
@@ -488,108 +490,130 @@ export type Operation = Message<"remint.v1.Operation"> & {
   op: string;
 
   /**
-   * @generated from field: optional uint64 to = 2;
-   */
-  to?: bigint | undefined;
-
-  /**
-   * @generated from field: optional uint64 amount = 3;
-   */
-  amount?: bigint | undefined;
-
-  /**
-   * @generated from field: optional uint64 drop = 4;
-   */
-  drop?: bigint | undefined;
-
-  /**
-   * @generated from field: optional uint64 serial = 5;
-   */
-  serial?: bigint | undefined;
-
-  /**
-   * @generated from field: optional uint64 price = 6;
-   */
-  price?: bigint | undefined;
-
-  /**
-   * @generated from field: optional uint64 max_price = 7;
-   */
-  maxPrice?: bigint | undefined;
-
-  /**
-   * @generated from field: optional uint64 supply = 8;
-   */
-  supply?: bigint | undefined;
-
-  /**
-   * @generated from field: optional uint64 limit = 9;
-   */
-  limit?: bigint | undefined;
-
-  /**
-   * @generated from field: optional uint64 royalty_bps = 10;
-   */
-  royaltyBps?: bigint | undefined;
-
-  /**
-   * @generated from field: optional uint64 start_time_ms = 11;
-   */
-  startTimeMs?: bigint | undefined;
-
-  /**
-   * @generated from field: bytes public_key = 12;
-   */
-  publicKey: Uint8Array;
-
-  /**
-   * 32 bytes of Ed25519, or 33 of a passkey.
-   *
-   * @generated from field: bytes key = 20;
-   */
-  key: Uint8Array;
-
-  /**
-   * @generated from field: optional uint64 delay_ms = 21;
-   */
-  delayMs?: bigint | undefined;
-
-  /**
-   * @generated from field: bytes metadata = 13;
-   */
-  metadata: Uint8Array;
-
-  /**
-   * The expected creator of a buy_drop.
+   * The account that must have created the drop (default: any).
    *
    * @generated from field: optional uint64 creator = 14;
    */
   creator?: bigint | undefined;
 
   /**
+   * The recipient's account.
+   *
+   * @generated from field: optional uint64 to = 2;
+   */
+  to?: bigint | undefined;
+
+  /**
+   * The funds to move.
+   *
+   * @generated from field: optional uint64 amount = 3;
+   */
+  amount?: bigint | undefined;
+
+  /**
+   * The drop's ID.
+   *
+   * @generated from field: optional uint64 drop = 4;
+   */
+  drop?: bigint | undefined;
+
+  /**
+   * The item's serial in its drop.
+   *
+   * @generated from field: optional uint64 serial = 5;
+   */
+  serial?: bigint | undefined;
+
+  /**
+   * The price of one item.
+   *
+   * @generated from field: optional uint64 price = 6;
+   */
+  price?: bigint | undefined;
+
+  /**
+   * The highest price to accept.
+   *
+   * @generated from field: optional uint64 max_price = 7;
+   */
+  maxPrice?: bigint | undefined;
+
+  /**
+   * The number of items.
+   *
+   * @generated from field: optional uint64 supply = 8;
+   */
+  supply?: bigint | undefined;
+
+  /**
+   * The purchases per account (default: no limit).
+   *
+   * @generated from field: optional uint64 limit = 9;
+   */
+  limit?: bigint | undefined;
+
+  /**
+   * The creator's share of each resale, in units of 0.01%.
+   *
+   * @generated from field: optional uint64 royalty_bps = 10;
+   */
+  royaltyBps?: bigint | undefined;
+
+  /**
+   * The Unix time in milliseconds from which the drop sells.
+   *
+   * @generated from field: optional uint64 start_time_ms = 11;
+   */
+  startTimeMs?: bigint | undefined;
+
+  /**
+   * The new Ed25519 key.
+   *
+   * @generated from field: bytes public_key = 12;
+   */
+  publicKey: Uint8Array;
+
+  /**
+   * An Ed25519 key of 32 bytes, or a passkey of 33.
+   *
+   * @generated from field: bytes key = 20;
+   */
+  key: Uint8Array;
+
+  /**
+   * The time in milliseconds for which the owner can cancel a recovery, such as 259200000 for 3 days.
+   *
+   * @generated from field: optional uint64 delay_ms = 21;
+   */
+  delayMs?: bigint | undefined;
+
+  /**
+   * The drop's description.
+   *
+   * @generated from field: bytes metadata = 13;
+   */
+  metadata: Uint8Array;
+
+  /**
+   * The account that must sponsor each purchase or entry (default: none).
+   *
    * @generated from field: optional uint64 cosigner = 30;
    */
   cosigner?: bigint | undefined;
 
   /**
+   * The Unix time in milliseconds at which the entries end, or the key expires.
+   *
    * @generated from field: optional uint64 end_time_ms = 31;
    */
   endTimeMs?: bigint | undefined;
 
   /**
+   * The entry's index in its raffle.
+   *
    * @generated from field: optional uint64 entry = 32;
    */
   entry?: bigint | undefined;
-
-  /**
-   * @generated from field: bytes seal = 33;
-   */
-  seal: Uint8Array;
-
-  /**
-   * @generated from field: string reference = 34;
-   */
-  reference: string;
 
   /**
    * Bit 0 permits sponsoring, and bit N the operation with the number N.
@@ -599,14 +623,32 @@ export type Operation = Message<"remint.v1.Operation"> & {
   permissions?: bigint | undefined;
 
   /**
+   * The most that the key's fees, amounts and maximum prices add up to in a UTC day.
+   *
    * @generated from field: optional uint64 daily_limit = 41;
    */
   dailyLimit?: bigint | undefined;
 
   /**
+   * The number of unlimited keys that must sign, from 1 to 4.
+   *
    * @generated from field: optional uint64 threshold = 42;
    */
   threshold?: bigint | undefined;
+
+  /**
+   * The encoded seal of the height that closed the raffle.
+   *
+   * @generated from field: bytes seal = 33;
+   */
+  seal: Uint8Array;
+
+  /**
+   * The payment's unique ID.
+   *
+   * @generated from field: string reference = 34;
+   */
+  reference: string;
 };
 
 /**
