@@ -198,3 +198,4 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [cometbft-baseline](cometbft-baseline.md) | Compare against CometBFT with the same engine | |
 | [soak](soak.md) | Merge free slots of the state cache, and use one malloc arena | |
 | [where-the-time-goes](where-the-time-goes.md) | A measurement: each phase's tail and each machine's time on 900 nodes, at commit d3b75baa | |
+| [proof-costs](proof-costs.md) | A measurement: the proofs of rules version 6 add 2.5% to the CPU time and 2.8% to the bytes | |
