@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/devkeys"
+	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/ledgertest"
 )
 
@@ -253,4 +256,29 @@ func TestMigrationLinksNoKeyToAnAccountThatAnotherKeyControls(t *testing.T) {
 	for stranger, victim := range victims {
 		f.requireUnlinked(client.MakeAccountKey(victim), stranger)
 	}
+}
+
+// Neither operation has a signature of the key, and both link it.
+func TestStrangerGivesNoSecondAccountToAKeyOfEarlierRules(t *testing.T) {
+	const accountCount, holder, stranger = 10_000, 9_000, 3
+	f := &signUpFixture{T: t}
+	f.ledger = ledgertest.NewWithGenesis(func(genesis *protocol.Genesis) {
+		genesis.Parameters.RulesVersion, genesis.AccountCount, f.seed = protocol.Rules5, accountCount, genesis.DevelopmentSeed
+	})
+	f.client = openClient(t, f.ledger, startGateway(t, f.ledger, ledgertest.Faults{}))
+	soleKey, secondKey := f.deriveKey(holder).Public(), generateAccountKey()
+	f.submitOperation(holder+1, client.AddKey(secondKey))
+	f.ledger.ActivateRules(protocol.Rules6)
+	_, _, err := f.client.SubmitOperation(makeContext(t), stranger, f.deriveKey(stranger), client.CreateAccount(soleKey))
+	require.NoError(t, err)
+	f.finishMigration()
+	_, _, err = f.client.SubmitOperation(makeContext(t), stranger, f.deriveKey(stranger), client.OpenAccount(secondKey))
+	require.NoError(t, err)
+	var checkErr error
+	for _, key := range []client.AccountKey{client.MakeAccountKey(soleKey), secondKey} {
+		if account, err := f.signUp(key); err == nil && account >= accountCount {
+			checkErr = errors.Join(checkErr, fmt.Errorf("key %s finds the new account %d, expected its older one or UnlinkedKeyError", key, account))
+		}
+	}
+	knownissue.ExpectFailure(t, checkErr)
 }
