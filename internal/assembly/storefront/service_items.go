@@ -14,8 +14,9 @@ import (
 	"github.com/remint/remint/internal/market/index"
 )
 
-// maxLossChunks bounds the chunks that one page reads to find what an account owned at the height of the first page.
-const maxLossChunks = 1024
+// To find what an account owned at the height of the first page, a page reads at most maxLossChunks chunks, and skips at most
+// maxGainedItems items, which takes fewer than maxEmptyReads reads.
+const maxLossChunks, maxGainedItems = 1024, 10_000
 
 func (s *service) ListItems(ctx context.Context, request *connect.Request[remintv1.ListItemsRequest]) (*connect.Response[remintv1.ListItemsResponse], error) {
 	page := itemPage{service: s, request: request.Msg, response: new(remintv1.ListItemsResponse)}
@@ -36,7 +37,7 @@ func (s *service) ListItems(ctx context.Context, request *connect.Request[remint
 		if err != nil {
 			return nil, err
 		}
-		page.response.IndexedHeight = page.lists.Height
+		page.response.IndexedHeight, page.candidateCount = page.lists.Height, page.limit
 		return page.response, readNonEmptyPage(page.readRows)
 	})
 }
@@ -49,8 +50,14 @@ type itemPage struct {
 	lists    index.Lists
 	first    market.ItemID
 	limit    int
+	// candidateCount is the number of items that readRows examines, and skippedCount that of those which gave no row.
+	candidateCount, skippedCount int
 	// height is that of the proven count, or nil without one.
 	height *uint64
+	// lostItems holds the items that the account has lost above height, in the lossCount chunks up to lossHeight.
+	lostItems  []market.ItemID
+	lossHeight uint64
+	lossCount  int
 }
 
 // proveItemCount fixes the height of the page.
@@ -66,6 +73,7 @@ func (p *itemPage) proveItemCount() error {
 	if p.height, p.response.CountersProof = &height, values[0].Proof; len(values) > 1 {
 		p.response.StatusProof = values[1].Proof
 	}
+	p.lossHeight = height
 	return p.advanceLists(height)
 }
 
@@ -82,23 +90,31 @@ func (p *itemPage) readRows() (isEmptyBeforeEnd bool, _ error) {
 		return false, err
 	}
 	response := p.response
-	items, response.NextCursor = splitPage(items, p.limit, func(next market.ItemID) string {
+	items, response.NextCursor = splitPage(items, p.candidateCount, func(next market.ItemID) string {
 		p.first = next
 		return formatCursor(next.Drop, next.Serial)
 	})
 	response.Height, response.Items, err = p.readItemRows(items, p.height, p.request.WithProofs, p.isOwned)
-	if count := countFittingRows(response.Items); count < len(response.Items) {
+	if count := min(countFittingRows(response.Items), p.limit); count < len(response.Items) {
 		next := response.Items[count]
 		response.Items, response.NextCursor = response.Items[:count], formatCursor(next.Drop, next.Serial)
 	}
-	return len(response.Items) == 0 && response.NextCursor != "", err
+	if err != nil || len(response.Items) > 0 || response.NextCursor == "" {
+		return false, err
+	}
+	// The index also has the items that the account has gained above the page's height.
+	if p.candidateCount, p.skippedCount = maxPageRows, p.skippedCount+len(items); p.request.Height != nil && p.skippedCount > maxGainedItems {
+		return false, fmt.Errorf("%w: account %d has gained over %d items since height=%d; start again without a cursor",
+			replica.ErrNotRetained, p.request.Account, maxGainedItems, *p.request.Height)
+	}
+	return true, nil
 }
 
 func (p *itemPage) isOwned(_ int, item market.Item) bool { return item.Owner == p.request.Account }
 
-// listCandidates returns, in order, more than limit items from first on that the account may own, or all of them.
+// listCandidates returns, in order, more than candidateCount items from first on that the account may own, or all of them.
 func (p *itemPage) listCandidates() ([]market.ItemID, error) {
-	items, err := p.lists.ListItems(p.request.Account, p.first, p.limit+1)
+	items, err := p.lists.ListItems(p.request.Account, p.first, p.candidateCount+1)
 	if err == nil && p.height != nil {
 		items, err = p.addLostItems(items)
 	}
@@ -119,11 +135,11 @@ func (p *itemPage) addLostItems(items []market.ItemID) ([]market.ItemID, error) 
 	if err := p.advanceLists(p.backend.GetSealedHeight()); err != nil {
 		return nil, err
 	}
-	chunks, err := p.lists.ListItemLosses(p.request.Account, *p.height, maxLossChunks+1)
+	chunks, err := p.lists.ListItemLosses(p.request.Account, p.lossHeight, maxLossChunks+1)
 	if err != nil {
 		return nil, err
 	}
-	if len(chunks) > maxLossChunks {
+	if p.lossHeight, p.lossCount = p.lists.Height, p.lossCount+len(chunks); p.lossCount > maxLossChunks {
 		return nil, fmt.Errorf("%w: account %d has lost items in over %d chunks since height=%d; start again without a cursor",
 			replica.ErrNotRetained, p.request.Account, maxLossChunks, *p.height)
 	}
@@ -134,11 +150,13 @@ func (p *itemPage) addLostItems(items []market.ItemID) ([]market.ItemID, error) 
 		}
 		for offset := range effects.Writes {
 			owner, item, isLost := market.FindLostItem(&effects.Writes[offset])
-			if isLost && owner == p.request.Account && index.CompareItems(item, p.first) >= 0 {
-				items = append(items, item)
+			if isLost && owner == p.request.Account {
+				p.lostItems = append(p.lostItems, item)
 			}
 		}
 	}
+	p.lostItems = slices.DeleteFunc(p.lostItems, func(item market.ItemID) bool { return index.CompareItems(item, p.first) < 0 })
+	items = append(items, p.lostItems...)
 	slices.SortFunc(items, index.CompareItems)
 	return slices.Compact(items), nil
 }
