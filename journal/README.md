@@ -143,6 +143,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 |---|---|---|
 | [storefront](storefront.md) | Index postings in hash buckets, and use ledger locations as cursors | Old segments: [archive](archive.md); limits: [players](players.md) |
 | [counters](counters.md) | Prove histories and inventories complete by counters that each chunk derives from its events | |
+| [page-ancestry](page-ancestry.md) | Prove a page with one seal, and give each of its receipts its own path to that seal | |
 | [reads](reads.md) | Send one seal and one state proof per request | |
 | [players](players.md) | Charge each response to a quota before it is encoded | |
 | [player-cost](player-cost.md) | Coalesce a connection's first writes, and pace handshakes and screening | |

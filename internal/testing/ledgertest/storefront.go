@@ -91,10 +91,11 @@ func (g *gateway) listCountedEvents(request *remintv1.ListTransactionsRequest) (
 	}
 	seal, trie := g.getState()
 	key := market.MakeAccountCountersKey(request.Account)
-	return selected, &remintv1.HistoryProof{
-		Upper: wire.Encode(&protocol.ValueProof{Seal: seal, StateProof: trie.Prove([]state.Key{key})}),
-		Lower: wire.Encode(history{Ledger: l}.proveValue(key, 0)),
+	proof := &remintv1.HistoryProof{Upper: proveKey(seal, trie, key)}
+	if len(selected) > 0 {
+		proof.Lower = wire.Encode(history{Ledger: l}.proveValue(key, 0))
 	}
+	return selected, proof
 }
 
 func (g *gateway) GetTransaction(_ context.Context, request *connect.Request[remintv1.GetTransactionRequest]) (*connect.Response[remintv1.GetTransactionResponse], error) {
