@@ -2,6 +2,7 @@ package sampling
 
 import (
 	"math/big"
+	"math/bits"
 	"slices"
 
 	"github.com/remint/remint/internal/protocol/peer"
@@ -31,21 +32,19 @@ func (p parameters) refineStages(coarse []Stage) []Stage {
 	row := make([]big.Int, faultyCount+2)
 	row[0].Lsh(big.NewInt(1), uint(p.securityBits+precisionBits))
 	remainingRisk, distribution := new(big.Int).Lsh(big.NewInt(1), precisionBits), newHypergeometric(activeCount, faultyCount)
+	var term, maxRisk big.Int
 	for _, stage := range coarse[:len(coarse)-1] {
 		remainingRisk.Sub(remainingRisk, multiplyRoundingUp(&row[0], distribution.countSamples(stage), &distribution.active[stage.SampleSize]))
 	}
 	var stages []Stage
 	previousCount := 1
 	for slack := range min(fineSlackFactor*coarse[0].SampleSize, activeCount-faultyCount, coarse[len(coarse)-1].getSlack()) {
-		drawNext := func(point, candidateCount int) *big.Int {
-			return multiplyRoundingUp(&row[point], big.NewInt(int64(candidateCount)), big.NewInt(int64(activeCount-slack-point)))
-		}
 		approvalCount := coarse[0].ApprovalCount
 		for point := range approvalCount {
-			row[point+1].Add(&row[point+1], drawNext(point, faultyCount-point))
+			row[point+1].Add(&row[point+1], scaleRoundingUp(&term, &row[point], faultyCount-point, activeCount-slack-point))
 		}
-		maxRisk := new(big.Int).Quo(remainingRisk, big.NewInt(riskDivisor))
-		for approvalCount > previousCount && row[approvalCount-1].Cmp(maxRisk) <= 0 {
+		maxRisk.Quo(remainingRisk, big.NewInt(riskDivisor))
+		for approvalCount > previousCount && row[approvalCount-1].Cmp(&maxRisk) <= 0 {
 			approvalCount--
 		}
 		if approvalCount < coarse[0].ApprovalCount {
@@ -56,9 +55,11 @@ func (p parameters) refineStages(coarse []Stage) []Stage {
 		}
 		stages, previousCount = append(stages, Stage{approvalCount + slack, approvalCount}), approvalCount
 		for point := range approvalCount {
-			row[point].Set(drawNext(point, activeCount-faultyCount-slack))
+			scaleRoundingUp(&row[point], &row[point], activeCount-faultyCount-slack, activeCount-slack-point)
 		}
-		clear(row[approvalCount:])
+		for point := approvalCount; point <= coarse[0].ApprovalCount; point++ {
+			row[point].SetInt64(0)
+		}
 	}
 	return slices.Concat(stages, coarse)
 }
@@ -68,6 +69,22 @@ func multiplyRoundingUp(value, numerator, denominator *big.Int) *big.Int {
 	product := new(big.Int).Mul(value, numerator)
 	product.Add(product, denominator).Sub(product, big.NewInt(1))
 	return product.Quo(product, denominator)
+}
+
+// scaleRoundingUp is multiplyRoundingUp for a fraction of at most 1, without allocation. It sets and returns
+// result, which may be value.
+func scaleRoundingUp(result, value *big.Int, numerator, denominator int) *big.Int {
+	words, carry := append(result.Bits()[:0], value.Bits()...), uint(denominator-1)
+	for index, word := range words {
+		high, low := bits.Mul(uint(word), uint(numerator))
+		low, overflow := bits.Add(low, carry, 0)
+		words[index], carry = big.Word(low), high+overflow
+	}
+	for index, word := range slices.Backward(words) {
+		quotient, remainder := bits.Div(carry, uint(word), uint(denominator))
+		words[index], carry = big.Word(quotient), remainder
+	}
+	return result.SetBits(words)
 }
 
 // countSamples returns the number of samples in which the faulty verifiers satisfy stage.

@@ -157,10 +157,14 @@ func (h hypergeometric) computeStage(sampleSize, riskBits int) Stage {
 func computeBinomials(n int) []big.Int {
 	row := make([]big.Int, n+1)
 	row[0].SetInt64(1)
-	var factor big.Int
+	var factor, product, remainder big.Int
 	for k := 1; k <= n; k++ {
-		row[k].Mul(&row[k-1], factor.SetInt64(int64(n-k+1)))
-		row[k].Quo(&row[k], factor.SetInt64(int64(k)))
+		if 2*k > n {
+			row[k] = row[n-k] // Both are read-only, so they may share their digits.
+			continue
+		}
+		product.Mul(&row[k-1], factor.SetInt64(int64(n-k+1)))
+		row[k].QuoRem(&product, factor.SetInt64(int64(k)), &remainder)
 	}
 	return row
 }

@@ -1,0 +1,23 @@
+package sampling
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"testing"
+)
+
+// Stored seals rely on every table, so a faster derivation must give the same ones.
+func TestAllTablesArePinned(t *testing.T) {
+	digest := sha256.New()
+	for _, verifierCount := range []int{1, 4, 7, 12, 13, 31, 76, 100, 376} {
+		for demotedCount := range verifierCount + 1 {
+			for _, securityBits := range []int{0, 20, 30, 64} {
+				fmt.Fprint(digest, parameters{verifierCount, demotedCount, securityBits}.deriveStages())
+			}
+		}
+	}
+	const expected = "a9c7b9706ef33339cb902e262297777df5984e98592813d9d0894103cb9e2b04"
+	if actual := fmt.Sprintf("%x", digest.Sum(nil)); actual != expected {
+		t.Fatalf("the digest of the tables is %s, expected %s", actual, expected)
+	}
+}
