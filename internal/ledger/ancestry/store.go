@@ -143,8 +143,25 @@ func checkID(header *protocol.ResultHeader, expectedID protocol.Hash) error {
 	return nil
 }
 
-// findConflict returns the ErrOtherChain of the first of headers that contradicts the store, or nil.
+// checkParent returns an ErrOtherChain if the stored header below that of child is not its parent.
+func (s *Store) checkParent(child *protocol.ResultHeader) error {
+	if child.Height < 2 || !s.GetStored().ContainsRange(heights.Range{First: child.Height - 1, Last: child.Height - 1}) {
+		return nil
+	}
+	stored, err := s.GetHeader(child.Height - 1)
+	if err != nil {
+		return err
+	}
+	return checkID(stored, child.Parent)
+}
+
+// findConflict returns the ErrOtherChain of the first of the ascending headers that contradicts the store, or nil.
 func (s *Store) findConflict(headers []protocol.ResultHeader) error {
+	if len(headers) > 0 {
+		if err := s.checkParent(&headers[0]); errors.Is(err, ErrOtherChain) {
+			return err
+		}
+	}
 	proven := s.ListProven()
 	for index := range headers {
 		if height := headers[index].Height; proven.ContainsRange(heights.Range{First: height, Last: height}) {
@@ -189,6 +206,7 @@ func (s *Store) ExtendTree(chainState *protocol.ChainState) {
 }
 
 // AddAncestors adds headers, which descend by one from a proven height, up to the first that is not of the node's chain.
+// It stops the node if they do not lead to the stored header below them, because its blocks and indexes are then of two ledgers.
 func (s *Store) AddAncestors(headers []protocol.ResultHeader) (addedCount int, err error) {
 	if len(headers) == 0 {
 		return 0, nil
@@ -198,6 +216,13 @@ func (s *Store) AddAncestors(headers []protocol.ResultHeader) (addedCount int, e
 	for err = s.CheckResult(&headers[0]); err == nil; err = checkID(&headers[addedCount], headers[addedCount-1].Parent) {
 		if addedCount++; addedCount == len(headers) {
 			break
+		}
+	}
+	if addedCount > 0 {
+		lowest := &headers[addedCount-1]
+		if errors.Is(s.checkParent(lowest), ErrOtherChain) {
+			return 0, s.reportFailure(fmt.Errorf(
+				"the node's own result of height %d is of another ledger with this genesis, expected %s: empty its data directory", lowest.Height-1, lowest.Parent))
 		}
 	}
 	return addedCount, errors.Join(err, s.reportFailure(s.storeHeaders(headers[:addedCount], nil)))
