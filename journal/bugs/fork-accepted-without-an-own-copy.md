@@ -26,6 +26,13 @@ its history offline for hours, so they count as linked. Stopping the walk for go
 **Fix.** A node [traces every result header](../accumulator.md) from its own seals, and compares each archived or fetched block with it. That closes all of these,
 and replaces the linked and the forked heights. The entry has the cost.
 
+A model tester then found two faults in the tracer.
+- A gateway that had followed an idle clone took a snapshot of this ledger, which compares no parent ID. The trace ended above its own headers without comparing them.
+  It was ready and served both chains, and an audit through it failed. It now exits there, like a replay, because its indexes are of the clone too
+  (`TestTracingStopsANodeThatHasCommittedTheResultsOfAClone`). Until the trace arrives, it still serves the clone's heights.
+- Any reply of a peer postponed the reads of the archive. After an upgrade, one faulty peer could thus hold a node at two heights a second. Only a reply
+  of 1,024 headers does so now (`TestPeerThatSendsSingleHeadersDoesNotDelayTracingFromTheArchive`).
+
 **Tests.** `TestExecutorsThatAllMissedAnEpochReplayNoFork`, `TestForkedBlockInsideASegmentOfThisLedgerIsRefused`, `TestSegmentThatIsReplacedAfterItsCheckIsRefused`,
 `TestForkedSegmentBelowALostOneIsRefused` and `TestBackfillRefusesTheForkedBlocksOfAPeer` cover the cases that were open.
 `TestSegmentsBelowALostOneAreReadable`, `TestUpgradedNodesTraceTheirDisksAndTheArchive` and `TestEmptiedExecutorsReplayAnEarlierEpochFromTheArchive` show that history stays available.

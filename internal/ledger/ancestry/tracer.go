@@ -46,14 +46,15 @@ type TracerConfig struct {
 }
 
 // Tracer fills each gap of a Store from its top, whose result ID is known. It reads the blocks that are on the disk, and asks
-// peers for the other headers. It reads the archive, which has only whole blocks, while no peer delivers.
+// peers for the other headers. It reads the archive, which has only whole blocks, while no peer delivers maxReadHeaders at once,
+// so that a faulty peer cannot set the pace with small replies.
 type Tracer struct {
 	TracerConfig
 	env node.Env
 	// job is nil, or asks the peers.
 	job       *fetch.Job
 	isReading bool
-	// idleCount counts the intervals since the peers last delivered. It also makes the gaps take turns.
+	// idleCount counts the intervals since the last reply of at least maxReadHeaders. It also makes the gaps take turns.
 	idleCount, intervalCount int
 	// refusingPeers and unreadable hold the peers and the tops of gaps that have failed in this interval.
 	refusingPeers []peer.ID
@@ -187,8 +188,10 @@ func (t *Tracer) startFetch() {
 			return &tops[t.idleCount%max(len(tops)-1, 1)]
 		},
 		OnFailure: func(source peer.ID, _ *fetch.Refusal) { t.refusingPeers = append(t.refusingPeers, source) },
-	}, t.addReply, func(peer.ID, int) {
-		t.job, t.idleCount = nil, 0
+	}, t.addReply, func(_ peer.ID, addedCount int) {
+		if t.job = nil; addedCount >= maxReadHeaders {
+			t.idleCount = 0
+		}
 		t.finishStep()
 	})
 }
