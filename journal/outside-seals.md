@@ -29,15 +29,24 @@ block, so a gateway's seal is never beyond the chain for longer than they take t
 One case passes wrongly. The copies have the sealed block, a later block that they lack voided a batch of an earlier height, and every witness stopped before a seal above the copies' tip.
 The seal's header shows only its own voids.
 
-## A mistake
+## Mistakes
 
 The first inbox replaced a gateway's verified report by its next, unverified one. A node that checked in between saw no seal and resumed.
 The test with a running clone passed with the 2 default seeds, and failed in at least 7 of 20. The verified report now counts until its successor has passed.
 
+A model tester found two more:
+
+- **The 1.5 s counted from the start of the process.** If the network came up later, or the process stalled, a gateway's next dial raced with those of the members. With packets dropped for the first 3 to 4 s,
+  restored processes resumed beside a running gateway in 2 of 8 starts. The wait now begins once all but f executors have answered, and is 15 timers in a row, so a stall uses up one.
+  Beginning it when everything else is complete would add it to the retries of the rejoin (reasoned).
+- **An epoch change stopped a running network** if at most f of the next members had stayed, as in a growth from 4 to 13, and the archive was unreadable. The joiners took it for a start.
+  A joiner whose process is older than the last block of the previous epoch now skips the review, because it can have forgotten no vote of the new one.
+  Trusting more than f of the previous members was rejected: a quorum of joiners can seal without them.
+
 ## Cost
 
 Measured on a shared machine, with 4 consensus nodes as processes that were all killed with every other node: ordering resumed after 1.78 to 1.81 s, against 0.34 to 0.84 s at d3b75baa
-(8 restarts each, in alternating groups of 4). The difference is the wait for gateways, which a node beside more than f ordering peers skips.
+(8 restarts each, in alternating groups of 4, when the wait still began with the process). The difference is the wait for gateways, which a node beside more than f ordering peers skips.
 
 Nothing is added to a transaction, and a gateway that sees seals sends nothing. A node with an archive reads and writes one object of about 200 bytes per second, and verifies one seal if another node has
 written it: 3.5 ms with a directory's syncs (`BenchmarkUpdateHead`). A consensus node looks for its operator's rejection twice per second.

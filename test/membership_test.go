@@ -60,7 +60,12 @@ func (c *changingNetwork) publishRegistration(name string) {
 
 // createNode makes the keys of a joining node, and returns its name.
 func (c *changingNetwork) createNode(role string) string {
-	name, monitor := fmt.Sprintf("%s-epoch%d", role, c.epoch), c.takeAddress()
+	return c.createNamedNode(role, fmt.Sprintf("%s-epoch%d", role, c.epoch))
+}
+
+// createNamedNode is createNode with a chosen name.
+func (c *changingNetwork) createNamedNode(role, name string) string {
+	monitor := c.takeAddress()
 	runCommand(c.T, "keygen", "--dir", c.getPath("nodes", name), "--network", cmp.Or(c.networkName, "devnet"), "--role", role, "--address", c.takeAddress(), "--monitor-listen", monitor)
 	c.Nodes = append(c.Nodes, nodeEntry{Name: name, Role: role, Monitor: "http://" + monitor})
 	c.publishRegistration(name)

@@ -18,13 +18,18 @@ import (
 // startArchivingNetwork returns a network whose executors share the archive in archivePath.
 func startArchivingNetwork(t *testing.T) (n *network, archivePath string) {
 	n = startNetwork(t, small, nil)
+	return n, n.addExecutorArchive()
+}
+
+// addExecutorArchive restarts the network with one archive for its executors.
+func (n *network) addExecutorArchive() (archivePath string) {
 	archivePath = n.getPath("archive")
-	require.NoError(t, os.Mkdir(archivePath, 0o700))
+	require.NoError(n.T, os.Mkdir(archivePath, 0o700))
 	n.killAllNodes()
 	n.updateConfigs(map[string]any{"archive": map[string]any{"directory": archivePath}}, n.listNodes("executor")...)
 	n.startStoppedNodes()
 	n.sealFurtherHeights(4)
-	return n, archivePath
+	return archivePath
 }
 
 func (n *network) sealFurtherHeights(count int) {
@@ -138,4 +143,25 @@ func TestStartWithAnUnreachableArchiveWaitsForItOrForTheOperators(t *testing.T) 
 		_, err := tryCommand(t.Context(), append([]string{"reject-seal", "--dir", n.getPath("nodes", fields[0])}, fields[1:]...)...)
 		require.ErrorContains(t, err, reason)
 	}
+}
+
+// The 4 nodes that stay are only f of the next 13, so their word cannot show the joiners that the network is running.
+func TestUnreachableArchiveStopsNoGrowthOfARunningNetwork(t *testing.T) {
+	directory := reserveSlots(t, 2)
+	basePort := lockPortBlock(t, membershipFirstPort, membershipBlockPortCount, membershipBlockCount)
+	c := &changingNetwork{network: newNetwork(t, directory), nextPort: basePort + membershipBlockPortCount/2}
+	c.generateAndStart(small, basePort, nil)
+	require.NoError(t, os.Rename(c.addExecutorArchive(), c.getPath("unmounted")))
+
+	c.beginChange()
+	var joining []string
+	for _, name := range listNames("joiner", 9) {
+		joining = append(joining, c.createNamedNode("consensus", name))
+	}
+	c.proposeChange()
+	c.runOperatorStep("join", joining...)
+	c.startNodes(joining...)
+	c.runOperatorStep("approve", "consensus-1", "consensus-2")
+	c.waitForEpoch(c.listNodes()...)
+	c.sealFurtherHeights(4)
 }

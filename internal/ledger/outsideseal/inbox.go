@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// gatewayTimeout is how long after its start a process listens for gateways. A running gateway dials again within a second,
-	// and reports within reportInterval.
-	gatewayTimeout = 1500 * time.Millisecond
+	// A process listens for gateways during listenTickCount timers in a row, so that a stall of its own uses up only one.
+	// A running gateway dials again within a second, and reports within reportInterval.
+	listenTickInterval, listenTickCount = 100 * time.Millisecond, 15
 	// maxGatewayReports bounds the kept reports, of which each address has an equal share.
 	maxGatewayReports = 256
 	// reportLifetime outlasts any wait, so that a seal still counts after its gateway has left.
@@ -35,19 +35,22 @@ type InboxConfig struct {
 type receivedReport struct {
 	sender  peer.ID
 	address netip.Addr
-	// verified counts until pending, which is nil or came at arrivedAt, has passed its check.
-	verified  gatewayReport
-	pending   *gatewayReport
-	arrivedAt time.Time
+	// verified counts until pending, which may be nil, has passed its check.
+	verified gatewayReport
+	pending  *gatewayReport
+	// isAwaited is true if pending came before the last tick.
+	isAwaited bool
 }
 
 // Inbox holds what a consensus process has received from gateways and from its operator, in any epoch. Its methods run on
 // the loop.
 type Inbox struct {
-	env    node.Env
-	config InboxConfig
-	// listenUntil is the end of the wait for gateways.
-	startedAt, listenUntil time.Time
+	env       node.Env
+	config    InboxConfig
+	startedAt time.Time
+	// remainingTickCount is the rest of the wait for gateways, which falls once isCountingDown is set.
+	remainingTickCount int
+	isCountingDown     bool
 	// reports is nil after Close.
 	reports     *node.Leases[*receivedReport]
 	isVerifying bool
@@ -59,10 +62,10 @@ type Inbox struct {
 // StartInbox takes the Env of the process.
 func StartInbox(env node.Env, config InboxConfig) *Inbox {
 	now := env.Now()
-	b := &Inbox{env: env, config: config, startedAt: now, listenUntil: now.Add(gatewayTimeout)}
+	b := &Inbox{env: env, config: config, startedAt: now, remainingTickCount: listenTickCount}
 	if uint64(now.UnixMilli()) <= config.Committee.FindByEpoch(0).TimeMs {
 		// Every seal is later than the genesis.
-		b.listenUntil = now
+		b.remainingTickCount = 0
 	}
 	b.reports = node.NewLeases[*receivedReport](env, reportLifetime, maxGatewayReports)
 	node.Handle(env, b.handleReport, peer.Gateway)
@@ -94,7 +97,7 @@ func (b *Inbox) handleReport(sender peer.ID, report *gatewayReport) {
 	if isKnown || received.pending != nil {
 		return
 	}
-	received.pending, received.arrivedAt = report, b.env.Now()
+	received.pending, received.isAwaited = report, b.remainingTickCount > 0
 	b.reports.RenewLease(sender, received)
 	b.verifyNextReport()
 }
@@ -144,7 +147,35 @@ func verifySeals(committee *protocol.Committee, seals ...*protocol.Seal) error {
 // isListening reports whether a report that arrives or has arrived in time may still be verified. Later ones delay nothing.
 func (b *Inbox) isListening() bool {
 	report := b.findUnverifiedReport()
-	return b.env.Now().Before(b.listenUntil) || report != nil && report.arrivedAt.Before(b.listenUntil)
+	return b.remainingTickCount > 0 || report != nil && report.isAwaited
+}
+
+// startCountdown follows a sign that the node is reachable. Its first call leads to a call of onEnd, after the last tick.
+func (b *Inbox) startCountdown(onEnd func()) {
+	if !b.isCountingDown {
+		b.isCountingDown = true
+		b.awaitTicks(onEnd)
+	}
+}
+
+func (b *Inbox) awaitTicks(onEnd func()) {
+	if b.remainingTickCount == 0 {
+		onEnd()
+		return
+	}
+	b.env.After(listenTickInterval, func() {
+		b.remainingTickCount--
+		b.awaitTicks(onEnd)
+	})
+}
+
+// PredatesEpoch reports whether the process was running when the epoch before that of committee ended. No seal of the epoch
+// can then be older than the process, whatever its disk was restored from.
+func (b *Inbox) PredatesEpoch(committee *protocol.Committee) bool {
+	// The monotonic clock corrects startedAt, in case the wall clock was set after the start.
+	now := b.env.Now()
+	startTimeMs := uint64(now.Add(-now.Sub(b.startedAt)).UnixMilli())
+	return committee.Transition != nil && startTimeMs < committee.Transition.Block.Header.TimeMs
 }
 
 // pollRejection logs a failure unless its text is previousFailure.

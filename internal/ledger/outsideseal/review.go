@@ -10,6 +10,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 const requestInterval = 200 * time.Millisecond
@@ -35,6 +36,8 @@ type Review struct {
 	// archives is indexed by executor, and rejections by consensus node. The node's own rejection is in inbox.
 	archives   []archiveState
 	rejections []*Rejection
+	// answered holds the executors that have sent an archiveReport.
+	answered bitmap.Bitmap
 }
 
 // NewReview starts to tell other nodes the rejection in inbox.
@@ -55,7 +58,6 @@ func NewReview(env node.Env, committee *protocol.Committee, inbox *Inbox) *Revie
 func (r *Review) Start(onChange func()) {
 	r.onChange = onChange
 	r.sendRequests()
-	r.env.After(max(r.inbox.listenUntil.Sub(r.env.Now()), 0), r.reportChange)
 }
 
 // Stop ends the requests and the calls of onChange.
@@ -83,6 +85,10 @@ func (r *Review) handleArchiveReport(sender peer.ID, report *archiveReport) {
 	state := &r.archives[sender.Index]
 	if r.onChange == nil || report.Nonce != r.nonce || state.isVerifying {
 		return
+	}
+	// Until all but f executors have answered, the gateways may be silent only because this node is not reachable yet.
+	if r.answered.Set(sender.Index); r.answered.Count() >= len(r.archives)-r.committee.GetFaultBound(peer.Executor) {
+		r.inbox.startCountdown(r.reportChange)
 	}
 	if report.Seal == nil || isSameSeal(report.Seal, state.seal) {
 		state.isRead = state.isRead || !report.IsUnread

@@ -123,8 +123,9 @@ func Start(env node.Env, config Config) (*Node, error) {
 	}
 	var review *outsideseal.Review
 	if config.OutsideSeals != nil {
-		// After its rejoin, a process only answers the reviews of others.
-		if review = outsideseal.NewReview(env, config.Committee, config.OutsideSeals); n.memory.hasRejoined {
+		// A process that has rejoined, or was waiting to join this epoch, only answers the reviews of others.
+		review = outsideseal.NewReview(env, config.Committee, config.OutsideSeals)
+		if n.memory.hasRejoined || isJoiner(config) && config.OutsideSeals.PredatesEpoch(config.Committee) {
 			review = nil
 		}
 	}

@@ -139,6 +139,42 @@ func TestNetworkRestoredFromCopiesSignsNothingAgainstALaterSeal(t *testing.T) {
 	}
 }
 
+// After the interruption, the gateway's next dial comes later than those of the members.
+func TestInterruptedStartStillHearsAGateway(t *testing.T) {
+	const interruption, dialDelay = 3 * time.Second, 500 * time.Millisecond
+	for name, interruptStart := range map[string]func(s diskScenario){
+		"the network comes up late": func(s diskScenario) {
+			endTime := s.world.Now().Add(interruption)
+			s.addFilter(func(peer.ID, node.Message) bool { return s.world.Now().Before(endTime) })
+			s.runFor(interruption)
+		},
+		"the processes stall": func(s diskScenario) {
+			s.runFor(500 * time.Millisecond)
+			for _, m := range s.listMembers(peer.Consensus) {
+				m.Pause()
+				s.world.After(interruption, m.Resume)
+			}
+			s.runFor(interruption)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runDiskScenarios(t, func(s diskScenario) {
+				e, isConnected := evidenceKinds["gateway"], false
+				returnDisks := s.restoreNetwork(e, func() {}, func() {
+					s.addFilter(func(_ peer.ID, message node.Message) bool {
+						return !isConnected && message.Spec().Type == new(sealReport).Spec().Type
+					})
+				})
+				interruptStart(s)
+				s.requireNoVotes(dialDelay)
+				isConnected = true
+				s.requireWaitForSeal(e.source)
+				returnDisks()
+			})
+		})
+	}
+}
+
 // A snapshot of a whole volume keeps the origin file valid, and the operator names no epoch.
 func TestProcedureResumesNoEndedEpochFromVolumeSnapshots(t *testing.T) {
 	for name, e := range evidenceKinds {
