@@ -79,7 +79,8 @@ func (c *Client) verifyInventoryPage(ctx context.Context, account uint64, cursor
 		return page, err
 	}
 	rowCount := cursor.rowCount + uint64(len(page.Rows))
-	switch page.TotalCount = totalCount; {
+	// The count holds at height, and not at a lower one that the gateway claims for its index.
+	switch page.TotalCount, page.IndexedHeight = totalCount, height; {
 	case rowCount == *totalCount:
 		page.NextCursor, page.IsComplete = "", true
 	case rowCount > *totalCount || page.NextCursor == "":

@@ -5,6 +5,8 @@ import { createServer, request } from "node:http";
 import type { AddressInfo } from "node:net";
 import { after, test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
+import { fromBinary, toBinary } from "@bufbuild/protobuf";
+import { ListItemsResponseSchema } from "../src/generated/remint/v1/storefront_pb.js";
 import * as sdk from "../src/index.js";
 import { launchBrowser } from "./browser.js";
 import { startDevnet, submitOperation } from "./devnet.js";
@@ -169,6 +171,38 @@ test("a failed list of items leaves the other cards, and its recovery moves them
   await explorer.restoreResponses();
   await explorer.clickButton("Items");
   await explorer.getRows("Items", 21);
+});
+
+test("a gateway cannot date a proven empty list of items to a height at which it had a row", async (context) => {
+  const account = 45;
+  const explorer = await openExplorer(context);
+  let transfer: Promise<sdk.Receipt> | undefined;
+  await explorer.page.route("**/ListItems", async (route) => {
+    transfer ??= submitOperation(client, account, { op: "transfer_item", drop: 0, serial: account, to: 46 });
+    const { height } = await transfer;
+    const response = fromBinary(ListItemsResponseSchema, await (await route.fetch()).body());
+    const body = Buffer.from(toBinary(ListItemsResponseSchema, { ...response, indexedHeight: height - 1n }));
+    await route.fulfill({ body, contentType: "application/proto" });
+  });
+  await explorer.openRoute(`account/${account}`, "No items.");
+  const [shownHeight, { height }] = [await getSingleHeight(explorer), await requireValue(transfer)];
+  assert.ok(shownHeight >= height, `no items at height ${shownHeight}, but the transfer has height ${height}`);
+});
+
+test("each further page of an account's items has one height", async (context) => {
+  const account = 47;
+  await createListings(account, 130);
+  const explorer = await openExplorer(context);
+  await explorer.openRoute(`account/${account}`, "Show more");
+  await explorer.clickButton("Items");
+  const firstRowCount = (await explorer.getRows("Items", 21)).length;
+  const firstHeight = await getSingleHeight(explorer);
+  await submitOperation(client, account, { op: "transfer_item", drop: account, serial: 129, to: 46 });
+  await explorer.clickButton("Items");
+  await explorer.waitForText("These rows follow");
+  const rows = await explorer.getRows("Items");
+  assert.equal(await getSingleHeight(explorer), firstHeight);
+  assert.equal(firstRowCount + rows.length, 131);
 });
 
 test("an open raffle page settles with its winners, and histories name the result", async (context) => {

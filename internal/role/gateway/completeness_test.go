@@ -309,6 +309,18 @@ func (o omittingStorefront) ListItems(ctx context.Context, request *connect.Requ
 	return connect.NewResponse(response.Msg), nil
 }
 
+// backdatingStorefront claims the height before that of its proofs as the indexed one.
+type backdatingStorefront struct{ omittingStorefront }
+
+func (b backdatingStorefront) ListItems(ctx context.Context, request *connect.Request[remintv1.ListItemsRequest]) (*connect.Response[remintv1.ListItemsResponse], error) {
+	response, err := b.honest.ListItems(ctx, connect.NewRequest(request.Msg))
+	if err != nil {
+		return nil, err
+	}
+	response.Msg.IndexedHeight = response.Msg.Height - 1
+	return connect.NewResponse(response.Msg), nil
+}
+
 // itemForger passes each history of an item through alter.
 type itemForger struct {
 	remintv1connect.UnimplementedStorefrontServiceHandler
@@ -383,6 +395,16 @@ func TestHistoriesAndInventoriesAreComplete(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCompleteInventoryHasTheHeightOfItsProofs(t *testing.T) {
+	t.Parallel()
+	l := newTradedLedger(t, protocol.Rules6)
+	honest := remintv1connect.NewStorefrontServiceClient(l.server.Client(), l.server.URL)
+	page, err := l.openClientBehind(t, backdatingStorefront{omittingStorefront{honest: honest}}).ListItems(l.ctx, 2, client.PageRequest{})
+	require.NoError(t, err)
+	require.NotNil(t, page.TotalCount)
+	require.Equal(t, page.Rows[0].Height, page.IndexedHeight)
 }
 
 func TestPagesOfAnInventoryKeepTheHeightOfTheFirst(t *testing.T) {

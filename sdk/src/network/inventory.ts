@@ -60,10 +60,12 @@ export function findInventoryEnd(
   { height, nextCursor }: ListItemsResponse,
   rowCount: bigint,
   totalCount: bigint,
-): { nextCursor: string; isComplete: boolean; totalCount: bigint } {
+): { nextCursor: string; isComplete: boolean; totalCount: bigint; indexedHeight: bigint } {
+  // The count holds at height, and not at a lower one that the gateway claims for its index.
+  const proven = { totalCount, indexedHeight: height };
   const [count, last] = [rowCount + BigInt(rows.length), rows.at(-1)];
-  if (count === totalCount) return { nextCursor: "", isComplete: true, totalCount };
+  if (count === totalCount) return { nextCursor: "", isComplete: true, ...proven };
   if (count > totalCount || nextCursor === "" || !last)
     throw new InvalidProofError(`the list has ${count} items at height ${height}, expected ${totalCount}`);
-  return { nextCursor: [last.drop, last.serial + 1n, height, count].join("."), isComplete: false, totalCount };
+  return { nextCursor: [last.drop, last.serial + 1n, height, count].join("."), isComplete: false, ...proven };
 }
