@@ -23,7 +23,7 @@ type Item struct {
 func (q Query) decodeItem(
 	value []byte, header *protocol.ResultHeader, getReference func(state.Key) ([]byte, error), answer Answer,
 ) (Answer, error) {
-	if len(value) == 0 {
+	if !market.HasItem(value) {
 		return answer, nil
 	}
 	var proofErr error

@@ -37,6 +37,8 @@ const (
 	KindAddLimitedKey  = market.AddLimitedKey
 	KindSetThreshold   = market.SetThreshold
 	KindRevoke         = market.Revoke
+	KindMintItem       = market.MintItem
+	KindBurnItem       = market.BurnItem
 	KindAtomic         = market.Atomic
 )
 
@@ -167,4 +169,17 @@ func SetThreshold(threshold uint64) Operation {
 // nonce. It needs rules version 4.
 func Revoke() Operation {
 	return Operation{Kind: market.Revoke}
+}
+
+// MintItem mints the next item of the sender's drop for the account to, whatever the price and the limit.
+// Receipt.Allocated is its serial. A raffle must be canceled, or drawn with all of its winners awarded. It needs
+// rules version 6.
+func MintItem(drop, to uint64) Operation {
+	return Operation{Kind: market.MintItem, Drop: drop, To: to}
+}
+
+// BurnItem destroys the sender's item. It then reads as nil and keeps its history, and its serial is never minted
+// again. It needs rules version 6.
+func BurnItem(drop, serial uint64) Operation {
+	return Operation{Kind: market.BurnItem, Drop: drop, Serial: serial}
 }

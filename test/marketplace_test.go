@@ -121,6 +121,37 @@ func (n *network) runStages(stages ...string) {
 	}
 }
 
+func TestMintAndBurnInTraces(t *testing.T) {
+	n := startNetwork(t, small, nil)
+	n.runStages(`
+		ok                        "op":"create_drop","account":10,"drop":1,"supply":2,"price":100,"limit":1,"royalty_bps":0
+		ok                        "op":"burn_item","account":0,"drop":0,"serial":0
+		failed:not_owner          "op":"burn_item","account":11,"drop":0,"serial":12
+	`, `
+		ok                        "op":"mint_item","account":10,"drop":1,"to":11,"copies":3
+		failed:not_creator        "op":"mint_item","account":11,"drop":1,"to":11
+	`, `
+		ok                        "op":"burn_item","account":11,"drop":1,"serial":0
+		ok                        "op":"mint_item","account":10,"drop":1,"to":11
+	`, `
+		failed:sold_out           "op":"mint_item","account":10,"drop":1,"to":11
+		failed:unknown_item       "op":"burn_item","account":11,"drop":1,"serial":0
+		null                      "op":"get_item","drop":0,"serial":0
+		null                      "op":"get_item","drop":1,"serial":0
+		{"owner":11,"price":null} "op":"get_item","drop":1,"serial":1
+	`)
+	n.checkPromises()
+	for _, list := range []struct {
+		arguments string
+		lineCount int
+	}{{"items 0", 0}, {"items 11", 2}, {"item-history 1 0", 2}, {"item-history 0 0", 1}} {
+		arguments := append(strings.Fields("wallet "+list.arguments), "--dir", n.directory, "--json")
+		if output := runCommand(t, arguments...); bytes.Count(output, []byte(`"serial"`)) != list.lineCount {
+			t.Errorf("wallet %s prints %s, expected %d rows", list.arguments, output, list.lineCount)
+		}
+	}
+}
+
 func TestEveryOperationAndFailureCode(t *testing.T) {
 	n := startNetwork(t, small, nil)
 	n.runStages(operationStages...)

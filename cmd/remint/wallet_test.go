@@ -92,6 +92,10 @@ func TestWalletSendsEveryOperation(t *testing.T) {
 	f.runWallet("list-item --key b.key --drop 7 --serial 0 --price 30", false, "ok: list_item")
 	f.runWallet("buy-item --dev-account 3 --drop 7 --serial 0 --max-price 30", false, "ok: buy_item")
 	f.runWallet("transfer-item --dev-account 3 --drop 7 --serial 0 --to 4", false, "ok: transfer_item")
+	f.runWallet("burn-item --dev-account 4 --drop 7 --serial 0", false, "ok: burn_item account=4 drop=7 serial=0")
+	f.runWallet("mint-item --dev-account 2 --drop 7 --to 4", true, "sold_out: the drop's whole supply is minted")
+	f.runWallet("create-drop --dev-account 2 --drop 8 --supply 1 --price 10", false, "ok: create_drop")
+	f.runWallet("mint-item --dev-account 2 --drop 8 --to 4", false, "ok: mint_item account=2 drop=8 to=4 serial=0")
 }
 
 func TestWalletProtectsKeyFiles(t *testing.T) {

@@ -49,6 +49,7 @@ const (
 	CodeNotIssuer
 	CodeReferenceUsed
 	CodeSupplyOutOfRange
+	CodeAwardsPending
 )
 
 // failures holds the name of each failure code, and what a user of the wallet should do about it.
@@ -91,6 +92,7 @@ var failures = [...]struct{ name, advice string }{
 	CodeNotIssuer:        {"not_issuer", "sign as the issuer that `remint membership show` prints"},
 	CodeReferenceUsed:    {"reference_used", "this transaction moved no funds; see the earlier one with `remint get payment REFERENCE`"},
 	CodeSupplyOutOfRange: {"supply_out_of_range", "compare --amount with the supply that `remint get funds` shows"},
+	CodeAwardsPending:    {"awards_pending", "give the winners their items with `remint wallet settle-raffle`"},
 }
 
 // GetCodeName is protocol.Code.String with the names of the failure codes.

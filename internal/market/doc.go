@@ -1,8 +1,8 @@
 // Package market is the marketplace, the one execution.Application of the ledger: its operations,
 // failure codes, records, genesis and events.
 //
-// Each operation is one definition value, in a file named after its subject, and has one entry in
-// definitions. Its encoding, JSON form, wallet flags, inputs, run and events all follow from that.
+// Each operation is one Definition, in a file named after its subject, and is listed in kinds.go. Each field is one
+// tagged member of Operation. The encoding, the JSON form, the wallet, the API and both clients follow from those.
 //
 // # State
 //
@@ -22,7 +22,7 @@
 //	1      account  128    0       Counters
 //	2      drop     0      0       Drop, in the wire encoding
 //	2      drop     1      0       number of minted items: counter
-//	2      drop     2      serial  owner (8 bytes), then the price (8 bytes) if listed
+//	2      drop     2      serial  owner (8 bytes), then the price (8 bytes) if listed; or a zero byte if burned
 //	2      drop     3      0       number of entries of a raffle: counter
 //	2      drop     4      entry   Entry
 //	2      drop     5      0       number of settled entries: counter

@@ -80,7 +80,7 @@ func buyItem(c runContext, o Operation) protocol.Code {
 	key := MakeItemKey(o.Drop, o.Serial)
 	// The buyers who lose a race do not observe the new owner, so their runs are valid for any winner.
 	if !isListed(c, key) {
-		if c.Exists(key) {
+		if c.hasItem(key) {
 			return CodeNotListed
 		}
 		return CodeUnknownItem
@@ -121,13 +121,21 @@ func requireOwner(update func(runContext, Operation, state.Key) protocol.Code) f
 	return func(c runContext, o Operation) protocol.Code {
 		key := MakeItemKey(o.Drop, o.Serial)
 		switch {
-		case !c.Exists(key):
+		case !c.hasItem(key):
 			return CodeUnknownItem
 		case !c.HasPrefix(key, Item{Owner: c.sender}.Encode()):
 			return CodeNotOwner
 		}
 		return update(c, o, key)
 	}
+}
+
+// hasItem is HasItem for a run.
+func (c runContext) hasItem(key state.Key) bool {
+	if c.Rules < protocol.Rules6 {
+		return c.Exists(key)
+	}
+	return c.IsLongerThan(key, tombstoneBytes)
 }
 
 func isListed(c runContext, key state.Key) bool { return c.IsLongerThan(key, unlistedItemBytes) }

@@ -41,6 +41,8 @@ const (
 	AddLimitedKey
 	SetThreshold
 	Revoke
+	MintItem
+	BurnItem
 
 	// Atomic stands for the steps of an atomic transaction in its event. It has no payload.
 	Atomic OperationKind = 254
@@ -83,6 +85,9 @@ var definitions = [...]*Definition{
 	AddLimitedKey: &addLimitedKeyDefinition,
 	SetThreshold:  &setThresholdDefinition,
 	Revoke:        &revokeDefinition,
+
+	MintItem: &mintItemDefinition,
+	BurnItem: &burnItemDefinition,
 }
 
 var (

@@ -88,7 +88,7 @@ func (Storefront) DecodeAnswer(
 	if _, isMigration := query.Target.(*remintv1.Query_Migration); isMigration {
 		return decodeMigration(records, parameters), nil
 	}
-	if len(value) == 0 {
+	if len(value) == 0 || query.GetItem() != nil && !market.HasItem(value) {
 		return answer, nil
 	}
 	switch query.Target.(type) {

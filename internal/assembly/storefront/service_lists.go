@@ -182,7 +182,7 @@ func (s *service) readItemRows(
 	})
 	for offset, value := range values {
 		item, decodeErr := readItem(keys[offset], value.Value, references, getTimeMs)
-		if decodeErr != nil && len(value.Value) > 0 {
+		if decodeErr != nil && market.HasItem(value.Value) {
 			return 0, nil, s.backend.ReportInvalidRecord(keys[offset], decodeErr)
 		}
 		if decodeErr != nil || !isCurrent(offset, item.Item) {

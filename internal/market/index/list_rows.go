@@ -124,16 +124,21 @@ func addListChange(rows *storage.Batch, key state.Key, oldValue, value []byte) {
 	if !isItem {
 		return
 	}
-	// Sealed records are valid, and a new item has the zero Item as its old one.
-	var oldItem market.Item
-	newItem, _ := market.DecodeItem(value)
-	if len(oldValue) > 0 {
-		if oldItem, _ = market.DecodeItem(oldValue); oldItem.Owner != newItem.Owner {
-			rows.Delete(storage.MakeKey(ownerTable, oldItem.Owner, drop, serial))
-		}
+	// Sealed records are valid.
+	var oldItem, newItem market.Item
+	hadItem, hasItem := market.HasItem(oldValue), market.HasItem(value)
+	if hadItem {
+		oldItem, _ = market.DecodeItem(oldValue)
+	}
+	if hasItem {
+		newItem, _ = market.DecodeItem(value)
+	}
+	keepsOwner := hadItem && hasItem && oldItem.Owner == newItem.Owner
+	if hadItem && !keepsOwner {
+		rows.Delete(storage.MakeKey(ownerTable, oldItem.Owner, drop, serial))
 	}
 	// The item that a development genesis gives each account has no row. Every query tries it.
-	if (len(oldValue) == 0 || oldItem.Owner != newItem.Owner) && (drop != 0 || serial != newItem.Owner) {
+	if hasItem && !keepsOwner && (drop != 0 || serial != newItem.Owner) {
 		rows.Set(storage.MakeKey(ownerTable, newItem.Owner, drop, serial), nil)
 	}
 	if oldItem.Listed {

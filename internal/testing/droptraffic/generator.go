@@ -1,5 +1,5 @@
-// Package droptraffic generates random operations on restricted drops, raffles, resales and issuance. It looks at
-// the state, so that raffles reach their settlement, and makes enough mistakes to produce every failure code.
+// Package droptraffic generates random operations on restricted drops, raffles, resales, mints, burns and issuance.
+// It looks at the state, so that raffles reach their settlement, and makes enough mistakes to produce every failure code.
 package droptraffic
 
 import (
@@ -40,6 +40,8 @@ func (g *Generator) DrawOperation(timeMs uint64) (sender uint64, _ market.Operat
 		return sender % 2, g.drawPayment()
 	case choice < 5:
 		return g.drawResale(sender, id-g.Random.Uint64N(2))
+	case choice == 19:
+		return g.drawMintOrBurn(sender, id-g.Random.Uint64N(2))
 	case err != nil:
 		return sender, g.drawCreation(id, timeMs)
 	case choice < 7:
@@ -68,6 +70,19 @@ func (g *Generator) drawResale(buyer, drop uint64) (sender uint64, _ market.Oper
 		return item.Owner, client.ListItem(drop, serial, g.Random.Uint64N(200))
 	}
 	return buyer, client.BuyItem(drop, serial, 200)
+}
+
+func (g *Generator) drawMintOrBurn(stranger, id uint64) (sender uint64, operation market.Operation) {
+	drop, _ := market.DecodeDrop(g.Values[market.MakeDropKey(id)])
+	sender, operation = drop.Creator, client.MintItem(id, g.Random.Uint64N(g.AccountCount+1))
+	if serial := g.Random.Uint64N(8); serial < 3 {
+		sender, _ = market.FindItemOwner(g.Values[market.MakeItemKey(id, serial)])
+		operation = client.BurnItem(id, serial)
+	}
+	if g.isMistake() {
+		return stranger, operation
+	}
+	return sender, operation
 }
 
 func (g *Generator) drawCreation(id, timeMs uint64) market.Operation {

@@ -17,7 +17,7 @@ var (
 	}
 	stepKinds = []market.OperationKind{
 		market.Transfer, market.Transfer, market.Transfer, market.Revoke, market.CreateAccount,
-		market.CreateDrop, market.BuyDrop, market.ListItem, market.BuyItem, market.TransferItem,
+		market.CreateDrop, market.BuyDrop, market.ListItem, market.BuyItem, market.TransferItem, market.MintItem, market.BurnItem,
 	}
 )
 
@@ -73,6 +73,9 @@ func (g *Generator) addStep(atomic *protocol.Atomic, kind market.OperationKind) 
 		Kind: kind, To: g.drawAccount(), Amount: g.random.Uint64N(4), Drop: g.random.Uint64N(2), Supply: 50,
 		Serial: g.random.Uint64N(2), Price: 1, MaxPrice: 2, HasMaxPrice: true, Threshold: g.random.Uint64N(4),
 		Key: g.drawSigner(account, false), PublicKey: g.drawArgument().GetEd25519(),
+	}
+	if kind == market.BurnItem {
+		operation.Drop = 1 // The items of drop 0 stay for the listings.
 	}
 	if kind == market.AddLimitedKey {
 		operation = g.drawLimits().MakeOperation(g.drawArgument())

@@ -49,6 +49,7 @@ func TestDropVectorsAreCurrent(t *testing.T) {
 		client.CreateDrop(7, cosigned), client.CreateRaffle(7, terms, 300), client.CreateRaffle(7, cosigned, 300), client.PauseDrop(7), client.ResumeDrop(7),
 		client.EndDrop(7), client.EnterRaffle(7, 2), client.EnterRaffleFrom(0, 7, 2), client.CloseRaffle(7), client.DrawRaffle(7, &c.seals[0]),
 		{Kind: market.AwardEntry, Drop: 7, Entry: 8, Serial: 9}, {Kind: market.RefundEntry, Drop: 7, Entry: 8}, client.Issue(1, 200, "№ 1"), client.Redeem(200, "2"),
+		client.MintItem(7, 300), client.BurnItem(7, 9),
 	} {
 		v.Operations[hex.EncodeToString(operation.Encode())] = append(operation.AppendJSONFields([]byte("{")), '}')
 	}

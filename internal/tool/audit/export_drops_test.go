@@ -61,7 +61,7 @@ func makeBalanceProbes(generator *droptraffic.Generator) (lines []byte) {
 
 func TestDropTrafficMatchesTheModel(t *testing.T) {
 	var all []byte
-	for seed := range uint64(6) {
+	for seed := range uint64(16) {
 		export := exportDropTraffic(t, seed)
 		report := checkExport(t, droptraffic.AccountCount, export)
 		require.Zero(t, report.ViolationCount, "seed=%d: %+v", seed, report)
@@ -70,10 +70,10 @@ func TestDropTrafficMatchesTheModel(t *testing.T) {
 		}
 		all = append(all, export...)
 	}
-	for code := market.CodeNotCreator; code <= market.CodeSupplyOutOfRange; code++ {
+	for code := market.CodeNotCreator; code <= market.CodeAwardsPending; code++ {
 		require.True(t, bytes.Contains(all, []byte(market.GetCodeName(code))), "no seed produced code %s", market.GetCodeName(code))
 	}
-	for _, kind := range append(market.ListOperationKinds()[market.PauseDrop-1:market.Redeem], market.BuyItem) {
+	for _, kind := range append(market.ListOperationKinds()[market.PauseDrop-1:market.Redeem], market.BuyItem, market.MintItem, market.BurnItem) {
 		require.True(t, regexp.MustCompile(`"op":"`+kind.String()+`".*"status":"ok"`).Match(all), "no seed has a successful %s", kind)
 	}
 }

@@ -22,13 +22,13 @@ func (m *model) addOperation(involved *involvement, operation *Record) {
 	key, source := itemKey{operation.Drop, operation.Serial}, m.drops[operation.Drop]
 	addEarner := func(account, amount uint64) { involved.earners[account] = involved.earners[account] || amount > 0 }
 	switch operation.Op {
-	case "transfer", "issue":
+	case "transfer", "issue", "mint_item":
 		involved.parties[operation.To] = true
 	case "create_account", "open_account":
 		involved.parties[uint64(len(m.balances))] = true
 	case "redeem":
 		involved.parties[operation.getPayer()] = true
-	case "list_item", "cancel_listing":
+	case "list_item", "cancel_listing", "burn_item":
 		involved.items[key] = true
 	case "transfer_item":
 		involved.parties[operation.To], involved.items[key] = true, true

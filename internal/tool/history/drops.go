@@ -1,5 +1,7 @@
 package history
 
+import "slices"
+
 type drop struct {
 	creator, supply, minted, price, limit, royaltyBps, startTimeMs uint64
 	cosigner                                                       OptionalInteger
@@ -85,6 +87,34 @@ func (m *model) buyDrop(record *Record) string {
 		target.minted++
 	}
 	return code
+}
+
+func (m *model) mintItem(operation *Operation) string {
+	target := m.drops[operation.Drop]
+	switch {
+	case target == nil:
+		return "unknown_drop"
+	case target.creator != operation.Account:
+		return "not_creator"
+	case target.raffle == nil && target.isEnded:
+		return "drop_ended"
+	case target.raffle == nil || target.isEnded:
+	case target.raffle.seed == nil:
+		return "not_drawn"
+	case uint64(len(target.raffle.entries)) >= target.supply:
+		return "sold_out"
+	case slices.ContainsFunc(target.raffle.entries, func(e entry) bool { return !e.isSettled }):
+		return "awards_pending"
+	}
+	switch {
+	case !m.hasAccount(operation.To):
+		return "unknown_recipient"
+	case target.minted >= target.supply:
+		return "sold_out"
+	}
+	m.items[itemKey{operation.Drop, target.minted}] = item{owner: operation.To}
+	target.minted++
+	return ""
 }
 
 func (m *model) changeStatus(operation *Operation) string {

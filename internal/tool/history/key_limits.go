@@ -15,8 +15,11 @@ var permissionBits = map[string]int{
 	"sponsor": 0, "transfer": 1, "create_account": 2, "create_drop": 4, "buy_drop": 5, "list_item": 6,
 	"cancel_listing": 7, "buy_item": 8, "transfer_item": 9, "open_account": 20, "create_raffle": 41, "pause_drop": 42,
 	"resume_drop": 43, "end_drop": 44, "enter_raffle": 45, "close_raffle": 46, "draw_raffle": 47, "award_entry": 48,
-	"refund_entry": 49, "issue": 50, "redeem": 51,
+	"refund_entry": 49, "issue": 50, "redeem": 51, "mint_item": 11, "burn_item": 12,
 }
+
+// rules6Actions cannot be granted under earlier rules.
+var rules6Actions = []string{"mint_item", "burn_item"}
 
 type keyLimits struct{ permissions, dailyLimit, endTimeMs uint64 }
 
@@ -108,10 +111,12 @@ func (k *keySet) isLimited(key string) bool {
 	return isLimited
 }
 
-func (k *keySet) addLimitedKey(key string, limits keyLimits) string {
+func (k *keySet) addLimitedKey(key string, limits keyLimits, rulesVersion uint64) string {
 	unknownBits := limits.permissions
-	for _, bit := range permissionBits {
-		unknownBits &^= 1 << bit
+	for action, bit := range permissionBits {
+		if rulesVersion >= 6 || !slices.Contains(rules6Actions, action) {
+			unknownBits &^= 1 << bit
+		}
 	}
 	switch {
 	case !isSecure(key) || limits.permissions == 0 || unknownBits != 0:

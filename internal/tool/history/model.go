@@ -34,8 +34,8 @@ type (
 )
 
 type item struct {
-	owner, price uint64
-	isListed     bool
+	owner, price       uint64
+	isListed, isBurned bool
 	// terms are those of the limited keys with which the listing ends.
 	terms []keyTerm
 }
@@ -104,7 +104,7 @@ func (m *model) hasAccount(account uint64) bool { return account < uint64(len(m.
 
 func (m *model) findItem(key itemKey) (item, bool) {
 	if found, exists := m.items[key]; exists {
-		return found, true
+		return found, !found.isBurned
 	}
 	if m.genesis.FindOldOwner != nil {
 		if owner, isOld := m.genesis.FindOldOwner(key.drop, key.serial); isOld {
@@ -248,6 +248,8 @@ func (m *model) executeOperation(record *Record) string {
 		return m.createDrop(operation)
 	case "buy_drop":
 		return m.buyDrop(record)
+	case "mint_item":
+		return m.mintItem(operation)
 	case "pause_drop", "resume_drop", "end_drop":
 		return m.changeStatus(operation)
 	case "create_raffle":
@@ -258,7 +260,7 @@ func (m *model) executeOperation(record *Record) string {
 		return m.updateRaffle(record)
 	case "issue", "redeem":
 		return m.changeSupply(record)
-	case "list_item", "cancel_listing", "transfer_item":
+	case "list_item", "cancel_listing", "transfer_item", "burn_item":
 		return m.updateOwnedItem(record)
 	case "buy_item":
 		return m.buyItem(operation, record.MarketplaceAccount, record.MarketplaceFeeBps)
@@ -291,6 +293,8 @@ func (m *model) updateOwnedItem(record *Record) string {
 		return "unknown_item"
 	case target.owner != operation.Account:
 		return "not_owner"
+	case operation.Op == "burn_item":
+		m.items[key] = item{isBurned: true}
 	case operation.Op == "list_item":
 		m.items[key] = m.makeListing(record)
 	case operation.Op == "cancel_listing" && !target.isListed:

@@ -116,7 +116,7 @@ func (m *model) manageKeys(record *Record) string {
 		change.key, change.delayMs = record.Key, record.DelayMs
 		return keys.setRecovery(change)
 	case "add_limited_key":
-		code := keys.addLimitedKey(record.Key, keyLimits{record.Permissions, record.DailyLimit, record.EndTimeMs})
+		code := keys.addLimitedKey(record.Key, keyLimits{record.Permissions, record.DailyLimit, record.EndTimeMs}, m.rulesVersion)
 		if code == "" {
 			m.termCounts[accountKey{record.Account, record.Key}]++
 		}

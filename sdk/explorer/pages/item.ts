@@ -22,7 +22,9 @@ async function renderItem(snapshot: Snapshot, drop: bigint, serial: bigint): Pro
       "Listed for": price === null ? "Not listed" : formatInteger(price),
     })),
   );
-  if (answer.value) page.append(renderItemHistory(snapshot, drop, serial));
+  // A burned item reads as null, and has a history.
+  if (answer.value || (terms && terms.minted > 0n && serial < terms.supply))
+    page.append(renderItemHistory(snapshot, drop, serial));
   return page;
 }
 

@@ -260,6 +260,22 @@ export type Operation<N = Uint64> =
   | {
       /** Consume a nonce, so that a signed transaction with it can never execute. */
       op: "revoke";
+    }
+  | {
+      /** Mint the next item of a drop for an account, as its creator. */
+      op: "mint_item";
+      /** The drop's ID. */
+      drop: N;
+      /** The recipient's account. */
+      to: N;
+    }
+  | {
+      /** Destroy an item for good. */
+      op: "burn_item";
+      /** The drop's ID. */
+      drop: N;
+      /** The item's serial in its drop. */
+      serial: N;
     };
 
 /** What a limited key may sign. A permission of later rules is "unknown(N)". */
@@ -285,6 +301,8 @@ export type Permission =
   | "refund_entry"
   | "issue"
   | "redeem"
+  | "mint_item"
+  | "burn_item"
   | `unknown(${number})`;
 
 export const FIELDS: Record<string, Field> = {
@@ -345,6 +363,8 @@ export const DEFINITIONS: Record<Operation["op"], Definition> = {
   add_limited_key: {"layouts":[{"prefix":[28],"fields":["key","permissions","dailyLimit","endTimeMs"],"rules":4}],"defaults":["endTimeMs"],"isExclusive":true},
   set_threshold: {"layouts":[{"prefix":[29],"fields":["threshold"],"rules":4}],"isExclusive":true},
   revoke: {"layouts":[{"prefix":[30],"fields":[],"rules":4}]},
+  mint_item: {"layouts":[{"prefix":[11],"fields":["drop","to"],"rules":6}],"isGrantable":true,"allocated":"serial","itemEffect":"mint","counterparties":["to"],"reads":[[2,"drop",0,0]]},
+  burn_item: {"layouts":[{"prefix":[12],"fields":["drop","serial"],"rules":6}],"isGrantable":true,"itemEffect":"change","writes":[[2,"drop",2,"serial"]]},
 };
 
 /** The outcome codes by number. */
@@ -396,6 +416,7 @@ export const OUTCOME_CODES = {
   63: "not_issuer",
   64: "reference_used",
   65: "supply_out_of_range",
+  66: "awards_pending",
   98: "unsupported_call",
   100: "wrong_sponsor_key",
   101: "sponsor_cannot_pay",

@@ -5,6 +5,8 @@ import { ACCOUNT_TABLE, decodeRecord, DROP_TABLE, FIELDS, makeKey, type Dependen
 import { ACTIVATION_TABLE } from "./state.js";
 import { convertUint64, type Reader, type Uint64 } from "./wire.js";
 
+/** The size of the record of a burned item. */
+const TOMBSTONE_BYTES = 1;
 const GRANTS_FIELD = 64;
 const LISTING_GRANT_FIELD = 16;
 /** The serial of every unlimited key. */
@@ -87,10 +89,12 @@ export function queryItem(drop: Uint64, serial: Uint64): DependentQuery<Item | n
     message: { target: { case: "item", value: id } },
     keys: [makeKey(DROP_TABLE, id.drop, FIELDS.item, id.serial)],
     decodeValues: (value) =>
-      decodeRecord("item", value, (reader) => ({
-        owner: reader.readBigEndian(),
-        price: value.length > 8 ? reader.readBigEndian() : null,
-      })),
+      value.length === TOMBSTONE_BYTES
+        ? null
+        : decodeRecord("item", value, (reader) => ({
+            owner: reader.readBigEndian(),
+            price: value.length > 8 ? reader.readBigEndian() : null,
+          })),
     applyReferences(item, readReference) {
       if (typeof item?.price !== "bigint") return item;
       const endTimeMs = readListingEnd(readReference, id, item.owner);

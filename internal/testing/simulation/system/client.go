@@ -85,13 +85,17 @@ func (c *client) submitUnusedNonce() {
 }
 
 func (c *client) drawOperation() market.Operation {
-	return market.Operation{
+	operation := market.Operation{
 		Kind: pickOne(c.random, market.Transfer, market.CreateAccount, market.CreateDrop, market.BuyDrop, market.BuyDrop,
-			market.ListItem, market.CancelListing, market.BuyItem, market.TransferItem),
+			market.ListItem, market.CancelListing, market.BuyItem, market.TransferItem, market.MintItem, market.BurnItem),
 		To: c.random.Uint64N(accountCount + 1), Amount: pickOne[uint64](c.random, 7, 2*accountBalance),
 		Drop: c.random.Uint64N(2), Serial: c.random.Uint64N(3), Price: 10, MaxPrice: 10, Supply: 8, Limit: 2, RoyaltyBps: 1000,
 		HasMaxPrice: c.lastNonce.nonce%2 == 0, PublicKey: c.keys[0].Public(),
 	}
+	if operation.Kind == market.BurnItem {
+		operation.Drop = 1 // The items of drop 0 stay for the trades.
+	}
+	return operation
 }
 
 // submitGroup sends the unanswered part of group to a gateway, until all of it is answered.
