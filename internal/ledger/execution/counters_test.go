@@ -17,7 +17,7 @@ import (
 func requireItemCounts(t *testing.T, values map[state.Key][]byte) {
 	expected, actual := map[uint64]int64{}, map[uint64]int64{}
 	for key, value := range values {
-		if _, _, isItem := market.ParseItemKey(key); isItem {
+		if _, _, isItem := market.ParseItemKey(key); isItem && market.HasItem(value) {
 			owner, _ := market.FindItemOwner(value)
 			expected[owner]++
 		}
