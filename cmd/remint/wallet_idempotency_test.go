@@ -46,6 +46,14 @@ func TestIdempotencyKeyKeepsAFailure(t *testing.T) {
 	f.requireBalance(2, 1_000_000)
 }
 
+func TestRevocationOfAUsedIdempotencyKeyIsLate(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	f.runWallet(keyedTransfer, false, "ok")
+	_, err := f.executeWallet(t.Context(), "revoke --dev-account 1 --idempotency-key order-1")
+	require.ErrorContains(t, err, "the revocation came too late")
+	require.NotContains(t, err.Error(), "Choose another")
+}
+
 func TestInvalidIdempotencyKeySendsNothing(t *testing.T) {
 	f := newWalletFixture(t, ledgertest.Faults{})
 	for key, expected := range map[string]string{

@@ -38,9 +38,12 @@ func explainEarlierPayment(earlier *client.Transaction, outcome error) error {
 // findFirstAttempt returns the executed transaction with the command's idempotency key, or nil after a proof that there is none.
 func (s *Send) findFirstAttempt(ctx context.Context, session *Session, account uint64) (*attempt, error) {
 	first, err := session.Ledger.FindTransaction(ctx, account, s.IdempotencyKey, s.Operation)
-	if errors.Is(err, client.ErrIdempotencyConflict) {
+	switch isConflict := errors.Is(err, client.ErrIdempotencyConflict); {
+	case isConflict && s.Operation.Kind == client.KindRevoke:
+		return nil, fmt.Errorf("the revocation came too late: %w", err)
+	case isConflict:
 		return nil, fmt.Errorf("%w\nChoose another --idempotency-key", err)
-	} else if first == nil {
+	case first == nil:
 		return nil, err
 	}
 	return &attempt{transaction: first.Transaction, receipt: first.Receipt, isOfEarlierRun: true}, nil
