@@ -34,7 +34,7 @@ The seal's header shows only its own voids.
 The first inbox replaced a gateway's verified report by its next, unverified one. A node that checked in between saw no seal and resumed.
 The test with a running clone passed with the 2 default seeds, and failed in at least 7 of 20. The verified report now counts until its successor has passed.
 
-A model tester found two more:
+A model tester found three more:
 
 - **The 1.5 s counted from the start of the process.** If the network came up later, or the process stalled, a gateway's next dial raced with those of the members. With packets dropped for the first 3 to 4 s,
   restored processes resumed beside a running gateway in 2 of 8 starts. The wait now begins once all but f executors have answered, and is 15 timers in a row, so a stall uses up one.
@@ -42,6 +42,7 @@ A model tester found two more:
 - **An epoch change stopped a running network** if at most f of the next members had stayed, as in a growth from 4 to 13, and the archive was unreadable. The joiners took it for a start.
   A joiner whose process is older than the last block of the previous epoch now skips the review, because it can have forgotten no vote of the new one.
   Trusting more than f of the previous members was rejected: a quorum of joiners can seal without them.
+- **A stale `head` hid later segments**, as in a store that refuses to replace an object. A process now reads the segment above the head once, and if that exists, the last one.
 
 ## Cost
 

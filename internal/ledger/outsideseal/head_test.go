@@ -71,19 +71,36 @@ func TestInvalidHeadIsIgnoredAndReplaced(t *testing.T) {
 	}
 }
 
-// An earlier release wrote no head.
-func TestLastSegmentStandsInForAMissingHead(t *testing.T) {
-	f := newArchiveFixture(t)
-	for number := range uint64(2) {
-		require.NoError(t, f.newKeeper().archive.WriteSegment(number, func(height uint64) ([]byte, error) {
+// writeSegments stores the first count segments. The time of each height is 100 times that height.
+func (f archiveFixture) writeSegments(count uint64) {
+	for number := range count {
+		require.NoError(f, f.newKeeper().archive.WriteSegment(number, func(height uint64) ([]byte, error) {
 			var block protocol.SealedBlock
 			seal := f.signSeal(height, 100*height)
 			block.Record.Approved.Result.Header, block.Record.Signature = seal.Header, seal.Signature
 			return wire.Encode(&block), nil
 		}))
 	}
+}
+
+// An earlier release wrote no head.
+func TestLastSegmentStandsInForAMissingHead(t *testing.T) {
+	f := newArchiveFixture(t)
+	f.writeSegments(2)
 	f.updateHead(f.signSeal(1, 100), f.signSeal(4, 400))
 	f.updateHead(nil, f.signSeal(4, 400))
+}
+
+// A store with a retention policy accepts new segments, but no second version of the head.
+func TestLastSegmentCountsIfItIsLaterThanTheHead(t *testing.T) {
+	f := newArchiveFixture(t)
+	f.writeSegments(3)
+	// The segments of a stopped clone are higher, but older.
+	resumed := f.signSeal(1, 2000)
+	for head, expected := range map[*protocol.Seal]*protocol.Seal{f.signSeal(1, 100): f.signSeal(6, 600), resumed: resumed} {
+		require.NoError(t, f.newKeeper().archive.WriteHead(wire.Encode(addHeadVersion(head))))
+		f.updateHead(nil, expected)
+	}
 }
 
 func TestUnmountedArchiveIsNotEmpty(t *testing.T) {
