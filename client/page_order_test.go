@@ -94,6 +94,36 @@ func startAlteringHistory(t *testing.T, ledger *ledgertest.Ledger, requestCount 
 		}))
 }
 
+// No counter covers these events, so only their order keeps a row from appearing twice.
+func TestOlderHistoryFollowsItsCursor(t *testing.T) {
+	ledger := ledgertest.NewWithRules(protocol.Rules5)
+	sealTransfers(t, ledger)
+	var requestCount atomic.Int64
+	var allEvents []*remintv1.Event
+	recording := startAlteringHistory(t, ledger, &requestCount, func(response *remintv1.ListTransactionsResponse) { allEvents = response.Events })
+	page, err := openClient(t, ledger, recording).ListTransactions(makeContext(t), 1, client.PageRequest{})
+	require.NoError(t, err)
+	require.Len(t, page.Rows, 3)
+	for name, test := range map[string]struct {
+		cursor  string
+		indexes []int
+	}{
+		"a repeated row":         {"", []int{0, 0}},
+		"ascending order":        {"", []int{2, 0}},
+		"a row above the cursor": {page.Rows[2].Cursor, []int{0, 2}},
+	} {
+		url := startAlteringHistory(t, ledger, &requestCount, func(response *remintv1.ListTransactionsResponse) {
+			response.Events = nil
+			for _, index := range test.indexes {
+				response.Events = append(response.Events, allEvents[index])
+			}
+		})
+		_, err := openClient(t, ledger, url).ListTransactions(makeContext(t), 1, client.PageRequest{Cursor: test.cursor})
+		require.ErrorIs(t, err, client.ErrInvalidProof, name)
+		require.ErrorContains(t, err, "out of order", name)
+	}
+}
+
 // No gateway can end a history early or keep it from ending, and one page suffices to tell.
 func TestEmptyPageOfAHistoryWithRowsIsRejectedAtOnce(t *testing.T) {
 	for _, rules := range []protocol.RulesVersion{protocol.Rules5, protocol.LatestRules} {

@@ -1,7 +1,6 @@
 // Histories and inventories from a gateway whose real answers are altered.
-import { fromBinary, toBinary, type DescMessage, type MessageShape } from "@bufbuild/protobuf";
 import assert from "node:assert/strict";
-import { after, test, type TestContext } from "node:test";
+import { after, test } from "node:test";
 import {
   ListItemHistoryResponseSchema,
   ListItemsResponseSchema,
@@ -9,6 +8,7 @@ import {
   type ListItemHistoryResponse,
 } from "../src/generated/remint/v1/storefront_pb.js";
 import * as sdk from "../src/index.js";
+import { createAlteredClient } from "./altered-client.js";
 import { startDevnet, submitOperation } from "./devnet.js";
 
 const [CREATOR, BUYER, OTHER, DROP, PURCHASE_COUNT] = [1, 2, 3, 7, 7];
@@ -32,25 +32,6 @@ async function collectPages(reader: sdk.Client, list: List, limit: number): Prom
 }
 
 const countRows = (pages: sdk.Page<unknown>[]) => pages.flatMap(({ rows }) => rows).length;
-
-/** Returns a client that gets each response of method after alter. */
-function createAlteredClient<Schema extends DescMessage>(
-  context: TestContext,
-  method: string,
-  schema: Schema,
-  alter: (response: MessageShape<Schema>) => void,
-): sdk.Client {
-  context.mock.restoreAll();
-  const fetchHonestly = fetch;
-  context.mock.method(globalThis, "fetch", async (...parameters: Parameters<typeof fetch>) => {
-    const response = await fetchHonestly(...parameters);
-    if (!response.ok || !response.url.endsWith(`/${method}`)) return response;
-    const message = fromBinary(schema, new Uint8Array(await response.arrayBuffer()));
-    alter(message);
-    return new Response(toBinary(schema, message), { headers: { "content-type": "application/proto" } });
-  });
-  return devnet.createClient([1]);
-}
 
 const listEarnings: List = ({ storefront }, options) =>
   storefront.listTransactions(CREATOR, { ...options, withEarnings: true });
@@ -105,9 +86,9 @@ test("an altered history is an error", async (context) => {
     },
   };
   for (const [name, alter] of Object.entries(alterations)) {
-    const earnings = createAlteredClient(context, "ListTransactions", ListTransactionsResponseSchema, alter);
+    const earnings = createAlteredClient(context, devnet, "ListTransactions", ListTransactionsResponseSchema, alter);
     await assert.rejects(collectPages(earnings, listEarnings, 50), sdk.UnavailableError, name);
-    const item = createAlteredClient(context, "ListItemHistory", ListItemHistoryResponseSchema, alter);
+    const item = createAlteredClient(context, devnet, "ListItemHistory", ListItemHistoryResponseSchema, alter);
     await assert.rejects(collectPages(item, listItemHistory, 50), sdk.UnavailableError, name);
   }
 });
@@ -120,9 +101,17 @@ test("an inventory has every item of one height, or ends with an error", async (
   assert.deepEqual([rest.isComplete, rest.nextCursor, countRows([first, rest])], [true, undefined, PURCHASE_COUNT]);
 
   for (const limit of [3, 50]) {
-    const omitting = createAlteredClient(context, "ListItems", ListItemsResponseSchema, ({ items }) => items.shift());
+    const omitting = createAlteredClient(context, devnet, "ListItems", ListItemsResponseSchema, ({ items }) =>
+      items.shift(),
+    );
     await assert.rejects(collectPages(omitting, listItems, limit), /the list has \d items/);
   }
-  const ending = createAlteredClient(context, "ListItems", ListItemsResponseSchema, (page) => (page.nextCursor = ""));
+  const ending = createAlteredClient(
+    context,
+    devnet,
+    "ListItems",
+    ListItemsResponseSchema,
+    (page) => (page.nextCursor = ""),
+  );
   await assert.rejects(listItems(ending, { limit: 2 }), /the list has 2 items/);
 });

@@ -373,7 +373,9 @@ func TestHistoriesAndInventoriesAreComplete(t *testing.T) {
 					forged := l.openClientBehind(t, &forgingStorefront{honest: honest, random: random, cursors: listCursors(l.events)})
 					for _, limit := range []uint32{8, 30, 50} {
 						claimed, older := l.requireHistory(t, forged, h, -1, limit)
-						require.Subset(t, older, claimed)
+						// A claim may omit rows, but neither repeat nor reorder them.
+						remaining := slices.DeleteFunc(older, func(cursor string) bool { return !slices.Contains(claimed, cursor) })
+						require.True(t, slices.Equal(remaining, claimed), "claimed=%v, expected %v", claimed, remaining)
 					}
 				})
 			}
