@@ -8,6 +8,7 @@ import { GetHeightResponseSchema, ListDecisionsResponseSchema } from "../src/gen
 import { GetStatusResponseSchema } from "../src/generated/remint/v1/ledger_pb.js";
 import { ListTransactionsResponseSchema } from "../src/generated/remint/v1/storefront_pb.js";
 import * as sdk from "../src/index.js";
+import { ProvenChain } from "../src/protocol/ancestry.js";
 import { launchBrowser } from "./browser.js";
 import { FORGING_GATEWAY, startDevnet, submitOperation, waitUntilIndexed } from "./devnet.js";
 import { ExplorerPage } from "./explorer-page.js";
@@ -249,9 +250,8 @@ test("a list with a forged page is not labelled as verified", async (context) =>
   const badges = explorer.page.locator("section:has(button:visible)").getByText("Verified in this browser");
   assert.equal(await badges.count(), 1);
   await explorer.forgeResponses("ListTransactions", (body) => {
-    const { transactionId, outcome } = requireValue(fromBinary(ListTransactionsResponseSchema, body).events[0]);
-    const id = Buffer.from(transactionId).toString("hex");
-    replaceSignature(body, client.verifier.verifyReceipt(id, requireValue(outcome).receipt).seal);
+    const { anchor } = requireValue(fromBinary(ListTransactionsResponseSchema, body).ancestry);
+    replaceSignature(body, client.verifier.verifySeal(new ProvenChain(anchor).seal));
   });
   await explorer.page.getByRole("button", { name: "Show more" }).click();
   await explorer.waitForText("A page failed verification");
