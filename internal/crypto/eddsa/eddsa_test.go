@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -97,15 +98,48 @@ func TestTextEncoding(t *testing.T) {
 	}
 }
 
+// TestBatchDecidesEverySignature reuses the buffer of the messages, which Add must not retain.
+func TestBatchDecidesEverySignature(t *testing.T) {
+	messages, random := signMessages(300), rand.New(rand.NewPCG(1, 2))
+	for count := 1; count <= len(messages); count++ {
+		expected := slices.Repeat([]bool{true}, count)
+		for range []int{0, 1, 3, count}[count%4] {
+			expected[random.IntN(count)] = false
+		}
+		batch, buffer := NewBatch(count/100), make([]byte, 2)
+		for index, signed := range messages[:count] {
+			if copy(buffer, signed.Message); !expected[index] {
+				buffer[1]++
+			}
+			batch.Add(signed.Key, buffer, signed.Signature)
+		}
+		if allValid, valid := batch.Verify(); !slices.Equal(valid, expected) || allValid == slices.Contains(expected, false) {
+			t.Fatalf("count=%d: allValid=%t, valid=%v, expected %v", count, allValid, valid, expected)
+		}
+	}
+}
+
+// BenchmarkBatch measures the portable path under GODEBUG=cpu.avx512f=off.
 func BenchmarkBatch(b *testing.B) {
-	for _, count := range []int{16, 24, 42, 84, 128} {
-		b.Run(fmt.Sprintf("count=%d", count), func(b *testing.B) {
-			messages := signMessages(count)
+	for _, test := range []struct{ count, invalidCount int }{{1, 0}, {2, 0}, {3, 0}, {8, 0}, {24, 0}, {42, 0}, {128, 0}, {1024, 0}, {2, 2}, {24, 1}, {24, 24}, {128, 1}, {128, 8}} {
+		b.Run(fmt.Sprintf("count=%d/invalid=%d", test.count, test.invalidCount), func(b *testing.B) {
+			messages := make([]signedMessage, test.count)
+			for index := range messages {
+				key, message := NewPrivateKey([32]byte{byte(index), byte(index >> 8)}), make([]byte, 110)
+				messages[index] = signedMessage{key.Public(), message, key.Sign(message)}
+				if index < test.invalidCount {
+					message[0]++
+				}
+			}
 			b.ReportAllocs()
 			for b.Loop() {
-				verifyBatch(messages)
+				batch := NewBatch(test.count)
+				for _, signed := range messages {
+					batch.Add(signed.Key, signed.Message, signed.Signature)
+				}
+				batch.Verify()
 			}
-			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*count), "us/signature")
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*test.count), "us/signature")
 		})
 	}
 }

@@ -5,6 +5,8 @@ package eddsa
 import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
+
+	"github.com/remint/remint/internal/crypto/eddsa/ifma"
 )
 
 // keyCacheSize covers the collectors and executors of the reference network, at about 1.5 kB each.
@@ -23,29 +25,71 @@ func Verify(key PublicKey, message []byte, signature Signature) bool {
 	return ed25519.VerifyWithOptions(key[:], message, signature[:], zip215)
 }
 
-// Batch verifies many signatures at once, at about half the cost of Verify for each.
+// Batch verifies many signatures at once. Each costs about a tenth of Verify with AVX-512 IFMA, and half of it without.
 // The zero value is an empty batch.
 type Batch struct {
-	verifier ed25519.BatchVerifier
+	messages []ifma.SignedMessage
+	// isCached is indexed like messages.
+	isCached []bool
+	// buffer holds the copies of the messages.
+	buffer []byte
 }
 
+// typicalMessageSize covers the statement of a plain transaction.
+const typicalMessageSize = 128
+
 // NewBatch returns an empty batch with memory for capacity signatures.
-func NewBatch(capacity int) *Batch { return &Batch{*ed25519.NewBatchVerifierWithCapacity(capacity)} }
+func NewBatch(capacity int) *Batch {
+	return &Batch{make([]ifma.SignedMessage, 0, capacity), make([]bool, 0, capacity), make([]byte, 0, capacity*typicalMessageSize)}
+}
 
 // Add appends one signature. It does not retain message.
 func (b *Batch) Add(key PublicKey, message []byte, signature Signature) {
-	// By default the library builds a table for each of the first 94 keys, which is used once in
-	// a small batch and never in a larger one.
-	b.verifier.ForceNoPublicKeyExpansion().AddWithOptions(key[:], message, signature[:], zip215)
+	b.add(key, message, signature, false)
 }
 
-// AddCached is Add for one of a few recurring keys, such as a node's. It is faster once key is cached.
+// AddCached is Add for one of a few recurring keys, such as a node's. The library is faster once key is cached.
 func (b *Batch) AddCached(key PublicKey, message []byte, signature Signature) {
-	keyCache.AddWithOptions(&b.verifier, key[:], message, signature[:], zip215)
+	b.add(key, message, signature, true)
+}
+
+func (b *Batch) add(key PublicKey, message []byte, signature Signature, isCached bool) {
+	b.buffer = append(b.buffer, message...)
+	b.messages = append(b.messages, ifma.SignedMessage{Key: key, Signature: signature, Message: b.buffer[len(b.buffer)-len(message):]})
+	b.isCached = append(b.isCached, isCached)
 }
 
 // Verify returns the validity of each signature in the order of Add. An empty batch is valid.
 func (b *Batch) Verify() (allValid bool, valid []bool) {
-	allValid, valid = b.verifier.Verify(nil)
-	return allValid || len(valid) == 0, valid
+	valid = make([]bool, len(b.messages))
+	ifma.Confirm(b.messages, valid)
+	return b.verifyUnconfirmed(valid), valid
+}
+
+// verifyUnconfirmed lets the library decide each signature whose element of valid is false.
+func (b *Batch) verifyUnconfirmed(valid []bool) (allValid bool) {
+	var indexes []int
+	for index, isConfirmed := range valid {
+		if !isConfirmed {
+			indexes = append(indexes, index)
+		}
+	}
+	if len(indexes) == 0 {
+		return true
+	}
+	verifier := ed25519.NewBatchVerifierWithCapacity(len(indexes))
+	for _, index := range indexes {
+		if signed := &b.messages[index]; b.isCached[index] {
+			keyCache.AddWithOptions(verifier, signed.Key[:], signed.Message, signed.Signature[:], zip215)
+		} else {
+			// By default the library builds a table for each of the first 94 keys, which is used once in
+			// a small batch and never in a larger one.
+			verifier.ForceNoPublicKeyExpansion().AddWithOptions(signed.Key[:], signed.Message, signed.Signature[:], zip215)
+		}
+	}
+	allValid, results := verifier.Verify(nil)
+	for position, index := range indexes {
+		valid[index] = results[position]
+	}
+	return allValid
 }
