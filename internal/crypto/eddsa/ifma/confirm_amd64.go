@@ -24,18 +24,6 @@ const (
 
 var isSupported = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA
 
-// scalarDigits holds a scalar in each lane, least significant digit first.
-type scalarDigits [scalarDigitCount]digit
-
-// setLane sets a lane, which must be 0, to the reduced scalar s.
-func (d *scalarDigits) setLane(lane int, s *scalar.Scalar) {
-	for index, value := range s.ToRadix16() {
-		sign := value >> 7
-		d[index].magnitudes[lane] = uint8((value ^ sign) - sign)
-		d[index].negative |= uint8(sign) & (1 << lane)
-	}
-}
-
 // workspace is the memory of one batch. It is large enough to be allocated at a page boundary,
 // and its vectors come first, so each of them fills one cache line.
 type workspace struct {
@@ -107,12 +95,12 @@ func (w *workspace) verifyLanes(batch []SignedMessage) laneSet {
 	baseTable := getBaseTable()
 	w.sum.setIdentity()
 	for index := scalarDigitCount - 1; index >= 0; index-- {
-		w.calculator.addMultiple(&w.sum, baseTable, &baseDigits[index])
+		w.calculator.addMultiple(&w.sum, baseTable, baseDigits.getDigit(index))
 		for group := range groupCount {
 			if index < coefficientDigitCount {
-				w.calculator.addMultiple(&w.sum, &w.tables[group][0], &w.digits[group][0][index])
+				w.calculator.addMultiple(&w.sum, &w.tables[group][0], w.digits[group][0].getDigit(index))
 			}
-			w.calculator.addMultiple(&w.sum, &w.tables[group][1], &w.digits[group][1][index])
+			w.calculator.addMultiple(&w.sum, &w.tables[group][1], w.digits[group][1].getDigit(index))
 		}
 		if index > 0 {
 			w.calculator.double(&w.sum, 4)
@@ -131,11 +119,10 @@ func (w *workspace) prepareGroup(group int, messages []SignedMessage) laneSet {
 		digest       [sha512.Size]byte
 	)
 	digits, hash := &w.digits[group], sha512.New()
-	clear(digits[:])
+	digits[0], digits[1] = zeroDigits, zeroDigits
 	for lane := range messages {
 		signed := &messages[lane]
-		var s, k, z scalar.Scalar
-		if _, err := s.SetCanonicalBytes(signed.Signature[32:]); err != nil {
+		if !scalar.ScMinimalVartime(signed.Signature[32:]) {
 			nonCanonical |= 1 << lane
 			continue
 		}
@@ -146,7 +133,9 @@ func (w *workspace) prepareGroup(group int, messages []SignedMessage) laneSet {
 		hash.Write(signed.Message)
 		var coefficient [scalar.ScalarSize]byte
 		copy(coefficient[:coefficientSize], w.coefficients[(group*laneCount+lane)*coefficientSize:])
-		// These two calls fail only for other lengths.
+		// These calls fail only for other lengths.
+		var s, k, z scalar.Scalar
+		_, _ = s.SetBits(signed.Signature[32:])
 		_, _ = k.SetBytesModOrderWide(hash.Sum(digest[:0]))
 		_, _ = z.SetBits(coefficient[:])
 

@@ -42,10 +42,10 @@ func squarePair(outA, outB, a, b *element, count int)
 func swapLanes(a, b *element, lanes laneSet)
 
 // transposeEntries views a tableEntry as three 8x8 matrices. Column i of each matrix of out becomes row i
-// of that matrix of entries[indexes[i]], where entries points into an array. It does not check indexes.
+// of that matrix of entries[byte i of indexes], where entries points into an array. It does not check indexes.
 //
 //go:noescape
-func transposeEntries(out, entries *tableEntry, indexes *[laneCount]uint8)
+func transposeEntries(out, entries *tableEntry, indexes uint64)
 
 var (
 	zero = broadcast([5]uint64{})

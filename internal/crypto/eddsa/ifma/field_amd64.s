@@ -549,28 +549,36 @@ TEXT ·swapLanes(SB), NOSPLIT, $0-17
 	VZEROUPPER
 	RET
 
-// func transposeEntries(out *byte, entries *byte, indexes *byte)
+// func transposeEntries(out *byte, entries *byte, indexes uint64)
 // Requires: AVX, AVX512F
 TEXT ·transposeEntries(SB), NOSPLIT, $0-24
 	MOVQ        out+0(FP), AX
 	MOVQ        entries+8(FP), CX
 	MOVQ        indexes+16(FP), DX
-	MOVBQZX     (DX), BX
+	MOVBQZX     DL, BX
+	SHRQ        $0x08, DX
 	IMUL3Q      $0x00000600, BX, BX
-	MOVBQZX     1(DX), SI
+	MOVBQZX     DL, SI
+	SHRQ        $0x08, DX
 	IMUL3Q      $0x00000600, SI, SI
-	MOVBQZX     2(DX), DI
+	MOVBQZX     DL, DI
+	SHRQ        $0x08, DX
 	IMUL3Q      $0x00000600, DI, DI
-	MOVBQZX     3(DX), R8
+	MOVBQZX     DL, R8
+	SHRQ        $0x08, DX
 	IMUL3Q      $0x00000600, R8, R8
-	MOVBQZX     4(DX), R9
+	MOVBQZX     DL, R9
+	SHRQ        $0x08, DX
 	IMUL3Q      $0x00000600, R9, R9
-	MOVBQZX     5(DX), R10
+	MOVBQZX     DL, R10
+	SHRQ        $0x08, DX
 	IMUL3Q      $0x00000600, R10, R10
-	MOVBQZX     6(DX), R11
+	MOVBQZX     DL, R11
+	SHRQ        $0x08, DX
 	IMUL3Q      $0x00000600, R11, R11
-	MOVBQZX     7(DX), DX
-	IMUL3Q      $0x00000600, DX, DX
+	MOVBQZX     DL, R12
+	SHRQ        $0x08, DX
+	IMUL3Q      $0x00000600, R12, R12
 	VMOVDQU64   (CX)(BX*1), Z0
 	VMOVDQU64   64(CX)(SI*1), Z1
 	VMOVDQU64   128(CX)(DI*1), Z2
@@ -578,7 +586,7 @@ TEXT ·transposeEntries(SB), NOSPLIT, $0-24
 	VMOVDQU64   256(CX)(R9*1), Z4
 	VMOVDQU64   320(CX)(R10*1), Z5
 	VMOVDQU64   384(CX)(R11*1), Z6
-	VMOVDQU64   448(CX)(DX*1), Z7
+	VMOVDQU64   448(CX)(R12*1), Z7
 	VPUNPCKLQDQ Z1, Z0, Z8
 	VPUNPCKHQDQ Z1, Z0, Z0
 	VPUNPCKLQDQ Z3, Z2, Z1
@@ -618,7 +626,7 @@ TEXT ·transposeEntries(SB), NOSPLIT, $0-24
 	VMOVDQU64   768(CX)(R9*1), Z4
 	VMOVDQU64   832(CX)(R10*1), Z5
 	VMOVDQU64   896(CX)(R11*1), Z6
-	VMOVDQU64   960(CX)(DX*1), Z7
+	VMOVDQU64   960(CX)(R12*1), Z7
 	VPUNPCKLQDQ Z1, Z0, Z8
 	VPUNPCKHQDQ Z1, Z0, Z0
 	VPUNPCKLQDQ Z3, Z2, Z1
@@ -658,7 +666,7 @@ TEXT ·transposeEntries(SB), NOSPLIT, $0-24
 	VMOVDQU64   1280(CX)(R9*1), Z4
 	VMOVDQU64   1344(CX)(R10*1), Z5
 	VMOVDQU64   1408(CX)(R11*1), Z6
-	VMOVDQU64   1472(CX)(DX*1), Z7
+	VMOVDQU64   1472(CX)(R12*1), Z7
 	VPUNPCKLQDQ Z1, Z0, Z8
 	VPUNPCKHQDQ Z1, Z0, Z0
 	VPUNPCKLQDQ Z3, Z2, Z1

@@ -15,12 +15,6 @@ type tableEntry struct {
 // whole vectors, and reading another entry for each lane needs no gather instruction.
 type table [9]tableEntry
 
-// digit is one signed radix-16 digit in each lane. A magnitude is at most 8.
-type digit struct {
-	magnitudes [laneCount]uint8
-	negative   laneSet
-}
-
 // calculator holds the temporaries of the point formulas. On the stack they would straddle cache lines.
 type calculator struct {
 	a, b, c, d, e, f, g, h element
@@ -71,8 +65,8 @@ func (c *calculator) addEntry(p *point, q *tableEntry, negative laneSet) {
 }
 
 // addMultiple adds d times the point of multiples to p.
-func (c *calculator) addMultiple(p *point, multiples *table, d *digit) {
-	transposeEntries(&c.entry, &multiples[0], &d.magnitudes)
+func (c *calculator) addMultiple(p *point, multiples *table, d digit) {
+	transposeEntries(&c.entry, &multiples[0], d.magnitudes)
 	c.addEntry(p, &c.entry, d.negative)
 }
 
@@ -87,13 +81,12 @@ var identityEntry = tableEntry{yPlusX: one, yMinusX: one, twoZ: broadcast([5]uin
 
 // fillTable computes the multiples of p, which it overwrites.
 func (c *calculator) fillTable(multiples *table, p *point) {
-	var firstEntry [laneCount]uint8
-	transposeEntries(&multiples[0], &identityEntry, &firstEntry)
+	transposeEntries(&multiples[0], &identityEntry, 0)
 	c.generator.setPoint(p)
-	transposeEntries(&multiples[1], &c.generator, &firstEntry)
+	transposeEntries(&multiples[1], &c.generator, 0)
 	for index := 2; index < len(multiples); index++ {
 		c.addEntry(p, &c.generator, 0)
 		c.entry.setPoint(p)
-		transposeEntries(&multiples[index], &c.entry, &firstEntry)
+		transposeEntries(&multiples[index], &c.entry, 0)
 	}
 }

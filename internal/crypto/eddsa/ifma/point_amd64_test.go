@@ -70,13 +70,13 @@ func TestPointsMatchLibrary(t *testing.T) {
 			if random.IntN(4) == 0 {
 				encodings[1][lane] = encodings[0][lane]
 			}
-			d.magnitudes[lane] = uint8(random.IntN(9))
+			d.magnitudes |= random.Uint64N(9) << (8 * lane)
 		}
 		d.negative = laneSet(random.Uint32())
 		onCurve, count := w.decompressor.decompress(&w.points, &encodings), 1+random.IntN(4)
 		decompressed, sum := w.points, w.points[0]
 		w.calculator.fillTable(&w.tables[0][0], &w.points[1])
-		w.calculator.addMultiple(&sum, &w.tables[0][0], &d)
+		w.calculator.addMultiple(&sum, &w.tables[0][0], d)
 		doubled := sum
 		w.calculator.double(&doubled, count)
 		identities := w.calculator.findIdentities(&doubled)
@@ -93,7 +93,7 @@ func TestPointsMatchLibrary(t *testing.T) {
 			if d.negative>>lane&1 != 0 {
 				q.Neg(q)
 			}
-			for range d.magnitudes[lane] {
+			for range uint8(d.magnitudes >> (8 * lane)) {
 				p.Add(p, q)
 			}
 			requirePoint(t, &sum, lane, p)

@@ -190,12 +190,13 @@ func emitSwapLanes() {
 }
 
 func emitTransposeEntries() {
-	TEXT("transposeEntries", NOSPLIT, "func(out, entries, indexes *byte)")
-	out, entries, indexes := loadPointer("out"), loadPointer("entries"), loadPointer("indexes")
+	TEXT("transposeEntries", NOSPLIT, "func(out, entries *byte, indexes uint64)")
+	out, entries, indexes := loadPointer("out"), loadPointer("entries"), Load(Param("indexes"), GP64()).(GPVirtual)
 	var sources [laneCount]Mem
 	for lane := range sources {
 		offset := GP64()
-		MOVBQZX(indexes.Offset(lane), offset)
+		MOVBQZX(indexes.As8(), offset)
+		SHRQ(U8(8), indexes)
 		IMUL3Q(U32(blockCount*laneCount*vectorSize), offset, offset)
 		sources[lane] = entries.Idx(offset, 1)
 	}
