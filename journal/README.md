@@ -136,6 +136,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [raffle-abuse](raffle-abuse.md) | Forbid the pause of a raffle, and fetch a pruned seal from executors | |
 | [reconciliation](reconciliation.md) | List sponsored fees and payouts from the existing postings of writes | |
 | [proven-sales](proven-sales.md) | Prove a resale by a record among its chunk's writes | |
+| [definitions](definitions.md) | Derive the wallet and the clients from tagged fields and definitions, and leave a tombstone for a burned item | |
 
 ## Gateways and clients
 

@@ -58,6 +58,15 @@ func (g *traffic) makeDropTraffic(period, supply, limit uint64) (uint64, market.
 	return g.drawAccount(), operation
 }
 
+// makeAirdropTraffic has one creator mint from one drop.
+func (g *traffic) makeAirdropTraffic() (uint64, market.Operation) {
+	operation := market.Operation{Kind: market.MintItem, Drop: g.offset + 1, Supply: math.MaxUint64, To: g.random.Uint64N(g.accountCount)}
+	if g.index == 0 {
+		operation.Kind = market.CreateDrop
+	}
+	return g.scatterAccount(0), operation
+}
+
 // makeMarketTraffic lists an item and then has buyerCount buyers, lag listings later.
 func (g *traffic) makeMarketTraffic(buyerCount, lag uint64) (uint64, market.Operation) {
 	listing := g.index/(buyerCount+1) + lag
@@ -103,6 +112,11 @@ var workloads = []workload{
 	{"market", func(g *traffic) (uint64, market.Operation) { return g.makeMarketTraffic(1, 500) }},
 	{"repricing", (*traffic).makeRepricingTraffic},
 	{"contended-listing", func(g *traffic) (uint64, market.Operation) { return g.makeMarketTraffic(1000, 1) }},
+	{"airdrop", (*traffic).makeAirdropTraffic},
+	{"burn", func(g *traffic) (uint64, market.Operation) {
+		owner := g.scatterAccount(g.index)
+		return owner, market.Operation{Kind: market.BurnItem, Serial: owner}
+	}},
 }
 
 func (g *traffic) generateBlock(w workload, height uint64, transactionCount, batchSize int) testBlock {

@@ -19,7 +19,7 @@ export interface Receipt {
   /** The reason for a failure or skip. It is empty for status ok. */
   readonly code: OutcomeCode;
   /**
-   * The serial of a buy_drop or mint_item, the new account, the entry of an enter_raffle, the number of a resale, or the index of
+   * The minted serial, the new account, the entry of an enter_raffle, the number of a resale, or the index of
    * the operation at which an atomic transaction failed. Otherwise 0.
    */
   readonly allocated: bigint;
