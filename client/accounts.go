@@ -35,7 +35,7 @@ var ErrNoAccount = errors.New("the key finds no account")
 
 // UnlinkedKeyError reports that Account had a key without a link at the activation of rules version 6, or in a development
 // genesis. That does not show that Account belongs to the key's holder, because anybody can add a known key to an account. The
-// holder confirms it with LinkKey, or declines it with OpenAccount.
+// holder confirms it with LinkKey, or declines it with OpenAccount and a LinkKey of the new account.
 type UnlinkedKeyError struct {
 	Key     AccountKey
 	Account uint64
@@ -43,7 +43,7 @@ type UnlinkedKeyError struct {
 
 func (e *UnlinkedKeyError) Error() string {
 	return fmt.Sprintf("key %s was given to account %d but is not linked: "+
-		"sign link_key with it if that account is its holder's, and otherwise send open_account", e.Key, e.Account)
+		"have it sign link_key for that account if that is its holder's, and otherwise for an account from open_account", e.Key, e.Account)
 }
 
 // MakeAccountKey returns the AccountKey of an Ed25519 key.
@@ -60,16 +60,16 @@ func SetRecovery(key AccountKey, delay time.Duration) Operation {
 }
 
 // FindAccount returns the account to which key is linked, after a proof that key can still sign for it.
-// Otherwise it fails with ErrNoAccount, or like Read.
+// Otherwise it fails with ErrNoAccount, or like Read. If an older account contests the link, it acts like FindOrOpenAccount.
 func (c *Client) FindAccount(ctx context.Context, key AccountKey) (uint64, error) {
-	link, err := c.Read(ctx, QueryKeyLink(key))
+	account, err := c.findKeyLink(ctx, key, true)
 	if err != nil {
 		return 0, err
 	}
-	if link.KeyLink == nil {
-		return 0, fmt.Errorf("%w: key %s is not linked at height %d", ErrNoAccount, key, link.Height)
+	if account == nil {
+		return 0, fmt.Errorf("%w: key %s is not linked", ErrNoAccount, key)
 	}
-	return c.confirmLink(ctx, link.KeyLink.Account, key)
+	return c.confirmLink(ctx, *account, key)
 }
 
 // confirmLink returns account, to which key is linked, if key can still sign for it.
@@ -100,7 +100,7 @@ func (c *Client) FindOrOpenAccount(
 	if !newKey.IsSecure() {
 		return 0, fmt.Errorf("newKey=%s is not a curve point or has small order", newKey)
 	}
-	if account, err := c.findKeyLink(ctx, newKey); err != nil {
+	if account, err := c.findKeyLink(ctx, newKey, false); err != nil {
 		return 0, err
 	} else if account != nil {
 		return c.confirmLink(ctx, *account, newKey)

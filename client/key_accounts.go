@@ -32,14 +32,15 @@ func (q Query) getKeyBucket() *uint64 {
 
 // CheckKeyIsUnused returns the UnlinkedKeyError or ErrKeysNotMigrated that FindOrOpenAccount would return for key.
 func (c *Client) CheckKeyIsUnused(ctx context.Context, key AccountKey) error {
-	_, err := c.findKeyLink(ctx, key)
+	_, err := c.findKeyLink(ctx, key, false)
 	return err
 }
 
-// findKeyLink returns the account to which key is linked, or nil after a proof that key may open one.
-func (c *Client) findKeyLink(ctx context.Context, key AccountKey) (account *uint64, _ error) {
-	status, err := c.waitForKeyStatus(ctx, key)
-	if err != nil || status.LinkedAccount != nil {
+// findKeyLink returns the account to which key is linked, or nil after a proof that key may open one. Anybody can open an account
+// for key, so that link does not hide an older account. With isLookup, it returns nil for every unlinked key.
+func (c *Client) findKeyLink(ctx context.Context, key AccountKey, isLookup bool) (account *uint64, _ error) {
+	status, err := c.waitForKeyStatus(ctx, key, isLookup)
+	if err != nil || isLookup && status.LinkedAccount == nil || status.HasFinalLink(c.genesis.Parameters.RulesVersion) {
 		return status.LinkedAccount, err
 	}
 	holders := status.GenesisAccounts
@@ -55,37 +56,23 @@ func (c *Client) findKeyLink(ctx context.Context, key AccountKey) (account *uint
 			return nil, &UnlinkedKeyError{Key: key, Account: holder}
 		}
 	}
-	return nil, nil
+	return status.LinkedAccount, nil
 }
 
-// waitForKeyStatus returns a status of key that no migration step can change. It waits only for a running migration.
-func (c *Client) waitForKeyStatus(ctx context.Context, key AccountKey) (_ market.KeyStatus, pendingErr error) {
+// waitForKeyStatus returns a status of key that no migration step can change. It waits only for a running migration, and
+// with isLookup only for a linked key.
+func (c *Client) waitForKeyStatus(ctx context.Context, key AccountKey, isLookup bool) (_ market.KeyStatus, pendingErr error) {
 	query, genesisRules := Query{kind: queryKeyStatus, key: key}, c.genesis.Parameters.RulesVersion
 	if genesisRules >= protocol.Rules6 && c.genesis.Development {
 		query.id, query.hasKeyBucket = market.SelectKeyBucket(key, c.genesis.AccountCount), true
 	}
-	// A gateway that lacks rules version 6 rejects query.
-	if c.getKnownRules() < protocol.Rules6 {
-		link, err := c.Read(ctx, QueryKeyLink(key))
-		if link.KeyLink != nil {
-			return market.KeyStatus{LinkedAccount: &link.KeyLink.Account}, err
-		} else if err != nil {
-			return market.KeyStatus{}, err
-		}
-		if isNew, err := c.checkKeyIsNew(ctx, key); isNew || err != nil {
-			return market.KeyStatus{}, err
-		}
-	}
 	for {
 		answer, err := c.Read(ctx, query)
-		if errors.Is(err, ErrNotFound) && c.getKnownRules() < protocol.Rules6 {
-			pendingErr = makeActivationError(key)
-		}
 		if err != nil {
 			return market.KeyStatus{}, errors.Join(pendingErr, err)
 		}
 		status := *answer.keyStatus
-		if status.LinkedAccount != nil || genesisRules >= protocol.Rules6 || status.Cursor.IsFinished() {
+		if isLookup && status.LinkedAccount == nil || status.HasFinalLink(genesisRules) || genesisRules >= protocol.Rules6 || status.Cursor.IsFinished() {
 			return status, nil
 		}
 		if isNew, err := c.checkKeyIsNew(ctx, key); isNew || err != nil {

@@ -2,8 +2,6 @@ package client_test
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -13,7 +11,6 @@ import (
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/devkeys"
-	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/ledgertest"
 )
 
@@ -93,6 +90,14 @@ func (f *signUpFixture) finishMigration() {
 	}
 }
 
+// moveKey opens an account for key, and lets key sign the link to it.
+func (f *signUpFixture) moveKey(key *client.PrivateKey) (account uint64) {
+	account = f.submitOperation(1, client.OpenAccount(client.MakeAccountKey(key.Public())))
+	f.submitOperation(1, client.Transfer(account, 1))
+	f.submitWithKey(account, key, client.LinkKey(client.MakeAccountKey(key.Public())))
+	return account
+}
+
 // giveKeys gives a key to each of the accounts first to first+2, by add_key, rotate_key and a recovery.
 func (f *signUpFixture) giveKeys(first uint64) []*client.PrivateKey {
 	keys, recoveryKey := []*client.PrivateKey{client.GenerateKey(), client.GenerateKey(), client.GenerateKey()}, client.GenerateKey()
@@ -127,7 +132,7 @@ func TestOnlyDishonestGatewaysOpenNoSecondAccountForAKeyOfEarlierRules(t *testin
 
 		f.submitWithKey(995, given[0], client.LinkKey(keys[0]))
 		f.requireAccount(keys[0], 995)
-		f.requireAccount(keys[2], f.submitOperation(1, client.OpenAccount(keys[2])))
+		f.requireAccount(keys[2], f.moveKey(given[2]))
 	}
 }
 
@@ -137,7 +142,7 @@ func TestSignUpDuringTheMigrationWaitsOnlyForUnlinkedKeys(t *testing.T) {
 	require.False(t, f.runMigrationStep())
 	f.requireAccount(client.MakeAccountKey(f.deriveKey(127).Public()), 127)
 
-	// Each read runs an action. The first of a call is that of the link, and the second finds the migration unfinished.
+	// Each read runs an action, and finds the migration unfinished.
 	actions := make(chan func(), 3)
 	c := openClient(t, f.ledger, startGateway(t, f.ledger, ledgertest.Faults{AlterLatest: func(*remintv1.ProveLatestResponse) {
 		if len(actions) > 0 {
@@ -146,7 +151,6 @@ func TestSignUpDuringTheMigrationWaitsOnlyForUnlinkedKeys(t *testing.T) {
 	}}))
 	ctx, cancel := context.WithCancel(makeContext(t))
 	actions <- func() {}
-	actions <- func() {}
 	actions <- cancel
 	lastKey := client.MakeAccountKey(f.deriveKey(999).Public())
 	_, err := c.FindOrOpenAccount(ctx, 1, f.deriveKey(1), lastKey)
@@ -154,7 +158,6 @@ func TestSignUpDuringTheMigrationWaitsOnlyForUnlinkedKeys(t *testing.T) {
 	require.ErrorContains(t, err, "128 of 1000 accounts")
 
 	isWaiting, accounts := make(chan struct{}), make(chan uint64)
-	actions <- func() {}
 	actions <- func() { close(isWaiting) }
 	go func() {
 		var account uint64
@@ -268,17 +271,30 @@ func TestStrangerGivesNoSecondAccountToAKeyOfEarlierRules(t *testing.T) {
 	f.client = openClient(t, f.ledger, startGateway(t, f.ledger, ledgertest.Faults{}))
 	soleKey, secondKey := f.deriveKey(holder).Public(), generateAccountKey()
 	f.submitOperation(holder+1, client.AddKey(secondKey))
+	thirdKey, signedKey := generateAccountKey(), f.deriveKey(holder+3)
+	f.submitOperation(holder+2, client.AddKey(thirdKey))
 	f.ledger.ActivateRules(protocol.Rules6)
 	_, _, err := f.client.SubmitOperation(makeContext(t), stranger, f.deriveKey(stranger), client.CreateAccount(soleKey))
 	require.NoError(t, err)
+	f.submitOperation(stranger, client.OpenAccount(thirdKey))
+	chosen := f.moveKey(signedKey)
+	ctx, cancel := context.WithCancel(makeContext(t))
+	readCount := 0
+	waitingClient := openClient(t, f.ledger, startGateway(t, f.ledger, ledgertest.Faults{AlterLatest: func(*remintv1.ProveLatestResponse) {
+		if readCount++; readCount == 2 {
+			cancel()
+		}
+	}}))
+	_, err = waitingClient.FindOrOpenAccount(ctx, 1, f.deriveKey(1), client.MakeAccountKey(soleKey))
+	require.ErrorIs(t, err, client.ErrKeysNotMigrated)
+	f.requireAccount(client.MakeAccountKey(signedKey.Public()), chosen)
 	f.finishMigration()
 	_, _, err = f.client.SubmitOperation(makeContext(t), stranger, f.deriveKey(stranger), client.OpenAccount(secondKey))
 	require.NoError(t, err)
-	var checkErr error
-	for _, key := range []client.AccountKey{client.MakeAccountKey(soleKey), secondKey} {
-		if account, err := f.signUp(key); err == nil && account >= accountCount {
-			checkErr = errors.Join(checkErr, fmt.Errorf("key %s finds the new account %d, expected its older one or UnlinkedKeyError", key, account))
-		}
-	}
-	knownissue.ExpectFailure(t, checkErr)
+	f.requireAccount(client.MakeAccountKey(soleKey), holder)
+	f.requireUnlinked(secondKey, holder+1)
+	f.requireUnlinked(thirdKey, holder+2)
+	_, err = f.client.FindAccount(makeContext(t), thirdKey)
+	require.Equal(t, &client.UnlinkedKeyError{Key: thirdKey, Account: holder + 2}, err)
+	f.requireAccount(client.MakeAccountKey(signedKey.Public()), chosen)
 }

@@ -24,6 +24,10 @@ Linking at a key's first signature would not help, because a storefront signs a 
 
 A stranger could add a key after the activation but ahead of the cursor. Such an operation therefore leaves a marker beside the account while the migration runs.
 
+A model tester then found that a stranger's `open_account` or `create_account` linked an old key to a new, empty account, and so hid its older one.
+`link_key` now leaves a marker, and a link to a newer account counts against an older one only with that. The migration replaces such a link if the key was alone in its old account.
+Recording an old holder there too would have let the stranger force the question. The price is that declining takes `link_key` as well, and that a sign-up needs an upgraded gateway.
+
 ## The step
 
 - **Once per block, not per chunk.** The first chunk starts from the parent's state, so the step can walk the trie in order, and one dry run finds the pages of the next steps.

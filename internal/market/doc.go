@@ -33,5 +33,5 @@
 //	4      64 bits of a key's hash, 0, index  an account that got that key under rules version 5: contract.MakeListElementKey
 //	6      bucket   0      0       the keys of a development genesis: MakeKeyBucketKey
 //	255    136 bits of a key's hash  the account to which that key is linked: counter, except for holderCounterKey
-//	255    the same with the last bit inverted  OldHolder
+//	255    the same with the last bit inverted  OldHolder, or the byte 1 once the key has signed link_key
 package market

@@ -13,8 +13,8 @@ const tableKeyLink = 255
 
 // MakeKeyLinkKey returns the state key of the counter that holds the account to which key is linked.
 //
-// Only a signature of key can link it to an account that another key controls, and only that replaces a link. So whoever
-// acts first cannot lead the holder of key to somebody else's account.
+// Only a signature of key can link it to an account that another key controls, and only that or the migration replaces a link.
+// So whoever acts first cannot lead the holder of key to somebody else's account.
 func MakeKeyLinkKey(key protocol.AccountKey) state.Key {
 	return makeHashedKey(tableKeyLink, protocol.DomainAccountKey, key[:])
 }
@@ -56,12 +56,16 @@ var linkKeyDefinition = Definition{
 	Layouts: []Layout{{Prefix: []byte{21}, Fields: []string{"key"}, Rules: protocol.Rules3}},
 	declare: func(d *contract.Declaration, _ uint64, o Operation) {
 		d.AddInput(MakeKeyLinkKey(o.Key), contract.AccessWrite)
+		d.AddInput(MakeOldHolderKey(o.Key), contract.AccessWrite)
 	},
 	run: func(c runContext, o Operation) protocol.Code {
 		if !slices.Contains(c.listSenderKeys(), o.Key) {
 			return CodeInvalidArgument
 		}
 		c.Write(MakeKeyLinkKey(o.Key), contract.EncodeCounter(c.sender))
+		if c.Rules >= protocol.Rules6 {
+			c.Write(MakeOldHolderKey(o.Key), []byte(signedLinkValue))
+		}
 		return protocol.CodeNone
 	},
 }

@@ -36,6 +36,9 @@ func DecodeKeyCursor(value []byte) KeyCursor {
 // IsFinished reports whether every key from before the activation has its link or its OldHolder.
 func (c KeyCursor) IsFinished() bool { return c.AccountCount > 0 && c.MigratedCount >= c.AccountCount }
 
+// signedLinkValue replaces the OldHolder of a key once that has signed link_key.
+const signedLinkValue = "\x01"
+
 // MakeOldHolderKey returns the state key of the OldHolder of key. It is the sibling of the link, so one path proves both.
 func MakeOldHolderKey(key protocol.AccountKey) state.Key {
 	sibling := MakeKeyLinkKey(key)
@@ -58,15 +61,15 @@ func (h OldHolder) encode() []byte {
 	return contract.EncodeCounter(h.Account)
 }
 
-// DecodeOldHolder returns the record with the state value value, or nil if that is absent.
+// DecodeOldHolder returns the record with the state value value, or nil if that is absent or signedLinkValue.
 func DecodeOldHolder(value []byte) (*OldHolder, error) {
 	switch len(value) {
-	case 0:
+	case 0, len(signedLinkValue):
 		return nil, nil
 	case contract.CounterBytes, contract.CounterBytes + 1:
 		return &OldHolder{contract.GetCounter(value), len(value) > contract.CounterBytes}, nil
 	}
-	return nil, fmt.Errorf("%w: the old holder of a key has %d bytes, expected 8 or 9", contract.ErrInvalidRecord, len(value))
+	return nil, fmt.Errorf("%w: the old holder of a key has %d bytes, expected 1, 8 or 9", contract.ErrInvalidRecord, len(value))
 }
 
 // makeNewKeyKey returns the state key of the counter that shows that account got key during the migration.
@@ -81,25 +84,27 @@ func migrateKeys(s contract.MigrationState, budget int) (isFinished bool) {
 		cursor.AccountCount = contract.GetCounter(s.Get(MakeAccountCountKey()))
 	}
 	for ; budget > 0 && cursor.MigratedCount < cursor.AccountCount; cursor.MigratedCount++ {
-		budget -= max(migrateAccount(s, cursor.MigratedCount), 1)
+		budget -= max(migrateAccount(s, cursor.MigratedCount, cursor.AccountCount), 1)
 	}
 	s.Set(MakeKeyCursorKey(), binary.BigEndian.AppendUint64(contract.EncodeCounter(cursor.MigratedCount), cursor.AccountCount))
 	return cursor.IsFinished()
 }
 
 // migrateAccount links an unlinked key that alone controls account, as open_account would have. Any other one gets an OldHolder.
-func migrateAccount(s contract.MigrationState, account uint64) (keyCount int) {
+// A link to an account from oldAccountCount on counts only if the key has signed it, because anybody can have opened that account.
+func migrateAccount(s contract.MigrationState, account, oldAccountCount uint64) (keyCount int) {
 	// Only a forged state has an invalid record. A recovery key whose removal is due still counts.
 	keys, _ := DecodeAccountKeys(s.Get(contract.MakeAccountKey(account)), s.Get(contract.MakeKeyringKey(account)), 0)
 	isSoleKey := len(keys.Keys) == 1 && len(keys.LimitedKeys) == 0 && keys.Recovery == nil
 	for _, key := range keys.Keys {
-		linkKey := MakeKeyLinkKey(key)
-		switch {
-		case len(s.Get(makeNewKeyKey(account, key))) > 0 || len(s.Get(linkKey)) > 0:
+		linkKey, holderKey := MakeKeyLinkKey(key), MakeOldHolderKey(key)
+		switch link := s.Get(linkKey); {
+		case len(link) > 0 && (contract.GetCounter(link) < oldAccountCount || string(s.Get(holderKey)) == signedLinkValue):
+		case len(s.Get(makeNewKeyKey(account, key))) > 0:
 		case isSoleKey:
 			s.Set(linkKey, contract.EncodeCounter(account))
 		default:
-			holderKey, holder := MakeOldHolderKey(key), OldHolder{Account: account}
+			holder := OldHolder{Account: account}
 			if first := s.Get(holderKey); len(first) > 0 {
 				holder = OldHolder{Account: contract.GetCounter(first), HasOthers: true}
 			}

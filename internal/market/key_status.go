@@ -13,9 +13,18 @@ type KeyStatus struct {
 	// LinkedAccount is nil if the key has no link, and OldHolder if the migration has recorded none.
 	LinkedAccount *uint64
 	OldHolder     *OldHolder
-	Cursor        KeyCursor
+	// IsLinkSigned is set if the key has signed link_key under protocol.Rules6.
+	IsLinkSigned bool
+	Cursor       KeyCursor
 	// GenesisAccounts holds the result of SearchKeyBucket.
 	GenesisAccounts []uint64
+}
+
+// HasFinalLink reports whether the key has a link that no older account can contest: one that it signed, or one that predates
+// the activation of protocol.Rules6 or was made by the migration. genesisRules is the version of the genesis.
+func (s KeyStatus) HasFinalLink(genesisRules protocol.RulesVersion) bool {
+	isBeforeActivation := genesisRules < protocol.Rules6 && s.Cursor.AccountCount == 0
+	return s.LinkedAccount != nil && (s.IsLinkSigned || isBeforeActivation || *s.LinkedAccount < s.Cursor.AccountCount)
 }
 
 // ListKeyStatusKeys returns the state keys of the KeyStatus of key. bucket is nil, or the result of SelectKeyBucket.
@@ -31,7 +40,7 @@ func ListKeyStatusKeys(key protocol.AccountKey, bucket *uint64) []state.Key {
 func DecodeKeyStatus(values [][]byte, key protocol.AccountKey) (KeyStatus, error) {
 	account, linkErr := contract.DecodeCounter(values[0])
 	holder, holderErr := DecodeOldHolder(values[1])
-	status := KeyStatus{OldHolder: holder, Cursor: DecodeKeyCursor(values[2])}
+	status := KeyStatus{OldHolder: holder, IsLinkSigned: string(values[1]) == signedLinkValue, Cursor: DecodeKeyCursor(values[2])}
 	if len(values[0]) > 0 {
 		status.LinkedAccount = &account
 	}

@@ -20,51 +20,71 @@ export async function checkAccountKey(
   return value?.keys.includes(publicKey.toLowerCase()) ?? false;
 }
 
-/** Returns the account to which publicKey is linked and for which it can still sign, or null. */
+/**
+ * Returns the account to which publicKey is linked and for which it can still sign, or null. Without a height, it acts
+ * like findKeyLink if an older account contests the link.
+ */
 export async function findAccount(
   session: Session,
   deadline: Deadline,
+  genesis: Genesis,
   publicKey: string,
   height?: bigint,
 ): Promise<bigint | null> {
-  const { value: account } = await session.readValue(deadline, queryKeyLink(publicKey), height);
+  const account =
+    height === undefined
+      ? await findKeyLink(session, deadline, genesis, publicKey, true)
+      : (await session.readValue(deadline, queryKeyLink(publicKey), height)).value;
   return account !== null && (await checkAccountKey(session, deadline, account, publicKey, height)) ? account : null;
 }
 
-/** Returns the account to which publicKey is linked, or null after a proof that it may open one. */
+/**
+ * Returns the account to which publicKey is linked, or null after a proof that it may open one. Anybody can open an
+ * account for publicKey, so that link does not hide an older account. With isLookup, it returns null for every
+ * unlinked key.
+ */
 export async function findKeyLink(
   session: Session,
   deadline: Deadline,
   genesis: Genesis,
-  knownRules: number,
   publicKey: string,
+  isLookup = false,
 ): Promise<bigint | null> {
-  // A gateway that lacks rules version 6 rejects queryKeyStatus.
-  if (knownRules < 6) {
-    const { value: account } = await session.readValue(deadline, queryKeyLink(publicKey));
-    if (account !== null || (await checkKeyIsNew(session, deadline, genesis, publicKey))) return account;
-  }
-  const { linkedAccount, oldHolder, genesisAccounts } = await waitForKeyStatus(session, deadline, genesis, publicKey);
-  if (linkedAccount !== null) return linkedAccount;
+  const status = await waitForKeyStatus(session, deadline, genesis, publicKey, isLookup);
+  const { linkedAccount, oldHolder, genesisAccounts } = status;
+  if ((isLookup && linkedAccount === null) || hasFinalLink(status, genesis)) return linkedAccount;
   if (oldHolder?.hasOthers) throw new UnlinkedKeyError(publicKey, oldHolder.account);
   for (const account of oldHolder ? [oldHolder.account] : genesisAccounts)
     if (await checkAccountKey(session, deadline, account, publicKey)) throw new UnlinkedKeyError(publicKey, account);
-  return null;
+  return linkedAccount;
 }
 
-/** Returns a status of publicKey that no migration step can change. It waits only for a running migration. */
+/**
+ * Reports whether the key has a link that no older account can contest: one that it signed, or one that predates the
+ * activation of rules version 6 or was made by the migration.
+ */
+function hasFinalLink({ linkedAccount, isLinkSigned, cursor }: KeyStatus, genesis: Genesis): boolean {
+  const isBeforeActivation = genesis.rulesVersion < 6 && cursor.accountCount === 0n;
+  return linkedAccount !== null && (isLinkSigned || isBeforeActivation || linkedAccount < cursor.accountCount);
+}
+
+/**
+ * Returns a status of publicKey that no migration step can change. It waits only for a running migration, and with
+ * isLookup only for a linked key.
+ */
 async function waitForKeyStatus(
   session: Session,
   deadline: Deadline,
   genesis: Genesis,
   publicKey: string,
+  isLookup: boolean,
 ): Promise<KeyStatus> {
   const query = queryKeyStatus(genesis, publicKey);
   for (;;) {
     const { value: status, height } = await session.readValue(deadline, query);
     const { migratedCount, accountCount } = status.cursor;
     const isMigrated = genesis.rulesVersion >= 6 || (accountCount > 0n && migratedCount >= accountCount);
-    if (status.linkedAccount !== null || isMigrated) return status;
+    if ((isLookup && status.linkedAccount === null) || hasFinalLink(status, genesis) || isMigrated) return status;
     if (await checkKeyIsNew(session, deadline, genesis, publicKey)) return status;
     if (accountCount === 0n)
       throw new KeysNotMigratedError(

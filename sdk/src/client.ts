@@ -388,7 +388,9 @@ export class Client {
 
   /** Returns the account to which publicKey is linked and for which it can still sign, or null. Both are proven. */
   async findAccount(publicKey: string, options: ReadOptions = {}): Promise<bigint | null> {
-    return this.runRead(options, (deadline, height) => findAccount(this.session, deadline, publicKey, height));
+    return this.runRead(options, (deadline, height) =>
+      findAccount(this.session, deadline, this.genesis, publicKey, height),
+    );
   }
 
   /**
@@ -407,7 +409,7 @@ export class Client {
     checkOptions(options, SUBMIT_OPTIONS);
     const { session } = this;
     return session.runCall(options, async (deadline) => {
-      const findLink = () => findKeyLink(session, deadline, this.genesis, this.rulesVersion, publicKey);
+      const findLink = () => findKeyLink(session, deadline, this.genesis, publicKey);
       let account = await findLink();
       if (account === null) {
         const operation = { op: "open_account", key: publicKey } as const;

@@ -117,7 +117,7 @@ export class KeysNotMigratedError extends RemintError {
 /**
  * account had a key without a link at the activation of rules version 6, or in a development genesis. That does not
  * show that account belongs to the key's holder, because anybody can add a known key to an account. The holder confirms
- * it with link_key, or declines it with open_account.
+ * it with link_key, or declines it with open_account and a link_key of the new account.
  */
 export class UnlinkedKeyError extends RemintError {
   override name = "UnlinkedKeyError";
@@ -128,7 +128,7 @@ export class UnlinkedKeyError extends RemintError {
   ) {
     super(
       `key ${publicKey} was given to account ${account} but is not linked: ` +
-        "sign link_key with it if that account is its holder's, and otherwise send open_account",
+        "have it sign link_key for that account if that is its holder's, and otherwise for an account from open_account",
     );
   }
 }

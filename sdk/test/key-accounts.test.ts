@@ -39,18 +39,17 @@ function createLookup(...states: [StateVector, ...StateVector[]]) {
     accountCount: BigInt(accountCount),
     developmentSeed: isDevelopment ? "00" : undefined,
   };
-  const counts = { readCount: 0, queries: [] as unknown[] };
+  const counts = { readCount: 0 };
   const session = Object.assign(new Session(genesis, { gateways: ["http://127.0.0.1/unused"] }), {
     readValue: (_: Deadline, query: Query<unknown>) => {
-      counts.queries.push(query.message.target?.case);
       const values = states[Math.min(counts.readCount++, states.length - 1)]?.values ?? {};
       return Promise.resolve({
         value: query.decodeValues(...query.keys.map((key) => hexToBytes(values[bytesToHex(key)] ?? ""))),
       });
     },
   });
-  const findLink = (key: string, timeoutMs = 60_000, knownRules = 6) =>
-    session.runCall({ timeoutMs }, (deadline) => findKeyLink(session, deadline, stateGenesis, knownRules, key));
+  const findLink = (key: string, timeoutMs = 60_000) =>
+    session.runCall({ timeoutMs }, (deadline) => findKeyLink(session, deadline, stateGenesis, key));
   return { findLink, counts };
 }
 
@@ -87,14 +86,4 @@ test("a sign-up that waits for the migration finds the account of an old key", a
   const signUp = migrated.signUps[index];
   assert.ok(signUp);
   assert.equal(await createLookup(migrating, migrated).findLink(signUp.key), BigInt(signUp.account));
-});
-
-test("a client that knows only earlier rules needs no new query for a linked or a provably new key", async () => {
-  const [linked] = getVector("migrated").signUps;
-  const unused = getVector("listed holders").signUps.find(({ answer }) => answer === "open");
-  assert.ok(linked && unused);
-  const [upgraded, listing] = [createLookup(getVector("migrated")), createLookup(getVector("listed holders"))];
-  assert.equal(await upgraded.findLink(linked.key, 60_000, 5), BigInt(linked.account));
-  assert.equal(await listing.findLink(unused.key, 60_000, 5), null);
-  assert.deepEqual([upgraded.counts.queries, listing.counts.queries], [["keyLink"], ["keyLink", "keyHolder"]]);
 });

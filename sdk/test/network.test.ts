@@ -142,6 +142,11 @@ test("a key that was given to an account finds it only after its own signature",
 test("a key of the genesis or of create_account opens no second account", async () => {
   const signIn = (publicKey: string) => client.findOrOpenAccount(83, deriveKey(83), publicKey);
   await assert.rejects(signIn(deriveKey(85).publicKey), { name: "UnlinkedKeyError", account: 85n });
+  await submitOperation(client, 84, { op: "open_account", key: deriveKey(85).publicKey });
+  await assert.rejects(signIn(deriveKey(85).publicKey), { name: "UnlinkedKeyError", account: 85n });
+  await assert.rejects(client.findAccount(deriveKey(85).publicKey), { name: "UnlinkedKeyError", account: 85n });
+  await submitOperation(client, 85, { op: "link_key", key: deriveKey(85).publicKey });
+  assert.equal(await signIn(deriveKey(85).publicKey), 85n);
   const { publicKey } = new sdk.PrivateKey();
   const { allocated } = await client.submitOperation(84, deriveKey(84), { op: "create_account", publicKey });
   assert.equal(await signIn(publicKey), allocated);

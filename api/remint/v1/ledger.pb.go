@@ -1676,8 +1676,10 @@ type KeyStatus struct {
 	// The accounts in genesis_bucket whose genesis key may be this one.
 	GenesisAccounts []uint64   `protobuf:"varint,4,rep,packed,name=genesis_accounts,json=genesisAccounts,proto3" json:"genesis_accounts,omitempty"`
 	Cursor          *KeyCursor `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The key has signed link_key under rules version 6. Otherwise an older account can contest a link to a newer one.
+	IsLinkSigned  bool `protobuf:"varint,6,opt,name=is_link_signed,json=isLinkSigned,proto3" json:"is_link_signed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeyStatus) Reset() {
@@ -1743,6 +1745,13 @@ func (x *KeyStatus) GetCursor() *KeyCursor {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *KeyStatus) GetIsLinkSigned() bool {
+	if x != nil {
+		return x.IsLinkSigned
+	}
+	return false
 }
 
 // The progress of the migration of keys. It is zero before the activation, and if the genesis has rules version 6.
@@ -3185,14 +3194,15 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x05value\"H\n" +
 	"\tKeyHolder\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12!\n" +
-	"\fholder_count\x18\x02 \x01(\x04R\vholderCount\"\x82\x02\n" +
+	"\fholder_count\x18\x02 \x01(\x04R\vholderCount\"\xa8\x02\n" +
 	"\tKeyStatus\x12*\n" +
 	"\x0elinked_account\x18\x01 \x01(\x04H\x00R\rlinkedAccount\x88\x01\x01\x12\"\n" +
 	"\n" +
 	"old_holder\x18\x02 \x01(\x04H\x01R\toldHolder\x88\x01\x01\x12*\n" +
 	"\x11has_other_holders\x18\x03 \x01(\bR\x0fhasOtherHolders\x12)\n" +
 	"\x10genesis_accounts\x18\x04 \x03(\x04R\x0fgenesisAccounts\x12,\n" +
-	"\x06cursor\x18\x05 \x01(\v2\x14.remint.v1.KeyCursorR\x06cursorB\x11\n" +
+	"\x06cursor\x18\x05 \x01(\v2\x14.remint.v1.KeyCursorR\x06cursor\x12$\n" +
+	"\x0eis_link_signed\x18\x06 \x01(\bR\fisLinkSignedB\x11\n" +
 	"\x0f_linked_accountB\r\n" +
 	"\v_old_holder\"T\n" +
 	"\tKeyCursor\x12+\n" +

@@ -56,7 +56,8 @@ func decodeKeyStatus(target *remintv1.KeyStatusID, records [][]byte) (*remintv1.
 	key, _ := protocol.ParseAccountKey(target.Key) // AppendQueryKeys has accepted it.
 	status, err := market.DecodeKeyStatus(records, key)
 	message := &remintv1.KeyStatus{
-		LinkedAccount: status.LinkedAccount, GenesisAccounts: status.GenesisAccounts, Cursor: convertKeyCursor(status.Cursor),
+		LinkedAccount: status.LinkedAccount, IsLinkSigned: status.IsLinkSigned,
+		GenesisAccounts: status.GenesisAccounts, Cursor: convertKeyCursor(status.Cursor),
 	}
 	if holder := status.OldHolder; holder != nil {
 		message.OldHolder, message.HasOtherHolders = &holder.Account, holder.HasOthers

@@ -103,6 +103,9 @@ func TestSignUpVectorsAreCurrent(t *testing.T) {
 	l.changeKey(5, market.AddKey, shared)
 	vectors := []stateVector{l.makeVector("before the activation", signUpVector{first, "unmigrated", 0}, signUpVector{unused, "unmigrated", 0})}
 	l.runMigrationStep()
+	// A stranger opens accounts for two keys ahead of the cursor.
+	l.changeKey(1, market.OpenAccount, last)
+	l.changeKey(1, market.OpenAccount, phone)
 	vectors = append(vectors, l.makeVector("migrating", signUpVector{first, "linked", 0}, signUpVector{last, "waiting", 0}, signUpVector{unused, "waiting", 0}))
 	l.runMigrationStep()
 	l.changeKey(3, market.RemoveKey, shared)
@@ -110,7 +113,7 @@ func TestSignUpVectorsAreCurrent(t *testing.T) {
 		signUpVector{unused, "open", 0}, signUpVector{former, "open", 0}, signUpVector{phone, "unlinked", 150}, signUpVector{shared, "unlinked", 3}))
 	l.changeKey(150, market.RemoveKey, phone)
 	vectors = append(vectors,
-		l.makeVector("removed after the migration", signUpVector{phone, "open", 150}),
+		l.makeVector("removed after the migration", signUpVector{phone, "linked", signUpAccountCount + 1}),
 		newSignUpLedger(t, protocol.Rules5, false).makeVector("listed holders", signUpVector{last, "unmigrated", 0}, signUpVector{unused, "open", 0}),
 		newSignUpLedger(t, protocol.Rules6, false).makeVector("genesis", signUpVector{last, "linked", signUpAccountCount - 1}, signUpVector{unused, "open", 0}),
 		newSignUpLedger(t, protocol.Rules6, true).makeVector("development genesis",

@@ -130,12 +130,24 @@ export function queryHasHolders(publicKey: string): Query<boolean> {
 /** All that a sign-up needs to know about a key, which may since have been removed from any of these accounts. */
 export interface KeyStatus {
   readonly linkedAccount: bigint | null;
+  /** The key has signed link_key under rules version 6. */
+  readonly isLinkSigned: boolean;
   /** The first account that had the unlinked key beside another at the activation of rules version 6. */
   readonly oldHolder: { readonly account: bigint; readonly hasOthers: boolean } | null;
   /** The progress of the migration of keys. It is zero before the activation, and if the genesis has version 6. */
   readonly cursor: { readonly migratedCount: bigint; readonly accountCount: bigint };
   /** The accounts of a development genesis of version 6 whose genesis key may be this one. */
   readonly genesisAccounts: bigint[];
+}
+
+/** The length of the marker that link_key leaves in place of the old holder. */
+const SIGNED_LINK_BYTES = 1;
+
+function decodeOldHolder(value: Uint8Array): KeyStatus["oldHolder"] {
+  return decodeRecord("old holder", value, (reader) => ({
+    account: reader.readBigEndian(),
+    hasOthers: reader.hasInput() && reader.readNumber(1) === 1,
+  }));
 }
 
 export function queryKeyStatus(genesis: Genesis, publicKey: string): Query<KeyStatus> {
@@ -150,10 +162,8 @@ export function queryKeyStatus(genesis: Genesis, publicKey: string): Query<KeySt
     keys: hasBuckets ? [...keys, makeKey(KEY_BUCKET_TABLE, genesisBucket, 0)] : keys,
     decodeValues: (link, holder, cursor, bucket = new Uint8Array()) => ({
       linkedAccount: decodeLink(link),
-      oldHolder: decodeRecord("old holder", holder, (reader) => ({
-        account: reader.readBigEndian(),
-        hasOthers: reader.hasInput() && reader.readNumber(1) === 1,
-      })),
+      isLinkSigned: holder.length === SIGNED_LINK_BYTES,
+      oldHolder: holder.length === SIGNED_LINK_BYTES ? null : decodeOldHolder(holder),
       cursor: decodeRecord("key cursor", cursor, (reader) => ({
         migratedCount: reader.readBigEndian(),
         accountCount: reader.readBigEndian(),
