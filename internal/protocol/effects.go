@@ -30,11 +30,12 @@ func HashWrite(write *Write) Hash { return merkle.HashLeaf(wire.Encode(write)) }
 
 // HashWrites returns the leaves of the WritesRoot of writes.
 func HashWrites(writes []Write) []Hash {
-	leaves := make([]Hash, len(writes))
+	leaves, hasher := make([]Hash, len(writes)), merkle.NewHasher()
+	defer hasher.Release()
 	var buffer []byte
 	for index := range writes {
 		buffer = wire.Append(buffer[:0], &writes[index])
-		leaves[index] = merkle.HashLeaf(buffer)
+		hasher.AddLeaf(&leaves[index], buffer)
 	}
 	return leaves
 }

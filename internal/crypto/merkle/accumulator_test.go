@@ -1,6 +1,7 @@
 package merkle
 
 import (
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -59,4 +60,14 @@ func TestCheckLeavesAcceptsExactlyTheLeavesOfTheList(t *testing.T) {
 		selected[random.IntN(len(selected))].Hash[0]++
 		require.ErrorIs(t, a.CheckLeaves(selected, getReferenceSubtree(leaves)), ErrInvalidMultiproof)
 	}
+}
+
+// hashSubtree is the recursive definition of RFC 6962.
+func hashSubtree(leaves []Hash) Hash {
+	if len(leaves) <= 1 {
+		return getTop(leaves)
+	}
+	leftCount := 1 << (bits.Len(uint(len(leaves)-1)) - 1)
+	left, right := hashSubtree(leaves[:leftCount]), hashSubtree(leaves[leftCount:])
+	return hashInner(&left, &right)
 }

@@ -54,10 +54,13 @@ func HashLeaf(data []byte) Hash {
 }
 
 func hashInner(left, right *Hash) Hash {
-	input := [2 * sha256.BlockSize]byte{innerDomain}
-	copy(input[1:], left[:])
-	copy(input[1+sha256.Size:], right[:])
-	return SumInPlace(input[:1+2*sha256.Size])
+	return SumInPlace(encodeInner(new([laneBytes]byte), left, right))
+}
+
+func encodeInner(buffer *[laneBytes]byte, left, right *Hash) []byte {
+	buffer[0] = innerDomain
+	*(*Hash)(buffer[1:]), *(*Hash)(buffer[1+sha256.Size:]) = *left, *right
+	return buffer[:1+2*sha256.Size]
 }
 
 func hashRoot(leafCount int, top Hash) Hash {

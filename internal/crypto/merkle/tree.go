@@ -14,19 +14,32 @@ const maxSiblingCount = 63
 // ErrInvalidPath reports a Path whose Index, Count and number of Siblings do not agree.
 var ErrInvalidPath = errors.New("invalid Merkle path")
 
-// ComputeRoot returns the root over the leaf hashes, without allocating.
-func ComputeRoot(leaves []Hash) Hash { return hashRoot(len(leaves), hashSubtree(leaves)) }
-
-func hashSubtree(leaves []Hash) Hash {
-	switch len(leaves) {
-	case 0:
-		return Hash{}
-	case 1:
-		return leaves[0]
+// ComputeRoot returns the root over the leaf hashes.
+func ComputeRoot(leaves []Hash) Hash {
+	level, parents := leaves, make([]Hash, (len(leaves)+1)/2)
+	for len(level) > 1 {
+		level = appendParents(parents[:0], level)
 	}
-	leftCount := 1 << (bits.Len(uint(len(leaves)-1)) - 1)
-	left, right := hashSubtree(leaves[:leftCount]), hashSubtree(leaves[leftCount:])
-	return hashInner(&left, &right)
+	return hashRoot(len(leaves), getTop(level))
+}
+
+// appendParents appends the level above level to nodes, which must have the capacity. It may overwrite level.
+func appendParents(nodes, level []Hash) []Hash {
+	hasher := NewHasher()
+	defer hasher.Release()
+	for ; len(level) > 1; level = level[2:] {
+		nodes = nodes[:len(nodes)+1]
+		hasher.Add(&nodes[len(nodes)-1], encodeInner(new([laneBytes]byte), &level[0], &level[1]))
+	}
+	return append(nodes, level...)
+}
+
+// getTop returns the top node, given the last level.
+func getTop(level []Hash) Hash {
+	if len(level) == 0 {
+		return Hash{}
+	}
+	return level[0]
 }
 
 // Tree holds every node of a tree, so that Prove does no hashing. It is immutable.
@@ -42,15 +55,10 @@ func NewTree(leaves []Hash) *Tree {
 	level := nodes
 	for len(level) > 1 {
 		start := len(nodes)
-		for index := 0; index+1 < len(level); index += 2 {
-			nodes = append(nodes, hashInner(&level[index], &level[index+1]))
-		}
-		if len(level)%2 == 1 {
-			nodes = append(nodes, level[len(level)-1])
-		}
+		nodes = appendParents(nodes, level)
 		level = nodes[start:]
 	}
-	return &Tree{nodes: nodes, leafCount: len(leaves), root: hashRoot(len(leaves), hashSubtree(level))}
+	return &Tree{nodes: nodes, leafCount: len(leaves), root: hashRoot(len(leaves), getTop(level))}
 }
 
 // Root returns the same hash as ComputeRoot.

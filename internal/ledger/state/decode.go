@@ -22,6 +22,9 @@ func (d *proofDecoder) decodeProof() (top subtree) {
 	if len(d.remaining) > 0 {
 		d.reject("%d trailing bytes", len(d.remaining))
 	}
+	if d.err == nil {
+		d.store.rehashSubtree(top.getEdge())
+	}
 	return top
 }
 
@@ -49,7 +52,7 @@ func (d *proofDecoder) decodeNode(header uint64, path *keyPath) subtree {
 	d.store.reserveNodes(1, 0)
 	node := d.store.allocateBranch()
 	*d.store.getBranch(node), *d.store.getHashes(node) = current, hashes
-	return subtree{node: node, hash: hashBranch(current.bit, &hashes)}
+	return subtree{node: node}
 }
 
 func (d *proofDecoder) decodeLeaf(length uint64, path *keyPath) subtree {
@@ -61,7 +64,7 @@ func (d *proofDecoder) decodeLeaf(length uint64, path *keyPath) subtree {
 	entry.Leaf.Height = d.readVarint()
 	entry.Leaf.Value = d.readBytes(int(length))
 	d.store.reserveNodes(0, countRecordSlots(entry.Leaf))
-	return subtree{node: d.store.allocateLeaf(&entry), hash: hashLeaf(&entry.Key, entry.Leaf)}
+	return subtree{node: d.store.allocateLeaf(&entry)}
 }
 
 func (d *proofDecoder) decodeKey(path *keyPath) Key {

@@ -3,10 +3,12 @@ package state
 import (
 	"fmt"
 	"slices"
+
+	"github.com/remint/remint/internal/crypto/merkle"
 )
 
 // traversal encodes the proof of a Step and applies its writes in one visit of the paths. A node is
-// encoded on the way down, before any write under it, and hashed on the way up.
+// encoded on the way down, before any write under it, and its hash is zeroed on the way up.
 type traversal struct {
 	*store
 	proof  []byte
@@ -41,8 +43,8 @@ func (t *traversal) applyStep(top edge, path keyPath, step Step) {
 	if t.visitNode(top, step.Keys); t.appliedCount != len(step.Writes) {
 		panic(fmt.Sprintf("apply step: Keys has %d of the %d keys of Writes", t.appliedCount, len(step.Writes)))
 	}
-	if len(t.deletions) > 0 {
-		t.writeEntries(top, t.deletions)
+	if len(step.Writes) > 0 {
+		t.writeEntries(top, t.deletions) // It also rehashes the other writes.
 		t.deletions = t.deletions[:0]
 	}
 }
@@ -75,7 +77,7 @@ func (t *traversal) visitNode(top edge, keys []Key) (isChanged bool) {
 			}
 		}
 		if t.path.ascend(current.bit); isChanged {
-			*top.hash = hashBranch(current.bit, hashes)
+			*top.hash = merkle.Hash{}
 		}
 	} else {
 		isChanged = t.visitLeaf(top, keys)
@@ -101,7 +103,7 @@ func (t *traversal) visitLeaf(top edge, keys []Key) (isChanged bool) {
 			t.insertions = append(t.insertions, insertion{entry, critBit})
 			continue
 		}
-		top.storeSubtree(subtree{t.replaceLeaf(*top.node, entry), hashLeaf(&entry.Key, entry.Leaf)})
+		top.storeSubtree(subtree{node: t.replaceLeaf(*top.node, entry)})
 		isChanged = true
 	}
 	return isChanged
@@ -135,6 +137,5 @@ func (t *traversal) insertKeys(top edge, firstBit uint8, firstInsertion int) boo
 		}
 	}
 	t.insertions = remaining
-	t.rehashSubtree(top)
 	return len(remaining) < count
 }

@@ -1,0 +1,89 @@
+package merkle
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"sync"
+)
+
+const (
+	laneCount, maxLaneBlocks = 16, 2
+	laneBytes                = maxLaneBlocks * sha256.BlockSize
+	// minUsedLanes messages take longer one by one than all lanes do together.
+	minUsedLanes = 4
+)
+
+// Hasher computes the SHA-256 of independent messages. With AVX-512 it compresses 16 short ones at once.
+// It is not safe for concurrent use.
+type Hasher struct {
+	// groups is indexed by the number of blocks, less 1.
+	groups  [maxLaneBlocks]laneGroup
+	digests [laneCount]Hash
+}
+
+// laneGroup holds count padded messages with equally many blocks.
+type laneGroup struct {
+	lanes   [laneCount][laneBytes]byte
+	outputs [laneCount]*Hash
+	count   int
+}
+
+var hashers = sync.Pool{New: func() any { return new(Hasher) }}
+
+// NewHasher returns a Hasher without messages. The caller should call Release.
+func NewHasher() *Hasher { return hashers.Get().(*Hasher) }
+
+// Release calls Flush and lets a later NewHasher reuse h.
+func (h *Hasher) Release() {
+	h.Flush()
+	hashers.Put(h)
+}
+
+// Add sets output to the SHA-256 of message, at the latest in the next Flush. It does not retain message, whose
+// spare capacity is as for SumInPlace.
+func (h *Hasher) Add(output *Hash, message []byte) {
+	paddedBytes := countPaddedBytes(message)
+	if !hasLanes || paddedBytes > laneBytes {
+		*output = SumInPlace(message)
+		return
+	}
+	blockCount := paddedBytes / sha256.BlockSize
+	group := &h.groups[blockCount-1]
+	lane := &group.lanes[group.count]
+	*lane = [laneBytes]byte{}
+	lane[copy(lane[:], message)] = 0x80
+	binary.BigEndian.PutUint64(lane[paddedBytes-8:], 8*uint64(len(message)))
+	group.outputs[group.count] = output
+	if group.count++; group.count == laneCount {
+		h.flushGroup(blockCount)
+	}
+}
+
+// AddLeaf is Add for the hash that HashLeaf returns.
+func (h *Hasher) AddLeaf(output *Hash, data []byte) {
+	h.Add(output, append(append(make([]byte, 0, 4*sha256.BlockSize), leafDomain), data...))
+}
+
+// Flush sets the outputs of all added messages.
+func (h *Hasher) Flush() {
+	for index := range h.groups {
+		if h.groups[index].count > 0 {
+			h.flushGroup(index + 1)
+		}
+	}
+}
+
+func (h *Hasher) flushGroup(blockCount int) {
+	group := &h.groups[blockCount-1]
+	if group.count >= minUsedLanes || !isStateLayoutKnown {
+		compressLanes(&h.digests, &group.lanes, blockCount)
+	} else {
+		for index := range group.count {
+			h.digests[index] = compressBlocks(group.lanes[index][:blockCount*sha256.BlockSize])
+		}
+	}
+	for index := range group.count {
+		*group.outputs[index], group.outputs[index] = h.digests[index], nil
+	}
+	group.count = 0
+}

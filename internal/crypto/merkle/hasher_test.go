@@ -1,0 +1,48 @@
+package merkle
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestHasherMatchesTheStandardLibrary(t *testing.T) {
+	isSupported := hasLanes
+	defer func() { hasLanes = isSupported }()
+	source := rand.NewChaCha8([32]byte{1})
+	random := rand.New(source)
+	for _, hasLanes = range []bool{false, isSupported} {
+		for iteration := range 2000 {
+			hasher, count := NewHasher(), iteration%80
+			expected, actual := make([]Hash, count), make([]Hash, count)
+			for index := range count {
+				message := make([]byte, random.IntN(laneBytes+20))
+				_, _ = source.Read(message)
+				expected[index] = sha256.Sum256(message)
+				hasher.Add(&actual[index], message)
+				clear(message)
+			}
+			hasher.Release()
+			require.Equal(t, expected, actual, "hasLanes=%t", hasLanes)
+		}
+	}
+}
+
+// BenchmarkHasher hashes messages of the size of a branch, and reports the time for one.
+func BenchmarkHasher(b *testing.B) {
+	for _, count := range []int{1, 3, minUsedLanes, laneCount} {
+		b.Run(fmt.Sprintf("messages=%d", count), func(b *testing.B) {
+			hasher, outputs, message := NewHasher(), make([]Hash, count), make([]byte, 66)
+			for b.Loop() {
+				for index := range outputs {
+					hasher.Add(&outputs[index], message)
+				}
+				hasher.Flush()
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/hash")
+		})
+	}
+}
