@@ -55,9 +55,14 @@ func (e *Entry) Code(c *wire.Codec) {
 
 func compareEntryKey(entry Entry, key Key) int { return CompareKeys(entry.Key, key) }
 
+// isBelow reports whether a precedes b.
+func isBelow(a, b *Key) bool {
+	critBit := findCritBit(a, b)
+	return critBit < keyBits && b.GetBit(critBit) == 1
+}
+
 func checkKeyOrder(previous, key *Key) error {
-	critBit := findCritBit(previous, key)
-	if critBit == keyBits || key.GetBit(critBit) == 0 {
+	if !isBelow(previous, key) {
 		return fmt.Errorf("%w: key %x is not above the previous key %x", ErrInvalidEntry, *key, *previous)
 	}
 	return nil

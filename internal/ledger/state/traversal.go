@@ -90,8 +90,8 @@ func (t *traversal) visitNode(top edge, keys []Key) (isChanged bool) {
 func (t *traversal) visitLeaf(top edge, keys []Key) (isChanged bool) {
 	leafKey := *t.getKey(*top.node)
 	t.proof = appendLeaf(t.proof, &t.path, &leafKey, t.getLeaf(*top.node))
-	for _, key := range keys {
-		entry := t.findWrite(key)
+	for index := range keys {
+		entry := t.findWrite(&keys[index])
 		if entry == nil {
 			continue
 		}
@@ -110,19 +110,21 @@ func (t *traversal) visitLeaf(top edge, keys []Key) (isChanged bool) {
 }
 
 // findWrite returns the write of key, or nil. Keys nearly always reach the leaves in ascending order.
-func (t *traversal) findWrite(key Key) *Entry {
+func (t *traversal) findWrite(key *Key) *Entry {
 	index := t.appliedCount
 	if index == len(t.writes) {
 		return nil
 	}
-	isFound := t.writes[index].Key == key
-	if !isFound {
-		index, isFound = slices.BinarySearchFunc(t.writes, key, compareEntryKey)
+	if t.writes[index].Key.Equal(key) {
+		return &t.writes[index]
 	}
-	if !isFound {
+	if isBelow(key, &t.writes[index].Key) && (index == 0 || isBelow(&t.writes[index-1].Key, key)) {
 		return nil
 	}
-	return &t.writes[index]
+	if index, isFound := slices.BinarySearchFunc(t.writes, *key, compareEntryKey); isFound {
+		return &t.writes[index]
+	}
+	return nil
 }
 
 // insertKeys applies those of insertions[firstInsertion:] whose branch belongs at top, where the
