@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// tombstoneBytes is the size of the value of a burned item. It stays in the state, because an absent item has no history,
-	// and an absence can be proven only at the latest height. No client takes a value of this size for an Item.
+	// tombstoneBytes is the size of the value of a burned item, a zero byte. It stays in the state, because an absent item has no
+	// history, and an absence can be proven only at the latest height. No client takes a value of this size for an Item.
 	tombstoneBytes    = 1
 	unlistedItemBytes = 8
 	listedItemBytes   = 16
@@ -46,8 +46,11 @@ func DecodeItem(value []byte) (Item, error) {
 	return Item{}, fmt.Errorf("%w: item has %d bytes, expected %d or %d", contract.ErrInvalidRecord, len(value), unlistedItemBytes, listedItemBytes)
 }
 
-// HasItem reports whether value, that of a MakeItemKey, is neither absent nor a tombstone.
-func HasItem(value []byte) bool { return len(value) > tombstoneBytes }
+// HasItem reports whether value, that of a MakeItemKey, is neither absent nor a tombstone. DecodeItem rejects
+// any other short value.
+func HasItem(value []byte) bool {
+	return len(value) > tombstoneBytes || len(value) == tombstoneBytes && value[0] != 0
+}
 
 // FindItemOwner returns the owner in value, that of a MakeItemKey, which may be absent.
 func FindItemOwner(value []byte) (owner uint64, found bool) {
