@@ -4,6 +4,7 @@ import (
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
 )
@@ -60,6 +61,35 @@ func (c *Client) restoreSeals(response remintv1.AnchoredResponse, knownHeight ui
 		}
 		if byteCount += len(*proof); byteCount > maxRestoredBytes {
 			return newProofError("the proofs of the response have over %d bytes with their seals", maxRestoredBytes)
+		}
+	}
+	return a.checkCounterProofs(response)
+}
+
+// checkCounterProofs rejects a proof with its own seal that has a write of counters or a market.CounterStatus. Only a clone that
+// activated rules version 6 earlier has those below firstHeight. They are what makes a page complete, so such a page has no other
+// row with its own seal either.
+func (a *ancestryCheck) checkCounterProofs(response remintv1.AnchoredResponse) error {
+	var proofs [][]byte
+	switch response := response.(type) {
+	case historyResponse:
+		proofs = [][]byte{response.GetCompleteness().GetLower(), response.GetCompleteness().GetStatus()}
+	case *remintv1.ListItemsResponse:
+		proofs = [][]byte{response.StatusProof}
+	}
+	for _, data := range proofs {
+		if len(data) == 0 || !a.hasOlderRules() {
+			continue
+		}
+		var proof protocol.ValueProof
+		if _, err := protocol.DecodeProof(data, &proof); err != nil {
+			return newProofError("proof of the counters: %w", err)
+		}
+		if height := proof.Seal.Header.Height; height < a.firstHeight {
+			// The proof of a write does not cover its own height.
+			if status, err := state.GetProvenValue(&proof, market.MakeCounterStatusKey(), height); err != nil || len(status) > 0 {
+				return newProofError("a proof of height %d has its own seal and counters, expected none below height %d", height, a.firstHeight)
+			}
 		}
 	}
 	return nil

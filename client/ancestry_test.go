@@ -1,15 +1,19 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync/atomic"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/testing/ledgertest"
@@ -137,4 +141,52 @@ func TestPageOfACloneIsAFork(t *testing.T) {
 		require.Equal(t, event.Receipt.Height, height)
 		require.Equal(t, forked.ResultID, resultID)
 	}
+}
+
+// A clone that has rehearsed the upgrade has counters at heights whose proofs bring their own seals in the original.
+func TestCloneWithAnEarlierActivationAddsNoRowToACompletePage(t *testing.T) {
+	clone, original := newHistoryLedger(t, protocol.Rules5, 2), ledgertest.NewWithRules(protocol.Rules5)
+	for range 2 * historyRowCount {
+		original.Seal()
+	}
+	original.ActivateRules(protocol.Rules6)
+	signer := openClient(t, original)
+	for range historyRowCount {
+		original.Seal(signOperation(t, signer, 1, client.Transfer(2, 1)).Bytes())
+	}
+	connectTo := func(ledger *ledgertest.Ledger) remintv1connect.StorefrontServiceClient {
+		return remintv1connect.NewStorefrontServiceClient(http.DefaultClient, startGateway(t, ledger, ledgertest.Faults{}))
+	}
+
+	t.Run("history", func(t *testing.T) {
+		request := &remintv1.ListTransactionsRequest{Account: 1, WithReceipts: true, WithCompleteness: true}
+		forged, err := connectTo(clone.Ledger).ListTransactions(makeContext(t), connect.NewRequest(request))
+		require.NoError(t, err)
+		gateway := startAlteringHistory(t, original, new(atomic.Int64), func(response *remintv1.ListTransactionsResponse) {
+			response.Events, response.Completeness.Lower = forged.Msg.Events, forged.Msg.Completeness.Lower
+		})
+		page, err := openClient(t, original, gateway).ListTransactions(makeContext(t), 1, client.PageRequest{})
+		require.ErrorIs(t, err, client.ErrInvalidProof, "IsComplete=%t with %d rows of the clone", page.IsComplete, len(page.Rows))
+		require.ErrorContains(t, err, "has its own seal and counters")
+	})
+
+	t.Run("items", func(t *testing.T) {
+		const procedure = remintv1connect.StorefrontServiceListItemsProcedure
+		request := &remintv1.ListItemsRequest{Account: 1, WithProofs: true, WithCompleteness: true}
+		forged, err := connectTo(clone.Ledger).ListItems(makeContext(t), connect.NewRequest(request))
+		require.NoError(t, err)
+		request.Ancestry = new(remintv1.AncestryRequest)
+		honest, err := connectTo(original).ListItems(makeContext(t), connect.NewRequest(request))
+		require.NoError(t, err)
+		forged.Msg.Ancestry = honest.Msg.Ancestry
+		gateway := startReplacing(t, original, procedure, connect.NewUnaryHandlerSimple(procedure,
+			func(context.Context, *remintv1.ListItemsRequest) (*remintv1.ListItemsResponse, error) {
+				return forged.Msg, nil
+			}))
+		// A later page has a fixed height, which may be below the client's.
+		cursor := fmt.Sprintf("0.0.%d.0", forged.Msg.Height)
+		page, err := openClient(t, original, gateway).ListItems(makeContext(t), 1, client.PageRequest{Cursor: cursor})
+		require.ErrorIs(t, err, client.ErrInvalidProof, "IsComplete=%t with %d rows of the clone", page.IsComplete, len(page.Rows))
+		require.ErrorContains(t, err, "has its own seal and counters")
+	})
 }

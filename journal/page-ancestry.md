@@ -44,3 +44,7 @@ Sparse rows need about 32 bytes times log2 of their distance in siblings, which 
 **A wrong guess** was that one signature would no longer matter. In the first version, pairings were still 220 ms of the SDK's 370 ms, averaged over a first client and three later ones.
 A page ends at 128 KiB, so the history had several, and the library checked and precomputed both points of G2 for each. The SDK now does that once (220 to 185 ms under a varying load),
 and later pages reuse the first one's seal. The first client of a process still pays about 0.3 s for compilation and the library's tables.
+
+**A model tester found** that a proof with its own seal could still show counters. A clone that rehearses the upgrade activates rules version 6 at a lower height than the original.
+Its rows and its lower proof then passed as older ones, and replaced every row of a page with `IsComplete`. Both clients now reject a write of counters, or their status, below the activation.
+Those two proofs bound all counted rows, so no other proof needs the check. A ledger that forked before the activation, and has not reached its own, still cannot be told from the original.

@@ -1,9 +1,13 @@
 // Histories and inventories of a ledger before rules version 6, whose completeness is a claim.
+import { hexToBytes } from "@noble/hashes/utils.js";
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { ListTransactionsResponseSchema, type Event } from "../src/generated/remint/v1/storefront_pb.js";
+import { readSeal } from "../src/protocol/seal.js";
+import { Reader } from "../src/protocol/wire.js";
 import { createAlteredClient } from "./altered-client.js";
 import { startDevnet, submitOperation } from "./devnet.js";
+import { requireValue, vectors } from "./vectors.js";
 
 const SENDER = 1;
 const devnet = await startDevnet("--rules-version", "5");
@@ -41,3 +45,22 @@ test("a page of an older history follows its cursor, and passes a row or a write
   const { nextCursor } = await listPage("", [0], String(heights[0]));
   assert.equal((await listPage(nextCursor ?? "")).rows.length, 2);
 });
+
+// Only a clone that has activated rules version 6 earlier can prove such a write.
+test("a write of counters before the activation is rejected", async (context) => {
+  const writeProof = vectors.reads.flatMap(({ proofs }) => proofs.map(hexToBytes)).find(isWriteProof);
+  for (const name of ["lower", "status"]) {
+    const altered = createAlteredClient(context, devnet, "ListTransactions", ListTransactionsResponseSchema, (page) =>
+      Object.assign(requireValue(page.completeness), { [name]: requireValue(writeProof) }),
+    );
+    await assert.rejects(altered.storefront.listTransactions(SENDER), /has its own seal and counters/);
+  }
+});
+
+function isWriteProof(proof: Uint8Array): boolean {
+  return Reader.decodeAll("value proof", proof, (reader) => {
+    reader.readVersion();
+    readSeal(reader);
+    return reader.readRemainder()[0] === 1;
+  });
+}

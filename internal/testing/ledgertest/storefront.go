@@ -92,7 +92,7 @@ func (g *gateway) listCountedEvents(request *remintv1.ListTransactionsRequest) (
 	seal, trie := g.getState()
 	key := market.MakeAccountCountersKey(request.Account)
 	proof := &remintv1.HistoryProof{Upper: proveKey(seal, trie, key)}
-	if len(selected) > 0 {
+	if len(selected) > 0 && l.chain.Committee.Parameters.RulesVersion >= protocol.Rules6 {
 		proof.Lower = wire.Encode(history{Ledger: l}.proveValue(key, 0))
 	}
 	return selected, proof

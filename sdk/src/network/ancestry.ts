@@ -2,7 +2,7 @@
 import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { InvalidProofError } from "../errors.js";
 import type { Ancestry, Event, HistoryProof, ItemRow } from "../generated/remint/v1/storefront_pb.js";
-import { COUNTER_RULES } from "../protocol/counters.js";
+import { COUNTER_RULES, COUNTER_STATUS_KEY } from "../protocol/counters.js";
 import { makeKey } from "../protocol/query.js";
 import { readSeal } from "../protocol/seal.js";
 import { ACTIVATION_TABLE } from "../protocol/state.js";
@@ -50,6 +50,24 @@ async function replaceProofs(response: AnchoredResponse, restore: Restore): Prom
 }
 
 /**
+ * Throws if proof has its own seal, and a write of counters or their status. Only a clone that activated rules version 6
+ * earlier has those below firstHeight. They are what makes a page complete, so such a page has no other row with its own
+ * seal either.
+ */
+function checkCounterProof(proof: Uint8Array, firstHeight: bigint): void {
+  const { height, isWrite } = Reader.decodeAll("value proof", proof, (reader) => {
+    reader.readVersion();
+    const prefix = { height: readSeal(reader).height, isWrite: reader.readNumber(1) === 1 };
+    reader.readRemainder();
+    return prefix;
+  });
+  if (height < firstHeight && (isWrite || openValueProof(proof, COUNTER_STATUS_KEY, height).value.length > 0)) {
+    const expected = `none below height ${firstHeight}`;
+    throw new InvalidProofError(`a proof of height ${height} has its own seal and counters, expected ${expected}`);
+  }
+}
+
+/**
  * Checks that all proofs of response and knownHeight are of one chain, and gives each proof a seal with which it can be
  * verified alone. Only a proof from before rules version 6 may bring its own seal.
  */
@@ -74,7 +92,8 @@ export async function restoreSeals(session: Session, response: AnchoredResponse,
     if ((byteCount += restored.length) <= MAX_RESTORED_BYTES) return restored;
     throw new InvalidProofError(`the proofs of the response have over ${MAX_RESTORED_BYTES} bytes with their seals`);
   };
-  if (activationProof.length > 0 && session.verifier.genesis.rulesVersion < COUNTER_RULES) {
+  const hasOlderRules = session.verifier.genesis.rulesVersion < COUNTER_RULES;
+  if (activationProof.length > 0 && hasOlderRules) {
     const { value, seal } = openValueProof(restore(activationProof), makeKey(ACTIVATION_TABLE, 0n, 0), chain.height);
     session.verifier.verifySeal(hexToBytes(seal.encoding));
     const readHeight = (reader: Reader) => (reader.hasInput() ? reader.readBigEndian() : chain.height + 1n);
@@ -82,4 +101,6 @@ export async function restoreSeals(session: Session, response: AnchoredResponse,
   }
   if (knownHeight >= firstHeight) chain.extractSeal(knownHeight);
   await replaceProofs(response, restore);
+  for (const proof of [response.completeness?.lower, response.completeness?.status, response.statusProof])
+    if (hasOlderRules && proof?.length) checkCounterProof(proof, firstHeight);
 }
