@@ -28,3 +28,19 @@ func TestPeerThatSendsSingleHeadersDoesNotDelayTracingFromTheArchive(t *testing.
 	results := n.executors[0].primary.ledger.ancestry
 	require.True(t, n.world.RunUntil(func() bool { return len(results.ListGaps()) == 0 }, 10*time.Second), "untraced heights: %s", results.ListGaps())
 }
+
+// The epoch's last result, which the transition holds, is the child of the last archived one.
+func TestEmptiedExecutorsReplayAnEarlierEpochFromTheArchiveAlone(t *testing.T) {
+	n, _ := newArchivedNetwork(t)
+	n.runBlocks(2 * testSegmentHeights)
+	n.endEpoch()
+	n.world.RunFor(2 * time.Second)
+	for _, e := range n.executors {
+		e.Crash()
+	}
+	for _, e := range n.executors[:2] {
+		e.RestartWithEmptyDisk()
+	}
+	require.True(t, n.world.RunUntil(func() bool { return n.executors[0].primary.GetSealedHeight() == n.getSealedHeight() }, time.Minute))
+	require.True(t, n.hasOwnBlocks(&n.executors[0].primary.core, n.getSealedHeight()))
+}
