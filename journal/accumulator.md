@@ -27,6 +27,8 @@ Installed clients decode block headers strictly too, so the peaks are encoded as
 
 A transition has no space for the results between its block's `SealedHeight` and its own. New members lack their records, and draining the pipeline first
 would add a wait to each change. Those few leaves are zero, and a proof reaches them by parent IDs, as it does the heights above `SealedHeight`. The leaves before the activation are zero too.
+I assumed that they are always few. A model tester stopped the verifiers and approved a change 16 minutes later. Over 4,096 leaves were then zero, which no proof can hold,
+so the histories with a row among the first of them failed for good. A block may therefore end an epoch only within 1,024 heights of its `SealedHeight`. The change waits for those seals anyway.
 An all-zero subtree hashes to zero, so that padding is logarithmic. That and multiproofs are why the tree is not `sumdb/tlog`, whose shape and inner hashes it has.
 
 ## What a node keeps

@@ -10,8 +10,13 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
-// MaxSkippedResults bounds the heights between the seal of a block and the SealedHeight of its parent, from Rules6 on.
-const MaxSkippedResults = 64
+const (
+	// MaxSkippedResults bounds the heights between the seal of a block and the SealedHeight of its parent, from Rules6 on.
+	MaxSkippedResults = 64
+	// MaxOmittedHeights bounds the heights between the last block of an epoch and its SealedHeight, from Rules6 on. No accumulator
+	// ever has those, so an AncestryProof of the lowest holds them all.
+	MaxOmittedHeights = MaxAncestryResults / 4
+)
 
 // Attachments holds what voters need to check a proposed block. It is not stored, because a notarization shows that honest
 // nodes have checked it.
@@ -61,6 +66,11 @@ func (c *Committee) ComputeResultPeaks(parent *ChainState, seal *Seal, skipped [
 		accumulator = accumulator.AppendLeaf(previousID)
 	}
 	return accumulator.Peaks, nil
+}
+
+// CanEndEpoch reports whether a child of parent with sealedHeight may be the last block of the epoch.
+func (c *Committee) CanEndEpoch(parent *BlockHeader, sealedHeight uint64) bool {
+	return !c.HasAccumulator() || parent.Height <= sealedHeight+MaxOmittedHeights
 }
 
 // computeFirstPeaks returns the ResultPeaks of the first block of an epoch other than 0.

@@ -57,3 +57,28 @@ func TestVoterChecksTheAccumulatorWithoutSealRecords(t *testing.T) {
 		}
 	}
 }
+
+// Nothing is sealed in this network, as during an outage of the executors.
+func TestEpochDoesNotEndWhileSealingIsFarBehind(t *testing.T) {
+	t.Parallel()
+	for decidedHeight, isEnded := range map[uint64]bool{3: true, protocol.MaxOmittedHeights + 1: false} {
+		n := newNetwork(t, 1, networkOptions{size: makeSize(1), configure: func(p *protocol.Parameters) { p.RulesVersion = protocol.Rules6 }})
+		leader := n.nodes[0]
+		require.True(t, n.RunUntil(func() bool { return leader.chain.GetTip().Height >= decidedHeight }, time.Hour))
+		leader.sealer.VoteToEndEpoch(protocol.Decision{Kind: protocol.EndEpoch, ChangeID: protocol.Hash{1}})
+		require.True(t, n.RunUntil(func() bool { return leader.chain.GetTip().Height >= decidedHeight+10 }, progressTimeout))
+		require.Equal(t, isEnded, leader.chain.GetTip().ChainState.EndHeight > 0, "decidedHeight=%d", decidedHeight)
+		require.Equal(t, isEnded, len(leader.sealer.ListDecisions()) == 0, "a postponed decision stays in the pool")
+		if isEnded {
+			continue
+		}
+		parent := leader.chain.GetTip()
+		proposal := makeProposal(parent)
+		proposal.Block.Payload.Decisions = leader.sealer.ListDecisions()
+		proposal.Block.Header.ChainState.EndHeight = parent.Height + 1
+		var errs []error
+		leader.orderer.VerifyBlock(nil, &proposal.Block, proposal.Attachments, func() {}, func(err error) { errs = append(errs, err) })
+		require.True(t, n.RunUntil(func() bool { return len(errs) > 0 }, time.Second))
+		require.ErrorContains(t, errs[0], "end of the epoch")
+	}
+}

@@ -68,6 +68,9 @@ func (o *Orderer) selectSealingPayload(parent *protocol.BlockHeader, seal *proto
 		chainState = chainState.ApplySeal(seal.Header.Height)
 	}
 	for _, certified := range o.Sealer.ListDecisions() {
+		if certified.Decision.Kind == protocol.EndEpoch && !o.Committee.CanEndEpoch(parent, chainState.SealedHeight) {
+			continue
+		}
 		if decision := certified.Decision; len(payload.Decisions) < protocol.MaxBlockDecisions && decision.Height <= parent.Height && chainState.Allows(decision) {
 			payload.Decisions, chainState = append(payload.Decisions, certified), chainState.ApplyDecision(decision, parent.Height+1)
 		}

@@ -12,7 +12,7 @@
 //     are the parent's plus its own;
 //   - it has no batches, or its totals exceed those of the block at its SealedHeight by at most the
 //     window;
-//   - it has no batches if its ChainState has an EndHeight;
+//   - it has no batches if its ChainState has an EndHeight, and it ends the epoch only if Committee.CanEndEpoch;
 //   - its ChainState follows from the parent's, and its seal, decisions and silence reports verify. From Rules6 on, the seal
 //     is of a block of this chain, and the proposal carries the results that it skips, so that no voter needs a seal record.
 //

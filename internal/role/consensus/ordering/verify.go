@@ -103,6 +103,10 @@ func (o *Orderer) checkRules(ancestors []*protocol.Block, block *protocol.Block,
 	if err != nil {
 		return err
 	}
+	if chainState.EndHeight == header.Height && !o.Committee.CanEndEpoch(o.getParent(ancestors), chainState.SealedHeight) {
+		return fmt.Errorf("%w end of the epoch: Height=%d and SealedHeight=%d, expected at most %d heights between them",
+			protocol.ErrInvalid, header.Height, chainState.SealedHeight, protocol.MaxOmittedHeights)
+	}
 	if !bytes.Equal(wire.Encode(&chainState), wire.Encode(&header.ChainState)) {
 		return fmt.Errorf("%w block: its ChainState does not follow from the parent's", protocol.ErrInvalid)
 	}
