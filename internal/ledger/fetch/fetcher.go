@@ -239,6 +239,10 @@ func (f *Fetcher) computeHedgeDelay(job *Job, from *source) time.Duration {
 	if now.Sub(from.measuredAt).Abs() >= latencyLifetime {
 		latency = max(latency, min(f.winningLatency, 2*timeout))
 	}
+	// The samples of an idle source may be of a partition or a backlog that has ended, and nothing replaces them.
+	if len(from.transfers) == 0 && deliveringCount == 0 {
+		latency = min(latency, timeout)
+	}
 	if index := slices.IndexFunc(from.transfers, func(t *transfer) bool { return !t.isPending }); index >= 0 {
 		latency = max(latency, now.Sub(from.transfers[index].startedAt))
 	}
