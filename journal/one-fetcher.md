@@ -57,3 +57,11 @@ The checks of evidence took 46% of that CPU time. No slow link was measured with
 
 A pulled object is copied once more, and has a CRC. A silent source gets two probes per second. A server keeps up to 64 MiB for slow requesters.
 The first burst to a source is 4 MiB whatever the link. A gateway on a slow link can stay without pushes, which adds a round trip to its receipts.
+
+## Stale latencies
+
+A model tester cut a gateway off for 12 s while one executor withheld its data. The first page of the snapshot went to that executor, no hedge followed, and the snapshot
+was abandoned after 10 s. That happened again after a backlog on a link of 4 Mbit/s. In a simulation, the transfers that span a partition are samples of the honest
+executors' latency, and a hedge waits for twice that. An idle source now counts as answering within the job's timeout, unless the awaited one is delivering.
+
+Dropping the samples that span 2 s of silence failed: a backlog at 10 kB/s then took 3,141 s, where its test allows 2,401 s. A faulty source that sends one fragment still gets the longer wait.
