@@ -2,7 +2,7 @@ package state
 
 import (
 	"fmt"
-	"slices"
+	"sort"
 
 	"github.com/remint/remint/internal/crypto/merkle"
 )
@@ -109,22 +109,19 @@ func (t *traversal) visitLeaf(top edge, keys []Key) (isChanged bool) {
 	return isChanged
 }
 
-// findWrite returns the write of key, or nil. Keys nearly always reach the leaves in ascending order.
+// findWrite returns the write of key, or nil. Most keys reach the leaves in ascending order.
 func (t *traversal) findWrite(key *Key) *Entry {
 	index := t.appliedCount
 	if index == len(t.writes) {
 		return nil
 	}
-	if t.writes[index].Key.Equal(key) {
-		return &t.writes[index]
+	if !t.writes[index].Key.Equal(key) {
+		index = sort.Search(len(t.writes)-1, func(index int) bool { return !isBelow(&t.writes[index].Key, key) })
 	}
-	if isBelow(key, &t.writes[index].Key) && (index == 0 || isBelow(&t.writes[index-1].Key, key)) {
+	if !t.writes[index].Key.Equal(key) {
 		return nil
 	}
-	if index, isFound := slices.BinarySearchFunc(t.writes, *key, compareEntryKey); isFound {
-		return &t.writes[index]
-	}
-	return nil
+	return &t.writes[index]
 }
 
 // insertKeys applies those of insertions[firstInsertion:] whose branch belongs at top, where the
