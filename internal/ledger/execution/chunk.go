@@ -22,6 +22,9 @@ type chunkExecution struct {
 	digests   []protocol.Hash
 	// accesses is the result of workingSet.closeChunk.
 	accesses []protocol.Write
+	// step and writes are the result of sortAccesses.
+	step   state.Step
+	writes []protocol.Write
 }
 
 // newChunkExecution parses the transactions that trim leaves of batches. With checkSignatures it also verifies them.
@@ -40,7 +43,7 @@ func (e *chunkExecution) reset(application Application, chainID protocol.ChainID
 	e.parseTransactions(application, chainID, protocol.ListTransactions(trim.CutBatches(batches)))
 	count := len(e.transactions)
 	e.trim, e.wholeBatches = trim, batches
-	e.outcomes, e.digests, e.accesses = slices.Grow(e.outcomes[:0], count), slices.Grow(e.digests[:0], count), nil
+	e.outcomes, e.digests = slices.Grow(e.outcomes[:0], count), slices.Grow(e.digests[:0], count)
 }
 
 // parseTransactions replaces the transactions of e, in their memory, with the unchecked ones of encodings.
@@ -69,14 +72,15 @@ type chunkSummary struct {
 	workDigest   protocol.Hash
 }
 
-// summarize sorts and hashes the committed chunk, whose block has height.
+// summarize sorts and hashes the committed chunk, whose block has height. The result is valid until reset.
 func (e *chunkExecution) summarize(height uint64) chunkSummary {
 	summary := chunkSummary{
 		effects:      protocol.ChunkEffects{Trim: e.trim, Batches: e.trim.CutBatches(e.wholeBatches), Outcomes: e.outcomes},
 		wholeBatches: e.wholeBatches,
 		workDigest:   merkle.ComputeRoot(e.digests),
 	}
-	summary.step, summary.effects.Writes = sortAccesses(e.accesses, height)
+	e.sortAccesses(height)
+	summary.step, summary.effects.Writes = e.step, e.writes
 	leaves := make([]protocol.Hash, len(e.outcomes))
 	for index, outcome := range e.outcomes {
 		leaves[index] = protocol.HashOutcome(e.transactions[index].ID, outcome)
@@ -90,28 +94,33 @@ func (e *chunkExecution) summarize(height uint64) chunkSummary {
 	return summary
 }
 
-// sortAccesses returns the trie step and the writes of accesses, in ascending order of key.
-func sortAccesses(accesses []protocol.Write, height uint64) (state.Step, []protocol.Write) {
-	// Most comparisons end at prefix, the first 8 bytes of the key, without a visit of accesses.
+// sortAccesses sets the trie step and the writes of the accesses, in ascending order of key.
+func (e *chunkExecution) sortAccesses(height uint64) {
+	accesses := e.accesses
+	// Nearly all comparisons end within the first 16 bytes of the key, without a visit of accesses.
 	type sortKey struct {
-		prefix uint64
-		index  int
+		high, low uint64
+		index     int
 	}
 	order, writeCount := make([]sortKey, len(accesses)), 0
 	for index := range accesses {
-		order[index] = sortKey{binary.BigEndian.Uint64(accesses[index].Key[:]), index}
+		key := &accesses[index].Key
+		order[index] = sortKey{binary.BigEndian.Uint64(key[:]), binary.BigEndian.Uint64(key[8:]), index}
 		if isChange(&accesses[index]) {
 			writeCount++
 		}
 	}
 	slices.SortFunc(order, func(a, b sortKey) int {
-		if a.prefix != b.prefix {
-			return cmp.Compare(a.prefix, b.prefix)
+		if a.high != b.high {
+			return cmp.Compare(a.high, b.high)
+		}
+		if a.low != b.low {
+			return cmp.Compare(a.low, b.low)
 		}
 		return state.CompareKeys(accesses[a.index].Key, accesses[b.index].Key)
 	})
-	step := state.Step{Keys: make([]state.Key, 0, len(accesses)), Writes: make([]state.Entry, 0, writeCount)}
-	writes := slices.Grow([]protocol.Write(nil), writeCount)
+	step := state.Step{Keys: slices.Grow(e.step.Keys[:0], len(accesses)), Writes: slices.Grow(e.step.Writes[:0], writeCount)}
+	writes := slices.Grow(e.writes[:0], writeCount)
 	for _, next := range order {
 		access := &accesses[next.index]
 		step.Keys = append(step.Keys, access.Key)
@@ -120,5 +129,5 @@ func sortAccesses(accesses []protocol.Write, height uint64) (state.Step, []proto
 			step.Writes = append(step.Writes, state.Entry{Key: access.Key, Leaf: state.Leaf{Value: access.Value, Height: height}})
 		}
 	}
-	return step, writes
+	e.step, e.writes = step, writes
 }

@@ -38,7 +38,7 @@ func (t *transition) commitPrefix() bool {
 		t.commitJournal()
 		if chunk.outcomes = append(chunk.outcomes, outcome); len(chunk.outcomes) == len(chunk.transactions) {
 			t.finishChunk(chunk)
-			chunk.accesses = t.closeChunk(t.height)
+			chunk.accesses = t.closeChunk(t.height, chunk.accesses)
 			if t.onChunkCommitted != nil {
 				t.onChunkCommitted(int(next.chunk))
 			}

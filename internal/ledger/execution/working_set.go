@@ -87,11 +87,11 @@ func (w *workingSet) commitJournal() {
 }
 
 // closeChunk returns the keys that the open chunk accessed, unsorted, and opens the next chunk.
-// A key that did not change has neither Old nor Value.
-func (w *workingSet) closeChunk(height uint64) []protocol.Write {
-	accesses := make([]protocol.Write, len(w.accessed))
+// A key that did not change has neither Old nor Value. It reuses the memory of buffer.
+func (w *workingSet) closeChunk(height uint64, buffer []protocol.Write) []protocol.Write {
+	accesses := slices.Grow(buffer[:0], len(w.accessed))[:len(w.accessed)]
 	for index, target := range w.accessed {
-		accesses[index].Key, target.isAccessed = target.key, false
+		accesses[index], target.isAccessed = protocol.Write{Key: target.key}, false
 		if !bytes.Equal(target.value, target.old.Value) {
 			accesses[index].Old, accesses[index].Value = target.old, target.value
 			if target.old = (state.Leaf{}); len(target.value) > 0 {

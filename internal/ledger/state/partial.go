@@ -32,6 +32,8 @@ type Partial struct {
 	root  subtree
 	// proofBytes is the length of the opened proof.
 	proofBytes int
+	// scratch holds the proof of ApplyStep.
+	scratch *[]byte
 }
 
 // releasedStores holds the empty stores of Partial.Release.
@@ -63,10 +65,14 @@ func (p *Partial) Get(key Key) (Leaf, error) {
 // GetMany is Trie.GetMany, with the zero Leaf for a key that p does not cover.
 func (p *Partial) GetMany(keys []Key, leaves []Leaf) { (&Trie{p.store, p.root}).GetMany(keys, leaves) }
 
-// Release lets a later OpenProof reuse the memory of p. Neither p nor its leaves may be used afterwards.
+// Release lets a later OpenProof reuse the memory of p. Neither p, its leaves nor the proof of ApplyStep may
+// be used afterwards.
 func (p *Partial) Release() {
 	if released := p.store; p.proofBytes <= maxReusedProofBytes {
 		releasedStores.Put(&store{branches: released.branches, hashes: released.hashes, records: released.records})
+		if p.scratch != nil {
+			scratchBuffers.Put(p.scratch)
+		}
 	}
 	p.store = nil
 }
@@ -96,7 +102,9 @@ func (p *Partial) ApplyStep(step Step) (proof []byte, root merkle.Hash, err erro
 		}
 	}
 	p.store.reserveWrites(step.Writes)
-	visitor := traversal{store: p.store, proof: appendProofHeader(make([]byte, 0, p.proofBytes), p.root, len(step.Keys))}
+	p.scratch = scratchBuffers.Get().(*[]byte)
+	*p.scratch = slices.Grow((*p.scratch)[:0], p.proofBytes)
+	visitor := traversal{store: p.store, proof: appendProofHeader(*p.scratch, p.root, len(step.Keys))}
 	if len(step.Keys) == 0 || p.root.node == noNode {
 		p.store.writeEntries(p.root.getEdge(), step.Writes)
 	} else {
