@@ -9,12 +9,12 @@ import (
 const (
 	laneCount, maxLaneBlocks = 16, 2
 	laneBytes                = maxLaneBlocks * sha256.BlockSize
-	// minUsedLanes messages take longer one by one than all lanes do together.
-	minUsedLanes = 4
+	// minUsedLanes messages take longer in pairs than all lanes do together.
+	minUsedLanes = 10
 )
 
-// Hasher computes the SHA-256 of independent messages. With AVX-512 it compresses 16 short ones at once.
-// It is not safe for concurrent use.
+// Hasher computes the SHA-256 of independent messages. It compresses 16 short ones at once with AVX-512, or two
+// with the SHA extensions. It is not safe for concurrent use.
 type Hasher struct {
 	// groups is indexed by the number of blocks, less 1.
 	groups  [maxLaneBlocks]laneGroup
@@ -43,7 +43,7 @@ func (h *Hasher) Release() {
 // spare capacity is as for SumInPlace.
 func (h *Hasher) Add(output *Hash, message []byte) {
 	paddedBytes := countPaddedBytes(message)
-	if !hasLanes || paddedBytes > laneBytes {
+	if !hasLanes && !hasPairs || paddedBytes > laneBytes {
 		*output = SumInPlace(message)
 		return
 	}
@@ -75,11 +75,11 @@ func (h *Hasher) Flush() {
 
 func (h *Hasher) flushGroup(blockCount int) {
 	group := &h.groups[blockCount-1]
-	if group.count >= minUsedLanes || !isStateLayoutKnown {
+	if !hasPairs || hasLanes && group.count >= minUsedLanes {
 		compressLanes(&h.digests, &group.lanes, blockCount)
 	} else {
-		for index := range group.count {
-			h.digests[index] = compressBlocks(group.lanes[index][:blockCount*sha256.BlockSize])
+		for index := 0; index < group.count; index += 2 {
+			compressPair((*[2]Hash)(h.digests[index:]), (*[2][laneBytes]byte)(group.lanes[index:]), blockCount)
 		}
 	}
 	for index := range group.count {

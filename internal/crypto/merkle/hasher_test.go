@@ -10,11 +10,12 @@ import (
 )
 
 func TestHasherMatchesTheStandardLibrary(t *testing.T) {
-	isSupported := hasLanes
-	defer func() { hasLanes = isSupported }()
+	supportsLanes, supportsPairs := hasLanes, hasPairs
+	defer func() { hasLanes, hasPairs = supportsLanes, supportsPairs }()
 	source := rand.NewChaCha8([32]byte{1})
 	random := rand.New(source)
-	for _, hasLanes = range []bool{false, isSupported} {
+	for features := range 4 {
+		hasLanes, hasPairs = supportsLanes && features&1 != 0, supportsPairs && features&2 != 0
 		for iteration := range 2000 {
 			hasher, count := NewHasher(), iteration%80
 			expected, actual := make([]Hash, count), make([]Hash, count)
@@ -26,14 +27,14 @@ func TestHasherMatchesTheStandardLibrary(t *testing.T) {
 				clear(message)
 			}
 			hasher.Release()
-			require.Equal(t, expected, actual, "hasLanes=%t", hasLanes)
+			require.Equal(t, expected, actual, "hasLanes=%t, hasPairs=%t", hasLanes, hasPairs)
 		}
 	}
 }
 
 // BenchmarkHasher hashes messages of the size of a branch, and reports the time for one.
 func BenchmarkHasher(b *testing.B) {
-	for _, count := range []int{1, 3, minUsedLanes, laneCount} {
+	for _, count := range []int{1, 2, minUsedLanes - 1, minUsedLanes, laneCount} {
 		b.Run(fmt.Sprintf("messages=%d", count), func(b *testing.B) {
 			hasher, outputs, message := NewHasher(), make([]Hash, count), make([]byte, 66)
 			for b.Loop() {

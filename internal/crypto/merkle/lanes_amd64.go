@@ -1,9 +1,18 @@
 package merkle
 
-import "golang.org/x/sys/cpu"
+import (
+	"github.com/klauspost/cpuid/v2"
+	"golang.org/x/sys/cpu"
+)
 
-// hasLanes reports whether the processor can run compressLanes.
-var hasLanes = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL
+// hasLanes and hasPairs report whether the processor can run compressLanes and compressPair.
+var (
+	hasLanes = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL
+	hasPairs = cpu.X86.HasAVX && cpuid.CPU.Has(cpuid.SHA)
+)
+
+// byteOrder is the permutation that reverses the bytes of each word.
+var byteOrder = [16]byte{3, 2, 1, 0, 7, 6, 5, 4, 11, 10, 9, 8, 15, 14, 13, 12}
 
 // The initial state and the round constants of FIPS 180-4.
 var initialState = [8]uint32{
@@ -25,3 +34,8 @@ var roundConstants = [64]uint32{
 //
 //go:noescape
 func compressLanes(digests *[laneCount]Hash, lanes *[laneCount][laneBytes]byte, blockCount int)
+
+// compressPair is compressLanes for two lanes.
+//
+//go:noescape
+func compressPair(digests *[2]Hash, lanes *[2][laneBytes]byte, blockCount int)

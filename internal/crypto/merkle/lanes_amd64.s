@@ -1,11 +1,5 @@
-#include "textflag.h"
-
 // SHA-256 of 16 messages, one in each 32-bit lane. Z0 to Z7 hold the state, Z16 to Z31 the message schedule, and
 // Z15 the permutation that reverses the bytes of each word. Z8 to Z10 are temporary.
-
-DATA byteOrder<>+0(SB)/8, $0x0405060700010203
-DATA byteOrder<>+8(SB)/8, $0x0c0d0e0f08090a0b
-GLOBL byteOrder<>(SB), RODATA|NOPTR, $16
 
 // SIGMA sets Z8 to the XOR of two rotations of x and of its rotation or shift by third.
 #define SIGMA(x, first, second, LAST, third) \
@@ -54,7 +48,7 @@ TEXT ·compressLanes(SB), 0, $512-24
 	MOVQ digests+0(FP), DI
 	MOVQ lanes+8(FP), SI
 	MOVQ blockCount+16(FP), CX
-	VBROADCASTI32X4 byteOrder<>(SB), Z15
+	VBROADCASTI32X4 ·byteOrder(SB), Z15
 	INITIALIZE(0, Z0); INITIALIZE(1, Z1); INITIALIZE(2, Z2); INITIALIZE(3, Z3)
 	INITIALIZE(4, Z4); INITIALIZE(5, Z5); INITIALIZE(6, Z6); INITIALIZE(7, Z7)
 

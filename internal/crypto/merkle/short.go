@@ -29,15 +29,11 @@ func countPaddedBytes(message []byte) int {
 	return (len(message) + minPaddingBytes + sha256.BlockSize - 1) &^ (sha256.BlockSize - 1)
 }
 
-func sumPadded(message []byte) Hash {
+// sumPadded compresses all blocks in one call of the library, and reads the digest from its state.
+func sumPadded(message []byte) (hash Hash) {
 	padded := message[:countPaddedBytes(message)]
 	padded[len(message)] = 0x80
 	binary.BigEndian.PutUint64(padded[len(padded)-8:], 8*uint64(len(message)))
-	return compressBlocks(padded)
-}
-
-// compressBlocks compresses all of padded in one call of the library, and reads the digest from its state.
-func compressBlocks(padded []byte) (hash Hash) {
 	digest := sha256.New()
 	digest.Write(padded)
 	if appender, isAppender := digest.(encoding.BinaryAppender); isAppender {
