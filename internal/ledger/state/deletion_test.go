@@ -34,10 +34,10 @@ func requireSteps(t *testing.T, trie *Trie, expected reference, steps []Step) {
 		require.NoError(t, err)
 		proof, partialRoot, err := partial.ApplyStep(step)
 		require.NoError(t, err)
-		partial.Release()
 		expected.applyWrites(step.Writes)
 		root = expected.computeRoot()
 		require.Equal(t, proofs[index], proof, "proof of step %d in the Partial", index)
+		partial.Release()
 		require.Equal(t, root, roots[index], "root after step %d", index)
 		require.Equal(t, root, partialRoot, "root after step %d in the Partial", index)
 	}
