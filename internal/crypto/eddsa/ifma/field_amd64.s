@@ -8,11 +8,11 @@ GLOBL limbMask<>(SB), RODATA|NOPTR, $8
 DATA nineteen<>+0(SB)/8, $0x0000000000000013
 GLOBL nineteen<>(SB), RODATA|NOPTR, $8
 
-DATA biasLow<>+0(SB)/8, $0x3fffffffffff6800
-GLOBL biasLow<>(SB), RODATA|NOPTR, $8
+DATA fourPLow<>+0(SB)/8, $0x001fffffffffffb4
+GLOBL fourPLow<>(SB), RODATA|NOPTR, $8
 
-DATA biasHigh<>+0(SB)/8, $0x3ffffffffffff800
-GLOBL biasHigh<>(SB), RODATA|NOPTR, $8
+DATA fourPHigh<>+0(SB)/8, $0x001ffffffffffffc
+GLOBL fourPHigh<>(SB), RODATA|NOPTR, $8
 
 // func add(out *byte, a *byte, b *byte)
 // Requires: AVX, AVX512F, AVX512IFMA
@@ -73,15 +73,15 @@ TEXT ·subtract(SB), NOSPLIT, $0-24
 	VMOVDQU64        128(AX), Z7
 	VMOVDQU64        192(AX), Z8
 	VMOVDQU64        256(AX), Z9
-	VPADDQ.BCST      biasLow<>+0(SB), Z0, Z0
+	VPADDQ.BCST      fourPLow<>+0(SB), Z0, Z0
 	VPSUBQ           Z5, Z0, Z0
-	VPADDQ.BCST      biasHigh<>+0(SB), Z1, Z1
+	VPADDQ.BCST      fourPHigh<>+0(SB), Z1, Z1
 	VPSUBQ           Z6, Z1, Z1
-	VPADDQ.BCST      biasHigh<>+0(SB), Z2, Z2
+	VPADDQ.BCST      fourPHigh<>+0(SB), Z2, Z2
 	VPSUBQ           Z7, Z2, Z2
-	VPADDQ.BCST      biasHigh<>+0(SB), Z3, Z3
+	VPADDQ.BCST      fourPHigh<>+0(SB), Z3, Z3
 	VPSUBQ           Z8, Z3, Z3
-	VPADDQ.BCST      biasHigh<>+0(SB), Z4, Z4
+	VPADDQ.BCST      fourPHigh<>+0(SB), Z4, Z4
 	VPSUBQ           Z9, Z4, Z4
 	VPSRLQ           $0x33, Z0, Z5
 	VPANDQ.BCST      limbMask<>+0(SB), Z0, Z0
@@ -148,15 +148,15 @@ TEXT ·addSubtract(SB), NOSPLIT, $0-32
 	VMOVDQU64        Z12, 128(AX)
 	VMOVDQU64        Z13, 192(AX)
 	VMOVDQU64        Z14, 256(AX)
-	VPADDQ.BCST      biasLow<>+0(SB), Z0, Z0
+	VPADDQ.BCST      fourPLow<>+0(SB), Z0, Z0
 	VPSUBQ           Z5, Z0, Z0
-	VPADDQ.BCST      biasHigh<>+0(SB), Z1, Z1
+	VPADDQ.BCST      fourPHigh<>+0(SB), Z1, Z1
 	VPSUBQ           Z6, Z1, Z1
-	VPADDQ.BCST      biasHigh<>+0(SB), Z2, Z2
+	VPADDQ.BCST      fourPHigh<>+0(SB), Z2, Z2
 	VPSUBQ           Z7, Z2, Z2
-	VPADDQ.BCST      biasHigh<>+0(SB), Z3, Z3
+	VPADDQ.BCST      fourPHigh<>+0(SB), Z3, Z3
 	VPSUBQ           Z8, Z3, Z3
-	VPADDQ.BCST      biasHigh<>+0(SB), Z4, Z4
+	VPADDQ.BCST      fourPHigh<>+0(SB), Z4, Z4
 	VPSUBQ           Z9, Z4, Z4
 	VPSRLQ           $0x33, Z0, Z5
 	VPANDQ.BCST      limbMask<>+0(SB), Z0, Z0
@@ -197,39 +197,39 @@ TEXT ·multiply(SB), NOSPLIT, $0-24
 	VMOVDQU64        128(AX), Z7
 	VMOVDQU64        192(AX), Z8
 	VMOVDQU64        256(AX), Z9
-	VPXORQ           Z0, Z0, Z10
+	VPXORQ           Z10, Z10, Z10
 	VPMADD52HUQ      Z0, Z5, Z10
-	VPXORQ           Z0, Z0, Z11
+	VPXORQ           Z11, Z11, Z11
 	VPMADD52HUQ      Z0, Z6, Z11
-	VPXORQ           Z0, Z0, Z12
+	VPXORQ           Z12, Z12, Z12
 	VPMADD52HUQ      Z0, Z7, Z12
-	VPXORQ           Z0, Z0, Z13
+	VPXORQ           Z13, Z13, Z13
 	VPMADD52HUQ      Z0, Z8, Z13
-	VPXORQ           Z0, Z0, Z14
+	VPXORQ           Z14, Z14, Z14
 	VPMADD52HUQ      Z0, Z9, Z14
 	VPMADD52HUQ      Z1, Z5, Z11
 	VPMADD52HUQ      Z1, Z6, Z12
 	VPMADD52HUQ      Z1, Z7, Z13
 	VPMADD52HUQ      Z1, Z8, Z14
-	VPXORQ           Z1, Z1, Z15
+	VPXORQ           Z15, Z15, Z15
 	VPMADD52HUQ      Z1, Z9, Z15
 	VPMADD52HUQ      Z2, Z5, Z12
 	VPMADD52HUQ      Z2, Z6, Z13
 	VPMADD52HUQ      Z2, Z7, Z14
 	VPMADD52HUQ      Z2, Z8, Z15
-	VPXORQ           Z2, Z2, Z16
+	VPXORQ           Z16, Z16, Z16
 	VPMADD52HUQ      Z2, Z9, Z16
 	VPMADD52HUQ      Z3, Z5, Z13
 	VPMADD52HUQ      Z3, Z6, Z14
 	VPMADD52HUQ      Z3, Z7, Z15
 	VPMADD52HUQ      Z3, Z8, Z16
-	VPXORQ           Z3, Z3, Z17
+	VPXORQ           Z17, Z17, Z17
 	VPMADD52HUQ      Z3, Z9, Z17
 	VPMADD52HUQ      Z4, Z5, Z14
 	VPMADD52HUQ      Z4, Z6, Z15
 	VPMADD52HUQ      Z4, Z7, Z16
 	VPMADD52HUQ      Z4, Z8, Z17
-	VPXORQ           Z4, Z4, Z18
+	VPXORQ           Z18, Z18, Z18
 	VPMADD52HUQ      Z4, Z9, Z18
 	VPADDQ           Z10, Z10, Z10
 	VPADDQ           Z11, Z11, Z11
@@ -240,7 +240,7 @@ TEXT ·multiply(SB), NOSPLIT, $0-24
 	VPADDQ           Z16, Z16, Z16
 	VPADDQ           Z17, Z17, Z17
 	VPADDQ           Z18, Z18, Z18
-	VPXORQ           Z0, Z0, Z19
+	VPXORQ           Z19, Z19, Z19
 	VPMADD52LUQ      Z0, Z5, Z19
 	VPMADD52LUQ      Z0, Z6, Z10
 	VPMADD52LUQ      Z0, Z7, Z11
@@ -300,983 +300,6 @@ TEXT ·multiply(SB), NOSPLIT, $0-24
 	VZEROUPPER
 	RET
 
-// func addEntry(p *byte, q *byte, negative uint8)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
-TEXT ·addEntry(SB), NOSPLIT, $0-17
-	MOVQ             p+0(FP), AX
-	MOVQ             q+8(FP), CX
-	MOVBLZX          negative+16(FP), DX
-	KMOVB            DX, K1
-	VMOVDQU64        (AX), Z0
-	VMOVDQU64        64(AX), Z1
-	VMOVDQU64        128(AX), Z2
-	VMOVDQU64        192(AX), Z3
-	VMOVDQU64        256(AX), Z4
-	VMOVDQU64        320(AX), Z5
-	VMOVDQU64        384(AX), Z6
-	VMOVDQU64        448(AX), Z7
-	VMOVDQU64        512(AX), Z8
-	VMOVDQU64        576(AX), Z9
-	VPADDQ           Z5, Z0, Z10
-	VPADDQ           Z6, Z1, Z11
-	VPADDQ           Z7, Z2, Z12
-	VPADDQ           Z8, Z3, Z13
-	VPADDQ           Z9, Z4, Z14
-	VPSRLQ           $0x33, Z10, Z15
-	VPANDQ.BCST      limbMask<>+0(SB), Z10, Z10
-	VPSRLQ           $0x33, Z11, Z16
-	VPANDQ.BCST      limbMask<>+0(SB), Z11, Z11
-	VPSRLQ           $0x33, Z12, Z17
-	VPANDQ.BCST      limbMask<>+0(SB), Z12, Z12
-	VPSRLQ           $0x33, Z13, Z18
-	VPANDQ.BCST      limbMask<>+0(SB), Z13, Z13
-	VPSRLQ           $0x33, Z14, Z19
-	VPANDQ.BCST      limbMask<>+0(SB), Z14, Z14
-	VPMADD52LUQ.BCST nineteen<>+0(SB), Z19, Z10
-	VPADDQ           Z15, Z11, Z11
-	VPADDQ           Z16, Z12, Z12
-	VPADDQ           Z17, Z13, Z13
-	VPADDQ           Z18, Z14, Z14
-	VMOVDQU64        Z10, (AX)
-	VMOVDQU64        Z11, 64(AX)
-	VMOVDQU64        Z12, 128(AX)
-	VMOVDQU64        Z13, 192(AX)
-	VMOVDQU64        Z14, 256(AX)
-	VPADDQ.BCST      biasLow<>+0(SB), Z5, Z5
-	VPSUBQ           Z0, Z5, Z5
-	VPADDQ.BCST      biasHigh<>+0(SB), Z6, Z0
-	VPSUBQ           Z1, Z0, Z0
-	VPADDQ.BCST      biasHigh<>+0(SB), Z7, Z1
-	VPSUBQ           Z2, Z1, Z1
-	VPADDQ.BCST      biasHigh<>+0(SB), Z8, Z2
-	VPSUBQ           Z3, Z2, Z2
-	VPADDQ.BCST      biasHigh<>+0(SB), Z9, Z3
-	VPSUBQ           Z4, Z3, Z3
-	VPSRLQ           $0x33, Z5, Z4
-	VPANDQ.BCST      limbMask<>+0(SB), Z5, Z5
-	VPSRLQ           $0x33, Z0, Z6
-	VPANDQ.BCST      limbMask<>+0(SB), Z0, Z0
-	VPSRLQ           $0x33, Z1, Z7
-	VPANDQ.BCST      limbMask<>+0(SB), Z1, Z1
-	VPSRLQ           $0x33, Z2, Z8
-	VPANDQ.BCST      limbMask<>+0(SB), Z2, Z2
-	VPSRLQ           $0x33, Z3, Z9
-	VPANDQ.BCST      limbMask<>+0(SB), Z3, Z3
-	VPMADD52LUQ.BCST nineteen<>+0(SB), Z9, Z5
-	VPADDQ           Z4, Z0, Z0
-	VPADDQ           Z6, Z1, Z1
-	VPADDQ           Z7, Z2, Z2
-	VPADDQ           Z8, Z3, Z3
-	VMOVDQU64        Z5, 320(AX)
-	VMOVDQU64        Z0, 384(AX)
-	VMOVDQU64        Z1, 448(AX)
-	VMOVDQU64        Z2, 512(AX)
-	VMOVDQU64        Z3, 576(AX)
-	VMOVDQU64        960(AX), Z0
-	VMOVDQU64        1024(AX), Z1
-	VMOVDQU64        1088(AX), Z2
-	VMOVDQU64        1152(AX), Z3
-	VMOVDQU64        1216(AX), Z4
-	VMOVDQU64        960(CX), Z5
-	VMOVDQU64        1024(CX), Z6
-	VMOVDQU64        1088(CX), Z7
-	VMOVDQU64        1152(CX), Z8
-	VMOVDQU64        1216(CX), Z9
-	VPXORQ           Z0, Z0, Z10
-	VPMADD52HUQ      Z0, Z5, Z10
-	VPXORQ           Z0, Z0, Z11
-	VPMADD52HUQ      Z0, Z6, Z11
-	VPXORQ           Z0, Z0, Z12
-	VPMADD52HUQ      Z0, Z7, Z12
-	VPXORQ           Z0, Z0, Z13
-	VPMADD52HUQ      Z0, Z8, Z13
-	VPXORQ           Z0, Z0, Z14
-	VPMADD52HUQ      Z0, Z9, Z14
-	VPMADD52HUQ      Z1, Z5, Z11
-	VPMADD52HUQ      Z1, Z6, Z12
-	VPMADD52HUQ      Z1, Z7, Z13
-	VPMADD52HUQ      Z1, Z8, Z14
-	VPXORQ           Z1, Z1, Z15
-	VPMADD52HUQ      Z1, Z9, Z15
-	VPMADD52HUQ      Z2, Z5, Z12
-	VPMADD52HUQ      Z2, Z6, Z13
-	VPMADD52HUQ      Z2, Z7, Z14
-	VPMADD52HUQ      Z2, Z8, Z15
-	VPXORQ           Z2, Z2, Z16
-	VPMADD52HUQ      Z2, Z9, Z16
-	VPMADD52HUQ      Z3, Z5, Z13
-	VPMADD52HUQ      Z3, Z6, Z14
-	VPMADD52HUQ      Z3, Z7, Z15
-	VPMADD52HUQ      Z3, Z8, Z16
-	VPXORQ           Z3, Z3, Z17
-	VPMADD52HUQ      Z3, Z9, Z17
-	VPMADD52HUQ      Z4, Z5, Z14
-	VPMADD52HUQ      Z4, Z6, Z15
-	VPMADD52HUQ      Z4, Z7, Z16
-	VPMADD52HUQ      Z4, Z8, Z17
-	VPXORQ           Z4, Z4, Z18
-	VPMADD52HUQ      Z4, Z9, Z18
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z11, Z11, Z11
-	VPADDQ           Z12, Z12, Z12
-	VPADDQ           Z13, Z13, Z13
-	VPADDQ           Z14, Z14, Z14
-	VPADDQ           Z15, Z15, Z15
-	VPADDQ           Z16, Z16, Z16
-	VPADDQ           Z17, Z17, Z17
-	VPADDQ           Z18, Z18, Z18
-	VPXORQ           Z0, Z0, Z19
-	VPMADD52LUQ      Z0, Z5, Z19
-	VPMADD52LUQ      Z0, Z6, Z10
-	VPMADD52LUQ      Z0, Z7, Z11
-	VPMADD52LUQ      Z0, Z8, Z12
-	VPMADD52LUQ      Z0, Z9, Z13
-	VPMADD52LUQ      Z1, Z5, Z10
-	VPMADD52LUQ      Z1, Z6, Z11
-	VPMADD52LUQ      Z1, Z7, Z12
-	VPMADD52LUQ      Z1, Z8, Z13
-	VPMADD52LUQ      Z1, Z9, Z14
-	VPMADD52LUQ      Z2, Z5, Z11
-	VPMADD52LUQ      Z2, Z6, Z12
-	VPMADD52LUQ      Z2, Z7, Z13
-	VPMADD52LUQ      Z2, Z8, Z14
-	VPMADD52LUQ      Z2, Z9, Z15
-	VPMADD52LUQ      Z3, Z5, Z12
-	VPMADD52LUQ      Z3, Z6, Z13
-	VPMADD52LUQ      Z3, Z7, Z14
-	VPMADD52LUQ      Z3, Z8, Z15
-	VPMADD52LUQ      Z3, Z9, Z16
-	VPMADD52LUQ      Z4, Z5, Z13
-	VPMADD52LUQ      Z4, Z6, Z14
-	VPMADD52LUQ      Z4, Z7, Z15
-	VPMADD52LUQ      Z4, Z8, Z16
-	VPMADD52LUQ      Z4, Z9, Z17
-	VPMULLQ.BCST     nineteen<>+0(SB), Z14, Z14
-	VPADDQ           Z14, Z19, Z19
-	VPMULLQ.BCST     nineteen<>+0(SB), Z15, Z15
-	VPADDQ           Z15, Z10, Z10
-	VPMULLQ.BCST     nineteen<>+0(SB), Z16, Z16
-	VPADDQ           Z16, Z11, Z11
-	VPMULLQ.BCST     nineteen<>+0(SB), Z17, Z17
-	VPADDQ           Z17, Z12, Z12
-	VPMULLQ.BCST     nineteen<>+0(SB), Z18, Z18
-	VPADDQ           Z18, Z13, Z13
-	VMOVDQU64        640(AX), Z0
-	VMOVDQU64        704(AX), Z1
-	VMOVDQU64        768(AX), Z2
-	VMOVDQU64        832(AX), Z3
-	VMOVDQU64        896(AX), Z4
-	VMOVDQU64        640(CX), Z5
-	VMOVDQU64        704(CX), Z6
-	VMOVDQU64        768(CX), Z7
-	VMOVDQU64        832(CX), Z8
-	VMOVDQU64        896(CX), Z9
-	VPXORQ           Z0, Z0, Z14
-	VPMADD52HUQ      Z0, Z5, Z14
-	VPXORQ           Z0, Z0, Z15
-	VPMADD52HUQ      Z0, Z6, Z15
-	VPXORQ           Z0, Z0, Z16
-	VPMADD52HUQ      Z0, Z7, Z16
-	VPXORQ           Z0, Z0, Z17
-	VPMADD52HUQ      Z0, Z8, Z17
-	VPXORQ           Z0, Z0, Z18
-	VPMADD52HUQ      Z0, Z9, Z18
-	VPMADD52HUQ      Z1, Z5, Z15
-	VPMADD52HUQ      Z1, Z6, Z16
-	VPMADD52HUQ      Z1, Z7, Z17
-	VPMADD52HUQ      Z1, Z8, Z18
-	VPXORQ           Z1, Z1, Z20
-	VPMADD52HUQ      Z1, Z9, Z20
-	VPMADD52HUQ      Z2, Z5, Z16
-	VPMADD52HUQ      Z2, Z6, Z17
-	VPMADD52HUQ      Z2, Z7, Z18
-	VPMADD52HUQ      Z2, Z8, Z20
-	VPXORQ           Z2, Z2, Z21
-	VPMADD52HUQ      Z2, Z9, Z21
-	VPMADD52HUQ      Z3, Z5, Z17
-	VPMADD52HUQ      Z3, Z6, Z18
-	VPMADD52HUQ      Z3, Z7, Z20
-	VPMADD52HUQ      Z3, Z8, Z21
-	VPXORQ           Z3, Z3, Z22
-	VPMADD52HUQ      Z3, Z9, Z22
-	VPMADD52HUQ      Z4, Z5, Z18
-	VPMADD52HUQ      Z4, Z6, Z20
-	VPMADD52HUQ      Z4, Z7, Z21
-	VPMADD52HUQ      Z4, Z8, Z22
-	VPXORQ           Z4, Z4, Z23
-	VPMADD52HUQ      Z4, Z9, Z23
-	VPADDQ           Z14, Z14, Z14
-	VPADDQ           Z15, Z15, Z15
-	VPADDQ           Z16, Z16, Z16
-	VPADDQ           Z17, Z17, Z17
-	VPADDQ           Z18, Z18, Z18
-	VPADDQ           Z20, Z20, Z20
-	VPADDQ           Z21, Z21, Z21
-	VPADDQ           Z22, Z22, Z22
-	VPADDQ           Z23, Z23, Z23
-	VPXORQ           Z0, Z0, Z24
-	VPMADD52LUQ      Z0, Z5, Z24
-	VPMADD52LUQ      Z0, Z6, Z14
-	VPMADD52LUQ      Z0, Z7, Z15
-	VPMADD52LUQ      Z0, Z8, Z16
-	VPMADD52LUQ      Z0, Z9, Z17
-	VPMADD52LUQ      Z1, Z5, Z14
-	VPMADD52LUQ      Z1, Z6, Z15
-	VPMADD52LUQ      Z1, Z7, Z16
-	VPMADD52LUQ      Z1, Z8, Z17
-	VPMADD52LUQ      Z1, Z9, Z18
-	VPMADD52LUQ      Z2, Z5, Z15
-	VPMADD52LUQ      Z2, Z6, Z16
-	VPMADD52LUQ      Z2, Z7, Z17
-	VPMADD52LUQ      Z2, Z8, Z18
-	VPMADD52LUQ      Z2, Z9, Z20
-	VPMADD52LUQ      Z3, Z5, Z16
-	VPMADD52LUQ      Z3, Z6, Z17
-	VPMADD52LUQ      Z3, Z7, Z18
-	VPMADD52LUQ      Z3, Z8, Z20
-	VPMADD52LUQ      Z3, Z9, Z21
-	VPMADD52LUQ      Z4, Z5, Z17
-	VPMADD52LUQ      Z4, Z6, Z18
-	VPMADD52LUQ      Z4, Z7, Z20
-	VPMADD52LUQ      Z4, Z8, Z21
-	VPMADD52LUQ      Z4, Z9, Z22
-	VPMULLQ.BCST     nineteen<>+0(SB), Z18, Z18
-	VPADDQ           Z18, Z24, Z24
-	VPMULLQ.BCST     nineteen<>+0(SB), Z20, Z20
-	VPADDQ           Z20, Z14, Z14
-	VPMULLQ.BCST     nineteen<>+0(SB), Z21, Z21
-	VPADDQ           Z21, Z15, Z15
-	VPMULLQ.BCST     nineteen<>+0(SB), Z22, Z22
-	VPADDQ           Z22, Z16, Z16
-	VPMULLQ.BCST     nineteen<>+0(SB), Z23, Z23
-	VPADDQ           Z23, Z17, Z17
-	VPADDQ           Z24, Z19, Z0
-	VPADDQ           Z14, Z10, Z1
-	VPADDQ           Z15, Z11, Z2
-	VPADDQ           Z16, Z12, Z3
-	VPADDQ           Z17, Z13, Z4
-	VPSRLQ           $0x33, Z0, Z5
-	VPANDQ.BCST      limbMask<>+0(SB), Z0, Z0
-	VPSRLQ           $0x33, Z1, Z6
-	VPANDQ.BCST      limbMask<>+0(SB), Z1, Z1
-	VPSRLQ           $0x33, Z2, Z7
-	VPANDQ.BCST      limbMask<>+0(SB), Z2, Z2
-	VPSRLQ           $0x33, Z3, Z8
-	VPANDQ.BCST      limbMask<>+0(SB), Z3, Z3
-	VPSRLQ           $0x33, Z4, Z9
-	VPANDQ.BCST      limbMask<>+0(SB), Z4, Z4
-	VPMADD52LUQ.BCST nineteen<>+0(SB), Z9, Z0
-	VPADDQ           Z5, Z1, Z1
-	VPADDQ           Z6, Z2, Z2
-	VPADDQ           Z7, Z3, Z3
-	VPADDQ           Z8, Z4, Z4
-	VMOVDQU64        Z0, 640(AX)
-	VMOVDQU64        Z1, 704(AX)
-	VMOVDQU64        Z2, 768(AX)
-	VMOVDQU64        Z3, 832(AX)
-	VMOVDQU64        Z4, 896(AX)
-	VPADDQ.BCST      biasLow<>+0(SB), Z24, Z0
-	VPSUBQ           Z19, Z0, Z0
-	VPADDQ.BCST      biasHigh<>+0(SB), Z14, Z1
-	VPSUBQ           Z10, Z1, Z1
-	VPADDQ.BCST      biasHigh<>+0(SB), Z15, Z2
-	VPSUBQ           Z11, Z2, Z2
-	VPADDQ.BCST      biasHigh<>+0(SB), Z16, Z3
-	VPSUBQ           Z12, Z3, Z3
-	VPADDQ.BCST      biasHigh<>+0(SB), Z17, Z4
-	VPSUBQ           Z13, Z4, Z4
-	VPSRLQ           $0x33, Z0, Z5
-	VPANDQ.BCST      limbMask<>+0(SB), Z0, Z0
-	VPSRLQ           $0x33, Z1, Z6
-	VPANDQ.BCST      limbMask<>+0(SB), Z1, Z1
-	VPSRLQ           $0x33, Z2, Z7
-	VPANDQ.BCST      limbMask<>+0(SB), Z2, Z2
-	VPSRLQ           $0x33, Z3, Z8
-	VPANDQ.BCST      limbMask<>+0(SB), Z3, Z3
-	VPSRLQ           $0x33, Z4, Z9
-	VPANDQ.BCST      limbMask<>+0(SB), Z4, Z4
-	VPMADD52LUQ.BCST nineteen<>+0(SB), Z9, Z0
-	VPADDQ           Z5, Z1, Z1
-	VPADDQ           Z6, Z2, Z2
-	VPADDQ           Z7, Z3, Z3
-	VPADDQ           Z8, Z4, Z4
-	VMOVDQU64        Z0, 960(AX)
-	VMOVDQU64        Z1, 1024(AX)
-	VMOVDQU64        Z2, 1088(AX)
-	VMOVDQU64        Z3, 1152(AX)
-	VMOVDQU64        Z4, 1216(AX)
-	VMOVDQU64        320(AX), Z0
-	VMOVDQU64        384(AX), Z1
-	VMOVDQU64        448(AX), Z2
-	VMOVDQU64        512(AX), Z3
-	VMOVDQU64        576(AX), Z4
-	VMOVDQU64        320(CX), Z5
-	VMOVDQU64        384(CX), Z6
-	VMOVDQU64        448(CX), Z7
-	VMOVDQU64        512(CX), Z8
-	VMOVDQU64        576(CX), Z9
-	VPBLENDMQ        (CX), Z5, K1, Z5
-	VPBLENDMQ        64(CX), Z6, K1, Z6
-	VPBLENDMQ        128(CX), Z7, K1, Z7
-	VPBLENDMQ        192(CX), Z8, K1, Z8
-	VPBLENDMQ        256(CX), Z9, K1, Z9
-	VPXORQ           Z0, Z0, Z10
-	VPMADD52HUQ      Z0, Z5, Z10
-	VPXORQ           Z0, Z0, Z11
-	VPMADD52HUQ      Z0, Z6, Z11
-	VPXORQ           Z0, Z0, Z12
-	VPMADD52HUQ      Z0, Z7, Z12
-	VPXORQ           Z0, Z0, Z13
-	VPMADD52HUQ      Z0, Z8, Z13
-	VPXORQ           Z0, Z0, Z14
-	VPMADD52HUQ      Z0, Z9, Z14
-	VPMADD52HUQ      Z1, Z5, Z11
-	VPMADD52HUQ      Z1, Z6, Z12
-	VPMADD52HUQ      Z1, Z7, Z13
-	VPMADD52HUQ      Z1, Z8, Z14
-	VPXORQ           Z1, Z1, Z15
-	VPMADD52HUQ      Z1, Z9, Z15
-	VPMADD52HUQ      Z2, Z5, Z12
-	VPMADD52HUQ      Z2, Z6, Z13
-	VPMADD52HUQ      Z2, Z7, Z14
-	VPMADD52HUQ      Z2, Z8, Z15
-	VPXORQ           Z2, Z2, Z16
-	VPMADD52HUQ      Z2, Z9, Z16
-	VPMADD52HUQ      Z3, Z5, Z13
-	VPMADD52HUQ      Z3, Z6, Z14
-	VPMADD52HUQ      Z3, Z7, Z15
-	VPMADD52HUQ      Z3, Z8, Z16
-	VPXORQ           Z3, Z3, Z17
-	VPMADD52HUQ      Z3, Z9, Z17
-	VPMADD52HUQ      Z4, Z5, Z14
-	VPMADD52HUQ      Z4, Z6, Z15
-	VPMADD52HUQ      Z4, Z7, Z16
-	VPMADD52HUQ      Z4, Z8, Z17
-	VPXORQ           Z4, Z4, Z18
-	VPMADD52HUQ      Z4, Z9, Z18
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z11, Z11, Z11
-	VPADDQ           Z12, Z12, Z12
-	VPADDQ           Z13, Z13, Z13
-	VPADDQ           Z14, Z14, Z14
-	VPADDQ           Z15, Z15, Z15
-	VPADDQ           Z16, Z16, Z16
-	VPADDQ           Z17, Z17, Z17
-	VPADDQ           Z18, Z18, Z18
-	VPXORQ           Z0, Z0, Z19
-	VPMADD52LUQ      Z0, Z5, Z19
-	VPMADD52LUQ      Z0, Z6, Z10
-	VPMADD52LUQ      Z0, Z7, Z11
-	VPMADD52LUQ      Z0, Z8, Z12
-	VPMADD52LUQ      Z0, Z9, Z13
-	VPMADD52LUQ      Z1, Z5, Z10
-	VPMADD52LUQ      Z1, Z6, Z11
-	VPMADD52LUQ      Z1, Z7, Z12
-	VPMADD52LUQ      Z1, Z8, Z13
-	VPMADD52LUQ      Z1, Z9, Z14
-	VPMADD52LUQ      Z2, Z5, Z11
-	VPMADD52LUQ      Z2, Z6, Z12
-	VPMADD52LUQ      Z2, Z7, Z13
-	VPMADD52LUQ      Z2, Z8, Z14
-	VPMADD52LUQ      Z2, Z9, Z15
-	VPMADD52LUQ      Z3, Z5, Z12
-	VPMADD52LUQ      Z3, Z6, Z13
-	VPMADD52LUQ      Z3, Z7, Z14
-	VPMADD52LUQ      Z3, Z8, Z15
-	VPMADD52LUQ      Z3, Z9, Z16
-	VPMADD52LUQ      Z4, Z5, Z13
-	VPMADD52LUQ      Z4, Z6, Z14
-	VPMADD52LUQ      Z4, Z7, Z15
-	VPMADD52LUQ      Z4, Z8, Z16
-	VPMADD52LUQ      Z4, Z9, Z17
-	VPMULLQ.BCST     nineteen<>+0(SB), Z14, Z14
-	VPADDQ           Z14, Z19, Z19
-	VPMULLQ.BCST     nineteen<>+0(SB), Z15, Z15
-	VPADDQ           Z15, Z10, Z10
-	VPMULLQ.BCST     nineteen<>+0(SB), Z16, Z16
-	VPADDQ           Z16, Z11, Z11
-	VPMULLQ.BCST     nineteen<>+0(SB), Z17, Z17
-	VPADDQ           Z17, Z12, Z12
-	VPMULLQ.BCST     nineteen<>+0(SB), Z18, Z18
-	VPADDQ           Z18, Z13, Z13
-	VMOVDQU64        (AX), Z0
-	VMOVDQU64        64(AX), Z1
-	VMOVDQU64        128(AX), Z2
-	VMOVDQU64        192(AX), Z3
-	VMOVDQU64        256(AX), Z4
-	VMOVDQU64        (CX), Z5
-	VMOVDQU64        64(CX), Z6
-	VMOVDQU64        128(CX), Z7
-	VMOVDQU64        192(CX), Z8
-	VMOVDQU64        256(CX), Z9
-	VPBLENDMQ        320(CX), Z5, K1, Z5
-	VPBLENDMQ        384(CX), Z6, K1, Z6
-	VPBLENDMQ        448(CX), Z7, K1, Z7
-	VPBLENDMQ        512(CX), Z8, K1, Z8
-	VPBLENDMQ        576(CX), Z9, K1, Z9
-	VPXORQ           Z0, Z0, Z14
-	VPMADD52HUQ      Z0, Z5, Z14
-	VPXORQ           Z0, Z0, Z15
-	VPMADD52HUQ      Z0, Z6, Z15
-	VPXORQ           Z0, Z0, Z16
-	VPMADD52HUQ      Z0, Z7, Z16
-	VPXORQ           Z0, Z0, Z17
-	VPMADD52HUQ      Z0, Z8, Z17
-	VPXORQ           Z0, Z0, Z18
-	VPMADD52HUQ      Z0, Z9, Z18
-	VPMADD52HUQ      Z1, Z5, Z15
-	VPMADD52HUQ      Z1, Z6, Z16
-	VPMADD52HUQ      Z1, Z7, Z17
-	VPMADD52HUQ      Z1, Z8, Z18
-	VPXORQ           Z1, Z1, Z20
-	VPMADD52HUQ      Z1, Z9, Z20
-	VPMADD52HUQ      Z2, Z5, Z16
-	VPMADD52HUQ      Z2, Z6, Z17
-	VPMADD52HUQ      Z2, Z7, Z18
-	VPMADD52HUQ      Z2, Z8, Z20
-	VPXORQ           Z2, Z2, Z21
-	VPMADD52HUQ      Z2, Z9, Z21
-	VPMADD52HUQ      Z3, Z5, Z17
-	VPMADD52HUQ      Z3, Z6, Z18
-	VPMADD52HUQ      Z3, Z7, Z20
-	VPMADD52HUQ      Z3, Z8, Z21
-	VPXORQ           Z3, Z3, Z22
-	VPMADD52HUQ      Z3, Z9, Z22
-	VPMADD52HUQ      Z4, Z5, Z18
-	VPMADD52HUQ      Z4, Z6, Z20
-	VPMADD52HUQ      Z4, Z7, Z21
-	VPMADD52HUQ      Z4, Z8, Z22
-	VPXORQ           Z4, Z4, Z23
-	VPMADD52HUQ      Z4, Z9, Z23
-	VPADDQ           Z14, Z14, Z14
-	VPADDQ           Z15, Z15, Z15
-	VPADDQ           Z16, Z16, Z16
-	VPADDQ           Z17, Z17, Z17
-	VPADDQ           Z18, Z18, Z18
-	VPADDQ           Z20, Z20, Z20
-	VPADDQ           Z21, Z21, Z21
-	VPADDQ           Z22, Z22, Z22
-	VPADDQ           Z23, Z23, Z23
-	VPXORQ           Z0, Z0, Z24
-	VPMADD52LUQ      Z0, Z5, Z24
-	VPMADD52LUQ      Z0, Z6, Z14
-	VPMADD52LUQ      Z0, Z7, Z15
-	VPMADD52LUQ      Z0, Z8, Z16
-	VPMADD52LUQ      Z0, Z9, Z17
-	VPMADD52LUQ      Z1, Z5, Z14
-	VPMADD52LUQ      Z1, Z6, Z15
-	VPMADD52LUQ      Z1, Z7, Z16
-	VPMADD52LUQ      Z1, Z8, Z17
-	VPMADD52LUQ      Z1, Z9, Z18
-	VPMADD52LUQ      Z2, Z5, Z15
-	VPMADD52LUQ      Z2, Z6, Z16
-	VPMADD52LUQ      Z2, Z7, Z17
-	VPMADD52LUQ      Z2, Z8, Z18
-	VPMADD52LUQ      Z2, Z9, Z20
-	VPMADD52LUQ      Z3, Z5, Z16
-	VPMADD52LUQ      Z3, Z6, Z17
-	VPMADD52LUQ      Z3, Z7, Z18
-	VPMADD52LUQ      Z3, Z8, Z20
-	VPMADD52LUQ      Z3, Z9, Z21
-	VPMADD52LUQ      Z4, Z5, Z17
-	VPMADD52LUQ      Z4, Z6, Z18
-	VPMADD52LUQ      Z4, Z7, Z20
-	VPMADD52LUQ      Z4, Z8, Z21
-	VPMADD52LUQ      Z4, Z9, Z22
-	VPMULLQ.BCST     nineteen<>+0(SB), Z18, Z18
-	VPADDQ           Z18, Z24, Z24
-	VPMULLQ.BCST     nineteen<>+0(SB), Z20, Z20
-	VPADDQ           Z20, Z14, Z14
-	VPMULLQ.BCST     nineteen<>+0(SB), Z21, Z21
-	VPADDQ           Z21, Z15, Z15
-	VPMULLQ.BCST     nineteen<>+0(SB), Z22, Z22
-	VPADDQ           Z22, Z16, Z16
-	VPMULLQ.BCST     nineteen<>+0(SB), Z23, Z23
-	VPADDQ           Z23, Z17, Z17
-	VPADDQ           Z24, Z19, Z0
-	VPADDQ           Z14, Z10, Z1
-	VPADDQ           Z15, Z11, Z2
-	VPADDQ           Z16, Z12, Z3
-	VPADDQ           Z17, Z13, Z4
-	VPSRLQ           $0x33, Z0, Z5
-	VPANDQ.BCST      limbMask<>+0(SB), Z0, Z0
-	VPSRLQ           $0x33, Z1, Z6
-	VPANDQ.BCST      limbMask<>+0(SB), Z1, Z1
-	VPSRLQ           $0x33, Z2, Z7
-	VPANDQ.BCST      limbMask<>+0(SB), Z2, Z2
-	VPSRLQ           $0x33, Z3, Z8
-	VPANDQ.BCST      limbMask<>+0(SB), Z3, Z3
-	VPSRLQ           $0x33, Z4, Z9
-	VPANDQ.BCST      limbMask<>+0(SB), Z4, Z4
-	VPMADD52LUQ.BCST nineteen<>+0(SB), Z9, Z0
-	VPADDQ           Z5, Z1, Z1
-	VPADDQ           Z6, Z2, Z2
-	VPADDQ           Z7, Z3, Z3
-	VPADDQ           Z8, Z4, Z4
-	VMOVDQU64        Z0, 320(AX)
-	VMOVDQU64        Z1, 384(AX)
-	VMOVDQU64        Z2, 448(AX)
-	VMOVDQU64        Z3, 512(AX)
-	VMOVDQU64        Z4, 576(AX)
-	VPADDQ.BCST      biasLow<>+0(SB), Z24, Z0
-	VPSUBQ           Z19, Z0, Z0
-	VPADDQ.BCST      biasHigh<>+0(SB), Z14, Z1
-	VPSUBQ           Z10, Z1, Z1
-	VPADDQ.BCST      biasHigh<>+0(SB), Z15, Z2
-	VPSUBQ           Z11, Z2, Z2
-	VPADDQ.BCST      biasHigh<>+0(SB), Z16, Z3
-	VPSUBQ           Z12, Z3, Z3
-	VPADDQ.BCST      biasHigh<>+0(SB), Z17, Z4
-	VPSUBQ           Z13, Z4, Z4
-	VPSRLQ           $0x33, Z0, Z5
-	VPANDQ.BCST      limbMask<>+0(SB), Z0, Z0
-	VPSRLQ           $0x33, Z1, Z6
-	VPANDQ.BCST      limbMask<>+0(SB), Z1, Z1
-	VPSRLQ           $0x33, Z2, Z7
-	VPANDQ.BCST      limbMask<>+0(SB), Z2, Z2
-	VPSRLQ           $0x33, Z3, Z8
-	VPANDQ.BCST      limbMask<>+0(SB), Z3, Z3
-	VPSRLQ           $0x33, Z4, Z9
-	VPANDQ.BCST      limbMask<>+0(SB), Z4, Z4
-	VPMADD52LUQ.BCST nineteen<>+0(SB), Z9, Z0
-	VPADDQ           Z5, Z1, Z1
-	VPADDQ           Z6, Z2, Z2
-	VPADDQ           Z7, Z3, Z3
-	VPADDQ           Z8, Z4, Z4
-	VMOVDQU64        Z0, (AX)
-	VMOVDQU64        Z1, 64(AX)
-	VMOVDQU64        Z2, 128(AX)
-	VMOVDQU64        Z3, 192(AX)
-	VMOVDQU64        Z4, 256(AX)
-	VMOVDQU64        640(AX), Z0
-	VMOVDQU64        704(AX), Z1
-	VMOVDQU64        768(AX), Z2
-	VMOVDQU64        832(AX), Z3
-	VMOVDQU64        896(AX), Z4
-	VPBLENDMQ        960(AX), Z0, K1, Z0
-	VPBLENDMQ        1024(AX), Z1, K1, Z1
-	VPBLENDMQ        1088(AX), Z2, K1, Z2
-	VPBLENDMQ        1152(AX), Z3, K1, Z3
-	VPBLENDMQ        1216(AX), Z4, K1, Z4
-	VMOVDQU64        960(AX), Z5
-	VMOVDQU64        1024(AX), Z6
-	VMOVDQU64        1088(AX), Z7
-	VMOVDQU64        1152(AX), Z8
-	VMOVDQU64        1216(AX), Z9
-	VPBLENDMQ        640(AX), Z5, K1, Z5
-	VPBLENDMQ        704(AX), Z6, K1, Z6
-	VPBLENDMQ        768(AX), Z7, K1, Z7
-	VPBLENDMQ        832(AX), Z8, K1, Z8
-	VPBLENDMQ        896(AX), Z9, K1, Z9
-	VPXORQ           Z5, Z5, Z10
-	VPMADD52HUQ      Z5, Z0, Z10
-	VPXORQ           Z5, Z5, Z11
-	VPMADD52HUQ      Z5, Z1, Z11
-	VPXORQ           Z5, Z5, Z12
-	VPMADD52HUQ      Z5, Z2, Z12
-	VPXORQ           Z5, Z5, Z13
-	VPMADD52HUQ      Z5, Z3, Z13
-	VPXORQ           Z5, Z5, Z14
-	VPMADD52HUQ      Z5, Z4, Z14
-	VPMADD52HUQ      Z6, Z0, Z11
-	VPMADD52HUQ      Z6, Z1, Z12
-	VPMADD52HUQ      Z6, Z2, Z13
-	VPMADD52HUQ      Z6, Z3, Z14
-	VPXORQ           Z6, Z6, Z15
-	VPMADD52HUQ      Z6, Z4, Z15
-	VPMADD52HUQ      Z7, Z0, Z12
-	VPMADD52HUQ      Z7, Z1, Z13
-	VPMADD52HUQ      Z7, Z2, Z14
-	VPMADD52HUQ      Z7, Z3, Z15
-	VPXORQ           Z7, Z7, Z16
-	VPMADD52HUQ      Z7, Z4, Z16
-	VPMADD52HUQ      Z8, Z0, Z13
-	VPMADD52HUQ      Z8, Z1, Z14
-	VPMADD52HUQ      Z8, Z2, Z15
-	VPMADD52HUQ      Z8, Z3, Z16
-	VPXORQ           Z8, Z8, Z17
-	VPMADD52HUQ      Z8, Z4, Z17
-	VPMADD52HUQ      Z9, Z0, Z14
-	VPMADD52HUQ      Z9, Z1, Z15
-	VPMADD52HUQ      Z9, Z2, Z16
-	VPMADD52HUQ      Z9, Z3, Z17
-	VPXORQ           Z9, Z9, Z18
-	VPMADD52HUQ      Z9, Z4, Z18
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z11, Z11, Z11
-	VPADDQ           Z12, Z12, Z12
-	VPADDQ           Z13, Z13, Z13
-	VPADDQ           Z14, Z14, Z14
-	VPADDQ           Z15, Z15, Z15
-	VPADDQ           Z16, Z16, Z16
-	VPADDQ           Z17, Z17, Z17
-	VPADDQ           Z18, Z18, Z18
-	VPXORQ           Z5, Z5, Z19
-	VPMADD52LUQ      Z5, Z0, Z19
-	VPMADD52LUQ      Z5, Z1, Z10
-	VPMADD52LUQ      Z5, Z2, Z11
-	VPMADD52LUQ      Z5, Z3, Z12
-	VPMADD52LUQ      Z5, Z4, Z13
-	VPMADD52LUQ      Z6, Z0, Z10
-	VPMADD52LUQ      Z6, Z1, Z11
-	VPMADD52LUQ      Z6, Z2, Z12
-	VPMADD52LUQ      Z6, Z3, Z13
-	VPMADD52LUQ      Z6, Z4, Z14
-	VPMADD52LUQ      Z7, Z0, Z11
-	VPMADD52LUQ      Z7, Z1, Z12
-	VPMADD52LUQ      Z7, Z2, Z13
-	VPMADD52LUQ      Z7, Z3, Z14
-	VPMADD52LUQ      Z7, Z4, Z15
-	VPMADD52LUQ      Z8, Z0, Z12
-	VPMADD52LUQ      Z8, Z1, Z13
-	VPMADD52LUQ      Z8, Z2, Z14
-	VPMADD52LUQ      Z8, Z3, Z15
-	VPMADD52LUQ      Z8, Z4, Z16
-	VPMADD52LUQ      Z9, Z0, Z13
-	VPMADD52LUQ      Z9, Z1, Z14
-	VPMADD52LUQ      Z9, Z2, Z15
-	VPMADD52LUQ      Z9, Z3, Z16
-	VPMADD52LUQ      Z9, Z4, Z17
-	VPMULLQ.BCST     nineteen<>+0(SB), Z14, Z14
-	VPADDQ           Z14, Z19, Z19
-	VPMULLQ.BCST     nineteen<>+0(SB), Z15, Z15
-	VPADDQ           Z15, Z10, Z10
-	VPMULLQ.BCST     nineteen<>+0(SB), Z16, Z16
-	VPADDQ           Z16, Z11, Z11
-	VPMULLQ.BCST     nineteen<>+0(SB), Z17, Z17
-	VPADDQ           Z17, Z12, Z12
-	VPMULLQ.BCST     nineteen<>+0(SB), Z18, Z18
-	VPADDQ           Z18, Z13, Z13
-	VPSRLQ           $0x33, Z19, Z14
-	VPANDQ.BCST      limbMask<>+0(SB), Z19, Z19
-	VPSRLQ           $0x33, Z10, Z15
-	VPANDQ.BCST      limbMask<>+0(SB), Z10, Z10
-	VPSRLQ           $0x33, Z11, Z16
-	VPANDQ.BCST      limbMask<>+0(SB), Z11, Z11
-	VPSRLQ           $0x33, Z12, Z17
-	VPANDQ.BCST      limbMask<>+0(SB), Z12, Z12
-	VPSRLQ           $0x33, Z13, Z18
-	VPANDQ.BCST      limbMask<>+0(SB), Z13, Z13
-	VPMADD52LUQ.BCST nineteen<>+0(SB), Z18, Z19
-	VPADDQ           Z14, Z10, Z10
-	VPADDQ           Z15, Z11, Z11
-	VPADDQ           Z16, Z12, Z12
-	VPADDQ           Z17, Z13, Z13
-	VMOVDQU64        Z19, 640(AX)
-	VMOVDQU64        Z10, 704(AX)
-	VMOVDQU64        Z11, 768(AX)
-	VMOVDQU64        Z12, 832(AX)
-	VMOVDQU64        Z13, 896(AX)
-	VMOVDQU64        320(AX), Z10
-	VMOVDQU64        384(AX), Z11
-	VMOVDQU64        448(AX), Z12
-	VMOVDQU64        512(AX), Z13
-	VMOVDQU64        576(AX), Z14
-	VPXORQ           Z0, Z0, Z15
-	VPMADD52HUQ      Z0, Z10, Z15
-	VPXORQ           Z0, Z0, Z16
-	VPMADD52HUQ      Z0, Z11, Z16
-	VPXORQ           Z0, Z0, Z17
-	VPMADD52HUQ      Z0, Z12, Z17
-	VPXORQ           Z0, Z0, Z18
-	VPMADD52HUQ      Z0, Z13, Z18
-	VPXORQ           Z0, Z0, Z19
-	VPMADD52HUQ      Z0, Z14, Z19
-	VPMADD52HUQ      Z1, Z10, Z16
-	VPMADD52HUQ      Z1, Z11, Z17
-	VPMADD52HUQ      Z1, Z12, Z18
-	VPMADD52HUQ      Z1, Z13, Z19
-	VPXORQ           Z1, Z1, Z20
-	VPMADD52HUQ      Z1, Z14, Z20
-	VPMADD52HUQ      Z2, Z10, Z17
-	VPMADD52HUQ      Z2, Z11, Z18
-	VPMADD52HUQ      Z2, Z12, Z19
-	VPMADD52HUQ      Z2, Z13, Z20
-	VPXORQ           Z2, Z2, Z21
-	VPMADD52HUQ      Z2, Z14, Z21
-	VPMADD52HUQ      Z3, Z10, Z18
-	VPMADD52HUQ      Z3, Z11, Z19
-	VPMADD52HUQ      Z3, Z12, Z20
-	VPMADD52HUQ      Z3, Z13, Z21
-	VPXORQ           Z3, Z3, Z22
-	VPMADD52HUQ      Z3, Z14, Z22
-	VPMADD52HUQ      Z4, Z10, Z19
-	VPMADD52HUQ      Z4, Z11, Z20
-	VPMADD52HUQ      Z4, Z12, Z21
-	VPMADD52HUQ      Z4, Z13, Z22
-	VPXORQ           Z4, Z4, Z23
-	VPMADD52HUQ      Z4, Z14, Z23
-	VPADDQ           Z15, Z15, Z15
-	VPADDQ           Z16, Z16, Z16
-	VPADDQ           Z17, Z17, Z17
-	VPADDQ           Z18, Z18, Z18
-	VPADDQ           Z19, Z19, Z19
-	VPADDQ           Z20, Z20, Z20
-	VPADDQ           Z21, Z21, Z21
-	VPADDQ           Z22, Z22, Z22
-	VPADDQ           Z23, Z23, Z23
-	VPXORQ           Z0, Z0, Z24
-	VPMADD52LUQ      Z0, Z10, Z24
-	VPMADD52LUQ      Z0, Z11, Z15
-	VPMADD52LUQ      Z0, Z12, Z16
-	VPMADD52LUQ      Z0, Z13, Z17
-	VPMADD52LUQ      Z0, Z14, Z18
-	VPMADD52LUQ      Z1, Z10, Z15
-	VPMADD52LUQ      Z1, Z11, Z16
-	VPMADD52LUQ      Z1, Z12, Z17
-	VPMADD52LUQ      Z1, Z13, Z18
-	VPMADD52LUQ      Z1, Z14, Z19
-	VPMADD52LUQ      Z2, Z10, Z16
-	VPMADD52LUQ      Z2, Z11, Z17
-	VPMADD52LUQ      Z2, Z12, Z18
-	VPMADD52LUQ      Z2, Z13, Z19
-	VPMADD52LUQ      Z2, Z14, Z20
-	VPMADD52LUQ      Z3, Z10, Z17
-	VPMADD52LUQ      Z3, Z11, Z18
-	VPMADD52LUQ      Z3, Z12, Z19
-	VPMADD52LUQ      Z3, Z13, Z20
-	VPMADD52LUQ      Z3, Z14, Z21
-	VPMADD52LUQ      Z4, Z10, Z18
-	VPMADD52LUQ      Z4, Z11, Z19
-	VPMADD52LUQ      Z4, Z12, Z20
-	VPMADD52LUQ      Z4, Z13, Z21
-	VPMADD52LUQ      Z4, Z14, Z22
-	VPMULLQ.BCST     nineteen<>+0(SB), Z19, Z19
-	VPADDQ           Z19, Z24, Z24
-	VPMULLQ.BCST     nineteen<>+0(SB), Z20, Z20
-	VPADDQ           Z20, Z15, Z15
-	VPMULLQ.BCST     nineteen<>+0(SB), Z21, Z21
-	VPADDQ           Z21, Z16, Z16
-	VPMULLQ.BCST     nineteen<>+0(SB), Z22, Z22
-	VPADDQ           Z22, Z17, Z17
-	VPMULLQ.BCST     nineteen<>+0(SB), Z23, Z23
-	VPADDQ           Z23, Z18, Z18
-	VPSRLQ           $0x33, Z24, Z0
-	VPANDQ.BCST      limbMask<>+0(SB), Z24, Z24
-	VPSRLQ           $0x33, Z15, Z1
-	VPANDQ.BCST      limbMask<>+0(SB), Z15, Z15
-	VPSRLQ           $0x33, Z16, Z2
-	VPANDQ.BCST      limbMask<>+0(SB), Z16, Z16
-	VPSRLQ           $0x33, Z17, Z3
-	VPANDQ.BCST      limbMask<>+0(SB), Z17, Z17
-	VPSRLQ           $0x33, Z18, Z4
-	VPANDQ.BCST      limbMask<>+0(SB), Z18, Z18
-	VPMADD52LUQ.BCST nineteen<>+0(SB), Z4, Z24
-	VPADDQ           Z0, Z15, Z15
-	VPADDQ           Z1, Z16, Z16
-	VPADDQ           Z2, Z17, Z17
-	VPADDQ           Z3, Z18, Z18
-	VMOVDQU64        Z24, 320(AX)
-	VMOVDQU64        Z15, 384(AX)
-	VMOVDQU64        Z16, 448(AX)
-	VMOVDQU64        Z17, 512(AX)
-	VMOVDQU64        Z18, 576(AX)
-	VMOVDQU64        (AX), Z0
-	VMOVDQU64        64(AX), Z1
-	VMOVDQU64        128(AX), Z2
-	VMOVDQU64        192(AX), Z3
-	VMOVDQU64        256(AX), Z4
-	VPXORQ           Z0, Z0, Z15
-	VPMADD52HUQ      Z0, Z5, Z15
-	VPXORQ           Z0, Z0, Z16
-	VPMADD52HUQ      Z0, Z6, Z16
-	VPXORQ           Z0, Z0, Z17
-	VPMADD52HUQ      Z0, Z7, Z17
-	VPXORQ           Z0, Z0, Z18
-	VPMADD52HUQ      Z0, Z8, Z18
-	VPXORQ           Z0, Z0, Z19
-	VPMADD52HUQ      Z0, Z9, Z19
-	VPMADD52HUQ      Z1, Z5, Z16
-	VPMADD52HUQ      Z1, Z6, Z17
-	VPMADD52HUQ      Z1, Z7, Z18
-	VPMADD52HUQ      Z1, Z8, Z19
-	VPXORQ           Z1, Z1, Z20
-	VPMADD52HUQ      Z1, Z9, Z20
-	VPMADD52HUQ      Z2, Z5, Z17
-	VPMADD52HUQ      Z2, Z6, Z18
-	VPMADD52HUQ      Z2, Z7, Z19
-	VPMADD52HUQ      Z2, Z8, Z20
-	VPXORQ           Z2, Z2, Z21
-	VPMADD52HUQ      Z2, Z9, Z21
-	VPMADD52HUQ      Z3, Z5, Z18
-	VPMADD52HUQ      Z3, Z6, Z19
-	VPMADD52HUQ      Z3, Z7, Z20
-	VPMADD52HUQ      Z3, Z8, Z21
-	VPXORQ           Z3, Z3, Z22
-	VPMADD52HUQ      Z3, Z9, Z22
-	VPMADD52HUQ      Z4, Z5, Z19
-	VPMADD52HUQ      Z4, Z6, Z20
-	VPMADD52HUQ      Z4, Z7, Z21
-	VPMADD52HUQ      Z4, Z8, Z22
-	VPXORQ           Z4, Z4, Z23
-	VPMADD52HUQ      Z4, Z9, Z23
-	VPADDQ           Z15, Z15, Z15
-	VPADDQ           Z16, Z16, Z16
-	VPADDQ           Z17, Z17, Z17
-	VPADDQ           Z18, Z18, Z18
-	VPADDQ           Z19, Z19, Z19
-	VPADDQ           Z20, Z20, Z20
-	VPADDQ           Z21, Z21, Z21
-	VPADDQ           Z22, Z22, Z22
-	VPADDQ           Z23, Z23, Z23
-	VPXORQ           Z0, Z0, Z24
-	VPMADD52LUQ      Z0, Z5, Z24
-	VPMADD52LUQ      Z0, Z6, Z15
-	VPMADD52LUQ      Z0, Z7, Z16
-	VPMADD52LUQ      Z0, Z8, Z17
-	VPMADD52LUQ      Z0, Z9, Z18
-	VPMADD52LUQ      Z1, Z5, Z15
-	VPMADD52LUQ      Z1, Z6, Z16
-	VPMADD52LUQ      Z1, Z7, Z17
-	VPMADD52LUQ      Z1, Z8, Z18
-	VPMADD52LUQ      Z1, Z9, Z19
-	VPMADD52LUQ      Z2, Z5, Z16
-	VPMADD52LUQ      Z2, Z6, Z17
-	VPMADD52LUQ      Z2, Z7, Z18
-	VPMADD52LUQ      Z2, Z8, Z19
-	VPMADD52LUQ      Z2, Z9, Z20
-	VPMADD52LUQ      Z3, Z5, Z17
-	VPMADD52LUQ      Z3, Z6, Z18
-	VPMADD52LUQ      Z3, Z7, Z19
-	VPMADD52LUQ      Z3, Z8, Z20
-	VPMADD52LUQ      Z3, Z9, Z21
-	VPMADD52LUQ      Z4, Z5, Z18
-	VPMADD52LUQ      Z4, Z6, Z19
-	VPMADD52LUQ      Z4, Z7, Z20
-	VPMADD52LUQ      Z4, Z8, Z21
-	VPMADD52LUQ      Z4, Z9, Z22
-	VPMULLQ.BCST     nineteen<>+0(SB), Z19, Z19
-	VPADDQ           Z19, Z24, Z24
-	VPMULLQ.BCST     nineteen<>+0(SB), Z20, Z20
-	VPADDQ           Z20, Z15, Z15
-	VPMULLQ.BCST     nineteen<>+0(SB), Z21, Z21
-	VPADDQ           Z21, Z16, Z16
-	VPMULLQ.BCST     nineteen<>+0(SB), Z22, Z22
-	VPADDQ           Z22, Z17, Z17
-	VPMULLQ.BCST     nineteen<>+0(SB), Z23, Z23
-	VPADDQ           Z23, Z18, Z18
-	VPSRLQ           $0x33, Z24, Z5
-	VPANDQ.BCST      limbMask<>+0(SB), Z24, Z24
-	VPSRLQ           $0x33, Z15, Z6
-	VPANDQ.BCST      limbMask<>+0(SB), Z15, Z15
-	VPSRLQ           $0x33, Z16, Z7
-	VPANDQ.BCST      limbMask<>+0(SB), Z16, Z16
-	VPSRLQ           $0x33, Z17, Z8
-	VPANDQ.BCST      limbMask<>+0(SB), Z17, Z17
-	VPSRLQ           $0x33, Z18, Z9
-	VPANDQ.BCST      limbMask<>+0(SB), Z18, Z18
-	VPMADD52LUQ.BCST nineteen<>+0(SB), Z9, Z24
-	VPADDQ           Z5, Z15, Z15
-	VPADDQ           Z6, Z16, Z16
-	VPADDQ           Z7, Z17, Z17
-	VPADDQ           Z8, Z18, Z18
-	VMOVDQU64        Z24, (AX)
-	VMOVDQU64        Z15, 64(AX)
-	VMOVDQU64        Z16, 128(AX)
-	VMOVDQU64        Z17, 192(AX)
-	VMOVDQU64        Z18, 256(AX)
-	VPXORQ           Z0, Z0, Z5
-	VPMADD52HUQ      Z0, Z10, Z5
-	VPXORQ           Z0, Z0, Z6
-	VPMADD52HUQ      Z0, Z11, Z6
-	VPXORQ           Z0, Z0, Z7
-	VPMADD52HUQ      Z0, Z12, Z7
-	VPXORQ           Z0, Z0, Z8
-	VPMADD52HUQ      Z0, Z13, Z8
-	VPXORQ           Z0, Z0, Z9
-	VPMADD52HUQ      Z0, Z14, Z9
-	VPMADD52HUQ      Z1, Z10, Z6
-	VPMADD52HUQ      Z1, Z11, Z7
-	VPMADD52HUQ      Z1, Z12, Z8
-	VPMADD52HUQ      Z1, Z13, Z9
-	VPXORQ           Z1, Z1, Z15
-	VPMADD52HUQ      Z1, Z14, Z15
-	VPMADD52HUQ      Z2, Z10, Z7
-	VPMADD52HUQ      Z2, Z11, Z8
-	VPMADD52HUQ      Z2, Z12, Z9
-	VPMADD52HUQ      Z2, Z13, Z15
-	VPXORQ           Z2, Z2, Z16
-	VPMADD52HUQ      Z2, Z14, Z16
-	VPMADD52HUQ      Z3, Z10, Z8
-	VPMADD52HUQ      Z3, Z11, Z9
-	VPMADD52HUQ      Z3, Z12, Z15
-	VPMADD52HUQ      Z3, Z13, Z16
-	VPXORQ           Z3, Z3, Z17
-	VPMADD52HUQ      Z3, Z14, Z17
-	VPMADD52HUQ      Z4, Z10, Z9
-	VPMADD52HUQ      Z4, Z11, Z15
-	VPMADD52HUQ      Z4, Z12, Z16
-	VPMADD52HUQ      Z4, Z13, Z17
-	VPXORQ           Z4, Z4, Z18
-	VPMADD52HUQ      Z4, Z14, Z18
-	VPADDQ           Z5, Z5, Z5
-	VPADDQ           Z6, Z6, Z6
-	VPADDQ           Z7, Z7, Z7
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z9, Z9, Z9
-	VPADDQ           Z15, Z15, Z15
-	VPADDQ           Z16, Z16, Z16
-	VPADDQ           Z17, Z17, Z17
-	VPADDQ           Z18, Z18, Z18
-	VPXORQ           Z0, Z0, Z19
-	VPMADD52LUQ      Z0, Z10, Z19
-	VPMADD52LUQ      Z0, Z11, Z5
-	VPMADD52LUQ      Z0, Z12, Z6
-	VPMADD52LUQ      Z0, Z13, Z7
-	VPMADD52LUQ      Z0, Z14, Z8
-	VPMADD52LUQ      Z1, Z10, Z5
-	VPMADD52LUQ      Z1, Z11, Z6
-	VPMADD52LUQ      Z1, Z12, Z7
-	VPMADD52LUQ      Z1, Z13, Z8
-	VPMADD52LUQ      Z1, Z14, Z9
-	VPMADD52LUQ      Z2, Z10, Z6
-	VPMADD52LUQ      Z2, Z11, Z7
-	VPMADD52LUQ      Z2, Z12, Z8
-	VPMADD52LUQ      Z2, Z13, Z9
-	VPMADD52LUQ      Z2, Z14, Z15
-	VPMADD52LUQ      Z3, Z10, Z7
-	VPMADD52LUQ      Z3, Z11, Z8
-	VPMADD52LUQ      Z3, Z12, Z9
-	VPMADD52LUQ      Z3, Z13, Z15
-	VPMADD52LUQ      Z3, Z14, Z16
-	VPMADD52LUQ      Z4, Z10, Z8
-	VPMADD52LUQ      Z4, Z11, Z9
-	VPMADD52LUQ      Z4, Z12, Z15
-	VPMADD52LUQ      Z4, Z13, Z16
-	VPMADD52LUQ      Z4, Z14, Z17
-	VPMULLQ.BCST     nineteen<>+0(SB), Z9, Z9
-	VPADDQ           Z9, Z19, Z19
-	VPMULLQ.BCST     nineteen<>+0(SB), Z15, Z15
-	VPADDQ           Z15, Z5, Z5
-	VPMULLQ.BCST     nineteen<>+0(SB), Z16, Z16
-	VPADDQ           Z16, Z6, Z6
-	VPMULLQ.BCST     nineteen<>+0(SB), Z17, Z17
-	VPADDQ           Z17, Z7, Z7
-	VPMULLQ.BCST     nineteen<>+0(SB), Z18, Z18
-	VPADDQ           Z18, Z8, Z8
-	VPSRLQ           $0x33, Z19, Z0
-	VPANDQ.BCST      limbMask<>+0(SB), Z19, Z19
-	VPSRLQ           $0x33, Z5, Z1
-	VPANDQ.BCST      limbMask<>+0(SB), Z5, Z5
-	VPSRLQ           $0x33, Z6, Z2
-	VPANDQ.BCST      limbMask<>+0(SB), Z6, Z6
-	VPSRLQ           $0x33, Z7, Z3
-	VPANDQ.BCST      limbMask<>+0(SB), Z7, Z7
-	VPSRLQ           $0x33, Z8, Z4
-	VPANDQ.BCST      limbMask<>+0(SB), Z8, Z8
-	VPMADD52LUQ.BCST nineteen<>+0(SB), Z4, Z19
-	VPADDQ           Z0, Z5, Z5
-	VPADDQ           Z1, Z6, Z6
-	VPADDQ           Z2, Z7, Z7
-	VPADDQ           Z3, Z8, Z8
-	VMOVDQU64        Z19, 960(AX)
-	VMOVDQU64        Z5, 1024(AX)
-	VMOVDQU64        Z6, 1088(AX)
-	VMOVDQU64        Z7, 1152(AX)
-	VMOVDQU64        Z8, 1216(AX)
-	VZEROUPPER
-	RET
-
 // func squarePair(outA *byte, outB *byte, a *byte, b *byte, count int)
 // Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
 TEXT ·squarePair(SB), NOSPLIT, $0-40
@@ -1295,22 +318,22 @@ TEXT ·squarePair(SB), NOSPLIT, $0-40
 	MOVQ      count+32(FP), AX
 
 loop:
-	VPXORQ           Z0, Z0, Z10
+	VPXORQ           Z10, Z10, Z10
 	VPMADD52HUQ      Z0, Z1, Z10
-	VPXORQ           Z0, Z0, Z11
+	VPXORQ           Z11, Z11, Z11
 	VPMADD52HUQ      Z0, Z2, Z11
-	VPXORQ           Z0, Z0, Z12
+	VPXORQ           Z12, Z12, Z12
 	VPMADD52HUQ      Z0, Z3, Z12
-	VPXORQ           Z0, Z0, Z13
+	VPXORQ           Z13, Z13, Z13
 	VPMADD52HUQ      Z0, Z4, Z13
 	VPMADD52HUQ      Z1, Z2, Z12
 	VPMADD52HUQ      Z1, Z3, Z13
-	VPXORQ           Z1, Z1, Z14
+	VPXORQ           Z14, Z14, Z14
 	VPMADD52HUQ      Z1, Z4, Z14
 	VPMADD52HUQ      Z2, Z3, Z14
-	VPXORQ           Z2, Z2, Z15
+	VPXORQ           Z15, Z15, Z15
 	VPMADD52HUQ      Z2, Z4, Z15
-	VPXORQ           Z3, Z3, Z16
+	VPXORQ           Z16, Z16, Z16
 	VPMADD52HUQ      Z3, Z4, Z16
 	VPADDQ           Z10, Z10, Z10
 	VPADDQ           Z11, Z11, Z11
@@ -1319,7 +342,7 @@ loop:
 	VPADDQ           Z14, Z14, Z14
 	VPADDQ           Z15, Z15, Z15
 	VPADDQ           Z16, Z16, Z16
-	VPXORQ           Z0, Z0, Z17
+	VPXORQ           Z17, Z17, Z17
 	VPMADD52HUQ      Z0, Z0, Z17
 	VPMADD52LUQ      Z0, Z1, Z17
 	VPMADD52LUQ      Z0, Z2, Z10
@@ -1334,7 +357,7 @@ loop:
 	VPMADD52LUQ      Z2, Z4, Z14
 	VPMADD52HUQ      Z3, Z3, Z15
 	VPMADD52LUQ      Z3, Z4, Z15
-	VPXORQ           Z4, Z4, Z18
+	VPXORQ           Z18, Z18, Z18
 	VPMADD52HUQ      Z4, Z4, Z18
 	VPADDQ           Z17, Z17, Z17
 	VPADDQ           Z10, Z10, Z10
@@ -1345,7 +368,7 @@ loop:
 	VPADDQ           Z15, Z15, Z15
 	VPADDQ           Z16, Z16, Z16
 	VPADDQ           Z18, Z18, Z18
-	VPXORQ           Z0, Z0, Z19
+	VPXORQ           Z19, Z19, Z19
 	VPMADD52LUQ      Z0, Z0, Z19
 	VPMADD52LUQ      Z1, Z1, Z10
 	VPMADD52LUQ      Z2, Z2, Z12
@@ -1381,92 +404,92 @@ loop:
 	VMOVDQA64        Z10, Z2
 	VMOVDQA64        Z11, Z3
 	VMOVDQA64        Z12, Z4
-	VPXORQ           Z5, Z5, Z10
-	VPMADD52HUQ      Z5, Z6, Z10
-	VPXORQ           Z5, Z5, Z11
-	VPMADD52HUQ      Z5, Z7, Z11
-	VPXORQ           Z5, Z5, Z12
-	VPMADD52HUQ      Z5, Z8, Z12
-	VPXORQ           Z5, Z5, Z13
-	VPMADD52HUQ      Z5, Z9, Z13
-	VPMADD52HUQ      Z6, Z7, Z12
-	VPMADD52HUQ      Z6, Z8, Z13
-	VPXORQ           Z6, Z6, Z14
-	VPMADD52HUQ      Z6, Z9, Z14
-	VPMADD52HUQ      Z7, Z8, Z14
-	VPXORQ           Z7, Z7, Z15
-	VPMADD52HUQ      Z7, Z9, Z15
-	VPXORQ           Z8, Z8, Z16
-	VPMADD52HUQ      Z8, Z9, Z16
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z11, Z11, Z11
-	VPADDQ           Z12, Z12, Z12
-	VPADDQ           Z13, Z13, Z13
-	VPADDQ           Z14, Z14, Z14
-	VPADDQ           Z15, Z15, Z15
-	VPADDQ           Z16, Z16, Z16
-	VPXORQ           Z5, Z5, Z17
-	VPMADD52HUQ      Z5, Z5, Z17
-	VPMADD52LUQ      Z5, Z6, Z17
-	VPMADD52LUQ      Z5, Z7, Z10
-	VPMADD52LUQ      Z5, Z8, Z11
-	VPMADD52LUQ      Z5, Z9, Z12
-	VPMADD52HUQ      Z6, Z6, Z11
-	VPMADD52LUQ      Z6, Z7, Z11
-	VPMADD52LUQ      Z6, Z8, Z12
-	VPMADD52LUQ      Z6, Z9, Z13
-	VPMADD52HUQ      Z7, Z7, Z13
-	VPMADD52LUQ      Z7, Z8, Z13
-	VPMADD52LUQ      Z7, Z9, Z14
-	VPMADD52HUQ      Z8, Z8, Z15
-	VPMADD52LUQ      Z8, Z9, Z15
-	VPXORQ           Z9, Z9, Z18
-	VPMADD52HUQ      Z9, Z9, Z18
-	VPADDQ           Z17, Z17, Z17
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z11, Z11, Z11
-	VPADDQ           Z12, Z12, Z12
-	VPADDQ           Z13, Z13, Z13
-	VPADDQ           Z14, Z14, Z14
-	VPADDQ           Z15, Z15, Z15
-	VPADDQ           Z16, Z16, Z16
-	VPADDQ           Z18, Z18, Z18
-	VPXORQ           Z5, Z5, Z19
-	VPMADD52LUQ      Z5, Z5, Z19
-	VPMADD52LUQ      Z6, Z6, Z10
-	VPMADD52LUQ      Z7, Z7, Z12
-	VPMADD52LUQ      Z8, Z8, Z14
-	VPMADD52LUQ      Z9, Z9, Z16
-	VPMULLQ.BCST     nineteen<>+0(SB), Z13, Z13
-	VPADDQ           Z13, Z19, Z19
-	VPMULLQ.BCST     nineteen<>+0(SB), Z14, Z14
-	VPADDQ           Z14, Z17, Z17
-	VPMULLQ.BCST     nineteen<>+0(SB), Z15, Z15
-	VPADDQ           Z15, Z10, Z10
-	VPMULLQ.BCST     nineteen<>+0(SB), Z16, Z16
-	VPADDQ           Z16, Z11, Z11
-	VPMULLQ.BCST     nineteen<>+0(SB), Z18, Z18
-	VPADDQ           Z18, Z12, Z12
-	VPSRLQ           $0x33, Z19, Z5
-	VPANDQ.BCST      limbMask<>+0(SB), Z19, Z19
-	VPSRLQ           $0x33, Z17, Z6
-	VPANDQ.BCST      limbMask<>+0(SB), Z17, Z17
-	VPSRLQ           $0x33, Z10, Z7
-	VPANDQ.BCST      limbMask<>+0(SB), Z10, Z10
-	VPSRLQ           $0x33, Z11, Z8
-	VPANDQ.BCST      limbMask<>+0(SB), Z11, Z11
-	VPSRLQ           $0x33, Z12, Z9
-	VPANDQ.BCST      limbMask<>+0(SB), Z12, Z12
-	VPMADD52LUQ.BCST nineteen<>+0(SB), Z9, Z19
-	VPADDQ           Z5, Z17, Z17
-	VPADDQ           Z6, Z10, Z10
-	VPADDQ           Z7, Z11, Z11
-	VPADDQ           Z8, Z12, Z12
-	VMOVDQA64        Z19, Z5
-	VMOVDQA64        Z17, Z6
-	VMOVDQA64        Z10, Z7
-	VMOVDQA64        Z11, Z8
-	VMOVDQA64        Z12, Z9
+	VPXORQ           Z20, Z20, Z20
+	VPMADD52HUQ      Z5, Z6, Z20
+	VPXORQ           Z21, Z21, Z21
+	VPMADD52HUQ      Z5, Z7, Z21
+	VPXORQ           Z22, Z22, Z22
+	VPMADD52HUQ      Z5, Z8, Z22
+	VPXORQ           Z23, Z23, Z23
+	VPMADD52HUQ      Z5, Z9, Z23
+	VPMADD52HUQ      Z6, Z7, Z22
+	VPMADD52HUQ      Z6, Z8, Z23
+	VPXORQ           Z24, Z24, Z24
+	VPMADD52HUQ      Z6, Z9, Z24
+	VPMADD52HUQ      Z7, Z8, Z24
+	VPXORQ           Z25, Z25, Z25
+	VPMADD52HUQ      Z7, Z9, Z25
+	VPXORQ           Z26, Z26, Z26
+	VPMADD52HUQ      Z8, Z9, Z26
+	VPADDQ           Z20, Z20, Z20
+	VPADDQ           Z21, Z21, Z21
+	VPADDQ           Z22, Z22, Z22
+	VPADDQ           Z23, Z23, Z23
+	VPADDQ           Z24, Z24, Z24
+	VPADDQ           Z25, Z25, Z25
+	VPADDQ           Z26, Z26, Z26
+	VPXORQ           Z27, Z27, Z27
+	VPMADD52HUQ      Z5, Z5, Z27
+	VPMADD52LUQ      Z5, Z6, Z27
+	VPMADD52LUQ      Z5, Z7, Z20
+	VPMADD52LUQ      Z5, Z8, Z21
+	VPMADD52LUQ      Z5, Z9, Z22
+	VPMADD52HUQ      Z6, Z6, Z21
+	VPMADD52LUQ      Z6, Z7, Z21
+	VPMADD52LUQ      Z6, Z8, Z22
+	VPMADD52LUQ      Z6, Z9, Z23
+	VPMADD52HUQ      Z7, Z7, Z23
+	VPMADD52LUQ      Z7, Z8, Z23
+	VPMADD52LUQ      Z7, Z9, Z24
+	VPMADD52HUQ      Z8, Z8, Z25
+	VPMADD52LUQ      Z8, Z9, Z25
+	VPXORQ           Z28, Z28, Z28
+	VPMADD52HUQ      Z9, Z9, Z28
+	VPADDQ           Z27, Z27, Z27
+	VPADDQ           Z20, Z20, Z20
+	VPADDQ           Z21, Z21, Z21
+	VPADDQ           Z22, Z22, Z22
+	VPADDQ           Z23, Z23, Z23
+	VPADDQ           Z24, Z24, Z24
+	VPADDQ           Z25, Z25, Z25
+	VPADDQ           Z26, Z26, Z26
+	VPADDQ           Z28, Z28, Z28
+	VPXORQ           Z29, Z29, Z29
+	VPMADD52LUQ      Z5, Z5, Z29
+	VPMADD52LUQ      Z6, Z6, Z20
+	VPMADD52LUQ      Z7, Z7, Z22
+	VPMADD52LUQ      Z8, Z8, Z24
+	VPMADD52LUQ      Z9, Z9, Z26
+	VPMULLQ.BCST     nineteen<>+0(SB), Z23, Z23
+	VPADDQ           Z23, Z29, Z29
+	VPMULLQ.BCST     nineteen<>+0(SB), Z24, Z24
+	VPADDQ           Z24, Z27, Z27
+	VPMULLQ.BCST     nineteen<>+0(SB), Z25, Z25
+	VPADDQ           Z25, Z20, Z20
+	VPMULLQ.BCST     nineteen<>+0(SB), Z26, Z26
+	VPADDQ           Z26, Z21, Z21
+	VPMULLQ.BCST     nineteen<>+0(SB), Z28, Z28
+	VPADDQ           Z28, Z22, Z22
+	VPSRLQ           $0x33, Z29, Z5
+	VPANDQ.BCST      limbMask<>+0(SB), Z29, Z29
+	VPSRLQ           $0x33, Z27, Z6
+	VPANDQ.BCST      limbMask<>+0(SB), Z27, Z27
+	VPSRLQ           $0x33, Z20, Z7
+	VPANDQ.BCST      limbMask<>+0(SB), Z20, Z20
+	VPSRLQ           $0x33, Z21, Z8
+	VPANDQ.BCST      limbMask<>+0(SB), Z21, Z21
+	VPSRLQ           $0x33, Z22, Z9
+	VPANDQ.BCST      limbMask<>+0(SB), Z22, Z22
+	VPMADD52LUQ.BCST nineteen<>+0(SB), Z9, Z29
+	VPADDQ           Z5, Z27, Z27
+	VPADDQ           Z6, Z20, Z20
+	VPADDQ           Z7, Z21, Z21
+	VPADDQ           Z8, Z22, Z22
+	VMOVDQA64        Z29, Z5
+	VMOVDQA64        Z27, Z6
+	VMOVDQA64        Z20, Z7
+	VMOVDQA64        Z21, Z8
+	VMOVDQA64        Z22, Z9
 	DECQ             AX
 	JG               loop
 	MOVQ             outA+0(FP), AX

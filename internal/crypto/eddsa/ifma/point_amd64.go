@@ -46,15 +46,28 @@ func (c *calculator) double(p *point, count int) {
 	multiply(&p.t, &c.e, &c.h)
 }
 
-// addEntry adds q to p, or subtracts it in the lanes of negative.
-//
-//go:noescape
-func addEntry(p *point, q *tableEntry, negative laneSet)
+// addEntry adds q to p, or subtracts it in the lanes of negative. It modifies those lanes of q.
+func (c *calculator) addEntry(p *point, q *tableEntry, negative laneSet) {
+	// Negating q exchanges y+x with y-x, and negates c.c, which exchanges c.f with c.g.
+	swapLanes(&q.yPlusX, &q.yMinusX, negative)
+	addSubtract(&c.b, &c.a, &p.y, &p.x)
+	multiply(&c.d, &p.z, &q.twoZ)
+	multiply(&c.c, &p.t, &q.twoDT)
+	multiply(&c.a, &c.a, &q.yMinusX)
+	multiply(&c.b, &c.b, &q.yPlusX)
+	addSubtract(&c.g, &c.f, &c.d, &c.c)
+	addSubtract(&c.h, &c.e, &c.b, &c.a)
+	multiply(&p.z, &c.f, &c.g)
+	swapLanes(&c.f, &c.g, negative)
+	multiply(&p.x, &c.e, &c.f)
+	multiply(&p.y, &c.g, &c.h)
+	multiply(&p.t, &c.e, &c.h)
+}
 
 // addMultiple adds d times the point of multiples to p.
 func (c *calculator) addMultiple(p *point, multiples *table, d digit) {
 	transposeEntries(&c.entry, &multiples[0], d.magnitudes)
-	addEntry(p, &c.entry, d.negative)
+	c.addEntry(p, &c.entry, d.negative)
 }
 
 func (q *tableEntry) setPoint(p *point) {
@@ -72,7 +85,7 @@ func (c *calculator) fillTable(multiples *table, p *point) {
 	c.generator.setPoint(p)
 	transposeEntries(&multiples[1], &c.generator, 0)
 	for index := 2; index < len(multiples); index++ {
-		addEntry(p, &c.generator, 0)
+		c.addEntry(p, &c.generator, 0)
 		c.entry.setPoint(p)
 		transposeEntries(&multiples[index], &c.entry, 0)
 	}

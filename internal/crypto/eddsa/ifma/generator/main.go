@@ -23,13 +23,13 @@ const (
 
 type element [limbCount]VecVirtual
 
-var limbMask, nineteen, biasLow, biasHigh Mem
+var limbMask, nineteen, fourPLow, fourPHigh Mem
 
 func main() {
 	limbMask = ConstData("limbMask", U64(1<<limbBits-1))
 	nineteen = ConstData("nineteen", U64(19))
-	biasLow = ConstData("biasLow", U64(2048*(1<<limbBits-19)))
-	biasHigh = ConstData("biasHigh", U64(2048*(1<<limbBits-1)))
+	fourPLow = ConstData("fourPLow", U64(4*(1<<limbBits-19)))
+	fourPHigh = ConstData("fourPHigh", U64(4*(1<<limbBits-1)))
 
 	TEXT("add", NOSPLIT, "func(out, a, b *byte)")
 	store("out", add(load("a"), load("b")))
@@ -49,7 +49,6 @@ func main() {
 	store("out", multiply(load("a"), load("b")))
 	emitReturn()
 
-	emitAddEntry()
 	emitSquarePair()
 	emitSwapLanes()
 	emitTransposeEntries()
@@ -63,9 +62,8 @@ func emitReturn() {
 
 func loadPointer(parameter string) Mem { return Mem{Base: Load(Param(parameter), GP64())} }
 
-func load(parameter string) element { return loadAt(loadPointer(parameter)) }
-
-func loadAt(pointer Mem) (e element) {
+func load(parameter string) (e element) {
+	pointer := loadPointer(parameter)
 	for i := range e {
 		e[i] = ZMM()
 		VMOVDQU64(pointer.Offset(i*vectorSize), e[i])
@@ -73,9 +71,8 @@ func loadAt(pointer Mem) (e element) {
 	return e
 }
 
-func store(parameter string, e element) { storeAt(loadPointer(parameter), e) }
-
-func storeAt(pointer Mem, e element) {
+func store(parameter string, e element) {
+	pointer := loadPointer(parameter)
 	for i := range e {
 		VMOVDQU64(e[i], pointer.Offset(i*vectorSize))
 	}
@@ -106,9 +103,9 @@ func add(a, b element) (sum element) {
 	return carry(sum)
 }
 
-// subtract computes a + 2048p - b, whose limbs lie between 0 and 2^63 even for the results of multiplyWide.
+// subtract computes a + 4p - b. The limbs of 4p lie between 2^53-76 and 2^53, so the limbs before carry lie between 0 and 2^54.
 func subtract(a, b element) (difference element) {
-	for i, bias := range [limbCount]Mem{biasLow, biasHigh, biasHigh, biasHigh, biasHigh} {
+	for i, bias := range [limbCount]Mem{fourPLow, fourPHigh, fourPHigh, fourPHigh, fourPHigh} {
 		difference[i] = ZMM()
 		VPADDQ_BCST(bias, a[i], difference[i])
 		VPSUBQ(b[i], difference[i], difference[i])
@@ -121,14 +118,12 @@ func subtract(a, b element) (difference element) {
 // around to column k times 19, which leaves limbs below 20*15*2^52 < 2^61 before carry.
 //
 // If a and b are the same registers, it computes a[i]*a[j] only for i <= j, and doubles it for i < j. The columns are the same.
-func multiply(a, b element) element { return carry(multiplyWide(a, b)) }
-
-func multiplyWide(a, b element) element {
+func multiply(a, b element) element {
 	var columns [2 * limbCount]VecVirtual
 	accumulate := func(instruction func(...Op), column, i, j int) {
 		if columns[column] == nil {
 			columns[column] = ZMM()
-			VPXORQ(a[i], a[i], columns[column])
+			VPXORQ(columns[column], columns[column], columns[column])
 		}
 		instruction(a[i], b[j], columns[column])
 	}
@@ -159,7 +154,7 @@ func multiplyWide(a, b element) element {
 		VPMULLQ_BCST(nineteen, wrapped, wrapped)
 		VPADDQ(wrapped, columns[k], columns[k])
 	}
-	return element(columns[:limbCount])
+	return carry(element(columns[:limbCount]))
 }
 
 func emitSquarePair() {
@@ -237,38 +232,4 @@ func transpose(rows [laneCount]VecVirtual) [laneCount]VecVirtual {
 		}
 	}
 	return rows
-}
-
-func emitAddEntry() {
-	TEXT("addEntry", NOSPLIT, "func(p, q *byte, negative uint8)")
-	p, q, mask := loadPointer("p"), loadPointer("q"), K()
-	KMOVB(Load(Param("negative"), GP32()), mask)
-	const size = limbCount * vectorSize
-	x, y, z, t := p, p.Offset(size), p.Offset(2*size), p.Offset(3*size)
-	blend := func(unselected, selected Mem) element {
-		e := loadAt(unselected)
-		for i := range e {
-			VPBLENDMQ(selected.Offset(i*vectorSize), e[i], mask, e[i])
-		}
-		return e
-	}
-	px, py := loadAt(x), loadAt(y)
-	storeAt(x, add(py, px))
-	storeAt(y, subtract(py, px))
-	c := multiplyWide(loadAt(t), loadAt(q.Offset(3*size)))
-	d := multiplyWide(loadAt(z), loadAt(q.Offset(2*size)))
-	storeAt(z, add(d, c))
-	storeAt(t, subtract(d, c))
-	a := multiplyWide(loadAt(y), blend(q.Offset(size), q))
-	b := multiplyWide(loadAt(x), blend(q, q.Offset(size)))
-	storeAt(y, add(b, a))
-	storeAt(x, subtract(b, a))
-	g, f := blend(z, t), blend(t, z)
-	storeAt(z, multiply(f, g))
-	h := loadAt(y)
-	storeAt(y, multiply(g, h))
-	e := loadAt(x)
-	storeAt(x, multiply(e, f))
-	storeAt(t, multiply(e, h))
-	emitReturn()
 }
