@@ -28,11 +28,7 @@ type localDriver struct {
 	// transition is nil until commitTransition.
 	transition *transition
 	requests   []request
-	// checks holds the signature checks that have not updated their transactions, which are the last
-	// uncheckedCount of the transition. No unchecked transaction is run.
-	checks         []*signatureCheck
-	uncheckedCount int
-	isFinished     bool
+	isFinished bool
 }
 
 func newLocalDriver(threadCount int) *localDriver {
@@ -41,30 +37,10 @@ func newLocalDriver(threadCount int) *localDriver {
 	return d
 }
 
-// prepareCheck returns the signature check of transactions, which the caller runs concurrently with
-// commitTransition. Successive calls must cover the end of the transition in order, before commitTransition.
-func (d *localDriver) prepareCheck(transactions []transactionState) (run func()) {
-	check := newSignatureCheck(transactions)
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.checks, d.uncheckedCount = append(d.checks, check), d.uncheckedCount+len(transactions)
-	return func() {
-		check.verifySignatures()
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		if check.isFinished = true; d.transition != nil && !d.isFinished && len(d.requests) == 0 {
-			d.advanceTransition()
-			d.changed.Signal()
-		}
-	}
-}
-
-// commitTransition commits all of t, each of whose transactions must be checked or have a prepareCheck.
+// commitTransition commits all of t, each of whose transactions must be checked.
 func (d *localDriver) commitTransition(t *transition) {
-	d.mutex.Lock()
 	d.transition = t
 	d.advanceTransition()
-	d.mutex.Unlock()
 	parallel.ForEach(min(d.threadCount, len(t.positions)), func(int) { d.serveRequests() })
 }
 
@@ -92,10 +68,6 @@ func (d *localDriver) serveRequests() {
 
 func (d *localDriver) advanceTransition() {
 	t := d.transition
-	for ; len(d.checks) > 0 && d.checks[0].isFinished; d.checks = d.checks[1:] {
-		d.checks[0].updateTransactions()
-		d.uncheckedCount -= d.checks[0].transactionCount
-	}
 	if d.isFinished = t.commitPrefix(); d.isFinished {
 		d.changed.Broadcast()
 		return
@@ -103,7 +75,5 @@ func (d *localDriver) advanceTransition() {
 	horizon := min(initialHorizon+t.committedCount-commitsPerWastedRun*t.lookahead.wastedRunCount, 3*d.threadCount-2)
 	strategy := lowCPUStrategy
 	strategy.isSerial = horizon < 1
-	if checkedCount := len(t.positions) - d.uncheckedCount - t.committedCount; checkedCount > 0 {
-		d.requests = t.planRequests(min(max(horizon, 1), checkedCount), strategy)
-	}
+	d.requests = t.planRequests(min(max(horizon, 1), len(t.positions)-t.committedCount), strategy)
 }

@@ -2,18 +2,15 @@ package execution
 
 import "github.com/remint/remint/internal/protocol"
 
-// signatureCheck verifies the signatures of transactionCount consecutive transactions as one batch.
+// signatureCheck verifies the signatures of several transactions as one batch.
 type signatureCheck struct {
-	transactionCount int
 	// unchecked omits the malformed transactions. isValid is indexed like it.
 	unchecked []*transactionState
 	isValid   []bool
-	// isFinished is set by the caller of verifySignatures, under its lock.
-	isFinished bool
 }
 
 func newSignatureCheck(transactions []transactionState) *signatureCheck {
-	check := &signatureCheck{transactionCount: len(transactions), unchecked: make([]*transactionState, 0, len(transactions))}
+	check := &signatureCheck{unchecked: make([]*transactionState, 0, len(transactions))}
 	for index := range transactions {
 		if tx := &transactions[index]; !tx.isChecked {
 			check.unchecked = append(check.unchecked, tx)

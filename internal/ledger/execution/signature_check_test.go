@@ -11,8 +11,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-// A verifier runs the first transactions of a full chunk while it checks the other signatures.
-func TestVerifierFindsBadSignatureInEachBatch(t *testing.T) {
+func TestVerifierFindsBadSignaturesInAFullChunk(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
 	for _, forgedIndexes := range [][]int{{0}, {31}, {32}, {127}, {5, 70}} {
 		t.Run(fmt.Sprint(forgedIndexes), func(t *testing.T) {

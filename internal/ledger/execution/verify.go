@@ -13,13 +13,8 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
-const (
-	// maxVerifyThreads bounds the cores of one verification, and with them the runs at risk of waste.
-	maxVerifyThreads = 8
-	// leadingSignatureCount signatures take about as long as the proof, and their runs as long as the other
-	// signatures. Those of a full chunk are then enough for the library's faster algorithm, which needs 95.
-	leadingSignatureCount = 32
-)
+// maxVerifyThreads bounds the cores of one verification, and with them the runs at risk of waste.
+const maxVerifyThreads = 8
 
 var (
 	// ErrWrongData reports data that does not have the chunk's DataHash. It proves nothing about the chunk.
@@ -55,12 +50,10 @@ func executeChunkData(application Application, committee *protocol.Committee, he
 	defer reusableTransitions.Put(t)
 	execution := t.chunks[0]
 	execution.reset(application, committee.ChainID, decoded.Trim, decoded.Batches)
-	driver := newLocalDriver(min(runtime.GOMAXPROCS(0), maxVerifyThreads))
 	var checking sync.WaitGroup
 	defer checking.Wait()
-	for _, part := range splitSignatures(execution.transactions, driver.threadCount) {
-		checking.Go(driver.prepareCheck(part))
-	}
+	check := newSignatureCheck(execution.transactions)
+	checking.Go(check.verifySignatures)
 	partial, err := state.OpenProof(chunk.StartRoot, decoded.Proof)
 	if err != nil {
 		return nil, err
@@ -75,7 +68,9 @@ func executeChunkData(application Application, committee *protocol.Committee, he
 		seekErr = cmp.Or(seekErr, err)
 		return key, isFound
 	}
-	if driver.commitTransition(t); seekErr != nil {
+	checking.Wait()
+	check.updateTransactions()
+	if newLocalDriver(min(runtime.GOMAXPROCS(0), maxVerifyThreads)).commitTransition(t); seekErr != nil {
 		return nil, seekErr
 	}
 	summary := execution.summarize(header.Height)
@@ -89,15 +84,6 @@ func executeChunkData(application Application, committee *protocol.Committee, he
 	}
 	summary.chunk.EndRoot = endRoot
 	return &summary, nil
-}
-
-// splitSignatures returns the batches in which the signatures of transactions are verified. One batch costs
-// least, but with several threads a small first one lets the runs start sooner.
-func splitSignatures(transactions []transactionState, threadCount int) [][]transactionState {
-	if threadCount == 1 || len(transactions) < 2*leadingSignatureCount {
-		return [][]transactionState{transactions}
-	}
-	return [][]transactionState{transactions[:leadingSignatureCount], transactions[leadingSignatureCount:]}
 }
 
 func decodeChunkData(committee *protocol.Committee, chunk *protocol.Chunk, data []byte) (*protocol.ChunkData, error) {
