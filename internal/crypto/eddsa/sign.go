@@ -6,7 +6,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 
-	"github.com/remint/remint/internal/crypto/eddsa/ifma"
+	"github.com/remint/remint/internal/crypto/eddsa/simd"
 )
 
 // keyCacheSize covers the collectors and executors of the reference network, at about 1.5 kB each.
@@ -28,7 +28,7 @@ func Verify(key PublicKey, message []byte, signature Signature) bool {
 // Batch verifies many signatures at once. Each costs about a tenth of Verify with AVX-512 IFMA, and half of it without.
 // The zero value is an empty batch.
 type Batch struct {
-	messages []ifma.SignedMessage
+	messages []simd.SignedMessage
 	// isCached is indexed like messages.
 	isCached []bool
 	// buffer holds the copies of the messages.
@@ -40,7 +40,7 @@ const typicalMessageSize = 128
 
 // NewBatch returns an empty batch with memory for capacity signatures.
 func NewBatch(capacity int) *Batch {
-	return &Batch{make([]ifma.SignedMessage, 0, capacity), make([]bool, 0, capacity), make([]byte, 0, capacity*typicalMessageSize)}
+	return &Batch{make([]simd.SignedMessage, 0, capacity), make([]bool, 0, capacity), make([]byte, 0, capacity*typicalMessageSize)}
 }
 
 // Add appends one signature. It does not retain message.
@@ -55,14 +55,14 @@ func (b *Batch) AddCached(key PublicKey, message []byte, signature Signature) {
 
 func (b *Batch) add(key PublicKey, message []byte, signature Signature, isCached bool) {
 	b.buffer = append(b.buffer, message...)
-	b.messages = append(b.messages, ifma.SignedMessage{Key: key, Signature: signature, Message: b.buffer[len(b.buffer)-len(message):]})
+	b.messages = append(b.messages, simd.SignedMessage{Key: key, Signature: signature, Message: b.buffer[len(b.buffer)-len(message):]})
 	b.isCached = append(b.isCached, isCached)
 }
 
 // Verify returns the validity of each signature in the order of Add. An empty batch is valid.
 func (b *Batch) Verify() (allValid bool, valid []bool) {
 	valid = make([]bool, len(b.messages))
-	ifma.Confirm(b.messages, valid)
+	simd.Confirm(b.messages, valid)
 	return b.verifyUnconfirmed(valid), valid
 }
 

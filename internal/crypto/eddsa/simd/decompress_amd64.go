@@ -1,4 +1,4 @@
-package ifma
+package simd
 
 // elementPair holds the operands of two interleaved computations.
 type elementPair [2]element

@@ -1,4 +1,4 @@
-package ifma
+package simd
 
 import (
 	"crypto/sha512"

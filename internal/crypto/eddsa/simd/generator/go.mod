@@ -1,4 +1,4 @@
-module github.com/remint/remint/internal/crypto/eddsa/ifma/generator
+module github.com/remint/remint/internal/crypto/eddsa/simd/generator
 
 go 1.26.8
 

@@ -1,4 +1,4 @@
-package ifma
+package simd
 
 // point holds one point of -x^2 + y^2 = 1 + dx^2y^2 in each lane, as (x/z, y/z) with t = xy/z.
 // The formulas are those of Hisil, Wong, Carter and Dawson (2008). They are complete on this curve,

@@ -1,7 +1,7 @@
-// Package ifma confirms batches of Ed25519 signatures under the ZIP-215 rules, in the 8 lanes of AVX-512 IFMA.
+// Package simd confirms batches of Ed25519 signatures under the ZIP-215 rules, in the 8 lanes of AVX-512 IFMA.
 // It never rejects a signature: the caller decides those that it does not confirm.
 // Its running time depends on its input, which is public.
-package ifma
+package simd
 
 //go:generate go -C generator run . -out ../field_amd64.s
 

@@ -1,6 +1,6 @@
 //go:build !amd64
 
-package ifma
+package simd
 
 // Confirm confirms nothing on this architecture.
 func Confirm([]SignedMessage, []bool) {}

@@ -1,4 +1,4 @@
-// Command generator writes the assembly of package ifma, whose field_amd64.go states each function's contract.
+// Command generator writes the assembly of package simd, whose field_amd64.go states each function's contract.
 // It is a module of its own, so that the product does not depend on avo.
 //
 // An element of GF(p), p = 2^255-19, is the sum of limb[i]*2^(51i) for i < 5. A register holds one limb of 8 elements.
