@@ -25,7 +25,7 @@ func Verify(key PublicKey, message []byte, signature Signature) bool {
 	return ed25519.VerifyWithOptions(key[:], message, signature[:], zip215)
 }
 
-// Batch verifies many signatures at once. Each costs about a tenth of Verify with AVX-512 IFMA, and half of it without.
+// Batch verifies many signatures at once. Each costs about a tenth of Verify with AVX-512 IFMA, a fifth with AVX2, and otherwise half.
 // The zero value is an empty batch.
 type Batch struct {
 	messages []simd.SignedMessage

@@ -7,12 +7,9 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
-	"golang.org/x/sys/cpu"
 )
 
 const (
-	// minBatchSize is the size from which Confirm is faster than the library.
-	minBatchSize = 2
 	// maxBatchSize bounds the signatures that share their doublings. Their tables take 432 KiB, which fits a level 2 cache.
 	maxBatchSize = 128
 
@@ -22,7 +19,13 @@ const (
 	scalarDigitCount      = 2 * scalar.ScalarSize
 )
 
-var isSupported = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA
+// getMinBatchSize returns the size from which Confirm is faster than the library.
+func getMinBatchSize() int {
+	if useAVX512 {
+		return 2
+	}
+	return 7
+}
 
 // workspace is the memory of one batch. It is large enough to be allocated at a page boundary,
 // and its vectors come first, so each of them fills one cache line.
@@ -54,9 +57,9 @@ var getBaseTable = sync.OnceValue(func() *table {
 
 // Confirm sets isValid[i] if it finds messages[i] valid, and leaves the other elements unchanged. It confirms an invalid
 // signature with a probability of at most 2^-128. An invalid signature leaves up to 15 others unconfirmed.
-// It confirms nothing if the CPU lacks the instructions, or if messages has only one element.
+// It confirms nothing if the CPU lacks the instructions, or if the library is faster for so few messages.
 func Confirm(messages []SignedMessage, isValid []bool) {
-	if !isSupported || len(messages) < minBatchSize {
+	if !isSupported || len(messages) < getMinBatchSize() {
 		return
 	}
 	w := workspaces.Get().(*workspace)

@@ -62,7 +62,7 @@ func requireConfirmed(t *testing.T, messages []SignedMessage, invalidIndexes ...
 	actual := make([]bool, len(messages))
 	Confirm(messages, actual)
 	for index := range messages {
-		expected := len(messages) >= minBatchSize && !slices.ContainsFunc(invalidIndexes, func(invalid int) bool {
+		expected := len(messages) >= getMinBatchSize() && !slices.ContainsFunc(invalidIndexes, func(invalid int) bool {
 			return invalid/maxBatchSize == index/maxBatchSize && invalid%laneCount == index%laneCount
 		})
 		if actual[index] != expected {
@@ -83,114 +83,120 @@ func requireAgreement(t *testing.T, messages []SignedMessage) (invalidIndexes []
 }
 
 func TestEveryBatchSize(t *testing.T) {
-	skipIfUnsupported(t)
-	require.Empty(t, requireAgreement(t, validMessages()))
-	for count := range len(validMessages()) {
-		messages := slices.Clone(validMessages()[:count+1])
-		requireConfirmed(t, messages[:count])
-		messages[count].Message = []byte("other")
-		requireConfirmed(t, messages, count)
-	}
+	runOnEachBackend(t, func(t *testing.T) {
+		require.Empty(t, requireAgreement(t, validMessages()))
+		for count := range len(validMessages()) {
+			messages := slices.Clone(validMessages()[:count+1])
+			requireConfirmed(t, messages[:count])
+			messages[count].Message = []byte("other")
+			requireConfirmed(t, messages, count)
+		}
+	})
 }
 
 func TestInvalidSignatureAtEveryIndex(t *testing.T) {
-	skipIfUnsupported(t)
-	for name, modify := range map[string]func(*SignedMessage){
-		"other message": func(m *SignedMessage) { m.Message = []byte("other") },
-		"S+1":           func(m *SignedMessage) { *m = m.addToS(big.NewInt(1)) },
-		"S+l":           func(m *SignedMessage) { *m = m.addToS(groupOrder) },
-		"S+2^255":       func(m *SignedMessage) { m.Signature[63] |= 0x80 },
-		"S=l":           func(m *SignedMessage) { *m = SignedMessage{}.addToS(groupOrder) },
-		"negated R":     func(m *SignedMessage) { m.Signature[31] ^= 0x80 },
-		"negated A":     func(m *SignedMessage) { m.Key[31] ^= 0x80 },
-		"R off curve":   func(m *SignedMessage) { *m = SignedMessage{Signature: [64]byte{2}} },
-		"A off curve":   func(m *SignedMessage) { *m = SignedMessage{Key: [32]byte{2}} },
-	} {
-		t.Run(name, func(t *testing.T) {
-			for index := range maxBatchSize + 13 {
-				messages := slices.Clone(validMessages()[:maxBatchSize+13])
-				modify(&messages[index])
-				require.False(t, messages[index].verifyWithLibrary())
-				requireConfirmed(t, messages, index)
-			}
-		})
-	}
+	runOnEachBackend(t, func(t *testing.T) {
+		for name, modify := range map[string]func(*SignedMessage){
+			"other message": func(m *SignedMessage) { m.Message = []byte("other") },
+			"S+1":           func(m *SignedMessage) { *m = m.addToS(big.NewInt(1)) },
+			"S+l":           func(m *SignedMessage) { *m = m.addToS(groupOrder) },
+			"S+2^255":       func(m *SignedMessage) { m.Signature[63] |= 0x80 },
+			"S=l":           func(m *SignedMessage) { *m = SignedMessage{}.addToS(groupOrder) },
+			"negated R":     func(m *SignedMessage) { m.Signature[31] ^= 0x80 },
+			"negated A":     func(m *SignedMessage) { m.Key[31] ^= 0x80 },
+			"R off curve":   func(m *SignedMessage) { *m = SignedMessage{Signature: [64]byte{2}} },
+			"A off curve":   func(m *SignedMessage) { *m = SignedMessage{Key: [32]byte{2}} },
+		} {
+			t.Run(name, func(t *testing.T) {
+				for index := range maxBatchSize + 13 {
+					messages := slices.Clone(validMessages()[:maxBatchSize+13])
+					modify(&messages[index])
+					require.False(t, messages[index].verifyWithLibrary())
+					requireConfirmed(t, messages, index)
+				}
+			})
+		}
+	})
 }
 
 // TestCancellingPairs fails if two signatures get the same coefficient.
 func TestCancellingPairs(t *testing.T) {
-	skipIfUnsupported(t)
-	for first := range maxBatchSize {
-		for second := first + 1; second < maxBatchSize; second++ {
-			if (second-first)%laneCount == 0 || second == first+1 {
-				messages := slices.Clone(validMessages()[:second+1])
-				messages[first], messages[second] = messages[first].addToS(big.NewInt(1)), messages[second].addToS(big.NewInt(-1))
-				requireConfirmed(t, messages, first, second)
+	runOnEachBackend(t, func(t *testing.T) {
+		for first := range maxBatchSize {
+			for second := first + 1; second < maxBatchSize; second++ {
+				if (second-first)%laneCount == 0 || second == first+1 {
+					messages := slices.Clone(validMessages()[:second+1])
+					messages[first], messages[second] = messages[first].addToS(big.NewInt(1)), messages[second].addToS(big.NewInt(-1))
+					requireConfirmed(t, messages, first, second)
+				}
 			}
 		}
-	}
+	})
 }
 
 // TestEveryCoefficientBitCounts cancels two errors with equal coefficients, and then changes one bit of them.
 func TestEveryCoefficientBitCounts(t *testing.T) {
-	skipIfUnsupported(t)
-	messages, w := slices.Clone(validMessages()[:laneCount+1]), new(workspace)
-	messages[0], messages[laneCount] = messages[0].addToS(big.NewInt(1)), messages[laneCount].addToS(big.NewInt(-1))
-	for _, filler := range []byte{0x00, 0x77, 0x88, 0xff} {
-		copy(w.coefficients[:], slices.Repeat([]byte{filler}, len(w.coefficients)))
-		require.EqualValues(t, 0b1111_1111, w.verifyLanes(messages))
-		for bit := range 128 {
-			w.coefficients[bit/8] ^= 1 << (bit % 8)
-			require.EqualValues(t, 0b1111_1110, w.verifyLanes(messages), "bit %d", bit)
-			w.coefficients[bit/8] = filler
+	runOnEachBackend(t, func(t *testing.T) {
+		messages, w := slices.Clone(validMessages()[:laneCount+1]), new(workspace)
+		messages[0], messages[laneCount] = messages[0].addToS(big.NewInt(1)), messages[laneCount].addToS(big.NewInt(-1))
+		for _, filler := range []byte{0x00, 0x77, 0x88, 0xff} {
+			copy(w.coefficients[:], slices.Repeat([]byte{filler}, len(w.coefficients)))
+			require.EqualValues(t, 0b1111_1111, w.verifyLanes(messages))
+			for bit := range 128 {
+				w.coefficients[bit/8] ^= 1 << (bit % 8)
+				require.EqualValues(t, 0b1111_1110, w.verifyLanes(messages), "bit %d", bit)
+				w.coefficients[bit/8] = filler
+			}
 		}
-	}
+	})
 }
 
 // TestZIP215Vectors builds the specification's 196 cases: each pair of the 14 encodings of points of small order, with S = 0.
 func TestZIP215Vectors(t *testing.T) {
-	skipIfUnsupported(t)
-	encodings := slices.DeleteFunc(listEdgeEncodings(), func(encoding [32]byte) bool {
-		p, err := decodePoint(encoding)
-		return err != nil || !p.IsSmallOrder()
-	})
-	var messages []SignedMessage
-	for _, key := range encodings {
-		for _, r := range encodings {
-			messages = append(messages, SignedMessage{key, [64]byte(append(r[:], make([]byte, 32)...)), []byte("Zcash")})
+	runOnEachBackend(t, func(t *testing.T) {
+		encodings := slices.DeleteFunc(listEdgeEncodings(), func(encoding [32]byte) bool {
+			p, err := decodePoint(encoding)
+			return err != nil || !p.IsSmallOrder()
+		})
+		var messages []SignedMessage
+		for _, key := range encodings {
+			for _, r := range encodings {
+				messages = append(messages, SignedMessage{key, [64]byte(append(r[:], make([]byte, 32)...)), []byte("Zcash")})
+			}
 		}
-	}
-	require.Len(t, messages, 196)
-	require.Empty(t, requireAgreement(t, messages))
+		require.Len(t, messages, 196)
+		require.Empty(t, requireAgreement(t, messages))
+	})
 }
 
 func TestMixedOrderPoints(t *testing.T) {
-	skipIfUnsupported(t)
-	var messages []SignedMessage
-	for index := range 64 {
-		messages = append(messages, signWithTorsion([]byte{byte(index)}, index/8, index%8))
-	}
-	require.Empty(t, requireAgreement(t, messages))
+	runOnEachBackend(t, func(t *testing.T) {
+		var messages []SignedMessage
+		for index := range 64 {
+			messages = append(messages, signWithTorsion([]byte{byte(index)}, index/8, index%8))
+		}
+		require.Empty(t, requireAgreement(t, messages))
+	})
 }
 
 func TestConcurrentCalls(t *testing.T) {
-	skipIfUnsupported(t)
-	for index := range 8 {
-		t.Run(fmt.Sprint(index), func(t *testing.T) {
-			t.Parallel()
-			messages := slices.Clone(validMessages()[index*10:])
-			messages[index].Message = []byte("other")
-			for range 20 {
-				requireConfirmed(t, messages, index)
-			}
-		})
-	}
+	runOnEachBackend(t, func(t *testing.T) {
+		for index := range 8 {
+			t.Run(fmt.Sprint(index), func(t *testing.T) {
+				t.Parallel()
+				messages := slices.Clone(validMessages()[index*10:])
+				messages[index].Message = []byte("other")
+				for range 20 {
+					requireConfirmed(t, messages, index)
+				}
+			})
+		}
+	})
 }
 
 // FuzzConfirm inserts a signature into a valid batch. selector chooses the base: a valid signature of mixed order, or edge
 // encodings with S = 0. mask is XORed into the key and the signature.
 func FuzzConfirm(f *testing.F) {
-	skipIfUnsupported(f)
 	edges := listEdgeEncodings()
 	for seed := range 64 {
 		f.Add(uint8(seed*7), uint8(seed*3), uint32(seed*0x01030501), []byte("message"), append(make([]byte, seed+seed/2), byte(seed/2%2)))
@@ -209,10 +215,12 @@ func FuzzConfirm(f *testing.F) {
 		signed.Key, signed.Signature = [32]byte(data), [64]byte(data[32:])
 		position := int(index) % (int(count) + 1)
 		messages := slices.Insert(slices.Clone(validMessages()[:count]), position, signed)
-		if signed.verifyWithLibrary() {
-			requireConfirmed(t, messages)
-		} else {
-			requireConfirmed(t, messages, position)
-		}
+		runOnEachBackend(t, func(t *testing.T) {
+			if signed.verifyWithLibrary() {
+				requireConfirmed(t, messages)
+			} else {
+				requireConfirmed(t, messages, position)
+			}
+		})
 	})
 }

@@ -1,6 +1,17 @@
 package simd
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"golang.org/x/sys/cpu"
+)
+
+var (
+	// isSupported guards every call of an assembly function.
+	isSupported = cpu.X86.HasAVX2 && cpu.X86.HasFMA
+	// useAVX512 selects the backend of the assembly functions.
+	useAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA
+)
 
 const (
 	laneCount = 8
@@ -11,12 +22,12 @@ const (
 // laneSet has bit i set if it contains lane i.
 type laneSet = uint8
 
-// vector is the content of a 512-bit register.
+// vector is the content of one AVX-512 register, or of two AVX2 registers.
 type vector [laneCount]uint64
 
 // element holds one element of GF(p), p = 2^255-19, in each lane: the sum of e[i][lane]*2^(51i).
-// Every limb is below 2^52. The generator's comments prove that the assembly functions preserve this bound.
-// Their outputs may alias their inputs.
+// Every limb is below 2^51 + 2^48. The generator's comments prove that the assembly functions preserve this bound.
+// Their outputs may alias their inputs, except that outA of squarePair must not alias b.
 type element [5]vector
 
 //go:noescape
@@ -82,7 +93,7 @@ func (e *element) setBytes(lane int, encoding *[32]byte) {
 
 // reduceLane returns the limbs, each below 2^51, of the lane's representative below p.
 func (e *element) reduceLane(lane int) (limbs [5]uint64) {
-	// The value is v = h*2^255 + r = h*p + (r+19h), with r < 2^255 and h <= 2. Since r+19h < 2p, the quotient
+	// The value is v = h*2^255 + r = h*p + (r+19h), with r < 2^255 and h <= 1. Since r+19h < 2p, the quotient
 	// q = floor(v/p) is h+1 if r+19h+19 >= 2^255, and h otherwise. So q = floor((v+19h+19)/2^255).
 	computeQuotient := func(carry uint64) uint64 {
 		for i := range e {

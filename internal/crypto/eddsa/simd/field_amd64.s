@@ -2,534 +2,1293 @@
 
 #include "textflag.h"
 
-DATA limbMask<>+0(SB)/8, $0x0007ffffffffffff
-GLOBL limbMask<>(SB), RODATA|NOPTR, $8
-
-DATA nineteen<>+0(SB)/8, $0x0000000000000013
-GLOBL nineteen<>(SB), RODATA|NOPTR, $8
-
-DATA fourPLow<>+0(SB)/8, $0x001fffffffffffb4
-GLOBL fourPLow<>(SB), RODATA|NOPTR, $8
-
-DATA fourPHigh<>+0(SB)/8, $0x001ffffffffffffc
-GLOBL fourPHigh<>(SB), RODATA|NOPTR, $8
-
 // func add(out *byte, a *byte, b *byte)
-// Requires: AVX, AVX512F, AVX512IFMA
+// Requires: AVX, AVX2, AVX512F
 TEXT ·add(SB), NOSPLIT, $0-24
-	MOVQ             a+8(FP), AX
-	VMOVDQU64        (AX), Z0
-	VMOVDQU64        64(AX), Z1
-	VMOVDQU64        128(AX), Z2
-	VMOVDQU64        192(AX), Z3
-	VMOVDQU64        256(AX), Z4
-	MOVQ             b+16(FP), AX
-	VMOVDQU64        (AX), Z5
-	VMOVDQU64        64(AX), Z6
-	VMOVDQU64        128(AX), Z7
-	VMOVDQU64        192(AX), Z8
-	VMOVDQU64        256(AX), Z9
-	VPADDQ           Z0, Z5, Z0
-	VPADDQ           Z1, Z6, Z1
-	VPADDQ           Z2, Z7, Z2
-	VPADDQ           Z3, Z8, Z3
-	VPADDQ           Z4, Z9, Z4
-	VPSRLQ           $0x33, Z0, Z5
-	VPANDQ.BCST      limbMask<>+0(SB), Z0, Z0
-	VPSRLQ           $0x33, Z1, Z6
-	VPANDQ.BCST      limbMask<>+0(SB), Z1, Z1
-	VPSRLQ           $0x33, Z2, Z7
-	VPANDQ.BCST      limbMask<>+0(SB), Z2, Z2
-	VPSRLQ           $0x33, Z3, Z8
-	VPANDQ.BCST      limbMask<>+0(SB), Z3, Z3
-	VPSRLQ           $0x33, Z4, Z9
-	VPANDQ.BCST      limbMask<>+0(SB), Z4, Z4
-	VPMADD52LUQ.BCST nineteen<>+0(SB), Z9, Z0
-	VPADDQ           Z5, Z1, Z1
-	VPADDQ           Z6, Z2, Z2
-	VPADDQ           Z7, Z3, Z3
-	VPADDQ           Z8, Z4, Z4
-	MOVQ             out+0(FP), AX
-	VMOVDQU64        Z0, (AX)
-	VMOVDQU64        Z1, 64(AX)
-	VMOVDQU64        Z2, 128(AX)
-	VMOVDQU64        Z3, 192(AX)
-	VMOVDQU64        Z4, 256(AX)
+	MOVQ      out+0(FP), AX
+	MOVQ      a+8(FP), CX
+	MOVQ      b+16(FP), DX
+	CMPB      ·useAVX512+0(SB), $0x00
+	JEQ       avx2
+	VMOVDQU64 (CX), Z0
+	VMOVDQU64 64(CX), Z1
+	VMOVDQU64 128(CX), Z2
+	VMOVDQU64 192(CX), Z3
+	VMOVDQU64 256(CX), Z4
+	VMOVDQU64 (DX), Z5
+	VMOVDQU64 64(DX), Z6
+	VMOVDQU64 128(DX), Z7
+	VMOVDQU64 192(DX), Z8
+	VMOVDQU64 256(DX), Z9
+	VPADDQ    Z0, Z5, Z0
+	VPADDQ    Z1, Z6, Z1
+	VPADDQ    Z2, Z7, Z2
+	VPADDQ    Z3, Z8, Z3
+	VPADDQ    Z4, Z9, Z4
+	VPSRLQ    $0x33, Z0, Z5
+	VPANDQ    constants<>+0(SB), Z0, Z0
+	VPSRLQ    $0x33, Z1, Z6
+	VPANDQ    constants<>+0(SB), Z1, Z1
+	VPSRLQ    $0x33, Z2, Z7
+	VPANDQ    constants<>+0(SB), Z2, Z2
+	VPSRLQ    $0x33, Z3, Z8
+	VPANDQ    constants<>+0(SB), Z3, Z3
+	VPSRLQ    $0x33, Z4, Z9
+	VPANDQ    constants<>+0(SB), Z4, Z4
+	VPMULUDQ  constants<>+64(SB), Z9, Z9
+	VPADDQ    Z9, Z0, Z0
+	VPADDQ    Z5, Z1, Z1
+	VPADDQ    Z6, Z2, Z2
+	VPADDQ    Z7, Z3, Z3
+	VPADDQ    Z8, Z4, Z4
+	VMOVDQU64 Z0, (AX)
+	VMOVDQU64 Z1, 64(AX)
+	VMOVDQU64 Z2, 128(AX)
+	VMOVDQU64 Z3, 192(AX)
+	VMOVDQU64 Z4, 256(AX)
+	VZEROUPPER
+	RET
+
+avx2:
+	MOVQ $0x00000020, BX
+
+half:
+	VMOVDQU  (CX)(BX*1), Y0
+	VMOVDQU  64(CX)(BX*1), Y1
+	VMOVDQU  128(CX)(BX*1), Y2
+	VMOVDQU  192(CX)(BX*1), Y3
+	VMOVDQU  256(CX)(BX*1), Y4
+	VMOVDQU  (DX)(BX*1), Y5
+	VMOVDQU  64(DX)(BX*1), Y6
+	VMOVDQU  128(DX)(BX*1), Y7
+	VMOVDQU  192(DX)(BX*1), Y8
+	VMOVDQU  256(DX)(BX*1), Y9
+	VPADDQ   Y0, Y5, Y0
+	VPADDQ   Y1, Y6, Y1
+	VPADDQ   Y2, Y7, Y2
+	VPADDQ   Y3, Y8, Y3
+	VPADDQ   Y4, Y9, Y4
+	VPSRLQ   $0x33, Y0, Y5
+	VPAND    constants<>+0(SB), Y0, Y0
+	VPSRLQ   $0x33, Y1, Y6
+	VPAND    constants<>+0(SB), Y1, Y1
+	VPSRLQ   $0x33, Y2, Y7
+	VPAND    constants<>+0(SB), Y2, Y2
+	VPSRLQ   $0x33, Y3, Y8
+	VPAND    constants<>+0(SB), Y3, Y3
+	VPSRLQ   $0x33, Y4, Y9
+	VPAND    constants<>+0(SB), Y4, Y4
+	VPMULUDQ constants<>+64(SB), Y9, Y9
+	VPADDQ   Y9, Y0, Y0
+	VPADDQ   Y5, Y1, Y1
+	VPADDQ   Y6, Y2, Y2
+	VPADDQ   Y7, Y3, Y3
+	VPADDQ   Y8, Y4, Y4
+	VMOVDQU  Y0, (AX)(BX*1)
+	VMOVDQU  Y1, 64(AX)(BX*1)
+	VMOVDQU  Y2, 128(AX)(BX*1)
+	VMOVDQU  Y3, 192(AX)(BX*1)
+	VMOVDQU  Y4, 256(AX)(BX*1)
+	SUBQ     $0x20, BX
+	JGE      half
 	VZEROUPPER
 	RET
 
 // func subtract(out *byte, a *byte, b *byte)
-// Requires: AVX, AVX512F, AVX512IFMA
+// Requires: AVX, AVX2, AVX512F
 TEXT ·subtract(SB), NOSPLIT, $0-24
-	MOVQ             a+8(FP), AX
-	VMOVDQU64        (AX), Z0
-	VMOVDQU64        64(AX), Z1
-	VMOVDQU64        128(AX), Z2
-	VMOVDQU64        192(AX), Z3
-	VMOVDQU64        256(AX), Z4
-	MOVQ             b+16(FP), AX
-	VMOVDQU64        (AX), Z5
-	VMOVDQU64        64(AX), Z6
-	VMOVDQU64        128(AX), Z7
-	VMOVDQU64        192(AX), Z8
-	VMOVDQU64        256(AX), Z9
-	VPADDQ.BCST      fourPLow<>+0(SB), Z0, Z0
-	VPSUBQ           Z5, Z0, Z0
-	VPADDQ.BCST      fourPHigh<>+0(SB), Z1, Z1
-	VPSUBQ           Z6, Z1, Z1
-	VPADDQ.BCST      fourPHigh<>+0(SB), Z2, Z2
-	VPSUBQ           Z7, Z2, Z2
-	VPADDQ.BCST      fourPHigh<>+0(SB), Z3, Z3
-	VPSUBQ           Z8, Z3, Z3
-	VPADDQ.BCST      fourPHigh<>+0(SB), Z4, Z4
-	VPSUBQ           Z9, Z4, Z4
-	VPSRLQ           $0x33, Z0, Z5
-	VPANDQ.BCST      limbMask<>+0(SB), Z0, Z0
-	VPSRLQ           $0x33, Z1, Z6
-	VPANDQ.BCST      limbMask<>+0(SB), Z1, Z1
-	VPSRLQ           $0x33, Z2, Z7
-	VPANDQ.BCST      limbMask<>+0(SB), Z2, Z2
-	VPSRLQ           $0x33, Z3, Z8
-	VPANDQ.BCST      limbMask<>+0(SB), Z3, Z3
-	VPSRLQ           $0x33, Z4, Z9
-	VPANDQ.BCST      limbMask<>+0(SB), Z4, Z4
-	VPMADD52LUQ.BCST nineteen<>+0(SB), Z9, Z0
-	VPADDQ           Z5, Z1, Z1
-	VPADDQ           Z6, Z2, Z2
-	VPADDQ           Z7, Z3, Z3
-	VPADDQ           Z8, Z4, Z4
-	MOVQ             out+0(FP), AX
-	VMOVDQU64        Z0, (AX)
-	VMOVDQU64        Z1, 64(AX)
-	VMOVDQU64        Z2, 128(AX)
-	VMOVDQU64        Z3, 192(AX)
-	VMOVDQU64        Z4, 256(AX)
+	MOVQ      out+0(FP), AX
+	MOVQ      a+8(FP), CX
+	MOVQ      b+16(FP), DX
+	CMPB      ·useAVX512+0(SB), $0x00
+	JEQ       avx2
+	VMOVDQU64 (CX), Z0
+	VMOVDQU64 64(CX), Z1
+	VMOVDQU64 128(CX), Z2
+	VMOVDQU64 192(CX), Z3
+	VMOVDQU64 256(CX), Z4
+	VMOVDQU64 (DX), Z5
+	VMOVDQU64 64(DX), Z6
+	VMOVDQU64 128(DX), Z7
+	VMOVDQU64 192(DX), Z8
+	VMOVDQU64 256(DX), Z9
+	VPADDQ    constants<>+128(SB), Z0, Z0
+	VPSUBQ    Z5, Z0, Z0
+	VPADDQ    constants<>+192(SB), Z1, Z1
+	VPSUBQ    Z6, Z1, Z1
+	VPADDQ    constants<>+192(SB), Z2, Z2
+	VPSUBQ    Z7, Z2, Z2
+	VPADDQ    constants<>+192(SB), Z3, Z3
+	VPSUBQ    Z8, Z3, Z3
+	VPADDQ    constants<>+192(SB), Z4, Z4
+	VPSUBQ    Z9, Z4, Z4
+	VPSRLQ    $0x33, Z0, Z5
+	VPANDQ    constants<>+0(SB), Z0, Z0
+	VPSRLQ    $0x33, Z1, Z6
+	VPANDQ    constants<>+0(SB), Z1, Z1
+	VPSRLQ    $0x33, Z2, Z7
+	VPANDQ    constants<>+0(SB), Z2, Z2
+	VPSRLQ    $0x33, Z3, Z8
+	VPANDQ    constants<>+0(SB), Z3, Z3
+	VPSRLQ    $0x33, Z4, Z9
+	VPANDQ    constants<>+0(SB), Z4, Z4
+	VPMULUDQ  constants<>+64(SB), Z9, Z9
+	VPADDQ    Z9, Z0, Z0
+	VPADDQ    Z5, Z1, Z1
+	VPADDQ    Z6, Z2, Z2
+	VPADDQ    Z7, Z3, Z3
+	VPADDQ    Z8, Z4, Z4
+	VMOVDQU64 Z0, (AX)
+	VMOVDQU64 Z1, 64(AX)
+	VMOVDQU64 Z2, 128(AX)
+	VMOVDQU64 Z3, 192(AX)
+	VMOVDQU64 Z4, 256(AX)
+	VZEROUPPER
+	RET
+
+avx2:
+	MOVQ $0x00000020, BX
+
+half:
+	VMOVDQU  (CX)(BX*1), Y0
+	VMOVDQU  64(CX)(BX*1), Y1
+	VMOVDQU  128(CX)(BX*1), Y2
+	VMOVDQU  192(CX)(BX*1), Y3
+	VMOVDQU  256(CX)(BX*1), Y4
+	VMOVDQU  (DX)(BX*1), Y5
+	VMOVDQU  64(DX)(BX*1), Y6
+	VMOVDQU  128(DX)(BX*1), Y7
+	VMOVDQU  192(DX)(BX*1), Y8
+	VMOVDQU  256(DX)(BX*1), Y9
+	VPADDQ   constants<>+128(SB), Y0, Y0
+	VPSUBQ   Y5, Y0, Y0
+	VPADDQ   constants<>+192(SB), Y1, Y1
+	VPSUBQ   Y6, Y1, Y1
+	VPADDQ   constants<>+192(SB), Y2, Y2
+	VPSUBQ   Y7, Y2, Y2
+	VPADDQ   constants<>+192(SB), Y3, Y3
+	VPSUBQ   Y8, Y3, Y3
+	VPADDQ   constants<>+192(SB), Y4, Y4
+	VPSUBQ   Y9, Y4, Y4
+	VPSRLQ   $0x33, Y0, Y5
+	VPAND    constants<>+0(SB), Y0, Y0
+	VPSRLQ   $0x33, Y1, Y6
+	VPAND    constants<>+0(SB), Y1, Y1
+	VPSRLQ   $0x33, Y2, Y7
+	VPAND    constants<>+0(SB), Y2, Y2
+	VPSRLQ   $0x33, Y3, Y8
+	VPAND    constants<>+0(SB), Y3, Y3
+	VPSRLQ   $0x33, Y4, Y9
+	VPAND    constants<>+0(SB), Y4, Y4
+	VPMULUDQ constants<>+64(SB), Y9, Y9
+	VPADDQ   Y9, Y0, Y0
+	VPADDQ   Y5, Y1, Y1
+	VPADDQ   Y6, Y2, Y2
+	VPADDQ   Y7, Y3, Y3
+	VPADDQ   Y8, Y4, Y4
+	VMOVDQU  Y0, (AX)(BX*1)
+	VMOVDQU  Y1, 64(AX)(BX*1)
+	VMOVDQU  Y2, 128(AX)(BX*1)
+	VMOVDQU  Y3, 192(AX)(BX*1)
+	VMOVDQU  Y4, 256(AX)(BX*1)
+	SUBQ     $0x20, BX
+	JGE      half
 	VZEROUPPER
 	RET
 
 // func addSubtract(sum *byte, difference *byte, a *byte, b *byte)
-// Requires: AVX, AVX512F, AVX512IFMA
+// Requires: AVX, AVX2, AVX512F
 TEXT ·addSubtract(SB), NOSPLIT, $0-32
-	MOVQ             a+16(FP), AX
-	VMOVDQU64        (AX), Z0
-	VMOVDQU64        64(AX), Z1
-	VMOVDQU64        128(AX), Z2
-	VMOVDQU64        192(AX), Z3
-	VMOVDQU64        256(AX), Z4
-	MOVQ             b+24(FP), AX
-	VMOVDQU64        (AX), Z5
-	VMOVDQU64        64(AX), Z6
-	VMOVDQU64        128(AX), Z7
-	VMOVDQU64        192(AX), Z8
-	VMOVDQU64        256(AX), Z9
-	VPADDQ           Z0, Z5, Z10
-	VPADDQ           Z1, Z6, Z11
-	VPADDQ           Z2, Z7, Z12
-	VPADDQ           Z3, Z8, Z13
-	VPADDQ           Z4, Z9, Z14
-	VPSRLQ           $0x33, Z10, Z15
-	VPANDQ.BCST      limbMask<>+0(SB), Z10, Z10
-	VPSRLQ           $0x33, Z11, Z16
-	VPANDQ.BCST      limbMask<>+0(SB), Z11, Z11
-	VPSRLQ           $0x33, Z12, Z17
-	VPANDQ.BCST      limbMask<>+0(SB), Z12, Z12
-	VPSRLQ           $0x33, Z13, Z18
-	VPANDQ.BCST      limbMask<>+0(SB), Z13, Z13
-	VPSRLQ           $0x33, Z14, Z19
-	VPANDQ.BCST      limbMask<>+0(SB), Z14, Z14
-	VPMADD52LUQ.BCST nineteen<>+0(SB), Z19, Z10
-	VPADDQ           Z15, Z11, Z11
-	VPADDQ           Z16, Z12, Z12
-	VPADDQ           Z17, Z13, Z13
-	VPADDQ           Z18, Z14, Z14
-	MOVQ             sum+0(FP), AX
-	VMOVDQU64        Z10, (AX)
-	VMOVDQU64        Z11, 64(AX)
-	VMOVDQU64        Z12, 128(AX)
-	VMOVDQU64        Z13, 192(AX)
-	VMOVDQU64        Z14, 256(AX)
-	VPADDQ.BCST      fourPLow<>+0(SB), Z0, Z0
-	VPSUBQ           Z5, Z0, Z0
-	VPADDQ.BCST      fourPHigh<>+0(SB), Z1, Z1
-	VPSUBQ           Z6, Z1, Z1
-	VPADDQ.BCST      fourPHigh<>+0(SB), Z2, Z2
-	VPSUBQ           Z7, Z2, Z2
-	VPADDQ.BCST      fourPHigh<>+0(SB), Z3, Z3
-	VPSUBQ           Z8, Z3, Z3
-	VPADDQ.BCST      fourPHigh<>+0(SB), Z4, Z4
-	VPSUBQ           Z9, Z4, Z4
-	VPSRLQ           $0x33, Z0, Z5
-	VPANDQ.BCST      limbMask<>+0(SB), Z0, Z0
-	VPSRLQ           $0x33, Z1, Z6
-	VPANDQ.BCST      limbMask<>+0(SB), Z1, Z1
-	VPSRLQ           $0x33, Z2, Z7
-	VPANDQ.BCST      limbMask<>+0(SB), Z2, Z2
-	VPSRLQ           $0x33, Z3, Z8
-	VPANDQ.BCST      limbMask<>+0(SB), Z3, Z3
-	VPSRLQ           $0x33, Z4, Z9
-	VPANDQ.BCST      limbMask<>+0(SB), Z4, Z4
-	VPMADD52LUQ.BCST nineteen<>+0(SB), Z9, Z0
-	VPADDQ           Z5, Z1, Z1
-	VPADDQ           Z6, Z2, Z2
-	VPADDQ           Z7, Z3, Z3
-	VPADDQ           Z8, Z4, Z4
-	MOVQ             difference+8(FP), AX
-	VMOVDQU64        Z0, (AX)
-	VMOVDQU64        Z1, 64(AX)
-	VMOVDQU64        Z2, 128(AX)
-	VMOVDQU64        Z3, 192(AX)
-	VMOVDQU64        Z4, 256(AX)
+	MOVQ      sum+0(FP), AX
+	MOVQ      difference+8(FP), CX
+	MOVQ      a+16(FP), DX
+	MOVQ      b+24(FP), BX
+	CMPB      ·useAVX512+0(SB), $0x00
+	JEQ       avx2
+	VMOVDQU64 (DX), Z0
+	VMOVDQU64 64(DX), Z1
+	VMOVDQU64 128(DX), Z2
+	VMOVDQU64 192(DX), Z3
+	VMOVDQU64 256(DX), Z4
+	VMOVDQU64 (BX), Z5
+	VMOVDQU64 64(BX), Z6
+	VMOVDQU64 128(BX), Z7
+	VMOVDQU64 192(BX), Z8
+	VMOVDQU64 256(BX), Z9
+	VPADDQ    Z0, Z5, Z10
+	VPADDQ    constants<>+128(SB), Z0, Z0
+	VPSUBQ    Z5, Z0, Z0
+	VPADDQ    Z1, Z6, Z5
+	VPADDQ    constants<>+192(SB), Z1, Z1
+	VPSUBQ    Z6, Z1, Z1
+	VPADDQ    Z2, Z7, Z6
+	VPADDQ    constants<>+192(SB), Z2, Z2
+	VPSUBQ    Z7, Z2, Z2
+	VPADDQ    Z3, Z8, Z7
+	VPADDQ    constants<>+192(SB), Z3, Z3
+	VPSUBQ    Z8, Z3, Z3
+	VPADDQ    Z4, Z9, Z8
+	VPADDQ    constants<>+192(SB), Z4, Z4
+	VPSUBQ    Z9, Z4, Z4
+	VPSRLQ    $0x33, Z10, Z9
+	VPANDQ    constants<>+0(SB), Z10, Z10
+	VPSRLQ    $0x33, Z5, Z11
+	VPANDQ    constants<>+0(SB), Z5, Z5
+	VPSRLQ    $0x33, Z6, Z12
+	VPANDQ    constants<>+0(SB), Z6, Z6
+	VPSRLQ    $0x33, Z7, Z13
+	VPANDQ    constants<>+0(SB), Z7, Z7
+	VPSRLQ    $0x33, Z8, Z14
+	VPANDQ    constants<>+0(SB), Z8, Z8
+	VPMULUDQ  constants<>+64(SB), Z14, Z14
+	VPADDQ    Z14, Z10, Z10
+	VPADDQ    Z9, Z5, Z5
+	VPADDQ    Z11, Z6, Z6
+	VPADDQ    Z12, Z7, Z7
+	VPADDQ    Z13, Z8, Z8
+	VMOVDQU64 Z10, (AX)
+	VMOVDQU64 Z5, 64(AX)
+	VMOVDQU64 Z6, 128(AX)
+	VMOVDQU64 Z7, 192(AX)
+	VMOVDQU64 Z8, 256(AX)
+	VPSRLQ    $0x33, Z0, Z5
+	VPANDQ    constants<>+0(SB), Z0, Z0
+	VPSRLQ    $0x33, Z1, Z6
+	VPANDQ    constants<>+0(SB), Z1, Z1
+	VPSRLQ    $0x33, Z2, Z7
+	VPANDQ    constants<>+0(SB), Z2, Z2
+	VPSRLQ    $0x33, Z3, Z8
+	VPANDQ    constants<>+0(SB), Z3, Z3
+	VPSRLQ    $0x33, Z4, Z9
+	VPANDQ    constants<>+0(SB), Z4, Z4
+	VPMULUDQ  constants<>+64(SB), Z9, Z9
+	VPADDQ    Z9, Z0, Z0
+	VPADDQ    Z5, Z1, Z1
+	VPADDQ    Z6, Z2, Z2
+	VPADDQ    Z7, Z3, Z3
+	VPADDQ    Z8, Z4, Z4
+	VMOVDQU64 Z0, (CX)
+	VMOVDQU64 Z1, 64(CX)
+	VMOVDQU64 Z2, 128(CX)
+	VMOVDQU64 Z3, 192(CX)
+	VMOVDQU64 Z4, 256(CX)
+	VZEROUPPER
+	RET
+
+avx2:
+	MOVQ $0x00000020, SI
+
+half:
+	VMOVDQU  (DX)(SI*1), Y0
+	VMOVDQU  64(DX)(SI*1), Y1
+	VMOVDQU  128(DX)(SI*1), Y2
+	VMOVDQU  192(DX)(SI*1), Y3
+	VMOVDQU  256(DX)(SI*1), Y4
+	VMOVDQU  (BX)(SI*1), Y5
+	VMOVDQU  64(BX)(SI*1), Y6
+	VMOVDQU  128(BX)(SI*1), Y7
+	VMOVDQU  192(BX)(SI*1), Y8
+	VMOVDQU  256(BX)(SI*1), Y9
+	VPADDQ   Y0, Y5, Y10
+	VPADDQ   constants<>+128(SB), Y0, Y0
+	VPSUBQ   Y5, Y0, Y0
+	VPADDQ   Y1, Y6, Y5
+	VPADDQ   constants<>+192(SB), Y1, Y1
+	VPSUBQ   Y6, Y1, Y1
+	VPADDQ   Y2, Y7, Y6
+	VPADDQ   constants<>+192(SB), Y2, Y2
+	VPSUBQ   Y7, Y2, Y2
+	VPADDQ   Y3, Y8, Y7
+	VPADDQ   constants<>+192(SB), Y3, Y3
+	VPSUBQ   Y8, Y3, Y3
+	VPADDQ   Y4, Y9, Y8
+	VPADDQ   constants<>+192(SB), Y4, Y4
+	VPSUBQ   Y9, Y4, Y4
+	VPSRLQ   $0x33, Y10, Y9
+	VPAND    constants<>+0(SB), Y10, Y10
+	VPSRLQ   $0x33, Y5, Y11
+	VPAND    constants<>+0(SB), Y5, Y5
+	VPSRLQ   $0x33, Y6, Y12
+	VPAND    constants<>+0(SB), Y6, Y6
+	VPSRLQ   $0x33, Y7, Y13
+	VPAND    constants<>+0(SB), Y7, Y7
+	VPSRLQ   $0x33, Y8, Y14
+	VPAND    constants<>+0(SB), Y8, Y8
+	VPMULUDQ constants<>+64(SB), Y14, Y14
+	VPADDQ   Y14, Y10, Y10
+	VPADDQ   Y9, Y5, Y5
+	VPADDQ   Y11, Y6, Y6
+	VPADDQ   Y12, Y7, Y7
+	VPADDQ   Y13, Y8, Y8
+	VMOVDQU  Y10, (AX)(SI*1)
+	VMOVDQU  Y5, 64(AX)(SI*1)
+	VMOVDQU  Y6, 128(AX)(SI*1)
+	VMOVDQU  Y7, 192(AX)(SI*1)
+	VMOVDQU  Y8, 256(AX)(SI*1)
+	VPSRLQ   $0x33, Y0, Y5
+	VPAND    constants<>+0(SB), Y0, Y0
+	VPSRLQ   $0x33, Y1, Y6
+	VPAND    constants<>+0(SB), Y1, Y1
+	VPSRLQ   $0x33, Y2, Y7
+	VPAND    constants<>+0(SB), Y2, Y2
+	VPSRLQ   $0x33, Y3, Y8
+	VPAND    constants<>+0(SB), Y3, Y3
+	VPSRLQ   $0x33, Y4, Y9
+	VPAND    constants<>+0(SB), Y4, Y4
+	VPMULUDQ constants<>+64(SB), Y9, Y9
+	VPADDQ   Y9, Y0, Y0
+	VPADDQ   Y5, Y1, Y1
+	VPADDQ   Y6, Y2, Y2
+	VPADDQ   Y7, Y3, Y3
+	VPADDQ   Y8, Y4, Y4
+	VMOVDQU  Y0, (CX)(SI*1)
+	VMOVDQU  Y1, 64(CX)(SI*1)
+	VMOVDQU  Y2, 128(CX)(SI*1)
+	VMOVDQU  Y3, 192(CX)(SI*1)
+	VMOVDQU  Y4, 256(CX)(SI*1)
+	SUBQ     $0x20, SI
+	JGE      half
 	VZEROUPPER
 	RET
 
 // func multiply(out *byte, a *byte, b *byte)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
+// Requires: AVX, AVX2, AVX512DQ, AVX512F, AVX512IFMA, FMA3
 TEXT ·multiply(SB), NOSPLIT, $0-24
-	MOVQ             a+8(FP), AX
-	VMOVDQU64        (AX), Z0
-	VMOVDQU64        64(AX), Z1
-	VMOVDQU64        128(AX), Z2
-	VMOVDQU64        192(AX), Z3
-	VMOVDQU64        256(AX), Z4
-	MOVQ             b+16(FP), AX
-	VMOVDQU64        (AX), Z5
-	VMOVDQU64        64(AX), Z6
-	VMOVDQU64        128(AX), Z7
-	VMOVDQU64        192(AX), Z8
-	VMOVDQU64        256(AX), Z9
-	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z0, Z5, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52HUQ      Z0, Z6, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z0, Z7, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z0, Z8, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z0, Z9, Z14
-	VPMADD52HUQ      Z1, Z5, Z11
-	VPMADD52HUQ      Z1, Z6, Z12
-	VPMADD52HUQ      Z1, Z7, Z13
-	VPMADD52HUQ      Z1, Z8, Z14
-	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z1, Z9, Z15
-	VPMADD52HUQ      Z2, Z5, Z12
-	VPMADD52HUQ      Z2, Z6, Z13
-	VPMADD52HUQ      Z2, Z7, Z14
-	VPMADD52HUQ      Z2, Z8, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPMADD52HUQ      Z2, Z9, Z16
-	VPMADD52HUQ      Z3, Z5, Z13
-	VPMADD52HUQ      Z3, Z6, Z14
-	VPMADD52HUQ      Z3, Z7, Z15
-	VPMADD52HUQ      Z3, Z8, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPMADD52HUQ      Z3, Z9, Z17
-	VPMADD52HUQ      Z4, Z5, Z14
-	VPMADD52HUQ      Z4, Z6, Z15
-	VPMADD52HUQ      Z4, Z7, Z16
-	VPMADD52HUQ      Z4, Z8, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPMADD52HUQ      Z4, Z9, Z18
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z11, Z11, Z11
-	VPADDQ           Z12, Z12, Z12
-	VPADDQ           Z13, Z13, Z13
-	VPADDQ           Z14, Z14, Z14
-	VPADDQ           Z15, Z15, Z15
-	VPADDQ           Z16, Z16, Z16
-	VPADDQ           Z17, Z17, Z17
-	VPADDQ           Z18, Z18, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52LUQ      Z0, Z5, Z19
-	VPMADD52LUQ      Z0, Z6, Z10
-	VPMADD52LUQ      Z0, Z7, Z11
-	VPMADD52LUQ      Z0, Z8, Z12
-	VPMADD52LUQ      Z0, Z9, Z13
-	VPMADD52LUQ      Z1, Z5, Z10
-	VPMADD52LUQ      Z1, Z6, Z11
-	VPMADD52LUQ      Z1, Z7, Z12
-	VPMADD52LUQ      Z1, Z8, Z13
-	VPMADD52LUQ      Z1, Z9, Z14
-	VPMADD52LUQ      Z2, Z5, Z11
-	VPMADD52LUQ      Z2, Z6, Z12
-	VPMADD52LUQ      Z2, Z7, Z13
-	VPMADD52LUQ      Z2, Z8, Z14
-	VPMADD52LUQ      Z2, Z9, Z15
-	VPMADD52LUQ      Z3, Z5, Z12
-	VPMADD52LUQ      Z3, Z6, Z13
-	VPMADD52LUQ      Z3, Z7, Z14
-	VPMADD52LUQ      Z3, Z8, Z15
-	VPMADD52LUQ      Z3, Z9, Z16
-	VPMADD52LUQ      Z4, Z5, Z13
-	VPMADD52LUQ      Z4, Z6, Z14
-	VPMADD52LUQ      Z4, Z7, Z15
-	VPMADD52LUQ      Z4, Z8, Z16
-	VPMADD52LUQ      Z4, Z9, Z17
-	VPMULLQ.BCST     nineteen<>+0(SB), Z14, Z14
-	VPADDQ           Z14, Z19, Z19
-	VPMULLQ.BCST     nineteen<>+0(SB), Z15, Z15
-	VPADDQ           Z15, Z10, Z10
-	VPMULLQ.BCST     nineteen<>+0(SB), Z16, Z16
-	VPADDQ           Z16, Z11, Z11
-	VPMULLQ.BCST     nineteen<>+0(SB), Z17, Z17
-	VPADDQ           Z17, Z12, Z12
-	VPMULLQ.BCST     nineteen<>+0(SB), Z18, Z18
-	VPADDQ           Z18, Z13, Z13
-	VPSRLQ           $0x33, Z19, Z0
-	VPANDQ.BCST      limbMask<>+0(SB), Z19, Z19
-	VPSRLQ           $0x33, Z10, Z1
-	VPANDQ.BCST      limbMask<>+0(SB), Z10, Z10
-	VPSRLQ           $0x33, Z11, Z2
-	VPANDQ.BCST      limbMask<>+0(SB), Z11, Z11
-	VPSRLQ           $0x33, Z12, Z3
-	VPANDQ.BCST      limbMask<>+0(SB), Z12, Z12
-	VPSRLQ           $0x33, Z13, Z4
-	VPANDQ.BCST      limbMask<>+0(SB), Z13, Z13
-	VPMADD52LUQ.BCST nineteen<>+0(SB), Z4, Z19
-	VPADDQ           Z0, Z10, Z10
-	VPADDQ           Z1, Z11, Z11
-	VPADDQ           Z2, Z12, Z12
-	VPADDQ           Z3, Z13, Z13
-	MOVQ             out+0(FP), AX
-	VMOVDQU64        Z19, (AX)
-	VMOVDQU64        Z10, 64(AX)
-	VMOVDQU64        Z11, 128(AX)
-	VMOVDQU64        Z12, 192(AX)
-	VMOVDQU64        Z13, 256(AX)
+	MOVQ        out+0(FP), AX
+	MOVQ        a+8(FP), CX
+	MOVQ        b+16(FP), DX
+	CMPB        ·useAVX512+0(SB), $0x00
+	JEQ         avx2
+	VMOVDQU64   (CX), Z0
+	VMOVDQU64   64(CX), Z1
+	VMOVDQU64   128(CX), Z2
+	VMOVDQU64   192(CX), Z3
+	VMOVDQU64   256(CX), Z4
+	VMOVDQU64   (DX), Z5
+	VMOVDQU64   64(DX), Z6
+	VMOVDQU64   128(DX), Z7
+	VMOVDQU64   192(DX), Z8
+	VMOVDQU64   256(DX), Z9
+	VPXORQ      Z0, Z0, Z10
+	VPMADD52HUQ Z0, Z5, Z10
+	VPXORQ      Z0, Z0, Z11
+	VPMADD52HUQ Z0, Z6, Z11
+	VPXORQ      Z0, Z0, Z12
+	VPMADD52HUQ Z0, Z7, Z12
+	VPXORQ      Z0, Z0, Z13
+	VPMADD52HUQ Z0, Z8, Z13
+	VPXORQ      Z0, Z0, Z14
+	VPMADD52HUQ Z0, Z9, Z14
+	VPMADD52HUQ Z1, Z5, Z11
+	VPMADD52HUQ Z1, Z6, Z12
+	VPMADD52HUQ Z1, Z7, Z13
+	VPMADD52HUQ Z1, Z8, Z14
+	VPXORQ      Z1, Z1, Z15
+	VPMADD52HUQ Z1, Z9, Z15
+	VPMADD52HUQ Z2, Z5, Z12
+	VPMADD52HUQ Z2, Z6, Z13
+	VPMADD52HUQ Z2, Z7, Z14
+	VPMADD52HUQ Z2, Z8, Z15
+	VPXORQ      Z2, Z2, Z16
+	VPMADD52HUQ Z2, Z9, Z16
+	VPMADD52HUQ Z3, Z5, Z13
+	VPMADD52HUQ Z3, Z6, Z14
+	VPMADD52HUQ Z3, Z7, Z15
+	VPMADD52HUQ Z3, Z8, Z16
+	VPXORQ      Z3, Z3, Z17
+	VPMADD52HUQ Z3, Z9, Z17
+	VPMADD52HUQ Z4, Z5, Z14
+	VPMADD52HUQ Z4, Z6, Z15
+	VPMADD52HUQ Z4, Z7, Z16
+	VPMADD52HUQ Z4, Z8, Z17
+	VPXORQ      Z4, Z4, Z18
+	VPMADD52HUQ Z4, Z9, Z18
+	VPADDQ      Z10, Z10, Z10
+	VPADDQ      Z11, Z11, Z11
+	VPADDQ      Z12, Z12, Z12
+	VPADDQ      Z13, Z13, Z13
+	VPADDQ      Z14, Z14, Z14
+	VPADDQ      Z15, Z15, Z15
+	VPADDQ      Z16, Z16, Z16
+	VPADDQ      Z17, Z17, Z17
+	VPADDQ      Z18, Z18, Z18
+	VPXORQ      Z0, Z0, Z19
+	VPMADD52LUQ Z0, Z5, Z19
+	VPMADD52LUQ Z0, Z6, Z10
+	VPMADD52LUQ Z0, Z7, Z11
+	VPMADD52LUQ Z0, Z8, Z12
+	VPMADD52LUQ Z0, Z9, Z13
+	VPMADD52LUQ Z1, Z5, Z10
+	VPMADD52LUQ Z1, Z6, Z11
+	VPMADD52LUQ Z1, Z7, Z12
+	VPMADD52LUQ Z1, Z8, Z13
+	VPMADD52LUQ Z1, Z9, Z14
+	VPMADD52LUQ Z2, Z5, Z11
+	VPMADD52LUQ Z2, Z6, Z12
+	VPMADD52LUQ Z2, Z7, Z13
+	VPMADD52LUQ Z2, Z8, Z14
+	VPMADD52LUQ Z2, Z9, Z15
+	VPMADD52LUQ Z3, Z5, Z12
+	VPMADD52LUQ Z3, Z6, Z13
+	VPMADD52LUQ Z3, Z7, Z14
+	VPMADD52LUQ Z3, Z8, Z15
+	VPMADD52LUQ Z3, Z9, Z16
+	VPMADD52LUQ Z4, Z5, Z13
+	VPMADD52LUQ Z4, Z6, Z14
+	VPMADD52LUQ Z4, Z7, Z15
+	VPMADD52LUQ Z4, Z8, Z16
+	VPMADD52LUQ Z4, Z9, Z17
+	VPMULLQ     constants<>+64(SB), Z14, Z14
+	VPADDQ      Z14, Z19, Z19
+	VPMULLQ     constants<>+64(SB), Z15, Z15
+	VPADDQ      Z15, Z10, Z10
+	VPMULLQ     constants<>+64(SB), Z16, Z16
+	VPADDQ      Z16, Z11, Z11
+	VPMULLQ     constants<>+64(SB), Z17, Z17
+	VPADDQ      Z17, Z12, Z12
+	VPMULLQ     constants<>+64(SB), Z18, Z18
+	VPADDQ      Z18, Z13, Z13
+	VPSRLQ      $0x33, Z19, Z0
+	VPANDQ      constants<>+0(SB), Z19, Z19
+	VPSRLQ      $0x33, Z10, Z1
+	VPANDQ      constants<>+0(SB), Z10, Z10
+	VPSRLQ      $0x33, Z11, Z2
+	VPANDQ      constants<>+0(SB), Z11, Z11
+	VPSRLQ      $0x33, Z12, Z3
+	VPANDQ      constants<>+0(SB), Z12, Z12
+	VPSRLQ      $0x33, Z13, Z4
+	VPANDQ      constants<>+0(SB), Z13, Z13
+	VPMULUDQ    constants<>+64(SB), Z4, Z4
+	VPADDQ      Z4, Z19, Z19
+	VPADDQ      Z0, Z10, Z10
+	VPADDQ      Z1, Z11, Z11
+	VPADDQ      Z2, Z12, Z12
+	VPADDQ      Z3, Z13, Z13
+	VMOVDQU64   Z19, (AX)
+	VMOVDQU64   Z10, 64(AX)
+	VMOVDQU64   Z11, 128(AX)
+	VMOVDQU64   Z12, 192(AX)
+	VMOVDQU64   Z13, 256(AX)
+	VZEROUPPER
+	RET
+
+avx2:
+	MOVQ $0x00000020, BX
+
+half:
+	VMOVDQU     (DX)(BX*1), Y0
+	VPOR        constants<>+256(SB), Y0, Y0
+	VSUBPD      constants<>+256(SB), Y0, Y0
+	VMOVDQU     64(DX)(BX*1), Y1
+	VPOR        constants<>+256(SB), Y1, Y1
+	VSUBPD      constants<>+256(SB), Y1, Y1
+	VMOVDQU     128(DX)(BX*1), Y2
+	VPOR        constants<>+256(SB), Y2, Y2
+	VSUBPD      constants<>+256(SB), Y2, Y2
+	VMOVDQU     192(DX)(BX*1), Y3
+	VPOR        constants<>+256(SB), Y3, Y3
+	VSUBPD      constants<>+256(SB), Y3, Y3
+	VMOVDQU     256(DX)(BX*1), Y4
+	VPOR        constants<>+256(SB), Y4, Y4
+	VSUBPD      constants<>+256(SB), Y4, Y4
+	VMOVDQU     (CX)(BX*1), Y5
+	VPOR        constants<>+256(SB), Y5, Y5
+	VSUBPD      constants<>+256(SB), Y5, Y5
+	VMOVUPD     constants<>+320(SB), Y6
+	VFMADD231PD Y5, Y0, Y6
+	VMOVDQA     Y6, Y7
+	VSUBPD      constants<>+384(SB), Y6, Y6
+	VFMSUB231PD Y5, Y0, Y6
+	VMOVDQA     Y6, Y6
+	VMOVUPD     constants<>+320(SB), Y8
+	VFMADD231PD Y5, Y1, Y8
+	VMOVDQA     Y8, Y9
+	VSUBPD      constants<>+384(SB), Y8, Y8
+	VFMSUB231PD Y5, Y1, Y8
+	VPADDQ      Y8, Y7, Y7
+	VMOVUPD     constants<>+320(SB), Y8
+	VFMADD231PD Y5, Y2, Y8
+	VMOVDQA     Y8, Y10
+	VSUBPD      constants<>+384(SB), Y8, Y8
+	VFMSUB231PD Y5, Y2, Y8
+	VPADDQ      Y8, Y9, Y9
+	VMOVUPD     constants<>+320(SB), Y8
+	VFMADD231PD Y5, Y3, Y8
+	VMOVDQA     Y8, Y11
+	VSUBPD      constants<>+384(SB), Y8, Y8
+	VFMSUB231PD Y5, Y3, Y8
+	VPADDQ      Y8, Y10, Y10
+	VMOVUPD     constants<>+320(SB), Y8
+	VFMADD231PD Y5, Y4, Y8
+	VMOVDQA     Y8, Y12
+	VSUBPD      constants<>+384(SB), Y8, Y8
+	VFMSUB231PD Y5, Y4, Y8
+	VPADDQ      Y8, Y11, Y11
+	VMOVDQU     64(CX)(BX*1), Y5
+	VPOR        constants<>+256(SB), Y5, Y5
+	VSUBPD      constants<>+256(SB), Y5, Y5
+	VMOVUPD     constants<>+320(SB), Y8
+	VFMADD231PD Y5, Y0, Y8
+	VPADDQ      Y8, Y9, Y9
+	VSUBPD      constants<>+384(SB), Y8, Y8
+	VFMSUB231PD Y5, Y0, Y8
+	VPADDQ      Y8, Y7, Y7
+	VMOVUPD     constants<>+320(SB), Y8
+	VFMADD231PD Y5, Y1, Y8
+	VPADDQ      Y8, Y10, Y10
+	VSUBPD      constants<>+384(SB), Y8, Y8
+	VFMSUB231PD Y5, Y1, Y8
+	VPADDQ      Y8, Y9, Y9
+	VMOVUPD     constants<>+320(SB), Y8
+	VFMADD231PD Y5, Y2, Y8
+	VPADDQ      Y8, Y11, Y11
+	VSUBPD      constants<>+384(SB), Y8, Y8
+	VFMSUB231PD Y5, Y2, Y8
+	VPADDQ      Y8, Y10, Y10
+	VMOVUPD     constants<>+320(SB), Y8
+	VFMADD231PD Y5, Y3, Y8
+	VPADDQ      Y8, Y12, Y12
+	VSUBPD      constants<>+384(SB), Y8, Y8
+	VFMSUB231PD Y5, Y3, Y8
+	VPADDQ      Y8, Y11, Y11
+	VMOVUPD     constants<>+320(SB), Y8
+	VFMADD231PD Y5, Y4, Y8
+	VMOVDQA     Y8, Y13
+	VSUBPD      constants<>+384(SB), Y8, Y8
+	VFMSUB231PD Y5, Y4, Y8
+	VPADDQ      Y8, Y12, Y12
+	VMOVDQU     128(CX)(BX*1), Y5
+	VPOR        constants<>+256(SB), Y5, Y5
+	VSUBPD      constants<>+256(SB), Y5, Y5
+	VMOVUPD     constants<>+320(SB), Y8
+	VFMADD231PD Y5, Y0, Y8
+	VPADDQ      Y8, Y10, Y10
+	VSUBPD      constants<>+384(SB), Y8, Y8
+	VFMSUB231PD Y5, Y0, Y8
+	VPADDQ      Y8, Y9, Y9
+	VMOVUPD     constants<>+320(SB), Y8
+	VFMADD231PD Y5, Y1, Y8
+	VPADDQ      Y8, Y11, Y11
+	VSUBPD      constants<>+384(SB), Y8, Y8
+	VFMSUB231PD Y5, Y1, Y8
+	VPADDQ      Y8, Y10, Y10
+	VMOVUPD     constants<>+320(SB), Y8
+	VFMADD231PD Y5, Y2, Y8
+	VPADDQ      Y8, Y12, Y12
+	VSUBPD      constants<>+384(SB), Y8, Y8
+	VFMSUB231PD Y5, Y2, Y8
+	VPADDQ      Y8, Y11, Y11
+	VMOVUPD     constants<>+320(SB), Y8
+	VFMADD231PD Y5, Y3, Y8
+	VPADDQ      Y8, Y13, Y13
+	VSUBPD      constants<>+384(SB), Y8, Y8
+	VFMSUB231PD Y5, Y3, Y8
+	VPADDQ      Y8, Y12, Y12
+	VMOVUPD     constants<>+320(SB), Y8
+	VFMADD231PD Y5, Y4, Y8
+	VMOVDQA     Y8, Y14
+	VSUBPD      constants<>+384(SB), Y8, Y8
+	VFMSUB231PD Y5, Y4, Y8
+	VPADDQ      Y8, Y13, Y13
+	VMOVDQU     192(CX)(BX*1), Y5
+	VPOR        constants<>+256(SB), Y5, Y5
+	VSUBPD      constants<>+256(SB), Y5, Y5
+	VMOVUPD     constants<>+320(SB), Y8
+	VFMADD231PD Y5, Y0, Y8
+	VPADDQ      Y8, Y11, Y11
+	VSUBPD      constants<>+384(SB), Y8, Y8
+	VFMSUB231PD Y5, Y0, Y8
+	VPADDQ      Y8, Y10, Y10
+	VMOVUPD     constants<>+320(SB), Y8
+	VFMADD231PD Y5, Y1, Y8
+	VPADDQ      Y8, Y12, Y12
+	VSUBPD      constants<>+384(SB), Y8, Y8
+	VFMSUB231PD Y5, Y1, Y8
+	VPADDQ      Y8, Y11, Y11
+	VMOVUPD     constants<>+320(SB), Y8
+	VFMADD231PD Y5, Y2, Y8
+	VPADDQ      Y8, Y13, Y13
+	VSUBPD      constants<>+384(SB), Y8, Y8
+	VFMSUB231PD Y5, Y2, Y8
+	VPADDQ      Y8, Y12, Y12
+	VMOVUPD     constants<>+320(SB), Y8
+	VFMADD231PD Y5, Y3, Y8
+	VPADDQ      Y8, Y14, Y14
+	VSUBPD      constants<>+384(SB), Y8, Y8
+	VFMSUB231PD Y5, Y3, Y8
+	VPADDQ      Y8, Y13, Y13
+	VMOVUPD     constants<>+320(SB), Y8
+	VFMADD231PD Y5, Y4, Y8
+	VMOVDQA     Y8, Y15
+	VSUBPD      constants<>+384(SB), Y8, Y8
+	VFMSUB231PD Y5, Y4, Y8
+	VPADDQ      Y8, Y14, Y14
+	VMOVDQU     256(CX)(BX*1), Y5
+	VPOR        constants<>+256(SB), Y5, Y5
+	VSUBPD      constants<>+256(SB), Y5, Y5
+	VMOVUPD     constants<>+320(SB), Y8
+	VFMADD231PD Y5, Y0, Y8
+	VPADDQ      Y8, Y12, Y12
+	VSUBPD      constants<>+384(SB), Y8, Y8
+	VFMSUB231PD Y5, Y0, Y8
+	VPADDQ      Y8, Y11, Y11
+	VMOVUPD     constants<>+320(SB), Y0
+	VFMADD231PD Y5, Y1, Y0
+	VPADDQ      Y0, Y13, Y13
+	VSUBPD      constants<>+384(SB), Y0, Y0
+	VFMSUB231PD Y5, Y1, Y0
+	VPADDQ      Y0, Y12, Y12
+	VMOVUPD     constants<>+320(SB), Y0
+	VFMADD231PD Y5, Y2, Y0
+	VPADDQ      Y0, Y14, Y14
+	VSUBPD      constants<>+384(SB), Y0, Y0
+	VFMSUB231PD Y5, Y2, Y0
+	VPADDQ      Y0, Y13, Y13
+	VMOVUPD     constants<>+320(SB), Y0
+	VFMADD231PD Y5, Y3, Y0
+	VPADDQ      Y0, Y15, Y15
+	VSUBPD      constants<>+384(SB), Y0, Y0
+	VFMSUB231PD Y5, Y3, Y0
+	VPADDQ      Y0, Y14, Y14
+	VMOVUPD     constants<>+320(SB), Y0
+	VFMADD231PD Y5, Y4, Y0
+	VMOVDQA     Y0, Y1
+	VSUBPD      constants<>+384(SB), Y0, Y0
+	VFMSUB231PD Y5, Y4, Y0
+	VPADDQ      Y0, Y15, Y15
+	VPADDQ      constants<>+448(SB), Y6, Y6
+	VPSLLQ      $0x04, Y12, Y0
+	VPADDQ      Y12, Y6, Y6
+	VPADDQ      Y12, Y12, Y12
+	VPADDQ      Y0, Y12, Y12
+	VPADDQ      Y12, Y6, Y6
+	VPADDQ      constants<>+512(SB), Y7, Y7
+	VPSLLQ      $0x04, Y13, Y0
+	VPADDQ      Y13, Y7, Y7
+	VPADDQ      Y13, Y13, Y13
+	VPADDQ      Y0, Y13, Y13
+	VPADDQ      Y13, Y7, Y7
+	VPADDQ      constants<>+576(SB), Y9, Y9
+	VPSLLQ      $0x04, Y14, Y0
+	VPADDQ      Y14, Y9, Y9
+	VPADDQ      Y14, Y14, Y14
+	VPADDQ      Y0, Y14, Y14
+	VPADDQ      Y14, Y9, Y9
+	VPADDQ      constants<>+640(SB), Y10, Y10
+	VPSLLQ      $0x04, Y15, Y0
+	VPADDQ      Y15, Y10, Y10
+	VPADDQ      Y15, Y15, Y15
+	VPADDQ      Y0, Y15, Y15
+	VPADDQ      Y15, Y10, Y10
+	VPADDQ      constants<>+704(SB), Y11, Y11
+	VPSLLQ      $0x04, Y1, Y0
+	VPADDQ      Y1, Y11, Y11
+	VPADDQ      Y1, Y1, Y1
+	VPADDQ      Y0, Y1, Y1
+	VPADDQ      Y1, Y11, Y11
+	VPSRLQ      $0x33, Y6, Y0
+	VPAND       constants<>+0(SB), Y6, Y6
+	VPSRLQ      $0x33, Y7, Y1
+	VPAND       constants<>+0(SB), Y7, Y7
+	VPSRLQ      $0x33, Y9, Y2
+	VPAND       constants<>+0(SB), Y9, Y9
+	VPSRLQ      $0x33, Y10, Y3
+	VPAND       constants<>+0(SB), Y10, Y10
+	VPSRLQ      $0x33, Y11, Y4
+	VPAND       constants<>+0(SB), Y11, Y11
+	VPMULUDQ    constants<>+64(SB), Y4, Y4
+	VPADDQ      Y4, Y6, Y6
+	VPADDQ      Y0, Y7, Y7
+	VPADDQ      Y1, Y9, Y9
+	VPADDQ      Y2, Y10, Y10
+	VPADDQ      Y3, Y11, Y11
+	VMOVDQU     Y6, (AX)(BX*1)
+	VMOVDQU     Y7, 64(AX)(BX*1)
+	VMOVDQU     Y9, 128(AX)(BX*1)
+	VMOVDQU     Y10, 192(AX)(BX*1)
+	VMOVDQU     Y11, 256(AX)(BX*1)
+	SUBQ        $0x20, BX
+	JGE         half
 	VZEROUPPER
 	RET
 
 // func squarePair(outA *byte, outB *byte, a *byte, b *byte, count int)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
+// Requires: AVX, AVX2, AVX512DQ, AVX512F, AVX512IFMA, FMA3
 TEXT ·squarePair(SB), NOSPLIT, $0-40
-	MOVQ      a+16(FP), AX
-	VMOVDQU64 (AX), Z0
-	VMOVDQU64 64(AX), Z1
-	VMOVDQU64 128(AX), Z2
-	VMOVDQU64 192(AX), Z3
-	VMOVDQU64 256(AX), Z4
-	MOVQ      b+24(FP), AX
-	VMOVDQU64 (AX), Z5
-	VMOVDQU64 64(AX), Z6
-	VMOVDQU64 128(AX), Z7
-	VMOVDQU64 192(AX), Z8
-	VMOVDQU64 256(AX), Z9
-	MOVQ      count+32(FP), AX
+	MOVQ      outA+0(FP), AX
+	MOVQ      outB+8(FP), CX
+	MOVQ      a+16(FP), DX
+	MOVQ      b+24(FP), BX
+	MOVQ      count+32(FP), SI
+	CMPB      ·useAVX512+0(SB), $0x00
+	JEQ       avx2
+	VMOVDQU64 (DX), Z0
+	VMOVDQU64 64(DX), Z1
+	VMOVDQU64 128(DX), Z2
+	VMOVDQU64 192(DX), Z3
+	VMOVDQU64 256(DX), Z4
+	VMOVDQU64 (BX), Z5
+	VMOVDQU64 64(BX), Z6
+	VMOVDQU64 128(BX), Z7
+	VMOVDQU64 192(BX), Z8
+	VMOVDQU64 256(BX), Z9
 
-loop:
-	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z0, Z1, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52HUQ      Z0, Z2, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z0, Z3, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z0, Z4, Z13
-	VPMADD52HUQ      Z1, Z2, Z12
-	VPMADD52HUQ      Z1, Z3, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z1, Z4, Z14
-	VPMADD52HUQ      Z2, Z3, Z14
-	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z2, Z4, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPMADD52HUQ      Z3, Z4, Z16
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z11, Z11, Z11
-	VPADDQ           Z12, Z12, Z12
-	VPADDQ           Z13, Z13, Z13
-	VPADDQ           Z14, Z14, Z14
-	VPADDQ           Z15, Z15, Z15
-	VPADDQ           Z16, Z16, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPMADD52HUQ      Z0, Z0, Z17
-	VPMADD52LUQ      Z0, Z1, Z17
-	VPMADD52LUQ      Z0, Z2, Z10
-	VPMADD52LUQ      Z0, Z3, Z11
-	VPMADD52LUQ      Z0, Z4, Z12
-	VPMADD52HUQ      Z1, Z1, Z11
-	VPMADD52LUQ      Z1, Z2, Z11
-	VPMADD52LUQ      Z1, Z3, Z12
-	VPMADD52LUQ      Z1, Z4, Z13
-	VPMADD52HUQ      Z2, Z2, Z13
-	VPMADD52LUQ      Z2, Z3, Z13
-	VPMADD52LUQ      Z2, Z4, Z14
-	VPMADD52HUQ      Z3, Z3, Z15
-	VPMADD52LUQ      Z3, Z4, Z15
-	VPXORQ           Z18, Z18, Z18
-	VPMADD52HUQ      Z4, Z4, Z18
-	VPADDQ           Z17, Z17, Z17
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z11, Z11, Z11
-	VPADDQ           Z12, Z12, Z12
-	VPADDQ           Z13, Z13, Z13
-	VPADDQ           Z14, Z14, Z14
-	VPADDQ           Z15, Z15, Z15
-	VPADDQ           Z16, Z16, Z16
-	VPADDQ           Z18, Z18, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52LUQ      Z0, Z0, Z19
-	VPMADD52LUQ      Z1, Z1, Z10
-	VPMADD52LUQ      Z2, Z2, Z12
-	VPMADD52LUQ      Z3, Z3, Z14
-	VPMADD52LUQ      Z4, Z4, Z16
-	VPMULLQ.BCST     nineteen<>+0(SB), Z13, Z13
-	VPADDQ           Z13, Z19, Z19
-	VPMULLQ.BCST     nineteen<>+0(SB), Z14, Z14
-	VPADDQ           Z14, Z17, Z17
-	VPMULLQ.BCST     nineteen<>+0(SB), Z15, Z15
-	VPADDQ           Z15, Z10, Z10
-	VPMULLQ.BCST     nineteen<>+0(SB), Z16, Z16
-	VPADDQ           Z16, Z11, Z11
-	VPMULLQ.BCST     nineteen<>+0(SB), Z18, Z18
-	VPADDQ           Z18, Z12, Z12
-	VPSRLQ           $0x33, Z19, Z0
-	VPANDQ.BCST      limbMask<>+0(SB), Z19, Z19
-	VPSRLQ           $0x33, Z17, Z1
-	VPANDQ.BCST      limbMask<>+0(SB), Z17, Z17
-	VPSRLQ           $0x33, Z10, Z2
-	VPANDQ.BCST      limbMask<>+0(SB), Z10, Z10
-	VPSRLQ           $0x33, Z11, Z3
-	VPANDQ.BCST      limbMask<>+0(SB), Z11, Z11
-	VPSRLQ           $0x33, Z12, Z4
-	VPANDQ.BCST      limbMask<>+0(SB), Z12, Z12
-	VPMADD52LUQ.BCST nineteen<>+0(SB), Z4, Z19
-	VPADDQ           Z0, Z17, Z17
-	VPADDQ           Z1, Z10, Z10
-	VPADDQ           Z2, Z11, Z11
-	VPADDQ           Z3, Z12, Z12
-	VMOVDQA64        Z19, Z0
-	VMOVDQA64        Z17, Z1
-	VMOVDQA64        Z10, Z2
-	VMOVDQA64        Z11, Z3
-	VMOVDQA64        Z12, Z4
-	VPXORQ           Z20, Z20, Z20
-	VPMADD52HUQ      Z5, Z6, Z20
-	VPXORQ           Z21, Z21, Z21
-	VPMADD52HUQ      Z5, Z7, Z21
-	VPXORQ           Z22, Z22, Z22
-	VPMADD52HUQ      Z5, Z8, Z22
-	VPXORQ           Z23, Z23, Z23
-	VPMADD52HUQ      Z5, Z9, Z23
-	VPMADD52HUQ      Z6, Z7, Z22
-	VPMADD52HUQ      Z6, Z8, Z23
-	VPXORQ           Z24, Z24, Z24
-	VPMADD52HUQ      Z6, Z9, Z24
-	VPMADD52HUQ      Z7, Z8, Z24
-	VPXORQ           Z25, Z25, Z25
-	VPMADD52HUQ      Z7, Z9, Z25
-	VPXORQ           Z26, Z26, Z26
-	VPMADD52HUQ      Z8, Z9, Z26
-	VPADDQ           Z20, Z20, Z20
-	VPADDQ           Z21, Z21, Z21
-	VPADDQ           Z22, Z22, Z22
-	VPADDQ           Z23, Z23, Z23
-	VPADDQ           Z24, Z24, Z24
-	VPADDQ           Z25, Z25, Z25
-	VPADDQ           Z26, Z26, Z26
-	VPXORQ           Z27, Z27, Z27
-	VPMADD52HUQ      Z5, Z5, Z27
-	VPMADD52LUQ      Z5, Z6, Z27
-	VPMADD52LUQ      Z5, Z7, Z20
-	VPMADD52LUQ      Z5, Z8, Z21
-	VPMADD52LUQ      Z5, Z9, Z22
-	VPMADD52HUQ      Z6, Z6, Z21
-	VPMADD52LUQ      Z6, Z7, Z21
-	VPMADD52LUQ      Z6, Z8, Z22
-	VPMADD52LUQ      Z6, Z9, Z23
-	VPMADD52HUQ      Z7, Z7, Z23
-	VPMADD52LUQ      Z7, Z8, Z23
-	VPMADD52LUQ      Z7, Z9, Z24
-	VPMADD52HUQ      Z8, Z8, Z25
-	VPMADD52LUQ      Z8, Z9, Z25
-	VPXORQ           Z28, Z28, Z28
-	VPMADD52HUQ      Z9, Z9, Z28
-	VPADDQ           Z27, Z27, Z27
-	VPADDQ           Z20, Z20, Z20
-	VPADDQ           Z21, Z21, Z21
-	VPADDQ           Z22, Z22, Z22
-	VPADDQ           Z23, Z23, Z23
-	VPADDQ           Z24, Z24, Z24
-	VPADDQ           Z25, Z25, Z25
-	VPADDQ           Z26, Z26, Z26
-	VPADDQ           Z28, Z28, Z28
-	VPXORQ           Z29, Z29, Z29
-	VPMADD52LUQ      Z5, Z5, Z29
-	VPMADD52LUQ      Z6, Z6, Z20
-	VPMADD52LUQ      Z7, Z7, Z22
-	VPMADD52LUQ      Z8, Z8, Z24
-	VPMADD52LUQ      Z9, Z9, Z26
-	VPMULLQ.BCST     nineteen<>+0(SB), Z23, Z23
-	VPADDQ           Z23, Z29, Z29
-	VPMULLQ.BCST     nineteen<>+0(SB), Z24, Z24
-	VPADDQ           Z24, Z27, Z27
-	VPMULLQ.BCST     nineteen<>+0(SB), Z25, Z25
-	VPADDQ           Z25, Z20, Z20
-	VPMULLQ.BCST     nineteen<>+0(SB), Z26, Z26
-	VPADDQ           Z26, Z21, Z21
-	VPMULLQ.BCST     nineteen<>+0(SB), Z28, Z28
-	VPADDQ           Z28, Z22, Z22
-	VPSRLQ           $0x33, Z29, Z5
-	VPANDQ.BCST      limbMask<>+0(SB), Z29, Z29
-	VPSRLQ           $0x33, Z27, Z6
-	VPANDQ.BCST      limbMask<>+0(SB), Z27, Z27
-	VPSRLQ           $0x33, Z20, Z7
-	VPANDQ.BCST      limbMask<>+0(SB), Z20, Z20
-	VPSRLQ           $0x33, Z21, Z8
-	VPANDQ.BCST      limbMask<>+0(SB), Z21, Z21
-	VPSRLQ           $0x33, Z22, Z9
-	VPANDQ.BCST      limbMask<>+0(SB), Z22, Z22
-	VPMADD52LUQ.BCST nineteen<>+0(SB), Z9, Z29
-	VPADDQ           Z5, Z27, Z27
-	VPADDQ           Z6, Z20, Z20
-	VPADDQ           Z7, Z21, Z21
-	VPADDQ           Z8, Z22, Z22
-	VMOVDQA64        Z29, Z5
-	VMOVDQA64        Z27, Z6
-	VMOVDQA64        Z20, Z7
-	VMOVDQA64        Z21, Z8
-	VMOVDQA64        Z22, Z9
-	DECQ             AX
-	JG               loop
-	MOVQ             outA+0(FP), AX
-	VMOVDQU64        Z0, (AX)
-	VMOVDQU64        Z1, 64(AX)
-	VMOVDQU64        Z2, 128(AX)
-	VMOVDQU64        Z3, 192(AX)
-	VMOVDQU64        Z4, 256(AX)
-	MOVQ             outB+8(FP), AX
-	VMOVDQU64        Z5, (AX)
-	VMOVDQU64        Z6, 64(AX)
-	VMOVDQU64        Z7, 128(AX)
-	VMOVDQU64        Z8, 192(AX)
-	VMOVDQU64        Z9, 256(AX)
+inRegisters:
+	VPXORQ      Z0, Z0, Z10
+	VPMADD52HUQ Z0, Z1, Z10
+	VPXORQ      Z0, Z0, Z11
+	VPMADD52HUQ Z0, Z2, Z11
+	VPXORQ      Z0, Z0, Z12
+	VPMADD52HUQ Z0, Z3, Z12
+	VPXORQ      Z0, Z0, Z13
+	VPMADD52HUQ Z0, Z4, Z13
+	VPMADD52HUQ Z1, Z2, Z12
+	VPMADD52HUQ Z1, Z3, Z13
+	VPXORQ      Z1, Z1, Z14
+	VPMADD52HUQ Z1, Z4, Z14
+	VPMADD52HUQ Z2, Z3, Z14
+	VPXORQ      Z2, Z2, Z15
+	VPMADD52HUQ Z2, Z4, Z15
+	VPXORQ      Z3, Z3, Z16
+	VPMADD52HUQ Z3, Z4, Z16
+	VPADDQ      Z10, Z10, Z10
+	VPADDQ      Z11, Z11, Z11
+	VPADDQ      Z12, Z12, Z12
+	VPADDQ      Z13, Z13, Z13
+	VPADDQ      Z14, Z14, Z14
+	VPADDQ      Z15, Z15, Z15
+	VPADDQ      Z16, Z16, Z16
+	VPXORQ      Z0, Z0, Z17
+	VPMADD52HUQ Z0, Z0, Z17
+	VPMADD52LUQ Z0, Z1, Z17
+	VPMADD52LUQ Z0, Z2, Z10
+	VPMADD52LUQ Z0, Z3, Z11
+	VPMADD52LUQ Z0, Z4, Z12
+	VPMADD52HUQ Z1, Z1, Z11
+	VPMADD52LUQ Z1, Z2, Z11
+	VPMADD52LUQ Z1, Z3, Z12
+	VPMADD52LUQ Z1, Z4, Z13
+	VPMADD52HUQ Z2, Z2, Z13
+	VPMADD52LUQ Z2, Z3, Z13
+	VPMADD52LUQ Z2, Z4, Z14
+	VPMADD52HUQ Z3, Z3, Z15
+	VPMADD52LUQ Z3, Z4, Z15
+	VPXORQ      Z4, Z4, Z18
+	VPMADD52HUQ Z4, Z4, Z18
+	VPADDQ      Z17, Z17, Z17
+	VPADDQ      Z10, Z10, Z10
+	VPADDQ      Z11, Z11, Z11
+	VPADDQ      Z12, Z12, Z12
+	VPADDQ      Z13, Z13, Z13
+	VPADDQ      Z14, Z14, Z14
+	VPADDQ      Z15, Z15, Z15
+	VPADDQ      Z16, Z16, Z16
+	VPADDQ      Z18, Z18, Z18
+	VPXORQ      Z0, Z0, Z19
+	VPMADD52LUQ Z0, Z0, Z19
+	VPMADD52LUQ Z1, Z1, Z10
+	VPMADD52LUQ Z2, Z2, Z12
+	VPMADD52LUQ Z3, Z3, Z14
+	VPMADD52LUQ Z4, Z4, Z16
+	VPMULLQ     constants<>+64(SB), Z13, Z13
+	VPADDQ      Z13, Z19, Z19
+	VPMULLQ     constants<>+64(SB), Z14, Z14
+	VPADDQ      Z14, Z17, Z17
+	VPMULLQ     constants<>+64(SB), Z15, Z15
+	VPADDQ      Z15, Z10, Z10
+	VPMULLQ     constants<>+64(SB), Z16, Z16
+	VPADDQ      Z16, Z11, Z11
+	VPMULLQ     constants<>+64(SB), Z18, Z18
+	VPADDQ      Z18, Z12, Z12
+	VPSRLQ      $0x33, Z19, Z0
+	VPANDQ      constants<>+0(SB), Z19, Z19
+	VPSRLQ      $0x33, Z17, Z1
+	VPANDQ      constants<>+0(SB), Z17, Z17
+	VPSRLQ      $0x33, Z10, Z2
+	VPANDQ      constants<>+0(SB), Z10, Z10
+	VPSRLQ      $0x33, Z11, Z3
+	VPANDQ      constants<>+0(SB), Z11, Z11
+	VPSRLQ      $0x33, Z12, Z4
+	VPANDQ      constants<>+0(SB), Z12, Z12
+	VPMULUDQ    constants<>+64(SB), Z4, Z4
+	VPADDQ      Z4, Z19, Z19
+	VPADDQ      Z0, Z17, Z17
+	VPADDQ      Z1, Z10, Z10
+	VPADDQ      Z2, Z11, Z11
+	VPADDQ      Z3, Z12, Z12
+	VMOVDQA64   Z19, Z0
+	VMOVDQA64   Z17, Z1
+	VMOVDQA64   Z10, Z2
+	VMOVDQA64   Z11, Z3
+	VMOVDQA64   Z12, Z4
+	VPXORQ      Z5, Z5, Z10
+	VPMADD52HUQ Z5, Z6, Z10
+	VPXORQ      Z5, Z5, Z11
+	VPMADD52HUQ Z5, Z7, Z11
+	VPXORQ      Z5, Z5, Z12
+	VPMADD52HUQ Z5, Z8, Z12
+	VPXORQ      Z5, Z5, Z13
+	VPMADD52HUQ Z5, Z9, Z13
+	VPMADD52HUQ Z6, Z7, Z12
+	VPMADD52HUQ Z6, Z8, Z13
+	VPXORQ      Z6, Z6, Z14
+	VPMADD52HUQ Z6, Z9, Z14
+	VPMADD52HUQ Z7, Z8, Z14
+	VPXORQ      Z7, Z7, Z15
+	VPMADD52HUQ Z7, Z9, Z15
+	VPXORQ      Z8, Z8, Z16
+	VPMADD52HUQ Z8, Z9, Z16
+	VPADDQ      Z10, Z10, Z10
+	VPADDQ      Z11, Z11, Z11
+	VPADDQ      Z12, Z12, Z12
+	VPADDQ      Z13, Z13, Z13
+	VPADDQ      Z14, Z14, Z14
+	VPADDQ      Z15, Z15, Z15
+	VPADDQ      Z16, Z16, Z16
+	VPXORQ      Z5, Z5, Z17
+	VPMADD52HUQ Z5, Z5, Z17
+	VPMADD52LUQ Z5, Z6, Z17
+	VPMADD52LUQ Z5, Z7, Z10
+	VPMADD52LUQ Z5, Z8, Z11
+	VPMADD52LUQ Z5, Z9, Z12
+	VPMADD52HUQ Z6, Z6, Z11
+	VPMADD52LUQ Z6, Z7, Z11
+	VPMADD52LUQ Z6, Z8, Z12
+	VPMADD52LUQ Z6, Z9, Z13
+	VPMADD52HUQ Z7, Z7, Z13
+	VPMADD52LUQ Z7, Z8, Z13
+	VPMADD52LUQ Z7, Z9, Z14
+	VPMADD52HUQ Z8, Z8, Z15
+	VPMADD52LUQ Z8, Z9, Z15
+	VPXORQ      Z9, Z9, Z18
+	VPMADD52HUQ Z9, Z9, Z18
+	VPADDQ      Z17, Z17, Z17
+	VPADDQ      Z10, Z10, Z10
+	VPADDQ      Z11, Z11, Z11
+	VPADDQ      Z12, Z12, Z12
+	VPADDQ      Z13, Z13, Z13
+	VPADDQ      Z14, Z14, Z14
+	VPADDQ      Z15, Z15, Z15
+	VPADDQ      Z16, Z16, Z16
+	VPADDQ      Z18, Z18, Z18
+	VPXORQ      Z5, Z5, Z19
+	VPMADD52LUQ Z5, Z5, Z19
+	VPMADD52LUQ Z6, Z6, Z10
+	VPMADD52LUQ Z7, Z7, Z12
+	VPMADD52LUQ Z8, Z8, Z14
+	VPMADD52LUQ Z9, Z9, Z16
+	VPMULLQ     constants<>+64(SB), Z13, Z13
+	VPADDQ      Z13, Z19, Z19
+	VPMULLQ     constants<>+64(SB), Z14, Z14
+	VPADDQ      Z14, Z17, Z17
+	VPMULLQ     constants<>+64(SB), Z15, Z15
+	VPADDQ      Z15, Z10, Z10
+	VPMULLQ     constants<>+64(SB), Z16, Z16
+	VPADDQ      Z16, Z11, Z11
+	VPMULLQ     constants<>+64(SB), Z18, Z18
+	VPADDQ      Z18, Z12, Z12
+	VPSRLQ      $0x33, Z19, Z5
+	VPANDQ      constants<>+0(SB), Z19, Z19
+	VPSRLQ      $0x33, Z17, Z6
+	VPANDQ      constants<>+0(SB), Z17, Z17
+	VPSRLQ      $0x33, Z10, Z7
+	VPANDQ      constants<>+0(SB), Z10, Z10
+	VPSRLQ      $0x33, Z11, Z8
+	VPANDQ      constants<>+0(SB), Z11, Z11
+	VPSRLQ      $0x33, Z12, Z9
+	VPANDQ      constants<>+0(SB), Z12, Z12
+	VPMULUDQ    constants<>+64(SB), Z9, Z9
+	VPADDQ      Z9, Z19, Z19
+	VPADDQ      Z5, Z17, Z17
+	VPADDQ      Z6, Z10, Z10
+	VPADDQ      Z7, Z11, Z11
+	VPADDQ      Z8, Z12, Z12
+	VMOVDQA64   Z19, Z5
+	VMOVDQA64   Z17, Z6
+	VMOVDQA64   Z10, Z7
+	VMOVDQA64   Z11, Z8
+	VMOVDQA64   Z12, Z9
+	DECQ        SI
+	JG          inRegisters
+	VMOVDQU64   Z0, (AX)
+	VMOVDQU64   Z1, 64(AX)
+	VMOVDQU64   Z2, 128(AX)
+	VMOVDQU64   Z3, 192(AX)
+	VMOVDQU64   Z4, 256(AX)
+	VMOVDQU64   Z5, (CX)
+	VMOVDQU64   Z6, 64(CX)
+	VMOVDQU64   Z7, 128(CX)
+	VMOVDQU64   Z8, 192(CX)
+	VMOVDQU64   Z9, 256(CX)
+	VZEROUPPER
+	RET
+
+avx2:
+inMemory:
+	MOVQ $0x00000020, DI
+
+half:
+	VMOVDQU     (DX)(DI*1), Y0
+	VPOR        constants<>+256(SB), Y0, Y0
+	VSUBPD      constants<>+256(SB), Y0, Y0
+	VMOVDQU     64(DX)(DI*1), Y1
+	VPOR        constants<>+256(SB), Y1, Y1
+	VSUBPD      constants<>+256(SB), Y1, Y1
+	VMOVDQU     128(DX)(DI*1), Y2
+	VPOR        constants<>+256(SB), Y2, Y2
+	VSUBPD      constants<>+256(SB), Y2, Y2
+	VMOVDQU     192(DX)(DI*1), Y3
+	VPOR        constants<>+256(SB), Y3, Y3
+	VSUBPD      constants<>+256(SB), Y3, Y3
+	VMOVDQU     256(DX)(DI*1), Y4
+	VPOR        constants<>+256(SB), Y4, Y4
+	VSUBPD      constants<>+256(SB), Y4, Y4
+	VMOVUPD     constants<>+320(SB), Y5
+	VFMADD231PD Y0, Y1, Y5
+	VMOVDQA     Y5, Y6
+	VSUBPD      constants<>+384(SB), Y5, Y5
+	VFMSUB231PD Y0, Y1, Y5
+	VMOVDQA     Y5, Y5
+	VMOVUPD     constants<>+320(SB), Y7
+	VFMADD231PD Y0, Y2, Y7
+	VMOVDQA     Y7, Y8
+	VSUBPD      constants<>+384(SB), Y7, Y7
+	VFMSUB231PD Y0, Y2, Y7
+	VPADDQ      Y7, Y6, Y6
+	VMOVUPD     constants<>+320(SB), Y7
+	VFMADD231PD Y0, Y3, Y7
+	VMOVDQA     Y7, Y9
+	VSUBPD      constants<>+384(SB), Y7, Y7
+	VFMSUB231PD Y0, Y3, Y7
+	VPADDQ      Y7, Y8, Y8
+	VMOVUPD     constants<>+320(SB), Y7
+	VFMADD231PD Y0, Y4, Y7
+	VMOVDQA     Y7, Y10
+	VSUBPD      constants<>+384(SB), Y7, Y7
+	VFMSUB231PD Y0, Y4, Y7
+	VPADDQ      Y7, Y9, Y9
+	VMOVUPD     constants<>+320(SB), Y7
+	VFMADD231PD Y1, Y2, Y7
+	VPADDQ      Y7, Y9, Y9
+	VSUBPD      constants<>+384(SB), Y7, Y7
+	VFMSUB231PD Y1, Y2, Y7
+	VPADDQ      Y7, Y8, Y8
+	VMOVUPD     constants<>+320(SB), Y7
+	VFMADD231PD Y1, Y3, Y7
+	VPADDQ      Y7, Y10, Y10
+	VSUBPD      constants<>+384(SB), Y7, Y7
+	VFMSUB231PD Y1, Y3, Y7
+	VPADDQ      Y7, Y9, Y9
+	VMOVUPD     constants<>+320(SB), Y7
+	VFMADD231PD Y1, Y4, Y7
+	VMOVDQA     Y7, Y11
+	VSUBPD      constants<>+384(SB), Y7, Y7
+	VFMSUB231PD Y1, Y4, Y7
+	VPADDQ      Y7, Y10, Y10
+	VMOVUPD     constants<>+320(SB), Y7
+	VFMADD231PD Y2, Y3, Y7
+	VPADDQ      Y7, Y11, Y11
+	VSUBPD      constants<>+384(SB), Y7, Y7
+	VFMSUB231PD Y2, Y3, Y7
+	VPADDQ      Y7, Y10, Y10
+	VMOVUPD     constants<>+320(SB), Y7
+	VFMADD231PD Y2, Y4, Y7
+	VMOVDQA     Y7, Y12
+	VSUBPD      constants<>+384(SB), Y7, Y7
+	VFMSUB231PD Y2, Y4, Y7
+	VPADDQ      Y7, Y11, Y11
+	VMOVUPD     constants<>+320(SB), Y7
+	VFMADD231PD Y3, Y4, Y7
+	VMOVDQA     Y7, Y13
+	VSUBPD      constants<>+384(SB), Y7, Y7
+	VFMSUB231PD Y3, Y4, Y7
+	VPADDQ      Y7, Y12, Y12
+	VPADDQ      Y5, Y5, Y5
+	VPADDQ      Y6, Y6, Y6
+	VPADDQ      Y8, Y8, Y8
+	VPADDQ      Y9, Y9, Y9
+	VPADDQ      Y10, Y10, Y10
+	VPADDQ      Y11, Y11, Y11
+	VPADDQ      Y12, Y12, Y12
+	VPADDQ      Y13, Y13, Y13
+	VMOVUPD     constants<>+320(SB), Y7
+	VFMADD231PD Y0, Y0, Y7
+	VPADDQ      Y7, Y5, Y5
+	VSUBPD      constants<>+384(SB), Y7, Y7
+	VFMSUB231PD Y0, Y0, Y7
+	VMOVDQA     Y7, Y0
+	VMOVUPD     constants<>+320(SB), Y7
+	VFMADD231PD Y1, Y1, Y7
+	VPADDQ      Y7, Y8, Y8
+	VSUBPD      constants<>+384(SB), Y7, Y7
+	VFMSUB231PD Y1, Y1, Y7
+	VPADDQ      Y7, Y6, Y6
+	VMOVUPD     constants<>+320(SB), Y1
+	VFMADD231PD Y2, Y2, Y1
+	VPADDQ      Y1, Y10, Y10
+	VSUBPD      constants<>+384(SB), Y1, Y1
+	VFMSUB231PD Y2, Y2, Y1
+	VPADDQ      Y1, Y9, Y9
+	VMOVUPD     constants<>+320(SB), Y1
+	VFMADD231PD Y3, Y3, Y1
+	VPADDQ      Y1, Y12, Y12
+	VSUBPD      constants<>+384(SB), Y1, Y1
+	VFMSUB231PD Y3, Y3, Y1
+	VPADDQ      Y1, Y11, Y11
+	VMOVUPD     constants<>+320(SB), Y1
+	VFMADD231PD Y4, Y4, Y1
+	VMOVDQA     Y1, Y2
+	VSUBPD      constants<>+384(SB), Y1, Y1
+	VFMSUB231PD Y4, Y4, Y1
+	VPADDQ      Y1, Y13, Y13
+	VPADDQ      constants<>+448(SB), Y0, Y0
+	VPSLLQ      $0x04, Y10, Y1
+	VPADDQ      Y10, Y0, Y0
+	VPADDQ      Y10, Y10, Y10
+	VPADDQ      Y1, Y10, Y10
+	VPADDQ      Y10, Y0, Y0
+	VPADDQ      constants<>+512(SB), Y5, Y5
+	VPSLLQ      $0x04, Y11, Y1
+	VPADDQ      Y11, Y5, Y5
+	VPADDQ      Y11, Y11, Y11
+	VPADDQ      Y1, Y11, Y11
+	VPADDQ      Y11, Y5, Y5
+	VPADDQ      constants<>+576(SB), Y6, Y6
+	VPSLLQ      $0x04, Y12, Y1
+	VPADDQ      Y12, Y6, Y6
+	VPADDQ      Y12, Y12, Y12
+	VPADDQ      Y1, Y12, Y12
+	VPADDQ      Y12, Y6, Y6
+	VPADDQ      constants<>+640(SB), Y8, Y8
+	VPSLLQ      $0x04, Y13, Y1
+	VPADDQ      Y13, Y8, Y8
+	VPADDQ      Y13, Y13, Y13
+	VPADDQ      Y1, Y13, Y13
+	VPADDQ      Y13, Y8, Y8
+	VPADDQ      constants<>+704(SB), Y9, Y9
+	VPSLLQ      $0x04, Y2, Y1
+	VPADDQ      Y2, Y9, Y9
+	VPADDQ      Y2, Y2, Y2
+	VPADDQ      Y1, Y2, Y2
+	VPADDQ      Y2, Y9, Y9
+	VPSRLQ      $0x33, Y0, Y1
+	VPAND       constants<>+0(SB), Y0, Y0
+	VPSRLQ      $0x33, Y5, Y2
+	VPAND       constants<>+0(SB), Y5, Y5
+	VPSRLQ      $0x33, Y6, Y3
+	VPAND       constants<>+0(SB), Y6, Y6
+	VPSRLQ      $0x33, Y8, Y4
+	VPAND       constants<>+0(SB), Y8, Y8
+	VPSRLQ      $0x33, Y9, Y7
+	VPAND       constants<>+0(SB), Y9, Y9
+	VPMULUDQ    constants<>+64(SB), Y7, Y7
+	VPADDQ      Y7, Y0, Y0
+	VPADDQ      Y1, Y5, Y5
+	VPADDQ      Y2, Y6, Y6
+	VPADDQ      Y3, Y8, Y8
+	VPADDQ      Y4, Y9, Y9
+	VMOVDQU     Y0, (AX)(DI*1)
+	VMOVDQU     Y5, 64(AX)(DI*1)
+	VMOVDQU     Y6, 128(AX)(DI*1)
+	VMOVDQU     Y8, 192(AX)(DI*1)
+	VMOVDQU     Y9, 256(AX)(DI*1)
+	VMOVDQU     (BX)(DI*1), Y0
+	VPOR        constants<>+256(SB), Y0, Y0
+	VSUBPD      constants<>+256(SB), Y0, Y0
+	VMOVDQU     64(BX)(DI*1), Y1
+	VPOR        constants<>+256(SB), Y1, Y1
+	VSUBPD      constants<>+256(SB), Y1, Y1
+	VMOVDQU     128(BX)(DI*1), Y2
+	VPOR        constants<>+256(SB), Y2, Y2
+	VSUBPD      constants<>+256(SB), Y2, Y2
+	VMOVDQU     192(BX)(DI*1), Y3
+	VPOR        constants<>+256(SB), Y3, Y3
+	VSUBPD      constants<>+256(SB), Y3, Y3
+	VMOVDQU     256(BX)(DI*1), Y4
+	VPOR        constants<>+256(SB), Y4, Y4
+	VSUBPD      constants<>+256(SB), Y4, Y4
+	VMOVUPD     constants<>+320(SB), Y5
+	VFMADD231PD Y0, Y1, Y5
+	VMOVDQA     Y5, Y6
+	VSUBPD      constants<>+384(SB), Y5, Y5
+	VFMSUB231PD Y0, Y1, Y5
+	VMOVDQA     Y5, Y5
+	VMOVUPD     constants<>+320(SB), Y7
+	VFMADD231PD Y0, Y2, Y7
+	VMOVDQA     Y7, Y8
+	VSUBPD      constants<>+384(SB), Y7, Y7
+	VFMSUB231PD Y0, Y2, Y7
+	VPADDQ      Y7, Y6, Y6
+	VMOVUPD     constants<>+320(SB), Y7
+	VFMADD231PD Y0, Y3, Y7
+	VMOVDQA     Y7, Y9
+	VSUBPD      constants<>+384(SB), Y7, Y7
+	VFMSUB231PD Y0, Y3, Y7
+	VPADDQ      Y7, Y8, Y8
+	VMOVUPD     constants<>+320(SB), Y7
+	VFMADD231PD Y0, Y4, Y7
+	VMOVDQA     Y7, Y10
+	VSUBPD      constants<>+384(SB), Y7, Y7
+	VFMSUB231PD Y0, Y4, Y7
+	VPADDQ      Y7, Y9, Y9
+	VMOVUPD     constants<>+320(SB), Y7
+	VFMADD231PD Y1, Y2, Y7
+	VPADDQ      Y7, Y9, Y9
+	VSUBPD      constants<>+384(SB), Y7, Y7
+	VFMSUB231PD Y1, Y2, Y7
+	VPADDQ      Y7, Y8, Y8
+	VMOVUPD     constants<>+320(SB), Y7
+	VFMADD231PD Y1, Y3, Y7
+	VPADDQ      Y7, Y10, Y10
+	VSUBPD      constants<>+384(SB), Y7, Y7
+	VFMSUB231PD Y1, Y3, Y7
+	VPADDQ      Y7, Y9, Y9
+	VMOVUPD     constants<>+320(SB), Y7
+	VFMADD231PD Y1, Y4, Y7
+	VMOVDQA     Y7, Y11
+	VSUBPD      constants<>+384(SB), Y7, Y7
+	VFMSUB231PD Y1, Y4, Y7
+	VPADDQ      Y7, Y10, Y10
+	VMOVUPD     constants<>+320(SB), Y7
+	VFMADD231PD Y2, Y3, Y7
+	VPADDQ      Y7, Y11, Y11
+	VSUBPD      constants<>+384(SB), Y7, Y7
+	VFMSUB231PD Y2, Y3, Y7
+	VPADDQ      Y7, Y10, Y10
+	VMOVUPD     constants<>+320(SB), Y7
+	VFMADD231PD Y2, Y4, Y7
+	VMOVDQA     Y7, Y12
+	VSUBPD      constants<>+384(SB), Y7, Y7
+	VFMSUB231PD Y2, Y4, Y7
+	VPADDQ      Y7, Y11, Y11
+	VMOVUPD     constants<>+320(SB), Y7
+	VFMADD231PD Y3, Y4, Y7
+	VMOVDQA     Y7, Y13
+	VSUBPD      constants<>+384(SB), Y7, Y7
+	VFMSUB231PD Y3, Y4, Y7
+	VPADDQ      Y7, Y12, Y12
+	VPADDQ      Y5, Y5, Y5
+	VPADDQ      Y6, Y6, Y6
+	VPADDQ      Y8, Y8, Y8
+	VPADDQ      Y9, Y9, Y9
+	VPADDQ      Y10, Y10, Y10
+	VPADDQ      Y11, Y11, Y11
+	VPADDQ      Y12, Y12, Y12
+	VPADDQ      Y13, Y13, Y13
+	VMOVUPD     constants<>+320(SB), Y7
+	VFMADD231PD Y0, Y0, Y7
+	VPADDQ      Y7, Y5, Y5
+	VSUBPD      constants<>+384(SB), Y7, Y7
+	VFMSUB231PD Y0, Y0, Y7
+	VMOVDQA     Y7, Y0
+	VMOVUPD     constants<>+320(SB), Y7
+	VFMADD231PD Y1, Y1, Y7
+	VPADDQ      Y7, Y8, Y8
+	VSUBPD      constants<>+384(SB), Y7, Y7
+	VFMSUB231PD Y1, Y1, Y7
+	VPADDQ      Y7, Y6, Y6
+	VMOVUPD     constants<>+320(SB), Y1
+	VFMADD231PD Y2, Y2, Y1
+	VPADDQ      Y1, Y10, Y10
+	VSUBPD      constants<>+384(SB), Y1, Y1
+	VFMSUB231PD Y2, Y2, Y1
+	VPADDQ      Y1, Y9, Y9
+	VMOVUPD     constants<>+320(SB), Y1
+	VFMADD231PD Y3, Y3, Y1
+	VPADDQ      Y1, Y12, Y12
+	VSUBPD      constants<>+384(SB), Y1, Y1
+	VFMSUB231PD Y3, Y3, Y1
+	VPADDQ      Y1, Y11, Y11
+	VMOVUPD     constants<>+320(SB), Y1
+	VFMADD231PD Y4, Y4, Y1
+	VMOVDQA     Y1, Y2
+	VSUBPD      constants<>+384(SB), Y1, Y1
+	VFMSUB231PD Y4, Y4, Y1
+	VPADDQ      Y1, Y13, Y13
+	VPADDQ      constants<>+448(SB), Y0, Y0
+	VPSLLQ      $0x04, Y10, Y1
+	VPADDQ      Y10, Y0, Y0
+	VPADDQ      Y10, Y10, Y10
+	VPADDQ      Y1, Y10, Y10
+	VPADDQ      Y10, Y0, Y0
+	VPADDQ      constants<>+512(SB), Y5, Y5
+	VPSLLQ      $0x04, Y11, Y1
+	VPADDQ      Y11, Y5, Y5
+	VPADDQ      Y11, Y11, Y11
+	VPADDQ      Y1, Y11, Y11
+	VPADDQ      Y11, Y5, Y5
+	VPADDQ      constants<>+576(SB), Y6, Y6
+	VPSLLQ      $0x04, Y12, Y1
+	VPADDQ      Y12, Y6, Y6
+	VPADDQ      Y12, Y12, Y12
+	VPADDQ      Y1, Y12, Y12
+	VPADDQ      Y12, Y6, Y6
+	VPADDQ      constants<>+640(SB), Y8, Y8
+	VPSLLQ      $0x04, Y13, Y1
+	VPADDQ      Y13, Y8, Y8
+	VPADDQ      Y13, Y13, Y13
+	VPADDQ      Y1, Y13, Y13
+	VPADDQ      Y13, Y8, Y8
+	VPADDQ      constants<>+704(SB), Y9, Y9
+	VPSLLQ      $0x04, Y2, Y1
+	VPADDQ      Y2, Y9, Y9
+	VPADDQ      Y2, Y2, Y2
+	VPADDQ      Y1, Y2, Y2
+	VPADDQ      Y2, Y9, Y9
+	VPSRLQ      $0x33, Y0, Y1
+	VPAND       constants<>+0(SB), Y0, Y0
+	VPSRLQ      $0x33, Y5, Y2
+	VPAND       constants<>+0(SB), Y5, Y5
+	VPSRLQ      $0x33, Y6, Y3
+	VPAND       constants<>+0(SB), Y6, Y6
+	VPSRLQ      $0x33, Y8, Y4
+	VPAND       constants<>+0(SB), Y8, Y8
+	VPSRLQ      $0x33, Y9, Y7
+	VPAND       constants<>+0(SB), Y9, Y9
+	VPMULUDQ    constants<>+64(SB), Y7, Y7
+	VPADDQ      Y7, Y0, Y0
+	VPADDQ      Y1, Y5, Y5
+	VPADDQ      Y2, Y6, Y6
+	VPADDQ      Y3, Y8, Y8
+	VPADDQ      Y4, Y9, Y9
+	VMOVDQU     Y0, (CX)(DI*1)
+	VMOVDQU     Y5, 64(CX)(DI*1)
+	VMOVDQU     Y6, 128(CX)(DI*1)
+	VMOVDQU     Y8, 192(CX)(DI*1)
+	VMOVDQU     Y9, 256(CX)(DI*1)
+	SUBQ        $0x20, DI
+	JGE         half
+	MOVQ        AX, DX
+	MOVQ        CX, BX
+	DECQ        SI
+	JG          inMemory
 	VZEROUPPER
 	RET
 
 // func swapLanes(a *byte, b *byte, lanes uint8)
-// Requires: AVX, AVX512DQ, AVX512F
+// Requires: AVX, AVX2, AVX512DQ, AVX512F
 TEXT ·swapLanes(SB), NOSPLIT, $0-17
 	MOVQ      a+0(FP), AX
+	MOVQ      b+8(FP), CX
+	MOVBLZX   lanes+16(FP), DX
+	CMPB      ·useAVX512+0(SB), $0x00
+	JEQ       avx2
+	KMOVB     DX, K1
 	VMOVDQU64 (AX), Z0
 	VMOVDQU64 64(AX), Z1
 	VMOVDQU64 128(AX), Z2
 	VMOVDQU64 192(AX), Z3
 	VMOVDQU64 256(AX), Z4
-	MOVQ      b+8(FP), AX
-	VMOVDQU64 (AX), Z5
-	VMOVDQU64 64(AX), Z6
-	VMOVDQU64 128(AX), Z7
-	VMOVDQU64 192(AX), Z8
-	VMOVDQU64 256(AX), Z9
-	MOVBLZX   lanes+16(FP), AX
-	KMOVB     AX, K1
+	VMOVDQU64 (CX), Z5
+	VMOVDQU64 64(CX), Z6
+	VMOVDQU64 128(CX), Z7
+	VMOVDQU64 192(CX), Z8
+	VMOVDQU64 256(CX), Z9
 	VPBLENDMQ Z5, Z0, K1, Z10
 	VPBLENDMQ Z6, Z1, K1, Z11
 	VPBLENDMQ Z7, Z2, K1, Z12
 	VPBLENDMQ Z8, Z3, K1, Z13
 	VPBLENDMQ Z9, Z4, K1, Z14
-	MOVQ      a+0(FP), AX
 	VMOVDQU64 Z10, (AX)
 	VMOVDQU64 Z11, 64(AX)
 	VMOVDQU64 Z12, 128(AX)
@@ -540,45 +1299,92 @@ TEXT ·swapLanes(SB), NOSPLIT, $0-17
 	VPBLENDMQ Z2, Z7, K1, Z17
 	VPBLENDMQ Z3, Z8, K1, Z18
 	VPBLENDMQ Z4, Z9, K1, Z19
-	MOVQ      b+8(FP), AX
-	VMOVDQU64 Z15, (AX)
-	VMOVDQU64 Z16, 64(AX)
-	VMOVDQU64 Z17, 128(AX)
-	VMOVDQU64 Z18, 192(AX)
-	VMOVDQU64 Z19, 256(AX)
+	VMOVDQU64 Z15, (CX)
+	VMOVDQU64 Z16, 64(CX)
+	VMOVDQU64 Z17, 128(CX)
+	VMOVDQU64 Z18, 192(CX)
+	VMOVDQU64 Z19, 256(CX)
+	VZEROUPPER
+	RET
+
+avx2:
+	MOVQ $0x00000020, BX
+
+half:
+	VMOVD        DX, X0
+	VPBROADCASTQ X0, Y0
+	LEAQ         constants<>+768(SB), SI
+	VPSLLVQ      (SI)(BX*1), Y0, Y0
+	VMOVDQU      (AX)(BX*1), Y1
+	VMOVDQU      64(AX)(BX*1), Y2
+	VMOVDQU      128(AX)(BX*1), Y3
+	VMOVDQU      192(AX)(BX*1), Y4
+	VMOVDQU      256(AX)(BX*1), Y5
+	VMOVDQU      (CX)(BX*1), Y6
+	VMOVDQU      64(CX)(BX*1), Y7
+	VMOVDQU      128(CX)(BX*1), Y8
+	VMOVDQU      192(CX)(BX*1), Y9
+	VMOVDQU      256(CX)(BX*1), Y10
+	VBLENDVPD    Y0, Y6, Y1, Y11
+	VBLENDVPD    Y0, Y7, Y2, Y12
+	VBLENDVPD    Y0, Y8, Y3, Y13
+	VBLENDVPD    Y0, Y9, Y4, Y14
+	VBLENDVPD    Y0, Y10, Y5, Y15
+	VMOVDQU      Y11, (AX)(BX*1)
+	VMOVDQU      Y12, 64(AX)(BX*1)
+	VMOVDQU      Y13, 128(AX)(BX*1)
+	VMOVDQU      Y14, 192(AX)(BX*1)
+	VMOVDQU      Y15, 256(AX)(BX*1)
+	VBLENDVPD    Y0, Y1, Y6, Y1
+	VBLENDVPD    Y0, Y2, Y7, Y2
+	VBLENDVPD    Y0, Y3, Y8, Y3
+	VBLENDVPD    Y0, Y4, Y9, Y4
+	VBLENDVPD    Y0, Y5, Y10, Y0
+	VMOVDQU      Y1, (CX)(BX*1)
+	VMOVDQU      Y2, 64(CX)(BX*1)
+	VMOVDQU      Y3, 128(CX)(BX*1)
+	VMOVDQU      Y4, 192(CX)(BX*1)
+	VMOVDQU      Y0, 256(CX)(BX*1)
+	SUBQ         $0x20, BX
+	JGE          half
 	VZEROUPPER
 	RET
 
 // func transposeEntries(out *byte, entries *byte, indexes uint64)
-// Requires: AVX, AVX512F
+// Requires: AVX, AVX2, AVX512F
 TEXT ·transposeEntries(SB), NOSPLIT, $0-24
-	MOVQ        out+0(FP), AX
-	MOVQ        entries+8(FP), CX
-	MOVQ        indexes+16(FP), DX
-	MOVBQZX     DL, BX
-	SHRQ        $0x08, DX
-	IMUL3Q      $0x00000600, BX, BX
-	MOVBQZX     DL, SI
-	SHRQ        $0x08, DX
-	IMUL3Q      $0x00000600, SI, SI
-	MOVBQZX     DL, DI
-	SHRQ        $0x08, DX
-	IMUL3Q      $0x00000600, DI, DI
-	MOVBQZX     DL, R8
-	SHRQ        $0x08, DX
-	IMUL3Q      $0x00000600, R8, R8
-	MOVBQZX     DL, R9
-	SHRQ        $0x08, DX
-	IMUL3Q      $0x00000600, R9, R9
-	MOVBQZX     DL, R10
-	SHRQ        $0x08, DX
-	IMUL3Q      $0x00000600, R10, R10
-	MOVBQZX     DL, R11
-	SHRQ        $0x08, DX
-	IMUL3Q      $0x00000600, R11, R11
-	MOVBQZX     DL, R12
-	SHRQ        $0x08, DX
-	IMUL3Q      $0x00000600, R12, R12
+	MOVQ    out+0(FP), AX
+	MOVQ    entries+8(FP), CX
+	MOVQ    indexes+16(FP), DX
+	MOVBQZX DL, BX
+	SHRQ    $0x08, DX
+	IMUL3Q  $0x00000600, BX, BX
+	MOVBQZX DL, SI
+	SHRQ    $0x08, DX
+	IMUL3Q  $0x00000600, SI, SI
+	MOVBQZX DL, DI
+	SHRQ    $0x08, DX
+	IMUL3Q  $0x00000600, DI, DI
+	MOVBQZX DL, R8
+	SHRQ    $0x08, DX
+	IMUL3Q  $0x00000600, R8, R8
+	MOVBQZX DL, R9
+	SHRQ    $0x08, DX
+	IMUL3Q  $0x00000600, R9, R9
+	MOVBQZX DL, R10
+	SHRQ    $0x08, DX
+	IMUL3Q  $0x00000600, R10, R10
+	MOVBQZX DL, R11
+	SHRQ    $0x08, DX
+	IMUL3Q  $0x00000600, R11, R11
+	MOVBQZX DL, R12
+	SHRQ    $0x08, DX
+	IMUL3Q  $0x00000600, R12, R12
+	CMPB    ·useAVX512+0(SB), $0x00
+	JEQ     avx2
+	MOVQ    $0x00000003, DX
+
+matrix:
 	VMOVDQU64   (CX)(BX*1), Z0
 	VMOVDQU64   64(CX)(SI*1), Z1
 	VMOVDQU64   128(CX)(DI*1), Z2
@@ -619,85 +1425,190 @@ TEXT ·transposeEntries(SB), NOSPLIT, $0-24
 	VMOVDQU64   Z5, 320(AX)
 	VMOVDQU64   Z1, 384(AX)
 	VMOVDQU64   Z0, 448(AX)
-	VMOVDQU64   512(CX)(BX*1), Z0
-	VMOVDQU64   576(CX)(SI*1), Z1
-	VMOVDQU64   640(CX)(DI*1), Z2
-	VMOVDQU64   704(CX)(R8*1), Z3
-	VMOVDQU64   768(CX)(R9*1), Z4
-	VMOVDQU64   832(CX)(R10*1), Z5
-	VMOVDQU64   896(CX)(R11*1), Z6
-	VMOVDQU64   960(CX)(R12*1), Z7
-	VPUNPCKLQDQ Z1, Z0, Z8
-	VPUNPCKHQDQ Z1, Z0, Z0
-	VPUNPCKLQDQ Z3, Z2, Z1
-	VPUNPCKHQDQ Z3, Z2, Z2
-	VPUNPCKLQDQ Z5, Z4, Z3
-	VPUNPCKHQDQ Z5, Z4, Z4
-	VPUNPCKLQDQ Z7, Z6, Z5
-	VPUNPCKHQDQ Z7, Z6, Z6
-	VSHUFI64X2  $0x88, Z1, Z8, Z7
-	VSHUFI64X2  $0xdd, Z1, Z8, Z1
-	VSHUFI64X2  $0x88, Z2, Z0, Z8
-	VSHUFI64X2  $0xdd, Z2, Z0, Z0
-	VSHUFI64X2  $0x88, Z5, Z3, Z2
-	VSHUFI64X2  $0xdd, Z5, Z3, Z3
-	VSHUFI64X2  $0x88, Z6, Z4, Z5
-	VSHUFI64X2  $0xdd, Z6, Z4, Z4
-	VSHUFI64X2  $0x88, Z2, Z7, Z6
-	VSHUFI64X2  $0xdd, Z2, Z7, Z2
-	VSHUFI64X2  $0x88, Z5, Z8, Z7
-	VSHUFI64X2  $0xdd, Z5, Z8, Z5
-	VSHUFI64X2  $0x88, Z3, Z1, Z8
-	VSHUFI64X2  $0xdd, Z3, Z1, Z1
-	VSHUFI64X2  $0x88, Z4, Z0, Z3
-	VSHUFI64X2  $0xdd, Z4, Z0, Z0
-	VMOVDQU64   Z6, 512(AX)
-	VMOVDQU64   Z7, 576(AX)
-	VMOVDQU64   Z8, 640(AX)
-	VMOVDQU64   Z3, 704(AX)
-	VMOVDQU64   Z2, 768(AX)
-	VMOVDQU64   Z5, 832(AX)
-	VMOVDQU64   Z1, 896(AX)
-	VMOVDQU64   Z0, 960(AX)
-	VMOVDQU64   1024(CX)(BX*1), Z0
-	VMOVDQU64   1088(CX)(SI*1), Z1
-	VMOVDQU64   1152(CX)(DI*1), Z2
-	VMOVDQU64   1216(CX)(R8*1), Z3
-	VMOVDQU64   1280(CX)(R9*1), Z4
-	VMOVDQU64   1344(CX)(R10*1), Z5
-	VMOVDQU64   1408(CX)(R11*1), Z6
-	VMOVDQU64   1472(CX)(R12*1), Z7
-	VPUNPCKLQDQ Z1, Z0, Z8
-	VPUNPCKHQDQ Z1, Z0, Z0
-	VPUNPCKLQDQ Z3, Z2, Z1
-	VPUNPCKHQDQ Z3, Z2, Z2
-	VPUNPCKLQDQ Z5, Z4, Z3
-	VPUNPCKHQDQ Z5, Z4, Z4
-	VPUNPCKLQDQ Z7, Z6, Z5
-	VPUNPCKHQDQ Z7, Z6, Z6
-	VSHUFI64X2  $0x88, Z1, Z8, Z7
-	VSHUFI64X2  $0xdd, Z1, Z8, Z1
-	VSHUFI64X2  $0x88, Z2, Z0, Z8
-	VSHUFI64X2  $0xdd, Z2, Z0, Z0
-	VSHUFI64X2  $0x88, Z5, Z3, Z2
-	VSHUFI64X2  $0xdd, Z5, Z3, Z3
-	VSHUFI64X2  $0x88, Z6, Z4, Z5
-	VSHUFI64X2  $0xdd, Z6, Z4, Z4
-	VSHUFI64X2  $0x88, Z2, Z7, Z6
-	VSHUFI64X2  $0xdd, Z2, Z7, Z2
-	VSHUFI64X2  $0x88, Z5, Z8, Z7
-	VSHUFI64X2  $0xdd, Z5, Z8, Z5
-	VSHUFI64X2  $0x88, Z3, Z1, Z8
-	VSHUFI64X2  $0xdd, Z3, Z1, Z1
-	VSHUFI64X2  $0x88, Z4, Z0, Z3
-	VSHUFI64X2  $0xdd, Z4, Z0, Z0
-	VMOVDQU64   Z6, 1024(AX)
-	VMOVDQU64   Z7, 1088(AX)
-	VMOVDQU64   Z8, 1152(AX)
-	VMOVDQU64   Z3, 1216(AX)
-	VMOVDQU64   Z2, 1280(AX)
-	VMOVDQU64   Z5, 1344(AX)
-	VMOVDQU64   Z1, 1408(AX)
-	VMOVDQU64   Z0, 1472(AX)
+	ADDQ        $0x00000200, AX
+	ADDQ        $0x00000200, CX
+	DECQ        DX
+	JG          matrix
 	VZEROUPPER
 	RET
+
+avx2:
+	MOVQ $0x00000003, DX
+
+matrixInBlocks:
+	VMOVDQU     (CX)(BX*1), Y0
+	VMOVDQU     64(CX)(SI*1), Y1
+	VMOVDQU     128(CX)(DI*1), Y2
+	VMOVDQU     192(CX)(R8*1), Y3
+	VPUNPCKLQDQ Y1, Y0, Y4
+	VPUNPCKHQDQ Y1, Y0, Y0
+	VPUNPCKLQDQ Y3, Y2, Y1
+	VPUNPCKHQDQ Y3, Y2, Y2
+	VPERM2I128  $0x20, Y1, Y4, Y3
+	VPERM2I128  $0x31, Y1, Y4, Y1
+	VPERM2I128  $0x20, Y2, Y0, Y4
+	VPERM2I128  $0x31, Y2, Y0, Y0
+	VMOVDQU     Y3, (AX)
+	VMOVDQU     Y4, 64(AX)
+	VMOVDQU     Y1, 128(AX)
+	VMOVDQU     Y0, 192(AX)
+	VMOVDQU     32(CX)(BX*1), Y0
+	VMOVDQU     96(CX)(SI*1), Y1
+	VMOVDQU     160(CX)(DI*1), Y2
+	VMOVDQU     224(CX)(R8*1), Y3
+	VPUNPCKLQDQ Y1, Y0, Y4
+	VPUNPCKHQDQ Y1, Y0, Y0
+	VPUNPCKLQDQ Y3, Y2, Y1
+	VPUNPCKHQDQ Y3, Y2, Y2
+	VPERM2I128  $0x20, Y1, Y4, Y3
+	VPERM2I128  $0x31, Y1, Y4, Y1
+	VPERM2I128  $0x20, Y2, Y0, Y4
+	VPERM2I128  $0x31, Y2, Y0, Y0
+	VMOVDQU     Y3, 256(AX)
+	VMOVDQU     Y4, 320(AX)
+	VMOVDQU     Y1, 384(AX)
+	VMOVDQU     Y0, 448(AX)
+	VMOVDQU     256(CX)(R9*1), Y0
+	VMOVDQU     320(CX)(R10*1), Y1
+	VMOVDQU     384(CX)(R11*1), Y2
+	VMOVDQU     448(CX)(R12*1), Y3
+	VPUNPCKLQDQ Y1, Y0, Y4
+	VPUNPCKHQDQ Y1, Y0, Y0
+	VPUNPCKLQDQ Y3, Y2, Y1
+	VPUNPCKHQDQ Y3, Y2, Y2
+	VPERM2I128  $0x20, Y1, Y4, Y3
+	VPERM2I128  $0x31, Y1, Y4, Y1
+	VPERM2I128  $0x20, Y2, Y0, Y4
+	VPERM2I128  $0x31, Y2, Y0, Y0
+	VMOVDQU     Y3, 32(AX)
+	VMOVDQU     Y4, 96(AX)
+	VMOVDQU     Y1, 160(AX)
+	VMOVDQU     Y0, 224(AX)
+	VMOVDQU     288(CX)(R9*1), Y0
+	VMOVDQU     352(CX)(R10*1), Y1
+	VMOVDQU     416(CX)(R11*1), Y2
+	VMOVDQU     480(CX)(R12*1), Y3
+	VPUNPCKLQDQ Y1, Y0, Y4
+	VPUNPCKHQDQ Y1, Y0, Y0
+	VPUNPCKLQDQ Y3, Y2, Y1
+	VPUNPCKHQDQ Y3, Y2, Y2
+	VPERM2I128  $0x20, Y1, Y4, Y3
+	VPERM2I128  $0x31, Y1, Y4, Y1
+	VPERM2I128  $0x20, Y2, Y0, Y4
+	VPERM2I128  $0x31, Y2, Y0, Y0
+	VMOVDQU     Y3, 288(AX)
+	VMOVDQU     Y4, 352(AX)
+	VMOVDQU     Y1, 416(AX)
+	VMOVDQU     Y0, 480(AX)
+	ADDQ        $0x00000200, AX
+	ADDQ        $0x00000200, CX
+	DECQ        DX
+	JG          matrixInBlocks
+	VZEROUPPER
+	RET
+
+DATA constants<>+0(SB)/8, $0x0007ffffffffffff
+DATA constants<>+8(SB)/8, $0x0007ffffffffffff
+DATA constants<>+16(SB)/8, $0x0007ffffffffffff
+DATA constants<>+24(SB)/8, $0x0007ffffffffffff
+DATA constants<>+32(SB)/8, $0x0007ffffffffffff
+DATA constants<>+40(SB)/8, $0x0007ffffffffffff
+DATA constants<>+48(SB)/8, $0x0007ffffffffffff
+DATA constants<>+56(SB)/8, $0x0007ffffffffffff
+DATA constants<>+64(SB)/8, $0x0000000000000013
+DATA constants<>+72(SB)/8, $0x0000000000000013
+DATA constants<>+80(SB)/8, $0x0000000000000013
+DATA constants<>+88(SB)/8, $0x0000000000000013
+DATA constants<>+96(SB)/8, $0x0000000000000013
+DATA constants<>+104(SB)/8, $0x0000000000000013
+DATA constants<>+112(SB)/8, $0x0000000000000013
+DATA constants<>+120(SB)/8, $0x0000000000000013
+DATA constants<>+128(SB)/8, $0x000fffffffffffda
+DATA constants<>+136(SB)/8, $0x000fffffffffffda
+DATA constants<>+144(SB)/8, $0x000fffffffffffda
+DATA constants<>+152(SB)/8, $0x000fffffffffffda
+DATA constants<>+160(SB)/8, $0x000fffffffffffda
+DATA constants<>+168(SB)/8, $0x000fffffffffffda
+DATA constants<>+176(SB)/8, $0x000fffffffffffda
+DATA constants<>+184(SB)/8, $0x000fffffffffffda
+DATA constants<>+192(SB)/8, $0x000ffffffffffffe
+DATA constants<>+200(SB)/8, $0x000ffffffffffffe
+DATA constants<>+208(SB)/8, $0x000ffffffffffffe
+DATA constants<>+216(SB)/8, $0x000ffffffffffffe
+DATA constants<>+224(SB)/8, $0x000ffffffffffffe
+DATA constants<>+232(SB)/8, $0x000ffffffffffffe
+DATA constants<>+240(SB)/8, $0x000ffffffffffffe
+DATA constants<>+248(SB)/8, $0x000ffffffffffffe
+DATA constants<>+256(SB)/8, $0x4330000000000000
+DATA constants<>+264(SB)/8, $0x4330000000000000
+DATA constants<>+272(SB)/8, $0x4330000000000000
+DATA constants<>+280(SB)/8, $0x4330000000000000
+DATA constants<>+288(SB)/8, $0x4330000000000000
+DATA constants<>+296(SB)/8, $0x4330000000000000
+DATA constants<>+304(SB)/8, $0x4330000000000000
+DATA constants<>+312(SB)/8, $0x4330000000000000
+DATA constants<>+320(SB)/8, $0x4660000000000000
+DATA constants<>+328(SB)/8, $0x4660000000000000
+DATA constants<>+336(SB)/8, $0x4660000000000000
+DATA constants<>+344(SB)/8, $0x4660000000000000
+DATA constants<>+352(SB)/8, $0x4660000000000000
+DATA constants<>+360(SB)/8, $0x4660000000000000
+DATA constants<>+368(SB)/8, $0x4660000000000000
+DATA constants<>+376(SB)/8, $0x4660000000000000
+DATA constants<>+384(SB)/8, $0x4660000000000003
+DATA constants<>+392(SB)/8, $0x4660000000000003
+DATA constants<>+400(SB)/8, $0x4660000000000003
+DATA constants<>+408(SB)/8, $0x4660000000000003
+DATA constants<>+416(SB)/8, $0x4660000000000003
+DATA constants<>+424(SB)/8, $0x4660000000000003
+DATA constants<>+432(SB)/8, $0x4660000000000003
+DATA constants<>+440(SB)/8, $0x4660000000000003
+DATA constants<>+448(SB)/8, $0xae87fffffffff680
+DATA constants<>+456(SB)/8, $0xae87fffffffff680
+DATA constants<>+464(SB)/8, $0xae87fffffffff680
+DATA constants<>+472(SB)/8, $0xae87fffffffff680
+DATA constants<>+480(SB)/8, $0xae87fffffffff680
+DATA constants<>+488(SB)/8, $0xae87fffffffff680
+DATA constants<>+496(SB)/8, $0xae87fffffffff680
+DATA constants<>+504(SB)/8, $0xae87fffffffff680
+DATA constants<>+512(SB)/8, $0x5b37ffffffffff80
+DATA constants<>+520(SB)/8, $0x5b37ffffffffff80
+DATA constants<>+528(SB)/8, $0x5b37ffffffffff80
+DATA constants<>+536(SB)/8, $0x5b37ffffffffff80
+DATA constants<>+544(SB)/8, $0x5b37ffffffffff80
+DATA constants<>+552(SB)/8, $0x5b37ffffffffff80
+DATA constants<>+560(SB)/8, $0x5b37ffffffffff80
+DATA constants<>+568(SB)/8, $0x5b37ffffffffff80
+DATA constants<>+576(SB)/8, $0x07e7ffffffffff80
+DATA constants<>+584(SB)/8, $0x07e7ffffffffff80
+DATA constants<>+592(SB)/8, $0x07e7ffffffffff80
+DATA constants<>+600(SB)/8, $0x07e7ffffffffff80
+DATA constants<>+608(SB)/8, $0x07e7ffffffffff80
+DATA constants<>+616(SB)/8, $0x07e7ffffffffff80
+DATA constants<>+624(SB)/8, $0x07e7ffffffffff80
+DATA constants<>+632(SB)/8, $0x07e7ffffffffff80
+DATA constants<>+640(SB)/8, $0xb497ffffffffff80
+DATA constants<>+648(SB)/8, $0xb497ffffffffff80
+DATA constants<>+656(SB)/8, $0xb497ffffffffff80
+DATA constants<>+664(SB)/8, $0xb497ffffffffff80
+DATA constants<>+672(SB)/8, $0xb497ffffffffff80
+DATA constants<>+680(SB)/8, $0xb497ffffffffff80
+DATA constants<>+688(SB)/8, $0xb497ffffffffff80
+DATA constants<>+696(SB)/8, $0xb497ffffffffff80
+DATA constants<>+704(SB)/8, $0x6147ffffffffff80
+DATA constants<>+712(SB)/8, $0x6147ffffffffff80
+DATA constants<>+720(SB)/8, $0x6147ffffffffff80
+DATA constants<>+728(SB)/8, $0x6147ffffffffff80
+DATA constants<>+736(SB)/8, $0x6147ffffffffff80
+DATA constants<>+744(SB)/8, $0x6147ffffffffff80
+DATA constants<>+752(SB)/8, $0x6147ffffffffff80
+DATA constants<>+760(SB)/8, $0x6147ffffffffff80
+DATA constants<>+768(SB)/8, $0x000000000000003f
+DATA constants<>+776(SB)/8, $0x000000000000003e
+DATA constants<>+784(SB)/8, $0x000000000000003d
+DATA constants<>+792(SB)/8, $0x000000000000003c
+DATA constants<>+800(SB)/8, $0x000000000000003b
+DATA constants<>+808(SB)/8, $0x000000000000003a
+DATA constants<>+816(SB)/8, $0x0000000000000039
+DATA constants<>+824(SB)/8, $0x0000000000000038
+GLOBL constants<>(SB), RODATA|NOPTR, $832

@@ -11,9 +11,19 @@ import (
 
 var fieldOrder = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
 
-func skipIfUnsupported(t testing.TB) {
-	if !isSupported {
-		t.Skip("the CPU lacks AVX-512 IFMA")
+const maxLimb = 1<<51 + 1<<48 - 1
+
+// runOnEachBackend runs test once for each backend that the CPU supports.
+func runOnEachBackend(t *testing.T, test func(*testing.T)) {
+	hasAVX512 := useAVX512
+	defer func() { useAVX512 = hasAVX512 }()
+	for _, name := range []string{"AVX2", "AVX512"} {
+		t.Run(name, func(t *testing.T) {
+			if useAVX512 = name == "AVX512"; !isSupported || useAVX512 && !hasAVX512 {
+				t.Skip("the CPU lacks the instructions")
+			}
+			test(t)
+		})
 	}
 }
 
@@ -35,62 +45,62 @@ func (e *element) getValue(lane int) *big.Int { return joinLimbs(e.getLimbs(lane
 func requireLane(t *testing.T, name string, actual *element, lane int, expected *big.Int) {
 	t.Helper()
 	limbs, difference := actual.getLimbs(lane), actual.getValue(lane)
-	if slices.Max(limbs[:]) >= 1<<52 || difference.Sub(difference, expected).Mod(difference, fieldOrder).Sign() != 0 {
+	if slices.Max(limbs[:]) > maxLimb || difference.Sub(difference, expected).Mod(difference, fieldOrder).Sign() != 0 {
 		t.Fatalf("%s: lane %d has limbs %x, expected %x mod p", name, lane, limbs, expected)
 	}
 }
 
-// generateElement returns lanes with extreme limbs, random limbs, or values next to a multiple of p.
+// generateElement returns lanes with extreme limbs, random limbs, or values next to 0 or p.
 func generateElement(random *rand.Rand) (e element) {
-	extremes := []uint64{0, 1, 18, 19, 1<<51 - 20, 1<<51 - 19, 1<<51 - 1, 1 << 51, 1<<52 - 39, 1<<52 - 38, 1<<52 - 2, 1<<52 - 1}
+	extremes := []uint64{0, 1, 18, 19, 1<<51 - 20, 1<<51 - 19, 1<<51 - 1, 1 << 51, 1<<51 + 1, 1 << 50, 1<<50 - 1, 1 << 25, maxLimb - 1, maxLimb}
 	for lane := range laneCount {
-		kind, multiple := random.IntN(5), random.Uint64N(3)
+		kind, multiple := random.IntN(5), random.Uint64N(2)
 		for i := range e {
 			e[i][lane] = []uint64{
-				1<<52 - 1, extremes[random.IntN(len(extremes))], extremes[random.IntN(len(extremes))], random.Uint64N(1 << 52), multiple * limbMask,
+				maxLimb, extremes[random.IntN(len(extremes))], extremes[random.IntN(len(extremes))], random.Uint64N(maxLimb), multiple * limbMask,
 			}[kind]
 		}
 		if kind == 4 {
-			e[0][lane] = (e[0][lane] - 18*multiple + random.Uint64N(3) - 1) % (1 << 52)
+			e[0][lane] = (e[0][lane] - 18*multiple + random.Uint64N(3) - 1) & limbMask
 		}
 	}
 	return e
 }
 
 func TestFieldArithmeticMatchesBigIntegers(t *testing.T) {
-	skipIfUnsupported(t)
-	random := rand.New(rand.NewPCG(1, 2))
-	for range 10_000 {
-		a, b, count, lanes := generateElement(random), generateElement(random), 1+random.IntN(3), laneSet(random.Uint32())
-		var sum, difference, product element
-		add(&sum, &a, &b)
-		subtract(&difference, &a, &b)
-		multiply(&product, &a, &b)
-		// These outputs alias the inputs.
-		jointSum, jointDifference, powerA, powerB, swappedA, swappedB := a, b, a, b, a, b
-		addSubtract(&jointSum, &jointDifference, &jointSum, &jointDifference)
-		squarePair(&powerA, &powerB, &powerA, &powerB, count)
-		swapLanes(&swappedA, &swappedB, lanes)
-		for lane := range laneCount {
-			x, y, exponent := a.getValue(lane), b.getValue(lane), big.NewInt(1<<count)
-			requireLane(t, "add", &sum, lane, new(big.Int).Add(x, y))
-			requireLane(t, "subtract", &difference, lane, new(big.Int).Sub(x, y))
-			requireLane(t, "addSubtract", &jointSum, lane, new(big.Int).Add(x, y))
-			requireLane(t, "addSubtract", &jointDifference, lane, new(big.Int).Sub(x, y))
-			requireLane(t, "multiply", &product, lane, new(big.Int).Mul(x, y))
-			requireLane(t, "squarePair", &powerA, lane, new(big.Int).Exp(x, exponent, nil))
-			requireLane(t, "squarePair", &powerB, lane, new(big.Int).Exp(y, exponent, nil))
-			if lanes>>lane&1 != 0 {
-				x, y = y, x
+	runOnEachBackend(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(1, 2))
+		for range 10_000 {
+			a, b, count, lanes := generateElement(random), generateElement(random), 1+random.IntN(3), laneSet(random.Uint32())
+			var sum, difference, product element
+			add(&sum, &a, &b)
+			subtract(&difference, &a, &b)
+			multiply(&product, &a, &b)
+			// These outputs alias the inputs.
+			jointSum, jointDifference, powerA, powerB, swappedA, swappedB := a, b, a, b, a, b
+			addSubtract(&jointSum, &jointDifference, &jointSum, &jointDifference)
+			squarePair(&powerA, &powerB, &powerA, &powerB, count)
+			swapLanes(&swappedA, &swappedB, lanes)
+			for lane := range laneCount {
+				x, y, exponent := a.getValue(lane), b.getValue(lane), big.NewInt(1<<count)
+				requireLane(t, "add", &sum, lane, new(big.Int).Add(x, y))
+				requireLane(t, "subtract", &difference, lane, new(big.Int).Sub(x, y))
+				requireLane(t, "addSubtract", &jointSum, lane, new(big.Int).Add(x, y))
+				requireLane(t, "addSubtract", &jointDifference, lane, new(big.Int).Sub(x, y))
+				requireLane(t, "multiply", &product, lane, new(big.Int).Mul(x, y))
+				requireLane(t, "squarePair", &powerA, lane, new(big.Int).Exp(x, exponent, nil))
+				requireLane(t, "squarePair", &powerB, lane, new(big.Int).Exp(y, exponent, nil))
+				if lanes>>lane&1 != 0 {
+					x, y = y, x
+				}
+				requireLane(t, "swapLanes", &swappedA, lane, x)
+				requireLane(t, "swapLanes", &swappedB, lane, y)
 			}
-			requireLane(t, "swapLanes", &swappedA, lane, x)
-			requireLane(t, "swapLanes", &swappedB, lane, y)
 		}
-	}
+	})
 }
 
 func TestReductionMatchesBigIntegers(t *testing.T) {
-	skipIfUnsupported(t)
 	random := rand.New(rand.NewPCG(3, 4))
 	for range 20_000 {
 		e := generateElement(random)

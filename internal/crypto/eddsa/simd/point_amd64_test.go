@@ -55,51 +55,52 @@ func requirePoint(t *testing.T, actual *point, lane int, expected *curve.Edwards
 
 // TestPointsMatchLibrary decompresses edge and random encodings, most of mixed order, and computes 2^count*(p + digit*q).
 func TestPointsMatchLibrary(t *testing.T) {
-	skipIfUnsupported(t)
-	source, edges, w := rand.NewChaCha8([32]byte{}), listEdgeEncodings(), new(workspace)
-	random := rand.New(source)
-	for range 3000 {
-		var encodings [2]encodedPoints
-		var d digit
-		for lane := range laneCount {
-			for i := range encodings {
-				if encodings[i][lane] = edges[random.IntN(len(edges))]; random.IntN(2) == 0 {
-					_, _ = source.Read(encodings[i][lane][:])
+	runOnEachBackend(t, func(t *testing.T) {
+		source, edges, w := rand.NewChaCha8([32]byte{}), listEdgeEncodings(), new(workspace)
+		random := rand.New(source)
+		for range 1500 {
+			var encodings [2]encodedPoints
+			var d digit
+			for lane := range laneCount {
+				for i := range encodings {
+					if encodings[i][lane] = edges[random.IntN(len(edges))]; random.IntN(2) == 0 {
+						_, _ = source.Read(encodings[i][lane][:])
+					}
 				}
+				if random.IntN(4) == 0 {
+					encodings[1][lane] = encodings[0][lane]
+				}
+				d.magnitudes |= random.Uint64N(9) << (8 * lane)
 			}
-			if random.IntN(4) == 0 {
-				encodings[1][lane] = encodings[0][lane]
-			}
-			d.magnitudes |= random.Uint64N(9) << (8 * lane)
-		}
-		d.negative = laneSet(random.Uint32())
-		onCurve, count := w.decompressor.decompress(&w.points, &encodings), 1+random.IntN(4)
-		decompressed, sum := w.points, w.points[0]
-		w.calculator.fillTable(&w.tables[0][0], &w.points[1])
-		w.calculator.addMultiple(&sum, &w.tables[0][0], d)
-		doubled := sum
-		w.calculator.double(&doubled, count)
-		identities := w.calculator.findIdentities(&doubled)
+			d.negative = laneSet(random.Uint32())
+			onCurve, count := w.decompressor.decompress(&w.points, &encodings), 1+random.IntN(4)
+			decompressed, sum := w.points, w.points[0]
+			w.calculator.fillTable(&w.tables[0][0], &w.points[1])
+			w.calculator.addMultiple(&sum, &w.tables[0][0], d)
+			doubled := sum
+			w.calculator.double(&doubled, count)
+			identities := w.calculator.findIdentities(&doubled)
 
-		for lane := range laneCount {
-			p, errP := decodePoint(encodings[0][lane])
-			q, errQ := decodePoint(encodings[1][lane])
-			require.Equal(t, errP == nil && errQ == nil, onCurve>>lane&1 != 0, "%x and %x", encodings[0][lane], encodings[1][lane])
-			if onCurve>>lane&1 == 0 {
-				continue
+			for lane := range laneCount {
+				p, errP := decodePoint(encodings[0][lane])
+				q, errQ := decodePoint(encodings[1][lane])
+				require.Equal(t, errP == nil && errQ == nil, onCurve>>lane&1 != 0, "%x and %x", encodings[0][lane], encodings[1][lane])
+				if onCurve>>lane&1 == 0 {
+					continue
+				}
+				requirePoint(t, &decompressed[0], lane, p)
+				requirePoint(t, &decompressed[1], lane, q)
+				if d.negative>>lane&1 != 0 {
+					q.Neg(q)
+				}
+				for range uint8(d.magnitudes >> (8 * lane)) {
+					p.Add(p, q)
+				}
+				requirePoint(t, &sum, lane, p)
+				requirePoint(t, &doubled, lane, p.Mul(p, scalar.NewFromUint64(1<<count)))
+				require.Equal(t, p.IsIdentity(), identities>>lane&1 != 0)
 			}
-			requirePoint(t, &decompressed[0], lane, p)
-			requirePoint(t, &decompressed[1], lane, q)
-			if d.negative>>lane&1 != 0 {
-				q.Neg(q)
-			}
-			for range uint8(d.magnitudes >> (8 * lane)) {
-				p.Add(p, q)
-			}
-			requirePoint(t, &sum, lane, p)
-			requirePoint(t, &doubled, lane, p.Mul(p, scalar.NewFromUint64(1<<count)))
-			require.Equal(t, p.IsIdentity(), identities>>lane&1 != 0)
 		}
-	}
-	require.Zero(t, w.calculator.findIdentities(new(point)), "(0:0:0:0) is no point")
+		require.Zero(t, w.calculator.findIdentities(new(point)), "(0:0:0:0) is no point")
+	})
 }

@@ -1,4 +1,4 @@
-// Package simd confirms batches of Ed25519 signatures under the ZIP-215 rules, in the 8 lanes of AVX-512 IFMA.
+// Package simd confirms batches of Ed25519 signatures under the ZIP-215 rules, in 8 lanes, with AVX-512 IFMA or with AVX2 and FMA.
 // It never rejects a signature: the caller decides those that it does not confirm.
 // Its running time depends on its input, which is public.
 package simd

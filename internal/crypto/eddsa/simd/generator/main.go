@@ -1,235 +1,203 @@
 // Command generator writes the assembly of package simd, whose field_amd64.go states each function's contract.
 // It is a module of its own, so that the product does not depend on avo.
 //
-// An element of GF(p), p = 2^255-19, is the sum of limb[i]*2^(51i) for i < 5. A register holds one limb of 8 elements.
-// Every function requires limbs below 2^52, because IFMA ignores higher bits. Every arithmetic function
-// ends with carry, which restores that bound, so the functions compose in any order.
+// Each function has two backends. That for AVX-512 IFMA computes all 8 lanes at once, and that for AVX2 computes 4 lanes twice.
 package main
 
 import (
+	"fmt"
+
 	. "github.com/mmcloughlin/avo/build"
 	. "github.com/mmcloughlin/avo/operand"
 	. "github.com/mmcloughlin/avo/reg"
 )
 
 const (
-	limbCount  = 5
-	limbBits   = 51
 	laneCount  = 8
-	vectorSize = 64
-	// blockCount is the number of 8x8 matrices in a tableEntry.
-	blockCount = 3
+	vectorSize = 8 * laneCount
 )
 
-type element [limbCount]VecVirtual
-
-var limbMask, nineteen, fourPLow, fourPHigh Mem
-
-func main() {
-	limbMask = ConstData("limbMask", U64(1<<limbBits-1))
-	nineteen = ConstData("nineteen", U64(19))
-	fourPLow = ConstData("fourPLow", U64(4*(1<<limbBits-19)))
-	fourPHigh = ConstData("fourPHigh", U64(4*(1<<limbBits-1)))
-
-	TEXT("add", NOSPLIT, "func(out, a, b *byte)")
-	store("out", add(load("a"), load("b")))
-	emitReturn()
-
-	TEXT("subtract", NOSPLIT, "func(out, a, b *byte)")
-	store("out", subtract(load("a"), load("b")))
-	emitReturn()
-
-	TEXT("addSubtract", NOSPLIT, "func(sum, difference, a, b *byte)")
-	a, b := load("a"), load("b")
-	store("sum", add(a, b))
-	store("difference", subtract(a, b))
-	emitReturn()
-
-	TEXT("multiply", NOSPLIT, "func(out, a, b *byte)")
-	store("out", multiply(load("a"), load("b")))
-	emitReturn()
-
-	emitSquarePair()
-	emitSwapLanes()
-	emitTransposeEntries()
-	Generate()
+// backend emits the instructions for one instruction set.
+type backend struct {
+	// laneOffset is the byte offset of the current 4 lanes for AVX2, and nil for AVX-512.
+	laneOffset Register
 }
 
-func emitReturn() {
-	VZEROUPPER()
-	RET()
+func (b backend) isAVX512() bool { return b.laneOffset == nil }
+
+func (b backend) newRegister() VecVirtual {
+	if b.isAVX512() {
+		return ZMM()
+	}
+	return YMM()
+}
+
+// selectInstruction returns the backend's form of an instruction that has two names.
+func (b backend) selectInstruction(avx512 func(...Op), avx2 func(Op, Op)) func(Op, Op) {
+	if b.isAVX512() {
+		return func(source, destination Op) { avx512(source, destination) }
+	}
+	return avx2
+}
+
+// locateLanes returns the address of the current lanes of the vector at pointer.
+func (b backend) locateLanes(pointer Mem) Mem {
+	if b.isAVX512() {
+		return pointer
+	}
+	return pointer.Idx(b.laneOffset, 1)
+}
+
+func (b backend) load(pointer Mem) (e element) {
+	for i := range e {
+		e[i] = b.loadLimb(pointer, i)
+	}
+	return e
+}
+
+func (b backend) loadLimb(pointer Mem, i int) VecVirtual {
+	limb := b.newRegister()
+	b.selectInstruction(VMOVDQU64, VMOVDQU)(b.locateLanes(pointer).Offset(i*vectorSize), limb)
+	return limb
+}
+
+func (b backend) store(pointer Mem, e element) {
+	for i := range e {
+		b.selectInstruction(VMOVDQU64, VMOVDQU)(e[i], b.locateLanes(pointer).Offset(i*vectorSize))
+	}
 }
 
 func loadPointer(parameter string) Mem { return Mem{Base: Load(Param(parameter), GP64())} }
 
-func load(parameter string) (e element) {
-	pointer := loadPointer(parameter)
-	for i := range e {
-		e[i] = ZMM()
-		VMOVDQU64(pointer.Offset(i*vectorSize), e[i])
+// vectors lists the constants in the order of their first use.
+var vectors [][laneCount]uint64
+
+// locateVector returns the address of a constant.
+func locateVector(value [laneCount]uint64) Mem {
+	index := 0
+	for index < len(vectors) && vectors[index] != value {
+		index++
 	}
-	return e
+	if index == len(vectors) {
+		vectors = append(vectors, value)
+	}
+	return NewDataAddr(NewStaticSymbol("constants"), index*vectorSize)
 }
 
-func store(parameter string, e element) {
-	pointer := loadPointer(parameter)
-	for i := range e {
-		VMOVDQU64(e[i], pointer.Offset(i*vectorSize))
-	}
+// broadcast returns the address of a constant that has value in every lane.
+func broadcast(value uint64) Mem {
+	return locateVector([laneCount]uint64{value, value, value, value, value, value, value, value})
 }
 
-// carry accepts any 64-bit limbs and overwrites them. Each carry is below 2^13, and the last one
-// wraps around times 19, since 2^255 = 19 mod p. So the limbs of the result are below 2^51 + 19*2^13 < 2^52.
-func carry(e element) element {
-	var carries element
-	for i := range e {
-		carries[i] = ZMM()
-		VPSRLQ(U8(limbBits), e[i], carries[i])
-		VPANDQ_BCST(limbMask, e[i], e[i])
-	}
-	VPMADD52LUQ_BCST(nineteen, carries[limbCount-1], e[0])
-	for i := 1; i < limbCount; i++ {
-		VPADDQ(carries[i-1], e[i], e[i])
-	}
-	return e
-}
-
-// add has limbs below 2^53 before carry.
-func add(a, b element) (sum element) {
-	for i := range sum {
-		sum[i] = ZMM()
-		VPADDQ(a[i], b[i], sum[i])
-	}
-	return carry(sum)
-}
-
-// subtract computes a + 4p - b. The limbs of 4p lie between 2^53-76 and 2^53, so the limbs before carry lie between 0 and 2^54.
-func subtract(a, b element) (difference element) {
-	for i, bias := range [limbCount]Mem{fourPLow, fourPHigh, fourPHigh, fourPHigh, fourPHigh} {
-		difference[i] = ZMM()
-		VPADDQ_BCST(bias, a[i], difference[i])
-		VPSUBQ(b[i], difference[i], difference[i])
-	}
-	return carry(difference)
-}
-
-// multiply splits each product a[i]*b[j] < 2^104 into low + high*2^52, both below 2^52. It adds low to column i+j,
-// and 2*high to column i+j+1. A column gets at most 5 of each, so it is below 15*2^52. Column k+5 wraps
-// around to column k times 19, which leaves limbs below 20*15*2^52 < 2^61 before carry.
-//
-// If a and b are the same registers, it computes a[i]*a[j] only for i <= j, and doubles it for i < j. The columns are the same.
-func multiply(a, b element) element {
-	var columns [2 * limbCount]VecVirtual
-	accumulate := func(instruction func(...Op), column, i, j int) {
-		if columns[column] == nil {
-			columns[column] = ZMM()
-			VPXORQ(columns[column], columns[column], columns[column])
-		}
-		instruction(a[i], b[j], columns[column])
-	}
-	// Horner's rule applies the factors.
-	for factor := 4; factor >= 1; factor /= 2 {
-		for _, column := range columns {
-			if column != nil {
-				VPADDQ(column, column, column)
-			}
-		}
-		for i := range a {
-			for j := range b {
-				multiplicity := 1
-				if a == b && i > j {
-					continue
-				} else if a == b && i < j {
-					multiplicity = 2
-				}
-				if factor == multiplicity {
-					accumulate(VPMADD52LUQ, i+j, i, j)
-				} else if factor == 2*multiplicity {
-					accumulate(VPMADD52HUQ, i+j+1, i, j)
-				}
-			}
+func emitConstants() {
+	GLOBL("constants", RODATA|NOPTR)
+	for index, vector := range vectors {
+		for lane, value := range vector {
+			DATA(index*vectorSize+8*lane, U64(value))
 		}
 	}
-	for k, wrapped := range columns[limbCount:] {
-		VPMULLQ_BCST(nineteen, wrapped, wrapped)
-		VPADDQ(wrapped, columns[k], columns[k])
+}
+
+// emitDispatch emits the rest of a function, which runs one of the two bodies.
+func emitDispatch(emitAVX512, emitAVX2 func()) {
+	CMPB(NewDataAddr(Symbol{Name: "·useAVX512"}, 0), U8(0))
+	JEQ(LabelRef("avx2"))
+	emitAVX512()
+	VZEROUPPER()
+	RET()
+	Label("avx2")
+	emitAVX2()
+	VZEROUPPER()
+	RET()
+}
+
+// emitHalves emits a loop that runs the AVX2 form of body on both halves of the lanes.
+func emitHalves(body func(backend)) {
+	offset := GP64()
+	MOVQ(U32(vectorSize/2), offset)
+	Label("half")
+	body(backend{offset})
+	SUBQ(U8(vectorSize/2), offset)
+	JGE(LabelRef("half"))
+}
+
+// emitLaneWise emits the rest of a function whose lanes are independent.
+func emitLaneWise(body func(backend)) {
+	emitDispatch(func() { body(backend{}) }, func() { emitHalves(body) })
+}
+
+// declareFunction begins a function, and returns its pointer parameters, which precede otherParameters.
+func declareFunction(name, otherParameters string, pointerNames ...string) (pointers []Mem) {
+	var parameters string
+	for _, pointerName := range pointerNames {
+		parameters += pointerName + " *byte, "
 	}
-	return carry(element(columns[:limbCount]))
+	TEXT(name, NOSPLIT, fmt.Sprintf("func(%s%s)", parameters, otherParameters))
+	for _, pointerName := range pointerNames {
+		pointers = append(pointers, loadPointer(pointerName))
+	}
+	return pointers
+}
+
+func main() {
+	p := declareFunction("add", "", "out", "a", "b")
+	emitLaneWise(func(b backend) { b.store(p[0], b.add(b.load(p[1]), b.load(p[2]))) })
+
+	p = declareFunction("subtract", "", "out", "a", "b")
+	emitLaneWise(func(b backend) { b.store(p[0], b.subtract(b.load(p[1]), b.load(p[2]))) })
+
+	p = declareFunction("addSubtract", "", "sum", "difference", "a", "b")
+	emitLaneWise(func(b backend) {
+		sum, difference := b.addSubtract(b.load(p[2]), b.load(p[3]))
+		b.store(p[0], b.carry(sum))
+		b.store(p[1], b.carry(difference))
+	})
+
+	p = declareFunction("multiply", "", "out", "a", "b")
+	emitLaneWise(func(b backend) {
+		if b.isAVX512() {
+			b.store(p[0], b.multiplyIFMA(b.load(p[1]), b.load(p[2])))
+		} else {
+			b.store(p[0], b.multiplyFMA(p[1], p[2]))
+		}
+	})
+
+	emitSquarePair()
+	emitSwapLanes()
+	emitTransposeEntries()
+	emitConstants()
+	Generate()
 }
 
 func emitSquarePair() {
-	TEXT("squarePair", NOSPLIT, "func(outA, outB, a, b *byte, count int)")
-	a, b, count := load("a"), load("b"), Load(Param("count"), GP64())
-	Label("loop")
-	for _, e := range []element{a, b} {
-		for i, limb := range multiply(e, e) {
-			VMOVDQA64(limb, e[i])
-		}
+	p := declareFunction("squarePair", "count int", "outA", "outB", "a", "b")
+	count := Load(Param("count"), GP64())
+	repeat := func(label string, body func()) {
+		Label(label)
+		body()
+		DECQ(count)
+		JG(LabelRef(label))
 	}
-	DECQ(count)
-	JG(LabelRef("loop"))
-	store("outA", a)
-	store("outB", b)
-	emitReturn()
-}
-
-func emitSwapLanes() {
-	TEXT("swapLanes", NOSPLIT, "func(a, b *byte, lanes uint8)")
-	a, b, mask := load("a"), load("b"), K()
-	KMOVB(Load(Param("lanes"), GP32()), mask)
-	blend := func(unselected, selected element) (e element) {
-		for i := range e {
-			e[i] = ZMM()
-			VPBLENDMQ(selected[i], unselected[i], mask, e[i])
-		}
-		return e
-	}
-	store("a", blend(a, b))
-	store("b", blend(b, a))
-	emitReturn()
-}
-
-func emitTransposeEntries() {
-	TEXT("transposeEntries", NOSPLIT, "func(out, entries *byte, indexes uint64)")
-	out, entries, indexes := loadPointer("out"), loadPointer("entries"), Load(Param("indexes"), GP64()).(GPVirtual)
-	var sources [laneCount]Mem
-	for lane := range sources {
-		offset := GP64()
-		MOVBQZX(indexes.As8(), offset)
-		SHRQ(U8(8), indexes)
-		IMUL3Q(U32(blockCount*laneCount*vectorSize), offset, offset)
-		sources[lane] = entries.Idx(offset, 1)
-	}
-	for block := range blockCount {
-		var rows [laneCount]VecVirtual
-		for lane := range rows {
-			rows[lane] = ZMM()
-			VMOVDQU64(sources[lane].Offset((block*laneCount+lane)*vectorSize), rows[lane])
-		}
-		for index, row := range transpose(rows) {
-			VMOVDQU64(row, out.Offset((block*laneCount+index)*vectorSize))
-		}
-	}
-	emitReturn()
-}
-
-// transpose transposes an 8x8 matrix in three butterfly stages.
-func transpose(rows [laneCount]VecVirtual) [laneCount]VecVirtual {
-	for distance := 1; distance < laneCount; distance *= 2 {
-		for i := range rows {
-			if i&distance != 0 {
-				continue
+	emitDispatch(func() {
+		var b backend
+		pair := []element{b.load(p[2]), b.load(p[3])}
+		repeat("inRegisters", func() {
+			for _, e := range pair {
+				for i, limb := range b.multiplyIFMA(e, e) {
+					VMOVDQA64(limb, e[i])
+				}
 			}
-			even, odd := ZMM(), ZMM()
-			if distance == 1 {
-				VPUNPCKLQDQ(rows[i+distance], rows[i], even)
-				VPUNPCKHQDQ(rows[i+distance], rows[i], odd)
-			} else {
-				VSHUFI64X2(U8(0b10_00_10_00), rows[i+distance], rows[i], even)
-				VSHUFI64X2(U8(0b11_01_11_01), rows[i+distance], rows[i], odd)
-			}
-			rows[i], rows[i+distance] = even, odd
-		}
-	}
-	return rows
+		})
+		b.store(p[0], pair[0])
+		b.store(p[1], pair[1])
+	}, func() {
+		repeat("inMemory", func() {
+			emitHalves(func(b backend) {
+				b.store(p[0], b.multiplyFMA(p[2], p[2]))
+				b.store(p[1], b.multiplyFMA(p[3], p[3]))
+			})
+			MOVQ(p[0].Base, p[2].Base)
+			MOVQ(p[1].Base, p[3].Base)
+		})
+	})
 }
