@@ -121,7 +121,7 @@ func TestBatchDecidesEverySignature(t *testing.T) {
 
 // BenchmarkBatch uses AVX2 under GODEBUG=cpu.avx512f=off, and only the library under GODEBUG=cpu.fma=off.
 func BenchmarkBatch(b *testing.B) {
-	for _, test := range []struct{ count, invalidCount int }{{1, 0}, {2, 0}, {4, 0}, {6, 0}, {8, 0}, {9, 0}, {24, 0}, {42, 0}, {84, 0}, {128, 0}, {1024, 0}, {2, 2}, {24, 1}, {24, 24}, {128, 1}, {128, 8}} {
+	for _, test := range []struct{ count, invalidCount int }{{1, 0}, {2, 0}, {4, 0}, {8, 0}, {16, 0}, {24, 0}, {42, 0}, {84, 0}, {128, 0}, {1024, 0}, {4, 4}, {24, 1}, {24, 24}, {128, 1}, {128, 8}} {
 		b.Run(fmt.Sprintf("count=%d/invalid=%d", test.count, test.invalidCount), func(b *testing.B) {
 			messages := make([]signedMessage, test.count)
 			for index := range messages {

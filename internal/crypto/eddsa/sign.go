@@ -3,6 +3,8 @@
 package eddsa
 
 import (
+	"slices"
+
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 
@@ -62,23 +64,21 @@ func (b *Batch) add(key PublicKey, message []byte, signature Signature, isCached
 // Verify returns the validity of each signature in the order of Add. An empty batch is valid.
 func (b *Batch) Verify() (allValid bool, valid []bool) {
 	valid = make([]bool, len(b.messages))
-	simd.Confirm(b.messages, valid)
-	return b.verifyUnconfirmed(valid), valid
-}
-
-// verifyUnconfirmed lets the library decide each signature whose element of valid is false.
-func (b *Batch) verifyUnconfirmed(valid []bool) (allValid bool) {
-	var indexes []int
+	if !simd.Confirm(b.messages, valid) {
+		return b.verifyWithLibrary()
+	}
+	// An unconfirmed signature shares its equation with an invalid one, so a second batch would fail too.
 	for index, isConfirmed := range valid {
-		if !isConfirmed {
-			indexes = append(indexes, index)
+		if signed := &b.messages[index]; !isConfirmed {
+			valid[index] = Verify(signed.Key, signed.Message, signed.Signature)
 		}
 	}
-	if len(indexes) == 0 {
-		return true
-	}
-	verifier := ed25519.NewBatchVerifierWithCapacity(len(indexes))
-	for _, index := range indexes {
+	return !slices.Contains(valid, false), valid
+}
+
+func (b *Batch) verifyWithLibrary() (allValid bool, valid []bool) {
+	verifier := ed25519.NewBatchVerifierWithCapacity(len(b.messages))
+	for index := range b.messages {
 		if signed := &b.messages[index]; b.isCached[index] {
 			keyCache.AddWithOptions(verifier, signed.Key[:], signed.Message, signed.Signature[:], zip215)
 		} else {
@@ -87,9 +87,6 @@ func (b *Batch) verifyUnconfirmed(valid []bool) (allValid bool) {
 			verifier.ForceNoPublicKeyExpansion().AddWithOptions(signed.Key[:], signed.Message, signed.Signature[:], zip215)
 		}
 	}
-	allValid, results := verifier.Verify(nil)
-	for position, index := range indexes {
-		valid[index] = results[position]
-	}
-	return allValid
+	allValid, valid = verifier.Verify(nil)
+	return allValid || len(valid) == 0, valid
 }

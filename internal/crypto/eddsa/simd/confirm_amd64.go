@@ -22,9 +22,9 @@ const (
 // getMinBatchSize returns the size from which Confirm is faster than the library.
 func getMinBatchSize() int {
 	if useAVX512 {
-		return 2
+		return 3
 	}
-	return 7
+	return 16
 }
 
 // workspace is the memory of one batch. It is large enough to be allocated at a page boundary,
@@ -57,10 +57,10 @@ var getBaseTable = sync.OnceValue(func() *table {
 
 // Confirm sets isValid[i] if it finds messages[i] valid, and leaves the other elements unchanged. It confirms an invalid
 // signature with a probability of at most 2^-128. An invalid signature leaves up to 15 others unconfirmed.
-// It confirms nothing if the CPU lacks the instructions, or if the library is faster for so few messages.
-func Confirm(messages []SignedMessage, isValid []bool) {
+// It does not run if the CPU lacks the instructions, or if the library is faster for so few messages.
+func Confirm(messages []SignedMessage, isValid []bool) (hasRun bool) {
 	if !isSupported || len(messages) < getMinBatchSize() {
-		return
+		return false
 	}
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
@@ -75,6 +75,7 @@ func Confirm(messages []SignedMessage, isValid []bool) {
 		}
 		messages, isValid = messages[len(batch):], isValid[len(batch):]
 	}
+	return true
 }
 
 // verifyLanes assigns batch[i] to lane i mod 8. It returns the lanes whose signatures are all well-formed and satisfy

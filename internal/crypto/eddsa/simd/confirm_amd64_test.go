@@ -60,9 +60,10 @@ func (m SignedMessage) verifyWithLibrary() bool {
 func requireConfirmed(t *testing.T, messages []SignedMessage, invalidIndexes ...int) {
 	t.Helper()
 	actual := make([]bool, len(messages))
-	Confirm(messages, actual)
+	hasRun := Confirm(messages, actual)
+	require.Equal(t, len(messages) >= getMinBatchSize(), hasRun)
 	for index := range messages {
-		expected := len(messages) >= getMinBatchSize() && !slices.ContainsFunc(invalidIndexes, func(invalid int) bool {
+		expected := hasRun && !slices.ContainsFunc(invalidIndexes, func(invalid int) bool {
 			return invalid/maxBatchSize == index/maxBatchSize && invalid%laneCount == index%laneCount
 		})
 		if actual[index] != expected {

@@ -3,4 +3,4 @@
 package simd
 
 // Confirm confirms nothing on this architecture.
-func Confirm([]SignedMessage, []bool) {}
+func Confirm([]SignedMessage, []bool) (hasRun bool) { return false }
