@@ -13,7 +13,7 @@ import (
 )
 
 // checkPartSize is the number of signatures that one core verifies together.
-const checkPartSize = 24
+const checkPartSize = 64
 
 // submission is the accepted part of a request.
 type submission struct {
