@@ -46,3 +46,6 @@ An attested block's age was checked by its first honest voter.
 
 **Test.** `consensus.TestOrderingResumesAfterStaggeredCrashes`, whose flag `-crash-seed-count` adds seeds, and `simplex/outage_test.go`.
 `system.TestOrderingResumesInTimeAfterPowerLossesBesideASilentNode` runs the first seed, whose schedule has changed since.
+
+**A model tester found** that the end of an outage could restart a view's timer any number of times. A faulty node that claimed restarts needed one absent node to begin that.
+The others then waited without sending votes, and so stayed absent for each other: 4 simulated nodes ordered nothing for 10 minutes after a partition of 5 s. The timer now restarts once in a view.

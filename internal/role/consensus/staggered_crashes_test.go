@@ -9,6 +9,8 @@ import (
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/consensus/simplex"
+	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/simulation"
 )
 
@@ -132,5 +134,39 @@ func TestOrderingResumesAfterStaggeredCrashes(t *testing.T) {
 		if elapsed > maxResumeTime {
 			t.Errorf("ordering resumed after %s, expected at most %s", elapsed, maxResumeTime)
 		}
+	})
+}
+
+// The faulty node never votes, and claims a restart every 40 ms. It and one absent node then look like the end of an outage.
+func TestClaimedRestartsDoNotProlongAPartition(t *testing.T) {
+	const rejoinRequestType = 70
+	forEachSeed(t, 4, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, seed, networkOptions{size: makeSize(4), hasLinkState: true})
+		n.requireProgress()
+		faulty := n.machines[0]
+		var request node.Message
+		claim := &simplex.Votes{View: 1}
+		n.SetFilter(func(from, _ peer.ID, message node.Message) bool {
+			if from == faulty.ID() && message.Spec().Type == rejoinRequestType {
+				request = message
+			}
+			return from != faulty.ID() || message == request || message == claim
+		})
+		faulty.Restart()
+		require.True(t, n.RunUntil(func() bool { return request != nil }, time.Second))
+		var sendClaims func()
+		sendClaims = func() {
+			for _, honest := range n.machines[1:] {
+				faulty.Env().Send(request, honest.ID())
+				n.After(20*time.Millisecond, func() { faulty.Env().Send(claim, honest.ID()) })
+			}
+			n.After(40*time.Millisecond, sendClaims)
+		}
+		sendClaims()
+		n.Partition(n.machines[1:3], n.machines[3:])
+		n.RunFor(5 * time.Second)
+		n.Heal()
+		height := n.nodes[1].chain.GetTip().Height
+		require.True(t, n.RunUntil(func() bool { return n.nodes[1].chain.GetTip().Height > height }, maxResumeTime))
 	})
 }

@@ -75,3 +75,18 @@ func TestOneNullifyVoteIsJoinedOnlyWhileFNodesAreAbsent(t *testing.T) {
 		require.Equal(t, isAbsent, f.hasSent(Nullify, ballot.View))
 	}
 }
+
+// Nodes that wait for a proposal send no votes. If one absent node let a faulty leader restart their timers without end,
+// they would all stay absent for each other.
+func TestClaimedRestartsDoNotPreventATimeout(t *testing.T) {
+	f := newFixture(t)
+	leaderIndex := f.engine.views.getLeader(1)
+	f.engine.peers.states[f.engine.views.getLeader(2)].heardAt = time.Time{}
+	for deadline := f.Now().Add(3 * f.engine.pacemaker.getBaseTimeout()); f.Now().Before(deadline); {
+		f.peers[leaderIndex].Send(&rejoinRequest{}, f.subject.ID())
+		f.RunFor(20 * time.Millisecond)
+		f.peers[leaderIndex].Send(&Votes{View: 1}, f.subject.ID())
+		f.RunFor(20 * time.Millisecond)
+	}
+	require.True(t, f.hasSent(Nullify, 1))
+}

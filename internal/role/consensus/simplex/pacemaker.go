@@ -111,7 +111,9 @@ func (e *Engine) startViewTimer() {
 func (e *Engine) endOutage() {
 	e.pacemaker.timeoutCount, e.pacemaker.proposedTimeoutCount = 0, 0
 	e.reputation.clearPenalties()
-	if !e.views.getRound(e.views.current).hasTimedOut {
+	// Only once, because nodes that wait are silent and so absent for each other, and a faulty node can claim any number of restarts.
+	if r := e.views.getRound(e.views.current); !r.hasTimedOut && !r.hasRestartedTimer {
+		r.hasRestartedTimer = true
 		e.startViewTimer()
 	}
 	e.skipLeaders()

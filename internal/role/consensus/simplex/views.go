@@ -44,6 +44,8 @@ type round struct {
 	proposal *pendingProposal
 	// failed is true once the leader misbehaved or timed out.
 	failed, hasTimedOut bool
+	// hasRestartedTimer is true once the end of an outage has restarted the timer of the view.
+	hasRestartedTimer bool
 }
 
 func newViewTable(committee *protocol.Committee) *viewTable {
