@@ -152,6 +152,16 @@ func TestEveryCoefficientBitCounts(t *testing.T) {
 	})
 }
 
+// TestMalformedSignaturesFailWithoutTheEquation uses the coefficient 0, with which every equation holds.
+func TestMalformedSignaturesFailWithoutTheEquation(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T) {
+		messages := slices.Clone(validMessages()[:laneCount])
+		messages[0].Message, messages[1].Key = []byte("other"), [32]byte{2}
+		messages[2], messages[3] = SignedMessage{Signature: [64]byte{2}}, messages[3].addToS(groupOrder)
+		require.EqualValues(t, 0b1111_0001, new(workspace).verifyLanes(messages))
+	})
+}
+
 // TestZIP215Vectors builds the specification's 196 cases: each pair of the 14 encodings of points of small order, with S = 0.
 func TestZIP215Vectors(t *testing.T) {
 	runOnEachBackend(t, func(t *testing.T) {
