@@ -73,7 +73,8 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [unequal-machines](unequal-machines.md) | Judge idle cores by a trimmed mean, and relieve verifiers also while f have failed | |
 | [sealing-latency](sealing-latency.md) | Verify approvals in batches while the last chunks are awaited | Partial results: [approval-groups](approval-groups.md) |
 | [approval-groups](approval-groups.md) | Sum the approvals of many chunks in one group | |
-| [verification-cpu](verification-cpu.md) | Check signatures in two batches, and pad SHA-256 in place | |
+| [verification-cpu](verification-cpu.md) | Check signatures in two batches, and pad SHA-256 in place | [signature-lanes](signature-lanes.md), for the batches |
+| [signature-lanes](signature-lanes.md) | Confirm Ed25519 batches in eight lanes of AVX-512 or AVX2, and let the library decide the rest | |
 | [trade-offs](trade-offs.md) | Keep executor signatures, a slack of 2 and chunks of 128, and reject a relay through verifiers | |
 
 ## State and storage

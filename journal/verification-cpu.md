@@ -44,4 +44,4 @@ Likewise, an idle machine verifies a full chunk in 11.4 ms, of which 8 are the c
   about 0.4 µs to send and receive, about what restoring them would cost. Most of the rest are the sibling hashes of one random path per sender. Only batches over a narrow
   range of accounts shorten that: 32 bytes for each halving.
 - **The end root on several cores.** It would save about 0.7 ms. A forged start state need not be a canonical trie, and the verdict must not depend on how a machine splits it.
-- **Ed25519 with AVX-512 IFMA.** It might save 15 µs, but no maintained Go library has it, and nodes with and without it must agree on every signature. It was built later.
+- **Ed25519 with AVX-512 IFMA.** It might save 15 µs, but no maintained Go library has it, and nodes with and without it must agree on every signature. It was [built later](signature-lanes.md).

@@ -27,7 +27,7 @@ func Verify(key PublicKey, message []byte, signature Signature) bool {
 	return ed25519.VerifyWithOptions(key[:], message, signature[:], zip215)
 }
 
-// Batch verifies many signatures at once. Each costs about a tenth of Verify with AVX-512 IFMA, a fifth with AVX2, and otherwise half.
+// Batch verifies many signatures at once. Each costs about a tenth of Verify with AVX-512 IFMA, a quarter with AVX2, and otherwise half.
 // The zero value is an empty batch.
 type Batch struct {
 	messages []simd.SignedMessage
