@@ -46,6 +46,11 @@ func (p *probe) submitAtomic(
 	if err != nil {
 		return err
 	}
+	return p.recordAtomic(ctx, account, transaction, expectedCode)
+}
+
+// recordAtomic submits transaction, whose first party is account, and records its outcome, which must have expectedCode.
+func (p *probe) recordAtomic(ctx context.Context, account uint64, transaction *client.Transaction, expectedCode string) error {
 	receipt, err := submitUntilAdmitted(ctx, p.ledger, transaction)
 	if err != nil {
 		return fmt.Errorf("submit %s: %w", formatID(transaction), err)

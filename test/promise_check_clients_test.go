@@ -40,6 +40,7 @@ type probe struct {
 	rounds       sync.WaitGroup
 	eventIDsLock sync.Mutex
 	eventIDs     []string
+	collection   *collectionProbe
 }
 
 // signedTransfer pays 1 from account to account 0.
@@ -51,6 +52,7 @@ type signedTransfer struct {
 // newProbe returns a probe that runs no rounds yet.
 func (s *scenario) newProbe(gateways ...string) *probe {
 	p := &probe{scenario: s, gateways: gateways, genesis: readFile(s.T, s.getPath("genesis.json")), random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), startTime: time.Now()}
+	p.collection = &collectionProbe{probe: p, random: rand.New(rand.NewPCG(p.random.Uint64(), 0))}
 	var err error
 	p.ledger, err = client.New(p.genesis, client.Config{Gateways: gateways})
 	require.NoError(s.T, err)
@@ -83,12 +85,14 @@ func (s *scenario) startProbes() {
 	}
 	for _, urls := range urlLists {
 		p := s.newProbe(urls...)
-		p.rounds.Go(func() {
-			for !p.isStopping.Load() && s.Context().Err() == nil {
-				p.reportError(p.runRound())
-				time.Sleep(pollInterval)
-			}
-		})
+		for _, runRound := range []func() error{p.runRound, p.collection.runRound} {
+			p.rounds.Go(func() {
+				for !p.isStopping.Load() && s.Context().Err() == nil {
+					p.reportError(runRound())
+					time.Sleep(pollInterval)
+				}
+			})
+		}
 	}
 }
 

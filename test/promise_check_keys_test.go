@@ -28,9 +28,17 @@ type swapPair struct {
 func (p *swapPair) signSwap(
 	ctx context.Context, ledger *client.Client, serial, price uint64,
 ) (*client.Transaction, error) {
+	return signSteps(ctx, ledger, []uint64{p.owner, p.buyer}, []client.Step{
+		{Account: p.buyer, Operation: client.Transfer(p.owner, price)},
+		{Account: p.owner, Operation: client.TransferItem(0, serial, p.buyer)},
+	})
+}
+
+// signSteps returns steps as one transaction, which two accounts sign with their development keys.
+func signSteps(ctx context.Context, ledger *client.Client, accounts []uint64, steps []client.Step) (*client.Transaction, error) {
 	var parties []client.Party
 	var keys []client.Signer
-	for _, account := range []uint64{p.owner, p.buyer} {
+	for _, account := range accounts {
 		key, err := ledger.DeriveDevelopmentKey(account)
 		if err != nil {
 			return nil, err
@@ -38,10 +46,7 @@ func (p *swapPair) signSwap(
 		keys = append(keys, key)
 		parties = append(parties, client.Party{Account: account, Keys: []client.AccountKey{getSignerKey(key)}})
 	}
-	draft, err := ledger.NewDraft(ctx, parties, []client.Step{
-		{Account: p.buyer, Operation: client.Transfer(p.owner, price)},
-		{Account: p.owner, Operation: client.TransferItem(0, serial, p.buyer)},
-	}, client.SignOptions{})
+	draft, err := ledger.NewDraft(ctx, parties, steps, client.SignOptions{})
 	if err != nil {
 		return nil, err
 	}

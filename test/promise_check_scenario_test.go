@@ -136,15 +136,18 @@ func (s *scenario) checkRecord() {
 		s.loads = append(s.loads, &load{network: s.network, historyPath: p.history.Name()})
 	}
 	report := s.checkSafety()
-	executedIDs := s.requireReceiptsOfExecuted()
+	executedIDs, executed := s.requireReceiptsOfExecuted()
+	historyCount := 0
 	for _, p := range s.probes {
 		p.requireEvents(executedIDs)
+		p.collection.requireHistories(executed)
+		historyCount += len(p.collection.histories)
 	}
-	s.Logf("result: receipt_count=%d refused_count=%d read_count=%d", report.OutcomeCount, refusedCount, report.ReadCount)
+	s.Logf("result: receipt_count=%d refused_count=%d read_count=%d history_count=%d", report.OutcomeCount, refusedCount, report.ReadCount, historyCount)
 }
 
-// requireReceiptsOfExecuted returns the IDs of the executed transactions, in ledger order.
-func (s *scenario) requireReceiptsOfExecuted() (executedIDs []string) {
+// requireReceiptsOfExecuted returns the executed transactions and their IDs, in ledger order.
+func (s *scenario) requireReceiptsOfExecuted() (executedIDs []string, executed []exportedTransaction) {
 	answers := map[string]historyRecord{}
 	for _, l := range s.loads {
 		for _, record := range l.readHistory() {
@@ -152,17 +155,14 @@ func (s *scenario) requireReceiptsOfExecuted() (executedIDs []string) {
 		}
 	}
 	for line := range bytes.Lines(readFile(s.T, s.getPath("gateway-1.jsonl"))) {
-		if exported := decodeJSON[struct {
-			ID, Op, Status string
-			Account        int
-		}](s.T, line); exported.Status != "skipped" {
+		if exported := decodeJSON[exportedTransaction](s.T, line); exported.Status != "skipped" {
 			answer, isRecorded := answers[exported.ID]
 			isWorkloadSetup := !isRecorded && exported.Op == "create_drop"
-			if answer.Status != exported.Status && !isWorkloadSetup && !s.abusiveIDs[exported.ID] && exported.Account < s.firstUnrecordedAccount {
+			if answer.Status != exported.Status && !isWorkloadSetup && !s.abusiveIDs[exported.ID] && exported.Account < uint64(s.firstUnrecordedAccount) {
 				s.Errorf("the export has %s, but the client's answer is status=%q code=%q", bytes.TrimSpace(line), answer.Status, answer.Code)
 			}
-			executedIDs = append(executedIDs, exported.ID)
+			executedIDs, executed = append(executedIDs, exported.ID), append(executed, exported)
 		}
 	}
-	return executedIDs
+	return executedIDs, executed
 }

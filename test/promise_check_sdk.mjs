@@ -1,6 +1,7 @@
-// An SDK client of the promise check. Until its standard input ends, it creates a client, pays, reads and resubmits.
+// An SDK client of the promise check. Until its standard input ends, it creates a client, pays, reads, resubmits, mints and burns.
 // It writes a history for `remint check`, and exits with a failure on any error of the SDK.
 import assert from "node:assert/strict";
+import { randomInt, randomUUID } from "node:crypto";
 import { appendFileSync, readFileSync } from "node:fs";
 import { setTimeout } from "node:timers/promises";
 import { pathToFileURL } from "node:url";
@@ -8,14 +9,41 @@ import { pathToFileURL } from "node:url";
 const [sdkPath, genesisPath, historyPath, clockOffsetMs, ...gateways] = process.argv.slice(2);
 const getRealTime = Date.now;
 Date.now = () => getRealTime() + Number(clockOffsetMs);
-const { Client, deriveDevelopmentKey } = await import(pathToFileURL(sdkPath));
+const { Client, deriveDevelopmentKey, deriveNonce } = await import(pathToFileURL(sdkPath));
 const genesis = readFileSync(genesisPath, "utf8");
 const account = 99;
 const operation = { op: "transfer", to: 0, amount: 1 };
 
 function writeRecord(record) {
-  const encodeInteger = (_, value) => (typeof value === "bigint" ? Number(value) : value);
-  appendFileSync(historyPath, JSON.stringify({ account, completed_ms: performance.now(), ...record }, encodeInteger) + "\n");
+  const encodeInteger = (_, value) => (typeof value === "bigint" ? `bigint:${value}` : value);
+  const line = JSON.stringify({ account, completed_ms: performance.now(), ...record }, encodeInteger);
+  appendFileSync(historyPath, line.replaceAll(/"bigint:(\d+)"/g, "$1") + "\n");
+}
+
+/** Sends operation from two calls with one idempotency key, and returns their one receipt. */
+async function submitIdempotent(client, key, operation) {
+  const options = { idempotencyKey: randomUUID() };
+  const [first, second] = await Promise.all([0, 1].map(() => client.submitOperation(account, key, operation, options)));
+  assert.deepEqual([second.transactionId, second.height, second.status], [first.transactionId, first.height, "ok"]);
+  writeRecord({ ...operation, id: first.transactionId, nonce: deriveNonce(options.idempotencyKey), status: "ok", height: first.height });
+  return first;
+}
+
+/** Mints and burns an item, whose complete history must then have both transactions. */
+async function mintAndBurn(client, key) {
+  const drop = randomInt(2 ** 40, 2 ** 41);
+  await submitIdempotent(client, key, { op: "create_drop", drop, supply: 2, price: 1 });
+  const mint = await submitIdempotent(client, key, { op: "mint_item", drop, to: account });
+  const listSerials = async () => {
+    const { rows, isComplete } = await client.storefront.listItems(account);
+    assert.ok(isComplete);
+    return rows.filter((row) => row.drop === BigInt(drop)).map(({ serial }) => serial);
+  };
+  assert.deepEqual(await listSerials(), [0n]);
+  const burn = await submitIdempotent(client, key, { op: "burn_item", drop, serial: 0 });
+  assert.deepEqual([await listSerials(), (await client.getItem(drop, 0)).value], [[], null]);
+  const history = await client.storefront.listItemHistory(drop, 0);
+  assert.deepEqual([history.rows.map(({ transaction }) => transaction.id), history.isComplete], [[burn.transactionId, mint.transactionId], true]);
 }
 
 let isStopping = false;
@@ -37,5 +65,6 @@ while (!isStopping) {
     assert.equal((await client.submitTransaction(transaction)).height, height);
     await setTimeout(500);
   }
+  if (client.genesis.rulesVersion >= 6) await mintAndBurn(client, key);
 }
 process.exit(0);
