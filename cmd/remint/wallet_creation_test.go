@@ -1,7 +1,9 @@
 package main
 
 import (
+	"encoding/base64"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/testing/ledgertest"
 	"github.com/remint/remint/internal/tool/wallet"
 )
@@ -105,4 +108,53 @@ func TestUsedNonceDoesNotBlockTheKeyFile(t *testing.T) {
 	const creation = "create-account --dev-account 1 --new-key a.key --nonce "
 	f.runWallet(creation+"7", true, "is used")
 	f.runWallet(creation+"8", false, "new_account=1000")
+}
+
+// newContestedKeyFixture returns a migrating ledger on which account 998 had the key of a.key beside its own at the activation.
+func newContestedKeyFixture(t *testing.T) (_ walletFixture, publicKey string) {
+	f := newLedgerFixture(t, ledgertest.NewWithRules(protocol.Rules5), ledgertest.Faults{})
+	key, err := wallet.CreateKeyFile("a.key")
+	require.NoError(t, err)
+	f.runWallet("add-key --dev-account 998 --public-key "+key.PublicKey.String(), false, "ok")
+	f.ledger.ActivateRules(protocol.Rules6)
+	return f, key.PublicKey.String()
+}
+
+// finishKeyMigration seals a step of 1,024 keys.
+func (f walletFixture) finishKeyMigration() { f.ledger.Seal(protocol.RawTransaction{0xff}) }
+
+func TestStrangerDoesNotSelectTheAccountOfAKeyFile(t *testing.T) {
+	f, publicKey := newContestedKeyFixture(t)
+	f.finishKeyMigration()
+	f.runWallet("open-account --dev-account 1 --public-key "+publicKey, false, "new_account=1000")
+	f.runWallet("link-key --key a.key --sponsor-dev-account 1", true, "was given to account 998")
+	f.runWallet("link-key --key a.key --account 998", false, "ok")
+	f.runWallet("transfer --key a.key --to 3 --amount 1", false, "account=998")
+}
+
+// requireLookupRecordsAccount opens an account for a.key with a transaction that another program sends.
+func (f walletFixture) requireLookupRecordsAccount(expected uint64) {
+	output, err := f.executeWallet(f.Context(), "open-account --dev-account 1 --new-key a.key --sign-only")
+	require.NoError(f, err)
+	transaction, err := base64.StdEncoding.DecodeString(strings.TrimSpace(output))
+	require.NoError(f, err)
+	f.ledger.Seal(transaction)
+	f.runWallet(fmt.Sprint("lookup ", protocol.RawTransaction(transaction).ComputeID()), false, "ok")
+	key, err := wallet.ReadKeyFile("a.key")
+	require.NoError(f, err)
+	require.Equal(f, &expected, key.Account)
+}
+
+func TestLookupRecordsTheAccountOfAContestedKey(t *testing.T) {
+	f, _ := newContestedKeyFixture(t)
+	f.finishKeyMigration()
+	f.requireLookupRecordsAccount(1000)
+}
+
+func TestLookupRecordsANewAccountDuringTheMigration(t *testing.T) {
+	f := newLedgerFixture(t, ledgertest.NewWithGenesis(func(genesis *protocol.Genesis) {
+		genesis.Parameters.RulesVersion, genesis.AccountCount = protocol.Rules5, 5000
+	}), ledgertest.Faults{})
+	f.ledger.ActivateRules(protocol.Rules6)
+	f.requireLookupRecordsAccount(5000)
 }

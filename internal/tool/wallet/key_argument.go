@@ -99,15 +99,26 @@ func (k *keyArgument) checkLinkedAccount(ctx context.Context, ledger *client.Cli
 	if !k.isNewKeyReused || k.createsAccount() {
 		return nil
 	}
-	switch linked, err := ledger.FindAccount(ctx, client.MakeAccountKey(k.newKey.PublicKey)); {
-	case errors.Is(err, client.ErrNoAccount):
-		return nil
-	case err != nil || linked == account:
+	key := client.MakeAccountKey(k.newKey.PublicKey)
+	linked, found, err := findOtherAccount(ctx, ledger, key, account)
+	if !found {
 		return err
-	default:
-		return fmt.Errorf("nothing was sent: key file %s already belongs to account %d: choose another file name, or use --public-key %s",
-			k.newKeyPath, linked, client.MakeAccountKey(k.newKey.PublicKey))
 	}
+	return fmt.Errorf("nothing was sent: key file %s already belongs to account %d: choose another file name, or use --public-key %s",
+		k.newKeyPath, linked, key)
+}
+
+// findOtherAccount returns the account that key finds, unless that is account. A link that an older account contests finds none.
+func findOtherAccount(ctx context.Context, ledger *client.Client, key client.AccountKey, account uint64) (uint64, bool, error) {
+	// FindAccount would wait for the migration, also if key is linked to account.
+	if link, err := ledger.Read(ctx, client.QueryKeyLink(key)); err != nil || link.KeyLink == nil || link.KeyLink.Account == account {
+		return 0, false, err
+	}
+	linked, err := ledger.FindAccount(ctx, key)
+	if _, isContested := errors.AsType[*client.UnlinkedKeyError](err); isContested || errors.Is(err, client.ErrNoAccount) {
+		return 0, false, nil
+	}
+	return linked, err == nil && linked != account, err
 }
 
 // createsAccount reports whether the operation creates an account for the file of --new-key.
@@ -239,11 +250,11 @@ func recordNewKeys(ctx context.Context, session *Session, event client.Event) (e
 	// The user may since have moved or replaced the key file.
 	key, err := ReadKeyFile(saved.Path)
 	if err == nil && key.PublicKey == saved.PublicKey && key.Account == nil {
-		switch linked, err := session.Ledger.FindAccount(ctx, client.MakeAccountKey(key.PublicKey)); {
-		case err != nil && !errors.Is(err, client.ErrNoAccount):
+		switch linked, found, err := findOtherAccount(ctx, session.Ledger, client.MakeAccountKey(key.PublicKey), getKeyAccount(event)); {
+		case err != nil:
 			return fmt.Errorf("the operation succeeded, but key file %s lacks its account until `remint wallet lookup %s`: %w",
 				saved.Path, event.Transaction.ID(), err)
-		case err == nil && linked != getKeyAccount(event):
+		case found:
 			fmt.Fprintf(session.Stderr, "Key file %s still belongs to account %d. To sign for account %[3]d, add --account %[3]d.\n",
 				saved.Path, linked, getKeyAccount(event))
 		default:

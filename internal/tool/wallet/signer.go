@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -49,8 +50,12 @@ func (s *Signer) loadSigner(
 		account = *storedAccount
 	default:
 		// The link counts also after the key's removal, so that a repeated command finds its record.
+		// It does not count if an older account contests it, because anybody can have sent open_account.
 		var link client.Answer
-		link, err = session.Ledger.Read(ctx, client.QueryKeyLink(client.MakeAccountKey(key.Public())))
+		publicKey := client.MakeAccountKey(key.Public())
+		if link, err = session.Ledger.Read(ctx, client.QueryKeyLink(publicKey)); link.KeyLink != nil {
+			link.KeyLink.Account, err = confirmLinkedAccount(ctx, session.Ledger, publicKey)
+		}
 		switch {
 		case err != nil:
 			err = fmt.Errorf("key file %s names no account: add --%saccount ID, because the lookup failed: %w", s.KeyPath, s.FlagPrefix, err)
@@ -61,6 +66,18 @@ func (s *Signer) loadSigner(
 		}
 	}
 	return account, key, err
+}
+
+// confirmLinkedAccount returns the account to which key is linked, once the migration can no longer replace that link.
+func confirmLinkedAccount(ctx context.Context, ledger *client.Client, key client.AccountKey) (uint64, error) {
+	if err := ledger.CheckKeyIsUnused(ctx, key); err != nil {
+		return 0, err
+	}
+	link, err := ledger.Read(ctx, client.QueryKeyLink(key))
+	if link.KeyLink == nil {
+		return 0, cmp.Or(err, client.ErrNoAccount)
+	}
+	return link.KeyLink.Account, nil
 }
 
 // loadSponsor returns the signer as a sponsor, or nil if none of its flags is set.
