@@ -202,3 +202,9 @@ test("the nonces of several devices are distinct, also for accounts that share a
   );
   assert.equal(new Set(nonces).size, 50_000);
 });
+
+test("only a zero byte is the tombstone of an item", () => {
+  const query = sdk.queryItem(0, 1);
+  assert.equal(query.decodeValues(Uint8Array.of(0)), null);
+  assert.throws(() => query.decodeValues(Uint8Array.of(1)), sdk.UnknownRecordError);
+});

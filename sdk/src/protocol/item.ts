@@ -5,7 +5,7 @@ import { ACCOUNT_TABLE, decodeRecord, DROP_TABLE, FIELDS, makeKey, type Dependen
 import { ACTIVATION_TABLE } from "./state.js";
 import { convertUint64, type Reader, type Uint64 } from "./wire.js";
 
-/** The size of the record of a burned item. */
+/** The size of the record of a burned item, which is a zero byte. */
 const TOMBSTONE_BYTES = 1;
 const GRANTS_FIELD = 64;
 const LISTING_GRANT_FIELD = 16;
@@ -89,7 +89,7 @@ export function queryItem(drop: Uint64, serial: Uint64): DependentQuery<Item | n
     message: { target: { case: "item", value: id } },
     keys: [makeKey(DROP_TABLE, id.drop, FIELDS.item, id.serial)],
     decodeValues: (value) =>
-      value.length === TOMBSTONE_BYTES
+      value.length === TOMBSTONE_BYTES && value[0] === 0
         ? null
         : decodeRecord("item", value, (reader) => ({
             owner: reader.readBigEndian(),
