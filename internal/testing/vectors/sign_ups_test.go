@@ -92,6 +92,8 @@ func (l *signUpLedger) makeVector(name string, signUps ...signUpVector) stateVec
 func TestSignUpVectorsAreCurrent(t *testing.T) {
 	first, last := deriveAccountKey(0), deriveAccountKey(signUpAccountCount-1)
 	unused, former, shared := deriveAccountKey(1000), deriveAccountKey(1001), deriveAccountKey(1002)
+	// No stranger opens an account for tablet or for the key of account 198.
+	tablet, beforeLast := deriveAccountKey(1003), deriveAccountKey(signUpAccountCount-2)
 	phone := protocol.AccountKey(passkey.NewSoftwareAuthenticator([32]byte{}).Public())
 	l := newSignUpLedger(t, protocol.Rules5, true)
 	for account := range uint64(100) {
@@ -99,6 +101,7 @@ func TestSignUpVectorsAreCurrent(t *testing.T) {
 		l.changeKey(account+10, market.RemoveKey, former)
 	}
 	l.changeKey(150, market.AddKey, phone)
+	l.changeKey(151, market.AddKey, tablet)
 	l.changeKey(3, market.AddKey, shared)
 	l.changeKey(5, market.AddKey, shared)
 	vectors := []stateVector{l.makeVector("before the activation", signUpVector{first, "unmigrated", 0}, signUpVector{unused, "unmigrated", 0})}
@@ -106,14 +109,17 @@ func TestSignUpVectorsAreCurrent(t *testing.T) {
 	// A stranger opens accounts for two keys ahead of the cursor.
 	l.changeKey(1, market.OpenAccount, last)
 	l.changeKey(1, market.OpenAccount, phone)
-	vectors = append(vectors, l.makeVector("migrating", signUpVector{first, "linked", 0}, signUpVector{last, "waiting", 0}, signUpVector{unused, "waiting", 0}))
+	vectors = append(vectors, l.makeVector("migrating", signUpVector{first, "linked", 0}, signUpVector{last, "waiting", 0}, signUpVector{unused, "waiting", 0},
+		signUpVector{beforeLast, "waiting", 0}))
 	l.runMigrationStep()
 	l.changeKey(3, market.RemoveKey, shared)
 	vectors = append(vectors, l.makeVector("migrated", signUpVector{first, "linked", 0}, signUpVector{last, "linked", signUpAccountCount - 1},
-		signUpVector{unused, "open", 0}, signUpVector{former, "open", 0}, signUpVector{phone, "unlinked", 150}, signUpVector{shared, "unlinked", 3}))
+		signUpVector{unused, "open", 0}, signUpVector{former, "open", 0}, signUpVector{phone, "unlinked", 150}, signUpVector{shared, "unlinked", 3},
+		signUpVector{tablet, "unlinked", 151}, signUpVector{beforeLast, "linked", signUpAccountCount - 2}))
 	l.changeKey(150, market.RemoveKey, phone)
+	l.changeKey(151, market.RemoveKey, tablet)
 	vectors = append(vectors,
-		l.makeVector("removed after the migration", signUpVector{phone, "linked", signUpAccountCount + 1}),
+		l.makeVector("removed after the migration", signUpVector{phone, "linked", signUpAccountCount + 1}, signUpVector{tablet, "open", 151}),
 		newSignUpLedger(t, protocol.Rules5, false).makeVector("listed holders", signUpVector{last, "unmigrated", 0}, signUpVector{unused, "open", 0}),
 		newSignUpLedger(t, protocol.Rules6, false).makeVector("genesis", signUpVector{last, "linked", signUpAccountCount - 1}, signUpVector{unused, "open", 0}),
 		newSignUpLedger(t, protocol.Rules6, true).makeVector("development genesis",
