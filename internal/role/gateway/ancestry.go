@@ -57,7 +57,7 @@ func (b Backend) anchorAtLocalSeal(proofs []*[]byte, knownHeight uint64) (*remin
 	anchor, hasOlderHeights, err := protocol.AnchorProofs(activation.Seal, append(proofs, &activationProof), knownHeight, ledger.ProveAncestors)
 	if err != nil {
 		// After a snapshot, the node traces the result headers that it lacks.
-		return nil, fmt.Errorf("%w: %s", ErrNotReady, err.Error())
+		return nil, fmt.Errorf("%w: it cannot prove the ancestry of these heights yet", ErrNotReady)
 	}
 	ancestry := &remintv1.Ancestry{Anchor: wire.Encode(anchor)}
 	if hasOlderHeights {

@@ -91,7 +91,7 @@ func (g *Gateway) FetchSeal(height uint64, deliver func([]byte, error)) {
 	committee, name := g.fetcher.committee, replica.SealName{Height: height}
 	resultID, err := g.replica.GetResultID(height)
 	if err != nil {
-		deliver(nil, fmt.Errorf("%w: %w", errExecutorsUnavailable, err))
+		deliver(nil, redactedError{errExecutorsUnavailable, errors.Join(errExecutorsUnavailable, err)})
 		return
 	}
 	g.fetcher.startFetch(&executorFetch{

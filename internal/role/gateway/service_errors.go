@@ -4,9 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
+	"github.com/remint/remint/internal/ledger/ancestry"
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/ledger/segments"
 	"github.com/remint/remint/internal/runtime/storage"
@@ -16,22 +20,49 @@ func newError(code connect.Code, format string, arguments ...any) error {
 	return connect.NewError(code, fmt.Errorf(format, arguments...))
 }
 
-// ConvertError gives an error of the Gateway its Connect code.
+// redactedError is an error whose text may name a path or an archive's endpoint. Clients get only summary.
+type redactedError struct{ summary, cause error }
+
+func (e redactedError) Error() string { return e.summary.Error() }
+func (e redactedError) Unwrap() error { return e.cause }
+
+var errInternal = errors.New("the gateway has failed, and its log has the cause")
+
+// redactionLog limits the rate at which clients can cause log lines.
+var redactionLog = rate.Sometimes{Interval: 10 * time.Second}
+
+// newRedactedError returns summary for the client, and writes cause to the log of the process.
+func newRedactedError(code connect.Code, summary, cause error) *connect.Error {
+	redactionLog.Do(func() { slog.Warn("a client's request failed", "error", cause) })
+	return connect.NewError(code, redactedError{summary, cause})
+}
+
+// ConvertError gives an error of the Gateway its Connect code. It keeps the text only of errors that concern the ledger,
+// and not of those from a store or an archive.
 func ConvertError(err error) error {
-	code := connect.CodeInternal
 	switch {
-	case errors.Is(err, segments.ErrUnavailable), errors.Is(err, storage.ErrClosed), errors.Is(err, errExecutorsUnavailable):
-		code = connect.CodeUnavailable
-	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
-		return err
+	case errors.Is(err, ancestry.ErrUnproven) && errors.Is(err, segments.ErrUnavailable):
+		return connect.NewError(connect.CodeUnavailable, redactedError{ancestry.ErrUnproven, err})
+	case errors.Is(err, segments.ErrUnavailable):
+		return newRedactedError(connect.CodeUnavailable, segments.ErrUnavailable, err)
+	case errors.Is(err, storage.ErrClosed):
+		return connect.NewError(connect.CodeUnavailable, redactedError{storage.ErrClosed, err})
+	case errors.Is(err, errExecutorsUnavailable):
+		return connect.NewError(connect.CodeUnavailable, err)
+	case errors.Is(err, context.Canceled):
+		return redactedError{context.Canceled, err}
+	case errors.Is(err, context.DeadlineExceeded):
+		return redactedError{context.DeadlineExceeded, err}
+	case errors.Is(err, segments.ErrDamaged):
+		return newRedactedError(connect.CodeFailedPrecondition, segments.ErrDamaged, err)
 	case errors.Is(err, ErrNotReady), errors.Is(err, replica.ErrIndexLagging), errors.Is(err, replica.ErrIncomplete):
-		code = connect.CodeUnavailable
-	case errors.Is(err, replica.ErrNotRetained), errors.Is(err, segments.ErrDamaged), errors.Is(err, ErrPastAbsence):
-		code = connect.CodeFailedPrecondition
+		return connect.NewError(connect.CodeUnavailable, err)
+	case errors.Is(err, replica.ErrNotRetained), errors.Is(err, ErrPastAbsence):
+		return connect.NewError(connect.CodeFailedPrecondition, err)
 	case errors.Is(err, ErrNotSealed):
-		code = connect.CodeOutOfRange
+		return connect.NewError(connect.CodeOutOfRange, err)
 	case errors.Is(err, ErrNotFound), errors.Is(err, replica.ErrNotFound):
-		code = connect.CodeNotFound
+		return connect.NewError(connect.CodeNotFound, err)
 	}
-	return connect.NewError(code, err)
+	return newRedactedError(connect.CodeInternal, errInternal, err)
 }

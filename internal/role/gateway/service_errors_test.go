@@ -1,21 +1,28 @@
-package gateway_test
+package gateway
 
 import (
-	"log/slog"
+	"context"
+	"fmt"
+	"io/fs"
 	"testing"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
-	"github.com/remint/remint/internal/role/gateway"
+	"github.com/remint/remint/internal/ledger/replica"
+	"github.com/remint/remint/internal/ledger/segments"
 	"github.com/remint/remint/internal/runtime/storage"
-	"github.com/remint/remint/internal/runtime/storage/pebblestore"
 )
 
-func TestClosedStoreMakesTheGatewayUnavailable(t *testing.T) {
-	store, err := pebblestore.Open(t.TempDir(), storage.Small, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
-	require.NoError(t, err)
-	require.NoError(t, store.Close())
-	_, _, err = store.Get([]byte{1})
-	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(gateway.ConvertError(err)))
+func TestClientErrorsOmitTheLocationOfStores(t *testing.T) {
+	for kind, expectedCode := range map[error]connect.Code{
+		segments.ErrUnavailable: connect.CodeUnavailable, segments.ErrDamaged: connect.CodeFailedPrecondition,
+		storage.ErrClosed: connect.CodeUnavailable, fs.ErrPermission: connect.CodeInternal, context.DeadlineExceeded: connect.CodeUnknown,
+	} {
+		err := ConvertError(fmt.Errorf("%w: read /srv/private-bucket", kind))
+		require.Equal(t, expectedCode, connect.CodeOf(err), kind)
+		require.ErrorIs(t, err, kind)
+		require.NotContains(t, err.Error(), "private-bucket")
+	}
+	require.ErrorContains(t, ConvertError(fmt.Errorf("%w: first_height=7", replica.ErrNotRetained)), "first_height=7")
 }
