@@ -41,7 +41,7 @@ const (
 // Config configures a Client. Its durations default to values that suit a wide-area network.
 type Config struct {
 	// Gateways holds base URLs, such as http://127.0.0.1:9000. It may be empty for a Client that
-	// only signs and calls VerifyReceipt.
+	// only signs and calls VerifyReceipt. Each request has the path prefix, the query and the credentials of its URL.
 	Gateways []string
 	// PreferredCount, if positive, restricts traffic to that many leading Gateways until they fail. Otherwise nearer
 	// and less busy gateways get more of it.

@@ -39,7 +39,7 @@ type connection struct {
 
 func newConnection(g *gateway) *connection {
 	ctx, cancel := context.WithCancelCause(context.Background())
-	transport := newTransport(ctx, g.client.config.RootCAs)
+	transport := newTransport(ctx, g.url, g.client.config.RootCAs)
 	// A gateway is untrusted, so it may not redirect requests to another host.
 	httpClient := &http.Client{
 		Transport:     responseLimiter{transport, g.client},
@@ -52,10 +52,10 @@ func newConnection(g *gateway) *connection {
 	}
 	return &connection{
 		gateway: g, ctx: ctx, cancel: cancel, transport: transport,
-		service:     remintv1connect.NewLedgerServiceClient(httpClient, g.address, makeOptions(maxResponseBytes)),
-		bulkService: remintv1connect.NewLedgerServiceClient(httpClient, g.address, makeOptions(maxBlockBytes)),
-		explorer:    remintv1connect.NewExplorerServiceClient(httpClient, g.address, makeOptions(maxResponseBytes)),
-		storefront:  remintv1connect.NewStorefrontServiceClient(httpClient, g.address, makeOptions(maxResponseBytes)),
+		service:     remintv1connect.NewLedgerServiceClient(httpClient, g.url.Base, makeOptions(maxResponseBytes)),
+		bulkService: remintv1connect.NewLedgerServiceClient(httpClient, g.url.Base, makeOptions(maxBlockBytes)),
+		explorer:    remintv1connect.NewExplorerServiceClient(httpClient, g.url.Base, makeOptions(maxResponseBytes)),
+		storefront:  remintv1connect.NewStorefrontServiceClient(httpClient, g.url.Base, makeOptions(maxResponseBytes)),
 	}
 }
 
@@ -83,5 +83,5 @@ func (g *connection) recordFailure(err error) error {
 		g.reconnect()
 		g.eject(errors.Is(err, ErrInvalidProof) || errors.Is(err, errWithheld))
 	}
-	return fmt.Errorf("gateway %s: %w", g.address, err)
+	return fmt.Errorf("gateway %s: %w", g.url.Name, err)
 }

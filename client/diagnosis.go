@@ -3,11 +3,11 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
-	"strings"
 
 	"github.com/remint/remint/internal/protocol"
 )
@@ -23,16 +23,16 @@ type (
 	MissingNode = protocol.MissingNode
 )
 
-// GetDiagnosis returns the diagnosis of gatewayURL, which must be in Config.Gateways. Nothing in it is
-// proven, and its text may contain any characters.
+// GetDiagnosis returns the diagnosis of gatewayURL, which must be in Config.Gateways or come from GetStatus.
+// Nothing in it is proven, and its text may contain any characters.
 func (c *Client) GetDiagnosis(ctx context.Context, gatewayURL string) (*Diagnosis, error) {
-	index := slices.IndexFunc(c.gateways, func(g *gateway) bool { return g.address == gatewayURL })
+	index := slices.IndexFunc(c.gateways, func(g *gateway) bool { return g.address == gatewayURL || g.url.Name == gatewayURL })
 	if index < 0 {
-		return nil, fmt.Errorf("gatewayURL=%q, expected one of Config.Gateways", gatewayURL)
+		return nil, errors.New("gatewayURL is unknown, expected one of Config.Gateways")
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.getArchiveTimeout())
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimRight(gatewayURL, "/")+protocol.DiagnosisPath, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.gateways[index].url.Base+protocol.DiagnosisPath, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -5,12 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
-	"net/url"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/time/rate"
+
+	"github.com/remint/remint/internal/runtime/gatewayurl"
 )
 
 // errWithheld reports a gateway that kept a stream open but omitted a sealed outcome.
@@ -23,8 +24,10 @@ func (s gatewaySet) count() int { return bits.OnesCount64(uint64(s)) }
 
 // gateway is one endpoint with its request queues.
 type gateway struct {
-	client          *Client
+	client *Client
+	// address is the entry of Config.Gateways. It may hold secrets, so messages use url.Name.
 	address         string
+	url             gatewayurl.URL
 	bit             gatewaySet
 	isPreferred     bool
 	current         atomic.Pointer[connection]
@@ -39,10 +42,11 @@ type gateway struct {
 }
 
 func newGateway(c *Client, index int, address string) (*gateway, error) {
-	if parsed, err := url.Parse(address); err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
-		return nil, fmt.Errorf("gateway %q, expected a URL such as http://127.0.0.1:9000", address)
+	url, err := gatewayurl.Parse(address)
+	if err != nil {
+		return nil, fmt.Errorf("gateway %d of %d: %w", index+1, len(c.config.Gateways), err)
 	}
-	g := &gateway{client: c, address: address, bit: 1 << index, reconnectBudget: rate.NewLimiter(reconnectsPerSecond, reconnectBurst)}
+	g := &gateway{client: c, address: address, url: url, bit: 1 << index, reconnectBudget: rate.NewLimiter(reconnectsPerSecond, reconnectBurst)}
 	g.isPreferred = c.config.PreferredCount == 0 || index < c.config.PreferredCount
 	g.current.Store(newConnection(g))
 	g.submissions.send = func(submissions []*submission) { g.sendSubmissions(submissions, 0) }

@@ -142,7 +142,7 @@ func (g *connection) requestStatus(ctx context.Context, timeout time.Duration) (
 	header := &seal.Header
 	sealedTime := time.UnixMilli(int64(header.TimeMs)).UTC()
 	return &NetworkStatus{
-		Gateway: g.address, IsReady: message.GetReady(),
+		Gateway: g.url.Name, IsReady: message.GetReady(),
 		OrderedHeight: max(message.GetOrderedHeight(), header.Height),
 		SealedHeight:  header.Height, SealedTime: sealedTime, StateRoot: header.StateRoot,
 		OrderedTransactions: message.GetOrderedTransactions(), SealedTransactions: message.GetSealedTransactions(),

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"github.com/remint/remint/internal/runtime/gatewayurl"
 )
 
 const dialTimeout = 5 * time.Second
@@ -19,11 +21,12 @@ type transport struct {
 	// negotiating serves TLS, proxies and HTTP/1.1, and cleartext serves HTTP/2 without TLS.
 	negotiating, cleartext *http.Transport
 	isHTTP1                atomic.Bool
+	url                    gatewayurl.URL
 }
 
 // newTransport opens further connections when a gateway's stream limit is reached, and its pings
 // discard the connections to a host that lost power. All sockets close when lifetime ends.
-func newTransport(lifetime context.Context, rootCAs *x509.CertPool) *transport {
+func newTransport(lifetime context.Context, url gatewayurl.URL, rootCAs *x509.CertPool) *transport {
 	dialer := &boundDialer{lifetime: lifetime}
 	newPool := func() *http.Transport {
 		return &http.Transport{
@@ -39,7 +42,7 @@ func newTransport(lifetime context.Context, rootCAs *x509.CertPool) *transport {
 			HTTP2: &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 8 * time.Second, MaxReadFrameSize: minProgressBytes},
 		}
 	}
-	t := &transport{negotiating: newPool(), cleartext: newPool()}
+	t := &transport{url: url, negotiating: newPool(), cleartext: newPool()}
 	t.negotiating.Protocols.SetHTTP1(true)
 	t.negotiating.Protocols.SetHTTP2(true)
 	t.negotiating.Proxy = http.ProxyFromEnvironment
@@ -56,6 +59,7 @@ func newTransport(lifetime context.Context, rootCAs *x509.CertPool) *transport {
 
 // RoundTrip implements http.RoundTripper.
 func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = t.url.AddSecrets(request)
 	if proxy, err := http.ProxyFromEnvironment(request); request.URL.Scheme == "https" || t.isHTTP1.Load() || proxy != nil || err != nil {
 		return t.negotiating.RoundTrip(request)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/assembly/genesisfile"
+	"github.com/remint/remint/internal/runtime/gatewayurl"
 	"github.com/remint/remint/internal/tool/devnet"
 )
 
@@ -45,7 +46,7 @@ func addGatewayFlags(command *cobra.Command) *connection {
 
 // addEndpointFlags adds the flags that select the gateways.
 func (c *connection) addEndpointFlags(flags *pflag.FlagSet) {
-	flags.StringSliceVar(&c.config.Gateways, "gateway", nil, "a gateway's `URL` (repeatable)")
+	flags.StringArrayVar(&c.config.Gateways, "gateway", nil, "a gateway's `URL` (repeatable)")
 	flags.StringVar(&c.caPath, "ca-file", "", "a PEM `FILE` with the authorities of https gateways, instead of the system's")
 }
 
@@ -78,6 +79,11 @@ func (c *connection) openClient() (*client.Client, error) {
 	if c.directory == "" && (genesisPath == "" || len(config.Gateways) == 0 && !c.isOffline) {
 		return nil, errors.New("no network selected: expected --dir DIRECTORY, or --genesis FILE and --gateway URL")
 	}
+	var gateways []string
+	for _, list := range config.Gateways {
+		gateways = append(gateways, gatewayurl.SplitList(list)...)
+	}
+	config.Gateways = gateways
 	if genesisPath == "" {
 		genesisPath = filepath.Join(c.directory, genesisfile.GenesisName)
 	}

@@ -3,6 +3,7 @@ import { ExplorerService } from "../src/generated/remint/v1/explorer_pb.js";
 import { LedgerService } from "../src/generated/remint/v1/ledger_pb.js";
 import { Client, InvalidProofError } from "../src/index.js";
 import { createGatewayTransport } from "../src/network/transport.js";
+import { parseGatewayUrl } from "../src/network/url.js";
 
 export const TIMEOUT_MS = 15_000;
 /** For a request that a stall blocks, and without which a page can appear. */
@@ -40,7 +41,7 @@ export interface PageContext extends Connection {
 /** Loads the genesis from the serving gateway, and checks it against the URL's genesis parameter if there is one. */
 export async function connectToGateway(): Promise<Connection> {
   const url = new URL("..", location.href).href;
-  const transport = createGatewayTransport(url);
+  const transport = createGatewayTransport(parseGatewayUrl("the page's URL", url, false));
   const reports = createClient(ExplorerService, transport);
   const { genesis } = await reports.getGenesis({}, { timeoutMs: TIMEOUT_MS });
   const client = new Client({ genesis, gateways: [url] });

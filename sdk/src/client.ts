@@ -476,7 +476,7 @@ export class Client {
         if (!status.ready) throw new StaleAnswerError(`the gateway is catching up at height ${status.sealedHeight}`);
         const seal = this.verifier.verifySeal(status.seal);
         await this.session.freshness.checkProgress(seal, minHeight);
-        return { gateway: gateway.url, seal, orderedHeight: status.orderedHeight };
+        return { gateway: gateway.url.name, seal, orderedHeight: status.orderedHeight };
       }),
     );
   }

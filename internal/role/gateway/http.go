@@ -68,7 +68,7 @@ func allowAnyOrigin(next http.Handler) http.Handler {
 			header.Set("Access-Control-Expose-Headers", "*")
 			if request.Method == http.MethodOptions {
 				header.Set("Access-Control-Allow-Methods", "POST")
-				header.Set("Access-Control-Allow-Headers", "*")
+				header.Set("Access-Control-Allow-Headers", "*, Authorization") // The wildcard excludes that header.
 				header.Set("Access-Control-Max-Age", "7200")
 				writer.WriteHeader(http.StatusNoContent)
 				return

@@ -5,7 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"strings"
+	"net/http"
 	"sync/atomic"
 
 	"connectrpc.com/connect"
@@ -14,6 +14,7 @@ import (
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/runtime/gatewayurl"
 )
 
 const (
@@ -43,12 +44,24 @@ func NewPlayers(ledger *client.Client, config client.Config, isHTTP1 bool) *Play
 	}
 	p := &Players{ledger: ledger, preferredCount: min(cmp.Or(config.PreferredCount, client.MaxGateways), len(config.Gateways))}
 	httpClient := singleUseClient{&tls.Config{RootCAs: config.RootCAs, NextProtos: protocols, MinVersion: tls.VersionTLS12}}
-	for _, url := range config.Gateways {
+	for _, address := range config.Gateways {
+		url, _ := gatewayurl.Parse(address) // client.New has accepted it.
 		p.gateways = append(p.gateways, connect.NewClient[remintv1.SubmitRequest, remintv1.SubmitResponse](
-			httpClient, strings.TrimRight(url, "/")+remintv1connect.LedgerServiceSubmitProcedure,
+			gatewayClient{httpClient, url}, url.Base+remintv1connect.LedgerServiceSubmitProcedure,
 			connect.WithReadMaxBytes(maxUpdateBytes), connect.WithAcceptCompression("gzip", nil, nil)))
 	}
 	return p
+}
+
+// gatewayClient sends each request with the secrets of url.
+type gatewayClient struct {
+	next connect.HTTPClient
+	url  gatewayurl.URL
+}
+
+// Do implements connect.HTTPClient.
+func (c gatewayClient) Do(request *http.Request) (*http.Response, error) {
+	return c.next.Do(c.url.AddSecrets(request))
 }
 
 // GetFirstFailure returns the error of the first request that failed before its timeout, or nil.

@@ -10,6 +10,7 @@ import { monitorStream } from "./monitor.js";
 import type { Prober, WatchedStream } from "./probes.js";
 import { receiveMessages, runWithDeadline } from "./timing.js";
 import { createGatewayTransport } from "./transport.js";
+import type { GatewayUrl } from "./url.js";
 
 const FAILURE_BACKOFF_MS = 2000;
 const FORGERY_BACKOFF_MS = 60_000;
@@ -82,7 +83,7 @@ export class Gateway {
   private reconnectUntilMs = 0;
 
   constructor(
-    readonly url: string,
+    readonly url: GatewayUrl,
     transport: Transport | undefined,
     private readonly silenceTimeoutMs: number,
     private readonly freshness: Freshness,
@@ -103,7 +104,7 @@ export class Gateway {
         error instanceof InvalidProofError ? FORGERY_BACKOFF_MS : FAILURE_BACKOFF_MS + this.silenceTimeoutMs;
       this.avoidedUntilMs = Math.max(this.avoidedUntilMs, performance.now() + backoffMs);
     }
-    return new Error(`gateway ${this.url}: ${describeError(error)}`, { cause: error });
+    return new Error(`gateway ${this.url.name}: ${describeError(error)}`, { cause: error });
   }
 
   isAvoided(): boolean {

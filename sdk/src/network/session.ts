@@ -20,12 +20,16 @@ import {
   type Deadline,
 } from "./timing.js";
 import { checkStreamSupport } from "./transport.js";
+import { parseGatewayUrl } from "./url.js";
 
 /** Covers two batches of a gateway. */
 const CHALLENGE_TIMEOUT_MS = 2 * TIME_TOLERANCE_MS + 1000;
 
 export interface NetworkOptions {
-  /** Base URLs in order of preference, such as http://127.0.0.1:9000. */
+  /**
+   * Base URLs in order of preference, such as http://127.0.0.1:9000. Each request has the path prefix, the query and the
+   * credentials of its URL.
+   */
   gateways: readonly string[];
   /** The default of CallOptions.timeoutMs. The default is 30 s. */
   timeoutMs?: number;
@@ -108,10 +112,9 @@ export class Session {
     this.freshness = new Freshness(limits, () => this.challengeGateways());
     const prober = new Prober(this.verifier, () => this.gateways, this.silenceTimeoutMs, this.hedging.delayMs);
     if (options.gateways.length === 0) throw new RangeError("gateways is empty, expected at least one URL");
-    this.gateways = options.gateways.map((url) => {
-      if (!/^https?:\/\/[^/\s]/.test(url))
-        throw new RangeError(`gateway "${url}", expected a URL such as http://127.0.0.1:9000`);
-      return new Gateway(url, options.createTransport?.(url), this.silenceTimeoutMs, this.freshness, prober);
+    this.gateways = options.gateways.map((text, index) => {
+      const url = parseGatewayUrl(`gateways[${index}]`, text, this.usesFetch);
+      return new Gateway(url, options.createTransport?.(text), this.silenceTimeoutMs, this.freshness, prober);
     });
   }
 

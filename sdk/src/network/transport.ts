@@ -2,6 +2,7 @@ import type { DescMethod } from "@bufbuild/protobuf";
 import type { Transport } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { ResponseLimiter } from "./limits.js";
+import type { GatewayUrl } from "./url.js";
 
 /**
  * Returns body after the checks of limiter. It cancels body when signal aborts, because the fetch of Node.js 20 holds
@@ -49,16 +50,22 @@ export function checkStreamSupport(): void {
  * Returns a Connect transport over fetch that follows no redirect and bounds each response message. While
  * shouldClose returns true, each request closes its connection, except in a browser, which drops that header.
  */
-export function createGatewayTransport(baseUrl: string, shouldClose = () => false): Transport {
+export function createGatewayTransport(url: GatewayUrl, shouldClose = () => false): Transport {
   const createForCall = ({ output, methodKind }: DescMethod) =>
     createConnectTransport({
-      baseUrl,
+      baseUrl: url.base,
       useBinaryFormat: true,
       binaryOptions: { readUnknownFields: false },
       fetch: async (input, init) => {
         const headers = new Headers(init?.headers);
         if (shouldClose()) headers.set("connection", "close");
-        const response = await fetch(input, { ...init, headers, redirect: "error", credentials: "omit" });
+        if (url.authorization) headers.set("authorization", url.authorization);
+        const response = await fetch((input as string) + url.search, {
+          ...init,
+          headers,
+          redirect: "error",
+          credentials: "omit",
+        });
         const metadata = { status: response.status, headers: response.headers };
         const kind = methodKind === "unary" ? "unary" : "stream";
         const limiter = new ResponseLimiter(output, response.status === 200 ? kind : "error");
