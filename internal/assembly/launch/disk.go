@@ -1,13 +1,14 @@
 package launch
 
 import (
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/remint/remint/internal/fileio"
 )
 
 var (
@@ -35,16 +36,17 @@ func (d diskCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	entries, _ := os.ReadDir(string(d))
 	for _, entry := range entries {
-		if entry.IsDir() {
-			byteCount := sumFileSizes(filepath.Join(string(d), entry.Name()))
+		path := filepath.Join(string(d), entry.Name())
+		if info, err := os.Stat(path); err == nil && info.IsDir() {
+			byteCount := sumFileSizes(path)
 			metrics <- prometheus.MustNewConstMetric(storeBytesMetric, prometheus.GaugeValue, float64(byteCount), strings.ToValidUTF8(entry.Name(), "?"))
 		}
 	}
 }
 
 func sumFileSizes(directory string) (byteCount int64) {
-	_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
-		if err == nil && !info.IsDir() {
+	_ = fileio.WalkFiles(directory, func(path string, _ error) error {
+		if info, err := os.Stat(path); err == nil && !info.IsDir() {
 			byteCount += info.Size()
 		}
 		return nil

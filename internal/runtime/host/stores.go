@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/storage"
 	"github.com/remint/remint/internal/runtime/storage/pebblestore"
@@ -71,6 +72,15 @@ func (h *host) OpenStore(name string, profile storage.Profile) (storage.Store, e
 		return nil, fmt.Errorf("open store %q: DataDirectory is not set", name)
 	}
 	directory := filepath.Join(h.config.DataDirectory, name)
+	// A store behind a broken link is not new.
+	if err := fileio.WalkFiles(directory, func(_ string, err error) error {
+		if errors.Is(err, fileio.ErrBrokenLink) {
+			return err
+		}
+		return nil
+	}); err != nil {
+		return nil, fmt.Errorf("open store %q: %w", name, err)
+	}
 	files, err := fs.Glob(os.DirFS(directory), "*/*")
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -27,15 +28,15 @@ func (d Directory) getPath(name string) string {
 	return filepath.Join(string(d), filepath.FromSlash(name))
 }
 
-// convertError tells an absent object from an absent store.
-func (d Directory) convertError(err error) error {
+// convertError tells an absent object at filePath from an absent store, or an absent volume behind a link.
+func (d Directory) convertError(filePath string, err error) error {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if _, err := os.Stat(string(d)); err != nil {
 		return err
 	}
-	return ErrNotFound
+	return cmp.Or(fileio.CheckLinks(filePath), ErrNotFound)
 }
 
 // createDirectory durably creates name and its parents within d.
@@ -57,7 +58,7 @@ func (d Directory) createDirectory(name string) error {
 func removeAbandonedFiles(directory string) {
 	entries, _ := os.ReadDir(directory)
 	for _, entry := range entries {
-		if !isTemporary(entry) {
+		if entry.IsDir() || !isTemporary(entry.Name()) {
 			continue
 		}
 		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > abandonedFileAge {
@@ -66,9 +67,7 @@ func removeAbandonedFiles(directory string) {
 	}
 }
 
-func isTemporary(entry fs.DirEntry) bool {
-	return !entry.IsDir() && strings.HasPrefix(entry.Name(), ".")
-}
+func isTemporary(fileName string) bool { return strings.HasPrefix(fileName, ".") }
 
 // WriteObject implements Store.
 func (d Directory) WriteObject(name string, write func(io.Writer) error) (err error) {
@@ -105,7 +104,7 @@ func (d Directory) ReadSuffix(name string, byteCount int) ([]byte, error) {
 func (d Directory) readFile(name string, byteCount int, getOffset func(size int64) int64) ([]byte, error) {
 	file, err := os.Open(d.getPath(name))
 	if err != nil {
-		return nil, d.convertError(err)
+		return nil, d.convertError(d.getPath(name), err)
 	}
 	defer file.Close()
 	info, err := file.Stat()
@@ -117,14 +116,21 @@ func (d Directory) readFile(name string, byteCount int, getOffset func(size int6
 
 // ListObjects implements Store. It omits the temporary files of WriteObject, whose names start with a dot.
 func (d Directory) ListObjects(directory string, visit func(name string)) error {
-	err := d.convertError(fs.WalkDir(os.DirFS(string(d)), directory, func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() && !isTemporary(entry) {
-			visit(name)
+	root := d.getPath(directory)
+	return fileio.WalkFiles(root, func(filePath string, err error) error {
+		if filePath != root && isTemporary(filepath.Base(filePath)) {
+			return nil
+		}
+		if err != nil {
+			if err = d.convertError(filePath, err); errors.Is(err, ErrNotFound) {
+				return nil
+			}
+			return err
+		}
+		name, err := filepath.Rel(string(d), filePath)
+		if err == nil {
+			visit(filepath.ToSlash(name))
 		}
 		return err
-	}))
-	if errors.Is(err, ErrNotFound) {
-		return nil
-	}
-	return err
+	})
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/fileio"
 )
 
 func TestWriteRemovesOnlyAbandonedTemporaryFiles(t *testing.T) {
@@ -20,4 +22,23 @@ func TestWriteRemovesOnlyAbandonedTemporaryFiles(t *testing.T) {
 	require.NoFileExists(t, filepath.Join(directory, ".abandoned"))
 	require.FileExists(t, filepath.Join(directory, ".active"))
 	require.FileExists(t, filepath.Join(directory, "object"))
+}
+
+func TestLinkedDirectoryIsListedAndItsAbsenceIsAnOutage(t *testing.T) {
+	store, volume := Directory(t.TempDir()), filepath.Join(t.TempDir(), "volume")
+	require.NoError(t, store.WriteObject("blocks/0/object", writeText))
+	require.NoError(t, os.Rename(store.getPath("blocks/0"), volume))
+	require.NoError(t, os.Symlink(volume, store.getPath("blocks/0")))
+	var names []string
+	require.NoError(t, store.ListObjects("blocks", func(name string) { names = append(names, name) }))
+	require.Equal(t, []string{"blocks/0/object"}, names)
+	_, err := store.ReadSuffix("blocks/0/absent", 1)
+	require.ErrorIs(t, err, ErrNotFound)
+
+	require.NoError(t, os.RemoveAll(volume))
+	_, err = store.ReadSuffix("blocks/0/object", 1)
+	require.ErrorIs(t, err, fileio.ErrBrokenLink)
+	for _, directory := range []string{"blocks", "blocks/0", "blocks/0/nested"} {
+		require.ErrorIs(t, store.ListObjects(directory, func(string) {}), fileio.ErrBrokenLink)
+	}
 }

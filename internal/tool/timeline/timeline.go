@@ -4,12 +4,11 @@ package timeline
 import (
 	"cmp"
 	"fmt"
-	"io/fs"
 	"maps"
-	"path/filepath"
 	"slices"
 	"strings"
 
+	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/runtime/trace"
 )
 
@@ -73,11 +72,17 @@ type Timeline struct {
 // Load reads the trace files under directories.
 func Load(directories ...string) (*Timeline, error) {
 	t := &Timeline{events: map[uint64][]trace.Event{}, timesMs: map[point]int64{}, steps: map[point]step{}}
+	loadedPaths := map[string]bool{}
 	for _, directory := range directories {
-		if err := filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
+		if err := fileio.WalkFiles(directory, func(path string, err error) error {
 			if err != nil || !strings.HasSuffix(path, trace.FileSuffix) {
 				return err
 			}
+			// Links can give a file several paths.
+			if path, err = fileio.ResolveLinks(path); err != nil || loadedPaths[path] {
+				return err
+			}
+			loadedPaths[path] = true
 			events, err := trace.ReadFile(path)
 			for _, event := range events {
 				t.events[event.Height] = append(t.events[event.Height], event)

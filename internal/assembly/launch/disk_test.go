@@ -1,0 +1,23 @@
+package launch
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+)
+
+func TestLinkedStoreIsMeasured(t *testing.T) {
+	data, volume := t.TempDir(), t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(volume, "table"), make([]byte, 1000), 0o600))
+	require.NoError(t, os.Symlink(volume, filepath.Join(data, "blocks")))
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(diskCollector(data))
+	families, err := registry.Gather()
+	require.NoError(t, err)
+	stores := families[len(families)-1]
+	require.Equal(t, "remint_store_bytes", stores.GetName())
+	require.EqualValues(t, 1000, stores.GetMetric()[0].GetGauge().GetValue())
+}
