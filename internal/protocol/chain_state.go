@@ -161,7 +161,7 @@ func (c *Committee) ComputeChainState(parent *BlockHeader, payload *Payload) (Ch
 		if err != nil {
 			return ChainState{}, err
 		}
-		chainState.Demoted = c.ComputeDemoted(payload.DemotionReports, chainState.ConvictedVerifiers)
+		chainState.Demoted = c.ComputeDemoted(payload.DemotionReports, chainState.ConvictedVerifiers, parent.Height+1)
 	}
 	return chainState, nil
 }

@@ -14,10 +14,11 @@ import (
 // faulty leader can restore for its own block.
 const MaxReportAge = 48
 
-// DemotionReport lists the verifiers that an executor, at finalized Height, finds dead or late. It goes to every
+// DemotionReport holds the weights that an executor, at finalized Height, gives the verifiers. It goes to every
 // consensus node. Stored blocks of peer protocols up to 3 hold reports that consensus nodes signed.
 type DemotionReport struct {
-	Height  uint64
+	Height uint64
+	// Flagged is the result of EncodeWeights.
 	Flagged bitmap.Bitmap
 	Signer  NodeSignature
 }
@@ -46,26 +47,33 @@ func (c *Committee) MakeDemotionStatement(report *DemotionReport) []byte {
 // holds f+1 reports of honest executors.
 func (c *Committee) GetDemotionQuorum() int { return len(c.Executors) - c.GetFaultBound(peer.Executor) }
 
-// ComputeDemoted returns at most f verifiers: the convicted, then those that the most reports
-// flag. A verifier needs f+1 flags, so faulty executors alone cannot demote it.
-func (c *Committee) ComputeDemoted(reports []DemotionReport, convicted bitmap.Bitmap) bitmap.Bitmap {
-	counts := make([]int, len(c.Verifiers))
-	var candidates []int
-	for verifier := range counts {
-		for _, report := range reports {
-			if report.Flagged.Has(verifier) {
-				counts[verifier]++
+// ComputeDemoted returns at most f verifiers for the block at height: the convicted, then those to which the most
+// reports give weight 0, then those that rest. A verifier has the (f+1)th lowest weight of reports, which are a
+// quorum, so faulty executors alone can neither lower nor raise it.
+func (c *Committee) ComputeDemoted(reports []DemotionReport, convicted bitmap.Bitmap, height uint64) bitmap.Bitmap {
+	weights, zeroCounts := make([]int, len(c.Verifiers)), make([]int, len(c.Verifiers))
+	reported := make([]int, len(reports))
+	var demoted []int
+	for verifier := range weights {
+		for index := range reports {
+			reported[index] = decodeWeight(reports[index].Flagged, verifier, len(weights))
+			if reported[index] == 0 {
+				zeroCounts[verifier]++
 			}
 		}
+		slices.Sort(reported)
+		weights[verifier] = reported[c.GetFaultBound(peer.Executor)]
 		if convicted.Has(verifier) {
-			counts[verifier] = len(c.Executors) + 1
+			weights[verifier], zeroCounts[verifier] = 0, len(c.Executors)+1
 		}
-		if counts[verifier] > c.GetFaultBound(peer.Executor) {
-			candidates = append(candidates, verifier)
+		if weights[verifier] == 0 {
+			demoted = append(demoted, verifier)
 		}
 	}
-	slices.SortStableFunc(candidates, func(a, b int) int { return cmp.Compare(counts[b], counts[a]) })
-	return bitmap.New(candidates[:min(len(candidates), c.GetFaultBound(peer.Verifier))]...)
+	slices.SortStableFunc(demoted, func(a, b int) int { return cmp.Compare(zeroCounts[b], zeroCounts[a]) })
+	maxCount := c.GetFaultBound(peer.Verifier)
+	demoted = demoted[:min(len(demoted), maxCount)]
+	return bitmap.New(append(demoted, listResting(weights, height, maxCount-len(demoted))...)...)
 }
 
 // checkDemotionReports checks all but the signatures of the reports in a child of the block at parentHeight.

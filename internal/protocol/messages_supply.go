@@ -23,6 +23,8 @@ type VerifierReport struct {
 	BusyPercent uint8
 	// CheckMs is the duration of the verifier's latest check, or the age of its running one if that is more.
 	CheckMs uint16
+	// BacklogMs is the time that the verifier expects to take for the needed checks that it has received.
+	BacklogMs uint16
 	// IsFrequent announces the next report after about one block interval.
 	IsFrequent bool
 	Approval   *Approval
@@ -36,6 +38,7 @@ func (m *VerifierReport) Code(c *wire.Codec) {
 	wire.List(c, &m.Routes, MaxRoleSize)
 	wire.Uint(c, &m.BusyPercent)
 	wire.Uint(c, &m.CheckMs)
+	wire.Uint(c, &m.BacklogMs)
 	c.Bool(&m.IsFrequent)
 	wire.Optional(c, &m.Approval)
 }

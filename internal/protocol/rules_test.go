@@ -187,7 +187,7 @@ func TestAtMostFVerifiersAreDemoted(t *testing.T) {
 	demoted := committee.ComputeDemoted([]DemotionReport{
 		makeReport(0, 0, all...), makeReport(1, 0, all...), makeReport(2, 0, all...), makeReport(3, 0, all...),
 		makeReport(4, 0, 62),
-	}, bitmap.New(63))
+	}, bitmap.New(63), 1)
 	if demoted.Count() != committee.GetFaultBound(peer.Verifier) || !demoted.Has(62) || !demoted.Has(63) {
 		t.Fatalf("demoted %v, expected f verifiers that include the convicted and the most reported", slices.Collect(demoted.All()))
 	}

@@ -90,7 +90,7 @@ func withholdApprovals(env node.Env, reportFault func()) node.Env {
 func delayApprovals(env node.Env, reportFault func()) node.Env {
 	return editReports(env, func(report *protocol.VerifierReport, recipients []peer.ID) {
 		reportFault()
-		report.BusyPercent = 0
+		report.BusyPercent, report.CheckMs, report.BacklogMs = 0, 0, 0
 		if report.Approval != nil {
 			delayed := *report
 			env.After(approvalDelay, func() { env.Send(&delayed, recipients...) })
@@ -115,7 +115,7 @@ func approveSelectively(env node.Env, committee *protocol.Committee, reportFault
 func inflateReports(env node.Env, reportFault func()) node.Env {
 	return editReports(env, func(report *protocol.VerifierReport, recipients []peer.ID) {
 		reportFault()
-		report.BusyPercent = 100
+		report.BusyPercent, report.CheckMs, report.BacklogMs = 100, math.MaxUint16, math.MaxUint16
 		report.Routes = slices.Clone(report.Routes)
 		for index := range report.Routes {
 			report.Routes[index].RoundTripMs = math.MaxUint16

@@ -194,6 +194,16 @@ func (q *taskQueue) countReady() (readyCount int) {
 	return readyCount
 }
 
+// countUnanswered returns the number of needed tasks that could start or have started.
+func (q *taskQueue) countUnanswered() (taskCount int) {
+	for _, t := range q.tasks {
+		if t.hasData() && q.getPriority(t) == priorityNeeded {
+			taskCount++
+		}
+	}
+	return taskCount
+}
+
 // takeReady marks a task with data as started and returns it, or returns nil. Needed tasks go first, in order of
 // height. The senders of optional ones take turns, because a faulty one can add them without end.
 func (q *taskQueue) takeReady() *task {

@@ -1,6 +1,7 @@
 package verifier
 
 import (
+	"math"
 	"time"
 
 	"github.com/remint/remint/internal/ledger/scheduling"
@@ -56,4 +57,8 @@ func (r *reporter) sendApproval(approval *protocol.Approval, recipients ...peer.
 	report.IsFrequent = report.BusyPercent >= minFrequentBusyPercent && len(recipients) == len(r.executors)
 	r.env.Send(&report, recipients...)
 	return &report
+}
+
+func encodeMs(duration time.Duration) uint16 {
+	return uint16(min(max(duration.Milliseconds(), 0), math.MaxUint16))
 }

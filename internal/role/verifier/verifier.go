@@ -1,7 +1,6 @@
 package verifier
 
 import (
-	"math"
 	"runtime"
 	"sync"
 	"time"
@@ -108,7 +107,7 @@ func (v *Verifier) makeReport() protocol.VerifierReport {
 	}
 	return protocol.VerifierReport{
 		Routes: v.suppliers.routes, BusyPercent: v.busy.getPercent(now),
-		CheckMs: uint16(min(max(checkDuration.Milliseconds(), 0), math.MaxUint16)),
+		CheckMs: encodeMs(checkDuration), BacklogMs: encodeMs(time.Duration(v.queue.countUnanswered()) * checkDuration),
 	}
 }
 

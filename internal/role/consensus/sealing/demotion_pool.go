@@ -44,7 +44,7 @@ func (p *demotionPool) listReports(parent *protocol.BlockHeader) (reports []prot
 		return nil
 	}
 	chainState := &parent.ChainState
-	if p.committee.ComputeDemoted(reports, chainState.ConvictedVerifiers).Equal(chainState.Demoted) {
+	if p.committee.ComputeDemoted(reports, chainState.ConvictedVerifiers, parent.Height+1).Equal(chainState.Demoted) {
 		return nil
 	}
 	return reports

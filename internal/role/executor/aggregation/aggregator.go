@@ -54,8 +54,6 @@ type aggregation struct {
 	tally     *tally
 	deadlines *deadlines
 	drawnAt   time.Time
-	// ejected holds the verifiers that were ejected at the draw. No excuse covers their checks of this result.
-	ejected bitmap.Bitmap
 	// sums is nil until the approvals are verified.
 	sums        *protocol.ApprovalSums
 	isCombining bool
@@ -76,8 +74,9 @@ type Aggregator struct {
 	roster *roster
 	// The next fields are those of the last tick. replaced holds the verifiers on which no chunk counts.
 	assessment assessment
-	excuse     excuse
 	replaced   bitmap.Bitmap
+	// hasIdleCores means that the others could take the load of all failed, resting and late verifiers.
+	hasIdleCores bool
 	// aggregations is in order of the draws. One is kept until its height is released, because the seal may be lost.
 	aggregations   []*aggregation
 	releasedHeight uint64
@@ -103,7 +102,7 @@ func Start(env node.Env, config Config) *Aggregator {
 }
 
 // HasIdleCores reports whether the verifiers have capacity for checks that a seal may not need.
-func (a *Aggregator) HasIdleCores() bool { return a.excuse.hasIdleCores }
+func (a *Aggregator) HasIdleCores() bool { return a.hasIdleCores && a.assessment.hasSpares }
 
 // ListStopped returns the verifiers that have been silent for long enough to have restarted.
 func (a *Aggregator) ListStopped() (stopped bitmap.Bitmap) {
@@ -128,7 +127,6 @@ func (a *Aggregator) ChooseSuppliers(ready bitmap.Bitmap) []protocol.ExecutorRou
 // AddResult starts to collect the approvals of drawn, which has chunks.
 func (a *Aggregator) AddResult(drawn *DrawnResult) {
 	added := &aggregation{DrawnResult: drawn, drawnAt: a.clock.getTime()}
-	added.ejected = a.assessment.failed.Without(a.assessment.silent)
 	early := a.early.takeMatching(drawn.getHeight(), drawn.ID)
 	early = slices.DeleteFunc(early, func(received receivedApproval) bool { return !a.checkTag(added, received) })
 	if len(early) > 0 {
@@ -268,7 +266,9 @@ func (a *Aggregator) countApproval(target *aggregation, received receivedApprova
 	if !target.tally.addApproval(c, share) {
 		return
 	}
-	a.roster.records[c.verifier].approvedAt = a.clock.getTime()
+	record := &a.roster.records[c.verifier]
+	record.approvedAt = a.clock.getTime()
+	record.addSample(a.clock.getTime(), record.check, a.assessment.reference)
 	if target.tally.isPlanned(c) {
 		target.deadlines.countApproval(received.receivedAt, c.verifier)
 	}
@@ -310,25 +310,23 @@ func (a *Aggregator) combineApprovals(target *aggregation) {
 func (a *Aggregator) handleTick() {
 	now, tip := a.clock.getTime(), a.config.GetTip()
 	sealedHeight := a.config.GetSealedHeight()
-	lags := a.reviewDeadlines(now, sealedHeight)
-	a.assessVerifiers(now, tip.ChainState.Demoted, lags)
-	flagged := a.roster.selectFlagged(now, a.assessment)
-	a.reporter.reportFlagged(flagged, tip.Height)
+	a.assessVerifiers(now, tip.ChainState.Demoted, a.reviewDeadlines(now, sealedHeight))
+	a.reporter.reportWeights(a.roster.selectWeights(now, a.assessment), tip.Height)
 	for _, target := range a.listWindow() {
 		a.hedge(target, false)
 	}
 	a.repeatIfStalled(now, sealedHeight)
-	a.metrics.recordAssessment(a.excuse.hasIdleCores, flagged)
+	a.metrics.recordAssessment(a.HasIdleCores(), a.assessment)
 }
 
-// reviewDeadlines ejects the verifiers that have missed a check, and returns the late checks.
-func (a *Aggregator) reviewDeadlines(now time.Time, sealedHeight uint64) (lags []lag) {
+// reviewDeadlines ejects the verifiers that have missed a check, and returns the verifier of each late check.
+func (a *Aggregator) reviewDeadlines(now time.Time, sealedHeight uint64) (late []int) {
 	for _, target := range a.aggregations {
 		target.isClosed = target.getHeight() <= sealedHeight
 	}
 	for _, target := range a.listWindow() {
-		found := target.deadlines.review(now, target.tally, a.excuse)
-		lags = append(lags, found.lags...)
+		found := target.deadlines.review(now, target.tally, a.getAcceptedBacklog)
+		late = append(late, found.late...)
 		for verifier := range found.missing.All() {
 			if a.roster.eject(now, verifier) {
 				a.metrics.ejections.Inc()
@@ -345,19 +343,31 @@ func (a *Aggregator) reviewDeadlines(now time.Time, sealedHeight uint64) (lags [
 	a.aggregations = slices.DeleteFunc(a.aggregations, func(target *aggregation) bool {
 		return target.getHeight() <= a.releasedHeight && target.deadlines.isFinished()
 	})
-	return lags
+	return late
 }
 
-// assessVerifiers decides which verifiers are excused, replaced and relieved until the next tick.
-func (a *Aggregator) assessVerifiers(now time.Time, demoted bitmap.Bitmap, lags []lag) {
-	a.assessment = a.roster.assess(now, demoted)
-	var late bitmap.Bitmap
-	for _, lag := range lags {
-		late.Set(lag.verifier)
+// getAcceptedBacklog returns the time for which a check waits for the backlog of verifier. Each replacement adds to the
+// load of all others, so without idle cores only the verifier's weight reacts to a backlog.
+func (a *Aggregator) getAcceptedBacklog(verifier int) time.Duration {
+	if a.hasIdleCores {
+		return 0
 	}
-	a.excuse = a.roster.makeExcuse(a.assessment, lags)
-	a.replaced = a.assessment.failed.Union(late).Without(a.excuse.verifiers).Union(a.assessment.silent)
-	a.assessment.relieved = a.roster.relieve(now, a.assessment, lags, a.excuse.maxReliefCount)
+	return a.roster.records[verifier].backlog
+}
+
+// assessVerifiers decides the weights and the replaced verifiers until the next tick. Each element of late counts
+// against the idle cores like a verifier, because it costs a hedge of several checks.
+func (a *Aggregator) assessVerifiers(now time.Time, demoted bitmap.Bitmap, late []int) {
+	a.assessment = a.roster.assess(now, demoted)
+	late = slices.DeleteFunc(late, a.assessment.failed.Has)
+	a.hasIdleCores, a.replaced = len(late) <= a.assessment.demotableCount, a.assessment.failed
+	if !a.hasIdleCores {
+		late = slices.DeleteFunc(late, func(verifier int) bool {
+			record := &a.roster.records[verifier]
+			return now.Sub(record.approvedAt) < time.Duration(knobProgress)*a.interval+record.backlog
+		})
+	}
+	a.replaced = a.replaced.Union(bitmap.New(late...))
 }
 
 // hedge asks further verifiers for the chunks of target that cannot pass with those that were asked. It pushes to
@@ -366,7 +376,8 @@ func (a *Aggregator) hedge(target *aggregation, isLastResort bool) {
 	if !target.needsApprovals() {
 		return
 	}
-	now, added := a.clock.getTime(), target.tally.hedge(a.replaced.Union(target.ejected), isLastResort)
+	outliers := a.assessment.listOutliers(target.Tickets[0].Header.Demoted)
+	now, added := a.clock.getTime(), target.tally.hedge(a.replaced.Union(outliers), isLastResort)
 	recipients := make([][]peer.ID, len(target.Tickets))
 	for _, c := range added {
 		target.deadlines.addHedge(now, c)

@@ -13,6 +13,8 @@ const (
 	pullMargins = 4
 	// The median of fewer than minCohortSize checks says more about their verifiers than about their supplier.
 	minCohortSize = 8
+	// A reported backlog delays a miss by at most maxBacklogMargins margins, which exceeds what gateways admit.
+	maxBacklogMargins = 80
 )
 
 // pendingCheck is a check whose approval is still awaited.
@@ -24,7 +26,9 @@ type pendingCheck struct {
 	cohort *cohort
 	// remindedAt is zero until the check is late among all.
 	remindedAt time.Time
-	isPlanned  bool
+	// backlog is the longest that review has been given for the verifier.
+	backlog   time.Duration
+	isPlanned bool
 }
 
 // deadlines finds the late and the missed checks of one result. A check counts against its verifier only if it is
@@ -97,35 +101,31 @@ func (d *deadlines) getAllowance(c *cohort) time.Duration {
 	return min(max(c.allowance, d.all.allowance), maxAllowance)
 }
 
-// lag is a planned check of verifier that is late.
-type lag struct {
-	verifier int
-	dueAt    time.Time
-}
-
 // verdicts is the outcome of one review. Only planned checks count against their verifier, because its supplier
 // may not have hedged as this executor did.
 type verdicts struct {
-	lags []lag
+	// late holds the verifier of each planned check that is late.
+	late []int
 	// missing holds the verifiers that have just missed a planned check.
 	missing bitmap.Bitmap
 	// reminders holds the checks that have just become late among all. Their pushes may be missing.
 	reminders []check
 }
 
-// review removes the approved and the missed checks from d, and marks the latter in t.
-func (d *deadlines) review(now time.Time, t *tally, e excuse) (v verdicts) {
+// review removes the approved and the missed checks from d, and marks the latter in t. A verifier's backlog delays
+// its misses.
+func (d *deadlines) review(now time.Time, t *tally, getBacklog func(verifier int) time.Duration) (v verdicts) {
 	if !d.all.hasAllowance() {
 		return v
 	}
 	remaining, pullTime := d.pending[:0], pullMargins*d.all.margin
-	maxElapsed := 2*d.all.allowance + pullTime + e.maxDelay
 	for _, p := range d.pending {
 		if t.isApproved(p.check) || !p.isPlanned && t.hasPassed(p.chunkIndex) {
 			continue
 		}
 		elapsed, allowance := now.Sub(p.dueAt), d.getAllowance(p.cohort)
-		isOverdue := elapsed >= maxElapsed || elapsed >= 2*allowance+pullTime && !e.verifiers.Has(p.verifier)
+		p.backlog = min(max(p.backlog, getBacklog(p.verifier)), maxBacklogMargins*d.all.margin)
+		isOverdue := elapsed >= 2*allowance+pullTime+p.backlog
 		if isOverdue && !p.remindedAt.IsZero() && now.Sub(p.remindedAt) >= pullTime {
 			t.markMissed(p.check)
 			if p.isPlanned {
@@ -134,7 +134,7 @@ func (d *deadlines) review(now time.Time, t *tally, e excuse) (v verdicts) {
 			continue
 		}
 		if elapsed >= allowance && p.isPlanned {
-			v.lags = append(v.lags, lag{p.verifier, p.dueAt})
+			v.late = append(v.late, p.verifier)
 		}
 		if elapsed >= d.all.allowance && p.remindedAt.IsZero() {
 			p.remindedAt = now

@@ -18,7 +18,7 @@ type testResult struct {
 	tally     *tally
 	deadlines *deadlines
 	planned   []check
-	excused   bitmap.Bitmap
+	backlog   time.Duration
 }
 
 func newTestResult() *testResult {
@@ -42,7 +42,7 @@ func (r *testResult) approve(nowMs int, checks []check) {
 }
 
 func (r *testResult) review(nowMs int) verdicts {
-	return r.deadlines.review(afterMs(nowMs), r.tally, excuse{verifiers: r.excused, maxDelay: 800 * time.Millisecond})
+	return r.deadlines.review(afterMs(nowMs), r.tally, func(int) time.Duration { return r.backlog })
 }
 
 func TestNobodyIsLateBeforeHalfHaveApproved(t *testing.T) {
@@ -57,11 +57,11 @@ func TestCheckIsLateAfterItsPathAndOneAllowanceAndMissedAfterTwoAndAPull(t *test
 	near, distant := r.planned[18], r.planned[19]
 	r.approve(25, r.planned[:18]) // The allowance is 100 ms.
 	require.Zero(t, r.review(99))
-	require.Equal(t, verdicts{lags: []lag{{near.verifier, startTime}}, reminders: []check{near}}, r.review(100))
-	require.Equal(t, verdicts{lags: []lag{{near.verifier, startTime}}}, r.review(299))
+	require.Equal(t, verdicts{late: []int{near.verifier}, reminders: []check{near}}, r.review(100))
+	require.Equal(t, verdicts{late: []int{near.verifier}}, r.review(299))
 	require.Equal(t, []check{distant}, r.review(300).reminders)
 	require.Nil(t, r.review(399).missing)
-	require.Equal(t, verdicts{lags: []lag{{distant.verifier, afterMs(200)}}, missing: bitmap.New(near.verifier)},
+	require.Equal(t, verdicts{late: []int{distant.verifier}, missing: bitmap.New(near.verifier)},
 		r.review(400))
 	r.approve(550, []check{distant})
 	require.Zero(t, r.review(600))
@@ -86,7 +86,7 @@ func TestLateSupplierCausesRemindersButMakesNobodyLate(t *testing.T) {
 	require.Equal(t, verdicts{reminders: r.planned[:minCohortSize]}, r.review(100))
 	r.approve(150, r.planned[1:minCohortSize]) // Their allowance is 350 ms.
 	require.Zero(t, r.review(349))
-	require.Equal(t, verdicts{lags: []lag{{r.planned[0].verifier, startTime}}}, r.review(350))
+	require.Equal(t, verdicts{late: []int{r.planned[0].verifier}}, r.review(350))
 	require.Equal(t, bitmap.New(r.planned[0].verifier), r.review(900).missing)
 }
 
@@ -94,8 +94,8 @@ func TestFaultyVerifiersCannotHideBehindOneSupplier(t *testing.T) {
 	for suppliedCount, missMs := range map[int]int{minCohortSize - 1: 400, minCohortSize: 1000} {
 		r := newResultWithSecondSupplier(suppliedCount)
 		r.review(100)
-		require.Len(t, r.review(399).lags, suppliedCount%minCohortSize)
-		require.Len(t, r.review(missMs-1).lags, suppliedCount)
+		require.Len(t, r.review(399).late, suppliedCount%minCohortSize)
+		require.Len(t, r.review(missMs-1).late, suppliedCount)
 		require.Equal(t, suppliedCount, r.review(missMs).missing.Count())
 	}
 }
@@ -108,13 +108,16 @@ func TestFirstReviewOfAnOldCheckLeavesTimeForAPull(t *testing.T) {
 	require.Equal(t, bitmap.New(r.planned[0].verifier), r.review(5200).missing)
 }
 
-func TestExcuseIsBounded(t *testing.T) {
-	r := newTestResult()
-	r.excused = bitmap.New(r.planned[0].verifier)
-	r.approve(25, r.planned[1:])
-	r.review(100)
-	require.Nil(t, r.review(1199).missing)
-	require.Equal(t, bitmap.New(r.planned[0].verifier), r.review(1200).missing)
+func TestReportedBacklogDelaysAMissByABoundedTime(t *testing.T) {
+	for backlog, missMs := range map[time.Duration]int{800 * time.Millisecond: 1200, time.Minute: 4400} {
+		r := newTestResult()
+		r.approve(25, r.planned[1:])
+		r.backlog = backlog
+		r.review(100)
+		r.backlog = 0 // The check is the last one of the backlog.
+		require.Nil(t, r.review(missMs-1).missing)
+		require.Equal(t, bitmap.New(r.planned[0].verifier), r.review(missMs).missing)
+	}
 }
 
 func TestMissedHedgeIsReplacedWithoutBlame(t *testing.T) {

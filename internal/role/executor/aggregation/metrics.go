@@ -3,13 +3,12 @@ package aggregation
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 type metrics struct {
-	drawToApproved    node.StageTimer
-	hedges, ejections prometheus.Counter
-	flagged, spares   prometheus.Gauge
+	drawToApproved           node.StageTimer
+	hedges, ejections        prometheus.Counter
+	flagged, resting, spares prometheus.Gauge
 }
 
 func newMetrics(env node.Env) *metrics {
@@ -20,15 +19,18 @@ func newMetrics(env node.Env) *metrics {
 		ejections: node.NewCounter(env, "remint_executor_verifier_ejections_total",
 			"Verifiers ejected after a missed chunk."),
 		flagged: node.NewGauge(env, "remint_executor_flagged_verifiers",
-			"Verifiers that this executor finds silent, ejected or late."),
+			"Verifiers that this executor finds silent or ejected."),
+		resting: node.NewGauge(env, "remint_executor_resting_verifiers",
+			"Mean number of slower verifiers that this executor's weights leave out of a block."),
 		spares: node.NewGauge(env, "remint_executor_spare_verifiers",
 			"Spare verifiers per chunk. It is 0 near the verifiers' capacity."),
 	}
 }
 
-func (m *metrics) recordAssessment(hasIdleCores bool, flagged bitmap.Bitmap) {
+func (m *metrics) recordAssessment(hasIdleCores bool, a assessment) {
 	const spareCount = 2
-	m.flagged.Set(float64(flagged.Count()))
+	m.flagged.Set(float64(a.failed.Count()))
+	m.resting.Set(float64(a.restingCount))
 	if hasIdleCores {
 		m.spares.Set(spareCount)
 	} else {

@@ -15,22 +15,22 @@ import (
 const (
 	// Cores are idle while the verifiers are less busy than this on average. Spare verifiers add about a third.
 	maxIdleBusyPercent = 50
-	// A verifier is slow if its latest check took slowFactor times as long as those of two thirds of the verifiers.
-	// The median would make the slower of two kinds of machines slow in every overload.
-	slowFactor = 3
+	// The lowest weights may displace 1/reserveDivisor of the verifiers from the f that a block can demote.
+	reserveDivisor = 48
+	// A result replaces its outliers if they are at most 1/maxOutlierDivisor of the verifiers and can all rest in later
+	// blocks, or else at most 1/minOutlierDivisor. Each replaced verifier costs about three checks.
+	maxOutlierDivisor, minOutlierDivisor = 8, 32
 	// The first ejection lasts minEjection, and each further one ejectionFactor times as long.
 	minEjection, maxEjection, ejectionFactor = 4 * time.Second, 64 * time.Second, 4
 )
 
 type verifierRecord struct {
 	heartbeat
-	// approvedAt is the time of the latest approval.
-	approvedAt time.Time
-	// reliefEnd is the end of its latest relief: a demotion that lasts until it has worked off its backlog.
-	reliefEnd   time.Time
-	routes      []protocol.ExecutorRoute
-	busyPercent uint8
-	checkMs     uint16
+	speed
+	approvedAt     time.Time
+	routes         []protocol.ExecutorRoute
+	busyPercent    uint8
+	check, backlog time.Duration
 }
 
 // roster is what one executor knows about all verifiers. It has no clock.
@@ -73,7 +73,9 @@ func (r *roster) recordReport(now time.Time, verifier int, report *protocol.Veri
 	}
 	record := &r.records[verifier]
 	record.recordReport(now, scheduling.GetReportGap(r.interval, report), r.interval)
-	record.routes, record.busyPercent, record.checkMs = report.Routes, min(report.BusyPercent, 100), report.CheckMs
+	record.routes, record.busyPercent = report.Routes, min(report.BusyPercent, 100)
+	record.check = time.Duration(report.CheckMs) * time.Millisecond
+	record.backlog = time.Duration(report.BacklogMs) * time.Millisecond
 }
 
 // eject reports whether it has started an ejection of verifier.
@@ -83,68 +85,69 @@ func (r *roster) eject(now time.Time, verifier int) bool {
 	return isNew
 }
 
-// assessment is the state of the verifiers at one time. Its sets are read-only.
+// assessment is the state of the verifiers at one time. It is read-only.
 type assessment struct {
-	// failed holds the silent, the ejected and the faulty verifiers. relieved holds none of them.
-	silent, failed, relieved bitmap.Bitmap
-	// progressing holds the verifiers that approved a chunk within stallIntervals, and are not slow.
-	slow, progressing bitmap.Bitmap
+	// failed holds the silent, the ejected and the faulty verifiers.
+	silent, failed bitmap.Bitmap
+	reference      reference
+	// weights is 0 for the failed verifiers, and positive for all others.
+	weights []int
+	// restingCount is the mean number of the others that rest in a block.
+	restingCount int
 	// demotableCount is the number of further verifiers that could be demoted while cores stay idle. It is
 	// negative if none are idle.
 	demotableCount int
+	hasSpares      bool
 }
 
 // assess finds nobody silent while most verifiers are, because the cause is then probably this executor.
 func (r *roster) assess(now time.Time, demoted bitmap.Bitmap) (a assessment) {
-	var busyPercents, checksMs []int
-	for verifier, record := range r.records {
-		switch {
+	var busyPercents []int
+	var checks, backlogs []time.Duration
+	for verifier := range r.records {
+		switch record := &r.records[verifier]; {
 		case now.After(record.silentAt):
 			a.silent.Set(verifier)
 		case r.ejections.IsEjected(now, verifier) || r.faulty.Has(verifier):
 			a.failed.Set(verifier)
-		case now.Before(record.reliefEnd):
-			a.relieved.Set(verifier)
-		case !demoted.Has(verifier):
-			busyPercents = append(busyPercents, int(record.busyPercent))
-			checksMs = append(checksMs, int(record.checkMs))
+		default:
+			busyPercents, backlogs = append(busyPercents, int(record.busyPercent)), append(backlogs, record.backlog)
+			if record.check > 0 {
+				checks = append(checks, record.check)
+			}
 		}
 	}
 	if 2*a.silent.Count() > len(r.records) {
 		a.silent = nil
 	}
 	a.failed = a.failed.Union(a.silent)
-	meanPercent := computeTrimmedMean(busyPercents)
-	a.demotableCount = countAffordable(len(r.records), demoted.Count(), meanPercent) - a.failed.Count()
-	maxCheckMs := slowFactor * findQuantile(checksMs, 2.0/3)
-	for verifier, record := range r.records {
-		if int(record.checkMs) > maxCheckMs {
-			a.slow.Set(verifier)
-		} else if now.Sub(record.approvedAt) < stallIntervals*r.interval {
-			a.progressing.Set(verifier)
+	a.reference = reference{r.interval, computeTrimmedMean(checks), computeTrimmedMean(backlogs)}
+	a.weights = make([]int, len(r.records))
+	for verifier := range r.records {
+		if record := &r.records[verifier]; !a.failed.Has(verifier) {
+			a.weights[verifier] = a.reference.computeWeight(record.getSlowdown(now), record.backlog)
+			a.restingCount += protocol.FullWeight - a.weights[verifier]
 		}
 	}
+	a.restingCount /= protocol.FullWeight
+	busyPercent := computeTrimmedMean(busyPercents)
+	a.demotableCount = countAffordable(len(r.records), demoted.Count(), busyPercent) - a.failed.Count() - a.restingCount
+	if busyPercent >= 10 && float64(a.reference.check) > knobIdle*float64(r.interval)/200 {
+		a.demotableCount = -1
+	}
+	a.hasSpares = busyPercent < 10 || float64(a.reference.check) <= knobSpares*float64(r.interval)/200
 	return a
 }
 
-// findQuantile sorts values, and returns 0 if there are none. fraction is below 1.
-func findQuantile(values []int, fraction float64) int {
-	if len(values) == 0 {
-		return 0
-	}
-	slices.Sort(values)
-	return values[int(fraction*float64(len(values)-1))]
-}
-
 // computeTrimmedMean sorts values, and returns the mean of their middle third, or 0. A faulty third cannot decide it.
-// Unlike the median, it does not jump to the faster of two kinds of machines once some slow ones are demoted.
-func computeTrimmedMean(values []int) int {
+// Unlike the median, it does not jump between two kinds of machines.
+func computeTrimmedMean[T int | time.Duration](values []T) (sum T) {
 	slices.Sort(values)
-	middle, sum := values[len(values)/3:len(values)-len(values)/3], 0
+	middle := values[len(values)/3 : len(values)-len(values)/3]
 	for _, value := range middle {
 		sum += value
 	}
-	return sum / max(len(middle), 1)
+	return sum / T(max(len(middle), 1))
 }
 
 // countAffordable returns the number of demoted verifiers with which the average one would just have idle cores,
@@ -155,37 +158,37 @@ func countAffordable(verifierCount, demotedCount, busyPercent int) int {
 	return min(verifierCount-int(math.Ceil(activeCount)), peer.ComputeFaultBound(verifierCount))
 }
 
-// relieve starts the relief of the slow verifiers of lags, and of the latest others until maxCount of those are
-// relieved. It returns all that are. A relief lasts as long as the lag, and is renewed unless the verifier makes
-// progress. Checks that were drawn before it had ended on the chain start no further one.
-func (r *roster) relieve(now time.Time, a assessment, lags []lag, maxCount int) bitmap.Bitmap {
-	relieved := a.relieved.Clone()
-	slices.SortStableFunc(lags, func(x, y lag) int { return x.dueAt.Compare(y.dueAt) })
-	for _, late := range lags {
-		record := &r.records[late.verifier]
-		isNew := !a.failed.Has(late.verifier) && late.dueAt.Sub(record.reliefEnd) > r.interval
-		isRenewed := a.relieved.Has(late.verifier) && !a.progressing.Has(late.verifier)
-		if isRenewed {
-			record.reliefEnd = now.Add(max(now.Sub(late.dueAt), record.reliefEnd.Sub(now)))
-		} else if isNew && (a.slow.Has(late.verifier) || relieved.Without(a.slow).Count() < maxCount) {
-			record.reliefEnd = now.Add(now.Sub(late.dueAt))
-			relieved.Set(late.verifier)
+// listOutliers returns the verifiers of a very low weight that take part in a result, or nil if their replacement would
+// add too much load.
+func (a *assessment) listOutliers(demoted bitmap.Bitmap) (outliers bitmap.Bitmap) {
+	count := len(a.weights)
+	maxWeight, maxCount := int(knobNarrow), max(count/minOutlierDivisor, 1)
+	freeCount := peer.ComputeFaultBound(count) - a.failed.Count() - a.restingCount
+	if freeCount > maxCount && float64(a.reference.check) <= knobWide*float64(a.reference.interval)/200 {
+		maxWeight, maxCount = int(knobOutlier), min(count/maxOutlierDivisor, freeCount)
+	}
+	for verifier, weight := range a.weights {
+		if weight > 0 && weight <= maxWeight && !demoted.Has(verifier) {
+			outliers.Set(verifier)
 		}
 	}
-	return relieved
+	if outliers.Count() > maxCount {
+		return nil
+	}
+	return outliers
 }
 
-// selectFlagged returns at most f verifiers: the few with the longest relief, the silent, the otherwise failed by the
-// remaining time of their ejection, and the other relieved. The first few displace failed verifiers, for which
-// executors hedge at the draw. Without any relief, the slowest machine would bound the rate while f have failed.
-func (r *roster) selectFlagged(now time.Time, a assessment) bitmap.Bitmap {
+// selectWeights returns the weights to report. At most f are 0: those of the silent verifiers, and then of the
+// otherwise failed by the remaining time of their ejection. A few of the f are reserved for resting, or the slowest
+// machine would bound the rate while f have failed. Executors hedge at the draw for the failed verifiers beyond that.
+func (r *roster) selectWeights(now time.Time, a assessment) []int {
 	ejected := slices.Collect(a.failed.Without(a.silent).All())
 	r.ejections.Rank(now, ejected)
 	slices.Reverse(ejected)
-	relieved := slices.SortedStableFunc(a.relieved.All(), func(x, y int) int {
-		return r.records[y].reliefEnd.Compare(r.records[x].reliefEnd)
-	})
-	firstCount := min(len(relieved), r.countBacklogShare())
-	flagged := slices.Concat(relieved[:firstCount], slices.Collect(a.silent.All()), ejected, relieved[firstCount:])
-	return bitmap.New(flagged[:min(len(flagged), peer.ComputeFaultBound(len(r.records)))]...)
+	failed, weights := slices.Concat(slices.Collect(a.silent.All()), ejected), slices.Clone(a.weights)
+	maxCount := peer.ComputeFaultBound(len(r.records)) - min(a.restingCount, len(r.records)/reserveDivisor)
+	for _, verifier := range failed[min(len(failed), maxCount):] {
+		weights[verifier] = protocol.FullWeight
+	}
+	return weights
 }

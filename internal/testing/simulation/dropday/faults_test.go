@@ -35,11 +35,12 @@ func TestFaultsCauseNoRefusalAndBoundedDemotion(t *testing.T) {
 		require.True(t, slices.ContainsFunc(report.Seconds, func(second Second) bool {
 			return report.StoppedVerifiers.Without(second.Demoted).Count() == 0
 		}), "no second has all stopped verifiers demoted: demotedCounts=%v", demotedCounts)
-		// Only the 5 verifiers of one frozen machine may be demoted, while they are silent. An ejection would last for 4 s.
+		// At most 5 running verifiers are demoted. Only those of one frozen machine may have weight 0, while they are silent. An ejection would last for 4 s.
 		var previous bitmap.Bitmap
 		for index, second := range report.Seconds {
 			running := second.Demoted.Without(report.StoppedVerifiers)
 			require.LessOrEqual(t, running.Count(), 5, "second=%d", index)
+			running = running.Without(running.Without(second.Failed))
 			require.Zero(t, running.Without(second.Frozen).Count(), "second=%d", index)
 			require.Equal(t, running.Count(), running.Without(previous).Count(), "a running verifier is still demoted: second=%d", index)
 			previous = running

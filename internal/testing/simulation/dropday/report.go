@@ -36,6 +36,8 @@ type Second struct {
 	// ReceiptCount is that of the receipts which arrived in this second.
 	ReceiptCount int
 	Demoted      bitmap.Bitmap
+	// Failed has a verifier if any executor gave it weight 0 in this second. The other demoted ones rest.
+	Failed bitmap.Bitmap
 	// Frozen holds the verifiers whose machine paused, or had overlapping stalls, in this second.
 	Frozen        bitmap.Bitmap
 	VerifierCores float64

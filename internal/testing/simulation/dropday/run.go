@@ -14,8 +14,10 @@ import (
 
 	"github.com/remint/remint/internal/ledger/credit"
 	"github.com/remint/remint/internal/ledger/execution"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/consensus"
+	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/topology"
 	"github.com/remint/remint/internal/testing/simulation"
 	"github.com/remint/remint/internal/tool/monitor"
@@ -121,11 +123,19 @@ func (g *generator) measureLoad(duration time.Duration) (*Report, error) {
 		return nil, err
 	}
 	g.takeFrozenVerifiers()
+	var flagged bitmap.Bitmap
+	g.world.AddObserver(func(_, to peer.ID, message node.Message) {
+		if sent, isReport := message.(*protocol.DemotionReport); isReport && to.Index == 0 {
+			flagged = flagged.Union(sent.Flagged)
+		}
+	})
 	for range duration / time.Second {
+		flagged = nil
 		cpuTime := g.sumVerifierTime()
 		g.world.RunFor(time.Second)
 		report.Seconds = append(report.Seconds, Second{
-			Demoted: g.getDemoted(), Frozen: g.takeFrozenVerifiers(), VerifierCores: (g.sumVerifierTime() - cpuTime).Seconds(),
+			Demoted: g.getDemoted(), Failed: flagged, Frozen: g.takeFrozenVerifiers(),
+			VerifierCores: (g.sumVerifierTime() - cpuTime).Seconds(),
 		})
 	}
 	after, err := g.takeSnapshots()
