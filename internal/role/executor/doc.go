@@ -16,7 +16,7 @@
 //	VerifierReport from verifiers            an approval, or a heartbeat; see package aggregation
 //	VerifyRequest  to verifiers              for an approval that no push has produced
 //	ApprovalSums   to every consensus node   once every chunk has passed
-//	DemotionReport to every consensus node   the verifiers that are dead or late
+//	DemotionReport to every consensus node   the weights of the verifiers
 //	ChunkRequest   from verifiers            unsealed or recently sealed chunks, which gateways get through package fetch
 //	MissingBatch   to every consensus node   while nobody serves an ordered batch
 //	TagAccusation  to every consensus node   the wrong tags of a sealed result

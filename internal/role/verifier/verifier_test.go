@@ -247,8 +247,10 @@ func TestReportCountsOnlyNeededChecksAsBusy(t *testing.T) {
 		require.NotEmpty(t, f.verifiedHeights)
 		require.Equal(t, isBusy, f.report.BusyPercent > 60, "position=%d, BusyPercent=%d",
 			position, f.report.BusyPercent)
+		require.Equal(t, isBusy, f.report.BacklogMs > f.report.CheckMs, "position=%d, report=%+v", position, f.report)
 		f.runFor(10 * time.Second)
 		require.Zero(t, f.report.BusyPercent)
+		require.Zero(t, f.report.BacklogMs)
 	}
 }
 

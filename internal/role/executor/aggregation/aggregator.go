@@ -23,6 +23,9 @@ const (
 	// Only the first windowSize results that need approvals have deadlines and hedges. Seals are in order, so a
 	// remedy for the others would only add to their backlog.
 	windowSize = 8
+	// Without idle cores, a late verifier is replaced only if its last approval is progressIntervals report intervals
+	// older than its backlog explains.
+	progressIntervals = 10
 )
 
 // Config holds the dependencies of an Aggregator.
@@ -102,7 +105,7 @@ func Start(env node.Env, config Config) *Aggregator {
 }
 
 // HasIdleCores reports whether the verifiers have capacity for checks that a seal may not need.
-func (a *Aggregator) HasIdleCores() bool { return a.hasIdleCores && a.assessment.hasSpares }
+func (a *Aggregator) HasIdleCores() bool { return a.hasIdleCores }
 
 // ListStopped returns the verifiers that have been silent for long enough to have restarted.
 func (a *Aggregator) ListStopped() (stopped bitmap.Bitmap) {
@@ -316,7 +319,7 @@ func (a *Aggregator) handleTick() {
 		a.hedge(target, false)
 	}
 	a.repeatIfStalled(now, sealedHeight)
-	a.metrics.recordAssessment(a.HasIdleCores(), a.assessment)
+	a.metrics.recordAssessment(a.hasIdleCores, a.assessment)
 }
 
 // reviewDeadlines ejects the verifiers that have missed a check, and returns the verifier of each late check.
@@ -360,14 +363,14 @@ func (a *Aggregator) getAcceptedBacklog(verifier int) time.Duration {
 func (a *Aggregator) assessVerifiers(now time.Time, demoted bitmap.Bitmap, late []int) {
 	a.assessment = a.roster.assess(now, demoted)
 	late = slices.DeleteFunc(late, a.assessment.failed.Has)
-	a.hasIdleCores, a.replaced = len(late) <= a.assessment.demotableCount, a.assessment.failed
+	a.hasIdleCores = len(late) <= a.assessment.demotableCount
 	if !a.hasIdleCores {
 		late = slices.DeleteFunc(late, func(verifier int) bool {
 			record := &a.roster.records[verifier]
-			return now.Sub(record.approvedAt) < time.Duration(knobProgress)*a.interval+record.backlog
+			return now.Sub(record.approvedAt) < progressIntervals*a.interval+record.backlog
 		})
 	}
-	a.replaced = a.replaced.Union(bitmap.New(late...))
+	a.replaced = a.assessment.failed.Union(bitmap.New(late...))
 }
 
 // hedge asks further verifiers for the chunks of target that cannot pass with those that were asked. It pushes to

@@ -2,6 +2,7 @@ package aggregation
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,18 +21,31 @@ func TestWindowCountsOnlyResultsThatNeedApprovals(t *testing.T) {
 	}
 }
 
-func TestVerifierThatIsEjectedAtTheDrawHasNoExcuse(t *testing.T) {
+func TestVerifierThatIsEjectedAtTheDrawIsReplaced(t *testing.T) {
 	env := simulation.NewWorld(1, simulation.Options{}).AddNode(peer.ID{Role: peer.Executor}, nil).Env()
 	a := Start(env, Config{Committee: newTestCommittee(t)})
 	assignment := sampling.NewAssignment([32]byte{1}, verifierCount, nil, 30)
-	a.excuse.verifiers = bitmap.New(assignment.GetVerifier(0, 0))
-	for _, failed := range []bitmap.Bitmap{nil, a.excuse.verifiers} {
-		a.assessment.failed = failed
+	for _, isEjected := range []bool{false, true} {
+		if isEjected {
+			a.roster.eject(env.Now(), assignment.GetVerifier(0, 0))
+		}
+		a.assessVerifiers(env.Now(), nil, nil)
 		isHedged := false
 		a.AddResult(&DrawnResult{
 			Assignment: assignment, Tickets: make([]protocol.ChunkTicket, 1),
 			Suppliers: a.ChooseSuppliers(nil), PushChunk: func(int, []peer.ID) { isHedged = true },
 		})
-		require.Equal(t, failed != nil, isHedged)
+		require.Equal(t, isEjected, isHedged)
+	}
+}
+
+func TestBackloggedVerifierIsReplacedOnlyWithIdleCores(t *testing.T) {
+	for busyPercent, expected := range map[uint8]bitmap.Bitmap{10: bitmap.New(0, 1), 70: bitmap.New(1)} {
+		a, now := &Aggregator{roster: newTestRoster(t), interval: 200 * time.Millisecond}, afterMs(10_000)
+		a.roster.reportFrom(now, 0, protocol.VerifierReport{BusyPercent: busyPercent, BacklogMs: 500})
+		a.roster.records[0].approvedAt = now // Verifier 1 has approved nothing.
+		a.assessVerifiers(now, nil, []int{0, 1})
+		require.Equal(t, expected, a.replaced)
+		require.Equal(t, busyPercent == 70, a.getAcceptedBacklog(0) > 0)
 	}
 }

@@ -1,5 +1,5 @@
 // Package aggregation is the part of an executor that collects the approvals of its drawn results, and decides
-// which verifiers are late. Consensus nodes verify what it publishes, so its timers and its unproven inputs
+// the weights of the verifiers. Consensus nodes verify what it publishes, so its timers and its unproven inputs
 // affect only speed (I2). Every executor does the same, and one suffices.
 //
 // # Normal path
@@ -7,22 +7,28 @@
 // At the draw, suppliers push each chunk to its planned verifiers, which answer every executor. Once all chunks have
 // passed a stage, the executor sends the sums of the approvals to the consensus nodes.
 //
-// # Late verifiers
+// # Weights
+//
+// A verifier takes part in the share of the blocks that its weight gives. It reports the duration of its checks and its
+// backlog, and the weight falls as those exceed the typical verifier's. Both start when a chunk has arrived, so a late
+// push lowers no weight. The executor sends the weights in its DemotionReport, and each block derives its demoted
+// set from a quorum of those.
+//
+// # Failed verifiers
+//
+// A verifier has weight 0 while it is silent or ejected. A miss ejects it, for four times as long as the previous one.
 //
 // A result's allowance follows from the time in which half of its planned approvals arrived, so a general backlog
 // makes nobody late. The checks of each supplier have an allowance too, and the longer one counts, so a late push
 // makes nobody late either. A planned verifier is late after its network path and one allowance, and has missed the
-// chunk after two and the time for a pull. Three mechanisms act on that:
+// chunk after two and the time for a pull. A late check gets one request, because its push may be missing.
 //
-//   - Demotion. The executor's DemotionReport flags the verifiers that are silent, ejected or being relieved of a
-//     backlog. A block demotes those that f+1 executors flag, so that later samples do not hold them.
-//   - The hedge. A chunk that cannot pass without a failed verifier is pushed to the fewest further ones, each by
-//     its own supplier. A late check also gets one request, because its push may be missing.
-//   - The miss score. A miss ejects the verifier, for four times as long as its previous ejection.
+// # Hedges
 //
-// Each absent verifier adds to the load of the others. So unless cores would stay idle without all late verifiers,
-// those that still make progress are neither replaced nor ejected, only the latest few are relieved, and no spare
-// checks are pushed. That excuse does not cover a verifier whose checks take several times as long as most others'.
+// A chunk that cannot pass without a failed verifier is pushed to the fewest further ones, each by its own supplier.
+// The same holds for late verifiers while cores are idle, and for a few of a very low weight. Each replacement adds
+// to the load of the others. So without idle cores, a check waits for the backlog that its verifier reports, and no
+// spare checks are pushed.
 //
 // Only the first few results that need approvals have deadlines and hedges, which bounds the load that both add to
 // a backlog.

@@ -13,13 +13,12 @@ import (
 )
 
 const (
-	// Cores are idle while the verifiers are less busy than this on average. Spare verifiers add about a third.
-	maxIdleBusyPercent = 50
+	// Cores are idle while the verifiers are less busy than maxIdleBusyPercent on average, because spare verifiers add
+	// about a third. From minSharedBusyPercent on, their checks must also have been short for idleIntervals report
+	// intervals, because verifiers that share cores saturate them long before each is busy.
+	maxIdleBusyPercent, minSharedBusyPercent, idleIntervals = 50, 10, 5
 	// The lowest weights may displace 1/reserveDivisor of the verifiers from the f that a block can demote.
 	reserveDivisor = 48
-	// A result replaces its outliers if they are at most 1/maxOutlierDivisor of the verifiers and can all rest in later
-	// blocks, or else at most 1/minOutlierDivisor. Each replaced verifier costs about three checks.
-	maxOutlierDivisor, minOutlierDivisor = 8, 32
 	// The first ejection lasts minEjection, and each further one ejectionFactor times as long.
 	minEjection, maxEjection, ejectionFactor = 4 * time.Second, 64 * time.Second, 4
 )
@@ -27,6 +26,7 @@ const (
 type verifierRecord struct {
 	heartbeat
 	speed
+	// approvedAt is the time of the latest approval, and the other fields are from the latest report.
 	approvedAt     time.Time
 	routes         []protocol.ExecutorRoute
 	busyPercent    uint8
@@ -41,6 +41,8 @@ type roster struct {
 	ejections     *selector.Selector[int]
 	// faulty holds the verifiers that sent an invalid signature.
 	faulty bitmap.Bitmap
+	// saturatedAt is the last time at which the typical check showed a lack of cores.
+	saturatedAt time.Time
 }
 
 func newRoster(committee *protocol.Committee, now time.Time) *roster {
@@ -97,7 +99,6 @@ type assessment struct {
 	// demotableCount is the number of further verifiers that could be demoted while cores stay idle. It is
 	// negative if none are idle.
 	demotableCount int
-	hasSpares      bool
 }
 
 // assess finds nobody silent while most verifiers are, because the cause is then probably this executor.
@@ -132,10 +133,12 @@ func (r *roster) assess(now time.Time, demoted bitmap.Bitmap) (a assessment) {
 	a.restingCount /= protocol.FullWeight
 	busyPercent := computeTrimmedMean(busyPercents)
 	a.demotableCount = countAffordable(len(r.records), demoted.Count(), busyPercent) - a.failed.Count() - a.restingCount
-	if busyPercent >= 10 && float64(a.reference.check) > knobIdle*float64(r.interval)/200 {
+	if busyPercent >= minSharedBusyPercent && !a.reference.isShort() {
+		r.saturatedAt = now
+	}
+	if now.Sub(r.saturatedAt) < idleIntervals*r.interval {
 		a.demotableCount = -1
 	}
-	a.hasSpares = busyPercent < 10 || float64(a.reference.check) <= knobSpares*float64(r.interval)/200
 	return a
 }
 
@@ -156,26 +159,6 @@ func computeTrimmedMean[T int | time.Duration](values []T) (sum T) {
 func countAffordable(verifierCount, demotedCount, busyPercent int) int {
 	activeCount := float64(verifierCount-demotedCount) * math.Sqrt(float64(busyPercent)/maxIdleBusyPercent)
 	return min(verifierCount-int(math.Ceil(activeCount)), peer.ComputeFaultBound(verifierCount))
-}
-
-// listOutliers returns the verifiers of a very low weight that take part in a result, or nil if their replacement would
-// add too much load.
-func (a *assessment) listOutliers(demoted bitmap.Bitmap) (outliers bitmap.Bitmap) {
-	count := len(a.weights)
-	maxWeight, maxCount := int(knobNarrow), max(count/minOutlierDivisor, 1)
-	freeCount := peer.ComputeFaultBound(count) - a.failed.Count() - a.restingCount
-	if freeCount > maxCount && float64(a.reference.check) <= knobWide*float64(a.reference.interval)/200 {
-		maxWeight, maxCount = int(knobOutlier), min(count/maxOutlierDivisor, freeCount)
-	}
-	for verifier, weight := range a.weights {
-		if weight > 0 && weight <= maxWeight && !demoted.Has(verifier) {
-			outliers.Set(verifier)
-		}
-	}
-	if outliers.Count() > maxCount {
-		return nil
-	}
-	return outliers
 }
 
 // selectWeights returns the weights to report. At most f are 0: those of the silent verifiers, and then of the

@@ -1,7 +1,6 @@
 package aggregation
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -37,6 +36,8 @@ func (r *roster) reportFrom(now time.Time, firstVerifier int, report protocol.Ve
 	}
 }
 
+func (r *roster) hasIdleCores(now time.Time) bool { return r.assess(now, nil).demotableCount >= 0 }
+
 func TestSilenceFollowsTheAnnouncedGap(t *testing.T) {
 	r := newTestRoster(t)
 	r.reportFrom(startTime, 0, protocol.VerifierReport{IsFrequent: true})
@@ -61,7 +62,7 @@ func TestFaultyThirdCannotDecideWhetherCoresAreIdle(t *testing.T) {
 			r := newTestRoster(t)
 			r.reportFrom(startTime, 0, protocol.VerifierReport{BusyPercent: claimedPercent})
 			r.reportFrom(startTime, verifierCount/3, protocol.VerifierReport{BusyPercent: busyPercent})
-			require.Equal(t, isIdle, r.makeExcuse(r.assess(startTime, nil), nil).hasIdleCores)
+			require.Equal(t, isIdle, r.hasIdleCores(startTime))
 		}
 	}
 }
@@ -70,75 +71,32 @@ func TestIdleMajorityDoesNotHideSaturatedMachines(t *testing.T) {
 	r := newTestRoster(t)
 	r.reportFrom(startTime, 0, protocol.VerifierReport{BusyPercent: 100})
 	r.reportFrom(startTime, verifierCount*45/100, protocol.VerifierReport{BusyPercent: 30})
-	require.False(t, r.makeExcuse(r.assess(startTime, nil), nil).hasIdleCores)
+	require.False(t, r.hasIdleCores(startTime))
 }
 
-func TestRelievedVerifiersCountAgainstTheIdleCores(t *testing.T) {
+func TestRestingVerifiersCountAgainstTheIdleCores(t *testing.T) {
 	r := newTestRoster(t)
 	r.reportFrom(startTime, 0, protocol.VerifierReport{BusyPercent: 40})
-	for verifier := range r.assess(startTime, nil).demotableCount + 1 {
-		require.True(t, r.makeExcuse(r.assess(startTime, nil), nil).hasIdleCores)
-		r.records[verifier].reliefEnd = afterMs(100)
+	require.True(t, r.hasIdleCores(startTime))
+	r.reportFrom(startTime, verifierCount*5/6, protocol.VerifierReport{BusyPercent: 40, BacklogMs: 5000})
+	require.False(t, r.hasIdleCores(startTime))
+}
+
+func TestLongChecksEndIdleCoresForASecondUnlessTheyAreRare(t *testing.T) {
+	for busyPercent, isIdle := range map[uint8]bool{5: true, 20: false} {
+		r := newTestRoster(t)
+		r.reportFrom(startTime, 0, protocol.VerifierReport{BusyPercent: busyPercent, CheckMs: 41})
+		require.Equal(t, isIdle, r.hasIdleCores(startTime))
+		r.reportFrom(afterMs(999), 0, protocol.VerifierReport{BusyPercent: busyPercent, CheckMs: 40})
+		require.Equal(t, isIdle, r.hasIdleCores(afterMs(999)))
+		require.True(t, r.hasIdleCores(afterMs(1000)))
 	}
-	require.False(t, r.makeExcuse(r.assess(startTime, nil), nil).hasIdleCores)
 }
 
 func TestSilentQuarterEndsIdleCoresBeforeItsLoadArrives(t *testing.T) {
 	r := newTestRoster(t)
 	r.reportFrom(afterMs(300), verifierCount/4, protocol.VerifierReport{BusyPercent: 40})
-	require.False(t, r.makeExcuse(r.assess(afterMs(400), nil), nil).hasIdleCores)
-}
-
-func TestProgressingVerifiersAreExcusedOnlyWithoutIdleCores(t *testing.T) {
-	// Verifier 0 is silent, 1 is slow and 3 has approved nothing.
-	for busyPercent, expected := range map[uint8]bitmap.Bitmap{10: nil, 70: bitmap.New(2)} {
-		r, now := newTestRoster(t), afterMs(1000)
-		r.reportFrom(now, 1, protocol.VerifierReport{CheckMs: 91})
-		r.reportFrom(now, 2, protocol.VerifierReport{CheckMs: 90})
-		r.reportFrom(now, 3, protocol.VerifierReport{CheckMs: 30, BusyPercent: busyPercent})
-		r.records[1].approvedAt, r.records[2].approvedAt = now, now
-		lags := []lag{{verifier: 1}, {verifier: 2}, {verifier: 3}}
-		require.Equal(t, expected, r.makeExcuse(r.assess(now, nil), lags).verifiers)
-	}
-}
-
-func TestBacklogOfOneVerifierCanExhaustTheIdleCores(t *testing.T) {
-	r, now := newTestRoster(t), afterMs(1000)
-	r.reportFrom(now, 0, protocol.VerifierReport{BusyPercent: 40})
-	r.records[0].approvedAt = now
-	a := r.assess(now, nil)
-	for lagCount, expected := range map[int]bitmap.Bitmap{a.demotableCount: nil, a.demotableCount + 1: bitmap.New(0)} {
-		require.Equal(t, expected, r.makeExcuse(a, make([]lag, lagCount)).verifiers)
-	}
-}
-
-func TestExcuseIsLongOnceAFewLiveVerifiersAreEjected(t *testing.T) {
-	r, now := newTestRoster(t), afterMs(1000)
-	r.reportFrom(now, 10, protocol.VerifierReport{BusyPercent: 90})
-	for offset, intervals := range []time.Duration{shortExcuseIntervals, shortExcuseIntervals, longExcuseIntervals} {
-		r.eject(now, 10+offset)
-		require.Equal(t, intervals*r.interval, r.makeExcuse(r.assess(now, nil), nil).maxDelay)
-	}
-}
-
-func TestExcuseStaysShortWhileTheOthersCanTakeMore(t *testing.T) {
-	r := newTestRoster(t)
-	r.reportFrom(startTime, 0, protocol.VerifierReport{BusyPercent: 20})
-	for verifier := range 10 {
-		r.eject(startTime, verifier)
-	}
-	lags := slices.Repeat([]lag{{verifier: 10}}, verifierCount)
-	e := r.makeExcuse(r.assess(startTime, nil), lags)
-	require.False(t, e.hasIdleCores)
-	require.Equal(t, shortExcuseIntervals*r.interval, e.maxDelay)
-}
-
-func TestSlowerOfTwoKindsOfMachinesIsNotSlow(t *testing.T) {
-	r := newTestRoster(t)
-	r.reportFrom(startTime, 0, protocol.VerifierReport{CheckMs: 400})
-	r.reportFrom(startTime, 1, protocol.VerifierReport{CheckMs: 100})
-	r.reportFrom(startTime, 2*verifierCount/5, protocol.VerifierReport{CheckMs: 20})
-	require.Equal(t, bitmap.New(0), r.assess(startTime, nil).slow)
+	require.False(t, r.hasIdleCores(afterMs(400)))
 }
 
 func TestEachEjectionIsLongerThanThePreviousOne(t *testing.T) {
@@ -160,35 +118,14 @@ func TestVerifiersThatAreEjectedTogetherAgainReturnOneByOne(t *testing.T) {
 	}
 }
 
-func TestSlowVerifiersAreRelievedBeyondTheLimit(t *testing.T) {
-	r, now := newTestRoster(t), afterMs(1000)
-	r.reportFrom(now, 0, protocol.VerifierReport{CheckMs: 200})
-	r.reportFrom(now, 3, protocol.VerifierReport{CheckMs: 30})
-	lags := []lag{{0, afterMs(500)}, {1, afterMs(900)}, {3, afterMs(700)}, {4, afterMs(800)}}
-	require.Equal(t, bitmap.New(0, 1, 3), r.relieve(now, r.assess(now, nil), lags, 1))
-}
-
-func TestReliefGoesToTheLatestAndLastsAsLongAsTheLag(t *testing.T) {
-	r := newTestRoster(t)
-	relieve := func(nowMs int, lags ...lag) bitmap.Bitmap {
-		r.reportFrom(afterMs(nowMs), 0, protocol.VerifierReport{})
-		return r.relieve(afterMs(nowMs), r.assess(afterMs(nowMs), nil), lags, 2)
+// listFailed returns the verifiers that a report at now gives weight 0.
+func (r *roster) listFailed(now time.Time) (failed bitmap.Bitmap) {
+	for verifier, weight := range r.selectWeights(now, r.assess(now, nil)) {
+		if weight == 0 {
+			failed.Set(verifier)
+		}
 	}
-	require.Equal(t, bitmap.New(1, 2), relieve(1000, lag{0, afterMs(900)}, lag{1, afterMs(700)}, lag{2, afterMs(800)}))
-	require.Equal(t, bitmap.New(1), relieve(1250))
-	require.Nil(t, relieve(1600, lag{1, afterMs(1400)}), "the check was drawn before the relief had ended on the chain")
-	require.Equal(t, bitmap.New(1), relieve(1700, lag{1, afterMs(1550)}))
-}
-
-func TestReliefIsRenewedUnlessTheVerifierMakesProgress(t *testing.T) {
-	r := newTestRoster(t)
-	for _, nowMs := range []int{1000, 1050} {
-		now := afterMs(nowMs)
-		r.reportFrom(now, 0, protocol.VerifierReport{})
-		r.records[1].approvedAt = now
-		r.relieve(now, r.assess(now, nil), []lag{{0, afterMs(900)}, {1, afterMs(900)}}, 2)
-	}
-	require.Equal(t, bitmap.New(0), r.assess(afterMs(1150), nil).relieved)
+	return failed
 }
 
 func TestAtMostFVerifiersAreFlaggedAndTheWorstFirst(t *testing.T) {
@@ -196,19 +133,15 @@ func TestAtMostFVerifiersAreFlaggedAndTheWorstFirst(t *testing.T) {
 	r.reportFrom(now, 30, protocol.VerifierReport{})
 	r.eject(afterMs(900), 40)
 	r.eject(now, 35)
-	flagged := r.selectFlagged(now, r.assess(now, nil))
+	flagged := r.listFailed(now)
 	require.Equal(t, 31, flagged.Count())
 	require.True(t, flagged.Has(0) && flagged.Has(29) && flagged.Has(35))
 }
 
-func TestLongestReliefsDisplaceFailedVerifiers(t *testing.T) {
+func TestLowWeightsDisplaceAFewFailedVerifiers(t *testing.T) {
 	r, now := newTestRoster(t), afterMs(1000)
 	r.reportFrom(now, 31, protocol.VerifierReport{})
-	for verifier := 50; verifier < 54; verifier++ {
-		r.records[verifier].reliefEnd = afterMs(2000 + verifier)
-	}
-	a := r.assess(now, nil)
-	flagged := r.selectFlagged(now, a)
-	require.Equal(t, 31, flagged.Count())
-	require.Equal(t, bitmap.New(52, 53), flagged.Without(a.silent))
+	require.Equal(t, 31, r.listFailed(now).Count())
+	r.reportFrom(now, verifierCount-8, protocol.VerifierReport{BacklogMs: 5000})
+	require.Equal(t, 29, r.listFailed(now).Count())
 }

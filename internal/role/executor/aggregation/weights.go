@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 const (
@@ -12,9 +14,16 @@ const (
 	maxSampleCount, sampleLifetime = 16, 3 * time.Second
 	// Each duration of a check counts 1/paddingDivisor of a report interval more, so that short ones are all equal.
 	paddingDivisor = 40
-	// An excess backlog of backlogIntervals report intervals divides a weight by e. A shorter time than the delay from
-	// a report to the draw would make the weight oscillate.
-	backlogIntervals = 2
+	// Up to maxFullSlowdown, a verifier keeps its full weight. Each one that rests lengthens the samples of all.
+	maxFullSlowdown = 1.25
+	// An excess backlog of backlogIntervals report intervals divides a weight by e. That time must be well above the
+	// delay from a report to the draw, or the weight would oscillate.
+	backlogIntervals = 4
+	// A check is short up to 1/shortCheckDivisor of a report interval, so that it ends before the next block arrives.
+	shortCheckDivisor = 5
+	// With spare capacity, a result replaces up to 1/maxOutlierDivisor of the verifiers for a weight of at most
+	// maxOutlierWeight. Without, it replaces up to 1/minOutlierDivisor for the least weight, which covers f false reports.
+	maxOutlierWeight, maxOutlierDivisor, minOutlierDivisor = protocol.FullWeight / 4, 8, 32
 )
 
 // speed averages the logarithm of the ratio between the checks of one verifier and the reference. It has no clock.
@@ -46,9 +55,32 @@ func (s *speed) getSlowdown(now time.Time) float64 {
 // reference holds the reports of the typical verifier. Weights are relative to it, so a general backlog lowers none.
 type reference struct{ interval, check, backlog time.Duration }
 
-// computeWeight returns a positive weight. slowdown sets it in advance, and the backlog corrects it.
+func (r reference) isShort() bool { return r.check <= r.interval/shortCheckDivisor }
+
+// computeWeight returns a positive weight. slowdown sets it in advance, and the backlog corrects it. The speed is
+// squared, because a slower verifier needs a lower utilization to answer as early as the others.
 func (r reference) computeWeight(slowdown float64, backlog time.Duration) int {
-	excess := max(backlog-r.backlog*3/2-2*r.check, 0)
-	share := math.Pow(min(knobMargin/slowdown, 1), knobExponent) * math.Exp(-float64(excess)/float64(r.interval)/knobBacklog)
-	return max(int(math.Ceil(share*protocol.FullWeight-0.25)), 1)
+	relativeSpeed, excess := min(maxFullSlowdown/slowdown, 1), max(backlog-r.backlog*3/2-2*r.check, 0)
+	share := relativeSpeed * relativeSpeed * math.Exp(-float64(excess)/float64(backlogIntervals*r.interval))
+	return max(int(share*protocol.FullWeight+0.75), 1) // Rounding mostly up keeps noise from lowering a full weight.
+}
+
+// listOutliers returns the verifiers of a very low weight that take part in a result with demoted. It returns nil if
+// they are too many, because each replaced one costs about three checks.
+func (a *assessment) listOutliers(demoted bitmap.Bitmap) (outliers bitmap.Bitmap) {
+	count := len(a.weights)
+	maxWeight, maxCount := 1, max(count/minOutlierDivisor, 1)
+	freeCount := min(peer.ComputeFaultBound(count)-a.failed.Count()-a.restingCount, count/maxOutlierDivisor)
+	if freeCount > maxCount && a.reference.isShort() {
+		maxWeight, maxCount = maxOutlierWeight, freeCount
+	}
+	for verifier, weight := range a.weights {
+		if weight > 0 && weight <= maxWeight && !demoted.Has(verifier) {
+			outliers.Set(verifier)
+		}
+	}
+	if outliers.Count() > maxCount {
+		return nil
+	}
+	return outliers
 }
