@@ -96,7 +96,7 @@ groups:
         annotations: {summary: "Consensus convicted a verifier"}
 
       - alert: RemintVerifiersDemoted
-        expr: remint_consensus_demoted_verifiers > 0
+        expr: remint_executor_flagged_verifiers > 0
         for: 30m
         labels: {severity: info}
         annotations: {summary: "{{ $value }} verifiers are demoted for silence"}

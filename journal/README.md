@@ -71,6 +71,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [hedge-bounds](hedge-bounds.md) | Hedge only the first 8 open results, and adapt the silence margin | |
 | [network-a](network-a.md) | A measurement: every scenario on 900 nodes, at commit 6668e00 | |
 | [unequal-machines](unequal-machines.md) | Judge idle cores by a trimmed mean, and relieve verifiers also while f have failed | |
+| [weights](weights.md) | Give each verifier a share of the blocks that matches its speed, and hedge less on shared cores | |
 | [sealing-latency](sealing-latency.md) | Verify approvals in batches while the last chunks are awaited | Partial results: [approval-groups](approval-groups.md) |
 | [approval-groups](approval-groups.md) | Sum the approvals of many chunks in one group | |
 | [verification-cpu](verification-cpu.md) | Check signatures in two batches, and pad SHA-256 in place | [signature-lanes](signature-lanes.md), for the batches |
@@ -200,5 +201,6 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [baseline](baseline.md) | Compare against the first complete commit | |
 | [cometbft-baseline](cometbft-baseline.md) | Compare against CometBFT with the same engine | |
 | [soak](soak.md) | Merge free slots of the state cache, and use one malloc arena | |
+| [shared-cores](shared-cores.md) | Take CPU time from pinned cores as the measured hypervisors did | |
 | [where-the-time-goes](where-the-time-goes.md) | A measurement: each phase's tail and each machine's time on 900 nodes, at commit d3b75baa | |
 | [proof-costs](proof-costs.md) | A measurement: the proofs of rules version 6 add 2.5% to the CPU time and 2.8% to the bytes | |
