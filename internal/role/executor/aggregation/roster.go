@@ -126,7 +126,7 @@ func (r *roster) assess(now time.Time, demoted bitmap.Bitmap) (a assessment) {
 	a.weights = make([]int, len(r.records))
 	for verifier := range r.records {
 		if record := &r.records[verifier]; !a.failed.Has(verifier) {
-			a.weights[verifier] = a.reference.computeWeight(record.getSlowdown(now), record.backlog)
+			a.weights[verifier] = a.reference.computeWeight(record.getSlowdown(now), record.check, record.backlog)
 			a.restingCount += protocol.FullWeight - a.weights[verifier]
 		}
 	}

@@ -16,6 +16,8 @@ const (
 	paddingDivisor = 40
 	// Up to maxFullSlowdown, a verifier keeps its full weight. Each one that rests lengthens the samples of all.
 	maxFullSlowdown = 1.25
+	// A share above minFullShare counts as full, so that noise lowers no weight.
+	minFullShare = 0.8
 	// An excess backlog of backlogIntervals report intervals divides a weight by e. That time must be well above the
 	// delay from a report to the draw, or the weight would oscillate.
 	backlogIntervals = 4
@@ -41,8 +43,8 @@ func (s *speed) addSample(now time.Time, duration time.Duration, r reference) {
 	if r.check == 0 {
 		return
 	}
-	retained, padding := min(s.getRetainedShare(now), (maxSampleCount-1)/max(s.count, 1)), r.interval/paddingDivisor
-	s.sum = retained*s.sum + math.Log(float64(duration+padding)/float64(r.check+padding))
+	retained := min(s.getRetainedShare(now), (maxSampleCount-1)/max(s.count, 1))
+	s.sum = retained*s.sum + math.Log(r.computeRatio(duration))
 	s.count, s.updatedAt = retained*s.count+1, now
 }
 
@@ -55,14 +57,28 @@ func (s *speed) getSlowdown(now time.Time) float64 {
 // reference holds the reports of the typical verifier. Weights are relative to it, so a general backlog lowers none.
 type reference struct{ interval, check, backlog time.Duration }
 
+// computeRatio returns the factor by which check exceeds the typical one.
+func (r reference) computeRatio(check time.Duration) float64 {
+	padding := r.interval / paddingDivisor
+	return float64(check+padding) / float64(r.check+padding)
+}
+
 func (r reference) isShort() bool { return r.check <= r.interval/shortCheckDivisor }
 
-// computeWeight returns a positive weight. slowdown sets it in advance, and the backlog corrects it. The speed is
-// squared, because a slower verifier needs a lower utilization to answer as early as the others.
-func (r reference) computeWeight(slowdown float64, backlog time.Duration) int {
-	relativeSpeed, excess := min(maxFullSlowdown/slowdown, 1), max(backlog-r.backlog*3/2-2*r.check, 0)
+// computeWeight returns a positive weight for a verifier that reports check and backlog. slowdown sets it in advance,
+// and the backlog corrects it. The speed is squared, because a slower verifier needs a lower utilization to answer as
+// early as the others.
+func (r reference) computeWeight(slowdown float64, check, backlog time.Duration) int {
+	excess := max(backlog-r.backlog*3/2-2*r.check, 0)
+	if excess > r.interval/4 && r.isShort() {
+		slowdown = max(slowdown, r.computeRatio(check)) // The others can take the load, so one check is evidence enough.
+	}
+	relativeSpeed := min(maxFullSlowdown/slowdown, 1)
 	share := relativeSpeed * relativeSpeed * math.Exp(-float64(excess)/float64(backlogIntervals*r.interval))
-	return max(int(share*protocol.FullWeight+0.75), 1) // Rounding mostly up keeps noise from lowering a full weight.
+	if share > minFullShare {
+		return protocol.FullWeight
+	}
+	return max(int(math.Ceil(share*protocol.FullWeight)), 1)
 }
 
 // listOutliers returns the verifiers of a very low weight that take part in a result with demoted. It returns nil if

@@ -74,7 +74,7 @@ func TestBacklogSettlesDespiteTheDelayOfTheChain(t *testing.T) {
 	weights, backlog := slices.Repeat([]int{protocol.FullWeight}, delayBlocks), time.Duration(0)
 	for height := range 200 {
 		backlog = max(backlog+2*blockInterval*time.Duration(weights[height])/protocol.FullWeight-blockInterval, 0)
-		weights = append(weights, r.computeWeight(1, backlog))
+		weights = append(weights, r.computeWeight(1, r.check, backlog))
 	}
 	require.Equal(t, []int{protocol.FullWeight / 2}, slices.Compact(weights[150:]))
 }
