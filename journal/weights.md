@@ -56,11 +56,10 @@ Cores now count as idle only while the typical check ends before the next block 
 
 That host was too noisy to rank close rows. Eager resting is worse, so the backlog's gain was then halved, and a long typical check now ends idle cores for a second.
 Hedges for very low weights stayed, because the model's slow tenth needs them: its p99 was 902 ms with them up to weight 4, and 1,208 up to weight 2.
+The lower gain raised that to 1,354 ms, so one slow check now suffices while the typical one is short. Noise let up to 1% of equal verifiers rest, so weights above 13 count as 16.
 
-RESULTS
 ## What remains
 
 - Ejection stays, as the only answer to a verifier that reports no backlog and withholds its approvals. Relief, excuses and the test for slowness are gone.
 - A verifier still runs a planned check after hedges have passed its chunk. A cancellation would also hide the misses of faulty verifiers, so none was built.
 - A verifier that reports a backlog and really delays its approvals is awaited while cores are not idle, as under the former excuse. Its weight falls with the claim.
-- With equal machines in the model, noise lets up to about 1% rest.

@@ -44,6 +44,14 @@ func TestWeightFollowsSpeedAndBacklog(t *testing.T) {
 	require.Equal(t, []int{16, 16, 7, 2, 16, 6, 1, 16}, a.weights[:8])
 }
 
+func TestOneSlowCheckLowersAWeightOnlyWhileTheOthersHaveCapacity(t *testing.T) {
+	for checkMs, expected := range map[time.Duration]int{35: 2, 60: 11} {
+		r := reference{interval: 200 * time.Millisecond, check: checkMs * time.Millisecond}
+		require.Equal(t, expected, r.computeWeight(1, 4*r.check, 8*r.check), "checkMs=%d", checkMs)
+		require.Equal(t, protocol.FullWeight, r.computeWeight(1, 4*r.check, 0), "checkMs=%d", checkMs)
+	}
+}
+
 func TestGeneralBacklogLowersNoWeight(t *testing.T) {
 	a := newTestRoster(t).approveChecks(startTime, 100, func(verifier int) protocol.VerifierReport {
 		return protocol.VerifierReport{CheckMs: 200, BacklogMs: uint16(2000 + 10*verifier)}
