@@ -7,6 +7,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/fileio"
 )
 
 func TestLinkedStoreIsMeasured(t *testing.T) {
@@ -20,4 +22,12 @@ func TestLinkedStoreIsMeasured(t *testing.T) {
 	stores := families[len(families)-1]
 	require.Equal(t, "remint_store_bytes", stores.GetName())
 	require.EqualValues(t, 1000, stores.GetMetric()[0].GetGauge().GetValue())
+}
+
+func TestNodeDoesNotStartWithABrokenLink(t *testing.T) {
+	for _, name := range []string{"data", "changes", "epochs"} {
+		directory := writeGatewayDirectory(t, t.TempDir())
+		require.NoError(t, os.Symlink("unmounted", directory.ResolvePath(name)))
+		require.ErrorIs(t, directory.Validate(), fileio.ErrBrokenLink, name)
+	}
 }

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/remint/remint/internal/assembly/genesisfile"
 	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/httpserver"
 	"github.com/remint/remint/internal/runtime/resources"
@@ -17,7 +19,9 @@ func (d *Directory) Validate() error {
 	if err := cmp.Or(d.checkRole(), d.checkFiles(), d.Config.checkListeners(), d.Config.checkClientSettings(), d.checkPartners()); err != nil {
 		return fmt.Errorf("%s: %w", d.ResolvePath(configName), err)
 	}
-	return nil
+	// An absent directory counts as empty, which one on an unmounted volume is not.
+	return cmp.Or(fileio.CheckLinks(d.GetDataPath()), fileio.CheckLinks(d.ResolvePath(changesName)),
+		fileio.CheckLinks(d.ResolvePath(genesisfile.EpochsName)))
 }
 
 // checkRole refuses the settings and keys of other roles.
