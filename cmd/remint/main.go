@@ -11,19 +11,24 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/remint/remint/internal/runtime/logqueue"
 	"github.com/remint/remint/internal/tool/wallet"
 )
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := newRootCommand().ExecuteContext(ctx)
+	command, err := newRootCommand().ExecuteContextC(ctx)
 	exitCode := getExitCode(err)
 	if errors.Is(err, context.Canceled) && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
 	stop()
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "remint:", err)
+		if line := fmt.Appendln(nil, "remint:", err); command.ErrOrStderr() == logqueue.Stderr {
+			logqueue.Stderr.Close(line)
+		} else {
+			_, _ = os.Stderr.Write(line)
+		}
 		os.Exit(exitCode)
 	}
 }

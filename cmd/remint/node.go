@@ -12,6 +12,7 @@ import (
 	"github.com/remint/remint/internal/assembly/nodedir"
 	"github.com/remint/remint/internal/assembly/roles"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/logqueue"
 	"github.com/remint/remint/internal/runtime/upgrade"
 )
 
@@ -59,6 +60,7 @@ func newLaunchCommand(name, description string, acceptsRole func(peer.Role) bool
 	scratchPath := command.Flags().String(upgrade.TrialFlag, "",
 		"only test whether this binary can run the node, using the empty scratch `DIRECTORY`")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		command.SetErr(logqueue.Stderr) // A stalled reader of the log must not prevent the exit.
 		isTrial := command.Flags().Changed(upgrade.TrialFlag)
 		if !isTrial {
 			err := upgrade.ExecuteActive(command.Context(), *path)

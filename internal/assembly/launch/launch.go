@@ -21,6 +21,7 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/buildinfo"
 	"github.com/remint/remint/internal/runtime/host"
+	"github.com/remint/remint/internal/runtime/logqueue"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/outage"
 	"github.com/remint/remint/internal/runtime/topology"
@@ -52,8 +53,10 @@ type Options struct {
 // because Run does not wait for an unfinished start, which may take minutes and is safe to abandon as
 // in a crash. A storage failure exits the process directly.
 func Run(ctx context.Context, directory *nodedir.Directory, options Options) error {
-	// Certificate renewal hooks and log rotation send SIGHUP. Neither needs an action.
-	signal.Ignore(syscall.SIGHUP)
+	// Certificate renewal hooks and log rotation send SIGHUP. Neither needs an action. A write to the log raises SIGPIPE
+	// if its reader is gone, and SIGTTOU in the background of a terminal.
+	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE, syscall.SIGTTOU)
+	defer logqueue.Stderr.Flush()
 	err := directory.Validate()
 	if err != nil {
 		return err
@@ -110,7 +113,7 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 	}
 	hostConfig.Registry = prometheus.NewRegistry()
 	hostConfig.Registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		collectors.NewGoCollector(), diskCollector(hostConfig.DataDirectory), buildinfo.NewCollector())
+		collectors.NewGoCollector(), diskCollector(hostConfig.DataDirectory), buildinfo.NewCollector(), newDroppedLinesCounter())
 	hostConfig.Registry.MustRegister(listReadinessCollectors(running)...)
 	var outages *outage.Monitor
 	if config.Role != peer.Worker {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/runtime/logqueue"
 )
 
 const (
@@ -83,5 +84,6 @@ func renameDurably(oldPath, newPath string) error {
 // replaceProcess keeps the process ID, the arguments and the environment. It closes no store: to the node's
 // data it is a crash, from which every role recovers, and an orderly stop would lengthen the pause.
 func replaceProcess(path string) error {
+	logqueue.Stderr.Flush()
 	return fmt.Errorf("execute %s: %w", path, syscall.Exec(path, append([]string{path}, os.Args[1:]...), os.Environ()))
 }
