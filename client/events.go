@@ -119,6 +119,19 @@ func (c *Client) verifyEvents(messages []*remintv1.Event, filter EventFilter) (v
 // No event is forged, repeated or out of order. An honest gateway also leaves no gap, but only
 // StreamBlocks proves that.
 func (c *Client) StreamEvents(ctx context.Context, cursor string, filter EventFilter, visit func(Event) error) error {
+	return c.StreamEventsWithOptions(ctx, cursor, filter, StreamOptions{}, visit)
+}
+
+// StreamOptions are the optional parameters of an event stream.
+type StreamOptions struct {
+	// OnFailure gets the errors of all gateways whenever each has failed, before the stream tries them again.
+	OnFailure func(error)
+}
+
+// StreamEventsWithOptions is StreamEvents with options.
+func (c *Client) StreamEventsWithOptions(
+	ctx context.Context, cursor string, filter EventFilter, options StreamOptions, visit func(Event) error,
+) error {
 	if cursor == "" {
 		// Unlike a status, a read never comes from a stale gateway.
 		answer, err := c.Read(ctx, QueryAccount(0))
@@ -132,7 +145,7 @@ func (c *Client) StreamEvents(ctx context.Context, cursor string, filter EventFi
 		return err
 	}
 	stream := eventStream{
-		failover: failover{client: c, isPersistent: true}, filter: filter, visit: visit, last: location,
+		failover: failover{client: c, isPersistent: true, onFailure: options.OnFailure}, filter: filter, visit: visit, last: location,
 	}
 	stream.claims, stream.callTime = map[*gateway]protocol.Location{}, c.Now()
 	for {

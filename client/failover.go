@@ -30,6 +30,8 @@ type failover struct {
 	isPersistent bool
 	// isDownload marks a call whose attempts use startDownloadWatchdog.
 	isDownload bool
+	// onFailure, if not nil, gets the failures of each round that the call survives.
+	onFailure func(error)
 
 	failureLog
 }
@@ -133,6 +135,9 @@ func (f *failover) endRound(ctx context.Context) error {
 		return fmt.Errorf("%w: %w", ErrNotFound, failure)
 	case f.roundCount-f.staleRoundCount >= maxFailedRounds:
 		return fmt.Errorf("%w: %w", ErrUnavailable, cmp.Or(f.rejectionErr, failure))
+	}
+	if f.onFailure != nil {
+		f.onFailure(failure)
 	}
 	f.tried, f.failures = 0, nil
 	_ = sleep(ctx, computeRetryDelay(f.roundCount))

@@ -13,6 +13,7 @@ import (
 
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/assembly/genesisfile"
+	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/runtime/gatewayurl"
 	"github.com/remint/remint/internal/tool/devnet"
 )
@@ -116,7 +117,7 @@ func (c *connection) openClient() (*client.Client, error) {
 }
 
 func readCertificatePool(path string) (*x509.CertPool, error) {
-	data, err := os.ReadFile(path)
+	data, err := fileio.ReadText(path)
 	if err != nil {
 		return nil, err
 	}

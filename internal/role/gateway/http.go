@@ -57,7 +57,7 @@ func (g *Gateway) Handler() http.Handler {
 	if g.diagnosis != nil {
 		mux.Handle("GET "+protocol.DiagnosisPath, g.diagnosis)
 	}
-	return allowAnyOrigin(g.reportProgress(s.limitRequests(explorer.Mount(mux))))
+	return allowAnyOrigin(acceptGRPCWebText(g.reportProgress(s.limitRequests(explorer.Mount(mux)))))
 }
 
 // allowAnyOrigin serves CORS. The API has no cookies or other ambient authority.

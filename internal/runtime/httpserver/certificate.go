@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/remint/remint/internal/fileio"
 )
 
 // reloadInterval is how often the files of a certificate are read again.
@@ -30,8 +33,18 @@ func (s *certificateSource) getCertificate(*tls.ClientHelloInfo) (*tls.Certifica
 	return s.current.Load(), nil
 }
 
+// readKeyPair is tls.LoadX509KeyPair for files that may have a byte order mark.
+func readKeyPair(certificateFile, keyFile string) (tls.Certificate, error) {
+	certificate, certificateErr := fileio.ReadText(certificateFile)
+	key, keyErr := fileio.ReadText(keyFile)
+	if err := cmp.Or(certificateErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificate, key)
+}
+
 func (s *certificateSource) loadFiles() error {
-	loaded, err := tls.LoadX509KeyPair(s.certificateFile, s.keyFile)
+	loaded, err := readKeyPair(s.certificateFile, s.keyFile)
 	if err != nil {
 		return fmt.Errorf("load tls_certificate_file=%s and tls_key_file=%s: %w", s.certificateFile, s.keyFile, err)
 	}

@@ -9,6 +9,8 @@ import (
 	"math"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/remint/remint/client"
 )
 
@@ -129,7 +131,11 @@ func FollowEvents(ctx context.Context, session *Session, cursor string, filter c
 	}
 	var eventCount uint64
 	errEnough := errors.New("the event count is reached")
-	err := session.Ledger.StreamEvents(ctx, cursor, filter, func(event client.Event) error {
+	warnings := rate.Sometimes{Interval: 30 * time.Second}
+	options := client.StreamOptions{OnFailure: func(err error) {
+		warnings.Do(func() { fmt.Fprintf(session.Stderr, "No gateway serves the stream. Retrying after %q.\n", err) })
+	}}
+	err := session.Ledger.StreamEventsWithOptions(ctx, cursor, filter, options, func(event client.Event) error {
 		err := session.printLine(formatEvent(event, session.IsJSON))
 		if eventCount++; err == nil && eventCount == maxCount {
 			return errEnough
