@@ -122,10 +122,11 @@ func (c *Client) requireLatest() freshness { return freshness{minHeight: c.Seale
 // checkAbsence returns ErrStale if err is a stale gateway's claim that data does not exist, or a gateway's
 // answer that it cannot supply the data yet. Otherwise it returns err.
 func (c *Client) checkAbsence(ctx context.Context, err error, required freshness) error {
-	if connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeUnavailable && !required.ignoresAge {
+	rejection, isRejection := errors.AsType[*connect.Error](err)
+	if connect.IsWireError(err) && rejection.Code() == connect.CodeUnavailable && !required.ignoresAge &&
+		rejection.Meta().Get(remintv1.OutageHeader) == "" {
 		return fmt.Errorf("%w: %w", ErrStale, err)
 	}
-	rejection, isRejection := errors.AsType[*connect.Error](err)
 	if !isRejection || (rejection.Code() != connect.CodeNotFound && rejection.Code() != connect.CodeOutOfRange) {
 		return err
 	}

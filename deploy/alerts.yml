@@ -65,10 +65,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The disk of {{ $labels.instance }} is 90% full, or fills within 12 hours"}
 
-      # A segment has 1,024 heights.
+      # Failures must last for minutes, or recur within two hours. A segment has 1,024 heights.
       - alert: RemintArchiveFailing
         expr: >-
-          increase(remint_archive_failures_total[10m]) > 0 or increase(remint_archive_index_failures_total[10m]) > 0
+          increase(remint_archive_failures_total[3m]) > 0 or increase(remint_archive_index_failures_total[3m]) > 0
+          or increase(remint_archive_failures_total[10m]) > 0 and increase(remint_archive_failures_total[2h] offset 15m) > 0
+          or increase(remint_archive_index_failures_total[10m]) > 0 and increase(remint_archive_index_failures_total[2h] offset 15m) > 0
           or remint_archive_pending_heights > 10000 and delta(remint_archive_pending_heights[30m]) > 0
         for: 5m
         labels: {severity: warning}

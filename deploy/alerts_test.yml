@@ -97,3 +97,25 @@ tests:
             exp_annotations: {summary: The archive of a lacks or has lost segments}
           - exp_labels: {severity: warning, instance: b}
             exp_annotations: {summary: The archive of b lacks or has lost segments}
+
+  - name: an archive fails once
+    interval: 1m
+    input_series:
+      - {series: 'remint_archive_failures_total{instance="a"}', values: 0x5 1x40}
+      - {series: 'remint_archive_index_failures_total{instance="a"}', values: 0x5 1x40}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertname="RemintArchiveFailing",alertstate="firing"}[45m])', eval_time: 45m, exp_samples: []}
+
+  - name: one archive fails continuously, and another at each listing
+    interval: 1m
+    input_series:
+      - {series: 'remint_archive_failures_total{instance="a"}', values: 0x35 1+1x10}
+      - {series: 'remint_archive_index_failures_total{instance="b"}', values: 0x5 1x29 2x10}
+    alert_rule_test:
+      - alertname: RemintArchiveFailing
+        eval_time: 42m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: a cannot write or verify its archive}
+          - exp_labels: {instance: b, severity: warning}
+            exp_annotations: {summary: b cannot write or verify its archive}

@@ -34,3 +34,9 @@ test("the example of the manual compiles and runs in a fresh project, from the p
 test("the lock file names no registry", async () => {
   assert.doesNotMatch(await readFile(join(sdkDirectory, "package-lock.json"), "utf8"), /"resolved"/);
 });
+
+test("the package has its own copy of the license, so that it can be packed outside the repository", async () => {
+  const readText = (path: string) => readFile(join(sdkDirectory, path), "utf8");
+  assert.equal(await readText("LICENSE"), await readText("../LICENSE"));
+  assert.doesNotMatch(await readText("package.json"), /\.\.\//);
+});

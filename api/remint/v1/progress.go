@@ -11,6 +11,9 @@ const progressHeader = "Remint-Progress"
 // number of milliseconds since the client first sent the oldest of them.
 const RetryAgeHeader = "Remint-Retry-Age"
 
+// OutageHeader marks an unavailable error of a gateway that does not merely lag. Its value names the failed part.
+const OutageHeader = "Remint-Outage"
+
 // WriteHeader stores x in the Remint-Progress field of header.
 func (x *Progress) WriteHeader(header http.Header) {
 	header.Set(progressHeader, fmt.Sprintf("%d %d", x.GetHeight(), x.GetTimeMs()))

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/time/rate"
 
+	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/ledger/ancestry"
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/ledger/segments"
@@ -44,7 +45,9 @@ func ConvertError(err error) error {
 	case errors.Is(err, ancestry.ErrUnproven) && errors.Is(err, segments.ErrUnavailable):
 		return connect.NewError(connect.CodeUnavailable, redactedError{ancestry.ErrUnproven, err})
 	case errors.Is(err, segments.ErrUnavailable):
-		return newRedactedError(connect.CodeUnavailable, segments.ErrUnavailable, err)
+		outage := newRedactedError(connect.CodeUnavailable, segments.ErrUnavailable, err)
+		outage.Meta().Set(remintv1.OutageHeader, "archive")
+		return outage
 	case errors.Is(err, storage.ErrClosed):
 		return connect.NewError(connect.CodeUnavailable, redactedError{storage.ErrClosed, err})
 	case errors.Is(err, errExecutorsUnavailable):

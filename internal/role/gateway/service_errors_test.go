@@ -24,5 +24,8 @@ func TestClientErrorsOmitTheLocationOfStores(t *testing.T) {
 		require.ErrorIs(t, err, kind)
 		require.NotContains(t, err.Error(), "private-bucket")
 	}
+	var outage *connect.Error
+	require.ErrorAs(t, ConvertError(segments.ErrUnavailable), &outage)
+	require.Equal(t, "archive", outage.Meta().Get("Remint-Outage"))
 	require.ErrorContains(t, ConvertError(fmt.Errorf("%w: first_height=7", replica.ErrNotRetained)), "first_height=7")
 }

@@ -29,7 +29,7 @@ const (
 type BucketConfig struct {
 	// URL is http(s)://HOST[:PORT]/BUCKET[/PREFIX].
 	URL string
-	// Region defaults to us-east-1.
+	// Region defaults to that of an AWS endpoint, and otherwise to us-east-1.
 	Region          string
 	LoadCredentials CredentialSource
 	// transport is nil except in tests.
@@ -56,7 +56,7 @@ func NewBucket(ctx context.Context, config BucketConfig) (*Bucket, error) {
 	}
 	client, err := minio.NewCore(address.Host, &minio.Options{
 		Creds: credentials.New(config.LoadCredentials), Transport: config.transport, Secure: address.Scheme == "https",
-		Region: cmp.Or(config.Region, "us-east-1"), MaxRetries: 3,
+		Region: cmp.Or(config.Region, s3utils.GetRegionFromURL(*address), "us-east-1"), MaxRetries: 3,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("url=%q: %w", config.URL, err)
