@@ -17,7 +17,7 @@ import type { Step } from "./protocol/atomic.js";
 import { checkDependencies } from "./protocol/dependencies.js";
 import { completeDraft, makeDraft, signDraft, type Draft } from "./protocol/draft.js";
 import { parseGenesis, type Genesis } from "./protocol/genesis.js";
-import { isPasskey, type PrivateKey, type Signer } from "./protocol/key.js";
+import { bindSignal, isPasskey, type PrivateKey, type Signer } from "./protocol/key.js";
 import { queryItem, type Item } from "./protocol/item.js";
 import { applyRecoveryChange, queryKeys, type AccountKeys } from "./protocol/keyring.js";
 import { queryFunds, queryPayment, type Funds, type Payment } from "./protocol/money.js";
@@ -190,7 +190,7 @@ export class Client {
     const submit = (unsigned: UnsignedTransaction) =>
       this.submitWhenSigned(
         deadline,
-        () => signTransactionAsync(this.genesis, signer, unsigned, options.sponsor),
+        () => signTransactionAsync(this.genesis, bindSignal(signer, deadline.signal), unsigned, options.sponsor),
         options,
       );
     const [startTimeMs, startDateMs] = [performance.now(), Date.now()];
@@ -293,7 +293,8 @@ export class Client {
         const defaultExpiryMs = BigInt(this.getTime() + DEFAULT_LIFETIME_MS);
         const expiryMs = defaultExpiryMs < target.expiryMs ? defaultExpiryMs : target.expiryMs;
         const signOptions = { nonce: party.nonce, expiryMs, sponsor: options.sponsor };
-        const sign = () => this.signAtomic(account, signers, [{ op: "revoke" }], signOptions);
+        const boundSigners = [signers].flat().map((signer) => bindSignal(signer, deadline.signal));
+        const sign = () => this.signAtomic(account, boundSigners, [{ op: "revoke" }], signOptions);
         try {
           return await this.submitWhenSigned(deadline, sign, options);
         } catch (cause) {

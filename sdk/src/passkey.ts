@@ -39,20 +39,37 @@ function getCredentials(): CredentialsContainer {
   return navigator.credentials;
 }
 
-/** Prompts the player to sign message with the passkey credentialId, or with any passkey of rpId. */
+/** Settles when the latest prompt of this page has ended. */
+let latestPrompt: Promise<unknown> = Promise.resolve();
+
+/** Calls showPrompt after all earlier prompts, because a browser refuses a second one. */
+function queuePrompt(
+  showPrompt: (credentials: CredentialsContainer) => Promise<Credential | null>,
+): Promise<PublicKeyCredential> {
+  const credentials = getCredentials();
+  const prompt = latestPrompt.then(() => showPrompt(credentials));
+  latestPrompt = prompt.catch(() => undefined); // The caller gets the error.
+  return prompt as Promise<PublicKeyCredential>;
+}
+
+/** Prompts the player to sign message with the passkey credentialId, or with any passkey of rpId, until signal aborts. */
 async function requestAssertion(
   message: Uint8Array,
   rpId: string | undefined,
   credentialId?: string,
+  signal?: AbortSignal,
 ): Promise<Assertion & { credentialId: string }> {
-  const credential = (await getCredentials().get({
-    publicKey: {
-      ...(rpId && { rpId }),
-      challenge: Uint8Array.from(computeChallenge(message)),
-      allowCredentials: credentialId ? [{ type: "public-key", id: Uint8Array.from(hexToBytes(credentialId)) }] : [],
-      userVerification: "required",
-    },
-  })) as PublicKeyCredential;
+  const credential = await queuePrompt((credentials) =>
+    credentials.get({
+      ...(signal && { signal }),
+      publicKey: {
+        ...(rpId && { rpId }),
+        challenge: Uint8Array.from(computeChallenge(message)),
+        allowCredentials: credentialId ? [{ type: "public-key", id: Uint8Array.from(hexToBytes(credentialId)) }] : [],
+        userVerification: "required",
+      },
+    }),
+  );
   const response = credential.response as AuthenticatorAssertionResponse;
   return {
     credentialId: bytesToHex(new Uint8Array(credential.rawId)),
@@ -115,16 +132,18 @@ export class Passkey implements Signer, PasskeyDescriptor {
   static async create(options: PasskeyCreationOptions): Promise<Passkey> {
     checkOptions(options, ["rpId", "rpName", "userName"]);
     const { rpId, rpName, userName } = options;
-    const credential = (await getCredentials().create({
-      publicKey: {
-        rp: { name: rpName, ...(rpId && { id: rpId }) },
-        // An authenticator overwrites the passkey of a known user ID, which would lose its account.
-        user: { id: Uint8Array.from(randomBytes()), name: userName, displayName: userName },
-        challenge: Uint8Array.from(randomBytes()),
-        pubKeyCredParams: [{ type: "public-key", alg: ES256 }],
-        authenticatorSelection: { residentKey: "required", userVerification: "required" },
-      },
-    })) as PublicKeyCredential;
+    const credential = await queuePrompt((credentials) =>
+      credentials.create({
+        publicKey: {
+          rp: { name: rpName, ...(rpId && { id: rpId }) },
+          // An authenticator overwrites the passkey of a known user ID, which would lose its account.
+          user: { id: Uint8Array.from(randomBytes()), name: userName, displayName: userName },
+          challenge: Uint8Array.from(randomBytes()),
+          pubKeyCredParams: [{ type: "public-key", alg: ES256 }],
+          authenticatorSelection: { residentKey: "required", userVerification: "required" },
+        },
+      }),
+    );
     const credentialId = bytesToHex(new Uint8Array(credential.rawId));
     // Some browsers and password managers lack getPublicKey or return null. A further signature then reveals the key.
     const keyInfo = (credential.response as Partial<AuthenticatorAttestationResponse>).getPublicKey?.();
@@ -145,7 +164,7 @@ export class Passkey implements Signer, PasskeyDescriptor {
     return new Passkey({ credentialId, publicKey: await selectPublicKey(rpId, credentialId, candidateKeys), rpId });
   }
 
-  async signMessage(message: Uint8Array): Promise<Uint8Array> {
-    return encodeAssertion(message, await requestAssertion(message, this.rpId, this.credentialId));
+  async signMessage(message: Uint8Array, { signal }: { signal?: AbortSignal } = {}): Promise<Uint8Array> {
+    return encodeAssertion(message, await requestAssertion(message, this.rpId, this.credentialId, signal));
   }
 }

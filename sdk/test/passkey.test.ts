@@ -68,6 +68,8 @@ async function openDevice() {
   return {
     page,
     descriptor,
+    setUserPresence: (enabled: boolean) =>
+      devTools.send("WebAuthn.setAutomaticPresenceSimulation", { authenticatorId, enabled }),
     failUserVerification: () => devTools.send("WebAuthn.setUserVerified", { authenticatorId, isUserVerified: false }),
     /** Returns ok, the code of a failure or a refusal, or the text of another error. */
     submitSponsored: (account: bigint, operation: sdk.Operation) =>
@@ -109,6 +111,22 @@ test("a player with only a passkey gets one account and items, without funds", a
   assert.deepEqual(JSON.parse(discovered), phone.descriptor);
   await phone.failUserVerification();
   assert.match(await phone.submitSponsored(account, purchase), /NotAllowedError/);
+});
+
+test("a prompt ends with its call, and simultaneous payments prompt one after the other", async () => {
+  const phone = await openDevice();
+  const { descriptor } = phone;
+  const account = await openAccount(descriptor.publicKey);
+  await phone.setUserPresence(false);
+  const unanswered = phone.page.evaluate(
+    (call) =>
+      pageClient.submitOperation(call.account, new remint.Passkey(call.descriptor), call.purchase, { timeoutMs: 1000 }),
+    { account, descriptor, purchase },
+  );
+  await assert.rejects(unanswered, /no verified answer within 1000 ms/);
+  await phone.setUserPresence(true);
+  const outcomes = await Promise.all([1, 2, 3].map(() => phone.submitSponsored(account, purchase)));
+  assert.deepEqual(outcomes, ["ok", "ok", "ok"]);
 });
 
 test("a second device removes the passkey of a lost one", async () => {

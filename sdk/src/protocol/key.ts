@@ -12,8 +12,14 @@ const SEED_BYTES = 32;
 export interface Signer {
   /** In hexadecimal: the 32 bytes of an Ed25519 key, or the 33 of a Passkey. */
   readonly publicKey: string;
-  /** For an Ed25519 key, returns the 64-byte signature of RFC 8032. */
-  signMessage(message: Uint8Array): Uint8Array | Promise<Uint8Array>;
+  /** For an Ed25519 key, returns the 64-byte signature of RFC 8032. signal aborts once no call needs the signature. */
+  signMessage(message: Uint8Array, options?: { signal?: AbortSignal }): Uint8Array | Promise<Uint8Array>;
+}
+
+/** Returns a signer that passes signal to each signature of signer. */
+export function bindSignal(signer: Signer, signal: AbortSignal): Signer {
+  if (signer instanceof PrivateKey) return signer;
+  return { publicKey: signer.publicKey, signMessage: (message) => signer.signMessage(message, { signal }) };
 }
 
 export function isPasskey(publicKey: unknown): boolean {
