@@ -129,6 +129,36 @@ test("a prompt ends with its call, and simultaneous payments prompt one after th
   assert.deepEqual(outcomes, ["ok", "ok", "ok"]);
 });
 
+test("eight event streams of a page each get every event, and block no payment", async () => {
+  const { page } = await openDevice();
+  const { receivedIds, expectedIds, failures } = await page.evaluate(async () => {
+    const [account, paymentCount] = [3, 6];
+    const cursor = String((await pageClient.getAccount(account)).height);
+    const failures: string[] = [];
+    const options = { account, cursor, onFailure: failures.push.bind(failures) as () => void };
+    // Each stream stays open after its last event, so that only preemption lets the others proceed.
+    const streams = Array.from({ length: 8 }, async () => {
+      const [events, ids] = [pageClient.storefront.streamEvents(options), [] as (string | undefined)[]];
+      while (ids.length < paymentCount) ids.push((await events.next()).value?.transaction.id);
+      events.next().catch(() => undefined);
+      return ids;
+    });
+    const key = remint.deriveDevelopmentKey(pageClient.genesis, account);
+    const expectedIds: string[] = [];
+    while (expectedIds.length < paymentCount) {
+      // The payments span several time slices.
+      await new Promise((resolve) => setTimeout(resolve, 500));
+      expectedIds.push(
+        (await pageClient.submitOperation(account, key, { op: "transfer", to: 4, amount: 1 })).transactionId,
+      );
+    }
+    return { receivedIds: await Promise.all(streams), expectedIds, failures: failures.map(String) };
+  });
+  await page.close();
+  assert.deepEqual(receivedIds, Array(8).fill(expectedIds));
+  assert.deepEqual(failures, []);
+});
+
 test("a second device removes the passkey of a lost one", async () => {
   const [phone, laptop] = [await openDevice(), await openDevice()];
   const [phoneKey, laptopKey] = [phone.descriptor.publicKey, laptop.descriptor.publicKey];

@@ -66,6 +66,7 @@ func allowAnyOrigin(next http.Handler) http.Handler {
 		if header := writer.Header(); request.Header.Get("Origin") != "" {
 			header.Set("Access-Control-Allow-Origin", "*")
 			header.Set("Access-Control-Expose-Headers", "*")
+			header.Set("Timing-Allow-Origin", "*") // The SDK needs the version of HTTP.
 			if request.Method == http.MethodOptions {
 				header.Set("Access-Control-Allow-Methods", "POST")
 				header.Set("Access-Control-Allow-Headers", "*, Authorization") // The wildcard excludes that header.

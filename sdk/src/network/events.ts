@@ -13,6 +13,7 @@ import { ARCHIVE_TIMEOUT_FACTOR, isMissingHistory, type Gateway } from "./gatewa
 import { RejectionLog } from "./rejections.js";
 import type { Session } from "./session.js";
 import { computeRetryDelay, waitForDelay, yieldIfBusy } from "./timing.js";
+import { waitForTurn } from "./turns.js";
 
 /** An executed transaction. Every field is proven, except reportedFee and a sale whose isProven is false. */
 export interface LedgerEvent extends Amounts {
@@ -200,6 +201,40 @@ class CursorMonitor {
 }
 
 /**
+ * Yields the responses of one gateway's stream after cursor. Whenever another stream takes over its connection, it
+ * continues at its next turn from the gateway's latest cursor.
+ */
+async function* receiveInTurns(
+  gateway: Gateway,
+  cursor: string,
+  filter: EventFilter,
+  timeoutMs: number,
+  signal: AbortSignal,
+): AsyncGenerator<StreamEventsResponse, void, undefined> {
+  for (let isResumed = false; ; isResumed = true) {
+    const turn = await waitForTurn(gateway.url.base, signal);
+    const request = { ...filter, cursor, withReceipts: true, ancestry: {} };
+    try {
+      for await (const response of gateway.receiveStream(timeoutMs, turn.signal, (streamSignal) =>
+        gateway.storefront.streamEvents(request, { signal: streamSignal }),
+      )) {
+        const hasMoved = response.events.length > 0 || response.cursor !== cursor;
+        if (hasMoved) turn.recordProgress();
+        cursor = response.cursor;
+        // After the wait for a turn, the repetition of the cursor would appear as a standstill.
+        if (hasMoved || !isResumed) yield response;
+        isResumed = false;
+      }
+      if (!turn.signal.aborted) return;
+    } catch (error) {
+      if (!turn.signal.aborted) throw error;
+    } finally {
+      turn.releaseConnection();
+    }
+  }
+}
+
+/**
  * Yields the events after startCursor in strictly ascending order, and reconnects until signal aborts. It throws
  * NotFoundError if the gateways confirm that they cannot serve the cursor.
  */
@@ -220,12 +255,9 @@ export async function* followEvents(
   for (let failureCount = 0; ;) {
     const failures: Error[] = [];
     for (const gateway of session.rankGateways()) {
-      const request = { ...filter, cursor, withReceipts: true, ancestry: {} };
       const monitor = new CursorMonitor(session.freshness, cursor, callTimeMs);
       try {
-        for await (const response of gateway.receiveStream(timeoutMs, signal, (streamSignal) =>
-          gateway.storefront.streamEvents(request, { signal: streamSignal }),
-        )) {
+        for await (const response of receiveInTurns(gateway, cursor, filter, timeoutMs, signal)) {
           if (response.ancestry) await restoreSeals(session, response, 0n);
           for (const message of response.events) {
             await yieldIfBusy();

@@ -10,14 +10,13 @@ import { monitorStream } from "./monitor.js";
 import type { Prober, WatchedStream } from "./probes.js";
 import { receiveMessages, runWithDeadline } from "./timing.js";
 import { createGatewayTransport } from "./transport.js";
+import { IS_BROWSER } from "./turns.js";
 import type { GatewayUrl } from "./url.js";
 
 const FAILURE_BACKOFF_MS = 2000;
 const FORGERY_BACKOFF_MS = 60_000;
 /** How long a failure stays recent after its backoff. */
 const RECENT_FAILURE_MS = 30_000;
-/** A browser opens at most 6 HTTP/1.1 connections to a host, and a queued request would appear silent. */
-const IS_BROWSER = "document" in globalThis || "WorkerGlobalScope" in globalThis;
 const MAX_SUBMIT_REQUESTS = IS_BROWSER ? 3 : 64;
 const MAX_READ_REQUESTS = IS_BROWSER ? 1 : 16;
 /** An overloaded gateway admits a request with this header before the others of its address. */
