@@ -40,7 +40,8 @@
 //
 // LeaderSchedule gives each node the same share of the views. Where a handover can take longer than a block
 // interval, the scheduled leader delegates its view to one of the f+1 or more nodes that claim the lowest round
-// trips, the same one for termViews views. It keeps the view while it holds an overdue batch, and now and then.
+// trips, the same one for termViews views. Elsewhere, up to f nodes that are slowest to sign and sync their votes delegate
+// to the others. A leader keeps its view while it holds an overdue batch, and now and then.
 //
 // A node signs Nullify early:
 //

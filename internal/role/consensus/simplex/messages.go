@@ -124,6 +124,8 @@ type Votes struct {
 	AbstainsThroughView protocol.View
 	// MeanRoundTripMs is the sender's claim about its distance from the other nodes.
 	MeanRoundTripMs uint16
+	// VoteDelayUs is the sender's claim about the mean time that it takes to sign and sync a vote.
+	VoteDelayUs uint32
 	// Delegations holds those of the sender's views from View on.
 	Delegations []Delegation
 	Votes       []Vote
@@ -146,6 +148,7 @@ func (m *Votes) Code(c *wire.Codec) {
 	wire.Uint(c, &m.View)
 	wire.Uint(c, &m.AbstainsThroughView)
 	wire.Uint(c, &m.MeanRoundTripMs)
+	wire.Uint(c, &m.VoteDelayUs)
 	wire.List(c, &m.Delegations, delegationDistance+1)
 	wire.List(c, &m.Votes, maxMessageVotes)
 	wire.List(c, &m.Hints, maxMessageVotes)

@@ -99,9 +99,9 @@ func (v *localVoter) signVotes() {
 	}
 	ballots := v.unsigned[:min(len(v.unsigned), maxMessageVotes-1)]
 	v.unsigned = v.unsigned[len(ballots):]
-	votes := v.listPreparedVotes(ballots)
+	votes, startedAt := v.listPreparedVotes(ballots), v.env.Now()
 	if len(votes) == len(ballots) {
-		v.persistVotes(votes)
+		v.persistVotes(votes, startedAt)
 		return
 	}
 	v.signing = true
@@ -111,14 +111,14 @@ func (v *localVoter) signVotes() {
 		}
 	}, func() {
 		v.signing = false
-		v.persistVotes(votes)
+		v.persistVotes(votes, startedAt)
 		v.signVotes()
 	})
 }
 
 // persistVotes sends votes after a sync, which also covers the certificates and blocks that
 // justify them. A vote in a closed view needs no record, because the finalization is stored.
-func (v *localVoter) persistVotes(votes []hintedVote) {
+func (v *localVoter) persistVotes(votes []hintedVote, startedAt time.Time) {
 	var batch storage.Batch
 	for index := range votes {
 		if vote := &votes[index].Vote; vote.View > v.views.finalized.View {
@@ -126,6 +126,7 @@ func (v *localVoter) persistVotes(votes []hintedVote) {
 		}
 	}
 	v.env.Persist(v.Store, &batch, func() {
+		v.pacemaker.recordVoteDelay(v.env.Now().Sub(startedAt))
 		// The few draw shares would otherwise wait behind a message to every node.
 		for _, vote := range votes {
 			if vote.Kind == Finalize {
@@ -168,6 +169,7 @@ func (v *localVoter) sendVotes(votes []hintedVote) {
 func (v *localVoter) completeMessage(message *Votes) {
 	message.View, message.Delegations = v.views.current, slices.Clone(v.delegator.pending)
 	message.MeanRoundTripMs = uint16(min(v.pacemaker.roundTrips.mean.Milliseconds(), math.MaxUint16))
+	message.VoteDelayUs = uint32(v.pacemaker.voteDelay.Microseconds())
 	if v.rejoin.record.mayHaveForgotten(Notarize, v.views.current) {
 		message.AbstainsThroughView = v.rejoin.record.floor.View + forgottenViews[Notarize]
 	}

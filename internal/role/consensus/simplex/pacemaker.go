@@ -26,6 +26,9 @@ const (
 	maxRetryDelay = 500 * time.Millisecond
 	// maxViewsPerTimeout bounds the views that one unproven claim to abstain nullifies after each timeout.
 	maxViewsPerTimeout = 64
+	// voteDelay averages about voteDelaySamples samples, each at most maxVoteDelaySample.
+	voteDelaySamples   = 64
+	maxVoteDelaySample = 250 * time.Millisecond
 )
 
 // pacemaker computes timeouts. They affect only speed (I2).
@@ -33,6 +36,9 @@ type pacemaker struct {
 	blockInterval, idleInterval time.Duration
 	// latency estimates the time from this node's Notarize vote to the notarization.
 	latency time.Duration
+	// voteDelay is the moving average of the time that this node takes to sign and sync a vote. It depends only on the
+	// node's own processor and disk, so a faulty leader cannot raise it by sending a proposal late.
+	voteDelay time.Duration
 	// roundTrips is measured at the start of each view.
 	roundTrips roundTrips
 	// timeoutCount counts the views that timed out since the last finalization, and proposedTimeoutCount
@@ -84,6 +90,10 @@ func (p *pacemaker) recordNotarization(r *round, now time.Time) {
 	} else {
 		p.latency -= (p.latency - sample) / 8
 	}
+}
+
+func (p *pacemaker) recordVoteDelay(sample time.Duration) {
+	p.voteDelay += (min(max(sample, 0), maxVoteDelaySample) - p.voteDelay) / voteDelaySamples
 }
 
 // enterView moves to the lowest view above the highest notarization that has no nullification.

@@ -32,10 +32,11 @@ type peerTable struct {
 type peerState struct {
 	// view is the highest view that the peer claimed to be in.
 	view protocol.View
-	// heardAt, abstainsThroughView and meanRoundTrip are those of the peer's latest Votes.
+	// heardAt, abstainsThroughView, meanRoundTrip and voteDelay are those of the peer's latest Votes.
 	heardAt             time.Time
 	abstainsThroughView protocol.View
 	meanRoundTrip       time.Duration
+	voteDelay           time.Duration
 	latestVotes         [kindCount]Vote
 	// isRejoining is true from a rejoinRequest of the peer until its next Votes.
 	isRejoining bool

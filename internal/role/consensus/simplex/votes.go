@@ -31,6 +31,7 @@ func (e *Engine) handleVotes(sender peer.ID, message *Votes) {
 	state.heardAt, state.isRejoining = e.env.Now(), false
 	state.abstainsThroughView = message.AbstainsThroughView
 	state.meanRoundTrip = time.Duration(message.MeanRoundTripMs) * time.Millisecond
+	state.voteDelay = time.Duration(message.VoteDelayUs) * time.Microsecond
 	for _, delegation := range message.Delegations {
 		if delegation.Leader < len(e.Committee.Consensus) {
 			e.views.addDelegation(sender.Index, delegation)
