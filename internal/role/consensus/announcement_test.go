@@ -103,9 +103,15 @@ func (n *network) listFailedViews(proposals map[protocol.Hash]protocol.BlockHead
 }
 
 // certifyForMinority sends 600 announcements and certificates to nodeCount nodes, and returns the views that then fail.
+// Ordinary batches keep the other leaders from their idle interval. The minority's backlog would otherwise exceed the
+// burst budget in some leader schedules, and it would then propose no placeholder.
 func (n *network) certifyForMinority(nodeCount int) []protocol.View {
 	proposals, minority := n.recordProposals(), n.committee.ListIDs(peer.Consensus)[:nodeCount]
-	for range 600 {
+	placeholders := n.recordPlaceholders()
+	for index := range 600 {
+		if index%5 == 0 {
+			n.submitBatch()
+		}
 		certificate := n.makeCertificate(n.tipHeight + protocol.MaxBatchLifetime/2)
 		env := n.collectors[certificate.Header.Author].Env()
 		env.Send(&protocol.BatchAnnouncement{Header: certificate.Header}, minority...)
@@ -113,12 +119,13 @@ func (n *network) certifyForMinority(nodeCount int) []protocol.View {
 		n.RunFor(10 * time.Millisecond)
 	}
 	n.RunFor(2 * time.Second)
+	require.NotEmpty(n.t, placeholders)
 	return n.listFailedViews(proposals)
 }
 
 // The leaders that get every certificate never wait for one, but their proposals need f+1 such nodes.
 func TestCertificatesForAtMostFNodesFailOneViewIfRequestsAreLost(t *testing.T) {
-	forEachSeed(t, 2, func(t *testing.T, seed uint64) {
+	forEachSeed(t, 4, func(t *testing.T, seed uint64) {
 		for nodeCount, expectedCount := range map[int]int{1: 1, 2: 0} {
 			n := newNetwork(t, seed, networkOptions{size: makeSize(4)})
 			n.requireProgress()
@@ -132,7 +139,7 @@ func TestCertificatesForAtMostFNodesFailOneViewIfRequestsAreLost(t *testing.T) {
 }
 
 func TestCertificatesForAMinorityAreFetchedAndPauseAnticipation(t *testing.T) {
-	forEachSeed(t, 2, func(t *testing.T, seed uint64) {
+	forEachSeed(t, 4, func(t *testing.T, seed uint64) {
 		n := newNetwork(t, seed, networkOptions{size: makeSize(4)})
 		n.requireProgress()
 		var requestTimes []time.Time

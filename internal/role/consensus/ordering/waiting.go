@@ -47,10 +47,11 @@ func (o *Orderer) awaitCertificates(block *waitingBlock) {
 	o.releaseWaitingBlocks()
 }
 
-// watchAnticipation charges the budget if a proposal with placeholders in view is not notarized within twice the
-// late delay. Every node sees that, also if the author has sent it the certificates and withheld them from others.
+// watchAnticipation charges the budget if a proposal with placeholders in view is not notarized within the late delay
+// and one round trip, which is the least that a proposal takes if a quorum needs requested certificates. Every node sees
+// that, also if the author has sent it the certificates and withheld them from others.
 func (o *Orderer) watchAnticipation(view protocol.View) {
-	o.env.After(2*o.getLateDelay(), func() {
+	o.env.After(o.getLateDelay()+o.Consensus.GetQuorumRoundTrip(), func() {
 		if o.Consensus.GetNotarizedView() < view {
 			o.failures.chargeDelay(o.Chain.GetTip().Height)
 		}
