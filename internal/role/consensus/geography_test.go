@@ -86,7 +86,8 @@ func TestFalseClaimsOfCentralityDisplaceNoCentralNode(t *testing.T) {
 		_, err := Start(centralCensorEnv{env}, config)
 		return err
 	}})
-	counts := n.countProposals(4 * time.Second)
-	require.Positive(t, counts[3])
+	// The censors make batches overdue, so the remote nodes 5 and 6 lead too.
+	counts := n.countProposals(20 * time.Second)
+	require.Greater(t, counts[3], max(counts[5], counts[6]))
 	n.requireProgress()
 }

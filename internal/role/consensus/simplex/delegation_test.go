@@ -62,16 +62,21 @@ func TestFailedDelegationCostsNeitherNodeItsOwnViews(t *testing.T) {
 func TestNodeKeepsItsViewIfTheNetworkIsNearOrABatchIsOverdue(t *testing.T) {
 	f := newFixture(t)
 	for name, test := range map[string]struct {
-		view                   protocol.View
-		roundTrip, longestWait time.Duration
-		expected               bool
+		view                              protocol.View
+		roundTrip, longestWait, voteDelay time.Duration
+		expected                          bool
 	}{
-		"wide network":     {1, 200 * time.Millisecond, 400 * time.Millisecond, true},
-		"near network":     {1, 80 * time.Millisecond, 0, false},
-		"overdue batch":    {1, 200 * time.Millisecond, time.Second, false},
-		"undelegated view": {undelegatedInterval, 200 * time.Millisecond, 0, false},
+		"wide network":                    {1, 200 * time.Millisecond, 400 * time.Millisecond, 0, true},
+		"near network":                    {1, 80 * time.Millisecond, 0, 0, false},
+		"overdue batch":                   {1, 200 * time.Millisecond, time.Second, 0, false},
+		"slow node":                       {1, 80 * time.Millisecond, 400 * time.Millisecond, 20 * time.Millisecond, true},
+		"slowest of fast nodes":           {1, 80 * time.Millisecond, 0, 5 * time.Millisecond, false},
+		"slow node with an overdue batch": {1, 80 * time.Millisecond, 2 * time.Second, 20 * time.Millisecond, false},
+		"slow node's undelegated view":    {undelegatedInterval, 80 * time.Millisecond, 0, 20 * time.Millisecond, false},
+		"undelegated view":                {undelegatedInterval, 200 * time.Millisecond, 0, 0, false},
 	} {
 		f.engine.pacemaker.roundTrips.quorum, f.longestWait = test.roundTrip, test.longestWait
+		f.engine.pacemaker.voteDelay = test.voteDelay
 		require.Equal(t, test.expected, f.engine.delegator.shouldDelegate(test.view), name)
 	}
 }
