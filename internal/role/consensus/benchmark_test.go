@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -105,4 +106,23 @@ func BenchmarkPowerLoss(b *testing.B) {
 func BenchmarkWithholdingLeaders(b *testing.B) {
 	options := networkOptions{size: makeSize(referenceSize.Consensus), faultyCount: 21, startFaulty: startWithholding}
 	measureOrdering(b, options, 16*time.Second, func(*network) {})
+}
+
+// BenchmarkSlowNodes gives 16 honest nodes slow disks, with and without 21 leaders that withhold their proposals.
+func BenchmarkSlowNodes(b *testing.B) {
+	for _, withholdingCount := range []int{0, 21} {
+		for _, syncDelay := range []time.Duration{30 * time.Millisecond, 100 * time.Millisecond} {
+			b.Run(fmt.Sprintf("withholding=%d/sync=%s", withholdingCount, syncDelay), func(b *testing.B) {
+				startFaulty := func(env node.Env, config Config) error {
+					if env.Self().Index < withholdingCount {
+						return startWithholding(env, config)
+					}
+					_, err := Start(slowSyncEnv{env, &syncDelay}, config)
+					return err
+				}
+				options := networkOptions{size: makeSize(referenceSize.Consensus), faultyCount: withholdingCount + 16, startFaulty: startFaulty}
+				measureOrdering(b, options, 16*time.Second, func(*network) {})
+			})
+		}
+	}
 }
