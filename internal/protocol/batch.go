@@ -169,5 +169,5 @@ func (p *Parameters) ScaleBatchInterval(operationCount int, certifyDuration time
 		return interval
 	}
 	maxInterval := interval * 15 / 4
-	return min(interval+2*max(certifyDuration-5*interval, 0), maxInterval)
+	return min(max(certifyDuration/2, interval), maxInterval)
 }

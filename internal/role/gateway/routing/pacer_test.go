@@ -30,7 +30,7 @@ func TestSmallRequestWaitsForHalfACertification(t *testing.T) {
 		certifyDuration, expected time.Duration
 	}{
 		"one site":      {31, 5 * time.Millisecond, 20 * time.Millisecond},
-		"three regions": {31, 84 * time.Millisecond, 20 * time.Millisecond},
+		"three regions": {31, 84 * time.Millisecond, 42 * time.Millisecond},
 		"stall":         {31, 4 * time.Second, 75 * time.Millisecond},
 		"large request": {32, 4 * time.Second, 20 * time.Millisecond},
 	} {
