@@ -151,14 +151,13 @@ func (v *localVoter) reportFinalizeVote(blockID protocol.Hash) {
 	}
 }
 
-// sendVotes sends synced votes. A single Finalize vote waits for the next vote, which halves the messages. That
-// comes within a little more than a block interval. It waits at most 1.5 voting rounds and travels for another, while
-// the draw, the verification and the approvals take about as long and need no finalization.
+// sendVotes sends synced votes. A single Finalize vote waits for the next vote, which halves the messages. It waits
+// at most one voting round, which delays no seal: the draw and the approvals take two, and need no finalization.
 func (v *localVoter) sendVotes(votes []hintedVote) {
 	for _, vote := range votes {
 		v.outgoing.Votes, v.outgoing.Hints = append(v.outgoing.Votes, vote.Vote), append(v.outgoing.Hints, vote.hint)
 	}
-	holdTime := min(v.pacemaker.roundTrips.quorum*3/4, v.pacemaker.blockInterval*5/4).Truncate(time.Millisecond)
+	holdTime := min(v.pacemaker.roundTrips.quorum/2, v.pacemaker.blockInterval).Truncate(time.Millisecond)
 	if len(v.outgoing.Votes) == 1 && votes[0].Kind == Finalize && holdTime > 0 {
 		v.holdTimer.set(v.env, holdTime, v.flushVotes)
 		return

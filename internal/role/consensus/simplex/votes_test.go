@@ -52,7 +52,7 @@ func TestFinalizeVoteWaitsBrieflyForTheNextVote(t *testing.T) {
 			f.engine.addProposal(f.makeProposal(&first.Block.Header))
 			f.engine.advance()
 		}
-		f.RunFor(f.engine.pacemaker.roundTrips.quorum*3/4 + time.Millisecond)
+		f.RunFor(f.engine.pacemaker.roundTrips.quorum/2 + time.Millisecond)
 		if !reflect.DeepEqual(*messages, test.expected) {
 			t.Errorf("%s: sent %v, expected %v", test.name, *messages, test.expected)
 		}
