@@ -29,7 +29,7 @@ by calculation, slowing more than about 40% of the work loses capacity.
 
 ## What the first runs showed
 
-Real processes ran [`shared`](shared-cores.md) once for each row, for 12 s with one seed. The cells are p50 / p99 in ms, and the checks of a transaction. KNOBCOMMIT has these parameters.
+Real processes ran [`shared`](shared-cores.md) once for each row, for 12 s with one seed. The cells are p50 / p99 in ms, and the checks of a transaction. Commit e908f37c has the parameters as environment variables.
 
 | Quiet host | 800 tx/s | 1,100 tx/s |
 |---|---|---|
@@ -57,6 +57,23 @@ Cores now count as idle only while the typical check ends before the next block 
 That host was too noisy to rank close rows. Eager resting is worse, so the backlog's gain was then halved, and a long typical check now ends idle cores for a second.
 Hedges for very low weights stayed, because the model's slow tenth needs them: its p99 was 902 ms with them up to weight 4, and 1,208 up to weight 2.
 The lower gain raised that to 1,354 ms, so one slow check now suffices while the typical one is short. Noise let up to 1% of equal verifiers rest, so weights above 13 count as 16.
+
+## Results in the model
+
+These are single runs of network A for 3 to 8 s, at 53d841d5 and ed26eedb. I tuned on some of them, and the later commit also has other changes.
+
+| Scenario, p50 / p99 (ms) | Before | After |
+|---|---|---|
+| Equal machines, 25,000 tx/s | 399 / 516 | 404 / 496 |
+| Machines of two speeds, 28,000 tx/s | 652 / 885 | 528 / 680 |
+| The same at 33,000 tx/s | 1,822 / 2,116 | 741 / 857 |
+| A tenth of the verifiers at quarter speed, changing | 480 / 829 | 476 / 672 |
+| f verifiers `report-busy`, which now also claim a backlog | 1,864 / 2,325 | 825 / 948 |
+| f verifiers `report-idle` | 1,208 / 1,838 | **1,367** / 1,581 |
+| An outage on machines of two speeds: the p99 of five seeds | 1,362, 1,493, 1,356, 1,328, 5,312 refused | **1,391, 1,606**, 1,106, 1,088, 2,240 refused |
+| Its longest seal gaps | 345, 302, 488, 314, 403 | **363, 418, 531, 545, 519** |
+
+The longer seal gaps are not diagnosed. An earlier version had 341 ms against 363 on equal machines.
 
 ## What remains
 
