@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -38,9 +39,14 @@ var damagedDiskPattern = regexp.MustCompile(`.*(level=ERROR|abstain_through_heig
 // minimal tolerates one node of each registered role.
 var minimal = topology{"collector=4 consensus=4 verifier=4 gateway=1 worker=1", 4, 4, 1}
 
+// storedPortsMutex queues the tests of this process for the fixed ports, so that only another process can cause a timeout.
+var storedPortsMutex sync.Mutex
+
 // reserveStoredNetwork returns a network without files, once no other test uses the fixed ports.
 func reserveStoredNetwork(t *testing.T) *network {
 	n := newNetwork(t, reserveSlots(t, minimal.slotCount))
+	storedPortsMutex.Lock()
+	t.Cleanup(storedPortsMutex.Unlock)
 	n.waitUntil(fmt.Sprintf("port %d is free", storedLockPort), func() bool {
 		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", storedLockPort))
 		if err == nil {

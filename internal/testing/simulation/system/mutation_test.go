@@ -117,8 +117,8 @@ func TestQuickSet(t *testing.T) {
 func TestSeedsWithSnapshots(t *testing.T) {
 	overlay := writeOverlay(t, plantedBug{
 		file:        "ledger/replica/snapshot_policy.go",
-		original:    "height+maxReadyLag && (c.ledger.state.isComplete() || c.ledger.checkpointer.hasPartialSnapshot()) &&\n\t\t(",
-		replacement: "height+8 && (c.ledger.state.isComplete() || c.ledger.checkpointer.hasPartialSnapshot()) &&\n\t\t(true || ",
+		original:    "height+maxReadyLag && (c.ledger.state.IsComplete() || c.ledger.checkpointer.HasPartialSnapshot()) &&\n\t\t(",
+		replacement: "height+8 && (c.ledger.state.IsComplete() || c.ledger.checkpointer.HasPartialSnapshot()) &&\n\t\t(true || ",
 	})
 	output, err := runWithFakeCrypto(t, "-overlay="+overlay, "-run=Test(Epoch)?Seeds$", "-seed-count=60")
 	if err != nil || !strings.Contains(output, "read during a snapshot:") {
