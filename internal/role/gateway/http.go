@@ -46,7 +46,7 @@ func (g *Gateway) Handler() http.Handler {
 	services := g.index.NewServices(Backend{s})
 	// Proofs are hashes, which compression would spend CPU on without shrinking.
 	uncompressed, smallRequests := connect.WithCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxQueryBytes)
-	shared := connect.WithHandlerOptions(uncompressed, withBoundedCodecs(), connect.WithInterceptors(responseLimiter{}, connect.UnaryInterceptorFunc(g.delayUntilAnswered)))
+	shared := connect.WithHandlerOptions(uncompressed, withBoundedCodecs(), connect.WithInterceptors(errorConverter{}, responseLimiter{}, connect.UnaryInterceptorFunc(g.delayUntilAnswered)))
 	mux := http.NewServeMux()
 	mux.Handle(remintv1connect.NewLedgerServiceHandler(s, shared, connect.WithReadMaxBytes(maxRequestBytes)))
 	mux.Handle(remintv1connect.NewStorefrontServiceHandler(services, shared, smallRequests))

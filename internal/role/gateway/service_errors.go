@@ -69,3 +69,34 @@ func ConvertError(err error) error {
 	}
 	return newRedactedError(connect.CodeInternal, errInternal, err)
 }
+
+// errorConverter applies ConvertError to each error that a handler returns without a code, so that no handler can
+// disclose a path.
+type errorConverter struct{}
+
+func convertUncodedError(err error) error {
+	if _, hasCode := errors.AsType[*connect.Error](err); err == nil || hasCode {
+		return err
+	}
+	return ConvertError(err)
+}
+
+// WrapUnary implements connect.Interceptor.
+func (errorConverter) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := next(ctx, request)
+		return response, convertUncodedError(err)
+	}
+}
+
+// WrapStreamingClient implements connect.Interceptor.
+func (errorConverter) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}
+
+// WrapStreamingHandler implements connect.Interceptor.
+func (errorConverter) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
+		return convertUncodedError(next(ctx, stream))
+	}
+}

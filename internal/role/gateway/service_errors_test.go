@@ -29,3 +29,15 @@ func TestClientErrorsOmitTheLocationOfStores(t *testing.T) {
 	require.Equal(t, "archive", outage.Meta().Get("Remint-Outage"))
 	require.ErrorContains(t, ConvertError(fmt.Errorf("%w: first_height=7", replica.ErrNotRetained)), "first_height=7")
 }
+
+func TestUnconvertedErrorOfAHandlerIsRedacted(t *testing.T) {
+	for returned, expectedText := range map[error]string{
+		&fs.PathError{Op: "open", Path: "/srv/data", Err: fs.ErrPermission}: "internal: " + errInternal.Error(),
+		newError(connect.CodeInvalidArgument, "limit=0"):                    "invalid_argument: limit=0",
+	} {
+		_, err := errorConverter{}.WrapUnary(func(context.Context, connect.AnyRequest) (connect.AnyResponse, error) { return nil, returned })(t.Context(), nil)
+		require.EqualError(t, err, expectedText)
+		err = errorConverter{}.WrapStreamingHandler(func(context.Context, connect.StreamingHandlerConn) error { return returned })(t.Context(), nil)
+		require.EqualError(t, err, expectedText)
+	}
+}
