@@ -1,0 +1,8 @@
+# A gateway's errors disclosed the location of its archive
+
+**Found by** a model tester.
+
+**Cause.** `ConvertError` forwarded the text of every error, including those of stores and archives.
+
+**Fix.** Such errors reach a client as a fixed sentence, and the log gets a cause every 10 s at most. An interceptor covers the handlers that omit the conversion.
+Removing URLs and paths from the text was rejected, because it needs a pattern for each library's messages.
