@@ -188,8 +188,23 @@ func newOutageError(name string, cause error) error {
 	return fmt.Errorf("%w: read %s: %w", ErrUnavailable, name, cause)
 }
 
+// DamageError describes a damaged object.
+type DamageError struct {
+	// Finding wraps ErrDamaged. It names the object and its damage, but not the location of the archive.
+	Finding error
+	// storeText is the store's own error, which may name that location.
+	storeText string
+}
+
+func (e *DamageError) Error() string { return e.Finding.Error() + e.storeText }
+func (e *DamageError) Unwrap() error { return e.Finding }
+
+func newUnreadableError(name string, storeErr error) error {
+	return &DamageError{Finding: newDamageError(name, errors.New("it is unreadable")), storeText: ": " + storeErr.Error()}
+}
+
 func newDamageError(name string, cause error) error {
-	return fmt.Errorf("%w: %s: %w", ErrDamaged, name, cause)
+	return &DamageError{Finding: fmt.Errorf("%w: %s: %w", ErrDamaged, name, cause)}
 }
 
 // readStore calls read, which reads the object with name, and classifies its error.

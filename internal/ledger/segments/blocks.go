@@ -124,7 +124,7 @@ func (v Variant) CheckSegment(number uint64, check BlockCheck) (err error) {
 			return err
 		}
 	}
-	return newDamageError(name, fmt.Errorf("it is unreadable: %s", err.Error()))
+	return newUnreadableError(name, err)
 }
 
 // checkLatestVersion starts again if the segment is replaced meanwhile.

@@ -57,7 +57,11 @@ func ConvertError(err error) error {
 	case errors.Is(err, context.DeadlineExceeded):
 		return redactedError{context.DeadlineExceeded, err}
 	case errors.Is(err, segments.ErrDamaged):
-		return newRedactedError(connect.CodeFailedPrecondition, segments.ErrDamaged, err)
+		summary := segments.ErrDamaged
+		if damage, ok := errors.AsType[*segments.DamageError](err); ok {
+			summary = damage.Finding
+		}
+		return newRedactedError(connect.CodeFailedPrecondition, summary, err)
 	case errors.Is(err, ErrNotReady), errors.Is(err, replica.ErrIndexLagging), errors.Is(err, replica.ErrIncomplete):
 		return connect.NewError(connect.CodeUnavailable, err)
 	case errors.Is(err, replica.ErrNotRetained), errors.Is(err, ErrPastAbsence):

@@ -24,6 +24,8 @@ func TestClientErrorsOmitTheLocationOfStores(t *testing.T) {
 		require.ErrorIs(t, err, kind)
 		require.NotContains(t, err.Error(), "private-bucket")
 	}
+	damage := &segments.DamageError{Finding: fmt.Errorf("%w: blocks/0 is altered", segments.ErrDamaged)}
+	require.EqualError(t, ConvertError(fmt.Errorf("/srv: %w", damage)), "failed_precondition: the archive is damaged: blocks/0 is altered")
 	var outage *connect.Error
 	require.ErrorAs(t, ConvertError(segments.ErrUnavailable), &outage)
 	require.Equal(t, "archive", outage.Meta().Get("Remint-Outage"))
