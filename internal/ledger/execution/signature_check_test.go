@@ -13,10 +13,10 @@ import (
 
 func TestVerifierFindsBadSignaturesInAFullChunk(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
-	for _, forgedIndexes := range [][]int{{0}, {31}, {32}, {127}, {5, 70}} {
+	for caseIndex, forgedIndexes := range [][]int{{0}, {31}, {32}, {127}, {5, 70}} {
 		t.Run(fmt.Sprint(forgedIndexes), func(t *testing.T) {
 			parameters := protocol.GetDefaultParameters()
-			parameters.Work = 1
+			parameters.Work = []uint64{1, 1000}[caseIndex%2] // One thread, or all.
 			s := &scenario{committee: newCommittee(parameters), accountCount: 1000, balance: 1000}
 			transactions := newTraffic(s.committee, 1000, 0).generateBlock(workloads[0], 1, 128, 128).batches[0].Transactions
 			transactions[20], transactions[100] = transactions[20][:9], transactions[3]

@@ -13,8 +13,13 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
-// maxVerifyThreads bounds the cores of one verification, and with them the runs at risk of waste.
-const maxVerifyThreads = 8
+const (
+	// maxVerifyThreads bounds the cores of one verification, and with them the runs at risk of waste.
+	maxVerifyThreads = 8
+	// minThreadWork iterations of the contract take about a millisecond. A thread with less to do costs more CPU
+	// time in wake-ups and spinning than it saves in latency.
+	minThreadWork = 10_000
+)
 
 var (
 	// ErrWrongData reports data that does not have the chunk's DataHash. It proves nothing about the chunk.
@@ -53,7 +58,12 @@ func executeChunkData(application Application, committee *protocol.Committee, he
 	var checking sync.WaitGroup
 	defer checking.Wait()
 	check := newSignatureCheck(execution.transactions)
-	checking.Go(check.verifySignatures)
+	threadCount := chooseThreadCount(len(execution.transactions)+execution.stepCount, committee.Parameters.Work)
+	if threadCount == 1 {
+		check.verifySignatures()
+	} else {
+		checking.Go(check.verifySignatures)
+	}
 	partial, err := state.OpenProof(chunk.StartRoot, decoded.Proof)
 	if err != nil {
 		return nil, err
@@ -70,7 +80,7 @@ func executeChunkData(application Application, committee *protocol.Committee, he
 	}
 	checking.Wait()
 	check.updateTransactions()
-	if newLocalDriver(min(runtime.GOMAXPROCS(0), maxVerifyThreads)).commitTransition(t); seekErr != nil {
+	if newLocalDriver(threadCount).commitTransition(t); seekErr != nil {
 		return nil, seekErr
 	}
 	summary := execution.summarize(header.Height)
@@ -84,6 +94,12 @@ func executeChunkData(application Application, committee *protocol.Committee, he
 	}
 	summary.chunk.EndRoot = endRoot
 	return &summary, nil
+}
+
+// chooseThreadCount returns the threads that verify runCount runs of work iterations each.
+func chooseThreadCount(runCount int, work uint64) int {
+	usefulCount := runCount * int(min(work, minThreadWork)) / minThreadWork
+	return max(min(usefulCount, runtime.GOMAXPROCS(0), maxVerifyThreads), 1)
 }
 
 func decodeChunkData(committee *protocol.Committee, chunk *protocol.Chunk, data []byte) (*protocol.ChunkData, error) {
