@@ -86,7 +86,6 @@ func newLaunchCommand(name, description string, acceptsRole func(peer.Role) bool
 			return err
 		}
 		if !isTrial {
-			launch.ApplyTimerSlack(command.Context(), directory.Config.Role)
 			return launch.Run(command.Context(), directory, options)
 		}
 		err = launch.RunTrial(command.Context(), directory, *scratchPath, options)
