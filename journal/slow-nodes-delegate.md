@@ -12,12 +12,12 @@ with each node's clock corrected. Four nodes' clocks were 47 ms off, which had m
 | Between the proposals of consecutive views | 55 / 79 to 96 | Yes. This, and not the skipped views, is why 17 of 20 blocks a second are made |
 | The same across one skipped view | 54 to 57 / 148 to 186 | Only if the skip is late |
 | From the previous proposal to a quorum of draw shares | 170 / 283 | Yes. It includes the two rows above |
-| From the notarization to the finalization | 84 / 114 | No. The draw needs no finalization, and the approvals came at least 60 ms after it |
+| From the notarization to the finalization | 84 / 114 | No. The draw needs no finalization, and at both rates the median approvals came 60 ms or more after it |
 
 So the median has little to gain, and the tail is what slow leaders cause. A node on a starved machine lags intermittently, and each peer judges it separately:
 
 - If most peers skip it only at their second judgement, the next proposal comes after 145 to 210 ms.
-- If 12 to 21 peers skip it, its block is notarized without their Finalize votes. The draw then needs the slowest of the others, and came 45 to 130 ms late.
+- If 12 to 21 peers skip it, its block is notarized without their Finalize votes. The draw then needs the slowest of the others, and came 40 to 130 ms late.
 - If f+1 skip it after it has proposed, it and its children wait for the finalization of a later block, or are abandoned.
 
 ## Options
@@ -30,7 +30,7 @@ So the median has little to gain, and the tail is what slow leaders cause. A nod
 | **The f nodes that take longest to sign and sync a vote delegate** (c3d390c3) | Replayed: 11 of 139 remain, and 3 of 57 at 3,000 tx/s. Built and chosen |
 
 The replays assume that a delegate is never skipped. One node decides, so there is nothing to disagree about, and its measure depends only on its own processor and disk.
-A node whose votes take at most a sixth of the block interval never delegates, so nothing changes on quiet machines. Wide networks keep their rule.
+A node whose votes take at most a sixth of the block interval never delegates, so nothing changes on quiet machines with fast disks. Wide networks keep their rule.
 
 At most f nodes are slow or absent, and the delegates are the other n-f. Faulty nodes that claim to be fast therefore lead under half of the views, as they do when f honest
 nodes are skipped. If they claim to be slow, nobody else delegates. A slow node keeps one view in 1,024, and all views while a batch may be censored.
@@ -68,4 +68,4 @@ In `BenchmarkSlowNodes` (virtual time, one seed), 21 leaders withhold their prop
 ## What remains
 
 The 100,000 messages a second are 1.5 from each node to each other for every block, so sending to all nodes cannot go below two thirds of that. Halving them needs votes that are combined within a site.
-In a profile at 25,000 tx/s, signature checks of votes, certificates and approvals are 11 to 12% of a node each, and reading from its connections 13%.
+In an earlier profile at 25,000 tx/s, signature checks of votes, certificates and approvals are 11 to 12% of a node each, and reading from its connections 13%.
