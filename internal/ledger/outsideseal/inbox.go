@@ -1,7 +1,6 @@
 package outsideseal
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 
@@ -15,10 +14,8 @@ const (
 	// A process listens for gateways during listenTickCount timers in a row, so that a stall of its own uses up only one.
 	// A running gateway dials again within a second, and reports within reportInterval.
 	listenTickInterval, listenTickCount = 100 * time.Millisecond, 15
-	// maxGatewayReports bounds the kept reports, of which each address has an equal share.
+	// maxGatewayReports bounds the verified reports, and the unverified ones of gateways that have left.
 	maxGatewayReports = 256
-	// reportLifetime outlasts any wait, so that a seal still counts after its gateway has left.
-	reportLifetime = 10 * 365 * 24 * time.Hour
 	// rejectionPollInterval is the time between reads of the operator's rejection.
 	rejectionPollInterval = 500 * time.Millisecond
 )
@@ -31,17 +28,6 @@ type InboxConfig struct {
 	LoadRejection func() (*Rejection, error)
 }
 
-// receivedReport is what one gateway has reported.
-type receivedReport struct {
-	sender  peer.ID
-	address netip.Addr
-	// verified counts until pending, which may be nil, has passed its check.
-	verified gatewayReport
-	pending  *gatewayReport
-	// isAwaited is true if pending came before the last tick.
-	isAwaited bool
-}
-
 // Inbox holds what a consensus process has received from gateways and from its operator, in any epoch. Its methods run on
 // the loop.
 type Inbox struct {
@@ -51,10 +37,12 @@ type Inbox struct {
 	// remainingTickCount is the rest of the wait for gateways, which falls once isCountingDown is set.
 	remainingTickCount int
 	isCountingDown     bool
-	// reports is nil after Close.
-	reports     *node.Leases[*receivedReport]
-	isVerifying bool
-	bans        node.BanList
+	// A gateway's report stays in verified until its next one has passed its check, also after the gateway has left.
+	verified, unverified reportList
+	// checked is nil, or the report that is being verified.
+	checked  *receivedReport
+	isClosed bool
+	bans     node.BanList
 	// rejection is nil, or verified.
 	rejection *Rejection
 }
@@ -67,7 +55,6 @@ func StartInbox(env node.Env, config InboxConfig) *Inbox {
 		// Every seal is later than the genesis.
 		b.remainingTickCount = 0
 	}
-	b.reports = node.NewLeases[*receivedReport](env, reportLifetime, maxGatewayReports)
 	node.Handle(env, b.handleReport, peer.Gateway)
 	if config.LoadRejection != nil {
 		b.pollRejection("")
@@ -76,56 +63,40 @@ func StartInbox(env node.Env, config InboxConfig) *Inbox {
 }
 
 // Close drops all reports, also later ones. The process calls it once it has resumed.
-func (b *Inbox) Close() { b.reports = nil }
-
-func (b *Inbox) listReports() []*receivedReport {
-	if b.reports == nil {
-		return nil
-	}
-	return b.reports.ListValues()
-}
+func (b *Inbox) Close() { b.verified, b.unverified, b.isClosed = nil, nil, true }
 
 func (b *Inbox) handleReport(sender peer.ID, report *gatewayReport) {
-	if b.reports == nil || b.bans.IsBanned(b.env, sender) {
+	isWaiting := b.unverified.findReport(sender) != nil || b.checked != nil && b.checked.sender == sender
+	if b.isClosed || isWaiting || b.bans.IsBanned(b.env, sender) {
 		return
 	}
-	reports, received := b.listReports(), &receivedReport{sender: sender, address: b.env.GetLink(sender).Address}
-	if index := slices.IndexFunc(reports, func(known *receivedReport) bool { return known.sender == sender }); index >= 0 {
-		received = reports[index]
-	}
-	isKnown := isSameSeal(received.verified.State, report.State) && isSameSeal(received.verified.Archived, report.Archived)
-	if isKnown || received.pending != nil {
+	if known := b.verified.findReport(sender); known != nil && isSameSeal(known.State, report.State) && isSameSeal(known.Archived, report.Archived) {
 		return
 	}
-	received.pending, received.isAwaited = report, b.remainingTickCount > 0
-	b.reports.RenewLease(sender, received)
+	if len(b.unverified) >= maxGatewayReports {
+		// An unverified report proves nothing that could rank it, so only the transport's limit on connections excludes a gateway.
+		b.unverified = slices.DeleteFunc(b.unverified, func(queued *receivedReport) bool { return !b.env.GetLink(queued.sender).Up })
+	}
+	b.unverified = append(b.unverified, &receivedReport{
+		gatewayReport: *report, sender: sender, address: b.env.GetLink(sender).Address, isAwaited: b.remainingTickCount > 0,
+	})
 	b.verifyNextReport()
-}
-
-// findUnverifiedReport returns the oldest, or nil.
-func (b *Inbox) findUnverifiedReport() *receivedReport {
-	for _, report := range b.listReports() {
-		if report.pending != nil {
-			return report
-		}
-	}
-	return nil
 }
 
 // verifyNextReport checks one report at a time, so that gateways can take no more than one core.
 func (b *Inbox) verifyNextReport() {
-	report := b.findUnverifiedReport()
-	if b.isVerifying || report == nil {
+	if b.checked != nil || len(b.unverified) == 0 {
 		return
 	}
-	b.isVerifying = true
+	report := b.unverified[0]
+	b.checked, b.unverified = report, slices.Delete(b.unverified, 0, 1)
 	var err error
-	b.env.Go(func() { err = verifySeals(b.config.Committee, report.pending.State, report.pending.Archived) }, func() {
-		if b.isVerifying = false; err == nil {
-			report.verified, report.pending = *report.pending, nil
-		} else if b.reports != nil {
-			b.reports.CancelLease(report.sender)
+	b.env.Go(func() { err = verifySeals(b.config.Committee, report.State, report.Archived) }, func() {
+		if b.checked = nil; err != nil {
+			b.verified.removeReport(report.sender)
 			b.bans.BanPeer(b.env, report.sender, node.TemporaryBan, err)
+		} else if !b.isClosed {
+			b.verified.addReport(report)
 		}
 		b.verifyNextReport()
 	})
@@ -146,8 +117,7 @@ func verifySeals(committee *protocol.Committee, seals ...*protocol.Seal) error {
 
 // isListening reports whether a report that arrives or has arrived in time may still be verified. Later ones delay nothing.
 func (b *Inbox) isListening() bool {
-	report := b.findUnverifiedReport()
-	return b.remainingTickCount > 0 || report != nil && report.isAwaited
+	return b.remainingTickCount > 0 || b.checked != nil && b.checked.isAwaited
 }
 
 // startCountdown follows a sign that the node is reachable. Its first call leads to a call of onEnd, after the last tick.

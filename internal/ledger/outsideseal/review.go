@@ -167,9 +167,9 @@ func (r *Review) listSeals() (seals []reportedSeal) {
 	for index, state := range r.archives {
 		addSeal(state.seal, protocol.SealSource{Executor: &index, IsArchive: true})
 	}
-	for _, report := range r.inbox.listReports() {
-		addSeal(report.verified.State, protocol.SealSource{GatewayAddress: report.address})
-		addSeal(report.verified.Archived, protocol.SealSource{GatewayAddress: report.address, IsArchive: true})
+	for _, report := range r.inbox.verified {
+		addSeal(report.State, protocol.SealSource{GatewayAddress: report.address})
+		addSeal(report.Archived, protocol.SealSource{GatewayAddress: report.address, IsArchive: true})
 	}
 	return seals
 }
