@@ -99,3 +99,17 @@ four executors were killed under load for 22 minutes, until 5,118 heights were u
 Sealing resumed when the first of them had loaded its state. It sealed 1,842 heights in the next 8 s, and had caught up when it
 was next read, 90 s later. Peak memory was 3.06 to 3.21 GiB. In the simulator, with all four down for 5,000 heights, three seeds
 sealed within 0.4 s and had no gap above that. `TestAllExecutorsReturnFarBehind` keeps the scenario, with 600 heights.
+
+## Pages of a clone
+
+A page needed only a valid seal, and a clone's are valid. A model tester let one executor serve a clone's state. The gateway exited on the wrong state root, or, with a page from a million
+heights ahead, stayed incomplete. It served no false value, because an incomplete state is not read.
+
+A page is now held until the node has its own result of that height, and is written only if the state roots are equal. During a sync, the follower therefore delivers the records above the base.
+A different root bans the source. A page from beyond the node's seals is requested again after 4 s, and the last f sources of such pages are asked last. The rejected options were reasoned:
+
+- **Refuse a page above the latest seal at once.** An honest page can overtake its seal.
+- **Ban after the timeout.** A short loss of the consensus nodes would ban every honest executor.
+- **Start again on a wrong root.** The faulty executor could spoil every attempt.
+
+The cost is a wait for the node's own seal, which was not measured, and a state root in memory for each height of the sync.

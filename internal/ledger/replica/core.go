@@ -81,6 +81,9 @@ func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block), onSlot f
 	c.hasSealWaitStarted, c.hasSealWaitEnded = false, false
 	c.snapshots.FollowEpoch(env, c.fetcher, config.Committee)
 	c.records = &recordCursor{committee: config.Committee, ledger: c.ledger, nextHeight: c.ledger.getHeight() + 1}
+	if c.update == syncingSnapshot {
+		c.records.snapshotHeight = config.Committee.GetBaseHeight() + 1
+	}
 	archiveEnv := env
 	if c.remote != nil {
 		archiveEnv = detachedEnv{Env: env, workEnv: cmp.Or(config.History.WorkEnv, env)}
@@ -95,6 +98,11 @@ func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block), onSlot f
 	c.startTracer(archiveEnv)
 	evidence := newEvidenceChecker(env, config, c.window)
 	onSeal := func(record *protocol.SealRecord) {
+		if header := &record.Approved.Result.Header; c.records.snapshotHeight > 0 {
+			c.records.snapshotHeight = header.Height + 1
+			c.snapshots.AddResult(header)
+			return
+		}
 		c.records.nextHeight = record.Approved.Result.Header.Height + 1
 		if s := c.window.addRecord(record); s != nil && onSlot != nil {
 			onSlot(s)
@@ -102,8 +110,13 @@ func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block), onSlot f
 		evidence.startChecks()
 		advance()
 	}
+	onStatus := func() {
+		// The consensus nodes may have pruned the records that precede this seal.
+		c.snapshots.AddResult(new(c.follower.GetLatestSeal().Header))
+		advance()
+	}
 	c.follower = follower.New(env, follower.Config{
-		Committee: config.Committee, OnBlock: onBlock, OnRun: config.OnRun, OnSeal: onSeal, OnStatus: advance,
+		Committee: config.Committee, OnBlock: onBlock, OnRun: config.OnRun, OnSeal: onSeal, OnStatus: onStatus,
 	})
 	c.records.follower = c.follower
 	if c.records.updateSealRange(); c.isBeforeEpoch() {

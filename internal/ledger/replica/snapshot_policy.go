@@ -94,7 +94,8 @@ func (c *core) startSnapshot() bool {
 	if c.awaitEpochSeal(base.Seal.Header.Height) {
 		return true
 	}
-	c.update = syncingSnapshot
+	c.update, c.records.snapshotHeight = syncingSnapshot, base.Seal.Header.Height+1
+	c.records.updateSealRange()
 	previousHeight := c.ledger.getHeight()
 	c.snapshots.StartSync(base, func(isInstalled bool) {
 		if isInstalled {
@@ -107,9 +108,8 @@ func (c *core) startSnapshot() bool {
 		}
 		c.tracer.Advance()
 		c.window.advanceBase(c.ledger.getHeight())
-		c.records.skipCommittedHeights()
 		c.update = noUpdate
-		c.records.updateSealRange()
+		c.records.endSnapshot()
 		c.advance()
 	})
 	return true

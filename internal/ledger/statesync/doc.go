@@ -9,6 +9,7 @@
 // # Snapshots
 //
 // A Client takes the latest seal as its base, and overwrites the trie with pages from the Servers of executors. Each page is proven
-// against a seal from the base on. The state is incomplete, and is neither read nor executed on, until replay from the base reaches
-// the highest of those seals and the root matches.
+// against a seal from the base on, and is written only once the node's own result of that height has the same state root, because a
+// clone's seals are valid too. The state is incomplete, and is neither read nor executed on, until replay from the base reaches the
+// highest of those seals and the root matches.
 package statesync

@@ -41,10 +41,11 @@ func (p *Page) Code(c *wire.Codec) {
 	c.Bytes(&p.Proof, maxPageProofBytes)
 }
 
-// CheckedPage is a page that is proven against the seal of height.
+// CheckedPage is a page that is proven against stateRoot, which has a valid seal of height.
 type CheckedPage struct {
 	*state.RangePage
-	height uint64
+	height    uint64
+	stateRoot protocol.Hash
 }
 
 // CheckPage verifies the seal and the range proof of the encoded Page with name.
@@ -59,6 +60,7 @@ func CheckPage(committee *protocol.Committee, data []byte, name *PageName) (chec
 	if checked.height = page.Seal.Header.Height; checked.height < name.MinHeight {
 		return checked, fmt.Errorf("%w: page of height %d, expected at least %d", fetch.ErrUnusable, checked.height, name.MinHeight)
 	}
-	checked.RangePage, err = state.OpenRange(page.Seal.Header.StateRoot, page.Proof, name.Keys, PageLeafCount)
+	checked.stateRoot = page.Seal.Header.StateRoot
+	checked.RangePage, err = state.OpenRange(checked.stateRoot, page.Proof, name.Keys, PageLeafCount)
 	return checked, err
 }

@@ -47,6 +47,11 @@ type snapshot struct {
 	// missing holds the ranges without a job. fetches is in the order of starting.
 	missing []state.KeyRange
 	fetches []pageFetch
+	// stateRoots holds those of the node's own chain, by height, for which the pages in held wait.
+	stateRoots map[uint64]protocol.Hash
+	held       []heldPage
+	// suspects holds the last f executors whose held pages timed out. They are asked last.
+	suspects []peer.ID
 	// pages wait for their writes, of which writeCount are in progress.
 	pages               []CheckedPage
 	writeCount          int
@@ -55,7 +60,9 @@ type snapshot struct {
 	done                func(isInstalled bool)
 }
 
-func (s *snapshot) countActive() int { return len(s.fetches) + len(s.pages) + s.writeCount }
+func (s *snapshot) countActive() int {
+	return len(s.fetches) + len(s.held) + len(s.pages) + s.writeCount
+}
 
 // Client overwrites the state with pages from executors. Each page is proven against a seal
 // of its own, from the base seal on, so together they are a checkpoint (see Manifest).
@@ -103,7 +110,12 @@ func (c *Client) FollowEpoch(env node.Env, fetcher *fetch.Fetcher, committee *pr
 		for _, ended := range s.fetches {
 			s.missing = append(s.missing, ended.keys)
 		}
-		s.fetches = nil
+		for _, page := range s.held {
+			s.missing = append(s.missing, page.keys)
+		}
+		s.fetches, s.held, s.suspects = nil, nil, nil
+		base := committee.GetBaseSeal().Header
+		s.stateRoots[base.Height] = base.StateRoot
 		c.advanceSync()
 	}
 }
@@ -115,7 +127,8 @@ func (c *Client) StartSync(base Base, done func(isInstalled bool)) {
 	c.env.Logger().Info("fetching a snapshot", "sealed_height", c.checkpointer.state.GetSeal().Header.Height, "base_height", base.Seal.Header.Height)
 	c.current = &snapshot{
 		Progress: Progress{BaseHeight: base.Seal.Header.Height}, record: base, missing: []state.KeyRange{{}},
-		startedAt: c.env.Now(), cancelTimer: func() {}, done: done,
+		stateRoots: map[uint64]protocol.Hash{base.Seal.Header.Height: base.Seal.Header.StateRoot},
+		startedAt:  c.env.Now(), cancelTimer: func() {}, done: done,
 	}
 	c.advanceSync()
 }
@@ -123,6 +136,7 @@ func (c *Client) StartSync(base Base, done func(isInstalled bool)) {
 func (c *Client) advanceSync() {
 	s := c.current
 	s.cancelTimer()
+	c.releaseHeldPages()
 	for ; len(s.pages) > 0 && s.writeCount < maxPageWrites; s.pages = slices.Delete(s.pages, 0, 1) {
 		page := s.pages[0]
 		s.writeCount++
@@ -140,7 +154,7 @@ func (c *Client) advanceSync() {
 				"complete_height", s.record.CompleteHeight, "duration", c.env.Now().Sub(s.startedAt))
 			s.done(true)
 		})
-	case s.writeCount > 0 || isProgressing || c.env.Now().Sub(s.storedAt) <= SnapshotTimeout<<c.timeoutDoublings:
+	case s.writeCount > 0 || len(s.held) > 0 || isProgressing || c.env.Now().Sub(s.storedAt) <= SnapshotTimeout<<c.timeoutDoublings:
 		s.cancelTimer = c.env.After(syncInterval, c.advanceSync)
 	default:
 		c.abandonSync()
@@ -166,12 +180,12 @@ func (c *Client) startJob(keys state.KeyRange) *fetch.Job {
 	name := &PageName{Keys: keys, MinHeight: s.record.Seal.Header.Height}
 	return fetch.Start(c.fetcher, fetch.Spec{
 		Kind: fetch.Page, GetName: fetch.UseName(name), Timeout: PageTimeout, ExpectedBytes: expectedPageBytes, MaxBytes: maxPageProofBytes + 16<<10,
-		ListSources: func() []peer.ID { return committee.ListIDs(peer.Executor) },
+		ListSources: func() []peer.ID { return committee.ListIDs(peer.Executor) }, LastResort: s.suspects,
 	}, func(_, data []byte) (CheckedPage, error) {
 		return CheckPage(committee, data, name)
-	}, func(_ peer.ID, page CheckedPage) {
+	}, func(source peer.ID, page CheckedPage) {
 		s.fetches = slices.DeleteFunc(s.fetches, func(open pageFetch) bool { return open.keys == keys })
-		s.pages = append(s.pages, page)
+		s.held = append(s.held, heldPage{CheckedPage: page, keys: keys, source: source, receivedAt: c.env.Now()})
 		c.advanceSync()
 	})
 }

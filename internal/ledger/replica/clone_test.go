@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/ledger/fetch"
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/ledger/statesync"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/fetchtest"
+	"github.com/remint/remint/internal/testing/knownissue"
+	"github.com/remint/remint/internal/wire"
+)
+
+// signSeal returns a valid seal of header, as a clone of the network would.
+func (n *network) signSeal(header protocol.ResultHeader) protocol.Seal {
+	return protocol.Seal{Header: header, Signature: n.chain.SignByThreshold(n.chain.Committee.MakeSealStatement(header.ComputeID()))}
+}
+
+// Executor 0 answers first, with the state of a clone whose height is heightOffset above that of this ledger.
+func TestSnapshotUsesNoPageOfAClone(t *testing.T) {
+	t.Parallel()
+	for _, heightOffset := range []uint64{0, 5, 1_000_000} {
+		t.Run(fmt.Sprintf("heightOffset=%d", heightOffset), func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t, pagedWorkload, snapshotConfig)
+			n.runBlocks(10)
+			n.runEmptyBlocks(maxReadyLag)
+			cloneTrie, err := state.BuildTrie(n.emitGenesis)
+			require.NoError(t, err)
+			faulty, pageCount := n.executors[0], 0
+			fetchtest.Serve(faulty.Env(), faulty.primary.server, fetch.Page, func(name *statesync.PageName, done func(fetch.Result)) {
+				header := n.chain.GetSeal().Header
+				header.Height, header.StateRoot, pageCount = header.Height+heightOffset, cloneTrie.Root(), pageCount+1
+				done(fetch.Result{Data: wire.Encode(&statesync.Page{Seal: n.signSeal(header), Proof: cloneTrie.ProveRange(name.Keys, statesync.PageLeafCount)})})
+			})
+			n.world.SetFilter(func(from, to peer.ID, message node.Message) bool {
+				return pageCount > 0 || from == faulty.ID() || !n.transfers.IsData(to, message, fetch.Page)
+			})
+			r := n.addGateway(0).replica
+			n.runUntil("an installed snapshot", func() bool { return r.GetFirstHeight() > 1 })
+			n.checkBackfill(&r.core)
+			require.Positive(t, pageCount)
+			require.True(t, r.IsReady())
+		})
+	}
+}
+
+// The gateway's own seals are late, so that the pages of the honest executors cannot be compared in time.
+func TestSnapshotContinuesAfterAnOutageOfTheConsensusNodes(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, pagedWorkload, snapshotConfig)
+	n.runBlocks(10)
+	n.runEmptyBlocks(maxReadyLag)
+	g := n.addGateway(0)
+	r := g.replica
+	n.runUntil("a snapshot in progress", func() bool { return r.snapshots.GetProgress() != nil })
+	n.world.SetFilter(func(from, to peer.ID, _ node.Message) bool { return from.Role != peer.Consensus || to != g.ID() })
+	n.runEmptyBlocks(int(3 * statesync.PageTimeout / blockInterval))
+	require.NotNil(t, r.snapshots.GetProgress())
+	n.world.SetFilter(nil)
+	n.runUntil("an installed snapshot", func() bool { return r.ledger.checkpointer.GetSnapshotHeight() > 0 })
+	n.checkBackfill(&r.core)
+	for _, e := range n.executors {
+		require.False(t, r.fetcher.IsBanned(fetch.Page, e.ID()))
+	}
+}
+
+// The records of the new epoch, which the snapshot took, must not move the cursor past the earlier heights.
+func TestAbandonedSnapshotContinuesByReplayOfAnEarlierEpoch(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, smallWorkload, snapshotConfig)
+	n.runEmptyBlocks(2 * maxReadyLag)
+	n.endEpoch()
+	for _, e := range n.executors {
+		require.True(t, n.world.RunUntil(func() bool { return e.primary.GetDurableSeal().Header.Height == n.getSealedHeight() }, time.Minute))
+		e.Restart()
+	}
+	n.runEmptyBlocks(5)
+	n.dropData(fetch.Page)
+	r := n.addGateway(0).replica
+	n.runUntil("a snapshot in progress", func() bool { return r.snapshots.GetProgress() != nil })
+	n.world.SetFilter(func(_, to peer.ID, message node.Message) bool {
+		return !n.transfers.IsData(to, message, fetch.Page) && !n.transfers.IsData(to, message, fetch.Records)
+	})
+	n.runUntil("an abandoned snapshot", func() bool { return r.snapshots.GetProgress() == nil })
+	n.runEmptyBlocks(5)
+	require.LessOrEqual(t, r.records.nextHeight, r.config.Committee.GetBaseHeight())
+}
+
+// One consensus node sends the record of a clone before this ledger seals that height.
+func TestFaultyConsensusNodeWithTheSealOfACloneStopsNoGateway(t *testing.T) {
+	for name, alterHeader := range map[string]func(header *protocol.ResultHeader){
+		"the clone forks at that height": func(*protocol.ResultHeader) {},
+		"the clone forked earlier":       func(header *protocol.ResultHeader) { header.Parent = protocol.Hash{1} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, smallWorkload, Config{})
+			g := n.addGateway(0)
+			n.runEmptyBlocks(20)
+			n.waitUntilCurrent(&g.replica.core)
+			record, block := n.chain.GetRecord(n.getSealedHeight()), n.chain.MakeBlock(&n.chain.GetTip().Header, nil)
+			block.Header.TimeMs++
+			record.Approved.Result = protocol.NewResult(&record.Approved.Result.Header, &block.Header, nil, nil)
+			header := &record.Approved.Result.Header
+			alterHeader(header)
+			record.Signature, record.Approved.Executors = n.signSeal(*header).Signature, nil
+			for _, e := range n.executors {
+				signature := n.chain.Identities[e.ID()].NodeKey.Sign(n.chain.Committee.MakeResultStatement(header.ComputeID()))
+				record.Approved.Executors = append(record.Approved.Executors, protocol.NodeSignature{Index: e.ID().Index, Signature: signature})
+			}
+			require.NoError(t, n.chain.Committee.VerifyRecord(&record))
+			n.chain.Nodes[0].Env().Send(&protocol.SealRecords{Records: []protocol.SealRecord{record}}, g.ID())
+			n.world.RunFor(time.Second)
+			n.runEmptyBlocks(20)
+
+			var err error
+			if !n.world.RunUntil(func() bool { return g.replica.ledger.getHeight() == n.getSealedHeight() }, 5*time.Minute) {
+				err = fmt.Errorf("the gateway is at height %d, expected %d", g.replica.ledger.getHeight(), n.getSealedHeight())
+			}
+			knownissue.ExpectFailure(t, cmp.Or(n.world.Err(), err))
+		})
+	}
+}
