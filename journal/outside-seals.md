@@ -26,15 +26,27 @@ A starting node has not fetched the blocks that it lacks. It compares a seal wit
 that its peers claim. Times rise along a chain, which also exposes a clone's seal below the lowest or between two known blocks. After an ordinary crash f+1 executors have every sealed
 block, so a gateway's seal is never beyond the chain for longer than they take to answer. A seal that passes forbids voids up to its height.
 
-One case passes wrongly. The copies have the sealed block, a later block that they lack voided a batch of an earlier height, and every witness stopped before a seal above the copies' tip.
-The seal's header shows only its own voids.
+## Open cases
+
+A model tester reproduced both in the simulator, and each has an expected-failure test. The fixes are only reasoned.
+
+**A void below the seal.** The copies have the sealed block, a later block that they lack voided a batch of an earlier height, and every witness stopped before a seal above the copies' tip.
+The seal's header shows only its own voids. In 2 of 2 seeds the network resumed, found the batch, and sealed another result at the witness's height.
+
+The fix is that a witness also reports the seal of each result with a void between its block's `SealedHeight` and its own height. The existing comparison rejects those.
+The latest one is not enough, because voids need not be decided in order of height. Their number is bounded only by `MaxVoids`, so the report and `head` need a list, or a second request.
+Waiting until executors have reproduced the result needs no new format, but would make each start after a crash depend on every unsealed batch.
+
+**A clone's `head`.** A clone that shares the archive replaces `head`, because its seals are later. The restored nodes wait for the clone's seal, and resume once the operators have rejected only that.
+The fix is that a writer first copies a `head` that is not on its own chain to the lowest free name of `head-1` to `head-8`, and that readers report all of those.
+That needs no listing. A node must then compare `head` with its `ancestry` store, and reports need the same list as above.
 
 ## Mistakes
 
 The first inbox replaced a gateway's verified report by its next, unverified one. A node that checked in between saw no seal and resumed.
 The test with a running clone passed with the 2 default seeds, and failed in at least 7 of 20. The verified report now counts until its successor has passed.
 
-A model tester found three more:
+A model tester found four more:
 
 - **The 1.5 s counted from the start of the process.** If the network came up later, or the process stalled, a gateway's next dial raced with those of the members. With packets dropped for the first 3 to 4 s,
   restored processes resumed beside a running gateway in 2 of 8 starts. The wait now begins once all but f executors have answered, and is 15 timers in a row, so a stall uses up one.
@@ -43,6 +55,9 @@ A model tester found three more:
   A joiner whose process is older than the last block of the previous epoch now skips the review, because it can have forgotten no vote of the new one.
   Trusting more than f of the previous members was rejected: a quorum of joiners can seal without them.
 - **A stale `head` hid later segments**, as in a store that refuses to replace an object. A process now reads the segment above the head once, and if that exists, the last one.
+- **Gateways at 256 addresses filled the inbox for good**, each with one old seal, and an honest gateway's report was dropped. A full inbox now drops the earliest seal of the addresses with the most reports.
+  My first fix ranked unverified reports in the same way, so forged later times would have displaced an honest one. Those now have a queue of their own, with one for each connected gateway, at most 512.
+  A clone's later seals at 256 addresses can still displace it, but the start then waits for those.
 
 ## Cost
 
