@@ -49,3 +49,6 @@ An attested block's age was checked by its first honest voter.
 
 **A model tester found** that the end of an outage could restart a view's timer any number of times. A faulty node that claimed restarts needed one absent node to begin that.
 The others then waited without sending votes, and so stayed absent for each other: 4 simulated nodes ordered nothing for 10 minutes after a partition of 5 s. The timer now restarts once in a view.
+
+Another found that those claims still reset the backoff without end. If messages came in bursts 2 s apart, the honest nodes were absent for each other in between, and ordered no block in 300 simulated seconds,
+against about 490 beside a silent faulty node. A constant delay of up to 4 s did not show it. Each node's return now resets the backoff once between two finalizations.

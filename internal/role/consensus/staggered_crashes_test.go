@@ -137,36 +137,59 @@ func TestOrderingResumesAfterStaggeredCrashes(t *testing.T) {
 	})
 }
 
-// The faulty node never votes, and claims a restart every 40 ms. It and one absent node then look like the end of an outage.
-func TestClaimedRestartsDoNotProlongAPartition(t *testing.T) {
+// claimRestarts makes node 0 never vote, and claim a restart every 40 ms. It and one absent node then look like the end of an outage.
+func claimRestarts(t *testing.T, n *network) {
 	const rejoinRequestType = 70
+	faulty := n.machines[0]
+	var request node.Message
+	claim := &simplex.Votes{View: 1}
+	n.SetFilter(func(from, _ peer.ID, message node.Message) bool {
+		if from == faulty.ID() && message.Spec().Type == rejoinRequestType {
+			request = message
+		}
+		return from != faulty.ID() || message == request || message == claim
+	})
+	faulty.Restart()
+	require.True(t, n.RunUntil(func() bool { return request != nil }, time.Second))
+	var sendClaims func()
+	sendClaims = func() {
+		for _, honest := range n.machines[1:] {
+			faulty.Env().Send(request, honest.ID())
+			n.After(20*time.Millisecond, func() { faulty.Env().Send(claim, honest.ID()) })
+		}
+		n.After(40*time.Millisecond, sendClaims)
+	}
+	sendClaims()
+}
+
+func TestClaimedRestartsDoNotProlongAPartition(t *testing.T) {
 	forEachSeed(t, 4, func(t *testing.T, seed uint64) {
 		n := newNetwork(t, seed, networkOptions{size: makeSize(4), hasLinkState: true})
 		n.requireProgress()
-		faulty := n.machines[0]
-		var request node.Message
-		claim := &simplex.Votes{View: 1}
-		n.SetFilter(func(from, _ peer.ID, message node.Message) bool {
-			if from == faulty.ID() && message.Spec().Type == rejoinRequestType {
-				request = message
-			}
-			return from != faulty.ID() || message == request || message == claim
-		})
-		faulty.Restart()
-		require.True(t, n.RunUntil(func() bool { return request != nil }, time.Second))
-		var sendClaims func()
-		sendClaims = func() {
-			for _, honest := range n.machines[1:] {
-				faulty.Env().Send(request, honest.ID())
-				n.After(20*time.Millisecond, func() { faulty.Env().Send(claim, honest.ID()) })
-			}
-			n.After(40*time.Millisecond, sendClaims)
-		}
-		sendClaims()
+		claimRestarts(t, n)
 		n.Partition(n.machines[1:3], n.machines[3:])
 		n.RunFor(5 * time.Second)
 		n.Heal()
 		height := n.nodes[1].chain.GetTip().Height
 		require.True(t, n.RunUntil(func() bool { return n.nodes[1].chain.GetTip().Height > height }, maxResumeTime))
+	})
+}
+
+// The honest nodes are absent for each other between two bursts, until their timeouts have grown.
+func TestClaimedRestartsDoNotPreventABackoff(t *testing.T) {
+	const burstInterval = 2 * time.Second
+	forEachSeed(t, 4, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, seed, networkOptions{size: makeSize(4), hasLinkState: true})
+		n.requireProgress()
+		claimRestarts(t, n)
+		n.SetLinkDelay(func(from, _ peer.ID) time.Duration {
+			if from == n.machines[0].ID() {
+				return time.Millisecond
+			}
+			return burstInterval - time.Duration(n.Now().UnixNano())%burstInterval
+		})
+		n.RunFor(10 * burstInterval)
+		height := n.nodes[1].chain.GetTip().Height
+		require.True(t, n.RunUntil(func() bool { return n.nodes[1].chain.GetTip().Height > height+20 }, 5*time.Minute))
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/trace"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 const (
@@ -45,6 +46,8 @@ type pacemaker struct {
 	// those of them whose proposal came before or after the timeout.
 	timeoutCount, proposedTimeoutCount int
 	faultBound                         int
+	// returnedPeers holds the nodes whose return has reset those counts since the last finalization.
+	returnedPeers bitmap.Bitmap
 	// isStalled is true if a view has timed out since the highest notarization.
 	isStalled bool
 	// timedOutView is the latest view that has timed out, at timedOutAt.
@@ -116,12 +119,16 @@ func (e *Engine) startViewTimer() {
 	e.viewTimer.set(e.env, proposalTimeout, func() { e.checkProposal(proposalTimeout) })
 }
 
-// endOutage follows the return of a node while more than f were absent or rejoining. The timeouts since the last finalization then
+// endOutage follows the return of the node with index while more than f were absent or rejoining. The timeouts since the last finalization then
 // say nothing about the network's delay or the leaders, so the backoff and the penalties start again.
-func (e *Engine) endOutage() {
-	e.pacemaker.timeoutCount, e.pacemaker.proposedTimeoutCount = 0, 0
-	e.reputation.clearPenalties()
-	// Only once, because nodes that wait are silent and so absent for each other, and a faulty node can claim any number of restarts.
+func (e *Engine) endOutage(index int) {
+	// Each step happens only once, because nodes that wait are silent and so absent for each other, and a faulty node can claim
+	// any number of restarts.
+	if !e.pacemaker.returnedPeers.Has(index) {
+		e.pacemaker.returnedPeers.Set(index)
+		e.pacemaker.timeoutCount, e.pacemaker.proposedTimeoutCount = 0, 0
+		e.reputation.clearPenalties()
+	}
 	if r := e.views.getRound(e.views.current); !r.hasTimedOut && !r.hasRestartedTimer {
 		r.hasRestartedTimer = true
 		e.startViewTimer()

@@ -45,7 +45,7 @@ func (e *Engine) handleVotes(sender peer.ID, message *Votes) {
 	}
 	if e.phase != phaseRejoining {
 		if endsOutage {
-			e.endOutage()
+			e.endOutage(sender.Index)
 		}
 		if message.AbstainsThroughView >= e.views.current {
 			e.nullifyFailingViews()
@@ -120,7 +120,7 @@ func (e *Engine) addCertificate(certificate *Certificate) {
 	case Nullify:
 		e.metrics.nullifiedViews.Inc()
 	default:
-		e.pacemaker.timeoutCount, e.pacemaker.proposedTimeoutCount = 0, 0
+		e.pacemaker.timeoutCount, e.pacemaker.proposedTimeoutCount, e.pacemaker.returnedPeers = 0, 0, nil
 		e.reputation.recordFinalization(certificate.View)
 		e.views.closeViews(&batch, certificate.View)
 	}
