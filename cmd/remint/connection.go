@@ -117,7 +117,7 @@ func (c *connection) openClient() (*client.Client, error) {
 }
 
 func readCertificatePool(path string) (*x509.CertPool, error) {
-	data, err := fileio.ReadText(path)
+	data, err := fileio.ReadPEM(path)
 	if err != nil {
 		return nil, err
 	}

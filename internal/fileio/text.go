@@ -45,3 +45,10 @@ func ReadText(path string) ([]byte, error) {
 	}
 	return data, nil
 }
+
+// ReadPEM is ReadText for a concatenation of PEM files, each of which may have a UTF-8 byte order mark. Package pem would
+// silently skip the block after one.
+func ReadPEM(path string) ([]byte, error) {
+	data, err := ReadText(path)
+	return bytes.ReplaceAll(data, []byte("\uFEFF"), nil), err
+}

@@ -35,8 +35,8 @@ func (s *certificateSource) getCertificate(*tls.ClientHelloInfo) (*tls.Certifica
 
 // readKeyPair is tls.LoadX509KeyPair for files that may have a byte order mark.
 func readKeyPair(certificateFile, keyFile string) (tls.Certificate, error) {
-	certificate, certificateErr := fileio.ReadText(certificateFile)
-	key, keyErr := fileio.ReadText(keyFile)
+	certificate, certificateErr := fileio.ReadPEM(certificateFile)
+	key, keyErr := fileio.ReadPEM(keyFile)
 	if err := cmp.Or(certificateErr, keyErr); err != nil {
 		return tls.Certificate{}, err
 	}
