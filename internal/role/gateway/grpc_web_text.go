@@ -3,12 +3,15 @@ package gateway
 import (
 	"bufio"
 	"encoding/base64"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
 )
 
 const grpcWebType, grpcWebTextType = "application/grpc-web", "application/grpc-web-text"
+
+var errLineBreak = errors.New("the base64 body has a line break, expected none")
 
 // acceptGRPCWebText serves the base64 form of gRPC-Web, which Connect lacks, through the binary form of next.
 func acceptGRPCWebText(next http.Handler) http.Handler {
@@ -46,6 +49,10 @@ func (b *base64Body) Read(buffer []byte) (totalCount int, err error) {
 			decodedCount, err := base64.StdEncoding.Decode(b.decoded[:], b.encoded[:])
 			if err != nil {
 				return totalCount, err
+			}
+			// Decode skips line breaks, which no limit on the decoded bytes would count.
+			if decodedCount == 0 {
+				return totalCount, errLineBreak
 			}
 			b.unread = b.decoded[:decodedCount]
 		}

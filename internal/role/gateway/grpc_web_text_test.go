@@ -37,3 +37,12 @@ func TestGRPCWebTextCarriesAStream(t *testing.T) {
 	header, _ := sendRequest("????????")
 	require.NotContains(t, []string{"", "0"}, header.Get("Grpc-Status"))
 }
+
+// The limits of a request count decoded bytes, so characters that decode to nothing would escape them.
+func TestGRPCWebTextRefusesLineBreaksAtOnce(t *testing.T) {
+	const byteCount = 1 << 20
+	source := strings.NewReader(strings.Repeat("\r\n", byteCount/2))
+	_, err := io.ReadAll(&base64Body{source: bufio.NewReader(source)})
+	require.ErrorIs(t, err, errLineBreak)
+	require.Greater(t, source.Len(), byteCount/2)
+}
