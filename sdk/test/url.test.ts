@@ -15,6 +15,7 @@ test("every part of a URL is normalized", () => {
     "https://[::1]:9000//": "https://[::1]:9000",
     "http://host/a//b/../c/./": "http://host/a/c",
     "http://host?": "http://host",
+    "http://host?user=secret@b": "http://host",
     "http://secret@host/@a#secret": "http://host/@a",
   })) {
     assert.equal(parseUrl(text).base, expectedBase);
@@ -24,6 +25,7 @@ test("every part of a URL is normalized", () => {
 
 test("an unusable URL is rejected without its secrets", () => {
   const hosts = ["a:secret@", ":9000", "a:secret@host:0", "host:65536", "host:6000", "a:12/secret@host", "a b", "a,b"];
+  hosts.push("secret:12?b@host", "secret:?b@host/c?d=e");
   for (const text of ["", "a:secret@host", "ftp://a:secret@host", ...hosts.map((host) => `http://${host}`)])
     assert.throws(
       () => parseUrl(text),

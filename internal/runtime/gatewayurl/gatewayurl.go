@@ -40,7 +40,8 @@ func Parse(text string) (URL, error) {
 		return URL{}, errMalformed
 	}
 	// An unescaped /, ? or # in a password would turn the user into the host, and the password into public parts.
-	if parsed.User == nil && strings.Contains(strings.ReplaceAll(parsed.EscapedPath(), "/@", "/")+parsed.EscapedFragment(), "@") {
+	parameterName, _, _ := strings.Cut(parsed.RawQuery, "=")
+	if parsed.User == nil && strings.Contains(strings.ReplaceAll(parsed.EscapedPath(), "/@", "/")+parameterName+parsed.EscapedFragment(), "@") {
 		return URL{}, errMalformed
 	}
 	if port, err := strconv.ParseUint(parsed.Port(), 10, 16); parsed.Port() != "" && (err != nil || port == 0) {

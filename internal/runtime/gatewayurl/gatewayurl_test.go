@@ -14,6 +14,7 @@ func TestParseNormalizesEveryPart(t *testing.T) {
 		"http://host/a//b/../c/./":          "http://host/a/c",
 		"http://host/a/b/c d":               "http://host/a/b/c%20d",
 		"http://host/a%2Fb/@c":              "http://host/a%2Fb/@c",
+		"http://host?user=secret@b":         "http://host",
 		"http://host?":                      "http://host",
 		"http://secret@host":                "http://host",
 		"http://a:secret@b@host/?secret#x":  "http://host",
@@ -30,6 +31,7 @@ func TestParseRejectsMalformedURLWithoutPrintingIt(t *testing.T) {
 	for _, text := range []string{
 		"", "a:secret@host:9000", "ftp://a:secret@host", "http://a:secret@", "http://:9000", "http://a:secret@host:0", "http://host:65536",
 		"http://a:secret/b@host", "http://a:12/secret@host", "http://a:#secret@host", "http://a:secret%@host", "http://host,other",
+		"http://secret:12?b@host", "http://secret:?b@host/c?d=e",
 	} {
 		_, err := Parse(text)
 		require.Error(t, err, text)

@@ -43,7 +43,8 @@ export function parseGatewayUrl(label: string, text: string, usesFetch: boolean)
   }
   const authorization = encodeAuthorization(url);
   // An unescaped /, ? or # in a password would turn the user into the host, and the password into public parts.
-  const hasSplitPassword = !authorization && (url.pathname.replaceAll("/@", "/") + url.hash).includes("@");
+  const parts = [url.pathname.replaceAll("/@", "/"), url.search.split("=")[0], url.hash];
+  const hasSplitPassword = !authorization && parts.join("").includes("@");
   if (hasSplitPassword || url.hostname.includes(",")) throw malformedError;
   if (url.port === "0" || (usesFetch && BLOCKED_PORTS.includes(Number(url.port))))
     throw new RangeError(`${label} has port ${url.port}, to which fetch sends no request`);
