@@ -18,6 +18,8 @@ import (
 func TestVerifyChunkAcceptsOnlyHonestFields(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := generateScenario(rapid.Uint64().Draw(t, "seed"))
+		// Only a chunk with enough work is verified on several threads.
+		s.committee.Parameters.Work = rapid.SampledFrom([]uint64{2, 2, 2, 2500}).Draw(t, "work")
 		for _, output := range s.executeBlocks(t) {
 			header := &output.Executed.Result.Header
 			for index, chunk := range output.Executed.Result.Chunks {
