@@ -12,7 +12,7 @@ of the members: gateways and archives have later seals, and a seal verifies in e
 |---|---|---|
 | Who reads the archive? | Executors and gateways, which have it already | Consensus nodes: new settings and credentials, and the default would protect nothing |
 | How recent is it? | An object `head`, replaced each second. Without one, the last segment | Segments alone are up to 1,024 heights old. A write before each seal makes the bucket part of every receipt's wait |
-| Who may replace `head`? | A node whose seal has a later time | Any writer: a restored executor would erase the evidence. A greater height: a stopped clone's seal would stay for long. One object per node: a reader needs a listing |
+| Who may replace `head`? | A node whose seal has a later time or descends from one in it. It keeps the seals of other ledgers | Any writer: a restored executor would erase the evidence. A greater height: a stopped clone's seal would stay for long. One object per node: a reader needs a listing |
 | An unreadable archive | Its executor counts as silent, so the start waits beyond f | Ignoring it is unsafe. Waiting for each lets one faulty executor halt every start |
 | How are gateways heard? | They send their seals while sealing stands still, and a start listens for 1.5 s | They are anonymous, so no list of them can be awaited: a listed one could halt a start by silence |
 | A gateway in a later epoch | Its report has no epoch | An ordinary message would be buffered until the restored node reaches that epoch, which is never |
@@ -26,20 +26,37 @@ A starting node has not fetched the blocks that it lacks. It compares a seal wit
 that its peers claim. Times rise along a chain, which also exposes a clone's seal below the lowest or between two known blocks. After an ordinary crash f+1 executors have every sealed
 block, so a gateway's seal is never beyond the chain for longer than they take to answer. A seal that passes forbids voids up to its height.
 
-## Open cases
+## A void below the seal
 
-A model tester reproduced both in the simulator, and each has an expected-failure test. The fixes are only reasoned.
-
-**A void below the seal.** The copies have the sealed block, a later block that they lack voided a batch of an earlier height, and every witness stopped before a seal above the copies' tip.
+A model tester found this case. The copies have the sealed block, a later block that they lack voided a batch of an earlier height, and every witness stopped before a seal above the copies' tip.
 The seal's header shows only its own voids. In 2 of 2 seeds the network resumed, found the batch, and sealed another result at the witness's height.
 
-The fix is that a witness also reports the seal of each result with a void between its block's `SealedHeight` and its own height. The existing comparison rejects those.
-The latest one is not enough, because voids need not be decided in order of height. Their number is bounded only by `MaxVoids`, so the report and `head` need a list, or a second request.
-Waiting until executors have reproduced the result needs no new format, but would make each start after a crash depend on every unsealed batch.
+A witness now adds the seal of the highest result with a void between its block's `SealedHeight` and its own height. It also adds that result's ancestors, down to the lowest void within 256 heights.
+The existing comparison checks each of them. Lower voids need no report: a node attests a void only within 256 heights above its own seal, so they were decided in earlier blocks.
 
-**A clone's `head`.** A clone that shares the archive replaces `head`, because its seals are later. The restored nodes wait for the clone's seal, and resume once the operators have rejected only that.
-The fix is that a writer first copies a `head` that is not on its own chain to the lowest free name of `head-1` to `head-8`, and that readers report all of those.
-That needs no listing. A node must then compare `head` with its `ancestry` store, and reports need the same list as above.
+| Rejected (all reasoned) | Why |
+|---|---|
+| Only the highest void | Voids need not be decided in order of height |
+| A seal for each void, the first proposal | An anonymous report could cost hundreds of pairings. Parent IDs cost hashes. I also took `MaxVoids` for their bound, but seals free its entries in between |
+| A second request with the node's voids | An archive cannot answer, and no start can wait for an anonymous gateway's reply |
+| Waiting until executors have reproduced the result | Each start after a crash would depend on every unsealed batch |
+
+A witness reads the blocks from its own disk, so one that has just taken a snapshot reports fewer voids.
+
+## A clone's `head`
+
+A model tester found that a clone that shares the archive replaced `head`, because its seals are later. The restored nodes resumed once the operators had rejected only the clone's seal.
+
+`head` now lists up to 4 seals, the latest first. A writer removes only those that its `ancestry` store proves to be its ancestors, and the earliest if the list is full. It adds its own if it has removed one, or if its own is the latest.
+A review reads the list up to the first seal that is on its chain and not rejected. The rest are earlier than that one, so none can be a lost descendant.
+
+The first proposal copied a foreign `head` to `head-1` to `head-8`, and reported all of them. That takes 8 more reads, and a stopped clone's seal would have blocked every later start after an ordinary crash (reasoned).
+
+Three limits remain (reasoned):
+
+- A clone whose chain contains the original's last archived seal replaces it. Nothing in the seals tells that clone from the original.
+- After that, the original enters the list again only with a seal that is later than the clone's entry. Adding lagging seals too would let the nodes of one ledger fill the list.
+- Two writers can overwrite each other's update. The next update repairs that, a second later.
 
 ## Mistakes
 
@@ -66,6 +83,8 @@ Measured on a shared machine, with 4 consensus nodes as processes that were all 
 
 Nothing is added to a transaction, and a gateway that sees seals sends nothing. A node with an archive reads and writes one object of about 200 bytes per second, and verifies one seal if another node has
 written it: 3.5 ms with a directory's syncs (`BenchmarkUpdateHead`). A consensus node looks for its operator's rejection twice per second.
+
+The voids add a read of the block heads above the seal's `SealedHeight` to each write. A gateway's report can now take 10 pairings instead of 2, and 256 KiB instead of 4 KiB.
 
 ## Clients
 

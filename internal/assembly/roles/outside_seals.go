@@ -35,7 +35,7 @@ func startOutsideSeals(env node.Env, config *Config, members *memberRecorder, ge
 		return nil
 	}
 	reporter := outsideseal.StartReporter(env, outsideseal.ReporterConfig{
-		Committee: config.Committee, Archive: config.History.Archive, GetSeal: func() *protocol.Seal { return findSeal(getRole()) },
+		Committee: config.Committee, Archive: config.History.Archive, GetLedger: func() outsideseal.Ledger { return findLedger(getRole()) },
 	})
 	if role == peer.Gateway {
 		reporter.ReportStalls(func() []peer.ID { return members.consensusIDs })
@@ -43,17 +43,13 @@ func startOutsideSeals(env node.Env, config *Config, members *memberRecorder, ge
 	return reporter
 }
 
-// findSeal returns the seal of the state of role, or nil if that has none above the genesis.
-func findSeal(role any) *protocol.Seal {
-	var seal protocol.Seal
+// findLedger returns that of role, or nil if no role has started.
+func findLedger(role any) outsideseal.Ledger {
 	switch role := role.(type) {
 	case *executor.Executor:
-		seal = role.GetSeal()
+		return role.GetLedger()
 	case *gateway.Gateway:
-		seal = role.GetStatus().Seal
+		return role.GetLedger()
 	}
-	if seal.Header.Height == 0 {
-		return nil
-	}
-	return &seal
+	return nil
 }

@@ -10,11 +10,14 @@ import (
 func BenchmarkUpdateHead(b *testing.B) {
 	f := newArchiveFixture(b)
 	keepers := []*headKeeper{f.newKeeper(), f.newKeeper()}
+	var own fakeLedger
 	for height := uint64(1); b.Loop(); height++ {
 		b.StopTimer()
-		keeper, own := keepers[height%2], f.signSeal(height, height)
+		keeper := keepers[height%2]
+		own = f.extendLedger(own, 1, height)
+		own[height-1].Block.Header.ChainState.SealedHeight = max(height, 3) - 3
 		b.StartTimer()
-		_, err := keeper.readLatestSeal()
+		_, err := keeper.readSeals()
 		require.NoError(b, err)
 		require.NoError(b, keeper.raiseHead(own))
 	}

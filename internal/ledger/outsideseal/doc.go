@@ -3,11 +3,13 @@
 // If every member is restored from a copy of one moment, the disks equal those after a crash at that moment. Only gateways and
 // archives can then reveal a later seal:
 //
-//   - Each executor and gateway with an archive keeps the latest seal in its head object (Reporter). An executor tells a
-//     consensus node that seal on request, or that it has not read the archive.
+//   - Each executor and gateway with an archive keeps the latest seal in its head object, beside those of clones (Reporter).
+//     An executor tells a consensus node those seals on request, or that it has not read the archive.
 //   - A gateway is anonymous and dials in, so nobody can ask it or know that it is missing. While its seal stands still, it sends
 //     that and its archive's seal to every consensus node. Those messages carry no epoch, because the seal key never changes and
 //     a restored node may be in an earlier one. The Inbox of a consensus process verifies and keeps them.
+//
+// A seal's block does not pin the voids that later blocks decide, so each seal comes with the results that have them (evidence).
 //
 // A consensus node whose peers are not ordering waits until its Review finds each of those seals on the chain that it is about
 // to resume. A clone's seals are valid too, so a quorum of operators can overrule a seal, each by a signed Rejection. A node that

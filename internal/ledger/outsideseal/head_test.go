@@ -2,6 +2,7 @@ package outsideseal
 
 import (
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,35 +40,90 @@ func (f archiveFixture) signSeal(height, timeMs uint64) *protocol.Seal {
 	return &protocol.Seal{Header: header, Signature: f.chain.SignByThreshold(f.chain.Committee.MakeSealStatement(header.ComputeID()))}
 }
 
-// updateHead runs one update of a new process whose state has own, and requires that it reads expected first.
-func (f archiveFixture) updateHead(own, expected *protocol.Seal) {
+// fakeLedger holds the blocks from height 1 on.
+type fakeLedger []*protocol.SealedBlock
+
+func (l fakeLedger) GetSeal() protocol.Seal { return l[len(l)-1].Record.GetSeal() }
+
+func (l fakeLedger) GetLocalHead(height uint64) (*protocol.SealedBlock, error) {
+	return l[height-1], nil
+}
+
+func (l fakeLedger) GetResultID(height uint64) (protocol.Hash, error) {
+	return l[height-1].Record.Approved.Result.Header.ComputeID(), nil
+}
+
+// extendLedger returns a copy of l with count further blocks, which are 100 ms apart from timeMs on, and include no seal. Only the
+// last one and those of voidedHeights are signed.
+func (f archiveFixture) extendLedger(l fakeLedger, count, timeMs uint64, voidedHeights ...uint64) fakeLedger {
+	l = slices.Clone(l)
+	for index := range count {
+		var block protocol.SealedBlock
+		header := &block.Record.Approved.Result.Header
+		if header.Height, header.TimeMs = uint64(len(l))+1, timeMs+100*index; len(l) > 0 {
+			header.Parent = new(l.GetSeal()).Header.ComputeID()
+		}
+		if slices.Contains(voidedHeights, header.Height) {
+			header.Voided.Set(0)
+		}
+		if index == count-1 || header.Voided.Count() > 0 {
+			block.Record.Signature = f.chain.SignByThreshold(f.chain.Committee.MakeSealStatement(header.ComputeID()))
+		}
+		l = append(l, &block)
+	}
+	return l
+}
+
+// updateHead runs one update of a new process with own, which may be nil, and requires that it reads expected first.
+func (f archiveFixture) updateHead(own fakeLedger, expected ...protocol.Seal) {
 	f.Helper()
 	keeper := f.newKeeper()
-	latest, err := keeper.readLatestSeal()
+	seals, err := keeper.readSeals()
 	require.NoError(f, err)
-	require.True(f, isSameSeal(expected, latest), "the latest seal is %+v, expected %+v", latest, expected)
-	require.NoError(f, keeper.raiseHead(own))
+	require.Len(f, seals, len(expected))
+	for index, e := range seals {
+		require.Equal(f, wire.Encode(&expected[index]), wire.Encode(&e.Seal), "index=%d, height=%d", index, e.Seal.Header.Height)
+	}
+	if own != nil {
+		require.NoError(f, keeper.raiseHead(own))
+	}
 }
 
 func TestHeadOnlyMovesToALaterSeal(t *testing.T) {
 	f := newArchiveFixture(t)
-	restored, lost, resumed := f.signSeal(5, 500), f.signSeal(9, 900), f.signSeal(6, 2000)
-	f.updateHead(nil, nil)
-	f.updateHead(restored, nil)
-	f.updateHead(lost, restored)
-	f.updateHead(restored, lost)
-	f.updateHead(resumed, lost)
-	f.updateHead(nil, resumed)
+	restored := f.extendLedger(nil, 5, 100)
+	lost, resumed := f.extendLedger(restored, 4, 600), f.extendLedger(restored, 1, 2000)
+	f.updateHead(nil)
+	f.updateHead(restored)
+	f.updateHead(lost, restored.GetSeal())
+	f.updateHead(restored, lost.GetSeal())
+	f.updateHead(resumed, lost.GetSeal())
+	f.updateHead(nil, resumed.GetSeal(), lost.GetSeal())
+}
+
+func TestHeadKeepsTheLatestSealOfEachLedger(t *testing.T) {
+	f := newArchiveFixture(t)
+	shared := f.extendLedger(nil, 5, 100)
+	original, clone := f.extendLedger(shared, 2, 600), f.extendLedger(shared, 4, 5000)
+	f.updateHead(original)
+	f.updateHead(clone, original.GetSeal())
+	for round := range uint64(2 * maxLedgers) {
+		// The seals of the original are always earlier than those of the clone.
+		nextOriginal, nextClone := f.extendLedger(original, 1, 1000+round), f.extendLedger(clone, 1, 6000+round)
+		f.updateHead(nextOriginal, clone.GetSeal(), original.GetSeal())
+		f.updateHead(nextClone, clone.GetSeal(), nextOriginal.GetSeal())
+		original, clone = nextOriginal, nextClone
+	}
 }
 
 func TestInvalidHeadIsIgnoredAndReplaced(t *testing.T) {
 	f := newArchiveFixture(t)
-	forged, own := f.signSeal(9, 900), f.signSeal(5, 500)
+	forged, own := f.signSeal(9, 900), f.extendLedger(nil, 5, 100)
 	forged.Header.Height++
-	for _, data := range [][]byte{wire.Encode(addHeadVersion(forged)), make([]byte, 4*maxSealBytes), {}} {
+	for _, data := range [][]byte{wire.Encode(addHeadVersion(&evidenceList{{Seal: *forged}})), make([]byte, 2*maxListBytes), {}} {
 		require.NoError(t, f.newKeeper().archive.WriteHead(data))
-		f.updateHead(own, nil)
-		f.updateHead(nil, own)
+		f.updateHead(own)
+		f.updateHead(nil, own.GetSeal())
 	}
 }
 
@@ -87,8 +143,8 @@ func (f archiveFixture) writeSegments(count uint64) {
 func TestLastSegmentStandsInForAMissingHead(t *testing.T) {
 	f := newArchiveFixture(t)
 	f.writeSegments(2)
-	f.updateHead(f.signSeal(1, 100), f.signSeal(4, 400))
-	f.updateHead(nil, f.signSeal(4, 400))
+	f.updateHead(f.extendLedger(nil, 1, 100), *f.signSeal(4, 400))
+	f.updateHead(nil, *f.signSeal(4, 400))
 }
 
 // A store with a retention policy accepts new segments, but no second version of the head.
@@ -96,16 +152,16 @@ func TestLastSegmentCountsIfItIsLaterThanTheHead(t *testing.T) {
 	f := newArchiveFixture(t)
 	f.writeSegments(3)
 	// The segments of a stopped clone are higher, but older.
-	resumed := f.signSeal(1, 2000)
-	for head, expected := range map[*protocol.Seal]*protocol.Seal{f.signSeal(1, 100): f.signSeal(6, 600), resumed: resumed} {
-		require.NoError(t, f.newKeeper().archive.WriteHead(wire.Encode(addHeadVersion(head))))
-		f.updateHead(nil, expected)
+	stale, resumed := f.signSeal(1, 100), f.signSeal(1, 2000)
+	for head, expected := range map[*protocol.Seal][]protocol.Seal{stale: {*f.signSeal(6, 600), *stale}, resumed: {*resumed}} {
+		require.NoError(t, f.newKeeper().archive.WriteHead(wire.Encode(addHeadVersion(&evidenceList{{Seal: *head}}))))
+		f.updateHead(nil, expected...)
 	}
 }
 
 func TestUnmountedArchiveIsNotEmpty(t *testing.T) {
 	f := newArchiveFixture(t)
 	require.NoError(t, os.Remove(f.path))
-	_, err := f.newKeeper().readLatestSeal()
+	_, err := f.newKeeper().readSeals()
 	require.ErrorIs(t, err, segments.ErrUnavailable)
 }

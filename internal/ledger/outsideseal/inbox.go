@@ -70,7 +70,7 @@ func (b *Inbox) handleReport(sender peer.ID, report *gatewayReport) {
 	if b.isClosed || isWaiting || b.bans.IsBanned(b.env, sender) {
 		return
 	}
-	if known := b.verified.findReport(sender); known != nil && isSameSeal(known.State, report.State) && isSameSeal(known.Archived, report.Archived) {
+	if known := b.verified.findReport(sender); known != nil && known.listSeals().isEqual(report.listSeals()) {
 		return
 	}
 	if len(b.unverified) >= maxGatewayReports {
@@ -91,7 +91,7 @@ func (b *Inbox) verifyNextReport() {
 	report := b.unverified[0]
 	b.checked, b.unverified = report, slices.Delete(b.unverified, 0, 1)
 	var err error
-	b.env.Go(func() { err = verifySeals(b.config.Committee, report.State, report.Archived) }, func() {
+	b.env.Go(func() { err = report.listSeals().verifySeals(b.config.Committee, nil) }, func() {
 		if b.checked = nil; err != nil {
 			b.verified.removeReport(report.sender)
 			b.bans.BanPeer(b.env, report.sender, node.TemporaryBan, err)
@@ -100,19 +100,6 @@ func (b *Inbox) verifyNextReport() {
 		}
 		b.verifyNextReport()
 	})
-}
-
-// verifySeals skips the nil elements of seals.
-func verifySeals(committee *protocol.Committee, seals ...*protocol.Seal) error {
-	for _, seal := range seals {
-		if seal == nil {
-			continue
-		}
-		if err := committee.VerifySeal(seal); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // isListening reports whether a report that arrives or has arrived in time may still be verified. Later ones delay nothing.

@@ -46,8 +46,8 @@ func TestFloodOfReportsExcludesNoLatestSeal(t *testing.T) {
 			env := addressedEnv{world.AddNode(peer.ID{Role: peer.Consensus}, nil).Env(), flood.addressCount, floodCount}
 			inbox := StartInbox(env, InboxConfig{Committee: f.chain.Committee})
 			for index := 1; index <= 2*floodCount; index++ {
-				if inbox.handleReport(peer.ID{Role: peer.Gateway, Index: index}, &gatewayReport{State: flood.seal}); index == floodCount {
-					inbox.handleReport(peer.ID{Role: peer.Gateway}, &gatewayReport{State: lost})
+				if inbox.handleReport(peer.ID{Role: peer.Gateway, Index: index}, &gatewayReport{State: &evidence{Seal: *flood.seal}}); index == floodCount {
+					inbox.handleReport(peer.ID{Role: peer.Gateway}, &gatewayReport{State: &evidence{Seal: *lost}})
 				}
 				if flood.interval > 0 {
 					world.RunFor(flood.interval)
@@ -55,8 +55,11 @@ func TestFloodOfReportsExcludesNoLatestSeal(t *testing.T) {
 			}
 			require.LessOrEqual(t, len(inbox.unverified), env.connectedCount+1)
 			world.RunFor(time.Minute)
-			seals := NewReview(env, f.chain.Committee, inbox).listSeals()
-			require.True(t, slices.ContainsFunc(seals, func(seal reportedSeal) bool { return seal.header.Height == lost.Header.Height }))
+			var seals evidenceList
+			for _, w := range NewReview(env, f.chain.Committee, inbox).listWitnesses() {
+				seals = append(seals, w.seals...)
+			}
+			require.True(t, slices.ContainsFunc(seals, func(e evidence) bool { return e.Seal.Header.Height == lost.Header.Height }))
 			require.LessOrEqual(t, len(seals), maxGatewayReports)
 		})
 	}

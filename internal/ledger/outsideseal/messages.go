@@ -1,24 +1,36 @@
 package outsideseal
 
 import (
-	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
 )
 
-// maxSealBytes bounds the encoding of a seal.
-const maxSealBytes = 2 << 10
+// maxGatewayReportBytes fits any one evidence, and all of them unless they have hundreds of ancestors each.
+const maxGatewayReportBytes = 256 << 10
 
-// gatewayReport holds the seals of a gateway's state and of its archive. Each may be nil.
-type gatewayReport struct{ State, Archived *protocol.Seal }
+// gatewayReport holds the seals of a gateway's state and of its archive. Each may be empty.
+type gatewayReport struct {
+	State    *evidence
+	Archived evidenceList
+}
 
 func (*gatewayReport) Spec() wire.MessageSpec {
-	return wire.MessageSpec{Type: 120, MaxBytes: 2 * maxSealBytes}
+	return wire.MessageSpec{Type: 120, MaxBytes: maxGatewayReportBytes}
 }
 
 func (m *gatewayReport) Code(c *wire.Codec) {
 	wire.Optional(c, &m.State)
-	wire.Optional(c, &m.Archived)
+	m.Archived.Code(c)
 }
+
+// listState returns State as a list.
+func (m *gatewayReport) listState() evidenceList {
+	if m.State == nil {
+		return nil
+	}
+	return evidenceList{*m.State}
+}
+
+func (m *gatewayReport) listSeals() evidenceList { return append(m.listState(), m.Archived...) }
 
 // reviewRequest asks an executor for an archiveReport, and a consensus node for a rejectionReport.
 type reviewRequest struct{ Nonce uint64 }
@@ -31,18 +43,17 @@ type archiveReport struct {
 	Nonce uint64
 	// IsUnread is true if the executor has an archive, and no read of it has succeeded since its start or its last failure.
 	IsUnread bool
-	// Seal is the latest in the archive, or nil.
-	Seal *protocol.Seal
+	Seals    evidenceList
 }
 
 func (*archiveReport) Spec() wire.MessageSpec {
-	return wire.MessageSpec{Type: 122, MaxBytes: maxSealBytes + 16}
+	return wire.MessageSpec{Type: 122, MaxBytes: maxListBytes}
 }
 
 func (m *archiveReport) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Nonce)
 	c.Bool(&m.IsUnread)
-	wire.Optional(c, &m.Seal)
+	m.Seals.Code(c)
 }
 
 type rejectionReport struct {

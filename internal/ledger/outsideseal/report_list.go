@@ -17,12 +17,12 @@ type receivedReport struct {
 	isAwaited bool
 }
 
-// getTimeMs returns the time of the later seal, or 0.
-func (r *receivedReport) getTimeMs() uint64 {
-	if seal := selectLaterSeal(r.State, r.Archived); seal != nil {
-		return seal.Header.TimeMs
+// getTimeMs returns the time of the latest seal, or 0.
+func (r *receivedReport) getTimeMs() (timeMs uint64) {
+	for _, e := range r.listSeals() {
+		timeMs = max(timeMs, e.Seal.Header.TimeMs)
 	}
-	return 0
+	return timeMs
 }
 
 // reportList holds one report for each gateway, in order of arrival.

@@ -21,8 +21,8 @@ var errListening = errors.New("listening for the seals of gateways")
 type archiveState struct {
 	// isRead is true if the executor has read its archive or has none.
 	isRead, isVerifying bool
-	// seal is nil, or verified.
-	seal *protocol.Seal
+	// seals is verified.
+	seals evidenceList
 }
 
 // Review compares the outside seals with the chain of one epoch. Its methods run on the loop.
@@ -90,20 +90,20 @@ func (r *Review) handleArchiveReport(sender peer.ID, report *archiveReport) {
 	if r.answered.Set(sender.Index); r.answered.Count() >= len(r.archives)-r.committee.GetFaultBound(peer.Executor) {
 		r.inbox.startCountdown(r.reportChange)
 	}
-	if report.Seal == nil || isSameSeal(report.Seal, state.seal) {
+	if len(report.Seals) == 0 || report.Seals.isEqual(state.seals) {
 		state.isRead = state.isRead || !report.IsUnread
 		r.reportChange()
 		return
 	}
 	state.isVerifying = true
 	var err error
-	r.env.Go(func() { err = r.committee.VerifySeal(report.Seal) }, func() {
+	r.env.Go(func() { err = report.Seals.verifySeals(r.committee, state.seals) }, func() {
 		if err != nil {
 			// The sender stays in isVerifying, and so is not heard again.
 			node.BlamePeer(r.env, sender, err)
 			return
 		}
-		*state = archiveState{isRead: state.isRead || !report.IsUnread, seal: report.Seal}
+		*state = archiveState{isRead: state.isRead || !report.IsUnread, seals: report.Seals}
 		r.reportChange()
 	})
 }
@@ -151,51 +151,67 @@ func (r *Review) CheckComplete(executorCount int) error {
 	return nil
 }
 
-// reportedSeal is a verified seal with its source.
-type reportedSeal struct {
-	header *protocol.ResultHeader
+// witness is a source with its verified seals.
+type witness struct {
+	seals  evidenceList
 	source protocol.SealSource
 }
 
-// listSeals returns the verified seals, those of executors first.
-func (r *Review) listSeals() (seals []reportedSeal) {
-	addSeal := func(seal *protocol.Seal, source protocol.SealSource) {
-		if seal != nil {
-			seals = append(seals, reportedSeal{&seal.Header, source})
-		}
-	}
+// listWitnesses returns the executors' archives first.
+func (r *Review) listWitnesses() (witnesses []witness) {
 	for index, state := range r.archives {
-		addSeal(state.seal, protocol.SealSource{Executor: &index, IsArchive: true})
+		witnesses = append(witnesses, witness{state.seals, protocol.SealSource{Executor: &index, IsArchive: true}})
 	}
 	for _, report := range r.inbox.verified {
-		addSeal(report.State, protocol.SealSource{GatewayAddress: report.address})
-		addSeal(report.Archived, protocol.SealSource{GatewayAddress: report.address, IsArchive: true})
+		witnesses = append(witnesses,
+			witness{report.listState(), protocol.SealSource{GatewayAddress: report.address}},
+			witness{report.Archived, protocol.SealSource{GatewayAddress: report.address, IsArchive: true}})
 	}
-	return seals
+	return witnesses
 }
 
 // CompareSeals returns the first protocol.MaxOutsideSeals distinct seals that are beyond or against chain, and the highest height
 // of the others. It ignores the seals that a quorum has rejected.
 func (r *Review) CompareSeals(chain *Chain) (conflicts []protocol.OutsideSeal, sealedHeight uint64) {
-	isCompared := map[protocol.Hash]bool{}
-	for _, seal := range r.listSeals() {
-		resultID := seal.header.ComputeID()
-		if isCompared[resultID] {
-			continue
+	relations := map[protocol.Hash]relation{}
+	compareResult := func(header *protocol.ResultHeader) relation {
+		resultID := header.ComputeID()
+		if _, isCompared := relations[resultID]; !isCompared {
+			relations[resultID] = chain.compareSeal(header)
 		}
-		isCompared[resultID] = true
+		return relations[resultID]
+	}
+	// acceptSeal reports whether header and its ancestors are on the chain, and header is not rejected. It records a conflict.
+	acceptSeal := func(header *protocol.ResultHeader, ancestors []protocol.ResultHeader, source protocol.SealSource) bool {
 		rejectionCount := r.countRejections(func(rejection *Rejection, startTimeMs uint64) bool {
-			return rejection.rejectsSeal(seal.header, startTimeMs)
+			return rejection.rejectsSeal(header, startTimeMs)
 		})
-		switch relation := chain.compareSeal(seal.header); {
-		case rejectionCount >= r.committee.GetQuorum():
-		case relation == onChain:
-			sealedHeight = max(sealedHeight, seal.header.Height)
-		case len(conflicts) < protocol.MaxOutsideSeals:
+		if rejectionCount >= r.committee.GetQuorum() {
+			return false
+		}
+		resultID, worst := header.ComputeID(), compareResult(header)
+		for index := 0; index < len(ancestors) && worst == onChain; index++ {
+			worst = compareResult(&ancestors[index])
+		}
+		isNamed := slices.ContainsFunc(conflicts, func(named protocol.OutsideSeal) bool { return named.ResultID == resultID })
+		if worst != onChain && !isNamed && len(conflicts) < protocol.MaxOutsideSeals {
 			conflicts = append(conflicts, protocol.OutsideSeal{
-				Height: seal.header.Height, ResultID: resultID, Source: seal.source,
-				IsAgainstChain: relation == againstChain, RejectionCount: rejectionCount,
+				Height: header.Height, ResultID: resultID, Source: source,
+				IsAgainstChain: worst == againstChain, RejectionCount: rejectionCount,
 			})
+		}
+		return worst == onChain
+	}
+	for _, w := range r.listWitnesses() {
+		for _, e := range w.seals {
+			if !acceptSeal(&e.Seal.Header, nil, w.source) {
+				continue
+			}
+			if e.VoidSeal == nil || acceptSeal(&e.VoidSeal.Header, e.Ancestors, w.source) {
+				sealedHeight = max(sealedHeight, e.Seal.Header.Height)
+			}
+			// The other seals are earlier than one of this chain, so they are its ancestors or of another ledger.
+			break
 		}
 	}
 	slices.SortStableFunc(conflicts, func(a, b protocol.OutsideSeal) int { return cmp.Compare(b.Height, a.Height) })

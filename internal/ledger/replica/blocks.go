@@ -85,6 +85,11 @@ func (c *core) GetHead(height uint64) (*protocol.SealedBlock, error) {
 	return c.loadBlock(height, c.ledger.store.GetHead)
 }
 
+// GetLocalHead is GetHead without the external archive.
+func (c *core) GetLocalHead(height uint64) (*protocol.SealedBlock, error) {
+	return c.ledger.store.GetHead(height)
+}
+
 func (c *core) loadBlock(height uint64, getLocal func(uint64) (*protocol.SealedBlock, error)) (*protocol.SealedBlock, error) {
 	block, err := getLocal(height)
 	if c.remote == nil || !errors.Is(err, ErrNotRetained) {

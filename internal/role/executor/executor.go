@@ -132,6 +132,9 @@ func Start(env node.Env, config Config) (*Executor, error) {
 // GetSeal returns the seal of the executor's sealed state. It is safe for concurrent use.
 func (e *Executor) GetSeal() protocol.Seal { return e.primary.GetSeal() }
 
+// GetLedger returns the executor's sealed chain.
+func (e *Executor) GetLedger() *replica.Primary { return e.primary }
+
 // IsReady reports whether the executor follows the chain and executes its latest blocks.
 func (e *Executor) IsReady() bool { return e.primary.IsReady() }
 

@@ -147,6 +147,9 @@ func (g *Gateway) GetStatus() Status {
 	return Status{IsReady: g.IsReady(), Tip: *g.replica.Follower().GetTip(), Seal: g.replica.GetSeal()}
 }
 
+// GetLedger returns the gateway's sealed chain.
+func (g *Gateway) GetLedger() *replica.Replica { return g.replica }
+
 func (g *Gateway) getSealedHeight() uint64 { return g.replica.GetSeal().Header.Height }
 
 // handleSkipped publishes the height of a snapshot, which no further seal follows while sealing is halted.

@@ -5,7 +5,11 @@ import (
 
 	"github.com/remint/remint/internal/ledger/outsideseal"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/role/consensus/safety"
 )
+
+// This fails to compile if a node attests voids further above its seal than witnesses assume.
+const _ = uint(outsideseal.VoidWindow - safety.MaxPendingHeights)
 
 // isOrdering reports whether the process has seen a block finalized since its rejoin, or has rejoined in an earlier epoch.
 func (j *rejoiner) isOrdering() bool {

@@ -251,7 +251,7 @@ func TestCrashOfEveryMemberResumesBesideGatewaysAndArchives(t *testing.T) {
 	})
 }
 
-// sealReport has the encoding of a gateway's report with a seal of its state.
+// sealReport has the encoding of a gateway's report with a seal of its state, and no void below that.
 type sealReport struct{ seal protocol.Seal }
 
 func (*sealReport) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 120, MaxBytes: 4 << 10} }
@@ -259,6 +259,7 @@ func (*sealReport) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 120, 
 func (m *sealReport) Code(c *wire.Codec) {
 	wire.Optional(c, new(&m.seal))
 	wire.Optional(c, new(*protocol.Seal))
+	wire.List(c, new([]protocol.Seal), 0)
 }
 
 // startSealSender adds a gateway that keeps sending the result of makeSeal to the consensus nodes.
