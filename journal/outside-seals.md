@@ -41,6 +41,9 @@ The existing comparison checks each of them. Lower voids need no report: a node 
 | A second request with the node's voids | An archive cannot answer, and no start can wait for an anonymous gateway's reply |
 | Waiting until executors have reproduced the result | Each start after a crash would depend on every unsealed batch |
 
+The first version failed in 1 of 30 seeds. A node that was one block behind a peer accepted every seal up to that peer's height, without a look at its voids, as it always had.
+A rejoin reply now has the voids and the `SealedHeight` of its tip, and the comparison uses them. They are unproven, like the height, so a faulty consensus node can still hide a restore.
+
 A witness reads the blocks from its own disk, so one that has just taken a snapshot reports fewer voids.
 
 ## A clone's `head`

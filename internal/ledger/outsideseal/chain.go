@@ -20,6 +20,8 @@ type Chain struct {
 	// ExecutorTip is the executors' highest finalized header, or nil. PeerHeight is the highest tip that a consensus node claims.
 	ExecutorTip *protocol.BlockHeader
 	PeerHeight  uint64
+	// PeerState holds the SealedHeight and the Voids that are claimed for that tip.
+	PeerState protocol.ChainState
 }
 
 // relation is that of a seal to a Chain.
@@ -46,15 +48,19 @@ func (c *Chain) compareSeal(header *protocol.ResultHeader) relation {
 		return beyondChain
 	case contradictsBlock(header, nearest), contradictsBlock(header, highest), isSealed && resultID != header.ComputeID():
 		return againstChain
-	case header.Height <= highest.ChainState.SealedHeight, c.PeerHeight > highest.Height && header.Height <= c.PeerHeight:
+	case header.Height <= highest.ChainState.SealedHeight:
 		return onChain
-	case header.Height > highest.Height && !slices.Contains(c.NotarizedIDs, header.BlockID):
-		return beyondChain
-	case header.Voided.Without(highest.ChainState.GetVoided(header.Height)).Count() > 0:
-		// A block that the chain lacks has decided that void.
+	case c.PeerHeight > highest.Height && header.Height <= c.PeerHeight && hasVoids(&c.PeerState, header):
+		return onChain
+	case header.Height > highest.Height && !slices.Contains(c.NotarizedIDs, header.BlockID), !hasVoids(&highest.ChainState, header):
 		return beyondChain
 	}
 	return onChain
+}
+
+// hasVoids reports whether the chain with state has decided every void of header, or has sealed its height.
+func hasVoids(state *protocol.ChainState, header *protocol.ResultHeader) bool {
+	return header.Height <= state.SealedHeight || header.Voided.Without(state.GetVoided(header.Height)).Count() == 0
 }
 
 // contradictsBlock reports whether no chain has both result and block. Times never fall along a chain.

@@ -215,6 +215,8 @@ type rejoinReply struct {
 	HasFullHistory bool
 	// TipHeight is the unproven height of the responder's chain.
 	TipHeight uint64
+	// TipState holds only the SealedHeight and the Voids of that tip, which are unproven too.
+	TipState protocol.ChainState
 	// Block is the unproven position of the request's drawn block if that is pending, and otherwise of the responder's tip.
 	Block blockPosition
 	// Certificates holds the responder's latest finalization, its highest notarization and its highest certificate.
@@ -223,7 +225,9 @@ type rejoinReply struct {
 	Votes []Vote
 }
 
-func (*rejoinReply) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 71, MaxBytes: 3 << 10} }
+func (*rejoinReply) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 71, MaxBytes: 3<<10 + 12*protocol.MaxVoids}
+}
 
 func (m *rejoinReply) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Nonce)
@@ -232,6 +236,8 @@ func (m *rejoinReply) Code(c *wire.Codec) {
 	c.Bool(&m.IsOrdering)
 	c.Bool(&m.HasFullHistory)
 	wire.Uint(c, &m.TipHeight)
+	wire.Uint(c, &m.TipState.SealedHeight)
+	wire.List(c, &m.TipState.Voids, protocol.MaxVoids)
 	wire.Uint(c, &m.Block.View)
 	wire.Uint(c, &m.Block.TimeMs)
 	wire.List(c, &m.Certificates, 3)

@@ -63,7 +63,7 @@ func (j *rejoiner) stopReview() {
 func (j *rejoiner) describeChain() *outsideseal.Chain {
 	chain := &outsideseal.Chain{
 		Tip: j.Chain.GetTip(), LowestHeight: max(j.Chain.GetLowestHeight(), j.Committee.GetBaseHeight()), PeerHeight: j.peerHeight,
-		FindResultID: j.FindSealedID,
+		PeerState: j.peerState, FindResultID: j.FindSealedID,
 		GetHeader: func(height uint64) *protocol.BlockHeader {
 			block, err := j.Chain.GetBlock(height)
 			if err != nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/crypto/bls"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/consensus/chain"
 	"github.com/remint/remint/internal/runtime/storage"
@@ -52,8 +53,9 @@ type rejoiner struct {
 	// informed, current, ordering and complete hold the responders whose latest reply had Informed, IsCurrent, IsOrdering and
 	// HasFullHistory.
 	responders, informed, current, ordering, complete bitmap.Bitmap
-	// peerHeight is the highest TipHeight of an informed reply.
+	// peerHeight is the highest TipHeight of an informed reply, and peerState is its TipState.
 	peerHeight uint64
+	peerState  protocol.ChainState
 	// peerBlocks is indexed by node, and holds the Block of its latest reply.
 	peerBlocks []blockPosition
 	// highest, notarized and finalized are the highest verified certificate, notarization or finalization, and finalization.
@@ -112,7 +114,11 @@ func (j *rejoiner) handleRequest(sender peer.ID, request *rejoinRequest) {
 }
 
 func (j *rejoiner) sendReply(requester peer.ID, request *rejoinRequest) {
-	reply := &rejoinReply{Nonce: request.Nonce, TipHeight: j.Chain.GetTip().Height, Block: j.locateBlock(request.DrawnBlockID)}
+	tip := j.Chain.GetTip()
+	reply := &rejoinReply{
+		Nonce: request.Nonce, TipHeight: tip.Height, Block: j.locateBlock(request.DrawnBlockID),
+		TipState: protocol.ChainState{SealedHeight: tip.ChainState.SealedHeight, Voids: tip.ChainState.Voids},
+	}
 	if j.record != nil {
 		isRunning := j.Copies == nil || j.step == rejoinFinished
 		reply.IsCurrent, reply.IsOrdering = isRunning, j.isOrdering()
@@ -172,8 +178,8 @@ func (j *rejoiner) recordResponder(index int, reply *rejoinReply) {
 	setMembership(&j.current, reply.IsCurrent)
 	setMembership(&j.ordering, reply.IsOrdering)
 	setMembership(&j.complete, reply.HasFullHistory)
-	if reply.Informed {
-		j.peerHeight = max(j.peerHeight, reply.TipHeight)
+	if reply.Informed && reply.TipHeight > j.peerHeight {
+		j.peerHeight, j.peerState = reply.TipHeight, reply.TipState
 	}
 }
 
