@@ -84,10 +84,10 @@ A model tester found four more:
 Measured on a shared machine, with 4 consensus nodes as processes that were all killed with every other node: ordering resumed after 1.78 to 1.81 s, against 0.34 to 0.84 s at d3b75baa
 (8 restarts each, in alternating groups of 4, when the wait still began with the process). The difference is the wait for gateways, which a node beside more than f ordering peers skips.
 
-Nothing is added to a transaction, and a gateway that sees seals sends nothing. A node with an archive reads and writes one object of about 200 bytes per second, and verifies one seal if another node has
+Nothing is added to a transaction, and a gateway that sees seals sends nothing. A node with an archive reads and writes one object of about 200 bytes for each ledger per second, and verifies one seal if another node has
 written it: 3.5 ms with a directory's syncs (`BenchmarkUpdateHead`). A consensus node looks for its operator's rejection twice per second.
 
-The voids add a read of the block heads above the seal's `SealedHeight` to each write. A gateway's report can now take 10 pairings instead of 2, and 256 KiB instead of 4 KiB.
+The voids add a read of the block heads above the seal's `SealedHeight` to each write, after which the benchmark took 3.8 ms in one run. A gateway's report can now take 10 pairings instead of 2, and 256 KiB instead of 4 KiB.
 
 ## Clients
 
