@@ -24,10 +24,11 @@ import (
 //   - false-challenge challenges every chunk.
 //   - report-idle reports that it is idle, and sends each approval after approvalDelay.
 //   - report-busy reports the highest load and the longest round trips, and approves only on request.
+//   - report-backlog reports a backlog of approvalDelay, and sends each approval after that time.
 //   - selective withholds its approvals from f executors, which are too few to demote it.
 var Behaviors = []string{
 	"approve-all", "approve-wrong", "silent", "intermittent", "false-challenge", "report-idle", "report-busy",
-	"selective",
+	"report-backlog", "selective",
 }
 
 const (
@@ -49,7 +50,13 @@ func StartByzantine(env node.Env, config Config, behavior string) error {
 	case "intermittent":
 		env = withholdApprovals(env, report)
 	case "report-idle":
-		env = delayApprovals(env, report)
+		env = delayApprovals(env, report, func(forged *protocol.VerifierReport) {
+			forged.BusyPercent, forged.CheckMs, forged.BacklogMs = 0, 0, 0
+		})
+	case "report-backlog":
+		env = delayApprovals(env, report, func(forged *protocol.VerifierReport) {
+			forged.BusyPercent, forged.BacklogMs = 100, encodeMs(approvalDelay)
+		})
 	case "report-busy":
 		env = inflateReports(env, report)
 	case "selective":
@@ -87,10 +94,10 @@ func withholdApprovals(env node.Env, reportFault func()) node.Env {
 	})
 }
 
-func delayApprovals(env node.Env, reportFault func()) node.Env {
+func delayApprovals(env node.Env, reportFault func(), forgeLoad func(*protocol.VerifierReport)) node.Env {
 	return editReports(env, func(report *protocol.VerifierReport, recipients []peer.ID) {
 		reportFault()
-		report.BusyPercent, report.CheckMs, report.BacklogMs = 0, 0, 0
+		forgeLoad(report)
 		if report.Approval != nil {
 			delayed := *report
 			env.After(approvalDelay, func() { env.Send(&delayed, recipients...) })

@@ -80,6 +80,8 @@ type Aggregator struct {
 	replaced   bitmap.Bitmap
 	// hasIdleCores means that the others could take the load of all failed, resting and late verifiers.
 	hasIdleCores bool
+	// canEjectLate means that they could do so without an overload, although they might have no idle cores.
+	canEjectLate bool
 	// aggregations is in order of the draws. One is kept until its height is released, because the seal may be lost.
 	aggregations   []*aggregation
 	releasedHeight uint64
@@ -349,10 +351,10 @@ func (a *Aggregator) reviewDeadlines(now time.Time, sealedHeight uint64) (late [
 	return late
 }
 
-// getAcceptedBacklog returns the time for which a check waits for the backlog of verifier. Each replacement adds to the
-// load of all others, so without idle cores only the verifier's weight reacts to a backlog.
+// getAcceptedBacklog returns the time for which a check waits for the backlog of verifier. That claim is unproven, so
+// it counts only if ejections would overload the others. Then only the verifier's weight reacts to a backlog.
 func (a *Aggregator) getAcceptedBacklog(verifier int) time.Duration {
-	if a.hasIdleCores {
+	if a.canEjectLate {
 		return 0
 	}
 	return a.roster.records[verifier].backlog
@@ -364,6 +366,11 @@ func (a *Aggregator) assessVerifiers(now time.Time, demoted bitmap.Bitmap, late 
 	a.assessment = a.roster.assess(now, demoted)
 	late = slices.DeleteFunc(late, a.assessment.failed.Has)
 	a.hasIdleCores = len(late) <= a.assessment.demotableCount
+	lateWeight := 0
+	for verifier := range bitmap.New(late...).All() {
+		lateWeight += a.assessment.weights[verifier]
+	}
+	a.canEjectLate = lateWeight <= a.assessment.ejectableCount*protocol.FullWeight
 	if !a.hasIdleCores {
 		late = slices.DeleteFunc(late, func(verifier int) bool {
 			record := &a.roster.records[verifier]

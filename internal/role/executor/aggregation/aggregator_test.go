@@ -46,6 +46,23 @@ func TestBackloggedVerifierIsReplacedOnlyWithIdleCores(t *testing.T) {
 		a.roster.records[0].approvedAt = now // Verifier 1 has approved nothing.
 		a.assessVerifiers(now, nil, []int{0, 1})
 		require.Equal(t, expected, a.replaced)
-		require.Equal(t, busyPercent == 70, a.getAcceptedBacklog(0) > 0)
+	}
+}
+
+func TestBacklogDelaysAMissOnlyIfEjectionsWouldOverloadTheOthers(t *testing.T) {
+	for _, test := range []struct {
+		busyPercent uint8
+		checkMs     uint16
+		lateCount   int
+		isAccepted  bool
+	}{{10, 20, 31, false}, {70, 20, 2, false}, {70, 20, 31, true}, {85, 20, 1, true}, {25, 100, 1, true}} {
+		a, now := &Aggregator{roster: newTestRoster(t), interval: 200 * time.Millisecond}, afterMs(10_000)
+		a.roster.reportFrom(now, 0, protocol.VerifierReport{BusyPercent: test.busyPercent, CheckMs: test.checkMs, BacklogMs: 500})
+		var late []int
+		for index := range 4 * test.lateCount { // Each verifier has four late checks.
+			late = append(late, index/4)
+		}
+		a.assessVerifiers(now, nil, late)
+		require.Equal(t, test.isAccepted, a.getAcceptedBacklog(0) > 0, "%+v", test)
 	}
 }

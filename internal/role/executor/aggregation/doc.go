@@ -27,8 +27,8 @@
 //
 // A chunk that cannot pass without a failed verifier is pushed to the fewest further ones, each by its own supplier.
 // The same holds for late verifiers while cores are idle, and for a few of a very low weight. Each replacement adds
-// to the load of the others. So without idle cores, a check waits for the backlog that its verifier reports, and no
-// spare checks are pushed.
+// to the load of the others. So without idle cores, no spare checks are pushed. If ejections would overload the
+// others, a check also waits for the backlog that its verifier reports.
 //
 // Only the first few results that need approvals have deadlines and hedges, which bounds the load that both add to
 // a backlog.

@@ -17,6 +17,11 @@ const (
 	// about a third. From minSharedBusyPercent on, their checks must also have been short for idleIntervals report
 	// intervals, because verifiers that share cores saturate them long before each is busy.
 	maxIdleBusyPercent, minSharedBusyPercent, idleIntervals = 50, 10, 5
+	// The others can take the load of a verifier if they would then be less busy than maxBusyPercent on average.
+	maxBusyPercent = 80
+	// A backlog of up to maxBacklogIntervals report intervals falls at most maxDrainRate times as fast as time passes.
+	// A verifier could otherwise delay its misses with a claim that it withdraws before its weight falls.
+	maxBacklogIntervals, maxDrainRate = 20, 2
 	// The lowest weights may displace 1/reserveDivisor of the verifiers from the f that a block can demote.
 	reserveDivisor = 48
 	// The first ejection lasts minEjection, and each further one ejectionFactor times as long.
@@ -28,6 +33,7 @@ type verifierRecord struct {
 	speed
 	// approvedAt is the time of the latest approval, and the other fields are from the latest report.
 	approvedAt     time.Time
+	reportedAt     time.Time
 	routes         []protocol.ExecutorRoute
 	busyPercent    uint8
 	check, backlog time.Duration
@@ -77,7 +83,9 @@ func (r *roster) recordReport(now time.Time, verifier int, report *protocol.Veri
 	record.recordReport(now, scheduling.GetReportGap(r.interval, report), r.interval)
 	record.routes, record.busyPercent = report.Routes, min(report.BusyPercent, 100)
 	record.check = time.Duration(report.CheckMs) * time.Millisecond
-	record.backlog = time.Duration(report.BacklogMs) * time.Millisecond
+	drained := maxDrainRate * min(now.Sub(record.reportedAt), maxBacklogIntervals*r.interval)
+	remaining := min(record.backlog, maxBacklogIntervals*r.interval) - drained
+	record.backlog, record.reportedAt = max(time.Duration(report.BacklogMs)*time.Millisecond, remaining), now
 }
 
 // eject reports whether it has started an ejection of verifier.
@@ -99,6 +107,8 @@ type assessment struct {
 	// demotableCount is the number of further verifiers that could be demoted while cores stay idle. It is
 	// negative if none are idle.
 	demotableCount int
+	// ejectableCount is the number of further verifiers whose load the others could take at all, or negative.
+	ejectableCount int
 }
 
 // assess finds nobody silent while most verifiers are, because the cause is then probably this executor.
@@ -132,12 +142,15 @@ func (r *roster) assess(now time.Time, demoted bitmap.Bitmap) (a assessment) {
 	}
 	a.restingCount /= protocol.FullWeight
 	busyPercent := computeTrimmedMean(busyPercents)
-	a.demotableCount = countAffordable(len(r.records), demoted.Count(), busyPercent) - a.failed.Count() - a.restingCount
+	count, absentCount := len(r.records), a.failed.Count()+a.restingCount
+	idleCount := countAffordable(count, demoted.Count(), busyPercent, maxIdleBusyPercent)
+	a.demotableCount = min(idleCount, peer.ComputeFaultBound(count)) - absentCount
+	a.ejectableCount = countAffordable(count, demoted.Count(), busyPercent, maxBusyPercent) - absentCount
 	if busyPercent >= minSharedBusyPercent && !a.reference.isShort() {
 		r.saturatedAt = now
 	}
 	if now.Sub(r.saturatedAt) < idleIntervals*r.interval {
-		a.demotableCount = -1
+		a.demotableCount, a.ejectableCount = -1, -1
 	}
 	return a
 }
@@ -153,12 +166,12 @@ func computeTrimmedMean[T int | time.Duration](values []T) (sum T) {
 	return sum / T(max(len(middle), 1))
 }
 
-// countAffordable returns the number of demoted verifiers with which the average one would just have idle cores,
+// countAffordable returns the number of demoted verifiers with which the average one would just reach limitPercent,
 // if it has busyPercent while demotedCount are demoted. Its load grows with the inverse square of the active
 // verifiers, because fewer of them share larger samples.
-func countAffordable(verifierCount, demotedCount, busyPercent int) int {
-	activeCount := float64(verifierCount-demotedCount) * math.Sqrt(float64(busyPercent)/maxIdleBusyPercent)
-	return min(verifierCount-int(math.Ceil(activeCount)), peer.ComputeFaultBound(verifierCount))
+func countAffordable(verifierCount, demotedCount, busyPercent, limitPercent int) int {
+	activeCount := float64(verifierCount-demotedCount) * math.Sqrt(float64(busyPercent)/float64(limitPercent))
+	return verifierCount - int(math.Ceil(activeCount))
 }
 
 // selectWeights returns the weights to report. At most f are 0: those of the silent verifiers, and then of the

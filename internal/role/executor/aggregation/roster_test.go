@@ -82,6 +82,18 @@ func TestRestingVerifiersCountAgainstTheIdleCores(t *testing.T) {
 	require.False(t, r.hasIdleCores(startTime))
 }
 
+func TestWithdrawnBacklogStillLowersTheWeight(t *testing.T) {
+	r, last := newTestRoster(t), verifierCount-1
+	getWeight := func(nowMs int) int {
+		r.reportFrom(afterMs(nowMs), 0, protocol.VerifierReport{})
+		return r.assess(afterMs(nowMs), nil).weights[last]
+	}
+	r.reportFrom(startTime, last, protocol.VerifierReport{BacklogMs: 60_000})
+	require.Equal(t, 1, getWeight(1))
+	require.Equal(t, 1, getWeight(400))
+	require.Equal(t, protocol.FullWeight, getWeight(2000))
+}
+
 func TestLongChecksEndIdleCoresForASecondUnlessTheyAreRare(t *testing.T) {
 	for busyPercent, isIdle := range map[uint8]bool{5: true, 20: false} {
 		r := newTestRoster(t)

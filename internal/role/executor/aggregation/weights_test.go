@@ -15,7 +15,9 @@ import (
 // approveChecks lets each verifier report and approve count checks at now, and returns the resulting assessment.
 func (r *roster) approveChecks(now time.Time, count int, makeReport func(verifier int) protocol.VerifierReport) assessment {
 	for verifier := range r.records {
-		r.reportFrom(now, verifier, makeReport(verifier))
+		report := makeReport(verifier)
+		report.Routes = r.records[verifier].routes
+		r.recordReport(now, verifier, &report)
 	}
 	reference := r.assess(now, nil).reference
 	for index := range count * len(r.records) {
