@@ -23,6 +23,7 @@ var codedValues = []wire.Coder{
 	&SubmitRequest{}, &SubmitReply{}, &SubmitRefusal{}, &RoundTripReport{},
 	&BatchOffer{}, &AvailabilityVote{}, &CertificateNotice{}, &BatchRequest{}, &BatchReply{},
 	&MissingBatch{}, &BatchOutcomes{}, &Subscribe{}, &ChainStatus{}, &BlockRequest{}, &FinalizedBlocks{}, &SealRequest{}, &SealRecords{},
+	&IDRequest{}, &IDReply{},
 	&SignedResult{}, &DrawShare{}, &ApprovalSums{}, &VerifierReport{}, &SupplyOffer{}, &ChunkPush{}, &VerifyRequest{},
 	&DemotionReport{},
 	&CertificateRequest{},

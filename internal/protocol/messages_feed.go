@@ -130,3 +130,33 @@ const (
 	// StatusInterval is the time between ChainStatus messages to a subscriber.
 	StatusInterval = time.Second
 )
+
+// IDRequest asks a consensus node for the ID of its finalized block at Height or, if IsResult, of its sealed result.
+type IDRequest struct {
+	IsResult bool
+	Height   uint64
+}
+
+// Spec implements node.Message.
+func (*IDRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 39, MaxBytes: 16} }
+
+// Code implements wire.Coder.
+func (m *IDRequest) Code(c *wire.Codec) {
+	c.Bool(&m.IsResult)
+	wire.Uint(c, &m.Height)
+}
+
+// IDReply answers Request. A node that lacks the height does not answer.
+type IDReply struct {
+	Request IDRequest
+	ID      Hash
+}
+
+// Spec implements node.Message.
+func (*IDReply) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 40, MaxBytes: 64} }
+
+// Code implements wire.Coder.
+func (m *IDReply) Code(c *wire.Codec) {
+	m.Request.Code(c)
+	m.ID.Code(c)
+}

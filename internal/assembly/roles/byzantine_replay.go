@@ -53,6 +53,7 @@ func (r *requestRecorder) recordRequests() {
 	allHeights := heights.Range{First: 1, Last: math.MaxUint32}
 	record(&protocol.BlockRequest{FromHeight: oldHeight}, r.consensus, role)
 	record(&protocol.SealRequest{FromHeight: oldHeight}, slices.Concat(r.consensus, r.executors), peer.Consensus, peer.Executor, peer.Gateway)
+	record(&protocol.IDRequest{IsResult: oldHeight%2 == 0, Height: oldHeight}, r.consensus, peer.Executor, peer.Gateway)
 	record(&protocol.Subscribe{Blocks: true, Seals: true, Status: true}, r.consensus, peer.Collector, peer.Executor, peer.Verifier, peer.Gateway)
 	record(&protocol.ChunkRequest{Height: r.sealed.Height, ResultID: r.sealed.ComputeID()}, r.executors, peer.Verifier)
 	recordFetch := func(kind fetch.Kind, name wire.Coder) {

@@ -14,6 +14,7 @@ type kind uint8
 const (
 	blockKind kind = iota
 	sealKind
+	kindCount
 )
 
 // claimKey is equal for claims that usually carry the same signature.
@@ -27,9 +28,14 @@ type claim struct {
 	sender    peer.ID
 	key       claimKey
 	itemCount int
+	// links is the chain that the message claims, which ends at the height of key.
+	links []link
+	// isVerified is true once check has succeeded.
+	isVerified   bool
+	deferredTick int
 	// isNeeded reports whether apply would still have an effect.
 	isNeeded func() bool
-	// check runs off the loop, and apply on the loop if check succeeded.
+	// check runs off the loop, and apply on the loop if check succeeded and the claim is admissible.
 	check func() error
 	apply func()
 }
@@ -39,7 +45,16 @@ func (f *Follower) isBanned(id peer.ID) bool { return f.bans.IsBanned(f.env, id)
 // submitClaim verifies c unless it is redundant. A copy of a claim in progress waits for the
 // outcome, so that a genuine copy costs no pairing and a forged one cannot shadow it.
 func (f *Follower) submitClaim(c *claim) {
-	if f.isBanned(c.sender) || f.pendingItems[c.sender.Index] >= maxPendingItems || !c.isNeeded() {
+	if f.isBanned(c.sender) || f.pendingItems[c.sender.Index] >= maxPendingItems || !f.isRelevant(c) {
+		return
+	}
+	if c.isVerified {
+		f.applyClaim(c)
+		return
+	}
+	// Only a source or a reply can start an idQuery, so other claims cost no pairing until they are admissible.
+	if !f.IsSource(c.sender) && !f.isRequested(c) && !f.isAdmissible(c) {
+		f.deferClaim(c)
 		return
 	}
 	f.pendingItems[c.sender.Index] += c.itemCount
@@ -52,18 +67,47 @@ func (f *Follower) submitClaim(c *claim) {
 	f.env.Go(func() { err = c.check() }, func() { f.finishClaim(c, err) })
 }
 
+// isRequested reports whether c starts at the height of a request in progress.
+func (f *Follower) isRequested(c *claim) bool {
+	height := c.links[0].height
+	if c.key.kind == sealKind {
+		return height == f.seals.requestedHeight
+	}
+	return height == f.blocks.requestedHeight || height == f.runHeight
+}
+
+// isRelevant reports whether c would have an effect, or contradicts an adopted ID.
+func (f *Follower) isRelevant(c *claim) bool {
+	_, hasConflict := f.lineages[c.key.kind].findConflict(c.links)
+	return c.isNeeded() || hasConflict && c.key.height > f.config.Committee.GetBaseHeight()
+}
+
+// applyClaim applies or defers c, which is verified.
+func (f *Follower) applyClaim(c *claim) {
+	if f.isAdmissible(c) {
+		f.adoptLinks(c)
+		c.apply()
+	} else if f.isRelevant(c) {
+		f.deferClaim(c)
+	}
+}
+
 func (f *Follower) finishClaim(c *claim, err error) {
 	copies := f.waiting[c.key]
 	delete(f.waiting, c.key)
 	f.pendingItems[c.sender.Index] -= c.itemCount
 	if err == nil {
-		c.apply()
+		c.isVerified = true
+		f.applyClaim(c)
 	} else {
 		f.banPeer(c.sender, err)
 	}
 	for _, other := range copies {
 		f.pendingItems[other.sender.Index] -= other.itemCount
 		f.submitClaim(other)
+	}
+	for k := range kindCount {
+		f.retryDeferred(k)
 	}
 	// A gap at this height was not requested while the check was in progress.
 	f.blocks.requestMissing()

@@ -105,6 +105,15 @@ func (f *fixture) startConsensus(env node.Env) error {
 	node.Handle(env, func(_ peer.ID, request *protocol.SealRequest) {
 		f.sendMessage(env, true, f.makeRecords(request.FromHeight))
 	}, followerID.Role)
+	node.Handle(env, func(_ peer.ID, request *protocol.IDRequest) {
+		if request.Height <= f.getHeight() {
+			reply := &protocol.IDReply{Request: *request, ID: f.blocks[request.Height].Header.ComputeID()}
+			if request.IsResult {
+				reply.ID = f.records[request.Height].Approved.Result.Header.ComputeID()
+			}
+			f.sendMessage(env, true, reply)
+		}
+	}, followerID.Role)
 	node.Repeat(env, protocol.StatusInterval, func() { f.sendMessage(env, f.topics[env.Self()].Status, f.makeStatus(f.getHeight())) })
 	return nil
 }

@@ -3,7 +3,8 @@
 // A follower subscribes to a few consensus nodes, its sources, with Subscribe. They push
 // FinalizedBlocks, SealRecords and ChainStatus, and gaps are filled with BlockRequest and
 // SealRequest. No source is trusted: every block needs a finalization and every seal its threshold
-// signature. Faulty sources can only delay, until they are replaced. Nothing is persisted.
+// signature. A clone of the network has those too, so it must also extend the follower's chain, or f+1 consensus
+// nodes must name it. A follower of the status alone checks only signatures. Nothing is persisted.
 //
 // A RecordFetcher serves the catch-up of consensus nodes, with the same messages.
 package follower
@@ -30,6 +31,11 @@ type Config struct {
 	OnSeal func(*protocol.SealRecord)
 	// OnStatus, if not nil, is called when GetTip or GetLatestSeal has changed.
 	OnStatus func()
+	// GetCommittedSeal, if not nil, returns the seal of the node's state.
+	GetCommittedSeal func() protocol.Seal
+	// OnSealsRevoked, if not nil, is called when f+1 consensus nodes contradict a record that OnSeal may have received.
+	// GetLatestSeal has then fallen. The callee discards its uncommitted records and calls SetSealRange.
+	OnSealsRevoked func()
 }
 
 // Follower is a verified view of the chain. Its methods may be called only from the loop.
@@ -46,6 +52,9 @@ type Follower struct {
 	seal         protocol.Seal
 	blocks       *stream[protocol.Block]
 	seals        *stream[protocol.SealRecord]
+	lineages     [kindCount]lineage
+	// hasSentFork marks the consensus nodes whose IDs were refuted. Their claims extend no lineage.
+	hasSentFork []bool
 	// runHeight is 0, or the argument of an unanswered RequestRun, and runAttempt the number of its repeats.
 	runHeight  uint64
 	runAttempt int
@@ -78,8 +87,7 @@ type Follower struct {
 func New(env node.Env, config Config) *Follower {
 	f := &Follower{
 		env: env, config: config,
-		tip:             &config.Committee.MakeFirstBlock().Header,
-		seal:            config.Committee.GetBaseSeal(),
+		hasSentFork:     make([]bool, len(config.Committee.Consensus)),
 		pendingItems:    make([]int, len(config.Committee.Consensus)),
 		waiting:         map[claimKey][]*claim{},
 		invalidMessages: node.NewCounter(env, "remint_follower_invalid_messages_total", "Messages that failed verification."),
@@ -88,7 +96,13 @@ func New(env node.Env, config Config) *Follower {
 	}
 	f.blocks = newStream(f, blockKind, config.OnBlock)
 	f.seals = newStream(f, sealKind, config.OnSeal)
+	for k := range kindCount {
+		f.resetLineage(k)
+	}
 	node.Handle(env, f.handleStatus, peer.Consensus)
+	if !f.isStatusOnly() {
+		node.Handle(env, f.handleIDReply, peer.Consensus)
+	}
 	if config.OnBlock != nil {
 		node.Handle(env, f.handleBlocks, peer.Consensus)
 	}

@@ -49,14 +49,17 @@ func (f *Follower) verifyHighestStatus() {
 
 func (f *Follower) verifyStatus(sender peer.ID, status *protocol.ChainStatus) {
 	committee := f.config.Committee
+	tipLinks, sealLinks := []link{makeBlockLink(&status.Tip)}, []link{makeResultLink(&status.Seal.Header)}
+	f.recordNamedID(blockKind, sender, tipLinks[0])
+	f.recordNamedID(sealKind, sender, sealLinks[0])
 	f.submitClaim(&claim{
-		sender: sender, key: claimKey{blockKind, status.Tip.Height}, itemCount: 1,
+		sender: sender, key: claimKey{blockKind, status.Tip.Height}, itemCount: 1, links: tipLinks,
 		isNeeded: func() bool { return status.Tip.Height > f.tip.Height },
 		check:    func() error { return committee.VerifyFinalization(&status.Tip, status.Finalization) },
 		apply:    func() { f.advance(&status.Tip, status.Finalization, nil) },
 	})
 	f.submitClaim(&claim{
-		sender: sender, key: claimKey{sealKind, status.Seal.Header.Height}, itemCount: 1,
+		sender: sender, key: claimKey{sealKind, status.Seal.Header.Height}, itemCount: 1, links: sealLinks,
 		isNeeded: func() bool { return status.Seal.Header.Height > f.seal.Header.Height && f.tickCount >= f.nextSealTick },
 		check:    func() error { return committee.VerifySeal(&status.Seal) },
 		apply: func() {
@@ -78,8 +81,12 @@ func (f *Follower) handleBlocks(sender peer.ID, message *protocol.FinalizedBlock
 	if index := f.findSource(sender); index >= 0 {
 		f.sources[index].height = max(f.sources[index].height, last.Height)
 	}
+	links := make([]link, len(blocks))
+	for index := range blocks {
+		links[index] = makeBlockLink(&blocks[index].Header)
+	}
 	f.submitClaim(&claim{
-		sender: sender, key: claimKey{blockKind, last.Height}, itemCount: len(blocks),
+		sender: sender, key: claimKey{blockKind, last.Height}, itemCount: len(blocks), links: links,
 		isNeeded: func() bool {
 			return last.Height > f.tip.Height || slices.ContainsFunc(blocks, func(block protocol.Block) bool {
 				return f.blocks.needs(block.Header.Height) || f.runHeight > 0 && block.Header.Height == f.runHeight
@@ -94,6 +101,9 @@ func (f *Follower) handleBlocks(sender peer.ID, message *protocol.FinalizedBlock
 				if blocks[index].Payload.Seal != nil {
 					seal = blocks[index].Payload.Seal
 				}
+			}
+			if seal != nil && seal.Header.Height > f.seal.Header.Height {
+				f.lineages[sealKind].addLink(makeResultLink(&seal.Header), sender.Index)
 			}
 			if blocks[0].Header.Height <= f.runHeight && f.runHeight <= last.Height {
 				f.runHeight = 0
@@ -125,22 +135,32 @@ func (f *Follower) handleSeals(sender peer.ID, message *protocol.SealRecords) {
 	if all := message.Records; len(all) > 0 {
 		f.seals.pacers[sender.Index].recordMessage(getRecordHeight(&all[0]), getRecordHeight(&all[len(all)-1]), f.env.Now())
 	}
+	// A reply may skip heights that its sender lacks. Only the records below that gap are one chain.
+	var links []link
+	for index := range message.Records {
+		item := makeResultLink(&message.Records[index].Approved.Result.Header)
+		if index > 0 && item.parent != links[index-1].id {
+			break
+		}
+		links = append(links, item)
+	}
 	// Each record has its own signature, so those that would be discarded are not verified.
 	var records []*protocol.SealRecord
-	for index := range message.Records {
+	linkCount := 0
+	for index := range links {
 		record := &message.Records[index]
 		height := getRecordHeight(record)
 		isAscending := len(records) == 0 || height > getRecordHeight(records[len(records)-1])
-		if isAscending && (f.seals.needs(height) || index == len(message.Records)-1 && height > f.seal.Header.Height) {
-			records = append(records, record)
+		if isAscending && (f.seals.needs(height) || index == len(links)-1 && height > f.seal.Header.Height) {
+			records, linkCount = append(records, record), index+1
 		}
 	}
 	if len(records) == 0 {
 		return
 	}
-	last := records[len(records)-1].GetSeal()
+	last, links := records[len(records)-1].GetSeal(), links[:linkCount]
 	f.submitClaim(&claim{
-		sender: sender, key: claimKey{sealKind, last.Header.Height}, itemCount: len(message.Records),
+		sender: sender, key: claimKey{sealKind, last.Header.Height}, itemCount: len(message.Records), links: links,
 		isNeeded: func() bool {
 			return last.Header.Height > f.seal.Header.Height ||
 				slices.ContainsFunc(records, func(record *protocol.SealRecord) bool { return f.seals.needs(getRecordHeight(record)) })

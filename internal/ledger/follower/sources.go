@@ -84,6 +84,9 @@ func (f *Follower) handleTick() {
 	f.tickCount++
 	if f.isStatusOnly() {
 		f.verifyHighestStatus()
+	} else {
+		f.blocks.handleTick()
+		f.seals.handleTick()
 	}
 	hasFailure := false
 	for index, s := range f.sources {

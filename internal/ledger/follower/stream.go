@@ -34,6 +34,8 @@ type stream[T any] struct {
 	// requestedHeight is the FromHeight of the request in progress, or 0.
 	requestedHeight uint64
 	cancelRetry     func()
+	// deliveryTick is the tick of the last delivery.
+	deliveryTick int
 	// pacers is indexed by consensus node.
 	pacers []requestPacer
 }
@@ -80,10 +82,22 @@ func (s *stream[T]) deliver() {
 	for s.next <= s.limit && s.buffer[s.next] != nil {
 		item := s.buffer[s.next]
 		delete(s.buffer, s.next)
-		s.next++
+		s.next, s.deliveryTick = s.next+1, s.follower.tickCount
 		s.callback(item)
 	}
 	s.deliveryPending = false
+	s.requestMissing()
+}
+
+// handleTick renews the idQuery. A consumer that stays at its limit may be waiting for the content of a clone's height.
+func (s *stream[T]) handleTick() {
+	var stalledHeight uint64
+	if s.next > s.limit && s.limit > 0 && s.follower.tickCount-s.deliveryTick > lagTicks {
+		if _, isAdopted := s.follower.lineages[s.kind].ids[s.next-1]; isAdopted {
+			stalledHeight = s.next - 1
+		}
+	}
+	s.follower.renewQuery(s.kind, s.next, stalledHeight)
 	s.requestMissing()
 }
 
@@ -95,7 +109,7 @@ func (s *stream[T]) findMissing() uint64 {
 		height++
 	}
 	_, isBeingChecked := s.follower.waiting[claimKey{s.kind, height}]
-	if isBeingChecked || height > s.follower.getHeight(s.kind) || !s.isInWindow(height+lookaheadHeights/2) {
+	if isBeingChecked || height > s.follower.getRequestLimit(s.kind) || !s.isInWindow(height+lookaheadHeights/2) {
 		return 0
 	}
 	return height
@@ -116,7 +130,7 @@ func (s *stream[T]) sendRequest(attempt int) {
 		request = &protocol.SealRequest{FromHeight: s.requestedHeight}
 	}
 	f := s.follower
-	if target := f.selectRequestPeer(attempt); s.pacers[target.Index].admitRequest(s.requestedHeight, f.getHeight(s.kind), f.env.Now()) {
+	if target := f.selectRequestPeer(attempt); s.pacers[target.Index].admitRequest(s.requestedHeight, f.getRequestLimit(s.kind), f.env.Now()) {
 		f.requests.Inc()
 		f.env.Send(request, target)
 	}

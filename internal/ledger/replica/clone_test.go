@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/fetchtest"
-	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/wire"
 )
 
@@ -117,15 +115,14 @@ func TestFaultyConsensusNodeWithTheSealOfACloneStopsNoGateway(t *testing.T) {
 				record.Approved.Executors = append(record.Approved.Executors, protocol.NodeSignature{Index: e.ID().Index, Signature: signature})
 			}
 			require.NoError(t, n.chain.Committee.VerifyRecord(&record))
-			n.chain.Nodes[0].Env().Send(&protocol.SealRecords{Records: []protocol.SealRecord{record}}, g.ID())
+			recipients := append(n.chain.Committee.ListIDs(peer.Executor), g.ID())
+			n.chain.Nodes[0].Env().Send(&protocol.SealRecords{Records: []protocol.SealRecord{record}}, recipients...)
 			n.world.RunFor(time.Second)
 			n.runEmptyBlocks(20)
-
-			var err error
-			if !n.world.RunUntil(func() bool { return g.replica.ledger.getHeight() == n.getSealedHeight() }, 5*time.Minute) {
-				err = fmt.Errorf("the gateway is at height %d, expected %d", g.replica.ledger.getHeight(), n.getSealedHeight())
+			n.waitUntilCurrent(&g.replica.core)
+			for _, e := range n.executors {
+				n.waitUntilCurrent(&e.primary.core)
 			}
-			knownissue.ExpectFailure(t, cmp.Or(n.world.Err(), err))
 		})
 	}
 }

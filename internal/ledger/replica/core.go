@@ -117,11 +117,22 @@ func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block), onSlot f
 	}
 	c.follower = follower.New(env, follower.Config{
 		Committee: config.Committee, OnBlock: onBlock, OnRun: config.OnRun, OnSeal: onSeal, OnStatus: onStatus,
+		GetCommittedSeal: func() protocol.Seal { return c.ledger.seal }, OnSealsRevoked: func() { c.discardRecords(evidence) },
 	})
 	c.records.follower = c.follower
 	if c.records.updateSealRange(); c.isBeforeEpoch() {
 		startHistoryFetcher(env, config.Committee, c.ledger, c.window, c.records)
 	}
+}
+
+// discardRecords drops the uncommitted records of this epoch, and asks the follower for them again.
+func (c *core) discardRecords(evidence *evidenceChecker) {
+	keptHeight := max(c.ledger.getHeight(), c.config.Committee.GetBaseHeight())
+	for height := keptHeight + 1; height <= c.window.baseHeight+windowHeights; height++ {
+		c.window.releaseSlot(height)
+	}
+	c.records.nextHeight, evidence.nextHeight = min(c.records.nextHeight, keptHeight+1), keptHeight+1
+	c.records.updateSealRange()
 }
 
 // isBeforeEpoch reports whether the ledger lacks heights of earlier epochs.

@@ -107,7 +107,7 @@ func (e *evidenceChecker) checkNextCopy(s *slot) {
 // such height asks, because a reply covers the following ones too.
 func (e *evidenceChecker) requestCopies(s *slot) {
 	height := s.record.Approved.Result.Header.Height
-	if s.evidence.isValid || height <= e.window.baseHeight {
+	if s.evidence.isValid || e.window.slots[height] != s {
 		return
 	}
 	if previous := e.window.slots[height-1]; previous == nil || !previous.evidence.hasFailed {

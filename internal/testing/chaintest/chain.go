@@ -85,6 +85,13 @@ func (c *Chain) startNode(env node.Env) error {
 			env.Send(c.makeRecords(env.Self(), request.FromHeight), sender)
 		}
 	}, peer.Executor, peer.Gateway)
+	node.Handle(env, func(sender peer.ID, request *protocol.IDRequest) {
+		if height := request.Height; request.IsResult && height <= c.GetSeal().Header.Height {
+			env.Send(&protocol.IDReply{Request: *request, ID: c.records[height-1].Approved.Result.Header.ComputeID()}, sender)
+		} else if !request.IsResult && height <= c.GetTip().Header.Height {
+			env.Send(&protocol.IDReply{Request: *request, ID: c.blocks[height].Header.ComputeID()}, sender)
+		}
+	}, peer.Executor, peer.Gateway)
 	node.Repeat(env, protocol.StatusInterval, func() { c.pushMessage(env, c.makeStatus()) })
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"fmt"
 
 	"github.com/remint/remint/internal/ledger/blocktable"
+	"github.com/remint/remint/internal/ledger/follower"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
@@ -48,7 +49,7 @@ type Chain struct {
 	cache [cacheSize]*protocol.Block
 }
 
-// Open loads the chain from store and answers BlockRequest from then on.
+// Open loads the chain from store and answers BlockRequest and IDRequest from then on.
 func Open(env node.Env, store storage.Store, committee *protocol.Committee) (*Chain, error) {
 	first := committee.MakeFirstBlock()
 	c := &Chain{store: store, transition: committee.Transition, first: first, tip: first}
@@ -72,6 +73,16 @@ func Open(env node.Env, store storage.Store, committee *protocol.Committee) (*Ch
 	c.tipID = c.tip.Header.ComputeID()
 	blocktable.StartServer(env, store, func() uint64 { return c.tip.Header.Height }, nil, peer.Consensus,
 		peer.Executor, peer.Gateway)
+	follower.ServeIDs(env, false, func(height uint64) (protocol.Hash, bool) {
+		block, err := readBlock(store, height)
+		if err != nil {
+			env.Fail(err)
+		}
+		if block == nil {
+			return protocol.Hash{}, false
+		}
+		return block.Header.ComputeID(), true
+	})
 	return c, nil
 }
 
@@ -95,9 +106,18 @@ func (c *Chain) GetBlock(height uint64) (*protocol.Block, error) {
 	if block := c.cache[height%cacheSize]; block != nil && block.Header.Height == height {
 		return block, nil
 	}
-	data, found, err := c.store.Get(storage.MakeKey(blockTable, height))
-	if err == nil && !found {
+	block, err := readBlock(c.store, height)
+	if err == nil && block == nil {
 		return nil, fmt.Errorf("read block %d: not found, the tip has height %d", height, c.tip.Header.Height)
+	}
+	return block, err
+}
+
+// readBlock returns the block at height, or nil if store lacks it.
+func readBlock(store storage.Store, height uint64) (*protocol.Block, error) {
+	data, found, err := store.Get(storage.MakeKey(blockTable, height))
+	if err == nil && !found {
+		return nil, nil
 	}
 	var record blocktable.Record
 	if err == nil {

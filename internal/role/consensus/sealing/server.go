@@ -8,6 +8,7 @@ import (
 
 	"github.com/remint/remint/internal/ledger/ancestry"
 	"github.com/remint/remint/internal/ledger/fetch"
+	"github.com/remint/remint/internal/ledger/follower"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
@@ -23,7 +24,7 @@ const (
 
 var errNoRecord = errors.New("the store lacks the seal record")
 
-// sealServer answers each SealRequest for which the store has a record, and each request for result headers.
+// sealServer answers each SealRequest and IDRequest for which the store has a record, and each request for result headers.
 type sealServer struct {
 	env   node.Env
 	store storage.Store
@@ -32,6 +33,10 @@ type sealServer struct {
 func startSealServer(env node.Env, store storage.Store) {
 	server := &sealServer{env: env, store: store}
 	node.Handle(env, node.NewRequestQueue(env, server.sendRecords).AddRequest, peer.Consensus, peer.Executor, peer.Gateway)
+	follower.ServeIDs(env, true, func(height uint64) (protocol.Hash, bool) {
+		seal, err := readSeal(env, store, height)
+		return seal.Header.ComputeID(), err == nil
+	})
 	ancestry.ServeHeaders(env, fetch.NewServer(env), func(height uint64) (*protocol.ResultHeader, error) {
 		seal, err := readSeal(env, store, height)
 		return &seal.Header, err
