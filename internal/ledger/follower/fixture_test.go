@@ -107,11 +107,7 @@ func (f *fixture) startConsensus(env node.Env) error {
 	}, followerID.Role)
 	node.Handle(env, func(_ peer.ID, request *protocol.IDRequest) {
 		if request.Height <= f.getHeight() {
-			reply := &protocol.IDReply{Request: *request, ID: f.blocks[request.Height].Header.ComputeID()}
-			if request.IsResult {
-				reply.ID = f.records[request.Height].Approved.Result.Header.ComputeID()
-			}
-			f.sendMessage(env, true, reply)
+			f.sendMessage(env, true, f.makeIDReply(request))
 		}
 	}, followerID.Role)
 	node.Repeat(env, protocol.StatusInterval, func() { f.sendMessage(env, f.topics[env.Self()].Status, f.makeStatus(f.getHeight())) })
@@ -131,6 +127,14 @@ func (f *fixture) makeStatus(height uint64) *protocol.ChainStatus {
 	return &protocol.ChainStatus{Tip: f.blocks[height].Header, Finalization: f.finalizations[height], Seal: f.records[height].GetSeal()}
 }
 
+func (f *fixture) makeIDReply(request *protocol.IDRequest) *protocol.IDReply {
+	reply := &protocol.IDReply{Request: *request, ID: f.blocks[request.Height].Header.ComputeID()}
+	if request.IsResult {
+		reply.ID = f.records[request.Height].Approved.Result.Header.ComputeID()
+	}
+	return reply
+}
+
 func (f *fixture) makeBlocks(fromHeight uint64) *protocol.FinalizedBlocks {
 	end := min(fromHeight+maxReplyCount, f.getHeight()+1)
 	return &protocol.FinalizedBlocks{Blocks: slices.Clone(f.blocks[fromHeight:end]), Finalization: f.finalizations[end-1]}
@@ -140,27 +144,33 @@ func (f *fixture) makeRecords(fromHeight uint64) *protocol.SealRecords {
 	return &protocol.SealRecords{Records: slices.Clone(f.records[fromHeight:min(fromHeight+maxReplyCount, f.getHeight()+1)])}
 }
 
+// appendHeight finalizes and seals one empty block.
+func (f *fixture) appendHeight(blockTime time.Time) {
+	parent, height := f.blocks[f.getHeight()].Header, f.getHeight()+1
+	block := protocol.Block{Header: protocol.BlockHeader{
+		View: protocol.View(height), Height: height, Parent: parent.ComputeID(),
+		TimeMs: uint64(blockTime.UnixMilli()), PayloadHash: parent.PayloadHash,
+	}}
+	record := protocol.SealRecord{}
+	record.Approved.Result = protocol.NewResult(&f.records[height-1].Approved.Result.Header, &block.Header, nil, nil)
+	finalizeStatement := f.committee.MakeFinalizeStatement(protocol.View(height), block.Header.ComputeID())
+	sealStatement := f.committee.MakeSealStatement(record.Approved.Result.Header.ComputeID())
+	var votes, shares []bls.Share
+	for _, id := range f.committee.ListIDs(peer.Consensus)[:f.committee.GetQuorum()] {
+		votes = append(votes, bls.Share{Index: id.Index, Signature: f.identities[id].VoteKey.Sign(finalizeStatement)})
+		shares = append(shares, bls.Share{Index: id.Index, Signature: f.identities[id].ShareKey.Sign(sealStatement)})
+	}
+	var finalization protocol.QuorumSignature
+	finalization.Signature, finalization.Signers = bls.Aggregate(votes)
+	record.Signature, _, _ = bls.CombineValid(f.committee.SealKey, f.committee.ShareKeys, len(shares), sealStatement, shares)
+	f.blocks, f.finalizations, f.records = append(f.blocks, block), append(f.finalizations, finalization), append(f.records, record)
+}
+
 // extendChain finalizes, seals and pushes count heights, each followed by interval.
 func (f *fixture) extendChain(count int, interval time.Duration) {
 	for range count {
-		parent, height := f.blocks[f.getHeight()].Header, f.getHeight()+1
-		block := protocol.Block{Header: protocol.BlockHeader{
-			View: protocol.View(height), Height: height, Parent: parent.ComputeID(),
-			TimeMs: uint64(f.world.Now().UnixMilli()), PayloadHash: parent.PayloadHash,
-		}}
-		record := protocol.SealRecord{}
-		record.Approved.Result = protocol.NewResult(&f.records[height-1].Approved.Result.Header, &block.Header, nil, nil)
-		finalizeStatement := f.committee.MakeFinalizeStatement(protocol.View(height), block.Header.ComputeID())
-		sealStatement := f.committee.MakeSealStatement(record.Approved.Result.Header.ComputeID())
-		var votes, shares []bls.Share
-		for _, id := range f.committee.ListIDs(peer.Consensus)[:f.committee.GetQuorum()] {
-			votes = append(votes, bls.Share{Index: id.Index, Signature: f.identities[id].VoteKey.Sign(finalizeStatement)})
-			shares = append(shares, bls.Share{Index: id.Index, Signature: f.identities[id].ShareKey.Sign(sealStatement)})
-		}
-		var finalization protocol.QuorumSignature
-		finalization.Signature, finalization.Signers = bls.Aggregate(votes)
-		record.Signature, _, _ = bls.CombineValid(f.committee.SealKey, f.committee.ShareKeys, len(shares), sealStatement, shares)
-		f.blocks, f.finalizations, f.records = append(f.blocks, block), append(f.finalizations, finalization), append(f.records, record)
+		f.appendHeight(f.world.Now())
+		height := f.getHeight()
 		for _, n := range f.nodes {
 			f.sendMessage(n.Env(), f.topics[n.ID()].Blocks, f.makeBlocks(height))
 			f.sendMessage(n.Env(), f.topics[n.ID()].Seals, f.makeRecords(height))
