@@ -66,13 +66,6 @@ Measured with Go benchmarks on a shared machine, in one run each. The last row i
 
 ## Limits
 
-A node takes its newest seals from consensus nodes, and no later seal can prove those. A faulty consensus node with a clone's seals can therefore still mislead a node whose height is below the fork.
-
-A model tester reproduced more than that, in an expected-failure test. One record of a clone, at the next height, stopped a gateway for the 5 simulated minutes of the test, also if the fork was earlier.
-The window keeps the first valid record, and no honest executor has its block. Executors share that code. A clone's higher seal or tip would also become the follower's latest, and so the base of a snapshot (from reading).
-
-The fix that I would make (reasoned): the follower adopts a block or seal only if its parent is the node's own, or if f+1 consensus nodes have named it or a descendant. That protects every node above the fork without a wait.
-A node at the fork must still choose between two valid children, so on seeing both it should ask all consensus nodes and follow f+1, or exit if it has committed the other. Comparing parents alone is no fix:
-a node that had taken the clone's child would then refuse the original, where it now exits.
+A node takes its newest seals from consensus nodes, and no later seal can prove those. [The follower](follower-lineage.md) compares them with its own chain, or asks f+1 nodes.
 
 The bound on omitted heights is for one epoch. A page with rows at the start of four such ranges of full length exceeds a proof again (from reading), and needs a smaller limit.

@@ -29,9 +29,13 @@ func (f *fixture) serveClone(id peer.ID, clone *fixture) {
 	f.faults[id] = func(_ *fixture, message node.Message) node.Message {
 		switch message := message.(type) {
 		case *protocol.FinalizedBlocks:
-			return clone.makeBlocks(message.Blocks[0].Header.Height)
+			if len(message.Blocks) > 0 {
+				return clone.makeBlocks(message.Blocks[0].Header.Height)
+			}
 		case *protocol.SealRecords:
-			return clone.makeRecords(getRecordHeight(&message.Records[0]))
+			if len(message.Records) > 0 {
+				return clone.makeRecords(getRecordHeight(&message.Records[0]))
+			}
 		case *protocol.IDReply:
 			return clone.makeIDReply(&message.Request)
 		}

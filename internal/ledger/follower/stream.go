@@ -130,7 +130,7 @@ func (s *stream[T]) sendRequest(attempt int) {
 		request = &protocol.SealRequest{FromHeight: s.requestedHeight}
 	}
 	f := s.follower
-	if target := f.selectRequestPeer(attempt); s.pacers[target.Index].admitRequest(s.requestedHeight, f.getRequestLimit(s.kind), f.env.Now()) {
+	if target := f.selectRequestPeer(attempt); s.pacers[target.Index].admitRequest(s.requestedHeight, f.getHeight(s.kind), f.env.Now()) {
 		f.requests.Inc()
 		f.env.Send(request, target)
 	}
