@@ -19,6 +19,7 @@ If f+1 nodes contradict an adopted seal, the node discards its uncommitted recor
 | **Ask with `IDRequest`** (chosen) | Two small messages more in the protocol. That test passes. |
 
 My first version rewound the window but not the evidence checker, so the gateway still stopped when the clone forked at its next height.
+It also verified every repeat of a clone's record, which causes no ban. A test that repeats it each millisecond took 21 s, and 0.7 s once a sender's first deferred claim ended its checks for the tick.
 
 ## Cost
 

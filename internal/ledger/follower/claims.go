@@ -1,6 +1,8 @@
 package follower
 
 import (
+	"slices"
+
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 )
@@ -52,8 +54,7 @@ func (f *Follower) submitClaim(c *claim) {
 		f.applyClaim(c)
 		return
 	}
-	// Only a source or a reply can start an idQuery, so other claims cost no pairing until they are admissible.
-	if !f.IsSource(c.sender) && !f.isRequested(c) && !f.isAdmissible(c) {
+	if !f.isAdmissible(c) && !f.mayStartQuery(c) {
 		f.deferClaim(c)
 		return
 	}
@@ -65,6 +66,14 @@ func (f *Follower) submitClaim(c *claim) {
 	f.waiting[c.key] = nil
 	var err error
 	f.env.Go(func() { err = c.check() }, func() { f.finishClaim(c, err) })
+}
+
+// mayStartQuery reports whether c is verified before it is admissible. That is limited to sources and replies, and ends for the
+// tick once a verified claim of the sender is deferred, because a clone's signatures never cause a ban.
+func (f *Follower) mayStartQuery(c *claim) bool {
+	return (f.IsSource(c.sender) || f.isRequested(c)) && !slices.ContainsFunc(f.lineages[c.key.kind].deferred, func(other *claim) bool {
+		return other.sender == c.sender && other.isVerified && other.deferredTick == f.tickCount
+	})
 }
 
 // isRequested reports whether c starts at the height of a request in progress.

@@ -34,7 +34,9 @@ func (f *Follower) deferClaim(c *claim) {
 		}
 	}
 	if len(ownIndexes) >= maxDeferredClaims {
-		l.deferred = slices.Delete(l.deferred, ownIndexes[0], ownIndexes[0]+1)
+		// The oldest unverified claim is evicted, or else the oldest.
+		index := ownIndexes[max(0, slices.IndexFunc(ownIndexes, func(index int) bool { return !l.deferred[index].isVerified }))]
+		l.deferred = slices.Delete(l.deferred, index, index+1)
 	}
 	c.deferredTick, l.deferred = f.tickCount, append(l.deferred, c)
 	if c.isVerified && l.query.height == 0 && !f.isAboveShortGap(c) {
