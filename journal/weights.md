@@ -58,6 +58,26 @@ That host was too noisy to rank close rows. Eager resting is worse, so the backl
 Hedges for very low weights stayed, because the model's slow tenth needs them: its p99 was 902 ms with them up to weight 4, and 1,208 up to weight 2.
 The lower gain raised that to 1,354 ms, so one slow check now suffices while the typical one is short. Noise let up to 1% of equal verifiers rest, so weights above 13 count as 16.
 
+## Results of real processes
+
+Commits 92dcecc9 and ed26eedb differ only by this change. They alternated on `bench/pinned.sh` with seeds 1 to 3, for 7 to 9 s per scenario. The host was contended in seed 1, and more so before the change.
+Every audit and history check passed.
+
+| p50 / p99 (ms) | Before | After |
+|---|---|---|
+| `step`, 800 tx/s | 504 / 712, 458 / 926, 428 / 532 | 495 / 731, 439 / 634, 426 / 610 |
+| `shared`, 800 tx/s | 1,478 / 1,896, 993 / 1,363, 701 / 1,077 | 1,161 / **1,904**, 873 / **1,598**, **751 / 1,443** |
+| `shared`, 1,000 tx/s | 2,345 / 411 refused, 1,738 / 2,351, 1,113 / 1,699 | 1,383 / 2,020, 1,021 / 1,690, **1,525 / 2,509** |
+| `outage`, 800 tx/s | 1,027 / 1,657, 861 / 1,613, 623 / 985 | 614 / 1,446, 532 / 1,178, **637 / 1,223** |
+| Its longest seal gaps | 536, 1,054, 396 | **1,010**, 749, **829** |
+| Checks of a transaction in `shared` | 22.9 to 26.1 | 18.5 to 19.9 |
+
+**The target is missed.** The p99 of `shared` is 2.4 to 2.6 times that of `step`, and neither commit held 1 s at either rate. The checks fell by a fifth, but the p99 at 800 tx/s
+rose in two seeds, and seed 3 is worse at both rates. From the draw to the last approval, the p99 at 800 tx/s went from 738 and 518 ms to 1,090 and 829 on the quiet host.
+
+The likely cause, not traced, is that a block now waits for every straggler once the typical check exceeds 40 ms. Each run also includes the seconds in which the weights settle.
+The next step is a small budget of hedges for the latest checks in that state, measured in runs of 30 s. Pushes arrive after 500 to 700 ms at the p99, which no weight can change.
+
 ## Results in the model
 
 These are single runs of network A for 3 to 8 s, at 53d841d5 and ed26eedb. I tuned on some of them, and the later commit also has other changes.
