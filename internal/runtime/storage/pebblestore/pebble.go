@@ -51,15 +51,12 @@ func openOnFS(files vfs.FS, directory string, profile storage.Profile, logger *s
 	reporter := &failureReporter{directory: directory, logger: logger, onFailure: onFailure}
 	reporter.stallLog.Interval = time.Minute
 	options.FS, options.Logger, options.EventListener = files, reporter, reporter.newEventListener()
-	gate := newCompactionGate()
-	options.Experimental.CompactionScheduler = gate
 	options.EnsureDefaults()
 	options.FS = reportingFS{markerSyncFS{options.FS}, reporter}
 	db, err := openDatabase(filepath.Join(directory, formatName), options)
 	if err != nil {
 		return nil, &storeError{directory, fmt.Errorf("open store %s: %w", directory, err)}
 	}
-	gate.enableCompactions()
 	return &Pebble{db: db, options: options, reporter: reporter}, nil
 }
 
@@ -68,6 +65,8 @@ func openDatabase(directory string, options *pebble.Options) (*pebble.DB, error)
 	if err := checkIntegrity(directory, options); err != nil {
 		return nil, err
 	}
+	gate := newCompactionGate()
+	options.Experimental.CompactionScheduler = gate
 	db, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, err
@@ -75,6 +74,7 @@ func openDatabase(directory string, options *pebble.Options) (*pebble.DB, error)
 	if err := checkBlobFiles(db, options.FS, directory); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
+	gate.enableCompactions()
 	return db, nil
 }
 
