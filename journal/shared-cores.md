@@ -7,7 +7,7 @@ machine nor [the model](drop-day-model.md) had shown that, and changes that were
 
 ## The measurement
 
-Each of H's 90 machines recorded its stolen time in six runs of d3b75baa. [runs/h-d3b75baa/machines.csv](runs/h-d3b75baa/machines.csv) has those 540 machine-runs.
+Each of H's 90 machines recorded its stolen time in six runs of d3b75baa. [runs/h-d3b75baa/six-earlier-runs.csv](runs/h-d3b75baa/six-earlier-runs.csv) has those 540 machine-runs.
 A machine's loss in one run correlates with that a minute later at about 0.6.
 
 | Stolen time | Machine-runs | Mean | Median | Worst |
