@@ -20,6 +20,8 @@ If f+1 nodes contradict an adopted seal, the node discards its uncommitted recor
 
 My first version rewound the window but not the evidence checker, so the gateway still stopped when the clone forked at its next height.
 It also verified every repeat of a clone's record, which causes no ban. A test that repeats it each millisecond took 21 s, and 0.7 s once a sender's first deferred claim ended its checks for the tick.
+A model tester then showed that a restarted node knew only the IDs of the epoch's start, so one faulty node could lead it along the clone's chain past its own height.
+A claim that contradicts the committed seal now needs f+1 nodes too (`TestRestartedFollowerAboveTheForkDeliversNothingOfAClone`).
 
 ## Cost
 

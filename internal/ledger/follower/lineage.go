@@ -103,28 +103,32 @@ func (f *Follower) isAdmissible(c *claim) bool {
 	}
 	l, last := &f.lineages[c.key.kind], c.links[len(c.links)-1]
 	confirmedCount := len(l.trimToConfirmed(c.links))
-	if _, hasConflict := l.findConflict(c.links[confirmedCount:]); hasConflict {
+	committed := f.getCommittedLink(c.key.kind)
+	// After a restart, l.ids lacks the committed height, and a clone's chain extends the start of the epoch too.
+	contradictsCommitted := slices.ContainsFunc(c.links[confirmedCount:], func(item link) bool {
+		return item.height == committed.height && item.id != committed.id || item.height == committed.height+1 && item.parent != committed.id
+	})
+	if _, hasConflict := l.findConflict(c.links[confirmedCount:]); hasConflict || contradictsCommitted {
 		return false
 	}
 	if f.hasSentFork[c.sender.Index] {
 		return l.hasID(last.height, last.id)
 	}
-	committedID := f.getCommittedID(c.key.kind)
 	return confirmedCount > 0 || slices.ContainsFunc(c.links, func(item link) bool {
-		return l.hasID(item.height, item.id) || l.hasID(item.height-1, item.parent) || item.parent == committedID
+		return l.hasID(item.height, item.id) || l.hasID(item.height-1, item.parent) || item.parent == committed.id
 	})
 }
 
-// getCommittedID returns the ID of the block or result at the node's sealed height.
-func (f *Follower) getCommittedID(k kind) protocol.Hash {
+// getCommittedLink returns the height and ID of the block or result at the node's sealed height.
+func (f *Follower) getCommittedLink(k kind) link {
 	seal := f.config.Committee.GetBaseSeal()
 	if f.config.GetCommittedSeal != nil {
 		seal = f.config.GetCommittedSeal()
 	}
 	if k == blockKind {
-		return seal.Header.BlockID
+		return link{height: seal.Header.Height, id: seal.Header.BlockID}
 	}
-	return seal.Header.ComputeID()
+	return makeResultLink(&seal.Header)
 }
 
 // adoptLinks records the IDs of c, which is verified and admissible.

@@ -65,6 +65,36 @@ func TestFollowerAboveTheForkAdoptsNothingOfAClone(t *testing.T) {
 	f.requireCaughtUp()
 }
 
+// After a restart, the only adopted IDs are those of the epoch's start, which the clone's chain extends too.
+func TestRestartedFollowerAboveTheForkDeliversNothingOfAClone(t *testing.T) {
+	const sharedHeight, committedHeight = 5, 8
+	f := newFixture(t, false)
+	f.world.SetFilter(func(peer.ID, peer.ID, node.Message) bool { return false })
+	f.extendChain(committedHeight, time.Millisecond)
+	f.follower.config.GetCommittedSeal = f.records[committedHeight].GetSeal
+	f.follower.SetBlockRange(committedHeight+1, 1<<40)
+	f.follower.SetSealRange(committedHeight+1, 1<<40)
+	var blocks []protocol.Block
+	var records []protocol.SealRecord
+	f.follower.blocks.callback = func(block *protocol.Block) { blocks = append(blocks, *block) }
+	f.follower.seals.callback = func(record *protocol.SealRecord) { records = append(records, *record) }
+
+	clone, faultyID := f.makeClone(sharedHeight, 2*committedHeight), f.follower.sources[0].id
+	f.serveClone(faultyID, clone)
+	f.world.SetFilter(func(sender, _ peer.ID, _ node.Message) bool { return sender == faultyID })
+	for height := uint64(1); height <= clone.getHeight(); height++ {
+		f.nodes[faultyID.Index].Env().Send(clone.makeBlocks(height), followerID)
+		f.nodes[faultyID.Index].Env().Send(clone.makeRecords(height), followerID)
+		f.world.RunFor(10 * time.Millisecond)
+	}
+	require.Zero(t, len(blocks)+len(records), "blockCount=%d, recordCount=%d", len(blocks), len(records))
+
+	f.world.SetFilter(nil)
+	f.extendChain(committedHeight, time.Second)
+	require.Equal(t, f.blocks[committedHeight+1:], blocks)
+	require.Equal(t, f.records[committedHeight+1:], records)
+}
+
 func (f *fixture) requireGenuineStatus(follower *Follower) {
 	tip, result := follower.GetTip(), follower.GetLatestSeal().Header
 	require.LessOrEqual(f, max(tip.Height, result.Height), f.getHeight())
