@@ -69,3 +69,18 @@ The draw's pairing has 7%, the proof and the trie 6%, Go's scheduler 5% and the 
 - **The deciding check spends 45 ms in the draw's pairing and the sync,** as long as it runs. On a machine that loses half of its time, each hand-over between threads can meet a pause.
 - **Bytes and messages are unchanged.** Every approval still goes to ten executors, and every vote to 63 nodes.
 - **The other roles' machines are 35 to 63% idle** at 40,000 tx/s, so some of their cores could go to the verifiers.
+
+## The same on 32 cores
+
+Commit 306e36c0 adds the fixes of false backlogs to 41a90a8a. It alternated with d3b75baa on one machine without AVX-512, with `bench/pinned.sh` for 20 s and seeds 1 to 3, and with `bench/costs.sh`.
+Nothing was refused, and every history check passed. The host's own contention varied, so the last row gives the seconds for which its cores waited in each run of about 115 s.
+
+| Three runs | d3b75baa | 306e36c0 |
+|---|---|---|
+| `step`, p99 (ms) | 797, 688, 552 | 690, 550, 557 |
+| `shared`, p99 (ms) | 2,337, 2,181, 1,683 | 1,232, 1,911, **2,333** |
+| CPU time of a transaction (µs) | 8,117, 7,682, 7,487 | 8,058, 7,235, 7,278 |
+| CPU time of a check (µs) | 260, 243, 238 | 247, 227, 227 |
+| The host's contention (s) | 231, 55, 2 | 102, 3, 30 |
+
+The p99 on shared cores is 1.8 to 4.2 times that on quiet ones, where 1.25 is the aim. In each pair, the commit with less contention won, so these runs show no gain on shared cores.
