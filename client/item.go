@@ -16,7 +16,16 @@ type Item struct {
 	Price *uint64 `json:"price"`
 	// EndTimeMs is the Unix time at which the key of the listing expires, or 0.
 	EndTimeMs uint64 `json:"end_time_ms,omitempty"`
+	// Lock is set while the owner cannot move, list or burn the item.
+	Lock market.ItemLock `json:"lock,omitzero"`
 }
+
+// The values of Item.Lock.
+const (
+	Unlocked    = market.Unlocked
+	LockFrozen  = market.LockFrozen
+	LockAuction = market.LockAuction
+)
 
 // decodeItem is decodeValues for an item with value. header is that of the seal of value, at answer.Height or later.
 // getReference returns the proven value of a key at answer.Height.
@@ -40,7 +49,7 @@ func (q Query) decodeItem(
 	case header.Height == answer.Height:
 		item = item.ApplyTime(header.TimeMs)
 	}
-	if answer.Item = (&Item{Owner: item.Owner, EndTimeMs: uint64(item.End)}); item.Listed {
+	if answer.Item = (&Item{Owner: item.Owner, EndTimeMs: uint64(item.End), Lock: item.Lock}); item.Listed {
 		answer.Item.Price, answer.mayHaveEnded = &item.Price, item.End.IsReachedAt(header.TimeMs)
 	}
 	return answer, nil

@@ -31,6 +31,27 @@ const (
 	CodeLateRevocation
 )
 
+// The failure codes of locked items, offers and auctions.
+const (
+	CodeItemFrozen protocol.Code = 39 + iota
+	CodeInAuction
+	CodeOfferExists
+	CodeUnknownOffer
+	CodeOfferExpired
+	CodeUnderMinPrice
+	CodeNotBuyer
+	CodeWrongItem
+	CodeUnknownAuction
+	CodeBidTooLow
+	CodeAuctionClosed
+)
+
+// Further failure codes of auctions.
+const (
+	CodeAuctionOpen protocol.Code = 67 + iota
+	CodeAuctionReplaced
+)
+
 // The failure codes of restricted drops, raffles and issuance.
 const (
 	CodeNotCreator protocol.Code = 50 + iota
@@ -76,6 +97,21 @@ var failures = [...]struct{ name, advice string }{
 	CodePrimaryKeyRequired: {"primary_key_required", "sign with the first key that `remint get keys ACCOUNT` lists"},
 	CodeLateRevocation: {"late_revocation", "the nonce cannot be used again, and `remint wallet history ACCOUNT` shows " +
 		"the transaction that used it first"},
+
+	CodeItemFrozen:      {"item_frozen", "ask the authority that `remint get drop ID` shows to unfreeze the item"},
+	CodeInAuction:       {"in_auction", "see `remint get auction DROP SERIAL`, and send `remint wallet settle-auction` once that has ended"},
+	CodeOfferExists:     {"offer_exists", "choose another --offer, or withdraw that one with `remint wallet cancel-offer`"},
+	CodeUnknownOffer:    {"unknown_offer", "the offer was accepted, canceled or never made; see the current ones with `remint wallet offers DROP`"},
+	CodeOfferExpired:    {"offer_expired", "see the current offers with `remint wallet offers DROP`"},
+	CodeUnderMinPrice:   {"under_min_price", "see the price with `remint get offer BUYER OFFER`, and lower --min-price if you accept it"},
+	CodeNotBuyer:        {"not_buyer", "sign as --buyer, or wait for the end time that `remint get offer BUYER OFFER` shows"},
+	CodeWrongItem:       {"wrong_item", "compare --drop and --serial with `remint get offer BUYER OFFER`"},
+	CodeUnknownAuction:  {"unknown_auction", "the auction was settled or never created; `remint get item DROP SERIAL` shows the owner"},
+	CodeBidTooLow:       {"bid_too_low", "raise --amount to the min_bid that `remint get auction DROP SERIAL` shows"},
+	CodeAuctionClosed:   {"auction_closed", "the auction can only be settled now, with `remint wallet settle-auction`"},
+	CodeAuctionOpen:     {"auction_open", "wait for the end time that `remint get auction DROP SERIAL` shows"},
+	CodeAuctionReplaced: {"auction_replaced", "the item's auction is scheduled to end after --end-time-ms; see its terms with `remint get auction DROP SERIAL`"},
+
 	CodeNotCreator:       {"not_creator", "sign as the creator that `remint get drop ID` shows"},
 	CodeDropPaused:       {"drop_paused", "wait until the creator resumes the drop"},
 	CodeDropEnded:        {"drop_ended", "the drop was ended or has expired; `remint wallet settle-raffle` refunds the entries of a raffle"},

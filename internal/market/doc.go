@@ -22,7 +22,7 @@
 //	1      account  128    0       Counters
 //	2      drop     0      0       Drop, in the wire encoding
 //	2      drop     1      0       number of minted items: counter
-//	2      drop     2      serial  owner (8 bytes), then the price (8 bytes) if listed; or a zero byte if burned
+//	2      drop     2      serial  owner (8 bytes), then an ItemLock, or a listing's price and optional end (8 bytes each); or a zero byte if burned
 //	2      drop     3      0       number of entries of a raffle: counter
 //	2      drop     4      entry   Entry
 //	2      drop     5      0       number of settled entries: counter

@@ -1,6 +1,8 @@
 package market
 
 import (
+	"cmp"
+
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
@@ -81,7 +83,7 @@ func buyItem(c runContext, o Operation) protocol.Code {
 	// The buyers who lose a race do not observe the new owner, so their runs are valid for any winner.
 	if !isListed(c, key) {
 		if c.hasItem(key) {
-			return CodeNotListed
+			return cmp.Or(c.checkLock(key), CodeNotListed)
 		}
 		return CodeUnknownItem
 	}
@@ -115,16 +117,12 @@ func declareItem(d *contract.Declaration, _ uint64, o Operation) {
 	d.AddInput(MakeItemKey(o.Drop, o.Serial), contract.AccessWrite)
 }
 
-// requireOwner returns a run that calls update with the item's key if the sender owns the item. It never
-// observes the price, so the run stays valid when the item is repriced.
+// requireOwner returns a run that calls update with the item's key if checkOwnership succeeds.
 func requireOwner(update func(runContext, Operation, state.Key) protocol.Code) func(runContext, Operation) protocol.Code {
 	return func(c runContext, o Operation) protocol.Code {
 		key := MakeItemKey(o.Drop, o.Serial)
-		switch {
-		case !c.hasItem(key):
-			return CodeUnknownItem
-		case !c.HasPrefix(key, Item{Owner: c.sender}.Encode()):
-			return CodeNotOwner
+		if code := c.checkOwnership(key); code != protocol.CodeNone {
+			return code
 		}
 		return update(c, o, key)
 	}
@@ -138,4 +136,5 @@ func (c runContext) hasItem(key state.Key) bool {
 	return c.IsLongerThan(key, tombstoneBytes)
 }
 
-func isListed(c runContext, key state.Key) bool { return c.IsLongerThan(key, unlistedItemBytes) }
+// isListed gives the same answers under earlier rules, which have no value of lockedItemBytes.
+func isListed(c runContext, key state.Key) bool { return c.IsLongerThan(key, lockedItemBytes) }

@@ -90,7 +90,7 @@ func ReadItemState(get func(state.Key) []byte, key state.Key, value []byte) (Ite
 
 // AppendReferences appends the keys that a reader of value, that of key, needs in addition. get returns their values.
 func AppendReferences(keys []state.Key, key state.Key, value []byte, get func(state.Key) []byte) []state.Key {
-	if _, _, isItem := ParseItemKey(key); isItem && len(value) > unlistedItemBytes {
+	if _, _, isItem := ParseItemKey(key); isItem && len(value) > lockedItemBytes {
 		// The reader reports an invalid record.
 		_, _ = ReadItemState(func(reference state.Key) []byte {
 			keys = append(keys, reference)

@@ -15,13 +15,19 @@ const (
 	tombstoneBytes    = 1
 	unlistedItemBytes = 8
 	listedItemBytes   = 16
+	// The remaining sizes need protocol.Rules6. Older clients report them as a record of an unknown kind.
+	lockedItemBytes   = 9
+	expiringItemBytes = 24
 )
 
-// Item is the record of a MakeItemKey. Price is 0 unless Listed.
+// Item is the record of a MakeItemKey. Price and EndTimeMs are 0 unless Listed.
 type Item struct {
 	Owner  uint64
 	Listed bool
+	Lock   ItemLock
 	Price  uint64
+	// EndTimeMs is the block time at which the listing expires, or 0.
+	EndTimeMs uint64
 }
 
 // Encode returns the state value of i.
@@ -29,8 +35,13 @@ func (i Item) Encode() []byte { return i.appendTo(make([]byte, 0, listedItemByte
 
 func (i Item) appendTo(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(buffer, i.Owner)
-	if i.Listed {
-		buffer = binary.BigEndian.AppendUint64(buffer, i.Price)
+	switch {
+	case i.Lock != Unlocked:
+		return append(buffer, byte(i.Lock))
+	case i.Listed && i.EndTimeMs != 0:
+		return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, i.Price), i.EndTimeMs)
+	case i.Listed:
+		return binary.BigEndian.AppendUint64(buffer, i.Price)
 	}
 	return buffer
 }
@@ -40,10 +51,18 @@ func DecodeItem(value []byte) (Item, error) {
 	switch len(value) {
 	case unlistedItemBytes:
 		return Item{Owner: binary.BigEndian.Uint64(value)}, nil
-	case listedItemBytes:
-		return Item{Owner: binary.BigEndian.Uint64(value), Listed: true, Price: binary.BigEndian.Uint64(value[unlistedItemBytes:])}, nil
+	case lockedItemBytes:
+		if lock := ItemLock(value[unlistedItemBytes]); lock == LockFrozen || lock == LockAuction {
+			return Item{Owner: binary.BigEndian.Uint64(value), Lock: lock}, nil
+		}
+	case listedItemBytes, expiringItemBytes:
+		return Item{
+			Owner: binary.BigEndian.Uint64(value), Listed: true, Price: binary.BigEndian.Uint64(value[unlistedItemBytes:]),
+			EndTimeMs: contract.GetCounter(value[listedItemBytes:]),
+		}, nil
 	}
-	return Item{}, fmt.Errorf("%w: item has %d bytes, expected %d or %d", contract.ErrInvalidRecord, len(value), unlistedItemBytes, listedItemBytes)
+	return Item{}, fmt.Errorf("%w: item has %d bytes, expected %d, %d, %d, or %d with a known lock",
+		contract.ErrInvalidRecord, len(value), unlistedItemBytes, listedItemBytes, expiringItemBytes, lockedItemBytes)
 }
 
 // HasItem reports whether value, that of a MakeItemKey, is neither absent nor a tombstone. DecodeItem rejects

@@ -7,6 +7,9 @@ import { convertUint64, type Reader, type Uint64 } from "./wire.js";
 
 /** The size of the record of a burned item, which is a zero byte. */
 const TOMBSTONE_BYTES = 1;
+const LOCKED_ITEM_BYTES = 9;
+const LISTED_ITEM_BYTES = 16;
+const LOCKS = ["frozen", "auction"] as const;
 const GRANTS_FIELD = 64;
 const LISTING_GRANT_FIELD = 16;
 /** The serial of every unlimited key. */
@@ -23,6 +26,8 @@ export interface Item {
    * if the answer's seal has the answer's height.
    */
   readonly endTimeMs?: bigint;
+  /** Set while the owner cannot move, list or burn the item. */
+  readonly lock?: "frozen" | "auction";
 }
 
 interface Grants {
@@ -79,6 +84,17 @@ function readListingEnd(readReference: ReadReference, id: { drop: bigint; serial
   return isActive ? grants.oldListingEndMs : 0n;
 }
 
+function readItem(reader: Reader, byteCount: number): Item {
+  const owner = reader.readBigEndian();
+  if (byteCount === LOCKED_ITEM_BYTES) {
+    const lock = LOCKS[reader.readNumber(LOCKS.length) - 1];
+    if (!lock) throw new Error("item has lock=0, expected 1 or 2");
+    return { owner, price: null, lock };
+  }
+  const price = byteCount > LOCKED_ITEM_BYTES ? reader.readBigEndian() : null;
+  return byteCount > LISTED_ITEM_BYTES ? { owner, price, endTimeMs: reader.readBigEndian() } : { owner, price };
+}
+
 function applyTime(item: Item | null, timeMs: bigint): Item | null {
   return item?.endTimeMs !== undefined && timeMs >= item.endTimeMs ? { owner: item.owner, price: null } : item;
 }
@@ -91,10 +107,7 @@ export function queryItem(drop: Uint64, serial: Uint64): DependentQuery<Item | n
     decodeValues: (value) =>
       value.length === TOMBSTONE_BYTES && value[0] === 0
         ? null
-        : decodeRecord("item", value, (reader) => ({
-            owner: reader.readBigEndian(),
-            price: value.length > 8 ? reader.readBigEndian() : null,
-          })),
+        : decodeRecord("item", value, (reader) => readItem(reader, value.length)),
     applyReferences(item, readReference) {
       if (typeof item?.price !== "bigint") return item;
       const endTimeMs = readListingEnd(readReference, id, item.owner);
