@@ -73,6 +73,20 @@ const (
 	CodeAwardsPending
 )
 
+// The failure codes of a drop's terms and of holds.
+const (
+	CodeTermsNotAccepted protocol.Code = 73 + iota
+	CodeUnderMinRoyalty
+	CodeSaleOnly
+	CodeNotAuthority
+	CodeNotFrozen
+	CodeNoPresale
+	CodePresaleEnded
+	CodeNotAllowed
+	CodeHoldsDisabled
+	CodeOverHeldAmount
+)
+
 // failures holds the name of each failure code, and what a user of the wallet should do about it.
 var failures = [...]struct{ name, advice string }{
 	CodeUnknownRecipient:   {"unknown_recipient", "check --to or --cosigner with `remint get account ID`"},
@@ -125,6 +139,16 @@ var failures = [...]struct{ name, advice string }{
 	CodeUnknownEntry:     {"unknown_entry", "check --entry with `remint get entry DROP INDEX`"},
 	CodeAlreadySettled:   {"already_settled", "see the result with `remint get entry DROP INDEX`"},
 	CodeWrongSettlement:  {"wrong_settlement", "let `remint wallet settle-raffle --entry INDEX` compute the result"},
+	CodeTermsNotAccepted: {"terms_not_accepted", "read the terms that `remint get drop ID` shows, and add --accept-terms if you accept them"},
+	CodeUnderMinRoyalty:  {"under_min_royalty", "use a price of at least 1 and at least the min_royalty that `remint get drop ID` shows"},
+	CodeSaleOnly:         {"sale_only", "sell the item with `remint wallet list-item`, or add the drop's creator or authority as --sponsor-key"},
+	CodeNotAuthority:     {"not_authority", "sign as the authority that `remint get drop ID` shows; a drop without one cannot gain one"},
+	CodeNotFrozen:        {"not_frozen", "the item is not frozen, so there is nothing to undo"},
+	CodeNoPresale:        {"no_presale", "the drop has no presale; use `remint wallet buy-drop`"},
+	CodePresaleEnded:     {"presale_ended", "the public sale has begun; use `remint wallet buy-drop`"},
+	CodeNotAllowed:       {"not_allowed", "the account is not on the allow list; wait for the start time that `remint get drop ID` shows"},
+	CodeHoldsDisabled:    {"holds_disabled", "the network does not let its issuer hold funds; see `remint membership show`"},
+	CodeOverHeldAmount:   {"over_held_amount", "compare --amount with what `remint get hold ACCOUNT` shows"},
 	CodeNotIssuer:        {"not_issuer", "sign as the issuer that `remint membership show` prints"},
 	CodeReferenceUsed:    {"reference_used", "this transaction moved no funds; see the earlier one with `remint get payment REFERENCE`"},
 	CodeSupplyOutOfRange: {"supply_out_of_range", "compare --amount with the supply that `remint get funds` shows"},

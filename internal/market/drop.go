@@ -35,12 +35,19 @@ type Drop struct {
 	// EndTimeMs ends the entries of a raffle. It is 0 in any other drop.
 	EndTimeMs uint64
 	Draw      Draw
+	// Scope is that of the Terms of a drop that is no raffle, so that a purchase reads no further key.
+	Scope TermsScope
 }
+
+// MayHaveTerms reports whether the MakeTermsKey of d can be present.
+func (d *Drop) MayHaveTerms() bool { return d.Scope != ScopeNone || d.IsRaffle() }
 
 // IsRaffle reports whether d takes entries instead of purchases.
 func (d *Drop) IsRaffle() bool { return d.EndTimeMs > 0 }
 
-func (d *Drop) isExtended() bool { return d.Status != DropActive || d.Cosigner.IsSet || d.IsRaffle() }
+func (d *Drop) isExtended() bool {
+	return d.Status != DropActive || d.Cosigner.IsSet || d.MayHaveTerms()
+}
 
 // Code implements wire.Coder.
 func (d *Drop) Code(c *wire.Codec) {
@@ -57,8 +64,21 @@ func (d *Drop) Code(c *wire.Codec) {
 		c.Reject("Status=%d exceeds %d", d.Status, DropEnded)
 	}
 	d.Cosigner.Code(c)
-	wire.Uint(c, &d.EndTimeMs)
-	d.Draw.Code(c)
+	if wire.Uint(c, &d.EndTimeMs); d.IsRaffle() {
+		d.Draw.Code(c)
+	} else {
+		d.codeScope(c)
+	}
+}
+
+// codeScope codes Scope in the form of a Draw with a zero seed. Older clients reject trailing bytes, but ignore the draw
+// of a drop that is no raffle.
+func (d *Drop) codeScope(c *wire.Codec) {
+	hasScope := d.Scope != ScopeNone
+	if c.Bool(&hasScope); hasScope {
+		wire.Uint(c, &d.Scope)
+		new(protocol.Hash).Code(c)
+	}
 }
 
 // Encode returns the state value of d.

@@ -66,11 +66,13 @@ var buyItemDefinition = Definition{
 	Name: "buy_item", Summary: "Buy a listed item",
 	Doc:        "buys a listed item, unless its price exceeds maxPrice.",
 	ItemEffect: ChangesItem,
-	Layouts:    []Layout{{Prefix: []byte{8}, Fields: []string{"drop", "serial", "max_price"}}},
+	Layouts: []Layout{
+		{Prefix: []byte{8}, Fields: []string{"drop", "serial", "max_price"}},
+		{Prefix: []byte{60, 0}, Fields: []string{"drop", "serial", "max_price"}, Options: []string{"accept_terms"}, Rules: protocol.Rules6},
+	},
 	declare: func(d *contract.Declaration, sender uint64, o Operation) {
 		declareListing(d, sender, o)
-		d.AddInput(MakeDropKey(o.Drop), contract.AccessRead)
-		d.AddInput(makeResaleNumberKey(), contract.AccessAllocate)
+		declareResale(d, o.Drop)
 		d.MaxPayment = o.MaxPrice
 	},
 	run:            buyItem,
@@ -98,16 +100,8 @@ func buyItem(c runContext, o Operation) protocol.Code {
 	case !c.chargeSender(item.Price):
 		return CodeInsufficientFunds
 	}
-	drop, err := DecodeDrop(c.Read(MakeDropKey(o.Drop)))
-	if err != nil { // Only a forged start state has an item without its drop.
-		return CodeUnknownItem
-	}
-	sale := c.makeResale(item, &drop)
-	for _, share := range sale.listShares() {
-		c.payAccount(share.account, share.amount)
-	}
-	if c.Rules >= protocol.Rules3 {
-		c.logResale(sale)
+	if code := c.payResale(&o, c.sender, item.Owner, item.Price); code != protocol.CodeNone {
+		return code
 	}
 	c.Write(key, Item{Owner: c.sender}.Encode())
 	return protocol.CodeNone

@@ -49,6 +49,8 @@ type Operation struct {
 	Seal      []byte `api:"33" type:"bytes" max:"800" help:"the encoded seal of the height that closed the raffle"`
 	Reference string `api:"34" type:"reference" max:"128" help:"the payment's unique ID"`
 
+	AcceptTerms bool `api:"70" type:"boolean" help:"buy although the drop has an authority, royalty payees, a minimum royalty or is sale-only"`
+
 	// Payload is the encoding of an UnknownOperation.
 	Payload []byte
 }

@@ -69,9 +69,9 @@ func (e *Event) AppendParticipants(participants []Participant) []Participant {
 				participants = addParticipant(participants, account, RoleParty)
 			}
 		}
-		for _, share := range operation.Sale.listShares() {
-			if share.amount > 0 && !operation.IsEscrow() {
-				participants = addParticipant(participants, share.account, RoleEarner)
+		for share := range operation.Sale.visitShares {
+			if share.Amount > 0 && !operation.IsEscrow() {
+				participants = addParticipant(participants, share.Account, RoleEarner)
 			}
 		}
 	}

@@ -13,13 +13,13 @@ const (
 	MaxSealedHeadBytes = maxSealRecordBytes + maxOrderedBlockBytes
 	// MaxChunkEffectsBytes bounds a ChunkEffects.
 	MaxChunkEffectsBytes = MaxBatchTransactions*maxTransactionEffectsBytes + maxSystemBytes
-	// MaxSealedBlockBytes bounds a SealedBlock. It is about 1.7 GB, so nothing may allocate it in advance.
+	// MaxSealedBlockBytes bounds a SealedBlock. It is about 3 GB, so nothing may allocate it in advance.
 	MaxSealedBlockBytes = MaxSealedHeadBytes + MaxBlockTransactions*maxTransactionEffectsBytes + maxSystemBytes
 )
 
-// maxTransactionWrites bounds the distinct keys that an operation writes. A sponsored resale has the most: 8 for its
-// nonce, 2 for the spending of limited keys, 5 accounts, 3 records and the counters of those accounts and the item.
-const maxTransactionWrites = 24
+// maxTransactionWrites bounds the distinct keys that an operation writes. A sponsored resale with 8 royalty payees has the most:
+// 8 for its nonce, 2 for the spending of limited keys, 13 accounts, up to 7 records and the counters of those accounts and the item.
+const maxTransactionWrites = 44
 
 // maxSystemWrites bounds those of the payout and of the migration step, which only the first chunk of a block has.
 // A step writes more than 160 keys only in a chunk whose unused transactions leave space for them.

@@ -917,7 +917,9 @@ type Operation struct {
 	// The encoded seal of the height that closed the raffle.
 	Seal []byte `protobuf:"bytes,33,opt,name=seal,proto3" json:"seal,omitempty"`
 	// The payment's unique ID.
-	Reference     string `protobuf:"bytes,34,opt,name=reference,proto3" json:"reference,omitempty"`
+	Reference string `protobuf:"bytes,34,opt,name=reference,proto3" json:"reference,omitempty"`
+	// Buy although the drop has an authority, royalty payees, a minimum royalty or is sale-only.
+	AcceptTerms   bool `protobuf:"varint,70,opt,name=accept_terms,json=acceptTerms,proto3" json:"accept_terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1118,6 +1120,13 @@ func (x *Operation) GetReference() string {
 		return x.Reference
 	}
 	return ""
+}
+
+func (x *Operation) GetAcceptTerms() bool {
+	if x != nil {
+		return x.AcceptTerms
+	}
+	return false
 }
 
 // The seller gets the price less the royalty and the marketplace fee. In a first sale, it is the creator.
@@ -2353,7 +2362,7 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"operationsB\n" +
 	"\n" +
 	"\b_sponsorB\x06\n" +
-	"\x04_fee\"\xb9\a\n" +
+	"\x04_fee\"\xdc\a\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\tR\x02op\x12\x1d\n" +
 	"\acreator\x18\x0e \x01(\x04H\x00R\acreator\x88\x01\x01\x12\x13\n" +
@@ -2383,7 +2392,8 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"dailyLimit\x88\x01\x01\x12!\n" +
 	"\tthreshold\x18* \x01(\x04H\x11R\tthreshold\x88\x01\x01\x12\x12\n" +
 	"\x04seal\x18! \x01(\fR\x04seal\x12\x1c\n" +
-	"\treference\x18\" \x01(\tR\treferenceB\n" +
+	"\treference\x18\" \x01(\tR\treference\x12!\n" +
+	"\faccept_terms\x18F \x01(\bR\vacceptTermsB\n" +
 	"\n" +
 	"\b_creatorB\x05\n" +
 	"\x03_toB\t\n" +

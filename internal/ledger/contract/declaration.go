@@ -30,7 +30,7 @@ const (
 
 // MaxInputs is the largest number of inputs of one transaction, the sender's account included, and MaxReferences that
 // of its references. Both are part of the worker protocol, but of no stored or signed format.
-const MaxInputs, MaxReferences = 5, 2
+const MaxInputs, MaxReferences = 8, 2
 
 // IsPredicted reports whether the engine tracks the pending changes of an input with access a.
 func (a Access) IsPredicted() bool {

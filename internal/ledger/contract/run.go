@@ -90,7 +90,7 @@ type Runner interface {
 }
 
 // MaxHostCalls bounds the calls of one run. It is part of the worker protocol.
-const MaxHostCalls = 16
+const MaxHostCalls = 40
 
 // MaxRecordBytes bounds a value that a run stores or reads. It leaves space for a counter.
 const MaxRecordBytes = state.MaxValueBytes - CounterBytes

@@ -17,9 +17,11 @@ type chunkExecution struct {
 	transactions []transactionState
 	// stepCount is the total of the atomic ones among transactions.
 	stepCount int
-	loader    slotLoader
-	outcomes  []protocol.Outcome
-	digests   []protocol.Hash
+	// maxSlotCount bounds the slots that transactions declare.
+	maxSlotCount int
+	loader       slotLoader
+	outcomes     []protocol.Outcome
+	digests      []protocol.Hash
 	// accesses is the result of workingSet.closeChunk.
 	accesses []protocol.Write
 	// step and writes are the result of sortAccesses.
@@ -49,7 +51,7 @@ func (e *chunkExecution) reset(application Application, chainID protocol.ChainID
 // parseTransactions replaces the transactions of e, in their memory, with the unchecked ones of encodings.
 func (e *chunkExecution) parseTransactions(application Application, chainID protocol.ChainID, encodings []protocol.RawTransaction) {
 	clear(e.transactions)
-	e.stepCount = 0
+	e.stepCount, e.maxSlotCount = 0, 0
 	e.transactions = slices.Grow(e.transactions[:0], len(encodings))[:len(encodings)]
 	for index, raw := range encodings {
 		tx := &e.transactions[index]
@@ -58,6 +60,10 @@ func (e *chunkExecution) parseTransactions(application Application, chainID prot
 		if tx.Atomic != nil {
 			tx.parseSteps()
 			e.stepCount += len(tx.steps)
+		}
+		e.maxSlotCount += tx.countDeclaredSlots()
+		for stepIndex := range tx.steps {
+			e.maxSlotCount += tx.steps[stepIndex].countDeclaredSlots()
 		}
 	}
 }

@@ -17,7 +17,7 @@ func prefetchChunks(config *Config, chunks []*chunkExecution) {
 }
 
 func prefetchTransactions(config *Config, transactions []transactionState) {
-	keys := make([]state.Key, 0, maxDeclaredSlots*len(transactions))
+	keys := make([]state.Key, 0, 2*contract.MaxInputs*len(transactions))
 	// sources holds the inputs whose values name further keys. Most transactions share theirs.
 	var sources []contract.Input
 	for index := range transactions {

@@ -10,13 +10,14 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-const (
-	// loadGroupSize is the number of slots that are loaded together, while they are in the cache.
-	loadGroupSize = 120
-	// maxDeclaredSlots covers the inputs of a transaction with their derived keys, its references, its two
-	// nonce keys, its sponsor, its keyring and the key that it allocates.
-	maxDeclaredSlots = 2*contract.MaxInputs + contract.MaxReferences + 5
-)
+// loadGroupSize is the number of slots that are loaded together, while they are in the cache.
+const loadGroupSize = 120
+
+// countDeclaredSlots covers the inputs of tx with their derived keys, its references, its two nonce keys, its sponsor,
+// its keyring and the key that it allocates.
+func (tx *transactionState) countDeclaredSlots() int {
+	return 2*len(tx.GetInputs()) + contract.MaxReferences + 5
+}
 
 // transactionState is a distinct transaction of a block. All of its copies share it.
 type transactionState struct {
@@ -95,9 +96,10 @@ func newTransition(application Application, committee *protocol.Committee, heigh
 // reset makes t equal to the result of newTransition. It reuses the memory of the slots and the
 // maps, but not that of values, which may still be referenced.
 func (t *transition) reset(application Application, committee *protocol.Committee, height, timeMs uint64, chunks []*chunkExecution, source leafSource) {
-	count := 0
+	count, slotCount := 0, 0
 	for _, chunk := range chunks {
 		count += len(chunk.transactions) + chunk.stepCount
+		slotCount += chunk.maxSlotCount
 	}
 	if clear(t.transactions); t.transactions == nil {
 		t.transactions = make(map[protocol.Hash]*transactionState, count)
@@ -107,7 +109,7 @@ func (t *transition) reset(application Application, committee *protocol.Committe
 		application: application, committee: committee, parameters: &committee.Parameters, height: height, timeMs: timeMs, chunks: chunks,
 		positions: slices.Grow(t.positions[:0], count), transactions: t.transactions,
 	}
-	t.table.reset(maxDeclaredSlots * count)
+	t.table.reset(slotCount)
 	t.loader.reset()
 	parallel.ForEach(len(chunks), func(index int) { t.loadInputs(chunks[index]) })
 	for chunkIndex, chunk := range chunks {

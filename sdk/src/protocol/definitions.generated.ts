@@ -82,6 +82,8 @@ export type Operation<N = Uint64> =
       serial: N;
       /** The highest price to accept. */
       maxPrice: N;
+      /** Buy although the drop has an authority, royalty payees, a minimum royalty or is sale-only. */
+      acceptTerms?: boolean;
     }
   | {
       /** Give an item to another account. */
@@ -329,6 +331,7 @@ export const FIELDS: Record<string, Field> = {
   threshold: {"type":"integer"},
   seal: {"type":"bytes","maxLength":800},
   reference: {"type":"reference","maxLength":128},
+  acceptTerms: {"type":"boolean"},
 };
 
 export const DEFINITIONS: Record<Operation["op"], Definition> = {
@@ -339,7 +342,7 @@ export const DEFINITIONS: Record<Operation["op"], Definition> = {
   buy_drop: {"layouts":[{"prefix":[5],"fields":["drop"],"rules":1},{"prefix":[10,0],"fields":["drop","maxPrice"],"rules":2},{"prefix":[10,1],"fields":["drop","maxPrice","creator"],"rules":2}],"isGrantable":true,"allocated":"serial","itemEffect":"mint","amounts":"drop","reads":[[2,"drop",0,0]]},
   list_item: {"layouts":[{"prefix":[6],"fields":["drop","serial","price"],"rules":1}],"isGrantable":true,"itemEffect":"change","writes":[[2,"drop",2,"serial"]]},
   cancel_listing: {"layouts":[{"prefix":[7],"fields":["drop","serial"],"rules":1}],"isGrantable":true,"itemEffect":"change","writes":[[2,"drop",2,"serial"]]},
-  buy_item: {"layouts":[{"prefix":[8],"fields":["drop","serial","maxPrice"],"rules":1}],"isGrantable":true,"itemEffect":"change","amounts":"resale","counterparties":["event.seller"],"reads":[[2,"drop",0,0]],"writes":[[2,"drop",2,"serial"]]},
+  buy_item: {"layouts":[{"prefix":[8],"fields":["drop","serial","maxPrice"],"rules":1},{"prefix":[60,0],"fields":["drop","serial","maxPrice"],"options":["acceptTerms"],"rules":6}],"isGrantable":true,"itemEffect":"change","amounts":"resale","counterparties":["event.seller"],"reads":[[2,"drop",0,0]],"writes":[[2,"drop",2,"serial"]]},
   transfer_item: {"layouts":[{"prefix":[9],"fields":["drop","serial","to"],"rules":1}],"isGrantable":true,"itemEffect":"change","counterparties":["to"],"writes":[[2,"drop",2,"serial"]]},
   open_account: {"layouts":[{"prefix":[20],"fields":["key"],"rules":3}],"isGrantable":true,"allocated":"new_account","counterparties":["event.allocated"],"writes":[[255,"key"]]},
   link_key: {"layouts":[{"prefix":[21],"fields":["key"],"rules":3}],"isExclusive":true},
@@ -430,6 +433,16 @@ export const OUTCOME_CODES = {
   66: "awards_pending",
   67: "auction_open",
   68: "auction_replaced",
+  73: "terms_not_accepted",
+  74: "under_min_royalty",
+  75: "sale_only",
+  76: "not_authority",
+  77: "not_frozen",
+  78: "no_presale",
+  79: "presale_ended",
+  80: "not_allowed",
+  81: "holds_disabled",
+  82: "over_held_amount",
   98: "unsupported_call",
   100: "wrong_sponsor_key",
   101: "sponsor_cannot_pay",
