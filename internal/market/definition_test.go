@@ -10,7 +10,19 @@ import (
 func TestMakeOperationSelectsEachLayoutByItsFields(t *testing.T) {
 	for _, kind := range ListOperationKinds() {
 		for _, expected := range GetDefinition(kind).Layouts {
-			operation := MakeOperation(kind, func(name string) bool { return slices.Contains(expected.Fields, name) })
+			names := slices.Concat(expected.Fields, expected.Options)
+			operation := MakeOperation(kind, func(name string) bool { return slices.Contains(names, name) })
+			for _, value := range ListAllValues(&operation) {
+				if !slices.Contains(expected.Options, value.Name) {
+					continue
+				}
+				// An option without a flag is present only if it is not zero.
+				if integer := value.GetInteger(); integer != nil {
+					*integer = 1
+				} else if value.Type == TypeBoolean {
+					value.ParseJSON([]byte("true"))
+				}
+			}
 			require.Equal(t, expected.Prefix, operation.getLayout().Prefix, "%s with fields %v", kind, expected.Fields)
 		}
 	}
