@@ -10,7 +10,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-// Sale holds the parties and amounts of a successful BuyDrop, BuyItem or AwardEntry.
+// Sale holds the parties and amounts of a successful BuyDrop, BuyItem, AwardEntry, AcceptOffer or SettleAuction.
 type Sale struct {
 	market.Sale
 	// IsProven is false only for a BuyItem under rules before version 3. Seller, Price, Creator and Royalty
@@ -18,10 +18,36 @@ type Sale struct {
 	IsProven bool `json:"proven"`
 }
 
-// Escrow is the proven Amount that a successful EnterRaffle took from Account, or that a RefundEntry returned to it.
+// Escrow is the proven Amount that a successful EnterRaffle, MakeOffer or PlaceBid took from Account, or that a RefundEntry,
+// CancelOffer or SettleAuction returned to it. An auction without a bid returns 0 to its seller.
 type Escrow struct {
 	Account uint64 `json:"account"`
 	Amount  uint64 `json:"amount"`
+	// Seller is nil unless the escrow is that of an auction.
+	Seller *uint64 `json:"seller,omitempty"`
+	// Outbid is the previous bid that a PlaceBid has refunded, or nil.
+	Outbid *Escrow `json:"outbid,omitempty"`
+}
+
+func makeEscrow(event *market.Event) *Escrow {
+	escrow := &Escrow{Account: event.Sale.Buyer, Amount: event.Sale.Price}
+	if event.IsAuction() {
+		escrow.Seller = new(event.Sale.Seller)
+	}
+	if event.Outbid.IsSet {
+		escrow.Outbid = &Escrow{Account: event.Outbid.Account, Amount: event.Outbid.Amount}
+	}
+	return escrow
+}
+
+// copyTo is the inverse of makeEscrow.
+func (e *Escrow) copyTo(event *market.Event) {
+	if event.Sale.Buyer = e.Account; e.Seller != nil {
+		event.Sale.Seller = *e.Seller
+	}
+	if e.Outbid != nil {
+		event.Outbid = market.Outbid{IsSet: true, Account: e.Outbid.Account, Amount: e.Outbid.Amount}
+	}
 }
 
 func (e *Event) convertToMarket() *market.Event {
@@ -32,7 +58,7 @@ func (e *Event) convertToMarket() *market.Event {
 	if e.Sale != nil {
 		converted.Sale = e.Sale.Sale
 	} else if e.Escrow != nil {
-		converted.Sale.Buyer = e.Escrow.Account
+		e.Escrow.copyTo(converted)
 	}
 	for index := range e.Steps {
 		converted.Steps = append(converted.Steps, *e.Steps[index].convertToMarket())
@@ -71,7 +97,7 @@ func (c *Client) VerifyAmounts(event *Event, proof []byte) error {
 		return fmt.Errorf("%w: %w", ErrUnknownRecord, err)
 	}
 	if event.AmountsProof = proof; converted.IsEscrow() {
-		event.Escrow = &Escrow{converted.Sale.Buyer, converted.Sale.Price}
+		event.Escrow = makeEscrow(converted)
 	} else {
 		event.Sale = &Sale{converted.Sale, true}
 	}

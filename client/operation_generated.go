@@ -39,6 +39,12 @@ const (
 	KindRevoke         = market.Revoke
 	KindMintItem       = market.MintItem
 	KindBurnItem       = market.BurnItem
+	KindMakeOffer      = market.MakeOffer
+	KindAcceptOffer    = market.AcceptOffer
+	KindCancelOffer    = market.CancelOffer
+	KindCreateAuction  = market.CreateAuction
+	KindPlaceBid       = market.PlaceBid
+	KindSettleAuction  = market.SettleAuction
 	KindAtomic         = market.Atomic
 )
 
@@ -57,7 +63,7 @@ func RotateKey(publicKey PublicKey) Operation {
 	return Operation{Kind: market.RotateKey, PublicKey: publicKey}
 }
 
-// ListItem offers an item for price, or changes its price.
+// ListItem offers an item for price without an end time, or changes its price.
 func ListItem(drop, serial, price uint64) Operation {
 	return Operation{Kind: market.ListItem, Drop: drop, Serial: serial, Price: price}
 }
@@ -182,4 +188,46 @@ func MintItem(drop, to uint64) Operation {
 // again. It needs rules version 6.
 func BurnItem(drop, serial uint64) Operation {
 	return Operation{Kind: market.BurnItem, Drop: drop, Serial: serial}
+}
+
+// MakeOffer puts price in escrow for the item serial of drop, or for any of its items if serial is nil. offer is an
+// ID that none of the sender's current offers has. The offer can be accepted before the Unix time endTimeMs. It
+// needs rules version 6.
+func MakeOffer(offer, drop, price, endTimeMs uint64, serial *uint64, acceptTerms bool) Operation {
+	operation := Operation{Kind: market.MakeOffer, Offer: offer, Drop: drop, Price: price, EndTimeMs: endTimeMs, AcceptTerms: acceptTerms}
+	if serial != nil {
+		operation.HasSerial, operation.Serial = true, *serial
+	}
+	return operation
+}
+
+// AcceptOffer sells the sender's item to the offer of buyer, at the offer's price, unless that is below minPrice. It
+// needs rules version 6.
+func AcceptOffer(buyer, offer, drop, serial, minPrice uint64) Operation {
+	return Operation{Kind: market.AcceptOffer, Buyer: buyer, Offer: offer, Drop: drop, Serial: serial, MinPrice: minPrice}
+}
+
+// CancelOffer refunds the offer of buyer. Any account may send it once the offer has expired or has ended with its
+// key. It needs rules version 6.
+func CancelOffer(buyer, offer uint64) Operation {
+	return Operation{Kind: market.CancelOffer, Buyer: buyer, Offer: offer}
+}
+
+// CreateAuction locks the sender's item, and takes bids from price on until the Unix time endTimeMs, for at most 30
+// days. The auction ends no sooner than extensionMs after each bid. It needs rules version 6.
+func CreateAuction(drop, serial, price, endTimeMs, extensionMs uint64) Operation {
+	return Operation{Kind: market.CreateAuction, Drop: drop, Serial: serial, Price: price, EndTimeMs: endTimeMs, ExtensionMs: extensionMs}
+}
+
+// PlaceBid puts amount in escrow as the highest bid, and refunds the previous one. Pass the Auction.EndTimeMs of a
+// read as endTimeMs, so that the bid cannot enter a later auction of the item. With 0, it enters any. It needs rules
+// version 6.
+func PlaceBid(drop, serial, amount, endTimeMs uint64, acceptTerms bool) Operation {
+	return Operation{Kind: market.PlaceBid, Drop: drop, Serial: serial, Amount: amount, EndTimeMs: endTimeMs, AcceptTerms: acceptTerms}
+}
+
+// SettleAuction sells the item to the highest bidder, or unlocks it if there is none. Any account may send it after
+// the end. A void auction can be settled at once, which refunds its bid. It needs rules version 6.
+func SettleAuction(drop, serial uint64) Operation {
+	return Operation{Kind: market.SettleAuction, Drop: drop, Serial: serial}
 }

@@ -65,12 +65,16 @@ type Answer struct {
 	nonceWriteHeight uint64
 	// mayHaveEnded is set if only the time of Height shows whether the listing of Item has ended.
 	mayHaveEnded bool
+	dropRecord   []byte
 	// keyValues holds the state values of a QueryKeys.
 	keyValues [][]byte
 	// keyHolderCount is the answer to queryKeyHolder, and keyStatus that to queryKeyStatus.
 	keyHolderCount uint64
 	keyStatus      *market.KeyStatus
 }
+
+// GetDropRecord returns the read-only state value from which Drop was decoded.
+func (a Answer) GetDropRecord() []byte { return a.dropRecord }
 
 // ReadTrace describes how a Client obtained an Answer.
 type ReadTrace struct {
@@ -297,6 +301,7 @@ func (q Query) setValue(genesis *Genesis, values [][]byte, answer *Answer) error
 		_, answer.keyHolderCount, err = contract.DecodeListElement(values[0], 0)
 		return err
 	}
+	answer.dropRecord = values[0]
 	drop, dropErr := market.DecodeDrop(values[0])
 	minted, mintedErr := contract.DecodeCounter(values[1])
 	answer.Drop = &Drop{Creator: drop.Creator, Minted: minted, EndTimeMs: drop.EndTimeMs, Status: drop.Status, DropTerms: DropTerms{

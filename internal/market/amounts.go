@@ -42,6 +42,8 @@ const (
 	EscrowDeposit EscrowFlow = "deposit"
 	EscrowRefund  EscrowFlow = "refund"
 	EscrowPayment EscrowFlow = "payment"
+	// EscrowSettlement is an EscrowPayment if Outcome.Allocated is odd, and otherwise an EscrowRefund.
+	EscrowSettlement EscrowFlow = "settlement"
 )
 
 // LocateAmounts returns the key whose value ApplyAmounts needs.
@@ -61,7 +63,7 @@ func (e *Event) ApplyAmounts(value []byte) (err error) {
 // IsEscrow reports whether e, if it succeeded, moved Sale.Price between Sale.Buyer and an escrow instead of selling.
 func (e *Event) IsEscrow() bool {
 	flow := GetDefinition(e.Operation.Kind).Escrow
-	return flow == EscrowDeposit || flow == EscrowRefund
+	return flow == EscrowDeposit || flow == EscrowRefund || flow == EscrowSettlement && e.hasEscrowRecord()
 }
 
 func makeFirstSale(buyer, creator, price uint64) Sale {

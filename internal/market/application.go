@@ -55,6 +55,12 @@ func (Application) AppendReferencedKeys(keys []state.Key, key state.Key, value [
 		if item, err := DecodeItem(value); err == nil {
 			return append(keys, contract.MakeAccountKey(item.Owner), contract.MakeKeyringKey(item.Owner), makeGrantsKey(item.Owner))
 		}
+	} else if key[0] == tableAuction {
+		if auction, err := DecodeAuction(value); err == nil {
+			return append(keys, contract.MakeAccountKey(auction.Seller), contract.MakeAccountKey(auction.Bidder))
+		}
+	} else if key[0] == tableOffer {
+		return append(keys, contract.MakeAccountKey(contract.GetCounter(value)))
 	} else if key == MakeDropKey(dropID) {
 		if drop, err := DecodeDrop(value); err == nil {
 			return append(keys, contract.MakeAccountKey(drop.Creator))

@@ -46,7 +46,7 @@ type Definition struct {
 	Amounts *AmountRecord
 	Escrow  EscrowFlow
 	// Counterparties names the other accounts whose histories have the event of a success. Each is a field with
-	// TypeAccount, or "event.allocated", "event.seller", "event.buyer" or "event.sponsor".
+	// TypeAccount, or "event.allocated", "event.seller", "event.buyer", "event.outbid" or "event.sponsor".
 	Counterparties []string
 
 	// Repetition says what a second execution with the same fields does. UnchangedCode is the code, if any, that a

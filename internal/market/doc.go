@@ -11,8 +11,8 @@
 //	table  id       field  sub-id  value
 //	0      0        1      0       number of accounts: counter
 //	0      0        2      0       total supply, from the first issue or redemption: counter
-//	0      0        3      0       twice the number of resales: counter
-//	0      0        4      n%128   the Sale with the number 2n+1, until a later chunk reuses the key
+//	0      0        3      0       twice the number of resales and movements of an order's escrow: counter
+//	0      0        4      n%128   the Sale with the number 2n+1 or the movement with 2n, until a later chunk reuses the key
 //	0      0        7      0       number of finished migrations: counter
 //	0      0        8      0       CounterStatus
 //	0      0        9      0       KeyCursor: two counters
@@ -32,6 +32,8 @@
 //	3      136 bits of a reference's hash  Payment
 //	4      64 bits of a key's hash, 0, index  an account that got that key under rules version 5: contract.MakeListElementKey
 //	6      bucket   0      0       the keys of a development genesis: MakeKeyBucketKey
+//	140    buyer    0      offer   Offer, until it is accepted or canceled
+//	141    drop     0      serial  Auction, until it is settled
 //	255    136 bits of a key's hash  the account to which that key is linked: counter, except for holderCounterKey
 //	255    the same with the last bit inverted  OldHolder, or the byte 1 once the key has signed link_key
 package market

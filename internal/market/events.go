@@ -23,6 +23,8 @@ type Event struct {
 	Index int
 	// Sale is zero for NoAmounts. With UnprovenAmounts it lacks Creator and Royalty until ApplyRoyalty.
 	Sale Sale
+	// Outbid is set together with the Sale of a PlaceBid.
+	Outbid Outbid
 	// Steps has an event without Raw for each operation of an Atomic. All have the transaction's Outcome.Reason.
 	Steps []Event
 }
@@ -150,6 +152,22 @@ func (e *Event) ApplyRoyalty(value []byte) error {
 	drop, err := DecodeDrop(value)
 	e.Sale.Creator, e.Sale.Royalty = drop.Creator, computeShare(e.Sale.Price, drop.RoyaltyBps)
 	return err
+}
+
+// ApplyDrop completes e, which is not an Atomic, if its amounts need the value of its drop, which load returns.
+func (e *Event) ApplyDrop(load func(state.Key) ([]byte, error)) error {
+	key, source := e.LocateAmounts()
+	apply := e.ApplyAmounts
+	if source == UnprovenAmounts {
+		key, apply = MakeDropKey(e.Operation.Drop), e.ApplyRoyalty
+	} else if source != AmountsInDrop {
+		return nil
+	}
+	value, err := load(key)
+	if err != nil {
+		return err
+	}
+	return apply(value)
 }
 
 // EventFilter selects events. Its zero value selects all.

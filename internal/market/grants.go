@@ -32,6 +32,9 @@ func (e OrderEnd) IsReachedAt(timeMs uint64) bool {
 	return e != 0 && max(timeMs, uint64(revokedEnd)) >= uint64(e)
 }
 
+// limitTo returns the earlier of e and other.
+func (e OrderEnd) limitTo(other OrderEnd) OrderEnd { return min(cmp.Or(e, other), cmp.Or(other, e)) }
+
 // hasEnded is IsReachedAt for the time of the run's block.
 func (c runContext) hasEnded(end OrderEnd) bool {
 	return end == revokedEnd || end != 0 && c.HasTimeReached(uint64(end))
@@ -93,7 +96,7 @@ func readGrants(get func(state.Key) []byte, account uint64) (g grants, _ error) 
 	for _, limited := range keyring.LimitedKeys {
 		isLister := limited.Permissions&(1<<listItemNumber) != 0
 		if g.addGrant(limited, isLister); isLister && limited.EndTimeMs != 0 {
-			g.oldListingEnd = min(cmp.Or(g.oldListingEnd, OrderEnd(limited.EndTimeMs)), OrderEnd(limited.EndTimeMs))
+			g.oldListingEnd = g.oldListingEnd.limitTo(OrderEnd(limited.EndTimeMs))
 		}
 	}
 	return g, err

@@ -13,12 +13,20 @@ const listItemNumber = 6
 
 var listItemDefinition = Definition{
 	Name: "list_item", Summary: "Offer an item for sale, or change its price",
-	Doc:        "offers an item for price, or changes its price.",
+	Doc:        "offers an item for price without an end time, or changes its price.",
+	FieldHelp:  map[string]string{"end_time_ms": "the Unix time in milliseconds at which the listing expires (default: never)"},
+	Advice:     map[protocol.Code]string{CodeInvalidArgument: "use a future --end-time-ms in Unix milliseconds"},
 	ItemEffect: ChangesItem, Repetition: SetsValue,
-	Layouts: []Layout{{Prefix: []byte{listItemNumber}, Fields: []string{"drop", "serial", "price"}}},
+	Layouts: []Layout{
+		{Prefix: []byte{listItemNumber}, Fields: []string{"drop", "serial", "price"}},
+		{Prefix: []byte{37}, Fields: []string{"drop", "serial", "price"}, Options: []string{"end_time_ms"}, Rules: protocol.Rules6},
+	},
 	declare: declareListing,
 	run: requireOwner(func(c runContext, o Operation, key state.Key) protocol.Code {
-		if listed := (Item{Owner: c.sender, Listed: true, Price: o.Price}).Encode(); isListed(c, key) {
+		if c.hasEnded(OrderEnd(o.EndTimeMs)) {
+			return CodeInvalidArgument
+		}
+		if listed := (Item{Owner: c.sender, Listed: true, Price: o.Price, EndTimeMs: o.EndTimeMs}).Encode(); isListed(c, key) {
 			c.Amend(key, listed)
 		} else {
 			c.Write(key, listed)
@@ -93,7 +101,7 @@ func buyItem(c runContext, o Operation) protocol.Code {
 	switch {
 	case err != nil: // Only a forged start state has an invalid item.
 		return CodeUnknownItem
-	case c.hasListingEnded(key, item.Owner):
+	case c.hasEnded(OrderEnd(item.EndTimeMs)) || c.hasListingEnded(key, item.Owner):
 		return CodeNotListed
 	case item.Price > o.MaxPrice:
 		return CodeOverMaxPrice

@@ -14,7 +14,7 @@ type KeyLimits struct {
 	// Kinds are the operations that the key may sign. None may manage keys. With any of them, the key may also revoke.
 	Kinds      OperationKinds `json:"kinds"`
 	CanSponsor bool           `json:"can_sponsor"`
-	// DailyLimit bounds, for each UTC day, the sum of the fees that the key pays and of the amount or max_price of its
+	// DailyLimit bounds, for each UTC day, the sum of the fees that the key pays and of the amount, max_price or offered price of its
 	// successful operations. It does not count items.
 	DailyLimit uint64 `json:"daily_limit"`
 	// EndTimeMs is the Unix time at which the key expires, or 0 if it never does.

@@ -43,6 +43,12 @@ const (
 	Revoke
 	MintItem
 	BurnItem
+	MakeOffer
+	AcceptOffer
+	CancelOffer
+	CreateAuction
+	PlaceBid
+	SettleAuction
 
 	// Atomic stands for the steps of an atomic transaction in its event. It has no payload.
 	Atomic OperationKind = 254
@@ -88,6 +94,13 @@ var definitions = [...]*Definition{
 
 	MintItem: &mintItemDefinition,
 	BurnItem: &burnItemDefinition,
+
+	MakeOffer:     &makeOfferDefinition,
+	AcceptOffer:   &acceptOfferDefinition,
+	CancelOffer:   &cancelOfferDefinition,
+	CreateAuction: &createAuctionDefinition,
+	PlaceBid:      &placeBidDefinition,
+	SettleAuction: &settleAuctionDefinition,
 }
 
 var (

@@ -70,7 +70,7 @@ const MaxReferences = 4
 // ItemState is an item as a reader sees it.
 type ItemState struct {
 	Item
-	// End is 0 unless Listed.
+	// End is the earlier of EndTimeMs and the end of the listing's grant. It is 0 unless Listed.
 	End OrderEnd
 }
 
@@ -85,17 +85,24 @@ func ReadItemState(get func(state.Key) []byte, key state.Key, value []byte) (Ite
 	if isOld && end != 0 && len(get(contract.MakeActivationKey())) == 0 {
 		end = 0 // Under earlier rules, a listing outlives its key.
 	}
-	return ItemState{item, end}.ApplyTime(0), err
+	return ItemState{item, end.limitTo(OrderEnd(item.EndTimeMs))}.ApplyTime(0), err
 }
 
 // AppendReferences appends the keys that a reader of value, that of key, needs in addition. get returns their values.
 func AppendReferences(keys []state.Key, key state.Key, value []byte, get func(state.Key) []byte) []state.Key {
-	if _, _, isItem := ParseItemKey(key); isItem && len(value) > lockedItemBytes {
-		// The reader reports an invalid record.
-		_, _ = ReadItemState(func(reference state.Key) []byte {
-			keys = append(keys, reference)
-			return get(reference)
-		}, key, value)
+	getAndAppend := func(reference state.Key) []byte {
+		keys = append(keys, reference)
+		return get(reference)
+	}
+	// The reader reports an invalid record.
+	switch _, _, isItem := ParseItemKey(key); {
+	case len(value) <= lockedItemBytes:
+	case isItem:
+		_, _ = ReadItemState(getAndAppend, key, value)
+	case key[0] == tableOffer:
+		_, _ = ReadOffer(getAndAppend, value)
+	case key[0] == tableAuction:
+		_, _ = ReadAuction(getAndAppend, key, value)
 	}
 	return keys
 }

@@ -21,6 +21,8 @@ type Operation struct {
 	// HasMaxPrice makes a BuyDrop fail above MaxPrice. With it, HasCreator makes a BuyDrop fail unless Creator has created
 	// the drop. With HasCosigner, a CreateDrop or CreateRaffle requires the signature of Cosigner on each purchase or entry.
 	HasMaxPrice, HasCreator, HasCosigner bool
+	// HasSerial makes a MakeOffer one for the item Serial, instead of any item of its drop.
+	HasSerial bool
 
 	Creator     uint64 `api:"14" type:"account" help:"the account that must have created the drop (default: any)"`
 	To          uint64 `api:"2" type:"account" help:"the recipient's account"`
@@ -40,7 +42,7 @@ type Operation struct {
 	DelayMs     uint64 `api:"21" type:"duration" help:"the time in milliseconds for which the owner can cancel a recovery, such as 259200000 for 3 days"`
 	Metadata    []byte `api:"13" type:"text" max:"512" help:"the drop's description"`
 	Cosigner    uint64 `api:"30" type:"account" help:"the account that must sponsor each purchase or entry (default: none)"`
-	EndTimeMs   uint64 `api:"31" type:"time" help:"the Unix time in milliseconds at which the entries end, or the key expires"`
+	EndTimeMs   uint64 `api:"31" type:"time" help:"the Unix time in milliseconds at which the entries end, or the order or the key expires"`
 	Entry       uint64 `api:"32" type:"integer" help:"the entry's index in its raffle"`
 	Permissions uint64 `api:"40" type:"permissions" help:"what the key may sign: sponsor and names of operations"`
 	DailyLimit  uint64 `api:"41" type:"integer" help:"the most that the key's fees, amounts and maximum prices add up to in a UTC day"`
@@ -50,6 +52,11 @@ type Operation struct {
 	Reference string `api:"34" type:"reference" max:"128" help:"the payment's unique ID"`
 
 	AcceptTerms bool `api:"70" type:"boolean" help:"buy although the drop has an authority, royalty payees, a minimum royalty or is sale-only"`
+
+	Buyer       uint64 `api:"60" type:"account" help:"the account that made the offer"`
+	Offer       uint64 `api:"61" type:"integer" help:"the offer's ID among those of its buyer"`
+	MinPrice    uint64 `api:"62" type:"integer" help:"the lowest price to accept"`
+	ExtensionMs uint64 `api:"63" type:"duration" help:"the least time in milliseconds from a bid to the end of the auction, at most 1 day (default: none)"`
 
 	// Payload is the encoding of an UnknownOperation.
 	Payload []byte

@@ -35,7 +35,7 @@ type counterparty struct {
 }
 
 func resolveCounterparty(source string) counterparty {
-	if _, isOfEvent := (counterparty{source: source}).findAccount(&Event{Sponsor: new(protocol.Sponsorship)}); isOfEvent {
+	if _, isOfEvent := (counterparty{source: source}).findAccount(&Event{Sponsor: new(protocol.Sponsorship), Outbid: Outbid{IsSet: true}}); isOfEvent {
 		return counterparty{source: source}
 	}
 	return counterparty{field: GetField(source)}
@@ -53,6 +53,8 @@ func (c counterparty) findAccount(e *Event) (account uint64, found bool) {
 		return e.Sale.Seller, true
 	case c.source == "event.buyer":
 		return e.Sale.Buyer, true
+	case c.source == "event.outbid":
+		return e.Outbid.Account, e.Outbid.IsSet
 	case c.source == "event.sponsor" && e.Sponsor != nil:
 		return e.Sponsor.Account, true
 	}

@@ -56,12 +56,11 @@ func DecodeItem(value []byte) (Item, error) {
 			return Item{Owner: binary.BigEndian.Uint64(value), Lock: lock}, nil
 		}
 	case listedItemBytes, expiringItemBytes:
-		return Item{
-			Owner: binary.BigEndian.Uint64(value), Listed: true, Price: binary.BigEndian.Uint64(value[unlistedItemBytes:]),
-			EndTimeMs: contract.GetCounter(value[listedItemBytes:]),
-		}, nil
+		if endTimeMs := contract.GetCounter(value[listedItemBytes:]); endTimeMs != 0 || len(value) == listedItemBytes {
+			return Item{Owner: binary.BigEndian.Uint64(value), Listed: true, Price: binary.BigEndian.Uint64(value[unlistedItemBytes:]), EndTimeMs: endTimeMs}, nil
+		}
 	}
-	return Item{}, fmt.Errorf("%w: item has %d bytes, expected %d, %d, %d, or %d with a known lock",
+	return Item{}, fmt.Errorf("%w: item has %d bytes, expected %d, %d, %d with an end time or %d with a known lock",
 		contract.ErrInvalidRecord, len(value), unlistedItemBytes, listedItemBytes, expiringItemBytes, lockedItemBytes)
 }
 

@@ -722,9 +722,9 @@ type Event struct {
 	Outcome *SealedOutcome `protobuf:"bytes,7,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// The time of the block.
 	TimeMs uint64 `protobuf:"varint,8,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	// Set for a successful buy_drop, buy_item or award_entry.
+	// Set for a successful buy_drop, buy_item, award_entry or accept_offer, and a settle_auction that sold.
 	Sale *Sale `protobuf:"bytes,9,opt,name=sale,proto3" json:"sale,omitempty"`
-	// Set for a successful enter_raffle or refund_entry.
+	// Set for a successful enter_raffle, refund_entry, make_offer, cancel_offer or place_bid, and any other settle_auction.
 	Escrow *Escrow `protobuf:"bytes,30,opt,name=escrow,proto3" json:"escrow,omitempty"`
 	// A value proof, which is set with the receipt. A buy_item under rules before version 3 has none.
 	// That of a successful atomic transaction proves what each of its operations allocated.
@@ -904,7 +904,7 @@ type Operation struct {
 	Metadata []byte `protobuf:"bytes,13,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	// The account that must sponsor each purchase or entry (default: none).
 	Cosigner *uint64 `protobuf:"varint,30,opt,name=cosigner,proto3,oneof" json:"cosigner,omitempty"`
-	// The Unix time in milliseconds at which the entries end, or the key expires.
+	// The Unix time in milliseconds at which the entries end, or the order or the key expires.
 	EndTimeMs *uint64 `protobuf:"varint,31,opt,name=end_time_ms,json=endTimeMs,proto3,oneof" json:"end_time_ms,omitempty"`
 	// The entry's index in its raffle.
 	Entry *uint64 `protobuf:"varint,32,opt,name=entry,proto3,oneof" json:"entry,omitempty"`
@@ -919,7 +919,15 @@ type Operation struct {
 	// The payment's unique ID.
 	Reference string `protobuf:"bytes,34,opt,name=reference,proto3" json:"reference,omitempty"`
 	// Buy although the drop has an authority, royalty payees, a minimum royalty or is sale-only.
-	AcceptTerms   bool `protobuf:"varint,70,opt,name=accept_terms,json=acceptTerms,proto3" json:"accept_terms,omitempty"`
+	AcceptTerms bool `protobuf:"varint,70,opt,name=accept_terms,json=acceptTerms,proto3" json:"accept_terms,omitempty"`
+	// The account that made the offer.
+	Buyer *uint64 `protobuf:"varint,60,opt,name=buyer,proto3,oneof" json:"buyer,omitempty"`
+	// The offer's ID among those of its buyer.
+	Offer *uint64 `protobuf:"varint,61,opt,name=offer,proto3,oneof" json:"offer,omitempty"`
+	// The lowest price to accept.
+	MinPrice *uint64 `protobuf:"varint,62,opt,name=min_price,json=minPrice,proto3,oneof" json:"min_price,omitempty"`
+	// The least time in milliseconds from a bid to the end of the auction, at most 1 day (default: none).
+	ExtensionMs   *uint64 `protobuf:"varint,63,opt,name=extension_ms,json=extensionMs,proto3,oneof" json:"extension_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1129,6 +1137,34 @@ func (x *Operation) GetAcceptTerms() bool {
 	return false
 }
 
+func (x *Operation) GetBuyer() uint64 {
+	if x != nil && x.Buyer != nil {
+		return *x.Buyer
+	}
+	return 0
+}
+
+func (x *Operation) GetOffer() uint64 {
+	if x != nil && x.Offer != nil {
+		return *x.Offer
+	}
+	return 0
+}
+
+func (x *Operation) GetMinPrice() uint64 {
+	if x != nil && x.MinPrice != nil {
+		return *x.MinPrice
+	}
+	return 0
+}
+
+func (x *Operation) GetExtensionMs() uint64 {
+	if x != nil && x.ExtensionMs != nil {
+		return *x.ExtensionMs
+	}
+	return 0
+}
+
 // The seller gets the price less the royalty and the marketplace fee. In a first sale, it is the creator.
 // The amounts of a buy_item under rules before version 3 have no proof.
 type Sale struct {
@@ -1224,11 +1260,16 @@ func (x *Sale) GetMarketplaceFee() uint64 {
 	return 0
 }
 
-// Escrow is the amount that an entry took from an account, or that a refund returned to it.
+// Escrow is the amount that an entry, an offer or a bid took from an account, or that a refund returned to it.
+// An auction that is settled without a bid returns 0 to its seller.
 type Escrow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
-	Amount        uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Amount  uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	// Set for the escrow of an auction.
+	Seller *uint64 `protobuf:"varint,60,opt,name=seller,proto3,oneof" json:"seller,omitempty"`
+	// The previous bid, which a place_bid has refunded.
+	Outbid        *Escrow `protobuf:"bytes,61,opt,name=outbid,proto3" json:"outbid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1275,6 +1316,20 @@ func (x *Escrow) GetAmount() uint64 {
 		return x.Amount
 	}
 	return 0
+}
+
+func (x *Escrow) GetSeller() uint64 {
+	if x != nil && x.Seller != nil {
+		return *x.Seller
+	}
+	return 0
+}
+
+func (x *Escrow) GetOutbid() *Escrow {
+	if x != nil {
+		return x.Outbid
+	}
+	return nil
 }
 
 // A transaction involves its sender and, if it is ok, its recipient, the seller of its item, the
@@ -2362,7 +2417,7 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"operationsB\n" +
 	"\n" +
 	"\b_sponsorB\x06\n" +
-	"\x04_fee\"\xdc\a\n" +
+	"\x04_fee\"\x8f\t\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\tR\x02op\x12\x1d\n" +
 	"\acreator\x18\x0e \x01(\x04H\x00R\acreator\x88\x01\x01\x12\x13\n" +
@@ -2393,7 +2448,11 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\tthreshold\x18* \x01(\x04H\x11R\tthreshold\x88\x01\x01\x12\x12\n" +
 	"\x04seal\x18! \x01(\fR\x04seal\x12\x1c\n" +
 	"\treference\x18\" \x01(\tR\treference\x12!\n" +
-	"\faccept_terms\x18F \x01(\bR\vacceptTermsB\n" +
+	"\faccept_terms\x18F \x01(\bR\vacceptTerms\x12\x19\n" +
+	"\x05buyer\x18< \x01(\x04H\x12R\x05buyer\x88\x01\x01\x12\x19\n" +
+	"\x05offer\x18= \x01(\x04H\x13R\x05offer\x88\x01\x01\x12 \n" +
+	"\tmin_price\x18> \x01(\x04H\x14R\bminPrice\x88\x01\x01\x12&\n" +
+	"\fextension_ms\x18? \x01(\x04H\x15R\vextensionMs\x88\x01\x01B\n" +
 	"\n" +
 	"\b_creatorB\x05\n" +
 	"\x03_toB\t\n" +
@@ -2414,7 +2473,12 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\f_permissionsB\x0e\n" +
 	"\f_daily_limitB\f\n" +
 	"\n" +
-	"_threshold\"\xc9\x01\n" +
+	"_thresholdB\b\n" +
+	"\x06_buyerB\b\n" +
+	"\x06_offerB\f\n" +
+	"\n" +
+	"_min_priceB\x0f\n" +
+	"\r_extension_ms\"\xc9\x01\n" +
 	"\x04Sale\x12\x16\n" +
 	"\x06seller\x18\x01 \x01(\x04R\x06seller\x12\x14\n" +
 	"\x05price\x18\x02 \x01(\x04R\x05price\x12\x14\n" +
@@ -2422,10 +2486,13 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\acreator\x18\x04 \x01(\x04R\acreator\x12\x18\n" +
 	"\aroyalty\x18\x05 \x01(\x04R\aroyalty\x12 \n" +
 	"\vmarketplace\x18\x06 \x01(\x04R\vmarketplace\x12'\n" +
-	"\x0fmarketplace_fee\x18\a \x01(\x04R\x0emarketplaceFee\":\n" +
+	"\x0fmarketplace_fee\x18\a \x01(\x04R\x0emarketplaceFee\"\x8d\x01\n" +
 	"\x06Escrow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"O\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x1b\n" +
+	"\x06seller\x18< \x01(\x04H\x00R\x06seller\x88\x01\x01\x12)\n" +
+	"\x06outbid\x18= \x01(\v2\x11.remint.v1.EscrowR\x06outbidB\t\n" +
+	"\a_seller\"O\n" +
 	"\x16ListKeyAccountsRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
 	"\x04page\x18\x02 \x01(\v2\x0f.remint.v1.PageR\x04page\"}\n" +
@@ -2577,49 +2644,50 @@ var file_remint_v1_storefront_proto_depIdxs = []int32{
 	12, // 10: remint.v1.Event.sale:type_name -> remint.v1.Sale
 	13, // 11: remint.v1.Event.escrow:type_name -> remint.v1.Escrow
 	10, // 12: remint.v1.Event.operations:type_name -> remint.v1.Event
-	0,  // 13: remint.v1.ListKeyAccountsRequest.page:type_name -> remint.v1.Page
-	0,  // 14: remint.v1.ListTransactionsRequest.page:type_name -> remint.v1.Page
-	1,  // 15: remint.v1.ListTransactionsRequest.ancestry:type_name -> remint.v1.AncestryRequest
-	10, // 16: remint.v1.ListTransactionsResponse.events:type_name -> remint.v1.Event
-	18, // 17: remint.v1.ListTransactionsResponse.completeness:type_name -> remint.v1.HistoryProof
-	2,  // 18: remint.v1.ListTransactionsResponse.ancestry:type_name -> remint.v1.Ancestry
-	0,  // 19: remint.v1.ListItemHistoryRequest.page:type_name -> remint.v1.Page
-	1,  // 20: remint.v1.ListItemHistoryRequest.ancestry:type_name -> remint.v1.AncestryRequest
-	10, // 21: remint.v1.ListItemHistoryResponse.events:type_name -> remint.v1.Event
-	18, // 22: remint.v1.ListItemHistoryResponse.completeness:type_name -> remint.v1.HistoryProof
-	2,  // 23: remint.v1.ListItemHistoryResponse.ancestry:type_name -> remint.v1.Ancestry
-	0,  // 24: remint.v1.ListPayoutsRequest.page:type_name -> remint.v1.Page
-	1,  // 25: remint.v1.ListPayoutsRequest.ancestry:type_name -> remint.v1.AncestryRequest
-	23, // 26: remint.v1.ListPayoutsResponse.payouts:type_name -> remint.v1.Payout
-	2,  // 27: remint.v1.ListPayoutsResponse.ancestry:type_name -> remint.v1.Ancestry
-	10, // 28: remint.v1.GetTransactionResponse.event:type_name -> remint.v1.Event
-	1,  // 29: remint.v1.StreamEventsRequest.ancestry:type_name -> remint.v1.AncestryRequest
-	10, // 30: remint.v1.StreamEventsResponse.events:type_name -> remint.v1.Event
-	29, // 31: remint.v1.StreamEventsResponse.progress:type_name -> remint.v1.Progress
-	2,  // 32: remint.v1.StreamEventsResponse.ancestry:type_name -> remint.v1.Ancestry
-	4,  // 33: remint.v1.StorefrontService.ListItems:input_type -> remint.v1.ListItemsRequest
-	6,  // 34: remint.v1.StorefrontService.ListListings:input_type -> remint.v1.ListListingsRequest
-	8,  // 35: remint.v1.StorefrontService.ListDrops:input_type -> remint.v1.ListDropsRequest
-	14, // 36: remint.v1.StorefrontService.ListKeyAccounts:input_type -> remint.v1.ListKeyAccountsRequest
-	16, // 37: remint.v1.StorefrontService.ListTransactions:input_type -> remint.v1.ListTransactionsRequest
-	19, // 38: remint.v1.StorefrontService.ListItemHistory:input_type -> remint.v1.ListItemHistoryRequest
-	21, // 39: remint.v1.StorefrontService.ListPayouts:input_type -> remint.v1.ListPayoutsRequest
-	24, // 40: remint.v1.StorefrontService.GetTransaction:input_type -> remint.v1.GetTransactionRequest
-	26, // 41: remint.v1.StorefrontService.StreamEvents:input_type -> remint.v1.StreamEventsRequest
-	5,  // 42: remint.v1.StorefrontService.ListItems:output_type -> remint.v1.ListItemsResponse
-	7,  // 43: remint.v1.StorefrontService.ListListings:output_type -> remint.v1.ListListingsResponse
-	9,  // 44: remint.v1.StorefrontService.ListDrops:output_type -> remint.v1.ListDropsResponse
-	15, // 45: remint.v1.StorefrontService.ListKeyAccounts:output_type -> remint.v1.ListKeyAccountsResponse
-	17, // 46: remint.v1.StorefrontService.ListTransactions:output_type -> remint.v1.ListTransactionsResponse
-	20, // 47: remint.v1.StorefrontService.ListItemHistory:output_type -> remint.v1.ListItemHistoryResponse
-	22, // 48: remint.v1.StorefrontService.ListPayouts:output_type -> remint.v1.ListPayoutsResponse
-	25, // 49: remint.v1.StorefrontService.GetTransaction:output_type -> remint.v1.GetTransactionResponse
-	27, // 50: remint.v1.StorefrontService.StreamEvents:output_type -> remint.v1.StreamEventsResponse
-	42, // [42:51] is the sub-list for method output_type
-	33, // [33:42] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	13, // 13: remint.v1.Escrow.outbid:type_name -> remint.v1.Escrow
+	0,  // 14: remint.v1.ListKeyAccountsRequest.page:type_name -> remint.v1.Page
+	0,  // 15: remint.v1.ListTransactionsRequest.page:type_name -> remint.v1.Page
+	1,  // 16: remint.v1.ListTransactionsRequest.ancestry:type_name -> remint.v1.AncestryRequest
+	10, // 17: remint.v1.ListTransactionsResponse.events:type_name -> remint.v1.Event
+	18, // 18: remint.v1.ListTransactionsResponse.completeness:type_name -> remint.v1.HistoryProof
+	2,  // 19: remint.v1.ListTransactionsResponse.ancestry:type_name -> remint.v1.Ancestry
+	0,  // 20: remint.v1.ListItemHistoryRequest.page:type_name -> remint.v1.Page
+	1,  // 21: remint.v1.ListItemHistoryRequest.ancestry:type_name -> remint.v1.AncestryRequest
+	10, // 22: remint.v1.ListItemHistoryResponse.events:type_name -> remint.v1.Event
+	18, // 23: remint.v1.ListItemHistoryResponse.completeness:type_name -> remint.v1.HistoryProof
+	2,  // 24: remint.v1.ListItemHistoryResponse.ancestry:type_name -> remint.v1.Ancestry
+	0,  // 25: remint.v1.ListPayoutsRequest.page:type_name -> remint.v1.Page
+	1,  // 26: remint.v1.ListPayoutsRequest.ancestry:type_name -> remint.v1.AncestryRequest
+	23, // 27: remint.v1.ListPayoutsResponse.payouts:type_name -> remint.v1.Payout
+	2,  // 28: remint.v1.ListPayoutsResponse.ancestry:type_name -> remint.v1.Ancestry
+	10, // 29: remint.v1.GetTransactionResponse.event:type_name -> remint.v1.Event
+	1,  // 30: remint.v1.StreamEventsRequest.ancestry:type_name -> remint.v1.AncestryRequest
+	10, // 31: remint.v1.StreamEventsResponse.events:type_name -> remint.v1.Event
+	29, // 32: remint.v1.StreamEventsResponse.progress:type_name -> remint.v1.Progress
+	2,  // 33: remint.v1.StreamEventsResponse.ancestry:type_name -> remint.v1.Ancestry
+	4,  // 34: remint.v1.StorefrontService.ListItems:input_type -> remint.v1.ListItemsRequest
+	6,  // 35: remint.v1.StorefrontService.ListListings:input_type -> remint.v1.ListListingsRequest
+	8,  // 36: remint.v1.StorefrontService.ListDrops:input_type -> remint.v1.ListDropsRequest
+	14, // 37: remint.v1.StorefrontService.ListKeyAccounts:input_type -> remint.v1.ListKeyAccountsRequest
+	16, // 38: remint.v1.StorefrontService.ListTransactions:input_type -> remint.v1.ListTransactionsRequest
+	19, // 39: remint.v1.StorefrontService.ListItemHistory:input_type -> remint.v1.ListItemHistoryRequest
+	21, // 40: remint.v1.StorefrontService.ListPayouts:input_type -> remint.v1.ListPayoutsRequest
+	24, // 41: remint.v1.StorefrontService.GetTransaction:input_type -> remint.v1.GetTransactionRequest
+	26, // 42: remint.v1.StorefrontService.StreamEvents:input_type -> remint.v1.StreamEventsRequest
+	5,  // 43: remint.v1.StorefrontService.ListItems:output_type -> remint.v1.ListItemsResponse
+	7,  // 44: remint.v1.StorefrontService.ListListings:output_type -> remint.v1.ListListingsResponse
+	9,  // 45: remint.v1.StorefrontService.ListDrops:output_type -> remint.v1.ListDropsResponse
+	15, // 46: remint.v1.StorefrontService.ListKeyAccounts:output_type -> remint.v1.ListKeyAccountsResponse
+	17, // 47: remint.v1.StorefrontService.ListTransactions:output_type -> remint.v1.ListTransactionsResponse
+	20, // 48: remint.v1.StorefrontService.ListItemHistory:output_type -> remint.v1.ListItemHistoryResponse
+	22, // 49: remint.v1.StorefrontService.ListPayouts:output_type -> remint.v1.ListPayoutsResponse
+	25, // 50: remint.v1.StorefrontService.GetTransaction:output_type -> remint.v1.GetTransactionResponse
+	27, // 51: remint.v1.StorefrontService.StreamEvents:output_type -> remint.v1.StreamEventsResponse
+	43, // [43:52] is the sub-list for method output_type
+	34, // [34:43] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_remint_v1_storefront_proto_init() }
@@ -2632,6 +2700,7 @@ func file_remint_v1_storefront_proto_init() {
 	file_remint_v1_storefront_proto_msgTypes[4].OneofWrappers = []any{}
 	file_remint_v1_storefront_proto_msgTypes[10].OneofWrappers = []any{}
 	file_remint_v1_storefront_proto_msgTypes[11].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[13].OneofWrappers = []any{}
 	file_remint_v1_storefront_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

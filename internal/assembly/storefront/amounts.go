@@ -27,20 +27,16 @@ func (s *service) applyDropTerms(events []market.Event) error {
 		if err != nil {
 			return err
 		}
-		event := &events[offset]
-		key, source := event.LocateAmounts()
-		apply := event.ApplyAmounts
-		if source == market.UnprovenAmounts {
-			key, apply = market.MakeDropKey(event.Operation.Drop), event.ApplyRoyalty
-		} else if source != market.AmountsInDrop {
-			continue
-		}
-		drop, err := s.loadDrop(key)
-		if err != nil {
-			return err
-		}
-		if err := apply(drop.Value); err != nil {
-			return s.backend.ReportInvalidRecord(key, err)
+		var loadErr error
+		err = events[offset].ApplyDrop(func(key state.Key) ([]byte, error) {
+			drop, err := s.loadDrop(key)
+			loadErr = err
+			return drop.Value, err
+		})
+		if loadErr != nil {
+			return loadErr
+		} else if err != nil {
+			return s.backend.ReportInvalidRecord(market.MakeDropKey(events[offset].Operation.Drop), err)
 		}
 	}
 	return nil
@@ -66,7 +62,14 @@ func convertAmounts(event *market.Event) (*remintv1.Sale, *remintv1.Escrow) {
 	if _, source := event.LocateAmounts(); source == market.NoAmounts {
 		return nil, nil
 	} else if event.IsEscrow() {
-		return nil, &remintv1.Escrow{Account: sale.Buyer, Amount: sale.Price}
+		escrow := &remintv1.Escrow{Account: sale.Buyer, Amount: sale.Price}
+		if event.IsAuction() {
+			escrow.Seller = new(sale.Seller)
+		}
+		if event.Outbid.IsSet {
+			escrow.Outbid = &remintv1.Escrow{Account: event.Outbid.Account, Amount: event.Outbid.Amount}
+		}
+		return nil, escrow
 	}
 	return &remintv1.Sale{
 		Buyer: sale.Buyer, Seller: sale.Seller, Price: sale.Price, Creator: sale.Creator, Royalty: sale.Royalty,

@@ -15,6 +15,9 @@ import (
 // AccountCount is the number of genesis accounts of NewCommittee, each with the balance of a development network.
 const AccountCount = 4
 
+// orderCount is the number of operations on offers and auctions with which a block ends.
+const orderCount = 4
+
 var sealKey = bls.NewPrivateKey([32]byte{1})
 
 // NewCommittee returns a committee with an issuer and a marketplace fee, which suffices to execute blocks.
@@ -43,9 +46,13 @@ func NewGenerator(seed uint64, values map[state.Key][]byte) *Generator {
 func (g *Generator) GenerateBlock(committee *protocol.Committee, parent *protocol.ResultHeader, key *eddsa.PrivateKey) (*protocol.Block, []protocol.Batch) {
 	g.Seals[parent.Height] = SealResult(committee, parent)
 	block := &protocol.Block{Header: protocol.BlockHeader{Height: parent.Height + 1, TimeMs: parent.TimeMs + 100}}
-	transactions := make([]protocol.RawTransaction, g.Random.IntN(24))
+	transactions := make([]protocol.RawTransaction, orderCount+g.Random.IntN(24))
 	for index := range transactions {
-		sender, operation := g.DrawOperation(block.Header.TimeMs)
+		draw := g.DrawOperation
+		if index >= len(transactions)-orderCount {
+			draw = g.DrawOrder
+		}
+		sender, operation := draw(block.Header.TimeMs)
 		transaction := protocol.Transaction{
 			ChainID: committee.ChainID, Account: sender, PublicKey: key.Public(), Nonce: block.Header.Height<<8 + uint64(index),
 			ExpiryMs: math.MaxUint64, Payload: operation.Encode(),

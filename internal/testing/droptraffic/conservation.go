@@ -22,6 +22,7 @@ func CheckConservation(values map[state.Key][]byte, genesisSupply uint64) error 
 func SumFunds(values map[state.Key][]byte) uint64 {
 	total := contract.GetCounter(values[contract.MakeFeePoolKey()])
 	for key, value := range values {
+		total += market.GetOrderEscrow(key, value)
 		switch id := binary.BigEndian.Uint64(key[1:]); key {
 		case contract.MakeAccountKey(id):
 			total += contract.GetCounter(value)

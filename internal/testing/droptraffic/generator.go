@@ -1,4 +1,4 @@
-// Package droptraffic generates random operations on restricted drops, raffles, resales, mints, burns and issuance.
+// Package droptraffic generates random operations on restricted drops, raffles, resales, offers, auctions, mints, burns and issuance.
 // It looks at the state, so that raffles reach their settlement, and makes enough mistakes to produce every failure code.
 package droptraffic
 

@@ -42,6 +42,11 @@ func (g *Generator) generateAtomic() protocol.RawTransaction {
 			g.addStep(atomic, drawElement(g.random, stepKinds))
 		}
 	}
+	return g.signAtomic(atomic, isRevocation)
+}
+
+// signAtomic returns another transaction if the signed one would be too large.
+func (g *Generator) signAtomic(atomic *protocol.Atomic, isRevocation bool) protocol.RawTransaction {
 	transaction := protocol.Transaction{
 		ChainID: g.chainID, Account: atomic.Parties[0].Account, Nonce: atomic.Parties[0].Nonce,
 		ExpiryMs: math.MaxUint64, HasExpiringNonce: !isRevocation, Atomic: atomic,
@@ -62,13 +67,19 @@ func (g *Generator) generateAtomic() protocol.RawTransaction {
 	return raw
 }
 
-func (g *Generator) addStep(atomic *protocol.Atomic, kind market.OperationKind) {
-	account := g.drawAccount()
+// addParty returns the index of the party of account, which it adds if there is none.
+func (g *Generator) addParty(atomic *protocol.Atomic, account uint64) int {
 	partyIndex := slices.IndexFunc(atomic.Parties, func(party protocol.Party) bool { return party.Account == account })
 	if partyIndex < 0 {
 		partyIndex = len(atomic.Parties)
 		atomic.Parties = append(atomic.Parties, g.drawParty(account))
 	}
+	return partyIndex
+}
+
+func (g *Generator) addStep(atomic *protocol.Atomic, kind market.OperationKind) {
+	account := g.drawAccount()
+	partyIndex := g.addParty(atomic, account)
 	operation := market.Operation{
 		Kind: kind, To: g.drawAccount(), Amount: g.random.Uint64N(4), Drop: g.random.Uint64N(2), Supply: 50,
 		Serial: g.random.Uint64N(2), Price: 1, MaxPrice: 2, HasMaxPrice: true, Threshold: g.random.Uint64N(4),

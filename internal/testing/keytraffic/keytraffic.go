@@ -33,6 +33,8 @@ var Codes = []protocol.Code{
 type Generator struct {
 	// ListingShare is the share of the transactions that trade two items with limited keys. It needs protocol.Rules4.
 	ListingShare float64
+	// OrderShare is the same for offers, auctions and expiring listings. It needs protocol.Rules6.
+	OrderShare float64
 
 	random         *rand.Rand
 	chainID        protocol.ChainID
@@ -71,6 +73,9 @@ func (g *Generator) GenerateChunk(timeMs uint64, count int) (transactions []prot
 }
 
 func (g *Generator) generateTransaction() protocol.RawTransaction {
+	if g.OrderShare > 0 && g.random.Float64() < g.OrderShare {
+		return g.generateOrderTransaction()
+	}
 	if g.ListingShare > 0 && g.random.Float64() < g.ListingShare {
 		return g.generateListingTransaction()
 	}

@@ -50,6 +50,9 @@ func TestDropVectorsAreCurrent(t *testing.T) {
 		client.EndDrop(7), client.EnterRaffle(7, 2), client.EnterRaffleFrom(0, 7, 2), client.CloseRaffle(7), client.DrawRaffle(7, &c.seals[0]),
 		{Kind: market.AwardEntry, Drop: 7, Entry: 8, Serial: 9}, {Kind: market.RefundEntry, Drop: 7, Entry: 8}, client.Issue(1, 200, "№ 1"), client.Redeem(200, "2"),
 		client.MintItem(7, 300), client.BurnItem(7, 9),
+		client.MakeOffer(1, 7, 200, 300, nil, false), client.MakeOffer(1, 7, 200, 300, new(uint64), true), client.AcceptOffer(2, 1, 7, 9, 200),
+		client.CancelOffer(2, 1), client.CreateAuction(7, 9, 200, 300, 0), client.CreateAuction(7, 9, 200, 300, 400), client.PlaceBid(7, 9, 200, 0, false),
+		client.PlaceBid(7, 9, 200, 300, true), client.SettleAuction(7, 9), {Kind: market.ListItem, Drop: 7, Serial: 9, Price: 1, EndTimeMs: 300},
 	} {
 		v.Operations[hex.EncodeToString(operation.Encode())] = append(operation.AppendJSONFields([]byte("{")), '}')
 	}

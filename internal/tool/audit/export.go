@@ -20,7 +20,7 @@ import (
 // JSON Lines. A nil toHeight selects the latest seal, which must be current. Each block is verified against its seal
 // first. A malformed transaction has account and nonce 0 and an empty op. A line has rules_version
 // and fee where its epoch differs in them from the genesis, or unknown_rules if this binary lacks its rules.
-// An atomic transaction is one line, and its padding has none.
+// An atomic transaction is one line, and its padding has none. An operation that has sold an item has a sale.
 func Export(ctx context.Context, ledger *client.Client, fromHeight uint64, toHeight *uint64, output io.Writer) error {
 	if toHeight != nil && *toHeight < fromHeight {
 		return fmt.Errorf("last height is %d, expected at least the first height %d", *toHeight, fromHeight)
@@ -38,12 +38,16 @@ func Export(ctx context.Context, ledger *client.Client, fromHeight uint64, toHei
 	}
 	// Height 0 has no transactions.
 	heights := client.BlockRange{FromHeight: max(fromHeight, 1), ToHeight: lastHeight}
+	drops := &dropRecords{read: func(drop, height uint64) ([]byte, error) {
+		answer, err := ledger.Read(ctx, client.QueryDrop(drop).AtHeight(height))
+		return answer.GetDropRecord(), err
+	}}
 	receive := func(ctx context.Context, emit func(*client.SealedBlock) bool) error {
 		return ledger.StreamBlocks(ctx, heights, func(block *client.SealedBlock) error {
 			if err := checkEpochIsKnown(latest, block, heights); err != nil && !hasUnknownRules {
 				return err
 			}
-			if len(block.Effects) > 0 && !emit(block) {
+			if drops.addBlock(block); len(block.Effects) > 0 && !emit(block) {
 				return ctx.Err()
 			}
 			return nil
@@ -51,9 +55,14 @@ func Export(ctx context.Context, ledger *client.Client, fromHeight uint64, toHei
 	}
 	format := func(block *client.SealedBlock) ([]byte, error) {
 		if hasUnknownRules && block.Block.Header.Height > unsupported.BaseHeight {
-			return formatBlock(ledger.Genesis(), nil, block), nil
+			// Later rules may store amounts in another form.
+			return formatLines(ledger.Genesis(), nil, block, make([][]market.Event, len(block.Effects))), nil
 		}
-		return formatBlock(ledger.Genesis(), latest.FindByHeight(block.Block.Header.Height), block), nil
+		events, err := drops.listEvents(block)
+		if err != nil {
+			return nil, err
+		}
+		return formatLines(ledger.Genesis(), latest.FindByHeight(block.Block.Header.Height), block, events), nil
 	}
 	return parallel.MapOrdered(ctx, receive, format, func(lines []byte) error {
 		_, err := output.Write(lines)
@@ -61,8 +70,9 @@ func Export(ctx context.Context, ledger *client.Client, fromHeight uint64, toHei
 	})
 }
 
-// formatBlock returns the lines of block, which belongs to the epoch of committee. That is nil if unknown.
-func formatBlock(genesis, committee *protocol.Committee, block *client.SealedBlock) (lines []byte) {
+// formatLines returns the lines of block, which belongs to the epoch of committee. That is nil if unknown. The sales
+// are those of events, which has the executed transactions of each chunk.
+func formatLines(genesis, committee *protocol.Committee, block *client.SealedBlock, events [][]market.Event) (lines []byte) {
 	prefix := fmt.Appendf(nil, `{"height":%d,"time_ms":%d`, block.Block.Header.Height, block.Block.Header.TimeMs)
 	if committee == nil {
 		prefix = append(prefix, `,"unknown_rules":true`...)
@@ -70,13 +80,19 @@ func formatBlock(genesis, committee *protocol.Committee, block *client.SealedBlo
 		prefix = fmt.Appendf(prefix, `,"rules_version":%d,"fee":%d`, parameters.RulesVersion, parameters.Fee)
 	}
 	paddingCount := 0
-	for _, effects := range block.Effects {
+	var noEvent market.Event
+	for chunkIndex, effects := range block.Effects {
+		remaining := events[chunkIndex]
 		for index, raw := range protocol.ListTransactions(effects.Batches) {
 			if paddingCount > 0 && raw.IsPadding() {
 				paddingCount--
 				continue
 			}
 			paddingCount = 0
+			event := &noEvent
+			if len(remaining) > 0 && remaining[0].Index == index {
+				event, remaining = &remaining[0], remaining[1:]
+			}
 			transaction, operation := market.DescribeTransaction(genesis.ChainID, raw)
 			code := effects.Outcomes[index].Reason
 			if code == protocol.CodeMalformed { // It may be well formed under later rules.
@@ -87,10 +103,10 @@ func formatBlock(genesis, committee *protocol.Committee, block *client.SealedBlo
 				lines = appendPayout(lines, committee, effects.Writes)
 			}
 			if transaction.Atomic != nil {
-				lines = appendSteps(lines, committee, &transaction.Transaction, effects.Outcomes[index])
+				lines = appendSteps(lines, committee, &transaction.Transaction, effects.Outcomes[index], event.Steps)
 				paddingCount = len(transaction.Atomic.Steps) - 1
 			}
-			lines = appendTransaction(lines, &transaction, &operation, code)
+			lines = appendTransaction(appendSale(lines, event), &transaction, &operation, code)
 		}
 	}
 	return lines
@@ -113,9 +129,9 @@ func appendContext(
 	return line
 }
 
-// appendSteps appends the operations of an atomic transaction with outcome.
+// appendSteps appends the operations of an atomic transaction with outcome. steps has their events, or is nil.
 func appendSteps(
-	line []byte, committee *protocol.Committee, transaction *protocol.Transaction, outcome protocol.Outcome,
+	line []byte, committee *protocol.Committee, transaction *protocol.Transaction, outcome protocol.Outcome, steps []market.Event,
 ) []byte {
 	if outcome.Reason.Status() == protocol.StatusFailed {
 		line = fmt.Appendf(line, `,"failed_operation":%d`, outcome.Allocated)
@@ -127,6 +143,9 @@ func appendSteps(
 		line = append(line, separator...)
 		line = fmt.Appendf(line, `{"party":%d,"account":%d,"nonce":%d`, step.PartyIndex, fields.Account, fields.Nonce)
 		line = appendContext(line, committee, &fields, operation.Kind)
+		if steps != nil {
+			line = appendSale(line, &steps[index])
+		}
 		otherKeys := transaction.Atomic.Parties[step.PartyIndex].ListKeys()[1:]
 		if len(otherKeys) > 0 {
 			encoded, _ := json.Marshal(otherKeys) // Encoding keys cannot fail.
@@ -142,7 +161,7 @@ func appendMoneyTerms(line []byte, money *protocol.Money, kind market.OperationK
 	switch {
 	case (kind == market.Issue || kind == market.Redeem) && money.Issuer.IsSet:
 		return fmt.Appendf(line, `,"issuer":%s`, money.Issuer)
-	case kind == market.BuyItem && money.MarketplaceFeeBps > 0:
+	case (kind == market.BuyItem || kind == market.AcceptOffer || kind == market.SettleAuction) && money.MarketplaceFeeBps > 0:
 		return fmt.Appendf(line, `,"marketplace_fee_bps":%d,"marketplace_account":%s`, money.MarketplaceFeeBps, money.MarketplaceAccount)
 	}
 	return line

@@ -73,7 +73,8 @@ func TestDropTrafficMatchesTheModel(t *testing.T) {
 	for code := market.CodeNotCreator; code <= market.CodeAwardsPending; code++ {
 		require.True(t, bytes.Contains(all, []byte(market.GetCodeName(code))), "no seed produced code %s", market.GetCodeName(code))
 	}
-	for _, kind := range append(market.ListOperationKinds()[market.PauseDrop-1:market.Redeem], market.BuyItem, market.MintItem, market.BurnItem) {
+	for _, kind := range append(market.ListOperationKinds()[market.PauseDrop-1:market.Redeem], market.BuyItem, market.MintItem, market.BurnItem,
+		market.AcceptOffer, market.CancelOffer, market.SettleAuction) {
 		require.True(t, regexp.MustCompile(`"op":"`+kind.String()+`".*"status":"ok"`).Match(all), "no seed has a successful %s", kind)
 	}
 }

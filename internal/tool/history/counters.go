@@ -20,7 +20,6 @@ func (m *model) addOperation(involved *involvement, operation *Record) {
 		*involved = involvement{map[uint64]bool{}, map[uint64]bool{}, map[itemKey]bool{}}
 	}
 	key, source := itemKey{operation.Drop, operation.Serial}, m.drops[operation.Drop]
-	addEarner := func(account, amount uint64) { involved.earners[account] = involved.earners[account] || amount > 0 }
 	switch operation.Op {
 	case "transfer", "issue", "mint_item":
 		involved.parties[operation.To] = true
@@ -34,18 +33,31 @@ func (m *model) addOperation(involved *involvement, operation *Record) {
 		involved.parties[operation.To], involved.items[key] = true, true
 	case "buy_item":
 		if target, exists := m.findItem(key); exists {
-			royalty, fee := dividePrice(target.price, source.royaltyBps, operation.MarketplaceFeeBps)
 			involved.parties[target.owner], involved.items[key] = true, true
-			addEarner(source.creator, royalty)
-			addEarner(operation.MarketplaceAccount, fee)
+			m.addResaleEarners(involved, operation, target.price)
 		}
+	case "accept_offer", "cancel_offer", "create_auction", "place_bid", "settle_auction":
+		m.addOrder(involved, operation)
 	case "buy_drop", "award_entry", "refund_entry":
 		if source != nil && operation.Op != "refund_entry" {
-			addEarner(source.creator, source.price)
+			involved.addEarner(source.creator, source.price)
 		}
 		if source != nil && source.raffle != nil && operation.Entry < uint64(len(source.raffle.entries)) {
 			involved.parties[source.raffle.entries[operation.Entry].account] = true
 		}
+	}
+}
+
+func (i *involvement) addEarner(account, amount uint64) {
+	i.earners[account] = i.earners[account] || amount > 0
+}
+
+// addResaleEarners notes whom operation pays, apart from the seller, if it resells an item for price.
+func (m *model) addResaleEarners(involved *involvement, operation *Record, price uint64) {
+	if source := m.drops[operation.Drop]; source != nil {
+		royalty, fee := dividePrice(price, source.royaltyBps, operation.MarketplaceFeeBps)
+		involved.addEarner(source.creator, royalty)
+		involved.addEarner(operation.MarketplaceAccount, fee)
 	}
 }
 

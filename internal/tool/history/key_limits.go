@@ -16,10 +16,14 @@ var permissionBits = map[string]int{
 	"cancel_listing": 7, "buy_item": 8, "transfer_item": 9, "open_account": 20, "create_raffle": 41, "pause_drop": 42,
 	"resume_drop": 43, "end_drop": 44, "enter_raffle": 45, "close_raffle": 46, "draw_raffle": 47, "award_entry": 48,
 	"refund_entry": 49, "issue": 50, "redeem": 51, "mint_item": 11, "burn_item": 12,
+	"make_offer": 31, "accept_offer": 32, "cancel_offer": 33, "create_auction": 34, "place_bid": 35, "settle_auction": 36,
 }
 
 // rules6Actions cannot be granted under earlier rules.
-var rules6Actions = []string{"mint_item", "burn_item"}
+var rules6Actions = []string{
+	"mint_item", "burn_item",
+	"make_offer", "accept_offer", "cancel_offer", "create_auction", "place_bid", "settle_auction",
+}
 
 type keyLimits struct{ permissions, dailyLimit, endTimeMs uint64 }
 
@@ -38,6 +42,8 @@ func (o *Operation) getSpending() uint64 {
 	switch {
 	case o.Op == "buy_drop" && !o.MaxPrice.IsSet:
 		return math.MaxUint64
+	case o.Op == "make_offer":
+		return o.Price
 	case o.MaxPrice.IsSet:
 		return o.MaxPrice.Value
 	}

@@ -34,8 +34,10 @@ type (
 )
 
 type item struct {
-	owner, price       uint64
-	isListed, isBurned bool
+	owner, price, endTimeMs uint64
+	isListed, isBurned      bool
+	// lockCode is the code of an operation that would move a locked item, or "".
+	lockCode string
 	// terms are those of the limited keys with which the listing ends.
 	terms []keyTerm
 }
@@ -50,6 +52,8 @@ type model struct {
 	drops                   map[uint64]*drop
 	// items omits the genesis items that have never changed.
 	items          map[itemKey]item
+	offers         map[offerKey]offer
+	auctions       map[itemKey]auction
 	purchaseCounts map[purchaseKey]uint64
 	eventCounts    map[uint64]eventCounts
 	// itemChangeCounts counts the transactions that changed an item after its mint.
@@ -75,6 +79,7 @@ func newModel(genesis Genesis) *model {
 		balances: slices.Repeat([]uint64{genesisBalance}, int(genesis.AccountCount)),
 		drops:    map[uint64]*drop{0: {supply: genesis.AccountCount, minted: genesis.AccountCount}},
 		items:    map[itemKey]item{}, purchaseCounts: map[purchaseKey]uint64{}, usedNonces: map[nonceKey]uint64{},
+		offers: map[offerKey]offer{}, auctions: map[itemKey]auction{},
 		keySets: map[uint64]*keySet{}, linkedKeys: map[string]bool{}, spending: map[spendingKey]uint64{},
 		termCounts: map[accountKey]uint64{}, eventCounts: map[uint64]eventCounts{}, itemChangeCounts: map[itemKey]uint64{},
 		supply: genesis.AccountCount * genesisBalance, references: map[string]bool{}, draftNonces: map[nonceKey]bool{},
@@ -263,7 +268,17 @@ func (m *model) executeOperation(record *Record) string {
 	case "list_item", "cancel_listing", "transfer_item", "burn_item":
 		return m.updateOwnedItem(record)
 	case "buy_item":
-		return m.buyItem(operation, record.MarketplaceAccount, record.MarketplaceFeeBps)
+		return m.buyItem(record)
+	case "make_offer":
+		return m.makeOffer(record)
+	case "accept_offer", "cancel_offer":
+		return m.finishOffer(record)
+	case "create_auction":
+		return m.createAuction(record)
+	case "place_bid":
+		return m.placeBid(record)
+	case "settle_auction":
+		return m.settleAuction(record)
 	}
 	return "malformed"
 }
@@ -287,12 +302,12 @@ func (m *model) transferFunds(operation *Operation) string {
 func (m *model) updateOwnedItem(record *Record) string {
 	operation := &record.Operation
 	key := itemKey{operation.Drop, operation.Serial}
-	target, exists := m.findItem(key)
-	switch {
-	case !exists:
-		return "unknown_item"
-	case target.owner != operation.Account:
-		return "not_owner"
+	target, _ := m.findItem(key)
+	switch code := m.checkOwnership(operation.Account, key); {
+	case code != "":
+		return code
+	case operation.Op == "list_item" && operation.EndTimeMs != 0 && operation.EndTimeMs <= m.minTimeMs:
+		return "invalid_argument"
 	case operation.Op == "burn_item":
 		m.items[key] = item{isBurned: true}
 	case operation.Op == "list_item":
@@ -314,12 +329,13 @@ func dividePrice(price, royaltyBps, feeBps uint64) (royalty, fee uint64) {
 	return takeShare(royaltyBps), min(takeShare(feeBps), price-takeShare(royaltyBps))
 }
 
-func (m *model) buyItem(operation *Operation, marketplace, feeBps uint64) string {
-	key := itemKey{operation.Drop, operation.Serial}
-	target, exists := m.findItem(key)
+func (m *model) buyItem(operation *Record) string {
+	target, exists := m.findItem(itemKey{operation.Drop, operation.Serial})
 	switch {
 	case !exists:
 		return "unknown_item"
+	case target.lockCode != "":
+		return target.lockCode
 	case !m.isForSale(target, m.minTimeMs):
 		return "not_listed"
 	case target.price > operation.MaxPrice.Value:
@@ -327,14 +343,20 @@ func (m *model) buyItem(operation *Operation, marketplace, feeBps uint64) string
 	case m.balances[operation.Account] < target.price:
 		return "insufficient_funds"
 	}
-	source := m.drops[operation.Drop]
-	royalty, fee := dividePrice(target.price, source.royaltyBps, feeBps)
-	if !m.hasAccount(marketplace) {
+	return m.resellItem(operation, operation.Account, target.owner, target.price)
+}
+
+// resellItem gives the item of record to buyer, whose balance pays price.
+func (m *model) resellItem(record *Record, buyer, seller, price uint64) string {
+	source := m.drops[record.Drop]
+	royalty, fee := dividePrice(price, source.royaltyBps, record.MarketplaceFeeBps)
+	if !m.hasAccount(record.MarketplaceAccount) {
 		return "unknown_recipient"
 	}
-	m.moveFunds(operation.Account, marketplace, fee)
-	m.moveFunds(operation.Account, source.creator, royalty)
-	m.moveFunds(operation.Account, target.owner, target.price-royalty-fee)
-	m.items[key] = item{owner: operation.Account}
+	m.moveFunds(buyer, record.MarketplaceAccount, fee)
+	m.moveFunds(buyer, source.creator, royalty)
+	m.moveFunds(buyer, seller, price-royalty-fee)
+	m.items[itemKey{record.Drop, record.Serial}] = item{owner: buyer}
+	record.expectedSale = &Sale{buyer, seller, price, royalty}
 	return ""
 }

@@ -42,6 +42,10 @@ type Operation struct {
 	Permissions uint64          `json:"permissions,omitempty"`
 	DailyLimit  uint64          `json:"daily_limit,omitempty"`
 	Threshold   uint64          `json:"threshold,omitempty"`
+	Buyer       uint64          `json:"buyer,omitempty"`
+	Offer       uint64          `json:"offer,omitempty"`
+	MinPrice    uint64          `json:"min_price,omitempty"`
+	ExtensionMs uint64          `json:"extension_ms,omitempty"`
 }
 
 // OptionalInteger is a field whose absence differs from 0.
@@ -97,6 +101,8 @@ type Record struct {
 	FailedOperation int       `json:"failed_operation,omitempty"`
 	// Party is the index of the account of one of Operations among the signing accounts.
 	Party int `json:"party,omitempty"`
+	// Sale is nil in a history, and in the export of an older release.
+	Sale *Sale `json:"sale,omitempty"`
 	// AtMs and CompletedMs are on the clock of one history.
 	AtMs        float64 `json:"at_ms,omitempty"`
 	CompletedMs float64 `json:"completed_ms,omitempty"`
@@ -105,6 +111,35 @@ type Record struct {
 
 	idDigest      digest
 	outcomeDigest uint64
+	// hasSerial tells an offer for the serial 0 from one for any item.
+	hasSerial bool
+	// expectedSale is the model's, if the operation was a resale.
+	expectedSale *Sale
+}
+
+// Sale is what an export says about the payment for an item.
+type Sale struct {
+	Buyer   uint64 `json:"buyer"`
+	Seller  uint64 `json:"seller"`
+	Price   uint64 `json:"price"`
+	Royalty uint64 `json:"royalty"`
+}
+
+// serialPresence is a Record with only the presence of each serial.
+type serialPresence struct {
+	Serial     OptionalInteger  `json:"serial"`
+	Operations []serialPresence `json:"operations"`
+}
+
+// parseSerials sets hasSerial in each operation of r, whose encoding is line.
+func (r *Record) parseSerials(line []byte) error {
+	var presence serialPresence
+	err := json.Unmarshal(line, &presence)
+	r.hasSerial = presence.Serial.IsSet
+	for index := range min(len(r.Operations), len(presence.Operations)) {
+		r.Operations[index].hasSerial = presence.Operations[index].Serial.IsSet
+	}
+	return err
 }
 
 // digest stands for a transaction ID in large sets. Its seeds are random, so no input can be chosen to collide.
@@ -134,8 +169,13 @@ func (r *Record) parse(line []byte) error {
 	if err := fastjson.Unmarshal(line, r); err != nil {
 		return err
 	}
-	if r.Op == "atomic" && slices.Contains(r.Operations, nil) {
+	if slices.Contains(r.Operations, nil) {
 		return errors.New("an element of operations is null")
+	}
+	if r.Op == "make_offer" || r.Op == "atomic" {
+		if err := r.parseSerials(line); err != nil {
+			return err
+		}
 	}
 	r.idDigest = digest{maphash.String(digestSeeds[0], r.ID), maphash.String(digestSeeds[1], r.ID)}
 	r.outcomeDigest = maphash.Comparable(digestSeeds[0], r.Outcome)

@@ -69,6 +69,11 @@ func (r *replay) checkExecuted(record *Record, stateCode string, source position
 		r.report.ExecutedCount++
 		code, failedIndex := r.model.executeTransaction(record)
 		r.compareCode(record, code, source)
+		for _, operation := range record.listOperations() {
+			if expected := operation.expectedSale; operation.Sale != nil && expected != nil && *operation.Sale != *expected {
+				r.report.addViolation(WrongOutcome, source, "transaction %s has sale=%+v, expected %+v", record.ID, *operation.Sale, *expected)
+			}
+		}
 		if failedIndex != record.FailedOperation {
 			r.report.addViolation(WrongOutcome, source, "transaction %s has failed_operation=%d, expected %d",
 				record.ID, record.FailedOperation, failedIndex)

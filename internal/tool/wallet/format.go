@@ -19,6 +19,12 @@ func formatItemRow(row client.ItemRow, isJSON bool) string {
 	if row.Price != nil {
 		text += fmt.Sprintf(" price=%d", *row.Price)
 	}
+	if row.EndTimeMs != 0 {
+		text += fmt.Sprintf(" end_time_ms=%d", row.EndTimeMs)
+	}
+	if row.Lock != client.Unlocked {
+		text += fmt.Sprintf(" lock=%s", row.Lock)
+	}
 	return text
 }
 
@@ -184,6 +190,9 @@ func appendJSONMember[T client.Sale | client.Escrow | uint64](text []byte, name 
 
 func formatAmounts(event client.Event) string {
 	switch sale := event.Sale; {
+	case event.Escrow != nil && event.Escrow.Outbid != nil:
+		outbid := event.Escrow.Outbid
+		return fmt.Sprintf(" escrow=%d owner=%d refund=%d outbid=%d", event.Escrow.Amount, event.Escrow.Account, outbid.Amount, outbid.Account)
 	case event.Escrow != nil:
 		return fmt.Sprintf(" escrow=%d owner=%d", event.Escrow.Amount, event.Escrow.Account)
 	case sale == nil:

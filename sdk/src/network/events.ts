@@ -58,7 +58,8 @@ function listCounterparties({ transaction, receipt, sale, escrow }: LedgerEvent)
   const accounts: Record<string, unknown> = {
     ...transaction.operation,
     "event.allocated": receipt.allocated,
-    "event.seller": sale?.seller,
+    "event.seller": sale?.seller ?? escrow?.seller,
+    "event.outbid": escrow?.outbid?.account,
     "event.buyer": sale?.buyer ?? escrow?.account,
     "event.sponsor": transaction.sponsor?.account,
   };

@@ -14,6 +14,7 @@ import { readValueProof } from "./value.js";
 const RESALE_FIELD = 4;
 const ATOMIC_RESULT_FIELD = 5;
 const RESALE_KEY_COUNT = 128n;
+const ESCROW_MARKER = 0x80;
 
 /** The seller gets the price less the royalty and the marketplace fee. In a first sale, it is the creator. */
 export interface Sale {
@@ -32,16 +33,23 @@ export interface Sale {
   readonly isProven: boolean;
 }
 
-/** The amount that an entry took from account, or that a refund returned to it. */
+/**
+ * The amount that an entry, an offer or a bid took from account, or that a refund returned to it. An auction that is
+ * settled without a bid returns 0 to its seller.
+ */
 export interface Escrow {
   readonly account: bigint;
   readonly amount: bigint;
+  /** Set for the escrow of an auction. */
+  readonly seller?: bigint;
+  /** The previous bid, which a place_bid has refunded. */
+  readonly outbid?: Escrow;
 }
 
 export interface Amounts {
-  /** Set for a successful buy_drop, buy_item or award_entry. */
+  /** Set for a successful buy_drop, buy_item, award_entry or accept_offer, and a settle_auction that sold. */
   readonly sale?: Sale;
-  /** Set for a successful enter_raffle or refund_entry. */
+  /** Set for any other successful operation that moves funds into an escrow or refunds them. */
   readonly escrow?: Escrow;
 }
 
@@ -84,13 +92,40 @@ function decodeResale(value: Uint8Array): Sale | null {
   });
 }
 
+function decodeEscrow(value: Uint8Array, isAuction: boolean): Escrow | null {
+  return decodeRecord("escrow", value, (reader) => {
+    const [account, seller, amount] = [reader.readVarint(), reader.readVarint(), reader.readVarint()];
+    reader.readVarint(); // The sender.
+    reader.readVarint(); // The nonce.
+    reader.readVarint(); // The expiry.
+    const outbid = reader.readNumber(1) === 1 && { account: reader.readVarint(), amount: reader.readVarint() };
+    if (reader.readFixed(1)[0] !== ESCROW_MARKER) reader.rejectInput(`the last byte is not ${ESCROW_MARKER}`);
+    return { account, amount, ...(isAuction && { seller }), ...(outbid && { outbid }) };
+  });
+}
+
+const makeResaleKey = (number: bigint) => makeKey(GLOBAL_TABLE, 0n, RESALE_FIELD, (number / 2n) % RESALE_KEY_COUNT);
+
+/** An even number is that of a movement of an escrow, and an odd one that of a sale. */
+function locateLogged({ op, allocated }: EventFields): AmountRecord {
+  const decodeAmounts = (value: Uint8Array): Amounts | null => {
+    const sale = allocated % 2n === 1n ? decodeResale(value) : undefined;
+    const escrow = sale === undefined ? decodeEscrow(value, op !== "cancel_offer") : null;
+    return sale ? { sale } : escrow && { escrow };
+  };
+  return { key: makeResaleKey(allocated), isWritten: true, decodeAmounts };
+}
+
 /** The fields of a successful operation, with its sender and Receipt.allocated. */
-type EventFields = Record<"sender" | "allocated" | "drop" | "entry", bigint>;
+type EventFields = Record<"sender" | "allocated" | "drop" | "entry" | "price", bigint> & { op: string };
 
 type SaleRecord = Pick<AmountRecord, "key" | "isWritten"> & { decodeSale: (value: Uint8Array) => Sale | null };
 
 /** The twins of the values of market.AmountRecord in Go. */
-const AMOUNT_RECORDS: Record<NonNullable<Definition["amounts"]>, (event: EventFields) => SaleRecord | undefined> = {
+const AMOUNT_RECORDS: Record<
+  NonNullable<Definition["amounts"]>,
+  (event: EventFields) => SaleRecord | AmountRecord | undefined
+> = {
   drop: ({ sender, drop }) => ({
     key: makeKey(DROP_TABLE, drop, FIELDS.record),
     isWritten: false,
@@ -108,9 +143,15 @@ const AMOUNT_RECORDS: Record<NonNullable<Definition["amounts"]>, (event: EventFi
     },
   }),
   resale({ allocated }) {
-    const key = makeKey(GLOBAL_TABLE, 0n, RESALE_FIELD, (allocated / 2n) % RESALE_KEY_COUNT);
-    return allocated === 0n ? undefined : { key, isWritten: true, decodeSale: decodeResale };
+    return allocated === 0n ? undefined : { key: makeResaleKey(allocated), isWritten: true, decodeSale: decodeResale };
   },
+  offer: ({ sender, drop, price }) => ({
+    key: makeKey(DROP_TABLE, drop, FIELDS.record),
+    isWritten: false,
+    decodeSale: (value) => (value.length > 0 ? makeFirstSale(sender, sender, price) : null),
+  }),
+  escrow: locateLogged,
+  settlement: locateLogged,
 };
 
 /** Returns undefined if transaction paid no price, or if no record proves it. */
@@ -121,7 +162,7 @@ export function locateAmounts(
   const { amounts, escrow } = getDefinition(operation.op);
   if (status !== "ok" || !amounts) return undefined;
   const record = AMOUNT_RECORDS[amounts]({ ...operation, sender: account, allocated } as EventFields);
-  if (!record) return undefined;
+  if (!record || "decodeAmounts" in record) return record;
   const decodeAmounts = (value: Uint8Array): Amounts | null => {
     const sale = record.decodeSale(value);
     const isEscrow = escrow === "deposit" || escrow === "refund";

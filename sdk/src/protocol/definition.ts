@@ -53,9 +53,12 @@ export interface Definition {
   /** What a success does to the item whose serial is a field, or is allocated. */
   itemEffect?: "mint" | "change";
   /** The key in AMOUNT_RECORDS of the record that proves the price. */
-  amounts?: "drop" | "entry" | "resale";
-  /** A deposit or a refund moves the price between the buyer and an escrow. A payment is a sale that the escrow pays. */
-  escrow?: "deposit" | "refund" | "payment";
+  amounts?: "drop" | "entry" | "resale" | "offer" | "escrow" | "settlement";
+  /**
+   * A deposit or a refund moves the price between the buyer and an escrow. A payment is a sale that the escrow pays. A
+   * settlement is a payment or a refund.
+   */
+  escrow?: "deposit" | "refund" | "payment" | "settlement";
   /** The other accounts whose histories have the event of a success: fields, or parts of the event. */
   counterparties?: string[];
   /** The state keys through which the operations of an atomic transaction depend on each other. */

@@ -64,6 +64,8 @@ export type Operation<N = Uint64> =
       serial: N;
       /** The price of one item. */
       price: N;
+      /** The Unix time in milliseconds at which the listing expires (default: never). */
+      endTimeMs?: N;
     }
   | {
       /** Withdraw the offer of an item. */
@@ -176,7 +178,7 @@ export type Operation<N = Uint64> =
       startTimeMs?: N;
       /** The drop's description. */
       metadata?: string;
-      /** The Unix time in milliseconds at which the entries end, or the key expires. */
+      /** The Unix time in milliseconds at which the entries end, or the order or the key expires. */
       endTimeMs: N;
       /** The account that must sponsor each purchase or entry (default: none). */
       cosigner?: N;
@@ -278,6 +280,80 @@ export type Operation<N = Uint64> =
       drop: N;
       /** The item's serial in its drop. */
       serial: N;
+    }
+  | {
+      /** Offer a price for an item, or for any item of a drop, with the price in escrow. */
+      op: "make_offer";
+      /** The offer's ID among those of its buyer. */
+      offer: N;
+      /** The drop's ID. */
+      drop: N;
+      /** The price of one item. */
+      price: N;
+      /** The Unix time in milliseconds at which the offer expires. */
+      endTimeMs: N;
+      /** The item's serial in its drop (default: any item). */
+      serial?: N;
+      /** Buy although the drop has an authority, royalty payees, a minimum royalty or is sale-only. */
+      acceptTerms?: boolean;
+    }
+  | {
+      /** Sell an item to an offer. */
+      op: "accept_offer";
+      /** The account that made the offer. */
+      buyer: N;
+      /** The offer's ID among those of its buyer. */
+      offer: N;
+      /** The drop's ID. */
+      drop: N;
+      /** The item's serial in its drop. */
+      serial: N;
+      /** The lowest price to accept. */
+      minPrice: N;
+    }
+  | {
+      /** Withdraw an offer, and refund its escrow. */
+      op: "cancel_offer";
+      /** The account that made the offer. */
+      buyer: N;
+      /** The offer's ID among those of its buyer. */
+      offer: N;
+    }
+  | {
+      /** Lock an item, and take bids for it. */
+      op: "create_auction";
+      /** The drop's ID. */
+      drop: N;
+      /** The item's serial in its drop. */
+      serial: N;
+      /** The least bid. */
+      price: N;
+      /** The Unix time in milliseconds at which the bidding ends, unless a bid extends it. */
+      endTimeMs: N;
+      /** The least time in milliseconds from a bid to the end of the auction, at most 1 day (default: none). */
+      extensionMs?: N;
+    }
+  | {
+      /** Bid in an auction, with the amount in escrow. */
+      op: "place_bid";
+      /** The drop's ID. */
+      drop: N;
+      /** The item's serial in its drop. */
+      serial: N;
+      /** The bid. */
+      amount: N;
+      /** The auction's end time as it was read: the bid fails in an auction that is scheduled to end later. */
+      endTimeMs?: N;
+      /** Buy although the drop has an authority, royalty payees, a minimum royalty or is sale-only. */
+      acceptTerms?: boolean;
+    }
+  | {
+      /** Sell the item of an ended auction to the highest bidder, or unlock it. */
+      op: "settle_auction";
+      /** The drop's ID. */
+      drop: N;
+      /** The item's serial in its drop. */
+      serial: N;
     };
 
 /** What a limited key may sign. A permission of later rules is "unknown(N)". */
@@ -305,6 +381,12 @@ export type Permission =
   | "redeem"
   | "mint_item"
   | "burn_item"
+  | "make_offer"
+  | "accept_offer"
+  | "cancel_offer"
+  | "create_auction"
+  | "place_bid"
+  | "settle_auction"
   | `unknown(${number})`;
 
 export const FIELDS: Record<string, Field> = {
@@ -312,7 +394,7 @@ export const FIELDS: Record<string, Field> = {
   to: {"type":"account"},
   amount: {"type":"integer"},
   drop: {"type":"drop"},
-  serial: {"type":"serial"},
+  serial: {"type":"serial","hasFlag":true},
   price: {"type":"integer"},
   maxPrice: {"type":"integer","isBound":true,"hasFlag":true},
   supply: {"type":"integer"},
@@ -332,6 +414,10 @@ export const FIELDS: Record<string, Field> = {
   seal: {"type":"bytes","maxLength":800},
   reference: {"type":"reference","maxLength":128},
   acceptTerms: {"type":"boolean"},
+  buyer: {"type":"account"},
+  offer: {"type":"integer"},
+  minPrice: {"type":"integer"},
+  extensionMs: {"type":"duration"},
 };
 
 export const DEFINITIONS: Record<Operation["op"], Definition> = {
@@ -340,7 +426,7 @@ export const DEFINITIONS: Record<Operation["op"], Definition> = {
   rotate_key: {"layouts":[{"prefix":[3],"fields":["publicKey"],"rules":1}],"isExclusive":true},
   create_drop: {"layouts":[{"prefix":[4],"fields":["drop","supply","price","limit","royaltyBps","startTimeMs","metadata"],"rules":1},{"prefix":[40],"fields":["drop","supply","price","limit","royaltyBps","startTimeMs","metadata","cosigner"],"rules":3}],"defaults":["limit","royaltyBps","startTimeMs","metadata"],"isGrantable":true,"writes":[[2,"drop",0,0]]},
   buy_drop: {"layouts":[{"prefix":[5],"fields":["drop"],"rules":1},{"prefix":[10,0],"fields":["drop","maxPrice"],"rules":2},{"prefix":[10,1],"fields":["drop","maxPrice","creator"],"rules":2}],"isGrantable":true,"allocated":"serial","itemEffect":"mint","amounts":"drop","reads":[[2,"drop",0,0]]},
-  list_item: {"layouts":[{"prefix":[6],"fields":["drop","serial","price"],"rules":1}],"isGrantable":true,"itemEffect":"change","writes":[[2,"drop",2,"serial"]]},
+  list_item: {"layouts":[{"prefix":[6],"fields":["drop","serial","price"],"rules":1},{"prefix":[37],"fields":["drop","serial","price"],"options":["endTimeMs"],"rules":6}],"isGrantable":true,"itemEffect":"change","writes":[[2,"drop",2,"serial"]]},
   cancel_listing: {"layouts":[{"prefix":[7],"fields":["drop","serial"],"rules":1}],"isGrantable":true,"itemEffect":"change","writes":[[2,"drop",2,"serial"]]},
   buy_item: {"layouts":[{"prefix":[8],"fields":["drop","serial","maxPrice"],"rules":1},{"prefix":[60,0],"fields":["drop","serial","maxPrice"],"options":["acceptTerms"],"rules":6}],"isGrantable":true,"itemEffect":"change","amounts":"resale","counterparties":["event.seller"],"reads":[[2,"drop",0,0]],"writes":[[2,"drop",2,"serial"]]},
   transfer_item: {"layouts":[{"prefix":[9],"fields":["drop","serial","to"],"rules":1}],"isGrantable":true,"itemEffect":"change","counterparties":["to"],"writes":[[2,"drop",2,"serial"]]},
@@ -368,6 +454,12 @@ export const DEFINITIONS: Record<Operation["op"], Definition> = {
   revoke: {"layouts":[{"prefix":[30],"fields":[],"rules":4}]},
   mint_item: {"layouts":[{"prefix":[11],"fields":["drop","to"],"rules":6}],"isGrantable":true,"allocated":"serial","itemEffect":"mint","counterparties":["to"],"reads":[[2,"drop",0,0]]},
   burn_item: {"layouts":[{"prefix":[12],"fields":["drop","serial"],"rules":6}],"isGrantable":true,"itemEffect":"change","writes":[[2,"drop",2,"serial"]]},
+  make_offer: {"layouts":[{"prefix":[31],"fields":["offer","drop","price","endTimeMs"],"options":["serial","acceptTerms"],"rules":6}],"isGrantable":true,"amounts":"offer","escrow":"deposit","reads":[[2,"drop",0,0]],"writes":[[140,"sender",0,"offer"]]},
+  accept_offer: {"layouts":[{"prefix":[32],"fields":["buyer","offer","drop","serial","minPrice"],"rules":6}],"isGrantable":true,"itemEffect":"change","amounts":"resale","escrow":"payment","counterparties":["buyer"],"reads":[[2,"drop",0,0]],"writes":[[140,"buyer",0,"offer"],[2,"drop",2,"serial"]]},
+  cancel_offer: {"layouts":[{"prefix":[33],"fields":["buyer","offer"],"rules":6}],"isGrantable":true,"amounts":"escrow","escrow":"refund","counterparties":["buyer"],"writes":[[140,"buyer",0,"offer"]]},
+  create_auction: {"layouts":[{"prefix":[34],"fields":["drop","serial","price","endTimeMs"],"options":["extensionMs"],"rules":6}],"isGrantable":true,"itemEffect":"change","writes":[[2,"drop",2,"serial"],[141,"drop",0,"serial"]]},
+  place_bid: {"layouts":[{"prefix":[35],"fields":["drop","serial","amount"],"options":["endTimeMs","acceptTerms"],"rules":6}],"isGrantable":true,"itemEffect":"change","amounts":"escrow","escrow":"deposit","counterparties":["event.seller","event.outbid"],"reads":[[2,"drop",2,"serial"]],"writes":[[141,"drop",0,"serial"]]},
+  settle_auction: {"layouts":[{"prefix":[36],"fields":["drop","serial"],"rules":6}],"isGrantable":true,"itemEffect":"change","amounts":"settlement","escrow":"settlement","counterparties":["event.seller","event.buyer"],"reads":[[2,"drop",0,0]],"writes":[[141,"drop",0,"serial"],[2,"drop",2,"serial"]]},
 };
 
 /** The outcome codes by number. */

@@ -34,8 +34,12 @@ func (r *run) newDropTraffic() *droptraffic.Generator {
 
 // addDropOperation gives some of the transactions that do not fit rules version 1 an operation of dropTraffic.
 func (c *client) addDropOperation(transaction *protocol.Transaction) {
-	if transaction.HasExpiringNonce && transaction.Nonce%5 < 2 {
-		_, operation := c.dropTraffic.DrawOperation(uint64(c.world.Now().UnixMilli()))
+	if transaction.HasExpiringNonce && transaction.Nonce%5 < 3 {
+		draw := c.dropTraffic.DrawOperation
+		if transaction.Nonce%5 == 2 {
+			draw = c.dropTraffic.DrawOrder
+		}
+		_, operation := draw(uint64(c.world.Now().UnixMilli()))
 		// Transactions that share a nonce must still differ, or the later one would be a resubmission.
 		transaction.Payload, transaction.ExpiryMs = operation.Encode(), transaction.ExpiryMs-c.dropTraffic.Random.Uint64N(1<<60)
 		c.report.Counts[operation.Kind.String()]++
