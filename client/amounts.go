@@ -60,6 +60,9 @@ func (e *Event) convertToMarket() *market.Event {
 	} else if e.Escrow != nil {
 		e.Escrow.copyTo(converted)
 	}
+	if e.Owner != nil {
+		converted.Owner = *e.Owner
+	}
 	for index := range e.Steps {
 		converted.Steps = append(converted.Steps, *e.Steps[index].convertToMarket())
 	}
@@ -96,7 +99,9 @@ func (c *Client) VerifyAmounts(event *Event, proof []byte) error {
 	if err := converted.ApplyAmounts(value); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnknownRecord, err)
 	}
-	if event.AmountsProof = proof; converted.IsEscrow() {
+	if event.AmountsProof = proof; converted.HasOwner() {
+		event.Owner = &converted.Owner
+	} else if converted.IsEscrow() {
 		event.Escrow = makeEscrow(converted)
 	} else {
 		event.Sale = &Sale{converted.Sale, true}

@@ -33,6 +33,8 @@ type Event struct {
 	// Sale and Escrow are nil unless the operation succeeded and paid a price. VerifyTransaction sets neither.
 	Sale   *Sale
 	Escrow *Escrow
+	// Owner, if not nil, had the item before a successful FreezeItem, UnfreezeItem or ForceTransfer.
+	Owner *uint64
 	// AmountsProof is the encoding from which VerifyAmounts derives them.
 	AmountsProof []byte
 	// Steps is nil unless Operation has KindAtomic. Each has the Status and Code of the whole transaction, and its own

@@ -26,6 +26,8 @@ type DropTerms struct {
 	Metadata    string `json:"metadata,omitempty"`
 	// Cosigner, if not nil, is the account that must send or sponsor each purchase or entry.
 	Cosigner *uint64 `json:"cosigner,omitempty"`
+	// Terms need rules version 6. A buyer accepts them with Operation.WithAcceptedTerms.
+	Terms
 }
 
 // CreateDrop creates a drop under the unused ID drop.
@@ -37,6 +39,7 @@ func CreateDrop(drop uint64, terms DropTerms) Operation {
 	if terms.Cosigner != nil {
 		operation.HasCosigner, operation.Cosigner = true, *terms.Cosigner
 	}
+	operation.SetTerms(terms.Terms)
 	return operation
 }
 

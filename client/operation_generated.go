@@ -45,8 +45,19 @@ const (
 	KindCreateAuction  = market.CreateAuction
 	KindPlaceBid       = market.PlaceBid
 	KindSettleAuction  = market.SettleAuction
+	KindFreezeItem     = market.FreezeItem
+	KindUnfreezeItem   = market.UnfreezeItem
+	KindForceTransfer  = market.ForceTransfer
+	KindAllowBuyer     = market.AllowBuyer
+	KindDisallowBuyer  = market.DisallowBuyer
+	KindBuyPresale     = market.BuyPresale
+	KindHoldFunds      = market.HoldFunds
+	KindReleaseFunds   = market.ReleaseFunds
 	KindAtomic         = market.Atomic
 )
+
+// RoyaltyPayee is an element of Operation.RoyaltyPayees.
+type RoyaltyPayee = market.RoyaltyPayee
 
 // Transfer moves amount to the account to.
 func Transfer(to, amount uint64) Operation {
@@ -230,4 +241,54 @@ func PlaceBid(drop, serial, amount, endTimeMs uint64, acceptTerms bool) Operatio
 // the end. A void auction can be settled at once, which refunds its bid. It needs rules version 6.
 func SettleAuction(drop, serial uint64) Operation {
 	return Operation{Kind: market.SettleAuction, Drop: drop, Serial: serial}
+}
+
+// FreezeItem stops the owner from moving, listing or burning an item, and ends its listing or its auction. The
+// drop's authority sends it. It needs rules version 6.
+func FreezeItem(drop, serial uint64) Operation {
+	return Operation{Kind: market.FreezeItem, Drop: drop, Serial: serial}
+}
+
+// UnfreezeItem undoes FreezeItem. The item stays unlisted. It needs rules version 6.
+func UnfreezeItem(drop, serial uint64) Operation {
+	return Operation{Kind: market.UnfreezeItem, Drop: drop, Serial: serial}
+}
+
+// ForceTransfer gives any item of a drop to the account to, and ends its freeze, listing or auction. The drop's
+// authority sends it. It needs rules version 6.
+func ForceTransfer(drop, serial, to uint64) Operation {
+	return Operation{Kind: market.ForceTransfer, Drop: drop, Serial: serial, To: to}
+}
+
+// AllowBuyer adds the account to to the allow list of the sender's drop. It needs rules version 6.
+func AllowBuyer(drop, to uint64) Operation {
+	return Operation{Kind: market.AllowBuyer, Drop: drop, To: to}
+}
+
+// DisallowBuyer undoes AllowBuyer. It needs rules version 6.
+func DisallowBuyer(drop, to uint64) Operation {
+	return Operation{Kind: market.DisallowBuyer, Drop: drop, To: to}
+}
+
+// BuyPresale is a BuyDrop at the presale price, for an account of the allow list, before the drop's start time. It
+// needs rules version 6.
+func BuyPresale(drop, maxPrice uint64, creator *uint64, acceptTerms bool) Operation {
+	operation := Operation{Kind: market.BuyPresale, Drop: drop, MaxPrice: maxPrice, AcceptTerms: acceptTerms}
+	if creator != nil {
+		operation.HasCreator, operation.Creator = true, *creator
+	}
+	return operation
+}
+
+// HoldFunds moves amount from the balance of owner into its hold, and must be sent by an issuer that may hold funds.
+// A second use of reference fails with reference_used. It needs rules version 6.
+func HoldFunds(owner, amount uint64, reference string) Operation {
+	return Operation{Kind: market.HoldFunds, Owner: owner, Amount: amount, Reference: reference}
+}
+
+// ReleaseFunds pays amount from the hold of owner to the account to. The issuer sends it. Once the network has
+// turned holds off, any account can, but only to owner. It shares its references with HoldFunds. It needs rules
+// version 6.
+func ReleaseFunds(owner, to, amount uint64, reference string) Operation {
+	return Operation{Kind: market.ReleaseFunds, Owner: owner, To: to, Amount: amount, Reference: reference}
 }

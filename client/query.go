@@ -1,7 +1,6 @@
 package client
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -42,18 +41,21 @@ const (
 // Answer is a verified value. Only the field of the Query's kind is set, and nil is a proven absence.
 type Answer struct {
 	// Height is the sealed height at which the value holds.
-	Height      uint64
-	Account     *Account
-	Keys        *AccountKeys
-	KeyLink     *KeyLink
-	Item        *Item
-	Drop        *Drop
-	Raffle      *Raffle
-	Entry       *Entry
-	Funds       *Funds
-	Payment     *Payment
-	Migration   *Migration
-	IsNonceUsed bool
+	Height         uint64
+	Account        *Account
+	Keys           *AccountKeys
+	KeyLink        *KeyLink
+	Item           *Item
+	Drop           *Drop
+	Raffle         *Raffle
+	Entry          *Entry
+	Funds          *Funds
+	Payment        *Payment
+	Migration      *Migration
+	Set            *Set
+	Hold           *Hold
+	AllowListEntry *AllowListEntry
+	IsNonceUsed    bool
 	// MayHaveEvictedNonce is set if the ledger has dropped expiring nonces of the account, so that an unused one may have been used.
 	MayHaveEvictedNonce bool
 	Trace               ReadTrace
@@ -108,6 +110,12 @@ func (a Answer) Value() any {
 		return a.Funds
 	case a.Payment != nil:
 		return a.Payment
+	case a.Set != nil:
+		return a.Set
+	case a.Hold != nil:
+		return a.Hold
+	case a.AllowListEntry != nil:
+		return a.AllowListEntry
 	case a.Migration != nil:
 		return a.Migration
 	}
@@ -127,6 +135,9 @@ const (
 	queryEntry
 	queryFunds
 	queryPayment
+	querySet
+	queryHold
+	queryAllowListEntry
 	queryKeyHolder
 	queryKeyStatus
 	queryMigration
@@ -202,6 +213,13 @@ func (q Query) makeMessage() *remintv1.Query {
 		return &remintv1.Query{Target: &remintv1.Query_Funds{Funds: true}}
 	case queryPayment:
 		return &remintv1.Query{Target: &remintv1.Query_Payment{Payment: q.reference}}
+	case querySet:
+		return &remintv1.Query{Target: &remintv1.Query_Set{Set: q.id}}
+	case queryHold:
+		return &remintv1.Query{Target: &remintv1.Query_Hold{Hold: q.id}}
+	case queryAllowListEntry:
+		target := &remintv1.AllowListEntryID{Drop: q.id, Account: q.subID}
+		return &remintv1.Query{Target: &remintv1.Query_AllowListEntry{AllowListEntry: target}}
 	case queryNonce:
 		return &remintv1.Query{Target: &remintv1.Query_Nonce{Nonce: &remintv1.NonceID{Account: q.id, Nonce: q.subID, IncludeExpiring: true}}}
 	}
@@ -233,13 +251,19 @@ func (q Query) makeKeys() []state.Key {
 		return market.ListFundsKeys()
 	case queryPayment:
 		return []state.Key{market.MakePaymentKey(q.reference)}
+	case querySet:
+		return []state.Key{market.MakeSetKey(q.id)}
+	case queryHold:
+		return []state.Key{market.MakeHeldFundsKey(q.id)}
+	case queryAllowListEntry:
+		return []state.Key{market.MakeAllowedBuyerKey(q.id, q.subID)}
 	case queryNonce:
 		return contract.AppendNonceKeys(nil, q.id, q.subID)
 	}
 	return []state.Key{contract.MakeAccountKey(q.id)}
 }
 
-// decodeValues returns answer with the value of q, which is not that of an item, from the proven values of makeKeys.
+// decodeValues returns answer with the value of q, which is not that of an item or a drop, from the proven values of makeKeys.
 // With ErrUnknownRecord, its only error, it returns answer unchanged.
 func (q Query) decodeValues(genesis *Genesis, values [][]byte, answer Answer) (Answer, error) {
 	decoded := answer
@@ -269,6 +293,13 @@ func (q Query) setValue(genesis *Genesis, values [][]byte, answer *Answer) error
 		status, err := market.DecodeKeyStatus(values, q.key)
 		answer.keyStatus = &status
 		return err
+	case q.kind == queryHold:
+		amount, err := contract.DecodeCounter(values[0])
+		answer.Hold = &Hold{amount}
+		return err
+	case q.kind == queryAllowListEntry:
+		answer.AllowListEntry = &AllowListEntry{market.IsAllowedBuyer(values[0])}
+		return nil
 	case len(values[0]) == 0:
 		return nil
 	case q.kind == queryRaffle:
@@ -296,17 +327,12 @@ func (q Query) setValue(genesis *Genesis, values [][]byte, answer *Answer) error
 		account, err := contract.DecodeCounter(values[0])
 		answer.KeyLink = &KeyLink{account}
 		return err
-	case q.kind == queryKeyHolder:
-		var err error
-		_, answer.keyHolderCount, err = contract.DecodeListElement(values[0], 0)
+	case q.kind == querySet:
+		set, err := market.DecodeSet(values[0])
+		answer.Set = &set
 		return err
 	}
-	answer.dropRecord = values[0]
-	drop, dropErr := market.DecodeDrop(values[0])
-	minted, mintedErr := contract.DecodeCounter(values[1])
-	answer.Drop = &Drop{Creator: drop.Creator, Minted: minted, EndTimeMs: drop.EndTimeMs, Status: drop.Status, DropTerms: DropTerms{
-		Supply: drop.Supply, Price: drop.Price, Limit: drop.Limit, RoyaltyBps: drop.RoyaltyBps,
-		StartTimeMs: drop.StartTimeMs, Metadata: string(drop.Metadata), Cosigner: drop.Cosigner.GetPointer(),
-	}}
-	return errors.Join(dropErr, mintedErr)
+	var err error
+	_, answer.keyHolderCount, err = contract.DecodeListElement(values[0], 0)
+	return err
 }

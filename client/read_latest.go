@@ -60,11 +60,15 @@ func (p *latestProof) verifyAnswer(_ int, r *read) (answer Answer, err error) {
 		}
 	}
 	answer.Height, answer.sealedTime = p.header.Height, time.UnixMilli(int64(p.header.TimeMs))
-	if r.query.kind == queryItem {
-		return r.query.decodeItem(values[0], p.header, func(key state.Key) ([]byte, error) {
-			leaf, err := p.getLeaf(key)
-			return leaf.Value, err
-		}, answer)
+	getReference := func(key state.Key) ([]byte, error) {
+		leaf, err := p.getLeaf(key)
+		return leaf.Value, err
+	}
+	switch r.query.kind {
+	case queryItem:
+		return r.query.decodeItem(values[0], p.header, getReference, answer)
+	case queryDrop:
+		return r.query.decodeDrop(values, getReference, answer)
 	}
 	return r.query.decodeValues(r.client.genesis, values, answer)
 }

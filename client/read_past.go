@@ -43,6 +43,7 @@ func (c *Client) verifyValueProofs(query Query, latestHeight uint64, proofs [][]
 	if len(proofs) != len(keys) {
 		return Answer{}, newProofError("%d value proofs, expected %d", len(proofs), len(keys))
 	}
+	getReference := func(key state.Key) ([]byte, error) { return c.findReference(referenceProofs, key, answer.Height) }
 	values := make([][]byte, len(keys))
 	for index, key := range keys {
 		var proof protocol.ValueProof
@@ -69,9 +70,11 @@ func (c *Client) verifyValueProofs(query Query, latestHeight uint64, proofs [][]
 			answer.sealedTime = time.UnixMilli(int64(header.TimeMs))
 		}
 		if query.kind == queryItem {
-			getReference := func(key state.Key) ([]byte, error) { return c.findReference(referenceProofs, key, answer.Height) }
 			return query.decodeItem(values[index], &proof.Seal.Header, getReference, answer)
 		}
+	}
+	if query.kind == queryDrop {
+		return query.decodeDrop(values, getReference, answer)
 	}
 	return query.decodeValues(c.genesis, values, answer)
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/remint/remint/client"
 )
 
-const getTargets = "account ID | keys ACCOUNT | key PUBLIC_KEY | item DROP SERIAL | drop ID | raffle DROP | entry DROP INDEX | funds | payment REFERENCE | migration"
+const getTargets = "account ID | keys ACCOUNT | key PUBLIC_KEY | item DROP SERIAL | drop ID | raffle DROP | entry DROP INDEX | set ID | allowed DROP ACCOUNT | hold ACCOUNT | funds | payment REFERENCE | migration"
 
 func newGetCommand() *cobra.Command {
 	command := &cobra.Command{Use: "get (" + getTargets + ")", Short: "Read one value and verify its proof"}
@@ -76,6 +76,12 @@ func parseQuery(arguments []string) (client.Query, error) {
 		return client.QueryFunds(), nil
 	case len(arguments) == 1 && arguments[0] == "migration":
 		return client.QueryMigration(), nil
+	case len(ids) == 1 && arguments[0] == "set":
+		return client.QuerySet(ids[0]), nil
+	case len(ids) == 1 && arguments[0] == "hold":
+		return client.QueryHold(ids[0]), nil
+	case len(ids) == 2 && arguments[0] == "allowed":
+		return client.QueryAllowListEntry(ids[0], ids[1]), nil
 	case len(ids) == 1 && arguments[0] == "raffle":
 		return client.QueryRaffle(ids[0]), nil
 	case len(ids) == 2 && arguments[0] == "entry":

@@ -16,6 +16,7 @@ import (
 
 func addMoneyFlags(flags *pflag.FlagSet, money *protocol.Money) {
 	flags.Var(&money.Issuer, "issuer", "the `ACCOUNT` that issues and redeems funds, or none")
+	flags.BoolVar(&money.IssuerMayHold, "issuer-may-hold", false, "let the issuer hold the funds of any account and pay them to another")
 	flags.Uint64Var(&money.MarketplaceFeeBps, "marketplace-fee-bps", 0, "the marketplace's share of each resale, in units of 0.01%")
 	flags.Var(&money.MarketplaceAccount, "marketplace-account", "the genesis `ACCOUNT` that receives the marketplace fee")
 }

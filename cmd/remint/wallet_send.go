@@ -88,18 +88,23 @@ func (f valueFlag) Set(text string) error {
 
 func makeFlagName(name string) string { return strings.ReplaceAll(name, "_", "-") }
 
-// addFieldFlag adds the flag that sets value. A key has those of addKeyArgumentFlags, and the wallet fetches a seal itself.
+// addFieldFlag adds the flag that sets value. The field key has those of addKeyArgumentFlags, and the wallet fetches a seal itself.
 func addFieldFlag(command *cobra.Command, definition *market.Definition, value market.Value) {
 	flags, name, usage := command.Flags(), makeFlagName(value.Name), definition.GetHelp(value.Field)
 	switch value.Type {
-	case market.TypeKey, market.TypePublicKey, market.TypeBytes:
+	case market.TypePublicKey, market.TypeBytes:
 		return
+	case market.TypeKey:
+		if value.Name == "key" {
+			return
+		}
+		flags.Var(valueFlag{value}, name, usage+", in the `HEX` of \"remint get keys\"")
 	case market.TypePermissions:
 		flags.Var(permissionsFlag{(*wallet.Permissions)(value.GetInteger())}, name, usage+", separated by commas")
 	case market.TypeText, market.TypeReference:
 		flags.Var(valueFlag{value}, name, fmt.Sprintf("%s, at most %d bytes of `TEXT`", usage, value.MaxLength))
 	case market.TypeList:
-		flags.Var(valueFlag{value}, name, fmt.Sprintf("%s, as a `JSON` array of at most %d objects", usage, value.MaxLength))
+		flags.Var(valueFlag{value}, name, fmt.Sprintf("%s, as a `JSON` array of objects with the members %s", usage, listMemberNames(value.Field)))
 	case market.TypeBoolean:
 		flags.VarPF(valueFlag{value}, name, "", usage).NoOptDefVal = "true"
 	default:
@@ -108,6 +113,14 @@ func addFieldFlag(command *cobra.Command, definition *market.Definition, value m
 	if !definition.IsOptional(value.Field) {
 		requireFlags(command, name)
 	}
+}
+
+func listMemberNames(list *market.Field) string {
+	var names []string
+	for _, member := range list.Members {
+		names = append(names, member.Name)
+	}
+	return strings.Join(names, ", ")
 }
 
 func addKeyArgumentFlags(command *cobra.Command, send *wallet.Send) {

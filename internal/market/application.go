@@ -65,6 +65,11 @@ func (Application) AppendReferencedKeys(keys []state.Key, key state.Key, value [
 		if drop, err := DecodeDrop(value); err == nil {
 			return append(keys, contract.MakeAccountKey(drop.Creator))
 		}
+	} else if key == MakeTermsKey(dropID) {
+		terms, _ := DecodeTerms(value) // A prefetch may miss keys.
+		for _, payee := range terms.RoyaltyPayees {
+			keys = append(keys, contract.MakeAccountKey(payee.Account))
+		}
 	} else if key == MakeEntryKey(dropID, subID) {
 		if entry, err := DecodeEntry(value); err == nil {
 			return append(keys, contract.MakeAccountKey(entry.Account))

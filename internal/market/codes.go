@@ -85,6 +85,7 @@ const (
 	CodeNotAllowed
 	CodeHoldsDisabled
 	CodeOverHeldAmount
+	CodeSetFull
 )
 
 // failures holds the name of each failure code, and what a user of the wallet should do about it.
@@ -148,6 +149,7 @@ var failures = [...]struct{ name, advice string }{
 	CodePresaleEnded:     {"presale_ended", "the public sale has begun; use `remint wallet buy-drop`"},
 	CodeNotAllowed:       {"not_allowed", "the account is not on the allow list; wait for the start time that `remint get drop ID` shows"},
 	CodeHoldsDisabled:    {"holds_disabled", "the network does not let its issuer hold funds; see `remint membership show`"},
+	CodeSetFull:          {"set_full", "a set has at most 100 drops; choose another --set"},
 	CodeOverHeldAmount:   {"over_held_amount", "compare --amount with what `remint get hold ACCOUNT` shows"},
 	CodeNotIssuer:        {"not_issuer", "sign as the issuer that `remint membership show` prints"},
 	CodeReferenceUsed:    {"reference_used", "this transaction moved no funds; see the earlier one with `remint get payment REFERENCE`"},

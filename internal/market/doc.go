@@ -19,6 +19,7 @@
 //	1      account  2      drop    purchases from a drop that has a limit: counter
 //	1      account  7      8 bytes of a key  how often the account got that key during the migration: counter
 //	1      account  64     0       the grants of its limited keys, from their first change
+//	1      account  72     0       funds that the issuer holds: counter
 //	1      account  128    0       Counters
 //	2      drop     0      0       Drop, in the wire encoding
 //	2      drop     1      0       number of minted items: counter
@@ -28,12 +29,16 @@
 //	2      drop     5      0       number of settled entries: counter
 //	2      drop     6      0       height of close_raffle: counter
 //	2      drop     16     serial  the account and grant of the last listing by an account that has had a limited key
+//	2      drop     64     0       Terms, if the drop has any
+//	2      drop     65     account the byte 1 while it is on the allow list, and 0 after its removal
+//	2      set      66     0       Set
 //	2      drop     128    serial  Counters, from the first change after the mint
 //	3      136 bits of a reference's hash  Payment
 //	4      64 bits of a key's hash, 0, index  an account that got that key under rules version 5: contract.MakeListElementKey
 //	6      bucket   0      0       the keys of a development genesis: MakeKeyBucketKey
 //	140    buyer    0      offer   Offer, until it is accepted or canceled
 //	141    drop     0      serial  Auction, until it is settled
+//	150    136 bits of the hash of a sender and a reference  the byte 1, after a hold or a release
 //	255    136 bits of a key's hash  the account to which that key is linked: counter, except for holderCounterKey
 //	255    the same with the last bit inverted  OldHolder, or the byte 1 once the key has signed link_key
 package market

@@ -2,6 +2,7 @@ package market
 
 import (
 	"math"
+	"slices"
 
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
@@ -15,7 +16,10 @@ func listDropFields(extraFields ...string) []string {
 
 var dropDefaults = []string{"limit", "royalty_bps", "start_time_ms", "metadata"}
 
-const dropTermsAdvice = "use a --supply of at least 1 and a --royalty-bps of at most 10000"
+const dropTermsAdvice = "use a --supply of at least 1 and a --royalty-bps of at most 10000, up to 8 distinct --royalty-payees whose " +
+	"positive bps sum to 10000, and a --presale-price only with a --start-time-ms after the presale's start"
+
+const setAdvice = "the set belongs to another creator, which `remint get set ID` shows; choose another --set"
 
 func makeCosignedLayout(prefix []byte, extraFields ...string) Layout {
 	return Layout{
@@ -26,8 +30,12 @@ func makeCosignedLayout(prefix []byte, extraFields ...string) Layout {
 var createDropDefinition = Definition{
 	Name: "create_drop", Summary: "Create a drop",
 	Defaults: dropDefaults, Repetition: SucceedsOnce,
-	Advice:  map[protocol.Code]string{CodeInvalidArgument: dropTermsAdvice},
-	Layouts: []Layout{{Prefix: []byte{4}, Fields: listDropFields()}, makeCosignedLayout([]byte{40})},
+	Advice: map[protocol.Code]string{CodeInvalidArgument: dropTermsAdvice, CodeNotCreator: setAdvice},
+	Layouts: []Layout{
+		{Prefix: []byte{4}, Fields: listDropFields()},
+		makeCosignedLayout([]byte{40}),
+		{Prefix: []byte{60, 1}, Fields: listDropFields(), Options: slices.Concat(termsOptions, presaleOptions), Rules: protocol.Rules6},
+	},
 	declare: declareNewDrop,
 	run:     createDrop,
 }
@@ -36,22 +44,27 @@ func declareNewDrop(d *contract.Declaration, _ uint64, o Operation) {
 	if d.AddInput(MakeDropKey(o.Drop), contract.AccessWrite); o.HasCosigner {
 		d.AddInput(contract.MakeAccountKey(o.Cosigner), contract.AccessDeferred)
 	}
+	declareNewTerms(d, &o)
 }
 
 func createDrop(c runContext, o Operation) protocol.Code {
 	key := MakeDropKey(o.Drop)
 	switch {
-	case o.Supply == 0 || o.RoyaltyBps > protocol.MaxBps:
+	case o.Supply == 0 || o.RoyaltyBps > protocol.MaxBps || !o.hasValidTerms():
 		return CodeInvalidArgument
 	case c.Exists(key):
 		return CodeDropExists
 	case o.HasCosigner && !c.hasAccount(o.Cosigner):
 		return CodeUnknownRecipient
 	}
-	c.Write(key, Drop{
+	drop := Drop{
 		Creator: c.sender, Supply: o.Supply, Price: o.Price, Limit: o.Limit, RoyaltyBps: o.RoyaltyBps, StartTimeMs: o.StartTimeMs,
 		Metadata: o.Metadata, Cosigner: protocol.OptionalAccount{ID: o.Cosigner, IsSet: o.HasCosigner}, EndTimeMs: o.EndTimeMs,
-	}.Encode())
+	}
+	if code := c.createTerms(&o, &drop); code != protocol.CodeNone {
+		return code
+	}
+	c.Write(key, drop.Encode())
 	return protocol.CodeNone
 }
 
@@ -66,6 +79,7 @@ var buyDropDefinition = Definition{
 		{
 			Prefix: []byte{10, 1}, Fields: []string{"drop", "max_price", "creator"}, Rules: protocol.Rules2,
 		},
+		{Prefix: []byte{10, 2}, Fields: []string{"drop"}, Options: []string{"max_price", "creator", "accept_terms"}, Rules: protocol.Rules6},
 	},
 	AllocatedName: "serial",
 	declare: func(d *contract.Declaration, sender uint64, o Operation) {
@@ -76,16 +90,21 @@ var buyDropDefinition = Definition{
 		if code := c.checkOffer(&o, &drop); code != protocol.CodeNone {
 			return code
 		}
-		if !c.Allocate(MakeMintedKey(o.Drop), drop.Supply, Item{Owner: c.sender}.Encode()) {
-			return CodeSoldOut
-		}
-		code := c.chargePurchase(o.Drop, &drop)
-		if code == protocol.CodeNone {
-			c.payAccount(drop.Creator, drop.Price)
-		}
-		return code
+		return c.sellNextItem(o.Drop, &drop)
 	},
 	Amounts: &dropAmounts,
+}
+
+// sellNextItem mints an item for the sender at drop.Price.
+func (c runContext) sellNextItem(dropID uint64, drop *Drop) protocol.Code {
+	if !c.Allocate(MakeMintedKey(dropID), drop.Supply, Item{Owner: c.sender}.Encode()) {
+		return CodeSoldOut
+	}
+	code := c.chargePurchase(dropID, drop)
+	if code == protocol.CodeNone {
+		c.payAccount(drop.Creator, drop.Price)
+	}
+	return code
 }
 
 // getPriceBound returns the highest price that a BuyDrop or an EnterRaffle accepts.
@@ -103,8 +122,8 @@ func declarePurchase(d *contract.Declaration, sender uint64, o *Operation, count
 	d.MaxPayment = o.getPriceBound()
 }
 
-// checkOffer reads the drop of a BuyDrop or an EnterRaffle into drop, and returns the first of its terms that o breaks.
-func (c runContext) checkOffer(o *Operation, drop *Drop) protocol.Code {
+// checkSeller reads the drop of a purchase or an entry into drop, and returns the code if it sells nothing to o at any time.
+func (c runContext) checkSeller(o *Operation, drop *Drop) protocol.Code {
 	var err error
 	switch *drop, err = DecodeDrop(c.Read(MakeDropKey(o.Drop))); {
 	case err != nil || o.HasCreator && o.Creator != drop.Creator:
@@ -117,12 +136,23 @@ func (c runContext) checkOffer(o *Operation, drop *Drop) protocol.Code {
 		return CodeDropPaused
 	case drop.Cosigner.IsSet && !c.isSignedBy(drop.Cosigner):
 		return CodeCosignerRequired
+	}
+	return protocol.CodeNone
+}
+
+// checkOffer is checkSeller for a BuyDrop or an EnterRaffle, followed by the drop's times, price and terms.
+func (c runContext) checkOffer(o *Operation, drop *Drop) protocol.Code {
+	switch code := c.checkSeller(o, drop); {
+	case code != protocol.CodeNone:
+		return code
 	case !c.HasTimeReached(drop.StartTimeMs):
 		return CodeNotStarted
 	case drop.IsRaffle() && c.HasTimeReached(drop.EndTimeMs):
 		return CodeRaffleClosed
 	case drop.Price > o.getPriceBound():
 		return CodeOverMaxPrice
+	case !o.AcceptTerms && c.readScope(o.Drop, drop) >= ScopeOwners:
+		return CodeTermsNotAccepted
 	}
 	return protocol.CodeNone
 }

@@ -25,6 +25,8 @@ type Event struct {
 	Sale Sale
 	// Outbid is set together with the Sale of a PlaceBid.
 	Outbid Outbid
+	// Owner is the account that had the item before an operation of its drop's authority. It is set with the amounts.
+	Owner uint64
 	// Steps has an event without Raw for each operation of an Atomic. All have the transaction's Outcome.Reason.
 	Steps []Event
 }

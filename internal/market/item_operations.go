@@ -59,10 +59,14 @@ var transferItemDefinition = Definition{
 	declare: func(d *contract.Declaration, sender uint64, o Operation) {
 		declareItem(d, sender, o)
 		d.AddInput(contract.MakeAccountKey(o.To), contract.AccessDeferred)
+		declareTerms(d, o.Drop)
 	},
 	run: requireOwner(func(c runContext, o Operation, key state.Key) protocol.Code {
 		if !c.hasAccount(o.To) {
 			return CodeUnknownRecipient
+		}
+		if code := c.checkGift(o.Drop); code != protocol.CodeNone {
+			return code
 		}
 		c.Write(key, Item{Owner: o.To}.Encode())
 		return protocol.CodeNone

@@ -49,6 +49,14 @@ const (
 	CreateAuction
 	PlaceBid
 	SettleAuction
+	FreezeItem
+	UnfreezeItem
+	ForceTransfer
+	AllowBuyer
+	DisallowBuyer
+	BuyPresale
+	HoldFunds
+	ReleaseFunds
 
 	// Atomic stands for the steps of an atomic transaction in its event. It has no payload.
 	Atomic OperationKind = 254
@@ -101,6 +109,15 @@ var definitions = [...]*Definition{
 	CreateAuction: &createAuctionDefinition,
 	PlaceBid:      &placeBidDefinition,
 	SettleAuction: &settleAuctionDefinition,
+
+	FreezeItem:    &freezeItemDefinition,
+	UnfreezeItem:  &unfreezeItemDefinition,
+	ForceTransfer: &forceTransferDefinition,
+	AllowBuyer:    &allowBuyerDefinition,
+	DisallowBuyer: &disallowBuyerDefinition,
+	BuyPresale:    &buyPresaleDefinition,
+	HoldFunds:     &holdFundsDefinition,
+	ReleaseFunds:  &releaseFundsDefinition,
 }
 
 var (

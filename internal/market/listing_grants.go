@@ -95,8 +95,11 @@ func AppendReferences(keys []state.Key, key state.Key, value []byte, get func(st
 		return get(reference)
 	}
 	// The reader reports an invalid record.
-	switch _, _, isItem := ParseItemKey(key); {
+	switch dropID, _, isItem := ParseItemKey(key); {
 	case len(value) <= lockedItemBytes:
+	case key == MakeDropKey(dropID):
+		drop, _ := DecodeDrop(value)
+		_, _ = ReadTerms(getAndAppend, dropID, &drop)
 	case isItem:
 		_, _ = ReadItemState(getAndAppend, key, value)
 	case key[0] == tableOffer:

@@ -58,6 +58,20 @@ type Operation struct {
 	MinPrice    uint64 `api:"62" type:"integer" help:"the lowest price to accept"`
 	ExtensionMs uint64 `api:"63" type:"duration" help:"the least time in milliseconds from a bid to the end of the auction, at most 1 day (default: none)"`
 
+	// The first three flags add their field to the Terms of a new drop. With HasLostKey, a FinishRecovery replaces only that key.
+	HasAuthority, HasPresalePrice, HasSet, HasLostKey bool
+
+	SaleOnly bool `api:"71" type:"boolean" help:"forbid gifts of the items, unless the creator or the authority sends or sponsors them"`
+	// The bound of RoyaltyPayees exceeds MaxRoyaltyPayees, so that a list that is too long gets a failure code.
+	RoyaltyPayees      []RoyaltyPayee      `api:"72" type:"list" max:"32" help:"up to 8 accounts that divide each royalty, with bps that sum to 10000"`
+	MinRoyalty         uint64              `api:"73" type:"integer" help:"the least royalty of a resale, and so its least price"`
+	Authority          uint64              `api:"74" type:"account" help:"the account that may freeze and move every item (default: none, for good)"`
+	PresalePrice       uint64              `api:"75" type:"integer" help:"the price for the allow list, until the start time (default: no presale)"`
+	PresaleStartTimeMs uint64              `api:"76" type:"time" help:"the Unix time in milliseconds from which the allow list can buy"`
+	Set                uint64              `api:"77" type:"integer" help:"the ID of the set that the drop belongs to: an unused one, or one of the creator's"`
+	Owner              uint64              `api:"78" type:"account" help:"the account whose funds are held"`
+	LostKey            protocol.AccountKey `api:"79" type:"key" help:"the one key to replace, which keeps the other keys and the threshold (default: all keys)"`
+
 	// Payload is the encoding of an UnknownOperation.
 	Payload []byte
 }
@@ -83,7 +97,9 @@ func SelectFields(o *Operation, isPresent func(fieldName string) bool) {
 			}
 		}
 		for _, option := range layouts[index].options {
-			Value{option, unsafe.Pointer(o)}.setFlag(isPresent(option.Name))
+			if isPresent(option.Name) {
+				Value{option, unsafe.Pointer(o)}.setFlag(true)
+			}
 		}
 	}
 }

@@ -49,6 +49,8 @@ func (c counterparty) findAccount(e *Event) (account uint64, found bool) {
 		return *value.GetInteger(), value.IsEncoded(&e.Operation)
 	case c.source == "event.allocated":
 		return e.Outcome.Allocated, true
+	case c.source == "event.owner":
+		return e.Owner, true
 	case c.source == "event.seller":
 		return e.Sale.Seller, true
 	case c.source == "event.buyer":

@@ -13,8 +13,13 @@ var createRaffleDefinition = Definition{
 	Defaults: dropDefaults, Repetition: SucceedsOnce,
 	Advice: map[protocol.Code]string{
 		CodeInvalidArgument: dropTermsAdvice + ", and a future --end-time-ms in Unix milliseconds, at most 30 days after the start",
+		CodeNotCreator:      setAdvice,
 	},
-	Layouts: []Layout{{Prefix: []byte{41, 0}, Fields: listDropFields("end_time_ms"), Rules: protocol.Rules3}, makeCosignedLayout([]byte{41, 1}, "end_time_ms")},
+	Layouts: []Layout{
+		{Prefix: []byte{41, 0}, Fields: listDropFields("end_time_ms"), Rules: protocol.Rules3},
+		makeCosignedLayout([]byte{41, 1}, "end_time_ms"),
+		{Prefix: []byte{41, 2}, Fields: listDropFields("end_time_ms"), Options: termsOptions, Rules: protocol.Rules6},
+	},
 	declare: declareNewDrop,
 	run: func(c runContext, o Operation) protocol.Code {
 		if !c.isValidWindow(o.StartTimeMs, o.EndTimeMs) {
@@ -51,10 +56,12 @@ var enterRaffleDefinition = Definition{
 		{
 			Prefix: []byte{45, 1}, Fields: []string{"drop", "max_price", "creator"}, Rules: protocol.Rules3,
 		},
+		{Prefix: []byte{45, 2}, Fields: []string{"drop", "max_price"}, Options: []string{"creator", "accept_terms"}, Rules: protocol.Rules6},
 	},
 	AllocatedName: "entry",
 	declare: func(d *contract.Declaration, sender uint64, o Operation) {
 		declarePurchase(d, sender, &o, makeEntryCountKey(o.Drop))
+		declareDropTerms(d, o.Drop)
 	},
 	run: func(c runContext, o Operation) protocol.Code {
 		var drop Drop

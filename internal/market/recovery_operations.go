@@ -1,6 +1,8 @@
 package market
 
 import (
+	"slices"
+
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -76,9 +78,12 @@ var cancelRecoveryDefinition = Definition{
 }
 
 var finishRecoveryDefinition = Definition{
-	Name: "finish_recovery", Summary: "Replace all keys of the account with one, as the recovery key after the delay", ManagesKeys: true,
-	Doc:       "replaces all keys but the recovery key with key. The recovery key signs it after the delay.",
-	Layouts:   []Layout{{Prefix: []byte{27}, Fields: []string{"key"}, Rules: protocol.Rules3}},
+	Name: "finish_recovery", Summary: "Replace all keys of the account or one lost key, as the recovery key after the delay", ManagesKeys: true,
+	Doc: "replaces all keys but the recovery key with key. The recovery key signs it after the delay.",
+	Layouts: []Layout{
+		{Prefix: []byte{27}, Fields: []string{"key"}, Rules: protocol.Rules3},
+		{Prefix: []byte{60, 2}, Fields: []string{"key", "lost_key"}, Rules: protocol.Rules6},
+	},
 	authority: contract.AuthorityFinishRecovery,
 	declare:   declareNewKey,
 	run: func(c runContext, o Operation) protocol.Code {
@@ -88,6 +93,8 @@ var finishRecoveryDefinition = Definition{
 			return CodeInvalidArgument
 		case keyring.HasRecoveryKey(o.Key):
 			return CodeKeyExists
+		case o.HasLostKey:
+			return c.replaceLostKey(keyring, o.LostKey, o.Key)
 		}
 		keyring = contract.Keyring{RecoveryKey: keyring.RecoveryKey, RecoveryDelayMs: keyring.RecoveryDelayMs}
 		if o.Key.IsPasskey() {
@@ -98,4 +105,27 @@ var finishRecoveryDefinition = Definition{
 		c.recordKeyHolder(o.Key)
 		return protocol.CodeNone
 	},
+}
+
+// replaceLostKey ends the recovery of the sender, which has keyring, and keeps its other keys, its limited keys and its threshold.
+func (c runContext) replaceLostKey(keyring contract.Keyring, lostKey, newKey protocol.AccountKey) protocol.Code {
+	switch index := slices.Index(keyring.Keys, lostKey); {
+	case c.hasKey(keyring, newKey):
+		return CodeKeyExists
+	case index >= 0:
+		keyring.Keys[index] = newKey
+	case !c.isPrimaryKey(lostKey):
+		return CodeUnknownKey
+	case !newKey.IsPasskey():
+		c.setPrimaryKey(newKey.GetEd25519())
+	case len(keyring.Keys) == contract.MaxKeyringKeys:
+		return CodeTooManyKeys
+	default:
+		keyring.Keys = append(keyring.Keys, newKey)
+		c.setPrimaryKey(contract.NoPrimaryKey)
+	}
+	keyring.RecoveryStartMs = 0
+	c.writeKeyring(keyring)
+	c.recordKeyHolder(newKey)
+	return protocol.CodeNone
 }

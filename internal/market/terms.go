@@ -30,8 +30,7 @@ func (p *RoyaltyPayee) Code(c *wire.Codec) {
 	}
 }
 
-// Terms is the record of a MakeTermsKey: what a drop can state from protocol.Rules6 on. It is written with the Drop, and
-// never changes.
+// Terms are what a drop can state from protocol.Rules6 on. They are written with the Drop, and never change.
 type Terms struct {
 	// RoyaltyPayees divide each royalty. Without them, the creator gets it.
 	RoyaltyPayees []RoyaltyPayee `json:"royalty_payees,omitempty"`
@@ -44,15 +43,19 @@ type Terms struct {
 	// PresalePrice is what the allow list pays from PresaleStartTimeMs until the drop's start time.
 	PresalePrice       *uint64 `json:"presale_price,omitzero"`
 	PresaleStartTimeMs uint64  `json:"presale_start_time_ms,omitzero"`
-	// Set is an ID among those of the creator.
+	// Set is the ID of the Set that the drop belongs to.
 	Set *uint64 `json:"set,omitzero"`
+}
 
+// termsRecord is the value of a MakeTermsKey.
+type termsRecord struct {
+	Terms
 	// creator repeats that of the Drop, so that this record alone decides a gift and proves the amounts of a presale.
 	creator uint64
 }
 
 // Code implements wire.Coder.
-func (t *Terms) Code(c *wire.Codec) {
+func (t *termsRecord) Code(c *wire.Codec) {
 	wire.Uint(c, &t.creator)
 	wire.List(c, &t.RoyaltyPayees, MaxRoyaltyPayees)
 	c.Bool(&t.SaleOnly)
@@ -74,7 +77,16 @@ func DecodeTerms(value []byte) (Terms, error) {
 	if len(value) == 0 {
 		return Terms{}, nil
 	}
-	return decodeRecord[Terms]("terms", value)
+	record, err := decodeRecord[termsRecord]("terms", value)
+	return record.Terms, err
+}
+
+// ReadTerms returns those of the drop with dropID and record drop. It calls get for their key if drop.MayHaveTerms.
+func ReadTerms(get func(state.Key) []byte, dropID uint64, drop *Drop) (Terms, error) {
+	if !drop.MayHaveTerms() {
+		return Terms{}, nil
+	}
+	return DecodeTerms(get(MakeTermsKey(dropID)))
 }
 
 // TermsScope says whom the Terms of a drop concern. The numbers are part of the format.
@@ -125,9 +137,12 @@ func declareDropTerms(d *contract.Declaration, drop uint64) {
 }
 
 // readTerms makes no host call before protocol.Rules6.
-func (c runContext) readTerms(drop uint64) (terms Terms) {
-	if c.Rules >= protocol.Rules6 {
-		terms, _ = DecodeTerms(c.Read(MakeTermsKey(drop))) // Only a forged state has an invalid record.
+func (c runContext) readTerms(drop uint64) (terms termsRecord) {
+	if c.Rules < protocol.Rules6 {
+		return terms
+	}
+	if value := c.Read(MakeTermsKey(drop)); len(value) > 0 {
+		terms, _ = decodeRecord[termsRecord]("terms", value) // Only a forged state has an invalid record.
 	}
 	return terms
 }
@@ -137,7 +152,7 @@ func (c runContext) readDropTerms(dropID uint64, drop *Drop) Terms {
 	if !drop.MayHaveTerms() {
 		return Terms{}
 	}
-	return c.readTerms(dropID)
+	return c.readTerms(dropID).Terms
 }
 
 // checkOrderTerms checks an order that offers an item of drop for price, or offers price for one. isAccepted is
@@ -150,4 +165,24 @@ func (c runContext) checkOrderTerms(drop, price uint64, isAccepted bool) protoco
 		return CodeUnderMinRoyalty
 	}
 	return protocol.CodeNone
+}
+
+// checkGift returns the code for a move without a sale of an item of drop. The operation calls declareTerms.
+func (c runContext) checkGift(drop uint64) protocol.Code {
+	terms := c.readTerms(drop)
+	authority, hasAuthority := readPointer(terms.Authority)
+	if !terms.SaleOnly || c.isSignedBy(protocol.MakeOptionalAccount(terms.creator)) ||
+		c.isSignedBy(protocol.OptionalAccount{ID: authority, IsSet: hasAuthority}) {
+		return protocol.CodeNone
+	}
+	return CodeSaleOnly
+}
+
+// readScope returns the scope of the terms of drop, the record of dropID. Only that of a raffle needs their key.
+func (c runContext) readScope(dropID uint64, drop *Drop) TermsScope {
+	if !drop.IsRaffle() {
+		return drop.Scope
+	}
+	terms := c.readTerms(dropID)
+	return terms.GetScope()
 }

@@ -17,6 +17,10 @@ type Money struct {
 	GenesisSupply uint64 `json:"genesis_supply,omitzero,string"`
 	// Issuer may create funds, and must sign their destruction.
 	Issuer OptionalAccount `json:"issuer,omitzero"`
+	// IssuerMayHold lets Issuer take funds from any balance into a hold, and pay them to any account, such as after a
+	// chargeback. It is off by default, because every player must then trust the issuer's key with their balance.
+	// journal/drop-terms.md has the decision.
+	IssuerMayHold bool `json:"issuer_may_hold,omitzero"`
 	// MarketplaceFeeBps is the share of each resale that goes to MarketplaceAccount.
 	MarketplaceFeeBps  uint64          `json:"marketplace_fee_bps,omitzero"`
 	MarketplaceAccount OptionalAccount `json:"marketplace_account,omitzero"`
@@ -25,9 +29,27 @@ type Money struct {
 // CodeMoney codes m. Under the name Code it would make Parameters a wire.Coder that omits most fields.
 func (m *Money) CodeMoney(c *wire.Codec) {
 	wire.Uint(c, &m.GenesisSupply)
-	m.Issuer.Code(c)
+	m.codeIssuer(c)
 	wire.Uint(c, &m.MarketplaceFeeBps)
 	m.MarketplaceAccount.Code(c)
+}
+
+// codeIssuer is OptionalAccount.Code with the tag 2 for IssuerMayHold, which keeps the hash of every other genesis.
+func (m *Money) codeIssuer(c *wire.Codec) {
+	var tag uint8
+	if m.IssuerMayHold {
+		tag = 2
+	} else if m.Issuer.IsSet {
+		tag = 1
+	}
+	if wire.Uint(c, &tag); c.IsDecoding() {
+		m.Issuer.IsSet, m.IssuerMayHold = tag > 0, tag > 1
+	}
+	if tag > 2 {
+		c.Reject("issuer has tag=%d, expected at most 2", tag)
+	} else if tag > 0 {
+		wire.Uint(c, &m.Issuer.ID)
+	}
 }
 
 func (g *Genesis) validateMoney() error {
@@ -36,6 +58,8 @@ func (g *Genesis) validateMoney() error {
 		return fmt.Errorf("rules_version=%d, expected at least %d for genesis_supply, an issuer, a marketplace fee or payout accounts", p.RulesVersion, Rules3)
 	case p.Issuer.IsSet && p.GenesisSupply == 0:
 		return errors.New("an issuer needs genesis_supply, the sum of the balances at height 0")
+	case p.IssuerMayHold && (!p.Issuer.IsSet || p.RulesVersion < Rules6):
+		return fmt.Errorf("issuer_may_hold with issuer=%s and rules_version=%d, expected an issuer and at least version %d", p.Issuer, p.RulesVersion, Rules6)
 	case p.MarketplaceFeeBps > MaxBps:
 		return fmt.Errorf("marketplace_fee_bps=%d, expected at most %d", p.MarketplaceFeeBps, MaxBps)
 	// A resale pays the account without reading it, so it must be known to exist.

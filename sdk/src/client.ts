@@ -20,14 +20,15 @@ import { parseGenesis, type Genesis } from "./protocol/genesis.js";
 import { bindSignal, isPasskey, type PrivateKey, type Signer } from "./protocol/key.js";
 import { queryItem, type Item } from "./protocol/item.js";
 import { applyRecoveryChange, queryKeys, type AccountKeys } from "./protocol/keyring.js";
-import { queryFunds, queryPayment, type Funds, type Payment } from "./protocol/money.js";
+import { queryFunds, queryHold, queryPayment, type Funds, type Payment } from "./protocol/money.js";
 import { checkMistakes } from "./protocol/mistakes.js";
 import { getRequiredRules, type Operation } from "./protocol/operation.js";
-import { queryAccount, queryDrop, type Account, type Drop, type Query } from "./protocol/query.js";
+import { queryAccount, type Account, type Drop, type Query } from "./protocol/query.js";
 import { computeSeed, queryEntry, queryRaffle, type Entry, type Raffle } from "./protocol/raffle.js";
 import type { Receipt } from "./protocol/receipt.js";
 import type { Seal } from "./protocol/seal.js";
 import { signTransactionAsync, type Sponsor } from "./protocol/signing.js";
+import { queryAllowListEntry, queryDrop, querySet, type DropSet } from "./protocol/terms.js";
 import { listParties, signTransaction, type Transaction, type UnsignedTransaction } from "./protocol/transaction.js";
 import { convertUint64, decodeHex, HASH_BYTES, type Uint64 } from "./protocol/wire.js";
 import { Storefront } from "./storefront.js";
@@ -432,6 +433,20 @@ export class Client {
 
   async getDrop(drop: Uint64, options?: ReadOptions): Promise<Answer<Drop | null>> {
     return this.readValue(queryDrop(drop), options);
+  }
+
+  async getSet(set: Uint64, options?: ReadOptions): Promise<Answer<DropSet | null>> {
+    return this.readValue(querySet(set), options);
+  }
+
+  /** Returns whether account may buy in the presale of drop. */
+  async getAllowListEntry(drop: Uint64, account: Uint64, options?: ReadOptions): Promise<Answer<boolean>> {
+    return this.readValue(queryAllowListEntry(drop, account), options);
+  }
+
+  /** Returns the funds of account that the issuer holds. */
+  async getHold(account: Uint64, options?: ReadOptions): Promise<Answer<bigint>> {
+    return this.readValue(queryHold(account), options);
   }
 
   async getFunds(options?: ReadOptions): Promise<Answer<Funds>> {

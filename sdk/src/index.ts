@@ -37,7 +37,7 @@ export { completeDraft, parseDraft, signDraft, type Draft } from "./protocol/dra
 export { parseGenesis, type Genesis } from "./protocol/genesis.js";
 export { createWebCryptoSigner, deriveDevelopmentKey, PrivateKey, type Signer } from "./protocol/key.js";
 export { queryKeyLink, queryKeys, type AccountKeys, type Recovery } from "./protocol/keyring.js";
-export { queryFunds, queryPayment, type Funds, type Payment } from "./protocol/money.js";
+export { queryFunds, queryHold, queryPayment, type Funds, type Payment } from "./protocol/money.js";
 export { queryNonce } from "./protocol/nonce.js";
 export {
   ANY_PRICE,
@@ -48,7 +48,7 @@ export {
   type UnknownOperation,
 } from "./protocol/operation.js";
 export { queryItem, type Item } from "./protocol/item.js";
-export { queryAccount, queryDrop, type Account, type Drop, type Query } from "./protocol/query.js";
+export { queryAccount, type Account, type Drop, type Query } from "./protocol/query.js";
 export { findSerial, findWinner, queryEntry, queryRaffle, type Entry, type Raffle } from "./protocol/raffle.js";
 export type { OutcomeCode, Receipt } from "./protocol/receipt.js";
 export type { Seal } from "./protocol/seal.js";
@@ -59,6 +59,7 @@ export {
   type Sponsor,
   type SponsorshipRequest,
 } from "./protocol/signing.js";
+export { queryAllowListEntry, queryDrop, querySet, type DropSet, type Terms } from "./protocol/terms.js";
 export {
   listSteps,
   parseTransaction,

@@ -11,7 +11,8 @@ import type { CallOptions, Session } from "./network/session.js";
 import { yieldIfBusy, type Deadline } from "./network/timing.js";
 import { CALL_OPTIONS, checkOptions } from "./options.js";
 import { queryItem, type Item } from "./protocol/item.js";
-import { deferDecoding, queryDrop } from "./protocol/query.js";
+import { deferDecoding } from "./protocol/query.js";
+import { queryDrop } from "./protocol/terms.js";
 import { convertUint64, decodeHex, HASH_BYTES, type Uint64 } from "./protocol/wire.js";
 
 const MAX_PAGE_LIMIT = 256;
@@ -180,7 +181,8 @@ export class Storefront {
 
   /** Throws unless drop exists. An absence below indexedHeight may only show that the read lags. */
   private async verifyDrop(deadline: Deadline, drop: bigint, indexedHeight: bigint): Promise<void> {
-    const query = { ...queryDrop(drop), decodeValues: (record: Uint8Array) => record.length > 0 };
+    const { message: target, keys } = queryDrop(drop);
+    const query = { message: target, keys, decodeValues: (record: Uint8Array) => record.length > 0 };
     const { value: exists, height } = await this.session.readValue(deadline, query);
     if (exists) return;
     const message = `drop ${drop} does not exist at height ${height}`;

@@ -101,16 +101,17 @@ export class Verifier {
    */
   verifyAnswer<T>(query: Query<T>, height: bigint, proofs: Uint8Array[]): Answer<T> {
     const referenceProofs = proofs.slice(query.keys.length);
-    if (proofs.length < query.keys.length || referenceProofs.length > (isDependent(query) ? MAX_REFERENCES : 0)) {
+    if (proofs.length < query.keys.length || referenceProofs.length > MAX_REFERENCES) {
       throw new InvalidProofError(`the answer has ${proofs.length} value proofs, expected ${query.keys.length}`);
     }
     const opened = query.keys.map((key, index) => openValueProof(proofs[index] ?? new Uint8Array(), key, height));
     const seals = opened.map(({ seal }) => seal);
     for (const seal of seals) this.seals.verifySeal(seal);
     const seal = seals.reduce((earliest, seal) => (seal.height < earliest.height ? seal : earliest));
-    let value = query.decodeValues(...opened.map(({ value }) => value));
+    const values = opened.map(({ value }) => value);
+    let value = query.decodeValues(...values);
     if (isDependent(query)) {
-      value = query.applyReferences(value, (key) => this.findReference(referenceProofs, key, height));
+      value = query.applyReferences(value, (key) => this.findReference(referenceProofs, key, height), ...values);
       if (seal.height === height) value = query.applyTime(value, seal.timeMs);
     }
     return { value, height, seal, proofs };

@@ -559,6 +559,9 @@ type Query struct {
 	//	*Query_Entry
 	//	*Query_Funds
 	//	*Query_Payment
+	//	*Query_Set
+	//	*Query_Hold
+	//	*Query_AllowListEntry
 	Target        isQuery_Target `protobuf_oneof:"target"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -718,6 +721,33 @@ func (x *Query) GetPayment() string {
 	return ""
 }
 
+func (x *Query) GetSet() uint64 {
+	if x != nil {
+		if x, ok := x.Target.(*Query_Set); ok {
+			return x.Set
+		}
+	}
+	return 0
+}
+
+func (x *Query) GetHold() uint64 {
+	if x != nil {
+		if x, ok := x.Target.(*Query_Hold); ok {
+			return x.Hold
+		}
+	}
+	return 0
+}
+
+func (x *Query) GetAllowListEntry() *AllowListEntryID {
+	if x != nil {
+		if x, ok := x.Target.(*Query_AllowListEntry); ok {
+			return x.AllowListEntry
+		}
+	}
+	return nil
+}
+
 type isQuery_Target interface {
 	isQuery_Target()
 }
@@ -780,6 +810,19 @@ type Query_Payment struct {
 	Payment string `protobuf:"bytes,33,opt,name=payment,proto3,oneof"`
 }
 
+type Query_Set struct {
+	Set uint64 `protobuf:"varint,70,opt,name=set,proto3,oneof"`
+}
+
+type Query_Hold struct {
+	// The account whose held funds to read.
+	Hold uint64 `protobuf:"varint,71,opt,name=hold,proto3,oneof"`
+}
+
+type Query_AllowListEntry struct {
+	AllowListEntry *AllowListEntryID `protobuf:"bytes,72,opt,name=allow_list_entry,json=allowListEntry,proto3,oneof"`
+}
+
 func (*Query_Account) isQuery_Target() {}
 
 func (*Query_Item) isQuery_Target() {}
@@ -805,6 +848,12 @@ func (*Query_Entry) isQuery_Target() {}
 func (*Query_Funds) isQuery_Target() {}
 
 func (*Query_Payment) isQuery_Target() {}
+
+func (*Query_Set) isQuery_Target() {}
+
+func (*Query_Hold) isQuery_Target() {}
+
+func (*Query_AllowListEntry) isQuery_Target() {}
 
 type ItemID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -858,6 +907,58 @@ func (x *ItemID) GetSerial() uint64 {
 	return 0
 }
 
+type AllowListEntryID struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Drop          uint64                 `protobuf:"varint,1,opt,name=drop,proto3" json:"drop,omitempty"`
+	Account       uint64                 `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AllowListEntryID) Reset() {
+	*x = AllowListEntryID{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AllowListEntryID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AllowListEntryID) ProtoMessage() {}
+
+func (x *AllowListEntryID) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AllowListEntryID.ProtoReflect.Descriptor instead.
+func (*AllowListEntryID) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AllowListEntryID) GetDrop() uint64 {
+	if x != nil {
+		return x.Drop
+	}
+	return 0
+}
+
+func (x *AllowListEntryID) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
 type EntryID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Drop          uint64                 `protobuf:"varint,1,opt,name=drop,proto3" json:"drop,omitempty"`
@@ -868,7 +969,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[11]
+	mi := &file_remint_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +981,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[11]
+	mi := &file_remint_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +994,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EntryID) GetDrop() uint64 {
@@ -922,7 +1023,7 @@ type KeyHolderID struct {
 
 func (x *KeyHolderID) Reset() {
 	*x = KeyHolderID{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[12]
+	mi := &file_remint_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1035,7 @@ func (x *KeyHolderID) String() string {
 func (*KeyHolderID) ProtoMessage() {}
 
 func (x *KeyHolderID) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[12]
+	mi := &file_remint_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1048,7 @@ func (x *KeyHolderID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolderID.ProtoReflect.Descriptor instead.
 func (*KeyHolderID) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *KeyHolderID) GetKey() []byte {
@@ -978,7 +1079,7 @@ type KeyStatusID struct {
 
 func (x *KeyStatusID) Reset() {
 	*x = KeyStatusID{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[13]
+	mi := &file_remint_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1091,7 @@ func (x *KeyStatusID) String() string {
 func (*KeyStatusID) ProtoMessage() {}
 
 func (x *KeyStatusID) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[13]
+	mi := &file_remint_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1104,7 @@ func (x *KeyStatusID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyStatusID.ProtoReflect.Descriptor instead.
 func (*KeyStatusID) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *KeyStatusID) GetKey() []byte {
@@ -1033,7 +1134,7 @@ type NonceID struct {
 
 func (x *NonceID) Reset() {
 	*x = NonceID{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[14]
+	mi := &file_remint_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1146,7 @@ func (x *NonceID) String() string {
 func (*NonceID) ProtoMessage() {}
 
 func (x *NonceID) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[14]
+	mi := &file_remint_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1159,7 @@ func (x *NonceID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NonceID.ProtoReflect.Descriptor instead.
 func (*NonceID) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NonceID) GetAccount() uint64 {
@@ -1092,7 +1193,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[15]
+	mi := &file_remint_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1205,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[15]
+	mi := &file_remint_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1218,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadResponse) GetHeight() uint64 {
@@ -1146,7 +1247,7 @@ type ProveLatestRequest struct {
 
 func (x *ProveLatestRequest) Reset() {
 	*x = ProveLatestRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[16]
+	mi := &file_remint_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1259,7 @@ func (x *ProveLatestRequest) String() string {
 func (*ProveLatestRequest) ProtoMessage() {}
 
 func (x *ProveLatestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[16]
+	mi := &file_remint_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1272,7 @@ func (x *ProveLatestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveLatestRequest.ProtoReflect.Descriptor instead.
 func (*ProveLatestRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProveLatestRequest) GetQueries() []*Query {
@@ -1201,7 +1302,7 @@ type ProveLatestResponse struct {
 
 func (x *ProveLatestResponse) Reset() {
 	*x = ProveLatestResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[17]
+	mi := &file_remint_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1314,7 @@ func (x *ProveLatestResponse) String() string {
 func (*ProveLatestResponse) ProtoMessage() {}
 
 func (x *ProveLatestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[17]
+	mi := &file_remint_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1327,7 @@ func (x *ProveLatestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveLatestResponse.ProtoReflect.Descriptor instead.
 func (*ProveLatestResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProveLatestResponse) GetSeal() []byte {
@@ -1253,7 +1354,7 @@ type ProveTimeRequest struct {
 
 func (x *ProveTimeRequest) Reset() {
 	*x = ProveTimeRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[18]
+	mi := &file_remint_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1366,7 @@ func (x *ProveTimeRequest) String() string {
 func (*ProveTimeRequest) ProtoMessage() {}
 
 func (x *ProveTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[18]
+	mi := &file_remint_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1379,7 @@ func (x *ProveTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveTimeRequest.ProtoReflect.Descriptor instead.
 func (*ProveTimeRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProveTimeRequest) GetChallenge() []byte {
@@ -1297,7 +1398,7 @@ type ProveTimeResponse struct {
 
 func (x *ProveTimeResponse) Reset() {
 	*x = ProveTimeResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[19]
+	mi := &file_remint_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1410,7 @@ func (x *ProveTimeResponse) String() string {
 func (*ProveTimeResponse) ProtoMessage() {}
 
 func (x *ProveTimeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[19]
+	mi := &file_remint_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1423,7 @@ func (x *ProveTimeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveTimeResponse.ProtoReflect.Descriptor instead.
 func (*ProveTimeResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProveTimeResponse) GetProof() []byte {
@@ -1337,7 +1438,7 @@ type Answer struct {
 	// One value proof for each state key of the query.
 	Proofs [][]byte `protobuf:"bytes,1,rep,name=proofs,proto3" json:"proofs,omitempty"`
 	// Up to 4 value proofs, in no fixed order, of the further keys on which the value depends. Those of a
-	// listed item show when its listing ends. One proof may cover several keys.
+	// listed item show when its listing ends, and that of a drop has its terms. One proof may cover several keys.
 	ReferenceProofs [][]byte `protobuf:"bytes,60,rep,name=reference_proofs,json=referenceProofs,proto3" json:"reference_proofs,omitempty"`
 	// Unset if the target does not exist.
 	//
@@ -1356,6 +1457,9 @@ type Answer struct {
 	//	*Answer_Entry
 	//	*Answer_Funds
 	//	*Answer_Payment
+	//	*Answer_Set
+	//	*Answer_HeldAmount
+	//	*Answer_Allowed
 	Value         isAnswer_Value `protobuf_oneof:"value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1363,7 +1467,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[20]
+	mi := &file_remint_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1479,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[20]
+	mi := &file_remint_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1492,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Answer) GetProofs() [][]byte {
@@ -1529,6 +1633,33 @@ func (x *Answer) GetPayment() *Payment {
 	return nil
 }
 
+func (x *Answer) GetSet() *DropSet {
+	if x != nil {
+		if x, ok := x.Value.(*Answer_Set); ok {
+			return x.Set
+		}
+	}
+	return nil
+}
+
+func (x *Answer) GetHeldAmount() uint64 {
+	if x != nil {
+		if x, ok := x.Value.(*Answer_HeldAmount); ok {
+			return x.HeldAmount
+		}
+	}
+	return 0
+}
+
+func (x *Answer) GetAllowed() bool {
+	if x != nil {
+		if x, ok := x.Value.(*Answer_Allowed); ok {
+			return x.Allowed
+		}
+	}
+	return false
+}
+
 type isAnswer_Value interface {
 	isAnswer_Value()
 }
@@ -1586,6 +1717,20 @@ type Answer_Payment struct {
 	Payment *Payment `protobuf:"bytes,33,opt,name=payment,proto3,oneof"`
 }
 
+type Answer_Set struct {
+	Set *DropSet `protobuf:"bytes,70,opt,name=set,proto3,oneof"`
+}
+
+type Answer_HeldAmount struct {
+	// The funds that the issuer holds. It is always set.
+	HeldAmount uint64 `protobuf:"varint,71,opt,name=held_amount,json=heldAmount,proto3,oneof"`
+}
+
+type Answer_Allowed struct {
+	// Whether the account may buy in the presale. It is always set.
+	Allowed bool `protobuf:"varint,72,opt,name=allowed,proto3,oneof"`
+}
+
 func (*Answer_Account) isAnswer_Value() {}
 
 func (*Answer_Item) isAnswer_Value() {}
@@ -1612,6 +1757,12 @@ func (*Answer_Funds) isAnswer_Value() {}
 
 func (*Answer_Payment) isAnswer_Value() {}
 
+func (*Answer_Set) isAnswer_Value() {}
+
+func (*Answer_HeldAmount) isAnswer_Value() {}
+
+func (*Answer_Allowed) isAnswer_Value() {}
+
 type KeyHolder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The key may since have been removed from this account.
@@ -1624,7 +1775,7 @@ type KeyHolder struct {
 
 func (x *KeyHolder) Reset() {
 	*x = KeyHolder{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[21]
+	mi := &file_remint_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1787,7 @@ func (x *KeyHolder) String() string {
 func (*KeyHolder) ProtoMessage() {}
 
 func (x *KeyHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[21]
+	mi := &file_remint_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1800,7 @@ func (x *KeyHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
 func (*KeyHolder) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *KeyHolder) GetAccount() uint64 {
@@ -1684,7 +1835,7 @@ type KeyStatus struct {
 
 func (x *KeyStatus) Reset() {
 	*x = KeyStatus{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	mi := &file_remint_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1847,7 @@ func (x *KeyStatus) String() string {
 func (*KeyStatus) ProtoMessage() {}
 
 func (x *KeyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	mi := &file_remint_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1860,7 @@ func (x *KeyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyStatus.ProtoReflect.Descriptor instead.
 func (*KeyStatus) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *KeyStatus) GetLinkedAccount() uint64 {
@@ -1765,7 +1916,7 @@ type KeyCursor struct {
 
 func (x *KeyCursor) Reset() {
 	*x = KeyCursor{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	mi := &file_remint_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1928,7 @@ func (x *KeyCursor) String() string {
 func (*KeyCursor) ProtoMessage() {}
 
 func (x *KeyCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	mi := &file_remint_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1941,7 @@ func (x *KeyCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyCursor.ProtoReflect.Descriptor instead.
 func (*KeyCursor) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *KeyCursor) GetMigratedAccounts() uint64 {
@@ -1817,7 +1968,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[24]
+	mi := &file_remint_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1980,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[24]
+	mi := &file_remint_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1993,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Migration) GetFinished() bool {
@@ -1870,7 +2021,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[25]
+	mi := &file_remint_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +2033,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[25]
+	mi := &file_remint_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +2046,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Account) GetBalance() uint64 {
@@ -1926,7 +2077,7 @@ type AccountKeys struct {
 
 func (x *AccountKeys) Reset() {
 	*x = AccountKeys{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[26]
+	mi := &file_remint_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2089,7 @@ func (x *AccountKeys) String() string {
 func (*AccountKeys) ProtoMessage() {}
 
 func (x *AccountKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[26]
+	mi := &file_remint_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2102,7 @@ func (x *AccountKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountKeys.ProtoReflect.Descriptor instead.
 func (*AccountKeys) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AccountKeys) GetKeys() [][]byte {
@@ -1999,7 +2150,7 @@ type LimitedKey struct {
 
 func (x *LimitedKey) Reset() {
 	*x = LimitedKey{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[27]
+	mi := &file_remint_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2162,7 @@ func (x *LimitedKey) String() string {
 func (*LimitedKey) ProtoMessage() {}
 
 func (x *LimitedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[27]
+	mi := &file_remint_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2175,7 @@ func (x *LimitedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitedKey.ProtoReflect.Descriptor instead.
 func (*LimitedKey) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LimitedKey) GetKey() []byte {
@@ -2076,7 +2227,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[28]
+	mi := &file_remint_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2239,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[28]
+	mi := &file_remint_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2252,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Recovery) GetKey() []byte {
@@ -2144,7 +2295,7 @@ type RecoveryChange struct {
 
 func (x *RecoveryChange) Reset() {
 	*x = RecoveryChange{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[29]
+	mi := &file_remint_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2307,7 @@ func (x *RecoveryChange) String() string {
 func (*RecoveryChange) ProtoMessage() {}
 
 func (x *RecoveryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[29]
+	mi := &file_remint_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2320,7 @@ func (x *RecoveryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryChange.ProtoReflect.Descriptor instead.
 func (*RecoveryChange) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RecoveryChange) GetKey() []byte {
@@ -2206,7 +2357,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[30]
+	mi := &file_remint_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2218,7 +2369,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[30]
+	mi := &file_remint_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2231,7 +2382,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Item) GetOwner() uint64 {
@@ -2270,14 +2421,25 @@ type Drop struct {
 	// The account that must send or sponsor each purchase or entry.
 	Cosigner *uint64 `protobuf:"varint,10,opt,name=cosigner,proto3,oneof" json:"cosigner,omitempty"`
 	// The end of a raffle's entries, or 0 for any other drop.
-	EndTimeMs     uint64 `protobuf:"varint,11,opt,name=end_time_ms,json=endTimeMs,proto3" json:"end_time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EndTimeMs uint64 `protobuf:"varint,11,opt,name=end_time_ms,json=endTimeMs,proto3" json:"end_time_ms,omitempty"`
+	// The accounts that divide each royalty. Without them, the creator gets it.
+	RoyaltyPayees []*RoyaltyPayee `protobuf:"bytes,70,rep,name=royalty_payees,json=royaltyPayees,proto3" json:"royalty_payees,omitempty"`
+	// Forbids a gift, unless the creator or the authority sends or sponsors it.
+	SaleOnly   bool   `protobuf:"varint,71,opt,name=sale_only,json=saleOnly,proto3" json:"sale_only,omitempty"`
+	MinRoyalty uint64 `protobuf:"varint,72,opt,name=min_royalty,json=minRoyalty,proto3" json:"min_royalty,omitempty"`
+	// The account that may freeze and move every item.
+	Authority *uint64 `protobuf:"varint,73,opt,name=authority,proto3,oneof" json:"authority,omitempty"`
+	// What the allow list pays from presale_start_time_ms until start_time_ms.
+	PresalePrice       *uint64 `protobuf:"varint,74,opt,name=presale_price,json=presalePrice,proto3,oneof" json:"presale_price,omitempty"`
+	PresaleStartTimeMs uint64  `protobuf:"varint,75,opt,name=presale_start_time_ms,json=presaleStartTimeMs,proto3" json:"presale_start_time_ms,omitempty"`
+	Set                *uint64 `protobuf:"varint,76,opt,name=set,proto3,oneof" json:"set,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[31]
+	mi := &file_remint_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2451,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[31]
+	mi := &file_remint_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2464,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Drop) GetCreator() uint64 {
@@ -2382,6 +2544,160 @@ func (x *Drop) GetEndTimeMs() uint64 {
 	return 0
 }
 
+func (x *Drop) GetRoyaltyPayees() []*RoyaltyPayee {
+	if x != nil {
+		return x.RoyaltyPayees
+	}
+	return nil
+}
+
+func (x *Drop) GetSaleOnly() bool {
+	if x != nil {
+		return x.SaleOnly
+	}
+	return false
+}
+
+func (x *Drop) GetMinRoyalty() uint64 {
+	if x != nil {
+		return x.MinRoyalty
+	}
+	return 0
+}
+
+func (x *Drop) GetAuthority() uint64 {
+	if x != nil && x.Authority != nil {
+		return *x.Authority
+	}
+	return 0
+}
+
+func (x *Drop) GetPresalePrice() uint64 {
+	if x != nil && x.PresalePrice != nil {
+		return *x.PresalePrice
+	}
+	return 0
+}
+
+func (x *Drop) GetPresaleStartTimeMs() uint64 {
+	if x != nil {
+		return x.PresaleStartTimeMs
+	}
+	return 0
+}
+
+func (x *Drop) GetSet() uint64 {
+	if x != nil && x.Set != nil {
+		return *x.Set
+	}
+	return 0
+}
+
+type RoyaltyPayee struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Bps           uint64                 `protobuf:"varint,2,opt,name=bps,proto3" json:"bps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoyaltyPayee) Reset() {
+	*x = RoyaltyPayee{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoyaltyPayee) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoyaltyPayee) ProtoMessage() {}
+
+func (x *RoyaltyPayee) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoyaltyPayee.ProtoReflect.Descriptor instead.
+func (*RoyaltyPayee) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *RoyaltyPayee) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *RoyaltyPayee) GetBps() uint64 {
+	if x != nil {
+		return x.Bps
+	}
+	return 0
+}
+
+// A group of one creator's drops, in the order of their creation.
+type DropSet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Creator       uint64                 `protobuf:"varint,1,opt,name=creator,proto3" json:"creator,omitempty"`
+	Drops         []uint64               `protobuf:"varint,2,rep,packed,name=drops,proto3" json:"drops,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropSet) Reset() {
+	*x = DropSet{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropSet) ProtoMessage() {}
+
+func (x *DropSet) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropSet.ProtoReflect.Descriptor instead.
+func (*DropSet) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *DropSet) GetCreator() uint64 {
+	if x != nil {
+		return x.Creator
+	}
+	return 0
+}
+
+func (x *DropSet) GetDrops() []uint64 {
+	if x != nil {
+		return x.Drops
+	}
+	return nil
+}
+
 type Raffle struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Supply       uint64                 `protobuf:"varint,1,opt,name=supply,proto3" json:"supply,omitempty"`
@@ -2401,7 +2717,7 @@ type Raffle struct {
 
 func (x *Raffle) Reset() {
 	*x = Raffle{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[32]
+	mi := &file_remint_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2729,7 @@ func (x *Raffle) String() string {
 func (*Raffle) ProtoMessage() {}
 
 func (x *Raffle) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[32]
+	mi := &file_remint_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2742,7 @@ func (x *Raffle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raffle.ProtoReflect.Descriptor instead.
 func (*Raffle) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Raffle) GetSupply() uint64 {
@@ -2496,7 +2812,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[33]
+	mi := &file_remint_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2824,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[33]
+	mi := &file_remint_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2837,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Entry) GetAccount() uint64 {
@@ -2549,7 +2865,7 @@ type Funds struct {
 
 func (x *Funds) Reset() {
 	*x = Funds{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[34]
+	mi := &file_remint_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2561,7 +2877,7 @@ func (x *Funds) String() string {
 func (*Funds) ProtoMessage() {}
 
 func (x *Funds) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[34]
+	mi := &file_remint_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2574,7 +2890,7 @@ func (x *Funds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Funds.ProtoReflect.Descriptor instead.
 func (*Funds) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Funds) GetSupply() uint64 {
@@ -2602,7 +2918,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[35]
+	mi := &file_remint_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2614,7 +2930,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[35]
+	mi := &file_remint_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +2943,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Payment) GetRedemption() bool {
@@ -2659,7 +2975,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[36]
+	mi := &file_remint_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2671,7 +2987,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[36]
+	mi := &file_remint_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2684,7 +3000,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 type GetStatusResponse struct {
@@ -2706,7 +3022,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[37]
+	mi := &file_remint_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +3034,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[37]
+	mi := &file_remint_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +3047,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetStatusResponse) GetGenesisHash() []byte {
@@ -2816,7 +3132,7 @@ type StreamBlocksRequest struct {
 
 func (x *StreamBlocksRequest) Reset() {
 	*x = StreamBlocksRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[38]
+	mi := &file_remint_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2828,7 +3144,7 @@ func (x *StreamBlocksRequest) String() string {
 func (*StreamBlocksRequest) ProtoMessage() {}
 
 func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[38]
+	mi := &file_remint_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2841,7 +3157,7 @@ func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksRequest.ProtoReflect.Descriptor instead.
 func (*StreamBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StreamBlocksRequest) GetFromHeight() uint64 {
@@ -2867,7 +3183,7 @@ type StreamBlocksResponse struct {
 
 func (x *StreamBlocksResponse) Reset() {
 	*x = StreamBlocksResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[39]
+	mi := &file_remint_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +3195,7 @@ func (x *StreamBlocksResponse) String() string {
 func (*StreamBlocksResponse) ProtoMessage() {}
 
 func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[39]
+	mi := &file_remint_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +3208,7 @@ func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksResponse.ProtoReflect.Descriptor instead.
 func (*StreamBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StreamBlocksResponse) GetBlock() []byte {
@@ -2912,7 +3228,7 @@ type GetChunkDataRequest struct {
 
 func (x *GetChunkDataRequest) Reset() {
 	*x = GetChunkDataRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[40]
+	mi := &file_remint_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2924,7 +3240,7 @@ func (x *GetChunkDataRequest) String() string {
 func (*GetChunkDataRequest) ProtoMessage() {}
 
 func (x *GetChunkDataRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[40]
+	mi := &file_remint_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2937,7 +3253,7 @@ func (x *GetChunkDataRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkDataRequest.ProtoReflect.Descriptor instead.
 func (*GetChunkDataRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetChunkDataRequest) GetHeight() uint64 {
@@ -2963,7 +3279,7 @@ type GetChunkDataResponse struct {
 
 func (x *GetChunkDataResponse) Reset() {
 	*x = GetChunkDataResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[41]
+	mi := &file_remint_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2975,7 +3291,7 @@ func (x *GetChunkDataResponse) String() string {
 func (*GetChunkDataResponse) ProtoMessage() {}
 
 func (x *GetChunkDataResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[41]
+	mi := &file_remint_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2988,7 +3304,7 @@ func (x *GetChunkDataResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkDataResponse.ProtoReflect.Descriptor instead.
 func (*GetChunkDataResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetChunkDataResponse) GetData() []byte {
@@ -3008,7 +3324,7 @@ type GetTransitionRequest struct {
 
 func (x *GetTransitionRequest) Reset() {
 	*x = GetTransitionRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[42]
+	mi := &file_remint_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3020,7 +3336,7 @@ func (x *GetTransitionRequest) String() string {
 func (*GetTransitionRequest) ProtoMessage() {}
 
 func (x *GetTransitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[42]
+	mi := &file_remint_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3033,7 +3349,7 @@ func (x *GetTransitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransitionRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetTransitionRequest) GetEpoch() uint64 {
@@ -3053,7 +3369,7 @@ type GetTransitionResponse struct {
 
 func (x *GetTransitionResponse) Reset() {
 	*x = GetTransitionResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[43]
+	mi := &file_remint_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3065,7 +3381,7 @@ func (x *GetTransitionResponse) String() string {
 func (*GetTransitionResponse) ProtoMessage() {}
 
 func (x *GetTransitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[43]
+	mi := &file_remint_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3078,7 +3394,7 @@ func (x *GetTransitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransitionResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetTransitionResponse) GetTransition() []byte {
@@ -3122,7 +3438,7 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\vReadRequest\x12*\n" +
 	"\aqueries\x18\x01 \x03(\v2\x10.remint.v1.QueryR\aqueries\x12\x1b\n" +
 	"\x06height\x18\x02 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +
-	"\a_height\"\xd7\x03\n" +
+	"\a_height\"\xca\x04\n" +
 	"\x05Query\x12\x1a\n" +
 	"\aaccount\x18\x01 \x01(\x04H\x00R\aaccount\x12'\n" +
 	"\x04item\x18\x02 \x01(\v2\x11.remint.v1.ItemIDH\x00R\x04item\x12\x14\n" +
@@ -3138,11 +3454,17 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x06raffle\x18\x1e \x01(\x04H\x00R\x06raffle\x12*\n" +
 	"\x05entry\x18\x1f \x01(\v2\x12.remint.v1.EntryIDH\x00R\x05entry\x12\x16\n" +
 	"\x05funds\x18  \x01(\bH\x00R\x05funds\x12\x1a\n" +
-	"\apayment\x18! \x01(\tH\x00R\apaymentB\b\n" +
+	"\apayment\x18! \x01(\tH\x00R\apayment\x12\x12\n" +
+	"\x03set\x18F \x01(\x04H\x00R\x03set\x12\x14\n" +
+	"\x04hold\x18G \x01(\x04H\x00R\x04hold\x12G\n" +
+	"\x10allow_list_entry\x18H \x01(\v2\x1b.remint.v1.AllowListEntryIDH\x00R\x0eallowListEntryB\b\n" +
 	"\x06target\"4\n" +
 	"\x06ItemID\x12\x12\n" +
 	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"3\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"@\n" +
+	"\x10AllowListEntryID\x12\x12\n" +
+	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\x04R\aaccount\"3\n" +
 	"\aEntryID\x12\x12\n" +
 	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\x04R\x05entry\"5\n" +
@@ -3171,7 +3493,7 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x10ProveTimeRequest\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\")\n" +
 	"\x11ProveTimeResponse\x12\x14\n" +
-	"\x05proof\x18\x01 \x01(\fR\x05proof\"\x9f\x05\n" +
+	"\x05proof\x18\x01 \x01(\fR\x05proof\"\x86\x06\n" +
 	"\x06Answer\x12\x16\n" +
 	"\x06proofs\x18\x01 \x03(\fR\x06proofs\x12)\n" +
 	"\x10reference_proofs\x18< \x03(\fR\x0freferenceProofs\x12.\n" +
@@ -3190,7 +3512,11 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x06raffle\x18\x1e \x01(\v2\x11.remint.v1.RaffleH\x00R\x06raffle\x12(\n" +
 	"\x05entry\x18\x1f \x01(\v2\x10.remint.v1.EntryH\x00R\x05entry\x12(\n" +
 	"\x05funds\x18  \x01(\v2\x10.remint.v1.FundsH\x00R\x05funds\x12.\n" +
-	"\apayment\x18! \x01(\v2\x12.remint.v1.PaymentH\x00R\apaymentB\a\n" +
+	"\apayment\x18! \x01(\v2\x12.remint.v1.PaymentH\x00R\apayment\x12&\n" +
+	"\x03set\x18F \x01(\v2\x12.remint.v1.DropSetH\x00R\x03set\x12!\n" +
+	"\vheld_amount\x18G \x01(\x04H\x00R\n" +
+	"heldAmount\x12\x1a\n" +
+	"\aallowed\x18H \x01(\bH\x00R\aallowedB\a\n" +
 	"\x05value\"H\n" +
 	"\tKeyHolder\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12!\n" +
@@ -3242,7 +3568,7 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x19\n" +
 	"\x05price\x18\x02 \x01(\x04H\x00R\x05price\x88\x01\x01\x12\x1e\n" +
 	"\vend_time_ms\x18\x03 \x01(\x04R\tendTimeMsB\b\n" +
-	"\x06_price\"\xc3\x02\n" +
+	"\x06_price\"\x80\x05\n" +
 	"\x04Drop\x12\x18\n" +
 	"\acreator\x18\x01 \x01(\x04R\acreator\x12\x16\n" +
 	"\x06supply\x18\x02 \x01(\x04R\x06supply\x12\x16\n" +
@@ -3256,8 +3582,26 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x06status\x18\t \x01(\tR\x06status\x12\x1f\n" +
 	"\bcosigner\x18\n" +
 	" \x01(\x04H\x00R\bcosigner\x88\x01\x01\x12\x1e\n" +
-	"\vend_time_ms\x18\v \x01(\x04R\tendTimeMsB\v\n" +
-	"\t_cosigner\"\xf1\x01\n" +
+	"\vend_time_ms\x18\v \x01(\x04R\tendTimeMs\x12>\n" +
+	"\x0eroyalty_payees\x18F \x03(\v2\x17.remint.v1.RoyaltyPayeeR\rroyaltyPayees\x12\x1b\n" +
+	"\tsale_only\x18G \x01(\bR\bsaleOnly\x12\x1f\n" +
+	"\vmin_royalty\x18H \x01(\x04R\n" +
+	"minRoyalty\x12!\n" +
+	"\tauthority\x18I \x01(\x04H\x01R\tauthority\x88\x01\x01\x12(\n" +
+	"\rpresale_price\x18J \x01(\x04H\x02R\fpresalePrice\x88\x01\x01\x121\n" +
+	"\x15presale_start_time_ms\x18K \x01(\x04R\x12presaleStartTimeMs\x12\x15\n" +
+	"\x03set\x18L \x01(\x04H\x03R\x03set\x88\x01\x01B\v\n" +
+	"\t_cosignerB\f\n" +
+	"\n" +
+	"_authorityB\x10\n" +
+	"\x0e_presale_priceB\x06\n" +
+	"\x04_set\":\n" +
+	"\fRoyaltyPayee\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x10\n" +
+	"\x03bps\x18\x02 \x01(\x04R\x03bps\"9\n" +
+	"\aDropSet\x12\x18\n" +
+	"\acreator\x18\x01 \x01(\x04R\acreator\x12\x14\n" +
+	"\x05drops\x18\x02 \x03(\x04R\x05drops\"\xf1\x01\n" +
 	"\x06Raffle\x12\x16\n" +
 	"\x06supply\x18\x01 \x01(\x04R\x06supply\x12\x1e\n" +
 	"\vend_time_ms\x18\x02 \x01(\x04R\tendTimeMs\x12\x1a\n" +
@@ -3338,7 +3682,7 @@ func file_remint_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_remint_v1_ledger_proto_rawDescData
 }
 
-var file_remint_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_remint_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_remint_v1_ledger_proto_goTypes = []any{
 	(*SubmitRequest)(nil),         // 0: remint.v1.SubmitRequest
 	(*SubmitResponse)(nil),        // 1: remint.v1.SubmitResponse
@@ -3351,39 +3695,42 @@ var file_remint_v1_ledger_proto_goTypes = []any{
 	(*ReadRequest)(nil),           // 8: remint.v1.ReadRequest
 	(*Query)(nil),                 // 9: remint.v1.Query
 	(*ItemID)(nil),                // 10: remint.v1.ItemID
-	(*EntryID)(nil),               // 11: remint.v1.EntryID
-	(*KeyHolderID)(nil),           // 12: remint.v1.KeyHolderID
-	(*KeyStatusID)(nil),           // 13: remint.v1.KeyStatusID
-	(*NonceID)(nil),               // 14: remint.v1.NonceID
-	(*ReadResponse)(nil),          // 15: remint.v1.ReadResponse
-	(*ProveLatestRequest)(nil),    // 16: remint.v1.ProveLatestRequest
-	(*ProveLatestResponse)(nil),   // 17: remint.v1.ProveLatestResponse
-	(*ProveTimeRequest)(nil),      // 18: remint.v1.ProveTimeRequest
-	(*ProveTimeResponse)(nil),     // 19: remint.v1.ProveTimeResponse
-	(*Answer)(nil),                // 20: remint.v1.Answer
-	(*KeyHolder)(nil),             // 21: remint.v1.KeyHolder
-	(*KeyStatus)(nil),             // 22: remint.v1.KeyStatus
-	(*KeyCursor)(nil),             // 23: remint.v1.KeyCursor
-	(*Migration)(nil),             // 24: remint.v1.Migration
-	(*Account)(nil),               // 25: remint.v1.Account
-	(*AccountKeys)(nil),           // 26: remint.v1.AccountKeys
-	(*LimitedKey)(nil),            // 27: remint.v1.LimitedKey
-	(*Recovery)(nil),              // 28: remint.v1.Recovery
-	(*RecoveryChange)(nil),        // 29: remint.v1.RecoveryChange
-	(*Item)(nil),                  // 30: remint.v1.Item
-	(*Drop)(nil),                  // 31: remint.v1.Drop
-	(*Raffle)(nil),                // 32: remint.v1.Raffle
-	(*Entry)(nil),                 // 33: remint.v1.Entry
-	(*Funds)(nil),                 // 34: remint.v1.Funds
-	(*Payment)(nil),               // 35: remint.v1.Payment
-	(*GetStatusRequest)(nil),      // 36: remint.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 37: remint.v1.GetStatusResponse
-	(*StreamBlocksRequest)(nil),   // 38: remint.v1.StreamBlocksRequest
-	(*StreamBlocksResponse)(nil),  // 39: remint.v1.StreamBlocksResponse
-	(*GetChunkDataRequest)(nil),   // 40: remint.v1.GetChunkDataRequest
-	(*GetChunkDataResponse)(nil),  // 41: remint.v1.GetChunkDataResponse
-	(*GetTransitionRequest)(nil),  // 42: remint.v1.GetTransitionRequest
-	(*GetTransitionResponse)(nil), // 43: remint.v1.GetTransitionResponse
+	(*AllowListEntryID)(nil),      // 11: remint.v1.AllowListEntryID
+	(*EntryID)(nil),               // 12: remint.v1.EntryID
+	(*KeyHolderID)(nil),           // 13: remint.v1.KeyHolderID
+	(*KeyStatusID)(nil),           // 14: remint.v1.KeyStatusID
+	(*NonceID)(nil),               // 15: remint.v1.NonceID
+	(*ReadResponse)(nil),          // 16: remint.v1.ReadResponse
+	(*ProveLatestRequest)(nil),    // 17: remint.v1.ProveLatestRequest
+	(*ProveLatestResponse)(nil),   // 18: remint.v1.ProveLatestResponse
+	(*ProveTimeRequest)(nil),      // 19: remint.v1.ProveTimeRequest
+	(*ProveTimeResponse)(nil),     // 20: remint.v1.ProveTimeResponse
+	(*Answer)(nil),                // 21: remint.v1.Answer
+	(*KeyHolder)(nil),             // 22: remint.v1.KeyHolder
+	(*KeyStatus)(nil),             // 23: remint.v1.KeyStatus
+	(*KeyCursor)(nil),             // 24: remint.v1.KeyCursor
+	(*Migration)(nil),             // 25: remint.v1.Migration
+	(*Account)(nil),               // 26: remint.v1.Account
+	(*AccountKeys)(nil),           // 27: remint.v1.AccountKeys
+	(*LimitedKey)(nil),            // 28: remint.v1.LimitedKey
+	(*Recovery)(nil),              // 29: remint.v1.Recovery
+	(*RecoveryChange)(nil),        // 30: remint.v1.RecoveryChange
+	(*Item)(nil),                  // 31: remint.v1.Item
+	(*Drop)(nil),                  // 32: remint.v1.Drop
+	(*RoyaltyPayee)(nil),          // 33: remint.v1.RoyaltyPayee
+	(*DropSet)(nil),               // 34: remint.v1.DropSet
+	(*Raffle)(nil),                // 35: remint.v1.Raffle
+	(*Entry)(nil),                 // 36: remint.v1.Entry
+	(*Funds)(nil),                 // 37: remint.v1.Funds
+	(*Payment)(nil),               // 38: remint.v1.Payment
+	(*GetStatusRequest)(nil),      // 39: remint.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 40: remint.v1.GetStatusResponse
+	(*StreamBlocksRequest)(nil),   // 41: remint.v1.StreamBlocksRequest
+	(*StreamBlocksResponse)(nil),  // 42: remint.v1.StreamBlocksResponse
+	(*GetChunkDataRequest)(nil),   // 43: remint.v1.GetChunkDataRequest
+	(*GetChunkDataResponse)(nil),  // 44: remint.v1.GetChunkDataResponse
+	(*GetTransitionRequest)(nil),  // 45: remint.v1.GetTransitionRequest
+	(*GetTransitionResponse)(nil), // 46: remint.v1.GetTransitionResponse
 }
 var file_remint_v1_ledger_proto_depIdxs = []int32{
 	3,  // 0: remint.v1.SubmitResponse.updates:type_name -> remint.v1.TransactionUpdate
@@ -3393,51 +3740,54 @@ var file_remint_v1_ledger_proto_depIdxs = []int32{
 	4,  // 4: remint.v1.GetReceiptResponse.outcome:type_name -> remint.v1.SealedOutcome
 	9,  // 5: remint.v1.ReadRequest.queries:type_name -> remint.v1.Query
 	10, // 6: remint.v1.Query.item:type_name -> remint.v1.ItemID
-	14, // 7: remint.v1.Query.nonce:type_name -> remint.v1.NonceID
-	12, // 8: remint.v1.Query.key_holder:type_name -> remint.v1.KeyHolderID
-	13, // 9: remint.v1.Query.key_status:type_name -> remint.v1.KeyStatusID
-	11, // 10: remint.v1.Query.entry:type_name -> remint.v1.EntryID
-	20, // 11: remint.v1.ReadResponse.answers:type_name -> remint.v1.Answer
-	9,  // 12: remint.v1.ProveLatestRequest.queries:type_name -> remint.v1.Query
-	25, // 13: remint.v1.Answer.account:type_name -> remint.v1.Account
-	30, // 14: remint.v1.Answer.item:type_name -> remint.v1.Item
-	31, // 15: remint.v1.Answer.drop:type_name -> remint.v1.Drop
-	26, // 16: remint.v1.Answer.keys:type_name -> remint.v1.AccountKeys
-	21, // 17: remint.v1.Answer.key_holder:type_name -> remint.v1.KeyHolder
-	22, // 18: remint.v1.Answer.key_status:type_name -> remint.v1.KeyStatus
-	24, // 19: remint.v1.Answer.migration:type_name -> remint.v1.Migration
-	32, // 20: remint.v1.Answer.raffle:type_name -> remint.v1.Raffle
-	33, // 21: remint.v1.Answer.entry:type_name -> remint.v1.Entry
-	34, // 22: remint.v1.Answer.funds:type_name -> remint.v1.Funds
-	35, // 23: remint.v1.Answer.payment:type_name -> remint.v1.Payment
-	23, // 24: remint.v1.KeyStatus.cursor:type_name -> remint.v1.KeyCursor
-	23, // 25: remint.v1.Migration.keys:type_name -> remint.v1.KeyCursor
-	28, // 26: remint.v1.AccountKeys.recovery:type_name -> remint.v1.Recovery
-	27, // 27: remint.v1.AccountKeys.limited_keys:type_name -> remint.v1.LimitedKey
-	29, // 28: remint.v1.Recovery.change:type_name -> remint.v1.RecoveryChange
-	0,  // 29: remint.v1.LedgerService.Submit:input_type -> remint.v1.SubmitRequest
-	6,  // 30: remint.v1.LedgerService.GetReceipt:input_type -> remint.v1.GetReceiptRequest
-	8,  // 31: remint.v1.LedgerService.Read:input_type -> remint.v1.ReadRequest
-	16, // 32: remint.v1.LedgerService.ProveLatest:input_type -> remint.v1.ProveLatestRequest
-	18, // 33: remint.v1.LedgerService.ProveTime:input_type -> remint.v1.ProveTimeRequest
-	36, // 34: remint.v1.LedgerService.GetStatus:input_type -> remint.v1.GetStatusRequest
-	38, // 35: remint.v1.LedgerService.StreamBlocks:input_type -> remint.v1.StreamBlocksRequest
-	40, // 36: remint.v1.LedgerService.GetChunkData:input_type -> remint.v1.GetChunkDataRequest
-	42, // 37: remint.v1.LedgerService.GetTransition:input_type -> remint.v1.GetTransitionRequest
-	1,  // 38: remint.v1.LedgerService.Submit:output_type -> remint.v1.SubmitResponse
-	7,  // 39: remint.v1.LedgerService.GetReceipt:output_type -> remint.v1.GetReceiptResponse
-	15, // 40: remint.v1.LedgerService.Read:output_type -> remint.v1.ReadResponse
-	17, // 41: remint.v1.LedgerService.ProveLatest:output_type -> remint.v1.ProveLatestResponse
-	19, // 42: remint.v1.LedgerService.ProveTime:output_type -> remint.v1.ProveTimeResponse
-	37, // 43: remint.v1.LedgerService.GetStatus:output_type -> remint.v1.GetStatusResponse
-	39, // 44: remint.v1.LedgerService.StreamBlocks:output_type -> remint.v1.StreamBlocksResponse
-	41, // 45: remint.v1.LedgerService.GetChunkData:output_type -> remint.v1.GetChunkDataResponse
-	43, // 46: remint.v1.LedgerService.GetTransition:output_type -> remint.v1.GetTransitionResponse
-	38, // [38:47] is the sub-list for method output_type
-	29, // [29:38] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	15, // 7: remint.v1.Query.nonce:type_name -> remint.v1.NonceID
+	13, // 8: remint.v1.Query.key_holder:type_name -> remint.v1.KeyHolderID
+	14, // 9: remint.v1.Query.key_status:type_name -> remint.v1.KeyStatusID
+	12, // 10: remint.v1.Query.entry:type_name -> remint.v1.EntryID
+	11, // 11: remint.v1.Query.allow_list_entry:type_name -> remint.v1.AllowListEntryID
+	21, // 12: remint.v1.ReadResponse.answers:type_name -> remint.v1.Answer
+	9,  // 13: remint.v1.ProveLatestRequest.queries:type_name -> remint.v1.Query
+	26, // 14: remint.v1.Answer.account:type_name -> remint.v1.Account
+	31, // 15: remint.v1.Answer.item:type_name -> remint.v1.Item
+	32, // 16: remint.v1.Answer.drop:type_name -> remint.v1.Drop
+	27, // 17: remint.v1.Answer.keys:type_name -> remint.v1.AccountKeys
+	22, // 18: remint.v1.Answer.key_holder:type_name -> remint.v1.KeyHolder
+	23, // 19: remint.v1.Answer.key_status:type_name -> remint.v1.KeyStatus
+	25, // 20: remint.v1.Answer.migration:type_name -> remint.v1.Migration
+	35, // 21: remint.v1.Answer.raffle:type_name -> remint.v1.Raffle
+	36, // 22: remint.v1.Answer.entry:type_name -> remint.v1.Entry
+	37, // 23: remint.v1.Answer.funds:type_name -> remint.v1.Funds
+	38, // 24: remint.v1.Answer.payment:type_name -> remint.v1.Payment
+	34, // 25: remint.v1.Answer.set:type_name -> remint.v1.DropSet
+	24, // 26: remint.v1.KeyStatus.cursor:type_name -> remint.v1.KeyCursor
+	24, // 27: remint.v1.Migration.keys:type_name -> remint.v1.KeyCursor
+	29, // 28: remint.v1.AccountKeys.recovery:type_name -> remint.v1.Recovery
+	28, // 29: remint.v1.AccountKeys.limited_keys:type_name -> remint.v1.LimitedKey
+	30, // 30: remint.v1.Recovery.change:type_name -> remint.v1.RecoveryChange
+	33, // 31: remint.v1.Drop.royalty_payees:type_name -> remint.v1.RoyaltyPayee
+	0,  // 32: remint.v1.LedgerService.Submit:input_type -> remint.v1.SubmitRequest
+	6,  // 33: remint.v1.LedgerService.GetReceipt:input_type -> remint.v1.GetReceiptRequest
+	8,  // 34: remint.v1.LedgerService.Read:input_type -> remint.v1.ReadRequest
+	17, // 35: remint.v1.LedgerService.ProveLatest:input_type -> remint.v1.ProveLatestRequest
+	19, // 36: remint.v1.LedgerService.ProveTime:input_type -> remint.v1.ProveTimeRequest
+	39, // 37: remint.v1.LedgerService.GetStatus:input_type -> remint.v1.GetStatusRequest
+	41, // 38: remint.v1.LedgerService.StreamBlocks:input_type -> remint.v1.StreamBlocksRequest
+	43, // 39: remint.v1.LedgerService.GetChunkData:input_type -> remint.v1.GetChunkDataRequest
+	45, // 40: remint.v1.LedgerService.GetTransition:input_type -> remint.v1.GetTransitionRequest
+	1,  // 41: remint.v1.LedgerService.Submit:output_type -> remint.v1.SubmitResponse
+	7,  // 42: remint.v1.LedgerService.GetReceipt:output_type -> remint.v1.GetReceiptResponse
+	16, // 43: remint.v1.LedgerService.Read:output_type -> remint.v1.ReadResponse
+	18, // 44: remint.v1.LedgerService.ProveLatest:output_type -> remint.v1.ProveLatestResponse
+	20, // 45: remint.v1.LedgerService.ProveTime:output_type -> remint.v1.ProveTimeResponse
+	40, // 46: remint.v1.LedgerService.GetStatus:output_type -> remint.v1.GetStatusResponse
+	42, // 47: remint.v1.LedgerService.StreamBlocks:output_type -> remint.v1.StreamBlocksResponse
+	44, // 48: remint.v1.LedgerService.GetChunkData:output_type -> remint.v1.GetChunkDataResponse
+	46, // 49: remint.v1.LedgerService.GetTransition:output_type -> remint.v1.GetTransitionResponse
+	41, // [41:50] is the sub-list for method output_type
+	32, // [32:41] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_remint_v1_ledger_proto_init() }
@@ -3464,9 +3814,12 @@ func file_remint_v1_ledger_proto_init() {
 		(*Query_Entry)(nil),
 		(*Query_Funds)(nil),
 		(*Query_Payment)(nil),
+		(*Query_Set)(nil),
+		(*Query_Hold)(nil),
+		(*Query_AllowListEntry)(nil),
 	}
-	file_remint_v1_ledger_proto_msgTypes[13].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[20].OneofWrappers = []any{
+	file_remint_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{
 		(*Answer_Account)(nil),
 		(*Answer_Item)(nil),
 		(*Answer_Drop)(nil),
@@ -3480,19 +3833,22 @@ func file_remint_v1_ledger_proto_init() {
 		(*Answer_Entry)(nil),
 		(*Answer_Funds)(nil),
 		(*Answer_Payment)(nil),
+		(*Answer_Set)(nil),
+		(*Answer_HeldAmount)(nil),
+		(*Answer_Allowed)(nil),
 	}
-	file_remint_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[30].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
 	file_remint_v1_ledger_proto_msgTypes[31].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[34].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[38].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[32].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[37].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remint_v1_ledger_proto_rawDesc), len(file_remint_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   44,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

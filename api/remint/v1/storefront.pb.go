@@ -726,6 +726,8 @@ type Event struct {
 	Sale *Sale `protobuf:"bytes,9,opt,name=sale,proto3" json:"sale,omitempty"`
 	// Set for a successful enter_raffle, refund_entry, make_offer, cancel_offer or place_bid, and any other settle_auction.
 	Escrow *Escrow `protobuf:"bytes,30,opt,name=escrow,proto3" json:"escrow,omitempty"`
+	// The account that had the item before a successful freeze_item, unfreeze_item or force_transfer.
+	Owner *uint64 `protobuf:"varint,70,opt,name=owner,proto3,oneof" json:"owner,omitempty"`
 	// A value proof, which is set with the receipt. A buy_item under rules before version 3 has none.
 	// That of a successful atomic transaction proves what each of its operations allocated.
 	AmountsProof []byte `protobuf:"bytes,31,opt,name=amounts_proof,json=amountsProof,proto3" json:"amounts_proof,omitempty"`
@@ -846,6 +848,13 @@ func (x *Event) GetEscrow() *Escrow {
 	return nil
 }
 
+func (x *Event) GetOwner() uint64 {
+	if x != nil && x.Owner != nil {
+		return *x.Owner
+	}
+	return 0
+}
+
 func (x *Event) GetAmountsProof() []byte {
 	if x != nil {
 		return x.AmountsProof
@@ -927,7 +936,25 @@ type Operation struct {
 	// The lowest price to accept.
 	MinPrice *uint64 `protobuf:"varint,62,opt,name=min_price,json=minPrice,proto3,oneof" json:"min_price,omitempty"`
 	// The least time in milliseconds from a bid to the end of the auction, at most 1 day (default: none).
-	ExtensionMs   *uint64 `protobuf:"varint,63,opt,name=extension_ms,json=extensionMs,proto3,oneof" json:"extension_ms,omitempty"`
+	ExtensionMs *uint64 `protobuf:"varint,63,opt,name=extension_ms,json=extensionMs,proto3,oneof" json:"extension_ms,omitempty"`
+	// Forbid gifts of the items, unless the creator or the authority sends or sponsors them.
+	SaleOnly bool `protobuf:"varint,71,opt,name=sale_only,json=saleOnly,proto3" json:"sale_only,omitempty"`
+	// Up to 8 accounts that divide each royalty, with bps that sum to 10000.
+	RoyaltyPayees []*Operation_RoyaltyPayee `protobuf:"bytes,72,rep,name=royalty_payees,json=royaltyPayees,proto3" json:"royalty_payees,omitempty"`
+	// The least royalty of a resale, and so its least price.
+	MinRoyalty *uint64 `protobuf:"varint,73,opt,name=min_royalty,json=minRoyalty,proto3,oneof" json:"min_royalty,omitempty"`
+	// The account that may freeze and move every item (default: none, for good).
+	Authority *uint64 `protobuf:"varint,74,opt,name=authority,proto3,oneof" json:"authority,omitempty"`
+	// The price for the allow list, until the start time (default: no presale).
+	PresalePrice *uint64 `protobuf:"varint,75,opt,name=presale_price,json=presalePrice,proto3,oneof" json:"presale_price,omitempty"`
+	// The Unix time in milliseconds from which the allow list can buy.
+	PresaleStartTimeMs *uint64 `protobuf:"varint,76,opt,name=presale_start_time_ms,json=presaleStartTimeMs,proto3,oneof" json:"presale_start_time_ms,omitempty"`
+	// The ID of the set that the drop belongs to: an unused one, or one of the creator's.
+	Set *uint64 `protobuf:"varint,77,opt,name=set,proto3,oneof" json:"set,omitempty"`
+	// The account whose funds are held.
+	Owner *uint64 `protobuf:"varint,78,opt,name=owner,proto3,oneof" json:"owner,omitempty"`
+	// The one key to replace, which keeps the other keys and the threshold (default: all keys).
+	LostKey       []byte `protobuf:"bytes,79,opt,name=lost_key,json=lostKey,proto3" json:"lost_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1165,6 +1192,69 @@ func (x *Operation) GetExtensionMs() uint64 {
 	return 0
 }
 
+func (x *Operation) GetSaleOnly() bool {
+	if x != nil {
+		return x.SaleOnly
+	}
+	return false
+}
+
+func (x *Operation) GetRoyaltyPayees() []*Operation_RoyaltyPayee {
+	if x != nil {
+		return x.RoyaltyPayees
+	}
+	return nil
+}
+
+func (x *Operation) GetMinRoyalty() uint64 {
+	if x != nil && x.MinRoyalty != nil {
+		return *x.MinRoyalty
+	}
+	return 0
+}
+
+func (x *Operation) GetAuthority() uint64 {
+	if x != nil && x.Authority != nil {
+		return *x.Authority
+	}
+	return 0
+}
+
+func (x *Operation) GetPresalePrice() uint64 {
+	if x != nil && x.PresalePrice != nil {
+		return *x.PresalePrice
+	}
+	return 0
+}
+
+func (x *Operation) GetPresaleStartTimeMs() uint64 {
+	if x != nil && x.PresaleStartTimeMs != nil {
+		return *x.PresaleStartTimeMs
+	}
+	return 0
+}
+
+func (x *Operation) GetSet() uint64 {
+	if x != nil && x.Set != nil {
+		return *x.Set
+	}
+	return 0
+}
+
+func (x *Operation) GetOwner() uint64 {
+	if x != nil && x.Owner != nil {
+		return *x.Owner
+	}
+	return 0
+}
+
+func (x *Operation) GetLostKey() []byte {
+	if x != nil {
+		return x.LostKey
+	}
+	return nil
+}
+
 // The seller gets the price less the royalty and the marketplace fee. In a first sale, it is the creator.
 // The amounts of a buy_item under rules before version 3 have no proof.
 type Sale struct {
@@ -1177,8 +1267,10 @@ type Sale struct {
 	// The account that gets marketplace_fee.
 	Marketplace    uint64 `protobuf:"varint,6,opt,name=marketplace,proto3" json:"marketplace,omitempty"`
 	MarketplaceFee uint64 `protobuf:"varint,7,opt,name=marketplace_fee,json=marketplaceFee,proto3" json:"marketplace_fee,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The parts of royalty, if the drop has royalty payees. Otherwise the creator gets it.
+	RoyaltyShares []*Share `protobuf:"bytes,70,rep,name=royalty_shares,json=royaltyShares,proto3" json:"royalty_shares,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Sale) Reset() {
@@ -1260,6 +1352,65 @@ func (x *Sale) GetMarketplaceFee() uint64 {
 	return 0
 }
 
+func (x *Sale) GetRoyaltyShares() []*Share {
+	if x != nil {
+		return x.RoyaltyShares
+	}
+	return nil
+}
+
+type Share struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Amount        uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Share) Reset() {
+	*x = Share{}
+	mi := &file_remint_v1_storefront_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Share) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Share) ProtoMessage() {}
+
+func (x *Share) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_storefront_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Share.ProtoReflect.Descriptor instead.
+func (*Share) Descriptor() ([]byte, []int) {
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Share) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *Share) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
 // Escrow is the amount that an entry, an offer or a bid took from an account, or that a refund returned to it.
 // An auction that is settled without a bid returns 0 to its seller.
 type Escrow struct {
@@ -1276,7 +1427,7 @@ type Escrow struct {
 
 func (x *Escrow) Reset() {
 	*x = Escrow{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[13]
+	mi := &file_remint_v1_storefront_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1439,7 @@ func (x *Escrow) String() string {
 func (*Escrow) ProtoMessage() {}
 
 func (x *Escrow) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[13]
+	mi := &file_remint_v1_storefront_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1452,7 @@ func (x *Escrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
 func (*Escrow) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{13}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Escrow) GetAccount() uint64 {
@@ -1345,7 +1496,7 @@ type ListKeyAccountsRequest struct {
 
 func (x *ListKeyAccountsRequest) Reset() {
 	*x = ListKeyAccountsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[14]
+	mi := &file_remint_v1_storefront_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1508,7 @@ func (x *ListKeyAccountsRequest) String() string {
 func (*ListKeyAccountsRequest) ProtoMessage() {}
 
 func (x *ListKeyAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[14]
+	mi := &file_remint_v1_storefront_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1521,7 @@ func (x *ListKeyAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeyAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListKeyAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{14}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListKeyAccountsRequest) GetKey() []byte {
@@ -1398,7 +1549,7 @@ type ListKeyAccountsResponse struct {
 
 func (x *ListKeyAccountsResponse) Reset() {
 	*x = ListKeyAccountsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[15]
+	mi := &file_remint_v1_storefront_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1561,7 @@ func (x *ListKeyAccountsResponse) String() string {
 func (*ListKeyAccountsResponse) ProtoMessage() {}
 
 func (x *ListKeyAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[15]
+	mi := &file_remint_v1_storefront_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1574,7 @@ func (x *ListKeyAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeyAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListKeyAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{15}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListKeyAccountsResponse) GetAccounts() []uint64 {
@@ -1465,7 +1616,7 @@ type ListTransactionsRequest struct {
 
 func (x *ListTransactionsRequest) Reset() {
 	*x = ListTransactionsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[16]
+	mi := &file_remint_v1_storefront_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1628,7 @@ func (x *ListTransactionsRequest) String() string {
 func (*ListTransactionsRequest) ProtoMessage() {}
 
 func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[16]
+	mi := &file_remint_v1_storefront_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1641,7 @@ func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*ListTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{16}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListTransactionsRequest) GetAccount() uint64 {
@@ -1556,7 +1707,7 @@ type ListTransactionsResponse struct {
 
 func (x *ListTransactionsResponse) Reset() {
 	*x = ListTransactionsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[17]
+	mi := &file_remint_v1_storefront_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1719,7 @@ func (x *ListTransactionsResponse) String() string {
 func (*ListTransactionsResponse) ProtoMessage() {}
 
 func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[17]
+	mi := &file_remint_v1_storefront_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1732,7 @@ func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*ListTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{17}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListTransactionsResponse) GetEvents() []*Event {
@@ -1641,7 +1792,7 @@ type HistoryProof struct {
 
 func (x *HistoryProof) Reset() {
 	*x = HistoryProof{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[18]
+	mi := &file_remint_v1_storefront_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1804,7 @@ func (x *HistoryProof) String() string {
 func (*HistoryProof) ProtoMessage() {}
 
 func (x *HistoryProof) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[18]
+	mi := &file_remint_v1_storefront_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1817,7 @@ func (x *HistoryProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryProof.ProtoReflect.Descriptor instead.
 func (*HistoryProof) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{18}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HistoryProof) GetUpper() []byte {
@@ -1719,7 +1870,7 @@ type ListItemHistoryRequest struct {
 
 func (x *ListItemHistoryRequest) Reset() {
 	*x = ListItemHistoryRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[19]
+	mi := &file_remint_v1_storefront_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1882,7 @@ func (x *ListItemHistoryRequest) String() string {
 func (*ListItemHistoryRequest) ProtoMessage() {}
 
 func (x *ListItemHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[19]
+	mi := &file_remint_v1_storefront_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1895,7 @@ func (x *ListItemHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ListItemHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{19}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListItemHistoryRequest) GetDrop() uint64 {
@@ -1803,7 +1954,7 @@ type ListItemHistoryResponse struct {
 
 func (x *ListItemHistoryResponse) Reset() {
 	*x = ListItemHistoryResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[20]
+	mi := &file_remint_v1_storefront_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1966,7 @@ func (x *ListItemHistoryResponse) String() string {
 func (*ListItemHistoryResponse) ProtoMessage() {}
 
 func (x *ListItemHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[20]
+	mi := &file_remint_v1_storefront_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1979,7 @@ func (x *ListItemHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ListItemHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{20}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListItemHistoryResponse) GetEvents() []*Event {
@@ -1877,7 +2028,7 @@ type ListPayoutsRequest struct {
 
 func (x *ListPayoutsRequest) Reset() {
 	*x = ListPayoutsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[21]
+	mi := &file_remint_v1_storefront_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +2040,7 @@ func (x *ListPayoutsRequest) String() string {
 func (*ListPayoutsRequest) ProtoMessage() {}
 
 func (x *ListPayoutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[21]
+	mi := &file_remint_v1_storefront_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +2053,7 @@ func (x *ListPayoutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPayoutsRequest.ProtoReflect.Descriptor instead.
 func (*ListPayoutsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{21}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListPayoutsRequest) GetAccount() uint64 {
@@ -1939,7 +2090,7 @@ type ListPayoutsResponse struct {
 
 func (x *ListPayoutsResponse) Reset() {
 	*x = ListPayoutsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[22]
+	mi := &file_remint_v1_storefront_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2102,7 @@ func (x *ListPayoutsResponse) String() string {
 func (*ListPayoutsResponse) ProtoMessage() {}
 
 func (x *ListPayoutsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[22]
+	mi := &file_remint_v1_storefront_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2115,7 @@ func (x *ListPayoutsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPayoutsResponse.ProtoReflect.Descriptor instead.
 func (*ListPayoutsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{22}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListPayoutsResponse) GetPayouts() []*Payout {
@@ -2013,7 +2164,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[23]
+	mi := &file_remint_v1_storefront_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2176,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[23]
+	mi := &file_remint_v1_storefront_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2189,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{23}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Payout) GetEpoch() uint64 {
@@ -2092,7 +2243,7 @@ type GetTransactionRequest struct {
 
 func (x *GetTransactionRequest) Reset() {
 	*x = GetTransactionRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[24]
+	mi := &file_remint_v1_storefront_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2255,7 @@ func (x *GetTransactionRequest) String() string {
 func (*GetTransactionRequest) ProtoMessage() {}
 
 func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[24]
+	mi := &file_remint_v1_storefront_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2268,7 @@ func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{24}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetTransactionRequest) GetTransactionId() []byte {
@@ -2136,7 +2287,7 @@ type GetTransactionResponse struct {
 
 func (x *GetTransactionResponse) Reset() {
 	*x = GetTransactionResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[25]
+	mi := &file_remint_v1_storefront_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2299,7 @@ func (x *GetTransactionResponse) String() string {
 func (*GetTransactionResponse) ProtoMessage() {}
 
 func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[25]
+	mi := &file_remint_v1_storefront_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2312,7 @@ func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{25}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetTransactionResponse) GetEvent() *Event {
@@ -2192,7 +2343,7 @@ type StreamEventsRequest struct {
 
 func (x *StreamEventsRequest) Reset() {
 	*x = StreamEventsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[26]
+	mi := &file_remint_v1_storefront_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2355,7 @@ func (x *StreamEventsRequest) String() string {
 func (*StreamEventsRequest) ProtoMessage() {}
 
 func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[26]
+	mi := &file_remint_v1_storefront_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2368,7 @@ func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsRequest.ProtoReflect.Descriptor instead.
 func (*StreamEventsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{26}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StreamEventsRequest) GetCursor() string {
@@ -2283,7 +2434,7 @@ type StreamEventsResponse struct {
 
 func (x *StreamEventsResponse) Reset() {
 	*x = StreamEventsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[27]
+	mi := &file_remint_v1_storefront_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2446,7 @@ func (x *StreamEventsResponse) String() string {
 func (*StreamEventsResponse) ProtoMessage() {}
 
 func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[27]
+	mi := &file_remint_v1_storefront_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2459,7 @@ func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsResponse.ProtoReflect.Descriptor instead.
 func (*StreamEventsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{27}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StreamEventsResponse) GetEvents() []*Event {
@@ -2337,6 +2488,60 @@ func (x *StreamEventsResponse) GetAncestry() *Ancestry {
 		return x.Ancestry
 	}
 	return nil
+}
+
+type Operation_RoyaltyPayee struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The payee's account.
+	Account *uint64 `protobuf:"varint,1,opt,name=account,proto3,oneof" json:"account,omitempty"`
+	// Its share of each royalty, in units of 0.01%.
+	Bps           *uint64 `protobuf:"varint,2,opt,name=bps,proto3,oneof" json:"bps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Operation_RoyaltyPayee) Reset() {
+	*x = Operation_RoyaltyPayee{}
+	mi := &file_remint_v1_storefront_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Operation_RoyaltyPayee) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Operation_RoyaltyPayee) ProtoMessage() {}
+
+func (x *Operation_RoyaltyPayee) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_storefront_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Operation_RoyaltyPayee.ProtoReflect.Descriptor instead.
+func (*Operation_RoyaltyPayee) Descriptor() ([]byte, []int) {
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{11, 0}
+}
+
+func (x *Operation_RoyaltyPayee) GetAccount() uint64 {
+	if x != nil && x.Account != nil {
+		return *x.Account
+	}
+	return 0
+}
+
+func (x *Operation_RoyaltyPayee) GetBps() uint64 {
+	if x != nil && x.Bps != nil {
+		return *x.Bps
+	}
+	return 0
 }
 
 var File_remint_v1_storefront_proto protoreflect.FileDescriptor
@@ -2397,7 +2602,7 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\x05drops\x18\x01 \x03(\x04R\x05drops\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12%\n" +
-	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\"\x8a\x04\n" +
+	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\"\xaf\x04\n" +
 	"\x05Event\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\x12 \n" +
@@ -2409,15 +2614,17 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\aoutcome\x18\a \x01(\v2\x18.remint.v1.SealedOutcomeR\aoutcome\x12\x17\n" +
 	"\atime_ms\x18\b \x01(\x04R\x06timeMs\x12#\n" +
 	"\x04sale\x18\t \x01(\v2\x0f.remint.v1.SaleR\x04sale\x12)\n" +
-	"\x06escrow\x18\x1e \x01(\v2\x11.remint.v1.EscrowR\x06escrow\x12#\n" +
+	"\x06escrow\x18\x1e \x01(\v2\x11.remint.v1.EscrowR\x06escrow\x12\x19\n" +
+	"\x05owner\x18F \x01(\x04H\x01R\x05owner\x88\x01\x01\x12#\n" +
 	"\ramounts_proof\x18\x1f \x01(\fR\famountsProof\x12\x15\n" +
-	"\x03fee\x18  \x01(\x04H\x01R\x03fee\x88\x01\x01\x120\n" +
+	"\x03fee\x18  \x01(\x04H\x02R\x03fee\x88\x01\x01\x120\n" +
 	"\n" +
 	"operations\x18( \x03(\v2\x10.remint.v1.EventR\n" +
 	"operationsB\n" +
 	"\n" +
-	"\b_sponsorB\x06\n" +
-	"\x04_fee\"\x8f\t\n" +
+	"\b_sponsorB\b\n" +
+	"\x06_ownerB\x06\n" +
+	"\x04_fee\"\xa4\r\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\tR\x02op\x12\x1d\n" +
 	"\acreator\x18\x0e \x01(\x04H\x00R\acreator\x88\x01\x01\x12\x13\n" +
@@ -2452,7 +2659,23 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\x05buyer\x18< \x01(\x04H\x12R\x05buyer\x88\x01\x01\x12\x19\n" +
 	"\x05offer\x18= \x01(\x04H\x13R\x05offer\x88\x01\x01\x12 \n" +
 	"\tmin_price\x18> \x01(\x04H\x14R\bminPrice\x88\x01\x01\x12&\n" +
-	"\fextension_ms\x18? \x01(\x04H\x15R\vextensionMs\x88\x01\x01B\n" +
+	"\fextension_ms\x18? \x01(\x04H\x15R\vextensionMs\x88\x01\x01\x12\x1b\n" +
+	"\tsale_only\x18G \x01(\bR\bsaleOnly\x12H\n" +
+	"\x0eroyalty_payees\x18H \x03(\v2!.remint.v1.Operation.RoyaltyPayeeR\rroyaltyPayees\x12$\n" +
+	"\vmin_royalty\x18I \x01(\x04H\x16R\n" +
+	"minRoyalty\x88\x01\x01\x12!\n" +
+	"\tauthority\x18J \x01(\x04H\x17R\tauthority\x88\x01\x01\x12(\n" +
+	"\rpresale_price\x18K \x01(\x04H\x18R\fpresalePrice\x88\x01\x01\x126\n" +
+	"\x15presale_start_time_ms\x18L \x01(\x04H\x19R\x12presaleStartTimeMs\x88\x01\x01\x12\x15\n" +
+	"\x03set\x18M \x01(\x04H\x1aR\x03set\x88\x01\x01\x12\x19\n" +
+	"\x05owner\x18N \x01(\x04H\x1bR\x05owner\x88\x01\x01\x12\x19\n" +
+	"\blost_key\x18O \x01(\fR\alostKey\x1aX\n" +
+	"\fRoyaltyPayee\x12\x1d\n" +
+	"\aaccount\x18\x01 \x01(\x04H\x00R\aaccount\x88\x01\x01\x12\x15\n" +
+	"\x03bps\x18\x02 \x01(\x04H\x01R\x03bps\x88\x01\x01B\n" +
+	"\n" +
+	"\b_accountB\x06\n" +
+	"\x04_bpsB\n" +
 	"\n" +
 	"\b_creatorB\x05\n" +
 	"\x03_toB\t\n" +
@@ -2478,7 +2701,14 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\x06_offerB\f\n" +
 	"\n" +
 	"_min_priceB\x0f\n" +
-	"\r_extension_ms\"\xc9\x01\n" +
+	"\r_extension_msB\x0e\n" +
+	"\f_min_royaltyB\f\n" +
+	"\n" +
+	"_authorityB\x10\n" +
+	"\x0e_presale_priceB\x18\n" +
+	"\x16_presale_start_time_msB\x06\n" +
+	"\x04_setB\b\n" +
+	"\x06_owner\"\x82\x02\n" +
 	"\x04Sale\x12\x16\n" +
 	"\x06seller\x18\x01 \x01(\x04R\x06seller\x12\x14\n" +
 	"\x05price\x18\x02 \x01(\x04R\x05price\x12\x14\n" +
@@ -2486,7 +2716,11 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\acreator\x18\x04 \x01(\x04R\acreator\x12\x18\n" +
 	"\aroyalty\x18\x05 \x01(\x04R\aroyalty\x12 \n" +
 	"\vmarketplace\x18\x06 \x01(\x04R\vmarketplace\x12'\n" +
-	"\x0fmarketplace_fee\x18\a \x01(\x04R\x0emarketplaceFee\"\x8d\x01\n" +
+	"\x0fmarketplace_fee\x18\a \x01(\x04R\x0emarketplaceFee\x127\n" +
+	"\x0eroyalty_shares\x18F \x03(\v2\x10.remint.v1.ShareR\rroyaltyShares\"9\n" +
+	"\x05Share\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\x8d\x01\n" +
 	"\x06Escrow\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x1b\n" +
@@ -2597,7 +2831,7 @@ func file_remint_v1_storefront_proto_rawDescGZIP() []byte {
 	return file_remint_v1_storefront_proto_rawDescData
 }
 
-var file_remint_v1_storefront_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_remint_v1_storefront_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_remint_v1_storefront_proto_goTypes = []any{
 	(*Page)(nil),                     // 0: remint.v1.Page
 	(*AncestryRequest)(nil),          // 1: remint.v1.AncestryRequest
@@ -2612,23 +2846,25 @@ var file_remint_v1_storefront_proto_goTypes = []any{
 	(*Event)(nil),                    // 10: remint.v1.Event
 	(*Operation)(nil),                // 11: remint.v1.Operation
 	(*Sale)(nil),                     // 12: remint.v1.Sale
-	(*Escrow)(nil),                   // 13: remint.v1.Escrow
-	(*ListKeyAccountsRequest)(nil),   // 14: remint.v1.ListKeyAccountsRequest
-	(*ListKeyAccountsResponse)(nil),  // 15: remint.v1.ListKeyAccountsResponse
-	(*ListTransactionsRequest)(nil),  // 16: remint.v1.ListTransactionsRequest
-	(*ListTransactionsResponse)(nil), // 17: remint.v1.ListTransactionsResponse
-	(*HistoryProof)(nil),             // 18: remint.v1.HistoryProof
-	(*ListItemHistoryRequest)(nil),   // 19: remint.v1.ListItemHistoryRequest
-	(*ListItemHistoryResponse)(nil),  // 20: remint.v1.ListItemHistoryResponse
-	(*ListPayoutsRequest)(nil),       // 21: remint.v1.ListPayoutsRequest
-	(*ListPayoutsResponse)(nil),      // 22: remint.v1.ListPayoutsResponse
-	(*Payout)(nil),                   // 23: remint.v1.Payout
-	(*GetTransactionRequest)(nil),    // 24: remint.v1.GetTransactionRequest
-	(*GetTransactionResponse)(nil),   // 25: remint.v1.GetTransactionResponse
-	(*StreamEventsRequest)(nil),      // 26: remint.v1.StreamEventsRequest
-	(*StreamEventsResponse)(nil),     // 27: remint.v1.StreamEventsResponse
-	(*SealedOutcome)(nil),            // 28: remint.v1.SealedOutcome
-	(*Progress)(nil),                 // 29: remint.v1.Progress
+	(*Share)(nil),                    // 13: remint.v1.Share
+	(*Escrow)(nil),                   // 14: remint.v1.Escrow
+	(*ListKeyAccountsRequest)(nil),   // 15: remint.v1.ListKeyAccountsRequest
+	(*ListKeyAccountsResponse)(nil),  // 16: remint.v1.ListKeyAccountsResponse
+	(*ListTransactionsRequest)(nil),  // 17: remint.v1.ListTransactionsRequest
+	(*ListTransactionsResponse)(nil), // 18: remint.v1.ListTransactionsResponse
+	(*HistoryProof)(nil),             // 19: remint.v1.HistoryProof
+	(*ListItemHistoryRequest)(nil),   // 20: remint.v1.ListItemHistoryRequest
+	(*ListItemHistoryResponse)(nil),  // 21: remint.v1.ListItemHistoryResponse
+	(*ListPayoutsRequest)(nil),       // 22: remint.v1.ListPayoutsRequest
+	(*ListPayoutsResponse)(nil),      // 23: remint.v1.ListPayoutsResponse
+	(*Payout)(nil),                   // 24: remint.v1.Payout
+	(*GetTransactionRequest)(nil),    // 25: remint.v1.GetTransactionRequest
+	(*GetTransactionResponse)(nil),   // 26: remint.v1.GetTransactionResponse
+	(*StreamEventsRequest)(nil),      // 27: remint.v1.StreamEventsRequest
+	(*StreamEventsResponse)(nil),     // 28: remint.v1.StreamEventsResponse
+	(*Operation_RoyaltyPayee)(nil),   // 29: remint.v1.Operation.RoyaltyPayee
+	(*SealedOutcome)(nil),            // 30: remint.v1.SealedOutcome
+	(*Progress)(nil),                 // 31: remint.v1.Progress
 }
 var file_remint_v1_storefront_proto_depIdxs = []int32{
 	0,  // 0: remint.v1.ListItemsRequest.page:type_name -> remint.v1.Page
@@ -2640,54 +2876,56 @@ var file_remint_v1_storefront_proto_depIdxs = []int32{
 	3,  // 6: remint.v1.ListListingsResponse.skipped_item:type_name -> remint.v1.ItemRow
 	0,  // 7: remint.v1.ListDropsRequest.page:type_name -> remint.v1.Page
 	11, // 8: remint.v1.Event.operation:type_name -> remint.v1.Operation
-	28, // 9: remint.v1.Event.outcome:type_name -> remint.v1.SealedOutcome
+	30, // 9: remint.v1.Event.outcome:type_name -> remint.v1.SealedOutcome
 	12, // 10: remint.v1.Event.sale:type_name -> remint.v1.Sale
-	13, // 11: remint.v1.Event.escrow:type_name -> remint.v1.Escrow
+	14, // 11: remint.v1.Event.escrow:type_name -> remint.v1.Escrow
 	10, // 12: remint.v1.Event.operations:type_name -> remint.v1.Event
-	13, // 13: remint.v1.Escrow.outbid:type_name -> remint.v1.Escrow
-	0,  // 14: remint.v1.ListKeyAccountsRequest.page:type_name -> remint.v1.Page
-	0,  // 15: remint.v1.ListTransactionsRequest.page:type_name -> remint.v1.Page
-	1,  // 16: remint.v1.ListTransactionsRequest.ancestry:type_name -> remint.v1.AncestryRequest
-	10, // 17: remint.v1.ListTransactionsResponse.events:type_name -> remint.v1.Event
-	18, // 18: remint.v1.ListTransactionsResponse.completeness:type_name -> remint.v1.HistoryProof
-	2,  // 19: remint.v1.ListTransactionsResponse.ancestry:type_name -> remint.v1.Ancestry
-	0,  // 20: remint.v1.ListItemHistoryRequest.page:type_name -> remint.v1.Page
-	1,  // 21: remint.v1.ListItemHistoryRequest.ancestry:type_name -> remint.v1.AncestryRequest
-	10, // 22: remint.v1.ListItemHistoryResponse.events:type_name -> remint.v1.Event
-	18, // 23: remint.v1.ListItemHistoryResponse.completeness:type_name -> remint.v1.HistoryProof
-	2,  // 24: remint.v1.ListItemHistoryResponse.ancestry:type_name -> remint.v1.Ancestry
-	0,  // 25: remint.v1.ListPayoutsRequest.page:type_name -> remint.v1.Page
-	1,  // 26: remint.v1.ListPayoutsRequest.ancestry:type_name -> remint.v1.AncestryRequest
-	23, // 27: remint.v1.ListPayoutsResponse.payouts:type_name -> remint.v1.Payout
-	2,  // 28: remint.v1.ListPayoutsResponse.ancestry:type_name -> remint.v1.Ancestry
-	10, // 29: remint.v1.GetTransactionResponse.event:type_name -> remint.v1.Event
-	1,  // 30: remint.v1.StreamEventsRequest.ancestry:type_name -> remint.v1.AncestryRequest
-	10, // 31: remint.v1.StreamEventsResponse.events:type_name -> remint.v1.Event
-	29, // 32: remint.v1.StreamEventsResponse.progress:type_name -> remint.v1.Progress
-	2,  // 33: remint.v1.StreamEventsResponse.ancestry:type_name -> remint.v1.Ancestry
-	4,  // 34: remint.v1.StorefrontService.ListItems:input_type -> remint.v1.ListItemsRequest
-	6,  // 35: remint.v1.StorefrontService.ListListings:input_type -> remint.v1.ListListingsRequest
-	8,  // 36: remint.v1.StorefrontService.ListDrops:input_type -> remint.v1.ListDropsRequest
-	14, // 37: remint.v1.StorefrontService.ListKeyAccounts:input_type -> remint.v1.ListKeyAccountsRequest
-	16, // 38: remint.v1.StorefrontService.ListTransactions:input_type -> remint.v1.ListTransactionsRequest
-	19, // 39: remint.v1.StorefrontService.ListItemHistory:input_type -> remint.v1.ListItemHistoryRequest
-	21, // 40: remint.v1.StorefrontService.ListPayouts:input_type -> remint.v1.ListPayoutsRequest
-	24, // 41: remint.v1.StorefrontService.GetTransaction:input_type -> remint.v1.GetTransactionRequest
-	26, // 42: remint.v1.StorefrontService.StreamEvents:input_type -> remint.v1.StreamEventsRequest
-	5,  // 43: remint.v1.StorefrontService.ListItems:output_type -> remint.v1.ListItemsResponse
-	7,  // 44: remint.v1.StorefrontService.ListListings:output_type -> remint.v1.ListListingsResponse
-	9,  // 45: remint.v1.StorefrontService.ListDrops:output_type -> remint.v1.ListDropsResponse
-	15, // 46: remint.v1.StorefrontService.ListKeyAccounts:output_type -> remint.v1.ListKeyAccountsResponse
-	17, // 47: remint.v1.StorefrontService.ListTransactions:output_type -> remint.v1.ListTransactionsResponse
-	20, // 48: remint.v1.StorefrontService.ListItemHistory:output_type -> remint.v1.ListItemHistoryResponse
-	22, // 49: remint.v1.StorefrontService.ListPayouts:output_type -> remint.v1.ListPayoutsResponse
-	25, // 50: remint.v1.StorefrontService.GetTransaction:output_type -> remint.v1.GetTransactionResponse
-	27, // 51: remint.v1.StorefrontService.StreamEvents:output_type -> remint.v1.StreamEventsResponse
-	43, // [43:52] is the sub-list for method output_type
-	34, // [34:43] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	29, // 13: remint.v1.Operation.royalty_payees:type_name -> remint.v1.Operation.RoyaltyPayee
+	13, // 14: remint.v1.Sale.royalty_shares:type_name -> remint.v1.Share
+	14, // 15: remint.v1.Escrow.outbid:type_name -> remint.v1.Escrow
+	0,  // 16: remint.v1.ListKeyAccountsRequest.page:type_name -> remint.v1.Page
+	0,  // 17: remint.v1.ListTransactionsRequest.page:type_name -> remint.v1.Page
+	1,  // 18: remint.v1.ListTransactionsRequest.ancestry:type_name -> remint.v1.AncestryRequest
+	10, // 19: remint.v1.ListTransactionsResponse.events:type_name -> remint.v1.Event
+	19, // 20: remint.v1.ListTransactionsResponse.completeness:type_name -> remint.v1.HistoryProof
+	2,  // 21: remint.v1.ListTransactionsResponse.ancestry:type_name -> remint.v1.Ancestry
+	0,  // 22: remint.v1.ListItemHistoryRequest.page:type_name -> remint.v1.Page
+	1,  // 23: remint.v1.ListItemHistoryRequest.ancestry:type_name -> remint.v1.AncestryRequest
+	10, // 24: remint.v1.ListItemHistoryResponse.events:type_name -> remint.v1.Event
+	19, // 25: remint.v1.ListItemHistoryResponse.completeness:type_name -> remint.v1.HistoryProof
+	2,  // 26: remint.v1.ListItemHistoryResponse.ancestry:type_name -> remint.v1.Ancestry
+	0,  // 27: remint.v1.ListPayoutsRequest.page:type_name -> remint.v1.Page
+	1,  // 28: remint.v1.ListPayoutsRequest.ancestry:type_name -> remint.v1.AncestryRequest
+	24, // 29: remint.v1.ListPayoutsResponse.payouts:type_name -> remint.v1.Payout
+	2,  // 30: remint.v1.ListPayoutsResponse.ancestry:type_name -> remint.v1.Ancestry
+	10, // 31: remint.v1.GetTransactionResponse.event:type_name -> remint.v1.Event
+	1,  // 32: remint.v1.StreamEventsRequest.ancestry:type_name -> remint.v1.AncestryRequest
+	10, // 33: remint.v1.StreamEventsResponse.events:type_name -> remint.v1.Event
+	31, // 34: remint.v1.StreamEventsResponse.progress:type_name -> remint.v1.Progress
+	2,  // 35: remint.v1.StreamEventsResponse.ancestry:type_name -> remint.v1.Ancestry
+	4,  // 36: remint.v1.StorefrontService.ListItems:input_type -> remint.v1.ListItemsRequest
+	6,  // 37: remint.v1.StorefrontService.ListListings:input_type -> remint.v1.ListListingsRequest
+	8,  // 38: remint.v1.StorefrontService.ListDrops:input_type -> remint.v1.ListDropsRequest
+	15, // 39: remint.v1.StorefrontService.ListKeyAccounts:input_type -> remint.v1.ListKeyAccountsRequest
+	17, // 40: remint.v1.StorefrontService.ListTransactions:input_type -> remint.v1.ListTransactionsRequest
+	20, // 41: remint.v1.StorefrontService.ListItemHistory:input_type -> remint.v1.ListItemHistoryRequest
+	22, // 42: remint.v1.StorefrontService.ListPayouts:input_type -> remint.v1.ListPayoutsRequest
+	25, // 43: remint.v1.StorefrontService.GetTransaction:input_type -> remint.v1.GetTransactionRequest
+	27, // 44: remint.v1.StorefrontService.StreamEvents:input_type -> remint.v1.StreamEventsRequest
+	5,  // 45: remint.v1.StorefrontService.ListItems:output_type -> remint.v1.ListItemsResponse
+	7,  // 46: remint.v1.StorefrontService.ListListings:output_type -> remint.v1.ListListingsResponse
+	9,  // 47: remint.v1.StorefrontService.ListDrops:output_type -> remint.v1.ListDropsResponse
+	16, // 48: remint.v1.StorefrontService.ListKeyAccounts:output_type -> remint.v1.ListKeyAccountsResponse
+	18, // 49: remint.v1.StorefrontService.ListTransactions:output_type -> remint.v1.ListTransactionsResponse
+	21, // 50: remint.v1.StorefrontService.ListItemHistory:output_type -> remint.v1.ListItemHistoryResponse
+	23, // 51: remint.v1.StorefrontService.ListPayouts:output_type -> remint.v1.ListPayoutsResponse
+	26, // 52: remint.v1.StorefrontService.GetTransaction:output_type -> remint.v1.GetTransactionResponse
+	28, // 53: remint.v1.StorefrontService.StreamEvents:output_type -> remint.v1.StreamEventsResponse
+	45, // [45:54] is the sub-list for method output_type
+	36, // [36:45] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_remint_v1_storefront_proto_init() }
@@ -2700,15 +2938,16 @@ func file_remint_v1_storefront_proto_init() {
 	file_remint_v1_storefront_proto_msgTypes[4].OneofWrappers = []any{}
 	file_remint_v1_storefront_proto_msgTypes[10].OneofWrappers = []any{}
 	file_remint_v1_storefront_proto_msgTypes[11].OneofWrappers = []any{}
-	file_remint_v1_storefront_proto_msgTypes[13].OneofWrappers = []any{}
-	file_remint_v1_storefront_proto_msgTypes[26].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[14].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[27].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remint_v1_storefront_proto_rawDesc), len(file_remint_v1_storefront_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -59,7 +59,7 @@ func (s *service) proveAmounts(chunk gateway.ChunkProver, event *market.Event) (
 
 func convertAmounts(event *market.Event) (*remintv1.Sale, *remintv1.Escrow) {
 	sale := &event.Sale
-	if _, source := event.LocateAmounts(); source == market.NoAmounts {
+	if _, source := event.LocateAmounts(); source == market.NoAmounts || event.HasOwner() {
 		return nil, nil
 	} else if event.IsEscrow() {
 		escrow := &remintv1.Escrow{Account: sale.Buyer, Amount: sale.Price}
@@ -73,6 +73,6 @@ func convertAmounts(event *market.Event) (*remintv1.Sale, *remintv1.Escrow) {
 	}
 	return &remintv1.Sale{
 		Buyer: sale.Buyer, Seller: sale.Seller, Price: sale.Price, Creator: sale.Creator, Royalty: sale.Royalty,
-		Marketplace: sale.Marketplace, MarketplaceFee: sale.MarketplaceFee,
+		Marketplace: sale.Marketplace, MarketplaceFee: sale.MarketplaceFee, RoyaltyShares: convertRoyaltyShares(sale.RoyaltyShares),
 	}, nil
 }

@@ -100,7 +100,7 @@ func (c *eventChunk) makeMessage(event *market.Event, update *gateway.Update) *r
 		Cursor: c.getLocation(event).FormatCursor(), TransactionId: id[:], Transaction: event.Raw, Account: event.Account,
 		Nonce: event.Nonce, Operation: convertOperation(event.Operation), TimeMs: c.timeMs,
 		Fee:     new(c.fee * uint64(max(len(event.Steps), 1))),
-		Outcome: gateway.ConvertOutcome(update, market.GetCodeName),
+		Outcome: gateway.ConvertOutcome(update, market.GetCodeName), Owner: findOwner(event),
 	}
 	if event.Sponsor != nil {
 		message.Sponsor = &event.Sponsor.Account
@@ -114,7 +114,7 @@ func (c *eventChunk) makeMessage(event *market.Event, update *gateway.Update) *r
 
 func convertStep(step *market.Event, height uint64) *remintv1.Event {
 	message := &remintv1.Event{
-		Account: step.Account, Nonce: step.Nonce, Operation: convertOperation(step.Operation),
+		Account: step.Account, Nonce: step.Nonce, Operation: convertOperation(step.Operation), Owner: findOwner(step),
 		Outcome: gateway.ConvertOutcome(&gateway.Update{Outcome: step.Outcome, Height: height}, market.GetCodeName),
 	}
 	message.Sale, message.Escrow = convertAmounts(step)

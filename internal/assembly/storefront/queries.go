@@ -1,8 +1,6 @@
 package storefront
 
 import (
-	"errors"
-
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
@@ -44,6 +42,12 @@ func (Storefront) AppendQueryKeys(keys []state.Key, query *remintv1.Query) []sta
 		return append(keys, market.ListFundsKeys()...)
 	case *remintv1.Query_Payment:
 		return append(keys, market.MakePaymentKey(target.Payment))
+	case *remintv1.Query_Set:
+		return append(keys, market.MakeSetKey(target.Set))
+	case *remintv1.Query_Hold:
+		return append(keys, market.MakeHeldFundsKey(target.Hold))
+	case *remintv1.Query_AllowListEntry:
+		return append(keys, market.MakeAllowedBuyerKey(target.AllowListEntry.GetDrop(), target.AllowListEntry.GetAccount()))
 	case *remintv1.Query_Nonce:
 		if target.Nonce.GetIncludeExpiring() {
 			return contract.AppendNonceKeys(keys, target.Nonce.GetAccount(), target.Nonce.GetNonce())
@@ -87,6 +91,13 @@ func (Storefront) DecodeAnswer(
 	}
 	if _, isMigration := query.Target.(*remintv1.Query_Migration); isMigration {
 		return decodeMigration(records, parameters), nil
+	}
+	if _, isHold := query.Target.(*remintv1.Query_Hold); isHold {
+		amount, err := contract.DecodeCounter(value)
+		return &remintv1.Answer{Value: &remintv1.Answer_HeldAmount{HeldAmount: amount}}, err
+	}
+	if query.GetAllowListEntry() != nil {
+		return &remintv1.Answer{Value: &remintv1.Answer_Allowed{Allowed: market.IsAllowedBuyer(value)}}, nil
 	}
 	if len(value) == 0 || query.GetItem() != nil && !market.HasItem(value) {
 		return answer, nil
@@ -133,11 +144,12 @@ func (Storefront) DecodeAnswer(
 		payment, err := market.DecodePayment(value)
 		answer.Value = &remintv1.Answer_Payment{Payment: &remintv1.Payment{Redemption: payment.IsRedemption, Account: payment.Account, Amount: payment.Amount}}
 		return answer, err
+	case *remintv1.Query_Set:
+		set, err := market.DecodeSet(value)
+		answer.Value = &remintv1.Answer_Set{Set: &remintv1.DropSet{Creator: set.Creator, Drops: set.Drops}}
+		return answer, err
 	default:
-		drop, dropErr := market.DecodeDrop(value)
-		minted, mintedErr := contract.DecodeCounter(records[1])
-		answer.Value = &remintv1.Answer_Drop{Drop: convertDrop(&drop, minted)}
-		return answer, errors.Join(dropErr, mintedErr)
+		return decodeDrop(query.GetDrop(), records, references)
 	}
 }
 

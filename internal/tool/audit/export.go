@@ -161,6 +161,8 @@ func appendMoneyTerms(line []byte, money *protocol.Money, kind market.OperationK
 	switch {
 	case (kind == market.Issue || kind == market.Redeem) && money.Issuer.IsSet:
 		return fmt.Appendf(line, `,"issuer":%s`, money.Issuer)
+	case (kind == market.HoldFunds || kind == market.ReleaseFunds) && money.IssuerMayHold:
+		return fmt.Appendf(line, `,"issuer":%s,"issuer_may_hold":true`, money.Issuer)
 	case (kind == market.BuyItem || kind == market.AcceptOffer || kind == market.SettleAuction) && money.MarketplaceFeeBps > 0:
 		return fmt.Appendf(line, `,"marketplace_fee_bps":%d,"marketplace_account":%s`, money.MarketplaceFeeBps, money.MarketplaceAccount)
 	}

@@ -64,7 +64,11 @@ func prepareSchedule(ctx context.Context, config *Config) (schedule, error) {
 		return nil, err
 	}
 	if config.Trace != nil {
-		return readTrace(config.Trace, config.Shard), nil
+		var acceptor *termsAcceptor
+		if rules >= protocol.Rules6 {
+			acceptor = newTermsAcceptor(ctx, config)
+		}
+		return readTrace(config.Trace, config.Shard, acceptor), nil
 	}
 	if config.Seed == 0 {
 		if config.Shard.Count > 1 && config.StartTime.IsZero() {

@@ -30,8 +30,8 @@ const (
 // resultFields are the members that a history adds to a trace line.
 var resultFields = []string{"completed_ms", "id", "nonce", "status", "code", "height", "value"}
 
-// readTrace streams the events of shard from trace. It checks the lines of all shards.
-func readTrace(trace io.Reader, shard Shard) schedule {
+// readTrace streams the events of shard from trace. It checks the lines of all shards. acceptor may be nil.
+func readTrace(trace io.Reader, shard Shard, acceptor *termsAcceptor) schedule {
 	return func(yield func(event, error) bool) {
 		scanner := bufio.NewScanner(fileio.NewTextReader(bufio.NewReaderSize(trace, maxLineBytes)))
 		scanner.Buffer(make([]byte, maxLineBytes), maxLineBytes)
@@ -47,6 +47,7 @@ func readTrace(trace io.Reader, shard Shard) schedule {
 				yield(event{}, fmt.Errorf("trace line %d: %w", lineNumber, cmp.Or(scanner.Err(), err))) // A read error truncates the line.
 				return
 			}
+			acceptor.applyToOperation(&parsed.operation, parser.hasField("accept_terms"))
 			if eventCount%shard.getCount() == shard.Index && !yield(parsed, nil) {
 				return
 			}
@@ -64,7 +65,7 @@ func readTrace(trace io.Reader, shard Shard) schedule {
 // of a short trace fails before it sends anything. Run finds a later error when it reaches the line.
 func CheckTrace(trace io.Reader) error {
 	byteCount := 0
-	for parsed, err := range readTrace(trace, Shard{}) {
+	for parsed, err := range readTrace(trace, Shard{}, nil) {
 		if byteCount += len(parsed.line); err != nil || byteCount >= checkedBytes {
 			return err
 		}

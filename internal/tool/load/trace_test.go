@@ -24,7 +24,7 @@ func TestTraceToleratesEditorFormats(t *testing.T) {
 	trace := byteOrderMark + `{"at_ms":0,"account":7,"op":"transfer","to":1,"amount":18446744073709551615}` + "\r\n\r\n  \n" +
 		`{"at_ms": 3000.5, "account": 8, "op": "buy_drop", "drop": 1, "copies": 3, "label": "x"}` + "\n" +
 		`{"at_ms":3001,"op":"get_item","drop":1,"serial":2}`
-	events, err := collectEvents(readTrace(strings.NewReader(trace), Shard{}))
+	events, err := collectEvents(readTrace(strings.NewReader(trace), Shard{}, nil))
 	if err != nil || len(events) != 3 {
 		t.Fatalf("%d events and error %v, expected 3 events", len(events), err)
 	}
@@ -32,7 +32,7 @@ func TestTraceToleratesEditorFormats(t *testing.T) {
 		events[2].makeQuery() != client.QueryItem(1, 2) {
 		t.Errorf("events = %+v, expected the fields of %s", events, trace)
 	}
-	if events, err = collectEvents(readTrace(strings.NewReader(trace), Shard{Index: 1, Count: 2})); err != nil || len(events) != 1 || events[0].account != 8 {
+	if events, err = collectEvents(readTrace(strings.NewReader(trace), Shard{Index: 1, Count: 2}, nil)); err != nil || len(events) != 1 || events[0].account != 8 {
 		t.Errorf("shard 1/2 = %+v, %v, expected the second event", events, err)
 	}
 }
@@ -63,7 +63,7 @@ func TestTraceErrorsNameLineAndField(t *testing.T) {
 		`{"at_ms":5,"account":1,"op":"issue","to":1,"amount":1,"reference":"a "}`: "surrounding space",
 		strings.Repeat("x", maxLineBytes+1):                                       "longer than",
 	} {
-		events, err := collectEvents(readTrace(strings.NewReader(`{"at_ms":5,"op":"get_drop","drop":1}`+"\n\n"+line), Shard{}))
+		events, err := collectEvents(readTrace(strings.NewReader(`{"at_ms":5,"op":"get_drop","drop":1}`+"\n\n"+line), Shard{}, nil))
 		if len(events) != 1 || err == nil || !strings.HasPrefix(err.Error(), "trace line 3: ") || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%.80s: %d events and error %v, expected 1 event and line 3 with %s", line, len(events), err, expected)
 		}
@@ -82,7 +82,7 @@ func TestCheckTraceReadsOnlyTheStart(t *testing.T) {
 func FuzzTraceLineStaysJSON(f *testing.F) {
 	f.Add(`{"at_ms":0,"account":7,"op":"create_drop","drop":1,"supply":1,"price":1,"limit":2,"royalty_bps":5,"metadata":"é"} `)
 	f.Fuzz(func(t *testing.T, trace string) {
-		events, _ := collectEvents(readTrace(strings.NewReader(trace), Shard{}))
+		events, _ := collectEvents(readTrace(strings.NewReader(trace), Shard{}, nil))
 		for _, parsed := range events {
 			if record := slices.Concat(parsed.appendLine(nil), []byte(`,"height":1}`)); !json.Valid(record) {
 				t.Fatalf("record %q is not JSON", record)

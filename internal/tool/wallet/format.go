@@ -138,6 +138,7 @@ func appendJSONEffect(text []byte, event client.Event) []byte {
 		text = appendJSONMember(text, allocatedName, &event.Receipt.Allocated)
 	}
 	text = appendJSONMember(text, "sponsor", event.Sponsor)
+	text = appendJSONMember(text, "owner", event.Owner)
 	text = appendJSONMember(text, "reported_fee", event.ReportedFee)
 	return appendJSONMember(appendJSONMember(text, "sale", event.Sale), "escrow", event.Escrow)
 }
@@ -195,11 +196,21 @@ func formatAmounts(event client.Event) string {
 		return fmt.Sprintf(" escrow=%d owner=%d refund=%d outbid=%d", event.Escrow.Amount, event.Escrow.Account, outbid.Amount, outbid.Account)
 	case event.Escrow != nil:
 		return fmt.Sprintf(" escrow=%d owner=%d", event.Escrow.Amount, event.Escrow.Account)
+	case event.Owner != nil:
+		return fmt.Sprintf(" owner=%d", *event.Owner)
 	case sale == nil:
 		return ""
 	case !sale.IsProven:
 		return fmt.Sprintf(" unproven_paid=%d unproven_seller=%d unproven_royalty=%d", sale.Price, sale.Seller, sale.Royalty)
 	default:
-		return fmt.Sprintf(" paid=%d seller=%d royalty=%d marketplace_fee=%d", sale.Price, sale.Seller, sale.Royalty, sale.MarketplaceFee)
+		return fmt.Sprintf(" paid=%d seller=%d royalty=%d marketplace_fee=%d", sale.Price, sale.Seller, sale.Royalty, sale.MarketplaceFee) +
+			formatRoyaltyShares(sale.RoyaltyShares)
 	}
+}
+
+func formatRoyaltyShares(shares market.RoyaltyShares) (text string) {
+	for _, share := range shares.ListShares() {
+		text += fmt.Sprintf(" payee=%d:%d", share.Account, share.Amount)
+	}
+	return text
 }

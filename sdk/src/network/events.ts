@@ -54,10 +54,11 @@ export function matchesFilter(event: LedgerEvent, filter: EventFilter): boolean 
 }
 
 /** Returns the other accounts whose histories have event, which has succeeded and is not atomic. */
-function listCounterparties({ transaction, receipt, sale, escrow }: LedgerEvent): unknown[] {
+function listCounterparties({ transaction, receipt, sale, escrow, owner }: LedgerEvent): unknown[] {
   const accounts: Record<string, unknown> = {
     ...transaction.operation,
     "event.allocated": receipt.allocated,
+    "event.owner": owner,
     "event.seller": sale?.seller ?? escrow?.seller,
     "event.outbid": escrow?.outbid?.account,
     "event.buyer": sale?.buyer ?? escrow?.account,

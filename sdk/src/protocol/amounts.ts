@@ -8,6 +8,7 @@ import { decodeDrop, decodeRecord, DROP_TABLE, FIELDS, GLOBAL_TABLE, makeKey } f
 import { decodeEntry, makeEntryKey } from "./raffle.js";
 import type { Receipt } from "./receipt.js";
 import type { Seal } from "./seal.js";
+import { decodeTerms, makeTermsKey, MAX_ROYALTY_PAYEES } from "./terms.js";
 import type { DescribedTransaction } from "./transaction.js";
 import { readValueProof } from "./value.js";
 
@@ -23,6 +24,8 @@ export interface Sale {
   readonly price: bigint;
   readonly creator: bigint;
   readonly royalty: bigint;
+  /** The parts of royalty, if the drop has royalty payees. Otherwise the creator gets it. */
+  readonly royaltyShares?: readonly { readonly account: bigint; readonly amount: bigint }[];
   /** The account that gets marketplaceFee. It has no meaning without one. */
   readonly marketplace: bigint;
   readonly marketplaceFee: bigint;
@@ -51,6 +54,8 @@ export interface Amounts {
   readonly sale?: Sale;
   /** Set for any other successful operation that moves funds into an escrow or refunds them. */
   readonly escrow?: Escrow;
+  /** The account that had the item before a successful freeze_item, unfreeze_item or force_transfer. */
+  readonly owner?: bigint;
 }
 
 /** The state record from which the amounts of a transaction follow. */
@@ -63,9 +68,10 @@ export interface AmountRecord {
 
 /** Returns what account gets from sale, in any role. */
 export function sumEarnings(sale: Sale, account: bigint): bigint {
+  const { royaltyShares = [{ account: sale.creator, amount: sale.royalty }] } = sale;
   return (
     (sale.seller === account ? sale.price - sale.royalty - sale.marketplaceFee : 0n) +
-    (sale.creator === account ? sale.royalty : 0n) +
+    (royaltyShares.find((share) => share.account === account)?.amount ?? 0n) +
     (sale.marketplace === account ? sale.marketplaceFee : 0n)
   );
 }
@@ -88,7 +94,8 @@ function decodeResale(value: Uint8Array): Sale | null {
     };
     reader.readVarint(); // The nonce.
     reader.readVarint(); // The expiry.
-    return sale;
+    const readShare = () => ({ account: reader.readVarint(), amount: reader.readVarint() });
+    return reader.hasInput() ? { ...sale, royaltyShares: reader.readList(MAX_ROYALTY_PAYEES, readShare) } : sale;
   });
 }
 
@@ -142,6 +149,16 @@ const AMOUNT_RECORDS: Record<
       return settlement && makeFirstSale(settlement.entry.account, settlement.creator, settlement.price);
     },
   }),
+  presale: ({ sender, drop }) => ({
+    key: makeTermsKey(drop),
+    isWritten: false,
+    decodeSale(value) {
+      const record = decodeTerms(value);
+      return record && makeFirstSale(sender, record.creator, record.terms.presalePrice ?? 0n);
+    },
+  }),
+  // The record has the form of a resale by the owner.
+  owner: (event) => AMOUNT_RECORDS.resale(event),
   resale({ allocated }) {
     return allocated === 0n ? undefined : { key: makeResaleKey(allocated), isWritten: true, decodeSale: decodeResale };
   },
@@ -165,6 +182,7 @@ export function locateAmounts(
   if (!record || "decodeAmounts" in record) return record;
   const decodeAmounts = (value: Uint8Array): Amounts | null => {
     const sale = record.decodeSale(value);
+    if (amounts === "owner") return sale && { owner: sale.seller };
     const isEscrow = escrow === "deposit" || escrow === "refund";
     return sale && (isEscrow ? { escrow: { account: sale.buyer, amount: sale.price } } : { sale });
   };

@@ -53,7 +53,7 @@ export interface Definition {
   /** What a success does to the item whose serial is a field, or is allocated. */
   itemEffect?: "mint" | "change";
   /** The key in AMOUNT_RECORDS of the record that proves the price. */
-  amounts?: "drop" | "entry" | "resale" | "offer" | "escrow" | "settlement";
+  amounts?: "drop" | "entry" | "resale" | "offer" | "escrow" | "settlement" | "presale" | "owner";
   /**
    * A deposit or a refund moves the price between the buyer and an escrow. A payment is a sale that the escrow pays. A
    * settlement is a payment or a refund.

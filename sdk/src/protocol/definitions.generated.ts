@@ -44,6 +44,20 @@ export type Operation<N = Uint64> =
       metadata?: string;
       /** The account that must sponsor each purchase or entry (default: none). */
       cosigner?: N;
+      /** Up to 8 accounts that divide each royalty, with bps that sum to 10000. */
+      royaltyPayees?: readonly { /** The payee's account. */ account: N; /** Its share of each royalty, in units of 0.01%. */ bps: N }[];
+      /** Forbid gifts of the items, unless the creator or the authority sends or sponsors them. */
+      saleOnly?: boolean;
+      /** The least royalty of a resale, and so its least price. */
+      minRoyalty?: N;
+      /** The account that may freeze and move every item (default: none, for good). */
+      authority?: N;
+      /** The ID of the set that the drop belongs to: an unused one, or one of the creator's. */
+      set?: N;
+      /** The price for the allow list, until the start time (default: no presale). */
+      presalePrice?: N;
+      /** The Unix time in milliseconds from which the allow list can buy. */
+      presaleStartTimeMs?: N;
     }
   | {
       /** Mint the next item of a drop. */
@@ -54,6 +68,8 @@ export type Operation<N = Uint64> =
       maxPrice: N;
       /** The account that must have created the drop (default: any). */
       creator?: N;
+      /** Buy although the drop has an authority, royalty payees, a minimum royalty or is sale-only. */
+      acceptTerms?: boolean;
     }
   | {
       /** Offer an item for sale, or change its price. */
@@ -138,10 +154,12 @@ export type Operation<N = Uint64> =
       op: "cancel_recovery";
     }
   | {
-      /** Replace all keys of the account with one, as the recovery key after the delay. */
+      /** Replace all keys of the account or one lost key, as the recovery key after the delay. */
       op: "finish_recovery";
       /** An Ed25519 key of 32 bytes, or a passkey of 33. */
       key: string;
+      /** The one key to replace, which keeps the other keys and the threshold (default: all keys). */
+      lostKey?: string;
     }
   | {
       /** Suspend a drop's purchases, as its creator. */
@@ -182,6 +200,16 @@ export type Operation<N = Uint64> =
       endTimeMs: N;
       /** The account that must sponsor each purchase or entry (default: none). */
       cosigner?: N;
+      /** Up to 8 accounts that divide each royalty, with bps that sum to 10000. */
+      royaltyPayees?: readonly { /** The payee's account. */ account: N; /** Its share of each royalty, in units of 0.01%. */ bps: N }[];
+      /** Forbid gifts of the items, unless the creator or the authority sends or sponsors them. */
+      saleOnly?: boolean;
+      /** The least royalty of a resale, and so its least price. */
+      minRoyalty?: N;
+      /** The account that may freeze and move every item (default: none, for good). */
+      authority?: N;
+      /** The ID of the set that the drop belongs to: an unused one, or one of the creator's. */
+      set?: N;
     }
   | {
       /** Enter a raffle, with the price in escrow. */
@@ -192,6 +220,8 @@ export type Operation<N = Uint64> =
       maxPrice: N;
       /** The account that must have created the drop (default: any). */
       creator?: N;
+      /** Buy although the drop has an authority, royalty payees, a minimum royalty or is sale-only. */
+      acceptTerms?: boolean;
     }
   | {
       /** Fix the height whose seal will draw a raffle, after its end time. */
@@ -354,6 +384,82 @@ export type Operation<N = Uint64> =
       drop: N;
       /** The item's serial in its drop. */
       serial: N;
+    }
+  | {
+      /** Stop an item from moving, as its drop's authority. */
+      op: "freeze_item";
+      /** The drop's ID. */
+      drop: N;
+      /** The item's serial in its drop. */
+      serial: N;
+    }
+  | {
+      /** Let a frozen item move again, as its drop's authority. */
+      op: "unfreeze_item";
+      /** The drop's ID. */
+      drop: N;
+      /** The item's serial in its drop. */
+      serial: N;
+    }
+  | {
+      /** Move an item from its owner to another account, as its drop's authority. */
+      op: "force_transfer";
+      /** The drop's ID. */
+      drop: N;
+      /** The item's serial in its drop. */
+      serial: N;
+      /** The recipient's account. */
+      to: N;
+    }
+  | {
+      /** Add an account to the allow list of a drop's presale, as its creator. */
+      op: "allow_buyer";
+      /** The drop's ID. */
+      drop: N;
+      /** The account that may buy at the presale price. */
+      to: N;
+    }
+  | {
+      /** Remove an account from the allow list of a drop's presale, as its creator. */
+      op: "disallow_buyer";
+      /** The drop's ID. */
+      drop: N;
+      /** The account to remove. */
+      to: N;
+    }
+  | {
+      /** Mint the next item of a drop at its presale price, as an account of its allow list. */
+      op: "buy_presale";
+      /** The drop's ID. */
+      drop: N;
+      /** The highest price to accept. */
+      maxPrice: N;
+      /** The account that must have created the drop (default: any). */
+      creator?: N;
+      /** Buy although the drop has an authority, royalty payees, a minimum royalty or is sale-only. */
+      acceptTerms?: boolean;
+    }
+  | {
+      /** Move funds from a balance into a hold, as an issuer that may hold funds. */
+      op: "hold_funds";
+      /** The account whose funds are held. */
+      owner: N;
+      /** The funds to move. */
+      amount: N;
+      /** A unique ID, so that a retry moves no funds again. */
+      reference: string;
+    }
+  | {
+      /** Pay held funds back to their owner or to another account, as the issuer. */
+      op: "release_funds";
+      /** The account whose funds are held. */
+      owner: N;
+      /** The recipient's account. */
+      to: N;
+      /** The funds to move. */
+      amount: N;
+      /** A unique ID, so that a retry moves no funds again. */
+      reference: string;
     };
 
 /** What a limited key may sign. A permission of later rules is "unknown(N)". */
@@ -387,6 +493,14 @@ export type Permission =
   | "create_auction"
   | "place_bid"
   | "settle_auction"
+  | "freeze_item"
+  | "unfreeze_item"
+  | "force_transfer"
+  | "allow_buyer"
+  | "disallow_buyer"
+  | "buy_presale"
+  | "hold_funds"
+  | "release_funds"
   | `unknown(${number})`;
 
 export const FIELDS: Record<string, Field> = {
@@ -418,14 +532,23 @@ export const FIELDS: Record<string, Field> = {
   offer: {"type":"integer"},
   minPrice: {"type":"integer"},
   extensionMs: {"type":"duration"},
+  saleOnly: {"type":"boolean"},
+  royaltyPayees: {"type":"list","maxLength":32,"members":[["account",{"type":"account"}],["bps",{"type":"integer"}]]},
+  minRoyalty: {"type":"integer"},
+  authority: {"type":"account","hasFlag":true},
+  presalePrice: {"type":"integer","hasFlag":true},
+  presaleStartTimeMs: {"type":"time"},
+  set: {"type":"integer","hasFlag":true},
+  owner: {"type":"account"},
+  lostKey: {"type":"key","hasFlag":true},
 };
 
 export const DEFINITIONS: Record<Operation["op"], Definition> = {
   transfer: {"layouts":[{"prefix":[1],"fields":["to","amount"],"rules":1}],"isGrantable":true,"counterparties":["to"]},
   create_account: {"layouts":[{"prefix":[2],"fields":["publicKey"],"rules":1}],"isGrantable":true,"allocated":"new_account","counterparties":["event.allocated"],"reads":[[255,"publicKey"]]},
   rotate_key: {"layouts":[{"prefix":[3],"fields":["publicKey"],"rules":1}],"isExclusive":true},
-  create_drop: {"layouts":[{"prefix":[4],"fields":["drop","supply","price","limit","royaltyBps","startTimeMs","metadata"],"rules":1},{"prefix":[40],"fields":["drop","supply","price","limit","royaltyBps","startTimeMs","metadata","cosigner"],"rules":3}],"defaults":["limit","royaltyBps","startTimeMs","metadata"],"isGrantable":true,"writes":[[2,"drop",0,0]]},
-  buy_drop: {"layouts":[{"prefix":[5],"fields":["drop"],"rules":1},{"prefix":[10,0],"fields":["drop","maxPrice"],"rules":2},{"prefix":[10,1],"fields":["drop","maxPrice","creator"],"rules":2}],"isGrantable":true,"allocated":"serial","itemEffect":"mint","amounts":"drop","reads":[[2,"drop",0,0]]},
+  create_drop: {"layouts":[{"prefix":[4],"fields":["drop","supply","price","limit","royaltyBps","startTimeMs","metadata"],"rules":1},{"prefix":[40],"fields":["drop","supply","price","limit","royaltyBps","startTimeMs","metadata","cosigner"],"rules":3},{"prefix":[60,1],"fields":["drop","supply","price","limit","royaltyBps","startTimeMs","metadata"],"options":["cosigner","royaltyPayees","saleOnly","minRoyalty","authority","set","presalePrice","presaleStartTimeMs"],"rules":6}],"defaults":["limit","royaltyBps","startTimeMs","metadata"],"isGrantable":true,"writes":[[2,"drop",0,0],[2,"set",66,0]]},
+  buy_drop: {"layouts":[{"prefix":[5],"fields":["drop"],"rules":1},{"prefix":[10,0],"fields":["drop","maxPrice"],"rules":2},{"prefix":[10,1],"fields":["drop","maxPrice","creator"],"rules":2},{"prefix":[10,2],"fields":["drop"],"options":["maxPrice","creator","acceptTerms"],"rules":6}],"isGrantable":true,"allocated":"serial","itemEffect":"mint","amounts":"drop","reads":[[2,"drop",0,0]]},
   list_item: {"layouts":[{"prefix":[6],"fields":["drop","serial","price"],"rules":1},{"prefix":[37],"fields":["drop","serial","price"],"options":["endTimeMs"],"rules":6}],"isGrantable":true,"itemEffect":"change","writes":[[2,"drop",2,"serial"]]},
   cancel_listing: {"layouts":[{"prefix":[7],"fields":["drop","serial"],"rules":1}],"isGrantable":true,"itemEffect":"change","writes":[[2,"drop",2,"serial"]]},
   buy_item: {"layouts":[{"prefix":[8],"fields":["drop","serial","maxPrice"],"rules":1},{"prefix":[60,0],"fields":["drop","serial","maxPrice"],"options":["acceptTerms"],"rules":6}],"isGrantable":true,"itemEffect":"change","amounts":"resale","counterparties":["event.seller"],"reads":[[2,"drop",0,0]],"writes":[[2,"drop",2,"serial"]]},
@@ -437,12 +560,12 @@ export const DEFINITIONS: Record<Operation["op"], Definition> = {
   set_recovery: {"layouts":[{"prefix":[24],"fields":["key","delayMs"],"rules":3}],"isExclusive":true},
   start_recovery: {"layouts":[{"prefix":[25],"fields":[],"rules":3}],"isExclusive":true},
   cancel_recovery: {"layouts":[{"prefix":[26],"fields":[],"rules":3}],"isExclusive":true},
-  finish_recovery: {"layouts":[{"prefix":[27],"fields":["key"],"rules":3}],"isExclusive":true},
+  finish_recovery: {"layouts":[{"prefix":[27],"fields":["key"],"rules":3},{"prefix":[60,2],"fields":["key","lostKey"],"rules":6}],"isExclusive":true},
   pause_drop: {"layouts":[{"prefix":[42],"fields":["drop"],"rules":3}],"isGrantable":true,"reads":[[2,"drop",6,0]],"writes":[[2,"drop",0,0]]},
   resume_drop: {"layouts":[{"prefix":[43],"fields":["drop"],"rules":3}],"isGrantable":true,"reads":[[2,"drop",6,0]],"writes":[[2,"drop",0,0]]},
   end_drop: {"layouts":[{"prefix":[44],"fields":["drop"],"rules":3}],"isGrantable":true,"reads":[[2,"drop",6,0]],"writes":[[2,"drop",0,0]]},
-  create_raffle: {"layouts":[{"prefix":[41,0],"fields":["drop","supply","price","limit","royaltyBps","startTimeMs","metadata","endTimeMs"],"rules":3},{"prefix":[41,1],"fields":["drop","supply","price","limit","royaltyBps","startTimeMs","metadata","endTimeMs","cosigner"],"rules":3}],"defaults":["limit","royaltyBps","startTimeMs","metadata"],"isGrantable":true,"writes":[[2,"drop",0,0]]},
-  enter_raffle: {"layouts":[{"prefix":[45,0],"fields":["drop","maxPrice"],"rules":3},{"prefix":[45,1],"fields":["drop","maxPrice","creator"],"rules":3}],"isGrantable":true,"allocated":"entry","amounts":"drop","escrow":"deposit","reads":[[2,"drop",0,0]]},
+  create_raffle: {"layouts":[{"prefix":[41,0],"fields":["drop","supply","price","limit","royaltyBps","startTimeMs","metadata","endTimeMs"],"rules":3},{"prefix":[41,1],"fields":["drop","supply","price","limit","royaltyBps","startTimeMs","metadata","endTimeMs","cosigner"],"rules":3},{"prefix":[41,2],"fields":["drop","supply","price","limit","royaltyBps","startTimeMs","metadata","endTimeMs"],"options":["cosigner","royaltyPayees","saleOnly","minRoyalty","authority","set"],"rules":6}],"defaults":["limit","royaltyBps","startTimeMs","metadata"],"isGrantable":true,"writes":[[2,"drop",0,0],[2,"set",66,0]]},
+  enter_raffle: {"layouts":[{"prefix":[45,0],"fields":["drop","maxPrice"],"rules":3},{"prefix":[45,1],"fields":["drop","maxPrice","creator"],"rules":3},{"prefix":[45,2],"fields":["drop","maxPrice"],"options":["creator","acceptTerms"],"rules":6}],"isGrantable":true,"allocated":"entry","amounts":"drop","escrow":"deposit","reads":[[2,"drop",0,0]]},
   close_raffle: {"layouts":[{"prefix":[46],"fields":["drop"],"rules":3}],"isGrantable":true,"reads":[[2,"drop",0,0]],"writes":[[2,"drop",6,0]]},
   draw_raffle: {"layouts":[{"prefix":[47],"fields":["drop","seal"],"rules":3}],"isGrantable":true,"isExclusive":true},
   award_entry: {"layouts":[{"prefix":[48],"fields":["drop","entry","serial"],"rules":3}],"isGrantable":true,"itemEffect":"mint","amounts":"entry","escrow":"payment","counterparties":["event.buyer"],"reads":[[2,"drop",0,0]],"writes":[[2,"drop",4,"entry"],[2,"drop",2,"serial"]]},
@@ -460,6 +583,14 @@ export const DEFINITIONS: Record<Operation["op"], Definition> = {
   create_auction: {"layouts":[{"prefix":[34],"fields":["drop","serial","price","endTimeMs"],"options":["extensionMs"],"rules":6}],"isGrantable":true,"itemEffect":"change","writes":[[2,"drop",2,"serial"],[141,"drop",0,"serial"]]},
   place_bid: {"layouts":[{"prefix":[35],"fields":["drop","serial","amount"],"options":["endTimeMs","acceptTerms"],"rules":6}],"isGrantable":true,"itemEffect":"change","amounts":"escrow","escrow":"deposit","counterparties":["event.seller","event.outbid"],"reads":[[2,"drop",2,"serial"]],"writes":[[141,"drop",0,"serial"]]},
   settle_auction: {"layouts":[{"prefix":[36],"fields":["drop","serial"],"rules":6}],"isGrantable":true,"itemEffect":"change","amounts":"settlement","escrow":"settlement","counterparties":["event.seller","event.buyer"],"reads":[[2,"drop",0,0]],"writes":[[141,"drop",0,"serial"],[2,"drop",2,"serial"]]},
+  freeze_item: {"layouts":[{"prefix":[52],"fields":["drop","serial"],"rules":6}],"isGrantable":true,"itemEffect":"change","amounts":"owner","counterparties":["event.owner"],"writes":[[2,"drop",2,"serial"]]},
+  unfreeze_item: {"layouts":[{"prefix":[53],"fields":["drop","serial"],"rules":6}],"isGrantable":true,"itemEffect":"change","amounts":"owner","counterparties":["event.owner"],"writes":[[2,"drop",2,"serial"]]},
+  force_transfer: {"layouts":[{"prefix":[54],"fields":["drop","serial","to"],"rules":6}],"isGrantable":true,"itemEffect":"change","amounts":"owner","counterparties":["to","event.owner"],"writes":[[2,"drop",2,"serial"]]},
+  allow_buyer: {"layouts":[{"prefix":[55],"fields":["drop","to"],"rules":6}],"isGrantable":true,"counterparties":["to"],"writes":[[2,"drop",65,"to"]]},
+  disallow_buyer: {"layouts":[{"prefix":[56],"fields":["drop","to"],"rules":6}],"isGrantable":true,"counterparties":["to"],"writes":[[2,"drop",65,"to"]]},
+  buy_presale: {"layouts":[{"prefix":[57],"fields":["drop","maxPrice"],"options":["creator","acceptTerms"],"rules":6}],"isGrantable":true,"allocated":"serial","itemEffect":"mint","amounts":"presale","reads":[[2,"drop",0,0],[2,"drop",65,"sender"]]},
+  hold_funds: {"layouts":[{"prefix":[58],"fields":["owner","amount","reference"],"rules":6}],"isGrantable":true,"counterparties":["owner"],"writes":[[150,"reference","sender"]]},
+  release_funds: {"layouts":[{"prefix":[59],"fields":["owner","to","amount","reference"],"rules":6}],"isGrantable":true,"counterparties":["owner","to"],"writes":[[150,"reference","sender"]]},
 };
 
 /** The outcome codes by number. */
@@ -535,6 +666,7 @@ export const OUTCOME_CODES = {
   80: "not_allowed",
   81: "holds_disabled",
   82: "over_held_amount",
+  83: "set_full",
   98: "unsupported_call",
   100: "wrong_sponsor_key",
   101: "sponsor_cannot_pay",

@@ -67,8 +67,8 @@ function encodeMember(value: unknown): Uint8Array {
   );
 }
 
-function encodeOptionalAccount(name: string, value: unknown): Uint8Array {
-  return value === undefined ? Uint8Array.of(0) : Uint8Array.of(1, ...encodeVarint(convertUint64(name, value)));
+function encodeOptionalAccount(name: string, value: unknown, tag = 1): Uint8Array {
+  return value === undefined ? Uint8Array.of(0) : Uint8Array.of(tag, ...encodeVarint(convertUint64(name, value)));
 }
 
 /** Encodes the parameters of money and the payout accounts, which the hash covers only if one is set. */
@@ -76,7 +76,7 @@ function encodeMoney(file: JsonObject, parameters: JsonObject, supply: bigint): 
   const payoutAccounts = convertObject("payout_accounts", file.payout_accounts ?? {});
   const encoding = concatBytes(
     encodeVarint(supply),
-    encodeOptionalAccount("issuer", parameters.issuer),
+    encodeOptionalAccount("issuer", parameters.issuer, parameters.issuer_may_hold === true ? 2 : 1),
     encodeVarint(convertUint64("marketplace_fee_bps", parameters.marketplace_fee_bps ?? 0)),
     encodeOptionalAccount("marketplace_account", parameters.marketplace_account),
     ...ROLES.flatMap((role) => file[role] as JsonObject[]).map((member) =>

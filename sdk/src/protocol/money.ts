@@ -2,15 +2,25 @@
 import type { Genesis } from "./genesis.js";
 import { hashInDomain } from "./hash.js";
 import { convertText } from "./field.js";
-import { decodeCounter, decodeRecord, GLOBAL_TABLE, makeHashedKey, makeKey, type Query } from "./query.js";
+import {
+  ACCOUNT_TABLE,
+  decodeCounter,
+  decodeRecord,
+  GLOBAL_TABLE,
+  makeHashedKey,
+  makeKey,
+  type Query,
+} from "./query.js";
+import { convertUint64, type Uint64 } from "./wire.js";
 
+const HELD_FUNDS_FIELD = 72;
 const PAYMENT_TABLE = 3;
 const FEE_POOL_FIELD = 0;
 const SUPPLY_FIELD = 2;
 
 export interface Funds {
   /**
-   * The sum of all balances, escrows and the fee pool. If the genesis file does not state its supply, it is null until
+   * The sum of all balances, escrows, holds and the fee pool. If the genesis file does not state its supply, it is null until
    * the first issue or redemption.
    */
   readonly supply: bigint | null;
@@ -46,5 +56,15 @@ export function queryPayment(reference: string): Query<Payment | null> {
         account: reader.readVarint(),
         amount: reader.readVarint(),
       })),
+  };
+}
+
+/** Selects the funds that the issuer has taken from the balance of account with hold_funds, and not yet released. */
+export function queryHold(account: Uint64): Query<bigint> {
+  const id = convertUint64("account", account);
+  return {
+    message: { target: { case: "hold", value: id } },
+    keys: [makeKey(ACCOUNT_TABLE, id, HELD_FUNDS_FIELD)],
+    decodeValues: decodeCounter,
   };
 }

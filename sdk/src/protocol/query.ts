@@ -6,6 +6,7 @@ import type { QuerySchema } from "../generated/remint/v1/ledger_pb.js";
 import { PUBLIC_KEY_BYTES } from "./key.js";
 import { readText } from "./field.js";
 import { KEY_BYTES } from "./state.js";
+import type { Terms } from "./terms.js";
 import { convertUint64, encodeBigEndian, Reader, type Uint64 } from "./wire.js";
 
 export const GLOBAL_TABLE = 0;
@@ -19,7 +20,7 @@ export interface Account {
   readonly publicKey: string;
 }
 
-export interface Drop {
+export interface Drop extends Terms {
   readonly creator: bigint;
   readonly supply: bigint;
   readonly price: bigint;
@@ -49,8 +50,8 @@ export interface Query<T> {
 
 /** A query whose value also depends on further keys, its references, and on the block's time. */
 export interface DependentQuery<T> extends Query<T> {
-  /** Completes a decoded value. readReference returns the proven value of a key. */
-  applyReferences(value: T, readReference: (key: Uint8Array) => Uint8Array): T;
+  /** Completes a decoded value. readReference returns the proven value of a key, and values are those of keys. */
+  applyReferences(value: T, readReference: (key: Uint8Array) => Uint8Array, ...values: Uint8Array[]): T;
   /** Returns value in a block with timeMs, or value itself if that time changes nothing. */
   applyTime(value: T, timeMs: bigint): T;
 }
@@ -95,7 +96,7 @@ export function deferDecoding<T>(query: Query<T>): Query<() => T> | DependentQue
   return {
     ...query,
     decodeValues,
-    applyReferences: (getValue, read) => deferUnknownRecord(() => query.applyReferences(getValue(), read)),
+    applyReferences: (getValue, ...rest) => deferUnknownRecord(() => query.applyReferences(getValue(), ...rest)),
     applyTime: (getValue, timeMs) => () => query.applyTime(getValue(), timeMs),
   };
 }
@@ -117,8 +118,10 @@ export function decodeCounter(value: Uint8Array): bigint {
   return decodeRecord("counter", value, (reader) => reader.readBigEndian()) ?? 0n;
 }
 
-/** seed is that of a drawn raffle. */
-export function decodeDrop(value: Uint8Array): { terms: Omit<Drop, "minted">; seed?: string } | null {
+/** seed is that of a drawn raffle. With mayHaveTerms, a further record can hold the Terms. */
+export function decodeDrop(
+  value: Uint8Array,
+): { terms: Omit<Drop, "minted">; seed?: string; mayHaveTerms?: boolean } | null {
   return decodeRecord("drop", value, (reader) => {
     const basicTerms = {
       creator: reader.readVarint(),
@@ -134,20 +137,9 @@ export function decodeDrop(value: Uint8Array): { terms: Omit<Drop, "minted">; se
     const restriction = reader.readNumber(1) === 1 && { cosigner: reader.readVarint() };
     const endTimeMs = reader.readVarint();
     const terms = { ...basicTerms, ...(status && { status }), ...restriction, ...(endTimeMs > 0n && { endTimeMs }) };
-    if (reader.readNumber(1) === 0) return { terms };
-    reader.readVarint(); // The number of entries.
-    return { terms, seed: bytesToHex(reader.readHash()) };
+    if (reader.readNumber(1) === 0) return { terms, mayHaveTerms: endTimeMs > 0n };
+    reader.readVarint(); // The number of entries of a raffle, or the scope of the terms of any other drop.
+    const seed = bytesToHex(reader.readHash());
+    return { terms, mayHaveTerms: true, ...(endTimeMs > 0n && { seed }) };
   });
-}
-
-export function queryDrop(drop: Uint64): Query<Drop | null> {
-  const id = convertUint64("drop", drop);
-  return {
-    message: { target: { case: "drop", value: id } },
-    keys: [makeKey(DROP_TABLE, id, FIELDS.record), makeKey(DROP_TABLE, id, FIELDS.minted)],
-    decodeValues(value, counter) {
-      const record = decodeDrop(value);
-      return record && { ...record.terms, minted: decodeCounter(counter) };
-    },
-  };
 }

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file remint/v1/storefront.proto.
  */
 export const file_remint_v1_storefront: GenFile = /*@__PURE__*/
-  fileDesc("ChpyZW1pbnQvdjEvc3RvcmVmcm9udC5wcm90bxIJcmVtaW50LnYxIiUKBFBhZ2USDgoGY3Vyc29yGAEgASgJEg0KBWxpbWl0GAIgASgNIicKD0FuY2VzdHJ5UmVxdWVzdBIUCgxrbm93bl9oZWlnaHQYASABKAQiNAoIQW5jZXN0cnkSDgoGYW5jaG9yGAEgASgMEhgKEGFjdGl2YXRpb25fcHJvb2YYAiABKAwikgEKB0l0ZW1Sb3cSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQSDQoFb3duZXIYAyABKAQSEgoFcHJpY2UYBCABKARIAIgBARINCgVwcm9vZhgFIAEoDBIYChByZWZlcmVuY2VfcHJvb2ZzGDwgAygMEhMKC2VuZF90aW1lX21zGD0gASgEQggKBl9wcmljZSLAAQoQTGlzdEl0ZW1zUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZRITCgt3aXRoX3Byb29mcxgDIAEoCBIZChF3aXRoX2NvbXBsZXRlbmVzcxgyIAEoCBITCgZoZWlnaHQYMyABKARIAIgBARIsCghhbmNlc3RyeRhGIAEoCzIaLnJlbWludC52MS5BbmNlc3RyeVJlcXVlc3RCCQoHX2hlaWdodCLIAQoRTGlzdEl0ZW1zUmVzcG9uc2USIQoFaXRlbXMYASADKAsyEi5yZW1pbnQudjEuSXRlbVJvdxITCgtuZXh0X2N1cnNvchgCIAEoCRIOCgZoZWlnaHQYAyABKAQSFgoOaW5kZXhlZF9oZWlnaHQYBCABKAQSFgoOY291bnRlcnNfcHJvb2YYMiABKAwSFAoMc3RhdHVzX3Byb29mGDMgASgMEiUKCGFuY2VzdHJ5GEYgASgLMhMucmVtaW50LnYxLkFuY2VzdHJ5IlcKE0xpc3RMaXN0aW5nc1JlcXVlc3QSDAoEZHJvcBgBIAEoBBIdCgRwYWdlGAIgASgLMg8ucmVtaW50LnYxLlBhZ2USEwoLd2l0aF9wcm9vZnMYAyABKAgioAEKFExpc3RMaXN0aW5nc1Jlc3BvbnNlEiEKBWl0ZW1zGAEgAygLMhIucmVtaW50LnYxLkl0ZW1Sb3cSEwoLbmV4dF9jdXJzb3IYAiABKAkSDgoGaGVpZ2h0GAMgASgEEhYKDmluZGV4ZWRfaGVpZ2h0GAQgASgEEigKDHNraXBwZWRfaXRlbRg8IAEoCzISLnJlbWludC52MS5JdGVtUm93IjEKEExpc3REcm9wc1JlcXVlc3QSHQoEcGFnZRgBIAEoCzIPLnJlbWludC52MS5QYWdlIk8KEUxpc3REcm9wc1Jlc3BvbnNlEg0KBWRyb3BzGAEgAygEEhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEIoQDCgVFdmVudBIOCgZjdXJzb3IYASABKAkSFgoOdHJhbnNhY3Rpb25faWQYAiABKAwSEwoLdHJhbnNhY3Rpb24YAyABKAwSDwoHYWNjb3VudBgEIAEoBBINCgVub25jZRgFIAEoBBIUCgdzcG9uc29yGBQgASgESACIAQESJwoJb3BlcmF0aW9uGAYgASgLMhQucmVtaW50LnYxLk9wZXJhdGlvbhIpCgdvdXRjb21lGAcgASgLMhgucmVtaW50LnYxLlNlYWxlZE91dGNvbWUSDwoHdGltZV9tcxgIIAEoBBIdCgRzYWxlGAkgASgLMg8ucmVtaW50LnYxLlNhbGUSIQoGZXNjcm93GB4gASgLMhEucmVtaW50LnYxLkVzY3JvdxIVCg1hbW91bnRzX3Byb29mGB8gASgMEhAKA2ZlZRggIAEoBEgBiAEBEiQKCm9wZXJhdGlvbnMYKCADKAsyEC5yZW1pbnQudjEuRXZlbnRCCgoIX3Nwb25zb3JCBgoEX2ZlZSKJBwoJT3BlcmF0aW9uEgoKAm9wGAEgASgJEhQKB2NyZWF0b3IYDiABKARIAIgBARIPCgJ0bxgCIAEoBEgBiAEBEhMKBmFtb3VudBgDIAEoBEgCiAEBEhEKBGRyb3AYBCABKARIA4gBARITCgZzZXJpYWwYBSABKARIBIgBARISCgVwcmljZRgGIAEoBEgFiAEBEhYKCW1heF9wcmljZRgHIAEoBEgGiAEBEhMKBnN1cHBseRgIIAEoBEgHiAEBEhIKBWxpbWl0GAkgASgESAiIAQESGAoLcm95YWx0eV9icHMYCiABKARICYgBARIaCg1zdGFydF90aW1lX21zGAsgASgESAqIAQESEgoKcHVibGljX2tleRgMIAEoDBILCgNrZXkYFCABKAwSFQoIZGVsYXlfbXMYFSABKARIC4gBARIQCghtZXRhZGF0YRgNIAEoDBIVCghjb3NpZ25lchgeIAEoBEgMiAEBEhgKC2VuZF90aW1lX21zGB8gASgESA2IAQESEgoFZW50cnkYICABKARIDogBARIYCgtwZXJtaXNzaW9ucxgoIAEoBEgPiAEBEhgKC2RhaWx5X2xpbWl0GCkgASgESBCIAQESFgoJdGhyZXNob2xkGCogASgESBGIAQESDAoEc2VhbBghIAEoDBIRCglyZWZlcmVuY2UYIiABKAkSFAoMYWNjZXB0X3Rlcm1zGEYgASgIEhIKBWJ1eWVyGDwgASgESBKIAQESEgoFb2ZmZXIYPSABKARIE4gBARIWCgltaW5fcHJpY2UYPiABKARIFIgBARIZCgxleHRlbnNpb25fbXMYPyABKARIFYgBAUIKCghfY3JlYXRvckIFCgNfdG9CCQoHX2Ftb3VudEIHCgVfZHJvcEIJCgdfc2VyaWFsQggKBl9wcmljZUIMCgpfbWF4X3ByaWNlQgkKB19zdXBwbHlCCAoGX2xpbWl0Qg4KDF9yb3lhbHR5X2Jwc0IQCg5fc3RhcnRfdGltZV9tc0ILCglfZGVsYXlfbXNCCwoJX2Nvc2lnbmVyQg4KDF9lbmRfdGltZV9tc0IICgZfZW50cnlCDgoMX3Blcm1pc3Npb25zQg4KDF9kYWlseV9saW1pdEIMCgpfdGhyZXNob2xkQggKBl9idXllckIICgZfb2ZmZXJCDAoKX21pbl9wcmljZUIPCg1fZXh0ZW5zaW9uX21zIoQBCgRTYWxlEg4KBnNlbGxlchgBIAEoBBINCgVwcmljZRgCIAEoBBINCgVidXllchgDIAEoBBIPCgdjcmVhdG9yGAQgASgEEg8KB3JveWFsdHkYBSABKAQSEwoLbWFya2V0cGxhY2UYBiABKAQSFwoPbWFya2V0cGxhY2VfZmVlGAcgASgEImwKBkVzY3JvdxIPCgdhY2NvdW50GAEgASgEEg4KBmFtb3VudBgCIAEoBBITCgZzZWxsZXIYPCABKARIAIgBARIhCgZvdXRiaWQYPSABKAsyES5yZW1pbnQudjEuRXNjcm93QgkKB19zZWxsZXIiRAoWTGlzdEtleUFjY291bnRzUmVxdWVzdBILCgNrZXkYASABKAwSHQoEcGFnZRgCIAEoCzIPLnJlbWludC52MS5QYWdlIlgKF0xpc3RLZXlBY2NvdW50c1Jlc3BvbnNlEhAKCGFjY291bnRzGAEgAygEEhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEItgBChdMaXN0VHJhbnNhY3Rpb25zUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZRIVCg13aXRoX3JlY2VpcHRzGAMgASgIEhUKDXdpdGhfZWFybmluZ3MYBCABKAgSFgoOd2l0aF9zcG9uc29yZWQYBSABKAgSGQoRd2l0aF9jb21wbGV0ZW5lc3MYMiABKAgSLAoIYW5jZXN0cnkYRiABKAsyGi5yZW1pbnQudjEuQW5jZXN0cnlSZXF1ZXN0Ir8BChhMaXN0VHJhbnNhY3Rpb25zUmVzcG9uc2USIAoGZXZlbnRzGAEgAygLMhAucmVtaW50LnYxLkV2ZW50EhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEEi0KDGNvbXBsZXRlbmVzcxgyIAEoCzIXLnJlbWludC52MS5IaXN0b3J5UHJvb2YSJQoIYW5jZXN0cnkYRiABKAsyEy5yZW1pbnQudjEuQW5jZXN0cnkiXgoMSGlzdG9yeVByb29mEg0KBXVwcGVyGAEgASgMEg0KBWxvd2VyGAIgASgMEg4KBm9yaWdpbhgDIAEoDBIOCgZzdGF0dXMYBCABKAwSEAoIcHJvZ3Jlc3MYBSABKAwitQEKFkxpc3RJdGVtSGlzdG9yeVJlcXVlc3QSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQSHQoEcGFnZRgDIAEoCzIPLnJlbWludC52MS5QYWdlEhUKDXdpdGhfcmVjZWlwdHMYBCABKAgSGQoRd2l0aF9jb21wbGV0ZW5lc3MYMiABKAgSLAoIYW5jZXN0cnkYRiABKAsyGi5yZW1pbnQudjEuQW5jZXN0cnlSZXF1ZXN0Ir4BChdMaXN0SXRlbUhpc3RvcnlSZXNwb25zZRIgCgZldmVudHMYASADKAsyEC5yZW1pbnQudjEuRXZlbnQSEwoLbmV4dF9jdXJzb3IYAiABKAkSFgoOaW5kZXhlZF9oZWlnaHQYAyABKAQSLQoMY29tcGxldGVuZXNzGDIgASgLMhcucmVtaW50LnYxLkhpc3RvcnlQcm9vZhIlCghhbmNlc3RyeRhGIAEoCzITLnJlbWludC52MS5BbmNlc3RyeSJyChJMaXN0UGF5b3V0c1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIdCgRwYWdlGAIgASgLMg8ucmVtaW50LnYxLlBhZ2USLAoIYW5jZXN0cnkYRiABKAsyGi5yZW1pbnQudjEuQW5jZXN0cnlSZXF1ZXN0Io0BChNMaXN0UGF5b3V0c1Jlc3BvbnNlEiIKB3BheW91dHMYASADKAsyES5yZW1pbnQudjEuUGF5b3V0EhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEEiUKCGFuY2VzdHJ5GEYgASgLMhMucmVtaW50LnYxLkFuY2VzdHJ5InMKBlBheW91dBINCgVlcG9jaBgBIAEoBBIOCgZoZWlnaHQYAiABKAQSDwoHdGltZV9tcxgDIAEoBBIOCgZhbW91bnQYBCABKAQSEgoKcG9vbF9wcm9vZhgFIAEoDBIVCg1hY2NvdW50X3Byb29mGAYgASgMIi8KFUdldFRyYW5zYWN0aW9uUmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoDCI5ChZHZXRUcmFuc2FjdGlvblJlc3BvbnNlEh8KBWV2ZW50GAEgASgLMhAucmVtaW50LnYxLkV2ZW50ItcBChNTdHJlYW1FdmVudHNSZXF1ZXN0Eg4KBmN1cnNvchgBIAEoCRIUCgdhY2NvdW50GAIgASgESACIAQESEQoEZHJvcBgDIAEoBEgBiAEBEhUKDXdpdGhfcmVjZWlwdHMYBCABKAgSFQoNd2l0aF9lYXJuaW5ncxgFIAEoCBIWCg53aXRoX3Nwb25zb3JlZBgGIAEoCBIsCghhbmNlc3RyeRhGIAEoCzIaLnJlbWludC52MS5BbmNlc3RyeVJlcXVlc3RCCgoIX2FjY291bnRCBwoFX2Ryb3AilgEKFFN0cmVhbUV2ZW50c1Jlc3BvbnNlEiAKBmV2ZW50cxgBIAMoCzIQLnJlbWludC52MS5FdmVudBIOCgZjdXJzb3IYAiABKAkSJQoIcHJvZ3Jlc3MYAyABKAsyEy5yZW1pbnQudjEuUHJvZ3Jlc3MSJQoIYW5jZXN0cnkYRiABKAsyEy5yZW1pbnQudjEuQW5jZXN0cnky/QUKEVN0b3JlZnJvbnRTZXJ2aWNlEkYKCUxpc3RJdGVtcxIbLnJlbWludC52MS5MaXN0SXRlbXNSZXF1ZXN0GhwucmVtaW50LnYxLkxpc3RJdGVtc1Jlc3BvbnNlEk8KDExpc3RMaXN0aW5ncxIeLnJlbWludC52MS5MaXN0TGlzdGluZ3NSZXF1ZXN0Gh8ucmVtaW50LnYxLkxpc3RMaXN0aW5nc1Jlc3BvbnNlEkYKCUxpc3REcm9wcxIbLnJlbWludC52MS5MaXN0RHJvcHNSZXF1ZXN0GhwucmVtaW50LnYxLkxpc3REcm9wc1Jlc3BvbnNlElgKD0xpc3RLZXlBY2NvdW50cxIhLnJlbWludC52MS5MaXN0S2V5QWNjb3VudHNSZXF1ZXN0GiIucmVtaW50LnYxLkxpc3RLZXlBY2NvdW50c1Jlc3BvbnNlElsKEExpc3RUcmFuc2FjdGlvbnMSIi5yZW1pbnQudjEuTGlzdFRyYW5zYWN0aW9uc1JlcXVlc3QaIy5yZW1pbnQudjEuTGlzdFRyYW5zYWN0aW9uc1Jlc3BvbnNlElgKD0xpc3RJdGVtSGlzdG9yeRIhLnJlbWludC52MS5MaXN0SXRlbUhpc3RvcnlSZXF1ZXN0GiIucmVtaW50LnYxLkxpc3RJdGVtSGlzdG9yeVJlc3BvbnNlEkwKC0xpc3RQYXlvdXRzEh0ucmVtaW50LnYxLkxpc3RQYXlvdXRzUmVxdWVzdBoeLnJlbWludC52MS5MaXN0UGF5b3V0c1Jlc3BvbnNlElUKDkdldFRyYW5zYWN0aW9uEiAucmVtaW50LnYxLkdldFRyYW5zYWN0aW9uUmVxdWVzdBohLnJlbWludC52MS5HZXRUcmFuc2FjdGlvblJlc3BvbnNlElEKDFN0cmVhbUV2ZW50cxIeLnJlbWludC52MS5TdHJlYW1FdmVudHNSZXF1ZXN0Gh8ucmVtaW50LnYxLlN0cmVhbUV2ZW50c1Jlc3BvbnNlMAFCMVovZ2l0aHViLmNvbS9yZW1pbnQvcmVtaW50L2FwaS9yZW1pbnQvdjE7cmVtaW50djFiBnByb3RvMw", [file_remint_v1_ledger]);
+  fileDesc("ChpyZW1pbnQvdjEvc3RvcmVmcm9udC5wcm90bxIJcmVtaW50LnYxIiUKBFBhZ2USDgoGY3Vyc29yGAEgASgJEg0KBWxpbWl0GAIgASgNIicKD0FuY2VzdHJ5UmVxdWVzdBIUCgxrbm93bl9oZWlnaHQYASABKAQiNAoIQW5jZXN0cnkSDgoGYW5jaG9yGAEgASgMEhgKEGFjdGl2YXRpb25fcHJvb2YYAiABKAwikgEKB0l0ZW1Sb3cSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQSDQoFb3duZXIYAyABKAQSEgoFcHJpY2UYBCABKARIAIgBARINCgVwcm9vZhgFIAEoDBIYChByZWZlcmVuY2VfcHJvb2ZzGDwgAygMEhMKC2VuZF90aW1lX21zGD0gASgEQggKBl9wcmljZSLAAQoQTGlzdEl0ZW1zUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZRITCgt3aXRoX3Byb29mcxgDIAEoCBIZChF3aXRoX2NvbXBsZXRlbmVzcxgyIAEoCBITCgZoZWlnaHQYMyABKARIAIgBARIsCghhbmNlc3RyeRhGIAEoCzIaLnJlbWludC52MS5BbmNlc3RyeVJlcXVlc3RCCQoHX2hlaWdodCLIAQoRTGlzdEl0ZW1zUmVzcG9uc2USIQoFaXRlbXMYASADKAsyEi5yZW1pbnQudjEuSXRlbVJvdxITCgtuZXh0X2N1cnNvchgCIAEoCRIOCgZoZWlnaHQYAyABKAQSFgoOaW5kZXhlZF9oZWlnaHQYBCABKAQSFgoOY291bnRlcnNfcHJvb2YYMiABKAwSFAoMc3RhdHVzX3Byb29mGDMgASgMEiUKCGFuY2VzdHJ5GEYgASgLMhMucmVtaW50LnYxLkFuY2VzdHJ5IlcKE0xpc3RMaXN0aW5nc1JlcXVlc3QSDAoEZHJvcBgBIAEoBBIdCgRwYWdlGAIgASgLMg8ucmVtaW50LnYxLlBhZ2USEwoLd2l0aF9wcm9vZnMYAyABKAgioAEKFExpc3RMaXN0aW5nc1Jlc3BvbnNlEiEKBWl0ZW1zGAEgAygLMhIucmVtaW50LnYxLkl0ZW1Sb3cSEwoLbmV4dF9jdXJzb3IYAiABKAkSDgoGaGVpZ2h0GAMgASgEEhYKDmluZGV4ZWRfaGVpZ2h0GAQgASgEEigKDHNraXBwZWRfaXRlbRg8IAEoCzISLnJlbWludC52MS5JdGVtUm93IjEKEExpc3REcm9wc1JlcXVlc3QSHQoEcGFnZRgBIAEoCzIPLnJlbWludC52MS5QYWdlIk8KEUxpc3REcm9wc1Jlc3BvbnNlEg0KBWRyb3BzGAEgAygEEhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEIqIDCgVFdmVudBIOCgZjdXJzb3IYASABKAkSFgoOdHJhbnNhY3Rpb25faWQYAiABKAwSEwoLdHJhbnNhY3Rpb24YAyABKAwSDwoHYWNjb3VudBgEIAEoBBINCgVub25jZRgFIAEoBBIUCgdzcG9uc29yGBQgASgESACIAQESJwoJb3BlcmF0aW9uGAYgASgLMhQucmVtaW50LnYxLk9wZXJhdGlvbhIpCgdvdXRjb21lGAcgASgLMhgucmVtaW50LnYxLlNlYWxlZE91dGNvbWUSDwoHdGltZV9tcxgIIAEoBBIdCgRzYWxlGAkgASgLMg8ucmVtaW50LnYxLlNhbGUSIQoGZXNjcm93GB4gASgLMhEucmVtaW50LnYxLkVzY3JvdxISCgVvd25lchhGIAEoBEgBiAEBEhUKDWFtb3VudHNfcHJvb2YYHyABKAwSEAoDZmVlGCAgASgESAKIAQESJAoKb3BlcmF0aW9ucxgoIAMoCzIQLnJlbWludC52MS5FdmVudEIKCghfc3BvbnNvckIICgZfb3duZXJCBgoEX2ZlZSKpCgoJT3BlcmF0aW9uEgoKAm9wGAEgASgJEhQKB2NyZWF0b3IYDiABKARIAIgBARIPCgJ0bxgCIAEoBEgBiAEBEhMKBmFtb3VudBgDIAEoBEgCiAEBEhEKBGRyb3AYBCABKARIA4gBARITCgZzZXJpYWwYBSABKARIBIgBARISCgVwcmljZRgGIAEoBEgFiAEBEhYKCW1heF9wcmljZRgHIAEoBEgGiAEBEhMKBnN1cHBseRgIIAEoBEgHiAEBEhIKBWxpbWl0GAkgASgESAiIAQESGAoLcm95YWx0eV9icHMYCiABKARICYgBARIaCg1zdGFydF90aW1lX21zGAsgASgESAqIAQESEgoKcHVibGljX2tleRgMIAEoDBILCgNrZXkYFCABKAwSFQoIZGVsYXlfbXMYFSABKARIC4gBARIQCghtZXRhZGF0YRgNIAEoDBIVCghjb3NpZ25lchgeIAEoBEgMiAEBEhgKC2VuZF90aW1lX21zGB8gASgESA2IAQESEgoFZW50cnkYICABKARIDogBARIYCgtwZXJtaXNzaW9ucxgoIAEoBEgPiAEBEhgKC2RhaWx5X2xpbWl0GCkgASgESBCIAQESFgoJdGhyZXNob2xkGCogASgESBGIAQESDAoEc2VhbBghIAEoDBIRCglyZWZlcmVuY2UYIiABKAkSFAoMYWNjZXB0X3Rlcm1zGEYgASgIEhIKBWJ1eWVyGDwgASgESBKIAQESEgoFb2ZmZXIYPSABKARIE4gBARIWCgltaW5fcHJpY2UYPiABKARIFIgBARIZCgxleHRlbnNpb25fbXMYPyABKARIFYgBARIRCglzYWxlX29ubHkYRyABKAgSOQoOcm95YWx0eV9wYXllZXMYSCADKAsyIS5yZW1pbnQudjEuT3BlcmF0aW9uLlJveWFsdHlQYXllZRIYCgttaW5fcm95YWx0eRhJIAEoBEgWiAEBEhYKCWF1dGhvcml0eRhKIAEoBEgXiAEBEhoKDXByZXNhbGVfcHJpY2UYSyABKARIGIgBARIiChVwcmVzYWxlX3N0YXJ0X3RpbWVfbXMYTCABKARIGYgBARIQCgNzZXQYTSABKARIGogBARISCgVvd25lchhOIAEoBEgbiAEBEhAKCGxvc3Rfa2V5GE8gASgMGkoKDFJveWFsdHlQYXllZRIUCgdhY2NvdW50GAEgASgESACIAQESEAoDYnBzGAIgASgESAGIAQFCCgoIX2FjY291bnRCBgoEX2Jwc0IKCghfY3JlYXRvckIFCgNfdG9CCQoHX2Ftb3VudEIHCgVfZHJvcEIJCgdfc2VyaWFsQggKBl9wcmljZUIMCgpfbWF4X3ByaWNlQgkKB19zdXBwbHlCCAoGX2xpbWl0Qg4KDF9yb3lhbHR5X2Jwc0IQCg5fc3RhcnRfdGltZV9tc0ILCglfZGVsYXlfbXNCCwoJX2Nvc2lnbmVyQg4KDF9lbmRfdGltZV9tc0IICgZfZW50cnlCDgoMX3Blcm1pc3Npb25zQg4KDF9kYWlseV9saW1pdEIMCgpfdGhyZXNob2xkQggKBl9idXllckIICgZfb2ZmZXJCDAoKX21pbl9wcmljZUIPCg1fZXh0ZW5zaW9uX21zQg4KDF9taW5fcm95YWx0eUIMCgpfYXV0aG9yaXR5QhAKDl9wcmVzYWxlX3ByaWNlQhgKFl9wcmVzYWxlX3N0YXJ0X3RpbWVfbXNCBgoEX3NldEIICgZfb3duZXIirgEKBFNhbGUSDgoGc2VsbGVyGAEgASgEEg0KBXByaWNlGAIgASgEEg0KBWJ1eWVyGAMgASgEEg8KB2NyZWF0b3IYBCABKAQSDwoHcm95YWx0eRgFIAEoBBITCgttYXJrZXRwbGFjZRgGIAEoBBIXCg9tYXJrZXRwbGFjZV9mZWUYByABKAQSKAoOcm95YWx0eV9zaGFyZXMYRiADKAsyEC5yZW1pbnQudjEuU2hhcmUiKAoFU2hhcmUSDwoHYWNjb3VudBgBIAEoBBIOCgZhbW91bnQYAiABKAQibAoGRXNjcm93Eg8KB2FjY291bnQYASABKAQSDgoGYW1vdW50GAIgASgEEhMKBnNlbGxlchg8IAEoBEgAiAEBEiEKBm91dGJpZBg9IAEoCzIRLnJlbWludC52MS5Fc2Nyb3dCCQoHX3NlbGxlciJEChZMaXN0S2V5QWNjb3VudHNSZXF1ZXN0EgsKA2tleRgBIAEoDBIdCgRwYWdlGAIgASgLMg8ucmVtaW50LnYxLlBhZ2UiWAoXTGlzdEtleUFjY291bnRzUmVzcG9uc2USEAoIYWNjb3VudHMYASADKAQSEwoLbmV4dF9jdXJzb3IYAiABKAkSFgoOaW5kZXhlZF9oZWlnaHQYAyABKAQi2AEKF0xpc3RUcmFuc2FjdGlvbnNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSHQoEcGFnZRgCIAEoCzIPLnJlbWludC52MS5QYWdlEhUKDXdpdGhfcmVjZWlwdHMYAyABKAgSFQoNd2l0aF9lYXJuaW5ncxgEIAEoCBIWCg53aXRoX3Nwb25zb3JlZBgFIAEoCBIZChF3aXRoX2NvbXBsZXRlbmVzcxgyIAEoCBIsCghhbmNlc3RyeRhGIAEoCzIaLnJlbWludC52MS5BbmNlc3RyeVJlcXVlc3QivwEKGExpc3RUcmFuc2FjdGlvbnNSZXNwb25zZRIgCgZldmVudHMYASADKAsyEC5yZW1pbnQudjEuRXZlbnQSEwoLbmV4dF9jdXJzb3IYAiABKAkSFgoOaW5kZXhlZF9oZWlnaHQYAyABKAQSLQoMY29tcGxldGVuZXNzGDIgASgLMhcucmVtaW50LnYxLkhpc3RvcnlQcm9vZhIlCghhbmNlc3RyeRhGIAEoCzITLnJlbWludC52MS5BbmNlc3RyeSJeCgxIaXN0b3J5UHJvb2YSDQoFdXBwZXIYASABKAwSDQoFbG93ZXIYAiABKAwSDgoGb3JpZ2luGAMgASgMEg4KBnN0YXR1cxgEIAEoDBIQCghwcm9ncmVzcxgFIAEoDCK1AQoWTGlzdEl0ZW1IaXN0b3J5UmVxdWVzdBIMCgRkcm9wGAEgASgEEg4KBnNlcmlhbBgCIAEoBBIdCgRwYWdlGAMgASgLMg8ucmVtaW50LnYxLlBhZ2USFQoNd2l0aF9yZWNlaXB0cxgEIAEoCBIZChF3aXRoX2NvbXBsZXRlbmVzcxgyIAEoCBIsCghhbmNlc3RyeRhGIAEoCzIaLnJlbWludC52MS5BbmNlc3RyeVJlcXVlc3QivgEKF0xpc3RJdGVtSGlzdG9yeVJlc3BvbnNlEiAKBmV2ZW50cxgBIAMoCzIQLnJlbWludC52MS5FdmVudBITCgtuZXh0X2N1cnNvchgCIAEoCRIWCg5pbmRleGVkX2hlaWdodBgDIAEoBBItCgxjb21wbGV0ZW5lc3MYMiABKAsyFy5yZW1pbnQudjEuSGlzdG9yeVByb29mEiUKCGFuY2VzdHJ5GEYgASgLMhMucmVtaW50LnYxLkFuY2VzdHJ5InIKEkxpc3RQYXlvdXRzUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZRIsCghhbmNlc3RyeRhGIAEoCzIaLnJlbWludC52MS5BbmNlc3RyeVJlcXVlc3QijQEKE0xpc3RQYXlvdXRzUmVzcG9uc2USIgoHcGF5b3V0cxgBIAMoCzIRLnJlbWludC52MS5QYXlvdXQSEwoLbmV4dF9jdXJzb3IYAiABKAkSFgoOaW5kZXhlZF9oZWlnaHQYAyABKAQSJQoIYW5jZXN0cnkYRiABKAsyEy5yZW1pbnQudjEuQW5jZXN0cnkicwoGUGF5b3V0Eg0KBWVwb2NoGAEgASgEEg4KBmhlaWdodBgCIAEoBBIPCgd0aW1lX21zGAMgASgEEg4KBmFtb3VudBgEIAEoBBISCgpwb29sX3Byb29mGAUgASgMEhUKDWFjY291bnRfcHJvb2YYBiABKAwiLwoVR2V0VHJhbnNhY3Rpb25SZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgMIjkKFkdldFRyYW5zYWN0aW9uUmVzcG9uc2USHwoFZXZlbnQYASABKAsyEC5yZW1pbnQudjEuRXZlbnQi1wEKE1N0cmVhbUV2ZW50c1JlcXVlc3QSDgoGY3Vyc29yGAEgASgJEhQKB2FjY291bnQYAiABKARIAIgBARIRCgRkcm9wGAMgASgESAGIAQESFQoNd2l0aF9yZWNlaXB0cxgEIAEoCBIVCg13aXRoX2Vhcm5pbmdzGAUgASgIEhYKDndpdGhfc3BvbnNvcmVkGAYgASgIEiwKCGFuY2VzdHJ5GEYgASgLMhoucmVtaW50LnYxLkFuY2VzdHJ5UmVxdWVzdEIKCghfYWNjb3VudEIHCgVfZHJvcCKWAQoUU3RyZWFtRXZlbnRzUmVzcG9uc2USIAoGZXZlbnRzGAEgAygLMhAucmVtaW50LnYxLkV2ZW50Eg4KBmN1cnNvchgCIAEoCRIlCghwcm9ncmVzcxgDIAEoCzITLnJlbWludC52MS5Qcm9ncmVzcxIlCghhbmNlc3RyeRhGIAEoCzITLnJlbWludC52MS5BbmNlc3RyeTL9BQoRU3RvcmVmcm9udFNlcnZpY2USRgoJTGlzdEl0ZW1zEhsucmVtaW50LnYxLkxpc3RJdGVtc1JlcXVlc3QaHC5yZW1pbnQudjEuTGlzdEl0ZW1zUmVzcG9uc2USTwoMTGlzdExpc3RpbmdzEh4ucmVtaW50LnYxLkxpc3RMaXN0aW5nc1JlcXVlc3QaHy5yZW1pbnQudjEuTGlzdExpc3RpbmdzUmVzcG9uc2USRgoJTGlzdERyb3BzEhsucmVtaW50LnYxLkxpc3REcm9wc1JlcXVlc3QaHC5yZW1pbnQudjEuTGlzdERyb3BzUmVzcG9uc2USWAoPTGlzdEtleUFjY291bnRzEiEucmVtaW50LnYxLkxpc3RLZXlBY2NvdW50c1JlcXVlc3QaIi5yZW1pbnQudjEuTGlzdEtleUFjY291bnRzUmVzcG9uc2USWwoQTGlzdFRyYW5zYWN0aW9ucxIiLnJlbWludC52MS5MaXN0VHJhbnNhY3Rpb25zUmVxdWVzdBojLnJlbWludC52MS5MaXN0VHJhbnNhY3Rpb25zUmVzcG9uc2USWAoPTGlzdEl0ZW1IaXN0b3J5EiEucmVtaW50LnYxLkxpc3RJdGVtSGlzdG9yeVJlcXVlc3QaIi5yZW1pbnQudjEuTGlzdEl0ZW1IaXN0b3J5UmVzcG9uc2USTAoLTGlzdFBheW91dHMSHS5yZW1pbnQudjEuTGlzdFBheW91dHNSZXF1ZXN0Gh4ucmVtaW50LnYxLkxpc3RQYXlvdXRzUmVzcG9uc2USVQoOR2V0VHJhbnNhY3Rpb24SIC5yZW1pbnQudjEuR2V0VHJhbnNhY3Rpb25SZXF1ZXN0GiEucmVtaW50LnYxLkdldFRyYW5zYWN0aW9uUmVzcG9uc2USUQoMU3RyZWFtRXZlbnRzEh4ucmVtaW50LnYxLlN0cmVhbUV2ZW50c1JlcXVlc3QaHy5yZW1pbnQudjEuU3RyZWFtRXZlbnRzUmVzcG9uc2UwAUIxWi9naXRodWIuY29tL3JlbWludC9yZW1pbnQvYXBpL3JlbWludC92MTtyZW1pbnR2MWIGcHJvdG8z", [file_remint_v1_ledger]);
 
 /**
  * Page selects part of a list. A page may be short or empty before the end of the list: only an
@@ -443,6 +443,13 @@ export type Event = Message<"remint.v1.Event"> & {
   escrow?: Escrow | undefined;
 
   /**
+   * The account that had the item before a successful freeze_item, unfreeze_item or force_transfer.
+   *
+   * @generated from field: optional uint64 owner = 70;
+   */
+  owner?: bigint | undefined;
+
+  /**
    * A value proof, which is set with the receipt. A buy_item under rules before version 3 has none.
    * That of a successful atomic transaction proves what each of its operations allocated.
    *
@@ -684,6 +691,69 @@ export type Operation = Message<"remint.v1.Operation"> & {
    * @generated from field: optional uint64 extension_ms = 63;
    */
   extensionMs?: bigint | undefined;
+
+  /**
+   * Forbid gifts of the items, unless the creator or the authority sends or sponsors them.
+   *
+   * @generated from field: bool sale_only = 71;
+   */
+  saleOnly: boolean;
+
+  /**
+   * Up to 8 accounts that divide each royalty, with bps that sum to 10000.
+   *
+   * @generated from field: repeated remint.v1.Operation.RoyaltyPayee royalty_payees = 72;
+   */
+  royaltyPayees: Operation_RoyaltyPayee[];
+
+  /**
+   * The least royalty of a resale, and so its least price.
+   *
+   * @generated from field: optional uint64 min_royalty = 73;
+   */
+  minRoyalty?: bigint | undefined;
+
+  /**
+   * The account that may freeze and move every item (default: none, for good).
+   *
+   * @generated from field: optional uint64 authority = 74;
+   */
+  authority?: bigint | undefined;
+
+  /**
+   * The price for the allow list, until the start time (default: no presale).
+   *
+   * @generated from field: optional uint64 presale_price = 75;
+   */
+  presalePrice?: bigint | undefined;
+
+  /**
+   * The Unix time in milliseconds from which the allow list can buy.
+   *
+   * @generated from field: optional uint64 presale_start_time_ms = 76;
+   */
+  presaleStartTimeMs?: bigint | undefined;
+
+  /**
+   * The ID of the set that the drop belongs to: an unused one, or one of the creator's.
+   *
+   * @generated from field: optional uint64 set = 77;
+   */
+  set?: bigint | undefined;
+
+  /**
+   * The account whose funds are held.
+   *
+   * @generated from field: optional uint64 owner = 78;
+   */
+  owner?: bigint | undefined;
+
+  /**
+   * The one key to replace, which keeps the other keys and the threshold (default: all keys).
+   *
+   * @generated from field: bytes lost_key = 79;
+   */
+  lostKey: Uint8Array;
 };
 
 /**
@@ -692,6 +762,32 @@ export type Operation = Message<"remint.v1.Operation"> & {
  */
 export const OperationSchema: GenMessage<Operation> = /*@__PURE__*/
   messageDesc(file_remint_v1_storefront, 11);
+
+/**
+ * @generated from message remint.v1.Operation.RoyaltyPayee
+ */
+export type Operation_RoyaltyPayee = Message<"remint.v1.Operation.RoyaltyPayee"> & {
+  /**
+   * The payee's account.
+   *
+   * @generated from field: optional uint64 account = 1;
+   */
+  account?: bigint | undefined;
+
+  /**
+   * Its share of each royalty, in units of 0.01%.
+   *
+   * @generated from field: optional uint64 bps = 2;
+   */
+  bps?: bigint | undefined;
+};
+
+/**
+ * Describes the message remint.v1.Operation.RoyaltyPayee.
+ * Use `create(Operation_RoyaltyPayeeSchema)` to create a new message.
+ */
+export const Operation_RoyaltyPayeeSchema: GenMessage<Operation_RoyaltyPayee> = /*@__PURE__*/
+  messageDesc(file_remint_v1_storefront, 11, 0);
 
 /**
  * The seller gets the price less the royalty and the marketplace fee. In a first sale, it is the creator.
@@ -736,6 +832,13 @@ export type Sale = Message<"remint.v1.Sale"> & {
    * @generated from field: uint64 marketplace_fee = 7;
    */
   marketplaceFee: bigint;
+
+  /**
+   * The parts of royalty, if the drop has royalty payees. Otherwise the creator gets it.
+   *
+   * @generated from field: repeated remint.v1.Share royalty_shares = 70;
+   */
+  royaltyShares: Share[];
 };
 
 /**
@@ -744,6 +847,28 @@ export type Sale = Message<"remint.v1.Sale"> & {
  */
 export const SaleSchema: GenMessage<Sale> = /*@__PURE__*/
   messageDesc(file_remint_v1_storefront, 12);
+
+/**
+ * @generated from message remint.v1.Share
+ */
+export type Share = Message<"remint.v1.Share"> & {
+  /**
+   * @generated from field: uint64 account = 1;
+   */
+  account: bigint;
+
+  /**
+   * @generated from field: uint64 amount = 2;
+   */
+  amount: bigint;
+};
+
+/**
+ * Describes the message remint.v1.Share.
+ * Use `create(ShareSchema)` to create a new message.
+ */
+export const ShareSchema: GenMessage<Share> = /*@__PURE__*/
+  messageDesc(file_remint_v1_storefront, 13);
 
 /**
  * Escrow is the amount that an entry, an offer or a bid took from an account, or that a refund returned to it.
@@ -782,7 +907,7 @@ export type Escrow = Message<"remint.v1.Escrow"> & {
  * Use `create(EscrowSchema)` to create a new message.
  */
 export const EscrowSchema: GenMessage<Escrow> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 13);
+  messageDesc(file_remint_v1_storefront, 14);
 
 /**
  * A transaction involves its sender and, if it is ok, its recipient, the seller of its item, the
@@ -809,7 +934,7 @@ export type ListKeyAccountsRequest = Message<"remint.v1.ListKeyAccountsRequest">
  * Use `create(ListKeyAccountsRequestSchema)` to create a new message.
  */
 export const ListKeyAccountsRequestSchema: GenMessage<ListKeyAccountsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 14);
+  messageDesc(file_remint_v1_storefront, 15);
 
 /**
  * @generated from message remint.v1.ListKeyAccountsResponse
@@ -836,7 +961,7 @@ export type ListKeyAccountsResponse = Message<"remint.v1.ListKeyAccountsResponse
  * Use `create(ListKeyAccountsResponseSchema)` to create a new message.
  */
 export const ListKeyAccountsResponseSchema: GenMessage<ListKeyAccountsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 15);
+  messageDesc(file_remint_v1_storefront, 16);
 
 /**
  * @generated from message remint.v1.ListTransactionsRequest
@@ -889,7 +1014,7 @@ export type ListTransactionsRequest = Message<"remint.v1.ListTransactionsRequest
  * Use `create(ListTransactionsRequestSchema)` to create a new message.
  */
 export const ListTransactionsRequestSchema: GenMessage<ListTransactionsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 16);
+  messageDesc(file_remint_v1_storefront, 17);
 
 /**
  * @generated from message remint.v1.ListTransactionsResponse
@@ -928,7 +1053,7 @@ export type ListTransactionsResponse = Message<"remint.v1.ListTransactionsRespon
  * Use `create(ListTransactionsResponseSchema)` to create a new message.
  */
 export const ListTransactionsResponseSchema: GenMessage<ListTransactionsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 17);
+  messageDesc(file_remint_v1_storefront, 18);
 
 /**
  * HistoryProof shows that a page omits no event of rules version 6 or later. Each field is a value proof.
@@ -980,7 +1105,7 @@ export type HistoryProof = Message<"remint.v1.HistoryProof"> & {
  * Use `create(HistoryProofSchema)` to create a new message.
  */
 export const HistoryProofSchema: GenMessage<HistoryProof> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 18);
+  messageDesc(file_remint_v1_storefront, 19);
 
 /**
  * @generated from message remint.v1.ListItemHistoryRequest
@@ -1024,7 +1149,7 @@ export type ListItemHistoryRequest = Message<"remint.v1.ListItemHistoryRequest">
  * Use `create(ListItemHistoryRequestSchema)` to create a new message.
  */
 export const ListItemHistoryRequestSchema: GenMessage<ListItemHistoryRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 19);
+  messageDesc(file_remint_v1_storefront, 20);
 
 /**
  * @generated from message remint.v1.ListItemHistoryResponse
@@ -1063,7 +1188,7 @@ export type ListItemHistoryResponse = Message<"remint.v1.ListItemHistoryResponse
  * Use `create(ListItemHistoryResponseSchema)` to create a new message.
  */
 export const ListItemHistoryResponseSchema: GenMessage<ListItemHistoryResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 20);
+  messageDesc(file_remint_v1_storefront, 21);
 
 /**
  * @generated from message remint.v1.ListPayoutsRequest
@@ -1090,7 +1215,7 @@ export type ListPayoutsRequest = Message<"remint.v1.ListPayoutsRequest"> & {
  * Use `create(ListPayoutsRequestSchema)` to create a new message.
  */
 export const ListPayoutsRequestSchema: GenMessage<ListPayoutsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 21);
+  messageDesc(file_remint_v1_storefront, 22);
 
 /**
  * @generated from message remint.v1.ListPayoutsResponse
@@ -1124,7 +1249,7 @@ export type ListPayoutsResponse = Message<"remint.v1.ListPayoutsResponse"> & {
  * Use `create(ListPayoutsResponseSchema)` to create a new message.
  */
 export const ListPayoutsResponseSchema: GenMessage<ListPayoutsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 22);
+  messageDesc(file_remint_v1_storefront, 23);
 
 /**
  * Payout is an account's part of one division of the fee pool. It follows from the two proofs and
@@ -1173,7 +1298,7 @@ export type Payout = Message<"remint.v1.Payout"> & {
  * Use `create(PayoutSchema)` to create a new message.
  */
 export const PayoutSchema: GenMessage<Payout> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 23);
+  messageDesc(file_remint_v1_storefront, 24);
 
 /**
  * @generated from message remint.v1.GetTransactionRequest
@@ -1190,7 +1315,7 @@ export type GetTransactionRequest = Message<"remint.v1.GetTransactionRequest"> &
  * Use `create(GetTransactionRequestSchema)` to create a new message.
  */
 export const GetTransactionRequestSchema: GenMessage<GetTransactionRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 24);
+  messageDesc(file_remint_v1_storefront, 25);
 
 /**
  * @generated from message remint.v1.GetTransactionResponse
@@ -1207,7 +1332,7 @@ export type GetTransactionResponse = Message<"remint.v1.GetTransactionResponse">
  * Use `create(GetTransactionResponseSchema)` to create a new message.
  */
 export const GetTransactionResponseSchema: GenMessage<GetTransactionResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 25);
+  messageDesc(file_remint_v1_storefront, 26);
 
 /**
  * @generated from message remint.v1.StreamEventsRequest
@@ -1265,7 +1390,7 @@ export type StreamEventsRequest = Message<"remint.v1.StreamEventsRequest"> & {
  * Use `create(StreamEventsRequestSchema)` to create a new message.
  */
 export const StreamEventsRequestSchema: GenMessage<StreamEventsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 26);
+  messageDesc(file_remint_v1_storefront, 27);
 
 /**
  * The first response is sent at once, and later ones at least once a second, also without events.
@@ -1301,7 +1426,7 @@ export type StreamEventsResponse = Message<"remint.v1.StreamEventsResponse"> & {
  * Use `create(StreamEventsResponseSchema)` to create a new message.
  */
 export const StreamEventsResponseSchema: GenMessage<StreamEventsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 27);
+  messageDesc(file_remint_v1_storefront, 28);
 
 /**
  * StorefrontService answers from a gateway's indexes. Each row can be proven. Histories and the items of an
