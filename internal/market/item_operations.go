@@ -21,10 +21,16 @@ var listItemDefinition = Definition{
 		{Prefix: []byte{listItemNumber}, Fields: []string{"drop", "serial", "price"}},
 		{Prefix: []byte{37}, Fields: []string{"drop", "serial", "price"}, Options: []string{"end_time_ms"}, Rules: protocol.Rules6},
 	},
-	declare: declareListing,
+	declare: func(d *contract.Declaration, sender uint64, o Operation) {
+		declareListing(d, sender, o)
+		declareTerms(d, o.Drop)
+	},
 	run: requireOwner(func(c runContext, o Operation, key state.Key) protocol.Code {
 		if c.hasEnded(OrderEnd(o.EndTimeMs)) {
 			return CodeInvalidArgument
+		}
+		if code := c.checkOrderTerms(o.Drop, o.Price, true); code != protocol.CodeNone {
+			return code
 		}
 		if listed := (Item{Owner: c.sender, Listed: true, Price: o.Price, EndTimeMs: o.EndTimeMs}).Encode(); isListed(c, key) {
 			c.Amend(key, listed)

@@ -72,6 +72,11 @@ func (t *termsRecord) Code(c *wire.Codec) {
 	}
 }
 
+// EncodeTerms returns the value of the MakeTermsKey of a drop with creator and terms.
+func EncodeTerms(creator uint64, terms Terms) []byte {
+	return wire.Encode(&termsRecord{terms, creator})
+}
+
 // DecodeTerms decodes the value of a MakeTermsKey, which may be absent.
 func DecodeTerms(value []byte) (Terms, error) {
 	if len(value) == 0 {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/wire"
 )
 
 // termsOptions are the options of every operation that creates a drop. A raffle has no presaleOptions.
@@ -95,7 +94,7 @@ func (c runContext) createTerms(o *Operation, drop *Drop) protocol.Code {
 			return code
 		}
 	}
-	c.Write(MakeTermsKey(o.Drop), wire.Encode(&termsRecord{terms, c.sender}))
+	c.Write(MakeTermsKey(o.Drop), EncodeTerms(c.sender, terms))
 	if !drop.IsRaffle() {
 		drop.Scope = terms.GetScope()
 	}

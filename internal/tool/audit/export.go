@@ -11,6 +11,7 @@ import (
 
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
@@ -38,8 +39,12 @@ func Export(ctx context.Context, ledger *client.Client, fromHeight uint64, toHei
 	}
 	// Height 0 has no transactions.
 	heights := client.BlockRange{FromHeight: max(fromHeight, 1), ToHeight: lastHeight}
-	drops := &dropRecords{read: func(drop, height uint64) ([]byte, error) {
+	drops := &dropRecords{read: func(key state.Key, height uint64) ([]byte, error) {
+		drop, _, _ := market.ParseItemKey(key)
 		answer, err := ledger.Read(ctx, client.QueryDrop(drop).AtHeight(height))
+		if answer.Drop != nil && key == market.MakeTermsKey(drop) {
+			return market.EncodeTerms(answer.Drop.Creator, answer.Drop.Terms), err
+		}
 		return answer.GetDropRecord(), err
 	}}
 	receive := func(ctx context.Context, emit func(*client.SealedBlock) bool) error {

@@ -14,6 +14,7 @@ import (
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/execution"
+	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/devkeys"
@@ -36,7 +37,7 @@ func exportOrderTraffic(t *testing.T, seed uint64) (export, reads []byte) {
 	require.NoError(t, err)
 	ledger := contracttest.NewLedger(market.Application{}, trie, committee.Parameters)
 	generator, parent := keytraffic.NewGenerator(seed, committee.ChainID, ledger, key), &protocol.ResultHeader{StateRoot: trie.Root()}
-	drops := &dropRecords{read: func(drop, _ uint64) ([]byte, error) { return ledger.Values[market.MakeDropKey(drop)], nil }}
+	drops := &dropRecords{read: func(key state.Key, _ uint64) ([]byte, error) { return ledger.Values[key], nil }}
 	generator.OrderShare = 1
 	for height := uint64(1); height <= 60; height++ {
 		block := &client.SealedBlock{Block: protocol.Block{Header: protocol.BlockHeader{Height: height, TimeMs: 100 * height}}}

@@ -12,8 +12,8 @@ import (
 // dropRecords holds the records of drops, from which the amounts of first sales follow. It is safe for concurrent use.
 type dropRecords struct {
 	values sync.Map
-	// read returns the proven record of a drop that exists at height, if no exported block has written it.
-	read func(drop, height uint64) ([]byte, error)
+	// read returns the proven record or terms of a drop that exists at height, if no exported block has written it.
+	read func(key state.Key, height uint64) ([]byte, error)
 }
 
 // addBlock keeps the drops that block has written.
@@ -21,7 +21,7 @@ func (d *dropRecords) addBlock(block *client.SealedBlock) {
 	for _, effects := range block.Effects {
 		for index := range effects.Writes {
 			write := &effects.Writes[index]
-			if drop, _, _ := market.ParseItemKey(write.Key); write.Key == market.MakeDropKey(drop) {
+			if drop, _, _ := market.ParseItemKey(write.Key); write.Key == market.MakeDropKey(drop) || write.Key == market.MakeTermsKey(drop) {
 				d.values.Store(write.Key, append([]byte(nil), write.Value...))
 			}
 		}
@@ -33,7 +33,7 @@ func (d *dropRecords) loadValue(key state.Key, height uint64) ([]byte, error) {
 		return value.([]byte), nil
 	}
 	drop, _, _ := market.ParseItemKey(key)
-	value, err := d.read(drop, height)
+	value, err := d.read(key, height)
 	if err != nil {
 		return nil, fmt.Errorf("read drop %d for a sale at height %d: %w", drop, height, err)
 	}
@@ -60,9 +60,14 @@ func (d *dropRecords) listEvents(block *client.SealedBlock) ([][]market.Event, e
 
 // appendSale appends the member "sale" if event has sold an item.
 func appendSale(line []byte, event *market.Event) []byte {
-	if _, source := event.LocateAmounts(); source == market.NoAmounts || event.IsEscrow() {
+	if _, source := event.LocateAmounts(); source == market.NoAmounts || event.IsEscrow() || event.HasOwner() {
 		return line
 	}
 	sale := &event.Sale
-	return fmt.Appendf(line, `,"sale":{"buyer":%d,"seller":%d,"price":%d,"royalty":%d}`, sale.Buyer, sale.Seller, sale.Price, sale.Royalty)
+	line = fmt.Appendf(line, `,"sale":{"buyer":%d,"seller":%d,"price":%d,"royalty":%d`, sale.Buyer, sale.Seller, sale.Price, sale.Royalty)
+	if sale.RoyaltyShares.Len() > 0 {
+		shares, _ := sale.RoyaltyShares.MarshalJSON() // Encoding integers cannot fail.
+		line = append(append(line, `,"royalty_shares":`...), shares...)
+	}
+	return append(line, '}')
 }
