@@ -5,9 +5,9 @@
 A clone of a network has all of its keys. A follower took the first block or seal with a valid signature. A model tester showed that one record of a clone,
 from one faulty consensus node, stopped a gateway for the 5 simulated minutes of the test, also if the fork was earlier. A clone's higher tip became the follower's, and so the base of a snapshot.
 
-## Decision
+## Above the fork
 
-A follower keeps the IDs that it has adopted. It adopts a block or seal that extends them, or the node's committed seal, without a wait. Anything else is deferred until its gap is filled or f+1 consensus nodes name its ID.
+A follower keeps the IDs that it has adopted. At first it adopted any block or seal that extended them, or the node's committed seal, without a wait. Anything else was deferred until its gap was filled or f+1 consensus nodes named its ID.
 If f+1 nodes contradict an adopted seal, the node discards its uncommitted records, and their sender can extend the chain no more in that epoch.
 
 | Option | Fault |
@@ -21,20 +21,34 @@ If f+1 nodes contradict an adopted seal, the node discards its uncommitted recor
 My first version rewound the window but not the evidence checker, so the gateway still stopped when the clone forked at its next height.
 It also verified every repeat of a clone's record, which causes no ban. A test that repeats it each millisecond took 21 s, and 0.7 s once a sender's first deferred claim ended its checks for the tick.
 A model tester then showed that a restarted node knew only the IDs of the epoch's start, so one faulty node could lead it along the clone's chain past its own height.
-A claim that contradicts the committed seal now needs f+1 nodes too (`TestRestartedFollowerAboveTheForkDeliversNothingOfAClone`).
+The rule below covers that case too (`TestRestartedFollowerAboveTheForkDeliversNothingOfAClone`).
+
+## At the fork
+
+A node at the fork, which includes one that replays through it, has two valid children, and took the first. Collectors followed statuses that did not link, and took any valid tip.
+
+A clone is copied after the last common block, and takes time to start. One source therefore suffices only for the descendants of a *live* block or result, whose time is within 5 s plus
+a block interval of the node's clock. Everything else needs f+1 names, once for each reply of a replay. That replaced the comparison with the committed seal.
+
+| Option | Result |
+|---|---|
+| f+1 nodes push each ID (reasoned) | It needs no clock. With 64 nodes in three sites, the 22nd name crosses a site, and each follower gets at least 43 more messages per block and seal. |
+| Measure the time since the parent's arrival (reasoned) | Faulty sources could deliver old blocks at a steady pace, so a node far behind would count as live. |
+| Trace a replay back from the confirmed tip (reasoned) | Each reply is fetched twice. It helps only if at most f consensus nodes still hold a height, and a replica then already traces headers and takes the blocks from executors. |
+| Revoke on a contradiction (kept for seals) | It comes too late for a receipt. It remains as a defence against a live clone. |
+| A collector confirms each tip (reasoned) | 280 collectors would exchange 36,000 messages per second with 64 consensus nodes. |
+| **A status carries the headers since the previous one** (chosen) | A collector links its tips with one hash per block, and no more messages or pairings. It takes no seal any more, because the tip has the sealed height. |
+
+Queries were limited to one per second, so a clone's height that nobody answered would have delayed each reply of a replay. Each height now has its own query, and each sender a limit.
+`TestFollowerOfOldBlocksWaitsOneRoundTrip` then showed that a faulty node could start a query before any honest node had the height, which left the genuine block to wait for a backoff. A new claim now repeats the query.
+The query also runs during the signature check, instead of after it.
 
 ## Cost
 
-A follower at the tip hashes each header that it receives, and sends nothing more: `TestFollowerAtTheTipSendsNoIDRequest` counts no request in 100 heights. A node that starts or is far behind
-learns the tip one round trip later, and needs f+1 consensus nodes for that, where one was enough. It asks all of them at most once a second for blocks, and once for seals. CPU time was not measured.
+`TestFollowerAtTheTipSendsNoIDRequest` counts no request in 200 heights, with or without blocks. After a start, a halt or a gap, a follower waits one round trip to f+1 consensus nodes.
+So does each seal that arrives more than 5 s after its block, and each block at a node whose clock is that wrong. CPU time was not measured.
 
 ## Limits
 
-A node exactly at the fork, which includes one that replays through it, has two valid children. It takes the first. A seal is revoked while it is uncommitted, but a block has
-already reached execution and the executor's copy of the chain (`TestFollowerAtTheForkDeliversNoBlockOfAClone`). With the clone's seal of an empty block, that executor commits it (from reading).
-A long run of a clone's heights from the fork can also raise a gateway's ready height or start a snapshot before it is revoked (from reading).
-
-Two further steps were reasoned and not built. Confirming each run of a replay by f+1 nodes would stop a node for good if fewer honest ones still hold those heights, so
-a replay should trace headers back from the confirmed tip instead. At the tip, only a wait for f+1 nodes helps. It could be limited to the first block after a halt, because a clone takes time to start.
-
-Collectors follow only statuses, at heights that do not link, and still take any valid tip.
+A clone that signs while the last common block is live is indistinguishable from the original without a wait. It is a running copy of a quorum's keys, which the fault model excludes.
+A follower takes no block or seal that is not live and that at most f running consensus nodes hold.

@@ -41,10 +41,21 @@ type ChainStatus struct {
 	SealVoteHeight uint64
 	// PossibleVoteHeight is SealVoteHeight with the votes that an undetected restore of the sender may have erased.
 	PossibleVoteHeight uint64
+	// Ancestors holds, for a subscriber without blocks, the headers below Tip that were finalized since the last
+	// periodic status, in ascending order. They link Tip to an earlier tip.
+	Ancestors []BlockHeader
 }
 
+// MaxStatusAncestors bounds ChainStatus.Ancestors, and MaxStatusAncestorBytes their encoded size.
+const (
+	MaxStatusAncestors     = 256
+	MaxStatusAncestorBytes = 64 << 10
+)
+
 // Spec implements node.Message.
-func (*ChainStatus) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 33, MaxBytes: 64 << 10} }
+func (*ChainStatus) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 33, MaxBytes: 64<<10 + MaxStatusAncestorBytes}
+}
 
 // Code implements wire.Coder.
 func (m *ChainStatus) Code(c *wire.Codec) {
@@ -54,6 +65,7 @@ func (m *ChainStatus) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Backlog)
 	wire.Uint(c, &m.SealVoteHeight)
 	wire.Uint(c, &m.PossibleVoteHeight)
+	wire.List(c, &m.Ancestors, MaxStatusAncestors)
 }
 
 // BlockRequest asks a consensus node for the finalized blocks from FromHeight.

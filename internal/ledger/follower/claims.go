@@ -1,8 +1,6 @@
 package follower
 
 import (
-	"slices"
-
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 )
@@ -42,6 +40,8 @@ type claim struct {
 	apply func()
 }
 
+func (c *claim) getLastLink() link { return c.links[len(c.links)-1] }
+
 func (f *Follower) isBanned(id peer.ID) bool { return f.bans.IsBanned(f.env, id) }
 
 // submitClaim verifies c unless it is redundant. A copy of a claim in progress waits for the
@@ -54,7 +54,8 @@ func (f *Follower) submitClaim(c *claim) {
 		f.applyClaim(c)
 		return
 	}
-	if !f.isAdmissible(c) && !f.mayStartQuery(c) {
+	isEarly := !f.isAdmissible(c)
+	if isEarly && !f.mayCheckEarly(c) {
 		f.deferClaim(c)
 		return
 	}
@@ -64,16 +65,32 @@ func (f *Follower) submitClaim(c *claim) {
 		return
 	}
 	f.waiting[c.key] = nil
+	counts, earlyCount := f.lineages[c.key.kind].earlyCheckCounts, 0
+	if isEarly {
+		earlyCount = 1
+		f.requestNames(c)
+	}
+	counts[c.sender.Index] += earlyCount
 	var err error
-	f.env.Go(func() { err = c.check() }, func() { f.finishClaim(c, err) })
+	f.env.Go(func() { err = c.check() }, func() {
+		counts[c.sender.Index] -= earlyCount
+		f.finishClaim(c, err)
+	})
 }
 
-// mayStartQuery reports whether c is verified before it is admissible. That is limited to sources and replies, and ends for the
-// tick once a verified claim of the sender is deferred, because a clone's signatures never cause a ban.
-func (f *Follower) mayStartQuery(c *claim) bool {
-	return (f.IsSource(c.sender) || f.isRequested(c)) && !slices.ContainsFunc(f.lineages[c.key.kind].deferred, func(other *claim) bool {
-		return other.sender == c.sender && other.isVerified && other.deferredTick == f.tickCount
-	})
+// mayCheckEarly reports whether c is verified before it is admissible, while an idQuery runs. That is limited to sources and
+// replies, and to maxVerifiedClaims, because a clone's signatures never cause a ban. A copy waits for the query of its original.
+func (f *Follower) mayCheckEarly(c *claim) bool {
+	l := &f.lineages[c.key.kind]
+	verifiedCount := l.earlyCheckCounts[c.sender.Index]
+	for _, other := range l.deferred {
+		if other.isVerified && other.getLastLink() == c.getLastLink() {
+			return false
+		} else if other.isVerified && other.sender == c.sender {
+			verifiedCount++
+		}
+	}
+	return verifiedCount < maxVerifiedClaims && (f.IsSource(c.sender) || f.isRequested(c))
 }
 
 // isRequested reports whether c starts at the height of a request in progress.

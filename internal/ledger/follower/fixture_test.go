@@ -124,7 +124,13 @@ func (f *fixture) sendMessage(env node.Env, isSubscribed bool, message node.Mess
 }
 
 func (f *fixture) makeStatus(height uint64) *protocol.ChainStatus {
-	return &protocol.ChainStatus{Tip: f.blocks[height].Header, Finalization: f.finalizations[height], Seal: f.records[height].GetSeal()}
+	status := &protocol.ChainStatus{Tip: f.blocks[height].Header, Finalization: f.finalizations[height], Seal: f.records[height].GetSeal()}
+	for _, block := range f.blocks[:height] {
+		if f.follower.isStatusOnly() && f.world.Now().Sub(time.UnixMilli(int64(block.Header.TimeMs))) <= protocol.StatusInterval {
+			status.Ancestors = append(status.Ancestors, block.Header)
+		}
+	}
+	return status
 }
 
 func (f *fixture) makeIDReply(request *protocol.IDRequest) *protocol.IDReply {
@@ -166,15 +172,19 @@ func (f *fixture) appendHeight(blockTime time.Time) {
 	f.blocks, f.finalizations, f.records = append(f.blocks, block), append(f.finalizations, finalization), append(f.records, record)
 }
 
+// pushHeight sends the last block and record to the subscriber.
+func (f *fixture) pushHeight() {
+	for _, n := range f.nodes {
+		f.sendMessage(n.Env(), f.topics[n.ID()].Blocks, f.makeBlocks(f.getHeight()))
+		f.sendMessage(n.Env(), f.topics[n.ID()].Seals, f.makeRecords(f.getHeight()))
+	}
+}
+
 // extendChain finalizes, seals and pushes count heights, each followed by interval.
 func (f *fixture) extendChain(count int, interval time.Duration) {
 	for range count {
 		f.appendHeight(f.world.Now())
-		height := f.getHeight()
-		for _, n := range f.nodes {
-			f.sendMessage(n.Env(), f.topics[n.ID()].Blocks, f.makeBlocks(height))
-			f.sendMessage(n.Env(), f.topics[n.ID()].Seals, f.makeRecords(height))
-		}
+		f.pushHeight()
 		f.world.RunFor(interval)
 	}
 }
@@ -185,7 +195,7 @@ func (f *fixture) requireCaughtUp() {
 	if follower.GetTip().ComputeID() != f.blocks[height].Header.ComputeID() || !follower.IsCurrent() {
 		f.Fatalf("tip at height %d with IsCurrent=%t, expected the genuine tip %d", follower.GetTip().Height, follower.IsCurrent(), height)
 	}
-	if seal := follower.GetLatestSeal(); seal.Header.Height == 0 || f.committee.VerifySeal(&seal) != nil {
+	if seal := follower.GetLatestSeal(); !follower.isStatusOnly() && (seal.Header.Height == 0 || f.committee.VerifySeal(&seal) != nil) {
 		f.Fatalf("the latest seal, at height %d, is not a genuine one", seal.Header.Height)
 	}
 	if !follower.isStatusOnly() && (f.nextBlock != height+1 || f.nextSeal != height+1) {

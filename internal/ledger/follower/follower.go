@@ -3,8 +3,17 @@
 // A follower subscribes to a few consensus nodes, its sources, with Subscribe. They push
 // FinalizedBlocks, SealRecords and ChainStatus, and gaps are filled with BlockRequest and
 // SealRequest. No source is trusted: every block needs a finalization and every seal its threshold
-// signature. A clone of the network has those too, so it must also extend the follower's chain, or f+1 consensus
-// nodes must name it. A follower of the status alone checks only signatures. Nothing is persisted.
+// signature. Nothing is persisted.
+//
+// A clone of the network has valid signatures too, so a block or seal must also be one of these:
+//
+//   - Live: it descends from an adopted block or result whose time is within a block interval plus minCloneDelay of
+//     the node's clock. No clone has forked there yet. This is the normal case, and has no wait.
+//   - Confirmed: f+1 consensus nodes name its ID in an IDReply or a message of their own. This costs a round trip after
+//     a start, a halt or a gap, and for each reply of a replay.
+//   - An ancestor of an adopted one.
+//
+// If f+1 nodes contradict an ID that was adopted as live, the follower discards its IDs and revokes its seals.
 //
 // A RecordFetcher serves the catch-up of consensus nodes, with the same messages.
 package follower
@@ -31,8 +40,6 @@ type Config struct {
 	OnSeal func(*protocol.SealRecord)
 	// OnStatus, if not nil, is called when GetTip or GetLatestSeal has changed.
 	OnStatus func()
-	// GetCommittedSeal, if not nil, returns the seal of the node's state.
-	GetCommittedSeal func() protocol.Seal
 	// OnSealsRevoked, if not nil, is called when f+1 consensus nodes contradict a record that OnSeal may have received.
 	// GetLatestSeal has then fallen. The callee discards its uncommitted records and calls SetSealRange.
 	OnSealsRevoked func()
@@ -41,7 +48,7 @@ type Config struct {
 // Follower is a verified view of the chain. Its methods may be called only from the loop.
 //
 // Without OnBlock and OnSeal it follows only the status, at about one pairing per second, and its
-// tip and seal may be a few seconds old.
+// tip may be a few seconds old. It then takes no seal, because it could not link one to its chain.
 type Follower struct {
 	env    node.Env
 	config Config
@@ -71,8 +78,6 @@ type Follower struct {
 	// currentUntil is the tick at which the last verified contact with a source becomes too old.
 	currentUntil int
 	arrivals     arrivalAges
-	// nextSealTick is the first tick at which a status-only follower verifies another seal.
-	nextSealTick int
 
 	// pendingItems counts the unverified blocks and records of each consensus node.
 	pendingItems []int
@@ -97,12 +102,11 @@ func New(env node.Env, config Config) *Follower {
 	f.blocks = newStream(f, blockKind, config.OnBlock)
 	f.seals = newStream(f, sealKind, config.OnSeal)
 	for k := range kindCount {
+		f.lineages[k] = lineage{queries: map[uint64]*idQuery{}, earlyCheckCounts: make([]int, len(config.Committee.Consensus))}
 		f.resetLineage(k)
 	}
 	node.Handle(env, f.handleStatus, peer.Consensus)
-	if !f.isStatusOnly() {
-		node.Handle(env, f.handleIDReply, peer.Consensus)
-	}
+	node.Handle(env, f.handleIDReply, peer.Consensus)
 	if config.OnBlock != nil {
 		node.Handle(env, f.handleBlocks, peer.Consensus)
 	}

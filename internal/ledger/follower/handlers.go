@@ -9,68 +9,6 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 )
 
-// statusSealTicks is the time between the seals that a status-only follower verifies.
-const statusSealTicks = 5
-
-func (f *Follower) handleStatus(sender peer.ID, status *protocol.ChainStatus) {
-	if f.poll != nil {
-		f.poll.handleStatus(sender, status)
-	}
-	index := f.findSource(sender)
-	if index < 0 || f.isBanned(sender) {
-		return
-	}
-	s := f.sources[index]
-	s.status, s.heardTick = status, f.tickCount
-	if f.config.OnBlock == nil {
-		s.height = status.Tip.Height
-	}
-	if status.Tip.Height <= f.tip.Height && status.Tip.Height >= f.recentTipHeights[0] {
-		f.recordContact()
-	}
-	if !f.isStatusOnly() || !f.IsCurrent() {
-		f.verifyStatus(sender, status)
-	}
-}
-
-// verifyHighestStatus verifies only the highest tip that a source claims, so that a source which
-// sends old tips cannot use up the one pairing of this tick.
-func (f *Follower) verifyHighestStatus() {
-	var highest *source
-	for _, s := range f.sources {
-		if s.status != nil && (highest == nil || s.status.Tip.Height > highest.status.Tip.Height) {
-			highest = s
-		}
-	}
-	if highest != nil {
-		f.verifyStatus(highest.id, highest.status)
-	}
-}
-
-func (f *Follower) verifyStatus(sender peer.ID, status *protocol.ChainStatus) {
-	committee := f.config.Committee
-	tipLinks, sealLinks := []link{makeBlockLink(&status.Tip)}, []link{makeResultLink(&status.Seal.Header)}
-	f.recordNamedID(blockKind, sender, tipLinks[0])
-	f.recordNamedID(sealKind, sender, sealLinks[0])
-	f.submitClaim(&claim{
-		sender: sender, key: claimKey{blockKind, status.Tip.Height}, itemCount: 1, links: tipLinks,
-		isNeeded: func() bool { return status.Tip.Height > f.tip.Height },
-		check:    func() error { return committee.VerifyFinalization(&status.Tip, status.Finalization) },
-		apply:    func() { f.advance(&status.Tip, status.Finalization, nil) },
-	})
-	f.submitClaim(&claim{
-		sender: sender, key: claimKey{sealKind, status.Seal.Header.Height}, itemCount: 1, links: sealLinks,
-		isNeeded: func() bool { return status.Seal.Header.Height > f.seal.Header.Height && f.tickCount >= f.nextSealTick },
-		check:    func() error { return committee.VerifySeal(&status.Seal) },
-		apply: func() {
-			if f.isStatusOnly() {
-				f.nextSealTick = f.tickCount + statusSealTicks
-			}
-			f.advance(nil, protocol.QuorumSignature{}, &status.Seal)
-		},
-	})
-}
-
 func (f *Follower) handleBlocks(sender peer.ID, message *protocol.FinalizedBlocks) {
 	blocks := message.Blocks
 	if len(blocks) == 0 {

@@ -1,27 +1,31 @@
 package follower
 
 import (
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/backoff"
 )
 
 const (
-	// maxDeferredClaims bounds the deferred claims of one sender and kind.
-	maxDeferredClaims = 4
+	// maxDeferredClaims bounds the deferred claims of one sender and kind. They expire after lagTicks, so
+	// maxVerifiedClaims also bounds the rate of checks and queries that a sender can waste.
+	maxDeferredClaims = 8
+	maxVerifiedClaims = 4
 	// maxGapHeights is the largest gap below a deferred claim that is filled by requests, before any idQuery.
 	maxGapHeights = 16
 )
 
-// idQuery asks every consensus node for one height, until f+1 of them name the same ID. At most one starts per tick.
+// idQuery asks every consensus node for one height, until f+1 of them name the same ID. Each height has its own, so
+// that a height which no honest node has delays no other.
 type idQuery struct {
-	// height is 0 unless a query is in progress.
-	height uint64
+	request *protocol.IDRequest
 	// namedIDs holds the answers, by the index of the consensus node.
-	namedIDs map[int]protocol.Hash
-	// nextTick is the first tick at which another query may start, and turn selects its source.
-	nextTick, turn int
+	namedIDs    map[int]protocol.Hash
+	cancelRetry func()
 }
 
 // deferClaim keeps c until it is admissible, and starts what can make it so.
@@ -39,7 +43,19 @@ func (f *Follower) deferClaim(c *claim) {
 		l.deferred = slices.Delete(l.deferred, index, index+1)
 	}
 	c.deferredTick, l.deferred = f.tickCount, append(l.deferred, c)
-	if c.isVerified && l.query.height == 0 && !f.isAboveShortGap(c) {
+	if c.isVerified && !f.isAboveShortGap(c) {
+		f.startQuery(c.key.kind, c.key.height)
+	}
+	f.recordNamedID(c.key.kind, c.sender, c.getLastLink())
+}
+
+// requestNames starts the query for c, unless a stream is about to reach it. It repeats one in progress,
+// which a faulty node may have caused before any other had that height.
+func (f *Follower) requestNames(c *claim) {
+	if query := f.lineages[c.key.kind].queries[c.key.height]; query != nil {
+		query.cancelRetry()
+		f.sendQuery(query, 0)
+	} else if !f.isAboveShortGap(c) {
 		f.startQuery(c.key.kind, c.key.height)
 	}
 }
@@ -65,12 +81,12 @@ func (f *Follower) getRequestLimit(k kind) uint64 {
 	return limit
 }
 
-// retryDeferred submits the deferred claims that have become admissible, and drops the redundant ones.
+// retryDeferred submits the deferred claims that have become admissible or may be checked, and drops the redundant ones.
 func (f *Follower) retryDeferred(k kind) {
 	l := &f.lineages[k]
 	for {
 		l.deferred = slices.DeleteFunc(l.deferred, func(c *claim) bool { return !f.isRelevant(c) })
-		index := slices.IndexFunc(l.deferred, f.isAdmissible)
+		index := slices.IndexFunc(l.deferred, func(c *claim) bool { return f.isAdmissible(c) || !c.isVerified && f.mayCheckEarly(c) })
 		if index < 0 {
 			return
 		}
@@ -80,19 +96,31 @@ func (f *Follower) retryDeferred(k kind) {
 	}
 }
 
+// startQuery does nothing if height is confirmed or has a query.
 func (f *Follower) startQuery(k kind, height uint64) {
-	query := &f.lineages[k].query
-	if f.tickCount < query.nextTick {
+	l := &f.lineages[k]
+	if l.isConfirmed(height) || l.queries[height] != nil {
 		return
 	}
-	if query.nextTick = f.tickCount + 1; height != query.height {
-		query.height, query.namedIDs = height, map[int]protocol.Hash{}
+	query := &idQuery{request: &protocol.IDRequest{IsResult: k == sealKind, Height: height}, namedIDs: map[int]protocol.Hash{}}
+	for _, c := range l.deferred {
+		if c.key.height == height {
+			query.namedIDs[c.sender.Index] = c.getLastLink().id
+		}
 	}
+	l.queries[height] = query
+	f.sendQuery(query, 0)
+}
+
+// sendQuery asks the nodes that have not answered. A node serves only a requester's latest request, so the repeats have a random phase.
+func (f *Follower) sendQuery(query *idQuery, attempt int) {
 	f.requests.Inc()
-	f.env.Send(&protocol.IDRequest{IsResult: k == sealKind, Height: height}, slices.DeleteFunc(f.config.Committee.ListIDs(peer.Consensus), func(id peer.ID) bool {
+	f.env.Send(query.request, slices.DeleteFunc(f.config.Committee.ListIDs(peer.Consensus), func(id peer.ID) bool {
 		_, hasAnswered := query.namedIDs[id.Index]
 		return hasAnswered
 	})...)
+	timeout := backoff.ComputeDelay(minRequestTimeout, attempt, protocol.StatusInterval) + time.Duration(f.env.Random().Int64N(int64(minRequestTimeout/2)))
+	query.cancelRetry = f.env.After(timeout, func() { f.sendQuery(query, attempt+1) })
 }
 
 func (f *Follower) handleIDReply(sender peer.ID, reply *protocol.IDReply) {
@@ -106,12 +134,13 @@ func (f *Follower) handleIDReply(sender peer.ID, reply *protocol.IDReply) {
 // recordNamedID counts named as the answer of sender. It needs no signature, because one of f+1 nodes is honest.
 func (f *Follower) recordNamedID(k kind, sender peer.ID, named link) {
 	l := &f.lineages[k]
-	if l.query.height == 0 || named.height != l.query.height {
+	query := l.queries[named.height]
+	if query == nil {
 		return
 	}
 	matchCount := 0
-	l.query.namedIDs[sender.Index] = named.id
-	for _, id := range l.query.namedIDs {
+	query.namedIDs[sender.Index] = named.id
+	for _, id := range query.namedIDs {
 		if id == named.id {
 			matchCount++
 		}
@@ -119,39 +148,39 @@ func (f *Follower) recordNamedID(k kind, sender peer.ID, named link) {
 	if matchCount <= f.config.Committee.GetFaultBound(peer.Consensus) {
 		return
 	}
+	query.cancelRetry()
+	delete(l.queries, named.height)
 	if adopted, exists := l.ids[named.height]; exists && adopted.id != named.id {
 		f.abandonFork(k, adopted)
 	}
-	l.ids[named.height], l.confirmed, l.query.height = adoptedID{named.id, noSupplier}, named, 0
-	// A refuted claim must not start another query.
-	l.deferred = slices.DeleteFunc(l.deferred, func(c *claim) bool {
-		return c.key.height == named.height && c.links[len(c.links)-1].id != named.id
-	})
+	l.ids[named.height] = adoptedID{named.id, noSupplier, l.ids[named.height].timeMs}
 	f.retryDeferred(k)
 }
 
-// renewQuery runs at each tick. It repeats a query for lagTicks, and then takes the sources with deferred claims in turn,
-// so that a height which no honest node has cannot keep the query. stalledHeight is 0, or a delivered height to confirm.
-func (f *Follower) renewQuery(k kind, nextHeight, stalledHeight uint64) {
+// renewQueries runs at each tick. It leaves one query for each height of a verified deferred claim, and one for
+// stalledHeight, which is 0 or a delivered height.
+func (f *Follower) renewQueries(k kind, nextHeight, stalledHeight uint64) {
 	l := &f.lineages[k]
 	l.pruneIDs(f.getHeight(k), nextHeight, f.runHeight)
 	l.deferred = slices.DeleteFunc(l.deferred, func(c *claim) bool { return f.tickCount-c.deferredTick > lagTicks })
 	f.retryDeferred(k)
-	if l.query.height > 0 && f.tickCount%lagTicks != 0 {
-		f.startQuery(k, l.query.height)
-		return
+	var heights []uint64
+	if stalledHeight > 0 {
+		heights = append(heights, stalledHeight)
 	}
-	if stalledHeight > 0 && l.ids[stalledHeight].supplier != noSupplier && l.query.height != stalledHeight {
-		f.startQuery(k, stalledHeight)
-		return
-	}
-	for range f.sources {
-		l.query.turn++
-		sender := f.sources[l.query.turn%len(f.sources)].id
-		if index := slices.IndexFunc(l.deferred, func(c *claim) bool { return c.sender == sender && c.isVerified }); index >= 0 {
-			f.startQuery(k, l.deferred[index].key.height)
-			return
+	for _, c := range l.deferred {
+		if c.isVerified {
+			heights = append(heights, c.key.height)
 		}
 	}
-	l.query.height = 0
+	maps.DeleteFunc(l.queries, func(height uint64, query *idQuery) bool {
+		isObsolete := !slices.Contains(heights, height)
+		if isObsolete {
+			query.cancelRetry()
+		}
+		return isObsolete
+	})
+	for _, height := range heights {
+		f.startQuery(k, height)
+	}
 }

@@ -23,5 +23,5 @@ func ServeIDs(env node.Env, isResult bool, findID func(height uint64) (id protoc
 		if request.IsResult == isResult {
 			requests.AddRequest(sender, request)
 		}
-	}, peer.Executor, peer.Gateway)
+	}, peer.Collector, peer.Executor, peer.Gateway)
 }

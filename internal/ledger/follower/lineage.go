@@ -3,53 +3,66 @@ package follower
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/remint/remint/internal/protocol"
 )
 
-// noSupplier marks an ID that no single consensus node has supplied.
-const noSupplier = -1
+const (
+	// noSupplier marks a confirmed ID: one that f+1 consensus nodes have named, or the epoch's first.
+	noSupplier = -1
+	// minCloneDelay is the least time that a clone needs from the proposal of a block, through the copy of its disks
+	// and its start, to a signature on another child of that block or its result. docs/guarantees.md states the assumption.
+	minCloneDelay = 5 * time.Second
+)
 
 // link identifies a block or a result, and its parent.
 type link struct {
 	height     uint64
 	id, parent protocol.Hash
+	timeMs     uint64
 }
 
 func makeBlockLink(header *protocol.BlockHeader) link {
-	return link{header.Height, header.ComputeID(), header.Parent}
+	return link{header.Height, header.ComputeID(), header.Parent, header.TimeMs}
 }
 
 func makeResultLink(header *protocol.ResultHeader) link {
-	return link{header.Height, header.ComputeID(), header.Parent}
+	return link{header.Height, header.ComputeID(), header.Parent, header.TimeMs}
 }
 
 // adoptedID is an ID of a lineage, with the index of the consensus node that first sent it.
 type adoptedID struct {
 	id       protocol.Hash
 	supplier int
+	// timeMs is the time of the block, or 0 if only the ID is known.
+	timeMs uint64
 }
 
-// lineage holds the recent IDs of the blocks or results that a follower has adopted. A clone of the network has valid
-// signatures too, so a claim must also extend these IDs, or contain one that f+1 consensus nodes have named.
+// lineage holds the recent IDs of the blocks or results that a follower has adopted.
 type lineage struct {
 	ids map[uint64]adoptedID
-	// confirmed has the height and ID on which f+1 consensus nodes last agreed.
-	confirmed link
 	// deferred holds the claims that are not admissible yet, oldest first.
 	deferred []*claim
-	query    idQuery
+	// queries is keyed by height.
+	queries map[uint64]*idQuery
+	// earlyCheckCounts counts, by consensus node, the checks in progress of claims that were not admissible.
+	earlyCheckCounts []int
 }
 
 // addLink records the IDs of item at the heights that have none.
 func (l *lineage) addLink(item link, supplier int) {
-	for offset, id := range []protocol.Hash{item.id, item.parent} {
-		height := item.height - uint64(offset)
-		if _, exists := l.ids[height]; !exists && height <= item.height {
-			l.ids[height] = adoptedID{id, supplier}
-		}
+	if adopted, exists := l.ids[item.height]; !exists {
+		l.ids[item.height] = adoptedID{item.id, supplier, item.timeMs}
+	} else if adopted.id == item.id {
+		l.ids[item.height] = adoptedID{item.id, adopted.supplier, item.timeMs}
+	}
+	if _, exists := l.ids[item.height-1]; !exists && item.height > 0 {
+		l.ids[item.height-1] = adoptedID{id: item.parent, supplier: supplier}
 	}
 }
+
+func (l *lineage) isConfirmed(height uint64) bool { return l.ids[height].supplier == noSupplier }
 
 func (l *lineage) hasID(height uint64, id protocol.Hash) bool {
 	adopted, exists := l.ids[height]
@@ -67,11 +80,6 @@ func (l *lineage) findConflict(links []link) (adoptedID, bool) {
 		}
 	}
 	return adoptedID{}, false
-}
-
-// trimToConfirmed returns links up to the confirmed one, or nothing if they lack it.
-func (l *lineage) trimToConfirmed(links []link) []link {
-	return links[:1+slices.IndexFunc(links, func(item link) bool { return item.id == l.confirmed.id })]
 }
 
 // pruneIDs keeps the IDs within maxBufferedHeights of one of heights.
@@ -93,49 +101,30 @@ func (f *Follower) resetLineage(k kind) {
 		first = makeResultLink(&f.seal.Header)
 		clear(f.seals.buffer)
 	}
-	f.lineages[k].ids = map[uint64]adoptedID{first.height: {first.id, noSupplier}}
+	f.lineages[k].ids = map[uint64]adoptedID{first.height: {first.id, noSupplier, first.timeMs}}
 }
 
-// isAdmissible reports whether c may be applied once its signatures are verified.
+// isAdmissible reports whether c may be applied once its signatures are verified: if it ends at an adopted ID, whose
+// ancestors it then holds, or continues one that is too recent for a clone.
 func (f *Follower) isAdmissible(c *claim) bool {
-	if f.isStatusOnly() {
-		return true
+	l, last := &f.lineages[c.key.kind], c.getLastLink()
+	_, hasConflict := l.findConflict(c.links)
+	if l.hasID(last.height, last.id) {
+		return !hasConflict || l.isConfirmed(last.height)
 	}
-	l, last := &f.lineages[c.key.kind], c.links[len(c.links)-1]
-	confirmedCount := len(l.trimToConfirmed(c.links))
-	committed := f.getCommittedLink(c.key.kind)
-	// After a restart, l.ids lacks the committed height, and a clone's chain extends the start of the epoch too.
-	contradictsCommitted := slices.ContainsFunc(c.links[confirmedCount:], func(item link) bool {
-		return item.height == committed.height && item.id != committed.id || item.height == committed.height+1 && item.parent != committed.id
-	})
-	if _, hasConflict := l.findConflict(c.links[confirmedCount:]); hasConflict || contradictsCommitted {
-		return false
-	}
-	if f.hasSentFork[c.sender.Index] {
-		return l.hasID(last.height, last.id)
-	}
-	return confirmedCount > 0 || slices.ContainsFunc(c.links, func(item link) bool {
-		return l.hasID(item.height, item.id) || l.hasID(item.height-1, item.parent) || item.parent == committed.id
+	return !hasConflict && !f.hasSentFork[c.sender.Index] && slices.ContainsFunc(c.links, func(item link) bool {
+		return l.hasID(item.height-1, item.parent) && f.isLive(l.ids[item.height-1].timeMs)
 	})
 }
 
-// getCommittedLink returns the height and ID of the block or result at the node's sealed height.
-func (f *Follower) getCommittedLink(k kind) link {
-	seal := f.config.Committee.GetBaseSeal()
-	if f.config.GetCommittedSeal != nil {
-		seal = f.config.GetCommittedSeal()
-	}
-	if k == blockKind {
-		return link{height: seal.Header.Height, id: seal.Header.BlockID}
-	}
-	return makeResultLink(&seal.Header)
+// isLive reports whether no clone can have signed a child of the block with timeMs, or of its result, yet.
+func (f *Follower) isLive(timeMs uint64) bool {
+	blockInterval := time.Duration(f.config.Committee.Parameters.BlockIntervalMs) * time.Millisecond
+	return f.env.Now().Sub(time.UnixMilli(int64(timeMs))).Abs() < blockInterval+minCloneDelay
 }
 
 // adoptLinks records the IDs of c, which is verified and admissible.
 func (f *Follower) adoptLinks(c *claim) {
-	if f.isStatusOnly() {
-		return
-	}
 	l := &f.lineages[c.key.kind]
 	if adopted, hasConflict := l.findConflict(c.links); hasConflict {
 		f.abandonFork(c.key.kind, adopted)

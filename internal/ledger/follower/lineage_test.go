@@ -11,7 +11,6 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/testing/knownissue"
 )
 
 // makeClone returns a ledger with the same keys that shares the heights up to sharedHeight, and ends at tipHeight.
@@ -29,15 +28,17 @@ func (f *fixture) serveClone(id peer.ID, clone *fixture) {
 	f.faults[id] = func(_ *fixture, message node.Message) node.Message {
 		switch message := message.(type) {
 		case *protocol.FinalizedBlocks:
-			if len(message.Blocks) > 0 {
+			if len(message.Blocks) > 0 && message.Blocks[0].Header.Height <= clone.getHeight() {
 				return clone.makeBlocks(message.Blocks[0].Header.Height)
 			}
 		case *protocol.SealRecords:
-			if len(message.Records) > 0 {
+			if len(message.Records) > 0 && getRecordHeight(&message.Records[0]) <= clone.getHeight() {
 				return clone.makeRecords(getRecordHeight(&message.Records[0]))
 			}
 		case *protocol.IDReply:
-			return clone.makeIDReply(&message.Request)
+			if message.Request.Height <= clone.getHeight() {
+				return clone.makeIDReply(&message.Request)
+			}
 		}
 		return clone.makeStatus(clone.getHeight())
 	}
@@ -71,7 +72,6 @@ func TestRestartedFollowerAboveTheForkDeliversNothingOfAClone(t *testing.T) {
 	f := newFixture(t, false)
 	f.world.SetFilter(func(peer.ID, peer.ID, node.Message) bool { return false })
 	f.extendChain(committedHeight, time.Millisecond)
-	f.follower.config.GetCommittedSeal = f.records[committedHeight].GetSeal
 	f.follower.SetBlockRange(committedHeight+1, 1<<40)
 	f.follower.SetSealRange(committedHeight+1, 1<<40)
 	var blocks []protocol.Block
@@ -119,7 +119,7 @@ func TestFollowerFarBehindTakesNoHigherTipOfAClone(t *testing.T) {
 	require.True(t, f.world.RunUntil(hasReachedTip, time.Minute))
 }
 
-// The consumer commits none of the clone's records, which end below, at or above the honest nodes' height.
+// The clone runs live, which is beyond the fault model. The consumer commits none of the clone's records, which end below, at or above the honest nodes' height.
 func TestRecordsOfACloneAtTheForkAreRevoked(t *testing.T) {
 	const sharedHeight, honestHeight = 3, 8
 	for _, cloneHeight := range []uint64{sharedHeight + 1, honestHeight, sharedHeight + maxReplyCount} {
@@ -129,7 +129,6 @@ func TestRecordsOfACloneAtTheForkAreRevoked(t *testing.T) {
 			var delivered []protocol.SealRecord
 			revocationCount := 0
 			f.follower.seals.callback = func(record *protocol.SealRecord) { delivered = append(delivered, *record) }
-			f.follower.config.GetCommittedSeal = f.records[sharedHeight].GetSeal
 			f.follower.config.OnSealsRevoked = func() {
 				delivered, revocationCount = nil, revocationCount+1
 				f.follower.SetSealRange(sharedHeight+1, 1<<40)
@@ -149,23 +148,110 @@ func TestRecordsOfACloneAtTheForkAreRevoked(t *testing.T) {
 	}
 }
 
-func TestFollowerAtTheTipSendsNoIDRequest(t *testing.T) {
-	f := newFixture(t, false)
-	f.world.AddObserver(func(_, _ peer.ID, message node.Message) {
-		require.IsNotType(t, &protocol.IDRequest{}, message)
-	})
-	f.extendChain(100, 50*time.Millisecond)
-	f.requireCaughtUp()
+// runForEachMode runs test for a follower of blocks and seals, and for one of the status alone.
+func runForEachMode(t *testing.T, test func(t *testing.T, f *fixture)) {
+	for _, isStatusOnly := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isStatusOnly=%t", isStatusOnly), func(t *testing.T) { test(t, newFixture(t, isStatusOnly)) })
+	}
 }
 
-func TestFollowerAtTheForkDeliversNoBlockOfAClone(t *testing.T) {
-	f := newFixture(t, false)
-	f.extendChain(3, 100*time.Millisecond)
-	var err error
-	f.follower.blocks.callback = func(block *protocol.Block) {
-		err = fmt.Errorf("OnBlock received the clone's block at height %d", block.Header.Height)
+func TestFollowerAtTheTipSendsNoIDRequest(t *testing.T) {
+	runForEachMode(t, func(t *testing.T, f *fixture) {
+		f.extendChain(2, time.Second)
+		f.world.AddObserver(func(_, _ peer.ID, message node.Message) {
+			require.IsNotType(t, &protocol.IDRequest{}, message)
+		})
+		f.extendChain(200, 50*time.Millisecond)
+		f.world.RunFor(2 * protocol.StatusInterval)
+		f.requireCaughtUp()
+	})
+}
+
+// serveCloneFromSources makes all sources, and others up to f nodes, serve clone and push its heights from firstHeight on. Only they reach
+// the follower for duration. The follower must take nothing of the clone from now on.
+func (f *fixture) serveCloneFromSources(clone *fixture, firstHeight uint64, duration time.Duration) {
+	f.follower.config.OnStatus = func() { f.requireGenuineStatus(f.follower) }
+	f.follower.config.OnSealsRevoked = func() { f.Fatal("OnSealsRevoked was called, expected no seal of the clone") }
+	for _, s := range f.follower.sources {
+		f.serveClone(s.id, clone)
 	}
-	f.nodes[0].Env().Send(f.makeClone(3, 4).makeBlocks(4), followerID)
-	f.world.RunFor(time.Second)
-	knownissue.ExpectFailure(t, err)
+	for _, n := range f.nodes {
+		if len(f.faults) < f.committee.GetFaultBound(peer.Consensus) {
+			f.serveClone(n.ID(), clone)
+		}
+	}
+	f.world.SetFilter(func(sender, _ peer.ID, _ node.Message) bool { return sender == followerID || f.faults[sender] != nil })
+	for height := firstHeight; height <= clone.getHeight(); height++ {
+		for _, n := range f.nodes {
+			if f.faults[n.ID()] != nil {
+				n.Env().Send(clone.makeBlocks(height), followerID)
+				n.Env().Send(clone.makeRecords(height), followerID)
+				n.Env().Send(clone.makeStatus(height), followerID)
+			}
+		}
+		f.world.RunFor(10 * time.Millisecond)
+	}
+	f.world.RunFor(duration)
+	f.world.SetFilter(nil)
+}
+
+// The network halts at the fork, and the clone's blocks arrive before it resumes.
+func TestFollowerAtTheForkDeliversNoBlockOfAClone(t *testing.T) {
+	const sharedHeight = 3
+	for _, cloneHeight := range []uint64{sharedHeight + 1, 40} {
+		runForEachMode(t, func(_ *testing.T, f *fixture) {
+			f.extendChain(sharedHeight, 50*time.Millisecond)
+			f.world.RunFor(minCloneDelay)
+			f.requireCaughtUp()
+			f.serveCloneFromSources(f.makeClone(sharedHeight, cloneHeight), sharedHeight+1, time.Second)
+			f.world.RunFor(2 * time.Second)
+			f.extendChain(20, time.Second)
+			f.world.RunFor(2 * protocol.StatusInterval)
+			f.requireCaughtUp()
+		})
+	}
+}
+
+// The clone's last blocks are as recent as the genuine tip, and higher.
+func TestFollowerReplaysThroughTheForkWithoutABlockOfAClone(t *testing.T) {
+	runForEachMode(t, func(_ *testing.T, f *fixture) {
+		const sharedHeight = maxReplyCount + 2
+		f.world.SetFilter(func(peer.ID, peer.ID, node.Message) bool { return false })
+		f.extendChain(sharedHeight, time.Millisecond)
+		f.extendChain(4*maxReplyCount, minCloneDelay/(3*maxReplyCount))
+		f.serveCloneFromSources(f.makeClone(sharedHeight, 80), 1, time.Second)
+		f.extendChain(20, time.Second)
+		f.world.RunFor(2 * protocol.StatusInterval)
+		f.requireCaughtUp()
+	})
+}
+
+// No block is live by the follower's clock. The queries for a clone's heights, which nobody answers, delay no other.
+func TestFollowerOfOldBlocksWaitsOneRoundTrip(t *testing.T) {
+	f := newFixture(t, false)
+	f.serveClone(f.follower.sources[0].id, f.makeClone(0, 100))
+	for range 50 {
+		f.appendHeight(f.world.Now().Add(-2 * minCloneDelay))
+		f.pushHeight()
+		f.world.RunFor(50 * time.Millisecond)
+		f.requireCaughtUp()
+	}
+}
+
+func TestExtendLinksKeepsOnlyTheChainOfTheTip(t *testing.T) {
+	f := newFixture(t, true)
+	f.extendChain(6, time.Millisecond)
+	makeLinks := func(chain *fixture, firstHeight, lastHeight int) (links []link) {
+		for _, block := range chain.blocks[firstHeight : lastHeight+1] {
+			links = append(links, makeBlockLink(&block.Header))
+		}
+		return links
+	}
+	clone := f.makeClone(2, 6)
+	status := &protocol.ChainStatus{Tip: f.blocks[6].Header, Ancestors: []protocol.BlockHeader{f.blocks[5].Header}}
+	require.Equal(t, makeLinks(f, 3, 6), extendLinks(makeLinks(f, 1, 5), status, 2))
+	require.Equal(t, makeLinks(f, 5, 6), extendLinks(makeLinks(f, 1, 3), status, 0))
+	require.Equal(t, makeLinks(f, 5, 6), extendLinks(makeLinks(clone, 1, 4), status, 0))
+	status = &protocol.ChainStatus{Tip: clone.blocks[6].Header, Ancestors: status.Ancestors}
+	require.Equal(t, makeLinks(clone, 6, 6), extendLinks(makeLinks(f, 1, 5), status, 0))
 }

@@ -40,6 +40,8 @@ type source struct {
 	startTick, heardTick int
 	// status is the latest status, which may be unverified, or nil.
 	status *protocol.ChainStatus
+	// links is the unverified chain that ends at the tip of status.
+	links []link
 	// height is the highest block that the source sent or, if blocks are not subscribed, claimed.
 	height uint64
 }
@@ -83,6 +85,7 @@ func (f *Follower) findSource(id peer.ID) int {
 func (f *Follower) handleTick() {
 	f.tickCount++
 	if f.isStatusOnly() {
+		f.renewQueries(blockKind, 0, 0)
 		f.verifyHighestStatus()
 	} else {
 		f.blocks.handleTick()

@@ -89,7 +89,7 @@ func (p *StatusPoll) handleStatus(sender peer.ID, status *protocol.ChainStatus) 
 	}
 	p.voteHeights[sender.Index], p.possibleVoteHeights[sender.Index] = status.SealVoteHeight, status.PossibleVoteHeight
 	if !p.follower.IsSource(sender) {
-		p.follower.verifyStatus(sender, status)
+		p.follower.verifyStatus(sender, status, []link{makeBlockLink(&status.Tip)})
 	}
 	p.onProgress()
 }

@@ -28,7 +28,7 @@ func TestPollCountsOnlyNodesWhoseTipAndSealAreReached(t *testing.T) {
 	for name, others := range map[string]fault{"silent": dropAll, "later tip": sendUnprovenTip, "later seal": sendUnprovenSeal} {
 		t.Run(name, func(t *testing.T) {
 			for _, honestCount := range []int{faultBound, faultBound + 1, quorum - 1, quorum} {
-				f := newFixture(t, true)
+				f := newFixture(t, false)
 				f.extendChain(1, 2*protocol.StatusInterval)
 				for _, id := range f.committee.ListIDs(peer.Consensus)[honestCount:] {
 					f.faults[id] = others

@@ -89,7 +89,7 @@ func (s *stream[T]) deliver() {
 	s.requestMissing()
 }
 
-// handleTick renews the idQuery. A consumer that stays at its limit may be waiting for the content of a clone's height.
+// handleTick renews the ID queries. A consumer that stays at its limit may be waiting for the content of a clone's height.
 func (s *stream[T]) handleTick() {
 	var stalledHeight uint64
 	if s.next > s.limit && s.limit > 0 && s.follower.tickCount-s.deliveryTick > lagTicks {
@@ -97,7 +97,7 @@ func (s *stream[T]) handleTick() {
 			stalledHeight = s.next - 1
 		}
 	}
-	s.follower.renewQuery(s.kind, s.next, stalledHeight)
+	s.follower.renewQueries(s.kind, s.next, stalledHeight)
 	s.requestMissing()
 }
 

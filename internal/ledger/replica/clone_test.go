@@ -93,6 +93,71 @@ func TestAbandonedSnapshotContinuesByReplayOfAnEarlierEpoch(t *testing.T) {
 	require.LessOrEqual(t, r.records.nextHeight, r.config.Committee.GetBaseHeight())
 }
 
+// makeCloneHeight returns a clone's empty child of parent, and its sealed result after alterHeader.
+func (n *network) makeCloneHeight(
+	parent *protocol.BlockHeader, parentResult protocol.ResultHeader, alterHeader func(*protocol.ResultHeader),
+) (*protocol.FinalizedBlocks, protocol.SealRecord) {
+	block := n.chain.MakeBlock(parent, nil)
+	block.Header.TimeMs++
+	var record protocol.SealRecord
+	record.Approved.Result = protocol.NewResult(&parentResult, &block.Header, nil, nil)
+	header := &record.Approved.Result.Header
+	alterHeader(header)
+	record.Signature = n.signSeal(*header).Signature
+	for _, e := range n.executors {
+		signature := n.chain.Identities[e.ID()].NodeKey.Sign(n.chain.Committee.MakeResultStatement(header.ComputeID()))
+		record.Approved.Executors = append(record.Approved.Executors, protocol.NodeSignature{Index: e.ID().Index, Signature: signature})
+	}
+	require.NoError(n, n.chain.Committee.VerifyRecord(&record))
+	return &protocol.FinalizedBlocks{Blocks: []protocol.Block{*block}, Finalization: n.chain.SignFinalization(&block.Header)}, record
+}
+
+// Consensus node 0 pushes a clone's height to an executor and a gateway that are at the fork, while no other reaches them.
+func TestNodesAtTheForkTakeNoHeightOfAClone(t *testing.T) {
+	t.Parallel()
+	for name, runOutage := range map[string]func(n *network, restart func()){
+		"the network is halted": func(n *network, _ func()) { n.world.RunFor(6 * time.Second) },
+		"the nodes are cut off": func(n *network, _ func()) { n.runEmptyBlocks(120) },
+		"the nodes replay":      func(n *network, restart func()) { n.runEmptyBlocks(120); restart() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t, smallWorkload, Config{})
+			e, g, faulty := n.executors[0], n.addGateway(0), n.chain.Nodes[0]
+			n.runEmptyBlocks(20)
+			n.waitUntilCurrent(&g.replica.core)
+			forkHeight := n.getSealedHeight()
+			blocks, record := n.makeCloneHeight(&n.chain.GetTip().Header, n.chain.GetSeal().Header, func(*protocol.ResultHeader) {})
+			isVictim := func(id peer.ID) bool { return id == e.ID() || id == g.ID() }
+			n.world.SetFilter(func(_, to peer.ID, _ node.Message) bool { return !isVictim(to) })
+			runOutage(n, func() { e.Restart(); g.Restart() })
+
+			records := &protocol.SealRecords{}
+			for height := uint64(1); height <= forkHeight; height++ {
+				records.Records = append(records.Records, n.chain.GetRecord(height))
+			}
+			records.Records = append(records.Records, record)
+			n.world.SetFilter(func(from, to peer.ID, message node.Message) bool {
+				_, isStatus := message.(*protocol.ChainStatus)
+				return !isVictim(to) || from == faulty.ID() && !isStatus
+			})
+			faulty.Env().Send(blocks, e.ID(), g.ID())
+			faulty.Env().Send(records, e.ID(), g.ID())
+			n.world.RunFor(time.Second)
+			for _, c := range []*core{&e.primary.core, &g.replica.core} {
+				require.LessOrEqual(t, max(c.follower.GetTip().Height, c.GetNetworkHeight()), forkHeight, "the height of %s", c.env.Self())
+			}
+
+			n.world.SetFilter(nil)
+			n.runEmptyBlocks(20)
+			for _, c := range []*core{&e.primary.core, &g.replica.core} {
+				n.waitUntilCurrent(c)
+				require.Equal(t, n.chain.GetSeal(), c.GetSeal())
+			}
+		})
+	}
+}
+
 // One consensus node sends the record of a clone before this ledger seals that height.
 func TestFaultyConsensusNodeWithTheSealOfACloneStopsNoGateway(t *testing.T) {
 	for name, alterHeader := range map[string]func(header *protocol.ResultHeader){
@@ -104,17 +169,7 @@ func TestFaultyConsensusNodeWithTheSealOfACloneStopsNoGateway(t *testing.T) {
 			g := n.addGateway(0)
 			n.runEmptyBlocks(20)
 			n.waitUntilCurrent(&g.replica.core)
-			record, block := n.chain.GetRecord(n.getSealedHeight()), n.chain.MakeBlock(&n.chain.GetTip().Header, nil)
-			block.Header.TimeMs++
-			record.Approved.Result = protocol.NewResult(&record.Approved.Result.Header, &block.Header, nil, nil)
-			header := &record.Approved.Result.Header
-			alterHeader(header)
-			record.Signature, record.Approved.Executors = n.signSeal(*header).Signature, nil
-			for _, e := range n.executors {
-				signature := n.chain.Identities[e.ID()].NodeKey.Sign(n.chain.Committee.MakeResultStatement(header.ComputeID()))
-				record.Approved.Executors = append(record.Approved.Executors, protocol.NodeSignature{Index: e.ID().Index, Signature: signature})
-			}
-			require.NoError(t, n.chain.Committee.VerifyRecord(&record))
+			_, record := n.makeCloneHeight(&n.chain.GetTip().Header, n.chain.GetSeal().Header, alterHeader)
 			recipients := append(n.chain.Committee.ListIDs(peer.Executor), g.ID())
 			n.chain.Nodes[0].Env().Send(&protocol.SealRecords{Records: []protocol.SealRecord{record}}, recipients...)
 			n.world.RunFor(time.Second)

@@ -117,7 +117,7 @@ func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block), onSlot f
 	}
 	c.follower = follower.New(env, follower.Config{
 		Committee: config.Committee, OnBlock: onBlock, OnRun: config.OnRun, OnSeal: onSeal, OnStatus: onStatus,
-		GetCommittedSeal: func() protocol.Seal { return c.ledger.seal }, OnSealsRevoked: func() { c.discardRecords(evidence) },
+		OnSealsRevoked: func() { c.discardRecords(evidence) },
 	})
 	c.records.follower = c.follower
 	if c.records.updateSealRange(); c.isBeforeEpoch() {

@@ -128,6 +128,11 @@ func (f *fixture) startHolder(env node.Env) error {
 
 func (f *fixture) startConsensus(env node.Env) error {
 	node.Handle(env, func(sender peer.ID, _ *protocol.Subscribe) { env.Send(&f.status, sender) }, peer.Collector)
+	node.Handle(env, func(sender peer.ID, request *protocol.IDRequest) {
+		if request.Height == f.status.Tip.Height {
+			env.Send(&protocol.IDReply{Request: *request, ID: f.status.Tip.ComputeID()}, sender)
+		}
+	}, peer.Collector)
 	node.Handle(env, func(_ peer.ID, notice *protocol.CertificateNotice) {
 		if err := f.committee.VerifyCertificateSignatures(&notice.Certificate); err != nil {
 			f.Errorf("the collector sent an invalid certificate: %v", err)
@@ -144,16 +149,20 @@ func (f *fixture) startConsensus(env node.Env) error {
 
 // finalizeBlock makes every consensus node announce a new tip with chainState.
 func (f *fixture) finalizeBlock(chainState protocol.ChainState) {
-	tip := protocol.BlockHeader{Height: f.status.Tip.Height + 1, TimeMs: uint64(f.world.Now().UnixMilli()), ChainState: chainState}
+	f.status.Tip = protocol.BlockHeader{Height: f.status.Tip.Height + 1, TimeMs: uint64(f.world.Now().UnixMilli()), ChainState: chainState}
+	f.status.Finalization = f.signFinalization(&f.status.Tip)
+	for _, id := range f.committee.ListIDs(peer.Consensus) {
+		f.nodes[id].Env().Send(&f.status, authorID)
+	}
+}
+
+func (f *fixture) signFinalization(tip *protocol.BlockHeader) (finalization protocol.QuorumSignature) {
 	var shares []bls.Share
 	for _, id := range f.committee.ListIDs(peer.Consensus) {
 		shares = append(shares, bls.Share{Index: id.Index, Signature: f.identities[id].VoteKey.Sign(f.committee.MakeFinalizeStatement(0, tip.ComputeID()))})
 	}
-	f.status.Tip = tip
-	f.status.Finalization.Signature, f.status.Finalization.Signers = bls.Aggregate(shares)
-	for _, id := range f.committee.ListIDs(peer.Consensus) {
-		f.nodes[id].Env().Send(&f.status, authorID)
-	}
+	finalization.Signature, finalization.Signers = bls.Aggregate(shares)
+	return finalization
 }
 
 func (f *fixture) runFor(duration time.Duration) {

@@ -6,6 +6,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/wire"
 )
 
 // maxGatewaySubscribers bounds the anonymous subscribers. The registry bounds the others.
@@ -20,6 +21,9 @@ type feed struct {
 	subscriptions *node.Leases[protocol.Subscribe]
 	// combinedSealSubscriptions has its own bound, so that it displaces no subscription that a node depends on.
 	combinedSealSubscriptions *node.Leases[struct{}]
+	// recentHeaders holds the latest headers since the last periodic status, which have recentByteCount encoded bytes.
+	recentHeaders   []protocol.BlockHeader
+	recentByteCount int
 }
 
 func newFeed(env node.Env, committee *protocol.Committee, getStatus func() *protocol.ChainStatus) *feed {
@@ -36,6 +40,7 @@ func (f *feed) start() {
 	f.pushStatus(func(protocol.Subscribe) bool { return true })
 	node.Repeat(f.env, protocol.StatusInterval, func() {
 		f.pushStatus(func(topics protocol.Subscribe) bool { return topics.Status })
+		f.recentHeaders, f.recentByteCount = nil, 0
 	})
 }
 
@@ -47,7 +52,7 @@ func (f *feed) handleSubscribe(sender peer.ID, topics *protocol.Subscribe) {
 	if topics.CombinedSeals {
 		f.combinedSealSubscriptions.RenewLease(sender, struct{}{})
 	} else if f.subscriptions.RenewLease(sender, *topics) && f.started {
-		f.env.Send(f.getStatus(), sender)
+		f.env.Send(f.makeStatus(needsAncestors(*topics)), sender)
 	}
 }
 
@@ -58,13 +63,38 @@ func (f *feed) listSubscribers(isSelected func(topics protocol.Subscribe) bool) 
 	return f.subscriptions.ListHolders(isSelected)
 }
 
+func needsAncestors(topics protocol.Subscribe) bool { return topics.Status && !topics.Blocks }
+
+func (f *feed) makeStatus(hasAncestors bool) *protocol.ChainStatus {
+	status := f.getStatus()
+	if hasAncestors && len(f.recentHeaders) > 0 {
+		status.Ancestors = f.recentHeaders[:len(f.recentHeaders)-1]
+	}
+	return status
+}
+
 func (f *feed) pushStatus(isSelected func(topics protocol.Subscribe) bool) {
-	if subscribers := f.listSubscribers(isSelected); len(subscribers) > 0 {
-		f.env.Send(f.getStatus(), subscribers...)
+	for _, hasAncestors := range []bool{false, true} {
+		subscribers := f.listSubscribers(func(topics protocol.Subscribe) bool {
+			return isSelected(topics) && needsAncestors(topics) == hasAncestors
+		})
+		if len(subscribers) > 0 {
+			f.env.Send(f.makeStatus(hasAncestors), subscribers...)
+		}
+	}
+}
+
+func (f *feed) addRecentHeader(header *protocol.BlockHeader) {
+	f.recentHeaders, f.recentByteCount = append(f.recentHeaders, *header), f.recentByteCount+len(wire.Encode(header))
+	for len(f.recentHeaders) > protocol.MaxStatusAncestors || f.recentByteCount > protocol.MaxStatusAncestorBytes {
+		f.recentHeaders, f.recentByteCount = f.recentHeaders[1:], f.recentByteCount-len(wire.Encode(&f.recentHeaders[0]))
 	}
 }
 
 func (f *feed) pushBlocks(blocks []*protocol.Block, finalization protocol.QuorumSignature) {
+	for _, block := range blocks {
+		f.addRecentHeader(&block.Header)
+	}
 	if subscribers := f.listSubscribers(func(topics protocol.Subscribe) bool { return topics.Blocks }); len(subscribers) > 0 {
 		message := &protocol.FinalizedBlocks{Finalization: finalization}
 		for _, block := range blocks {

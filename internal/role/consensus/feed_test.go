@@ -54,3 +54,35 @@ func TestCombinedSealsSubscriberGetsOnlyTheHeightsThatTheNodeCombines(t *testing
 	require.Less(t, len(expected), heightCount)
 	require.ElementsMatch(t, expected, actual)
 }
+
+func TestStatusCarriesNewAncestorsOnlyToSubscribersWithoutBlocks(t *testing.T) {
+	world := simulation.NewWorld(1, simulation.Options{})
+	var tip protocol.BlockHeader
+	f := newFeed(world.AddNode(peer.ID{Role: peer.Consensus}, nil).Env(), nil, func() *protocol.ChainStatus { return &protocol.ChainStatus{Tip: tip} })
+	f.start()
+	actual := map[peer.Role][]uint64{}
+	for _, role := range []peer.Role{peer.Collector, peer.Executor} {
+		env := world.AddNode(peer.ID{Role: role}, nil).Env()
+		node.Handle(env, func(_ peer.ID, status *protocol.ChainStatus) {
+			for _, header := range status.Ancestors {
+				actual[role] = append(actual[role], header.Height)
+			}
+		}, peer.Consensus)
+		node.Handle(env, func(peer.ID, *protocol.FinalizedBlocks) {}, peer.Consensus)
+		f.handleSubscribe(env.Self(), &protocol.Subscribe{Blocks: true, Status: true})
+	}
+	runInterval := func(blockCount int) {
+		for range blockCount {
+			tip.Height++
+			f.pushBlocks([]*protocol.Block{{Header: tip}}, protocol.QuorumSignature{})
+		}
+		world.RunFor(protocol.StatusInterval + 100*time.Millisecond)
+	}
+	runInterval(3)
+	runInterval(3)
+	require.Equal(t, map[peer.Role][]uint64{peer.Collector: {1, 2, 4, 5}}, actual)
+	clear(actual)
+	runInterval(2 * protocol.MaxStatusAncestors)
+	require.Len(t, actual[peer.Collector], protocol.MaxStatusAncestors-1)
+	require.Equal(t, tip.Height-1, slices.Max(actual[peer.Collector]))
+}

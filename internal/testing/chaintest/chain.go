@@ -178,12 +178,15 @@ func (c *Chain) FinalizeBlock(batches []protocol.BatchHeader, decisions ...proto
 
 // AppendBlock finalizes and pushes block, which must be a child of the tip.
 func (c *Chain) AppendBlock(block *protocol.Block) {
-	statement := c.Committee.MakeFinalizeStatement(block.Header.View, block.Header.ComputeID())
-	c.blocks = append(c.blocks, *block)
-	c.finalizations = append(c.finalizations, c.signByAll(peer.Consensus, c.Committee.ConsensusKeys, statement))
+	c.blocks, c.finalizations = append(c.blocks, *block), append(c.finalizations, c.SignFinalization(&block.Header))
 	for _, n := range c.Nodes {
 		c.pushMessage(n.Env(), c.makeBlocks(block.Header.Height))
 	}
+}
+
+// SignFinalization returns the finalization of header by all consensus nodes.
+func (c *Chain) SignFinalization(header *protocol.BlockHeader) protocol.QuorumSignature {
+	return c.signByAll(peer.Consensus, c.Committee.ConsensusKeys, c.Committee.MakeFinalizeStatement(header.View, header.ComputeID()))
 }
 
 // SealResult seals and pushes result, which must be at the next height, with complete evidence.
