@@ -14,7 +14,7 @@ import (
 type Item struct {
 	Owner uint64  `json:"owner"`
 	Price *uint64 `json:"price"`
-	// EndTimeMs is the Unix time at which the key of the listing expires, or 0.
+	// EndTimeMs is the Unix time at which the listing or its key expires, or 0.
 	EndTimeMs uint64 `json:"end_time_ms,omitempty"`
 	// Lock is set while the owner cannot move, list or burn the item.
 	Lock market.ItemLock `json:"lock,omitzero"`
@@ -27,32 +27,79 @@ const (
 	LockAuction = market.LockAuction
 )
 
-// decodeItem is decodeValues for an item with value. header is that of the seal of value, at answer.Height or later.
-// getReference returns the proven value of a key at answer.Height.
-func (q Query) decodeItem(
+// mayEnd reports whether the answer to q may have an order, whose end depends on further keys and on the block's time.
+func (q Query) mayEnd() bool {
+	return q.kind == queryItem || q.kind == queryOffer || q.kind == queryAuction
+}
+
+// decodeOrder is decodeValues for a query that mayEnd. header is that of the seal of value, at answer.Height or
+// later. getReference returns the proven value of a key at answer.Height.
+func (q Query) decodeOrder(
 	value []byte, header *protocol.ResultHeader, getReference func(state.Key) ([]byte, error), answer Answer,
 ) (Answer, error) {
-	if !market.HasItem(value) {
-		return answer, nil
-	}
-	var proofErr error
-	item, err := market.ReadItemState(func(key state.Key) []byte {
+	var proofErr, err error
+	get := func(key state.Key) []byte {
 		value, err := getReference(key)
 		proofErr = cmp.Or(proofErr, err)
 		return value
-	}, market.MakeItemKey(q.id, q.subID), value)
+	}
+	decoded := answer
+	switch {
+	case len(value) == 0:
+	case q.kind == queryOffer:
+		decoded.Offer, err = q.readOffer(get, value)
+	case q.kind == queryAuction:
+		decoded.Auction, err = q.readAuction(get, value)
+	case market.HasItem(value):
+		decoded.Item, err = q.readItem(get, value)
+	}
 	switch {
 	case proofErr != nil:
-		return Answer{}, fmt.Errorf("prove the end of the listing of item %d of drop %d: %w", q.subID, q.id, proofErr)
+		return Answer{}, fmt.Errorf("prove the end of the order with IDs %d and %d: %w", q.id, q.subID, proofErr)
 	case err != nil:
 		return answer, fmt.Errorf("%w: %w", ErrUnknownRecord, err)
 	case header.Height == answer.Height:
-		item = item.ApplyTime(header.TimeMs)
+		decoded.applyTime(header.TimeMs)
+	default:
+		decoded.mayHaveEnded = decoded.getOpenOrderEnd().IsReachedAt(header.TimeMs)
 	}
-	if answer.Item = (&Item{Owner: item.Owner, EndTimeMs: uint64(item.End), Lock: item.Lock}); item.Listed {
-		answer.Item.Price, answer.mayHaveEnded = &item.Price, item.End.IsReachedAt(header.TimeMs)
+	return decoded, nil
+}
+
+// readItem returns the item of q with value, before any end time.
+func (q Query) readItem(get func(state.Key) []byte, value []byte) (*Item, error) {
+	record, err := market.ReadItemState(get, market.MakeItemKey(q.id, q.subID), value)
+	item := &Item{Owner: record.Owner, EndTimeMs: uint64(record.End), Lock: record.Lock}
+	if record.Listed {
+		item.Price = &record.Price
 	}
-	return answer, nil
+	return item, err
+}
+
+// getOpenOrderEnd returns the end of the listing, or of the open offer or auction of a, or else 0.
+func (a *Answer) getOpenOrderEnd() market.OrderEnd {
+	switch {
+	case a.Item != nil:
+		return market.OrderEnd(a.Item.EndTimeMs)
+	case a.Offer != nil && a.Offer.Status == OrderOpen:
+		return market.OrderEnd(a.Offer.EndTimeMs)
+	case a.Auction != nil && a.Auction.Status == OrderOpen:
+		return market.OrderEnd(a.Auction.EndTimeMs)
+	}
+	return 0
+}
+
+// applyTime ends the order of a if a block with timeMs has reached its end.
+func (a *Answer) applyTime(timeMs uint64) {
+	switch a.mayHaveEnded = false; {
+	case !a.getOpenOrderEnd().IsReachedAt(timeMs):
+	case a.Item != nil:
+		a.Item = &Item{Owner: a.Item.Owner}
+	case a.Offer != nil:
+		a.Offer.Status = OrderEnded
+	default:
+		a.Auction.Status = OrderEnded
+	}
 }
 
 // findReference returns the value of key at height, from the first of the encoded value proofs that covers it.
@@ -70,30 +117,28 @@ func (c *Client) findReference(proofs [][]byte, key state.Key, height uint64) ([
 	return nil, newProofError("none of %d reference proofs covers key %x at height %d", len(proofs), key, height)
 }
 
-// applyListingEnd completes an answer with mayHaveEnded, from the seal of its height.
-func (c *Client) applyListingEnd(ctx context.Context, answer *Answer) error {
+// applyOrderEnd completes an answer with mayHaveEnded, from the seal of its height.
+func (c *Client) applyOrderEnd(ctx context.Context, answer *Answer) error {
 	if !answer.mayHaveEnded {
 		return nil
 	}
 	seal, err := c.GetSeal(ctx, answer.Height)
 	if err != nil {
-		return fmt.Errorf("get the time of height %d for the end of a listing: %w", answer.Height, err)
+		return fmt.Errorf("get the time of height %d for the end of an order: %w", answer.Height, err)
 	}
-	if answer.mayHaveEnded = false; market.OrderEnd(answer.Item.EndTimeMs).IsReachedAt(seal.Header.TimeMs) {
-		answer.Item = &Item{Owner: answer.Item.Owner}
-	}
+	answer.applyTime(seal.Header.TimeMs)
 	return nil
 }
 
-// readPastItem answers QueryItem at a fixed height.
-func (c *Client) readPastItem(ctx context.Context, query Query, callback func(Answer, error)) {
+// readPastOrder answers a query that mayEnd at a fixed height.
+func (c *Client) readPastOrder(ctx context.Context, query Query, callback func(Answer, error)) {
 	c.startRead(ctx, query, func(answer Answer, err error) {
 		if !answer.mayHaveEnded {
 			callback(answer, err)
 			return
 		}
 		go func() {
-			if err := c.applyListingEnd(ctx, &answer); err != nil {
+			if err := c.applyOrderEnd(ctx, &answer); err != nil {
 				callback(Answer{}, err)
 			} else {
 				callback(answer, nil)

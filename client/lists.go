@@ -193,7 +193,7 @@ func (c *Client) verifyItemRows(ctx context.Context, response itemResponse, isHe
 		if err != nil {
 			return page, err
 		}
-		if err := c.applyListingEnd(ctx, &answer); err != nil {
+		if err := c.applyOrderEnd(ctx, &answer); err != nil {
 			return page, err
 		}
 		if answer.Item == nil {

@@ -79,7 +79,7 @@ func ListItem(drop, serial, price uint64) Operation {
 	return Operation{Kind: market.ListItem, Drop: drop, Serial: serial, Price: price}
 }
 
-// CancelListing withdraws the offer of an item.
+// CancelListing withdraws the listing of an item.
 func CancelListing(drop, serial uint64) Operation {
 	return Operation{Kind: market.CancelListing, Drop: drop, Serial: serial}
 }

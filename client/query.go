@@ -55,6 +55,8 @@ type Answer struct {
 	Set            *Set
 	Hold           *Hold
 	AllowListEntry *AllowListEntry
+	Offer          *Offer
+	Auction        *Auction
 	IsNonceUsed    bool
 	// MayHaveEvictedNonce is set if the ledger has dropped expiring nonces of the account, so that an unused one may have been used.
 	MayHaveEvictedNonce bool
@@ -65,7 +67,7 @@ type Answer struct {
 	nonceStatus contract.NonceStatus
 	// nonceWriteHeight is the height of the last write of any state value of a QueryNonce.
 	nonceWriteHeight uint64
-	// mayHaveEnded is set if only the time of Height shows whether the listing of Item has ended.
+	// mayHaveEnded is set if only the time of Height shows whether Offer, Auction or the listing of Item has ended.
 	mayHaveEnded bool
 	dropRecord   []byte
 	// keyValues holds the state values of a QueryKeys.
@@ -118,6 +120,10 @@ func (a Answer) Value() any {
 		return a.AllowListEntry
 	case a.Migration != nil:
 		return a.Migration
+	case a.Offer != nil:
+		return a.Offer
+	case a.Auction != nil:
+		return a.Auction
 	}
 	return nil
 }
@@ -141,6 +147,8 @@ const (
 	queryKeyHolder
 	queryKeyStatus
 	queryMigration
+	queryOffer
+	queryAuction
 )
 
 // Query selects a value, by default at the latest sealed height.
@@ -209,6 +217,10 @@ func (q Query) makeMessage() *remintv1.Query {
 		return &remintv1.Query{Target: &remintv1.Query_Raffle{Raffle: q.id}}
 	case queryEntry:
 		return &remintv1.Query{Target: &remintv1.Query_Entry{Entry: &remintv1.EntryID{Drop: q.id, Entry: q.subID}}}
+	case queryOffer:
+		return &remintv1.Query{Target: &remintv1.Query_Offer{Offer: &remintv1.OfferID{Buyer: q.id, Offer: q.subID}}}
+	case queryAuction:
+		return &remintv1.Query{Target: &remintv1.Query_Auction{Auction: &remintv1.ItemID{Drop: q.id, Serial: q.subID}}}
 	case queryFunds:
 		return &remintv1.Query{Target: &remintv1.Query_Funds{Funds: true}}
 	case queryPayment:
@@ -247,6 +259,10 @@ func (q Query) makeKeys() []state.Key {
 		return market.ListRaffleKeys(q.id)
 	case queryEntry:
 		return []state.Key{market.MakeEntryKey(q.id, q.subID)}
+	case queryOffer:
+		return []state.Key{market.MakeOfferKey(q.id, q.subID)}
+	case queryAuction:
+		return []state.Key{market.MakeAuctionKey(q.id, q.subID)}
 	case queryFunds:
 		return market.ListFundsKeys()
 	case queryPayment:
@@ -263,7 +279,7 @@ func (q Query) makeKeys() []state.Key {
 	return []state.Key{contract.MakeAccountKey(q.id)}
 }
 
-// decodeValues returns answer with the value of q, which is not that of an item or a drop, from the proven values of makeKeys.
+// decodeValues returns answer with the value of q, which has no references, from the proven values of makeKeys.
 // With ErrUnknownRecord, its only error, it returns answer unchanged.
 func (q Query) decodeValues(genesis *Genesis, values [][]byte, answer Answer) (Answer, error) {
 	decoded := answer

@@ -35,8 +35,8 @@ func (c *Client) ReadAsync(ctx context.Context, query Query, callback func(Answe
 		go func() { callback(c.readPastKeys(ctx, query)) }()
 		return
 	}
-	if query.kind == queryItem && query.height.isFixed {
-		c.readPastItem(ctx, query, callback)
+	if query.mayEnd() && query.height.isFixed {
+		c.readPastOrder(ctx, query, callback)
 		return
 	}
 	c.startRead(ctx, query, callback)

@@ -64,10 +64,10 @@ func (p *latestProof) verifyAnswer(_ int, r *read) (answer Answer, err error) {
 		leaf, err := p.getLeaf(key)
 		return leaf.Value, err
 	}
-	switch r.query.kind {
-	case queryItem:
-		return r.query.decodeItem(values[0], p.header, getReference, answer)
-	case queryDrop:
+	switch {
+	case r.query.mayEnd():
+		return r.query.decodeOrder(values[0], p.header, getReference, answer)
+	case r.query.kind == queryDrop:
 		return r.query.decodeDrop(values, getReference, answer)
 	}
 	return r.query.decodeValues(r.client.genesis, values, answer)

@@ -69,8 +69,8 @@ func (c *Client) verifyValueProofs(query Query, latestHeight uint64, proofs [][]
 			}
 			answer.sealedTime = time.UnixMilli(int64(header.TimeMs))
 		}
-		if query.kind == queryItem {
-			return query.decodeItem(values[index], &proof.Seal.Header, getReference, answer)
+		if query.mayEnd() {
+			return query.decodeOrder(values[index], &proof.Seal.Header, getReference, answer)
 		}
 	}
 	if query.kind == queryDrop {

@@ -12,7 +12,7 @@ import (
 	"github.com/remint/remint/client"
 )
 
-const getTargets = "account ID | keys ACCOUNT | key PUBLIC_KEY | item DROP SERIAL | drop ID | raffle DROP | entry DROP INDEX | set ID | allowed DROP ACCOUNT | hold ACCOUNT | funds | payment REFERENCE | migration"
+const getTargets = "account ID | keys ACCOUNT | key PUBLIC_KEY | item DROP SERIAL | drop ID | raffle DROP | entry DROP INDEX | offer BUYER ID | auction DROP SERIAL | set ID | allowed DROP ACCOUNT | hold ACCOUNT | funds | payment REFERENCE | migration"
 
 func newGetCommand() *cobra.Command {
 	command := &cobra.Command{Use: "get (" + getTargets + ")", Short: "Read one value and verify its proof"}
@@ -86,6 +86,10 @@ func parseQuery(arguments []string) (client.Query, error) {
 		return client.QueryRaffle(ids[0]), nil
 	case len(ids) == 2 && arguments[0] == "entry":
 		return client.QueryEntry(ids[0], ids[1]), nil
+	case len(ids) == 2 && arguments[0] == "offer":
+		return client.QueryOffer(ids[0], ids[1]), nil
+	case len(ids) == 2 && arguments[0] == "auction":
+		return client.QueryAuction(ids[0], ids[1]), nil
 	case len(ids) == 1 && arguments[0] == "account":
 		return client.QueryAccount(ids[0]), nil
 	case len(ids) == 1 && arguments[0] == "keys":

@@ -22,7 +22,9 @@ func newWalletCommand() *cobra.Command {
 	command.AddCommand(
 		newWalletKeyCommand(), newWalletLookupCommand(), newWalletVerifyCommand(), newWalletEventsCommand(),
 		newWalletListCommand("items ACCOUNT", "List the items of an account", wallet.Items),
-		newWalletListCommand("listings DROP", "List a drop's offers by price", wallet.Listings),
+		newWalletListCommand("listings DROP", "List a drop's listed items by price", wallet.Listings),
+		newWalletListCommand("offers DROP [SERIAL]", "List the open offers for a drop, or for one of its items, highest first", wallet.Offers),
+		newWalletListCommand("orders ACCOUNT", "List an account's offers, highest bids, auctions and listings", wallet.Orders),
 		newWalletListCommand("history ACCOUNT", "List an account's transactions, earnings and sponsorships, newest first", wallet.History),
 		newWalletListCommand("payouts ACCOUNT", "List an account's shares of the fee pool, newest first", wallet.Payouts),
 		newWalletListCommand("item-history DROP SERIAL", "List the changes of an item, newest first", wallet.ItemHistory),

@@ -14,9 +14,14 @@ import (
 	"github.com/remint/remint/internal/tool/wallet"
 )
 
-// newWalletListCommand returns a command that prints the rows of all pages. Each word of use after the first is an ID.
+// newWalletListCommand returns a command that prints the rows of all pages. Each word of use after the first is an ID,
+// which is optional in brackets.
 func newWalletListCommand(use, summary string, printRows wallet.List) *cobra.Command {
-	command := &cobra.Command{Use: use, Short: summary, Args: cobra.ExactArgs(strings.Count(use, " "))}
+	idCount, optionalCount := strings.Count(use, " "), strings.Count(use, "[")
+	command := &cobra.Command{Use: use, Short: summary, Args: cobra.ExactArgs(idCount)}
+	if optionalCount > 0 {
+		command.Args = cobra.RangeArgs(idCount-optionalCount, idCount)
+	}
 	cursor := command.Flags().String("cursor", "", "continue at the `CURSOR` that an earlier command printed")
 	limit := command.Flags().Uint64("limit", 0, "stop after this many rows (default: all)")
 	setWalletAction(command, 0, func(ctx context.Context, session *wallet.Session, arguments []string) error {

@@ -100,7 +100,7 @@ var failures = [...]struct{ name, advice string }{
 	CodeOverLimit:          {"over_limit", "this account has reached the drop's limit; look for a resale with `remint wallet listings DROP`"},
 	CodeUnknownItem:        {"unknown_item", "check --drop and --serial with `remint get item DROP SERIAL`"},
 	CodeNotOwner:           {"not_owner", "see the account's items with `remint wallet items ACCOUNT`"},
-	CodeNotListed:          {"not_listed", "see the current offers with `remint wallet listings DROP`"},
+	CodeNotListed:          {"not_listed", "see the listed items with `remint wallet listings DROP`"},
 	CodeOverMaxPrice:       {"over_max_price", "see the price with `remint get drop ID` or `remint get item DROP SERIAL`, and raise --max-price if you accept it"},
 	CodeAccountExists:      {"account_exists", "this key has an account already, which `remint get key PUBLIC_KEY` shows"},
 	CodeKeyExists:          {"key_exists", "the account has this key already; see `remint get keys ACCOUNT`"},

@@ -43,8 +43,8 @@ var listItemDefinition = Definition{
 }
 
 var cancelListingDefinition = Definition{
-	Name: "cancel_listing", Summary: "Withdraw the offer of an item",
-	Doc:        "withdraws the offer of an item.",
+	Name: "cancel_listing", Summary: "Withdraw the listing of an item",
+	Doc:        "withdraws the listing of an item.",
 	ItemEffect: ChangesItem, Repetition: SetsValue, UnchangedCode: CodeNotListed,
 	Layouts: []Layout{{Prefix: []byte{7}, Fields: []string{"drop", "serial"}}},
 	declare: declareItem,

@@ -28,7 +28,9 @@ type Offer struct {
 	HasSerial     bool
 	Serial, Price uint64
 	// End is the end time, or the expiry of the key that made the offer if that is earlier.
-	End         OrderEnd
+	End OrderEnd
+	// IsVoid is not stored. ReadOffer sets it if the grant of the offer is gone.
+	IsVoid      bool
 	grantSerial uint64
 }
 
@@ -55,17 +57,13 @@ func codeCounter(c *wire.Codec, value *uint64) {
 // DecodeOffer decodes the value of a MakeOfferKey.
 func DecodeOffer(value []byte) (Offer, error) { return decodeRecord[Offer]("offer", value) }
 
-// ReadOffer is DecodeOffer with an End that every block has reached if the offer's grant is gone. It calls get only for the
-// offer of a limited key.
+// ReadOffer is DecodeOffer with IsVoid. It calls get only for the offer of a limited key.
 func ReadOffer(get func(state.Key) []byte, value []byte) (Offer, error) {
 	offer, err := DecodeOffer(value)
 	if err != nil {
 		return offer, err
 	}
-	isRevoked, err := isGrantRevoked(get, offer.Buyer, offer.grantSerial)
-	if isRevoked {
-		offer.End = revokedEnd
-	}
+	offer.IsVoid, err = isGrantRevoked(get, offer.Buyer, offer.grantSerial)
 	return offer, err
 }
 

@@ -85,7 +85,7 @@ func acceptOffer(c runContext, o Operation) protocol.Code {
 	switch {
 	case err != nil:
 		return CodeUnknownOffer
-	case c.hasEnded(offer.End):
+	case offer.IsVoid || c.hasEnded(offer.End):
 		return CodeOfferExpired
 	case offer.Drop != o.Drop || offer.HasSerial && offer.Serial != o.Serial:
 		return CodeWrongItem
@@ -122,7 +122,7 @@ var cancelOfferDefinition = Definition{
 		switch {
 		case err != nil:
 			return CodeUnknownOffer
-		case offer.Buyer != c.sender && !c.hasEnded(offer.End):
+		case offer.Buyer != c.sender && !offer.IsVoid && !c.hasEnded(offer.End):
 			return CodeNotBuyer
 		}
 		c.Delete(key)

@@ -54,7 +54,7 @@ function findRecipient(event: LedgerEvent): bigint | undefined {
   const { transaction, receipt, sale, escrow } = event;
   const { operation } = transaction;
   if (receipt.status !== "ok") return undefined;
-  if (getDefinition(operation.op).escrow === "refund") return escrow?.account;
+  if (escrow && getDefinition(operation.op).escrow !== "deposit") return escrow.account;
   return "to" in operation ? operation.to : (sale?.buyer ?? findAllocated(event, "new_account"));
 }
 
@@ -67,8 +67,11 @@ function computeBalanceChange({ transaction, sale, escrow }: LedgerEvent, accoun
   const { operation } = transaction;
   const selectAmount = (party: bigint, amount: bigint) => (party === account ? amount : 0n);
   const flow = getDefinition(operation.op).escrow;
-  if (sale) return sumEarnings(sale, account) - selectAmount(sale.buyer, flow === "payment" ? 0n : sale.price);
-  if (escrow) return selectAmount(escrow.account, flow === "refund" ? escrow.amount : -escrow.amount);
+  if (sale) return sumEarnings(sale, account) - selectAmount(sale.buyer, flow ? 0n : sale.price);
+  if (escrow) {
+    const refund = escrow.outbid ? selectAmount(escrow.outbid.account, escrow.outbid.amount) : 0n;
+    return refund + selectAmount(escrow.account, flow === "deposit" ? -escrow.amount : escrow.amount);
+  }
   if (!("amount" in operation)) return undefined;
   const credit = "to" in operation ? selectAmount(operation.to, operation.amount) : 0n;
   return operation.op === "issue" ? credit : credit - selectAmount(transaction.account, operation.amount);
@@ -148,7 +151,8 @@ export function renderAccountHistory(snapshot: Snapshot, account: bigint): HTMLE
 
 function formatPrice(event: LedgerEvent): string {
   const { operation } = event.transaction;
-  return formatAmount(event, operation.op === "list_item" ? operation.price : event.sale?.price);
+  if (operation.op === "place_bid") return formatAmount(event, operation.amount);
+  return formatAmount(event, "price" in operation ? operation.price : event.sale?.price);
 }
 
 export function renderItemHistory(snapshot: Snapshot, drop: bigint, serial: bigint): HTMLElement {
@@ -156,7 +160,7 @@ export function renderItemHistory(snapshot: Snapshot, drop: bigint, serial: bigi
     loadPage: (options) => snapshot.client.storefront.listItemHistory(drop, serial, options),
     isRelevant: (step) => changesItem(step, drop, serial),
     columns: {
-      "New owner": (event) => renderAccountLink(snapshot, findRecipient(event)),
+      "New owner": (event) => renderAccountLink(snapshot, event.escrow ? undefined : findRecipient(event)),
       Price: formatPrice,
       Sender: (event) => renderAccountLink(snapshot, event.transaction.account),
     },

@@ -18,6 +18,7 @@ import { checkDependencies } from "./protocol/dependencies.js";
 import { completeDraft, makeDraft, signDraft, type Draft } from "./protocol/draft.js";
 import { parseGenesis, type Genesis } from "./protocol/genesis.js";
 import { bindSignal, isPasskey, type PrivateKey, type Signer } from "./protocol/key.js";
+import { queryAuction, queryOffer, type Auction, type Offer } from "./protocol/order.js";
 import { queryItem, type Item } from "./protocol/item.js";
 import { applyRecoveryChange, queryKeys, type AccountKeys } from "./protocol/keyring.js";
 import { queryFunds, queryHold, queryPayment, type Funds, type Payment } from "./protocol/money.js";
@@ -429,6 +430,14 @@ export class Client {
 
   async getItem(drop: Uint64, serial: Uint64, options?: ReadOptions): Promise<Answer<Item | null>> {
     return this.readValue(queryItem(drop, serial), options);
+  }
+
+  async getOffer(buyer: Uint64, offer: Uint64, options?: ReadOptions): Promise<Answer<Offer | null>> {
+    return this.readValue(queryOffer(buyer, offer), options);
+  }
+
+  async getAuction(drop: Uint64, serial: Uint64, options?: ReadOptions): Promise<Answer<Auction | null>> {
+    return this.readValue(queryAuction(drop, serial), options);
   }
 
   async getDrop(drop: Uint64, options?: ReadOptions): Promise<Answer<Drop | null>> {

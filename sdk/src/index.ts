@@ -28,6 +28,7 @@ export {
 } from "./errors.js";
 export type { LedgerEvent } from "./network/events.js";
 export type { ExecutedTransaction } from "./network/idempotency.js";
+export type { OrderRow } from "./network/orders.js";
 export type { CallOptions } from "./network/session.js";
 export { deriveNonce, type NonceOptions } from "./nonces.js";
 export { Passkey, type PasskeyCreationOptions, type PasskeyDescriptor, type PasskeyScope } from "./passkey.js";
@@ -48,6 +49,7 @@ export {
   type UnknownOperation,
 } from "./protocol/operation.js";
 export { queryItem, type Item } from "./protocol/item.js";
+export { queryAuction, queryOffer, type Auction, type Offer, type OrderStatus } from "./protocol/order.js";
 export { queryAccount, type Account, type Drop, type Query } from "./protocol/query.js";
 export { findSerial, findWinner, queryEntry, queryRaffle, type Entry, type Raffle } from "./protocol/raffle.js";
 export type { OutcomeCode, Receipt } from "./protocol/receipt.js";
@@ -72,6 +74,7 @@ export { Settler } from "./settler.js";
 export type {
   EarningsOptions,
   ItemRow,
+  OfferRow,
   Page,
   PageOptions,
   ReportedPayout,

@@ -6,16 +6,17 @@ import { BehindError, parseProgress, type Progress } from "./network/freshness.j
 import type { Gateway } from "./network/gateway.js";
 import { HistoryCheck, makeAccountHistory, makeItemHistory, type History } from "./network/history.js";
 import { findInventoryEnd, parseInventoryCursor, verifyItemCount } from "./network/inventory.js";
-import { checkPage, type PageOrder } from "./network/pages.js";
+import { makeAccountOrderList, makeOfferList, verifyOrderPage, type OrderRow } from "./network/orders.js";
+import { checkPage, MAX_PAGE_LIMIT, type PageOrder } from "./network/pages.js";
 import type { CallOptions, Session } from "./network/session.js";
 import { yieldIfBusy, type Deadline } from "./network/timing.js";
 import { CALL_OPTIONS, checkOptions } from "./options.js";
 import { queryItem, type Item } from "./protocol/item.js";
+import type { Offer } from "./protocol/order.js";
 import { deferDecoding } from "./protocol/query.js";
 import { queryDrop } from "./protocol/terms.js";
 import { convertUint64, decodeHex, HASH_BYTES, type Uint64 } from "./protocol/wire.js";
 
-const MAX_PAGE_LIMIT = 256;
 /** A page of a history has whole chunks of up to 128 events at both ends. */
 const MAX_PAGE_EVENTS = MAX_PAGE_LIMIT + 2 * 128;
 const PAGE_OPTIONS = [...CALL_OPTIONS, "cursor", "limit"] as const;
@@ -49,6 +50,11 @@ export interface Page<Row> {
 export interface ItemRow extends Item {
   readonly drop: bigint;
   readonly serial: bigint;
+  readonly height: bigint;
+}
+
+/** An offer whose state is proven at height. */
+export interface OfferRow extends Offer {
   readonly height: bigint;
 }
 
@@ -159,13 +165,45 @@ export class Storefront {
     });
   }
 
-  /** Returns the stored listing that an empty page has passed, because its key has ended. The list is thus finite. */
+  /** Returns the stored listing that an empty page has passed, because it has ended. The list is thus finite. */
   private verifySkippedListing(drop: bigint, { serial, proof }: ItemRowMessage, height: bigint): ItemRow {
     const query = queryItem(drop, serial);
     const storedItem = { message: query.message, keys: query.keys, decodeValues: query.decodeValues.bind(query) };
     const item = this.session.verifier.verifyAnswer(storedItem, height, [proof]).value;
     if (typeof item?.price === "bigint") return { drop, serial, height, ...item };
     throw new InvalidProofError(`the skipped item ${serial} of drop ${drop} has no listing`);
+  }
+
+  /**
+   * Returns the open offers for drop, in descending order of price. serial selects those that the owner of this item can
+   * accept. A gateway can omit some.
+   */
+  async listOffers(drop: Uint64, options: PageOptions & { serial?: Uint64 | undefined } = {}): Promise<Page<OfferRow>> {
+    checkOptions(options, [...PAGE_OPTIONS, "serial"]);
+    const { serial, ...pageOptions } = options;
+    const request = {
+      drop: convertUint64("drop", drop),
+      ...(serial !== undefined && { serial: convertUint64("serial", serial) }),
+    };
+    const list = makeOfferList(request.drop, request.serial);
+    return this.requestPage(pageOptions, {}, async (gateway, page, call) => {
+      const { orders } = await gateway.storefront.listOffers({ ...request, page, withProofs: true }, call);
+      const verified = await verifyOrderPage(this.session, list, page.cursor, orders);
+      const rows = verified.rows.flatMap((row) => (row.kind === "offer" ? [{ ...row.offer, height: row.height }] : []));
+      return { ...verified, rows };
+    });
+  }
+
+  /**
+   * Returns the offers of account, the auctions in which it has the highest bid, its own auctions and its listings, in that
+   * order. An offer or an auction that has ended stays until its escrow is released. A gateway can omit some.
+   */
+  async listOrders(account: Uint64, options: PageOptions = {}): Promise<Page<OrderRow>> {
+    const id = convertUint64("account", account);
+    return this.requestPage(options, {}, async (gateway, page, call) => {
+      const { orders } = await gateway.storefront.listOrders({ account: id, page, withProofs: true }, call);
+      return verifyOrderPage(this.session, makeAccountOrderList(id), page.cursor, orders);
+    });
   }
 
   /** Returns drop IDs in ascending order, after a read has proven that each drop exists. A gateway can omit some. */

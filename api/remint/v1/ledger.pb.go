@@ -562,6 +562,8 @@ type Query struct {
 	//	*Query_Set
 	//	*Query_Hold
 	//	*Query_AllowListEntry
+	//	*Query_Offer
+	//	*Query_Auction
 	Target        isQuery_Target `protobuf_oneof:"target"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -748,6 +750,24 @@ func (x *Query) GetAllowListEntry() *AllowListEntryID {
 	return nil
 }
 
+func (x *Query) GetOffer() *OfferID {
+	if x != nil {
+		if x, ok := x.Target.(*Query_Offer); ok {
+			return x.Offer
+		}
+	}
+	return nil
+}
+
+func (x *Query) GetAuction() *ItemID {
+	if x != nil {
+		if x, ok := x.Target.(*Query_Auction); ok {
+			return x.Auction
+		}
+	}
+	return nil
+}
+
 type isQuery_Target interface {
 	isQuery_Target()
 }
@@ -823,6 +843,15 @@ type Query_AllowListEntry struct {
 	AllowListEntry *AllowListEntryID `protobuf:"bytes,72,opt,name=allow_list_entry,json=allowListEntry,proto3,oneof"`
 }
 
+type Query_Offer struct {
+	// A finished offer or auction is deleted, so only the latest height can prove that one is absent.
+	Offer *OfferID `protobuf:"bytes,61,opt,name=offer,proto3,oneof"`
+}
+
+type Query_Auction struct {
+	Auction *ItemID `protobuf:"bytes,62,opt,name=auction,proto3,oneof"`
+}
+
 func (*Query_Account) isQuery_Target() {}
 
 func (*Query_Item) isQuery_Target() {}
@@ -854,6 +883,10 @@ func (*Query_Set) isQuery_Target() {}
 func (*Query_Hold) isQuery_Target() {}
 
 func (*Query_AllowListEntry) isQuery_Target() {}
+
+func (*Query_Offer) isQuery_Target() {}
+
+func (*Query_Auction) isQuery_Target() {}
 
 type ItemID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -959,6 +992,58 @@ func (x *AllowListEntryID) GetAccount() uint64 {
 	return 0
 }
 
+type OfferID struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Buyer         uint64                 `protobuf:"varint,1,opt,name=buyer,proto3" json:"buyer,omitempty"`
+	Offer         uint64                 `protobuf:"varint,2,opt,name=offer,proto3" json:"offer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OfferID) Reset() {
+	*x = OfferID{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OfferID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OfferID) ProtoMessage() {}
+
+func (x *OfferID) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OfferID.ProtoReflect.Descriptor instead.
+func (*OfferID) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *OfferID) GetBuyer() uint64 {
+	if x != nil {
+		return x.Buyer
+	}
+	return 0
+}
+
+func (x *OfferID) GetOffer() uint64 {
+	if x != nil {
+		return x.Offer
+	}
+	return 0
+}
+
 type EntryID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Drop          uint64                 `protobuf:"varint,1,opt,name=drop,proto3" json:"drop,omitempty"`
@@ -969,7 +1054,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[12]
+	mi := &file_remint_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1066,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[12]
+	mi := &file_remint_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1079,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EntryID) GetDrop() uint64 {
@@ -1023,7 +1108,7 @@ type KeyHolderID struct {
 
 func (x *KeyHolderID) Reset() {
 	*x = KeyHolderID{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[13]
+	mi := &file_remint_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1120,7 @@ func (x *KeyHolderID) String() string {
 func (*KeyHolderID) ProtoMessage() {}
 
 func (x *KeyHolderID) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[13]
+	mi := &file_remint_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1133,7 @@ func (x *KeyHolderID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolderID.ProtoReflect.Descriptor instead.
 func (*KeyHolderID) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *KeyHolderID) GetKey() []byte {
@@ -1079,7 +1164,7 @@ type KeyStatusID struct {
 
 func (x *KeyStatusID) Reset() {
 	*x = KeyStatusID{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[14]
+	mi := &file_remint_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1176,7 @@ func (x *KeyStatusID) String() string {
 func (*KeyStatusID) ProtoMessage() {}
 
 func (x *KeyStatusID) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[14]
+	mi := &file_remint_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1189,7 @@ func (x *KeyStatusID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyStatusID.ProtoReflect.Descriptor instead.
 func (*KeyStatusID) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *KeyStatusID) GetKey() []byte {
@@ -1134,7 +1219,7 @@ type NonceID struct {
 
 func (x *NonceID) Reset() {
 	*x = NonceID{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[15]
+	mi := &file_remint_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1231,7 @@ func (x *NonceID) String() string {
 func (*NonceID) ProtoMessage() {}
 
 func (x *NonceID) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[15]
+	mi := &file_remint_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1244,7 @@ func (x *NonceID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NonceID.ProtoReflect.Descriptor instead.
 func (*NonceID) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NonceID) GetAccount() uint64 {
@@ -1193,7 +1278,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[16]
+	mi := &file_remint_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1290,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[16]
+	mi := &file_remint_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1303,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadResponse) GetHeight() uint64 {
@@ -1247,7 +1332,7 @@ type ProveLatestRequest struct {
 
 func (x *ProveLatestRequest) Reset() {
 	*x = ProveLatestRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[17]
+	mi := &file_remint_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1344,7 @@ func (x *ProveLatestRequest) String() string {
 func (*ProveLatestRequest) ProtoMessage() {}
 
 func (x *ProveLatestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[17]
+	mi := &file_remint_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1357,7 @@ func (x *ProveLatestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveLatestRequest.ProtoReflect.Descriptor instead.
 func (*ProveLatestRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProveLatestRequest) GetQueries() []*Query {
@@ -1302,7 +1387,7 @@ type ProveLatestResponse struct {
 
 func (x *ProveLatestResponse) Reset() {
 	*x = ProveLatestResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[18]
+	mi := &file_remint_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1399,7 @@ func (x *ProveLatestResponse) String() string {
 func (*ProveLatestResponse) ProtoMessage() {}
 
 func (x *ProveLatestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[18]
+	mi := &file_remint_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1412,7 @@ func (x *ProveLatestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveLatestResponse.ProtoReflect.Descriptor instead.
 func (*ProveLatestResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProveLatestResponse) GetSeal() []byte {
@@ -1354,7 +1439,7 @@ type ProveTimeRequest struct {
 
 func (x *ProveTimeRequest) Reset() {
 	*x = ProveTimeRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[19]
+	mi := &file_remint_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1451,7 @@ func (x *ProveTimeRequest) String() string {
 func (*ProveTimeRequest) ProtoMessage() {}
 
 func (x *ProveTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[19]
+	mi := &file_remint_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1464,7 @@ func (x *ProveTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveTimeRequest.ProtoReflect.Descriptor instead.
 func (*ProveTimeRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProveTimeRequest) GetChallenge() []byte {
@@ -1398,7 +1483,7 @@ type ProveTimeResponse struct {
 
 func (x *ProveTimeResponse) Reset() {
 	*x = ProveTimeResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[20]
+	mi := &file_remint_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1495,7 @@ func (x *ProveTimeResponse) String() string {
 func (*ProveTimeResponse) ProtoMessage() {}
 
 func (x *ProveTimeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[20]
+	mi := &file_remint_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1508,7 @@ func (x *ProveTimeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveTimeResponse.ProtoReflect.Descriptor instead.
 func (*ProveTimeResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ProveTimeResponse) GetProof() []byte {
@@ -1438,7 +1523,7 @@ type Answer struct {
 	// One value proof for each state key of the query.
 	Proofs [][]byte `protobuf:"bytes,1,rep,name=proofs,proto3" json:"proofs,omitempty"`
 	// Up to 4 value proofs, in no fixed order, of the further keys on which the value depends. Those of a
-	// listed item show when its listing ends, and that of a drop has its terms. One proof may cover several keys.
+	// listed item, an offer or an auction show whether it has ended, and that of a drop has its terms. One proof may cover several keys.
 	ReferenceProofs [][]byte `protobuf:"bytes,60,rep,name=reference_proofs,json=referenceProofs,proto3" json:"reference_proofs,omitempty"`
 	// Unset if the target does not exist.
 	//
@@ -1460,6 +1545,8 @@ type Answer struct {
 	//	*Answer_Set
 	//	*Answer_HeldAmount
 	//	*Answer_Allowed
+	//	*Answer_Offer
+	//	*Answer_Auction
 	Value         isAnswer_Value `protobuf_oneof:"value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1467,7 +1554,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[21]
+	mi := &file_remint_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1566,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[21]
+	mi := &file_remint_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1579,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Answer) GetProofs() [][]byte {
@@ -1660,6 +1747,24 @@ func (x *Answer) GetAllowed() bool {
 	return false
 }
 
+func (x *Answer) GetOffer() *Offer {
+	if x != nil {
+		if x, ok := x.Value.(*Answer_Offer); ok {
+			return x.Offer
+		}
+	}
+	return nil
+}
+
+func (x *Answer) GetAuction() *Auction {
+	if x != nil {
+		if x, ok := x.Value.(*Answer_Auction); ok {
+			return x.Auction
+		}
+	}
+	return nil
+}
+
 type isAnswer_Value interface {
 	isAnswer_Value()
 }
@@ -1731,6 +1836,14 @@ type Answer_Allowed struct {
 	Allowed bool `protobuf:"varint,72,opt,name=allowed,proto3,oneof"`
 }
 
+type Answer_Offer struct {
+	Offer *Offer `protobuf:"bytes,61,opt,name=offer,proto3,oneof"`
+}
+
+type Answer_Auction struct {
+	Auction *Auction `protobuf:"bytes,62,opt,name=auction,proto3,oneof"`
+}
+
 func (*Answer_Account) isAnswer_Value() {}
 
 func (*Answer_Item) isAnswer_Value() {}
@@ -1763,6 +1876,10 @@ func (*Answer_HeldAmount) isAnswer_Value() {}
 
 func (*Answer_Allowed) isAnswer_Value() {}
 
+func (*Answer_Offer) isAnswer_Value() {}
+
+func (*Answer_Auction) isAnswer_Value() {}
+
 type KeyHolder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The key may since have been removed from this account.
@@ -1775,7 +1892,7 @@ type KeyHolder struct {
 
 func (x *KeyHolder) Reset() {
 	*x = KeyHolder{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	mi := &file_remint_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1904,7 @@ func (x *KeyHolder) String() string {
 func (*KeyHolder) ProtoMessage() {}
 
 func (x *KeyHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	mi := &file_remint_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1917,7 @@ func (x *KeyHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
 func (*KeyHolder) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *KeyHolder) GetAccount() uint64 {
@@ -1835,7 +1952,7 @@ type KeyStatus struct {
 
 func (x *KeyStatus) Reset() {
 	*x = KeyStatus{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	mi := &file_remint_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +1964,7 @@ func (x *KeyStatus) String() string {
 func (*KeyStatus) ProtoMessage() {}
 
 func (x *KeyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	mi := &file_remint_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +1977,7 @@ func (x *KeyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyStatus.ProtoReflect.Descriptor instead.
 func (*KeyStatus) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *KeyStatus) GetLinkedAccount() uint64 {
@@ -1916,7 +2033,7 @@ type KeyCursor struct {
 
 func (x *KeyCursor) Reset() {
 	*x = KeyCursor{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[24]
+	mi := &file_remint_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2045,7 @@ func (x *KeyCursor) String() string {
 func (*KeyCursor) ProtoMessage() {}
 
 func (x *KeyCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[24]
+	mi := &file_remint_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2058,7 @@ func (x *KeyCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyCursor.ProtoReflect.Descriptor instead.
 func (*KeyCursor) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *KeyCursor) GetMigratedAccounts() uint64 {
@@ -1968,7 +2085,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[25]
+	mi := &file_remint_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2097,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[25]
+	mi := &file_remint_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2110,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Migration) GetFinished() bool {
@@ -2021,7 +2138,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[26]
+	mi := &file_remint_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2150,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[26]
+	mi := &file_remint_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2163,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Account) GetBalance() uint64 {
@@ -2077,7 +2194,7 @@ type AccountKeys struct {
 
 func (x *AccountKeys) Reset() {
 	*x = AccountKeys{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[27]
+	mi := &file_remint_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2206,7 @@ func (x *AccountKeys) String() string {
 func (*AccountKeys) ProtoMessage() {}
 
 func (x *AccountKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[27]
+	mi := &file_remint_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2219,7 @@ func (x *AccountKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountKeys.ProtoReflect.Descriptor instead.
 func (*AccountKeys) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AccountKeys) GetKeys() [][]byte {
@@ -2150,7 +2267,7 @@ type LimitedKey struct {
 
 func (x *LimitedKey) Reset() {
 	*x = LimitedKey{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[28]
+	mi := &file_remint_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2279,7 @@ func (x *LimitedKey) String() string {
 func (*LimitedKey) ProtoMessage() {}
 
 func (x *LimitedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[28]
+	mi := &file_remint_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2292,7 @@ func (x *LimitedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitedKey.ProtoReflect.Descriptor instead.
 func (*LimitedKey) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LimitedKey) GetKey() []byte {
@@ -2227,7 +2344,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[29]
+	mi := &file_remint_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2356,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[29]
+	mi := &file_remint_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2369,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Recovery) GetKey() []byte {
@@ -2295,7 +2412,7 @@ type RecoveryChange struct {
 
 func (x *RecoveryChange) Reset() {
 	*x = RecoveryChange{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[30]
+	mi := &file_remint_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2424,7 @@ func (x *RecoveryChange) String() string {
 func (*RecoveryChange) ProtoMessage() {}
 
 func (x *RecoveryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[30]
+	mi := &file_remint_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2437,7 @@ func (x *RecoveryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryChange.ProtoReflect.Descriptor instead.
 func (*RecoveryChange) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RecoveryChange) GetKey() []byte {
@@ -2349,15 +2466,17 @@ type Item struct {
 	Owner uint64                 `protobuf:"varint,1,opt,name=owner,proto3" json:"owner,omitempty"`
 	// Unset if the item is not listed.
 	Price *uint64 `protobuf:"varint,2,opt,name=price,proto3,oneof" json:"price,omitempty"`
-	// The Unix time at which the listing ends, because its limited key expires, or 0.
-	EndTimeMs     uint64 `protobuf:"varint,3,opt,name=end_time_ms,json=endTimeMs,proto3" json:"end_time_ms,omitempty"`
+	// The Unix time at which the listing or its limited key expires, or 0.
+	EndTimeMs uint64 `protobuf:"varint,3,opt,name=end_time_ms,json=endTimeMs,proto3" json:"end_time_ms,omitempty"`
+	// frozen or auction, while the owner cannot move, list or burn the item. Otherwise empty.
+	Lock          string `protobuf:"bytes,60,opt,name=lock,proto3" json:"lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[31]
+	mi := &file_remint_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2488,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[31]
+	mi := &file_remint_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2501,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Item) GetOwner() uint64 {
@@ -2404,6 +2523,207 @@ func (x *Item) GetEndTimeMs() uint64 {
 		return x.EndTimeMs
 	}
 	return 0
+}
+
+func (x *Item) GetLock() string {
+	if x != nil {
+		return x.Lock
+	}
+	return ""
+}
+
+// Offer is an offer that was neither accepted nor canceled. Its price is in escrow.
+type Offer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Drop  uint64                 `protobuf:"varint,1,opt,name=drop,proto3" json:"drop,omitempty"`
+	// Unset if the offer is for any item of the drop.
+	Serial *uint64 `protobuf:"varint,2,opt,name=serial,proto3,oneof" json:"serial,omitempty"`
+	Price  uint64  `protobuf:"varint,3,opt,name=price,proto3" json:"price,omitempty"`
+	// The Unix time at which the offer or its limited key expires.
+	EndTimeMs uint64 `protobuf:"varint,4,opt,name=end_time_ms,json=endTimeMs,proto3" json:"end_time_ms,omitempty"`
+	// open, ended, or void if its limited key was removed or got new limits.
+	Status        string `protobuf:"bytes,5,opt,name=status,proto3" json:"status,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Offer) Reset() {
+	*x = Offer{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Offer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Offer) ProtoMessage() {}
+
+func (x *Offer) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Offer.ProtoReflect.Descriptor instead.
+func (*Offer) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Offer) GetDrop() uint64 {
+	if x != nil {
+		return x.Drop
+	}
+	return 0
+}
+
+func (x *Offer) GetSerial() uint64 {
+	if x != nil && x.Serial != nil {
+		return *x.Serial
+	}
+	return 0
+}
+
+func (x *Offer) GetPrice() uint64 {
+	if x != nil {
+		return x.Price
+	}
+	return 0
+}
+
+func (x *Offer) GetEndTimeMs() uint64 {
+	if x != nil {
+		return x.EndTimeMs
+	}
+	return 0
+}
+
+func (x *Offer) GetStatus() string {
+	if x != nil {
+		return x.Status
+	}
+	return ""
+}
+
+// Auction is an auction that was not settled. Its bid is in escrow.
+type Auction struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Seller uint64                 `protobuf:"varint,1,opt,name=seller,proto3" json:"seller,omitempty"`
+	// The least first bid, and the least next one.
+	Price  uint64 `protobuf:"varint,2,opt,name=price,proto3" json:"price,omitempty"`
+	MinBid uint64 `protobuf:"varint,3,opt,name=min_bid,json=minBid,proto3" json:"min_bid,omitempty"`
+	// Unset before the first bid.
+	Bidder *uint64 `protobuf:"varint,4,opt,name=bidder,proto3,oneof" json:"bidder,omitempty"`
+	Bid    uint64  `protobuf:"varint,5,opt,name=bid,proto3" json:"bid,omitempty"`
+	// The Unix time at which the bidding ends. A bid raises it to extension_ms after that bid.
+	EndTimeMs   uint64 `protobuf:"varint,6,opt,name=end_time_ms,json=endTimeMs,proto3" json:"end_time_ms,omitempty"`
+	ExtensionMs uint64 `protobuf:"varint,7,opt,name=extension_ms,json=extensionMs,proto3" json:"extension_ms,omitempty"`
+	// Set if a limited key created the auction. The seller can then void it until it is settled.
+	Revocable bool `protobuf:"varint,8,opt,name=revocable,proto3" json:"revocable,omitempty"`
+	// As in Offer. It is also void once the drop's authority has frozen or moved the item.
+	Status        string `protobuf:"bytes,9,opt,name=status,proto3" json:"status,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Auction) Reset() {
+	*x = Auction{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Auction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Auction) ProtoMessage() {}
+
+func (x *Auction) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Auction.ProtoReflect.Descriptor instead.
+func (*Auction) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *Auction) GetSeller() uint64 {
+	if x != nil {
+		return x.Seller
+	}
+	return 0
+}
+
+func (x *Auction) GetPrice() uint64 {
+	if x != nil {
+		return x.Price
+	}
+	return 0
+}
+
+func (x *Auction) GetMinBid() uint64 {
+	if x != nil {
+		return x.MinBid
+	}
+	return 0
+}
+
+func (x *Auction) GetBidder() uint64 {
+	if x != nil && x.Bidder != nil {
+		return *x.Bidder
+	}
+	return 0
+}
+
+func (x *Auction) GetBid() uint64 {
+	if x != nil {
+		return x.Bid
+	}
+	return 0
+}
+
+func (x *Auction) GetEndTimeMs() uint64 {
+	if x != nil {
+		return x.EndTimeMs
+	}
+	return 0
+}
+
+func (x *Auction) GetExtensionMs() uint64 {
+	if x != nil {
+		return x.ExtensionMs
+	}
+	return 0
+}
+
+func (x *Auction) GetRevocable() bool {
+	if x != nil {
+		return x.Revocable
+	}
+	return false
+}
+
+func (x *Auction) GetStatus() string {
+	if x != nil {
+		return x.Status
+	}
+	return ""
 }
 
 type Drop struct {
@@ -2439,7 +2759,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[32]
+	mi := &file_remint_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2771,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[32]
+	mi := &file_remint_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,7 +2784,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Drop) GetCreator() uint64 {
@@ -2603,7 +2923,7 @@ type RoyaltyPayee struct {
 
 func (x *RoyaltyPayee) Reset() {
 	*x = RoyaltyPayee{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[33]
+	mi := &file_remint_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2935,7 @@ func (x *RoyaltyPayee) String() string {
 func (*RoyaltyPayee) ProtoMessage() {}
 
 func (x *RoyaltyPayee) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[33]
+	mi := &file_remint_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2948,7 @@ func (x *RoyaltyPayee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoyaltyPayee.ProtoReflect.Descriptor instead.
 func (*RoyaltyPayee) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RoyaltyPayee) GetAccount() uint64 {
@@ -2656,7 +2976,7 @@ type DropSet struct {
 
 func (x *DropSet) Reset() {
 	*x = DropSet{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[34]
+	mi := &file_remint_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +2988,7 @@ func (x *DropSet) String() string {
 func (*DropSet) ProtoMessage() {}
 
 func (x *DropSet) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[34]
+	mi := &file_remint_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +3001,7 @@ func (x *DropSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropSet.ProtoReflect.Descriptor instead.
 func (*DropSet) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DropSet) GetCreator() uint64 {
@@ -2717,7 +3037,7 @@ type Raffle struct {
 
 func (x *Raffle) Reset() {
 	*x = Raffle{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[35]
+	mi := &file_remint_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +3049,7 @@ func (x *Raffle) String() string {
 func (*Raffle) ProtoMessage() {}
 
 func (x *Raffle) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[35]
+	mi := &file_remint_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +3062,7 @@ func (x *Raffle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raffle.ProtoReflect.Descriptor instead.
 func (*Raffle) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Raffle) GetSupply() uint64 {
@@ -2812,7 +3132,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[36]
+	mi := &file_remint_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +3144,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[36]
+	mi := &file_remint_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +3157,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Entry) GetAccount() uint64 {
@@ -2865,7 +3185,7 @@ type Funds struct {
 
 func (x *Funds) Reset() {
 	*x = Funds{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[37]
+	mi := &file_remint_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2877,7 +3197,7 @@ func (x *Funds) String() string {
 func (*Funds) ProtoMessage() {}
 
 func (x *Funds) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[37]
+	mi := &file_remint_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2890,7 +3210,7 @@ func (x *Funds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Funds.ProtoReflect.Descriptor instead.
 func (*Funds) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Funds) GetSupply() uint64 {
@@ -2918,7 +3238,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[38]
+	mi := &file_remint_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2930,7 +3250,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[38]
+	mi := &file_remint_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2943,7 +3263,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Payment) GetRedemption() bool {
@@ -2975,7 +3295,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[39]
+	mi := &file_remint_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2987,7 +3307,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[39]
+	mi := &file_remint_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3000,7 +3320,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 type GetStatusResponse struct {
@@ -3022,7 +3342,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[40]
+	mi := &file_remint_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3034,7 +3354,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[40]
+	mi := &file_remint_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3047,7 +3367,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetStatusResponse) GetGenesisHash() []byte {
@@ -3132,7 +3452,7 @@ type StreamBlocksRequest struct {
 
 func (x *StreamBlocksRequest) Reset() {
 	*x = StreamBlocksRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[41]
+	mi := &file_remint_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3144,7 +3464,7 @@ func (x *StreamBlocksRequest) String() string {
 func (*StreamBlocksRequest) ProtoMessage() {}
 
 func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[41]
+	mi := &file_remint_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3157,7 +3477,7 @@ func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksRequest.ProtoReflect.Descriptor instead.
 func (*StreamBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *StreamBlocksRequest) GetFromHeight() uint64 {
@@ -3183,7 +3503,7 @@ type StreamBlocksResponse struct {
 
 func (x *StreamBlocksResponse) Reset() {
 	*x = StreamBlocksResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[42]
+	mi := &file_remint_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3195,7 +3515,7 @@ func (x *StreamBlocksResponse) String() string {
 func (*StreamBlocksResponse) ProtoMessage() {}
 
 func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[42]
+	mi := &file_remint_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3208,7 +3528,7 @@ func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksResponse.ProtoReflect.Descriptor instead.
 func (*StreamBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *StreamBlocksResponse) GetBlock() []byte {
@@ -3228,7 +3548,7 @@ type GetChunkDataRequest struct {
 
 func (x *GetChunkDataRequest) Reset() {
 	*x = GetChunkDataRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[43]
+	mi := &file_remint_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3240,7 +3560,7 @@ func (x *GetChunkDataRequest) String() string {
 func (*GetChunkDataRequest) ProtoMessage() {}
 
 func (x *GetChunkDataRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[43]
+	mi := &file_remint_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3253,7 +3573,7 @@ func (x *GetChunkDataRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkDataRequest.ProtoReflect.Descriptor instead.
 func (*GetChunkDataRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetChunkDataRequest) GetHeight() uint64 {
@@ -3279,7 +3599,7 @@ type GetChunkDataResponse struct {
 
 func (x *GetChunkDataResponse) Reset() {
 	*x = GetChunkDataResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[44]
+	mi := &file_remint_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3291,7 +3611,7 @@ func (x *GetChunkDataResponse) String() string {
 func (*GetChunkDataResponse) ProtoMessage() {}
 
 func (x *GetChunkDataResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[44]
+	mi := &file_remint_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3304,7 +3624,7 @@ func (x *GetChunkDataResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkDataResponse.ProtoReflect.Descriptor instead.
 func (*GetChunkDataResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetChunkDataResponse) GetData() []byte {
@@ -3324,7 +3644,7 @@ type GetTransitionRequest struct {
 
 func (x *GetTransitionRequest) Reset() {
 	*x = GetTransitionRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[45]
+	mi := &file_remint_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3336,7 +3656,7 @@ func (x *GetTransitionRequest) String() string {
 func (*GetTransitionRequest) ProtoMessage() {}
 
 func (x *GetTransitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[45]
+	mi := &file_remint_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3349,7 +3669,7 @@ func (x *GetTransitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransitionRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetTransitionRequest) GetEpoch() uint64 {
@@ -3369,7 +3689,7 @@ type GetTransitionResponse struct {
 
 func (x *GetTransitionResponse) Reset() {
 	*x = GetTransitionResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[46]
+	mi := &file_remint_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3381,7 +3701,7 @@ func (x *GetTransitionResponse) String() string {
 func (*GetTransitionResponse) ProtoMessage() {}
 
 func (x *GetTransitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[46]
+	mi := &file_remint_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3394,7 +3714,7 @@ func (x *GetTransitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransitionResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetTransitionResponse) GetTransition() []byte {
@@ -3438,7 +3758,7 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\vReadRequest\x12*\n" +
 	"\aqueries\x18\x01 \x03(\v2\x10.remint.v1.QueryR\aqueries\x12\x1b\n" +
 	"\x06height\x18\x02 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +
-	"\a_height\"\xca\x04\n" +
+	"\a_height\"\xa5\x05\n" +
 	"\x05Query\x12\x1a\n" +
 	"\aaccount\x18\x01 \x01(\x04H\x00R\aaccount\x12'\n" +
 	"\x04item\x18\x02 \x01(\v2\x11.remint.v1.ItemIDH\x00R\x04item\x12\x14\n" +
@@ -3457,14 +3777,19 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\apayment\x18! \x01(\tH\x00R\apayment\x12\x12\n" +
 	"\x03set\x18F \x01(\x04H\x00R\x03set\x12\x14\n" +
 	"\x04hold\x18G \x01(\x04H\x00R\x04hold\x12G\n" +
-	"\x10allow_list_entry\x18H \x01(\v2\x1b.remint.v1.AllowListEntryIDH\x00R\x0eallowListEntryB\b\n" +
+	"\x10allow_list_entry\x18H \x01(\v2\x1b.remint.v1.AllowListEntryIDH\x00R\x0eallowListEntry\x12*\n" +
+	"\x05offer\x18= \x01(\v2\x12.remint.v1.OfferIDH\x00R\x05offer\x12-\n" +
+	"\aauction\x18> \x01(\v2\x11.remint.v1.ItemIDH\x00R\aauctionB\b\n" +
 	"\x06target\"4\n" +
 	"\x06ItemID\x12\x12\n" +
 	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\"@\n" +
 	"\x10AllowListEntryID\x12\x12\n" +
 	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12\x18\n" +
-	"\aaccount\x18\x02 \x01(\x04R\aaccount\"3\n" +
+	"\aaccount\x18\x02 \x01(\x04R\aaccount\"5\n" +
+	"\aOfferID\x12\x14\n" +
+	"\x05buyer\x18\x01 \x01(\x04R\x05buyer\x12\x14\n" +
+	"\x05offer\x18\x02 \x01(\x04R\x05offer\"3\n" +
 	"\aEntryID\x12\x12\n" +
 	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\x04R\x05entry\"5\n" +
@@ -3493,7 +3818,7 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x10ProveTimeRequest\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\")\n" +
 	"\x11ProveTimeResponse\x12\x14\n" +
-	"\x05proof\x18\x01 \x01(\fR\x05proof\"\x86\x06\n" +
+	"\x05proof\x18\x01 \x01(\fR\x05proof\"\xe0\x06\n" +
 	"\x06Answer\x12\x16\n" +
 	"\x06proofs\x18\x01 \x03(\fR\x06proofs\x12)\n" +
 	"\x10reference_proofs\x18< \x03(\fR\x0freferenceProofs\x12.\n" +
@@ -3516,7 +3841,9 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x03set\x18F \x01(\v2\x12.remint.v1.DropSetH\x00R\x03set\x12!\n" +
 	"\vheld_amount\x18G \x01(\x04H\x00R\n" +
 	"heldAmount\x12\x1a\n" +
-	"\aallowed\x18H \x01(\bH\x00R\aallowedB\a\n" +
+	"\aallowed\x18H \x01(\bH\x00R\aallowed\x12(\n" +
+	"\x05offer\x18= \x01(\v2\x10.remint.v1.OfferH\x00R\x05offer\x12.\n" +
+	"\aauction\x18> \x01(\v2\x12.remint.v1.AuctionH\x00R\aauctionB\a\n" +
 	"\x05value\"H\n" +
 	"\tKeyHolder\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12!\n" +
@@ -3563,12 +3890,31 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x0eRecoveryChange\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\bdelay_ms\x18\x02 \x01(\x04R\adelayMs\x12\x1e\n" +
-	"\vdue_time_ms\x18\x03 \x01(\x04R\tdueTimeMs\"a\n" +
+	"\vdue_time_ms\x18\x03 \x01(\x04R\tdueTimeMs\"u\n" +
 	"\x04Item\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x19\n" +
 	"\x05price\x18\x02 \x01(\x04H\x00R\x05price\x88\x01\x01\x12\x1e\n" +
-	"\vend_time_ms\x18\x03 \x01(\x04R\tendTimeMsB\b\n" +
-	"\x06_price\"\x80\x05\n" +
+	"\vend_time_ms\x18\x03 \x01(\x04R\tendTimeMs\x12\x12\n" +
+	"\x04lock\x18< \x01(\tR\x04lockB\b\n" +
+	"\x06_price\"\x91\x01\n" +
+	"\x05Offer\x12\x12\n" +
+	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12\x1b\n" +
+	"\x06serial\x18\x02 \x01(\x04H\x00R\x06serial\x88\x01\x01\x12\x14\n" +
+	"\x05price\x18\x03 \x01(\x04R\x05price\x12\x1e\n" +
+	"\vend_time_ms\x18\x04 \x01(\x04R\tendTimeMs\x12\x16\n" +
+	"\x06status\x18\x05 \x01(\tR\x06statusB\t\n" +
+	"\a_serial\"\x83\x02\n" +
+	"\aAuction\x12\x16\n" +
+	"\x06seller\x18\x01 \x01(\x04R\x06seller\x12\x14\n" +
+	"\x05price\x18\x02 \x01(\x04R\x05price\x12\x17\n" +
+	"\amin_bid\x18\x03 \x01(\x04R\x06minBid\x12\x1b\n" +
+	"\x06bidder\x18\x04 \x01(\x04H\x00R\x06bidder\x88\x01\x01\x12\x10\n" +
+	"\x03bid\x18\x05 \x01(\x04R\x03bid\x12\x1e\n" +
+	"\vend_time_ms\x18\x06 \x01(\x04R\tendTimeMs\x12!\n" +
+	"\fextension_ms\x18\a \x01(\x04R\vextensionMs\x12\x1c\n" +
+	"\trevocable\x18\b \x01(\bR\trevocable\x12\x16\n" +
+	"\x06status\x18\t \x01(\tR\x06statusB\t\n" +
+	"\a_bidder\"\x80\x05\n" +
 	"\x04Drop\x12\x18\n" +
 	"\acreator\x18\x01 \x01(\x04R\acreator\x12\x16\n" +
 	"\x06supply\x18\x02 \x01(\x04R\x06supply\x12\x16\n" +
@@ -3682,7 +4028,7 @@ func file_remint_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_remint_v1_ledger_proto_rawDescData
 }
 
-var file_remint_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_remint_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_remint_v1_ledger_proto_goTypes = []any{
 	(*SubmitRequest)(nil),         // 0: remint.v1.SubmitRequest
 	(*SubmitResponse)(nil),        // 1: remint.v1.SubmitResponse
@@ -3696,41 +4042,44 @@ var file_remint_v1_ledger_proto_goTypes = []any{
 	(*Query)(nil),                 // 9: remint.v1.Query
 	(*ItemID)(nil),                // 10: remint.v1.ItemID
 	(*AllowListEntryID)(nil),      // 11: remint.v1.AllowListEntryID
-	(*EntryID)(nil),               // 12: remint.v1.EntryID
-	(*KeyHolderID)(nil),           // 13: remint.v1.KeyHolderID
-	(*KeyStatusID)(nil),           // 14: remint.v1.KeyStatusID
-	(*NonceID)(nil),               // 15: remint.v1.NonceID
-	(*ReadResponse)(nil),          // 16: remint.v1.ReadResponse
-	(*ProveLatestRequest)(nil),    // 17: remint.v1.ProveLatestRequest
-	(*ProveLatestResponse)(nil),   // 18: remint.v1.ProveLatestResponse
-	(*ProveTimeRequest)(nil),      // 19: remint.v1.ProveTimeRequest
-	(*ProveTimeResponse)(nil),     // 20: remint.v1.ProveTimeResponse
-	(*Answer)(nil),                // 21: remint.v1.Answer
-	(*KeyHolder)(nil),             // 22: remint.v1.KeyHolder
-	(*KeyStatus)(nil),             // 23: remint.v1.KeyStatus
-	(*KeyCursor)(nil),             // 24: remint.v1.KeyCursor
-	(*Migration)(nil),             // 25: remint.v1.Migration
-	(*Account)(nil),               // 26: remint.v1.Account
-	(*AccountKeys)(nil),           // 27: remint.v1.AccountKeys
-	(*LimitedKey)(nil),            // 28: remint.v1.LimitedKey
-	(*Recovery)(nil),              // 29: remint.v1.Recovery
-	(*RecoveryChange)(nil),        // 30: remint.v1.RecoveryChange
-	(*Item)(nil),                  // 31: remint.v1.Item
-	(*Drop)(nil),                  // 32: remint.v1.Drop
-	(*RoyaltyPayee)(nil),          // 33: remint.v1.RoyaltyPayee
-	(*DropSet)(nil),               // 34: remint.v1.DropSet
-	(*Raffle)(nil),                // 35: remint.v1.Raffle
-	(*Entry)(nil),                 // 36: remint.v1.Entry
-	(*Funds)(nil),                 // 37: remint.v1.Funds
-	(*Payment)(nil),               // 38: remint.v1.Payment
-	(*GetStatusRequest)(nil),      // 39: remint.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 40: remint.v1.GetStatusResponse
-	(*StreamBlocksRequest)(nil),   // 41: remint.v1.StreamBlocksRequest
-	(*StreamBlocksResponse)(nil),  // 42: remint.v1.StreamBlocksResponse
-	(*GetChunkDataRequest)(nil),   // 43: remint.v1.GetChunkDataRequest
-	(*GetChunkDataResponse)(nil),  // 44: remint.v1.GetChunkDataResponse
-	(*GetTransitionRequest)(nil),  // 45: remint.v1.GetTransitionRequest
-	(*GetTransitionResponse)(nil), // 46: remint.v1.GetTransitionResponse
+	(*OfferID)(nil),               // 12: remint.v1.OfferID
+	(*EntryID)(nil),               // 13: remint.v1.EntryID
+	(*KeyHolderID)(nil),           // 14: remint.v1.KeyHolderID
+	(*KeyStatusID)(nil),           // 15: remint.v1.KeyStatusID
+	(*NonceID)(nil),               // 16: remint.v1.NonceID
+	(*ReadResponse)(nil),          // 17: remint.v1.ReadResponse
+	(*ProveLatestRequest)(nil),    // 18: remint.v1.ProveLatestRequest
+	(*ProveLatestResponse)(nil),   // 19: remint.v1.ProveLatestResponse
+	(*ProveTimeRequest)(nil),      // 20: remint.v1.ProveTimeRequest
+	(*ProveTimeResponse)(nil),     // 21: remint.v1.ProveTimeResponse
+	(*Answer)(nil),                // 22: remint.v1.Answer
+	(*KeyHolder)(nil),             // 23: remint.v1.KeyHolder
+	(*KeyStatus)(nil),             // 24: remint.v1.KeyStatus
+	(*KeyCursor)(nil),             // 25: remint.v1.KeyCursor
+	(*Migration)(nil),             // 26: remint.v1.Migration
+	(*Account)(nil),               // 27: remint.v1.Account
+	(*AccountKeys)(nil),           // 28: remint.v1.AccountKeys
+	(*LimitedKey)(nil),            // 29: remint.v1.LimitedKey
+	(*Recovery)(nil),              // 30: remint.v1.Recovery
+	(*RecoveryChange)(nil),        // 31: remint.v1.RecoveryChange
+	(*Item)(nil),                  // 32: remint.v1.Item
+	(*Offer)(nil),                 // 33: remint.v1.Offer
+	(*Auction)(nil),               // 34: remint.v1.Auction
+	(*Drop)(nil),                  // 35: remint.v1.Drop
+	(*RoyaltyPayee)(nil),          // 36: remint.v1.RoyaltyPayee
+	(*DropSet)(nil),               // 37: remint.v1.DropSet
+	(*Raffle)(nil),                // 38: remint.v1.Raffle
+	(*Entry)(nil),                 // 39: remint.v1.Entry
+	(*Funds)(nil),                 // 40: remint.v1.Funds
+	(*Payment)(nil),               // 41: remint.v1.Payment
+	(*GetStatusRequest)(nil),      // 42: remint.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 43: remint.v1.GetStatusResponse
+	(*StreamBlocksRequest)(nil),   // 44: remint.v1.StreamBlocksRequest
+	(*StreamBlocksResponse)(nil),  // 45: remint.v1.StreamBlocksResponse
+	(*GetChunkDataRequest)(nil),   // 46: remint.v1.GetChunkDataRequest
+	(*GetChunkDataResponse)(nil),  // 47: remint.v1.GetChunkDataResponse
+	(*GetTransitionRequest)(nil),  // 48: remint.v1.GetTransitionRequest
+	(*GetTransitionResponse)(nil), // 49: remint.v1.GetTransitionResponse
 }
 var file_remint_v1_ledger_proto_depIdxs = []int32{
 	3,  // 0: remint.v1.SubmitResponse.updates:type_name -> remint.v1.TransactionUpdate
@@ -3740,54 +4089,58 @@ var file_remint_v1_ledger_proto_depIdxs = []int32{
 	4,  // 4: remint.v1.GetReceiptResponse.outcome:type_name -> remint.v1.SealedOutcome
 	9,  // 5: remint.v1.ReadRequest.queries:type_name -> remint.v1.Query
 	10, // 6: remint.v1.Query.item:type_name -> remint.v1.ItemID
-	15, // 7: remint.v1.Query.nonce:type_name -> remint.v1.NonceID
-	13, // 8: remint.v1.Query.key_holder:type_name -> remint.v1.KeyHolderID
-	14, // 9: remint.v1.Query.key_status:type_name -> remint.v1.KeyStatusID
-	12, // 10: remint.v1.Query.entry:type_name -> remint.v1.EntryID
+	16, // 7: remint.v1.Query.nonce:type_name -> remint.v1.NonceID
+	14, // 8: remint.v1.Query.key_holder:type_name -> remint.v1.KeyHolderID
+	15, // 9: remint.v1.Query.key_status:type_name -> remint.v1.KeyStatusID
+	13, // 10: remint.v1.Query.entry:type_name -> remint.v1.EntryID
 	11, // 11: remint.v1.Query.allow_list_entry:type_name -> remint.v1.AllowListEntryID
-	21, // 12: remint.v1.ReadResponse.answers:type_name -> remint.v1.Answer
-	9,  // 13: remint.v1.ProveLatestRequest.queries:type_name -> remint.v1.Query
-	26, // 14: remint.v1.Answer.account:type_name -> remint.v1.Account
-	31, // 15: remint.v1.Answer.item:type_name -> remint.v1.Item
-	32, // 16: remint.v1.Answer.drop:type_name -> remint.v1.Drop
-	27, // 17: remint.v1.Answer.keys:type_name -> remint.v1.AccountKeys
-	22, // 18: remint.v1.Answer.key_holder:type_name -> remint.v1.KeyHolder
-	23, // 19: remint.v1.Answer.key_status:type_name -> remint.v1.KeyStatus
-	25, // 20: remint.v1.Answer.migration:type_name -> remint.v1.Migration
-	35, // 21: remint.v1.Answer.raffle:type_name -> remint.v1.Raffle
-	36, // 22: remint.v1.Answer.entry:type_name -> remint.v1.Entry
-	37, // 23: remint.v1.Answer.funds:type_name -> remint.v1.Funds
-	38, // 24: remint.v1.Answer.payment:type_name -> remint.v1.Payment
-	34, // 25: remint.v1.Answer.set:type_name -> remint.v1.DropSet
-	24, // 26: remint.v1.KeyStatus.cursor:type_name -> remint.v1.KeyCursor
-	24, // 27: remint.v1.Migration.keys:type_name -> remint.v1.KeyCursor
-	29, // 28: remint.v1.AccountKeys.recovery:type_name -> remint.v1.Recovery
-	28, // 29: remint.v1.AccountKeys.limited_keys:type_name -> remint.v1.LimitedKey
-	30, // 30: remint.v1.Recovery.change:type_name -> remint.v1.RecoveryChange
-	33, // 31: remint.v1.Drop.royalty_payees:type_name -> remint.v1.RoyaltyPayee
-	0,  // 32: remint.v1.LedgerService.Submit:input_type -> remint.v1.SubmitRequest
-	6,  // 33: remint.v1.LedgerService.GetReceipt:input_type -> remint.v1.GetReceiptRequest
-	8,  // 34: remint.v1.LedgerService.Read:input_type -> remint.v1.ReadRequest
-	17, // 35: remint.v1.LedgerService.ProveLatest:input_type -> remint.v1.ProveLatestRequest
-	19, // 36: remint.v1.LedgerService.ProveTime:input_type -> remint.v1.ProveTimeRequest
-	39, // 37: remint.v1.LedgerService.GetStatus:input_type -> remint.v1.GetStatusRequest
-	41, // 38: remint.v1.LedgerService.StreamBlocks:input_type -> remint.v1.StreamBlocksRequest
-	43, // 39: remint.v1.LedgerService.GetChunkData:input_type -> remint.v1.GetChunkDataRequest
-	45, // 40: remint.v1.LedgerService.GetTransition:input_type -> remint.v1.GetTransitionRequest
-	1,  // 41: remint.v1.LedgerService.Submit:output_type -> remint.v1.SubmitResponse
-	7,  // 42: remint.v1.LedgerService.GetReceipt:output_type -> remint.v1.GetReceiptResponse
-	16, // 43: remint.v1.LedgerService.Read:output_type -> remint.v1.ReadResponse
-	18, // 44: remint.v1.LedgerService.ProveLatest:output_type -> remint.v1.ProveLatestResponse
-	20, // 45: remint.v1.LedgerService.ProveTime:output_type -> remint.v1.ProveTimeResponse
-	40, // 46: remint.v1.LedgerService.GetStatus:output_type -> remint.v1.GetStatusResponse
-	42, // 47: remint.v1.LedgerService.StreamBlocks:output_type -> remint.v1.StreamBlocksResponse
-	44, // 48: remint.v1.LedgerService.GetChunkData:output_type -> remint.v1.GetChunkDataResponse
-	46, // 49: remint.v1.LedgerService.GetTransition:output_type -> remint.v1.GetTransitionResponse
-	41, // [41:50] is the sub-list for method output_type
-	32, // [32:41] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	12, // 12: remint.v1.Query.offer:type_name -> remint.v1.OfferID
+	10, // 13: remint.v1.Query.auction:type_name -> remint.v1.ItemID
+	22, // 14: remint.v1.ReadResponse.answers:type_name -> remint.v1.Answer
+	9,  // 15: remint.v1.ProveLatestRequest.queries:type_name -> remint.v1.Query
+	27, // 16: remint.v1.Answer.account:type_name -> remint.v1.Account
+	32, // 17: remint.v1.Answer.item:type_name -> remint.v1.Item
+	35, // 18: remint.v1.Answer.drop:type_name -> remint.v1.Drop
+	28, // 19: remint.v1.Answer.keys:type_name -> remint.v1.AccountKeys
+	23, // 20: remint.v1.Answer.key_holder:type_name -> remint.v1.KeyHolder
+	24, // 21: remint.v1.Answer.key_status:type_name -> remint.v1.KeyStatus
+	26, // 22: remint.v1.Answer.migration:type_name -> remint.v1.Migration
+	38, // 23: remint.v1.Answer.raffle:type_name -> remint.v1.Raffle
+	39, // 24: remint.v1.Answer.entry:type_name -> remint.v1.Entry
+	40, // 25: remint.v1.Answer.funds:type_name -> remint.v1.Funds
+	41, // 26: remint.v1.Answer.payment:type_name -> remint.v1.Payment
+	37, // 27: remint.v1.Answer.set:type_name -> remint.v1.DropSet
+	33, // 28: remint.v1.Answer.offer:type_name -> remint.v1.Offer
+	34, // 29: remint.v1.Answer.auction:type_name -> remint.v1.Auction
+	25, // 30: remint.v1.KeyStatus.cursor:type_name -> remint.v1.KeyCursor
+	25, // 31: remint.v1.Migration.keys:type_name -> remint.v1.KeyCursor
+	30, // 32: remint.v1.AccountKeys.recovery:type_name -> remint.v1.Recovery
+	29, // 33: remint.v1.AccountKeys.limited_keys:type_name -> remint.v1.LimitedKey
+	31, // 34: remint.v1.Recovery.change:type_name -> remint.v1.RecoveryChange
+	36, // 35: remint.v1.Drop.royalty_payees:type_name -> remint.v1.RoyaltyPayee
+	0,  // 36: remint.v1.LedgerService.Submit:input_type -> remint.v1.SubmitRequest
+	6,  // 37: remint.v1.LedgerService.GetReceipt:input_type -> remint.v1.GetReceiptRequest
+	8,  // 38: remint.v1.LedgerService.Read:input_type -> remint.v1.ReadRequest
+	18, // 39: remint.v1.LedgerService.ProveLatest:input_type -> remint.v1.ProveLatestRequest
+	20, // 40: remint.v1.LedgerService.ProveTime:input_type -> remint.v1.ProveTimeRequest
+	42, // 41: remint.v1.LedgerService.GetStatus:input_type -> remint.v1.GetStatusRequest
+	44, // 42: remint.v1.LedgerService.StreamBlocks:input_type -> remint.v1.StreamBlocksRequest
+	46, // 43: remint.v1.LedgerService.GetChunkData:input_type -> remint.v1.GetChunkDataRequest
+	48, // 44: remint.v1.LedgerService.GetTransition:input_type -> remint.v1.GetTransitionRequest
+	1,  // 45: remint.v1.LedgerService.Submit:output_type -> remint.v1.SubmitResponse
+	7,  // 46: remint.v1.LedgerService.GetReceipt:output_type -> remint.v1.GetReceiptResponse
+	17, // 47: remint.v1.LedgerService.Read:output_type -> remint.v1.ReadResponse
+	19, // 48: remint.v1.LedgerService.ProveLatest:output_type -> remint.v1.ProveLatestResponse
+	21, // 49: remint.v1.LedgerService.ProveTime:output_type -> remint.v1.ProveTimeResponse
+	43, // 50: remint.v1.LedgerService.GetStatus:output_type -> remint.v1.GetStatusResponse
+	45, // 51: remint.v1.LedgerService.StreamBlocks:output_type -> remint.v1.StreamBlocksResponse
+	47, // 52: remint.v1.LedgerService.GetChunkData:output_type -> remint.v1.GetChunkDataResponse
+	49, // 53: remint.v1.LedgerService.GetTransition:output_type -> remint.v1.GetTransitionResponse
+	45, // [45:54] is the sub-list for method output_type
+	36, // [36:45] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_remint_v1_ledger_proto_init() }
@@ -3817,9 +4170,11 @@ func file_remint_v1_ledger_proto_init() {
 		(*Query_Set)(nil),
 		(*Query_Hold)(nil),
 		(*Query_AllowListEntry)(nil),
+		(*Query_Offer)(nil),
+		(*Query_Auction)(nil),
 	}
-	file_remint_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{
+	file_remint_v1_ledger_proto_msgTypes[15].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{
 		(*Answer_Account)(nil),
 		(*Answer_Item)(nil),
 		(*Answer_Drop)(nil),
@@ -3836,19 +4191,23 @@ func file_remint_v1_ledger_proto_init() {
 		(*Answer_Set)(nil),
 		(*Answer_HeldAmount)(nil),
 		(*Answer_Allowed)(nil),
+		(*Answer_Offer)(nil),
+		(*Answer_Auction)(nil),
 	}
-	file_remint_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[31].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{}
 	file_remint_v1_ledger_proto_msgTypes[32].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[37].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[41].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[33].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[34].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[35].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[40].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remint_v1_ledger_proto_rawDesc), len(file_remint_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   47,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

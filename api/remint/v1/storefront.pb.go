@@ -194,6 +194,7 @@ type ItemRow struct {
 	ReferenceProofs [][]byte `protobuf:"bytes,60,rep,name=reference_proofs,json=referenceProofs,proto3" json:"reference_proofs,omitempty"`
 	// As in Item.
 	EndTimeMs     uint64 `protobuf:"varint,61,opt,name=end_time_ms,json=endTimeMs,proto3" json:"end_time_ms,omitempty"`
+	Lock          string `protobuf:"bytes,62,opt,name=lock,proto3" json:"lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +276,13 @@ func (x *ItemRow) GetEndTimeMs() uint64 {
 		return x.EndTimeMs
 	}
 	return 0
+}
+
+func (x *ItemRow) GetLock() string {
+	if x != nil {
+		return x.Lock
+	}
+	return ""
 }
 
 type ListItemsRequest struct {
@@ -599,6 +607,365 @@ func (x *ListListingsResponse) GetSkippedItem() *ItemRow {
 	return nil
 }
 
+type ListOffersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Drop  uint64                 `protobuf:"varint,1,opt,name=drop,proto3" json:"drop,omitempty"`
+	// Selects the offers that the owner of this item can accept.
+	Serial        *uint64 `protobuf:"varint,2,opt,name=serial,proto3,oneof" json:"serial,omitempty"`
+	Page          *Page   `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`
+	WithProofs    bool    `protobuf:"varint,4,opt,name=with_proofs,json=withProofs,proto3" json:"with_proofs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOffersRequest) Reset() {
+	*x = ListOffersRequest{}
+	mi := &file_remint_v1_storefront_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOffersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOffersRequest) ProtoMessage() {}
+
+func (x *ListOffersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_storefront_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOffersRequest.ProtoReflect.Descriptor instead.
+func (*ListOffersRequest) Descriptor() ([]byte, []int) {
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListOffersRequest) GetDrop() uint64 {
+	if x != nil {
+		return x.Drop
+	}
+	return 0
+}
+
+func (x *ListOffersRequest) GetSerial() uint64 {
+	if x != nil && x.Serial != nil {
+		return *x.Serial
+	}
+	return 0
+}
+
+func (x *ListOffersRequest) GetPage() *Page {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *ListOffersRequest) GetWithProofs() bool {
+	if x != nil {
+		return x.WithProofs
+	}
+	return false
+}
+
+type ListOffersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Orders        *OrderPage             `protobuf:"bytes,1,opt,name=orders,proto3" json:"orders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOffersResponse) Reset() {
+	*x = ListOffersResponse{}
+	mi := &file_remint_v1_storefront_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOffersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOffersResponse) ProtoMessage() {}
+
+func (x *ListOffersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_storefront_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOffersResponse.ProtoReflect.Descriptor instead.
+func (*ListOffersResponse) Descriptor() ([]byte, []int) {
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListOffersResponse) GetOrders() *OrderPage {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+type ListOrdersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Page          *Page                  `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
+	WithProofs    bool                   `protobuf:"varint,3,opt,name=with_proofs,json=withProofs,proto3" json:"with_proofs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOrdersRequest) Reset() {
+	*x = ListOrdersRequest{}
+	mi := &file_remint_v1_storefront_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOrdersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOrdersRequest) ProtoMessage() {}
+
+func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_storefront_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
+func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListOrdersRequest) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *ListOrdersRequest) GetPage() *Page {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *ListOrdersRequest) GetWithProofs() bool {
+	if x != nil {
+		return x.WithProofs
+	}
+	return false
+}
+
+type ListOrdersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Orders        *OrderPage             `protobuf:"bytes,1,opt,name=orders,proto3" json:"orders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOrdersResponse) Reset() {
+	*x = ListOrdersResponse{}
+	mi := &file_remint_v1_storefront_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOrdersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOrdersResponse) ProtoMessage() {}
+
+func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_storefront_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
+func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ListOrdersResponse) GetOrders() *OrderPage {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+type OrderPage struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Rows       []*OrderRow            `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	NextCursor string                 `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	// The sealed height at which every row holds.
+	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	// Rows that appeared above this height may be missing.
+	IndexedHeight uint64 `protobuf:"varint,4,opt,name=indexed_height,json=indexedHeight,proto3" json:"indexed_height,omitempty"`
+	// Set on a page without rows before the end: the last of the many ended orders that it has skipped.
+	SkippedRow    *OrderRow `protobuf:"bytes,5,opt,name=skipped_row,json=skippedRow,proto3" json:"skipped_row,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrderPage) Reset() {
+	*x = OrderPage{}
+	mi := &file_remint_v1_storefront_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrderPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrderPage) ProtoMessage() {}
+
+func (x *OrderPage) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_storefront_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrderPage.ProtoReflect.Descriptor instead.
+func (*OrderPage) Descriptor() ([]byte, []int) {
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *OrderPage) GetRows() []*OrderRow {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *OrderPage) GetNextCursor() string {
+	if x != nil {
+		return x.NextCursor
+	}
+	return ""
+}
+
+func (x *OrderPage) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *OrderPage) GetIndexedHeight() uint64 {
+	if x != nil {
+		return x.IndexedHeight
+	}
+	return 0
+}
+
+func (x *OrderPage) GetSkippedRow() *OrderRow {
+	if x != nil {
+		return x.SkippedRow
+	}
+	return nil
+}
+
+type OrderRow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// offer, bid, auction or listing.
+	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// An offer, an item for a listing, and otherwise an auction.
+	Query *Query `protobuf:"bytes,2,opt,name=query,proto3" json:"query,omitempty"`
+	// It has proofs if requested.
+	Answer        *Answer `protobuf:"bytes,3,opt,name=answer,proto3" json:"answer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrderRow) Reset() {
+	*x = OrderRow{}
+	mi := &file_remint_v1_storefront_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrderRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrderRow) ProtoMessage() {}
+
+func (x *OrderRow) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_storefront_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrderRow.ProtoReflect.Descriptor instead.
+func (*OrderRow) Descriptor() ([]byte, []int) {
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *OrderRow) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *OrderRow) GetQuery() *Query {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+func (x *OrderRow) GetAnswer() *Answer {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
 type ListDropsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Page          *Page                  `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
@@ -608,7 +975,7 @@ type ListDropsRequest struct {
 
 func (x *ListDropsRequest) Reset() {
 	*x = ListDropsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[8]
+	mi := &file_remint_v1_storefront_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +987,7 @@ func (x *ListDropsRequest) String() string {
 func (*ListDropsRequest) ProtoMessage() {}
 
 func (x *ListDropsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[8]
+	mi := &file_remint_v1_storefront_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +1000,7 @@ func (x *ListDropsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDropsRequest.ProtoReflect.Descriptor instead.
 func (*ListDropsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{8}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListDropsRequest) GetPage() *Page {
@@ -654,7 +1021,7 @@ type ListDropsResponse struct {
 
 func (x *ListDropsResponse) Reset() {
 	*x = ListDropsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[9]
+	mi := &file_remint_v1_storefront_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +1033,7 @@ func (x *ListDropsResponse) String() string {
 func (*ListDropsResponse) ProtoMessage() {}
 
 func (x *ListDropsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[9]
+	mi := &file_remint_v1_storefront_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +1046,7 @@ func (x *ListDropsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDropsResponse.ProtoReflect.Descriptor instead.
 func (*ListDropsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{9}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListDropsResponse) GetDrops() []uint64 {
@@ -743,7 +1110,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[10]
+	mi := &file_remint_v1_storefront_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +1122,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[10]
+	mi := &file_remint_v1_storefront_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +1135,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{10}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Event) GetCursor() string {
@@ -961,7 +1328,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[11]
+	mi := &file_remint_v1_storefront_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1340,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[11]
+	mi := &file_remint_v1_storefront_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1353,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{11}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Operation) GetOp() string {
@@ -1275,7 +1642,7 @@ type Sale struct {
 
 func (x *Sale) Reset() {
 	*x = Sale{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[12]
+	mi := &file_remint_v1_storefront_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1654,7 @@ func (x *Sale) String() string {
 func (*Sale) ProtoMessage() {}
 
 func (x *Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[12]
+	mi := &file_remint_v1_storefront_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1667,7 @@ func (x *Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sale.ProtoReflect.Descriptor instead.
 func (*Sale) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{12}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Sale) GetSeller() uint64 {
@@ -1369,7 +1736,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[13]
+	mi := &file_remint_v1_storefront_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1748,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[13]
+	mi := &file_remint_v1_storefront_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1761,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{13}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Share) GetAccount() uint64 {
@@ -1427,7 +1794,7 @@ type Escrow struct {
 
 func (x *Escrow) Reset() {
 	*x = Escrow{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[14]
+	mi := &file_remint_v1_storefront_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1806,7 @@ func (x *Escrow) String() string {
 func (*Escrow) ProtoMessage() {}
 
 func (x *Escrow) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[14]
+	mi := &file_remint_v1_storefront_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1819,7 @@ func (x *Escrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
 func (*Escrow) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{14}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Escrow) GetAccount() uint64 {
@@ -1496,7 +1863,7 @@ type ListKeyAccountsRequest struct {
 
 func (x *ListKeyAccountsRequest) Reset() {
 	*x = ListKeyAccountsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[15]
+	mi := &file_remint_v1_storefront_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1875,7 @@ func (x *ListKeyAccountsRequest) String() string {
 func (*ListKeyAccountsRequest) ProtoMessage() {}
 
 func (x *ListKeyAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[15]
+	mi := &file_remint_v1_storefront_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1888,7 @@ func (x *ListKeyAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeyAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListKeyAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{15}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListKeyAccountsRequest) GetKey() []byte {
@@ -1549,7 +1916,7 @@ type ListKeyAccountsResponse struct {
 
 func (x *ListKeyAccountsResponse) Reset() {
 	*x = ListKeyAccountsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[16]
+	mi := &file_remint_v1_storefront_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1928,7 @@ func (x *ListKeyAccountsResponse) String() string {
 func (*ListKeyAccountsResponse) ProtoMessage() {}
 
 func (x *ListKeyAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[16]
+	mi := &file_remint_v1_storefront_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1941,7 @@ func (x *ListKeyAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeyAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListKeyAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{16}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListKeyAccountsResponse) GetAccounts() []uint64 {
@@ -1616,7 +1983,7 @@ type ListTransactionsRequest struct {
 
 func (x *ListTransactionsRequest) Reset() {
 	*x = ListTransactionsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[17]
+	mi := &file_remint_v1_storefront_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1995,7 @@ func (x *ListTransactionsRequest) String() string {
 func (*ListTransactionsRequest) ProtoMessage() {}
 
 func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[17]
+	mi := &file_remint_v1_storefront_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +2008,7 @@ func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*ListTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{17}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListTransactionsRequest) GetAccount() uint64 {
@@ -1707,7 +2074,7 @@ type ListTransactionsResponse struct {
 
 func (x *ListTransactionsResponse) Reset() {
 	*x = ListTransactionsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[18]
+	mi := &file_remint_v1_storefront_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +2086,7 @@ func (x *ListTransactionsResponse) String() string {
 func (*ListTransactionsResponse) ProtoMessage() {}
 
 func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[18]
+	mi := &file_remint_v1_storefront_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +2099,7 @@ func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*ListTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{18}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListTransactionsResponse) GetEvents() []*Event {
@@ -1792,7 +2159,7 @@ type HistoryProof struct {
 
 func (x *HistoryProof) Reset() {
 	*x = HistoryProof{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[19]
+	mi := &file_remint_v1_storefront_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +2171,7 @@ func (x *HistoryProof) String() string {
 func (*HistoryProof) ProtoMessage() {}
 
 func (x *HistoryProof) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[19]
+	mi := &file_remint_v1_storefront_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +2184,7 @@ func (x *HistoryProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryProof.ProtoReflect.Descriptor instead.
 func (*HistoryProof) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{19}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HistoryProof) GetUpper() []byte {
@@ -1870,7 +2237,7 @@ type ListItemHistoryRequest struct {
 
 func (x *ListItemHistoryRequest) Reset() {
 	*x = ListItemHistoryRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[20]
+	mi := &file_remint_v1_storefront_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +2249,7 @@ func (x *ListItemHistoryRequest) String() string {
 func (*ListItemHistoryRequest) ProtoMessage() {}
 
 func (x *ListItemHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[20]
+	mi := &file_remint_v1_storefront_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +2262,7 @@ func (x *ListItemHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ListItemHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{20}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListItemHistoryRequest) GetDrop() uint64 {
@@ -1954,7 +2321,7 @@ type ListItemHistoryResponse struct {
 
 func (x *ListItemHistoryResponse) Reset() {
 	*x = ListItemHistoryResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[21]
+	mi := &file_remint_v1_storefront_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2333,7 @@ func (x *ListItemHistoryResponse) String() string {
 func (*ListItemHistoryResponse) ProtoMessage() {}
 
 func (x *ListItemHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[21]
+	mi := &file_remint_v1_storefront_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2346,7 @@ func (x *ListItemHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ListItemHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{21}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListItemHistoryResponse) GetEvents() []*Event {
@@ -2028,7 +2395,7 @@ type ListPayoutsRequest struct {
 
 func (x *ListPayoutsRequest) Reset() {
 	*x = ListPayoutsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[22]
+	mi := &file_remint_v1_storefront_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2407,7 @@ func (x *ListPayoutsRequest) String() string {
 func (*ListPayoutsRequest) ProtoMessage() {}
 
 func (x *ListPayoutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[22]
+	mi := &file_remint_v1_storefront_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2420,7 @@ func (x *ListPayoutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPayoutsRequest.ProtoReflect.Descriptor instead.
 func (*ListPayoutsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{22}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListPayoutsRequest) GetAccount() uint64 {
@@ -2090,7 +2457,7 @@ type ListPayoutsResponse struct {
 
 func (x *ListPayoutsResponse) Reset() {
 	*x = ListPayoutsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[23]
+	mi := &file_remint_v1_storefront_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2469,7 @@ func (x *ListPayoutsResponse) String() string {
 func (*ListPayoutsResponse) ProtoMessage() {}
 
 func (x *ListPayoutsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[23]
+	mi := &file_remint_v1_storefront_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2482,7 @@ func (x *ListPayoutsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPayoutsResponse.ProtoReflect.Descriptor instead.
 func (*ListPayoutsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{23}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListPayoutsResponse) GetPayouts() []*Payout {
@@ -2164,7 +2531,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[24]
+	mi := &file_remint_v1_storefront_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2543,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[24]
+	mi := &file_remint_v1_storefront_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2556,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{24}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Payout) GetEpoch() uint64 {
@@ -2243,7 +2610,7 @@ type GetTransactionRequest struct {
 
 func (x *GetTransactionRequest) Reset() {
 	*x = GetTransactionRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[25]
+	mi := &file_remint_v1_storefront_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2622,7 @@ func (x *GetTransactionRequest) String() string {
 func (*GetTransactionRequest) ProtoMessage() {}
 
 func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[25]
+	mi := &file_remint_v1_storefront_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2635,7 @@ func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{25}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetTransactionRequest) GetTransactionId() []byte {
@@ -2287,7 +2654,7 @@ type GetTransactionResponse struct {
 
 func (x *GetTransactionResponse) Reset() {
 	*x = GetTransactionResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[26]
+	mi := &file_remint_v1_storefront_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2666,7 @@ func (x *GetTransactionResponse) String() string {
 func (*GetTransactionResponse) ProtoMessage() {}
 
 func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[26]
+	mi := &file_remint_v1_storefront_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2679,7 @@ func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{26}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetTransactionResponse) GetEvent() *Event {
@@ -2343,7 +2710,7 @@ type StreamEventsRequest struct {
 
 func (x *StreamEventsRequest) Reset() {
 	*x = StreamEventsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[27]
+	mi := &file_remint_v1_storefront_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2722,7 @@ func (x *StreamEventsRequest) String() string {
 func (*StreamEventsRequest) ProtoMessage() {}
 
 func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[27]
+	mi := &file_remint_v1_storefront_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2735,7 @@ func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsRequest.ProtoReflect.Descriptor instead.
 func (*StreamEventsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{27}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StreamEventsRequest) GetCursor() string {
@@ -2434,7 +2801,7 @@ type StreamEventsResponse struct {
 
 func (x *StreamEventsResponse) Reset() {
 	*x = StreamEventsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[28]
+	mi := &file_remint_v1_storefront_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2813,7 @@ func (x *StreamEventsResponse) String() string {
 func (*StreamEventsResponse) ProtoMessage() {}
 
 func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[28]
+	mi := &file_remint_v1_storefront_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2826,7 @@ func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsResponse.ProtoReflect.Descriptor instead.
 func (*StreamEventsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{28}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StreamEventsResponse) GetEvents() []*Event {
@@ -2502,7 +2869,7 @@ type Operation_RoyaltyPayee struct {
 
 func (x *Operation_RoyaltyPayee) Reset() {
 	*x = Operation_RoyaltyPayee{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[29]
+	mi := &file_remint_v1_storefront_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2881,7 @@ func (x *Operation_RoyaltyPayee) String() string {
 func (*Operation_RoyaltyPayee) ProtoMessage() {}
 
 func (x *Operation_RoyaltyPayee) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[29]
+	mi := &file_remint_v1_storefront_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2894,7 @@ func (x *Operation_RoyaltyPayee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_RoyaltyPayee.ProtoReflect.Descriptor instead.
 func (*Operation_RoyaltyPayee) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{11, 0}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *Operation_RoyaltyPayee) GetAccount() uint64 {
@@ -2556,7 +2923,7 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\fknown_height\x18\x01 \x01(\x04R\vknownHeight\"M\n" +
 	"\bAncestry\x12\x16\n" +
 	"\x06anchor\x18\x01 \x01(\fR\x06anchor\x12)\n" +
-	"\x10activation_proof\x18\x02 \x01(\fR\x0factivationProof\"\xd1\x01\n" +
+	"\x10activation_proof\x18\x02 \x01(\fR\x0factivationProof\"\xe5\x01\n" +
 	"\aItemRow\x12\x12\n" +
 	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x14\n" +
@@ -2564,7 +2931,8 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\x05price\x18\x04 \x01(\x04H\x00R\x05price\x88\x01\x01\x12\x14\n" +
 	"\x05proof\x18\x05 \x01(\fR\x05proof\x12)\n" +
 	"\x10reference_proofs\x18< \x03(\fR\x0freferenceProofs\x12\x1e\n" +
-	"\vend_time_ms\x18= \x01(\x04R\tendTimeMsB\b\n" +
+	"\vend_time_ms\x18= \x01(\x04R\tendTimeMs\x12\x12\n" +
+	"\x04lock\x18> \x01(\tR\x04lockB\b\n" +
 	"\x06_price\"\xff\x01\n" +
 	"\x10ListItemsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12#\n" +
@@ -2595,7 +2963,35 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"nextCursor\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12%\n" +
 	"\x0eindexed_height\x18\x04 \x01(\x04R\rindexedHeight\x125\n" +
-	"\fskipped_item\x18< \x01(\v2\x12.remint.v1.ItemRowR\vskippedItem\"7\n" +
+	"\fskipped_item\x18< \x01(\v2\x12.remint.v1.ItemRowR\vskippedItem\"\x95\x01\n" +
+	"\x11ListOffersRequest\x12\x12\n" +
+	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12\x1b\n" +
+	"\x06serial\x18\x02 \x01(\x04H\x00R\x06serial\x88\x01\x01\x12#\n" +
+	"\x04page\x18\x03 \x01(\v2\x0f.remint.v1.PageR\x04page\x12\x1f\n" +
+	"\vwith_proofs\x18\x04 \x01(\bR\n" +
+	"withProofsB\t\n" +
+	"\a_serial\"B\n" +
+	"\x12ListOffersResponse\x12,\n" +
+	"\x06orders\x18\x01 \x01(\v2\x14.remint.v1.OrderPageR\x06orders\"s\n" +
+	"\x11ListOrdersRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12#\n" +
+	"\x04page\x18\x02 \x01(\v2\x0f.remint.v1.PageR\x04page\x12\x1f\n" +
+	"\vwith_proofs\x18\x03 \x01(\bR\n" +
+	"withProofs\"B\n" +
+	"\x12ListOrdersResponse\x12,\n" +
+	"\x06orders\x18\x01 \x01(\v2\x14.remint.v1.OrderPageR\x06orders\"\xca\x01\n" +
+	"\tOrderPage\x12'\n" +
+	"\x04rows\x18\x01 \x03(\v2\x13.remint.v1.OrderRowR\x04rows\x12\x1f\n" +
+	"\vnext_cursor\x18\x02 \x01(\tR\n" +
+	"nextCursor\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\x12%\n" +
+	"\x0eindexed_height\x18\x04 \x01(\x04R\rindexedHeight\x124\n" +
+	"\vskipped_row\x18\x05 \x01(\v2\x13.remint.v1.OrderRowR\n" +
+	"skippedRow\"q\n" +
+	"\bOrderRow\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12&\n" +
+	"\x05query\x18\x02 \x01(\v2\x10.remint.v1.QueryR\x05query\x12)\n" +
+	"\x06answer\x18\x03 \x01(\v2\x11.remint.v1.AnswerR\x06answer\"7\n" +
 	"\x10ListDropsRequest\x12#\n" +
 	"\x04page\x18\x01 \x01(\v2\x0f.remint.v1.PageR\x04page\"q\n" +
 	"\x11ListDropsResponse\x12\x14\n" +
@@ -2807,10 +3203,14 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x10.remint.v1.EventR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12/\n" +
 	"\bprogress\x18\x03 \x01(\v2\x13.remint.v1.ProgressR\bprogress\x12/\n" +
-	"\bancestry\x18F \x01(\v2\x13.remint.v1.AncestryR\bancestry2\xfd\x05\n" +
+	"\bancestry\x18F \x01(\v2\x13.remint.v1.AncestryR\bancestry2\x93\a\n" +
 	"\x11StorefrontService\x12F\n" +
 	"\tListItems\x12\x1b.remint.v1.ListItemsRequest\x1a\x1c.remint.v1.ListItemsResponse\x12O\n" +
-	"\fListListings\x12\x1e.remint.v1.ListListingsRequest\x1a\x1f.remint.v1.ListListingsResponse\x12F\n" +
+	"\fListListings\x12\x1e.remint.v1.ListListingsRequest\x1a\x1f.remint.v1.ListListingsResponse\x12I\n" +
+	"\n" +
+	"ListOffers\x12\x1c.remint.v1.ListOffersRequest\x1a\x1d.remint.v1.ListOffersResponse\x12I\n" +
+	"\n" +
+	"ListOrders\x12\x1c.remint.v1.ListOrdersRequest\x1a\x1d.remint.v1.ListOrdersResponse\x12F\n" +
 	"\tListDrops\x12\x1b.remint.v1.ListDropsRequest\x1a\x1c.remint.v1.ListDropsResponse\x12X\n" +
 	"\x0fListKeyAccounts\x12!.remint.v1.ListKeyAccountsRequest\x1a\".remint.v1.ListKeyAccountsResponse\x12[\n" +
 	"\x10ListTransactions\x12\".remint.v1.ListTransactionsRequest\x1a#.remint.v1.ListTransactionsResponse\x12X\n" +
@@ -2831,7 +3231,7 @@ func file_remint_v1_storefront_proto_rawDescGZIP() []byte {
 	return file_remint_v1_storefront_proto_rawDescData
 }
 
-var file_remint_v1_storefront_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_remint_v1_storefront_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_remint_v1_storefront_proto_goTypes = []any{
 	(*Page)(nil),                     // 0: remint.v1.Page
 	(*AncestryRequest)(nil),          // 1: remint.v1.AncestryRequest
@@ -2841,30 +3241,38 @@ var file_remint_v1_storefront_proto_goTypes = []any{
 	(*ListItemsResponse)(nil),        // 5: remint.v1.ListItemsResponse
 	(*ListListingsRequest)(nil),      // 6: remint.v1.ListListingsRequest
 	(*ListListingsResponse)(nil),     // 7: remint.v1.ListListingsResponse
-	(*ListDropsRequest)(nil),         // 8: remint.v1.ListDropsRequest
-	(*ListDropsResponse)(nil),        // 9: remint.v1.ListDropsResponse
-	(*Event)(nil),                    // 10: remint.v1.Event
-	(*Operation)(nil),                // 11: remint.v1.Operation
-	(*Sale)(nil),                     // 12: remint.v1.Sale
-	(*Share)(nil),                    // 13: remint.v1.Share
-	(*Escrow)(nil),                   // 14: remint.v1.Escrow
-	(*ListKeyAccountsRequest)(nil),   // 15: remint.v1.ListKeyAccountsRequest
-	(*ListKeyAccountsResponse)(nil),  // 16: remint.v1.ListKeyAccountsResponse
-	(*ListTransactionsRequest)(nil),  // 17: remint.v1.ListTransactionsRequest
-	(*ListTransactionsResponse)(nil), // 18: remint.v1.ListTransactionsResponse
-	(*HistoryProof)(nil),             // 19: remint.v1.HistoryProof
-	(*ListItemHistoryRequest)(nil),   // 20: remint.v1.ListItemHistoryRequest
-	(*ListItemHistoryResponse)(nil),  // 21: remint.v1.ListItemHistoryResponse
-	(*ListPayoutsRequest)(nil),       // 22: remint.v1.ListPayoutsRequest
-	(*ListPayoutsResponse)(nil),      // 23: remint.v1.ListPayoutsResponse
-	(*Payout)(nil),                   // 24: remint.v1.Payout
-	(*GetTransactionRequest)(nil),    // 25: remint.v1.GetTransactionRequest
-	(*GetTransactionResponse)(nil),   // 26: remint.v1.GetTransactionResponse
-	(*StreamEventsRequest)(nil),      // 27: remint.v1.StreamEventsRequest
-	(*StreamEventsResponse)(nil),     // 28: remint.v1.StreamEventsResponse
-	(*Operation_RoyaltyPayee)(nil),   // 29: remint.v1.Operation.RoyaltyPayee
-	(*SealedOutcome)(nil),            // 30: remint.v1.SealedOutcome
-	(*Progress)(nil),                 // 31: remint.v1.Progress
+	(*ListOffersRequest)(nil),        // 8: remint.v1.ListOffersRequest
+	(*ListOffersResponse)(nil),       // 9: remint.v1.ListOffersResponse
+	(*ListOrdersRequest)(nil),        // 10: remint.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),       // 11: remint.v1.ListOrdersResponse
+	(*OrderPage)(nil),                // 12: remint.v1.OrderPage
+	(*OrderRow)(nil),                 // 13: remint.v1.OrderRow
+	(*ListDropsRequest)(nil),         // 14: remint.v1.ListDropsRequest
+	(*ListDropsResponse)(nil),        // 15: remint.v1.ListDropsResponse
+	(*Event)(nil),                    // 16: remint.v1.Event
+	(*Operation)(nil),                // 17: remint.v1.Operation
+	(*Sale)(nil),                     // 18: remint.v1.Sale
+	(*Share)(nil),                    // 19: remint.v1.Share
+	(*Escrow)(nil),                   // 20: remint.v1.Escrow
+	(*ListKeyAccountsRequest)(nil),   // 21: remint.v1.ListKeyAccountsRequest
+	(*ListKeyAccountsResponse)(nil),  // 22: remint.v1.ListKeyAccountsResponse
+	(*ListTransactionsRequest)(nil),  // 23: remint.v1.ListTransactionsRequest
+	(*ListTransactionsResponse)(nil), // 24: remint.v1.ListTransactionsResponse
+	(*HistoryProof)(nil),             // 25: remint.v1.HistoryProof
+	(*ListItemHistoryRequest)(nil),   // 26: remint.v1.ListItemHistoryRequest
+	(*ListItemHistoryResponse)(nil),  // 27: remint.v1.ListItemHistoryResponse
+	(*ListPayoutsRequest)(nil),       // 28: remint.v1.ListPayoutsRequest
+	(*ListPayoutsResponse)(nil),      // 29: remint.v1.ListPayoutsResponse
+	(*Payout)(nil),                   // 30: remint.v1.Payout
+	(*GetTransactionRequest)(nil),    // 31: remint.v1.GetTransactionRequest
+	(*GetTransactionResponse)(nil),   // 32: remint.v1.GetTransactionResponse
+	(*StreamEventsRequest)(nil),      // 33: remint.v1.StreamEventsRequest
+	(*StreamEventsResponse)(nil),     // 34: remint.v1.StreamEventsResponse
+	(*Operation_RoyaltyPayee)(nil),   // 35: remint.v1.Operation.RoyaltyPayee
+	(*Query)(nil),                    // 36: remint.v1.Query
+	(*Answer)(nil),                   // 37: remint.v1.Answer
+	(*SealedOutcome)(nil),            // 38: remint.v1.SealedOutcome
+	(*Progress)(nil),                 // 39: remint.v1.Progress
 }
 var file_remint_v1_storefront_proto_depIdxs = []int32{
 	0,  // 0: remint.v1.ListItemsRequest.page:type_name -> remint.v1.Page
@@ -2874,58 +3282,70 @@ var file_remint_v1_storefront_proto_depIdxs = []int32{
 	0,  // 4: remint.v1.ListListingsRequest.page:type_name -> remint.v1.Page
 	3,  // 5: remint.v1.ListListingsResponse.items:type_name -> remint.v1.ItemRow
 	3,  // 6: remint.v1.ListListingsResponse.skipped_item:type_name -> remint.v1.ItemRow
-	0,  // 7: remint.v1.ListDropsRequest.page:type_name -> remint.v1.Page
-	11, // 8: remint.v1.Event.operation:type_name -> remint.v1.Operation
-	30, // 9: remint.v1.Event.outcome:type_name -> remint.v1.SealedOutcome
-	12, // 10: remint.v1.Event.sale:type_name -> remint.v1.Sale
-	14, // 11: remint.v1.Event.escrow:type_name -> remint.v1.Escrow
-	10, // 12: remint.v1.Event.operations:type_name -> remint.v1.Event
-	29, // 13: remint.v1.Operation.royalty_payees:type_name -> remint.v1.Operation.RoyaltyPayee
-	13, // 14: remint.v1.Sale.royalty_shares:type_name -> remint.v1.Share
-	14, // 15: remint.v1.Escrow.outbid:type_name -> remint.v1.Escrow
-	0,  // 16: remint.v1.ListKeyAccountsRequest.page:type_name -> remint.v1.Page
-	0,  // 17: remint.v1.ListTransactionsRequest.page:type_name -> remint.v1.Page
-	1,  // 18: remint.v1.ListTransactionsRequest.ancestry:type_name -> remint.v1.AncestryRequest
-	10, // 19: remint.v1.ListTransactionsResponse.events:type_name -> remint.v1.Event
-	19, // 20: remint.v1.ListTransactionsResponse.completeness:type_name -> remint.v1.HistoryProof
-	2,  // 21: remint.v1.ListTransactionsResponse.ancestry:type_name -> remint.v1.Ancestry
-	0,  // 22: remint.v1.ListItemHistoryRequest.page:type_name -> remint.v1.Page
-	1,  // 23: remint.v1.ListItemHistoryRequest.ancestry:type_name -> remint.v1.AncestryRequest
-	10, // 24: remint.v1.ListItemHistoryResponse.events:type_name -> remint.v1.Event
-	19, // 25: remint.v1.ListItemHistoryResponse.completeness:type_name -> remint.v1.HistoryProof
-	2,  // 26: remint.v1.ListItemHistoryResponse.ancestry:type_name -> remint.v1.Ancestry
-	0,  // 27: remint.v1.ListPayoutsRequest.page:type_name -> remint.v1.Page
-	1,  // 28: remint.v1.ListPayoutsRequest.ancestry:type_name -> remint.v1.AncestryRequest
-	24, // 29: remint.v1.ListPayoutsResponse.payouts:type_name -> remint.v1.Payout
-	2,  // 30: remint.v1.ListPayoutsResponse.ancestry:type_name -> remint.v1.Ancestry
-	10, // 31: remint.v1.GetTransactionResponse.event:type_name -> remint.v1.Event
-	1,  // 32: remint.v1.StreamEventsRequest.ancestry:type_name -> remint.v1.AncestryRequest
-	10, // 33: remint.v1.StreamEventsResponse.events:type_name -> remint.v1.Event
-	31, // 34: remint.v1.StreamEventsResponse.progress:type_name -> remint.v1.Progress
-	2,  // 35: remint.v1.StreamEventsResponse.ancestry:type_name -> remint.v1.Ancestry
-	4,  // 36: remint.v1.StorefrontService.ListItems:input_type -> remint.v1.ListItemsRequest
-	6,  // 37: remint.v1.StorefrontService.ListListings:input_type -> remint.v1.ListListingsRequest
-	8,  // 38: remint.v1.StorefrontService.ListDrops:input_type -> remint.v1.ListDropsRequest
-	15, // 39: remint.v1.StorefrontService.ListKeyAccounts:input_type -> remint.v1.ListKeyAccountsRequest
-	17, // 40: remint.v1.StorefrontService.ListTransactions:input_type -> remint.v1.ListTransactionsRequest
-	20, // 41: remint.v1.StorefrontService.ListItemHistory:input_type -> remint.v1.ListItemHistoryRequest
-	22, // 42: remint.v1.StorefrontService.ListPayouts:input_type -> remint.v1.ListPayoutsRequest
-	25, // 43: remint.v1.StorefrontService.GetTransaction:input_type -> remint.v1.GetTransactionRequest
-	27, // 44: remint.v1.StorefrontService.StreamEvents:input_type -> remint.v1.StreamEventsRequest
-	5,  // 45: remint.v1.StorefrontService.ListItems:output_type -> remint.v1.ListItemsResponse
-	7,  // 46: remint.v1.StorefrontService.ListListings:output_type -> remint.v1.ListListingsResponse
-	9,  // 47: remint.v1.StorefrontService.ListDrops:output_type -> remint.v1.ListDropsResponse
-	16, // 48: remint.v1.StorefrontService.ListKeyAccounts:output_type -> remint.v1.ListKeyAccountsResponse
-	18, // 49: remint.v1.StorefrontService.ListTransactions:output_type -> remint.v1.ListTransactionsResponse
-	21, // 50: remint.v1.StorefrontService.ListItemHistory:output_type -> remint.v1.ListItemHistoryResponse
-	23, // 51: remint.v1.StorefrontService.ListPayouts:output_type -> remint.v1.ListPayoutsResponse
-	26, // 52: remint.v1.StorefrontService.GetTransaction:output_type -> remint.v1.GetTransactionResponse
-	28, // 53: remint.v1.StorefrontService.StreamEvents:output_type -> remint.v1.StreamEventsResponse
-	45, // [45:54] is the sub-list for method output_type
-	36, // [36:45] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	0,  // 7: remint.v1.ListOffersRequest.page:type_name -> remint.v1.Page
+	12, // 8: remint.v1.ListOffersResponse.orders:type_name -> remint.v1.OrderPage
+	0,  // 9: remint.v1.ListOrdersRequest.page:type_name -> remint.v1.Page
+	12, // 10: remint.v1.ListOrdersResponse.orders:type_name -> remint.v1.OrderPage
+	13, // 11: remint.v1.OrderPage.rows:type_name -> remint.v1.OrderRow
+	13, // 12: remint.v1.OrderPage.skipped_row:type_name -> remint.v1.OrderRow
+	36, // 13: remint.v1.OrderRow.query:type_name -> remint.v1.Query
+	37, // 14: remint.v1.OrderRow.answer:type_name -> remint.v1.Answer
+	0,  // 15: remint.v1.ListDropsRequest.page:type_name -> remint.v1.Page
+	17, // 16: remint.v1.Event.operation:type_name -> remint.v1.Operation
+	38, // 17: remint.v1.Event.outcome:type_name -> remint.v1.SealedOutcome
+	18, // 18: remint.v1.Event.sale:type_name -> remint.v1.Sale
+	20, // 19: remint.v1.Event.escrow:type_name -> remint.v1.Escrow
+	16, // 20: remint.v1.Event.operations:type_name -> remint.v1.Event
+	35, // 21: remint.v1.Operation.royalty_payees:type_name -> remint.v1.Operation.RoyaltyPayee
+	19, // 22: remint.v1.Sale.royalty_shares:type_name -> remint.v1.Share
+	20, // 23: remint.v1.Escrow.outbid:type_name -> remint.v1.Escrow
+	0,  // 24: remint.v1.ListKeyAccountsRequest.page:type_name -> remint.v1.Page
+	0,  // 25: remint.v1.ListTransactionsRequest.page:type_name -> remint.v1.Page
+	1,  // 26: remint.v1.ListTransactionsRequest.ancestry:type_name -> remint.v1.AncestryRequest
+	16, // 27: remint.v1.ListTransactionsResponse.events:type_name -> remint.v1.Event
+	25, // 28: remint.v1.ListTransactionsResponse.completeness:type_name -> remint.v1.HistoryProof
+	2,  // 29: remint.v1.ListTransactionsResponse.ancestry:type_name -> remint.v1.Ancestry
+	0,  // 30: remint.v1.ListItemHistoryRequest.page:type_name -> remint.v1.Page
+	1,  // 31: remint.v1.ListItemHistoryRequest.ancestry:type_name -> remint.v1.AncestryRequest
+	16, // 32: remint.v1.ListItemHistoryResponse.events:type_name -> remint.v1.Event
+	25, // 33: remint.v1.ListItemHistoryResponse.completeness:type_name -> remint.v1.HistoryProof
+	2,  // 34: remint.v1.ListItemHistoryResponse.ancestry:type_name -> remint.v1.Ancestry
+	0,  // 35: remint.v1.ListPayoutsRequest.page:type_name -> remint.v1.Page
+	1,  // 36: remint.v1.ListPayoutsRequest.ancestry:type_name -> remint.v1.AncestryRequest
+	30, // 37: remint.v1.ListPayoutsResponse.payouts:type_name -> remint.v1.Payout
+	2,  // 38: remint.v1.ListPayoutsResponse.ancestry:type_name -> remint.v1.Ancestry
+	16, // 39: remint.v1.GetTransactionResponse.event:type_name -> remint.v1.Event
+	1,  // 40: remint.v1.StreamEventsRequest.ancestry:type_name -> remint.v1.AncestryRequest
+	16, // 41: remint.v1.StreamEventsResponse.events:type_name -> remint.v1.Event
+	39, // 42: remint.v1.StreamEventsResponse.progress:type_name -> remint.v1.Progress
+	2,  // 43: remint.v1.StreamEventsResponse.ancestry:type_name -> remint.v1.Ancestry
+	4,  // 44: remint.v1.StorefrontService.ListItems:input_type -> remint.v1.ListItemsRequest
+	6,  // 45: remint.v1.StorefrontService.ListListings:input_type -> remint.v1.ListListingsRequest
+	8,  // 46: remint.v1.StorefrontService.ListOffers:input_type -> remint.v1.ListOffersRequest
+	10, // 47: remint.v1.StorefrontService.ListOrders:input_type -> remint.v1.ListOrdersRequest
+	14, // 48: remint.v1.StorefrontService.ListDrops:input_type -> remint.v1.ListDropsRequest
+	21, // 49: remint.v1.StorefrontService.ListKeyAccounts:input_type -> remint.v1.ListKeyAccountsRequest
+	23, // 50: remint.v1.StorefrontService.ListTransactions:input_type -> remint.v1.ListTransactionsRequest
+	26, // 51: remint.v1.StorefrontService.ListItemHistory:input_type -> remint.v1.ListItemHistoryRequest
+	28, // 52: remint.v1.StorefrontService.ListPayouts:input_type -> remint.v1.ListPayoutsRequest
+	31, // 53: remint.v1.StorefrontService.GetTransaction:input_type -> remint.v1.GetTransactionRequest
+	33, // 54: remint.v1.StorefrontService.StreamEvents:input_type -> remint.v1.StreamEventsRequest
+	5,  // 55: remint.v1.StorefrontService.ListItems:output_type -> remint.v1.ListItemsResponse
+	7,  // 56: remint.v1.StorefrontService.ListListings:output_type -> remint.v1.ListListingsResponse
+	9,  // 57: remint.v1.StorefrontService.ListOffers:output_type -> remint.v1.ListOffersResponse
+	11, // 58: remint.v1.StorefrontService.ListOrders:output_type -> remint.v1.ListOrdersResponse
+	15, // 59: remint.v1.StorefrontService.ListDrops:output_type -> remint.v1.ListDropsResponse
+	22, // 60: remint.v1.StorefrontService.ListKeyAccounts:output_type -> remint.v1.ListKeyAccountsResponse
+	24, // 61: remint.v1.StorefrontService.ListTransactions:output_type -> remint.v1.ListTransactionsResponse
+	27, // 62: remint.v1.StorefrontService.ListItemHistory:output_type -> remint.v1.ListItemHistoryResponse
+	29, // 63: remint.v1.StorefrontService.ListPayouts:output_type -> remint.v1.ListPayoutsResponse
+	32, // 64: remint.v1.StorefrontService.GetTransaction:output_type -> remint.v1.GetTransactionResponse
+	34, // 65: remint.v1.StorefrontService.StreamEvents:output_type -> remint.v1.StreamEventsResponse
+	55, // [55:66] is the sub-list for method output_type
+	44, // [44:55] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_remint_v1_storefront_proto_init() }
@@ -2936,18 +3356,19 @@ func file_remint_v1_storefront_proto_init() {
 	file_remint_v1_ledger_proto_init()
 	file_remint_v1_storefront_proto_msgTypes[3].OneofWrappers = []any{}
 	file_remint_v1_storefront_proto_msgTypes[4].OneofWrappers = []any{}
-	file_remint_v1_storefront_proto_msgTypes[10].OneofWrappers = []any{}
-	file_remint_v1_storefront_proto_msgTypes[11].OneofWrappers = []any{}
-	file_remint_v1_storefront_proto_msgTypes[14].OneofWrappers = []any{}
-	file_remint_v1_storefront_proto_msgTypes[27].OneofWrappers = []any{}
-	file_remint_v1_storefront_proto_msgTypes[29].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[8].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[16].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[17].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[20].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[33].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remint_v1_storefront_proto_rawDesc), len(file_remint_v1_storefront_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

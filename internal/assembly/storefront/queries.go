@@ -38,6 +38,10 @@ func (Storefront) AppendQueryKeys(keys []state.Key, query *remintv1.Query) []sta
 		return append(keys, market.ListRaffleKeys(target.Raffle)...)
 	case *remintv1.Query_Entry:
 		return append(keys, market.MakeEntryKey(target.Entry.GetDrop(), target.Entry.GetEntry()))
+	case *remintv1.Query_Offer:
+		return append(keys, market.MakeOfferKey(target.Offer.GetBuyer(), target.Offer.GetOffer()))
+	case *remintv1.Query_Auction:
+		return append(keys, market.MakeAuctionKey(target.Auction.GetDrop(), target.Auction.GetSerial()))
 	case *remintv1.Query_Funds:
 		return append(keys, market.ListFundsKeys()...)
 	case *remintv1.Query_Payment:
@@ -124,12 +128,16 @@ func (Storefront) DecodeAnswer(
 		return answer, err
 	case *remintv1.Query_Item:
 		item, err := readItem(market.MakeItemKey(query.GetItem().GetDrop(), query.GetItem().GetSerial()), value, references, getTimeMs)
-		converted := &remintv1.Item{Owner: item.Owner, EndTimeMs: uint64(item.End)}
+		converted := &remintv1.Item{Owner: item.Owner, EndTimeMs: uint64(item.End), Lock: item.Lock.String()}
 		if item.Listed {
 			converted.Price = &item.Price
 		}
 		answer.Value = &remintv1.Answer_Item{Item: converted}
 		return answer, err
+	case *remintv1.Query_Offer:
+		return decodeOffer(value, references, getTimeMs())
+	case *remintv1.Query_Auction:
+		return decodeAuction(query.GetAuction(), value, references, getTimeMs())
 	case *remintv1.Query_Raffle:
 		raffle, err := market.DecodeRaffle(records)
 		if raffle != nil {

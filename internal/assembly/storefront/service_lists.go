@@ -110,7 +110,7 @@ func (s *service) ListListings(ctx context.Context, request *connect.Request[rem
 			if err != nil || len(response.Items) > 0 || response.NextCursor == "" {
 				return false, err
 			}
-			// The index keeps a listing that has ended with its key.
+			// The index keeps a listing that has expired, or ended with its key.
 			if rowCount, skippedCount = maxPageRows, skippedCount+len(items); skippedCount >= maxSkippedListings {
 				response.SkippedItem, err = s.proveSkippedListing(request.Msg.Drop, listings[len(listings)-1], response.Height)
 			}
@@ -188,7 +188,7 @@ func (s *service) readItemRows(
 		if decodeErr != nil || !isCurrent(offset, item.Item) {
 			continue
 		}
-		row := &remintv1.ItemRow{Drop: items[offset].Drop, Serial: items[offset].Serial, Owner: item.Owner, EndTimeMs: uint64(item.End)}
+		row := &remintv1.ItemRow{Drop: items[offset].Drop, Serial: items[offset].Serial, Owner: item.Owner, EndTimeMs: uint64(item.End), Lock: item.Lock.String()}
 		if item.Listed {
 			row.Price = &item.Price
 		}

@@ -1,5 +1,5 @@
 // Package index locates executed transactions and state writes in sealed blocks, and lists items,
-// listings and drops.
+// listings, orders and drops.
 //
 // The store "index" is derived data. Postings collect in memory until their segment is full. It is then
 // stored atomically with its heights and synced, and a start continues from the blocks above it.
@@ -14,7 +14,10 @@
 //	'o' owner drop serial      an item
 //	'l' drop price serial      a listing
 //	'd' drop                   a drop
-//	'b'                        how far those three tables have been built from the state
+//	'f' drop ^price buyer ID   an offer
+//	'g' drop serial ^price buyer ID  the same, by its item
+//	'O' account kind ID sub-ID an offer, a highest bid, an auction or a listing
+//	'b'                        how far those six tables have been built from the state
 //	'R'                        how far a converted store has added their rows again, while they answer
 //	'k' key account            a key that was given to an account
 //	'j' bucket state-key       the postings of one bucket of keys, in the state from that key on
@@ -83,8 +86,6 @@ type Index struct {
 	archiveIndexer *archiveIndexer
 	// keyBuffer belongs to the running flush.
 	keyBuffer *keyBuffer
-	// repair is the progress of a scan that adds the rows of a converted store again.
-	repair listBuild
 
 	// mutex guards writes from the loop and reads from elsewhere.
 	mutex sync.Mutex
@@ -101,8 +102,9 @@ type Index struct {
 	damaged [segments.LevelCount]heights.Set
 	// recent holds consecutive heights from indexedHeight+1. Its elements are never overwritten.
 	recent []*replica.Sealed
-	// build is the progress of the lists, and keyBuild that of the keys.
-	build, keyBuild listBuild
+	// build is the progress of the lists, keyBuild that of the keys, and repair that of a scan that adds the rows of a
+	// converted store again.
+	build, keyBuild, repair listBuild
 }
 
 // Open opens the index and starts to bring it up to sealedHeight.
@@ -251,8 +253,8 @@ func (x *Index) runFlush(work func() (flushResult, error)) {
 		x.stored = x.stored.AddRange(heights.Range{First: x.segment.baseHeight + 1, Last: storedHeight})
 		x.recent = slices.Clone(x.recent[min(result.height-x.indexedHeight, uint64(len(x.recent))):])
 		x.indexedHeight, x.segment, x.build, x.keyBuild = result.height, result.segment, result.build, result.keyBuild
-		x.mutex.Unlock()
 		x.repair = result.repair
+		x.mutex.Unlock()
 		if x.isFlushing = false; hasProgress || x.indexedHeight < x.sealedHeight {
 			x.Flush()
 		}

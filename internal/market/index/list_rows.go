@@ -41,7 +41,7 @@ func (l Lists) checkItems() error {
 }
 
 func clearLists(batch *storage.Batch) {
-	for _, table := range []byte{ownerTable, listingTable, dropTable, buildTable, keyBucketTable, keyBuildTable, repairTable} {
+	for _, table := range []byte{ownerTable, listingTable, dropTable, dropOfferTable, itemOfferTable, orderTable, buildTable, keyBucketTable, keyBuildTable, repairTable} {
 		batch.DeleteRange([]byte{table}, []byte{table + 1})
 	}
 }
@@ -122,6 +122,7 @@ func addListChange(rows *storage.Batch, key state.Key, oldValue, value []byte) {
 		rows.Set(storage.MakeKey(dropTable, drop), nil)
 	}
 	if !isItem {
+		addOrderChange(rows, key, oldValue, value)
 		return
 	}
 	// Sealed records are valid.
@@ -146,6 +147,12 @@ func addListChange(rows *storage.Batch, key state.Key, oldValue, value []byte) {
 	}
 	if newItem.Listed {
 		rows.Set(storage.MakeKey(listingTable, drop, newItem.Price, serial), nil)
+	}
+	if oldItem.Listed && !(newItem.Listed && keepsOwner) {
+		rows.Delete(makeOrderRow(oldItem.Owner, market.OrderListing, drop, serial))
+	}
+	if newItem.Listed && !(oldItem.Listed && keepsOwner) {
+		rows.Set(makeOrderRow(newItem.Owner, market.OrderListing, drop, serial), nil)
 	}
 }
 

@@ -20,14 +20,14 @@ type Lists struct {
 	// IsOverdue, if not nil, ends the search of a history at the first span for which it returns true.
 	IsOverdue func() bool
 	coverage
-	build, keyBuild listBuild
+	build, keyBuild, repair listBuild
 }
 
 // OpenLists returns the lists at the indexed height, which may be below the sealed one.
 func (x *Index) OpenLists() Lists {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	return Lists{Height: x.indexedHeight, coverage: x.getCoverage(), build: x.build, keyBuild: x.keyBuild}
+	return Lists{Height: x.indexedHeight, coverage: x.getCoverage(), build: x.build, keyBuild: x.keyBuild, repair: x.repair}
 }
 
 // listRows returns the results of convert for the first limit keys from start to below end. checkComplete must accept

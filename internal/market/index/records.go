@@ -31,7 +31,11 @@ const (
 	firstSegmentTable      = 'F'
 	repairTable            = 'R'
 
-	formatVersion = 3
+	dropOfferTable = 'f'
+	itemOfferTable = 'g'
+	orderTable     = 'O'
+
+	formatVersion = 4
 )
 
 // marker records where the latest heights continue.
@@ -106,7 +110,12 @@ func (x *Index) convertStore(stored marker) error {
 	}
 	var batch storage.Batch
 	addMarker(&batch, x.segment)
-	// No segment of an earlier version has unchangedItemPostings.
+	if stored.version == 3 {
+		// That version lacks only the listings in orderTable.
+		batch.Set([]byte{repairTable}, wire.Encode(&listBuild{}))
+		return x.store.Apply(&batch)
+	}
+	// No segment of a version before 3 has unchangedItemPostings.
 	var outdated heights.Set
 	if stored.version < 2 {
 		// Version 1 has every height up to the marker's, and a table of postings in place of ownerTable.

@@ -88,6 +88,9 @@ func (s *Send) draftOperation(ctx context.Context, session *Session) error {
 	if err != nil {
 		return err
 	}
+	if s.Operation, err = bindBid(ctx, session.Ledger, s.Operation); err != nil {
+		return err
+	}
 	return s.keyArgument.runOffline(session, party.Account, func() error {
 		return s.Draft.appendOperation(ctx, session, party, s.Operation, s.options)
 	})
@@ -127,23 +130,30 @@ func (s *Send) sendOperation(ctx context.Context, session *Session) error {
 // signOperation signs the operation. isReplacement is set if each transaction of an earlier run has expired or shares its nonce.
 func (s *Send) signOperation(
 	ctx context.Context, session *Session, account uint64, key client.Signer, isReplacement bool,
-) (*client.Transaction, error) {
+) (_ *client.Transaction, err error) {
+	operation := s.Operation
+	// A retry with an idempotency key must sign the same operation, although the auction's end may have moved.
+	if s.IdempotencyKey == "" {
+		if operation, err = bindBid(ctx, session.Ledger, operation); err != nil {
+			return nil, err
+		}
+	}
 	if s.IsSignOnly {
-		return session.Ledger.SignWithOptions(ctx, account, key, s.Operation, s.options)
+		return session.Ledger.SignWithOptions(ctx, account, key, operation, s.options)
 	}
 	if err := cmp.Or(checkReceiptPath(s.ReceiptPath), s.keyArgument.checkFileIsUnused()); err != nil {
 		return nil, err
 	}
 	session.correctClock(ctx)
 	creationID := s.keyArgument.makeCreationID(account, s.options.Nonce)
-	err := cmp.Or(s.keyArgument.checkKeyHasNoAccount(ctx, session.Ledger), s.keyArgument.checkLinkedAccount(ctx, session.Ledger, account))
+	err = cmp.Or(s.keyArgument.checkKeyHasNoAccount(ctx, session.Ledger), s.keyArgument.checkLinkedAccount(ctx, session.Ledger, account))
 	if err == nil && !isReplacement {
 		err = cmp.Or(s.keyArgument.checkCreation(creationID), s.keyArgument.checkCreationNonce(ctx, session.Ledger, account, s.options.Nonce))
 	}
 	if err != nil {
 		return nil, err
 	}
-	transaction, err := session.Ledger.SignWithOptions(ctx, account, key, s.Operation, s.options)
+	transaction, err := session.Ledger.SignWithOptions(ctx, account, key, operation, s.options)
 	if err != nil {
 		return nil, err
 	}

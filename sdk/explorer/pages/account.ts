@@ -15,6 +15,7 @@ import { formatExactDuration, formatInteger, formatName, formatTime } from "../f
 import { renderAccountHistory } from "../history.js";
 import { renderItems } from "../items.js";
 import { renderList } from "../list.js";
+import { renderOrders } from "../orders.js";
 import { renderSnapshot, type Snapshot } from "../snapshot.js";
 import { renderValue } from "./value.js";
 
@@ -91,6 +92,7 @@ async function renderAccount(snapshot: Snapshot, id: bigint): Promise<HTMLElemen
   page.append(
     renderAccountHistory(snapshot, id),
     renderPayouts(snapshot, id),
+    renderOrders(snapshot, id),
     renderItems(snapshot, `account/${id}`, {
       title: "Items",
       headings: ["Item", "Listed for"],

@@ -6,6 +6,7 @@ import { createElement } from "../dom.js";
 import { formatDropName, formatInteger, formatName, formatTime } from "../format.js";
 import { renderItems } from "../items.js";
 import { renderList } from "../list.js";
+import { renderOffers } from "../orders.js";
 import { renderSnapshot, type Snapshot } from "../snapshot.js";
 import { renderRaffle } from "./raffle.js";
 import { renderValue } from "./value.js";
@@ -97,6 +98,7 @@ async function renderDrop(snapshot: Snapshot, id: bigint): Promise<HTMLElement> 
         renderIdLink("account", owner),
       ],
     }),
+    renderOffers(snapshot, id),
   );
   return page;
 }

@@ -10,7 +10,9 @@ export function renderFundsPage(context: PageContext, height?: string): Promise<
     render: async ({ client, readOptions }) =>
       renderPage(
         "Funds",
-        renderNote("The total supply is the sum of all balances, the escrow of all raffles and the fee pool."),
+        renderNote(
+          "The total supply is the sum of all balances, the escrow of all raffles, offers and bids, and the fee pool.",
+        ),
         renderValue("funds", await client.getFunds(readOptions), ({ supply, feePool }) => ({
           "Total supply": supply === null ? "Unknown until the first issue or redemption" : formatInteger(supply),
           "Fee pool": formatInteger(feePool),

@@ -1,8 +1,9 @@
 import { renderIdLink, renderPage } from "../components.js";
 import type { PageContext } from "../context.js";
 import { createElement } from "../dom.js";
-import { formatDropName, formatInteger } from "../format.js";
+import { formatDropName, formatInteger, formatTime } from "../format.js";
 import { renderItemHistory } from "../history.js";
+import { renderAuction, renderOffers } from "../orders.js";
 import { renderSnapshot, type Snapshot } from "../snapshot.js";
 import { renderValue } from "./value.js";
 
@@ -14,14 +15,20 @@ async function renderItem(snapshot: Snapshot, drop: bigint, serial: bigint): Pro
   ]);
   const page = renderPage(
     `Item ${drop}/${serial}`,
-    renderValue(`item/${drop}/${serial}`, answer, ({ owner, price }) => ({
+    renderValue(`item/${drop}/${serial}`, answer, ({ owner, price, endTimeMs, lock }) => ({
       Name: createElement("pre", formatDropName(terms?.metadata ?? "")),
       Drop: renderIdLink("drop", drop, linkHeight),
       Serial: String(serial),
       Owner: renderIdLink("account", owner, linkHeight),
       "Listed for": price === null ? "Not listed" : formatInteger(price),
+      ...(endTimeMs !== undefined && { "Listed until": formatTime(endTimeMs) }),
+      ...(lock && { Lock: lock === "auction" ? "In an auction" : "Frozen" }),
     })),
   );
+  // A past height cannot prove that there is no auction, so the lock decides.
+  const auction = answer.value?.lock === "auction" && (await client.getAuction(drop, serial, readOptions)).value;
+  if (auction) page.append(renderAuction(snapshot, auction));
+  if (answer.value) page.append(renderOffers(snapshot, drop, serial));
   // A burned item reads as null, and has a history.
   if (answer.value || (terms && terms.minted > 0n && serial < terms.supply))
     page.append(renderItemHistory(snapshot, drop, serial));

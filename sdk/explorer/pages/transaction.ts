@@ -86,7 +86,11 @@ function listOperationFields(event: LedgerEvent): Record<string, Content> {
   if (findItem(event)) fields.Item = renderSubject(event);
   if (entry) fields.Entry = renderEntryLink(entry.drop, entry.entry);
   if (escrow)
-    fields[getDefinition(op).escrow === "refund" ? "Refunded" : "Paid into escrow"] = formatInteger(escrow.amount);
+    fields[getDefinition(op).escrow === "deposit" ? "Paid into escrow" : "Refunded"] = formatInteger(escrow.amount);
+  if (escrow?.outbid) {
+    const link = renderIdLink("account", escrow.outbid.account);
+    fields["Previous bid"] = createElement("span", `${formatInteger(escrow.outbid.amount)} refunded to account `, link);
+  }
   if (account !== undefined) fields["Created account"] = renderIdLink("account", account);
   return fields;
 }

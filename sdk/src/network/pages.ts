@@ -2,9 +2,13 @@
 // with dots between the numbers.
 import { InvalidProofError } from "../errors.js";
 
+export const MAX_PAGE_LIMIT = 256;
+
 export interface PageOrder<Row> {
   getPosition: (row: Row) => bigint[];
   isDescending?: boolean;
+  /** The most numbers in a position. The default is 2. */
+  positionLength?: 3;
 }
 
 /** Returns undefined for an empty or malformed cursor. */
@@ -13,8 +17,8 @@ export function parsePosition(cursor: string): bigint[] | undefined {
 }
 
 /** Returns an integer that ascends along the list. */
-function computeRank({ isDescending }: PageOrder<never>, [first = 0n, second = 0n]: bigint[]): bigint {
-  const rank = (first << 64n) + second;
+function computeRank({ isDescending }: PageOrder<never>, [first = 0n, second = 0n, third = 0n]: bigint[]): bigint {
+  const rank = (first << 128n) + (second << 64n) + third;
   return isDescending ? -rank : rank;
 }
 
@@ -39,6 +43,10 @@ export function checkPage<Row>(
   if (rows.length + unknownCount === 0)
     throw new InvalidProofError(`the page at cursor "${cursor}" has no row, but does not end the list`);
   const next = parsePosition(nextCursor);
-  if (!next || next.length > 2 || (previous !== undefined && previous >= computeRank(order, next)))
+  if (
+    !next ||
+    next.length > (order.positionLength ?? 2) ||
+    (previous !== undefined && previous >= computeRank(order, next))
+  )
     throw new InvalidProofError(`next cursor "${nextCursor.slice(0, 64)}" does not follow the page at "${cursor}"`);
 }

@@ -84,7 +84,7 @@ export type Operation<N = Uint64> =
       endTimeMs?: N;
     }
   | {
-      /** Withdraw the offer of an item. */
+      /** Withdraw the listing of an item. */
       op: "cancel_listing";
       /** The drop's ID. */
       drop: N;

@@ -22,7 +22,7 @@ export interface Item {
   /** null unless the item is listed. A listing that a limited key made ends with that key. */
   readonly price: bigint | null;
   /**
-   * The Unix time at which the key of the listing expires. A Client has applied it. Verifier.verifyAnswer can do that only
+   * The Unix time at which the listing or its key expires. A Client has applied it. Verifier.verifyAnswer can do that only
    * if the answer's seal has the answer's height.
    */
   readonly endTimeMs?: bigint;
@@ -70,6 +70,20 @@ function findOrderEnd(grants: Grants, serial: bigint): bigint {
   return grants.current.find((grant) => grant.serial === serial)?.endTimeMs ?? REVOKED_END_MS;
 }
 
+/** Reports whether the key that made an order of account with the grant serial was removed or got new limits. */
+export function isGrantRevoked(readReference: ReadReference, account: bigint, serial: bigint): boolean {
+  if (serial === OWNER_SERIAL) return false;
+  const grants = readGrants(readReference, account);
+  return !grants || findOrderEnd(grants, serial) === REVOKED_END_MS;
+}
+
+export function isInAuction(readReference: ReadReference, { drop, serial }: { drop: bigint; serial: bigint }): boolean {
+  return (
+    queryItem(drop, serial).decodeValues(readReference(makeKey(DROP_TABLE, drop, FIELDS.item, serial)))?.lock ===
+    "auction"
+  );
+}
+
 function readListingEnd(readReference: ReadReference, id: { drop: bigint; serial: bigint }, owner: bigint): bigint {
   const grants = readGrants(readReference, owner);
   if (!grants) return 0n;
@@ -87,8 +101,7 @@ function readListingEnd(readReference: ReadReference, id: { drop: bigint; serial
 function readItem(reader: Reader, byteCount: number): Item {
   const owner = reader.readBigEndian();
   if (byteCount === LOCKED_ITEM_BYTES) {
-    const lock = LOCKS[reader.readNumber(LOCKS.length) - 1];
-    if (!lock) throw new Error("item has lock=0, expected 1 or 2");
+    const lock = LOCKS[reader.readNumber(LOCKS.length) - 1] ?? reader.rejectInput("lock=0, expected 1 or 2");
     return { owner, price: null, lock };
   }
   const price = byteCount > LOCKED_ITEM_BYTES ? reader.readBigEndian() : null;
@@ -111,7 +124,8 @@ export function queryItem(drop: Uint64, serial: Uint64): DependentQuery<Item | n
     applyReferences(item, readReference) {
       if (typeof item?.price !== "bigint") return item;
       const endTimeMs = readListingEnd(readReference, id, item.owner);
-      return endTimeMs === 0n ? item : applyTime({ ...item, endTimeMs }, REVOKED_END_MS);
+      const isEarlier = endTimeMs > 0n && endTimeMs < (item.endTimeMs ?? endTimeMs + 1n);
+      return isEarlier ? applyTime({ ...item, endTimeMs }, REVOKED_END_MS) : item;
     },
     applyTime,
   };

@@ -39,6 +39,12 @@ const (
 	// StorefrontServiceListListingsProcedure is the fully-qualified name of the StorefrontService's
 	// ListListings RPC.
 	StorefrontServiceListListingsProcedure = "/remint.v1.StorefrontService/ListListings"
+	// StorefrontServiceListOffersProcedure is the fully-qualified name of the StorefrontService's
+	// ListOffers RPC.
+	StorefrontServiceListOffersProcedure = "/remint.v1.StorefrontService/ListOffers"
+	// StorefrontServiceListOrdersProcedure is the fully-qualified name of the StorefrontService's
+	// ListOrders RPC.
+	StorefrontServiceListOrdersProcedure = "/remint.v1.StorefrontService/ListOrders"
 	// StorefrontServiceListDropsProcedure is the fully-qualified name of the StorefrontService's
 	// ListDrops RPC.
 	StorefrontServiceListDropsProcedure = "/remint.v1.StorefrontService/ListDrops"
@@ -68,6 +74,11 @@ type StorefrontServiceClient interface {
 	ListItems(context.Context, *connect.Request[v1.ListItemsRequest]) (*connect.Response[v1.ListItemsResponse], error)
 	// ListListings returns the listed items of a drop, in ascending order of price and serial.
 	ListListings(context.Context, *connect.Request[v1.ListListingsRequest]) (*connect.Response[v1.ListListingsResponse], error)
+	// ListOffers returns the open offers for a drop, in descending order of price.
+	ListOffers(context.Context, *connect.Request[v1.ListOffersRequest]) (*connect.Response[v1.ListOffersResponse], error)
+	// ListOrders returns an account's offers, highest bids, auctions and listings, in that order. An offer or an
+	// auction that has ended stays until its escrow is released.
+	ListOrders(context.Context, *connect.Request[v1.ListOrdersRequest]) (*connect.Response[v1.ListOrdersResponse], error)
 	// ListDrops returns drop IDs in ascending order. LedgerService.Read proves each drop.
 	ListDrops(context.Context, *connect.Request[v1.ListDropsRequest]) (*connect.Response[v1.ListDropsResponse], error)
 	// ListKeyAccounts returns, in ascending order, the accounts for which a key can or could sign, other
@@ -106,6 +117,18 @@ func NewStorefrontServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			httpClient,
 			baseURL+StorefrontServiceListListingsProcedure,
 			connect.WithSchema(storefrontServiceMethods.ByName("ListListings")),
+			connect.WithClientOptions(opts...),
+		),
+		listOffers: connect.NewClient[v1.ListOffersRequest, v1.ListOffersResponse](
+			httpClient,
+			baseURL+StorefrontServiceListOffersProcedure,
+			connect.WithSchema(storefrontServiceMethods.ByName("ListOffers")),
+			connect.WithClientOptions(opts...),
+		),
+		listOrders: connect.NewClient[v1.ListOrdersRequest, v1.ListOrdersResponse](
+			httpClient,
+			baseURL+StorefrontServiceListOrdersProcedure,
+			connect.WithSchema(storefrontServiceMethods.ByName("ListOrders")),
 			connect.WithClientOptions(opts...),
 		),
 		listDrops: connect.NewClient[v1.ListDropsRequest, v1.ListDropsResponse](
@@ -157,6 +180,8 @@ func NewStorefrontServiceClient(httpClient connect.HTTPClient, baseURL string, o
 type storefrontServiceClient struct {
 	listItems        *connect.Client[v1.ListItemsRequest, v1.ListItemsResponse]
 	listListings     *connect.Client[v1.ListListingsRequest, v1.ListListingsResponse]
+	listOffers       *connect.Client[v1.ListOffersRequest, v1.ListOffersResponse]
+	listOrders       *connect.Client[v1.ListOrdersRequest, v1.ListOrdersResponse]
 	listDrops        *connect.Client[v1.ListDropsRequest, v1.ListDropsResponse]
 	listKeyAccounts  *connect.Client[v1.ListKeyAccountsRequest, v1.ListKeyAccountsResponse]
 	listTransactions *connect.Client[v1.ListTransactionsRequest, v1.ListTransactionsResponse]
@@ -174,6 +199,16 @@ func (c *storefrontServiceClient) ListItems(ctx context.Context, req *connect.Re
 // ListListings calls remint.v1.StorefrontService.ListListings.
 func (c *storefrontServiceClient) ListListings(ctx context.Context, req *connect.Request[v1.ListListingsRequest]) (*connect.Response[v1.ListListingsResponse], error) {
 	return c.listListings.CallUnary(ctx, req)
+}
+
+// ListOffers calls remint.v1.StorefrontService.ListOffers.
+func (c *storefrontServiceClient) ListOffers(ctx context.Context, req *connect.Request[v1.ListOffersRequest]) (*connect.Response[v1.ListOffersResponse], error) {
+	return c.listOffers.CallUnary(ctx, req)
+}
+
+// ListOrders calls remint.v1.StorefrontService.ListOrders.
+func (c *storefrontServiceClient) ListOrders(ctx context.Context, req *connect.Request[v1.ListOrdersRequest]) (*connect.Response[v1.ListOrdersResponse], error) {
+	return c.listOrders.CallUnary(ctx, req)
 }
 
 // ListDrops calls remint.v1.StorefrontService.ListDrops.
@@ -217,6 +252,11 @@ type StorefrontServiceHandler interface {
 	ListItems(context.Context, *connect.Request[v1.ListItemsRequest]) (*connect.Response[v1.ListItemsResponse], error)
 	// ListListings returns the listed items of a drop, in ascending order of price and serial.
 	ListListings(context.Context, *connect.Request[v1.ListListingsRequest]) (*connect.Response[v1.ListListingsResponse], error)
+	// ListOffers returns the open offers for a drop, in descending order of price.
+	ListOffers(context.Context, *connect.Request[v1.ListOffersRequest]) (*connect.Response[v1.ListOffersResponse], error)
+	// ListOrders returns an account's offers, highest bids, auctions and listings, in that order. An offer or an
+	// auction that has ended stays until its escrow is released.
+	ListOrders(context.Context, *connect.Request[v1.ListOrdersRequest]) (*connect.Response[v1.ListOrdersResponse], error)
 	// ListDrops returns drop IDs in ascending order. LedgerService.Read proves each drop.
 	ListDrops(context.Context, *connect.Request[v1.ListDropsRequest]) (*connect.Response[v1.ListDropsResponse], error)
 	// ListKeyAccounts returns, in ascending order, the accounts for which a key can or could sign, other
@@ -251,6 +291,18 @@ func NewStorefrontServiceHandler(svc StorefrontServiceHandler, opts ...connect.H
 		StorefrontServiceListListingsProcedure,
 		svc.ListListings,
 		connect.WithSchema(storefrontServiceMethods.ByName("ListListings")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storefrontServiceListOffersHandler := connect.NewUnaryHandler(
+		StorefrontServiceListOffersProcedure,
+		svc.ListOffers,
+		connect.WithSchema(storefrontServiceMethods.ByName("ListOffers")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storefrontServiceListOrdersHandler := connect.NewUnaryHandler(
+		StorefrontServiceListOrdersProcedure,
+		svc.ListOrders,
+		connect.WithSchema(storefrontServiceMethods.ByName("ListOrders")),
 		connect.WithHandlerOptions(opts...),
 	)
 	storefrontServiceListDropsHandler := connect.NewUnaryHandler(
@@ -301,6 +353,10 @@ func NewStorefrontServiceHandler(svc StorefrontServiceHandler, opts ...connect.H
 			storefrontServiceListItemsHandler.ServeHTTP(w, r)
 		case StorefrontServiceListListingsProcedure:
 			storefrontServiceListListingsHandler.ServeHTTP(w, r)
+		case StorefrontServiceListOffersProcedure:
+			storefrontServiceListOffersHandler.ServeHTTP(w, r)
+		case StorefrontServiceListOrdersProcedure:
+			storefrontServiceListOrdersHandler.ServeHTTP(w, r)
 		case StorefrontServiceListDropsProcedure:
 			storefrontServiceListDropsHandler.ServeHTTP(w, r)
 		case StorefrontServiceListKeyAccountsProcedure:
@@ -330,6 +386,14 @@ func (UnimplementedStorefrontServiceHandler) ListItems(context.Context, *connect
 
 func (UnimplementedStorefrontServiceHandler) ListListings(context.Context, *connect.Request[v1.ListListingsRequest]) (*connect.Response[v1.ListListingsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("remint.v1.StorefrontService.ListListings is not implemented"))
+}
+
+func (UnimplementedStorefrontServiceHandler) ListOffers(context.Context, *connect.Request[v1.ListOffersRequest]) (*connect.Response[v1.ListOffersResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("remint.v1.StorefrontService.ListOffers is not implemented"))
+}
+
+func (UnimplementedStorefrontServiceHandler) ListOrders(context.Context, *connect.Request[v1.ListOrdersRequest]) (*connect.Response[v1.ListOrdersResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("remint.v1.StorefrontService.ListOrders is not implemented"))
 }
 
 func (UnimplementedStorefrontServiceHandler) ListDrops(context.Context, *connect.Request[v1.ListDropsRequest]) (*connect.Response[v1.ListDropsResponse], error) {

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file remint/v1/ledger.proto.
  */
 export const file_remint_v1_ledger: GenFile = /*@__PURE__*/
-  fileDesc("ChZyZW1pbnQvdjEvbGVkZ2VyLnByb3RvEglyZW1pbnQudjEiJQoNU3VibWl0UmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwiZgoOU3VibWl0UmVzcG9uc2USLQoHdXBkYXRlcxgBIAMoCzIcLnJlbWludC52MS5UcmFuc2FjdGlvblVwZGF0ZRIlCghwcm9ncmVzcxgCIAEoCzITLnJlbWludC52MS5Qcm9ncmVzcyIrCghQcm9ncmVzcxIOCgZoZWlnaHQYASABKAQSDwoHdGltZV9tcxgCIAEoBCKAAQoRVHJhbnNhY3Rpb25VcGRhdGUSDQoFaW5kZXgYASABKA0SKwoHb3V0Y29tZRgCIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lSAASJQoHcmVmdXNhbBgDIAEoCzISLnJlbWludC52MS5SZWZ1c2FsSABCCAoGdXBkYXRlImEKDVNlYWxlZE91dGNvbWUSDwoHcmVjZWlwdBgBIAEoDBIOCgZzdGF0dXMYAiABKAkSDAoEY29kZRgDIAEoCRIOCgZoZWlnaHQYBCABKAQSEQoJYWxsb2NhdGVkGAUgASgEIi8KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIWCg5yZXRyeV9kZWxheV9tcxgCIAEoDSIrChFHZXRSZWNlaXB0UmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoDCI/ChJHZXRSZWNlaXB0UmVzcG9uc2USKQoHb3V0Y29tZRgBIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lIlAKC1JlYWRSZXF1ZXN0EiEKB3F1ZXJpZXMYASADKAsyEC5yZW1pbnQudjEuUXVlcnkSEwoGaGVpZ2h0GAIgASgESACIAQFCCQoHX2hlaWdodCLEAwoFUXVlcnkSEQoHYWNjb3VudBgBIAEoBEgAEiEKBGl0ZW0YAiABKAsyES5yZW1pbnQudjEuSXRlbUlESAASDgoEZHJvcBgDIAEoBEgAEiMKBW5vbmNlGAQgASgLMhIucmVtaW50LnYxLk5vbmNlSURIABIOCgRrZXlzGBQgASgESAASEgoIa2V5X2xpbmsYFSABKAxIABIsCgprZXlfaG9sZGVyGBYgASgLMhYucmVtaW50LnYxLktleUhvbGRlcklESAASLAoKa2V5X3N0YXR1cxgXIAEoCzIWLnJlbWludC52MS5LZXlTdGF0dXNJREgAEhMKCW1pZ3JhdGlvbhgYIAEoCEgAEhAKBnJhZmZsZRgeIAEoBEgAEiMKBWVudHJ5GB8gASgLMhIucmVtaW50LnYxLkVudHJ5SURIABIPCgVmdW5kcxggIAEoCEgAEhEKB3BheW1lbnQYISABKAlIABINCgNzZXQYRiABKARIABIOCgRob2xkGEcgASgESAASNwoQYWxsb3dfbGlzdF9lbnRyeRhIIAEoCzIbLnJlbWludC52MS5BbGxvd0xpc3RFbnRyeUlESABCCAoGdGFyZ2V0IiYKBkl0ZW1JRBIMCgRkcm9wGAEgASgEEg4KBnNlcmlhbBgCIAEoBCIxChBBbGxvd0xpc3RFbnRyeUlEEgwKBGRyb3AYASABKAQSDwoHYWNjb3VudBgCIAEoBCImCgdFbnRyeUlEEgwKBGRyb3AYASABKAQSDQoFZW50cnkYAiABKAQiKQoLS2V5SG9sZGVySUQSCwoDa2V5GAEgASgMEg0KBWluZGV4GAIgASgEIkoKC0tleVN0YXR1c0lEEgsKA2tleRgBIAEoDBIbCg5nZW5lc2lzX2J1Y2tldBgCIAEoBEgAiAEBQhEKD19nZW5lc2lzX2J1Y2tldCJDCgdOb25jZUlEEg8KB2FjY291bnQYASABKAQSDQoFbm9uY2UYAiABKAQSGAoQaW5jbHVkZV9leHBpcmluZxgDIAEoCCJCCgxSZWFkUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEiIKB2Fuc3dlcnMYAiADKAsyES5yZW1pbnQudjEuQW5zd2VyIksKElByb3ZlTGF0ZXN0UmVxdWVzdBIhCgdxdWVyaWVzGAEgAygLMhAucmVtaW50LnYxLlF1ZXJ5EhIKCm1pbl9oZWlnaHQYAiABKAQiOAoTUHJvdmVMYXRlc3RSZXNwb25zZRIMCgRzZWFsGAEgASgMEhMKC3N0YXRlX3Byb29mGAIgASgMIiUKEFByb3ZlVGltZVJlcXVlc3QSEQoJY2hhbGxlbmdlGAEgASgMIiIKEVByb3ZlVGltZVJlc3BvbnNlEg0KBXByb29mGAEgASgMIt4ECgZBbnN3ZXISDgoGcHJvb2ZzGAEgAygMEhgKEHJlZmVyZW5jZV9wcm9vZnMYPCADKAwSJQoHYWNjb3VudBgCIAEoCzISLnJlbWludC52MS5BY2NvdW50SAASHwoEaXRlbRgDIAEoCzIPLnJlbWludC52MS5JdGVtSAASHwoEZHJvcBgEIAEoCzIPLnJlbWludC52MS5Ecm9wSAASFAoKbm9uY2VfdXNlZBgFIAEoCEgAEiYKBGtleXMYFCABKAsyFi5yZW1pbnQudjEuQWNjb3VudEtleXNIABIYCg5saW5rZWRfYWNjb3VudBgVIAEoBEgAEioKCmtleV9ob2xkZXIYFiABKAsyFC5yZW1pbnQudjEuS2V5SG9sZGVySAASKgoKa2V5X3N0YXR1cxgXIAEoCzIULnJlbWludC52MS5LZXlTdGF0dXNIABIpCgltaWdyYXRpb24YGCABKAsyFC5yZW1pbnQudjEuTWlncmF0aW9uSAASIwoGcmFmZmxlGB4gASgLMhEucmVtaW50LnYxLlJhZmZsZUgAEiEKBWVudHJ5GB8gASgLMhAucmVtaW50LnYxLkVudHJ5SAASIQoFZnVuZHMYICABKAsyEC5yZW1pbnQudjEuRnVuZHNIABIlCgdwYXltZW50GCEgASgLMhIucmVtaW50LnYxLlBheW1lbnRIABIhCgNzZXQYRiABKAsyEi5yZW1pbnQudjEuRHJvcFNldEgAEhUKC2hlbGRfYW1vdW50GEcgASgESAASEQoHYWxsb3dlZBhIIAEoCEgAQgcKBXZhbHVlIjIKCUtleUhvbGRlchIPCgdhY2NvdW50GAEgASgEEhQKDGhvbGRlcl9jb3VudBgCIAEoBCLWAQoJS2V5U3RhdHVzEhsKDmxpbmtlZF9hY2NvdW50GAEgASgESACIAQESFwoKb2xkX2hvbGRlchgCIAEoBEgBiAEBEhkKEWhhc19vdGhlcl9ob2xkZXJzGAMgASgIEhgKEGdlbmVzaXNfYWNjb3VudHMYBCADKAQSJAoGY3Vyc29yGAUgASgLMhQucmVtaW50LnYxLktleUN1cnNvchIWCg5pc19saW5rX3NpZ25lZBgGIAEoCEIRCg9fbGlua2VkX2FjY291bnRCDQoLX29sZF9ob2xkZXIiOAoJS2V5Q3Vyc29yEhkKEW1pZ3JhdGVkX2FjY291bnRzGAEgASgEEhAKCGFjY291bnRzGAIgASgEIkEKCU1pZ3JhdGlvbhIQCghmaW5pc2hlZBgBIAEoCBIiCgRrZXlzGAIgASgLMhQucmVtaW50LnYxLktleUN1cnNvciIuCgdBY2NvdW50Eg8KB2JhbGFuY2UYASABKAQSEgoKcHVibGljX2tleRgCIAEoDCKCAQoLQWNjb3VudEtleXMSDAoEa2V5cxgBIAMoDBIlCghyZWNvdmVyeRgCIAEoCzITLnJlbWludC52MS5SZWNvdmVyeRIRCgl0aHJlc2hvbGQYAyABKA0SKwoMbGltaXRlZF9rZXlzGAQgAygLMhUucmVtaW50LnYxLkxpbWl0ZWRLZXkiZwoKTGltaXRlZEtleRILCgNrZXkYASABKAwSDQoFa2luZHMYAiADKAkSEwoLY2FuX3Nwb25zb3IYAyABKAgSEwoLZGFpbHlfbGltaXQYBCABKAQSEwoLZW5kX3RpbWVfbXMYBSABKAQiaQoIUmVjb3ZlcnkSCwoDa2V5GAEgASgMEhAKCGRlbGF5X21zGAIgASgEEhMKC2R1ZV90aW1lX21zGAMgASgEEikKBmNoYW5nZRgEIAEoCzIZLnJlbWludC52MS5SZWNvdmVyeUNoYW5nZSJECg5SZWNvdmVyeUNoYW5nZRILCgNrZXkYASABKAwSEAoIZGVsYXlfbXMYAiABKAQSEwoLZHVlX3RpbWVfbXMYAyABKAQiSAoESXRlbRINCgVvd25lchgBIAEoBBISCgVwcmljZRgCIAEoBEgAiAEBEhMKC2VuZF90aW1lX21zGAMgASgEQggKBl9wcmljZSLCAwoERHJvcBIPCgdjcmVhdG9yGAEgASgEEg4KBnN1cHBseRgCIAEoBBIOCgZtaW50ZWQYAyABKAQSDQoFcHJpY2UYBCABKAQSDQoFbGltaXQYBSABKAQSEwoLcm95YWx0eV9icHMYBiABKAQSFQoNc3RhcnRfdGltZV9tcxgHIAEoBBIQCghtZXRhZGF0YRgIIAEoDBIOCgZzdGF0dXMYCSABKAkSFQoIY29zaWduZXIYCiABKARIAIgBARITCgtlbmRfdGltZV9tcxgLIAEoBBIvCg5yb3lhbHR5X3BheWVlcxhGIAMoCzIXLnJlbWludC52MS5Sb3lhbHR5UGF5ZWUSEQoJc2FsZV9vbmx5GEcgASgIEhMKC21pbl9yb3lhbHR5GEggASgEEhYKCWF1dGhvcml0eRhJIAEoBEgBiAEBEhoKDXByZXNhbGVfcHJpY2UYSiABKARIAogBARIdChVwcmVzYWxlX3N0YXJ0X3RpbWVfbXMYSyABKAQSEAoDc2V0GEwgASgESAOIAQFCCwoJX2Nvc2lnbmVyQgwKCl9hdXRob3JpdHlCEAoOX3ByZXNhbGVfcHJpY2VCBgoEX3NldCIsCgxSb3lhbHR5UGF5ZWUSDwoHYWNjb3VudBgBIAEoBBILCgNicHMYAiABKAQiKQoHRHJvcFNldBIPCgdjcmVhdG9yGAEgASgEEg0KBWRyb3BzGAIgAygEIp8BCgZSYWZmbGUSDgoGc3VwcGx5GAEgASgEEhMKC2VuZF90aW1lX21zGAIgASgEEhAKCGNhbmNlbGVkGAMgASgIEhMKC2VudHJ5X2NvdW50GAQgASgEEhUKDXNldHRsZWRfY291bnQYBSABKAQSDgoGZXNjcm93GAYgASgEEhQKDGNsb3NlX2hlaWdodBgHIAEoBBIMCgRzZWVkGAggASgMIigKBUVudHJ5Eg8KB2FjY291bnQYASABKAQSDgoGc3RhdHVzGAIgASgJIjkKBUZ1bmRzEhMKBnN1cHBseRgBIAEoBEgAiAEBEhAKCGZlZV9wb29sGAIgASgEQgkKB19zdXBwbHkiPgoHUGF5bWVudBISCgpyZWRlbXB0aW9uGAEgASgIEg8KB2FjY291bnQYAiABKAQSDgoGYW1vdW50GAMgASgEIhIKEEdldFN0YXR1c1JlcXVlc3QihQIKEUdldFN0YXR1c1Jlc3BvbnNlEhQKDGdlbmVzaXNfaGFzaBgBIAEoDBINCgVyZWFkeRgCIAEoCBIWCg5vcmRlcmVkX2hlaWdodBgDIAEoBBIVCg1zZWFsZWRfaGVpZ2h0GAQgASgEEgwKBHNlYWwYBSABKAwSHAoUb3JkZXJlZF90cmFuc2FjdGlvbnMYBiABKAQSGwoTc2VhbGVkX3RyYW5zYWN0aW9ucxgHIAEoBBIbChNjb252aWN0ZWRfZXhlY3V0b3JzGAggAygNEhsKE2NvbnZpY3RlZF92ZXJpZmllcnMYCSADKA0SGQoRZGVtb3RlZF92ZXJpZmllcnMYCiADKA0iUAoTU3RyZWFtQmxvY2tzUmVxdWVzdBITCgtmcm9tX2hlaWdodBgBIAEoBBIWCgl0b19oZWlnaHQYAiABKARIAIgBAUIMCgpfdG9faGVpZ2h0IiUKFFN0cmVhbUJsb2Nrc1Jlc3BvbnNlEg0KBWJsb2NrGAEgASgMIjoKE0dldENodW5rRGF0YVJlcXVlc3QSDgoGaGVpZ2h0GAEgASgEEhMKC2NodW5rX2luZGV4GAIgASgNIiQKFEdldENodW5rRGF0YVJlc3BvbnNlEgwKBGRhdGEYASABKAwiJQoUR2V0VHJhbnNpdGlvblJlcXVlc3QSDQoFZXBvY2gYASABKAQiKwoVR2V0VHJhbnNpdGlvblJlc3BvbnNlEhIKCnRyYW5zaXRpb24YASABKAwyqgUKDUxlZGdlclNlcnZpY2USPwoGU3VibWl0EhgucmVtaW50LnYxLlN1Ym1pdFJlcXVlc3QaGS5yZW1pbnQudjEuU3VibWl0UmVzcG9uc2UwARJJCgpHZXRSZWNlaXB0EhwucmVtaW50LnYxLkdldFJlY2VpcHRSZXF1ZXN0Gh0ucmVtaW50LnYxLkdldFJlY2VpcHRSZXNwb25zZRI3CgRSZWFkEhYucmVtaW50LnYxLlJlYWRSZXF1ZXN0GhcucmVtaW50LnYxLlJlYWRSZXNwb25zZRJMCgtQcm92ZUxhdGVzdBIdLnJlbWludC52MS5Qcm92ZUxhdGVzdFJlcXVlc3QaHi5yZW1pbnQudjEuUHJvdmVMYXRlc3RSZXNwb25zZRJGCglQcm92ZVRpbWUSGy5yZW1pbnQudjEuUHJvdmVUaW1lUmVxdWVzdBocLnJlbWludC52MS5Qcm92ZVRpbWVSZXNwb25zZRJGCglHZXRTdGF0dXMSGy5yZW1pbnQudjEuR2V0U3RhdHVzUmVxdWVzdBocLnJlbWludC52MS5HZXRTdGF0dXNSZXNwb25zZRJRCgxTdHJlYW1CbG9ja3MSHi5yZW1pbnQudjEuU3RyZWFtQmxvY2tzUmVxdWVzdBofLnJlbWludC52MS5TdHJlYW1CbG9ja3NSZXNwb25zZTABEk8KDEdldENodW5rRGF0YRIeLnJlbWludC52MS5HZXRDaHVua0RhdGFSZXF1ZXN0Gh8ucmVtaW50LnYxLkdldENodW5rRGF0YVJlc3BvbnNlElIKDUdldFRyYW5zaXRpb24SHy5yZW1pbnQudjEuR2V0VHJhbnNpdGlvblJlcXVlc3QaIC5yZW1pbnQudjEuR2V0VHJhbnNpdGlvblJlc3BvbnNlQjFaL2dpdGh1Yi5jb20vcmVtaW50L3JlbWludC9hcGkvcmVtaW50L3YxO3JlbWludHYxYgZwcm90bzM");
+  fileDesc("ChZyZW1pbnQvdjEvbGVkZ2VyLnByb3RvEglyZW1pbnQudjEiJQoNU3VibWl0UmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwiZgoOU3VibWl0UmVzcG9uc2USLQoHdXBkYXRlcxgBIAMoCzIcLnJlbWludC52MS5UcmFuc2FjdGlvblVwZGF0ZRIlCghwcm9ncmVzcxgCIAEoCzITLnJlbWludC52MS5Qcm9ncmVzcyIrCghQcm9ncmVzcxIOCgZoZWlnaHQYASABKAQSDwoHdGltZV9tcxgCIAEoBCKAAQoRVHJhbnNhY3Rpb25VcGRhdGUSDQoFaW5kZXgYASABKA0SKwoHb3V0Y29tZRgCIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lSAASJQoHcmVmdXNhbBgDIAEoCzISLnJlbWludC52MS5SZWZ1c2FsSABCCAoGdXBkYXRlImEKDVNlYWxlZE91dGNvbWUSDwoHcmVjZWlwdBgBIAEoDBIOCgZzdGF0dXMYAiABKAkSDAoEY29kZRgDIAEoCRIOCgZoZWlnaHQYBCABKAQSEQoJYWxsb2NhdGVkGAUgASgEIi8KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIWCg5yZXRyeV9kZWxheV9tcxgCIAEoDSIrChFHZXRSZWNlaXB0UmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoDCI/ChJHZXRSZWNlaXB0UmVzcG9uc2USKQoHb3V0Y29tZRgBIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lIlAKC1JlYWRSZXF1ZXN0EiEKB3F1ZXJpZXMYASADKAsyEC5yZW1pbnQudjEuUXVlcnkSEwoGaGVpZ2h0GAIgASgESACIAQFCCQoHX2hlaWdodCKPBAoFUXVlcnkSEQoHYWNjb3VudBgBIAEoBEgAEiEKBGl0ZW0YAiABKAsyES5yZW1pbnQudjEuSXRlbUlESAASDgoEZHJvcBgDIAEoBEgAEiMKBW5vbmNlGAQgASgLMhIucmVtaW50LnYxLk5vbmNlSURIABIOCgRrZXlzGBQgASgESAASEgoIa2V5X2xpbmsYFSABKAxIABIsCgprZXlfaG9sZGVyGBYgASgLMhYucmVtaW50LnYxLktleUhvbGRlcklESAASLAoKa2V5X3N0YXR1cxgXIAEoCzIWLnJlbWludC52MS5LZXlTdGF0dXNJREgAEhMKCW1pZ3JhdGlvbhgYIAEoCEgAEhAKBnJhZmZsZRgeIAEoBEgAEiMKBWVudHJ5GB8gASgLMhIucmVtaW50LnYxLkVudHJ5SURIABIPCgVmdW5kcxggIAEoCEgAEhEKB3BheW1lbnQYISABKAlIABINCgNzZXQYRiABKARIABIOCgRob2xkGEcgASgESAASNwoQYWxsb3dfbGlzdF9lbnRyeRhIIAEoCzIbLnJlbWludC52MS5BbGxvd0xpc3RFbnRyeUlESAASIwoFb2ZmZXIYPSABKAsyEi5yZW1pbnQudjEuT2ZmZXJJREgAEiQKB2F1Y3Rpb24YPiABKAsyES5yZW1pbnQudjEuSXRlbUlESABCCAoGdGFyZ2V0IiYKBkl0ZW1JRBIMCgRkcm9wGAEgASgEEg4KBnNlcmlhbBgCIAEoBCIxChBBbGxvd0xpc3RFbnRyeUlEEgwKBGRyb3AYASABKAQSDwoHYWNjb3VudBgCIAEoBCInCgdPZmZlcklEEg0KBWJ1eWVyGAEgASgEEg0KBW9mZmVyGAIgASgEIiYKB0VudHJ5SUQSDAoEZHJvcBgBIAEoBBINCgVlbnRyeRgCIAEoBCIpCgtLZXlIb2xkZXJJRBILCgNrZXkYASABKAwSDQoFaW5kZXgYAiABKAQiSgoLS2V5U3RhdHVzSUQSCwoDa2V5GAEgASgMEhsKDmdlbmVzaXNfYnVja2V0GAIgASgESACIAQFCEQoPX2dlbmVzaXNfYnVja2V0IkMKB05vbmNlSUQSDwoHYWNjb3VudBgBIAEoBBINCgVub25jZRgCIAEoBBIYChBpbmNsdWRlX2V4cGlyaW5nGAMgASgIIkIKDFJlYWRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIgoHYW5zd2VycxgCIAMoCzIRLnJlbWludC52MS5BbnN3ZXIiSwoSUHJvdmVMYXRlc3RSZXF1ZXN0EiEKB3F1ZXJpZXMYASADKAsyEC5yZW1pbnQudjEuUXVlcnkSEgoKbWluX2hlaWdodBgCIAEoBCI4ChNQcm92ZUxhdGVzdFJlc3BvbnNlEgwKBHNlYWwYASABKAwSEwoLc3RhdGVfcHJvb2YYAiABKAwiJQoQUHJvdmVUaW1lUmVxdWVzdBIRCgljaGFsbGVuZ2UYASABKAwiIgoRUHJvdmVUaW1lUmVzcG9uc2USDQoFcHJvb2YYASABKAwiqAUKBkFuc3dlchIOCgZwcm9vZnMYASADKAwSGAoQcmVmZXJlbmNlX3Byb29mcxg8IAMoDBIlCgdhY2NvdW50GAIgASgLMhIucmVtaW50LnYxLkFjY291bnRIABIfCgRpdGVtGAMgASgLMg8ucmVtaW50LnYxLkl0ZW1IABIfCgRkcm9wGAQgASgLMg8ucmVtaW50LnYxLkRyb3BIABIUCgpub25jZV91c2VkGAUgASgISAASJgoEa2V5cxgUIAEoCzIWLnJlbWludC52MS5BY2NvdW50S2V5c0gAEhgKDmxpbmtlZF9hY2NvdW50GBUgASgESAASKgoKa2V5X2hvbGRlchgWIAEoCzIULnJlbWludC52MS5LZXlIb2xkZXJIABIqCgprZXlfc3RhdHVzGBcgASgLMhQucmVtaW50LnYxLktleVN0YXR1c0gAEikKCW1pZ3JhdGlvbhgYIAEoCzIULnJlbWludC52MS5NaWdyYXRpb25IABIjCgZyYWZmbGUYHiABKAsyES5yZW1pbnQudjEuUmFmZmxlSAASIQoFZW50cnkYHyABKAsyEC5yZW1pbnQudjEuRW50cnlIABIhCgVmdW5kcxggIAEoCzIQLnJlbWludC52MS5GdW5kc0gAEiUKB3BheW1lbnQYISABKAsyEi5yZW1pbnQudjEuUGF5bWVudEgAEiEKA3NldBhGIAEoCzISLnJlbWludC52MS5Ecm9wU2V0SAASFQoLaGVsZF9hbW91bnQYRyABKARIABIRCgdhbGxvd2VkGEggASgISAASIQoFb2ZmZXIYPSABKAsyEC5yZW1pbnQudjEuT2ZmZXJIABIlCgdhdWN0aW9uGD4gASgLMhIucmVtaW50LnYxLkF1Y3Rpb25IAEIHCgV2YWx1ZSIyCglLZXlIb2xkZXISDwoHYWNjb3VudBgBIAEoBBIUCgxob2xkZXJfY291bnQYAiABKAQi1gEKCUtleVN0YXR1cxIbCg5saW5rZWRfYWNjb3VudBgBIAEoBEgAiAEBEhcKCm9sZF9ob2xkZXIYAiABKARIAYgBARIZChFoYXNfb3RoZXJfaG9sZGVycxgDIAEoCBIYChBnZW5lc2lzX2FjY291bnRzGAQgAygEEiQKBmN1cnNvchgFIAEoCzIULnJlbWludC52MS5LZXlDdXJzb3ISFgoOaXNfbGlua19zaWduZWQYBiABKAhCEQoPX2xpbmtlZF9hY2NvdW50Qg0KC19vbGRfaG9sZGVyIjgKCUtleUN1cnNvchIZChFtaWdyYXRlZF9hY2NvdW50cxgBIAEoBBIQCghhY2NvdW50cxgCIAEoBCJBCglNaWdyYXRpb24SEAoIZmluaXNoZWQYASABKAgSIgoEa2V5cxgCIAEoCzIULnJlbWludC52MS5LZXlDdXJzb3IiLgoHQWNjb3VudBIPCgdiYWxhbmNlGAEgASgEEhIKCnB1YmxpY19rZXkYAiABKAwiggEKC0FjY291bnRLZXlzEgwKBGtleXMYASADKAwSJQoIcmVjb3ZlcnkYAiABKAsyEy5yZW1pbnQudjEuUmVjb3ZlcnkSEQoJdGhyZXNob2xkGAMgASgNEisKDGxpbWl0ZWRfa2V5cxgEIAMoCzIVLnJlbWludC52MS5MaW1pdGVkS2V5ImcKCkxpbWl0ZWRLZXkSCwoDa2V5GAEgASgMEg0KBWtpbmRzGAIgAygJEhMKC2Nhbl9zcG9uc29yGAMgASgIEhMKC2RhaWx5X2xpbWl0GAQgASgEEhMKC2VuZF90aW1lX21zGAUgASgEImkKCFJlY292ZXJ5EgsKA2tleRgBIAEoDBIQCghkZWxheV9tcxgCIAEoBBITCgtkdWVfdGltZV9tcxgDIAEoBBIpCgZjaGFuZ2UYBCABKAsyGS5yZW1pbnQudjEuUmVjb3ZlcnlDaGFuZ2UiRAoOUmVjb3ZlcnlDaGFuZ2USCwoDa2V5GAEgASgMEhAKCGRlbGF5X21zGAIgASgEEhMKC2R1ZV90aW1lX21zGAMgASgEIlYKBEl0ZW0SDQoFb3duZXIYASABKAQSEgoFcHJpY2UYAiABKARIAIgBARITCgtlbmRfdGltZV9tcxgDIAEoBBIMCgRsb2NrGDwgASgJQggKBl9wcmljZSJpCgVPZmZlchIMCgRkcm9wGAEgASgEEhMKBnNlcmlhbBgCIAEoBEgAiAEBEg0KBXByaWNlGAMgASgEEhMKC2VuZF90aW1lX21zGAQgASgEEg4KBnN0YXR1cxgFIAEoCUIJCgdfc2VyaWFsIrQBCgdBdWN0aW9uEg4KBnNlbGxlchgBIAEoBBINCgVwcmljZRgCIAEoBBIPCgdtaW5fYmlkGAMgASgEEhMKBmJpZGRlchgEIAEoBEgAiAEBEgsKA2JpZBgFIAEoBBITCgtlbmRfdGltZV9tcxgGIAEoBBIUCgxleHRlbnNpb25fbXMYByABKAQSEQoJcmV2b2NhYmxlGAggASgIEg4KBnN0YXR1cxgJIAEoCUIJCgdfYmlkZGVyIsIDCgREcm9wEg8KB2NyZWF0b3IYASABKAQSDgoGc3VwcGx5GAIgASgEEg4KBm1pbnRlZBgDIAEoBBINCgVwcmljZRgEIAEoBBINCgVsaW1pdBgFIAEoBBITCgtyb3lhbHR5X2JwcxgGIAEoBBIVCg1zdGFydF90aW1lX21zGAcgASgEEhAKCG1ldGFkYXRhGAggASgMEg4KBnN0YXR1cxgJIAEoCRIVCghjb3NpZ25lchgKIAEoBEgAiAEBEhMKC2VuZF90aW1lX21zGAsgASgEEi8KDnJveWFsdHlfcGF5ZWVzGEYgAygLMhcucmVtaW50LnYxLlJveWFsdHlQYXllZRIRCglzYWxlX29ubHkYRyABKAgSEwoLbWluX3JveWFsdHkYSCABKAQSFgoJYXV0aG9yaXR5GEkgASgESAGIAQESGgoNcHJlc2FsZV9wcmljZRhKIAEoBEgCiAEBEh0KFXByZXNhbGVfc3RhcnRfdGltZV9tcxhLIAEoBBIQCgNzZXQYTCABKARIA4gBAUILCglfY29zaWduZXJCDAoKX2F1dGhvcml0eUIQCg5fcHJlc2FsZV9wcmljZUIGCgRfc2V0IiwKDFJveWFsdHlQYXllZRIPCgdhY2NvdW50GAEgASgEEgsKA2JwcxgCIAEoBCIpCgdEcm9wU2V0Eg8KB2NyZWF0b3IYASABKAQSDQoFZHJvcHMYAiADKAQinwEKBlJhZmZsZRIOCgZzdXBwbHkYASABKAQSEwoLZW5kX3RpbWVfbXMYAiABKAQSEAoIY2FuY2VsZWQYAyABKAgSEwoLZW50cnlfY291bnQYBCABKAQSFQoNc2V0dGxlZF9jb3VudBgFIAEoBBIOCgZlc2Nyb3cYBiABKAQSFAoMY2xvc2VfaGVpZ2h0GAcgASgEEgwKBHNlZWQYCCABKAwiKAoFRW50cnkSDwoHYWNjb3VudBgBIAEoBBIOCgZzdGF0dXMYAiABKAkiOQoFRnVuZHMSEwoGc3VwcGx5GAEgASgESACIAQESEAoIZmVlX3Bvb2wYAiABKARCCQoHX3N1cHBseSI+CgdQYXltZW50EhIKCnJlZGVtcHRpb24YASABKAgSDwoHYWNjb3VudBgCIAEoBBIOCgZhbW91bnQYAyABKAQiEgoQR2V0U3RhdHVzUmVxdWVzdCKFAgoRR2V0U3RhdHVzUmVzcG9uc2USFAoMZ2VuZXNpc19oYXNoGAEgASgMEg0KBXJlYWR5GAIgASgIEhYKDm9yZGVyZWRfaGVpZ2h0GAMgASgEEhUKDXNlYWxlZF9oZWlnaHQYBCABKAQSDAoEc2VhbBgFIAEoDBIcChRvcmRlcmVkX3RyYW5zYWN0aW9ucxgGIAEoBBIbChNzZWFsZWRfdHJhbnNhY3Rpb25zGAcgASgEEhsKE2NvbnZpY3RlZF9leGVjdXRvcnMYCCADKA0SGwoTY29udmljdGVkX3ZlcmlmaWVycxgJIAMoDRIZChFkZW1vdGVkX3ZlcmlmaWVycxgKIAMoDSJQChNTdHJlYW1CbG9ja3NSZXF1ZXN0EhMKC2Zyb21faGVpZ2h0GAEgASgEEhYKCXRvX2hlaWdodBgCIAEoBEgAiAEBQgwKCl90b19oZWlnaHQiJQoUU3RyZWFtQmxvY2tzUmVzcG9uc2USDQoFYmxvY2sYASABKAwiOgoTR2V0Q2h1bmtEYXRhUmVxdWVzdBIOCgZoZWlnaHQYASABKAQSEwoLY2h1bmtfaW5kZXgYAiABKA0iJAoUR2V0Q2h1bmtEYXRhUmVzcG9uc2USDAoEZGF0YRgBIAEoDCIlChRHZXRUcmFuc2l0aW9uUmVxdWVzdBINCgVlcG9jaBgBIAEoBCIrChVHZXRUcmFuc2l0aW9uUmVzcG9uc2USEgoKdHJhbnNpdGlvbhgBIAEoDDKqBQoNTGVkZ2VyU2VydmljZRI/CgZTdWJtaXQSGC5yZW1pbnQudjEuU3VibWl0UmVxdWVzdBoZLnJlbWludC52MS5TdWJtaXRSZXNwb25zZTABEkkKCkdldFJlY2VpcHQSHC5yZW1pbnQudjEuR2V0UmVjZWlwdFJlcXVlc3QaHS5yZW1pbnQudjEuR2V0UmVjZWlwdFJlc3BvbnNlEjcKBFJlYWQSFi5yZW1pbnQudjEuUmVhZFJlcXVlc3QaFy5yZW1pbnQudjEuUmVhZFJlc3BvbnNlEkwKC1Byb3ZlTGF0ZXN0Eh0ucmVtaW50LnYxLlByb3ZlTGF0ZXN0UmVxdWVzdBoeLnJlbWludC52MS5Qcm92ZUxhdGVzdFJlc3BvbnNlEkYKCVByb3ZlVGltZRIbLnJlbWludC52MS5Qcm92ZVRpbWVSZXF1ZXN0GhwucmVtaW50LnYxLlByb3ZlVGltZVJlc3BvbnNlEkYKCUdldFN0YXR1cxIbLnJlbWludC52MS5HZXRTdGF0dXNSZXF1ZXN0GhwucmVtaW50LnYxLkdldFN0YXR1c1Jlc3BvbnNlElEKDFN0cmVhbUJsb2NrcxIeLnJlbWludC52MS5TdHJlYW1CbG9ja3NSZXF1ZXN0Gh8ucmVtaW50LnYxLlN0cmVhbUJsb2Nrc1Jlc3BvbnNlMAESTwoMR2V0Q2h1bmtEYXRhEh4ucmVtaW50LnYxLkdldENodW5rRGF0YVJlcXVlc3QaHy5yZW1pbnQudjEuR2V0Q2h1bmtEYXRhUmVzcG9uc2USUgoNR2V0VHJhbnNpdGlvbhIfLnJlbWludC52MS5HZXRUcmFuc2l0aW9uUmVxdWVzdBogLnJlbWludC52MS5HZXRUcmFuc2l0aW9uUmVzcG9uc2VCMVovZ2l0aHViLmNvbS9yZW1pbnQvcmVtaW50L2FwaS9yZW1pbnQvdjE7cmVtaW50djFiBnByb3RvMw");
 
 /**
  * @generated from message remint.v1.SubmitRequest
@@ -365,6 +365,20 @@ export type Query = Message<"remint.v1.Query"> & {
      */
     value: AllowListEntryID;
     case: "allowListEntry";
+  } | {
+    /**
+     * A finished offer or auction is deleted, so only the latest height can prove that one is absent.
+     *
+     * @generated from field: remint.v1.OfferID offer = 61;
+     */
+    value: OfferID;
+    case: "offer";
+  } | {
+    /**
+     * @generated from field: remint.v1.ItemID auction = 62;
+     */
+    value: ItemID;
+    case: "auction";
   } | { case: undefined; value?: undefined };
 };
 
@@ -420,6 +434,28 @@ export const AllowListEntryIDSchema: GenMessage<AllowListEntryID> = /*@__PURE__*
   messageDesc(file_remint_v1_ledger, 11);
 
 /**
+ * @generated from message remint.v1.OfferID
+ */
+export type OfferID = Message<"remint.v1.OfferID"> & {
+  /**
+   * @generated from field: uint64 buyer = 1;
+   */
+  buyer: bigint;
+
+  /**
+   * @generated from field: uint64 offer = 2;
+   */
+  offer: bigint;
+};
+
+/**
+ * Describes the message remint.v1.OfferID.
+ * Use `create(OfferIDSchema)` to create a new message.
+ */
+export const OfferIDSchema: GenMessage<OfferID> = /*@__PURE__*/
+  messageDesc(file_remint_v1_ledger, 12);
+
+/**
  * @generated from message remint.v1.EntryID
  */
 export type EntryID = Message<"remint.v1.EntryID"> & {
@@ -439,7 +475,7 @@ export type EntryID = Message<"remint.v1.EntryID"> & {
  * Use `create(EntryIDSchema)` to create a new message.
  */
 export const EntryIDSchema: GenMessage<EntryID> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 12);
+  messageDesc(file_remint_v1_ledger, 13);
 
 /**
  * An element of the list of the accounts that got a key under rules version 5.
@@ -465,7 +501,7 @@ export type KeyHolderID = Message<"remint.v1.KeyHolderID"> & {
  * Use `create(KeyHolderIDSchema)` to create a new message.
  */
 export const KeyHolderIDSchema: GenMessage<KeyHolderID> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 13);
+  messageDesc(file_remint_v1_ledger, 14);
 
 /**
  * All that a sign-up needs to know about a key.
@@ -494,7 +530,7 @@ export type KeyStatusID = Message<"remint.v1.KeyStatusID"> & {
  * Use `create(KeyStatusIDSchema)` to create a new message.
  */
 export const KeyStatusIDSchema: GenMessage<KeyStatusID> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 14);
+  messageDesc(file_remint_v1_ledger, 15);
 
 /**
  * @generated from message remint.v1.NonceID
@@ -524,7 +560,7 @@ export type NonceID = Message<"remint.v1.NonceID"> & {
  * Use `create(NonceIDSchema)` to create a new message.
  */
 export const NonceIDSchema: GenMessage<NonceID> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 15);
+  messageDesc(file_remint_v1_ledger, 16);
 
 /**
  * @generated from message remint.v1.ReadResponse
@@ -546,7 +582,7 @@ export type ReadResponse = Message<"remint.v1.ReadResponse"> & {
  * Use `create(ReadResponseSchema)` to create a new message.
  */
 export const ReadResponseSchema: GenMessage<ReadResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 16);
+  messageDesc(file_remint_v1_ledger, 17);
 
 /**
  * @generated from message remint.v1.ProveLatestRequest
@@ -572,7 +608,7 @@ export type ProveLatestRequest = Message<"remint.v1.ProveLatestRequest"> & {
  * Use `create(ProveLatestRequestSchema)` to create a new message.
  */
 export const ProveLatestRequestSchema: GenMessage<ProveLatestRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 17);
+  messageDesc(file_remint_v1_ledger, 18);
 
 /**
  * @generated from message remint.v1.ProveLatestResponse
@@ -599,7 +635,7 @@ export type ProveLatestResponse = Message<"remint.v1.ProveLatestResponse"> & {
  * Use `create(ProveLatestResponseSchema)` to create a new message.
  */
 export const ProveLatestResponseSchema: GenMessage<ProveLatestResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 18);
+  messageDesc(file_remint_v1_ledger, 19);
 
 /**
  * @generated from message remint.v1.ProveTimeRequest
@@ -618,7 +654,7 @@ export type ProveTimeRequest = Message<"remint.v1.ProveTimeRequest"> & {
  * Use `create(ProveTimeRequestSchema)` to create a new message.
  */
 export const ProveTimeRequestSchema: GenMessage<ProveTimeRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 19);
+  messageDesc(file_remint_v1_ledger, 20);
 
 /**
  * @generated from message remint.v1.ProveTimeResponse
@@ -635,7 +671,7 @@ export type ProveTimeResponse = Message<"remint.v1.ProveTimeResponse"> & {
  * Use `create(ProveTimeResponseSchema)` to create a new message.
  */
 export const ProveTimeResponseSchema: GenMessage<ProveTimeResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 20);
+  messageDesc(file_remint_v1_ledger, 21);
 
 /**
  * @generated from message remint.v1.Answer
@@ -650,7 +686,7 @@ export type Answer = Message<"remint.v1.Answer"> & {
 
   /**
    * Up to 4 value proofs, in no fixed order, of the further keys on which the value depends. Those of a
-   * listed item show when its listing ends, and that of a drop has its terms. One proof may cover several keys.
+   * listed item, an offer or an auction show whether it has ended, and that of a drop has its terms. One proof may cover several keys.
    *
    * @generated from field: repeated bytes reference_proofs = 60;
    */
@@ -763,6 +799,18 @@ export type Answer = Message<"remint.v1.Answer"> & {
      */
     value: boolean;
     case: "allowed";
+  } | {
+    /**
+     * @generated from field: remint.v1.Offer offer = 61;
+     */
+    value: Offer;
+    case: "offer";
+  } | {
+    /**
+     * @generated from field: remint.v1.Auction auction = 62;
+     */
+    value: Auction;
+    case: "auction";
   } | { case: undefined; value?: undefined };
 };
 
@@ -771,7 +819,7 @@ export type Answer = Message<"remint.v1.Answer"> & {
  * Use `create(AnswerSchema)` to create a new message.
  */
 export const AnswerSchema: GenMessage<Answer> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 21);
+  messageDesc(file_remint_v1_ledger, 22);
 
 /**
  * @generated from message remint.v1.KeyHolder
@@ -797,7 +845,7 @@ export type KeyHolder = Message<"remint.v1.KeyHolder"> & {
  * Use `create(KeyHolderSchema)` to create a new message.
  */
 export const KeyHolderSchema: GenMessage<KeyHolder> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 22);
+  messageDesc(file_remint_v1_ledger, 23);
 
 /**
  * @generated from message remint.v1.KeyStatus
@@ -847,7 +895,7 @@ export type KeyStatus = Message<"remint.v1.KeyStatus"> & {
  * Use `create(KeyStatusSchema)` to create a new message.
  */
 export const KeyStatusSchema: GenMessage<KeyStatus> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 23);
+  messageDesc(file_remint_v1_ledger, 24);
 
 /**
  * The progress of the migration of keys. It is zero before the activation, and if the genesis has rules version 6.
@@ -871,7 +919,7 @@ export type KeyCursor = Message<"remint.v1.KeyCursor"> & {
  * Use `create(KeyCursorSchema)` to create a new message.
  */
 export const KeyCursorSchema: GenMessage<KeyCursor> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 24);
+  messageDesc(file_remint_v1_ledger, 25);
 
 /**
  * @generated from message remint.v1.Migration
@@ -893,7 +941,7 @@ export type Migration = Message<"remint.v1.Migration"> & {
  * Use `create(MigrationSchema)` to create a new message.
  */
 export const MigrationSchema: GenMessage<Migration> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 25);
+  messageDesc(file_remint_v1_ledger, 26);
 
 /**
  * @generated from message remint.v1.Account
@@ -917,7 +965,7 @@ export type Account = Message<"remint.v1.Account"> & {
  * Use `create(AccountSchema)` to create a new message.
  */
 export const AccountSchema: GenMessage<Account> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 26);
+  messageDesc(file_remint_v1_ledger, 27);
 
 /**
  * @generated from message remint.v1.AccountKeys
@@ -953,7 +1001,7 @@ export type AccountKeys = Message<"remint.v1.AccountKeys"> & {
  * Use `create(AccountKeysSchema)` to create a new message.
  */
 export const AccountKeysSchema: GenMessage<AccountKeys> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 27);
+  messageDesc(file_remint_v1_ledger, 28);
 
 /**
  * LimitedKey signs alone, within its limits.
@@ -998,7 +1046,7 @@ export type LimitedKey = Message<"remint.v1.LimitedKey"> & {
  * Use `create(LimitedKeySchema)` to create a new message.
  */
 export const LimitedKeySchema: GenMessage<LimitedKey> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 28);
+  messageDesc(file_remint_v1_ledger, 29);
 
 /**
  * @generated from message remint.v1.Recovery
@@ -1034,7 +1082,7 @@ export type Recovery = Message<"remint.v1.Recovery"> & {
  * Use `create(RecoverySchema)` to create a new message.
  */
 export const RecoverySchema: GenMessage<Recovery> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 29);
+  messageDesc(file_remint_v1_ledger, 30);
 
 /**
  * @generated from message remint.v1.RecoveryChange
@@ -1063,7 +1111,7 @@ export type RecoveryChange = Message<"remint.v1.RecoveryChange"> & {
  * Use `create(RecoveryChangeSchema)` to create a new message.
  */
 export const RecoveryChangeSchema: GenMessage<RecoveryChange> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 30);
+  messageDesc(file_remint_v1_ledger, 31);
 
 /**
  * @generated from message remint.v1.Item
@@ -1082,11 +1130,18 @@ export type Item = Message<"remint.v1.Item"> & {
   price?: bigint | undefined;
 
   /**
-   * The Unix time at which the listing ends, because its limited key expires, or 0.
+   * The Unix time at which the listing or its limited key expires, or 0.
    *
    * @generated from field: uint64 end_time_ms = 3;
    */
   endTimeMs: bigint;
+
+  /**
+   * frozen or auction, while the owner cannot move, list or burn the item. Otherwise empty.
+   *
+   * @generated from field: string lock = 60;
+   */
+  lock: string;
 };
 
 /**
@@ -1094,7 +1149,121 @@ export type Item = Message<"remint.v1.Item"> & {
  * Use `create(ItemSchema)` to create a new message.
  */
 export const ItemSchema: GenMessage<Item> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 31);
+  messageDesc(file_remint_v1_ledger, 32);
+
+/**
+ * Offer is an offer that was neither accepted nor canceled. Its price is in escrow.
+ *
+ * @generated from message remint.v1.Offer
+ */
+export type Offer = Message<"remint.v1.Offer"> & {
+  /**
+   * @generated from field: uint64 drop = 1;
+   */
+  drop: bigint;
+
+  /**
+   * Unset if the offer is for any item of the drop.
+   *
+   * @generated from field: optional uint64 serial = 2;
+   */
+  serial?: bigint | undefined;
+
+  /**
+   * @generated from field: uint64 price = 3;
+   */
+  price: bigint;
+
+  /**
+   * The Unix time at which the offer or its limited key expires.
+   *
+   * @generated from field: uint64 end_time_ms = 4;
+   */
+  endTimeMs: bigint;
+
+  /**
+   * open, ended, or void if its limited key was removed or got new limits.
+   *
+   * @generated from field: string status = 5;
+   */
+  status: string;
+};
+
+/**
+ * Describes the message remint.v1.Offer.
+ * Use `create(OfferSchema)` to create a new message.
+ */
+export const OfferSchema: GenMessage<Offer> = /*@__PURE__*/
+  messageDesc(file_remint_v1_ledger, 33);
+
+/**
+ * Auction is an auction that was not settled. Its bid is in escrow.
+ *
+ * @generated from message remint.v1.Auction
+ */
+export type Auction = Message<"remint.v1.Auction"> & {
+  /**
+   * @generated from field: uint64 seller = 1;
+   */
+  seller: bigint;
+
+  /**
+   * The least first bid, and the least next one.
+   *
+   * @generated from field: uint64 price = 2;
+   */
+  price: bigint;
+
+  /**
+   * @generated from field: uint64 min_bid = 3;
+   */
+  minBid: bigint;
+
+  /**
+   * Unset before the first bid.
+   *
+   * @generated from field: optional uint64 bidder = 4;
+   */
+  bidder?: bigint | undefined;
+
+  /**
+   * @generated from field: uint64 bid = 5;
+   */
+  bid: bigint;
+
+  /**
+   * The Unix time at which the bidding ends. A bid raises it to extension_ms after that bid.
+   *
+   * @generated from field: uint64 end_time_ms = 6;
+   */
+  endTimeMs: bigint;
+
+  /**
+   * @generated from field: uint64 extension_ms = 7;
+   */
+  extensionMs: bigint;
+
+  /**
+   * Set if a limited key created the auction. The seller can then void it until it is settled.
+   *
+   * @generated from field: bool revocable = 8;
+   */
+  revocable: boolean;
+
+  /**
+   * As in Offer. It is also void once the drop's authority has frozen or moved the item.
+   *
+   * @generated from field: string status = 9;
+   */
+  status: string;
+};
+
+/**
+ * Describes the message remint.v1.Auction.
+ * Use `create(AuctionSchema)` to create a new message.
+ */
+export const AuctionSchema: GenMessage<Auction> = /*@__PURE__*/
+  messageDesc(file_remint_v1_ledger, 34);
 
 /**
  * @generated from message remint.v1.Drop
@@ -1210,7 +1379,7 @@ export type Drop = Message<"remint.v1.Drop"> & {
  * Use `create(DropSchema)` to create a new message.
  */
 export const DropSchema: GenMessage<Drop> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 32);
+  messageDesc(file_remint_v1_ledger, 35);
 
 /**
  * @generated from message remint.v1.RoyaltyPayee
@@ -1232,7 +1401,7 @@ export type RoyaltyPayee = Message<"remint.v1.RoyaltyPayee"> & {
  * Use `create(RoyaltyPayeeSchema)` to create a new message.
  */
 export const RoyaltyPayeeSchema: GenMessage<RoyaltyPayee> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 33);
+  messageDesc(file_remint_v1_ledger, 36);
 
 /**
  * A group of one creator's drops, in the order of their creation.
@@ -1256,7 +1425,7 @@ export type DropSet = Message<"remint.v1.DropSet"> & {
  * Use `create(DropSetSchema)` to create a new message.
  */
 export const DropSetSchema: GenMessage<DropSet> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 34);
+  messageDesc(file_remint_v1_ledger, 37);
 
 /**
  * @generated from message remint.v1.Raffle
@@ -1314,7 +1483,7 @@ export type Raffle = Message<"remint.v1.Raffle"> & {
  * Use `create(RaffleSchema)` to create a new message.
  */
 export const RaffleSchema: GenMessage<Raffle> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 35);
+  messageDesc(file_remint_v1_ledger, 38);
 
 /**
  * @generated from message remint.v1.Entry
@@ -1338,7 +1507,7 @@ export type Entry = Message<"remint.v1.Entry"> & {
  * Use `create(EntrySchema)` to create a new message.
  */
 export const EntrySchema: GenMessage<Entry> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 36);
+  messageDesc(file_remint_v1_ledger, 39);
 
 /**
  * @generated from message remint.v1.Funds
@@ -1362,7 +1531,7 @@ export type Funds = Message<"remint.v1.Funds"> & {
  * Use `create(FundsSchema)` to create a new message.
  */
 export const FundsSchema: GenMessage<Funds> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 37);
+  messageDesc(file_remint_v1_ledger, 40);
 
 /**
  * @generated from message remint.v1.Payment
@@ -1389,7 +1558,7 @@ export type Payment = Message<"remint.v1.Payment"> & {
  * Use `create(PaymentSchema)` to create a new message.
  */
 export const PaymentSchema: GenMessage<Payment> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 38);
+  messageDesc(file_remint_v1_ledger, 41);
 
 /**
  * @generated from message remint.v1.GetStatusRequest
@@ -1402,7 +1571,7 @@ export type GetStatusRequest = Message<"remint.v1.GetStatusRequest"> & {
  * Use `create(GetStatusRequestSchema)` to create a new message.
  */
 export const GetStatusRequestSchema: GenMessage<GetStatusRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 39);
+  messageDesc(file_remint_v1_ledger, 42);
 
 /**
  * @generated from message remint.v1.GetStatusResponse
@@ -1466,7 +1635,7 @@ export type GetStatusResponse = Message<"remint.v1.GetStatusResponse"> & {
  * Use `create(GetStatusResponseSchema)` to create a new message.
  */
 export const GetStatusResponseSchema: GenMessage<GetStatusResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 40);
+  messageDesc(file_remint_v1_ledger, 43);
 
 /**
  * @generated from message remint.v1.StreamBlocksRequest
@@ -1492,7 +1661,7 @@ export type StreamBlocksRequest = Message<"remint.v1.StreamBlocksRequest"> & {
  * Use `create(StreamBlocksRequestSchema)` to create a new message.
  */
 export const StreamBlocksRequestSchema: GenMessage<StreamBlocksRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 41);
+  messageDesc(file_remint_v1_ledger, 44);
 
 /**
  * @generated from message remint.v1.StreamBlocksResponse
@@ -1509,7 +1678,7 @@ export type StreamBlocksResponse = Message<"remint.v1.StreamBlocksResponse"> & {
  * Use `create(StreamBlocksResponseSchema)` to create a new message.
  */
 export const StreamBlocksResponseSchema: GenMessage<StreamBlocksResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 42);
+  messageDesc(file_remint_v1_ledger, 45);
 
 /**
  * @generated from message remint.v1.GetChunkDataRequest
@@ -1531,7 +1700,7 @@ export type GetChunkDataRequest = Message<"remint.v1.GetChunkDataRequest"> & {
  * Use `create(GetChunkDataRequestSchema)` to create a new message.
  */
 export const GetChunkDataRequestSchema: GenMessage<GetChunkDataRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 43);
+  messageDesc(file_remint_v1_ledger, 46);
 
 /**
  * @generated from message remint.v1.GetChunkDataResponse
@@ -1548,7 +1717,7 @@ export type GetChunkDataResponse = Message<"remint.v1.GetChunkDataResponse"> & {
  * Use `create(GetChunkDataResponseSchema)` to create a new message.
  */
 export const GetChunkDataResponseSchema: GenMessage<GetChunkDataResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 44);
+  messageDesc(file_remint_v1_ledger, 47);
 
 /**
  * @generated from message remint.v1.GetTransitionRequest
@@ -1567,7 +1736,7 @@ export type GetTransitionRequest = Message<"remint.v1.GetTransitionRequest"> & {
  * Use `create(GetTransitionRequestSchema)` to create a new message.
  */
 export const GetTransitionRequestSchema: GenMessage<GetTransitionRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 45);
+  messageDesc(file_remint_v1_ledger, 48);
 
 /**
  * @generated from message remint.v1.GetTransitionResponse
@@ -1586,7 +1755,7 @@ export type GetTransitionResponse = Message<"remint.v1.GetTransitionResponse"> &
  * Use `create(GetTransitionResponseSchema)` to create a new message.
  */
 export const GetTransitionResponseSchema: GenMessage<GetTransitionResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 46);
+  messageDesc(file_remint_v1_ledger, 49);
 
 /**
  * LedgerService is the client API of a gateway. A gateway is untrusted: fields named receipt,

@@ -4,7 +4,7 @@
 
 import type { GenFile, GenMessage, GenService } from "@bufbuild/protobuf/codegenv2";
 import { fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
-import type { Progress, SealedOutcome } from "./ledger_pb.js";
+import type { Answer, Progress, Query, SealedOutcome } from "./ledger_pb.js";
 import { file_remint_v1_ledger } from "./ledger_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file remint/v1/storefront.proto.
  */
 export const file_remint_v1_storefront: GenFile = /*@__PURE__*/
-  fileDesc("ChpyZW1pbnQvdjEvc3RvcmVmcm9udC5wcm90bxIJcmVtaW50LnYxIiUKBFBhZ2USDgoGY3Vyc29yGAEgASgJEg0KBWxpbWl0GAIgASgNIicKD0FuY2VzdHJ5UmVxdWVzdBIUCgxrbm93bl9oZWlnaHQYASABKAQiNAoIQW5jZXN0cnkSDgoGYW5jaG9yGAEgASgMEhgKEGFjdGl2YXRpb25fcHJvb2YYAiABKAwikgEKB0l0ZW1Sb3cSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQSDQoFb3duZXIYAyABKAQSEgoFcHJpY2UYBCABKARIAIgBARINCgVwcm9vZhgFIAEoDBIYChByZWZlcmVuY2VfcHJvb2ZzGDwgAygMEhMKC2VuZF90aW1lX21zGD0gASgEQggKBl9wcmljZSLAAQoQTGlzdEl0ZW1zUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZRITCgt3aXRoX3Byb29mcxgDIAEoCBIZChF3aXRoX2NvbXBsZXRlbmVzcxgyIAEoCBITCgZoZWlnaHQYMyABKARIAIgBARIsCghhbmNlc3RyeRhGIAEoCzIaLnJlbWludC52MS5BbmNlc3RyeVJlcXVlc3RCCQoHX2hlaWdodCLIAQoRTGlzdEl0ZW1zUmVzcG9uc2USIQoFaXRlbXMYASADKAsyEi5yZW1pbnQudjEuSXRlbVJvdxITCgtuZXh0X2N1cnNvchgCIAEoCRIOCgZoZWlnaHQYAyABKAQSFgoOaW5kZXhlZF9oZWlnaHQYBCABKAQSFgoOY291bnRlcnNfcHJvb2YYMiABKAwSFAoMc3RhdHVzX3Byb29mGDMgASgMEiUKCGFuY2VzdHJ5GEYgASgLMhMucmVtaW50LnYxLkFuY2VzdHJ5IlcKE0xpc3RMaXN0aW5nc1JlcXVlc3QSDAoEZHJvcBgBIAEoBBIdCgRwYWdlGAIgASgLMg8ucmVtaW50LnYxLlBhZ2USEwoLd2l0aF9wcm9vZnMYAyABKAgioAEKFExpc3RMaXN0aW5nc1Jlc3BvbnNlEiEKBWl0ZW1zGAEgAygLMhIucmVtaW50LnYxLkl0ZW1Sb3cSEwoLbmV4dF9jdXJzb3IYAiABKAkSDgoGaGVpZ2h0GAMgASgEEhYKDmluZGV4ZWRfaGVpZ2h0GAQgASgEEigKDHNraXBwZWRfaXRlbRg8IAEoCzISLnJlbWludC52MS5JdGVtUm93IjEKEExpc3REcm9wc1JlcXVlc3QSHQoEcGFnZRgBIAEoCzIPLnJlbWludC52MS5QYWdlIk8KEUxpc3REcm9wc1Jlc3BvbnNlEg0KBWRyb3BzGAEgAygEEhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEIqIDCgVFdmVudBIOCgZjdXJzb3IYASABKAkSFgoOdHJhbnNhY3Rpb25faWQYAiABKAwSEwoLdHJhbnNhY3Rpb24YAyABKAwSDwoHYWNjb3VudBgEIAEoBBINCgVub25jZRgFIAEoBBIUCgdzcG9uc29yGBQgASgESACIAQESJwoJb3BlcmF0aW9uGAYgASgLMhQucmVtaW50LnYxLk9wZXJhdGlvbhIpCgdvdXRjb21lGAcgASgLMhgucmVtaW50LnYxLlNlYWxlZE91dGNvbWUSDwoHdGltZV9tcxgIIAEoBBIdCgRzYWxlGAkgASgLMg8ucmVtaW50LnYxLlNhbGUSIQoGZXNjcm93GB4gASgLMhEucmVtaW50LnYxLkVzY3JvdxISCgVvd25lchhGIAEoBEgBiAEBEhUKDWFtb3VudHNfcHJvb2YYHyABKAwSEAoDZmVlGCAgASgESAKIAQESJAoKb3BlcmF0aW9ucxgoIAMoCzIQLnJlbWludC52MS5FdmVudEIKCghfc3BvbnNvckIICgZfb3duZXJCBgoEX2ZlZSKpCgoJT3BlcmF0aW9uEgoKAm9wGAEgASgJEhQKB2NyZWF0b3IYDiABKARIAIgBARIPCgJ0bxgCIAEoBEgBiAEBEhMKBmFtb3VudBgDIAEoBEgCiAEBEhEKBGRyb3AYBCABKARIA4gBARITCgZzZXJpYWwYBSABKARIBIgBARISCgVwcmljZRgGIAEoBEgFiAEBEhYKCW1heF9wcmljZRgHIAEoBEgGiAEBEhMKBnN1cHBseRgIIAEoBEgHiAEBEhIKBWxpbWl0GAkgASgESAiIAQESGAoLcm95YWx0eV9icHMYCiABKARICYgBARIaCg1zdGFydF90aW1lX21zGAsgASgESAqIAQESEgoKcHVibGljX2tleRgMIAEoDBILCgNrZXkYFCABKAwSFQoIZGVsYXlfbXMYFSABKARIC4gBARIQCghtZXRhZGF0YRgNIAEoDBIVCghjb3NpZ25lchgeIAEoBEgMiAEBEhgKC2VuZF90aW1lX21zGB8gASgESA2IAQESEgoFZW50cnkYICABKARIDogBARIYCgtwZXJtaXNzaW9ucxgoIAEoBEgPiAEBEhgKC2RhaWx5X2xpbWl0GCkgASgESBCIAQESFgoJdGhyZXNob2xkGCogASgESBGIAQESDAoEc2VhbBghIAEoDBIRCglyZWZlcmVuY2UYIiABKAkSFAoMYWNjZXB0X3Rlcm1zGEYgASgIEhIKBWJ1eWVyGDwgASgESBKIAQESEgoFb2ZmZXIYPSABKARIE4gBARIWCgltaW5fcHJpY2UYPiABKARIFIgBARIZCgxleHRlbnNpb25fbXMYPyABKARIFYgBARIRCglzYWxlX29ubHkYRyABKAgSOQoOcm95YWx0eV9wYXllZXMYSCADKAsyIS5yZW1pbnQudjEuT3BlcmF0aW9uLlJveWFsdHlQYXllZRIYCgttaW5fcm95YWx0eRhJIAEoBEgWiAEBEhYKCWF1dGhvcml0eRhKIAEoBEgXiAEBEhoKDXByZXNhbGVfcHJpY2UYSyABKARIGIgBARIiChVwcmVzYWxlX3N0YXJ0X3RpbWVfbXMYTCABKARIGYgBARIQCgNzZXQYTSABKARIGogBARISCgVvd25lchhOIAEoBEgbiAEBEhAKCGxvc3Rfa2V5GE8gASgMGkoKDFJveWFsdHlQYXllZRIUCgdhY2NvdW50GAEgASgESACIAQESEAoDYnBzGAIgASgESAGIAQFCCgoIX2FjY291bnRCBgoEX2Jwc0IKCghfY3JlYXRvckIFCgNfdG9CCQoHX2Ftb3VudEIHCgVfZHJvcEIJCgdfc2VyaWFsQggKBl9wcmljZUIMCgpfbWF4X3ByaWNlQgkKB19zdXBwbHlCCAoGX2xpbWl0Qg4KDF9yb3lhbHR5X2Jwc0IQCg5fc3RhcnRfdGltZV9tc0ILCglfZGVsYXlfbXNCCwoJX2Nvc2lnbmVyQg4KDF9lbmRfdGltZV9tc0IICgZfZW50cnlCDgoMX3Blcm1pc3Npb25zQg4KDF9kYWlseV9saW1pdEIMCgpfdGhyZXNob2xkQggKBl9idXllckIICgZfb2ZmZXJCDAoKX21pbl9wcmljZUIPCg1fZXh0ZW5zaW9uX21zQg4KDF9taW5fcm95YWx0eUIMCgpfYXV0aG9yaXR5QhAKDl9wcmVzYWxlX3ByaWNlQhgKFl9wcmVzYWxlX3N0YXJ0X3RpbWVfbXNCBgoEX3NldEIICgZfb3duZXIirgEKBFNhbGUSDgoGc2VsbGVyGAEgASgEEg0KBXByaWNlGAIgASgEEg0KBWJ1eWVyGAMgASgEEg8KB2NyZWF0b3IYBCABKAQSDwoHcm95YWx0eRgFIAEoBBITCgttYXJrZXRwbGFjZRgGIAEoBBIXCg9tYXJrZXRwbGFjZV9mZWUYByABKAQSKAoOcm95YWx0eV9zaGFyZXMYRiADKAsyEC5yZW1pbnQudjEuU2hhcmUiKAoFU2hhcmUSDwoHYWNjb3VudBgBIAEoBBIOCgZhbW91bnQYAiABKAQibAoGRXNjcm93Eg8KB2FjY291bnQYASABKAQSDgoGYW1vdW50GAIgASgEEhMKBnNlbGxlchg8IAEoBEgAiAEBEiEKBm91dGJpZBg9IAEoCzIRLnJlbWludC52MS5Fc2Nyb3dCCQoHX3NlbGxlciJEChZMaXN0S2V5QWNjb3VudHNSZXF1ZXN0EgsKA2tleRgBIAEoDBIdCgRwYWdlGAIgASgLMg8ucmVtaW50LnYxLlBhZ2UiWAoXTGlzdEtleUFjY291bnRzUmVzcG9uc2USEAoIYWNjb3VudHMYASADKAQSEwoLbmV4dF9jdXJzb3IYAiABKAkSFgoOaW5kZXhlZF9oZWlnaHQYAyABKAQi2AEKF0xpc3RUcmFuc2FjdGlvbnNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSHQoEcGFnZRgCIAEoCzIPLnJlbWludC52MS5QYWdlEhUKDXdpdGhfcmVjZWlwdHMYAyABKAgSFQoNd2l0aF9lYXJuaW5ncxgEIAEoCBIWCg53aXRoX3Nwb25zb3JlZBgFIAEoCBIZChF3aXRoX2NvbXBsZXRlbmVzcxgyIAEoCBIsCghhbmNlc3RyeRhGIAEoCzIaLnJlbWludC52MS5BbmNlc3RyeVJlcXVlc3QivwEKGExpc3RUcmFuc2FjdGlvbnNSZXNwb25zZRIgCgZldmVudHMYASADKAsyEC5yZW1pbnQudjEuRXZlbnQSEwoLbmV4dF9jdXJzb3IYAiABKAkSFgoOaW5kZXhlZF9oZWlnaHQYAyABKAQSLQoMY29tcGxldGVuZXNzGDIgASgLMhcucmVtaW50LnYxLkhpc3RvcnlQcm9vZhIlCghhbmNlc3RyeRhGIAEoCzITLnJlbWludC52MS5BbmNlc3RyeSJeCgxIaXN0b3J5UHJvb2YSDQoFdXBwZXIYASABKAwSDQoFbG93ZXIYAiABKAwSDgoGb3JpZ2luGAMgASgMEg4KBnN0YXR1cxgEIAEoDBIQCghwcm9ncmVzcxgFIAEoDCK1AQoWTGlzdEl0ZW1IaXN0b3J5UmVxdWVzdBIMCgRkcm9wGAEgASgEEg4KBnNlcmlhbBgCIAEoBBIdCgRwYWdlGAMgASgLMg8ucmVtaW50LnYxLlBhZ2USFQoNd2l0aF9yZWNlaXB0cxgEIAEoCBIZChF3aXRoX2NvbXBsZXRlbmVzcxgyIAEoCBIsCghhbmNlc3RyeRhGIAEoCzIaLnJlbWludC52MS5BbmNlc3RyeVJlcXVlc3QivgEKF0xpc3RJdGVtSGlzdG9yeVJlc3BvbnNlEiAKBmV2ZW50cxgBIAMoCzIQLnJlbWludC52MS5FdmVudBITCgtuZXh0X2N1cnNvchgCIAEoCRIWCg5pbmRleGVkX2hlaWdodBgDIAEoBBItCgxjb21wbGV0ZW5lc3MYMiABKAsyFy5yZW1pbnQudjEuSGlzdG9yeVByb29mEiUKCGFuY2VzdHJ5GEYgASgLMhMucmVtaW50LnYxLkFuY2VzdHJ5InIKEkxpc3RQYXlvdXRzUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZRIsCghhbmNlc3RyeRhGIAEoCzIaLnJlbWludC52MS5BbmNlc3RyeVJlcXVlc3QijQEKE0xpc3RQYXlvdXRzUmVzcG9uc2USIgoHcGF5b3V0cxgBIAMoCzIRLnJlbWludC52MS5QYXlvdXQSEwoLbmV4dF9jdXJzb3IYAiABKAkSFgoOaW5kZXhlZF9oZWlnaHQYAyABKAQSJQoIYW5jZXN0cnkYRiABKAsyEy5yZW1pbnQudjEuQW5jZXN0cnkicwoGUGF5b3V0Eg0KBWVwb2NoGAEgASgEEg4KBmhlaWdodBgCIAEoBBIPCgd0aW1lX21zGAMgASgEEg4KBmFtb3VudBgEIAEoBBISCgpwb29sX3Byb29mGAUgASgMEhUKDWFjY291bnRfcHJvb2YYBiABKAwiLwoVR2V0VHJhbnNhY3Rpb25SZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgMIjkKFkdldFRyYW5zYWN0aW9uUmVzcG9uc2USHwoFZXZlbnQYASABKAsyEC5yZW1pbnQudjEuRXZlbnQi1wEKE1N0cmVhbUV2ZW50c1JlcXVlc3QSDgoGY3Vyc29yGAEgASgJEhQKB2FjY291bnQYAiABKARIAIgBARIRCgRkcm9wGAMgASgESAGIAQESFQoNd2l0aF9yZWNlaXB0cxgEIAEoCBIVCg13aXRoX2Vhcm5pbmdzGAUgASgIEhYKDndpdGhfc3BvbnNvcmVkGAYgASgIEiwKCGFuY2VzdHJ5GEYgASgLMhoucmVtaW50LnYxLkFuY2VzdHJ5UmVxdWVzdEIKCghfYWNjb3VudEIHCgVfZHJvcCKWAQoUU3RyZWFtRXZlbnRzUmVzcG9uc2USIAoGZXZlbnRzGAEgAygLMhAucmVtaW50LnYxLkV2ZW50Eg4KBmN1cnNvchgCIAEoCRIlCghwcm9ncmVzcxgDIAEoCzITLnJlbWludC52MS5Qcm9ncmVzcxIlCghhbmNlc3RyeRhGIAEoCzITLnJlbWludC52MS5BbmNlc3RyeTL9BQoRU3RvcmVmcm9udFNlcnZpY2USRgoJTGlzdEl0ZW1zEhsucmVtaW50LnYxLkxpc3RJdGVtc1JlcXVlc3QaHC5yZW1pbnQudjEuTGlzdEl0ZW1zUmVzcG9uc2USTwoMTGlzdExpc3RpbmdzEh4ucmVtaW50LnYxLkxpc3RMaXN0aW5nc1JlcXVlc3QaHy5yZW1pbnQudjEuTGlzdExpc3RpbmdzUmVzcG9uc2USRgoJTGlzdERyb3BzEhsucmVtaW50LnYxLkxpc3REcm9wc1JlcXVlc3QaHC5yZW1pbnQudjEuTGlzdERyb3BzUmVzcG9uc2USWAoPTGlzdEtleUFjY291bnRzEiEucmVtaW50LnYxLkxpc3RLZXlBY2NvdW50c1JlcXVlc3QaIi5yZW1pbnQudjEuTGlzdEtleUFjY291bnRzUmVzcG9uc2USWwoQTGlzdFRyYW5zYWN0aW9ucxIiLnJlbWludC52MS5MaXN0VHJhbnNhY3Rpb25zUmVxdWVzdBojLnJlbWludC52MS5MaXN0VHJhbnNhY3Rpb25zUmVzcG9uc2USWAoPTGlzdEl0ZW1IaXN0b3J5EiEucmVtaW50LnYxLkxpc3RJdGVtSGlzdG9yeVJlcXVlc3QaIi5yZW1pbnQudjEuTGlzdEl0ZW1IaXN0b3J5UmVzcG9uc2USTAoLTGlzdFBheW91dHMSHS5yZW1pbnQudjEuTGlzdFBheW91dHNSZXF1ZXN0Gh4ucmVtaW50LnYxLkxpc3RQYXlvdXRzUmVzcG9uc2USVQoOR2V0VHJhbnNhY3Rpb24SIC5yZW1pbnQudjEuR2V0VHJhbnNhY3Rpb25SZXF1ZXN0GiEucmVtaW50LnYxLkdldFRyYW5zYWN0aW9uUmVzcG9uc2USUQoMU3RyZWFtRXZlbnRzEh4ucmVtaW50LnYxLlN0cmVhbUV2ZW50c1JlcXVlc3QaHy5yZW1pbnQudjEuU3RyZWFtRXZlbnRzUmVzcG9uc2UwAUIxWi9naXRodWIuY29tL3JlbWludC9yZW1pbnQvYXBpL3JlbWludC92MTtyZW1pbnR2MWIGcHJvdG8z", [file_remint_v1_ledger]);
+  fileDesc("ChpyZW1pbnQvdjEvc3RvcmVmcm9udC5wcm90bxIJcmVtaW50LnYxIiUKBFBhZ2USDgoGY3Vyc29yGAEgASgJEg0KBWxpbWl0GAIgASgNIicKD0FuY2VzdHJ5UmVxdWVzdBIUCgxrbm93bl9oZWlnaHQYASABKAQiNAoIQW5jZXN0cnkSDgoGYW5jaG9yGAEgASgMEhgKEGFjdGl2YXRpb25fcHJvb2YYAiABKAwioAEKB0l0ZW1Sb3cSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQSDQoFb3duZXIYAyABKAQSEgoFcHJpY2UYBCABKARIAIgBARINCgVwcm9vZhgFIAEoDBIYChByZWZlcmVuY2VfcHJvb2ZzGDwgAygMEhMKC2VuZF90aW1lX21zGD0gASgEEgwKBGxvY2sYPiABKAlCCAoGX3ByaWNlIsABChBMaXN0SXRlbXNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSHQoEcGFnZRgCIAEoCzIPLnJlbWludC52MS5QYWdlEhMKC3dpdGhfcHJvb2ZzGAMgASgIEhkKEXdpdGhfY29tcGxldGVuZXNzGDIgASgIEhMKBmhlaWdodBgzIAEoBEgAiAEBEiwKCGFuY2VzdHJ5GEYgASgLMhoucmVtaW50LnYxLkFuY2VzdHJ5UmVxdWVzdEIJCgdfaGVpZ2h0IsgBChFMaXN0SXRlbXNSZXNwb25zZRIhCgVpdGVtcxgBIAMoCzISLnJlbWludC52MS5JdGVtUm93EhMKC25leHRfY3Vyc29yGAIgASgJEg4KBmhlaWdodBgDIAEoBBIWCg5pbmRleGVkX2hlaWdodBgEIAEoBBIWCg5jb3VudGVyc19wcm9vZhgyIAEoDBIUCgxzdGF0dXNfcHJvb2YYMyABKAwSJQoIYW5jZXN0cnkYRiABKAsyEy5yZW1pbnQudjEuQW5jZXN0cnkiVwoTTGlzdExpc3RpbmdzUmVxdWVzdBIMCgRkcm9wGAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZRITCgt3aXRoX3Byb29mcxgDIAEoCCKgAQoUTGlzdExpc3RpbmdzUmVzcG9uc2USIQoFaXRlbXMYASADKAsyEi5yZW1pbnQudjEuSXRlbVJvdxITCgtuZXh0X2N1cnNvchgCIAEoCRIOCgZoZWlnaHQYAyABKAQSFgoOaW5kZXhlZF9oZWlnaHQYBCABKAQSKAoMc2tpcHBlZF9pdGVtGDwgASgLMhIucmVtaW50LnYxLkl0ZW1Sb3cidQoRTGlzdE9mZmVyc1JlcXVlc3QSDAoEZHJvcBgBIAEoBBITCgZzZXJpYWwYAiABKARIAIgBARIdCgRwYWdlGAMgASgLMg8ucmVtaW50LnYxLlBhZ2USEwoLd2l0aF9wcm9vZnMYBCABKAhCCQoHX3NlcmlhbCI6ChJMaXN0T2ZmZXJzUmVzcG9uc2USJAoGb3JkZXJzGAEgASgLMhQucmVtaW50LnYxLk9yZGVyUGFnZSJYChFMaXN0T3JkZXJzUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZRITCgt3aXRoX3Byb29mcxgDIAEoCCI6ChJMaXN0T3JkZXJzUmVzcG9uc2USJAoGb3JkZXJzGAEgASgLMhQucmVtaW50LnYxLk9yZGVyUGFnZSKVAQoJT3JkZXJQYWdlEiEKBHJvd3MYASADKAsyEy5yZW1pbnQudjEuT3JkZXJSb3cSEwoLbmV4dF9jdXJzb3IYAiABKAkSDgoGaGVpZ2h0GAMgASgEEhYKDmluZGV4ZWRfaGVpZ2h0GAQgASgEEigKC3NraXBwZWRfcm93GAUgASgLMhMucmVtaW50LnYxLk9yZGVyUm93IlwKCE9yZGVyUm93EgwKBGtpbmQYASABKAkSHwoFcXVlcnkYAiABKAsyEC5yZW1pbnQudjEuUXVlcnkSIQoGYW5zd2VyGAMgASgLMhEucmVtaW50LnYxLkFuc3dlciIxChBMaXN0RHJvcHNSZXF1ZXN0Eh0KBHBhZ2UYASABKAsyDy5yZW1pbnQudjEuUGFnZSJPChFMaXN0RHJvcHNSZXNwb25zZRINCgVkcm9wcxgBIAMoBBITCgtuZXh0X2N1cnNvchgCIAEoCRIWCg5pbmRleGVkX2hlaWdodBgDIAEoBCKiAwoFRXZlbnQSDgoGY3Vyc29yGAEgASgJEhYKDnRyYW5zYWN0aW9uX2lkGAIgASgMEhMKC3RyYW5zYWN0aW9uGAMgASgMEg8KB2FjY291bnQYBCABKAQSDQoFbm9uY2UYBSABKAQSFAoHc3BvbnNvchgUIAEoBEgAiAEBEicKCW9wZXJhdGlvbhgGIAEoCzIULnJlbWludC52MS5PcGVyYXRpb24SKQoHb3V0Y29tZRgHIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lEg8KB3RpbWVfbXMYCCABKAQSHQoEc2FsZRgJIAEoCzIPLnJlbWludC52MS5TYWxlEiEKBmVzY3JvdxgeIAEoCzIRLnJlbWludC52MS5Fc2Nyb3cSEgoFb3duZXIYRiABKARIAYgBARIVCg1hbW91bnRzX3Byb29mGB8gASgMEhAKA2ZlZRggIAEoBEgCiAEBEiQKCm9wZXJhdGlvbnMYKCADKAsyEC5yZW1pbnQudjEuRXZlbnRCCgoIX3Nwb25zb3JCCAoGX293bmVyQgYKBF9mZWUiqQoKCU9wZXJhdGlvbhIKCgJvcBgBIAEoCRIUCgdjcmVhdG9yGA4gASgESACIAQESDwoCdG8YAiABKARIAYgBARITCgZhbW91bnQYAyABKARIAogBARIRCgRkcm9wGAQgASgESAOIAQESEwoGc2VyaWFsGAUgASgESASIAQESEgoFcHJpY2UYBiABKARIBYgBARIWCgltYXhfcHJpY2UYByABKARIBogBARITCgZzdXBwbHkYCCABKARIB4gBARISCgVsaW1pdBgJIAEoBEgIiAEBEhgKC3JveWFsdHlfYnBzGAogASgESAmIAQESGgoNc3RhcnRfdGltZV9tcxgLIAEoBEgKiAEBEhIKCnB1YmxpY19rZXkYDCABKAwSCwoDa2V5GBQgASgMEhUKCGRlbGF5X21zGBUgASgESAuIAQESEAoIbWV0YWRhdGEYDSABKAwSFQoIY29zaWduZXIYHiABKARIDIgBARIYCgtlbmRfdGltZV9tcxgfIAEoBEgNiAEBEhIKBWVudHJ5GCAgASgESA6IAQESGAoLcGVybWlzc2lvbnMYKCABKARID4gBARIYCgtkYWlseV9saW1pdBgpIAEoBEgQiAEBEhYKCXRocmVzaG9sZBgqIAEoBEgRiAEBEgwKBHNlYWwYISABKAwSEQoJcmVmZXJlbmNlGCIgASgJEhQKDGFjY2VwdF90ZXJtcxhGIAEoCBISCgVidXllchg8IAEoBEgSiAEBEhIKBW9mZmVyGD0gASgESBOIAQESFgoJbWluX3ByaWNlGD4gASgESBSIAQESGQoMZXh0ZW5zaW9uX21zGD8gASgESBWIAQESEQoJc2FsZV9vbmx5GEcgASgIEjkKDnJveWFsdHlfcGF5ZWVzGEggAygLMiEucmVtaW50LnYxLk9wZXJhdGlvbi5Sb3lhbHR5UGF5ZWUSGAoLbWluX3JveWFsdHkYSSABKARIFogBARIWCglhdXRob3JpdHkYSiABKARIF4gBARIaCg1wcmVzYWxlX3ByaWNlGEsgASgESBiIAQESIgoVcHJlc2FsZV9zdGFydF90aW1lX21zGEwgASgESBmIAQESEAoDc2V0GE0gASgESBqIAQESEgoFb3duZXIYTiABKARIG4gBARIQCghsb3N0X2tleRhPIAEoDBpKCgxSb3lhbHR5UGF5ZWUSFAoHYWNjb3VudBgBIAEoBEgAiAEBEhAKA2JwcxgCIAEoBEgBiAEBQgoKCF9hY2NvdW50QgYKBF9icHNCCgoIX2NyZWF0b3JCBQoDX3RvQgkKB19hbW91bnRCBwoFX2Ryb3BCCQoHX3NlcmlhbEIICgZfcHJpY2VCDAoKX21heF9wcmljZUIJCgdfc3VwcGx5QggKBl9saW1pdEIOCgxfcm95YWx0eV9icHNCEAoOX3N0YXJ0X3RpbWVfbXNCCwoJX2RlbGF5X21zQgsKCV9jb3NpZ25lckIOCgxfZW5kX3RpbWVfbXNCCAoGX2VudHJ5Qg4KDF9wZXJtaXNzaW9uc0IOCgxfZGFpbHlfbGltaXRCDAoKX3RocmVzaG9sZEIICgZfYnV5ZXJCCAoGX29mZmVyQgwKCl9taW5fcHJpY2VCDwoNX2V4dGVuc2lvbl9tc0IOCgxfbWluX3JveWFsdHlCDAoKX2F1dGhvcml0eUIQCg5fcHJlc2FsZV9wcmljZUIYChZfcHJlc2FsZV9zdGFydF90aW1lX21zQgYKBF9zZXRCCAoGX293bmVyIq4BCgRTYWxlEg4KBnNlbGxlchgBIAEoBBINCgVwcmljZRgCIAEoBBINCgVidXllchgDIAEoBBIPCgdjcmVhdG9yGAQgASgEEg8KB3JveWFsdHkYBSABKAQSEwoLbWFya2V0cGxhY2UYBiABKAQSFwoPbWFya2V0cGxhY2VfZmVlGAcgASgEEigKDnJveWFsdHlfc2hhcmVzGEYgAygLMhAucmVtaW50LnYxLlNoYXJlIigKBVNoYXJlEg8KB2FjY291bnQYASABKAQSDgoGYW1vdW50GAIgASgEImwKBkVzY3JvdxIPCgdhY2NvdW50GAEgASgEEg4KBmFtb3VudBgCIAEoBBITCgZzZWxsZXIYPCABKARIAIgBARIhCgZvdXRiaWQYPSABKAsyES5yZW1pbnQudjEuRXNjcm93QgkKB19zZWxsZXIiRAoWTGlzdEtleUFjY291bnRzUmVxdWVzdBILCgNrZXkYASABKAwSHQoEcGFnZRgCIAEoCzIPLnJlbWludC52MS5QYWdlIlgKF0xpc3RLZXlBY2NvdW50c1Jlc3BvbnNlEhAKCGFjY291bnRzGAEgAygEEhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEItgBChdMaXN0VHJhbnNhY3Rpb25zUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZRIVCg13aXRoX3JlY2VpcHRzGAMgASgIEhUKDXdpdGhfZWFybmluZ3MYBCABKAgSFgoOd2l0aF9zcG9uc29yZWQYBSABKAgSGQoRd2l0aF9jb21wbGV0ZW5lc3MYMiABKAgSLAoIYW5jZXN0cnkYRiABKAsyGi5yZW1pbnQudjEuQW5jZXN0cnlSZXF1ZXN0Ir8BChhMaXN0VHJhbnNhY3Rpb25zUmVzcG9uc2USIAoGZXZlbnRzGAEgAygLMhAucmVtaW50LnYxLkV2ZW50EhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEEi0KDGNvbXBsZXRlbmVzcxgyIAEoCzIXLnJlbWludC52MS5IaXN0b3J5UHJvb2YSJQoIYW5jZXN0cnkYRiABKAsyEy5yZW1pbnQudjEuQW5jZXN0cnkiXgoMSGlzdG9yeVByb29mEg0KBXVwcGVyGAEgASgMEg0KBWxvd2VyGAIgASgMEg4KBm9yaWdpbhgDIAEoDBIOCgZzdGF0dXMYBCABKAwSEAoIcHJvZ3Jlc3MYBSABKAwitQEKFkxpc3RJdGVtSGlzdG9yeVJlcXVlc3QSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQSHQoEcGFnZRgDIAEoCzIPLnJlbWludC52MS5QYWdlEhUKDXdpdGhfcmVjZWlwdHMYBCABKAgSGQoRd2l0aF9jb21wbGV0ZW5lc3MYMiABKAgSLAoIYW5jZXN0cnkYRiABKAsyGi5yZW1pbnQudjEuQW5jZXN0cnlSZXF1ZXN0Ir4BChdMaXN0SXRlbUhpc3RvcnlSZXNwb25zZRIgCgZldmVudHMYASADKAsyEC5yZW1pbnQudjEuRXZlbnQSEwoLbmV4dF9jdXJzb3IYAiABKAkSFgoOaW5kZXhlZF9oZWlnaHQYAyABKAQSLQoMY29tcGxldGVuZXNzGDIgASgLMhcucmVtaW50LnYxLkhpc3RvcnlQcm9vZhIlCghhbmNlc3RyeRhGIAEoCzITLnJlbWludC52MS5BbmNlc3RyeSJyChJMaXN0UGF5b3V0c1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIdCgRwYWdlGAIgASgLMg8ucmVtaW50LnYxLlBhZ2USLAoIYW5jZXN0cnkYRiABKAsyGi5yZW1pbnQudjEuQW5jZXN0cnlSZXF1ZXN0Io0BChNMaXN0UGF5b3V0c1Jlc3BvbnNlEiIKB3BheW91dHMYASADKAsyES5yZW1pbnQudjEuUGF5b3V0EhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEEiUKCGFuY2VzdHJ5GEYgASgLMhMucmVtaW50LnYxLkFuY2VzdHJ5InMKBlBheW91dBINCgVlcG9jaBgBIAEoBBIOCgZoZWlnaHQYAiABKAQSDwoHdGltZV9tcxgDIAEoBBIOCgZhbW91bnQYBCABKAQSEgoKcG9vbF9wcm9vZhgFIAEoDBIVCg1hY2NvdW50X3Byb29mGAYgASgMIi8KFUdldFRyYW5zYWN0aW9uUmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoDCI5ChZHZXRUcmFuc2FjdGlvblJlc3BvbnNlEh8KBWV2ZW50GAEgASgLMhAucmVtaW50LnYxLkV2ZW50ItcBChNTdHJlYW1FdmVudHNSZXF1ZXN0Eg4KBmN1cnNvchgBIAEoCRIUCgdhY2NvdW50GAIgASgESACIAQESEQoEZHJvcBgDIAEoBEgBiAEBEhUKDXdpdGhfcmVjZWlwdHMYBCABKAgSFQoNd2l0aF9lYXJuaW5ncxgFIAEoCBIWCg53aXRoX3Nwb25zb3JlZBgGIAEoCBIsCghhbmNlc3RyeRhGIAEoCzIaLnJlbWludC52MS5BbmNlc3RyeVJlcXVlc3RCCgoIX2FjY291bnRCBwoFX2Ryb3AilgEKFFN0cmVhbUV2ZW50c1Jlc3BvbnNlEiAKBmV2ZW50cxgBIAMoCzIQLnJlbWludC52MS5FdmVudBIOCgZjdXJzb3IYAiABKAkSJQoIcHJvZ3Jlc3MYAyABKAsyEy5yZW1pbnQudjEuUHJvZ3Jlc3MSJQoIYW5jZXN0cnkYRiABKAsyEy5yZW1pbnQudjEuQW5jZXN0cnkykwcKEVN0b3JlZnJvbnRTZXJ2aWNlEkYKCUxpc3RJdGVtcxIbLnJlbWludC52MS5MaXN0SXRlbXNSZXF1ZXN0GhwucmVtaW50LnYxLkxpc3RJdGVtc1Jlc3BvbnNlEk8KDExpc3RMaXN0aW5ncxIeLnJlbWludC52MS5MaXN0TGlzdGluZ3NSZXF1ZXN0Gh8ucmVtaW50LnYxLkxpc3RMaXN0aW5nc1Jlc3BvbnNlEkkKCkxpc3RPZmZlcnMSHC5yZW1pbnQudjEuTGlzdE9mZmVyc1JlcXVlc3QaHS5yZW1pbnQudjEuTGlzdE9mZmVyc1Jlc3BvbnNlEkkKCkxpc3RPcmRlcnMSHC5yZW1pbnQudjEuTGlzdE9yZGVyc1JlcXVlc3QaHS5yZW1pbnQudjEuTGlzdE9yZGVyc1Jlc3BvbnNlEkYKCUxpc3REcm9wcxIbLnJlbWludC52MS5MaXN0RHJvcHNSZXF1ZXN0GhwucmVtaW50LnYxLkxpc3REcm9wc1Jlc3BvbnNlElgKD0xpc3RLZXlBY2NvdW50cxIhLnJlbWludC52MS5MaXN0S2V5QWNjb3VudHNSZXF1ZXN0GiIucmVtaW50LnYxLkxpc3RLZXlBY2NvdW50c1Jlc3BvbnNlElsKEExpc3RUcmFuc2FjdGlvbnMSIi5yZW1pbnQudjEuTGlzdFRyYW5zYWN0aW9uc1JlcXVlc3QaIy5yZW1pbnQudjEuTGlzdFRyYW5zYWN0aW9uc1Jlc3BvbnNlElgKD0xpc3RJdGVtSGlzdG9yeRIhLnJlbWludC52MS5MaXN0SXRlbUhpc3RvcnlSZXF1ZXN0GiIucmVtaW50LnYxLkxpc3RJdGVtSGlzdG9yeVJlc3BvbnNlEkwKC0xpc3RQYXlvdXRzEh0ucmVtaW50LnYxLkxpc3RQYXlvdXRzUmVxdWVzdBoeLnJlbWludC52MS5MaXN0UGF5b3V0c1Jlc3BvbnNlElUKDkdldFRyYW5zYWN0aW9uEiAucmVtaW50LnYxLkdldFRyYW5zYWN0aW9uUmVxdWVzdBohLnJlbWludC52MS5HZXRUcmFuc2FjdGlvblJlc3BvbnNlElEKDFN0cmVhbUV2ZW50cxIeLnJlbWludC52MS5TdHJlYW1FdmVudHNSZXF1ZXN0Gh8ucmVtaW50LnYxLlN0cmVhbUV2ZW50c1Jlc3BvbnNlMAFCMVovZ2l0aHViLmNvbS9yZW1pbnQvcmVtaW50L2FwaS9yZW1pbnQvdjE7cmVtaW50djFiBnByb3RvMw", [file_remint_v1_ledger]);
 
 /**
  * Page selects part of a list. A page may be short or empty before the end of the list: only an
@@ -141,6 +141,11 @@ export type ItemRow = Message<"remint.v1.ItemRow"> & {
    * @generated from field: uint64 end_time_ms = 61;
    */
   endTimeMs: bigint;
+
+  /**
+   * @generated from field: string lock = 62;
+   */
+  lock: string;
 };
 
 /**
@@ -322,6 +327,177 @@ export const ListListingsResponseSchema: GenMessage<ListListingsResponse> = /*@_
   messageDesc(file_remint_v1_storefront, 7);
 
 /**
+ * @generated from message remint.v1.ListOffersRequest
+ */
+export type ListOffersRequest = Message<"remint.v1.ListOffersRequest"> & {
+  /**
+   * @generated from field: uint64 drop = 1;
+   */
+  drop: bigint;
+
+  /**
+   * Selects the offers that the owner of this item can accept.
+   *
+   * @generated from field: optional uint64 serial = 2;
+   */
+  serial?: bigint | undefined;
+
+  /**
+   * @generated from field: remint.v1.Page page = 3;
+   */
+  page?: Page | undefined;
+
+  /**
+   * @generated from field: bool with_proofs = 4;
+   */
+  withProofs: boolean;
+};
+
+/**
+ * Describes the message remint.v1.ListOffersRequest.
+ * Use `create(ListOffersRequestSchema)` to create a new message.
+ */
+export const ListOffersRequestSchema: GenMessage<ListOffersRequest> = /*@__PURE__*/
+  messageDesc(file_remint_v1_storefront, 8);
+
+/**
+ * @generated from message remint.v1.ListOffersResponse
+ */
+export type ListOffersResponse = Message<"remint.v1.ListOffersResponse"> & {
+  /**
+   * @generated from field: remint.v1.OrderPage orders = 1;
+   */
+  orders?: OrderPage | undefined;
+};
+
+/**
+ * Describes the message remint.v1.ListOffersResponse.
+ * Use `create(ListOffersResponseSchema)` to create a new message.
+ */
+export const ListOffersResponseSchema: GenMessage<ListOffersResponse> = /*@__PURE__*/
+  messageDesc(file_remint_v1_storefront, 9);
+
+/**
+ * @generated from message remint.v1.ListOrdersRequest
+ */
+export type ListOrdersRequest = Message<"remint.v1.ListOrdersRequest"> & {
+  /**
+   * @generated from field: uint64 account = 1;
+   */
+  account: bigint;
+
+  /**
+   * @generated from field: remint.v1.Page page = 2;
+   */
+  page?: Page | undefined;
+
+  /**
+   * @generated from field: bool with_proofs = 3;
+   */
+  withProofs: boolean;
+};
+
+/**
+ * Describes the message remint.v1.ListOrdersRequest.
+ * Use `create(ListOrdersRequestSchema)` to create a new message.
+ */
+export const ListOrdersRequestSchema: GenMessage<ListOrdersRequest> = /*@__PURE__*/
+  messageDesc(file_remint_v1_storefront, 10);
+
+/**
+ * @generated from message remint.v1.ListOrdersResponse
+ */
+export type ListOrdersResponse = Message<"remint.v1.ListOrdersResponse"> & {
+  /**
+   * @generated from field: remint.v1.OrderPage orders = 1;
+   */
+  orders?: OrderPage | undefined;
+};
+
+/**
+ * Describes the message remint.v1.ListOrdersResponse.
+ * Use `create(ListOrdersResponseSchema)` to create a new message.
+ */
+export const ListOrdersResponseSchema: GenMessage<ListOrdersResponse> = /*@__PURE__*/
+  messageDesc(file_remint_v1_storefront, 11);
+
+/**
+ * @generated from message remint.v1.OrderPage
+ */
+export type OrderPage = Message<"remint.v1.OrderPage"> & {
+  /**
+   * @generated from field: repeated remint.v1.OrderRow rows = 1;
+   */
+  rows: OrderRow[];
+
+  /**
+   * @generated from field: string next_cursor = 2;
+   */
+  nextCursor: string;
+
+  /**
+   * The sealed height at which every row holds.
+   *
+   * @generated from field: uint64 height = 3;
+   */
+  height: bigint;
+
+  /**
+   * Rows that appeared above this height may be missing.
+   *
+   * @generated from field: uint64 indexed_height = 4;
+   */
+  indexedHeight: bigint;
+
+  /**
+   * Set on a page without rows before the end: the last of the many ended orders that it has skipped.
+   *
+   * @generated from field: remint.v1.OrderRow skipped_row = 5;
+   */
+  skippedRow?: OrderRow | undefined;
+};
+
+/**
+ * Describes the message remint.v1.OrderPage.
+ * Use `create(OrderPageSchema)` to create a new message.
+ */
+export const OrderPageSchema: GenMessage<OrderPage> = /*@__PURE__*/
+  messageDesc(file_remint_v1_storefront, 12);
+
+/**
+ * @generated from message remint.v1.OrderRow
+ */
+export type OrderRow = Message<"remint.v1.OrderRow"> & {
+  /**
+   * offer, bid, auction or listing.
+   *
+   * @generated from field: string kind = 1;
+   */
+  kind: string;
+
+  /**
+   * An offer, an item for a listing, and otherwise an auction.
+   *
+   * @generated from field: remint.v1.Query query = 2;
+   */
+  query?: Query | undefined;
+
+  /**
+   * It has proofs if requested.
+   *
+   * @generated from field: remint.v1.Answer answer = 3;
+   */
+  answer?: Answer | undefined;
+};
+
+/**
+ * Describes the message remint.v1.OrderRow.
+ * Use `create(OrderRowSchema)` to create a new message.
+ */
+export const OrderRowSchema: GenMessage<OrderRow> = /*@__PURE__*/
+  messageDesc(file_remint_v1_storefront, 13);
+
+/**
  * @generated from message remint.v1.ListDropsRequest
  */
 export type ListDropsRequest = Message<"remint.v1.ListDropsRequest"> & {
@@ -336,7 +512,7 @@ export type ListDropsRequest = Message<"remint.v1.ListDropsRequest"> & {
  * Use `create(ListDropsRequestSchema)` to create a new message.
  */
 export const ListDropsRequestSchema: GenMessage<ListDropsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 8);
+  messageDesc(file_remint_v1_storefront, 14);
 
 /**
  * @generated from message remint.v1.ListDropsResponse
@@ -363,7 +539,7 @@ export type ListDropsResponse = Message<"remint.v1.ListDropsResponse"> & {
  * Use `create(ListDropsResponseSchema)` to create a new message.
  */
 export const ListDropsResponseSchema: GenMessage<ListDropsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 9);
+  messageDesc(file_remint_v1_storefront, 15);
 
 /**
  * Event is an executed (ok or failed) transaction. The receipt in outcome proves every field
@@ -479,7 +655,7 @@ export type Event = Message<"remint.v1.Event"> & {
  * Use `create(EventSchema)` to create a new message.
  */
 export const EventSchema: GenMessage<Event> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 10);
+  messageDesc(file_remint_v1_storefront, 16);
 
 /**
  * Operation has the fields that its op uses, and no others.
@@ -761,7 +937,7 @@ export type Operation = Message<"remint.v1.Operation"> & {
  * Use `create(OperationSchema)` to create a new message.
  */
 export const OperationSchema: GenMessage<Operation> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 11);
+  messageDesc(file_remint_v1_storefront, 17);
 
 /**
  * @generated from message remint.v1.Operation.RoyaltyPayee
@@ -787,7 +963,7 @@ export type Operation_RoyaltyPayee = Message<"remint.v1.Operation.RoyaltyPayee">
  * Use `create(Operation_RoyaltyPayeeSchema)` to create a new message.
  */
 export const Operation_RoyaltyPayeeSchema: GenMessage<Operation_RoyaltyPayee> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 11, 0);
+  messageDesc(file_remint_v1_storefront, 17, 0);
 
 /**
  * The seller gets the price less the royalty and the marketplace fee. In a first sale, it is the creator.
@@ -846,7 +1022,7 @@ export type Sale = Message<"remint.v1.Sale"> & {
  * Use `create(SaleSchema)` to create a new message.
  */
 export const SaleSchema: GenMessage<Sale> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 12);
+  messageDesc(file_remint_v1_storefront, 18);
 
 /**
  * @generated from message remint.v1.Share
@@ -868,7 +1044,7 @@ export type Share = Message<"remint.v1.Share"> & {
  * Use `create(ShareSchema)` to create a new message.
  */
 export const ShareSchema: GenMessage<Share> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 13);
+  messageDesc(file_remint_v1_storefront, 19);
 
 /**
  * Escrow is the amount that an entry, an offer or a bid took from an account, or that a refund returned to it.
@@ -907,7 +1083,7 @@ export type Escrow = Message<"remint.v1.Escrow"> & {
  * Use `create(EscrowSchema)` to create a new message.
  */
 export const EscrowSchema: GenMessage<Escrow> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 14);
+  messageDesc(file_remint_v1_storefront, 20);
 
 /**
  * A transaction involves its sender and, if it is ok, its recipient, the seller of its item, the
@@ -934,7 +1110,7 @@ export type ListKeyAccountsRequest = Message<"remint.v1.ListKeyAccountsRequest">
  * Use `create(ListKeyAccountsRequestSchema)` to create a new message.
  */
 export const ListKeyAccountsRequestSchema: GenMessage<ListKeyAccountsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 15);
+  messageDesc(file_remint_v1_storefront, 21);
 
 /**
  * @generated from message remint.v1.ListKeyAccountsResponse
@@ -961,7 +1137,7 @@ export type ListKeyAccountsResponse = Message<"remint.v1.ListKeyAccountsResponse
  * Use `create(ListKeyAccountsResponseSchema)` to create a new message.
  */
 export const ListKeyAccountsResponseSchema: GenMessage<ListKeyAccountsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 16);
+  messageDesc(file_remint_v1_storefront, 22);
 
 /**
  * @generated from message remint.v1.ListTransactionsRequest
@@ -1014,7 +1190,7 @@ export type ListTransactionsRequest = Message<"remint.v1.ListTransactionsRequest
  * Use `create(ListTransactionsRequestSchema)` to create a new message.
  */
 export const ListTransactionsRequestSchema: GenMessage<ListTransactionsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 17);
+  messageDesc(file_remint_v1_storefront, 23);
 
 /**
  * @generated from message remint.v1.ListTransactionsResponse
@@ -1053,7 +1229,7 @@ export type ListTransactionsResponse = Message<"remint.v1.ListTransactionsRespon
  * Use `create(ListTransactionsResponseSchema)` to create a new message.
  */
 export const ListTransactionsResponseSchema: GenMessage<ListTransactionsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 18);
+  messageDesc(file_remint_v1_storefront, 24);
 
 /**
  * HistoryProof shows that a page omits no event of rules version 6 or later. Each field is a value proof.
@@ -1105,7 +1281,7 @@ export type HistoryProof = Message<"remint.v1.HistoryProof"> & {
  * Use `create(HistoryProofSchema)` to create a new message.
  */
 export const HistoryProofSchema: GenMessage<HistoryProof> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 19);
+  messageDesc(file_remint_v1_storefront, 25);
 
 /**
  * @generated from message remint.v1.ListItemHistoryRequest
@@ -1149,7 +1325,7 @@ export type ListItemHistoryRequest = Message<"remint.v1.ListItemHistoryRequest">
  * Use `create(ListItemHistoryRequestSchema)` to create a new message.
  */
 export const ListItemHistoryRequestSchema: GenMessage<ListItemHistoryRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 20);
+  messageDesc(file_remint_v1_storefront, 26);
 
 /**
  * @generated from message remint.v1.ListItemHistoryResponse
@@ -1188,7 +1364,7 @@ export type ListItemHistoryResponse = Message<"remint.v1.ListItemHistoryResponse
  * Use `create(ListItemHistoryResponseSchema)` to create a new message.
  */
 export const ListItemHistoryResponseSchema: GenMessage<ListItemHistoryResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 21);
+  messageDesc(file_remint_v1_storefront, 27);
 
 /**
  * @generated from message remint.v1.ListPayoutsRequest
@@ -1215,7 +1391,7 @@ export type ListPayoutsRequest = Message<"remint.v1.ListPayoutsRequest"> & {
  * Use `create(ListPayoutsRequestSchema)` to create a new message.
  */
 export const ListPayoutsRequestSchema: GenMessage<ListPayoutsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 22);
+  messageDesc(file_remint_v1_storefront, 28);
 
 /**
  * @generated from message remint.v1.ListPayoutsResponse
@@ -1249,7 +1425,7 @@ export type ListPayoutsResponse = Message<"remint.v1.ListPayoutsResponse"> & {
  * Use `create(ListPayoutsResponseSchema)` to create a new message.
  */
 export const ListPayoutsResponseSchema: GenMessage<ListPayoutsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 23);
+  messageDesc(file_remint_v1_storefront, 29);
 
 /**
  * Payout is an account's part of one division of the fee pool. It follows from the two proofs and
@@ -1298,7 +1474,7 @@ export type Payout = Message<"remint.v1.Payout"> & {
  * Use `create(PayoutSchema)` to create a new message.
  */
 export const PayoutSchema: GenMessage<Payout> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 24);
+  messageDesc(file_remint_v1_storefront, 30);
 
 /**
  * @generated from message remint.v1.GetTransactionRequest
@@ -1315,7 +1491,7 @@ export type GetTransactionRequest = Message<"remint.v1.GetTransactionRequest"> &
  * Use `create(GetTransactionRequestSchema)` to create a new message.
  */
 export const GetTransactionRequestSchema: GenMessage<GetTransactionRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 25);
+  messageDesc(file_remint_v1_storefront, 31);
 
 /**
  * @generated from message remint.v1.GetTransactionResponse
@@ -1332,7 +1508,7 @@ export type GetTransactionResponse = Message<"remint.v1.GetTransactionResponse">
  * Use `create(GetTransactionResponseSchema)` to create a new message.
  */
 export const GetTransactionResponseSchema: GenMessage<GetTransactionResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 26);
+  messageDesc(file_remint_v1_storefront, 32);
 
 /**
  * @generated from message remint.v1.StreamEventsRequest
@@ -1390,7 +1566,7 @@ export type StreamEventsRequest = Message<"remint.v1.StreamEventsRequest"> & {
  * Use `create(StreamEventsRequestSchema)` to create a new message.
  */
 export const StreamEventsRequestSchema: GenMessage<StreamEventsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 27);
+  messageDesc(file_remint_v1_storefront, 33);
 
 /**
  * The first response is sent at once, and later ones at least once a second, also without events.
@@ -1426,7 +1602,7 @@ export type StreamEventsResponse = Message<"remint.v1.StreamEventsResponse"> & {
  * Use `create(StreamEventsResponseSchema)` to create a new message.
  */
 export const StreamEventsResponseSchema: GenMessage<StreamEventsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 28);
+  messageDesc(file_remint_v1_storefront, 34);
 
 /**
  * StorefrontService answers from a gateway's indexes. Each row can be proven. Histories and the items of an
@@ -1454,6 +1630,27 @@ export const StorefrontService: GenService<{
     methodKind: "unary";
     input: typeof ListListingsRequestSchema;
     output: typeof ListListingsResponseSchema;
+  },
+  /**
+   * ListOffers returns the open offers for a drop, in descending order of price.
+   *
+   * @generated from rpc remint.v1.StorefrontService.ListOffers
+   */
+  listOffers: {
+    methodKind: "unary";
+    input: typeof ListOffersRequestSchema;
+    output: typeof ListOffersResponseSchema;
+  },
+  /**
+   * ListOrders returns an account's offers, highest bids, auctions and listings, in that order. An offer or an
+   * auction that has ended stays until its escrow is released.
+   *
+   * @generated from rpc remint.v1.StorefrontService.ListOrders
+   */
+  listOrders: {
+    methodKind: "unary";
+    input: typeof ListOrdersRequestSchema;
+    output: typeof ListOrdersResponseSchema;
   },
   /**
    * ListDrops returns drop IDs in ascending order. LedgerService.Read proves each drop.

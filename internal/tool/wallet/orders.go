@@ -1,0 +1,71 @@
+package wallet
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"github.com/remint/remint/client"
+)
+
+// Offers takes the ID of a drop and optionally a serial, and Orders an account.
+var (
+	Offers = makeList(listOffers, formatOfferRow)
+	Orders = makeList(adaptList((*client.Client).ListOrders), formatOrderRow)
+)
+
+func listOffers(ctx context.Context, ledger *client.Client, ids []uint64, request client.PageRequest) (client.Page[client.OfferRow], error) {
+	if len(ids) > 1 {
+		return ledger.ListOffers(ctx, ids[0], &ids[1], request)
+	}
+	return ledger.ListOffers(ctx, ids[0], nil, request)
+}
+
+func formatOfferRow(row client.OfferRow, isJSON bool) string {
+	if isJSON {
+		text, _ := json.Marshal(row) // Encoding integers cannot fail.
+		return string(text)
+	}
+	serial := "any"
+	if row.Serial != nil {
+		serial = fmt.Sprint(*row.Serial)
+	}
+	return fmt.Sprintf("buyer=%d offer=%d drop=%d serial=%s price=%d end_time_ms=%d status=%s",
+		row.Buyer, row.ID, row.Drop, serial, row.Price, row.EndTimeMs, row.Status)
+}
+
+func formatOrderRow(row client.OrderRow, isJSON bool) string {
+	switch {
+	case isJSON:
+		text, _ := json.Marshal(row) // Encoding integers cannot fail.
+		return string(text)
+	case row.Offer != nil:
+		return "offer: " + formatOfferRow(client.OfferRow{Offer: *row.Offer}, false)
+	case row.Listing != nil:
+		return "listing: " + formatItemRow(*row.Listing, false)
+	}
+	auction := row.Auction
+	text := fmt.Sprintf("%s: drop=%d serial=%d seller=%d price=%d", row.Kind, auction.Drop, auction.Serial, auction.Seller, auction.Price)
+	if auction.Bidder != nil {
+		text += fmt.Sprintf(" bidder=%d bid=%d", *auction.Bidder, auction.Bid)
+	}
+	return text + fmt.Sprintf(" end_time_ms=%d status=%s", auction.EndTimeMs, auction.Status)
+}
+
+// bindBid gives a PlaceBid without an end time that of the item's current auction, so that it cannot enter a later one. It
+// returns any other operation unchanged.
+func bindBid(ctx context.Context, ledger *client.Client, operation client.Operation) (client.Operation, error) {
+	if operation.Kind != client.KindPlaceBid || operation.EndTimeMs != 0 {
+		return operation, nil
+	}
+	// The highest seal of all gateways becomes the least height of the answer. If none responds, Read reports the cause.
+	_, _ = ledger.GetStatus(ctx)
+	answer, err := ledger.Read(ctx, client.QueryAuction(operation.Drop, operation.Serial))
+	if err != nil {
+		return operation, fmt.Errorf("nothing was sent: read the auction, because --end-time-ms is missing: %w", err)
+	}
+	if operation.EndTimeMs = uint64(ledger.Now().UnixMilli()); answer.Auction != nil {
+		operation.EndTimeMs = answer.Auction.EndTimeMs
+	}
+	return operation, nil
+}
