@@ -115,6 +115,8 @@ type testExecutor struct {
 	history                       *HistoryConfig
 	executionCount, conflictCount int
 	genesisLoadCount              int
+	// hasFloodAddresses makes the next process run in a floodAddressEnv.
+	hasFloodAddresses bool
 }
 
 // testGateway records what a Replica delivers.
@@ -173,6 +175,9 @@ func newNetworkWithExecutors(t testing.TB, w workload, template Config, executor
 }
 
 func (n *network) startExecutor(e *testExecutor, env node.Env) (err error) {
+	if e.hasFloodAddresses {
+		env = floodAddressEnv{env}
+	}
 	config := PrimaryConfig{
 		Config:     n.template,
 		OnChange:   func() { n.executeNext(e, env) },

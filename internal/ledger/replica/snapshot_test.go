@@ -88,15 +88,20 @@ func TestGatewaySyncsASnapshotPastFaultyExecutorsAndBackfills(t *testing.T) {
 	if _, err := r.GetBlock(maxReadyLag); !errors.Is(err, ErrNotRetained) {
 		t.Errorf("GetBlock has error %v before the backfill, expected ErrNotRetained", err)
 	}
-	for _, faulty := range n.executors[:2] {
-		if !r.fetcher.IsBanned(fetch.Page, faulty.ID()) {
-			t.Errorf("%s is not banned, expected the ban for an invalid page", faulty.ID())
+	hasCheckedBans := false
+	n.world.After(statesync.PageTimeout, func() {
+		hasCheckedBans = true
+		for _, faulty := range n.executors[:2] {
+			if !r.fetcher.IsBanned(fetch.Page, faulty.ID()) {
+				t.Errorf("%s is banned for at most %s, expected the ban for an invalid page", faulty.ID(), statesync.PageTimeout)
+			}
 		}
-	}
+	})
 	n.checkBackfill(&r.core)
 	if !r.IsReady() {
 		t.Error("IsReady=false after the snapshot")
 	}
+	n.runUntil("the check of the bans", func() bool { return hasCheckedBans })
 }
 
 func TestExecutorRestartsAtEachStageOfASnapshot(t *testing.T) {
