@@ -32,6 +32,9 @@ The second rule uses the speed of the other source. A faulty source therefore ca
 Wrong guess: ejection alone would keep a silent executor last. It answered probes, and delayed 53 of 200 fetches. A source that has lost against a later request now also ranks 50 ms farther away.
 
 The chain's own messages stay. `SealRequest` fills gaps in a subscription, and a consensus node that catches up sends it to consensus nodes and executors.
+Moving that catch-up was reasoned and not built. It would delete about 120 lines: `RecordFetcher` and the executors' handler. About as many would return, because consensus nodes would serve records
+both ways while followers send `SealRequest`, and `fetch.Records` would need archive reads and replies that start above the request. The choice of sources stays either way: it follows status claims and stalls.
+A follower cannot move, because its replies and pushes are one message, which is compared with its chain and counts as the sender's name for an ID.
 A verifier's `ChunkRequest` waits for an execution, and stays too.
 
 ## Measurements

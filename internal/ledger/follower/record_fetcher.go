@@ -48,25 +48,12 @@ func (f *RecordFetcher) SendRequest(source peer.ID, fromHeight uint64) {
 	f.env.Send(&protocol.SealRequest{FromHeight: fromHeight}, source)
 }
 
-// HasOpenRequest reports whether source has not answered a request.
-func (f *RecordFetcher) HasOpenRequest(source peer.ID) bool {
-	return slices.Contains(f.openRequests, source)
-}
-
-// CloseRequest removes the oldest unanswered request to source, and reports whether there was one.
-func (f *RecordFetcher) CloseRequest(source peer.ID) bool {
-	index := slices.Index(f.openRequests, source)
-	if index >= 0 {
-		f.openRequests = slices.Delete(f.openRequests, index, index+1)
-	}
-	return index >= 0
-}
-
 // IsVerifying reports whether a call of OnVerified is pending. Replies are dropped until then.
 func (f *RecordFetcher) IsVerifying() bool { return f.isVerifying }
 
 func (f *RecordFetcher) handleReply(sender peer.ID, reply *protocol.SealRecords) {
-	if f.isVerifying || !f.HasOpenRequest(sender) || len(reply.Records) == 0 {
+	requestIndex := slices.Index(f.openRequests, sender)
+	if f.isVerifying || requestIndex < 0 || len(reply.Records) == 0 {
 		return
 	}
 	records := selectConsecutiveRecords(reply.Records, f.config.SelectHeights(reply.Records[0].Approved.Result.Header.Height))
@@ -74,7 +61,7 @@ func (f *RecordFetcher) handleReply(sender peer.ID, reply *protocol.SealRecords)
 		// It may answer an earlier request, with the reply to the open one still to come.
 		return
 	}
-	f.CloseRequest(sender)
+	f.openRequests = slices.Delete(f.openRequests, requestIndex, requestIndex+1)
 	f.isVerifying = true
 	errs := make([]error, len(records))
 	f.env.Go(func() {
