@@ -53,8 +53,17 @@ const (
 	KindBuyPresale     = market.BuyPresale
 	KindHoldFunds      = market.HoldFunds
 	KindReleaseFunds   = market.ReleaseFunds
+	KindOpenPack       = market.OpenPack
+	KindRevealPacks    = market.RevealPacks
+	KindDeliverPack    = market.DeliverPack
 	KindAtomic         = market.Atomic
 )
+
+// Odds is an element of Operation.Odds.
+type Odds = market.Odds
+
+// PackItem is an element of Operation.Contents.
+type PackItem = market.PackItem
 
 // RoyaltyPayee is an element of Operation.RoyaltyPayees.
 type RoyaltyPayee = market.RoyaltyPayee
@@ -291,4 +300,11 @@ func HoldFunds(owner, amount uint64, reference string) Operation {
 // version 6.
 func ReleaseFunds(owner, to, amount uint64, reference string) Operation {
 	return Operation{Kind: market.ReleaseFunds, Owner: owner, To: to, Amount: amount, Reference: reference}
+}
+
+// OpenPack consumes the sender's pack for good. Receipt.Allocated is the index of the opening, whose contents follow
+// from the seal of the receipt's height. An Opener sends it, and then delivers the contents. It needs rules version
+// 6.
+func OpenPack(drop, serial uint64) Operation {
+	return Operation{Kind: market.OpenPack, Drop: drop, Serial: serial}
 }

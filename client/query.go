@@ -29,6 +29,8 @@ type Drop struct {
 	// EndTimeMs is 0 unless the drop is a raffle.
 	EndTimeMs uint64            `json:"end_time_ms,omitempty"`
 	Status    market.DropStatus `json:"status,omitzero"`
+	// Pack is set for an edition: the drop whose packs hold its items. An edition is always DropPaused.
+	Pack *uint64 `json:"pack,omitempty"`
 }
 
 // The values of Drop.Status.
@@ -49,6 +51,9 @@ type Answer struct {
 	Drop           *Drop
 	Raffle         *Raffle
 	Entry          *Entry
+	Pack           *Pack
+	Opening        *Opening
+	Round          *Round
 	Funds          *Funds
 	Payment        *Payment
 	Migration      *Migration
@@ -108,6 +113,12 @@ func (a Answer) Value() any {
 		return a.Raffle
 	case a.Entry != nil:
 		return a.Entry
+	case a.Pack != nil:
+		return a.Pack
+	case a.Opening != nil:
+		return a.Opening
+	case a.Round != nil:
+		return a.Round
 	case a.Funds != nil:
 		return a.Funds
 	case a.Payment != nil:
@@ -139,6 +150,9 @@ const (
 	queryNonce
 	queryRaffle
 	queryEntry
+	queryPack
+	queryOpening
+	queryRound
 	queryFunds
 	queryPayment
 	querySet
@@ -221,6 +235,12 @@ func (q Query) makeMessage() *remintv1.Query {
 		return &remintv1.Query{Target: &remintv1.Query_Offer{Offer: &remintv1.OfferID{Buyer: q.id, Offer: q.subID}}}
 	case queryAuction:
 		return &remintv1.Query{Target: &remintv1.Query_Auction{Auction: &remintv1.ItemID{Drop: q.id, Serial: q.subID}}}
+	case queryPack:
+		return &remintv1.Query{Target: &remintv1.Query_Pack{Pack: q.id}}
+	case queryOpening:
+		return &remintv1.Query{Target: &remintv1.Query_Opening{Opening: &remintv1.OpeningID{Drop: q.id, Opening: q.subID}}}
+	case queryRound:
+		return &remintv1.Query{Target: &remintv1.Query_Round{Round: &remintv1.RoundID{Drop: q.id, Height: q.subID}}}
 	case queryFunds:
 		return &remintv1.Query{Target: &remintv1.Query_Funds{Funds: true}}
 	case queryPayment:
@@ -263,6 +283,12 @@ func (q Query) makeKeys() []state.Key {
 		return []state.Key{market.MakeOfferKey(q.id, q.subID)}
 	case queryAuction:
 		return []state.Key{market.MakeAuctionKey(q.id, q.subID)}
+	case queryPack:
+		return market.ListPackKeys(q.id)
+	case queryOpening:
+		return []state.Key{market.MakeOpeningKey(q.id, q.subID)}
+	case queryRound:
+		return market.ListRoundKeys(q.id, q.subID)
 	case queryFunds:
 		return market.ListFundsKeys()
 	case queryPayment:
@@ -325,6 +351,18 @@ func (q Query) setValue(genesis *Genesis, values [][]byte, answer *Answer) error
 	case q.kind == queryEntry:
 		entry, err := market.DecodeEntry(values[0])
 		answer.Entry = &entry
+		return err
+	case q.kind == queryPack:
+		pack, err := market.DecodePack(values)
+		answer.Pack = pack
+		return err
+	case q.kind == queryOpening:
+		opening, err := market.DecodeOpening(values[0])
+		answer.Opening = &Opening{Drop: q.id, Index: q.subID, Opening: opening}
+		return err
+	case q.kind == queryRound:
+		round, err := market.DecodeRound(values)
+		answer.Round = round
 		return err
 	case q.kind == queryPayment:
 		payment, err := market.DecodePayment(values[0])

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -64,7 +63,7 @@ type settlementLedger interface {
 	Read(context.Context, Query) (Answer, error)
 	readRaffle(ctx context.Context, drop uint64) (Answer, error)
 	GetSeal(ctx context.Context, height uint64) (*Seal, error)
-	SubmitSponsored(ctx context.Context, account uint64, key Signer, operation Operation, sponsor Sponsor) (*Transaction, *Receipt, error)
+	stepSubmitter
 }
 
 // settlement is one call of a Settler for the raffle drop.
@@ -83,14 +82,8 @@ func (s *Settler) newSettlement(drop uint64) *settlement {
 
 // submitStep reports whether operation succeeded. A failure with one of expectedCodes is no error.
 func (s *settlement) submitStep(ctx context.Context, operation Operation, expectedCodes ...protocol.Code) (bool, error) {
-	_, receipt, err := s.ledger.SubmitSponsored(ctx, s.settler.Account, s.settler.Key, operation, s.settler.Sponsor)
-	if err == nil && receipt.Status != StatusOK && !slices.Contains(expectedCodes, receipt.reason) {
-		err = fmt.Errorf("the transaction is %s with %s", receipt.Status, receipt.Code)
-	}
-	if err != nil {
-		return false, fmt.Errorf("%s of drop %d: %w", operation.Kind, operation.Drop, err)
-	}
-	return receipt.Status == StatusOK, nil
+	receipt, err := submitStep(ctx, s.ledger, s.settler.Account, s.settler.Key, s.settler.Sponsor, operation, expectedCodes)
+	return err == nil && receipt.Status == StatusOK, err
 }
 
 func (s *settlement) sendOperation(ctx context.Context, operation Operation, expectedCodes ...protocol.Code) (err error) {

@@ -70,5 +70,8 @@ func (q Query) decodeDrop(values [][]byte, getReference func(state.Key) ([]byte,
 		Supply: drop.Supply, Price: drop.Price, Limit: drop.Limit, RoyaltyBps: drop.RoyaltyBps,
 		StartTimeMs: drop.StartTimeMs, Metadata: string(drop.Metadata), Cosigner: drop.Cosigner.GetPointer(), Terms: terms,
 	}}
+	if drop.IsEdition {
+		answer.Drop.Pack = new(drop.Pack)
+	}
 	return answer, nil
 }

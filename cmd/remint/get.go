@@ -12,7 +12,8 @@ import (
 	"github.com/remint/remint/client"
 )
 
-const getTargets = "account ID | keys ACCOUNT | key PUBLIC_KEY | item DROP SERIAL | drop ID | raffle DROP | entry DROP INDEX | offer BUYER ID | auction DROP SERIAL | set ID | allowed DROP ACCOUNT | hold ACCOUNT | funds | payment REFERENCE | migration"
+const getTargets = "account ID | keys ACCOUNT | key PUBLIC_KEY | item DROP SERIAL | drop ID | raffle DROP | entry DROP INDEX | offer BUYER ID | auction DROP SERIAL | " +
+	"pack DROP | opening DROP INDEX | round DROP HEIGHT | set ID | allowed DROP ACCOUNT | hold ACCOUNT | funds | payment REFERENCE | migration"
 
 func newGetCommand() *cobra.Command {
 	command := &cobra.Command{Use: "get (" + getTargets + ")", Short: "Read one value and verify its proof"}
@@ -42,6 +43,9 @@ func newGetCommand() *cobra.Command {
 		}
 		target := strings.Join(arguments, " ")
 		answer, err := ledger.Read(ctx, query)
+		if opening := answer.Opening; opening != nil {
+			err = ledger.AddContents(ctx, opening, answer.Height)
+		}
 		if err != nil {
 			return fmt.Errorf("get %s: %w", target, err)
 		}
@@ -90,6 +94,12 @@ func parseQuery(arguments []string) (client.Query, error) {
 		return client.QueryOffer(ids[0], ids[1]), nil
 	case len(ids) == 2 && arguments[0] == "auction":
 		return client.QueryAuction(ids[0], ids[1]), nil
+	case len(ids) == 1 && arguments[0] == "pack":
+		return client.QueryPack(ids[0]), nil
+	case len(ids) == 2 && arguments[0] == "opening":
+		return client.QueryOpening(ids[0], ids[1]), nil
+	case len(ids) == 2 && arguments[0] == "round":
+		return client.QueryRound(ids[0], ids[1]), nil
 	case len(ids) == 1 && arguments[0] == "account":
 		return client.QueryAccount(ids[0]), nil
 	case len(ids) == 1 && arguments[0] == "keys":

@@ -43,6 +43,8 @@ func (Application) MakeAllocatedKey(counter state.Key, index uint64) state.Key {
 		return MakeItemKey(drop, index)
 	case makeEntryCountKey(drop):
 		return MakeEntryKey(drop, index)
+	case makeOpeningCountKey(drop):
+		return MakeOpeningKey(drop, index)
 	case makeResaleNumberKey():
 		return makeResaleKey(index)
 	}

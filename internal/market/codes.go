@@ -18,6 +18,17 @@ const (
 	CodeOverMaxPrice
 )
 
+// The failure codes of packs.
+const (
+	CodePackExists protocol.Code = 22 + iota
+	CodeTooManyEditions
+	CodeUnknownSlot
+	CodeUnfillablePack
+	CodeUnknownOpening
+	CodeAlreadyDelivered
+	CodeWrongContents
+)
+
 // The failure codes of operations on keys and signatures.
 const (
 	CodeAccountExists protocol.Code = 30 + iota
@@ -90,18 +101,26 @@ const (
 
 // failures holds the name of each failure code, and what a user of the wallet should do about it.
 var failures = [...]struct{ name, advice string }{
-	CodeUnknownRecipient:   {"unknown_recipient", "check --to or --cosigner with `remint get account ID`"},
-	CodeInsufficientFunds:  {"insufficient_funds", "check the balance with `remint get account ID`, and fund it with `remint wallet transfer`"},
-	CodeInvalidArgument:    {"invalid_argument", "use an --amount of at least 1 and a --reference that is not empty"},
-	CodeDropExists:         {"drop_exists", "choose another --drop"},
-	CodeUnknownDrop:        {"unknown_drop", "check --drop and --creator with `remint get drop ID`"},
-	CodeNotStarted:         {"not_started", "wait for the start time that `remint get drop ID` shows"},
-	CodeSoldOut:            {"sold_out", "look for a resale with `remint wallet listings DROP`"},
-	CodeOverLimit:          {"over_limit", "this account has reached the drop's limit; look for a resale with `remint wallet listings DROP`"},
-	CodeUnknownItem:        {"unknown_item", "check --drop and --serial with `remint get item DROP SERIAL`"},
-	CodeNotOwner:           {"not_owner", "see the account's items with `remint wallet items ACCOUNT`"},
-	CodeNotListed:          {"not_listed", "see the listed items with `remint wallet listings DROP`"},
-	CodeOverMaxPrice:       {"over_max_price", "see the price with `remint get drop ID` or `remint get item DROP SERIAL`, and raise --max-price if you accept it"},
+	CodeUnknownRecipient:  {"unknown_recipient", "check --to or --cosigner with `remint get account ID`"},
+	CodeInsufficientFunds: {"insufficient_funds", "check the balance with `remint get account ID`, and fund it with `remint wallet transfer`"},
+	CodeInvalidArgument:   {"invalid_argument", "use an --amount of at least 1 and a --reference that is not empty"},
+	CodeDropExists:        {"drop_exists", "choose another --drop"},
+	CodeUnknownDrop:       {"unknown_drop", "check --drop and --creator with `remint get drop ID`"},
+	CodeNotStarted:        {"not_started", "wait for the start time that `remint get drop ID` shows"},
+	CodeSoldOut:           {"sold_out", "look for a resale with `remint wallet listings DROP`"},
+	CodeOverLimit:         {"over_limit", "this account has reached the drop's limit; look for a resale with `remint wallet listings DROP`"},
+	CodeUnknownItem:       {"unknown_item", "check --drop and --serial with `remint get item DROP SERIAL`"},
+	CodeNotOwner:          {"not_owner", "see the account's items with `remint wallet items ACCOUNT`"},
+	CodeNotListed:         {"not_listed", "see the listed items with `remint wallet listings DROP`"},
+	CodeOverMaxPrice:      {"over_max_price", "see the price with `remint get drop ID` or `remint get item DROP SERIAL`, and raise --max-price if you accept it"},
+	CodePackExists:        {"pack_exists", "create every edition before the drop that --pack names"},
+	CodeTooManyEditions:   {"too_many_editions", "a pack has at most 32 editions, and fewer if their IDs, supplies and weights are all large"},
+	CodeUnknownSlot:       {"unknown_slot", "an edition has odds in a slot that the pack lacks: slots count from 0, so raise --slots"},
+	CodeUnfillablePack: {"unfillable_pack", "add editions with `remint wallet create-drop --pack`, or lower --supply: the editions of " +
+		"each slot, without the largest, must cover every slot that can draw one of them in all packs"},
+	CodeUnknownOpening:     {"unknown_opening", "check --opening with `remint get opening DROP INDEX`"},
+	CodeAlreadyDelivered:   {"already_delivered", "see the contents with `remint get opening DROP INDEX`"},
+	CodeWrongContents:      {"wrong_contents", "let `remint wallet deliver-packs --opening INDEX` compute the contents"},
 	CodeAccountExists:      {"account_exists", "this key has an account already, which `remint get key PUBLIC_KEY` shows"},
 	CodeKeyExists:          {"key_exists", "the account has this key already; see `remint get keys ACCOUNT`"},
 	CodeTooManyKeys:        {"too_many_keys", "remove a key with `remint wallet remove-key`"},
@@ -131,7 +150,7 @@ var failures = [...]struct{ name, advice string }{
 	CodeDropPaused:       {"drop_paused", "wait until the creator resumes the drop"},
 	CodeDropEnded:        {"drop_ended", "the drop was ended or has expired; `remint wallet settle-raffle` refunds the entries of a raffle"},
 	CodeCosignerRequired: {"cosigner_required", "go through the drop's storefront, or sign with the cosigner that `remint get drop ID` shows as --sponsor-key"},
-	CodeWrongDropKind:    {"wrong_drop_kind", "use `remint wallet enter-raffle` for a raffle, and `remint wallet buy-drop` for any other drop"},
+	CodeWrongDropKind:    {"wrong_drop_kind", "use `remint wallet enter-raffle` for a raffle, and `remint wallet buy-drop` for a sale; an edition is only in packs, and never changes"},
 	CodeRaffleOpen:       {"raffle_open", "wait for the end time that `remint get raffle DROP` shows"},
 	CodeRaffleClosed:     {"raffle_closed", "the raffle can only be settled now, with `remint wallet settle-raffle`"},
 	CodeAlreadyDrawn:     {"already_drawn", "see the result with `remint wallet winners DROP`"},

@@ -13,8 +13,9 @@ import (
 
 // FinishChunk implements contract.ChunkFinisher. It adds the events and the changes of owners in chunk to the Counters.
 // Both follow from the definitions that the index and the clients use, so an operation needs no code for them.
+// It also updates the rounds of packs.
 func (Application) FinishChunk(chunk contract.FinishedChunk, height uint64, hasMigration bool) {
-	update := counterUpdate{chunk: chunk}
+	update := counterUpdate{chunk: chunk, height: height}
 	status := CounterStatus{HasItemCounts: true}
 	if hasMigration {
 		// Only a forged state has an invalid record.
@@ -36,7 +37,8 @@ func (Application) FindDerivedKey(key state.Key) (derived state.Key, found bool)
 
 // counterUpdate is the state of one FinishChunk.
 type counterUpdate struct {
-	chunk contract.FinishedChunk
+	chunk  contract.FinishedChunk
+	height uint64
 	// The other fields are buffers.
 	event        Event
 	participants []Participant
@@ -65,10 +67,13 @@ func (u *counterUpdate) countEvent(index int, transaction *protocol.Transaction,
 		if key, source := operation.LocateAmounts(); source == AmountsInDrop || source == AmountsInWrite {
 			_ = operation.ApplyAmounts(u.chunk.Read(key)) // Only a forged state has an invalid record.
 		}
-		if item, found := operation.FindChangedItem(); found && !operation.isMint() && !slices.Contains(u.items, item) {
-			u.items = append(u.items, item)
-			u.addEvent(MakeItemCountersKey(item), RoleParty)
+		for item := range operation.VisitChangedItems {
+			if !operation.isMint() && !slices.Contains(u.items, item) {
+				u.items = append(u.items, item)
+				u.addEvent(MakeItemCountersKey(item), RoleParty)
+			}
 		}
+		updateRounds(u.chunk, operation, u.height)
 	}
 	u.participants = u.event.AppendParticipants(u.participants[:0])
 	for _, participant := range u.participants {

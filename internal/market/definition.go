@@ -41,6 +41,7 @@ type Definition struct {
 	// AllocatedName names Outcome.Allocated, if run allocates.
 	AllocatedName string
 	// ItemEffect is what a success does to the item "serial" of "drop". That serial is a field, or the AllocatedName.
+	// In an operation with the field "contents", it is the effect on each of those.
 	ItemEffect ItemEffect
 	// Amounts is nil unless a success pays a price. Escrow is the part of an escrow in that payment.
 	Amounts *AmountRecord

@@ -39,7 +39,8 @@ func TestDefinitionsAreConsistent(t *testing.T) {
 		}
 		require.Subset(t, last.Fields, d.Defaults, kind)
 		require.True(t, kind.ManagesKeys() || d.Layouts[0].Prefix[0] < 64, "%s has no permission bit", kind)
-		require.True(t, d.ItemEffect == "" || d.AllocatedName == "serial" || slices.Contains(last.Fields, "serial"), kind)
+		require.True(t, d.ItemEffect == "" || d.AllocatedName == "serial" || slices.Contains(last.Fields, "serial") ||
+			slices.Contains(last.Fields, "contents"), kind)
 		require.True(t, d.UnchangedCode == 0 || d.Repetition == SetsValue, kind)
 	}
 	require.Equal(t, MaxMetadataBytes, GetField("metadata").MaxLength)

@@ -29,6 +29,11 @@
 //	2      drop     5      0       number of settled entries: counter
 //	2      drop     6      0       height of close_raffle: counter
 //	2      drop     16     serial  the account and grant of the last listing by an account that has had a limited key
+//	2      drop     32     0       Pack
+//	2      drop     33     0       number of openings: counter
+//	2      drop     34     index   Opening
+//	2      drop     35     height  Round
+//	2      drop     36     0       the queue of rounds that are not drawn, and the drawn items of each edition
 //	2      drop     64     0       Terms, if the drop has any
 //	2      drop     65     account the byte 1 while it is on the allow list, and 0 after its removal
 //	2      set      66     0       Set
@@ -38,6 +43,8 @@
 //	6      bucket   0      0       the keys of a development genesis: MakeKeyBucketKey
 //	140    buyer    0      offer   Offer, until it is accepted or canceled
 //	141    drop     0      serial  Auction, until it is settled
+//	7      height   0      0       the signature of that height's seal, from the first reveal_packs
+//	130    drop     0      creator the Pack of a drop that does not exist yet
 //	150    136 bits of the hash of a sender and a reference  the byte 1, after a hold or a release
 //	255    136 bits of a key's hash  the account to which that key is linked: counter, except for holderCounterKey
 //	255    the same with the last bit inverted  OldHolder, or the byte 1 once the key has signed link_key

@@ -1,6 +1,7 @@
 package market
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"github.com/remint/remint/internal/ledger/contract"
@@ -37,6 +38,10 @@ type Drop struct {
 	Draw      Draw
 	// Scope is that of the Terms of a drop that is no raffle, so that a purchase reads no further key.
 	Scope TermsScope
+	// IsEdition is set if the items come only from the packs of the drop Pack. Such a drop is always DropPaused, which is all
+	// that an older client sees.
+	IsEdition bool
+	Pack      uint64
 }
 
 // MayHaveTerms reports whether the MakeTermsKey of d can be present.
@@ -71,13 +76,17 @@ func (d *Drop) Code(c *wire.Codec) {
 	}
 }
 
-// codeScope codes Scope in the form of a Draw with a zero seed. Older clients reject trailing bytes, but ignore the draw
+// codeScope codes Scope and the Pack of an edition in the form of a Draw. Older clients reject trailing bytes, but ignore the draw
 // of a drop that is no raffle.
 func (d *Drop) codeScope(c *wire.Codec) {
-	hasScope := d.Scope != ScopeNone
+	hasScope := d.Scope != ScopeNone || d.IsEdition
 	if c.Bool(&hasScope); hasScope {
 		wire.Uint(c, &d.Scope)
-		new(protocol.Hash).Code(c)
+		c.Bool(&d.IsEdition)
+		var rest [len(protocol.Hash{}) - 1]byte
+		binary.BigEndian.PutUint64(rest[:], d.Pack)
+		c.Fixed(rest[:])
+		d.Pack = binary.BigEndian.Uint64(rest[:])
 	}
 }
 

@@ -17,7 +17,8 @@ func listDropFields(extraFields ...string) []string {
 var dropDefaults = []string{"limit", "royalty_bps", "start_time_ms", "metadata"}
 
 const dropTermsAdvice = "use a --supply of at least 1 and a --royalty-bps of at most 10000, up to 8 distinct --royalty-payees whose " +
-	"positive bps sum to 10000, and a --presale-price only with a --start-time-ms after the presale's start"
+	"positive bps sum to 10000, and a --presale-price only with a --start-time-ms after the presale's start. " +
+	"Use --slots from 1 to 8, or --pack with --odds of distinct slots below 8 and weights from 1 to 1000000"
 
 const setAdvice = "the set belongs to another creator, which `remint get set ID` shows; choose another --set"
 
@@ -34,23 +35,24 @@ var createDropDefinition = Definition{
 	Layouts: []Layout{
 		{Prefix: []byte{4}, Fields: listDropFields()},
 		makeCosignedLayout([]byte{40}),
-		{Prefix: []byte{60, 1}, Fields: listDropFields(), Options: slices.Concat(termsOptions, presaleOptions), Rules: protocol.Rules6},
+		{Prefix: []byte{60, 1}, Fields: listDropFields(), Options: slices.Concat(termsOptions, presaleOptions, packOptions), Rules: protocol.Rules6},
 	},
 	declare: declareNewDrop,
 	run:     createDrop,
 }
 
-func declareNewDrop(d *contract.Declaration, _ uint64, o Operation) {
+func declareNewDrop(d *contract.Declaration, sender uint64, o Operation) {
 	if d.AddInput(MakeDropKey(o.Drop), contract.AccessWrite); o.HasCosigner {
 		d.AddInput(contract.MakeAccountKey(o.Cosigner), contract.AccessDeferred)
 	}
 	declareNewTerms(d, &o)
+	declarePackTerms(d, sender, &o)
 }
 
 func createDrop(c runContext, o Operation) protocol.Code {
 	key := MakeDropKey(o.Drop)
 	switch {
-	case o.Supply == 0 || o.RoyaltyBps > protocol.MaxBps || !o.hasValidTerms():
+	case o.Supply == 0 || o.RoyaltyBps > protocol.MaxBps || !o.hasValidTerms() || !o.hasValidPackOptions():
 		return CodeInvalidArgument
 	case c.Exists(key):
 		return CodeDropExists
@@ -62,6 +64,9 @@ func createDrop(c runContext, o Operation) protocol.Code {
 		Metadata: o.Metadata, Cosigner: protocol.OptionalAccount{ID: o.Cosigner, IsSet: o.HasCosigner}, EndTimeMs: o.EndTimeMs,
 	}
 	if code := c.createTerms(&o, &drop); code != protocol.CodeNone {
+		return code
+	}
+	if code := c.storePackTerms(&o, &drop); code != protocol.CodeNone {
 		return code
 	}
 	c.Write(key, drop.Encode())
@@ -128,7 +133,7 @@ func (c runContext) checkSeller(o *Operation, drop *Drop) protocol.Code {
 	switch *drop, err = DecodeDrop(c.Read(MakeDropKey(o.Drop))); {
 	case err != nil || o.HasCreator && o.Creator != drop.Creator:
 		return CodeUnknownDrop
-	case drop.IsRaffle() != (o.Kind == EnterRaffle):
+	case drop.IsRaffle() != (o.Kind == EnterRaffle) || drop.IsEdition:
 		return CodeWrongDropKind
 	case drop.Status == DropEnded:
 		return CodeDropEnded
@@ -172,7 +177,7 @@ var pauseDropDefinition = Definition{
 	Name: "pause_drop", Summary: "Suspend a drop's purchases, as its creator",
 	Doc:        "suspends the purchases of the sender's drop. Resales continue. A raffle cannot be paused.",
 	Repetition: SetsValue,
-	Advice:     map[protocol.Code]string{CodeWrongDropKind: "a raffle cannot be paused; cancel it with `remint wallet end-drop`"},
+	Advice:     map[protocol.Code]string{CodeWrongDropKind: "neither an edition nor a raffle can be paused; cancel a raffle with `remint wallet end-drop`"},
 	Layouts:    []Layout{{Prefix: []byte{42}, Fields: []string{"drop"}, Rules: protocol.Rules3}},
 	declare:    declareStatusChange,
 	run:        makeStatusChange(DropPaused),
@@ -211,6 +216,8 @@ func makeStatusChange(status DropStatus) func(runContext, Operation) protocol.Co
 			return CodeUnknownDrop
 		case !cancelsExpiredRaffle && drop.Creator != c.sender:
 			return CodeNotCreator
+		case drop.IsEdition:
+			return CodeWrongDropKind
 		case drop.Status == DropEnded:
 			return CodeDropEnded
 		case !cancelsExpiredRaffle && c.Exists(makeCloseHeightKey(o.Drop)): // The creator may know the winners by now.

@@ -196,18 +196,34 @@ func (e *Event) MatchesFilter(filter EventFilter) bool {
 	if filter.Account != nil && !e.ConcernsAccount(filter) {
 		return false
 	}
-	return filter.Drop == nil || e.Operation.Drop == *filter.Drop && e.Operation.hasField("drop")
+	return filter.Drop == nil || e.Operation.Drop == *filter.Drop && e.Operation.hasField("drop") ||
+		slices.ContainsFunc(e.Operation.Contents, func(item PackItem) bool { return item.Drop == *filter.Drop })
 }
 
-// FindChangedItem returns the item that e, which is not an Atomic, has minted or changed.
-func (e *Event) FindChangedItem() (item ItemID, found bool) {
+// VisitChangedItems iterates over the items that e, which is not an Atomic, has minted or changed.
+func (e *Event) VisitChangedItems(yield func(ItemID) bool) {
 	switch definition := GetDefinition(e.Operation.Kind); {
 	case e.Outcome.Reason != protocol.CodeNone || definition.ItemEffect == "":
-		return item, false
 	case definition.AllocatedName == "serial":
-		return ItemID{e.Operation.Drop, e.Outcome.Allocated}, true
+		yield(ItemID{e.Operation.Drop, e.Outcome.Allocated})
+	case len(e.Operation.Contents) == 0:
+		yield(e.getItemID())
+	default:
+		for _, item := range e.Operation.Contents {
+			if !yield(ItemID(item)) {
+				return
+			}
+		}
 	}
-	return e.getItemID(), true
+}
+
+func (e *Event) hasChangedItem(item ItemID) bool {
+	for changed := range e.VisitChangedItems {
+		if changed == item {
+			return true
+		}
+	}
+	return false
 }
 
 func (e *Event) isMint() bool { return GetDefinition(e.Operation.Kind).ItemEffect == MintsItem }
@@ -215,7 +231,7 @@ func (e *Event) isMint() bool { return GetDefinition(e.Operation.Kind).ItemEffec
 // hasChange reports whether e has minted item if isMint, and otherwise whether it has changed item after the mint.
 func (e *Event) hasChange(item ItemID, isMint bool) bool {
 	for operation := range e.VisitOperations {
-		if changed, found := operation.FindChangedItem(); found && changed == item && operation.isMint() == isMint {
+		if operation.hasChangedItem(item) && operation.isMint() == isMint {
 			return true
 		}
 	}
@@ -227,6 +243,5 @@ func (e *Event) ChangesItem(item ItemID) bool {
 	if e.Steps != nil {
 		return slices.ContainsFunc(e.Steps, func(step Event) bool { return step.ChangesItem(item) })
 	}
-	changed, found := e.FindChangedItem()
-	return found && changed == item || e.Outcome.Reason == protocol.CodeNone && e.Operation.IsUnknown()
+	return e.hasChangedItem(item) || e.Outcome.Reason == protocol.CodeNone && e.Operation.IsUnknown()
 }

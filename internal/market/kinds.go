@@ -57,6 +57,9 @@ const (
 	BuyPresale
 	HoldFunds
 	ReleaseFunds
+	OpenPack
+	RevealPacks
+	DeliverPack
 
 	// Atomic stands for the steps of an atomic transaction in its event. It has no payload.
 	Atomic OperationKind = 254
@@ -118,6 +121,10 @@ var definitions = [...]*Definition{
 	BuyPresale:    &buyPresaleDefinition,
 	HoldFunds:     &holdFundsDefinition,
 	ReleaseFunds:  &releaseFundsDefinition,
+
+	OpenPack:    &openPackDefinition,
+	RevealPacks: &revealPacksDefinition,
+	DeliverPack: &deliverPackDefinition,
 }
 
 var (

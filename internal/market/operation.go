@@ -47,6 +47,17 @@ type Operation struct {
 	Permissions uint64 `api:"40" type:"permissions" help:"what the key may sign: sponsor and names of operations"`
 	DailyLimit  uint64 `api:"41" type:"integer" help:"the most that the key's fees, amounts and maximum prices add up to in a UTC day"`
 	Threshold   uint64 `api:"42" type:"integer" help:"the number of unlimited keys that must sign, from 1 to 4"`
+
+	// HasSlots makes a drop of packs, and HasPack an edition of one.
+	HasSlots, HasPack bool
+
+	Slots      uint64     `api:"50" type:"integer" help:"make each item a pack of this many items, from 1 to 8, after creating its editions"`
+	Pack       uint64     `api:"51" type:"drop" help:"make the drop an edition, whose items come only from the packs of this future drop"`
+	Odds       []Odds     `api:"52" type:"list" max:"8" help:"the edition's weight in each slot that can draw it"`
+	Opening    uint64     `api:"53" type:"integer" help:"the opening's index in its drop"`
+	OpenHeight uint64     `api:"54" type:"integer" help:"the height at which the pack was opened"`
+	Contents   []PackItem `api:"55" type:"list" max:"8" help:"the item in each slot of the pack"`
+
 	// The bound of Seal admits a protocol.Seal with the longest bitmaps.
 	Seal      []byte `api:"33" type:"bytes" max:"800" help:"the encoded seal of the height that closed the raffle"`
 	Reference string `api:"34" type:"reference" max:"128" help:"the payment's unique ID"`

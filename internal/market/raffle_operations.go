@@ -2,6 +2,7 @@ package market
 
 import (
 	"math"
+	"slices"
 
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/protocol"
@@ -18,7 +19,7 @@ var createRaffleDefinition = Definition{
 	Layouts: []Layout{
 		{Prefix: []byte{41, 0}, Fields: listDropFields("end_time_ms"), Rules: protocol.Rules3},
 		makeCosignedLayout([]byte{41, 1}, "end_time_ms"),
-		{Prefix: []byte{41, 2}, Fields: listDropFields("end_time_ms"), Options: termsOptions, Rules: protocol.Rules6},
+		{Prefix: []byte{41, 2}, Fields: listDropFields("end_time_ms"), Options: slices.Concat(termsOptions, packOptions[:1]), Rules: protocol.Rules6},
 	},
 	declare: declareNewDrop,
 	run: func(c runContext, o Operation) protocol.Code {

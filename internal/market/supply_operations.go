@@ -29,6 +29,8 @@ var mintItemDefinition = Definition{
 			return CodeUnknownDrop
 		case drop.Creator != c.sender:
 			return CodeNotCreator
+		case drop.IsEdition:
+			return CodeWrongDropKind
 		case drop.Status == DropEnded && !drop.IsRaffle():
 			return CodeDropEnded
 		case mayAward && !drop.Draw.IsDrawn():

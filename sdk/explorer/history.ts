@@ -12,6 +12,7 @@ import {
 import { createElement, createLink, type Content } from "./dom.js";
 import { formatInteger, formatName, formatTime } from "./format.js";
 import { renderList, type ListPage } from "./list.js";
+import { renderContents, renderOpeningLink } from "./pages/pack.js";
 import { renderDrawResult } from "./pages/raffle.js";
 import type { Snapshot } from "./snapshot.js";
 
@@ -36,6 +37,10 @@ interface HistoryDefinition {
 /** Returns a link to the item or drop that event concerns, or "" if there is none. */
 export function renderSubject(event: LedgerEvent, height?: bigint): Content {
   const [{ operation }, item] = [event.transaction, findItem(event)];
+  const opening = findAllocated(event, "opening");
+  if (item && opening !== undefined) return renderOpeningLink(item.drop, opening, height);
+  if (operation.op === "deliver_pack" && event.receipt.status === "ok")
+    return renderContents(operation.contents, height);
   if (item) return renderItemLink(item.drop, item.serial, height);
   return "drop" in operation ? createStateLink(`drop/${operation.drop}`, `Drop ${operation.drop}`, height) : "";
 }

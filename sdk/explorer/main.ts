@@ -9,6 +9,7 @@ import { renderDropPage, renderDropsPage } from "./pages/drops.js";
 import { renderFundsPage, renderPaymentPage } from "./pages/funds.js";
 import { renderChunkPage, renderHeightPage, renderHeightsPage } from "./pages/heights.js";
 import { renderItemPage } from "./pages/item.js";
+import { renderOpeningPage } from "./pages/pack.js";
 import { renderPipelinePage } from "./pages/pipeline.js";
 import { renderEntryPage } from "./pages/raffle.js";
 import { renderHexSearchPage, renderKeyPage, renderNumberSearchPage } from "./pages/search.js";
@@ -32,6 +33,7 @@ const ROUTES: [RegExp, PageRenderer][] = [
   [/^drop\/(\d+)(?:\/at\/(\d+))?$/, renderDropPage],
   [/^item\/(\d+)\/(\d+)(?:\/at\/(\d+))?$/, renderItemPage],
   [/^entry\/(\d+)\/(\d+)(?:\/at\/(\d+))?$/, renderEntryPage],
+  [/^opening\/(\d+)\/(\d+)(?:\/at\/(\d+))?$/, renderOpeningPage],
   [/^funds(?:\/at\/(\d+))?$/, renderFundsPage],
   [/^payment\/([^/]+)(?:\/at\/(\d+))?$/, renderPaymentPage],
   [/^search\/(\d{1,20})$/, renderNumberSearchPage],

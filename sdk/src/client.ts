@@ -24,6 +24,15 @@ import { applyRecoveryChange, queryKeys, type AccountKeys } from "./protocol/key
 import { queryFunds, queryHold, queryPayment, type Funds, type Payment } from "./protocol/money.js";
 import { checkMistakes } from "./protocol/mistakes.js";
 import { getRequiredRules, type Operation } from "./protocol/operation.js";
+import {
+  findContents,
+  queryOpening,
+  queryPack,
+  queryRound,
+  type Opening,
+  type Pack,
+  type Round,
+} from "./protocol/pack.js";
 import { queryAccount, type Account, type Drop, type Query } from "./protocol/query.js";
 import { computeSeed, queryEntry, queryRaffle, type Entry, type Raffle } from "./protocol/raffle.js";
 import type { Receipt } from "./protocol/receipt.js";
@@ -481,6 +490,33 @@ export class Client {
         throw new InvalidProofError(`raffle ${drop} has seed ${raffle.seed}, expected ${expected}`);
       return answer;
     });
+  }
+
+  /** The value is null unless drop sells packs. */
+  async getPack(drop: Uint64, options?: ReadOptions): Promise<Answer<Pack | null>> {
+    return this.readValue(queryPack(drop), options);
+  }
+
+  /** Reads the openings of drop at openHeight. If they are drawn, it checks that the seed follows from that height's seal. */
+  async getRound(drop: Uint64, openHeight: Uint64, options: ReadOptions = {}): Promise<Answer<Round | null>> {
+    return this.runRead(options, async (deadline, height) => {
+      const answer = await this.session.readValue(deadline, queryRound(drop, openHeight), height);
+      if (!answer.value?.seed) return answer;
+      const expected = computeSeed(BigInt(drop), await this.session.fetchSeal(deadline, BigInt(openHeight)));
+      if (answer.value.seed !== expected)
+        throw new InvalidProofError(
+          `round ${openHeight} of drop ${drop} has seed ${answer.value.seed}, expected ${expected}`,
+        );
+      return answer;
+    });
+  }
+
+  /** Reads an opened pack, with the contents that follow from getRound. */
+  async getOpening(drop: Uint64, opening: Uint64, options?: ReadOptions): Promise<Answer<Opening | null>> {
+    const answer = await this.readValue(queryOpening(drop, opening), options);
+    if (!answer.value) return answer;
+    const { value: round } = await this.getRound(drop, answer.value.openHeight, options);
+    return { ...answer, value: { ...answer.value, contents: round && findContents(round, opening) } };
   }
 
   /** Returns the verified seal of height, with the hexadecimal encoding that draw_raffle takes. */

@@ -50,6 +50,19 @@ export {
 } from "./protocol/operation.js";
 export { queryItem, type Item } from "./protocol/item.js";
 export { queryAuction, queryOffer, type Auction, type Offer, type OrderStatus } from "./protocol/order.js";
+export { Opener, UndeliveredPackError, type DeliveredOpening } from "./opener.js";
+export {
+  computeOdds,
+  findContents,
+  queryOpening,
+  queryPack,
+  queryRound,
+  type Edition,
+  type Opening,
+  type Pack,
+  type PackItem,
+  type Round,
+} from "./protocol/pack.js";
 export { queryAccount, type Account, type Drop, type Query } from "./protocol/query.js";
 export { findSerial, findWinner, queryEntry, queryRaffle, type Entry, type Raffle } from "./protocol/raffle.js";
 export type { OutcomeCode, Receipt } from "./protocol/receipt.js";

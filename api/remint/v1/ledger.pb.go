@@ -559,6 +559,9 @@ type Query struct {
 	//	*Query_Entry
 	//	*Query_Funds
 	//	*Query_Payment
+	//	*Query_Pack
+	//	*Query_Opening
+	//	*Query_Round
 	//	*Query_Set
 	//	*Query_Hold
 	//	*Query_AllowListEntry
@@ -723,6 +726,33 @@ func (x *Query) GetPayment() string {
 	return ""
 }
 
+func (x *Query) GetPack() uint64 {
+	if x != nil {
+		if x, ok := x.Target.(*Query_Pack); ok {
+			return x.Pack
+		}
+	}
+	return 0
+}
+
+func (x *Query) GetOpening() *OpeningID {
+	if x != nil {
+		if x, ok := x.Target.(*Query_Opening); ok {
+			return x.Opening
+		}
+	}
+	return nil
+}
+
+func (x *Query) GetRound() *RoundID {
+	if x != nil {
+		if x, ok := x.Target.(*Query_Round); ok {
+			return x.Round
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetSet() uint64 {
 	if x != nil {
 		if x, ok := x.Target.(*Query_Set); ok {
@@ -830,6 +860,19 @@ type Query_Payment struct {
 	Payment string `protobuf:"bytes,33,opt,name=payment,proto3,oneof"`
 }
 
+type Query_Pack struct {
+	// The drop whose packs to read.
+	Pack uint64 `protobuf:"varint,50,opt,name=pack,proto3,oneof"`
+}
+
+type Query_Opening struct {
+	Opening *OpeningID `protobuf:"bytes,51,opt,name=opening,proto3,oneof"`
+}
+
+type Query_Round struct {
+	Round *RoundID `protobuf:"bytes,52,opt,name=round,proto3,oneof"`
+}
+
 type Query_Set struct {
 	Set uint64 `protobuf:"varint,70,opt,name=set,proto3,oneof"`
 }
@@ -877,6 +920,12 @@ func (*Query_Entry) isQuery_Target() {}
 func (*Query_Funds) isQuery_Target() {}
 
 func (*Query_Payment) isQuery_Target() {}
+
+func (*Query_Pack) isQuery_Target() {}
+
+func (*Query_Opening) isQuery_Target() {}
+
+func (*Query_Round) isQuery_Target() {}
 
 func (*Query_Set) isQuery_Target() {}
 
@@ -1044,6 +1093,111 @@ func (x *OfferID) GetOffer() uint64 {
 	return 0
 }
 
+type OpeningID struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Drop          uint64                 `protobuf:"varint,1,opt,name=drop,proto3" json:"drop,omitempty"`
+	Opening       uint64                 `protobuf:"varint,2,opt,name=opening,proto3" json:"opening,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpeningID) Reset() {
+	*x = OpeningID{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpeningID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpeningID) ProtoMessage() {}
+
+func (x *OpeningID) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpeningID.ProtoReflect.Descriptor instead.
+func (*OpeningID) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *OpeningID) GetDrop() uint64 {
+	if x != nil {
+		return x.Drop
+	}
+	return 0
+}
+
+func (x *OpeningID) GetOpening() uint64 {
+	if x != nil {
+		return x.Opening
+	}
+	return 0
+}
+
+// The openings of a drop at one height.
+type RoundID struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Drop          uint64                 `protobuf:"varint,1,opt,name=drop,proto3" json:"drop,omitempty"`
+	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoundID) Reset() {
+	*x = RoundID{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoundID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoundID) ProtoMessage() {}
+
+func (x *RoundID) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoundID.ProtoReflect.Descriptor instead.
+func (*RoundID) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RoundID) GetDrop() uint64 {
+	if x != nil {
+		return x.Drop
+	}
+	return 0
+}
+
+func (x *RoundID) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
 type EntryID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Drop          uint64                 `protobuf:"varint,1,opt,name=drop,proto3" json:"drop,omitempty"`
@@ -1054,7 +1208,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[13]
+	mi := &file_remint_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1220,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[13]
+	mi := &file_remint_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1233,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EntryID) GetDrop() uint64 {
@@ -1108,7 +1262,7 @@ type KeyHolderID struct {
 
 func (x *KeyHolderID) Reset() {
 	*x = KeyHolderID{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[14]
+	mi := &file_remint_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1274,7 @@ func (x *KeyHolderID) String() string {
 func (*KeyHolderID) ProtoMessage() {}
 
 func (x *KeyHolderID) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[14]
+	mi := &file_remint_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1287,7 @@ func (x *KeyHolderID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolderID.ProtoReflect.Descriptor instead.
 func (*KeyHolderID) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *KeyHolderID) GetKey() []byte {
@@ -1164,7 +1318,7 @@ type KeyStatusID struct {
 
 func (x *KeyStatusID) Reset() {
 	*x = KeyStatusID{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[15]
+	mi := &file_remint_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1330,7 @@ func (x *KeyStatusID) String() string {
 func (*KeyStatusID) ProtoMessage() {}
 
 func (x *KeyStatusID) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[15]
+	mi := &file_remint_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1343,7 @@ func (x *KeyStatusID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyStatusID.ProtoReflect.Descriptor instead.
 func (*KeyStatusID) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *KeyStatusID) GetKey() []byte {
@@ -1219,7 +1373,7 @@ type NonceID struct {
 
 func (x *NonceID) Reset() {
 	*x = NonceID{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[16]
+	mi := &file_remint_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1385,7 @@ func (x *NonceID) String() string {
 func (*NonceID) ProtoMessage() {}
 
 func (x *NonceID) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[16]
+	mi := &file_remint_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1398,7 @@ func (x *NonceID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NonceID.ProtoReflect.Descriptor instead.
 func (*NonceID) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NonceID) GetAccount() uint64 {
@@ -1278,7 +1432,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[17]
+	mi := &file_remint_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1444,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[17]
+	mi := &file_remint_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1457,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadResponse) GetHeight() uint64 {
@@ -1332,7 +1486,7 @@ type ProveLatestRequest struct {
 
 func (x *ProveLatestRequest) Reset() {
 	*x = ProveLatestRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[18]
+	mi := &file_remint_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1498,7 @@ func (x *ProveLatestRequest) String() string {
 func (*ProveLatestRequest) ProtoMessage() {}
 
 func (x *ProveLatestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[18]
+	mi := &file_remint_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1511,7 @@ func (x *ProveLatestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveLatestRequest.ProtoReflect.Descriptor instead.
 func (*ProveLatestRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProveLatestRequest) GetQueries() []*Query {
@@ -1387,7 +1541,7 @@ type ProveLatestResponse struct {
 
 func (x *ProveLatestResponse) Reset() {
 	*x = ProveLatestResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[19]
+	mi := &file_remint_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1553,7 @@ func (x *ProveLatestResponse) String() string {
 func (*ProveLatestResponse) ProtoMessage() {}
 
 func (x *ProveLatestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[19]
+	mi := &file_remint_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1566,7 @@ func (x *ProveLatestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveLatestResponse.ProtoReflect.Descriptor instead.
 func (*ProveLatestResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ProveLatestResponse) GetSeal() []byte {
@@ -1439,7 +1593,7 @@ type ProveTimeRequest struct {
 
 func (x *ProveTimeRequest) Reset() {
 	*x = ProveTimeRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[20]
+	mi := &file_remint_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1605,7 @@ func (x *ProveTimeRequest) String() string {
 func (*ProveTimeRequest) ProtoMessage() {}
 
 func (x *ProveTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[20]
+	mi := &file_remint_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1618,7 @@ func (x *ProveTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveTimeRequest.ProtoReflect.Descriptor instead.
 func (*ProveTimeRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ProveTimeRequest) GetChallenge() []byte {
@@ -1483,7 +1637,7 @@ type ProveTimeResponse struct {
 
 func (x *ProveTimeResponse) Reset() {
 	*x = ProveTimeResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[21]
+	mi := &file_remint_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1649,7 @@ func (x *ProveTimeResponse) String() string {
 func (*ProveTimeResponse) ProtoMessage() {}
 
 func (x *ProveTimeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[21]
+	mi := &file_remint_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1662,7 @@ func (x *ProveTimeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveTimeResponse.ProtoReflect.Descriptor instead.
 func (*ProveTimeResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ProveTimeResponse) GetProof() []byte {
@@ -1542,6 +1696,9 @@ type Answer struct {
 	//	*Answer_Entry
 	//	*Answer_Funds
 	//	*Answer_Payment
+	//	*Answer_Pack
+	//	*Answer_Opening
+	//	*Answer_Round
 	//	*Answer_Set
 	//	*Answer_HeldAmount
 	//	*Answer_Allowed
@@ -1554,7 +1711,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	mi := &file_remint_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1723,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	mi := &file_remint_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1736,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Answer) GetProofs() [][]byte {
@@ -1720,6 +1877,33 @@ func (x *Answer) GetPayment() *Payment {
 	return nil
 }
 
+func (x *Answer) GetPack() *Pack {
+	if x != nil {
+		if x, ok := x.Value.(*Answer_Pack); ok {
+			return x.Pack
+		}
+	}
+	return nil
+}
+
+func (x *Answer) GetOpening() *Opening {
+	if x != nil {
+		if x, ok := x.Value.(*Answer_Opening); ok {
+			return x.Opening
+		}
+	}
+	return nil
+}
+
+func (x *Answer) GetRound() *Round {
+	if x != nil {
+		if x, ok := x.Value.(*Answer_Round); ok {
+			return x.Round
+		}
+	}
+	return nil
+}
+
 func (x *Answer) GetSet() *DropSet {
 	if x != nil {
 		if x, ok := x.Value.(*Answer_Set); ok {
@@ -1822,6 +2006,18 @@ type Answer_Payment struct {
 	Payment *Payment `protobuf:"bytes,33,opt,name=payment,proto3,oneof"`
 }
 
+type Answer_Pack struct {
+	Pack *Pack `protobuf:"bytes,50,opt,name=pack,proto3,oneof"`
+}
+
+type Answer_Opening struct {
+	Opening *Opening `protobuf:"bytes,51,opt,name=opening,proto3,oneof"`
+}
+
+type Answer_Round struct {
+	Round *Round `protobuf:"bytes,52,opt,name=round,proto3,oneof"`
+}
+
 type Answer_Set struct {
 	Set *DropSet `protobuf:"bytes,70,opt,name=set,proto3,oneof"`
 }
@@ -1870,6 +2066,12 @@ func (*Answer_Funds) isAnswer_Value() {}
 
 func (*Answer_Payment) isAnswer_Value() {}
 
+func (*Answer_Pack) isAnswer_Value() {}
+
+func (*Answer_Opening) isAnswer_Value() {}
+
+func (*Answer_Round) isAnswer_Value() {}
+
 func (*Answer_Set) isAnswer_Value() {}
 
 func (*Answer_HeldAmount) isAnswer_Value() {}
@@ -1892,7 +2094,7 @@ type KeyHolder struct {
 
 func (x *KeyHolder) Reset() {
 	*x = KeyHolder{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	mi := &file_remint_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2106,7 @@ func (x *KeyHolder) String() string {
 func (*KeyHolder) ProtoMessage() {}
 
 func (x *KeyHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	mi := &file_remint_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2119,7 @@ func (x *KeyHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
 func (*KeyHolder) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *KeyHolder) GetAccount() uint64 {
@@ -1952,7 +2154,7 @@ type KeyStatus struct {
 
 func (x *KeyStatus) Reset() {
 	*x = KeyStatus{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[24]
+	mi := &file_remint_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2166,7 @@ func (x *KeyStatus) String() string {
 func (*KeyStatus) ProtoMessage() {}
 
 func (x *KeyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[24]
+	mi := &file_remint_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2179,7 @@ func (x *KeyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyStatus.ProtoReflect.Descriptor instead.
 func (*KeyStatus) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *KeyStatus) GetLinkedAccount() uint64 {
@@ -2033,7 +2235,7 @@ type KeyCursor struct {
 
 func (x *KeyCursor) Reset() {
 	*x = KeyCursor{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[25]
+	mi := &file_remint_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2247,7 @@ func (x *KeyCursor) String() string {
 func (*KeyCursor) ProtoMessage() {}
 
 func (x *KeyCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[25]
+	mi := &file_remint_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2260,7 @@ func (x *KeyCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyCursor.ProtoReflect.Descriptor instead.
 func (*KeyCursor) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *KeyCursor) GetMigratedAccounts() uint64 {
@@ -2085,7 +2287,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[26]
+	mi := &file_remint_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2299,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[26]
+	mi := &file_remint_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2312,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Migration) GetFinished() bool {
@@ -2138,7 +2340,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[27]
+	mi := &file_remint_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2352,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[27]
+	mi := &file_remint_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2365,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Account) GetBalance() uint64 {
@@ -2194,7 +2396,7 @@ type AccountKeys struct {
 
 func (x *AccountKeys) Reset() {
 	*x = AccountKeys{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[28]
+	mi := &file_remint_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2408,7 @@ func (x *AccountKeys) String() string {
 func (*AccountKeys) ProtoMessage() {}
 
 func (x *AccountKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[28]
+	mi := &file_remint_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2421,7 @@ func (x *AccountKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountKeys.ProtoReflect.Descriptor instead.
 func (*AccountKeys) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AccountKeys) GetKeys() [][]byte {
@@ -2267,7 +2469,7 @@ type LimitedKey struct {
 
 func (x *LimitedKey) Reset() {
 	*x = LimitedKey{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[29]
+	mi := &file_remint_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2481,7 @@ func (x *LimitedKey) String() string {
 func (*LimitedKey) ProtoMessage() {}
 
 func (x *LimitedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[29]
+	mi := &file_remint_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2494,7 @@ func (x *LimitedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitedKey.ProtoReflect.Descriptor instead.
 func (*LimitedKey) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LimitedKey) GetKey() []byte {
@@ -2344,7 +2546,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[30]
+	mi := &file_remint_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2558,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[30]
+	mi := &file_remint_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2571,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Recovery) GetKey() []byte {
@@ -2412,7 +2614,7 @@ type RecoveryChange struct {
 
 func (x *RecoveryChange) Reset() {
 	*x = RecoveryChange{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[31]
+	mi := &file_remint_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2626,7 @@ func (x *RecoveryChange) String() string {
 func (*RecoveryChange) ProtoMessage() {}
 
 func (x *RecoveryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[31]
+	mi := &file_remint_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2639,7 @@ func (x *RecoveryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryChange.ProtoReflect.Descriptor instead.
 func (*RecoveryChange) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RecoveryChange) GetKey() []byte {
@@ -2476,7 +2678,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[32]
+	mi := &file_remint_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2488,7 +2690,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[32]
+	mi := &file_remint_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2501,7 +2703,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Item) GetOwner() uint64 {
@@ -2549,7 +2751,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[33]
+	mi := &file_remint_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2561,7 +2763,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[33]
+	mi := &file_remint_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2574,7 +2776,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Offer) GetDrop() uint64 {
@@ -2635,7 +2837,7 @@ type Auction struct {
 
 func (x *Auction) Reset() {
 	*x = Auction{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[34]
+	mi := &file_remint_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2849,7 @@ func (x *Auction) String() string {
 func (*Auction) ProtoMessage() {}
 
 func (x *Auction) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[34]
+	mi := &file_remint_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2862,7 @@ func (x *Auction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Auction.ProtoReflect.Descriptor instead.
 func (*Auction) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Auction) GetSeller() uint64 {
@@ -2742,6 +2944,8 @@ type Drop struct {
 	Cosigner *uint64 `protobuf:"varint,10,opt,name=cosigner,proto3,oneof" json:"cosigner,omitempty"`
 	// The end of a raffle's entries, or 0 for any other drop.
 	EndTimeMs uint64 `protobuf:"varint,11,opt,name=end_time_ms,json=endTimeMs,proto3" json:"end_time_ms,omitempty"`
+	// Set for an edition: the drop whose packs hold its items.
+	Pack *uint64 `protobuf:"varint,50,opt,name=pack,proto3,oneof" json:"pack,omitempty"`
 	// The accounts that divide each royalty. Without them, the creator gets it.
 	RoyaltyPayees []*RoyaltyPayee `protobuf:"bytes,70,rep,name=royalty_payees,json=royaltyPayees,proto3" json:"royalty_payees,omitempty"`
 	// Forbids a gift, unless the creator or the authority sends or sponsors it.
@@ -2759,7 +2963,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[35]
+	mi := &file_remint_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2771,7 +2975,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[35]
+	mi := &file_remint_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2784,7 +2988,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Drop) GetCreator() uint64 {
@@ -2864,6 +3068,13 @@ func (x *Drop) GetEndTimeMs() uint64 {
 	return 0
 }
 
+func (x *Drop) GetPack() uint64 {
+	if x != nil && x.Pack != nil {
+		return *x.Pack
+	}
+	return 0
+}
+
 func (x *Drop) GetRoyaltyPayees() []*RoyaltyPayee {
 	if x != nil {
 		return x.RoyaltyPayees
@@ -2923,7 +3134,7 @@ type RoyaltyPayee struct {
 
 func (x *RoyaltyPayee) Reset() {
 	*x = RoyaltyPayee{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[36]
+	mi := &file_remint_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2935,7 +3146,7 @@ func (x *RoyaltyPayee) String() string {
 func (*RoyaltyPayee) ProtoMessage() {}
 
 func (x *RoyaltyPayee) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[36]
+	mi := &file_remint_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2948,7 +3159,7 @@ func (x *RoyaltyPayee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoyaltyPayee.ProtoReflect.Descriptor instead.
 func (*RoyaltyPayee) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RoyaltyPayee) GetAccount() uint64 {
@@ -2976,7 +3187,7 @@ type DropSet struct {
 
 func (x *DropSet) Reset() {
 	*x = DropSet{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[37]
+	mi := &file_remint_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2988,7 +3199,7 @@ func (x *DropSet) String() string {
 func (*DropSet) ProtoMessage() {}
 
 func (x *DropSet) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[37]
+	mi := &file_remint_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3001,7 +3212,7 @@ func (x *DropSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropSet.ProtoReflect.Descriptor instead.
 func (*DropSet) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DropSet) GetCreator() uint64 {
@@ -3037,7 +3248,7 @@ type Raffle struct {
 
 func (x *Raffle) Reset() {
 	*x = Raffle{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[38]
+	mi := &file_remint_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3049,7 +3260,7 @@ func (x *Raffle) String() string {
 func (*Raffle) ProtoMessage() {}
 
 func (x *Raffle) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[38]
+	mi := &file_remint_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3062,7 +3273,7 @@ func (x *Raffle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raffle.ProtoReflect.Descriptor instead.
 func (*Raffle) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Raffle) GetSupply() uint64 {
@@ -3132,7 +3343,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[39]
+	mi := &file_remint_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3144,7 +3355,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[39]
+	mi := &file_remint_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3157,7 +3368,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Entry) GetAccount() uint64 {
@@ -3174,6 +3385,293 @@ func (x *Entry) GetStatus() string {
 	return ""
 }
 
+type Pack struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Slots        uint64                 `protobuf:"varint,1,opt,name=slots,proto3" json:"slots,omitempty"`
+	Editions     []*Edition             `protobuf:"bytes,2,rep,name=editions,proto3" json:"editions,omitempty"`
+	OpeningCount uint64                 `protobuf:"varint,3,opt,name=opening_count,json=openingCount,proto3" json:"opening_count,omitempty"`
+	// The height of the oldest round that is not drawn, or 0.
+	PendingHeight uint64 `protobuf:"varint,4,opt,name=pending_height,json=pendingHeight,proto3" json:"pending_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pack) Reset() {
+	*x = Pack{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pack) ProtoMessage() {}
+
+func (x *Pack) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pack.ProtoReflect.Descriptor instead.
+func (*Pack) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *Pack) GetSlots() uint64 {
+	if x != nil {
+		return x.Slots
+	}
+	return 0
+}
+
+func (x *Pack) GetEditions() []*Edition {
+	if x != nil {
+		return x.Editions
+	}
+	return nil
+}
+
+func (x *Pack) GetOpeningCount() uint64 {
+	if x != nil {
+		return x.OpeningCount
+	}
+	return 0
+}
+
+func (x *Pack) GetPendingHeight() uint64 {
+	if x != nil {
+		return x.PendingHeight
+	}
+	return 0
+}
+
+type Edition struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Drop   uint64                 `protobuf:"varint,1,opt,name=drop,proto3" json:"drop,omitempty"`
+	Supply uint64                 `protobuf:"varint,2,opt,name=supply,proto3" json:"supply,omitempty"`
+	// One for each slot.
+	Weights []uint64 `protobuf:"varint,3,rep,packed,name=weights,proto3" json:"weights,omitempty"`
+	// The items of the drawn rounds, delivered or not.
+	Drawn         uint64 `protobuf:"varint,4,opt,name=drawn,proto3" json:"drawn,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Edition) Reset() {
+	*x = Edition{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Edition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Edition) ProtoMessage() {}
+
+func (x *Edition) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Edition.ProtoReflect.Descriptor instead.
+func (*Edition) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *Edition) GetDrop() uint64 {
+	if x != nil {
+		return x.Drop
+	}
+	return 0
+}
+
+func (x *Edition) GetSupply() uint64 {
+	if x != nil {
+		return x.Supply
+	}
+	return 0
+}
+
+func (x *Edition) GetWeights() []uint64 {
+	if x != nil {
+		return x.Weights
+	}
+	return nil
+}
+
+func (x *Edition) GetDrawn() uint64 {
+	if x != nil {
+		return x.Drawn
+	}
+	return 0
+}
+
+type Opening struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	// The serial of the pack.
+	Serial        uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	OpenHeight    uint64 `protobuf:"varint,3,opt,name=open_height,json=openHeight,proto3" json:"open_height,omitempty"`
+	Delivered     bool   `protobuf:"varint,4,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Opening) Reset() {
+	*x = Opening{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Opening) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Opening) ProtoMessage() {}
+
+func (x *Opening) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Opening.ProtoReflect.Descriptor instead.
+func (*Opening) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *Opening) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *Opening) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Opening) GetOpenHeight() uint64 {
+	if x != nil {
+		return x.OpenHeight
+	}
+	return 0
+}
+
+func (x *Opening) GetDelivered() bool {
+	if x != nil {
+		return x.Delivered
+	}
+	return false
+}
+
+type Round struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	FirstOpening uint64                 `protobuf:"varint,1,opt,name=first_opening,json=firstOpening,proto3" json:"first_opening,omitempty"`
+	OpeningCount uint64                 `protobuf:"varint,2,opt,name=opening_count,json=openingCount,proto3" json:"opening_count,omitempty"`
+	// The height of the next round, if that began before this one was drawn, and otherwise 0.
+	NextHeight uint64 `protobuf:"varint,3,opt,name=next_height,json=nextHeight,proto3" json:"next_height,omitempty"`
+	// Set if the ledger has the seal of the round's height.
+	Revealed bool `protobuf:"varint,4,opt,name=revealed,proto3" json:"revealed,omitempty"`
+	// Empty until the round is drawn.
+	Seed          []byte `protobuf:"bytes,5,opt,name=seed,proto3" json:"seed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Round) Reset() {
+	*x = Round{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Round) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Round) ProtoMessage() {}
+
+func (x *Round) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Round.ProtoReflect.Descriptor instead.
+func (*Round) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *Round) GetFirstOpening() uint64 {
+	if x != nil {
+		return x.FirstOpening
+	}
+	return 0
+}
+
+func (x *Round) GetOpeningCount() uint64 {
+	if x != nil {
+		return x.OpeningCount
+	}
+	return 0
+}
+
+func (x *Round) GetNextHeight() uint64 {
+	if x != nil {
+		return x.NextHeight
+	}
+	return 0
+}
+
+func (x *Round) GetRevealed() bool {
+	if x != nil {
+		return x.Revealed
+	}
+	return false
+}
+
+func (x *Round) GetSeed() []byte {
+	if x != nil {
+		return x.Seed
+	}
+	return nil
+}
+
 type Funds struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If the genesis file does not state its supply, this is unset until the first issue or redemption.
@@ -3185,7 +3683,7 @@ type Funds struct {
 
 func (x *Funds) Reset() {
 	*x = Funds{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[40]
+	mi := &file_remint_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3197,7 +3695,7 @@ func (x *Funds) String() string {
 func (*Funds) ProtoMessage() {}
 
 func (x *Funds) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[40]
+	mi := &file_remint_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3210,7 +3708,7 @@ func (x *Funds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Funds.ProtoReflect.Descriptor instead.
 func (*Funds) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Funds) GetSupply() uint64 {
@@ -3238,7 +3736,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[41]
+	mi := &file_remint_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3250,7 +3748,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[41]
+	mi := &file_remint_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3263,7 +3761,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Payment) GetRedemption() bool {
@@ -3295,7 +3793,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[42]
+	mi := &file_remint_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3805,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[42]
+	mi := &file_remint_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3818,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 type GetStatusResponse struct {
@@ -3342,7 +3840,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[43]
+	mi := &file_remint_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3354,7 +3852,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[43]
+	mi := &file_remint_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3367,7 +3865,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetStatusResponse) GetGenesisHash() []byte {
@@ -3452,7 +3950,7 @@ type StreamBlocksRequest struct {
 
 func (x *StreamBlocksRequest) Reset() {
 	*x = StreamBlocksRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[44]
+	mi := &file_remint_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3464,7 +3962,7 @@ func (x *StreamBlocksRequest) String() string {
 func (*StreamBlocksRequest) ProtoMessage() {}
 
 func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[44]
+	mi := &file_remint_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3477,7 +3975,7 @@ func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksRequest.ProtoReflect.Descriptor instead.
 func (*StreamBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *StreamBlocksRequest) GetFromHeight() uint64 {
@@ -3503,7 +4001,7 @@ type StreamBlocksResponse struct {
 
 func (x *StreamBlocksResponse) Reset() {
 	*x = StreamBlocksResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[45]
+	mi := &file_remint_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3515,7 +4013,7 @@ func (x *StreamBlocksResponse) String() string {
 func (*StreamBlocksResponse) ProtoMessage() {}
 
 func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[45]
+	mi := &file_remint_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3528,7 +4026,7 @@ func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksResponse.ProtoReflect.Descriptor instead.
 func (*StreamBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *StreamBlocksResponse) GetBlock() []byte {
@@ -3548,7 +4046,7 @@ type GetChunkDataRequest struct {
 
 func (x *GetChunkDataRequest) Reset() {
 	*x = GetChunkDataRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[46]
+	mi := &file_remint_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3560,7 +4058,7 @@ func (x *GetChunkDataRequest) String() string {
 func (*GetChunkDataRequest) ProtoMessage() {}
 
 func (x *GetChunkDataRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[46]
+	mi := &file_remint_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3573,7 +4071,7 @@ func (x *GetChunkDataRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkDataRequest.ProtoReflect.Descriptor instead.
 func (*GetChunkDataRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetChunkDataRequest) GetHeight() uint64 {
@@ -3599,7 +4097,7 @@ type GetChunkDataResponse struct {
 
 func (x *GetChunkDataResponse) Reset() {
 	*x = GetChunkDataResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[47]
+	mi := &file_remint_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3611,7 +4109,7 @@ func (x *GetChunkDataResponse) String() string {
 func (*GetChunkDataResponse) ProtoMessage() {}
 
 func (x *GetChunkDataResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[47]
+	mi := &file_remint_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3624,7 +4122,7 @@ func (x *GetChunkDataResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkDataResponse.ProtoReflect.Descriptor instead.
 func (*GetChunkDataResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetChunkDataResponse) GetData() []byte {
@@ -3644,7 +4142,7 @@ type GetTransitionRequest struct {
 
 func (x *GetTransitionRequest) Reset() {
 	*x = GetTransitionRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[48]
+	mi := &file_remint_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3656,7 +4154,7 @@ func (x *GetTransitionRequest) String() string {
 func (*GetTransitionRequest) ProtoMessage() {}
 
 func (x *GetTransitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[48]
+	mi := &file_remint_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3669,7 +4167,7 @@ func (x *GetTransitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransitionRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetTransitionRequest) GetEpoch() uint64 {
@@ -3689,7 +4187,7 @@ type GetTransitionResponse struct {
 
 func (x *GetTransitionResponse) Reset() {
 	*x = GetTransitionResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[49]
+	mi := &file_remint_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3701,7 +4199,7 @@ func (x *GetTransitionResponse) String() string {
 func (*GetTransitionResponse) ProtoMessage() {}
 
 func (x *GetTransitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[49]
+	mi := &file_remint_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3714,7 +4212,7 @@ func (x *GetTransitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransitionResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetTransitionResponse) GetTransition() []byte {
@@ -3758,7 +4256,7 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\vReadRequest\x12*\n" +
 	"\aqueries\x18\x01 \x03(\v2\x10.remint.v1.QueryR\aqueries\x12\x1b\n" +
 	"\x06height\x18\x02 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +
-	"\a_height\"\xa5\x05\n" +
+	"\a_height\"\x99\x06\n" +
 	"\x05Query\x12\x1a\n" +
 	"\aaccount\x18\x01 \x01(\x04H\x00R\aaccount\x12'\n" +
 	"\x04item\x18\x02 \x01(\v2\x11.remint.v1.ItemIDH\x00R\x04item\x12\x14\n" +
@@ -3774,7 +4272,10 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x06raffle\x18\x1e \x01(\x04H\x00R\x06raffle\x12*\n" +
 	"\x05entry\x18\x1f \x01(\v2\x12.remint.v1.EntryIDH\x00R\x05entry\x12\x16\n" +
 	"\x05funds\x18  \x01(\bH\x00R\x05funds\x12\x1a\n" +
-	"\apayment\x18! \x01(\tH\x00R\apayment\x12\x12\n" +
+	"\apayment\x18! \x01(\tH\x00R\apayment\x12\x14\n" +
+	"\x04pack\x182 \x01(\x04H\x00R\x04pack\x120\n" +
+	"\aopening\x183 \x01(\v2\x14.remint.v1.OpeningIDH\x00R\aopening\x12*\n" +
+	"\x05round\x184 \x01(\v2\x12.remint.v1.RoundIDH\x00R\x05round\x12\x12\n" +
 	"\x03set\x18F \x01(\x04H\x00R\x03set\x12\x14\n" +
 	"\x04hold\x18G \x01(\x04H\x00R\x04hold\x12G\n" +
 	"\x10allow_list_entry\x18H \x01(\v2\x1b.remint.v1.AllowListEntryIDH\x00R\x0eallowListEntry\x12*\n" +
@@ -3789,7 +4290,13 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\aaccount\x18\x02 \x01(\x04R\aaccount\"5\n" +
 	"\aOfferID\x12\x14\n" +
 	"\x05buyer\x18\x01 \x01(\x04R\x05buyer\x12\x14\n" +
-	"\x05offer\x18\x02 \x01(\x04R\x05offer\"3\n" +
+	"\x05offer\x18\x02 \x01(\x04R\x05offer\"9\n" +
+	"\tOpeningID\x12\x12\n" +
+	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12\x18\n" +
+	"\aopening\x18\x02 \x01(\x04R\aopening\"5\n" +
+	"\aRoundID\x12\x12\n" +
+	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"3\n" +
 	"\aEntryID\x12\x12\n" +
 	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\x04R\x05entry\"5\n" +
@@ -3818,7 +4325,7 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x10ProveTimeRequest\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\")\n" +
 	"\x11ProveTimeResponse\x12\x14\n" +
-	"\x05proof\x18\x01 \x01(\fR\x05proof\"\xe0\x06\n" +
+	"\x05proof\x18\x01 \x01(\fR\x05proof\"\xe1\a\n" +
 	"\x06Answer\x12\x16\n" +
 	"\x06proofs\x18\x01 \x03(\fR\x06proofs\x12)\n" +
 	"\x10reference_proofs\x18< \x03(\fR\x0freferenceProofs\x12.\n" +
@@ -3837,7 +4344,10 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x06raffle\x18\x1e \x01(\v2\x11.remint.v1.RaffleH\x00R\x06raffle\x12(\n" +
 	"\x05entry\x18\x1f \x01(\v2\x10.remint.v1.EntryH\x00R\x05entry\x12(\n" +
 	"\x05funds\x18  \x01(\v2\x10.remint.v1.FundsH\x00R\x05funds\x12.\n" +
-	"\apayment\x18! \x01(\v2\x12.remint.v1.PaymentH\x00R\apayment\x12&\n" +
+	"\apayment\x18! \x01(\v2\x12.remint.v1.PaymentH\x00R\apayment\x12%\n" +
+	"\x04pack\x182 \x01(\v2\x0f.remint.v1.PackH\x00R\x04pack\x12.\n" +
+	"\aopening\x183 \x01(\v2\x12.remint.v1.OpeningH\x00R\aopening\x12(\n" +
+	"\x05round\x184 \x01(\v2\x10.remint.v1.RoundH\x00R\x05round\x12&\n" +
 	"\x03set\x18F \x01(\v2\x12.remint.v1.DropSetH\x00R\x03set\x12!\n" +
 	"\vheld_amount\x18G \x01(\x04H\x00R\n" +
 	"heldAmount\x12\x1a\n" +
@@ -3914,7 +4424,7 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\fextension_ms\x18\a \x01(\x04R\vextensionMs\x12\x1c\n" +
 	"\trevocable\x18\b \x01(\bR\trevocable\x12\x16\n" +
 	"\x06status\x18\t \x01(\tR\x06statusB\t\n" +
-	"\a_bidder\"\x80\x05\n" +
+	"\a_bidder\"\xa2\x05\n" +
 	"\x04Drop\x12\x18\n" +
 	"\acreator\x18\x01 \x01(\x04R\acreator\x12\x16\n" +
 	"\x06supply\x18\x02 \x01(\x04R\x06supply\x12\x16\n" +
@@ -3928,16 +4438,18 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x06status\x18\t \x01(\tR\x06status\x12\x1f\n" +
 	"\bcosigner\x18\n" +
 	" \x01(\x04H\x00R\bcosigner\x88\x01\x01\x12\x1e\n" +
-	"\vend_time_ms\x18\v \x01(\x04R\tendTimeMs\x12>\n" +
+	"\vend_time_ms\x18\v \x01(\x04R\tendTimeMs\x12\x17\n" +
+	"\x04pack\x182 \x01(\x04H\x01R\x04pack\x88\x01\x01\x12>\n" +
 	"\x0eroyalty_payees\x18F \x03(\v2\x17.remint.v1.RoyaltyPayeeR\rroyaltyPayees\x12\x1b\n" +
 	"\tsale_only\x18G \x01(\bR\bsaleOnly\x12\x1f\n" +
 	"\vmin_royalty\x18H \x01(\x04R\n" +
 	"minRoyalty\x12!\n" +
-	"\tauthority\x18I \x01(\x04H\x01R\tauthority\x88\x01\x01\x12(\n" +
-	"\rpresale_price\x18J \x01(\x04H\x02R\fpresalePrice\x88\x01\x01\x121\n" +
+	"\tauthority\x18I \x01(\x04H\x02R\tauthority\x88\x01\x01\x12(\n" +
+	"\rpresale_price\x18J \x01(\x04H\x03R\fpresalePrice\x88\x01\x01\x121\n" +
 	"\x15presale_start_time_ms\x18K \x01(\x04R\x12presaleStartTimeMs\x12\x15\n" +
-	"\x03set\x18L \x01(\x04H\x03R\x03set\x88\x01\x01B\v\n" +
-	"\t_cosignerB\f\n" +
+	"\x03set\x18L \x01(\x04H\x04R\x03set\x88\x01\x01B\v\n" +
+	"\t_cosignerB\a\n" +
+	"\x05_packB\f\n" +
 	"\n" +
 	"_authorityB\x10\n" +
 	"\x0e_presale_priceB\x06\n" +
@@ -3960,7 +4472,30 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x04seed\x18\b \x01(\fR\x04seed\"9\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x16\n" +
-	"\x06status\x18\x02 \x01(\tR\x06status\"J\n" +
+	"\x06status\x18\x02 \x01(\tR\x06status\"\x98\x01\n" +
+	"\x04Pack\x12\x14\n" +
+	"\x05slots\x18\x01 \x01(\x04R\x05slots\x12.\n" +
+	"\beditions\x18\x02 \x03(\v2\x12.remint.v1.EditionR\beditions\x12#\n" +
+	"\ropening_count\x18\x03 \x01(\x04R\fopeningCount\x12%\n" +
+	"\x0epending_height\x18\x04 \x01(\x04R\rpendingHeight\"e\n" +
+	"\aEdition\x12\x12\n" +
+	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12\x16\n" +
+	"\x06supply\x18\x02 \x01(\x04R\x06supply\x12\x18\n" +
+	"\aweights\x18\x03 \x03(\x04R\aweights\x12\x14\n" +
+	"\x05drawn\x18\x04 \x01(\x04R\x05drawn\"z\n" +
+	"\aOpening\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1f\n" +
+	"\vopen_height\x18\x03 \x01(\x04R\n" +
+	"openHeight\x12\x1c\n" +
+	"\tdelivered\x18\x04 \x01(\bR\tdelivered\"\xa2\x01\n" +
+	"\x05Round\x12#\n" +
+	"\rfirst_opening\x18\x01 \x01(\x04R\ffirstOpening\x12#\n" +
+	"\ropening_count\x18\x02 \x01(\x04R\fopeningCount\x12\x1f\n" +
+	"\vnext_height\x18\x03 \x01(\x04R\n" +
+	"nextHeight\x12\x1a\n" +
+	"\brevealed\x18\x04 \x01(\bR\brevealed\x12\x12\n" +
+	"\x04seed\x18\x05 \x01(\fR\x04seed\"J\n" +
 	"\x05Funds\x12\x1b\n" +
 	"\x06supply\x18\x01 \x01(\x04H\x00R\x06supply\x88\x01\x01\x12\x19\n" +
 	"\bfee_pool\x18\x02 \x01(\x04R\afeePoolB\t\n" +
@@ -4028,7 +4563,7 @@ func file_remint_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_remint_v1_ledger_proto_rawDescData
 }
 
-var file_remint_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_remint_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_remint_v1_ledger_proto_goTypes = []any{
 	(*SubmitRequest)(nil),         // 0: remint.v1.SubmitRequest
 	(*SubmitResponse)(nil),        // 1: remint.v1.SubmitResponse
@@ -4043,43 +4578,49 @@ var file_remint_v1_ledger_proto_goTypes = []any{
 	(*ItemID)(nil),                // 10: remint.v1.ItemID
 	(*AllowListEntryID)(nil),      // 11: remint.v1.AllowListEntryID
 	(*OfferID)(nil),               // 12: remint.v1.OfferID
-	(*EntryID)(nil),               // 13: remint.v1.EntryID
-	(*KeyHolderID)(nil),           // 14: remint.v1.KeyHolderID
-	(*KeyStatusID)(nil),           // 15: remint.v1.KeyStatusID
-	(*NonceID)(nil),               // 16: remint.v1.NonceID
-	(*ReadResponse)(nil),          // 17: remint.v1.ReadResponse
-	(*ProveLatestRequest)(nil),    // 18: remint.v1.ProveLatestRequest
-	(*ProveLatestResponse)(nil),   // 19: remint.v1.ProveLatestResponse
-	(*ProveTimeRequest)(nil),      // 20: remint.v1.ProveTimeRequest
-	(*ProveTimeResponse)(nil),     // 21: remint.v1.ProveTimeResponse
-	(*Answer)(nil),                // 22: remint.v1.Answer
-	(*KeyHolder)(nil),             // 23: remint.v1.KeyHolder
-	(*KeyStatus)(nil),             // 24: remint.v1.KeyStatus
-	(*KeyCursor)(nil),             // 25: remint.v1.KeyCursor
-	(*Migration)(nil),             // 26: remint.v1.Migration
-	(*Account)(nil),               // 27: remint.v1.Account
-	(*AccountKeys)(nil),           // 28: remint.v1.AccountKeys
-	(*LimitedKey)(nil),            // 29: remint.v1.LimitedKey
-	(*Recovery)(nil),              // 30: remint.v1.Recovery
-	(*RecoveryChange)(nil),        // 31: remint.v1.RecoveryChange
-	(*Item)(nil),                  // 32: remint.v1.Item
-	(*Offer)(nil),                 // 33: remint.v1.Offer
-	(*Auction)(nil),               // 34: remint.v1.Auction
-	(*Drop)(nil),                  // 35: remint.v1.Drop
-	(*RoyaltyPayee)(nil),          // 36: remint.v1.RoyaltyPayee
-	(*DropSet)(nil),               // 37: remint.v1.DropSet
-	(*Raffle)(nil),                // 38: remint.v1.Raffle
-	(*Entry)(nil),                 // 39: remint.v1.Entry
-	(*Funds)(nil),                 // 40: remint.v1.Funds
-	(*Payment)(nil),               // 41: remint.v1.Payment
-	(*GetStatusRequest)(nil),      // 42: remint.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 43: remint.v1.GetStatusResponse
-	(*StreamBlocksRequest)(nil),   // 44: remint.v1.StreamBlocksRequest
-	(*StreamBlocksResponse)(nil),  // 45: remint.v1.StreamBlocksResponse
-	(*GetChunkDataRequest)(nil),   // 46: remint.v1.GetChunkDataRequest
-	(*GetChunkDataResponse)(nil),  // 47: remint.v1.GetChunkDataResponse
-	(*GetTransitionRequest)(nil),  // 48: remint.v1.GetTransitionRequest
-	(*GetTransitionResponse)(nil), // 49: remint.v1.GetTransitionResponse
+	(*OpeningID)(nil),             // 13: remint.v1.OpeningID
+	(*RoundID)(nil),               // 14: remint.v1.RoundID
+	(*EntryID)(nil),               // 15: remint.v1.EntryID
+	(*KeyHolderID)(nil),           // 16: remint.v1.KeyHolderID
+	(*KeyStatusID)(nil),           // 17: remint.v1.KeyStatusID
+	(*NonceID)(nil),               // 18: remint.v1.NonceID
+	(*ReadResponse)(nil),          // 19: remint.v1.ReadResponse
+	(*ProveLatestRequest)(nil),    // 20: remint.v1.ProveLatestRequest
+	(*ProveLatestResponse)(nil),   // 21: remint.v1.ProveLatestResponse
+	(*ProveTimeRequest)(nil),      // 22: remint.v1.ProveTimeRequest
+	(*ProveTimeResponse)(nil),     // 23: remint.v1.ProveTimeResponse
+	(*Answer)(nil),                // 24: remint.v1.Answer
+	(*KeyHolder)(nil),             // 25: remint.v1.KeyHolder
+	(*KeyStatus)(nil),             // 26: remint.v1.KeyStatus
+	(*KeyCursor)(nil),             // 27: remint.v1.KeyCursor
+	(*Migration)(nil),             // 28: remint.v1.Migration
+	(*Account)(nil),               // 29: remint.v1.Account
+	(*AccountKeys)(nil),           // 30: remint.v1.AccountKeys
+	(*LimitedKey)(nil),            // 31: remint.v1.LimitedKey
+	(*Recovery)(nil),              // 32: remint.v1.Recovery
+	(*RecoveryChange)(nil),        // 33: remint.v1.RecoveryChange
+	(*Item)(nil),                  // 34: remint.v1.Item
+	(*Offer)(nil),                 // 35: remint.v1.Offer
+	(*Auction)(nil),               // 36: remint.v1.Auction
+	(*Drop)(nil),                  // 37: remint.v1.Drop
+	(*RoyaltyPayee)(nil),          // 38: remint.v1.RoyaltyPayee
+	(*DropSet)(nil),               // 39: remint.v1.DropSet
+	(*Raffle)(nil),                // 40: remint.v1.Raffle
+	(*Entry)(nil),                 // 41: remint.v1.Entry
+	(*Pack)(nil),                  // 42: remint.v1.Pack
+	(*Edition)(nil),               // 43: remint.v1.Edition
+	(*Opening)(nil),               // 44: remint.v1.Opening
+	(*Round)(nil),                 // 45: remint.v1.Round
+	(*Funds)(nil),                 // 46: remint.v1.Funds
+	(*Payment)(nil),               // 47: remint.v1.Payment
+	(*GetStatusRequest)(nil),      // 48: remint.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 49: remint.v1.GetStatusResponse
+	(*StreamBlocksRequest)(nil),   // 50: remint.v1.StreamBlocksRequest
+	(*StreamBlocksResponse)(nil),  // 51: remint.v1.StreamBlocksResponse
+	(*GetChunkDataRequest)(nil),   // 52: remint.v1.GetChunkDataRequest
+	(*GetChunkDataResponse)(nil),  // 53: remint.v1.GetChunkDataResponse
+	(*GetTransitionRequest)(nil),  // 54: remint.v1.GetTransitionRequest
+	(*GetTransitionResponse)(nil), // 55: remint.v1.GetTransitionResponse
 }
 var file_remint_v1_ledger_proto_depIdxs = []int32{
 	3,  // 0: remint.v1.SubmitResponse.updates:type_name -> remint.v1.TransactionUpdate
@@ -4089,58 +4630,64 @@ var file_remint_v1_ledger_proto_depIdxs = []int32{
 	4,  // 4: remint.v1.GetReceiptResponse.outcome:type_name -> remint.v1.SealedOutcome
 	9,  // 5: remint.v1.ReadRequest.queries:type_name -> remint.v1.Query
 	10, // 6: remint.v1.Query.item:type_name -> remint.v1.ItemID
-	16, // 7: remint.v1.Query.nonce:type_name -> remint.v1.NonceID
-	14, // 8: remint.v1.Query.key_holder:type_name -> remint.v1.KeyHolderID
-	15, // 9: remint.v1.Query.key_status:type_name -> remint.v1.KeyStatusID
-	13, // 10: remint.v1.Query.entry:type_name -> remint.v1.EntryID
-	11, // 11: remint.v1.Query.allow_list_entry:type_name -> remint.v1.AllowListEntryID
-	12, // 12: remint.v1.Query.offer:type_name -> remint.v1.OfferID
-	10, // 13: remint.v1.Query.auction:type_name -> remint.v1.ItemID
-	22, // 14: remint.v1.ReadResponse.answers:type_name -> remint.v1.Answer
-	9,  // 15: remint.v1.ProveLatestRequest.queries:type_name -> remint.v1.Query
-	27, // 16: remint.v1.Answer.account:type_name -> remint.v1.Account
-	32, // 17: remint.v1.Answer.item:type_name -> remint.v1.Item
-	35, // 18: remint.v1.Answer.drop:type_name -> remint.v1.Drop
-	28, // 19: remint.v1.Answer.keys:type_name -> remint.v1.AccountKeys
-	23, // 20: remint.v1.Answer.key_holder:type_name -> remint.v1.KeyHolder
-	24, // 21: remint.v1.Answer.key_status:type_name -> remint.v1.KeyStatus
-	26, // 22: remint.v1.Answer.migration:type_name -> remint.v1.Migration
-	38, // 23: remint.v1.Answer.raffle:type_name -> remint.v1.Raffle
-	39, // 24: remint.v1.Answer.entry:type_name -> remint.v1.Entry
-	40, // 25: remint.v1.Answer.funds:type_name -> remint.v1.Funds
-	41, // 26: remint.v1.Answer.payment:type_name -> remint.v1.Payment
-	37, // 27: remint.v1.Answer.set:type_name -> remint.v1.DropSet
-	33, // 28: remint.v1.Answer.offer:type_name -> remint.v1.Offer
-	34, // 29: remint.v1.Answer.auction:type_name -> remint.v1.Auction
-	25, // 30: remint.v1.KeyStatus.cursor:type_name -> remint.v1.KeyCursor
-	25, // 31: remint.v1.Migration.keys:type_name -> remint.v1.KeyCursor
-	30, // 32: remint.v1.AccountKeys.recovery:type_name -> remint.v1.Recovery
-	29, // 33: remint.v1.AccountKeys.limited_keys:type_name -> remint.v1.LimitedKey
-	31, // 34: remint.v1.Recovery.change:type_name -> remint.v1.RecoveryChange
-	36, // 35: remint.v1.Drop.royalty_payees:type_name -> remint.v1.RoyaltyPayee
-	0,  // 36: remint.v1.LedgerService.Submit:input_type -> remint.v1.SubmitRequest
-	6,  // 37: remint.v1.LedgerService.GetReceipt:input_type -> remint.v1.GetReceiptRequest
-	8,  // 38: remint.v1.LedgerService.Read:input_type -> remint.v1.ReadRequest
-	18, // 39: remint.v1.LedgerService.ProveLatest:input_type -> remint.v1.ProveLatestRequest
-	20, // 40: remint.v1.LedgerService.ProveTime:input_type -> remint.v1.ProveTimeRequest
-	42, // 41: remint.v1.LedgerService.GetStatus:input_type -> remint.v1.GetStatusRequest
-	44, // 42: remint.v1.LedgerService.StreamBlocks:input_type -> remint.v1.StreamBlocksRequest
-	46, // 43: remint.v1.LedgerService.GetChunkData:input_type -> remint.v1.GetChunkDataRequest
-	48, // 44: remint.v1.LedgerService.GetTransition:input_type -> remint.v1.GetTransitionRequest
-	1,  // 45: remint.v1.LedgerService.Submit:output_type -> remint.v1.SubmitResponse
-	7,  // 46: remint.v1.LedgerService.GetReceipt:output_type -> remint.v1.GetReceiptResponse
-	17, // 47: remint.v1.LedgerService.Read:output_type -> remint.v1.ReadResponse
-	19, // 48: remint.v1.LedgerService.ProveLatest:output_type -> remint.v1.ProveLatestResponse
-	21, // 49: remint.v1.LedgerService.ProveTime:output_type -> remint.v1.ProveTimeResponse
-	43, // 50: remint.v1.LedgerService.GetStatus:output_type -> remint.v1.GetStatusResponse
-	45, // 51: remint.v1.LedgerService.StreamBlocks:output_type -> remint.v1.StreamBlocksResponse
-	47, // 52: remint.v1.LedgerService.GetChunkData:output_type -> remint.v1.GetChunkDataResponse
-	49, // 53: remint.v1.LedgerService.GetTransition:output_type -> remint.v1.GetTransitionResponse
-	45, // [45:54] is the sub-list for method output_type
-	36, // [36:45] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	18, // 7: remint.v1.Query.nonce:type_name -> remint.v1.NonceID
+	16, // 8: remint.v1.Query.key_holder:type_name -> remint.v1.KeyHolderID
+	17, // 9: remint.v1.Query.key_status:type_name -> remint.v1.KeyStatusID
+	15, // 10: remint.v1.Query.entry:type_name -> remint.v1.EntryID
+	13, // 11: remint.v1.Query.opening:type_name -> remint.v1.OpeningID
+	14, // 12: remint.v1.Query.round:type_name -> remint.v1.RoundID
+	11, // 13: remint.v1.Query.allow_list_entry:type_name -> remint.v1.AllowListEntryID
+	12, // 14: remint.v1.Query.offer:type_name -> remint.v1.OfferID
+	10, // 15: remint.v1.Query.auction:type_name -> remint.v1.ItemID
+	24, // 16: remint.v1.ReadResponse.answers:type_name -> remint.v1.Answer
+	9,  // 17: remint.v1.ProveLatestRequest.queries:type_name -> remint.v1.Query
+	29, // 18: remint.v1.Answer.account:type_name -> remint.v1.Account
+	34, // 19: remint.v1.Answer.item:type_name -> remint.v1.Item
+	37, // 20: remint.v1.Answer.drop:type_name -> remint.v1.Drop
+	30, // 21: remint.v1.Answer.keys:type_name -> remint.v1.AccountKeys
+	25, // 22: remint.v1.Answer.key_holder:type_name -> remint.v1.KeyHolder
+	26, // 23: remint.v1.Answer.key_status:type_name -> remint.v1.KeyStatus
+	28, // 24: remint.v1.Answer.migration:type_name -> remint.v1.Migration
+	40, // 25: remint.v1.Answer.raffle:type_name -> remint.v1.Raffle
+	41, // 26: remint.v1.Answer.entry:type_name -> remint.v1.Entry
+	46, // 27: remint.v1.Answer.funds:type_name -> remint.v1.Funds
+	47, // 28: remint.v1.Answer.payment:type_name -> remint.v1.Payment
+	42, // 29: remint.v1.Answer.pack:type_name -> remint.v1.Pack
+	44, // 30: remint.v1.Answer.opening:type_name -> remint.v1.Opening
+	45, // 31: remint.v1.Answer.round:type_name -> remint.v1.Round
+	39, // 32: remint.v1.Answer.set:type_name -> remint.v1.DropSet
+	35, // 33: remint.v1.Answer.offer:type_name -> remint.v1.Offer
+	36, // 34: remint.v1.Answer.auction:type_name -> remint.v1.Auction
+	27, // 35: remint.v1.KeyStatus.cursor:type_name -> remint.v1.KeyCursor
+	27, // 36: remint.v1.Migration.keys:type_name -> remint.v1.KeyCursor
+	32, // 37: remint.v1.AccountKeys.recovery:type_name -> remint.v1.Recovery
+	31, // 38: remint.v1.AccountKeys.limited_keys:type_name -> remint.v1.LimitedKey
+	33, // 39: remint.v1.Recovery.change:type_name -> remint.v1.RecoveryChange
+	38, // 40: remint.v1.Drop.royalty_payees:type_name -> remint.v1.RoyaltyPayee
+	43, // 41: remint.v1.Pack.editions:type_name -> remint.v1.Edition
+	0,  // 42: remint.v1.LedgerService.Submit:input_type -> remint.v1.SubmitRequest
+	6,  // 43: remint.v1.LedgerService.GetReceipt:input_type -> remint.v1.GetReceiptRequest
+	8,  // 44: remint.v1.LedgerService.Read:input_type -> remint.v1.ReadRequest
+	20, // 45: remint.v1.LedgerService.ProveLatest:input_type -> remint.v1.ProveLatestRequest
+	22, // 46: remint.v1.LedgerService.ProveTime:input_type -> remint.v1.ProveTimeRequest
+	48, // 47: remint.v1.LedgerService.GetStatus:input_type -> remint.v1.GetStatusRequest
+	50, // 48: remint.v1.LedgerService.StreamBlocks:input_type -> remint.v1.StreamBlocksRequest
+	52, // 49: remint.v1.LedgerService.GetChunkData:input_type -> remint.v1.GetChunkDataRequest
+	54, // 50: remint.v1.LedgerService.GetTransition:input_type -> remint.v1.GetTransitionRequest
+	1,  // 51: remint.v1.LedgerService.Submit:output_type -> remint.v1.SubmitResponse
+	7,  // 52: remint.v1.LedgerService.GetReceipt:output_type -> remint.v1.GetReceiptResponse
+	19, // 53: remint.v1.LedgerService.Read:output_type -> remint.v1.ReadResponse
+	21, // 54: remint.v1.LedgerService.ProveLatest:output_type -> remint.v1.ProveLatestResponse
+	23, // 55: remint.v1.LedgerService.ProveTime:output_type -> remint.v1.ProveTimeResponse
+	49, // 56: remint.v1.LedgerService.GetStatus:output_type -> remint.v1.GetStatusResponse
+	51, // 57: remint.v1.LedgerService.StreamBlocks:output_type -> remint.v1.StreamBlocksResponse
+	53, // 58: remint.v1.LedgerService.GetChunkData:output_type -> remint.v1.GetChunkDataResponse
+	55, // 59: remint.v1.LedgerService.GetTransition:output_type -> remint.v1.GetTransitionResponse
+	51, // [51:60] is the sub-list for method output_type
+	42, // [42:51] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_remint_v1_ledger_proto_init() }
@@ -4167,14 +4714,17 @@ func file_remint_v1_ledger_proto_init() {
 		(*Query_Entry)(nil),
 		(*Query_Funds)(nil),
 		(*Query_Payment)(nil),
+		(*Query_Pack)(nil),
+		(*Query_Opening)(nil),
+		(*Query_Round)(nil),
 		(*Query_Set)(nil),
 		(*Query_Hold)(nil),
 		(*Query_AllowListEntry)(nil),
 		(*Query_Offer)(nil),
 		(*Query_Auction)(nil),
 	}
-	file_remint_v1_ledger_proto_msgTypes[15].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{
+	file_remint_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{
 		(*Answer_Account)(nil),
 		(*Answer_Item)(nil),
 		(*Answer_Drop)(nil),
@@ -4188,26 +4738,29 @@ func file_remint_v1_ledger_proto_init() {
 		(*Answer_Entry)(nil),
 		(*Answer_Funds)(nil),
 		(*Answer_Payment)(nil),
+		(*Answer_Pack)(nil),
+		(*Answer_Opening)(nil),
+		(*Answer_Round)(nil),
 		(*Answer_Set)(nil),
 		(*Answer_HeldAmount)(nil),
 		(*Answer_Allowed)(nil),
 		(*Answer_Offer)(nil),
 		(*Answer_Auction)(nil),
 	}
-	file_remint_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[32].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[33].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{}
 	file_remint_v1_ledger_proto_msgTypes[34].OneofWrappers = []any{}
 	file_remint_v1_ledger_proto_msgTypes[35].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[40].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[44].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[36].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[37].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[46].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[50].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remint_v1_ledger_proto_rawDesc), len(file_remint_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   50,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

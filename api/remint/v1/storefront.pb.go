@@ -1290,6 +1290,18 @@ type Operation struct {
 	DailyLimit *uint64 `protobuf:"varint,41,opt,name=daily_limit,json=dailyLimit,proto3,oneof" json:"daily_limit,omitempty"`
 	// The number of unlimited keys that must sign, from 1 to 4.
 	Threshold *uint64 `protobuf:"varint,42,opt,name=threshold,proto3,oneof" json:"threshold,omitempty"`
+	// Make each item a pack of this many items, from 1 to 8, after creating its editions.
+	Slots *uint64 `protobuf:"varint,50,opt,name=slots,proto3,oneof" json:"slots,omitempty"`
+	// Make the drop an edition, whose items come only from the packs of this future drop.
+	Pack *uint64 `protobuf:"varint,51,opt,name=pack,proto3,oneof" json:"pack,omitempty"`
+	// The edition's weight in each slot that can draw it.
+	Odds []*Operation_Odds `protobuf:"bytes,52,rep,name=odds,proto3" json:"odds,omitempty"`
+	// The opening's index in its drop.
+	Opening *uint64 `protobuf:"varint,53,opt,name=opening,proto3,oneof" json:"opening,omitempty"`
+	// The height at which the pack was opened.
+	OpenHeight *uint64 `protobuf:"varint,54,opt,name=open_height,json=openHeight,proto3,oneof" json:"open_height,omitempty"`
+	// The item in each slot of the pack.
+	Contents []*Operation_PackItem `protobuf:"bytes,55,rep,name=contents,proto3" json:"contents,omitempty"`
 	// The encoded seal of the height that closed the raffle.
 	Seal []byte `protobuf:"bytes,33,opt,name=seal,proto3" json:"seal,omitempty"`
 	// The payment's unique ID.
@@ -1508,6 +1520,48 @@ func (x *Operation) GetThreshold() uint64 {
 		return *x.Threshold
 	}
 	return 0
+}
+
+func (x *Operation) GetSlots() uint64 {
+	if x != nil && x.Slots != nil {
+		return *x.Slots
+	}
+	return 0
+}
+
+func (x *Operation) GetPack() uint64 {
+	if x != nil && x.Pack != nil {
+		return *x.Pack
+	}
+	return 0
+}
+
+func (x *Operation) GetOdds() []*Operation_Odds {
+	if x != nil {
+		return x.Odds
+	}
+	return nil
+}
+
+func (x *Operation) GetOpening() uint64 {
+	if x != nil && x.Opening != nil {
+		return *x.Opening
+	}
+	return 0
+}
+
+func (x *Operation) GetOpenHeight() uint64 {
+	if x != nil && x.OpenHeight != nil {
+		return *x.OpenHeight
+	}
+	return 0
+}
+
+func (x *Operation) GetContents() []*Operation_PackItem {
+	if x != nil {
+		return x.Contents
+	}
+	return nil
 }
 
 func (x *Operation) GetSeal() []byte {
@@ -2857,6 +2911,114 @@ func (x *StreamEventsResponse) GetAncestry() *Ancestry {
 	return nil
 }
 
+type Operation_Odds struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The slot's index, from 0.
+	Slot *uint64 `protobuf:"varint,1,opt,name=slot,proto3,oneof" json:"slot,omitempty"`
+	// The edition's weight among those of the slot, from 1 to 1000000.
+	Weight        *uint64 `protobuf:"varint,2,opt,name=weight,proto3,oneof" json:"weight,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Operation_Odds) Reset() {
+	*x = Operation_Odds{}
+	mi := &file_remint_v1_storefront_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Operation_Odds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Operation_Odds) ProtoMessage() {}
+
+func (x *Operation_Odds) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_storefront_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Operation_Odds.ProtoReflect.Descriptor instead.
+func (*Operation_Odds) Descriptor() ([]byte, []int) {
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{17, 0}
+}
+
+func (x *Operation_Odds) GetSlot() uint64 {
+	if x != nil && x.Slot != nil {
+		return *x.Slot
+	}
+	return 0
+}
+
+func (x *Operation_Odds) GetWeight() uint64 {
+	if x != nil && x.Weight != nil {
+		return *x.Weight
+	}
+	return 0
+}
+
+type Operation_PackItem struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The edition.
+	Drop *uint64 `protobuf:"varint,1,opt,name=drop,proto3,oneof" json:"drop,omitempty"`
+	// The item's serial in its edition.
+	Serial        *uint64 `protobuf:"varint,2,opt,name=serial,proto3,oneof" json:"serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Operation_PackItem) Reset() {
+	*x = Operation_PackItem{}
+	mi := &file_remint_v1_storefront_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Operation_PackItem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Operation_PackItem) ProtoMessage() {}
+
+func (x *Operation_PackItem) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_storefront_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Operation_PackItem.ProtoReflect.Descriptor instead.
+func (*Operation_PackItem) Descriptor() ([]byte, []int) {
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{17, 1}
+}
+
+func (x *Operation_PackItem) GetDrop() uint64 {
+	if x != nil && x.Drop != nil {
+		return *x.Drop
+	}
+	return 0
+}
+
+func (x *Operation_PackItem) GetSerial() uint64 {
+	if x != nil && x.Serial != nil {
+		return *x.Serial
+	}
+	return 0
+}
+
 type Operation_RoyaltyPayee struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The payee's account.
@@ -2869,7 +3031,7 @@ type Operation_RoyaltyPayee struct {
 
 func (x *Operation_RoyaltyPayee) Reset() {
 	*x = Operation_RoyaltyPayee{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[35]
+	mi := &file_remint_v1_storefront_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2881,7 +3043,7 @@ func (x *Operation_RoyaltyPayee) String() string {
 func (*Operation_RoyaltyPayee) ProtoMessage() {}
 
 func (x *Operation_RoyaltyPayee) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[35]
+	mi := &file_remint_v1_storefront_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2894,7 +3056,7 @@ func (x *Operation_RoyaltyPayee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_RoyaltyPayee.ProtoReflect.Descriptor instead.
 func (*Operation_RoyaltyPayee) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{17, 0}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{17, 2}
 }
 
 func (x *Operation_RoyaltyPayee) GetAccount() uint64 {
@@ -3020,7 +3182,7 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\n" +
 	"\b_sponsorB\b\n" +
 	"\x06_ownerB\x06\n" +
-	"\x04_fee\"\xa4\r\n" +
+	"\x04_fee\"\xde\x10\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\tR\x02op\x12\x1d\n" +
 	"\acreator\x18\x0e \x01(\x04H\x00R\acreator\x88\x01\x01\x12\x13\n" +
@@ -3048,24 +3210,41 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\vpermissions\x18( \x01(\x04H\x0fR\vpermissions\x88\x01\x01\x12$\n" +
 	"\vdaily_limit\x18) \x01(\x04H\x10R\n" +
 	"dailyLimit\x88\x01\x01\x12!\n" +
-	"\tthreshold\x18* \x01(\x04H\x11R\tthreshold\x88\x01\x01\x12\x12\n" +
+	"\tthreshold\x18* \x01(\x04H\x11R\tthreshold\x88\x01\x01\x12\x19\n" +
+	"\x05slots\x182 \x01(\x04H\x12R\x05slots\x88\x01\x01\x12\x17\n" +
+	"\x04pack\x183 \x01(\x04H\x13R\x04pack\x88\x01\x01\x12-\n" +
+	"\x04odds\x184 \x03(\v2\x19.remint.v1.Operation.OddsR\x04odds\x12\x1d\n" +
+	"\aopening\x185 \x01(\x04H\x14R\aopening\x88\x01\x01\x12$\n" +
+	"\vopen_height\x186 \x01(\x04H\x15R\n" +
+	"openHeight\x88\x01\x01\x129\n" +
+	"\bcontents\x187 \x03(\v2\x1d.remint.v1.Operation.PackItemR\bcontents\x12\x12\n" +
 	"\x04seal\x18! \x01(\fR\x04seal\x12\x1c\n" +
 	"\treference\x18\" \x01(\tR\treference\x12!\n" +
 	"\faccept_terms\x18F \x01(\bR\vacceptTerms\x12\x19\n" +
-	"\x05buyer\x18< \x01(\x04H\x12R\x05buyer\x88\x01\x01\x12\x19\n" +
-	"\x05offer\x18= \x01(\x04H\x13R\x05offer\x88\x01\x01\x12 \n" +
-	"\tmin_price\x18> \x01(\x04H\x14R\bminPrice\x88\x01\x01\x12&\n" +
-	"\fextension_ms\x18? \x01(\x04H\x15R\vextensionMs\x88\x01\x01\x12\x1b\n" +
+	"\x05buyer\x18< \x01(\x04H\x16R\x05buyer\x88\x01\x01\x12\x19\n" +
+	"\x05offer\x18= \x01(\x04H\x17R\x05offer\x88\x01\x01\x12 \n" +
+	"\tmin_price\x18> \x01(\x04H\x18R\bminPrice\x88\x01\x01\x12&\n" +
+	"\fextension_ms\x18? \x01(\x04H\x19R\vextensionMs\x88\x01\x01\x12\x1b\n" +
 	"\tsale_only\x18G \x01(\bR\bsaleOnly\x12H\n" +
 	"\x0eroyalty_payees\x18H \x03(\v2!.remint.v1.Operation.RoyaltyPayeeR\rroyaltyPayees\x12$\n" +
-	"\vmin_royalty\x18I \x01(\x04H\x16R\n" +
+	"\vmin_royalty\x18I \x01(\x04H\x1aR\n" +
 	"minRoyalty\x88\x01\x01\x12!\n" +
-	"\tauthority\x18J \x01(\x04H\x17R\tauthority\x88\x01\x01\x12(\n" +
-	"\rpresale_price\x18K \x01(\x04H\x18R\fpresalePrice\x88\x01\x01\x126\n" +
-	"\x15presale_start_time_ms\x18L \x01(\x04H\x19R\x12presaleStartTimeMs\x88\x01\x01\x12\x15\n" +
-	"\x03set\x18M \x01(\x04H\x1aR\x03set\x88\x01\x01\x12\x19\n" +
-	"\x05owner\x18N \x01(\x04H\x1bR\x05owner\x88\x01\x01\x12\x19\n" +
-	"\blost_key\x18O \x01(\fR\alostKey\x1aX\n" +
+	"\tauthority\x18J \x01(\x04H\x1bR\tauthority\x88\x01\x01\x12(\n" +
+	"\rpresale_price\x18K \x01(\x04H\x1cR\fpresalePrice\x88\x01\x01\x126\n" +
+	"\x15presale_start_time_ms\x18L \x01(\x04H\x1dR\x12presaleStartTimeMs\x88\x01\x01\x12\x15\n" +
+	"\x03set\x18M \x01(\x04H\x1eR\x03set\x88\x01\x01\x12\x19\n" +
+	"\x05owner\x18N \x01(\x04H\x1fR\x05owner\x88\x01\x01\x12\x19\n" +
+	"\blost_key\x18O \x01(\fR\alostKey\x1aP\n" +
+	"\x04Odds\x12\x17\n" +
+	"\x04slot\x18\x01 \x01(\x04H\x00R\x04slot\x88\x01\x01\x12\x1b\n" +
+	"\x06weight\x18\x02 \x01(\x04H\x01R\x06weight\x88\x01\x01B\a\n" +
+	"\x05_slotB\t\n" +
+	"\a_weight\x1aT\n" +
+	"\bPackItem\x12\x17\n" +
+	"\x04drop\x18\x01 \x01(\x04H\x00R\x04drop\x88\x01\x01\x12\x1b\n" +
+	"\x06serial\x18\x02 \x01(\x04H\x01R\x06serial\x88\x01\x01B\a\n" +
+	"\x05_dropB\t\n" +
+	"\a_serial\x1aX\n" +
 	"\fRoyaltyPayee\x12\x1d\n" +
 	"\aaccount\x18\x01 \x01(\x04H\x00R\aaccount\x88\x01\x01\x12\x15\n" +
 	"\x03bps\x18\x02 \x01(\x04H\x01R\x03bps\x88\x01\x01B\n" +
@@ -3093,6 +3272,11 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\f_daily_limitB\f\n" +
 	"\n" +
 	"_thresholdB\b\n" +
+	"\x06_slotsB\a\n" +
+	"\x05_packB\n" +
+	"\n" +
+	"\b_openingB\x0e\n" +
+	"\f_open_heightB\b\n" +
 	"\x06_buyerB\b\n" +
 	"\x06_offerB\f\n" +
 	"\n" +
@@ -3231,7 +3415,7 @@ func file_remint_v1_storefront_proto_rawDescGZIP() []byte {
 	return file_remint_v1_storefront_proto_rawDescData
 }
 
-var file_remint_v1_storefront_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_remint_v1_storefront_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_remint_v1_storefront_proto_goTypes = []any{
 	(*Page)(nil),                     // 0: remint.v1.Page
 	(*AncestryRequest)(nil),          // 1: remint.v1.AncestryRequest
@@ -3268,11 +3452,13 @@ var file_remint_v1_storefront_proto_goTypes = []any{
 	(*GetTransactionResponse)(nil),   // 32: remint.v1.GetTransactionResponse
 	(*StreamEventsRequest)(nil),      // 33: remint.v1.StreamEventsRequest
 	(*StreamEventsResponse)(nil),     // 34: remint.v1.StreamEventsResponse
-	(*Operation_RoyaltyPayee)(nil),   // 35: remint.v1.Operation.RoyaltyPayee
-	(*Query)(nil),                    // 36: remint.v1.Query
-	(*Answer)(nil),                   // 37: remint.v1.Answer
-	(*SealedOutcome)(nil),            // 38: remint.v1.SealedOutcome
-	(*Progress)(nil),                 // 39: remint.v1.Progress
+	(*Operation_Odds)(nil),           // 35: remint.v1.Operation.Odds
+	(*Operation_PackItem)(nil),       // 36: remint.v1.Operation.PackItem
+	(*Operation_RoyaltyPayee)(nil),   // 37: remint.v1.Operation.RoyaltyPayee
+	(*Query)(nil),                    // 38: remint.v1.Query
+	(*Answer)(nil),                   // 39: remint.v1.Answer
+	(*SealedOutcome)(nil),            // 40: remint.v1.SealedOutcome
+	(*Progress)(nil),                 // 41: remint.v1.Progress
 }
 var file_remint_v1_storefront_proto_depIdxs = []int32{
 	0,  // 0: remint.v1.ListItemsRequest.page:type_name -> remint.v1.Page
@@ -3288,64 +3474,66 @@ var file_remint_v1_storefront_proto_depIdxs = []int32{
 	12, // 10: remint.v1.ListOrdersResponse.orders:type_name -> remint.v1.OrderPage
 	13, // 11: remint.v1.OrderPage.rows:type_name -> remint.v1.OrderRow
 	13, // 12: remint.v1.OrderPage.skipped_row:type_name -> remint.v1.OrderRow
-	36, // 13: remint.v1.OrderRow.query:type_name -> remint.v1.Query
-	37, // 14: remint.v1.OrderRow.answer:type_name -> remint.v1.Answer
+	38, // 13: remint.v1.OrderRow.query:type_name -> remint.v1.Query
+	39, // 14: remint.v1.OrderRow.answer:type_name -> remint.v1.Answer
 	0,  // 15: remint.v1.ListDropsRequest.page:type_name -> remint.v1.Page
 	17, // 16: remint.v1.Event.operation:type_name -> remint.v1.Operation
-	38, // 17: remint.v1.Event.outcome:type_name -> remint.v1.SealedOutcome
+	40, // 17: remint.v1.Event.outcome:type_name -> remint.v1.SealedOutcome
 	18, // 18: remint.v1.Event.sale:type_name -> remint.v1.Sale
 	20, // 19: remint.v1.Event.escrow:type_name -> remint.v1.Escrow
 	16, // 20: remint.v1.Event.operations:type_name -> remint.v1.Event
-	35, // 21: remint.v1.Operation.royalty_payees:type_name -> remint.v1.Operation.RoyaltyPayee
-	19, // 22: remint.v1.Sale.royalty_shares:type_name -> remint.v1.Share
-	20, // 23: remint.v1.Escrow.outbid:type_name -> remint.v1.Escrow
-	0,  // 24: remint.v1.ListKeyAccountsRequest.page:type_name -> remint.v1.Page
-	0,  // 25: remint.v1.ListTransactionsRequest.page:type_name -> remint.v1.Page
-	1,  // 26: remint.v1.ListTransactionsRequest.ancestry:type_name -> remint.v1.AncestryRequest
-	16, // 27: remint.v1.ListTransactionsResponse.events:type_name -> remint.v1.Event
-	25, // 28: remint.v1.ListTransactionsResponse.completeness:type_name -> remint.v1.HistoryProof
-	2,  // 29: remint.v1.ListTransactionsResponse.ancestry:type_name -> remint.v1.Ancestry
-	0,  // 30: remint.v1.ListItemHistoryRequest.page:type_name -> remint.v1.Page
-	1,  // 31: remint.v1.ListItemHistoryRequest.ancestry:type_name -> remint.v1.AncestryRequest
-	16, // 32: remint.v1.ListItemHistoryResponse.events:type_name -> remint.v1.Event
-	25, // 33: remint.v1.ListItemHistoryResponse.completeness:type_name -> remint.v1.HistoryProof
-	2,  // 34: remint.v1.ListItemHistoryResponse.ancestry:type_name -> remint.v1.Ancestry
-	0,  // 35: remint.v1.ListPayoutsRequest.page:type_name -> remint.v1.Page
-	1,  // 36: remint.v1.ListPayoutsRequest.ancestry:type_name -> remint.v1.AncestryRequest
-	30, // 37: remint.v1.ListPayoutsResponse.payouts:type_name -> remint.v1.Payout
-	2,  // 38: remint.v1.ListPayoutsResponse.ancestry:type_name -> remint.v1.Ancestry
-	16, // 39: remint.v1.GetTransactionResponse.event:type_name -> remint.v1.Event
-	1,  // 40: remint.v1.StreamEventsRequest.ancestry:type_name -> remint.v1.AncestryRequest
-	16, // 41: remint.v1.StreamEventsResponse.events:type_name -> remint.v1.Event
-	39, // 42: remint.v1.StreamEventsResponse.progress:type_name -> remint.v1.Progress
-	2,  // 43: remint.v1.StreamEventsResponse.ancestry:type_name -> remint.v1.Ancestry
-	4,  // 44: remint.v1.StorefrontService.ListItems:input_type -> remint.v1.ListItemsRequest
-	6,  // 45: remint.v1.StorefrontService.ListListings:input_type -> remint.v1.ListListingsRequest
-	8,  // 46: remint.v1.StorefrontService.ListOffers:input_type -> remint.v1.ListOffersRequest
-	10, // 47: remint.v1.StorefrontService.ListOrders:input_type -> remint.v1.ListOrdersRequest
-	14, // 48: remint.v1.StorefrontService.ListDrops:input_type -> remint.v1.ListDropsRequest
-	21, // 49: remint.v1.StorefrontService.ListKeyAccounts:input_type -> remint.v1.ListKeyAccountsRequest
-	23, // 50: remint.v1.StorefrontService.ListTransactions:input_type -> remint.v1.ListTransactionsRequest
-	26, // 51: remint.v1.StorefrontService.ListItemHistory:input_type -> remint.v1.ListItemHistoryRequest
-	28, // 52: remint.v1.StorefrontService.ListPayouts:input_type -> remint.v1.ListPayoutsRequest
-	31, // 53: remint.v1.StorefrontService.GetTransaction:input_type -> remint.v1.GetTransactionRequest
-	33, // 54: remint.v1.StorefrontService.StreamEvents:input_type -> remint.v1.StreamEventsRequest
-	5,  // 55: remint.v1.StorefrontService.ListItems:output_type -> remint.v1.ListItemsResponse
-	7,  // 56: remint.v1.StorefrontService.ListListings:output_type -> remint.v1.ListListingsResponse
-	9,  // 57: remint.v1.StorefrontService.ListOffers:output_type -> remint.v1.ListOffersResponse
-	11, // 58: remint.v1.StorefrontService.ListOrders:output_type -> remint.v1.ListOrdersResponse
-	15, // 59: remint.v1.StorefrontService.ListDrops:output_type -> remint.v1.ListDropsResponse
-	22, // 60: remint.v1.StorefrontService.ListKeyAccounts:output_type -> remint.v1.ListKeyAccountsResponse
-	24, // 61: remint.v1.StorefrontService.ListTransactions:output_type -> remint.v1.ListTransactionsResponse
-	27, // 62: remint.v1.StorefrontService.ListItemHistory:output_type -> remint.v1.ListItemHistoryResponse
-	29, // 63: remint.v1.StorefrontService.ListPayouts:output_type -> remint.v1.ListPayoutsResponse
-	32, // 64: remint.v1.StorefrontService.GetTransaction:output_type -> remint.v1.GetTransactionResponse
-	34, // 65: remint.v1.StorefrontService.StreamEvents:output_type -> remint.v1.StreamEventsResponse
-	55, // [55:66] is the sub-list for method output_type
-	44, // [44:55] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	35, // 21: remint.v1.Operation.odds:type_name -> remint.v1.Operation.Odds
+	36, // 22: remint.v1.Operation.contents:type_name -> remint.v1.Operation.PackItem
+	37, // 23: remint.v1.Operation.royalty_payees:type_name -> remint.v1.Operation.RoyaltyPayee
+	19, // 24: remint.v1.Sale.royalty_shares:type_name -> remint.v1.Share
+	20, // 25: remint.v1.Escrow.outbid:type_name -> remint.v1.Escrow
+	0,  // 26: remint.v1.ListKeyAccountsRequest.page:type_name -> remint.v1.Page
+	0,  // 27: remint.v1.ListTransactionsRequest.page:type_name -> remint.v1.Page
+	1,  // 28: remint.v1.ListTransactionsRequest.ancestry:type_name -> remint.v1.AncestryRequest
+	16, // 29: remint.v1.ListTransactionsResponse.events:type_name -> remint.v1.Event
+	25, // 30: remint.v1.ListTransactionsResponse.completeness:type_name -> remint.v1.HistoryProof
+	2,  // 31: remint.v1.ListTransactionsResponse.ancestry:type_name -> remint.v1.Ancestry
+	0,  // 32: remint.v1.ListItemHistoryRequest.page:type_name -> remint.v1.Page
+	1,  // 33: remint.v1.ListItemHistoryRequest.ancestry:type_name -> remint.v1.AncestryRequest
+	16, // 34: remint.v1.ListItemHistoryResponse.events:type_name -> remint.v1.Event
+	25, // 35: remint.v1.ListItemHistoryResponse.completeness:type_name -> remint.v1.HistoryProof
+	2,  // 36: remint.v1.ListItemHistoryResponse.ancestry:type_name -> remint.v1.Ancestry
+	0,  // 37: remint.v1.ListPayoutsRequest.page:type_name -> remint.v1.Page
+	1,  // 38: remint.v1.ListPayoutsRequest.ancestry:type_name -> remint.v1.AncestryRequest
+	30, // 39: remint.v1.ListPayoutsResponse.payouts:type_name -> remint.v1.Payout
+	2,  // 40: remint.v1.ListPayoutsResponse.ancestry:type_name -> remint.v1.Ancestry
+	16, // 41: remint.v1.GetTransactionResponse.event:type_name -> remint.v1.Event
+	1,  // 42: remint.v1.StreamEventsRequest.ancestry:type_name -> remint.v1.AncestryRequest
+	16, // 43: remint.v1.StreamEventsResponse.events:type_name -> remint.v1.Event
+	41, // 44: remint.v1.StreamEventsResponse.progress:type_name -> remint.v1.Progress
+	2,  // 45: remint.v1.StreamEventsResponse.ancestry:type_name -> remint.v1.Ancestry
+	4,  // 46: remint.v1.StorefrontService.ListItems:input_type -> remint.v1.ListItemsRequest
+	6,  // 47: remint.v1.StorefrontService.ListListings:input_type -> remint.v1.ListListingsRequest
+	8,  // 48: remint.v1.StorefrontService.ListOffers:input_type -> remint.v1.ListOffersRequest
+	10, // 49: remint.v1.StorefrontService.ListOrders:input_type -> remint.v1.ListOrdersRequest
+	14, // 50: remint.v1.StorefrontService.ListDrops:input_type -> remint.v1.ListDropsRequest
+	21, // 51: remint.v1.StorefrontService.ListKeyAccounts:input_type -> remint.v1.ListKeyAccountsRequest
+	23, // 52: remint.v1.StorefrontService.ListTransactions:input_type -> remint.v1.ListTransactionsRequest
+	26, // 53: remint.v1.StorefrontService.ListItemHistory:input_type -> remint.v1.ListItemHistoryRequest
+	28, // 54: remint.v1.StorefrontService.ListPayouts:input_type -> remint.v1.ListPayoutsRequest
+	31, // 55: remint.v1.StorefrontService.GetTransaction:input_type -> remint.v1.GetTransactionRequest
+	33, // 56: remint.v1.StorefrontService.StreamEvents:input_type -> remint.v1.StreamEventsRequest
+	5,  // 57: remint.v1.StorefrontService.ListItems:output_type -> remint.v1.ListItemsResponse
+	7,  // 58: remint.v1.StorefrontService.ListListings:output_type -> remint.v1.ListListingsResponse
+	9,  // 59: remint.v1.StorefrontService.ListOffers:output_type -> remint.v1.ListOffersResponse
+	11, // 60: remint.v1.StorefrontService.ListOrders:output_type -> remint.v1.ListOrdersResponse
+	15, // 61: remint.v1.StorefrontService.ListDrops:output_type -> remint.v1.ListDropsResponse
+	22, // 62: remint.v1.StorefrontService.ListKeyAccounts:output_type -> remint.v1.ListKeyAccountsResponse
+	24, // 63: remint.v1.StorefrontService.ListTransactions:output_type -> remint.v1.ListTransactionsResponse
+	27, // 64: remint.v1.StorefrontService.ListItemHistory:output_type -> remint.v1.ListItemHistoryResponse
+	29, // 65: remint.v1.StorefrontService.ListPayouts:output_type -> remint.v1.ListPayoutsResponse
+	32, // 66: remint.v1.StorefrontService.GetTransaction:output_type -> remint.v1.GetTransactionResponse
+	34, // 67: remint.v1.StorefrontService.StreamEvents:output_type -> remint.v1.StreamEventsResponse
+	57, // [57:68] is the sub-list for method output_type
+	46, // [46:57] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_remint_v1_storefront_proto_init() }
@@ -3362,13 +3550,15 @@ func file_remint_v1_storefront_proto_init() {
 	file_remint_v1_storefront_proto_msgTypes[20].OneofWrappers = []any{}
 	file_remint_v1_storefront_proto_msgTypes[33].OneofWrappers = []any{}
 	file_remint_v1_storefront_proto_msgTypes[35].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[36].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remint_v1_storefront_proto_rawDesc), len(file_remint_v1_storefront_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

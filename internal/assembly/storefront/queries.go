@@ -42,6 +42,12 @@ func (Storefront) AppendQueryKeys(keys []state.Key, query *remintv1.Query) []sta
 		return append(keys, market.MakeOfferKey(target.Offer.GetBuyer(), target.Offer.GetOffer()))
 	case *remintv1.Query_Auction:
 		return append(keys, market.MakeAuctionKey(target.Auction.GetDrop(), target.Auction.GetSerial()))
+	case *remintv1.Query_Pack:
+		return append(keys, market.ListPackKeys(target.Pack)...)
+	case *remintv1.Query_Opening:
+		return append(keys, market.MakeOpeningKey(target.Opening.GetDrop(), target.Opening.GetOpening()))
+	case *remintv1.Query_Round:
+		return append(keys, market.ListRoundKeys(target.Round.GetDrop(), target.Round.GetHeight())...)
 	case *remintv1.Query_Funds:
 		return append(keys, market.ListFundsKeys()...)
 	case *remintv1.Query_Payment:
@@ -148,6 +154,8 @@ func (Storefront) DecodeAnswer(
 		entry, err := market.DecodeEntry(value)
 		answer.Value = &remintv1.Answer_Entry{Entry: &remintv1.Entry{Account: entry.Account, Status: entry.Status.String()}}
 		return answer, err
+	case *remintv1.Query_Pack, *remintv1.Query_Opening, *remintv1.Query_Round:
+		return decodePackAnswer(query, records)
 	case *remintv1.Query_Payment:
 		payment, err := market.DecodePayment(value)
 		answer.Value = &remintv1.Answer_Payment{Payment: &remintv1.Payment{Redemption: payment.IsRedemption, Account: payment.Account, Amount: payment.Amount}}
@@ -162,10 +170,14 @@ func (Storefront) DecodeAnswer(
 }
 
 func convertDrop(drop *market.Drop, minted uint64) *remintv1.Drop {
-	return &remintv1.Drop{
+	message := &remintv1.Drop{
 		Creator: drop.Creator, Supply: drop.Supply, Minted: minted, Price: drop.Price, Limit: drop.Limit, RoyaltyBps: drop.RoyaltyBps,
 		StartTimeMs: drop.StartTimeMs, Metadata: drop.Metadata, Status: drop.Status.String(), Cosigner: drop.Cosigner.GetPointer(), EndTimeMs: drop.EndTimeMs,
 	}
+	if drop.IsEdition {
+		message.Pack = new(drop.Pack)
+	}
+	return message
 }
 
 func convertRaffle(raffle *market.Raffle) *remintv1.Raffle {

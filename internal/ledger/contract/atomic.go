@@ -57,6 +57,18 @@ func measureChain(steps []DeclaredStep) int {
 	return slices.Max(lengths[:])
 }
 
+// IsCostlyIn reports whether t counts towards the limit of IsCostly, in the state whose values get returns.
+func (t *DeclaredTransaction) IsCostlyIn(get func(state.Key) []byte) bool {
+	if !t.IsCostly {
+		return false
+	}
+	operation := &t.Declaration
+	if t.Steps != nil {
+		operation = &t.Steps[0].Declaration
+	}
+	return !operation.hasCostWaiver || len(get(operation.inputs[operation.inputCount-1].Key)) == 0
+}
+
 // FitsChunk reports whether t would not be congested as the first transaction of a chunk.
 func (t *DeclaredTransaction) FitsChunk(parameters *protocol.Parameters) bool {
 	return len(t.Steps) <= parameters.ChunkTransactions && t.ChainLength <= parameters.CongestionLimit

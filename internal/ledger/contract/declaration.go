@@ -65,6 +65,7 @@ type Declaration struct {
 	inputs                     [MaxInputs]Input
 	references                 [MaxReferences]Reference
 	inputCount, referenceCount uint8
+	hasCostWaiver              bool
 	// Authority selects the keys that may sign the operation.
 	Authority Authority
 	// IsCostly is set if the run may take much longer than the work that its fee pays for. A chunk executes at
@@ -82,11 +83,14 @@ type Declaration struct {
 // GetSpending returns what a success counts towards the DailyLimit of a LimitedKey.
 func (d *Declaration) GetSpending() uint64 { return AddSaturating(d.MaxPayment, d.MaxIssuance) }
 
-// AddInput declares key. A run passes no undeclared key to its Host, except to Increase.
+// AddInput declares key. A run passes no undeclared key to its Host, except to Increase and Insert.
 func (d *Declaration) AddInput(key state.Key, access Access) {
 	d.inputs[d.inputCount] = Input{key, access}
 	d.inputCount++
 }
+
+// WaiveCostIfPresent states that the run is not costly if the input that was added last is present. No input may follow.
+func (d *Declaration) WaiveCostIfPresent() { d.hasCostWaiver = true }
 
 // GetInputs returns the read-only inputs, the sender's account first.
 func (d *Declaration) GetInputs() []Input { return d.inputs[:d.inputCount] }

@@ -5,8 +5,8 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-// ChunkFinisher is the part of an application that derives records from what a chunk has done. No run may access
-// those records, so they cause no conflict, rerun or congestion.
+// ChunkFinisher is the part of an application that derives records from what a chunk has done. Its writes cause no
+// congestion. Nothing predicts them, so a run that reads one soon afterwards may be repeated.
 type ChunkFinisher interface {
 	// FinishChunk is called from protocol.Rules6 on, after the last transaction of each chunk at height. hasMigration
 	// is the result of HasMigration.

@@ -30,6 +30,8 @@ type Host interface {
 	HasTimeReached(timeMs uint64) bool
 	// Write replaces the value of key and takes ownership of value.
 	Write(key state.Key, value []byte)
+	// Insert is a Write of a key that is absent and that no other transaction can create, so it need not be an input.
+	Insert(key state.Key, value []byte)
 	// Amend is a Write whose repetition does not count towards congestion. It must not change what
 	// a run that calls Amend observes of key, so that consecutive calls do not form a dependency chain.
 	Amend(key state.Key, value []byte)
@@ -132,6 +134,12 @@ func (h *observingHost) checkRecord(value []byte) bool {
 func (h *observingHost) Write(key state.Key, value []byte) {
 	if h.checkRecord(value) {
 		h.Host.Write(key, value)
+	}
+}
+
+func (h *observingHost) Insert(key state.Key, value []byte) {
+	if h.checkRecord(value) {
+		h.Host.Insert(key, value)
 	}
 }
 

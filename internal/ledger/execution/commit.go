@@ -77,7 +77,7 @@ func (t *transition) admitTransaction(at position) protocol.Code {
 	if int(tx.dependencies.all) >= t.parameters.CongestionLimit {
 		return protocol.CodeCongested
 	}
-	if tx.IsCostly && !t.reserveCostlyRun(at.chunk) {
+	if tx.IsCostlyIn(getValue) && !t.reserveCostlyRun(at.chunk) {
 		return protocol.CodeCongested
 	}
 	if tx.steps == nil {

@@ -38,7 +38,7 @@
 // that exceeds CongestionLimit. Under protocol.Rules1, only the writes to a single key count.
 //
 // A transaction with IsCostly is also congested once its chunk has executed CongestionLimit of those. It
-// gets neither a speculative run nor a hedge.
+// gets neither a speculative run nor a hedge. It does not count while the input of its WaiveCostIfPresent is present.
 //
 // # Workers
 //

@@ -74,6 +74,10 @@ func (r *recorder) Write(key state.Key, value []byte) {
 	r.recordCall(hostCall{kind: callWrite, key: key, value: value})
 }
 
+func (r *recorder) Insert(key state.Key, value []byte) {
+	r.calls = append(r.calls, hostCall{kind: callWrite, answer: true, key: key, value: value})
+}
+
 func (r *recorder) Amend(key state.Key, value []byte) {
 	r.recordCall(hostCall{kind: callAmend, key: key, value: value})
 }

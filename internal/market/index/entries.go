@@ -72,7 +72,7 @@ func (w *postingWriter) addTaggedHistories(writes []protocol.Write, write *proto
 func (w *postingWriter) addUnchangedItems(writes []protocol.Write, location protocol.Location) {
 	for offset := range w.events {
 		for operation := range w.events[offset].VisitOperations {
-			if item, found := operation.FindChangedItem(); found {
+			for item := range operation.VisitChangedItems {
 				key := market.MakeItemKey(item.Drop, item.Serial)
 				if _, isWritten := protocol.SearchWrites(writes, key); !isWritten {
 					w.addPosting(unchangedItemPostings, slices.Clone(key[:]), location)

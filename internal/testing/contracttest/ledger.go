@@ -134,7 +134,7 @@ func (l *Ledger) executeCopy(
 	if h.depth > l.Parameters.CongestionLimit {
 		return protocol.Outcome{Reason: protocol.CodeCongested}, nil
 	}
-	if transaction.IsCostly {
+	if transaction.IsCostlyIn(h.Read) {
 		l.costlyCount++
 		if l.costlyCount > l.Parameters.CongestionLimit {
 			return protocol.Outcome{Reason: protocol.CodeCongested}, nil
@@ -241,6 +241,8 @@ func (h *host) HasTimeReached(timeMs uint64) bool { return h.ledger.TimeMs >= ti
 func (h *host) Write(key state.Key, value []byte) {
 	h.changes[key], h.effects = value, append(h.effects, effect{kind: effectWrite, key: key, depth: h.depth})
 }
+
+func (h *host) Insert(key state.Key, value []byte) { h.Write(key, value) }
 
 func (h *host) Delete(key state.Key) { h.Write(key, nil) }
 

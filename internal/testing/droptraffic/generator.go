@@ -25,8 +25,10 @@ type Generator struct {
 	Seals  map[uint64]protocol.Seal
 	// WindowMs is the time for which a raffle takes entries.
 	WindowMs uint64
+	// PackShare is the share of the operations that come from DrawPackOperation.
+	PackShare float64
 
-	finishedCount uint64
+	finishedCount, finishedPackCount uint64
 }
 
 func (g *Generator) isMistake() bool { return g.Random.IntN(8) == 0 }
@@ -34,6 +36,9 @@ func (g *Generator) isMistake() bool { return g.Random.IntN(8) == 0 }
 // DrawOperation returns an operation for a block at about timeMs, and its sender.
 func (g *Generator) DrawOperation(timeMs uint64) (sender uint64, _ market.Operation) {
 	id, sender := firstDrop+g.finishedCount, g.Random.Uint64N(g.AccountCount)
+	if g.PackShare > 0 && g.Random.Float64() < g.PackShare {
+		return sender, g.DrawPackOperation(sender)
+	}
 	drop, err := market.DecodeDrop(g.Values[market.MakeDropKey(id)])
 	switch choice := g.Random.IntN(20); {
 	case choice < 2:

@@ -20,13 +20,14 @@ import (
 )
 
 // exportDropTraffic executes blocks in several epochs. It requires that each chunk verifies and conserves the funds.
-func exportDropTraffic(t *testing.T, seed uint64) (export []byte) {
+func exportDropTraffic(t *testing.T, seed uint64, packShare float64) (export []byte) {
 	key, genesis := client.NewPrivateKey([32]byte{}), droptraffic.NewCommittee()
 	genesis.Verifiers = []protocol.Member{{NodeKey: client.PublicKey{1}}, {NodeKey: client.PublicKey{2}}}
 	genesis.PayoutAccounts = protocol.PayoutAccounts{{1}: 2, {2}: droptraffic.AccountCount}
 	trie, err := market.BuildGenesisState(slices.Repeat([]contract.Account{{PublicKey: key.Public(), Balance: devkeys.AccountBalance}}, droptraffic.AccountCount), true)
 	require.NoError(t, err)
 	generator := droptraffic.NewGenerator(seed, contracttest.NewLedger(market.Application{}, trie, genesis.Parameters).Values)
+	generator.PackShare = packShare
 	committee, parent := genesis, &protocol.ResultHeader{TimeMs: 1 << 40, StateRoot: trie.Root()}
 	for range 60 {
 		if generator.Random.IntN(10) == 0 {
@@ -62,7 +63,7 @@ func makeBalanceProbes(generator *droptraffic.Generator) (lines []byte) {
 func TestDropTrafficMatchesTheModel(t *testing.T) {
 	var all []byte
 	for seed := range uint64(16) {
-		export := exportDropTraffic(t, seed)
+		export := exportDropTraffic(t, seed, 0)
 		report := checkExport(t, droptraffic.AccountCount, export)
 		require.Zero(t, report.ViolationCount, "seed=%d: %+v", seed, report)
 		for _, field := range []string{`"payout"`, `"issuer"`, `"serial"`} {

@@ -103,6 +103,7 @@ func saveEntry[K comparable, V any](undo *undoLog, entries map[K]V, key K) {
 // saveState adds to undo everything that operation, which does not manage keys, may change.
 func (m *model) saveState(undo *undoLog, operation *Record) {
 	saveValue(undo, &m.balances)
+	m.savePackState(undo, operation)
 	saveValue(undo, &m.supply)
 	saveValue(undo, &m.escrow)
 	saveEntry(undo, m.references, operation.Reference)

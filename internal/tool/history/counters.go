@@ -21,13 +21,13 @@ func (m *model) addOperation(involved *involvement, operation *Record) {
 	}
 	key, source := itemKey{operation.Drop, operation.Serial}, m.drops[operation.Drop]
 	switch operation.Op {
-	case "transfer", "issue", "mint_item":
+	case "transfer", "issue", "mint_item", "deliver_pack":
 		involved.parties[operation.To] = true
 	case "create_account", "open_account":
 		involved.parties[uint64(len(m.balances))] = true
 	case "redeem":
 		involved.parties[operation.getPayer()] = true
-	case "list_item", "cancel_listing", "burn_item":
+	case "list_item", "cancel_listing", "burn_item", "open_pack":
 		involved.items[key] = true
 	case "transfer_item":
 		involved.parties[operation.To], involved.items[key] = true, true

@@ -5,24 +5,30 @@ import "slices"
 type drop struct {
 	creator, supply, minted, price, limit, royaltyBps, startTimeMs uint64
 	cosigner                                                       OptionalInteger
-	isPaused, isEnded                                              bool
+	isPaused, isEnded, isEdition                                   bool
 	// raffle is nil in a drop that sells directly.
 	raffle *raffle
+	// pack is nil unless the items are packs.
+	pack *pack
 }
 
 func (m *model) createDrop(operation *Operation) string {
 	switch {
-	case operation.Supply == 0 || operation.RoyaltyBps > maxBps:
+	case operation.Supply == 0 || operation.RoyaltyBps > maxBps || !hasValidPackFields(operation):
 		return "invalid_argument"
 	case m.drops[operation.Drop] != nil:
 		return "drop_exists"
 	case operation.Cosigner.IsSet && !m.hasAccount(operation.Cosigner.Value):
 		return "unknown_recipient"
 	}
-	m.drops[operation.Drop] = &drop{
+	created := &drop{
 		creator: operation.Account, supply: operation.Supply, price: operation.Price,
 		limit: operation.Limit, royaltyBps: operation.RoyaltyBps, startTimeMs: operation.StartTimeMs, cosigner: operation.Cosigner,
 	}
+	if code := m.applyPackFields(operation, created); code != "" {
+		return code
+	}
+	m.drops[operation.Drop] = created
 	return ""
 }
 
@@ -42,7 +48,7 @@ func (d *drop) findRestriction(operation *Operation) string {
 	switch {
 	case d == nil || operation.Creator.IsSet && operation.Creator.Value != d.creator:
 		return "unknown_drop"
-	case (d.raffle == nil) != (operation.Op == "buy_drop"):
+	case (d.raffle == nil) != (operation.Op == "buy_drop") || d.isEdition:
 		return "wrong_drop_kind"
 	case d.isEnded:
 		return "drop_ended"
@@ -96,6 +102,8 @@ func (m *model) mintItem(operation *Operation) string {
 		return "unknown_drop"
 	case target.creator != operation.Account:
 		return "not_creator"
+	case target.isEdition:
+		return "wrong_drop_kind"
 	case target.raffle == nil && target.isEnded:
 		return "drop_ended"
 	case target.raffle == nil || target.isEnded:
@@ -128,6 +136,8 @@ func (m *model) changeStatus(operation *Operation) string {
 		}
 	case target.creator != operation.Account:
 		return "not_creator"
+	case target.isEdition:
+		return "wrong_drop_kind"
 	case target.isEnded:
 		return "drop_ended"
 	case target.raffle != nil && target.raffle.closeHeight != 0:

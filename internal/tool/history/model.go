@@ -55,6 +55,9 @@ type model struct {
 	offers         map[offerKey]offer
 	auctions       map[itemKey]auction
 	purchaseCounts map[purchaseKey]uint64
+	// packDrafts holds the editions that an account has created for a drop.
+	packDrafts     map[purchaseKey][]edition
+	sealSignatures map[uint64][]byte
 	eventCounts    map[uint64]eventCounts
 	// itemChangeCounts counts the transactions that changed an item after its mint.
 	itemChangeCounts map[itemKey]uint64
@@ -82,6 +85,7 @@ func newModel(genesis Genesis) *model {
 		offers: map[offerKey]offer{}, auctions: map[itemKey]auction{},
 		keySets: map[uint64]*keySet{}, linkedKeys: map[string]bool{}, spending: map[spendingKey]uint64{},
 		termCounts: map[accountKey]uint64{}, eventCounts: map[uint64]eventCounts{}, itemChangeCounts: map[itemKey]uint64{},
+		packDrafts: map[purchaseKey][]edition{}, sealSignatures: map[uint64][]byte{},
 		supply: genesis.AccountCount * genesisBalance, references: map[string]bool{}, draftNonces: map[nonceKey]bool{},
 		minTimeMs: genesis.TimeMs, maxTimeMs: math.MaxUint64, rulesVersion: genesis.RulesVersion, fee: genesis.Fee,
 	}
@@ -263,6 +267,12 @@ func (m *model) executeOperation(record *Record) string {
 		return m.enterRaffle(record)
 	case "close_raffle", "draw_raffle", "award_entry", "refund_entry":
 		return m.updateRaffle(record)
+	case "open_pack":
+		return m.openPack(record)
+	case "reveal_packs":
+		return m.revealPacks(record)
+	case "deliver_pack":
+		return m.deliverPack(record)
 	case "issue", "redeem":
 		return m.changeSupply(record)
 	case "list_item", "cancel_listing", "transfer_item", "burn_item":

@@ -46,6 +46,7 @@ type Operation struct {
 	Offer       uint64          `json:"offer,omitempty"`
 	MinPrice    uint64          `json:"min_price,omitempty"`
 	ExtensionMs uint64          `json:"extension_ms,omitempty"`
+	PackFields
 }
 
 // OptionalInteger is a field whose absence differs from 0.

@@ -34,6 +34,8 @@ type event struct {
 	hasPublicKey bool
 	// isOutsideDrop marks the background traffic of a workload that has a hot drop.
 	isOutsideDrop bool
+	// opensPack marks a purchase whose buyer then opens and delivers the pack.
+	opensPack bool
 	// line is the trace line without its closing brace, or nil in a workload.
 	line []byte
 }

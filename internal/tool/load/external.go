@@ -49,7 +49,7 @@ func SummarizeSubmissions(config Config, scheduled []Submission) (Summary, error
 		if s.Status == "" {
 			completed.status = statusTimeout
 		}
-		r.addRequest(&completed)
+		r.addRequest(&completed, completed.dueTime)
 	}
 	report, err := r.finish()
 	if err != nil {

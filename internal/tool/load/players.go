@@ -74,9 +74,9 @@ func (p *Players) GetFirstFailure() error {
 
 // copyResult is the result of one request.
 type copyResult struct {
-	status client.Status
-	code   string
-	height uint64
+	status            client.Status
+	code              string
+	height, allocated uint64
 }
 
 // statusRanks orders the results of the copies of a transaction. A copy without an answer may have
@@ -92,7 +92,7 @@ func (p *Players) submitRequest(ctx context.Context, r *request) {
 	}
 	for ; copyCount > 0 && !r.isSealed(); copyCount-- {
 		if result := <-results; statusRanks[result.status] > statusRanks[r.status] {
-			r.status, r.code, r.height = result.status, result.code, result.height
+			r.status, r.code, r.height, r.allocated = result.status, result.code, result.height, result.allocated
 		}
 	}
 }
@@ -114,7 +114,7 @@ func (p *Players) submitCopy(ctx context.Context, gatewayIndex int, transaction 
 	case err == nil && (receipt.Code == protocol.CodeCongested.String() || receipt.Code == protocol.CodeNonceUsed.String()):
 		return copyResult{status: statusTimeout, code: receipt.Code}
 	case err == nil:
-		return copyResult{receipt.Status, receipt.Code, receipt.Height}
+		return copyResult{receipt.Status, receipt.Code, receipt.Height, receipt.Allocated}
 	case connect.CodeOf(err) == connect.CodeResourceExhausted && connect.IsWireError(err):
 		return copyResult{status: statusRefused, code: client.RefusalOverloaded}
 	case ctx.Err() != nil || connect.CodeOf(err) == connect.CodeDeadlineExceeded:

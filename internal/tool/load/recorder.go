@@ -55,7 +55,11 @@ func (r *recorder) addSealGap(elapsed, gap time.Duration) {
 func (r *recorder) addRequests(requests []request) error {
 	r.mutex.Lock()
 	for index := range requests {
-		r.addRequest(&requests[index])
+		first := &requests[index]
+		r.addRequest(first, first.dueTime)
+		for _, followUp := range first.followUps {
+			r.addRequest(followUp, first.dueTime)
+		}
 	}
 	r.mutex.Unlock()
 	if r.config.History == nil {
@@ -64,6 +68,9 @@ func (r *recorder) addRequests(requests []request) error {
 	r.buffer = r.buffer[:0]
 	for index := range requests {
 		r.buffer = requests[index].appendRecord(r.buffer)
+		for _, followUp := range requests[index].followUps {
+			r.buffer = followUp.appendRecord(r.buffer)
+		}
 	}
 	if _, err := r.config.History.Write(r.buffer); err != nil {
 		return fmt.Errorf("write history: %w", err)
@@ -71,8 +78,9 @@ func (r *recorder) addRequests(requests []request) error {
 	return nil
 }
 
-func (r *recorder) addRequest(completed *request) {
-	if index := int(completed.dueTime / time.Second); index != r.currentIndex {
+// addRequest counts completed in the second of scheduledTime, which for a follow-up is the due time of its first request.
+func (r *recorder) addRequest(completed *request, scheduledTime time.Duration) {
+	if index := int(scheduledTime / time.Second); index != r.currentIndex {
 		r.encodeCurrent()
 		r.currentIndex = index
 	}
@@ -85,6 +93,9 @@ func (r *recorder) addRequest(completed *request) {
 	r.current.waits.addSample(wait, isAnswered)
 	if completed.isOutsideDrop {
 		r.current.outsideDropWaits.addSample(wait, isAnswered)
+	}
+	if completed.opensPack && completed.status == client.StatusOK {
+		r.current.contentsWaits.addSample(completed.contentsWait, completed.contentsWait > 0)
 	}
 	counts.TransactionCount++
 	switch completed.status {
@@ -103,8 +114,8 @@ func (r *recorder) addRequest(completed *request) {
 		counts.SealedCount++
 		r.getSecond(int(completed.completedTime/time.Second)).ReceiptCount++
 	}
-	if completed.dueTime >= r.config.Warmup {
-		if r.report.Due.addTime(toMilliseconds(completed.dueTime)); completed.isSealed() {
+	if scheduledTime >= r.config.Warmup {
+		if r.report.Due.addTime(toMilliseconds(scheduledTime)); completed.isSealed() {
 			r.report.Sealed.addTime(toMilliseconds(completed.completedTime))
 		}
 	}

@@ -81,6 +81,7 @@ type Second struct {
 	OutsideDropWaits Samples `json:"outside_drop_waits"`
 	ReadWaits        Samples `json:"read_waits"`
 	SendLags         Samples `json:"send_lags"`
+	ContentsWaits    Samples `json:"contents_waits,omitzero"`
 	// ReadRequests and ReadVerifications hold the two times of each answer's client.ReadTrace.
 	ReadRequests      Samples `json:"read_requests"`
 	ReadVerifications Samples `json:"read_verifications"`
@@ -91,20 +92,21 @@ type Second struct {
 
 // distributions is the decoded form of the Samples of one or more seconds.
 type distributions struct {
-	waits, outsideDropWaits, readWaits, sendLags distribution
-	readRequests, readVerifications              distribution
+	waits, outsideDropWaits, readWaits, sendLags   distribution
+	readRequests, readVerifications, contentsWaits distribution
 }
 
 // visitSamples pairs each distribution of d with its Samples in second.
 func (d *distributions) visitSamples(second *Second, visit func(*distribution, *Samples) error) error {
 	return errors.Join(visit(&d.waits, &second.Waits), visit(&d.outsideDropWaits, &second.OutsideDropWaits),
-		visit(&d.readWaits, &second.ReadWaits), visit(&d.sendLags, &second.SendLags),
+		visit(&d.readWaits, &second.ReadWaits), visit(&d.sendLags, &second.SendLags), visit(&d.contentsWaits, &second.ContentsWaits),
 		visit(&d.readRequests, &second.ReadRequests), visit(&d.readVerifications, &second.ReadVerifications))
 }
 
 func (d *distributions) merge(other *distributions) {
 	d.waits.merge(&other.waits)
 	d.outsideDropWaits.merge(&other.outsideDropWaits)
+	d.contentsWaits.merge(&other.contentsWaits)
 	d.readWaits.merge(&other.readWaits)
 	d.sendLags.merge(&other.sendLags)
 	d.readRequests.merge(&other.readRequests)

@@ -34,6 +34,12 @@ type request struct {
 	height uint64
 	value  any
 	trace  client.ReadTrace
+	// allocated is that of the receipt.
+	allocated uint64
+	// followUps holds the opening and the delivery of a pack. contentsWait is the time from the due time of that opening until
+	// its contents were verified, or 0 if they never were.
+	followUps    []*request
+	contentsWait time.Duration
 }
 
 func (r *request) isAnswered() bool { return r.status != statusRefused && r.status != statusTimeout }
@@ -93,7 +99,7 @@ func (r *request) send(ctx context.Context, ledger *client.Client, onResult func
 		if err != nil {
 			r.setError(err)
 		} else {
-			r.status, r.code, r.height = receipt.Status, receipt.Code, receipt.Height
+			r.status, r.code, r.height, r.allocated = receipt.Status, receipt.Code, receipt.Height, receipt.Allocated
 		}
 		onResult()
 	})

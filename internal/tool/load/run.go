@@ -88,6 +88,11 @@ func prepareSchedule(ctx context.Context, config *Config) (schedule, error) {
 			return nil, err
 		}
 	}
+	if config.Workload == packsWorkload {
+		if err := submitSetup(ctx, config, g.makeEditions()); err != nil {
+			return nil, fmt.Errorf("create the editions of workload %s: %w", config.Workload, err)
+		}
+	}
 	if makeSetup := workloads[config.Workload].makeSetup; makeSetup != nil {
 		if err := submitSetup(ctx, config, makeSetup(g)); err != nil {
 			return nil, fmt.Errorf("set up workload %s: %w", config.Workload, err)

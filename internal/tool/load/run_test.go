@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -115,7 +116,8 @@ func TestRunEndsWithContext(t *testing.T) {
 
 func TestWorkloadsAreSealed(t *testing.T) {
 	expectedFailures := map[string]string{"sell-out": "failed sold_out", "contested": "failed not_listed"}
-	for _, name := range GetWorkloadNames() {
+	// TestPacksUnderLoad runs packsWorkload, whose number of transactions is random.
+	for _, name := range slices.DeleteFunc(GetWorkloadNames(), func(name string) bool { return name == packsWorkload }) {
 		t.Run(name, func(t *testing.T) {
 			config := Config{Workload: name, Seed: 1, Rate: 1000, ReadRate: 100, Duration: 200 * time.Millisecond}
 			summary, results, err := runLoad(t.Context(), t, ledgertest.New(), ledgertest.Faults{}, config)

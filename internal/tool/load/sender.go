@@ -32,6 +32,7 @@ type sender struct {
 	recorder  *recorder
 	progress  progress
 	open      chan *batch
+	rounds    roundCache
 }
 
 func newSender(config *Config, startTime time.Time) *sender {
@@ -112,24 +113,34 @@ func (s *sender) sendBatch(ctx context.Context, b *batch) error {
 			b.requests = b.requests[:index]
 			return err
 		}
-		r.sentTime = time.Since(s.startTime)
 		b.pending.Add(1)
-		s.progress.sentCount.Add(1)
-		onResult := func() {
-			r.completedTime = time.Since(s.startTime)
-			s.progress.addResult(r)
+		s.sendRequest(batchCtx, r, func() {
+			if r.opensPack {
+				b.pending.Go(func() { s.openPack(batchCtx, r) })
+			}
 			b.pending.Done()
-		}
-		if s.config.Players == nil || r.isRead() {
-			r.send(batchCtx, s.config.Client, onResult)
-			continue
-		}
-		go func() {
-			s.config.Players.submitRequest(batchCtx, r)
-			onResult()
-		}()
+		})
 	}
 	return nil
+}
+
+// sendRequest starts r, and calls onCompleted once it has its result.
+func (s *sender) sendRequest(ctx context.Context, r *request, onCompleted func()) {
+	r.sentTime = time.Since(s.startTime)
+	s.progress.sentCount.Add(1)
+	onResult := func() {
+		r.completedTime = time.Since(s.startTime)
+		s.progress.addResult(r)
+		onCompleted()
+	}
+	if s.config.Players == nil || r.isRead() {
+		r.send(ctx, s.config.Client, onResult)
+		return
+	}
+	go func() {
+		s.config.Players.submitRequest(ctx, r)
+		onResult()
+	}()
 }
 
 // SleepUntil returns at deadline, or with the error of ctx if that ends first.

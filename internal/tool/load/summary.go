@@ -24,6 +24,9 @@ type Summary struct {
 	AdmittedP99Ms Milliseconds `json:"admitted_p99_ms,omitzero"`
 	// OutsideDropP99Ms is set only by workloads with a hot drop.
 	OutsideDropP99Ms Milliseconds `json:"outside_drop_p99_ms,omitzero"`
+	// The workload packs measures the time from an opening until its contents are verified.
+	ContentsP50Ms Milliseconds `json:"contents_p50_ms,omitzero"`
+	ContentsP99Ms Milliseconds `json:"contents_p99_ms,omitzero"`
 	// MaxSealGapMs is the longest time for which a generator verified no higher seal.
 	MaxSealGapMs Milliseconds `json:"max_seal_gap_ms"`
 	ReadP50Ms    Milliseconds `json:"read_p50_ms"`
@@ -101,6 +104,7 @@ func (s *Summary) setPercentiles(total *distributions) {
 		s.AdmittedP99Ms = admitted.computePercentile(99)
 	}
 	s.OutsideDropP99Ms = total.outsideDropWaits.computePercentile(99)
+	s.ContentsP50Ms, s.ContentsP99Ms = total.contentsWaits.computePercentile(50), total.contentsWaits.computePercentile(99)
 	s.ReadP50Ms, s.ReadP99Ms = total.readWaits.computePercentile(50), total.readWaits.computePercentile(99)
 	s.ReadRequestP99Ms, s.ReadVerificationP99Ms = total.readRequests.computePercentile(99), total.readVerifications.computePercentile(99)
 	s.SendLagP99Ms, s.SendLagMaxMs = total.sendLags.computePercentile(99), total.sendLags.computePercentile(100)

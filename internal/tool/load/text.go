@@ -22,6 +22,9 @@ func (s *Summary) WriteText(output io.Writer) error {
 	if s.OutsideDropP99Ms != 0 {
 		fmt.Fprintf(table, "outside the drop\tp99 %s\n", s.OutsideDropP99Ms)
 	}
+	if s.ContentsP99Ms != 0 {
+		fmt.Fprintf(table, "contents of packs\tp50 %s, p99 %s\n", s.ContentsP50Ms, s.ContentsP99Ms)
+	}
 	fmt.Fprintf(table, "longest seal gap\t%s\n", s.MaxSealGapMs)
 	if s.ReadCount > 0 {
 		fmt.Fprintf(table, "reads\t%d: %d unanswered, %d retried, %d from a fallback gateway\n",

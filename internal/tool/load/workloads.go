@@ -38,6 +38,7 @@ var workloads = map[string]*workload{
 	"sell-out":         {(*generator).makeSellOutDrops, (*generator).makeDropDayTransaction},
 	"raffle":           {(*generator).makeRaffleDrops, (*generator).makeRaffleTransaction},
 	settlementWorkload: {(*generator).makeUnlimitedDrops, (*generator).makeSettlement},
+	packsWorkload:      {(*generator).makePackDrops, (*generator).makePackTransaction},
 	"market":           {(*generator).makeUnlimitedDrops, (*generator).makeMarketTransaction},
 	"moving-hot-keys":  {(*generator).makeUnlimitedDrops, (*generator).makeMovingTransaction},
 	"contested":        {(*generator).makeFirstListings, (*generator).makeContestedTransaction},

@@ -35,6 +35,8 @@ type Send struct {
 	options     client.SignOptions
 	// earlierSuccess is the transaction of an interrupted run, if this run sends the operation again.
 	earlierSuccess *attempt
+	// opener is set if the operation is an open_pack, whose contents the command then delivers.
+	opener *client.Opener
 }
 
 // Run executes the command, and returns an error unless it succeeds.
@@ -76,6 +78,11 @@ func (s *Send) loadArguments(
 			return err
 		}
 	}
+	if s.Operation.Kind == market.RevealPacks {
+		if s.Operation, err = makeReveal(ctx, session.Ledger, s.Operation); err != nil {
+			return err
+		}
+	}
 	return s.keyArgument.completeOperation(signerKey)
 }
 
@@ -100,6 +107,9 @@ func (s *Send) sendOperation(ctx context.Context, session *Session) error {
 	account, key, err := s.Signer.loadSigner(ctx, session)
 	if err != nil {
 		return err
+	}
+	if s.Operation.Kind == market.OpenPack {
+		s.opener = &client.Opener{Client: session.Ledger, Account: account, Key: key}
 	}
 	if s.Operation.MaxPrice == client.AnyPrice && !s.Operation.HasCreator {
 		s.Operation.HasMaxPrice = false
@@ -185,7 +195,11 @@ func (s *Send) reportAttempt(ctx context.Context, session *Session, result attem
 			fmt.Fprintf(session.Stderr, "The proof of the amounts is missing: %v. Fetch it with `remint wallet lookup %s`.\n", err, transaction.ID())
 		}
 	}
-	err = session.printLine(formatOutcome(event, result.isOfEarlierRun, session.IsJSON))
+	line := formatOutcome(event, result.isOfEarlierRun, session.IsJSON)
+	if s.opener != nil && receipt.Status == client.StatusOK {
+		line, err = s.deliverOpenedPack(ctx, session, event, line)
+	}
+	err = errors.Join(err, session.printLine(line))
 	if receipt.Status == client.StatusOK {
 		err = errors.Join(err, s.keyArgument.recordAccount(event), recordNewKeys(ctx, session, event),
 			checkRevocation(ctx, session.Ledger, event))

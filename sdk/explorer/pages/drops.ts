@@ -8,6 +8,7 @@ import { renderItems } from "../items.js";
 import { renderList } from "../list.js";
 import { renderOffers } from "../orders.js";
 import { renderSnapshot, type Snapshot } from "../snapshot.js";
+import { renderPack } from "./pack.js";
 import { renderRaffle } from "./raffle.js";
 import { renderValue } from "./value.js";
 
@@ -22,7 +23,8 @@ function renderSupply({ minted, supply }: Drop): HTMLElement {
   );
 }
 
-function renderKind({ endTimeMs, status }: Drop): HTMLElement {
+function renderKind({ endTimeMs, status, pack }: Drop): HTMLElement {
+  if (pack !== undefined) return renderBadge("muted", "Edition");
   return createElement(
     "div.chips",
     renderBadge("muted", endTimeMs === undefined ? "Sale" : "Raffle"),
@@ -75,6 +77,7 @@ async function renderDrop(snapshot: Snapshot, id: bigint): Promise<HTMLElement> 
     `Drop ${id}`,
     renderValue(`drop/${id}`, answer, (drop) => ({
       Kind: renderKind(drop),
+      ...(drop.pack !== undefined && { "Found in the packs of": renderIdLink("drop", drop.pack, linkHeight) }),
       Minted: renderSupply(drop),
       Price: formatInteger(drop.price),
       Creator: renderIdLink("account", drop.creator, linkHeight),
@@ -88,6 +91,7 @@ async function renderDrop(snapshot: Snapshot, id: bigint): Promise<HTMLElement> 
   if (!answer.value) return page;
   if (answer.value.endTimeMs !== undefined) page.append(...(await renderRaffle(snapshot, id)));
   page.append(
+    ...(await renderPack(snapshot, id)),
     renderItems(snapshot, `drop/${id}`, {
       title: "Listings by price",
       headings: ["Item", "Price", "Seller"],

@@ -83,7 +83,9 @@ function listOperationFields(event: LedgerEvent): Record<string, Content> {
   const [serial, account] = [findAllocated(event, "serial"), findAllocated(event, "new_account")];
   const entry = findEntry(event);
   if (serial !== undefined) fields["Minted serial"] = String(serial);
-  if (findItem(event)) fields.Item = renderSubject(event);
+  if (findItem(event))
+    fields[findAllocated(event, "opening") === undefined ? "Item" : "Opening"] = renderSubject(event);
+  if (op === "deliver_pack" && receipt.status === "ok") fields.Contents = renderSubject(event);
   if (entry) fields.Entry = renderEntryLink(entry.drop, entry.entry);
   if (escrow)
     fields[getDefinition(op).escrow === "deposit" ? "Paid into escrow" : "Refunded"] = formatInteger(escrow.amount);

@@ -45,7 +45,8 @@ export function matchesFilter(event: LedgerEvent, filter: EventFilter): boolean 
   const [{ operation }, { account, drop }] = [transaction, filter];
   if (operation.op === "unknown") return true;
   if (operation.op === "atomic") return steps.some((step) => matchesFilter(step, filter));
-  if (drop !== undefined && !("drop" in operation && operation.drop === drop)) return false;
+  const drops = ["drop" in operation && operation.drop, ...(listContents(event) ?? []).map((item) => item.drop)];
+  if (drop !== undefined && !drops.includes(drop)) return false;
   if (account === undefined || transaction.account === account) return true;
   if (filter.withSponsored && transaction.sponsor?.account === account) return true;
   if (receipt.status !== "ok") return false;
@@ -86,13 +87,18 @@ export function findItem(event: LedgerEvent): { drop: bigint; serial: bigint } |
   return drop === undefined || serial === undefined ? undefined : { drop, serial };
 }
 
+/** Returns the items that event names as the contents of a pack. */
+export function listContents({ transaction: { operation } }: LedgerEvent) {
+  return "contents" in operation ? operation.contents : undefined;
+}
+
 /** Reports whether event succeeded and minted or changed the item. An unknown operation may change any. */
 export function changesItem(event: LedgerEvent, drop: bigint, serial: bigint): boolean {
   const { op } = event.transaction.operation;
   if (event.receipt.status !== "ok") return false;
   if (event.steps) return event.steps.some((step) => changesItem(step, drop, serial));
-  const item = getDefinition(op).itemEffect && findItem(event);
-  return op === "unknown" || (item?.drop === drop && item.serial === serial);
+  const items = getDefinition(op).itemEffect ? (listContents(event) ?? [findItem(event)]) : [];
+  return op === "unknown" || items.some((item) => item?.drop === drop && item.serial === serial);
 }
 
 /** Returns event with the amounts that message proves or, where no proof can exist, claims. */

@@ -49,7 +49,7 @@ export interface Definition {
   /** The operation must be the only one of its transaction. */
   isExclusive?: true;
   /** What Receipt.allocated is. */
-  allocated?: "serial" | "entry" | "new_account";
+  allocated?: "serial" | "entry" | "opening" | "new_account";
   /** What a success does to the item whose serial is a field, or is allocated. */
   itemEffect?: "mint" | "change";
   /** The key in AMOUNT_RECORDS of the record that proves the price. */

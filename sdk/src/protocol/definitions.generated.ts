@@ -58,6 +58,12 @@ export type Operation<N = Uint64> =
       presalePrice?: N;
       /** The Unix time in milliseconds from which the allow list can buy. */
       presaleStartTimeMs?: N;
+      /** Make each item a pack of this many items, from 1 to 8, after creating its editions. */
+      slots?: N;
+      /** Make the drop an edition, whose items come only from the packs of this future drop. */
+      pack?: N;
+      /** The edition's weight in each slot that can draw it. */
+      odds?: readonly { /** The slot's index, from 0. */ slot: N; /** The edition's weight among those of the slot, from 1 to 1000000. */ weight: N }[];
     }
   | {
       /** Mint the next item of a drop. */
@@ -210,6 +216,8 @@ export type Operation<N = Uint64> =
       authority?: N;
       /** The ID of the set that the drop belongs to: an unused one, or one of the creator's. */
       set?: N;
+      /** Make each item a pack of this many items, from 1 to 8, after creating its editions. */
+      slots?: N;
     }
   | {
       /** Enter a raffle, with the price in escrow. */
@@ -460,6 +468,38 @@ export type Operation<N = Uint64> =
       amount: N;
       /** A unique ID, so that a retry moves no funds again. */
       reference: string;
+    }
+  | {
+      /** Consume a pack for good, before its contents are known. */
+      op: "open_pack";
+      /** The drop's ID. */
+      drop: N;
+      /** The item's serial in its drop. */
+      serial: N;
+    }
+  | {
+      /** Give the ledger the seal of a height at which packs were opened, and draw the due rounds. */
+      op: "reveal_packs";
+      /** The drop's ID. */
+      drop: N;
+      /** The height at which the pack was opened. */
+      openHeight: N;
+      /** The encoded seal of open_height. */
+      seal: string;
+    }
+  | {
+      /** Mint the contents of an opened pack for the account that opened it. */
+      op: "deliver_pack";
+      /** The drop's ID. */
+      drop: N;
+      /** The opening's index in its drop. */
+      opening: N;
+      /** The height at which the pack was opened. */
+      openHeight: N;
+      /** The account that opened the pack. */
+      to: N;
+      /** The item in each slot of the pack. */
+      contents: readonly { /** The edition. */ drop: N; /** The item's serial in its edition. */ serial: N }[];
     };
 
 /** What a limited key may sign. A permission of later rules is "unknown(N)". */
@@ -501,6 +541,9 @@ export type Permission =
   | "buy_presale"
   | "hold_funds"
   | "release_funds"
+  | "open_pack"
+  | "reveal_packs"
+  | "deliver_pack"
   | `unknown(${number})`;
 
 export const FIELDS: Record<string, Field> = {
@@ -525,6 +568,12 @@ export const FIELDS: Record<string, Field> = {
   permissions: {"type":"permissions"},
   dailyLimit: {"type":"integer"},
   threshold: {"type":"integer"},
+  slots: {"type":"integer","hasFlag":true},
+  pack: {"type":"drop","hasFlag":true},
+  odds: {"type":"list","maxLength":8,"members":[["slot",{"type":"integer"}],["weight",{"type":"integer"}]]},
+  opening: {"type":"integer"},
+  openHeight: {"type":"integer"},
+  contents: {"type":"list","maxLength":8,"members":[["drop",{"type":"drop"}],["serial",{"type":"serial"}]]},
   seal: {"type":"bytes","maxLength":800},
   reference: {"type":"reference","maxLength":128},
   acceptTerms: {"type":"boolean"},
@@ -547,7 +596,7 @@ export const DEFINITIONS: Record<Operation["op"], Definition> = {
   transfer: {"layouts":[{"prefix":[1],"fields":["to","amount"],"rules":1}],"isGrantable":true,"counterparties":["to"]},
   create_account: {"layouts":[{"prefix":[2],"fields":["publicKey"],"rules":1}],"isGrantable":true,"allocated":"new_account","counterparties":["event.allocated"],"reads":[[255,"publicKey"]]},
   rotate_key: {"layouts":[{"prefix":[3],"fields":["publicKey"],"rules":1}],"isExclusive":true},
-  create_drop: {"layouts":[{"prefix":[4],"fields":["drop","supply","price","limit","royaltyBps","startTimeMs","metadata"],"rules":1},{"prefix":[40],"fields":["drop","supply","price","limit","royaltyBps","startTimeMs","metadata","cosigner"],"rules":3},{"prefix":[60,1],"fields":["drop","supply","price","limit","royaltyBps","startTimeMs","metadata"],"options":["cosigner","royaltyPayees","saleOnly","minRoyalty","authority","set","presalePrice","presaleStartTimeMs"],"rules":6}],"defaults":["limit","royaltyBps","startTimeMs","metadata"],"isGrantable":true,"writes":[[2,"drop",0,0],[2,"set",66,0]]},
+  create_drop: {"layouts":[{"prefix":[4],"fields":["drop","supply","price","limit","royaltyBps","startTimeMs","metadata"],"rules":1},{"prefix":[40],"fields":["drop","supply","price","limit","royaltyBps","startTimeMs","metadata","cosigner"],"rules":3},{"prefix":[60,1],"fields":["drop","supply","price","limit","royaltyBps","startTimeMs","metadata"],"options":["cosigner","royaltyPayees","saleOnly","minRoyalty","authority","set","presalePrice","presaleStartTimeMs","slots","pack","odds"],"rules":6}],"defaults":["limit","royaltyBps","startTimeMs","metadata"],"isGrantable":true,"reads":[[2,"pack",0,0]],"writes":[[2,"drop",0,0],[2,"set",66,0],[130,"pack",0,"sender"]]},
   buy_drop: {"layouts":[{"prefix":[5],"fields":["drop"],"rules":1},{"prefix":[10,0],"fields":["drop","maxPrice"],"rules":2},{"prefix":[10,1],"fields":["drop","maxPrice","creator"],"rules":2},{"prefix":[10,2],"fields":["drop"],"options":["maxPrice","creator","acceptTerms"],"rules":6}],"isGrantable":true,"allocated":"serial","itemEffect":"mint","amounts":"drop","reads":[[2,"drop",0,0]]},
   list_item: {"layouts":[{"prefix":[6],"fields":["drop","serial","price"],"rules":1},{"prefix":[37],"fields":["drop","serial","price"],"options":["endTimeMs"],"rules":6}],"isGrantable":true,"itemEffect":"change","writes":[[2,"drop",2,"serial"]]},
   cancel_listing: {"layouts":[{"prefix":[7],"fields":["drop","serial"],"rules":1}],"isGrantable":true,"itemEffect":"change","writes":[[2,"drop",2,"serial"]]},
@@ -564,7 +613,7 @@ export const DEFINITIONS: Record<Operation["op"], Definition> = {
   pause_drop: {"layouts":[{"prefix":[42],"fields":["drop"],"rules":3}],"isGrantable":true,"reads":[[2,"drop",6,0]],"writes":[[2,"drop",0,0]]},
   resume_drop: {"layouts":[{"prefix":[43],"fields":["drop"],"rules":3}],"isGrantable":true,"reads":[[2,"drop",6,0]],"writes":[[2,"drop",0,0]]},
   end_drop: {"layouts":[{"prefix":[44],"fields":["drop"],"rules":3}],"isGrantable":true,"reads":[[2,"drop",6,0]],"writes":[[2,"drop",0,0]]},
-  create_raffle: {"layouts":[{"prefix":[41,0],"fields":["drop","supply","price","limit","royaltyBps","startTimeMs","metadata","endTimeMs"],"rules":3},{"prefix":[41,1],"fields":["drop","supply","price","limit","royaltyBps","startTimeMs","metadata","endTimeMs","cosigner"],"rules":3},{"prefix":[41,2],"fields":["drop","supply","price","limit","royaltyBps","startTimeMs","metadata","endTimeMs"],"options":["cosigner","royaltyPayees","saleOnly","minRoyalty","authority","set"],"rules":6}],"defaults":["limit","royaltyBps","startTimeMs","metadata"],"isGrantable":true,"writes":[[2,"drop",0,0],[2,"set",66,0]]},
+  create_raffle: {"layouts":[{"prefix":[41,0],"fields":["drop","supply","price","limit","royaltyBps","startTimeMs","metadata","endTimeMs"],"rules":3},{"prefix":[41,1],"fields":["drop","supply","price","limit","royaltyBps","startTimeMs","metadata","endTimeMs","cosigner"],"rules":3},{"prefix":[41,2],"fields":["drop","supply","price","limit","royaltyBps","startTimeMs","metadata","endTimeMs"],"options":["cosigner","royaltyPayees","saleOnly","minRoyalty","authority","set","slots"],"rules":6}],"defaults":["limit","royaltyBps","startTimeMs","metadata"],"isGrantable":true,"writes":[[2,"drop",0,0],[2,"set",66,0],[130,"drop",0,"sender"]]},
   enter_raffle: {"layouts":[{"prefix":[45,0],"fields":["drop","maxPrice"],"rules":3},{"prefix":[45,1],"fields":["drop","maxPrice","creator"],"rules":3},{"prefix":[45,2],"fields":["drop","maxPrice"],"options":["creator","acceptTerms"],"rules":6}],"isGrantable":true,"allocated":"entry","amounts":"drop","escrow":"deposit","reads":[[2,"drop",0,0]]},
   close_raffle: {"layouts":[{"prefix":[46],"fields":["drop"],"rules":3}],"isGrantable":true,"reads":[[2,"drop",0,0]],"writes":[[2,"drop",6,0]]},
   draw_raffle: {"layouts":[{"prefix":[47],"fields":["drop","seal"],"rules":3}],"isGrantable":true,"isExclusive":true},
@@ -591,6 +640,9 @@ export const DEFINITIONS: Record<Operation["op"], Definition> = {
   buy_presale: {"layouts":[{"prefix":[57],"fields":["drop","maxPrice"],"options":["creator","acceptTerms"],"rules":6}],"isGrantable":true,"allocated":"serial","itemEffect":"mint","amounts":"presale","reads":[[2,"drop",0,0],[2,"drop",65,"sender"]]},
   hold_funds: {"layouts":[{"prefix":[58],"fields":["owner","amount","reference"],"rules":6}],"isGrantable":true,"counterparties":["owner"],"writes":[[150,"reference","sender"]]},
   release_funds: {"layouts":[{"prefix":[59],"fields":["owner","to","amount","reference"],"rules":6}],"isGrantable":true,"counterparties":["owner","to"],"writes":[[150,"reference","sender"]]},
+  open_pack: {"layouts":[{"prefix":[13],"fields":["drop","serial"],"rules":6}],"isGrantable":true,"allocated":"opening","itemEffect":"change","writes":[[2,"drop",2,"serial"]]},
+  reveal_packs: {"layouts":[{"prefix":[14],"fields":["drop","openHeight","seal"],"rules":6}],"isGrantable":true,"isExclusive":true},
+  deliver_pack: {"layouts":[{"prefix":[15],"fields":["drop","opening","openHeight","to","contents"],"rules":6}],"isGrantable":true,"itemEffect":"mint","counterparties":["to"],"writes":[[2,"drop",34,"opening"]]},
 };
 
 /** The outcome codes by number. */
@@ -617,6 +669,13 @@ export const OUTCOME_CODES = {
   19: "not_owner",
   20: "not_listed",
   21: "over_max_price",
+  22: "pack_exists",
+  23: "too_many_editions",
+  24: "unknown_slot",
+  25: "unfillable_pack",
+  26: "unknown_opening",
+  27: "already_delivered",
+  28: "wrong_contents",
   30: "account_exists",
   31: "key_exists",
   32: "too_many_keys",

@@ -37,6 +37,8 @@ export interface Drop extends Terms {
   readonly cosigner?: bigint;
   /** Only a raffle has an end time. */
   readonly endTimeMs?: bigint;
+  /** Only an edition has the drop whose packs hold its items. It is always paused. */
+  readonly pack?: bigint;
 }
 
 /** Selects a value of type T. */
@@ -138,8 +140,10 @@ export function decodeDrop(
     const endTimeMs = reader.readVarint();
     const terms = { ...basicTerms, ...(status && { status }), ...restriction, ...(endTimeMs > 0n && { endTimeMs }) };
     if (reader.readNumber(1) === 0) return { terms, mayHaveTerms: endTimeMs > 0n };
-    reader.readVarint(); // The number of entries of a raffle, or the scope of the terms of any other drop.
+    const scope = reader.readVarint(); // For a raffle, this is the number of entries.
     const seed = bytesToHex(reader.readHash());
+    if (endTimeMs === 0n && seed.startsWith("01"))
+      return { terms: { ...terms, pack: BigInt(`0x${seed.slice(2, 18)}`) }, mayHaveTerms: scope > 0n };
     return { terms, mayHaveTerms: true, ...(endTimeMs > 0n && { seed }) };
   });
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/testing/droptraffic"
 )
@@ -34,10 +35,14 @@ func (r *run) newDropTraffic() *droptraffic.Generator {
 
 // addDropOperation gives some of the transactions that do not fit rules version 1 an operation of dropTraffic.
 func (c *client) addDropOperation(transaction *protocol.Transaction) {
-	if transaction.HasExpiringNonce && transaction.Nonce%5 < 3 {
+	if transaction.HasExpiringNonce && transaction.Nonce%5 < 4 {
 		draw := c.dropTraffic.DrawOperation
 		if transaction.Nonce%5 == 2 {
 			draw = c.dropTraffic.DrawOrder
+		} else if transaction.Nonce%5 == 3 {
+			draw = func(uint64) (uint64, market.Operation) {
+				return 0, c.dropTraffic.DrawPackOperation(transaction.Account)
+			}
 		}
 		_, operation := draw(uint64(c.world.Now().UnixMilli()))
 		// Transactions that share a nonce must still differ, or the later one would be a resubmission.

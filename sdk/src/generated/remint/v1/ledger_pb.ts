@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file remint/v1/ledger.proto.
  */
 export const file_remint_v1_ledger: GenFile = /*@__PURE__*/
-  fileDesc("ChZyZW1pbnQvdjEvbGVkZ2VyLnByb3RvEglyZW1pbnQudjEiJQoNU3VibWl0UmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwiZgoOU3VibWl0UmVzcG9uc2USLQoHdXBkYXRlcxgBIAMoCzIcLnJlbWludC52MS5UcmFuc2FjdGlvblVwZGF0ZRIlCghwcm9ncmVzcxgCIAEoCzITLnJlbWludC52MS5Qcm9ncmVzcyIrCghQcm9ncmVzcxIOCgZoZWlnaHQYASABKAQSDwoHdGltZV9tcxgCIAEoBCKAAQoRVHJhbnNhY3Rpb25VcGRhdGUSDQoFaW5kZXgYASABKA0SKwoHb3V0Y29tZRgCIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lSAASJQoHcmVmdXNhbBgDIAEoCzISLnJlbWludC52MS5SZWZ1c2FsSABCCAoGdXBkYXRlImEKDVNlYWxlZE91dGNvbWUSDwoHcmVjZWlwdBgBIAEoDBIOCgZzdGF0dXMYAiABKAkSDAoEY29kZRgDIAEoCRIOCgZoZWlnaHQYBCABKAQSEQoJYWxsb2NhdGVkGAUgASgEIi8KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIWCg5yZXRyeV9kZWxheV9tcxgCIAEoDSIrChFHZXRSZWNlaXB0UmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoDCI/ChJHZXRSZWNlaXB0UmVzcG9uc2USKQoHb3V0Y29tZRgBIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lIlAKC1JlYWRSZXF1ZXN0EiEKB3F1ZXJpZXMYASADKAsyEC5yZW1pbnQudjEuUXVlcnkSEwoGaGVpZ2h0GAIgASgESACIAQFCCQoHX2hlaWdodCKPBAoFUXVlcnkSEQoHYWNjb3VudBgBIAEoBEgAEiEKBGl0ZW0YAiABKAsyES5yZW1pbnQudjEuSXRlbUlESAASDgoEZHJvcBgDIAEoBEgAEiMKBW5vbmNlGAQgASgLMhIucmVtaW50LnYxLk5vbmNlSURIABIOCgRrZXlzGBQgASgESAASEgoIa2V5X2xpbmsYFSABKAxIABIsCgprZXlfaG9sZGVyGBYgASgLMhYucmVtaW50LnYxLktleUhvbGRlcklESAASLAoKa2V5X3N0YXR1cxgXIAEoCzIWLnJlbWludC52MS5LZXlTdGF0dXNJREgAEhMKCW1pZ3JhdGlvbhgYIAEoCEgAEhAKBnJhZmZsZRgeIAEoBEgAEiMKBWVudHJ5GB8gASgLMhIucmVtaW50LnYxLkVudHJ5SURIABIPCgVmdW5kcxggIAEoCEgAEhEKB3BheW1lbnQYISABKAlIABINCgNzZXQYRiABKARIABIOCgRob2xkGEcgASgESAASNwoQYWxsb3dfbGlzdF9lbnRyeRhIIAEoCzIbLnJlbWludC52MS5BbGxvd0xpc3RFbnRyeUlESAASIwoFb2ZmZXIYPSABKAsyEi5yZW1pbnQudjEuT2ZmZXJJREgAEiQKB2F1Y3Rpb24YPiABKAsyES5yZW1pbnQudjEuSXRlbUlESABCCAoGdGFyZ2V0IiYKBkl0ZW1JRBIMCgRkcm9wGAEgASgEEg4KBnNlcmlhbBgCIAEoBCIxChBBbGxvd0xpc3RFbnRyeUlEEgwKBGRyb3AYASABKAQSDwoHYWNjb3VudBgCIAEoBCInCgdPZmZlcklEEg0KBWJ1eWVyGAEgASgEEg0KBW9mZmVyGAIgASgEIiYKB0VudHJ5SUQSDAoEZHJvcBgBIAEoBBINCgVlbnRyeRgCIAEoBCIpCgtLZXlIb2xkZXJJRBILCgNrZXkYASABKAwSDQoFaW5kZXgYAiABKAQiSgoLS2V5U3RhdHVzSUQSCwoDa2V5GAEgASgMEhsKDmdlbmVzaXNfYnVja2V0GAIgASgESACIAQFCEQoPX2dlbmVzaXNfYnVja2V0IkMKB05vbmNlSUQSDwoHYWNjb3VudBgBIAEoBBINCgVub25jZRgCIAEoBBIYChBpbmNsdWRlX2V4cGlyaW5nGAMgASgIIkIKDFJlYWRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIgoHYW5zd2VycxgCIAMoCzIRLnJlbWludC52MS5BbnN3ZXIiSwoSUHJvdmVMYXRlc3RSZXF1ZXN0EiEKB3F1ZXJpZXMYASADKAsyEC5yZW1pbnQudjEuUXVlcnkSEgoKbWluX2hlaWdodBgCIAEoBCI4ChNQcm92ZUxhdGVzdFJlc3BvbnNlEgwKBHNlYWwYASABKAwSEwoLc3RhdGVfcHJvb2YYAiABKAwiJQoQUHJvdmVUaW1lUmVxdWVzdBIRCgljaGFsbGVuZ2UYASABKAwiIgoRUHJvdmVUaW1lUmVzcG9uc2USDQoFcHJvb2YYASABKAwiqAUKBkFuc3dlchIOCgZwcm9vZnMYASADKAwSGAoQcmVmZXJlbmNlX3Byb29mcxg8IAMoDBIlCgdhY2NvdW50GAIgASgLMhIucmVtaW50LnYxLkFjY291bnRIABIfCgRpdGVtGAMgASgLMg8ucmVtaW50LnYxLkl0ZW1IABIfCgRkcm9wGAQgASgLMg8ucmVtaW50LnYxLkRyb3BIABIUCgpub25jZV91c2VkGAUgASgISAASJgoEa2V5cxgUIAEoCzIWLnJlbWludC52MS5BY2NvdW50S2V5c0gAEhgKDmxpbmtlZF9hY2NvdW50GBUgASgESAASKgoKa2V5X2hvbGRlchgWIAEoCzIULnJlbWludC52MS5LZXlIb2xkZXJIABIqCgprZXlfc3RhdHVzGBcgASgLMhQucmVtaW50LnYxLktleVN0YXR1c0gAEikKCW1pZ3JhdGlvbhgYIAEoCzIULnJlbWludC52MS5NaWdyYXRpb25IABIjCgZyYWZmbGUYHiABKAsyES5yZW1pbnQudjEuUmFmZmxlSAASIQoFZW50cnkYHyABKAsyEC5yZW1pbnQudjEuRW50cnlIABIhCgVmdW5kcxggIAEoCzIQLnJlbWludC52MS5GdW5kc0gAEiUKB3BheW1lbnQYISABKAsyEi5yZW1pbnQudjEuUGF5bWVudEgAEiEKA3NldBhGIAEoCzISLnJlbWludC52MS5Ecm9wU2V0SAASFQoLaGVsZF9hbW91bnQYRyABKARIABIRCgdhbGxvd2VkGEggASgISAASIQoFb2ZmZXIYPSABKAsyEC5yZW1pbnQudjEuT2ZmZXJIABIlCgdhdWN0aW9uGD4gASgLMhIucmVtaW50LnYxLkF1Y3Rpb25IAEIHCgV2YWx1ZSIyCglLZXlIb2xkZXISDwoHYWNjb3VudBgBIAEoBBIUCgxob2xkZXJfY291bnQYAiABKAQi1gEKCUtleVN0YXR1cxIbCg5saW5rZWRfYWNjb3VudBgBIAEoBEgAiAEBEhcKCm9sZF9ob2xkZXIYAiABKARIAYgBARIZChFoYXNfb3RoZXJfaG9sZGVycxgDIAEoCBIYChBnZW5lc2lzX2FjY291bnRzGAQgAygEEiQKBmN1cnNvchgFIAEoCzIULnJlbWludC52MS5LZXlDdXJzb3ISFgoOaXNfbGlua19zaWduZWQYBiABKAhCEQoPX2xpbmtlZF9hY2NvdW50Qg0KC19vbGRfaG9sZGVyIjgKCUtleUN1cnNvchIZChFtaWdyYXRlZF9hY2NvdW50cxgBIAEoBBIQCghhY2NvdW50cxgCIAEoBCJBCglNaWdyYXRpb24SEAoIZmluaXNoZWQYASABKAgSIgoEa2V5cxgCIAEoCzIULnJlbWludC52MS5LZXlDdXJzb3IiLgoHQWNjb3VudBIPCgdiYWxhbmNlGAEgASgEEhIKCnB1YmxpY19rZXkYAiABKAwiggEKC0FjY291bnRLZXlzEgwKBGtleXMYASADKAwSJQoIcmVjb3ZlcnkYAiABKAsyEy5yZW1pbnQudjEuUmVjb3ZlcnkSEQoJdGhyZXNob2xkGAMgASgNEisKDGxpbWl0ZWRfa2V5cxgEIAMoCzIVLnJlbWludC52MS5MaW1pdGVkS2V5ImcKCkxpbWl0ZWRLZXkSCwoDa2V5GAEgASgMEg0KBWtpbmRzGAIgAygJEhMKC2Nhbl9zcG9uc29yGAMgASgIEhMKC2RhaWx5X2xpbWl0GAQgASgEEhMKC2VuZF90aW1lX21zGAUgASgEImkKCFJlY292ZXJ5EgsKA2tleRgBIAEoDBIQCghkZWxheV9tcxgCIAEoBBITCgtkdWVfdGltZV9tcxgDIAEoBBIpCgZjaGFuZ2UYBCABKAsyGS5yZW1pbnQudjEuUmVjb3ZlcnlDaGFuZ2UiRAoOUmVjb3ZlcnlDaGFuZ2USCwoDa2V5GAEgASgMEhAKCGRlbGF5X21zGAIgASgEEhMKC2R1ZV90aW1lX21zGAMgASgEIlYKBEl0ZW0SDQoFb3duZXIYASABKAQSEgoFcHJpY2UYAiABKARIAIgBARITCgtlbmRfdGltZV9tcxgDIAEoBBIMCgRsb2NrGDwgASgJQggKBl9wcmljZSJpCgVPZmZlchIMCgRkcm9wGAEgASgEEhMKBnNlcmlhbBgCIAEoBEgAiAEBEg0KBXByaWNlGAMgASgEEhMKC2VuZF90aW1lX21zGAQgASgEEg4KBnN0YXR1cxgFIAEoCUIJCgdfc2VyaWFsIrQBCgdBdWN0aW9uEg4KBnNlbGxlchgBIAEoBBINCgVwcmljZRgCIAEoBBIPCgdtaW5fYmlkGAMgASgEEhMKBmJpZGRlchgEIAEoBEgAiAEBEgsKA2JpZBgFIAEoBBITCgtlbmRfdGltZV9tcxgGIAEoBBIUCgxleHRlbnNpb25fbXMYByABKAQSEQoJcmV2b2NhYmxlGAggASgIEg4KBnN0YXR1cxgJIAEoCUIJCgdfYmlkZGVyIsIDCgREcm9wEg8KB2NyZWF0b3IYASABKAQSDgoGc3VwcGx5GAIgASgEEg4KBm1pbnRlZBgDIAEoBBINCgVwcmljZRgEIAEoBBINCgVsaW1pdBgFIAEoBBITCgtyb3lhbHR5X2JwcxgGIAEoBBIVCg1zdGFydF90aW1lX21zGAcgASgEEhAKCG1ldGFkYXRhGAggASgMEg4KBnN0YXR1cxgJIAEoCRIVCghjb3NpZ25lchgKIAEoBEgAiAEBEhMKC2VuZF90aW1lX21zGAsgASgEEi8KDnJveWFsdHlfcGF5ZWVzGEYgAygLMhcucmVtaW50LnYxLlJveWFsdHlQYXllZRIRCglzYWxlX29ubHkYRyABKAgSEwoLbWluX3JveWFsdHkYSCABKAQSFgoJYXV0aG9yaXR5GEkgASgESAGIAQESGgoNcHJlc2FsZV9wcmljZRhKIAEoBEgCiAEBEh0KFXByZXNhbGVfc3RhcnRfdGltZV9tcxhLIAEoBBIQCgNzZXQYTCABKARIA4gBAUILCglfY29zaWduZXJCDAoKX2F1dGhvcml0eUIQCg5fcHJlc2FsZV9wcmljZUIGCgRfc2V0IiwKDFJveWFsdHlQYXllZRIPCgdhY2NvdW50GAEgASgEEgsKA2JwcxgCIAEoBCIpCgdEcm9wU2V0Eg8KB2NyZWF0b3IYASABKAQSDQoFZHJvcHMYAiADKAQinwEKBlJhZmZsZRIOCgZzdXBwbHkYASABKAQSEwoLZW5kX3RpbWVfbXMYAiABKAQSEAoIY2FuY2VsZWQYAyABKAgSEwoLZW50cnlfY291bnQYBCABKAQSFQoNc2V0dGxlZF9jb3VudBgFIAEoBBIOCgZlc2Nyb3cYBiABKAQSFAoMY2xvc2VfaGVpZ2h0GAcgASgEEgwKBHNlZWQYCCABKAwiKAoFRW50cnkSDwoHYWNjb3VudBgBIAEoBBIOCgZzdGF0dXMYAiABKAkiOQoFRnVuZHMSEwoGc3VwcGx5GAEgASgESACIAQESEAoIZmVlX3Bvb2wYAiABKARCCQoHX3N1cHBseSI+CgdQYXltZW50EhIKCnJlZGVtcHRpb24YASABKAgSDwoHYWNjb3VudBgCIAEoBBIOCgZhbW91bnQYAyABKAQiEgoQR2V0U3RhdHVzUmVxdWVzdCKFAgoRR2V0U3RhdHVzUmVzcG9uc2USFAoMZ2VuZXNpc19oYXNoGAEgASgMEg0KBXJlYWR5GAIgASgIEhYKDm9yZGVyZWRfaGVpZ2h0GAMgASgEEhUKDXNlYWxlZF9oZWlnaHQYBCABKAQSDAoEc2VhbBgFIAEoDBIcChRvcmRlcmVkX3RyYW5zYWN0aW9ucxgGIAEoBBIbChNzZWFsZWRfdHJhbnNhY3Rpb25zGAcgASgEEhsKE2NvbnZpY3RlZF9leGVjdXRvcnMYCCADKA0SGwoTY29udmljdGVkX3ZlcmlmaWVycxgJIAMoDRIZChFkZW1vdGVkX3ZlcmlmaWVycxgKIAMoDSJQChNTdHJlYW1CbG9ja3NSZXF1ZXN0EhMKC2Zyb21faGVpZ2h0GAEgASgEEhYKCXRvX2hlaWdodBgCIAEoBEgAiAEBQgwKCl90b19oZWlnaHQiJQoUU3RyZWFtQmxvY2tzUmVzcG9uc2USDQoFYmxvY2sYASABKAwiOgoTR2V0Q2h1bmtEYXRhUmVxdWVzdBIOCgZoZWlnaHQYASABKAQSEwoLY2h1bmtfaW5kZXgYAiABKA0iJAoUR2V0Q2h1bmtEYXRhUmVzcG9uc2USDAoEZGF0YRgBIAEoDCIlChRHZXRUcmFuc2l0aW9uUmVxdWVzdBINCgVlcG9jaBgBIAEoBCIrChVHZXRUcmFuc2l0aW9uUmVzcG9uc2USEgoKdHJhbnNpdGlvbhgBIAEoDDKqBQoNTGVkZ2VyU2VydmljZRI/CgZTdWJtaXQSGC5yZW1pbnQudjEuU3VibWl0UmVxdWVzdBoZLnJlbWludC52MS5TdWJtaXRSZXNwb25zZTABEkkKCkdldFJlY2VpcHQSHC5yZW1pbnQudjEuR2V0UmVjZWlwdFJlcXVlc3QaHS5yZW1pbnQudjEuR2V0UmVjZWlwdFJlc3BvbnNlEjcKBFJlYWQSFi5yZW1pbnQudjEuUmVhZFJlcXVlc3QaFy5yZW1pbnQudjEuUmVhZFJlc3BvbnNlEkwKC1Byb3ZlTGF0ZXN0Eh0ucmVtaW50LnYxLlByb3ZlTGF0ZXN0UmVxdWVzdBoeLnJlbWludC52MS5Qcm92ZUxhdGVzdFJlc3BvbnNlEkYKCVByb3ZlVGltZRIbLnJlbWludC52MS5Qcm92ZVRpbWVSZXF1ZXN0GhwucmVtaW50LnYxLlByb3ZlVGltZVJlc3BvbnNlEkYKCUdldFN0YXR1cxIbLnJlbWludC52MS5HZXRTdGF0dXNSZXF1ZXN0GhwucmVtaW50LnYxLkdldFN0YXR1c1Jlc3BvbnNlElEKDFN0cmVhbUJsb2NrcxIeLnJlbWludC52MS5TdHJlYW1CbG9ja3NSZXF1ZXN0Gh8ucmVtaW50LnYxLlN0cmVhbUJsb2Nrc1Jlc3BvbnNlMAESTwoMR2V0Q2h1bmtEYXRhEh4ucmVtaW50LnYxLkdldENodW5rRGF0YVJlcXVlc3QaHy5yZW1pbnQudjEuR2V0Q2h1bmtEYXRhUmVzcG9uc2USUgoNR2V0VHJhbnNpdGlvbhIfLnJlbWludC52MS5HZXRUcmFuc2l0aW9uUmVxdWVzdBogLnJlbWludC52MS5HZXRUcmFuc2l0aW9uUmVzcG9uc2VCMVovZ2l0aHViLmNvbS9yZW1pbnQvcmVtaW50L2FwaS9yZW1pbnQvdjE7cmVtaW50djFiBnByb3RvMw");
+  fileDesc("ChZyZW1pbnQvdjEvbGVkZ2VyLnByb3RvEglyZW1pbnQudjEiJQoNU3VibWl0UmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwiZgoOU3VibWl0UmVzcG9uc2USLQoHdXBkYXRlcxgBIAMoCzIcLnJlbWludC52MS5UcmFuc2FjdGlvblVwZGF0ZRIlCghwcm9ncmVzcxgCIAEoCzITLnJlbWludC52MS5Qcm9ncmVzcyIrCghQcm9ncmVzcxIOCgZoZWlnaHQYASABKAQSDwoHdGltZV9tcxgCIAEoBCKAAQoRVHJhbnNhY3Rpb25VcGRhdGUSDQoFaW5kZXgYASABKA0SKwoHb3V0Y29tZRgCIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lSAASJQoHcmVmdXNhbBgDIAEoCzISLnJlbWludC52MS5SZWZ1c2FsSABCCAoGdXBkYXRlImEKDVNlYWxlZE91dGNvbWUSDwoHcmVjZWlwdBgBIAEoDBIOCgZzdGF0dXMYAiABKAkSDAoEY29kZRgDIAEoCRIOCgZoZWlnaHQYBCABKAQSEQoJYWxsb2NhdGVkGAUgASgEIi8KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIWCg5yZXRyeV9kZWxheV9tcxgCIAEoDSIrChFHZXRSZWNlaXB0UmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoDCI/ChJHZXRSZWNlaXB0UmVzcG9uc2USKQoHb3V0Y29tZRgBIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lIlAKC1JlYWRSZXF1ZXN0EiEKB3F1ZXJpZXMYASADKAsyEC5yZW1pbnQudjEuUXVlcnkSEwoGaGVpZ2h0GAIgASgESACIAQFCCQoHX2hlaWdodCLtBAoFUXVlcnkSEQoHYWNjb3VudBgBIAEoBEgAEiEKBGl0ZW0YAiABKAsyES5yZW1pbnQudjEuSXRlbUlESAASDgoEZHJvcBgDIAEoBEgAEiMKBW5vbmNlGAQgASgLMhIucmVtaW50LnYxLk5vbmNlSURIABIOCgRrZXlzGBQgASgESAASEgoIa2V5X2xpbmsYFSABKAxIABIsCgprZXlfaG9sZGVyGBYgASgLMhYucmVtaW50LnYxLktleUhvbGRlcklESAASLAoKa2V5X3N0YXR1cxgXIAEoCzIWLnJlbWludC52MS5LZXlTdGF0dXNJREgAEhMKCW1pZ3JhdGlvbhgYIAEoCEgAEhAKBnJhZmZsZRgeIAEoBEgAEiMKBWVudHJ5GB8gASgLMhIucmVtaW50LnYxLkVudHJ5SURIABIPCgVmdW5kcxggIAEoCEgAEhEKB3BheW1lbnQYISABKAlIABIOCgRwYWNrGDIgASgESAASJwoHb3BlbmluZxgzIAEoCzIULnJlbWludC52MS5PcGVuaW5nSURIABIjCgVyb3VuZBg0IAEoCzISLnJlbWludC52MS5Sb3VuZElESAASDQoDc2V0GEYgASgESAASDgoEaG9sZBhHIAEoBEgAEjcKEGFsbG93X2xpc3RfZW50cnkYSCABKAsyGy5yZW1pbnQudjEuQWxsb3dMaXN0RW50cnlJREgAEiMKBW9mZmVyGD0gASgLMhIucmVtaW50LnYxLk9mZmVySURIABIkCgdhdWN0aW9uGD4gASgLMhEucmVtaW50LnYxLkl0ZW1JREgAQggKBnRhcmdldCImCgZJdGVtSUQSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQiMQoQQWxsb3dMaXN0RW50cnlJRBIMCgRkcm9wGAEgASgEEg8KB2FjY291bnQYAiABKAQiJwoHT2ZmZXJJRBINCgVidXllchgBIAEoBBINCgVvZmZlchgCIAEoBCIqCglPcGVuaW5nSUQSDAoEZHJvcBgBIAEoBBIPCgdvcGVuaW5nGAIgASgEIicKB1JvdW5kSUQSDAoEZHJvcBgBIAEoBBIOCgZoZWlnaHQYAiABKAQiJgoHRW50cnlJRBIMCgRkcm9wGAEgASgEEg0KBWVudHJ5GAIgASgEIikKC0tleUhvbGRlcklEEgsKA2tleRgBIAEoDBINCgVpbmRleBgCIAEoBCJKCgtLZXlTdGF0dXNJRBILCgNrZXkYASABKAwSGwoOZ2VuZXNpc19idWNrZXQYAiABKARIAIgBAUIRCg9fZ2VuZXNpc19idWNrZXQiQwoHTm9uY2VJRBIPCgdhY2NvdW50GAEgASgEEg0KBW5vbmNlGAIgASgEEhgKEGluY2x1ZGVfZXhwaXJpbmcYAyABKAgiQgoMUmVhZFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIiCgdhbnN3ZXJzGAIgAygLMhEucmVtaW50LnYxLkFuc3dlciJLChJQcm92ZUxhdGVzdFJlcXVlc3QSIQoHcXVlcmllcxgBIAMoCzIQLnJlbWludC52MS5RdWVyeRISCgptaW5faGVpZ2h0GAIgASgEIjgKE1Byb3ZlTGF0ZXN0UmVzcG9uc2USDAoEc2VhbBgBIAEoDBITCgtzdGF0ZV9wcm9vZhgCIAEoDCIlChBQcm92ZVRpbWVSZXF1ZXN0EhEKCWNoYWxsZW5nZRgBIAEoDCIiChFQcm92ZVRpbWVSZXNwb25zZRINCgVwcm9vZhgBIAEoDCKTBgoGQW5zd2VyEg4KBnByb29mcxgBIAMoDBIYChByZWZlcmVuY2VfcHJvb2ZzGDwgAygMEiUKB2FjY291bnQYAiABKAsyEi5yZW1pbnQudjEuQWNjb3VudEgAEh8KBGl0ZW0YAyABKAsyDy5yZW1pbnQudjEuSXRlbUgAEh8KBGRyb3AYBCABKAsyDy5yZW1pbnQudjEuRHJvcEgAEhQKCm5vbmNlX3VzZWQYBSABKAhIABImCgRrZXlzGBQgASgLMhYucmVtaW50LnYxLkFjY291bnRLZXlzSAASGAoObGlua2VkX2FjY291bnQYFSABKARIABIqCgprZXlfaG9sZGVyGBYgASgLMhQucmVtaW50LnYxLktleUhvbGRlckgAEioKCmtleV9zdGF0dXMYFyABKAsyFC5yZW1pbnQudjEuS2V5U3RhdHVzSAASKQoJbWlncmF0aW9uGBggASgLMhQucmVtaW50LnYxLk1pZ3JhdGlvbkgAEiMKBnJhZmZsZRgeIAEoCzIRLnJlbWludC52MS5SYWZmbGVIABIhCgVlbnRyeRgfIAEoCzIQLnJlbWludC52MS5FbnRyeUgAEiEKBWZ1bmRzGCAgASgLMhAucmVtaW50LnYxLkZ1bmRzSAASJQoHcGF5bWVudBghIAEoCzISLnJlbWludC52MS5QYXltZW50SAASHwoEcGFjaxgyIAEoCzIPLnJlbWludC52MS5QYWNrSAASJQoHb3BlbmluZxgzIAEoCzISLnJlbWludC52MS5PcGVuaW5nSAASIQoFcm91bmQYNCABKAsyEC5yZW1pbnQudjEuUm91bmRIABIhCgNzZXQYRiABKAsyEi5yZW1pbnQudjEuRHJvcFNldEgAEhUKC2hlbGRfYW1vdW50GEcgASgESAASEQoHYWxsb3dlZBhIIAEoCEgAEiEKBW9mZmVyGD0gASgLMhAucmVtaW50LnYxLk9mZmVySAASJQoHYXVjdGlvbhg+IAEoCzISLnJlbWludC52MS5BdWN0aW9uSABCBwoFdmFsdWUiMgoJS2V5SG9sZGVyEg8KB2FjY291bnQYASABKAQSFAoMaG9sZGVyX2NvdW50GAIgASgEItYBCglLZXlTdGF0dXMSGwoObGlua2VkX2FjY291bnQYASABKARIAIgBARIXCgpvbGRfaG9sZGVyGAIgASgESAGIAQESGQoRaGFzX290aGVyX2hvbGRlcnMYAyABKAgSGAoQZ2VuZXNpc19hY2NvdW50cxgEIAMoBBIkCgZjdXJzb3IYBSABKAsyFC5yZW1pbnQudjEuS2V5Q3Vyc29yEhYKDmlzX2xpbmtfc2lnbmVkGAYgASgIQhEKD19saW5rZWRfYWNjb3VudEINCgtfb2xkX2hvbGRlciI4CglLZXlDdXJzb3ISGQoRbWlncmF0ZWRfYWNjb3VudHMYASABKAQSEAoIYWNjb3VudHMYAiABKAQiQQoJTWlncmF0aW9uEhAKCGZpbmlzaGVkGAEgASgIEiIKBGtleXMYAiABKAsyFC5yZW1pbnQudjEuS2V5Q3Vyc29yIi4KB0FjY291bnQSDwoHYmFsYW5jZRgBIAEoBBISCgpwdWJsaWNfa2V5GAIgASgMIoIBCgtBY2NvdW50S2V5cxIMCgRrZXlzGAEgAygMEiUKCHJlY292ZXJ5GAIgASgLMhMucmVtaW50LnYxLlJlY292ZXJ5EhEKCXRocmVzaG9sZBgDIAEoDRIrCgxsaW1pdGVkX2tleXMYBCADKAsyFS5yZW1pbnQudjEuTGltaXRlZEtleSJnCgpMaW1pdGVkS2V5EgsKA2tleRgBIAEoDBINCgVraW5kcxgCIAMoCRITCgtjYW5fc3BvbnNvchgDIAEoCBITCgtkYWlseV9saW1pdBgEIAEoBBITCgtlbmRfdGltZV9tcxgFIAEoBCJpCghSZWNvdmVyeRILCgNrZXkYASABKAwSEAoIZGVsYXlfbXMYAiABKAQSEwoLZHVlX3RpbWVfbXMYAyABKAQSKQoGY2hhbmdlGAQgASgLMhkucmVtaW50LnYxLlJlY292ZXJ5Q2hhbmdlIkQKDlJlY292ZXJ5Q2hhbmdlEgsKA2tleRgBIAEoDBIQCghkZWxheV9tcxgCIAEoBBITCgtkdWVfdGltZV9tcxgDIAEoBCJWCgRJdGVtEg0KBW93bmVyGAEgASgEEhIKBXByaWNlGAIgASgESACIAQESEwoLZW5kX3RpbWVfbXMYAyABKAQSDAoEbG9jaxg8IAEoCUIICgZfcHJpY2UiaQoFT2ZmZXISDAoEZHJvcBgBIAEoBBITCgZzZXJpYWwYAiABKARIAIgBARINCgVwcmljZRgDIAEoBBITCgtlbmRfdGltZV9tcxgEIAEoBBIOCgZzdGF0dXMYBSABKAlCCQoHX3NlcmlhbCK0AQoHQXVjdGlvbhIOCgZzZWxsZXIYASABKAQSDQoFcHJpY2UYAiABKAQSDwoHbWluX2JpZBgDIAEoBBITCgZiaWRkZXIYBCABKARIAIgBARILCgNiaWQYBSABKAQSEwoLZW5kX3RpbWVfbXMYBiABKAQSFAoMZXh0ZW5zaW9uX21zGAcgASgEEhEKCXJldm9jYWJsZRgIIAEoCBIOCgZzdGF0dXMYCSABKAlCCQoHX2JpZGRlciLeAwoERHJvcBIPCgdjcmVhdG9yGAEgASgEEg4KBnN1cHBseRgCIAEoBBIOCgZtaW50ZWQYAyABKAQSDQoFcHJpY2UYBCABKAQSDQoFbGltaXQYBSABKAQSEwoLcm95YWx0eV9icHMYBiABKAQSFQoNc3RhcnRfdGltZV9tcxgHIAEoBBIQCghtZXRhZGF0YRgIIAEoDBIOCgZzdGF0dXMYCSABKAkSFQoIY29zaWduZXIYCiABKARIAIgBARITCgtlbmRfdGltZV9tcxgLIAEoBBIRCgRwYWNrGDIgASgESAGIAQESLwoOcm95YWx0eV9wYXllZXMYRiADKAsyFy5yZW1pbnQudjEuUm95YWx0eVBheWVlEhEKCXNhbGVfb25seRhHIAEoCBITCgttaW5fcm95YWx0eRhIIAEoBBIWCglhdXRob3JpdHkYSSABKARIAogBARIaCg1wcmVzYWxlX3ByaWNlGEogASgESAOIAQESHQoVcHJlc2FsZV9zdGFydF90aW1lX21zGEsgASgEEhAKA3NldBhMIAEoBEgEiAEBQgsKCV9jb3NpZ25lckIHCgVfcGFja0IMCgpfYXV0aG9yaXR5QhAKDl9wcmVzYWxlX3ByaWNlQgYKBF9zZXQiLAoMUm95YWx0eVBheWVlEg8KB2FjY291bnQYASABKAQSCwoDYnBzGAIgASgEIikKB0Ryb3BTZXQSDwoHY3JlYXRvchgBIAEoBBINCgVkcm9wcxgCIAMoBCKfAQoGUmFmZmxlEg4KBnN1cHBseRgBIAEoBBITCgtlbmRfdGltZV9tcxgCIAEoBBIQCghjYW5jZWxlZBgDIAEoCBITCgtlbnRyeV9jb3VudBgEIAEoBBIVCg1zZXR0bGVkX2NvdW50GAUgASgEEg4KBmVzY3JvdxgGIAEoBBIUCgxjbG9zZV9oZWlnaHQYByABKAQSDAoEc2VlZBgIIAEoDCIoCgVFbnRyeRIPCgdhY2NvdW50GAEgASgEEg4KBnN0YXR1cxgCIAEoCSJqCgRQYWNrEg0KBXNsb3RzGAEgASgEEiQKCGVkaXRpb25zGAIgAygLMhIucmVtaW50LnYxLkVkaXRpb24SFQoNb3BlbmluZ19jb3VudBgDIAEoBBIWCg5wZW5kaW5nX2hlaWdodBgEIAEoBCJHCgdFZGl0aW9uEgwKBGRyb3AYASABKAQSDgoGc3VwcGx5GAIgASgEEg8KB3dlaWdodHMYAyADKAQSDQoFZHJhd24YBCABKAQiUgoHT3BlbmluZxIPCgdhY2NvdW50GAEgASgEEg4KBnNlcmlhbBgCIAEoBBITCgtvcGVuX2hlaWdodBgDIAEoBBIRCglkZWxpdmVyZWQYBCABKAgiagoFUm91bmQSFQoNZmlyc3Rfb3BlbmluZxgBIAEoBBIVCg1vcGVuaW5nX2NvdW50GAIgASgEEhMKC25leHRfaGVpZ2h0GAMgASgEEhAKCHJldmVhbGVkGAQgASgIEgwKBHNlZWQYBSABKAwiOQoFRnVuZHMSEwoGc3VwcGx5GAEgASgESACIAQESEAoIZmVlX3Bvb2wYAiABKARCCQoHX3N1cHBseSI+CgdQYXltZW50EhIKCnJlZGVtcHRpb24YASABKAgSDwoHYWNjb3VudBgCIAEoBBIOCgZhbW91bnQYAyABKAQiEgoQR2V0U3RhdHVzUmVxdWVzdCKFAgoRR2V0U3RhdHVzUmVzcG9uc2USFAoMZ2VuZXNpc19oYXNoGAEgASgMEg0KBXJlYWR5GAIgASgIEhYKDm9yZGVyZWRfaGVpZ2h0GAMgASgEEhUKDXNlYWxlZF9oZWlnaHQYBCABKAQSDAoEc2VhbBgFIAEoDBIcChRvcmRlcmVkX3RyYW5zYWN0aW9ucxgGIAEoBBIbChNzZWFsZWRfdHJhbnNhY3Rpb25zGAcgASgEEhsKE2NvbnZpY3RlZF9leGVjdXRvcnMYCCADKA0SGwoTY29udmljdGVkX3ZlcmlmaWVycxgJIAMoDRIZChFkZW1vdGVkX3ZlcmlmaWVycxgKIAMoDSJQChNTdHJlYW1CbG9ja3NSZXF1ZXN0EhMKC2Zyb21faGVpZ2h0GAEgASgEEhYKCXRvX2hlaWdodBgCIAEoBEgAiAEBQgwKCl90b19oZWlnaHQiJQoUU3RyZWFtQmxvY2tzUmVzcG9uc2USDQoFYmxvY2sYASABKAwiOgoTR2V0Q2h1bmtEYXRhUmVxdWVzdBIOCgZoZWlnaHQYASABKAQSEwoLY2h1bmtfaW5kZXgYAiABKA0iJAoUR2V0Q2h1bmtEYXRhUmVzcG9uc2USDAoEZGF0YRgBIAEoDCIlChRHZXRUcmFuc2l0aW9uUmVxdWVzdBINCgVlcG9jaBgBIAEoBCIrChVHZXRUcmFuc2l0aW9uUmVzcG9uc2USEgoKdHJhbnNpdGlvbhgBIAEoDDKqBQoNTGVkZ2VyU2VydmljZRI/CgZTdWJtaXQSGC5yZW1pbnQudjEuU3VibWl0UmVxdWVzdBoZLnJlbWludC52MS5TdWJtaXRSZXNwb25zZTABEkkKCkdldFJlY2VpcHQSHC5yZW1pbnQudjEuR2V0UmVjZWlwdFJlcXVlc3QaHS5yZW1pbnQudjEuR2V0UmVjZWlwdFJlc3BvbnNlEjcKBFJlYWQSFi5yZW1pbnQudjEuUmVhZFJlcXVlc3QaFy5yZW1pbnQudjEuUmVhZFJlc3BvbnNlEkwKC1Byb3ZlTGF0ZXN0Eh0ucmVtaW50LnYxLlByb3ZlTGF0ZXN0UmVxdWVzdBoeLnJlbWludC52MS5Qcm92ZUxhdGVzdFJlc3BvbnNlEkYKCVByb3ZlVGltZRIbLnJlbWludC52MS5Qcm92ZVRpbWVSZXF1ZXN0GhwucmVtaW50LnYxLlByb3ZlVGltZVJlc3BvbnNlEkYKCUdldFN0YXR1cxIbLnJlbWludC52MS5HZXRTdGF0dXNSZXF1ZXN0GhwucmVtaW50LnYxLkdldFN0YXR1c1Jlc3BvbnNlElEKDFN0cmVhbUJsb2NrcxIeLnJlbWludC52MS5TdHJlYW1CbG9ja3NSZXF1ZXN0Gh8ucmVtaW50LnYxLlN0cmVhbUJsb2Nrc1Jlc3BvbnNlMAESTwoMR2V0Q2h1bmtEYXRhEh4ucmVtaW50LnYxLkdldENodW5rRGF0YVJlcXVlc3QaHy5yZW1pbnQudjEuR2V0Q2h1bmtEYXRhUmVzcG9uc2USUgoNR2V0VHJhbnNpdGlvbhIfLnJlbWludC52MS5HZXRUcmFuc2l0aW9uUmVxdWVzdBogLnJlbWludC52MS5HZXRUcmFuc2l0aW9uUmVzcG9uc2VCMVovZ2l0aHViLmNvbS9yZW1pbnQvcmVtaW50L2FwaS9yZW1pbnQvdjE7cmVtaW50djFiBnByb3RvMw");
 
 /**
  * @generated from message remint.v1.SubmitRequest
@@ -347,6 +347,26 @@ export type Query = Message<"remint.v1.Query"> & {
     case: "payment";
   } | {
     /**
+     * The drop whose packs to read.
+     *
+     * @generated from field: uint64 pack = 50;
+     */
+    value: bigint;
+    case: "pack";
+  } | {
+    /**
+     * @generated from field: remint.v1.OpeningID opening = 51;
+     */
+    value: OpeningID;
+    case: "opening";
+  } | {
+    /**
+     * @generated from field: remint.v1.RoundID round = 52;
+     */
+    value: RoundID;
+    case: "round";
+  } | {
+    /**
      * @generated from field: uint64 set = 70;
      */
     value: bigint;
@@ -456,6 +476,52 @@ export const OfferIDSchema: GenMessage<OfferID> = /*@__PURE__*/
   messageDesc(file_remint_v1_ledger, 12);
 
 /**
+ * @generated from message remint.v1.OpeningID
+ */
+export type OpeningID = Message<"remint.v1.OpeningID"> & {
+  /**
+   * @generated from field: uint64 drop = 1;
+   */
+  drop: bigint;
+
+  /**
+   * @generated from field: uint64 opening = 2;
+   */
+  opening: bigint;
+};
+
+/**
+ * Describes the message remint.v1.OpeningID.
+ * Use `create(OpeningIDSchema)` to create a new message.
+ */
+export const OpeningIDSchema: GenMessage<OpeningID> = /*@__PURE__*/
+  messageDesc(file_remint_v1_ledger, 13);
+
+/**
+ * The openings of a drop at one height.
+ *
+ * @generated from message remint.v1.RoundID
+ */
+export type RoundID = Message<"remint.v1.RoundID"> & {
+  /**
+   * @generated from field: uint64 drop = 1;
+   */
+  drop: bigint;
+
+  /**
+   * @generated from field: uint64 height = 2;
+   */
+  height: bigint;
+};
+
+/**
+ * Describes the message remint.v1.RoundID.
+ * Use `create(RoundIDSchema)` to create a new message.
+ */
+export const RoundIDSchema: GenMessage<RoundID> = /*@__PURE__*/
+  messageDesc(file_remint_v1_ledger, 14);
+
+/**
  * @generated from message remint.v1.EntryID
  */
 export type EntryID = Message<"remint.v1.EntryID"> & {
@@ -475,7 +541,7 @@ export type EntryID = Message<"remint.v1.EntryID"> & {
  * Use `create(EntryIDSchema)` to create a new message.
  */
 export const EntryIDSchema: GenMessage<EntryID> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 13);
+  messageDesc(file_remint_v1_ledger, 15);
 
 /**
  * An element of the list of the accounts that got a key under rules version 5.
@@ -501,7 +567,7 @@ export type KeyHolderID = Message<"remint.v1.KeyHolderID"> & {
  * Use `create(KeyHolderIDSchema)` to create a new message.
  */
 export const KeyHolderIDSchema: GenMessage<KeyHolderID> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 14);
+  messageDesc(file_remint_v1_ledger, 16);
 
 /**
  * All that a sign-up needs to know about a key.
@@ -530,7 +596,7 @@ export type KeyStatusID = Message<"remint.v1.KeyStatusID"> & {
  * Use `create(KeyStatusIDSchema)` to create a new message.
  */
 export const KeyStatusIDSchema: GenMessage<KeyStatusID> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 15);
+  messageDesc(file_remint_v1_ledger, 17);
 
 /**
  * @generated from message remint.v1.NonceID
@@ -560,7 +626,7 @@ export type NonceID = Message<"remint.v1.NonceID"> & {
  * Use `create(NonceIDSchema)` to create a new message.
  */
 export const NonceIDSchema: GenMessage<NonceID> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 16);
+  messageDesc(file_remint_v1_ledger, 18);
 
 /**
  * @generated from message remint.v1.ReadResponse
@@ -582,7 +648,7 @@ export type ReadResponse = Message<"remint.v1.ReadResponse"> & {
  * Use `create(ReadResponseSchema)` to create a new message.
  */
 export const ReadResponseSchema: GenMessage<ReadResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 17);
+  messageDesc(file_remint_v1_ledger, 19);
 
 /**
  * @generated from message remint.v1.ProveLatestRequest
@@ -608,7 +674,7 @@ export type ProveLatestRequest = Message<"remint.v1.ProveLatestRequest"> & {
  * Use `create(ProveLatestRequestSchema)` to create a new message.
  */
 export const ProveLatestRequestSchema: GenMessage<ProveLatestRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 18);
+  messageDesc(file_remint_v1_ledger, 20);
 
 /**
  * @generated from message remint.v1.ProveLatestResponse
@@ -635,7 +701,7 @@ export type ProveLatestResponse = Message<"remint.v1.ProveLatestResponse"> & {
  * Use `create(ProveLatestResponseSchema)` to create a new message.
  */
 export const ProveLatestResponseSchema: GenMessage<ProveLatestResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 19);
+  messageDesc(file_remint_v1_ledger, 21);
 
 /**
  * @generated from message remint.v1.ProveTimeRequest
@@ -654,7 +720,7 @@ export type ProveTimeRequest = Message<"remint.v1.ProveTimeRequest"> & {
  * Use `create(ProveTimeRequestSchema)` to create a new message.
  */
 export const ProveTimeRequestSchema: GenMessage<ProveTimeRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 20);
+  messageDesc(file_remint_v1_ledger, 22);
 
 /**
  * @generated from message remint.v1.ProveTimeResponse
@@ -671,7 +737,7 @@ export type ProveTimeResponse = Message<"remint.v1.ProveTimeResponse"> & {
  * Use `create(ProveTimeResponseSchema)` to create a new message.
  */
 export const ProveTimeResponseSchema: GenMessage<ProveTimeResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 21);
+  messageDesc(file_remint_v1_ledger, 23);
 
 /**
  * @generated from message remint.v1.Answer
@@ -779,6 +845,24 @@ export type Answer = Message<"remint.v1.Answer"> & {
     case: "payment";
   } | {
     /**
+     * @generated from field: remint.v1.Pack pack = 50;
+     */
+    value: Pack;
+    case: "pack";
+  } | {
+    /**
+     * @generated from field: remint.v1.Opening opening = 51;
+     */
+    value: Opening;
+    case: "opening";
+  } | {
+    /**
+     * @generated from field: remint.v1.Round round = 52;
+     */
+    value: Round;
+    case: "round";
+  } | {
+    /**
      * @generated from field: remint.v1.DropSet set = 70;
      */
     value: DropSet;
@@ -819,7 +903,7 @@ export type Answer = Message<"remint.v1.Answer"> & {
  * Use `create(AnswerSchema)` to create a new message.
  */
 export const AnswerSchema: GenMessage<Answer> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 22);
+  messageDesc(file_remint_v1_ledger, 24);
 
 /**
  * @generated from message remint.v1.KeyHolder
@@ -845,7 +929,7 @@ export type KeyHolder = Message<"remint.v1.KeyHolder"> & {
  * Use `create(KeyHolderSchema)` to create a new message.
  */
 export const KeyHolderSchema: GenMessage<KeyHolder> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 23);
+  messageDesc(file_remint_v1_ledger, 25);
 
 /**
  * @generated from message remint.v1.KeyStatus
@@ -895,7 +979,7 @@ export type KeyStatus = Message<"remint.v1.KeyStatus"> & {
  * Use `create(KeyStatusSchema)` to create a new message.
  */
 export const KeyStatusSchema: GenMessage<KeyStatus> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 24);
+  messageDesc(file_remint_v1_ledger, 26);
 
 /**
  * The progress of the migration of keys. It is zero before the activation, and if the genesis has rules version 6.
@@ -919,7 +1003,7 @@ export type KeyCursor = Message<"remint.v1.KeyCursor"> & {
  * Use `create(KeyCursorSchema)` to create a new message.
  */
 export const KeyCursorSchema: GenMessage<KeyCursor> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 25);
+  messageDesc(file_remint_v1_ledger, 27);
 
 /**
  * @generated from message remint.v1.Migration
@@ -941,7 +1025,7 @@ export type Migration = Message<"remint.v1.Migration"> & {
  * Use `create(MigrationSchema)` to create a new message.
  */
 export const MigrationSchema: GenMessage<Migration> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 26);
+  messageDesc(file_remint_v1_ledger, 28);
 
 /**
  * @generated from message remint.v1.Account
@@ -965,7 +1049,7 @@ export type Account = Message<"remint.v1.Account"> & {
  * Use `create(AccountSchema)` to create a new message.
  */
 export const AccountSchema: GenMessage<Account> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 27);
+  messageDesc(file_remint_v1_ledger, 29);
 
 /**
  * @generated from message remint.v1.AccountKeys
@@ -1001,7 +1085,7 @@ export type AccountKeys = Message<"remint.v1.AccountKeys"> & {
  * Use `create(AccountKeysSchema)` to create a new message.
  */
 export const AccountKeysSchema: GenMessage<AccountKeys> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 28);
+  messageDesc(file_remint_v1_ledger, 30);
 
 /**
  * LimitedKey signs alone, within its limits.
@@ -1046,7 +1130,7 @@ export type LimitedKey = Message<"remint.v1.LimitedKey"> & {
  * Use `create(LimitedKeySchema)` to create a new message.
  */
 export const LimitedKeySchema: GenMessage<LimitedKey> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 29);
+  messageDesc(file_remint_v1_ledger, 31);
 
 /**
  * @generated from message remint.v1.Recovery
@@ -1082,7 +1166,7 @@ export type Recovery = Message<"remint.v1.Recovery"> & {
  * Use `create(RecoverySchema)` to create a new message.
  */
 export const RecoverySchema: GenMessage<Recovery> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 30);
+  messageDesc(file_remint_v1_ledger, 32);
 
 /**
  * @generated from message remint.v1.RecoveryChange
@@ -1111,7 +1195,7 @@ export type RecoveryChange = Message<"remint.v1.RecoveryChange"> & {
  * Use `create(RecoveryChangeSchema)` to create a new message.
  */
 export const RecoveryChangeSchema: GenMessage<RecoveryChange> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 31);
+  messageDesc(file_remint_v1_ledger, 33);
 
 /**
  * @generated from message remint.v1.Item
@@ -1149,7 +1233,7 @@ export type Item = Message<"remint.v1.Item"> & {
  * Use `create(ItemSchema)` to create a new message.
  */
 export const ItemSchema: GenMessage<Item> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 32);
+  messageDesc(file_remint_v1_ledger, 34);
 
 /**
  * Offer is an offer that was neither accepted nor canceled. Its price is in escrow.
@@ -1194,7 +1278,7 @@ export type Offer = Message<"remint.v1.Offer"> & {
  * Use `create(OfferSchema)` to create a new message.
  */
 export const OfferSchema: GenMessage<Offer> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 33);
+  messageDesc(file_remint_v1_ledger, 35);
 
 /**
  * Auction is an auction that was not settled. Its bid is in escrow.
@@ -1263,7 +1347,7 @@ export type Auction = Message<"remint.v1.Auction"> & {
  * Use `create(AuctionSchema)` to create a new message.
  */
 export const AuctionSchema: GenMessage<Auction> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 34);
+  messageDesc(file_remint_v1_ledger, 36);
 
 /**
  * @generated from message remint.v1.Drop
@@ -1331,6 +1415,13 @@ export type Drop = Message<"remint.v1.Drop"> & {
   endTimeMs: bigint;
 
   /**
+   * Set for an edition: the drop whose packs hold its items.
+   *
+   * @generated from field: optional uint64 pack = 50;
+   */
+  pack?: bigint | undefined;
+
+  /**
    * The accounts that divide each royalty. Without them, the creator gets it.
    *
    * @generated from field: repeated remint.v1.RoyaltyPayee royalty_payees = 70;
@@ -1379,7 +1470,7 @@ export type Drop = Message<"remint.v1.Drop"> & {
  * Use `create(DropSchema)` to create a new message.
  */
 export const DropSchema: GenMessage<Drop> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 35);
+  messageDesc(file_remint_v1_ledger, 37);
 
 /**
  * @generated from message remint.v1.RoyaltyPayee
@@ -1401,7 +1492,7 @@ export type RoyaltyPayee = Message<"remint.v1.RoyaltyPayee"> & {
  * Use `create(RoyaltyPayeeSchema)` to create a new message.
  */
 export const RoyaltyPayeeSchema: GenMessage<RoyaltyPayee> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 36);
+  messageDesc(file_remint_v1_ledger, 38);
 
 /**
  * A group of one creator's drops, in the order of their creation.
@@ -1425,7 +1516,7 @@ export type DropSet = Message<"remint.v1.DropSet"> & {
  * Use `create(DropSetSchema)` to create a new message.
  */
 export const DropSetSchema: GenMessage<DropSet> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 37);
+  messageDesc(file_remint_v1_ledger, 39);
 
 /**
  * @generated from message remint.v1.Raffle
@@ -1483,7 +1574,7 @@ export type Raffle = Message<"remint.v1.Raffle"> & {
  * Use `create(RaffleSchema)` to create a new message.
  */
 export const RaffleSchema: GenMessage<Raffle> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 38);
+  messageDesc(file_remint_v1_ledger, 40);
 
 /**
  * @generated from message remint.v1.Entry
@@ -1507,7 +1598,154 @@ export type Entry = Message<"remint.v1.Entry"> & {
  * Use `create(EntrySchema)` to create a new message.
  */
 export const EntrySchema: GenMessage<Entry> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 39);
+  messageDesc(file_remint_v1_ledger, 41);
+
+/**
+ * @generated from message remint.v1.Pack
+ */
+export type Pack = Message<"remint.v1.Pack"> & {
+  /**
+   * @generated from field: uint64 slots = 1;
+   */
+  slots: bigint;
+
+  /**
+   * @generated from field: repeated remint.v1.Edition editions = 2;
+   */
+  editions: Edition[];
+
+  /**
+   * @generated from field: uint64 opening_count = 3;
+   */
+  openingCount: bigint;
+
+  /**
+   * The height of the oldest round that is not drawn, or 0.
+   *
+   * @generated from field: uint64 pending_height = 4;
+   */
+  pendingHeight: bigint;
+};
+
+/**
+ * Describes the message remint.v1.Pack.
+ * Use `create(PackSchema)` to create a new message.
+ */
+export const PackSchema: GenMessage<Pack> = /*@__PURE__*/
+  messageDesc(file_remint_v1_ledger, 42);
+
+/**
+ * @generated from message remint.v1.Edition
+ */
+export type Edition = Message<"remint.v1.Edition"> & {
+  /**
+   * @generated from field: uint64 drop = 1;
+   */
+  drop: bigint;
+
+  /**
+   * @generated from field: uint64 supply = 2;
+   */
+  supply: bigint;
+
+  /**
+   * One for each slot.
+   *
+   * @generated from field: repeated uint64 weights = 3;
+   */
+  weights: bigint[];
+
+  /**
+   * The items of the drawn rounds, delivered or not.
+   *
+   * @generated from field: uint64 drawn = 4;
+   */
+  drawn: bigint;
+};
+
+/**
+ * Describes the message remint.v1.Edition.
+ * Use `create(EditionSchema)` to create a new message.
+ */
+export const EditionSchema: GenMessage<Edition> = /*@__PURE__*/
+  messageDesc(file_remint_v1_ledger, 43);
+
+/**
+ * @generated from message remint.v1.Opening
+ */
+export type Opening = Message<"remint.v1.Opening"> & {
+  /**
+   * @generated from field: uint64 account = 1;
+   */
+  account: bigint;
+
+  /**
+   * The serial of the pack.
+   *
+   * @generated from field: uint64 serial = 2;
+   */
+  serial: bigint;
+
+  /**
+   * @generated from field: uint64 open_height = 3;
+   */
+  openHeight: bigint;
+
+  /**
+   * @generated from field: bool delivered = 4;
+   */
+  delivered: boolean;
+};
+
+/**
+ * Describes the message remint.v1.Opening.
+ * Use `create(OpeningSchema)` to create a new message.
+ */
+export const OpeningSchema: GenMessage<Opening> = /*@__PURE__*/
+  messageDesc(file_remint_v1_ledger, 44);
+
+/**
+ * @generated from message remint.v1.Round
+ */
+export type Round = Message<"remint.v1.Round"> & {
+  /**
+   * @generated from field: uint64 first_opening = 1;
+   */
+  firstOpening: bigint;
+
+  /**
+   * @generated from field: uint64 opening_count = 2;
+   */
+  openingCount: bigint;
+
+  /**
+   * The height of the next round, if that began before this one was drawn, and otherwise 0.
+   *
+   * @generated from field: uint64 next_height = 3;
+   */
+  nextHeight: bigint;
+
+  /**
+   * Set if the ledger has the seal of the round's height.
+   *
+   * @generated from field: bool revealed = 4;
+   */
+  revealed: boolean;
+
+  /**
+   * Empty until the round is drawn.
+   *
+   * @generated from field: bytes seed = 5;
+   */
+  seed: Uint8Array;
+};
+
+/**
+ * Describes the message remint.v1.Round.
+ * Use `create(RoundSchema)` to create a new message.
+ */
+export const RoundSchema: GenMessage<Round> = /*@__PURE__*/
+  messageDesc(file_remint_v1_ledger, 45);
 
 /**
  * @generated from message remint.v1.Funds
@@ -1531,7 +1769,7 @@ export type Funds = Message<"remint.v1.Funds"> & {
  * Use `create(FundsSchema)` to create a new message.
  */
 export const FundsSchema: GenMessage<Funds> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 40);
+  messageDesc(file_remint_v1_ledger, 46);
 
 /**
  * @generated from message remint.v1.Payment
@@ -1558,7 +1796,7 @@ export type Payment = Message<"remint.v1.Payment"> & {
  * Use `create(PaymentSchema)` to create a new message.
  */
 export const PaymentSchema: GenMessage<Payment> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 41);
+  messageDesc(file_remint_v1_ledger, 47);
 
 /**
  * @generated from message remint.v1.GetStatusRequest
@@ -1571,7 +1809,7 @@ export type GetStatusRequest = Message<"remint.v1.GetStatusRequest"> & {
  * Use `create(GetStatusRequestSchema)` to create a new message.
  */
 export const GetStatusRequestSchema: GenMessage<GetStatusRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 42);
+  messageDesc(file_remint_v1_ledger, 48);
 
 /**
  * @generated from message remint.v1.GetStatusResponse
@@ -1635,7 +1873,7 @@ export type GetStatusResponse = Message<"remint.v1.GetStatusResponse"> & {
  * Use `create(GetStatusResponseSchema)` to create a new message.
  */
 export const GetStatusResponseSchema: GenMessage<GetStatusResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 43);
+  messageDesc(file_remint_v1_ledger, 49);
 
 /**
  * @generated from message remint.v1.StreamBlocksRequest
@@ -1661,7 +1899,7 @@ export type StreamBlocksRequest = Message<"remint.v1.StreamBlocksRequest"> & {
  * Use `create(StreamBlocksRequestSchema)` to create a new message.
  */
 export const StreamBlocksRequestSchema: GenMessage<StreamBlocksRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 44);
+  messageDesc(file_remint_v1_ledger, 50);
 
 /**
  * @generated from message remint.v1.StreamBlocksResponse
@@ -1678,7 +1916,7 @@ export type StreamBlocksResponse = Message<"remint.v1.StreamBlocksResponse"> & {
  * Use `create(StreamBlocksResponseSchema)` to create a new message.
  */
 export const StreamBlocksResponseSchema: GenMessage<StreamBlocksResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 45);
+  messageDesc(file_remint_v1_ledger, 51);
 
 /**
  * @generated from message remint.v1.GetChunkDataRequest
@@ -1700,7 +1938,7 @@ export type GetChunkDataRequest = Message<"remint.v1.GetChunkDataRequest"> & {
  * Use `create(GetChunkDataRequestSchema)` to create a new message.
  */
 export const GetChunkDataRequestSchema: GenMessage<GetChunkDataRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 46);
+  messageDesc(file_remint_v1_ledger, 52);
 
 /**
  * @generated from message remint.v1.GetChunkDataResponse
@@ -1717,7 +1955,7 @@ export type GetChunkDataResponse = Message<"remint.v1.GetChunkDataResponse"> & {
  * Use `create(GetChunkDataResponseSchema)` to create a new message.
  */
 export const GetChunkDataResponseSchema: GenMessage<GetChunkDataResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 47);
+  messageDesc(file_remint_v1_ledger, 53);
 
 /**
  * @generated from message remint.v1.GetTransitionRequest
@@ -1736,7 +1974,7 @@ export type GetTransitionRequest = Message<"remint.v1.GetTransitionRequest"> & {
  * Use `create(GetTransitionRequestSchema)` to create a new message.
  */
 export const GetTransitionRequestSchema: GenMessage<GetTransitionRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 48);
+  messageDesc(file_remint_v1_ledger, 54);
 
 /**
  * @generated from message remint.v1.GetTransitionResponse
@@ -1755,7 +1993,7 @@ export type GetTransitionResponse = Message<"remint.v1.GetTransitionResponse"> &
  * Use `create(GetTransitionResponseSchema)` to create a new message.
  */
 export const GetTransitionResponseSchema: GenMessage<GetTransitionResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 49);
+  messageDesc(file_remint_v1_ledger, 55);
 
 /**
  * LedgerService is the client API of a gateway. A gateway is untrusted: fields named receipt,

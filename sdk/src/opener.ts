@@ -1,0 +1,138 @@
+import { SUBMIT_OPTIONS, type Client, type SubmitOptions } from "./client.js";
+import { RemintError } from "./errors.js";
+import type { CallOptions } from "./network/session.js";
+import { waitForDelay } from "./network/timing.js";
+import { checkOptions } from "./options.js";
+import type { Signer } from "./protocol/key.js";
+import type { Operation } from "./protocol/operation.js";
+import { findContents, queryOpening, queryRound, type Opening, type PackItem, type Round } from "./protocol/pack.js";
+import type { OutcomeCode, Receipt } from "./protocol/receipt.js";
+import { convertUint64, type Uint64 } from "./protocol/wire.js";
+
+/** The time for which an Opener expects another one's reveal. */
+const REVEAL_STANDBY_MS = 1000;
+const ROUND_POLL_INTERVAL_MS = 40;
+/** Bounds the rounds that an Opener reveals at once for absent players. */
+const MAX_REVEALS_IN_FLIGHT = 16;
+
+export type DeliveredOpening = Opening & { readonly contents: PackItem[] };
+
+/** Reports that a pack is consumed, but not delivered. Opener.deliverPack finishes it. */
+export class UndeliveredPackError extends RemintError {
+  constructor(
+    readonly drop: bigint,
+    readonly opening: bigint,
+    cause: unknown,
+  ) {
+    super(`the pack is consumed, but opening ${opening} of drop ${drop} is not delivered: ${String(cause)}`, { cause });
+  }
+}
+
+/**
+ * Opens packs and delivers their contents, and pays the fees. Any account can deliver any opened pack, and the contents
+ * do not depend on who does that, or when.
+ */
+export class Opener {
+  private readonly readOptions: CallOptions;
+
+  /** options applies to each read and transaction. */
+  constructor(
+    private readonly client: Client,
+    private readonly account: Uint64,
+    private readonly signer: Signer,
+    private readonly options: SubmitOptions = {},
+  ) {
+    checkOptions(options, SUBMIT_OPTIONS);
+    this.readOptions = { timeoutMs: options.timeoutMs, signal: options.signal };
+  }
+
+  /**
+   * Opens a pack, verifies its contents and delivers them. That costs two fees, and one more for each round that it reveals.
+   * onContents gets the verified contents before their delivery.
+   */
+  async openPack(drop: Uint64, serial: Uint64, onContents?: (contents: PackItem[]) => void): Promise<DeliveredOpening> {
+    const pack = { drop: convertUint64("drop", drop), serial: convertUint64("serial", serial) };
+    const { allocated: index, height: openHeight } = await this.sendOperation({ op: "open_pack", ...pack });
+    const account = convertUint64("account", this.account);
+    const opening = { ...pack, index, account, openHeight, isDelivered: false, contents: null };
+    try {
+      return await this.deliverContents(opening, await this.drawRound(opening, false), onContents);
+    } catch (cause) {
+      throw new UndeliveredPackError(pack.drop, index, cause);
+    }
+  }
+
+  /** Delivers the opening with index, unless that has been done, and returns it with its verified contents. */
+  async deliverPack(drop: Uint64, index: Uint64): Promise<DeliveredOpening> {
+    const { value: opening, height } = await this.client.readValue(queryOpening(drop, index), this.readOptions);
+    if (!opening) throw new RemintError(`no such opening: drop=${drop}, opening=${index} at height=${height}`);
+    return this.deliverContents(opening, await this.drawRound(opening, true));
+  }
+
+  /**
+   * Returns the round of opening once it is drawn. Its first two openings reveal it at once, and the others stand by.
+   * The earlier rounds are revealed at once if isLeader, and otherwise when they have made no progress for a while.
+   */
+  private async drawRound({ drop, index, openHeight }: Opening, isLeader: boolean): Promise<Round> {
+    const [startTimeMs, takeoverDelayMs] = [performance.now(), REVEAL_STANDBY_MS * (1 + Math.random())];
+    for (let progressTimeMs = startTimeMs, pendingHeight: bigint | null = null, leads = isLeader; ;) {
+      const { value: round } = await this.client.getRound(drop, openHeight, this.readOptions);
+      if (!round) throw new RemintError(`no such round: drop=${drop}, openHeight=${openHeight}`);
+      if (round.seed !== null) return round;
+      const standbyMs = leads ? 0 : ((index - round.firstOpening).toString(2).length - 1) * REVEAL_STANDBY_MS;
+      const overdueMs = performance.now() - startTimeMs - standbyMs;
+      if (!round.isRevealed && overdueMs >= 0) {
+        await this.revealRound(drop, openHeight);
+        continue;
+      }
+      if (leads || overdueMs >= REVEAL_STANDBY_MS / 2) {
+        const latest = (await this.client.getPack(drop, this.readOptions)).value?.pendingHeight ?? null;
+        if (latest !== pendingHeight) [progressTimeMs, pendingHeight] = [performance.now(), latest];
+        leads ||= performance.now() - progressTimeMs >= standbyMs + takeoverDelayMs;
+      }
+      if (leads) await this.revealPendingRounds(drop, pendingHeight, openHeight);
+      else await waitForDelay(ROUND_POLL_INTERVAL_MS, this.options.signal ?? new AbortController().signal);
+    }
+  }
+
+  /** It repeats the reveal of the oldest round if necessary, because one reveal draws only 8 rounds. */
+  private async revealPendingRounds(drop: bigint, pendingHeight: bigint | null, lastHeight: bigint): Promise<void> {
+    const heights: bigint[] = [];
+    let height = pendingHeight;
+    for (let count = 0; height !== null && height <= lastHeight && count < MAX_REVEALS_IN_FLIGHT; count++) {
+      const { value: round } = await this.client.readValue(queryRound(drop, height), this.readOptions);
+      if (round?.seed === null && (!round.isRevealed || count === 0)) heights.push(height);
+      height = round?.nextHeight ?? null;
+    }
+    await Promise.all(heights.map((pending) => this.revealRound(drop, pending)));
+  }
+
+  private async revealRound(drop: bigint, openHeight: bigint): Promise<void> {
+    const { encoding } = await this.client.getSeal(openHeight, this.readOptions);
+    await this.sendOperation({ op: "reveal_packs", drop, openHeight, seal: encoding });
+  }
+
+  private async deliverContents(
+    opening: Opening,
+    round: Round,
+    onContents?: (contents: PackItem[]) => void,
+  ): Promise<DeliveredOpening> {
+    const { drop, index, openHeight, account: to } = opening;
+    const contents = findContents(round, index) ?? [];
+    onContents?.(contents.map((item) => ({ ...item })));
+    if (!opening.isDelivered)
+      await this.sendOperation(
+        { op: "deliver_pack", drop, opening: index, openHeight, to, contents },
+        "already_delivered",
+      );
+    return { ...opening, isDelivered: true, contents };
+  }
+
+  /** Throws if operation fails with another code than expectedCodes. */
+  private async sendOperation(operation: Operation, ...expectedCodes: OutcomeCode[]): Promise<Receipt> {
+    const receipt = await this.client.submitOperation(this.account, this.signer, operation, this.options);
+    if (receipt.status !== "ok" && !expectedCodes.includes(receipt.code))
+      throw new RemintError(`${operation.op} is ${receipt.status} with ${receipt.code}`);
+    return receipt;
+  }
+}

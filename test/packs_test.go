@@ -1,0 +1,76 @@
+//go:build linux
+
+package test
+
+import (
+	"bytes"
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/client"
+)
+
+func TestPacksUnderLoad(t *testing.T) {
+	n := startNetwork(t, small, nil)
+	opening := n.startLoadCommand(strings.Fields("--workload packs --seed 1 --rate 300 --duration 2s")...)
+	opening.stop()
+	drop := decodeJSON[uint64](t, regexp.MustCompile(`"open_pack","drop":(\d+)`).FindSubmatch(readFile(t, opening.historyPath))[1])
+	counts := map[string]uint64{}
+	for line := range bytes.Lines(readFile(t, opening.historyPath)) {
+		record := decodeJSON[struct {
+			Op, Status string
+			Drop       uint64
+		}](t, line)
+		if record.Drop == drop && record.Status == "ok" {
+			counts[record.Op]++
+		}
+	}
+	openingCount := getValue[client.Pack](n, fmt.Sprint("pack ", drop)).OpeningCount
+	require.Equal(t, map[string]uint64{"buy_drop": openingCount, "open_pack": openingCount, "deliver_pack": openingCount}, counts)
+	n.checkSafety()
+}
+
+func TestWalletOpensPacksBehindAbsentPlayers(t *testing.T) {
+	const abandonedCount = 12
+	n := startNetwork(t, small, nil)
+	for index, supply := range []int{2, 50, 50} {
+		n.runWalletLine(`create-drop --dev-account 1 --drop %d --supply %d --price 0 --pack 7 --odds [{"slot":0,"weight":1},{"slot":1,"weight":1}]`, 8+index, supply)
+	}
+	n.runWalletLine("create-drop --dev-account 1 --drop 7 --supply 20 --price 1 --slots 2")
+	// A draft is sent as it is, so nobody reveals these rounds.
+	for serial := range abandonedCount {
+		n.runWalletLine("mint-item --dev-account 1 --drop 7 --to 2")
+		path := filepath.Join(t.TempDir(), "draft.json")
+		n.runWalletLine("open-pack --dev-account 2 --drop 7 --serial %d --draft %s", serial, path)
+		n.runWalletLine("sign-draft %s --dev-account 2", path)
+		n.runWalletLine("submit-draft %s", path)
+	}
+	require.Nil(t, getValue[client.Opening](n, "opening 7 0").Contents)
+
+	n.runWalletLine("buy-drop --dev-account 3 --drop 7 --max-price 1")
+	opened := decodeJSON[client.Opening](t, []byte(n.runWalletLine("open-pack --dev-account 3 --drop 7 --serial %d --json", abandonedCount)))
+	require.Len(t, opened.Contents, 2)
+	require.Equal(t, opened.Contents, getValue[client.Opening](n, fmt.Sprint("opening 7 ", opened.Index)).Contents)
+
+	require.Contains(t, n.runWalletLine("deliver-packs --dev-account 4 --drop 7 --opening 5"), "opening=5 account=2")
+	require.JSONEq(t, `{"opening_count":13,"delivered_count":11}`, n.runWalletLine("deliver-packs --dev-account 4 --drop 7 --json"))
+	var items []client.PackItem
+	for index := range abandonedCount + 1 {
+		opening := getValue[client.Opening](n, fmt.Sprint("opening 7 ", index))
+		for _, item := range opening.Contents {
+			require.Equal(t, opening.Account, getValue[client.Item](n, fmt.Sprintf("item %d %d", item.Drop, item.Serial)).Owner)
+			require.False(t, slices.Contains(items, item), "item=%v is in two packs", item)
+			items = append(items, item)
+		}
+	}
+	require.Len(t, items, 2*(abandonedCount+1))
+	require.LessOrEqual(t, getValue[client.Drop](n, "drop 8").Minted, uint64(2))
+	require.Contains(t, n.runWalletLine("history 2 --json"), `"op":"deliver_pack"`)
+	n.checkSafety()
+}
