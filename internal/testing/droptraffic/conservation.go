@@ -18,13 +18,13 @@ func CheckConservation(values map[state.Key][]byte, genesisSupply uint64) error 
 	return nil
 }
 
-// SumFunds returns the sum of the balances, escrows and fee pool in values.
+// SumFunds returns the sum of the balances, escrows, holds and fee pool in values.
 func SumFunds(values map[state.Key][]byte) uint64 {
 	total := contract.GetCounter(values[contract.MakeFeePoolKey()])
 	for key, value := range values {
 		total += market.GetOrderEscrow(key, value)
 		switch id := binary.BigEndian.Uint64(key[1:]); key {
-		case contract.MakeAccountKey(id):
+		case contract.MakeAccountKey(id), market.MakeHeldFundsKey(id):
 			total += contract.GetCounter(value)
 		case market.MakeDropKey(id):
 			if raffle := ReadRaffle(values, id); raffle != nil {

@@ -23,18 +23,23 @@ type Generator struct {
 	// Values is the latest state, and Seals holds the known seals by height.
 	Values map[state.Key][]byte
 	Seals  map[uint64]protocol.Seal
+	// TermsShare is the share of the operations that come from DrawTermsOperation.
+	TermsShare float64
 	// WindowMs is the time for which a raffle takes entries.
 	WindowMs uint64
 	// PackShare is the share of the operations that come from DrawPackOperation.
 	PackShare float64
 
-	finishedCount, finishedPackCount uint64
+	finishedCount, finishedPackCount, termsDropCount uint64
 }
 
 func (g *Generator) isMistake() bool { return g.Random.IntN(8) == 0 }
 
 // DrawOperation returns an operation for a block at about timeMs, and its sender.
 func (g *Generator) DrawOperation(timeMs uint64) (sender uint64, _ market.Operation) {
+	if g.TermsShare > 0 && g.Random.Float64() < g.TermsShare {
+		return g.DrawTermsOperation(timeMs)
+	}
 	id, sender := firstDrop+g.finishedCount, g.Random.Uint64N(g.AccountCount)
 	if g.PackShare > 0 && g.Random.Float64() < g.PackShare {
 		return sender, g.DrawPackOperation(sender)

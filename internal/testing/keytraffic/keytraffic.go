@@ -35,6 +35,8 @@ type Generator struct {
 	ListingShare float64
 	// OrderShare is the same for offers, auctions and expiring listings. It needs protocol.Rules6.
 	OrderShare float64
+	// DrawOperation, if not nil, supplies the sender and the operation of every transaction, or of each of its steps.
+	DrawOperation func(timeMs uint64) (uint64, market.Operation)
 
 	random         *rand.Rand
 	chainID        protocol.ChainID
@@ -73,6 +75,9 @@ func (g *Generator) GenerateChunk(timeMs uint64, count int) (transactions []prot
 }
 
 func (g *Generator) generateTransaction() protocol.RawTransaction {
+	if g.DrawOperation != nil {
+		return g.generateWrappedTransaction()
+	}
 	if g.OrderShare > 0 && g.random.Float64() < g.OrderShare {
 		return g.generateOrderTransaction()
 	}
@@ -91,6 +96,9 @@ func (g *Generator) generateTransaction() protocol.RawTransaction {
 	signer := g.drawSigner(transaction.Account, operation.Kind == market.StartRecovery || operation.Kind == market.FinishRecovery)
 	if operation.Kind == market.LinkKey && g.random.IntN(4) > 0 {
 		operation.Key = signer
+	}
+	if operation.Kind == market.FinishRecovery && g.ledger.Parameters.RulesVersion >= protocol.Rules6 && g.nonce%3 > 0 {
+		operation.HasLostKey, operation.LostKey = true, g.drawSigner(transaction.Account, false)
 	}
 	transaction.Payload = operation.Encode()
 	transaction.SetSenderKey(signer)

@@ -116,6 +116,7 @@ func (m *model) saveState(undo *undoLog, operation *Record) {
 	target, _ := m.findItem(itemKey{operation.Drop, operation.Serial})
 	accounts := []uint64{operation.Account, operation.To, operation.MarketplaceAccount, target.owner}
 	accounts = append(accounts, m.saveOrders(undo, operation)...)
+	accounts = append(accounts, m.saveTerms(undo, operation)...)
 	source := m.drops[operation.Drop]
 	if source != nil {
 		saveValue(undo, source)

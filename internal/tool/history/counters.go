@@ -23,6 +23,17 @@ func (m *model) addOperation(involved *involvement, operation *Record) {
 	switch operation.Op {
 	case "transfer", "issue", "mint_item", "deliver_pack":
 		involved.parties[operation.To] = true
+	case "allow_buyer", "disallow_buyer":
+		involved.parties[operation.To] = true
+	case "hold_funds":
+		involved.parties[operation.Owner] = true
+	case "release_funds":
+		involved.parties[operation.Owner], involved.parties[operation.To] = true, true
+	case "freeze_item", "unfreeze_item", "force_transfer":
+		target, _ := m.findItem(key)
+		if involved.parties[target.owner], involved.items[key] = true, true; operation.Op == "force_transfer" {
+			involved.parties[operation.To] = true
+		}
 	case "create_account", "open_account":
 		involved.parties[uint64(len(m.balances))] = true
 	case "redeem":
@@ -38,9 +49,9 @@ func (m *model) addOperation(involved *involvement, operation *Record) {
 		}
 	case "accept_offer", "cancel_offer", "create_auction", "place_bid", "settle_auction":
 		m.addOrder(involved, operation)
-	case "buy_drop", "award_entry", "refund_entry":
+	case "buy_drop", "buy_presale", "award_entry", "refund_entry":
 		if source != nil && operation.Op != "refund_entry" {
-			involved.addEarner(source.creator, source.price)
+			involved.addEarner(source.creator, source.getPrice(operation.Op))
 		}
 		if source != nil && source.raffle != nil && operation.Entry < uint64(len(source.raffle.entries)) {
 			involved.parties[source.raffle.entries[operation.Entry].account] = true
@@ -55,8 +66,10 @@ func (i *involvement) addEarner(account, amount uint64) {
 // addResaleEarners notes whom operation pays, apart from the seller, if it resells an item for price.
 func (m *model) addResaleEarners(involved *involvement, operation *Record, price uint64) {
 	if source := m.drops[operation.Drop]; source != nil {
-		royalty, fee := dividePrice(price, source.royaltyBps, operation.MarketplaceFeeBps)
-		involved.addEarner(source.creator, royalty)
+		_, shares, fee := source.dividePrice(price, operation.MarketplaceFeeBps)
+		for _, next := range shares {
+			involved.addEarner(next.Account, next.Amount)
+		}
 		involved.addEarner(operation.MarketplaceAccount, fee)
 	}
 }

@@ -3,6 +3,7 @@ package history
 import "slices"
 
 type drop struct {
+	terms
 	creator, supply, minted, price, limit, royaltyBps, startTimeMs uint64
 	cosigner                                                       OptionalInteger
 	isPaused, isEnded, isEdition                                   bool
@@ -14,12 +15,15 @@ type drop struct {
 
 func (m *model) createDrop(operation *Operation) string {
 	switch {
-	case operation.Supply == 0 || operation.RoyaltyBps > maxBps || !hasValidPackFields(operation):
+	case operation.Supply == 0 || operation.RoyaltyBps > maxBps || !hasValidPackFields(operation) || !hasValidTerms(operation):
 		return "invalid_argument"
 	case m.drops[operation.Drop] != nil:
 		return "drop_exists"
 	case operation.Cosigner.IsSet && !m.hasAccount(operation.Cosigner.Value):
 		return "unknown_recipient"
+	}
+	if code := m.checkNewTerms(operation); code != "" {
+		return code
 	}
 	created := &drop{
 		creator: operation.Account, supply: operation.Supply, price: operation.Price,
@@ -29,6 +33,7 @@ func (m *model) createDrop(operation *Operation) string {
 		return code
 	}
 	m.drops[operation.Drop] = created
+	m.addTerms(operation)
 	return ""
 }
 
@@ -48,7 +53,7 @@ func (d *drop) findRestriction(operation *Operation) string {
 	switch {
 	case d == nil || operation.Creator.IsSet && operation.Creator.Value != d.creator:
 		return "unknown_drop"
-	case (d.raffle == nil) != (operation.Op == "buy_drop") || d.isEdition:
+	case (d.raffle == nil) != (operation.Op != "enter_raffle") || d.isEdition:
 		return "wrong_drop_kind"
 	case d.isEnded:
 		return "drop_ended"
@@ -63,23 +68,31 @@ func (d *drop) findRestriction(operation *Operation) string {
 // chargePurchase takes the price of a purchase or an entry from its sender, unless it returns a failure code.
 func (m *model) chargePurchase(record *Record) (target *drop, code string) {
 	target, purchase := m.drops[record.Drop], purchaseKey{record.Drop, record.Account}
-	switch code = target.findRestriction(&record.Operation); {
-	case code != "":
+	isPresale := record.Op == "buy_presale"
+	if code = target.findRestriction(&record.Operation); code == "" && isPresale {
+		code = m.checkPresale(target, record)
+	}
+	if code != "" {
 		return nil, code
-	case !m.decideStarted(target.startTimeMs, record.Code == "not_started"):
+	}
+	price := target.getPrice(record.Op)
+	switch {
+	case !isPresale && !m.decideStarted(target.startTimeMs, record.Code == "not_started"):
 		return nil, "not_started"
 	case target.raffle != nil && m.minTimeMs >= target.raffle.endTimeMs:
 		return nil, "raffle_closed"
-	case record.MaxPrice.IsSet && target.price > record.MaxPrice.Value:
+	case record.MaxPrice.IsSet && price > record.MaxPrice.Value:
 		return nil, "over_max_price"
+	case target.limitsOwners() && !record.AcceptTerms:
+		return nil, "terms_not_accepted"
 	case target.minted >= target.supply:
 		return nil, "sold_out"
 	case target.limit != 0 && m.purchaseCounts[purchase] >= target.limit:
 		return nil, "over_limit"
-	case m.balances[record.Account] < target.price:
+	case m.balances[record.Account] < price:
 		return nil, "insufficient_funds"
 	}
-	if m.balances[record.Account] -= target.price; target.limit != 0 {
+	if m.balances[record.Account] -= price; target.limit != 0 {
 		m.purchaseCounts[purchase]++
 	}
 	return target, ""
@@ -88,7 +101,7 @@ func (m *model) chargePurchase(record *Record) (target *drop, code string) {
 func (m *model) buyDrop(record *Record) string {
 	target, code := m.chargePurchase(record)
 	if code == "" {
-		m.balances[target.creator] += target.price
+		m.balances[target.creator] += target.getPrice(record.Op)
 		m.items[itemKey{record.Drop, target.minted}] = item{owner: record.Account}
 		target.minted++
 	}

@@ -12,6 +12,8 @@ const (
 
 // permissionBits holds the bit of each action that a limited key can be granted.
 var permissionBits = map[string]int{
+	"freeze_item": 52, "unfreeze_item": 53, "force_transfer": 54, "allow_buyer": 55, "disallow_buyer": 56, "buy_presale": 57,
+	"hold_funds": 58, "release_funds": 59,
 	"sponsor": 0, "transfer": 1, "create_account": 2, "create_drop": 4, "buy_drop": 5, "list_item": 6,
 	"cancel_listing": 7, "buy_item": 8, "transfer_item": 9, "open_account": 20, "create_raffle": 41, "pause_drop": 42,
 	"resume_drop": 43, "end_drop": 44, "enter_raffle": 45, "close_raffle": 46, "draw_raffle": 47, "award_entry": 48,
@@ -21,6 +23,7 @@ var permissionBits = map[string]int{
 
 // rules6Actions cannot be granted under earlier rules.
 var rules6Actions = []string{
+	"freeze_item", "unfreeze_item", "force_transfer", "allow_buyer", "disallow_buyer", "buy_presale", "hold_funds", "release_funds",
 	"mint_item", "burn_item",
 	"make_offer", "accept_offer", "cancel_offer", "create_auction", "place_bid", "settle_auction",
 }

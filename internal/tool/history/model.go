@@ -49,6 +49,10 @@ type model struct {
 	// supply is what the balances, feePool and escrow must sum to.
 	supply, feePool, escrow uint64
 	references              map[string]bool
+	heldFunds               map[uint64]uint64
+	holdReferences          map[accountKey]bool
+	sets                    map[uint64]dropSet
+	allowedBuyers           map[purchaseKey]bool
 	drops                   map[uint64]*drop
 	// items omits the genesis items that have never changed.
 	items          map[itemKey]item
@@ -87,6 +91,7 @@ func newModel(genesis Genesis) *model {
 		termCounts: map[accountKey]uint64{}, eventCounts: map[uint64]eventCounts{}, itemChangeCounts: map[itemKey]uint64{},
 		packDrafts: map[purchaseKey][]edition{}, sealSignatures: map[uint64][]byte{},
 		supply: genesis.AccountCount * genesisBalance, references: map[string]bool{}, draftNonces: map[nonceKey]bool{},
+		heldFunds: map[uint64]uint64{}, holdReferences: map[accountKey]bool{}, sets: map[uint64]dropSet{}, allowedBuyers: map[purchaseKey]bool{},
 		minTimeMs: genesis.TimeMs, maxTimeMs: math.MaxUint64, rulesVersion: genesis.RulesVersion, fee: genesis.Fee,
 	}
 	for _, old := range genesis.OldDrops {
@@ -255,8 +260,14 @@ func (m *model) executeOperation(record *Record) string {
 		return m.manageKeys(record)
 	case "create_drop":
 		return m.createDrop(operation)
-	case "buy_drop":
+	case "buy_drop", "buy_presale":
 		return m.buyDrop(record)
+	case "allow_buyer", "disallow_buyer":
+		return m.changeAllowList(operation)
+	case "freeze_item", "unfreeze_item", "force_transfer":
+		return m.applyAuthority(operation)
+	case "hold_funds", "release_funds":
+		return m.changeHold(record)
 	case "mint_item":
 		return m.mintItem(operation)
 	case "pause_drop", "resume_drop", "end_drop":
@@ -318,6 +329,8 @@ func (m *model) updateOwnedItem(record *Record) string {
 		return code
 	case operation.Op == "list_item" && operation.EndTimeMs != 0 && operation.EndTimeMs <= m.minTimeMs:
 		return "invalid_argument"
+	case operation.Op == "list_item" && m.drops[key.drop].isTooCheap(operation.Price):
+		return "under_min_royalty"
 	case operation.Op == "burn_item":
 		m.items[key] = item{isBurned: true}
 	case operation.Op == "list_item":
@@ -328,15 +341,18 @@ func (m *model) updateOwnedItem(record *Record) string {
 		m.items[key] = item{owner: target.owner}
 	case !m.hasAccount(operation.To):
 		return "unknown_recipient"
+	case !m.drops[key.drop].permitsGift(operation):
+		return "sale_only"
 	default:
 		m.items[key] = item{owner: operation.To}
 	}
 	return ""
 }
 
-func dividePrice(price, royaltyBps, feeBps uint64) (royalty, fee uint64) {
-	takeShare := func(bps uint64) uint64 { return price/maxBps*bps + price%maxBps*bps/maxBps }
-	return takeShare(royaltyBps), min(takeShare(feeBps), price-takeShare(royaltyBps))
+// dividePrice returns the royalty of a resale of an item of d, who gets it, and the marketplace's fee.
+func (d *drop) dividePrice(price, feeBps uint64) (royalty uint64, shares []share, fee uint64) {
+	royalty, shares = d.divideRoyalty(price)
+	return royalty, shares, min(takeShare(price, feeBps), price-royalty)
 }
 
 func (m *model) buyItem(operation *Record) string {
@@ -352,6 +368,8 @@ func (m *model) buyItem(operation *Record) string {
 		return "over_max_price"
 	case m.balances[operation.Account] < target.price:
 		return "insufficient_funds"
+	case !operation.AcceptTerms && (m.drops[operation.Drop].limitsOwners() || m.drops[operation.Drop].payees != nil):
+		return "terms_not_accepted"
 	}
 	return m.resellItem(operation, operation.Account, target.owner, target.price)
 }
@@ -359,14 +377,19 @@ func (m *model) buyItem(operation *Record) string {
 // resellItem gives the item of record to buyer, whose balance pays price.
 func (m *model) resellItem(record *Record, buyer, seller, price uint64) string {
 	source := m.drops[record.Drop]
-	royalty, fee := dividePrice(price, source.royaltyBps, record.MarketplaceFeeBps)
+	royalty, shares, fee := source.dividePrice(price, record.MarketplaceFeeBps)
 	if !m.hasAccount(record.MarketplaceAccount) {
 		return "unknown_recipient"
 	}
 	m.moveFunds(buyer, record.MarketplaceAccount, fee)
-	m.moveFunds(buyer, source.creator, royalty)
+	for _, next := range shares {
+		m.moveFunds(buyer, next.Account, next.Amount)
+	}
 	m.moveFunds(buyer, seller, price-royalty-fee)
 	m.items[itemKey{record.Drop, record.Serial}] = item{owner: buyer}
-	record.expectedSale = &Sale{buyer, seller, price, royalty}
+	record.expectedSale = &Sale{Buyer: buyer, Seller: seller, Price: price, Royalty: royalty}
+	if source.payees != nil {
+		record.expectedSale.RoyaltyShares = makeShareList(shares)
+	}
 	return ""
 }

@@ -209,9 +209,30 @@ func (k *keySet) advanceRecovery(record *Record) string {
 		return "invalid_argument"
 	case record.Key == k.recovery:
 		return "key_exists"
+	case record.LostKey != "":
+		return k.replaceLostKey(record.LostKey, record.Key)
 	default:
 		*k = keySet{recovery: k.recovery, delayMs: k.delayMs}
 		k.replaceOwners(record.Key)
 	}
+	return ""
+}
+
+func (k *keySet) replaceLostKey(lostKey, newKey string) string {
+	switch {
+	case k.hasRole(newKey):
+		return "key_exists"
+	case !k.isOwner(lostKey):
+		return "unknown_key"
+	case lostKey != k.primary:
+		k.added[slices.Index(k.added, lostKey)] = newKey
+	case !isPasskey(newKey):
+		k.primary = newKey
+	case len(k.added) == maxAddedKeys:
+		return "too_many_keys"
+	default:
+		k.primary, k.added = "", append(k.added, newKey)
+	}
+	k.dueTimeMs = 0
 	return ""
 }

@@ -44,3 +44,32 @@ func (m *model) changeSupply(record *Record) string {
 	m.references[record.Reference] = true
 	return ""
 }
+
+// changeHold executes hold_funds or release_funds.
+func (m *model) changeHold(record *Record) string {
+	isHold, reference := record.Op == "hold_funds", accountKey{record.Account, record.Reference}
+	switch {
+	case !record.IssuerMayHold && (isHold || record.To != record.Owner):
+		return "holds_disabled"
+	case record.IssuerMayHold && record.Account != record.Issuer.Value:
+		return "not_issuer"
+	case record.Amount == 0 || record.Reference == "":
+		return "invalid_argument"
+	case m.holdReferences[reference]:
+		return "reference_used"
+	case isHold && !m.hasAccount(record.Owner), !isHold && !m.hasAccount(record.To):
+		return "unknown_recipient"
+	case isHold && m.balances[record.Owner] < record.Amount:
+		return "insufficient_funds"
+	case isHold:
+		m.depositEscrow(record.Owner, record.Amount)
+		m.heldFunds[record.Owner] += record.Amount
+	case m.heldFunds[record.Owner] < record.Amount:
+		return "over_held_amount"
+	default:
+		m.refundEscrow(record.To, record.Amount)
+		m.heldFunds[record.Owner] -= record.Amount
+	}
+	m.holdReferences[reference] = true
+	return ""
+}

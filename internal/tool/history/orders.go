@@ -33,8 +33,17 @@ func (m *model) checkOwnership(account uint64, key itemKey) string {
 
 // checkOrder returns the code of an order of record for price, as far as that follows from its drop.
 func (m *model) checkOrder(record *Record) string {
-	if m.drops[record.Drop] == nil {
+	price := record.Price
+	if record.Op == "place_bid" {
+		price = record.Amount
+	}
+	switch source := m.drops[record.Drop]; {
+	case source == nil:
 		return "unknown_drop"
+	case record.Op != "create_auction" && source.limitsOwners() && !record.AcceptTerms:
+		return "terms_not_accepted"
+	case source.isTooCheap(price):
+		return "under_min_royalty"
 	}
 	return ""
 }

@@ -19,8 +19,9 @@ const (
 // Operation is a transaction's or a read's account, operation and arguments. Its JSON form is a
 // line of a trace, without the time.
 type Operation struct {
-	Account     uint64          `json:"account"`
-	Op          string          `json:"op"`
+	Account uint64 `json:"account"`
+	Op      string `json:"op"`
+	TermsFields
 	To          uint64          `json:"to,omitempty"`
 	Amount      uint64          `json:"amount,omitempty"`
 	Drop        uint64          `json:"drop,omitempty"`
@@ -38,6 +39,7 @@ type Operation struct {
 	EndTimeMs   uint64          `json:"end_time_ms,omitempty"`
 	Entry       uint64          `json:"entry,omitempty"`
 	Seal        string          `json:"seal,omitempty"`
+	Owner       uint64          `json:"owner,omitempty"`
 	Reference   string          `json:"reference,omitempty"`
 	Permissions uint64          `json:"permissions,omitempty"`
 	DailyLimit  uint64          `json:"daily_limit,omitempty"`
@@ -84,6 +86,7 @@ type Record struct {
 	Fee          uint64 `json:"fee,omitempty"`
 	// Issuer and the marketplace's terms are those of the epoch, in the lines whose operations depend on them.
 	Issuer             OptionalInteger `json:"issuer,omitzero"`
+	IssuerMayHold      bool            `json:"issuer_may_hold,omitempty"`
 	MarketplaceFeeBps  uint64          `json:"marketplace_fee_bps,omitempty"`
 	MarketplaceAccount uint64          `json:"marketplace_account,omitempty"`
 	// Payout, if not nil, precedes the transaction.
@@ -93,6 +96,9 @@ type Record struct {
 	// PublicKey and Key are not part of Outcome, because a trace may omit the first and write either in upper case.
 	PublicKey string `json:"public_key,omitempty"`
 	Key       string `json:"key,omitempty"`
+	LostKey   string `json:"lost_key,omitempty"`
+	// AcceptTerms is no part of Outcome either, because the load tool adds it to a trace's purchase.
+	AcceptTerms bool `json:"accept_terms,omitempty"`
 	// SignerKey is the key that signed an operation on keys, or from rules version 4 on any operation.
 	SignerKey       string   `json:"signer_key,omitempty"`
 	OtherSignerKeys []string `json:"other_signer_keys,omitempty"`
@@ -124,6 +130,8 @@ type Sale struct {
 	Seller  uint64 `json:"seller"`
 	Price   uint64 `json:"price"`
 	Royalty uint64 `json:"royalty"`
+	// RoyaltyShares is empty unless the drop has royalty payees.
+	RoyaltyShares ShareList `json:"royalty_shares,omitzero"`
 }
 
 // serialPresence is a Record with only the presence of each serial.

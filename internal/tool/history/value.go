@@ -16,6 +16,7 @@ type readValue struct {
 	Limit      *uint64      `json:"limit,omitempty"`
 	RoyaltyBps *uint64      `json:"royalty_bps,omitempty"`
 	Events     *eventCounts `json:"events,omitempty"`
+	TermsFields
 }
 
 func (v *readValue) String() string {
@@ -50,7 +51,7 @@ func (m *model) getValue(read *observedRead, timeMs uint64) *readValue {
 		if found := m.drops[read.drop]; found != nil {
 			return &readValue{
 				Creator: &found.creator, Supply: &found.supply, Minted: &found.minted,
-				Price: &found.price, Limit: &found.limit, RoyaltyBps: &found.royaltyBps,
+				Price: &found.price, Limit: &found.limit, RoyaltyBps: &found.royaltyBps, TermsFields: found.TermsFields,
 			}
 		}
 	}
