@@ -79,7 +79,7 @@ func (c *collectionProbe) runRound() error {
 	err = c.checkLists(player, burn.Height, drop, []uint64{2, 3}, itemHistories)
 	// A burn frees no serial.
 	_, mintErr := c.submitIdempotent(creator, mint, "sold_out")
-	return errors.Join(err, mintErr)
+	return errors.Join(err, mintErr, c.runTermsRound(creator, player))
 }
 
 // checkLists checks the lists of player and of the items of drop, after the receipt with height.
@@ -245,13 +245,15 @@ type exportedTransaction struct {
 	ID, Op, Status  string
 	Height, Account uint64
 	To              *uint64
+	ItemOwner       *uint64 `json:"item_owner"`
 	Sale            *struct{ Seller uint64 }
 	Operations      []exportedTransaction
 }
 
 // concernsAccount is the filter of ListTransactions, for the operations that the accounts of the probes take part in.
 func (e exportedTransaction) concernsAccount(account uint64, isSuccess bool) bool {
-	isCounterparty := e.To != nil && *e.To == account || e.Op == "buy_item" && e.Sale != nil && e.Sale.Seller == account
+	isCounterparty := e.To != nil && *e.To == account || e.ItemOwner != nil && *e.ItemOwner == account ||
+		e.Op == "buy_item" && e.Sale != nil && e.Sale.Seller == account
 	return e.Account == account || isSuccess && isCounterparty ||
 		slices.ContainsFunc(e.Operations, func(step exportedTransaction) bool { return step.concernsAccount(account, isSuccess) })
 }

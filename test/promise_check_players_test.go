@@ -179,7 +179,8 @@ func (o *accountOwner) changeAndRecoverKeys() {
 
 	o.key = recoveryKey
 	dueTime := o.submitOperation(client.StartRecovery(), "").Time.Add(recoveryDelay)
-	finish := o.signOperation(client.FinishRecovery(getAccountKey(thirdKey)))
+	recoveries := []client.Operation{client.FinishRecovery(getAccountKey(thirdKey)), client.ReplaceLostKey(getAccountKey(secondKey), getAccountKey(thirdKey))}
+	finish := o.signOperation(recoveries[o.account%2])
 	for o.submitTransaction(finish, "", "recovery_not_due").Code != "" {
 		time.Sleep(recoveryDelay / 4)
 	}
@@ -203,6 +204,15 @@ func (o *accountOwner) resellItem(drop, serial uint64) uint64 {
 	})
 	assert.Equal(o.scenario.T, []any{true, o.account, uint64(200), uint64(10), uint64(5)}, []any{sale.IsProven, sale.Seller, sale.Price, sale.Royalty, sale.MarketplaceFee})
 	return sale.GetProceeds()
+}
+
+// holdAndReleaseFunds lets the issuer hold the whole balance, which is amount, and return it. A repeated hold takes nothing.
+func (o *accountOwner) holdAndReleaseFunds(amount uint64) {
+	issuer, hold := o.newGenesisOwner(issuerAccount), client.HoldFunds(o.account, amount, fmt.Sprint("hold-", o.account))
+	issuer.submitOperation(hold, "")
+	o.submitOperation(client.Transfer(buyerAccount, 1), "insufficient_funds")
+	issuer.submitOperation(client.ReleaseFunds(o.account, o.account, amount, fmt.Sprint("release-", o.account)), "")
+	issuer.submitOperation(hold, "reference_used")
 }
 
 func (o *accountOwner) redeemBalance(amount uint64) {

@@ -48,7 +48,7 @@ type storefront struct {
 
 func TestPromiseStorefront(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.generateNetwork(strings.Fields(fmt.Sprintf("--accounts %d --issuer %d --marketplace-account %d --marketplace-fee-bps 250 --chunk-transactions 5", firstPlayerAccount, issuerAccount, marketplaceAccount))...)
+		s.generateNetwork(strings.Fields(fmt.Sprintf("--accounts %d --issuer %d --issuer-may-hold --marketplace-account %d --marketplace-fee-bps 250 --chunk-transactions 5", firstPlayerAccount, issuerAccount, marketplaceAccount))...)
 		s.firstUnrecordedAccount = issuerAccount
 		s.createVolume()
 		s.startUnderLoad()
@@ -136,6 +136,7 @@ func (f *storefront) runRaffle(drop uint64) {
 				expectedBalance += player.resellItem(drop, serial) - entryPrice
 			}
 		}
+		player.holdAndReleaseFunds(expectedBalance)
 		player.redeemBalance(expectedBalance)
 		player.resubmitTransactions()
 	})
@@ -171,14 +172,19 @@ func (f *storefront) checkFunds(export []byte, sealedHeight uint64) {
 	s.Logf("result: entry_count=%d redeemed_amount=%d", f.entryCount.Load(), f.redeemedAmount.Load())
 }
 
-// readConservedFunds requires that the supply at height equals all balances, the escrows and the fee pool.
+// readConservedFunds requires that the supply at height equals all balances, the escrows, the holds and the fee pool.
 func (f *storefront) readConservedFunds(height uint64) (funds *client.Funds, balances []uint64) {
 	// One account more than expected reveals a second account of a key.
 	accounts := make([]*client.Account, firstPlayerAccount+raffleCount*playersPerRaffle+1)
 	readValue := func(query client.Query) client.Answer { return f.readValue(f.servers[0], query.AtHeight(height)) }
-	f.runConcurrently(len(accounts), func(index int) { accounts[index] = readValue(client.QueryAccount(uint64(index))).Account })
+	var heldAmount atomic.Uint64
+	f.runConcurrently(len(accounts), func(index int) {
+		if accounts[index] = readValue(client.QueryAccount(uint64(index))).Account; index >= firstPlayerAccount {
+			heldAmount.Add(readValue(client.QueryHold(uint64(index))).Hold.Amount)
+		}
+	})
 	funds = readValue(client.QueryFunds()).Funds
-	total := funds.FeePool
+	total := funds.FeePool + heldAmount.Load()
 	for _, account := range accounts {
 		if account != nil {
 			balances, total = append(balances, account.Balance), total+account.Balance

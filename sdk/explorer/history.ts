@@ -78,8 +78,11 @@ function computeBalanceChange({ transaction, sale, escrow }: LedgerEvent, accoun
     return refund + selectAmount(escrow.account, flow === "deposit" ? -escrow.amount : escrow.amount);
   }
   if (!("amount" in operation)) return undefined;
+  if (operation.op === "hold_funds") return selectAmount(operation.owner, -operation.amount);
   const credit = "to" in operation ? selectAmount(operation.to, operation.amount) : 0n;
-  return operation.op === "issue" ? credit : credit - selectAmount(transaction.account, operation.amount);
+  return operation.op === "issue" || operation.op === "release_funds"
+    ? credit
+    : credit - selectAmount(transaction.account, operation.amount);
 }
 
 function formatAmount({ receipt, sale }: LedgerEvent, amount: bigint | undefined, positiveSign = ""): string {

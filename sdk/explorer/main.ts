@@ -13,6 +13,7 @@ import { renderOpeningPage } from "./pages/pack.js";
 import { renderPipelinePage } from "./pages/pipeline.js";
 import { renderEntryPage } from "./pages/raffle.js";
 import { renderHexSearchPage, renderKeyPage, renderNumberSearchPage } from "./pages/search.js";
+import { renderSetPage } from "./pages/terms.js";
 import { renderTransactionPage } from "./pages/transaction.js";
 import { convertSearchToRoute, describeUnknownRoute, parseRoute } from "./search.js";
 import { renderSealStall, watchForStall } from "./stall.js";
@@ -34,6 +35,7 @@ const ROUTES: [RegExp, PageRenderer][] = [
   [/^item\/(\d+)\/(\d+)(?:\/at\/(\d+))?$/, renderItemPage],
   [/^entry\/(\d+)\/(\d+)(?:\/at\/(\d+))?$/, renderEntryPage],
   [/^opening\/(\d+)\/(\d+)(?:\/at\/(\d+))?$/, renderOpeningPage],
+  [/^set\/(\d+)(?:\/at\/(\d+))?$/, renderSetPage],
   [/^funds(?:\/at\/(\d+))?$/, renderFundsPage],
   [/^payment\/([^/]+)(?:\/at\/(\d+))?$/, renderPaymentPage],
   [/^search\/(\d{1,20})$/, renderNumberSearchPage],

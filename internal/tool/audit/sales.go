@@ -58,10 +58,12 @@ func (d *dropRecords) listEvents(block *client.SealedBlock) ([][]market.Event, e
 	return events, nil
 }
 
-// appendSale appends the member "sale" if event has sold an item.
+// appendSale appends the member "sale" if event has sold an item, or "item_owner" if an authority has changed one.
 func appendSale(line []byte, event *market.Event) []byte {
-	if _, source := event.LocateAmounts(); source == market.NoAmounts || event.IsEscrow() || event.HasOwner() {
+	if _, source := event.LocateAmounts(); source == market.NoAmounts || event.IsEscrow() {
 		return line
+	} else if event.HasOwner() {
+		return fmt.Appendf(line, `,"item_owner":%d`, event.Owner)
 	}
 	sale := &event.Sale
 	line = fmt.Appendf(line, `,"sale":{"buyer":%d,"seller":%d,"price":%d,"royalty":%d`, sale.Buyer, sale.Seller, sale.Price, sale.Royalty)

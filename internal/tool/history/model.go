@@ -265,7 +265,7 @@ func (m *model) executeOperation(record *Record) string {
 	case "allow_buyer", "disallow_buyer":
 		return m.changeAllowList(operation)
 	case "freeze_item", "unfreeze_item", "force_transfer":
-		return m.applyAuthority(operation)
+		return m.applyAuthority(record)
 	case "hold_funds", "release_funds":
 		return m.changeHold(record)
 	case "mint_item":

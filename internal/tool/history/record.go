@@ -110,6 +110,8 @@ type Record struct {
 	Party int `json:"party,omitempty"`
 	// Sale is nil in a history, and in the export of an older release.
 	Sale *Sale `json:"sale,omitempty"`
+	// ItemOwner is what an export says about the item of an authority's operation, before it.
+	ItemOwner OptionalInteger `json:"item_owner,omitzero"`
 	// AtMs and CompletedMs are on the clock of one history.
 	AtMs        float64 `json:"at_ms,omitempty"`
 	CompletedMs float64 `json:"completed_ms,omitempty"`
@@ -119,7 +121,8 @@ type Record struct {
 	idDigest      digest
 	outcomeDigest uint64
 	// hasSerial tells an offer for the serial 0 from one for any item.
-	hasSerial bool
+	hasSerial     bool
+	expectedOwner uint64
 	// expectedSale is the model's, if the operation was a resale.
 	expectedSale *Sale
 }

@@ -73,6 +73,9 @@ func (r *replay) checkExecuted(record *Record, stateCode string, source position
 			if expected := operation.expectedSale; operation.Sale != nil && expected != nil && *operation.Sale != *expected {
 				r.report.addViolation(WrongOutcome, source, "transaction %s has sale=%+v, expected %+v", record.ID, *operation.Sale, *expected)
 			}
+			if owner := operation.ItemOwner; owner.IsSet && owner.Value != operation.expectedOwner {
+				r.report.addViolation(WrongOutcome, source, "transaction %s has item_owner=%d, expected %d", record.ID, owner.Value, operation.expectedOwner)
+			}
 		}
 		if failedIndex != record.FailedOperation {
 			r.report.addViolation(WrongOutcome, source, "transaction %s has failed_operation=%d, expected %d",

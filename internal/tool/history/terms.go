@@ -170,9 +170,10 @@ func (d *drop) getPrice(op string) uint64 {
 }
 
 // applyAuthority executes freeze_item, unfreeze_item or force_transfer.
-func (m *model) applyAuthority(operation *Operation) string {
+func (m *model) applyAuthority(operation *Record) string {
 	key, source := itemKey{operation.Drop, operation.Serial}, m.drops[operation.Drop]
 	target, exists := m.findItem(key)
+	operation.expectedOwner = target.owner
 	switch isFrozen := target.lockCode == "item_frozen"; {
 	case source == nil || source.Authority != OptionalInteger{operation.Account, true}:
 		return "not_authority"

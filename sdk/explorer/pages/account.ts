@@ -76,14 +76,16 @@ function renderPayouts(snapshot: Snapshot, account: bigint): HTMLElement {
 
 async function renderAccount(snapshot: Snapshot, id: bigint): Promise<HTMLElement> {
   const { client, readOptions } = snapshot;
-  const [answer, { value: keys }] = await Promise.all([
+  const [answer, { value: keys }, { value: heldAmount }] = await Promise.all([
     client.getAccount(id, readOptions),
     client.getKeys(id, readOptions),
+    client.getHold(id, readOptions),
   ]);
   const page = renderPage(
     `Account ${id}`,
     renderValue(`account/${id}`, answer, ({ balance }) => ({
       Balance: formatInteger(balance),
+      ...(heldAmount > 0n && { "Held by the issuer": formatInteger(heldAmount) }),
       ...(keys && listKeyFields(keys)),
     })),
     keys?.limitedKeys ? renderLimitedKeys(keys.limitedKeys) : "",

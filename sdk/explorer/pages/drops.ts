@@ -10,6 +10,7 @@ import { renderOffers } from "../orders.js";
 import { renderSnapshot, type Snapshot } from "../snapshot.js";
 import { renderPack } from "./pack.js";
 import { renderRaffle } from "./raffle.js";
+import { listTerms } from "./terms.js";
 import { renderValue } from "./value.js";
 
 const PAGE_LIMIT = 20;
@@ -84,6 +85,7 @@ async function renderDrop(snapshot: Snapshot, id: bigint): Promise<HTMLElement> 
       ...(drop.cosigner !== undefined && { Cosigner: renderIdLink("account", drop.cosigner, linkHeight) }),
       "Limit per account": drop.limit === 0n ? "None" : formatInteger(drop.limit),
       Royalty: `${Number(drop.royaltyBps) / 100}%`,
+      ...listTerms(drop, linkHeight),
       "Start time": drop.startTimeMs === 0n ? "On creation" : formatTime(drop.startTimeMs),
       Metadata: createElement("pre", drop.metadata),
     })),

@@ -11,7 +11,7 @@ export function renderFundsPage(context: PageContext, height?: string): Promise<
       renderPage(
         "Funds",
         renderNote(
-          "The total supply is the sum of all balances, the escrow of all raffles, offers and bids, and the fee pool.",
+          "The total supply is the sum of all balances, the escrow of all raffles, offers and bids, held funds and the fee pool.",
         ),
         renderValue("funds", await client.getFunds(readOptions), ({ supply, feePool }) => ({
           "Total supply": supply === null ? "Unknown until the first issue or redemption" : formatInteger(supply),

@@ -5,6 +5,7 @@ import { formatDropName, formatInteger, formatTime } from "../format.js";
 import { renderItemHistory } from "../history.js";
 import { renderAuction, renderOffers } from "../orders.js";
 import { renderSnapshot, type Snapshot } from "../snapshot.js";
+import { listOwnerTerms } from "./terms.js";
 import { renderValue } from "./value.js";
 
 async function renderItem(snapshot: Snapshot, drop: bigint, serial: bigint): Promise<HTMLElement> {
@@ -23,6 +24,7 @@ async function renderItem(snapshot: Snapshot, drop: bigint, serial: bigint): Pro
       "Listed for": price === null ? "Not listed" : formatInteger(price),
       ...(endTimeMs !== undefined && { "Listed until": formatTime(endTimeMs) }),
       ...(lock && { Lock: lock === "auction" ? "In an auction" : "Frozen" }),
+      ...(terms && listOwnerTerms(terms, linkHeight)),
     })),
   );
   // A past height cannot prove that there is no auction, so the lock decides.

@@ -19,6 +19,7 @@ import { createElement, createLink, type Content } from "../dom.js";
 import { formatExactDuration, formatInteger, formatName, formatTime } from "../format.js";
 import { findEntry, renderSubject } from "../history.js";
 import { renderProof } from "../proof.js";
+import { renderRoyalty } from "./terms.js";
 
 type FieldValue = string | bigint | boolean | readonly string[] | readonly Readonly<Record<string, bigint>>[];
 
@@ -51,7 +52,7 @@ function renderSale(sale: Sale): HTMLElement {
     "Price paid": formatInteger(sale.price),
     Buyer: renderIdLink("account", sale.buyer),
     Seller: renderIdLink("account", sale.seller),
-    ...(sale.royalty > 0n && { Royalty: renderShare(sale.royalty, sale.creator) }),
+    ...(sale.royalty > 0n && { Royalty: renderRoyalty(sale) }),
     ...(sale.marketplaceFee > 0n && { "Marketplace fee": renderShare(sale.marketplaceFee, sale.marketplace) }),
   });
   return renderCard("Sale", renderSource(sale.isProven ? "verified" : "reported"), fields);
@@ -78,7 +79,9 @@ function listOperationFields(event: LedgerEvent): Record<string, Content> {
     Sender: renderIdLink("account", transaction.account),
   };
   for (const [name, value] of Object.entries<FieldValue>(parameters)) {
-    fields[formatLabel(name)] = renderOperationField(value, getField(name));
+    // The reference of a hold names no payment.
+    const field = name === "reference" && "owner" in parameters ? { type: "text" as const } : getField(name);
+    fields[formatLabel(name)] = renderOperationField(value, field);
   }
   const [serial, account] = [findAllocated(event, "serial"), findAllocated(event, "new_account")];
   const entry = findEntry(event);
@@ -93,6 +96,7 @@ function listOperationFields(event: LedgerEvent): Record<string, Content> {
     const link = renderIdLink("account", escrow.outbid.account);
     fields["Previous bid"] = createElement("span", `${formatInteger(escrow.outbid.amount)} refunded to account `, link);
   }
+  if (event.owner !== undefined) fields["Owner before"] = renderIdLink("account", event.owner);
   if (account !== undefined) fields["Created account"] = renderIdLink("account", account);
   return fields;
 }

@@ -10,8 +10,9 @@ import (
 )
 
 // makeMoney returns the terms of every epoch under protocol.Rules3.
-func makeMoney(genesisSupply uint64) protocol.Money {
+func makeMoney(genesisSupply uint64, rules protocol.RulesVersion) protocol.Money {
 	return protocol.Money{
+		IssuerMayHold: rules >= protocol.Rules6,
 		GenesisSupply: genesisSupply, Issuer: protocol.MakeOptionalAccount(0), MarketplaceFeeBps: 1000, MarketplaceAccount: protocol.MakeOptionalAccount(1),
 	}
 }
@@ -29,7 +30,7 @@ func makePayoutAccounts(members []protocol.Member) protocol.PayoutAccounts {
 func (r *run) newDropTraffic() *droptraffic.Generator {
 	return &droptraffic.Generator{
 		Random: rand.New(rand.NewPCG(binary.BigEndian.Uint64(r.committee.GenesisHash[:]), uint64(r.world.Now().UnixNano()))), AccountCount: accountCount,
-		Values: r.checker.reference.ledger.Values, Seals: map[uint64]protocol.Seal{}, WindowMs: 2000,
+		Values: r.checker.reference.ledger.Values, Seals: map[uint64]protocol.Seal{}, WindowMs: 2000, TermsShare: 0.4,
 	}
 }
 

@@ -176,7 +176,7 @@ func (r *run) drawChange(current *protocol.Committee) *protocol.Change {
 	change := &protocol.Change{Version: protocol.Version, GenesisHash: current.GenesisHash, Epoch: current.Epoch + 1, ClusterSize: 3}
 	if parameters := current.Parameters; parameters.RulesVersion < protocol.LatestRules {
 		parameters.RulesVersion, parameters.Work, parameters.Fee, change.Parameters = protocol.LatestRules, 2, 2, &parameters
-		parameters.Money = makeMoney(r.checker.reference.genesisSupply)
+		parameters.Money = makeMoney(r.checker.reference.genesisSupply, parameters.RulesVersion)
 	}
 	for role := range peer.Gateway {
 		entries, convicted := current.GetMembers(role), r.checker.getChainState().GetConvicted(role)

@@ -140,7 +140,7 @@ func (r *run) startMembers(seed uint64) error {
 	parameters := &genesis.Parameters
 	parameters.Work, parameters.CongestionLimit, parameters.WindowTransactions = 1, 2, cmp.Or(r.windowTransactions, protocol.MaxBatchTransactions)
 	if parameters.RulesVersion = cmp.Or(r.genesisRules, protocol.LatestRules); parameters.RulesVersion >= protocol.Rules3 {
-		parameters.Money = makeMoney(droptraffic.SumFunds(contracttest.NewLedger(market.Application{}, trie, *parameters).Values))
+		parameters.Money = makeMoney(droptraffic.SumFunds(contracttest.NewLedger(market.Application{}, trie, *parameters).Values), parameters.RulesVersion)
 		genesis.PayoutAccounts = makePayoutAccounts(slices.Concat(genesis.Executors, genesis.Verifiers))
 	}
 	parameters.ChunkTransactions = cmp.Or(r.chunkTransactions, pickOne(r.random, 4, 32))
