@@ -105,10 +105,13 @@ func TestLimitedKeyOfABusySellerSerializesNothing(t *testing.T) {
 	require.Zero(t, getMetric(t, c.executor.Metrics(), "remint_execution_reruns_total"))
 }
 
-// marketOfRules5 runs the operations as under protocol.Rules5, which has no grants.
+// marketOfRules5 runs the operations as under protocol.Rules5, which has no grants, after the read of a drop's terms.
 type marketOfRules5 struct{ market.Application }
 
 func (m marketOfRules5) RunOperation(host contract.Host, transaction *p.Transaction, environment contract.Environment) p.Code {
+	if operation := market.DecodeOperation(transaction.Payload); operation.Kind != market.BuyItem {
+		host.Read(market.MakeTermsKey(operation.Drop))
+	}
 	environment.Rules = p.Rules5
 	return m.Application.RunOperation(host, transaction, environment)
 }
