@@ -15,7 +15,7 @@ import (
 // No header begins with referenceMarker, and no signature with anchorMarker.
 const (
 	referenceMarker = 0
-	anchorMarker    = 1
+	anchorMarker    = "\x01"
 	maxAnchorBytes  = 1 << 20
 )
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/crypto/merkle"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/wire"
 )
@@ -17,10 +18,19 @@ type BatchHeader struct {
 	ContentHash      Hash
 	// ExpiryHeight is the last height that may order the batch.
 	ExpiryHeight uint64
+	// HasContentTree makes ContentHash the Merkle root of the transactions, so that a verifier needs only those
+	// of its chunk. It requires Rules6.
+	HasContentTree bool
 }
+
+// contentTreeMarker precedes a header with HasContentTree. It is no integer in its shortest form, so it starts no Author.
+const contentTreeMarker = "\x80\x00"
 
 // Code implements wire.Coder.
 func (h *BatchHeader) Code(c *wire.Codec) {
+	if c.Marker(contentTreeMarker, h.HasContentTree) && c.IsDecoding() {
+		h.HasContentTree = true
+	}
 	wire.Uint(c, &h.Author)
 	wire.Uint(c, &h.TransactionCount)
 	wire.Uint(c, &h.ByteCount)
@@ -37,6 +47,9 @@ func (c *Committee) CheckBatchHeader(header *BatchHeader) error {
 		header.TransactionCount > c.Parameters.ChunkTransactions || header.ByteCount > header.TransactionCount*MaxTransactionBytes {
 		return newInvalidError("batch header: Author=%d, TransactionCount=%d or ByteCount=%d is out of range",
 			header.Author, header.TransactionCount, header.ByteCount)
+	}
+	if header.HasContentTree && c.Parameters.RulesVersion < Rules6 {
+		return newInvalidError("batch header: HasContentTree with rules_version=%d, expected at least %d", c.Parameters.RulesVersion, Rules6)
 	}
 	return nil
 }
@@ -55,23 +68,45 @@ func (b *Batch) Code(c *wire.Codec) {
 
 func (b *Batch) codeContent(c *wire.Codec) { wire.List(c, &b.Transactions, MaxBatchTransactions) }
 
-// NewBatch returns the batch of transactions.
+// NewBatch returns the batch of transactions without HasContentTree, which is valid under all rules.
 func NewBatch(author int, expiryHeight uint64, transactions []RawTransaction) Batch {
-	batch := Batch{
-		Header:       BatchHeader{Author: author, TransactionCount: len(transactions), ExpiryHeight: expiryHeight},
-		Transactions: transactions,
-	}
+	return completeBatch(BatchHeader{Author: author, ExpiryHeight: expiryHeight}, transactions)
+}
+
+// MakeBatch returns the batch of transactions in the latest format that the epoch allows.
+func (c *Committee) MakeBatch(author int, expiryHeight uint64, transactions []RawTransaction) Batch {
+	header := BatchHeader{Author: author, ExpiryHeight: expiryHeight, HasContentTree: c.Parameters.RulesVersion >= Rules6}
+	return completeBatch(header, transactions)
+}
+
+// completeBatch replaces the fields of header that follow from transactions.
+func completeBatch(header BatchHeader, transactions []RawTransaction) Batch {
+	header.TransactionCount, header.ByteCount = len(transactions), 0
 	for _, transaction := range transactions {
-		batch.Header.ByteCount += len(transaction)
+		header.ByteCount += len(transaction)
 	}
-	content := make([]byte, 0, batch.Header.ByteCount+2*len(transactions)+2)
-	batch.Header.ContentHash = HashBytes(DomainBatchContent, wire.Append(content, wire.Func(batch.codeContent)))
+	batch := Batch{header, transactions}
+	if header.HasContentTree {
+		batch.Header.ContentHash = merkle.ComputeRoot(hashTransactions(transactions))
+	} else {
+		content := make([]byte, 0, header.ByteCount+2*len(transactions)+2)
+		batch.Header.ContentHash = HashBytes(DomainBatchContent, wire.Append(content, wire.Func(batch.codeContent)))
+	}
 	return batch
+}
+
+// hashTransactions returns the leaves of a content tree.
+func hashTransactions(transactions []RawTransaction) []Hash {
+	leaves := make([]Hash, len(transactions))
+	for index, transaction := range transactions {
+		leaves[index] = merkle.HashLeaf(transaction)
+	}
+	return leaves
 }
 
 // CheckContent checks the transactions against the header.
 func (b *Batch) CheckContent() error {
-	if NewBatch(b.Header.Author, b.Header.ExpiryHeight, b.Transactions).Header != b.Header {
+	if completeBatch(b.Header, b.Transactions).Header != b.Header {
 		return newInvalidError("batch %s: the transactions do not match the header", b.Header.ComputeFingerprint())
 	}
 	return nil

@@ -17,6 +17,8 @@ func maximizeValue(t *testing.T, value reflect.Value, lengths map[reflect.Type]i
 	switch kind := value.Kind(); {
 	case value.Type() == reflect.TypeFor[bitmap.Bitmap]():
 		value.SetBytes(bytes.Repeat([]byte{0xff}, bitmap.MaxBits/8))
+	case kind == reflect.Bool:
+		value.SetBool(true)
 	case value.CanInt():
 		value.SetInt(math.MaxInt64)
 	case value.CanUint():

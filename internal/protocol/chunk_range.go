@@ -8,21 +8,27 @@ import (
 	"github.com/remint/remint/internal/wire/bitmap"
 )
 
-// trimMarker starts the encoding of a Trim. No length of a chunk's list of batches starts with it.
-const trimMarker = 0xff
+// trimMarker starts the encoding of a Trim.
+const trimMarker = "\xff"
 
 // Trim counts the transactions of a chunk's batches that belong to other chunks: Leading ones of the first
 // batch, and Trailing ones of the last. It is zero under Rules1.
 type Trim struct{ Leading, Trailing uint8 }
 
-// Code implements wire.Coder. The zero value has no bytes, so a list of batches must follow.
-func (t *Trim) Code(c *wire.Codec) {
-	if !c.Marker(trimMarker, *t != Trim{}) {
-		return
+// codeTrimmedList codes the batches or headers of a chunk after its trim. A zero trim has no bytes, unless the list is
+// longer than any before Rules6, so that its length may start with trimMarker.
+func codeTrimmedList[T any, P interface {
+	*T
+	wire.Coder
+}](c *wire.Codec, trim *Trim, list *[]T) {
+	needsTrim := func() bool { return *trim != Trim{} || len(*list) > MaxBatchTransactions }
+	hasTrim := c.Marker(trimMarker, needsTrim())
+	if hasTrim {
+		wire.Uint(c, &trim.Leading)
+		wire.Uint(c, &trim.Trailing)
 	}
-	wire.Uint(c, &t.Leading)
-	if wire.Uint(c, &t.Trailing); *t == (Trim{}) {
-		c.Reject("a zero trim is encoded")
+	if wire.List[T, P](c, list, MaxChunkTransactions); hasTrim != needsTrim() {
+		c.Reject("a list of %d batches with trim %+v has the wrong marker", len(*list), *trim)
 	}
 }
 
@@ -52,10 +58,7 @@ func NewChunkRange(trim Trim, batches []Batch) ChunkRange {
 
 // ComputeHash returns the BatchesHash of the chunk.
 func (r ChunkRange) ComputeHash() Hash {
-	return HashValue(DomainBatchList, wire.Func(func(c *wire.Codec) {
-		r.Trim.Code(c)
-		wire.List(c, &r.Headers, MaxBatchTransactions)
-	}))
+	return HashValue(DomainBatchList, wire.Func(func(c *wire.Codec) { codeTrimmedList(c, &r.Trim, &r.Headers) }))
 }
 
 // CountTransactions returns the number of transactions of the chunk.
@@ -68,14 +71,19 @@ func (r ChunkRange) CountTransactions() (count int) {
 
 // countInBatch returns the number of the chunk's transactions in the batch at index of Headers.
 func (r ChunkRange) countInBatch(index int) int {
-	count := r.Headers[index].TransactionCount
+	start, end := r.getBatchBounds(index)
+	return end - start
+}
+
+// getBatchBounds returns the indexes from start to below end that the chunk has of the batch at index of Headers.
+func (r ChunkRange) getBatchBounds(index int) (start, end int) {
 	if index == 0 {
-		count -= int(r.Trim.Leading)
+		start = int(r.Trim.Leading)
 	}
-	if index == len(r.Headers)-1 {
-		count -= int(r.Trim.Trailing)
+	if end = r.Headers[index].TransactionCount; index == len(r.Headers)-1 {
+		end -= int(r.Trim.Trailing)
 	}
-	return count
+	return start, end
 }
 
 // SplitChunks returns the range of each chunk of block. Together they cover the batches that are not voided.

@@ -8,7 +8,7 @@ import (
 )
 
 // maxChunkWrites bounds the distinct keys that a chunk writes.
-const maxChunkWrites = maxTransactionWrites*MaxBatchTransactions + maxSystemWrites
+const maxChunkWrites = maxTransactionWrites*MaxChunkTransactions + maxSystemWrites
 
 // Write is a chunk's net change to one key. The new leaf has Value and the chunk's height, and an empty Value deletes
 // the key. Old, the leaf before the chunk, proves the key's value at the heights from Old.Height until this one.
@@ -40,22 +40,6 @@ func HashWrites(writes []Write) []Hash {
 	return leaves
 }
 
-// ChunkData is all that a verifier needs to execute a chunk.
-type ChunkData struct {
-	Trim Trim
-	// Batches are whole, because a header commits to one hash of all transactions.
-	Batches []Batch
-	// Proof is the multiproof, against StartRoot, of every key that the chunk reads or writes.
-	Proof []byte
-}
-
-// Code implements wire.Coder.
-func (d *ChunkData) Code(c *wire.Codec) {
-	d.Trim.Code(c)
-	wire.List(c, &d.Batches, MaxBatchTransactions)
-	c.Bytes(&d.Proof, MaxChunkDataBytes)
-}
-
 // ChunkEffects is what a replica needs to apply a chunk without executing it.
 type ChunkEffects struct {
 	Trim Trim
@@ -69,9 +53,8 @@ type ChunkEffects struct {
 
 // Code implements wire.Coder.
 func (e *ChunkEffects) Code(c *wire.Codec) {
-	e.Trim.Code(c)
-	wire.List(c, &e.Batches, MaxBatchTransactions)
-	wire.List(c, &e.Outcomes, MaxBatchTransactions)
+	codeTrimmedList(c, &e.Trim, &e.Batches)
+	wire.List(c, &e.Outcomes, MaxChunkTransactions)
 	wire.List(c, &e.Writes, maxChunkWrites)
 }
 
@@ -84,23 +67,31 @@ func ListTransactions(batches []Batch) []RawTransaction {
 	return transactions
 }
 
-// CheckData checks that the Trim and Batches of data are those of the chunk.
-func (k *Chunk) CheckData(data *ChunkData) error {
-	return k.checkBatches(data.Trim, data.Batches, false)
-}
-
-// checkBatches checks the headers and sizes of batches, and the content of whole ones.
-func (k *Chunk) checkBatches(trim Trim, batches []Batch, areCut bool) error {
-	chunkRange := NewChunkRange(trim, batches)
+// checkRange checks that chunkRange is that of the chunk, and covers a transaction of each batch.
+func (k *Chunk) checkRange(chunkRange ChunkRange) error {
 	if chunkRange.ComputeHash() != k.BatchesHash {
 		return newInvalidError("batches: they do not match BatchesHash")
 	}
+	for index := range chunkRange.Headers {
+		if count := chunkRange.countInBatch(index); count < 1 {
+			return newInvalidError("batch %d of a chunk: the range covers %d transactions", index, count)
+		}
+	}
+	return nil
+}
+
+// checkCutBatches checks the headers and sizes of batches, and the content of whole ones.
+func (k *Chunk) checkCutBatches(trim Trim, batches []Batch) error {
+	chunkRange := NewChunkRange(trim, batches)
+	if err := k.checkRange(chunkRange); err != nil {
+		return err
+	}
 	for index := range batches {
 		batch, count := &batches[index], chunkRange.countInBatch(index)
-		if count < 1 || areCut && len(batch.Transactions) != count {
+		if len(batch.Transactions) != count {
 			return newInvalidError("batch %d of a chunk: %d transactions, of which the range covers %d", index, len(batch.Transactions), count)
 		}
-		if !areCut || count == batch.Header.TransactionCount {
+		if count == batch.Header.TransactionCount {
 			if err := batch.CheckContent(); err != nil {
 				return err
 			}
@@ -118,7 +109,7 @@ type CheckedEffects struct {
 // CheckEffects checks effects against the commitments of the chunk. OutcomesRoot authenticates the transactions
 // of a cut batch, because an ID covers every byte.
 func (k *Chunk) CheckEffects(effects *ChunkEffects) (CheckedEffects, error) {
-	if err := k.checkBatches(effects.Trim, effects.Batches, true); err != nil {
+	if err := k.checkCutBatches(effects.Trim, effects.Batches); err != nil {
 		return CheckedEffects{}, err
 	}
 	transactions := ListTransactions(effects.Batches)

@@ -15,6 +15,7 @@ const (
 	MaxRoleSize          = 4096
 	MaxTransactionBytes  = 1024
 	MaxBatchTransactions = 128
+	MaxChunkTransactions = MaxBatchTransactions
 	MaxBlockBatches      = 512
 	MaxBlockTransactions = 32768
 	MaxChunkDataBytes    = 8 << 20

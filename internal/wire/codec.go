@@ -163,14 +163,14 @@ func (c *Codec) Bool(value *bool) {
 	}
 }
 
-// Marker codes the byte marker if isPresent, and nothing otherwise. It returns whether the encoding has it.
-// Whatever may follow an absent marker must start with another byte.
-func (c *Codec) Marker(marker byte, isPresent bool) bool {
+// Marker codes the bytes of marker if isPresent, and nothing otherwise. It returns whether the encoding has it.
+// Whatever may follow an absent marker must not start with it.
+func (c *Codec) Marker(marker string, isPresent bool) bool {
 	if c.decoding {
-		isPresent = len(c.buffer) > 0 && c.buffer[0] == marker
+		isPresent = len(c.buffer) >= len(marker) && string(c.buffer[:len(marker)]) == marker
 	}
 	if isPresent {
-		c.Fixed([]byte{marker})
+		c.Fixed([]byte(marker))
 	}
 	return isPresent
 }

@@ -90,6 +90,9 @@ func TestAtomicTrafficEqualsSequentialExecutionAndVerifies(t *testing.T) {
 				padded = p.AppendWithPadding(padded, transaction)
 			}
 			next := makeBlock(height, 13, padded)
+			if height%2 == 0 {
+				next.useContentTrees()
+			}
 			if seed%3 > 0 {
 				c.speculateBlock(next)
 				c.world.RunFor(speculationTime)

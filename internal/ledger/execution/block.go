@@ -78,7 +78,9 @@ func (b *blockInput) applySummaries(trie *state.Trie, summaries []chunkSummary) 
 	root := trie.Root()
 	output.ChunkData = make([][]byte, len(chunks))
 	endRoots := trie.ApplySteps(steps, func(index int, proof []byte) {
-		output.ChunkData[index] = encodeChunkData(summaries[index].effects.Trim, summaries[index].wholeBatches, proof)
+		trim, batches := summaries[index].effects.Trim, summaries[index].batches
+		output.ChunkData[index] = encodeChunkData(trim, batches, proof)
+		chunks[index].BatchesHash = protocol.NewChunkRange(trim, batches).ComputeHash()
 		chunks[index].DataHash = protocol.HashChunkData(output.ChunkData[index])
 	})
 	for index := range chunks {
@@ -90,9 +92,13 @@ func (b *blockInput) applySummaries(trie *state.Trie, summaries []chunkSummary) 
 
 func encodeChunkData(trim protocol.Trim, batches []protocol.Batch, proof []byte) []byte {
 	const framingBytes = 64 // More than a batch header or a length prefix.
-	size := len(proof) + framingBytes
-	for index := range batches {
-		size += framingBytes + batches[index].Header.ByteCount + 2*len(batches[index].Transactions)
+	data := protocol.NewChunkData(trim, batches, proof)
+	size := len(proof) + len(data.Siblings)*len(protocol.Hash{}) + framingBytes
+	for _, batch := range data.Batches {
+		size += framingBytes
+		for _, transaction := range batch.Transactions {
+			size += len(transaction) + 2
+		}
 	}
-	return wire.Append(make([]byte, 0, size), &protocol.ChunkData{Trim: trim, Batches: batches, Proof: proof})
+	return wire.Append(make([]byte, 0, size), data)
 }

@@ -12,8 +12,9 @@ import (
 
 // chunkExecution is the input of one chunk and what a transition makes of it.
 type chunkExecution struct {
+	// trim counts the transactions of batches that belong to other chunks. Only a verifier's batches may be pruned.
 	trim         protocol.Trim
-	wholeBatches []protocol.Batch
+	batches      []protocol.Batch
 	transactions []transactionState
 	// stepCount is the total of the atomic ones among transactions.
 	stepCount int
@@ -44,7 +45,7 @@ func newChunkExecution(application Application, chainID protocol.ChainID, trim p
 func (e *chunkExecution) reset(application Application, chainID protocol.ChainID, trim protocol.Trim, batches []protocol.Batch) {
 	e.parseTransactions(application, chainID, protocol.ListTransactions(trim.CutBatches(batches)))
 	count := len(e.transactions)
-	e.trim, e.wholeBatches = trim, batches
+	e.trim, e.batches = trim, batches
 	e.outcomes, e.digests = slices.Grow(e.outcomes[:0], count), slices.Grow(e.digests[:0], count)
 }
 
@@ -70,20 +71,20 @@ func (e *chunkExecution) parseTransactions(application Application, chainID prot
 
 // chunkSummary is everything about an executed chunk that needs no Merkle trie.
 type chunkSummary struct {
-	// chunk lacks StartRoot, EndRoot and DataHash.
-	chunk        protocol.Chunk
-	effects      protocol.ChunkEffects
-	wholeBatches []protocol.Batch
-	step         state.Step
-	workDigest   protocol.Hash
+	// chunk lacks BatchesHash, StartRoot, EndRoot and DataHash.
+	chunk      protocol.Chunk
+	effects    protocol.ChunkEffects
+	batches    []protocol.Batch
+	step       state.Step
+	workDigest protocol.Hash
 }
 
 // summarize sorts and hashes the committed chunk, whose block has height. The result is valid until reset.
 func (e *chunkExecution) summarize(height uint64) chunkSummary {
 	summary := chunkSummary{
-		effects:      protocol.ChunkEffects{Trim: e.trim, Batches: e.trim.CutBatches(e.wholeBatches), Outcomes: e.outcomes},
-		wholeBatches: e.wholeBatches,
-		workDigest:   merkle.ComputeRoot(e.digests),
+		effects:    protocol.ChunkEffects{Trim: e.trim, Batches: e.trim.CutBatches(e.batches), Outcomes: e.outcomes},
+		batches:    e.batches,
+		workDigest: merkle.ComputeRoot(e.digests),
 	}
 	e.sortAccesses(height)
 	summary.step, summary.effects.Writes = e.step, e.writes
@@ -92,7 +93,6 @@ func (e *chunkExecution) summarize(height uint64) chunkSummary {
 		leaves[index] = protocol.HashOutcome(e.transactions[index].ID, outcome)
 	}
 	summary.chunk = protocol.Chunk{
-		BatchesHash:  protocol.NewChunkRange(e.trim, e.wholeBatches).ComputeHash(),
 		OutcomesRoot: merkle.ComputeRoot(leaves),
 		WritesRoot:   merkle.ComputeRoot(protocol.HashWrites(summary.effects.Writes)),
 		WorkHash:     protocol.HashWorkDigest(summary.workDigest),

@@ -94,6 +94,16 @@ func makeBlock(height uint64, batchSize int, transactions []protocol.RawTransact
 	return made
 }
 
+// useContentTrees gives each batch of b the format of the latest rules. Execution accepts it under all rules.
+func (b testBlock) useContentTrees() testBlock {
+	committee := newCommittee(protocol.GetDefaultParameters())
+	for index, batch := range b.batches {
+		b.batches[index] = committee.MakeBatch(batch.Header.Author, batch.Header.ExpiryHeight, batch.Transactions)
+		b.block.Payload.Batches[index] = b.batches[index].Header
+	}
+	return b
+}
+
 // scenario is a chain of blocks over so few keys that most transactions conflict.
 type scenario struct {
 	committee    *protocol.Committee
@@ -121,6 +131,9 @@ func generateScenario(seed uint64) *scenario {
 			history = append(history, s.generateTransaction(random, history))
 		}
 		s.blocks = append(s.blocks, makeBlock(height+1, 1+random.IntN(8), history[start:]))
+		if height%2 == 1 {
+			s.blocks[height].useContentTrees()
+		}
 	}
 	return s
 }

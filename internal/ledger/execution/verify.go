@@ -54,7 +54,7 @@ func executeChunkData(application Application, committee *protocol.Committee, he
 	t := reusableTransitions.Get().(*transition)
 	defer reusableTransitions.Put(t)
 	execution := t.chunks[0]
-	execution.reset(application, committee.ChainID, decoded.Trim, decoded.Batches)
+	execution.reset(application, committee.ChainID, decoded.GetExcess(), decoded.Batches)
 	var checking sync.WaitGroup
 	defer checking.Wait()
 	check := newSignatureCheck(execution.transactions)

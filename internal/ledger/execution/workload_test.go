@@ -133,5 +133,5 @@ func (g *traffic) generateBlock(w workload, height uint64, transactionCount, bat
 	}
 	signed := make([]protocol.RawTransaction, transactionCount)
 	parallel.ForEach(transactionCount, func(index int) { signed[index] = transactions[index].Sign(keys[0]) })
-	return makeBlock(height, batchSize, signed)
+	return makeBlock(height, batchSize, signed).useContentTrees()
 }

@@ -129,5 +129,5 @@ func (e *faultyEnv) newGarbageBatch(author int, expiryHeight uint64, transaction
 		transactions = slices.Concat(garbage[:count], transactions)
 		e.report()
 	}
-	return protocol.NewBatch(author, expiryHeight, transactions)
+	return e.committee.MakeBatch(author, expiryHeight, transactions)
 }

@@ -43,7 +43,7 @@ type Collector struct {
 	batchLoss *availability.LossTracker
 	// holders is the collector's cluster, then all executors.
 	holders []peer.ID
-	// newBatch is protocol.NewBatch, except in a Byzantine collector.
+	// newBatch is Committee.MakeBatch, except in a Byzantine collector.
 	newBatch func(author int, expiryHeight uint64, transactions []protocol.RawTransaction) protocol.Batch
 
 	// connectedAt is the time of the first request, or zero.
@@ -85,7 +85,7 @@ type metrics struct {
 // Start starts a collector.
 func Start(env node.Env, config Config) (*Collector, error) {
 	c := &Collector{
-		env: env, application: config.Application, committee: config.Committee, newBatch: protocol.NewBatch, cancelPacing: func() {},
+		env: env, application: config.Application, committee: config.Committee, newBatch: config.Committee.MakeBatch, cancelPacing: func() {},
 		credits:        newGatewayCredits(config.Committee),
 		copies:         newCopyIndex(),
 		settlements:    map[protocol.Hash]*settlement{},

@@ -64,7 +64,7 @@ func (g *Generator) GenerateBlock(committee *protocol.Committee, parent *protoco
 	}
 	var batches []protocol.Batch
 	for group := range slices.Chunk(transactions, 4) {
-		batch := protocol.NewBatch(0, block.Header.Height, group)
+		batch := committee.MakeBatch(0, block.Header.Height, group)
 		batches, block.Payload.Batches = append(batches, batch), append(block.Payload.Batches, batch.Header)
 	}
 	return block, batches

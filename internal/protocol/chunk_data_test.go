@@ -1,0 +1,85 @@
+package protocol_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	. "github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/wire"
+)
+
+func makeRules6Splitter(verifierCount, chunkTransactions int) *Committee {
+	splitter := makeSplitter(verifierCount, chunkTransactions)
+	splitter.Parameters.RulesVersion = Rules6
+	return splitter
+}
+
+func TestChunkDataOfMixedBatchesHasItsTransactions(t *testing.T) {
+	random, splitter := rand.New(rand.NewPCG(3, 4)), makeRules6Splitter(76, 16)
+	for range 300 {
+		block, batches := new(Block), make([]Batch, 1+random.IntN(8))
+		for batchIndex := range batches {
+			transactions := make([]RawTransaction, 1+random.IntN(16))
+			for index := range transactions {
+				transactions[index] = RawTransaction{byte(batchIndex), byte(index)}[:2*random.IntN(2)]
+			}
+			if batches[batchIndex] = splitter.MakeBatch(0, 1, transactions); random.IntN(3) == 0 {
+				batches[batchIndex] = NewBatch(0, 1, transactions)
+			}
+			block.Payload.Batches = append(block.Payload.Batches, batches[batchIndex].Header)
+		}
+		ranges := splitter.SplitChunks(block, nil)
+		for index, whole := range DistributeBatches(ranges, batches) {
+			trim := ranges[index].Trim
+			var data ChunkData
+			require.NoError(t, wire.Decode(wire.Encode(NewChunkData(trim, whole, nil)), &data))
+			require.NoError(t, (&Chunk{BatchesHash: ranges[index].ComputeHash()}).CheckData(&data))
+			excess := data.GetExcess()
+			require.Equal(t, wire.Encode(&ChunkEffects{Batches: trim.CutBatches(whole)}), wire.Encode(&ChunkEffects{Batches: excess.CutBatches(data.Batches)}))
+			countPadding := func(batches []Batch, trim Trim) int {
+				last := batches[len(batches)-1].Transactions
+				return CountLeadingPadding(last[len(last)-int(trim.Trailing):])
+			}
+			require.Equal(t, countPadding(whole, trim), countPadding(data.Batches, excess))
+		}
+	}
+}
+
+func TestPrunedChunkDataIsUnique(t *testing.T) {
+	splitter, trim := makeRules6Splitter(7, 8), Trim{Leading: 3, Trailing: 5}
+	batches := []Batch{
+		splitter.MakeBatch(0, 1, []RawTransaction{{1}, {2}, {3}, {4}, {5}}),
+		splitter.MakeBatch(1, 1, []RawTransaction{{6}, {7}, {}, {}, {8}, {9}, {10}}),
+	}
+	data, chunk := NewChunkData(trim, batches, nil), Chunk{BatchesHash: NewChunkRange(trim, batches).ComputeHash()}
+	require.Equal(t, []RawTransaction{{4}, {5}, {6}, {7}, {}, {}, {8}}, ListTransactions(data.Batches))
+	// useTrailing replaces the data with that of a chunk which ends elsewhere, whose siblings are valid.
+	useTrailing := func(trailing uint8) func(*ChunkData) {
+		return func(d *ChunkData) {
+			*d = *NewChunkData(Trim{Leading: trim.Leading, Trailing: trailing}, batches, nil)
+			d.Trim = trim
+		}
+	}
+	checkAlterations(t, data, chunk.CheckData, map[string]func(*ChunkData){
+		"altered transaction": func(d *ChunkData) { d.Batches[0].Transactions[0] = RawTransaction{9} },
+		"altered padding":     func(d *ChunkData) { d.Batches[1].Transactions = []RawTransaction{{6}, {7}, {8}} },
+		"hidden padding":      useTrailing(6),
+		"further transaction": useTrailing(2),
+		"no transaction":      func(d *ChunkData) { d.Batches[0].Transactions = nil },
+		"whole batches":       func(d *ChunkData) { d.Batches, d.Siblings = batches, nil },
+		"altered sibling":     func(d *ChunkData) { d.Siblings[0][0]++ },
+		"missing sibling":     func(d *ChunkData) { d.Siblings = d.Siblings[:len(d.Siblings)-1] },
+		"unused sibling":      func(d *ChunkData) { d.Siblings = append(d.Siblings, Hash{}) },
+	})
+}
+
+func TestContentTreeNeedsRules6(t *testing.T) {
+	splitter := makeRules6Splitter(7, 8)
+	batch := splitter.MakeBatch(0, 1, []RawTransaction{{1}})
+	require.NoError(t, splitter.CheckBatchHeader(&batch.Header))
+	splitter.Parameters.RulesVersion = Rules5
+	require.ErrorIs(t, splitter.CheckBatchHeader(&batch.Header), ErrInvalid)
+	require.Equal(t, NewBatch(0, 1, batch.Transactions), splitter.MakeBatch(0, 1, batch.Transactions))
+}
