@@ -85,7 +85,7 @@ func (s *scenario) startProbes() {
 	}
 	for _, urls := range urlLists {
 		p := s.newProbe(urls...)
-		for _, runRound := range []func() error{p.runRound, p.collection.runRound} {
+		for _, runRound := range []func() error{p.runRound, p.collection.runRound, newOrderProbe(p).runRound} {
 			p.rounds.Go(func() {
 				for !p.isStopping.Load() && s.Context().Err() == nil {
 					p.reportError(runRound())

@@ -95,7 +95,7 @@ func (c *collectionProbe) checkLists(player, height, drop uint64, expectedSerial
 
 // submitIdempotent sends operation with one idempotency key from three clients at once, of which one abandons its call. It
 // then repeats the key with the same and with another operation. checkRecord finds a second execution, which has no receipt.
-func (c *collectionProbe) submitIdempotent(account uint64, operation client.Operation, expectedCode string) (*client.Receipt, error) {
+func (c *collectionProbe) submitIdempotent(account uint64, operation client.Operation, expectedCodes ...string) (*client.Receipt, error) {
 	ctx, cancel := context.WithTimeout(c.scenario.Context(), waitTimeout)
 	defer cancel()
 	key, err := c.ledger.DeriveDevelopmentKey(account)
@@ -136,8 +136,8 @@ func (c *collectionProbe) submitIdempotent(account uint64, operation client.Oper
 	}
 	first := receipts[0]
 	for _, receipt := range receipts {
-		if receipt != nil && (receipt.TransactionID != first.TransactionID || receipt.Height != first.Height || receipt.Code != expectedCode) {
-			return nil, fmt.Errorf("idempotency key %s has %+v and %+v, expected one outcome with code=%q", idempotencyKey, first, receipt, expectedCode)
+		if receipt != nil && (receipt.TransactionID != first.TransactionID || receipt.Height != first.Height || !slices.Contains(expectedCodes, receipt.Code)) {
+			return nil, fmt.Errorf("idempotency key %s has %+v and %+v, expected one outcome with a code of %q", idempotencyKey, first, receipt, expectedCodes)
 		}
 	}
 	nonce, _ := client.DeriveNonce(idempotencyKey) // The calls have accepted the key.

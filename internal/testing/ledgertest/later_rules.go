@@ -42,7 +42,7 @@ func (l *Ledger) SealLaterRules() (receipts [][]byte) {
 	return l.sealAltered(transactions, func(executed *protocol.ExecutedBlock) {
 		ReplaceOutcomes(executed, outcomes)
 		key, header, chunks := market.MakeItemKey(0, 1), &executed.Block.Header, executed.Result.Chunks
-		l.trie.Update([]state.Entry{{Key: key, Leaf: state.Leaf{Value: slices.Concat(l.trie.Get(key).Value, []byte{1}), Height: header.Height}}})
+		l.trie.Update([]state.Entry{{Key: key, Leaf: state.Leaf{Value: slices.Concat(l.trie.Get(key).Value, []byte{0xff}), Height: header.Height}}})
 		chunks[0].EndRoot = l.trie.Root()
 		executed.Result = protocol.NewResult(&l.seal.Header, header, nil, chunks)
 	})
