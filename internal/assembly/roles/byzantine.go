@@ -23,7 +23,8 @@ func ListBehaviors(role peer.Role) []string {
 		return nil
 	}
 	return slices.Concat(map[peer.Role][]string{
-		peer.Collector: collector.Behaviors, peer.Consensus: consensus.Behaviors, peer.Executor: executor.Behaviors,
+		peer.Collector: collector.Behaviors, peer.Consensus: slices.Concat(consensus.Behaviors, []string{consensus.CorruptBundles}),
+		peer.Executor: executor.Behaviors,
 		peer.Verifier: verifier.Behaviors, peer.Gateway: gateway.Behaviors,
 	}[role], slices.Sorted(maps.Keys(replayRates)), []string{fieldMutation})
 }

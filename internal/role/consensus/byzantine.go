@@ -39,8 +39,10 @@ func StartByzantine(env node.Env, config Config, behavior string) error {
 		env = delayProposals(env, config.Committee, reportFault)
 	case "withhold":
 		env = withholdSealing(env, reportFault)
+	case CorruptBundles:
+		env = &corruptingEnv{env, reportFault}
 	default:
-		return fmt.Errorf("unknown consensus behavior %q: expected one of %v", behavior, Behaviors)
+		return fmt.Errorf("unknown consensus behavior %q: expected %s or one of %v", behavior, CorruptBundles, Behaviors)
 	}
 	_, err := Start(env, config)
 	return err

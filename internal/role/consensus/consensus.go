@@ -1,6 +1,7 @@
 // Package consensus is the consensus role. It connects the parts that do the work:
 //
 //   - simplex agrees on a chain of blocks, and rejoins safely after a restart (I4);
+//   - relay carries its votes through a few combiners in each site;
 //   - ordering pools availability certificates and builds and verifies the blocks (I3, I6);
 //   - chain stores the finalized blocks and answers BlockRequest;
 //   - sealing draws samples, seals results, decides challenges and answers SealRequest.

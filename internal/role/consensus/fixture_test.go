@@ -11,9 +11,11 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/consensus/relay"
 	"github.com/remint/remint/internal/role/consensus/simplex"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/simulation"
+	"github.com/remint/remint/internal/wire"
 )
 
 // progressTimeout is the virtual time within which a connected quorum must make progress.
@@ -130,6 +132,12 @@ func (n *network) startNode(env node.Env) (err error) {
 func (n *network) auditMessage(from, to peer.ID, message node.Message) {
 	if from.Role != peer.Consensus || from.Index < n.options.faultyCount {
 		return
+	}
+	if envelope, isRelayed := message.(*relay.Envelope); isRelayed {
+		message = &simplex.Votes{}
+		if err := wire.Decode(envelope.Payload, message); err != nil {
+			n.t.Fatal(err)
+		}
 	}
 	switch message := message.(type) {
 	case *simplex.Votes:

@@ -62,6 +62,9 @@
 // A node computes its signatures for a proposal in advance. One counts as signed only when its ballot is cast,
 // since it never leaves memory otherwise. A synced Finalize vote may wait for the next vote, to share its message.
 //
+// In a large site, a node gets new Notarize and Finalize votes through combiners (package relay), which pass them on as soon as
+// they hold a quorum. That changes no rule, because a combiner can only lose or delay a vote. Nullify votes and repeats are sent directly.
+//
 // Certificates are not relayed. Each Votes message names the sender's view and is repeated while a view lasts, and a
 // node that stays behind requests the certificates. It fetches missing blocks by ID, and finalized history in
 // bounded runs.

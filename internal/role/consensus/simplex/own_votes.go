@@ -7,8 +7,11 @@ import (
 
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/consensus/relay"
 	"github.com/remint/remint/internal/runtime/storage"
 	"github.com/remint/remint/internal/runtime/trace"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 const (
@@ -24,8 +27,11 @@ type localVoter struct {
 	rejoin    *rejoiner
 	pacemaker *pacemaker
 	delegator *delegator
+	relay     *relay.Relay
 	// onVote is called with each synced vote in an open view.
 	onVote func(voter int, vote Vote, hint bls.Hint)
+	// onNotarizeSent is called with the view of each new Notarize vote.
+	onNotarizeSent func(view protocol.View)
 
 	// unsigned holds the ballots that were cast but not yet given to the signer.
 	unsigned []Ballot
@@ -138,6 +144,7 @@ func (v *localVoter) persistVotes(votes []hintedVote, startedAt time.Time) {
 			v.addOwnVote(vote.Vote)
 			if vote.Kind == Notarize {
 				v.blocks.traceBlock(trace.NotarizeVote, vote.BlockID)
+				v.onNotarizeSent(vote.View)
 			}
 		}
 		v.signVotes()
@@ -175,18 +182,27 @@ func (v *localVoter) completeMessage(message *Votes) {
 	}
 }
 
+// flushVotes sends the outgoing votes. Nullify votes bypass the combiners, because few of them can already decide a view.
 func (v *localVoter) flushVotes() {
 	v.holdTimer.stop()
 	message := v.outgoing
 	v.outgoing = Votes{}
 	v.completeMessage(&message)
-	delay := v.getNearDelay()
-	if delay == 0 {
-		v.env.Send(&message, v.others...)
+	var relayed bitmap.Bitmap
+	if !slices.ContainsFunc(message.Votes, func(vote Vote) bool { return vote.Kind == Nullify }) {
+		relayed = v.relay.SendMessage(&message)
+	}
+	isRelayed := func(id peer.ID) bool { return relayed.Has(id.Index) }
+	v.env.Send(&message, slices.DeleteFunc(slices.Clone(v.distant), isRelayed)...)
+	near := slices.DeleteFunc(slices.Clone(v.near), isRelayed)
+	if len(near) == 0 {
 		return
 	}
-	v.env.Send(&message, v.distant...)
-	v.env.After(delay, func() { v.env.Send(&message, v.near...) })
+	if delay := v.getNearDelay(); delay > 0 {
+		v.env.After(delay, func() { v.env.Send(&message, near...) })
+	} else {
+		v.env.Send(&message, near...)
+	}
 }
 
 // getNearDelay returns how long a vote waits before it goes to the node's own site. That site cannot complete

@@ -85,6 +85,7 @@ func (e *Engine) aggregateVotes(t *tally) {
 		return
 	}
 	t.aggregating = true
+	e.relay.Flush()
 	shares, certificate := t.Shares(), &Certificate{Ballot: t.ballot}
 	var invalid []int
 	e.env.Go(func() {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/remint/remint/internal/assembly/roles"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/consensus"
 )
 
 var startByzantine = roles.StartByzantine
@@ -14,8 +15,9 @@ var startByzantine = roles.StartByzantine
 // listBehaviors omits "spam": these nodes have unlimited cores, so it would only be a slower "mutate".
 // It omits fieldMutation, which run.mutator provides from the seed.
 // It omits "report-backlog", which differs from "report-idle" only if cores are scarce.
+// It omits consensus.CorruptBundles, which needs the larger sites of TestCombinerSeeds.
 func listBehaviors(role peer.Role) []string {
 	return slices.DeleteFunc(roles.ListBehaviors(role), func(behavior string) bool {
-		return behavior == "spam" || behavior == fieldMutation || behavior == "report-backlog"
+		return behavior == "spam" || behavior == fieldMutation || behavior == "report-backlog" || behavior == consensus.CorruptBundles
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/consensus/relay"
 	"github.com/remint/remint/internal/role/consensus/simplex"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/wire"
@@ -106,6 +107,13 @@ func (c *checker) observeMessage(id peer.ID, epoch uint64, sender *member, messa
 	c.retainProposed(message)
 	if sender.behavior != "" {
 		return
+	}
+	if envelope, isRelayed := message.(*relay.Envelope); isRelayed {
+		c.counts["relayed votes"]++
+		message = &simplex.Votes{}
+		if err := wire.Decode(envelope.Payload, message); err != nil {
+			c.reportViolation("malformed votes of %s: %w", id, err)
+		}
 	}
 	switch m := message.(type) {
 	case *simplex.Votes:

@@ -24,6 +24,8 @@
 // TestEpochSeeds adds changes of membership during the faults: nodes of every role join with an empty
 // disk, leave or replace convicted ones, and proposals compete. All nodes must enter the same epochs.
 //
+// TestCombinerSeeds has sites that are large enough for the combiners of votes, and often makes all of those Byzantine.
+//
 // TestFieldMutationSeeds makes one member of each role, and a worker, send messages of every type with arbitrary
 // fields. In TestReplaySeeds they send the genuine messages of earlier heights and epochs, relabeled as current.
 //

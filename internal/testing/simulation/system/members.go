@@ -188,6 +188,9 @@ func (r *run) drawMembers(role peer.Role, count int) []*member {
 		}
 		members[index] = m
 	}
+	if role == peer.Consensus && r.replaceConsensusMembers != nil {
+		r.replaceConsensusMembers(members)
+	}
 	return members
 }
 

@@ -64,6 +64,8 @@ type run struct {
 	isFaultFree bool
 	// size, if not zero, replaces the drawn size of the network.
 	size devkeys.Size
+	// replaceConsensusMembers, if not nil, changes the drawn faults of that role.
+	replaceConsensusMembers func(members []*member)
 	// extraEntries extends the genesis state, and chunkTransactions replaces the drawn parameter unless it is 0.
 	extraEntries      []state.Entry
 	chunkTransactions int

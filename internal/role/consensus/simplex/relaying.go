@@ -1,0 +1,84 @@
+package simplex
+
+import (
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/consensus/relay"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/wire/bitmap"
+)
+
+const (
+	// maxSiteRoundTrip is the round trip up to which two nodes count as one site, whatever their labels.
+	maxSiteRoundTrip = 8 * time.Millisecond
+	// combinerTermViews consecutive views have the same order of candidates, so that faulty combiners are replaced.
+	combinerTermViews = 512
+	// maxRelayedPerBlock is twice the number of messages that a node relays for a block.
+	maxRelayedPerBlock = 4
+	// drainDelay lets a node that was paused read its messages before it reports them as overdue.
+	drainDelay = 5 * time.Millisecond
+)
+
+func (e *Engine) startRelay() *relay.Relay {
+	return relay.Start(e.env, relay.Config{
+		NodeCount: len(e.Committee.Consensus), MessagesPerSecond: maxRelayedPerBlock / e.pacemaker.blockInterval.Seconds(),
+		SelectCombiners: e.selectCombiners,
+		OnMessage: func(sender peer.ID, payload []byte) {
+			var message Votes
+			if err := wire.Decode(payload, &message); err != nil {
+				node.BlamePeer(e.env, sender, "malformed relayed votes")
+				return
+			}
+			e.handleVotes(sender, &message)
+		},
+	})
+}
+
+// selectCombiners returns the first present nodes of this node's site in the order of the term, the fast ones first. The
+// nodes of a site thus agree without a message. It returns none if this node is one of them, or is stalled or catching up. So
+// progress never depends on a combiner.
+func (e *Engine) selectCombiners() []int {
+	isStalled := e.pacemaker.isStalled && e.env.Now().Sub(e.pacemaker.timedOutAt).Abs() >= resendInterval
+	if e.phase != phaseReady || isStalled {
+		return nil
+	}
+	absent, fast := e.reputation.findAbsentPeers(), e.delegator.findFastNodes()
+	var fastCandidates, slowCandidates []int
+	for _, index := range e.views.schedule.shuffleLeaders(uint64(e.views.current / combinerTermViews)) {
+		switch {
+		case absent.Has(index) || e.env.GetLink(peer.ID{Role: peer.Consensus, Index: index}).RoundTrip > maxSiteRoundTrip:
+		case fast.Has(index):
+			fastCandidates = append(fastCandidates, index)
+		default:
+			slowCandidates = append(slowCandidates, index)
+		}
+	}
+	candidates := append(fastCandidates, slowCandidates...)
+	if len(candidates) < relay.MinSiteSize || slices.Contains(candidates[:relay.MaxCombiners], e.self) {
+		return nil
+	}
+	return candidates[:relay.MaxCombiners]
+}
+
+// watchVotes follows this node's Notarize vote in view. It requests the votes of the others directly if they are overdue.
+func (e *Engine) watchVotes(view protocol.View) {
+	if !e.relay.HasCombiners() {
+		return
+	}
+	e.env.After(e.pacemaker.roundTrips.longest+relay.MaxDelay, func() {
+		e.env.After(drainDelay, func() {
+			var overdue bitmap.Bitmap
+			isFailing := e.views.isFailing(view)
+			for _, id := range e.others {
+				if !isFailing && e.peers.states[id.Index].latestVotes[Notarize].View < view && e.env.GetLink(id).Up {
+					overdue.Set(id.Index)
+				}
+			}
+			e.relay.RequestMissing(overdue, !isFailing && e.views.notarized.View < view)
+		})
+	})
+}
