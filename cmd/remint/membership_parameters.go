@@ -23,7 +23,9 @@ func newParameterFlags(parameters *protocol.Parameters) *pflag.FlagSet {
 // addParameterChangeFlags adds those flags without their defaults, which are for a new network.
 func addParameterChangeFlags(flags *pflag.FlagSet) {
 	newParameterFlags(new(protocol.Parameters)).VisitAll(func(flag *pflag.Flag) {
-		flag.DefValue, flag.Usage = "0", flag.Usage+" (default: unchanged)"
+		if flag.Usage += " (default: unchanged)"; flag.Value.Type() != "bool" {
+			flag.DefValue = "0"
+		}
 		flags.AddFlag(flag)
 	})
 }

@@ -53,10 +53,27 @@ func (t *task) Code(c *wire.Codec) {
 	t.raw.Code(c)
 	c.Bool(&t.needsCheck)
 	c.Bool(&t.needsRun)
-	for index := range t.inputs {
-		c.Bytes(&t.inputs[index], state.MaxValueBytes)
-	}
+	t.inputs.Code(c)
 	wire.Optional(c, &t.evidence)
+}
+
+// Code implements wire.Coder. A bit mask precedes the values that are not empty, so unused inputs cost nothing.
+func (v *inputValues) Code(c *wire.Codec) {
+	var mask uint16
+	for index := range v {
+		mask |= uint16(min(len(v[index]), 1)) << index
+	}
+	if wire.Uint(c, &mask); mask>>len(v) != 0 {
+		c.Reject("inputs have mask=%b, expected at most %d bits", mask, len(v))
+	}
+	for index := range v {
+		if mask>>index&1 == 0 {
+			continue
+		}
+		if c.Bytes(&v[index], state.MaxValueBytes); len(v[index]) == 0 {
+			c.Reject("input %d is empty, although its bit is set", index)
+		}
+	}
 }
 
 func (t *task) estimateCost(work uint64) time.Duration {

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
@@ -51,7 +50,7 @@ type speculation struct {
 	byteCount  int
 	deadlineMs uint64
 	// dependencies is indexed like task.inputs.
-	dependencies [contract.MaxInputs]dependency
+	dependencies []dependency
 	// isCounted is set while the predictions assume that the run succeeds.
 	isCounted bool
 }
@@ -136,6 +135,7 @@ func (t *transition) makeSpeculations() []*speculation {
 		// Only the chunk of a costly or an atomic transaction decides whether its run is needed.
 		if !tx.IsCostly && tx.steps == nil && t.admitTransaction(at) == protocol.CodeNone {
 			next.task.needsRun, next.task.inputs = true, t.getInputs(tx)
+			next.dependencies = make([]dependency, len(tx.GetInputs()))
 			for index, input := range tx.GetInputs() {
 				next.dependencies[index].Input = input
 			}

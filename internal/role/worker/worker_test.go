@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
@@ -20,8 +19,7 @@ var workerID = peer.ID{Role: peer.Worker}
 func countResults(t *testing.T, role peer.Role, jobCount int) (resultCount int) {
 	// The id, priority, epoch, rules, work, four fields of money and time are 0. The one task is a signature check of a malformed transaction.
 	var job execution.Job
-	emptyInputs := make([]byte, contract.MaxInputs+contract.MaxReferences)
-	if err := wire.Decode(append([]byte{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 0xff, 1, 0, 0}, emptyInputs...), &job); err != nil {
+	if err := wire.Decode([]byte{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 0xff, 1, 0, 0, 0}, &job); err != nil {
 		t.Fatal(err)
 	}
 	world := simulation.NewWorld(1, simulation.Options{Network: simulation.Network{Delay: time.Millisecond}})
