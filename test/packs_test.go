@@ -48,7 +48,7 @@ func TestWalletOpensPacksBehindAbsentPlayers(t *testing.T) {
 		n.runWalletLine("mint-item --dev-account 1 --drop 7 --to 2")
 		path := filepath.Join(t.TempDir(), "draft.json")
 		n.runWalletLine("open-pack --dev-account 2 --drop 7 --serial %d --draft %s", serial, path)
-		n.runWalletLine("sign-draft %s --dev-account 2", path)
+		n.runWalletLine("sign-draft %s --dev-account 2 --yes", path)
 		n.runWalletLine("submit-draft %s", path)
 	}
 	require.Nil(t, getValue[client.Opening](n, "opening 7 0").Contents)
