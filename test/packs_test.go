@@ -70,7 +70,7 @@ func TestWalletOpensPacksBehindAbsentPlayers(t *testing.T) {
 		}
 	}
 	require.Len(t, items, 2*(abandonedCount+1))
-	require.LessOrEqual(t, getValue[client.Drop](n, "drop 8").Minted, uint64(2))
+	require.LessOrEqual(t, getValue[struct{ Minted uint64 }](n, "drop 8").Minted, uint64(2))
 	require.Contains(t, n.runWalletLine("history 2 --json"), `"op":"deliver_pack"`)
 	n.checkSafety()
 }
