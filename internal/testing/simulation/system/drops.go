@@ -36,11 +36,14 @@ func (r *run) newDropTraffic() *droptraffic.Generator {
 
 // addDropOperation gives some of the transactions that do not fit rules version 1 an operation of dropTraffic.
 func (c *client) addDropOperation(transaction *protocol.Transaction) {
-	if transaction.HasExpiringNonce && transaction.Nonce%5 < 4 {
+	// Half of the networks open packs, all with one account so that a short run gets from the editions to the deliveries.
+	opensPack := transaction.Nonce%5 == 3 && c.committee.GenesisHash[0]%2 == 0
+	if transaction.HasExpiringNonce && (transaction.Nonce%5 < 3 || opensPack) {
 		draw := c.dropTraffic.DrawOperation
 		if transaction.Nonce%5 == 2 {
 			draw = c.dropTraffic.DrawOrder
-		} else if transaction.Nonce%5 == 3 {
+		} else if opensPack {
+			transaction.Account, c.lastNonce.account = 1, 1
 			draw = func(uint64) (uint64, market.Operation) {
 				return 0, c.dropTraffic.DrawPackOperation(transaction.Account)
 			}
