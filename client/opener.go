@@ -223,7 +223,7 @@ func (o *Opener) deliverContents(ctx context.Context, opening *Opening, round *R
 
 // submitOperation returns an error unless operation succeeds or fails with one of expectedCodes.
 func (o *Opener) submitOperation(ctx context.Context, operation Operation, expectedCodes ...protocol.Code) (*Receipt, error) {
-	return submitStep(ctx, o.Client, o.Account, o.Key, o.Sponsor, operation, expectedCodes)
+	return submitStep(ctx, prepayingClient{o.Client}, o.Account, o.Key, o.Sponsor, operation, expectedCodes)
 }
 
 type stepSubmitter interface {

@@ -77,7 +77,7 @@ type settlement struct {
 }
 
 func (s *Settler) newSettlement(drop uint64) *settlement {
-	return &settlement{settler: s, ledger: s.Client, drop: drop}
+	return &settlement{settler: s, ledger: prepayingClient{s.Client}, drop: drop}
 }
 
 // submitStep reports whether operation succeeded. A failure with one of expectedCodes is no error.

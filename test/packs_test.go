@@ -4,16 +4,21 @@ package test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/devkeys"
 )
 
 func TestPacksUnderLoad(t *testing.T) {
@@ -36,13 +41,51 @@ func TestPacksUnderLoad(t *testing.T) {
 	n.checkSafety()
 }
 
-func TestWalletOpensPacksBehindAbsentPlayers(t *testing.T) {
-	const abandonedCount = 12
+func TestPacksOpenDuringAFloodOfWrongSeals(t *testing.T) {
+	const flooderCount, playerCount = 150, 5
 	n := startNetwork(t, small, nil)
+	n.createPacks()
+	ctx, ledger := n.openClient(n.Gateways...)
+	deriveKey := func(account uint64) *client.PrivateKey {
+		return devkeys.DeriveAccountKey(ledger.Genesis().DevelopmentSeed, account)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var flooders sync.WaitGroup
+	defer flooders.Wait()
+	defer cancel()
+	for account := uint64(accountCount - flooderCount); account < accountCount; account++ {
+		flooders.Go(func() {
+			wrongSeal := client.Seal{Header: protocol.ResultHeader{Height: 1<<30 + account}}
+			for ; ctx.Err() == nil; time.Sleep(pollInterval) {
+				_, _, _ = ledger.SubmitSponsored(ctx, account, deriveKey(account), client.RevealPacks(7, &wrongSeal), nil)
+			}
+		})
+	}
+	for serial := range uint64(playerCount) {
+		n.runWalletLine("mint-item --dev-account 1 --drop 7 --to %d", serial)
+		startTime := time.Now()
+		opening, err := (&client.Opener{Client: ledger, Account: serial, Key: deriveKey(serial)}).OpenPack(ctx, 7, serial)
+		require.NoError(t, err)
+		require.Len(t, opening.Contents, 2)
+		t.Logf("opened in %s", time.Since(startTime))
+	}
+	cancel()
+	n.checkSafety()
+}
+
+// createPacks creates drop 7, whose packs have 2 items of the editions 8 to 10.
+func (n *network) createPacks() {
+	n.Helper()
 	for index, supply := range []int{2, 50, 50} {
 		n.runWalletLine(`create-drop --dev-account 1 --drop %d --supply %d --price 0 --pack 7 --odds [{"slot":0,"weight":1},{"slot":1,"weight":1}]`, 8+index, supply)
 	}
 	n.runWalletLine("create-drop --dev-account 1 --drop 7 --supply 20 --price 1 --slots 2")
+}
+
+func TestWalletOpensPacksBehindAbsentPlayers(t *testing.T) {
+	const abandonedCount = 12
+	n := startNetwork(t, small, nil)
+	n.createPacks()
 	// A draft is sent as it is, so nobody reveals these rounds.
 	for serial := range abandonedCount {
 		n.runWalletLine("mint-item --dev-account 1 --drop 7 --to 2")

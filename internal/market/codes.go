@@ -27,6 +27,7 @@ const (
 	CodeUnknownOpening
 	CodeAlreadyDelivered
 	CodeWrongContents
+	CodePackTermsRequired
 )
 
 // The failure codes of operations on keys and signatures.
@@ -118,6 +119,7 @@ var failures = [...]struct{ name, advice string }{
 	CodeUnknownSlot:       {"unknown_slot", "an edition has odds in a slot that the pack lacks: slots count from 0, so raise --slots"},
 	CodeUnfillablePack: {"unfillable_pack", "add editions with `remint wallet create-drop --pack`, or lower --supply: the editions of " +
 		"each slot, without the largest, must cover every slot that can draw one of them in all packs"},
+	CodePackTermsRequired:  {"pack_terms_required", "an edition limits its owners, so the pack needs --authority, --sale-only or --min-royalty too"},
 	CodeUnknownOpening:     {"unknown_opening", "check --opening with `remint get opening DROP INDEX`"},
 	CodeAlreadyDelivered:   {"already_delivered", "see the contents with `remint get opening DROP INDEX`"},
 	CodeWrongContents:      {"wrong_contents", "let `remint wallet deliver-packs --opening INDEX` compute the contents"},

@@ -44,7 +44,7 @@
 //	140    buyer    0      offer   Offer, until it is accepted or canceled
 //	141    drop     0      serial  Auction, until it is settled
 //	7      height   0      0       the signature of that height's seal, from the first reveal_packs
-//	130    drop     0      creator the Pack of a drop that does not exist yet
+//	130    drop     0      creator the editions of a drop of packs that does not exist yet
 //	150    136 bits of the hash of a sender and a reference  the byte 1, after a hold or a release
 //	255    136 bits of a key's hash  the account to which that key is linked: counter, except for holderCounterKey
 //	255    the same with the last bit inverted  OldHolder, or the byte 1 once the key has signed link_key

@@ -29,7 +29,7 @@ const (
 	fieldRoundQueue   = 36
 )
 
-// makePackDraftKey returns the key of the Pack that collects the editions of creator until the pack's drop is created.
+// makePackDraftKey returns the key of the packDraft of creator.
 func makePackDraftKey(drop, creator uint64) state.Key {
 	return contract.MakeKey(tablePackDraft, drop, 0, creator)
 }
@@ -97,6 +97,19 @@ func (p *Pack) Code(c *wire.Codec) {
 		wire.Uint(c, &e.Supply)
 		codeSlotValues(c, &e.Weights, p.SlotCount, &storage)
 	})
+}
+
+// packDraft collects editions until the drop of their pack is created. Its Pack has MaxPackSlots.
+type packDraft struct {
+	Pack
+	// scope is the widest of the editions' terms.
+	scope TermsScope
+}
+
+// Code implements wire.Coder.
+func (d *packDraft) Code(c *wire.Codec) {
+	d.Pack.Code(c)
+	wire.Uint(c, &d.scope)
 }
 
 func codeSlotCount(c *wire.Codec, slotCount *int) {

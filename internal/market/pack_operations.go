@@ -56,10 +56,11 @@ func (c runContext) addEdition(o *Operation) protocol.Code {
 		return CodePackExists
 	}
 	key := makePackDraftKey(o.Pack, c.sender)
-	draft, err := decodeRecord[Pack]("pack", c.Read(key))
-	if err != nil {
-		draft = Pack{SlotCount: MaxPackSlots}
+	draft, err := decodeRecord[packDraft]("pack draft", c.Read(key))
+	if err != nil || draft.SlotCount != MaxPackSlots {
+		draft = packDraft{Pack: Pack{SlotCount: MaxPackSlots}}
 	}
+	draft.scope = max(draft.scope, new(o.GetTerms()).GetScope())
 	edition := Edition{Drop: o.Drop, Supply: o.Supply, Weights: make([]uint64, MaxPackSlots)}
 	for _, odds := range o.Odds {
 		edition.Weights[odds.Slot] = odds.Weight
@@ -77,7 +78,8 @@ func (c runContext) addEdition(o *Operation) protocol.Code {
 
 func (c runContext) publishPack(o *Operation) protocol.Code {
 	key := makePackDraftKey(o.Drop, c.sender)
-	pack, err := decodeRecord[Pack]("pack", c.Read(key))
+	draft, err := decodeRecord[packDraft]("pack draft", c.Read(key))
+	pack := draft.Pack
 	if err != nil || pack.SlotCount != MaxPackSlots {
 		return CodeUnfillablePack
 	}
@@ -86,6 +88,10 @@ func (c runContext) publishPack(o *Operation) protocol.Code {
 		if slices.ContainsFunc(edition.Weights[pack.SlotCount:], func(weight uint64) bool { return weight > 0 }) {
 			return CodeUnknownSlot
 		}
+	}
+	// A purchase of the pack must accept the terms that will bind the owners of its contents.
+	if draft.scope >= ScopeOwners && new(o.GetTerms()).GetScope() < ScopeOwners {
+		return CodePackTermsRequired
 	}
 	if !pack.canFill(o.Supply) {
 		return CodeUnfillablePack

@@ -111,6 +111,18 @@ func TestPackIsSoldOnlyIfItCanBeFilled(t *testing.T) {
 	l.execute(market.CodeWrongDropKind, seller, client.OpenPack(openDrop, unlistedItem))
 }
 
+func TestPackRepeatsThatItsEditionsLimitTheirOwners(t *testing.T) {
+	l := newPackLedger(t)
+	restricted, pack := makeEdition(rareEdition, 5, 1), makePackDrop(5, 1)
+	restricted.HasAuthority = true
+	l.execute(p.CodeNone, creator, restricted)
+	l.execute(p.CodeNone, creator, makeEdition(commonEdition, 5, 1))
+	l.execute(market.CodePackTermsRequired, creator, pack)
+	pack.HasAuthority = true
+	l.execute(p.CodeNone, creator, pack)
+	l.execute(market.CodeTermsNotAccepted, buyer, client.BuyDrop(packDrop, 0))
+}
+
 func TestPackWithTheMostEditionsIsDelivered(t *testing.T) {
 	l := newPackLedger(t)
 	for index := range uint64(market.MaxPackEditions + 1) {

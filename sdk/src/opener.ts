@@ -8,6 +8,7 @@ import type { Operation } from "./protocol/operation.js";
 import { findContents, queryOpening, queryRound, type Opening, type PackItem, type Round } from "./protocol/pack.js";
 import type { OutcomeCode, Receipt } from "./protocol/receipt.js";
 import { convertUint64, type Uint64 } from "./protocol/wire.js";
+import { submitStep } from "./steps.js";
 
 /** The time for which an Opener expects another one's reveal. */
 const REVEAL_STANDBY_MS = 1000;
@@ -130,9 +131,7 @@ export class Opener {
 
   /** Throws if operation fails with another code than expectedCodes. */
   private async sendOperation(operation: Operation, ...expectedCodes: OutcomeCode[]): Promise<Receipt> {
-    const receipt = await this.client.submitOperation(this.account, this.signer, operation, this.options);
-    if (receipt.status !== "ok" && !expectedCodes.includes(receipt.code))
-      throw new RemintError(`${operation.op} is ${receipt.status} with ${receipt.code}`);
-    return receipt;
+    const { client, account, signer, options } = this;
+    return submitStep({ client, account, signer, options }, operation, expectedCodes);
   }
 }

@@ -9,6 +9,7 @@ import { DRAW_WINDOW_MS, makeSettlement, queryRaffle, type Raffle } from "./prot
 import type { OutcomeCode } from "./protocol/receipt.js";
 import { convertUint64, type Uint64 } from "./protocol/wire.js";
 import { SettlementPlan } from "./settlement-plan.js";
+import { submitStep } from "./steps.js";
 
 /** Bounds the time for which signing blocks the event loop to about half a second. */
 const MAX_SETTLEMENTS_IN_FLIGHT = 512;
@@ -169,9 +170,7 @@ export class Settler {
 
   /** Reports whether operation succeeded. Throws if it fails with another code than expectedCodes. */
   private async sendOperation(operation: Operation, ...expectedCodes: OutcomeCode[]): Promise<boolean> {
-    const { status, code } = await this.client.submitOperation(this.account, this.signer, operation, this.options);
-    if (status !== "ok" && !expectedCodes.includes(code))
-      throw new RemintError(`${operation.op} is ${status} with ${code}`);
-    return status === "ok";
+    const { client, account, signer, options } = this;
+    return (await submitStep({ client, account, signer, options }, operation, expectedCodes)).status === "ok";
   }
 }

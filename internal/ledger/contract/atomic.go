@@ -32,11 +32,15 @@ func (t *DeclaredTransaction) declareSteps(application Declarer) bool {
 		step.Raw, step.PartyIndex = wire.Encode(&envelope), t.Atomic.Steps[index].PartyIndex
 		step.ParseRaw(application, t.ChainID, step.Raw)
 		step.Party = envelope.Party
-		if step.Code != protocol.CodeNone || len(t.Steps) > 1 && (step.ChangesKeys || step.IsCostly) {
+		// The earlier steps pay for the cost, and take the space in the chunk that the cost would displace.
+		isPrepaid := step.IsCostly && index == protocol.MaxAtomicSteps-1
+		if step.Code != protocol.CodeNone || len(t.Steps) > 1 && (step.ChangesKeys || step.IsCostly && !isPrepaid) {
 			return false
 		}
-		t.RequiredRules = max(t.RequiredRules, step.RequiredRules)
-		t.IsCostly, t.UsedNonceCode = step.IsCostly, step.UsedNonceCode
+		if t.RequiredRules = max(t.RequiredRules, step.RequiredRules); isPrepaid {
+			t.RequiredRules = max(t.RequiredRules, protocol.Rules6)
+		}
+		t.IsCostly, t.UsedNonceCode = step.IsCostly && !isPrepaid, step.UsedNonceCode
 	}
 	t.ChainLength = measureChain(t.Steps)
 	return true

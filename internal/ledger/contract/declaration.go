@@ -69,10 +69,11 @@ type Declaration struct {
 	// Authority selects the keys that may sign the operation.
 	Authority Authority
 	// IsCostly is set if the run may take much longer than the work that its fee pays for. A chunk executes at
-	// most CongestionLimit such operations, whether they succeed or fail.
+	// most CongestionLimit such operations, whether they succeed or fail. From protocol.Rules6 on, it may also be the
+	// last of protocol.MaxAtomicSteps steps, and then does not count.
 	IsCostly bool
-	// ChangesKeys is set if the operation concerns its sender's keys. Neither it nor one with IsCostly may share a
-	// transaction with another operation.
+	// ChangesKeys is set if the operation concerns its sender's keys. It may not share a transaction with another
+	// operation, nor may one with IsCostly, except as that describes.
 	ChangesKeys bool
 	// UsedNonceCode, unless it is protocol.CodeNone, makes a transaction with a permanent nonce and no other operation
 	// a revocation. It is the failure code of a revocation whose nonce is in a bucket, or that RecordDraftNonce has kept.

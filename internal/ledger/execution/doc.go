@@ -39,6 +39,7 @@
 //
 // A transaction with IsCostly is also congested once its chunk has executed CongestionLimit of those. It
 // gets neither a speculative run nor a hedge. It does not count while the input of its WaiveCostIfPresent is present.
+// Nor does the last of protocol.MaxAtomicSteps steps, whose padding bounds the number of those in a chunk.
 //
 // # Workers
 //

@@ -1,8 +1,8 @@
 package execution_test
 
 import (
-	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -15,7 +15,6 @@ import (
 	p "github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/testing/droptraffic"
-	"github.com/remint/remint/internal/testing/knownissue"
 )
 
 func TestDropTrafficEqualsSequentialExecution(t *testing.T) {
@@ -57,21 +56,30 @@ func (a *countingApplication) VerifySeal(seal *p.Seal) error {
 const drawCount = 60
 
 // closeRaffles creates and closes drawCount raffles. drawRaffles then draws them in one chunk, each with the seal that isForged
-// selects. Each draw has its own raffle and its own batch, so neither a key nor a batch relates two of them.
-func closeRaffles(t *testing.T) (drawRaffles func(isForged func(drop uint64) bool) (_ *execution.Output, sealCount int), limit int) {
+// selects. Each draw has its own raffle and its own batch, so neither a key nor a batch relates two of them. The draws from the
+// drop firstPrepaid on prepay their cost.
+func closeRaffles(t *testing.T) (drawRaffles func(isForged func(drop uint64) bool, firstPrepaid uint64) (_ *execution.Output, sealCount int), limit int) {
 	application := &countingApplication{committee: droptraffic.NewCommittee()}
 	s := &scenario{accountCount: drawCount, balance: devkeys.AccountBalance, committee: application.committee, application: application}
 	s.committee.Parameters.ChunkTransactions, s.committee.Collectors = p.MaxBatchTransactions, make([]p.Member, collectorCount)
 	c, reference, height := newCluster(t, s, 1, 0), s.newReference(t), uint64(0)
+	firstPrepaid := uint64(math.MaxUint64)
 	executeStep := func(makeOperation func(drop uint64) market.Operation) (output *execution.Output, sealCount int) {
 		height++
-		var transactions []p.RawTransaction
+		var transactions, prepaid []p.RawTransaction
 		for index := range uint64(drawCount) {
 			operation := makeOperation(1 + index) // The genesis has drop 0.
+			if 1+index >= firstPrepaid {
+				prepaid = append(prepaid, s.signAtomic(height+index, client.PrepayCost(operation)...)...)
+				continue
+			}
 			transaction := p.Transaction{Account: index, Nonce: height, ExpiryMs: math.MaxUint64, Payload: operation.Encode()}
 			transactions = append(transactions, transaction.Sign(keys[0]))
 		}
 		next := makeBlock(height, 1, transactions)
+		if last := makeBlock(height, p.MaxBatchTransactions, prepaid); prepaid != nil {
+			next.batches, next.block.Payload.Batches = append(next.batches, last.batches...), append(next.block.Payload.Batches, last.block.Payload.Batches...)
+		}
 		application.sealCount.Store(0)
 		output = c.speculateAndExecute(t, next)
 		sealCount = int(application.sealCount.Load())
@@ -85,7 +93,8 @@ func closeRaffles(t *testing.T) (drawRaffles func(isForged func(drop uint64) boo
 	genuine := droptraffic.SealResult(s.committee, &closed.Executed.Result.Header)
 	forged := genuine
 	forged.Header.TimeMs++
-	return func(isForged func(uint64) bool) (*execution.Output, int) {
+	return func(isForged func(uint64) bool, first uint64) (*execution.Output, int) {
+		firstPrepaid = first
 		return executeStep(func(drop uint64) market.Operation {
 			return client.DrawRaffle(drop, map[bool]*p.Seal{false: &genuine, true: &forged}[isForged(drop)])
 		})
@@ -95,22 +104,39 @@ func closeRaffles(t *testing.T) (drawRaffles func(isForged func(drop uint64) boo
 func TestChunkVerifiesABoundedNumberOfSeals(t *testing.T) {
 	drawRaffles, limit := closeRaffles(t)
 	for _, expectedCode := range []p.Code{market.CodeWrongSeal, p.CodeNone} {
-		output, sealCount := drawRaffles(func(uint64) bool { return expectedCode == market.CodeWrongSeal })
+		output, sealCount := drawRaffles(func(uint64) bool { return expectedCode == market.CodeWrongSeal }, math.MaxUint64)
 		require.Equal(t, limit, sealCount)
 		require.EqualValues(t, drawCount-limit, countCongested(output))
 		require.Equal(t, expectedCode, output.Executed.Effects[0].Outcomes[0].Reason)
 	}
 }
 
+// A Settler or an Opener prepays when its first transaction is passed over.
 func TestFailingDrawsDoNotDelayAValidOne(t *testing.T) {
-	drawRaffles, _ := closeRaffles(t)
-	output, _ := drawRaffles(func(drop uint64) bool { return drop < drawCount })
-	var checkErr error
-	if code := output.Executed.Effects[0].Outcomes[drawCount-1].Reason; code != p.CodeNone {
-		require.Equal(t, p.CodeCongested, code)
-		checkErr = fmt.Errorf("the valid draw after %d failing ones is %s", drawCount-1, code)
+	drawRaffles, limit := closeRaffles(t)
+	output, sealCount := drawRaffles(func(drop uint64) bool { return drop < drawCount }, drawCount-3)
+	outcomes := output.Executed.Effects[0].Outcomes
+	require.Equal(t, p.CodeNone, outcomes[len(outcomes)-p.MaxAtomicSteps].Reason)
+	require.Equal(t, limit+4, sealCount, "the first draws, and the four that prepay")
+}
+
+func TestPrepaidDrawIsMalformedUnderEarlierRulesOrWithFewerSteps(t *testing.T) {
+	steps := client.PrepayCost(client.DrawRaffle(1, new(p.Seal)))
+	for _, testCase := range []struct {
+		rules    p.RulesVersion
+		steps    []market.Operation
+		expected p.Code
+	}{
+		{p.Rules6, steps, market.CodeUnknownDrop},
+		{p.Rules5, steps, p.CodeMalformed},
+		{p.Rules6, steps[1:], p.CodeMalformed},
+		{p.Rules6, append(slices.Clone(steps[1:]), steps[len(steps)-1]), p.CodeMalformed},
+	} {
+		s := newAtomicScenario(100, p.MaxAtomicSteps, 4)
+		s.committee.Parameters.RulesVersion = testCase.rules
+		outcomes := executeAndVerify(t, newCluster(t, s, 1, 1), s.newReference(t), makeBlock(1, p.MaxAtomicSteps, s.signAtomic(0, testCase.steps...)))
+		require.Equal(t, testCase.expected, outcomes[0].Reason)
 	}
-	knownissue.ExpectFailure(t, checkErr)
 }
 
 // speculateAndExecute gives next the current time, and executes it after its speculation has finished.

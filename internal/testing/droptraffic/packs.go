@@ -42,7 +42,7 @@ func (g *Generator) DrawPackOperation(sender uint64) market.Operation {
 			return client.OpenPack(id, serial)
 		}
 	}
-	return client.BuyDrop(id, 1)
+	return client.BuyDrop(id, 1).WithAcceptedTerms()
 }
 
 func (g *Generator) drawPackCreation(id, sender uint64) market.Operation {
@@ -52,14 +52,18 @@ func (g *Generator) drawPackCreation(id, sender uint64) market.Operation {
 		next := (index + offset) % uint64(len(editionSupplies))
 		if len(g.Values[market.MakeDropKey(makeID(next))]) == 0 && !g.isMistake() {
 			odds := []client.Odds{{Slot: 1, Weight: 1 + g.Random.Uint64N(3)}, {Slot: 0, Weight: g.Random.Uint64N(8)}}
-			return client.CreateEdition(makeID(next), client.DropTerms{Supply: editionSupplies[next], RoyaltyBps: 100}, id, odds...)
+			edition := client.CreateEdition(makeID(next), client.DropTerms{Supply: editionSupplies[next], RoyaltyBps: 100}, id, odds...)
+			edition.SaleOnly = g.isMistake()
+			return edition
 		}
 	}
 	slotCount := uint64(packSlots)
 	if g.isMistake() {
 		slotCount = g.Random.Uint64N(4)
 	}
-	return client.WithSlots(client.CreateDrop(id, client.DropTerms{Supply: packSupply, Price: 1}), slotCount)
+	creation := client.WithSlots(client.CreateDrop(id, client.DropTerms{Supply: packSupply, Price: 1}), slotCount)
+	creation.MinRoyalty = g.Random.Uint64N(2)
+	return creation
 }
 
 func (g *Generator) drawDelivery(id uint64, pack *market.Pack) market.Operation {

@@ -22,7 +22,7 @@ func TestPackTrafficMatchesTheModel(t *testing.T) {
 		require.NotZero(t, checkExport(t, droptraffic.AccountCount, withOtherSerials).ViolationCount, "seed=%d", seed)
 		all = append(all, export...)
 	}
-	for code := market.CodePackExists; code <= market.CodeWrongContents; code++ {
+	for code := market.CodePackExists; code <= market.CodePackTermsRequired; code++ {
 		isProduced := bytes.Contains(all, []byte(market.GetCodeName(code)))
 		require.True(t, isProduced || code == market.CodeTooManyEditions, "no seed produced code %s", market.GetCodeName(code))
 	}

@@ -62,6 +62,7 @@ func (l encodedList[T]) decodeElements() (elements []T) {
 type edition struct {
 	drop, supply uint64
 	weights      [maxSlots]uint64
+	limitsOwners bool
 }
 
 // pack is the part of a drop that only a drop of packs has.
@@ -118,6 +119,9 @@ func (m *model) applyPackFields(operation *Operation, created *drop) string {
 	if slices.ContainsFunc(editions, func(e edition) bool { return slices.Max(append(e.weights[slotCount:], 0)) > 0 }) {
 		return "unknown_slot"
 	}
+	if slices.ContainsFunc(editions, func(e edition) bool { return e.limitsOwners }) && !limitsOwners(operation) {
+		return "pack_terms_required"
+	}
 	for slot := range slotCount {
 		if !hasSpareEdition(editions, slot, operation.Supply) {
 			return "unfillable_pack"
@@ -127,15 +131,19 @@ func (m *model) applyPackFields(operation *Operation, created *drop) string {
 	return ""
 }
 
+func limitsOwners(creation *Operation) bool {
+	return creation.SaleOnly || creation.MinRoyalty > 0 || creation.Authority.IsSet
+}
+
 func (m *model) addEdition(operation *Operation) string {
 	if m.drops[operation.Pack.Value] != nil {
 		return "pack_exists"
 	}
-	key, added := purchaseKey{operation.Pack.Value, operation.Account}, edition{drop: operation.Drop, supply: operation.Supply}
+	key, added := purchaseKey{operation.Pack.Value, operation.Account}, edition{drop: operation.Drop, supply: operation.Supply, limitsOwners: limitsOwners(operation)}
 	for _, element := range operation.Odds.decodeElements() {
 		added.weights[element.Slot] = element.Weight
 	}
-	editions, byteCount := append(slices.Clip(m.packDrafts[key]), added), 2
+	editions, byteCount := append(slices.Clip(m.packDrafts[key]), added), 3
 	for _, e := range editions {
 		for _, number := range append(e.weights[:], e.drop, e.supply) {
 			byteCount += len(binary.AppendUvarint(nil, number))
@@ -312,7 +320,7 @@ func (m *model) deliverPack(record *Record) string {
 	return ""
 }
 
-// savePackState is the part of saveState for packs. A reveal_packs shares no transaction with another operation.
+// savePackState is the part of saveState for packs. A reveal_packs is always the last operation of its transaction.
 func (m *model) savePackState(undo *undoLog, operation *Record) {
 	saveEntry(undo, m.packDrafts, purchaseKey{operation.Pack.Value, operation.Account})
 	p := m.findPack(operation.Drop)
