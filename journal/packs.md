@@ -45,6 +45,6 @@ clients cannot decode. They read an edition as a paused drop.
 
 ## Limits
 
-- A flood of wrong seals delays reveals, as it [delays draws](bugs/failing-draws-delay-other-raffles.md). Storing seals removes valid ones from the contention, but not wrong ones.
+- A flood of wrong seals delays a reveal by about 2 s, after which its sender [prepays](bugs/failing-draws-delay-other-raffles.md).
 - A player who opens and does not reveal costs a later one a fee and 1.5 to 2.5 s.
 - Anybody sees which editions have run out before opening. That is part of the published odds.

@@ -8,15 +8,16 @@ while the flood lasted. In a shorter run, one of 12 exceeded the script's timeou
 **Cause:** A chunk runs only its first four draws, because each may cost every verifier a pairing. A gateway resubmits a congested draw after a random delay of up to 2 s,
 so each attempt competes anew, as at any contended key.
 
-**Fix:** None. The delay is random and has no fixed bound, but the attacker pays four fees for every chunk that it fills, and a raffle can be drawn for 30 days. Counting
-only the draws that reach the pairing would not help, because anyone can close a raffle and send wrong seals for it. Sending the oldest retries first would help only
-against a flood through the same gateway. Not counting a failed draw would let one chunk cost each verifier 128 pairings. Refusing or skipping a wrong seal before
-the chunk, like a bad signature, would make each pairing free. And a flood of valid draws, at three fees each, fills the same four places. Only a fee that grows with
-the demand would end the contention, and the ledger has one fixed fee. All were only reasoned about.
+**Fix:** From rules version 6 on, a seal check is exempt from the limit as the last of 16 operations of an atomic transaction. It then pays 16 fees, and its padding takes 16 of a
+chunk's 128 positions, so a flood of those is ordinary load. A `Settler` or an `Opener` sends that form once the ledger has sealed past its first transaction for 2 s. The fix became necessary with
+[packs](../packs.md), where one delayed reveal delays every later opening of its drop.
 
-The delay cannot change the winners, which the seal of the close and the entries fix. It could make a raffle expire, with a refund of every entry, only if four
-draws preceded the valid one in every attempt for 30 days. That is over a million attempts, and four fees for each chunk of that time. This too was only reasoned about.
+With 150 accounts that sent wrong seals to a small network, five packs opened in 1.2, 2.1, 8.0, 16.9 and 21.9 s without prepayment, and in 1.4 to 3.3 s with it. Each is one run on a busy machine.
 
-**Test:** `TestFailingDrawsDoNotDelayAValidOne` is expected to fail. `TestChunkVerifiesABoundedNumberOfSeals` shows the limit.
+The other options were only reasoned about. Counting only the draws that reach the pairing would not help, because anyone can close a raffle and send wrong seals for it. Sending the oldest
+retries first would help only against a flood through the same gateway. Not counting a failed draw would let one chunk cost each verifier 128 pairings. Refusing a wrong seal before
+the chunk would make each pairing free. A higher fee without the padding would not bound a chunk's time.
 
-**Cost:** None.
+**Test:** `TestFailingDrawsDoNotDelayAValidOne` now sends the valid draw in that form. A plain draw can still be congested. `TestPacksOpenDuringAFloodOfWrongSeals` runs the Go client.
+
+**Cost:** A chunk can have 12 pairings instead of 4. During a flood, a draw or a reveal costs 16 fees, or 17 if the first transaction executes too.
