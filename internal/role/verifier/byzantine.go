@@ -43,84 +43,86 @@ func StartByzantine(env node.Env, config Config, behavior string) error {
 	case "approve-all":
 		return startApprovingAll(env, config, report)
 	case "silent":
-		env = node.FilterMessages(env, func(node.Message, []peer.ID) node.Message {
+		_, err := Start(node.FilterMessages(env, func(node.Message, []peer.ID) node.Message {
 			report()
 			return nil
-		})
+		}), config)
+		return err
 	case "intermittent":
-		env = withholdApprovals(env, report)
+		return startEditingReports(env, config, withholdApprovals(env, report))
 	case "report-idle":
-		env = delayApprovals(env, report, func(forged *protocol.VerifierReport) {
+		return startEditingReports(env, config, delayApprovals(env, report, func(forged *protocol.VerifierReport) {
 			forged.BusyPercent, forged.CheckMs, forged.BacklogMs = 0, 0, 0
-		})
+		}))
 	case "report-backlog":
-		env = delayApprovals(env, report, func(forged *protocol.VerifierReport) {
+		return startEditingReports(env, config, delayApprovals(env, report, func(forged *protocol.VerifierReport) {
 			forged.BusyPercent, forged.BacklogMs = 100, encodeMs(approvalDelay)
-		})
+		}))
 	case "report-busy":
-		env = inflateReports(env, report)
+		return startEditingReports(env, config, inflateReports(report))
 	case "selective":
-		env = approveSelectively(env, config.Committee, report)
+		return startEditingReports(env, config, approveSelectively(env, config.Committee, report))
 	case "approve-wrong":
 		return startWithVerdict(env, config, nil, report)
 	case "false-challenge":
 		return startWithVerdict(env, config, errors.New("injected false challenge"), report)
-	default:
-		return fmt.Errorf("unknown verifier behavior %q: expected one of %v", behavior, Behaviors)
 	}
-	_, err := Start(env, config)
-	return err
+	return fmt.Errorf("unknown verifier behavior %q: expected one of %v", behavior, Behaviors)
 }
 
-// editReports returns an Env that calls edit with a copy of each report before it is sent.
-func editReports(env node.Env, edit func(report *protocol.VerifierReport, recipients []peer.ID)) node.Env {
-	return node.FilterMessages(env, func(message node.Message, recipients []peer.ID) node.Message {
-		genuine, isReport := message.(*protocol.VerifierReport)
-		if !isReport {
-			return message
-		}
+// reportEditor changes a copy of a report before it is sent. It may send further ones with send.
+type reportEditor func(report *protocol.VerifierReport, recipients []peer.ID, send sendFunc)
+
+func startEditingReports(env node.Env, config Config, edit reportEditor) error {
+	v, err := Start(env, config)
+	if err != nil {
+		return err
+	}
+	send := v.reporter.send
+	v.reporter.send = func(genuine *protocol.VerifierReport, recipients []peer.ID) {
 		forged := *genuine
-		edit(&forged, recipients)
-		return &forged
-	})
+		edit(&forged, recipients, send)
+		send(&forged, recipients)
+	}
+	return nil
 }
 
-func withholdApprovals(env node.Env, reportFault func()) node.Env {
-	return editReports(env, func(report *protocol.VerifierReport, _ []peer.ID) {
+func withholdApprovals(env node.Env, reportFault func()) reportEditor {
+	return func(report *protocol.VerifierReport, _ []peer.ID, _ sendFunc) {
 		if report.Approval != nil && env.Now().UnixMilli()/intermittentPeriod.Milliseconds()%2 == 0 {
 			report.Approval = nil
 			reportFault()
 		}
-	})
+	}
 }
 
-func delayApprovals(env node.Env, reportFault func(), forgeLoad func(*protocol.VerifierReport)) node.Env {
-	return editReports(env, func(report *protocol.VerifierReport, recipients []peer.ID) {
+func delayApprovals(env node.Env, reportFault func(), forgeLoad func(*protocol.VerifierReport)) reportEditor {
+	return func(report *protocol.VerifierReport, recipients []peer.ID, send sendFunc) {
 		reportFault()
 		forgeLoad(report)
 		if report.Approval != nil {
 			delayed := *report
-			env.After(approvalDelay, func() { env.Send(&delayed, recipients...) })
+			env.After(approvalDelay, func() { send(&delayed, recipients) })
 			report.Approval = nil
 		}
-	})
+	}
 }
 
-func approveSelectively(env node.Env, committee *protocol.Committee, reportFault func()) node.Env {
+func approveSelectively(env node.Env, committee *protocol.Committee, reportFault func()) reportEditor {
 	omitted := env.Random().Perm(len(committee.Executors))[:committee.GetFaultBound(peer.Executor)]
 	isOmitted := func(executor peer.ID) bool { return slices.Contains(omitted, executor.Index) }
-	return editReports(env, func(report *protocol.VerifierReport, recipients []peer.ID) {
+	return func(report *protocol.VerifierReport, recipients []peer.ID, send sendFunc) {
 		if report.Approval != nil {
 			genuine := *report
-			env.Send(&genuine, slices.DeleteFunc(slices.Clone(recipients), isOmitted)...)
+			send(&genuine, slices.DeleteFunc(slices.Clone(recipients), isOmitted))
 			report.Approval = nil
 			reportFault()
 		}
-	})
+	}
 }
 
-func inflateReports(env node.Env, reportFault func()) node.Env {
-	return editReports(env, func(report *protocol.VerifierReport, recipients []peer.ID) {
+func inflateReports(reportFault func()) reportEditor {
+	return func(report *protocol.VerifierReport, recipients []peer.ID, _ sendFunc) {
 		reportFault()
 		report.BusyPercent, report.CheckMs, report.BacklogMs = 100, math.MaxUint16, math.MaxUint16
 		report.Routes = slices.Clone(report.Routes)
@@ -130,12 +132,12 @@ func inflateReports(env node.Env, reportFault func()) node.Env {
 		if len(recipients) > 1 {
 			report.Approval = nil
 		}
-	})
+	}
 }
 
 func startApprovingAll(env node.Env, config Config, reportFault func()) error {
 	suppliers := newSupplierChoice(env, config.Committee)
-	reporter := startReporter(env, config.Committee, func() protocol.VerifierReport {
+	reporter := startReporter(env, config.Committee, suppliers, func() protocol.VerifierReport {
 		return protocol.VerifierReport{Routes: suppliers.routes}
 	})
 	approve := func(ticket *protocol.ChunkTicket) {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/remint/remint/internal/ledger/forwarding"
 	"github.com/remint/remint/internal/ledger/scheduling"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -14,21 +15,36 @@ import (
 // lower load, a late detection causes no backlog.
 const minFrequentBusyPercent = 10
 
+// sendFunc sends report to some executors or to all.
+type sendFunc func(report *protocol.VerifierReport, recipients []peer.ID)
+
 // reporter sends the verifier's reports to all executors: with each approval, and otherwise once per interval.
 type reporter struct {
 	env        node.Env
 	interval   time.Duration
 	executors  []peer.ID
 	makeReport func() protocol.VerifierReport
+	// send is a field so that Byzantine verifiers can wrap it.
+	send sendFunc
 	// cancelHeartbeat stops the timer of the next report without an approval.
 	cancelHeartbeat func()
 	hasReported     bool
 }
 
-func startReporter(env node.Env, committee *protocol.Committee, makeReport func() protocol.VerifierReport) *reporter {
+func startReporter(
+	env node.Env, committee *protocol.Committee, suppliers *supplierChoice, makeReport func() protocol.VerifierReport,
+) *reporter {
 	r := &reporter{
 		env: env, interval: scheduling.GetReportInterval(committee), makeReport: makeReport,
 		executors: committee.ListIDs(peer.Executor),
+	}
+	sender := forwarding.StartSender(env, committee, suppliers.watchLinks)
+	r.send = func(report *protocol.VerifierReport, recipients []peer.ID) {
+		if len(recipients) == len(r.executors) {
+			sender.Broadcast(report)
+		} else {
+			env.Send(report, recipients...)
+		}
 	}
 	env.Connect(r.executors...)
 	// The empty replies open the bulk connections.
@@ -55,7 +71,7 @@ func (r *reporter) sendApproval(approval *protocol.Approval, recipients ...peer.
 	report.Approval = approval
 	// Only a broadcast sets the time of the next heartbeat.
 	report.IsFrequent = report.BusyPercent >= minFrequentBusyPercent && len(recipients) == len(r.executors)
-	r.env.Send(&report, recipients...)
+	r.send(&report, recipients)
 	return &report
 }
 

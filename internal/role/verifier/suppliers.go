@@ -22,6 +22,9 @@ const (
 	missCost, maxMissScore = 8, 3 * 8
 	// The first ejection lasts minEjection, and each further one ejectionFactor times as long.
 	minEjection, maxEjection, ejectionFactor = 8 * time.Second, 10 * time.Minute, 4
+	// Each read of an idle link costs a ping. So the links are read once in idleIntervals report intervals, and in each of
+	// the watchIntervals after the start or a sign of a failure.
+	idleIntervals, watchIntervals = 25, 10
 )
 
 // supplierChoice orders the executors, nearest first. The executors themselves replace one that is slow or down,
@@ -32,6 +35,9 @@ type supplierChoice struct {
 	// shuffled orders equally near executors.
 	shuffled []peer.ID
 	selector *selector.Selector[peer.ID]
+	// links is indexed by executor. It is read again while watchCount is positive, which falls with each interval.
+	links      []node.Link
+	watchCount int
 	// routes is the current order. It is replaced and never modified.
 	routes []protocol.ExecutorRoute
 	// missScore is negative after an ejection, because the misses of the blocks in flight are not the successor's.
@@ -46,6 +52,7 @@ func makeExecutorID(index int) peer.ID { return peer.ID{Role: peer.Executor, Ind
 func newSupplierChoice(env node.Env, committee *protocol.Committee) *supplierChoice {
 	c := &supplierChoice{
 		env: env, interval: scheduling.GetReportInterval(committee),
+		links: make([]node.Link, len(committee.Executors)), watchCount: watchIntervals,
 		changes: node.NewCounter(env, "remint_verifier_supplier_changes_total",
 			"Suppliers ejected after missing or invalid pushes."),
 	}
@@ -56,13 +63,26 @@ func newSupplierChoice(env node.Env, committee *protocol.Committee) *supplierCho
 		MinEjection: minEjection, MaxEjection: maxEjection, EjectionFactor: ejectionFactor,
 		EstimateLatency: c.getDistance,
 	})
-	c.updateRoutes()
-	node.Repeat(env, c.interval, c.updateRoutes)
+	c.handleInterval()
+	node.Repeat(env, c.interval, c.handleInterval)
 	return c
 }
 
+// watchLinks is called at a sign that an executor has failed.
+func (c *supplierChoice) watchLinks() { c.watchCount = watchIntervals }
+
+func (c *supplierChoice) handleInterval() {
+	c.watchCount--
+	for index, link := range c.links {
+		if c.watchCount >= 0 || c.watchCount%idleIntervals == 0 || !link.Up {
+			c.links[index] = c.env.GetLink(makeExecutorID(index))
+		}
+	}
+	c.updateRoutes()
+}
+
 func (c *supplierChoice) getDistance(executor peer.ID) time.Duration {
-	link := c.env.GetLink(executor)
+	link := c.links[executor.Index]
 	if !link.Up {
 		return time.Hour
 	}
@@ -74,7 +94,7 @@ func (c *supplierChoice) updateRoutes() {
 	c.selector.Rank(c.env.Now(), executors)
 	c.routes = make([]protocol.ExecutorRoute, len(executors))
 	for index, executor := range executors {
-		roundTripMs := min(c.env.GetLink(executor).RoundTrip.Milliseconds(), math.MaxUint16)
+		roundTripMs := min(c.links[executor.Index].RoundTrip.Milliseconds(), math.MaxUint16)
 		c.routes[index] = protocol.ExecutorRoute{Executor: executor.Index, RoundTripMs: uint16(roundTripMs)}
 	}
 }
@@ -101,6 +121,7 @@ func (c *supplierChoice) recordPush(sender peer.ID) {
 
 // recordMissingPush is called for a planned chunk that was answered without a push.
 func (c *supplierChoice) recordMissingPush(namedSuppliers []int) {
+	c.watchLinks()
 	c.missScore += missCost
 	if c.missScore >= maxMissScore {
 		c.missScore = -maxMissScore

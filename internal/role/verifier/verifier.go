@@ -90,7 +90,7 @@ func Start(env node.Env, config Config) (*Verifier, error) {
 	for range config.Committee.Executors {
 		v.hedges = append(v.hedges, selector.NewHedgeBudget(hedgeShare, hedgeBurst))
 	}
-	v.reporter = startReporter(env, config.Committee, v.makeReport)
+	v.reporter = startReporter(env, config.Committee, v.suppliers, v.makeReport)
 	v.intake = newIntake(env, config.Committee, v.suppliers.eject)
 	node.Handle(env, v.handlePush, peer.Executor)
 	node.Handle(env, v.handleRelayOffer, peer.Executor)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/ledger/forwarding"
 	"github.com/remint/remint/internal/ledger/scheduling"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -102,7 +103,7 @@ func Start(env node.Env, config Config) *Aggregator {
 	a.clock = startTickClock(env, a.interval/ticksPerInterval, a.handleTick)
 	a.roster = newRoster(config.Committee, a.clock.getTime())
 	a.assessVerifiers(a.clock.getTime(), nil, nil)
-	node.Handle(env, a.handleReport, peer.Verifier)
+	forwarding.StartReceiver(env, config.Committee, a.handleReport)
 	return a
 }
 
