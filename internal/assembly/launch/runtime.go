@@ -16,7 +16,9 @@ import (
 // runtimeBudget is the Go runtime configuration of a role. A zero field keeps the default.
 type runtimeBudget struct {
 	maxProcs, gcPercent int
-	memoryLimit         int64
+	// extraProcs is added to the threads that compute, so that the event loop and a sync need not preempt one of those.
+	extraProcs  int
+	memoryLimit int64
 	// maxGarbageBytes lowers gcPercent as the live heap grows, to bound the garbage between collections.
 	maxGarbageBytes uint64
 	// reservedGarbageBytes raises gcPercent while the live heap is small, so that the heap goal of an idle
@@ -36,7 +38,7 @@ const minLiveBytes = 4 << 20
 var runtimeBudgets = [peer.RoleCount]runtimeBudget{
 	peer.Collector: {maxProcs: 2, gcPercent: 200, memoryLimit: 90 << 20},
 	peer.Consensus: {maxProcs: 4, gcPercent: 100, memoryLimit: 200 << 20, reservedGarbageBytes: 32 << 20},
-	peer.Verifier:  {maxProcs: 8, gcPercent: 100, memoryLimit: 90 << 20, reservedGarbageBytes: 32 << 20},
+	peer.Verifier:  {maxProcs: 8, extraProcs: 1, gcPercent: 100, memoryLimit: 90 << 20, reservedGarbageBytes: 32 << 20},
 	peer.Executor:  {gcPercent: 100, maxGarbageBytes: 1 << 30},
 	peer.Gateway:   {gcPercent: 100, maxGarbageBytes: 1 << 30},
 	peer.Worker:    {gcPercent: 200, memoryLimit: 512 << 20, reservedGarbageBytes: 96 << 20},
@@ -47,7 +49,7 @@ func configureRuntime(role peer.Role) {
 	budget := runtimeBudgets[role]
 	budget.maxGarbageBytes = uint64(resources.ScaleToMemory(int64(budget.maxGarbageBytes)))
 	if budget.maxProcs != 0 && os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(budget.maxProcs, runtime.GOMAXPROCS(0)))
+		runtime.GOMAXPROCS(min(budget.maxProcs, runtime.GOMAXPROCS(0)) + budget.extraProcs)
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(budget.gcPercent)

@@ -99,7 +99,7 @@ func executeChunkData(application Application, committee *protocol.Committee, he
 // chooseThreadCount returns the threads that verify runCount runs of work iterations each.
 func chooseThreadCount(runCount int, work uint64) int {
 	usefulCount := runCount * int(min(work, minThreadWork)) / minThreadWork
-	return max(min(usefulCount, runtime.GOMAXPROCS(0), maxVerifyThreads), 1)
+	return max(min(usefulCount, runtime.GOMAXPROCS(0), runtime.NumCPU(), maxVerifyThreads), 1)
 }
 
 func decodeChunkData(committee *protocol.Committee, chunk *protocol.Chunk, data []byte) (*protocol.ChunkData, error) {

@@ -8,6 +8,8 @@
 // approval is late, and whose data the verifier pulls with ChunkRequest. An approval goes to every executor, in a
 // report. A Challenge goes to a few consensus nodes.
 //
+// The check of a ticket and then the sync of its draw overlap the run of the chunk. Package forwarding carries the reports.
+//
 // A busy supplier names its workers in a RelayOffer. The verifier then admits their connections,
 // treats each RelayedPush as the supplier's own push, and acknowledges it to the supplier.
 //
@@ -16,12 +18,13 @@
 // Any executor may withhold or corrupt data. The verifier uses only data with the committed
 // DataHash, never answers without it, and ejects a supplier after missing or invalid pushes. Faulty executors can
 // send any valid ticket, so a chunk outside the first stage needs a budget of hedges or f+1 requests, or runs only in
-// idle time.
+// idle time. An idle verifier starts a run before the ticket is verified only if the sender's last push was useful, so a
+// forged one wastes one run for each ban.
 //
 // # Persisted state
 //
-// The store "answers" holds the latest answers, each synced before it is sent (I4). An answer is a
-// function of its chunk, so a verifier that loses the store cannot contradict itself. The same sync covers the
-// latest draw. That and the latest finalized header that an executor has offered show consensus nodes that their disks
-// are older than a seal (package chaincopy).
+// The store "answers" holds the latest draw, which is synced before any answer to its result is sent. That and the
+// latest finalized header that an executor has offered show consensus nodes that their disks are older than a seal
+// (I18, package chaincopy). The store also holds the latest answers, but only to save a second run. An answer is a
+// function of its chunk, so a verifier that loses one cannot contradict itself (I4).
 package verifier

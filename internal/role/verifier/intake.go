@@ -90,25 +90,28 @@ func (i *intake) checkRequest(sender peer.ID, ticket *protocol.ChunkTicket, acce
 	i.checkTicket(sender, ticket, 0, func() error { return nil }, accept)
 }
 
-// checkPush is checkRequest for a ticket with its data.
-func (i *intake) checkPush(sender peer.ID, push *protocol.ChunkPush, accept func(samplePosition)) {
-	i.checkTicket(sender, &push.Ticket, len(push.Data), func() error { return checkDataHash(&push.Ticket, push.Data) }, accept)
+// checkPush is checkRequest for a ticket with its data. It returns nil if it ignores push, and otherwise a function that
+// waits off the loop for the outcome.
+func (i *intake) checkPush(sender peer.ID, push *protocol.ChunkPush, accept func(samplePosition)) func() error {
+	return i.checkTicket(sender, &push.Ticket, len(push.Data), func() error { return checkDataHash(&push.Ticket, push.Data) }, accept)
 }
 
 func (i *intake) checkTicket(
 	sender peer.ID, ticket *protocol.ChunkTicket, byteCount int, checkData func() error, accept func(samplePosition),
-) {
+) func() error {
 	if !i.admits(sender) {
-		return
+		return nil
 	}
 	check, position := i.makeTicketCheck(ticket), positionReserve
-	i.runCheck(sender, byteCount, func() (err error) {
+	checkOnce := sync.OnceValue(func() (err error) {
 		position, err = check()
 		if err != nil {
 			return err
 		}
 		return checkData()
-	}, func() { accept(position) })
+	})
+	i.runCheck(sender, byteCount, checkOnce, func() { accept(position) })
+	return checkOnce
 }
 
 // checkData calls accept if data belongs to the valid ticket.

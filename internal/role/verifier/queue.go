@@ -50,7 +50,7 @@ const (
 	priorityNeeded
 )
 
-// task is one chunk, from its valid ticket until its answer is synced.
+// task is one chunk, from its valid ticket until its answer is sent.
 type task struct {
 	key      chunkKey
 	ticket   protocol.ChunkTicket

@@ -1,8 +1,6 @@
 package verifier
 
 import (
-	"runtime"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,7 +12,6 @@ import (
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/selector"
 	"github.com/remint/remint/internal/runtime/trace"
-	"github.com/remint/remint/internal/wire"
 	"github.com/remint/remint/internal/wire/bitmap"
 )
 
@@ -22,14 +19,9 @@ const (
 	// One verification uses all cores, so a second would delay the first and finish no sooner itself.
 	// It starts only behind a backlog of overlapBacklog tasks, to fill the serial phases of the first.
 	overlapBacklog = 4
-	// maxSyncWait is how long the next verification waits for the last answer to be synced and sent.
-	// Each of those steps could otherwise wait for the Go scheduler to preempt the contract work.
-	maxSyncWait = 5 * time.Millisecond
 	// An executor's hedges may add hedgeShare to the planned checks that it pushes, and hedgeBurst at the onset of an
 	// outage (I14). Further ones need f+1 requests.
 	hedgeShare, hedgeBurst = 1.0 / 8, 16
-	// challengeRepeatDelay exceeds the time in which consensus nodes decide and forward a challenge.
-	challengeRepeatDelay = time.Second
 )
 
 // Config configures a Verifier.
@@ -60,6 +52,8 @@ type Verifier struct {
 	checkDuration time.Duration
 	// checkStartedAt is the start of the latest verification.
 	checkStartedAt time.Time
+	// usefulSuppliers holds the executors whose last push was valid and needed a run. Their next one may start early.
+	usefulSuppliers bitmap.Bitmap
 	// relayingExecutors holds the executors whose workers may push.
 	relayingExecutors bitmap.Bitmap
 
@@ -121,7 +115,10 @@ func (v *Verifier) handlePush(sender peer.ID, push *protocol.ChunkPush) {
 	receivedAt := v.env.Now()
 	trace.Record(v.env, trace.ChunkReceived, push.Ticket.Header.Height, "chunk", key.ChunkIndex, "supplier", sender.Index)
 	v.pushTimer.Observe(receivedAt.Sub(time.UnixMilli(int64(push.Ticket.Header.TimeMs))))
-	v.intake.checkPush(sender, push, func(position samplePosition) {
+	mayStartEarly := v.usefulSuppliers.Has(sender.Index) && known == nil && !push.IsHedge && v.runningCount == 0
+	v.usefulSuppliers = v.usefulSuppliers.Without(bitmap.New(sender.Index))
+	var early *run
+	checkTicket := v.intake.checkPush(sender, push, func(position samplePosition) {
 		if v.answers.get(key) != nil {
 			return
 		}
@@ -136,8 +133,20 @@ func (v *Verifier) handlePush(sender peer.ID, push *protocol.ChunkPush) {
 		}
 		t.isPushed = true
 		t.setData(push.Data, v.env.Now())
+		if v.queue.getPriority(t) != priorityDormant {
+			v.usefulSuppliers.Set(sender.Index)
+			if early != nil && t.isReady() {
+				t.phase = phaseStarted
+				v.startTask(t, early)
+			} else {
+				v.answers.syncDraw(&t.ticket, nil) // The sync overlaps the wait in the queue.
+			}
+		}
 		v.scheduleTasks()
 	})
+	if mayStartEarly && checkTicket != nil {
+		early = v.startRun(&push.Ticket, push.Data, checkTicket)
+	}
 }
 
 func (v *Verifier) handleRequest(sender peer.ID, request *protocol.VerifyRequest) {
@@ -181,93 +190,10 @@ func (v *Verifier) scheduleTasks() {
 		if t == nil {
 			break
 		}
-		v.runTask(t)
+		v.startTask(t, v.startRun(&t.ticket, t.data, func() error { return nil }))
 	}
 	for _, t := range v.queue.takePullable() {
 		t.sources = v.suppliers.listSources(t.requesters, t.position == positionPlanned)
 		v.pullData(t)
-	}
-}
-
-func (v *Verifier) runTask(t *task) {
-	v.runningCount++
-	startedAt, isNeeded := v.env.Now(), v.queue.getPriority(t) == priorityNeeded
-	v.checkStartedAt = startedAt
-	if isNeeded {
-		v.busy.addChecks(startedAt, 1)
-	}
-	v.queueTimer.Observe(startedAt.Sub(t.readyAt))
-	var approval *protocol.Approval
-	var challenge *protocol.Challenge
-	v.env.Go(func() {
-		runtime.Gosched() // The writers of the previous answer run first.
-		approval, challenge = v.computeAnswer(t.key, &t.ticket, t.data)
-	}, func() {
-		t.data = nil
-		finishedAt := v.env.Now()
-		v.checkDuration = finishedAt.Sub(startedAt) / time.Duration(v.runningCount)
-		v.verifyTimer.Observe(finishedAt.Sub(startedAt))
-		if isNeeded {
-			v.busy.addChecks(finishedAt, -1)
-		}
-		releaseSlot := sync.OnceFunc(func() {
-			v.runningCount--
-			v.scheduleTasks()
-		})
-		cancelTimer := v.env.After(maxSyncWait, releaseSlot)
-		v.answers.add(&t.ticket, approval, func() {
-			v.syncTimer.Observe(v.env.Now().Sub(finishedAt))
-			trace.Record(v.env, trace.ChunkAnswered, t.getHeight(), "chunk", t.key.ChunkIndex, "is_pushed", t.isPushed,
-				"queue", startedAt.Sub(t.readyAt), "verify", finishedAt.Sub(startedAt))
-			v.queue.remove(t)
-			if t.position == positionPlanned && !t.isPushed {
-				v.suppliers.recordMissingPush(t.namedSuppliers)
-			}
-			if approval != nil {
-				v.reporter.broadcast(approval)
-			} else {
-				v.sendChallenge(challenge)
-			}
-			cancelTimer()
-			releaseSlot()
-			v.scheduleTasks()
-		})
-	})
-}
-
-// sendChallenge sends challenge to a few consensus nodes, which forward it. They may all be faulty, so it later goes to
-// f+1 nodes, which ignore it if they have a verdict by then.
-func (v *Verifier) sendChallenge(challenge *protocol.Challenge) {
-	first, later := v.config.Committee.ListChallengeRecipients(challenge.Ticket.Header.Height)
-	v.env.Send(challenge, first...)
-	v.env.After(challengeRepeatDelay, func() { v.env.Send(challenge, later...) })
-}
-
-// computeAnswer returns either an approval or a challenge. It runs off the loop.
-func (v *Verifier) computeAnswer(
-	key chunkKey, ticket *protocol.ChunkTicket, data []byte,
-) (*protocol.Approval, *protocol.Challenge) {
-	committee, self := v.config.Committee, v.env.Self().Index
-	workDigest, err := v.verifyChunk(v.config.Application, committee, &ticket.Header, &ticket.Proof.Chunk, data)
-	v.chunks.Inc()
-	if decoded := new(protocol.ChunkData); wire.Decode(data, decoded) == nil {
-		v.transactions.Add(float64(max(protocol.NewChunkRange(decoded.Trim, decoded.Batches).CountTransactions(), 0)))
-	}
-	if err == nil {
-		return signApproval(v.config, ticket, self, protocol.ComputeTag(workDigest, self)), nil
-	}
-	v.challenges.Inc()
-	v.env.Logger().Warn("challenging a chunk", "height", ticket.Header.Height, "chunk", key.ChunkIndex, "error", err)
-	signature := v.config.Identity.NodeKey.Sign(committee.MakeChallengeStatement(key.ResultID, key.ChunkIndex))
-	challenger := protocol.NodeSignature{Index: self, Signature: signature}
-	return nil, &protocol.Challenge{Ticket: *ticket, Data: data, Challenger: challenger}
-}
-
-func signApproval(config Config, ticket *protocol.ChunkTicket, self int, tag protocol.Hash) *protocol.Approval {
-	key := makeChunkKey(ticket)
-	signature := config.Identity.VoteKey.Sign(config.Committee.MakeApprovalStatement(ticket, self))
-	return &protocol.Approval{
-		Height: ticket.Header.Height, ResultID: key.ResultID, ChunkIndex: key.ChunkIndex, Signature: signature, Hint: signature.ComputeHint(), Tag: tag,
-		TagSignature: config.Identity.NodeKey.Sign(config.Committee.MakeTagStatement(key.ResultID, key.ChunkIndex, tag)),
 	}
 }
