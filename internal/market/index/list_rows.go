@@ -148,10 +148,11 @@ func addListChange(rows *storage.Batch, key state.Key, oldValue, value []byte) {
 	if newItem.Listed {
 		rows.Set(storage.MakeKey(listingTable, drop, newItem.Price, serial), nil)
 	}
-	if oldItem.Listed && !(newItem.Listed && keepsOwner) {
+	keepsListing := keepsOwner && oldItem.Listed && newItem.Listed
+	if oldItem.Listed && !keepsListing {
 		rows.Delete(makeOrderRow(oldItem.Owner, market.OrderListing, drop, serial))
 	}
-	if newItem.Listed && !(oldItem.Listed && keepsOwner) {
+	if newItem.Listed && !keepsListing {
 		rows.Set(makeOrderRow(newItem.Owner, market.OrderListing, drop, serial), nil)
 	}
 }
