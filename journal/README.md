@@ -139,6 +139,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [money](money.md) | Issue and redeem under a proven supply, and pay the fee pool in equal shares | |
 | [raffles](raffles.md) | Draw from the seal of the close, and settle each entry separately | Pauses and pruned seals: [raffle-abuse](raffle-abuse.md) |
 | [raffle-abuse](raffle-abuse.md) | Forbid the pause of a raffle, and fetch a pruned seal from executors | |
+| [orders](orders.md) | Keep each escrow in the deletable record of its offer or auction, and one lock in the item | |
 | [packs](packs.md) | Draw the openings of a height together, from its seal and in the order of heights | |
 | [reconciliation](reconciliation.md) | List sponsored fees and payouts from the existing postings of writes | |
 | [proven-sales](proven-sales.md) | Prove a resale by a record among its chunk's writes | |
