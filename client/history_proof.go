@@ -71,7 +71,7 @@ func (c *Client) verifyHistoryPage(ctx context.Context, history market.History, 
 }
 
 func (h *historyCheck) verifyRows(messages []*remintv1.Event) (err error) {
-	if maxCount := maxPageRows + 2*protocol.MaxBatchTransactions; len(messages) > maxCount {
+	if maxCount := maxPageRows + 2*protocol.MaxChunkTransactions; len(messages) > maxCount {
 		return newProofError("a page has %d events, expected at most %d", len(messages), maxCount)
 	}
 	h.events, err = h.verifyEvents(messages, EventFilter{})

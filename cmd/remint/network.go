@@ -25,7 +25,7 @@ func addParameterFlags(flags *pflag.FlagSet, parameters *protocol.Parameters) {
 	*parameters = protocol.GetDefaultParameters()
 	flags.Uint64Var((*uint64)(&parameters.RulesVersion), "rules-version", uint64(parameters.RulesVersion), "the version of the execution rules")
 	flags.Uint64Var(&parameters.Work, "work", parameters.Work, "SHA-256 iterations per executed transaction")
-	flags.IntVar(&parameters.ChunkTransactions, "chunk-transactions", parameters.ChunkTransactions, "most transactions in a batch or chunk")
+	flags.IntVar(&parameters.ChunkTransactions, "chunk-transactions", parameters.ChunkTransactions, "most transactions in a batch, and half of those in a chunk")
 	flags.IntVar(&parameters.SecurityBits, "security-bits", parameters.SecurityBits, "a wrong chunk passes with probability 2^-N at most")
 	flags.Uint64Var(&parameters.WindowTransactions, "window-transactions", parameters.WindowTransactions, "most ordered, unsealed transactions")
 	flags.Uint64Var(&parameters.WindowBytes, "window-bytes", parameters.WindowBytes, "most ordered, unsealed bytes")

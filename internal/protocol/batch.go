@@ -23,12 +23,12 @@ type BatchHeader struct {
 	HasContentTree bool
 }
 
-// contentTreeMarker precedes a header with HasContentTree. It is no integer in its shortest form, so it starts no Author.
-const contentTreeMarker = "\x80\x00"
+// nonIntegerMarker is no integer in its shortest form. It marks a field of Rules6 where older encodings have an integer.
+const nonIntegerMarker = "\x80\x00"
 
 // Code implements wire.Coder.
 func (h *BatchHeader) Code(c *wire.Codec) {
-	if c.Marker(contentTreeMarker, h.HasContentTree) && c.IsDecoding() {
+	if c.Marker(nonIntegerMarker, h.HasContentTree) && c.IsDecoding() {
 		h.HasContentTree = true
 	}
 	wire.Uint(c, &h.Author)

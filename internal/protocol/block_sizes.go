@@ -12,7 +12,7 @@ const (
 	// MaxSealedHeadBytes bounds a SealedBlock without its Effects.
 	MaxSealedHeadBytes = maxSealRecordBytes + maxOrderedBlockBytes
 	// MaxChunkEffectsBytes bounds a ChunkEffects.
-	MaxChunkEffectsBytes = MaxBatchTransactions*maxTransactionEffectsBytes + maxSystemBytes
+	MaxChunkEffectsBytes = MaxChunkTransactions*maxTransactionEffectsBytes + maxSystemBytes
 	// MaxSealedBlockBytes bounds a SealedBlock. It is about 3 GB, so nothing may allocate it in advance.
 	MaxSealedBlockBytes = MaxSealedHeadBytes + MaxBlockTransactions*maxTransactionEffectsBytes + maxSystemBytes
 )
@@ -33,7 +33,7 @@ const (
 	maxBitmapBytes        = maxIntegerBytes + bitmap.MaxBits/8
 	maxNodeSignatureBytes = maxIntegerBytes + len(NodeSignature{}.Signature)
 	maxQuorumBytes        = maxBitmapBytes + len(QuorumSignature{}.Signature)
-	maxBatchHeaderBytes   = len(contentTreeMarker) + 4*maxIntegerBytes + len(Hash{})
+	maxBatchHeaderBytes   = len(nonIntegerMarker) + 4*maxIntegerBytes + len(Hash{})
 	maxSealBytes          = maxFixedBytes + 2*maxBitmapBytes
 
 	maxSealRecordBytes = maxSealBytes + MaxBlockBatches*maxFixedBytes + MaxRoleSize*maxNodeSignatureBytes +

@@ -51,10 +51,10 @@ func TestLongestEncodingsFitTheirBounds(t *testing.T) {
 		reflect.TypeFor[[]CertifiedDecision](): MaxBlockDecisions,
 		reflect.TypeFor[[]DemotionReport]():    MaxRoleSize,
 		reflect.TypeFor[[]ChunkEffects]():      0,
-		reflect.TypeFor[[]Batch]():             MaxBatchTransactions,
+		reflect.TypeFor[[]Batch]():             MaxChunkTransactions,
 		reflect.TypeFor[[]RawTransaction]():    1,
 		reflect.TypeFor[RawTransaction]():      MaxTransactionBytes,
-		reflect.TypeFor[[]Outcome]():           MaxBatchTransactions,
+		reflect.TypeFor[[]Outcome]():           MaxChunkTransactions,
 		reflect.TypeFor[[]Write]():             maxChunkWrites,
 		reflect.TypeFor[[]byte]():              MaxStateValueBytes,
 	}

@@ -26,8 +26,10 @@ type ChunkData struct {
 // Code implements wire.Coder.
 func (d *ChunkData) Code(c *wire.Codec) {
 	codeTrimmedList(c, &d.Trim, &d.Batches)
-	if slices.ContainsFunc(d.Batches, func(batch Batch) bool { return batch.Header.HasContentTree }) {
-		wire.List(c, &d.Siblings, maxChunkSiblings)
+	if c.Marker(nonIntegerMarker, len(d.Siblings) > 0) {
+		if wire.List(c, &d.Siblings, maxChunkSiblings); len(d.Siblings) == 0 {
+			c.Reject("an empty list of siblings is encoded")
+		}
 	}
 	c.Bytes(&d.Proof, MaxChunkDataBytes)
 }

@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -82,4 +83,27 @@ func TestContentTreeNeedsRules6(t *testing.T) {
 	splitter.Parameters.RulesVersion = Rules5
 	require.ErrorIs(t, splitter.CheckBatchHeader(&batch.Header), ErrInvalid)
 	require.Equal(t, NewBatch(0, 1, batch.Transactions), splitter.MakeBatch(0, 1, batch.Transactions))
+}
+
+func TestRules6FillsOneCycleWithLongerChunks(t *testing.T) {
+	for _, test := range []struct{ batchCount, batchSize, expected int }{
+		{1, 127, 1}, {2, 80, 2}, {10, 100, 15}, {21, 128, 21}, {22, 128, 21}, {42, 128, 21}, {43, 128, 42}, {256, 128, 147},
+	} {
+		block, _ := makeBatches(slices.Repeat([]int{test.batchSize}, test.batchCount)...)
+		require.Len(t, makeRules6Splitter(546, MaxBatchTransactions).SplitChunks(block, nil), test.expected, "%+v", test)
+	}
+}
+
+// The length 255 starts with the marker of a Trim.
+func TestChunksWithAnyNumberOfBatchesSurviveRoundTrip(t *testing.T) {
+	_, batches := makeBatches(slices.Repeat([]int{2}, MaxChunkTransactions)...)
+	for count := 1; count <= len(batches); count++ {
+		for _, trim := range []Trim{{}, {Leading: 1}} {
+			var decoded ChunkEffects
+			require.NoError(t, wire.Decode(wire.Encode(&ChunkEffects{Trim: trim, Batches: batches[:count]}), &decoded))
+			require.Equal(t, trim, decoded.Trim)
+			require.Len(t, decoded.Batches, count)
+		}
+	}
+	require.Error(t, wire.Decode(append([]byte{0xff, 0, 0}, wire.Encode(&ChunkEffects{Batches: batches[:1]})...), new(ChunkEffects)))
 }

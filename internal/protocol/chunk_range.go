@@ -101,13 +101,30 @@ func (c *Committee) SplitChunks(block *Block, voided bitmap.Bitmap) []ChunkRange
 	return splitEvenly(headers, transactionCount, c.chooseChunkCount(transactionCount, block.Header.ChainState.Demoted))
 }
 
+// maxChunkSections bounds the sections of a chunk from Rules6 on. journal/longer-chunks.md has the reasons.
+const maxChunkSections = 2
+
+// GetMaxChunkTransactions returns the length of the longest chunk.
+func (p *Parameters) GetMaxChunkTransactions() int {
+	if p.RulesVersion < Rules6 {
+		return p.ChunkTransactions
+	}
+	return maxChunkSections * p.ChunkTransactions
+}
+
+// CountSections returns the number of equal parts of a chunk with transactionCount transactions. CongestionLimit
+// applies to each section by itself, so the length of chunks does not affect the rate of a contended key.
+func (p *Parameters) CountSections(transactionCount int) int {
+	return divideRoundingUp(transactionCount, p.ChunkTransactions)
+}
+
 // chooseChunkCount returns the least count that fills whole cycles, so that all active verifiers have equal work.
-// It returns fewer where chunks would be less than half full, because each has a fixed cost and may hold a
+// It returns fewer where chunks would have less than half of a section, because each has a fixed cost and may hold a
 // chain of CongestionLimit transactions.
 func (c *Committee) chooseChunkCount(transactionCount int, demoted bitmap.Bitmap) int {
-	maxSize := c.Parameters.ChunkTransactions
+	minSize, maxSize := divideRoundingUp(c.Parameters.ChunkTransactions, 2), c.Parameters.GetMaxChunkTransactions()
 	cycleLength := sampling.CountCycleChunks(len(c.Verifiers), demoted.Count(), c.Parameters.SecurityBits)
-	minCount, maxCount := divideRoundingUp(transactionCount, maxSize), min(transactionCount/divideRoundingUp(maxSize, 2), MaxBlockBatches)
+	minCount, maxCount := divideRoundingUp(transactionCount, maxSize), min(transactionCount/minSize, MaxBlockBatches)
 	return max(minCount, min(divideRoundingUp(minCount, cycleLength)*cycleLength, maxCount))
 }
 

@@ -15,10 +15,10 @@ const (
 	MaxRoleSize          = 4096
 	MaxTransactionBytes  = 1024
 	MaxBatchTransactions = 128
-	MaxChunkTransactions = MaxBatchTransactions
+	MaxChunkTransactions = maxChunkSections * MaxBatchTransactions
 	MaxBlockBatches      = 512
 	MaxBlockTransactions = 32768
-	MaxChunkDataBytes    = 8 << 20
+	MaxChunkDataBytes    = maxChunkSections * 8 << 20
 	// MaxBatchLifetime is the largest distance from an ordering block to a batch's ExpiryHeight.
 	MaxBatchLifetime = 300
 )
@@ -29,9 +29,9 @@ type Parameters struct {
 	// Work is the number of SHA-256 iterations that each executed transaction costs.
 	Work uint64 `json:"work"`
 	Fee  uint64 `json:"fee"`
-	// ChunkTransactions bounds the transactions of a batch and of a chunk.
+	// ChunkTransactions bounds the transactions of a batch and of a section of a chunk.
 	ChunkTransactions int `json:"chunk_transactions"`
-	// CongestionLimit bounds the length of a chain of dependent transactions in a chunk. A transaction
+	// CongestionLimit bounds the length of a chain of dependent transactions in a section. A transaction
 	// that would extend it is skipped as congested.
 	CongestionLimit int `json:"congestion_limit"`
 	// SecurityBits bounds the probability that a wrong chunk is approved by 2^-SecurityBits.

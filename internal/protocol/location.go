@@ -15,7 +15,7 @@ const (
 	MaxLocationHeight = 1<<(64-2*locationIndexBits) - 1
 
 	// This fails to compile if a limit of the protocol outgrows locationIndexBits.
-	_ uint = MaxLocationIndex - max(MaxBlockBatches, MaxBatchTransactions)
+	_ uint = MaxLocationIndex - max(MaxBlockBatches, MaxChunkTransactions)
 )
 
 // Location is the position of a transaction. Index is 0 for a write.

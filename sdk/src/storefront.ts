@@ -17,8 +17,8 @@ import { deferDecoding } from "./protocol/query.js";
 import { queryDrop } from "./protocol/terms.js";
 import { convertUint64, decodeHex, HASH_BYTES, type Uint64 } from "./protocol/wire.js";
 
-/** A page of a history has whole chunks of up to 128 events at both ends. */
-const MAX_PAGE_EVENTS = MAX_PAGE_LIMIT + 2 * 128;
+/** A page of a history has whole chunks of up to 256 events at both ends. */
+const MAX_PAGE_EVENTS = MAX_PAGE_LIMIT + 2 * 256;
 const PAGE_OPTIONS = [...CALL_OPTIONS, "cursor", "limit"] as const;
 
 export interface PageOptions extends CallOptions {

@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { inspect } from "node:util";
 import * as sdk from "../src/index.js";
 import { NonceAllocator } from "../src/nonces.js";
+import { locateAmounts } from "../src/protocol/amounts.js";
 import { makeKey } from "../src/protocol/query.js";
 import { OUTCOME_CODES } from "../src/protocol/definitions.generated.js";
 import { ACTIVATION_TABLE, verifyStateProof } from "../src/protocol/state.js";
@@ -207,4 +208,11 @@ test("only a zero byte is the tombstone of an item", () => {
   const query = sdk.queryItem(0, 1);
   assert.equal(query.decodeValues(Uint8Array.of(0)), null);
   assert.throws(() => query.decodeValues(Uint8Array.of(1)), sdk.UnknownRecordError);
+});
+
+test("the resales of a long chunk have 256 keys", () => {
+  const purchase = { account: 1n, operation: { op: "buy_item" } } as Parameters<typeof locateAmounts>[0];
+  const findKey = (allocated: bigint) => locateAmounts(purchase, { status: "ok", allocated } as sdk.Receipt)?.key;
+  assert.deepEqual(findKey(259n), makeKey(0, 0n, 4, 1n));
+  assert.deepEqual(findKey(259n + (1n << 48n)), makeKey(0, 0n, 4, 129n));
 });

@@ -10,7 +10,7 @@ import (
 	"github.com/remint/remint/internal/runtime/cache"
 )
 
-// chunkGenerationSize decoded chunks take about 30 MB, and cover over a second at 25,000 tx/s.
+// chunkGenerationSize decoded chunks take 30 to 60 MB, and cover over a second at 25,000 tx/s.
 const chunkGenerationSize = 256
 
 // eventChunk is a decoded chunk, which the streams that follow the seal share. It is immutable.

@@ -68,7 +68,7 @@ type Declaration struct {
 	hasCostWaiver              bool
 	// Authority selects the keys that may sign the operation.
 	Authority Authority
-	// IsCostly is set if the run may take much longer than the work that its fee pays for. A chunk executes at
+	// IsCostly is set if the run may take much longer than the work that its fee pays for. A section executes at
 	// most CongestionLimit such operations, whether they succeed or fail. From protocol.Rules6 on, it may also be the
 	// last of protocol.MaxAtomicSteps steps, and then does not count.
 	IsCostly bool

@@ -63,10 +63,10 @@ func (e *chunkExecution) checkPosition(index, stepCount, maxOperations int) prot
 func (t *transition) measureAtomicDependencies(at position, accesses []journalEntry) dependencyDepth {
 	tx, depth := at.transaction, uint8(0)
 	for step := range tx.visitOperations {
-		depth = max(depth, t.measureDependencies(position{transaction: step, chunk: at.chunk}, accesses).all)
+		depth = max(depth, t.measureDependencies(at.withStep(step), accesses).all)
 		for _, account := range [...]*slot{step.inputs[0], step.payer} {
 			fees, payments := tx.sumCharges(account, t.parameters.Fee)
-			depth = max(depth, account.getFundingDepth(at.chunk, fees, payments))
+			depth = max(depth, account.getFundingDepth(at.section, fees, payments))
 		}
 	}
 	depth += uint8(tx.ChainLength - 1)
@@ -104,7 +104,7 @@ func (t *transition) commitSteps(at position) (outcome protocol.Outcome, isCompl
 	tx, chunk, mark := at.transaction, t.chunks[at.chunk], len(t.journal)
 	result := contract.AtomicResult{TransactionID: tx.ID, Allocated: make([]uint64, len(tx.steps))}
 	for index := range tx.steps {
-		stepOutcome, hasRun := t.commitOperation(position{transaction: &tx.steps[index], chunk: at.chunk})
+		stepOutcome, hasRun := t.commitOperation(at.withStep(&tx.steps[index]))
 		if !hasRun {
 			chunk.digests = chunk.digests[:len(chunk.digests)-index]
 			return protocol.Outcome{}, false

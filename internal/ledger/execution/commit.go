@@ -68,7 +68,9 @@ func (t *transition) admitTransaction(at position) protocol.Code {
 	if tx.steps == nil {
 		tx.dependencies = t.measureDependencies(at, t.journal[mark:])
 	} else {
-		code = t.chunks[at.chunk].checkPosition(int(at.index), len(tx.steps), t.parameters.ChunkTransactions)
+		chunk := t.chunks[at.chunk]
+		maxOperations := t.parameters.CountSections(len(chunk.transactions)) * t.parameters.ChunkTransactions
+		code = chunk.checkPosition(int(at.index), len(tx.steps), maxOperations)
 		if code != protocol.CodeNone {
 			return code
 		}
@@ -77,7 +79,7 @@ func (t *transition) admitTransaction(at position) protocol.Code {
 	if int(tx.dependencies.all) >= t.parameters.CongestionLimit {
 		return protocol.CodeCongested
 	}
-	if tx.IsCostlyIn(getValue) && !t.reserveCostlyRun(at.chunk) {
+	if tx.IsCostlyIn(getValue) && !t.reserveCostlyRun(at.section) {
 		return protocol.CodeCongested
 	}
 	if tx.steps == nil {
@@ -179,8 +181,7 @@ func (t *transition) replayRun(at position, run *contractRun) (allocated uint64,
 		case call.kind == callWriteHeight:
 			next, target.unchangedCount = t.arena.replaceCounter(nil, t.height), 0
 		case call.kind == callAllocate && run.code == protocol.CodeNone:
-			allocated = contract.GetCounter(target.value)
-			t.storeAllocatedRecord(at, t.application.MakeAllocatedKey(call.key, allocated), call.value, target)
+			allocated = t.allocateRecord(at, call, target)
 		}
 		target.value = next
 	}
@@ -194,10 +195,23 @@ func (t *transition) appendElement(list *slot, element uint64) []byte {
 	return list.value
 }
 
+// allocateRecord stores the record of call, which allocates from counter, and returns its index.
+func (t *transition) allocateRecord(at position, call *hostCall, counter *slot) uint64 {
+	index := contract.GetCounter(counter.value)
+	key := t.application.MakeAllocatedKey(call.key, index)
+	if t.getTransactionSlot(at.transaction, key).allocationEnd > at.chunk {
+		index += contract.OverflowIndex
+		key = t.application.MakeAllocatedKey(call.key, index)
+	}
+	t.storeAllocatedRecord(at, key, call.value, counter).allocationEnd = at.chunk + 1
+	return index
+}
+
 // storeAllocatedRecord stores value at key, which depends on every earlier allocation from counter.
-func (t *transition) storeAllocatedRecord(at position, key state.Key, value []byte, counter *slot) {
+func (t *transition) storeAllocatedRecord(at position, key state.Key, value []byte, counter *slot) *slot {
 	record := t.access(t.getTransactionSlot(at.transaction, key))
-	record.value, record.depth = value, keyDepth{chunk: at.chunk, record: counter.depth.counter}
+	record.value, record.depth = value, keyDepth{section: at.section, record: counter.depth.counter}
+	return record
 }
 
 // getTransactionSlot is getSlot without a table lookup for the keys that tx declared.

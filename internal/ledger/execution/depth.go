@@ -7,10 +7,10 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-// keyDepth says how long the dependency chains are that have changed a key in one chunk. The package
+// keyDepth says how long the dependency chains are that have changed a key in one section. The package
 // comment has the rule.
 type keyDepth struct {
-	chunk int32
+	section int32
 	// record is the depth of the transaction that created or replaced the record, and counter the
 	// highest depth of those that increased it or allocated from it.
 	record, counter uint8
@@ -20,9 +20,9 @@ type keyDepth struct {
 	received uint64
 }
 
-func (d *keyDepth) getInChunk(chunk int32) keyDepth {
-	if d.chunk != chunk {
-		return keyDepth{chunk: chunk}
+func (d *keyDepth) getInSection(section int32) keyDepth {
+	if d.section != section {
+		return keyDepth{section: section}
 	}
 	return *d
 }
@@ -35,41 +35,41 @@ type dependencyDepth struct{ sender, all uint8 }
 func (t *transition) measureDependencies(at position, accesses []journalEntry) (depth dependencyDepth) {
 	tx := at.transaction
 	for index := range accesses {
-		depth.sender = max(depth.sender, accesses[index].saved.depth.getInChunk(at.chunk).record)
+		depth.sender = max(depth.sender, accesses[index].saved.depth.getInSection(at.section).record)
 	}
 	if sender, fee := tx.inputs[0], t.parameters.Fee; tx.payer == sender {
-		depth.sender = max(depth.sender, sender.getFundingDepth(at.chunk, fee, tx.MaxPayment))
+		depth.sender = max(depth.sender, sender.getFundingDepth(at.section, fee, tx.MaxPayment))
 	} else {
-		depth.sender = max(depth.sender, sender.getFundingDepth(at.chunk, 0, tx.MaxPayment), tx.payer.getFundingDepth(at.chunk, fee, 0))
+		depth.sender = max(depth.sender, sender.getFundingDepth(at.section, 0, tx.MaxPayment), tx.payer.getFundingDepth(at.section, fee, 0))
 	}
 	depth.all = depth.sender
 	for index, input := range tx.inputs {
 		if input != nil && tx.GetInputs()[index].Access != contract.AccessInitialize {
-			depth.all = max(depth.all, input.depth.getInChunk(at.chunk).record)
+			depth.all = max(depth.all, input.depth.getInSection(at.section).record)
 		}
 	}
 	for _, reference := range tx.GetReferences(t.parameters.RulesVersion) {
 		// The input decides which key counts, so the proof needs it even if the transaction is congested.
 		referenced := t.getSlot(reference.MakeKey(t.access(tx.inputs[reference.InputIndex]).value))
-		depth.all = max(depth.all, referenced.depth.getInChunk(at.chunk).record)
+		depth.all = max(depth.all, referenced.depth.getInSection(at.section).record)
 	}
 	return depth
 }
 
-// getFundingDepth returns the depth of the payments to the account s in chunk, or 0 if its other funds cover
+// getFundingDepth returns the depth of the payments to the account s in section, or 0 if its other funds cover
 // fee and payment. Its balance must cover fee.
-func (s *slot) getFundingDepth(chunk int32, fee, payment uint64) uint8 {
-	depth, balance := s.depth.getInChunk(chunk), contract.GetCounter(s.value)-fee
+func (s *slot) getFundingDepth(section int32, fee, payment uint64) uint8 {
+	depth, balance := s.depth.getInSection(section), contract.GetCounter(s.value)-fee
 	if balance < depth.received || balance-depth.received < payment {
 		return depth.counter
 	}
 	return 0
 }
 
-// reserveCostlyRun counts one more transaction with IsCostly in chunk, unless that has CongestionLimit of them.
+// reserveCostlyRun counts one more transaction with IsCostly in section, unless that has CongestionLimit of them.
 // The count is in the slot of the fee pool, which every executed transaction accesses, so the journal restores it.
-func (t *transition) reserveCostlyRun(chunk int32) bool {
-	depth := t.feePool.depth.getInChunk(chunk)
+func (t *transition) reserveCostlyRun(section int32) bool {
+	depth := t.feePool.depth.getInSection(section)
 	if int(depth.costlyCount) >= t.parameters.CongestionLimit {
 		return false
 	}
@@ -80,7 +80,7 @@ func (t *transition) reserveCostlyRun(chunk int32) bool {
 
 // recordDepth updates target, which is accessed, for a call of the transaction that was admitted last.
 func (t *transition) recordDepth(at position, call *hostCall, target *slot) {
-	depth, dependencies := target.depth.getInChunk(at.chunk), at.transaction.dependencies
+	depth, dependencies := target.depth.getInSection(at.section), at.transaction.dependencies
 	switch {
 	case t.parameters.RulesVersion < protocol.Rules2:
 		if call.kind == callWrite {

@@ -30,14 +30,15 @@
 //
 // # Congestion
 //
-// A transaction depends on the earlier ones of its chunk that created, replaced or deleted one of its inputs.
+// A chunk has one section, or two halves if it exceeds ChunkTransactions. The first half has an odd transaction.
+// A transaction depends on the earlier ones of its section that created, replaced or deleted one of its inputs.
 // It also depends on those that paid its sender, unless the sender's other funds cover the fee and
 // its declared MaxPayment. The same holds for a sponsor and the fee, so fees alone form no chain. A
 // sponsor's account, and a keyring that admission reads, count as inputs. So do its references at admission.
 // Its depth is 1 more than the highest of theirs, and it is congested if
 // that exceeds CongestionLimit. Under protocol.Rules1, only the writes to a single key count.
 //
-// A transaction with IsCostly is also congested once its chunk has executed CongestionLimit of those. It
+// A transaction with IsCostly is also congested once its section has executed CongestionLimit of those. It
 // gets neither a speculative run nor a hedge. It does not count while the input of its WaiveCostIfPresent is present.
 // Nor does the last of protocol.MaxAtomicSteps steps, whose padding bounds the number of those in a chunk.
 //

@@ -11,26 +11,26 @@ import (
 // maxHedgeCount bounds the hedges of one transaction. It covers the outcomes of any operation.
 const maxHedgeCount = 6
 
-// stallCounter counts the plans in which the first uncommitted transaction of chunk requested a run.
+// stallCounter counts the plans in which the first uncommitted transaction of section requested a run.
 //
 // More than CongestionLimit of them reveal a chain that congestion does not bound: each transaction
 // succeeds because an earlier one failed. The cores are then idle, so the lookahead hedges: it runs
-// the rest of the chunk on the inputs that other outcomes would give. Each further chain that it finds in
-// the block doubles the number of hedged chunks, so a block of n chunks stalls in at most log2(n)+1 of them.
+// the rest of the section on the inputs that other outcomes would give. Each further chain that it finds in
+// the block doubles the number of hedged sections, so a block of n sections stalls in at most log2(n)+1 of them.
 type stallCounter struct {
-	chunk int32
-	count int
-	// hedgeEnd is the first chunk after the hedgedChunkCount that are hedged.
-	hedgeEnd, hedgedChunkCount int32
+	section int32
+	count   int
+	// hedgeEnd is the first section after the hedgedSectionCount that are hedged.
+	hedgeEnd, hedgedSectionCount int32
 }
 
-func (s *stallCounter) recordStall(chunk int32, congestionLimit int) {
-	if s.chunk != chunk {
-		s.chunk, s.count = chunk, 0
+func (s *stallCounter) recordStall(section int32, congestionLimit int) {
+	if s.section != section {
+		s.section, s.count = section, 0
 	}
-	if s.count++; s.count > congestionLimit && chunk >= s.hedgeEnd {
-		s.hedgedChunkCount = max(2*s.hedgedChunkCount, 1)
-		s.hedgeEnd = chunk + s.hedgedChunkCount
+	if s.count++; s.count > congestionLimit && section >= s.hedgeEnd {
+		s.hedgedSectionCount = max(2*s.hedgedSectionCount, 1)
+		s.hedgeEnd = section + s.hedgedSectionCount
 	}
 }
 

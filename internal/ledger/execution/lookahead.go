@@ -112,7 +112,7 @@ func (t *transition) planOperation(p *plan, index int, at position, code protoco
 		p.isRefuted = p.isRefuted || tx.wasRefused
 		if index == 0 && !p.isStalled {
 			p.isStalled = true
-			t.lookahead.stalls.recordStall(at.chunk, t.parameters.CongestionLimit)
+			t.lookahead.stalls.recordStall(at.section, t.parameters.CongestionLimit)
 		}
 	case forecast == forecastRefused:
 		tx.wasRefused = true
@@ -121,7 +121,7 @@ func (t *transition) planOperation(p *plan, index int, at position, code protoco
 			next.inputs[0] = t.arena.replaceCounter(next.inputs[0], math.MaxUint64)
 		}
 	}
-	if p.allowsHedging && at.chunk < p.hedgeEnd && !tx.isInFlight && !next.needsRun {
+	if p.allowsHedging && at.section < p.hedgeEnd && !tx.isInFlight && !next.needsRun {
 		next.inputs, next.needsRun = t.planHedge(tx, t.committedCount+index)
 	}
 	t.addRequest(p, next)
@@ -139,7 +139,7 @@ func (t *transition) planSteps(p *plan, index int, at position, code protocol.Co
 		return
 	}
 	for step := range tx.visitOperations {
-		fails = t.planOperation(p, index, position{transaction: step, chunk: at.chunk}, code) || fails
+		fails = t.planOperation(p, index, at.withStep(step), code) || fails
 		if p.isSerial && len(p.requests) > 0 {
 			break
 		}

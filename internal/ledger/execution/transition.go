@@ -59,8 +59,14 @@ type transactionState struct {
 // position is one ordered copy of a transaction.
 type position struct {
 	transaction *transactionState
-	// index is that of the copy in its chunk.
-	chunk, index int32
+	// index is that of the copy in its chunk. section counts from the start of the transition.
+	chunk, index, section int32
+}
+
+// withStep returns the position of step, an operation of the transaction at p.
+func (p position) withStep(step *transactionState) position {
+	p.transaction = step
+	return p
 }
 
 // transition is the state transition function of consecutive chunks of one block. It performs no
@@ -112,11 +118,14 @@ func (t *transition) reset(application Application, committee *protocol.Committe
 	t.table.reset(slotCount)
 	t.loader.reset()
 	parallel.ForEach(len(chunks), func(index int) { t.loadInputs(chunks[index]) })
+	firstSection := 0
 	for chunkIndex, chunk := range chunks {
+		sectionCount := t.parameters.CountSections(len(chunk.transactions))
 		for index := range chunk.transactions {
-			first := t.addTransaction(&chunk.transactions[index])
-			t.positions = append(t.positions, position{first, int32(chunkIndex), int32(index)})
+			first, section := t.addTransaction(&chunk.transactions[index]), firstSection+index*sectionCount/len(chunk.transactions)
+			t.positions = append(t.positions, position{first, int32(chunkIndex), int32(index), int32(section)})
 		}
+		firstSection += sectionCount
 	}
 	if len(chunks) > 1 {
 		parallel.ForEach(len(chunks), func(index int) { t.loadAllocations(chunks[index]) })

@@ -108,7 +108,7 @@ func decodeChunkData(committee *protocol.Committee, chunk *protocol.Chunk, data 
 		return nil, err
 	}
 	count := protocol.NewChunkRange(decoded.Trim, decoded.Batches).CountTransactions()
-	if limit := committee.Parameters.ChunkTransactions; count < 1 || count > limit {
+	if limit := committee.Parameters.GetMaxChunkTransactions(); count < 1 || count > limit {
 		return nil, fmt.Errorf("%d transactions, expected 1 to %d", count, limit)
 	}
 	return &decoded, chunk.CheckData(&decoded)

@@ -45,7 +45,7 @@ func (w *window) startPull(s *slot, name PartName) *fetch.Job {
 	start, end := getPartRange(name.PartIndex, s.countChunks())
 	spec := fetch.Spec{
 		Kind: fetch.Part, GetName: fetch.UseName(&name), Timeout: partTimeout, MaxBytes: maxPartBytes,
-		ExpectedBytes: expectedHeadBytes + (end-start)*w.committee.Parameters.ChunkTransactions*expectedTransactionBytes,
+		ExpectedBytes: expectedHeadBytes + (end-start)*w.committee.Parameters.GetMaxChunkTransactions()*expectedTransactionBytes,
 		ListSources: func() []peer.ID {
 			if !w.isPulling {
 				return nil

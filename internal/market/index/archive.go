@@ -9,22 +9,26 @@ import (
 	"github.com/remint/remint/internal/runtime/storage"
 )
 
+// These are part of the archive's format.
 const (
-	// chunkPositionCount exceeds every index in a chunk. It is part of the archive's format.
+	// chunkPositionCount exceeds every index in a chunk before protocol.Rules6.
 	chunkPositionCount = 128
-	// This fails to compile if chunks outgrow it.
-	_ uint = chunkPositionCount - protocol.MaxBatchTransactions
+	// highIndexShift is the position of an index divided by chunkPositionCount.
+	highIndexShift = 56
 )
 
-// packLocation returns a location within the segment of span as a number that is small for a low chunk index.
+// packLocation returns a location within the segment of span as a number that is small for low indexes.
 func packLocation(span heights.Range, location protocol.Location) uint64 {
-	return (uint64(location.ChunkIndex)*span.CountHeights()+location.Height-span.First)*chunkPositionCount + uint64(location.Index)
+	chunk, index := uint64(location.ChunkIndex)*span.CountHeights()+location.Height-span.First, uint64(location.Index)
+	return index/chunkPositionCount<<highIndexShift | (chunk*chunkPositionCount + index%chunkPositionCount)
 }
 
 func unpackLocation(span heights.Range, value uint64) protocol.Location {
-	chunk := value / chunkPositionCount
+	chunk := value % (1 << highIndexShift) / chunkPositionCount
+	index := value>>highIndexShift*chunkPositionCount + value%chunkPositionCount
 	return protocol.Location{
-		Height: span.First + chunk%span.CountHeights(), ChunkIndex: int(min(chunk/span.CountHeights(), protocol.MaxLocationIndex)), Index: int(value % chunkPositionCount),
+		Height:     span.First + chunk%span.CountHeights(),
+		ChunkIndex: int(min(chunk/span.CountHeights(), protocol.MaxLocationIndex)), Index: int(min(index, protocol.MaxLocationIndex)),
 	}
 }
 

@@ -117,6 +117,14 @@ func TestPinnedLocation(t *testing.T) {
 	}
 }
 
+func TestEveryIndexOfTheLastChunkIsPacked(t *testing.T) {
+	span := heights.Range{First: 1025, Last: 2048}
+	for index := range protocol.MaxChunkTransactions {
+		location := protocol.Location{Height: span.Last, ChunkIndex: protocol.MaxBlockBatches - 1, Index: index}
+		require.Equal(t, location, unpackLocation(span, packLocation(span, location)))
+	}
+}
+
 // No later segment of postings syncs the store before the crash.
 func TestVerifiedIndexObjectsSurviveACrash(t *testing.T) {
 	f := newFixture(t)

@@ -23,7 +23,7 @@ func TestForgersColludeAreDetectableAndRecover(t *testing.T) {
 	for _, behavior := range []string{"wrong-result", "serve-bribed", "wrong-root", "wrong-writes", "wrong-outcomes", "wrong-coverage"} {
 		t.Run(behavior, func(t *testing.T) {
 			n := newNetwork(t, makeStart(behavior), makeStart(behavior))
-			n.finalizeBatches(2)
+			n.finalizeBatches(4) // Two chunks.
 			n.finalizeBatches(1)
 			n.runFor(200 * time.Millisecond)
 			if ids := n.listSignedIDs(0, 2); len(ids) == 0 || !slices.Equal(ids, n.listSignedIDs(1, 2)) || slices.Equal(ids, n.listSignedIDs(2, 2)) {

@@ -18,7 +18,7 @@ func TestResultIsSignedDrawnAndServed(t *testing.T) {
 	n := newNetwork(t)
 	verifier, supplier := n.verifier.ID(), n.nodes[3].ID()
 	// The supplier must fetch a batch, so the shares and a chunk request precede its result.
-	headers := []protocol.BatchHeader{n.offerBatch(0, 1, 2, 3), n.offerBatch(0, 1, 2)}
+	headers := []protocol.BatchHeader{n.offerBatch(0, 1, 2, 3), n.offerBatch(0, 1, 2, 3), n.offerBatch(0, 1, 2)} // Two chunks.
 	n.runFor(50 * time.Millisecond)
 	n.blocks[1] = n.chain.FinalizeBlock(headers)
 	output := n.executeNext(nil)

@@ -76,7 +76,7 @@ func newRelayNetwork(t *testing.T, thresholdBytes int) *relayNetwork {
 // supplyBlock draws and seals one block, and requires the approval of each verifier in each sample.
 func (n *relayNetwork) supplyBlock() (traffic blockTraffic) {
 	n.Helper()
-	n.finalizeBatches(blockChunkCount)
+	n.finalizeBatches(2 * blockChunkCount)
 	n.runFor(300 * time.Millisecond) // A failed worker also delays the execution.
 	result, drawnAt := n.executeNext(nil).Executed.Result, n.world.Now()
 	n.sent = nil
@@ -192,7 +192,7 @@ func TestChunksArePushedDirectlyAfterAllWorkersFail(t *testing.T) {
 	n.world.SetFilter(func(from, to peer.ID, _ node.Message) bool {
 		return from.Role != peer.Worker || to.Role != peer.Verifier
 	})
-	n.finalizeBatches(blockChunkCount)
+	n.finalizeBatches(2 * blockChunkCount)
 	n.runFor(300 * time.Millisecond)
 	result := n.executeNext(nil).Executed.Result
 	n.sendShares(&result.Header)

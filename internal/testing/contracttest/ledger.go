@@ -29,6 +29,7 @@ type Ledger struct {
 	initialValues map[state.Key][]byte
 	copies        []executedCopy
 	effects       []effect
+	allocatedKeys []state.Key
 	costlyCount   int
 	application   execution.Application
 }
@@ -48,12 +49,20 @@ func NewLedger(application execution.Application, trie *state.Trie, parameters p
 func (l *Ledger) StartChunk() {
 	clear(l.Changes)
 	clear(l.initialValues)
-	l.copies = nil
+	l.copies, l.allocatedKeys = nil, nil
 	getValue := func(key state.Key) []byte { return l.Values[key] }
 	setValue := func(key state.Key, value []byte) { l.applyChanges(map[state.Key][]byte{key: value}) }
 	contract.MarkActivation(getValue, setValue, l.Parameters.RulesVersion, l.Height)
 	if l.effects, l.costlyCount = nil, 0; l.Committee != nil {
 		contract.PayOperators(getValue, setValue, l.Committee)
+	}
+}
+
+// EnterPosition precedes the transaction with index in a chunk of count. In the middle of a chunk with two sections, it
+// clears the dependencies that count towards congestion.
+func (l *Ledger) EnterPosition(index, count int) {
+	if count > l.Parameters.ChunkTransactions && index == (count+1)/2 {
+		l.effects, l.costlyCount = nil, 0
 	}
 }
 
@@ -92,8 +101,9 @@ func (l *Ledger) ExecuteChunk(
 		}
 	}
 	encodings := protocol.ListTransactions(trim.CutBatches(batches))
-	endIndex := l.Parameters.ChunkTransactions + protocol.CountLeadingPadding(batches[0].Transactions[trim.Leading:])
+	endIndex := l.Parameters.CountSections(len(encodings))*l.Parameters.ChunkTransactions + protocol.CountLeadingPadding(batches[0].Transactions[trim.Leading:])
 	for index, transaction := range contract.CheckTransactions(l.application, chainID, encodings) {
+		l.EnterPosition(index, len(encodings))
 		positionCode := protocol.CodeNone
 		if paddingCounts[int(trim.Leading)+index]+1 < len(transaction.Steps) {
 			positionCode = protocol.CodeMissingPadding
@@ -152,7 +162,7 @@ func (l *Ledger) executeCopy(
 	outcome, digests := h.runSteps(transaction, index, metering)
 	if outcome.Reason == protocol.CodeNone {
 		l.applyChanges(h.changes)
-		l.effects = append(l.effects, h.effects...)
+		l.effects, l.allocatedKeys = append(l.effects, h.effects...), append(l.allocatedKeys, h.allocatedKeys...)
 	}
 	return outcome, digests
 }
@@ -209,6 +219,7 @@ type host struct {
 	effects            []effect
 	depth, senderDepth int
 	allocated          uint64
+	allocatedKeys      []state.Key
 	nonceFailure       protocol.Code
 }
 
@@ -278,6 +289,11 @@ func (h *host) Allocate(counter state.Key, limit uint64, record []byte) bool {
 		return false
 	}
 	key := h.ledger.application.MakeAllocatedKey(counter, h.allocated)
+	if slices.Contains(h.ledger.allocatedKeys, key) {
+		h.allocated += contract.OverflowIndex
+		key = h.ledger.application.MakeAllocatedKey(counter, h.allocated)
+	}
+	h.allocatedKeys = append(h.allocatedKeys, key)
 	_, earlierDepth, _ := h.ledger.summarizeEffects(effectAllocation, counter)
 	h.changes[key] = record
 	h.effects = append(h.effects,

@@ -27,8 +27,8 @@ import (
 
 const (
 	accountCount = 8
-	// Each height with transactions has two chunks of one batch each.
-	batchSize, heightTransactionCount = 3, 6
+	// Each height with transactions has two chunks of two batches each.
+	batchSize, heightTransactionCount = 3, 12
 )
 
 // ledger is a scripted chain with real signatures, and a gateway that serves it.

@@ -15,6 +15,8 @@ import { readValueProof } from "./value.js";
 const RESALE_FIELD = 4;
 const ATOMIC_RESULT_FIELD = 5;
 const RESALE_KEY_COUNT = 128n;
+/** A chunk's records beyond RESALE_KEY_COUNT have this added to their number, and further keys. */
+const OVERFLOW_INDEX = 1n << 48n;
 const ESCROW_MARKER = 0x80;
 
 /** The seller gets the price less the royalty and the marketplace fee. In a first sale, it is the creator. */
@@ -111,7 +113,10 @@ function decodeEscrow(value: Uint8Array, isAuction: boolean): Escrow | null {
   });
 }
 
-const makeResaleKey = (number: bigint) => makeKey(GLOBAL_TABLE, 0n, RESALE_FIELD, (number / 2n) % RESALE_KEY_COUNT);
+function makeResaleKey(number: bigint) {
+  const index = ((number / 2n) % RESALE_KEY_COUNT) + (number / OVERFLOW_INDEX) * RESALE_KEY_COUNT;
+  return makeKey(GLOBAL_TABLE, 0n, RESALE_FIELD, index);
+}
 
 /** An even number is that of a movement of an escrow, and an odd one that of a sale. */
 function locateLogged({ op, allocated }: EventFields): AmountRecord {

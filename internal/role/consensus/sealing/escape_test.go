@@ -49,7 +49,7 @@ func TestEscapeRateMatchesCalculation(t *testing.T) {
 		faulty.Set(3 * index)
 	}
 	parent, block := committee.MakeGenesisResult(), &protocol.Block{Header: protocol.BlockHeader{Height: 1}}
-	block.Payload.Batches = []protocol.BatchHeader{makeTestBatch(1, 0).Header}
+	block.Payload.Batches = []protocol.BatchHeader{makeTestBatch(committee, 1, 0).Header}
 	escaped := make([]bool, trialCount)
 	parallel.ForEach(trialCount, func(trial int) {
 		r := makeScriptedResult(committee, &parent, block, nil, trial+1)

@@ -11,6 +11,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/protocol/sampling"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/simulation"
 	"github.com/remint/remint/internal/wire/bitmap"
@@ -171,7 +172,7 @@ func (n *testNetwork) finalizeBlock(chunkCount int) {
 		}
 	}
 	for index := range chunkCount {
-		block.Payload.Batches = append(block.Payload.Batches, makeTestBatch(block.Header.Height, index).Header)
+		block.Payload.Batches = append(block.Payload.Batches, makeTestBatch(n.committee, block.Header.Height, index).Header)
 	}
 	var err error
 	if block.Header.ChainState, err = n.committee.ComputeChainState(parent, &block.Payload); err == nil {
@@ -203,8 +204,14 @@ func selectPayload(leader *Sealer, parent *protocol.BlockHeader) protocol.Payloa
 	return payload
 }
 
-func makeTestBatch(height uint64, index int) protocol.Batch {
-	return protocol.NewBatch(0, height, []protocol.RawTransaction{{byte(index)}})
+// makeTestBatch returns the batch of one chunk. A block has the longest chunks if a cycle has one, and else the shortest
+// until it fills a cycle.
+func makeTestBatch(committee *protocol.Committee, height uint64, index int) protocol.Batch {
+	transactions := []protocol.RawTransaction{{byte(index)}}
+	if sampling.CountCycleChunks(len(committee.Verifiers), 0, committee.Parameters.SecurityBits) == 1 {
+		transactions = append(transactions, protocol.RawTransaction{})
+	}
+	return protocol.NewBatch(0, height, transactions)
 }
 
 // runBlocks finalizes blockCount blocks, blockInterval apart.

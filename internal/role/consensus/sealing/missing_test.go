@@ -25,7 +25,7 @@ func TestAvailableBatchIsForwarded(t *testing.T) {
 	n.executors.honest = nil
 	n.runBlocks(1, 2)
 	for index, holder := range n.executors.nodes[1:3] {
-		reply := &protocol.BatchReply{Batch: makeTestBatch(1, 1)}
+		reply := &protocol.BatchReply{Batch: makeTestBatch(n.committee, 1, 1)}
 		reply.Batch.Transactions = reply.Batch.Transactions[index:] // Only the first holder is honest.
 		node.Handle(holder.Env(), func(sender peer.ID, _ *protocol.BatchRequest) { holder.Env().Send(reply, sender) }, peer.Consensus)
 	}

@@ -73,7 +73,8 @@ func (r *reference) executeChunk(header *protocol.BlockHeader, transactions []pr
 		r.ledger.ContinueMigration(len(transactions))
 	}
 	var outcomeLeaves, digests []protocol.Hash
-	for _, transaction := range contract.CheckTransactions(market.Application{}, r.committee.ChainID, transactions) {
+	for index, transaction := range contract.CheckTransactions(market.Application{}, r.committee.ChainID, transactions) {
+		r.ledger.EnterPosition(index, len(transactions))
 		outcome, digest := r.ledger.ExecuteTransaction(&transaction)
 		outcomeLeaves = append(outcomeLeaves, protocol.HashOutcome(transaction.ID, outcome))
 		if outcome.Reason.Status() == protocol.StatusSkipped {
