@@ -58,6 +58,7 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 	c.requireActiveBinary(c.listNodes()...)
 
 	installedPath = binaryPath
+	previousRulesHeight := fmt.Sprint(c.getStatus().SealedHeight)
 	c.beginChange()
 	c.proposeChange(fmt.Sprint("--rules-version=", current.RulesVersion))
 	c.runOperatorStep("approve", "consensus-1", "consensus-2")
@@ -66,9 +67,11 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 	c.requireSealing()
 	require.EqualValues(t, current.RulesVersion, c.sumMetric("remint_rules_version", "executor-0"))
 
-	// The previous release decodes the blocks of both rules versions.
+	// The previous release exports the blocks of its own rules, and fails at the later ones. Its load continues.
 	installedPath = *previousBinaryPath
-	require.NotEmpty(t, c.runClientCommand("export", "--dir", directory))
+	require.NotEmpty(t, c.runClientCommand("export", "--dir", directory, "--to", previousRulesHeight))
+	_, err := tryAdaptedCommand(t.Context(), func(command *exec.Cmd) { c.adaptCommand("", command) }, []string{"export", "--dir", directory})
+	require.ErrorContains(t, err, "malformed encoding")
 	installedPath = binaryPath
 	c.checkPromises()
 	t.Logf("load of the previous release: %s", c.loads[0].output.Bytes())
