@@ -143,6 +143,10 @@ func (o *Opener) drawRound(
 	ctx context.Context, drop, height uint64, isLeader bool, getStandby func(*Round) time.Duration,
 ) (*Round, error) {
 	startTime := time.Now()
+	seal, err := o.Client.GetSeal(ctx, height)
+	if err != nil {
+		return nil, err
+	}
 	progressTime, takeoverDelay, pendingHeight := startTime, revealStandby+rand.N(revealStandby), uint64(0)
 	for standby := time.Duration(0); ; {
 		round, err := o.Client.readRound(ctx, drop, height)
@@ -152,9 +156,9 @@ func (o *Opener) drawRound(
 		switch {
 		case err != nil:
 		case round.IsDrawn():
-			return round, o.Client.verifySeed(ctx, drop, height, round)
+			return round, checkSeed(drop, seal, round)
 		case !round.IsRevealed && time.Since(startTime) >= standby:
-			err = o.revealRound(ctx, drop, height)
+			_, err = o.submitOperation(ctx, RevealPacks(drop, seal))
 		case isLeader || time.Since(startTime) >= standby+revealStandby/2:
 			var pack *Pack
 			if pack, err = o.readPack(ctx, drop); err != nil {

@@ -89,7 +89,11 @@ func (c *Client) addContents(ctx context.Context, opening *Opening, roundQuery Q
 	if err != nil || answer.Round == nil || !answer.Round.IsDrawn() {
 		return err
 	}
-	if err = c.verifySeed(ctx, opening.Drop, opening.Height, answer.Round); err == nil {
+	seal, err := c.GetSeal(ctx, opening.Height)
+	if err != nil {
+		return err
+	}
+	if err = checkSeed(opening.Drop, seal, answer.Round); err == nil {
 		opening.Contents = answer.Round.FindContents(opening.Index)
 	}
 	return err
@@ -111,13 +115,9 @@ func (c *Client) readRound(ctx context.Context, drop, height uint64) (*Round, er
 	return answer.Round, err
 }
 
-func (c *Client) verifySeed(ctx context.Context, drop, height uint64, round *Round) error {
-	seal, err := c.GetSeal(ctx, height)
-	if err != nil {
-		return err
-	}
+func checkSeed(drop uint64, seal *Seal, round *Round) error {
 	if expected := market.ComputeSeed(drop, seal); round.Seed != expected {
-		return newProofError("the round of drop %d at height %d has seed %s, expected %s", drop, height, round.Seed, expected)
+		return newProofError("the round of drop %d at height %d has seed %s, expected %s", drop, seal.Header.Height, round.Seed, expected)
 	}
 	return nil
 }

@@ -38,7 +38,8 @@ func requireDistribution(t *testing.T, name string, counts *[3][3]float64, getPr
 	}
 	for cell := range 9 {
 		expected := total * getProbability(cell/3, cell%3)
-		statistic += math.Pow(counts[cell/3][cell%3]-expected, 2) / expected
+		deviation := counts[cell/3][cell%3] - expected
+		statistic += deviation * deviation / expected
 	}
 	require.Less(t, statistic, 31.8, "%s: counts=%v", name, counts)
 }

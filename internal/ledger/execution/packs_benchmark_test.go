@@ -85,9 +85,10 @@ func (g *packTraffic) planFollowUps(b *testing.B, output *execution.Output) {
 	for index := range output.Executed.Effects {
 		for _, event := range market.AppendEvents(nil, &output.Executed.Effects[index]) {
 			require.Equal(b, protocol.CodeNone, event.Outcome.Reason, event.Operation.Kind)
-			if event.Operation.Kind == market.BuyDrop {
+			switch event.Operation.Kind {
+			case market.BuyDrop:
 				g.due = append(g.due, sentOperation{event.Account, client.OpenPack(benchmarkPack, event.Outcome.Allocated)})
-			} else if event.Operation.Kind == market.OpenPack {
+			case market.OpenPack:
 				record := market.Opening{Account: event.Account, Height: g.parent.Height}
 				g.opened = append(g.opened, client.Opening{Drop: benchmarkPack, Index: event.Outcome.Allocated, Opening: record})
 			}

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -15,7 +16,8 @@ const (
 	// packTransactions counts the purchase, the opening and the delivery, which all count towards Config.Rate.
 	packTransactions = 3
 	// maxCachedRounds exceeds the heights within any Config.Timeout that is useful.
-	maxCachedRounds = 1 << 14
+	maxCachedRounds  = 1 << 14
+	revealRetryDelay = 100 * time.Millisecond
 )
 
 // makeEditions returns the editions of the hot drop. The two rarest run out during a long run.
@@ -66,7 +68,14 @@ func (c *roundCache) drawRound(ctx context.Context, config *Config, opening *cli
 	if draw == nil {
 		draw = sync.OnceValues(func() (*client.Round, error) {
 			opener := client.Opener{Client: config.Client, Account: opening.Account, Key: deriveKey(config.Client, opening.Account)}
-			return opener.DrawRound(ctx, opening.Drop, opening.Height)
+			for {
+				// The generator's client reports an overload instead of retrying.
+				round, err := opener.DrawRound(ctx, opening.Drop, opening.Height)
+				if refusal, isRefusal := errors.AsType[*client.RefusalError](err); !isRefusal || !refusal.IsTemporary() {
+					return round, err
+				}
+				time.Sleep(revealRetryDelay)
+			}
 		})
 		c.rounds[opening.Height] = draw
 	}
