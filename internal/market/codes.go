@@ -102,7 +102,7 @@ const (
 
 // failures holds the name of each failure code, and what a user of the wallet should do about it.
 var failures = [...]struct{ name, advice string }{
-	CodeUnknownRecipient:  {"unknown_recipient", "check --to or --cosigner with `remint get account ID`"},
+	CodeUnknownRecipient:  {"unknown_recipient", "an account that the command names, such as --to, does not exist; check it with `remint get account ID`"},
 	CodeInsufficientFunds: {"insufficient_funds", "check the balance with `remint get account ID`, and fund it with `remint wallet transfer`"},
 	CodeInvalidArgument:   {"invalid_argument", "use an --amount of at least 1 and a --reference that is not empty"},
 	CodeDropExists:        {"drop_exists", "choose another --drop"},
