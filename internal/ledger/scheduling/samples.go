@@ -5,13 +5,8 @@ import "github.com/remint/remint/internal/protocol/sampling"
 // CountPlanned returns the number of verifiers whose approvals a chunk needs if all of them answer.
 func CountPlanned(assignment *sampling.Assignment) int { return assignment.Stages()[0].ApprovalCount }
 
-// ListPushed returns the verifiers that get a chunk at the draw: the planned ones, and with hasSpares the rest of
-// the base stage, which lets the chunk pass without two of them.
-func ListPushed(assignment *sampling.Assignment, chunkIndex int, hasSpares bool) []int {
-	count := CountPlanned(assignment)
-	if hasSpares {
-		count = assignment.GetBaseStage().SampleSize
-	}
+// ListPushed returns the first count verifiers of a chunk, which get it at the draw.
+func ListPushed(assignment *sampling.Assignment, chunkIndex, count int) []int {
 	verifiers := make([]int, count)
 	for rank := range verifiers {
 		verifiers[rank] = assignment.GetVerifier(chunkIndex, rank)

@@ -32,8 +32,8 @@ func TestNoVerifiersAreChosenIfNoStageCanPass(t *testing.T) {
 
 func TestSparesLetAChunkPassWithoutAnyTwoVerifiers(t *testing.T) {
 	assignment := sampling.NewAssignment([32]byte{}, 546, nil, 30)
-	require.True(t, assignment.IsApproved(0, bitmap.New(ListPushed(assignment, 0, false)...)))
-	require.True(t, assignment.IsApproved(0, bitmap.New(ListPushed(assignment, 0, true)[2:]...)))
+	require.True(t, assignment.IsApproved(0, bitmap.New(ListPushed(assignment, 0, CountPlanned(assignment))...)))
+	require.True(t, assignment.IsApproved(0, bitmap.New(ListPushed(assignment, 0, assignment.GetBaseStage().SampleSize)[2:]...)))
 }
 
 func TestShuffledOrdersSpreadVerifiersOverTheExecutors(t *testing.T) {

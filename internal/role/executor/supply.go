@@ -83,10 +83,10 @@ func (s *supplier) pushChunks(r *result) []protocol.ExecutorRoute {
 	}
 	s.suppliedGauge.Set(float64(supplied.Count()))
 	s.relay.dropRoutes(s.aggregator.ListStopped())
-	chunkData, draw, hasSpares := r.output.ChunkData, r.draw, s.aggregator.HasIdleCores()
+	chunkData, draw, pushedCount := r.output.ChunkData, r.draw, s.aggregator.CountPushed(r.draw.assignment)
 	s.relay.sendChunks(len(chunkData), supplied, func(chunkIndex int) delivery {
 		d := delivery{push: &protocol.ChunkPush{Ticket: draw.tickets[chunkIndex], Data: chunkData[chunkIndex]}}
-		for _, verifier := range scheduling.ListPushed(draw.assignment, chunkIndex, hasSpares) {
+		for _, verifier := range scheduling.ListPushed(draw.assignment, chunkIndex, pushedCount) {
 			if supplied.Has(verifier) {
 				d.recipients = append(d.recipients, peer.ID{Role: peer.Verifier, Index: verifier})
 			}

@@ -134,7 +134,7 @@ func TestTimeOfHedgeDependsOnSilentFraction(t *testing.T) {
 			n.verifiers.busyPercent = c.busyPercent
 			assignment := n.drawBlock(c.chunkCount)
 			for chunkIndex := range c.chunkCount {
-				planned := scheduling.ListPushed(assignment, chunkIndex, false)
+				planned := scheduling.ListPushed(assignment, chunkIndex, scheduling.CountPlanned(assignment))
 				n.verifiers.setBehavior(silentVerifier, planned[:len(planned)*c.silentPercent/100]...)
 			}
 			n.world.RunFor(time.Duration(c.minDelayMs) * time.Millisecond)

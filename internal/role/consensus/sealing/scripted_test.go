@@ -182,7 +182,7 @@ func (e *scriptedExecutors) handleShare(executor int, sender peer.ID, share *pro
 	for chunkIndex, ticket := range drawn.Tickets {
 		drawn.WorkDigests = append(drawn.WorkDigests, computeWorkDigest(r.data[chunkIndex]))
 		for _, verifier := range scheduling.ListPushed(drawn.Assignment, chunkIndex,
-			e.aggregators[executor].HasIdleCores()) {
+			e.aggregators[executor].CountPushed(drawn.Assignment)) {
 			if drawn.Suppliers[verifier].Executor == executor {
 				e.nodes[executor].Env().Send(&protocol.ChunkPush{Ticket: ticket},
 					peer.ID{Role: peer.Verifier, Index: verifier})

@@ -24,8 +24,7 @@ const (
 	// Only the first windowSize results that need approvals have deadlines and hedges. Seals are in order, so a
 	// remedy for the others would only add to their backlog.
 	windowSize = 8
-	// Without idle cores, a late verifier is replaced only if its last approval is progressIntervals report intervals
-	// older than its backlog explains.
+	// A late check already counts as missed if its verifier has approved nothing for progressIntervals report intervals.
 	progressIntervals = 10
 )
 
@@ -57,6 +56,7 @@ type aggregation struct {
 	*DrawnResult
 	tally     *tally
 	deadlines *deadlines
+	hedger    hedger
 	drawnAt   time.Time
 	// sums is nil until the approvals are verified.
 	sums        *protocol.ApprovalSums
@@ -76,13 +76,8 @@ type Aggregator struct {
 	clock     *tickClock
 
 	roster *roster
-	// The next fields are those of the last tick. replaced holds the verifiers on which no chunk counts.
+	// assessment is that of the last tick.
 	assessment assessment
-	replaced   bitmap.Bitmap
-	// hasIdleCores means that the others could take the load of all failed, resting and late verifiers.
-	hasIdleCores bool
-	// canEjectLate means that they could do so without an overload, although they might have no idle cores.
-	canEjectLate bool
 	// aggregations is in order of the draws. One is kept until its height is released, because the seal may be lost.
 	aggregations   []*aggregation
 	releasedHeight uint64
@@ -102,13 +97,10 @@ func Start(env node.Env, config Config) *Aggregator {
 	}
 	a.clock = startTickClock(env, a.interval/ticksPerInterval, a.handleTick)
 	a.roster = newRoster(config.Committee, a.clock.getTime())
-	a.assessVerifiers(a.clock.getTime(), nil, nil)
+	a.assessment = a.roster.assess(a.clock.getTime(), nil)
 	forwarding.StartReceiver(env, config.Committee, a.handleReport)
 	return a
 }
-
-// HasIdleCores reports whether the verifiers have capacity for checks that a seal may not need.
-func (a *Aggregator) HasIdleCores() bool { return a.hasIdleCores }
 
 // ListStopped returns the verifiers that have been silent for long enough to have restarted.
 func (a *Aggregator) ListStopped() (stopped bitmap.Bitmap) {
@@ -139,7 +131,9 @@ func (a *Aggregator) AddResult(drawn *DrawnResult) {
 		added.drawnAt = early[0].receivedAt // Other executors drew before this one.
 	}
 	var planned []check
-	added.tally, planned = newTally(drawn.Assignment, len(drawn.Tickets))
+	pushedCount := a.CountPushed(drawn.Assignment)
+	a.metrics.spares.Set(float64(pushedCount - scheduling.CountPlanned(drawn.Assignment)))
+	added.tally, planned = newTally(drawn.Assignment, len(drawn.Tickets), pushedCount)
 	added.deadlines = newDeadlines(added.drawnAt, planned, a.makePathEstimator(drawn), a.interval/marginDivisor)
 	a.aggregations = append(a.aggregations, added)
 	for _, received := range early {
@@ -272,11 +266,13 @@ func (a *Aggregator) countApproval(target *aggregation, received receivedApprova
 	if !target.tally.addApproval(c, share) {
 		return
 	}
-	record := &a.roster.records[c.verifier]
-	record.approvedAt = a.clock.getTime()
-	record.addSample(a.clock.getTime(), record.check, a.assessment.reference)
+	a.roster.recordApproval(received.receivedAt, c.verifier, target.getHeight(), a.assessment.reference)
 	if target.tally.isPlanned(c) {
-		target.deadlines.countApproval(received.receivedAt, c.verifier)
+		all := target.deadlines.all
+		hadMedian := all.hasAllowance()
+		if target.deadlines.countApproval(received.receivedAt, c.verifier); !hadMedian && all.hasAllowance() {
+			a.roster.addMedianDelay(all.getMedianDelay())
+		}
 	}
 	if wasOpen && target.tally.openCount == 0 {
 		trace.Record(a.env, trace.ChunksPassed, target.getHeight(), "chunk", c.chunkIndex, "verifier", c.verifier)
@@ -316,23 +312,35 @@ func (a *Aggregator) combineApprovals(target *aggregation) {
 func (a *Aggregator) handleTick() {
 	now, tip := a.clock.getTime(), a.config.GetTip()
 	sealedHeight := a.config.GetSealedHeight()
-	a.assessVerifiers(now, tip.ChainState.Demoted, a.reviewDeadlines(now, sealedHeight))
+	a.reviewDeadlines(now, sealedHeight)
+	a.assessment = a.roster.assess(now, tip.ChainState.Demoted)
 	a.reporter.reportWeights(a.roster.selectWeights(now, a.assessment), tip.Height)
 	for _, target := range a.listWindow() {
 		a.hedge(target, false)
 	}
 	a.repeatIfStalled(now, sealedHeight)
-	a.metrics.recordAssessment(a.hasIdleCores, a.assessment)
+	a.metrics.recordAssessment(a.assessment)
 }
 
-// reviewDeadlines ejects the verifiers that have missed a check, and returns the verifier of each late check.
-func (a *Aggregator) reviewDeadlines(now time.Time, sealedHeight uint64) (late []int) {
+// reviewDeadlines ejects the verifiers that have missed a check, and counts the delay of a late one as backlog.
+func (a *Aggregator) reviewDeadlines(now time.Time, sealedHeight uint64) {
 	for _, target := range a.aggregations {
 		target.isClosed = target.getHeight() <= sealedHeight
 	}
 	for _, target := range a.listWindow() {
-		found := target.deadlines.review(now, target.tally, a.getAcceptedBacklog)
-		late = append(late, found.late...)
+		found := target.deadlines.review(now, target.tally, func(verifier int) time.Time {
+			return a.roster.records[verifier].getProgressTime(target.getHeight())
+		})
+		for _, c := range found.late {
+			record := &a.roster.records[c.verifier]
+			record.backlog = max(record.backlog, c.delay)
+			if now.Sub(record.approvedAt) >= progressIntervals*a.interval {
+				target.tally.markMissed(c.check)
+			}
+		}
+		for verifier := range found.backlogged.All() {
+			a.roster.records[verifier].suspendedUntil = now.Add(a.interval)
+		}
 		for verifier := range found.missing.All() {
 			if a.roster.eject(now, verifier) {
 				a.metrics.ejections.Inc()
@@ -349,59 +357,6 @@ func (a *Aggregator) reviewDeadlines(now time.Time, sealedHeight uint64) (late [
 	a.aggregations = slices.DeleteFunc(a.aggregations, func(target *aggregation) bool {
 		return target.getHeight() <= a.releasedHeight && target.deadlines.isFinished()
 	})
-	return late
-}
-
-// getAcceptedBacklog returns the time for which a check waits for the backlog of verifier. That claim is unproven, so
-// it counts only if ejections would overload the others. Then only the verifier's weight reacts to a backlog.
-func (a *Aggregator) getAcceptedBacklog(verifier int) time.Duration {
-	if a.canEjectLate {
-		return 0
-	}
-	return a.roster.records[verifier].backlog
-}
-
-// assessVerifiers decides the weights and the replaced verifiers until the next tick. Each element of late counts
-// against the idle cores like a verifier, because it costs a hedge of several checks.
-func (a *Aggregator) assessVerifiers(now time.Time, demoted bitmap.Bitmap, late []int) {
-	a.assessment = a.roster.assess(now, demoted)
-	late = slices.DeleteFunc(late, a.assessment.failed.Has)
-	a.hasIdleCores = len(late) <= a.assessment.demotableCount
-	lateWeight := 0
-	for verifier := range bitmap.New(late...).All() {
-		lateWeight += a.assessment.weights[verifier]
-	}
-	a.canEjectLate = lateWeight <= a.assessment.ejectableCount*protocol.FullWeight
-	if !a.hasIdleCores {
-		late = slices.DeleteFunc(late, func(verifier int) bool {
-			record := &a.roster.records[verifier]
-			return now.Sub(record.approvedAt) < progressIntervals*a.interval+record.backlog
-		})
-	}
-	a.replaced = a.assessment.failed.Union(bitmap.New(late...))
-}
-
-// hedge asks further verifiers for the chunks of target that cannot pass with those that were asked. It pushes to
-// those that this executor supplies, and expects the other executors to do the same.
-func (a *Aggregator) hedge(target *aggregation, isLastResort bool) {
-	if !target.needsApprovals() {
-		return
-	}
-	outliers := a.assessment.listOutliers(target.Tickets[0].Header.Demoted)
-	now, added := a.clock.getTime(), target.tally.hedge(a.replaced.Union(outliers), isLastResort)
-	recipients := make([][]peer.ID, len(target.Tickets))
-	for _, c := range added {
-		target.deadlines.addHedge(now, c)
-		if target.Suppliers[c.verifier].Executor == a.env.Self().Index {
-			recipients[c.chunkIndex] = append(recipients[c.chunkIndex], peer.ID{Role: peer.Verifier, Index: c.verifier})
-		}
-	}
-	for chunkIndex, verifiers := range recipients {
-		if len(verifiers) > 0 {
-			target.PushChunk(chunkIndex, verifiers)
-		}
-	}
-	a.metrics.hedges.Add(float64(len(added)))
 }
 
 func (a *Aggregator) sendRequests(target *aggregation, checks []check, isRepeated bool) {

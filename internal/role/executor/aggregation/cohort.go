@@ -10,7 +10,9 @@ type cohort struct {
 	// margin is the least allowance.
 	margin time.Duration
 	// medianStartAt is the time at which half of the approvals would arrive if checks took no time.
-	medianStartAt               time.Time
+	medianStartAt time.Time
+	// medianAt is the time at which they did.
+	medianAt                    time.Time
 	plannedCount, approvedCount int
 	// allowance is the time that a check may take, with its wait in the verifier's queue. It is 0 until it is known.
 	allowance time.Duration
@@ -39,8 +41,12 @@ func (c *cohort) handleStall(now time.Time) {
 
 func (c *cohort) setAllowance(medianAt time.Time) {
 	if !c.hasAllowance() {
-		c.allowance = 2*max(medianAt.Sub(c.medianStartAt), 0) + c.margin
+		c.medianAt = medianAt
+		c.allowance = 2*c.getMedianDelay() + c.margin
 	}
 }
 
 func (c *cohort) hasAllowance() bool { return c.allowance > 0 }
+
+// getMedianDelay returns the time of the median check without its path: its push, its wait and its run.
+func (c *cohort) getMedianDelay() time.Duration { return max(c.medianAt.Sub(c.medianStartAt), 0) }

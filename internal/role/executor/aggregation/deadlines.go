@@ -13,7 +13,7 @@ const (
 	pullMargins = 4
 	// The median of fewer than minCohortSize checks says more about their verifiers than about their supplier.
 	minCohortSize = 8
-	// A reported backlog delays a miss by at most maxBacklogMargins margins, which exceeds what gateways admit.
+	// A verifier's earlier checks delay its ejection by at most maxBacklogMargins margins, which exceeds what gateways admit.
 	maxBacklogMargins = 80
 )
 
@@ -26,8 +26,8 @@ type pendingCheck struct {
 	cohort *cohort
 	// remindedAt is zero until the check is late among all.
 	remindedAt time.Time
-	// backlog is the longest that review has been given for the verifier.
-	backlog   time.Duration
+	// startedAt is dueAt, or the time of a later approval of a check that the verifier had to run first.
+	startedAt time.Time
 	isPlanned bool
 }
 
@@ -76,6 +76,7 @@ func (d *deadlines) addHedge(now time.Time, c check) {
 
 func (d *deadlines) addPending(pushedAt time.Time, c check, p path, isPlanned bool) {
 	added := pendingCheck{check: c, dueAt: pushedAt.Add(min(p.most, maxPath)), cohort: d.all, isPlanned: isPlanned}
+	added.startedAt = added.dueAt
 	if d.supplied[p.supplier] != nil {
 		added.cohort = d.supplied[p.supplier]
 	}
@@ -101,20 +102,45 @@ func (d *deadlines) getAllowance(c *cohort) time.Duration {
 	return min(max(c.allowance, d.all.allowance), maxAllowance)
 }
 
+// getWaitedShare returns the time since the median approval of the last supplier, as a share of the allowance. It is 0
+// until each supplier has one, so that a late push causes no hedge.
+func (d *deadlines) getWaitedShare(now time.Time) float64 {
+	if !d.all.hasAllowance() {
+		return 0
+	}
+	waited := now.Sub(d.all.medianAt)
+	for _, c := range d.supplied {
+		if !c.hasAllowance() {
+			return 0
+		}
+		waited = min(waited, now.Sub(c.medianAt))
+	}
+	return float64(waited) / float64(d.all.allowance)
+}
+
+// lateCheck is a check that has exceeded its allowance by delay.
+type lateCheck struct {
+	check
+	delay time.Duration
+}
+
 // verdicts is the outcome of one review. Only planned checks count against their verifier, because its supplier
 // may not have hedged as this executor did.
 type verdicts struct {
-	// late holds the verifier of each planned check that is late.
-	late []int
-	// missing holds the verifiers that have just missed a planned check.
+	// late holds the planned checks that are late.
+	late []lateCheck
+	// missing holds the verifiers that have just missed a planned check without working on an earlier one.
 	missing bitmap.Bitmap
+	// backlogged holds the verifiers that still owe a missed planned check, but have worked on earlier ones.
+	backlogged bitmap.Bitmap
 	// reminders holds the checks that have just become late among all. Their pushes may be missing.
 	reminders []check
 }
 
-// review removes the approved and the missed checks from d, and marks the latter in t. A verifier's backlog delays
-// its misses.
-func (d *deadlines) review(now time.Time, t *tally, getBacklog func(verifier int) time.Duration) (v verdicts) {
+// review marks the missed checks in t, and removes the approved and the abandoned ones from d. getProgressTime returns
+// the time at which a verifier last approved a check that it had to run first. That delays its reminder and its
+// ejection, but not the miss.
+func (d *deadlines) review(now time.Time, t *tally, getProgressTime func(verifier int) time.Time) (v verdicts) {
 	if !d.all.hasAllowance() {
 		return v
 	}
@@ -124,19 +150,26 @@ func (d *deadlines) review(now time.Time, t *tally, getBacklog func(verifier int
 			continue
 		}
 		elapsed, allowance := now.Sub(p.dueAt), d.getAllowance(p.cohort)
-		p.backlog = min(max(p.backlog, getBacklog(p.verifier)), maxBacklogMargins*d.all.margin)
-		isOverdue := elapsed >= 2*allowance+pullTime+p.backlog
-		if isOverdue && !p.remindedAt.IsZero() && now.Sub(p.remindedAt) >= pullTime {
+		if progressAt := getProgressTime(p.verifier); progressAt.After(p.startedAt) && elapsed < maxBacklogMargins*d.all.margin {
+			p.startedAt = progressAt
+		}
+		timeout, hadPullTime := 2*allowance+pullTime, !p.remindedAt.IsZero() && now.Sub(p.remindedAt) >= pullTime
+		if elapsed >= timeout && (hadPullTime || p.startedAt.After(p.dueAt)) {
 			t.markMissed(p.check)
+			if p.isPlanned && p.startedAt.After(p.dueAt) {
+				v.backlogged.Set(p.verifier)
+			}
+		}
+		if now.Sub(p.startedAt) >= timeout && hadPullTime {
 			if p.isPlanned {
 				v.missing.Set(p.verifier)
 			}
 			continue
 		}
 		if elapsed >= allowance && p.isPlanned {
-			v.late = append(v.late, p.verifier)
+			v.late = append(v.late, lateCheck{p.check, elapsed - allowance})
 		}
-		if elapsed >= d.all.allowance && p.remindedAt.IsZero() {
+		if now.Sub(p.startedAt) >= d.all.allowance && p.remindedAt.IsZero() {
 			p.remindedAt = now
 			v.reminders = append(v.reminders, p.check)
 		}

@@ -18,12 +18,13 @@ type testResult struct {
 	tally     *tally
 	deadlines *deadlines
 	planned   []check
-	backlog   time.Duration
+	// progressAt is the time at which every verifier last approved an earlier check.
+	progressAt time.Time
 }
 
 func newTestResult() *testResult {
 	r := &testResult{}
-	r.tally, r.planned = newTally(sampling.NewAssignment([32]byte{}, 546, nil, 30), 1)
+	r.tally, r.planned = newTally(sampling.NewAssignment([32]byte{}, 546, nil, 30), 1, 20)
 	r.deadlines = newDeadlines(startTime, r.planned, func(verifier int) path {
 		if verifier == r.planned[len(r.planned)-1].verifier {
 			return path{least: 100 * time.Millisecond, most: 200 * time.Millisecond}
@@ -42,7 +43,7 @@ func (r *testResult) approve(nowMs int, checks []check) {
 }
 
 func (r *testResult) review(nowMs int) verdicts {
-	return r.deadlines.review(afterMs(nowMs), r.tally, func(int) time.Duration { return r.backlog })
+	return r.deadlines.review(afterMs(nowMs), r.tally, func(int) time.Time { return r.progressAt })
 }
 
 func TestNobodyIsLateBeforeHalfHaveApproved(t *testing.T) {
@@ -57,11 +58,11 @@ func TestCheckIsLateAfterItsPathAndOneAllowanceAndMissedAfterTwoAndAPull(t *test
 	near, distant := r.planned[18], r.planned[19]
 	r.approve(25, r.planned[:18]) // The allowance is 100 ms.
 	require.Zero(t, r.review(99))
-	require.Equal(t, verdicts{late: []int{near.verifier}, reminders: []check{near}}, r.review(100))
-	require.Equal(t, verdicts{late: []int{near.verifier}}, r.review(299))
+	require.Equal(t, verdicts{late: []lateCheck{{near, 0}}, reminders: []check{near}}, r.review(100))
+	require.Equal(t, verdicts{late: []lateCheck{{near, 199 * time.Millisecond}}}, r.review(299))
 	require.Equal(t, []check{distant}, r.review(300).reminders)
 	require.Nil(t, r.review(399).missing)
-	require.Equal(t, verdicts{late: []int{distant.verifier}, missing: bitmap.New(near.verifier)},
+	require.Equal(t, verdicts{late: []lateCheck{{distant, 100 * time.Millisecond}}, missing: bitmap.New(near.verifier)},
 		r.review(400))
 	r.approve(550, []check{distant})
 	require.Zero(t, r.review(600))
@@ -86,7 +87,7 @@ func TestLateSupplierCausesRemindersButMakesNobodyLate(t *testing.T) {
 	require.Equal(t, verdicts{reminders: r.planned[:minCohortSize]}, r.review(100))
 	r.approve(150, r.planned[1:minCohortSize]) // Their allowance is 350 ms.
 	require.Zero(t, r.review(349))
-	require.Equal(t, verdicts{late: []int{r.planned[0].verifier}}, r.review(350))
+	require.Equal(t, verdicts{late: []lateCheck{{r.planned[0], 0}}}, r.review(350))
 	require.Equal(t, bitmap.New(r.planned[0].verifier), r.review(900).missing)
 }
 
@@ -108,26 +109,36 @@ func TestFirstReviewOfAnOldCheckLeavesTimeForAPull(t *testing.T) {
 	require.Equal(t, bitmap.New(r.planned[0].verifier), r.review(5200).missing)
 }
 
-func TestReportedBacklogDelaysAMissByABoundedTime(t *testing.T) {
-	for backlog, missMs := range map[time.Duration]int{800 * time.Millisecond: 1200, time.Minute: 4400} {
+func TestEarlierChecksDelayAnEjectionByABoundedTimeButNotTheMiss(t *testing.T) {
+	for lastProgressMs, ejectionMs := range map[int]int{1000: 1400, 60_000: 4300} {
 		r := newTestResult()
 		r.approve(25, r.planned[1:])
-		r.backlog = backlog
-		r.review(100)
-		r.backlog = 0 // The check is the last one of the backlog.
-		require.Nil(t, r.review(missMs-1).missing)
-		require.Equal(t, bitmap.New(r.planned[0].verifier), r.review(missMs).missing)
+		for nowMs := 100; nowMs < ejectionMs; nowMs += 100 {
+			r.progressAt = afterMs(min(nowMs, lastProgressMs))
+			found := r.review(nowMs)
+			require.Nil(t, found.missing, "nowMs=%d", nowMs)
+			require.Equal(t, nowMs == ejectionMs-300, found.reminders != nil, "nowMs=%d", nowMs)
+			require.Equal(t, nowMs >= 400, found.backlogged != nil, "nowMs=%d", nowMs)
+			require.Equal(t, nowMs >= 400, r.tally.chunks[0].missed != nil, "nowMs=%d", nowMs)
+		}
+		require.Equal(t, bitmap.New(r.planned[0].verifier), r.review(ejectionMs).missing)
 	}
+}
+
+func TestApprovalOfAHigherHeightIsNoProgress(t *testing.T) {
+	latest := progress{height: 5, approvedAt: startTime}
+	require.Equal(t, startTime, latest.getProgressTime(5))
+	require.Zero(t, latest.getProgressTime(4))
 }
 
 func TestMissedHedgeIsReplacedWithoutBlame(t *testing.T) {
 	r := newTestResult()
 	r.approve(25, r.planned[1:])
-	require.Empty(t, r.tally.hedge(nil, false))
+	require.Empty(t, r.tally.replaceFailed(nil, nil, false))
 	failed := bitmap.New(r.planned[0].verifier)
-	added := r.tally.hedge(failed, false)
+	added := r.tally.replaceFailed(failed, nil, false)
 	require.Len(t, added, 4)
-	require.Empty(t, r.tally.hedge(failed, false))
+	require.Empty(t, r.tally.replaceFailed(failed, nil, false))
 	r.review(100)
 	r.review(400)
 	for _, c := range added {
@@ -136,7 +147,7 @@ func TestMissedHedgeIsReplacedWithoutBlame(t *testing.T) {
 	r.approve(450, added[1:])
 	require.Len(t, r.review(500).reminders, 1)
 	require.Zero(t, r.review(800))
-	r.approve(850, r.tally.hedge(nil, false))
+	r.approve(850, r.tally.replaceFailed(nil, nil, false))
 	require.Zero(t, r.tally.openCount)
 	require.Len(t, r.tally.selectShares()[0], 24)
 }
@@ -147,5 +158,5 @@ func TestInvalidApprovalReopensItsChunk(t *testing.T) {
 	require.Zero(t, r.tally.openCount)
 	r.tally.removeApprover(r.planned[3].verifier)
 	require.Equal(t, 1, r.tally.openCount)
-	require.Len(t, r.tally.hedge(nil, false), 4)
+	require.Len(t, r.tally.replaceFailed(nil, nil, false), 4)
 }

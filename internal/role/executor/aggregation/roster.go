@@ -13,15 +13,11 @@ import (
 )
 
 const (
-	// Cores are idle while the verifiers are less busy than maxIdleBusyPercent on average, because spare verifiers add
-	// about a third. From minSharedBusyPercent on, their checks must also have been short for idleIntervals report
-	// intervals, because verifiers that share cores saturate them long before each is busy.
-	maxIdleBusyPercent, minSharedBusyPercent, idleIntervals = 50, 10, 5
-	// The others can take the load of a verifier if they would then be less busy than maxBusyPercent on average.
-	maxBusyPercent = 80
 	// A backlog of up to maxBacklogIntervals report intervals falls at most maxDrainRate times as fast as time passes.
-	// A verifier could otherwise delay its misses with a claim that it withdraws before its weight falls.
+	// The delay of a late check would otherwise end with the next report of a verifier that claims none.
 	maxBacklogIntervals, maxDrainRate = 20, 2
+	// The load follows the median check of about delayResultCount results.
+	delayResultCount = 4
 	// The lowest weights may displace 1/reserveDivisor of the verifiers from the f that a block can demote.
 	reserveDivisor = 48
 	// The first ejection lasts minEjection, and each further one ejectionFactor times as long.
@@ -31,12 +27,30 @@ const (
 type verifierRecord struct {
 	heartbeat
 	speed
-	// approvedAt is the time of the latest approval, and the other fields are from the latest report.
-	approvedAt     time.Time
+	progress
+	// suspendedUntil is shortly after the verifier has answered all checks that it missed because of earlier ones.
+	suspendedUntil time.Time
+	// isOnProbation holds from an ejection until the first approval after it without a long backlog.
+	isOnProbation bool
+	// The other fields are from the latest report.
 	reportedAt     time.Time
 	routes         []protocol.ExecutorRoute
 	busyPercent    uint8
 	check, backlog time.Duration
+}
+
+// progress is the latest approval of a verifier.
+type progress struct {
+	height     uint64
+	approvedAt time.Time
+}
+
+// getProgressTime returns the time of the approval if its check may have delayed one at height, and otherwise zero.
+func (p progress) getProgressTime(height uint64) time.Time {
+	if p.height > height {
+		return time.Time{}
+	}
+	return p.approvedAt
 }
 
 // roster is what one executor knows about all verifiers. It has no clock.
@@ -47,8 +61,8 @@ type roster struct {
 	ejections     *selector.Selector[int]
 	// faulty holds the verifiers that sent an invalid signature.
 	faulty bitmap.Bitmap
-	// saturatedAt is the last time at which the typical check showed a lack of cores.
-	saturatedAt time.Time
+	// medianDelay averages the median checks of the latest results.
+	medianDelay time.Duration
 }
 
 func newRoster(committee *protocol.Committee, now time.Time) *roster {
@@ -88,27 +102,39 @@ func (r *roster) recordReport(now time.Time, verifier int, report *protocol.Veri
 	record.backlog, record.reportedAt = max(time.Duration(report.BacklogMs)*time.Millisecond, remaining), now
 }
 
+// recordApproval notes that verifier has approved a check at height.
+func (r *roster) recordApproval(now time.Time, verifier int, height uint64, typical reference) {
+	record := &r.records[verifier]
+	record.progress = progress{height, now}
+	record.addSample(now, record.check, typical)
+	record.isOnProbation = record.isOnProbation && (r.ejections.IsEjected(now, verifier) || record.backlog > r.interval)
+}
+
+func (r *roster) addMedianDelay(delay time.Duration) {
+	r.medianDelay += (delay - r.medianDelay) / delayResultCount
+}
+
 // eject reports whether it has started an ejection of verifier.
 func (r *roster) eject(now time.Time, verifier int) bool {
 	isNew := !r.ejections.IsEjected(now, verifier)
 	r.ejections.Eject(now, verifier)
+	r.records[verifier].isOnProbation = true
 	return isNew
 }
 
 // assessment is the state of the verifiers at one time. It is read-only.
 type assessment struct {
-	// failed holds the silent, the ejected and the faulty verifiers.
+	// failed holds the silent, the suspended, the ejected and the faulty verifiers.
 	silent, failed bitmap.Bitmap
-	reference      reference
+	// onProbation holds the others that are on probation. They get checks, but no chunk counts on them.
+	onProbation bitmap.Bitmap
+	reference   reference
 	// weights is 0 for the failed verifiers, and positive for all others.
 	weights []int
 	// restingCount is the mean number of the others that rest in a block.
 	restingCount int
-	// demotableCount is the number of further verifiers that could be demoted while cores stay idle. It is
-	// negative if none are idle.
-	demotableCount int
-	// ejectableCount is the number of further verifiers whose load the others could take at all, or negative.
-	ejectableCount int
+	// slow holds the verifiers of a positive weight up to maxSlowWeight, whose checks will probably be late.
+	slow bitmap.Bitmap
 }
 
 // assess finds nobody silent while most verifiers are, because the cause is then probably this executor.
@@ -119,10 +145,13 @@ func (r *roster) assess(now time.Time, demoted bitmap.Bitmap) (a assessment) {
 		switch record := &r.records[verifier]; {
 		case now.After(record.silentAt):
 			a.silent.Set(verifier)
-		case r.ejections.IsEjected(now, verifier) || r.faulty.Has(verifier):
+		case r.ejections.IsEjected(now, verifier) || r.faulty.Has(verifier) || now.Before(record.suspendedUntil):
 			a.failed.Set(verifier)
 		default:
 			busyPercents, backlogs = append(busyPercents, int(record.busyPercent)), append(backlogs, record.backlog)
+			if record.isOnProbation {
+				a.onProbation.Set(verifier)
+			}
 			if record.check > 0 {
 				checks = append(checks, record.check)
 			}
@@ -132,27 +161,34 @@ func (r *roster) assess(now time.Time, demoted bitmap.Bitmap) (a assessment) {
 		a.silent = nil
 	}
 	a.failed = a.failed.Union(a.silent)
-	a.reference = reference{r.interval, computeTrimmedMean(checks), computeTrimmedMean(backlogs)}
+	load := r.computeLoad(computeTrimmedMean(busyPercents), len(r.records)-demoted.Count(), len(r.records)-a.failed.Count())
+	a.reference = reference{r.interval, computeTrimmedMean(checks), computeTrimmedMean(backlogs), load}
 	a.weights = make([]int, len(r.records))
 	for verifier := range r.records {
 		if record := &r.records[verifier]; !a.failed.Has(verifier) {
-			a.weights[verifier] = a.reference.computeWeight(record.getSlowdown(now), record.check, record.backlog)
+			a.weights[verifier] = a.reference.computeWeight(record.getSlowdown(now), record.backlog)
+			if record.isOnProbation { // Each of its checks costs a hedge.
+				a.weights[verifier] = min(a.weights[verifier], max(int(protocol.FullWeight*computeHeadroom(load)), 1))
+			}
+			if a.weights[verifier] <= maxSlowWeight {
+				a.slow.Set(verifier)
+			}
 			a.restingCount += protocol.FullWeight - a.weights[verifier]
 		}
 	}
 	a.restingCount /= protocol.FullWeight
-	busyPercent := computeTrimmedMean(busyPercents)
-	count, absentCount := len(r.records), a.failed.Count()+a.restingCount
-	idleCount := countAffordable(count, demoted.Count(), busyPercent, maxIdleBusyPercent)
-	a.demotableCount = min(idleCount, peer.ComputeFaultBound(count)) - absentCount
-	a.ejectableCount = countAffordable(count, demoted.Count(), busyPercent, maxBusyPercent) - absentCount
-	if busyPercent >= minSharedBusyPercent && !a.reference.isShort() {
-		r.saturatedAt = now
-	}
-	if now.Sub(r.saturatedAt) < idleIntervals*r.interval {
-		a.demotableCount, a.ejectableCount = -1, -1
-	}
 	return a
+}
+
+// computeLoad returns the load that follows from the busyPercent of activeCount verifiers if at most workingCount remain.
+// It grows with the inverse square of that count, because fewer verifiers share larger samples.
+//
+// Shared cores and the suppliers saturate long before each verifier is busy. That delays the median check, so the load
+// is at least the geometric mean of the busy share and of that delay in units of half a report interval.
+func (r *roster) computeLoad(busyPercent, activeCount, workingCount int) float64 {
+	busyShare, delayShare := float64(busyPercent)/100, 2*float64(r.medianDelay)/float64(r.interval)
+	growth := max(float64(activeCount)/float64(max(workingCount, 1)), 1)
+	return min(max(busyShare, math.Sqrt(busyShare*delayShare))*growth*growth, 1)
 }
 
 // computeTrimmedMean sorts values, and returns the mean of their middle third, or 0. A faulty third cannot decide it.
@@ -164,14 +200,6 @@ func computeTrimmedMean[T int | time.Duration](values []T) (sum T) {
 		sum += value
 	}
 	return sum / T(max(len(middle), 1))
-}
-
-// countAffordable returns the number of demoted verifiers with which the average one would just reach limitPercent,
-// if it has busyPercent while demotedCount are demoted. Its load grows with the inverse square of the active
-// verifiers, because fewer of them share larger samples.
-func countAffordable(verifierCount, demotedCount, busyPercent, limitPercent int) int {
-	activeCount := float64(verifierCount-demotedCount) * math.Sqrt(float64(busyPercent)/float64(limitPercent))
-	return verifierCount - int(math.Ceil(activeCount))
 }
 
 // selectWeights returns the weights to report. At most f are 0: those of the silent verifiers, and then of the

@@ -36,7 +36,7 @@ func (r *roster) reportFrom(now time.Time, firstVerifier int, report protocol.Ve
 	}
 }
 
-func (r *roster) hasIdleCores(now time.Time) bool { return r.assess(now, nil).demotableCount >= 0 }
+func (r *roster) getLoad(now time.Time) float64 { return r.assess(now, nil).reference.load }
 
 func TestSilenceFollowsTheAnnouncedGap(t *testing.T) {
 	r := newTestRoster(t)
@@ -56,14 +56,12 @@ func TestReportWithUnknownExecutorsIsIgnored(t *testing.T) {
 	}
 }
 
-func TestFaultyThirdCannotDecideWhetherCoresAreIdle(t *testing.T) {
-	for busyPercent, isIdle := range map[uint8]bool{40: true, 70: false} {
-		for _, claimedPercent := range []uint8{0, 255} {
-			r := newTestRoster(t)
-			r.reportFrom(startTime, 0, protocol.VerifierReport{BusyPercent: claimedPercent})
-			r.reportFrom(startTime, verifierCount/3, protocol.VerifierReport{BusyPercent: busyPercent})
-			require.Equal(t, isIdle, r.hasIdleCores(startTime))
-		}
+func TestFaultyThirdCannotDecideTheLoad(t *testing.T) {
+	for _, claimedPercent := range []uint8{0, 255} {
+		r := newTestRoster(t)
+		r.reportFrom(startTime, 0, protocol.VerifierReport{BusyPercent: claimedPercent})
+		r.reportFrom(startTime, verifierCount/3, protocol.VerifierReport{BusyPercent: 40})
+		require.InDelta(t, 0.4, r.getLoad(startTime), 0.001)
 	}
 }
 
@@ -71,15 +69,7 @@ func TestIdleMajorityDoesNotHideSaturatedMachines(t *testing.T) {
 	r := newTestRoster(t)
 	r.reportFrom(startTime, 0, protocol.VerifierReport{BusyPercent: 100})
 	r.reportFrom(startTime, verifierCount*45/100, protocol.VerifierReport{BusyPercent: 30})
-	require.False(t, r.hasIdleCores(startTime))
-}
-
-func TestRestingVerifiersCountAgainstTheIdleCores(t *testing.T) {
-	r := newTestRoster(t)
-	r.reportFrom(startTime, 0, protocol.VerifierReport{BusyPercent: 40})
-	require.True(t, r.hasIdleCores(startTime))
-	r.reportFrom(startTime, verifierCount*5/6, protocol.VerifierReport{BusyPercent: 40, BacklogMs: 5000})
-	require.False(t, r.hasIdleCores(startTime))
+	require.Greater(t, r.getLoad(startTime), maxSpareLoad)
 }
 
 func TestWithdrawnBacklogStillLowersTheWeight(t *testing.T) {
@@ -94,21 +84,21 @@ func TestWithdrawnBacklogStillLowersTheWeight(t *testing.T) {
 	require.Equal(t, protocol.FullWeight, getWeight(2000))
 }
 
-func TestLongChecksEndIdleCoresForASecondUnlessTheyAreRare(t *testing.T) {
-	for busyPercent, isIdle := range map[uint8]bool{5: true, 20: false} {
+func TestLateMedianRaisesTheLoadUnlessChecksAreRare(t *testing.T) {
+	for busyPercent, expected := range map[uint8]float64{1: 0.2, 16: 0.8} {
 		r := newTestRoster(t)
-		r.reportFrom(startTime, 0, protocol.VerifierReport{BusyPercent: busyPercent, CheckMs: 41})
-		require.Equal(t, isIdle, r.hasIdleCores(startTime))
-		r.reportFrom(afterMs(999), 0, protocol.VerifierReport{BusyPercent: busyPercent, CheckMs: 40})
-		require.Equal(t, isIdle, r.hasIdleCores(afterMs(999)))
-		require.True(t, r.hasIdleCores(afterMs(1000)))
+		r.reportFrom(startTime, 0, protocol.VerifierReport{BusyPercent: busyPercent})
+		for range 10 * delayResultCount {
+			r.addMedianDelay(400 * time.Millisecond)
+		}
+		require.InDelta(t, expected, r.getLoad(startTime), 0.001)
 	}
 }
 
-func TestSilentQuarterEndsIdleCoresBeforeItsLoadArrives(t *testing.T) {
+func TestSilentQuarterRaisesTheLoadBeforeItsChecksArrive(t *testing.T) {
 	r := newTestRoster(t)
-	r.reportFrom(afterMs(300), verifierCount/4, protocol.VerifierReport{BusyPercent: 40})
-	require.False(t, r.hasIdleCores(afterMs(400)))
+	r.reportFrom(afterMs(300), verifierCount/4, protocol.VerifierReport{BusyPercent: 36})
+	require.InDelta(t, 0.64, r.getLoad(afterMs(400)), 0.001)
 }
 
 func TestEachEjectionIsLongerThanThePreviousOne(t *testing.T) {
@@ -118,6 +108,22 @@ func TestEachEjectionIsLongerThanThePreviousOne(t *testing.T) {
 		require.False(t, r.eject(now, 0))
 		require.Equal(t, expected, r.ejections.GetRemainingEjection(now, 0))
 		now = now.Add(expected)
+	}
+}
+
+func TestProbationLastsUntilAnApprovalWithoutABacklog(t *testing.T) {
+	for busyPercent, expectedWeight := range map[uint8]int{20: protocol.FullWeight, 90: 1} {
+		r, now := newTestRoster(t), startTime.Add(minEjection)
+		r.eject(startTime, 0)
+		r.recordApproval(afterMs(1000), 0, 1, reference{})
+		r.reportFrom(now, 0, protocol.VerifierReport{BusyPercent: busyPercent})
+		require.Equal(t, expectedWeight, r.assess(now, nil).weights[0])
+		r.records[0].backlog = time.Second
+		r.recordApproval(now, 0, 2, reference{})
+		require.Equal(t, bitmap.New(0), r.assess(now, nil).onProbation)
+		r.records[0].backlog = 0
+		r.recordApproval(now, 0, 3, reference{})
+		require.Nil(t, r.assess(now, nil).onProbation)
 	}
 }
 

@@ -19,7 +19,9 @@ type chunkTally struct {
 	approvers bitmap.Bitmap
 	// asked holds the planned verifiers and those that this executor has requested. missed is a subset.
 	asked, missed bitmap.Bitmap
-	hasPassed     bool
+	// spares holds the spare verifiers. They are not asked, because another supplier may have pushed to none.
+	spares    bitmap.Bitmap
+	hasPassed bool
 }
 
 // tally counts the approvals of one result, and chooses further verifiers. It has no clock.
@@ -33,13 +35,17 @@ type tally struct {
 // check names one verifier's check of one chunk.
 type check struct{ chunkIndex, verifier int }
 
-// newTally also returns the planned checks.
-func newTally(assignment *sampling.Assignment, chunkCount int) (t *tally, planned []check) {
+// newTally also returns the planned checks. Each chunk is pushed to its first pushedCount verifiers.
+func newTally(assignment *sampling.Assignment, chunkCount, pushedCount int) (t *tally, planned []check) {
 	t = &tally{assignment: assignment, chunks: make([]chunkTally, chunkCount), openCount: chunkCount}
 	for chunkIndex := range t.chunks {
-		for _, verifier := range scheduling.ListPushed(assignment, chunkIndex, false) {
-			t.chunks[chunkIndex].asked.Set(verifier)
-			planned = append(planned, check{chunkIndex, verifier})
+		for rank, verifier := range scheduling.ListPushed(assignment, chunkIndex, pushedCount) {
+			if rank < scheduling.CountPlanned(assignment) {
+				t.chunks[chunkIndex].asked.Set(verifier)
+				planned = append(planned, check{chunkIndex, verifier})
+			} else {
+				t.chunks[chunkIndex].spares.Set(verifier)
+			}
 		}
 	}
 	return t, planned
@@ -95,28 +101,72 @@ func (t *tally) removeApprover(verifier int) {
 	}
 }
 
-// hedge returns the unasked checks with which each chunk can pass without the verifiers in failed and those that
-// have missed it, and counts them as asked. If a chunk cannot, it asks every verifier only with isLastResort.
-func (t *tally) hedge(failed bitmap.Bitmap, isLastResort bool) (added []check) {
+// replaceFailed returns the unasked checks with which each chunk can pass without the verifiers in failed, and if
+// possible without those in onProbation. It counts them as asked. If a chunk cannot pass, it asks every verifier only
+// with isLastResort.
+func (t *tally) replaceFailed(failed, onProbation bitmap.Bitmap, isLastResort bool) (added []check) {
+	avoided := failed.Union(onProbation)
 	for chunkIndex := range t.chunks {
 		chunk := &t.chunks[chunkIndex]
-		if chunk.hasPassed || failed == nil && chunk.missed == nil {
+		if chunk.hasPassed || avoided.Count() == 0 && chunk.missed == nil {
 			continue
 		}
-		chosen := scheduling.ChooseVerifiers(t.assignment, chunkIndex, func(verifier int) bool {
-			return chunk.approvers.Has(verifier) || !failed.Has(verifier) && !chunk.missed.Has(verifier)
-		})
+		chosen := t.chooseVerifiers(chunkIndex, avoided)
+		if chosen == nil {
+			chosen = t.chooseVerifiers(chunkIndex, failed)
+		}
 		if chosen == nil && isLastResort {
 			chosen = t.assignment.GetSample(chunkIndex, len(t.assignment.Stages())-1)
 		}
-		for _, verifier := range chosen {
-			if !chunk.asked.Has(verifier) && !chunk.approvers.Has(verifier) {
-				chunk.asked.Set(verifier)
-				added = append(added, check{chunkIndex, verifier})
-			}
+		added = t.appendUnasked(added, chunkIndex, chosen)
+	}
+	return t.markAsked(added)
+}
+
+// listHedges returns the unasked checks with which each chunk can pass without the verifiers that getAvoided returns.
+func (t *tally) listHedges(getAvoided func(*chunkTally) bitmap.Bitmap) (hedges []check) {
+	for chunkIndex := range t.chunks {
+		if chunk := &t.chunks[chunkIndex]; !chunk.hasPassed {
+			hedges = t.appendUnasked(hedges, chunkIndex, t.chooseVerifiers(chunkIndex, getAvoided(chunk)))
 		}
 	}
-	return added
+	return hedges
+}
+
+// chooseVerifiers returns the fewest verifiers with which a chunk passes, or nil. Each has approved it, or has
+// not missed it and is not in avoided.
+func (t *tally) chooseVerifiers(chunkIndex int, avoided bitmap.Bitmap) []int {
+	chunk := &t.chunks[chunkIndex]
+	return scheduling.ChooseVerifiers(t.assignment, chunkIndex, func(verifier int) bool {
+		return chunk.approvers.Has(verifier) || !avoided.Has(verifier) && !chunk.missed.Has(verifier)
+	})
+}
+
+func (t *tally) appendUnasked(checks []check, chunkIndex int, verifiers []int) []check {
+	for _, verifier := range verifiers {
+		if chunk := &t.chunks[chunkIndex]; !chunk.asked.Has(verifier) && !chunk.approvers.Has(verifier) {
+			checks = append(checks, check{chunkIndex, verifier})
+		}
+	}
+	return checks
+}
+
+// countUnpushed returns the number of checks that are not spare ones.
+func (t *tally) countUnpushed(checks []check) (count int) {
+	for _, c := range checks {
+		if !t.chunks[c.chunkIndex].spares.Has(c.verifier) {
+			count++
+		}
+	}
+	return count
+}
+
+// markAsked returns checks.
+func (t *tally) markAsked(checks []check) []check {
+	for _, c := range checks {
+		t.chunks[c.chunkIndex].asked.Set(c.verifier)
+	}
+	return checks
 }
 
 // listMissing returns the asked checks without an approval, of the chunks that have not passed.

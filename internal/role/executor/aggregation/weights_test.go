@@ -9,13 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // approveChecks lets each verifier report and approve count checks at now, and returns the resulting assessment.
 func (r *roster) approveChecks(now time.Time, count int, makeReport func(verifier int) protocol.VerifierReport) assessment {
 	for verifier := range r.records {
 		report := makeReport(verifier)
+		report.BusyPercent = 100
 		report.Routes = r.records[verifier].routes
 		r.recordReport(now, verifier, &report)
 	}
@@ -46,11 +46,11 @@ func TestWeightFollowsSpeedAndBacklog(t *testing.T) {
 	require.Equal(t, []int{16, 16, 7, 2, 16, 6, 1, 16}, a.weights[:8])
 }
 
-func TestOneSlowCheckLowersAWeightOnlyWhileTheOthersHaveCapacity(t *testing.T) {
-	for checkMs, expected := range map[time.Duration]int{35: 2, 60: 11} {
-		r := reference{interval: 200 * time.Millisecond, check: checkMs * time.Millisecond}
-		require.Equal(t, expected, r.computeWeight(1, 4*r.check, 8*r.check), "checkMs=%d", checkMs)
-		require.Equal(t, protocol.FullWeight, r.computeWeight(1, 4*r.check, 0), "checkMs=%d", checkMs)
+func TestBacklogLowersAWeightFasterWhileTheOthersHaveCapacity(t *testing.T) {
+	for load, expected := range map[float64]int{0: 3, 0.5: 6, 1: 13} {
+		r := reference{interval: 200 * time.Millisecond, check: 35 * time.Millisecond, load: load}
+		require.Equal(t, expected, r.computeWeight(1, 8*r.check), "load=%v", load)
+		require.Equal(t, protocol.FullWeight, r.computeWeight(1, r.check), "load=%v", load)
 	}
 }
 
@@ -80,24 +80,11 @@ func TestWeightRecoversWithoutChecks(t *testing.T) {
 // The verifier has half the speed that its full share of the checks needs, and does not report that in CheckMs.
 func TestBacklogSettlesDespiteTheDelayOfTheChain(t *testing.T) {
 	const blockInterval, delayBlocks = 50 * time.Millisecond, 8
-	r := reference{interval: 200 * time.Millisecond, check: 35 * time.Millisecond}
+	r := reference{interval: 200 * time.Millisecond, check: 35 * time.Millisecond, load: 1}
 	weights, backlog := slices.Repeat([]int{protocol.FullWeight}, delayBlocks), time.Duration(0)
 	for height := range 200 {
 		backlog = max(backlog+2*blockInterval*time.Duration(weights[height])/protocol.FullWeight-blockInterval, 0)
-		weights = append(weights, r.computeWeight(1, r.check, backlog))
+		weights = append(weights, r.computeWeight(1, backlog))
 	}
 	require.Equal(t, []int{protocol.FullWeight / 2}, slices.Compact(weights[150:]))
-}
-
-func TestOutliersAreReplacedOnlyWhileThatAddsLittleLoad(t *testing.T) {
-	for _, c := range []struct{ checkMs, weight, count, expectedCount int }{
-		{35, 4, 12, 12}, {35, 4, 13, 0}, {35, 5, 1, 0}, {45, 2, 1, 0}, {45, 1, 3, 3}, {45, 1, 4, 0},
-	} {
-		a := assessment{
-			reference: reference{interval: 200 * time.Millisecond, check: time.Duration(c.checkMs) * time.Millisecond},
-			weights:   slices.Repeat([]int{protocol.FullWeight}, verifierCount),
-		}
-		copy(a.weights, slices.Repeat([]int{c.weight}, 1+c.count))
-		require.Equal(t, c.expectedCount, a.listOutliers(bitmap.New(0)).Count(), "%+v", c)
-	}
 }

@@ -3,14 +3,12 @@
 package dropday
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/wire/bitmap"
 )
 
@@ -62,24 +60,25 @@ func TestSlowestMachineDoesNotBoundTheRateWhileFVerifiersAreSilent(t *testing.T)
 
 // The others can take the load of f verifiers, so these are ejected. With f silent ones, the median is 342 ms.
 func TestFalseBacklogsDoNotDelayTheMedian(t *testing.T) {
-	require.NoError(t, checkMedianWithFalseBacklogs(t, 4000, 450*time.Millisecond))
+	checkMedianWithFalseReports(t, "report-backlog", 4000, 450*time.Millisecond)
 }
 
 // With f silent verifiers, the median is 424 ms.
 func TestFalseBacklogsDoNotDelayTheMedianNearTheCapacity(t *testing.T) {
-	knownissue.ExpectFailure(t, checkMedianWithFalseBacklogs(t, 9000, 550*time.Millisecond))
+	checkMedianWithFalseReports(t, "report-backlog", 9000, 550*time.Millisecond)
 }
 
-func checkMedianWithFalseBacklogs(t *testing.T, rate int, maxMedian time.Duration) error {
+func TestHiddenBacklogsDoNotDelayTheMedianNearTheCapacity(t *testing.T) {
+	checkMedianWithFalseReports(t, "report-idle", 9000, 550*time.Millisecond)
+}
+
+func checkMedianWithFalseReports(t *testing.T, behavior string, rate int, maxMedian time.Duration) {
 	report, err := Run(Config{
-		Seed: 1, Network: "small", Scenario: "healthy", Byzantine: "verifier:report-backlog:49", Rate: rate, CopyCount: 1,
+		Seed: 1, Network: "small", Scenario: "healthy", Byzantine: "verifier:" + behavior + ":49", Rate: rate, CopyCount: 1,
 		Duration: 6 * time.Second, FaultPeriod: time.Second,
 	})
 	require.NoError(t, err)
-	if report.P50 > maxMedian {
-		return fmt.Errorf("the median wait at rate=%d is %s, expected at most %s", rate, report.P50, maxMedian)
-	}
-	return nil
+	require.LessOrEqual(t, report.P50, maxMedian)
 }
 
 // runFaultScenario requires a receipt for every transaction, and returns the demoted verifiers' count in each second.
