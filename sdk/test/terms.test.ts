@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import * as sdk from "../src/index.js";
+import { launchBrowser } from "./browser.js";
 import { FORGING_GATEWAY, startDevnet, submitOperation } from "./devnet.js";
+import { ExplorerPage } from "./explorer-page.js";
 import { requireValue } from "./vectors.js";
 
 const [ISSUER, CREATOR, AUTHORITY, PAYEE, SELLER, BUYER] = [1, 2, 3, 4, 5, 6];
@@ -90,4 +92,26 @@ test("the issuer holds and releases funds", async () => {
   await submitForEvent(ISSUER, { op: "hold_funds", owner: BUYER, amount: 70, reference: "dispute-1" });
   await submitForEvent(ISSUER, { op: "release_funds", owner: BUYER, to: ISSUER, amount: 30, reference: "refund-1" });
   assert.equal((await client.getHold(BUYER)).value, 40n);
+});
+
+test("the explorer shows the terms, each payee's share, the set and the hold", async (context) => {
+  const browser = await launchBrowser();
+  const explorer = await ExplorerPage.openTestTab(context, browser, requireValue(devnet.gateways[1]));
+  context.after(() => browser.close());
+  const warning = `${AUTHORITY} Can freeze and take items`;
+  await explorer.openRoute("drop/1", "Royalty payees");
+  assert.deepEqual(await explorer.getFields("Authority", "Gifts", "Presale price"), [warning, "Sale only", "4"]);
+  await explorer.openRoute("item/1/0", "Least royalty");
+  assert.deepEqual(await explorer.getFields("Authority", "Least royalty"), [warning, "10"]);
+  await explorer.openRoute("set/0", "Drops");
+  assert.deepEqual(await explorer.getFields("Creator"), [String(CREATOR)]);
+  const { rows } = await client.storefront.listTransactions(PAYEE, { withEarnings: true });
+  await explorer.openRoute(`transaction/${requireValue(rows[0]).transaction.id}`, "Price paid");
+  assert.match(String(await explorer.getFields("Royalty")), /^4 to account 4\s*6 to account 2$/);
+  await explorer.openRoute(`account/${BUYER}`, "Held by the issuer");
+  assert.deepEqual(await explorer.getFields("Held by the issuer"), ["40"]);
+  assert.deepEqual(
+    (await explorer.getRows("History", 5)).map((row) => row[3]),
+    ["0", "-70", "", "", "-20"],
+  );
 });
