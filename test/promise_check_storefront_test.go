@@ -44,6 +44,8 @@ type storefront struct {
 	urlLists                   [][]string
 	servers                    []*client.Client
 	entryCount, redeemedAmount atomic.Uint64
+	// orderEscrows holds the funds in the offers and bids of the probes, by height. checkFunds sets it.
+	orderEscrows []uint64
 }
 
 func TestPromiseStorefront(t *testing.T) {
@@ -147,6 +149,7 @@ func (f *storefront) runRaffle(drop uint64) {
 func (f *storefront) checkFunds(export []byte, sealedHeight uint64) {
 	s, payoutCount, checkedHeight := f.scenario, 0, uint64(0)
 	nodeCount := uint64(len(s.listNodes("collector", "consensus", "executor", "verifier")))
+	f.orderEscrows = sumOrderEscrows(s.T, export, sealedHeight)
 	for line := range bytes.Lines(export) {
 		exported := decodeJSON[struct {
 			Height, Drop uint64
@@ -184,7 +187,7 @@ func (f *storefront) readConservedFunds(height uint64) (funds *client.Funds, bal
 		}
 	})
 	funds = readValue(client.QueryFunds()).Funds
-	total := funds.FeePool + heldAmount.Load()
+	total := funds.FeePool + heldAmount.Load() + f.orderEscrows[height]
 	for _, account := range accounts {
 		if account != nil {
 			balances, total = append(balances, account.Balance), total+account.Balance
@@ -197,4 +200,35 @@ func (f *storefront) readConservedFunds(height uint64) (funds *client.Funds, bal
 	}
 	assert.Equal(f.scenario.T, *funds.Supply, total, "the sum of all funds at height=%d", height)
 	return funds, balances
+}
+
+// sumOrderEscrows returns the funds in open offers and bids at each height of export, and up to lastHeight. No read can prove
+// that at a past height, because a finished order is deleted.
+func sumOrderEscrows(t *testing.T, export []byte, lastHeight uint64) (totals []uint64) {
+	offers, bids, total := map[[2]uint64]uint64{}, map[[2]uint64]uint64{}, uint64(0)
+	replaceEscrow := func(escrows map[[2]uint64]uint64, key [2]uint64, amount uint64) {
+		total, escrows[key] = total-escrows[key]+amount, amount
+	}
+	appendTotals := func(endHeight uint64) {
+		for uint64(len(totals)) < endHeight {
+			totals = append(totals, total)
+		}
+	}
+	for line := range bytes.Lines(export) {
+		order := decodeJSON[struct {
+			Op, Status                                                 string
+			Height, Account, Buyer, Offer, Drop, Serial, Price, Amount uint64
+		}](t, line)
+		switch appendTotals(order.Height); {
+		case order.Status != "ok":
+		case order.Op == "make_offer":
+			replaceEscrow(offers, [2]uint64{order.Account, order.Offer}, order.Price)
+		case order.Op == "accept_offer" || order.Op == "cancel_offer":
+			replaceEscrow(offers, [2]uint64{order.Buyer, order.Offer}, 0)
+		case order.Op == "place_bid" || order.Op == "settle_auction":
+			replaceEscrow(bids, [2]uint64{order.Drop, order.Serial}, order.Amount)
+		}
+	}
+	appendTotals(max(uint64(len(totals)), lastHeight) + 1)
+	return totals
 }
