@@ -10,6 +10,13 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
+const (
+	// Among minHalvedCount verifiers or more, a tip goes to half of them, of which more than f answer even if a quarter is down.
+	minHalvedCount = 64
+	// If an offer lacks acknowledgements at the next one, fullOfferCount offers go to all verifiers.
+	fullOfferCount = 64
+)
+
 // tipSender offers an executor's tips to the verifiers, and collects their acknowledgements.
 type tipSender struct {
 	env       node.Env
@@ -18,6 +25,9 @@ type tipSender struct {
 	heights      []uint64
 	syncedHeight uint64
 	aheadCount   int
+	// offeredHeight is that of the last offer. The next remainingFullCount offers go to all verifiers.
+	offeredHeight      uint64
+	remainingFullCount int
 	// onSynced is called whenever syncedHeight has risen.
 	onSynced func()
 }
@@ -28,11 +38,23 @@ func startTipSender(env node.Env, committee *protocol.Committee, onSynced func()
 	return s
 }
 
-// offerTip sends tip, which may be nil, to every verifier, unless more than f have acknowledged its height.
+// offerTip sends tip, which may be nil, to the verifiers, unless more than f have acknowledged its height. All executors
+// choose the same half, so that the other one spends no pairing and no sync.
 func (s *tipSender) offerTip(tip *Tip) {
-	if tip.GetHeight() > s.syncedHeight {
-		s.env.Send(&tipOffer{Tip: *tip}, s.committee.ListIDs(peer.Verifier)...)
+	height, recipients := tip.GetHeight(), s.committee.ListIDs(peer.Verifier)
+	if height <= s.syncedHeight {
+		return
 	}
+	if s.offeredHeight > s.syncedHeight {
+		s.remainingFullCount = fullOfferCount
+	}
+	if s.remainingFullCount > 0 {
+		s.remainingFullCount--
+	} else if len(recipients) >= minHalvedCount {
+		recipients = slices.DeleteFunc(slices.Clone(recipients), func(id peer.ID) bool { return uint64(id.Index)%2 != height%2 })
+	}
+	s.offeredHeight = height
+	s.env.Send(&tipOffer{Tip: *tip}, recipients...)
 }
 
 func (s *tipSender) handleAck(sender peer.ID, ack *tipAck) {
