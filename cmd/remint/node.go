@@ -86,6 +86,7 @@ func newLaunchCommand(name, description string, acceptsRole func(peer.Role) bool
 			return err
 		}
 		if !isTrial {
+			launch.ApplyTimerSlack(command.Context(), directory.Config.Role)
 			return launch.Run(command.Context(), directory, options)
 		}
 		err = launch.RunTrial(command.Context(), directory, *scratchPath, options)
