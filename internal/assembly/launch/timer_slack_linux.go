@@ -13,7 +13,7 @@ import (
 )
 
 // verifierTimerSlack is how much later than requested the kernel may end a verifier's sleep. Each pairing and each
-// sync wakes the Go runtime's monitor thread, which then sleeps for 20 us at a time. See journal/cheaper-checks.md.
+// sync wakes the Go runtime's monitor thread, which then sleeps for 20 us at a time. See journal/forwarded-reports.md.
 const verifierTimerSlack = time.Millisecond
 
 // ApplyTimerSlack executes the binary of a verifier again with verifierTimerSlack, because the monitor thread
