@@ -12,18 +12,20 @@ import (
 	"github.com/remint/remint/internal/runtime/resources"
 )
 
-// BenchmarkVerifyChunk verifies a full chunk of the drop workload. Run it with -cpu 1,4,8. Other
-// processes can only lengthen a verification, so it reports the first decile of both times.
+// BenchmarkVerifyChunk verifies a full chunk of the drop workload. Run it with -cpu 1,4,8. It reports
+// the medians of both times.
 func BenchmarkVerifyChunk(b *testing.B) {
+	evictionBuffer := make([]byte, 64<<20) // A verifier shares its machine, so a check starts with cold caches.
 	for _, work := range []uint64{0, 1000, 5000} {
 		b.Run(fmt.Sprintf("work=%d", work), func(b *testing.B) {
 			g := newBenchmarkTraffic(b, work)
-			next := g.generateBlock(workloads[2], 1, protocol.MaxBatchTransactions, benchmarkBatchSize)
+			next := g.generateBlock(workloads[2], 1, protocol.MaxChunkTransactions, benchmarkBatchSize)
 			output := execution.ExecuteBlock(market.Application{}, g.committee, benchmarkTrie, &protocol.ResultHeader{}, next.block, nil, next.batches)
 			result := &output.Executed.Result
 			var wallTimes, cpuTimes []time.Duration
 			b.ReportAllocs()
 			for b.Loop() {
+				clear(evictionBuffer)
 				startedAt, startCPUTime := time.Now(), resources.GetCPUTime()
 				if _, err := execution.VerifyChunk(market.Application{}, g.committee, &result.Header, &result.Chunks[0], output.ChunkData[0]); err != nil {
 					b.Fatal(err)
@@ -32,9 +34,9 @@ func BenchmarkVerifyChunk(b *testing.B) {
 			}
 			slices.Sort(wallTimes)
 			slices.Sort(cpuTimes)
-			b.ReportMetric(float64(len(output.ChunkData[0]))/protocol.MaxBatchTransactions, "data-B/tx")
-			b.ReportMetric(wallTimes[b.N/10].Seconds()*1e3, "wall-ms")
-			b.ReportMetric(cpuTimes[b.N/10].Seconds()*1e6/protocol.MaxBatchTransactions, "cpu-us/tx")
+			b.ReportMetric(float64(len(output.ChunkData[0]))/protocol.MaxChunkTransactions, "data-B/tx")
+			b.ReportMetric(wallTimes[b.N/2].Seconds()*1e3, "wall-ms")
+			b.ReportMetric(cpuTimes[b.N/2].Seconds()*1e6/protocol.MaxChunkTransactions, "cpu-us/tx")
 		})
 	}
 }
