@@ -58,7 +58,8 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 |---|---|---|
 | [sampling](sampling.md) | Derive the stages from exact hypergeometric tails | Finer stages: [scheduling](scheduling.md) |
 | [chunking](chunking.md) | Cut chunks of at most 128 transactions from whole batches | From rules version 2: [equal-chunks](equal-chunks.md) |
-| [equal-chunks](equal-chunks.md) | Cut equal chunks, also inside a batch | |
+| [equal-chunks](equal-chunks.md) | Cut equal chunks, also inside a batch | From rules version 6: [longer-chunks](longer-chunks.md) |
+| [longer-chunks](longer-chunks.md) | Keep a block in one cycle of chunks of up to 256, and send no transactions of other chunks | |
 | [sealing](sealing.md) | Draw and seal with one threshold signature each | Widening: [scheduling](scheduling.md) |
 | [early-draw](early-draw.md) | Release the draw share with the Finalize vote | |
 | [draw-budget](draw-budget.md) | Bound the draws per block and per executor | |
