@@ -15,7 +15,7 @@ a stolen item or charged-back funds, and a recovery discarded all keys and the t
 |---|---|
 | Appended to the drop's record | Released clients fail on the drop, and on the receipt of each of its purchases |
 | A second record that every purchase reads | One more key in every purchase of drop day |
-| A second record, and its scope in the drop's record | The record has no spare bit, but released clients ignore the draw of a drop that is no raffle. The scope takes that slot, for 33 bytes in drops with terms |
+| A second record, and its scope in the drop's record | The record has no spare bit, but released clients ignore the draw of a drop that is no raffle. The scope takes that slot, for up to 37 bytes in drops with terms |
 
 A raffle needs the slot, so its entries and resales read the second record. A gateway proves that record as a reference, which released clients ignore.
 The wallet and the SDK of `d3b75baa` read such drops and raffles correctly on a network that had moved from version 5 to 6, and the wallet's purchases failed with code 73.
