@@ -43,6 +43,35 @@ An edition is a drop, so it has its own metadata, royalties and authority. Each 
 Naming existing drops in the pack instead would need an input for each, and somebody could buy from one before that. A separate step to publish would need a new status, which older
 clients cannot decode. They read an edition as a paused drop.
 
+## Measured
+
+The machine had 32 shared cores at a load average of 70 to 200. No run found the capacity, and none had the reference network's size.
+
+`BenchmarkPacks` alternates blocks of 1,280 transactions on 6,000,000 accounts, with one reveal in each. The packs' transactions are purchases, openings and deliveries in equal parts.
+Each row is one run, and gives medians for one transaction.
+
+| Work, slots, editions | Execution, drop and packs (µs) | Verification (µs) | Data for a verifier (B) |
+|---|---|---|---|
+| 1,000, 3, 6 | 159, 178 | 170, 180 | 725, 865 |
+| 1,000, 8, 32 | 138, 153 | 135, 162 | 726, 983 |
+| 0, 3, 6 | 28, 35 | 29, 38 | 725, 865 |
+
+So a core handles 83 to 95% as many transactions with the contract's work, and 76 to 79% without it. A pack takes three transactions, where an item takes one.
+
+The workloads `drop` and `packs` alternated on a `small` network with `--work 1000` and three sites 80 ms apart, at 1,200 tx/s for 15 s:
+
+| Run | CPU time of all nodes for a transaction, drop and packs (ms) | p99 of `drop` (ms) | p99 of `packs` (ms) | p99 until the contents (ms) |
+|---|---|---|---|---|
+| 1 | 6.3, 6.8 | 390 | 365 | 727 |
+| 2 | 5.9, 6.4 | 385 | 387 | 760 |
+| 3, while the load average rose from 77 to 113 | 5.6, 5.8 | 430 | 1,358 | 2,382 |
+
+At 2,500 tx/s the machine was saturated. Both workloads had refusals, and `packs` took 8 to 18% more CPU time. The generator reveals and reads each round once, whereas separate players each poll it.
+
+`wallet deliver-packs` delivered 30,000 abandoned openings of 283 rounds in 27 s. An edition of 50 ran out, and `remint check` agreed with every delivery. `wallet open-pack` took 0.38 s.
+
+A purchase of an ordinary drop has the same chunk data and allocations as before (`BenchmarkCounters`, three alternating runs). Its times varied by half between runs, and show nothing.
+
 ## Limits
 
 - A flood of wrong seals delays a reveal by about 2 s, after which its sender [prepays](bugs/failing-draws-delay-other-raffles.md).

@@ -14,7 +14,7 @@ func (g *Generator) generateWrappedTransaction() protocol.RawTransaction {
 		for range 2 + g.random.IntN(2) {
 			account, operation := g.DrawOperation(g.ledger.TimeMs)
 			atomic.Steps = append(atomic.Steps, protocol.Step{PartyIndex: g.addParty(atomic, account), Payload: operation.Encode()})
-			if operation.Kind == market.DrawRaffle {
+			if market.GetDefinition(operation.Kind).IsCostly {
 				return g.generateWrappedTransaction() // It must be alone in its transaction.
 			}
 		}

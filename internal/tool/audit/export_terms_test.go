@@ -29,6 +29,11 @@ import (
 // exportTermsTraffic executes operations on drops with terms, with sponsors and in atomic transactions. The issuer may hold
 // funds in the first two thirds of the heights. It also returns reads of all counters and balances.
 func exportTermsTraffic(t *testing.T, seed uint64) (export, reads []byte) {
+	return exportWrappedTraffic(t, seed, (*droptraffic.Generator).DrawTermsOperation)
+}
+
+// exportWrappedTraffic is exportTermsTraffic for the operations of draw.
+func exportWrappedTraffic(t *testing.T, seed uint64, draw func(*droptraffic.Generator, uint64) (uint64, market.Operation)) (export, reads []byte) {
 	const heightCount = 90
 	key, committee := client.NewPrivateKey([32]byte{}), droptraffic.NewCommittee()
 	committee.Parameters.ChunkTransactions, committee.Parameters.CongestionLimit = protocol.MaxBatchTransactions, 64
@@ -36,14 +41,18 @@ func exportTermsTraffic(t *testing.T, seed uint64) (export, reads []byte) {
 	require.NoError(t, err)
 	ledger := contracttest.NewLedger(market.Application{}, trie, committee.Parameters)
 	generator, parent := keytraffic.NewGenerator(seed, committee.ChainID, ledger, key), &protocol.ResultHeader{StateRoot: trie.Root()}
-	generator.DrawOperation = droptraffic.NewGenerator(seed, ledger.Values).DrawTermsOperation
+	source := droptraffic.NewGenerator(seed, ledger.Values)
+	ledger.Committee = committee
+	generator.DrawOperation = func(timeMs uint64) (uint64, market.Operation) { return draw(source, timeMs) }
 	drops := &dropRecords{read: func(key state.Key, _ uint64) ([]byte, error) { return ledger.Values[key], nil }}
 	for height := uint64(1); height <= heightCount; height++ {
 		committee.Parameters.IssuerMayHold = height <= heightCount*2/3
 		ledger.Parameters.IssuerMayHold = committee.Parameters.IssuerMayHold
 		block := &client.SealedBlock{Block: protocol.Block{Header: protocol.BlockHeader{Height: height, TimeMs: 100 * height}}}
+		ledger.Height, source.Seals[parent.Height] = height, droptraffic.SealResult(committee, parent)
 		var padded []protocol.RawTransaction
 		transactions, _ := generator.GenerateChunk(block.Block.Header.TimeMs, 8)
+		ledger.FinishChunk()
 		for _, transaction := range transactions {
 			padded = protocol.AppendWithPadding(padded, transaction)
 		}
