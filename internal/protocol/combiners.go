@@ -3,9 +3,13 @@ package protocol
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/remint/remint/internal/protocol/peer"
 )
+
+// MaxSiteRoundTrip is the round trip up to which two nodes count as one site, whatever their labels.
+const MaxSiteRoundTrip = 8 * time.Millisecond
 
 const (
 	// maxCombinerCount keeps the seal votes of 64 consensus nodes at a quarter of the messages of a broadcast.

@@ -11,6 +11,8 @@ import (
 type SignedResult struct {
 	Result    Result
 	Signature eddsa.Signature
+	// Synced, if not nil, replaces a chaincopy.SyncNotice. Signature does not cover it.
+	Synced *SyncedHeights
 }
 
 // Spec implements node.Message.
@@ -20,6 +22,20 @@ func (*SignedResult) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 16,
 func (m *SignedResult) Code(c *wire.Codec) {
 	m.Result.Code(c)
 	m.Signature.Code(c)
+	wire.Optional(c, &m.Synced)
+}
+
+// SyncedHeights is an executor's claim that it has synced a finalization at Height, and every unsealed block up to it.
+type SyncedHeights struct {
+	Height uint64
+	// VerifierHeight is that of a finalization which f+1 verifiers have acknowledged as synced, or 0.
+	VerifierHeight uint64
+}
+
+// Code implements wire.Coder.
+func (h *SyncedHeights) Code(c *wire.Codec) {
+	wire.Uint(c, &h.Height)
+	wire.Uint(c, &h.VerifierHeight)
 }
 
 // DrawShare carries a consensus node's share of the draw to every executor.

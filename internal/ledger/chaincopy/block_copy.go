@@ -50,10 +50,11 @@ type BlockCopyConfig struct {
 // may lack those that were sealed while the executor was absent. It answers the BlockRequest of consensus nodes, also
 // for the latest of those.
 type BlockCopy struct {
-	env    node.Env
-	config BlockCopyConfig
-	tips   *TipCopy
-	sender *tipSender
+	env     node.Env
+	config  BlockCopyConfig
+	tips    *TipCopy
+	sender  *tipSender
+	notices *noticeSender
 	// firstHeight is that of the epoch's first block, which every node can construct.
 	firstHeight uint64
 	startedAt   time.Time
@@ -77,6 +78,7 @@ func OpenBlockCopy(env node.Env, config BlockCopyConfig) (*BlockCopy, error) {
 	tips.origin = cmp.Or(config.Origin, &Origin{})
 	c.firstHeight = config.Committee.MakeFirstBlock().Header.Height
 	blocktable.StartServer(env, store, func() uint64 { return tips.tip.GetHeight() }, config.ReadSealedBlock, peer.Consensus)
+	c.notices = &noticeSender{env: env, consensus: config.Committee.ListIDs(peer.Consensus), heights: protocol.SyncedHeights{Height: c.syncedHeight}}
 	c.sender = startTipSender(env, config.Committee, c.sendNotice)
 	var previousSealedHeight uint64
 	node.Repeat(env, noticeInterval, func() {
@@ -89,7 +91,7 @@ func OpenBlockCopy(env node.Env, config BlockCopyConfig) (*BlockCopy, error) {
 			c.sender.offerTip(tips.tip)
 		}
 		previousSealedHeight = sealedHeight
-		c.sendNotice()
+		c.notices.repeatNotice()
 	})
 	return c, nil
 }
@@ -160,6 +162,5 @@ func (c *BlockCopy) storeRun(run *protocol.FinalizedBlocks) {
 }
 
 func (c *BlockCopy) sendNotice() {
-	notice := &SyncNotice{Height: c.syncedHeight, VerifierHeight: c.sender.syncedHeight}
-	c.env.Send(notice, c.config.Committee.ListIDs(peer.Consensus)...)
+	c.notices.sendNotice(protocol.SyncedHeights{Height: c.syncedHeight, VerifierHeight: c.sender.syncedHeight})
 }

@@ -4,7 +4,7 @@
 // A consensus node cannot see that its whole disk was restored from a backup, and neither can peers that were
 // restored with it. Three other roles therefore store proofs, which nobody can forge:
 //
-//   - Each executor syncs the finalized blocks (BlockCopy), and reports their height in a SyncNotice. A consensus
+//   - Each executor syncs the finalized blocks (BlockCopy), and reports their height in a SyncNotice or with a result. A consensus
 //     node votes for a seal only at a height that f+1 executors have reported (SyncTracker). Any n-f executors
 //     thus include one that has synced every sealed block, and the later blocks that voided its batches or kept its height.
 //   - Each collector syncs the latest finalized header that it has verified (TipCopy), about once a second. That

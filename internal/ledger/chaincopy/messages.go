@@ -90,21 +90,14 @@ func (m *TipReply) Code(c *wire.Codec) {
 	c.Bool(&m.MayBeRestored)
 }
 
-// SyncNotice is an executor's claim that it has synced a finalization at Height, and every unsealed block up to it.
-type SyncNotice struct {
-	Height uint64
-	// VerifierHeight is that of a finalization which f+1 verifiers have acknowledged as synced, or 0.
-	VerifierHeight uint64
-}
+// SyncNotice carries an executor's heights to a consensus node.
+type SyncNotice protocol.SyncedHeights
 
 // Spec implements node.Message.
 func (*SyncNotice) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 105, MaxBytes: 32} }
 
 // Code implements wire.Coder.
-func (m *SyncNotice) Code(c *wire.Codec) {
-	wire.Uint(c, &m.Height)
-	wire.Uint(c, &m.VerifierHeight)
-}
+func (m *SyncNotice) Code(c *wire.Codec) { (*protocol.SyncedHeights)(m).Code(c) }
 
 // tipOffer asks a verifier to sync an executor's tip.
 type tipOffer struct{ Tip Tip }

@@ -30,13 +30,19 @@ func StartSyncTracker(env node.Env, committee *protocol.Committee, onCopied func
 	findQuorumHeight := func(heights []uint64) uint64 {
 		return slices.Sorted(slices.Values(heights))[count-committee.GetResultQuorum()]
 	}
-	node.Handle(env, func(sender peer.ID, notice *SyncNotice) {
+	handleNotice := func(sender peer.ID, notice *SyncNotice) {
 		t.heights[sender.Index], t.verifierHeights[sender.Index], t.heardAt[sender.Index] = notice.Height, notice.VerifierHeight, env.Now()
 		previous := t.copied
 		t.copied.Height = max(previous.Height, findQuorumHeight(t.heights))
 		t.copied.VerifierHeight = max(previous.VerifierHeight, findQuorumHeight(t.verifierHeights))
 		if t.copied != previous {
 			onCopied()
+		}
+	}
+	node.Handle(env, handleNotice, peer.Executor)
+	node.Handle(env, func(sender peer.ID, result *protocol.SignedResult) {
+		if result.Synced != nil {
+			handleNotice(sender, (*SyncNotice)(result.Synced))
 		}
 	}, peer.Executor)
 	return t

@@ -92,9 +92,6 @@ func Start(env node.Env, config Config) (*Executor, error) {
 	if err != nil {
 		return nil, err
 	}
-	if e.signer, err = newSigner(env, &config, &e.results); err != nil {
-		return nil, err
-	}
 	e.chainCopy, err = chaincopy.OpenBlockCopy(env, chaincopy.BlockCopyConfig{
 		Committee: config.Committee, GetSeal: e.primary.GetSeal, GetSealedHeight: e.primary.GetNetworkHeight,
 		ReadSealedBlock: e.primary.ReadChainBlock,
@@ -102,6 +99,9 @@ func Start(env node.Env, config Config) (*Executor, error) {
 		Origin:          config.Origin,
 	})
 	if err != nil {
+		return nil, err
+	}
+	if e.signer, err = newSigner(env, &config, &e.results, e.chainCopy.TakeHeights); err != nil {
 		return nil, err
 	}
 	e.engine = execution.NewEngine(env, execution.Config{Application: config.Application, Committee: config.Committee, State: e.primary.State(), Workers: config.Workers})

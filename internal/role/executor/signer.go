@@ -42,6 +42,8 @@ type signer struct {
 	store        storage.Store
 	consensus    []peer.ID
 	prunedHeight uint64
+	// takeHeights returns what a result carries in place of a chaincopy.SyncNotice.
+	takeHeights func() *protocol.SyncedHeights
 	// sealDelay is the moving average of the time from a result to its seal.
 	sealDelay time.Duration
 	sealedAt  time.Time
@@ -50,13 +52,13 @@ type signer struct {
 	cancelTimer func()
 }
 
-func newSigner(env node.Env, config *Config, results *resultList) (*signer, error) {
+func newSigner(env node.Env, config *Config, results *resultList, takeHeights func() *protocol.SyncedHeights) (*signer, error) {
 	store, err := env.OpenStore("signatures", storage.Small)
 	if err != nil {
 		return nil, fmt.Errorf("open signature store: %w", err)
 	}
 	return &signer{
-		env: env, config: config, results: results, store: store,
+		env: env, config: config, results: results, store: store, takeHeights: takeHeights,
 		consensus: config.Committee.ListIDs(peer.Consensus), cancelTimer: func() {},
 	}, nil
 }
@@ -110,6 +112,7 @@ func (s *signer) signResult(r *result) {
 }
 
 func (s *signer) sendResult(r *result) {
+	r.signed.Synced = s.takeHeights()
 	s.env.Send(r.signed, s.consensus...)
 	r.sentAt = s.env.Now()
 	r.repeatAt = r.sentAt.Add(backoff.ComputeDelay(max(3*s.sealDelay, minRepeatDelay), r.sendCount, maxRepeatDelay))

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// maxSiteRoundTrip is the round trip up to which two nodes count as one site, whatever their labels.
-	maxSiteRoundTrip = 8 * time.Millisecond
 	// combinerTermViews consecutive views have the same order of candidates, so that faulty combiners are replaced.
 	combinerTermViews = 512
 	// maxRelayedPerBlock is twice the number of messages that a node relays for a block.
@@ -50,7 +48,7 @@ func (e *Engine) selectCombiners() []int {
 	var fastCandidates, slowCandidates []int
 	for _, index := range e.views.schedule.shuffleLeaders(uint64(e.views.current / combinerTermViews)) {
 		switch {
-		case absent.Has(index) || e.env.GetLink(peer.ID{Role: peer.Consensus, Index: index}).RoundTrip > maxSiteRoundTrip:
+		case absent.Has(index) || e.env.GetLink(peer.ID{Role: peer.Consensus, Index: index}).RoundTrip > protocol.MaxSiteRoundTrip:
 		case fast.Has(index):
 			fastCandidates = append(fastCandidates, index)
 		default:
