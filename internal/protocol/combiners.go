@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -19,10 +20,22 @@ const (
 )
 
 // ListCombiners returns the consensus nodes that get the first seal votes of height: all of a small role, and
-// otherwise evenly spaced ones of the list by site. A site with a sixteenth of the nodes thus always has one, and
+// otherwise evenly spaced ones of the list by site, about redundancy in the smallest. A site with a sixteenth of the nodes thus always has one, and
 // its gateways get the seal without a further wide-area hop.
 func (c *Committee) ListCombiners(height uint64) []peer.ID {
-	return c.selectEvenly(height, maxCombinerCount)
+	return c.selectEvenly(height, c.combinerCount)
+}
+
+// countCombiners returns the length of ListCombiners. A single label says nothing about the sites.
+func (c *Committee) countCombiners() int {
+	siteSizes := map[string]int{}
+	for _, member := range c.Consensus {
+		siteSizes[member.Site]++
+	}
+	if len(c.Consensus) <= maxCombinerCount || len(siteSizes) == 1 {
+		return maxCombinerCount
+	}
+	return min(redundancy*len(c.Consensus)/slices.Min(slices.Collect(maps.Values(siteSizes))), maxCombinerCount)
 }
 
 // ListChallengeRecipients returns the consensus nodes to which verifiers send a Challenge of height. One of later

@@ -56,3 +56,15 @@ func TestEveryNodeCombinesEquallyOftenAndOtherwiseGetsThreeSeals(t *testing.T) {
 		require.Equal(t, slices.Repeat([]int{min(nodeCount, 16)}, nodeCount), heightCounts)
 	}
 }
+
+func TestLargeSitesHaveAboutThreeCombinersEach(t *testing.T) {
+	committee := makeSiteCommittee(t, []int{22, 21, 21})
+	for height := range uint64(64) {
+		counts := map[string]int{}
+		for _, id := range committee.ListCombiners(height) {
+			counts[committee.Consensus[id.Index].Site]++
+		}
+		require.Len(t, committee.ListCombiners(height), 9)
+		require.GreaterOrEqual(t, min(counts["a"], counts["b"], counts["c"]), 2)
+	}
+}

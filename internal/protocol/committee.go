@@ -37,6 +37,7 @@ type Committee struct {
 	ConsensusKeys, ShareKeys, VerifierKeys []*bls.PublicKey
 	// consensusBySite orders the consensus nodes by their site.
 	consensusBySite []peer.ID
+	combinerCount   int
 	// peerProtocol is the highest that a Change has named, or 0.
 	peerProtocol uint64
 }
@@ -80,7 +81,7 @@ func NewCommittee(genesis *Genesis) (*Committee, error) {
 	if err := c.validatePayoutAccounts(); err != nil {
 		return nil, err
 	}
-	c.consensusBySite = c.sortConsensusBySite()
+	c.consensusBySite, c.combinerCount = c.sortConsensusBySite(), c.countCombiners()
 	c.GenesisHash = genesis.computeHash()
 	c.ChainID = ChainID(c.GenesisHash[:])
 	return c, nil
