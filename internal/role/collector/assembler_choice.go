@@ -32,12 +32,14 @@ type assemblerChoice struct {
 	roundTripsMs            []uint16
 	reports                 map[int][]uint16
 	requestedAt, surveyedAt time.Time
+	// uncoveredCount consensus nodes may depend on the author alone. A quorum then still has f/3 nodes to spare.
+	uncoveredCount int
 }
 
 func newAssemblerChoice(env node.Env, committee *protocol.Committee) *assemblerChoice {
 	self := env.Self().Index
 	a := &assemblerChoice{
-		env: env,
+		env: env, uncoveredCount: committee.GetFaultBound(peer.Consensus) * 2 / 3,
 		members: slices.DeleteFunc(slices.Clone(committee.GetCluster(self)), func(index int) bool {
 			return index == self
 		}),
@@ -99,18 +101,18 @@ func (a *assemblerChoice) handleReport(sender peer.ID, report *protocol.RoundTri
 }
 
 // selectAssemblers gives each consensus node the member that is nearest to it, and among about equal ones that with
-// the promptest votes. It also returns the nodes that have an assembler. The others go to the first assembler as
-// well, so that their votes do not wait through a pause of the author.
+// the promptest votes. It also returns the nodes that have an assembler. Some of the others go to the first assembler as
+// well, so that a quorum need not wait through a pause of the author.
 func (a *assemblerChoice) selectAssemblers() (assemblers []protocol.Assembler, delegated bitmap.Bitmap) {
 	members := a.listDistantMembers()
 	a.votes.Rank(a.env.Now(), members)
 	members = members[:min(len(members), protocol.MaxAssemblers)]
 	recipients := make([]bitmap.Bitmap, len(members))
-	var own bitmap.Bitmap
+	var own []int
 	for nodeIndex := range a.roundTripsMs {
 		position := a.findNearestMember(members, nodeIndex)
 		if position < 0 {
-			own.Set(nodeIndex)
+			own = append(own, nodeIndex)
 		} else {
 			recipients[position].Set(nodeIndex)
 			delegated.Set(nodeIndex)
@@ -122,7 +124,9 @@ func (a *assemblerChoice) selectAssemblers() (assemblers []protocol.Assembler, d
 		}
 	}
 	if len(assemblers) > 0 {
-		assemblers[0].Recipients = assemblers[0].Recipients.Union(own)
+		for _, nodeIndex := range own[:max(len(own)-a.uncoveredCount, 0)] {
+			assemblers[0].Recipients.Set(nodeIndex)
+		}
 	}
 	return assemblers, delegated
 }
