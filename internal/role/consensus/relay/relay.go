@@ -77,6 +77,9 @@ func (r *Relay) Flush() { r.combiner.flush() }
 // HasCombiners reports whether messages may reach this node through combiners.
 func (r *Relay) HasCombiners() bool { return len(r.subscriber.combiners) > 0 }
 
+// HasSubscribers reports whether SendMessage would use any combiner.
+func (r *Relay) HasSubscribers() bool { return len(r.sender.selectSubscribers()) > 0 }
+
 // RequestMissing asks the nodes in overdue, and those of which a message was skipped, to repeat their messages directly.
 // Unless isUrgent, it omits the nodes that it has asked recently.
 func (r *Relay) RequestMissing(overdue bitmap.Bitmap, isUrgent bool) {

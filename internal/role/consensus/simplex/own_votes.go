@@ -17,6 +17,8 @@ import (
 const (
 	// A vote goes to the node's own site after 1/nearDelayDivisor of the shortest round trip to another.
 	nearDelayDivisor = 5
+	// relayedHoldDivisor shortens the wait of a Finalize vote for the next vote.
+	relayedHoldDivisor = 3
 )
 
 // localVoter casts, signs, syncs and sends the votes of this node, in that order.
@@ -159,12 +161,17 @@ func (v *localVoter) reportFinalizeVote(blockID protocol.Hash) {
 }
 
 // sendVotes sends synced votes. A single Finalize vote waits for the next vote, which halves the messages. It waits
-// at most one voting round, which delays no seal: the draw and the approvals take two, and need no finalization.
+// at most one voting round. A seal vote needs the executors' copies of the finalized block, which then come about as late as
+// the fastest approvals. So the wait is shorter if combiners make a message cheap.
 func (v *localVoter) sendVotes(votes []hintedVote) {
 	for _, vote := range votes {
 		v.outgoing.Votes, v.outgoing.Hints = append(v.outgoing.Votes, vote.Vote), append(v.outgoing.Hints, vote.hint)
 	}
-	holdTime := min(v.pacemaker.roundTrips.quorum/2, v.pacemaker.blockInterval).Truncate(time.Millisecond)
+	holdTime := min(v.pacemaker.roundTrips.quorum/2, v.pacemaker.blockInterval)
+	if v.relay.HasSubscribers() {
+		holdTime /= relayedHoldDivisor
+	}
+	holdTime = holdTime.Truncate(time.Millisecond)
 	if len(v.outgoing.Votes) == 1 && votes[0].Kind == Finalize && holdTime > 0 {
 		v.holdTimer.set(v.env, holdTime, v.flushVotes)
 		return
