@@ -8,7 +8,7 @@ import (
 )
 
 // simultaneousKinds holds, for each role, an event that its undisturbed nodes record at about the same time.
-var simultaneousKinds = []trace.Kind{trace.Notarized, trace.Drawn, trace.ChunkReceived, trace.Answered}
+var simultaneousKinds = []trace.Kind{trace.ProposalReceived, trace.Drawn, trace.ChunkReceived, trace.Answered}
 
 // undisturbed is the quantile of a node's events that shows its clock more than its load.
 const undisturbed = 0.1
@@ -36,9 +36,14 @@ func (t *Timeline) estimateOffsets(kind trace.Kind) map[string]int64 {
 			deviationsMs[event.Node] = append(deviationsMs[event.Node], event.TimeMs-getQuantile(events, median).TimeMs)
 		}
 	}
+	quantile := undisturbed
+	if kind == trace.ProposalReceived {
+		// The earliest proposals are those of the node's own site. A notarization would not do: one site often has it first.
+		quantile = median
+	}
 	for name, deviations := range deviationsMs {
 		slices.Sort(deviations)
-		offsetsMs[name] = getQuantile(deviations, undisturbed)
+		offsetsMs[name] = getQuantile(deviations, quantile)
 	}
 	sorted := slices.Sorted(maps.Values(offsetsMs))
 	for name := range offsetsMs {
