@@ -17,6 +17,8 @@ const (
 	combinerTermViews = 512
 	// maxRelayedPerBlock is twice the number of messages that a node relays for a block.
 	maxRelayedPerBlock = 4
+	// maxSilentViews keeps the requests away from a node that is only briefly paused.
+	maxSilentViews = 4
 	// drainDelay lets a node that was paused read its messages before it reports them as overdue.
 	drainDelay = 5 * time.Millisecond
 )
@@ -62,21 +64,34 @@ func (e *Engine) selectCombiners() []int {
 	return candidates[:relay.MaxCombiners]
 }
 
-// watchVotes follows this node's Notarize vote in view. It requests the votes of the others directly if they are overdue.
+// watchVotes follows this node's Notarize vote in view, and calls requestOverdueVotes once the others are due. A node whose
+// timer is late waits as long again, because it has probably not read its messages either.
 func (e *Engine) watchVotes(view protocol.View) {
 	if !e.relay.HasCombiners() {
 		return
 	}
-	e.env.After(e.pacemaker.roundTrips.longest+relay.MaxDelay, func() {
-		e.env.After(drainDelay, func() {
-			var overdue bitmap.Bitmap
-			isFailing := e.views.isFailing(view)
-			for _, id := range e.others {
-				if !isFailing && e.peers.states[id.Index].latestVotes[Notarize].View < view && e.env.GetLink(id).Up {
-					overdue.Set(id.Index)
-				}
-			}
-			e.relay.RequestMissing(overdue, !isFailing && e.views.notarized.View < view)
-		})
+	timeout := e.pacemaker.roundTrips.longest + relay.MaxDelay
+	dueAt := e.env.Now().Add(timeout)
+	e.env.After(timeout, func() {
+		lateness := min(max(e.env.Now().Sub(dueAt), 0), timeout)
+		e.env.After(drainDelay+lateness, func() { e.requestOverdueVotes(view) })
 	})
+}
+
+// requestOverdueVotes asks for the missing votes if view lacks a quorum, and otherwise only for those of long silent nodes.
+func (e *Engine) requestOverdueVotes(view protocol.View) {
+	isUrgent := e.views.notarized.View < view && !e.views.isFailing(view)
+	if !isUrgent {
+		view -= min(view, maxSilentViews)
+	}
+	var overdue bitmap.Bitmap
+	// Combiners must not make a node absent, however rare the views are.
+	minHeardAt := e.env.Now().Add(-e.reputation.getMaxWait() / 2)
+	for _, id := range e.others {
+		state := &e.peers.states[id.Index]
+		if (state.latestVotes[Notarize].View < view || state.heardAt.Before(minHeardAt)) && e.env.GetLink(id).Up {
+			overdue.Set(id.Index)
+		}
+	}
+	e.relay.RequestMissing(overdue, isUrgent)
 }
