@@ -73,7 +73,10 @@ func (e *Engine) countVote(voter int, vote Vote, hint bls.Hint) {
 		return
 	}
 	e.aggregateVotes(r.tallies[index])
-	e.nullifyFailingViews()
+	// No other vote can make a view fail, and the check reads the state of every link.
+	if vote.Kind == Nullify || r.countDissenters() > 0 {
+		e.nullifyFailingViews()
+	}
 	if vote.Kind == Notarize && r.cast[Notarize] == nil && r.tallies[index].Count() == e.getFaultBound()+1 {
 		e.attestationTimer.set(e.env, 0, e.advance)
 	}
