@@ -8,7 +8,7 @@
 //
 //	VotedBlock     from consensus nodes      a block to execute and sign before its finalization
 //	SignedResult   to every consensus node   after each block; repeated until the seal
-//	SyncNotice     to every consensus node   after it or the verifiers sync a block; see package chaincopy
+//	SyncNotice     to every consensus node   after it or the verifiers sync a block, often within a SignedResult; see package chaincopy
 //	DrawShare      from consensus nodes      combined into the draw; may precede the own result
 //	SupplyOffer    between executors         for each result that precedes its draw
 //	ChunkPush      to supplied verifiers     right after the draw
