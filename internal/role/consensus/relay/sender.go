@@ -17,8 +17,9 @@ import (
 const (
 	// historySize is the number of recent messages that can be repeated.
 	historySize = 32
-	// A bypass lasts twice as long as the previous one, unless that ended bypassResetFactor of its durations ago.
-	minBypassDuration = 250 * time.Millisecond
+	// A bypass lasts twice as long as the previous one, unless that ended bypassResetFactor of its durations ago. The
+	// first lasts until dead combiners are replaced.
+	minBypassDuration = 1500 * time.Millisecond
 	maxBypassDuration = 16 * time.Second
 	bypassResetFactor = 8
 )
