@@ -45,7 +45,15 @@ func (c *Committee) VerifyDraw(resultID Hash, draw bls.Signature) error {
 
 // AssignVerifiers returns the samples of the result with header and the verified draw.
 func (c *Committee) AssignVerifiers(header *ResultHeader, draw bls.Signature) *sampling.Assignment {
-	return sampling.NewAssignment(HashBytes(DomainSampleSeed, draw[:]), len(c.Verifiers), header.Demoted, c.Parameters.SecurityBits)
+	seed := HashBytes(DomainSampleSeed, draw[:])
+	return sampling.NewAssignment(seed, len(c.Verifiers), header.Demoted, c.Parameters.SecurityBits, c.getSamplingScheme())
+}
+
+func (c *Committee) getSamplingScheme() sampling.Scheme {
+	if c.Parameters.RulesVersion < Rules6 {
+		return sampling.UnionBound
+	}
+	return sampling.JointBound
 }
 
 // ChunkProof locates Chunk in a result. Path.Index is the chunk index.

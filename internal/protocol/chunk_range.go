@@ -123,7 +123,7 @@ func (p *Parameters) CountSections(transactionCount int) int {
 // chain of CongestionLimit transactions.
 func (c *Committee) chooseChunkCount(transactionCount int, demoted bitmap.Bitmap) int {
 	minSize, maxSize := divideRoundingUp(c.Parameters.ChunkTransactions, 2), c.Parameters.GetMaxChunkTransactions()
-	cycleLength := sampling.CountCycleChunks(len(c.Verifiers), demoted.Count(), c.Parameters.SecurityBits)
+	cycleLength := sampling.CountCycleChunks(len(c.Verifiers), demoted.Count(), c.Parameters.SecurityBits, c.getSamplingScheme())
 	minCount, maxCount := divideRoundingUp(transactionCount, maxSize), min(transactionCount/minSize, MaxBlockBatches)
 	return max(minCount, min(divideRoundingUp(minCount, cycleLength)*cycleLength, maxCount))
 }

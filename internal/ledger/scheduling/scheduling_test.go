@@ -15,7 +15,7 @@ func TestChosenVerifiersAreTheFewestThatPass(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, verifierCount := range []int{4, 13, 96, 546} {
 		for trial := range 50 {
-			assignment := sampling.NewAssignment([32]byte{byte(trial)}, verifierCount, nil, 30)
+			assignment := sampling.NewAssignment([32]byte{byte(trial)}, verifierCount, nil, 30, sampling.UnionBound)
 			failed := bitmap.New(random.Perm(verifierCount)[:random.IntN(verifierCount*2/3)]...)
 			chosen := ChooseVerifiers(assignment, trial, func(verifier int) bool { return !failed.Has(verifier) })
 			require.False(t, slices.ContainsFunc(chosen, failed.Has))
@@ -26,12 +26,12 @@ func TestChosenVerifiersAreTheFewestThatPass(t *testing.T) {
 }
 
 func TestNoVerifiersAreChosenIfNoStageCanPass(t *testing.T) {
-	assignment := sampling.NewAssignment([32]byte{}, 4, nil, 30)
+	assignment := sampling.NewAssignment([32]byte{}, 4, nil, 30, sampling.UnionBound)
 	require.Nil(t, ChooseVerifiers(assignment, 0, func(verifier int) bool { return verifier == 0 }))
 }
 
 func TestSparesLetAChunkPassWithoutAnyTwoVerifiers(t *testing.T) {
-	assignment := sampling.NewAssignment([32]byte{}, 546, nil, 30)
+	assignment := sampling.NewAssignment([32]byte{}, 546, nil, 30, sampling.UnionBound)
 	require.True(t, assignment.IsApproved(0, bitmap.New(ListPushed(assignment, 0, CountPlanned(assignment))...)))
 	require.True(t, assignment.IsApproved(0, bitmap.New(ListPushed(assignment, 0, assignment.GetBaseStage().SampleSize)[2:]...)))
 }

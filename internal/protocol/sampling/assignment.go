@@ -21,7 +21,7 @@ type Assignment struct {
 
 // NewAssignment draws the assignment for seed. It ignores indexes of demoted that are not below
 // verifierCount, and panics on the parameters that ComputeStages rejects.
-func NewAssignment(seed [32]byte, verifierCount int, demoted bitmap.Bitmap, securityBits int) *Assignment {
+func NewAssignment(seed [32]byte, verifierCount int, demoted bitmap.Bitmap, securityBits int, scheme Scheme) *Assignment {
 	order := make([]int, 0, verifierCount)
 	var demotedOrder []int
 	for _, verifierIndex := range drawPermutation(seed, verifierCount) {
@@ -32,7 +32,7 @@ func NewAssignment(seed [32]byte, verifierCount int, demoted bitmap.Bitmap, secu
 		}
 	}
 	assignment := &Assignment{
-		stageTable:  getStageTable(parameters{verifierCount, len(demotedOrder), securityBits}),
+		stageTable:  getStageTable(tableKey{parameters{verifierCount, len(demotedOrder), securityBits}, scheme}),
 		activeCount: len(order),
 		order:       append(order, demotedOrder...),
 		ranks:       make([]int, verifierCount),

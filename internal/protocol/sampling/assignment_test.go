@@ -9,7 +9,7 @@ import (
 )
 
 func TestPermutationIsPinned(t *testing.T) {
-	actual := NewAssignment([32]byte{1}, 10, bitmap.New(4), 30).GetSample(1, len(ComputeStages(10, 1, 30))-1)
+	actual := NewAssignment([32]byte{1}, 10, bitmap.New(4), 30, UnionBound).GetSample(1, len(ComputeStages(10, 1, 30, UnionBound))-1)
 	if expected := []int{7, 1, 6, 3, 8, 0, 9, 2, 5, 4}; !slices.Equal(actual, expected) {
 		t.Fatalf("order=%v, expected %v", actual, expected)
 	}
@@ -48,7 +48,7 @@ func TestDrawBelowRejectsBiasedOutputs(t *testing.T) {
 func TestSamplesAndRanksAgree(t *testing.T) {
 	for _, verifierCount := range []int{1, 2, 4, 7, 76, 546} {
 		for _, demoted := range []bitmap.Bitmap{nil, bitmap.New(0, 3, 70, 4000)} {
-			assignment := NewAssignment([32]byte{2}, verifierCount, demoted, 30)
+			assignment := NewAssignment([32]byte{2}, verifierCount, demoted, 30, UnionBound)
 			for _, chunkIndex := range []int{0, 1, 20, 21, math.MaxInt, -1} {
 				order := assignment.GetSample(chunkIndex, len(assignment.Stages())-1)
 				for rank, verifierIndex := range order {
@@ -74,7 +74,7 @@ func TestSamplesAndRanksAgree(t *testing.T) {
 }
 
 func TestBaseSamplesPartitionTheVerifiers(t *testing.T) {
-	assignment := NewAssignment([32]byte{3}, 546, nil, 30)
+	assignment := NewAssignment([32]byte{3}, 546, nil, 30, UnionBound)
 	var sampled bitmap.Bitmap
 	for chunkIndex := range 546 / 26 {
 		sampled = sampled.Union(bitmap.New(assignment.GetSample(chunkIndex, assignment.GetBaseStage().getSlack())...))
@@ -86,7 +86,7 @@ func TestBaseSamplesPartitionTheVerifiers(t *testing.T) {
 
 func TestIsApprovedAtEachThreshold(t *testing.T) {
 	const chunkIndex = 23
-	assignment := NewAssignment([32]byte{4}, 546, bitmap.New(5, 6, 7), 30)
+	assignment := NewAssignment([32]byte{4}, 546, bitmap.New(5, 6, 7), 30, UnionBound)
 	for stageIndex, stage := range assignment.Stages() {
 		// The highest ranks of the sample satisfy no earlier stage.
 		approvers := assignment.GetSample(chunkIndex, stageIndex)[stage.getSlack():]
@@ -104,6 +104,6 @@ func TestIsApprovedAtEachThreshold(t *testing.T) {
 
 func BenchmarkNewAssignment(b *testing.B) {
 	for b.Loop() {
-		NewAssignment([32]byte{5}, 546, nil, 30)
+		NewAssignment([32]byte{5}, 546, nil, 30, UnionBound)
 	}
 }

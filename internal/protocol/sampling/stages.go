@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// minVerifiersForFullSlack is the smallest network whose first stage tolerates two silent
+	// minVerifiersForFullSlack is the smallest network whose base stage tolerates two silent
 	// verifiers. In a smaller one the second spare verifier is too large a part of the work.
 	minVerifiersForFullSlack = 13
 	maxCachedStageLists      = 1024
@@ -30,9 +30,32 @@ type Stage struct{ SampleSize, ApprovalCount int }
 // getSlack returns the number of silent verifiers that the stage tolerates.
 func (s Stage) getSlack() int { return s.SampleSize - s.ApprovalCount }
 
+// Scheme is a way to divide the risk among the stages.
+type Scheme uint8
+
+const (
+	// UnionBound reserves most of the risk for a few coarse stages. Rules 1 to 5 use it.
+	UnionBound Scheme = iota
+	// JointBound charges each stage only what it adds, and so needs about 3% fewer approvals in the first two.
+	JointBound
+)
+
 type parameters struct{ verifierCount, demotedCount, securityBits int }
 
-// stageTable is the read-only result of deriveStages. base is the first coarse stage.
+// getBaseSlack returns the number of silent verifiers that the base stage tolerates.
+func (p parameters) getBaseSlack() int {
+	if p.verifierCount < minVerifiersForFullSlack {
+		return 1
+	}
+	return 2
+}
+
+type tableKey struct {
+	parameters
+	scheme Scheme
+}
+
+// stageTable is the read-only result of deriveTable.
 type stageTable struct {
 	stages          []Stage
 	base            Stage
@@ -41,21 +64,21 @@ type stageTable struct {
 
 var stageCache = struct {
 	sync.Mutex
-	lists map[parameters]stageTable
-}{lists: map[parameters]stageTable{}}
+	lists map[tableKey]stageTable
+}{lists: map[tableKey]stageTable{}}
 
 // ComputeStages returns the stages in order of increasing SampleSize. With f = (verifierCount-1)/3
 // faulty verifiers, none of them demoted, the faulty verifiers alone satisfy some stage with
-// probability below 2^-securityBits. The last stage is f+1 of all verifiers, which the honest
+// probability at most 2^-securityBits. The last stage is f+1 of all verifiers, which the honest
 // verifiers can always satisfy; every other stage samples only active verifiers.
 //
 // The arithmetic is exact and the result is memoised. ComputeStages panics unless verifierCount is
 // positive, demotedCount is in [0, verifierCount] and securityBits is not negative.
-func ComputeStages(verifierCount, demotedCount, securityBits int) []Stage {
-	return slices.Clone(getStageTable(parameters{verifierCount, demotedCount, securityBits}).stages)
+func ComputeStages(verifierCount, demotedCount, securityBits int, scheme Scheme) []Stage {
+	return slices.Clone(getStageTable(tableKey{parameters{verifierCount, demotedCount, securityBits}, scheme}).stages)
 }
 
-func getStageTable(key parameters) stageTable {
+func getStageTable(key tableKey) stageTable {
 	if key.verifierCount < 1 || key.demotedCount < 0 || key.demotedCount > key.verifierCount || key.securityBits < 0 {
 		panic(fmt.Sprintf("compute sampling stages: invalid parameters %+v", key))
 	}
@@ -66,15 +89,21 @@ func getStageTable(key parameters) stageTable {
 		if len(stageCache.lists) == maxCachedStageLists {
 			clear(stageCache.lists)
 		}
-		table = key.deriveStages()
+		table = key.deriveTable()
 		stageCache.lists[key] = table
 	}
 	return table
 }
 
-func (p parameters) deriveStages() stageTable {
-	coarse := p.deriveCoarseStages()
-	return stageTable{p.refineStages(coarse), coarse[0], max((p.verifierCount-p.demotedCount)/coarse[0].SampleSize, 1)}
+func (k tableKey) deriveTable() (table stageTable) {
+	if k.scheme == JointBound {
+		table.stages, table.base = k.deriveJointStages()
+	} else {
+		coarse := k.deriveCoarseStages()
+		table.stages, table.base = k.refineStages(coarse), coarse[0]
+	}
+	table.cycleChunkCount = max((k.verifierCount-k.demotedCount)/table.base.SampleSize, 1)
+	return table
 }
 
 // deriveCoarseStages allows the stages 1/4, 1/4, 1/8, 1/16, ... of the total risk. These sum to less
@@ -90,12 +119,8 @@ func (p parameters) deriveCoarseStages() []Stage {
 	}
 	distribution := newHypergeometric(activeCount, faultyCount)
 
-	firstSlack := 2
-	if p.verifierCount < minVerifiersForFullSlack {
-		firstSlack = 1
-	}
 	var stage Stage
-	for stage.getSlack() < firstSlack {
+	for stage.getSlack() < p.getBaseSlack() {
 		if stage.SampleSize == maxSize {
 			return []Stage{last}
 		}

@@ -66,7 +66,7 @@ func TestFineStagesArePinned(t *testing.T) {
 		{7, 0, 30}:     {3, 3, 3, 3, 3},
 	} {
 		var actual []int
-		for slack, stage := range ComputeStages(p.verifierCount, p.demotedCount, p.securityBits) {
+		for slack, stage := range ComputeStages(p.verifierCount, p.demotedCount, p.securityBits, UnionBound) {
 			if slack < 17 && stage.getSlack() == slack {
 				actual = append(actual, stage.ApprovalCount)
 			}
@@ -78,7 +78,7 @@ func TestFineStagesArePinned(t *testing.T) {
 }
 
 func TestEscapeProbabilityAtFullSize(t *testing.T) {
-	actual := computeEscapeProbability(parameters{546, 0, 30}, ComputeStages(546, 0, 30)).FloatString(13)
+	actual := computeEscapeProbability(parameters{546, 0, 30}, ComputeStages(546, 0, 30, UnionBound)).FloatString(13)
 	if expected := "0.0000000008451"; actual != expected {
 		t.Fatalf("escape probability=%s, expected %s", actual, expected)
 	}
@@ -93,15 +93,24 @@ func TestStagesMeetTheSecurityBound(t *testing.T) {
 		faultyCount := (verifierCount - 1) / 3
 		for _, demotedCount := range []int{0, 1, faultyCount / 2, faultyCount, verifierCount - faultyCount - 1, verifierCount} {
 			for _, securityBits := range []int{0, 10, 30, 64} {
-				checkStages(t, parameters{verifierCount, demotedCount, securityBits})
+				checkStages(t, parameters{verifierCount, demotedCount, securityBits}, UnionBound)
+				checkStages(t, parameters{verifierCount, demotedCount, securityBits}, JointBound)
 			}
 		}
 	}
 }
 
-func checkStages(t *testing.T, p parameters) {
+func TestJointStagesMeetTheBoundForEveryDemotedCount(t *testing.T) {
+	for _, verifierCount := range []int{96, 546} {
+		for demotedCount := range (verifierCount-1)/3 + 1 {
+			checkStages(t, parameters{verifierCount, demotedCount, 30}, JointBound)
+		}
+	}
+}
+
+func checkStages(t *testing.T, p parameters, scheme Scheme) {
 	t.Helper()
-	stages := ComputeStages(p.verifierCount, p.demotedCount, p.securityBits)
+	stages := ComputeStages(p.verifierCount, p.demotedCount, p.securityBits, scheme)
 	last := Stage{p.verifierCount, (p.verifierCount-1)/3 + 1}
 	if stages[len(stages)-1] != last {
 		t.Fatalf("%+v: stages=%v, expected last stage %v", p, stages, last)
@@ -114,7 +123,7 @@ func checkStages(t *testing.T, p parameters) {
 		}
 	}
 	for _, coarse := range p.deriveCoarseStages() {
-		if !slices.ContainsFunc(stages, func(s Stage) bool { return s.getSlack() == coarse.getSlack() && s.SampleSize <= coarse.SampleSize }) {
+		if scheme == UnionBound && !slices.ContainsFunc(stages, func(s Stage) bool { return s.getSlack() == coarse.getSlack() && s.SampleSize <= coarse.SampleSize }) {
 			t.Fatalf("%+v: stages %v reject approvals that satisfy %v", p, stages, coarse)
 		}
 	}
@@ -125,14 +134,18 @@ func checkStages(t *testing.T, p parameters) {
 }
 
 func TestCallerCannotModifyCachedStages(t *testing.T) {
-	ComputeStages(7, 0, 30)[0].ApprovalCount = 0
-	if actual := ComputeStages(7, 0, 30)[0].ApprovalCount; actual != 3 {
+	ComputeStages(7, 0, 30, UnionBound)[0].ApprovalCount = 0
+	if actual := ComputeStages(7, 0, 30, UnionBound)[0].ApprovalCount; actual != 3 {
 		t.Fatalf("ApprovalCount=%d, expected 3", actual)
 	}
 }
 
 func BenchmarkDeriveStages(b *testing.B) {
-	for b.Loop() {
-		parameters{546, 0, 30}.deriveStages()
+	for name, scheme := range map[string]Scheme{"union": UnionBound, "joint": JointBound} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				tableKey{parameters{546, 0, 30}, scheme}.deriveTable()
+			}
+		})
 	}
 }

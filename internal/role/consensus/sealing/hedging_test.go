@@ -121,7 +121,7 @@ func TestTimeOfHedgeDependsOnSilentFraction(t *testing.T) {
 		busyPercent               uint8
 		minDelayMs, maxDelayMs    int
 	}{
-		"a few stragglers":        {50, 1, 15, 0, 300, 450},
+		"a few stragglers":        {50, 1, 16, 0, 300, 450},
 		"a silent third":          {50, 8, 33, 0, 300, 450},
 		"without idle cores":      {50, 8, 33, 90, 300, 450},
 		"most of a small sample":  {50, 1, 66, 0, 600, 1600},
@@ -152,7 +152,7 @@ func TestTimeOfHedgeDependsOnSilentFraction(t *testing.T) {
 
 func TestBusyVerifiersRunOnlyTheChecksThatASealNeeds(t *testing.T) {
 	t.Parallel()
-	for busyPercent, expectedCount := range map[uint8]int{0: 26, 90: 20} {
+	for busyPercent, expectedCount := range map[uint8]int{0: 26, 90: 19} {
 		n := newTestNetwork(t, networkOptions{verifierCount: 546})
 		n.verifiers.busyPercent = busyPercent
 		n.finalizeBlock(3)
