@@ -139,7 +139,7 @@ type verdicts struct {
 
 // review marks the missed checks in t, and removes the approved and the abandoned ones from d. getProgressTime returns
 // the time at which a verifier last approved a check that it had to run first. That delays its reminder and its
-// ejection, but not the miss.
+// ejection, and at most doubles the time until the miss.
 func (d *deadlines) review(now time.Time, t *tally, getProgressTime func(verifier int) time.Time) (v verdicts) {
 	if !d.all.hasAllowance() {
 		return v
@@ -154,13 +154,14 @@ func (d *deadlines) review(now time.Time, t *tally, getProgressTime func(verifie
 			p.startedAt = progressAt
 		}
 		timeout, hadPullTime := 2*allowance+pullTime, !p.remindedAt.IsZero() && now.Sub(p.remindedAt) >= pullTime
-		if elapsed >= timeout && (hadPullTime || p.startedAt.After(p.dueAt)) {
+		if elapsed >= 2*timeout && p.startedAt.After(p.dueAt) {
 			t.markMissed(p.check)
-			if p.isPlanned && p.startedAt.After(p.dueAt) {
+			if p.isPlanned {
 				v.backlogged.Set(p.verifier)
 			}
 		}
 		if now.Sub(p.startedAt) >= timeout && hadPullTime {
+			t.markMissed(p.check)
 			if p.isPlanned {
 				v.missing.Set(p.verifier)
 			}

@@ -109,7 +109,7 @@ func TestFirstReviewOfAnOldCheckLeavesTimeForAPull(t *testing.T) {
 	require.Equal(t, bitmap.New(r.planned[0].verifier), r.review(5200).missing)
 }
 
-func TestEarlierChecksDelayAnEjectionByABoundedTimeButNotTheMiss(t *testing.T) {
+func TestEarlierChecksDelayAMissAndAnEjectionByBoundedTimes(t *testing.T) {
 	for lastProgressMs, ejectionMs := range map[int]int{1000: 1400, 60_000: 4300} {
 		r := newTestResult()
 		r.approve(25, r.planned[1:])
@@ -118,8 +118,8 @@ func TestEarlierChecksDelayAnEjectionByABoundedTimeButNotTheMiss(t *testing.T) {
 			found := r.review(nowMs)
 			require.Nil(t, found.missing, "nowMs=%d", nowMs)
 			require.Equal(t, nowMs == ejectionMs-300, found.reminders != nil, "nowMs=%d", nowMs)
-			require.Equal(t, nowMs >= 400, found.backlogged != nil, "nowMs=%d", nowMs)
-			require.Equal(t, nowMs >= 400, r.tally.chunks[0].missed != nil, "nowMs=%d", nowMs)
+			require.Equal(t, nowMs >= 800, found.backlogged != nil, "nowMs=%d", nowMs)
+			require.Equal(t, nowMs >= 800, r.tally.chunks[0].missed != nil, "nowMs=%d", nowMs)
 		}
 		require.Equal(t, bitmap.New(r.planned[0].verifier), r.review(ejectionMs).missing)
 	}

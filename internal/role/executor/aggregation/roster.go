@@ -162,7 +162,7 @@ func (r *roster) assess(now time.Time, demoted bitmap.Bitmap) (a assessment) {
 	}
 	a.failed = a.failed.Union(a.silent)
 	load := r.computeLoad(computeTrimmedMean(busyPercents), len(r.records)-demoted.Count(), len(r.records)-a.failed.Count())
-	a.reference = reference{r.interval, computeTrimmedMean(checks), computeTrimmedMean(backlogs), load}
+	a.reference = reference{r.interval, computeTrimmedMean(checks), computeTrimmedMean(backlogs), r.medianDelay, load}
 	a.weights = make([]int, len(r.records))
 	for verifier := range r.records {
 		if record := &r.records[verifier]; !a.failed.Has(verifier) {
@@ -184,11 +184,11 @@ func (r *roster) assess(now time.Time, demoted bitmap.Bitmap) (a assessment) {
 // It grows with the inverse square of that count, because fewer verifiers share larger samples.
 //
 // Shared cores and the suppliers saturate long before each verifier is busy. That delays the median check, so the load
-// is at least the geometric mean of the busy share and of that delay in units of half a report interval.
+// is at least a geometric mean of the busy share and, with twice its weight, that delay in half report intervals.
 func (r *roster) computeLoad(busyPercent, activeCount, workingCount int) float64 {
 	busyShare, delayShare := float64(busyPercent)/100, 2*float64(r.medianDelay)/float64(r.interval)
 	growth := max(float64(activeCount)/float64(max(workingCount, 1)), 1)
-	return min(max(busyShare, math.Sqrt(busyShare*delayShare))*growth*growth, 1)
+	return min(max(busyShare, math.Cbrt(busyShare*delayShare*delayShare))*growth*growth, 1)
 }
 
 // computeTrimmedMean sorts values, and returns the mean of their middle third, or 0. A faulty third cannot decide it.

@@ -85,11 +85,11 @@ func TestWithdrawnBacklogStillLowersTheWeight(t *testing.T) {
 }
 
 func TestLateMedianRaisesTheLoadUnlessChecksAreRare(t *testing.T) {
-	for busyPercent, expected := range map[uint8]float64{1: 0.2, 16: 0.8} {
+	for busyPercent, expected := range map[uint8]float64{1: 0.2823, 32: 0.8963} {
 		r := newTestRoster(t)
 		r.reportFrom(startTime, 0, protocol.VerifierReport{BusyPercent: busyPercent})
 		for range 10 * delayResultCount {
-			r.addMedianDelay(400 * time.Millisecond)
+			r.addMedianDelay(150 * time.Millisecond)
 		}
 		require.InDelta(t, expected, r.getLoad(startTime), 0.001)
 	}

@@ -16,10 +16,10 @@ const (
 	maxFullSlowdown = 1.25
 	// A share above minFullShare counts as full, so that noise lowers no weight.
 	minFullShare = 0.8
-	// At full load, an excess backlog of backlogIntervals report intervals divides a weight by e. That time must be well
-	// above the delay from a report to the draw, or the weight would oscillate. It shrinks with the square of the
-	// load, down to minBacklogShare, because an oscillation costs nothing while the others can take the work.
-	backlogIntervals, minBacklogShare = 4, 0.15
+	// An excess backlog of backlogDelays median delays divides a weight by e. That time is at least half a report
+	// interval, and at most maxBacklogTimeIntervals. Near the capacity it is thus well above the time from a report to
+	// the draw, or the weight would oscillate. An oscillation costs nothing while the others can take the work.
+	backlogDelays, maxBacklogTimeIntervals = 4, 4
 	// The checks of a verifier of at most maxSlowWeight are hedged at the draw.
 	maxSlowWeight = protocol.FullWeight / 4
 )
@@ -53,6 +53,8 @@ func (s *speed) getSlowdown(now time.Time) float64 {
 // reference holds the reports of the typical verifier. Weights are relative to it, so a general backlog lowers none.
 type reference struct {
 	interval, check, backlog time.Duration
+	// delay is that of the median check, with its push and its wait.
+	delay time.Duration
 	// load is the used share of the verifiers' capacity, from 0 to 1.
 	load float64
 }
@@ -69,7 +71,8 @@ func (r reference) computeRatio(check time.Duration) float64 {
 func (r reference) computeWeight(slowdown float64, backlog time.Duration) int {
 	excess := max(backlog-r.backlog*3/2-2*r.check, 0)
 	relativeSpeed := min(maxFullSlowdown/slowdown, 1)
-	share := relativeSpeed * relativeSpeed * math.Exp(-float64(excess)/(backlogIntervals*float64(r.interval)*max(r.load*r.load, minBacklogShare)))
+	backlogTime := min(max(backlogDelays*r.delay, r.interval/2), maxBacklogTimeIntervals*r.interval)
+	share := relativeSpeed * relativeSpeed * math.Exp(-float64(excess)/float64(backlogTime))
 	if share > minFullShare {
 		return protocol.FullWeight
 	}
