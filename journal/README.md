@@ -214,4 +214,5 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [where-the-time-goes](where-the-time-goes.md) | A measurement: each phase's tail and each machine's time on 900 nodes, at commit d3b75baa | |
 | [weights-on-900-nodes](weights-on-900-nodes.md) | A measurement: commit 41a90a8a beside d3b75baa, and what bounds its rate | |
 | [behind-the-verifiers](behind-the-verifiers.md) | A measurement: what bounds the rate of 900 nodes without contract work | |
+| [capacity-on-900-nodes](capacity-on-900-nodes.md) | A measurement: the waits and the capacity after the cheaper messages, chunks and execution | |
 | [proof-costs](proof-costs.md) | A measurement: the proofs of rules version 6 add 2.5% to the CPU time and 2.8% to the bytes | |
