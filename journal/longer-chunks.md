@@ -61,3 +61,21 @@ The 173 further bytes on 900 nodes were not broken down. By the workload's mix, 
 | Omit the sender's key from its leaf, and pack the branch headers | 47 | It needs a second proof format. Every executor would convert each proof, which costs about what sending less saves |
 | Check the state's update by key range, apart from the execution | About 50 | Paths get 4.4 hashes shorter with 21 ranges, or 160 bytes. But both checks need each key's old value, and one its new value, about 110. A verifier would also pay two fixed costs again |
 
+## Real processes (measured)
+
+`bench/costs.sh --block-interval-ms 250 --duration 10s` has 76 verifiers and blocks of two old cycles. On a busy machine without contract work, pruned batches alone took a check from 899 to 759 bytes, in one run each.
+Longer chunks alone gave these results on 32 quiet cores, in three alternating pairs with `--work 1000`. The host was contended in the first run.
+
+| Greatest length | Mean length | A check (µs) | A check (bytes) | Verifiers' messages a second | All executors' CPU per transaction (µs) | p99 (ms) |
+|---|---|---|---|---|---|---|
+| 128 | 101 | 208, 198, 198 | 742, 735, 736 | 1,033, 960, 944 | 975, 928, 935 | 488, 473, 477 |
+| 256 | 201 | 187, 189, 192 | 687, 690, 687 | 601, 601, 609 | 869, 887, 906 | 466, 469, 473 |
+
+That is 9 µs, so the fixed cost was only 2 ms there. It has not been measured on 900 nodes.
+
+## What remains in a check
+
+Without contract work, a profile of `VerifyChunk` had 47 µs for each transaction: 14 for signatures, 10 for the transition, 8 for the new root, 6 for opening the proof and 4 for the other hashes.
+Planning up to 64 runs at once instead of 22 should have saved wake-ups. With cold caches and `--work 1000`, the CPU time went from 155, 147 and 151 µs to 156, 148 and 150.
+A chunk of 256 took 19.6, 18.3 and 18.8 ms instead of 19.8, 20.2 and 20.6. A chunk could then waste three times as many runs, so the change was dropped.
+Eight threads make a check only twice as fast as one, probably because the signatures, the planning and the new root are serial.
