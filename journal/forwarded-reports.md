@@ -53,7 +53,8 @@ pairs on a contended host. The columns differ by forwarding, rarer pings, the ov
 
 That network is at the threshold, so its executors gain nothing. Forwarding by itself ran only in [the model](drop-day-model.md). On H, one run each, the executors went from 30.1 to 25.8 cores
 and the verifiers from 150 to 143, with a median wait of 397 and 395 ms. With a quarter of each role silent, two seeds on H had a p99 of 1,012 and 983 ms before, and 1,259 and 1,017 after. Eight seeds on the
-small network had 704 to 901 ms before, and 742 to 1,002 after, with means of 816 and 843.
+small network had 704 to 901 ms before, and 742 to 1,002 after, with means of 816 and 843. On H, six seeds of a later commit had 867 to 1,051 ms without forwarding and 951 to 1,135 with it, with means of 981 and 996.
+Their mean p50 fell from 499 to 445 ms.
 
 ## Timer slack and threads
 
@@ -67,3 +68,9 @@ The verifiers of one run were divided among four settings, so that all had the s
 | 2 threads | 243, 232 | 36.3, 32.2 | 139, 134 |
 
 The slack that [was removed](cheaper-checks.md) returns. It also saved 14 to 20% of an idle verifier in all six runs. The threads stay, because half as many save only 2%, and a chunk of 256 transactions on idle cores needs them.
+
+## What remains
+
+On a busy machine, `WORK=1 bench/costs.sh` gave 129 µs for a check before, and 90 to 94 after these changes and those of the chunks' format. The target is 70. In `perf`, the kernel fell from 24% to 14%, and the monitor
+thread from 6% to under 2%. `VerifyChunk` has 29%, and most of the rest is BLS: the draw's pairing and the approval's signature. Those take about 1.6 ms for each chunk, so 19 µs of a check
+with 85 transactions and 6 µs with 256. The pairing [has no safe substitute](cheaper-checks.md), so only longer chunks lower that share.
