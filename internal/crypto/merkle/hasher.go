@@ -59,6 +59,25 @@ func (h *Hasher) Add(output *Hash, message []byte) {
 	}
 }
 
+// pairPadding ends the message of AddPair: 66 bytes are 0x210 bits.
+var pairPadding = [laneBytes - 66]byte{0: 0x80, 60: 0x02, 61: 0x10}
+
+// AddPair is Add for the message domain || label || pair, with fewer copies.
+func (h *Hasher) AddPair(output *Hash, domain, label byte, pair *[2]Hash) {
+	group := &h.groups[maxLaneBlocks-1]
+	lane := &group.lanes[group.count]
+	lane[0], lane[1], *(*Hash)(lane[2:]), *(*Hash)(lane[34:]) = domain, label, pair[0], pair[1]
+	*(*[len(pairPadding)]byte)(lane[66:]) = pairPadding
+	if !hasLanes && !hasPairs {
+		*output = SumInPlace(lane[:66])
+		return
+	}
+	group.outputs[group.count] = output
+	if group.count++; group.count == laneCount {
+		h.flushGroup(maxLaneBlocks)
+	}
+}
+
 // AddLeaf is Add for the hash that HashLeaf returns.
 func (h *Hasher) AddLeaf(output *Hash, data []byte) {
 	h.Add(output, append(append(make([]byte, 0, 4*sha256.BlockSize), leafDomain), data...))

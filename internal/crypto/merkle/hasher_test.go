@@ -21,9 +21,16 @@ func TestHasherMatchesTheStandardLibrary(t *testing.T) {
 			expected, actual := make([]Hash, count), make([]Hash, count)
 			for index := range count {
 				message := make([]byte, random.IntN(laneBytes+20))
+				isPair := random.IntN(4) == 0
+				if isPair {
+					message = make([]byte, 2+2*sha256.Size)
+				}
 				_, _ = source.Read(message)
-				expected[index] = sha256.Sum256(message)
-				hasher.Add(&actual[index], message)
+				if expected[index] = sha256.Sum256(message); isPair {
+					hasher.AddPair(&actual[index], message[0], message[1], &[2]Hash{Hash(message[2:]), Hash(message[2+sha256.Size:])})
+				} else {
+					hasher.Add(&actual[index], message)
+				}
 				clear(message)
 			}
 			hasher.Release()

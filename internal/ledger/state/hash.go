@@ -3,6 +3,7 @@ package state
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"sync"
 
 	"github.com/remint/remint/internal/crypto/merkle"
@@ -36,46 +37,64 @@ func hashBranch(bit uint8, hashes *hashPair) merkle.Hash {
 	return merkle.SumInPlace(new(hashInput).encodeBranch(bit, hashes))
 }
 
-// staleNode is a node whose hash is zero. depth counts its ancestors in the rehashed subtree.
-type staleNode struct {
-	hash  *merkle.Hash
-	node  nodeID
-	depth uint8
+// staleBranch is a branch whose hash is zero.
+type staleBranch struct {
+	hash     *merkle.Hash
+	branch   *branch
+	children *hashPair
 }
 
-// staleLists holds the *[]staleNode buffers of rehashSubtree.
-var staleLists = sync.Pool{New: func() any { return new([]staleNode) }}
+// rehasher holds the buffers of rehashSubtree.
+type rehasher struct {
+	// branches is in ascending order of depth, and levelEnds has the end of each depth in it.
+	branches  []staleBranch
+	levelEnds []int
+	// edges holds the stale children of one depth.
+	edges []edge
+}
+
+var rehashers = sync.Pool{New: func() any { return new(rehasher) }}
+
+// countZero returns 1 for the zero hash, and otherwise 0.
+func countZero(hash *merkle.Hash) (count int) {
+	order := binary.NativeEndian
+	if order.Uint64(hash[:])|order.Uint64(hash[8:])|order.Uint64(hash[16:])|order.Uint64(hash[24:]) == 0 {
+		count = 1
+	}
+	return count
+}
 
 // rehashSubtree computes the hashes that are zero, in the subtree at top. The branches of one depth are
 // independent, so they share the lanes of a merkle.Hasher, and so do all leaves.
 func (s *store) rehashSubtree(top edge) {
-	hasher, buffer := merkle.NewHasher(), staleLists.Get().(*[]staleNode)
-	branches := (*buffer)[:0]
-	visit := func(hash *merkle.Hash, node *nodeID, depth uint8) {
-		switch {
-		case binary.NativeEndian.Uint64(hash[:]) != 0 || *hash != merkle.Hash{} || *node == noNode:
-		case node.isBranch():
-			branches = append(branches, staleNode{hash, *node, depth})
-		default:
-			hasher.Add(hash, new(hashInput).encodeLeaf(s.getKey(*node), s.getLeaf(*node)))
+	hasher, r := merkle.NewHasher(), rehashers.Get().(*rehasher)
+	branches, levelEnds, edges := r.branches[:0], append(r.levelEnds[:0], 0), append(r.edges[:0], top)
+	for edges = edges[:countZero(top.hash)]; len(edges) > 0; levelEnds = append(levelEnds, len(branches)) {
+		levelStart := len(branches)
+		for _, stale := range edges {
+			if node := *stale.node; node.isBranch() {
+				branches = append(branches, staleBranch{stale.hash, s.getBranch(node), s.getHashes(node)})
+			} else if node != noNode {
+				hasher.Add(stale.hash, new(hashInput).encodeLeaf(s.getKey(node), s.getLeaf(node)))
+			}
 		}
-	}
-	visit(top.hash, top.node, 0)
-	for index := 0; index < len(branches); index++ {
-		parent := branches[index]
-		current, hashes := s.getBranch(parent.node), s.getHashes(parent.node)
-		visit(&hashes[0], &current.children[0], parent.depth+1)
-		visit(&hashes[1], &current.children[1], parent.depth+1)
-	}
-	for index := len(branches) - 1; index >= 0; index-- {
-		next := branches[index]
-		if index == len(branches)-1 || next.depth != branches[index+1].depth {
-			hasher.Flush()
+		level, count := branches[levelStart:], 0
+		edges = slices.Grow(edges[:0], 2*len(level))[:2*len(level)]
+		for _, parent := range level {
+			edges[count] = edge{&parent.branch.children[0], &parent.children[0]}
+			count += countZero(&parent.children[0])
+			edges[count] = edge{&parent.branch.children[1], &parent.children[1]}
+			count += countZero(&parent.children[1])
 		}
-		hasher.Add(next.hash, new(hashInput).encodeBranch(s.getBranch(next.node).bit, s.getHashes(next.node)))
+		edges = edges[:count]
+	}
+	for depth := len(levelEnds) - 1; depth > 0; depth-- {
+		hasher.Flush()
+		for _, next := range branches[levelEnds[depth-1]:levelEnds[depth]] {
+			hasher.AddPair(next.hash, branchDomain, next.branch.bit, (*[2]merkle.Hash)(next.children))
+		}
 	}
 	hasher.Release()
-	clear(branches)
-	*buffer = branches
-	staleLists.Put(buffer)
+	*r = rehasher{branches, levelEnds, edges}
+	rehashers.Put(r)
 }

@@ -11,9 +11,11 @@ import (
 
 const (
 	// shardsPerCore is large enough that the last shard to finish leaves the other cores idle briefly.
-	shardsPerCore = 4
+	shardsPerCore = 2
 	// minShardKeyCount keeps the work of a shard well above the cost of starting a goroutine.
 	minShardKeyCount = 128
+	// minStepKeyCount keys of a step in a shard have enough paths to fill the lanes of a merkle.Hasher.
+	minStepKeyCount = 128
 )
 
 // scratchBuffers holds the *[]byte buffers in which shards encode their proof fragments.
@@ -52,7 +54,7 @@ func (t *Trie) applyInShards(steps []Step, deletionCount int, useProof func(step
 		root.keyCount += len(step.Keys)
 	}
 	t.store.reserveWrites(writes...)
-	maxKeyCount := max(root.keyCount/(shardsPerCore*runtime.GOMAXPROCS(0)), minShardKeyCount)
+	maxKeyCount := max(root.keyCount/(shardsPerCore*runtime.GOMAXPROCS(0)), minShardKeyCount, minStepKeyCount*len(steps))
 	unsplit := t.store.splitShard(nil, root, maxKeyCount)
 	slices.SortFunc(unsplit, func(a, b *shard) int { return b.keyCount - a.keyCount })
 	parallel.ForEach(len(unsplit), func(index int) { t.store.runShard(unsplit[index], withProofs) })
@@ -131,7 +133,7 @@ func (s *store) mayBecomeEmpty(node nodeID, deletionCount int) bool {
 // runShard proves and applies every step in an unsplit shard.
 func (s *store) runShard(target *shard, withProofs bool) {
 	target.scratch = scratchBuffers.Get().(*[]byte)
-	visitor := traversal{store: s, proof: (*target.scratch)[:0]}
+	visitor := traversal{store: s, proof: (*target.scratch)[:0], ancestors: make([]ancestor, 0, typicalDepth)}
 	top := target.top // A local copy shares no cache line with the sibling shard.
 	target.hashes = append(make([]merkle.Hash, 0, len(target.steps)+1), top.hash)
 	target.fragments = make([][]byte, len(target.steps))

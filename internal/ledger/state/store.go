@@ -51,6 +51,13 @@ const (
 	isDirty = isLeftDirty | isRightDirty | isMoved
 )
 
+// markDirty sets isLeftDirty<<side. It leaves a set flag alone, so that other cores keep their copies of the cache line.
+func (b *branch) markDirty(side uint8) {
+	if flag := isLeftDirty << side; b.flags&flag == 0 {
+		b.flags |= flag
+	}
+}
+
 // hashPair holds the hashes of the children of a branch in one cache line, so that neither
 // hashing nor proving visits a sibling. The zero hash marks a child that must be rehashed.
 type hashPair [2]merkle.Hash

@@ -63,6 +63,14 @@ func (s *store) getSummary(node nodeID) summary {
 // resolveNode returns the node at top, after it has replaced a stub with its page. It panics if the page
 // cannot be read.
 func (s *store) resolveNode(top edge) nodeID {
+	if node := top.node.load(); node > 0 {
+		return node
+	}
+	return s.resolveRecord(top)
+}
+
+// resolveRecord is the part of resolveNode that is not inlined.
+func (s *store) resolveRecord(top edge) nodeID {
 	for {
 		node := top.node.load()
 		if !s.isStub(node) {
