@@ -32,10 +32,11 @@ func HashWrite(write *Write) Hash { return merkle.HashLeaf(wire.Encode(write)) }
 func HashWrites(writes []Write) []Hash {
 	leaves, hasher := make([]Hash, len(writes)), merkle.NewHasher()
 	defer hasher.Release()
-	var buffer []byte
+	buffer := make([]byte, 0, 256)
 	for index := range writes {
-		buffer = wire.Append(buffer[:0], &writes[index])
-		hasher.AddLeaf(&leaves[index], buffer)
+		c := wire.MakeEncoder(buffer)
+		writes[index].Code(&c)
+		hasher.AddLeaf(&leaves[index], c.GetOutput())
 	}
 	return leaves
 }
@@ -116,12 +117,11 @@ func (k *Chunk) CheckEffects(effects *ChunkEffects) (CheckedEffects, error) {
 	if len(transactions) != len(effects.Outcomes) {
 		return CheckedEffects{}, newInvalidError("effects: %d outcomes for %d transactions", len(effects.Outcomes), len(transactions))
 	}
-	ids, leaves := make([]Hash, len(transactions)), make([]Hash, len(transactions))
+	ids := make([]Hash, len(transactions))
 	for index, transaction := range transactions {
 		ids[index] = transaction.ComputeID()
-		leaves[index] = HashOutcome(ids[index], effects.Outcomes[index])
 	}
-	tree := merkle.NewTree(leaves)
+	tree := merkle.NewTree(HashOutcomes(effects.Outcomes, func(index int) *Hash { return &ids[index] }))
 	if tree.Root() != k.OutcomesRoot || merkle.ComputeRoot(HashWrites(effects.Writes)) != k.WritesRoot {
 		return CheckedEffects{}, newInvalidError("effects: they do not match OutcomesRoot or WritesRoot")
 	}
@@ -133,6 +133,8 @@ type ExecutedBlock struct {
 	Block   Block
 	Result  Result
 	Effects []ChunkEffects
+	// EncodedEffects, if not nil, holds the encoding of each of Effects. Code ignores it.
+	EncodedEffects [][]byte
 }
 
 // Code implements wire.Coder.

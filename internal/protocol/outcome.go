@@ -131,5 +131,21 @@ func (o *Outcome) Code(c *wire.Codec) {
 
 // HashOutcome returns the leaf of a chunk's OutcomesRoot.
 func HashOutcome(transactionID Hash, outcome Outcome) Hash {
-	return merkle.HashLeaf(wire.Append(append(make([]byte, 0, 48), transactionID[:]...), &outcome))
+	return merkle.HashLeaf(outcome.appendLeaf(make([]byte, 0, 48), &transactionID))
+}
+
+// HashOutcomes returns HashOutcome for each of outcomes. getID returns the ID of the transaction with index.
+func HashOutcomes(outcomes []Outcome, getID func(index int) *Hash) []Hash {
+	leaves, hasher, buffer := make([]Hash, len(outcomes)), merkle.NewHasher(), make([]byte, 0, 48)
+	defer hasher.Release()
+	for index := range outcomes {
+		hasher.AddLeaf(&leaves[index], outcomes[index].appendLeaf(buffer, getID(index)))
+	}
+	return leaves
+}
+
+func (o *Outcome) appendLeaf(buffer []byte, transactionID *Hash) []byte {
+	c := wire.MakeEncoder(append(buffer, transactionID[:]...))
+	o.Code(&c)
+	return c.GetOutput()
 }

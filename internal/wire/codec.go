@@ -137,6 +137,10 @@ func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int](c *Codec, value *T) {
 		c.buffer = binary.AppendUvarint(c.buffer, uint64(*value))
 		return
 	}
+	if len(c.buffer) > 0 && c.buffer[0] < 0x80 {
+		*value, c.buffer = T(c.buffer[0]), c.buffer[1:]
+		return
+	}
 	decoded, size := binary.Uvarint(c.buffer)
 	switch {
 	case size <= 0 || size != (bits.Len64(decoded|1)+6)/7:

@@ -20,10 +20,15 @@ type Sealed struct {
 
 // GetEncodedEffects returns the encoding of the effects of a chunk.
 func (s *Sealed) GetEncodedEffects(chunkIndex int) []byte {
-	if s.EncodedEffects != nil {
-		return s.EncodedEffects[chunkIndex]
+	return GetEncodedEffects(s.Block.Effects, s.EncodedEffects, chunkIndex)
+}
+
+// GetEncodedEffects returns the encoding of effects[chunkIndex]. encodings is nil or holds that of each of effects.
+func GetEncodedEffects(effects []protocol.ChunkEffects, encodings [][]byte, chunkIndex int) []byte {
+	if encodings != nil {
+		return encodings[chunkIndex]
 	}
-	return EncodeEffects(&s.Block.Effects[chunkIndex])
+	return EncodeEffects(&effects[chunkIndex])
 }
 
 // EncodeEffects returns the encoding of effects, in one allocation.

@@ -26,7 +26,7 @@ func makePart(executed *protocol.ExecutedBlock, partIndex int) *BlockPart {
 	part := &BlockPart{Block: executed.Block, Result: executed.Result, PartIndex: partIndex}
 	start, end := getPartRange(partIndex, len(executed.Effects))
 	for index := start; index < end; index++ {
-		part.Effects = append(part.Effects, blockstore.EncodeEffects(&executed.Effects[index]))
+		part.Effects = append(part.Effects, blockstore.GetEncodedEffects(executed.Effects, executed.EncodedEffects, index))
 	}
 	return part
 }

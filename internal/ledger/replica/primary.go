@@ -309,7 +309,8 @@ func (p *Primary) listSealedResults(validCount int) []*Sealed {
 		if s == nil || !s.evidence.isValid {
 			break
 		}
-		blocks = append(blocks, &Sealed{Block: &protocol.SealedBlock{Record: *s.record, Block: executed.Block, Effects: executed.Effects}})
+		block := &protocol.SealedBlock{Record: *s.record, Block: executed.Block, Effects: executed.Effects}
+		blocks = append(blocks, &Sealed{Block: block, EncodedEffects: executed.EncodedEffects})
 	}
 	return blocks
 }

@@ -150,6 +150,7 @@ func (f forgingEngine) Execute(parent protocol.ResultHeader, block *protocol.Blo
 		}
 		f.env.Go(func() {
 			executed := &output.Executed
+			executed.EncodedEffects = nil
 			if f.behavior == "wrong-coverage" {
 				f.reportFault()
 			} else if f.forgeLastChunk(executed) {

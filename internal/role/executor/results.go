@@ -32,6 +32,9 @@ func newResult(output *execution.Output, executedAt time.Time) *result {
 	for index, data := range output.ChunkData {
 		r.byteCount += len(data) + blockstore.EstimateEffectsBytes(&output.Executed.Effects[index])
 	}
+	for _, data := range output.Executed.EncodedEffects {
+		r.byteCount += len(data)
+	}
 	return r
 }
 
