@@ -4,10 +4,8 @@ import (
 	"runtime"
 
 	"github.com/remint/remint/internal/ledger/state"
-	"github.com/remint/remint/internal/meter"
 	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/wire"
 	"github.com/remint/remint/internal/wire/bitmap"
 )
 
@@ -36,7 +34,7 @@ func ExecuteBlock(application Application, committee *protocol.Committee, trie *
 	voided bitmap.Bitmap, batches []protocol.Batch,
 ) *Output {
 	input := &blockInput{application, committee, *parent, block, voided, batches}
-	return input.executeTransition(input.startTransition(input.parseChunks(true), trie), trie, runtime.GOMAXPROCS(0))
+	return input.executeTransition(input.startTransition(input.parseChunks((*chunkExecution).checkSignatures), trie), trie, runtime.GOMAXPROCS(0))
 }
 
 // executeTransition commits t on threadCount local cores and applies it to trie.
@@ -44,15 +42,17 @@ func (b *blockInput) executeTransition(t *transition, trie *state.Trie, threadCo
 	newLocalDriver(threadCount).commitTransition(t)
 	summaries := make([]chunkSummary, len(t.chunks))
 	parallel.ForEach(len(summaries), func(index int) { summaries[index] = t.chunks[index].summarize(t.height) })
-	return b.applySummaries(trie, summaries)
+	return b.newOutputBuilder(trie, summaries).buildOutput()
 }
 
-// parseChunks splits the batches into chunks and parses them on all cores.
-func (b *blockInput) parseChunks(checkSignatures bool) []*chunkExecution {
+// parseChunks splits the batches into chunks and parses them on all cores. It calls prepare with each, on the same core.
+func (b *blockInput) parseChunks(prepare func(*chunkExecution)) []*chunkExecution {
 	ranges := b.committee.SplitChunks(b.block, b.voided)
 	batches, chunks := protocol.DistributeBatches(ranges, b.batches), make([]*chunkExecution, len(ranges))
 	parallel.ForEach(len(chunks), func(index int) {
-		chunks[index] = newChunkExecution(b.application, b.committee.ChainID, ranges[index].Trim, batches[index], checkSignatures)
+		chunks[index] = new(chunkExecution)
+		chunks[index].reset(b.application, b.committee.ChainID, ranges[index].Trim, batches[index])
+		prepare(chunks[index])
 	})
 	return chunks
 }
@@ -61,44 +61,4 @@ func (b *blockInput) startTransition(chunks []*chunkExecution, trie *state.Trie)
 	t := newTransition(b.application, b.committee, b.block.Header.Height, b.block.Header.TimeMs, chunks, trie.GetMany)
 	t.seek = trie.Seek
 	return t
-}
-
-// applySummaries writes the chunks to trie and assembles the output.
-func (b *blockInput) applySummaries(trie *state.Trie, summaries []chunkSummary) *Output {
-	output := &Output{Executed: protocol.ExecutedBlock{Block: *b.block}}
-	var steps []state.Step
-	var chunks []protocol.Chunk
-	for index := range summaries {
-		summary := &summaries[index]
-		meter.Count(meter.Commit, len(summary.effects.Outcomes))
-		steps, chunks = append(steps, summary.step), append(chunks, summary.chunk)
-		output.Executed.Effects = append(output.Executed.Effects, summary.effects)
-		output.WorkDigests = append(output.WorkDigests, summary.workDigest)
-	}
-	root := trie.Root()
-	output.ChunkData = make([][]byte, len(chunks))
-	endRoots := trie.ApplySteps(steps, func(index int, proof []byte) {
-		trim, batches := summaries[index].effects.Trim, summaries[index].batches
-		output.ChunkData[index] = encodeChunkData(trim, batches, proof)
-		chunks[index].BatchesHash = protocol.NewChunkRange(trim, batches).ComputeHash()
-		chunks[index].DataHash = protocol.HashChunkData(output.ChunkData[index])
-	})
-	for index := range chunks {
-		chunks[index].StartRoot, chunks[index].EndRoot, root = root, endRoots[index], endRoots[index]
-	}
-	output.Executed.Result = protocol.NewResult(&b.parent, &b.block.Header, b.voided, chunks)
-	return output
-}
-
-func encodeChunkData(trim protocol.Trim, batches []protocol.Batch, proof []byte) []byte {
-	const framingBytes = 64 // More than a batch header or a length prefix.
-	data := protocol.NewChunkData(trim, batches, proof)
-	size := len(proof) + len(data.Siblings)*len(protocol.Hash{}) + framingBytes
-	for _, batch := range data.Batches {
-		size += framingBytes
-		for _, transaction := range batch.Transactions {
-			size += len(transaction) + 2
-		}
-	}
-	return wire.Append(make([]byte, 0, size), data)
 }

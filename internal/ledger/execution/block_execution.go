@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -38,7 +39,7 @@ type blockExecution struct {
 	engine    *Engine
 	done      func(*Output)
 	startTime time.Time
-	// transition is nil until the block is parsed. While isPassRunning, it belongs to the pass, except
+	// transition is nil until the first pass. While isPassRunning, it belongs to the pass, except
 	// for its immutable transactions map.
 	transition    *transition
 	isPassRunning bool
@@ -46,6 +47,9 @@ type blockExecution struct {
 	// horizonBudget and summaries, which is indexed by chunk, belong to the pass.
 	horizonBudget int
 	summaries     []chunkSummary
+	// hasMisprediction, which belongs to the pass, is set once the commit has stopped at a transaction whose results
+	// had all arrived. expectsValidRuns is set if the previous block had no misprediction.
+	hasMisprediction, expectsValidRuns bool
 	// retainsRuns is true between Engine.RetainRuns and its release. isApplied is true once done has
 	// returned from a successful execution.
 	retainsRuns, isApplied bool
@@ -60,14 +64,6 @@ type passResult struct {
 	output          *Output
 }
 
-// findTransaction returns the transaction with id in the parsed block, or nil. b may be nil.
-func (b *blockExecution) findTransaction(id protocol.Hash) *transactionState {
-	if b == nil || b.transition == nil {
-		return nil
-	}
-	return b.transition.transactions[id]
-}
-
 // readParentState calls read with the state and returns true, unless the state is not the parent's.
 func (b *blockExecution) readParentState(read func(*state.Trie)) (isParent bool) {
 	b.engine.config.State.Read(func(trie *state.Trie) {
@@ -78,22 +74,15 @@ func (b *blockExecution) readParentState(read func(*state.Trie)) (isParent bool)
 	return isParent
 }
 
-func (b *blockExecution) start() {
-	var t *transition
-	b.isPassRunning = true
-	b.engine.env.Go(func() {
-		chunks := b.parseChunks(false)
-		prefetchChunks(&b.engine.config, chunks) // Speculation has loaded the pages, unless it skipped a batch.
-		b.readParentState(func(trie *state.Trie) { t = b.startTransition(chunks, trie) })
-	}, func() {
-		if t == nil {
-			b.finish(nil)
-			return
-		}
-		b.transition, b.horizonBudget, b.summaries = t, len(t.positions), make([]chunkSummary, len(t.chunks))
-		b.engine.speculator.attachResults(t)
-		b.startPass()
-	})
+// loadBlock sets transition, with the results that speculation has so far, unless the state is not the parent's.
+func (b *blockExecution) loadBlock() {
+	e := b.engine
+	chunks := b.parseChunks(e.speculator.attachFinished)
+	prefetchChunks(&e.config, chunks) // Speculation has loaded the pages, unless it skipped a batch.
+	if b.readParentState(func(trie *state.Trie) { b.transition = b.startTransition(chunks, trie) }) {
+		b.horizonBudget, b.summaries = len(b.transition.positions), make([]chunkSummary, len(chunks))
+		e.speculator.attachBlock(b.transition)
+	}
 }
 
 func (b *blockExecution) startPass() {
@@ -110,6 +99,7 @@ func (b *blockExecution) startPass() {
 			b.engine.metrics.rounds.Inc()
 			b.engine.pool.submitRound(result.critical, result.tasks, b.block.Header.TimeMs)
 		}
+		b.engine.pool.dispatchJobs() // A canceled speculation may have released its waiters.
 		if len(b.inbox) > 0 {
 			b.startPass()
 		}
@@ -118,20 +108,30 @@ func (b *blockExecution) startPass() {
 
 // runPass commits as far as the results allow, then plans more tasks or applies the block.
 func (b *blockExecution) runPass(deliveries []delivery) passResult {
+	if b.transition == nil {
+		if b.loadBlock(); b.transition == nil {
+			return passResult{isFinished: true}
+		}
+	}
 	t := b.transition
 	for _, next := range deliveries {
-		t.acceptResult(next.transaction, next.result)
+		next.transaction.acceptResult(next.result)
+	}
+	if b.expectsValidRuns && !b.hasMisprediction && len(t.chunks) > 1 && t.hasAllResults() {
+		if output := b.commitAndApply(); output != nil {
+			return passResult{isFinished: true, output: output}
+		}
 	}
 	// The commit occupies one core, so the others summarize the chunks that it has finished.
 	var summarizing sync.WaitGroup
-	t.onChunkCommitted = func(index int) {
-		summarizing.Go(func() { b.summaries[index] = t.chunks[index].summarize(t.height) })
-	}
+	t.onChunkCommitted = func(index int) { summarizing.Go(func() { b.summarizeChunk(index) }) }
 	var requests []request
 	isCommitted := false
 	isParent := b.readParentState(func(trie *state.Trie) {
 		t.source, t.seek = trie.GetMany, trie.Seek
 		if isCommitted = t.commitPrefix(); !isCommitted {
+			next := t.positions[t.committedCount].transaction
+			b.hasMisprediction = b.hasMisprediction || next.isChecked && !next.isInFlight
 			requests = t.planRequests(b.chooseHorizon(len(deliveries)), eagerStrategy)
 		}
 	})
@@ -140,9 +140,16 @@ func (b *blockExecution) runPass(deliveries []delivery) passResult {
 	case !isParent:
 		return passResult{isFinished: true}
 	case isCommitted:
-		return passResult{isFinished: true, output: b.applyBlock()}
+		return passResult{isFinished: true, output: b.commitAndApply()}
 	}
 	return b.makeTasks(requests)
+}
+
+// summarizeChunk also encodes the effects for the archive and the gateways, while they are in the cache.
+func (b *blockExecution) summarizeChunk(index int) {
+	summary := &b.summaries[index]
+	*summary = b.transition.chunks[index].summarize(b.transition.height)
+	summary.encodedEffects = blockstore.EncodeEffects(&summary.effects)
 }
 
 func (b *blockExecution) chooseHorizon(resultCount int) int {
@@ -186,15 +193,16 @@ func (r *request) makeTask() task {
 	return task{id: tx.getTaskID(), raw: tx.raw, needsCheck: !tx.isChecked, needsRun: r.needsRun, inputs: r.inputs}
 }
 
-func (b *blockExecution) applyBlock() (output *Output) {
-	e := b.engine
-	e.observeSince(e.metrics.validation, b.startTime)
-	defer e.observeSince(e.metrics.merkleUpdate, e.env.Now())
-	e.config.State.Advance(func(trie *state.Trie) *protocol.ExecutedBlock {
-		if trie.Root() != b.parent.StateRoot {
+// advanceParentState returns the result of apply, or nil if the state is not the parent's. apply must leave the trie
+// unchanged if it returns nil.
+func (b *blockExecution) advanceParentState(apply func(*outputBuilder) *Output) (output *Output) {
+	b.engine.config.State.Advance(func(trie *state.Trie) *protocol.ExecutedBlock {
+		if trie.Root() == b.parent.StateRoot {
+			output = apply(b.newOutputBuilder(trie, b.summaries))
+		}
+		if output == nil {
 			return nil
 		}
-		output = b.applySummaries(trie, b.summaries)
 		return &output.Executed
 	})
 	return output
@@ -202,13 +210,12 @@ func (b *blockExecution) applyBlock() (output *Output) {
 
 func (b *blockExecution) finish(output *Output) {
 	e := b.engine
-	e.current = nil
+	e.current, e.hadMisprediction = nil, b.hasMisprediction
+	e.speculator.detachBlock()
 	e.pool.dropBlockJobs()
 	b.done(output)
-	if output != nil {
-		e.metrics.reruns.Add(float64(b.transition.countReruns()))
-		e.speculator.retireTransactions(b.transition, b.retainsRuns)
-		b.isApplied = true
+	if b.isApplied = output != nil; b.isApplied && !b.retainsRuns {
+		e.retireTransactions(b.transition)
 	}
 	e.pool.dispatchJobs()
 }

@@ -30,15 +30,11 @@ type chunkExecution struct {
 	writes []protocol.Write
 }
 
-// newChunkExecution parses the transactions that trim leaves of batches. With checkSignatures it also verifies them.
-func newChunkExecution(application Application, chainID protocol.ChainID, trim protocol.Trim, batches []protocol.Batch, checkSignatures bool) *chunkExecution {
-	chunk := new(chunkExecution)
-	if chunk.reset(application, chainID, trim, batches); checkSignatures {
-		check := newSignatureCheck(chunk.transactions)
-		check.verifySignatures()
-		check.updateTransactions()
-	}
-	return chunk
+// checkSignatures verifies the signatures of the transactions on the calling goroutine.
+func (e *chunkExecution) checkSignatures() {
+	check := newSignatureCheck(e.transactions)
+	check.verifySignatures()
+	check.updateTransactions()
 }
 
 // reset makes e the unexecuted chunk of batches, with unchecked transactions. It reuses the memory of e.
@@ -77,6 +73,8 @@ type chunkSummary struct {
 	batches    []protocol.Batch
 	step       state.Step
 	workDigest protocol.Hash
+	// encodedEffects is nil outside an Engine.
+	encodedEffects []byte
 }
 
 // summarize sorts and hashes the committed chunk, whose block has height. The result is valid until reset.
@@ -88,10 +86,7 @@ func (e *chunkExecution) summarize(height uint64) chunkSummary {
 	}
 	e.sortAccesses(height)
 	summary.step, summary.effects.Writes = e.step, e.writes
-	leaves := make([]protocol.Hash, len(e.outcomes))
-	for index, outcome := range e.outcomes {
-		leaves[index] = protocol.HashOutcome(e.transactions[index].ID, outcome)
-	}
+	leaves := protocol.HashOutcomes(e.outcomes, func(index int) *protocol.Hash { return &e.transactions[index].ID })
 	summary.chunk = protocol.Chunk{
 		OutcomesRoot: merkle.ComputeRoot(leaves),
 		WritesRoot:   merkle.ComputeRoot(protocol.HashWrites(summary.effects.Writes)),

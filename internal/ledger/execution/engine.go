@@ -42,6 +42,8 @@ type Engine struct {
 	speculator *speculator
 	// current is nil between Execute calls.
 	current *blockExecution
+	// hadMisprediction is blockExecution.hasMisprediction of the latest finished block.
+	hadMisprediction bool
 	// skipsMigrationPrefetch is set while prefetchMigration loads pages, and after the migration.
 	skipsMigrationPrefetch bool
 }
@@ -87,16 +89,11 @@ func (e *Engine) startSpeculation(author *authorQueue, batch *protocol.Batch) {
 		return
 	}
 	e.speculator.recentBatches.Add(fingerprint, true, 1)
-	backlog := max(len(batch.Transactions), minBatchBacklog)
-	e.speculator.addBacklog(author, backlog)
-	var speculations []*speculation
-	e.env.Go(func() { speculations = prepareSpeculations(&e.config, batch, getTimeMs(e.env)) }, func() {
-		e.speculator.addBacklog(author, -backlog)
-		for _, next := range speculations {
-			if e.current.findTransaction(next.task.id) == nil {
-				e.speculator.add(author, next)
-			}
-		}
+	e.speculator.mutex.Lock()
+	e.speculator.addBacklog(author, countBatchBacklog(batch))
+	e.speculator.mutex.Unlock()
+	e.env.Go(func() { e.speculator.speculateBatch(&e.config, author, batch, getTimeMs(e.env)) }, func() {
+		e.speculator.scheduleSweep()
 		e.pool.dispatchJobs()
 	})
 }
@@ -110,9 +107,9 @@ func (e *Engine) Execute(parent protocol.ResultHeader, block *protocol.Block, vo
 	}
 	e.current = &blockExecution{
 		blockInput: blockInput{e.config.Application, e.config.Committee, parent, block, voided, batches},
-		engine:     e, done: done, startTime: e.env.Now(),
+		engine:     e, done: done, startTime: e.env.Now(), expectsValidRuns: !e.hadMisprediction,
 	}
-	e.current.start()
+	e.current.startPass()
 	e.prefetchMigration()
 }
 
@@ -135,8 +132,15 @@ func (e *Engine) RetainRuns() (release func()) {
 	b.retainsRuns = true
 	return func() {
 		if b.retainsRuns = false; b.isApplied {
-			e.speculator.retireTransactions(b.transition, false)
+			e.retireTransactions(b.transition)
 		}
+	}
+}
+
+// retireTransactions drops the speculations of the executed t that have no further copy.
+func (e *Engine) retireTransactions(t *transition) {
+	if len(t.positions) > 0 {
+		e.env.Go(func() { e.speculator.visitSpeculations(t, e.speculator.removeCopy) }, e.pool.dispatchJobs)
 	}
 }
 
@@ -147,17 +151,22 @@ func (e *Engine) deliverResults(job *Job, results []taskResult) {
 		return
 	}
 	runCount, isSpeculative := 0, job.tasks[0].speculation != nil
+	e.speculator.mutex.Lock()
 	for index, result := range results {
 		if result.run != nil {
 			runCount++
 		}
+		answered := &job.tasks[index]
 		if isSpeculative {
-			e.speculator.acceptResult(job.tasks[index].speculation, result)
+			if e.speculator.acceptResult(answered.speculation, result); !answered.speculation.isAwaited {
+				continue
+			}
 		}
-		if tx := e.current.findTransaction(job.tasks[index].id); tx != nil {
+		if tx := e.speculator.blockTransactions[answered.id]; tx != nil {
 			e.current.inbox = append(e.current.inbox, delivery{tx, result})
 		}
 	}
+	e.speculator.mutex.Unlock()
 	e.metrics.runs.Add(float64(runCount))
 	if isSpeculative {
 		e.metrics.speculativeRuns.Add(float64(runCount))

@@ -12,17 +12,19 @@ import (
 type finishedChunk struct {
 	*workingSet
 	chunk *chunkExecution
+	// latest is the slot of the last Read or Write, which the next call usually repeats.
+	latest *slot
 }
 
 // finishChunk commits the result of Application.FinishChunk.
 func (t *transition) finishChunk(chunk *chunkExecution) {
 	if t.parameters.RulesVersion >= protocol.Rules6 {
-		t.application.FinishChunk(finishedChunk{&t.workingSet, chunk}, t.height, contract.HasMigration(t.committee))
+		t.application.FinishChunk(&finishedChunk{&t.workingSet, chunk, t.feePool}, t.height, contract.HasMigration(t.committee))
 		t.commitJournal()
 	}
 }
 
-func (f finishedChunk) VisitExecuted(visit func(int, *protocol.Transaction, protocol.Outcome)) {
+func (f *finishedChunk) VisitExecuted(visit func(int, *protocol.Transaction, protocol.Outcome)) {
 	for index, outcome := range f.chunk.outcomes {
 		if outcome.Reason.Status() != protocol.StatusSkipped {
 			visit(index, &f.chunk.transactions[index].Transaction, outcome)
@@ -30,7 +32,7 @@ func (f finishedChunk) VisitExecuted(visit func(int, *protocol.Transaction, prot
 	}
 }
 
-func (f finishedChunk) VisitChanges(visit func(key state.Key, oldValue, value []byte)) {
+func (f *finishedChunk) VisitChanges(visit func(key state.Key, oldValue, value []byte)) {
 	f.commitJournal()
 	for _, target := range f.accessed {
 		if !bytes.Equal(target.value, target.old.Value) {
@@ -39,8 +41,15 @@ func (f finishedChunk) VisitChanges(visit func(key state.Key, oldValue, value []
 	}
 }
 
-func (f finishedChunk) Read(key state.Key) []byte { return f.access(f.getSlot(key)).value }
+func (f *finishedChunk) accessKey(key state.Key) *slot {
+	if !f.latest.key.Equal(&key) {
+		f.latest = f.getSlot(key)
+	}
+	return f.access(f.latest)
+}
 
-func (f finishedChunk) Write(key state.Key, value []byte) {
-	f.access(f.getSlot(key)).value = f.arena.copyValue(value)
+func (f *finishedChunk) Read(key state.Key) []byte { return f.accessKey(key).value }
+
+func (f *finishedChunk) Write(key state.Key, value []byte) {
+	f.accessKey(key).value = f.arena.copyValue(value)
 }

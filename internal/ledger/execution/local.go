@@ -60,7 +60,7 @@ func (d *localDriver) serveRequests() {
 		d.mutex.Unlock()
 		run := runContract(t.application, &next.transaction.DeclaredTransaction, &next.inputs, makeRunEnvironment(t.committee, t.parameters, t.timeMs))
 		d.mutex.Lock()
-		if t.acceptResult(next.transaction, taskResult{run: run}); len(d.requests) == 0 {
+		if next.transaction.acceptResult(taskResult{run: run}); len(d.requests) == 0 {
 			d.advanceTransition()
 		}
 	}

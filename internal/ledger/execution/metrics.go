@@ -9,9 +9,10 @@ import (
 type metrics struct {
 	runs, speculativeRuns, reruns, rounds prometheus.Counter
 	shedTransactions, retriedJobs         prometheus.Counter
-	delegatedEvidence                     prometheus.Counter
+	delegatedEvidence, revertedBlocks     prometheus.Counter
 	activeWorkers, speculationBytes       prometheus.Gauge
-	// validation lasts from Execute until the last chunk is committed and summarized, reruns included.
+	// validation lasts from Execute until the last chunk is committed, reruns included. merkleUpdate lasts
+	// from then until the block is applied.
 	validation, merkleUpdate node.StageTimer
 }
 
@@ -24,6 +25,7 @@ func newMetrics(env node.Env) *metrics {
 		shedTransactions:  node.NewCounter(env, "remint_execution_shed_transactions_total", "Transactions not speculated on because of a backlog."),
 		retriedJobs:       node.NewCounter(env, "remint_execution_retried_jobs_total", "Jobs started again because a worker was late or lost them."),
 		delegatedEvidence: node.NewCounter(env, "remint_execution_delegated_evidence_total", "Seal records whose approvals a worker found valid."),
+		revertedBlocks:    node.NewCounter(env, "remint_execution_reverted_blocks_total", "Blocks whose first chunks were applied and reverted, because a later one needed a rerun."),
 		activeWorkers:     node.NewGauge(env, "remint_execution_active_workers", "Workers that answer."),
 		speculationBytes:  node.NewGauge(env, "remint_execution_speculation_bytes", "Estimated memory of the remembered runs."),
 		validation:        node.NewStageTimer(env, "execution_validation"),

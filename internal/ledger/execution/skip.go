@@ -20,17 +20,14 @@ func (e *Engine) SkipBlock(effects []protocol.ChunkEffects) {
 	if len(batches) == 0 {
 		return
 	}
-	var ids []protocol.Hash
 	e.env.Go(func() {
 		for _, raw := range protocol.ListTransactions(batches) {
-			ids = append(ids, raw.ComputeID())
-		}
-	}, func() {
-		for _, id := range ids {
+			id := raw.ComputeID()
+			e.speculator.mutex.Lock()
 			if current := e.speculator.speculations[id]; current != nil {
 				e.speculator.remove(current)
 			}
+			e.speculator.mutex.Unlock()
 		}
-		e.pool.dispatchJobs()
-	})
+	}, e.pool.dispatchJobs)
 }

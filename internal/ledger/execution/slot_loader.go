@@ -33,8 +33,10 @@ func (s *slotLoader) declareSlot(table *slotTable, key state.Key) *slot {
 		s.blocks = append(s.blocks, new([slotsPerBlock]slot))
 	}
 	unused := &s.blocks[s.slotCount/slotsPerBlock][s.slotCount%slotsPerBlock]
-	*unused = slot{key: key}
-	declared := table.findOrAddSlot(unused)
+	declared := table.findOrAddSlot(&key, func() *slot {
+		*unused = slot{key: key}
+		return unused
+	})
 	if declared == unused {
 		s.slotCount, s.unloaded = s.slotCount+1, append(s.unloaded, declared)
 	}

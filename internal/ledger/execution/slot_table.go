@@ -4,6 +4,9 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"sync/atomic"
+
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/state"
 )
 
 // slotSeed keeps senders from choosing keys that collide. It never affects a result.
@@ -35,20 +38,23 @@ func (t *slotTable) reserveSlots(slotCount int) {
 	t.reset(slotCount)
 	for index := range previous {
 		if existing := previous[index].Load(); existing != nil {
-			t.findOrAddSlot(existing)
+			t.findOrAddSlot(&existing.key, func() *slot { return existing })
 		}
 	}
 }
 
-// findOrAddSlot returns the slot with the key of unused. If there is none, it adds and returns
-// unused. It is safe for concurrent use, while the table has space.
-func (t *slotTable) findOrAddSlot(unused *slot) *slot {
-	for index := maphash.Bytes(slotSeed, unused.key[:]); ; index++ {
+// findOrAddSlot returns the slot of key. If there is none, it tries to add the result of makeSlot, which it may call
+// repeatedly. It is safe for concurrent use, while the table has space.
+func (t *slotTable) findOrAddSlot(key *state.Key, makeSlot func() *slot) *slot {
+	// Keys that differ only in the field and the last bit, such as most of an account's, share a cache line.
+	hashed := contract.ReplaceField(*key, 0)
+	hashed[len(hashed)-1] &^= 1
+	for index := maphash.Bytes(slotSeed, hashed[:]); ; index++ {
 		entry := &t.entries[index&uint64(len(t.entries)-1)]
-		if entry.Load() == nil && entry.CompareAndSwap(nil, unused) {
-			return unused
+		if entry.Load() == nil {
+			entry.CompareAndSwap(nil, makeSlot())
 		}
-		if existing := entry.Load(); existing.key.Equal(&unused.key) {
+		if existing := entry.Load(); existing.key.Equal(key) {
 			return existing
 		}
 	}

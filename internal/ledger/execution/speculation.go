@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/ledger/state"
-	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/cache"
 	"github.com/remint/remint/internal/runtime/node"
@@ -53,6 +52,8 @@ type speculation struct {
 	dependencies []dependency
 	// isCounted is set while the predictions assume that the run succeeds.
 	isCounted bool
+	// isAwaited is set if a block found the speculation in flight.
+	isAwaited bool
 }
 
 // authorQueue holds the queued speculations of one collector, and its share of the limits.
@@ -61,21 +62,28 @@ type authorQueue struct {
 	backlog, byteCount int
 }
 
-// speculator remembers speculative work by transaction ID. Its methods run on the event loop.
+// speculator remembers speculative work by transaction ID. The goroutine that has a transaction in its cache does the
+// bookkeeping, because the event loop could not do it for 100,000 transactions a second.
 type speculator struct {
-	env          node.Env
-	work         uint64
-	metrics      *metrics
+	env     node.Env
+	work    uint64
+	metrics *metrics
+	// recentBatches holds the fingerprints of the batches that were speculated on. It and isSweepScheduled belong to the loop.
+	recentBatches    *cache.FIFO[protocol.Hash, bool]
+	isSweepScheduled bool
+
+	// mutex guards the remaining fields, and all speculations and predictions. It is taken after the lock of the State.
+	// A method takes it only if its comment says so.
+	mutex        sync.RWMutex
 	speculations map[protocol.Hash]*speculation
 	predictions  map[state.Key]*prediction
 	authors      []authorQueue
 	unattributed authorQueue
-	// recentBatches holds the fingerprints of the batches that were speculated on.
-	recentBatches *cache.FIFO[protocol.Hash, bool]
 	// rotation holds the authors with queued speculations, in round-robin order.
 	rotation           []*authorQueue
 	backlog, byteCount int
-	isSweepScheduled   bool
+	// blockTransactions is the immutable transition.transactions of the current block, or nil before attachBlock.
+	blockTransactions map[protocol.Hash]*transactionState
 }
 
 func newSpeculator(env node.Env, committee *protocol.Committee, metrics *metrics) *speculator {
@@ -87,8 +95,10 @@ func newSpeculator(env node.Env, committee *protocol.Committee, metrics *metrics
 }
 
 // hasCapacity reports whether author may add a batch. Half of each limit is common, and the other half is
-// reserved in equal shares, which no other authors can take (I14).
+// reserved in equal shares, which no other authors can take (I14). It takes the mutex.
 func (s *speculator) hasCapacity(author *authorQueue) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
 	isWithinLimit := func(own, total, limit int) bool { return total < limit/2 || own <= limit/2/len(s.authors) }
 	return isWithinLimit(author.backlog, s.backlog, maxBacklog) && isWithinLimit(author.byteCount, s.byteCount, maxSpeculationBytes)
 }
@@ -106,18 +116,31 @@ func (s *speculator) estimateTaskCost() time.Duration {
 // the next batch or chunk arrives.
 var reusableTransitions = sync.Pool{New: func() any { return &transition{chunks: []*chunkExecution{{}}} }}
 
-// prepareSpeculations returns a speculation for each well-formed transaction of batch. Only those
-// that are admissible in the latest state get a run. It does not use the event loop.
-func prepareSpeculations(config *Config, batch *protocol.Batch, timeMs uint64) (speculations []*speculation) {
+// speculateBatch adds a speculation for each well-formed transaction of batch that is not in the current block. Only those
+// that are admissible in the latest state get a run. It takes the mutex, and does not use the event loop.
+func (s *speculator) speculateBatch(config *Config, author *authorQueue, batch *protocol.Batch, timeMs uint64) {
 	t := reusableTransitions.Get().(*transition)
 	defer reusableTransitions.Put(t)
 	t.chunks[0].parseTransactions(config.Application, config.Committee.ChainID, batch.Transactions)
 	prefetchChunks(config, t.chunks)
 	config.State.Read(func(trie *state.Trie) {
 		t.reset(config.Application, config.Committee, 0, timeMs, t.chunks, trie.GetMany)
-		speculations = t.makeSpeculations()
+		speculations := t.makeSpeculations()
+		// A block leaves the predictions under the write lock, so either they or trie have its effects, but not both.
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.addBacklog(author, -countBatchBacklog(batch))
+		for _, next := range speculations {
+			if s.blockTransactions[next.task.id] == nil {
+				s.add(author, next)
+			}
+		}
 	})
-	return speculations
+}
+
+// countBatchBacklog returns the backlog of batch until speculateBatch has read it.
+func countBatchBacklog(batch *protocol.Batch) int {
+	return max(len(batch.Transactions), minBatchBacklog)
 }
 
 // makeSpeculations reads the state, because an admission may need nonce buckets that were not declared.
@@ -157,7 +180,6 @@ func (s *speculator) add(author *authorQueue, next *speculation) {
 	}
 	next.author, next.task.speculation, s.speculations[next.task.id] = author, next, next
 	s.addBytes(author, next.byteCount)
-	s.scheduleSweep()
 	s.attachPredictions(next)
 	s.queueOrWait(next)
 }
@@ -177,7 +199,10 @@ func (s *speculator) addBytes(author *authorQueue, count int) {
 }
 
 // takeTasks returns the tasks of one job, until they reach maxCost, and marks them in flight. Authors take turns.
+// It takes the mutex.
 func (s *speculator) takeTasks(maxCost time.Duration) []task {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	var tasks []task
 	if len(s.rotation) > 0 {
 		tasks = make([]task, 0, min(s.backlog, maxJobTasks, 1+int(maxCost/s.estimateTaskCost())))
@@ -210,55 +235,6 @@ func (s *speculator) acceptResult(current *speculation, result taskResult) {
 	}
 }
 
-// attachResults gives t the finished speculations of its transactions, marks those in flight, whose
-// results the caller must forward, and cancels those that have not started.
-func (s *speculator) attachResults(t *transition) {
-	// Nearly all of the time is cache misses, so the chunks are read in parallel.
-	canceled := make([][]*speculation, len(t.chunks))
-	parallel.ForEach(len(t.chunks), func(chunkIndex int) {
-		transactions := t.chunks[chunkIndex].transactions
-		for index := range transactions {
-			tx := &transactions[index]
-			tx.speculation = s.speculations[tx.ID]
-			switch current := tx.speculation; {
-			case current == nil || tx.isChecked || tx.copyCount == 0:
-			case current.stage <= stageQueued:
-				canceled[chunkIndex] = append(canceled[chunkIndex], current)
-			case current.stage == stageInFlight:
-				tx.isInFlight = true
-			default:
-				t.acceptResult(tx, current.result)
-			}
-		}
-	})
-	for _, current := range slices.Concat(canceled...) {
-		s.remove(current)
-	}
-}
-
-// retireTransactions removes the transactions of the executed t from the predictions and, unless
-// retainsRuns is true, drops those that have no further copy.
-func (s *speculator) retireTransactions(t *transition, retainsRuns bool) {
-	for _, at := range t.positions {
-		if current := s.findSpeculation(at.transaction); current != nil {
-			if s.detachPredictions(current); retainsRuns {
-				continue
-			}
-			if current.copyCount--; current.copyCount == 0 {
-				s.remove(current)
-			}
-		}
-	}
-}
-
-// findSpeculation returns the speculation with the ID of tx, or nil.
-func (s *speculator) findSpeculation(tx *transactionState) *speculation {
-	if tx.speculation != nil && tx.speculation.stage != stageRemoved {
-		return tx.speculation
-	}
-	return s.speculations[tx.ID]
-}
-
 func (s *speculator) remove(current *speculation) {
 	s.detachPredictions(current)
 	s.addBytes(current.author, -current.byteCount)
@@ -266,27 +242,35 @@ func (s *speculator) remove(current *speculation) {
 	current.stage = stageRemoved
 }
 
-// scheduleSweep removes expired and old speculations periodically, while there are any.
+// scheduleSweep removes expired and old speculations periodically, while there are any. It runs on the loop.
 func (s *speculator) scheduleSweep() {
-	if s.isSweepScheduled || len(s.speculations) == 0 {
+	if s.isSweepScheduled {
 		return
 	}
 	s.isSweepScheduled = true
 	s.env.After(sweepInterval, func() {
-		nowMs := getTimeMs(s.env)
-		var expired []*speculation
-		for _, current := range s.speculations {
-			if current.deadlineMs < nowMs {
-				expired = append(expired, current)
-			}
-		}
-		// A removal may queue waiters, so its order must not depend on the map's.
-		slices.SortFunc(expired, func(a, b *speculation) int { return bytes.Compare(a.task.id[:], b.task.id[:]) })
-		for _, current := range expired {
-			s.remove(current)
-		}
-		s.metrics.speculationBytes.Set(float64(s.byteCount))
 		s.isSweepScheduled = false
-		s.scheduleSweep()
+		if remainingCount := s.removeExpired(getTimeMs(s.env)); remainingCount > 0 {
+			s.scheduleSweep()
+		}
 	})
+}
+
+// removeExpired takes the mutex.
+func (s *speculator) removeExpired(nowMs uint64) (remainingCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var expired []*speculation
+	for _, current := range s.speculations {
+		if current.deadlineMs < nowMs {
+			expired = append(expired, current)
+		}
+	}
+	// A removal may queue waiters, so its order must not depend on the map's.
+	slices.SortFunc(expired, func(a, b *speculation) int { return bytes.Compare(a.task.id[:], b.task.id[:]) })
+	for _, current := range expired {
+		s.remove(current)
+	}
+	s.metrics.speculationBytes.Set(float64(s.byteCount))
+	return len(s.speculations)
 }

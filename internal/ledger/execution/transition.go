@@ -10,15 +10,6 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-// loadGroupSize is the number of slots that are loaded together, while they are in the cache.
-const loadGroupSize = 120
-
-// countDeclaredSlots covers the inputs of tx with their derived keys, its references, its two nonce keys, its sponsor,
-// its keyring and the key that it allocates.
-func (tx *transactionState) countDeclaredSlots() int {
-	return 2*len(tx.GetInputs()) + contract.MaxReferences + 5
-}
-
 // transactionState is a distinct transaction of a block. All of its copies share it.
 type transactionState struct {
 	contract.DeclaredTransaction
@@ -40,10 +31,10 @@ type transactionState struct {
 	nonceWord, nonceBucket *slot
 	// payer is the account that pays the fee. keyring is the sender's, or nil without a passkey.
 	payer, keyring *slot
-	// allocated, if not nil, is the slot that the transaction allocates if the allocationRank earlier
-	// transactions with its allocator all succeed.
-	allocated      *slot
-	allocationRank int32
+	// allocated, if not nil, is the slot that the transaction allocates if it and the earlier ones raise the counter of
+	// allocator as expected: it by allocationStep, and all of them by allocationSum.
+	allocated                     *slot
+	allocationStep, allocationSum uint32
 	// dependencies and isMetered, which is set if the sender's key has a daily limit, are those of the latest
 	// admission.
 	dependencies      dependencyDepth
@@ -147,73 +138,10 @@ func (t *transition) addTransaction(tx *transactionState) *transactionState {
 		t.transactions[tx.steps[index].getTaskID()] = &tx.steps[index]
 	}
 	if tx.allocator != nil {
-		tx.allocationRank = tx.allocator.allocationCount
-		tx.allocator.allocationCount++
+		tx.allocator.allocationCount += tx.allocationStep
+		tx.allocationSum = tx.allocator.allocationCount
 	}
 	return tx
-}
-
-// loadInputs links the transactions of chunk to their slots. Calls for different chunks may be
-// concurrent, and the slots are loaded when all have returned.
-func (t *transition) loadInputs(chunk *chunkExecution) {
-	loader := &chunk.loader
-	loader.reset()
-	for index := range chunk.transactions {
-		tx := &chunk.transactions[index]
-		if tx.Code != protocol.CodeNone {
-			continue
-		}
-		t.declareSlots(loader, tx)
-		for stepIndex := range tx.steps {
-			t.declareSlots(loader, &tx.steps[stepIndex])
-		}
-		if len(loader.unloaded) >= loadGroupSize {
-			loader.loadSlots(t.source)
-		}
-	}
-	loader.loadSlots(t.source)
-}
-
-func (t *transition) declareSlots(loader *slotLoader, tx *transactionState) {
-	tx.nonceWord = loader.declareSlot(&t.table, contract.MakeNonceKey(tx.Account, tx.Nonce))
-	if t.parameters.RulesVersion >= protocol.Rules2 {
-		tx.nonceBucket = loader.declareSlot(&t.table, contract.MakeNonceBucketKey(tx.Account, tx.Nonce, 0))
-	}
-	for inputIndex, input := range tx.GetInputs() {
-		tx.inputs[inputIndex] = loader.declareSlot(&t.table, input.Key)
-		// Speculation has height 0, and finishes no chunk.
-		if derived, found := t.application.FindDerivedKey(input.Key); found && t.height > 0 && t.parameters.RulesVersion >= protocol.Rules6 {
-			loader.declareSlot(&t.table, derived)
-		}
-		if input.Access == contract.AccessAllocate {
-			tx.allocator = tx.inputs[inputIndex]
-		}
-	}
-	tx.payer = tx.inputs[0]
-	if tx.Sponsor != nil {
-		tx.payer = loader.declareSlot(&t.table, contract.MakeAccountKey(tx.Sponsor.Account))
-	}
-	if tx.Passkey != nil {
-		tx.keyring = loader.declareSlot(&t.table, contract.MakeKeyringKey(tx.Account))
-	}
-}
-
-// loadAllocations loads the slots that chunk will probably allocate or reference, which commitPrefix would
-// otherwise do on one core. Calls for different chunks may be concurrent.
-func (t *transition) loadAllocations(chunk *chunkExecution) {
-	for index := range chunk.transactions {
-		tx := &chunk.transactions[index]
-		for _, reference := range tx.GetReferences(t.parameters.RulesVersion) {
-			if input := tx.inputs[reference.InputIndex]; input != nil {
-				chunk.loader.declareSlot(&t.table, reference.MakeKey(input.value))
-			}
-		}
-		if tx.allocator != nil && tx.copyCount > 0 {
-			allocatedIndex := contract.GetCounter(tx.allocator.value) + uint64(tx.allocationRank)
-			tx.allocated = chunk.loader.declareSlot(&t.table, t.application.MakeAllocatedKey(tx.allocator.key, allocatedIndex))
-		}
-	}
-	chunk.loader.loadSlots(t.source)
 }
 
 // selectInputs yields the slots of the inputs that tx declared with access.
@@ -229,7 +157,7 @@ func (tx *transactionState) selectInputs(access contract.Access) iter.Seq[*slot]
 }
 
 // acceptResult records the answer to a request for tx, or a speculative result.
-func (t *transition) acceptResult(tx *transactionState, result taskResult) {
+func (tx *transactionState) acceptResult(result taskResult) {
 	if !tx.isChecked {
 		tx.isChecked, tx.Code = true, result.code
 	}

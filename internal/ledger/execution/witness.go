@@ -12,7 +12,7 @@ import (
 func BuildChunkData(application Application, committee *protocol.Committee, trie *state.Trie, parent *protocol.ResultHeader, sealed *protocol.SealedBlock) [][]byte {
 	input := &blockInput{application: application, committee: committee, parent: *parent, block: &sealed.Block, voided: sealed.Record.Approved.Result.Header.Voided}
 	input.batches = protocol.JoinBatches(sealed.Effects)
-	chunks := input.parseChunks(false)
+	chunks := input.parseChunks(func(*chunkExecution) {})
 	for chunkIndex, chunk := range chunks {
 		for index, outcome := range sealed.Effects[chunkIndex].Outcomes {
 			tx := &chunk.transactions[index]

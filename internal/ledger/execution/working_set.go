@@ -26,8 +26,8 @@ type slot struct {
 	key state.Key
 	// isAccessed is set while the slot is in workingSet.accessed.
 	isAccessed bool
-	// allocationCount counts the transactions that have the slot as their allocator.
-	allocationCount int32
+	// allocationCount sums the allocationStep of the transactions that have the slot as their allocator.
+	allocationCount uint32
 	// old is the leaf at the start of the open chunk.
 	old      state.Leaf
 	conflict conflict
