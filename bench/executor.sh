@@ -28,6 +28,9 @@ done
 for name in "${!cores[@]}"; do
   until curl -sf "$(get_field "$name" monitor)/readyz" >/dev/null; do sleep 0.2; done
 done
+# The executor loads its state in the background.
+get_cache_bytes() { curl -s "$(get_field executor-0 monitor)/metrics" | grep ^remint_state_cache_bytes; }
+until [[ $(get_cache_bytes) == "$(sleep 1.5 && get_cache_bytes)" ]]; do :; done
 
 inject_fault() {
   local pid=${pids[worker-0]} end=$((SECONDS + 7)) idle

@@ -39,6 +39,8 @@ type blockExecution struct {
 	engine    *Engine
 	done      func(*Output)
 	startTime time.Time
+	// prepared is nil unless Engine.PrepareBlock was called for the block.
+	prepared *preparedBlock
 	// transition is nil until the first pass. While isPassRunning, it belongs to the pass, except
 	// for its immutable transactions map.
 	transition    *transition
@@ -72,17 +74,6 @@ func (b *blockExecution) readParentState(read func(*state.Trie)) (isParent bool)
 		}
 	})
 	return isParent
-}
-
-// loadBlock sets transition, with the results that speculation has so far, unless the state is not the parent's.
-func (b *blockExecution) loadBlock() {
-	e := b.engine
-	chunks := b.parseChunks(e.speculator.attachFinished)
-	prefetchChunks(&e.config, chunks) // Speculation has loaded the pages, unless it skipped a batch.
-	if b.readParentState(func(trie *state.Trie) { b.transition = b.startTransition(chunks, trie) }) {
-		b.horizonBudget, b.summaries = len(b.transition.positions), make([]chunkSummary, len(chunks))
-		e.speculator.attachBlock(b.transition)
-	}
 }
 
 func (b *blockExecution) startPass() {

@@ -6,23 +6,23 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-// attachFinished gives the transactions of chunk the results of their finished speculations. It takes the mutex, and
-// calls may be concurrent.
+// attachFinished gives the unchecked transactions of chunk the results of their finished speculations. It takes the mutex,
+// and calls may be concurrent.
 func (s *speculator) attachFinished(chunk *chunkExecution) {
 	s.mutex.RLock()
+	defer s.mutex.RUnlock()
 	for index := range chunk.transactions {
-		chunk.transactions[index].speculation = s.speculations[chunk.transactions[index].ID]
+		if tx := &chunk.transactions[index]; !tx.isChecked {
+			tx.speculation = s.speculations[tx.ID]
+		}
 	}
 	// A second loop lets the cache misses of the speculations overlap.
 	for index := range chunk.transactions {
-		if tx := &chunk.transactions[index]; tx.speculation != nil && tx.speculation.stage == stageFinished {
+		if tx := &chunk.transactions[index]; !tx.isChecked && tx.speculation != nil && tx.speculation.stage == stageFinished {
 			tx.acceptResult(tx.speculation.result)
-		}
-	}
-	s.mutex.RUnlock()
-	for index := range chunk.transactions {
-		for range chunk.transactions[index].visitUndeclaredKeys {
-			chunk.maxSlotCount += 2 // The key and its derived one.
+			for range tx.visitUndeclaredKeys {
+				chunk.maxSlotCount += 2 // The key and its derived one.
+			}
 		}
 	}
 }

@@ -42,6 +42,8 @@ type Engine struct {
 	speculator *speculator
 	// current is nil between Execute calls.
 	current *blockExecution
+	// prepared is nil unless PrepareBlock was called since the last Execute.
+	prepared *preparedBlock
 	// hadMisprediction is blockExecution.hasMisprediction of the latest finished block.
 	hadMisprediction bool
 	// skipsMigrationPrefetch is set while prefetchMigration loads pages, and after the migration.
@@ -109,6 +111,10 @@ func (e *Engine) Execute(parent protocol.ResultHeader, block *protocol.Block, vo
 		blockInput: blockInput{e.config.Application, e.config.Committee, parent, block, voided, batches},
 		engine:     e, done: done, startTime: e.env.Now(), expectsValidRuns: !e.hadMisprediction,
 	}
+	if p := e.prepared; p != nil && p.blockID == block.Header.ComputeID() && p.voided.Equal(voided) {
+		e.current.prepared = p
+	}
+	e.prepared = nil
 	e.current.startPass()
 	e.prefetchMigration()
 }

@@ -123,6 +123,10 @@ func TestEngineEqualsSequentialExecution(t *testing.T) {
 		}
 		reference := s.newReference(t)
 		for index, expected := range s.executeBlocks(t) {
+			if preparedIndex := index + c.world.Random().IntN(3) - 1; preparedIndex >= index && preparedIndex < len(s.blocks) {
+				c.engine.PrepareBlock(s.blocks[preparedIndex].block, nil, s.blocks[preparedIndex].batches)
+				c.world.RunFor(time.Duration(c.world.Random().IntN(3)) * time.Millisecond)
+			}
 			output := c.executeBlock(t, s.blocks[index])
 			reference.checkOutput(t, s.blocks[index], output)
 			if !bytes.Equal(wire.Encode(&output.Executed), wire.Encode(&expected.Executed)) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -15,6 +16,24 @@ const loadGroupSize = 120
 // its keyring and the key that it allocates.
 func (tx *transactionState) countDeclaredSlots() int {
 	return 2*len(tx.GetInputs()) + contract.MaxReferences + 5
+}
+
+// loadState completes a transition that was created without a source.
+func (t *transition) loadState(source leafSource) {
+	t.source = source
+	parallel.ForEach(len(t.chunks), func(index int) { t.chunks[index].loader.loadSlots(source) })
+	t.loadDependentSlots()
+}
+
+// loadDependentSlots loads the fee pool, and the slots whose keys depend on the values of the inputs.
+func (t *transition) loadDependentSlots() {
+	if len(t.chunks) > 1 {
+		parallel.ForEach(len(t.chunks), func(index int) { t.loadAllocations(t.chunks[index]) })
+	}
+	for _, chunk := range t.chunks {
+		t.declaredCount += chunk.loader.slotCount
+	}
+	t.feePool = t.getSlot(contract.MakeFeePoolKey())
 }
 
 // loadInputs links the transactions of chunk to their slots. Calls for different chunks may be

@@ -43,9 +43,9 @@ func (s *slotLoader) declareSlot(table *slotTable, key state.Key) *slot {
 	return declared
 }
 
-// loadSlots copies the leaves of the declared slots from source.
+// loadSlots copies the leaves of the declared slots from source, unless that is nil.
 func (s *slotLoader) loadSlots(source leafSource) {
-	if len(s.unloaded) == 0 {
+	if len(s.unloaded) == 0 || source == nil {
 		return
 	}
 	s.keys = slices.Grow(s.keys[:0], len(s.unloaded))

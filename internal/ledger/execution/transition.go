@@ -83,7 +83,7 @@ type transition struct {
 }
 
 // newTransition returns the transition of chunks. source must stay valid for all later calls, or be
-// replaced by an equal one.
+// replaced by an equal one. If it is nil, the caller must call loadState first.
 func newTransition(application Application, committee *protocol.Committee, height, timeMs uint64, chunks []*chunkExecution, source leafSource) *transition {
 	t := new(transition)
 	t.reset(application, committee, height, timeMs, chunks, source)
@@ -118,13 +118,9 @@ func (t *transition) reset(application Application, committee *protocol.Committe
 		}
 		firstSection += sectionCount
 	}
-	if len(chunks) > 1 {
-		parallel.ForEach(len(chunks), func(index int) { t.loadAllocations(chunks[index]) })
+	if source != nil {
+		t.loadDependentSlots()
 	}
-	for _, chunk := range chunks {
-		t.declaredCount += chunk.loader.slotCount
-	}
-	t.feePool = t.getSlot(contract.MakeFeePoolKey())
 }
 
 // addTransaction returns the first copy of tx.

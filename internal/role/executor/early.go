@@ -189,22 +189,29 @@ func (e *Executor) penalizeSource(sender peer.ID) {
 func (e *Executor) executeEarly(parent *protocol.ResultHeader) {
 	height := parent.Height + 1
 	early := e.early.findChild(height, parent.BlockID)
-	if early == nil || height <= e.primary.GetNetworkHeight() || !e.hasChildInEpoch(parent) ||
-		e.early.countBranchTransactions(early) > maxEarlyTransactions {
+	if early == nil || height <= e.primary.GetNetworkHeight() || !e.hasChildInEpoch(parent) || !e.collectEarlyBatches(early) {
 		return
-	}
-	for index := range early.batches {
-		if early.batches[index] == nil {
-			if early.batches[index] = e.holder.GetCached(&early.block.Payload.Batches[index]); early.batches[index] == nil {
-				return
-			}
-		}
 	}
 	if e.startExecution(parent, early.block, early.batches) {
 		e.metrics.earlyBlocks.Inc()
 		e.primary.ExpectBlock(height, early.id)
 		e.early.executing, early.releaseRuns = early, e.engine.RetainRuns()
 	}
+}
+
+// collectEarlyBatches reports whether early is within maxEarlyTransactions, and has all its batches now.
+func (e *Executor) collectEarlyBatches(early *earlyBlock) bool {
+	if e.early.countBranchTransactions(early) > maxEarlyTransactions {
+		return false
+	}
+	for index := range early.batches {
+		if early.batches[index] == nil {
+			if early.batches[index] = e.holder.GetCached(&early.block.Payload.Batches[index]); early.batches[index] == nil {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // hasChildInEpoch reports whether the block of parent, the latest result, is known not to end the epoch. A VotedBlock

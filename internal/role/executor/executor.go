@@ -42,6 +42,7 @@ type engine interface {
 	Speculate(batch *protocol.Batch)
 	SpeculateUnattributed(batch *protocol.Batch)
 	SpeculateNext(batch *protocol.Batch)
+	PrepareBlock(block *protocol.Block, voided bitmap.Bitmap, batches []protocol.Batch)
 	SkipBlock(effects []protocol.ChunkEffects)
 	Execute(parent protocol.ResultHeader, block *protocol.Block, voided bitmap.Bitmap, batches []protocol.Batch, done func(*execution.Output))
 	RetainRuns() (release func())

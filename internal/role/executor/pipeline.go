@@ -53,6 +53,8 @@ func listMissing(batches []*protocol.Batch, voided bitmap.Bitmap) []int {
 type blockQueue struct {
 	blocks     map[uint64]*pendingBlock
 	nextHeight uint64
+	// executing is the block that the engine is executing, until its child is prepared.
+	executing *protocol.BlockHeader
 }
 
 func (q *blockQueue) addBlock(pending *pendingBlock) {
@@ -158,6 +160,41 @@ func (e *Executor) executeNext() {
 	} else if pending.batches != nil {
 		e.startExecution(parent, pending.block, pending.batches)
 	}
+	e.prepareChild()
+}
+
+// prepareChild lets the engine prepare one child of the executing block, once all of its batches are here.
+func (e *Executor) prepareChild() {
+	parent := e.blocks.executing
+	if parent == nil {
+		return
+	}
+	var block *protocol.Block
+	var held []*protocol.Batch
+	if pending := e.blocks.blocks[parent.Height+1]; pending != nil {
+		block, held = pending.block, pending.batches
+	} else if len(e.early.blocks[parent.Height+1]) > 0 {
+		if early := e.early.findChild(parent.Height+1, parent.ComputeID()); early != nil && e.collectEarlyBatches(early) {
+			block, held = early.block, early.batches
+		}
+	}
+	if len(held) == 0 {
+		return
+	}
+	if voided, isKnown := e.getVoided(parent.Height + 1); isKnown && len(listMissing(held, voided)) == 0 {
+		e.blocks.executing = nil
+		e.engine.PrepareBlock(block, voided, selectUnvoided(held, voided))
+	}
+}
+
+func selectUnvoided(held []*protocol.Batch, voided bitmap.Bitmap) []protocol.Batch {
+	batches := make([]protocol.Batch, 0, len(held))
+	for index, batch := range held {
+		if !voided.Has(index) {
+			batches = append(batches, *batch)
+		}
+	}
+	return batches
 }
 
 // startExecution reports whether it has started to execute block. held has an element for each of
@@ -167,16 +204,12 @@ func (e *Executor) startExecution(parent *protocol.ResultHeader, block *protocol
 	if !isKnown || len(listMissing(held, voided)) > 0 || !e.respectsEpochEnd(&block.Header) || !e.primary.BeginExecution() {
 		return false
 	}
-	batches := make([]protocol.Batch, 0, len(held))
-	for index, batch := range held {
-		if !voided.Has(index) {
-			batches = append(batches, *batch)
-		}
-	}
+	batches := selectUnvoided(held, voided)
+	e.blocks.executing = &block.Header
 	trace.Record(e.env, trace.ExecutionStarted, block.Header.Height)
 	e.engine.Execute(*parent, block, voided, batches, func(output *execution.Output) {
 		isAborted := e.early.executing != nil && e.early.executing.isAborted
-		switch e.early.executing = nil; {
+		switch e.early.executing, e.blocks.executing = nil, nil; {
 		case output != nil:
 			r := newResult(output, e.env.Now())
 			e.dropEarlierEpochRecord(r, parent, batches, func() {
