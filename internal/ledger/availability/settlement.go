@@ -1,8 +1,6 @@
 package availability
 
 import (
-	"hash/maphash"
-
 	"github.com/remint/remint/internal/ledger/credit"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -30,16 +28,14 @@ type authorCredits struct {
 	debtLimit     int
 	settledHeight uint64
 	batches       *cache.FIFO[protocol.Hash, *chargedBatch]
-	// origins is keyed by the hash of a transaction under seed.
-	origins *cache.Generational[uint64, *origin]
-	seed    maphash.Seed
+	origins       *originTable
 }
 
 func newAuthorCredits(committee *protocol.Committee) *authorCredits {
 	return &authorCredits{
 		balances: make([]credit.Balance, len(committee.Collectors)), debtLimit: credit.GetAuthorDebtLimit(committee),
 		batches: cache.NewFIFO[protocol.Hash, *chargedBatch](trackedTransactions),
-		origins: cache.NewGenerational[uint64, *origin](trackedTransactions), seed: maphash.MakeSeed(),
+		origins: newOriginTable(),
 	}
 }
 
@@ -59,10 +55,9 @@ func (c *authorCredits) chargeBatch(batch *protocol.Batch, fingerprint protocol.
 		return
 	}
 	cost, created := credit.GetBatchCost(&batch.Header), make([]origin, len(batch.Transactions))
-	charged := &chargedBatch{origins: make([]*origin, len(created))}
-	for index, transaction := range batch.Transactions {
+	charged := &chargedBatch{origins: c.origins.findOrigins(batch.Transactions, created)}
+	for index := range created {
 		created[index].firstBatch = charged
-		charged.origins[index] = c.origins.GetOrCreate(maphash.Bytes(c.seed, transaction), func() *origin { return &created[index] })
 	}
 	c.batches.Add(fingerprint, charged, cost)
 	c.balances[batch.Header.Author].Add(c.settledHeight, -float64(cost))
