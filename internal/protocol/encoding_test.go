@@ -72,6 +72,8 @@ func restrictValue(random *rand.Rand, pointer any) {
 		for range random.IntN(3) {
 			value.Set(random.IntN(MaxBlockBatches))
 		}
+	case *ExecutedBlock:
+		value.EncodedEffects = nil // It is derived from Effects.
 	case *DecisionKind:
 		*value %= EndEpoch + 1
 	case *Decision:
