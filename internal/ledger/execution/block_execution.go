@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/remint/remint/internal/ledger/blockstore"
@@ -55,8 +56,8 @@ type blockExecution struct {
 	// retainsRuns is true between Engine.RetainRuns and its release. isApplied is true once done has
 	// returned from a successful execution.
 	retainsRuns, isApplied bool
-	// isAborted ends the execution after the running pass, with an output only if that was the last.
-	isAborted bool
+	// isAborted ends the execution after the running pass, with an output only if that had begun to apply the block.
+	isAborted atomic.Bool
 }
 
 // passResult is the tasks that a pass requests or, if isFinished, the argument of done.
@@ -82,7 +83,7 @@ func (b *blockExecution) startPass() {
 	var result passResult
 	b.engine.env.Go(func() { result = b.runPass(deliveries) }, func() {
 		b.isPassRunning = false
-		if result.isFinished || b.isAborted {
+		if result.isFinished || b.isAborted.Load() {
 			b.finish(result.output)
 			return
 		}
@@ -184,11 +185,11 @@ func (r *request) makeTask() task {
 	return task{id: tx.getTaskID(), raw: tx.raw, needsCheck: !tx.isChecked, needsRun: r.needsRun, inputs: r.inputs}
 }
 
-// advanceParentState returns the result of apply, or nil if the state is not the parent's. apply must leave the trie
+// advanceParentState returns the result of apply, or nil after an abort or if the state is not the parent's. apply must leave the trie
 // unchanged if it returns nil.
 func (b *blockExecution) advanceParentState(apply func(*outputBuilder) *Output) (output *Output) {
 	b.engine.config.State.Advance(func(trie *state.Trie) *protocol.ExecutedBlock {
-		if trie.Root() == b.parent.StateRoot {
+		if trie.Root() == b.parent.StateRoot && !b.isAborted.Load() {
 			output = apply(b.newOutputBuilder(trie, b.summaries))
 		}
 		if output == nil {

@@ -125,7 +125,7 @@ func (e *Engine) AbortExecution() {
 	if e.current == nil {
 		return
 	}
-	if e.current.isAborted = true; !e.current.isPassRunning {
+	if e.current.isAborted.Store(true); !e.current.isPassRunning {
 		e.current.startPass()
 	}
 }
