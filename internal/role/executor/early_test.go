@@ -271,7 +271,9 @@ func TestEarlyExecutionIsBounded(t *testing.T) {
 
 func TestForgedBlockIsAbortedAtTheFinalizationOfAnother(t *testing.T) {
 	n := newNetwork(t)
-	// Expired transactions have no speculative runs, and a forged block time makes them run.
+	// Expired transactions have no speculative runs, and a forged block time makes them run. With this work each run is a
+	// slice of its own, so that they outlast the finalization with any seed.
+	n.committee.Parameters.Work = 10_000
 	var headers []protocol.BatchHeader
 	for range 200 {
 		headers = append(headers, n.offerBatchWithExpiry(1, 0))
