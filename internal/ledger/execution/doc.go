@@ -21,6 +21,14 @@
 // unexecuted speculations write or increment. Predictions assume that transactions are ordered as
 // they arrived. A wrong one costs a rerun.
 //
+// # Stages of a block
+//
+// An Engine parses a block and loads its keys on all cores, commits it on one, and writes it to the trie on all.
+// Two overlaps shorten that. Engine.PrepareBlock does the part that needs no state during the previous block. And if
+// every transaction has its result, other cores write each chunk to the trie while later ones are committed, all under
+// the write lock. If a rerun then proves necessary, the engine reverts those chunks before it releases the lock.
+// After a block with a rerun, the next one is committed completely before it is written.
+//
 // # Chunks
 //
 // A chunk's writes are the keys that it changed or deleted. Its proof covers exactly the keys that its

@@ -1,8 +1,6 @@
 package execution
 
 import (
-	"bytes"
-	"slices"
 	"sync"
 	"time"
 
@@ -48,6 +46,8 @@ type speculation struct {
 	copyCount  int
 	byteCount  int
 	deadlineMs uint64
+	// earlier and later are the neighbours in speculator.arrivals.
+	earlier, later *speculation
 	// dependencies is indexed like task.inputs.
 	dependencies []dependency
 	// isCounted is set while the predictions assume that the run succeeds.
@@ -76,6 +76,8 @@ type speculator struct {
 	// A method takes it only if its comment says so.
 	mutex        sync.RWMutex
 	speculations map[protocol.Hash]*speculation
+	// arrivals heads the circular list of speculations in the order of their arrival, so that a sweep visits only old ones.
+	arrivals     speculation
 	predictions  map[state.Key]*prediction
 	authors      []authorQueue
 	unattributed authorQueue
@@ -87,11 +89,13 @@ type speculator struct {
 }
 
 func newSpeculator(env node.Env, committee *protocol.Committee, metrics *metrics) *speculator {
-	return &speculator{
+	s := &speculator{
 		env: env, work: committee.Parameters.Work, metrics: metrics, authors: make([]authorQueue, len(committee.Collectors)),
 		speculations: map[protocol.Hash]*speculation{}, predictions: map[state.Key]*prediction{},
 		recentBatches: cache.NewFIFO[protocol.Hash, bool](maxRecentBatches),
 	}
+	s.arrivals.earlier, s.arrivals.later = &s.arrivals, &s.arrivals
+	return s
 }
 
 // hasCapacity reports whether author may add a batch. Half of each limit is common, and the other half is
@@ -153,7 +157,7 @@ func (t *transition) makeSpeculations() []*speculation {
 		}
 		next := &speculation{
 			task: task{id: tx.ID, raw: tx.raw, needsCheck: true}, copyCount: 1, byteCount: speculationOverheadBytes + len(tx.raw),
-			deadlineMs: min(tx.ExpiryMs, t.timeMs+uint64(maxSpeculationAge.Milliseconds())),
+			deadlineMs: t.timeMs + uint64(maxSpeculationAge.Milliseconds()),
 		}
 		// Only the chunk of a costly or an atomic transaction decides whether its run is needed.
 		if !tx.IsCostly && tx.steps == nil && t.admitTransaction(at) == protocol.CodeNone {
@@ -179,6 +183,8 @@ func (s *speculator) add(author *authorQueue, next *speculation) {
 		return
 	}
 	next.author, next.task.speculation, s.speculations[next.task.id] = author, next, next
+	next.earlier, next.later = s.arrivals.earlier, &s.arrivals
+	next.earlier.later, next.later.earlier = next, next
 	s.addBytes(author, next.byteCount)
 	s.attachPredictions(next)
 	s.queueOrWait(next)
@@ -239,10 +245,11 @@ func (s *speculator) remove(current *speculation) {
 	s.detachPredictions(current)
 	s.addBytes(current.author, -current.byteCount)
 	delete(s.speculations, current.task.id)
-	current.stage = stageRemoved
+	current.earlier.later, current.later.earlier = current.later, current.earlier
+	current.stage, current.earlier, current.later = stageRemoved, nil, nil
 }
 
-// scheduleSweep removes expired and old speculations periodically, while there are any. It runs on the loop.
+// scheduleSweep removes old speculations periodically, while there are any. It runs on the loop.
 func (s *speculator) scheduleSweep() {
 	if s.isSweepScheduled {
 		return
@@ -260,16 +267,8 @@ func (s *speculator) scheduleSweep() {
 func (s *speculator) removeExpired(nowMs uint64) (remainingCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	var expired []*speculation
-	for _, current := range s.speculations {
-		if current.deadlineMs < nowMs {
-			expired = append(expired, current)
-		}
-	}
-	// A removal may queue waiters, so its order must not depend on the map's.
-	slices.SortFunc(expired, func(a, b *speculation) int { return bytes.Compare(a.task.id[:], b.task.id[:]) })
-	for _, current := range expired {
-		s.remove(current)
+	for s.arrivals.later != &s.arrivals && s.arrivals.later.deadlineMs < nowMs {
+		s.remove(s.arrivals.later)
 	}
 	s.metrics.speculationBytes.Set(float64(s.byteCount))
 	return len(s.speculations)
