@@ -54,9 +54,10 @@ func TestAbortAfterRevertLeavesParentState(t *testing.T) {
 		require.Nil(t, output)
 		isDone = true
 	})
+	isReverted := func() bool { return getMetric(t, c.executor.Metrics(), "remint_execution_reverted_blocks_total") == 1 }
+	require.True(t, c.world.RunUntil(isReverted, time.Second))
 	c.engine.AbortExecution()
 	require.True(t, c.world.RunUntil(func() bool { return isDone }, time.Second))
-	require.EqualValues(t, 1, getMetric(t, c.executor.Metrics(), "remint_execution_reverted_blocks_total"))
 	s.newReference(t).checkOutput(t, next, c.executeBlock(t, next))
 }
 
