@@ -28,7 +28,7 @@ var codedValues = []wire.Coder{
 	&DemotionReport{},
 	&CertificateRequest{},
 	&ChunkRequest{}, &ChunkReply{}, &Challenge{}, &TagAccusation{}, &RelayOffer{}, &RelayRequest{},
-	&RelayAcknowledgement{}, &RelayedPush{},
+	&RelayReceipt{}, &RelayRoutes{}, &RelayedPush{},
 	&Transaction{}, &Receipt{}, &ValueProof{}, &ChunkData{}, &ExecutedBlock{}, &SealedBlock{}, &VotedBlock{}, &Transition{},
 }
 
@@ -212,7 +212,7 @@ func TestLargestMessagesFitMaxBytes(t *testing.T) {
 			Tags: slices.Repeat([]AccusedTag{{Work: &WorkProof{Header: header, Proof: ticket.Proof}}}, MaxAccusedTags),
 		},
 		&VerifierReport{
-			Routes: slices.Repeat([]ExecutorRoute{{MaxRoleSize, math.MaxUint16}}, MaxRoleSize), Approval: &Approval{},
+			Routes: slices.Repeat([]ExecutorRoute{{MaxRoleSize, math.MaxUint16, SupplierFailed}}, MaxRoleSize), Approval: &Approval{},
 		},
 		&ChainStatus{Tip: BlockHeader{ChainState: chainState}, Finalization: QuorumSignature{Signers: all}, Seal: Seal{Header: header}},
 	} {

@@ -10,7 +10,7 @@ const (
 	// connections to workers.
 	MaxRelayWorkers = 8
 	// MaxRelayedDataBytes is the largest ChunkPush.Data that goes through a worker. A full chunk of
-	// marketplace transactions has about a quarter of it.
+	// marketplace transactions has about half of it.
 	MaxRelayedDataBytes = 500 << 10
 	// MaxRelayRecipients and MaxRelayAddressBytes bound the recipients of a RelayRequest.
 	MaxRelayRecipients   = 256
@@ -45,8 +45,9 @@ func (r *RelayRecipient) Code(c *wire.Codec) {
 	r.NodeKey.Code(c)
 }
 
-// RelayRequest asks a worker to send Relayed to Recipients.
+// RelayRequest asks a worker to send Relayed to Recipients, and Receipt to the executor.
 type RelayRequest struct {
+	Receipt    RelayReceipt
 	Recipients []RelayRecipient
 	Relayed    RelayedPush
 }
@@ -59,33 +60,39 @@ func (*RelayRequest) Spec() wire.MessageSpec {
 
 // Code implements wire.Coder.
 func (m *RelayRequest) Code(c *wire.Codec) {
+	m.Receipt.Code(c)
 	wire.List(c, &m.Recipients, MaxRelayRecipients)
 	m.Relayed.Code(c)
 }
 
-// RelayAcknowledgement tells an executor that a verifier has received the RelayedPush that carried it.
-type RelayAcknowledgement struct {
-	Round uint64
-	Index int
+// RelayReceipt tells an executor that its worker has handled the RelayRequest that carried it.
+type RelayReceipt struct {
+	Sequence uint64
 }
 
 // Spec implements node.Message.
-func (*RelayAcknowledgement) Spec() wire.MessageSpec {
-	return wire.MessageSpec{Type: 132, MaxBytes: 32}
-}
+func (*RelayReceipt) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 135, MaxBytes: 16} }
 
 // Code implements wire.Coder.
-func (m *RelayAcknowledgement) Code(c *wire.Codec) {
-	wire.Uint(c, &m.Round)
-	wire.Uint(c, &m.Index)
+func (m *RelayReceipt) Code(c *wire.Codec) { wire.Uint(c, &m.Sequence) }
+
+// RelayRoutes tells an executor which of its workers reach the sending verifier. It replaces the previous one.
+type RelayRoutes struct {
+	// WorkerMask has a bit for each index in RelayOffer.WorkerKeys.
+	WorkerMask uint8
 }
+
+// Spec implements node.Message.
+func (*RelayRoutes) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 132, MaxBytes: 8} }
+
+// Code implements wire.Coder.
+func (m *RelayRoutes) Code(c *wire.Codec) { wire.Uint(c, &m.WorkerMask) }
 
 // RelayedPush goes from a worker to a verifier, which handles Push as if the executor had sent it.
 type RelayedPush struct {
 	// Epoch is the executor's. The messages of workers are delivered in any epoch.
-	Epoch           uint64
-	Acknowledgement RelayAcknowledgement
-	// Push is nil in a probe of the route.
+	Epoch uint64
+	// Push is nil in a probe, which the verifier answers with RelayRoutes.
 	Push *ChunkPush
 }
 
@@ -97,6 +104,5 @@ func (*RelayedPush) Spec() wire.MessageSpec {
 // Code implements wire.Coder.
 func (m *RelayedPush) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Epoch)
-	m.Acknowledgement.Code(c)
 	wire.Optional(c, &m.Push)
 }

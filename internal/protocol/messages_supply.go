@@ -2,16 +2,28 @@ package protocol
 
 import "github.com/remint/remint/internal/wire"
 
+// SupplierHealth is a verifier's experience with the pushes of one executor. Lower is better.
+type SupplierHealth uint8
+
+// A supplier is suspected after one missing push, and failed after several or while its link is down.
+const (
+	SupplierHealthy SupplierHealth = iota
+	SupplierSuspected
+	SupplierFailed
+)
+
 // ExecutorRoute is a verifier's measurement of one executor.
 type ExecutorRoute struct {
 	Executor    int
 	RoundTripMs uint16
+	Health      SupplierHealth
 }
 
 // Code implements wire.Coder.
 func (r *ExecutorRoute) Code(c *wire.Codec) {
 	wire.Uint(c, &r.Executor)
 	wire.Uint(c, &r.RoundTripMs)
+	wire.Uint(c, &r.Health)
 }
 
 // VerifierReport goes from a verifier to every executor, with each approval and otherwise as a heartbeat. All
@@ -31,7 +43,7 @@ type VerifierReport struct {
 }
 
 // Spec implements node.Message.
-func (*VerifierReport) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 19, MaxBytes: 24 << 10} }
+func (*VerifierReport) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 19, MaxBytes: 28 << 10} }
 
 // Code implements wire.Coder.
 func (m *VerifierReport) Code(c *wire.Codec) {
@@ -48,6 +60,8 @@ func (m *VerifierReport) Code(c *wire.Codec) {
 type SupplyOffer struct {
 	Height   uint64
 	ResultID Hash
+	// IsSlow means that the sender's recent pushes were later than the others', so that it should supply only what they cannot.
+	IsSlow bool
 }
 
 // Spec implements node.Message.
@@ -57,4 +71,5 @@ func (*SupplyOffer) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 20, 
 func (m *SupplyOffer) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Height)
 	m.ResultID.Code(c)
+	c.Bool(&m.IsSlow)
 }

@@ -95,7 +95,7 @@ func makeVerifierID(index int) peer.ID { return peer.ID{Role: peer.Verifier, Ind
 
 // hasValidSize reports whether report has a sequence number, and is no longer than one with a route for each executor.
 func (r *receiver) hasValidSize(report *taggedReport) bool {
-	const maxBaseBytes, maxRouteBytes = 512, 6
+	const maxBaseBytes, maxRouteBytes = 512, 8
 	return len(report.data) >= sequenceBytes && len(report.data) <= maxBaseBytes+maxRouteBytes*len(r.forwarders)
 }
 

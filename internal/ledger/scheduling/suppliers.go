@@ -1,12 +1,21 @@
 package scheduling
 
 import (
+	"math"
 	"math/rand/v2"
-	"slices"
+	"time"
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/protocol/sampling"
 	"github.com/remint/remint/internal/wire/bitmap"
+)
+
+const (
+	// Executors whose round trips lie in the same multiple of DistanceStep are equally near.
+	DistanceStep = 20 * time.Millisecond
+	// penaltyCost exceeds every cost of a distance and a turn.
+	penaltyCost = 1 << 28
 )
 
 // ShuffleExecutors returns the order in which a verifier prefers equally near executors. The orders of all
@@ -15,22 +24,94 @@ func ShuffleExecutors(verifier, executorCount int) []int {
 	return rand.New(rand.NewPCG(uint64(verifier), 0)).Perm(executorCount)
 }
 
-// CountSuppliers returns the number of executors whose workers a verifier admits. One of them is honest.
-func CountSuppliers(executorCount int) int { return peer.ComputeFaultBound(executorCount) + 1 }
+// Offers holds the executors that have a result before its draw. Those in Slow are in Ready too.
+type Offers struct{ Ready, Slow bitmap.Bitmap }
+
+// ListTurns returns a number for each verifier, which those of one chunk share. Consecutive chunks and heights have
+// consecutive numbers. A verifier of several chunks counts for the first.
+func ListTurns(assignment *sampling.Assignment, verifierCount, chunkCount int, height uint64) []int {
+	const heightPeriod = 1 << 20
+	turns, firstTurn := make([]int, verifierCount), int(height%heightPeriod)
+	for verifier := range turns {
+		turns[verifier] = firstTurn + verifier
+	}
+	for chunkIndex := chunkCount - 1; chunkIndex >= 0; chunkIndex-- {
+		for _, verifier := range ListPushed(assignment, chunkIndex, assignment.GetBaseStage().SampleSize) {
+			turns[verifier] = firstTurn + chunkIndex
+		}
+	}
+	return turns
+}
 
 // ChooseSuppliers returns the route from each verifier to the executor that pushes a result's chunks to it. routes
-// holds each verifier's order of all executors. Its supplier is the first that is in ready and has less than twice
-// an even share, so that neither faulty verifiers nor late executors can overload one (I14). If there is none, it
-// is the verifier's first choice.
-func ChooseSuppliers(routes [][]protocol.ExecutorRoute, ready bitmap.Bitmap) []protocol.ExecutorRoute {
-	chosen, shares := make([]protocol.ExecutorRoute, len(routes)), map[int]int{}
-	for verifier, order := range routes {
-		maxShare := 2*len(routes)/max(ready.Count(), CountSuppliers(len(order))) + 1
-		index := slices.IndexFunc(order, func(route protocol.ExecutorRoute) bool {
-			return ready.Has(route.Executor) && shares[route.Executor] < maxShare
-		})
-		chosen[verifier] = order[max(index, 0)]
-		shares[chosen[verifier].Executor]++
+// holds each verifier's order of all executors. If turns is not nil, equally near executors take turns instead, so
+// that a chunk has one supplier in each site.
+//
+// A supplier is the best executor that is ready and has less than twice an even share of the ready ones, so that neither
+// faulty verifiers nor late executors can overload one (I14). If there is none, it is the verifier's first choice.
+//
+// An executor may lack the offers of other sites. Each site therefore serves its own verifiers first, up to a limit
+// that does not depend on the offers.
+func ChooseSuppliers(routes [][]protocol.ExecutorRoute, offers Offers, turns []int) []protocol.ExecutorRoute {
+	chosen, executorCount := make([]protocol.ExecutorRoute, len(routes)), len(routes[0])
+	maxNearShare, shares := 2*len(routes)/executorCount+1, make([]int, executorCount)
+	maxShare := 2*len(routes)/max(offers.Ready.Count(), peer.ComputeFaultBound(executorCount)+1) + 1
+	var deferred []int
+	choose := func(verifier int, mayDefer bool) {
+		order, best, bestCost := routes[verifier], 0, math.MaxInt
+		isNear := func(route protocol.ExecutorRoute) bool { return getDistance(route) == getDistance(order[0]) }
+		for index, route := range order {
+			if !offers.Ready.Has(route.Executor) || shares[route.Executor] >= maxShare {
+				continue
+			}
+			cost := index
+			if turns != nil {
+				cost = computeTurnCost(order, route, turns[verifier])
+			}
+			switch {
+			case route.Health >= protocol.SupplierFailed:
+				cost += 2 * penaltyCost
+			case offers.Slow.Has(route.Executor) || isNear(route) && shares[route.Executor] >= maxNearShare:
+				cost += penaltyCost
+			}
+			if cost < bestCost {
+				best, bestCost = index, cost
+			}
+		}
+		if mayDefer && (bestCost >= penaltyCost || !isNear(order[best])) {
+			deferred = append(deferred, verifier)
+			return
+		}
+		chosen[verifier] = order[best]
+		shares[order[best].Executor]++
+	}
+	for verifier := range routes {
+		choose(verifier, true)
+	}
+	for _, verifier := range deferred {
+		choose(verifier, false)
 	}
 	return chosen
+}
+
+func getDistance(route protocol.ExecutorRoute) int {
+	return int(time.Duration(route.RoundTripMs) * time.Millisecond / DistanceStep)
+}
+
+// computeTurnCost orders route within order by its distance, then by its health, and then by turn. Each of the equally
+// near executors is the first equally often, and so is each of its backups.
+func computeTurnCost(order []protocol.ExecutorRoute, route protocol.ExecutorRoute, turn int) int {
+	distance, nearCount, nearIndex := getDistance(route), 0, 0
+	for _, other := range order {
+		if getDistance(other) == distance {
+			if nearCount++; other.Executor < route.Executor {
+				nearIndex++
+			}
+		}
+	}
+	cost := (nearIndex + turn) % nearCount
+	if cost > 0 {
+		cost = 1 + (cost+turn/nearCount)%(nearCount-1)
+	}
+	return (2*distance+min(int(route.Health), 1))*len(order) + cost
 }

@@ -12,7 +12,7 @@
 //	DrawShare      from consensus nodes      combined into the draw; may precede the own result
 //	SupplyOffer    between executors         for each result that precedes its draw
 //	ChunkPush      to supplied verifiers     right after the draw
-//	RelayRequest   to workers                at a high rate, a ChunkPush to forward; see RelayOffer
+//	RelayRequest   to workers                a ChunkPush of a large result, to forward; see RelayOffer
 //	VerifierReport from verifiers            an approval, or a heartbeat; see package aggregation
 //	VerifyRequest  to verifiers              for an approval that no push has produced
 //	ApprovalSums   to every consensus node   once every chunk has passed

@@ -1,7 +1,6 @@
 package executor
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
@@ -10,276 +9,200 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 const (
-	// Workers forward chunks once the pushes of a relayInterval exceed relayThresholdBytes. Below that
-	// rate the executor's machine is not the limit, and the extra hop would only add delay. They
-	// continue for relayHoldTime, because a stall of an overloaded network is followed by a burst.
-	relayInterval       = time.Second
-	relayThresholdBytes = 200_000_000
-	relayHoldTime       = 10 * time.Second
-	// Unacknowledged chunks are checked every relayTimeout. They are pushed directly if their worker
-	// appears to have failed, and otherwise after maxRelayChecks: a copy would only add to the load.
-	relayTimeout   = 200 * time.Millisecond
-	maxRelayChecks = 10
+	// A worker gets no further chunk while a request has waited for relayTick, which bounds its queue. It has failed
+	// after failureTicks without any receipt. A pause of the executor counts as one tick.
+	relayTick, failureTicks = 80 * time.Millisecond, 2
+	// routeProbeInterval is the least time between two probes of a verifier or of a failed worker.
+	routeProbeInterval = time.Second
 	// routeProbeDelay lets a RelayOffer reach the verifier before the workers connect.
 	routeProbeDelay = 50 * time.Millisecond
-	// routePenalty is how long a verifier's routes are not probed after a chunk for it timed out. It
-	// limits the harm of a route that is fast enough only for probes.
-	routePenalty = 2 * time.Second
 )
 
-// delivery is a chunk with its recipients, or a probe if push is nil.
-type delivery struct {
-	push       *protocol.ChunkPush
-	recipients []peer.ID
-	// workerIndex is set once the delivery is given to a worker.
-	workerIndex int
+// pendingRequest is a delivery whose receipt has not arrived.
+type pendingRequest struct {
+	delivery
+	sequence uint64
+	sentAt   time.Time
 }
 
-// routeTable holds a mask for each verifier, with the bit of each worker whose last delivery to it
-// was acknowledged in time.
-type routeTable []uint64
-
-func (t routeTable) has(verifier peer.ID, workerIndex int) bool {
-	return t[verifier.Index]>>workerIndex&1 != 0
+// relayWorker is the state of the link to one worker.
+type relayWorker struct {
+	id peer.ID
+	// pending is in order of sentAt.
+	pending []pendingRequest
+	// cancelTimeout stops the timer that runs while there are pending requests.
+	cancelTimeout func()
+	// isFailed lasts from a timeout until the next receipt. The worker is probed again at probeAt.
+	isFailed bool
+	probeAt  time.Time
 }
 
-// relay sends chunks to verifiers: directly or, at a high rate, once to a worker that forwards them.
-// journal/relay.md has the design.
+func (w *relayWorker) isUsable(now time.Time) bool {
+	return !w.isFailed && (len(w.pending) == 0 || now.Sub(w.pending[0].sentAt) < relayTick)
+}
+
+// relayRoute is the state of the links from the workers to one verifier.
+type relayRoute struct {
+	protocol.RelayRoutes
+	probeAt time.Time
+}
+
+// relay gives each chunk once to a worker, which forwards it to the verifiers. It repeats a chunk only if the worker
+// makes no progress at all. A verifier pulls what is lost after the worker, and revokes its routes.
+// journal/supply.md has the design.
 type relay struct {
 	env       node.Env
 	committee *protocol.Committee
-	workers   []peer.ID
+	workers   []*relayWorker
 	offer     *protocol.RelayOffer
-	// supplied holds the verifiers that the executor has supplied since the relay was last inactive.
-	supplied bitmap.Bitmap
+	// routes is indexed by verifier.
+	routes       []relayRoute
+	lastSequence uint64
 
-	// thresholdBytes is relayThresholdBytes, except in tests.
-	thresholdBytes, intervalBytes int
-	// routes is nil unless a tick has found the relay active, which it is until activeUntil.
-	routes      routeTable
-	activeUntil time.Time
-	// penaltyEnds is indexed by verifier.
-	penaltyEnds []time.Time
-	// A round is the deliveries that share a timeout. acknowledgers holds, for each open round and
-	// each index in it, the verifiers that have acknowledged.
-	acknowledgers map[uint64][]bitmap.Bitmap
-	lastRound     uint64
-	// acknowledgedAt holds the time of the last acknowledgement of a delivery through each worker.
-	acknowledgedAt [protocol.MaxRelayWorkers]time.Time
-
-	pushedBytes, relayedBytes, timeouts prometheus.Counter
+	relayedBytes, timeouts prometheus.Counter
 }
 
 func startRelay(env node.Env, config *Config) *relay {
-	workerCount := min(len(config.WorkerKeys), protocol.MaxRelayWorkers)
+	keys := config.WorkerKeys[:min(len(config.WorkerKeys), protocol.MaxRelayWorkers)]
 	r := &relay{
-		env: env, committee: config.Committee, thresholdBytes: relayThresholdBytes,
-		workers: config.Workers[:workerCount], offer: &protocol.RelayOffer{WorkerKeys: config.WorkerKeys[:workerCount]},
-		penaltyEnds: make([]time.Time, len(config.Committee.Verifiers)), acknowledgers: map[uint64][]bitmap.Bitmap{},
-		pushedBytes:  node.NewCounter(env, "remint_executor_pushed_bytes_total", "Chunk data pushed to verifiers, directly or through workers."),
-		relayedBytes: node.NewCounter(env, "remint_executor_relayed_bytes_total", "Pushed chunk data that workers delivered in time."),
+		env: env, committee: config.Committee, offer: &protocol.RelayOffer{WorkerKeys: keys},
+		routes:       make([]relayRoute, len(config.Committee.Verifiers)),
+		relayedBytes: node.NewCounter(env, "remint_executor_relayed_bytes_total", "Pushed chunk data that workers forwarded."),
 		timeouts:     node.NewCounter(env, "remint_executor_relay_timeouts_total", "Pushes through a worker that were repeated directly."),
 	}
-	if workerCount > 0 {
-		// A random start keeps acknowledgements for a previous process from matching a round.
-		r.lastRound = env.Random().Uint64()
-		node.Handle(env, r.handleAcknowledgement, peer.Verifier)
-		node.Repeat(env, relayInterval, r.handleTick)
+	for _, id := range config.Workers[:len(keys)] {
+		r.workers = append(r.workers, &relayWorker{id: id, cancelTimeout: func() {}})
 	}
+	if len(keys) > 0 {
+		// A random start keeps the receipts for a previous process from matching a request.
+		r.lastSequence = env.Random().Uint64()
+		node.Handle(env, r.handleReceipt, peer.Worker)
+	}
+	node.Handle(env, func(sender peer.ID, routes *protocol.RelayRoutes) { r.routes[sender.Index].RelayRoutes = *routes }, peer.Verifier)
 	return r
 }
 
-// sendChunks calls makeDelivery for each index below chunkCount, off the loop, and sends the results.
-// Each recipient is in supplied.
-func (r *relay) sendChunks(chunkCount int, supplied bitmap.Bitmap, makeDelivery func(chunkIndex int) delivery) {
-	r.supplied = r.supplied.Union(supplied)
-	round, routes, byteCount := r.openRound(chunkCount), slices.Clone(r.routes), 0
-	relayed := make([]delivery, chunkCount)
-	r.env.Go(func() {
-		for index := range relayed {
-			d := makeDelivery(index)
-			byteCount += len(d.recipients) * len(d.push.Data)
-			if routes != nil && len(d.push.Data) <= protocol.MaxRelayedDataBytes {
-				relayed[index] = r.chooseWorker(d, routes, int(round%uint64(len(r.workers)))+index)
-				r.sendRequest(relayed[index], round, index)
-			}
-			d.recipients = slices.DeleteFunc(d.recipients, func(id peer.ID) bool { return slices.Contains(relayed[index].recipients, id) })
-			if len(d.recipients) > 0 {
-				r.env.Send(d.push, d.recipients...)
-			}
-		}
-	}, func() {
-		r.intervalBytes += byteCount
-		r.pushedBytes.Add(float64(byteCount))
-		r.env.After(relayTimeout, func() { r.checkRound(round, relayed, 1) })
-	})
+func (r *relay) hasRoute(verifier peer.ID, workerIndex int) bool {
+	return r.routes[verifier.Index].WorkerMask>>workerIndex&1 != 0
 }
 
-// chooseWorker returns the largest part of d that one worker reaches, preferring the first from
-// offset. A single recipient saves nothing, so the part has none or several.
-func (r *relay) chooseWorker(d delivery, routes routeTable, offset int) (best delivery) {
-	for step := range r.workers {
-		workerIndex := (offset + step) % len(r.workers)
-		reached := slices.DeleteFunc(slices.Clone(d.recipients), func(id peer.ID) bool { return !routes.has(id, workerIndex) })
-		if len(reached) > max(len(best.recipients), 1) {
-			best = delivery{d.push, reached, workerIndex}
+// relayChunks gives a part of each of deliveries to a worker, and leaves the other recipients in it.
+func (r *relay) relayChunks(deliveries []delivery) {
+	if len(r.workers) == 0 {
+		return
+	}
+	r.probeRoutes(deliveries)
+	for index := range deliveries {
+		d := &deliveries[index]
+		if w, reached := r.chooseWorker(d); w != nil {
+			d.recipients = slices.DeleteFunc(d.recipients, func(id peer.ID) bool { return slices.Contains(reached, id) })
+			r.sendRequests(w, delivery{d.push, reached})
 		}
 	}
-	return best
 }
 
-// sendRequest gives d, which has index in round, to its worker. It is safe for use off the loop.
-func (r *relay) sendRequest(d delivery, round uint64, index int) {
-	// An acknowledgement names the worker too, because it can arrive before the loop knows d.
-	id := protocol.RelayAcknowledgement{Round: round, Index: index*protocol.MaxRelayWorkers + d.workerIndex}
+// chooseWorker returns the usable worker that reaches most recipients of d, and then has the fewest pending requests.
+// It returns nil if that would save no copy.
+func (r *relay) chooseWorker(d *delivery) (best *relayWorker, bestReached []peer.ID) {
+	for workerIndex, w := range r.workers {
+		reached := slices.DeleteFunc(slices.Clone(d.recipients), func(id peer.ID) bool { return !r.hasRoute(id, workerIndex) })
+		if len(reached) < max(len(bestReached), 2) || len(d.push.Data) > protocol.MaxRelayedDataBytes || !w.isUsable(r.env.Now()) {
+			continue
+		}
+		if len(reached) > len(bestReached) || len(w.pending) < len(best.pending) {
+			best, bestReached = w, reached
+		}
+	}
+	return best, bestReached
+}
+
+func (r *relay) sendRequests(w *relayWorker, d delivery) {
 	for recipients := range slices.Chunk(d.recipients, protocol.MaxRelayRecipients) {
-		request := &protocol.RelayRequest{Relayed: protocol.RelayedPush{Epoch: r.committee.Epoch, Acknowledgement: id, Push: d.push}}
+		r.lastSequence++
+		request := &protocol.RelayRequest{
+			Receipt: protocol.RelayReceipt{Sequence: r.lastSequence},
+			Relayed: protocol.RelayedPush{Epoch: r.committee.Epoch, Push: d.push},
+		}
 		for _, recipient := range recipients {
 			member := &r.committee.Verifiers[recipient.Index]
 			request.Recipients = append(request.Recipients,
 				protocol.RelayRecipient{Index: recipient.Index, Address: []byte(member.Address), NodeKey: member.NodeKey})
 		}
-		r.env.Send(request, r.workers[d.workerIndex])
-	}
-}
-
-func (r *relay) openRound(deliveryCount int) uint64 {
-	r.lastRound++
-	r.acknowledgers[r.lastRound] = make([]bitmap.Bitmap, deliveryCount)
-	return r.lastRound
-}
-
-func (r *relay) handleAcknowledgement(sender peer.ID, id *protocol.RelayAcknowledgement) {
-	if acknowledgers, index := r.acknowledgers[id.Round], id.Index/protocol.MaxRelayWorkers; index < len(acknowledgers) {
-		acknowledgers[index].Set(sender.Index)
-		r.acknowledgedAt[id.Index%protocol.MaxRelayWorkers] = r.env.Now()
-	}
-}
-
-// checkRound removes the acknowledged recipients from deliveries, and expires the deliveries of failed
-// workers. A verifier that withholds its acknowledgements affects only its own routes.
-func (r *relay) checkRound(round uint64, deliveries []delivery, checkCount int) {
-	var pendingWorkers uint64
-	for index := range deliveries {
-		d := &deliveries[index]
-		if r.removeAcknowledged(d, r.acknowledgers[round][index]); len(d.recipients) > 0 {
-			pendingWorkers |= 1 << d.workerIndex
+		r.env.Send(request, w.id)
+		if w.pending = append(w.pending, pendingRequest{delivery{d.push, recipients}, r.lastSequence, r.env.Now()}); len(w.pending) == 1 {
+			r.scheduleTimeout(w, failureTicks)
 		}
 	}
-	failedWorkers := pendingWorkers
-	if checkCount < maxRelayChecks {
-		failedWorkers = r.selectFailedWorkers(pendingWorkers)
-	}
-	for index := range deliveries {
-		if d := &deliveries[index]; len(d.recipients) > 0 && failedWorkers>>d.workerIndex&1 != 0 {
-			r.expireDelivery(d)
-		}
-	}
-	if failedWorkers == pendingWorkers {
-		delete(r.acknowledgers, round)
+}
+
+func (r *relay) handleReceipt(sender peer.ID, receipt *protocol.RelayReceipt) {
+	workerIndex := slices.IndexFunc(r.workers, func(w *relayWorker) bool { return w.id == sender })
+	if workerIndex < 0 {
 		return
 	}
-	r.env.After(relayTimeout, func() { r.checkRound(round, deliveries, checkCount+1) })
+	w := r.workers[workerIndex]
+	w.pending = slices.DeleteFunc(w.pending, func(request pendingRequest) bool {
+		if request.sequence == receipt.Sequence && request.push != nil {
+			r.relayedBytes.Add(float64(len(request.recipients) * len(request.push.Data)))
+		}
+		return request.sequence == receipt.Sequence
+	})
+	w.isFailed = false
+	if w.cancelTimeout(); len(w.pending) > 0 {
+		r.scheduleTimeout(w, failureTicks)
+	}
 }
 
-func (r *relay) removeAcknowledged(d *delivery, acknowledgers bitmap.Bitmap) {
-	d.recipients = slices.DeleteFunc(d.recipients, func(id peer.ID) bool {
-		if !acknowledgers.Has(id.Index) {
-			return false
+// scheduleTimeout pushes the pending chunks of w directly after tickCount ticks. A lost request stops the flow to
+// w, and so ends in this timeout too.
+func (r *relay) scheduleTimeout(w *relayWorker, tickCount int) {
+	w.cancelTimeout = r.env.After(relayTick, func() {
+		if tickCount > 1 {
+			r.scheduleTimeout(w, tickCount-1)
+			return
 		}
-		if r.setRoute(id, d.workerIndex, true); d.push != nil {
-			r.relayedBytes.Add(float64(len(d.push.Data)))
+		var repeated []delivery
+		for _, request := range w.pending {
+			if request.push != nil {
+				r.timeouts.Add(float64(len(request.recipients)))
+				repeated = append(repeated, request.delivery)
+			}
 		}
-		return true
+		pushDirectly(r.env, repeated)
+		w.pending, w.isFailed, w.probeAt = nil, true, r.env.Now().Add(routeProbeInterval)
 	})
 }
 
-// selectFailedWorkers returns the workers in the mask pendingWorkers without an acknowledgement in the
-// last relayTimeout. If there are several and no worker has one, the delay is general and none has failed.
-func (r *relay) selectFailedWorkers(pendingWorkers uint64) uint64 {
-	var responsiveWorkers uint64
-	for workerIndex := range r.workers {
-		if r.env.Now().Sub(r.acknowledgedAt[workerIndex]) < relayTimeout {
-			responsiveWorkers |= 1 << workerIndex
-		}
-	}
-	if responsiveWorkers == 0 && bits.OnesCount64(pendingWorkers) > 1 {
-		return 0
-	}
-	return pendingWorkers &^ responsiveWorkers
-}
-
-// expireDelivery drops the routes of d and pushes its chunk directly.
-func (r *relay) expireDelivery(d *delivery) {
-	for _, id := range d.recipients {
-		if r.setRoute(id, d.workerIndex, false); d.push != nil {
-			r.penaltyEnds[id.Index] = r.env.Now().Add(routePenalty)
-		}
-	}
-	if d.push != nil {
-		r.timeouts.Add(float64(len(d.recipients)))
-		r.env.Send(d.push, d.recipients...)
-	}
-	d.recipients = nil
-}
-
-func (r *relay) setRoute(verifier peer.ID, workerIndex int, isUsable bool) {
-	switch {
-	case r.routes == nil:
-	case isUsable:
-		r.routes[verifier.Index] |= 1 << workerIndex
-	default:
-		r.routes[verifier.Index] &^= 1 << workerIndex
-	}
-}
-
-// dropRoutes forgets the routes to silent verifiers, which no longer admit the workers if they restart.
-func (r *relay) dropRoutes(silent bitmap.Bitmap) {
-	if r.routes != nil {
-		for verifier := range silent.All() {
-			r.routes[verifier] = 0
-		}
-	}
-}
-
-// handleTick starts or stops relaying, and probes each missing route to a supplied verifier.
-func (r *relay) handleTick() {
+// probeRoutes probes each failed worker, and each missing route to a recipient of deliveries.
+func (r *relay) probeRoutes(deliveries []delivery) {
 	now := r.env.Now()
-	if r.intervalBytes > r.thresholdBytes {
-		r.activeUntil = now.Add(relayHoldTime)
+	for _, w := range r.workers {
+		if w.isFailed && !now.Before(w.probeAt) {
+			w.probeAt = now.Add(routeProbeInterval)
+			r.env.Send(&protocol.RelayRequest{}, w.id)
+		}
 	}
-	if r.intervalBytes = 0; !now.Before(r.activeUntil) {
-		r.routes, r.supplied = nil, nil
-		return
-	}
-	if r.routes == nil {
-		r.routes = make(routeTable, len(r.committee.Verifiers))
-	}
-	probes := make([]delivery, len(r.workers))
-	for index := range r.routes {
-		id := peer.ID{Role: peer.Verifier, Index: index}
-		if !r.supplied.Has(index) || len(r.committee.Verifiers[index].Address) > protocol.MaxRelayAddressBytes {
-			r.routes[index] = 0
-		} else if r.routes[index] != 1<<len(r.workers)-1 && !now.Before(r.penaltyEnds[index]) {
-			r.env.Send(r.offer, id)
-			for workerIndex := range probes {
-				if !r.routes.has(id, workerIndex) {
-					probes[workerIndex] = delivery{recipients: append(probes[workerIndex].recipients, id), workerIndex: workerIndex}
-				}
+	var probed []peer.ID
+	for _, d := range deliveries {
+		for _, id := range d.recipients {
+			route := &r.routes[id.Index]
+			if int(route.WorkerMask) < 1<<len(r.workers)-1 && !now.Before(route.probeAt) &&
+				len(r.committee.Verifiers[id.Index].Address) <= protocol.MaxRelayAddressBytes {
+				route.probeAt, probed = now.Add(routeProbeInterval), append(probed, id)
 			}
 		}
 	}
-	r.env.After(routeProbeDelay, func() { r.sendProbes(probes) })
-}
-
-func (r *relay) sendProbes(probes []delivery) {
-	round := r.openRound(len(probes))
-	for index, probe := range probes {
-		r.sendRequest(probe, round, index)
+	if len(probed) == 0 {
+		return
 	}
-	r.env.After(relayTimeout, func() { r.checkRound(round, probes, 1) })
+	r.env.Send(r.offer, probed...)
+	r.env.After(routeProbeDelay, func() {
+		for workerIndex, w := range r.workers {
+			unreached := slices.DeleteFunc(slices.Clone(probed), func(id peer.ID) bool { return r.hasRoute(id, workerIndex) })
+			r.sendRequests(w, delivery{recipients: unreached})
+		}
+	})
 }

@@ -19,6 +19,7 @@ import (
 const (
 	relayWorkerCount = 2
 	blockChunkCount  = 4
+	relayTimeout     = failureTicks * relayTick
 )
 
 // relayNetwork has one running executor, its workers, and real verifiers.
@@ -38,13 +39,13 @@ type blockTraffic struct {
 	maxDelay time.Duration
 }
 
-func newRelayNetwork(t *testing.T, thresholdBytes int) *relayNetwork {
+func newRelayNetwork(t *testing.T, minRelayedBytes int) *relayNetwork {
 	workerIDs := peer.ListIDs(peer.Worker, relayWorkerCount)
 	n := &relayNetwork{approvalTimes: map[[2]int]time.Time{}, network: newNetwork(t, func(env node.Env, config Config) error {
 		config.Workers, config.WorkerKeys = workerIDs, []eddsa.PublicKey{{1}, {2}}
 		e, err := Start(env, config)
 		if err == nil {
-			e.supplier.relay.thresholdBytes = thresholdBytes
+			e.supplier.minRelayedBytes = minRelayedBytes
 		}
 		return err
 	})}
@@ -127,16 +128,18 @@ func (n *relayNetwork) requireDirect(traffic blockTraffic) {
 	}
 }
 
-func TestWorkersForwardChunksOnlyAboveTheThreshold(t *testing.T) {
-	n := newRelayNetwork(t, relayThresholdBytes)
+func TestWorkersForwardOnlyLargeResults(t *testing.T) {
+	n := newRelayNetwork(t, minRelayedBytes)
 	n.requireDirect(n.supplyBlocks(4))
 
 	n = newRelayNetwork(t, 0)
 	n.requireRelayed(n.supplyBlocks(4))
-	n.runFor(3 * relayInterval)
+	n.runFor(15 * time.Second)
 	n.requireRelayed(n.supplyBlock())
-	n.runFor(relayHoldTime + 2*relayInterval)
-	n.requireDirect(n.supplyBlock())
+	for _, sent := range n.sent {
+		_, isOffer := sent.message.(*protocol.RelayOffer)
+		require.False(t, isOffer, "%s was probed again", sent.to)
+	}
 }
 
 func TestFailedWorkerCostsOneTimeout(t *testing.T) {
@@ -164,29 +167,54 @@ func TestFailedWorkerCostsOneTimeout(t *testing.T) {
 	}
 }
 
-func TestSlowAcknowledgementsCauseNoDirectPushes(t *testing.T) {
-	for name, slowCount := range map[string]int{"one verifier": 1, "all verifiers": 4} {
-		t.Run(name, func(t *testing.T) {
-			n := newRelayNetwork(t, 0)
-			n.requireRelayed(n.supplyBlocks(4))
-			n.world.SetLinkDelay(func(from, to peer.ID) time.Duration {
-				if from.Role == peer.Verifier && from.Index < slowCount && to.Role == peer.Executor {
-					return relayTimeout * 5 / 4
-				}
-				return 0
-			})
-			for range 4 {
-				n.supplyBlock()
-				for _, sent := range n.sent {
-					push, isPush := sent.message.(*protocol.ChunkPush)
-					require.False(t, isPush && !push.IsHedge, "%s got a direct push", sent.to)
-				}
-			}
-		})
+func TestChunksQueuedAfterTheWorkerAreNotRepeated(t *testing.T) {
+	n := newRelayNetwork(t, 0)
+	n.requireRelayed(n.supplyBlocks(4))
+	n.world.SetLinkDelay(func(from, to peer.ID) time.Duration {
+		if from.Role == peer.Worker && to.Role == peer.Verifier {
+			return relayTimeout * 3 / 2
+		}
+		return 0
+	})
+	for range 4 {
+		traffic := n.supplyBlock()
+		require.Equal(t, blockTraffic{requestCount: blockChunkCount, maxDelay: traffic.maxDelay}, traffic)
 	}
 }
 
-func TestChunksArePushedDirectlyAfterAllWorkersFail(t *testing.T) {
+func TestWorkerThatMakesProgressGetsNoMoreChunksAndCausesNoCopy(t *testing.T) {
+	const chunkCount = 10
+	n := newNetwork(t)
+	workerNode := n.world.AddNode(peer.ID{Role: peer.Worker}, nil)
+	env := n.world.AddNode(peer.ID{Role: peer.Executor, Index: len(n.nodes)}, nil).Env()
+	r := startRelay(env, &Config{Committee: n.committee, Workers: []peer.ID{workerNode.ID()}, WorkerKeys: []eddsa.PublicKey{{1}}})
+	for verifier := range r.routes {
+		r.routes[verifier].WorkerMask = 1
+	}
+	var backlog time.Duration
+	node.Handle(workerNode.Env(), func(sender peer.ID, request *protocol.RelayRequest) {
+		backlog += relayTick
+		workerNode.Env().After(backlog, func() { workerNode.Env().Send(&request.Receipt, sender) })
+	}, peer.Executor)
+	n.world.AddObserver(func(_, _ peer.ID, message node.Message) {
+		_, isPush := message.(*protocol.ChunkPush)
+		require.False(t, isPush)
+	})
+	isRelayed := func() bool {
+		deliveries := []delivery{{&protocol.ChunkPush{}, n.committee.ListIDs(peer.Verifier)}}
+		r.relayChunks(deliveries)
+		return len(deliveries[0].recipients) == 0
+	}
+	for range chunkCount {
+		require.True(t, isRelayed())
+	}
+	n.runFor(chunkCount * relayTick / 2)
+	require.False(t, isRelayed())
+	n.runFor(chunkCount * relayTick)
+	require.True(t, isRelayed())
+}
+
+func TestChunksArePushedDirectlyAfterAllRoutesFail(t *testing.T) {
 	n := newRelayNetwork(t, 0)
 	n.requireRelayed(n.supplyBlocks(4))
 	n.world.SetFilter(func(from, to peer.ID, _ node.Message) bool {
@@ -196,7 +224,7 @@ func TestChunksArePushedDirectlyAfterAllWorkersFail(t *testing.T) {
 	n.runFor(300 * time.Millisecond)
 	result := n.executeNext(nil).Executed.Result
 	n.sendShares(&result.Header)
-	n.runFor((maxRelayChecks + 1) * relayTimeout)
+	n.runFor(2200 * time.Millisecond)
 	n.chain.SealResult(result)
 	n.requireDirect(n.supplyBlock())
 }

@@ -10,8 +10,8 @@
 //
 // The check of a ticket and then the sync of its draw overlap the run of the chunk. Package forwarding carries the reports.
 //
-// A busy supplier names its workers in a RelayOffer. The verifier then admits their connections,
-// treats each RelayedPush as the supplier's own push, and acknowledges it to the supplier.
+// A supplier of large results names its workers in a RelayOffer. The verifier then admits their connections, and
+// treats each RelayedPush as the supplier's own push. It acknowledges only probes, and revokes that after a missing push.
 //
 // # Faults
 //

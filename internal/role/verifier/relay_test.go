@@ -10,6 +10,7 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/simulation"
+	"github.com/stretchr/testify/require"
 )
 
 // bindingEnv records the bindings in effect.
@@ -30,41 +31,47 @@ func (f *fixture) offerWorkers(e *scriptedExecutor, keys ...eddsa.PublicKey) {
 	f.runFor(10 * time.Millisecond)
 }
 
-// relayPush sends relayed from the first worker of e, and returns the acknowledgements that e received.
-func (f *fixture) relayPush(e *scriptedExecutor, relayed *protocol.RelayedPush) (acknowledgementCount int) {
+// relayPush sends relayed from the first worker of e.
+func (f *fixture) relayPush(e *scriptedExecutor, relayed *protocol.RelayedPush) {
 	f.sent = nil
 	f.world.AddNode(makeWorkerID(e.ID().Index, 0), nil).Env().Send(relayed, verifierID)
 	f.runFor(250 * time.Millisecond)
-	for _, sent := range f.sent {
-		if _, isAcknowledgement := sent.message.(*protocol.RelayAcknowledgement); isAcknowledgement && sent.to == e.ID() {
-			acknowledgementCount++
-		}
-	}
-	return acknowledgementCount
 }
 
-func TestOnlyTheOfferedWorkersOfEligibleSuppliersPush(t *testing.T) {
+func TestOnlyOfferedWorkersPushAndOnlyProbesAreAcknowledged(t *testing.T) {
 	f := newFixture(t, 4, simulation.Options{})
-	supplier := f.getSupplier()
-	other := f.getExecutor(len(f.executors) - 1)
+	supplier, other := f.getSupplier(), f.getExecutor(1)
 	relayed := &protocol.RelayedPush{Push: f.makePush(1, positionPlanned)}
-	refusedCount := f.relayPush(supplier, relayed)
+	f.relayPush(supplier, relayed)
 	f.offerWorkers(supplier, eddsa.PublicKey{1})
-	f.offerWorkers(other, eddsa.PublicKey{2})
-	refusedCount += f.relayPush(other, relayed) + f.relayPush(supplier, &protocol.RelayedPush{Epoch: 1, Push: relayed.Push})
-	if f.requireVerified(); refusedCount != 0 {
-		t.Errorf("%d acknowledgements without an offer, for another executor or in another epoch, expected 0", refusedCount)
-	}
-	if count := f.relayPush(supplier, relayed); count != 1 {
-		t.Errorf("acknowledgementCount=%d, expected 1", count)
-	}
+	f.offerWorkers(other, eddsa.PublicKey{1})
+	f.relayPush(other, relayed)
+	f.relayPush(supplier, &protocol.RelayedPush{Epoch: 1, Push: relayed.Push})
+	f.requireVerified()
+	f.relayPush(supplier, relayed)
 	f.requireVerified(1)
+	require.Empty(t, listSent[*protocol.RelayRoutes](f))
+	f.relayPush(supplier, &protocol.RelayedPush{})
+	require.Contains(t, f.sent, sentMessage{supplier.ID(), &protocol.RelayRoutes{WorkerMask: 1}})
+}
+
+func TestMissingPushRevokesTheRoutesOfItsSupplierAndSuspectsIt(t *testing.T) {
+	f := newFixture(t, widenableCount, simulation.Options{})
+	supplier := f.getExecutor(1)
+	f.namedSuppliers, f.sent = map[int]int{0: supplier.ID().Index}, nil
+	f.requestChunk(f.makePush(1, positionPlanned), 0)
+	f.runFor(300 * time.Millisecond)
+	require.Contains(t, f.sent, sentMessage{supplier.ID(), &protocol.RelayRoutes{}})
+	require.Equal(t, protocol.SupplierHealthy, f.report.Routes[0].Health)
+	require.Equal(t, protocol.SupplierSuspected, f.report.Routes[1].Health)
+	f.runFor(minEjection + time.Second)
+	require.Equal(t, protocol.SupplierHealthy, f.report.Routes[1].Health)
 }
 
 func TestInvalidRelayedPushCountsAgainstTheExecutor(t *testing.T) {
 	f := newFixture(t, 4, simulation.Options{})
 	bindings := map[peer.ID][32]byte{}
-	f.verifier.env = bindingEnv{f.verifier.env, bindings}
+	f.verifier.relays.env = bindingEnv{f.verifier.env, bindings}
 	first, push := f.getSupplier(), f.makePush(1, positionPlanned)
 	f.offerWorkers(first, eddsa.PublicKey{1}, eddsa.PublicKey{2})
 	push.Data = []byte("corrupt")

@@ -76,7 +76,9 @@ func (v *Verifier) sendAnswer(t *task, r *run) {
 	v.queue.remove(t)
 	v.answers.add(t.key, r.approval)
 	if t.position == positionPlanned && !t.isPushed {
-		v.suppliers.recordMissingPush(t.namedSuppliers)
+		for _, supplier := range v.suppliers.recordMissingPush(t.namedSuppliers) {
+			v.relays.revokeRoutes(supplier)
+		}
 	}
 	if r.approval != nil {
 		v.reporter.broadcast(r.approval)

@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// Executors whose round trips lie in the same multiple of distanceStep are equally near.
-	distanceStep = 20 * time.Millisecond
 	// A missing push adds missCost to the miss score, and each push removes 1. At maxMissScore its supplier
 	// is ejected. That takes three misses in a row, and lost packets rarely cause it.
 	missCost, maxMissScore = 8, 3 * 8
@@ -35,6 +33,9 @@ type supplierChoice struct {
 	// shuffled orders equally near executors.
 	shuffled []peer.ID
 	selector *selector.Selector[peer.ID]
+	// suspects ejects a supplier at its first missing push, because a large result's suppliers take turns and rarely
+	// miss three in a row. That only makes it the last of the equally near ones.
+	suspects *selector.Selector[peer.ID]
 	// links is indexed by executor. It is read again while watchCount is positive, which falls with each interval.
 	links      []node.Link
 	watchCount int
@@ -59,10 +60,11 @@ func newSupplierChoice(env node.Env, committee *protocol.Committee) *supplierCho
 	for _, executor := range scheduling.ShuffleExecutors(env.Self().Index, len(committee.Executors)) {
 		c.shuffled = append(c.shuffled, makeExecutorID(executor))
 	}
-	c.selector = selector.New(selector.Config[peer.ID]{
+	config := selector.Config[peer.ID]{
 		MinEjection: minEjection, MaxEjection: maxEjection, EjectionFactor: ejectionFactor,
 		EstimateLatency: c.getDistance,
-	})
+	}
+	c.selector, c.suspects = selector.New(config), selector.New(config)
 	c.handleInterval()
 	node.Repeat(env, c.interval, c.handleInterval)
 	return c
@@ -86,7 +88,7 @@ func (c *supplierChoice) getDistance(executor peer.ID) time.Duration {
 	if !link.Up {
 		return time.Hour
 	}
-	return link.RoundTrip.Truncate(distanceStep)
+	return link.RoundTrip.Truncate(scheduling.DistanceStep)
 }
 
 func (c *supplierChoice) updateRoutes() {
@@ -95,16 +97,18 @@ func (c *supplierChoice) updateRoutes() {
 	c.routes = make([]protocol.ExecutorRoute, len(executors))
 	for index, executor := range executors {
 		roundTripMs := min(c.links[executor.Index].RoundTrip.Milliseconds(), math.MaxUint16)
-		c.routes[index] = protocol.ExecutorRoute{Executor: executor.Index, RoundTripMs: uint16(roundTripMs)}
+		c.routes[index] = protocol.ExecutorRoute{Executor: executor.Index, RoundTripMs: uint16(roundTripMs), Health: c.getHealth(executor)}
 	}
 }
 
-// isSupplier reports whether executor may be chosen to push.
-func (c *supplierChoice) isSupplier(executor peer.ID) bool {
-	suppliers := c.routes[:scheduling.CountSuppliers(len(c.routes))]
-	return slices.ContainsFunc(suppliers, func(route protocol.ExecutorRoute) bool {
-		return route.Executor == executor.Index
-	})
+func (c *supplierChoice) getHealth(executor peer.ID) protocol.SupplierHealth {
+	switch now := c.env.Now(); {
+	case !c.links[executor.Index].Up || c.selector.IsEjected(now, executor):
+		return protocol.SupplierFailed
+	case c.suspects.IsEjected(now, executor):
+		return protocol.SupplierSuspected
+	}
+	return protocol.SupplierHealthy
 }
 
 func (c *supplierChoice) eject(executor peer.ID) {
@@ -119,14 +123,23 @@ func (c *supplierChoice) recordPush(sender peer.ID) {
 	c.missScore = max(c.missScore-1, 0)
 }
 
-// recordMissingPush is called for a planned chunk that was answered without a push.
-func (c *supplierChoice) recordMissingPush(namedSuppliers []int) {
+// recordMissingPush is called for a planned chunk that was answered without a push. It returns the executors in
+// namedSuppliers.
+func (c *supplierChoice) recordMissingPush(namedSuppliers []int) (suspects []peer.ID) {
 	c.watchLinks()
+	for _, executor := range c.shuffled {
+		if slices.Contains(namedSuppliers, executor.Index) {
+			c.suspects.Eject(c.env.Now(), executor)
+			suspects = append(suspects, executor)
+		}
+	}
 	c.missScore += missCost
 	if c.missScore >= maxMissScore {
 		c.missScore = -maxMissScore
 		c.eject(makeExecutorID(c.findSupplier(namedSuppliers)))
 	}
+	c.updateRoutes()
+	return suspects
 }
 
 // findSupplier returns the executor that occurs f+1 times in namedSuppliers, or else the first choice.

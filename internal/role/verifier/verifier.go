@@ -41,6 +41,7 @@ type Verifier struct {
 	suppliers *supplierChoice
 	busy      busyMeter
 	reporter  *reporter
+	relays    *relayTable
 	intake    *intake
 	queue     *taskQueue
 	answers   *answerLog
@@ -54,8 +55,6 @@ type Verifier struct {
 	checkStartedAt time.Time
 	// usefulSuppliers holds the executors whose last push was valid and needed a run. Their next one may start early.
 	usefulSuppliers bitmap.Bitmap
-	// relayingExecutors holds the executors whose workers may push.
-	relayingExecutors bitmap.Bitmap
 
 	chunks, transactions, challenges, pulls                    prometheus.Counter
 	pushTimer, intakeTimer, queueTimer, verifyTimer, syncTimer node.StageTimer
@@ -87,8 +86,7 @@ func Start(env node.Env, config Config) (*Verifier, error) {
 	v.reporter = startReporter(env, config.Committee, v.suppliers, v.makeReport)
 	v.intake = newIntake(env, config.Committee, v.suppliers.eject)
 	node.Handle(env, v.handlePush, peer.Executor)
-	node.Handle(env, v.handleRelayOffer, peer.Executor)
-	node.Handle(env, v.handleRelayedPush, peer.Worker)
+	v.relays = startRelayTable(env, config.Committee, v.handlePush)
 	node.Handle(env, v.handleRequest, peer.Executor)
 	node.Handle(env, v.handleChunkReply, peer.Executor)
 	return v, nil

@@ -8,7 +8,7 @@
 // worker follows epochs: it verifies each transition, which its executor sends after every restart.
 //
 // A worker also forwards the chunk of a RelayRequest to the verifiers that the request describes.
-// They acknowledge it to the executor, so the worker keeps only its connections to them.
+// They tell the executor which workers reach them, so the worker keeps only its connections to them.
 package worker
 
 import (
@@ -81,7 +81,7 @@ func (w *Worker) handleEpochUpdate(sender peer.ID, update *execution.EpochUpdate
 	})
 }
 
-func (w *Worker) handleRelayRequest(_ peer.ID, request *protocol.RelayRequest) {
+func (w *Worker) handleRelayRequest(sender peer.ID, request *protocol.RelayRequest) {
 	var recipients []peer.ID
 	for _, recipient := range request.Recipients {
 		id := peer.ID{Role: peer.Verifier, Index: recipient.Index}
@@ -90,4 +90,5 @@ func (w *Worker) handleRelayRequest(_ peer.ID, request *protocol.RelayRequest) {
 		}
 	}
 	w.env.Send(&request.Relayed, recipients...)
+	w.env.Send(&request.Receipt, sender)
 }

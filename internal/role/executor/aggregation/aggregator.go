@@ -13,7 +13,6 @@ import (
 	"github.com/remint/remint/internal/protocol/sampling"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/trace"
-	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 const (
@@ -102,24 +101,13 @@ func Start(env node.Env, config Config) *Aggregator {
 	return a
 }
 
-// ListStopped returns the verifiers that have been silent for long enough to have restarted.
-func (a *Aggregator) ListStopped() (stopped bitmap.Bitmap) {
-	now := a.clock.getTime()
-	for verifier := range a.assessment.silent.All() {
-		if now.Sub(a.roster.records[verifier].silentAt) > stallIntervals*a.interval {
-			stopped.Set(verifier)
-		}
-	}
-	return stopped
-}
-
-// ChooseSuppliers returns the Suppliers of a result that the executors in ready have offered.
-func (a *Aggregator) ChooseSuppliers(ready bitmap.Bitmap) []protocol.ExecutorRoute {
+// ChooseSuppliers returns the Suppliers of a result. Its parameters are those of scheduling.ChooseSuppliers.
+func (a *Aggregator) ChooseSuppliers(offers scheduling.Offers, turns []int) []protocol.ExecutorRoute {
 	routes := make([][]protocol.ExecutorRoute, len(a.roster.records))
 	for verifier, record := range a.roster.records {
 		routes[verifier] = record.routes
 	}
-	return scheduling.ChooseSuppliers(routes, ready)
+	return scheduling.ChooseSuppliers(routes, offers, turns)
 }
 
 // AddResult starts to collect the approvals of drawn, which has chunks.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/ledger/scheduling"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/protocol/sampling"
@@ -31,7 +32,7 @@ func TestVerifierThatIsEjectedAtTheDrawIsReplaced(t *testing.T) {
 		isHedged := false
 		a.AddResult(&DrawnResult{
 			Assignment: assignment, Tickets: make([]protocol.ChunkTicket, 1),
-			Suppliers: a.ChooseSuppliers(nil), PushChunk: func(int, []peer.ID) { isHedged = true },
+			Suppliers: a.ChooseSuppliers(scheduling.Offers{}, nil), PushChunk: func(int, []peer.ID) { isHedged = true },
 		})
 		require.Equal(t, isEjected, isHedged)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/consensus"
+	"github.com/remint/remint/internal/role/executor"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/topology"
 	"github.com/remint/remint/internal/testing/simulation"
@@ -83,6 +84,7 @@ func Run(config Config) (*Report, error) {
 	}
 	shape.sites, shape.labeling = cmp.Or(config.Sites, topology.NewEquidistant(3, 80*time.Millisecond)), config.Labeling
 	credit.ConfigureModel(uint64(shape.scale))
+	executor.ConfigureModel(shape.scale)
 	execution.ConfigureModel(shape.coreCount, shape.scale, shape.work)
 	world := simulation.NewWorld(config.Seed, simulation.Options{
 		Network: simulation.Network{
