@@ -25,6 +25,7 @@ var verifierID = peer.ID{Role: peer.Verifier}
 // scriptedExecutor serves the fixture's chunks, unless a field says otherwise.
 type scriptedExecutor struct {
 	*simulation.Node
+	replyDelay          time.Duration
 	withholds, corrupts bool
 }
 
@@ -107,7 +108,7 @@ func (f *fixture) addExecutor(id peer.ID) {
 			reply.Data = []byte("corrupt")
 		}
 		if !e.withholds {
-			e.Env().Send(reply, sender)
+			e.Env().After(e.replyDelay, func() { e.Env().Send(reply, sender) })
 		}
 	}, peer.Verifier)
 }

@@ -43,6 +43,7 @@ type Verifier struct {
 	reporter  *reporter
 	relays    *relayTable
 	intake    *intake
+	pullTimer *pullTimer
 	queue     *taskQueue
 	answers   *answerLog
 	// hedges is indexed by executor.
@@ -84,6 +85,7 @@ func Start(env node.Env, config Config) (*Verifier, error) {
 		v.hedges = append(v.hedges, selector.NewHedgeBudget(hedgeShare, hedgeBurst))
 	}
 	v.reporter = startReporter(env, config.Committee, v.suppliers, v.makeReport)
+	v.pullTimer = newPullTimer(env, v.suppliers.interval/2)
 	v.intake = newIntake(env, config.Committee, v.suppliers.eject)
 	node.Handle(env, v.handlePush, peer.Executor)
 	v.relays = startRelayTable(env, config.Committee, v.handlePush)
@@ -192,6 +194,7 @@ func (v *Verifier) scheduleTasks() {
 	}
 	for _, t := range v.queue.takePullable() {
 		t.sources = v.suppliers.listSources(t.requesters, t.position == positionPlanned)
+		v.pullTimer.sortSources(t.sources)
 		v.pullData(t)
 	}
 }
