@@ -104,7 +104,7 @@ func countShares(suppliers []protocol.ExecutorRoute) (shares [10]int) {
 func TestChunkOfALargeResultHasOneSupplierInEachSite(t *testing.T) {
 	const chunkCount = 12
 	assignment := sampling.NewAssignment([32]byte{}, 546, nil, 30, sampling.UnionBound)
-	turns := ListTurns(assignment, 546, chunkCount, 7)
+	turns := ListTurns(assignment, 546, 7)
 	for _, late := range [][]int{nil, {0}} {
 		suppliers := ChooseSuppliers(makeSiteRoutes(), Offers{Ready: allExecutors.Without(bitmap.New(late...))}, turns)
 		var chunkCounts [10]int
@@ -124,7 +124,7 @@ func TestChunkOfALargeResultHasOneSupplierInEachSite(t *testing.T) {
 }
 
 func TestSlowOrSuspectedExecutorSuppliesOnlyWhatNoOtherCan(t *testing.T) {
-	routes, turns := makeSiteRoutes(), ListTurns(sampling.NewAssignment([32]byte{}, 546, nil, 30, sampling.UnionBound), 546, 21, 0)
+	routes, turns := makeSiteRoutes(), ListTurns(sampling.NewAssignment([32]byte{}, 546, nil, 30, sampling.UnionBound), 546, 0)
 	for _, turns := range [][]int{nil, turns} {
 		require.Zero(t, countShares(ChooseSuppliers(routes, Offers{Ready: allExecutors, Slow: bitmap.New(1)}, turns))[1])
 		require.Equal(t, ChooseSuppliers(routes, Offers{Ready: allExecutors}, turns),
@@ -140,7 +140,7 @@ func TestSlowOrSuspectedExecutorSuppliesOnlyWhatNoOtherCan(t *testing.T) {
 // Each executor lacks some offers of the other sites, because they are in flight.
 func TestOffersInFlightLeaveNoVerifierWithoutAPush(t *testing.T) {
 	random, routes := rand.New(rand.NewPCG(2, 2)), makeSiteRoutes()
-	turns := ListTurns(sampling.NewAssignment([32]byte{}, 546, nil, 30, sampling.UnionBound), 546, 26, 0)
+	turns := ListTurns(sampling.NewAssignment([32]byte{}, 546, nil, 30, sampling.UnionBound), 546, 0)
 	for trial := range 100 {
 		executors := random.Perm(10)
 		early, ready := bitmap.New(executors[:4]...), bitmap.New(executors[:6+random.IntN(5)]...)

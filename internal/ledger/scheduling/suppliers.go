@@ -27,18 +27,13 @@ func ShuffleExecutors(verifier, executorCount int) []int {
 // Offers holds the executors that have a result before its draw. Those in Slow are in Ready too.
 type Offers struct{ Ready, Slow bitmap.Bitmap }
 
-// ListTurns returns a number for each verifier, which those of one chunk share. Consecutive chunks and heights have
-// consecutive numbers. A verifier of several chunks counts for the first.
-func ListTurns(assignment *sampling.Assignment, verifierCount, chunkCount int, height uint64) []int {
+// ListTurns returns a number for each verifier, which those of one chunk of the first cycle share. Consecutive chunks
+// and heights have consecutive numbers.
+func ListTurns(assignment *sampling.Assignment, verifierCount int, height uint64) []int {
 	const heightPeriod = 1 << 20
-	turns, firstTurn := make([]int, verifierCount), int(height%heightPeriod)
+	turns := make([]int, verifierCount)
 	for verifier := range turns {
-		turns[verifier] = firstTurn + verifier
-	}
-	for chunkIndex := chunkCount - 1; chunkIndex >= 0; chunkIndex-- {
-		for _, verifier := range ListPushed(assignment, chunkIndex, assignment.GetBaseStage().SampleSize) {
-			turns[verifier] = firstTurn + chunkIndex
-		}
+		turns[verifier] = int(height%heightPeriod) + assignment.GetRank(0, verifier)/assignment.GetBaseStage().SampleSize
 	}
 	return turns
 }

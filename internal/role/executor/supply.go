@@ -96,7 +96,7 @@ func (s *supplier) pushChunks(r *result) []protocol.ExecutorRoute {
 	chunkData, assignment, isLarge := r.output.ChunkData, r.draw.assignment, s.isLarge(r)
 	var turns []int
 	if isLarge {
-		turns = scheduling.ListTurns(assignment, len(s.committee.Verifiers), len(chunkData), r.getHeight())
+		turns = scheduling.ListTurns(assignment, len(s.committee.Verifiers), r.getHeight())
 	}
 	suppliers, suppliedCount := s.aggregator.ChooseSuppliers(s.listOffers(r), turns), 0
 	for _, route := range suppliers {
