@@ -15,7 +15,7 @@ import (
 
 // A result is large if an even share of its pushes has minRelayedBytes. A smaller share leaves the executor within
 // about 10 ms, so a worker would only add its own delays. Only ConfigureModel changes it.
-var minRelayedBytes = 4_000_000
+var minRelayedBytes = 3_000_000
 
 // offerRing holds the latest offers of one executor, by height modulo its length.
 type offerRing [maxShareDistance]protocol.SupplyOffer
@@ -60,7 +60,7 @@ func (s *supplier) handleOffer(sender peer.ID, offer *protocol.SupplyOffer) {
 // makes no offer, because the others have already pushed in its place.
 func (s *supplier) offerChunks(r *result) {
 	if len(r.output.ChunkData) > 0 {
-		offer := &protocol.SupplyOffer{Height: r.getHeight(), ResultID: r.id}
+		offer := &protocol.SupplyOffer{Height: r.getHeight(), ResultID: r.id, IsSlow: s.aggregator.IsSlowSupplier()}
 		s.env.Send(offer, s.peers...)
 		trace.Record(s.env, trace.SupplyOffered, offer.Height)
 		s.handleOffer(s.env.Self(), offer)

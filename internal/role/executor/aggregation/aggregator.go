@@ -85,6 +85,8 @@ type Aggregator struct {
 	reporter       *reporter
 	accuser        *accuser
 	metrics        *metrics
+	// slowUntil is the end of IsSlowSupplier.
+	slowUntil time.Time
 }
 
 // Start returns a running Aggregator.
@@ -300,6 +302,7 @@ func (a *Aggregator) combineApprovals(target *aggregation) {
 func (a *Aggregator) handleTick() {
 	now, tip := a.clock.getTime(), a.config.GetTip()
 	sealedHeight := a.config.GetSealedHeight()
+	a.reviewSuppliers(now)
 	a.reviewDeadlines(now, sealedHeight)
 	a.assessment = a.roster.assess(now, tip.ChainState.Demoted)
 	a.reporter.reportWeights(a.roster.selectWeights(now, a.assessment), tip.Height)
