@@ -172,7 +172,7 @@ func (e *scriptedExecutors) handleShare(executor int, sender peer.ID, share *pro
 	drawn := &aggregation.DrawnResult{
 		ID: r.id, Assignment: committee.AssignVerifiers(&r.result.Header, *r.draw),
 		Tickets:   r.result.MakeTickets(*r.draw),
-		Suppliers: e.aggregators[executor].ChooseSuppliers(nil),
+		Suppliers: e.aggregators[executor].ChooseSuppliers(scheduling.Offers{}, nil),
 	}
 	drawn.PushChunk = func(chunkIndex int, verifiers []peer.ID) {
 		e.nodes[executor].Env().Send(
