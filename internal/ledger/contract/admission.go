@@ -22,7 +22,7 @@ func CheckAdmission(
 ) (code protocol.Code, metering Metering) {
 	check := admissionCheck{get, transaction, timeMs, parameters}
 	switch {
-	case transaction.RequiredRules > max(parameters.RulesVersion, protocol.Rules1), !transaction.FitsChunk(parameters):
+	case !transaction.IsDefinedUnder(parameters.RulesVersion), !transaction.FitsChunk(parameters):
 		return protocol.CodeMalformed, metering
 	case transaction.Code != protocol.CodeNone:
 		return transaction.Code, metering

@@ -81,6 +81,11 @@ type Declaration struct {
 	UsedNonceCode protocol.Code
 }
 
+// IsDefinedUnder reports whether rules know the encoding.
+func (d *Declaration) IsDefinedUnder(rules protocol.RulesVersion) bool {
+	return d.RequiredRules <= max(rules, protocol.Rules1)
+}
+
 // GetSpending returns what a success counts towards the DailyLimit of a LimitedKey.
 func (d *Declaration) GetSpending() uint64 { return AddSaturating(d.MaxPayment, d.MaxIssuance) }
 

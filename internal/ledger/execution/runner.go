@@ -160,7 +160,9 @@ func (r *runningJob) runTasks(start, end int) {
 		if len(transaction.Steps) == 1 {
 			transaction = transaction.Steps[0].DeclaredTransaction
 		}
-		if results[index].code = transaction.Code; transaction.Code == protocol.CodeNone {
+		// An operation declares its inputs only for the rules that define it, and each step has its own task.
+		results[index].code = transaction.Code
+		if transaction.Code == protocol.CodeNone && transaction.Steps == nil && transaction.IsDefinedUnder(environment.Rules) {
 			results[index].run = runContract(r.application, &transaction, &tasks[index].inputs, environment)
 		}
 	}
