@@ -136,7 +136,8 @@ func (c *collectionProbe) submitIdempotent(account uint64, operation client.Oper
 	}
 	first := receipts[0]
 	for _, receipt := range receipts {
-		if receipt != nil && (receipt.TransactionID != first.TransactionID || receipt.Height != first.Height || !slices.Contains(expectedCodes, receipt.Code)) {
+		if receipt != nil && (receipt.TransactionID != first.TransactionID || receipt.Height != first.Height ||
+			receipt.Code != first.Code || !slices.Contains(expectedCodes, receipt.Code)) {
 			return nil, fmt.Errorf("idempotency key %s has %+v and %+v, expected one outcome with a code of %q", idempotencyKey, first, receipt, expectedCodes)
 		}
 	}

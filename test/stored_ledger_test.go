@@ -127,9 +127,7 @@ func testStoredLedger(t *testing.T, fixturePath string) {
 				_, isOK := n.fetchMonitorPage(name, "/startupz")
 				return isOK
 			})
-			if actual, expected := n.exportUpTo(stored.SealedHeight), readFile(t, n.getPath(exportName)); !bytes.Equal(actual, expected) {
-				t.Errorf("the export is:\n%s\nexpected:\n%s", actual, expected)
-			}
+			checkStoredExport(t, n.exportUpTo(stored.SealedHeight), readFile(t, n.getPath(exportName)))
 			// The gateway also reports the fee, which a receipt does not prove.
 			expected := decodeJSON[map[string]json.RawMessage](t, verified)
 			expected["reported_fee"] = json.RawMessage("1")
@@ -152,6 +150,20 @@ func testStoredLedger(t *testing.T, fixturePath string) {
 			t.Errorf("%s logged %s, expected no error and no abstention", name, match)
 		}
 	}
+}
+
+// salePattern matches the member that exports have had since the release d3b75baa.
+var salePattern = regexp.MustCompile(`,"sale":\{"buyer":\d+,"seller":\d+,"price":\d+,"royalty":\d+\}`)
+
+// checkStoredExport requires that actual equals stored byte for byte, apart from the sales that stored may lack. The
+// model of checkSafety checks those.
+func checkStoredExport(t *testing.T, actual, stored []byte) {
+	t.Helper()
+	require.True(t, salePattern.Match(actual), "the export has no sale")
+	if !salePattern.Match(stored) {
+		actual = salePattern.ReplaceAll(actual, nil)
+	}
+	require.Equal(t, string(stored), string(actual))
 }
 
 // writeRules3Records creates the kinds of record that rules version 3 adds. Account 44 must be the issuer.
