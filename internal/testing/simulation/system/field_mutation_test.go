@@ -17,7 +17,7 @@ const coverageSeedCount = 40
 // TestFieldMutationSeeds gives Byzantine members messages that decode but have arbitrary fields (I19).
 func TestFieldMutationSeeds(t *testing.T) {
 	counts := runMutationSeeds(t, enableFieldMutation, 5)
-	runForwardingSeeds(t, counts, enableFieldMutation)
+	runForwardingSeeds(t, *seedCount, counts, enableFieldMutation)
 	if *seedCount >= coverageSeedCount && !t.Failed() {
 		requireEveryMessageType(t, counts)
 	}

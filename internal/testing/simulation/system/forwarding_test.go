@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/protocol/devkeys"
+	"github.com/remint/remint/internal/testing/long"
 )
 
 // forwardingSeedInterval selects the seeds that also run with forwardingSize, which takes ten times as long.
@@ -14,12 +15,15 @@ const forwardingSeedInterval = 4
 // forwardingSize is the smallest network whose executors forward the verifiers' reports.
 var forwardingSize = devkeys.Size{Clusters: 2, ClusterSize: 3, Consensus: 4, Executors: 4, Verifiers: 73}
 
-func TestForwardingSeeds(t *testing.T) { runForwardingSeeds(t, map[string]int{}) }
+func TestForwardingSeeds(t *testing.T) {
+	long.SkipByDefault(t)
+	runForwardingSeeds(t, max(*seedCount, forwardingSeedInterval), map[string]int{})
+}
 
 // runForwardingSeeds adds the reports' counts to counts.
-func runForwardingSeeds(t *testing.T, counts map[string]int, options ...func(*run)) {
+func runForwardingSeeds(t *testing.T, seedCount uint64, counts map[string]int, options ...func(*run)) {
 	options = append(options, func(r *run) { r.size = forwardingSize })
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+seedCount; seed++ {
 		if seed%forwardingSeedInterval != forwardingSeedInterval-1 {
 			continue
 		}
