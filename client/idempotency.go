@@ -56,12 +56,14 @@ func (c *Client) FindTransaction(ctx context.Context, account uint64, idempotenc
 	if err != nil || !answer.IsNonceUsed {
 		return nil, err
 	}
-	event, err := callWithFailover(ctx, c, c.requireLatest(), func(ctx context.Context, g *connection) (Event, error) {
-		return g.searchNonceUse(ctx, account, nonce, answer.nonceWriteHeight)
-	})
+	var event Event
+	err = c.visitNonceUses(ctx, account, answer.nonceWriteHeight, 1, func(used uint64) bool { return used == nonce },
+		func(_ uint64, use Event) error {
+			event = use
+			return nil
+		})
 	if err != nil {
-		return nil, fmt.Errorf("%w: account %d used idempotency key %q by height %d, but its transaction is unavailable: %w",
-			ErrNonceUsed, account, idempotencyKey, answer.nonceWriteHeight, err)
+		return nil, fmt.Errorf("idempotency key %q: %w", idempotencyKey, err)
 	}
 	isEqual := func(step Event, operation Operation) bool {
 		return step.Account == account && bytes.Equal(step.Operation.Encode(), operation.Encode())
@@ -73,29 +75,66 @@ func (c *Client) FindTransaction(ctx context.Context, account uint64, idempotenc
 	return &event, nil
 }
 
-// searchNonceUse returns the transaction that has provably used the permanent nonce of account at maxHeight or below. The history
-// is only a hint, because the receipt proves the use.
-func (g *connection) searchNonceUse(ctx context.Context, account, nonce, maxHeight uint64) (Event, error) {
-	hasNonce := func(party protocol.Party) bool { return party.Account == account && party.Nonce == nonce }
-	for cursor := protocol.MakeEndLocation(maxHeight).FormatCursor(); cursor != ""; {
-		request := &remintv1.ListTransactionsRequest{Account: account, Page: &remintv1.Page{Cursor: cursor}, WithReceipts: true}
-		response, err := g.storefront.ListTransactions(ctx, connect.NewRequest(request))
-		if err != nil {
-			return Event{}, err
-		}
-		for _, row := range response.Msg.Events {
-			envelope, err := protocol.RawTransaction(row.Transaction).DecodeEnvelope()
-			if err != nil || !slices.ContainsFunc(listParties(&envelope), hasNonce) {
-				continue
-			}
-			event, err := g.client.VerifyTransaction(row.Transaction, row.GetOutcome().GetReceipt())
-			if err != nil || event.Receipt.Status != StatusSkipped {
-				return event, err
-			}
-		}
-		cursor = response.Msg.NextCursor
+// visitNonceUses visits the transactions that have provably used count permanent nonces of account, at maxHeight or below.
+// isMissing selects the nonces that it has not visited yet. The history is only a hint, because each receipt proves its use.
+// It returns the error of visit, or ErrNonceUsed if no gateway supplies a transaction.
+func (c *Client) visitNonceUses(
+	ctx context.Context, account, maxHeight uint64, count int, isMissing func(nonce uint64) bool, visit func(nonce uint64, event Event) error,
+) error {
+	if count == 0 {
+		return nil
 	}
-	return Event{}, newProofError("the history of account %d omits the use of nonce %d", account, nonce)
+	var visitErr error
+	search := failover{client: c, required: c.requireLatest()}
+	err := search.run(ctx, func(ctx context.Context, g *connection) error {
+		// Only a visit restarts the timeout, so a gateway cannot prolong the search with irrelevant pages.
+		watchdog := startWatchdog(ctx, c.getArchiveTimeout())
+		page := &remintv1.Page{Cursor: protocol.MakeEndLocation(maxHeight).FormatCursor(), Limit: uint32(min(max(count, defaultPageRows), maxPageRows))}
+		for page.Cursor != "" {
+			request := &remintv1.ListTransactionsRequest{Account: account, Page: page, WithReceipts: true}
+			response, err := g.storefront.ListTransactions(watchdog.ctx, connect.NewRequest(request))
+			if err != nil {
+				return watchdog.stop(err)
+			}
+			for _, row := range response.Msg.Events {
+				nonce, event, err := c.verifyNonceUse(row, account, isMissing)
+				if err != nil {
+					return watchdog.stop(err)
+				} else if event == nil {
+					continue
+				}
+				watchdog.restartTimer()
+				if visitErr, count = visit(nonce, *event), count-1; visitErr != nil || count == 0 {
+					return watchdog.stop(nil)
+				}
+			}
+			page.Cursor = response.Msg.NextCursor
+		}
+		return watchdog.stop(newProofError("the history of account %d omits the use of %d nonces", account, count))
+	})
+	if err != nil {
+		return fmt.Errorf("%w: account %d used a nonce by height %d, but its transaction is unavailable: %w",
+			ErrNonceUsed, account, maxHeight, err)
+	}
+	return visitErr
+}
+
+// verifyNonceUse returns the event of row if that has executed with a nonce of account that isMissing selects, or else nil.
+func (c *Client) verifyNonceUse(row *remintv1.Event, account uint64, isMissing func(uint64) bool) (nonce uint64, _ *Event, _ error) {
+	envelope, err := protocol.RawTransaction(row.Transaction).DecodeEnvelope()
+	if err != nil {
+		return 0, nil, nil
+	}
+	for _, party := range listParties(&envelope) {
+		if party.Account == account && isMissing(party.Nonce) {
+			event, err := c.VerifyTransaction(row.Transaction, row.GetOutcome().GetReceipt())
+			if err != nil || event.Receipt.Status == StatusSkipped {
+				return 0, nil, err
+			}
+			return party.Nonce, &event, nil
+		}
+	}
+	return 0, nil, nil
 }
 
 // listEventSteps returns the Steps of an atomic transaction, and otherwise event.

@@ -30,6 +30,8 @@ func (w *watchdog) guard(receive func() bool) bool {
 	return receive()
 }
 
+func (w *watchdog) restartTimer() { w.timer.Reset(w.timeout) }
+
 func (w *watchdog) hasExpired() bool { return errors.Is(context.Cause(w.ctx), errSilent) }
 
 // stop ends the request and returns err, or errSilent if the timeout caused err.
@@ -56,7 +58,7 @@ func (r *progressReader) Read(buffer []byte) (int, error) {
 	byteCount, err := r.ReadCloser.Read(buffer)
 	if r.byteCount += byteCount; r.byteCount >= minProgressBytes {
 		r.byteCount %= minProgressBytes
-		r.watchdog.timer.Reset(r.watchdog.timeout)
+		r.watchdog.restartTimer()
 	}
 	return byteCount, err
 }

@@ -144,6 +144,8 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [raffle-abuse](raffle-abuse.md) | Forbid the pause of a raffle, and fetch a pruned seal from executors | |
 | [orders](orders.md) | Keep each escrow in the deletable record of its offer or auction, and one lock in the item | |
 | [packs](packs.md) | Draw the openings of a height together, from its seal and in the order of heights | |
+| [floor](floor.md) | Let the failed purchases form a queue, and give each the listing of its position | |
+| [airdrop](airdrop.md) | Derive the nonce of each mint from its player, and keep no record but the ledger | |
 | [drop-terms](drop-terms.md) | Keep a drop's terms in a second record, and make each purchase accept them | |
 | [reconciliation](reconciliation.md) | List sponsored fees and payouts from the existing postings of writes | |
 | [proven-sales](proven-sales.md) | Prove a resale by a record among its chunk's writes | |

@@ -28,7 +28,7 @@ func newWalletCommand() *cobra.Command {
 		newWalletListCommand("history ACCOUNT", "List an account's transactions, earnings and sponsorships, newest first", wallet.History),
 		newWalletListCommand("payouts ACCOUNT", "List an account's shares of the fee pool, newest first", wallet.Payouts),
 		newWalletListCommand("item-history DROP SERIAL", "List the changes of an item, newest first", wallet.ItemHistory),
-		newWalletSettleCommand(), newWalletDeliverCommand(), newWalletWinnersCommand(),
+		newWalletSettleCommand(), newWalletDeliverCommand(), newWalletWinnersCommand(), newWalletFloorCommand(), newWalletAirdropCommand(),
 		newWalletShowDraftCommand(), newWalletSignDraftCommand(), newWalletSubmitDraftCommand(),
 		newWalletRevokeDraftCommand(),
 	)

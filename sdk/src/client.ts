@@ -1,4 +1,5 @@
 import { checkAccountKey, findAccount, findKeyLink } from "./accounts.js";
+import { runAirdrop, type Airdrop, type Gift } from "./airdrop.js";
 import {
   ExpiredError,
   InvalidProofError,
@@ -7,6 +8,7 @@ import {
   NonceUsedError,
   StaleAnswerError,
 } from "./errors.js";
+import { buyFloor, type FloorOrder, type FloorPurchase } from "./floor.js";
 import { findTransaction, type ExecutedTransaction } from "./network/idempotency.js";
 import { NETWORK_OPTIONS, Session, type CallOptions, type NetworkOptions } from "./network/session.js";
 import { fetchReceipt, Submission } from "./network/submission.js";
@@ -169,6 +171,35 @@ export class Client {
     return this.session.runCall(options, (deadline) =>
       findTransaction(this.session, deadline, convertUint64("account", account), idempotencyKey, options.operations),
     );
+  }
+
+  /**
+   * Buys the cheapest listing of a drop. If another buyer takes that first, it tries once more, with a listing that the
+   * gateways assign to no other such buyer. It returns the last attempt, which may have failed. After any error, also
+   * NoListingError, repeat the call with the same idempotencyKey. options applies to each read and transaction.
+   */
+  async buyFloor(
+    account: Uint64,
+    signer: Signer,
+    order: FloorOrder,
+    options: SubmitOptions = {},
+  ): Promise<FloorPurchase> {
+    checkOptions(options, SUBMIT_OPTIONS);
+    return buyFloor({ client: this, account: convertUint64("account", account), signer, options }, this.session, order);
+  }
+
+  /**
+   * Gives each player exactly one item, for one fee each, and returns the gifts by ascending account. It sends nothing
+   * if a player does not exist or the supply is too small. options applies to each read and transaction.
+   *
+   * The ledger is its only record, so it can be repeated after any error or crash, concurrently, from another machine,
+   * or with more players. A repeated call reads the creator's history back to the first mint, and throws NonceUsedError
+   * if the gateways no longer have it.
+   */
+  async runAirdrop(creator: Uint64, signer: Signer, airdrop: Airdrop, options: SubmitOptions = {}): Promise<Gift[]> {
+    checkOptions(options, SUBMIT_OPTIONS);
+    const account = convertUint64("creator", creator);
+    return runAirdrop({ client: this, account, signer, options }, this.session, airdrop);
   }
 
   private async submitWhenSigned(

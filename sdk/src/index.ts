@@ -1,3 +1,4 @@
+export type { Airdrop, Gift } from "./airdrop.js";
 export {
   Client,
   type ClientOptions,
@@ -26,6 +27,7 @@ export {
   UnknownRecordError,
   UnlinkedKeyError,
 } from "./errors.js";
+export { NoListingError, type FloorOrder, type FloorPurchase } from "./floor.js";
 export type { LedgerEvent } from "./network/events.js";
 export type { ExecutedTransaction } from "./network/idempotency.js";
 export type { OrderRow } from "./network/orders.js";

@@ -20,9 +20,9 @@ export function prepayCost(operation: Operation): Operation[] {
   return [...Array.from({ length: MAX_STEPS - 1 }, () => ({ op: "revoke" }) as const), operation];
 }
 
-interface Sender {
+export interface Sender<Account = Uint64> {
   client: Client;
-  account: Uint64;
+  account: Account;
   signer: Signer;
   options: SubmitOptions;
 }

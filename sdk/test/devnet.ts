@@ -21,6 +21,9 @@ interface Manifest {
 }
 
 export interface Devnet {
+  /** The paths of the remint binary, and of the network for its flag --dir. */
+  binary: string;
+  directory: string;
   genesis: string;
   /** The gateways' URLs. The one at FORGING_GATEWAY forges its answers. */
   gateways: string[];
@@ -55,6 +58,8 @@ export async function startDevnet(...flags: string[]): Promise<Devnet> {
   const genesis = await readFile(join(networkDirectory, "genesis.json"), "utf8");
   const { gateways, nodes } = JSON.parse(await readFile(join(networkDirectory, "cluster.json"), "utf8")) as Manifest;
   return {
+    binary,
+    directory: networkDirectory,
     genesis,
     gateways,
     createClient: (indexes, options) =>

@@ -607,6 +607,130 @@ func (x *ListListingsResponse) GetSkippedItem() *ItemRow {
 	return nil
 }
 
+type AssignListingRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The drop, height, account and nonce of the failed buy_item.
+	Drop    uint64 `protobuf:"varint,1,opt,name=drop,proto3" json:"drop,omitempty"`
+	Height  uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Account uint64 `protobuf:"varint,3,opt,name=account,proto3" json:"account,omitempty"`
+	Nonce   uint64 `protobuf:"varint,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The highest price of a listing in the answer.
+	MaxPrice      uint64 `protobuf:"varint,5,opt,name=max_price,json=maxPrice,proto3" json:"max_price,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AssignListingRequest) Reset() {
+	*x = AssignListingRequest{}
+	mi := &file_remint_v1_storefront_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AssignListingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AssignListingRequest) ProtoMessage() {}
+
+func (x *AssignListingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_storefront_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AssignListingRequest.ProtoReflect.Descriptor instead.
+func (*AssignListingRequest) Descriptor() ([]byte, []int) {
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AssignListingRequest) GetDrop() uint64 {
+	if x != nil {
+		return x.Drop
+	}
+	return 0
+}
+
+func (x *AssignListingRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *AssignListingRequest) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *AssignListingRequest) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *AssignListingRequest) GetMaxPrice() uint64 {
+	if x != nil {
+		return x.MaxPrice
+	}
+	return 0
+}
+
+type AssignListingResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Up to 4 items: the assigned one, then random unassigned ones in case it is gone. It is empty if the height has no
+	// such failure, or is over 256 heights old.
+	Serials       []uint64 `protobuf:"varint,1,rep,packed,name=serials,proto3" json:"serials,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AssignListingResponse) Reset() {
+	*x = AssignListingResponse{}
+	mi := &file_remint_v1_storefront_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AssignListingResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AssignListingResponse) ProtoMessage() {}
+
+func (x *AssignListingResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_storefront_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AssignListingResponse.ProtoReflect.Descriptor instead.
+func (*AssignListingResponse) Descriptor() ([]byte, []int) {
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AssignListingResponse) GetSerials() []uint64 {
+	if x != nil {
+		return x.Serials
+	}
+	return nil
+}
+
 type ListOffersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Drop  uint64                 `protobuf:"varint,1,opt,name=drop,proto3" json:"drop,omitempty"`
@@ -620,7 +744,7 @@ type ListOffersRequest struct {
 
 func (x *ListOffersRequest) Reset() {
 	*x = ListOffersRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[8]
+	mi := &file_remint_v1_storefront_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +756,7 @@ func (x *ListOffersRequest) String() string {
 func (*ListOffersRequest) ProtoMessage() {}
 
 func (x *ListOffersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[8]
+	mi := &file_remint_v1_storefront_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +769,7 @@ func (x *ListOffersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOffersRequest.ProtoReflect.Descriptor instead.
 func (*ListOffersRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{8}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListOffersRequest) GetDrop() uint64 {
@@ -685,7 +809,7 @@ type ListOffersResponse struct {
 
 func (x *ListOffersResponse) Reset() {
 	*x = ListOffersResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[9]
+	mi := &file_remint_v1_storefront_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +821,7 @@ func (x *ListOffersResponse) String() string {
 func (*ListOffersResponse) ProtoMessage() {}
 
 func (x *ListOffersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[9]
+	mi := &file_remint_v1_storefront_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +834,7 @@ func (x *ListOffersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOffersResponse.ProtoReflect.Descriptor instead.
 func (*ListOffersResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{9}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListOffersResponse) GetOrders() *OrderPage {
@@ -731,7 +855,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[10]
+	mi := &file_remint_v1_storefront_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +867,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[10]
+	mi := &file_remint_v1_storefront_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +880,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{10}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListOrdersRequest) GetAccount() uint64 {
@@ -789,7 +913,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[11]
+	mi := &file_remint_v1_storefront_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +925,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[11]
+	mi := &file_remint_v1_storefront_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +938,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{11}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListOrdersResponse) GetOrders() *OrderPage {
@@ -840,7 +964,7 @@ type OrderPage struct {
 
 func (x *OrderPage) Reset() {
 	*x = OrderPage{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[12]
+	mi := &file_remint_v1_storefront_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +976,7 @@ func (x *OrderPage) String() string {
 func (*OrderPage) ProtoMessage() {}
 
 func (x *OrderPage) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[12]
+	mi := &file_remint_v1_storefront_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +989,7 @@ func (x *OrderPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderPage.ProtoReflect.Descriptor instead.
 func (*OrderPage) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{12}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OrderPage) GetRows() []*OrderRow {
@@ -917,7 +1041,7 @@ type OrderRow struct {
 
 func (x *OrderRow) Reset() {
 	*x = OrderRow{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[13]
+	mi := &file_remint_v1_storefront_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1053,7 @@ func (x *OrderRow) String() string {
 func (*OrderRow) ProtoMessage() {}
 
 func (x *OrderRow) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[13]
+	mi := &file_remint_v1_storefront_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1066,7 @@ func (x *OrderRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRow.ProtoReflect.Descriptor instead.
 func (*OrderRow) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{13}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OrderRow) GetKind() string {
@@ -975,7 +1099,7 @@ type ListDropsRequest struct {
 
 func (x *ListDropsRequest) Reset() {
 	*x = ListDropsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[14]
+	mi := &file_remint_v1_storefront_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1111,7 @@ func (x *ListDropsRequest) String() string {
 func (*ListDropsRequest) ProtoMessage() {}
 
 func (x *ListDropsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[14]
+	mi := &file_remint_v1_storefront_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1124,7 @@ func (x *ListDropsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDropsRequest.ProtoReflect.Descriptor instead.
 func (*ListDropsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{14}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListDropsRequest) GetPage() *Page {
@@ -1021,7 +1145,7 @@ type ListDropsResponse struct {
 
 func (x *ListDropsResponse) Reset() {
 	*x = ListDropsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[15]
+	mi := &file_remint_v1_storefront_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1157,7 @@ func (x *ListDropsResponse) String() string {
 func (*ListDropsResponse) ProtoMessage() {}
 
 func (x *ListDropsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[15]
+	mi := &file_remint_v1_storefront_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1170,7 @@ func (x *ListDropsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDropsResponse.ProtoReflect.Descriptor instead.
 func (*ListDropsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{15}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListDropsResponse) GetDrops() []uint64 {
@@ -1110,7 +1234,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[16]
+	mi := &file_remint_v1_storefront_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1246,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[16]
+	mi := &file_remint_v1_storefront_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1259,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{16}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Event) GetCursor() string {
@@ -1340,7 +1464,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[17]
+	mi := &file_remint_v1_storefront_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1476,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[17]
+	mi := &file_remint_v1_storefront_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1489,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{17}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Operation) GetOp() string {
@@ -1696,7 +1820,7 @@ type Sale struct {
 
 func (x *Sale) Reset() {
 	*x = Sale{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[18]
+	mi := &file_remint_v1_storefront_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1832,7 @@ func (x *Sale) String() string {
 func (*Sale) ProtoMessage() {}
 
 func (x *Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[18]
+	mi := &file_remint_v1_storefront_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1845,7 @@ func (x *Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sale.ProtoReflect.Descriptor instead.
 func (*Sale) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{18}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Sale) GetSeller() uint64 {
@@ -1790,7 +1914,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[19]
+	mi := &file_remint_v1_storefront_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1926,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[19]
+	mi := &file_remint_v1_storefront_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1939,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{19}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Share) GetAccount() uint64 {
@@ -1848,7 +1972,7 @@ type Escrow struct {
 
 func (x *Escrow) Reset() {
 	*x = Escrow{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[20]
+	mi := &file_remint_v1_storefront_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1984,7 @@ func (x *Escrow) String() string {
 func (*Escrow) ProtoMessage() {}
 
 func (x *Escrow) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[20]
+	mi := &file_remint_v1_storefront_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1997,7 @@ func (x *Escrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
 func (*Escrow) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{20}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Escrow) GetAccount() uint64 {
@@ -1917,7 +2041,7 @@ type ListKeyAccountsRequest struct {
 
 func (x *ListKeyAccountsRequest) Reset() {
 	*x = ListKeyAccountsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[21]
+	mi := &file_remint_v1_storefront_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2053,7 @@ func (x *ListKeyAccountsRequest) String() string {
 func (*ListKeyAccountsRequest) ProtoMessage() {}
 
 func (x *ListKeyAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[21]
+	mi := &file_remint_v1_storefront_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2066,7 @@ func (x *ListKeyAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeyAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListKeyAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{21}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListKeyAccountsRequest) GetKey() []byte {
@@ -1970,7 +2094,7 @@ type ListKeyAccountsResponse struct {
 
 func (x *ListKeyAccountsResponse) Reset() {
 	*x = ListKeyAccountsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[22]
+	mi := &file_remint_v1_storefront_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2106,7 @@ func (x *ListKeyAccountsResponse) String() string {
 func (*ListKeyAccountsResponse) ProtoMessage() {}
 
 func (x *ListKeyAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[22]
+	mi := &file_remint_v1_storefront_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2119,7 @@ func (x *ListKeyAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeyAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListKeyAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{22}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListKeyAccountsResponse) GetAccounts() []uint64 {
@@ -2037,7 +2161,7 @@ type ListTransactionsRequest struct {
 
 func (x *ListTransactionsRequest) Reset() {
 	*x = ListTransactionsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[23]
+	mi := &file_remint_v1_storefront_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2173,7 @@ func (x *ListTransactionsRequest) String() string {
 func (*ListTransactionsRequest) ProtoMessage() {}
 
 func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[23]
+	mi := &file_remint_v1_storefront_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2186,7 @@ func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*ListTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{23}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListTransactionsRequest) GetAccount() uint64 {
@@ -2128,7 +2252,7 @@ type ListTransactionsResponse struct {
 
 func (x *ListTransactionsResponse) Reset() {
 	*x = ListTransactionsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[24]
+	mi := &file_remint_v1_storefront_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2264,7 @@ func (x *ListTransactionsResponse) String() string {
 func (*ListTransactionsResponse) ProtoMessage() {}
 
 func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[24]
+	mi := &file_remint_v1_storefront_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2277,7 @@ func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*ListTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{24}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListTransactionsResponse) GetEvents() []*Event {
@@ -2213,7 +2337,7 @@ type HistoryProof struct {
 
 func (x *HistoryProof) Reset() {
 	*x = HistoryProof{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[25]
+	mi := &file_remint_v1_storefront_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2349,7 @@ func (x *HistoryProof) String() string {
 func (*HistoryProof) ProtoMessage() {}
 
 func (x *HistoryProof) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[25]
+	mi := &file_remint_v1_storefront_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2362,7 @@ func (x *HistoryProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryProof.ProtoReflect.Descriptor instead.
 func (*HistoryProof) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{25}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HistoryProof) GetUpper() []byte {
@@ -2291,7 +2415,7 @@ type ListItemHistoryRequest struct {
 
 func (x *ListItemHistoryRequest) Reset() {
 	*x = ListItemHistoryRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[26]
+	mi := &file_remint_v1_storefront_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2427,7 @@ func (x *ListItemHistoryRequest) String() string {
 func (*ListItemHistoryRequest) ProtoMessage() {}
 
 func (x *ListItemHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[26]
+	mi := &file_remint_v1_storefront_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2440,7 @@ func (x *ListItemHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ListItemHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{26}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListItemHistoryRequest) GetDrop() uint64 {
@@ -2375,7 +2499,7 @@ type ListItemHistoryResponse struct {
 
 func (x *ListItemHistoryResponse) Reset() {
 	*x = ListItemHistoryResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[27]
+	mi := &file_remint_v1_storefront_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2511,7 @@ func (x *ListItemHistoryResponse) String() string {
 func (*ListItemHistoryResponse) ProtoMessage() {}
 
 func (x *ListItemHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[27]
+	mi := &file_remint_v1_storefront_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2524,7 @@ func (x *ListItemHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ListItemHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{27}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListItemHistoryResponse) GetEvents() []*Event {
@@ -2449,7 +2573,7 @@ type ListPayoutsRequest struct {
 
 func (x *ListPayoutsRequest) Reset() {
 	*x = ListPayoutsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[28]
+	mi := &file_remint_v1_storefront_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2461,7 +2585,7 @@ func (x *ListPayoutsRequest) String() string {
 func (*ListPayoutsRequest) ProtoMessage() {}
 
 func (x *ListPayoutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[28]
+	mi := &file_remint_v1_storefront_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2474,7 +2598,7 @@ func (x *ListPayoutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPayoutsRequest.ProtoReflect.Descriptor instead.
 func (*ListPayoutsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{28}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListPayoutsRequest) GetAccount() uint64 {
@@ -2511,7 +2635,7 @@ type ListPayoutsResponse struct {
 
 func (x *ListPayoutsResponse) Reset() {
 	*x = ListPayoutsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[29]
+	mi := &file_remint_v1_storefront_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2523,7 +2647,7 @@ func (x *ListPayoutsResponse) String() string {
 func (*ListPayoutsResponse) ProtoMessage() {}
 
 func (x *ListPayoutsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[29]
+	mi := &file_remint_v1_storefront_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2536,7 +2660,7 @@ func (x *ListPayoutsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPayoutsResponse.ProtoReflect.Descriptor instead.
 func (*ListPayoutsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{29}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListPayoutsResponse) GetPayouts() []*Payout {
@@ -2585,7 +2709,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[30]
+	mi := &file_remint_v1_storefront_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2721,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[30]
+	mi := &file_remint_v1_storefront_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2734,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{30}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Payout) GetEpoch() uint64 {
@@ -2664,7 +2788,7 @@ type GetTransactionRequest struct {
 
 func (x *GetTransactionRequest) Reset() {
 	*x = GetTransactionRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[31]
+	mi := &file_remint_v1_storefront_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +2800,7 @@ func (x *GetTransactionRequest) String() string {
 func (*GetTransactionRequest) ProtoMessage() {}
 
 func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[31]
+	mi := &file_remint_v1_storefront_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +2813,7 @@ func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{31}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetTransactionRequest) GetTransactionId() []byte {
@@ -2708,7 +2832,7 @@ type GetTransactionResponse struct {
 
 func (x *GetTransactionResponse) Reset() {
 	*x = GetTransactionResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[32]
+	mi := &file_remint_v1_storefront_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2720,7 +2844,7 @@ func (x *GetTransactionResponse) String() string {
 func (*GetTransactionResponse) ProtoMessage() {}
 
 func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[32]
+	mi := &file_remint_v1_storefront_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2733,7 +2857,7 @@ func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{32}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetTransactionResponse) GetEvent() *Event {
@@ -2764,7 +2888,7 @@ type StreamEventsRequest struct {
 
 func (x *StreamEventsRequest) Reset() {
 	*x = StreamEventsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[33]
+	mi := &file_remint_v1_storefront_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2776,7 +2900,7 @@ func (x *StreamEventsRequest) String() string {
 func (*StreamEventsRequest) ProtoMessage() {}
 
 func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[33]
+	mi := &file_remint_v1_storefront_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2789,7 +2913,7 @@ func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsRequest.ProtoReflect.Descriptor instead.
 func (*StreamEventsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{33}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StreamEventsRequest) GetCursor() string {
@@ -2855,7 +2979,7 @@ type StreamEventsResponse struct {
 
 func (x *StreamEventsResponse) Reset() {
 	*x = StreamEventsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[34]
+	mi := &file_remint_v1_storefront_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2867,7 +2991,7 @@ func (x *StreamEventsResponse) String() string {
 func (*StreamEventsResponse) ProtoMessage() {}
 
 func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[34]
+	mi := &file_remint_v1_storefront_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2880,7 +3004,7 @@ func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsResponse.ProtoReflect.Descriptor instead.
 func (*StreamEventsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{34}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StreamEventsResponse) GetEvents() []*Event {
@@ -2923,7 +3047,7 @@ type Operation_Odds struct {
 
 func (x *Operation_Odds) Reset() {
 	*x = Operation_Odds{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[35]
+	mi := &file_remint_v1_storefront_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2935,7 +3059,7 @@ func (x *Operation_Odds) String() string {
 func (*Operation_Odds) ProtoMessage() {}
 
 func (x *Operation_Odds) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[35]
+	mi := &file_remint_v1_storefront_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2948,7 +3072,7 @@ func (x *Operation_Odds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_Odds.ProtoReflect.Descriptor instead.
 func (*Operation_Odds) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{17, 0}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *Operation_Odds) GetSlot() uint64 {
@@ -2977,7 +3101,7 @@ type Operation_PackItem struct {
 
 func (x *Operation_PackItem) Reset() {
 	*x = Operation_PackItem{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[36]
+	mi := &file_remint_v1_storefront_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2989,7 +3113,7 @@ func (x *Operation_PackItem) String() string {
 func (*Operation_PackItem) ProtoMessage() {}
 
 func (x *Operation_PackItem) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[36]
+	mi := &file_remint_v1_storefront_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3002,7 +3126,7 @@ func (x *Operation_PackItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_PackItem.ProtoReflect.Descriptor instead.
 func (*Operation_PackItem) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{17, 1}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{19, 1}
 }
 
 func (x *Operation_PackItem) GetDrop() uint64 {
@@ -3031,7 +3155,7 @@ type Operation_RoyaltyPayee struct {
 
 func (x *Operation_RoyaltyPayee) Reset() {
 	*x = Operation_RoyaltyPayee{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[37]
+	mi := &file_remint_v1_storefront_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3043,7 +3167,7 @@ func (x *Operation_RoyaltyPayee) String() string {
 func (*Operation_RoyaltyPayee) ProtoMessage() {}
 
 func (x *Operation_RoyaltyPayee) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[37]
+	mi := &file_remint_v1_storefront_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3056,7 +3180,7 @@ func (x *Operation_RoyaltyPayee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_RoyaltyPayee.ProtoReflect.Descriptor instead.
 func (*Operation_RoyaltyPayee) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{17, 2}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{19, 2}
 }
 
 func (x *Operation_RoyaltyPayee) GetAccount() uint64 {
@@ -3125,7 +3249,15 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"nextCursor\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12%\n" +
 	"\x0eindexed_height\x18\x04 \x01(\x04R\rindexedHeight\x125\n" +
-	"\fskipped_item\x18< \x01(\v2\x12.remint.v1.ItemRowR\vskippedItem\"\x95\x01\n" +
+	"\fskipped_item\x18< \x01(\v2\x12.remint.v1.ItemRowR\vskippedItem\"\x8f\x01\n" +
+	"\x14AssignListingRequest\x12\x12\n" +
+	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x18\n" +
+	"\aaccount\x18\x03 \x01(\x04R\aaccount\x12\x14\n" +
+	"\x05nonce\x18\x04 \x01(\x04R\x05nonce\x12\x1b\n" +
+	"\tmax_price\x18\x05 \x01(\x04R\bmaxPrice\"1\n" +
+	"\x15AssignListingResponse\x12\x18\n" +
+	"\aserials\x18\x01 \x03(\x04R\aserials\"\x95\x01\n" +
 	"\x11ListOffersRequest\x12\x12\n" +
 	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12\x1b\n" +
 	"\x06serial\x18\x02 \x01(\x04H\x00R\x06serial\x88\x01\x01\x12#\n" +
@@ -3387,10 +3519,11 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x10.remint.v1.EventR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12/\n" +
 	"\bprogress\x18\x03 \x01(\v2\x13.remint.v1.ProgressR\bprogress\x12/\n" +
-	"\bancestry\x18F \x01(\v2\x13.remint.v1.AncestryR\bancestry2\x93\a\n" +
+	"\bancestry\x18F \x01(\v2\x13.remint.v1.AncestryR\bancestry2\xe7\a\n" +
 	"\x11StorefrontService\x12F\n" +
 	"\tListItems\x12\x1b.remint.v1.ListItemsRequest\x1a\x1c.remint.v1.ListItemsResponse\x12O\n" +
-	"\fListListings\x12\x1e.remint.v1.ListListingsRequest\x1a\x1f.remint.v1.ListListingsResponse\x12I\n" +
+	"\fListListings\x12\x1e.remint.v1.ListListingsRequest\x1a\x1f.remint.v1.ListListingsResponse\x12R\n" +
+	"\rAssignListing\x12\x1f.remint.v1.AssignListingRequest\x1a .remint.v1.AssignListingResponse\x12I\n" +
 	"\n" +
 	"ListOffers\x12\x1c.remint.v1.ListOffersRequest\x1a\x1d.remint.v1.ListOffersResponse\x12I\n" +
 	"\n" +
@@ -3415,7 +3548,7 @@ func file_remint_v1_storefront_proto_rawDescGZIP() []byte {
 	return file_remint_v1_storefront_proto_rawDescData
 }
 
-var file_remint_v1_storefront_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_remint_v1_storefront_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_remint_v1_storefront_proto_goTypes = []any{
 	(*Page)(nil),                     // 0: remint.v1.Page
 	(*AncestryRequest)(nil),          // 1: remint.v1.AncestryRequest
@@ -3425,40 +3558,42 @@ var file_remint_v1_storefront_proto_goTypes = []any{
 	(*ListItemsResponse)(nil),        // 5: remint.v1.ListItemsResponse
 	(*ListListingsRequest)(nil),      // 6: remint.v1.ListListingsRequest
 	(*ListListingsResponse)(nil),     // 7: remint.v1.ListListingsResponse
-	(*ListOffersRequest)(nil),        // 8: remint.v1.ListOffersRequest
-	(*ListOffersResponse)(nil),       // 9: remint.v1.ListOffersResponse
-	(*ListOrdersRequest)(nil),        // 10: remint.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),       // 11: remint.v1.ListOrdersResponse
-	(*OrderPage)(nil),                // 12: remint.v1.OrderPage
-	(*OrderRow)(nil),                 // 13: remint.v1.OrderRow
-	(*ListDropsRequest)(nil),         // 14: remint.v1.ListDropsRequest
-	(*ListDropsResponse)(nil),        // 15: remint.v1.ListDropsResponse
-	(*Event)(nil),                    // 16: remint.v1.Event
-	(*Operation)(nil),                // 17: remint.v1.Operation
-	(*Sale)(nil),                     // 18: remint.v1.Sale
-	(*Share)(nil),                    // 19: remint.v1.Share
-	(*Escrow)(nil),                   // 20: remint.v1.Escrow
-	(*ListKeyAccountsRequest)(nil),   // 21: remint.v1.ListKeyAccountsRequest
-	(*ListKeyAccountsResponse)(nil),  // 22: remint.v1.ListKeyAccountsResponse
-	(*ListTransactionsRequest)(nil),  // 23: remint.v1.ListTransactionsRequest
-	(*ListTransactionsResponse)(nil), // 24: remint.v1.ListTransactionsResponse
-	(*HistoryProof)(nil),             // 25: remint.v1.HistoryProof
-	(*ListItemHistoryRequest)(nil),   // 26: remint.v1.ListItemHistoryRequest
-	(*ListItemHistoryResponse)(nil),  // 27: remint.v1.ListItemHistoryResponse
-	(*ListPayoutsRequest)(nil),       // 28: remint.v1.ListPayoutsRequest
-	(*ListPayoutsResponse)(nil),      // 29: remint.v1.ListPayoutsResponse
-	(*Payout)(nil),                   // 30: remint.v1.Payout
-	(*GetTransactionRequest)(nil),    // 31: remint.v1.GetTransactionRequest
-	(*GetTransactionResponse)(nil),   // 32: remint.v1.GetTransactionResponse
-	(*StreamEventsRequest)(nil),      // 33: remint.v1.StreamEventsRequest
-	(*StreamEventsResponse)(nil),     // 34: remint.v1.StreamEventsResponse
-	(*Operation_Odds)(nil),           // 35: remint.v1.Operation.Odds
-	(*Operation_PackItem)(nil),       // 36: remint.v1.Operation.PackItem
-	(*Operation_RoyaltyPayee)(nil),   // 37: remint.v1.Operation.RoyaltyPayee
-	(*Query)(nil),                    // 38: remint.v1.Query
-	(*Answer)(nil),                   // 39: remint.v1.Answer
-	(*SealedOutcome)(nil),            // 40: remint.v1.SealedOutcome
-	(*Progress)(nil),                 // 41: remint.v1.Progress
+	(*AssignListingRequest)(nil),     // 8: remint.v1.AssignListingRequest
+	(*AssignListingResponse)(nil),    // 9: remint.v1.AssignListingResponse
+	(*ListOffersRequest)(nil),        // 10: remint.v1.ListOffersRequest
+	(*ListOffersResponse)(nil),       // 11: remint.v1.ListOffersResponse
+	(*ListOrdersRequest)(nil),        // 12: remint.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),       // 13: remint.v1.ListOrdersResponse
+	(*OrderPage)(nil),                // 14: remint.v1.OrderPage
+	(*OrderRow)(nil),                 // 15: remint.v1.OrderRow
+	(*ListDropsRequest)(nil),         // 16: remint.v1.ListDropsRequest
+	(*ListDropsResponse)(nil),        // 17: remint.v1.ListDropsResponse
+	(*Event)(nil),                    // 18: remint.v1.Event
+	(*Operation)(nil),                // 19: remint.v1.Operation
+	(*Sale)(nil),                     // 20: remint.v1.Sale
+	(*Share)(nil),                    // 21: remint.v1.Share
+	(*Escrow)(nil),                   // 22: remint.v1.Escrow
+	(*ListKeyAccountsRequest)(nil),   // 23: remint.v1.ListKeyAccountsRequest
+	(*ListKeyAccountsResponse)(nil),  // 24: remint.v1.ListKeyAccountsResponse
+	(*ListTransactionsRequest)(nil),  // 25: remint.v1.ListTransactionsRequest
+	(*ListTransactionsResponse)(nil), // 26: remint.v1.ListTransactionsResponse
+	(*HistoryProof)(nil),             // 27: remint.v1.HistoryProof
+	(*ListItemHistoryRequest)(nil),   // 28: remint.v1.ListItemHistoryRequest
+	(*ListItemHistoryResponse)(nil),  // 29: remint.v1.ListItemHistoryResponse
+	(*ListPayoutsRequest)(nil),       // 30: remint.v1.ListPayoutsRequest
+	(*ListPayoutsResponse)(nil),      // 31: remint.v1.ListPayoutsResponse
+	(*Payout)(nil),                   // 32: remint.v1.Payout
+	(*GetTransactionRequest)(nil),    // 33: remint.v1.GetTransactionRequest
+	(*GetTransactionResponse)(nil),   // 34: remint.v1.GetTransactionResponse
+	(*StreamEventsRequest)(nil),      // 35: remint.v1.StreamEventsRequest
+	(*StreamEventsResponse)(nil),     // 36: remint.v1.StreamEventsResponse
+	(*Operation_Odds)(nil),           // 37: remint.v1.Operation.Odds
+	(*Operation_PackItem)(nil),       // 38: remint.v1.Operation.PackItem
+	(*Operation_RoyaltyPayee)(nil),   // 39: remint.v1.Operation.RoyaltyPayee
+	(*Query)(nil),                    // 40: remint.v1.Query
+	(*Answer)(nil),                   // 41: remint.v1.Answer
+	(*SealedOutcome)(nil),            // 42: remint.v1.SealedOutcome
+	(*Progress)(nil),                 // 43: remint.v1.Progress
 }
 var file_remint_v1_storefront_proto_depIdxs = []int32{
 	0,  // 0: remint.v1.ListItemsRequest.page:type_name -> remint.v1.Page
@@ -3469,68 +3604,70 @@ var file_remint_v1_storefront_proto_depIdxs = []int32{
 	3,  // 5: remint.v1.ListListingsResponse.items:type_name -> remint.v1.ItemRow
 	3,  // 6: remint.v1.ListListingsResponse.skipped_item:type_name -> remint.v1.ItemRow
 	0,  // 7: remint.v1.ListOffersRequest.page:type_name -> remint.v1.Page
-	12, // 8: remint.v1.ListOffersResponse.orders:type_name -> remint.v1.OrderPage
+	14, // 8: remint.v1.ListOffersResponse.orders:type_name -> remint.v1.OrderPage
 	0,  // 9: remint.v1.ListOrdersRequest.page:type_name -> remint.v1.Page
-	12, // 10: remint.v1.ListOrdersResponse.orders:type_name -> remint.v1.OrderPage
-	13, // 11: remint.v1.OrderPage.rows:type_name -> remint.v1.OrderRow
-	13, // 12: remint.v1.OrderPage.skipped_row:type_name -> remint.v1.OrderRow
-	38, // 13: remint.v1.OrderRow.query:type_name -> remint.v1.Query
-	39, // 14: remint.v1.OrderRow.answer:type_name -> remint.v1.Answer
+	14, // 10: remint.v1.ListOrdersResponse.orders:type_name -> remint.v1.OrderPage
+	15, // 11: remint.v1.OrderPage.rows:type_name -> remint.v1.OrderRow
+	15, // 12: remint.v1.OrderPage.skipped_row:type_name -> remint.v1.OrderRow
+	40, // 13: remint.v1.OrderRow.query:type_name -> remint.v1.Query
+	41, // 14: remint.v1.OrderRow.answer:type_name -> remint.v1.Answer
 	0,  // 15: remint.v1.ListDropsRequest.page:type_name -> remint.v1.Page
-	17, // 16: remint.v1.Event.operation:type_name -> remint.v1.Operation
-	40, // 17: remint.v1.Event.outcome:type_name -> remint.v1.SealedOutcome
-	18, // 18: remint.v1.Event.sale:type_name -> remint.v1.Sale
-	20, // 19: remint.v1.Event.escrow:type_name -> remint.v1.Escrow
-	16, // 20: remint.v1.Event.operations:type_name -> remint.v1.Event
-	35, // 21: remint.v1.Operation.odds:type_name -> remint.v1.Operation.Odds
-	36, // 22: remint.v1.Operation.contents:type_name -> remint.v1.Operation.PackItem
-	37, // 23: remint.v1.Operation.royalty_payees:type_name -> remint.v1.Operation.RoyaltyPayee
-	19, // 24: remint.v1.Sale.royalty_shares:type_name -> remint.v1.Share
-	20, // 25: remint.v1.Escrow.outbid:type_name -> remint.v1.Escrow
+	19, // 16: remint.v1.Event.operation:type_name -> remint.v1.Operation
+	42, // 17: remint.v1.Event.outcome:type_name -> remint.v1.SealedOutcome
+	20, // 18: remint.v1.Event.sale:type_name -> remint.v1.Sale
+	22, // 19: remint.v1.Event.escrow:type_name -> remint.v1.Escrow
+	18, // 20: remint.v1.Event.operations:type_name -> remint.v1.Event
+	37, // 21: remint.v1.Operation.odds:type_name -> remint.v1.Operation.Odds
+	38, // 22: remint.v1.Operation.contents:type_name -> remint.v1.Operation.PackItem
+	39, // 23: remint.v1.Operation.royalty_payees:type_name -> remint.v1.Operation.RoyaltyPayee
+	21, // 24: remint.v1.Sale.royalty_shares:type_name -> remint.v1.Share
+	22, // 25: remint.v1.Escrow.outbid:type_name -> remint.v1.Escrow
 	0,  // 26: remint.v1.ListKeyAccountsRequest.page:type_name -> remint.v1.Page
 	0,  // 27: remint.v1.ListTransactionsRequest.page:type_name -> remint.v1.Page
 	1,  // 28: remint.v1.ListTransactionsRequest.ancestry:type_name -> remint.v1.AncestryRequest
-	16, // 29: remint.v1.ListTransactionsResponse.events:type_name -> remint.v1.Event
-	25, // 30: remint.v1.ListTransactionsResponse.completeness:type_name -> remint.v1.HistoryProof
+	18, // 29: remint.v1.ListTransactionsResponse.events:type_name -> remint.v1.Event
+	27, // 30: remint.v1.ListTransactionsResponse.completeness:type_name -> remint.v1.HistoryProof
 	2,  // 31: remint.v1.ListTransactionsResponse.ancestry:type_name -> remint.v1.Ancestry
 	0,  // 32: remint.v1.ListItemHistoryRequest.page:type_name -> remint.v1.Page
 	1,  // 33: remint.v1.ListItemHistoryRequest.ancestry:type_name -> remint.v1.AncestryRequest
-	16, // 34: remint.v1.ListItemHistoryResponse.events:type_name -> remint.v1.Event
-	25, // 35: remint.v1.ListItemHistoryResponse.completeness:type_name -> remint.v1.HistoryProof
+	18, // 34: remint.v1.ListItemHistoryResponse.events:type_name -> remint.v1.Event
+	27, // 35: remint.v1.ListItemHistoryResponse.completeness:type_name -> remint.v1.HistoryProof
 	2,  // 36: remint.v1.ListItemHistoryResponse.ancestry:type_name -> remint.v1.Ancestry
 	0,  // 37: remint.v1.ListPayoutsRequest.page:type_name -> remint.v1.Page
 	1,  // 38: remint.v1.ListPayoutsRequest.ancestry:type_name -> remint.v1.AncestryRequest
-	30, // 39: remint.v1.ListPayoutsResponse.payouts:type_name -> remint.v1.Payout
+	32, // 39: remint.v1.ListPayoutsResponse.payouts:type_name -> remint.v1.Payout
 	2,  // 40: remint.v1.ListPayoutsResponse.ancestry:type_name -> remint.v1.Ancestry
-	16, // 41: remint.v1.GetTransactionResponse.event:type_name -> remint.v1.Event
+	18, // 41: remint.v1.GetTransactionResponse.event:type_name -> remint.v1.Event
 	1,  // 42: remint.v1.StreamEventsRequest.ancestry:type_name -> remint.v1.AncestryRequest
-	16, // 43: remint.v1.StreamEventsResponse.events:type_name -> remint.v1.Event
-	41, // 44: remint.v1.StreamEventsResponse.progress:type_name -> remint.v1.Progress
+	18, // 43: remint.v1.StreamEventsResponse.events:type_name -> remint.v1.Event
+	43, // 44: remint.v1.StreamEventsResponse.progress:type_name -> remint.v1.Progress
 	2,  // 45: remint.v1.StreamEventsResponse.ancestry:type_name -> remint.v1.Ancestry
 	4,  // 46: remint.v1.StorefrontService.ListItems:input_type -> remint.v1.ListItemsRequest
 	6,  // 47: remint.v1.StorefrontService.ListListings:input_type -> remint.v1.ListListingsRequest
-	8,  // 48: remint.v1.StorefrontService.ListOffers:input_type -> remint.v1.ListOffersRequest
-	10, // 49: remint.v1.StorefrontService.ListOrders:input_type -> remint.v1.ListOrdersRequest
-	14, // 50: remint.v1.StorefrontService.ListDrops:input_type -> remint.v1.ListDropsRequest
-	21, // 51: remint.v1.StorefrontService.ListKeyAccounts:input_type -> remint.v1.ListKeyAccountsRequest
-	23, // 52: remint.v1.StorefrontService.ListTransactions:input_type -> remint.v1.ListTransactionsRequest
-	26, // 53: remint.v1.StorefrontService.ListItemHistory:input_type -> remint.v1.ListItemHistoryRequest
-	28, // 54: remint.v1.StorefrontService.ListPayouts:input_type -> remint.v1.ListPayoutsRequest
-	31, // 55: remint.v1.StorefrontService.GetTransaction:input_type -> remint.v1.GetTransactionRequest
-	33, // 56: remint.v1.StorefrontService.StreamEvents:input_type -> remint.v1.StreamEventsRequest
-	5,  // 57: remint.v1.StorefrontService.ListItems:output_type -> remint.v1.ListItemsResponse
-	7,  // 58: remint.v1.StorefrontService.ListListings:output_type -> remint.v1.ListListingsResponse
-	9,  // 59: remint.v1.StorefrontService.ListOffers:output_type -> remint.v1.ListOffersResponse
-	11, // 60: remint.v1.StorefrontService.ListOrders:output_type -> remint.v1.ListOrdersResponse
-	15, // 61: remint.v1.StorefrontService.ListDrops:output_type -> remint.v1.ListDropsResponse
-	22, // 62: remint.v1.StorefrontService.ListKeyAccounts:output_type -> remint.v1.ListKeyAccountsResponse
-	24, // 63: remint.v1.StorefrontService.ListTransactions:output_type -> remint.v1.ListTransactionsResponse
-	27, // 64: remint.v1.StorefrontService.ListItemHistory:output_type -> remint.v1.ListItemHistoryResponse
-	29, // 65: remint.v1.StorefrontService.ListPayouts:output_type -> remint.v1.ListPayoutsResponse
-	32, // 66: remint.v1.StorefrontService.GetTransaction:output_type -> remint.v1.GetTransactionResponse
-	34, // 67: remint.v1.StorefrontService.StreamEvents:output_type -> remint.v1.StreamEventsResponse
-	57, // [57:68] is the sub-list for method output_type
-	46, // [46:57] is the sub-list for method input_type
+	8,  // 48: remint.v1.StorefrontService.AssignListing:input_type -> remint.v1.AssignListingRequest
+	10, // 49: remint.v1.StorefrontService.ListOffers:input_type -> remint.v1.ListOffersRequest
+	12, // 50: remint.v1.StorefrontService.ListOrders:input_type -> remint.v1.ListOrdersRequest
+	16, // 51: remint.v1.StorefrontService.ListDrops:input_type -> remint.v1.ListDropsRequest
+	23, // 52: remint.v1.StorefrontService.ListKeyAccounts:input_type -> remint.v1.ListKeyAccountsRequest
+	25, // 53: remint.v1.StorefrontService.ListTransactions:input_type -> remint.v1.ListTransactionsRequest
+	28, // 54: remint.v1.StorefrontService.ListItemHistory:input_type -> remint.v1.ListItemHistoryRequest
+	30, // 55: remint.v1.StorefrontService.ListPayouts:input_type -> remint.v1.ListPayoutsRequest
+	33, // 56: remint.v1.StorefrontService.GetTransaction:input_type -> remint.v1.GetTransactionRequest
+	35, // 57: remint.v1.StorefrontService.StreamEvents:input_type -> remint.v1.StreamEventsRequest
+	5,  // 58: remint.v1.StorefrontService.ListItems:output_type -> remint.v1.ListItemsResponse
+	7,  // 59: remint.v1.StorefrontService.ListListings:output_type -> remint.v1.ListListingsResponse
+	9,  // 60: remint.v1.StorefrontService.AssignListing:output_type -> remint.v1.AssignListingResponse
+	11, // 61: remint.v1.StorefrontService.ListOffers:output_type -> remint.v1.ListOffersResponse
+	13, // 62: remint.v1.StorefrontService.ListOrders:output_type -> remint.v1.ListOrdersResponse
+	17, // 63: remint.v1.StorefrontService.ListDrops:output_type -> remint.v1.ListDropsResponse
+	24, // 64: remint.v1.StorefrontService.ListKeyAccounts:output_type -> remint.v1.ListKeyAccountsResponse
+	26, // 65: remint.v1.StorefrontService.ListTransactions:output_type -> remint.v1.ListTransactionsResponse
+	29, // 66: remint.v1.StorefrontService.ListItemHistory:output_type -> remint.v1.ListItemHistoryResponse
+	31, // 67: remint.v1.StorefrontService.ListPayouts:output_type -> remint.v1.ListPayoutsResponse
+	34, // 68: remint.v1.StorefrontService.GetTransaction:output_type -> remint.v1.GetTransactionResponse
+	36, // 69: remint.v1.StorefrontService.StreamEvents:output_type -> remint.v1.StreamEventsResponse
+	58, // [58:70] is the sub-list for method output_type
+	46, // [46:58] is the sub-list for method input_type
 	46, // [46:46] is the sub-list for extension type_name
 	46, // [46:46] is the sub-list for extension extendee
 	0,  // [0:46] is the sub-list for field type_name
@@ -3544,21 +3681,21 @@ func file_remint_v1_storefront_proto_init() {
 	file_remint_v1_ledger_proto_init()
 	file_remint_v1_storefront_proto_msgTypes[3].OneofWrappers = []any{}
 	file_remint_v1_storefront_proto_msgTypes[4].OneofWrappers = []any{}
-	file_remint_v1_storefront_proto_msgTypes[8].OneofWrappers = []any{}
-	file_remint_v1_storefront_proto_msgTypes[16].OneofWrappers = []any{}
-	file_remint_v1_storefront_proto_msgTypes[17].OneofWrappers = []any{}
-	file_remint_v1_storefront_proto_msgTypes[20].OneofWrappers = []any{}
-	file_remint_v1_storefront_proto_msgTypes[33].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[10].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[18].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[19].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[22].OneofWrappers = []any{}
 	file_remint_v1_storefront_proto_msgTypes[35].OneofWrappers = []any{}
-	file_remint_v1_storefront_proto_msgTypes[36].OneofWrappers = []any{}
 	file_remint_v1_storefront_proto_msgTypes[37].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[38].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remint_v1_storefront_proto_rawDesc), len(file_remint_v1_storefront_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

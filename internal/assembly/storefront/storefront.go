@@ -53,6 +53,8 @@ func (x gatewayIndex) NewServices(backend gateway.Backend) gateway.Services {
 		chunks:      cache.NewGenerational[protocol.Location, func() (*eventChunk, error)](chunkGenerationSize),
 		chunkCounts: cache.NewGenerational[uint64, func() (int, error)](chunkGenerationSize),
 		drops:       cache.NewGenerational[state.Key, func() (gateway.ProvenValue, error)](dropGenerationSize),
+		activities:  cache.NewGenerational[uint64, func() (*heightActivity, error)](2 * maxQueueHeights),
+		assignments: cache.NewGenerational[assignmentKey, func() (*assignment, error)](assignmentGenerationSize),
 	}
 }
 
@@ -64,4 +66,6 @@ type service struct {
 	chunks      *cache.Generational[protocol.Location, func() (*eventChunk, error)]
 	chunkCounts *cache.Generational[uint64, func() (int, error)]
 	drops       *cache.Generational[state.Key, func() (gateway.ProvenValue, error)]
+	activities  *cache.Generational[uint64, func() (*heightActivity, error)]
+	assignments *cache.Generational[assignmentKey, func() (*assignment, error)]
 }

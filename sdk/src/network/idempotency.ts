@@ -7,6 +7,7 @@ import type { Receipt } from "../protocol/receipt.js";
 import { describeTransaction, listParties, type DescribedTransaction } from "../protocol/transaction.js";
 import { readValueProof } from "../protocol/value.js";
 import type { Gateway } from "./gateway.js";
+import { MAX_PAGE_LIMIT } from "./pages.js";
 import { isRejectionError } from "./rejections.js";
 import type { Session } from "./session.js";
 import type { Deadline } from "./timing.js";
@@ -26,33 +27,13 @@ export async function findTransaction(
   expected?: readonly Operation[],
 ): Promise<ExecutedTransaction | null> {
   const [nonce, payloads] = [deriveNonce(idempotencyKey), expected?.map(encodeOperation)];
-  const query = queryNonce(account, nonce);
-  const { value: isUsed, proofs } = await session.readValue(deadline, query);
-  if (!isUsed) return null;
-  const maxHeight = query.keys
-    .map((key, index) => readValueProof(proofs[index] ?? new Uint8Array(), key).leaf.height)
-    .reduce((a, b) => (a > b ? a : b));
-
-  // The history is only a hint, because the receipt proves the use.
-  const searchHistory = async (gateway: Gateway, signal: AbortSignal) => {
-    for (let cursor = String(maxHeight); cursor !== "";) {
-      const request = { account, page: { cursor }, withReceipts: true };
-      const response = await gateway.storefront.listTransactions(request, { signal });
-      for (const row of response.events) {
-        const transaction = describeTransaction(row.transaction);
-        if (!listParties(transaction).some((party) => party.account === account && party.nonce === nonce)) continue;
-        const receipt = session.verifier.verifyReceipt(transaction.id, row.outcome?.receipt ?? new Uint8Array());
-        if (receipt.status !== "skipped") return { transaction, receipt };
-      }
-      cursor = response.nextCursor;
-    }
-    throw new InvalidProofError(`the history of account ${account} omits the use of nonce ${nonce}`);
-  };
+  const maxHeight = await readNonceHeight(session, deadline, account, nonce);
+  if (maxHeight === null) return null;
   const use = `account ${account} used idempotencyKey=${JSON.stringify(idempotencyKey)}`;
-  const first = await session.requestWithFailover(deadline, searchHistory).catch((cause: unknown) => {
-    if (!isRejectionError(cause)) throw cause;
-    throw new NonceUsedError(`${use} by height ${maxHeight}, but its transaction is unavailable`, { cause });
-  });
+  const uses: ExecutedTransaction[] = [];
+  const search = { account, nonces: new Set([nonce]), maxHeight, description: use };
+  await visitNonceUses(session, deadline, search, (_, executed) => uses.push(executed));
+  const [first] = uses as [ExecutedTransaction];
   const { transaction, receipt } = first;
   if (payloads && !hasPayloads(transaction, account, payloads)) {
     throw new IdempotencyConflictError(
@@ -60,6 +41,61 @@ export async function findTransaction(
     );
   }
   return first;
+}
+
+/** Returns a height by which account has used nonce, or null after a proof that it is unused. */
+export async function readNonceHeight(
+  session: Session,
+  deadline: Deadline,
+  account: bigint,
+  nonce: bigint,
+): Promise<bigint | null> {
+  const query = queryNonce(account, nonce);
+  const { value: isUsed, proofs } = await session.readValue(deadline, query);
+  if (!isUsed) return null;
+  return query.keys
+    .map((key, index) => readValueProof(proofs[index] ?? new Uint8Array(), key).leaf.height)
+    .reduce((a, b) => (a > b ? a : b));
+}
+
+/**
+ * Visits the transaction that has provably used each of the permanent nonces of account, at maxHeight or below, and
+ * removes it from nonces. The history is only a hint, because each receipt proves its use. If no gateway supplies a
+ * transaction, it throws a NonceUsedError that begins with description.
+ */
+export async function visitNonceUses(
+  session: Session,
+  deadline: Deadline,
+  search: { account: bigint; nonces: Set<bigint>; maxHeight: bigint; description: string },
+  visit: (nonce: bigint, executed: ExecutedTransaction) => unknown,
+): Promise<void> {
+  const { account, nonces, maxHeight, description } = search;
+  const searchHistory = async (gateway: Gateway, signal: AbortSignal, attempt: Deadline) => {
+    const limit = Math.min(Math.max(nonces.size, 50), MAX_PAGE_LIMIT);
+    for (let cursor = String(maxHeight); nonces.size > 0;) {
+      if (cursor === "")
+        throw new InvalidProofError(`the history of account ${account} omits the use of ${nonces.size} nonces`);
+      const request = { account, page: { cursor, limit }, withReceipts: true };
+      const response = await gateway.storefront.listTransactions(request, { signal });
+      for (const row of response.events) {
+        const transaction = describeTransaction(row.transaction);
+        const party = listParties(transaction).find((party) => party.account === account && nonces.has(party.nonce));
+        if (!party) continue;
+        const receipt = session.verifier.verifyReceipt(transaction.id, row.outcome?.receipt ?? new Uint8Array());
+        if (receipt.status === "skipped") continue;
+        nonces.delete(party.nonce);
+        visit(party.nonce, { transaction, receipt });
+        // Only a visit restarts the timeout, so a gateway cannot prolong the search with irrelevant pages.
+        attempt.restartTimer();
+      }
+      cursor = response.nextCursor;
+    }
+    return nonces;
+  };
+  await session.requestWithFailover(deadline, searchHistory).catch((cause: unknown) => {
+    if (!isRejectionError(cause)) throw cause;
+    throw new NonceUsedError(`${description} by height ${maxHeight}, but its transaction is unavailable`, { cause });
+  });
 }
 
 function hasPayloads(transaction: DescribedTransaction, account: bigint, payloads: Uint8Array[]): boolean {

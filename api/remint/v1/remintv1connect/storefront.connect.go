@@ -39,6 +39,9 @@ const (
 	// StorefrontServiceListListingsProcedure is the fully-qualified name of the StorefrontService's
 	// ListListings RPC.
 	StorefrontServiceListListingsProcedure = "/remint.v1.StorefrontService/ListListings"
+	// StorefrontServiceAssignListingProcedure is the fully-qualified name of the StorefrontService's
+	// AssignListing RPC.
+	StorefrontServiceAssignListingProcedure = "/remint.v1.StorefrontService/AssignListing"
 	// StorefrontServiceListOffersProcedure is the fully-qualified name of the StorefrontService's
 	// ListOffers RPC.
 	StorefrontServiceListOffersProcedure = "/remint.v1.StorefrontService/ListOffers"
@@ -74,6 +77,9 @@ type StorefrontServiceClient interface {
 	ListItems(context.Context, *connect.Request[v1.ListItemsRequest]) (*connect.Response[v1.ListItemsResponse], error)
 	// ListListings returns the listed items of a drop, in ascending order of price and serial.
 	ListListings(context.Context, *connect.Request[v1.ListListingsRequest]) (*connect.Response[v1.ListListingsResponse], error)
+	// AssignListing gives each buyer whose buy_item has just failed a different listing, the cheapest to the earliest.
+	// The answer follows from the sealed ledger, so gateways agree on it. It reserves nothing and is not proven.
+	AssignListing(context.Context, *connect.Request[v1.AssignListingRequest]) (*connect.Response[v1.AssignListingResponse], error)
 	// ListOffers returns the open offers for a drop, in descending order of price.
 	ListOffers(context.Context, *connect.Request[v1.ListOffersRequest]) (*connect.Response[v1.ListOffersResponse], error)
 	// ListOrders returns an account's offers, highest bids, auctions and listings, in that order. An offer or an
@@ -117,6 +123,12 @@ func NewStorefrontServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			httpClient,
 			baseURL+StorefrontServiceListListingsProcedure,
 			connect.WithSchema(storefrontServiceMethods.ByName("ListListings")),
+			connect.WithClientOptions(opts...),
+		),
+		assignListing: connect.NewClient[v1.AssignListingRequest, v1.AssignListingResponse](
+			httpClient,
+			baseURL+StorefrontServiceAssignListingProcedure,
+			connect.WithSchema(storefrontServiceMethods.ByName("AssignListing")),
 			connect.WithClientOptions(opts...),
 		),
 		listOffers: connect.NewClient[v1.ListOffersRequest, v1.ListOffersResponse](
@@ -180,6 +192,7 @@ func NewStorefrontServiceClient(httpClient connect.HTTPClient, baseURL string, o
 type storefrontServiceClient struct {
 	listItems        *connect.Client[v1.ListItemsRequest, v1.ListItemsResponse]
 	listListings     *connect.Client[v1.ListListingsRequest, v1.ListListingsResponse]
+	assignListing    *connect.Client[v1.AssignListingRequest, v1.AssignListingResponse]
 	listOffers       *connect.Client[v1.ListOffersRequest, v1.ListOffersResponse]
 	listOrders       *connect.Client[v1.ListOrdersRequest, v1.ListOrdersResponse]
 	listDrops        *connect.Client[v1.ListDropsRequest, v1.ListDropsResponse]
@@ -199,6 +212,11 @@ func (c *storefrontServiceClient) ListItems(ctx context.Context, req *connect.Re
 // ListListings calls remint.v1.StorefrontService.ListListings.
 func (c *storefrontServiceClient) ListListings(ctx context.Context, req *connect.Request[v1.ListListingsRequest]) (*connect.Response[v1.ListListingsResponse], error) {
 	return c.listListings.CallUnary(ctx, req)
+}
+
+// AssignListing calls remint.v1.StorefrontService.AssignListing.
+func (c *storefrontServiceClient) AssignListing(ctx context.Context, req *connect.Request[v1.AssignListingRequest]) (*connect.Response[v1.AssignListingResponse], error) {
+	return c.assignListing.CallUnary(ctx, req)
 }
 
 // ListOffers calls remint.v1.StorefrontService.ListOffers.
@@ -252,6 +270,9 @@ type StorefrontServiceHandler interface {
 	ListItems(context.Context, *connect.Request[v1.ListItemsRequest]) (*connect.Response[v1.ListItemsResponse], error)
 	// ListListings returns the listed items of a drop, in ascending order of price and serial.
 	ListListings(context.Context, *connect.Request[v1.ListListingsRequest]) (*connect.Response[v1.ListListingsResponse], error)
+	// AssignListing gives each buyer whose buy_item has just failed a different listing, the cheapest to the earliest.
+	// The answer follows from the sealed ledger, so gateways agree on it. It reserves nothing and is not proven.
+	AssignListing(context.Context, *connect.Request[v1.AssignListingRequest]) (*connect.Response[v1.AssignListingResponse], error)
 	// ListOffers returns the open offers for a drop, in descending order of price.
 	ListOffers(context.Context, *connect.Request[v1.ListOffersRequest]) (*connect.Response[v1.ListOffersResponse], error)
 	// ListOrders returns an account's offers, highest bids, auctions and listings, in that order. An offer or an
@@ -291,6 +312,12 @@ func NewStorefrontServiceHandler(svc StorefrontServiceHandler, opts ...connect.H
 		StorefrontServiceListListingsProcedure,
 		svc.ListListings,
 		connect.WithSchema(storefrontServiceMethods.ByName("ListListings")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storefrontServiceAssignListingHandler := connect.NewUnaryHandler(
+		StorefrontServiceAssignListingProcedure,
+		svc.AssignListing,
+		connect.WithSchema(storefrontServiceMethods.ByName("AssignListing")),
 		connect.WithHandlerOptions(opts...),
 	)
 	storefrontServiceListOffersHandler := connect.NewUnaryHandler(
@@ -353,6 +380,8 @@ func NewStorefrontServiceHandler(svc StorefrontServiceHandler, opts ...connect.H
 			storefrontServiceListItemsHandler.ServeHTTP(w, r)
 		case StorefrontServiceListListingsProcedure:
 			storefrontServiceListListingsHandler.ServeHTTP(w, r)
+		case StorefrontServiceAssignListingProcedure:
+			storefrontServiceAssignListingHandler.ServeHTTP(w, r)
 		case StorefrontServiceListOffersProcedure:
 			storefrontServiceListOffersHandler.ServeHTTP(w, r)
 		case StorefrontServiceListOrdersProcedure:
@@ -386,6 +415,10 @@ func (UnimplementedStorefrontServiceHandler) ListItems(context.Context, *connect
 
 func (UnimplementedStorefrontServiceHandler) ListListings(context.Context, *connect.Request[v1.ListListingsRequest]) (*connect.Response[v1.ListListingsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("remint.v1.StorefrontService.ListListings is not implemented"))
+}
+
+func (UnimplementedStorefrontServiceHandler) AssignListing(context.Context, *connect.Request[v1.AssignListingRequest]) (*connect.Response[v1.AssignListingResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("remint.v1.StorefrontService.AssignListing is not implemented"))
 }
 
 func (UnimplementedStorefrontServiceHandler) ListOffers(context.Context, *connect.Request[v1.ListOffersRequest]) (*connect.Response[v1.ListOffersResponse], error) {

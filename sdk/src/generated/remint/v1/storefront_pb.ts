@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file remint/v1/storefront.proto.
  */
 export const file_remint_v1_storefront: GenFile = /*@__PURE__*/
-  fileDesc("ChpyZW1pbnQvdjEvc3RvcmVmcm9udC5wcm90bxIJcmVtaW50LnYxIiUKBFBhZ2USDgoGY3Vyc29yGAEgASgJEg0KBWxpbWl0GAIgASgNIicKD0FuY2VzdHJ5UmVxdWVzdBIUCgxrbm93bl9oZWlnaHQYASABKAQiNAoIQW5jZXN0cnkSDgoGYW5jaG9yGAEgASgMEhgKEGFjdGl2YXRpb25fcHJvb2YYAiABKAwioAEKB0l0ZW1Sb3cSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQSDQoFb3duZXIYAyABKAQSEgoFcHJpY2UYBCABKARIAIgBARINCgVwcm9vZhgFIAEoDBIYChByZWZlcmVuY2VfcHJvb2ZzGDwgAygMEhMKC2VuZF90aW1lX21zGD0gASgEEgwKBGxvY2sYPiABKAlCCAoGX3ByaWNlIsABChBMaXN0SXRlbXNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSHQoEcGFnZRgCIAEoCzIPLnJlbWludC52MS5QYWdlEhMKC3dpdGhfcHJvb2ZzGAMgASgIEhkKEXdpdGhfY29tcGxldGVuZXNzGDIgASgIEhMKBmhlaWdodBgzIAEoBEgAiAEBEiwKCGFuY2VzdHJ5GEYgASgLMhoucmVtaW50LnYxLkFuY2VzdHJ5UmVxdWVzdEIJCgdfaGVpZ2h0IsgBChFMaXN0SXRlbXNSZXNwb25zZRIhCgVpdGVtcxgBIAMoCzISLnJlbWludC52MS5JdGVtUm93EhMKC25leHRfY3Vyc29yGAIgASgJEg4KBmhlaWdodBgDIAEoBBIWCg5pbmRleGVkX2hlaWdodBgEIAEoBBIWCg5jb3VudGVyc19wcm9vZhgyIAEoDBIUCgxzdGF0dXNfcHJvb2YYMyABKAwSJQoIYW5jZXN0cnkYRiABKAsyEy5yZW1pbnQudjEuQW5jZXN0cnkiVwoTTGlzdExpc3RpbmdzUmVxdWVzdBIMCgRkcm9wGAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZRITCgt3aXRoX3Byb29mcxgDIAEoCCKgAQoUTGlzdExpc3RpbmdzUmVzcG9uc2USIQoFaXRlbXMYASADKAsyEi5yZW1pbnQudjEuSXRlbVJvdxITCgtuZXh0X2N1cnNvchgCIAEoCRIOCgZoZWlnaHQYAyABKAQSFgoOaW5kZXhlZF9oZWlnaHQYBCABKAQSKAoMc2tpcHBlZF9pdGVtGDwgASgLMhIucmVtaW50LnYxLkl0ZW1Sb3cidQoRTGlzdE9mZmVyc1JlcXVlc3QSDAoEZHJvcBgBIAEoBBITCgZzZXJpYWwYAiABKARIAIgBARIdCgRwYWdlGAMgASgLMg8ucmVtaW50LnYxLlBhZ2USEwoLd2l0aF9wcm9vZnMYBCABKAhCCQoHX3NlcmlhbCI6ChJMaXN0T2ZmZXJzUmVzcG9uc2USJAoGb3JkZXJzGAEgASgLMhQucmVtaW50LnYxLk9yZGVyUGFnZSJYChFMaXN0T3JkZXJzUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZRITCgt3aXRoX3Byb29mcxgDIAEoCCI6ChJMaXN0T3JkZXJzUmVzcG9uc2USJAoGb3JkZXJzGAEgASgLMhQucmVtaW50LnYxLk9yZGVyUGFnZSKVAQoJT3JkZXJQYWdlEiEKBHJvd3MYASADKAsyEy5yZW1pbnQudjEuT3JkZXJSb3cSEwoLbmV4dF9jdXJzb3IYAiABKAkSDgoGaGVpZ2h0GAMgASgEEhYKDmluZGV4ZWRfaGVpZ2h0GAQgASgEEigKC3NraXBwZWRfcm93GAUgASgLMhMucmVtaW50LnYxLk9yZGVyUm93IlwKCE9yZGVyUm93EgwKBGtpbmQYASABKAkSHwoFcXVlcnkYAiABKAsyEC5yZW1pbnQudjEuUXVlcnkSIQoGYW5zd2VyGAMgASgLMhEucmVtaW50LnYxLkFuc3dlciIxChBMaXN0RHJvcHNSZXF1ZXN0Eh0KBHBhZ2UYASABKAsyDy5yZW1pbnQudjEuUGFnZSJPChFMaXN0RHJvcHNSZXNwb25zZRINCgVkcm9wcxgBIAMoBBITCgtuZXh0X2N1cnNvchgCIAEoCRIWCg5pbmRleGVkX2hlaWdodBgDIAEoBCKiAwoFRXZlbnQSDgoGY3Vyc29yGAEgASgJEhYKDnRyYW5zYWN0aW9uX2lkGAIgASgMEhMKC3RyYW5zYWN0aW9uGAMgASgMEg8KB2FjY291bnQYBCABKAQSDQoFbm9uY2UYBSABKAQSFAoHc3BvbnNvchgUIAEoBEgAiAEBEicKCW9wZXJhdGlvbhgGIAEoCzIULnJlbWludC52MS5PcGVyYXRpb24SKQoHb3V0Y29tZRgHIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lEg8KB3RpbWVfbXMYCCABKAQSHQoEc2FsZRgJIAEoCzIPLnJlbWludC52MS5TYWxlEiEKBmVzY3JvdxgeIAEoCzIRLnJlbWludC52MS5Fc2Nyb3cSEgoFb3duZXIYRiABKARIAYgBARIVCg1hbW91bnRzX3Byb29mGB8gASgMEhAKA2ZlZRggIAEoBEgCiAEBEiQKCm9wZXJhdGlvbnMYKCADKAsyEC5yZW1pbnQudjEuRXZlbnRCCgoIX3Nwb25zb3JCCAoGX293bmVyQgYKBF9mZWUilQ0KCU9wZXJhdGlvbhIKCgJvcBgBIAEoCRIUCgdjcmVhdG9yGA4gASgESACIAQESDwoCdG8YAiABKARIAYgBARITCgZhbW91bnQYAyABKARIAogBARIRCgRkcm9wGAQgASgESAOIAQESEwoGc2VyaWFsGAUgASgESASIAQESEgoFcHJpY2UYBiABKARIBYgBARIWCgltYXhfcHJpY2UYByABKARIBogBARITCgZzdXBwbHkYCCABKARIB4gBARISCgVsaW1pdBgJIAEoBEgIiAEBEhgKC3JveWFsdHlfYnBzGAogASgESAmIAQESGgoNc3RhcnRfdGltZV9tcxgLIAEoBEgKiAEBEhIKCnB1YmxpY19rZXkYDCABKAwSCwoDa2V5GBQgASgMEhUKCGRlbGF5X21zGBUgASgESAuIAQESEAoIbWV0YWRhdGEYDSABKAwSFQoIY29zaWduZXIYHiABKARIDIgBARIYCgtlbmRfdGltZV9tcxgfIAEoBEgNiAEBEhIKBWVudHJ5GCAgASgESA6IAQESGAoLcGVybWlzc2lvbnMYKCABKARID4gBARIYCgtkYWlseV9saW1pdBgpIAEoBEgQiAEBEhYKCXRocmVzaG9sZBgqIAEoBEgRiAEBEhIKBXNsb3RzGDIgASgESBKIAQESEQoEcGFjaxgzIAEoBEgTiAEBEicKBG9kZHMYNCADKAsyGS5yZW1pbnQudjEuT3BlcmF0aW9uLk9kZHMSFAoHb3BlbmluZxg1IAEoBEgUiAEBEhgKC29wZW5faGVpZ2h0GDYgASgESBWIAQESLwoIY29udGVudHMYNyADKAsyHS5yZW1pbnQudjEuT3BlcmF0aW9uLlBhY2tJdGVtEgwKBHNlYWwYISABKAwSEQoJcmVmZXJlbmNlGCIgASgJEhQKDGFjY2VwdF90ZXJtcxhGIAEoCBISCgVidXllchg8IAEoBEgWiAEBEhIKBW9mZmVyGD0gASgESBeIAQESFgoJbWluX3ByaWNlGD4gASgESBiIAQESGQoMZXh0ZW5zaW9uX21zGD8gASgESBmIAQESEQoJc2FsZV9vbmx5GEcgASgIEjkKDnJveWFsdHlfcGF5ZWVzGEggAygLMiEucmVtaW50LnYxLk9wZXJhdGlvbi5Sb3lhbHR5UGF5ZWUSGAoLbWluX3JveWFsdHkYSSABKARIGogBARIWCglhdXRob3JpdHkYSiABKARIG4gBARIaCg1wcmVzYWxlX3ByaWNlGEsgASgESByIAQESIgoVcHJlc2FsZV9zdGFydF90aW1lX21zGEwgASgESB2IAQESEAoDc2V0GE0gASgESB6IAQESEgoFb3duZXIYTiABKARIH4gBARIQCghsb3N0X2tleRhPIAEoDBpCCgRPZGRzEhEKBHNsb3QYASABKARIAIgBARITCgZ3ZWlnaHQYAiABKARIAYgBAUIHCgVfc2xvdEIJCgdfd2VpZ2h0GkYKCFBhY2tJdGVtEhEKBGRyb3AYASABKARIAIgBARITCgZzZXJpYWwYAiABKARIAYgBAUIHCgVfZHJvcEIJCgdfc2VyaWFsGkoKDFJveWFsdHlQYXllZRIUCgdhY2NvdW50GAEgASgESACIAQESEAoDYnBzGAIgASgESAGIAQFCCgoIX2FjY291bnRCBgoEX2Jwc0IKCghfY3JlYXRvckIFCgNfdG9CCQoHX2Ftb3VudEIHCgVfZHJvcEIJCgdfc2VyaWFsQggKBl9wcmljZUIMCgpfbWF4X3ByaWNlQgkKB19zdXBwbHlCCAoGX2xpbWl0Qg4KDF9yb3lhbHR5X2Jwc0IQCg5fc3RhcnRfdGltZV9tc0ILCglfZGVsYXlfbXNCCwoJX2Nvc2lnbmVyQg4KDF9lbmRfdGltZV9tc0IICgZfZW50cnlCDgoMX3Blcm1pc3Npb25zQg4KDF9kYWlseV9saW1pdEIMCgpfdGhyZXNob2xkQggKBl9zbG90c0IHCgVfcGFja0IKCghfb3BlbmluZ0IOCgxfb3Blbl9oZWlnaHRCCAoGX2J1eWVyQggKBl9vZmZlckIMCgpfbWluX3ByaWNlQg8KDV9leHRlbnNpb25fbXNCDgoMX21pbl9yb3lhbHR5QgwKCl9hdXRob3JpdHlCEAoOX3ByZXNhbGVfcHJpY2VCGAoWX3ByZXNhbGVfc3RhcnRfdGltZV9tc0IGCgRfc2V0QggKBl9vd25lciKuAQoEU2FsZRIOCgZzZWxsZXIYASABKAQSDQoFcHJpY2UYAiABKAQSDQoFYnV5ZXIYAyABKAQSDwoHY3JlYXRvchgEIAEoBBIPCgdyb3lhbHR5GAUgASgEEhMKC21hcmtldHBsYWNlGAYgASgEEhcKD21hcmtldHBsYWNlX2ZlZRgHIAEoBBIoCg5yb3lhbHR5X3NoYXJlcxhGIAMoCzIQLnJlbWludC52MS5TaGFyZSIoCgVTaGFyZRIPCgdhY2NvdW50GAEgASgEEg4KBmFtb3VudBgCIAEoBCJsCgZFc2Nyb3cSDwoHYWNjb3VudBgBIAEoBBIOCgZhbW91bnQYAiABKAQSEwoGc2VsbGVyGDwgASgESACIAQESIQoGb3V0YmlkGD0gASgLMhEucmVtaW50LnYxLkVzY3Jvd0IJCgdfc2VsbGVyIkQKFkxpc3RLZXlBY2NvdW50c1JlcXVlc3QSCwoDa2V5GAEgASgMEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZSJYChdMaXN0S2V5QWNjb3VudHNSZXNwb25zZRIQCghhY2NvdW50cxgBIAMoBBITCgtuZXh0X2N1cnNvchgCIAEoCRIWCg5pbmRleGVkX2hlaWdodBgDIAEoBCLYAQoXTGlzdFRyYW5zYWN0aW9uc1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIdCgRwYWdlGAIgASgLMg8ucmVtaW50LnYxLlBhZ2USFQoNd2l0aF9yZWNlaXB0cxgDIAEoCBIVCg13aXRoX2Vhcm5pbmdzGAQgASgIEhYKDndpdGhfc3BvbnNvcmVkGAUgASgIEhkKEXdpdGhfY29tcGxldGVuZXNzGDIgASgIEiwKCGFuY2VzdHJ5GEYgASgLMhoucmVtaW50LnYxLkFuY2VzdHJ5UmVxdWVzdCK/AQoYTGlzdFRyYW5zYWN0aW9uc1Jlc3BvbnNlEiAKBmV2ZW50cxgBIAMoCzIQLnJlbWludC52MS5FdmVudBITCgtuZXh0X2N1cnNvchgCIAEoCRIWCg5pbmRleGVkX2hlaWdodBgDIAEoBBItCgxjb21wbGV0ZW5lc3MYMiABKAsyFy5yZW1pbnQudjEuSGlzdG9yeVByb29mEiUKCGFuY2VzdHJ5GEYgASgLMhMucmVtaW50LnYxLkFuY2VzdHJ5Il4KDEhpc3RvcnlQcm9vZhINCgV1cHBlchgBIAEoDBINCgVsb3dlchgCIAEoDBIOCgZvcmlnaW4YAyABKAwSDgoGc3RhdHVzGAQgASgMEhAKCHByb2dyZXNzGAUgASgMIrUBChZMaXN0SXRlbUhpc3RvcnlSZXF1ZXN0EgwKBGRyb3AYASABKAQSDgoGc2VyaWFsGAIgASgEEh0KBHBhZ2UYAyABKAsyDy5yZW1pbnQudjEuUGFnZRIVCg13aXRoX3JlY2VpcHRzGAQgASgIEhkKEXdpdGhfY29tcGxldGVuZXNzGDIgASgIEiwKCGFuY2VzdHJ5GEYgASgLMhoucmVtaW50LnYxLkFuY2VzdHJ5UmVxdWVzdCK+AQoXTGlzdEl0ZW1IaXN0b3J5UmVzcG9uc2USIAoGZXZlbnRzGAEgAygLMhAucmVtaW50LnYxLkV2ZW50EhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEEi0KDGNvbXBsZXRlbmVzcxgyIAEoCzIXLnJlbWludC52MS5IaXN0b3J5UHJvb2YSJQoIYW5jZXN0cnkYRiABKAsyEy5yZW1pbnQudjEuQW5jZXN0cnkicgoSTGlzdFBheW91dHNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSHQoEcGFnZRgCIAEoCzIPLnJlbWludC52MS5QYWdlEiwKCGFuY2VzdHJ5GEYgASgLMhoucmVtaW50LnYxLkFuY2VzdHJ5UmVxdWVzdCKNAQoTTGlzdFBheW91dHNSZXNwb25zZRIiCgdwYXlvdXRzGAEgAygLMhEucmVtaW50LnYxLlBheW91dBITCgtuZXh0X2N1cnNvchgCIAEoCRIWCg5pbmRleGVkX2hlaWdodBgDIAEoBBIlCghhbmNlc3RyeRhGIAEoCzITLnJlbWludC52MS5BbmNlc3RyeSJzCgZQYXlvdXQSDQoFZXBvY2gYASABKAQSDgoGaGVpZ2h0GAIgASgEEg8KB3RpbWVfbXMYAyABKAQSDgoGYW1vdW50GAQgASgEEhIKCnBvb2xfcHJvb2YYBSABKAwSFQoNYWNjb3VudF9wcm9vZhgGIAEoDCIvChVHZXRUcmFuc2FjdGlvblJlcXVlc3QSFgoOdHJhbnNhY3Rpb25faWQYASABKAwiOQoWR2V0VHJhbnNhY3Rpb25SZXNwb25zZRIfCgVldmVudBgBIAEoCzIQLnJlbWludC52MS5FdmVudCLXAQoTU3RyZWFtRXZlbnRzUmVxdWVzdBIOCgZjdXJzb3IYASABKAkSFAoHYWNjb3VudBgCIAEoBEgAiAEBEhEKBGRyb3AYAyABKARIAYgBARIVCg13aXRoX3JlY2VpcHRzGAQgASgIEhUKDXdpdGhfZWFybmluZ3MYBSABKAgSFgoOd2l0aF9zcG9uc29yZWQYBiABKAgSLAoIYW5jZXN0cnkYRiABKAsyGi5yZW1pbnQudjEuQW5jZXN0cnlSZXF1ZXN0QgoKCF9hY2NvdW50QgcKBV9kcm9wIpYBChRTdHJlYW1FdmVudHNSZXNwb25zZRIgCgZldmVudHMYASADKAsyEC5yZW1pbnQudjEuRXZlbnQSDgoGY3Vyc29yGAIgASgJEiUKCHByb2dyZXNzGAMgASgLMhMucmVtaW50LnYxLlByb2dyZXNzEiUKCGFuY2VzdHJ5GEYgASgLMhMucmVtaW50LnYxLkFuY2VzdHJ5MpMHChFTdG9yZWZyb250U2VydmljZRJGCglMaXN0SXRlbXMSGy5yZW1pbnQudjEuTGlzdEl0ZW1zUmVxdWVzdBocLnJlbWludC52MS5MaXN0SXRlbXNSZXNwb25zZRJPCgxMaXN0TGlzdGluZ3MSHi5yZW1pbnQudjEuTGlzdExpc3RpbmdzUmVxdWVzdBofLnJlbWludC52MS5MaXN0TGlzdGluZ3NSZXNwb25zZRJJCgpMaXN0T2ZmZXJzEhwucmVtaW50LnYxLkxpc3RPZmZlcnNSZXF1ZXN0Gh0ucmVtaW50LnYxLkxpc3RPZmZlcnNSZXNwb25zZRJJCgpMaXN0T3JkZXJzEhwucmVtaW50LnYxLkxpc3RPcmRlcnNSZXF1ZXN0Gh0ucmVtaW50LnYxLkxpc3RPcmRlcnNSZXNwb25zZRJGCglMaXN0RHJvcHMSGy5yZW1pbnQudjEuTGlzdERyb3BzUmVxdWVzdBocLnJlbWludC52MS5MaXN0RHJvcHNSZXNwb25zZRJYCg9MaXN0S2V5QWNjb3VudHMSIS5yZW1pbnQudjEuTGlzdEtleUFjY291bnRzUmVxdWVzdBoiLnJlbWludC52MS5MaXN0S2V5QWNjb3VudHNSZXNwb25zZRJbChBMaXN0VHJhbnNhY3Rpb25zEiIucmVtaW50LnYxLkxpc3RUcmFuc2FjdGlvbnNSZXF1ZXN0GiMucmVtaW50LnYxLkxpc3RUcmFuc2FjdGlvbnNSZXNwb25zZRJYCg9MaXN0SXRlbUhpc3RvcnkSIS5yZW1pbnQudjEuTGlzdEl0ZW1IaXN0b3J5UmVxdWVzdBoiLnJlbWludC52MS5MaXN0SXRlbUhpc3RvcnlSZXNwb25zZRJMCgtMaXN0UGF5b3V0cxIdLnJlbWludC52MS5MaXN0UGF5b3V0c1JlcXVlc3QaHi5yZW1pbnQudjEuTGlzdFBheW91dHNSZXNwb25zZRJVCg5HZXRUcmFuc2FjdGlvbhIgLnJlbWludC52MS5HZXRUcmFuc2FjdGlvblJlcXVlc3QaIS5yZW1pbnQudjEuR2V0VHJhbnNhY3Rpb25SZXNwb25zZRJRCgxTdHJlYW1FdmVudHMSHi5yZW1pbnQudjEuU3RyZWFtRXZlbnRzUmVxdWVzdBofLnJlbWludC52MS5TdHJlYW1FdmVudHNSZXNwb25zZTABQjFaL2dpdGh1Yi5jb20vcmVtaW50L3JlbWludC9hcGkvcmVtaW50L3YxO3JlbWludHYxYgZwcm90bzM", [file_remint_v1_ledger]);
+  fileDesc("ChpyZW1pbnQvdjEvc3RvcmVmcm9udC5wcm90bxIJcmVtaW50LnYxIiUKBFBhZ2USDgoGY3Vyc29yGAEgASgJEg0KBWxpbWl0GAIgASgNIicKD0FuY2VzdHJ5UmVxdWVzdBIUCgxrbm93bl9oZWlnaHQYASABKAQiNAoIQW5jZXN0cnkSDgoGYW5jaG9yGAEgASgMEhgKEGFjdGl2YXRpb25fcHJvb2YYAiABKAwioAEKB0l0ZW1Sb3cSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQSDQoFb3duZXIYAyABKAQSEgoFcHJpY2UYBCABKARIAIgBARINCgVwcm9vZhgFIAEoDBIYChByZWZlcmVuY2VfcHJvb2ZzGDwgAygMEhMKC2VuZF90aW1lX21zGD0gASgEEgwKBGxvY2sYPiABKAlCCAoGX3ByaWNlIsABChBMaXN0SXRlbXNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSHQoEcGFnZRgCIAEoCzIPLnJlbWludC52MS5QYWdlEhMKC3dpdGhfcHJvb2ZzGAMgASgIEhkKEXdpdGhfY29tcGxldGVuZXNzGDIgASgIEhMKBmhlaWdodBgzIAEoBEgAiAEBEiwKCGFuY2VzdHJ5GEYgASgLMhoucmVtaW50LnYxLkFuY2VzdHJ5UmVxdWVzdEIJCgdfaGVpZ2h0IsgBChFMaXN0SXRlbXNSZXNwb25zZRIhCgVpdGVtcxgBIAMoCzISLnJlbWludC52MS5JdGVtUm93EhMKC25leHRfY3Vyc29yGAIgASgJEg4KBmhlaWdodBgDIAEoBBIWCg5pbmRleGVkX2hlaWdodBgEIAEoBBIWCg5jb3VudGVyc19wcm9vZhgyIAEoDBIUCgxzdGF0dXNfcHJvb2YYMyABKAwSJQoIYW5jZXN0cnkYRiABKAsyEy5yZW1pbnQudjEuQW5jZXN0cnkiVwoTTGlzdExpc3RpbmdzUmVxdWVzdBIMCgRkcm9wGAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZRITCgt3aXRoX3Byb29mcxgDIAEoCCKgAQoUTGlzdExpc3RpbmdzUmVzcG9uc2USIQoFaXRlbXMYASADKAsyEi5yZW1pbnQudjEuSXRlbVJvdxITCgtuZXh0X2N1cnNvchgCIAEoCRIOCgZoZWlnaHQYAyABKAQSFgoOaW5kZXhlZF9oZWlnaHQYBCABKAQSKAoMc2tpcHBlZF9pdGVtGDwgASgLMhIucmVtaW50LnYxLkl0ZW1Sb3ciZwoUQXNzaWduTGlzdGluZ1JlcXVlc3QSDAoEZHJvcBgBIAEoBBIOCgZoZWlnaHQYAiABKAQSDwoHYWNjb3VudBgDIAEoBBINCgVub25jZRgEIAEoBBIRCgltYXhfcHJpY2UYBSABKAQiKAoVQXNzaWduTGlzdGluZ1Jlc3BvbnNlEg8KB3NlcmlhbHMYASADKAQidQoRTGlzdE9mZmVyc1JlcXVlc3QSDAoEZHJvcBgBIAEoBBITCgZzZXJpYWwYAiABKARIAIgBARIdCgRwYWdlGAMgASgLMg8ucmVtaW50LnYxLlBhZ2USEwoLd2l0aF9wcm9vZnMYBCABKAhCCQoHX3NlcmlhbCI6ChJMaXN0T2ZmZXJzUmVzcG9uc2USJAoGb3JkZXJzGAEgASgLMhQucmVtaW50LnYxLk9yZGVyUGFnZSJYChFMaXN0T3JkZXJzUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZRITCgt3aXRoX3Byb29mcxgDIAEoCCI6ChJMaXN0T3JkZXJzUmVzcG9uc2USJAoGb3JkZXJzGAEgASgLMhQucmVtaW50LnYxLk9yZGVyUGFnZSKVAQoJT3JkZXJQYWdlEiEKBHJvd3MYASADKAsyEy5yZW1pbnQudjEuT3JkZXJSb3cSEwoLbmV4dF9jdXJzb3IYAiABKAkSDgoGaGVpZ2h0GAMgASgEEhYKDmluZGV4ZWRfaGVpZ2h0GAQgASgEEigKC3NraXBwZWRfcm93GAUgASgLMhMucmVtaW50LnYxLk9yZGVyUm93IlwKCE9yZGVyUm93EgwKBGtpbmQYASABKAkSHwoFcXVlcnkYAiABKAsyEC5yZW1pbnQudjEuUXVlcnkSIQoGYW5zd2VyGAMgASgLMhEucmVtaW50LnYxLkFuc3dlciIxChBMaXN0RHJvcHNSZXF1ZXN0Eh0KBHBhZ2UYASABKAsyDy5yZW1pbnQudjEuUGFnZSJPChFMaXN0RHJvcHNSZXNwb25zZRINCgVkcm9wcxgBIAMoBBITCgtuZXh0X2N1cnNvchgCIAEoCRIWCg5pbmRleGVkX2hlaWdodBgDIAEoBCKiAwoFRXZlbnQSDgoGY3Vyc29yGAEgASgJEhYKDnRyYW5zYWN0aW9uX2lkGAIgASgMEhMKC3RyYW5zYWN0aW9uGAMgASgMEg8KB2FjY291bnQYBCABKAQSDQoFbm9uY2UYBSABKAQSFAoHc3BvbnNvchgUIAEoBEgAiAEBEicKCW9wZXJhdGlvbhgGIAEoCzIULnJlbWludC52MS5PcGVyYXRpb24SKQoHb3V0Y29tZRgHIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lEg8KB3RpbWVfbXMYCCABKAQSHQoEc2FsZRgJIAEoCzIPLnJlbWludC52MS5TYWxlEiEKBmVzY3JvdxgeIAEoCzIRLnJlbWludC52MS5Fc2Nyb3cSEgoFb3duZXIYRiABKARIAYgBARIVCg1hbW91bnRzX3Byb29mGB8gASgMEhAKA2ZlZRggIAEoBEgCiAEBEiQKCm9wZXJhdGlvbnMYKCADKAsyEC5yZW1pbnQudjEuRXZlbnRCCgoIX3Nwb25zb3JCCAoGX293bmVyQgYKBF9mZWUilQ0KCU9wZXJhdGlvbhIKCgJvcBgBIAEoCRIUCgdjcmVhdG9yGA4gASgESACIAQESDwoCdG8YAiABKARIAYgBARITCgZhbW91bnQYAyABKARIAogBARIRCgRkcm9wGAQgASgESAOIAQESEwoGc2VyaWFsGAUgASgESASIAQESEgoFcHJpY2UYBiABKARIBYgBARIWCgltYXhfcHJpY2UYByABKARIBogBARITCgZzdXBwbHkYCCABKARIB4gBARISCgVsaW1pdBgJIAEoBEgIiAEBEhgKC3JveWFsdHlfYnBzGAogASgESAmIAQESGgoNc3RhcnRfdGltZV9tcxgLIAEoBEgKiAEBEhIKCnB1YmxpY19rZXkYDCABKAwSCwoDa2V5GBQgASgMEhUKCGRlbGF5X21zGBUgASgESAuIAQESEAoIbWV0YWRhdGEYDSABKAwSFQoIY29zaWduZXIYHiABKARIDIgBARIYCgtlbmRfdGltZV9tcxgfIAEoBEgNiAEBEhIKBWVudHJ5GCAgASgESA6IAQESGAoLcGVybWlzc2lvbnMYKCABKARID4gBARIYCgtkYWlseV9saW1pdBgpIAEoBEgQiAEBEhYKCXRocmVzaG9sZBgqIAEoBEgRiAEBEhIKBXNsb3RzGDIgASgESBKIAQESEQoEcGFjaxgzIAEoBEgTiAEBEicKBG9kZHMYNCADKAsyGS5yZW1pbnQudjEuT3BlcmF0aW9uLk9kZHMSFAoHb3BlbmluZxg1IAEoBEgUiAEBEhgKC29wZW5faGVpZ2h0GDYgASgESBWIAQESLwoIY29udGVudHMYNyADKAsyHS5yZW1pbnQudjEuT3BlcmF0aW9uLlBhY2tJdGVtEgwKBHNlYWwYISABKAwSEQoJcmVmZXJlbmNlGCIgASgJEhQKDGFjY2VwdF90ZXJtcxhGIAEoCBISCgVidXllchg8IAEoBEgWiAEBEhIKBW9mZmVyGD0gASgESBeIAQESFgoJbWluX3ByaWNlGD4gASgESBiIAQESGQoMZXh0ZW5zaW9uX21zGD8gASgESBmIAQESEQoJc2FsZV9vbmx5GEcgASgIEjkKDnJveWFsdHlfcGF5ZWVzGEggAygLMiEucmVtaW50LnYxLk9wZXJhdGlvbi5Sb3lhbHR5UGF5ZWUSGAoLbWluX3JveWFsdHkYSSABKARIGogBARIWCglhdXRob3JpdHkYSiABKARIG4gBARIaCg1wcmVzYWxlX3ByaWNlGEsgASgESByIAQESIgoVcHJlc2FsZV9zdGFydF90aW1lX21zGEwgASgESB2IAQESEAoDc2V0GE0gASgESB6IAQESEgoFb3duZXIYTiABKARIH4gBARIQCghsb3N0X2tleRhPIAEoDBpCCgRPZGRzEhEKBHNsb3QYASABKARIAIgBARITCgZ3ZWlnaHQYAiABKARIAYgBAUIHCgVfc2xvdEIJCgdfd2VpZ2h0GkYKCFBhY2tJdGVtEhEKBGRyb3AYASABKARIAIgBARITCgZzZXJpYWwYAiABKARIAYgBAUIHCgVfZHJvcEIJCgdfc2VyaWFsGkoKDFJveWFsdHlQYXllZRIUCgdhY2NvdW50GAEgASgESACIAQESEAoDYnBzGAIgASgESAGIAQFCCgoIX2FjY291bnRCBgoEX2Jwc0IKCghfY3JlYXRvckIFCgNfdG9CCQoHX2Ftb3VudEIHCgVfZHJvcEIJCgdfc2VyaWFsQggKBl9wcmljZUIMCgpfbWF4X3ByaWNlQgkKB19zdXBwbHlCCAoGX2xpbWl0Qg4KDF9yb3lhbHR5X2Jwc0IQCg5fc3RhcnRfdGltZV9tc0ILCglfZGVsYXlfbXNCCwoJX2Nvc2lnbmVyQg4KDF9lbmRfdGltZV9tc0IICgZfZW50cnlCDgoMX3Blcm1pc3Npb25zQg4KDF9kYWlseV9saW1pdEIMCgpfdGhyZXNob2xkQggKBl9zbG90c0IHCgVfcGFja0IKCghfb3BlbmluZ0IOCgxfb3Blbl9oZWlnaHRCCAoGX2J1eWVyQggKBl9vZmZlckIMCgpfbWluX3ByaWNlQg8KDV9leHRlbnNpb25fbXNCDgoMX21pbl9yb3lhbHR5QgwKCl9hdXRob3JpdHlCEAoOX3ByZXNhbGVfcHJpY2VCGAoWX3ByZXNhbGVfc3RhcnRfdGltZV9tc0IGCgRfc2V0QggKBl9vd25lciKuAQoEU2FsZRIOCgZzZWxsZXIYASABKAQSDQoFcHJpY2UYAiABKAQSDQoFYnV5ZXIYAyABKAQSDwoHY3JlYXRvchgEIAEoBBIPCgdyb3lhbHR5GAUgASgEEhMKC21hcmtldHBsYWNlGAYgASgEEhcKD21hcmtldHBsYWNlX2ZlZRgHIAEoBBIoCg5yb3lhbHR5X3NoYXJlcxhGIAMoCzIQLnJlbWludC52MS5TaGFyZSIoCgVTaGFyZRIPCgdhY2NvdW50GAEgASgEEg4KBmFtb3VudBgCIAEoBCJsCgZFc2Nyb3cSDwoHYWNjb3VudBgBIAEoBBIOCgZhbW91bnQYAiABKAQSEwoGc2VsbGVyGDwgASgESACIAQESIQoGb3V0YmlkGD0gASgLMhEucmVtaW50LnYxLkVzY3Jvd0IJCgdfc2VsbGVyIkQKFkxpc3RLZXlBY2NvdW50c1JlcXVlc3QSCwoDa2V5GAEgASgMEh0KBHBhZ2UYAiABKAsyDy5yZW1pbnQudjEuUGFnZSJYChdMaXN0S2V5QWNjb3VudHNSZXNwb25zZRIQCghhY2NvdW50cxgBIAMoBBITCgtuZXh0X2N1cnNvchgCIAEoCRIWCg5pbmRleGVkX2hlaWdodBgDIAEoBCLYAQoXTGlzdFRyYW5zYWN0aW9uc1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIdCgRwYWdlGAIgASgLMg8ucmVtaW50LnYxLlBhZ2USFQoNd2l0aF9yZWNlaXB0cxgDIAEoCBIVCg13aXRoX2Vhcm5pbmdzGAQgASgIEhYKDndpdGhfc3BvbnNvcmVkGAUgASgIEhkKEXdpdGhfY29tcGxldGVuZXNzGDIgASgIEiwKCGFuY2VzdHJ5GEYgASgLMhoucmVtaW50LnYxLkFuY2VzdHJ5UmVxdWVzdCK/AQoYTGlzdFRyYW5zYWN0aW9uc1Jlc3BvbnNlEiAKBmV2ZW50cxgBIAMoCzIQLnJlbWludC52MS5FdmVudBITCgtuZXh0X2N1cnNvchgCIAEoCRIWCg5pbmRleGVkX2hlaWdodBgDIAEoBBItCgxjb21wbGV0ZW5lc3MYMiABKAsyFy5yZW1pbnQudjEuSGlzdG9yeVByb29mEiUKCGFuY2VzdHJ5GEYgASgLMhMucmVtaW50LnYxLkFuY2VzdHJ5Il4KDEhpc3RvcnlQcm9vZhINCgV1cHBlchgBIAEoDBINCgVsb3dlchgCIAEoDBIOCgZvcmlnaW4YAyABKAwSDgoGc3RhdHVzGAQgASgMEhAKCHByb2dyZXNzGAUgASgMIrUBChZMaXN0SXRlbUhpc3RvcnlSZXF1ZXN0EgwKBGRyb3AYASABKAQSDgoGc2VyaWFsGAIgASgEEh0KBHBhZ2UYAyABKAsyDy5yZW1pbnQudjEuUGFnZRIVCg13aXRoX3JlY2VpcHRzGAQgASgIEhkKEXdpdGhfY29tcGxldGVuZXNzGDIgASgIEiwKCGFuY2VzdHJ5GEYgASgLMhoucmVtaW50LnYxLkFuY2VzdHJ5UmVxdWVzdCK+AQoXTGlzdEl0ZW1IaXN0b3J5UmVzcG9uc2USIAoGZXZlbnRzGAEgAygLMhAucmVtaW50LnYxLkV2ZW50EhMKC25leHRfY3Vyc29yGAIgASgJEhYKDmluZGV4ZWRfaGVpZ2h0GAMgASgEEi0KDGNvbXBsZXRlbmVzcxgyIAEoCzIXLnJlbWludC52MS5IaXN0b3J5UHJvb2YSJQoIYW5jZXN0cnkYRiABKAsyEy5yZW1pbnQudjEuQW5jZXN0cnkicgoSTGlzdFBheW91dHNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSHQoEcGFnZRgCIAEoCzIPLnJlbWludC52MS5QYWdlEiwKCGFuY2VzdHJ5GEYgASgLMhoucmVtaW50LnYxLkFuY2VzdHJ5UmVxdWVzdCKNAQoTTGlzdFBheW91dHNSZXNwb25zZRIiCgdwYXlvdXRzGAEgAygLMhEucmVtaW50LnYxLlBheW91dBITCgtuZXh0X2N1cnNvchgCIAEoCRIWCg5pbmRleGVkX2hlaWdodBgDIAEoBBIlCghhbmNlc3RyeRhGIAEoCzITLnJlbWludC52MS5BbmNlc3RyeSJzCgZQYXlvdXQSDQoFZXBvY2gYASABKAQSDgoGaGVpZ2h0GAIgASgEEg8KB3RpbWVfbXMYAyABKAQSDgoGYW1vdW50GAQgASgEEhIKCnBvb2xfcHJvb2YYBSABKAwSFQoNYWNjb3VudF9wcm9vZhgGIAEoDCIvChVHZXRUcmFuc2FjdGlvblJlcXVlc3QSFgoOdHJhbnNhY3Rpb25faWQYASABKAwiOQoWR2V0VHJhbnNhY3Rpb25SZXNwb25zZRIfCgVldmVudBgBIAEoCzIQLnJlbWludC52MS5FdmVudCLXAQoTU3RyZWFtRXZlbnRzUmVxdWVzdBIOCgZjdXJzb3IYASABKAkSFAoHYWNjb3VudBgCIAEoBEgAiAEBEhEKBGRyb3AYAyABKARIAYgBARIVCg13aXRoX3JlY2VpcHRzGAQgASgIEhUKDXdpdGhfZWFybmluZ3MYBSABKAgSFgoOd2l0aF9zcG9uc29yZWQYBiABKAgSLAoIYW5jZXN0cnkYRiABKAsyGi5yZW1pbnQudjEuQW5jZXN0cnlSZXF1ZXN0QgoKCF9hY2NvdW50QgcKBV9kcm9wIpYBChRTdHJlYW1FdmVudHNSZXNwb25zZRIgCgZldmVudHMYASADKAsyEC5yZW1pbnQudjEuRXZlbnQSDgoGY3Vyc29yGAIgASgJEiUKCHByb2dyZXNzGAMgASgLMhMucmVtaW50LnYxLlByb2dyZXNzEiUKCGFuY2VzdHJ5GEYgASgLMhMucmVtaW50LnYxLkFuY2VzdHJ5MucHChFTdG9yZWZyb250U2VydmljZRJGCglMaXN0SXRlbXMSGy5yZW1pbnQudjEuTGlzdEl0ZW1zUmVxdWVzdBocLnJlbWludC52MS5MaXN0SXRlbXNSZXNwb25zZRJPCgxMaXN0TGlzdGluZ3MSHi5yZW1pbnQudjEuTGlzdExpc3RpbmdzUmVxdWVzdBofLnJlbWludC52MS5MaXN0TGlzdGluZ3NSZXNwb25zZRJSCg1Bc3NpZ25MaXN0aW5nEh8ucmVtaW50LnYxLkFzc2lnbkxpc3RpbmdSZXF1ZXN0GiAucmVtaW50LnYxLkFzc2lnbkxpc3RpbmdSZXNwb25zZRJJCgpMaXN0T2ZmZXJzEhwucmVtaW50LnYxLkxpc3RPZmZlcnNSZXF1ZXN0Gh0ucmVtaW50LnYxLkxpc3RPZmZlcnNSZXNwb25zZRJJCgpMaXN0T3JkZXJzEhwucmVtaW50LnYxLkxpc3RPcmRlcnNSZXF1ZXN0Gh0ucmVtaW50LnYxLkxpc3RPcmRlcnNSZXNwb25zZRJGCglMaXN0RHJvcHMSGy5yZW1pbnQudjEuTGlzdERyb3BzUmVxdWVzdBocLnJlbWludC52MS5MaXN0RHJvcHNSZXNwb25zZRJYCg9MaXN0S2V5QWNjb3VudHMSIS5yZW1pbnQudjEuTGlzdEtleUFjY291bnRzUmVxdWVzdBoiLnJlbWludC52MS5MaXN0S2V5QWNjb3VudHNSZXNwb25zZRJbChBMaXN0VHJhbnNhY3Rpb25zEiIucmVtaW50LnYxLkxpc3RUcmFuc2FjdGlvbnNSZXF1ZXN0GiMucmVtaW50LnYxLkxpc3RUcmFuc2FjdGlvbnNSZXNwb25zZRJYCg9MaXN0SXRlbUhpc3RvcnkSIS5yZW1pbnQudjEuTGlzdEl0ZW1IaXN0b3J5UmVxdWVzdBoiLnJlbWludC52MS5MaXN0SXRlbUhpc3RvcnlSZXNwb25zZRJMCgtMaXN0UGF5b3V0cxIdLnJlbWludC52MS5MaXN0UGF5b3V0c1JlcXVlc3QaHi5yZW1pbnQudjEuTGlzdFBheW91dHNSZXNwb25zZRJVCg5HZXRUcmFuc2FjdGlvbhIgLnJlbWludC52MS5HZXRUcmFuc2FjdGlvblJlcXVlc3QaIS5yZW1pbnQudjEuR2V0VHJhbnNhY3Rpb25SZXNwb25zZRJRCgxTdHJlYW1FdmVudHMSHi5yZW1pbnQudjEuU3RyZWFtRXZlbnRzUmVxdWVzdBofLnJlbWludC52MS5TdHJlYW1FdmVudHNSZXNwb25zZTABQjFaL2dpdGh1Yi5jb20vcmVtaW50L3JlbWludC9hcGkvcmVtaW50L3YxO3JlbWludHYxYgZwcm90bzM", [file_remint_v1_ledger]);
 
 /**
  * Page selects part of a list. A page may be short or empty before the end of the list: only an
@@ -327,6 +327,67 @@ export const ListListingsResponseSchema: GenMessage<ListListingsResponse> = /*@_
   messageDesc(file_remint_v1_storefront, 7);
 
 /**
+ * @generated from message remint.v1.AssignListingRequest
+ */
+export type AssignListingRequest = Message<"remint.v1.AssignListingRequest"> & {
+  /**
+   * The drop, height, account and nonce of the failed buy_item.
+   *
+   * @generated from field: uint64 drop = 1;
+   */
+  drop: bigint;
+
+  /**
+   * @generated from field: uint64 height = 2;
+   */
+  height: bigint;
+
+  /**
+   * @generated from field: uint64 account = 3;
+   */
+  account: bigint;
+
+  /**
+   * @generated from field: uint64 nonce = 4;
+   */
+  nonce: bigint;
+
+  /**
+   * The highest price of a listing in the answer.
+   *
+   * @generated from field: uint64 max_price = 5;
+   */
+  maxPrice: bigint;
+};
+
+/**
+ * Describes the message remint.v1.AssignListingRequest.
+ * Use `create(AssignListingRequestSchema)` to create a new message.
+ */
+export const AssignListingRequestSchema: GenMessage<AssignListingRequest> = /*@__PURE__*/
+  messageDesc(file_remint_v1_storefront, 8);
+
+/**
+ * @generated from message remint.v1.AssignListingResponse
+ */
+export type AssignListingResponse = Message<"remint.v1.AssignListingResponse"> & {
+  /**
+   * Up to 4 items: the assigned one, then random unassigned ones in case it is gone. It is empty if the height has no
+   * such failure, or is over 256 heights old.
+   *
+   * @generated from field: repeated uint64 serials = 1;
+   */
+  serials: bigint[];
+};
+
+/**
+ * Describes the message remint.v1.AssignListingResponse.
+ * Use `create(AssignListingResponseSchema)` to create a new message.
+ */
+export const AssignListingResponseSchema: GenMessage<AssignListingResponse> = /*@__PURE__*/
+  messageDesc(file_remint_v1_storefront, 9);
+
+/**
  * @generated from message remint.v1.ListOffersRequest
  */
 export type ListOffersRequest = Message<"remint.v1.ListOffersRequest"> & {
@@ -358,7 +419,7 @@ export type ListOffersRequest = Message<"remint.v1.ListOffersRequest"> & {
  * Use `create(ListOffersRequestSchema)` to create a new message.
  */
 export const ListOffersRequestSchema: GenMessage<ListOffersRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 8);
+  messageDesc(file_remint_v1_storefront, 10);
 
 /**
  * @generated from message remint.v1.ListOffersResponse
@@ -375,7 +436,7 @@ export type ListOffersResponse = Message<"remint.v1.ListOffersResponse"> & {
  * Use `create(ListOffersResponseSchema)` to create a new message.
  */
 export const ListOffersResponseSchema: GenMessage<ListOffersResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 9);
+  messageDesc(file_remint_v1_storefront, 11);
 
 /**
  * @generated from message remint.v1.ListOrdersRequest
@@ -402,7 +463,7 @@ export type ListOrdersRequest = Message<"remint.v1.ListOrdersRequest"> & {
  * Use `create(ListOrdersRequestSchema)` to create a new message.
  */
 export const ListOrdersRequestSchema: GenMessage<ListOrdersRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 10);
+  messageDesc(file_remint_v1_storefront, 12);
 
 /**
  * @generated from message remint.v1.ListOrdersResponse
@@ -419,7 +480,7 @@ export type ListOrdersResponse = Message<"remint.v1.ListOrdersResponse"> & {
  * Use `create(ListOrdersResponseSchema)` to create a new message.
  */
 export const ListOrdersResponseSchema: GenMessage<ListOrdersResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 11);
+  messageDesc(file_remint_v1_storefront, 13);
 
 /**
  * @generated from message remint.v1.OrderPage
@@ -462,7 +523,7 @@ export type OrderPage = Message<"remint.v1.OrderPage"> & {
  * Use `create(OrderPageSchema)` to create a new message.
  */
 export const OrderPageSchema: GenMessage<OrderPage> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 12);
+  messageDesc(file_remint_v1_storefront, 14);
 
 /**
  * @generated from message remint.v1.OrderRow
@@ -495,7 +556,7 @@ export type OrderRow = Message<"remint.v1.OrderRow"> & {
  * Use `create(OrderRowSchema)` to create a new message.
  */
 export const OrderRowSchema: GenMessage<OrderRow> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 13);
+  messageDesc(file_remint_v1_storefront, 15);
 
 /**
  * @generated from message remint.v1.ListDropsRequest
@@ -512,7 +573,7 @@ export type ListDropsRequest = Message<"remint.v1.ListDropsRequest"> & {
  * Use `create(ListDropsRequestSchema)` to create a new message.
  */
 export const ListDropsRequestSchema: GenMessage<ListDropsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 14);
+  messageDesc(file_remint_v1_storefront, 16);
 
 /**
  * @generated from message remint.v1.ListDropsResponse
@@ -539,7 +600,7 @@ export type ListDropsResponse = Message<"remint.v1.ListDropsResponse"> & {
  * Use `create(ListDropsResponseSchema)` to create a new message.
  */
 export const ListDropsResponseSchema: GenMessage<ListDropsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 15);
+  messageDesc(file_remint_v1_storefront, 17);
 
 /**
  * Event is an executed (ok or failed) transaction. The receipt in outcome proves every field
@@ -655,7 +716,7 @@ export type Event = Message<"remint.v1.Event"> & {
  * Use `create(EventSchema)` to create a new message.
  */
 export const EventSchema: GenMessage<Event> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 16);
+  messageDesc(file_remint_v1_storefront, 18);
 
 /**
  * Operation has the fields that its op uses, and no others.
@@ -979,7 +1040,7 @@ export type Operation = Message<"remint.v1.Operation"> & {
  * Use `create(OperationSchema)` to create a new message.
  */
 export const OperationSchema: GenMessage<Operation> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 17);
+  messageDesc(file_remint_v1_storefront, 19);
 
 /**
  * @generated from message remint.v1.Operation.Odds
@@ -1005,7 +1066,7 @@ export type Operation_Odds = Message<"remint.v1.Operation.Odds"> & {
  * Use `create(Operation_OddsSchema)` to create a new message.
  */
 export const Operation_OddsSchema: GenMessage<Operation_Odds> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 17, 0);
+  messageDesc(file_remint_v1_storefront, 19, 0);
 
 /**
  * @generated from message remint.v1.Operation.PackItem
@@ -1031,7 +1092,7 @@ export type Operation_PackItem = Message<"remint.v1.Operation.PackItem"> & {
  * Use `create(Operation_PackItemSchema)` to create a new message.
  */
 export const Operation_PackItemSchema: GenMessage<Operation_PackItem> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 17, 1);
+  messageDesc(file_remint_v1_storefront, 19, 1);
 
 /**
  * @generated from message remint.v1.Operation.RoyaltyPayee
@@ -1057,7 +1118,7 @@ export type Operation_RoyaltyPayee = Message<"remint.v1.Operation.RoyaltyPayee">
  * Use `create(Operation_RoyaltyPayeeSchema)` to create a new message.
  */
 export const Operation_RoyaltyPayeeSchema: GenMessage<Operation_RoyaltyPayee> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 17, 2);
+  messageDesc(file_remint_v1_storefront, 19, 2);
 
 /**
  * The seller gets the price less the royalty and the marketplace fee. In a first sale, it is the creator.
@@ -1116,7 +1177,7 @@ export type Sale = Message<"remint.v1.Sale"> & {
  * Use `create(SaleSchema)` to create a new message.
  */
 export const SaleSchema: GenMessage<Sale> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 18);
+  messageDesc(file_remint_v1_storefront, 20);
 
 /**
  * @generated from message remint.v1.Share
@@ -1138,7 +1199,7 @@ export type Share = Message<"remint.v1.Share"> & {
  * Use `create(ShareSchema)` to create a new message.
  */
 export const ShareSchema: GenMessage<Share> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 19);
+  messageDesc(file_remint_v1_storefront, 21);
 
 /**
  * Escrow is the amount that an entry, an offer or a bid took from an account, or that a refund returned to it.
@@ -1177,7 +1238,7 @@ export type Escrow = Message<"remint.v1.Escrow"> & {
  * Use `create(EscrowSchema)` to create a new message.
  */
 export const EscrowSchema: GenMessage<Escrow> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 20);
+  messageDesc(file_remint_v1_storefront, 22);
 
 /**
  * A transaction involves its sender and, if it is ok, its recipient, the seller of its item, the
@@ -1204,7 +1265,7 @@ export type ListKeyAccountsRequest = Message<"remint.v1.ListKeyAccountsRequest">
  * Use `create(ListKeyAccountsRequestSchema)` to create a new message.
  */
 export const ListKeyAccountsRequestSchema: GenMessage<ListKeyAccountsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 21);
+  messageDesc(file_remint_v1_storefront, 23);
 
 /**
  * @generated from message remint.v1.ListKeyAccountsResponse
@@ -1231,7 +1292,7 @@ export type ListKeyAccountsResponse = Message<"remint.v1.ListKeyAccountsResponse
  * Use `create(ListKeyAccountsResponseSchema)` to create a new message.
  */
 export const ListKeyAccountsResponseSchema: GenMessage<ListKeyAccountsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 22);
+  messageDesc(file_remint_v1_storefront, 24);
 
 /**
  * @generated from message remint.v1.ListTransactionsRequest
@@ -1284,7 +1345,7 @@ export type ListTransactionsRequest = Message<"remint.v1.ListTransactionsRequest
  * Use `create(ListTransactionsRequestSchema)` to create a new message.
  */
 export const ListTransactionsRequestSchema: GenMessage<ListTransactionsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 23);
+  messageDesc(file_remint_v1_storefront, 25);
 
 /**
  * @generated from message remint.v1.ListTransactionsResponse
@@ -1323,7 +1384,7 @@ export type ListTransactionsResponse = Message<"remint.v1.ListTransactionsRespon
  * Use `create(ListTransactionsResponseSchema)` to create a new message.
  */
 export const ListTransactionsResponseSchema: GenMessage<ListTransactionsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 24);
+  messageDesc(file_remint_v1_storefront, 26);
 
 /**
  * HistoryProof shows that a page omits no event of rules version 6 or later. Each field is a value proof.
@@ -1375,7 +1436,7 @@ export type HistoryProof = Message<"remint.v1.HistoryProof"> & {
  * Use `create(HistoryProofSchema)` to create a new message.
  */
 export const HistoryProofSchema: GenMessage<HistoryProof> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 25);
+  messageDesc(file_remint_v1_storefront, 27);
 
 /**
  * @generated from message remint.v1.ListItemHistoryRequest
@@ -1419,7 +1480,7 @@ export type ListItemHistoryRequest = Message<"remint.v1.ListItemHistoryRequest">
  * Use `create(ListItemHistoryRequestSchema)` to create a new message.
  */
 export const ListItemHistoryRequestSchema: GenMessage<ListItemHistoryRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 26);
+  messageDesc(file_remint_v1_storefront, 28);
 
 /**
  * @generated from message remint.v1.ListItemHistoryResponse
@@ -1458,7 +1519,7 @@ export type ListItemHistoryResponse = Message<"remint.v1.ListItemHistoryResponse
  * Use `create(ListItemHistoryResponseSchema)` to create a new message.
  */
 export const ListItemHistoryResponseSchema: GenMessage<ListItemHistoryResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 27);
+  messageDesc(file_remint_v1_storefront, 29);
 
 /**
  * @generated from message remint.v1.ListPayoutsRequest
@@ -1485,7 +1546,7 @@ export type ListPayoutsRequest = Message<"remint.v1.ListPayoutsRequest"> & {
  * Use `create(ListPayoutsRequestSchema)` to create a new message.
  */
 export const ListPayoutsRequestSchema: GenMessage<ListPayoutsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 28);
+  messageDesc(file_remint_v1_storefront, 30);
 
 /**
  * @generated from message remint.v1.ListPayoutsResponse
@@ -1519,7 +1580,7 @@ export type ListPayoutsResponse = Message<"remint.v1.ListPayoutsResponse"> & {
  * Use `create(ListPayoutsResponseSchema)` to create a new message.
  */
 export const ListPayoutsResponseSchema: GenMessage<ListPayoutsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 29);
+  messageDesc(file_remint_v1_storefront, 31);
 
 /**
  * Payout is an account's part of one division of the fee pool. It follows from the two proofs and
@@ -1568,7 +1629,7 @@ export type Payout = Message<"remint.v1.Payout"> & {
  * Use `create(PayoutSchema)` to create a new message.
  */
 export const PayoutSchema: GenMessage<Payout> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 30);
+  messageDesc(file_remint_v1_storefront, 32);
 
 /**
  * @generated from message remint.v1.GetTransactionRequest
@@ -1585,7 +1646,7 @@ export type GetTransactionRequest = Message<"remint.v1.GetTransactionRequest"> &
  * Use `create(GetTransactionRequestSchema)` to create a new message.
  */
 export const GetTransactionRequestSchema: GenMessage<GetTransactionRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 31);
+  messageDesc(file_remint_v1_storefront, 33);
 
 /**
  * @generated from message remint.v1.GetTransactionResponse
@@ -1602,7 +1663,7 @@ export type GetTransactionResponse = Message<"remint.v1.GetTransactionResponse">
  * Use `create(GetTransactionResponseSchema)` to create a new message.
  */
 export const GetTransactionResponseSchema: GenMessage<GetTransactionResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 32);
+  messageDesc(file_remint_v1_storefront, 34);
 
 /**
  * @generated from message remint.v1.StreamEventsRequest
@@ -1660,7 +1721,7 @@ export type StreamEventsRequest = Message<"remint.v1.StreamEventsRequest"> & {
  * Use `create(StreamEventsRequestSchema)` to create a new message.
  */
 export const StreamEventsRequestSchema: GenMessage<StreamEventsRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 33);
+  messageDesc(file_remint_v1_storefront, 35);
 
 /**
  * The first response is sent at once, and later ones at least once a second, also without events.
@@ -1696,7 +1757,7 @@ export type StreamEventsResponse = Message<"remint.v1.StreamEventsResponse"> & {
  * Use `create(StreamEventsResponseSchema)` to create a new message.
  */
 export const StreamEventsResponseSchema: GenMessage<StreamEventsResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_storefront, 34);
+  messageDesc(file_remint_v1_storefront, 36);
 
 /**
  * StorefrontService answers from a gateway's indexes. Each row can be proven. Histories and the items of an
@@ -1724,6 +1785,17 @@ export const StorefrontService: GenService<{
     methodKind: "unary";
     input: typeof ListListingsRequestSchema;
     output: typeof ListListingsResponseSchema;
+  },
+  /**
+   * AssignListing gives each buyer whose buy_item has just failed a different listing, the cheapest to the earliest.
+   * The answer follows from the sealed ledger, so gateways agree on it. It reserves nothing and is not proven.
+   *
+   * @generated from rpc remint.v1.StorefrontService.AssignListing
+   */
+  assignListing: {
+    methodKind: "unary";
+    input: typeof AssignListingRequestSchema;
+    output: typeof AssignListingResponseSchema;
   },
   /**
    * ListOffers returns the open offers for a drop, in descending order of price.

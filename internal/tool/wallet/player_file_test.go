@@ -1,0 +1,50 @@
+package wallet
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+)
+
+func TestPlayerFilesAsPeopleSaveThem(t *testing.T) {
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("name\taccount\r\nZoë\t7\r\n\t1234\r\n")
+	require.NoError(t, err)
+	for _, text := range []string{
+		"7\n1234", "\ufeff7\r\n\r\n 1234 \r\n", "7\r1234\r", "Players\n7\n1234\n", "# season 1\n007\n1234.0\n", "7,\n\"1,234\",\n,\n", utf16,
+		"id,Account ID,name\n1,7,\"Lee, A\"\n2,1234,B\n", "Winners 2027;\n\nname;account\nZo\xeb;7\nname;account\nB;1 234,00\n",
+		"sep=;\naccount;id\n7;1\n1234;2\n",
+	} {
+		players, err := parsePlayers(strings.NewReader(text), "")
+		require.NoError(t, err, "%q", text)
+		require.Equal(t, []uint64{7, 1234}, players, "%q", text)
+	}
+	players, err := parsePlayers(strings.NewReader("account,Gift to\n1,7\n"), "gift_to")
+	require.NoError(t, err)
+	require.Equal(t, []uint64{7}, players)
+}
+
+func TestAmbiguousPlayerFilesAreRefused(t *testing.T) {
+	for text, expected := range map[string]string{
+		"":                             "no account",
+		"account\n":                    "no account",
+		"7\n1,234\n":                   "line 2 has 2 columns",
+		"account\n1,234\n":             "line 2 has 2 columns",
+		"7\n1.000\n":                   `line 2 has "1.000"`,
+		"7\n1.2E+05\n":                 `line 2 has "1.2E+05"`,
+		"7\n-8\n":                      `line 2 has "-8"`,
+		"7x\n8\n":                      `line 1 has "7x"`,
+		"7\naccount\n8\n":              `line 2 has "account"`,
+		"18446744073709551616\n":       "line 1 has",
+		"id,name\n1,A\n":               "--column",
+		"id;name\n1;A\n":               "--column",
+		"account,Account ID\n1,2\n":    "several columns of accounts",
+		"name,account\nA,7\nB,\n":      `line 3 has ""`,
+		"account,name\n7,\"A\n8,B\n":   "quote",
+		"PK\x03\x04\x14\x00\x06\x00\n": "not text",
+	} {
+		_, err := parsePlayers(strings.NewReader(text), "")
+		require.ErrorContains(t, err, expected, "%q", text)
+	}
+}
