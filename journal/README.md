@@ -77,8 +77,8 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [weights](weights.md) | Give each verifier a share of the blocks that matches its speed, and hedge less on shared cores | |
 | [sealing-latency](sealing-latency.md) | Verify approvals in batches while the last chunks are awaited | Partial results: [approval-groups](approval-groups.md) |
 | [approval-groups](approval-groups.md) | Sum the approvals of many chunks in one group | |
-| [verification-cpu](verification-cpu.md) | Check signatures in two batches, and pad SHA-256 in place | [forwarded-reports](forwarded-reports.md) | Let two executors forward each report, overlap the pairing and the sync with the run, and give verifiers a timer slack | |
-| [signature-lanes](signature-lanes.md), for the batches |
+| [verification-cpu](verification-cpu.md) | Check signatures in two batches, and pad SHA-256 in place | [signature-lanes](signature-lanes.md), for the batches |
+| [forwarded-reports](forwarded-reports.md) | Let two executors forward each report, overlap the pairing with the run, and give verifiers a timer slack | |
 | [cheaper-checks](cheaper-checks.md) | Hash several nodes at once, verify light chunks on one thread, and keep the pairing of the draw | |
 | [signature-lanes](signature-lanes.md) | Confirm Ed25519 batches in eight lanes of AVX-512 or AVX2, and let the library decide the rest | |
 | [trade-offs](trade-offs.md) | Keep executor signatures, a slack of 2 and chunks of 128, and reject a relay through verifiers | |

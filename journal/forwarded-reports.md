@@ -21,13 +21,15 @@ that gets the last approval of a result sends the sums itself, so a slow check g
 `ApprovalSums` still go from every executor to all consensus nodes. Sending them to a third of the distant nodes would save 5,000 messages a second, and put that bundle on the path of most seals.
 Adding and verifying the signatures is 1.8% of an executor's profile.
 
-## The sync
+## The pairing and the sync
 
-An answer is a function of its chunk, so only the draw must be durable before it (I18). Its sync now overlaps the run, and serves all chunks of the result. So does the pairing, if the verifier is idle and
-the supplier's last push was useful. A verifier has one more thread than cores, so that neither waits for the preemption of a run.
+The pairing overlaps the run, if the verifier is idle and the supplier's last push was useful. A verifier has one more thread than cores, so that neither it nor a sync waits for the preemption of a run.
+
+Commit 2011e8b2 also synced only the draw before an answer, beside the run, since an answer is a function of its chunk. **That was removed, because it breaks I4:** a node syncs what it signs.
+It had saved about 5 ms of a check. The measurements below include it.
 
 A file with two slots in place of Pebble was the first guess, and was not built. In a script with 14 processes on one busy disk, the second flush of each sync, which writes the [witness](lost-stores.md), mattered more.
-A verifier only logs what its witness shows, so it now writes that once in 256 syncs.
+That commit wrote the witness once in 256 syncs, which was removed too, because I4 has a restarted node check each store for lost writes.
 
 | Three rounds | Median (ms) | CPU time (µs) |
 |---|---|---|

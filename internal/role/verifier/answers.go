@@ -47,22 +47,13 @@ type answerLog struct {
 	nextSequence uint64
 	cache        *cache.FIFO[chunkKey, *answer]
 	draws        *chaincopy.DrawCopy
-	// storedTimeMs is the time of the latest draw that has been given to the store, and syncedTimeMs of the latest synced one.
-	storedTimeMs, syncedTimeMs uint64
-	waiting                    []drawWaiter
-}
-
-// drawWaiter waits for the sync of a draw of at least timeMs.
-type drawWaiter struct {
-	timeMs  uint64
-	durable func()
 }
 
 // answer is the outcome of a check. approval is nil if the chunk was challenged.
 type answer struct{ approval *protocol.Approval }
 
 func openAnswerLog(env node.Env, committee *protocol.Committee) (*answerLog, error) {
-	store, err := node.OpenEpochStore(env, "answers", storage.Recomputable, committee.Epoch, nil)
+	store, err := node.OpenEpochStore(env, "answers", storage.Small, committee.Epoch, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -88,48 +79,21 @@ func openAnswerLog(env node.Env, committee *protocol.Committee) (*answerLog, err
 	return l, nil
 }
 
-// get returns the answer for key, or nil.
+// get returns the synced answer for key, or nil.
 func (l *answerLog) get(key chunkKey) *answer { return l.cache.Get(key) }
 
-// syncDraw calls durable, unless it is nil, when the draw of the verified ticket or a later one is synced (I18). The
-// chunks of one result share a sync.
-func (l *answerLog) syncDraw(ticket *protocol.ChunkTicket, durable func()) {
-	timeMs := ticket.Header.TimeMs
-	switch {
-	case durable == nil:
-	case timeMs <= l.syncedTimeMs:
-		durable()
-	default:
-		l.waiting = append(l.waiting, drawWaiter{timeMs, durable})
-	}
-	if timeMs <= l.storedTimeMs {
-		return
-	}
-	l.storedTimeMs = timeMs
+// add stores approval, which is nil for a challenge, with the draw of ticket (I18). It calls durable after they are synced.
+func (l *answerLog) add(ticket *protocol.ChunkTicket, approval *protocol.Approval, durable func()) {
+	key := makeChunkKey(ticket)
+	record := answerRecord{key: key, approval: (*storedApproval)(approval)}
 	var changes storage.Batch
 	l.draws.AddTicket(ticket, &changes)
-	l.env.Persist(l.store, &changes, func() {
-		waiting := l.waiting
-		l.syncedTimeMs, l.waiting = timeMs, nil
-		for _, waiter := range waiting {
-			if waiter.timeMs <= timeMs {
-				waiter.durable()
-			} else {
-				l.waiting = append(l.waiting, waiter)
-			}
-		}
-	})
-}
-
-// add stores approval, which is nil for a challenge. The next sync covers it, because a lost one is only computed again.
-func (l *answerLog) add(key chunkKey, approval *protocol.Approval) {
-	l.cache.Add(key, &answer{approval}, 1)
-	var changes storage.Batch
-	changes.Set(storage.MakeKey(answerTable, l.nextSequence), wire.Encode(&answerRecord{key: key, approval: (*storedApproval)(approval)}))
+	changes.Set(storage.MakeKey(answerTable, l.nextSequence), wire.Encode(&record))
 	if l.nextSequence++; l.nextSequence%retainedAnswers == 0 {
 		changes.DeleteRange(storage.MakeKey(answerTable), storage.MakeKey(answerTable, l.nextSequence-retainedAnswers))
 	}
-	if err := l.store.Apply(&changes); err != nil {
-		l.env.Fail(fmt.Errorf("store an answer: %w", err))
-	}
+	l.env.Persist(l.store, &changes, func() {
+		l.cache.Add(key, &answer{approval}, 1)
+		durable()
+	})
 }

@@ -8,7 +8,7 @@
 // approval is late, and whose data the verifier pulls with ChunkRequest. An approval goes to every executor, in a
 // report. A Challenge goes to a few consensus nodes.
 //
-// The check of a ticket and then the sync of its draw overlap the run of the chunk. Package forwarding carries the reports.
+// The check of a ticket overlaps the run of the chunk. Package forwarding carries the reports.
 //
 // A supplier of large results names its workers in a RelayOffer. The verifier then admits their connections, and
 // treats each RelayedPush as the supplier's own push. It acknowledges only probes, and revokes that after a missing push.
@@ -23,8 +23,8 @@
 //
 // # Persisted state
 //
-// The store "answers" holds the latest draw, which is synced before any answer to its result is sent. That and the
-// latest finalized header that an executor has offered show consensus nodes that their disks are older than a seal
-// (I18, package chaincopy). The store also holds the latest answers, but only to save a second run. An answer is a
-// function of its chunk, so a verifier that loses one cannot contradict itself (I4).
+// The store "answers" holds the latest answers, each synced before it is sent (I4). An answer is a
+// function of its chunk, so a verifier that loses the store cannot contradict itself. The same sync covers the
+// latest draw. That and the latest finalized header that an executor has offered show consensus nodes that their disks
+// are older than a seal (package chaincopy).
 package verifier

@@ -44,27 +44,21 @@ func (v *Verifier) startRun(ticket *protocol.ChunkTicket, data []byte, checkPush
 	return r
 }
 
-// startTask answers t when r has finished and the draw is synced (I18).
+// startTask answers t when r has finished, and its answer and the draw are synced (I4, I18).
 func (v *Verifier) startTask(t *task, r *run) {
-	isNeeded, waitCount := v.queue.getPriority(t) == priorityNeeded, 2
+	isNeeded := v.queue.getPriority(t) == priorityNeeded
 	if isNeeded {
 		v.busy.addChecks(v.env.Now(), 1)
-	}
-	answerIfLast := func() {
-		if waitCount--; waitCount == 0 {
-			v.sendAnswer(t, r)
-		}
 	}
 	r.onFinished = func() {
 		if t.data = nil; isNeeded {
 			v.busy.addChecks(v.env.Now(), -1)
 		}
-		answerIfLast()
+		v.answers.add(&t.ticket, r.approval, func() { v.sendAnswer(t, r) })
 	}
 	if !r.finishedAt.IsZero() {
 		r.onFinished()
 	}
-	v.answers.syncDraw(&t.ticket, answerIfLast)
 }
 
 func (v *Verifier) sendAnswer(t *task, r *run) {
@@ -74,7 +68,6 @@ func (v *Verifier) sendAnswer(t *task, r *run) {
 	trace.Record(v.env, trace.ChunkAnswered, t.getHeight(), "chunk", t.key.ChunkIndex, "is_pushed", t.isPushed,
 		"queue", queueDuration, "verify", r.finishedAt.Sub(r.startedAt))
 	v.queue.remove(t)
-	v.answers.add(t.key, r.approval)
 	if t.position == positionPlanned && !t.isPushed {
 		for _, supplier := range v.suppliers.recordMissingPush(t.namedSuppliers) {
 			v.relays.revokeRoutes(supplier)

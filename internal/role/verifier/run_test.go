@@ -9,7 +9,6 @@ import (
 
 	"github.com/remint/remint/internal/ledger/chaincopy"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/testing/simulation"
 )
 
@@ -41,22 +40,6 @@ func TestDrawOfASentApprovalSurvivesPowerLoss(t *testing.T) {
 		f.runFor(50 * time.Millisecond)
 		require.Equal(t, push.Ticket.Draw, listSent[*chaincopy.TipReply](f)[0].Drawn.Draw, "height=%d", height)
 	}
-}
-
-func TestApprovalIsRepeatedWithoutARunOnceALaterSyncCoversIt(t *testing.T) {
-	f := newFixture(t, widenableCount, simulation.Options{})
-	first := f.makePush(1, positionPlanned)
-	f.pushChunk(first)
-	f.waitForApproval(first)
-	second := f.makePush(2, positionPlanned)
-	f.pushChunk(second)
-	f.waitForApproval(second)
-	f.verifierNode.Restart()
-	f.sent = nil
-	f.requestChunk(first, 2)
-	f.runFor(50 * time.Millisecond)
-	require.Equal(t, []peer.ID{f.executors[2].ID()}, f.listApprovalRecipients(first))
-	f.requireVerified(1, 2)
 }
 
 func TestSlowSyncDelaysAnswersButNoRun(t *testing.T) {
@@ -94,7 +77,9 @@ func TestRunStartsBeforeItsTicketIsVerifiedOnlyAfterAUsefulPush(t *testing.T) {
 			f.requireVerified(1, 2)
 			require.Empty(t, listSent[*protocol.Challenge](f))
 			require.Zero(t, f.verifier.runningCount)
-			require.Equal(t, useful.Ticket.Header.TimeMs, f.verifier.answers.storedTimeMs)
+			f.consensus[0].Env().Send(&chaincopy.TipRequest{}, verifierID)
+			f.runFor(50 * time.Millisecond)
+			require.Equal(t, useful.Ticket.Draw, listSent[*chaincopy.TipReply](f)[0].Drawn.Draw)
 		})
 	}
 }

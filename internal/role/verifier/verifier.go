@@ -138,8 +138,6 @@ func (v *Verifier) handlePush(sender peer.ID, push *protocol.ChunkPush) {
 			if early != nil && t.isReady() {
 				t.phase = phaseStarted
 				v.startTask(t, early)
-			} else {
-				v.answers.syncDraw(&t.ticket, nil) // The sync overlaps the wait in the queue.
 			}
 		}
 		v.scheduleTasks()

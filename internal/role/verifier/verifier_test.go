@@ -8,7 +8,6 @@ import (
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/storage"
 	"github.com/remint/remint/internal/testing/simulation"
 	"github.com/stretchr/testify/require"
 )
@@ -28,6 +27,28 @@ func TestPushIsVerifiedOnceAndApprovedToAllExecutors(t *testing.T) {
 	if !slices.Equal(actual, expected) {
 		t.Fatalf("approval went to %v, expected %v", actual, expected)
 	}
+}
+
+func TestSentApprovalSurvivesPowerLoss(t *testing.T) {
+	f := newFixture(t, widenableCount, simulation.Options{MaxSyncDelay: 100 * time.Millisecond})
+	var heights []uint64
+	for height := uint64(1); height <= 8; height++ {
+		push := f.makePush(height, positionPlanned)
+		f.pushChunk(push)
+		if !f.world.RunUntil(func() bool { return len(f.listApprovalRecipients(push)) > 0 }, time.Second) {
+			t.Fatalf("height %d was not approved", height)
+		}
+		f.verifierNode.Restart()
+		f.sent = nil
+		f.requestChunk(push, 2)
+		f.runFor(50 * time.Millisecond)
+		recipients := f.listApprovalRecipients(push)
+		if !slices.Equal(recipients, []peer.ID{f.executors[2].ID()}) {
+			t.Fatalf("height %d: the stored approval went to %v, expected only the requester", height, recipients)
+		}
+		heights = append(heights, height)
+	}
+	f.requireVerified(heights...)
 }
 
 func TestWrongChunkIsChallenged(t *testing.T) {
@@ -256,9 +277,8 @@ func TestAnswerLogIsBounded(t *testing.T) {
 	var ticket protocol.ChunkTicket
 	for index := range answerCount {
 		ticket.Proof.Path.Index = index
-		f.verifier.answers.add(makeChunkKey(&ticket), &protocol.Approval{ChunkIndex: index})
+		f.verifier.answers.add(&ticket, &protocol.Approval{ChunkIndex: index}, func() {})
 	}
-	f.verifierNode.Env().Persist(f.verifier.answers.store, &storage.Batch{}, nil)
 	f.runFor(time.Second)
 	f.verifierNode.Restart()
 	log, recordCount := f.verifier.answers, 0

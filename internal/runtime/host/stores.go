@@ -97,7 +97,7 @@ func (h *host) OpenStore(name string, profile storage.Profile) (storage.Store, e
 	if s.database, err = pebblestore.Open(directory, profile, h.config.Logger, h.config.OnStorageFailure); err != nil {
 		return nil, errors.Join(err, s.witness.Close())
 	}
-	if s.WitnessedStore, err = node.NewWitnessedStore(s.database, profile, s.witness, h.config.Logger.With("store", name)); err != nil {
+	if s.WitnessedStore, err = node.NewWitnessedStore(s.database, s.witness, h.config.Logger.With("store", name)); err != nil {
 		return nil, errors.Join(fmt.Errorf("compare store %q with %s: %w", name, s.witness.path, err), s.Close())
 	}
 	h.stores = append(h.stores, s)

@@ -11,9 +11,6 @@ import (
 
 const syncCountVersion = 1
 
-// sparseWitnessPeriod is the number of syncs of a storage.Recomputable store for each write of its witness.
-const sparseWitnessPeriod = 256
-
 // The keys from reservedStart on belong to WitnessedStore, and no unbounded scan visits them.
 var (
 	reservedStart = []byte{0xff, 0xff}
@@ -36,8 +33,6 @@ type Witness interface {
 type WitnessedStore struct {
 	storage.Store
 	witness Witness
-	// period is the number of syncs for each write of witness.
-	period uint64
 
 	mutex                        sync.Mutex
 	startedCount, witnessedCount uint64
@@ -54,11 +49,8 @@ func MarkNewStore(witness Witness) error {
 
 // NewWitnessedStore wraps store, and sets HasLostWrites if it is older than witness. So does MarkNewStore,
 // since a new store may replace one that was deleted together with its witness.
-func NewWitnessedStore(store storage.Store, profile storage.Profile, witness Witness, logger *slog.Logger) (*WitnessedStore, error) {
-	s := &WitnessedStore{Store: store, witness: witness, period: 1}
-	if profile == storage.Recomputable {
-		s.period = sparseWitnessPeriod
-	}
+func NewWitnessedStore(store storage.Store, witness Witness, logger *slog.Logger) (*WitnessedStore, error) {
+	s := &WitnessedStore{Store: store, witness: witness}
 	stored, _, err := store.Get(syncCountKey)
 	if err != nil {
 		return nil, err
@@ -125,7 +117,7 @@ func (s *WitnessedStore) BeginSync() (finish func() error, err error) {
 	return func() error {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if count <= s.witnessedCount || s.witnessedCount > 0 && count < s.witnessedCount+s.period {
+		if count <= s.witnessedCount {
 			return nil
 		}
 		s.witnessedCount = count

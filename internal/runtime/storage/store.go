@@ -39,9 +39,6 @@ const (
 	Spool
 	// Pages suits point reads and appends of values of about 1 KiB under random keys, and uses up to 384 MiB.
 	Pages
-	// Recomputable is Small for a role that continues after any loss of the store. Its syncs are as durable, but a later
-	// loss of the last few goes unnoticed, which saves the second disk flush of each (node.WitnessedStore).
-	Recomputable
 )
 
 // OperationKind distinguishes the operations of a Batch.

@@ -97,7 +97,7 @@ func (p *process) Go(work, done func()) {
 	})
 }
 
-func (p *process) OpenStore(name string, profile storage.Profile) (storage.Store, error) {
+func (p *process) OpenStore(name string, _ storage.Profile) (storage.Store, error) {
 	if store := p.stores[name]; store != nil {
 		return store, nil
 	}
@@ -110,7 +110,7 @@ func (p *process) OpenStore(name string, profile storage.Profile) (storage.Store
 			return nil, err
 		}
 	}
-	store, err := node.NewWitnessedStore(memory, profile, storeWitness, p.logger.With("store", name))
+	store, err := node.NewWitnessedStore(memory, storeWitness, p.logger.With("store", name))
 	if err != nil {
 		return nil, err
 	}

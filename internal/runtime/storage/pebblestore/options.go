@@ -28,7 +28,7 @@ func makeOptions(profile storage.Profile) *pebble.Options {
 	options.Experimental.FileCacheShards = 2
 	compression := pebble.DBCompressionNone
 	switch profile {
-	case storage.Small, storage.Recomputable:
+	case storage.Small:
 		options.MemTableSize, options.CacheSize = mebibyte, 4*mebibyte
 		options.MaxManifestFileSize = mebibyte
 	case storage.Bulk:
