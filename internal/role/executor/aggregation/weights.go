@@ -76,5 +76,9 @@ func (r reference) computeWeight(slowdown float64, backlog time.Duration) int {
 	if share > minFullShare {
 		return protocol.FullWeight
 	}
-	return max(int(math.Ceil(share*protocol.FullWeight)), 1)
+	weight := max(int(math.Ceil(share*protocol.FullWeight)), 1)
+	if weight <= maxSlowWeight && r.load < maxSpareLoad {
+		return 1 // Its checks would be hedged, and the others can take them.
+	}
+	return weight
 }

@@ -15,6 +15,7 @@ import (
 func (r *roster) approveChecks(now time.Time, count int, makeReport func(verifier int) protocol.VerifierReport) assessment {
 	for verifier := range r.records {
 		report := makeReport(verifier)
+		report.BusyPercent = 100
 		report.Routes = r.records[verifier].routes
 		r.recordReport(now, verifier, &report)
 	}
@@ -48,9 +49,16 @@ func TestWeightFollowsSpeedAndBacklog(t *testing.T) {
 
 func TestBacklogLowersAWeightFasterWhileTheOthersHaveCapacity(t *testing.T) {
 	for delayMs, expected := range map[time.Duration]int{0: 2, 35: 4, 200: 13} {
-		r := reference{interval: 200 * time.Millisecond, check: 35 * time.Millisecond, delay: delayMs * time.Millisecond}
+		r := reference{interval: 200 * time.Millisecond, check: 35 * time.Millisecond, delay: delayMs * time.Millisecond, load: 1}
 		require.Equal(t, expected, r.computeWeight(1, 8*r.check), "delayMs=%d", delayMs)
 		require.Equal(t, protocol.FullWeight, r.computeWeight(1, r.check), "delayMs=%d", delayMs)
+	}
+}
+
+func TestSlowVerifierHasTheLeastWeightAtALowLoad(t *testing.T) {
+	for load, expected := range map[float64]int{0.3: 1, 0.5: 3} {
+		r := reference{interval: 200 * time.Millisecond, load: load}
+		require.Equal(t, expected, r.computeWeight(3, 0), "load=%v", load)
 	}
 }
 
@@ -80,7 +88,7 @@ func TestWeightRecoversWithoutChecks(t *testing.T) {
 // The verifier has half the speed that its full share of the checks needs, and does not report that in CheckMs.
 func TestBacklogSettlesDespiteTheDelayOfTheChain(t *testing.T) {
 	const blockInterval, delayBlocks = 50 * time.Millisecond, 8
-	r := reference{interval: 200 * time.Millisecond, check: 35 * time.Millisecond, delay: 200 * time.Millisecond}
+	r := reference{interval: 200 * time.Millisecond, check: 35 * time.Millisecond, delay: 200 * time.Millisecond, load: 1}
 	weights, backlog := slices.Repeat([]int{protocol.FullWeight}, delayBlocks), time.Duration(0)
 	for height := range 200 {
 		backlog = max(backlog+2*blockInterval*time.Duration(weights[height])/protocol.FullWeight-blockInterval, 0)
