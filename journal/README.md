@@ -75,6 +75,8 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [network-a](network-a.md) | A measurement: every scenario on 900 nodes, at commit 6668e00 | |
 | [unequal-machines](unequal-machines.md) | Judge idle cores by a trimmed mean, and relieve verifiers also while f have failed | |
 | [weights](weights.md) | Give each verifier a share of the blocks that matches its speed, and hedge less on shared cores | |
+| [load-and-hedges](load-and-hedges.md) | Bound spare checks and hedges by one measure of the load, and let no report delay a deadline | |
+| [joint-stages](joint-stages.md) | Charge each sampling stage only the risk that it adds | |
 | [sealing-latency](sealing-latency.md) | Verify approvals in batches while the last chunks are awaited | Partial results: [approval-groups](approval-groups.md) |
 | [approval-groups](approval-groups.md) | Sum the approvals of many chunks in one group | |
 | [verification-cpu](verification-cpu.md) | Check signatures in two batches, and pad SHA-256 in place | [signature-lanes](signature-lanes.md), for the batches |
