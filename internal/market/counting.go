@@ -13,9 +13,9 @@ import (
 
 // FinishChunk implements contract.ChunkFinisher. It adds the events and the changes of owners in chunk to the Counters.
 // Both follow from the definitions that the index and the clients use, so an operation needs no code for them.
-// It also updates the rounds of packs.
-func (Application) FinishChunk(chunk contract.FinishedChunk, height uint64, hasMigration bool) {
-	update := counterUpdate{chunk: chunk, height: height}
+// It also updates the rounds of packs, and the times of the seals that draws need.
+func (Application) FinishChunk(chunk contract.FinishedChunk, height, timeMs uint64, hasMigration bool) {
+	update := counterUpdate{chunk: chunk, height: height, timeMs: timeMs}
 	status := CounterStatus{HasItemCounts: true}
 	if hasMigration {
 		// Only a forged state has an invalid record.
@@ -37,8 +37,8 @@ func (Application) FindDerivedKey(key state.Key) (derived state.Key, found bool)
 
 // counterUpdate is the state of one FinishChunk.
 type counterUpdate struct {
-	chunk  contract.FinishedChunk
-	height uint64
+	chunk          contract.FinishedChunk
+	height, timeMs uint64
 	// The other fields are buffers.
 	event        Event
 	participants []Participant
@@ -74,6 +74,7 @@ func (u *counterUpdate) countEvent(index int, transaction *protocol.Transaction,
 			}
 		}
 		updateRounds(u.chunk, operation, u.height)
+		recordSealTime(u.chunk, operation, u.height, u.timeMs)
 	}
 	u.participants = u.event.AppendParticipants(u.participants[:0])
 	for _, participant := range u.participants {

@@ -34,6 +34,7 @@
 //	2      drop     34     index   Opening
 //	2      drop     35     height  Round
 //	2      drop     36     0       the queue of rounds that are not drawn, and the drawn items of each edition
+//	2      drop     37     0       time of close_raffle, under protocol.Rules6: counter
 //	2      drop     64     0       Terms, if the drop has any
 //	2      drop     65     account the byte 1 while it is on the allow list, and 0 after its removal
 //	2      set      66     0       Set
@@ -44,6 +45,7 @@
 //	140    buyer    0      offer   Offer, until it is accepted or canceled
 //	141    drop     0      serial  Auction, until it is settled
 //	7      height   0      0       the signature of that height's seal, from the first reveal_packs
+//	7      height   1      0       the time of that height, if it has an opening: counter
 //	130    drop     0      creator the editions of a drop of packs that does not exist yet
 //	150    136 bits of the hash of a sender and a reference  the byte 1, after a hold or a release
 //	255    136 bits of a key's hash  the account to which that key is linked: counter, except for holderCounterKey

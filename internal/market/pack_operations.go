@@ -141,6 +141,7 @@ var revealPacksDefinition = Definition{
 	Layouts:   []Layout{{Prefix: []byte{14}, Fields: []string{"drop", "open_height", "seal"}, Rules: protocol.Rules6}},
 	declare: func(d *contract.Declaration, _ uint64, o Operation) {
 		d.AddInput(makePackKey(o.Drop), contract.AccessRead)
+		d.AddInput(makeOpenTimeKey(o.OpenHeight), contract.AccessRead)
 		d.AddInput(makeSealKey(o.OpenHeight), contract.AccessWrite)
 		d.WaiveCostIfPresent()
 	},
@@ -149,7 +150,7 @@ var revealPacksDefinition = Definition{
 		switch {
 		case !c.Exists(makePackKey(o.Drop)):
 			return CodeWrongDropKind
-		case o.OpenHeight == 0 || wire.Decode(o.Seal, &seal) != nil || seal.Header.Height != o.OpenHeight:
+		case wire.Decode(o.Seal, &seal) != nil || seal.Header.Height != o.OpenHeight || !c.hasOpenTime(&seal):
 			return CodeWrongSeal
 		}
 		// A height has only one valid signature, so a recorded one replaces the pairing.

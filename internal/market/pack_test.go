@@ -69,7 +69,8 @@ func (l *packLedger) openRound(count int) uint64 {
 }
 
 func (l *packLedger) makeReveal(height uint64) market.Operation {
-	return client.RevealPacks(packDrop, new(droptraffic.SealResult(l.Committee, &p.ResultHeader{Height: height, TimeMs: l.sealSeed})))
+	header := p.ResultHeader{Height: height, TimeMs: l.TimeMs, BlockID: p.Hash(slices.Repeat(contract.EncodeCounter(l.sealSeed), 4))}
+	return client.RevealPacks(packDrop, new(droptraffic.SealResult(l.Committee, &header)))
 }
 
 func (l *packLedger) readOpening(index uint64) *client.Opening {

@@ -121,6 +121,7 @@ var drawRaffleDefinition = Definition{
 		d.AddInput(MakeDropKey(o.Drop), contract.AccessWrite)
 		d.AddInput(makeCloseHeightKey(o.Drop), contract.AccessRead)
 		d.AddInput(makeEntryCountKey(o.Drop), contract.AccessRead)
+		d.AddInput(makeCloseTimeKey(o.Drop), contract.AccessRead)
 	},
 	run: requireRaffle(func(c runContext, o Operation, drop Drop) protocol.Code {
 		var seal protocol.Seal
@@ -131,7 +132,8 @@ var drawRaffleDefinition = Definition{
 			return CodeRaffleOpen
 		case drop.Draw.IsDrawn():
 			return CodeAlreadyDrawn
-		case wire.Decode(o.Seal, &seal) != nil || seal.Header.Height != closeHeight || c.Seals.VerifySeal(&seal) != nil:
+		case wire.Decode(o.Seal, &seal) != nil || seal.Header.Height != closeHeight || !c.hasCloseTime(o.Drop, &seal),
+			c.Seals.VerifySeal(&seal) != nil:
 			return CodeWrongSeal
 		}
 		drop.Draw = Draw{EntryCount: contract.GetCounter(c.Read(makeEntryCountKey(o.Drop))), Seed: ComputeSeed(o.Drop, &seal)}

@@ -8,9 +8,9 @@ import (
 // ChunkFinisher is the part of an application that derives records from what a chunk has done. Its writes cause no
 // congestion. Nothing predicts them, so a run that reads one soon afterwards may be repeated.
 type ChunkFinisher interface {
-	// FinishChunk is called from protocol.Rules6 on, after the last transaction of each chunk at height. hasMigration
-	// is the result of HasMigration.
-	FinishChunk(chunk FinishedChunk, height uint64, hasMigration bool)
+	// FinishChunk is called from protocol.Rules6 on, after the last transaction of each chunk of the block with height
+	// and timeMs. hasMigration is the result of HasMigration.
+	FinishChunk(chunk FinishedChunk, height, timeMs uint64, hasMigration bool)
 	// FindDerivedKey returns the key that FinishChunk probably accesses after a change of key. The result serves only to
 	// load state early.
 	FindDerivedKey(key state.Key) (derived state.Key, found bool)

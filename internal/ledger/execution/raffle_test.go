@@ -92,7 +92,7 @@ func closeRaffles(t *testing.T) (drawRaffles func(isForged func(drop uint64) boo
 	closed, _ := executeStep(client.CloseRaffle)
 	genuine := droptraffic.SealResult(s.committee, &closed.Executed.Result.Header)
 	forged := genuine
-	forged.Header.TimeMs++
+	forged.Header.StateRoot[0]++ // Only a pairing rejects it.
 	return func(isForged func(uint64) bool, first uint64) (*execution.Output, int) {
 		firstPrepaid = first
 		return executeStep(func(drop uint64) market.Operation {
