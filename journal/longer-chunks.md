@@ -31,7 +31,7 @@ data must grow with its length, and 32 MiB would fill the queue of a verifier or
 | What assumed 128 | Now |
 |---|---|
 | The congestion limit and costly runs | They apply to each half of a longer chunk. Those *sections* are the chunks of the second cycle, so a contended key's rate and the longest chain stay as they were |
-| The 128 keys of resale records | A chunk's further records add 2^48 to their number, and use 128 further keys. Released clients still prove the first 128. Another modulus would have broken half of their proofs, and a cap the rate of resales |
+| The 128 keys of resale records | A chunk's further records add 2^48 to their number, and each joins the earlier record of its key. A released client reports both events without amounts. Further keys came first, and were wrong: a model tester saw the released wallet's stream stop for good at the 129th resale, and a gateway could have proven the earlier record instead. Another modulus would have broken half of the proofs, and a cap the rate of resales |
 | Locations in the archive's index | The index's high bits are at the top of the number, so stored segments keep their meaning |
 | The marker of a trim, which is also the first byte of 255 | A list of over 128 batches always has its trim |
 | Released decoders of whole blocks | **They fail.** Receipts keep their format, and trade one hash of the chunk's path for one of the outcome's |

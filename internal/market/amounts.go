@@ -1,6 +1,7 @@
 package market
 
 import (
+	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -95,7 +96,7 @@ func locateResale(e *Event) (state.Key, AmountSource) {
 	return makeResaleKey(e.Outcome.Allocated), AmountsInWrite
 }
 
-func decodeResale(_ *Event, value []byte) (Sale, error) {
-	record, err := decodeRecord[resaleRecord]("resale", value)
+func decodeResale(e *Event, value []byte) (Sale, error) {
+	record, err := decodeRecord[resaleRecord]("resale", contract.SelectRecord(value, e.Outcome.Allocated))
 	return record.Sale, err
 }

@@ -81,7 +81,7 @@ func decodeOfferDeposit(e *Event, _ []byte) (Sale, error) {
 
 // decodeEscrow also sets e.Outbid.
 func decodeEscrow(e *Event, value []byte) (Sale, error) {
-	record, err := decodeRecord[loggedEscrow]("escrow", value)
+	record, err := decodeRecord[loggedEscrow]("escrow", contract.SelectRecord(value, e.Outcome.Allocated))
 	e.Outbid = record.outbid
 	return Sale{Buyer: record.buyer, Seller: record.seller, Price: record.price}, err
 }

@@ -210,9 +210,14 @@ test("only a zero byte is the tombstone of an item", () => {
   assert.throws(() => query.decodeValues(Uint8Array.of(1)), sdk.UnknownRecordError);
 });
 
-test("the resales of a long chunk have 256 keys", () => {
-  const purchase = { account: 1n, operation: { op: "buy_item" } } as Parameters<typeof locateAmounts>[0];
-  const findKey = (allocated: bigint) => locateAmounts(purchase, { status: "ok", allocated } as sdk.Receipt)?.key;
-  assert.deepEqual(findKey(259n), makeKey(0, 0n, 4, 1n));
-  assert.deepEqual(findKey(259n + (1n << 48n)), makeKey(0, 0n, 4, 129n));
+test("two records of a long chunk share a key", () => {
+  const locate = (op: string, allocated: bigint) => {
+    const transaction = { account: 1n, operation: { op } } as Parameters<typeof locateAmounts>[0];
+    return locateAmounts(transaction, { status: "ok", allocated } as sdk.Receipt);
+  };
+  const [resale, refund] = [locate("buy_item", 3n), locate("cancel_offer", 258n + (1n << 48n))];
+  assert.deepEqual([resale?.key, refund?.key], [makeKey(0, 0n, 4, 1n), makeKey(0, 0n, 4, 1n)]);
+  const pair = Uint8Array.of(...[1, 2, 30, 4, 0, 0, 0, 8, 9], ...[5, 5, 60, 5, 8, 9, 0, 0x80], 0, 9, 0x81);
+  assert.equal(resale?.decodeAmounts(pair)?.sale?.price, 30n);
+  assert.deepEqual(refund?.decodeAmounts(pair), { escrow: { account: 5n, amount: 60n } });
 });

@@ -9,10 +9,6 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-// OverflowIndex gives further keys to an application that reuses those of allocated records, and sized them for the
-// shorter chunks before protocol.Rules6.
-const OverflowIndex = 1 << 48
-
 // Host is the contract's only access to the state. The nonce and the fee are already charged. If
 // the run fails, the host discards its effects.
 //
@@ -49,7 +45,7 @@ type Host interface {
 	Increase(key state.Key, amount uint64)
 	// Allocate increments counter, unless it has reached limit, and stores record at the application's
 	// MakeAllocatedKey of its previous value. That index goes to the outcome, not to the contract. If the chunk has
-	// already allocated that key, the index is OverflowIndex higher.
+	// already allocated that key, the index is OverflowIndex higher, and the key gets JoinRecords of both.
 	Allocate(counter state.Key, limit uint64, record []byte) bool
 	// SetPublicKey replaces the public key of the account at key and keeps its balance.
 	SetPublicKey(key state.Key, publicKey eddsa.PublicKey)

@@ -198,12 +198,11 @@ func (t *transition) appendElement(list *slot, element uint64) []byte {
 // allocateRecord stores the record of call, which allocates from counter, and returns its index.
 func (t *transition) allocateRecord(at position, call *hostCall, counter *slot) uint64 {
 	index := contract.GetCounter(counter.value)
-	key := t.application.MakeAllocatedKey(call.key, index)
-	if t.getTransactionSlot(at.transaction, key).allocationEnd > at.chunk {
-		index += contract.OverflowIndex
-		key = t.application.MakeAllocatedKey(call.key, index)
+	key, value := t.application.MakeAllocatedKey(call.key, index), call.value
+	if record := t.getTransactionSlot(at.transaction, key); record.allocationEnd > at.chunk {
+		index, value = index+contract.OverflowIndex, contract.JoinRecords(record.value, value)
 	}
-	t.storeAllocatedRecord(at, key, call.value, counter).allocationEnd = at.chunk + 1
+	t.storeAllocatedRecord(at, key, value, counter).allocationEnd = at.chunk + 1
 	return index
 }
 

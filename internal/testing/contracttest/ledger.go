@@ -290,8 +290,7 @@ func (h *host) Allocate(counter state.Key, limit uint64, record []byte) bool {
 	}
 	key := h.ledger.application.MakeAllocatedKey(counter, h.allocated)
 	if slices.Contains(h.ledger.allocatedKeys, key) {
-		h.allocated += contract.OverflowIndex
-		key = h.ledger.application.MakeAllocatedKey(counter, h.allocated)
+		h.allocated, record = h.allocated+contract.OverflowIndex, contract.JoinRecords(h.Read(key), record)
 	}
 	h.allocatedKeys = append(h.allocatedKeys, key)
 	_, earlierDepth, _ := h.ledger.summarizeEffects(effectAllocation, counter)

@@ -15,9 +15,11 @@ import { readValueProof } from "./value.js";
 const RESALE_FIELD = 4;
 const ATOMIC_RESULT_FIELD = 5;
 const RESALE_KEY_COUNT = 128n;
-/** A chunk's records beyond RESALE_KEY_COUNT have this added to their number, and further keys. */
+/** A chunk's records beyond RESALE_KEY_COUNT have this added to their number, and share a key with an earlier one. */
 const OVERFLOW_INDEX = 1n << 48n;
 const ESCROW_MARKER = 0x80;
+const PAIR_MARKER = 0x81;
+const PAIR_TRAILER_BYTES = 3;
 
 /** The seller gets the price less the royalty and the marketplace fee. In a first sale, it is the creator. */
 export interface Sale {
@@ -114,13 +116,21 @@ function decodeEscrow(value: Uint8Array, isAuction: boolean): Escrow | null {
 }
 
 function makeResaleKey(number: bigint) {
-  const index = ((number / 2n) % RESALE_KEY_COUNT) + (number / OVERFLOW_INDEX) * RESALE_KEY_COUNT;
-  return makeKey(GLOBAL_TABLE, 0n, RESALE_FIELD, index);
+  return makeKey(GLOBAL_TABLE, 0n, RESALE_FIELD, (number / 2n) % RESALE_KEY_COUNT);
+}
+
+/** The twin of contract.SelectRecord in Go. A pair of records ends with the length of the first and PAIR_MARKER. */
+function selectRecord(value: Uint8Array, number: bigint): Uint8Array {
+  const end = value.length - PAIR_TRAILER_BYTES;
+  if (end < 0 || value.at(-1) !== PAIR_MARKER) return value;
+  const middle = Math.min(new DataView(value.buffer, value.byteOffset).getUint16(end), end);
+  return number >= OVERFLOW_INDEX ? value.subarray(middle, end) : value.subarray(0, middle);
 }
 
 /** An even number is that of a movement of an escrow, and an odd one that of a sale. */
 function locateLogged({ op, allocated }: EventFields): AmountRecord {
-  const decodeAmounts = (value: Uint8Array): Amounts | null => {
+  const decodeAmounts = (records: Uint8Array): Amounts | null => {
+    const value = selectRecord(records, allocated);
     const sale = allocated % 2n === 1n ? decodeResale(value) : undefined;
     const escrow = sale === undefined ? decodeEscrow(value, op !== "cancel_offer") : null;
     return sale ? { sale } : escrow && { escrow };
@@ -165,7 +175,8 @@ const AMOUNT_RECORDS: Record<
   // The record has the form of a resale by the owner.
   owner: (event) => AMOUNT_RECORDS.resale(event),
   resale({ allocated }) {
-    return allocated === 0n ? undefined : { key: makeResaleKey(allocated), isWritten: true, decodeSale: decodeResale };
+    const decodeSale = (value: Uint8Array) => decodeResale(selectRecord(value, allocated));
+    return allocated === 0n ? undefined : { key: makeResaleKey(allocated), isWritten: true, decodeSale };
   },
   offer: ({ sender, drop, price }) => ({
     key: makeKey(DROP_TABLE, drop, FIELDS.record),
