@@ -97,6 +97,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Consensus convicted a verifier"}
 
+      - alert: RemintDrawBudgetLow
+        expr: remint_consensus_spent_draws > 344
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Voids have spent {{ $value }} of the budget's 688 draws"}
+
       - alert: RemintVerifiersDemoted
         expr: remint_executor_flagged_verifiers > 0
         for: 30m

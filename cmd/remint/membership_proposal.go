@@ -33,6 +33,7 @@ func newProposeCommand() *cobra.Command {
 	flags.IntVar(&terms.ClusterSize, "cluster-size", 0, "least collectors in a cluster (default: the smallest one, or all that remain)")
 	flags.BoolVar(&terms.Reshares, "reshare", false, "give the consensus nodes new key shares, even if none joins or leaves")
 	flags.Uint64Var(&terms.PeerProtocol, "peer-protocol", 0, "the peer protocol `VERSION` of the staged binaries (default: unchanged)")
+	renewsDraws := flags.Bool("renew-draws", false, "grant a new budget for the draws that voids supersede")
 	addParameterChangeFlags(flags)
 	addPayoutFlag(flags, &terms.PayoutAccounts)
 	approval := addApprovalFlags(command)
@@ -65,6 +66,9 @@ func newProposeCommand() *cobra.Command {
 		}
 		if err := report.CheckReadiness(&terms.Change); err != nil {
 			return err
+		}
+		if *renewsDraws {
+			terms.DrawBudget = report.GetChainState().Draws.Number + 1
 		}
 		proposal, err := ceremony.MakeProposal(committee, report.GetChainState(), terms)
 		if err != nil {

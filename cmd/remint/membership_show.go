@@ -40,10 +40,12 @@ func newShowCommand() *cobra.Command {
 		} else if *isJSON {
 			return json.NewEncoder(output).Encode(map[string]any{
 				"epoch": report.Epoch, "reporter": report.Reporter, "upgrades": report.ListUpgrades(), "proposals": append([]membership.Tally{}, report.Proposals...),
+				"draw_budget": report.Draws,
 			})
 		}
 		fmt.Fprintf(output, "\nreporter    %s\nconvicted   executors %v, verifiers %v\nproposals   %d\n", report.Reporter,
 			slices.Collect(report.ConvictedExecutors.All()), slices.Collect(report.ConvictedVerifiers.All()), len(report.Proposals))
+		printDraws(output, report.Draws)
 		printUpgrades(output, report.ListUpgrades(), protocol.MaxRoleSize)
 		for _, tally := range report.Proposals {
 			fmt.Fprintln(output, "\nproposal   ", tally.ID)
@@ -119,10 +121,20 @@ func printChange(output io.Writer, committee *protocol.Committee, change *protoc
 	if change.PeerProtocol != 0 {
 		fmt.Fprintf(output, "%-22s %d, CHANGED\n", "peer_protocol", change.PeerProtocol)
 	}
+	if change.DrawBudget != 0 {
+		fmt.Fprintf(output, "%-22s %d, RENEWED\n", "draw_budget", change.DrawBudget)
+	}
 	if change.Parameters != nil {
 		printParameters(output, *change.Parameters, committee.Parameters)
 	}
 	printPayoutAccounts(output, change.PayoutAccounts)
+}
+
+// printDraws prints nothing if draws is nil.
+func printDraws(output io.Writer, draws *membership.DrawStatus) {
+	if draws != nil {
+		fmt.Fprintln(output, "draws      ", draws)
+	}
 }
 
 func printTally(output io.Writer, tally *membership.Tally) {

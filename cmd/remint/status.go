@@ -26,7 +26,12 @@ func newStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		upgrades, upgradeErr := fetchUpgrades(command.Context(), ledger)
+		var upgrades []membership.Readiness
+		var draws *membership.DrawStatus
+		report, upgradeErr := fetchMembershipReport(command.Context(), ledger)
+		if upgradeErr == nil {
+			upgrades, draws = report.ListUpgrades(), report.Draws
+		}
 		diagnosis, diagnosisErr := fetchDiagnosis(command.Context(), ledger, status.Gateway)
 		if *isJSON {
 			return json.NewEncoder(command.OutOrStdout()).Encode(struct {
@@ -35,7 +40,8 @@ func newStatusCommand() *cobra.Command {
 				Stalls       []client.Stall         `json:"stalls"`
 				Absent       []client.MissingNode   `json:"absent"`
 				OutsideSeals []client.OutsideSeal   `json:"outside_seals,omitempty"`
-			}{status, upgrades, diagnosis.Stalls, diagnosis.Absent, diagnosis.OutsideSeals})
+				Draws        *membership.DrawStatus `json:"draw_budget,omitempty"`
+			}{status, upgrades, diagnosis.Stalls, diagnosis.Absent, diagnosis.OutsideSeals, draws})
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(),
 			"gateway     %s (ready: %t)\nordered     height %d, %d operations\nsealed      height %d, %d operations, %s ago\n"+
@@ -43,6 +49,7 @@ func newStatusCommand() *cobra.Command {
 			status.Gateway, status.IsReady, status.OrderedHeight, status.OrderedTransactions,
 			status.SealedHeight, status.SealedTransactions, ledger.Now().Sub(status.SealedTime).Round(time.Millisecond),
 			status.StateRoot, status.ConvictedExecutors, status.ConvictedVerifiers, status.DemotedVerifiers)
+		printDraws(command.OutOrStdout(), draws)
 		printDiagnosis(command.OutOrStdout(), diagnosis, diagnosisErr)
 		if printUpgrades(command.OutOrStdout(), upgrades, maxStatusNames); upgradeErr != nil {
 			fmt.Fprintln(command.OutOrStdout(), "upgrade     unknown:", upgradeErr)
@@ -52,16 +59,12 @@ func newStatusCommand() *cobra.Command {
 	return command
 }
 
-func fetchUpgrades(ctx context.Context, ledger *client.Client) ([]membership.Readiness, error) {
+func fetchMembershipReport(ctx context.Context, ledger *client.Client) (*membership.Report, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusDetailTimeout)
 	defer cancel()
 	committee, err := ledger.GetCommittee(ctx)
 	if err != nil {
 		return nil, err
 	}
-	report, err := membership.NewClient(committee).FetchReport(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return report.ListUpgrades(), nil
+	return membership.NewClient(committee).FetchReport(ctx)
 }

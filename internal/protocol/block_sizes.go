@@ -39,7 +39,7 @@ const (
 	maxSealRecordBytes = maxSealBytes + MaxBlockBatches*maxFixedBytes + MaxRoleSize*maxNodeSignatureBytes +
 		maxApprovalGroups*maxQuorumBytes
 	// The last term is a signed bitmap from each member of a role.
-	maxOrderedBlockBytes = maxFixedBytes + 3*maxBitmapBytes + (MaxVoids+maxPeakVoids+1)*2*maxIntegerBytes +
+	maxOrderedBlockBytes = maxFixedBytes + 3*maxBitmapBytes + (MaxVoids+maxBudgetVoids+maxPeakVoids+1)*2*maxIntegerBytes +
 		MaxBlockBatches*maxBatchHeaderBytes + maxSealBytes + MaxBlockDecisions*(maxFixedBytes+maxQuorumBytes) +
 		MaxRoleSize*(maxIntegerBytes+maxBitmapBytes+maxNodeSignatureBytes)
 

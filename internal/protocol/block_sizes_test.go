@@ -46,6 +46,7 @@ func TestLongestEncodingsFitTheirBounds(t *testing.T) {
 		reflect.TypeFor[[]NodeSignature]():     MaxRoleSize,
 		reflect.TypeFor[[]QuorumSignature]():   maxApprovalGroups,
 		reflect.TypeFor[[]Void]():              MaxVoids,
+		reflect.TypeFor[[]DrawCharge]():        chargeLifetime,
 		reflect.TypeFor[[]Hash]():              maxPeakVoids / voidsPerPeak,
 		reflect.TypeFor[[]BatchHeader]():       MaxBlockBatches,
 		reflect.TypeFor[[]CertifiedDecision](): MaxBlockDecisions,

@@ -44,6 +44,8 @@ type ChainState struct {
 	EndHeight uint64
 	// ResultPeaks holds the peaks of GetAccumulator. It is nil before Rules6.
 	ResultPeaks []Hash
+	// Draws is zero before Rules6.
+	Draws DrawBudget
 }
 
 // endMarker is the BatchIndex of a last element of the encoded Voids whose Height is EndHeight.
@@ -53,15 +55,16 @@ const endMarker = MaxBlockBatches
 func (s *ChainState) Code(c *wire.Codec) {
 	wire.Uint(c, &s.SealedHeight)
 	wire.Uint(c, &s.KeptHeight)
-	voids := appendPeakVoids(slices.Clip(s.Voids), s.ResultPeaks)
+	voids := appendPeakVoids(appendBudgetVoids(slices.Clip(s.Voids), &s.Draws), s.ResultPeaks)
 	if s.EndHeight > 0 {
 		voids = append(voids, Void{s.EndHeight, endMarker})
 	}
-	if wire.List(c, &voids, MaxVoids+maxPeakVoids+1); c.IsDecoding() {
+	if wire.List(c, &voids, MaxVoids+maxBudgetVoids+maxPeakVoids+1); c.IsDecoding() {
 		if last := len(voids) - 1; last >= 0 && voids[last].BatchIndex == endMarker && voids[last].Height > 0 {
 			s.EndHeight, voids = voids[last].Height, voids[:last]
 		}
 		voids, s.ResultPeaks = cutPeakVoids(c, voids)
+		voids, s.Draws = cutBudgetVoids(c, voids)
 		s.Voids = append(s.Voids, voids...)
 	}
 	s.Demoted.Code(c)
@@ -94,7 +97,7 @@ func (s *ChainState) GetVoided(height uint64) bitmap.Bitmap {
 	return voided
 }
 
-// Allows reports whether decision is applicable to s and changes it.
+// Allows reports whether decision is applicable to s and changes it. A void may still have to wait for the DrawBudget.
 func (s *ChainState) Allows(decision Decision) bool {
 	switch decision.Kind {
 	case VoidBatch:
@@ -106,6 +109,10 @@ func (s *ChainState) Allows(decision Decision) bool {
 		return decision.Height > s.KeptHeight && decision.Index == s.GetVoided(decision.Height).Count()
 	case EndEpoch:
 		return s.EndHeight == 0 && decision.Height == 0 && decision.Index == 0
+	case SettleDraws:
+		return decision.Index < s.Draws.GetChargedHeights(decision.Height)
+	case RenewDraws:
+		return decision.Height == 0 && decision.Index == s.Draws.Number+1
 	case ConvictWrongResult:
 		return decision.Index < MaxRoleSize && !s.ConvictedExecutors.Has(decision.Index)
 	default:
@@ -113,7 +120,8 @@ func (s *ChainState) Allows(decision Decision) bool {
 	}
 }
 
-// ApplyDecision returns s after decision, which s must allow, in the block at height.
+// ApplyDecision returns s after decision, which s must allow, in the block at height. It leaves Draws to
+// Committee.ApplyDecision.
 func (s ChainState) ApplyDecision(decision Decision, height uint64) ChainState {
 	switch decision.Kind {
 	case VoidBatch:
@@ -125,7 +133,7 @@ func (s ChainState) ApplyDecision(decision Decision, height uint64) ChainState {
 	case ConvictWrongResult:
 		s.ConvictedExecutors = s.ConvictedExecutors.Clone()
 		s.ConvictedExecutors.Set(decision.Index)
-	default:
+	case ConvictFalseChallenge, ConvictWrongApproval:
 		s.ConvictedVerifiers = s.ConvictedVerifiers.Clone()
 		s.ConvictedVerifiers.Set(decision.Index)
 	}
@@ -151,11 +159,13 @@ func (c *Committee) ComputeChainState(parent *BlockHeader, payload *Payload) (Ch
 		chainState = chainState.ApplySeal(height)
 	}
 	for _, certified := range payload.Decisions {
-		if certified.Decision.Height > parent.Height || !chainState.Allows(certified.Decision) {
+		next, isAllowed := c.ApplyDecision(chainState, certified.Decision, parent.Height+1)
+		if certified.Decision.Height > parent.Height || !isAllowed {
 			return ChainState{}, newInvalidError("decision %+v after height %d", certified.Decision, parent.Height)
 		}
-		chainState = chainState.ApplyDecision(certified.Decision, parent.Height+1)
+		chainState = next
 	}
+	chainState.Draws = chainState.Draws.expireCharges(parent.Height + 1)
 	if len(payload.DemotionReports) > 0 {
 		err := c.checkDemotionReports(payload.DemotionReports, parent.Height)
 		if err != nil {

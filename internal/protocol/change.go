@@ -36,6 +36,8 @@ type Change struct {
 	PayoutAccounts PayoutAccounts `json:"payout_accounts,omitempty"`
 	// PeerProtocol, if not 0, is the one that nodes speak from this epoch on.
 	PeerProtocol uint64 `json:"peer_protocol,omitempty"`
+	// DrawBudget, if it exceeds the chain's DrawBudget.Number, renews that budget before the epoch ends.
+	DrawBudget int `json:"draw_budget,omitempty"`
 }
 
 // Entry is a Member, without a Cluster or ShareKey, and its role.
@@ -196,6 +198,12 @@ func (c *Committee) CheckChange(change *Change, chainState *ChainState) error {
 	}
 	if change.PeerProtocol != 0 && change.PeerProtocol < Implemented.PeerProtocol {
 		return fmt.Errorf("peer_protocol=%d, expected at least the current %d", change.PeerProtocol, Implemented.PeerProtocol)
+	}
+	if change.DrawBudget != 0 && c.Parameters.RulesVersion < Rules6 {
+		return fmt.Errorf("draw_budget=%d under rules_version=%d, which has no such budget", change.DrawBudget, c.Parameters.RulesVersion)
+	}
+	if nextNumber := chainState.Draws.Number + 1; change.DrawBudget < 0 || change.DrawBudget > nextNumber {
+		return fmt.Errorf("draw_budget=%d, expected 0 to %d", change.DrawBudget, nextNumber)
 	}
 	violations := []error{next.checkDistinctMembers()}
 	for role := range peer.Gateway {

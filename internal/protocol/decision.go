@@ -21,9 +21,15 @@ const (
 	// EndEpoch approves the Change with ChangeID, and makes its block the last of the epoch. Height and
 	// Index are 0.
 	EndEpoch
+	// SettleDraws lowers the DrawCharge of the block at Height to Index heights, above which its voids superseded no draw.
+	SettleDraws
+	// RenewDraws replaces the DrawBudget by an unspent one whose Number is Index. Height is 0.
+	RenewDraws
 )
 
-var decisionNames = []string{"void_batch", "keep_height", "wrong_result", "false_challenge", "wrong_approval", "end_epoch"}
+var decisionNames = []string{
+	"void_batch", "keep_height", "wrong_result", "false_challenge", "wrong_approval", "end_epoch", "settle_draws", "renew_draws",
+}
 
 func (k DecisionKind) String() string { return getName(decisionNames, k) }
 
@@ -39,7 +45,7 @@ type Decision struct {
 // Code implements wire.Coder.
 func (d *Decision) Code(c *wire.Codec) {
 	wire.Uint(c, &d.Kind)
-	if d.Kind > EndEpoch {
+	if d.Kind > RenewDraws {
 		c.Reject("unknown decision kind %d", uint8(d.Kind))
 	}
 	wire.Uint(c, &d.Height)

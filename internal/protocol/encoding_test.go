@@ -75,7 +75,11 @@ func restrictValue(random *rand.Rand, pointer any) {
 	case *ExecutedBlock:
 		value.EncodedEffects = nil // It is derived from Effects.
 	case *DecisionKind:
-		*value %= EndEpoch + 1
+		*value %= RenewDraws + 1
+	case *DrawBudget:
+		value.SpentCount = 1 + value.SpentCount%MaxSpentDraws
+	case *DrawCharge:
+		value.HeightCount = 1 + value.HeightCount%MaxDrawnHeights
 	case *Decision:
 		if value.Kind != EndEpoch {
 			value.ChangeID = Hash{}

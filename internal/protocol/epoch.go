@@ -103,6 +103,7 @@ func (c *Committee) MakeFirstBlock() *Block {
 		OrderedTransactions: last.OrderedTransactions, OrderedBytes: last.OrderedBytes, PayloadHash: new(Payload).ComputeHash(),
 		ChainState: ChainState{
 			SealedHeight: last.Height, KeptHeight: last.Height, ResultPeaks: c.computeFirstPeaks(),
+			Draws:              c.Previous.carryDrawBudget(c.Transition),
 			ConvictedExecutors: renumberConvicted(peer.Executor), ConvictedVerifiers: renumberConvicted(peer.Verifier),
 		},
 	}}

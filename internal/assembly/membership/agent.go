@@ -148,6 +148,9 @@ func (a *Agent) makeReport() *Report {
 	report := &Report{Epoch: a.committee.Epoch, Versions: a.committee.GetRunningVersions(), Offers: a.offers.listOffers(a.processIDs)}
 	if chainState := a.role.GetChainState(); chainState != nil {
 		report.ConvictedExecutors, report.ConvictedVerifiers = chainState.ConvictedExecutors, chainState.ConvictedVerifiers
+		if a.committee.Parameters.RulesVersion >= protocol.Rules6 {
+			report.Draws = &DrawStatus{Number: chainState.Draws.Number, RemainingCount: chainState.Draws.CountRemaining()}
+		}
 	}
 	return report
 }

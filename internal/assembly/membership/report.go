@@ -25,9 +25,21 @@ type Report struct {
 	Versions           protocol.Versions `json:"versions"`
 	ConvictedExecutors bitmap.Bitmap     `json:"convicted_executors"`
 	ConvictedVerifiers bitmap.Bitmap     `json:"convicted_verifiers"`
+	// Draws is nil before Rules6, and while the node has no role.
+	Draws *DrawStatus `json:"draw_budget,omitempty"`
 	// Offers holds the later versions that each member is ready to run, by role and index.
 	Offers    [peer.Gateway][][]protocol.Versions `json:"offers"`
 	Proposals []Tally                             `json:"proposals"`
+}
+
+// DrawStatus is the state of the chain's protocol.DrawBudget.
+type DrawStatus struct {
+	Number         int `json:"number"`
+	RemainingCount int `json:"remaining"`
+}
+
+func (s DrawStatus) String() string {
+	return fmt.Sprintf("%d of %d remain in budget %d", s.RemainingCount, protocol.MaxSpentDraws, s.Number)
 }
 
 // Tally is the progress of one proposal.
@@ -75,9 +87,13 @@ type Readiness struct {
 	IsReady bool                `json:"ready"`
 }
 
-// GetChainState returns the convictions.
+// GetChainState returns the convictions and the number of the draw budget.
 func (r *Report) GetChainState() *protocol.ChainState {
-	return &protocol.ChainState{ConvictedExecutors: r.ConvictedExecutors, ConvictedVerifiers: r.ConvictedVerifiers}
+	chainState := &protocol.ChainState{ConvictedExecutors: r.ConvictedExecutors, ConvictedVerifiers: r.ConvictedVerifiers}
+	if r.Draws != nil {
+		chainState.Draws.Number = r.Draws.Number
+	}
+	return chainState
 }
 
 // FindTally returns the tally of the proposal with id, or nil.

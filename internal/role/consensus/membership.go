@@ -36,22 +36,28 @@ func (m *membership) pollChanges() {
 
 func (m *membership) reviewChange(data []byte) {
 	decision, chainState := protocol.MakeEndDecision(data), m.node.chain.GetTip().ChainState
-	if m.isReviewed[decision] || chainState.EndHeight > 0 {
+	if m.isReviewed[decision] {
 		return
 	}
 	m.isReviewed[decision] = true
+	var change *protocol.Change
 	var err error
 	m.env.Go(func() {
-		var change *protocol.Change
 		if change, err = protocol.ParseChange(data); err == nil {
 			err = m.config.Committee.CheckChange(change, &chainState)
 		}
 	}, func() {
-		if err != nil {
+		switch {
+		case err == nil && change.DrawBudget > chainState.Draws.Number:
+			// The renewal comes first, and also after the end, because the epoch's last seal may need a void.
+			m.node.sealer.VoteToRenewDraws(change.DrawBudget)
+			delete(m.isReviewed, decision)
+		case chainState.EndHeight > 0:
+		case err != nil:
 			m.env.Logger().Warn("refusing a membership change", "change", decision.ChangeID.String(), "error", err)
-			return
+		default:
+			m.node.sealer.VoteToEndEpoch(decision)
 		}
-		m.node.sealer.VoteToEndEpoch(decision)
 	})
 }
 

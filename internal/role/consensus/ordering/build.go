@@ -71,8 +71,11 @@ func (o *Orderer) selectSealingPayload(parent *protocol.BlockHeader, seal *proto
 		if certified.Decision.Kind == protocol.EndEpoch && !o.Committee.CanEndEpoch(parent, chainState.SealedHeight) {
 			continue
 		}
-		if decision := certified.Decision; len(payload.Decisions) < protocol.MaxBlockDecisions && decision.Height <= parent.Height && chainState.Allows(decision) {
-			payload.Decisions, chainState = append(payload.Decisions, certified), chainState.ApplyDecision(decision, parent.Height+1)
+		if len(payload.Decisions) == protocol.MaxBlockDecisions || certified.Decision.Height > parent.Height {
+			continue
+		}
+		if next, isAllowed := o.Committee.ApplyDecision(chainState, certified.Decision, parent.Height+1); isAllowed {
+			payload.Decisions, chainState = append(payload.Decisions, certified), next
 		}
 	}
 	return payload

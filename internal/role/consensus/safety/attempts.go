@@ -9,15 +9,15 @@ import (
 )
 
 // Each draw is one chance for a wrong result (I9), and a void gives every unsealed height a new input,
-// and so new attempts. These constants bound the total; docs/guarantees.md derives its figures from them.
+// and so new attempts. The package comment bounds the total.
 const (
 	// MaxPendingHeights is the number of heights above the sealed one at which a node signs.
 	MaxPendingHeights = 256
 	// MaxPipelinedAttempts is the number of inputs of one block for which an executor is counted before
 	// the parent result is sealed. After that, only a void in the block itself renews an attempt.
 	MaxPipelinedAttempts = 2
-	// MaxUnsealedAttempts bounds an executor's attempts, at all heights, that have not led to a seal. It
-	// covers two voids that each supersede all pipelined attempts.
+	// MaxUnsealedAttempts bounds an executor's attempts that have not led to a seal, in an epoch before Rules6, whose
+	// chain has no DrawBudget.
 	MaxUnsealedAttempts = 2 * MaxPipelinedAttempts * MaxPendingHeights
 	// AttemptRefundInterval is the number of finalized blocks after which one such attempt is refunded.
 	AttemptRefundInterval = 256
@@ -46,13 +46,14 @@ func (r *AttemptRecord) Code(c *wire.Codec) {
 	r.Executors.Code(c)
 }
 
-// ListUsableSigners returns the signers of the result with header that are neither convicted nor counted
+// ListUsableSigners returns the signers of the result with header that are not convicted, excluded or counted
 // toward another result of the same input.
 func (c *Commitments) ListUsableSigners(chain Chain, header *protocol.ResultHeader, signatures []protocol.NodeSignature) (signers []int) {
 	resultID := header.ComputeID()
 	for _, signature := range signatures {
 		counted, isCounted := c.attempts[header.Height][makeAttemptKey(signature.Index, header)]
-		if (!isCounted || counted == resultID) && !chain.ChainState.ConvictedExecutors.Has(signature.Index) {
+		isBarred := c.excluded.Has(signature.Index) || chain.ChainState.ConvictedExecutors.Has(signature.Index)
+		if (!isCounted || counted == resultID) && !isBarred {
 			signers = append(signers, signature.Index)
 		}
 	}
@@ -82,12 +83,19 @@ func (c *Commitments) canSpendAttempt(chain Chain, executor int, header *protoco
 			inputCount++
 		}
 	}
-	return c.unsealedAttempts[executor] < MaxUnsealedAttempts && (inputCount < MaxPipelinedAttempts || header.Parent == chain.SealedID)
+	if inputCount >= MaxPipelinedAttempts && header.Parent != chain.SealedID {
+		return false
+	}
+	if c.committee.Parameters.RulesVersion < protocol.Rules6 {
+		return c.unsealedAttempts[executor] < MaxUnsealedAttempts
+	}
+	return header.Height <= chain.SealedHeight+protocol.MaxDrawnHeights
 }
 
 // RestoreAttempts records stored attempts.
 func (c *Commitments) RestoreAttempts(record *AttemptRecord) {
 	height, resultID := record.Header.Height, record.Header.ComputeID()
+	c.sharedHeight = max(c.sharedHeight, height)
 	if c.attempts[height] == nil {
 		c.attempts[height] = map[attemptKey]protocol.Hash{}
 	}

@@ -1,9 +1,3 @@
-// Package safety decides what a consensus node may sign in sealing: draw shares, seal votes and
-// attestations that a batch is missing. It has the rules of drawing and sealing of docs/architecture.md.
-//
-// It is a state machine without a clock, a network or a disk, so no timeout and no scheduling decision can
-// affect a rule (I2). Package sealing checks that a result is valid and approved, asks here, and syncs
-// each new commitment before it releases the signature (I4).
 package safety
 
 import (
@@ -18,8 +12,9 @@ import (
 type Chain struct {
 	// ChainState is that of the highest finalized block.
 	ChainState *protocol.ChainState
-	// SealedID is the ID of the highest sealed result.
-	SealedID protocol.Hash
+	// SealedID and SealedHeight are those of the highest sealed result.
+	SealedID     protocol.Hash
+	SealedHeight uint64
 }
 
 // Commitments is what one node has signed at the unsealed heights.
@@ -27,9 +22,12 @@ type Commitments struct {
 	abstention
 	// attempts holds, by height, the result toward which each executor was counted.
 	attempts map[uint64]map[attemptKey]protocol.Hash
-	// unsealedAttempts counts, by executor, the attempts that were not refunded. A restart keeps only
-	// those of unsealed heights.
+	// unsealedAttempts counts, by executor, the attempts that were not refunded. It limits them only before Rules6.
 	unsealedAttempts map[int]int
+	// sharedHeight is at least the height of each result with the node's draw share that no finalized void has superseded.
+	sharedHeight uint64
+	// excluded holds the executors that were counted toward a result which a seal contradicts.
+	excluded bitmap.Bitmap
 	// votes and attested hold, by height, the voted results and the indexes of the attested batches.
 	votes    map[uint64][]vote
 	attested map[uint64]bitmap.Bitmap
@@ -111,10 +109,14 @@ func (c *Commitments) RestoreAttestations(height uint64, attested bitmap.Bitmap)
 // GetAttested returns the read-only indexes of the attested batches of height.
 func (c *Commitments) GetAttested(height uint64) bitmap.Bitmap { return c.attested[height] }
 
-// HandleSealed releases the commitments through the height of the sealed result with header.
-func (c *Commitments) HandleSealed(header *protocol.ResultHeader) {
+// HandleSealed releases the commitments through the height of the sealed result with header. It excludes and returns
+// the executors that were counted toward another result of its input.
+func (c *Commitments) HandleSealed(header *protocol.ResultHeader) (excluded bitmap.Bitmap) {
+	excluded = c.findContradicted(header)
+	c.excluded = c.excluded.Union(excluded)
 	c.refundSealedAttempts(header)
 	c.DeleteBelow(header.Height + 1)
+	return excluded
 }
 
 // DeleteBelow releases the commitments below endHeight, all of whose heights are sealed.

@@ -56,9 +56,10 @@ func TestVoidsRenewAttemptsOnlyAtTheLowestHeight(t *testing.T) {
 	}
 }
 
-func TestExhaustedAttemptsWaitForTheRefund(t *testing.T) {
+func TestExhaustedAttemptsWaitForTheRefundBeforeRules6(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, networkOptions{consensusCount: 1})
+	n.committee.Parameters.RulesVersion = protocol.Rules5
 	for offset := range uint64(safety.MaxUnsealedAttempts) {
 		header := protocol.ResultHeader{Height: 1<<20 + offset}
 		n.sealers[0].table.commitments.RestoreAttempts(&safety.AttemptRecord{

@@ -81,7 +81,7 @@ func (p *decisionPool) isUndecided(decision protocol.Decision) bool {
 	switch decision.Kind {
 	case protocol.VoidBatch, protocol.KeepHeight:
 		return decision.Height > p.getSealedHeight() && decision.Height-p.getSealedHeight() <= maxPendingHeights
-	case protocol.EndEpoch:
+	case protocol.EndEpoch, protocol.SettleDraws, protocol.RenewDraws:
 		return true
 	case protocol.ConvictWrongResult:
 		return decision.Height == 0 && decision.Index < len(p.committee.Executors)
@@ -133,8 +133,10 @@ func (p *decisionPool) isDisputed(height uint64) bool {
 			return true
 		}
 	}
-	// Only voids and keeps have a height.
-	return slices.ContainsFunc(p.ordered, func(b *ballot) bool { return b.decision.Height == height })
+	// Only voids, keeps and settlements have a height.
+	return slices.ContainsFunc(p.ordered, func(b *ballot) bool {
+		return b.decision.Height == height && b.decision.Kind != protocol.SettleDraws
+	})
 }
 
 func (p *decisionPool) voteToConvict(kind protocol.DecisionKind, index int) {

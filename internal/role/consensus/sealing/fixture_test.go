@@ -197,8 +197,9 @@ func selectPayload(leader *Sealer, parent *protocol.BlockHeader) protocol.Payloa
 		payload.Seal, chainState = &seal, chainState.ApplySeal(seal.Header.Height)
 	}
 	for _, certified := range leader.ListDecisions() {
-		if len(payload.Decisions) < protocol.MaxBlockDecisions && chainState.Allows(certified.Decision) {
-			payload.Decisions, chainState = append(payload.Decisions, certified), chainState.ApplyDecision(certified.Decision, parent.Height+1)
+		next, isAllowed := leader.committee.ApplyDecision(chainState, certified.Decision, parent.Height+1)
+		if len(payload.Decisions) < protocol.MaxBlockDecisions && isAllowed {
+			payload.Decisions, chainState = append(payload.Decisions, certified), next
 		}
 	}
 	return payload

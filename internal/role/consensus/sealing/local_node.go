@@ -43,7 +43,7 @@ type chainPosition struct {
 func (c *chainPosition) getSealedHeight() uint64 { return c.seal.Header.Height }
 
 func (c *chainPosition) getChain() safety.Chain {
-	return safety.Chain{ChainState: &c.tip.ChainState, SealedID: c.sealedID}
+	return safety.Chain{ChainState: &c.tip.ChainState, SealedID: c.sealedID, SealedHeight: c.getSealedHeight()}
 }
 
 // faultyPeers holds the nodes that sent an invalid BLS signature. All components of a Sealer ignore their

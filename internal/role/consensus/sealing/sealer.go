@@ -82,7 +82,7 @@ type Sealer struct {
 
 // OpenStore opens the store of a Sealer in epoch.
 func OpenStore(env node.Env, epoch uint64) (storage.Store, error) {
-	store, err := node.OpenEpochStore(env, "sealing", storage.Small, epoch, nil)
+	store, err := node.OpenEpochStore(env, "sealing", storage.Small, epoch, carryExclusions)
 	if err != nil {
 		return nil, fmt.Errorf("open sealing store: %w", err)
 	}
@@ -198,6 +198,7 @@ func (s *Sealer) HandleFinalized(block *protocol.Block) {
 	}
 	s.table.addBlock(block)
 	s.decisions.pruneBallots()
+	s.decisions.castVotes(s.table.commitments.SettleVoids(s.table.getChain(), block))
 	s.advanceHeights()
 	if block.Header.ChainState.SealedHeight > s.table.getSealedHeight() {
 		s.requester.requestSeals()
@@ -245,6 +246,11 @@ func (s *Sealer) GetLatestRecord() *protocol.SealRecord { return s.table.record 
 
 // VoteToEndEpoch votes for an EndEpoch decision that the node's operator has approved.
 func (s *Sealer) VoteToEndEpoch(decision protocol.Decision) { s.decisions.castVote(decision) }
+
+// VoteToRenewDraws votes for the DrawBudget with number, which the node's operator has approved.
+func (s *Sealer) VoteToRenewDraws(number int) {
+	s.decisions.castVote(protocol.Decision{Kind: protocol.RenewDraws, Index: number})
+}
 
 // ListDecisions returns the certified decisions that the finalized tip allows, lowest height
 // first. The caller selects up to MaxBlockDecisions that the ChainState of its block allows in turn.

@@ -32,10 +32,13 @@ func (t *heightTable) appendRecord(record *protocol.SealRecord) (convictions []p
 			header.Height, header.Parent, t.sealedID)
 	}
 	state := t.getHeight(header.Height)
-	t.saveSeal(record, state)
+	excluded := t.commitments.HandleSealed(header)
+	t.saveSeal(record, state, excluded)
 	t.setSeal(record.GetSeal())
 	t.record = record
-	t.commitments.HandleSealed(header)
+	for executor := range excluded.All() {
+		convictions = append(convictions, protocol.Decision{Kind: protocol.ConvictWrongResult, Index: executor})
+	}
 	delete(t.heights, state.height)
 	now := t.env.Now()
 	trace.Record(t.env, trace.Sealed, state.height)

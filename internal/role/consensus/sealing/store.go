@@ -22,6 +22,7 @@ const (
 	tableDecisions                  // Kind, height and index to the Decision that the node voted for.
 	tableAbstention                 // The height through which the node abstains.
 	tableReport                     // Unused. Peer protocols up to 3 stored a report here.
+	tableExclusions                 // The node key of an excluded executor to nothing. It outlasts the epoch.
 )
 
 // The kinds of value in tableHeights. The numbers are part of the format.
@@ -61,9 +62,12 @@ func makeDecisionKey(decision protocol.Decision) []byte {
 	return storage.MakeKey(tableDecisions, uint64(decision.Kind), decision.Height, uint64(decision.Index))
 }
 
-// saveSeal replaces the values of state with record, atomically.
-func (t *heightTable) saveSeal(record *protocol.SealRecord, state *heightState) {
+// saveSeal replaces the values of state with record and the executors that it excludes, atomically.
+func (t *heightTable) saveSeal(record *protocol.SealRecord, state *heightState, excluded bitmap.Bitmap) {
 	batch := makeBatch(storage.MakeKey(tableSeals, state.height), record)
+	for executor := range excluded.All() {
+		batch.Set(makeExclusionKey(&t.committee.Executors[executor]), nil)
+	}
 	for _, key := range state.storedKeys {
 		batch.Delete(key)
 	}
@@ -99,7 +103,8 @@ func (t *heightTable) loadState() (voted []protocol.Decision, err error) {
 			return err
 		}),
 	)
-	return voted, err
+	convictions, exclusionErr := t.loadExclusions()
+	return append(voted, convictions...), errors.Join(err, exclusionErr)
 }
 
 // scanTable calls load with a copy of each entry of table, until load fails.

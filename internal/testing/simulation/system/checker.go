@@ -63,7 +63,7 @@ func newChecker(committee *protocol.Committee, trie *state.Trie, counts map[stri
 		chain:   []protocol.Hash{block.Header.ComputeID()}, sealed: []protocol.Hash{result.ComputeID()},
 		isOrdered: map[protocol.BatchHeader]bool{}, voided: map[uint64]bitmap.Bitmap{}, signed: map[signingSlot]protocol.Hash{},
 		reference: newReference(committee, trie),
-		draws:     drawRecord{sharers: map[protocol.Hash]bitmap.Bitmap{}, blockIDs: map[uint64]protocol.Hash{}},
+		draws:     drawRecord{sharers: map[protocol.Hash]bitmap.Bitmap{}, heights: map[protocol.Hash]uint64{}, blockIDs: map[uint64]protocol.Hash{}},
 	}
 }
 
@@ -205,7 +205,7 @@ func (c *checker) checkDecisions(block *protocol.Block) {
 			voided.Set(decision.Index)
 			c.voided[decision.Height] = voided
 			continue
-		case protocol.KeepHeight, protocol.EndEpoch:
+		case protocol.KeepHeight, protocol.EndEpoch, protocol.SettleDraws, protocol.RenewDraws:
 			continue
 		case protocol.ConvictWrongResult:
 			convicted.Role = peer.Executor
@@ -244,6 +244,7 @@ func (c *checker) recordSealed(id protocol.Hash) {
 
 // checkVoids compares the voided set of each sealed result with the decisions of the whole chain.
 func (c *checker) checkVoids() {
+	c.checkDrawBudget()
 	for height, id := range c.sealed {
 		if voided, expected := c.results[id].Header.Voided, c.voided[uint64(height)]; !voided.Equal(expected) {
 			c.reportViolation("wrong voids: height %d is sealed with Voided=%v, expected %v", height, voided, expected)

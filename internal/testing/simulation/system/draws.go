@@ -11,6 +11,8 @@ type drawRecord struct {
 	faulty bitmap.Bitmap
 	// sharers holds the consensus nodes that sent a share, by result ID.
 	sharers map[protocol.Hash]bitmap.Bitmap
+	// heights holds the height of each drawn result, by ID.
+	heights map[protocol.Hash]uint64
 	// blockIDs holds the block of the drawn results, by height.
 	blockIDs map[uint64]protocol.Hash
 }
@@ -40,8 +42,25 @@ func (c *checker) recordDrawShare(sender peer.ID, share *protocol.DrawShare) {
 	if !found && height >= uint64(len(c.chain)) {
 		c.counts["draw before finalization"]++
 	}
-	c.draws.blockIDs[height] = blockID
+	c.draws.blockIDs[height], c.draws.heights[share.ResultID] = blockID, height
 	c.checkDrawnBlock(height)
+}
+
+// checkDrawBudget compares the drawn results that lost their height under Rules6 with what the chain has charged. All drawn
+// results are correct unless the executors collude, so only a void makes one lose, and each input has one.
+func (c *checker) checkDrawBudget() {
+	failedCount, maxDrawCount := 0, 0
+	for resultID, height := range c.draws.heights {
+		committee := c.committee.FindByHeight(height)
+		if height <= c.getSealedHeight() && c.sealed[height] != resultID && committee.Parameters.RulesVersion >= protocol.Rules6 {
+			failedCount, maxDrawCount = failedCount+1, maxDrawCount+committee.CountDrawsPerInput()
+		}
+	}
+	c.counts["failed draw"] = failedCount
+	chainState := c.getChainState()
+	if chargedCount := chainState.Draws.Number*protocol.MaxSpentDraws + chainState.Draws.SpentCount; maxDrawCount > chargedCount && chainState.EndHeight == 0 {
+		c.reportViolation("uncharged draws: voids superseded %d drawn inputs, which allow %d draws, but the chain has charged %d", failedCount, maxDrawCount, chargedCount)
+	}
 }
 
 // checkDrawnBlock compares the drawn and the finalized block of height, if both exist (I9).

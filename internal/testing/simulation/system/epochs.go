@@ -290,6 +290,13 @@ func (c *checker) recordClosingBlock(id protocol.Hash, block *protocol.Block) {
 	c.recordFinalized(block.Header.Parent)
 	c.checkBatches(block)
 	c.checkDecisions(block)
+	// The last result counts the closing blocks with voids.
+	if chainState := &block.Header.ChainState; chainState.Draws.GetChargedHeights(block.Header.Height) > 0 {
+		voided := c.voided[chainState.EndHeight]
+		voided.Set(voided.Count())
+		c.voided[chainState.EndHeight] = voided
+		c.counts["closing void"]++
+	}
 }
 
 func (c *checker) getChainState() *protocol.ChainState {
