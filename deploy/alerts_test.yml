@@ -119,3 +119,14 @@ tests:
             exp_annotations: {summary: a cannot write or verify its archive}
           - exp_labels: {instance: b, severity: warning}
             exp_annotations: {summary: b cannot write or verify its archive}
+
+  - name: a settled void, and then voids that spend half of the draw budget
+    interval: 1m
+    input_series:
+      - {series: 'remint_consensus_spent_draws{instance="a"}', values: 0 384 0x2 384x5}
+    alert_rule_test:
+      - {alertname: RemintDrawBudgetLow, eval_time: 2m}
+      - alertname: RemintDrawBudgetLow
+        eval_time: 8m
+        exp_alerts:
+          - {exp_labels: {severity: critical, instance: a}, exp_annotations: {summary: "Voids have spent 384 of the budget's 688 draws"}}

@@ -63,7 +63,8 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [longer-chunks](longer-chunks.md) | Keep a block in one cycle of chunks of up to 256, and send no transactions of other chunks | |
 | [sealing](sealing.md) | Draw and seal with one threshold signature each | Widening: [scheduling](scheduling.md) |
 | [early-draw](early-draw.md) | Release the draw share with the Finalize vote | |
-| [draw-budget](draw-budget.md) | Bound the draws per block and per executor | |
+| [draw-budget](draw-budget.md) | Bound the draws per block and per executor | From rules version 6: [scarce-draws](scarce-draws.md) |
+| [scarce-draws](scarce-draws.md) | Charge each void in the chain, and let only operators renew the budget | |
 | [scheduling](scheduling.md) | Schedule verifiers from their reported capacity | [executor-aggregation](executor-aggregation.md) |
 | [deadlines](deadlines.md) | Let a verifier decline what it would answer late | [executor-aggregation](executor-aggregation.md) |
 | [draw-to-receipt](draw-to-receipt.md) | Push to slow verifiers first, ask spare ones in bursts, and omit the slowest | [executor-aggregation](executor-aggregation.md) |

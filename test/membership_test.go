@@ -234,3 +234,18 @@ func TestReplaceNodeOfEachRoleUnderLoad(t *testing.T) {
 	c.checkPromises()
 	t.Logf("load: %s", c.loads[0].output.Bytes())
 }
+
+func TestOperatorsRenewTheDrawBudget(t *testing.T) {
+	c := startChangingNetwork(t)
+	voters := listNames("consensus", 4)
+	c.waitForTally(voters[0], "draws       688 of 688 remain in budget 0")
+	c.beginChange()
+	require.Regexp(t, `draw_budget +1, RENEWED`, c.proposeChange("--renew-draws"))
+	c.runOperatorStep("approve", voters[1], voters[2])
+	c.waitForEpoch(voters...)
+	c.requireSealing()
+	c.waitUntil("status prints the new budget", func() bool {
+		output := runCommand(t, "status", "--genesis", c.getPath("genesis.json"), "--gateway", c.Gateways[0])
+		return strings.Contains(string(output), "draws       688 of 688 remain in budget 1")
+	})
+}

@@ -4,7 +4,7 @@
 //
 // # Normal path
 //
-// All heights are pipelined, up to 256 above the sealed one.
+// All heights are pipelined, up to 256 above the sealed one, and from Rules6 on their draws up to 64.
 //
 //  1. With f+1 SignedResult messages for a result that follows from its parent and block, the node
 //     syncs the signers' attempts and sends the executors its DrawShare. The block must be finalized,
@@ -28,7 +28,7 @@
 // split, holders of the approved result vote for KeepHeight. In the blocks from before its start, a node
 // attests nothing up to the latest draw that the verifiers report (I18). A Challenge is re-executed and
 // forwarded. Executors send wrong tags in a TagAccusation after the seal. A node
-// also joins any conviction that f+1 nodes voted for.
+// also joins any conviction that f+1 nodes voted for. After a block with voids, it votes for SettleDraws.
 //
 // # Components
 //
@@ -44,7 +44,7 @@
 //
 // # Stored state
 //
-// The store "sealing" holds every seal record, the abstention bound, the undecided decision votes
+// The store "sealing" holds every seal record, the abstention bound, the excluded executors, the undecided decision votes
 // and, per unsealed height, the attempts, voted results, attestations and refuted results. Each
 // signature is released only after its record is synced (I4).
 package sealing

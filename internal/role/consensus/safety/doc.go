@@ -1,0 +1,53 @@
+// Package safety decides what a consensus node may sign in sealing: draw shares, seal votes and
+// attestations that a batch is missing. It has the rules of drawing and sealing of docs/architecture.md.
+//
+// It is a state machine without a clock, a network or a disk, so no timeout and no scheduling decision can
+// affect a rule (I2). Package sealing checks that a result is valid and approved, asks here, and syncs
+// each new commitment before it releases the signature (I4).
+//
+// # The bound on failed draws
+//
+// This holds from Rules6 on. There are n consensus nodes, of which f may be faulty and q = n-f are a quorum. All E
+// executors collude, and a result needs k of them. W is protocol.MaxDrawnHeights. The proof assumes that:
+//
+//   - finalized blocks stay final;
+//   - a node that has forgotten a share abstains at its height, or counts against f;
+//   - the faulty verifiers are fixed before each draw, so that one wrong result passes with probability 2^-SecurityBits.
+//
+// The lowest wrong result that is ever sealed has a correct parent, so only the draws of wrong results with a correct
+// parent matter. The finalized chain gives each height one input with a correct parent, which only a void at that or a
+// lower height replaces. Abandoned blocks have no draw. Each such draw is thus for an input that is replaced, or final.
+//
+// Lemma 1: an input has at most D = floor(floor(E/k) q/(q-f)) draws. An honest node counts each executor toward one of
+// its results, so it shares at most E/k draws. A draw takes q-f of the q honest nodes. Fewer faulty nodes lower that ratio.
+//
+// Lemma 2: the replaced inputs have at most protocol.MaxSpentDraws draws for each budget. Let the block at height B have
+// its lowest void at height v. No result of a replaced input exists from B on, since a node shares none before it has
+// finalized B. None is drawn above v+W-1: a node shares at most W heights above its seal, and the old input of v is
+// never sealed. A node that has the new seal of v before B is not among the q-f honest voters of that seal, which
+// leaves too few for a draw. So the block is charged D min(W, B-v), and is invalid if that exceeds the budget.
+// A node that has finalized B shares no replaced result again. It votes for SettleDraws with a count c only if it has
+// shared none from v+c on. A quorum of those votes has an honest node in common with the shares of any draw, so
+// D c covers the block. Only a RenewDraws decision resets the sum, and it needs a quorum of operators. The next epoch
+// continues the sum of the last block, and adds the highest charge for each later block with voids.
+//
+// Lemma 3: the final inputs have at most floor(E W/k q/(q-f)) draws of wrong results. Take the lowest height h at which an
+// honest node counts an executor toward one. Until it has the seal of h, it shares at most W heights from h on, with
+// one attempt for each input. That seal then excludes the executor at this node, through restarts and epochs, and the
+// node votes to convict it. So each of the q honest nodes has E W such attempts, a share takes k, and a draw q-f shares.
+//
+//	  n   E   D   Lemma 2   Lemma 3   Total   Probability at 30 bits   at 20 bits
+//	 64  10   3       688       312   1,000                  9.32e-7      9.54e-4
+//	  7   4   3       688       213     901                  8.40e-7      8.60e-4
+//	  4   4   3       688       192     880                  8.20e-7      8.40e-4
+//	any any   5       688       383   1,071                  9.98e-7      1.03e-3
+//
+// Lemma 3 is not renewed with the budget, but it grows with each new executor: by 31.3 draws in the first row. It grows by
+// 7.3 for each honest node that lacks an exclusion while the chain has not convicted its executor. Such a node has joined,
+// lost or restored its disk, or skipped the seal, for example into the next epoch. A recovery from more than f lost disks
+// breaks the second assumption, and adds at most D W draws.
+//
+// Honest executors have no budget to exhaust: an input always has their attempt. An exhausted DrawBudget stops only voids,
+// and progress within the fault bound needs none, because two honest executors hold each ordered batch. Nodes that have
+// attested a refused void are released by a keep. A renewal needs no seal.
+package safety

@@ -1,0 +1,41 @@
+# A draw budget in the chain
+
+## Problem
+
+[The earlier bound](draw-budget.md) was a counter in each node's memory. A restart or an epoch reset it, and it regained an attempt every 256 blocks,
+so colluding executors had 12 million draws a year. The target was 1,000 for each grant of the operators, with no way for others to exhaust the honest executors' part.
+
+No node can tell honest executors behind a partition from colluders that withhold their chunks. If a void may supersede a draw, a partition can therefore spend any budget.
+What runs out must be something that progress does not need. Within the fault bound, that is the void: two honest executors hold each ordered batch.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Store each node's counters | Reasoned only. A new or emptied node has none, and a partition exhausts the honest executors. |
+| A draw share and a void attestation exclude each other | Reasoned only. A split then needs a keep without approvals, which can make a lost batch permanent. |
+| Near exhaustion, draw only on sealed parents | Reasoned only. Each void still costs 3 draws, and a partition could leave the network at one height per seal latency. |
+| Charge each void its worst case in the chain | Reasoned only. Three lost batches would spend the budget, although nobody had signed above them. |
+| The same, and a quorum lowers the charge afterwards | Chosen. A node that has finalized the void shares no superseded result again, so its vote needs no lock. |
+
+## What the proof found
+
+The proof is in the comment of package `safety`. Writing it first showed three gaps that had nothing to do with the counter:
+
+- **Draws that end in a conviction count too.** At 256 heights above the seal, they alone allow 1,250. Nodes now draw 64 heights ahead, which is 3.2 s at 20 blocks a second.
+  A void's highest charge falls from 768 to 192 with it.
+- **A conviction can be late, or lost after an epoch's last block.** A node now excludes the signers as soon as it has the seal, and keeps that in later epochs.
+- **The next epoch never sees the blocks after the last one,** which may decide voids. Each of those now voids one more index of the empty last block, so the last seal counts them.
+
+## Measured
+
+In the simulator, with 10 executors of which 4 sign a wrong result for each of 66 heights, and a restart of all consensus nodes after each void:
+130 of 264 wrong results were drawn, and the fourth void was refused at 576 charged draws. The backlog was then sealed, and the 4 were convicted.
+With all roles, a restart, a restored disk and two epochs, 3 voids superseded 103 and 108 draws in two seeds. A lost batch was settled to 0.
+
+Until the first void or renewal, a block has no further byte and the nodes send no further message.
+
+## Not done
+
+A node that skips seals, or loses its disk, learns no exclusion. Convictions in the chain cover that within seconds, except at the end of an epoch.
+A block interval below 1/64 of the time to a seal would let the heights outrun their draws. The default of 50 ms allows 3.2 s.
