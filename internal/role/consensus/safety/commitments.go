@@ -55,10 +55,8 @@ func (c *Commitments) CastVote(chain Chain, header *protocol.ResultHeader) bool 
 	if !c.canVote(chain, header.Height) || header.Parent != chain.SealedID && !c.HasVoted(header.Height-1, header.Parent) {
 		return false
 	}
-	for height, attested := range c.attested {
-		if voided := chain.ChainState.GetVoided(height); height <= header.Height && height > chain.ChainState.KeptHeight && !voided.Union(attested).Equal(voided) {
-			return false
-		}
+	if c.HasUndecidedAttestation(chain, header.Height) {
+		return false
 	}
 	if c.HasVoted(header.Height, header.ComputeID()) {
 		return true
@@ -68,6 +66,16 @@ func (c *Commitments) CastVote(chain Chain, header *protocol.ResultHeader) bool 
 	}
 	c.RestoreVote(header)
 	return true
+}
+
+// HasUndecidedAttestation reports whether the node has attested a batch at or below maxHeight that is neither voided nor kept.
+func (c *Commitments) HasUndecidedAttestation(chain Chain, maxHeight uint64) bool {
+	for height, attested := range c.attested {
+		if voided := chain.ChainState.GetVoided(height); height <= maxHeight && height > chain.ChainState.KeptHeight && !voided.Union(attested).Equal(voided) {
+			return true
+		}
+	}
+	return false
 }
 
 // RestoreVote records a stored vote.

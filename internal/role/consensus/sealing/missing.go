@@ -43,10 +43,21 @@ type batchSearcher struct {
 	charges  map[peer.ID]int
 }
 
-func startBatchSearcher(local *localNode, findBatch func(peer.ID, protocol.Void) *protocol.BatchHeader, onFailure func(protocol.Void)) {
+func startBatchSearcher(local *localNode, findBatch func(peer.ID, protocol.Void) *protocol.BatchHeader, onFailure func(protocol.Void)) *batchSearcher {
 	b := &batchSearcher{localNode: local, findBatch: findBatch, onFailure: onFailure, searches: map[protocol.BatchHeader]*batchSearch{}, charges: map[peer.ID]int{}}
 	node.Handle(b.env, b.handleMissingBatch, peer.Executor)
 	node.Handle(b.env, b.handleBatchReply, peer.Executor, peer.Collector)
+	return b
+}
+
+// isSearching reports whether a batch at or below height is searched for.
+func (b *batchSearcher) isSearching(height uint64) bool {
+	for _, search := range b.searches {
+		if search.void.Height <= height {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *batchSearcher) handleMissingBatch(sender peer.ID, message *protocol.MissingBatch) {

@@ -112,7 +112,7 @@ func New(env node.Env, config Config) (*Sealer, error) {
 		config.OnDecision)
 	s.decisions.deferred, s.decisions.mayBeSealed = votedDecisions, table.mayBeSealed
 	s.disputes = &disputeRules{heightTable: table, ballots: s.decisions}
-	startBatchSearcher(local, s.disputes.findMissingBatch, func(void protocol.Void) {
+	searcher := startBatchSearcher(local, s.disputes.findMissingBatch, func(void protocol.Void) {
 		s.decisions.castVotes(s.disputes.attestVoid(void))
 	})
 	s.challenges = newChallengeQueue(s.disputes, s.decisions, config.Application, s.handleWrongChunk)
@@ -120,7 +120,7 @@ func New(env node.Env, config Config) (*Sealer, error) {
 	s.combiner = &combiner{heightTable: table, onSeal: s.advanceHeights}
 	s.votes = &voter{
 		heightTable: table, shareKey: config.Identity.ShareKey, combiner: s.combiner, copies: config.Copies,
-		reliesOnIntactNodes: config.ReliesOnIntactNodes,
+		reliesOnIntactNodes: config.ReliesOnIntactNodes, searcher: searcher,
 	}
 	s.offers = &offerQueue{
 		localNode: local, results: s.results, onVerified: s.handleApproved,

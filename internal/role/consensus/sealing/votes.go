@@ -16,6 +16,8 @@ type voter struct {
 	shareKey *bls.PrivateKey
 	// combiner gets the node's own seal votes.
 	combiner *combiner
+	// searcher is only read.
+	searcher *batchSearcher
 	// copies is that of Config, and drawnHeight the highest height at which verifiers have approved a live result.
 	copies      CopyTracker
 	drawnHeight uint64
@@ -32,9 +34,19 @@ type preparedShare struct {
 	signatures []protocol.NodeSignature
 }
 
+// expectsVoid reports whether the draws of height should wait, because the DrawBudget would soon pay for them. It needs
+// a recent void, so that one faulty executor's reports delay nothing. The lowest unsealed height never waits.
+func (v *voter) expectsVoid(height uint64) bool {
+	chainState := &v.tip.ChainState
+	if height <= v.getSealedHeight()+1 || len(chainState.Voids)+len(chainState.Draws.Charges) == 0 {
+		return false
+	}
+	return v.searcher.isSearching(height) || v.commitments.HasUndecidedAttestation(v.getChain(), height)
+}
+
 // shareDraw sends the draw share of the valid result r, if its signers have the attempts.
 func (v *voter) shareDraw(state *heightState, r *resultState) {
-	if r.shared || len(r.result.Chunks) == 0 {
+	if r.shared || len(r.result.Chunks) == 0 || v.expectsVoid(state.height) {
 		return
 	}
 	sendShare := func(share *protocol.DrawShare) {
@@ -70,7 +82,7 @@ func (v *voter) signDraw(
 // with the seal of its height, so a node prepares one share per height.
 func (v *voter) prepareShare(height uint64) {
 	state := v.getHeight(height)
-	if state == nil {
+	if state == nil || v.expectsVoid(height) {
 		return
 	}
 	for _, r := range state.results {

@@ -52,7 +52,9 @@ func (c *checker) checkDrawBudget() {
 	failedCount, maxDrawCount := 0, 0
 	for resultID, height := range c.draws.heights {
 		committee := c.committee.FindByHeight(height)
-		if height <= c.getSealedHeight() && c.sealed[height] != resultID && committee.Parameters.RulesVersion >= protocol.Rules6 {
+		// A recovery may have replaced the block.
+		isFailed := height <= c.getSealedHeight() && c.sealed[height] != resultID && c.results[resultID].Header.BlockID == c.chain[height]
+		if isFailed && committee.Parameters.RulesVersion >= protocol.Rules6 {
 			failedCount, maxDrawCount = failedCount+1, maxDrawCount+committee.CountDrawsPerInput()
 		}
 	}
