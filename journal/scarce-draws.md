@@ -27,11 +27,17 @@ The proof is in the comment of package `safety`. Writing it first showed three g
 - **A conviction can be late, or lost after an epoch's last block.** A node now excludes the signers as soon as it has the seal, and keeps that in later epochs.
 - **The next epoch never sees the blocks after the last one,** which may decide voids. Each of those now voids one more index of the empty last block, so the last seal counts them.
 
+## A wrong guess
+
+Settlements were expected to keep `TestUnservedBatchIsVoidedAndExecutesOnce` within the budget. There, 3 of 4 executors withhold data and sign above each of 14 to 29 voids.
+It stalled in 4 of 9 runs, because each void superseded the draws of all newer heights. After a void, a node now holds the draws at and above a batch that it
+searches for or has attested, except at the lowest unsealed height. Six runs then spent 42 to 66 draws and took 58 to 66 s. Four runs without any budget took 100 to 108 s, on the same busy machine.
+
 ## Measured
 
 In the simulator, with 10 executors of which 4 sign a wrong result for each of 66 heights, and a restart of all consensus nodes after each void:
 130 of 264 wrong results were drawn, and the fourth void was refused at 576 charged draws. The backlog was then sealed, and the 4 were convicted.
-With all roles, a restart, a restored disk and two epochs, 3 voids superseded 103 and 108 draws in two seeds. A lost batch was settled to 0.
+With all roles, a restart, a restored disk and two epochs, 3 voids superseded 105 and 110 draws in two seeds. A lost batch was settled to 0.
 
 Until the first void or renewal, a block has no further byte and the nodes send no further message.
 

@@ -15,8 +15,16 @@ import (
 // unsealed height after each void. The honest executors sign each input too, and their results must seal.
 func TestVoidsRenewAttemptsOnlyAtTheLowestHeight(t *testing.T) {
 	t.Parallel()
+	requirePipelinedDraws(t, protocol.Rules5, safety.MaxPipelinedAttempts)
+	// The second draws wait for the pending voids.
+	requirePipelinedDraws(t, protocol.Rules6, 1)
+}
+
+// requirePipelinedDraws expects pipelinedCount draws of wrong results at each height but the lowest.
+func requirePipelinedDraws(t *testing.T, rules protocol.RulesVersion, pipelinedCount int) {
 	const voidCount, heightCount, stepDuration = 8, 10, 300 * time.Millisecond
 	n := newTestNetwork(t, networkOptions{executorCount: 10})
+	n.committee.Parameters.RulesVersion = rules
 	n.executors.honest = []int{6, 7, 8, 9}
 	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
 		return !isType[*protocol.ChunkPush](message) && !isType[*protocol.VerifyRequest](message)
@@ -43,7 +51,7 @@ func TestVoidsRenewAttemptsOnlyAtTheLowestHeight(t *testing.T) {
 			drawCount++
 		}
 	}
-	if expected := safety.MaxPipelinedAttempts*(heightCount-1) + voidCount; drawCount != expected {
+	if expected := pipelinedCount*(heightCount-1) + voidCount; drawCount != expected {
 		t.Errorf("%d of %d wrong results were drawn, expected %d", drawCount, len(wrongResults), expected)
 	}
 	n.world.SetFilter(nil)

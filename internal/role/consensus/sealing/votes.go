@@ -38,7 +38,8 @@ type preparedShare struct {
 // a recent void, so that one faulty executor's reports delay nothing. The lowest unsealed height never waits.
 func (v *voter) expectsVoid(height uint64) bool {
 	chainState := &v.tip.ChainState
-	if height <= v.getSealedHeight()+1 || len(chainState.Voids)+len(chainState.Draws.Charges) == 0 {
+	hasRecentVoid := len(chainState.Voids)+len(chainState.Draws.Charges) > 0
+	if !hasRecentVoid || height <= v.getSealedHeight()+1 || v.committee.Parameters.RulesVersion < protocol.Rules6 {
 		return false
 	}
 	return v.searcher.isSearching(height) || v.commitments.HasUndecidedAttestation(v.getChain(), height)
