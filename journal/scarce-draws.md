@@ -41,6 +41,9 @@ With all roles, a restart, a restored disk and two epochs, 3 voids superseded 10
 
 Until the first void or renewal, a block has no further byte and the nodes send no further message.
 
+[The manual](../docs/guarantees.md#fewer-security-bits) has the gain of 20 security bits: a quarter of the verifiers' CPU time, at load averages of 110 to 280.
+Runs at the script's default rate refused up to 82% of their transactions under that load, and were discarded.
+
 ## Not done
 
 A node that skips seals, or loses its disk, learns no exclusion. Convictions in the chain cover that within seconds, except at the end of an epoch.
