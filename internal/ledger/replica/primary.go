@@ -55,8 +55,6 @@ type Primary struct {
 	isExecuting bool
 	// catchUp is nil while heights are executed.
 	catchUp *catchUp
-	// isStandby makes a catch-up last.
-	isStandby bool
 	// fallbackHeight is the height up to which blocks are executed at any lag, after a stalled catch-up.
 	fallbackHeight uint64
 	// lostHeight is the network's sealed height at the last MarkRecordsLost.
@@ -152,17 +150,7 @@ func (p *Primary) IsCatchingUp() bool { return p.catchUp != nil }
 
 // IsReady reports whether the chain is current and the latest result is close to its seal.
 func (p *Primary) IsReady() bool {
-	return p.follower.IsCurrent() && (p.isStandby || !p.IsCatchingUp()) && p.GetLag() <= maxExecutionLag && p.ledger.state.IsComplete()
-}
-
-// IsStandby reports the argument of SetStandby.
-func (p *Primary) IsStandby() bool { return p.isStandby }
-
-// SetStandby selects whether all heights are taken from sealed write sets. It takes effect with the next change of the chain.
-func (p *Primary) SetStandby(isStandby bool) {
-	if p.isStandby = isStandby; !isStandby {
-		p.startWork()
-	}
+	return p.follower.IsCurrent() && !p.IsCatchingUp() && p.GetLag() <= maxExecutionLag && p.ledger.state.IsComplete()
 }
 
 // GetVoided returns the voided batches of height, which must exceed the local sealed height. They
@@ -250,8 +238,6 @@ func (p *Primary) startWork() {
 		p.startCatchUp(p.config.Committee.GetBaseHeight())
 	} else if p.window.restoredHeight > p.GetHead().Height {
 		p.startCatchUp(p.window.restoredHeight)
-	} else if p.isStandby && !p.isFallingBack() {
-		p.startCatchUp(0)
 	} else if lag > maxExecutionLag && !p.isFallingBack() || !p.ledger.state.IsComplete() {
 		p.startCatchUp(0)
 	} else if p.IsCatchingUp() && lag <= rejoinLag && p.GetSealedHeight() >= p.catchUp.targetHeight {
@@ -288,7 +274,7 @@ func (p *Primary) startCatchUp(height uint64) {
 func (p *Primary) startCatchUpTimer() {
 	sealedHeight := p.GetSealedHeight()
 	p.catchUp.cancelTimer = p.env.After(catchUpTimeout, func() {
-		if p.isStandby && p.GetLag() == 0 || p.update != noUpdate || p.GetSealedHeight() > sealedHeight || p.window.isLinkSaturated() {
+		if p.update != noUpdate || p.GetSealedHeight() > sealedHeight || p.window.isLinkSaturated() {
 			p.startCatchUpTimer()
 			return
 		}

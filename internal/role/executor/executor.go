@@ -123,7 +123,6 @@ func Start(env node.Env, config Config) (*Executor, error) {
 	e.drawer = newDrawer(env, config.Committee, e.primary, &e.results, e.handleDraw)
 	e.chunks = newChunkServer(env, config.Committee, e.primary, &e.results)
 	e.early = newEarlyQueue()
-	e.primary.SetStandby(!e.isRunner())
 	node.Handle(env, e.handleVotedBlock, peer.Consensus)
 	env.Connect(config.Committee.ListIDs(peer.Consensus)...)
 	e.updateBlockRange()
@@ -153,7 +152,7 @@ func (c durableChain) GetTip() *protocol.BlockHeader {
 }
 
 func (e *Executor) handleBatch(batch *protocol.Batch) {
-	if e.primary.GetLag() <= distantLag && !e.primary.IsStandby() {
+	if e.primary.GetLag() <= distantLag {
 		e.engine.Speculate(batch)
 		// An early block may lack only this batch.
 		e.executeNext()

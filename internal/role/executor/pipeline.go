@@ -83,7 +83,6 @@ func (e *Executor) handleBlock(block *protocol.Block) {
 		e.resolveEarlyBlock(pending)
 		e.primary.ExpectBlock(block.Header.Height, pending.id)
 		e.confirmResult(block.Header.Height)
-		e.watchDraw(block)
 	}
 	e.advancePipeline()
 }
