@@ -94,6 +94,10 @@ func makeSiteRoutes() [][]protocol.ExecutorRoute {
 
 var allExecutors = bitmap.New(0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
 
+func makeTurns() []int {
+	return ListTurns(sampling.NewAssignment([32]byte{}, 546, nil, 30, sampling.UnionBound), 546, 0)
+}
+
 func countShares(suppliers []protocol.ExecutorRoute) (shares [10]int) {
 	for _, route := range suppliers {
 		shares[route.Executor]++
@@ -124,7 +128,7 @@ func TestChunkOfALargeResultHasOneSupplierInEachSite(t *testing.T) {
 }
 
 func TestSlowOrSuspectedExecutorSuppliesOnlyWhatNoOtherCan(t *testing.T) {
-	routes, turns := makeSiteRoutes(), ListTurns(sampling.NewAssignment([32]byte{}, 546, nil, 30, sampling.UnionBound), 546, 0)
+	routes, turns := makeSiteRoutes(), makeTurns()
 	for _, turns := range [][]int{nil, turns} {
 		require.Zero(t, countShares(ChooseSuppliers(routes, Offers{Ready: allExecutors, Slow: bitmap.New(1)}, turns))[1])
 		require.Equal(t, ChooseSuppliers(routes, Offers{Ready: allExecutors}, turns),
@@ -137,10 +141,26 @@ func TestSlowOrSuspectedExecutorSuppliesOnlyWhatNoOtherCan(t *testing.T) {
 	require.Positive(t, countShares(ChooseSuppliers(routes, Offers{Ready: allExecutors.Without(bitmap.New(4, 7))}, turns))[1])
 }
 
+func TestVerifiersAvoidAnExecutorThatManyOthersSuspect(t *testing.T) {
+	routes, turns := makeSiteRoutes(), makeTurns()
+	suspect := func(executor, verifierCount int) (share int) {
+		for verifier := executor % 3; verifier < 3*verifierCount; verifier += 3 {
+			order := routes[verifier]
+			order[slices.IndexFunc(order, func(route protocol.ExecutorRoute) bool { return route.Executor == executor })].Health = protocol.SupplierSuspected
+		}
+		return countShares(ChooseSuppliers(routes, Offers{Ready: allExecutors}, turns))[executor]
+	}
+	require.Positive(t, suspect(1, 61))
+	require.Zero(t, suspect(1, 101))
+	require.Zero(t, suspect(2, 101))
+	require.Zero(t, suspect(0, 101))
+	require.Positive(t, suspect(3, 101), "more than f executors are distrusted")
+}
+
 // Each executor lacks some offers of the other sites, because they are in flight.
 func TestOffersInFlightLeaveNoVerifierWithoutAPush(t *testing.T) {
 	random, routes := rand.New(rand.NewPCG(2, 2)), makeSiteRoutes()
-	turns := ListTurns(sampling.NewAssignment([32]byte{}, 546, nil, 30, sampling.UnionBound), 546, 0)
+	turns := makeTurns()
 	for trial := range 100 {
 		executors := random.Perm(10)
 		early, ready := bitmap.New(executors[:4]...), bitmap.New(executors[:6+random.IntN(5)]...)

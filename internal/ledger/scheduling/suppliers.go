@@ -14,6 +14,8 @@ import (
 const (
 	// Executors whose round trips lie in the same multiple of DistanceStep are equally near.
 	DistanceStep = 20 * time.Millisecond
+	// failureMissCount is the number of missing pushes after which a verifier reports SupplierFailed.
+	failureMissCount = 3
 	// penaltyCost exceeds every cost of a distance and a turn.
 	penaltyCost = 1 << 28
 )
@@ -51,6 +53,7 @@ func ChooseSuppliers(routes [][]protocol.ExecutorRoute, offers Offers, turns []i
 	chosen, executorCount := make([]protocol.ExecutorRoute, len(routes)), len(routes[0])
 	maxNearShare, shares := 2*len(routes)/executorCount+1, make([]int, executorCount)
 	maxShare := 2*len(routes)/max(offers.Ready.Count(), peer.ComputeFaultBound(executorCount)+1) + 1
+	distrusted := selectDistrusted(routes)
 	var deferred []int
 	choose := func(verifier int, mayDefer bool) {
 		order, best, bestCost := routes[verifier], 0, math.MaxInt
@@ -61,7 +64,7 @@ func ChooseSuppliers(routes [][]protocol.ExecutorRoute, offers Offers, turns []i
 			}
 			cost := index
 			if turns != nil {
-				cost = computeTurnCost(order, route, turns[verifier])
+				cost = computeTurnCost(order, route, turns[verifier], distrusted.Has(route.Executor))
 			}
 			switch {
 			case route.Health >= protocol.SupplierFailed:
@@ -89,13 +92,38 @@ func ChooseSuppliers(routes [][]protocol.ExecutorRoute, offers Offers, turns []i
 	return chosen
 }
 
+// selectDistrusted returns the executors that have missed the pushes of about two results, so that the other verifiers
+// need not each miss one too. If there are more than f, the cause is an overload, and it returns none.
+func selectDistrusted(routes [][]protocol.ExecutorRoute) (distrusted bitmap.Bitmap) {
+	missCounts := make([]int, len(routes[0]))
+	for _, order := range routes {
+		for _, route := range order {
+			switch {
+			case route.Health == protocol.SupplierSuspected:
+				missCounts[route.Executor]++
+			case route.Health >= protocol.SupplierFailed:
+				missCounts[route.Executor] += failureMissCount
+			}
+		}
+	}
+	for executor, missCount := range missCounts {
+		if 2*missCount*len(missCounts) > 3*len(routes) {
+			distrusted.Set(executor)
+		}
+	}
+	if distrusted.Count() > peer.ComputeFaultBound(len(missCounts)) {
+		return nil
+	}
+	return distrusted
+}
+
 func getDistance(route protocol.ExecutorRoute) int {
 	return int(time.Duration(route.RoundTripMs) * time.Millisecond / DistanceStep)
 }
 
 // computeTurnCost orders route within order by its distance, then by its health, and then by turn. Each of the equally
 // near executors is the first equally often, and so is each of its backups.
-func computeTurnCost(order []protocol.ExecutorRoute, route protocol.ExecutorRoute, turn int) int {
+func computeTurnCost(order []protocol.ExecutorRoute, route protocol.ExecutorRoute, turn int, isDistrusted bool) int {
 	distance, nearCount, nearIndex := getDistance(route), 0, 0
 	for _, other := range order {
 		if getDistance(other) == distance {
@@ -108,5 +136,11 @@ func computeTurnCost(order []protocol.ExecutorRoute, route protocol.ExecutorRout
 	if cost > 0 {
 		cost = 1 + (cost+turn/nearCount)%(nearCount-1)
 	}
-	return (2*distance+min(int(route.Health), 1))*len(order) + cost
+	switch {
+	case route.Health != protocol.SupplierHealthy:
+		cost += 2 * len(order)
+	case isDistrusted:
+		cost += len(order)
+	}
+	return 3*distance*len(order) + cost
 }

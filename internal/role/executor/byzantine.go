@@ -77,7 +77,7 @@ type withholdingEnv struct {
 
 func (w withholdingEnv) Send(message node.Message, recipients ...peer.ID) {
 	switch message.(type) {
-	case *protocol.BatchReply, *protocol.ChunkPush, *protocol.ChunkReply, *replica.BlockPart, *fetch.Fragment:
+	case *protocol.BatchReply, *protocol.ChunkPush, *protocol.RelayRequest, *protocol.ChunkReply, *replica.BlockPart, *fetch.Fragment:
 		w.reportFault()
 	default:
 		w.Env.Send(message, recipients...)

@@ -15,7 +15,7 @@ import (
 
 // A result is large if an even share of its pushes has minRelayedBytes. A smaller share leaves the executor within
 // about 10 ms, so a worker would only add its own delays. Only ConfigureModel changes it.
-var minRelayedBytes = 3_000_000
+var minRelayedBytes = 3_500_000
 
 // offerRing holds the latest offers of one executor, by height modulo its length.
 type offerRing [maxShareDistance]protocol.SupplyOffer
