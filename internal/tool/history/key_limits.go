@@ -17,14 +17,14 @@ var permissionBits = map[string]int{
 	"sponsor": 0, "transfer": 1, "create_account": 2, "create_drop": 4, "buy_drop": 5, "list_item": 6,
 	"cancel_listing": 7, "buy_item": 8, "transfer_item": 9, "open_account": 20, "create_raffle": 41, "pause_drop": 42,
 	"resume_drop": 43, "end_drop": 44, "enter_raffle": 45, "close_raffle": 46, "draw_raffle": 47, "award_entry": 48,
-	"refund_entry": 49, "issue": 50, "redeem": 51, "mint_item": 11, "burn_item": 12,
+	"refund_entry": 49, "issue": 50, "redeem": 51, "mint_item": 11, "burn_item": 12, "open_pack": 13, "reveal_packs": 14, "deliver_pack": 15,
 	"make_offer": 31, "accept_offer": 32, "cancel_offer": 33, "create_auction": 34, "place_bid": 35, "settle_auction": 36,
 }
 
 // rules6Actions cannot be granted under earlier rules.
 var rules6Actions = []string{
 	"freeze_item", "unfreeze_item", "force_transfer", "allow_buyer", "disallow_buyer", "buy_presale", "hold_funds", "release_funds",
-	"mint_item", "burn_item",
+	"mint_item", "burn_item", "open_pack", "reveal_packs", "deliver_pack",
 	"make_offer", "accept_offer", "cancel_offer", "create_auction", "place_bid", "settle_auction",
 }
 

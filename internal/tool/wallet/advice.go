@@ -23,7 +23,7 @@ var skipAdvice = map[protocol.Code]string{
 
 	protocol.CodeKeyExpired:      "extend the key with `remint wallet add-limited-key --end-time-ms`",
 	protocol.CodeKeyNotPermitted: "sign with another key; `remint get keys ACCOUNT` shows the permissions of each",
-	protocol.CodeOverKeyLimit: "lower --amount or --max-price, wait for the next UTC day, or raise the " +
+	protocol.CodeOverKeyLimit: "lower --amount, --max-price or --price, wait for the next UTC day, or raise the " +
 		"key's --daily-limit",
 	protocol.CodeSponsorOverLimit: "wait for the next UTC day, or raise the --daily-limit of the sponsor's key",
 	protocol.CodeTooFewSignatures: "add --draft FILE and --signer for each further key, and run " +
