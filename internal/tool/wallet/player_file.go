@@ -25,6 +25,7 @@ const (
 var (
 	// accountPattern allows the groups of thousands and the zero decimals of a spreadsheet. It excludes 1.000, which has both readings.
 	accountPattern = regexp.MustCompile(`^(\d+|[1-9]\d{0,2}(?:[,' \x{a0}\x{202f}\x{2019}]\d{3})+)(?:[.,]00?)?$`)
+	totalPattern   = regexp.MustCompile(`(?i)^((grand |sub)?totals?|sum|count):?$`)
 	// accountHeaders lacks "id" and "player", which often name a row number or the ID of another system.
 	accountHeaders = []string{"account", "accounts", "accountid", "accountids"}
 )
@@ -69,6 +70,9 @@ func parsePlayers(input io.Reader, column string) (players []uint64, _ error) {
 	}
 	if len(players) == 0 {
 		return nil, errors.New("the file has no account")
+	}
+	if last := rows[len(rows)-1]; slices.ContainsFunc(last.cells, totalPattern.MatchString) {
+		return nil, fmt.Errorf("line %d looks like a total: delete it, or move it up if it is a player", last.lineNumber)
 	}
 	return players, nil
 }

@@ -28,6 +28,7 @@ func TestPlayerFilesAsPeopleSaveThem(t *testing.T) {
 func TestAmbiguousPlayerFilesAreRefused(t *testing.T) {
 	for text, expected := range map[string]string{
 		"":                             "no account",
+		"name,account\nA,7\nTotal,7\n": "line 3 looks like a total",
 		"account\n":                    "no account",
 		"7\n1,234\n":                   "line 2 has 2 columns",
 		"account\n1,234\n":             "line 2 has 2 columns",
