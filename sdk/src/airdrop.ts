@@ -1,9 +1,10 @@
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { IdempotencyConflictError, NonceUsedError, RemintError } from "./errors.js";
-import { readNonceHeight, visitNonceUses } from "./network/idempotency.js";
+import { readNonceWord, visitNonceUses } from "./network/idempotency.js";
 import type { CallOptions, Session } from "./network/session.js";
 import { deriveNonce } from "./nonces.js";
 import { checkOptions } from "./options.js";
+import { NONCES_PER_WORD } from "./protocol/nonce.js";
 import { convertUint64, type Uint64 } from "./protocol/wire.js";
 import type { Sender } from "./steps.js";
 
@@ -75,10 +76,11 @@ class AirdropRun {
   async completeGifts(players: Player[]): Promise<void> {
     // The supply is read before the nonces, so that no mint counts both as minted and as pending.
     const unmintedCount = await this.checkDrop();
-    await this.checkPlayers(players);
-    for (;;) {
-      await this.findExecutedMints(players.filter(({ gift }) => !gift));
-      const [first, ...others] = players.filter(({ gift }) => !gift);
+    const listPending = () => players.filter(({ gift }) => !gift);
+    await this.findExecutedMints(players);
+    await this.checkPlayers(listPending());
+    for (; ; await this.findExecutedMints(listPending())) {
+      const [first, ...others] = listPending();
       if (!first) return;
       if (others.length >= unmintedCount)
         throw new RemintError(
@@ -121,15 +123,21 @@ class AirdropRun {
     const { session, readOptions, drop } = this;
     const { account } = this.sender;
     const [used, failed] = [new Map<bigint, Player>(), [] as Player[]];
-    let maxHeight = 0n;
-    await visitConcurrently(players, async (player) => {
+    const words = new Map<bigint, [nonce: bigint, player: Player][]>();
+    for (const player of players) {
       const nonce = this.computeNonce(player);
-      const height = await session.runCall(readOptions, (deadline) =>
-        readNonceHeight(session, deadline, account, nonce),
+      const members = words.get(nonce / NONCES_PER_WORD) ?? [];
+      members.push([nonce, player]);
+      words.set(nonce / NONCES_PER_WORD, members);
+    }
+    let maxHeight = 0n;
+    await visitConcurrently([...words], async ([index, members]) => {
+      const word = await session.runCall(readOptions, (deadline) =>
+        readNonceWord(session, deadline, account, index * NONCES_PER_WORD),
       );
-      if (height === null) return;
-      used.set(nonce, player);
-      if (height > maxHeight) maxHeight = height;
+      const usedMembers = members.filter(([nonce]) => word.isUsed(nonce));
+      for (const [nonce, player] of usedMembers) used.set(nonce, player);
+      if (usedMembers.length > 0 && word.maxHeight > maxHeight) maxHeight = word.maxHeight;
     });
     if (used.size === 0) return;
     const description = `account ${account} used the nonce of a mint`;

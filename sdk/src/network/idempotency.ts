@@ -27,11 +27,11 @@ export async function findTransaction(
   expected?: readonly Operation[],
 ): Promise<ExecutedTransaction | null> {
   const [nonce, payloads] = [deriveNonce(idempotencyKey), expected?.map(encodeOperation)];
-  const maxHeight = await readNonceHeight(session, deadline, account, nonce);
-  if (maxHeight === null) return null;
+  const word = await readNonceWord(session, deadline, account, nonce);
+  if (!word.isUsed(nonce)) return null;
   const use = `account ${account} used idempotencyKey=${JSON.stringify(idempotencyKey)}`;
   const uses: ExecutedTransaction[] = [];
-  const search = { account, nonces: new Set([nonce]), maxHeight, description: use };
+  const search = { account, nonces: new Set([nonce]), maxHeight: word.maxHeight, description: use };
   await visitNonceUses(session, deadline, search, (_, executed) => uses.push(executed));
   const [first] = uses as [ExecutedTransaction];
   const { transaction, receipt } = first;
@@ -43,19 +43,30 @@ export async function findTransaction(
   return first;
 }
 
-/** Returns a height by which account has used nonce, or null after a proof that it is unused. */
-export async function readNonceHeight(
+/** The proven state of the 256 nonces that share one word. */
+export interface NonceWord {
+  isUsed(nonce: bigint): boolean;
+  /** A height by which each used nonce was used. */
+  readonly maxHeight: bigint;
+}
+
+/** Reads the word of account that has nonce. */
+export async function readNonceWord(
   session: Session,
   deadline: Deadline,
   account: bigint,
   nonce: bigint,
-): Promise<bigint | null> {
-  const query = queryNonce(account, nonce);
-  const { value: isUsed, proofs } = await session.readValue(deadline, query);
-  if (!isUsed) return null;
-  return query.keys
-    .map((key, index) => readValueProof(proofs[index] ?? new Uint8Array(), key).leaf.height)
-    .reduce((a, b) => (a > b ? a : b));
+): Promise<NonceWord> {
+  const query = { ...queryNonce(account, nonce), decodeValues: (...values: Uint8Array[]) => values };
+  const { value: values, proofs } = await session.readValue(deadline, query);
+  return {
+    isUsed: (other) => queryNonce(account, other).decodeValues(...values),
+    get maxHeight() {
+      return query.keys
+        .map((key, index) => readValueProof(proofs[index] ?? new Uint8Array(), key).leaf.height)
+        .reduce((a, b) => (a > b ? a : b));
+    },
+  };
 }
 
 /**
