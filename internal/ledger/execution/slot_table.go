@@ -5,7 +5,6 @@ import (
 	"math/bits"
 	"sync/atomic"
 
-	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
 )
 
@@ -46,10 +45,7 @@ func (t *slotTable) reserveSlots(slotCount int) {
 // findOrAddSlot returns the slot of key. If there is none, it tries to add the result of makeSlot, which it may call
 // repeatedly. It is safe for concurrent use, while the table has space.
 func (t *slotTable) findOrAddSlot(key *state.Key, makeSlot func() *slot) *slot {
-	// Keys that differ only in the field and the last bit, such as most of an account's, share a cache line.
-	hashed := contract.ReplaceField(*key, 0)
-	hashed[len(hashed)-1] &^= 1
-	for index := maphash.Bytes(slotSeed, hashed[:]); ; index++ {
+	for index := maphash.Bytes(slotSeed, key[:]); ; index++ {
 		entry := &t.entries[index&uint64(len(t.entries)-1)]
 		if entry.Load() == nil {
 			entry.CompareAndSwap(nil, makeSlot())
