@@ -49,6 +49,8 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [early-execution](early-execution.md) | Start a block at the vote of one source | |
 | [slow-workers](slow-workers.md) | Assign jobs by reported speed, and copy late ones | [capacity](capacity.md) |
 | [executor-cpu](executor-cpu.md) | Make small savings in the engine and the trie, without custom hash assembly | |
+| [block-pipeline](block-pipeline.md) | Write chunks to the trie during the commit, and record speculation off the event loop | |
+| [fewer-runners](fewer-runners.md) | Let every executor run the contract | |
 | [executor-saturation](executor-saturation.md) | Run a second local job | |
 | [capacity](capacity.md) | Choose workers with the selector, verify approval sums together, and leave the state unsharded | |
 | [relay](relay.md) | Let workers forward chunks above a threshold | |
