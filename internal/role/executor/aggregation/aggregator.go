@@ -302,7 +302,7 @@ func (a *Aggregator) combineApprovals(target *aggregation) {
 func (a *Aggregator) handleTick() {
 	now, tip := a.clock.getTime(), a.config.GetTip()
 	sealedHeight := a.config.GetSealedHeight()
-	a.reviewSuppliers(now)
+	a.reviewOwnSupply(now)
 	a.reviewDeadlines(now, sealedHeight)
 	a.assessment = a.roster.assess(now, tip.ChainState.Demoted)
 	a.reporter.reportWeights(a.roster.selectWeights(now, a.assessment), tip.Height)

@@ -16,9 +16,6 @@ type cohort struct {
 	plannedCount, approvedCount int
 	// allowance is the time that a check may take, with its wait in the verifier's queue. It is 0 until it is known.
 	allowance time.Duration
-	// progressAt is the time of the latest approval before isReminded. A later one may be that of a pulled chunk.
-	progressAt time.Time
-	isReminded bool
 }
 
 // newCohort awaits one check for each of delays, which are the least network delays from drawnAt. It sorts them.
@@ -29,9 +26,7 @@ func newCohort(drawnAt time.Time, delays []time.Duration, margin time.Duration) 
 
 // countApproval sets the allowance at the median approval.
 func (c *cohort) countApproval(now time.Time) {
-	if c.approvedCount++; !c.isReminded {
-		c.progressAt = now
-	}
+	c.approvedCount++
 	if 2*c.approvedCount >= c.plannedCount {
 		c.setAllowance(now)
 	}

@@ -170,8 +170,8 @@ func (d *deadlines) review(now time.Time, t *tally, getProgressTime func(verifie
 		if elapsed >= allowance && p.isPlanned {
 			v.late = append(v.late, lateCheck{p.check, elapsed - allowance})
 		}
-		if now.Sub(p.startedAt) >= d.getReminderDelay(now, p.cohort) && p.remindedAt.IsZero() {
-			p.remindedAt, p.cohort.isReminded = now, true
+		if now.Sub(p.startedAt) >= d.all.allowance && p.remindedAt.IsZero() {
+			p.remindedAt = now
 			v.reminders = append(v.reminders, p.check)
 		}
 		remaining = append(remaining, p)

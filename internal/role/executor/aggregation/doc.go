@@ -21,6 +21,7 @@
 // makes nobody late. The checks of each supplier have an allowance too, and the longer one counts, so a late push
 // makes nobody late either. A planned verifier is late after its network path and one allowance, and has missed the
 // chunk after two and the time for a pull. A late check gets one request, because its push may be missing.
+// An executor whose own median check is late calls itself slow in its offers, which moves its verifiers to the others.
 //
 // A verifier has weight 0 while it is silent, suspended or ejected. A miss only suspends a verifier that was seen to
 // approve earlier checks meanwhile, until its queue is empty. Any other miss ejects it, for four times as long as the
