@@ -31,12 +31,28 @@ data must grow with its length, and 32 MiB would fill the queue of a verifier or
 | What assumed 128 | Now |
 |---|---|
 | The congestion limit and costly runs | They apply to each half of a longer chunk. Those *sections* are the chunks of the second cycle, so a contended key's rate and the longest chain stay as they were |
-| The 128 keys of resale records | A chunk's further records add 2^48 to their number, and each joins the earlier record of its key. A released client reports both events without amounts. Further keys came first, and were wrong: a model tester saw the released wallet's stream stop for good at the 129th resale, and a gateway could have proven the earlier record instead. Another modulus would have broken half of the proofs, and a cap the rate of resales |
+| The 128 keys of resale records | They stay, and a block with many resales gets short chunks. See below |
 | Locations in the archive's index | The index's high bits are at the top of the number, so stored segments keep their meaning |
 | The marker of a trim, which is also the first byte of 255 | A list of over 128 batches always has its trim |
 | Released decoders of whole blocks | **They fail.** Receipts keep their format, and trade one hash of the chunk's path for one of the outcome's |
 
 Keeping chunks of 128 and checking two as one would have kept those decoders, except for their check of approvals. It needs a second kind of index in every message of verification, and shares no proof hashing.
+
+## Resales and released clients (measured)
+
+A released client takes a resale's amounts from whatever the chunk has written to the key `number/2 % 128`. A model tester sent 700 resales at once to an upgraded network,
+with the Go client of `d3b75baa`, and read them back. Each design had one run.
+
+| A chunk's records beyond 128 | What the released client did |
+|---|---|
+| Use further keys (`2636f085`) | Its event stream retried without end. Given another record of the chunk, it reported 188 of 188 wrong sales as proven |
+| The same, with numbers that lead it to an unwritten key | No wrong sale, but the same retries. Not committed |
+| Share a key with an earlier record (`dfd3a351`) | 632 of 700 sales silently lacked amounts. A stream of earnings retried without end, and a seller's history failed |
+| **Do not occur** | Every event, amount and history was right, also in the released SDK |
+
+So a batch's header counts the operations that may write such a record. If the batches of any long chunk have over 128, the whole block is cut into chunks of one section.
+That block loses the gain of long chunks, and a drop, with few resales, keeps it. Nobody verifies the count. A collector that overstates it shortens the chunks of its blocks.
+If it understates it, the operations beyond 128 are `congested`. That limit alone, without the count, would have skipped half of a rush of resales at each attempt (reasoned).
 
 ## Bytes (measured)
 

@@ -65,6 +65,7 @@ func (a *application) FinalizeBlock(_ context.Context, request *abci.RequestFina
 	var batches []protocol.Batch
 	for group := range slices.Chunk(transactions, a.committee.Parameters.ChunkTransactions) {
 		batch := protocol.NewBatch(0, block.Header.Height, group)
+		batch.Header.LogRecordCount = len(group) // Any of them may be a resale.
 		batches, block.Payload.Batches = append(batches, batch), append(block.Payload.Batches, batch.Header)
 	}
 	output := execution.ExecuteBlock(market.Application{}, a.committee, a.trie, &protocol.ResultHeader{StateRoot: a.trie.Root()}, block, nil, batches)

@@ -1,7 +1,6 @@
 package market
 
 import (
-	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -96,7 +95,7 @@ func locateResale(e *Event) (state.Key, AmountSource) {
 	return makeResaleKey(e.Outcome.Allocated), AmountsInWrite
 }
 
-func decodeResale(e *Event, value []byte) (Sale, error) {
-	record, err := decodeRecord[resaleRecord]("resale", contract.SelectRecord(value, e.Outcome.Allocated))
+func decodeResale(_ *Event, value []byte) (Sale, error) {
+	record, err := decodeRecord[resaleRecord]("resale", value)
 	return record.Sale, err
 }

@@ -73,7 +73,7 @@ var placeBidDefinition = Definition{
 		declareAuction(d, o)
 		d.AddInput(MakeItemKey(o.Drop, o.Serial), contract.AccessRead)
 		declareTerms(d, o.Drop)
-		declareEscrowLog(d)
+		declareLogRecord(d)
 		d.MaxPayment = o.Amount
 	},
 	run:     placeBid,

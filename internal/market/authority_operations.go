@@ -57,7 +57,7 @@ var forceTransferDefinition = Definition{
 func declareAuthorityChange(d *contract.Declaration, sender uint64, o Operation) {
 	declareItem(d, sender, o)
 	declareTerms(d, o.Drop)
-	d.AddInput(makeResaleNumberKey(), contract.AccessAllocate)
+	declareLogRecord(d)
 }
 
 // requireAuthority returns a run that replaces the item with the result of update, if the sender is the authority of its drop.

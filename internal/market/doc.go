@@ -12,7 +12,7 @@
 //	0      0        1      0       number of accounts: counter
 //	0      0        2      0       total supply, from the first issue or redemption: counter
 //	0      0        3      0       twice the number of resales and movements of an order's escrow: counter
-//	0      0        4      n%128   the Sale with the number 2n+1 or the movement with 2n, or a pair of those, until a later chunk reuses the key
+//	0      0        4      n%128   the Sale with the number 2n+1 or the movement with 2n, until a later chunk reuses the key
 //	0      0        7      0       number of finished migrations: counter
 //	0      0        8      0       CounterStatus
 //	0      0        9      0       KeyCursor: two counters

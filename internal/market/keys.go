@@ -84,12 +84,9 @@ func makeResaleNumberKey() state.Key {
 	return contract.MakeKey(contract.TableGlobal, 0, fieldResaleNumber, 0)
 }
 
-// makeResaleKey returns the key of the resale with number. Later chunks reuse the key, and a chunk's
-// records beyond resaleKeyCount share theirs with an earlier one, as contract.OverflowIndex describes.
+// makeResaleKey returns the key of the resale with number. Keys are reused, but never within a chunk.
 func makeResaleKey(number uint64) state.Key {
-	const resaleKeyCount = 128
-	const _ uint = 2*resaleKeyCount - protocol.MaxChunkTransactions // This fails to compile if chunks outgrow the keys.
-	return contract.MakeKey(contract.TableGlobal, 0, fieldResale, number/2%resaleKeyCount)
+	return contract.MakeKey(contract.TableGlobal, 0, fieldResale, number/2%protocol.MaxChunkLogRecords)
 }
 
 // MakePaymentKey returns the key of the Payment with reference.

@@ -114,7 +114,7 @@ var cancelOfferDefinition = Definition{
 	Layouts: []Layout{{Prefix: []byte{33}, Fields: []string{"buyer", "offer"}, Rules: protocol.Rules6}},
 	declare: func(d *contract.Declaration, _ uint64, o Operation) {
 		declareOffer(d, o)
-		declareEscrowLog(d)
+		declareLogRecord(d)
 	},
 	run: func(c runContext, o Operation) protocol.Code {
 		key := MakeOfferKey(o.Buyer, o.Offer)

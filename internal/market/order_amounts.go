@@ -3,7 +3,6 @@ package market
 import (
 	"math"
 
-	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/wire"
 )
@@ -53,11 +52,6 @@ func (l *loggedEscrow) Code(c *wire.Codec) {
 // escrowMarker ends a loggedEscrow. No varint ends with that byte, so the record never equals a resaleRecord.
 const escrowMarker = 0x80
 
-// declareEscrowLog declares the input of logEscrow, which declareResale also does.
-func declareEscrowLog(d *contract.Declaration) {
-	d.AddInput(makeResaleNumberKey(), contract.AccessAllocate)
-}
-
 // logEscrow is logResale with an even number, so a receipt shows which kind of record the operation has left.
 func (c runContext) logEscrow(record escrowRecord) {
 	c.Allocate(makeResaleNumberKey(), math.MaxUint64, wire.Encode(&loggedEscrow{record, c.sender, c.transaction.Nonce, c.transaction.ExpiryMs}))
@@ -81,7 +75,7 @@ func decodeOfferDeposit(e *Event, _ []byte) (Sale, error) {
 
 // decodeEscrow also sets e.Outbid.
 func decodeEscrow(e *Event, value []byte) (Sale, error) {
-	record, err := decodeRecord[loggedEscrow]("escrow", contract.SelectRecord(value, e.Outcome.Allocated))
+	record, err := decodeRecord[loggedEscrow]("escrow", value)
 	e.Outbid = record.outbid
 	return Sale{Buyer: record.buyer, Seller: record.seller, Price: record.price}, err
 }

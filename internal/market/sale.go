@@ -52,7 +52,7 @@ func (s *Sale) visitShares(yield func(Share) bool) {
 func declareResale(d *contract.Declaration, drop uint64) {
 	d.AddInput(MakeDropKey(drop), contract.AccessRead)
 	declareDropTerms(d, drop)
-	d.AddInput(makeResaleNumberKey(), contract.AccessAllocate)
+	declareLogRecord(d)
 }
 
 // payResale divides price, which the caller has taken from a balance or an escrow, for an item of o.Drop. It records the sale
@@ -109,6 +109,12 @@ func (r *resaleRecord) Code(c *wire.Codec) {
 	if r.RoyaltyShares.Len() > 0 || c.HasInput() {
 		r.RoyaltyShares.Code(c)
 	}
+}
+
+// declareLogRecord declares a call of logResale or logEscrow.
+func declareLogRecord(d *contract.Declaration) {
+	d.AddInput(makeResaleNumberKey(), contract.AccessAllocate)
+	d.WritesLogRecord = true
 }
 
 // logResale gives sale the next number. Numbers are odd, so that a receipt shows whether a record exists.

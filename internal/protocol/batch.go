@@ -21,6 +21,9 @@ type BatchHeader struct {
 	// HasContentTree makes ContentHash the Merkle root of the transactions, so that a verifier needs only those
 	// of its chunk. It requires Rules6.
 	HasContentTree bool
+	// LogRecordCount is the author's count of the operations that may write a log record, such as a resale. It
+	// requires HasContentTree, and selects only the length of chunks, so nobody verifies it.
+	LogRecordCount int
 }
 
 // nonIntegerMarker is no integer in its shortest form. It marks a field of Rules6 where older encodings have an integer.
@@ -30,6 +33,11 @@ const nonIntegerMarker = "\x80\x00"
 func (h *BatchHeader) Code(c *wire.Codec) {
 	if c.Marker(nonIntegerMarker, h.HasContentTree) && c.IsDecoding() {
 		h.HasContentTree = true
+	}
+	if h.HasContentTree && c.Marker(nonIntegerMarker, h.LogRecordCount > 0) {
+		if wire.Uint(c, &h.LogRecordCount); h.LogRecordCount == 0 {
+			c.Reject("LogRecordCount=0 is encoded")
+		}
 	}
 	wire.Uint(c, &h.Author)
 	wire.Uint(c, &h.TransactionCount)
@@ -47,6 +55,9 @@ func (c *Committee) CheckBatchHeader(header *BatchHeader) error {
 		header.TransactionCount > c.Parameters.ChunkTransactions || header.ByteCount > header.TransactionCount*MaxTransactionBytes {
 		return newInvalidError("batch header: Author=%d, TransactionCount=%d or ByteCount=%d is out of range",
 			header.Author, header.TransactionCount, header.ByteCount)
+	}
+	if header.LogRecordCount > header.TransactionCount {
+		return newInvalidError("batch header: LogRecordCount=%d exceeds TransactionCount=%d", header.LogRecordCount, header.TransactionCount)
 	}
 	if header.HasContentTree && c.Parameters.RulesVersion < Rules6 {
 		return newInvalidError("batch header: HasContentTree with rules_version=%d, expected at least %d", c.Parameters.RulesVersion, Rules6)

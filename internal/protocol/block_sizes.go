@@ -33,7 +33,7 @@ const (
 	maxBitmapBytes        = maxIntegerBytes + bitmap.MaxBits/8
 	maxNodeSignatureBytes = maxIntegerBytes + len(NodeSignature{}.Signature)
 	maxQuorumBytes        = maxBitmapBytes + len(QuorumSignature{}.Signature)
-	maxBatchHeaderBytes   = len(nonIntegerMarker) + 4*maxIntegerBytes + len(Hash{})
+	maxBatchHeaderBytes   = 2*len(nonIntegerMarker) + 5*maxIntegerBytes + len(Hash{})
 	maxSealBytes          = maxFixedBytes + 2*maxBitmapBytes
 
 	maxSealRecordBytes = maxSealBytes + MaxBlockBatches*maxFixedBytes + MaxRoleSize*maxNodeSignatureBytes +

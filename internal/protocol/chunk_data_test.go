@@ -107,3 +107,27 @@ func TestChunksWithAnyNumberOfBatchesSurviveRoundTrip(t *testing.T) {
 	}
 	require.Error(t, wire.Decode(append([]byte{0xff, 0, 0}, wire.Encode(&ChunkEffects{Batches: batches[:1]})...), new(ChunkEffects)))
 }
+
+func TestBlockWithManyLogRecordsHasShortChunks(t *testing.T) {
+	splitter := makeRules6Splitter(546, MaxBatchTransactions)
+	for recordCount, expected := range map[int]int{0: 21, 64: 21, 65: 42, 128: 42} {
+		block, _ := makeBatches(slices.Repeat([]int{MaxBatchTransactions}, 42)...)
+		for index := range block.Payload.Batches {
+			block.Payload.Batches[index].LogRecordCount = recordCount
+		}
+		require.Len(t, splitter.SplitChunks(block, nil), expected, "recordCount=%d", recordCount)
+	}
+}
+
+func TestLogRecordCountIsBoundedAndHasOneEncoding(t *testing.T) {
+	splitter := makeRules6Splitter(4, MaxBatchTransactions)
+	splitter.Collectors = make([]Member, 1)
+	header := splitter.MakeBatch(0, 1, []RawTransaction{{1}, {2}}).Header
+	require.Error(t, wire.Decode(append([]byte{0x80, 0, 0x80, 0, 0}, wire.Encode(&header)[2:]...), new(BatchHeader)))
+	for header.LogRecordCount = range 4 {
+		var decoded BatchHeader
+		require.NoError(t, wire.Decode(wire.Encode(&header), &decoded))
+		require.Equal(t, header, decoded)
+		require.Equal(t, header.LogRecordCount > 2, splitter.CheckBatchHeader(&header) != nil)
+	}
+}

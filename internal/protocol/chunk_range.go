@@ -98,7 +98,24 @@ func (c *Committee) SplitChunks(block *Block, voided bitmap.Bitmap) []ChunkRange
 		return splitBetweenBatches(headers, c.Parameters.ChunkTransactions)
 	}
 	transactionCount := ChunkRange{Headers: headers}.CountTransactions()
-	return splitEvenly(headers, transactionCount, c.chooseChunkCount(transactionCount, block.Header.ChainState.Demoted))
+	split := func(maxSize int) []ChunkRange {
+		return splitEvenly(headers, transactionCount, c.chooseChunkCount(transactionCount, maxSize, block.Header.ChainState.Demoted))
+	}
+	ranges := split(c.Parameters.GetMaxChunkTransactions())
+	if slices.ContainsFunc(ranges, ChunkRange.mayExceedLogRecords) {
+		// A single section is within the limit, so only an understated LogRecordCount makes an operation congested.
+		return split(c.Parameters.ChunkTransactions)
+	}
+	return ranges
+}
+
+// mayExceedLogRecords reports whether the whole batches of r have over MaxChunkLogRecords.
+func (r ChunkRange) mayExceedLogRecords() bool {
+	count := 0
+	for index := range r.Headers {
+		count += r.Headers[index].LogRecordCount
+	}
+	return count > MaxChunkLogRecords
 }
 
 // maxChunkSections bounds the sections of a chunk from Rules6 on. journal/longer-chunks.md has the reasons.
@@ -121,8 +138,8 @@ func (p *Parameters) CountSections(transactionCount int) int {
 // chooseChunkCount returns the least count that fills whole cycles, so that all active verifiers have equal work.
 // It returns fewer where chunks would have less than half of a section, because each has a fixed cost and may hold a
 // chain of CongestionLimit transactions.
-func (c *Committee) chooseChunkCount(transactionCount int, demoted bitmap.Bitmap) int {
-	minSize, maxSize := divideRoundingUp(c.Parameters.ChunkTransactions, 2), c.Parameters.GetMaxChunkTransactions()
+func (c *Committee) chooseChunkCount(transactionCount, maxSize int, demoted bitmap.Bitmap) int {
+	minSize := divideRoundingUp(c.Parameters.ChunkTransactions, 2)
 	cycleLength := sampling.CountCycleChunks(len(c.Verifiers), demoted.Count(), c.Parameters.SecurityBits, c.getSamplingScheme())
 	minCount, maxCount := divideRoundingUp(transactionCount, maxSize), min(transactionCount/minSize, MaxBlockBatches)
 	return max(minCount, min(divideRoundingUp(minCount, cycleLength)*cycleLength, maxCount))

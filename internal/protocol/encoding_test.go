@@ -72,6 +72,10 @@ func restrictValue(random *rand.Rand, pointer any) {
 		for range random.IntN(3) {
 			value.Set(random.IntN(MaxBlockBatches))
 		}
+	case *BatchHeader:
+		if !value.HasContentTree {
+			value.LogRecordCount = 0
+		}
 	case *ExecutedBlock:
 		value.EncodedEffects = nil // It is derived from Effects.
 	case *DecisionKind:

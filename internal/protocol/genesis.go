@@ -19,6 +19,9 @@ const (
 	MaxBlockBatches      = 512
 	MaxBlockTransactions = 32768
 	MaxChunkDataBytes    = maxChunkSections * 8 << 20
+	// MaxChunkLogRecords bounds the records of a chunk whose keys later chunks reuse. Released clients derive those
+	// keys from it.
+	MaxChunkLogRecords = 128
 	// MaxBatchLifetime is the largest distance from an ordering block to a batch's ExpiryHeight.
 	MaxBatchLifetime = 300
 )

@@ -5,7 +5,6 @@ import { test } from "node:test";
 import { inspect } from "node:util";
 import * as sdk from "../src/index.js";
 import { NonceAllocator } from "../src/nonces.js";
-import { locateAmounts } from "../src/protocol/amounts.js";
 import { makeKey } from "../src/protocol/query.js";
 import { OUTCOME_CODES } from "../src/protocol/definitions.generated.js";
 import { ACTIVATION_TABLE, verifyStateProof } from "../src/protocol/state.js";
@@ -208,16 +207,4 @@ test("only a zero byte is the tombstone of an item", () => {
   const query = sdk.queryItem(0, 1);
   assert.equal(query.decodeValues(Uint8Array.of(0)), null);
   assert.throws(() => query.decodeValues(Uint8Array.of(1)), sdk.UnknownRecordError);
-});
-
-test("two records of a long chunk share a key", () => {
-  const locate = (op: string, allocated: bigint) => {
-    const transaction = { account: 1n, operation: { op } } as Parameters<typeof locateAmounts>[0];
-    return locateAmounts(transaction, { status: "ok", allocated } as sdk.Receipt);
-  };
-  const [resale, refund] = [locate("buy_item", 3n), locate("cancel_offer", 258n + (1n << 48n))];
-  assert.deepEqual([resale?.key, refund?.key], [makeKey(0, 0n, 4, 1n), makeKey(0, 0n, 4, 1n)]);
-  const pair = Uint8Array.of(...[1, 2, 30, 4, 0, 0, 0, 8, 9], ...[5, 5, 60, 5, 8, 9, 0, 0x80], 0, 9, 0x81);
-  assert.equal(resale?.decodeAmounts(pair)?.sale?.price, 30n);
-  assert.deepEqual(refund?.decodeAmounts(pair), { escrow: { account: 5n, amount: 60n } });
 });

@@ -72,6 +72,9 @@ type Declaration struct {
 	// most CongestionLimit such operations, whether they succeed or fail. From protocol.Rules6 on, it may also be the
 	// last of protocol.MaxAtomicSteps steps, and then does not count.
 	IsCostly bool
+	// WritesLogRecord is set if the run may allocate a record whose key later chunks reuse. A chunk executes at most
+	// protocol.MaxChunkLogRecords such operations, whether they succeed or fail.
+	WritesLogRecord bool
 	// ChangesKeys is set if the operation concerns its sender's keys. It may not share a transaction with another
 	// operation, nor may one with IsCostly, except as that describes.
 	ChangesKeys bool

@@ -44,8 +44,7 @@ type Host interface {
 	// Increase raises the counter of key by an amount that cannot overflow it, such as funds that Subtract has removed.
 	Increase(key state.Key, amount uint64)
 	// Allocate increments counter, unless it has reached limit, and stores record at the application's
-	// MakeAllocatedKey of its previous value. That index goes to the outcome, not to the contract. If the chunk has
-	// already allocated that key, the index is OverflowIndex higher, and the key gets JoinRecords of both.
+	// MakeAllocatedKey of its previous value. That index goes to the outcome, not to the contract.
 	Allocate(counter state.Key, limit uint64, record []byte) bool
 	// SetPublicKey replaces the public key of the account at key and keeps its balance.
 	SetPublicKey(key state.Key, publicKey eddsa.PublicKey)

@@ -50,6 +50,17 @@ func (t *DeclaredTransaction) declarePayload(application Declarer) (isWellFormed
 	return application.DeclareOperation(&t.Transaction, &t.Declaration)
 }
 
+// CountLogRecords returns the number of operations with WritesLogRecord.
+func (t *DeclaredTransaction) CountLogRecords() (count int) {
+	if t.WritesLogRecord {
+		count++
+	}
+	for index := range t.Steps {
+		count += t.Steps[index].CountLogRecords()
+	}
+	return count
+}
+
 // CheckTransactions parses transactions and verifies their signatures as one batch.
 func CheckTransactions(application Declarer, chainID protocol.ChainID, transactions []protocol.RawTransaction) []DeclaredTransaction {
 	results := make([]DeclaredTransaction, len(transactions))

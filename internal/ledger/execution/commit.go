@@ -79,8 +79,12 @@ func (t *transition) admitTransaction(at position) protocol.Code {
 	if int(tx.dependencies.all) >= t.parameters.CongestionLimit {
 		return protocol.CodeCongested
 	}
-	if tx.IsCostlyIn(getValue) && !t.reserveCostlyRun(at.section) {
+	logCount := t.countLogRecords(at)
+	if logCount > protocol.MaxChunkLogRecords || tx.IsCostlyIn(getValue) && !t.reserveCostlyRun(at.section) {
 		return protocol.CodeCongested
+	}
+	if logCount > 0 {
+		t.access(t.feePool).logRecords = chunkCounter{at.chunk, logCount}
 	}
 	if tx.steps == nil {
 		t.chargeOperation(tx, metering.Parties[0], metering.Sponsor)
@@ -181,7 +185,8 @@ func (t *transition) replayRun(at position, run *contractRun) (allocated uint64,
 		case call.kind == callWriteHeight:
 			next, target.unchangedCount = t.arena.replaceCounter(nil, t.height), 0
 		case call.kind == callAllocate && run.code == protocol.CodeNone:
-			allocated = t.allocateRecord(at, call, target)
+			allocated = contract.GetCounter(target.value)
+			t.storeAllocatedRecord(at, t.application.MakeAllocatedKey(call.key, allocated), call.value, target)
 		}
 		target.value = next
 	}
@@ -195,22 +200,10 @@ func (t *transition) appendElement(list *slot, element uint64) []byte {
 	return list.value
 }
 
-// allocateRecord stores the record of call, which allocates from counter, and returns its index.
-func (t *transition) allocateRecord(at position, call *hostCall, counter *slot) uint64 {
-	index := contract.GetCounter(counter.value)
-	key, value := t.application.MakeAllocatedKey(call.key, index), call.value
-	if record := t.getTransactionSlot(at.transaction, key); record.allocationEnd > at.chunk {
-		index, value = index+contract.OverflowIndex, contract.JoinRecords(record.value, value)
-	}
-	t.storeAllocatedRecord(at, key, value, counter).allocationEnd = at.chunk + 1
-	return index
-}
-
 // storeAllocatedRecord stores value at key, which depends on every earlier allocation from counter.
-func (t *transition) storeAllocatedRecord(at position, key state.Key, value []byte, counter *slot) *slot {
+func (t *transition) storeAllocatedRecord(at position, key state.Key, value []byte, counter *slot) {
 	record := t.access(t.getTransactionSlot(at.transaction, key))
 	record.value, record.depth = value, keyDepth{section: at.section, record: counter.depth.counter}
-	return record
 }
 
 // getTransactionSlot is getSlot without a table lookup for the keys that tx declared.

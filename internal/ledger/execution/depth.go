@@ -78,6 +78,22 @@ func (t *transition) reserveCostlyRun(section int32) bool {
 	return true
 }
 
+// chunkCounter is a count that is 0 in every other chunk.
+type chunkCounter struct{ chunk, count int32 }
+
+// countLogRecords returns the operations with WritesLogRecord that the chunk of at has if it admits that transaction.
+// It returns 0 if the transaction has none, or if the chunk has one section, which cannot exceed the limit.
+func (t *transition) countLogRecords(at position) int32 {
+	if len(t.chunks[at.chunk].transactions) <= t.parameters.ChunkTransactions {
+		return 0
+	}
+	count := int32(at.transaction.CountLogRecords())
+	if earlier := t.feePool.logRecords; count > 0 && earlier.chunk == at.chunk {
+		count += earlier.count
+	}
+	return count
+}
+
 // recordDepth updates target, which is accessed, for a call of the transaction that was admitted last.
 func (t *transition) recordDepth(at position, call *hostCall, target *slot) {
 	depth, dependencies := target.depth.getInSection(at.section), at.transaction.dependencies

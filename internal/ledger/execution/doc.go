@@ -50,6 +50,9 @@
 // gets neither a speculative run nor a hedge. It does not count while the input of its WaiveCostIfPresent is present.
 // Nor does the last of protocol.MaxAtomicSteps steps, whose padding bounds the number of those in a chunk.
 //
+// A transaction is also congested if its chunk would execute over protocol.MaxChunkLogRecords operations with
+// WritesLogRecord. protocol.Committee.SplitChunks prevents that, unless a faulty collector has understated their number.
+//
 // # Workers
 //
 // An Engine sends a Job (message type 128) and receives a JobResult (129). Workers belong to the

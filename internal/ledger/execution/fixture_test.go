@@ -94,11 +94,16 @@ func makeBlock(height uint64, batchSize int, transactions []protocol.RawTransact
 	return made
 }
 
-// useContentTrees gives each batch of b the format of the latest rules. Execution accepts it under all rules.
+// useContentTrees gives each batch of b the header that a collector of the latest rules makes. Execution accepts it under all rules.
 func (b testBlock) useContentTrees() testBlock {
 	committee := newCommittee(protocol.GetDefaultParameters())
 	for index, batch := range b.batches {
 		b.batches[index] = committee.MakeBatch(batch.Header.Author, batch.Header.ExpiryHeight, batch.Transactions)
+		for _, raw := range batch.Transactions {
+			var declared contract.DeclaredTransaction
+			declared.ParseRaw(market.Application{}, committee.ChainID, raw)
+			b.batches[index].Header.LogRecordCount += declared.CountLogRecords()
+		}
 		b.block.Payload.Batches[index] = b.batches[index].Header
 	}
 	return b

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/ledger/contract"
-	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	p "github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
@@ -37,49 +36,50 @@ func TestLongChunksKeepTheRateOfAContendedKey(t *testing.T) {
 	}
 }
 
-// decodeAsReleased returns the buyer and the price that a client of the release d3b75baa takes from the record of the resale
-// with number. It reports an event without amounts unless isKnown, and rejects a gateway that proves another key.
-func decodeAsReleased(t *testing.T, number uint64, provenKey state.Key, value []byte) (_ [2]uint64, isKnown bool) {
-	require.Equal(t, contract.MakeKey(contract.TableGlobal, 0, 4, number/2%128), provenKey, "number=%d", number)
-	var fields [9]uint64
-	c := wire.MakeDecoder(value)
-	for index := range fields {
-		wire.Uint(&c, &fields[index])
-	}
-	return [2]uint64{fields[0], fields[2]}, c.FinishDecoding() == nil
-}
-
-func TestEachResaleOfALongChunkHasItsOwnRecord(t *testing.T) {
-	for _, count := range []int{128, 200, p.MaxChunkTransactions} {
-		checkResaleRecords(t, count)
-	}
-}
-
-func checkResaleRecords(t *testing.T, count int) {
-	s := newLongChunkScenario(p.Rules6)
-	var listings, purchases []p.RawTransaction
-	for seller := uint64(1); seller <= uint64(count); seller++ {
-		listings = append(listings, s.signWithKey(seller, 0, 0, market.Operation{Kind: market.ListItem, Serial: seller, Price: seller}))
-		purchases = append(purchases, s.signWithKey(seller-1, 1, 0, market.Operation{Kind: market.BuyItem, Serial: seller, MaxPrice: seller}))
-	}
-	c, reference, next := newCluster(t, s, 1, 0), s.newReference(t), makeBlock(2, 1, purchases)
-	executeAndVerify(t, c, reference, makeBlock(1, 100, listings))
-	output := c.executeBlock(t, next)
-	verifyOutput(t, reference, next, output)
-	require.Len(t, output.Executed.Effects, 1)
-	effects := &output.Executed.Effects[0]
-	events := market.AppendEvents(nil, effects)
-	require.Len(t, events, count)
-	for index, event := range events {
-		require.Equal(t, p.Outcome{Allocated: uint64(2*index + 1 + index/128*contract.OverflowIndex)}, event.Outcome)
-		key, _ := event.LocateAmounts()
-		writeIndex, isWritten := p.SearchWrites(effects.Writes, key)
-		require.True(t, isWritten)
-		require.NoError(t, event.ApplyAmounts(effects.Writes[writeIndex].Value))
-		require.Equal(t, [2]uint64{uint64(index), uint64(index + 1)}, [2]uint64{event.Sale.Buyer, event.Sale.Price})
-
-		released, isKnown := decodeAsReleased(t, event.Outcome.Allocated, key, effects.Writes[writeIndex].Value)
-		require.Equal(t, index%128+128 >= count, isKnown, "only a key with one record is known, at index=%d", index)
-		require.True(t, !isKnown || released == [2]uint64{event.Sale.Buyer, event.Sale.Price})
+// A released client takes the amounts of a resale from whatever its chunk has written to one of 128 keys.
+func TestEachResaleHasItsOwnRecordAtTheReleasedKey(t *testing.T) {
+	for _, test := range []struct {
+		count                        int
+		isCounted                    bool
+		chunkCount, expectedExecuted int
+	}{
+		{128, true, 1, 128}, {129, true, 2, 129}, {256, true, 2, 256}, {500, true, 4, 500},
+		{128, false, 1, 128}, {129, false, 1, 128}, {256, false, 1, 128}, {500, false, 2, 256},
+	} {
+		s := newLongChunkScenario(p.Rules6)
+		s.accountCount = test.count + 1
+		var listings, purchases []p.RawTransaction
+		for seller := uint64(1); seller <= uint64(test.count); seller++ {
+			listings = append(listings, s.signWithKey(seller, 0, 0, market.Operation{Kind: market.ListItem, Serial: seller, Price: seller}))
+			purchases = append(purchases, s.signWithKey(seller-1, 1, 0, market.Operation{Kind: market.BuyItem, Serial: seller, MaxPrice: seller}))
+		}
+		c, reference, next := newCluster(t, s, 1, 0), s.newReference(t), makeBlock(2, 1, purchases)
+		if test.isCounted {
+			next.useContentTrees()
+		}
+		executeAndVerify(t, c, reference, makeBlock(1, 100, listings))
+		output := c.executeBlock(t, next)
+		verifyOutput(t, reference, next, output)
+		require.Len(t, output.Executed.Effects, test.chunkCount, "%+v", test)
+		executedCount := 0
+		for _, effects := range output.Executed.Effects {
+			for _, outcome := range effects.Outcomes[min(p.MaxChunkLogRecords, len(effects.Outcomes)):] {
+				require.Equal(t, p.CodeCongested, outcome.Reason)
+			}
+			for _, event := range market.AppendEvents(nil, &effects) {
+				require.Equal(t, p.Outcome{Allocated: uint64(2*executedCount + 1)}, event.Outcome)
+				writeIndex, isWritten := p.SearchWrites(effects.Writes, contract.MakeKey(contract.TableGlobal, 0, 4, uint64(executedCount%128)))
+				require.True(t, isWritten)
+				var fields [9]uint64
+				require.NoError(t, wire.Decode(effects.Writes[writeIndex].Value, wire.Func(func(c *wire.Codec) {
+					for index := range fields {
+						wire.Uint(c, &fields[index])
+					}
+				})))
+				require.Equal(t, []uint64{event.Account, event.Account + 1, event.Operation.MaxPrice}, fields[:3])
+				executedCount++
+			}
+		}
+		require.Equal(t, test.expectedExecuted, executedCount, "%+v", test)
 	}
 }

@@ -16,8 +16,8 @@ type version struct {
 	// unchangedCount counts the executed transactions since the last write that may have written
 	// the key and did not, or only amended it.
 	unchangedCount int32
-	// allocationEnd is 1 more than the last chunk in which an allocation stored the record, or 0.
-	allocationEnd int32
+	// logRecords, in the slot of the fee pool, counts the admitted operations with WritesLogRecord.
+	logRecords chunkCounter
 }
 
 // slot is the state of one key during a transition.

@@ -169,5 +169,11 @@ func (c *Collector) closeBatch() {
 		c.metrics.batchTimer.Observe(c.env.Now().Sub(s.receivedAt))
 	}
 	c.metrics.transactions.Add(float64(len(transactions)))
-	c.startCertification(c.newBatch(c.env.Self().Index, c.chain.GetTip().Height+batchLifetime, transactions), submissions)
+	batch := c.newBatch(c.env.Self().Index, c.chain.GetTip().Height+batchLifetime, transactions)
+	if batch.Header.HasContentTree {
+		for _, s := range submissions {
+			batch.Header.LogRecordCount += s.logRecordCount
+		}
+	}
+	c.startCertification(batch, submissions)
 }

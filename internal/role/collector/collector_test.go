@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 )
@@ -56,6 +58,22 @@ func TestConcurrentRequestsShareBatchesAndStayWhole(t *testing.T) {
 		t.Fatalf("%d batches hold %d transactions, expected fewer than %d with %d", len(f.certificates), transactionCount, len(requests), f.nonce)
 	}
 	f.requireIdle()
+}
+
+func TestBatchCountsTheLogRecordsOfItsValidTransactions(t *testing.T) {
+	f := newFixture(t)
+	transactions := f.makeTransactions(2)
+	for nonce := range uint64(checkPartSize + 2) {
+		resale := protocol.Transaction{ChainID: f.committee.ChainID, Nonce: 100 + nonce, Payload: market.Operation{Kind: market.BuyItem}.Encode()}
+		transactions = append(transactions, resale.Sign(devkeys.DeriveAccountKey(protocol.Hash{}, 0)))
+	}
+	forged := transactions[len(transactions)-1]
+	forged[len(forged)-10]++
+	id := f.sendRequest(0, transactions)
+	f.runFor(200 * time.Millisecond)
+	if header := f.getCertifiedBatch(id).Header; header.LogRecordCount != checkPartSize+1 {
+		t.Fatalf("header %+v, expected LogRecordCount=%d", header, checkPartSize+1)
+	}
 }
 
 func TestCertificationToleratesSilentAndForgingHolders(t *testing.T) {

@@ -2,6 +2,7 @@ package collector
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/remint/remint/internal/ledger/contract"
@@ -26,8 +27,10 @@ type submission struct {
 	// transactions lacks the copies. It is nil once batchedCount of them are in the batch with fingerprint.
 	transactions []protocol.RawTransaction
 	batchedCount int
-	fingerprint  protocol.Hash
-	isCertified  bool
+	// logRecordCount is the part of the batch's LogRecordCount.
+	logRecordCount int
+	fingerprint    protocol.Hash
+	isCertified    bool
 
 	// reply is sent once awaitedCount submissions, this one and the originals of its copies, are resolved.
 	reply             protocol.SubmitReply
@@ -72,7 +75,7 @@ func (c *Collector) handleSubmit(gateway peer.ID, request *protocol.SubmitReques
 		c.resolveSubmission(s)
 		return
 	}
-	c.env.Go(func() { s.transactions = c.selectValid(s.transactions) }, func() { c.enqueueSubmission(s) })
+	c.env.Go(func() { s.transactions, s.logRecordCount = c.selectValid(s.transactions) }, func() { c.enqueueSubmission(s) })
 }
 
 // acceptPrefix gives s the first transactions that fit one batch and the gateway's credit, and returns their number.
@@ -97,14 +100,16 @@ func (c *Collector) acceptPrefix(s *submission, transactions []protocol.RawTrans
 	return count
 }
 
-// selectValid returns the valid transactions with their padding. It runs off the loop.
-func (c *Collector) selectValid(transactions []protocol.RawTransaction) []protocol.RawTransaction {
+// selectValid returns the valid transactions with their padding, and their number of log records. It runs off the loop.
+func (c *Collector) selectValid(transactions []protocol.RawTransaction) ([]protocol.RawTransaction, int) {
 	parts := slices.Collect(slices.Chunk(transactions, checkPartSize))
 	validParts := make([][]protocol.RawTransaction, len(parts))
+	var recordCount atomic.Int64
 	parallel.ForEach(len(parts), func(partIndex int) {
 		for index, checked := range contract.CheckTransactions(c.application, c.committee.ChainID, parts[partIndex]) {
 			if checked.Code == protocol.CodeNone {
 				validParts[partIndex] = append(validParts[partIndex], parts[partIndex][index])
+				recordCount.Add(int64(checked.CountLogRecords()))
 			}
 		}
 	})
@@ -114,7 +119,7 @@ func (c *Collector) selectValid(transactions []protocol.RawTransaction) []protoc
 	for _, transaction := range valid {
 		padded = protocol.AppendWithPadding(padded, transaction)
 	}
-	return padded
+	return padded, int(recordCount.Load())
 }
 
 // resolveSubmission sends the answers that awaited only s, whose batch is now certified or abandoned, or which needs

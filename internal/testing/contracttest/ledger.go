@@ -26,12 +26,12 @@ type Ledger struct {
 	// Changes holds the Values that the current chunk has stored, and nil for each key that it has deleted.
 	Changes map[state.Key][]byte
 	// initialValues holds the previous values of Changes.
-	initialValues map[state.Key][]byte
-	copies        []executedCopy
-	effects       []effect
-	allocatedKeys []state.Key
-	costlyCount   int
-	application   execution.Application
+	initialValues  map[state.Key][]byte
+	copies         []executedCopy
+	effects        []effect
+	logRecordCount int
+	costlyCount    int
+	application    execution.Application
 }
 
 // NewLedger returns a ledger with a copy of the values of trie.
@@ -49,7 +49,7 @@ func NewLedger(application execution.Application, trie *state.Trie, parameters p
 func (l *Ledger) StartChunk() {
 	clear(l.Changes)
 	clear(l.initialValues)
-	l.copies, l.allocatedKeys = nil, nil
+	l.copies, l.logRecordCount = nil, 0
 	getValue := func(key state.Key) []byte { return l.Values[key] }
 	setValue := func(key state.Key, value []byte) { l.applyChanges(map[state.Key][]byte{key: value}) }
 	contract.MarkActivation(getValue, setValue, l.Parameters.RulesVersion, l.Height)
@@ -141,7 +141,7 @@ func (l *Ledger) executeCopy(
 		return protocol.Outcome{Reason: cmp.Or(code, positionCode)}, nil
 	}
 	h.depth, h.senderDepth = l.measureDepth(transaction, admissionKeys)
-	if h.depth > l.Parameters.CongestionLimit {
+	if h.depth > l.Parameters.CongestionLimit || l.logRecordCount+transaction.CountLogRecords() > protocol.MaxChunkLogRecords {
 		return protocol.Outcome{Reason: protocol.CodeCongested}, nil
 	}
 	if transaction.IsCostlyIn(h.Read) {
@@ -150,6 +150,7 @@ func (l *Ledger) executeCopy(
 			return protocol.Outcome{Reason: protocol.CodeCongested}, nil
 		}
 	}
+	l.logRecordCount += transaction.CountLogRecords()
 	h.nonceFailure = contract.FindNonceFailure(h.Read, transaction, l.Parameters.RulesVersion)
 	for _, step := range listSteps(transaction) {
 		h.chargeStep(&step, metering)
@@ -162,7 +163,7 @@ func (l *Ledger) executeCopy(
 	outcome, digests := h.runSteps(transaction, index, metering)
 	if outcome.Reason == protocol.CodeNone {
 		l.applyChanges(h.changes)
-		l.effects, l.allocatedKeys = append(l.effects, h.effects...), append(l.allocatedKeys, h.allocatedKeys...)
+		l.effects = append(l.effects, h.effects...)
 	}
 	return outcome, digests
 }
@@ -219,7 +220,6 @@ type host struct {
 	effects            []effect
 	depth, senderDepth int
 	allocated          uint64
-	allocatedKeys      []state.Key
 	nonceFailure       protocol.Code
 }
 
@@ -289,10 +289,6 @@ func (h *host) Allocate(counter state.Key, limit uint64, record []byte) bool {
 		return false
 	}
 	key := h.ledger.application.MakeAllocatedKey(counter, h.allocated)
-	if slices.Contains(h.ledger.allocatedKeys, key) {
-		h.allocated, record = h.allocated+contract.OverflowIndex, contract.JoinRecords(h.Read(key), record)
-	}
-	h.allocatedKeys = append(h.allocatedKeys, key)
 	_, earlierDepth, _ := h.ledger.summarizeEffects(effectAllocation, counter)
 	h.changes[key] = record
 	h.effects = append(h.effects,

@@ -15,11 +15,7 @@ import { readValueProof } from "./value.js";
 const RESALE_FIELD = 4;
 const ATOMIC_RESULT_FIELD = 5;
 const RESALE_KEY_COUNT = 128n;
-/** A chunk's records beyond RESALE_KEY_COUNT have this added to their number, and share a key with an earlier one. */
-const OVERFLOW_INDEX = 1n << 48n;
 const ESCROW_MARKER = 0x80;
-const PAIR_MARKER = 0x81;
-const PAIR_TRAILER_BYTES = 3;
 
 /** The seller gets the price less the royalty and the marketplace fee. In a first sale, it is the creator. */
 export interface Sale {
@@ -115,22 +111,11 @@ function decodeEscrow(value: Uint8Array, isAuction: boolean): Escrow | null {
   });
 }
 
-function makeResaleKey(number: bigint) {
-  return makeKey(GLOBAL_TABLE, 0n, RESALE_FIELD, (number / 2n) % RESALE_KEY_COUNT);
-}
-
-/** The twin of contract.SelectRecord in Go. A pair of records ends with the length of the first and PAIR_MARKER. */
-function selectRecord(value: Uint8Array, number: bigint): Uint8Array {
-  const end = value.length - PAIR_TRAILER_BYTES;
-  if (end < 0 || value.at(-1) !== PAIR_MARKER) return value;
-  const middle = Math.min(new DataView(value.buffer, value.byteOffset).getUint16(end), end);
-  return number >= OVERFLOW_INDEX ? value.subarray(middle, end) : value.subarray(0, middle);
-}
+const makeResaleKey = (number: bigint) => makeKey(GLOBAL_TABLE, 0n, RESALE_FIELD, (number / 2n) % RESALE_KEY_COUNT);
 
 /** An even number is that of a movement of an escrow, and an odd one that of a sale. */
 function locateLogged({ op, allocated }: EventFields): AmountRecord {
-  const decodeAmounts = (records: Uint8Array): Amounts | null => {
-    const value = selectRecord(records, allocated);
+  const decodeAmounts = (value: Uint8Array): Amounts | null => {
     const sale = allocated % 2n === 1n ? decodeResale(value) : undefined;
     const escrow = sale === undefined ? decodeEscrow(value, op !== "cancel_offer") : null;
     return sale ? { sale } : escrow && { escrow };
@@ -175,8 +160,7 @@ const AMOUNT_RECORDS: Record<
   // The record has the form of a resale by the owner.
   owner: (event) => AMOUNT_RECORDS.resale(event),
   resale({ allocated }) {
-    const decodeSale = (value: Uint8Array) => decodeResale(selectRecord(value, allocated));
-    return allocated === 0n ? undefined : { key: makeResaleKey(allocated), isWritten: true, decodeSale };
+    return allocated === 0n ? undefined : { key: makeResaleKey(allocated), isWritten: true, decodeSale: decodeResale };
   },
   offer: ({ sender, drop, price }) => ({
     key: makeKey(DROP_TABLE, drop, FIELDS.record),
