@@ -20,7 +20,7 @@ var seasonItemCount = flag.Uint64("season-items", 6000, "the listings of TestFlo
 
 // openGatewayClients returns one client for each gateway, which it prefers.
 func (n *network) openGatewayClients() (clients []*client.Client) {
-	gateways := n.manifest.Gateways
+	gateways := n.Gateways
 	for index := range gateways {
 		ledger, err := client.New(readFile(n.T, n.getPath("genesis.json")), client.Config{
 			Gateways: slices.Concat(gateways[index:], gateways[:index]), PreferredCount: 1,

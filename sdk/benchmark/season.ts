@@ -1,10 +1,13 @@
-// Times buyFloor and runAirdrop against a development network. `npx tsx benchmark/season.ts [ITEM_COUNT]` runs it.
+// Times buyFloor and runAirdrop against a development network. `npx tsx benchmark/season.ts [PLAYER_COUNT]` runs it.
 // All buyers share one thread, which a real storefront's players do not.
 import assert from "node:assert/strict";
+import { writeFile } from "node:fs/promises";
+import { join } from "node:path";
 import { deriveDevelopmentKey } from "../src/index.js";
-import { startDevnet, submitOperation } from "../test/devnet.js";
+import { runCommand, startDevnet, submitOperation } from "../test/devnet.js";
 
-const ITEM_COUNT = Number(process.argv[2] ?? 100_000);
+const ITEM_COUNT = 100_000;
+const PLAYER_COUNT = Number(process.argv[2] ?? ITEM_COUNT);
 const BUYER_COUNT = 1000;
 const listRange = (first: number, count: number) => Array.from({ length: count }, (_, index) => first + index);
 
@@ -19,12 +22,12 @@ const devnet = await startDevnet("--accounts", String(ITEM_COUNT + 2 * BUYER_COU
 try {
   const client = devnet.createClient([1, 2, 3]);
   const getKey = (account: number) => deriveDevelopmentKey(client.genesis, account);
-  const sellers = listRange(0, ITEM_COUNT).values();
-  const listItems = async () => {
-    for (const serial of sellers)
-      await submitOperation(client, serial, { op: "list_item", drop: 0, serial, price: serial + 1 });
-  };
-  await Promise.all(listRange(0, 1000).map(listItems));
+  const tracePath = join(devnet.directory, "listings.jsonl");
+  const makeLine = (serial: number) =>
+    JSON.stringify({ at_ms: serial / 4, account: serial, op: "list_item", drop: 0, serial, price: serial + 1 });
+  await writeFile(tracePath, listRange(0, ITEM_COUNT).map(makeLine).join("\n"));
+  const { stdout } = await runCommand(devnet.binary, ["load", "--dir", devnet.directory, "--trace", tracePath]);
+  console.log(stdout);
 
   // After the first group, about the cheapest 1,000 items are sold.
   for (const [group, maxPrice] of [ITEM_COUNT, 2 * BUYER_COUNT + 20].entries()) {
@@ -43,8 +46,8 @@ try {
 
   await submitOperation(client, 1, { op: "create_drop", drop: 1, supply: 2 * ITEM_COUNT, price: 1 });
   for (const name of ["airdrop", "repeated airdrop"]) {
-    await measureTime(name, () => client.runAirdrop(1, getKey(1), { drop: 1, players: listRange(0, ITEM_COUNT) }));
-    assert.equal((await client.getDrop(1)).value?.minted, BigInt(ITEM_COUNT));
+    await measureTime(name, () => client.runAirdrop(1, getKey(1), { drop: 1, players: listRange(0, PLAYER_COUNT) }));
+    assert.equal((await client.getDrop(1)).value?.minted, BigInt(PLAYER_COUNT));
   }
 } finally {
   await devnet.stopNetwork();

@@ -79,7 +79,7 @@ class AirdropRun {
     const listPending = () => players.filter(({ gift }) => !gift);
     await this.findExecutedMints(players);
     await this.checkPlayers(listPending());
-    for (; ; await this.findExecutedMints(listPending())) {
+    for (;;) {
       const [first, ...others] = listPending();
       if (!first) return;
       if (others.length >= unmintedCount)
@@ -89,6 +89,7 @@ class AirdropRun {
       // The first mint goes alone, so that a drop that cannot mint costs one fee.
       await this.sendMint(first);
       if (first.gift) await visitConcurrently(others, (player) => this.sendMint(player));
+      await this.findExecutedMints(listPending());
     }
   }
 
