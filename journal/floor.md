@@ -17,7 +17,7 @@ The failed first attempt is the coordination that the buyers lack: the ledger or
 without messages. A buyer that takes its listing leaves both lists, so the pairs of successive heights agree too. The answer is only advice:
 the client proves the listing, and signs its price. Each attempt has a permanent nonce, and the second is signed only after the proven failure of the first.
 
-One run each, with 1,000 buyers and 100,000 listings at distinct prices, on one machine whose 32 cores had a load of about 150
+One run each, with 1,000 buyers and 100,000 listings at distinct prices, on one machine whose 32 cores had a load of 150 to 400
 (`go test ./test -run 'TestFloor$' -v -season-items 100000`, and `sdk/benchmark/season.ts`):
 
 | Buyers | Bought | Time | Mean distance from the best assignment, in listings |
@@ -26,6 +26,10 @@ One run each, with 1,000 buyers and 100,000 listings at distinct prices, on one 
 | Go, all listings affordable | 999 | 1.9 s | 0.8 |
 | Go, 1,020 affordable | 999 | 2.0 s | 0.9 |
 | Go, arriving at 200 a second | 990 | 5.5 s | 0.0 |
+| SDK, all of 95,730 listings affordable | 1,000 | 22 s | 0 |
+| SDK, a limit of 2,020 after the first 1,000 were sold | 1,000 | 22 s | 0 |
+
+The SDK's buyers share one thread. The overloaded network refused 4,270 of that run's listings.
 
 **Limits.** A newcomer tries the floor, which may be the listing of the queue's head. Failures of buyers who never retry shift the queue for 10 s, so later losers pay more, within their limit.
 While floor purchases fail, a gateway decodes each height once more. That cost was not measured on a busy ledger.
