@@ -30,3 +30,15 @@ after 444. Three executors then lagged by half a second. The machines of gateway
 
 - Does [relaying each large result](relay.md) help or harm when the workers also run the contract? The model says that it harms.
 - What is the capacity with 7 collector, 12 consensus and 45 verifier machines?
+
+Commit bd126a19 ran on a new cluster with that division, **once** with the relay and then once without. Neither ledger was checked or audited. [runs/h-bd126a19](runs/h-bd126a19) has the raw results.
+
+| Offered (tx/s) | With the relay: sealed, p50 / p99 (ms) | Without | Executors' stolen time: with, without |
+|---|---|---|---|
+| 40,000 | All, 983 / 1,993 | 34,254 | 11%, 23% |
+| 52,000 | 45,331 | 31,865 | 11%, 23% |
+| 60,000 | 44,973 | 38,850 | 10%, 19% |
+
+**The run answered neither question,** because I changed the machines, the commit and the division at once, and ran no baseline. These machines were slower: a worker took 118 µs for a run, with relaying, against 104 in the first run,
+and an executor's sync of a batch took 12 ms against 4. The workers saturated at 45,000 tx/s, and executors then ran the contract themselves and lagged by up to 1.2 s. So further verifier machines bought nothing,
+and the seven collector machines lost 24 to 36% of their time. The relay stays, because it was not worse.
