@@ -230,6 +230,41 @@ func TestFaultyForwardersCostOneDelay(t *testing.T) {
 	}
 }
 
+// The forwarders release the reports before a subscriber can find them missing. Meanwhile they may send empty bundles.
+func TestForwardersThatHoldReportsRepeatedlyAreBypassed(t *testing.T) {
+	const period, holdTime = 700 * time.Millisecond, 140 * time.Millisecond
+	faulty := []int{1, 4, 7}
+	for name, isQuiet := range map[string]bool{"quiet": true, "active": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			startedAt := f.Now()
+			var resent *bundle
+			f.SetFilter(func(from, to peer.ID, message node.Message) bool {
+				sent, isBundle := message.(*bundle)
+				remaining := holdTime - f.Now().Sub(startedAt)%period
+				if !isBundle || sent == resent || !slices.Contains(faulty, from.Index) || remaining <= 0 {
+					return true
+				}
+				sendAfter := func(delay time.Duration, replacement *bundle) {
+					f.After(delay, func() {
+						resent = replacement
+						f.executors[from.Index].Env().Send(replacement, to)
+					})
+				}
+				if sendAfter(remaining, &bundle{reports: slices.Clone(sent.reports)}); !isQuiet {
+					sendAfter(0, &bundle{})
+				}
+				return false
+			})
+			f.RunFor(4*period - holdTime)
+			f.resetObservations()
+			extraDelay, silence := f.measureDelivery(2*period, faulty...)
+			require.LessOrEqual(t, extraDelay, maxForwardingDelay)
+			require.Less(t, silence, silenceLimit)
+		})
+	}
+}
+
 func TestSubscriptionsEndAfterTheFault(t *testing.T) {
 	f := newFixture(t)
 	f.editBundles(0, func(b *bundle) { b.reports = nil }, 1, 4, 7)

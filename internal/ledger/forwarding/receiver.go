@@ -47,6 +47,8 @@ type source struct {
 	repeatUntil time.Duration
 	// renewAt is the earliest time of the next long subscription.
 	renewAt time.Duration
+	// A report that is overdue before suspectUntil follows another, and starts a long subscription.
+	suspectUntil time.Duration
 }
 
 // forwarder is an executor's state for another one.
@@ -197,7 +199,8 @@ func (r *receiver) checkOverdue(verifier int) {
 			s.repeatUntil = r.now + max(r.getRoundTrip(routes)-gap, r.tick)
 		}
 		if s.isOverdue = isBlocked || silence >= 2*gap; s.isOverdue {
-			r.subscribe(verifier, false)
+			r.subscribe(verifier, r.now < s.suspectUntil)
+			s.suspectUntil = r.now + 2*longIntervals*r.interval
 		}
 	}
 	if r.now < s.repeatUntil {
