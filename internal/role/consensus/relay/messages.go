@@ -57,6 +57,8 @@ func (p *Packet) computeDigest() [sha256.Size]byte {
 
 // Envelope carries a message to a combiner, which is a recipient too.
 type Envelope struct {
+	// Session identifies the process that has numbered Packet.
+	Session uint64
 	Packet
 	Subscribers bitmap.Bitmap
 	// Tags has one element for each of Subscribers, in ascending order.
@@ -68,6 +70,7 @@ func (*Envelope) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 73, Max
 
 // Code implements wire.Coder.
 func (m *Envelope) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Session)
 	m.Packet.Code(c)
 	m.Subscribers.Code(c)
 	wire.List(c, &m.Tags, maxSubscribers)

@@ -43,7 +43,7 @@ type Relay struct {
 // Start registers the message handlers. It calls no function of config before it returns.
 func Start(env node.Env, config Config) *Relay {
 	r := &Relay{combiner: newCombiner(env, config), subscriber: newSubscriber(env, config)}
-	r.sender = newSender(env, config.NodeCount, r.combiner.queueEnvelope)
+	r.sender = newSender(env, r.subscriber.session, config.NodeCount, r.combiner.queueEnvelope)
 	node.Handle(env, r.handleSubscription, peer.Consensus)
 	node.Handle(env, r.handleEnvelope, peer.Consensus)
 	node.Handle(env, r.subscriber.handleBundle, peer.Consensus)
@@ -62,7 +62,7 @@ func (r *Relay) handleSubscription(from peer.ID, message *subscription) {
 // handleEnvelope queues the message first, because its delivery may cause a Flush.
 func (r *Relay) handleEnvelope(from peer.ID, envelope *Envelope) {
 	r.combiner.queueEnvelope(from, envelope)
-	r.subscriber.deliverPacket(from.Index, &envelope.Packet)
+	r.subscriber.deliverEnvelope(from.Index, envelope)
 }
 
 // SendMessage sends message to the subscribers and their combiners, and returns the indexes of those. The caller sends it

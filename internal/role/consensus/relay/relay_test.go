@@ -148,6 +148,28 @@ func TestCombinerCanNeitherAlterNorReplayAMessage(t *testing.T) {
 	}
 }
 
+func TestLateEnvelopeOfAnEarlierProcessHidesNoMessage(t *testing.T) {
+	n := newNetwork(t)
+	var late Envelope
+	n.AddObserver(func(_, _ peer.ID, message node.Message) {
+		if _, isEnvelope := message.(*Envelope); isEnvelope {
+			require.NoError(t, wire.Decode(wire.Encode(message), &late))
+		}
+	})
+	for range 2 * windowSize {
+		n.sendText("a")
+	}
+	n.RunFor(MaxDelay)
+	n.machines[senderIndex].Restart()
+	n.waitForSubscriptions()
+	n.machines[senderIndex].Env().Send(&late, makeID(subscriberIndex))
+	n.RunFor(MaxDelay)
+	n.received[subscriberIndex] = nil
+	n.sendText("b")
+	n.RunFor(MaxDelay)
+	require.Equal(t, []string{"b"}, n.received[subscriberIndex])
+}
+
 func TestRestartedSubscriberGetsMessagesDirectly(t *testing.T) {
 	n := newNetwork(t)
 	n.machines[subscriberIndex].Restart()

@@ -43,7 +43,8 @@ type sentMessage struct {
 
 // sender gives this node's messages to the combiners.
 type sender struct {
-	env node.Env
+	env     node.Env
+	session uint64
 	// queueOwn receives the envelope that this node passes on itself.
 	queueOwn func(peer.ID, *Envelope)
 	// routes is indexed by node.
@@ -53,9 +54,9 @@ type sender struct {
 	bypasses prometheus.Counter
 }
 
-func newSender(env node.Env, nodeCount int, queueOwn func(peer.ID, *Envelope)) *sender {
+func newSender(env node.Env, session uint64, nodeCount int, queueOwn func(peer.ID, *Envelope)) *sender {
 	return &sender{
-		env: env, queueOwn: queueOwn, routes: make([]route, nodeCount),
+		env: env, session: session, queueOwn: queueOwn, routes: make([]route, nodeCount),
 		bypasses: node.NewCounter(env, "remint_consensus_combiner_bypasses_total", "Times that a peer's combiners did not pass on this node's votes in time."),
 	}
 }
@@ -137,7 +138,7 @@ func (s *sender) makeEnvelopes(packet Packet, subscribers bitmap.Bitmap) []*Enve
 		tag := s.routes[index].authenticator.ComputeTag(digest[:])
 		for _, combiner := range s.routes[index].combiners {
 			if envelopes[combiner] == nil {
-				envelopes[combiner] = &Envelope{Packet: packet}
+				envelopes[combiner] = &Envelope{Session: s.session, Packet: packet}
 			}
 			envelopes[combiner].Subscribers.Set(index)
 			envelopes[combiner].Tags = append(envelopes[combiner].Tags, tag)

@@ -121,7 +121,16 @@ func (s *subscriber) handleBundle(combiner peer.ID, bundle *Bundle) {
 	}
 }
 
-// deliverPacket takes an authentic packet of the node with index.
+// deliverEnvelope records no sequence number of another process, which would hide the lower ones of the current process.
+func (s *subscriber) deliverEnvelope(index int, envelope *Envelope) {
+	if envelope.Session == s.sources[index].session {
+		s.deliverPacket(index, &envelope.Packet)
+	} else {
+		s.config.OnMessage(makeID(index), envelope.Payload)
+	}
+}
+
+// deliverPacket takes an authentic packet of the current process of the node with index.
 func (s *subscriber) deliverPacket(index int, packet *Packet) {
 	from := &s.sources[index]
 	from.hasGap = from.hasGap || packet.Sequence > from.received.Highest+1
