@@ -83,3 +83,18 @@ func TestRunStartsBeforeItsTicketIsVerifiedOnlyAfterAUsefulPush(t *testing.T) {
 		})
 	}
 }
+
+func TestCopiesOfAPendingChunkEarnNoEarlyRun(t *testing.T) {
+	f := newFixture(t, widenableCount, simulation.Options{MaxSyncDelay: time.Hour})
+	faulty, pending := f.getExecutor(1).Env(), f.makePush(1, positionPlanned)
+	f.pushChunk(pending)
+	f.runFor(20 * time.Millisecond)
+	pending.IsHedge = true
+	for height := uint64(2); height <= 4; height++ {
+		for _, push := range []*protocol.ChunkPush{pending, f.makePush(height, positionReserve)} {
+			faulty.Send(push, verifierID)
+			f.runFor(20 * time.Millisecond)
+		}
+	}
+	f.requireVerified(1)
+}

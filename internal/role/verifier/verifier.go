@@ -54,7 +54,8 @@ type Verifier struct {
 	checkDuration time.Duration
 	// checkStartedAt is the start of the latest verification.
 	checkStartedAt time.Time
-	// usefulSuppliers holds the executors whose last push was valid and needed a run. Their next one may start early.
+	// usefulSuppliers holds the executors whose last push was the first copy of a chunk that needed a run. Their next
+	// one may start early, so each check permits at most one wasted run (I14).
 	usefulSuppliers bitmap.Bitmap
 
 	chunks, transactions, challenges, pulls                    prometheus.Counter
@@ -131,10 +132,13 @@ func (v *Verifier) handlePush(sender peer.ID, push *protocol.ChunkPush) {
 		if push.IsHedge && v.queue.getPriority(t) != priorityNeeded {
 			t.isHedge = v.hedges[sender.Index].Spend(1)
 		}
+		isFirstCopy := !t.hasData()
 		t.isPushed = true
 		t.setData(push.Data, v.env.Now())
 		if v.queue.getPriority(t) != priorityDormant {
-			v.usefulSuppliers.Set(sender.Index)
+			if isFirstCopy {
+				v.usefulSuppliers.Set(sender.Index)
+			}
 			if early != nil && t.isReady() {
 				t.phase = phaseStarted
 				v.startTask(t, early)
