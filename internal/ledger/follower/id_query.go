@@ -43,10 +43,15 @@ func (f *Follower) deferClaim(c *claim) {
 		l.deferred = slices.Delete(l.deferred, index, index+1)
 	}
 	c.deferredTick, l.deferred = f.tickCount, append(l.deferred, c)
+	f.startNeededQuery(c)
+	f.recordNamedID(c.key.kind, c.sender, c.getLastLink())
+}
+
+// startNeededQuery starts the query for the deferred claim c, if that is verified and nothing else can make it admissible.
+func (f *Follower) startNeededQuery(c *claim) {
 	if c.isVerified && !f.isAboveShortGap(c) {
 		f.startQuery(c.key.kind, c.key.height)
 	}
-	f.recordNamedID(c.key.kind, c.sender, c.getLastLink())
 }
 
 // requestNames starts the query for c, unless a stream is about to reach it. It repeats one in progress,
@@ -60,14 +65,15 @@ func (f *Follower) requestNames(c *claim) {
 	}
 }
 
-// isAboveShortGap reports whether c is a few heights above the tip or seal, which a stream is about to reach.
+// isAboveShortGap reports whether c is live and a few heights above the tip or seal, so that it needs no query once a stream
+// has reached it.
 func (f *Follower) isAboveShortGap(c *claim) bool {
 	height, isInWindow := f.getHeight(c.key.kind), f.blocks.isInWindow
 	if c.key.kind == sealKind {
 		isInWindow = f.seals.isInWindow
 	}
 	firstHeight := c.links[0].height
-	return firstHeight > height+1 && firstHeight-height <= maxGapHeights && isInWindow(height+1)
+	return firstHeight > height+1 && firstHeight-height <= maxGapHeights && isInWindow(height+1) && f.isLive(c.links[0].timeMs)
 }
 
 // getRequestLimit returns the highest height of kind k that is worth a request.
@@ -81,18 +87,22 @@ func (f *Follower) getRequestLimit(k kind) uint64 {
 	return limit
 }
 
-// retryDeferred submits the deferred claims that have become admissible or may be checked, and drops the redundant ones.
+// retryDeferred submits the deferred claims that have become admissible or may be checked, drops the redundant ones,
+// and starts the queries of those whose gap has closed.
 func (f *Follower) retryDeferred(k kind) {
 	l := &f.lineages[k]
 	for {
 		l.deferred = slices.DeleteFunc(l.deferred, func(c *claim) bool { return !f.isRelevant(c) })
 		index := slices.IndexFunc(l.deferred, func(c *claim) bool { return f.isAdmissible(c) || !c.isVerified && f.mayCheckEarly(c) })
 		if index < 0 {
-			return
+			break
 		}
 		c := l.deferred[index]
 		l.deferred = slices.Delete(l.deferred, index, index+1)
 		f.submitClaim(c)
+	}
+	for _, c := range l.deferred {
+		f.startNeededQuery(c)
 	}
 }
 

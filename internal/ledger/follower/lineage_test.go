@@ -11,6 +11,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/knownissue"
 )
 
 // makeClone returns a ledger with the same keys that shares the heights up to sharedHeight, and ends at tipHeight.
@@ -212,6 +213,18 @@ func TestFollowerAtTheForkDeliversNoBlockOfAClone(t *testing.T) {
 	}
 }
 
+func TestFollowerAtALiveForkDeliversNoBlockOfAClone(t *testing.T) {
+	f := newFixture(t, false)
+	f.extendChain(3, 100*time.Millisecond)
+	var err error
+	f.follower.blocks.callback = func(block *protocol.Block) {
+		err = fmt.Errorf("OnBlock received the clone's block at height %d", block.Header.Height)
+	}
+	f.nodes[0].Env().Send(f.makeClone(3, 4).makeBlocks(4), followerID)
+	f.world.RunFor(time.Second)
+	knownissue.ExpectFailure(t, err)
+}
+
 // The clone's last blocks are as recent as the genuine tip, and higher.
 func TestFollowerReplaysThroughTheForkWithoutABlockOfAClone(t *testing.T) {
 	runForEachMode(t, func(_ *testing.T, f *fixture) {
@@ -235,6 +248,22 @@ func TestFollowerOfOldBlocksWaitsOneRoundTrip(t *testing.T) {
 		f.pushHeight()
 		f.world.RunFor(50 * time.Millisecond)
 		f.requireCaughtUp()
+	}
+}
+
+// Several heights arrive within one round trip. With the second ages, only every other one is live when it arrives.
+func TestDistantFollowerOfOldBlocksTrailsByOneRoundTrip(t *testing.T) {
+	const linkDelay, interval = 80 * time.Millisecond, 50 * time.Millisecond
+	for _, ages := range [][2]time.Duration{{2 * minCloneDelay, 2 * minCloneDelay}, {minCloneDelay, minCloneDelay - 2*linkDelay}} {
+		f := newFixture(t, false)
+		f.world.SetLinkDelay(func(_, _ peer.ID) time.Duration { return linkDelay })
+		for index := range 40 {
+			f.appendHeight(f.world.Now().Add(-ages[index%2]))
+			f.pushHeight()
+			f.world.RunFor(interval)
+			pendingCount := f.getHeight() + 1 - min(f.nextBlock, f.nextSeal)
+			require.LessOrEqual(t, pendingCount, uint64(3*linkDelay/interval+2), "ages=%v height=%d", ages, f.getHeight())
+		}
 	}
 }
 
