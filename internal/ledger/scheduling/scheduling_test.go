@@ -14,8 +14,8 @@ import (
 func TestChosenVerifiersAreTheFewestThatPass(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, verifierCount := range []int{4, 13, 96, 546} {
-		for trial := range 50 {
-			assignment := sampling.NewAssignment([32]byte{byte(trial)}, verifierCount, nil, 30, sampling.UnionBound)
+		for trial := range 100 {
+			assignment := sampling.NewAssignment([32]byte{byte(trial)}, verifierCount, nil, 30, sampling.Scheme(trial%2))
 			failed := bitmap.New(random.Perm(verifierCount)[:random.IntN(verifierCount*2/3)]...)
 			chosen := ChooseVerifiers(assignment, trial, func(verifier int) bool { return !failed.Has(verifier) })
 			require.False(t, slices.ContainsFunc(chosen, failed.Has))
@@ -31,9 +31,11 @@ func TestNoVerifiersAreChosenIfNoStageCanPass(t *testing.T) {
 }
 
 func TestSparesLetAChunkPassWithoutAnyTwoVerifiers(t *testing.T) {
-	assignment := sampling.NewAssignment([32]byte{}, 546, nil, 30, sampling.UnionBound)
-	require.True(t, assignment.IsApproved(0, bitmap.New(ListPushed(assignment, 0, CountPlanned(assignment))...)))
-	require.True(t, assignment.IsApproved(0, bitmap.New(ListPushed(assignment, 0, assignment.GetBaseStage().SampleSize)[2:]...)))
+	for _, scheme := range []sampling.Scheme{sampling.UnionBound, sampling.JointBound} {
+		assignment := sampling.NewAssignment([32]byte{}, 546, nil, 30, scheme)
+		require.True(t, assignment.IsApproved(0, bitmap.New(ListPushed(assignment, 0, CountPlanned(assignment))...)))
+		require.True(t, assignment.IsApproved(0, bitmap.New(ListPushed(assignment, 0, assignment.GetBaseStage().SampleSize)[2:]...)))
+	}
 }
 
 func TestShuffledOrdersSpreadVerifiersOverTheExecutors(t *testing.T) {

@@ -45,10 +45,18 @@ func TestDrawBelowRejectsBiasedOutputs(t *testing.T) {
 	}
 }
 
-func TestSamplesAndRanksAgree(t *testing.T) {
+func runForEachScheme(t *testing.T, check func(*testing.T, Scheme)) {
+	for name, scheme := range map[string]Scheme{"union": UnionBound, "joint": JointBound} {
+		t.Run(name, func(t *testing.T) { check(t, scheme) })
+	}
+}
+
+func TestSamplesAndRanksAgree(t *testing.T) { runForEachScheme(t, checkSamplesAndRanks) }
+
+func checkSamplesAndRanks(t *testing.T, scheme Scheme) {
 	for _, verifierCount := range []int{1, 2, 4, 7, 76, 546} {
 		for _, demoted := range []bitmap.Bitmap{nil, bitmap.New(0, 3, 70, 4000)} {
-			assignment := NewAssignment([32]byte{2}, verifierCount, demoted, 30, UnionBound)
+			assignment := NewAssignment([32]byte{2}, verifierCount, demoted, 30, scheme)
 			for _, chunkIndex := range []int{0, 1, 20, 21, math.MaxInt, -1} {
 				order := assignment.GetSample(chunkIndex, len(assignment.Stages())-1)
 				for rank, verifierIndex := range order {
@@ -73,8 +81,10 @@ func TestSamplesAndRanksAgree(t *testing.T) {
 	}
 }
 
-func TestBaseSamplesPartitionTheVerifiers(t *testing.T) {
-	assignment := NewAssignment([32]byte{3}, 546, nil, 30, UnionBound)
+func TestBaseSamplesPartitionTheVerifiers(t *testing.T) { runForEachScheme(t, checkBaseSamples) }
+
+func checkBaseSamples(t *testing.T, scheme Scheme) {
+	assignment := NewAssignment([32]byte{3}, 546, nil, 30, scheme)
 	var sampled bitmap.Bitmap
 	for chunkIndex := range 546 / 26 {
 		sampled = sampled.Union(bitmap.New(assignment.GetSample(chunkIndex, assignment.GetBaseStage().getSlack())...))
@@ -84,9 +94,11 @@ func TestBaseSamplesPartitionTheVerifiers(t *testing.T) {
 	}
 }
 
-func TestIsApprovedAtEachThreshold(t *testing.T) {
+func TestIsApprovedAtEachThreshold(t *testing.T) { runForEachScheme(t, checkThresholds) }
+
+func checkThresholds(t *testing.T, scheme Scheme) {
 	const chunkIndex = 23
-	assignment := NewAssignment([32]byte{4}, 546, bitmap.New(5, 6, 7), 30, UnionBound)
+	assignment := NewAssignment([32]byte{4}, 546, bitmap.New(5, 6, 7), 30, scheme)
 	for stageIndex, stage := range assignment.Stages() {
 		// The highest ranks of the sample satisfy no earlier stage.
 		approvers := assignment.GetSample(chunkIndex, stageIndex)[stage.getSlack():]
