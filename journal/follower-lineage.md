@@ -48,7 +48,20 @@ The query also runs during the signature check, instead of after it.
 `TestFollowerAtTheTipSendsNoIDRequest` counts no request in 200 heights, with or without blocks. After a start, a halt or a gap, a follower waits one round trip to f+1 consensus nodes.
 So does each seal that arrives more than 5 s after its block, and each block at a node whose clock is that wrong. CPU time was not measured.
 
+A model tester showed that this held only while a round trip was shorter than a block interval. A height above a pending one counted as above a gap, and got its query at the next tick.
+With a round trip of 80 ms, a follower trailed by up to 25 heights. Such a height now waits for the gap only if it is live itself, and the follower trails by 2.
+In [the model](drop-day-model.md) on H at 6,000 tx/s, with no block live at any follower, most transactions were refused before. Now none is, and the median wait is 645 ms, against 347 ms with live blocks. Each is one run.
+
 ## Limits
 
-A clone that signs while the last common block is live is indistinguishable from the original without a wait. It is a running copy of a quorum's keys, which the fault model excludes.
+A clone that signs while the last common block is live is indistinguishable from the original without a wait. It is a running copy of a quorum's keys, and remains a known issue.
 A follower takes no block or seal that is not live and that at most f running consensus nodes hold.
+
+A model tester showed that the f+1 names are weaker than I had assumed, because consensus nodes take any valid certificate from one peer. In the simulator, one node with a clone's disk and the production code halted
+a network of 7 in each of 9 runs in which the clone had the later view. With 4 nodes, it led a lagging one onto the clone's chain, and a gateway then served the clone's seal. Neither is fixed. These options were only reasoned:
+
+| Option | Fault |
+|---|---|
+| Take a certificate only near the view that f+1 peers claim | A clone has one for almost every view. |
+| Take a certificate only if f+1 nodes name its block | A rejoin must believe one responder, because a single certificate is the proof of a restored disk (I18). It needs a rejection by operators, like a clone's seal. |
+| A follower waits for a quorum of names | It narrows only the second case, and a gateway could not start while more than f nodes are down. |

@@ -15,6 +15,8 @@ The check that decided a block spent 45 ms in its pairing and its sync, as long 
 | **Two forwarders, and a MAC for each executor** | 27,000, and at most 11,250 bundles | Chosen. Every executor still sees every report, so the scheduling is unchanged |
 
 Two of a site's three executors can fail together, so an executor that misses reports subscribes to direct ones. If all forwarders are slow, that restores the old load, and the bundles come on top.
+A model tester let faulty forwarders hold all reports for 140 ms in every 700, which no long subscription followed. A second overdue report within 16 s now starts one. A verifier that stalls that often then
+sends its reports directly too, and that cost was not measured on real machines.
 Bundles cost each executor the same in any network, so forwarding begins at 136 verifiers with 10 executors. An approval reaches the other executors up to 8 ms later. A forwarder
 that gets the last approval of a result sends the sums itself, so a slow check gains no delay.
 

@@ -1,0 +1,106 @@
+//go:build fakecrypto
+
+package system
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/devkeys"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/gateway"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/knownissue"
+	"github.com/remint/remint/internal/testing/simulation"
+)
+
+// cloneScenario is a network that has halted at a fork for longer than its clone ran.
+type cloneScenario struct {
+	diskScenario
+	cloneDisks map[peer.ID]simulation.Disk
+}
+
+// runCloneScenario simulates one seed twice. The first run continues at the fork, and is the clone. The second
+// calls scenario while its members are paused, and returns that result.
+func runCloneScenario(t *testing.T, scenario func(s cloneScenario) error) (scenarioErr error) {
+	const cloneDuration = 12 * time.Second
+	runFromFork := func(resume func(s diskScenario)) {
+		_, err := runScenario(0, getLog(), func(r *run) error {
+			s := diskScenario{r, t}
+			s.client = startClient(r, 0)
+			s.waitForSeals(5)
+			resume(s)
+			return nil
+		}, disableFaults, func(r *run) {
+			r.size = devkeys.Size{Clusters: 2, ClusterSize: 3, Consensus: 4, Executors: 4, Verifiers: 4}
+		})
+		require.NoError(t, err)
+	}
+	cloneDisks := map[peer.ID]simulation.Disk{}
+	runFromFork(func(s diskScenario) {
+		s.runFor(cloneDuration)
+		for _, m := range s.members {
+			cloneDisks[m.ID()] = m.SaveDisk()
+		}
+	})
+	runFromFork(func(s diskScenario) {
+		endHalt := s.addFilter(func(peer.ID, node.Message) bool { return true })
+		s.runFor(cloneDuration + time.Second)
+		endHalt()
+		scenarioErr = scenario(cloneScenario{s, cloneDisks})
+	})
+	return scenarioErr
+}
+
+// startFromClone restarts the first member of role with the clone's disk and the production code, as a faulty member.
+func (s cloneScenario) startFromClone(role peer.Role) *member {
+	m := s.listMembers(role)[0]
+	m.Crash()
+	m.behavior, s.checker.isByzantine[m.ID()] = fieldMutation, true
+	m.RestoreDisk(s.cloneDisks[m.ID()])
+	m.Restart()
+	return m
+}
+
+// The network is above the fork, and in a lower view than the clone.
+func TestConsensusNodeWithTheDiskOfACloneStopsNoOther(t *testing.T) {
+	knownissue.ExpectFailure(t, runCloneScenario(t, func(s cloneScenario) error {
+		s.waitForSeals(10)
+		s.startFromClone(peer.Consensus)
+		expectedHeight := s.checker.getSealedHeight() + 20
+		isSealed, err := s.runUntil(func() bool { return s.checker.getSealedHeight() >= expectedHeight }, maxSealGap)
+		if !isSealed {
+			return cmp.Or(err, fmt.Errorf("height %d is not sealed: %s", expectedHeight, s.describeMembers()))
+		}
+		return err
+	}))
+}
+
+// An honest consensus node and a gateway stay at the fork, and then hear only one faulty consensus node and one faulty executor.
+func TestLaggingConsensusNodeNamesNoHeightOfAClone(t *testing.T) {
+	knownissue.ExpectFailure(t, runCloneScenario(t, func(s cloneScenario) error {
+		victim := s.listMembers(peer.Gateway)[0]
+		isolated := []peer.ID{s.listMembers(peer.Consensus)[1].ID(), victim.ID()}
+		s.world.SetFilter(func(from, to peer.ID, message node.Message) bool {
+			const rejoinRequestType, rejoinReplyType = 70, 71
+			messageType := message.Spec().Type
+			return slices.Contains(isolated, from) == slices.Contains(isolated, to) ||
+				messageType == rejoinRequestType || messageType == rejoinReplyType
+		})
+		s.waitForSeals(10)
+		isolated = append(isolated, s.startFromClone(peer.Consensus).ID(), s.startFromClone(peer.Executor).ID())
+		genuineIDs := slices.Clone(s.checker.sealed)
+		getSeal := func() *protocol.ResultHeader { return new(victim.role.(*gateway.Gateway).GetStatus().Seal.Header) }
+		s.world.RunUntil(func() bool { return !slices.Contains(genuineIDs, getSeal().ComputeID()) }, maxSealGap)
+		if seal := getSeal(); !slices.Contains(genuineIDs, seal.ComputeID()) {
+			return fmt.Errorf("%s serves the clone's seal of height %d", victim.ID(), seal.Height)
+		}
+		return nil
+	}))
+}
