@@ -53,7 +53,8 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [fewer-runners](fewer-runners.md) | Let every executor run the contract | |
 | [executor-saturation](executor-saturation.md) | Run a second local job | |
 | [capacity](capacity.md) | Choose workers with the selector, verify approval sums together, and leave the state unsharded | |
-| [relay](relay.md) | Let workers forward chunks above a threshold | |
+| [relay](relay.md) | Let workers forward chunks above a threshold | [supply](supply.md) |
+| [supply](supply.md) | Divide a large block among suppliers by chunk, and repeat no queued chunk | |
 
 ## Verification and sealing
 
