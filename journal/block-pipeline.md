@@ -47,6 +47,9 @@ With 100 runnable threads on 32 cores, the overlap gained no wall time, because 
 
 - **Reading a chunk's memory into the cache before its commit.** Alternating by height in one process, the commit took 4.1 µs without, 3.9 with, and 4.0 with the slot table too. The second executor had 4.0, 4.1 and 4.3.
 - **Putting the keys of an account into one cache line of the slot table** showed no gain in `BenchmarkExecutorCPU`. It was removed.
+- **A window of 60 ms for the workers, instead of 30.** On H at 56,000 tx/s with `--work 1000`, before these changes, runs that exceeded the window took 17% of the executors' CPU time, while the workers were 25% idle.
+  The same benchmark at that rate and work, with a worker of 8 cores, had validations of 29.7, 27.3 and 24.9 ms with 30, and 32.7, 29.7 and 28.3 with 60. The executor took 4.07, 2.86 and 2.63 cores against 2.98, 2.84 and 2.73.
+  That is no clear gain, so the window stays. Machines with stolen time may differ, and the longer write lock makes speculation arrive in bursts.
 
 ## Not done (reasoned)
 
