@@ -68,7 +68,7 @@ func TestStoredLedgerActivatesRules2(t *testing.T) {
 	if !bytes.Contains(export, []byte(`"nonce_expiry_ms"`)) {
 		t.Error("the export has no expiring nonce, expected some after the activation")
 	}
-	if !bytes.HasPrefix(export, readFile(t, c.getPath(exportName))) {
-		t.Errorf("the export does not start with the stored %s", exportName)
-	}
+	stored := readFile(t, c.getPath(exportName))
+	lines := slices.Collect(bytes.Lines(export))
+	checkStoredExport(t, slices.Concat(lines[:min(bytes.Count(stored, []byte("\n")), len(lines))]...), stored)
 }
