@@ -57,11 +57,41 @@ In [the model](drop-day-model.md) on H at 6,000 tx/s, with no block live at any 
 A clone that signs while the last common block is live is indistinguishable from the original without a wait. It is a running copy of a quorum's keys, and remains a known issue.
 A follower takes no block or seal that is not live and that at most f running consensus nodes hold.
 
-A model tester showed that the f+1 names are weaker than I had assumed, because consensus nodes take any valid certificate from one peer. In the simulator, one node with a clone's disk and the production code halted
-a network of 7 in each of 9 runs in which the clone had the later view. With 4 nodes, it led a lagging one onto the clone's chain, and a gateway then served the clone's seal. Neither is fixed. These options were only reasoned:
+## Consensus nodes
+
+A model tester showed that the f+1 names were weaker than I had assumed, because consensus nodes took any valid certificate from one peer. In the simulator, one node with a clone's disk and the production code halted
+a network of 7 in each of 9 runs in which the clone had the later view. With 4 nodes, it led a lagging one onto the clone's chain, and a gateway then served the clone's seal.
+
+A node now uses a certificate that it has not aggregated only once f+1 nodes *support* its ballot: they have cast it, hold its certificate, or have a finalized chain that implies it.
+Only the chosen option was built.
 
 | Option | Fault |
 |---|---|
 | Take a certificate only near the view that f+1 peers claim | A clone has one for almost every view. |
-| Take a certificate only if f+1 nodes name its block | A rejoin must believe one responder, because a single certificate is the proof of a restored disk (I18). It needs a rejection by operators, like a clone's seal. |
-| A follower waits for a quorum of names | It narrows only the second case, and a gateway could not start while more than f nodes are down. |
+| A follower waits for a quorum of names | Consensus nodes still stop, and a gateway could not start while more than f nodes are down. |
+| f+1 nodes must hold the certificate | Faulty voters can give one to a single honest node. The others need it to leave the view, or to vote for that node's proposal. |
+| A rejoin takes the (f+1)th highest certificate | The abstention bound needs the highest, which one honest responder may hold alone. |
+| **f+1 nodes must support the ballot** (chosen) | It passes a ballot that both ledgers have cast. |
+
+**Safety.** One of f+1 supporters is honest. By induction on the time of each support, an honest node of this ledger has cast the ballot, or has finalized its block or a later one that skips its view.
+A block that only the clone has proposed therefore gets no certificate here, and enters no honest chain. A seal must name the block of the node's own chain, so no honest node names a seal of such a block either.
+The rule only delays certificates, which the safety proof of Simplex allows.
+
+**Liveness.** A genuine certificate has f+1 honest signers. Each supports it until a finalization closes its view, and that finalization then replaces it. The highest one has signers that have closed no later view.
+The voters of a notarized block hold its ancestors, so f+1 of them support a run of old blocks by its height.
+
+**Rejoin.** A reply counts as a whole, once its new certificates are confirmed. The proof still gets complete replies, and a node with a clone's disk is merely silent.
+The executors' highest finalization is adopted only if the copies are needed, and needs the same support. Restored nodes have forgotten their votes, so one certificate may be the only proof of a restore (I18).
+One sender therefore suffices, until the node is ready, with `--intact-nodes` or when more than f other nodes say that they are starting. Faulty nodes alone cannot reach that count.
+
+**Cost.** The normal path aggregates its own certificates, and sends no more messages. Each seal costs one more hash. A rejoin and each fetched run take one more round trip, with a small request to every peer.
+A fetched certificate needs none if f+1 of its votes have arrived. None of that was timed.
+
+### What remains
+
+- **A ballot of both ledgers.** A Nullify vote names no block. If one honest node times out in a view that the clone has nullified, f faulty nodes complete its support, although the view may get a finalization.
+  The same holds for a block from before the fork. A node cannot tell this from a genuine certificate with one holder and f silent signers.
+  Nodes that have signed Finalize could refuse such a nullification, but leaders would then need the highest notarization, which is a change of the protocol (reasoned).
+- **A seal of a block from before the fork, with other voids.** A seal normally arrives from one combiner, so a quorum of names would add a wait to every height.
+- **A start without a running quorum,** as above. No test covers it with a clone's disk.
+- **False evidence of an old disk.** A clone's vote, or its finalization at one executor, makes a restarting node abstain as after a lost disk. With f consensus nodes silent, that rejoin waits.

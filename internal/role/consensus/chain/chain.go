@@ -142,6 +142,25 @@ func (c *Chain) FindRecentBlock(id protocol.Hash) *protocol.Block {
 	return nil
 }
 
+// FindRecentID returns the ID of the finalized block of view, or zero if the chain skips view. isKnown is false if view is
+// above the tip or below the cached blocks.
+func (c *Chain) FindRecentID(view protocol.View) (id protocol.Hash, isKnown bool) {
+	height, id := c.tip.Header.Height, c.tipID
+	for range min(height-c.first.Header.Height, cacheSize) {
+		block := c.cache[height%cacheSize]
+		switch {
+		case block == nil || view > c.tip.Header.View:
+			return protocol.Hash{}, false
+		case block.Header.View == view:
+			return id, true
+		case block.Header.View < view:
+			return protocol.Hash{}, true
+		}
+		height, id = height-1, block.Header.Parent
+	}
+	return protocol.Hash{}, height == c.first.Header.Height && view <= c.tip.Header.View
+}
+
 // Append atomically extends the chain by consecutive blocks, of which finalization certifies the
 // last. The first is a child of the tip or, above a gap, replaces all earlier blocks.
 func (c *Chain) Append(blocks []*protocol.Block, finalization protocol.QuorumSignature) error {

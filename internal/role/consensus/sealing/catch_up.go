@@ -30,7 +30,7 @@ type recordRequester struct {
 
 // newRecordRequester passes the valid records of each reply to onRecords, which must append those that it can use.
 func newRecordRequester(
-	table *heightTable, stall *stallTimer, onRecords func([]*protocol.SealRecord),
+	table *heightTable, stall *stallTimer, onRecords func(sender peer.ID, records []*protocol.SealRecord),
 ) *recordRequester {
 	q := &recordRequester{heightTable: table, stall: stall, peerHeights: map[peer.ID]uint64{}}
 	q.fetcher = follower.NewRecordFetcher(q.env, follower.RecordFetcherConfig{
@@ -45,7 +45,7 @@ func newRecordRequester(
 				// Executors send no sealStatus, so one that has served records is asked for the next ones too.
 				q.peerHeights[sender] = records[len(records)-1].Approved.Result.Header.Height + 1
 			}
-			onRecords(records)
+			onRecords(sender, records)
 			q.requestSeals()
 		},
 	})

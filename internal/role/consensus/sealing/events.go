@@ -69,13 +69,21 @@ func (s *Sealer) recordAbstention(index int, throughHeight uint64) {
 	s.advanceHeights()
 }
 
-func (s *Sealer) handleFetchedRecords(records []*protocol.SealRecord) {
+func (s *Sealer) handleFetchedRecords(sender peer.ID, records []*protocol.SealRecord) {
 	for _, record := range records {
 		height, nextHeight := record.Approved.Result.Header.Height, s.table.getSealedHeight()+1
+		if height < s.table.getNextHeight() {
+			continue
+		}
+		if err := s.table.checkLineage(&record.Approved.Result.Header); err != nil {
+			s.faulty.addPeer(sender, "seal of another ledger with this genesis: "+err.Error())
+			break
+		}
 		if height > nextHeight && s.table.canSkipTo(height) {
 			s.table.skipToRecord(record)
 			s.stall.restart(s.env.Now())
-		} else if height == nextHeight && height >= s.table.lowestHeight && s.appendSeal(record) {
+		} else if height == nextHeight {
+			s.appendSeal(record)
 			s.metrics.fetchedSeals.Inc()
 		}
 	}
@@ -84,9 +92,8 @@ func (s *Sealer) handleFetchedRecords(records []*protocol.SealRecord) {
 
 // advanceHeights seals what it can, and then signs every share and vote that the rules allow.
 func (s *Sealer) advanceHeights() {
-	record := s.table.findNextRecord()
-	for record != nil && s.appendSeal(record) {
-		record = s.table.findNextRecord()
+	for record := s.table.findAdmissibleRecord(); record != nil; record = s.table.findAdmissibleRecord() {
+		s.appendSeal(record)
 	}
 	states := s.table.listLowestHeights(maxPendingHeights)
 	for _, state := range states {
@@ -110,20 +117,14 @@ func (s *Sealer) advanceHeights() {
 	s.decisions.castVotes(s.disputes.listRecoveryKeeps())
 }
 
-// appendSeal stores and publishes the verified record of the lowest unsealed height, or stops the node and returns
-// false.
-func (s *Sealer) appendSeal(record *protocol.SealRecord) bool {
-	convictions, err := s.table.appendRecord(record)
-	if err != nil {
-		s.env.Fail(err)
-		return false
-	}
+// appendSeal stores and publishes the verified record of the lowest unsealed height.
+func (s *Sealer) appendSeal(record *protocol.SealRecord) {
+	convictions := s.table.appendRecord(record)
 	s.stall.restart(s.env.Now())
 	s.decisions.castVotes(convictions)
 	if s.onSeal != nil {
 		s.onSeal(record)
 	}
-	return true
 }
 
 // retryStalledHeights fetches the seals that exist elsewhere and, if the sealed height has not risen

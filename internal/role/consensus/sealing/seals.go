@@ -1,8 +1,6 @@
 package sealing
 
 import (
-	"fmt"
-
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/trace"
 )
@@ -24,13 +22,9 @@ func (t *heightTable) findNextRecord() *protocol.SealRecord {
 }
 
 // appendRecord stores the verified record of the lowest unsealed height, and returns the convictions of the executors
-// that signed another result of its input. It fails if record forks the sealed chain, which takes over f faulty nodes.
-func (t *heightTable) appendRecord(record *protocol.SealRecord) (convictions []protocol.Decision, err error) {
+// that signed another result of its input. record must have passed checkLineage.
+func (t *heightTable) appendRecord(record *protocol.SealRecord) (convictions []protocol.Decision) {
 	header := &record.Approved.Result.Header
-	if header.Parent != t.sealedID {
-		return nil, fmt.Errorf("seal at height %d has parent %s, expected the sealed result %s",
-			header.Height, header.Parent, t.sealedID)
-	}
 	state := t.getHeight(header.Height)
 	excluded := t.commitments.HandleSealed(header)
 	t.saveSeal(record, state, excluded)
@@ -50,7 +44,7 @@ func (t *heightTable) appendRecord(record *protocol.SealRecord) (convictions []p
 			convictions = append(convictions, r.listConvictions()...)
 		}
 	}
-	return convictions, nil
+	return convictions
 }
 
 func (t *heightTable) setSeal(seal protocol.Seal) {

@@ -69,7 +69,7 @@ func (j *rejoiner) checkRejoined() error {
 		return j.responders.Has(id.Index)
 	})
 	return errors.Join(
-		fmt.Errorf("%s: %d other consensus nodes with an intact disk have answered, expected %d; no answer from %v",
+		fmt.Errorf("%s: %d other consensus nodes with an intact disk have answered, expected %d; no confirmed answer from %v",
 			subject, j.informed.Count(), expectedCount, nonResponders),
 		cmp.Or(j.checkCopies(), j.checkLaunch()), j.checkOutsideSeals())
 }

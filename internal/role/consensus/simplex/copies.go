@@ -142,9 +142,39 @@ func (j *rejoiner) locateBlock(id protocol.Hash) blockPosition {
 	return blockPosition{View: header.View, TimeMs: header.TimeMs}
 }
 
+// findCopiedTip returns the executors' highest finalization if the node must adopt it, and otherwise nil.
+func (j *rejoiner) findCopiedTip() *Certificate {
+	if j.Copies == nil || j.Copies.ExecutorTip == nil || j.Copies.ExecutorTip.Header.View <= j.finalized.View {
+		return nil
+	}
+	if !j.needsCopies() && !j.lacksRunningQuorum() {
+		return nil
+	}
+	return new(makeCertificate(j.Copies.ExecutorTip))
+}
+
+// confirmCopiedTip reports whether adoptCopiedTip may be called. If not, it asks for the supporters, since one executor
+// can report a clone's tip.
+func (j *rejoiner) confirmCopiedTip() bool {
+	tip := j.findCopiedTip()
+	if tip == nil || j.confirmer.isConfirmed(tip.Ballot) {
+		return true
+	}
+	j.env.After(0, func() {
+		j.confirmer.submitReply(&waitingReply{peer.ID{Role: peer.Executor}, rejoinReplyKind, []ballotClaim{{Ballot: tip.Ballot}}, func() bool {
+			isConfirmed := j.confirmer.isConfirmed(tip.Ballot)
+			if isConfirmed {
+				j.finishIfDecided()
+			}
+			return isConfirmed || j.step == rejoinFinished
+		}})
+	})
+	return false
+}
+
 // adoptCopiedTip closes the views up to the executors' highest finalization, and so those of every sealed block.
 func (j *rejoiner) adoptCopiedTip() {
-	if j.Copies != nil && j.Copies.ExecutorTip != nil {
-		j.addCertificate(makeCertificate(j.Copies.ExecutorTip))
+	if tip := j.findCopiedTip(); tip != nil {
+		j.addCertificate(*tip)
 	}
 }

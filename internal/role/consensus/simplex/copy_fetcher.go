@@ -66,5 +66,5 @@ func (c *copyFetcher) handleRun(sender peer.ID, run *protocol.FinalizedBlocks) {
 		source.lowestHeight = firstHeight
 		return
 	}
-	c.appendRun(run, c.getNextHeight, func() { c.requestRun(sender) })
+	c.appendRun(sender, run, c.getNextHeight, func() { c.requestRun(sender) })
 }

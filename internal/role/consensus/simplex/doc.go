@@ -69,6 +69,21 @@
 // node that stays behind requests the certificates. It fetches missing blocks by ID, and finalized history in
 // bounded runs.
 //
+// # Clones
+//
+// A clone of the network has all keys, so a valid certificate from one peer may be another ledger's. A node that has not
+// aggregated a certificate uses it only once f+1 nodes support its ballot. A node supports a ballot that it has cast, whose
+// certificate it holds, or that its finalized chain implies. The sender and the votes already received count, and a
+// supportRequest asks for the rest. By induction, an honest node of this ledger has cast every supported ballot, or finalized its block.
+// So no node takes a certificate of a block that only a clone has proposed. A ballot that both ledgers have cast is a known issue.
+//
+// A genuine certificate still spreads from one holder. Its f+1 honest signers support it until a finalization closes its view,
+// and the highest finalization is itself supported by its signers. A run that does not extend the tip is refused.
+//
+// A rejoin reply counts only once its new certificates are confirmed. Until then it equals a delayed one, so the rules below are unchanged.
+// Restored nodes have forgotten their votes. One sender therefore suffices until the node is ready, if more than f others reply that they
+// are not current, or with Config.IntactNodeCount.
+//
 // # Persisted state
 //
 // The store holds the highest finalization; the certificates and own votes of later views; the
@@ -144,6 +159,6 @@
 // Engine holds the rules and calls the components, which never reference it. viewTable holds the open
 // views, blockStore the unfinalized blocks, and peerTable the latest votes of the others. rejoiner
 // determines the forgotten votes, localVoter is the only source of new ones, fetcher obtains missing
-// certificates and blocks, delegator chooses delegates, and leaderReputation and pacemaker decide when a view
-// is nullified.
+// certificates and blocks, confirmer withholds those that may be a clone's, delegator chooses delegates, and
+// leaderReputation and pacemaker decide when a view is nullified.
 package simplex

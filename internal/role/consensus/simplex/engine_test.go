@@ -37,6 +37,8 @@ type fixture struct {
 	verifiedViews     []protocol.View
 	intactNodeCount   *int
 	pollsCopies       bool
+	// cloneBallots holds the only ballots that the peers do not support.
+	cloneBallots []Ballot
 }
 
 // newFixture makes the leader of view 3 the subject, so that peers lead views 1 and 2.
@@ -58,6 +60,15 @@ func newFixture(t testing.TB) *fixture {
 		node.Handle(env, func(sender peer.ID, request *rejoinRequest) {
 			f.reply.Nonce = request.Nonce
 			env.Send(&f.reply, sender)
+		}, peer.Consensus)
+		node.Handle(env, func(sender peer.ID, request *supportRequest) {
+			reply := &supportReply{}
+			for _, claim := range request.Claims {
+				if !slices.Contains(f.cloneBallots, claim.Ballot) {
+					reply.Ballots = append(reply.Ballots, claim.Ballot)
+				}
+			}
+			env.Send(reply, sender)
 		}, peer.Consensus)
 		node.Handle(env, func(_ peer.ID, message *Votes) { f.sentVotes = append(f.sentVotes, message.Votes...) }, peer.Consensus)
 	}
@@ -249,6 +260,7 @@ func FuzzMessages(fuzzer *testing.F) {
 		proposal, &Votes{View: 9, Votes: votes, Delegations: []Delegation{{View: 1, Leader: 2}}}, &certificateRequest{},
 		&certificateReply{certificates}, &fetchRequest{},
 		&fetchReply{proposal.Block}, &rejoinRequest{LaunchSignature: new(bls.Signature)}, &rejoinReply{Certificates: certificates, Votes: votes},
+		&supportRequest{[]ballotClaim{{ballot, 1}}}, &supportReply{[]Ballot{ballot}},
 		&protocol.BlockRequest{}, &protocol.FinalizedBlocks{Blocks: []protocol.Block{proposal.Block}},
 	} {
 		fuzzer.Add(uint8(message.Spec().Type), wire.Encode(message))

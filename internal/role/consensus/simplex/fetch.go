@@ -49,7 +49,8 @@ type fetcher struct {
 	blocks    *blockStore
 	peers     *peerTable
 	pacemaker *pacemaker
-	// onCertificate is called with each verified certificate of a reply, and onChange after the reply.
+	confirmer *confirmer
+	// onCertificate is called with each confirmed certificate of a reply, and onChange after the reply.
 	onCertificate func(*Certificate)
 	onChange      func()
 
@@ -161,11 +162,28 @@ func (f *fetcher) handleCertificateReply(sender peer.ID, reply *certificateReply
 			validCount++
 		}
 	}, func() {
-		for _, certificate := range certificates[:validCount] {
-			f.onCertificate(&certificate)
-		}
-		f.onChange()
+		valid := certificates[:validCount]
+		f.confirmer.submitReply(&waitingReply{sender, certificateReplyKind, listClaims(valid), func() bool { return f.addConfirmed(valid) }})
 	})
+}
+
+// addConfirmed passes on those of the verified certificates that are confirmed, and reports whether no new one remains.
+func (f *fetcher) addConfirmed(certificates []Certificate) (isDone bool) {
+	isDone, isChanged := true, false
+	for _, certificate := range certificates {
+		switch {
+		case !f.views.isNew(certificate.Ballot):
+		case f.confirmer.isConfirmed(certificate.Ballot):
+			f.onCertificate(&certificate)
+			isChanged = true
+		default:
+			isDone = false
+		}
+	}
+	if isChanged {
+		f.onChange()
+	}
+	return isDone
 }
 
 // requestMissingBlocks asks for the highest missing block by its ID, and for the finalized run that
@@ -282,14 +300,14 @@ func (f *fetcher) handleFinalizedBlocks(sender peer.ID, run *protocol.FinalizedB
 		}
 		return
 	}
-	f.appendRun(run, f.getRunHeight, nil)
+	f.appendRun(sender, run, f.getRunHeight, nil)
 }
 
-// appendRun verifies a non-empty run, and appends its blocks from getNextHeight on. It then calls onAppended, if not
-// nil.
-func (f *fetcher) appendRun(run *protocol.FinalizedBlocks, getNextHeight func() uint64, onAppended func()) {
+// appendRun verifies a non-empty run and, once that is confirmed, appends its blocks from getNextHeight on. It then calls
+// onAppended, if not nil.
+func (f *fetcher) appendRun(sender peer.ID, run *protocol.FinalizedBlocks, getNextHeight func() uint64, onAppended func()) {
 	var finalization *Certificate
-	f.env.Go(func() { finalization = verifyRun(f.Committee, run) }, func() {
+	apply := func() (isDone bool) {
 		var blocks []*protocol.Block
 		nextHeight := getNextHeight()
 		for _, block := range run.Blocks {
@@ -297,13 +315,27 @@ func (f *fetcher) appendRun(run *protocol.FinalizedBlocks, getNextHeight func() 
 				blocks = append(blocks, &block)
 			}
 		}
-		if finalization != nil && len(blocks) > 0 && blocks[0].Header.Height == nextHeight {
-			f.onCertificate(finalization)
-			f.blocks.appendBlocks(blocks, finalization.Quorum)
-			f.onChange()
-			if onAppended != nil {
-				onAppended()
-			}
+		switch {
+		case len(blocks) == 0 || blocks[0].Header.Height != nextHeight:
+			return true
+		case nextHeight == f.Chain.GetTip().Height+1 && blocks[0].Header.Parent != f.Chain.GetTipID():
+			f.env.Logger().Warn("refusing finalized blocks of another ledger with this genesis", "sender", sender, "height", nextHeight)
+			return true
+		case !f.confirmer.isConfirmed(finalization.Ballot):
+			return false
+		}
+		f.onCertificate(finalization)
+		f.blocks.appendBlocks(blocks, finalization.Quorum)
+		f.onChange()
+		if onAppended != nil {
+			onAppended()
+		}
+		return true
+	}
+	f.env.Go(func() { finalization = verifyRun(f.Committee, run) }, func() {
+		if finalization != nil {
+			claim := ballotClaim{finalization.Ballot, run.Blocks[len(run.Blocks)-1].Header.Height}
+			f.confirmer.submitReply(&waitingReply{sender, runReplyKind, []ballotClaim{claim}, apply})
 		}
 	})
 }

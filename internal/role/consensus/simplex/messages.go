@@ -167,6 +167,29 @@ func (*certificateReply) Spec() wire.MessageSpec {
 }
 func (m *certificateReply) Code(c *wire.Codec) { wire.List(c, &m.Certificates, maxMessageCertificates) }
 
+// ballotClaim is the ballot of a certificate that another node has sent. Height is that of its block, or 0 if that is unknown.
+type ballotClaim struct {
+	Ballot
+	Height uint64
+}
+
+func (b *ballotClaim) Code(c *wire.Codec) {
+	b.Ballot.Code(c)
+	wire.Uint(c, &b.Height)
+}
+
+// supportRequest asks which of the claimed ballots the recipient supports.
+type supportRequest struct{ Claims []ballotClaim }
+
+func (*supportRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 75, MaxBytes: 4 << 10} }
+func (m *supportRequest) Code(c *wire.Codec)   { wire.List(c, &m.Claims, maxMessageCertificates) }
+
+// supportReply names ballots that the sender has cast, or knows to have a certificate. Only the connection authenticates it.
+type supportReply struct{ Ballots []Ballot }
+
+func (*supportReply) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 76, MaxBytes: 4 << 10} }
+func (m *supportReply) Code(c *wire.Codec)   { wire.List(c, &m.Ballots, maxMessageCertificates) }
+
 // fetchRequest asks for a block that is not finalized, or was finalized recently.
 type fetchRequest struct{ BlockID protocol.Hash }
 

@@ -44,13 +44,17 @@ type peerState struct {
 	nextStoredView protocol.View
 	// launchSignature is the synced, unverified signature of the peer on launchBallot, or nil.
 	launchSignature *bls.Signature
-	requestLimiter  *rate.Limiter
+	// supportLimiter is separate, so that the queries of a catch-up displace no fetch.
+	requestLimiter, supportLimiter *rate.Limiter
 }
 
 func newPeerTable(local *localNode, views *viewTable) *peerTable {
 	p := &peerTable{localNode: local, views: views}
 	for range local.Committee.Consensus {
-		p.states = append(p.states, peerState{heardAt: local.env.Now(), requestLimiter: rate.NewLimiter(requestsPerSecond, requestsPerSecond)})
+		p.states = append(p.states, peerState{
+			heardAt: local.env.Now(), requestLimiter: rate.NewLimiter(requestsPerSecond, requestsPerSecond),
+			supportLimiter: rate.NewLimiter(supportRequestsPerSecond, supportRequestsPerSecond),
+		})
 	}
 	return p
 }
@@ -126,6 +130,10 @@ func (p *peerTable) lacksQuorum(absent bitmap.Bitmap) bool {
 		}
 	}
 	return count > p.getFaultBound()
+}
+
+func (p *peerTable) allowSupportRequest(sender peer.ID) bool {
+	return p.states[sender.Index].supportLimiter.AllowN(p.env.Now(), 1)
 }
 
 func (p *peerTable) allowRequest(sender peer.ID) bool {

@@ -37,9 +37,10 @@ const (
 // rejoiner finds out which votes the node may have forgotten, and answers the rejoins of others.
 type rejoiner struct {
 	*localNode
-	views  *viewTable
-	blocks *blockStore
-	peers  *peerTable
+	views     *viewTable
+	blocks    *blockStore
+	peers     *peerTable
+	confirmer *confirmer
 	// onFinished is called once, when the node may vote.
 	onFinished func(certificates ...*Certificate)
 
@@ -53,6 +54,10 @@ type rejoiner struct {
 	// informed, current, ordering and complete hold the responders whose latest reply had Informed, IsCurrent, IsOrdering and
 	// HasFullHistory.
 	responders, informed, current, ordering, complete bitmap.Bitmap
+	// starting holds the nodes whose latest valid reply, confirmed or not, lacked IsCurrent.
+	starting bitmap.Bitmap
+	// hasSeenCertificate is true once a valid reply, confirmed or not, has had a certificate.
+	hasSeenCertificate bool
 	// peerHeight is the highest TipHeight of an informed reply, and peerState is its TipState.
 	peerHeight uint64
 	peerState  protocol.ChainState
@@ -147,11 +152,7 @@ func (j *rejoiner) handleReply(sender peer.ID, reply *rejoinReply) {
 	}
 	// Only what could change the outcome costs a pairing.
 	votes := slices.DeleteFunc(reply.Votes, func(vote Vote) bool { return j.revealedVote || !j.isMissingVote(vote.Ballot) })
-	certificates := slices.DeleteFunc(reply.Certificates, func(c Certificate) bool {
-		isHigher := c.View > j.highest.View || c.Kind != Nullify && c.View > j.notarized.View ||
-			c.Kind == Finalize && c.View > j.finalized.View
-		return !isHigher && (j.revealedVote || !j.revealsMissingVote(&c))
-	})
+	certificates := slices.DeleteFunc(reply.Certificates, j.isRedundant)
 	j.isVerifying[sender.Index] = true
 	var valid bool
 	j.env.Go(func() { valid = j.verifyReply(votes, certificates) }, func() {
@@ -159,25 +160,54 @@ func (j *rejoiner) handleReply(sender peer.ID, reply *rejoinReply) {
 		if !valid || j.step == rejoinFinished || reply.Nonce != j.nonce {
 			return
 		}
-		j.recordResponder(sender.Index, reply)
-		j.applyReply(votes, certificates)
-		j.finishIfDecided()
+		setMembership(&j.starting, sender.Index, !reply.IsCurrent)
+		j.hasSeenCertificate = j.hasSeenCertificate || len(certificates) > 0
+		j.confirmer.submitReply(&waitingReply{sender, rejoinReplyKind, listClaims(certificates), func() bool {
+			return j.applyIfConfirmed(sender, reply, votes, certificates)
+		}})
 	})
 }
 
-func (j *rejoiner) recordResponder(index int, reply *rejoinReply) {
-	setMembership := func(set *bitmap.Bitmap, isMember bool) {
-		*set = set.Without(bitmap.New(index))
-		if isMember {
-			set.Set(index)
-		}
+// isRedundant reports whether c would not change the outcome.
+func (j *rejoiner) isRedundant(c Certificate) bool {
+	isHigher := c.View > j.highest.View || c.Kind != Nullify && c.View > j.notarized.View ||
+		c.Kind == Finalize && c.View > j.finalized.View
+	return !isHigher && (j.revealedVote || !j.revealsMissingVote(&c))
+}
+
+// applyIfConfirmed counts a verified reply as a whole or not at all, so one that waits equals one that the network delays.
+func (j *rejoiner) applyIfConfirmed(sender peer.ID, reply *rejoinReply, missingVotes []Vote, certificates []Certificate) (isDone bool) {
+	if j.step == rejoinFinished || reply.Nonce != j.nonce {
+		return true
 	}
+	if slices.ContainsFunc(certificates, func(c Certificate) bool { return !j.isRedundant(c) && !j.confirmer.isConfirmed(c.Ballot) }) {
+		return false
+	}
+	j.recordResponder(sender.Index, reply)
+	j.applyReply(missingVotes, certificates)
+	j.finishIfDecided()
+	return true
+}
+
+// lacksRunningQuorum reports whether more than f nodes may have been restored, by the operator's statement or by their replies.
+func (j *rejoiner) lacksRunningQuorum() bool {
+	return j.IntactNodeCount != nil || j.starting.Count() > j.getFaultBound()
+}
+
+func setMembership(set *bitmap.Bitmap, index int, isMember bool) {
+	*set = set.Without(bitmap.New(index))
+	if isMember {
+		set.Set(index)
+	}
+}
+
+func (j *rejoiner) recordResponder(index int, reply *rejoinReply) {
 	j.responders.Set(index)
 	j.peerBlocks[index] = reply.Block
-	setMembership(&j.informed, reply.Informed)
-	setMembership(&j.current, reply.IsCurrent)
-	setMembership(&j.ordering, reply.IsOrdering)
-	setMembership(&j.complete, reply.HasFullHistory)
+	setMembership(&j.informed, index, reply.Informed)
+	setMembership(&j.current, index, reply.IsCurrent)
+	setMembership(&j.ordering, index, reply.IsOrdering)
+	setMembership(&j.complete, index, reply.HasFullHistory)
 	if reply.Informed && reply.TipHeight > j.peerHeight {
 		j.peerHeight, j.peerState = reply.TipHeight, reply.TipState
 	}
@@ -252,7 +282,7 @@ func (j *rejoiner) finishIfDecided() {
 	if j.step == rejoinFinished || j.responders.Count()+1 < j.Committee.GetQuorum() {
 		return
 	}
-	if j.checkCopies() != nil || j.checkLaunch() != nil || j.checkOutsideSeals() != nil {
+	if j.checkCopies() != nil || j.checkLaunch() != nil || j.checkOutsideSeals() != nil || !j.confirmCopiedTip() {
 		return
 	}
 	switch {
@@ -299,7 +329,7 @@ func (j *rejoiner) checkLaunch() error {
 // hasNeverVoted reports whether the replies of q-1 nodes show that the epoch is new, or that this is the first start
 // of a joiner, whose launch vote one of them would otherwise hold.
 func (j *rejoiner) hasNeverVoted() bool {
-	isNewEpoch := j.highest.View == 0 && !j.hasCopiedHistory()
+	isNewEpoch := j.highest.View == 0 && !j.hasSeenCertificate && !j.hasCopiedHistory()
 	isNewJoiner := j.IsJoiner && (j.IsFirstStart || j.complete.Count()+1 >= j.Committee.GetQuorum())
 	return j.mayBeFirstStart() && (isNewEpoch || isNewJoiner)
 }

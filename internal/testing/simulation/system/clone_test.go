@@ -16,7 +16,6 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/gateway"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/simulation"
 )
 
@@ -70,7 +69,7 @@ func (s cloneScenario) startFromClone(role peer.Role) *member {
 
 // The network is above the fork, and in a lower view than the clone.
 func TestConsensusNodeWithTheDiskOfACloneStopsNoOther(t *testing.T) {
-	knownissue.ExpectFailure(t, runCloneScenario(t, func(s cloneScenario) error {
+	require.NoError(t, runCloneScenario(t, func(s cloneScenario) error {
 		s.waitForSeals(10)
 		s.startFromClone(peer.Consensus)
 		expectedHeight := s.checker.getSealedHeight() + 20
@@ -84,7 +83,7 @@ func TestConsensusNodeWithTheDiskOfACloneStopsNoOther(t *testing.T) {
 
 // An honest consensus node and a gateway stay at the fork, and then hear only one faulty consensus node and one faulty executor.
 func TestLaggingConsensusNodeNamesNoHeightOfAClone(t *testing.T) {
-	knownissue.ExpectFailure(t, runCloneScenario(t, func(s cloneScenario) error {
+	require.NoError(t, runCloneScenario(t, func(s cloneScenario) error {
 		victim := s.listMembers(peer.Gateway)[0]
 		isolated := []peer.ID{s.listMembers(peer.Consensus)[1].ID(), victim.ID()}
 		s.world.SetFilter(func(from, to peer.ID, message node.Message) bool {
@@ -101,6 +100,21 @@ func TestLaggingConsensusNodeNamesNoHeightOfAClone(t *testing.T) {
 		if seal := getSeal(); !slices.Contains(genuineIDs, seal.ComputeID()) {
 			return fmt.Errorf("%s serves the clone's seal of height %d", victim.ID(), seal.Height)
 		}
+		return nil
+	}))
+}
+
+// The restarted node is needed for a quorum, and one of its rejoin replies has the clone's certificates.
+func TestRestartedConsensusNodeAdoptsNoCertificateOfAClone(t *testing.T) {
+	require.NoError(t, runCloneScenario(t, func(s cloneScenario) error {
+		s.waitForSeals(10)
+		s.startFromClone(peer.Consensus)
+		for _, m := range s.listMembers(peer.Consensus)[1:] {
+			s.waitForSeals(3)
+			m.Crash()
+			m.Restart()
+		}
+		s.waitForSeals(20)
 		return nil
 	}))
 }

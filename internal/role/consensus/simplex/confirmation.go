@@ -1,0 +1,217 @@
+package simplex
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/wire/bitmap"
+)
+
+const (
+	// maxWaitingReplies bounds the waiting replies of one sender and kind.
+	maxWaitingReplies = 3
+	// supportRequestsPerSecond limits the supportRequests that a node answers for each peer.
+	supportRequestsPerSecond = 200
+	// minQueryInterval is the least time between two requests for the supporters of one ballot.
+	minQueryInterval = 100 * time.Millisecond
+)
+
+// replyKind distinguishes the replies that carry certificates.
+type replyKind uint8
+
+const (
+	certificateReplyKind replyKind = iota
+	runReplyKind
+	rejoinReplyKind
+)
+
+// waitingReply is a reply whose certificates are verified, but may be a clone's.
+type waitingReply struct {
+	sender peer.ID
+	kind   replyKind
+	claims []ballotClaim
+	// apply uses as much of the reply as is confirmed, and reports whether the rest is obsolete.
+	apply func() (isDone bool)
+}
+
+type ballotSupport struct {
+	supporters  bitmap.Bitmap
+	requestedAt time.Time
+}
+
+// confirmer holds back the certificates of other nodes until f+1 nodes support their ballots. See "Clones" in the package
+// documentation. It has no retry timer, because each repeat of a fetch or a rejoin request causes another query.
+type confirmer struct {
+	*localNode
+	views *viewTable
+	peers *peerTable
+	// isWaived reports whether the signers may have forgotten their votes, so that one sender must suffice.
+	isWaived func() bool
+
+	// waiting is in the order of arrival. support has the ballots of its claims.
+	waiting []*waitingReply
+	support map[Ballot]*ballotSupport
+	// unsent holds the claims of the next request.
+	unsent []ballotClaim
+}
+
+func listClaims(certificates []Certificate) (claims []ballotClaim) {
+	for _, certificate := range certificates {
+		claims = append(claims, ballotClaim{Ballot: certificate.Ballot})
+	}
+	return claims
+}
+
+// submitReply calls reply.apply now and after each confirmation, until it is done or a later reply of its sender replaces it.
+func (c *confirmer) submitReply(reply *waitingReply) {
+	isSameSource := func(other *waitingReply) bool { return other.sender == reply.sender && other.kind == reply.kind }
+	count := 0
+	for _, other := range c.waiting {
+		if isSameSource(other) {
+			count++
+		}
+	}
+	if count == maxWaitingReplies {
+		index := slices.IndexFunc(c.waiting, isSameSource)
+		c.waiting = slices.Delete(c.waiting, index, index+1)
+	}
+	c.waiting = append(c.waiting, reply)
+	for _, claim := range reply.claims {
+		c.addSupporter(claim.Ballot, reply.sender)
+	}
+	c.applyReplies()
+	if slices.Contains(c.waiting, reply) {
+		c.requestSupport(reply.claims)
+	}
+}
+
+func (c *confirmer) addSupporter(ballot Ballot, sender peer.ID) {
+	if c.support[ballot] == nil {
+		c.support[ballot] = &ballotSupport{}
+	}
+	if sender.Role == peer.Consensus {
+		c.support[ballot].supporters.Set(sender.Index)
+	}
+}
+
+// applyReplies retries the waiting replies. One that is done supersedes the earlier ones of its sender and kind.
+func (c *confirmer) applyReplies() {
+	for _, reply := range slices.Clone(c.waiting) {
+		if !slices.Contains(c.waiting, reply) || !reply.apply() {
+			continue
+		}
+		end := slices.Index(c.waiting, reply) + 1
+		earlier := slices.DeleteFunc(slices.Clone(c.waiting[:end]), func(other *waitingReply) bool {
+			return other.sender == reply.sender && other.kind == reply.kind
+		})
+		c.waiting = append(earlier, c.waiting[end:]...)
+	}
+	isClaimed := map[Ballot]bool{}
+	for _, reply := range c.waiting {
+		for _, claim := range reply.claims {
+			isClaimed[claim.Ballot] = true
+		}
+	}
+	maps.DeleteFunc(c.support, func(ballot Ballot, _ *ballotSupport) bool { return !isClaimed[ballot] })
+}
+
+// isConfirmed reports whether f+1 nodes support ballot, by a vote, a certificate or a supportReply.
+func (c *confirmer) isConfirmed(ballot Ballot) bool {
+	if c.isWaived() {
+		return true
+	}
+	var supporters bitmap.Bitmap
+	if support := c.support[ballot]; support != nil {
+		supporters = slices.Clone(support.supporters)
+	}
+	if c.isSupported(ballot) {
+		supporters.Set(c.self)
+	}
+	if r := c.views.rounds[ballot.View]; r != nil {
+		if index := slices.IndexFunc(r.tallies, func(t *tally) bool { return t.ballot == ballot }); index >= 0 {
+			for _, share := range r.tallies[index].Shares() {
+				supporters.Set(share.Index)
+			}
+		}
+	}
+	return supporters.Count() > c.getFaultBound()
+}
+
+// requestSupport asks all other nodes about the unconfirmed claims, in one message for the replies of this instant.
+func (c *confirmer) requestSupport(claims []ballotClaim) {
+	wasEmpty := len(c.unsent) == 0
+	for _, claim := range claims {
+		support := c.support[claim.Ballot]
+		// Only a claim with a height can be answered for an old block.
+		isDue := claim.Height > 0 || c.env.Now().Sub(support.requestedAt).Abs() >= minQueryInterval
+		if isDue && !c.isConfirmed(claim.Ballot) {
+			support.requestedAt, c.unsent = c.env.Now(), append(c.unsent, claim)
+		}
+	}
+	if !wasEmpty || len(c.unsent) == 0 {
+		return
+	}
+	c.env.After(0, func() {
+		for chunk := range slices.Chunk(c.unsent, maxMessageCertificates) {
+			c.env.Send(&supportRequest{Claims: chunk}, c.others...)
+		}
+		c.unsent = nil
+	})
+}
+
+func (c *confirmer) handleReply(sender peer.ID, reply *supportReply) {
+	hasConfirmed := false
+	for _, ballot := range reply.Ballots {
+		if c.support[ballot] != nil && !c.support[ballot].supporters.Has(sender.Index) {
+			c.addSupporter(ballot, sender)
+			hasConfirmed = hasConfirmed || c.isConfirmed(ballot)
+		}
+	}
+	if hasConfirmed {
+		c.applyReplies()
+	}
+}
+
+// handleRequest answers also during this node's own rejoin. Each block that it reads counts as another request.
+func (c *confirmer) handleRequest(sender peer.ID, request *supportRequest) {
+	if !c.peers.allowSupportRequest(sender) {
+		return
+	}
+	reply := &supportReply{}
+	for _, claim := range request.Claims {
+		if c.isSupported(claim.Ballot) || claim.Height > 0 && c.peers.allowSupportRequest(sender) && c.hasFinalized(claim) {
+			reply.Ballots = append(reply.Ballots, claim.Ballot)
+		}
+	}
+	if len(reply.Ballots) > 0 {
+		c.env.Send(reply, sender)
+	}
+}
+
+// isSupported reports whether this node has cast ballot, holds its certificate, or has recent finalized blocks that imply it.
+func (c *confirmer) isSupported(ballot Ballot) bool {
+	if ballot.View > c.views.finalized.View {
+		certificate := c.views.getCertificate(ballot.Kind, ballot.View)
+		return c.views.hasCast(ballot) || certificate != nil && certificate.Ballot == ballot
+	}
+	if ballot.View == c.views.finalized.View {
+		return ballot.Kind != Nullify && ballot.BlockID == c.views.finalized.BlockID
+	}
+	id, isKnown := c.Chain.FindRecentID(ballot.View)
+	return isKnown && id == ballot.BlockID
+}
+
+// hasFinalized reports whether the chain has the block of claim at claim.Height.
+func (c *confirmer) hasFinalized(claim ballotClaim) bool {
+	if claim.Height < max(c.Chain.GetLowestHeight(), c.Committee.MakeFirstBlock().Header.Height) || claim.Height > c.Chain.GetTip().Height {
+		return false
+	}
+	block, err := c.Chain.GetBlock(claim.Height)
+	if err != nil {
+		c.env.Fail(err)
+		return false
+	}
+	return block.Header.View == claim.View && block.Header.ComputeID() == claim.BlockID
+}

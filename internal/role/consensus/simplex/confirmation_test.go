@@ -1,0 +1,103 @@
+package simplex
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/knownissue"
+)
+
+// offerCertificate makes the first peer claim a later view, and answer each request with the certificate of ballot.
+func (f *fixture) offerCertificate(ballot Ballot) {
+	holder, certificate := f.peers[f.engine.others[0].Index], f.makeCertificate(ballot)
+	node.Handle(holder, func(sender peer.ID, _ *certificateRequest) {
+		holder.Send(&certificateReply{[]Certificate{certificate}}, sender)
+	}, peer.Consensus)
+	holder.Send(&Votes{View: 1000}, f.subject.ID())
+	f.RunFor(5 * time.Second)
+}
+
+func TestFetchedCertificateNeedsSupporters(t *testing.T) {
+	for _, ballot := range []Ballot{{Notarize, 500, protocol.Hash{1}}, {Kind: Nullify, View: 500}, {Finalize, 500, protocol.Hash{1}}} {
+		f := newFixture(t)
+		f.cloneBallots = []Ballot{ballot}
+		f.offerCertificate(ballot)
+		require.True(t, f.engine.views.isNew(ballot), "%+v has only its sender's support", ballot)
+		require.LessOrEqual(t, len(f.engine.confirmer.waiting), maxWaitingReplies)
+		f.cloneBallots = nil
+		f.RunFor(time.Second)
+		require.False(t, f.engine.views.isNew(ballot), "%+v has the support of all peers", ballot)
+	}
+}
+
+func TestCertificateOfOneHolderSpreadsToItsVoters(t *testing.T) {
+	f := newFixture(t)
+	proposal := f.makeProposal(f.engine.Chain.GetTip())
+	f.cloneBallots = []Ballot{makeNotarizeBallot(proposal)}
+	f.sendProposal(proposal)
+	f.offerCertificate(makeNotarizeBallot(proposal))
+	require.Equal(t, makeNotarizeBallot(proposal), f.engine.views.notarized.Ballot)
+}
+
+func TestSupportFollowsVotesAndTheFinalizedChain(t *testing.T) {
+	f := newFixture(t)
+	first := f.makeProposal(f.engine.Chain.GetTip())
+	f.sendProposal(first)
+	firstID, isSupported := first.Block.Header.ComputeID(), f.engine.confirmer.isSupported
+	require.True(t, isSupported(Ballot{Notarize, 1, firstID}))
+	require.False(t, isSupported(Ballot{Finalize, 1, firstID}))
+	last := f.makeProposal(&first.Block.Header)
+	for last.Block.Header.View = 3; f.engine.views.getLeader(last.Block.Header.View) == f.engine.self; {
+		last.Block.Header.View++
+	}
+	f.sendProposal(last)
+	lastView := last.Block.Header.View
+	f.sendQuorum(Ballot{Finalize, lastView, last.Block.Header.ComputeID()})
+	require.EqualValues(t, 2, f.engine.Chain.GetTip().Height)
+	for ballot, expected := range map[Ballot]bool{
+		{Finalize, 1, firstID}: true, {Notarize, 1, firstID}: true, {Kind: Nullify, View: 2}: true,
+		{Finalize, 1, protocol.Hash{1}}: false, {Notarize, 2, firstID}: false, {Kind: Nullify, View: 1}: false, {Kind: Nullify, View: lastView}: false,
+	} {
+		require.Equal(t, expected, isSupported(ballot), "%+v", ballot)
+	}
+	for height := range uint64(4) {
+		require.Equal(t, height == 1, f.engine.confirmer.hasFinalized(ballotClaim{Ballot{Finalize, 1, firstID}, height}), "height %d", height)
+	}
+}
+
+// All peers support the run, so only the comparison with the tip refuses it.
+func TestRunThatContradictsTheChainStopsNoNode(t *testing.T) {
+	f := newFixture(t)
+	block := f.makeProposal(f.engine.Chain.GetTip()).Block
+	block.Header.View, block.Header.Parent = 500, protocol.Hash{1}
+	finalization := f.makeCertificate(Ballot{Finalize, 500, block.Header.ComputeID()})
+	run := &protocol.FinalizedBlocks{Blocks: []protocol.Block{block}, Finalization: finalization.Quorum}
+	f.engine.fetcher.appendRun(f.engine.others[0], run, f.engine.fetcher.getRunHeight, nil)
+	f.RunFor(time.Second)
+	require.NoError(t, f.Err())
+	require.Zero(t, f.engine.views.finalized.View)
+}
+
+// The subject has signed Finalize in view 1, which a quorum can therefore finalize. One honest peer has timed out there.
+func TestNullificationOfACloneNeedsMoreThanOneHonestVote(t *testing.T) {
+	f := newFixture(t)
+	proposal, ballot := f.makeProposal(f.engine.Chain.GetTip()), Ballot{Kind: Nullify, View: 1}
+	f.sendProposal(proposal)
+	f.sendQuorum(makeNotarizeBallot(proposal))
+	require.True(t, f.hasSent(Finalize, 1))
+	f.cloneBallots = []Ballot{ballot}
+	share := f.signBallot(ballot)[1]
+	f.peers[share.Index].Send(&Votes{View: 1, Votes: []Vote{{ballot, share.Signature}}}, f.subject.ID())
+	f.offerCertificate(ballot)
+	var err error
+	if !f.engine.views.isNew(ballot) {
+		err = fmt.Errorf("the subject holds a nullification of view %d, in which only one honest node has signed Nullify", ballot.View)
+	}
+	knownissue.ExpectFailure(t, err)
+}
