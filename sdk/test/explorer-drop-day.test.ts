@@ -474,6 +474,19 @@ test("counts name their unit and epoch, and a change of the epoch is no convicti
   await explorer.openRoute(`height/${resale.height}`, "each operation of an atomic one");
 });
 
+test("the decisions on the draw budget are named, and are no convictions", async (context) => {
+  const explorer = await openExplorer(context);
+  const decisions = [
+    { height: 9n, kind: "renew_draws", index: 1 },
+    { height: 5n, kind: "settle_draws", index: 2, subjectHeight: 4n },
+  ];
+  const body = Buffer.from(toBinary(ListDecisionsResponseSchema, create(ListDecisionsResponseSchema, { decisions })));
+  await explorer.page.route("**/ListDecisions", (route) => route.fulfill({ body, contentType: "application/proto" }));
+  await explorer.openRoute("decisions", "Draw budget 1");
+  await explorer.waitForText("Draws of 2 heights, for the voids at height 4");
+  assert.equal(await explorer.page.locator("main .badge.error, main .badge.warning").count(), 0);
+});
+
 test("seals that are 10 s apart are no stall, whatever the local clock", async (context) => {
   const explorer = await openExplorer(context);
   let [body, fetchTimeMs, fetchCount]: [Promise<Buffer>, number, number] = [

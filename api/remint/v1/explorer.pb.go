@@ -954,11 +954,13 @@ type Decision struct {
 	// The height of the block that finalized the decision.
 	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// void_batch and keep_height end a challenge for missing data. wrong_result convicts an executor.
-	// false_challenge and wrong_approval convict a verifier.
+	// false_challenge and wrong_approval convict a verifier. end_epoch approves a change.
+	// settle_draws lowers what voids have cost the draw budget, and renew_draws renews that budget.
 	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	// The convicted node, the voided batch, or for keep_height the number of voided batches.
+	// For settle_draws it is the number of charged heights, and for renew_draws the number of the budget.
 	Index uint32 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	// The height that void_batch or keep_height applies to.
+	// The height that void_batch or keep_height applies to, or that of the block whose voids settle_draws settles.
 	SubjectHeight uint64 `protobuf:"varint,4,opt,name=subject_height,json=subjectHeight,proto3" json:"subject_height,omitempty"`
 	// The consensus nodes that signed.
 	Signers       []uint32 `protobuf:"varint,5,rep,packed,name=signers,proto3" json:"signers,omitempty"`

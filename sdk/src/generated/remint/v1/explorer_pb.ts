@@ -482,7 +482,8 @@ export type Decision = Message<"remint.v1.Decision"> & {
 
   /**
    * void_batch and keep_height end a challenge for missing data. wrong_result convicts an executor.
-   * false_challenge and wrong_approval convict a verifier.
+   * false_challenge and wrong_approval convict a verifier. end_epoch approves a change.
+   * settle_draws lowers what voids have cost the draw budget, and renew_draws renews that budget.
    *
    * @generated from field: string kind = 2;
    */
@@ -490,13 +491,14 @@ export type Decision = Message<"remint.v1.Decision"> & {
 
   /**
    * The convicted node, the voided batch, or for keep_height the number of voided batches.
+   * For settle_draws it is the number of charged heights, and for renew_draws the number of the budget.
    *
    * @generated from field: uint32 index = 3;
    */
   index: number;
 
   /**
-   * The height that void_batch or keep_height applies to.
+   * The height that void_batch or keep_height applies to, or that of the block whose voids settle_draws settles.
    *
    * @generated from field: uint64 subject_height = 4;
    */
