@@ -69,6 +69,11 @@ func (b DrawBudget) expireCharges(height uint64) DrawBudget {
 	return b
 }
 
+// ExceedsDrawnHeights reports whether the draw of height must wait for a seal above sealedHeight.
+func (c *Committee) ExceedsDrawnHeights(height, sealedHeight uint64) bool {
+	return c.Parameters.RulesVersion >= Rules6 && height > sealedHeight+MaxDrawnHeights
+}
+
 // CountDrawsPerInput returns the most results of one input that can have a draw. An honest node counts each executor toward
 // one of them, and a draw needs the shares of all but f nodes, of which f may be faulty.
 func (c *Committee) CountDrawsPerInput() int {

@@ -40,7 +40,10 @@ func (o *Orderer) BuildBlock(ancestors []*protocol.Block) (block *protocol.Block
 		}
 	}
 	block.Header = protocol.BlockHeader{ChainState: chainState, OrderedTransactions: d.orderedTransactions, OrderedBytes: d.orderedBytes}
-	return block, attachments, len(selected) > 0 || len(block.Payload.Decisions) > 0 || isLimited && block.Payload.Seal != nil
+	// A block whose draw must wait for a seal collects more batches, so that the heights do not outrun their draws.
+	sealedHeight := max(chainState.SealedHeight, o.Sealer.GetLatestSeal().Header.Height)
+	isDue := isLimited || !o.Committee.ExceedsDrawnHeights(parent.Height+1, sealedHeight)
+	return block, attachments, len(selected) > 0 && isDue || len(block.Payload.Decisions) > 0 || isLimited && block.Payload.Seal != nil
 }
 
 // selectSeal returns the highest seal that a child of parent can have, or nil, and the results that it skips.

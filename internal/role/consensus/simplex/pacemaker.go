@@ -188,8 +188,13 @@ func (e *Engine) checkProposal(elapsed time.Duration) {
 
 // getMaxProposalDelay returns how long a leader without work waits after the block with parentID. After a
 // block with batches the network is busy, and an empty pool says only that this leader lacks certificates.
+// That does not hold if the leader may be waiting for a seal, without which its block can have no draw.
 func (e *Engine) getMaxProposalDelay(parentID protocol.Hash) time.Duration {
-	if e.blocks.hasBatches(parentID) {
+	parent := e.Chain.GetTip()
+	if pending := e.blocks.pending[parentID]; pending != nil {
+		parent = &pending.Header
+	}
+	if e.blocks.hasBatches(parentID) && !e.Committee.ExceedsDrawnHeights(parent.Height+1, parent.ChainState.SealedHeight) {
 		return e.pacemaker.blockInterval
 	}
 	return e.pacemaker.idleInterval

@@ -139,6 +139,7 @@ func (r *run) startMembers(seed uint64) error {
 	genesis.TimeMs, genesis.AccountCount, genesis.StateRoot = uint64(r.world.Now().UnixMilli()), accountCount, trie.Root()
 	parameters := &genesis.Parameters
 	parameters.Work, parameters.CongestionLimit, parameters.WindowTransactions = 1, 2, cmp.Or(r.windowTransactions, protocol.MaxBatchTransactions)
+	parameters.BlockIntervalMs = cmp.Or(r.blockIntervalMs, parameters.BlockIntervalMs)
 	if parameters.RulesVersion = cmp.Or(r.genesisRules, protocol.LatestRules); parameters.RulesVersion >= protocol.Rules3 {
 		parameters.Money = makeMoney(droptraffic.SumFunds(contracttest.NewLedger(market.Application{}, trie, *parameters).Values), parameters.RulesVersion)
 		genesis.PayoutAccounts = makePayoutAccounts(slices.Concat(genesis.Executors, genesis.Verifiers))

@@ -73,6 +73,8 @@ type run struct {
 	genesisRules protocol.RulesVersion
 	// windowTransactions replaces the window of one batch unless it is 0.
 	windowTransactions uint64
+	// blockIntervalMs replaces the default block interval unless it is 0.
+	blockIntervalMs uint64
 	// mutator, if not nil, forges messages of the Byzantine members.
 	mutator     *mutator.Mutator
 	isReplaying bool
