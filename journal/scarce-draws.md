@@ -44,7 +44,24 @@ Until the first void or renewal, a block has no further byte and the nodes send 
 [The manual](../docs/guarantees.md#fewer-security-bits) has the gain of 20 security bits: a quarter of the verifiers' CPU time, at load averages of 110 to 280.
 Runs at the script's default rate refused up to 82% of their transactions under that load, and were discarded.
 
-## Not done
+## A model tester's check
 
-A node that skips seals, or loses its disk, learns no exclusion. Convictions in the chain cover that within seconds, except at the end of an epoch.
-A block interval below 1/64 of the time to a seal would let the heights outrun their draws. The default of 50 ms allows 3.2 s.
+The three lemmas agree with the code under their assumptions, and every number of the table was recomputed. These attempts to break them failed, all by reading:
+
+- A settlement cannot be replayed at the same height of the next epoch, because its statement has the epoch.
+- A power loss cannot undo a block after its settlement vote, because a node signs only once its tip has reached the highest notarized view.
+- A restart can replace a result's stored signers, but the stored sets stay disjoint.
+- A correct parent has no second encoding, because a verifier rejects a padded proof.
+
+**The target is missed where Lemma 3 stops.** A node that misses a seal, or loses its disk, learns no exclusion. A test shows that for an epoch change, skipped records and an empty disk.
+Convictions do not cover it, because the executors can show each node other signers, so that none gets f+1 votes. Reasoned only: the executors get two wrong results and the right one drawn at each of an
+epoch's last 64 heights, and the faulty combiners deliver only the transition. That is 128 draws for each epoch, so the third change passes one in a million.
+Excluding at the seal vote would not close it, since f honest nodes need not vote, and a draw then needs only one other.
+A node would have to compare its stored attempts with the next epoch's accumulator, and a lost disk needs the conviction of every drawn wrong result.
+
+**The heights outran their draws.** With a block every 3 ms, the scripted chain's lag stayed at 127 heights under rules 5, and grew by 276 in each 500 blocks under rules 6.
+A leader whose block could have no draw now waits for a seal, for at most the idle interval. With all roles, an interval of 4 ms and verifiers 700 ms away,
+the largest lag in 15 s fell from 143 heights to 64. The idle blocks alone still outrun a seal that takes over 16 s.
+
+**A partition can spend the budget, but that stops no seal.** With an exhausted budget and 60 attested heights, the keeps took 36.6 s, one stall timeout each.
+Keeping several heights at once was rejected by reasoning: after a void below them, their batches could never be voided.

@@ -44,8 +44,10 @@
 //
 // Lemma 3 is not renewed with the budget, but it grows with each new executor: by 31.3 draws in the first row. It grows by
 // 7.3 for each honest node that lacks an exclusion while the chain has not convicted its executor. Such a node has joined,
-// lost or restored its disk, or skipped the seal, for example into the next epoch. A recovery from more than f lost disks
-// breaks the second assumption, and adds at most D W draws.
+// lost or restored its disk, or skipped the seal, for example into the next epoch. Seal votes need no seals, so a faulty
+// combiner can make every honest node enter an epoch without them, which renews all of Lemma 3. The README lists that as
+// a known issue. A recovery, which f false claims and one lost disk suffice to start, breaks the second assumption. It adds
+// at most D W draws.
 //
 // Honest executors have no budget to exhaust: an input always has their attempt. An exhausted DrawBudget stops only voids,
 // and progress within the fault bound needs none, because two honest executors hold each ordered batch. Nodes that have
