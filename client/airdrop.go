@@ -51,8 +51,8 @@ type airdropRun struct {
 // It sends nothing if a player does not exist or the supply is too small.
 //
 // The ledger is its only record, so it can be repeated after any error or crash, concurrently, from another machine, or
-// with more players. A repeated call reads the creator's history back to the first mint, and returns ErrNonceUsed if the
-// gateways no longer have it.
+// with more players. A repeated call reads the earlier mints from the creator's history, and returns ErrNonceUsed if the
+// gateways no longer have them.
 func (c *Client) RunAirdrop(ctx context.Context, creator uint64, key Signer, airdrop Airdrop) ([]Gift, error) {
 	const maxNameBytes = 200
 	if len(airdrop.Name) > maxNameBytes {
@@ -153,11 +153,11 @@ func (r *airdropRun) skipExecutedMints(ctx context.Context, gifts []*pendingGift
 		if err := r.assignNonces(gifts); err != nil {
 			return nil, err
 		}
-		used, maxHeight := map[uint64]*pendingGift{}, uint64(0)
+		used, useHeights := map[uint64]*pendingGift{}, map[uint64]uint64{}
 		makeQuery := func(gift *pendingGift) Query { return QueryNonce(r.creator, gift.nonce) }
 		err := visitAnswers(ctx, r.client, gifts, makeQuery, func(gift *pendingGift, answer Answer) {
 			if answer.IsNonceUsed {
-				used[gift.nonce], maxHeight = gift, max(maxHeight, answer.nonceWriteHeight)
+				used[gift.nonce], useHeights[gift.nonce] = gift, answer.getMaxUseHeight()
 			} else {
 				unsent = append(unsent, gift)
 			}
@@ -166,20 +166,18 @@ func (r *airdropRun) skipExecutedMints(ctx context.Context, gifts []*pendingGift
 			return nil, err
 		}
 		gifts = nil
-		err = r.client.visitNonceUses(ctx, r.creator, maxHeight, len(used), func(nonce uint64) bool { return used[nonce] != nil },
-			func(nonce uint64, event Event) error {
-				gift := used[nonce]
-				delete(used, nonce)
-				switch {
-				case !bytes.Equal(event.Operation.Encode(), new(MintItem(r.Drop, gift.Account)).Encode()):
-					return fmt.Errorf("%w: transaction %s has the nonce of the mint for account %d", ErrIdempotencyConflict, event.Transaction.id, gift.Account)
-				case event.Receipt.Status == StatusOK:
-					gift.Serial, gift.IsEarlier = event.Receipt.Allocated, true
-				default:
-					gift.attempt, gifts = gift.attempt+1, append(gifts, gift)
-				}
-				return nil
-			})
+		err = r.client.visitNonceUses(ctx, r.creator, useHeights, func(nonce uint64, event Event) error {
+			gift := used[nonce]
+			switch {
+			case !bytes.Equal(event.Operation.Encode(), new(MintItem(r.Drop, gift.Account)).Encode()):
+				return fmt.Errorf("%w: transaction %s has the nonce of the mint for account %d", ErrIdempotencyConflict, event.Transaction.id, gift.Account)
+			case event.Receipt.Status == StatusOK:
+				gift.Serial, gift.IsEarlier = event.Receipt.Allocated, true
+			default:
+				gift.attempt, gifts = gift.attempt+1, append(gifts, gift)
+			}
+			return nil
+		})
 		if err != nil {
 			return nil, err
 		}

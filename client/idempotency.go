@@ -9,9 +9,6 @@ import (
 	"slices"
 	"unicode/utf8"
 
-	"connectrpc.com/connect"
-
-	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -57,11 +54,10 @@ func (c *Client) FindTransaction(ctx context.Context, account uint64, idempotenc
 		return nil, err
 	}
 	var event Event
-	err = c.visitNonceUses(ctx, account, answer.nonceWriteHeight, 1, func(used uint64) bool { return used == nonce },
-		func(_ uint64, use Event) error {
-			event = use
-			return nil
-		})
+	err = c.visitNonceUses(ctx, account, map[uint64]uint64{nonce: answer.getMaxUseHeight()}, func(_ uint64, use Event) error {
+		event = use
+		return nil
+	})
 	if err != nil {
 		return nil, fmt.Errorf("idempotency key %q: %w", idempotencyKey, err)
 	}
@@ -73,68 +69,6 @@ func (c *Client) FindTransaction(ctx context.Context, account uint64, idempotenc
 			account, idempotencyKey, event.Receipt.Height, event.Transaction.id, event.Operation.AppendJSONFields(nil))
 	}
 	return &event, nil
-}
-
-// visitNonceUses visits the transactions that have provably used count permanent nonces of account, at maxHeight or below.
-// isMissing selects the nonces that it has not visited yet. The history is only a hint, because each receipt proves its use.
-// It returns the error of visit, or ErrNonceUsed if no gateway supplies a transaction.
-func (c *Client) visitNonceUses(
-	ctx context.Context, account, maxHeight uint64, count int, isMissing func(nonce uint64) bool, visit func(nonce uint64, event Event) error,
-) error {
-	if count == 0 {
-		return nil
-	}
-	var visitErr error
-	search := failover{client: c, required: c.requireLatest()}
-	err := search.run(ctx, func(ctx context.Context, g *connection) error {
-		// Only a visit restarts the timeout, so a gateway cannot prolong the search with irrelevant pages.
-		watchdog := startWatchdog(ctx, c.getArchiveTimeout())
-		page := &remintv1.Page{Cursor: protocol.MakeEndLocation(maxHeight).FormatCursor(), Limit: uint32(min(max(count, defaultPageRows), maxPageRows))}
-		for page.Cursor != "" {
-			request := &remintv1.ListTransactionsRequest{Account: account, Page: page, WithReceipts: true}
-			response, err := g.storefront.ListTransactions(watchdog.ctx, connect.NewRequest(request))
-			if err != nil {
-				return watchdog.stop(err)
-			}
-			for _, row := range response.Msg.Events {
-				nonce, event, err := c.verifyNonceUse(row, account, isMissing)
-				if err != nil {
-					return watchdog.stop(err)
-				} else if event == nil {
-					continue
-				}
-				watchdog.restartTimer()
-				if visitErr, count = visit(nonce, *event), count-1; visitErr != nil || count == 0 {
-					return watchdog.stop(nil)
-				}
-			}
-			page.Cursor = response.Msg.NextCursor
-		}
-		return watchdog.stop(newProofError("the history of account %d omits the use of %d nonces", account, count))
-	})
-	if err != nil {
-		return fmt.Errorf("%w: account %d used a nonce by height %d, but its transaction is unavailable: %w",
-			ErrNonceUsed, account, maxHeight, err)
-	}
-	return visitErr
-}
-
-// verifyNonceUse returns the event of row if that has executed with a nonce of account that isMissing selects, or else nil.
-func (c *Client) verifyNonceUse(row *remintv1.Event, account uint64, isMissing func(uint64) bool) (nonce uint64, _ *Event, _ error) {
-	envelope, err := protocol.RawTransaction(row.Transaction).DecodeEnvelope()
-	if err != nil {
-		return 0, nil, nil
-	}
-	for _, party := range listParties(&envelope) {
-		if party.Account == account && isMissing(party.Nonce) {
-			event, err := c.VerifyTransaction(row.Transaction, row.GetOutcome().GetReceipt())
-			if err != nil || event.Receipt.Status == StatusSkipped {
-				return 0, nil, err
-			}
-			return party.Nonce, &event, nil
-		}
-	}
-	return 0, nil, nil
 }
 
 // listEventSteps returns the Steps of an atomic transaction, and otherwise event.

@@ -70,8 +70,10 @@ type Answer struct {
 	// sealedTime is the time of the block at Height. Only a latest-height read sets it.
 	sealedTime  time.Time
 	nonceStatus contract.NonceStatus
-	// nonceWriteHeight is the height of the last write of any state value of a QueryNonce.
-	nonceWriteHeight uint64
+	// nonceWord is the bitmap of permanent nonces of a QueryNonce, and wordWriteHeight the height of its last write.
+	// nonceWriteHeight is that of the last write of any state value of the query.
+	nonceWord                         []byte
+	wordWriteHeight, nonceWriteHeight uint64
 	// mayHaveEnded is set if only the time of Height shows whether Offer, Auction or the listing of Item has ended.
 	mayHaveEnded bool
 	dropRecord   []byte
@@ -322,7 +324,7 @@ func (q Query) setValue(genesis *Genesis, values [][]byte, answer *Answer) error
 	switch {
 	case q.kind == queryNonce:
 		status := contract.DecodeNonceStatus(values, q.subID)
-		answer.IsNonceUsed, answer.nonceStatus = status.IsUsed, status
+		answer.IsNonceUsed, answer.nonceStatus, answer.nonceWord = status.IsUsed, status, values[0]
 		answer.MayHaveEvictedNonce = !status.IsUsed && status.HorizonMs > 0
 		return nil
 	case q.kind == queryFunds:

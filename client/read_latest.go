@@ -49,14 +49,14 @@ func (p *latestProof) verifyAnswer(_ int, r *read) (answer Answer, err error) {
 		}
 	}
 	var values [][]byte
-	for _, key := range r.query.makeKeys() {
+	for index, key := range r.query.makeKeys() {
 		leaf, err := p.getLeaf(key)
 		if err != nil {
 			return answer, err
 		}
 		values = append(values, leaf.Value)
 		if r.query.kind == queryNonce {
-			answer.nonceWriteHeight = max(answer.nonceWriteHeight, leaf.Height)
+			answer.recordNonceWrite(index, leaf.Height)
 		}
 	}
 	answer.Height, answer.sealedTime = p.header.Height, time.UnixMilli(int64(p.header.TimeMs))

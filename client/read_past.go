@@ -54,7 +54,7 @@ func (c *Client) verifyValueProofs(query Query, latestHeight uint64, proofs [][]
 		if err == nil && query.kind == queryNonce {
 			var writeHeight uint64
 			writeHeight, err = state.GetProvenWriteHeight(&proof, key)
-			answer.nonceWriteHeight = max(answer.nonceWriteHeight, writeHeight)
+			answer.recordNonceWrite(index, writeHeight)
 		}
 		if err != nil {
 			return Answer{}, newProofError("value at height %d: %w", answer.Height, err)

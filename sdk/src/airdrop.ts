@@ -1,6 +1,6 @@
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { IdempotencyConflictError, NonceUsedError, RemintError } from "./errors.js";
-import { readNonceWord, visitNonceUses } from "./network/idempotency.js";
+import { readNonceWord, visitNonceUses } from "./network/nonce-search.js";
 import type { CallOptions, Session } from "./network/session.js";
 import { deriveNonce } from "./nonces.js";
 import { checkOptions } from "./options.js";
@@ -131,20 +131,21 @@ class AirdropRun {
       members.push([nonce, player]);
       words.set(nonce / NONCES_PER_WORD, members);
     }
-    let maxHeight = 0n;
+    const missing = new Map<bigint, bigint>();
     await visitConcurrently([...words], async ([index, members]) => {
       const word = await session.runCall(readOptions, (deadline) =>
         readNonceWord(session, deadline, account, index * NONCES_PER_WORD),
       );
-      const usedMembers = members.filter(([nonce]) => word.isUsed(nonce));
-      for (const [nonce, player] of usedMembers) used.set(nonce, player);
-      if (usedMembers.length > 0 && word.maxHeight > maxHeight) maxHeight = word.maxHeight;
+      for (const [nonce, player] of members.filter(([nonce]) => word.isUsed(nonce))) {
+        used.set(nonce, player);
+        missing.set(nonce, word.getMaxUseHeight(nonce));
+      }
     });
     if (used.size === 0) return;
     const description = `account ${account} used the nonce of a mint`;
     const conflicts: string[] = [];
     await session.runCall(readOptions, (deadline) => {
-      const search = { account, nonces: new Set(used.keys()), maxHeight, description };
+      const search = { account, missing, description };
       return visitNonceUses(session, deadline, search, (nonce, { transaction: { id, operation }, receipt }) => {
         const player = used.get(nonce);
         deadline.restartTimer();

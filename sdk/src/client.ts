@@ -9,7 +9,8 @@ import {
   StaleAnswerError,
 } from "./errors.js";
 import { buyFloor, type FloorOrder, type FloorPurchase } from "./floor.js";
-import { findTransaction, type ExecutedTransaction } from "./network/idempotency.js";
+import { findTransaction } from "./network/idempotency.js";
+import type { ExecutedTransaction } from "./network/nonce-search.js";
 import { NETWORK_OPTIONS, Session, type CallOptions, type NetworkOptions } from "./network/session.js";
 import { fetchReceipt, Submission } from "./network/submission.js";
 import { waitUnlessAborted, type Deadline } from "./network/timing.js";

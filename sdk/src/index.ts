@@ -29,7 +29,7 @@ export {
 } from "./errors.js";
 export { NoListingError, type FloorOrder, type FloorPurchase } from "./floor.js";
 export type { LedgerEvent } from "./network/events.js";
-export type { ExecutedTransaction } from "./network/idempotency.js";
+export type { ExecutedTransaction } from "./network/nonce-search.js";
 export type { OrderRow } from "./network/orders.js";
 export type { CallOptions } from "./network/session.js";
 export { deriveNonce, type NonceOptions } from "./nonces.js";
