@@ -373,3 +373,41 @@ No scenario checks the following promises of the README and the guarantees. [Oth
 | Disks | Truncated logs, except by a power loss |
 | Epochs | That less than a quorum, or old keys, cannot change the members or pass an audit |
 | Anonymous clients and unpaid work | The numeric limits. One scenario has a single abusive address and two flooding collectors. |
+
+## A season under faults
+
+A model tester followed the manual with a Go program of its own, which is not kept. 24 players traded on a `small` network with TLS. Meanwhile one node of each role
+at a time was killed, paused or emptied. A third of the submissions got a deadline below 0.6 s and were then repeated with their idempotency key, and wallets were killed at random.
+The checker derived every amount from the operations and the manual. No bug was planted to test it.
+
+| Promise | Compared with |
+|---|---|
+| No receipt is lost, and no transaction or nonce executes twice. | The event stream, and a lookup on each gateway |
+| Funds are conserved, with offers, bids and holds. | The fee pool, the final balances, and each balance that was read during the faults |
+| A `sale_only` item moves only by a sale or by its authority, and each sale pays the payees and the marketplace. | Each event's `sale`, and the balances |
+| A presale admits only its list. A failed craft has no effect. A frozen item does not sell, and its auction is refunded. | The model's owners and escrows |
+| Each opened pack is delivered once, with the contents that its `Opener` returned. | The deliveries |
+| An airdrop reaches each player once. An order for the floor buys at most once, for two fees. | The events |
+| Histories and inventories are complete, and a stream resumes without a gap or a repeat. | The model's rows |
+
+| Run | Faults | Receipts | Reads | Resales | Buyers of the floor who got an item |
+|---|---|---|---|---|---|
+| da1254de | 35 | 2,663 | 1,937 | 180 | 15 of 16 |
+| The same, with three epoch changes and a resharing | 41 | 3,548 | 2,601 | 233 | 13 of 16 |
+| An upgrade from d3b75baa, and then a joining consensus node, executor and verifier | 36 | 11,285 | 7,129 | 608 | 16 of 16 |
+
+No run violated a promise, and each passed `remint audit` and `remint check` of its export. Some buyers of the floor lost twice, probably to
+[later arrivals](floor.md). An airdrop to 20,000 players, killed four times without node faults, minted 20,000 items for as many fees.
+
+**A retry could fail permanently.** The search for a nonce's transaction began at the last write of any nonce record, which a busy account keeps writing.
+It read the history from there, under one timeout for each gateway. Nothing executed twice.
+
+| After 120,000 further transactions of the account | Before | Now |
+|---|---|---|
+| A payment with a used idempotency key | `ErrNonceUsed` after 30 s | Its receipt in 0.2 s |
+| A repeated airdrop | `ErrNonceUsed` after 53 s | Complete in 0.5 s |
+
+Both clients now begin at the last write of the nonce's own word. After a page without a use, a past read of that word gives the next height.
+Restarting the timeout on each page was rejected by reasoning: the search stays linear, and a gateway can prolong it.
+
+Not covered: Byzantine nodes, partitions, power loss, leaving members, raffles, limited keys, recovery, the packs' odds, and the SDK under faults.
