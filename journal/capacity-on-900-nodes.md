@@ -42,3 +42,7 @@ Commit bd126a19 ran on a new cluster with that division, **once** with the relay
 **The run answered neither question,** because I changed the machines, the commit and the division at once, and ran no baseline. These machines were slower: a worker took 118 µs for a run, with relaying, against 104 in the first run,
 and an executor's sync of a batch took 12 ms against 4. The workers saturated at 45,000 tx/s, and executors then ran the contract themselves and lagged by up to 1.2 s. So further verifier machines bought nothing,
 and the seven collector machines lost 24 to 36% of their time. The relay stays, because it was not worse.
+
+## Third question
+
+What are T1, T5 and T10 beside d3b75baa, on the same machines with H's own division? Does a longer window of jobs keep the workers busy?

@@ -26,6 +26,7 @@ type testChain struct {
 
 func newTestChain(t testing.TB, seed uint64, rules protocol.RulesVersion) *testChain {
 	c := &testChain{TB: t, random: rand.New(rand.NewPCG(seed, 0)), committee: &protocol.Committee{}}
+	c.committee.Consensus = make([]protocol.Member, 4)
 	c.committee.Parameters.RulesVersion = rules
 	c.blocks, c.results = make([]protocol.BlockHeader, 1), make([]protocol.ResultHeader, 1)
 	return c
@@ -57,7 +58,7 @@ func (c *testChain) startEpoch(rules protocol.RulesVersion) {
 	transition := &protocol.Transition{Block: protocol.Block{Header: c.blocks[c.getHeight()]}}
 	transition.Record.Approved.Result.Header = c.results[c.getHeight()]
 	c.committee = &protocol.Committee{Epoch: c.committee.Epoch + 1, Previous: c.committee, Transition: transition}
-	c.committee.Parameters.RulesVersion = rules
+	c.committee.Parameters.RulesVersion, c.committee.Consensus = rules, c.committee.Previous.Consensus
 	c.appendBlock(c.committee.MakeFirstBlock().Header)
 }
 
