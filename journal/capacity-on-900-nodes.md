@@ -46,3 +46,57 @@ and the seven collector machines lost 24 to 36% of their time. The relay stays, 
 ## Third question
 
 What are T1, T5 and T10 beside d3b75baa, on the same machines with H's own division? Does a longer window of jobs keep the workers busy?
+
+Commit d3b75baa ran first, and then 8cc08474, each on a new ledger. Each cell is **one run** with tracing on, so the commits did not alternate. Both audits of 2% and all history checks passed.
+These machines were slower than in the first run, and **lost more time under d3b75baa**, which flatters the comparison. [runs/h-8cc08474](runs/h-8cc08474) has the raw results.
+
+| Rate, length | Commit | p50 / p99 (ms) | Checks | A check: µs, bytes | Messages a second | Stolen time: verifiers, workers, executors |
+|---|---|---|---|---|---|---|
+| 3,000, 15 s | d3b75baa | 488 / 653 | 23.6 | 578, 987 | 265,000 | 20%, 15%, 26% |
+| | 8cc08474 | 428 / 524 | 26.4 | 470, 945 | 146,000 | 16%, 5%, 20% |
+| 20,000, 20 s | d3b75baa | 918 / 1,230 | 28.6 | 287, 973 | 383,000 | 16%, 22%, 19% |
+| **25,000, 30 s** | d3b75baa | 991 / 1,510 | 27.1 | 261, 916 | 382,000 | 17%, 22%, 13% |
+| | **8cc08474** | **549 / 795** | 25.5 | 228, 926 | 201,000 | 12%, 12%, 17% |
+| 30,000, 15 s | d3b75baa | 1,125 / 1,743 | 24.8 | 250, 1,050 | 387,000 | 14%, 18%, 15% |
+| 34,000, 60 s | 8cc08474 | 592 / 935 | 25.4 | 207, 888 | 204,000 | 9%, 7%, 12% |
+| 42,000, 20 s | 8cc08474 | 815 / 1,194 | 24.1 | 199, 862 | 214,000 | 9%, 7%, 13% |
+| 50,000, 12 s | 8cc08474 | 1,187 / 9% refused | 24.1 | 201, 894 | 213,000 | 9%, 16%, 10% |
+
+**T1, T5 and T10 are all missed.** The p99 at 25,000 tx/s is 1.5 times that at 3,000. The capacity is between 34,000 and 42,000 tx/s, and that of d3b75baa below 20,000, so it rose at least 1.7 times.
+The contract is 56% of a check, which leaves about 100 µs for the rest.
+
+A window of 75 ms instead of 30 then ran once, unchecked. It sealed 33,867 of 42,000 tx/s and 39,748 of 50,000, while executors lost 18 to 21% of their time. It showed no gain, so the window stays.
+
+## Where the time goes
+
+The times are milliseconds after the proposal, in the median height of 8cc08474 at 25,000 tx/s. The limit of the message pattern is a p99 of 315 ms.
+
+| Phase ends with | Half | 90% | Last | Half at 42,000 tx/s | Why the last ones are last |
+|---|---|---|---|---|---|
+| Arrival of a gateway's oldest transaction | -93 | -69 | -62 | -90 | |
+| First vote | 50 | 65 | 106 | 51 | Slower machines, which a quorum does not await |
+| Execution | 63 | 404 | 404 | 83 | One executor, in 71% of the heights |
+| Draw | 148 | 203 | 203 | 171 | The same |
+| A chunk reaches its verifier | 161 | 193 | 365 | 196 | Hedges and late pushes |
+| **The verifier answers** | **189** | **256** | **483** | 265 | Slower machines |
+| **Every chunk has passed** | **370** | 391 | 391 | 616 | Waiting for the check that decides the block |
+| Seal | 437 | 469 | 494 | 691 | Waiting for others |
+| Receipts | 445 | 469 | 469 | 701 | |
+
+| Percent of the cores, at 25,000 and 42,000 tx/s | Computing | In the kernel | Waiting for a disk | Stolen | Idle |
+|---|---|---|---|---|---|
+| Verifier | 41, 59 | 10, 10 | 3, 2 | 12, 9 | 34, 21 |
+| Worker | 38, 58 | 3, 6 | 0, 0 | 12, 7 | 47, 29 |
+| Executor | 25, 39 | 23, 21 | 4, 3 | 17, 13 | 32, 23 |
+| Consensus | 21, 22 | 18, 19 | 4, 4 | 12, 14 | 45, 42 |
+| Collector | 8, 10 | 21, 22 | 5, 5 | 29, 27 | 37, 36 |
+
+## The roofline and what remains
+
+The contract took 128 µs on these machines. With 19 checks of the contract and 25 µs each, the verifiers' 284 cores after theft would hold 98,000 tx/s. A worker's 7.4 cores hold 54,000 at 137 µs.
+So **with H's division, the workers' limit is barely above the target,** and a worker that loses a fifth of its time is below it. These next steps are only reasoned:
+
+- **A gateway's receipts came 0.9 to 2.1 s after the seal** in 16 of the 33 slowest heights at 42,000 tx/s, when two executors lagged by 1.2 s. Probably its stream came from one of them, and it should change its source at the first seal that the stream lacks.
+- **An executor whose worker is saturated runs the contract itself,** for 17% of its CPU time at 42,000 tx/s, and then lags. It needs a second worker, at the cost of gateway or consensus machines, or to skip blocks by applying others' writes.
+- **Stragglers take 180 ms** between the median answer and the last chunk at 25,000 tx/s. Weights do not see the time of a verifier's sync.
+- **Single batches are ordered late.** That caused a quarter of the slowest heights at 25,000 tx/s. In the first run, one sync of a second held an author's batches for that long.
