@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -89,16 +90,38 @@ func runWithFakeCrypto(t *testing.T, arguments ...string) (output string, err er
 	t.Helper()
 	long.SkipByDefault(t)
 	t.Parallel()
+	return runGoTest(t, arguments...)
+}
+
+func runGoTest(t *testing.T, arguments ...string) (output string, err error) {
+	t.Helper()
 	arguments = append([]string{"test", "-tags=byzantine,fakecrypto,long", "-vet=off", "-count=1", "-timeout=50m", "-v"}, arguments...)
 	data, err := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
 	return string(data), err
 }
 
+// TestQuickSet divides the tests among several processes, because each process uses one core.
 func TestQuickSet(t *testing.T) {
-	output, err := runWithFakeCrypto(t, "-seed-count=60")
-	if err != nil {
-		t.Fatalf("%v:\n%s", err, output)
+	const processCount = 5
+	listing, err := runWithFakeCrypto(t, "-list=^Test")
+	require.NoError(t, err, listing)
+	var shards [processCount][]string
+	for index, name := range regexp.MustCompile(`(?m)^Test\w+$`).FindAllString(listing, -1) {
+		shards[index%processCount] = append(shards[index%processCount], name)
 	}
+	var outputs [processCount]string
+	var errs [processCount]error
+	var group sync.WaitGroup
+	for index, shard := range shards {
+		group.Go(func() {
+			outputs[index], errs[index] = runGoTest(t, "-run=^("+strings.Join(shard, "|")+")$", "-seed-count=60")
+		})
+	}
+	group.Wait()
+	for index, err := range errs {
+		require.NoError(t, err, outputs[index])
+	}
+	output := strings.Join(outputs[:], "")
 	names := []string{
 		"twin", "collusion", "wrong_result", "demotion", "full window", "draw before finalization", "end_epoch",
 		"delegation",
