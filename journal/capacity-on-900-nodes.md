@@ -100,3 +100,16 @@ So **with H's division, the workers' limit is barely above the target,** and a w
 - **An executor whose worker is saturated runs the contract itself,** for 17% of its CPU time at 42,000 tx/s, and then lags. It needs a second worker, at the cost of gateway or consensus machines, or to skip blocks by applying others' writes.
 - **Stragglers take 180 ms** between the median answer and the last chunk at 25,000 tx/s. Weights do not see the time of a verifier's sync.
 - **Single batches are ordered late.** That caused a quarter of the slowest heights at 25,000 tx/s. In the first run, one sync of a second held an author's batches for that long.
+
+## The same on 32 cores
+
+Commit 62107f0b alternated with d3b75baa on `bench/pinned.sh`, for 15 s with seeds 1 to 3. Every audit and history check passed. The host's own contention fell throughout, so **each run of d3b75baa had more of it** than the next of 62107f0b.
+
+| Three runs | d3b75baa | 62107f0b |
+|---|---|---|
+| `step`, p99 (ms) | 876, 705, 576 | 685, 551, 550 |
+| `shared`, p99 (ms) | 9% refused, 2,476, 1,531 | 1,662, 1,546, 1,220 |
+| The host's contention (s) | 214, 77, 43 | 149, 40, 5 |
+
+The two runs with equal contention, 43 and 40 s, have the same p99 on shared cores, so these runs establish no gain there. That p99 is 2.2 to 2.8 times the one on quiet cores, where 1.25 is the aim.
+This network is too small for long chunks, forwarding or combiners.
