@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -79,8 +80,11 @@ func TestPromiseUpgrade(t *testing.T) {
 		s.logStep("rebuild the replicas from blocks of both versions")
 		s.restartInTurn(s.emptyDisk, "executor", "gateway")
 		s.checkRecord()
-		if export := readFile(s.T, s.getPath("gateway-1.jsonl")); !bytes.HasPrefix(export, releasedExport) || !bytes.Contains(export, []byte(`"nonce_expiry_ms"`)) {
-			s.Error("expected an export that starts with that of the released binary, and has expiring nonces")
+		export := readFile(s.T, s.getPath("gateway-1.jsonl"))
+		if !bytes.Contains(export, []byte(`"nonce_expiry_ms"`)) {
+			s.Error("the export has no expiring nonce, expected some after the activation")
 		}
+		lines := slices.Collect(bytes.Lines(export))
+		checkStoredExport(s.T, slices.Concat(lines[:min(bytes.Count(releasedExport, []byte("\n")), len(lines))]...), releasedExport)
 	})
 }
