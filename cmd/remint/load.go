@@ -48,6 +48,7 @@ func newLoadCommand() *cobra.Command {
 	flags.DurationVar(&config.Warmup, "warmup", 0, "leading whole seconds that the summary omits")
 	flags.Float64Var(&config.WarmupRate, "warmup-rate", 0, "transactions per second during the warm-up (default: --rate)")
 	flags.IntVar(&config.CopyCount, "copies", 1, "submissions of each transaction of the workload")
+	flags.IntVar(&config.MaxCopyCount, "max-copies", 0, "after the warm-up, submit each transaction a random number of times from --copies to this")
 	flags.BoolVar(&options.isPlayerMode, "players", false, "send each transaction on a new connection, in one request without retries")
 	flags.BoolVar(&options.isHTTP1, "http1", false, "make --players use HTTP/1.1 instead of HTTP/2 over TLS")
 	flags.BoolVar(&options.retriesOverload, "retry-overloaded", false, "retry overloaded refusals within --timeout, instead of counting them")
@@ -61,7 +62,7 @@ func newLoadCommand() *cobra.Command {
 	flags.BoolVar(&options.output.isJSON, "json", false, "print the summary as one line of JSON")
 	command.MarkFlagsOneRequired("trace", "workload")
 	command.MarkFlagsMutuallyExclusive("players", "retry-overloaded")
-	for _, name := range []string{"workload", "rate", "read-rate", "duration", "warmup-rate", "copies", "seed"} {
+	for _, name := range []string{"workload", "rate", "read-rate", "duration", "warmup-rate", "copies", "max-copies", "seed"} {
 		command.MarkFlagsMutuallyExclusive("trace", name)
 	}
 	command.RunE = func(command *cobra.Command, _ []string) error { return options.runLoad(command) }
@@ -70,7 +71,7 @@ func newLoadCommand() *cobra.Command {
 }
 
 func (o *loadOptions) runLoad(command *cobra.Command) (err error) {
-	if err := refuseZeroFlags(command.Flags(), "copies", "timeout", "start-at"); err != nil {
+	if err := refuseZeroFlags(command.Flags(), "copies", "max-copies", "timeout", "start-at"); err != nil {
 		return err
 	}
 	if o.historyPath != "" && filepath.Clean(o.historyPath) == filepath.Clean(o.reportPath) {

@@ -27,6 +27,7 @@ type Scenario struct {
 var scenarios = map[string]Scenario{
 	"step":    {},
 	"copies":  {loadFlags: []string{"--copies=3"}},
+	"bots":    {loadFlags: []string{"--max-copies=8"}},
 	"players": {loadFlags: []string{"--players"}},
 	"shared":  {stealsTime: true},
 	"slow":    {planFaults: planSlowTenths},

@@ -35,6 +35,8 @@ type Config struct {
 	Warmup time.Duration
 	// CopyCount is how often a Workload submits each transaction. The default is 1.
 	CopyCount int
+	// MaxCopyCount, unless it is 0, gives each transaction after Warmup a uniform count from CopyCount to MaxCopyCount.
+	MaxCopyCount int
 	// Seed selects the drops and hot keys of a Workload. The default derives from StartTime, or from
 	// the clock, so that shards agree and each run has new data.
 	Seed  uint64
@@ -65,6 +67,8 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("duration=%s, expected a positive duration", c.Duration)
 	case c.CopyCount < 0 || c.CopyCount > maxCopyCount:
 		return fmt.Errorf("copies=%d, expected 1 to %d", c.CopyCount, maxCopyCount)
+	case c.MaxCopyCount != 0 && (c.MaxCopyCount < max(c.CopyCount, 1) || c.MaxCopyCount > maxCopyCount):
+		return fmt.Errorf("max-copies=%d, expected %d to %d", c.MaxCopyCount, max(c.CopyCount, 1), maxCopyCount)
 	case c.Rate == 0 && c.ReadRate == 0:
 		return errors.New("rate=0 and read-rate=0, expected one to be positive")
 	}

@@ -64,13 +64,21 @@ func (g *generator) generateEvents(yield func(event, error) bool) {
 			readIndex += config.Shard.getCount()
 		default:
 			next = makeTransaction(g)
-			next.dueTime, next.copyCount = g.dueTime, config.CopyCount
+			next.dueTime, next.copyCount = g.dueTime, g.drawCopyCount()
 			g.index += config.Shard.getCount()
 		}
 		if !yield(next, nil) {
 			return
 		}
 	}
+}
+
+func (g *generator) drawCopyCount() int {
+	minCount := max(g.config.CopyCount, 1)
+	if g.config.MaxCopyCount == 0 || g.dueTime < g.config.Warmup {
+		return g.config.CopyCount
+	}
+	return minCount + g.random.IntN(g.config.MaxCopyCount-minCount+1)
 }
 
 // computeDueTime returns the time of event index, when the rate steps from warmupRate to rate.

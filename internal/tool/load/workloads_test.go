@@ -40,6 +40,16 @@ func TestShardsShareOneSteppedSchedule(t *testing.T) {
 	}
 }
 
+func TestRandomCopiesBeginWithTheStep(t *testing.T) {
+	config := Config{Workload: "drop", Seed: 1, Warmup: time.Second, WarmupRate: 100, Rate: 500, Duration: time.Second, CopyCount: 1, MaxCopyCount: 4}
+	_, events := generateSchedule(config)
+	counts := map[bool]map[int]bool{false: {}, true: {}}
+	for _, e := range events {
+		counts[e.dueTime < config.Warmup][e.copyCount] = true
+	}
+	require.Equal(t, map[bool]map[int]bool{true: {1: true}, false: {1: true, 2: true, 3: true, 4: true}}, counts)
+}
+
 func TestAgedLedgerListsEachOldItemOnce(t *testing.T) {
 	g := newGenerator(&Config{Workload: "market", Seed: 1, Rate: 1000, Duration: 20 * time.Second}, 1000)
 	g.market.aging, _ = market.PlanAging(1000, 1_000_000)

@@ -37,10 +37,10 @@ type request struct {
 // generator sends the drop workload in an open loop.
 type generator struct {
 	*network
-	copyCount int
-	keys      []*eddsa.PrivateKey
-	nonces    []uint64
-	requests  []*request
+	copyCount, maxCopyCount int
+	keys                    []*eddsa.PrivateKey
+	nonces                  []uint64
+	requests                []*request
 	// sponsorKey, if not nil, is the key of sponsorAccount, which then pays every fee.
 	sponsorKey *eddsa.PrivateKey
 }
@@ -85,7 +85,11 @@ func (g *generator) sendOperation(operation market.Operation) {
 	}
 	r := &request{raw: transaction.Sign(g.keys[account]), sentAt: g.world.Now(), wait: infiniteWait}
 	g.requests = append(g.requests, r)
-	for offset := range g.copyCount {
+	copyCount := g.copyCount
+	if g.maxCopyCount > copyCount {
+		copyCount += g.world.Random().IntN(g.maxCopyCount - copyCount + 1)
+	}
+	for offset := range copyCount {
 		g.submitRequest(r, len(g.requests)+offset)
 	}
 }

@@ -37,6 +37,7 @@ func init() {
 	flag.BoolVar(&flagConfig.FaultsOnlyVerifiers, "only-verifiers", false, "limit the slow and outage scenarios to verifier machines")
 	flag.IntVar(&flagConfig.Rate, "rate", 25_000, "transactions per second")
 	flag.IntVar(&flagConfig.CopyCount, "copies", 1, "gateways that get each transaction")
+	flag.IntVar(&flagConfig.MaxCopyCount, "max-copies", 0, "from the step on, a random number of gateways from -copies to this")
 	flag.BoolVar(&flagConfig.IsSponsored, "sponsored", false, "let one account pay every fee")
 	flag.DurationVar(&flagConfig.Warmup, "warmup", defaultWarmup, "virtual time of the light load")
 	flag.DurationVar(&flagConfig.Duration, "duration", 15*time.Second, "virtual time of the full load")

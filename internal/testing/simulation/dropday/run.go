@@ -54,6 +54,8 @@ type Config struct {
 	Byzantine string
 	// Rate is in transactions per second, each of which goes to CopyCount gateways.
 	Rate, CopyCount int
+	// MaxCopyCount, if it is larger, gives each transaction of the full load a uniform count up to it.
+	MaxCopyCount int
 	// IsSponsored makes one account pay every fee.
 	IsSponsored bool
 	// Duration is that of the full load. FaultPeriod is how long machines stay slow or silent.
@@ -110,7 +112,7 @@ func Run(config Config) (*Report, error) {
 	warmupDuration := cmp.Or(config.Warmup, defaultWarmup)
 	g.scheduleLoad(min(int(warmupShare*float64(config.Rate)), maxWarmupRate), warmupDuration)
 	world.RunFor(warmupDuration)
-	g.requests = nil
+	g.requests, g.maxCopyCount = nil, config.MaxCopyCount
 	g.scheduleLoad(config.Rate, config.Duration)
 	n.faultsOnlyVerifiers = config.FaultsOnlyVerifiers
 	injectFaults(n, config.FaultPeriod)
