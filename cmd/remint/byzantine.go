@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,7 +32,7 @@ func addBehaviorFlag(command *cobra.Command, options *launch.Options) {
 // It counts them in faultyCounts.
 func addFaultFlag(command *cobra.Command, faultyCounts *[peer.RoleCount]int) func(peer.ID) []string {
 	var behaviors [peer.RoleCount][]string
-	command.Flags().Func("byzantine", "make nodes misbehave: `ROLE:BEHAVIOR:COUNT` (repeatable)", func(value string) error {
+	command.Flags().Func("byzantine", "make nodes misbehave: `ROLE:BEHAVIOR[@DELAY]:COUNT` (repeatable)", func(value string) error {
 		parts := strings.Split(value, ":")
 		if len(parts) != 3 {
 			return fmt.Errorf("found %d parts, expected ROLE:BEHAVIOR:COUNT", len(parts))
@@ -40,14 +41,22 @@ func addFaultFlag(command *cobra.Command, faultyCounts *[peer.RoleCount]int) fun
 		if err != nil {
 			return err
 		}
-		if known := roles.ListBehaviors(role); !slices.Contains(known, parts[1]) {
-			return fmt.Errorf("unknown %s behavior %q: expected one of %v", role, parts[1], known)
+		name, _, hasDelay := strings.Cut(parts[1], "@")
+		if known := roles.ListBehaviors(role); !slices.Contains(known, name) {
+			return fmt.Errorf("unknown %s behavior %q: expected one of %v", role, name, known)
+		}
+		if delayable := roles.ListDelayableBehaviors(role); hasDelay && !slices.Contains(delayable, name) {
+			return fmt.Errorf("%s behavior %q takes no @DELAY: expected one of %v", role, name, delayable)
+		}
+		behavior, err := node.ScheduleBehavior(parts[1], time.Now())
+		if err != nil {
+			return err
 		}
 		count, err := strconv.ParseUint(parts[2], 10, 12)
 		if err != nil {
 			return fmt.Errorf("COUNT is %q, expected 0 to 4095", parts[2])
 		}
-		behaviors[role] = append(behaviors[role], slices.Repeat(parts[1:2], int(count))...)
+		behaviors[role] = append(behaviors[role], slices.Repeat([]string{behavior}, int(count))...)
 		faultyCounts[role] = len(behaviors[role])
 		return nil
 	})

@@ -29,6 +29,11 @@ func ListBehaviors(role peer.Role) []string {
 	}[role], slices.Sorted(maps.Keys(replayRates)), []string{fieldMutation})
 }
 
+// ListDelayableBehaviors returns those of ListBehaviors that may begin at a given time. See node.ParseBehavior.
+func ListDelayableBehaviors(role peer.Role) []string {
+	return map[peer.Role][]string{peer.Executor: executor.Behaviors, peer.Verifier: verifier.Behaviors}[role]
+}
+
 // StartByzantine constructs the role of env.Self() with one of its Byzantine behaviours.
 func StartByzantine(env node.Env, config Config, behavior string) (Running, error) {
 	if replayRates[behavior] > 0 {

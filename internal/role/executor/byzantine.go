@@ -6,12 +6,14 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/remint/remint/internal/crypto/merkle"
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/execution"
 	"github.com/remint/remint/internal/ledger/fetch"
+	"github.com/remint/remint/internal/ledger/forwarding"
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
@@ -31,57 +33,106 @@ import (
 //	wrong-coverage  omits a batch that is not voided
 //	withhold        signs batches and results, but serves no batch, chunk or block
 //	slow            executes at most at a quarter of the speed of the chain
+//	omit-pushes     omits the pushes of every omissionPeriod-th height, and serves no pull
+//	late-pushes     sends each push after pushDelay
+//	omit-reports    forwards no report of a verifier, and sends no sums and no weights
 var Behaviors = []string{
 	"wrong-result", "serve-bribed", "wrong-root", "wrong-writes", "wrong-outcomes", "wrong-coverage",
-	"withhold", "slow",
+	"withhold", "slow", "omit-pushes", "late-pushes", "omit-reports",
 }
 
 const (
-	forgedAmount = 1_000_000
-	slowFactor   = 4
+	forgedAmount   = 1_000_000
+	slowFactor     = 4
+	omissionPeriod = 10
+	pushDelay      = 120 * time.Millisecond
 )
 
-// StartByzantine starts an executor with one of Behaviors.
+// StartByzantine starts an executor with one of Behaviors, in the form of node.ParseBehavior.
 func StartByzantine(env node.Env, config Config, behavior string) error {
-	if !slices.Contains(Behaviors, behavior) {
-		return fmt.Errorf("unknown executor behavior %q: expected one of %v", behavior, Behaviors)
-	}
-	reportFault := node.NewFaultReporter(env, behavior)
-	// Chunks that workers forward would bypass the filters on Send.
-	config.WorkerKeys = nil
-	if behavior == "withhold" {
-		_, err := Start(withholdingEnv{env, reportFault}, config)
-		return err
-	}
-	if behavior == "serve-bribed" {
-		env = selectiveEnv{env, config.Committee.GetFaultBound(peer.Verifier)}
-	}
-	e, err := Start(env, config)
+	name, hasBegun, err := node.ParseBehavior(env, behavior)
 	if err != nil {
 		return err
 	}
-	if behavior == "slow" {
-		e.engine = slowEngine{e.engine, env, time.Duration(config.Committee.Parameters.BlockIntervalMs) * time.Millisecond, reportFault}
-		return nil
+	if !slices.Contains(Behaviors, name) {
+		return fmt.Errorf("unknown executor behavior %q: expected one of %v", name, Behaviors)
 	}
-	e.engine = forgingEngine{e.engine, env, e.primary.State(), behavior, reportFault}
-	e.reportConflict = func(error) {}
+	reportFault := node.NewFaultReporter(env, name)
+	// Chunks that workers forward would bypass the filters on Send.
+	config.WorkerKeys = nil
+	faulty := makeFaultyEnv(env, config.Committee, name, reportFault)
+	e, err := Start(node.FilterMessages(env, func(message node.Message, recipients []peer.ID) node.Message {
+		if !hasBegun() {
+			return message
+		}
+		faulty.Send(message, recipients...)
+		return nil
+	}), config)
+	switch {
+	case err != nil:
+		return err
+	case name == "slow":
+		blockInterval := time.Duration(config.Committee.Parameters.BlockIntervalMs) * time.Millisecond
+		e.engine = switchedEngine{e.engine, slowEngine{e.engine, env, blockInterval, reportFault}, hasBegun}
+	case name == "serve-bribed" || strings.HasPrefix(name, "wrong-"):
+		e.engine = switchedEngine{e.engine, forgingEngine{e.engine, env, e.primary.State(), name, reportFault}, hasBegun}
+		e.reportConflict = func(error) {}
+	}
 	return nil
 }
 
-// withholdingEnv drops every message that carries data.
-type withholdingEnv struct {
-	node.Env
-	reportFault func()
+// makeFaultyEnv returns the Env whose Send has the faults of the behaviour with name.
+func makeFaultyEnv(env node.Env, committee *protocol.Committee, name string, reportFault func()) node.Env {
+	filter := func(replace func(node.Message) node.Message) node.Env {
+		return node.FilterMessages(env, func(message node.Message, _ []peer.ID) node.Message {
+			replaced := replace(message)
+			if replaced != message {
+				reportFault()
+			}
+			return replaced
+		})
+	}
+	switch name {
+	case "withhold":
+		return filter(omitData)
+	case "omit-pushes":
+		return filter(omitPushes)
+	case "omit-reports":
+		return filter(omitReports)
+	case "late-pushes":
+		return node.DelayMessages[*protocol.ChunkPush](env, func() time.Duration { return pushDelay }, reportFault)
+	case "serve-bribed":
+		return selectiveEnv{env, committee.GetFaultBound(peer.Verifier)}
+	}
+	return env
 }
 
-func (w withholdingEnv) Send(message node.Message, recipients ...peer.ID) {
+func omitData(message node.Message) node.Message {
 	switch message.(type) {
-	case *protocol.BatchReply, *protocol.ChunkPush, *protocol.RelayRequest, *protocol.ChunkReply, *replica.BlockPart, *fetch.Fragment:
-		w.reportFault()
-	default:
-		w.Env.Send(message, recipients...)
+	case *protocol.BatchReply, *protocol.ChunkPush, *protocol.ChunkReply, *replica.BlockPart, *fetch.Fragment:
+		return nil
 	}
+	return message
+}
+
+func omitPushes(message node.Message) node.Message {
+	switch message := message.(type) {
+	case *protocol.ChunkReply:
+		return nil
+	case *protocol.ChunkPush:
+		if message.Ticket.Header.Height%omissionPeriod == 0 {
+			return nil
+		}
+	}
+	return message
+}
+
+func omitReports(message node.Message) node.Message {
+	switch message.(type) {
+	case *protocol.ApprovalSums, *protocol.DemotionReport:
+		return nil
+	}
+	return forwarding.EmptyBundle(message)
 }
 
 // selectiveEnv sends chunks only to the verifiers with an index below bribedCount, so that no honest
@@ -99,6 +150,23 @@ func (s selectiveEnv) Send(message node.Message, recipients ...peer.ID) {
 		})
 	}
 	s.Env.Send(message, recipients...)
+}
+
+// switchedEngine executes with faulty once the behaviour has begun.
+type switchedEngine struct {
+	engine
+	faulty   engine
+	hasBegun func() bool
+}
+
+func (s switchedEngine) Execute(parent protocol.ResultHeader, block *protocol.Block, voided bitmap.Bitmap, batches []protocol.Batch,
+	done func(*execution.Output),
+) {
+	chosen := s.engine
+	if s.hasBegun() {
+		chosen = s.faulty
+	}
+	chosen.Execute(parent, block, voided, batches, done)
 }
 
 // slowEngine takes slowFactor times as long as the execution or the block interval, whichever is

@@ -11,6 +11,7 @@ import (
 
 	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/simulation"
 	"github.com/remint/remint/internal/wire/bitmap"
 )
@@ -162,9 +163,9 @@ func (n *network) scheduleRegionOutage(period time.Duration) {
 	n.world.After(period/2+period, n.world.Heal)
 }
 
-// assignBehaviors gives the behaviours of list, which is ROLE:BEHAVIOR:COUNT,..., to the nodes with the lowest
-// indexes, as "remint bench" does. That spreads them evenly over sites and machines.
-func assignBehaviors(list string, size devkeys.Size) (map[peer.ID]string, error) {
+// assignBehaviors gives the behaviours of list, which is ROLE:BEHAVIOR[@DELAY]:COUNT,..., to the nodes with the lowest
+// indexes, as "remint bench" does. That spreads them evenly over sites and machines. DELAY counts from stepAt.
+func assignBehaviors(list string, size devkeys.Size, stepAt time.Time) (map[peer.ID]string, error) {
 	behaviors, faultyCounts := map[peer.ID]string{}, map[peer.Role]int{}
 	honestCounts := map[peer.Role]int{
 		peer.Collector: size.Clusters * size.ClusterSize, peer.Consensus: size.Consensus, peer.Executor: size.Executors, peer.Verifier: size.Verifiers,
@@ -174,6 +175,9 @@ func assignBehaviors(list string, size devkeys.Size) (map[peer.ID]string, error)
 		behavior, countText, _ := strings.Cut(rest, ":")
 		role, err := peer.ParseRole(roleName)
 		if err != nil {
+			return nil, err
+		}
+		if behavior, err = node.ScheduleBehavior(behavior, stepAt); err != nil {
 			return nil, err
 		}
 		count, err := strconv.Atoi(countText)

@@ -27,13 +27,15 @@ func init() {
 	flag.IntVar(&flagConfig.VerifierCount, "verifiers", 0, "number of verifiers (default: that of the network)")
 	flag.Float64Var(&flagConfig.Noise.FastShare, "fast-share", 0, "use noisy machines, with this share twice as fast")
 	flag.Float64Var(&flagConfig.Noise.VerifierSpeed, "verifier-speed", 0, "use noisy machines, with verifiers this fast")
+	flag.Float64Var(&flagConfig.Noise.ExecutorSpeed, "executor-speed", 0, "use noisy machines, with executors this fast")
+	flag.IntVar(&flagConfig.Work, "work", 0, "iterations of the contract (default: those of the network)")
 	flag.TextVar(&flagConfig.Labeling, "site-labels", topology.TrueLabels, "true, none, wrong or unique")
 	flag.Float64Var(&flagConfig.PacketLossRate, "loss", 0, "share of the packets that are lost")
 	flag.StringVar(
 		&flagConfig.Scenario, "scenario", "healthy", "healthy, slow (a changing tenth at quarter speed), slowdown (one tenth, once), "+
 			"outage (a quarter is silent and returns), region (one site is cut off) or pauses (one machine each second)",
 	)
-	flag.StringVar(&flagConfig.Byzantine, "byzantine", "", "ROLE:BEHAVIOR:COUNT,...")
+	flag.StringVar(&flagConfig.Byzantine, "byzantine", "", "ROLE:BEHAVIOR[@DELAY]:COUNT,..., with DELAY counted from the step")
 	flag.BoolVar(&flagConfig.FaultsOnlyVerifiers, "only-verifiers", false, "limit the slow and outage scenarios to verifier machines")
 	flag.IntVar(&flagConfig.Rate, "rate", 25_000, "transactions per second")
 	flag.IntVar(&flagConfig.CopyCount, "copies", 1, "gateways that get each transaction")

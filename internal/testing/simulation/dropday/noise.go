@@ -3,6 +3,7 @@
 package dropday
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -25,6 +26,8 @@ type Noise struct {
 	FastShare float64
 	// VerifierSpeed multiplies the speed of the verifiers' machines. 0 stands for 1.
 	VerifierSpeed float64
+	// ExecutorSpeed does that for the executors. 0 stands for executorSpeed.
+	ExecutorSpeed float64
 }
 
 // applyNoise gives each machine its own random source, so that a seed has the same machines in every commit.
@@ -32,7 +35,7 @@ func (n *network) applyNoise(noise Noise, seed uint64) {
 	if noise == (Noise{}) {
 		return
 	}
-	roleSpeeds := [peer.RoleCount]float64{peer.Executor: executorSpeed, peer.Verifier: noise.VerifierSpeed}
+	roleSpeeds := [peer.RoleCount]float64{peer.Executor: cmp.Or(noise.ExecutorSpeed, executorSpeed), peer.Verifier: noise.VerifierSpeed}
 	for role, machines := range n.machines {
 		for index, m := range machines {
 			random := rand.New(rand.NewPCG(seed, uint64(role<<32|index)))

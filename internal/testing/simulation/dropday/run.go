@@ -42,7 +42,9 @@ type Config struct {
 	Network, Scenario string
 	// VerifierCount, unless it is 0, replaces that of Network. The number of their machines changes in proportion.
 	VerifierCount int
-	Noise         Noise
+	// Work, unless it is 0, replaces the iterations of the contract.
+	Work  int
+	Noise Noise
 	// Sites is nil for three sites 80 ms apart. Labeling selects what the nodes register.
 	Sites    *topology.Topology
 	Labeling topology.Labeling
@@ -50,7 +52,7 @@ type Config struct {
 	PacketLossRate float64
 	// FaultsOnlyVerifiers limits the slow and outage scenarios to verifier machines.
 	FaultsOnlyVerifiers bool
-	// Byzantine is a list of ROLE:BEHAVIOR:COUNT, separated by commas.
+	// Byzantine is a list of ROLE:BEHAVIOR[@DELAY]:COUNT, separated by commas. DELAY counts from the step.
 	Byzantine string
 	// Rate is in transactions per second, each of which goes to CopyCount gateways.
 	Rate, CopyCount int
@@ -84,6 +86,7 @@ func Run(config Config) (*Report, error) {
 		*machineCount = max(*machineCount*config.VerifierCount/shape.size.Verifiers, 1)
 		shape.size.Verifiers = config.VerifierCount
 	}
+	shape.work = cmp.Or(config.Work, shape.work)
 	shape.sites, shape.labeling = cmp.Or(config.Sites, topology.NewEquidistant(3, 80*time.Millisecond)), config.Labeling
 	credit.ConfigureModel(uint64(shape.scale))
 	executor.ConfigureModel(shape.scale)
@@ -94,7 +97,8 @@ func Run(config Config) (*Report, error) {
 		},
 		MaxSyncDelay: 3500 * time.Microsecond, Logger: config.Logger,
 	})
-	behaviors, err := assignBehaviors(config.Byzantine, shape.size)
+	warmupDuration := cmp.Or(config.Warmup, defaultWarmup)
+	behaviors, err := assignBehaviors(config.Byzantine, shape.size, world.Now().Add(idleDuration+warmupDuration))
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +113,6 @@ func Run(config Config) (*Report, error) {
 	n.applyNoise(config.Noise, config.Seed)
 	world.RunFor(idleDuration)
 	g := startGenerator(n, config.CopyCount, config.IsSponsored)
-	warmupDuration := cmp.Or(config.Warmup, defaultWarmup)
 	g.scheduleLoad(min(int(warmupShare*float64(config.Rate)), maxWarmupRate), warmupDuration)
 	world.RunFor(warmupDuration)
 	g.requests, g.maxCopyCount = nil, config.MaxCopyCount
