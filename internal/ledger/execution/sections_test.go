@@ -68,8 +68,12 @@ func TestEachResaleHasItsOwnRecordAtTheReleasedKey(t *testing.T) {
 			}
 			for _, event := range market.AppendEvents(nil, &effects) {
 				require.Equal(t, p.Outcome{Allocated: uint64(2*executedCount + 1)}, event.Outcome)
-				writeIndex, isWritten := p.SearchWrites(effects.Writes, contract.MakeKey(contract.TableGlobal, 0, 4, uint64(executedCount%128)))
+				key, _ := event.LocateAmounts()
+				require.Equal(t, contract.MakeKey(contract.TableGlobal, 0, 4, uint64(executedCount%128)), key)
+				writeIndex, isWritten := p.SearchWrites(effects.Writes, key)
 				require.True(t, isWritten)
+				require.NoError(t, event.ApplyAmounts(effects.Writes[writeIndex].Value))
+				require.Equal(t, [2]uint64{event.Account, event.Operation.MaxPrice}, [2]uint64{event.Sale.Buyer, event.Sale.Price})
 				var fields [9]uint64
 				require.NoError(t, wire.Decode(effects.Writes[writeIndex].Value, wire.Func(func(c *wire.Codec) {
 					for index := range fields {

@@ -101,6 +101,23 @@ func TestSilentQuarterRaisesTheLoadBeforeItsChecksArrive(t *testing.T) {
 	require.InDelta(t, 0.64, r.getLoad(afterMs(400)), 0.001)
 }
 
+func TestDemotedQuarterRaisesTheLoadOnlyThroughTheReports(t *testing.T) {
+	r := newTestRoster(t)
+	r.reportFrom(afterMs(300), verifierCount/4, protocol.VerifierReport{BusyPercent: 64})
+	silent := r.assess(afterMs(400), nil).silent
+	require.InDelta(t, 0.64, r.assess(afterMs(400), silent).reference.load, 0.001)
+}
+
+func TestOnlyAVerifierOfAQuarterWeightOrLessIsSlow(t *testing.T) {
+	r := newTestRoster(t)
+	r.reportFrom(startTime, 0, protocol.VerifierReport{BusyPercent: 50})
+	r.records[0].backlog, r.records[1].backlog, r.records[2].backlog = 130*time.Millisecond, 150*time.Millisecond, time.Minute
+	r.records[3].suspendedUntil = afterMs(1)
+	a := r.assess(startTime, nil)
+	require.Equal(t, []int{5, 4, 1, 0, protocol.FullWeight}, a.weights[:5])
+	require.Equal(t, bitmap.New(1, 2), a.slow)
+}
+
 func TestEachEjectionIsLongerThanThePreviousOne(t *testing.T) {
 	r, now := newTestRoster(t), startTime
 	for _, expected := range []time.Duration{minEjection, ejectionFactor * minEjection, maxEjection} {
