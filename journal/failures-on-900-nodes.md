@@ -7,3 +7,23 @@ The scheduler, the forwarded reports and the vote combiners have not met a failu
 - Which waits follow each other at the onset of an outage, and at the return?
 - What do copies, an overload and f Byzantine nodes in every role cost?
 - With `--work 1`, what bounds the rate now?
+
+## The first run
+
+Each scenario ran **once**, for 10 to 33 s, with tracing on. No ledger was checked or audited, so these figures only guided the work. Executors lost about a fifth of their time, and verifiers a tenth.
+[runs/h-e072ed50](runs/h-e072ed50) has the raw results. Its rates of ordered transactions count only those that each executor ran itself.
+
+| Scenario, at 25,000 tx/s | p50 / p99 (ms) | Longest seal gap | Refused |
+|---|---|---|---|
+| Step | 523 / 892 | 265 | None |
+| Three copies, also during the warm-up | 548 / 693 | 199 | None |
+| A quarter of the machines are silent for 11 s | p99 2,012 at the onset, 1,000 to 1,300 later, and 1,509 at the return | 869 | None |
+| f nodes of each role withhold batches, equivocate, sign wrong results, or approve all or nothing | 1,125 / 2,053 | 937 | None |
+| 70,000 tx/s offered | p99 2,834 of those admitted | 1,033 | 35% |
+| `--work 1`, 50,000 tx/s | 974 / 2,808 | 631 | None |
+| `--work 1`, 75,000 tx/s | 1,136 / 2,072 | 401 | None |
+
+- **A gateway waits for the executor that streams to it.** That caused 17 of the 20 slowest heights of the step, and 18 of 35 with Byzantine nodes.
+- **Executors lag at every rate.** One or two were 350 ms behind in the step. In the outage, four of the remaining eight were 1 to 2 s behind, so the other four supplied all chunks.
+- **An executor's profile is flat.** At 75,000 tx/s it took about 54 µs for a transaction. Its machine spent about a fifth of its time in the kernel at every rate, for about 10,000 small messages and hundreds of syncs a second.
+- **With Byzantine nodes, chunks reached their last verifier 490 ms after the draw,** against 35 ms in the step. The wait was already 900 ms at 3,000 tx/s.
