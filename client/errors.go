@@ -22,6 +22,8 @@ var (
 	// ErrUnavailable reports that every gateway was unreachable, failed, forged its answer or lacks the height, so the
 	// requested data may exist.
 	ErrUnavailable = errors.New("no gateway could answer")
+	// ErrMissingHistory accompanies ErrUnavailable if every gateway claims that it has pruned a height, or not backfilled it yet.
+	ErrMissingHistory = errors.New("the gateways lack the height")
 	// ErrExpired reports a proof that a transaction will never execute: its nonce is unused at a
 	// sealed time past its expiry.
 	ErrExpired = errors.New("transaction expired and will never execute")

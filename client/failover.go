@@ -134,6 +134,9 @@ func (f *failover) endRound(ctx context.Context) error {
 	case slices.ContainsFunc(f.failures, isFinalRejection):
 		return fmt.Errorf("%w: %w", ErrNotFound, failure)
 	case f.roundCount-f.staleRoundCount >= maxFailedRounds:
+		if isRejected && !slices.ContainsFunc(f.failures, func(err error) bool { return !isMissingHistory(err) }) {
+			return fmt.Errorf("%w: %w: %w", ErrUnavailable, ErrMissingHistory, failure)
+		}
 		return fmt.Errorf("%w: %w", ErrUnavailable, cmp.Or(f.rejectionErr, failure))
 	}
 	if f.onFailure != nil {

@@ -1583,6 +1583,114 @@ func (x *ProveLatestResponse) GetStateProof() []byte {
 	return nil
 }
 
+type ProveRangeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The range is from start_key to below end_key. Each has 18 bytes, and an end_key of zeros is unbounded.
+	StartKey      []byte `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	EndKey        []byte `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveRangeRequest) Reset() {
+	*x = ProveRangeRequest{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveRangeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveRangeRequest) ProtoMessage() {}
+
+func (x *ProveRangeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveRangeRequest.ProtoReflect.Descriptor instead.
+func (*ProveRangeRequest) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ProveRangeRequest) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *ProveRangeRequest) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
+	}
+	return nil
+}
+
+type ProveRangeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The gateway's latest seal.
+	Seal []byte `protobuf:"bytes,1,opt,name=seal,proto3" json:"seal,omitempty"`
+	// A state proof against the seal of up to 2,048 consecutive entries, from the last one at or below start_key
+	// to the first one at or above end_key.
+	StateProof    []byte `protobuf:"bytes,2,opt,name=state_proof,json=stateProof,proto3" json:"state_proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveRangeResponse) Reset() {
+	*x = ProveRangeResponse{}
+	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveRangeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveRangeResponse) ProtoMessage() {}
+
+func (x *ProveRangeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveRangeResponse.ProtoReflect.Descriptor instead.
+func (*ProveRangeResponse) Descriptor() ([]byte, []int) {
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ProveRangeResponse) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+func (x *ProveRangeResponse) GetStateProof() []byte {
+	if x != nil {
+		return x.StateProof
+	}
+	return nil
+}
+
 type ProveTimeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 32 random bytes.
@@ -1593,7 +1701,7 @@ type ProveTimeRequest struct {
 
 func (x *ProveTimeRequest) Reset() {
 	*x = ProveTimeRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	mi := &file_remint_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1713,7 @@ func (x *ProveTimeRequest) String() string {
 func (*ProveTimeRequest) ProtoMessage() {}
 
 func (x *ProveTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[22]
+	mi := &file_remint_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1726,7 @@ func (x *ProveTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveTimeRequest.ProtoReflect.Descriptor instead.
 func (*ProveTimeRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ProveTimeRequest) GetChallenge() []byte {
@@ -1637,7 +1745,7 @@ type ProveTimeResponse struct {
 
 func (x *ProveTimeResponse) Reset() {
 	*x = ProveTimeResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	mi := &file_remint_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1757,7 @@ func (x *ProveTimeResponse) String() string {
 func (*ProveTimeResponse) ProtoMessage() {}
 
 func (x *ProveTimeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[23]
+	mi := &file_remint_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1770,7 @@ func (x *ProveTimeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveTimeResponse.ProtoReflect.Descriptor instead.
 func (*ProveTimeResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ProveTimeResponse) GetProof() []byte {
@@ -1711,7 +1819,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[24]
+	mi := &file_remint_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1831,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[24]
+	mi := &file_remint_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1844,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Answer) GetProofs() [][]byte {
@@ -2094,7 +2202,7 @@ type KeyHolder struct {
 
 func (x *KeyHolder) Reset() {
 	*x = KeyHolder{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[25]
+	mi := &file_remint_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2214,7 @@ func (x *KeyHolder) String() string {
 func (*KeyHolder) ProtoMessage() {}
 
 func (x *KeyHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[25]
+	mi := &file_remint_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2227,7 @@ func (x *KeyHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
 func (*KeyHolder) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *KeyHolder) GetAccount() uint64 {
@@ -2154,7 +2262,7 @@ type KeyStatus struct {
 
 func (x *KeyStatus) Reset() {
 	*x = KeyStatus{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[26]
+	mi := &file_remint_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2274,7 @@ func (x *KeyStatus) String() string {
 func (*KeyStatus) ProtoMessage() {}
 
 func (x *KeyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[26]
+	mi := &file_remint_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2287,7 @@ func (x *KeyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyStatus.ProtoReflect.Descriptor instead.
 func (*KeyStatus) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *KeyStatus) GetLinkedAccount() uint64 {
@@ -2235,7 +2343,7 @@ type KeyCursor struct {
 
 func (x *KeyCursor) Reset() {
 	*x = KeyCursor{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[27]
+	mi := &file_remint_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2355,7 @@ func (x *KeyCursor) String() string {
 func (*KeyCursor) ProtoMessage() {}
 
 func (x *KeyCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[27]
+	mi := &file_remint_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2368,7 @@ func (x *KeyCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyCursor.ProtoReflect.Descriptor instead.
 func (*KeyCursor) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *KeyCursor) GetMigratedAccounts() uint64 {
@@ -2287,7 +2395,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[28]
+	mi := &file_remint_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2407,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[28]
+	mi := &file_remint_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2420,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Migration) GetFinished() bool {
@@ -2340,7 +2448,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[29]
+	mi := &file_remint_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2460,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[29]
+	mi := &file_remint_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2473,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Account) GetBalance() uint64 {
@@ -2396,7 +2504,7 @@ type AccountKeys struct {
 
 func (x *AccountKeys) Reset() {
 	*x = AccountKeys{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[30]
+	mi := &file_remint_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2516,7 @@ func (x *AccountKeys) String() string {
 func (*AccountKeys) ProtoMessage() {}
 
 func (x *AccountKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[30]
+	mi := &file_remint_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2529,7 @@ func (x *AccountKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountKeys.ProtoReflect.Descriptor instead.
 func (*AccountKeys) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AccountKeys) GetKeys() [][]byte {
@@ -2469,7 +2577,7 @@ type LimitedKey struct {
 
 func (x *LimitedKey) Reset() {
 	*x = LimitedKey{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[31]
+	mi := &file_remint_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +2589,7 @@ func (x *LimitedKey) String() string {
 func (*LimitedKey) ProtoMessage() {}
 
 func (x *LimitedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[31]
+	mi := &file_remint_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2494,7 +2602,7 @@ func (x *LimitedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitedKey.ProtoReflect.Descriptor instead.
 func (*LimitedKey) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LimitedKey) GetKey() []byte {
@@ -2546,7 +2654,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[32]
+	mi := &file_remint_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2666,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[32]
+	mi := &file_remint_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2679,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Recovery) GetKey() []byte {
@@ -2614,7 +2722,7 @@ type RecoveryChange struct {
 
 func (x *RecoveryChange) Reset() {
 	*x = RecoveryChange{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[33]
+	mi := &file_remint_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2734,7 @@ func (x *RecoveryChange) String() string {
 func (*RecoveryChange) ProtoMessage() {}
 
 func (x *RecoveryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[33]
+	mi := &file_remint_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2747,7 @@ func (x *RecoveryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryChange.ProtoReflect.Descriptor instead.
 func (*RecoveryChange) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RecoveryChange) GetKey() []byte {
@@ -2678,7 +2786,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[34]
+	mi := &file_remint_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +2798,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[34]
+	mi := &file_remint_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2703,7 +2811,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Item) GetOwner() uint64 {
@@ -2751,7 +2859,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[35]
+	mi := &file_remint_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2763,7 +2871,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[35]
+	mi := &file_remint_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2776,7 +2884,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Offer) GetDrop() uint64 {
@@ -2837,7 +2945,7 @@ type Auction struct {
 
 func (x *Auction) Reset() {
 	*x = Auction{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[36]
+	mi := &file_remint_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +2957,7 @@ func (x *Auction) String() string {
 func (*Auction) ProtoMessage() {}
 
 func (x *Auction) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[36]
+	mi := &file_remint_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +2970,7 @@ func (x *Auction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Auction.ProtoReflect.Descriptor instead.
 func (*Auction) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Auction) GetSeller() uint64 {
@@ -2963,7 +3071,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[37]
+	mi := &file_remint_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2975,7 +3083,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[37]
+	mi := &file_remint_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2988,7 +3096,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Drop) GetCreator() uint64 {
@@ -3134,7 +3242,7 @@ type RoyaltyPayee struct {
 
 func (x *RoyaltyPayee) Reset() {
 	*x = RoyaltyPayee{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[38]
+	mi := &file_remint_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3146,7 +3254,7 @@ func (x *RoyaltyPayee) String() string {
 func (*RoyaltyPayee) ProtoMessage() {}
 
 func (x *RoyaltyPayee) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[38]
+	mi := &file_remint_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3159,7 +3267,7 @@ func (x *RoyaltyPayee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoyaltyPayee.ProtoReflect.Descriptor instead.
 func (*RoyaltyPayee) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RoyaltyPayee) GetAccount() uint64 {
@@ -3187,7 +3295,7 @@ type DropSet struct {
 
 func (x *DropSet) Reset() {
 	*x = DropSet{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[39]
+	mi := &file_remint_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3199,7 +3307,7 @@ func (x *DropSet) String() string {
 func (*DropSet) ProtoMessage() {}
 
 func (x *DropSet) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[39]
+	mi := &file_remint_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3212,7 +3320,7 @@ func (x *DropSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropSet.ProtoReflect.Descriptor instead.
 func (*DropSet) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DropSet) GetCreator() uint64 {
@@ -3248,7 +3356,7 @@ type Raffle struct {
 
 func (x *Raffle) Reset() {
 	*x = Raffle{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[40]
+	mi := &file_remint_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3260,7 +3368,7 @@ func (x *Raffle) String() string {
 func (*Raffle) ProtoMessage() {}
 
 func (x *Raffle) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[40]
+	mi := &file_remint_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3273,7 +3381,7 @@ func (x *Raffle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raffle.ProtoReflect.Descriptor instead.
 func (*Raffle) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Raffle) GetSupply() uint64 {
@@ -3343,7 +3451,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[41]
+	mi := &file_remint_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3355,7 +3463,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[41]
+	mi := &file_remint_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3368,7 +3476,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Entry) GetAccount() uint64 {
@@ -3398,7 +3506,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[42]
+	mi := &file_remint_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3410,7 +3518,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[42]
+	mi := &file_remint_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3423,7 +3531,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Pack) GetSlots() uint64 {
@@ -3468,7 +3576,7 @@ type Edition struct {
 
 func (x *Edition) Reset() {
 	*x = Edition{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[43]
+	mi := &file_remint_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3480,7 +3588,7 @@ func (x *Edition) String() string {
 func (*Edition) ProtoMessage() {}
 
 func (x *Edition) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[43]
+	mi := &file_remint_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3493,7 +3601,7 @@ func (x *Edition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edition.ProtoReflect.Descriptor instead.
 func (*Edition) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Edition) GetDrop() uint64 {
@@ -3537,7 +3645,7 @@ type Opening struct {
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[44]
+	mi := &file_remint_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3549,7 +3657,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[44]
+	mi := &file_remint_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3562,7 +3670,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Opening) GetAccount() uint64 {
@@ -3609,7 +3717,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[45]
+	mi := &file_remint_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3621,7 +3729,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[45]
+	mi := &file_remint_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3634,7 +3742,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Round) GetFirstOpening() uint64 {
@@ -3683,7 +3791,7 @@ type Funds struct {
 
 func (x *Funds) Reset() {
 	*x = Funds{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[46]
+	mi := &file_remint_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3695,7 +3803,7 @@ func (x *Funds) String() string {
 func (*Funds) ProtoMessage() {}
 
 func (x *Funds) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[46]
+	mi := &file_remint_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3708,7 +3816,7 @@ func (x *Funds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Funds.ProtoReflect.Descriptor instead.
 func (*Funds) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Funds) GetSupply() uint64 {
@@ -3736,7 +3844,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[47]
+	mi := &file_remint_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3748,7 +3856,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[47]
+	mi := &file_remint_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3761,7 +3869,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Payment) GetRedemption() bool {
@@ -3793,7 +3901,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[48]
+	mi := &file_remint_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3805,7 +3913,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[48]
+	mi := &file_remint_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3818,7 +3926,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 type GetStatusResponse struct {
@@ -3840,7 +3948,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[49]
+	mi := &file_remint_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3852,7 +3960,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[49]
+	mi := &file_remint_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3865,7 +3973,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetStatusResponse) GetGenesisHash() []byte {
@@ -3950,7 +4058,7 @@ type StreamBlocksRequest struct {
 
 func (x *StreamBlocksRequest) Reset() {
 	*x = StreamBlocksRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[50]
+	mi := &file_remint_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3962,7 +4070,7 @@ func (x *StreamBlocksRequest) String() string {
 func (*StreamBlocksRequest) ProtoMessage() {}
 
 func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[50]
+	mi := &file_remint_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3975,7 +4083,7 @@ func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksRequest.ProtoReflect.Descriptor instead.
 func (*StreamBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *StreamBlocksRequest) GetFromHeight() uint64 {
@@ -4001,7 +4109,7 @@ type StreamBlocksResponse struct {
 
 func (x *StreamBlocksResponse) Reset() {
 	*x = StreamBlocksResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[51]
+	mi := &file_remint_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4013,7 +4121,7 @@ func (x *StreamBlocksResponse) String() string {
 func (*StreamBlocksResponse) ProtoMessage() {}
 
 func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[51]
+	mi := &file_remint_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4026,7 +4134,7 @@ func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksResponse.ProtoReflect.Descriptor instead.
 func (*StreamBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *StreamBlocksResponse) GetBlock() []byte {
@@ -4046,7 +4154,7 @@ type GetChunkDataRequest struct {
 
 func (x *GetChunkDataRequest) Reset() {
 	*x = GetChunkDataRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[52]
+	mi := &file_remint_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4058,7 +4166,7 @@ func (x *GetChunkDataRequest) String() string {
 func (*GetChunkDataRequest) ProtoMessage() {}
 
 func (x *GetChunkDataRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[52]
+	mi := &file_remint_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4071,7 +4179,7 @@ func (x *GetChunkDataRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkDataRequest.ProtoReflect.Descriptor instead.
 func (*GetChunkDataRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetChunkDataRequest) GetHeight() uint64 {
@@ -4097,7 +4205,7 @@ type GetChunkDataResponse struct {
 
 func (x *GetChunkDataResponse) Reset() {
 	*x = GetChunkDataResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[53]
+	mi := &file_remint_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4109,7 +4217,7 @@ func (x *GetChunkDataResponse) String() string {
 func (*GetChunkDataResponse) ProtoMessage() {}
 
 func (x *GetChunkDataResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[53]
+	mi := &file_remint_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4122,7 +4230,7 @@ func (x *GetChunkDataResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkDataResponse.ProtoReflect.Descriptor instead.
 func (*GetChunkDataResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetChunkDataResponse) GetData() []byte {
@@ -4142,7 +4250,7 @@ type GetTransitionRequest struct {
 
 func (x *GetTransitionRequest) Reset() {
 	*x = GetTransitionRequest{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[54]
+	mi := &file_remint_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4154,7 +4262,7 @@ func (x *GetTransitionRequest) String() string {
 func (*GetTransitionRequest) ProtoMessage() {}
 
 func (x *GetTransitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[54]
+	mi := &file_remint_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4167,7 +4275,7 @@ func (x *GetTransitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransitionRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetTransitionRequest) GetEpoch() uint64 {
@@ -4187,7 +4295,7 @@ type GetTransitionResponse struct {
 
 func (x *GetTransitionResponse) Reset() {
 	*x = GetTransitionResponse{}
-	mi := &file_remint_v1_ledger_proto_msgTypes[55]
+	mi := &file_remint_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4199,7 +4307,7 @@ func (x *GetTransitionResponse) String() string {
 func (*GetTransitionResponse) ProtoMessage() {}
 
 func (x *GetTransitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_ledger_proto_msgTypes[55]
+	mi := &file_remint_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4212,7 +4320,7 @@ func (x *GetTransitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransitionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransitionResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_remint_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetTransitionResponse) GetTransition() []byte {
@@ -4319,6 +4427,13 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"min_height\x18\x02 \x01(\x04R\tminHeight\"J\n" +
 	"\x13ProveLatestResponse\x12\x12\n" +
+	"\x04seal\x18\x01 \x01(\fR\x04seal\x12\x1f\n" +
+	"\vstate_proof\x18\x02 \x01(\fR\n" +
+	"stateProof\"I\n" +
+	"\x11ProveRangeRequest\x12\x1b\n" +
+	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
+	"\aend_key\x18\x02 \x01(\fR\x06endKey\"I\n" +
+	"\x12ProveRangeResponse\x12\x12\n" +
 	"\x04seal\x18\x01 \x01(\fR\x04seal\x12\x1f\n" +
 	"\vstate_proof\x18\x02 \x01(\fR\n" +
 	"stateProof\"0\n" +
@@ -4538,13 +4653,15 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x15GetTransitionResponse\x12\x1e\n" +
 	"\n" +
 	"transition\x18\x01 \x01(\fR\n" +
-	"transition2\xaa\x05\n" +
+	"transition2\xf5\x05\n" +
 	"\rLedgerService\x12?\n" +
 	"\x06Submit\x12\x18.remint.v1.SubmitRequest\x1a\x19.remint.v1.SubmitResponse0\x01\x12I\n" +
 	"\n" +
 	"GetReceipt\x12\x1c.remint.v1.GetReceiptRequest\x1a\x1d.remint.v1.GetReceiptResponse\x127\n" +
 	"\x04Read\x12\x16.remint.v1.ReadRequest\x1a\x17.remint.v1.ReadResponse\x12L\n" +
-	"\vProveLatest\x12\x1d.remint.v1.ProveLatestRequest\x1a\x1e.remint.v1.ProveLatestResponse\x12F\n" +
+	"\vProveLatest\x12\x1d.remint.v1.ProveLatestRequest\x1a\x1e.remint.v1.ProveLatestResponse\x12I\n" +
+	"\n" +
+	"ProveRange\x12\x1c.remint.v1.ProveRangeRequest\x1a\x1d.remint.v1.ProveRangeResponse\x12F\n" +
 	"\tProveTime\x12\x1b.remint.v1.ProveTimeRequest\x1a\x1c.remint.v1.ProveTimeResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.remint.v1.GetStatusRequest\x1a\x1c.remint.v1.GetStatusResponse\x12Q\n" +
 	"\fStreamBlocks\x12\x1e.remint.v1.StreamBlocksRequest\x1a\x1f.remint.v1.StreamBlocksResponse0\x01\x12O\n" +
@@ -4563,7 +4680,7 @@ func file_remint_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_remint_v1_ledger_proto_rawDescData
 }
 
-var file_remint_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_remint_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_remint_v1_ledger_proto_goTypes = []any{
 	(*SubmitRequest)(nil),         // 0: remint.v1.SubmitRequest
 	(*SubmitResponse)(nil),        // 1: remint.v1.SubmitResponse
@@ -4587,40 +4704,42 @@ var file_remint_v1_ledger_proto_goTypes = []any{
 	(*ReadResponse)(nil),          // 19: remint.v1.ReadResponse
 	(*ProveLatestRequest)(nil),    // 20: remint.v1.ProveLatestRequest
 	(*ProveLatestResponse)(nil),   // 21: remint.v1.ProveLatestResponse
-	(*ProveTimeRequest)(nil),      // 22: remint.v1.ProveTimeRequest
-	(*ProveTimeResponse)(nil),     // 23: remint.v1.ProveTimeResponse
-	(*Answer)(nil),                // 24: remint.v1.Answer
-	(*KeyHolder)(nil),             // 25: remint.v1.KeyHolder
-	(*KeyStatus)(nil),             // 26: remint.v1.KeyStatus
-	(*KeyCursor)(nil),             // 27: remint.v1.KeyCursor
-	(*Migration)(nil),             // 28: remint.v1.Migration
-	(*Account)(nil),               // 29: remint.v1.Account
-	(*AccountKeys)(nil),           // 30: remint.v1.AccountKeys
-	(*LimitedKey)(nil),            // 31: remint.v1.LimitedKey
-	(*Recovery)(nil),              // 32: remint.v1.Recovery
-	(*RecoveryChange)(nil),        // 33: remint.v1.RecoveryChange
-	(*Item)(nil),                  // 34: remint.v1.Item
-	(*Offer)(nil),                 // 35: remint.v1.Offer
-	(*Auction)(nil),               // 36: remint.v1.Auction
-	(*Drop)(nil),                  // 37: remint.v1.Drop
-	(*RoyaltyPayee)(nil),          // 38: remint.v1.RoyaltyPayee
-	(*DropSet)(nil),               // 39: remint.v1.DropSet
-	(*Raffle)(nil),                // 40: remint.v1.Raffle
-	(*Entry)(nil),                 // 41: remint.v1.Entry
-	(*Pack)(nil),                  // 42: remint.v1.Pack
-	(*Edition)(nil),               // 43: remint.v1.Edition
-	(*Opening)(nil),               // 44: remint.v1.Opening
-	(*Round)(nil),                 // 45: remint.v1.Round
-	(*Funds)(nil),                 // 46: remint.v1.Funds
-	(*Payment)(nil),               // 47: remint.v1.Payment
-	(*GetStatusRequest)(nil),      // 48: remint.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 49: remint.v1.GetStatusResponse
-	(*StreamBlocksRequest)(nil),   // 50: remint.v1.StreamBlocksRequest
-	(*StreamBlocksResponse)(nil),  // 51: remint.v1.StreamBlocksResponse
-	(*GetChunkDataRequest)(nil),   // 52: remint.v1.GetChunkDataRequest
-	(*GetChunkDataResponse)(nil),  // 53: remint.v1.GetChunkDataResponse
-	(*GetTransitionRequest)(nil),  // 54: remint.v1.GetTransitionRequest
-	(*GetTransitionResponse)(nil), // 55: remint.v1.GetTransitionResponse
+	(*ProveRangeRequest)(nil),     // 22: remint.v1.ProveRangeRequest
+	(*ProveRangeResponse)(nil),    // 23: remint.v1.ProveRangeResponse
+	(*ProveTimeRequest)(nil),      // 24: remint.v1.ProveTimeRequest
+	(*ProveTimeResponse)(nil),     // 25: remint.v1.ProveTimeResponse
+	(*Answer)(nil),                // 26: remint.v1.Answer
+	(*KeyHolder)(nil),             // 27: remint.v1.KeyHolder
+	(*KeyStatus)(nil),             // 28: remint.v1.KeyStatus
+	(*KeyCursor)(nil),             // 29: remint.v1.KeyCursor
+	(*Migration)(nil),             // 30: remint.v1.Migration
+	(*Account)(nil),               // 31: remint.v1.Account
+	(*AccountKeys)(nil),           // 32: remint.v1.AccountKeys
+	(*LimitedKey)(nil),            // 33: remint.v1.LimitedKey
+	(*Recovery)(nil),              // 34: remint.v1.Recovery
+	(*RecoveryChange)(nil),        // 35: remint.v1.RecoveryChange
+	(*Item)(nil),                  // 36: remint.v1.Item
+	(*Offer)(nil),                 // 37: remint.v1.Offer
+	(*Auction)(nil),               // 38: remint.v1.Auction
+	(*Drop)(nil),                  // 39: remint.v1.Drop
+	(*RoyaltyPayee)(nil),          // 40: remint.v1.RoyaltyPayee
+	(*DropSet)(nil),               // 41: remint.v1.DropSet
+	(*Raffle)(nil),                // 42: remint.v1.Raffle
+	(*Entry)(nil),                 // 43: remint.v1.Entry
+	(*Pack)(nil),                  // 44: remint.v1.Pack
+	(*Edition)(nil),               // 45: remint.v1.Edition
+	(*Opening)(nil),               // 46: remint.v1.Opening
+	(*Round)(nil),                 // 47: remint.v1.Round
+	(*Funds)(nil),                 // 48: remint.v1.Funds
+	(*Payment)(nil),               // 49: remint.v1.Payment
+	(*GetStatusRequest)(nil),      // 50: remint.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),     // 51: remint.v1.GetStatusResponse
+	(*StreamBlocksRequest)(nil),   // 52: remint.v1.StreamBlocksRequest
+	(*StreamBlocksResponse)(nil),  // 53: remint.v1.StreamBlocksResponse
+	(*GetChunkDataRequest)(nil),   // 54: remint.v1.GetChunkDataRequest
+	(*GetChunkDataResponse)(nil),  // 55: remint.v1.GetChunkDataResponse
+	(*GetTransitionRequest)(nil),  // 56: remint.v1.GetTransitionRequest
+	(*GetTransitionResponse)(nil), // 57: remint.v1.GetTransitionResponse
 }
 var file_remint_v1_ledger_proto_depIdxs = []int32{
 	3,  // 0: remint.v1.SubmitResponse.updates:type_name -> remint.v1.TransactionUpdate
@@ -4639,52 +4758,54 @@ var file_remint_v1_ledger_proto_depIdxs = []int32{
 	11, // 13: remint.v1.Query.allow_list_entry:type_name -> remint.v1.AllowListEntryID
 	12, // 14: remint.v1.Query.offer:type_name -> remint.v1.OfferID
 	10, // 15: remint.v1.Query.auction:type_name -> remint.v1.ItemID
-	24, // 16: remint.v1.ReadResponse.answers:type_name -> remint.v1.Answer
+	26, // 16: remint.v1.ReadResponse.answers:type_name -> remint.v1.Answer
 	9,  // 17: remint.v1.ProveLatestRequest.queries:type_name -> remint.v1.Query
-	29, // 18: remint.v1.Answer.account:type_name -> remint.v1.Account
-	34, // 19: remint.v1.Answer.item:type_name -> remint.v1.Item
-	37, // 20: remint.v1.Answer.drop:type_name -> remint.v1.Drop
-	30, // 21: remint.v1.Answer.keys:type_name -> remint.v1.AccountKeys
-	25, // 22: remint.v1.Answer.key_holder:type_name -> remint.v1.KeyHolder
-	26, // 23: remint.v1.Answer.key_status:type_name -> remint.v1.KeyStatus
-	28, // 24: remint.v1.Answer.migration:type_name -> remint.v1.Migration
-	40, // 25: remint.v1.Answer.raffle:type_name -> remint.v1.Raffle
-	41, // 26: remint.v1.Answer.entry:type_name -> remint.v1.Entry
-	46, // 27: remint.v1.Answer.funds:type_name -> remint.v1.Funds
-	47, // 28: remint.v1.Answer.payment:type_name -> remint.v1.Payment
-	42, // 29: remint.v1.Answer.pack:type_name -> remint.v1.Pack
-	44, // 30: remint.v1.Answer.opening:type_name -> remint.v1.Opening
-	45, // 31: remint.v1.Answer.round:type_name -> remint.v1.Round
-	39, // 32: remint.v1.Answer.set:type_name -> remint.v1.DropSet
-	35, // 33: remint.v1.Answer.offer:type_name -> remint.v1.Offer
-	36, // 34: remint.v1.Answer.auction:type_name -> remint.v1.Auction
-	27, // 35: remint.v1.KeyStatus.cursor:type_name -> remint.v1.KeyCursor
-	27, // 36: remint.v1.Migration.keys:type_name -> remint.v1.KeyCursor
-	32, // 37: remint.v1.AccountKeys.recovery:type_name -> remint.v1.Recovery
-	31, // 38: remint.v1.AccountKeys.limited_keys:type_name -> remint.v1.LimitedKey
-	33, // 39: remint.v1.Recovery.change:type_name -> remint.v1.RecoveryChange
-	38, // 40: remint.v1.Drop.royalty_payees:type_name -> remint.v1.RoyaltyPayee
-	43, // 41: remint.v1.Pack.editions:type_name -> remint.v1.Edition
+	31, // 18: remint.v1.Answer.account:type_name -> remint.v1.Account
+	36, // 19: remint.v1.Answer.item:type_name -> remint.v1.Item
+	39, // 20: remint.v1.Answer.drop:type_name -> remint.v1.Drop
+	32, // 21: remint.v1.Answer.keys:type_name -> remint.v1.AccountKeys
+	27, // 22: remint.v1.Answer.key_holder:type_name -> remint.v1.KeyHolder
+	28, // 23: remint.v1.Answer.key_status:type_name -> remint.v1.KeyStatus
+	30, // 24: remint.v1.Answer.migration:type_name -> remint.v1.Migration
+	42, // 25: remint.v1.Answer.raffle:type_name -> remint.v1.Raffle
+	43, // 26: remint.v1.Answer.entry:type_name -> remint.v1.Entry
+	48, // 27: remint.v1.Answer.funds:type_name -> remint.v1.Funds
+	49, // 28: remint.v1.Answer.payment:type_name -> remint.v1.Payment
+	44, // 29: remint.v1.Answer.pack:type_name -> remint.v1.Pack
+	46, // 30: remint.v1.Answer.opening:type_name -> remint.v1.Opening
+	47, // 31: remint.v1.Answer.round:type_name -> remint.v1.Round
+	41, // 32: remint.v1.Answer.set:type_name -> remint.v1.DropSet
+	37, // 33: remint.v1.Answer.offer:type_name -> remint.v1.Offer
+	38, // 34: remint.v1.Answer.auction:type_name -> remint.v1.Auction
+	29, // 35: remint.v1.KeyStatus.cursor:type_name -> remint.v1.KeyCursor
+	29, // 36: remint.v1.Migration.keys:type_name -> remint.v1.KeyCursor
+	34, // 37: remint.v1.AccountKeys.recovery:type_name -> remint.v1.Recovery
+	33, // 38: remint.v1.AccountKeys.limited_keys:type_name -> remint.v1.LimitedKey
+	35, // 39: remint.v1.Recovery.change:type_name -> remint.v1.RecoveryChange
+	40, // 40: remint.v1.Drop.royalty_payees:type_name -> remint.v1.RoyaltyPayee
+	45, // 41: remint.v1.Pack.editions:type_name -> remint.v1.Edition
 	0,  // 42: remint.v1.LedgerService.Submit:input_type -> remint.v1.SubmitRequest
 	6,  // 43: remint.v1.LedgerService.GetReceipt:input_type -> remint.v1.GetReceiptRequest
 	8,  // 44: remint.v1.LedgerService.Read:input_type -> remint.v1.ReadRequest
 	20, // 45: remint.v1.LedgerService.ProveLatest:input_type -> remint.v1.ProveLatestRequest
-	22, // 46: remint.v1.LedgerService.ProveTime:input_type -> remint.v1.ProveTimeRequest
-	48, // 47: remint.v1.LedgerService.GetStatus:input_type -> remint.v1.GetStatusRequest
-	50, // 48: remint.v1.LedgerService.StreamBlocks:input_type -> remint.v1.StreamBlocksRequest
-	52, // 49: remint.v1.LedgerService.GetChunkData:input_type -> remint.v1.GetChunkDataRequest
-	54, // 50: remint.v1.LedgerService.GetTransition:input_type -> remint.v1.GetTransitionRequest
-	1,  // 51: remint.v1.LedgerService.Submit:output_type -> remint.v1.SubmitResponse
-	7,  // 52: remint.v1.LedgerService.GetReceipt:output_type -> remint.v1.GetReceiptResponse
-	19, // 53: remint.v1.LedgerService.Read:output_type -> remint.v1.ReadResponse
-	21, // 54: remint.v1.LedgerService.ProveLatest:output_type -> remint.v1.ProveLatestResponse
-	23, // 55: remint.v1.LedgerService.ProveTime:output_type -> remint.v1.ProveTimeResponse
-	49, // 56: remint.v1.LedgerService.GetStatus:output_type -> remint.v1.GetStatusResponse
-	51, // 57: remint.v1.LedgerService.StreamBlocks:output_type -> remint.v1.StreamBlocksResponse
-	53, // 58: remint.v1.LedgerService.GetChunkData:output_type -> remint.v1.GetChunkDataResponse
-	55, // 59: remint.v1.LedgerService.GetTransition:output_type -> remint.v1.GetTransitionResponse
-	51, // [51:60] is the sub-list for method output_type
-	42, // [42:51] is the sub-list for method input_type
+	22, // 46: remint.v1.LedgerService.ProveRange:input_type -> remint.v1.ProveRangeRequest
+	24, // 47: remint.v1.LedgerService.ProveTime:input_type -> remint.v1.ProveTimeRequest
+	50, // 48: remint.v1.LedgerService.GetStatus:input_type -> remint.v1.GetStatusRequest
+	52, // 49: remint.v1.LedgerService.StreamBlocks:input_type -> remint.v1.StreamBlocksRequest
+	54, // 50: remint.v1.LedgerService.GetChunkData:input_type -> remint.v1.GetChunkDataRequest
+	56, // 51: remint.v1.LedgerService.GetTransition:input_type -> remint.v1.GetTransitionRequest
+	1,  // 52: remint.v1.LedgerService.Submit:output_type -> remint.v1.SubmitResponse
+	7,  // 53: remint.v1.LedgerService.GetReceipt:output_type -> remint.v1.GetReceiptResponse
+	19, // 54: remint.v1.LedgerService.Read:output_type -> remint.v1.ReadResponse
+	21, // 55: remint.v1.LedgerService.ProveLatest:output_type -> remint.v1.ProveLatestResponse
+	23, // 56: remint.v1.LedgerService.ProveRange:output_type -> remint.v1.ProveRangeResponse
+	25, // 57: remint.v1.LedgerService.ProveTime:output_type -> remint.v1.ProveTimeResponse
+	51, // 58: remint.v1.LedgerService.GetStatus:output_type -> remint.v1.GetStatusResponse
+	53, // 59: remint.v1.LedgerService.StreamBlocks:output_type -> remint.v1.StreamBlocksResponse
+	55, // 60: remint.v1.LedgerService.GetChunkData:output_type -> remint.v1.GetChunkDataResponse
+	57, // 61: remint.v1.LedgerService.GetTransition:output_type -> remint.v1.GetTransitionResponse
+	52, // [52:62] is the sub-list for method output_type
+	42, // [42:52] is the sub-list for method input_type
 	42, // [42:42] is the sub-list for extension type_name
 	42, // [42:42] is the sub-list for extension extendee
 	0,  // [0:42] is the sub-list for field type_name
@@ -4724,7 +4845,7 @@ func file_remint_v1_ledger_proto_init() {
 		(*Query_Auction)(nil),
 	}
 	file_remint_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{
+	file_remint_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{
 		(*Answer_Account)(nil),
 		(*Answer_Item)(nil),
 		(*Answer_Drop)(nil),
@@ -4747,20 +4868,20 @@ func file_remint_v1_ledger_proto_init() {
 		(*Answer_Offer)(nil),
 		(*Answer_Auction)(nil),
 	}
-	file_remint_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[34].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[35].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[28].OneofWrappers = []any{}
 	file_remint_v1_ledger_proto_msgTypes[36].OneofWrappers = []any{}
 	file_remint_v1_ledger_proto_msgTypes[37].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[46].OneofWrappers = []any{}
-	file_remint_v1_ledger_proto_msgTypes[50].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[38].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[39].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[48].OneofWrappers = []any{}
+	file_remint_v1_ledger_proto_msgTypes[52].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remint_v1_ledger_proto_rawDesc), len(file_remint_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   56,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -8,6 +8,9 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
+// ClientRangeLeafCount is the leafCount of the range proofs that a gateway gives to clients.
+const ClientRangeLeafCount = 2048
+
 // KeyRange holds the keys from Start to below End. A zero End is unbounded, so the zero KeyRange
 // holds every key.
 type KeyRange struct {

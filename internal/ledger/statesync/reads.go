@@ -21,6 +21,13 @@ func (s *State) ListEntries(start state.Key, limit int) (entries []state.Entry, 
 	return entries, err
 }
 
+// ProveLatestRange is state.Trie.ProveRange for the sealed state, with the condition and the error of ReadSealed.
+func (s *State) ProveLatestRange(keys state.KeyRange, leafCount int) (proof []byte, seal *protocol.Seal, err error) {
+	s.database.PrefetchRange(keys, leafCount)
+	err = s.ReadSealed(nil, func(trie *state.Trie, latest *protocol.Seal) { proof, seal = trie.ProveRange(keys, leafCount), latest })
+	return proof, seal, err
+}
+
 // ErrIncomplete reports that a snapshot is being applied, so that there is no state to read.
 var ErrIncomplete = errors.New("the state is being synchronized from a snapshot")
 

@@ -43,6 +43,9 @@ const (
 	// LedgerServiceProveLatestProcedure is the fully-qualified name of the LedgerService's ProveLatest
 	// RPC.
 	LedgerServiceProveLatestProcedure = "/remint.v1.LedgerService/ProveLatest"
+	// LedgerServiceProveRangeProcedure is the fully-qualified name of the LedgerService's ProveRange
+	// RPC.
+	LedgerServiceProveRangeProcedure = "/remint.v1.LedgerService/ProveRange"
 	// LedgerServiceProveTimeProcedure is the fully-qualified name of the LedgerService's ProveTime RPC.
 	LedgerServiceProveTimeProcedure = "/remint.v1.LedgerService/ProveTime"
 	// LedgerServiceGetStatusProcedure is the fully-qualified name of the LedgerService's GetStatus RPC.
@@ -70,6 +73,8 @@ type LedgerServiceClient interface {
 	// ProveLatest returns one proof for all queries at the latest sealed height. It is several times
 	// shorter than the proofs of Read, and the client derives the values from it.
 	ProveLatest(context.Context, *connect.Request[v1.ProveLatestRequest]) (*connect.Response[v1.ProveLatestResponse], error)
+	// ProveRange proves the first entries of a range of the latest sealed state, and that it omits none.
+	ProveRange(context.Context, *connect.Request[v1.ProveRangeRequest]) (*connect.Response[v1.ProveRangeResponse], error)
 	// ProveTime returns the consensus nodes' signature of the present time and a random challenge. A client
 	// needs it only if its clock disagrees with the latest seal.
 	ProveTime(context.Context, *connect.Request[v1.ProveTimeRequest]) (*connect.Response[v1.ProveTimeResponse], error)
@@ -117,6 +122,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("ProveLatest")),
 			connect.WithClientOptions(opts...),
 		),
+		proveRange: connect.NewClient[v1.ProveRangeRequest, v1.ProveRangeResponse](
+			httpClient,
+			baseURL+LedgerServiceProveRangeProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ProveRange")),
+			connect.WithClientOptions(opts...),
+		),
 		proveTime: connect.NewClient[v1.ProveTimeRequest, v1.ProveTimeResponse](
 			httpClient,
 			baseURL+LedgerServiceProveTimeProcedure,
@@ -156,6 +167,7 @@ type ledgerServiceClient struct {
 	getReceipt    *connect.Client[v1.GetReceiptRequest, v1.GetReceiptResponse]
 	read          *connect.Client[v1.ReadRequest, v1.ReadResponse]
 	proveLatest   *connect.Client[v1.ProveLatestRequest, v1.ProveLatestResponse]
+	proveRange    *connect.Client[v1.ProveRangeRequest, v1.ProveRangeResponse]
 	proveTime     *connect.Client[v1.ProveTimeRequest, v1.ProveTimeResponse]
 	getStatus     *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 	streamBlocks  *connect.Client[v1.StreamBlocksRequest, v1.StreamBlocksResponse]
@@ -181,6 +193,11 @@ func (c *ledgerServiceClient) Read(ctx context.Context, req *connect.Request[v1.
 // ProveLatest calls remint.v1.LedgerService.ProveLatest.
 func (c *ledgerServiceClient) ProveLatest(ctx context.Context, req *connect.Request[v1.ProveLatestRequest]) (*connect.Response[v1.ProveLatestResponse], error) {
 	return c.proveLatest.CallUnary(ctx, req)
+}
+
+// ProveRange calls remint.v1.LedgerService.ProveRange.
+func (c *ledgerServiceClient) ProveRange(ctx context.Context, req *connect.Request[v1.ProveRangeRequest]) (*connect.Response[v1.ProveRangeResponse], error) {
+	return c.proveRange.CallUnary(ctx, req)
 }
 
 // ProveTime calls remint.v1.LedgerService.ProveTime.
@@ -220,6 +237,8 @@ type LedgerServiceHandler interface {
 	// ProveLatest returns one proof for all queries at the latest sealed height. It is several times
 	// shorter than the proofs of Read, and the client derives the values from it.
 	ProveLatest(context.Context, *connect.Request[v1.ProveLatestRequest]) (*connect.Response[v1.ProveLatestResponse], error)
+	// ProveRange proves the first entries of a range of the latest sealed state, and that it omits none.
+	ProveRange(context.Context, *connect.Request[v1.ProveRangeRequest]) (*connect.Response[v1.ProveRangeResponse], error)
 	// ProveTime returns the consensus nodes' signature of the present time and a random challenge. A client
 	// needs it only if its clock disagrees with the latest seal.
 	ProveTime(context.Context, *connect.Request[v1.ProveTimeRequest]) (*connect.Response[v1.ProveTimeResponse], error)
@@ -263,6 +282,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("ProveLatest")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceProveRangeHandler := connect.NewUnaryHandler(
+		LedgerServiceProveRangeProcedure,
+		svc.ProveRange,
+		connect.WithSchema(ledgerServiceMethods.ByName("ProveRange")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceProveTimeHandler := connect.NewUnaryHandler(
 		LedgerServiceProveTimeProcedure,
 		svc.ProveTime,
@@ -303,6 +328,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceReadHandler.ServeHTTP(w, r)
 		case LedgerServiceProveLatestProcedure:
 			ledgerServiceProveLatestHandler.ServeHTTP(w, r)
+		case LedgerServiceProveRangeProcedure:
+			ledgerServiceProveRangeHandler.ServeHTTP(w, r)
 		case LedgerServiceProveTimeProcedure:
 			ledgerServiceProveTimeHandler.ServeHTTP(w, r)
 		case LedgerServiceGetStatusProcedure:
@@ -336,6 +363,10 @@ func (UnimplementedLedgerServiceHandler) Read(context.Context, *connect.Request[
 
 func (UnimplementedLedgerServiceHandler) ProveLatest(context.Context, *connect.Request[v1.ProveLatestRequest]) (*connect.Response[v1.ProveLatestResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("remint.v1.LedgerService.ProveLatest is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ProveRange(context.Context, *connect.Request[v1.ProveRangeRequest]) (*connect.Response[v1.ProveRangeResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("remint.v1.LedgerService.ProveRange is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) ProveTime(context.Context, *connect.Request[v1.ProveTimeRequest]) (*connect.Response[v1.ProveTimeResponse], error) {

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file remint/v1/ledger.proto.
  */
 export const file_remint_v1_ledger: GenFile = /*@__PURE__*/
-  fileDesc("ChZyZW1pbnQvdjEvbGVkZ2VyLnByb3RvEglyZW1pbnQudjEiJQoNU3VibWl0UmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwiZgoOU3VibWl0UmVzcG9uc2USLQoHdXBkYXRlcxgBIAMoCzIcLnJlbWludC52MS5UcmFuc2FjdGlvblVwZGF0ZRIlCghwcm9ncmVzcxgCIAEoCzITLnJlbWludC52MS5Qcm9ncmVzcyIrCghQcm9ncmVzcxIOCgZoZWlnaHQYASABKAQSDwoHdGltZV9tcxgCIAEoBCKAAQoRVHJhbnNhY3Rpb25VcGRhdGUSDQoFaW5kZXgYASABKA0SKwoHb3V0Y29tZRgCIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lSAASJQoHcmVmdXNhbBgDIAEoCzISLnJlbWludC52MS5SZWZ1c2FsSABCCAoGdXBkYXRlImEKDVNlYWxlZE91dGNvbWUSDwoHcmVjZWlwdBgBIAEoDBIOCgZzdGF0dXMYAiABKAkSDAoEY29kZRgDIAEoCRIOCgZoZWlnaHQYBCABKAQSEQoJYWxsb2NhdGVkGAUgASgEIi8KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIWCg5yZXRyeV9kZWxheV9tcxgCIAEoDSIrChFHZXRSZWNlaXB0UmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoDCI/ChJHZXRSZWNlaXB0UmVzcG9uc2USKQoHb3V0Y29tZRgBIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lIlAKC1JlYWRSZXF1ZXN0EiEKB3F1ZXJpZXMYASADKAsyEC5yZW1pbnQudjEuUXVlcnkSEwoGaGVpZ2h0GAIgASgESACIAQFCCQoHX2hlaWdodCLtBAoFUXVlcnkSEQoHYWNjb3VudBgBIAEoBEgAEiEKBGl0ZW0YAiABKAsyES5yZW1pbnQudjEuSXRlbUlESAASDgoEZHJvcBgDIAEoBEgAEiMKBW5vbmNlGAQgASgLMhIucmVtaW50LnYxLk5vbmNlSURIABIOCgRrZXlzGBQgASgESAASEgoIa2V5X2xpbmsYFSABKAxIABIsCgprZXlfaG9sZGVyGBYgASgLMhYucmVtaW50LnYxLktleUhvbGRlcklESAASLAoKa2V5X3N0YXR1cxgXIAEoCzIWLnJlbWludC52MS5LZXlTdGF0dXNJREgAEhMKCW1pZ3JhdGlvbhgYIAEoCEgAEhAKBnJhZmZsZRgeIAEoBEgAEiMKBWVudHJ5GB8gASgLMhIucmVtaW50LnYxLkVudHJ5SURIABIPCgVmdW5kcxggIAEoCEgAEhEKB3BheW1lbnQYISABKAlIABIOCgRwYWNrGDIgASgESAASJwoHb3BlbmluZxgzIAEoCzIULnJlbWludC52MS5PcGVuaW5nSURIABIjCgVyb3VuZBg0IAEoCzISLnJlbWludC52MS5Sb3VuZElESAASDQoDc2V0GEYgASgESAASDgoEaG9sZBhHIAEoBEgAEjcKEGFsbG93X2xpc3RfZW50cnkYSCABKAsyGy5yZW1pbnQudjEuQWxsb3dMaXN0RW50cnlJREgAEiMKBW9mZmVyGD0gASgLMhIucmVtaW50LnYxLk9mZmVySURIABIkCgdhdWN0aW9uGD4gASgLMhEucmVtaW50LnYxLkl0ZW1JREgAQggKBnRhcmdldCImCgZJdGVtSUQSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQiMQoQQWxsb3dMaXN0RW50cnlJRBIMCgRkcm9wGAEgASgEEg8KB2FjY291bnQYAiABKAQiJwoHT2ZmZXJJRBINCgVidXllchgBIAEoBBINCgVvZmZlchgCIAEoBCIqCglPcGVuaW5nSUQSDAoEZHJvcBgBIAEoBBIPCgdvcGVuaW5nGAIgASgEIicKB1JvdW5kSUQSDAoEZHJvcBgBIAEoBBIOCgZoZWlnaHQYAiABKAQiJgoHRW50cnlJRBIMCgRkcm9wGAEgASgEEg0KBWVudHJ5GAIgASgEIikKC0tleUhvbGRlcklEEgsKA2tleRgBIAEoDBINCgVpbmRleBgCIAEoBCJKCgtLZXlTdGF0dXNJRBILCgNrZXkYASABKAwSGwoOZ2VuZXNpc19idWNrZXQYAiABKARIAIgBAUIRCg9fZ2VuZXNpc19idWNrZXQiQwoHTm9uY2VJRBIPCgdhY2NvdW50GAEgASgEEg0KBW5vbmNlGAIgASgEEhgKEGluY2x1ZGVfZXhwaXJpbmcYAyABKAgiQgoMUmVhZFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIiCgdhbnN3ZXJzGAIgAygLMhEucmVtaW50LnYxLkFuc3dlciJLChJQcm92ZUxhdGVzdFJlcXVlc3QSIQoHcXVlcmllcxgBIAMoCzIQLnJlbWludC52MS5RdWVyeRISCgptaW5faGVpZ2h0GAIgASgEIjgKE1Byb3ZlTGF0ZXN0UmVzcG9uc2USDAoEc2VhbBgBIAEoDBITCgtzdGF0ZV9wcm9vZhgCIAEoDCIlChBQcm92ZVRpbWVSZXF1ZXN0EhEKCWNoYWxsZW5nZRgBIAEoDCIiChFQcm92ZVRpbWVSZXNwb25zZRINCgVwcm9vZhgBIAEoDCKTBgoGQW5zd2VyEg4KBnByb29mcxgBIAMoDBIYChByZWZlcmVuY2VfcHJvb2ZzGDwgAygMEiUKB2FjY291bnQYAiABKAsyEi5yZW1pbnQudjEuQWNjb3VudEgAEh8KBGl0ZW0YAyABKAsyDy5yZW1pbnQudjEuSXRlbUgAEh8KBGRyb3AYBCABKAsyDy5yZW1pbnQudjEuRHJvcEgAEhQKCm5vbmNlX3VzZWQYBSABKAhIABImCgRrZXlzGBQgASgLMhYucmVtaW50LnYxLkFjY291bnRLZXlzSAASGAoObGlua2VkX2FjY291bnQYFSABKARIABIqCgprZXlfaG9sZGVyGBYgASgLMhQucmVtaW50LnYxLktleUhvbGRlckgAEioKCmtleV9zdGF0dXMYFyABKAsyFC5yZW1pbnQudjEuS2V5U3RhdHVzSAASKQoJbWlncmF0aW9uGBggASgLMhQucmVtaW50LnYxLk1pZ3JhdGlvbkgAEiMKBnJhZmZsZRgeIAEoCzIRLnJlbWludC52MS5SYWZmbGVIABIhCgVlbnRyeRgfIAEoCzIQLnJlbWludC52MS5FbnRyeUgAEiEKBWZ1bmRzGCAgASgLMhAucmVtaW50LnYxLkZ1bmRzSAASJQoHcGF5bWVudBghIAEoCzISLnJlbWludC52MS5QYXltZW50SAASHwoEcGFjaxgyIAEoCzIPLnJlbWludC52MS5QYWNrSAASJQoHb3BlbmluZxgzIAEoCzISLnJlbWludC52MS5PcGVuaW5nSAASIQoFcm91bmQYNCABKAsyEC5yZW1pbnQudjEuUm91bmRIABIhCgNzZXQYRiABKAsyEi5yZW1pbnQudjEuRHJvcFNldEgAEhUKC2hlbGRfYW1vdW50GEcgASgESAASEQoHYWxsb3dlZBhIIAEoCEgAEiEKBW9mZmVyGD0gASgLMhAucmVtaW50LnYxLk9mZmVySAASJQoHYXVjdGlvbhg+IAEoCzISLnJlbWludC52MS5BdWN0aW9uSABCBwoFdmFsdWUiMgoJS2V5SG9sZGVyEg8KB2FjY291bnQYASABKAQSFAoMaG9sZGVyX2NvdW50GAIgASgEItYBCglLZXlTdGF0dXMSGwoObGlua2VkX2FjY291bnQYASABKARIAIgBARIXCgpvbGRfaG9sZGVyGAIgASgESAGIAQESGQoRaGFzX290aGVyX2hvbGRlcnMYAyABKAgSGAoQZ2VuZXNpc19hY2NvdW50cxgEIAMoBBIkCgZjdXJzb3IYBSABKAsyFC5yZW1pbnQudjEuS2V5Q3Vyc29yEhYKDmlzX2xpbmtfc2lnbmVkGAYgASgIQhEKD19saW5rZWRfYWNjb3VudEINCgtfb2xkX2hvbGRlciI4CglLZXlDdXJzb3ISGQoRbWlncmF0ZWRfYWNjb3VudHMYASABKAQSEAoIYWNjb3VudHMYAiABKAQiQQoJTWlncmF0aW9uEhAKCGZpbmlzaGVkGAEgASgIEiIKBGtleXMYAiABKAsyFC5yZW1pbnQudjEuS2V5Q3Vyc29yIi4KB0FjY291bnQSDwoHYmFsYW5jZRgBIAEoBBISCgpwdWJsaWNfa2V5GAIgASgMIoIBCgtBY2NvdW50S2V5cxIMCgRrZXlzGAEgAygMEiUKCHJlY292ZXJ5GAIgASgLMhMucmVtaW50LnYxLlJlY292ZXJ5EhEKCXRocmVzaG9sZBgDIAEoDRIrCgxsaW1pdGVkX2tleXMYBCADKAsyFS5yZW1pbnQudjEuTGltaXRlZEtleSJnCgpMaW1pdGVkS2V5EgsKA2tleRgBIAEoDBINCgVraW5kcxgCIAMoCRITCgtjYW5fc3BvbnNvchgDIAEoCBITCgtkYWlseV9saW1pdBgEIAEoBBITCgtlbmRfdGltZV9tcxgFIAEoBCJpCghSZWNvdmVyeRILCgNrZXkYASABKAwSEAoIZGVsYXlfbXMYAiABKAQSEwoLZHVlX3RpbWVfbXMYAyABKAQSKQoGY2hhbmdlGAQgASgLMhkucmVtaW50LnYxLlJlY292ZXJ5Q2hhbmdlIkQKDlJlY292ZXJ5Q2hhbmdlEgsKA2tleRgBIAEoDBIQCghkZWxheV9tcxgCIAEoBBITCgtkdWVfdGltZV9tcxgDIAEoBCJWCgRJdGVtEg0KBW93bmVyGAEgASgEEhIKBXByaWNlGAIgASgESACIAQESEwoLZW5kX3RpbWVfbXMYAyABKAQSDAoEbG9jaxg8IAEoCUIICgZfcHJpY2UiaQoFT2ZmZXISDAoEZHJvcBgBIAEoBBITCgZzZXJpYWwYAiABKARIAIgBARINCgVwcmljZRgDIAEoBBITCgtlbmRfdGltZV9tcxgEIAEoBBIOCgZzdGF0dXMYBSABKAlCCQoHX3NlcmlhbCK0AQoHQXVjdGlvbhIOCgZzZWxsZXIYASABKAQSDQoFcHJpY2UYAiABKAQSDwoHbWluX2JpZBgDIAEoBBITCgZiaWRkZXIYBCABKARIAIgBARILCgNiaWQYBSABKAQSEwoLZW5kX3RpbWVfbXMYBiABKAQSFAoMZXh0ZW5zaW9uX21zGAcgASgEEhEKCXJldm9jYWJsZRgIIAEoCBIOCgZzdGF0dXMYCSABKAlCCQoHX2JpZGRlciLeAwoERHJvcBIPCgdjcmVhdG9yGAEgASgEEg4KBnN1cHBseRgCIAEoBBIOCgZtaW50ZWQYAyABKAQSDQoFcHJpY2UYBCABKAQSDQoFbGltaXQYBSABKAQSEwoLcm95YWx0eV9icHMYBiABKAQSFQoNc3RhcnRfdGltZV9tcxgHIAEoBBIQCghtZXRhZGF0YRgIIAEoDBIOCgZzdGF0dXMYCSABKAkSFQoIY29zaWduZXIYCiABKARIAIgBARITCgtlbmRfdGltZV9tcxgLIAEoBBIRCgRwYWNrGDIgASgESAGIAQESLwoOcm95YWx0eV9wYXllZXMYRiADKAsyFy5yZW1pbnQudjEuUm95YWx0eVBheWVlEhEKCXNhbGVfb25seRhHIAEoCBITCgttaW5fcm95YWx0eRhIIAEoBBIWCglhdXRob3JpdHkYSSABKARIAogBARIaCg1wcmVzYWxlX3ByaWNlGEogASgESAOIAQESHQoVcHJlc2FsZV9zdGFydF90aW1lX21zGEsgASgEEhAKA3NldBhMIAEoBEgEiAEBQgsKCV9jb3NpZ25lckIHCgVfcGFja0IMCgpfYXV0aG9yaXR5QhAKDl9wcmVzYWxlX3ByaWNlQgYKBF9zZXQiLAoMUm95YWx0eVBheWVlEg8KB2FjY291bnQYASABKAQSCwoDYnBzGAIgASgEIikKB0Ryb3BTZXQSDwoHY3JlYXRvchgBIAEoBBINCgVkcm9wcxgCIAMoBCKfAQoGUmFmZmxlEg4KBnN1cHBseRgBIAEoBBITCgtlbmRfdGltZV9tcxgCIAEoBBIQCghjYW5jZWxlZBgDIAEoCBITCgtlbnRyeV9jb3VudBgEIAEoBBIVCg1zZXR0bGVkX2NvdW50GAUgASgEEg4KBmVzY3JvdxgGIAEoBBIUCgxjbG9zZV9oZWlnaHQYByABKAQSDAoEc2VlZBgIIAEoDCIoCgVFbnRyeRIPCgdhY2NvdW50GAEgASgEEg4KBnN0YXR1cxgCIAEoCSJqCgRQYWNrEg0KBXNsb3RzGAEgASgEEiQKCGVkaXRpb25zGAIgAygLMhIucmVtaW50LnYxLkVkaXRpb24SFQoNb3BlbmluZ19jb3VudBgDIAEoBBIWCg5wZW5kaW5nX2hlaWdodBgEIAEoBCJHCgdFZGl0aW9uEgwKBGRyb3AYASABKAQSDgoGc3VwcGx5GAIgASgEEg8KB3dlaWdodHMYAyADKAQSDQoFZHJhd24YBCABKAQiUgoHT3BlbmluZxIPCgdhY2NvdW50GAEgASgEEg4KBnNlcmlhbBgCIAEoBBITCgtvcGVuX2hlaWdodBgDIAEoBBIRCglkZWxpdmVyZWQYBCABKAgiagoFUm91bmQSFQoNZmlyc3Rfb3BlbmluZxgBIAEoBBIVCg1vcGVuaW5nX2NvdW50GAIgASgEEhMKC25leHRfaGVpZ2h0GAMgASgEEhAKCHJldmVhbGVkGAQgASgIEgwKBHNlZWQYBSABKAwiOQoFRnVuZHMSEwoGc3VwcGx5GAEgASgESACIAQESEAoIZmVlX3Bvb2wYAiABKARCCQoHX3N1cHBseSI+CgdQYXltZW50EhIKCnJlZGVtcHRpb24YASABKAgSDwoHYWNjb3VudBgCIAEoBBIOCgZhbW91bnQYAyABKAQiEgoQR2V0U3RhdHVzUmVxdWVzdCKFAgoRR2V0U3RhdHVzUmVzcG9uc2USFAoMZ2VuZXNpc19oYXNoGAEgASgMEg0KBXJlYWR5GAIgASgIEhYKDm9yZGVyZWRfaGVpZ2h0GAMgASgEEhUKDXNlYWxlZF9oZWlnaHQYBCABKAQSDAoEc2VhbBgFIAEoDBIcChRvcmRlcmVkX3RyYW5zYWN0aW9ucxgGIAEoBBIbChNzZWFsZWRfdHJhbnNhY3Rpb25zGAcgASgEEhsKE2NvbnZpY3RlZF9leGVjdXRvcnMYCCADKA0SGwoTY29udmljdGVkX3ZlcmlmaWVycxgJIAMoDRIZChFkZW1vdGVkX3ZlcmlmaWVycxgKIAMoDSJQChNTdHJlYW1CbG9ja3NSZXF1ZXN0EhMKC2Zyb21faGVpZ2h0GAEgASgEEhYKCXRvX2hlaWdodBgCIAEoBEgAiAEBQgwKCl90b19oZWlnaHQiJQoUU3RyZWFtQmxvY2tzUmVzcG9uc2USDQoFYmxvY2sYASABKAwiOgoTR2V0Q2h1bmtEYXRhUmVxdWVzdBIOCgZoZWlnaHQYASABKAQSEwoLY2h1bmtfaW5kZXgYAiABKA0iJAoUR2V0Q2h1bmtEYXRhUmVzcG9uc2USDAoEZGF0YRgBIAEoDCIlChRHZXRUcmFuc2l0aW9uUmVxdWVzdBINCgVlcG9jaBgBIAEoBCIrChVHZXRUcmFuc2l0aW9uUmVzcG9uc2USEgoKdHJhbnNpdGlvbhgBIAEoDDKqBQoNTGVkZ2VyU2VydmljZRI/CgZTdWJtaXQSGC5yZW1pbnQudjEuU3VibWl0UmVxdWVzdBoZLnJlbWludC52MS5TdWJtaXRSZXNwb25zZTABEkkKCkdldFJlY2VpcHQSHC5yZW1pbnQudjEuR2V0UmVjZWlwdFJlcXVlc3QaHS5yZW1pbnQudjEuR2V0UmVjZWlwdFJlc3BvbnNlEjcKBFJlYWQSFi5yZW1pbnQudjEuUmVhZFJlcXVlc3QaFy5yZW1pbnQudjEuUmVhZFJlc3BvbnNlEkwKC1Byb3ZlTGF0ZXN0Eh0ucmVtaW50LnYxLlByb3ZlTGF0ZXN0UmVxdWVzdBoeLnJlbWludC52MS5Qcm92ZUxhdGVzdFJlc3BvbnNlEkYKCVByb3ZlVGltZRIbLnJlbWludC52MS5Qcm92ZVRpbWVSZXF1ZXN0GhwucmVtaW50LnYxLlByb3ZlVGltZVJlc3BvbnNlEkYKCUdldFN0YXR1cxIbLnJlbWludC52MS5HZXRTdGF0dXNSZXF1ZXN0GhwucmVtaW50LnYxLkdldFN0YXR1c1Jlc3BvbnNlElEKDFN0cmVhbUJsb2NrcxIeLnJlbWludC52MS5TdHJlYW1CbG9ja3NSZXF1ZXN0Gh8ucmVtaW50LnYxLlN0cmVhbUJsb2Nrc1Jlc3BvbnNlMAESTwoMR2V0Q2h1bmtEYXRhEh4ucmVtaW50LnYxLkdldENodW5rRGF0YVJlcXVlc3QaHy5yZW1pbnQudjEuR2V0Q2h1bmtEYXRhUmVzcG9uc2USUgoNR2V0VHJhbnNpdGlvbhIfLnJlbWludC52MS5HZXRUcmFuc2l0aW9uUmVxdWVzdBogLnJlbWludC52MS5HZXRUcmFuc2l0aW9uUmVzcG9uc2VCMVovZ2l0aHViLmNvbS9yZW1pbnQvcmVtaW50L2FwaS9yZW1pbnQvdjE7cmVtaW50djFiBnByb3RvMw");
+  fileDesc("ChZyZW1pbnQvdjEvbGVkZ2VyLnByb3RvEglyZW1pbnQudjEiJQoNU3VibWl0UmVxdWVzdBIUCgx0cmFuc2FjdGlvbnMYASADKAwiZgoOU3VibWl0UmVzcG9uc2USLQoHdXBkYXRlcxgBIAMoCzIcLnJlbWludC52MS5UcmFuc2FjdGlvblVwZGF0ZRIlCghwcm9ncmVzcxgCIAEoCzITLnJlbWludC52MS5Qcm9ncmVzcyIrCghQcm9ncmVzcxIOCgZoZWlnaHQYASABKAQSDwoHdGltZV9tcxgCIAEoBCKAAQoRVHJhbnNhY3Rpb25VcGRhdGUSDQoFaW5kZXgYASABKA0SKwoHb3V0Y29tZRgCIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lSAASJQoHcmVmdXNhbBgDIAEoCzISLnJlbWludC52MS5SZWZ1c2FsSABCCAoGdXBkYXRlImEKDVNlYWxlZE91dGNvbWUSDwoHcmVjZWlwdBgBIAEoDBIOCgZzdGF0dXMYAiABKAkSDAoEY29kZRgDIAEoCRIOCgZoZWlnaHQYBCABKAQSEQoJYWxsb2NhdGVkGAUgASgEIi8KB1JlZnVzYWwSDAoEY29kZRgBIAEoCRIWCg5yZXRyeV9kZWxheV9tcxgCIAEoDSIrChFHZXRSZWNlaXB0UmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoDCI/ChJHZXRSZWNlaXB0UmVzcG9uc2USKQoHb3V0Y29tZRgBIAEoCzIYLnJlbWludC52MS5TZWFsZWRPdXRjb21lIlAKC1JlYWRSZXF1ZXN0EiEKB3F1ZXJpZXMYASADKAsyEC5yZW1pbnQudjEuUXVlcnkSEwoGaGVpZ2h0GAIgASgESACIAQFCCQoHX2hlaWdodCLtBAoFUXVlcnkSEQoHYWNjb3VudBgBIAEoBEgAEiEKBGl0ZW0YAiABKAsyES5yZW1pbnQudjEuSXRlbUlESAASDgoEZHJvcBgDIAEoBEgAEiMKBW5vbmNlGAQgASgLMhIucmVtaW50LnYxLk5vbmNlSURIABIOCgRrZXlzGBQgASgESAASEgoIa2V5X2xpbmsYFSABKAxIABIsCgprZXlfaG9sZGVyGBYgASgLMhYucmVtaW50LnYxLktleUhvbGRlcklESAASLAoKa2V5X3N0YXR1cxgXIAEoCzIWLnJlbWludC52MS5LZXlTdGF0dXNJREgAEhMKCW1pZ3JhdGlvbhgYIAEoCEgAEhAKBnJhZmZsZRgeIAEoBEgAEiMKBWVudHJ5GB8gASgLMhIucmVtaW50LnYxLkVudHJ5SURIABIPCgVmdW5kcxggIAEoCEgAEhEKB3BheW1lbnQYISABKAlIABIOCgRwYWNrGDIgASgESAASJwoHb3BlbmluZxgzIAEoCzIULnJlbWludC52MS5PcGVuaW5nSURIABIjCgVyb3VuZBg0IAEoCzISLnJlbWludC52MS5Sb3VuZElESAASDQoDc2V0GEYgASgESAASDgoEaG9sZBhHIAEoBEgAEjcKEGFsbG93X2xpc3RfZW50cnkYSCABKAsyGy5yZW1pbnQudjEuQWxsb3dMaXN0RW50cnlJREgAEiMKBW9mZmVyGD0gASgLMhIucmVtaW50LnYxLk9mZmVySURIABIkCgdhdWN0aW9uGD4gASgLMhEucmVtaW50LnYxLkl0ZW1JREgAQggKBnRhcmdldCImCgZJdGVtSUQSDAoEZHJvcBgBIAEoBBIOCgZzZXJpYWwYAiABKAQiMQoQQWxsb3dMaXN0RW50cnlJRBIMCgRkcm9wGAEgASgEEg8KB2FjY291bnQYAiABKAQiJwoHT2ZmZXJJRBINCgVidXllchgBIAEoBBINCgVvZmZlchgCIAEoBCIqCglPcGVuaW5nSUQSDAoEZHJvcBgBIAEoBBIPCgdvcGVuaW5nGAIgASgEIicKB1JvdW5kSUQSDAoEZHJvcBgBIAEoBBIOCgZoZWlnaHQYAiABKAQiJgoHRW50cnlJRBIMCgRkcm9wGAEgASgEEg0KBWVudHJ5GAIgASgEIikKC0tleUhvbGRlcklEEgsKA2tleRgBIAEoDBINCgVpbmRleBgCIAEoBCJKCgtLZXlTdGF0dXNJRBILCgNrZXkYASABKAwSGwoOZ2VuZXNpc19idWNrZXQYAiABKARIAIgBAUIRCg9fZ2VuZXNpc19idWNrZXQiQwoHTm9uY2VJRBIPCgdhY2NvdW50GAEgASgEEg0KBW5vbmNlGAIgASgEEhgKEGluY2x1ZGVfZXhwaXJpbmcYAyABKAgiQgoMUmVhZFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIiCgdhbnN3ZXJzGAIgAygLMhEucmVtaW50LnYxLkFuc3dlciJLChJQcm92ZUxhdGVzdFJlcXVlc3QSIQoHcXVlcmllcxgBIAMoCzIQLnJlbWludC52MS5RdWVyeRISCgptaW5faGVpZ2h0GAIgASgEIjgKE1Byb3ZlTGF0ZXN0UmVzcG9uc2USDAoEc2VhbBgBIAEoDBITCgtzdGF0ZV9wcm9vZhgCIAEoDCI3ChFQcm92ZVJhbmdlUmVxdWVzdBIRCglzdGFydF9rZXkYASABKAwSDwoHZW5kX2tleRgCIAEoDCI3ChJQcm92ZVJhbmdlUmVzcG9uc2USDAoEc2VhbBgBIAEoDBITCgtzdGF0ZV9wcm9vZhgCIAEoDCIlChBQcm92ZVRpbWVSZXF1ZXN0EhEKCWNoYWxsZW5nZRgBIAEoDCIiChFQcm92ZVRpbWVSZXNwb25zZRINCgVwcm9vZhgBIAEoDCKTBgoGQW5zd2VyEg4KBnByb29mcxgBIAMoDBIYChByZWZlcmVuY2VfcHJvb2ZzGDwgAygMEiUKB2FjY291bnQYAiABKAsyEi5yZW1pbnQudjEuQWNjb3VudEgAEh8KBGl0ZW0YAyABKAsyDy5yZW1pbnQudjEuSXRlbUgAEh8KBGRyb3AYBCABKAsyDy5yZW1pbnQudjEuRHJvcEgAEhQKCm5vbmNlX3VzZWQYBSABKAhIABImCgRrZXlzGBQgASgLMhYucmVtaW50LnYxLkFjY291bnRLZXlzSAASGAoObGlua2VkX2FjY291bnQYFSABKARIABIqCgprZXlfaG9sZGVyGBYgASgLMhQucmVtaW50LnYxLktleUhvbGRlckgAEioKCmtleV9zdGF0dXMYFyABKAsyFC5yZW1pbnQudjEuS2V5U3RhdHVzSAASKQoJbWlncmF0aW9uGBggASgLMhQucmVtaW50LnYxLk1pZ3JhdGlvbkgAEiMKBnJhZmZsZRgeIAEoCzIRLnJlbWludC52MS5SYWZmbGVIABIhCgVlbnRyeRgfIAEoCzIQLnJlbWludC52MS5FbnRyeUgAEiEKBWZ1bmRzGCAgASgLMhAucmVtaW50LnYxLkZ1bmRzSAASJQoHcGF5bWVudBghIAEoCzISLnJlbWludC52MS5QYXltZW50SAASHwoEcGFjaxgyIAEoCzIPLnJlbWludC52MS5QYWNrSAASJQoHb3BlbmluZxgzIAEoCzISLnJlbWludC52MS5PcGVuaW5nSAASIQoFcm91bmQYNCABKAsyEC5yZW1pbnQudjEuUm91bmRIABIhCgNzZXQYRiABKAsyEi5yZW1pbnQudjEuRHJvcFNldEgAEhUKC2hlbGRfYW1vdW50GEcgASgESAASEQoHYWxsb3dlZBhIIAEoCEgAEiEKBW9mZmVyGD0gASgLMhAucmVtaW50LnYxLk9mZmVySAASJQoHYXVjdGlvbhg+IAEoCzISLnJlbWludC52MS5BdWN0aW9uSABCBwoFdmFsdWUiMgoJS2V5SG9sZGVyEg8KB2FjY291bnQYASABKAQSFAoMaG9sZGVyX2NvdW50GAIgASgEItYBCglLZXlTdGF0dXMSGwoObGlua2VkX2FjY291bnQYASABKARIAIgBARIXCgpvbGRfaG9sZGVyGAIgASgESAGIAQESGQoRaGFzX290aGVyX2hvbGRlcnMYAyABKAgSGAoQZ2VuZXNpc19hY2NvdW50cxgEIAMoBBIkCgZjdXJzb3IYBSABKAsyFC5yZW1pbnQudjEuS2V5Q3Vyc29yEhYKDmlzX2xpbmtfc2lnbmVkGAYgASgIQhEKD19saW5rZWRfYWNjb3VudEINCgtfb2xkX2hvbGRlciI4CglLZXlDdXJzb3ISGQoRbWlncmF0ZWRfYWNjb3VudHMYASABKAQSEAoIYWNjb3VudHMYAiABKAQiQQoJTWlncmF0aW9uEhAKCGZpbmlzaGVkGAEgASgIEiIKBGtleXMYAiABKAsyFC5yZW1pbnQudjEuS2V5Q3Vyc29yIi4KB0FjY291bnQSDwoHYmFsYW5jZRgBIAEoBBISCgpwdWJsaWNfa2V5GAIgASgMIoIBCgtBY2NvdW50S2V5cxIMCgRrZXlzGAEgAygMEiUKCHJlY292ZXJ5GAIgASgLMhMucmVtaW50LnYxLlJlY292ZXJ5EhEKCXRocmVzaG9sZBgDIAEoDRIrCgxsaW1pdGVkX2tleXMYBCADKAsyFS5yZW1pbnQudjEuTGltaXRlZEtleSJnCgpMaW1pdGVkS2V5EgsKA2tleRgBIAEoDBINCgVraW5kcxgCIAMoCRITCgtjYW5fc3BvbnNvchgDIAEoCBITCgtkYWlseV9saW1pdBgEIAEoBBITCgtlbmRfdGltZV9tcxgFIAEoBCJpCghSZWNvdmVyeRILCgNrZXkYASABKAwSEAoIZGVsYXlfbXMYAiABKAQSEwoLZHVlX3RpbWVfbXMYAyABKAQSKQoGY2hhbmdlGAQgASgLMhkucmVtaW50LnYxLlJlY292ZXJ5Q2hhbmdlIkQKDlJlY292ZXJ5Q2hhbmdlEgsKA2tleRgBIAEoDBIQCghkZWxheV9tcxgCIAEoBBITCgtkdWVfdGltZV9tcxgDIAEoBCJWCgRJdGVtEg0KBW93bmVyGAEgASgEEhIKBXByaWNlGAIgASgESACIAQESEwoLZW5kX3RpbWVfbXMYAyABKAQSDAoEbG9jaxg8IAEoCUIICgZfcHJpY2UiaQoFT2ZmZXISDAoEZHJvcBgBIAEoBBITCgZzZXJpYWwYAiABKARIAIgBARINCgVwcmljZRgDIAEoBBITCgtlbmRfdGltZV9tcxgEIAEoBBIOCgZzdGF0dXMYBSABKAlCCQoHX3NlcmlhbCK0AQoHQXVjdGlvbhIOCgZzZWxsZXIYASABKAQSDQoFcHJpY2UYAiABKAQSDwoHbWluX2JpZBgDIAEoBBITCgZiaWRkZXIYBCABKARIAIgBARILCgNiaWQYBSABKAQSEwoLZW5kX3RpbWVfbXMYBiABKAQSFAoMZXh0ZW5zaW9uX21zGAcgASgEEhEKCXJldm9jYWJsZRgIIAEoCBIOCgZzdGF0dXMYCSABKAlCCQoHX2JpZGRlciLeAwoERHJvcBIPCgdjcmVhdG9yGAEgASgEEg4KBnN1cHBseRgCIAEoBBIOCgZtaW50ZWQYAyABKAQSDQoFcHJpY2UYBCABKAQSDQoFbGltaXQYBSABKAQSEwoLcm95YWx0eV9icHMYBiABKAQSFQoNc3RhcnRfdGltZV9tcxgHIAEoBBIQCghtZXRhZGF0YRgIIAEoDBIOCgZzdGF0dXMYCSABKAkSFQoIY29zaWduZXIYCiABKARIAIgBARITCgtlbmRfdGltZV9tcxgLIAEoBBIRCgRwYWNrGDIgASgESAGIAQESLwoOcm95YWx0eV9wYXllZXMYRiADKAsyFy5yZW1pbnQudjEuUm95YWx0eVBheWVlEhEKCXNhbGVfb25seRhHIAEoCBITCgttaW5fcm95YWx0eRhIIAEoBBIWCglhdXRob3JpdHkYSSABKARIAogBARIaCg1wcmVzYWxlX3ByaWNlGEogASgESAOIAQESHQoVcHJlc2FsZV9zdGFydF90aW1lX21zGEsgASgEEhAKA3NldBhMIAEoBEgEiAEBQgsKCV9jb3NpZ25lckIHCgVfcGFja0IMCgpfYXV0aG9yaXR5QhAKDl9wcmVzYWxlX3ByaWNlQgYKBF9zZXQiLAoMUm95YWx0eVBheWVlEg8KB2FjY291bnQYASABKAQSCwoDYnBzGAIgASgEIikKB0Ryb3BTZXQSDwoHY3JlYXRvchgBIAEoBBINCgVkcm9wcxgCIAMoBCKfAQoGUmFmZmxlEg4KBnN1cHBseRgBIAEoBBITCgtlbmRfdGltZV9tcxgCIAEoBBIQCghjYW5jZWxlZBgDIAEoCBITCgtlbnRyeV9jb3VudBgEIAEoBBIVCg1zZXR0bGVkX2NvdW50GAUgASgEEg4KBmVzY3JvdxgGIAEoBBIUCgxjbG9zZV9oZWlnaHQYByABKAQSDAoEc2VlZBgIIAEoDCIoCgVFbnRyeRIPCgdhY2NvdW50GAEgASgEEg4KBnN0YXR1cxgCIAEoCSJqCgRQYWNrEg0KBXNsb3RzGAEgASgEEiQKCGVkaXRpb25zGAIgAygLMhIucmVtaW50LnYxLkVkaXRpb24SFQoNb3BlbmluZ19jb3VudBgDIAEoBBIWCg5wZW5kaW5nX2hlaWdodBgEIAEoBCJHCgdFZGl0aW9uEgwKBGRyb3AYASABKAQSDgoGc3VwcGx5GAIgASgEEg8KB3dlaWdodHMYAyADKAQSDQoFZHJhd24YBCABKAQiUgoHT3BlbmluZxIPCgdhY2NvdW50GAEgASgEEg4KBnNlcmlhbBgCIAEoBBITCgtvcGVuX2hlaWdodBgDIAEoBBIRCglkZWxpdmVyZWQYBCABKAgiagoFUm91bmQSFQoNZmlyc3Rfb3BlbmluZxgBIAEoBBIVCg1vcGVuaW5nX2NvdW50GAIgASgEEhMKC25leHRfaGVpZ2h0GAMgASgEEhAKCHJldmVhbGVkGAQgASgIEgwKBHNlZWQYBSABKAwiOQoFRnVuZHMSEwoGc3VwcGx5GAEgASgESACIAQESEAoIZmVlX3Bvb2wYAiABKARCCQoHX3N1cHBseSI+CgdQYXltZW50EhIKCnJlZGVtcHRpb24YASABKAgSDwoHYWNjb3VudBgCIAEoBBIOCgZhbW91bnQYAyABKAQiEgoQR2V0U3RhdHVzUmVxdWVzdCKFAgoRR2V0U3RhdHVzUmVzcG9uc2USFAoMZ2VuZXNpc19oYXNoGAEgASgMEg0KBXJlYWR5GAIgASgIEhYKDm9yZGVyZWRfaGVpZ2h0GAMgASgEEhUKDXNlYWxlZF9oZWlnaHQYBCABKAQSDAoEc2VhbBgFIAEoDBIcChRvcmRlcmVkX3RyYW5zYWN0aW9ucxgGIAEoBBIbChNzZWFsZWRfdHJhbnNhY3Rpb25zGAcgASgEEhsKE2NvbnZpY3RlZF9leGVjdXRvcnMYCCADKA0SGwoTY29udmljdGVkX3ZlcmlmaWVycxgJIAMoDRIZChFkZW1vdGVkX3ZlcmlmaWVycxgKIAMoDSJQChNTdHJlYW1CbG9ja3NSZXF1ZXN0EhMKC2Zyb21faGVpZ2h0GAEgASgEEhYKCXRvX2hlaWdodBgCIAEoBEgAiAEBQgwKCl90b19oZWlnaHQiJQoUU3RyZWFtQmxvY2tzUmVzcG9uc2USDQoFYmxvY2sYASABKAwiOgoTR2V0Q2h1bmtEYXRhUmVxdWVzdBIOCgZoZWlnaHQYASABKAQSEwoLY2h1bmtfaW5kZXgYAiABKA0iJAoUR2V0Q2h1bmtEYXRhUmVzcG9uc2USDAoEZGF0YRgBIAEoDCIlChRHZXRUcmFuc2l0aW9uUmVxdWVzdBINCgVlcG9jaBgBIAEoBCIrChVHZXRUcmFuc2l0aW9uUmVzcG9uc2USEgoKdHJhbnNpdGlvbhgBIAEoDDL1BQoNTGVkZ2VyU2VydmljZRI/CgZTdWJtaXQSGC5yZW1pbnQudjEuU3VibWl0UmVxdWVzdBoZLnJlbWludC52MS5TdWJtaXRSZXNwb25zZTABEkkKCkdldFJlY2VpcHQSHC5yZW1pbnQudjEuR2V0UmVjZWlwdFJlcXVlc3QaHS5yZW1pbnQudjEuR2V0UmVjZWlwdFJlc3BvbnNlEjcKBFJlYWQSFi5yZW1pbnQudjEuUmVhZFJlcXVlc3QaFy5yZW1pbnQudjEuUmVhZFJlc3BvbnNlEkwKC1Byb3ZlTGF0ZXN0Eh0ucmVtaW50LnYxLlByb3ZlTGF0ZXN0UmVxdWVzdBoeLnJlbWludC52MS5Qcm92ZUxhdGVzdFJlc3BvbnNlEkkKClByb3ZlUmFuZ2USHC5yZW1pbnQudjEuUHJvdmVSYW5nZVJlcXVlc3QaHS5yZW1pbnQudjEuUHJvdmVSYW5nZVJlc3BvbnNlEkYKCVByb3ZlVGltZRIbLnJlbWludC52MS5Qcm92ZVRpbWVSZXF1ZXN0GhwucmVtaW50LnYxLlByb3ZlVGltZVJlc3BvbnNlEkYKCUdldFN0YXR1cxIbLnJlbWludC52MS5HZXRTdGF0dXNSZXF1ZXN0GhwucmVtaW50LnYxLkdldFN0YXR1c1Jlc3BvbnNlElEKDFN0cmVhbUJsb2NrcxIeLnJlbWludC52MS5TdHJlYW1CbG9ja3NSZXF1ZXN0Gh8ucmVtaW50LnYxLlN0cmVhbUJsb2Nrc1Jlc3BvbnNlMAESTwoMR2V0Q2h1bmtEYXRhEh4ucmVtaW50LnYxLkdldENodW5rRGF0YVJlcXVlc3QaHy5yZW1pbnQudjEuR2V0Q2h1bmtEYXRhUmVzcG9uc2USUgoNR2V0VHJhbnNpdGlvbhIfLnJlbWludC52MS5HZXRUcmFuc2l0aW9uUmVxdWVzdBogLnJlbWludC52MS5HZXRUcmFuc2l0aW9uUmVzcG9uc2VCMVovZ2l0aHViLmNvbS9yZW1pbnQvcmVtaW50L2FwaS9yZW1pbnQvdjE7cmVtaW50djFiBnByb3RvMw");
 
 /**
  * @generated from message remint.v1.SubmitRequest
@@ -704,6 +704,57 @@ export const ProveLatestResponseSchema: GenMessage<ProveLatestResponse> = /*@__P
   messageDesc(file_remint_v1_ledger, 21);
 
 /**
+ * @generated from message remint.v1.ProveRangeRequest
+ */
+export type ProveRangeRequest = Message<"remint.v1.ProveRangeRequest"> & {
+  /**
+   * The range is from start_key to below end_key. Each has 18 bytes, and an end_key of zeros is unbounded.
+   *
+   * @generated from field: bytes start_key = 1;
+   */
+  startKey: Uint8Array;
+
+  /**
+   * @generated from field: bytes end_key = 2;
+   */
+  endKey: Uint8Array;
+};
+
+/**
+ * Describes the message remint.v1.ProveRangeRequest.
+ * Use `create(ProveRangeRequestSchema)` to create a new message.
+ */
+export const ProveRangeRequestSchema: GenMessage<ProveRangeRequest> = /*@__PURE__*/
+  messageDesc(file_remint_v1_ledger, 22);
+
+/**
+ * @generated from message remint.v1.ProveRangeResponse
+ */
+export type ProveRangeResponse = Message<"remint.v1.ProveRangeResponse"> & {
+  /**
+   * The gateway's latest seal.
+   *
+   * @generated from field: bytes seal = 1;
+   */
+  seal: Uint8Array;
+
+  /**
+   * A state proof against the seal of up to 2,048 consecutive entries, from the last one at or below start_key
+   * to the first one at or above end_key.
+   *
+   * @generated from field: bytes state_proof = 2;
+   */
+  stateProof: Uint8Array;
+};
+
+/**
+ * Describes the message remint.v1.ProveRangeResponse.
+ * Use `create(ProveRangeResponseSchema)` to create a new message.
+ */
+export const ProveRangeResponseSchema: GenMessage<ProveRangeResponse> = /*@__PURE__*/
+  messageDesc(file_remint_v1_ledger, 23);
+
+/**
  * @generated from message remint.v1.ProveTimeRequest
  */
 export type ProveTimeRequest = Message<"remint.v1.ProveTimeRequest"> & {
@@ -720,7 +771,7 @@ export type ProveTimeRequest = Message<"remint.v1.ProveTimeRequest"> & {
  * Use `create(ProveTimeRequestSchema)` to create a new message.
  */
 export const ProveTimeRequestSchema: GenMessage<ProveTimeRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 22);
+  messageDesc(file_remint_v1_ledger, 24);
 
 /**
  * @generated from message remint.v1.ProveTimeResponse
@@ -737,7 +788,7 @@ export type ProveTimeResponse = Message<"remint.v1.ProveTimeResponse"> & {
  * Use `create(ProveTimeResponseSchema)` to create a new message.
  */
 export const ProveTimeResponseSchema: GenMessage<ProveTimeResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 23);
+  messageDesc(file_remint_v1_ledger, 25);
 
 /**
  * @generated from message remint.v1.Answer
@@ -903,7 +954,7 @@ export type Answer = Message<"remint.v1.Answer"> & {
  * Use `create(AnswerSchema)` to create a new message.
  */
 export const AnswerSchema: GenMessage<Answer> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 24);
+  messageDesc(file_remint_v1_ledger, 26);
 
 /**
  * @generated from message remint.v1.KeyHolder
@@ -929,7 +980,7 @@ export type KeyHolder = Message<"remint.v1.KeyHolder"> & {
  * Use `create(KeyHolderSchema)` to create a new message.
  */
 export const KeyHolderSchema: GenMessage<KeyHolder> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 25);
+  messageDesc(file_remint_v1_ledger, 27);
 
 /**
  * @generated from message remint.v1.KeyStatus
@@ -979,7 +1030,7 @@ export type KeyStatus = Message<"remint.v1.KeyStatus"> & {
  * Use `create(KeyStatusSchema)` to create a new message.
  */
 export const KeyStatusSchema: GenMessage<KeyStatus> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 26);
+  messageDesc(file_remint_v1_ledger, 28);
 
 /**
  * The progress of the migration of keys. It is zero before the activation, and if the genesis has rules version 6.
@@ -1003,7 +1054,7 @@ export type KeyCursor = Message<"remint.v1.KeyCursor"> & {
  * Use `create(KeyCursorSchema)` to create a new message.
  */
 export const KeyCursorSchema: GenMessage<KeyCursor> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 27);
+  messageDesc(file_remint_v1_ledger, 29);
 
 /**
  * @generated from message remint.v1.Migration
@@ -1025,7 +1076,7 @@ export type Migration = Message<"remint.v1.Migration"> & {
  * Use `create(MigrationSchema)` to create a new message.
  */
 export const MigrationSchema: GenMessage<Migration> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 28);
+  messageDesc(file_remint_v1_ledger, 30);
 
 /**
  * @generated from message remint.v1.Account
@@ -1049,7 +1100,7 @@ export type Account = Message<"remint.v1.Account"> & {
  * Use `create(AccountSchema)` to create a new message.
  */
 export const AccountSchema: GenMessage<Account> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 29);
+  messageDesc(file_remint_v1_ledger, 31);
 
 /**
  * @generated from message remint.v1.AccountKeys
@@ -1085,7 +1136,7 @@ export type AccountKeys = Message<"remint.v1.AccountKeys"> & {
  * Use `create(AccountKeysSchema)` to create a new message.
  */
 export const AccountKeysSchema: GenMessage<AccountKeys> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 30);
+  messageDesc(file_remint_v1_ledger, 32);
 
 /**
  * LimitedKey signs alone, within its limits.
@@ -1130,7 +1181,7 @@ export type LimitedKey = Message<"remint.v1.LimitedKey"> & {
  * Use `create(LimitedKeySchema)` to create a new message.
  */
 export const LimitedKeySchema: GenMessage<LimitedKey> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 31);
+  messageDesc(file_remint_v1_ledger, 33);
 
 /**
  * @generated from message remint.v1.Recovery
@@ -1166,7 +1217,7 @@ export type Recovery = Message<"remint.v1.Recovery"> & {
  * Use `create(RecoverySchema)` to create a new message.
  */
 export const RecoverySchema: GenMessage<Recovery> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 32);
+  messageDesc(file_remint_v1_ledger, 34);
 
 /**
  * @generated from message remint.v1.RecoveryChange
@@ -1195,7 +1246,7 @@ export type RecoveryChange = Message<"remint.v1.RecoveryChange"> & {
  * Use `create(RecoveryChangeSchema)` to create a new message.
  */
 export const RecoveryChangeSchema: GenMessage<RecoveryChange> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 33);
+  messageDesc(file_remint_v1_ledger, 35);
 
 /**
  * @generated from message remint.v1.Item
@@ -1233,7 +1284,7 @@ export type Item = Message<"remint.v1.Item"> & {
  * Use `create(ItemSchema)` to create a new message.
  */
 export const ItemSchema: GenMessage<Item> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 34);
+  messageDesc(file_remint_v1_ledger, 36);
 
 /**
  * Offer is an offer that was neither accepted nor canceled. Its price is in escrow.
@@ -1278,7 +1329,7 @@ export type Offer = Message<"remint.v1.Offer"> & {
  * Use `create(OfferSchema)` to create a new message.
  */
 export const OfferSchema: GenMessage<Offer> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 35);
+  messageDesc(file_remint_v1_ledger, 37);
 
 /**
  * Auction is an auction that was not settled. Its bid is in escrow.
@@ -1347,7 +1398,7 @@ export type Auction = Message<"remint.v1.Auction"> & {
  * Use `create(AuctionSchema)` to create a new message.
  */
 export const AuctionSchema: GenMessage<Auction> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 36);
+  messageDesc(file_remint_v1_ledger, 38);
 
 /**
  * @generated from message remint.v1.Drop
@@ -1470,7 +1521,7 @@ export type Drop = Message<"remint.v1.Drop"> & {
  * Use `create(DropSchema)` to create a new message.
  */
 export const DropSchema: GenMessage<Drop> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 37);
+  messageDesc(file_remint_v1_ledger, 39);
 
 /**
  * @generated from message remint.v1.RoyaltyPayee
@@ -1492,7 +1543,7 @@ export type RoyaltyPayee = Message<"remint.v1.RoyaltyPayee"> & {
  * Use `create(RoyaltyPayeeSchema)` to create a new message.
  */
 export const RoyaltyPayeeSchema: GenMessage<RoyaltyPayee> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 38);
+  messageDesc(file_remint_v1_ledger, 40);
 
 /**
  * A group of one creator's drops, in the order of their creation.
@@ -1516,7 +1567,7 @@ export type DropSet = Message<"remint.v1.DropSet"> & {
  * Use `create(DropSetSchema)` to create a new message.
  */
 export const DropSetSchema: GenMessage<DropSet> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 39);
+  messageDesc(file_remint_v1_ledger, 41);
 
 /**
  * @generated from message remint.v1.Raffle
@@ -1574,7 +1625,7 @@ export type Raffle = Message<"remint.v1.Raffle"> & {
  * Use `create(RaffleSchema)` to create a new message.
  */
 export const RaffleSchema: GenMessage<Raffle> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 40);
+  messageDesc(file_remint_v1_ledger, 42);
 
 /**
  * @generated from message remint.v1.Entry
@@ -1598,7 +1649,7 @@ export type Entry = Message<"remint.v1.Entry"> & {
  * Use `create(EntrySchema)` to create a new message.
  */
 export const EntrySchema: GenMessage<Entry> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 41);
+  messageDesc(file_remint_v1_ledger, 43);
 
 /**
  * @generated from message remint.v1.Pack
@@ -1632,7 +1683,7 @@ export type Pack = Message<"remint.v1.Pack"> & {
  * Use `create(PackSchema)` to create a new message.
  */
 export const PackSchema: GenMessage<Pack> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 42);
+  messageDesc(file_remint_v1_ledger, 44);
 
 /**
  * @generated from message remint.v1.Edition
@@ -1668,7 +1719,7 @@ export type Edition = Message<"remint.v1.Edition"> & {
  * Use `create(EditionSchema)` to create a new message.
  */
 export const EditionSchema: GenMessage<Edition> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 43);
+  messageDesc(file_remint_v1_ledger, 45);
 
 /**
  * @generated from message remint.v1.Opening
@@ -1702,7 +1753,7 @@ export type Opening = Message<"remint.v1.Opening"> & {
  * Use `create(OpeningSchema)` to create a new message.
  */
 export const OpeningSchema: GenMessage<Opening> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 44);
+  messageDesc(file_remint_v1_ledger, 46);
 
 /**
  * @generated from message remint.v1.Round
@@ -1745,7 +1796,7 @@ export type Round = Message<"remint.v1.Round"> & {
  * Use `create(RoundSchema)` to create a new message.
  */
 export const RoundSchema: GenMessage<Round> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 45);
+  messageDesc(file_remint_v1_ledger, 47);
 
 /**
  * @generated from message remint.v1.Funds
@@ -1769,7 +1820,7 @@ export type Funds = Message<"remint.v1.Funds"> & {
  * Use `create(FundsSchema)` to create a new message.
  */
 export const FundsSchema: GenMessage<Funds> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 46);
+  messageDesc(file_remint_v1_ledger, 48);
 
 /**
  * @generated from message remint.v1.Payment
@@ -1796,7 +1847,7 @@ export type Payment = Message<"remint.v1.Payment"> & {
  * Use `create(PaymentSchema)` to create a new message.
  */
 export const PaymentSchema: GenMessage<Payment> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 47);
+  messageDesc(file_remint_v1_ledger, 49);
 
 /**
  * @generated from message remint.v1.GetStatusRequest
@@ -1809,7 +1860,7 @@ export type GetStatusRequest = Message<"remint.v1.GetStatusRequest"> & {
  * Use `create(GetStatusRequestSchema)` to create a new message.
  */
 export const GetStatusRequestSchema: GenMessage<GetStatusRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 48);
+  messageDesc(file_remint_v1_ledger, 50);
 
 /**
  * @generated from message remint.v1.GetStatusResponse
@@ -1873,7 +1924,7 @@ export type GetStatusResponse = Message<"remint.v1.GetStatusResponse"> & {
  * Use `create(GetStatusResponseSchema)` to create a new message.
  */
 export const GetStatusResponseSchema: GenMessage<GetStatusResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 49);
+  messageDesc(file_remint_v1_ledger, 51);
 
 /**
  * @generated from message remint.v1.StreamBlocksRequest
@@ -1899,7 +1950,7 @@ export type StreamBlocksRequest = Message<"remint.v1.StreamBlocksRequest"> & {
  * Use `create(StreamBlocksRequestSchema)` to create a new message.
  */
 export const StreamBlocksRequestSchema: GenMessage<StreamBlocksRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 50);
+  messageDesc(file_remint_v1_ledger, 52);
 
 /**
  * @generated from message remint.v1.StreamBlocksResponse
@@ -1916,7 +1967,7 @@ export type StreamBlocksResponse = Message<"remint.v1.StreamBlocksResponse"> & {
  * Use `create(StreamBlocksResponseSchema)` to create a new message.
  */
 export const StreamBlocksResponseSchema: GenMessage<StreamBlocksResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 51);
+  messageDesc(file_remint_v1_ledger, 53);
 
 /**
  * @generated from message remint.v1.GetChunkDataRequest
@@ -1938,7 +1989,7 @@ export type GetChunkDataRequest = Message<"remint.v1.GetChunkDataRequest"> & {
  * Use `create(GetChunkDataRequestSchema)` to create a new message.
  */
 export const GetChunkDataRequestSchema: GenMessage<GetChunkDataRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 52);
+  messageDesc(file_remint_v1_ledger, 54);
 
 /**
  * @generated from message remint.v1.GetChunkDataResponse
@@ -1955,7 +2006,7 @@ export type GetChunkDataResponse = Message<"remint.v1.GetChunkDataResponse"> & {
  * Use `create(GetChunkDataResponseSchema)` to create a new message.
  */
 export const GetChunkDataResponseSchema: GenMessage<GetChunkDataResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 53);
+  messageDesc(file_remint_v1_ledger, 55);
 
 /**
  * @generated from message remint.v1.GetTransitionRequest
@@ -1974,7 +2025,7 @@ export type GetTransitionRequest = Message<"remint.v1.GetTransitionRequest"> & {
  * Use `create(GetTransitionRequestSchema)` to create a new message.
  */
 export const GetTransitionRequestSchema: GenMessage<GetTransitionRequest> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 54);
+  messageDesc(file_remint_v1_ledger, 56);
 
 /**
  * @generated from message remint.v1.GetTransitionResponse
@@ -1993,7 +2044,7 @@ export type GetTransitionResponse = Message<"remint.v1.GetTransitionResponse"> &
  * Use `create(GetTransitionResponseSchema)` to create a new message.
  */
 export const GetTransitionResponseSchema: GenMessage<GetTransitionResponse> = /*@__PURE__*/
-  messageDesc(file_remint_v1_ledger, 55);
+  messageDesc(file_remint_v1_ledger, 57);
 
 /**
  * LedgerService is the client API of a gateway. A gateway is untrusted: fields named receipt,
@@ -2044,6 +2095,16 @@ export const LedgerService: GenService<{
     methodKind: "unary";
     input: typeof ProveLatestRequestSchema;
     output: typeof ProveLatestResponseSchema;
+  },
+  /**
+   * ProveRange proves the first entries of a range of the latest sealed state, and that it omits none.
+   *
+   * @generated from rpc remint.v1.LedgerService.ProveRange
+   */
+  proveRange: {
+    methodKind: "unary";
+    input: typeof ProveRangeRequestSchema;
+    output: typeof ProveRangeResponseSchema;
   },
   /**
    * ProveTime returns the consensus nodes' signature of the present time and a random challenge. A client
