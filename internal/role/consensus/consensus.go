@@ -150,7 +150,7 @@ func Start(env node.Env, config Config) (*Node, error) {
 		return nil, err
 	}
 	n.engine, err = simplex.Start(env, simplex.Config{
-		Committee: config.Committee, VoteKey: config.Identity.VoteKey, Store: store, Chain: n.chain,
+		Committee: config.Committee, VoteKey: config.Identity.VoteKey, Store: store, Chain: n.chain, RetainedHeights: n.retainedHeights,
 		Application: n.orderer, OnAccepted: n.handleAccepted, OnFinalizeVote: n.sealer.HandleFinalizeVote,
 		OnUpcomingTurn: n.orderer.RequestAnnouncements, OnFinalized: n.handleFinalized, OnReady: n.handleReady, IntactNodeCount: config.IntactNodeCount,
 		Copies: n.copies, IsJoiner: isJoiner(config), IsLaunchForbidden: isLaunchForbidden(config), IsFirstStart: config.IsFirstStart,

@@ -41,6 +41,8 @@ type fixture struct {
 	cloneBallots []Ballot
 }
 
+const testRetainedHeights = 1000
+
 // newFixture makes the leader of view 3 the subject, so that peers lead views 1 and 2.
 func newFixture(t testing.TB) *fixture {
 	genesis, identities := devkeys.Deal(protocol.Hash{1}, devkeys.Size{Clusters: 1, ClusterSize: 1, Consensus: 4, Executors: 1, Verifiers: 1})
@@ -62,6 +64,9 @@ func newFixture(t testing.TB) *fixture {
 			env.Send(&f.reply, sender)
 		}, peer.Consensus)
 		node.Handle(env, func(sender peer.ID, request *supportRequest) {
+			if !f.reply.IsCurrent && f.engine.phase != phaseReady {
+				return // Peers that start with the subject may have been restored, and have forgotten their votes.
+			}
 			reply := &supportReply{}
 			for _, claim := range request.Claims {
 				if !slices.Contains(f.cloneBallots, claim.Ballot) {
@@ -92,6 +97,7 @@ func (f *fixture) startEngine(env node.Env) error {
 	f.engine, err = Start(env, Config{
 		Committee: f.committee, VoteKey: f.identities[env.Self()].VoteKey, Store: store, Chain: blocks, Application: f,
 		OnFinalized: func([]*protocol.Block) {}, OnReady: func(uint64) {}, IntactNodeCount: f.intactNodeCount, Copies: copies,
+		RetainedHeights: testRetainedHeights,
 	})
 	return err
 }

@@ -227,14 +227,20 @@ func (f *fetcher) requestAttestedBlock() {
 }
 
 // getRunHeight returns the height of the next block to fetch. It skips the blocks that f+1 peers, and so
-// an honest one, have deleted. Those are too old to affect any vote.
+// an honest one, have deleted. Those are too old to affect any vote. One peer suffices for the blocks that the highest
+// finalized block proves to be that old, because the remaining holders may be too few to confirm them.
 func (f *fetcher) getRunHeight() uint64 {
 	claims := make([]uint64, len(f.sources))
 	for index := range f.sources {
 		claims[index] = f.sources[index].lowestHeight
 	}
 	slices.Sort(claims)
-	return max(f.Chain.GetTip().Height+1, claims[len(claims)-max(1, min(f.getFaultBound()+1, f.getIntactCount()))])
+	height := max(f.Chain.GetTip().Height+1, claims[len(claims)-max(1, min(f.getFaultBound()+1, f.getIntactCount()))])
+	if block := f.blocks.pending[f.views.finalized.BlockID]; block != nil {
+		sealedHeight := block.Header.ChainState.SealedHeight
+		height = max(height, min(claims[len(claims)-1], sealedHeight-min(sealedHeight, f.RetainedHeights)))
+	}
+	return height
 }
 
 // newSourceChooser returns choosePeers for the repeats of one request. It prefers the signers of the

@@ -94,3 +94,20 @@ func TestRunThatExtendsTheChainNeedsSupporters(t *testing.T) {
 		require.EqualValues(t, expectedHeight, f.engine.Chain.GetTip().Height)
 	}
 }
+
+func TestOneClaimSkipsOnlyBlocksThatAreProvablyOld(t *testing.T) {
+	const sealedHeight = testRetainedHeights + 300
+	f := newFixture(t)
+	source := &f.engine.fetcher.sources[f.engine.others[0].Index]
+	source.lowestHeight = 200
+	require.EqualValues(t, 1, f.engine.fetcher.getRunHeight())
+
+	block := &protocol.Block{Header: protocol.BlockHeader{View: 2000, Height: sealedHeight + 1}}
+	block.Header.ChainState.SealedHeight = sealedHeight
+	f.engine.blocks.addBlock(block.Header.ComputeID(), block)
+	f.engine.addCertificate(new(f.makeCertificate(Ballot{Finalize, block.Header.View, block.Header.ComputeID()})))
+	for claimedHeight, expected := range map[uint64]uint64{0: 1, 200: 200, 301: 300, 1 << 63: 300} {
+		source.lowestHeight = claimedHeight
+		require.Equal(t, expected, f.engine.fetcher.getRunHeight(), "claimedHeight=%d", claimedHeight)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/ledger/segments"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/objectstore"
@@ -112,4 +114,43 @@ func (r *run) runLongAbsence(t *testing.T, hasArchive bool) error {
 	}
 	r.client.submitNew()
 	return cmp.Or(r.sealHeights(30), r.checkLiveness())
+}
+
+// One running peer has deleted the next blocks of the returning node. The other has not, because its seals were late. Neither
+// the deletion nor those blocks have f+1 witnesses, and no block can be finalized without the returning node.
+func TestNodeReturnsWhileOnlyOnePeerHasDeletedItsNextBlocks(t *testing.T) {
+	// The first deletion exceeds one run of blocks, and the retained blocks exceed those that a peer serves by their IDs.
+	const retainedHeights, firstDeletionHeight = 2400, 2700
+	_, err := runScenario(0, getLog(), func(r *run) error {
+		s := diskScenario{r, t}
+		r.config.History.RetainedHeights = retainedHeights
+		nodes := s.listMembers(peer.Consensus)
+		for _, m := range nodes {
+			m.Restart()
+		}
+		returning, late, crashed, pruned := nodes[0], nodes[1], nodes[2], nodes[3]
+		r.client = startClient(r, 0)
+		s.waitForSeals(5)
+		returning.Crash()
+		require.NoError(t, r.sealHeights(firstDeletionHeight-2-r.checker.getSealedHeight()))
+		endDelay := s.addFilter(func(to peer.ID, message node.Message) bool {
+			name := fmt.Sprintf("%T", message)
+			return to == late.ID() && slices.Contains([]string{"*sealing.sealVote", "*sealing.sealNotice", "*protocol.SealRecords"}, name)
+		})
+		s.waitUntil("the chain has the seal of firstDeletionHeight", func() bool {
+			return r.checker.getChainState().SealedHeight >= firstDeletionHeight
+		})
+		s.runFor(time.Second)
+		crashed.Crash()
+		s.runFor(time.Second)
+		endDelay()
+		require.Greater(t, countStoredRows(t, late.Env(), "chain"), firstDeletionHeight)
+		require.Less(t, countStoredRows(t, pruned.Env(), "chain"), firstDeletionHeight)
+		returning.Restart()
+		s.waitForSeals(20)
+		return nil
+	}, disableFaults, func(r *run) {
+		r.size = devkeys.Size{Clusters: 2, ClusterSize: 3, Consensus: 4, Executors: 4, Verifiers: 4}
+	})
+	require.NoError(t, err)
 }
