@@ -67,7 +67,7 @@ func (r *requestRecorder) recordRequests() {
 	recordFetch(fetch.Records, &allHeights)
 	recordFetch(fetch.Seal, &replica.SealName{Height: oldHeight})
 	record(&replica.Holdings{Heights: heights.Set{allHeights}, IsRequest: true}, r.executors, peer.Executor, peer.Gateway)
-	record(&replica.StreamRequest{}, r.executors, peer.Gateway)
+	record(&replica.StreamRequest{FromHeight: 1}, r.executors, peer.Gateway)
 	if role == peer.Gateway {
 		r.env.RecordMessage(r.makeUnpaidRequest(), r.collectors...)
 	}

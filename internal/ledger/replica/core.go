@@ -58,8 +58,8 @@ type core struct {
 	advance func()
 }
 
-// open restores the ledger and starts the follower. onSlot, if not nil, sees each new record.
-func (c *core) open(env node.Env, config Config, advance func(), onBlock func(*protocol.Block), onSlot func(*slot)) (err error) {
+// open restores the ledger and starts the follower.
+func (c *core) open(env node.Env, config Config, advance func(), onBlock func(*protocol.Block)) (err error) {
 	c.config, c.advance = config, advance
 	if c.ledger, err = openLedger(cmp.Or(config.ProcessEnv, env), &config); err != nil {
 		return fmt.Errorf("open ledger: %w", err)
@@ -68,12 +68,12 @@ func (c *core) open(env node.Env, config Config, advance func(), onBlock func(*p
 	if config.History.Archive != nil {
 		c.remote = archive.NewBucket(config.History.Archive, c.ledger.store, c.ledger.ancestry)
 	}
-	c.followEpoch(env, onBlock, onSlot)
+	c.followEpoch(env, onBlock)
 	return nil
 }
 
 // followEpoch starts everything that depends on the members of config.Committee.
-func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block), onSlot func(*slot)) {
+func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block)) {
 	config, advance := &c.config, c.advance
 	c.env, c.fetcher = env, fetch.NewFetcher(env)
 	c.ledger.ancestry.EnterEpoch(config.Committee, c.ledger.seal.Header)
@@ -104,9 +104,7 @@ func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block), onSlot f
 			return
 		}
 		c.records.nextHeight = record.Approved.Result.Header.Height + 1
-		if s := c.window.addRecord(record); s != nil && onSlot != nil {
-			onSlot(s)
-		}
+		c.window.addRecord(record)
 		evidence.startChecks()
 		advance()
 	}

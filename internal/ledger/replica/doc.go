@@ -18,8 +18,8 @@
 //	BlockPart      executor to gateway  a part, pushed before the seal
 //	Holdings       either to either     the sealed heights that the sender has
 //
-// A gateway leases one nearby executor. A part that is missing at the seal is fetched at once
-// from another executor, and a source that misses several heights is replaced. Catch-up is the same
+// A gateway leases one nearby executor. A part that is missing at the seal replaces that source,
+// and is fetched at once from another executor. Catch-up is the same
 // fetch, over a bounded window of heights and spread over all executors (I7).
 //
 // A Primary also holds unsealed writes, which it reverses from their Old leaves. It takes sealed

@@ -24,17 +24,17 @@ func getPartRange(partIndex, chunkCount int) (start, end int) {
 	return partIndex * partChunkCount, min((partIndex+1)*partChunkCount, chunkCount)
 }
 
-// StreamRequest asks an executor to push the parts of each block that it executes, or with Cancel
-// to stop.
+// StreamRequest asks for a push of the parts of each block.
 type StreamRequest struct {
-	Cancel bool
+	// FromHeight is 0 to cancel the lease. A new lease begins with the recent blocks from FromHeight on.
+	FromHeight uint64
 }
 
 // Spec implements node.Message.
-func (*StreamRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 144, MaxBytes: 8} }
+func (*StreamRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 144, MaxBytes: 16} }
 
 // Code implements wire.Coder.
-func (m *StreamRequest) Code(c *wire.Codec) { c.Bool(&m.Cancel) }
+func (m *StreamRequest) Code(c *wire.Codec) { wire.Uint(c, &m.FromHeight) }
 
 // PartName names a fetch.Part, which is an encoded BlockPart.
 type PartName struct {

@@ -87,7 +87,7 @@ func OpenPrimary(env node.Env, config PrimaryConfig) (*Primary, error) {
 			onSealed(sealed)
 		}
 	}
-	if err := p.open(env, config.Config, p.advancePrimary, config.OnBlock, nil); err != nil {
+	if err := p.open(env, config.Config, p.advancePrimary, config.OnBlock); err != nil {
 		return nil, err
 	}
 	p.getUnsealed, p.streams = p.findUnsealed, newStreamServer(env)
@@ -183,7 +183,13 @@ func (p *Primary) FinishExecution(executed *protocol.ExecutedBlock) {
 }
 
 // PushBlock sends executed, whose block must be finalized, to the gateways that hold a lease.
-func (p *Primary) PushBlock(executed *protocol.ExecutedBlock) { p.streams.pushBlock(executed) }
+func (p *Primary) PushBlock(executed *protocol.ExecutedBlock) {
+	parts := make([]*BlockPart, countParts(len(executed.Effects)))
+	for partIndex := range parts {
+		parts[partIndex] = makePart(executed, partIndex)
+	}
+	p.streams.pushParts(parts...)
+}
 
 // ExpectBlock notes that the block with id was, or will probably be, finalized at height. A result of another block at
 // height is rolled back with its descendants, whether FinishExecution records it before or after this call, unless it is sealed.

@@ -16,13 +16,11 @@ const (
 	expectedHeadBytes, expectedTransactionBytes = 32 << 10, 768
 	// maxWaitingPulls bounds the parts that wait for an executor with a free window.
 	maxWaitingPulls = 16
-	// backlogPulls is the number of open pulls that are a backlog.
-	backlogPulls = 4
 )
 
 // pullParts fetches the missing parts of the lowest sealed heights.
 func (w *window) pullParts() {
-	chunkCount, pullCount, waitingCount := 0, 0, 0
+	chunkCount, waitingCount := 0, 0
 	for height := w.baseHeight + 1; w.getRecord(height) != nil && chunkCount < maxPulledChunks && waitingCount < maxWaitingPulls; height++ {
 		s := w.slots[height]
 		chunkCount += s.countChunks()
@@ -31,14 +29,21 @@ func (w *window) pullParts() {
 			if !part.isReceived() && part.pull == nil {
 				part.pull = w.startPull(s, PartName{Height: height, ResultID: s.resultID, PartIndex: partIndex})
 			}
-			if part.pull != nil {
-				if pullCount++; part.pull.IsWaiting() {
-					waitingCount++
-				}
+			if part.pull != nil && part.pull.IsWaiting() {
+				waitingCount++
 			}
 		}
 	}
-	w.hasBacklog = waitingCount > 0 || pullCount >= backlogPulls
+}
+
+// getPullAge returns the time since the seal of the lowest height that lacks a part, or 0.
+func (w *window) getPullAge() time.Duration {
+	for height := w.baseHeight + 1; w.getRecord(height) != nil; height++ {
+		if s := w.slots[height]; !s.hasAllParts((*partState).isReceived) {
+			return w.env.Now().Sub(s.recordedAt)
+		}
+	}
+	return 0
 }
 
 func (w *window) startPull(s *slot, name PartName) *fetch.Job {
@@ -54,9 +59,9 @@ func (w *window) startPull(s *slot, name PartName) *fetch.Job {
 		},
 		OnFailure: w.handleFailure,
 	}
-	if w.env.Now().Before(w.streamEndsAt) {
-		// It has just failed to push the part.
-		spec.LastResort = []peer.ID{*w.streamSource}
+	if w.stream != nil {
+		w.stream.recordMiss(s)
+		spec.LastResort = w.stream.listLastResorts()
 	}
 	w.pulledCounter.Inc()
 	return fetch.Start(w.fetcher, spec, func(_, data []byte) (*checkedPart, error) {

@@ -57,7 +57,6 @@ type Config struct {
 // methods may be called only from the loop, unless documented otherwise.
 type Replica struct {
 	core
-	stream  stream
 	onBlock func(*protocol.Block)
 	// readyHeight is the height to reach before answering. It is valid once hasReadyHeight, which poll decides.
 	readyHeight     uint64
@@ -82,7 +81,7 @@ func Follow(env node.Env, config Config) (*Replica, error) {
 			r.updateBlockRange()
 		}
 	}
-	if err := r.open(env, config, r.advanceReplica, r.onBlock, r.stream.recordSeal); err != nil {
+	if err := r.open(env, config, r.advanceReplica, r.onBlock); err != nil {
 		return nil, err
 	}
 	r.startStream()
@@ -92,7 +91,7 @@ func Follow(env node.Env, config Config) (*Replica, error) {
 // EnterEpoch follows committee in env. The Env of the previous epoch must have stopped.
 func (r *Replica) EnterEpoch(env node.Env, committee *protocol.Committee) {
 	r.config.Committee, r.nextBlockHeight, r.retryScheduled = committee, 0, false
-	r.followEpoch(env, r.onBlock, r.stream.recordSeal)
+	r.followEpoch(env, r.onBlock)
 	r.startStream()
 	r.advanceReplica()
 }
@@ -110,7 +109,8 @@ func (r *Replica) startStream() {
 		r.poll, r.executorPoll = r.follower.StartPoll(r.advanceReplica), nil
 	}
 	r.window.onPart = r.prefetchPart
-	r.stream = stream{env: r.env, window: r.window, replacedAt: map[peer.ID]time.Time{}}
+	r.window.stream = newStream(r.window)
+	node.Handle(r.env, r.window.stream.handlePush, peer.Executor)
 	node.Repeat(r.env, streamRenewalInterval/2, r.advanceReplica)
 }
 
@@ -131,7 +131,8 @@ func (r *Replica) advanceReplica() {
 		r.readyHeight = max(r.readyHeight, networkHeight)
 	}
 	r.pullParts(true)
-	r.stream.maintainLease(isLagging)
+	isTipUnknown := !r.follower.IsCurrent() && r.follower.GetTip().Height <= r.config.Committee.GetBaseHeight()+1
+	r.window.stream.maintainLease(networkHeight+1, isLagging || isTipUnknown)
 	if r.config.OnBlock != nil {
 		r.updateBlockRange()
 	}

@@ -53,7 +53,7 @@ func TestGatewayStreamsBlocksAndSurvivesItsSource(t *testing.T) {
 	if requestCount > 0 || !g.replica.IsReady() {
 		t.Fatalf("requestCount=%d and IsReady=%t with a live source, expected 0 and true", requestCount, g.replica.IsReady())
 	}
-	n.executors[g.replica.window.streamSource.Index].Crash()
+	n.executors[g.replica.window.stream.source.Index].Crash()
 	n.runBlocks(25)
 	requestCount = 0
 	n.runBlocks(10)

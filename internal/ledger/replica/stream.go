@@ -1,128 +1,131 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/runtime/selector"
 )
 
 const (
-	// maxStreams bounds an executor's leases, each of which costs about 10 MB/s at 25,000 tx/s.
-	maxStreams            = 12
 	streamRenewalInterval = streamLease / 3
-	// A source is replaced after maxMissCount consecutive heights were sealed before it pushed them,
-	// but not within streamWarmUp of its lease, when it had executed those heights already.
-	maxMissCount = 3
-	streamWarmUp = time.Second
-	// streamPenalty is the time for which a replaced source is only a last resort.
-	streamPenalty = 20 * time.Second
-	// saturationPause is the time without a lease after one was cancelled for a saturated link.
-	saturationPause = 5 * time.Second
-	// streamJitter spreads the gateways of a region over its executors.
+	// A source that misses a height is ejected for this long.
+	minStreamEjection, maxStreamEjection = 4 * time.Second, 32 * time.Second
+	// maxPullAge is the wait for a sealed height beyond which the pulls need the whole link.
+	maxPullAge = 500 * time.Millisecond
+	// streamJitter spreads the gateways of a site over its executors.
 	streamJitter = 5 * time.Millisecond
+	// signerPreference is the round trip that outweighs a signature on the missed result, so that it decides within a site.
+	signerPreference = 20 * time.Millisecond
+	// rampUpRoundTrips covers the request for a lease, and the slow start of an idle connection.
+	rampUpRoundTrips = 4
 )
 
-// stream keeps a lease on one nearby executor, which pushes each block as it executes it. One is
-// enough, because a missing part is pulled from another executor within a round trip of the seal.
+// stream keeps a lease on one nearby source, which pushes each block before its seal.
+//
+// The first sealed height that the source has not pushed ejects it. The next source then pushes all heights from that one on,
+// and the window pulls that height from a third. At most f sources are faulty, so more ejections at once mean that the gateway's own link
+// or all executors are overloaded. Pushes would then arrive late and be pulled as well, so no lease is taken until an ejection ends,
+// nor during a backlog of pulls.
 type stream struct {
-	env         node.Env
-	window      *window
-	leasedAt    time.Time
-	renewedAt   time.Time
-	saturatedAt time.Time
-	missCount   int
-	// isLeased is true from a renewal to the next cancellation.
+	window    *window
+	ejections *selector.Selector[peer.ID]
+	// source is the peer whose pushes are accepted, or nil. It stays after the cancellation of its lease.
+	source   *peer.ID
 	isLeased bool
-	// replacedAt holds the time at which each executor was last replaced.
-	replacedAt map[peer.ID]time.Time
+	// The source must have pushed each height from firstHeight on whose seal arrives after dueAt.
+	firstHeight      uint64
+	dueAt, renewedAt time.Time
 }
 
-// maintainLease renews the lease, or takes one if there is no usable source. It cancels the lease if isLagging, and on a
-// saturated link, where pushes arrive after their seals and are pulled as well.
-func (s *stream) maintainLease(isLagging bool) {
-	now, current := s.env.Now(), s.window.streamSource
-	isSaturated := s.window.hasBacklog && s.window.isLinkSaturated()
-	if isSaturated && s.isLeased {
-		s.saturatedAt = now
+func newStream(w *window) *stream {
+	return &stream{window: w, ejections: selector.New(selector.Config[peer.ID]{MinEjection: minStreamEjection, MaxEjection: maxStreamEjection})}
+}
+
+// maintainLease renews the lease, or takes one for the heights from nextHeight on. It cancels the lease if isLagging.
+func (s *stream) maintainLease(nextHeight uint64, isLagging bool) {
+	if s.isLeased && (isLagging || !s.isUsable(*s.source)) {
+		s.cancelLease()
 	}
-	if isLagging || isSaturated || now.Sub(s.saturatedAt).Abs() < saturationPause {
-		if s.isLeased {
-			s.isLeased, s.window.streamEndsAt = false, time.Time{}
-			s.env.Send(&StreamRequest{Cancel: true}, *current)
-		}
+	if env := s.window.env; !s.isLeased && !isLagging {
+		s.takeLease(nextHeight, nil)
+	} else if s.isLeased && env.Now().Sub(s.renewedAt).Abs() >= streamRenewalInterval {
+		s.renewedAt = env.Now()
+		env.Send(&StreamRequest{FromHeight: nextHeight}, *s.source)
+	}
+}
+
+// recordMiss notes that a part of the sealed height of missed must be pulled.
+func (s *stream) recordMiss(missed *slot) {
+	approved := &missed.record.Approved
+	if height := approved.Result.Header.Height; s.isLeased && height >= s.firstHeight && !missed.recordedAt.Before(s.dueAt) {
+		s.ejections.Eject(s.window.env.Now(), *s.source)
+		s.cancelLease()
+		s.takeLease(height, approved.Executors)
+	}
+}
+
+func (s *stream) isUsable(id peer.ID) bool {
+	return s.window.env.GetLink(id).Up && !s.window.fetcher.IsBanned(fetch.Part, id)
+}
+
+func (s *stream) isEjected(id peer.ID) bool { return s.ejections.IsEjected(s.window.env.Now(), id) }
+
+// listLastResorts returns the peers that a pull should avoid: those that have missed a height, and the one that is pushing.
+func (s *stream) listLastResorts() []peer.ID {
+	return slices.DeleteFunc(slices.Clone(s.window.sources.executors), func(id peer.ID) bool {
+		return !s.isEjected(id) && (!s.isLeased || id != *s.source)
+	})
+}
+
+func (s *stream) cancelLease() {
+	s.isLeased = false
+	s.window.env.Send(&StreamRequest{}, *s.source)
+}
+
+// takeLease prefers signers, which are an unverified hint.
+func (s *stream) takeLease(firstHeight uint64, signers []protocol.NodeSignature) {
+	w := s.window
+	if len(s.listLastResorts()) > w.committee.GetFaultBound(peer.Executor) || w.getPullAge() > maxPullAge {
 		return
 	}
-	if current == nil || !s.env.GetLink(*current).Up || (s.missCount >= maxMissCount && now.Sub(s.leasedAt) >= streamWarmUp) {
-		s.replaceSource(now)
-	}
-	if current = s.window.streamSource; current != nil && now.Sub(s.renewedAt) >= streamRenewalInterval {
-		s.renewedAt, s.isLeased, s.window.streamEndsAt = now, true, now.Add(streamLease)
-		s.env.Send(&StreamRequest{}, *current)
-	}
-}
-
-func (s *stream) replaceSource(now time.Time) {
-	previous, fetcher := s.window.streamSource, s.window.fetcher
 	var next *peer.ID
 	var nextCost time.Duration
-	for _, id := range s.window.sources.executors {
-		link := s.env.GetLink(id)
-		cost := link.RoundTrip + max(0, streamPenalty-now.Sub(s.replacedAt[id])) + time.Duration(s.env.Random().Int64N(int64(streamJitter)))
-		if !fetcher.IsResponsive(id) {
-			cost += streamPenalty
+	for _, id := range w.sources.executors {
+		if !s.isUsable(id) || s.isEjected(id) {
+			continue
 		}
-		if link.Up && !fetcher.IsBanned(fetch.Part, id) && (previous == nil || id != *previous) && (next == nil || cost < nextCost) {
+		cost := w.env.GetLink(id).RoundTrip + time.Duration(w.env.Random().Int64N(int64(streamJitter)))
+		if !slices.ContainsFunc(signers, func(signer protocol.NodeSignature) bool { return signer.Index == id.Index }) {
+			cost += signerPreference
+		}
+		if !w.fetcher.IsResponsive(id) {
+			cost += maxStreamEjection
+		}
+		if next == nil || cost < nextCost {
 			next, nextCost = &id, cost
 		}
 	}
 	if next == nil {
 		return
 	}
-	if previous != nil {
-		s.replacedAt[*previous] = now
-		s.env.Send(&StreamRequest{Cancel: true}, *previous)
+	// The previous source may have filled the buffer with results that will not be sealed.
+	w.dropUnsealedParts()
+	s.source, s.isLeased, s.firstHeight, s.renewedAt = next, true, firstHeight, w.env.Now()
+	s.dueAt = s.renewedAt.Add(partTimeout + rampUpRoundTrips*w.env.GetLink(*next).RoundTrip)
+	w.env.Send(&StreamRequest{FromHeight: firstHeight}, *next)
+}
+
+// handlePush passes the parts of the source to the window.
+func (s *stream) handlePush(sender peer.ID, message *BlockPart) {
+	if !s.isLeased || sender != *s.source {
+		// The cancellation may have been lost.
+		s.window.env.Send(&StreamRequest{}, sender)
 	}
-	s.window.streamSource, s.leasedAt, s.renewedAt, s.missCount = next, now, time.Time{}, 0
-}
-
-// recordSeal notes whether the source had pushed the height of sealed before its seal.
-func (s *stream) recordSeal(sealed *slot) {
-	if sealed.hasAllParts((*partState).isReceived) {
-		s.missCount = 0
-	} else {
-		s.missCount++
+	if s.source != nil && sender == *s.source {
+		s.window.addPushedPart(sender, message)
 	}
-}
-
-// streamServer pushes an executor's blocks to the gateways that hold a lease.
-type streamServer struct {
-	env    node.Env
-	leases *node.Leases[struct{}]
-}
-
-func newStreamServer(env node.Env) *streamServer {
-	s := &streamServer{env: env, leases: node.NewLeases[struct{}](env, streamLease, maxStreams)}
-	node.Handle(env, func(sender peer.ID, request *StreamRequest) {
-		if request.Cancel {
-			s.leases.CancelLease(sender)
-		} else {
-			s.leases.RenewLease(sender, struct{}{})
-		}
-	}, peer.Gateway)
-	return s
-}
-
-func (s *streamServer) pushBlock(executed *protocol.ExecutedBlock) {
-	gateways := s.leases.ListHolders(nil)
-	if len(gateways) == 0 {
-		return
-	}
-	s.env.Go(func() {
-		for partIndex := range countParts(len(executed.Effects)) {
-			s.env.Send(makePart(executed, partIndex), gateways...)
-		}
-	}, nil)
 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -33,11 +32,10 @@ type window struct {
 	slots      map[uint64]*slot
 	sources    *sourceSet
 	fetcher    *fetch.Fetcher
-	// isPulling is false while no executor is asked for parts. hasBacklog is true if the last pullParts left many open or one waiting.
-	isPulling, hasBacklog bool
-	// streamSource is the executor whose pushes are accepted, or nil. Its lease lasts until streamEndsAt, which is zero after a cancellation.
-	streamSource  *peer.ID
-	streamEndsAt  time.Time
+	// isPulling is false while no executor is asked for parts.
+	isPulling bool
+	// stream is nil on an executor.
+	stream        *stream
 	bufferedBytes int
 	// onPart, if not nil, receives each checked part.
 	onPart func(height uint64, part *checkedPart)
@@ -48,14 +46,12 @@ type window struct {
 }
 
 func newWindow(env node.Env, fetcher *fetch.Fetcher, committee *protocol.Committee, baseHeight uint64, onChange func()) *window {
-	w := &window{
+	return &window{
 		env: env, fetcher: fetcher, committee: committee, onChange: onChange, baseHeight: baseHeight, slots: map[uint64]*slot{},
 		sources:        newSourceSet(env, committee),
 		pulledCounter:  node.NewCounter(env, "remint_replica_part_requests_total", "Parts of sealed blocks requested from executors."),
 		invalidCounter: node.NewCounter(env, "remint_replica_invalid_parts_total", "Pushed parts that failed their checks."),
 	}
-	node.Handle(env, w.handlePush, peer.Executor)
-	return w
 }
 
 // getSlot returns the slot of height, or nil if height is outside the window.
@@ -117,6 +113,15 @@ func (w *window) dropPart(part *partState) {
 	part.data, part.byteCount = nil, 0
 }
 
+// dropUnsealedParts drops the pushed parts of the heights without a record.
+func (w *window) dropUnsealedParts() {
+	for height, s := range w.slots {
+		if s.record == nil {
+			w.releaseSlot(height)
+		}
+	}
+}
+
 // advanceBase releases the heights up to height.
 func (w *window) advanceBase(height uint64) {
 	for ; w.baseHeight < height; w.baseHeight++ {
@@ -134,15 +139,11 @@ func (w *window) releaseSlot(height uint64) {
 	}
 }
 
-// handlePush checks a part from the stream source. One of another result than the sealed one is no fault.
-func (w *window) handlePush(sender peer.ID, message *BlockPart) {
+// addPushedPart checks a part from the stream's source. One of another result than the sealed one is no fault.
+func (w *window) addPushedPart(sender peer.ID, message *BlockPart) {
 	height, resultID := message.Result.Header.Height, message.Result.Header.ComputeID()
-	if w.streamSource == nil || sender != *w.streamSource || w.bufferedBytes > maxPushedBytes {
+	if w.bufferedBytes > maxPushedBytes {
 		return
-	}
-	if w.streamEndsAt.IsZero() {
-		// The cancellation may have been lost.
-		w.env.Send(&StreamRequest{Cancel: true}, sender)
 	}
 	s := w.getSlot(height)
 	if s == nil || message.PartIndex >= countParts(len(message.Result.Chunks)) || s.record != nil && resultID != s.resultID {

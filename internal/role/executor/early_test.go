@@ -64,7 +64,7 @@ func (n *network) expectCounter(name string, expected float64) {
 func TestVotedBlocksAreSignedEarlyAndPushedOnlyWhenFinalized(t *testing.T) {
 	n := newNetwork(t)
 	gateway := n.world.AddNode(peer.ID{Role: peer.Gateway}, nil)
-	gateway.Env().Send(&replica.StreamRequest{}, n.nodes[0].ID())
+	gateway.Env().Send(&replica.StreamRequest{FromHeight: 1}, n.nodes[0].ID())
 	first := n.makeChild(n.chain.GetTip())
 	second, sibling := n.makeChild(first), n.makeChild(first)
 	n.voteForBlock(0, first)
