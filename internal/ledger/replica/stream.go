@@ -18,15 +18,16 @@ const (
 	maxPullAge = 500 * time.Millisecond
 	// streamJitter spreads the gateways of a site over its executors.
 	streamJitter = 5 * time.Millisecond
-	// signerPreference is the round trip that outweighs a signature on the missed result, so that it decides within a site.
-	signerPreference = 20 * time.Millisecond
+	// signerPreference ranks the signers of the missed result first, however far: the executors of a site often lag together, and
+	// a push from any site precedes the seal.
+	signerPreference = time.Second
 	// rampUpRoundTrips covers the request for a lease, and the slow start of an idle connection.
 	rampUpRoundTrips = 4
 )
 
-// stream keeps a lease on one nearby source, which pushes each block before its seal.
+// stream keeps a lease on one source, which pushes each block before its seal.
 //
-// The first sealed height that the source has not pushed ejects it. The next source then pushes all heights from that one on,
+// The first sealed height that the source has not pushed ejects it. The nearest signer of that result then pushes all heights from that one on,
 // and the window pulls that height from a third. At most f sources are faulty, so more ejections at once mean that the gateway's own link
 // or all executors are overloaded. Pushes would then arrive late and be pulled as well, so no lease is taken until an ejection ends,
 // nor during a backlog of pulls.
