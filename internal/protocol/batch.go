@@ -204,16 +204,3 @@ func (p *Parameters) GetBatchInterval() time.Duration {
 	const minInterval = 20 * time.Millisecond
 	return max(minInterval, time.Duration(p.BlockIntervalMs)*time.Millisecond*2/5)
 }
-
-// ScaleBatchInterval returns the time for which operationCount operations wait for more, if a certificate takes
-// certifyDuration. A batch costs 170 messages in six regions, whatever its size, so a small one waits longer there.
-// See journal/six-regions.md.
-func (p *Parameters) ScaleBatchInterval(operationCount int, certifyDuration time.Duration) time.Duration {
-	interval := p.GetBatchInterval()
-	isSmall := operationCount < p.ChunkTransactions/4
-	if !isSmall {
-		return interval
-	}
-	maxInterval := interval * 15 / 4
-	return min(max(certifyDuration/2, interval), maxInterval)
-}

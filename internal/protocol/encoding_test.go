@@ -20,7 +20,7 @@ import (
 
 // codedValues has every message, and every other type that is decoded on its own.
 var codedValues = []wire.Coder{
-	&SubmitRequest{}, &SubmitReply{}, &SubmitRefusal{}, &RoundTripReport{},
+	&SubmitRequest{}, &SubmitReply{}, &SubmitRefusal{}, &ClaimRequest{}, &ClaimNotice{}, &RoundTripReport{},
 	&BatchOffer{}, &AvailabilityVote{}, &CertificateNotice{}, &BatchRequest{}, &BatchReply{},
 	&MissingBatch{}, &BatchOutcomes{}, &Subscribe{}, &ChainStatus{}, &BlockRequest{}, &FinalizedBlocks{}, &SealRequest{}, &SealRecords{},
 	&IDRequest{}, &IDReply{},

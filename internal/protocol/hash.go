@@ -42,6 +42,9 @@ const (
 // DomainIdempotencyKey is the domain of the hash from which clients derive a nonce.
 const DomainIdempotencyKey Domain = 40
 
+// DomainClaim is the domain of the tag of a Claim.
+const DomainClaim Domain = 47
+
 // Domains of signatures.
 const (
 	DomainTransaction Domain = iota + 64

@@ -23,9 +23,6 @@ const (
 type SubmitRequest struct {
 	RequestID    uint64
 	Transactions []RawTransaction
-	// IsHome is set if other gateways send the same accounts to this collector. It then drops the copies of
-	// transactions that it has batched, and waits for further requests to fill the batch.
-	IsHome bool
 }
 
 // Spec implements node.Message.
@@ -37,25 +34,22 @@ func (*SubmitRequest) Spec() wire.MessageSpec {
 func (m *SubmitRequest) Code(c *wire.Codec) {
 	wire.Uint(c, &m.RequestID)
 	wire.List(c, &m.Transactions, MaxBatchTransactions)
-	c.Bool(&m.IsHome)
 }
 
-// SubmitReply tells a gateway the fingerprints of the batches with its transactions, once those are certified.
+// SubmitReply tells a gateway that the batch with its transactions is certified.
 type SubmitReply struct {
-	RequestID    uint64
-	Fingerprints []Hash
-	// CopyPercent is the share of copies among the recent transactions of all requests with IsHome.
-	CopyPercent int
+	RequestID uint64
+	// Fingerprint is zero if the request had no valid transaction.
+	Fingerprint Hash
 }
 
 // Spec implements node.Message.
-func (*SubmitReply) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 2, MaxBytes: 5 << 10} }
+func (*SubmitReply) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 2, MaxBytes: 48} }
 
 // Code implements wire.Coder.
 func (m *SubmitReply) Code(c *wire.Codec) {
 	wire.Uint(c, &m.RequestID)
-	wire.List(c, &m.Fingerprints, MaxBatchTransactions)
-	wire.Uint(c, &m.CopyPercent)
+	c.Fixed(m.Fingerprint[:])
 }
 
 // SubmitRefusal asks a gateway to use another author for the transactions of a request from AcceptedCount on. It is

@@ -81,14 +81,11 @@ func (c *Collector) sendOffer(state *certification, attempt int) {
 	})
 }
 
-// endCertification forgets a batch. If it is still not executed, it may be lost, so its copies are batched again.
+// endCertification forgets a batch.
 func (c *Collector) endCertification(state *certification) {
 	delete(c.certifications, state.fingerprint)
 	if state.certificate != nil {
 		c.assemblers.ejectMembers(state.unconfirmed)
-	}
-	if open := c.settlements[state.fingerprint]; open != nil {
-		c.copies.removeOriginals(open.submissions...)
 	}
 }
 

@@ -1,13 +1,13 @@
 package collector
 
 import (
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/remint/remint/internal/ledger/availability"
 	"github.com/remint/remint/internal/ledger/chaincopy"
+	"github.com/remint/remint/internal/ledger/claims"
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/follower"
 	"github.com/remint/remint/internal/protocol"
@@ -50,7 +50,6 @@ type Collector struct {
 	connectedAt  time.Time
 	pendingBytes usage[node.Party]
 	credits      *gatewayCredits
-	copies       *copyIndex
 	// unsettled counts the transactions of the settlements whose outcomes are unknown.
 	settlements map[protocol.Hash]*settlement
 	unsettled   usage[peer.ID]
@@ -78,8 +77,8 @@ type Collector struct {
 }
 
 type metrics struct {
-	transactions, invalidTransactions, copies, refusals, certificates, abandonedBatches prometheus.Counter
-	batchTimer, certifyTimer                                                            node.StageTimer
+	transactions, invalidTransactions, refusals, certificates, abandonedBatches prometheus.Counter
+	batchTimer, certifyTimer                                                    node.StageTimer
 }
 
 // Start starts a collector.
@@ -87,7 +86,6 @@ func Start(env node.Env, config Config) (*Collector, error) {
 	c := &Collector{
 		env: env, application: config.Application, committee: config.Committee, newBatch: config.Committee.MakeBatch, cancelPacing: func() {},
 		credits:        newGatewayCredits(config.Committee),
-		copies:         newCopyIndex(),
 		settlements:    map[protocol.Hash]*settlement{},
 		certifications: map[protocol.Hash]*certification{},
 		assemblies:     map[protocol.BatchHeader]*assembly{},
@@ -97,7 +95,6 @@ func Start(env node.Env, config Config) (*Collector, error) {
 		metrics: metrics{
 			transactions:        node.NewCounter(env, "remint_collector_transactions_total", "Transactions put in a batch."),
 			invalidTransactions: node.NewCounter(env, "remint_collector_invalid_transactions_total", "Transactions dropped as invalid."),
-			copies:              node.NewCounter(env, "remint_collector_copies_total", "Transactions dropped because another request had brought them."),
 			refusals:            node.NewCounter(env, "remint_collector_refusals_total", "Requests refused, probes included."),
 			certificates:        node.NewCounter(env, "remint_collector_certificates_total", "Batches certified."),
 			abandonedBatches:    node.NewCounter(env, "remint_collector_abandoned_batches_total", "Batches that lacked votes."),
@@ -121,6 +118,7 @@ func Start(env node.Env, config Config) (*Collector, error) {
 	if err != nil {
 		return nil, err
 	}
+	claims.StartRegistry(env)
 	node.Handle(env, c.handleSubmit, peer.Gateway)
 	node.Handle(env, c.handleVote, peer.Collector, peer.Executor)
 	node.Handle(env, c.handleOutcomes, peer.Executor)
@@ -147,12 +145,8 @@ func (c *Collector) enqueueSubmission(s *submission) {
 		c.closeBatch()
 	}
 	c.queue, c.queuedCount = append(c.queue, s), c.queuedCount+len(s.transactions)
-	interval, dueCount := batchInterval, capacity/2+1
-	if !slices.ContainsFunc(c.queue, func(queued *submission) bool { return !queued.isHome }) {
-		interval, dueCount = c.committee.Parameters.ScaleBatchInterval(c.queuedCount, c.certifyDuration), capacity
-	}
 	c.cancelPacing()
-	if delay := interval - c.env.Now().Sub(c.lastBatchAt).Abs(); delay > 0 && c.queuedCount < dueCount {
+	if delay := batchInterval - c.env.Now().Sub(c.lastBatchAt).Abs(); delay > 0 && c.queuedCount <= capacity/2 {
 		c.cancelPacing = c.env.After(delay, c.closeBatch)
 	} else {
 		c.closeBatch()

@@ -28,7 +28,7 @@ func TestOnlyValidTransactionsAreCertified(t *testing.T) {
 		t.Fatalf("certificates %+v, expected one with exactly 4 collectors and 5 executors", f.certificates)
 	}
 	for _, id := range []uint64{invalidID, probeID} {
-		if len(f.replies[id]) != 1 || f.isRefused(id) || len(f.replies[id][0].Fingerprints) > 0 {
+		if len(f.replies[id]) != 1 || f.isRefused(id) || f.replies[id][0].Fingerprint != (protocol.Hash{}) {
 			t.Fatalf("request %d has the replies %+v, expected one without a batch", id, f.replies[id])
 		}
 	}

@@ -17,8 +17,7 @@
 // Executors charge the collector for each batch (package credit), so it charges the gateways. It accepts
 // only the part of a request that the gateway can afford, and refunds it after the executors' BatchOutcomes.
 //
-// While clients send many copies, gateways send all transactions of an account to one collector, its home.
-// The home drops a copy before the signature check, and answers with the batch of the original.
+// Each collector also answers the ClaimRequests by which gateways avoid copies (package claims).
 //
 // An empty SubmitRequest is a probe. It is answered like any other, and opens the connections that
 // an author needs. A collector that no gateway uses keeps only the two of its follower.

@@ -188,12 +188,8 @@ func (f *fixture) makeTransactions(count int) (transactions []protocol.RawTransa
 }
 
 func (f *fixture) sendRequest(gatewayIndex int, transactions []protocol.RawTransaction) (requestID uint64) {
-	return f.sendMessage(gatewayIndex, &protocol.SubmitRequest{Transactions: transactions})
-}
-
-func (f *fixture) sendMessage(gatewayIndex int, request *protocol.SubmitRequest) (requestID uint64) {
 	f.requestID++
-	request.RequestID = f.requestID
+	request := &protocol.SubmitRequest{RequestID: f.requestID, Transactions: transactions}
 	f.nodes[peer.ID{Role: peer.Gateway, Index: gatewayIndex}].Env().Send(request, authorID)
 	return f.requestID
 }
@@ -208,7 +204,7 @@ func (f *fixture) getCertifiedBatch(requestID uint64) protocol.Batch {
 	if len(f.replies[requestID]) != 1 || f.isRefused(requestID) {
 		f.Fatalf("request %d has the replies %+v, expected one acceptance", requestID, f.replies[requestID])
 	}
-	batch := f.batches[f.replies[requestID][0].Fingerprints[0]]
+	batch := f.batches[f.replies[requestID][0].Fingerprint]
 	for _, certificate := range slices.Backward(f.certificates) {
 		if certificate.Header == batch.Header {
 			if err := f.committee.CheckHolders(&certificate, &f.status.Tip.ChainState); err != nil {

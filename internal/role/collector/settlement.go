@@ -21,7 +21,6 @@ type settlement struct {
 // openSettlement ignores a repeated batch, which executors charge and refund only once.
 func (c *Collector) openSettlement(header protocol.BatchHeader, fingerprint protocol.Hash, submissions []*submission) {
 	if c.settlements[fingerprint] != nil {
-		c.copies.removeOriginals(submissions...)
 		return
 	}
 	c.settlements[fingerprint] = &settlement{header: header, submissions: submissions}
@@ -39,8 +38,6 @@ func (c *Collector) markSettled(state *settlement) {
 		return
 	}
 	state.isSettled = true
-	// A gateway that sends a copy from now on may have missed the seal, and needs the copy's own outcome.
-	c.copies.removeOriginals(state.submissions...)
 	for _, s := range state.submissions {
 		c.unsettled.add(s.gateway.id, -s.batchedCount)
 	}

@@ -22,9 +22,9 @@ type submission struct {
 	party      node.Party
 	receivedAt time.Time
 	byteCount  int
-	isHome     bool
+	requestID  uint64
 
-	// transactions lacks the copies. It is nil once batchedCount of them are in the batch with fingerprint.
+	// transactions is nil once batchedCount of them are in the batch with fingerprint.
 	transactions []protocol.RawTransaction
 	batchedCount int
 	// logRecordCount is the part of the batch's LogRecordCount.
@@ -32,22 +32,8 @@ type submission struct {
 	fingerprint    protocol.Hash
 	isCertified    bool
 
-	// reply is sent once awaitedCount submissions, this one and the originals of its copies, are resolved.
-	reply             protocol.SubmitReply
-	awaitedCount      int
-	hasAbandonedBatch bool
-	// dependents holds the submissions that await this one, and indexKeys its keys in the copyIndex.
-	dependents []*submission
-	indexKeys  []uint64
-
 	// refunds holds what each executor's outcomes are worth, in ascending order.
 	refunds []int
-}
-
-func (s *submission) addFingerprint(fingerprint protocol.Hash) {
-	if !slices.Contains(s.reply.Fingerprints, fingerprint) {
-		s.reply.Fingerprints = append(s.reply.Fingerprints, fingerprint)
-	}
 }
 
 func (c *Collector) handleSubmit(gateway peer.ID, request *protocol.SubmitRequest) {
@@ -59,7 +45,7 @@ func (c *Collector) handleSubmit(gateway peer.ID, request *protocol.SubmitReques
 	}
 	s := &submission{
 		gateway: gatewayKey{id: gateway, address: c.env.GetLink(gateway).Address}, receivedAt: c.env.Now(), byteCount: countBytes(request),
-		isHome: request.IsHome, reply: protocol.SubmitReply{RequestID: request.RequestID}, awaitedCount: 1, party: node.GetParty(c.env, gateway),
+		requestID: request.RequestID, party: node.GetParty(c.env, gateway),
 	}
 	acceptedCount := c.acceptPrefix(s, request.Transactions)
 	if acceptedCount < len(request.Transactions) {
@@ -68,8 +54,6 @@ func (c *Collector) handleSubmit(gateway peer.ID, request *protocol.SubmitReques
 			return
 		}
 	}
-	s.reply.CopyPercent = int(100 * c.copies.copyShare)
-	c.metrics.copies.Add(float64(acceptedCount - len(s.transactions)))
 	c.pendingBytes.add(s.party, s.byteCount)
 	if len(s.transactions) == 0 {
 		c.resolveSubmission(s)
@@ -79,23 +63,18 @@ func (c *Collector) handleSubmit(gateway peer.ID, request *protocol.SubmitReques
 }
 
 // acceptPrefix gives s the first transactions that fit one batch and the gateway's credit, and returns their number.
-// A copy costs nothing.
 func (c *Collector) acceptPrefix(s *submission, transactions []protocol.RawTransaction) (count int) {
 	available, total := c.credits.getAvailable(s.gateway), 0
 	freeCount := c.committee.Parameters.ChunkTransactions
 	for _, transaction := range transactions[:min(len(transactions), freeCount)] {
-		if !s.isHome || !c.copies.linkCopy(s, transaction) {
-			cost := credit.GetTransactionCost(transaction)
-			freeCount -= transaction.CountOperations()
-			if freeCount < 0 || max(total+cost, credit.GetMinBatchCost()) > available {
-				break
-			}
-			if s.transactions, total = append(s.transactions, transaction), total+cost; s.isHome {
-				c.copies.addOriginal(s, transaction)
-			}
+		cost := credit.GetTransactionCost(transaction)
+		freeCount -= transaction.CountOperations()
+		if freeCount < 0 || max(total+cost, credit.GetMinBatchCost()) > available {
+			break
 		}
-		count++
+		count, total = count+1, total+cost
 	}
+	s.transactions = transactions[:count]
 	c.credits.addCredit(s.gateway, -total)
 	return count
 }
@@ -122,30 +101,12 @@ func (c *Collector) selectValid(transactions []protocol.RawTransaction) ([]proto
 	return padded, int(recordCount.Load())
 }
 
-// resolveSubmission sends the answers that awaited only s, whose batch is now certified or abandoned, or which needs
-// none.
+// resolveSubmission answers s, whose batch is now certified or abandoned, or which needs none.
 func (c *Collector) resolveSubmission(s *submission) {
-	if !s.isCertified {
-		c.copies.removeOriginals(s)
-	}
-	for _, waiter := range append(s.dependents, s) {
-		if s.isCertified {
-			waiter.addFingerprint(s.fingerprint)
-		}
-		waiter.hasAbandonedBatch = waiter.hasAbandonedBatch || !s.isCertified && s.batchedCount > 0
-		waiter.awaitedCount--
-		if waiter.awaitedCount == 0 {
-			c.answerSubmission(waiter)
-		}
-	}
-	s.dependents = nil
-}
-
-func (c *Collector) answerSubmission(s *submission) {
 	c.pendingBytes.add(s.party, -s.byteCount)
-	if s.hasAbandonedBatch {
-		c.refuseRequest(s.gateway.id, s.reply.RequestID, 0, unavailableRetryDelay)
+	if s.batchedCount > 0 && !s.isCertified {
+		c.refuseRequest(s.gateway.id, s.requestID, 0, unavailableRetryDelay)
 	} else {
-		c.env.Send(&s.reply, s.gateway.id)
+		c.env.Send(&protocol.SubmitReply{RequestID: s.requestID, Fingerprint: s.fingerprint}, s.gateway.id)
 	}
 }

@@ -9,9 +9,8 @@ import (
 	"github.com/remint/remint/internal/role/gateway"
 )
 
-// The rounds last longer than one period of home routing, which the homes' reports must therefore sustain.
-func TestCopiesAreOrderedOnceAfterTheFirstSealedOnes(t *testing.T) {
-	const roundCount, roundSize = 5, 256
+func TestCopiesAreOrderedOnceAndEachGetsTheReceipt(t *testing.T) {
+	const roundCount, roundSize = 2, 256
 	n := newNetworkWithWindow(t, keyedAccountCount, protocol.GetDefaultParameters().WindowTransactions)
 	first, second := n.addGateway(gateway.Start), n.addGateway(gateway.Start)
 	// Collectors refuse the first probes, with a retry delay.
@@ -22,9 +21,8 @@ func TestCopiesAreOrderedOnceAfterTheFirstSealedOnes(t *testing.T) {
 			transactions[index] = n.signTransfer(index%keyedAccountCount, round*roundSize+index, 1)
 		}
 		updates, _ := n.startSubmission(second, transactions...)
-		// One gateway is always ahead, so none of its own transactions is a copy.
 		n.world.RunFor(5 * time.Millisecond)
-		// Equal requests to one collector would yield one batch even without a home.
+		// Equal requests to one collector would yield one batch even without claims.
 		n.submitAndWait(first, slices.Concat(transactions[1:], transactions[:1])...)
 		n.waitUntil("all copies have an update", func() bool { return len(updates) == roundSize })
 		n.requireReceipt(updates[roundSize-1], transactions[roundSize-1], protocol.CodeNone)

@@ -24,6 +24,8 @@
 //	SubmitRequest  to collectors     transactions, or an empty probe
 //	SubmitReply    from collectors   the fingerprint of their batch, once it is certified
 //	SubmitRefusal  from collectors   for all of a request, or its end
+//	ClaimRequest   to collectors     the short IDs of the transactions that the gateway routes
+//	ClaimNotice    from collectors   those that another gateway routes already
 //
 // The data of a sealed chunk and the seal of a pruned height come from executors, through package fetch.
 // Packages replica and follower supply the blocks, seals and state. A Storefront supplies everything

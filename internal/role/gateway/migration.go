@@ -64,7 +64,7 @@ func (g *Gateway) routeFiller() {
 	}
 	d, raw := &g.migration, transaction.Sign(eddsa.NewPrivateKey([32]byte{}))
 	d.fillerID = raw.ComputeID()
-	d.filler = &routing.Transaction{Raw: raw, Account: fillerAccount, ArrivedAt: g.env.Now(), ShouldRetry: func() bool {
+	d.filler = &routing.Transaction{Raw: raw, ID: d.fillerID, ArrivedAt: g.env.Now(), ShouldRetry: func() bool {
 		d.filler = nil
 		return false
 	}}

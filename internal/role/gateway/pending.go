@@ -116,7 +116,7 @@ func (g *Gateway) routePending(transactions ...*pendingTransaction) {
 		}
 		p.setState(stateRouted)
 		p.attempt = &routing.Transaction{
-			Raw: p.raw, Account: p.sender.account, ArrivedAt: cmp.Or(p.retriedAt, p.waiters[0].submission.arrivedAt),
+			Raw: p.raw, ID: p.id, ArrivedAt: cmp.Or(p.retriedAt, p.waiters[0].submission.arrivedAt),
 			ShouldRetry: func() bool { return g.retainIfAwaited(p) },
 		}
 		attempts = append(attempts, p.attempt)

@@ -49,7 +49,6 @@ func (g *Gateway) handleSealed(sealed *replica.Sealed) {
 	g.index.Flush()
 	g.startArchiveLookups()
 	g.driveMigration(sealed)
-	g.router.RecordOutcomes(sealed.Block.Effects)
 	g.router.HandleSealed(&sealed.Block.Block)
 	g.credits.height = sealed.Block.Block.Header.Height
 	g.routePending(g.credits.takeFunded(g.retainIfAwaited)...)

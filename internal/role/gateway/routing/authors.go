@@ -24,6 +24,8 @@ const (
 	timeoutMargin = 100 * time.Millisecond
 	// maxWindow bounds an author's unanswered requests.
 	maxWindow = 32
+	// A new author opens its connections within warmupRoundTrips.
+	warmupRoundTrips = 4
 )
 
 // author is the gateway's view of one collector.
@@ -33,9 +35,11 @@ type author struct {
 	roundTrip  time.Duration
 	isMeasured bool
 	// probedAt is the time of the latest probe, which isProbeOpen marks as unanswered. isAccepting is set if the
-	// answer was no refusal.
-	probedAt                 time.Time
+	// answers have been no refusal since acceptingSince.
+	probedAt, acceptingSince time.Time
 	isProbeOpen, isAccepting bool
+	// lastCertifiedSentAt and lastOrderedSentAt are the times of the latest requests that got that far.
+	lastCertifiedSentAt, lastOrderedSentAt time.Time
 	// lateCount is the number of unanswered requests past their timeout.
 	lateCount int
 	// refusingSince is the first refusal since the last certificate, or zero, and retryAt ends the latest retry delay.
@@ -53,8 +57,9 @@ type authorPool struct {
 	// authors is indexed by collector, and commonOrder is the same on all gateways. preference breaks ties in distance.
 	// It starts as commonOrder, so that the gateways of one place share their authors.
 	authors, commonOrder, preference []*author
-	// candidates and homes are the authors that get probes. candidates is in order of rank.
-	candidates, homes []*author
+	// candidates holds the authors that get probes, in order of rank.
+	candidates      []*author
+	medianRoundTrip time.Duration
 	// certification times a request until its reply, and ordering until its block is finalized. Only ordering ranks and
 	// ejects authors, because a reply proves nothing. The nil author stands for all, less their round trips.
 	certification, ordering *selector.Selector[*author]
@@ -105,8 +110,11 @@ func (p *authorPool) recordLatency(s *selector.Selector[*author], a *author, lat
 
 // getTimeout returns the time after which a request to a is late. A delay of all authors lengthens it at once.
 func (p *authorPool) getTimeout(s *selector.Selector[*author], a *author) time.Duration {
-	now := p.env.Now()
-	return max(s.GetTimeout(now, a, timeoutMargin), s.GetTimeout(now, nil, timeoutMargin)+a.roundTrip)
+	return max(s.GetTimeout(p.env.Now(), a, timeoutMargin), p.getCommonTimeout(s)+a.roundTrip)
+}
+
+func (p *authorPool) getCommonTimeout(s *selector.Selector[*author]) time.Duration {
+	return s.GetTimeout(p.env.Now(), nil, timeoutMargin)
 }
 
 // isConnected also measures the round trip to a.
@@ -137,19 +145,25 @@ func (p *authorPool) refreshCandidates() {
 		return (!a.isMeasured || a.id.Index == p.surveyIndex) && !p.isConnected(a)
 	})
 	slices.SortStableFunc(ranked, p.compareRanks)
+	if len(ranked) > 0 {
+		p.medianRoundTrip = ranked[len(ranked)/2].roundTrip
+	}
 	p.candidates = p.candidates[:0]
 	nearCount, distantCount := 0, 0
 	for _, a := range ranked {
 		isNear := len(p.candidates) == 0 || p.compareRanks(a, p.candidates[0]) == 0
 		switch {
-		case isNear && nearCount < nearAuthorCount && p.isConnected(a):
+		case isNear && nearCount == nearAuthorCount || !isNear && distantCount == nearAuthorCount/4:
+		case !p.isConnected(a):
+			// On its return, a must not displace an author that works.
+			p.preference = append(slices.DeleteFunc(p.preference, func(other *author) bool { return other == a }), a)
+		case isNear:
 			p.candidates, nearCount = append(p.candidates, a), nearCount+1
-		case !isNear && distantCount < nearAuthorCount/4 && p.isConnected(a):
+		default:
 			p.candidates, distantCount = append(p.candidates, a), distantCount+1
 		}
 	}
-	p.selectHomes()
-	for _, a := range slices.Concat(p.candidates, p.homes) {
+	for _, a := range p.candidates {
 		p.probeAuthor(a)
 	}
 }
@@ -199,27 +213,43 @@ func (p *authorPool) recordRefusal(a *author, retryDelayMs uint64) {
 	}
 }
 
-func (p *authorPool) recordCertificate(a *author, latency time.Duration) {
-	a.refusingSince, a.window = time.Time{}, min(a.window+1, maxWindow)
-	p.recordLatency(p.certification, a, latency)
+func (p *authorPool) recordAcceptance(a *author) {
+	if !a.isAccepting {
+		a.acceptingSince = p.env.Now()
+	}
+	a.isProbeOpen, a.isAccepting = false, true
 }
 
-// pickAuthor returns the best of the nearest authors that can take a request, or nil. It passes over those that are
-// slower than the average.
-func (p *authorPool) pickAuthor() *author {
+func (p *authorPool) recordCertificate(a *author, sentAt time.Time) {
+	a.refusingSince, a.window, a.lastCertifiedSentAt = time.Time{}, min(a.window+1, maxWindow), sentAt
+	p.recordLatency(p.certification, a, p.env.Now().Sub(sentAt))
+}
+
+func (p *authorPool) recordOrdering(a *author, sentAt time.Time) {
+	a.lastOrderedSentAt = sentAt
+	p.recordLatency(p.ordering, a, p.env.Now().Sub(sentAt))
+}
+
+// pickAuthor returns the best of the authors that can take a request, by evidence and then by distance, or nil. It
+// passes over those that are slower than the average, or still connecting.
+func (p *authorPool) pickAuthor(cause suspicion) *author {
 	now := p.env.Now()
+	compareAuthors := func(a, b *author) int {
+		return cmp.Or(cmp.Compare(p.getEvidence(a, cause), p.getEvidence(b, cause)), p.compareRanks(a, b))
+	}
 	var usable []*author
 	for _, a := range p.candidates {
 		switch {
 		case !a.isResponsive() || now.Before(a.retryAt) || p.certification.CountOutstanding(a) >= a.window:
-		case len(usable) == 0 || p.compareRanks(a, usable[0]) < 0:
+		case len(usable) == 0 || compareAuthors(a, usable[0]) < 0:
 			usable = append(usable[:0], a)
-		case p.compareRanks(a, usable[0]) == 0:
+		case compareAuthors(a, usable[0]) == 0:
 			usable = append(usable, a)
 		}
 	}
 	fast := slices.DeleteFunc(slices.Clone(usable), func(a *author) bool {
-		return p.ordering.GetLatency(now, a) > p.ordering.GetLatency(now, nil)+a.roundTrip+roundTripStep
+		return p.ordering.GetLatency(now, a) > p.ordering.GetLatency(now, nil)+a.roundTrip+roundTripStep ||
+			now.Sub(a.acceptingSince).Abs() < warmupRoundTrips*p.medianRoundTrip
 	})
 	if len(fast) > 0 {
 		usable = fast

@@ -33,7 +33,7 @@ func (r *Router) checkRequests() {
 }
 
 // checkCertification hedges a request whose reply is late. A delay of all authors causes few hedges, because it
-// leaves none responsive. Only a request that stays unanswered ejects its author.
+// leaves none with evidence. Only a request that stays unanswered ejects its author.
 func (r *Router) checkCertification(q *request, now time.Time) {
 	excess := now.Sub(q.sentAt).Abs() - r.pool.getTimeout(r.pool.certification, q.author)
 	if excess < 0 {
@@ -46,8 +46,8 @@ func (r *Router) checkCertification(q *request, now time.Time) {
 	switch {
 	case excess >= probeInterval:
 		r.failRequest(q)
-	case q.hasUnfinished() && r.pool.pickAuthor() != nil && r.hedges.Spend(len(q.transactions)):
-		r.requeueTransactions(q, 0)
+	case q.hasUnfinished() && r.pool.canHedge(q.getSuspicion()) && r.hedges.Spend(len(q.transactions)):
+		r.retryRequest(q)
 	}
 }
 
@@ -71,7 +71,7 @@ func (r *Router) checkOrdering(q *request, now time.Time) {
 func (r *Router) failRequest(q *request) {
 	r.closeRequest(q)
 	r.pool.ejectAuthor(q.author)
-	r.requeueTransactions(q, 0)
+	r.retryRequest(q)
 }
 
 // endCertification ends the wait for the reply to q.
@@ -91,13 +91,27 @@ func (r *Router) closeRequest(q *request) {
 	q.isClosed = true
 }
 
-// requeueTransactions moves the transactions of q from firstIndex to the queue.
-func (r *Router) requeueTransactions(q *request, firstIndex int) {
-	for _, transaction := range q.transactions[firstIndex:] {
+func (q *request) getSuspicion() suspicion {
+	return suspicion{sentAt: q.sentAt, isCertified: q.isCertified}
+}
+
+// retryRequest moves the transactions of q, whose author is suspect, to the queue.
+func (r *Router) retryRequest(q *request) {
+	for _, transaction := range q.transactions {
+		transaction.suspicion = q.getSuspicion()
+	}
+	r.retryTransactions(q.transactions)
+	q.transactions = nil
+}
+
+// retryTransactions puts those of transactions that still need an answer at the front of the queue.
+func (r *Router) retryTransactions(transactions []*Transaction) {
+	var retries []*Transaction
+	for _, transaction := range transactions {
 		if !transaction.isFinished && transaction.ShouldRetry() {
-			r.queue = append(r.queue, transaction)
-			r.retryCounter.Inc()
+			transaction.isRetry, retries = true, append(retries, transaction)
 		}
 	}
-	q.transactions = slices.Delete(q.transactions, firstIndex, len(q.transactions))
+	r.retryCounter.Add(float64(len(retries)))
+	r.queue = slices.Insert(r.queue, 0, retries...)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/remint/remint/internal/ledger/claims"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
@@ -66,7 +67,10 @@ type network struct {
 	certified []protocol.Batch
 	// transactions is indexed by the number in each transaction's bytes.
 	transactions []*Transaction
-	waits        []time.Duration
+	// copies holds the further copies of each of transactions. routeCopies, if not nil, sends those of a new one.
+	copies      map[*Transaction][]*Transaction
+	routeCopies func(original *Transaction, gatewayIndex int)
+	waits       []time.Duration
 	// The counts of batches, of their transactions, and of those from another region.
 	batchCount, batchedCount, remoteCount int
 	// refusedCount is the number of transactions in refused requests.
@@ -86,7 +90,7 @@ func newNetwork(t *testing.T, gatewayCount int, getBehavior func(index int) beha
 }
 
 func newNetworkInRegions(t *testing.T, gatewayCount int, getBehavior func(index int) behavior, getRegion func(peer.ID) int) *network {
-	n := &network{T: t, getRegion: getRegion, behaviors: make([]behavior, clusterCount*clusterSize)}
+	n := &network{T: t, getRegion: getRegion, copies: map[*Transaction][]*Transaction{}, behaviors: make([]behavior, clusterCount*clusterSize)}
 	n.world = simulation.NewWorld(1, simulation.Options{Network: simulation.Network{Delay: time.Millisecond, Jitter: time.Millisecond}})
 	n.world.SetLinkDelay(func(from, to peer.ID) time.Duration {
 		if getRegion(from) == getRegion(to) {
@@ -106,6 +110,7 @@ func newNetworkInRegions(t *testing.T, gatewayCount int, getBehavior func(index 
 		}
 		committee.Clusters[index/clusterSize] = append(committee.Clusters[index/clusterSize], index)
 		n.collectors = append(n.collectors, n.world.AddNode(peer.ID{Role: peer.Collector, Index: index}, func(env node.Env) error {
+			claims.StartRegistry(env)
 			var busyUntil time.Time
 			node.Handle(env, func(sender peer.ID, request *protocol.SubmitRequest) {
 				if n.getServiceTime == nil || len(request.Transactions) == 0 {
@@ -157,7 +162,7 @@ func (n *network) handleRequest(env node.Env, sender peer.ID, request *protocol.
 			request.Transactions = nil
 		}
 		batch := protocol.NewBatch(env.Self().Index, uint64(n.batchCount), request.Transactions)
-		reply.Fingerprints = append(reply.Fingerprints, batch.Header.ComputeFingerprint())
+		reply.Fingerprint = batch.Header.ComputeFingerprint()
 		if b == dropping {
 			env.Send(reply, sender)
 			return
@@ -193,6 +198,9 @@ func (n *network) finalizeBlock() {
 		for _, raw := range transactions {
 			if transaction := n.transactions[binary.BigEndian.Uint64(raw)]; !transaction.isFinished {
 				transaction.Finish()
+				for _, other := range n.copies[transaction] {
+					other.Finish()
+				}
 				n.waits = append(n.waits, n.world.Now().Sub(transaction.ArrivedAt))
 			}
 		}
@@ -206,7 +214,7 @@ func (n *network) makeTransaction() *Transaction {
 	transaction := &Transaction{
 		Raw: binary.BigEndian.AppendUint64(nil, uint64(len(n.transactions))), ArrivedAt: n.world.Now(), ShouldRetry: func() bool { return true },
 	}
-	transaction.Account, n.transactions = uint64(len(n.transactions)), append(n.transactions, transaction)
+	transaction.ID, n.transactions = transaction.Raw.ComputeID(), append(n.transactions, transaction)
 	return transaction
 }
 
@@ -224,7 +232,10 @@ func (n *network) runLoad(rate int, duration time.Duration) time.Duration {
 	firstIndex := len(n.transactions)
 	for range duration / submitInterval {
 		for range time.Duration(rate) * submitInterval / time.Second {
-			n.submitTransaction(n.routers[n.world.Random().IntN(len(n.routers))])
+			gatewayIndex := n.world.Random().IntN(len(n.routers))
+			if transaction := n.submitTransaction(n.routers[gatewayIndex]); n.routeCopies != nil {
+				n.routeCopies(transaction, gatewayIndex)
+			}
 		}
 		n.world.RunFor(submitInterval)
 	}

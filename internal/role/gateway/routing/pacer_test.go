@@ -17,25 +17,25 @@ func TestFlushIntervalFollowsLongBlockInterval(t *testing.T) {
 		parameters.BlockIntervalMs = blockIntervalMs
 		p := newPacer(&parameters)
 		p.lastFlushAt = now
-		if partial, full := p.getDelay(now, 1), p.getDelay(now, parameters.ChunkTransactions); partial != expected || full != 0 {
+		if partial, full := p.getDelay(now, 1, 0), p.getDelay(now, parameters.ChunkTransactions, 0); partial != expected || full != 0 {
 			t.Errorf("BlockIntervalMs=%d: delays %s for a partial and %s for a full request, expected %s and 0", blockIntervalMs, partial, full, expected)
 		}
 	}
 }
 
-func TestSmallRequestWaitsForHalfACertification(t *testing.T) {
+func TestSmallRequestWaitsForHalfARoundTrip(t *testing.T) {
 	parameters, now := protocol.GetDefaultParameters(), time.Unix(1_000_000, 0)
 	for name, test := range map[string]struct {
-		queuedCount               int
-		certifyDuration, expected time.Duration
+		queuedCount         int
+		roundTrip, expected time.Duration
 	}{
-		"one site":      {31, 5 * time.Millisecond, 20 * time.Millisecond},
-		"three regions": {31, 84 * time.Millisecond, 42 * time.Millisecond},
-		"stall":         {31, 4 * time.Second, 75 * time.Millisecond},
-		"large request": {32, 4 * time.Second, 20 * time.Millisecond},
+		"one site":      {63, 5 * time.Millisecond, 20 * time.Millisecond},
+		"three regions": {63, 84 * time.Millisecond, 42 * time.Millisecond},
+		"distant":       {63, 4 * time.Second, 75 * time.Millisecond},
+		"large request": {64, 4 * time.Second, 20 * time.Millisecond},
 	} {
 		p := newPacer(&parameters)
-		p.lastFlushAt, p.certifyDuration = now, test.certifyDuration
-		require.Equal(t, test.expected, p.getDelay(now, test.queuedCount), name)
+		p.lastFlushAt = now
+		require.Equal(t, test.expected, p.getDelay(now, test.queuedCount, test.roundTrip), name)
 	}
 }

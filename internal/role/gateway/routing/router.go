@@ -6,11 +6,20 @@
 // when much newer batches are ordered before its own, or when its height seals without the transactions. A retry may
 // order a transaction twice, which its nonce makes harmless.
 //
-// Slowness must not multiply traffic. An author with a late request gets no further one, late requests are repeated
-// only within a hedge budget, and a stall of consensus makes no request late.
+// Slowness must not multiply traffic. An author with a late request gets no further one, and a stall of consensus makes
+// no request late. A late request is repeated only within a hedge budget, and only at an author that is idle or has
+// answered a later request. So the hedge avoids the authors that failed at the same moment, and an overload has none.
 //
-// While clients send many copies, a transaction goes first to the home of its account, an author on which
-// all gateways agree and which drops the copies.
+// # Copies
+//
+// Clients may send a transaction through many gateways, which do not know each other. Each gateway therefore sends a
+// claim of every transaction to the same few collectors, the registrars, which tell it of any earlier claim. It then
+// defers its copy, and answers its client from the seal like the gateway that routes it. No request waits for a
+// registrar, and none can forge a claim. A gateway that claims a transaction and fails or withholds it costs the
+// others one timeout. Skewed clocks and lost claims only let copies be ordered.
+//
+// Claims cross in flight if copies arrive at about the same time. So new transactions wait for notices as long as recent
+// copies have needed, which is not at all without copies (journal/copies.md).
 package routing
 
 import (
@@ -28,21 +37,30 @@ import (
 	"github.com/remint/remint/internal/runtime/trace"
 )
 
-// hedgeShare of the transactions may be repeated while their authors may still answer. That is below minCopyPercent.
+// hedgeShare of the transactions may be repeated while their authors may still answer.
 const hedgeShare = 0.1
 
 // Transaction is one transaction on its way to a block. The router retries it until Finish.
 type Transaction struct {
 	Raw       protocol.RawTransaction
-	Account   uint64
+	ID        protocol.Hash
 	ArrivedAt time.Time
 	// ShouldRetry is called before each retry. If it returns false, the router drops the transaction.
 	ShouldRetry func() bool
 	isFinished  bool
-	// A home has refused the transaction homeRetryCount times, last at homeRefusedAt.
-	homeRetryCount int
-	homeRefusedAt  time.Time
+	// claimedAt is the local time of the claim, and claimTimeNs the time that it states.
+	claimedAt   time.Time
+	claimTimeNs uint64
+	// isCopy is set once an earlier claim is known. If that precedes isSent, the transaction isDeferred until the seal of
+	// dueHeight.
+	isCopy, isSent, isDeferred bool
+	dueHeight                  uint64
+	// isRetry exempts the transaction from the pacer.
+	isRetry   bool
+	suspicion suspicion
 }
+
+func (t *Transaction) needsRequest() bool { return !t.isFinished && !t.isDeferred }
 
 // Finish ends the routing of t.
 func (t *Transaction) Finish() { t.isFinished = true }
@@ -55,10 +73,10 @@ type request struct {
 	transactions                              []*Transaction
 	arrivedAt, sentAt, certifiedAt, orderedAt time.Time
 	// isLate is set if the reply has missed its timeout, and isClosed once the request is ordered or given up.
-	isHome, isLate, isCertified, isClosed bool
-	// fingerprints holds the batches of the reply that are not finalized, and height the last height of the others.
-	fingerprints []protocol.Hash
-	height       uint64
+	isLate, isCertified, isClosed bool
+	// fingerprint is that of the batch in the reply, and height that of its block.
+	fingerprint protocol.Hash
+	height      uint64
 }
 
 func (q *request) hasUnfinished() bool {
@@ -81,11 +99,7 @@ type Router struct {
 	// cancelFlush stops the timer of the next flushQueue.
 	cancelFlush func()
 
-	// homeQueue holds the new transactions while home is active. Retries use queue.
-	home            homeMode
-	homeQueue       []*Transaction
-	lastHomeFlushAt time.Time
-	cancelHomeFlush func()
+	claims claimState
 
 	lastRequestID uint64
 	// unordered holds the requests that wait for a reply or a block, and ordered those that wait for
@@ -101,7 +115,7 @@ type Router struct {
 	isCheckScheduled                         bool
 
 	batchTimer, replyTimer, orderTimer, sealTimer node.StageTimer
-	requestCounter, retryCounter                  prometheus.Counter
+	requestCounter, retryCounter, deferralCounter prometheus.Counter
 }
 
 // NewRouter starts a router and connects to collectors.
@@ -109,7 +123,7 @@ func NewRouter(env node.Env, committee *protocol.Committee) *Router {
 	r := &Router{
 		env: env, pool: newAuthorPool(env, committee),
 		hedges: selector.NewHedgeBudget(hedgeShare, maxWindow*committee.Parameters.ChunkTransactions),
-		pacer:  newPacer(&committee.Parameters), cancelFlush: func() {}, cancelHomeFlush: func() {},
+		pacer:  newPacer(&committee.Parameters), cancelFlush: func() {},
 		// Replies to an earlier process must not match the requests of this one.
 		lastRequestID:   env.Random().Uint64() >> 16,
 		unsealedBatches: map[protocol.Hash]orderedBatch{},
@@ -119,7 +133,10 @@ func NewRouter(env node.Env, committee *protocol.Committee) *Router {
 		sealTimer:       node.NewStageTimer(env, "gateway_ordered_to_sealed"),
 		requestCounter:  node.NewCounter(env, "remint_gateway_requests_total", "Groups of transactions sent to collectors."),
 		retryCounter:    node.NewCounter(env, "remint_gateway_rerouted_total", "Transactions resubmitted after a collector refused or failed."),
+		deferralCounter: node.NewCounter(env, "remint_gateway_deferred_copies_total", "Transactions left to another gateway that had claimed them."),
 	}
+	r.claims.hold.step = r.pacer.minInterval / 2
+	node.Handle(env, r.handleNotice, peer.Collector)
 	node.Handle(env, r.handleReply, peer.Collector)
 	node.Handle(env, r.handleRefusal, peer.Collector)
 	return r
@@ -127,44 +144,39 @@ func NewRouter(env node.Env, committee *protocol.Committee) *Router {
 
 // Route sends transactions to collectors. The caller bounds the number of unfinished ones.
 func (r *Router) Route(transactions ...*Transaction) {
-	if r.home.isActive(r.env.Now()) {
-		r.homeQueue = append(r.homeQueue, transactions...)
-	} else {
-		r.queue = append(r.queue, transactions...)
-	}
+	r.claimTransactions(transactions)
 	r.flushQueue()
 }
 
 func (r *Router) flushQueue() {
-	r.flushHomeQueue()
 	r.cancelFlush()
 	for len(r.queue) > 0 {
 		count, operationCount := r.pacer.fillRequest(r.queue)
-		delay := r.pacer.getDelay(r.env.Now(), operationCount)
-		if delay > 0 && count == len(r.queue) {
+		delay := r.pacer.getDelay(r.env.Now(), operationCount, r.pool.medianRoundTrip)
+		if delay > 0 && count == len(r.queue) && !r.queue[0].isRetry {
 			r.cancelFlush = r.env.After(delay, r.flushQueue)
 			return
 		}
-		a := r.pool.pickAuthor()
+		a := r.pool.pickAuthor(r.queue[0].suspicion)
 		if a == nil {
 			r.cancelFlush = r.env.After(r.pacer.minInterval, r.flushQueue)
 			return
 		}
-		r.sendRequest(a, slices.Clone(r.queue[:count]), false)
+		r.sendRequest(a, slices.Clone(r.queue[:count]))
 		r.pacer.lastFlushAt = r.env.Now()
 		clear(r.queue[:count])
 		r.queue = r.queue[count:]
 	}
 }
 
-func (r *Router) sendRequest(a *author, transactions []*Transaction, isHome bool) {
-	if transactions = slices.DeleteFunc(transactions, func(t *Transaction) bool { return t.isFinished }); len(transactions) == 0 {
+func (r *Router) sendRequest(a *author, transactions []*Transaction) {
+	if transactions = slices.DeleteFunc(transactions, func(t *Transaction) bool { return !t.needsRequest() }); len(transactions) == 0 {
 		return
 	}
 	r.lastRequestID++
-	message := &protocol.SubmitRequest{RequestID: r.lastRequestID, Transactions: make([]protocol.RawTransaction, len(transactions)), IsHome: isHome}
+	message := &protocol.SubmitRequest{RequestID: r.lastRequestID, Transactions: make([]protocol.RawTransaction, len(transactions))}
 	for index, transaction := range transactions {
-		message.Transactions[index] = transaction.Raw
+		message.Transactions[index], transaction.isSent = transaction.Raw, true
 	}
 	r.env.Send(message, a.id)
 	r.requestCounter.Inc()
@@ -172,7 +184,7 @@ func (r *Router) sendRequest(a *author, transactions []*Transaction, isHome bool
 	r.pool.certification.StartRequest(a)
 	r.pool.ordering.StartRequest(a)
 	r.unordered = append(r.unordered, &request{
-		id: r.lastRequestID, author: a, transactions: transactions, isHome: isHome,
+		id: r.lastRequestID, author: a, transactions: transactions,
 		arrivedAt: transactions[0].ArrivedAt, sentAt: r.env.Now(),
 	})
 	r.batchTimer.Observe(r.env.Now().Sub(transactions[0].ArrivedAt))
@@ -193,7 +205,7 @@ func (r *Router) findUnanswered(a *author, id uint64) *request {
 func (r *Router) handleReply(sender peer.ID, reply *protocol.SubmitReply) {
 	a, now := r.pool.authors[sender.Index], r.env.Now()
 	if reply.RequestID == protocol.ProbeID && a.isProbeOpen {
-		a.isProbeOpen, a.isAccepting = false, true
+		r.pool.recordAcceptance(a)
 		r.flushQueue()
 	}
 	q := r.findUnanswered(a, reply.RequestID)
@@ -201,18 +213,14 @@ func (r *Router) handleReply(sender peer.ID, reply *protocol.SubmitReply) {
 		return
 	}
 	// Screening has passed the transactions, so an honest author has a batch for them.
-	if len(reply.Fingerprints) == 0 {
+	if reply.Fingerprint == (protocol.Hash{}) {
 		r.failRequest(q)
 		r.flushQueue()
 		return
 	}
 	r.endCertification(q)
-	r.pool.recordCertificate(a, now.Sub(q.sentAt))
-	r.pacer.certifyDuration = r.pool.certification.GetLatency(now, nil)
-	q.isCertified, q.certifiedAt, q.fingerprints = true, now, reply.Fingerprints
-	if q.isHome {
-		r.home.recordShare(reply.CopyPercent, now)
-	}
+	r.pool.recordCertificate(a, q.sentAt)
+	q.isCertified, q.certifiedAt, q.fingerprint = true, now, reply.Fingerprint
 	r.replyTimer.Observe(now.Sub(q.arrivedAt))
 	r.matchBatch(q)
 	r.flushQueue()
@@ -229,11 +237,9 @@ func (r *Router) handleRefusal(sender peer.ID, refusal *protocol.SubmitRefusal) 
 		return
 	}
 	r.pool.recordRefusal(a, refusal.RetryDelayMs)
-	firstIndex := min(refusal.AcceptedCount, len(q.transactions))
-	if q.isHome {
-		r.retryAtHome(q, firstIndex)
-	}
-	r.requeueTransactions(q, firstIndex)
+	acceptedCount := min(refusal.AcceptedCount, len(q.transactions))
+	r.retryTransactions(q.transactions[acceptedCount:])
+	q.transactions = q.transactions[:acceptedCount]
 	if refusal.AcceptedCount == 0 {
 		r.closeRequest(q)
 	}
@@ -246,37 +252,26 @@ func (r *Router) HandleBlock(block *protocol.Block) {
 		return
 	}
 	r.blockHeight, r.pool.lastBlockAt = block.Header.Height, r.env.Now()
-	r.pacer.recordBlock(&block.Header)
-	// A home may answer a later request with one of these batches.
-	if len(r.unordered) == 0 && !r.home.isActive(r.env.Now()) {
-		return
-	}
-	for _, header := range block.Payload.Batches {
-		r.unsealedBatches[header.ComputeFingerprint()] = orderedBatch{author: header.Author, height: block.Header.Height}
+	if len(r.unordered) > 0 {
+		for _, header := range block.Payload.Batches {
+			r.unsealedBatches[header.ComputeFingerprint()] = orderedBatch{author: header.Author, height: block.Header.Height}
+		}
 	}
 	for _, q := range r.unordered {
 		r.matchBatch(q)
 	}
+	r.markOverdue()
 }
 
-// matchBatch moves q to ordered once the batches that its author promised are finalized.
+// matchBatch moves q to ordered once the batch that its author promised is finalized.
 func (r *Router) matchBatch(q *request) {
-	if q.isClosed {
-		return
-	}
-	q.fingerprints = slices.DeleteFunc(q.fingerprints, func(fingerprint protocol.Hash) bool {
-		batch, found := r.unsealedBatches[fingerprint]
-		if found = found && batch.author == q.author.id.Index; found {
-			q.height = max(q.height, batch.height)
-		}
-		return found
-	})
-	if len(q.fingerprints) > 0 || q.height == 0 {
+	batch, found := r.unsealedBatches[q.fingerprint]
+	if q.isClosed || !found || batch.author != q.author.id.Index {
 		return
 	}
 	r.closeRequest(q)
-	q.orderedAt = r.env.Now()
-	r.pool.recordLatency(r.pool.ordering, q.author, q.orderedAt.Sub(q.sentAt))
+	q.orderedAt, q.height = r.env.Now(), batch.height
+	r.pool.recordOrdering(q.author, q.sentAt)
 	if q.certifiedAt.After(r.lastOrderedCertifiedAt) {
 		r.lastOrderedCertifiedAt = q.certifiedAt
 	}
@@ -297,10 +292,11 @@ func (r *Router) HandleSealed(block *protocol.Block) {
 		r.sealTimer.Observe(r.env.Now().Sub(q.orderedAt))
 		if q.hasUnfinished() {
 			r.pool.ejectAuthor(q.author)
-			r.requeueTransactions(q, 0)
+			r.retryRequest(q)
 		}
 		return true
 	})
+	r.retryOverdue(&block.Header)
 	maps.DeleteFunc(r.unsealedBatches, func(_ protocol.Hash, batch orderedBatch) bool { return batch.height <= height })
 	r.flushQueue()
 }

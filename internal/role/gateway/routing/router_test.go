@@ -6,8 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/testing/simulation"
 )
 
@@ -17,7 +18,7 @@ const normalWait = 50*time.Millisecond + 2*regionDelay + orderDelay + blockInter
 func TestBatchRateAndLocality(t *testing.T) {
 	for _, gatewayCount := range []int{1, 4, 8, 16} {
 		t.Run(fmt.Sprintf("gateways=%d", gatewayCount), func(t *testing.T) {
-			const rate, seconds = 25_000, 4
+			const rate, seconds, targetBatchRate = 25_000, 4, 400
 			n := newNetwork(t, gatewayCount, nil)
 			n.runLoad(rate, 2*time.Second)
 			p99 := n.runLoad(rate, seconds*time.Second)
@@ -49,8 +50,8 @@ func TestSilentAuthorsCostOneTimeout(t *testing.T) {
 			}
 		})
 		n.runLoad(3000, 8*time.Second)
-		// Until every silent author has had a timeout, a retry can go to another of them.
-		maxWait := normalWait + time.Duration(silentCount/3+1)*(certifyDelay+timeoutMargin)
+		// If all near authors are silent, most hedges wait until a distant one has answered.
+		maxWait := normalWait + time.Duration(1+silentCount/nearAuthorCount)*(certifyDelay+timeoutMargin)
 		wait := slices.Max(n.waits)
 		if wait > maxWait || n.batchedCount != len(n.waits) {
 			t.Errorf("silentCount=%d: maximum wait=%s batchedCount=%d, expected at most %s and no copy",
@@ -61,6 +62,30 @@ func TestSilentAuthorsCostOneTimeout(t *testing.T) {
 			t.Errorf("silentCount=%d: remoteCount=%d afterwards, expected 0", silentCount, n.remoteCount)
 		}
 	}
+}
+
+func TestReturningAuthorsDisplaceNone(t *testing.T) {
+	n := newNetwork(t, 1, nil)
+	pool := n.routers[0].pool
+	stopped := slices.Clone(pool.preference[:len(pool.preference)/4])
+	for _, a := range stopped {
+		n.collectors[a.id.Index].CrashSilently(time.Second)
+	}
+	n.runLoad(3000, 5*time.Second)
+	expected := slices.Clone(pool.candidates)
+	for _, a := range stopped {
+		n.collectors[a.id.Index].Restart()
+	}
+	n.runLoad(3000, 5*time.Second)
+	require.ElementsMatch(t, expected, pool.candidates)
+}
+
+func TestGeneralDelayCausesFewHedges(t *testing.T) {
+	n := newNetwork(t, 1, nil)
+	n.runLoad(10_000, 2*time.Second)
+	n.world.SetLinkDelay(func(peer.ID, peer.ID) time.Duration { return 400 * time.Millisecond })
+	n.runLoad(10_000, 4*time.Second)
+	require.LessOrEqual(t, n.batchedCount, len(n.waits)*101/100)
 }
 
 func TestFaultyThirdIsAvoided(t *testing.T) {
@@ -117,8 +142,8 @@ func TestJitterCausesFewRetries(t *testing.T) {
 func TestStallingAuthorsCauseFewDuplicates(t *testing.T) {
 	n := newNetwork(t, 3, func(int) behavior { return stalling })
 	n.runLoad(50_000, 10*time.Second)
-	if n.batchedCount >= len(n.waits)*(100+minCopyPercent)/100 {
-		t.Fatalf("batchedCount=%d for %d transactions, expected too few copies to start home routing",
+	if n.batchedCount >= len(n.waits)*120/100 {
+		t.Fatalf("batchedCount=%d for %d transactions, expected under 20%% copies",
 			n.batchedCount, len(n.waits))
 	}
 }
@@ -198,7 +223,7 @@ func TestLostRequestsDoNotHoldTheWindowsOfWorkingAuthors(t *testing.T) {
 		n.behaviors[index] = silent
 	}
 	for _, a := range router.pool.candidates {
-		router.sendRequest(a, []*Transaction{n.makeTransaction()}, false)
+		router.sendRequest(a, []*Transaction{n.makeTransaction()})
 		router.pool.recordRefusal(a, 0)
 	}
 	n.world.RunFor(200 * time.Millisecond)

@@ -76,7 +76,7 @@ func getByteScale(message node.Message, scale int) int {
 	switch message.(type) {
 	case *protocol.SubmitRequest, *protocol.BatchOffer, *protocol.BatchReply, *execution.Job, *execution.JobResult,
 		*protocol.ChunkPush, *protocol.ChunkReply, *protocol.RelayRequest, *protocol.RelayedPush, *protocol.Challenge,
-		*replica.BlockPart, *fetch.Fragment:
+		*protocol.ClaimRequest, *protocol.ClaimNotice, *replica.BlockPart, *fetch.Fragment:
 		return scale
 	}
 	return 1

@@ -13,17 +13,17 @@ import (
 	"github.com/remint/remint/internal/runtime/node"
 )
 
-func TestHomeRoutingAnswersEveryCopyThroughRandomFaults(t *testing.T) {
+func TestEveryCopyIsAnsweredThroughRandomFaults(t *testing.T) {
 	const faultDuration, groupInterval = 4 * time.Second, 100 * time.Millisecond
-	copyPercent := 0
+	noticeCount := 0
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount, 4); seed++ {
 		_, err := runScenario(seed, getLog(), func(r *run) error {
 			if r.isCollusion {
 				return nil
 			}
 			r.world.AddObserver(func(_, _ peer.ID, message node.Message) {
-				if reply, isReply := message.(*protocol.SubmitReply); isReply {
-					copyPercent = max(copyPercent, reply.CopyPercent)
+				if _, isNotice := message.(*protocol.ClaimNotice); isNotice {
+					noticeCount++
 				}
 			})
 			r.client = startClient(r, 0)
@@ -39,7 +39,7 @@ func TestHomeRoutingAnswersEveryCopyThroughRandomFaults(t *testing.T) {
 		}, func(r *run) { r.windowTransactions, r.chunkTransactions = 10_000, 32 })
 		require.NoError(t, err)
 	}
-	if copyPercent == 0 {
-		t.Error("no home dropped a copy")
+	if noticeCount == 0 {
+		t.Error("no registrar found a copy")
 	}
 }

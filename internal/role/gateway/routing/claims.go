@@ -1,0 +1,143 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+)
+
+const (
+	// Claims go to registrarCount collectors. One of them is replaced every registrarHeights, so that no fixed set of
+	// faulty or distant collectors can hide the copies.
+	registrarCount   = 6
+	registrarHeights = 64
+)
+
+// claimState holds the transactions that other gateways may be routing too.
+type claimState struct {
+	unsent []protocol.Claim
+	// current and previous hold each transaction for at least the longest hold. current began at generationAt.
+	current, previous map[protocol.ClaimKey]*Transaction
+	generationAt      time.Time
+	hold              holdEstimator
+	// held holds the transactions that wait for notices, and deferred those that another gateway routes. Both are
+	// in the order of arrival. overdue holds the deferred ones that must be sealed by their dueHeight.
+	held, deferred, overdue []*Transaction
+	sealedTimeNs            uint64
+	isTickScheduled         bool
+}
+
+// claimTransactions announces transactions, and queues them after the hold.
+func (r *Router) claimTransactions(transactions []*Transaction) {
+	c, now := &r.claims, r.env.Now()
+	if now.Sub(c.generationAt).Abs() >= c.hold.getMaxHold() {
+		c.current, c.previous, c.generationAt = make(map[protocol.ClaimKey]*Transaction, len(c.current)), c.current, now
+	}
+	// The random part breaks ties between coarse clocks.
+	timeNs := uint64(now.UnixNano()) + r.env.Random().Uint64N(uint64(time.Microsecond))
+	for _, t := range transactions {
+		claim := protocol.MakeClaim(t.ID, timeNs)
+		t.claimedAt, t.claimTimeNs = now, timeNs
+		c.current[claim.Key], c.unsent = t, append(c.unsent, claim)
+	}
+	c.hold.recordClaims(len(transactions))
+	c.held = append(c.held, transactions...)
+	if !c.isTickScheduled {
+		r.tickClaims()
+	}
+	r.releaseHeld()
+}
+
+// tickClaims sends the claims, and repeats while any transaction is new or held.
+func (r *Router) tickClaims() {
+	c := &r.claims
+	if c.isTickScheduled = len(c.unsent)+len(c.held) > 0; !c.isTickScheduled {
+		return
+	}
+	for claims := range slices.Chunk(c.unsent, protocol.MaxClaims) {
+		r.env.Send(&protocol.ClaimRequest{Claims: claims, MinTimeNs: c.sealedTimeNs}, r.listRegistrars()...)
+	}
+	c.unsent = nil
+	c.hold.updateHold(r.env.Now())
+	r.env.After(c.hold.step, func() {
+		r.tickClaims()
+		r.releaseHeld()
+		r.flushQueue()
+	})
+}
+
+// listRegistrars depends only on the registry and the height, so gateways agree on all or nearly all of them.
+func (r *Router) listRegistrars() []peer.ID {
+	order := r.pool.commonOrder
+	registrars := make([]peer.ID, min(registrarCount, len(order)))
+	for offset := range registrars {
+		registrars[offset] = order[(r.blockHeight/registrarHeights+uint64(offset))%uint64(len(order))].id
+	}
+	return registrars
+}
+
+func (r *Router) releaseHeld() {
+	c, now := &r.claims, r.env.Now()
+	for len(c.held) > 0 && now.Sub(c.held[0].claimedAt).Abs() >= c.hold.duration {
+		if c.held[0].needsRequest() {
+			r.queue = append(r.queue, c.held[0])
+		}
+		c.held[0], c.held = nil, c.held[1:]
+	}
+}
+
+// handleNotice defers the unsent transactions that have an earlier claim. A claim from before the sealed block may
+// belong to an attempt that has ended. The earliest claim is never deferred, so no two gateways wait for each other.
+func (r *Router) handleNotice(_ peer.ID, notice *protocol.ClaimNotice) {
+	c, now := &r.claims, r.env.Now()
+	for _, claim := range notice.Claims {
+		t := c.current[claim.Key]
+		if t == nil {
+			t = c.previous[claim.Key]
+		}
+		if t == nil || t.isCopy || claim.TimeNs >= t.claimTimeNs || claim.TimeNs < c.sealedTimeNs || claim != protocol.MakeClaim(t.ID, claim.TimeNs) {
+			continue
+		}
+		t.isCopy = true
+		c.hold.recordCopy(now.Sub(t.claimedAt).Abs())
+		if !t.isSent {
+			t.isDeferred, c.deferred = true, append(c.deferred, t)
+			r.deferralCounter.Inc()
+		}
+	}
+}
+
+// markOverdue gives the latest height to the deferred transactions that the other gateway should have had ordered,
+// even after a hedge. While this gateway's own transactions of that age wait, the delay is general, and none is due.
+func (r *Router) markOverdue() {
+	c := &r.claims
+	timeout := c.hold.duration + r.pool.getCommonTimeout(r.pool.certification) + r.pool.getCommonTimeout(r.pool.ordering)
+	for len(c.deferred) > 0 {
+		if t := c.deferred[0]; !t.isFinished {
+			if r.env.Now().Sub(t.claimedAt).Abs() < timeout || r.hasUnorderedBefore(t.claimedAt) {
+				return
+			}
+			t.dueHeight, c.overdue = r.blockHeight, append(c.overdue, t)
+		}
+		c.deferred[0], c.deferred = nil, c.deferred[1:]
+	}
+}
+
+func (r *Router) hasUnorderedBefore(limit time.Time) bool {
+	index := slices.IndexFunc(r.unordered, func(q *request) bool { return !q.isClosed })
+	return index >= 0 && r.unordered[index].sentAt.Before(limit) || len(r.queue) > 0 && r.queue[0].claimedAt.Before(limit)
+}
+
+// retryOverdue routes the deferred transactions that the seal of header has not ended, whatever others claim.
+func (r *Router) retryOverdue(header *protocol.BlockHeader) {
+	c := &r.claims
+	c.sealedTimeNs = header.TimeMs * uint64(time.Millisecond)
+	count := 0
+	for ; count < len(c.overdue) && c.overdue[count].dueHeight <= header.Height; count++ {
+		c.overdue[count].isDeferred = false
+	}
+	r.retryTransactions(c.overdue[:count])
+	c.overdue = slices.Delete(c.overdue, 0, count)
+}

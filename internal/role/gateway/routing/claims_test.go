@@ -1,0 +1,135 @@
+package routing
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+// startBots gives each further transaction a copy at 0 to 5 other gateways, which takes remoteDelay to another region.
+func (n *network) startBots(remoteDelay time.Duration) {
+	n.routeCopies = func(original *Transaction, gatewayIndex int) {
+		for offset := range n.world.Random().IntN(len(n.routers)) {
+			index, delay := (gatewayIndex+1+offset)%len(n.routers), remoteDelay
+			if index%regionCount == gatewayIndex%regionCount {
+				delay = 0
+			}
+			n.world.After(delay, func() { n.routeCopy(original, index) })
+		}
+	}
+}
+
+func (n *network) routeCopy(original *Transaction, gatewayIndex int) {
+	other := &Transaction{Raw: original.Raw, ID: original.ID, ArrivedAt: n.world.Now(), ShouldRetry: original.ShouldRetry}
+	n.copies[original] = append(n.copies[original], other)
+	n.routers[gatewayIndex].Route(other)
+}
+
+// sendClaim registers a claim of transaction that precedes any later Route, for a gateway that will not route it.
+func (n *network) sendClaim(gatewayIndex int, transaction *Transaction) {
+	claim := protocol.MakeClaim(transaction.ID, uint64(n.world.Now().UnixNano()))
+	n.gateways[gatewayIndex].Env().Send(&protocol.ClaimRequest{Claims: []protocol.Claim{claim}}, n.routers[0].listRegistrars()...)
+}
+
+func TestCopiesDieFromTheFirstSecond(t *testing.T) {
+	for _, remoteDelay := range []time.Duration{0, regionDelay} {
+		t.Run(fmt.Sprint("remoteDelay=", remoteDelay), func(t *testing.T) {
+			n := newNetwork(t, 6, nil)
+			expected := n.runLoad(10_000, time.Second)
+			n.startBots(remoteDelay)
+			require.LessOrEqual(t, n.runLoad(10_000, time.Second), expected*115/100)
+			require.LessOrEqual(t, n.batchedCount, len(n.waits)*110/100)
+			n.routeCopies = nil
+			n.runLoad(10_000, 2*time.Second)
+			for _, router := range n.routers {
+				require.Zero(t, router.claims.hold.duration)
+				require.Empty(t, slices.Concat(router.claims.held, router.claims.overdue))
+			}
+		})
+	}
+}
+
+func TestCopiesDieDespiteSilentRegistrarsAndSkewedClocks(t *testing.T) {
+	n := newNetwork(t, 6, nil)
+	n.world.SetFilter(func(from, _ peer.ID, message node.Message) bool {
+		_, isNotice := message.(*protocol.ClaimNotice)
+		return !isNotice || n.getRegion(from) != 0
+	})
+	n.gateways[1].SetClockSkew(-30 * time.Millisecond)
+	n.gateways[2].SetClockSkew(20 * time.Millisecond)
+	n.startBots(0)
+	require.LessOrEqual(t, n.runLoad(5000, 4*time.Second), normalWait+2*regionDelay)
+	require.LessOrEqual(t, n.batchedCount, len(n.waits)*110/100)
+}
+
+func TestRegistrarCannotForgeOrBackdateAClaim(t *testing.T) {
+	n := newNetwork(t, 1, nil)
+	expected := n.runLoad(3000, time.Second)
+	n.world.AddObserver(func(from, to peer.ID, message node.Message) {
+		if request, isRequest := message.(*protocol.ClaimRequest); isRequest {
+			backdated := slices.Clone(request.Claims)
+			for index := range backdated {
+				backdated[index].TimeNs--
+			}
+			n.world.After(0, func() {
+				n.collectors[to.Index].Env().Send(&protocol.ClaimNotice{Claims: slices.Concat(request.Claims, backdated)}, from)
+			})
+		}
+	})
+	require.LessOrEqual(t, n.runLoad(3000, time.Second), expected+blockInterval)
+	require.Empty(t, n.routers[0].claims.deferred)
+}
+
+func TestWithheldTransactionCostsOneTimeout(t *testing.T) {
+	n := newNetwork(t, 2, nil)
+	n.runLoad(1000, time.Second)
+	n.waits = nil
+	transaction := n.makeTransaction()
+	node.Repeat(n.gateways[1].Env(), blockInterval, func() { n.sendClaim(1, transaction) })
+	n.world.RunFor(4 * blockInterval)
+	// The first transaction makes the second one wait for the pacer.
+	n.submitTransaction(n.routers[0])
+	n.routers[0].Route(transaction)
+	n.world.RunFor(blockInterval)
+	require.True(t, transaction.isDeferred)
+	require.True(t, n.world.RunUntil(func() bool { return transaction.isFinished }, 5*normalWait/2))
+}
+
+func TestClaimFromBeforeTheSealedBlockDefersNothing(t *testing.T) {
+	n := newNetwork(t, 2, nil)
+	transaction := n.makeTransaction()
+	n.sendClaim(1, transaction)
+	n.world.RunFor(sealDelay + 2*blockInterval)
+	n.submitTransaction(n.routers[0])
+	n.routers[0].Route(transaction)
+	require.True(t, n.world.RunUntil(func() bool { return transaction.isFinished }, normalWait))
+}
+
+func TestStallReleasesNoCopies(t *testing.T) {
+	n := newNetwork(t, 6, nil)
+	n.startBots(0)
+	n.world.After(time.Second, func() { n.isStalled = true })
+	n.world.After(4*time.Second, func() { n.isStalled = false })
+	n.runLoad(3000, 6*time.Second)
+	require.LessOrEqual(t, n.batchedCount, len(n.waits)*110/100)
+}
+
+func TestCopiesSurviveFaultyAuthors(t *testing.T) {
+	for b := silent; b <= delaying; b++ {
+		n := newNetwork(t, 6, func(index int) behavior {
+			if index/clusterSize/regionCount%3 == 0 {
+				return b
+			}
+			return honest
+		})
+		n.startBots(0)
+		require.LessOrEqual(t, n.runLoad(3000, 5*time.Second), 4*time.Second, "behavior %d", b)
+	}
+}
