@@ -53,6 +53,7 @@ func newRootCommand() *cobra.Command {
 		newDemoCommand(), newDevnetCommand(), newNetworkCommand(), newNodeCommand(), newWorkerCommand(), newStatsCommand(), newBenchCommand(), newTraceCommand(), newVersionCommand(),
 		newKeygenCommand(), newGenesisCommand(), newMembershipCommand(), newStageCommand(), newRejectSealCommand(),
 		newWalletCommand(), newLoadCommand(), newGetCommand(), newStatusCommand(), newExportCommand(), newAuditCommand(), newCheckCommand(),
+		newIndexCommand(),
 	)
 	for _, command := range root.Commands() {
 		if !command.Runnable() {

@@ -5,6 +5,7 @@ package ledgertest
 import (
 	"encoding/json"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -123,17 +124,22 @@ func (l *Ledger) Seal(transactions ...protocol.RawTransaction) (receipts [][]byt
 	return l.sealAltered(transactions, func(*protocol.ExecutedBlock) {})
 }
 
-// sealAltered is Seal with a call of alter between execution and sealing.
-func (l *Ledger) sealAltered(transactions []protocol.RawTransaction, alter func(*protocol.ExecutedBlock)) (receipts [][]byte) {
+// SealWithoutReceipts seals one height with full batches of transactions, none of which may be atomic. Gateways serve
+// it only as a block and as state.
+func (l *Ledger) SealWithoutReceipts(transactions []protocol.RawTransaction) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.sealBatches(slices.Collect(slices.Chunk(transactions, protocol.MaxBatchTransactions)), func(*protocol.ExecutedBlock) {})
+}
+
+// sealBatches seals one height with a batch for each of groups. It requires the mutex.
+func (l *Ledger) sealBatches(groups [][]protocol.RawTransaction, alter func(*protocol.ExecutedBlock)) protocol.ExecutedBlock {
 	parent := l.seal.Header
 	block := protocol.Block{Header: protocol.BlockHeader{Height: parent.Height + 1, TimeMs: uint64(time.Now().Add(l.clockOffset).UnixMilli())}}
 	l.accumulateResults(&block.Header.ChainState)
 	var batches []protocol.Batch
-	for _, transaction := range transactions {
-		batches = append(batches,
-			protocol.NewBatch(0, block.Header.Height+1, protocol.AppendWithPadding(nil, transaction)))
+	for _, group := range groups {
+		batches = append(batches, protocol.NewBatch(0, block.Header.Height+1, group))
 		block.Payload.Batches = append(block.Payload.Batches, batches[len(batches)-1].Header)
 	}
 	block.Header.PayloadHash = block.Payload.ComputeHash()
@@ -143,6 +149,19 @@ func (l *Ledger) sealAltered(transactions []protocol.RawTransaction, alter func(
 	l.seal = protocol.Seal{Header: result.Header, Signature: l.chain.SignByThreshold(l.chain.Committee.MakeSealStatement(result.Header.ComputeID()))}
 	record := protocol.SealRecord{Approved: protocol.ApprovedResult{Result: *result}, Signature: l.seal.Signature}
 	l.blocks = append(l.blocks, &protocol.SealedBlock{Record: record, Block: block, Effects: executed.Effects})
+	return executed
+}
+
+// sealAltered is Seal with a call of alter between execution and sealing.
+func (l *Ledger) sealAltered(transactions []protocol.RawTransaction, alter func(*protocol.ExecutedBlock)) (receipts [][]byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	groups := make([][]protocol.RawTransaction, len(transactions))
+	for index, transaction := range transactions {
+		groups[index] = protocol.AppendWithPadding(nil, transaction)
+	}
+	executed := l.sealBatches(groups, alter)
+	block, result := &executed.Block, &executed.Result
 	for chunkIndex, chunk := range result.Chunks {
 		checked, err := chunk.CheckEffects(&executed.Effects[chunkIndex])
 		panicOnError(err)

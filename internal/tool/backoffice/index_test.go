@@ -1,0 +1,226 @@
+//go:build linux
+
+package backoffice
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/testing/postgrestest"
+)
+
+// logBuffer collects the log of an index.
+type logBuffer struct {
+	mutex sync.Mutex
+	text  strings.Builder
+}
+
+func captureLog(index *Index) *logBuffer {
+	buffer := new(logBuffer)
+	index.Logger = slog.New(slog.NewTextHandler(buffer, nil))
+	return buffer
+}
+
+func (b *logBuffer) Write(data []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.text.Write(data)
+}
+
+func (b *logBuffer) String() string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.text.String()
+}
+
+func (b *logBuffer) waitForText(t *testing.T, text string) {
+	t.Helper()
+	require.Eventually(t, func() bool { return strings.Contains(b.String(), text) }, waitTimeout, pollInterval, text)
+}
+
+func TestSnapshotOfAChangingLedgerResumes(t *testing.T) {
+	t.Parallel()
+	load, server := newMarketTraffic(t, 3), postgrestest.Start(t)
+	load.sealRandomBlocks(50)
+	// Each run of the index ends after one page.
+	for range 2 {
+		ctx, cancel := context.WithCancel(t.Context())
+		pageCount, previous := 0, server.Query("SELECT count(*) FROM pg_tables WHERE schemaname = 'remint'")[0]
+		load.beforeRange.Store(new(func() {
+			if load.sealRandomBlocks(10); pageCount == 1 {
+				server.WaitUntil("count(*) > CASE WHEN $1 = 0 THEN 0 ELSE 1 END FROM snapshot_results", previous)
+				cancel()
+			}
+			pageCount++
+		}))
+		require.ErrorIs(t, load.newIndex(server).Run(ctx), context.Canceled)
+		require.Equal(t, []string{"f|f"}, server.Query("SELECT is_ready, snapshot_key IS NULL FROM progress"))
+	}
+	load.beforeRange.Store(new(func() { load.sealRandomBlocks(10) }))
+	stop := load.startIndex(load.newIndex(server))
+	load.waitUntilIndexed(server)
+	load.requireEqualState(server)
+	load.requireExplainedBalances(server)
+	// The proofs of the reconciliation are several windows above the index.
+	stop()
+	load.sealRandomBlocks(reversalHeightCount)
+	load.requireReconciled(server)
+}
+
+func TestPrunedHeights(t *testing.T) {
+	t.Parallel()
+	load, server := newMarketTraffic(t, 4), postgrestest.Start(t)
+	load.sealRandomBlocks(40)
+	load.firstHeight.Store(30)
+	stop := load.startIndex(load.newIndex(server))
+	load.requireEqualState(server)
+	require.Equal(t, []string{"1|29|30"}, server.Query("SELECT *, (SELECT min(height) FROM events) FROM gaps"))
+	stop()
+
+	indexedHeight := load.height
+	load.sealRandomBlocks(40)
+	load.firstHeight.Store(indexedHeight + 20)
+	index := load.newIndex(server)
+	log := captureLog(index)
+	stop = load.startIndex(index)
+	log.waitForText(t, "--skip-pruned")
+	stop()
+	require.Equal(t, []string{fmt.Sprint(indexedHeight, "|t")}, server.Query("SELECT height, is_ready FROM progress"))
+
+	index.SkipsPrunedHeights = true
+	load.startIndex(index)
+	load.requireEqualState(server)
+	require.Equal(t, []string{"1|29", fmt.Sprint(indexedHeight+1, "|", indexedHeight+19)}, server.Query("SELECT * FROM gaps ORDER BY 1"))
+	load.firstHeight.Add(5)
+	output, err := load.reconcile(server)
+	require.NoError(t, err)
+	require.Contains(t, output, "last 16 heights")
+}
+
+func TestDatabaseOfAnotherLedgerIsRefused(t *testing.T) {
+	t.Parallel()
+	n, server := newNetwork(t, withRules(protocol.LatestRules)), postgrestest.Start(t)
+	n.sealOperations(1, client.Transfer(2, 1))
+	n.sealOperations(1, client.Transfer(2, 1))
+	stop := n.startIndex(n.newIndex(server))
+	n.waitUntilIndexed(server)
+	stop()
+	requireRefusal := func(other *network, message string) {
+		t.Helper()
+		require.ErrorContains(t, other.newIndex(server).Run(t.Context()), message)
+		_, err := other.reconcile(server)
+		require.ErrorContains(t, err, message)
+	}
+	requireRefusal(newNetwork(t, withRules(protocol.Rules5)), "indexes another network")
+
+	clone := newNetwork(t, withRules(protocol.LatestRules))
+	clone.blockTime = n.blockTime
+	for range 3 { // The clone has fewer, as many and then more heights.
+		clone.sealOperations(1, client.Transfer(3, 1))
+		requireRefusal(clone, "another ledger with this genesis")
+	}
+	n.requireReconciled(server)
+
+	server.Query("UPDATE progress SET schema_version = 2")
+	requireRefusal(n, "schema_version=2")
+}
+
+func TestSnapshotOfAnotherLedgerIsRefused(t *testing.T) {
+	t.Parallel()
+	n, clone, server := newNetwork(t, withRules(protocol.LatestRules)), newNetwork(t, withRules(protocol.LatestRules)), postgrestest.Start(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	clone.sealOperations(1, client.Transfer(3, 1))
+	var pageCount int
+	clone.beforeRange.Store(new(func() {
+		if pageCount++; pageCount == 2 {
+			server.WaitUntil("count(*) = 1 FROM snapshot_results")
+			cancel()
+		}
+	}))
+	require.ErrorIs(t, clone.newIndex(server).Run(ctx), context.Canceled)
+	n.sealOperations(1, client.Transfer(2, 1))
+	require.ErrorContains(t, n.newIndex(server).Run(t.Context()), "another ledger with this genesis")
+	require.Equal(t, []string{"f"}, server.Query("SELECT is_ready FROM progress"))
+}
+
+func TestRestoredDatabaseCatchesUp(t *testing.T) {
+	t.Parallel()
+	load, server := newMarketTraffic(t, 5), postgrestest.Start(t)
+	index := load.newIndex(server)
+	log := captureLog(index)
+	load.startIndex(index)
+	load.sealRandomBlocks(20)
+	load.waitUntilIndexed(server)
+	server.RunProgram("pg_dump", "--format=custom", "--file=backup", "--schema=remint", server.URL)
+	load.sealRandomBlocks(20)
+	load.waitUntilIndexed(server)
+	server.RunProgram("pg_restore", "--clean", "--single-transaction", "--dbname="+server.URL, "backup")
+	log.waitForText(t, "restored to an earlier height")
+	load.requireEqualState(server)
+	load.requireExplainedBalances(server)
+}
+
+func TestFailedTransactionLeavesNoHistory(t *testing.T) {
+	t.Parallel()
+	n, server := newNetwork(t, withRules(protocol.LatestRules)), postgrestest.Start(t)
+	stop := n.startIndex(n.newIndex(server))
+	n.waitUntilIndexed(server)
+	stop()
+	server.Query("ALTER TABLE accounts ADD CONSTRAINT injected CHECK (height < 2)")
+	n.sealOperations(1, client.Transfer(2, 1))
+	n.startIndex(n.newIndex(server))
+	server.WaitUntil("(SELECT count(*) FROM stored_events) = 1 AND NOT EXISTS (SELECT FROM events)")
+	server.Query("ALTER TABLE accounts DROP CONSTRAINT injected")
+	n.requireEqualState(server)
+	n.requireExplainedBalances(server)
+}
+
+func TestReconcileFindsADifferenceInEachTable(t *testing.T) {
+	t.Parallel()
+	n, server := newNetwork(t, withRules(protocol.LatestRules)), postgrestest.Start(t)
+	n.sealOperations(1, client.ListItem(0, 1, 5), client.CreateDrop(7, client.DropTerms{Supply: 5, Price: 10}))
+	n.sealOperations(2, client.BuyDrop(7, 10))
+	stop := n.startIndex(n.newIndex(server))
+	n.waitUntilIndexed(server)
+	stop()
+	n.requireReconciled(server)
+	for _, damage := range []struct{ statement, report string }{
+		{"UPDATE accounts SET balance = 7 WHERE account = 999", `accounts: unexpected row {"account":999,"balance":7,`},
+		{"DELETE FROM items WHERE (drop_id, serial) = (0, 500)", `items: missing row {"drop_id":0,"serial":500,`},
+		{"INSERT INTO stored_offers VALUES (1, 2, 3, NULL, 4, 5, false)", `stored_offers: unexpected row {"buyer":1,`},
+		{"UPDATE stored_listings SET price = 6", "stored_listings: unexpected row"},
+		{"UPDATE stored_sales SET price = 6", "stored_sales: missing row"},
+		{"DELETE FROM stored_events WHERE op = 'list_item'", "stored_events: missing row"},
+	} {
+		server.Query(damage.statement)
+		output, err := n.reconcile(server)
+		require.ErrorIs(t, err, ErrDifference)
+		require.Contains(t, output, damage.report)
+	}
+}
+
+func TestErrorsOmitThePassword(t *testing.T) {
+	directory := t.TempDir()
+	for _, url := range []string{
+		"postgres://user:hunter2@/shop?host=" + directory, "postgres://user@/shop?password=hunter2&host=" + directory,
+		"postgres://user:hunter2@/shop?connect_timeout=hunter2&host=" + directory, "postgres://user:1/hunter2@/shop?host=" + directory,
+		"postgres://user:a@hunter2@/shop?host=" + directory, "postgres://user:%hunter2@/shop", "mysql://user:hunter2@/shop",
+		"password=a hunter2", "user:hunter2@/shop",
+	} {
+		database, err := ParseDatabaseURL(url)
+		if err == nil {
+			require.Equal(t, directory, database.config.Host)
+			err = (&Index{Database: database}).Run(t.Context())
+		}
+		require.Error(t, err, url)
+		require.NotContains(t, err.Error(), "hunter2")
+	}
+}

@@ -1,0 +1,129 @@
+package backoffice
+
+import (
+	"context"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// change is the new leaf of a key.
+type change struct {
+	state.Leaf
+	// concernsOrder is set for an item that was listed or in an auction before or after any of the combined writes.
+	concernsOrder bool
+}
+
+// changeSet holds the net change of each key that a table needs.
+type changeSet map[state.Key]change
+
+// hasOrder reports whether value, that of an item, belongs in the table records.
+func hasOrder(value []byte) bool {
+	if !market.HasItem(value) {
+		return false
+	}
+	item, _ := market.DecodeItem(value) // addItem reports an invalid record.
+	return item.Listed || item.Lock == market.LockAuction
+}
+
+// setLeaf records that leaf replaces oldValue.
+func (c changeSet) setLeaf(key state.Key, oldValue []byte, leaf state.Leaf) {
+	if kind, _, _ := market.ClassifyKey(key); kind == market.RecordItem {
+		c[key] = change{leaf, c[key].concernsOrder || hasOrder(oldValue) || hasOrder(leaf.Value)}
+	} else if kind != market.RecordOther {
+		c[key] = change{Leaf: leaf}
+	}
+}
+
+func (c changeSet) addBlock(block *protocol.SealedBlock) {
+	for _, effects := range block.Effects {
+		for index := range effects.Writes {
+			write := &effects.Writes[index]
+			c.setLeaf(write.Key, write.Old.Value, state.Leaf{Value: write.Value, Height: block.Block.Header.Height})
+		}
+	}
+}
+
+// addReversal makes c restore the state before its first block. block is the next one.
+func (c changeSet) addReversal(block *protocol.SealedBlock) {
+	for _, effects := range block.Effects {
+		for index := range effects.Writes {
+			write := &effects.Writes[index]
+			leaf := write.Old
+			if earlier, found := c[write.Key]; found {
+				leaf = earlier.Leaf
+			}
+			c.setLeaf(write.Key, write.Value, leaf)
+		}
+	}
+}
+
+// recordReader reads the table records as it will be after changes.
+type recordReader struct {
+	connection *pgx.Conn
+	changes    changeSet
+	// stored holds the loaded rows, and nil for a key that is absent or in missingKeys.
+	stored      map[state.Key][]byte
+	missingKeys [][]byte
+}
+
+func newRecordReader(connection *pgx.Conn, changes changeSet) *recordReader {
+	return &recordReader{connection: connection, changes: changes, stored: map[state.Key][]byte{}}
+}
+
+func (r *recordReader) getValue(key state.Key) []byte {
+	if changed, isChanged := r.changes[key]; isChanged {
+		return changed.Value
+	}
+	value, isKnown := r.stored[key]
+	if !isKnown {
+		r.stored[key], r.missingKeys = nil, append(r.missingKeys, slices.Clone(key[:]))
+	}
+	return value
+}
+
+// evaluate repeats compute until all of its calls of getValue have found loaded keys, and returns the last result.
+func (r *recordReader) evaluate(ctx context.Context, compute func() error) error {
+	for {
+		if err := compute(); len(r.missingKeys) == 0 {
+			return err
+		}
+		if _, err := r.loadRecords(ctx, "key = ANY ($1)", r.missingKeys); err != nil {
+			return err
+		}
+		r.missingKeys = nil
+	}
+}
+
+// loadRecords returns the keys of the rows that satisfy condition.
+func (r *recordReader) loadRecords(ctx context.Context, condition string, arguments ...any) (keys []state.Key, _ error) {
+	var key, value []byte
+	result, _ := r.connection.Query(ctx, "SELECT key, value FROM records WHERE "+condition, arguments...) // ForEachRow returns the error.
+	_, err := pgx.ForEachRow(result, []any{&key, &value}, func() error {
+		if len(key) != state.KeySize {
+			return newPermanentError("the table records has the key %x, expected %d bytes", key, state.KeySize)
+		}
+		keys, r.stored[state.Key(key)] = append(keys, state.Key(key)), slices.Clone(value)
+		return nil
+	})
+	return keys, err
+}
+
+// addRecord adds the change of the table records for key, which has kind and id.
+func addRecord(output *rows, key state.Key, kind market.RecordKind, id uint64, value []byte) {
+	output.addBytes(key[:])
+	switch {
+	case len(value) == 0 || kind == market.RecordItem && !hasOrder(value):
+		recordsTable.addDeletion(output)
+	case kind == market.RecordItem || kind == market.RecordOffer || kind == market.RecordAuction:
+		// An order begins with its maker's account, as package market requires for its grants.
+		output.addBytes(value).addIntegers(contract.GetCounter(value)).endRow()
+	default:
+		output.addBytes(value).addOptionalInteger(id, kind == market.RecordGrants).endRow()
+	}
+}

@@ -1,0 +1,158 @@
+package backoffice
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/remint/remint/client"
+)
+
+// writer updates the tables while its connection holds the lock.
+type writer struct {
+	*Index
+	connection *pgx.Conn
+	history    historyWriter
+	source     source
+	// progress is the last committed row, possibly of an earlier session.
+	progress    progress
+	progressLog rate.Sometimes
+}
+
+// runSession returns only with an error.
+func (w *writer) runSession(ctx context.Context, connection *pgx.Conn) error {
+	w.connection, w.history = connection, historyWriter{database: w.Database}
+	defer w.history.closeConnections(ctx)
+	if err := waitForLock(ctx, connection, w.Logger, "index"); err != nil {
+		return err
+	}
+	stored, err := readProgress(ctx, connection, w.Ledger.Genesis())
+	if err != nil {
+		return err
+	}
+	if stored.Height < w.progress.Height {
+		w.Logger.Warn("the database was restored to an earlier height, and catches up", "height", stored.Height, "previous_height", w.progress.Height)
+	}
+	w.progress, w.source = stored, source{ledger: w.Ledger, epochEndHeight: stored.EpochEndHeight}
+	if err := errors.Join(createStagingTables(ctx, connection), deleteHistoryAbove(ctx, connection, stored.Height)); err != nil {
+		return err
+	}
+	for err == nil {
+		if w.progress.SnapshotKey != nil {
+			err = w.loadSnapshot(ctx)
+		} else if err = w.followHeights(ctx); errors.Is(err, client.ErrMissingHistory) {
+			err = w.skipMissingHeights(ctx, err)
+		}
+	}
+	return err
+}
+
+// commit runs update and stores next in one transaction, unless the database has changed since the last one.
+func (w *writer) commit(ctx context.Context, next progress, update func() error) error {
+	err := pgx.BeginFunc(ctx, w.connection, func(transaction pgx.Tx) error {
+		// The lock keeps a restore in place from beginning between the check and the commit.
+		if _, err := transaction.Exec(ctx, "LOCK TABLE progress IN EXCLUSIVE MODE"); err != nil {
+			return err
+		}
+		if err := w.checkProgress(ctx); err != nil {
+			return err
+		}
+		if err := update(); err != nil {
+			return err
+		}
+		return transaction.QueryRow(ctx, `UPDATE progress SET height = $1, time_ms = $2, epoch_end_height = $3, base_height = $4,
+			ready_height = $5, result_id = $6, snapshot_key = $7, has_been_ready = has_been_ready OR is_ready RETURNING is_ready, has_been_ready`,
+			next.Height, next.TimeMs, next.EpochEndHeight, next.BaseHeight, next.ReadyHeight, next.ResultID, next.SnapshotKey,
+		).Scan(&next.IsReady, &next.HasBeenReady)
+	})
+	if err != nil {
+		return err
+	}
+	if next.IsReady && !w.progress.IsReady {
+		w.Logger.Info("the index is ready", "height", next.Height)
+	}
+	w.progress = next
+	return nil
+}
+
+func (w *writer) checkProgress(ctx context.Context) error {
+	stored, err := readProgress(ctx, w.connection, w.Ledger.Genesis())
+	if err == nil && !stored.isAt(&w.progress) {
+		return fmt.Errorf("the database was changed or restored: it has height %d, expected %d", stored.Height, w.progress.Height)
+	}
+	return err
+}
+
+// followHeights applies the heights that are sealed by now, or waits for a moment if there is none.
+func (w *writer) followHeights(ctx context.Context) error {
+	status, err := w.Ledger.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if err := checkLatestSeal(status, &w.progress); err != nil {
+		return err
+	}
+	if status.SealedHeight <= w.progress.Height {
+		return errors.Join(w.checkProgress(ctx), sleep(ctx, pollInterval))
+	}
+	// The batches before an error of the stream are still committed.
+	streamContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	batches, start := make(chan *batch), w.progress
+	var group errgroup.Group
+	group.Go(func() error {
+		defer close(batches)
+		return w.source.streamBatches(streamContext, start.Height+1, status.SealedHeight, start.BaseHeight, batches)
+	})
+	for next := range batches {
+		if err := w.commitBatch(ctx, next); err != nil {
+			cancel()
+			_ = group.Wait() // It has only been canceled.
+			return err
+		}
+		w.progressLog.Do(func() { w.Logger.Info("indexed", "height", w.progress.Height, "sealed_height", status.SealedHeight) })
+	}
+	return group.Wait()
+}
+
+// checkLatestSeal detects a ledger that has the genesis of the database but fewer heights. Block times never decrease.
+func checkLatestSeal(status *client.NetworkStatus, stored *progress) error {
+	if status.SealedHeight > 0 && status.SealedHeight <= stored.Height && stored.ResultID != nil && uint64(status.SealedTime.UnixMilli()) > stored.TimeMs {
+		return newOtherLedgerError(status.SealedHeight)
+	}
+	return nil
+}
+
+func newOtherLedgerError(height uint64) error {
+	return newPermanentError("the database and the gateways have different results at height %d: "+
+		"one of them is of another ledger with this genesis, such as a clone or a restored network", height)
+}
+
+func (w *writer) commitBatch(ctx context.Context, next *batch) error {
+	first, last := &next.results[0], &next.results[len(next.results)-1]
+	if w.progress.ResultID != nil && !bytes.Equal(first.Parent[:], w.progress.ResultID) {
+		return newOtherLedgerError(w.progress.Height)
+	}
+	updated, resultID := w.progress, last.ComputeID()
+	updated.Height, updated.TimeMs, updated.ResultID = last.Height, last.TimeMs, resultID[:]
+	updated.EpochEndHeight = max(updated.EpochEndHeight, next.epochEndHeight)
+	return w.commit(ctx, updated, func() error {
+		if err := w.checkSnapshotResults(ctx, next.results); err != nil {
+			return err
+		}
+		records := newRecordReader(w.connection, next.changes)
+		history, err := makePaymentRows(ctx, records, next.payments)
+		if err != nil {
+			return err
+		}
+		history[eventsTable] = &next.eventRows
+		var group errgroup.Group
+		group.Go(func() error { return w.history.insertRows(ctx, history) })
+		return errors.Join(applyChanges(ctx, w.connection, records), group.Wait())
+	})
+}

@@ -1,0 +1,110 @@
+//go:build linux
+
+package test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/testing/postgrestest"
+)
+
+// eventLog is an endpoint of webhooks that drops repeated messages by their ID.
+type eventLog struct {
+	mutex      sync.Mutex
+	messageIDs map[string]bool
+	events     []string
+}
+
+func (l *eventLog) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	var payload struct {
+		Data struct {
+			Events []struct{ Height, Position string }
+		}
+	}
+	if err := json.NewDecoder(request.Body).Decode(&payload); err != nil {
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if id := request.Header.Get("webhook-id"); !l.messageIDs[id] {
+		l.messageIDs[id] = true
+		for _, event := range payload.Data.Events {
+			l.events = append(l.events, event.Height+"|"+event.Position)
+		}
+	}
+}
+
+func TestIndexSurvivesKillsUnderLoad(t *testing.T) {
+	postgrestest.SkipWithoutServer(t)
+	n := startNetwork(t, small, nil, "--block-interval-ms=50")
+	server, received := postgrestest.Start(t), &eventLog{messageIDs: map[string]bool{}}
+	endpoint := httptest.NewServer(received)
+	defer endpoint.Close()
+	require.NoError(t, os.WriteFile(n.getPath("webhooks.json"),
+		fmt.Appendf(nil, `[{"name": "shop", "url": %q, "secrets": ["whsec_%s"]}]`, endpoint.URL, strings.Repeat("A", 32)), 0o600))
+	arguments := []string{"index", "--dir", n.directory, "--postgres", server.URL + "&password=hunter2"}
+	startIndexer := func() *process {
+		return startProcess(t, newCommand(context.Background(), append(arguments, "--webhooks", n.getPath("webhooks.json"))...), n.getPath("index.log"))
+	}
+	waitForProgress := func() {
+		server.WaitUntil("is_ready AND height >= $1 FROM progress", n.getStatus().SealedHeight+5)
+	}
+	traffic := n.startLoad(500)
+	indexers := []*process{startIndexer(), startIndexer()}
+	server.WaitUntil("count(*) = 1 FROM webhooks")
+	for round := range 12 {
+		waitForProgress()
+		switch round % 4 {
+		case 0, 1:
+			indexers[round%2].kill()
+			waitForProgress()
+			indexers[round%2] = startIndexer()
+		case 2:
+			server.WaitUntil("count(DISTINCT pid) >= 6 FROM pg_stat_activity WHERE application_name = 'remint index'")
+			server.Kill()
+			server.Restart()
+		case 3:
+			n.killNodes("gateway-0")
+			runCommand(t, append(arguments, "--reconcile")...)
+			n.startNodes("gateway-0")
+		}
+	}
+	traffic.stop()
+	waitForProgress()
+	height := n.getStatus().SealedHeight
+	server.WaitUntil("height > $1 FROM webhooks", height)
+	for _, indexer := range indexers {
+		require.False(t, indexer.hasExited())
+		indexer.sendSignal(syscall.SIGTERM)
+		require.Zero(t, indexer.waitForExit(t))
+	}
+	require.NotContains(t, string(readFile(t, n.getPath("index.log"))), "hunter2")
+
+	var exportedIDs []string
+	for line := range strings.Lines(string(runCommand(t, "export", "--dir", n.directory, "--to", fmt.Sprint(height)))) {
+		if transaction := decodeJSON[struct{ ID, Status string }](t, []byte(line)); transaction.Status != "skipped" {
+			exportedIDs = append(exportedIDs, transaction.ID)
+		}
+	}
+	require.Greater(t, len(exportedIDs), 1000)
+	require.True(t, slices.Equal(exportedIDs, server.Query("SELECT encode(transaction_id, 'hex') FROM events ORDER BY height, position")))
+	require.Equal(t, server.Query("SELECT height, position FROM events WHERE height > (SELECT base_height FROM progress) ORDER BY 1, 2"),
+		received.events)
+	require.Contains(t, string(runCommand(t, append(arguments, "--reconcile")...)), "equals the proven state")
+	server.Query("UPDATE accounts SET balance = balance + 1 WHERE account = 7")
+	_, err := tryCommand(t.Context(), append(arguments, "--reconcile")...)
+	require.ErrorContains(t, err, "differs from the ledger in 2 rows")
+}
