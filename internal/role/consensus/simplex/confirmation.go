@@ -37,11 +37,12 @@ type waitingReply struct {
 }
 
 type ballotSupport struct {
-	supporters  bitmap.Bitmap
-	requestedAt time.Time
+	// holders is the subset of supporters that hold the certificate.
+	supporters, holders bitmap.Bitmap
+	requestedAt         time.Time
 }
 
-// confirmer holds back the certificates of other nodes until f+1 nodes support their ballots. See "Clones" in the package
+// confirmer holds back the certificates of other nodes until their ballots are confirmed. See "Clones" in the package
 // documentation. It has no retry timer, because each repeat of a fetch or a rejoin request causes another query.
 type confirmer struct {
 	*localNode
@@ -79,7 +80,8 @@ func (c *confirmer) submitReply(reply *waitingReply) {
 	}
 	c.waiting = append(c.waiting, reply)
 	for _, claim := range reply.claims {
-		c.addSupporter(claim.Ballot, reply.sender)
+		// A rejoin reply may have its sender's floor, which that node does not hold as confirmed.
+		c.addSupporter(claim.Ballot, reply.sender, reply.kind != rejoinReplyKind)
 	}
 	c.applyReplies()
 	if slices.Contains(c.waiting, reply) {
@@ -87,12 +89,15 @@ func (c *confirmer) submitReply(reply *waitingReply) {
 	}
 }
 
-func (c *confirmer) addSupporter(ballot Ballot, sender peer.ID) {
+func (c *confirmer) addSupporter(ballot Ballot, sender peer.ID, isHolder bool) {
 	if c.support[ballot] == nil {
 		c.support[ballot] = &ballotSupport{}
 	}
 	if sender.Role == peer.Consensus {
 		c.support[ballot].supporters.Set(sender.Index)
+		if isHolder {
+			c.support[ballot].holders.Set(sender.Index)
+		}
 	}
 }
 
@@ -117,16 +122,28 @@ func (c *confirmer) applyReplies() {
 	maps.DeleteFunc(c.support, func(ballot Ballot, _ *ballotSupport) bool { return !isClaimed[ballot] })
 }
 
-// isConfirmed reports whether f+1 nodes support ballot, by a vote, a certificate or a supportReply.
+// hasHonestSupporter reports whether f+1 nodes support ballot, so that an honest node of this ledger has cast it.
+func (c *confirmer) hasHonestSupporter(ballot Ballot) bool {
+	return c.isWaived() || c.countSupporters(ballot) > c.getFaultBound()
+}
+
+// isConfirmed reports whether the node may use a certificate of ballot. A nullification or a finalization needs the proof that
+// f+1 honest nodes of this ledger have cast its ballot: a quorum of supporters, or f+1 holders.
 func (c *confirmer) isConfirmed(ballot Ballot) bool {
-	if c.isWaived() {
-		return true
+	if ballot.Kind == Notarize {
+		return c.hasHonestSupporter(ballot)
 	}
+	support := c.support[ballot]
+	return c.isWaived() || support != nil && support.holders.Count() > c.getFaultBound() || c.countSupporters(ballot) >= c.Committee.GetQuorum()
+}
+
+// countSupporters counts the nodes that support ballot by a vote, a certificate or a supportReply.
+func (c *confirmer) countSupporters(ballot Ballot) int {
 	var supporters bitmap.Bitmap
 	if support := c.support[ballot]; support != nil {
 		supporters = slices.Clone(support.supporters)
 	}
-	if c.isSupported(ballot) {
+	if c.views.hasCast(ballot) || c.isHeld(ballot) {
 		supporters.Set(c.self)
 	}
 	if r := c.views.rounds[ballot.View]; r != nil {
@@ -136,7 +153,7 @@ func (c *confirmer) isConfirmed(ballot Ballot) bool {
 			}
 		}
 	}
-	return supporters.Count() > c.getFaultBound()
+	return supporters.Count()
 }
 
 // requestSupport asks all other nodes about the unconfirmed claims, in one message for the replies of this instant.
@@ -162,14 +179,15 @@ func (c *confirmer) requestSupport(claims []ballotClaim) {
 }
 
 func (c *confirmer) handleReply(sender peer.ID, reply *supportReply) {
-	hasConfirmed := false
-	for _, ballot := range reply.Ballots {
-		if c.support[ballot] != nil && !c.support[ballot].supporters.Has(sender.Index) {
-			c.addSupporter(ballot, sender)
-			hasConfirmed = hasConfirmed || c.isConfirmed(ballot)
+	hasNewSupport := false
+	for index, ballot := range slices.Concat(reply.Held, reply.Cast) {
+		support, isHolder := c.support[ballot], index < len(reply.Held)
+		if support != nil && (!support.supporters.Has(sender.Index) || isHolder && !support.holders.Has(sender.Index)) {
+			c.addSupporter(ballot, sender, isHolder)
+			hasNewSupport = hasNewSupport || c.hasHonestSupporter(ballot)
 		}
 	}
-	if hasConfirmed {
+	if hasNewSupport {
 		c.applyReplies()
 	}
 }
@@ -181,20 +199,22 @@ func (c *confirmer) handleRequest(sender peer.ID, request *supportRequest) {
 	}
 	reply := &supportReply{}
 	for _, claim := range request.Claims {
-		if c.isSupported(claim.Ballot) || claim.Height > 0 && c.peers.allowSupportRequest(sender) && c.hasFinalized(claim) {
-			reply.Ballots = append(reply.Ballots, claim.Ballot)
+		if c.isHeld(claim.Ballot) || claim.Height > 0 && c.peers.allowSupportRequest(sender) && c.hasFinalized(claim) {
+			reply.Held = append(reply.Held, claim.Ballot)
+		} else if c.views.hasCast(claim.Ballot) {
+			reply.Cast = append(reply.Cast, claim.Ballot)
 		}
 	}
-	if len(reply.Ballots) > 0 {
+	if len(reply.Held)+len(reply.Cast) > 0 {
 		c.env.Send(reply, sender)
 	}
 }
 
-// isSupported reports whether this node has cast ballot, holds its certificate, or has recent finalized blocks that imply it.
-func (c *confirmer) isSupported(ballot Ballot) bool {
+// isHeld reports whether this node holds the certificate of ballot, or has recent finalized blocks that imply it.
+func (c *confirmer) isHeld(ballot Ballot) bool {
 	if ballot.View > c.views.finalized.View {
 		certificate := c.views.getCertificate(ballot.Kind, ballot.View)
-		return c.views.hasCast(ballot) || certificate != nil && certificate.Ballot == ballot
+		return certificate != nil && certificate.Ballot == ballot
 	}
 	if ballot.View == c.views.finalized.View {
 		return ballot.Kind != Nullify && ballot.BlockID == c.views.finalized.BlockID

@@ -1,7 +1,6 @@
 package simplex
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/testing/knownissue"
 )
 
 // offerCertificate makes the first peer claim a later view, and answer each request with the certificate of ballot.
@@ -49,7 +47,8 @@ func TestSupportFollowsVotesAndTheFinalizedChain(t *testing.T) {
 	f := newFixture(t)
 	first := f.makeProposal(f.engine.Chain.GetTip())
 	f.sendProposal(first)
-	firstID, isSupported := first.Block.Header.ComputeID(), f.engine.confirmer.isSupported
+	firstID := first.Block.Header.ComputeID()
+	isSupported := func(ballot Ballot) bool { return f.engine.confirmer.countSupporters(ballot) > 0 }
 	require.True(t, isSupported(Ballot{Notarize, 1, firstID}))
 	require.False(t, isSupported(Ballot{Finalize, 1, firstID}))
 	last := f.makeProposal(&first.Block.Header)
@@ -95,9 +94,91 @@ func TestNullificationOfACloneNeedsMoreThanOneHonestVote(t *testing.T) {
 	share := f.signBallot(ballot)[1]
 	f.peers[share.Index].Send(&Votes{View: 1, Votes: []Vote{{ballot, share.Signature}}}, f.subject.ID())
 	f.offerCertificate(ballot)
-	var err error
-	if !f.engine.views.isNew(ballot) {
-		err = fmt.Errorf("the subject holds a nullification of view %d, in which only one honest node has signed Nullify", ballot.View)
+	require.True(t, f.engine.views.isNew(ballot), "only one honest node has signed Nullify")
+}
+
+// The subject has signed Finalize, and the faulty peer claims the certificate. The other two may still nullify the view with it.
+func TestFinalizationOfACloneNeedsMoreThanOneHonestVote(t *testing.T) {
+	f := newFixture(t)
+	proposal := f.makeProposal(f.engine.Chain.GetTip())
+	ballot := Ballot{Finalize, 1, proposal.Block.Header.ComputeID()}
+	f.sendProposal(proposal)
+	f.sendQuorum(makeNotarizeBallot(proposal))
+	require.True(t, f.hasSent(Finalize, 1))
+	f.cloneBallots = []Ballot{ballot}
+	f.offerCertificate(ballot)
+	require.Zero(t, f.engine.views.finalized.View)
+}
+
+// One holder's nullification still spreads if the other live nodes have all cast its ballot.
+func TestNullificationOfOneHolderSpreadsToAQuorumOfSupporters(t *testing.T) {
+	f := newFixture(t)
+	ballot := Ballot{Kind: Nullify, View: 1}
+	f.cloneBallots = []Ballot{ballot}
+	share := f.signBallot(ballot)[1]
+	f.peers[share.Index].Send(&Votes{View: 1, Votes: []Vote{{ballot, share.Signature}}}, f.subject.ID())
+	f.offerCertificate(ballot)
+	require.False(t, f.engine.views.isNew(ballot))
+}
+
+// The block of view 2 skips view 1, in which the subject is locked. A clone can have notarized it beside one honest voter.
+func TestLockForbidsFinalizeUntilItsViewIsNullified(t *testing.T) {
+	f := newFixture(t)
+	locked, skipping := f.makeProposal(f.engine.Chain.GetTip()), f.makeProposal(f.engine.Chain.GetTip())
+	skipping.Block.Header.View = 2
+	f.sendProposal(locked)
+	f.sendQuorum(makeNotarizeBallot(locked))
+	f.sendProposal(skipping)
+	f.sendQuorum(makeNotarizeBallot(skipping))
+	require.EqualValues(t, 2, f.engine.views.notarized.View)
+	f.RunFor(time.Second)
+	require.False(t, f.hasSent(Finalize, 2))
+	for _, env := range f.peers {
+		node.Handle(env, func(sender peer.ID, _ *certificateRequest) {
+			env.Send(&certificateReply{[]Certificate{f.makeCertificate(Ballot{Kind: Nullify, View: 1})}}, sender)
+		}, peer.Consensus)
 	}
-	knownissue.ExpectFailure(t, err)
+	f.RunFor(time.Second)
+	require.True(t, f.hasSent(Finalize, 2))
+}
+
+// The subject has left view 1 by its nullification, which a peer that is locked there may never accept.
+func TestNodeFetchesTheNotarizationOfALockedPeer(t *testing.T) {
+	f := newFixture(t)
+	notarization := f.makeCertificate(makeNotarizeBallot(f.makeProposal(f.engine.Chain.GetTip())))
+	f.sendQuorum(Ballot{Kind: Nullify, View: 1})
+	finalize := Ballot{Finalize, 1, notarization.BlockID}
+	share := f.signBallot(finalize)[0]
+	holder := f.peers[share.Index]
+	node.Handle(holder, func(sender peer.ID, _ *certificateRequest) {
+		holder.Send(&certificateReply{[]Certificate{notarization}}, sender)
+	}, peer.Consensus)
+	holder.Send(&Votes{View: 2, Votes: []Vote{{finalize, share.Signature}}}, f.subject.ID())
+	f.RunFor(time.Second)
+	require.Equal(t, notarization.Ballot, f.engine.views.notarized.Ballot)
+}
+
+// One responder has the finalization, and only the subject has cast its ballot. The reply counts, because the holder may be honest.
+func TestRejoinTakesNoFinalizationWithOneHonestVote(t *testing.T) {
+	f := newFixture(t)
+	proposal := f.makeProposal(f.engine.Chain.GetTip())
+	ballot := Ballot{Finalize, 1, proposal.Block.Header.ComputeID()}
+	f.sendProposal(proposal)
+	f.sendQuorum(makeNotarizeBallot(proposal))
+	f.cloneBallots, f.reply.IsCurrent = []Ballot{ballot}, true
+	holder, silent := f.engine.others[0], f.engine.others[1]
+	f.SetFilter(func(from, _ peer.ID, message node.Message) bool {
+		if reply, isReply := message.(*rejoinReply); isReply && from == holder {
+			return len(reply.Certificates) > 0
+		}
+		return from != silent
+	})
+	f.subject.Restart()
+	f.RunFor(100 * time.Millisecond)
+	reply := f.reply
+	reply.Certificates = []Certificate{f.makeCertificate(ballot)}
+	f.peers[holder.Index].Send(&reply, f.subject.ID())
+	f.RunFor(time.Second)
+	require.Equal(t, rejoinFinished, f.engine.rejoin.step)
+	require.Zero(t, f.engine.views.finalized.View)
 }

@@ -157,16 +157,16 @@ func (j *rejoiner) findCopiedTip() *Certificate {
 // can report a clone's tip.
 func (j *rejoiner) confirmCopiedTip() bool {
 	tip := j.findCopiedTip()
-	if tip == nil || j.confirmer.isConfirmed(tip.Ballot) {
+	if tip == nil || j.confirmer.hasHonestSupporter(tip.Ballot) {
 		return true
 	}
 	j.env.After(0, func() {
 		j.confirmer.submitReply(&waitingReply{peer.ID{Role: peer.Executor}, rejoinReplyKind, []ballotClaim{{Ballot: tip.Ballot}}, func() bool {
-			isConfirmed := j.confirmer.isConfirmed(tip.Ballot)
-			if isConfirmed {
+			isSupported := j.confirmer.hasHonestSupporter(tip.Ballot)
+			if isSupported {
 				j.finishIfDecided()
 			}
-			return isConfirmed || j.step == rejoinFinished
+			return isSupported || j.step == rejoinFinished
 		}})
 	})
 	return false

@@ -15,7 +15,7 @@
 //     increase by at least BlockIntervalMs, and proposalAges rejects a backdated one.
 //   - A block with f+1 Notarize votes is attested: an honest node has verified it. A node fetches such a block if
 //     it has no proposal in that view, and needs none of its batch certificates.
-//   - It signs Finalize on a notarization, and Nullify up to L views ahead, but never both in one view.
+//   - It signs Finalize for a notarized block whose ancestors it has, and Nullify up to L views ahead, but never both in one view.
 //   - A finalization makes its block and the ancestors final.
 //
 // # Safety
@@ -71,18 +71,26 @@
 //
 // # Clones
 //
-// A clone of the network has all keys, so a valid certificate from one peer may be another ledger's. A node that has not
-// aggregated a certificate uses it only once f+1 nodes support its ballot. A node supports a ballot that it has cast, whose
-// certificate it holds, or that its finalized chain implies. The sender and the votes already received count, and a
-// supportRequest asks for the rest. By induction, an honest node of this ledger has cast every supported ballot, or finalized its block.
-// So no node takes a certificate of a block that only a clone has proposed. A ballot that both ledgers have cast is a known issue.
+// A clone of the network has all keys, so a valid certificate from one peer may be another ledger's. Safety therefore rests only on
+// what nodes say over their own connections. A node holds a ballot if it has its certificate, or a finalized chain that implies it.
+// It supports one that it holds or has cast. For a certificate that it has not aggregated, the sender and the received votes
+// count, and a supportRequest asks for the rest.
 //
-// A genuine certificate still spreads from one holder. Its f+1 honest signers support it until a finalization closes its view,
-// and the highest finalization is itself supported by its signers. A run that does not extend the tip is refused.
+//   - A nullification or a finalization needs q supporters or f+1 holders. By induction, q-f honest nodes of this ledger have then
+//     cast its ballot, so no view has both.
+//   - A notarization needs only f+1 supporters, because one holder that has signed Finalize can otherwise not leave the view with
+//     the others. An honest node has then voted for the block, but only a clone may have notarized it.
+//   - A Finalize vote is a lock. The node signs Finalize only in a branch that has its highest finalization, and the block of each
+//     lock whose view has no nullification. Any two finalizations have an honest voter in common, so they are of one chain.
 //
-// A rejoin reply counts only once its new certificates are confirmed. Until then it equals a delayed one, so the rules below are unchanged.
-// Restored nodes have forgotten their votes. One sender therefore suffices until the node is ready, if more than f others reply that they
-// are not current, or with Config.IntactNodeCount.
+// Without a clone, each lock is released. The q-f honest voters of a block that skips a view hold its nullification. A nullification
+// with at most f honest holders may never spread, but then an honest node is locked in its view, and that notarization does
+// (getSkipDelay). A later finalization replaces one that does not spread. A run that does not extend the tip is refused.
+//
+// A rejoin reply counts only once its new certificates have f+1 supporters. Until then it equals a delayed one, so the rules below are
+// unchanged. The node keeps only those that pass the rules above: the supporters of any other still remember their votes.
+// Restored nodes have forgotten theirs. One sender therefore suffices until the node is ready, if more than f others reply that they
+// are not current, or with Config.IntactNodeCount. That is a known issue.
 //
 // # Persisted state
 //

@@ -70,7 +70,7 @@ func newFixture(t testing.TB) *fixture {
 			reply := &supportReply{}
 			for _, claim := range request.Claims {
 				if !slices.Contains(f.cloneBallots, claim.Ballot) {
-					reply.Ballots = append(reply.Ballots, claim.Ballot)
+					reply.Held = append(reply.Held, claim.Ballot)
 				}
 			}
 			env.Send(reply, sender)
@@ -266,7 +266,7 @@ func FuzzMessages(fuzzer *testing.F) {
 		proposal, &Votes{View: 9, Votes: votes, Delegations: []Delegation{{View: 1, Leader: 2}}}, &certificateRequest{},
 		&certificateReply{certificates}, &fetchRequest{},
 		&fetchReply{proposal.Block}, &rejoinRequest{LaunchSignature: new(bls.Signature)}, &rejoinReply{Certificates: certificates, Votes: votes},
-		&supportRequest{[]ballotClaim{{ballot, 1}}}, &supportReply{[]Ballot{ballot}},
+		&supportRequest{[]ballotClaim{{ballot, 1}}}, &supportReply{[]Ballot{ballot}, []Ballot{ballot}},
 		&protocol.BlockRequest{}, &protocol.FinalizedBlocks{Blocks: []protocol.Block{proposal.Block}},
 	} {
 		fuzzer.Add(uint8(message.Spec().Type), wire.Encode(message))

@@ -97,8 +97,9 @@ func (f *fetcher) requestMissingCertificates() {
 	latency := f.pacemaker.latency
 	f.certificateRetry.update(f.env, [2]protocol.View{f.views.current, fromView}, latency, 3*latency, func() {
 		recipients := f.choosePeers(hedgeCount, func(index int) bool {
-			return f.peers.states[index].view > f.views.current ||
-				fromView < f.views.current && index == f.views.getLeader(f.views.current)
+			state := &f.peers.states[index]
+			return state.view > f.views.current || fromView < f.views.current &&
+				(index == f.views.getLeader(f.views.current) || f.views.notarized.View < fromView && state.latestVotes[Finalize].View >= fromView)
 		})
 		for _, id := range recipients {
 			f.sources[id.Index].certificatesRequested = true
@@ -121,7 +122,7 @@ func (f *fetcher) findMissingView() protocol.View {
 			return f.views.current
 		}
 	}
-	return 0
+	return f.findLockedView()
 }
 
 // handleCertificateRequest answers with the highest notarization and finalization first, so that

@@ -184,11 +184,18 @@ type supportRequest struct{ Claims []ballotClaim }
 func (*supportRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 75, MaxBytes: 4 << 10} }
 func (m *supportRequest) Code(c *wire.Codec)   { wire.List(c, &m.Claims, maxMessageCertificates) }
 
-// supportReply names ballots that the sender has cast, or knows to have a certificate. Only the connection authenticates it.
-type supportReply struct{ Ballots []Ballot }
+// supportReply names the ballots that the sender supports. Only the connection authenticates it.
+type supportReply struct {
+	// Held has those whose certificate the sender holds or its finalized chain implies, and Cast the others that it has cast.
+	Held, Cast []Ballot
+}
 
-func (*supportReply) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 76, MaxBytes: 4 << 10} }
-func (m *supportReply) Code(c *wire.Codec)   { wire.List(c, &m.Ballots, maxMessageCertificates) }
+func (*supportReply) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 76, MaxBytes: 8 << 10} }
+
+func (m *supportReply) Code(c *wire.Codec) {
+	wire.List(c, &m.Held, maxMessageCertificates)
+	wire.List(c, &m.Cast, maxMessageCertificates)
+}
 
 // fetchRequest asks for a block that is not finalized, or was finalized recently.
 type fetchRequest struct{ BlockID protocol.Hash }

@@ -53,6 +53,8 @@ type pacemaker struct {
 	// timedOutView is the latest view that has timed out, at timedOutAt.
 	timedOutView protocol.View
 	timedOutAt   time.Time
+	// enteredAt is the start of the current view.
+	enteredAt time.Time
 }
 
 func newPacemaker(committee *protocol.Committee) *pacemaker {
@@ -108,7 +110,7 @@ func (e *Engine) enterView() {
 	if e.views.current > 0 {
 		e.metrics.views.Add(float64(view - e.views.current))
 	}
-	e.views.current = view
+	e.views.current, e.pacemaker.enteredAt = view, e.env.Now()
 	e.pacemaker.roundTrips = e.measureRoundTrips()
 	e.delegator.delegateViews()
 	e.startViewTimer()

@@ -48,8 +48,8 @@ func (e *Engine) proposeBlock(p pipeline) {
 	}
 	parent, now := e.blocks.getHead(ancestors), e.env.Now()
 	age := e.blocks.getAge(parent, e.getTransitTime(parent.View), now)
-	if age < e.pacemaker.blockInterval {
-		e.proposalTimer.set(e.env, e.pacemaker.blockInterval-age, e.advance)
+	if delay := max(e.pacemaker.blockInterval-age, e.getSkipDelay(parent, p.nextView)); delay > 0 {
+		e.proposalTimer.set(e.env, delay, e.advance)
 		return
 	}
 	block, attachments, hasWork := e.Application.BuildBlock(ancestors)

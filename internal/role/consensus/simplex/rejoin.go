@@ -65,12 +65,17 @@ type rejoiner struct {
 	peerBlocks []blockPosition
 	// highest, notarized and finalized are the highest verified certificate, notarization or finalization, and finalization.
 	highest, notarized, finalized *Certificate
-	revealedVote                  bool
+	// unconfirmed holds those of the three that only bound the node's votes. It fetches them again like any lagging node.
+	unconfirmed  []*Certificate
+	revealedVote bool
 }
 
 func (j *rejoiner) startRejoin() {
 	j.nonce, j.peerBlocks = j.env.Random().Uint64(), make([]blockPosition, len(j.Committee.Consensus))
 	j.highest, j.notarized, j.finalized = j.getHighestCertificate(), j.views.notarized, j.views.finalized
+	if j.views.isNew(j.highest.Ballot) {
+		j.unconfirmed = []*Certificate{j.highest}
+	}
 	j.sendRequests()
 	if j.Copies != nil {
 		j.Copies.Start(j.handleEvidence)
@@ -163,7 +168,7 @@ func (j *rejoiner) handleReply(sender peer.ID, reply *rejoinReply) {
 		setMembership(&j.starting, sender.Index, !reply.IsCurrent)
 		j.hasSeenCertificate = j.hasSeenCertificate || len(certificates) > 0
 		j.confirmer.submitReply(&waitingReply{sender, rejoinReplyKind, listClaims(certificates), func() bool {
-			return j.applyIfConfirmed(sender, reply, votes, certificates)
+			return j.applyIfSupported(sender, reply, votes, certificates)
 		}})
 	})
 }
@@ -175,12 +180,12 @@ func (j *rejoiner) isRedundant(c Certificate) bool {
 	return !isHigher && (j.revealedVote || !j.revealsMissingVote(&c))
 }
 
-// applyIfConfirmed counts a verified reply as a whole or not at all, so one that waits equals one that the network delays.
-func (j *rejoiner) applyIfConfirmed(sender peer.ID, reply *rejoinReply, missingVotes []Vote, certificates []Certificate) (isDone bool) {
+// applyIfSupported counts a verified reply as a whole or not at all, so one that waits equals one that the network delays.
+func (j *rejoiner) applyIfSupported(sender peer.ID, reply *rejoinReply, missingVotes []Vote, certificates []Certificate) (isDone bool) {
 	if j.step == rejoinFinished || reply.Nonce != j.nonce {
 		return true
 	}
-	if slices.ContainsFunc(certificates, func(c Certificate) bool { return !j.isRedundant(c) && !j.confirmer.isConfirmed(c.Ballot) }) {
+	if slices.ContainsFunc(certificates, func(c Certificate) bool { return !j.isRedundant(c) && !j.confirmer.hasHonestSupporter(c.Ballot) }) {
 		return false
 	}
 	j.recordResponder(sender.Index, reply)
@@ -262,6 +267,10 @@ func (j *rejoiner) addCertificate(certificate Certificate) {
 	if certificate.Kind == Finalize && certificate.View > j.finalized.View {
 		j.finalized = &certificate
 	}
+	if !j.confirmer.isConfirmed(certificate.Ballot) {
+		j.unconfirmed = append(j.unconfirmed, &certificate)
+	}
+	j.unconfirmed = slices.DeleteFunc(j.unconfirmed, func(c *Certificate) bool { return c != j.highest && c != j.notarized && c != j.finalized })
 }
 
 // markDiskOld follows the proof of a vote that the disk lacks.
@@ -368,5 +377,7 @@ func (j *rejoiner) finishRejoin(record *rejoinRecord) {
 		j.Copies.Stop()
 	}
 	j.persistRecord(record, nil)
-	j.onFinished(j.finalized, j.notarized, j.highest)
+	j.onFinished(slices.DeleteFunc([]*Certificate{j.finalized, j.notarized, j.highest}, func(c *Certificate) bool {
+		return slices.Contains(j.unconfirmed, c) && !j.confirmer.isConfirmed(c.Ballot)
+	})...)
 }

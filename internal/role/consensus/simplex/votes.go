@@ -109,7 +109,7 @@ func (e *Engine) aggregateVotes(t *tally) {
 	})
 }
 
-// addCertificate stores a verified certificate and casts the vote that it calls for.
+// addCertificate stores a verified certificate. The caller continues with advance.
 func (e *Engine) addCertificate(certificate *Certificate) {
 	if !e.views.isNew(certificate.Ballot) {
 		return
@@ -120,7 +120,6 @@ func (e *Engine) addCertificate(certificate *Certificate) {
 	case Notarize:
 		e.blocks.traceBlock(trace.Notarized, certificate.BlockID)
 		e.pacemaker.recordNotarization(e.views.getRound(certificate.View), e.env.Now())
-		e.voter.castVote(Ballot{Kind: Finalize, View: certificate.View, BlockID: certificate.BlockID})
 	case Nullify:
 		e.metrics.nullifiedViews.Inc()
 	default:
