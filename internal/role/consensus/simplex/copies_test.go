@@ -59,8 +59,12 @@ func TestRejoinAdoptsTheNotarizationOfABlockThatMayBeSealed(t *testing.T) {
 	for _, role := range []peer.Role{peer.Verifier, peer.Collector} {
 		t.Run(role.String(), func(t *testing.T) {
 			f := newFixture(t)
-			block := &f.makeProposal(f.engine.Chain.GetTip()).Block.Header
+			held := &fetchReply{f.makeProposal(f.engine.Chain.GetTip()).Block}
+			block := &held.Block.Header
 			block.ChainState.SealedHeight = 1
+			for _, env := range f.peers {
+				node.Handle(env, func(sender peer.ID, _ *fetchRequest) { env.Send(held, sender) }, peer.Consensus)
+			}
 			notarize := Ballot{Kind: Notarize, View: block.View, BlockID: block.ComputeID()}
 			reply := chaincopy.TipReply{Drawn: f.makeDrawnResult(block)}
 			if role == peer.Collector {

@@ -237,7 +237,10 @@ func TestLostFinalizeVoteExcludesNullify(t *testing.T) {
 			nullification := f.makeCertificate(Ballot{Kind: Nullify, View: 1})
 			f.sendQuorum(nullification.Ballot)
 			disk := f.subject.SaveDisk()
-			f.sendQuorum(Ballot{Kind: Notarize, View: 2, BlockID: protocol.Hash{1}})
+			proposal := f.makeProposal(f.engine.Chain.GetTip())
+			proposal.Block.Header.View = 2
+			f.sendProposal(proposal)
+			f.sendQuorum(makeNotarizeBallot(proposal))
 			if !f.hasSent(Finalize, 2) {
 				t.Fatalf("sentVotes=%v, expected Finalize in view 2", f.sentVotes)
 			}

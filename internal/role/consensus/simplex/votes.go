@@ -51,7 +51,7 @@ func (e *Engine) handleVotes(sender peer.ID, message *Votes) {
 			e.nullifyFailingViews()
 		}
 		e.voter.signVotes()
-		if message.View > e.views.current {
+		if lockedView := state.latestVotes[Finalize].View; message.View > e.views.current || e.views.notarized.View < lockedView && lockedView < e.views.current {
 			e.fetcher.requestMissingCertificates()
 		}
 	}
