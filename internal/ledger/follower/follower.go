@@ -7,7 +7,7 @@
 //
 // A clone of the network has valid signatures too, so a block or seal must also be one of these:
 //
-//   - Live: it descends from an adopted block or result whose time is within a block interval plus minCloneDelay of
+//   - Live: it descends from an adopted block or result whose time is within a block interval plus protocol.MinCloneDelay of
 //     the node's clock. No clone has forked there yet. This is the normal case, and has no wait.
 //   - Confirmed: f+1 consensus nodes name its ID in an IDReply or a message of their own. This costs a round trip after
 //     a start, a halt or a gap, and for each reply of a replay.

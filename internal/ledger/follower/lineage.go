@@ -3,18 +3,12 @@ package follower
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/remint/remint/internal/protocol"
 )
 
-const (
-	// noSupplier marks a confirmed ID: one that f+1 consensus nodes have named, or the epoch's first.
-	noSupplier = -1
-	// minCloneDelay is the least time that a clone needs from the proposal of a block, through the copy of its disks
-	// and its start, to a signature on another child of that block or its result. docs/guarantees.md states the assumption.
-	minCloneDelay = 5 * time.Second
-)
+// noSupplier marks a confirmed ID: one that f+1 consensus nodes have named, or the epoch's first.
+const noSupplier = -1
 
 // link identifies a block or a result, and its parent.
 type link struct {
@@ -117,11 +111,7 @@ func (f *Follower) isAdmissible(c *claim) bool {
 	})
 }
 
-// isLive reports whether no clone can have signed a child of the block with timeMs, or of its result, yet.
-func (f *Follower) isLive(timeMs uint64) bool {
-	blockInterval := time.Duration(f.config.Committee.Parameters.BlockIntervalMs) * time.Millisecond
-	return f.env.Now().Sub(time.UnixMilli(int64(timeMs))).Abs() < blockInterval+minCloneDelay
-}
+func (f *Follower) isLive(timeMs uint64) bool { return f.config.Committee.IsLive(timeMs, f.env.Now()) }
 
 // adoptLinks records the IDs of c, which is verified and admissible.
 func (f *Follower) adoptLinks(c *claim) {

@@ -202,7 +202,7 @@ func TestFollowerAtTheForkDeliversNoBlockOfAClone(t *testing.T) {
 	for _, cloneHeight := range []uint64{sharedHeight + 1, 40} {
 		runForEachMode(t, func(_ *testing.T, f *fixture) {
 			f.extendChain(sharedHeight, 50*time.Millisecond)
-			f.world.RunFor(minCloneDelay)
+			f.world.RunFor(protocol.MinCloneDelay)
 			f.requireCaughtUp()
 			f.serveCloneFromSources(f.makeClone(sharedHeight, cloneHeight), sharedHeight+1, time.Second)
 			f.world.RunFor(2 * time.Second)
@@ -231,7 +231,7 @@ func TestFollowerReplaysThroughTheForkWithoutABlockOfAClone(t *testing.T) {
 		const sharedHeight = maxReplyCount + 2
 		f.world.SetFilter(func(peer.ID, peer.ID, node.Message) bool { return false })
 		f.extendChain(sharedHeight, time.Millisecond)
-		f.extendChain(4*maxReplyCount, minCloneDelay/(3*maxReplyCount))
+		f.extendChain(4*maxReplyCount, protocol.MinCloneDelay/(3*maxReplyCount))
 		f.serveCloneFromSources(f.makeClone(sharedHeight, 80), 1, time.Second)
 		f.extendChain(20, time.Second)
 		f.world.RunFor(2 * protocol.StatusInterval)
@@ -244,7 +244,7 @@ func TestFollowerOfOldBlocksWaitsOneRoundTrip(t *testing.T) {
 	f := newFixture(t, false)
 	f.serveClone(f.follower.sources[0].id, f.makeClone(0, 100))
 	for range 50 {
-		f.appendHeight(f.world.Now().Add(-2 * minCloneDelay))
+		f.appendHeight(f.world.Now().Add(-2 * protocol.MinCloneDelay))
 		f.pushHeight()
 		f.world.RunFor(50 * time.Millisecond)
 		f.requireCaughtUp()
@@ -254,7 +254,7 @@ func TestFollowerOfOldBlocksWaitsOneRoundTrip(t *testing.T) {
 // Several heights arrive within one round trip. With the second ages, only every other one is live when it arrives.
 func TestDistantFollowerOfOldBlocksTrailsByOneRoundTrip(t *testing.T) {
 	const linkDelay, interval = 80 * time.Millisecond, 50 * time.Millisecond
-	for _, ages := range [][2]time.Duration{{2 * minCloneDelay, 2 * minCloneDelay}, {minCloneDelay, minCloneDelay - 2*linkDelay}} {
+	for _, ages := range [][2]time.Duration{{2 * protocol.MinCloneDelay, 2 * protocol.MinCloneDelay}, {protocol.MinCloneDelay, protocol.MinCloneDelay - 2*linkDelay}} {
 		f := newFixture(t, false)
 		f.world.SetLinkDelay(func(_, _ peer.ID) time.Duration { return linkDelay })
 		for index := range 40 {

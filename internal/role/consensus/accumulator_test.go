@@ -36,6 +36,9 @@ func TestVoterChecksTheAccumulatorWithoutSealRecords(t *testing.T) {
 	}
 	cloned := results[3]
 	cloned.BlockID[0]++
+	voiding, orphan := results[3], results[1]
+	voiding.Voided.Set(0)
+	orphan.Parent[0]++
 	for _, test := range []struct {
 		name, expectedError string
 		proposal            *simplex.Proposal
@@ -46,6 +49,8 @@ func TestVoterChecksTheAccumulatorWithoutSealRecords(t *testing.T) {
 		{"wrong peak", "ChainState", makeSealing(results[3], func(p *simplex.Proposal) { p.Block.Header.ChainState.ResultPeaks[0][0]++ })},
 		{"no peaks", "ChainState", makeSealing(results[3], func(p *simplex.Proposal) { p.Block.Header.ChainState.ResultPeaks = nil })},
 		{"seal of a clone", "not of block 3", makeSealing(cloned, func(*simplex.Proposal) {})},
+		{"seal with a clone's void", "other voids", makeSealing(voiding, func(*simplex.Proposal) {})},
+		{"seal with a clone's parent", "does not descend", makeSealing(orphan, func(p *simplex.Proposal) { p.SkippedResults = nil })},
 	} {
 		var errs []error
 		n.nodes[0].orderer.VerifyBlock(nil, &test.proposal.Block, test.proposal.Attachments, func() {}, func(err error) { errs = append(errs, err) })

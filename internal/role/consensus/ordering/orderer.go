@@ -14,7 +14,8 @@
 //     window;
 //   - it has no batches if its ChainState has an EndHeight, and it ends the epoch only if Committee.CanEndEpoch;
 //   - its ChainState follows from the parent's, and its seal, decisions and silence reports verify. From Rules6 on, the seal
-//     is of a block of this chain, and the proposal carries the results that it skips, so that no voter needs a seal record.
+//     has the block, the voids and the ancestors of this chain, and the proposal carries the results that it skips, so that no voter
+//     needs a seal record. The voter has also received the votes of each decision.
 //
 // The package stores nothing. After a restart it rebuilds the set of ordered batches from the last
 // MaxBatchLifetime blocks, and authors repeat the notices that the pool lost.
@@ -46,6 +47,8 @@ type Sealer interface {
 	// ListSeals returns the stored seals of the heights from firstHeight to lastHeight, up to the first that it lacks.
 	ListSeals(firstHeight, lastHeight uint64) []protocol.Seal
 	ListDecisions() []protocol.CertifiedDecision
+	// CheckDecision returns an error if the certificate of decision may be a clone's.
+	CheckDecision(decision protocol.Decision) error
 	ListDemotionReports(parent *protocol.BlockHeader) []protocol.DemotionReport
 }
 
@@ -163,17 +166,21 @@ func (o *Orderer) GetLongestWait() (wait time.Duration) {
 	return wait
 }
 
-// getHeader returns the header at height in the finalized chain extended by ancestors. A read error
-// stops the node, so the header returned in that case has no effect.
-func (o *Orderer) getHeader(ancestors []*protocol.Block, height uint64) *protocol.BlockHeader {
+// getBlock returns the block at height in the finalized chain extended by ancestors. A read error
+// stops the node, so the block returned in that case has no effect.
+func (o *Orderer) getBlock(ancestors []*protocol.Block, height uint64) *protocol.Block {
 	tip := o.Chain.GetTip()
 	if height > tip.Height {
-		return &ancestors[height-tip.Height-1].Header
+		return ancestors[height-tip.Height-1]
 	}
 	block, err := o.Chain.GetBlock(height)
 	if err != nil {
 		o.env.Fail(err)
-		return tip
+		return &protocol.Block{Header: *tip}
 	}
-	return &block.Header
+	return block
+}
+
+func (o *Orderer) getHeader(ancestors []*protocol.Block, height uint64) *protocol.BlockHeader {
+	return &o.getBlock(ancestors, height).Header
 }

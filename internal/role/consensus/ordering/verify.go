@@ -86,9 +86,10 @@ func (o *Orderer) computeResultPeaks(ancestors []*protocol.Block, block *protoco
 		return block.Header.ChainState.ResultPeaks, nil
 	}
 	seal := block.Payload.Seal
-	// The seal of a clone of the network has a valid signature too, and would stay in the accumulator.
-	if seal != nil && o.Committee.HasAccumulator() && o.getHeader(ancestors, seal.Header.Height).ComputeID() != seal.Header.BlockID {
-		return nil, fmt.Errorf("%w seal: it is not of block %d of this chain", protocol.ErrInvalid, seal.Header.Height)
+	if seal != nil && o.Committee.HasAccumulator() {
+		if err := o.checkSealLineage(ancestors, &seal.Header, attachments.SkippedResults); err != nil {
+			return nil, err
+		}
 	}
 	return o.Committee.ComputeResultPeaks(&o.getParent(ancestors).ChainState, seal, attachments.SkippedResults)
 }
@@ -109,6 +110,9 @@ func (o *Orderer) checkRules(ancestors []*protocol.Block, block *protocol.Block,
 	}
 	if !bytes.Equal(wire.Encode(&chainState), wire.Encode(&header.ChainState)) {
 		return fmt.Errorf("%w block: its ChainState does not follow from the parent's", protocol.ErrInvalid)
+	}
+	if err := o.checkDecisions(&block.Payload, attachments.IsAttested); err != nil {
+		return err
 	}
 	if len(batchCertificates) != len(batches) {
 		return fmt.Errorf("%w proposal: %d certificates for %d batches", protocol.ErrInvalid, len(batchCertificates), len(batches))

@@ -38,7 +38,7 @@ func newRecordRequester(
 		MaxOpenRequests: maxOpenRequests,
 		SelectHeights:   q.selectNextHeights,
 		OnVerified: func(sender peer.ID, records []*protocol.SealRecord, err error) {
-			q.requestAt = time.Time{}
+			sealedHeight := q.getSealedHeight()
 			if err != nil {
 				q.faulty.addPeer(sender, err.Error())
 			} else if sender.Role == peer.Executor {
@@ -46,6 +46,9 @@ func newRecordRequester(
 				q.peerHeights[sender] = records[len(records)-1].Approved.Result.Header.Height + 1
 			}
 			onRecords(sender, records)
+			if err != nil || q.getSealedHeight() > sealedHeight {
+				q.requestAt = time.Time{}
+			}
 			q.requestSeals()
 		},
 	})
@@ -93,7 +96,7 @@ func (q *recordRequester) requestSeals() {
 	source := sources[q.env.Random().IntN(len(sources))]
 	delete(q.peerHeights, source)
 	q.requestAt = q.env.Now().Add(sealRequestTimeout)
-	q.fetcher.SendRequest(source, q.getNextHeight())
+	q.fetcher.SendRequest(source, max(q.getNextHeight(), q.skipHeight))
 }
 
 // selectNextHeights returns the heights that continue the sealed chain with a reply that starts at firstHeight.

@@ -85,7 +85,10 @@ func (c *combiner) verifyReceivedSeals(state *heightState) {
 	if state.seal != nil || state.isVerifyingSeal {
 		return
 	}
-	index := slices.IndexFunc(state.receivedSeals, func(received receivedSeal) bool { return state.findResult(received.ResultID) != nil })
+	index := slices.IndexFunc(state.receivedSeals, func(received receivedSeal) bool {
+		r := state.findResult(received.ResultID)
+		return r != nil && c.acceptsOneSender(&r.result.Header)
+	})
 	if index < 0 {
 		return
 	}

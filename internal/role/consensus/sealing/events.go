@@ -70,24 +70,45 @@ func (s *Sealer) recordAbstention(index int, throughHeight uint64) {
 }
 
 func (s *Sealer) handleFetchedRecords(sender peer.ID, records []*protocol.SealRecord) {
-	for _, record := range records {
-		height, nextHeight := record.Approved.Result.Header.Height, s.table.getSealedHeight()+1
-		if height < s.table.getNextHeight() {
-			continue
-		}
-		if err := s.table.checkLineage(&record.Approved.Result.Header); err != nil {
+	for index := range records {
+		isUsed, err := s.useRecord(sender, records[index:])
+		if err != nil {
 			s.faulty.addPeer(sender, "seal of another ledger with this genesis: "+err.Error())
-			break
 		}
-		if height > nextHeight && s.table.canSkipTo(height) {
-			s.table.skipToRecord(record)
-			s.stall.restart(s.env.Now())
-		} else if height == nextHeight {
-			s.appendSeal(record)
-			s.metrics.fetchedSeals.Inc()
+		if !isUsed {
+			break
 		}
 	}
 	s.advanceHeights()
+}
+
+// useRecord uses the first of the verified, consecutive records, and reports whether the next may follow.
+func (s *Sealer) useRecord(sender peer.ID, records []*protocol.SealRecord) (isUsed bool, err error) {
+	record := records[0]
+	header, nextHeight := &record.Approved.Result.Header, s.table.getSealedHeight()+1
+	if header.Height < s.table.getNextHeight() {
+		return true, nil
+	}
+	if err := s.table.checkLineage(header); err != nil {
+		return false, err
+	}
+	switch {
+	case !s.table.acceptsOneSender(header):
+		// The evidence lets the node vote, and the seal waits like a notice.
+		resultID := header.ComputeID()
+		s.handleApproved(resultID, &record.Approved)
+		s.combiner.handleSealNotice(sender, &sealNotice{Height: header.Height, ResultID: resultID, Signature: record.Signature})
+	case header.Height == nextHeight:
+		s.appendSeal(record)
+		s.metrics.fetchedSeals.Inc()
+	case s.table.canSkipTo(header.Height):
+		if isProven, err := s.table.checkSkip(records); !isProven {
+			return false, err
+		}
+		s.table.skipToRecord(record)
+		s.stall.restart(s.env.Now())
+	}
+	return true, nil
 }
 
 // advanceHeights seals what it can, and then signs every share and vote that the rules allow.

@@ -2,7 +2,6 @@ package sealing
 
 import (
 	"fmt"
-	"sort"
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/role/consensus/safety"
@@ -30,6 +29,8 @@ type heightTable struct {
 	getDrawnTime func() (timeMs uint64, isKnown bool)
 	// lowestHeight and retainedHeights are those of Config, and the former follows Sealer.DeleteBelow.
 	lowestHeight, retainedHeights uint64
+	// skipHeight is 0, or the height of the seal that checkSkip needs and a reply has not reached.
+	skipHeight uint64
 }
 
 func newHeightTable(local *localNode, config Config) *heightTable {
@@ -123,17 +124,19 @@ func (t *heightTable) getVoided(state *heightState) bitmap.Bitmap {
 		return t.tip.ChainState.GetVoided(state.height)
 	}
 	if state.finalVoided == nil {
-		var voided bitmap.Bitmap
-		// The last probe that returns false is the block before the one that sealed the height.
-		sort.Search(int(t.tip.Height-state.height), func(offset int) bool {
-			block := t.readBlock(state.height + uint64(offset))
-			if block == nil || block.Header.ChainState.SealedHeight >= state.height {
-				return true
-			}
-			voided = block.Header.ChainState.GetVoided(state.height)
-			return false
-		})
-		state.finalVoided = &voided
+		state.finalVoided = new(t.findVoided(state.height))
 	}
 	return *state.finalVoided
+}
+
+// findVoided is getVoided without its cache.
+func (t *heightTable) findVoided(height uint64) bitmap.Bitmap {
+	if height > t.tip.ChainState.SealedHeight {
+		return t.tip.ChainState.GetVoided(height)
+	}
+	block := t.readBlock(t.findSealingHeight(height) - 1)
+	if block == nil {
+		return nil
+	}
+	return block.Header.ChainState.GetVoided(height)
 }

@@ -1,8 +1,9 @@
 package sealing
 
 import (
-	"fmt"
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -44,21 +45,94 @@ func TestCatchUpRefusesTheSealOfAnotherBlock(t *testing.T) {
 	}
 }
 
-// Block 1 precedes the fork. The clone seals all of its batches, and the original voids one.
-func TestSealOfACloneWithOtherVoidsIsRefused(t *testing.T) {
-	t.Parallel()
+// makeCloneRecord returns the record of height 1 of a ledger that has sealed all batches of that block.
+func makeCloneRecord(t *testing.T) *protocol.SealRecord {
 	clone := newTestNetwork(t, networkOptions{})
 	clone.runBlocks(2, 2)
 	clone.waitUntilSealed()
-	n, header := splitVotes(t, 3), &clone.records[1].Approved.Result.Header
-	require.Equal(t, n.blocks[1].Header.ComputeID(), header.BlockID)
-	checkErr := n.sealers[3].table.checkLineage(header)
-	n.runBlocks(10, 0)
-	n.waitUntilSealed()
-	expectSet(t, "Voided", n.records[1].Approved.Result.Header.Voided, 1)
+	return clone.records[1]
+}
+
+// offerRecord gives record to node 3 as a notice and as a fetched record, and reports whether the node has taken it.
+func offerRecord(n *testNetwork, record *protocol.SealRecord) (isTaken bool) {
+	header, sender, sealer := &record.Approved.Result.Header, n.nodes[0], n.sealers[3]
+	require.Equal(n.t, n.blocks[1].Header.ComputeID(), header.BlockID)
+	sealer.onSeal = func(sealed *protocol.SealRecord) { isTaken = isTaken || sealed.Signature == record.Signature }
+	sender.Env().Send(&sealNotice{Height: 1, ResultID: header.ComputeID(), Signature: record.Signature}, n.nodes[3].ID())
+	n.world.RunFor(blockInterval)
+	sealer.handleFetchedRecords(sender.ID(), []*protocol.SealRecord{record})
+	n.world.RunFor(blockInterval)
+	sealer.onSeal = n.checkSeal
+	return isTaken
+}
+
+// Block 1 precedes the fork. The clone seals all of its batches, and the original voids one. Node 3 has voted for the clone's result.
+func TestSealOfACloneWithOtherVoidsIsRefused(t *testing.T) {
+	t.Parallel()
+	record := makeCloneRecord(t)
+	for name, blockCount := range map[string]int{"before the void": 0, "after the void": 1, "after the chain has the seal": 30} {
+		n := splitVotes(t, 3)
+		n.world.SetFilter(func(_, to peer.ID, message node.Message) bool {
+			return to != n.nodes[3].ID() || !isType[*sealVote](message) && !isType[*protocol.SealRecords](message)
+		})
+		n.runBlocks(blockCount, 0)
+		require.Equal(t, blockCount > 1, n.getTip().ChainState.SealedHeight > 0, name)
+		require.False(t, offerRecord(n, record), name)
+		n.world.SetFilter(nil)
+		n.runBlocks(10, 0)
+		n.waitUntilSealed()
+		expectSet(t, "Voided", n.records[1].Approved.Result.Header.Voided, 1)
+	}
+}
+
+// The clone signs while block 1 is live, so its seal equals that of an honest combiner.
+func TestSealOfACloneAtALiveForkIsRefused(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{})
+	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool { return !isType[*protocol.ApprovalSums](message) })
+	n.runBlocks(2, 2)
 	var err error
-	if checkErr == nil {
-		err = fmt.Errorf("the clone's seal of height %d was admissible, although the original has voided a batch there", header.Height)
+	if offerRecord(n, makeCloneRecord(t)) {
+		err = errors.New("node 3 has taken the clone's seal of height 1, at which the other nodes can still void a batch")
 	}
 	knownissue.ExpectFailure(t, err)
+}
+
+// The clone's result of the skipped-to height has this chain's block and voids, but another parent.
+func TestSkipRefusesASealWithAnotherParent(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{})
+	n.nodes[0].Crash()
+	n.runBlocks(20, 0)
+	n.waitUntilSealed()
+	n.nodes[0].Restart()
+	table, forged := n.sealers[0].table, *n.records[5]
+	forged.Approved.Result.Header.Parent[0]++
+	_, err := table.checkSkip(append([]*protocol.SealRecord{&forged}, n.records[6:]...))
+	require.ErrorContains(t, err, "the seal of height 5")
+	isProven, err := table.checkSkip(n.records[5:])
+	require.NoError(t, err)
+	require.True(t, isProven)
+}
+
+// Most nodes are no combiners, and no block records a seal.
+func TestSealsOfOldBlocksReachEveryNode(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{consensusCount: 19})
+	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool { return !isType[*protocol.ApprovalSums](message) })
+	n.runBlocks(2, 1)
+	n.world.RunFor(protocol.MinCloneDelay + time.Second)
+	n.world.SetFilter(nil)
+	n.waitUntilSealed()
+}
+
+// Node 3 has voted for the seal. A clone's certificate of the void would be valid too.
+func TestVoidNeedsTheOwnVoteOrAQuorum(t *testing.T) {
+	t.Parallel()
+	void := protocol.Decision{Kind: protocol.VoidBatch, Height: 1, Index: 1}
+	n := splitVotes(t, 2)
+	require.NoError(t, n.sealers[0].CheckDecision(void))
+	require.ErrorContains(t, n.sealers[3].CheckDecision(void), "received 2 of its votes, expected 3")
+	require.ErrorContains(t, n.sealers[3].CheckDecision(protocol.Decision{Kind: protocol.ConvictWrongResult}), "received 0 of its votes, expected 2")
+	require.NoError(t, splitVotes(t, 3).sealers[3].CheckDecision(void))
 }

@@ -23,7 +23,7 @@ func (t *heightTable) getNextHeight() uint64 { return max(t.getSealedHeight()+1,
 // chain's lowest block costs none.
 func (t *heightTable) canSkipTo(height uint64) bool {
 	isOld := t.retainedHeights > 0 && height+t.retainedHeights/2 <= t.tip.ChainState.SealedHeight
-	return (isOld || height == t.lowestHeight) && height >= t.getNextHeight() && height <= t.tip.Height
+	return (isOld || height == t.lowestHeight || height == t.skipHeight) && height >= t.getNextHeight() && height <= t.tip.Height
 }
 
 // skipToRecord continues from a verified record, without those before it.

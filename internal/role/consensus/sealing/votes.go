@@ -114,9 +114,7 @@ func (v *voter) voteForSeal(state *heightState, r *resultState) {
 	batch := v.makeHeightBatch(state, kindVote, r.id, r.approved)
 	v.signDurably(batch, v.shareKey, v.committee.MakeSealStatement(r.id), func(share bls.Signature) {
 		r.vote = &sealVote{Height: state.height, ResultID: r.id, Share: share, Hint: share.ComputeHint()}
-		v.env.Send(r.vote, slices.DeleteFunc(v.committee.ListCombiners(state.height), func(id peer.ID) bool {
-			return id == v.env.Self()
-		})...)
+		v.env.Send(r.vote, v.listVoteRecipients(&r.result.Header)...)
 		trace.Record(v.env, trace.SealVote, state.height)
 		v.combiner.handleSealVote(v.env.Self(), r.vote)
 	})
