@@ -87,11 +87,4 @@ One sender therefore suffices, until the node is ready, with `--intact-nodes` or
 **Cost.** The normal path aggregates its own certificates, and sends no more messages. Each seal costs one more hash. A rejoin and each fetched run take one more round trip, with a small request to every peer.
 A fetched certificate needs none if f+1 of its votes have arrived. None of that was timed.
 
-### What remains
-
-- **A ballot of both ledgers.** A Nullify vote names no block. If one honest node times out in a view that the clone has nullified, f faulty nodes complete its support, although the view may get a finalization.
-  The same holds for a block from before the fork. A node cannot tell this from a genuine certificate with one holder and f silent signers.
-  Nodes that have signed Finalize could refuse such a nullification, but leaders would then need the highest notarization, which is a change of the protocol (reasoned).
-- **A seal of a block from before the fork, with other voids.** A seal normally arrives from one combiner, so a quorum of names would add a wait to every height.
-- **A start without a running quorum,** as above. No test covers it with a clone's disk.
-- **False evidence of an old disk.** A clone's vote, or its finalization at one executor, makes a restarting node abstain as after a lost disk. With f consensus nodes silent, that rejoin waits.
+That left ballots that both ledgers had cast, and seals of a common block. [clone-proof-votes](clone-proof-votes.md) continues from there.

@@ -16,6 +16,7 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/gateway"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/simulation"
 )
 
@@ -67,17 +68,22 @@ func (s cloneScenario) startFromClone(role peer.Role) *member {
 	return m
 }
 
+// checkSealing returns an error unless heightCount further heights are sealed in time.
+func (s cloneScenario) checkSealing(heightCount uint64) error {
+	expectedHeight := s.checker.getSealedHeight() + heightCount
+	isSealed, err := s.runUntil(func() bool { return s.checker.getSealedHeight() >= expectedHeight }, maxSealGap)
+	if !isSealed {
+		return cmp.Or(err, fmt.Errorf("height %d is not sealed: %s", expectedHeight, s.describeMembers()))
+	}
+	return err
+}
+
 // The network is above the fork, and in a lower view than the clone.
 func TestConsensusNodeWithTheDiskOfACloneStopsNoOther(t *testing.T) {
 	require.NoError(t, runCloneScenario(t, func(s cloneScenario) error {
 		s.waitForSeals(10)
 		s.startFromClone(peer.Consensus)
-		expectedHeight := s.checker.getSealedHeight() + 20
-		isSealed, err := s.runUntil(func() bool { return s.checker.getSealedHeight() >= expectedHeight }, maxSealGap)
-		if !isSealed {
-			return cmp.Or(err, fmt.Errorf("height %d is not sealed: %s", expectedHeight, s.describeMembers()))
-		}
-		return err
+		return s.checkSealing(20)
 	}))
 }
 
@@ -116,5 +122,21 @@ func TestRestartedConsensusNodeAdoptsNoCertificateOfAClone(t *testing.T) {
 		}
 		s.waitForSeals(20)
 		return nil
+	}))
+}
+
+// All consensus nodes start at once, one of them with the clone's disk. To the others, it equals the only node that was not restored.
+func TestStartWithoutARunningQuorumTakesNoCertificateOfAClone(t *testing.T) {
+	knownissue.ExpectFailure(t, runCloneScenario(t, func(s cloneScenario) error {
+		s.waitForSeals(10)
+		honest := s.listMembers(peer.Consensus)[1:]
+		for _, m := range honest {
+			m.Crash()
+		}
+		s.startFromClone(peer.Consensus)
+		for _, m := range honest {
+			m.Restart()
+		}
+		return s.checkSealing(20)
 	}))
 }

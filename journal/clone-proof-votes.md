@@ -1,0 +1,51 @@
+# Safety that rests on live votes
+
+## Problem
+
+A clone has all keys, so a certificate proves nothing about this ledger. [The rule of f+1 supporters](follower-lineage.md#consensus-nodes) proved one honest vote, where the safety proofs need f+1.
+Two expected-failure tests showed a clone's nullification and its seal with other voids. A model's reading found more of the kind:
+
+- a finalization or notarization of a block from before the fork;
+- a seal in a proposal, whose voids and parent no voter checked;
+- a decision in a proposal. Its statement names only a height and an index, so a clone's void applied to any later block of that height;
+- the first seal after a skip, whose parent the node lacks.
+
+## Options
+
+Only the chosen one was built.
+
+| Option | Result |
+|---|---|
+| Sign with a key or a nonce of the process | Faulty signers vouch for whatever they like, so a receiver can check only f+1 signers. One vote from before the fork still passes. |
+| Each certificate needs f+1 holders | It halts without any clone. One holder of a notarization signs Finalize, and the other 2f honest nodes can neither confirm it nor nullify the view. |
+| A protocol without signatures | The ones that I know need a further phase, or another view change. |
+| Combiners forward a MAC of each vote for each receiver | It needs no round trip, and a disk has no session keys. Faulty voters can spoil their MACs, and each vote would grow with the number of gateways. |
+| **Strict nullifications and finalizations, and a lock** (chosen) | No further message on the normal path. Package `simplex` has the proof. |
+
+A notarization stays weak, so it must not decide anything. I first planned to withhold the Finalize vote after a weak one. A locked node could then still vote for the child of a later weak one.
+Checking the branch at the Finalize vote needs no distinction between notarizations, and its proof is one quorum intersection.
+
+**Seals.** Two ledgers with one input have one correct result, so a clone's seal is wrong only by its voids. Once the chain has kept a height, comparing those is exact, and a block with such a seal keeps the height itself.
+Before that, a node combines a quorum of votes, or takes one sender's seal while the block is live. Voters send to all nodes from 1 s before a block stops being live.
+
+**Decisions.** A voter needs its own vote for a void, or a quorum, so a notarized void has f+1 honest attesters. For other decisions, f+1 votes suffice. With the stricter rule, faulty nodes could complete a
+certificate for f+1 honest leaders, whose views would fail for as long as the other operators withheld an approval. A clone's change of members thus still passes if one honest operator has approved it here.
+
+## Cost
+
+A node signs Finalize only once it has the block. A fetched nullification or finalization needs the round trip that f+1 received votes used to save. Neither was timed.
+
+Faulty nodes can now give a nullification to the next leaders alone, whose views then fail. Those leaders fetch the notarization that a peer's Finalize vote reveals, and wait for it once the timeouts grow.
+My first version waited in every backoff, and `TestClaimedRestartsDoNotPreventABackoff` failed in 2 of 4 seeds. The wait now also needs a view with both a nullification and a Finalize vote. No test runs that attack to its end.
+
+## What no rule can distinguish
+
+**A live fork.** In one run, an honest node sends a block or seal first, and the messages of all others are slow. In the other, a faulty node sends that of a clone that runs from a copy of the memory, and the others
+decide otherwise. The receiver has the same inputs in both. It is safe in the second only if it waits in the first, for f+1 holders or a quorum of voters.
+With 64 nodes, that is at least 22 messages for each block and seal at each follower, one of them from another site. It would add that delay to every receipt, so the 5 s stay an assumption.
+
+**A start without a running quorum.** In one run, all nodes but an honest one were restored from a copy, and that one has later certificates. I18 forbids the others to go on without them.
+In the other, all have crashed, and a faulty node has the certificates of a clone that started from the same disks. The others have the same inputs in both, so they take the certificates in both, or wait in both.
+A clone that forked below their tips differs in its blocks. But an honest node may have deleted those, so a faulty one need not show them. `TestStartWithoutARunningQuorumTakesNoCertificateOfAClone` runs that case, and sealing halts.
+
+**False evidence of an old disk.** A clone's vote, or its finalization at one executor, makes a restarting node abstain as after a lost disk. With f consensus nodes silent, that rejoin waits.
