@@ -122,6 +122,10 @@ func (f *fetcher) findMissingView() protocol.View {
 			return f.views.current
 		}
 	}
+	// A catch-up needs the highest finalization, which may not have been confirmed with the notarization.
+	if f.missingBlock != (protocol.Hash{}) && f.views.finalized.View < f.views.notarized.View {
+		return f.views.finalized.View + 1
+	}
 	return f.findLockedView()
 }
 
