@@ -2,6 +2,7 @@ package simplex
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -27,6 +28,12 @@ const (
 	rejoinReplyKind
 )
 
+// replySource identifies the replies that replace each other.
+type replySource struct {
+	sender peer.ID
+	kind   replyKind
+}
+
 // waitingReply is a reply whose certificates are verified, but may be a clone's.
 type waitingReply struct {
 	sender peer.ID
@@ -35,6 +42,8 @@ type waitingReply struct {
 	// apply uses as much of the reply as is confirmed, and reports whether the rest is obsolete.
 	apply func() (isDone bool)
 }
+
+func (r *waitingReply) getSource() replySource { return replySource{r.sender, r.kind} }
 
 type ballotSupport struct {
 	// holders is the subset of supporters that hold the certificate.
@@ -54,6 +63,8 @@ type confirmer struct {
 	// waiting is in the order of arrival. support has the ballots of its claims.
 	waiting []*waitingReply
 	support map[Ballot]*ballotSupport
+	// evictionCounts holds the number of replies that each source has replaced since one of them was last done.
+	evictionCounts map[replySource]uint
 	// unsent holds the claims of the next request.
 	unsent []ballotClaim
 }
@@ -67,17 +78,7 @@ func listClaims(certificates []Certificate) (claims []ballotClaim) {
 
 // submitReply calls reply.apply now and after each confirmation, until it is done or a later reply of its sender replaces it.
 func (c *confirmer) submitReply(reply *waitingReply) {
-	isSameSource := func(other *waitingReply) bool { return other.sender == reply.sender && other.kind == reply.kind }
-	count := 0
-	for _, other := range c.waiting {
-		if isSameSource(other) {
-			count++
-		}
-	}
-	if count == maxWaitingReplies {
-		index := slices.IndexFunc(c.waiting, isSameSource)
-		c.waiting = slices.Delete(c.waiting, index, index+1)
-	}
+	c.evictReply(reply.getSource())
 	c.waiting = append(c.waiting, reply)
 	for _, claim := range reply.claims {
 		// A rejoin reply may have its sender's floor, which that node does not hold as confirmed.
@@ -87,6 +88,20 @@ func (c *confirmer) submitReply(reply *waitingReply) {
 	if slices.Contains(c.waiting, reply) {
 		c.requestSupport(reply.claims)
 	}
+}
+
+// evictReply drops one waiting reply of source if that has maxWaitingReplies. It drops the oldest only at doubling intervals, so
+// that one eventually outlasts the round trip to its supporters.
+func (c *confirmer) evictReply(source replySource) {
+	replies := slices.DeleteFunc(slices.Clone(c.waiting), func(reply *waitingReply) bool { return reply.getSource() != source })
+	if len(replies) < maxWaitingReplies {
+		return
+	}
+	evicted := replies[1]
+	if c.evictionCounts[source]++; bits.OnesCount(c.evictionCounts[source]) == 1 {
+		evicted = replies[0]
+	}
+	c.waiting = slices.DeleteFunc(c.waiting, func(reply *waitingReply) bool { return reply == evicted })
 }
 
 func (c *confirmer) addSupporter(ballot Ballot, sender peer.ID, isHolder bool) {
@@ -109,8 +124,9 @@ func (c *confirmer) applyReplies() {
 		}
 		end := slices.Index(c.waiting, reply) + 1
 		earlier := slices.DeleteFunc(slices.Clone(c.waiting[:end]), func(other *waitingReply) bool {
-			return other.sender == reply.sender && other.kind == reply.kind
+			return other.getSource() == reply.getSource()
 		})
+		delete(c.evictionCounts, reply.getSource())
 		c.waiting = append(earlier, c.waiting[end:]...)
 	}
 	isClaimed := map[Ballot]bool{}

@@ -111,3 +111,23 @@ func TestOneClaimSkipsOnlyBlocksThatAreProvablyOld(t *testing.T) {
 		require.Equal(t, expected, f.engine.fetcher.getRunHeight(), "claimedHeight=%d", claimedHeight)
 	}
 }
+
+// The chain advances, so each reply of each peer has a new certificate. Many later replies arrive before its supporters do.
+func TestRejoinFinishesWithAnyRoundTrip(t *testing.T) {
+	for _, roundTrip := range []time.Duration{100 * time.Millisecond, 2 * time.Second, 10 * time.Second} {
+		f, view := newFixture(t), protocol.View(500)
+		f.setRejoinReplies()
+		for _, id := range f.engine.others {
+			env := f.peers[id.Index]
+			node.Handle(env, func(sender peer.ID, request *rejoinRequest) {
+				view++
+				certificates := []Certificate{f.makeCertificate(Ballot{Kind: Nullify, View: view})}
+				env.Send(&rejoinReply{Nonce: request.Nonce, Informed: true, IsCurrent: true, Certificates: certificates}, sender)
+			}, peer.Consensus)
+		}
+		f.SetLinkDelay(func(_, _ peer.ID) time.Duration { return roundTrip / 2 })
+		f.subject.Restart()
+		hasRejoined := func() bool { return f.engine.rejoin.step == rejoinFinished }
+		require.True(t, f.RunUntil(hasRejoined, 6*roundTrip), "roundTrip=%s: %v", roundTrip, f.engine.rejoin.checkRejoined())
+	}
+}
