@@ -80,6 +80,13 @@ The rule only delays certificates, which the safety proof of Simplex allows.
 **Liveness.** A genuine certificate has f+1 honest signers. Each supports it until a finalization closes its view, and that finalization then replaces it. The highest one has signers that have closed no later view.
 The voters of a notarized block hold its ancestors, so f+1 of them support a run of old blocks by its height.
 
+A model tester found two gaps in that argument, both in the simulator:
+
+- **Deleted blocks.** With one of 4 nodes down, one peer had deleted the next blocks of a returning node and the other had not. Neither the skip nor the run had f+1 witnesses, and ordering stopped.
+  One claim now suffices for blocks that the highest finalized block proves to be beyond the retention. Deleting after each seal too would only have narrowed the case (reasoned).
+- **Long round trips.** A waiting reply was replaced after three later ones, or 1.5 s. Under load, a node with round trips of about 2 to 4 s did not rejoin in 30 s, against 4 to 6 s without the rule.
+  The oldest reply is now replaced at doubling intervals, and the node rejoins in 7 to 13 s, or 10 to 18 s with the later rule of live votes. Each case had one run.
+
 **Rejoin.** A reply counts as a whole, once its new certificates are confirmed. The proof still gets complete replies, and a node with a clone's disk is merely silent.
 The executors' highest finalization is adopted only if the copies are needed, and needs the same support. Restored nodes have forgotten their votes, so one certificate may be the only proof of a restore (I18).
 One sender therefore suffices, until the node is ready, with `--intact-nodes` or when more than f other nodes say that they are starting. Faulty nodes alone cannot reach that count.
