@@ -35,7 +35,7 @@ var schemaSQL string
 // sessionSettings apply to every connection. The timeouts end the session of a frozen or unreachable process, which
 // releases its locks.
 var sessionSettings = map[string]string{
-	"search_path": "pg_temp, remint", "client_encoding": "UTF8", "jit": "off", "statement_timeout": "0",
+	"search_path": "pg_temp, remint", "client_encoding": "UTF8", "jit": "off", "temp_buffers": "64MB", "statement_timeout": "0",
 	"default_transaction_isolation": "read committed",
 	"idle_session_timeout":          "60s", "idle_in_transaction_session_timeout": "60s", "tcp_user_timeout": "60s",
 	"tcp_keepalives_idle": "30", "tcp_keepalives_interval": "10",

@@ -81,11 +81,10 @@ func addEventColumns(output *rows, event *market.Event, fee uint64) {
 	output.addText("{" + members + "}").endRow()
 }
 
-// makePaymentRows returns the rows of the tables sales, escrows and pack_contents. records needs their drops at any
-// height, because the terms of a drop never change.
-func makePaymentRows(ctx context.Context, records *recordReader, payments []operation) (tableRows[*historyTable], error) {
+// loadAmounts completes payments. records needs their drops at any height, because the terms of a drop never change.
+func loadAmounts(ctx context.Context, records *recordReader, payments []operation) error {
 	load := func(key state.Key) ([]byte, error) { return records.getValue(key), nil }
-	err := records.evaluate(ctx, func() (firstErr error) {
+	return records.evaluate(ctx, func() (firstErr error) {
 		for _, payment := range payments {
 			if err := payment.ApplyDrop(load); err != nil && firstErr == nil {
 				firstErr = newPermanentError("the table records lacks a valid drop %d for height %d: %w", payment.Operation.Drop, payment.height, err)
@@ -93,9 +92,10 @@ func makePaymentRows(ctx context.Context, records *recordReader, payments []oper
 		}
 		return firstErr
 	})
-	if err != nil {
-		return nil, err
-	}
+}
+
+// makePaymentRows follows loadAmounts, and returns the rows of the tables sales, escrows and pack_contents.
+func makePaymentRows(payments []operation) tableRows[*historyTable] {
 	output := tableRows[*historyTable]{}
 	for _, payment := range payments {
 		switch {
@@ -107,7 +107,7 @@ func makePaymentRows(ctx context.Context, records *recordReader, payments []oper
 			addSale(output.get(salesTable), payment)
 		}
 	}
-	return output, nil
+	return output
 }
 
 func addContents(output *rows, delivery operation) {

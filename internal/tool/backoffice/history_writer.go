@@ -6,53 +6,43 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
-	"golang.org/x/sync/errgroup"
 )
 
-// historyWriter inserts the rows of the history tables on its own connections, because PostgreSQL runs a transaction on
+// historyWriter inserts rows of the history tables on its own connection, because PostgreSQL runs a transaction on
 // one core (journal/back-office.md).
 type historyWriter struct {
 	database Database
-	// connections has one element for the table events, and one for the others. Each is nil until its first use.
-	connections [2]*pgx.Conn
+	// connection is nil until its first use.
+	connection *pgx.Conn
 }
 
-// insertRows returns once all of history is committed. The caller's later commit also makes it durable.
-func (h *historyWriter) insertRows(ctx context.Context, history tableRows[*historyTable]) error {
-	var group errgroup.Group
-	for index, tables := range [...][]*historyTable{{eventsTable}, {salesTable, escrowsTable, contentsTable}} {
-		group.Go(func() (err error) {
-			for _, table := range tables {
-				if err == nil && history[table] != nil {
-					err = h.insertTableRows(ctx, index, table, history[table])
-				}
-			}
-			return err
-		})
-	}
-	return group.Wait()
-}
-
-func (h *historyWriter) insertTableRows(ctx context.Context, connectionIndex int, table *historyTable, input *rows) (err error) {
-	connection := &h.connections[connectionIndex]
-	if *connection == nil {
+// insertRows returns once all of history is committed. The log is sequential, so the caller's later commit makes it durable.
+func (h *historyWriter) insertRows(ctx context.Context, history tableRows[*historyTable]) (err error) {
+	if h.connection == nil {
 		config := h.database.config.Copy()
-		// A lock that waits for the caller's transaction would be a deadlock which PostgreSQL cannot see.
+		// A wait behind a lock that waits for the caller's transaction would be a deadlock which PostgreSQL cannot see.
 		config.RuntimeParams["lock_timeout"] = "5s"
 		config.RuntimeParams["idle_session_timeout"], config.RuntimeParams["synchronous_commit"] = "0", "off"
-		if *connection, err = pgx.ConnectConfig(ctx, config); err != nil {
+		if h.connection, err = pgx.ConnectConfig(ctx, config); err != nil {
 			return err
 		}
 	}
-	return table.insertRows(ctx, *connection, input)
+	return insertHistoryRows(ctx, h.connection, history)
 }
 
-func (h *historyWriter) closeConnections(ctx context.Context) {
-	for _, connection := range h.connections {
-		if connection != nil {
-			_ = connection.Close(ctx)
+func (h *historyWriter) closeConnection(ctx context.Context) {
+	if h.connection != nil {
+		_ = h.connection.Close(ctx)
+	}
+}
+
+func insertHistoryRows(ctx context.Context, connection *pgx.Conn, history tableRows[*historyTable]) error {
+	for table, input := range history {
+		if err := copyRows(ctx, connection, table.name, table.columns, input); err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
 // deleteHistoryAbove deletes the rows of heights whose transaction has failed.

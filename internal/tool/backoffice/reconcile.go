@@ -78,8 +78,8 @@ func (r *reconciliation) createTables(ctx context.Context) error {
 	return createStagingTables(ctx, r.connection)
 }
 
-func (r *reconciliation) applyChanges(ctx context.Context, changes changeSet) error {
-	if err := applyChanges(ctx, r.connection, newRecordReader(r.connection, changes)); err != nil {
+func (r *reconciliation) applyUpdate(ctx context.Context, update *stateUpdate) error {
+	if err := update.writeRows(ctx, r.connection); err != nil {
 		return err
 	}
 	_, err := r.connection.Exec(ctx, "TRUNCATE "+listStateTables("staged_"))
@@ -106,18 +106,18 @@ func (r *reconciliation) loadState(ctx context.Context) error {
 	}
 	err = r.source.streamState(ctx, state.Key{}, r.progress.Height, func(page *snapshotPage) error {
 		toHeight = max(toHeight, page.header.Height)
-		return errors.Join(checkResult(page.header.Height, page.header.ComputeID()), r.applyChanges(ctx, page.changes))
+		return errors.Join(checkResult(page.header.Height, page.header.ComputeID()), r.applyUpdate(ctx, page.update))
 	})
 	for ; err == nil && toHeight > r.progress.Height; toHeight -= min(reversalHeightCount, toHeight-r.progress.Height) {
 		heights := client.BlockRange{FromHeight: toHeight + 1 - min(reversalHeightCount, toHeight-r.progress.Height), ToHeight: toHeight}
-		reversal := changeSet{}
+		reversal := &stateUpdate{changes: changeSet{}}
 		err = r.source.ledger.StreamBlocks(ctx, heights, func(block *client.SealedBlock) error {
-			reversal.addReversal(block)
+			reversal.changes.addReversal(block)
 			header := &block.Record.Approved.Result.Header
 			return errors.Join(checkResult(header.Height-1, header.Parent), checkResult(header.Height, header.ComputeID()))
 		})
-		if err == nil {
-			err = r.applyChanges(ctx, reversal)
+		if err = errors.Join(err, reversal.prepareRows()); err == nil {
+			err = r.applyUpdate(ctx, reversal)
 		}
 	}
 	return err
@@ -142,17 +142,12 @@ func (r *reconciliation) loadHistory(ctx context.Context, heightCount uint64) (f
 }
 
 func (r *reconciliation) insertHistory(ctx context.Context, block *decodedBlock) error {
-	history, err := makePaymentRows(ctx, newRecordReader(r.connection, nil), block.payments)
-	if err != nil {
+	if err := loadAmounts(ctx, newRecordReader(r.connection, nil), block.payments); err != nil {
 		return err
 	}
+	history := makePaymentRows(block.payments)
 	history[eventsTable] = &block.eventRows
-	for table, input := range history {
-		if err := table.insertRows(ctx, r.connection, input); err != nil {
-			return err
-		}
-	}
-	return nil
+	return insertHistoryRows(ctx, r.connection, history)
 }
 
 func (r *reconciliation) compareTables(ctx context.Context, fromHeight uint64) error {

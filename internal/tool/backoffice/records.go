@@ -17,6 +17,8 @@ type change struct {
 	state.Leaf
 	// concernsOrder is set for an item that was listed or in an auction before or after any of the combined writes.
 	concernsOrder bool
+	// isNew is set if no table can have a row for the key yet.
+	isNew bool
 }
 
 // changeSet holds the net change of each key that a table needs.
@@ -31,20 +33,26 @@ func hasOrder(value []byte) bool {
 	return item.Listed || item.Lock == market.LockAuction
 }
 
-// setLeaf records that leaf replaces oldValue.
-func (c changeSet) setLeaf(key state.Key, oldValue []byte, leaf state.Leaf) {
-	if kind, _, _ := market.ClassifyKey(key); kind == market.RecordItem {
-		c[key] = change{leaf, c[key].concernsOrder || hasOrder(oldValue) || hasOrder(leaf.Value)}
-	} else if kind != market.RecordOther {
-		c[key] = change{Leaf: leaf}
+// setLeaf records that leaf replaces oldValue. isStored says that the tables have exactly oldValue, unless c has key already.
+func (c changeSet) setLeaf(key state.Key, oldValue []byte, leaf state.Leaf, isStored bool) {
+	kind, _, _ := market.ClassifyKey(key)
+	if kind == market.RecordOther {
+		return
+	}
+	earlier, hasEarlier := c[key]
+	c[key] = change{
+		Leaf: leaf, concernsOrder: kind == market.RecordItem && (earlier.concernsOrder || hasOrder(oldValue) || hasOrder(leaf.Value)),
+		isNew: earlier.isNew || !hasEarlier && isStored && len(oldValue) == 0,
 	}
 }
 
-func (c changeSet) addBlock(block *protocol.SealedBlock) {
+// addBlock adds the writes of block. The tables may already have those up to readyHeight.
+func (c changeSet) addBlock(block *protocol.SealedBlock, readyHeight uint64) {
+	height := block.Block.Header.Height
 	for _, effects := range block.Effects {
 		for index := range effects.Writes {
 			write := &effects.Writes[index]
-			c.setLeaf(write.Key, write.Old.Value, state.Leaf{Value: write.Value, Height: block.Block.Header.Height})
+			c.setLeaf(write.Key, write.Old.Value, state.Leaf{Value: write.Value, Height: height}, height > readyHeight)
 		}
 	}
 }
@@ -58,7 +66,7 @@ func (c changeSet) addReversal(block *protocol.SealedBlock) {
 			if earlier, found := c[write.Key]; found {
 				leaf = earlier.Leaf
 			}
-			c.setLeaf(write.Key, write.Value, leaf)
+			c.setLeaf(write.Key, write.Value, leaf, false)
 		}
 	}
 }

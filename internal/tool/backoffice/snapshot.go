@@ -30,7 +30,7 @@ func (w *writer) loadSnapshot(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			return applyChanges(ctx, w.connection, newRecordReader(w.connection, page.changes))
+			return page.update.writeRows(ctx, w.connection)
 		})
 	})
 }

@@ -81,7 +81,7 @@ func (s *source) findServedHeight(ctx context.Context, missingHeight, limit uint
 
 // snapshotPage is a part of the state at the height of header. nextKey is nil after the last part.
 type snapshotPage struct {
-	changes changeSet
+	update  *stateUpdate
 	header  protocol.ResultHeader
 	nextKey []byte
 }
@@ -98,9 +98,9 @@ func (s *source) streamState(ctx context.Context, startKey state.Key, minHeight 
 				if err != nil {
 					return fmt.Errorf("read the state from key %x: %w", keys.Start, err)
 				}
-				page := &snapshotPage{changes: changeSet{}, header: proven.Header}
+				page := &snapshotPage{update: &stateUpdate{changes: changeSet{}}, header: proven.Header}
 				for _, entry := range proven.Entries {
-					page.changes.setLeaf(entry.Key, nil, entry.Leaf)
+					page.update.changes.setLeaf(entry.Key, nil, entry.Leaf, true)
 				}
 				if keys.Start = proven.Keys.End; keys.Start != keys.End || rangeIndex+1 < len(market.RecordRanges) {
 					page.nextKey = proven.Keys.End[:]
@@ -112,5 +112,5 @@ func (s *source) streamState(ctx context.Context, startKey state.Key, minHeight 
 		}
 		return nil
 	}
-	return parallel.MapOrdered(ctx, receive, func(page *snapshotPage) (*snapshotPage, error) { return page, nil }, visit)
+	return parallel.MapOrdered(ctx, receive, func(page *snapshotPage) (*snapshotPage, error) { return page, page.update.prepareRows() }, visit)
 }

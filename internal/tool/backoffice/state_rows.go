@@ -14,9 +14,11 @@ import (
 	"github.com/remint/remint/internal/market"
 )
 
-// stateUpdate derives the changes of the state tables from a changeSet.
+// stateUpdate derives the changes of the state tables from changes.
 type stateUpdate struct {
-	output tableRows[*stateTable]
+	changes changeSet
+	// newRows can be copied straight into their tables, which takes half the time of a merge.
+	newRows, changedRows tableRows[*stateTable]
 	// derivedKeys holds the keys of the drops, listings, offers and auctions that may have changed.
 	derivedKeys map[state.Key]bool
 	// grantAccounts holds the accounts whose orders may all have changed.
@@ -24,20 +26,26 @@ type stateUpdate struct {
 	isActivation  bool
 }
 
-// applyChanges writes the changes of records to the state tables. It needs a transaction with empty staging tables.
-func applyChanges(ctx context.Context, connection *pgx.Conn, records *recordReader) error {
-	update := stateUpdate{output: tableRows[*stateTable]{}, derivedKeys: map[state.Key]bool{}}
+// prepareRows does the part of the work that needs no database.
+func (u *stateUpdate) prepareRows() error {
+	u.newRows, u.changedRows, u.derivedKeys = tableRows[*stateTable]{}, tableRows[*stateTable]{}, map[state.Key]bool{}
 	// Ascending keys touch each page of an index once.
-	for _, key := range slices.SortedFunc(maps.Keys(records.changes), state.CompareKeys) {
-		if err := update.addChange(key, records.changes[key]); err != nil {
+	for _, key := range slices.SortedFunc(maps.Keys(u.changes), state.CompareKeys) {
+		if err := u.addChange(key, u.changes[key]); err != nil {
 			return newRecordError(key, err)
 		}
 	}
-	if err := update.findOrdersOfGrants(ctx, records); err != nil {
+	return nil
+}
+
+// writeRows follows prepareRows. It needs a transaction with empty staging tables.
+func (u *stateUpdate) writeRows(ctx context.Context, connection *pgx.Conn) error {
+	records := newRecordReader(connection, u.changes)
+	if err := u.findOrdersOfGrants(ctx, records); err != nil {
 		return err
 	}
 	var derived tableRows[*stateTable]
-	derivedKeys := slices.SortedFunc(maps.Keys(update.derivedKeys), state.CompareKeys)
+	derivedKeys := slices.SortedFunc(maps.Keys(u.derivedKeys), state.CompareKeys)
 	err := records.evaluate(ctx, func() (firstErr error) {
 		derived = tableRows[*stateTable]{}
 		for _, key := range derivedKeys {
@@ -50,12 +58,13 @@ func applyChanges(ctx context.Context, connection *pgx.Conn, records *recordRead
 	if err != nil {
 		return err
 	}
-	maps.Copy(update.output, derived)
+	maps.Copy(u.changedRows, derived)
 	for _, table := range stateTables {
-		if changes := update.output[table]; changes != nil {
-			if err := table.mergeRows(ctx, connection, changes); err != nil {
-				return err
-			}
+		if err := copyRows(ctx, connection, table.name, table.listColumns(""), u.newRows.get(table)); err != nil {
+			return err
+		}
+		if err := table.mergeRows(ctx, connection, u.changedRows.get(table)); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -67,20 +76,24 @@ func newRecordError(key state.Key, cause error) error {
 
 // addChange adds the rows that depend only on key, and notes those that also depend on others.
 func (u *stateUpdate) addChange(key state.Key, changed change) error {
+	output := u.changedRows
+	if changed.isNew && changed.Exists() {
+		output = u.newRows
+	}
 	kind, id, subID := market.ClassifyKey(key)
 	switch kind {
 	case market.RecordAccount:
-		return addAccount(u.output.get(accountsTable).addIntegers(id), changed.Leaf)
+		return addAccount(output.get(accountsTable).addIntegers(id), changed.Leaf)
 	case market.RecordHeldFunds:
 		amount, err := contract.DecodeCounter(changed.Value)
-		u.output.get(holdsTable).addIntegers(id).addOptionalInteger(amount, amount > 0).endRow()
+		u.changedRows.get(holdsTable).addIntegers(id).addOptionalInteger(amount, amount > 0).endRow()
 		return err
 	case market.RecordEntry:
-		return addEntry(u.output.get(entriesTable).addIntegers(id, subID), changed.Value)
+		return addEntry(output.get(entriesTable).addIntegers(id, subID), changed.Value)
 	case market.RecordOpening:
-		return addOpening(u.output.get(openingsTable).addIntegers(id, subID), changed.Value)
+		return addOpening(output.get(openingsTable).addIntegers(id, subID), changed.Value)
 	case market.RecordItem:
-		if err := addItem(u.output.get(itemsTable).addIntegers(id, subID), changed.Leaf); err != nil || !changed.concernsOrder {
+		if err := addItem(output.get(itemsTable).addIntegers(id, subID), changed.Leaf); err != nil || !changed.concernsOrder {
 			return err
 		}
 		u.derivedKeys[key], u.derivedKeys[market.MakeAuctionKey(id, subID)] = true, true
@@ -95,7 +108,7 @@ func (u *stateUpdate) addChange(key state.Key, changed change) error {
 	case market.RecordActivation:
 		u.isActivation = true
 	}
-	addRecord(u.output.get(recordsTable), key, kind, id, changed.Value)
+	addRecord(u.changedRows.get(recordsTable), key, kind, id, changed.Value)
 	return nil
 }
 

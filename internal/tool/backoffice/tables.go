@@ -83,10 +83,6 @@ func copyRows(ctx context.Context, connection *pgx.Conn, tableName, columns stri
 	return nil
 }
 
-func (t *historyTable) insertRows(ctx context.Context, connection *pgx.Conn, input *rows) error {
-	return copyRows(ctx, connection, t.name, t.columns, input)
-}
-
 // listColumns returns the names of all columns, each with prefix.
 func (t *stateTable) listColumns(prefix string) string {
 	return joinNames(prefix, slices.Concat(t.keyColumns, t.valueColumns))
@@ -117,7 +113,7 @@ func createStagingTables(ctx context.Context, connection *pgx.Conn) error {
 
 // mergeRows applies changes, which have distinct keys. It needs a transaction in which the staging table of t is empty.
 func (t *stateTable) mergeRows(ctx context.Context, connection *pgx.Conn, changes *rows) error {
-	if err := copyRows(ctx, connection, "staged_"+t.name, t.listColumns(""), changes); err != nil {
+	if err := copyRows(ctx, connection, "staged_"+t.name, t.listColumns(""), changes); err != nil || len(changes.data) == 0 {
 		return err
 	}
 	_, err := connection.Exec(ctx, fmt.Sprintf(`MERGE INTO %[1]s old USING staged_%[1]s new ON (%[2]s) = (%[3]s)

@@ -49,7 +49,7 @@ func newTraffic(n *network, seed uint64) *traffic {
 func newMarketTraffic(t *testing.T, seed uint64) *traffic {
 	load := newTraffic(newNetwork(t, func(genesis *protocol.Genesis) {
 		genesis.Parameters.Money = droptraffic.NewCommittee().Parameters.Money
-		genesis.Parameters.Money.GenesisSupply, genesis.Parameters.Money.IssuerMayHold = ledgertest.AccountCount*devkeys.AccountBalance, true
+		genesis.Parameters.GenesisSupply, genesis.Parameters.IssuerMayHold = ledgertest.AccountCount*devkeys.AccountBalance, true
 	}), seed)
 	load.drops.TermsShare, load.drops.PackShare = 0.25, 0.3
 	load.DrawOperation = func(timeMs uint64) (uint64, market.Operation) {

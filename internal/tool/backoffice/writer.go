@@ -16,9 +16,9 @@ import (
 // writer updates the tables while its connection holds the lock.
 type writer struct {
 	*Index
-	connection *pgx.Conn
-	history    historyWriter
-	source     source
+	connection                 *pgx.Conn
+	eventWriter, paymentWriter historyWriter
+	source                     source
 	// progress is the last committed row, possibly of an earlier session.
 	progress    progress
 	progressLog rate.Sometimes
@@ -26,8 +26,9 @@ type writer struct {
 
 // runSession returns only with an error.
 func (w *writer) runSession(ctx context.Context, connection *pgx.Conn) error {
-	w.connection, w.history = connection, historyWriter{database: w.Database}
-	defer w.history.closeConnections(ctx)
+	w.connection, w.eventWriter, w.paymentWriter = connection, historyWriter{database: w.Database}, historyWriter{database: w.Database}
+	defer w.eventWriter.closeConnection(ctx)
+	defer w.paymentWriter.closeConnection(ctx)
 	if err := waitForLock(ctx, connection, w.Logger, "index"); err != nil {
 		return err
 	}
@@ -100,24 +101,10 @@ func (w *writer) followHeights(ctx context.Context) error {
 	if status.SealedHeight <= w.progress.Height {
 		return errors.Join(w.checkProgress(ctx), sleep(ctx, pollInterval))
 	}
-	// The batches before an error of the stream are still committed.
-	streamContext, cancel := context.WithCancel(ctx)
-	defer cancel()
-	batches, start := make(chan *batch), w.progress
-	var group errgroup.Group
-	group.Go(func() error {
-		defer close(batches)
-		return w.source.streamBatches(streamContext, start.Height+1, status.SealedHeight, start.BaseHeight, batches)
+	return w.source.streamBatches(ctx, w.progress, status.SealedHeight, func(next *batch) error {
+		w.progressLog.Do(func() { w.Logger.Info("indexing", "height", w.progress.Height, "sealed_height", status.SealedHeight) })
+		return w.commitBatch(ctx, next)
 	})
-	for next := range batches {
-		if err := w.commitBatch(ctx, next); err != nil {
-			cancel()
-			_ = group.Wait() // It has only been canceled.
-			return err
-		}
-		w.progressLog.Do(func() { w.Logger.Info("indexed", "height", w.progress.Height, "sealed_height", status.SealedHeight) })
-	}
-	return group.Wait()
 }
 
 // checkLatestSeal detects a ledger that has the genesis of the database but fewer heights. Block times never decrease.
@@ -145,14 +132,14 @@ func (w *writer) commitBatch(ctx context.Context, next *batch) error {
 		if err := w.checkSnapshotResults(ctx, next.results); err != nil {
 			return err
 		}
-		records := newRecordReader(w.connection, next.changes)
-		history, err := makePaymentRows(ctx, records, next.payments)
-		if err != nil {
+		if err := loadAmounts(ctx, newRecordReader(w.connection, next.update.changes), next.payments); err != nil {
 			return err
 		}
-		history[eventsTable] = &next.eventRows
 		var group errgroup.Group
-		group.Go(func() error { return w.history.insertRows(ctx, history) })
-		return errors.Join(applyChanges(ctx, w.connection, records), group.Wait())
+		group.Go(func() error {
+			return w.eventWriter.insertRows(ctx, tableRows[*historyTable]{eventsTable: &next.eventRows})
+		})
+		group.Go(func() error { return w.paymentWriter.insertRows(ctx, makePaymentRows(next.payments)) })
+		return errors.Join(next.update.writeRows(ctx, w.connection), group.Wait())
 	})
 }
