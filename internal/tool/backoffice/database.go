@@ -24,9 +24,9 @@ const (
 	minServerVersion = 15_00_00
 
 	connectTimeout = 10 * time.Second
-	// pollInterval is the time between two checks for new heights, new events or a free lock.
-	pollInterval                 = 100 * time.Millisecond
-	minRetryDelay, maxRetryDelay = 100 * time.Millisecond, 5 * time.Second
+	// pollInterval is the time between two checks for new heights or new events.
+	pollInterval, lockPollInterval = 100 * time.Millisecond, 500 * time.Millisecond
+	minRetryDelay, maxRetryDelay   = 100 * time.Millisecond, 5 * time.Second
 )
 
 //go:embed schema.sql
@@ -35,9 +35,9 @@ var schemaSQL string
 // sessionSettings apply to every connection. The timeouts end the session of a frozen or unreachable process, which
 // releases its locks.
 var sessionSettings = map[string]string{
-	"search_path": "pg_temp, remint", "client_encoding": "UTF8", "jit": "off", "temp_buffers": "64MB", "statement_timeout": "0",
-	"default_transaction_isolation": "read committed",
-	"idle_session_timeout":          "60s", "idle_in_transaction_session_timeout": "60s", "tcp_user_timeout": "60s",
+	"application_name": "remint index", "search_path": "pg_temp, remint", "client_encoding": "UTF8",
+	"jit": "off", "temp_buffers": "64MB", "statement_timeout": "0", "default_transaction_isolation": "read committed",
+	"idle_session_timeout": "60s", "idle_in_transaction_session_timeout": "60s", "tcp_user_timeout": "60s",
 	"tcp_keepalives_idle": "30", "tcp_keepalives_interval": "10",
 	// Each statement looks keys up in a table that may have been empty when it was last analyzed.
 	"enable_seqscan": "off", "enable_hashjoin": "off", "enable_mergejoin": "off",
@@ -58,7 +58,6 @@ func ParseDatabaseURL(url string) (Database, error) {
 			"postgres://USER:PASSWORD@HOST:5432/DATABASE, with special characters percent-encoded")
 	}
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)
-	config.RuntimeParams["application_name"] = cmp.Or(config.RuntimeParams["application_name"], "remint index")
 	maps.Copy(config.RuntimeParams, sessionSettings)
 	return Database{config}, nil
 }
@@ -110,9 +109,17 @@ func sleep(ctx context.Context, duration time.Duration) error {
 	return ctx.Err()
 }
 
+// endFrozenSessions ends the sessions of an indexer that has stopped within a statement such as COPY, where no timeout applies.
+const endFrozenSessions = `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+	WHERE (datname, usename, application_name, state) = (current_database(), current_user, current_setting('application_name'), 'active')
+	AND wait_event_type = 'Client' AND state_change < now() - current_setting('idle_session_timeout')::interval`
+
 // waitForLock takes the advisory lock with name for the life of connection.
 func waitForLock(ctx context.Context, connection *pgx.Conn, logger *slog.Logger, name string) error {
 	for attemptCount := 0; ; attemptCount++ {
+		if _, err := connection.Exec(ctx, endFrozenSessions); err != nil {
+			return err
+		}
 		// A blocking statement would hold a snapshot, and so keep VACUUM from removing any row.
 		var isLocked bool
 		err := connection.QueryRow(ctx, "SELECT pg_try_advisory_lock(hashtextextended($1, 0))", "remint "+name).Scan(&isLocked)
@@ -122,7 +129,7 @@ func waitForLock(ctx context.Context, connection *pgx.Conn, logger *slog.Logger,
 		if attemptCount == 0 {
 			logger.Info("standing by, because another process holds the lock", "lock", name)
 		}
-		if err := sleep(ctx, pollInterval); err != nil {
+		if err := sleep(ctx, lockPollInterval); err != nil {
 			return err
 		}
 	}

@@ -4,12 +4,15 @@ package backoffice
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"strings"
 	"sync"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/client"
@@ -181,6 +184,28 @@ func TestFailedTransactionLeavesNoHistory(t *testing.T) {
 	server.Query("ALTER TABLE accounts DROP CONSTRAINT injected")
 	n.requireEqualState(server)
 	n.requireExplainedBalances(server)
+}
+
+func TestStandbyReplacesAFrozenIndexer(t *testing.T) {
+	t.Parallel()
+	for name, freezesInCopy := range map[string]bool{"idle": false, "copy": true} {
+		t.Run(name, func(t *testing.T) {
+			n, server := newNetwork(t, withRules(protocol.LatestRules)), postgrestest.Start(t)
+			index := n.newIndex(server)
+			index.Database.config.RuntimeParams["idle_session_timeout"] = "1s"
+			frozen, err := pgx.ConnectConfig(t.Context(), index.Database.config)
+			require.NoError(t, err)
+			require.NoError(t, errors.Join(createSchema(t.Context(), frozen, n.signer.Genesis()), waitForLock(t.Context(), frozen, index.Logger, "index")))
+			if freezesInCopy {
+				input, writer := io.Pipe()
+				defer writer.Close()
+				go func() { _, _ = frozen.PgConn().CopyFrom(t.Context(), input, "COPY accounts FROM STDIN") }()
+				server.WaitUntil("count(*) = 1 FROM pg_stat_progress_copy")
+			}
+			n.startIndex(index)
+			n.requireEqualState(server)
+		})
+	}
 }
 
 func TestReconcileFindsADifferenceInEachTable(t *testing.T) {

@@ -56,8 +56,8 @@ func (w *writer) runSession(ctx context.Context, connection *pgx.Conn) error {
 // commit runs update and stores next in one transaction, unless the database has changed since the last one.
 func (w *writer) commit(ctx context.Context, next progress, update func() error) error {
 	err := pgx.BeginFunc(ctx, w.connection, func(transaction pgx.Tx) error {
-		// The lock keeps a restore in place from beginning between the check and the commit.
-		if _, err := transaction.Exec(ctx, "LOCK TABLE progress IN EXCLUSIVE MODE"); err != nil {
+		// No restore can replace the row between the check and the commit.
+		if _, err := transaction.Exec(ctx, "SELECT FROM progress FOR UPDATE"); err != nil {
 			return err
 		}
 		if err := w.checkProgress(ctx); err != nil {
@@ -99,6 +99,11 @@ func (w *writer) followHeights(ctx context.Context) error {
 		return err
 	}
 	if status.SealedHeight <= w.progress.Height {
+		if !status.IsReady {
+			w.progressLog.Do(func() {
+				w.Logger.Warn("no gateway is ready with a recent seal", "height", w.progress.Height, "sealed_height", status.SealedHeight)
+			})
+		}
 		return errors.Join(w.checkProgress(ctx), sleep(ctx, pollInterval))
 	}
 	return w.source.streamBatches(ctx, w.progress, status.SealedHeight, func(next *batch) error {
