@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/remint/remint/client"
@@ -139,11 +140,11 @@ func (w *writer) commitBatch(ctx context.Context, next *batch) error {
 		if err := loadAmounts(ctx, newRecordReader(w.connection, next.update.changes), next.payments); err != nil {
 			return err
 		}
-		history := makePaymentRows(next.payments)
-		history[eventsTable] = &next.eventRows
-		if err := insertHistoryRows(ctx, w.connection, history); err != nil {
-			return err
-		}
-		return next.update.writeRows(ctx, w.connection)
+		var group errgroup.Group
+		group.Go(func() error {
+			return w.eventWriter.insertRows(ctx, tableRows[*historyTable]{eventsTable: &next.eventRows})
+		})
+		group.Go(func() error { return w.paymentWriter.insertRows(ctx, makePaymentRows(next.payments)) })
+		return errors.Join(next.update.writeRows(ctx, w.connection), group.Wait())
 	})
 }
