@@ -63,6 +63,7 @@ const (
 	DomainSponsorship
 	DomainTime
 	DomainSealRejection Domain = 96
+	DomainHoldings      Domain = 110
 )
 
 // appendDomain appends the prefix of all hashed and signed bytes. Its first byte differs from the

@@ -80,10 +80,14 @@ func (p *TimeProof) Code(c *wire.Codec) {
 	p.Path.Code(c)
 }
 
+// CheckPath checks that p.Request covers challenge.
+func (p *TimeProof) CheckPath(challenge Hash) error {
+	return checkPath("challenge", &p.Path, merkle.HashLeaf(challenge[:]), p.Request.Root)
+}
+
 // VerifyTimeProof checks that proof answers challenge, at the cost of one pairing.
 func (c *Committee) VerifyTimeProof(challenge Hash, proof *TimeProof) error {
-	err := checkPath("challenge", &proof.Path, merkle.HashLeaf(challenge[:]), proof.Request.Root)
-	if err != nil {
+	if err := proof.CheckPath(challenge); err != nil {
 		return err
 	}
 	if !bls.Verify(c.SealKey, c.MakeTimeStatement(proof.Request), proof.Signature) {

@@ -53,7 +53,8 @@ func makeConfigs(directory *nodedir.Directory, committee *protocol.Committee) (h
 	config, nodeKey := &directory.Config, directory.Identity.NodeKey
 	hostConfig := host.Config{
 		Self: peer.ID{Role: config.Role}, Key: nodeKey.Standard(), ChainID: committee.GenesisHash, DataDirectory: directory.GetDataPath(),
-		AllowAnonymous: config.Role == peer.Collector || config.Role == peer.Consensus || config.Role == peer.Executor,
+		AllowAnonymous: config.Role == peer.Collector || config.Role == peer.Consensus || config.Role == peer.Executor || config.Role == peer.Gateway,
+		ListenAddress:  config.FollowerListen,
 	}
 	roleConfig := roles.Config{Committee: committee, Identity: directory.Identity}
 	roleConfig.State.Genesis = genesisfile.MakeSource(directory.ResolvePath(config.AccountsFile), &committee.FindByEpoch(0).Genesis)
@@ -68,6 +69,12 @@ func makeConfigs(directory *nodedir.Directory, committee *protocol.Committee) (h
 		roleConfig.ListChanges, roleConfig.LoadRejection = directory.ListChanges, directory.ReadRejection
 	} else if id, isMember := committee.FindMember(nodeKey.Public()); isMember {
 		return hostConfig, roleConfig, fmt.Errorf("role=%s, but node key %s is registered as %s", config.Role, nodeKey.Public(), id)
+	}
+	for index, upstream := range config.Upstreams {
+		// The node itself has index 0.
+		id := peer.ID{Role: peer.Gateway, Index: index + 1}
+		roleConfig.Upstreams = append(roleConfig.Upstreams, id)
+		hostConfig.Peers = append(hostConfig.Peers, transport.Peer{ID: id, Address: upstream.Address, Key: upstream.NodeKey})
 	}
 	partnerRole := peer.Executor
 	if config.Role != peer.Worker {

@@ -21,7 +21,7 @@ const (
 	keysName      = "keys.json"
 )
 
-// Partner is a worker of this executor, or the executor of this worker.
+// Partner is a worker of this executor, the executor of this worker, or an upstream of this gateway.
 type Partner struct {
 	Address string          `json:"address,omitempty"`
 	NodeKey eddsa.PublicKey `json:"node_key"`
@@ -59,6 +59,10 @@ type Config struct {
 	Epoch uint64 `json:"epoch,omitempty"`
 	// Listen is the address for peers or, on a gateway, for clients.
 	Listen string `json:"listen"`
+	// FollowerListen, if set, is the address at which a gateway serves the gateways that follow it.
+	FollowerListen string `json:"follower_listen,omitempty"`
+	// Upstreams holds the gateways that this one follows in place of the members, by their FollowerListen.
+	Upstreams []Partner `json:"upstreams,omitempty"`
 	// TLSCertificateFile and TLSKeyFile make a gateway serve HTTPS.
 	TLSCertificateFile string `json:"tls_certificate_file,omitempty"`
 	TLSKeyFile         string `json:"tls_key_file,omitempty"`

@@ -39,6 +39,8 @@ func (d *Directory) checkRole() error {
 		{"tls_key_file", config.TLSKeyFile != "", role == peer.Gateway},
 		{"trusted_proxies", len(config.TrustedProxies) > 0, role == peer.Gateway},
 		{"client_memory_mib", config.ClientMemoryMebibytes != 0, role == peer.Gateway},
+		{"follower_listen", config.FollowerListen != "", role == peer.Gateway},
+		{"upstreams", len(config.Upstreams) > 0, role == peer.Gateway},
 		{"partners", len(config.Partners) > 0, role == peer.Executor || role == peer.Worker},
 		{"vote_key in " + keysName, d.Identity.VoteKey != nil, role == peer.Consensus || role == peer.Verifier},
 		{"share_key in " + keysName, d.Identity.ShareKey != nil, role == peer.Consensus},
@@ -63,15 +65,23 @@ func (d *Directory) checkFiles() error {
 }
 
 func (c *Config) checkListeners() error {
-	host, port, err := splitAddress("listen", c.Listen)
-	if err != nil || c.MonitorListen == "" {
-		return err
+	listeners := []struct{ name, address string }{{"listen", c.Listen}, {"monitor_listen", c.MonitorListen}, {"follower_listen", c.FollowerListen}}
+	for index, listener := range listeners {
+		if index > 0 && listener.address == "" {
+			continue
+		}
+		host, port, err := splitAddress(listener.name, listener.address)
+		if err != nil {
+			return err
+		}
+		for _, other := range listeners[:index] {
+			otherHost, otherPort, err := splitAddress(other.name, other.address)
+			if err == nil && port == otherPort && (host == otherHost || isWildcard(host) || isWildcard(otherHost)) {
+				return fmt.Errorf("%s=%q and %s=%q, expected different ports", other.name, other.address, listener.name, listener.address)
+			}
+		}
 	}
-	monitorHost, monitorPort, err := splitAddress("monitor_listen", c.MonitorListen)
-	if port == monitorPort && (host == monitorHost || isWildcard(host) || isWildcard(monitorHost)) {
-		return fmt.Errorf("listen=%q and monitor_listen=%q, expected different ports", c.Listen, c.MonitorListen)
-	}
-	return err
+	return nil
 }
 
 func (c *Config) checkClientSettings() error {
@@ -87,15 +97,19 @@ func (d *Directory) checkPartners() error {
 	if isWorker && len(partners) != 1 {
 		return fmt.Errorf("partners has %d elements, expected 1: the executor of this worker", len(partners))
 	}
+	name, kind := "partners", "partner"
+	if d.Config.Role == peer.Gateway {
+		partners, name, kind = d.Config.Upstreams, "upstreams", "upstream"
+	}
 	hasKey, hasAddress := map[eddsa.PublicKey]bool{d.Identity.NodeKey.Public(): true}, map[string]bool{}
 	for index, partner := range partners {
 		switch err := CheckAddress(partner.Address); {
 		case err != nil && (!isWorker || partner.Address != ""): // A worker does not dial its executor.
-			return fmt.Errorf("partners[%d]: %w", index, err)
+			return fmt.Errorf("%s[%d]: %w", name, index, err)
 		case !partner.NodeKey.IsSecure():
-			return fmt.Errorf("partners[%d]: node_key=%s is not a curve point or has small order", index, partner.NodeKey)
+			return fmt.Errorf("%s[%d]: node_key=%s is not a curve point or has small order", name, index, partner.NodeKey)
 		case hasKey[partner.NodeKey] || hasAddress[partner.Address]:
-			return fmt.Errorf("partners[%d]: node_key=%s or address=%q belongs to this node or an earlier partner", index, partner.NodeKey, partner.Address)
+			return fmt.Errorf("%s[%d]: node_key=%s or address=%q belongs to this node or an earlier %s", name, index, partner.NodeKey, partner.Address, kind)
 		}
 		hasKey[partner.NodeKey], hasAddress[partner.Address] = true, true
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/consensus"
+	"github.com/remint/remint/internal/role/gateway"
 	"github.com/remint/remint/internal/runtime/epoch"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/outage"
@@ -31,6 +32,10 @@ func Supervise(env node.Env, config Config, host epoch.Host, start func(node.Env
 	reporter := startOutsideSeals(env, &config, members, func() any { return current.Role })
 	supervisor := epoch.NewSupervisor(env, epoch.Config{
 		Committee: config.Committee, NodeKey: nodeKey, Host: members, OnUnsupported: config.OnUnsupportedEpoch,
+		IsCurrent: func() bool {
+			role, isGateway := current.Role.(*gateway.Gateway)
+			return isGateway && role.GetLedger().Follower().IsCurrent()
+		},
 		StartRole: func(epochEnv node.Env, committee *protocol.Committee, identity protocol.Identity) (err error) {
 			if role, isContinuing := current.Role.(epochRole); isContinuing {
 				role.EnterEpoch(epochEnv, committee)

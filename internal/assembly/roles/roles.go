@@ -36,6 +36,8 @@ type Config struct {
 	History    replica.HistoryConfig
 	Workers    []peer.ID
 	WorkerKeys []eddsa.PublicKey
+	// Upstreams is that of gateway.Config.
+	Upstreams []peer.ID
 	// ListChanges is that of consensus.Config, and requires Supervise.
 	ListChanges func() [][]byte
 	// OnUnsupportedEpoch is the OnUnsupported of epoch.Config.
@@ -116,7 +118,7 @@ func (c Config) forVerifier() verifier.Config {
 func (c Config) forGateway() gateway.Config {
 	return gateway.Config{
 		Application: application, Storefront: storefront.Storefront{}, Committee: c.Committee, State: c.State,
-		ClientBudget: c.ClientBudget, Diagnosis: c.Diagnosis, ProcessEnv: c.processEnv, History: c.History,
+		ClientBudget: c.ClientBudget, Diagnosis: c.Diagnosis, ProcessEnv: c.processEnv, History: c.History, Upstreams: c.Upstreams,
 	}
 }
 

@@ -94,6 +94,11 @@ func (j *Job) Cancel() {
 // IsWaiting reports whether the job has no transfer, because no source can be asked now.
 func (j *Job) IsWaiting() bool { return !j.isEnded && len(j.transfers) == 0 && j.checkCount == 0 }
 
+// IsLoading reports whether a source has said that it is loading the object.
+func (j *Job) IsLoading() bool {
+	return slices.ContainsFunc(j.transfers, func(t *transfer) bool { return t.isPending })
+}
+
 // GetIdleTime returns the time since the job last received a fragment, or asked a source for the first time.
 func (j *Job) GetIdleTime() time.Duration { return j.fetcher.env.Now().Sub(j.activeAt) }
 

@@ -47,7 +47,7 @@ func (f *Follower) isBanned(id peer.ID) bool { return f.bans.IsBanned(f.env, id)
 // submitClaim verifies c unless it is redundant. A copy of a claim in progress waits for the
 // outcome, so that a genuine copy costs no pairing and a forged one cannot shadow it.
 func (f *Follower) submitClaim(c *claim) {
-	if f.isBanned(c.sender) || f.pendingItems[c.sender.Index] >= maxPendingItems || !f.isRelevant(c) {
+	if f.isBanned(c.sender) || f.pendingItems[f.getSenderIndex(c.sender)] >= maxPendingItems || !f.isRelevant(c) {
 		return
 	}
 	if c.isVerified {
@@ -59,7 +59,7 @@ func (f *Follower) submitClaim(c *claim) {
 		f.deferClaim(c)
 		return
 	}
-	f.pendingItems[c.sender.Index] += c.itemCount
+	f.pendingItems[f.getSenderIndex(c.sender)] += c.itemCount
 	if copies, inProgress := f.waiting[c.key]; inProgress {
 		f.waiting[c.key] = append(copies, c)
 		return
@@ -70,10 +70,10 @@ func (f *Follower) submitClaim(c *claim) {
 		earlyCount = 1
 		f.requestNames(c)
 	}
-	counts[c.sender.Index] += earlyCount
+	counts[f.getSenderIndex(c.sender)] += earlyCount
 	var err error
 	f.env.Go(func() { err = c.check() }, func() {
-		counts[c.sender.Index] -= earlyCount
+		counts[f.getSenderIndex(c.sender)] -= earlyCount
 		f.finishClaim(c, err)
 	})
 }
@@ -82,7 +82,7 @@ func (f *Follower) submitClaim(c *claim) {
 // replies, and to maxVerifiedClaims, because a clone's signatures never cause a ban. A copy waits for the query of its original.
 func (f *Follower) mayCheckEarly(c *claim) bool {
 	l := &f.lineages[c.key.kind]
-	verifiedCount := l.earlyCheckCounts[c.sender.Index]
+	verifiedCount := l.earlyCheckCounts[f.getSenderIndex(c.sender)]
 	for _, other := range l.deferred {
 		if other.isVerified && other.getLastLink() == c.getLastLink() {
 			return false
@@ -121,7 +121,7 @@ func (f *Follower) applyClaim(c *claim) {
 func (f *Follower) finishClaim(c *claim, err error) {
 	copies := f.waiting[c.key]
 	delete(f.waiting, c.key)
-	f.pendingItems[c.sender.Index] -= c.itemCount
+	f.pendingItems[f.getSenderIndex(c.sender)] -= c.itemCount
 	if err == nil {
 		c.isVerified = true
 		f.applyClaim(c)
@@ -129,7 +129,7 @@ func (f *Follower) finishClaim(c *claim, err error) {
 		f.banPeer(c.sender, err)
 	}
 	for _, other := range copies {
-		f.pendingItems[other.sender.Index] -= other.itemCount
+		f.pendingItems[f.getSenderIndex(other.sender)] -= other.itemCount
 		f.submitClaim(other)
 	}
 	for k := range kindCount {

@@ -3,7 +3,7 @@
 // A follower subscribes to a few consensus nodes, its sources, with Subscribe. They push
 // FinalizedBlocks, SealRecords and ChainStatus, and gaps are filled with BlockRequest and
 // SealRequest. No source is trusted: every block needs a finalization and every seal its threshold
-// signature. Nothing is persisted.
+// signature. Nothing is persisted. The sources of a gateway may be other gateways instead (package upstream).
 //
 // A clone of the network has valid signatures too, so a block or seal must also be one of these:
 //
@@ -43,6 +43,8 @@ type Config struct {
 	// OnSealsRevoked, if not nil, is called when f+1 consensus nodes contradict a record that OnSeal may have received.
 	// GetLatestSeal has then fallen. The callee discards its uncommitted records and calls SetSealRange.
 	OnSealsRevoked func()
+	// Upstreams holds the gateways that SetUpstreams may name, and ActiveUpstreams those that are the first sources.
+	Upstreams, ActiveUpstreams []peer.ID
 }
 
 // Follower is a verified view of the chain. Its methods may be called only from the loop.
@@ -69,6 +71,8 @@ type Follower struct {
 	// tickCount is the number of StatusIntervals since the start, and the unit of all source timeouts.
 	tickCount int
 	sources   []*source
+	// upstreams is the argument of SetUpstreams.
+	upstreams []peer.ID
 	// poll is nil unless a StatusPoll runs.
 	poll *StatusPoll
 	// recentTipHeights holds the tip height at each of the last ticks, oldest first.
@@ -91,9 +95,9 @@ type Follower struct {
 // New starts a follower. A node has at most one.
 func New(env node.Env, config Config) *Follower {
 	f := &Follower{
-		env: env, config: config,
-		hasSentFork:     make([]bool, len(config.Committee.Consensus)),
-		pendingItems:    make([]int, len(config.Committee.Consensus)),
+		env: env, config: config, upstreams: config.ActiveUpstreams,
+		hasSentFork:     make([]bool, config.countSenders()),
+		pendingItems:    make([]int, config.countSenders()),
 		waiting:         map[claimKey][]*claim{},
 		invalidMessages: node.NewCounter(env, "remint_follower_invalid_messages_total", "Messages that failed verification."),
 		replacements:    node.NewCounter(env, "remint_follower_source_changes_total", "Sources that were replaced."),
@@ -102,22 +106,23 @@ func New(env node.Env, config Config) *Follower {
 	f.blocks = newStream(f, blockKind, config.OnBlock)
 	f.seals = newStream(f, sealKind, config.OnSeal)
 	for k := range kindCount {
-		f.lineages[k] = lineage{queries: map[uint64]*idQuery{}, earlyCheckCounts: make([]int, len(config.Committee.Consensus))}
+		f.lineages[k] = lineage{queries: map[uint64]*idQuery{}, earlyCheckCounts: make([]int, config.countSenders())}
 		f.resetLineage(k)
 	}
-	node.Handle(env, f.handleStatus, peer.Consensus)
+	HandleFeed(f, f.handleStatus)
 	node.Handle(env, f.handleIDReply, peer.Consensus)
 	if config.OnBlock != nil {
-		node.Handle(env, f.handleBlocks, peer.Consensus)
+		HandleFeed(f, f.handleBlocks)
 	}
 	if config.OnSeal != nil {
-		node.Handle(env, f.handleSeals, peer.Consensus)
+		HandleFeed(f, f.handleSeals)
 	}
 	if config.Committee.Epoch > 0 {
 		// A recent transition is as good as a source's status, and keeps the node serving through it.
 		f.recordContact()
 	}
-	f.startSources()
+	f.addSources()
+	node.Repeat(env, protocol.StatusInterval, f.handleTick)
 	return f
 }
 

@@ -15,7 +15,7 @@ func (f *Follower) handleBlocks(sender peer.ID, message *protocol.FinalizedBlock
 		return
 	}
 	last := &blocks[len(blocks)-1].Header
-	f.blocks.pacers[sender.Index].recordMessage(blocks[0].Header.Height, last.Height, f.env.Now())
+	f.blocks.pacers[f.getSenderIndex(sender)].recordMessage(blocks[0].Header.Height, last.Height, f.env.Now())
 	if index := f.findSource(sender); index >= 0 {
 		f.sources[index].height = max(f.sources[index].height, last.Height)
 	}
@@ -41,7 +41,7 @@ func (f *Follower) handleBlocks(sender peer.ID, message *protocol.FinalizedBlock
 				}
 			}
 			if seal != nil && seal.Header.Height > f.seal.Header.Height {
-				f.lineages[sealKind].addLink(makeResultLink(&seal.Header), sender.Index)
+				f.lineages[sealKind].addLink(makeResultLink(&seal.Header), f.getSenderIndex(sender))
 			}
 			if blocks[0].Header.Height <= f.runHeight && f.runHeight <= last.Height {
 				f.runHeight = 0
@@ -71,7 +71,7 @@ func getRecordHeight(record *protocol.SealRecord) uint64 { return record.Approve
 
 func (f *Follower) handleSeals(sender peer.ID, message *protocol.SealRecords) {
 	if all := message.Records; len(all) > 0 {
-		f.seals.pacers[sender.Index].recordMessage(getRecordHeight(&all[0]), getRecordHeight(&all[len(all)-1]), f.env.Now())
+		f.seals.pacers[f.getSenderIndex(sender)].recordMessage(getRecordHeight(&all[0]), getRecordHeight(&all[len(all)-1]), f.env.Now())
 	}
 	// A reply may skip heights that its sender lacks. Only the records below that gap are one chain.
 	var links []link

@@ -114,7 +114,7 @@ func (f *Follower) startQuery(k kind, height uint64) {
 	}
 	query := &idQuery{request: &protocol.IDRequest{IsResult: k == sealKind, Height: height}, namedIDs: map[int]protocol.Hash{}}
 	for _, c := range l.deferred {
-		if c.key.height == height {
+		if c.key.height == height && c.sender.Role == peer.Consensus {
 			query.namedIDs[c.sender.Index] = c.getLastLink().id
 		}
 	}
@@ -145,7 +145,7 @@ func (f *Follower) handleIDReply(sender peer.ID, reply *protocol.IDReply) {
 func (f *Follower) recordNamedID(k kind, sender peer.ID, named link) {
 	l := &f.lineages[k]
 	query := l.queries[named.height]
-	if query == nil {
+	if query == nil || sender.Role != peer.Consensus {
 		return
 	}
 	matchCount := 0

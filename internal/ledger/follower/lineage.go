@@ -106,7 +106,7 @@ func (f *Follower) isAdmissible(c *claim) bool {
 	if l.hasID(last.height, last.id) {
 		return !hasConflict || l.isConfirmed(last.height)
 	}
-	return !hasConflict && !f.hasSentFork[c.sender.Index] && slices.ContainsFunc(c.links, func(item link) bool {
+	return !hasConflict && !f.hasSentFork[f.getSenderIndex(c.sender)] && slices.ContainsFunc(c.links, func(item link) bool {
 		return l.hasID(item.height-1, item.parent) && f.isLive(l.ids[item.height-1].timeMs)
 	})
 }
@@ -120,7 +120,7 @@ func (f *Follower) adoptLinks(c *claim) {
 		f.abandonFork(c.key.kind, adopted)
 	}
 	for _, item := range c.links {
-		l.addLink(item, c.sender.Index)
+		l.addLink(item, f.getSenderIndex(c.sender))
 	}
 }
 

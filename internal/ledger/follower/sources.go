@@ -6,7 +6,6 @@ import (
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/runtime/node"
 )
 
 const (
@@ -46,19 +45,21 @@ type source struct {
 	height uint64
 }
 
-// startSources subscribes to random nodes, because no round trip is known yet.
-func (f *Follower) startSources() {
-	count := statusSourceCount
+// addSources fills the free slots with random nodes, because no round trip is known yet.
+func (f *Follower) addSources() {
+	count, candidates := statusSourceCount, f.listCandidates()
 	if !f.isStatusOnly() {
 		count = feedSourceCount
-		f.env.Connect(f.config.Committee.ListIDs(peer.Consensus)...)
+		f.env.Connect(candidates...)
 	}
-	for _, index := range f.env.Random().Perm(len(f.config.Committee.Consensus))[:min(count, len(f.config.Committee.Consensus))] {
-		s := &source{id: peer.ID{Role: peer.Consensus, Index: index}}
-		f.sources = append(f.sources, s)
-		f.sendSubscribe(s)
+	f.rotationCount = 0
+	for _, index := range f.env.Random().Perm(len(candidates)) {
+		if id := candidates[index]; len(f.sources) < count && !f.IsSource(id) {
+			s := &source{id: id, startTick: f.tickCount, heardTick: f.tickCount}
+			f.sources = append(f.sources, s)
+			f.sendSubscribe(s)
+		}
 	}
-	node.Repeat(f.env, protocol.StatusInterval, f.handleTick)
 }
 
 func (f *Follower) sendSubscribe(s *source) {
@@ -107,7 +108,7 @@ func (f *Follower) handleTick() {
 			f.sendSubscribe(s)
 		}
 	}
-	if f.config.OnSeal != nil && f.env.Self().Role == peer.Gateway && f.tickCount%renewalTicks == 0 {
+	if f.config.OnSeal != nil && f.env.Self().Role == peer.Gateway && len(f.upstreams) == 0 && f.tickCount%renewalTicks == 0 {
 		f.subscribeToCombiners()
 	}
 	copy(f.recentTipHeights[:], f.recentTipHeights[1:])
@@ -138,7 +139,7 @@ func (f *Follower) isRotationDue() bool {
 func (f *Follower) replaceSource(index int, isHealthy bool) {
 	current := f.sources[index].id
 	best, bestCost := current, 2*downPenalty
-	for _, id := range f.config.Committee.ListIDs(peer.Consensus) {
+	for _, id := range f.listCandidates() {
 		mayStay := id == current && isHealthy && index > 0 && !f.isStatusOnly()
 		if f.isBanned(id) || f.findSource(id) >= 0 && !mayStay {
 			continue
@@ -182,5 +183,5 @@ func (f *Follower) selectRequestPeer(attempt int) peer.ID {
 			}
 		}
 	}
-	return peer.ID{Role: peer.Consensus, Index: f.env.Random().IntN(len(f.config.Committee.Consensus))}
+	return f.SelectRandomSource()
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func (f *Follower) handleStatus(sender peer.ID, status *protocol.ChainStatus) {
-	if f.poll != nil {
+	if f.poll != nil && sender.Role == peer.Consensus {
 		f.poll.handleStatus(sender, status)
 	}
 	index := f.findSource(sender)

@@ -36,14 +36,14 @@ type stream[T any] struct {
 	cancelRetry     func()
 	// deliveryTick is the tick of the last delivery.
 	deliveryTick int
-	// pacers is indexed by consensus node.
+	// pacers is indexed by getSenderIndex.
 	pacers []requestPacer
 }
 
 func newStream[T any](follower *Follower, k kind, callback func(*T)) *stream[T] {
 	return &stream[T]{
 		follower: follower, kind: k, callback: callback, buffer: map[uint64]*T{}, cancelRetry: func() {},
-		pacers: make([]requestPacer, len(follower.config.Committee.Consensus)),
+		pacers: make([]requestPacer, follower.config.countSenders()),
 	}
 }
 
@@ -130,7 +130,7 @@ func (s *stream[T]) sendRequest(attempt int) {
 		request = &protocol.SealRequest{FromHeight: s.requestedHeight}
 	}
 	f := s.follower
-	if target := f.selectRequestPeer(attempt); s.pacers[target.Index].admitRequest(s.requestedHeight, f.getHeight(s.kind), f.env.Now()) {
+	if target := f.selectRequestPeer(attempt); s.pacers[f.getSenderIndex(target)].admitRequest(s.requestedHeight, f.getHeight(s.kind), f.env.Now()) {
 		f.requests.Inc()
 		f.env.Send(request, target)
 	}

@@ -44,9 +44,10 @@ func (c *core) startTracer(archiveEnv node.Env) {
 	})
 }
 
-// listHeaderSources ends with the connected consensus nodes, which have the latest heights if every executor has lost them.
+// listHeaderSources begins with the upstreams. It ends with the connected consensus nodes, which have the latest heights if every executor has lost them.
 func (c *core) listHeaderSources() (ids []peer.ID) {
-	for _, candidate := range c.backfill.holders.listCandidates(func(*holder) bool { return true }) {
+	ids = c.upstreams.ListActive()
+	for _, candidate := range c.backfill.holders.listCandidates(func(from *holder) bool { return !c.upstreams.IsActive(from.id) }) {
 		ids = append(ids, candidate.id)
 	}
 	return append(ids, slices.DeleteFunc(c.config.Committee.ListIDs(peer.Consensus), func(id peer.ID) bool { return !c.env.GetLink(id).Up })...)

@@ -7,11 +7,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/ledger/ancestry"
 	"github.com/remint/remint/internal/ledger/archive"
 	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/heights"
+	"github.com/remint/remint/internal/ledger/upstream"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/storage"
@@ -41,6 +43,12 @@ type backfillConfig struct {
 	getNetworkHeight func() uint64
 	// isLedgerIdle reports whether no ledgerUpdate is in progress.
 	isLedgerIdle func() bool
+	upstreams    *upstream.Set
+	// isCurrent is that of the follower.
+	isCurrent func() bool
+	// nodeKey is that of Config. relayHoldings is called only on a gateway.
+	nodeKey       *eddsa.PrivateKey
+	relayHoldings func(*RelayedHoldings)
 }
 
 // backfill fetches whole blocks from the external archive or any peer that claims them: the missing
@@ -71,7 +79,7 @@ func startBackfill(env node.Env, config backfillConfig) *backfill {
 		backfillConfig: config, env: env,
 		missingGauge: node.NewGauge(env, "remint_replica_missing_heights", "Sealed heights that the node should hold and lacks."),
 	}
-	b.holders = newHolders(b.env, b.committee, b.ledger, b.archiver, func() {
+	b.holders = newHolders(b.env, config, func() {
 		// The time for which a job has waited without this executor says nothing about it.
 		if b.job != nil && b.job.IsWaiting() && !b.isBusy {
 			b.cancelJob()

@@ -30,7 +30,7 @@ func (b *backfill) requestFromPeer(selectRange rangeSelector) {
 	if b.job != nil {
 		return
 	}
-	prefix := b.prefix
+	prefix, startedAt := b.prefix, b.env.Now()
 	selectName := func(from *holder) (name *BlocksName, found bool) {
 		if prefix != nil {
 			height := prefix.Block.Block.Header.Height
@@ -47,7 +47,13 @@ func (b *backfill) requestFromPeer(selectRange rangeSelector) {
 		Kind: fetch.Blocks, Timeout: blocksTimeout, KeepsOrder: true, ExpectedBytes: expectedBlocksBytes, MaxBytes: maxReplyBytes,
 		ListSources: func() []peer.ID {
 			var continuing, others []peer.ID
-			for _, from := range b.holders.listCandidates(func(from *holder) bool { _, found := selectName(from); return found }) {
+			candidates := b.holders.listCandidates(func(from *holder) bool { _, found := selectName(from); return found })
+			// An upstream that is over its quota, or has not reported yet, has the time of a hedge before an executor is asked.
+			isUpstreamExpected := len(b.upstreams.ListActive()) > len(b.holders.gateways) || slices.ContainsFunc(candidates, b.holders.isUpstream)
+			if isUpstreamExpected && b.env.Now().Sub(startedAt) < blocksTimeout {
+				candidates = slices.DeleteFunc(candidates, func(from *holder) bool { return !b.holders.isUpstream(from) })
+			}
+			for _, from := range candidates {
 				if name, _ := selectName(from); name.FirstChunk > 0 {
 					continuing = append(continuing, from.id)
 				} else {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/ledger/blockstore"
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/protocol"
@@ -24,11 +25,13 @@ type Holdings struct {
 	IsArchiveUnknown bool
 	// IsRequest asks an executor for its own Holdings.
 	IsRequest bool
+	// Signature is that of an executor, in a message to a gateway.
+	Signature eddsa.Signature
 }
 
 // Spec implements node.Message.
 func (*Holdings) Spec() wire.MessageSpec {
-	return wire.MessageSpec{Type: 156, MaxBytes: 8 + 2*20*maxHeldRanges}
+	return wire.MessageSpec{Type: 156, MaxBytes: 72 + 2*20*maxHeldRanges}
 }
 
 // Code implements wire.Coder.
@@ -41,6 +44,39 @@ func (m *Holdings) Code(c *wire.Codec) {
 	}
 	c.Bool(&m.IsArchiveUnknown)
 	c.Bool(&m.IsRequest)
+	m.Signature.Code(c)
+}
+
+func (m *Holdings) makeStatement(committee *protocol.Committee) []byte {
+	unsigned := *m
+	unsigned.Signature = eddsa.Signature{}
+	digest := protocol.HashValue(protocol.DomainHoldings, &unsigned)
+	return committee.MakeHoldingsStatement(digest)
+}
+
+// getLastHeight returns the highest height on the sender's disk, or 0.
+func (m *Holdings) getLastHeight() uint64 {
+	if len(m.Heights) == 0 {
+		return 0
+	}
+	return m.Heights[len(m.Heights)-1].Last
+}
+
+// RelayedHoldings passes the signed Holdings of an executor from an upstream to its followers.
+type RelayedHoldings struct {
+	ExecutorIndex int
+	Holdings      Holdings
+}
+
+// Spec implements node.Message.
+func (m *RelayedHoldings) Spec() wire.MessageSpec {
+	return wire.MessageSpec{Type: 152, MaxBytes: 8 + m.Holdings.Spec().MaxBytes}
+}
+
+// Code implements wire.Coder.
+func (m *RelayedHoldings) Code(c *wire.Codec) {
+	wire.Uint(c, &m.ExecutorIndex)
+	m.Holdings.Code(c)
 }
 
 // BlocksName names fetch.Blocks: an encoded list with a blockSlice for each of the first Heights.

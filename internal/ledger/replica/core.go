@@ -10,6 +10,7 @@ import (
 	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/follower"
 	"github.com/remint/remint/internal/ledger/statesync"
+	"github.com/remint/remint/internal/ledger/upstream"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/node"
 )
@@ -39,6 +40,10 @@ type core struct {
 	tracer   *ancestry.Tracer
 	fetcher  *fetch.Fetcher
 	server   *fetch.Server
+	streams  *streamServer
+	// upstreams and feed are nil on an executor.
+	upstreams *upstream.Set
+	feed      *upstream.Feed
 	// getUnsealed, if not nil, returns the node's own result at a height that is not stored yet, or nil.
 	getUnsealed func(height uint64) *protocol.ExecutedBlock
 	// remote and archiver are nil without an external archive.
@@ -77,9 +82,9 @@ func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block)) {
 	config, advance := &c.config, c.advance
 	c.env, c.fetcher = env, fetch.NewFetcher(env)
 	c.ledger.ancestry.EnterEpoch(config.Committee, c.ledger.seal.Header)
-	c.window = newWindow(env, c.fetcher, config.Committee, c.ledger.getHeight(), advance)
+	c.window = newWindow(env, c.fetcher, config.Committee, newSourceSet(env, config.Committee, c.upstreams), c.ledger.getHeight(), advance)
 	c.hasSealWaitStarted, c.hasSealWaitEnded = false, false
-	c.snapshots.FollowEpoch(env, c.fetcher, config.Committee)
+	c.snapshots.FollowEpoch(env, c.fetcher, config.Committee, c.window.sources.listPeers)
 	c.records = &recordCursor{committee: config.Committee, ledger: c.ledger, nextHeight: c.ledger.getHeight() + 1}
 	if c.update == syncingSnapshot {
 		c.records.snapshotHeight = config.Committee.GetBaseHeight() + 1
@@ -93,6 +98,8 @@ func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block)) {
 	c.startServer(archiveEnv)
 	c.backfill = startBackfill(env, backfillConfig{
 		committee: config.Committee, ledger: c.ledger, window: c.window, archiver: c.archiver, addNextSeals: c.addNextSeals,
+		upstreams: c.upstreams, isCurrent: func() bool { return c.follower.IsCurrent() },
+		nodeKey: config.NodeKey, relayHoldings: func(relayed *RelayedHoldings) { c.feed.Broadcast(relayed) },
 		getNetworkHeight: c.records.getNetworkHeight, isLedgerIdle: func() bool { return c.update == noUpdate },
 	})
 	c.startTracer(archiveEnv)
@@ -115,8 +122,10 @@ func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block)) {
 	}
 	c.follower = follower.New(env, follower.Config{
 		Committee: config.Committee, OnBlock: onBlock, OnRun: config.OnRun, OnSeal: onSeal, OnStatus: onStatus,
-		OnSealsRevoked: func() { c.discardRecords(evidence) },
+		OnSealsRevoked: func() { c.discardRecords(evidence) }, Upstreams: config.Upstreams, ActiveUpstreams: c.upstreams.ListActive(),
 	})
+	evidence.follower = c.follower
+	follower.HandleFeed(c.follower, evidence.handleRecords)
 	c.records.follower = c.follower
 	if c.records.updateSealRange(); c.isBeforeEpoch() {
 		startHistoryFetcher(env, config.Committee, c.ledger, c.window, c.records)

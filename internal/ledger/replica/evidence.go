@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/remint/remint/internal/ledger/follower"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
@@ -42,6 +43,7 @@ type evidenceChecker struct {
 	// delegate is Config.DelegateEvidence.
 	delegate   func(*protocol.ApprovedResult, func(isValid bool)) bool
 	window     *window
+	follower   *follower.Follower
 	checkCount int
 	// nextHeight is the lowest height whose first check has not started.
 	nextHeight uint64
@@ -51,9 +53,7 @@ type evidenceChecker struct {
 }
 
 func newEvidenceChecker(env node.Env, config *Config, w *window) *evidenceChecker {
-	e := &evidenceChecker{env: env, committee: config.Committee, delegate: config.DelegateEvidence, window: w, nextHeight: w.baseHeight + 1}
-	node.Handle(env, e.handleRecords, peer.Consensus)
-	return e
+	return &evidenceChecker{env: env, committee: config.Committee, delegate: config.DelegateEvidence, window: w, nextHeight: w.baseHeight + 1}
 }
 
 // startChecks checks the new records in order of height.
@@ -76,7 +76,8 @@ func (e *evidenceChecker) checkEvidence(s *slot, unchecked evidenceCopy) {
 			s.record = &protocol.SealRecord{Approved: *approved, Signature: s.record.Signature}
 			s.evidence = evidenceState{isValid: true}
 		} else {
-			if unchecked.sender != nil {
+			// An upstream passes on a record before it has checked the evidence.
+			if unchecked.sender != nil && unchecked.sender.Role == peer.Consensus {
 				e.bans.BanPeer(e.env, *unchecked.sender, node.PermanentBan, "invalid seal evidence")
 			}
 			if !s.evidence.hasFailed {
@@ -111,8 +112,7 @@ func (e *evidenceChecker) requestCopies(s *slot) {
 		return
 	}
 	if previous := e.window.slots[height-1]; previous == nil || !previous.evidence.hasFailed {
-		target := peer.ID{Role: peer.Consensus, Index: e.env.Random().IntN(len(e.committee.Consensus))}
-		e.env.Send(&protocol.SealRequest{FromHeight: height}, target)
+		e.env.Send(&protocol.SealRequest{FromHeight: height}, e.follower.SelectRandomSource())
 	}
 	e.env.After(evidenceRetryDelay, func() { e.requestCopies(s) })
 }

@@ -145,6 +145,8 @@ type network struct {
 	expiredHeight uint64
 	// template holds the settings that all nodes share.
 	template Config
+	// onGatewayBlock, if not nil, makes gateways subscribe to blocks.
+	onGatewayBlock func(*protocol.Block)
 }
 
 func newNetwork(t testing.TB, w workload, template Config) *network {
@@ -187,7 +189,7 @@ func (n *network) startExecutor(e *testExecutor, env node.Env) (err error) {
 	if e.history != nil {
 		config.History = *e.history
 	}
-	config.OnBlock = func(*protocol.Block) {}
+	config.OnBlock, config.NodeKey = func(*protocol.Block) {}, n.chain.Identities[env.Self()].NodeKey
 	config.State.Genesis = func(emit func(state.Section) bool) error {
 		e.genesisLoadCount++
 		return n.emitGenesis(emit)
@@ -217,11 +219,12 @@ func (n *network) executeNext(e *testExecutor, env node.Env) {
 	})
 }
 
-func (n *network) addGateway(index int) *testGateway {
+func (n *network) addGateway(index int, upstreams ...peer.ID) *testGateway {
 	g := &testGateway{deliveredAt: map[uint64]time.Time{}}
 	g.Node = n.world.AddNode(peer.ID{Role: peer.Gateway, Index: index}, func(env node.Env) (err error) {
 		var lastHeight, assembledHeight uint64
 		config := n.template
+		config.Upstreams, config.OnBlock = upstreams, n.onGatewayBlock
 		config.State.Genesis, config.IsConsumerBusy = n.emitGenesis, func() bool { return g.isBusy }
 		config.OnSkipped = func(height uint64) { lastHeight = height }
 		config.OnAssembled = func(sealed *Sealed) {

@@ -5,9 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/remint/remint/internal/ledger/archive"
 	"github.com/remint/remint/internal/ledger/heights"
-	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
 )
@@ -32,6 +30,8 @@ type holder struct {
 	reportedAt                    time.Time
 	// localHeight is this node's sealed height at the time of the claim, which denies no height above that.
 	localHeight uint64
+	// lastHeight is the highest height of any of its claims.
+	lastHeight uint64
 }
 
 func getClaimed(h *holder) heights.Set { return h.claimed }
@@ -45,12 +45,10 @@ func getUndenied(h *holder) heights.Set {
 	return h.served
 }
 
-// holders tracks which sealed heights the other executors and, on an executor, the gateways claim.
+// holders tracks which sealed heights the other executors and some gateways claim: on an executor any gateway, and on a gateway its upstreams.
 type holders struct {
-	env    node.Env
-	ledger *ledger
-	// archiver is nil without an external archive.
-	archiver            *archive.Archiver
+	env node.Env
+	backfillConfig
 	executors, gateways []*holder
 	leases              *node.Leases[struct{}]
 	// faultBound is that of the executors.
@@ -61,10 +59,11 @@ type holders struct {
 	onReport func()
 }
 
-func newHolders(env node.Env, committee *protocol.Committee, l *ledger, a *archive.Archiver, onReport func()) *holders {
+func newHolders(env node.Env, config backfillConfig, onReport func()) *holders {
+	committee := config.committee
 	h := &holders{
-		env: env, ledger: l, archiver: a, onReport: onReport,
-		faultBound: committee.GetFaultBound(peer.Executor), recentHeights: []uint64{l.getHeight()},
+		env: env, backfillConfig: config, onReport: onReport,
+		faultBound: committee.GetFaultBound(peer.Executor), recentHeights: []uint64{config.ledger.getHeight()},
 		leases: node.NewLeases[struct{}](env, holdingsLease, maxGatewayHolders),
 	}
 	for _, id := range committee.ListIDs(peer.Executor) {
@@ -73,6 +72,9 @@ func newHolders(env node.Env, committee *protocol.Committee, l *ledger, a *archi
 		}
 	}
 	node.Handle(env, h.handleHoldings, peer.Executor, peer.Gateway)
+	if len(h.upstreams.ListConfigured()) > 0 {
+		node.Handle(env, h.handleRelayedHoldings, peer.Gateway)
+	}
 	return h
 }
 
@@ -83,6 +85,9 @@ func (h *holders) sendHoldings(recipient peer.ID, isRequest bool) {
 		Heights: listNewest(h.ledger.store.ListHeldHeights()), Archived: listNewest(archived),
 		IsArchiveUnknown: h.archiver.IsUnknown(), IsRequest: isRequest,
 	}
+	if h.nodeKey != nil && recipient.Role == peer.Gateway {
+		holdings.Signature = h.nodeKey.Sign(holdings.makeStatement(h.committee))
+	}
 	h.env.Send(holdings, recipient)
 }
 
@@ -91,7 +96,9 @@ func (h *holders) sendHoldings(recipient peer.ID, isRequest bool) {
 func (h *holders) exchangeHoldings(isMissing bool) {
 	h.removeExpiredGateways()
 	h.recordHeight()
-	if isMissing || h.env.Self().Role == peer.Gateway {
+	if upstreams := h.upstreams.ListActive(); len(upstreams) > 0 {
+		h.exchangeThroughUpstreams(upstreams)
+	} else if isMissing || h.env.Self().Role == peer.Gateway {
 		for _, executor := range h.executors {
 			h.sendHoldings(executor.id, true)
 		}
@@ -109,6 +116,9 @@ func (h *holders) handleHoldings(sender peer.ID, message *Holdings) {
 	}
 	isSender, known := func(candidate *holder) bool { return candidate.id == sender }, h.executors
 	if sender.Role == peer.Gateway {
+		if h.env.Self().Role == peer.Gateway && !h.upstreams.IsActive(sender) {
+			return
+		}
 		if h.leases.RenewLease(sender, struct{}{}) && !slices.ContainsFunc(h.gateways, isSender) {
 			h.removeExpiredGateways()
 			h.gateways = append(h.gateways, &holder{id: sender, hasReported: true})
@@ -116,20 +126,27 @@ func (h *holders) handleHoldings(sender peer.ID, message *Holdings) {
 		known = h.gateways
 	}
 	if index := slices.IndexFunc(known, isSender); index >= 0 {
-		from := known[index]
-		from.claimed, from.served, from.localHeight = message.Heights, message.Heights, h.ledger.getHeight()
-		from.reportedAt, from.isArchiveUnknown = h.env.Now(), message.IsArchiveUnknown
-		for _, archived := range message.Archived {
-			from.served = from.served.AddRange(archived)
-		}
-		if !from.hasReported {
-			from.hasReported = true
-			h.onReport()
-		}
+		h.recordClaim(known[index], message, h.env.Now())
 	}
 }
 
-// listCandidates returns the holders that pass isUsable, in random order. The gateways of one address count as one candidate.
+// recordClaim stores a claim of from that is not older than reportedAt. A gateway passes that of an executor on.
+func (h *holders) recordClaim(from *holder, message *Holdings, reportedAt time.Time) {
+	from.claimed, from.served, from.localHeight = message.Heights, message.Heights, h.ledger.getHeight()
+	from.reportedAt, from.isArchiveUnknown, from.lastHeight = reportedAt, message.IsArchiveUnknown, max(from.lastHeight, message.getLastHeight())
+	for _, archived := range message.Archived {
+		from.served = from.served.AddRange(archived)
+	}
+	if h.env.Self().Role == peer.Gateway && from.id.Role == peer.Executor {
+		h.relayHoldings(&RelayedHoldings{ExecutorIndex: from.id.Index, Holdings: *message})
+	}
+	if !from.hasReported {
+		from.hasReported = true
+		h.onReport()
+	}
+}
+
+// listCandidates returns the holders that pass isUsable, in random order but with upstreams first. The gateways of one address count as one candidate.
 func (h *holders) listCandidates(isUsable func(*holder) bool) (candidates []*holder) {
 	usable := slices.DeleteFunc(slices.Concat(h.executors, h.gateways), func(candidate *holder) bool { return !isUsable(candidate) })
 	shuffleSlice(h.env, usable)
@@ -139,7 +156,8 @@ func (h *holders) listCandidates(isUsable func(*holder) bool) (candidates []*hol
 			parties[party], candidates = true, append(candidates, candidate)
 		}
 	}
-	return shuffleSlice(h.env, candidates)
+	others := slices.DeleteFunc(slices.Clone(shuffleSlice(h.env, candidates)), h.isUpstream)
+	return append(slices.DeleteFunc(candidates, func(candidate *holder) bool { return !h.isUpstream(candidate) }), others...)
 }
 
 // findHolder returns the holder with id, which must be known.

@@ -19,6 +19,8 @@ type checkedPart struct {
 	checked  []protocol.CheckedEffects
 	// encoded holds the encoding of each of effects, which aliases it.
 	encoded [][]byte
+	// message is nil for a part of a whole block.
+	message *BlockPart
 }
 
 // makePart returns the part of executed with partIndex, which must be below countParts.
@@ -53,7 +55,7 @@ func checkPart(part *BlockPart) (*checkedPart, error) {
 		return nil, fmt.Errorf("part has the effects of %d chunks, expected %d", len(part.Effects), end-start)
 	}
 	checked := &checkedPart{
-		resultID: header.ComputeID(), block: part.Block, encoded: part.Effects,
+		resultID: header.ComputeID(), block: part.Block, encoded: part.Effects, message: part,
 		effects: make([]protocol.ChunkEffects, end-start), checked: make([]protocol.CheckedEffects, end-start),
 	}
 	errs := make([]error, end-start)

@@ -46,7 +46,6 @@ type PrimaryConfig struct {
 type Primary struct {
 	core
 	callbacks PrimaryConfig
-	streams   *streamServer
 	// unsealed holds the executor's results above the sealed height, in order.
 	unsealed []*protocol.ExecutedBlock
 	// expectedIDs holds the block IDs of ExpectBlock, by height.
@@ -90,7 +89,7 @@ func OpenPrimary(env node.Env, config PrimaryConfig) (*Primary, error) {
 	if err := p.open(env, config.Config, p.advancePrimary, config.OnBlock); err != nil {
 		return nil, err
 	}
-	p.getUnsealed, p.streams = p.findUnsealed, newStreamServer(env)
+	p.getUnsealed = p.findUnsealed
 	p.serveConsensus()
 	pages = statesync.NewServer(env, p.server, p.ledger.state)
 	return p, nil
@@ -188,7 +187,9 @@ func (p *Primary) PushBlock(executed *protocol.ExecutedBlock) {
 	for partIndex := range parts {
 		parts[partIndex] = makePart(executed, partIndex)
 	}
-	p.streams.pushParts(parts...)
+	if recipients := p.streams.addParts(parts...); len(recipients) > 0 {
+		p.env.Go(func() { p.streams.sendParts(parts, recipients) }, nil)
+	}
 }
 
 // ExpectBlock notes that the block with id was, or will probably be, finalized at height. A result of another block at

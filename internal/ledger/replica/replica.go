@@ -3,10 +3,12 @@ package replica
 import (
 	"time"
 
+	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/ledger/chaincopy"
 	"github.com/remint/remint/internal/ledger/follower"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/ledger/statesync"
+	"github.com/remint/remint/internal/ledger/upstream"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
@@ -47,6 +49,11 @@ type Config struct {
 	// in a later event.
 	DelegateEvidence func(approved *protocol.ApprovedResult, done func(isValid bool)) bool
 
+	// Upstreams holds the gateways that a Replica follows in place of the members.
+	Upstreams []peer.ID
+	// NodeKey signs the Holdings of a Primary. Without it, gateways cannot pass them on.
+	NodeKey *eddsa.PrivateKey
+
 	// ProcessEnv, which outlives the epoch, is required for Replica.EnterEpoch.
 	ProcessEnv node.Env
 	// Memory, if not nil, passes the state from a stopped Primary to the next in the same process.
@@ -73,7 +80,8 @@ type Replica struct {
 
 // Follow restores the sealed state from disk and then keeps it at the latest seal.
 func Follow(env node.Env, config Config) (*Replica, error) {
-	r := &Replica{}
+	r := &Replica{core: core{upstreams: upstream.NewSet(env, config.Upstreams)}}
+	r.addFeedCallbacks(&config)
 	if config.OnBlock != nil {
 		r.onBlock = func(block *protocol.Block) {
 			r.nextBlockHeight = block.Header.Height + 1
@@ -108,9 +116,13 @@ func (r *Replica) startStream() {
 	if !r.hasReadyHeight {
 		r.poll, r.executorPoll = r.follower.StartPoll(r.advanceReplica), nil
 	}
-	r.window.onPart = r.prefetchPart
+	r.startFeed()
+	r.window.onPart = func(height uint64, part *checkedPart) {
+		r.prefetchPart(height, part)
+		r.pushPart(part.message)
+	}
 	r.window.stream = newStream(r.window)
-	node.Handle(r.env, r.window.stream.handlePush, peer.Executor)
+	node.Handle(r.env, r.window.stream.handlePush, peer.Executor, peer.Gateway)
 	node.Repeat(r.env, streamRenewalInterval/2, r.advanceReplica)
 }
 
@@ -120,9 +132,7 @@ func (r *Replica) IsReady() bool {
 }
 
 func (r *Replica) advanceReplica() {
-	if r.config.OnAssembled != nil {
-		r.deliverAssembled()
-	}
+	r.deliverAssembled()
 	r.commitComplete()
 	networkHeight := r.GetNetworkHeight()
 	isLagging := networkHeight > r.ledger.getHeight()+maxReadyLag
@@ -146,7 +156,10 @@ func (r *Replica) deliverAssembled() {
 			return
 		}
 		r.assembledHeight = height
-		r.config.OnAssembled(sealed)
+		r.feed.PushSeal(&sealed.Block.Record)
+		if r.config.OnAssembled != nil {
+			r.config.OnAssembled(sealed)
+		}
 	}
 }
 

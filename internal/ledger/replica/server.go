@@ -32,7 +32,7 @@ func (c *core) startServer(archiveEnv node.Env) {
 	makeQuota := func(bytesPerSecond, maxLoads int) fetch.Quota {
 		return fetch.Quota{Limiter: fetch.NewLimiter(env, bytesPerSecond), MaxLoads: maxLoads}
 	}
-	c.server = fetch.NewServer(env)
+	c.server, c.streams = fetch.NewServer(env), newStreamServer(env)
 	fetch.Serve(c.server, fetch.Part, makeQuota(partBytesPerSecond, maxPartLoads), c.loadPart, roles...)
 	fetch.Serve(c.server, fetch.Blocks, makeQuota(backfillBytesPerSecond, 2), fetch.LoadOffLoop(archiveEnv, c.readBlocks), roles...)
 	fetch.Serve(c.server, fetch.Seal, makeQuota(sealBytesPerSecond, 1), fetch.LoadOffLoop(archiveEnv, c.readSeal), roles...)
@@ -57,13 +57,17 @@ func (c *core) makeResult(object wire.Coder, err error) fetch.Result {
 
 func isAbsence(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, ErrNotRetained) }
 
-// loadPart prefers the node's unsealed result, because the requester may have seen the seal first.
+// loadPart prefers what the node has not stored yet, because the requester may have seen the seal first.
 func (c *core) loadPart(name *PartName, done func(fetch.Result)) {
 	var unsealed *protocol.ExecutedBlock
 	if c.getUnsealed != nil {
 		unsealed = c.getUnsealed(name.Height)
 	}
+	recent := c.streams.findPart(name)
 	fetch.LoadOffLoop(c.env, func(name *PartName) fetch.Result {
+		if recent != nil {
+			return c.makeResult(recent, nil)
+		}
 		if unsealed != nil && name.matchesResult(&unsealed.Result) {
 			return c.makeResult(makePart(unsealed, name.PartIndex), nil)
 		}

@@ -14,8 +14,6 @@ const (
 	streamRenewalInterval = streamLease / 3
 	// A source that misses a height is ejected for this long.
 	minStreamEjection, maxStreamEjection = 4 * time.Second, 32 * time.Second
-	// maxPullAge is the wait for a sealed height beyond which the pulls need the whole link.
-	maxPullAge = 500 * time.Millisecond
 	// streamJitter spreads the gateways of a site over its executors.
 	streamJitter = 5 * time.Millisecond
 	// signerPreference ranks the signers of the missed result first, however far: the executors of a site often lag together, and
@@ -30,7 +28,7 @@ const (
 // The first sealed height that the source has not pushed ejects it. The nearest signer of that result then pushes all heights from that one on,
 // and the window pulls that height from a third. At most f sources are faulty, so more ejections at once mean that the gateway's own link
 // or all executors are overloaded. Pushes would then arrive late and be pulled as well, so no lease is taken until an ejection ends,
-// nor during a backlog of pulls.
+// nor while a pull is late.
 type stream struct {
 	window    *window
 	ejections *selector.Selector[peer.ID]
@@ -70,14 +68,24 @@ func (s *stream) recordMiss(missed *slot) {
 }
 
 func (s *stream) isUsable(id peer.ID) bool {
-	return s.window.env.GetLink(id).Up && !s.window.fetcher.IsBanned(fetch.Part, id)
+	w := s.window
+	return slices.Contains(w.sources.listPeers(), id) && w.env.GetLink(id).Up && !w.fetcher.IsBanned(fetch.Part, id)
 }
 
 func (s *stream) isEjected(id peer.ID) bool { return s.ejections.IsEjected(s.window.env.Now(), id) }
 
+// isOverloaded reports whether more sources are ejected than may be faulty, so that their ejections say nothing about them.
+func (s *stream) isOverloaded() bool {
+	ejected := slices.DeleteFunc(s.window.sources.listPeers(), func(id peer.ID) bool { return !s.isEjected(id) })
+	return len(ejected) > s.window.committee.GetFaultBound(peer.Executor)
+}
+
 // listLastResorts returns the peers that a pull should avoid: those that have missed a height, and the one that is pushing.
 func (s *stream) listLastResorts() []peer.ID {
-	return slices.DeleteFunc(slices.Clone(s.window.sources.executors), func(id peer.ID) bool {
+	if s.isOverloaded() {
+		return nil
+	}
+	return slices.DeleteFunc(s.window.sources.listPeers(), func(id peer.ID) bool {
 		return !s.isEjected(id) && (!s.isLeased || id != *s.source)
 	})
 }
@@ -90,17 +98,19 @@ func (s *stream) cancelLease() {
 // takeLease prefers signers, which are an unverified hint.
 func (s *stream) takeLease(firstHeight uint64, signers []protocol.NodeSignature) {
 	w := s.window
-	if len(s.listLastResorts()) > w.committee.GetFaultBound(peer.Executor) || w.getPullAge() > maxPullAge {
+	if s.isOverloaded() {
 		return
 	}
 	var next *peer.ID
 	var nextCost time.Duration
-	for _, id := range w.sources.executors {
+	for _, id := range w.sources.listPeers() {
 		if !s.isUsable(id) || s.isEjected(id) {
 			continue
 		}
 		cost := w.env.GetLink(id).RoundTrip + time.Duration(w.env.Random().Int64N(int64(streamJitter)))
-		if !slices.ContainsFunc(signers, func(signer protocol.NodeSignature) bool { return signer.Index == id.Index }) {
+		if !slices.ContainsFunc(signers, func(signer protocol.NodeSignature) bool {
+			return id == peer.ID{Role: peer.Executor, Index: signer.Index}
+		}) {
 			cost += signerPreference
 		}
 		if !w.fetcher.IsResponsive(id) {
@@ -113,10 +123,14 @@ func (s *stream) takeLease(firstHeight uint64, signers []protocol.NodeSignature)
 	if next == nil {
 		return
 	}
+	roundTrip := w.env.GetLink(*next).RoundTrip
+	if w.getPullAge() > partTimeout+roundTrip {
+		return
+	}
 	// The previous source may have filled the buffer with results that will not be sealed.
 	w.dropUnsealedParts()
 	s.source, s.isLeased, s.firstHeight, s.renewedAt = next, true, firstHeight, w.env.Now()
-	s.dueAt = s.renewedAt.Add(partTimeout + rampUpRoundTrips*w.env.GetLink(*next).RoundTrip)
+	s.dueAt = s.renewedAt.Add(partTimeout + rampUpRoundTrips*roundTrip)
 	w.env.Send(&StreamRequest{FromHeight: firstHeight}, *next)
 }
 

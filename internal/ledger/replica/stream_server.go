@@ -48,11 +48,11 @@ func (s *streamServer) handleRequest(sender peer.ID, request *StreamRequest) {
 	for _, part := range parts {
 		s.replayLimiter.ChargeReply(sender, part.countBytes())
 	}
-	s.sendParts(parts, []peer.ID{sender})
+	s.env.Go(func() { s.sendParts(parts, []peer.ID{sender}) }, nil)
 }
 
-// pushParts sends parts, which must not change afterwards, to the holders of leases.
-func (s *streamServer) pushParts(parts ...*BlockPart) {
+// addParts keeps parts, which must not change afterwards, for new leases. It returns the holders of the present ones.
+func (s *streamServer) addParts(parts ...*BlockPart) []peer.ID {
 	for _, part := range parts {
 		s.recentParts, s.recentByteCount = append(s.recentParts, part), s.recentByteCount+part.countBytes()
 		for len(s.recentParts) > 0 && (s.recentByteCount > maxReplayBytes || s.recentParts[0].Result.Header.Height+maxReplayHeights <= part.Result.Header.Height) {
@@ -60,16 +60,22 @@ func (s *streamServer) pushParts(parts ...*BlockPart) {
 			s.recentParts = slices.Delete(s.recentParts, 0, 1)
 		}
 	}
-	s.sendParts(parts, s.leases.ListHolders(nil))
+	return s.leases.ListHolders(nil)
 }
 
+// sendParts may run off the loop.
 func (s *streamServer) sendParts(parts []*BlockPart, recipients []peer.ID) {
-	if len(parts) == 0 || len(recipients) == 0 {
-		return
+	for index := 0; index < len(parts) && len(recipients) > 0; index++ {
+		s.env.Send(parts[index], recipients...)
 	}
-	s.env.Go(func() {
-		for _, part := range parts {
-			s.env.Send(part, recipients...)
+}
+
+// findPart returns the recent part with name, or nil.
+func (s *streamServer) findPart(name *PartName) *BlockPart {
+	for _, part := range s.recentParts {
+		if part.Result.Header.Height == name.Height && part.PartIndex == name.PartIndex && name.matchesResult(&part.Result) {
+			return part
 		}
-	}, nil)
+	}
+	return nil
 }

@@ -45,10 +45,10 @@ type window struct {
 	pulledCounter, invalidCounter prometheus.Counter
 }
 
-func newWindow(env node.Env, fetcher *fetch.Fetcher, committee *protocol.Committee, baseHeight uint64, onChange func()) *window {
+func newWindow(env node.Env, fetcher *fetch.Fetcher, committee *protocol.Committee, sources *sourceSet, baseHeight uint64, onChange func()) *window {
 	return &window{
 		env: env, fetcher: fetcher, committee: committee, onChange: onChange, baseHeight: baseHeight, slots: map[uint64]*slot{},
-		sources:        newSourceSet(env, committee),
+		sources:        sources,
 		pulledCounter:  node.NewCounter(env, "remint_replica_part_requests_total", "Parts of sealed blocks requested from executors."),
 		invalidCounter: node.NewCounter(env, "remint_replica_invalid_parts_total", "Pushed parts that failed their checks."),
 	}

@@ -27,10 +27,10 @@ const (
 	PageTimeout = PageSealTimeout + time.Second
 	// syncInterval is the time between two checks of a sync for free windows and for a stall.
 	syncInterval = 50 * time.Millisecond
-	// A sync that receives nothing for SnapshotTimeout is abandoned, and replay continues. That time doubles, up to maxTimeoutDoublings
-	// times, if an executor still owed a page then, because one that is far ahead of the seals delays every page.
-	SnapshotTimeout     = 10 * time.Second
-	maxTimeoutDoublings = 3
+	// A sync that receives nothing for SnapshotTimeout is abandoned, and replay continues. A source that says that it is
+	// loading a page gets loadingTimeout, because one that is far ahead of the seals delays every page.
+	SnapshotTimeout = 10 * time.Second
+	loadingTimeout  = 8 * SnapshotTimeout
 )
 
 // pageFetch is the job for the first page of keys.
@@ -70,13 +70,12 @@ type Client struct {
 	env          node.Env
 	fetcher      *fetch.Fetcher
 	committee    *protocol.Committee
+	listSources  func() []peer.ID
 	checkpointer *Checkpointer
 	// install makes the stored pages the node's state, through Checkpointer.InstallSnapshot.
 	install func(record Base, done func())
 	// current is nil unless pages are being fetched.
 	current *snapshot
-	// timeoutDoublings is reset by a complete sync.
-	timeoutDoublings int
 
 	entryCounter prometheus.Counter
 }
@@ -101,10 +100,10 @@ func (c *Client) GetProgress() *Progress {
 	return &c.current.Progress
 }
 
-// FollowEpoch makes the executors of committee the sources, also of a sync in progress. Its writes run
+// FollowEpoch makes the results of listSources the sources, also of a sync in progress. Its writes run
 // in the checkpointer's Env, so only its jobs ended with the previous env.
-func (c *Client) FollowEpoch(env node.Env, fetcher *fetch.Fetcher, committee *protocol.Committee) {
-	c.env, c.fetcher, c.committee = env, fetcher, committee
+func (c *Client) FollowEpoch(env node.Env, fetcher *fetch.Fetcher, committee *protocol.Committee, listSources func() []peer.ID) {
+	c.env, c.fetcher, c.committee, c.listSources = env, fetcher, committee, listSources
 	c.entryCounter = node.NewCounter(env, "remint_replica_snapshot_entries_total", "State entries fetched from executors.")
 	if s := c.current; s != nil {
 		for _, ended := range s.fetches {
@@ -145,16 +144,18 @@ func (c *Client) advanceSync() {
 	for len(s.missing) > 0 && s.countActive() < maxActivePages && (len(s.fetches) == 0 || !s.fetches[len(s.fetches)-1].job.IsWaiting()) {
 		s.fetches, s.missing = append(s.fetches, pageFetch{s.missing[0], c.startJob(s.missing[0])}), s.missing[1:]
 	}
-	isProgressing := slices.ContainsFunc(s.fetches, func(open pageFetch) bool { return open.job.GetIdleTime() <= SnapshotTimeout<<c.timeoutDoublings })
+	isProgressing := slices.ContainsFunc(s.fetches, func(open pageFetch) bool {
+		return open.job.GetIdleTime() <= SnapshotTimeout || open.job.IsLoading() && open.job.GetIdleTime() <= loadingTimeout
+	})
 	switch {
 	case s.countActive() == 0:
-		c.current, c.timeoutDoublings = nil, 0
+		c.current = nil
 		c.install(s.record, func() {
 			c.env.Logger().Info("fetched a snapshot", "entry_count", s.EntryCount, "page_count", s.PageCount,
 				"complete_height", s.record.CompleteHeight, "duration", c.env.Now().Sub(s.startedAt))
 			s.done(true)
 		})
-	case s.writeCount > 0 || len(s.held) > 0 || isProgressing || c.env.Now().Sub(s.storedAt) <= SnapshotTimeout<<c.timeoutDoublings:
+	case s.writeCount > 0 || len(s.held) > 0 || isProgressing || c.env.Now().Sub(s.storedAt) <= SnapshotTimeout:
 		s.cancelTimer = c.env.After(syncInterval, c.advanceSync)
 	default:
 		c.abandonSync()
@@ -163,9 +164,6 @@ func (c *Client) advanceSync() {
 
 func (c *Client) abandonSync() {
 	s := c.current
-	if slices.ContainsFunc(s.fetches, func(open pageFetch) bool { return !open.job.IsWaiting() }) {
-		c.timeoutDoublings = min(c.timeoutDoublings+1, maxTimeoutDoublings)
-	}
 	for _, open := range s.fetches {
 		open.job.Cancel()
 	}
@@ -180,7 +178,7 @@ func (c *Client) startJob(keys state.KeyRange) *fetch.Job {
 	name := &PageName{Keys: keys, MinHeight: s.record.Seal.Header.Height}
 	return fetch.Start(c.fetcher, fetch.Spec{
 		Kind: fetch.Page, GetName: fetch.UseName(name), Timeout: PageTimeout, ExpectedBytes: expectedPageBytes, MaxBytes: maxPageProofBytes + 16<<10,
-		ListSources: func() []peer.ID { return committee.ListIDs(peer.Executor) }, LastResort: s.suspects,
+		ListSources: c.listSources, LastResort: s.suspects,
 	}, func(_, data []byte) (CheckedPage, error) {
 		return CheckPage(committee, data, name)
 	}, func(source peer.ID, page CheckedPage) {

@@ -32,13 +32,17 @@ type attempt struct {
 	isCombining bool
 }
 
+// challenge waits for its proof.
+type challenge struct {
+	value        protocol.Hash
+	callback     func(protocol.TimeProof, error)
+	isOfFollower bool
+}
+
 // batch is the challenges that share one signature.
 type batch struct {
-	leaves    []protocol.Hash
-	callbacks []func(protocol.TimeProof, error)
-
-	// The fields below are set once the batch is sent.
-	tree *merkle.Tree
+	challenges []challenge
+	tree       *merkle.Tree
 	// attempts holds the request with the local time, and then at most one with a corrected time. Either may yield the proof.
 	attempts []*attempt
 	// clockOffsetsMs holds each reported clock minus the local one, by the index of the consensus node.
@@ -50,54 +54,73 @@ type batch struct {
 type Prover struct {
 	env       node.Env
 	committee *protocol.Committee
-	next      *batch
+	next      []challenge
 	// current is the batch in flight, or nil. isBusy also holds for batchInterval after it.
 	current *batch
 	isBusy  bool
+
+	listUpstreams func() []peer.ID
+	// relayed is nil, or the open request to an upstream. unrelayed waits for the next one.
+	relayed   *relayedBatch
+	unrelayed []challenge
+	// followerCounts counts the open challenges of followers, and followerTotal is their sum.
+	followerCounts map[node.Party]int
+	followerTotal  int
 }
 
-// NewProver returns a Prover for the epoch of committee.
-func NewProver(env node.Env, committee *protocol.Committee) *Prover {
-	p := &Prover{env: env, committee: committee, next: &batch{}}
+// NewProver returns a Prover for the epoch of committee. It asks a result of listUpstreams, if there is one, in place of the consensus nodes.
+func NewProver(env node.Env, committee *protocol.Committee, listUpstreams func() []peer.ID) *Prover {
+	p := &Prover{env: env, committee: committee, listUpstreams: listUpstreams, followerCounts: map[node.Party]int{}}
+	node.Handle(env, p.handleRelayRequest, peer.Gateway)
+	node.Handle(env, p.handleRelayReply, peer.Gateway)
 	node.Handle(env, p.handleShare, peer.Consensus)
 	node.Handle(env, p.handleClockReport, peer.Consensus)
 	return p
 }
 
-// EnterEpoch returns a Prover for committee that continues the open challenges of p, whose Env must have stopped.
+// EnterEpoch returns a Prover for committee that continues the open challenges of p's clients, whose Env must have stopped.
 func (p *Prover) EnterEpoch(env node.Env, committee *protocol.Committee) *Prover {
-	successor := NewProver(env, committee)
-	for _, b := range []*batch{p.current, p.next} {
-		for index := 0; b != nil && index < len(b.leaves); index++ {
-			successor.addLeaf(b.leaves[index], b.callbacks[index])
-		}
+	successor, open := NewProver(env, committee, p.listUpstreams), slices.Concat(p.next, p.unrelayed)
+	if p.current != nil {
+		open = append(open, p.current.challenges...)
 	}
+	if p.relayed != nil {
+		open = append(open, p.relayed.challenges...)
+	}
+	successor.next = slices.DeleteFunc(open, func(c challenge) bool { return c.isOfFollower })
 	successor.sendBatch()
 	return successor
 }
 
-// ProveTime calls callback once with the proof for challenge or with an error.
-func (p *Prover) ProveTime(challenge protocol.Hash, callback func(protocol.TimeProof, error)) {
-	p.addLeaf(merkle.HashLeaf(challenge[:]), callback)
-	p.sendBatch()
-}
-
-func (p *Prover) addLeaf(leaf protocol.Hash, callback func(protocol.TimeProof, error)) {
-	if len(p.next.leaves) == MaxBatchChallenges {
+// ProveTime calls callback once with the proof for value or with an error.
+func (p *Prover) ProveTime(value protocol.Hash, callback func(protocol.TimeProof, error)) {
+	if len(p.next)+len(p.unrelayed) >= MaxBatchChallenges+p.followerTotal {
 		callback(protocol.TimeProof{}, ErrBatchFull)
 		return
 	}
-	p.next.leaves = append(p.next.leaves, leaf)
-	p.next.callbacks = append(p.next.callbacks, callback)
+	p.addChallenge(challenge{value: value, callback: callback})
+	p.sendRelayed()
+	p.sendBatch()
+}
+
+func (p *Prover) addChallenge(added challenge) {
+	if len(p.listUpstreams()) > 0 {
+		p.unrelayed = append(p.unrelayed, added)
+	} else {
+		p.next = append(p.next, added)
+	}
 }
 
 func (p *Prover) sendBatch() {
-	if p.isBusy || len(p.next.leaves) == 0 {
+	if p.isBusy || len(p.next) == 0 {
 		return
 	}
-	b := p.next
-	p.next, p.current, p.isBusy = &batch{}, b, true
-	b.tree, b.clockOffsetsMs = merkle.NewTree(b.leaves), map[int]int64{}
+	leaves := make([]protocol.Hash, len(p.next))
+	for index, open := range p.next {
+		leaves[index] = merkle.HashLeaf(open.value[:])
+	}
+	b := &batch{challenges: p.next, tree: merkle.NewTree(leaves), clockOffsetsMs: map[int]int64{}}
+	p.next, p.current, p.isBusy = nil, b, true
 	p.startAttempt(b, 0)
 	p.env.After(protocol.TimeTolerance, func() {
 		if p.current == b {
@@ -174,7 +197,7 @@ func (p *Prover) finishBatch(request protocol.TimeRequest, signature bls.Signatu
 		p.isBusy = false
 		p.sendBatch()
 	})
-	for index, callback := range b.callbacks {
-		callback(protocol.TimeProof{Request: request, Signature: signature, Path: b.tree.Prove(index)}, err)
+	for index, open := range b.challenges {
+		open.callback(protocol.TimeProof{Request: request, Signature: signature, Path: b.tree.Prove(index)}, err)
 	}
 }

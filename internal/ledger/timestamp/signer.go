@@ -4,6 +4,8 @@
 // consensus nodes. Each signs them with its share of the seal key if its own clock agrees. A quorum of shares
 // makes a protocol.TimeProof for every challenge. Each node also reports its clock, so that a gateway whose own is wrong
 // can ask again with their median. Nothing is stored, and no proof involves the chain, so proofs continue while sealing is halted.
+//
+// A gateway that follows others passes its challenges to an upstream, which adds them to its own tree, and verifies the proofs.
 package timestamp
 
 import (

@@ -45,7 +45,7 @@ func newFixture(t testing.TB) *fixture {
 		}))
 	}
 	f.gateway = f.world.AddNode(peer.ID{Role: peer.Gateway}, func(env node.Env) error {
-		f.prover = timestamp.NewProver(env, committee)
+		f.prover = timestamp.NewProver(env, committee, func() []peer.ID { return nil })
 		return nil
 	})
 	f.world.RunFor(time.Second)

@@ -81,7 +81,7 @@ func Start(env node.Env, config Config) (*Executor, error) {
 	var err error
 	e.primary, err = replica.OpenPrimary(env, replica.PrimaryConfig{
 		Config: replica.Config{
-			Committee: config.Committee, State: config.State, Memory: config.Memory, History: config.History,
+			Committee: config.Committee, State: config.State, Memory: config.Memory, History: config.History, NodeKey: config.Identity.NodeKey,
 			OnSealed: e.handleSealed, OnSkipped: e.releaseHeight, OnBlock: e.handleBlock,
 			OnRun: func(run *protocol.FinalizedBlocks) { e.chainCopy.AddRun(run) },
 			DelegateEvidence: func(approved *protocol.ApprovedResult, done func(bool)) bool {

@@ -12,6 +12,7 @@ import (
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/ledger/timestamp"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/gateway/admission"
 	"github.com/remint/remint/internal/role/gateway/routing"
 	"github.com/remint/remint/internal/runtime/cache"
@@ -35,6 +36,8 @@ type Config struct {
 	// ProcessEnv, which outlives the epoch, is required for EnterEpoch.
 	ProcessEnv node.Env
 	History    replica.HistoryConfig
+	// Upstreams is that of replica.Config.
+	Upstreams []peer.ID
 }
 
 // Gateway is the state machine of a gateway. Its methods may be called only from the loop, unless
@@ -85,7 +88,6 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	g := &Gateway{
 		env: env, application: config.Application, committee: config.Committee.FindByEpoch(0), metrics: newMetrics(env), archiveLookups: newArchiveLookups(), clientBudget: config.ClientBudget,
 		diagnosis: config.Diagnosis, storefront: config.Storefront,
-		router:  routing.NewRouter(epochEnv, config.Committee),
 		limiter: admission.NewLimiter(admission.MakeConfig(config.Committee)),
 		credits: newSenderCredits(config.Committee),
 		clients: cache.NewGenerational[string, *clientLimits](clientGenerationSize),
@@ -95,11 +97,10 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	g.latest.Store(config.Committee)
 	g.readinessErr.Store(&ErrNotReady)
 	g.answered.Store(&answeredBlock{})
-	g.timeProver = timestamp.NewProver(epochEnv, config.Committee)
 	g.nextSeal.Store(new(make(chan struct{})))
 	var err error
 	g.replica, err = replica.Follow(epochEnv, replica.Config{
-		Committee: config.Committee, State: config.State, ProcessEnv: env,
+		Committee: config.Committee, State: config.State, ProcessEnv: env, Upstreams: config.Upstreams,
 		OnAssembled: g.handleAssembled, OnSealed: g.handleSealed, OnSkipped: g.handleSkipped,
 		OnBlock: func(block *protocol.Block) { g.router.HandleBlock(block) },
 		History: config.History, IsConsumerBusy: func() bool { return g.index.IsBusy() },
@@ -107,6 +108,8 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start replica: %w", err)
 	}
+	g.router = routing.NewRouter(&dormantEnv{Env: epochEnv, isNeeded: g.needsCollectors}, config.Committee)
+	g.timeProver = timestamp.NewProver(epochEnv, config.Committee, g.replica.ListUpstreams)
 	g.fetcher = &executorFetcher{env: epochEnv, fetcher: g.replica.Fetcher(), committee: config.Committee}
 	g.index, err = config.Storefront.OpenIndex(env, g.replica, g.committee)
 	if err != nil {
@@ -121,7 +124,7 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 func (g *Gateway) EnterEpoch(epochEnv node.Env, committee *protocol.Committee) {
 	fetches := g.fetcher.fetches
 	g.latest.Store(committee)
-	g.router = routing.NewRouter(epochEnv, committee)
+	g.router = routing.NewRouter(&dormantEnv{Env: epochEnv, isNeeded: g.needsCollectors}, committee)
 	g.limiter.SetConfig(admission.MakeConfig(committee))
 	g.timeProver = g.timeProver.EnterEpoch(epochEnv, committee)
 	g.reroutePending()
@@ -131,6 +134,10 @@ func (g *Gateway) EnterEpoch(epochEnv node.Env, committee *protocol.Committee) {
 	for _, open := range fetches {
 		g.fetcher.startFetch(open)
 	}
+}
+
+func (g *Gateway) needsCollectors() bool {
+	return len(g.pending) > 0 || len(g.replica.ListUpstreams()) == 0
 }
 
 // Status is a gateway's view of the network.

@@ -97,6 +97,7 @@ func (s *scope) guardCallback(callback func()) func() {
 func (s *scope) Self() peer.ID                  { return s.self }
 func (s *scope) Metrics() prometheus.Registerer { return &s.registry }
 func (s *scope) Connect(peers ...peer.ID)       { s.Env.Connect(s.listProcessIDs(peers)...) }
+func (s *scope) Disconnect(peers ...peer.ID)    { s.Env.Disconnect(s.listProcessIDs(peers)...) }
 func (s *scope) GetLink(id peer.ID) node.Link   { return s.Env.GetLink(s.getProcessID(id)) }
 func (s *scope) Post(callback func())           { s.Env.Post(s.guardCallback(callback)) }
 

@@ -62,6 +62,8 @@ type Config struct {
 	Host      Host
 	// StartRole constructs the role for an epoch in which the node is a member or a gateway.
 	StartRole func(env node.Env, committee *protocol.Committee, identity protocol.Identity) error
+	// IsCurrent, if not nil, reports that the role has verified a recent block, which replaces a message of a member.
+	IsCurrent func() bool
 	// OnUnsupported, if not nil, gets the verified transition into an epoch whose versions the binary lacks.
 	OnUnsupported func(epoch uint64, required protocol.Versions, transition *protocol.Transition)
 }
@@ -168,7 +170,7 @@ func (s *Supervisor) pollTransition(reason error) {
 func (s *Supervisor) checkSilenceAfter(delay time.Duration) {
 	s.hasHeardMember = false
 	s.scope.After(delay, func() {
-		if s.hasHeardMember || s.countLinkedExecutors() > s.Committee.GetFaultBound(peer.Executor) {
+		if s.hasHeardMember || s.IsCurrent != nil && s.IsCurrent() || s.countLinkedExecutors() > s.Committee.GetFaultBound(peer.Executor) {
 			s.checkSilenceAfter(silenceTimeout)
 			return
 		}

@@ -42,6 +42,8 @@ type Env interface {
 	Register(route Route)
 	// Connect keeps connections to peers open, so that a later Send needs no handshake.
 	Connect(peers ...peer.ID)
+	// Disconnect undoes Connect. A later Send dials again.
+	Disconnect(peers ...peer.ID)
 	// GetLink returns the state of the connection to a peer named in Connect.
 	GetLink(id peer.ID) Link
 	// BindPeer makes id name the node with key, which is dialled at address unless that is empty. It

@@ -73,6 +73,7 @@ const (
 	// The limits per address do not apply to loopback. One machine may host many registered nodes.
 	maxHandshakesPerAddress           = 256
 	maxAnonymousConnectionsPerAddress = 64
+	maxFollowerMessageBytes           = 64 * kibibyte
 	// An oversize message is a control message of an anonymous peer that exceeds that lane's pendingBytes. It holds one
 	// of these slots from its header until its release, and is dropped without one.
 	maxOversizeMessages, maxOversizeMessagesPerAddress = 16, 4

@@ -23,6 +23,9 @@ const (
 	// closed much later, since an overloaded peer gains nothing from a new one.
 	downTimeout  = 500 * time.Millisecond
 	closeTimeout = 10 * time.Second
+	// maxGatewayIdleTime is the silence after which a gateway closes the connections to a member that it has not named in Connect,
+	// because members have few slots for anonymous peers.
+	maxGatewayIdleTime = 20 * time.Second
 
 	roundTripSampleCount = 8
 )
@@ -108,7 +111,11 @@ func (r *remote) getLink(now time.Time) node.Link {
 // checkLiveness pings a persistent peer or replaces its connections. The caller holds the mutex.
 func (r *remote) checkLiveness(now time.Time) {
 	switch control := r.links[controlLane]; {
-	case control.active == nil || !r.persistent:
+	case control.active == nil:
+	case !r.persistent:
+		if r.transport.config.Self.Role == peer.Gateway && r.ID.Role < peer.Gateway && now.Sub(r.probe.receivedAt) > maxGatewayIdleTime {
+			r.closeConnections()
+		}
 	case r.probe.getSilence(now) > closeTimeout:
 		r.closeConnections()
 	case r.probe.needsPing(now):

@@ -61,6 +61,10 @@ func (l *link) waitForRate(ctx context.Context, cost int) error {
 
 func (l *link) readMessage(ctx context.Context, c *connection, header frameHeader) error {
 	route, err := l.transport.config.Router.Admit(l.remote.ID.Role, wire.MessageType(header.tag), header.size)
+	// A follower sends only requests, so it cannot make a gateway buffer one of the large messages that upstreams may send.
+	if err == nil && l.transport.config.Self.Role == peer.Gateway && l.limits == &anonymousLimits[l.lane] && header.size > maxFollowerMessageBytes {
+		err = node.ErrTooLarge
+	}
 	if err != nil {
 		return l.skipPayload(ctx, c, header.size, err)
 	}

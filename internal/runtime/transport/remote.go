@@ -31,7 +31,7 @@ type remote struct {
 }
 
 func newRemote(t *Transport, entry Peer, limits *[laneCount]laneLimits) *remote {
-	r := &remote{Peer: entry, transport: t, probe: probe{onDemand: usesOnDemandProbes(t.config.Self.Role), isUndialable: t.config.Listener == nil}}
+	r := &remote{Peer: entry, transport: t, probe: probe{onDemand: usesOnDemandProbes(t.config.Self.Role), isUndialable: t.config.Listener == nil || t.config.Self.Role == peer.Gateway}}
 	r.updateDelay()
 	for index := range r.links {
 		r.links[index] = newLink(r, lane(index), &limits[index])

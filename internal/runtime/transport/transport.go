@@ -171,6 +171,17 @@ func (t *Transport) Connect(peers ...peer.ID) {
 	}
 }
 
+// Disconnect implements node.Env. A gateway closes the connections once they are idle: see maxGatewayIdleTime.
+func (t *Transport) Disconnect(peers ...peer.ID) {
+	for _, id := range peers {
+		if r := t.getRemote(id); r != nil {
+			r.mutex.Lock()
+			r.persistent = false
+			r.mutex.Unlock()
+		}
+	}
+}
+
 // GetLink implements node.Env. A call raises the rate at which the peer is probed: see probe.onDemand.
 func (t *Transport) GetLink(id peer.ID) node.Link {
 	if id == t.config.Self {

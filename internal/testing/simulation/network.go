@@ -183,6 +183,13 @@ func (p *process) Connect(peers ...peer.ID) {
 	}
 }
 
+// Disconnect implements node.Env.
+func (p *process) Disconnect(peers ...peer.ID) {
+	for _, id := range peers {
+		delete(p.connected, id)
+	}
+}
+
 // BindPeer implements node.Env. It renames the sender of the messages from the node with key, if SetKey
 // gave it one. Other nodes have one ID everywhere.
 func (p *process) BindPeer(id peer.ID, key [32]byte, _ string) error {

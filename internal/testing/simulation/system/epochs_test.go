@@ -17,7 +17,7 @@ func TestActivationSeeds(t *testing.T) { runEpochSeeds(t, protocol.Rules1) }
 func runEpochSeeds(t *testing.T, genesisRules protocol.RulesVersion) {
 	counts := map[string]int{}
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/4, 1); seed++ {
-		report, err := runScenario(seed, getLog(), (*run).runEpochPhases, func(r *run) { r.genesisRules = genesisRules })
+		report, err := runScenario(seed, getLog(), (*run).runEpochPhases, withFollowers(seed), func(r *run) { r.genesisRules = genesisRules })
 		if err != nil {
 			t.Errorf("%v\nreplay with the same build tags and: -run %s -first-seed %d -seed-count 1 -log", err, t.Name(), seed)
 			if regexp.MustCompile(*stopPattern).MatchString(err.Error()) {

@@ -34,7 +34,7 @@ func runMutationSeeds(t *testing.T, enableMutator func(*run), epochSeedInterval 
 		if seed%epochSeedInterval == 0 {
 			scenario = (*run).runEpochPhases
 		}
-		report, err := runScenario(seed, getLog(), scenario, enableMutator, func(r *run) {
+		report, err := runScenario(seed, getLog(), scenario, enableMutator, withFollowers(seed), func(r *run) {
 			r.isFaultFree = seed%3 != 0
 			if seed%10 == 0 {
 				r.genesisRules = protocol.Rules1

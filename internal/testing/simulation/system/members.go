@@ -224,6 +224,7 @@ func (r *run) addMember(id peer.ID, m *member, identity protocol.Identity) {
 		config.IsFirstStart, config.OnRejoined = m.hasLaunchFile, func() { m.hasLaunchFile = false }
 		config.Origin, config.History.Archive = m.origin, cmp.Or(m.archive, config.History.Archive)
 		config.LoadRejection = func() (*outsideseal.Rejection, error) { return m.rejection, nil }
+		config.Upstreams = r.listUpstreams(id)
 		if r.mutator != nil {
 			env = r.prepareMutation(env, m, &config)
 		}
@@ -234,6 +235,18 @@ func (r *run) addMember(id peer.ID, m *member, identity protocol.Identity) {
 		return err
 	})
 	r.members = append(r.members, m)
+}
+
+// withFollowers makes gateway 1 follow gateway 0 in a quarter of the seeds, and both follow each other in another.
+func withFollowers(seed uint64) func(*run) {
+	return func(r *run) { r.followerCount = max(int(seed%4)-1, 0) }
+}
+
+func (r *run) listUpstreams(id peer.ID) []peer.ID {
+	if id.Role != peer.Gateway || id.Index < gatewayCount-r.followerCount {
+		return nil
+	}
+	return []peer.ID{{Role: peer.Gateway, Index: 1 - id.Index}}
 }
 
 // getSealedHeight returns the member's sealed height, if its role tracks one.

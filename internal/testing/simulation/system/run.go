@@ -55,8 +55,10 @@ type run struct {
 	secret  protocol.Hash
 	config  roles.Config
 	changes []approvedChange
-	network simulation.Network
-	members []*member
+	// followerCount is the number of gateways that follow the other one, which are the last.
+	followerCount int
+	network       simulation.Network
+	members       []*member
 	// spareFaults is the part of each role's fault bound that no member uses yet.
 	spareFaults           [peer.RoleCount]int
 	isCollusion, isHealed bool
@@ -92,7 +94,7 @@ type run struct {
 // Run simulates seed and returns the first violation. log, if not nil, receives the faults, the
 // messages and the logs of all nodes.
 func Run(seed uint64, log io.Writer) (Report, error) {
-	return runScenario(seed, log, (*run).runPhases)
+	return runScenario(seed, log, (*run).runPhases, withFollowers(seed))
 }
 
 // runScenario starts the network of seed and passes it to scenario.
