@@ -54,8 +54,8 @@ func listNames(role string, count int) (names []string) {
 
 // manifest is the content of cluster.json.
 type manifest struct {
-	Gateways []string
-	Nodes    []nodeEntry
+	Gateways, Followers []string
+	Nodes               []nodeEntry
 }
 
 type nodeEntry struct{ Name, Role, Monitor string }

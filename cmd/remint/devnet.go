@@ -25,11 +25,13 @@ func newDevnetCommand() *cobra.Command {
 	counts := map[string]*int{
 		"clusters": &profile.Clusters, "cluster-size": &profile.ClusterSize, "consensus": &profile.Consensus,
 		"executors": &profile.Executors, "verifiers": &profile.Verifiers, "gateways": &profile.Gateways, "workers": &profile.Workers,
+		"followers": &profile.Followers,
 	}
 	overrides := map[string]*uint16{}
 	for name := range counts {
 		overrides[name] = flags.Uint16(name, 0, "override the profile's count")
 	}
+	flags.Lookup("followers").Usage = "further gateways, which follow other gateways"
 	flags.Lookup("workers").Usage = "workers of each executor"
 	flags.Lookup("block-interval-ms").Usage += "; by default 400 in the full profile, and up to 400 in the small one on fewer than 8 cores"
 	command.Flags().AddFlagSet(flags)

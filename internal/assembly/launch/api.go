@@ -39,6 +39,11 @@ func planAPI(directory *nodedir.Directory, committee *protocol.Committee) (serve
 	for _, role := range []peer.Role{peer.Collector, peer.Consensus, peer.Executor} {
 		peerCount += len(committee.GetMembers(role))
 	}
+	if peerCount += len(config.Upstreams); config.FollowerListen != "" {
+		// The handshakes of listed and of other addresses, and the followers' connections. A peer counts as four descriptors.
+		limit := resources.GetDescriptorLimit()
+		peerCount += (2*limit.CountPeerHandshakes() + limit.CountAnonymousPeers()) / 4
+	}
 	budget, err = resources.ComputeClientBudget(memoryBytes, resources.GetDescriptorLimit(), peerCount, len(proxies) > 0)
 	return httpserver.Config{
 		ServesHTTP2: true, MaxConnections: budget.ConnectionCount, MaxLargeInputs: budget.LargeInputCount, TrustedProxies: proxies,

@@ -15,12 +15,15 @@ import (
 	"github.com/remint/remint/internal/tool/load"
 )
 
+// maxClientGateways is the limit of client.Config.Gateways.
+const maxClientGateways = 64
+
 // generator sends one share of the load, and checks what it was answered.
 type generator struct {
 	*Config
 	index, count int
-	// gatewayFlags list the gateways of the generator's site first.
-	gatewayFlags []string
+	// gatewayFlags list the gateways of the generator's site first, and followerFlags likewise the followers.
+	gatewayFlags, followerFlags []string
 }
 
 // listGenerators returns the generators that run on this machine. If that is the only machine, each site
@@ -29,7 +32,8 @@ func listGenerators(config *Config, manifest *devnet.Manifest) (generators []*ge
 	gatewaySites := config.listGatewaySites(manifest)
 	addGenerator := func(index, count int, site string) {
 		flags := makeGatewayFlags(manifest.Gateways, gatewaySites, site)
-		generators = append(generators, &generator{Config: config, index: index, count: count, gatewayFlags: flags})
+		followerFlags := makeGatewayFlags(manifest.Followers, config.listNodeSites(manifest)[len(gatewaySites):], site)
+		generators = append(generators, &generator{Config: config, index: index, count: count, gatewayFlags: flags, followerFlags: followerFlags})
 	}
 	if config.Start.Host == "" {
 		sites := slices.Compact(slices.Sorted(slices.Values(gatewaySites)))
@@ -62,7 +66,8 @@ func makeGatewayFlags(urls, gatewaySites []string, site string) []string {
 			distant = append(distant, "--gateway="+url)
 		}
 	}
-	return append(slices.Concat(near, distant), fmt.Sprint("--prefer=", len(near)))
+	flags := slices.Concat(near, distant)
+	return append(flags[:min(len(flags), maxClientGateways)], fmt.Sprint("--prefer=", min(len(near), maxClientGateways)))
 }
 
 func (g *generator) getHistoryPath(p *period) string {
@@ -75,7 +80,13 @@ func (g *generator) getReportPath(p *period) string {
 
 // mergeReports writes the summary of each period over all generators.
 func mergeReports(ctx context.Context, generators []*generator, periods []period) error {
+	all := slices.Clone(periods)
 	for _, p := range periods {
+		if p.followerReadRate > 0 {
+			all = append(all, *p.makeReadPeriod())
+		}
+	}
+	for _, p := range all {
 		arguments := []string{"load", "merge"}
 		for _, g := range generators {
 			arguments = append(arguments, g.getReportPath(&p))
@@ -104,14 +115,30 @@ func (g *generator) offerLoad(ctx context.Context, p *period) error {
 		})
 	}
 	group.Go(func() error {
-		return g.runCommand(ctx, g.getResultPath("%s-summary-%d.txt", p.name, g.index), slices.Concat([]string{
-			"load", "--workload=drop", "--timeline", fmt.Sprint("--rate=", g.Rate), fmt.Sprint("--duration=", p.Duration),
-			fmt.Sprint("--warmup=", g.Warmup), fmt.Sprint("--warmup-rate=", g.WarmupRate),
-			fmt.Sprintf("--shard=%d/%d", g.index, g.count), fmt.Sprint("--start-at=", p.warmupTime.Unix()),
-			"--report=" + g.getReportPath(p), "--history=" + g.getHistoryPath(p),
-		}, g.gatewayFlags, p.loadFlags)...)
+		return g.runLoad(ctx, p, slices.Concat([]string{
+			fmt.Sprint("--rate=", g.Rate), fmt.Sprint("--warmup-rate=", g.WarmupRate), "--history=" + g.getHistoryPath(p),
+		}, g.gatewayFlags, p.loadFlags))
 	})
+	if p.followerReadRate > 0 {
+		group.Go(func() error {
+			return g.runLoad(ctx, p.makeReadPeriod(), append([]string{"--rate=0", fmt.Sprint("--read-rate=", p.followerReadRate)}, g.followerFlags...))
+		})
+	}
 	return group.Wait()
+}
+
+// makeReadPeriod returns p under the name of the result files of its reads from followers.
+func (p *period) makeReadPeriod() *period {
+	reads := *p
+	reads.name += "-reads"
+	return &reads
+}
+
+func (g *generator) runLoad(ctx context.Context, p *period, flags []string) error {
+	return g.runCommand(ctx, g.getResultPath("%s-summary-%d.txt", p.name, g.index), append([]string{
+		"load", "--workload=drop", "--timeline", fmt.Sprint("--duration=", p.Duration), fmt.Sprint("--warmup=", g.Warmup),
+		fmt.Sprintf("--shard=%d/%d", g.index, g.count), fmt.Sprint("--start-at=", p.warmupTime.Unix()), "--report=" + g.getReportPath(p),
+	}, flags...)...)
 }
 
 // checkLedger compares the histories of this machine's generators with a replay of the ledger. The machine of

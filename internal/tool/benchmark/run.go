@@ -78,6 +78,9 @@ func (c *Config) listGatewaySites(manifest *devnet.Manifest) []string {
 func (c *Config) checkSites(manifest *devnet.Manifest) error {
 	sites := c.listGatewaySites(manifest)
 	for _, scenario := range c.Scenarios {
+		if scenario.followerReadRate > 0 && len(manifest.Followers) == 0 {
+			return fmt.Errorf("scenario %s has follower-reads, but the network has no follower: add follower=COUNT to the hosts file", scenario.Name)
+		}
 		if scenario.needsSites && slices.Min(sites) == slices.Max(sites) {
 			return fmt.Errorf(
 				"scenario %s needs gateways in at least two sites: use --emulate-sites, or site=NAME in the hosts file",

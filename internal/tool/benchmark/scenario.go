@@ -22,6 +22,8 @@ type Scenario struct {
 	stealsTime bool
 	// needsSites requires gateways in at least two sites.
 	needsSites bool
+	// followerReadRate is the number of reads per second that separate processes send to the followers.
+	followerReadRate uint64
 }
 
 var scenarios = map[string]Scenario{
@@ -40,7 +42,7 @@ var scenarios = map[string]Scenario{
 // ListScenarioNames returns the names that ParseScenario accepts.
 func ListScenarioNames() []string { return slices.Sorted(maps.Keys(scenarios)) }
 
-// ParseScenario parses NAME[,FLAG=VALUE...], where each FLAG is steal or one of `remint load`.
+// ParseScenario parses NAME[,FLAG=VALUE...], where each FLAG is steal, follower-reads or one of `remint load`.
 func ParseScenario(text string, defaultDuration time.Duration) (Scenario, error) {
 	fields := strings.Split(text, ",")
 	scenario, isKnown := scenarios[fields[0]]
@@ -57,6 +59,8 @@ func ParseScenario(text string, defaultDuration time.Duration) (Scenario, error)
 			scenario.Duration, err = time.ParseDuration(value)
 		case name == "steal":
 			scenario.stealsTime, err = strconv.ParseBool(value)
+		case name == "follower-reads":
+			scenario.followerReadRate, err = strconv.ParseUint(value, 10, 32)
 		default:
 			scenario.loadFlags = append(scenario.loadFlags, "--"+field)
 		}

@@ -31,7 +31,7 @@ type Spec struct {
 	// AgedEntryCount is that of the genesis.
 	AgedEntryCount uint64
 	Parameters     protocol.Parameters
-	// BasePort is the first port on each host. Each node takes two, and gateways come first.
+	// BasePort is the first port on each host. Each node takes two, an upstream a third, and gateways come first.
 	BasePort int
 	// TLS makes the gateways serve HTTPS, with certificates that AuthorityName verifies.
 	TLS bool
@@ -97,7 +97,9 @@ func Generate(directory string, spec Spec) error {
 	manifest := Manifest{Version: manifestVersion}
 	for _, node := range nodes {
 		manifest.Nodes = append(manifest.Nodes, node.entry)
-		if node.entry.Role == peer.Gateway {
+		if len(node.directory.Config.Upstreams) > 0 {
+			manifest.Followers = append(manifest.Followers, scheme+node.address)
+		} else if node.entry.Role == peer.Gateway {
 			manifest.Gateways = append(manifest.Gateways, scheme+node.address)
 		}
 	}
@@ -170,6 +172,9 @@ func planNetwork(directory string, spec Spec) (*protocol.Genesis, []*plannedNode
 	for _, node := range nodes {
 		listen, advertised := takeAddresses(node.host)
 		node.directory.Config.MonitorListen, node.entry.Monitor = listen, "http://"+advertised
+	}
+	assignUpstreams(spec.Layout, nodes, takeAddresses)
+	for _, node := range nodes {
 		if spec.BasePort < 1 || spec.BasePort+portCounts[node.host] > 1<<16 {
 			return nil, nil, fmt.Errorf("base-port=%d: the ports of %s must be from 1 to 65535", spec.BasePort, node.host.Address)
 		}

@@ -23,10 +23,12 @@ type Host struct {
 	// Site groups machines that are near each other. A worker serves an executor of its site.
 	Site   string
 	Counts [peer.RoleCount]int
+	// FollowerCount is the number of further gateways, which follow other gateways.
+	FollowerCount int
 }
 
 // HasNodes reports whether h runs any node. A host without one is a load generator.
-func (h Host) HasNodes() bool { return h.Counts != [peer.RoleCount]int{} }
+func (h Host) HasNodes() bool { return h.Counts != [peer.RoleCount]int{} || h.FollowerCount > 0 }
 
 // Layout is the shape of a network.
 type Layout struct {
@@ -38,8 +40,10 @@ type Layout struct {
 type Profile struct {
 	Clusters, ClusterSize, Consensus, Executors, Verifiers, Gateways int
 	// Workers is the number of workers of each executor.
-	Workers  int
-	Accounts uint64
+	Workers int
+	// Followers is Host.FollowerCount.
+	Followers int
+	Accounts  uint64
 	// BlockIntervalMs replaces the default block interval unless it is 0.
 	BlockIntervalMs uint64
 }
@@ -69,14 +73,14 @@ func computeSmallBlockIntervalMs(coreCount int) uint64 {
 
 // MakeLayout returns the layout of p on loopback.
 func (p Profile) MakeLayout() Layout {
-	return Layout{ClusterSize: p.ClusterSize, Hosts: []Host{{Address: loopbackAddress, Counts: [peer.RoleCount]int{
+	return Layout{ClusterSize: p.ClusterSize, Hosts: []Host{{Address: loopbackAddress, FollowerCount: p.Followers, Counts: [peer.RoleCount]int{
 		peer.Collector: p.Clusters * p.ClusterSize, peer.Consensus: p.Consensus, peer.Executor: p.Executors,
 		peer.Verifier: p.Verifiers, peer.Gateway: p.Gateways, peer.Worker: p.Workers * p.Executors,
 	}}}}
 }
 
 // ReadHosts reads a hosts file. Each line has an address, then ROLE=COUNT fields and optionally
-// site=NAME. A # starts a comment.
+// follower=COUNT and site=NAME. A # starts a comment.
 func ReadHosts(path string) ([]Host, error) {
 	text, err := fileio.ReadText(path)
 	if err != nil {
@@ -127,22 +131,35 @@ func parseHost(fields []string) (Host, error) {
 			host.Site = value
 			continue
 		}
-		role, err := peer.ParseRole(name)
-		if err != nil {
-			return host, fmt.Errorf("field %q: %w", field, err)
+		target := &host.FollowerCount
+		if name != "follower" {
+			role, err := peer.ParseRole(name)
+			if err != nil {
+				return host, fmt.Errorf("field %q: %w", field, err)
+			}
+			target = &host.Counts[role]
 		}
 		count, err := strconv.ParseUint(value, 10, 12)
 		if err != nil {
-			return host, fmt.Errorf("field %q: expected %s=COUNT with a count from 0 to 4095", field, role)
+			return host, fmt.Errorf("field %q: expected %s=COUNT with a count from 0 to 4095", field, name)
 		}
-		host.Counts[role] += int(count)
+		*target = int(count)
 	}
 	return host, nil
 }
 
 // assignHosts returns the host of each node of role, by node index. Consecutive indexes go to
 // different sites and hosts, so that a cluster spans the sites as independent operators would.
+// The followers are the last gateways.
 func (l Layout) assignHosts(role peer.Role) []*Host {
+	hosts := l.interleaveHosts(func(host *Host) int { return host.Counts[role] })
+	if role == peer.Gateway {
+		hosts = append(hosts, l.interleaveHosts(func(host *Host) int { return host.FollowerCount })...)
+	}
+	return hosts
+}
+
+func (l Layout) interleaveHosts(countNodes func(*Host) int) []*Host {
 	var sites []string
 	hostsBySite := map[string][][]*Host{}
 	for index := range l.Hosts {
@@ -150,7 +167,7 @@ func (l Layout) assignHosts(role peer.Role) []*Host {
 		if _, known := hostsBySite[host.Site]; !known {
 			sites = append(sites, host.Site)
 		}
-		slots := make([]*Host, host.Counts[role])
+		slots := make([]*Host, countNodes(host))
 		for slot := range slots {
 			slots[slot] = host
 		}

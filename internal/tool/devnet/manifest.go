@@ -15,9 +15,11 @@ const (
 
 // Manifest is the content of cluster.json, which lists the nodes of a network.
 type Manifest struct {
-	Version  int         `json:"version,omitempty"`
-	Gateways []string    `json:"gateways"`
-	Nodes    []NodeEntry `json:"nodes,omitempty"`
+	Version  int      `json:"version,omitempty"`
+	Gateways []string `json:"gateways"`
+	// Followers holds the URLs of the gateways that follow others. Their nodes come after those of Gateways.
+	Followers []string    `json:"followers,omitempty"`
+	Nodes     []NodeEntry `json:"nodes,omitempty"`
 }
 
 // NodeEntry describes one node. The nodes of a role are listed in order of index.
