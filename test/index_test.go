@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -107,4 +108,42 @@ func TestIndexSurvivesKillsUnderLoad(t *testing.T) {
 	server.Query("UPDATE accounts SET balance = balance + 1 WHERE account = 7")
 	_, err := tryCommand(t.Context(), append(arguments, "--reconcile")...)
 	require.ErrorContains(t, err, "differs from the ledger in 2 rows")
+}
+
+func TestIndexFollowsAnUpgradeAndPrunedGateways(t *testing.T) {
+	postgrestest.SkipWithoutServer(t)
+	c := &changingNetwork{network: reserveStoredNetwork(t), epoch: 1}
+	c.extractFixture(filepath.Join("testdata", "format-1"))
+	c.startNodes(c.listNodes()...)
+	c.waitUntilReady(c.listNodes()...)
+	// startIndexer returns a function that waits for the latest height, and reconciles.
+	startIndexer := func(server *postgrestest.Server) func() {
+		arguments := []string{"index", "--dir", c.directory, "--postgres", server.URL}
+		startProcess(t, newCommand(context.Background(), arguments...), c.getPath("index.log"))
+		return func() {
+			server.WaitUntil("is_ready AND height >= $1 FROM progress", c.getStatus().SealedHeight)
+			runCommand(t, append(arguments, "--reconcile")...)
+		}
+	}
+	complete, late := postgrestest.Start(t), postgrestest.Start(t)
+	reconcileComplete := startIndexer(complete)
+	c.runWalletLine("transfer --dev-account 46 --to 47 --amount 1")
+	reconcileComplete()
+	c.beginChange()
+	c.proposeChange(strings.Fields("--rules-version 6 --fee 3")...)
+	c.runOperatorStep("approve", c.listNodes("consensus")...)
+	c.waitForEpoch(c.listNodes("collector", "consensus", "executor", "verifier", "gateway")...)
+	c.runWalletLine("transfer --dev-account 46 --to 47 --amount 2")
+	reconcileComplete()
+	require.Equal(t, []string{"2|3", "1|1"},
+		complete.Query("SELECT fields->'amount', fee FROM events WHERE account = 46 ORDER BY height DESC LIMIT 2"))
+	require.Empty(t, complete.Query("SELECT * FROM gaps"))
+
+	c.waitForStatus("a snapshot is due", func(status networkStatus) bool { return status.SealedHeight > snapshotHeight+retainedHeights })
+	c.updateConfigs(map[string]any{"retained_heights": retainedHeights, "prefer_snapshot": true}, c.listNodes("gateway")...)
+	c.rebuildNodes(c.listNodes("gateway")...)
+	startIndexer(late)()
+	require.Equal(t, []string{"1"}, late.Query("SELECT min(from_height) FROM gaps"))
+	const balances = "SELECT account, balance FROM accounts ORDER BY 1"
+	require.Equal(t, complete.Query(balances), late.Query(balances))
 }
