@@ -5,10 +5,13 @@ package backoffice
 import (
 	"flag"
 	"fmt"
+	"io"
 	"log/slog"
+	"math"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,8 +22,8 @@ import (
 )
 
 var (
-	benchmarkAccountCount = flag.Uint64("accounts", 1_000_000, "the genesis accounts of BenchmarkIndex, each with an item")
-	benchmarkEventCount   = flag.Int("events", 1_000_000, "the events of one iteration of BenchmarkIndex")
+	benchmarkAccountCount = flag.Uint64("accounts", 1_000_000, "the genesis accounts of a benchmark, each with an item")
+	benchmarkEventCount   = flag.Int("events", 1_000_000, "the events of one iteration of a benchmark")
 )
 
 // benchmarkBlockEvents is the size of a block at 25,000 tx/s and 50 ms.
@@ -34,6 +37,14 @@ type workload struct {
 	// nextSerial is the first item of drop 0 that has not been listed, and listedSerials can be bought.
 	nextSerial    uint64
 	listedSerials []uint64
+}
+
+func newWorkload(b *testing.B, hotDropPercent int) *workload {
+	n := newNetwork(b, func(genesis *protocol.Genesis) { genesis.AccountCount = *benchmarkAccountCount })
+	for drop := range uint64(16) {
+		n.sealOperations(drop, client.CreateDrop(1+drop, client.DropTerms{Supply: 1 << 40, Price: 5, RoyaltyBps: 500}))
+	}
+	return &workload{network: n, random: rand.New(rand.NewPCG(1, 0)), hotDropPercent: hotDropPercent}
 }
 
 func (w *workload) drawOperation() (uint64, client.Operation) {
@@ -74,10 +85,8 @@ func BenchmarkIndex(b *testing.B) {
 	for name, hotDropPercent := range map[string]int{"drop": 85, "market": 0} {
 		b.Run(name, func(b *testing.B) {
 			server := postgrestest.Start(b, "shared_buffers=2GB", "max_wal_size=8GB")
-			n := newNetwork(b, func(genesis *protocol.Genesis) { genesis.AccountCount = *benchmarkAccountCount })
-			for drop := range uint64(16) {
-				n.sealOperations(drop, client.CreateDrop(1+drop, client.DropTerms{Supply: 1 << 40, Price: 5, RoyaltyBps: 500}))
-			}
+			load := newWorkload(b, hotDropPercent)
+			n := load.network
 			index := n.newIndex(server)
 			index.Logger = slog.New(slog.DiscardHandler)
 			catchUp := func() {
@@ -85,8 +94,6 @@ func BenchmarkIndex(b *testing.B) {
 				n.waitUntilIndexed(server)
 			}
 			catchUp()
-			n.SetClockOffset(time.Until(n.blockTime))
-			load := &workload{network: n, random: rand.New(rand.NewPCG(1, 0)), hotDropPercent: hotDropPercent}
 			for b.Loop() {
 				b.StopTimer()
 				load.sealEvents(*benchmarkEventCount)
@@ -101,4 +108,22 @@ func BenchmarkIndex(b *testing.B) {
 			n.requireReconciled(server)
 		})
 	}
+}
+
+// BenchmarkWebhooks times the delivery of an indexed backlog to an endpoint on loopback.
+func BenchmarkWebhooks(b *testing.B) {
+	server, load := postgrestest.Start(b), newWorkload(b, 85)
+	load.sealEvents(*benchmarkEventCount)
+	endpoint := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { _, _ = io.Copy(io.Discard, request.Body) }))
+	defer endpoint.Close()
+	index := load.newIndex(server)
+	index.Logger, index.Endpoints = slog.New(slog.DiscardHandler), []Endpoint{{Name: "shop", URL: endpoint.URL, Secrets: []string{makeSecret("a")}}}
+	require.NoError(b, index.Endpoints[0].prepare())
+	load.startIndex(index)
+	load.waitUntilIndexed(server)
+	for b.Loop() {
+		server.Query("UPDATE webhooks SET height = 0")
+		server.WaitUntil("(height, position) = ($1, $2) FROM webhooks", load.height, math.MaxInt32)
+	}
+	b.ReportMetric(float64(b.N**benchmarkEventCount)/b.Elapsed().Seconds(), "events/s")
 }

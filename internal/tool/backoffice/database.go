@@ -40,7 +40,7 @@ var sessionSettings = map[string]string{
 	"idle_session_timeout": "60s", "idle_in_transaction_session_timeout": "60s", "tcp_user_timeout": "60s",
 	"tcp_keepalives_idle": "30", "tcp_keepalives_interval": "10",
 	// Each statement looks keys up in a table that may have been empty when it was last analyzed.
-	"enable_seqscan": "off", "enable_hashjoin": "off", "enable_mergejoin": "off",
+	"enable_seqscan": "off", "enable_bitmapscan": "off", "enable_hashjoin": "off", "enable_mergejoin": "off",
 }
 
 // unambiguousURL has at most one @, before any /, ? or #. Otherwise a part of the password could be parsed as the host
