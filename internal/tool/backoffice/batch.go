@@ -3,6 +3,7 @@ package backoffice
 import (
 	"cmp"
 	"context"
+	"maps"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,9 +22,10 @@ type batch struct {
 	operationCount int
 	eventRows      rows
 	payments       []operation
+	drops          dropValues
 }
 
-func newBatch() *batch { return &batch{update: stateUpdate{changes: changeSet{}}} }
+func newBatch() *batch { return &batch{update: stateUpdate{changes: changeSet{}}, drops: dropValues{}} }
 
 // addBlock leaves out the writes of a height up to start.BaseHeight, which the snapshot has.
 func (b *batch) addBlock(block *decodedBlock, start *progress) {
@@ -32,6 +34,7 @@ func (b *batch) addBlock(block *decodedBlock, start *progress) {
 	if block.Block.Header.Height > start.BaseHeight {
 		b.update.changes.addBlock(block.SealedBlock, start.ReadyHeight)
 	}
+	maps.Copy(b.drops, block.drops)
 	b.operationCount += block.operationCount
 	b.eventRows.data, b.payments = append(b.eventRows.data, block.eventRows.data...), append(b.payments, block.payments...)
 }

@@ -2,6 +2,7 @@ package backoffice
 
 import (
 	"context"
+	"errors"
 	"strings"
 
 	"github.com/remint/remint/internal/ledger/state"
@@ -24,11 +25,13 @@ type decodedBlock struct {
 	eventRows      rows
 	// payments holds the successful operations with amounts or with the contents of a pack.
 	payments []operation
+	drops    dropValues
 }
 
 // decodeEvents sets the remaining fields of b from its block and its fee.
 func (b *decodedBlock) decodeEvents() {
 	header := &b.Block.Header
+	b.drops = dropValues{}
 	for chunkIndex := range b.Effects {
 		events := market.AppendEvents(nil, &b.Effects[chunkIndex])
 		for index := range events {
@@ -41,6 +44,7 @@ func (b *decodedBlock) decodeEvents() {
 				_, source := event.LocateAmounts()
 				if source != market.NoAmounts && !event.HasOwner() || event.Operation.Kind == market.DeliverPack && isSuccess(event) {
 					b.payments = append(b.payments, next)
+					b.drops.addKey(event)
 				}
 				b.operationCount++
 				step++
@@ -81,23 +85,35 @@ func addEventColumns(output *rows, event *market.Event, fee uint64) {
 	output.addText("{" + members + "}").endRow()
 }
 
-// loadAmounts completes payments. records needs their drops at any height, because the terms of a drop never change.
-func loadAmounts(ctx context.Context, records *recordReader, payments []operation) error {
-	load := func(key state.Key) ([]byte, error) { return records.getValue(key), nil }
-	return records.evaluate(ctx, func() (firstErr error) {
-		for _, payment := range payments {
-			if err := payment.ApplyDrop(load); err != nil && firstErr == nil {
-				firstErr = newPermanentError("the table records lacks a valid drop %d for height %d: %w", payment.Operation.Drop, payment.height, err)
-			}
-		}
-		return firstErr
+// dropValues holds the records of drops from which amounts follow. They may be of any height, because terms never change.
+type dropValues map[state.Key][]byte
+
+var errNotLoaded = errors.New("the record is not loaded")
+
+// addKey adds the key that event needs, if any, without its value.
+func (d dropValues) addKey(event *market.Event) {
+	_ = event.ApplyDrop(func(key state.Key) ([]byte, error) {
+		d[key] = nil
+		return nil, errNotLoaded
 	})
 }
 
-// makePaymentRows follows loadAmounts, and returns the rows of the tables sales, escrows and pack_contents.
-func makePaymentRows(payments []operation) tableRows[*historyTable] {
+func (d dropValues) loadValues(ctx context.Context, records *recordReader) error {
+	return records.evaluate(ctx, func() error {
+		for key := range d {
+			d[key] = records.getValue(key)
+		}
+		return nil
+	})
+}
+
+// makePaymentRows returns the rows of the tables sales, escrows and pack_contents. drops must have its values.
+func makePaymentRows(payments []operation, drops dropValues) (tableRows[*historyTable], error) {
 	output := tableRows[*historyTable]{}
 	for _, payment := range payments {
+		if err := payment.ApplyDrop(func(key state.Key) ([]byte, error) { return drops[key], nil }); err != nil {
+			return nil, newPermanentError("the table records lacks a valid drop %d for height %d: %w", payment.Operation.Drop, payment.height, err)
+		}
 		switch {
 		case payment.Operation.Kind == market.DeliverPack:
 			addContents(output.get(contentsTable), payment)
@@ -107,7 +123,7 @@ func makePaymentRows(payments []operation) tableRows[*historyTable] {
 			addSale(output.get(salesTable), payment)
 		}
 	}
-	return output
+	return output, nil
 }
 
 func addContents(output *rows, delivery operation) {

@@ -142,10 +142,13 @@ func (r *reconciliation) loadHistory(ctx context.Context, heightCount uint64) (f
 }
 
 func (r *reconciliation) insertHistory(ctx context.Context, block *decodedBlock) error {
-	if err := loadAmounts(ctx, newRecordReader(r.connection, nil), block.payments); err != nil {
+	if err := block.drops.loadValues(ctx, newRecordReader(r.connection, nil)); err != nil {
 		return err
 	}
-	history := makePaymentRows(block.payments)
+	history, err := makePaymentRows(block.payments, block.drops)
+	if err != nil {
+		return err
+	}
 	history[eventsTable] = &block.eventRows
 	return insertHistoryRows(ctx, r.connection, history)
 }

@@ -137,14 +137,20 @@ func (w *writer) commitBatch(ctx context.Context, next *batch) error {
 		if err := w.checkSnapshotResults(ctx, next.results); err != nil {
 			return err
 		}
-		if err := loadAmounts(ctx, newRecordReader(w.connection, next.update.changes), next.payments); err != nil {
+		if err := next.drops.loadValues(ctx, newRecordReader(w.connection, next.update.changes)); err != nil {
 			return err
 		}
 		var group errgroup.Group
 		group.Go(func() error {
 			return w.eventWriter.insertRows(ctx, tableRows[*historyTable]{eventsTable: &next.eventRows})
 		})
-		group.Go(func() error { return w.paymentWriter.insertRows(ctx, makePaymentRows(next.payments)) })
+		group.Go(func() error {
+			history, err := makePaymentRows(next.payments, next.drops)
+			if err != nil {
+				return err
+			}
+			return w.paymentWriter.insertRows(ctx, history)
+		})
 		return errors.Join(next.update.writeRows(ctx, w.connection), group.Wait())
 	})
 }
