@@ -44,5 +44,5 @@ func ServeHeaders(env node.Env, server *fetch.Server, read HeaderReader) {
 			result.Data = wire.Encode(&headers)
 		}
 		return result
-	}), peer.Executor, peer.Gateway)
+	}), peer.Consensus, peer.Executor, peer.Gateway)
 }

@@ -199,12 +199,12 @@ func (t *Tracer) startFetch() {
 // addReply adds the headers in data, which answers the request with name.
 func (t *Tracer) addReply(name, data []byte) (addedCount int, err error) {
 	var span heights.Range
-	var headers headerList
-	if err := errors.Join(wire.Decode(name, &span), wire.Decode(data, &headers)); err != nil {
+	if err := wire.Decode(name, &span); err != nil {
 		return 0, err
 	}
-	if len(headers) == 0 || headers[0].Height != span.Last || uint64(len(headers)) > span.CountHeights() {
-		return 0, fmt.Errorf("%d result headers, expected some of the heights %s, from the last", len(headers), heights.Set{span})
+	headers, err := decodeHeaders(span, data)
+	if err != nil {
+		return 0, err
 	}
 	if addedCount, err = t.Store.AddAncestors(headers); errors.Is(err, ErrUnproven) {
 		return 0, fetch.ErrUnusable

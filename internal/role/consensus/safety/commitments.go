@@ -28,6 +28,8 @@ type Commitments struct {
 	sharedHeight uint64
 	// excluded holds the executors that were counted toward a result which a seal contradicts.
 	excluded bitmap.Bitmap
+	// missedHeightCount is the argument of SetMissedHeightCount.
+	missedHeightCount uint64
 	// votes and attested hold, by height, the voted results and the indexes of the attested batches.
 	votes    map[uint64][]vote
 	attested map[uint64]bitmap.Bitmap

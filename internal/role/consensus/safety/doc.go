@@ -33,7 +33,8 @@
 //
 // Lemma 3: the final inputs have at most floor(E W/k q/(q-f)) draws of wrong results. Take the lowest height h at which an
 // honest node counts an executor toward one. Until it has the seal of h, it shares at most W heights from h on, with
-// one attempt for each input. That seal then excludes the executor at this node, through restarts and epochs, and the
+// one attempt for each input. That includes the heights whose seals it skips, for example into the next epoch: it keeps their attempts,
+// and shares that many heights fewer until it has traced their results. That seal then excludes the executor at this node, through restarts and epochs, and the
 // node votes to convict it. So each of the q honest nodes has E W such attempts, a share takes k, and a draw q-f shares.
 //
 //	  n   E   D   Lemma 2   Lemma 3   Total   Probability at 30 bits   at 20 bits
@@ -44,9 +45,8 @@
 //
 // Lemma 3 is not renewed with the budget, but it grows with each new executor: by 31.3 draws in the first row. It grows by
 // 7.3 for each honest node that lacks an exclusion while the chain has not convicted its executor. Such a node has joined,
-// lost or restored its disk, or skipped the seal, for example into the next epoch. Seal votes need no seals, so a faulty
-// combiner can make every honest node enter an epoch without them, which renews all of Lemma 3. The README lists that as
-// a known issue. A recovery, which f false claims and one lost disk suffice to start, breaks the second assumption. It adds
+// or lost or restored its disk. The README lists that as a known issue.
+// A recovery, which f false claims and one lost disk suffice to start, breaks the second assumption. It adds
 // at most D W draws.
 //
 // Honest executors have no budget to exhaust: an input always has their attempt. An exhausted DrawBudget stops only voids,

@@ -45,5 +45,8 @@ func (c *Commitments) findContradicted(header *protocol.ResultHeader) (executors
 	return executors
 }
 
-// RestoreExclusion records the stored exclusion of executor.
-func (c *Commitments) RestoreExclusion(executor int) { c.excluded.Set(executor) }
+// Exclude counts executor toward no further result.
+func (c *Commitments) Exclude(executor int) { c.excluded.Set(executor) }
+
+// SetMissedHeightCount records the number of released heights whose attempts the node has not compared with a seal.
+func (c *Commitments) SetMissedHeightCount(count int) { c.missedHeightCount = uint64(count) }

@@ -164,6 +164,10 @@ func (p *decisionPool) castVote(decision protocol.Decision) {
 	b.voted = true
 	p.env.Logger().Info("voting for decision", "kind", decision.Kind.String(), "height", decision.Height, "index", decision.Index)
 	batch := makeBatch(makeDecisionKey(decision), &decision)
+	if decision.Kind == protocol.ConvictWrongResult {
+		p.commitments.Exclude(decision.Index)
+		batch.Set(makeExclusionKey(&p.committee.Executors[decision.Index]), nil)
+	}
 	p.signDurably(batch, p.voteKey, p.committee.MakeDecisionStatement(decision), func(signature bls.Signature) {
 		b.ownVote = &decisionVote{Decision: decision, Signature: signature}
 		if p.unsent = append(p.unsent, *b.ownVote); !p.isThrottled {

@@ -1,25 +1,28 @@
 package sealing
 
 import (
+	"errors"
+	"math"
 	"slices"
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/storage"
 )
 
-// A node excludes an executor for which it has shared a draw that a seal contradicts. It stores that by node key and
+// A node excludes an executor that it votes to convict, or for which it has shared a draw that a seal contradicts. It stores that by node key and
 // keeps it in later epochs, because a conviction after an epoch's last block does not reach the next one.
 
 func makeExclusionKey(executor *protocol.Member) []byte {
 	return append(storage.MakeKey(tableExclusions), executor.NodeKey[:]...)
 }
 
-// carryExclusions adds the exclusions in the store of an earlier epoch to batch.
+// carryExclusions adds to batch the exclusions in the store of an earlier epoch, and the attempts that may still cause one.
 func carryExclusions(store storage.Store, batch *storage.Batch) error {
-	return store.Scan(storage.MakeKey(tableExclusions), storage.MakeKey(tableExclusions+1), func(key, _ []byte) bool {
-		batch.Set(slices.Clone(key), nil)
+	err := store.Scan(storage.MakeKey(tableExclusions), storage.MakeKey(tableMissedAttempts+1), func(key, value []byte) bool {
+		batch.Set(slices.Clone(key), slices.Clone(value))
 		return true
 	})
+	return errors.Join(err, carryAttempts(store, 0, math.MaxUint64, batch))
 }
 
 // loadExclusions restores the exclusions of the epoch's executors, and returns their convictions.
@@ -30,7 +33,7 @@ func (t *heightTable) loadExclusions() (convictions []protocol.Decision, err err
 			return nil, err
 		}
 		if isExcluded {
-			t.commitments.RestoreExclusion(index)
+			t.commitments.Exclude(index)
 			convictions = append(convictions, protocol.Decision{Kind: protocol.ConvictWrongResult, Index: index})
 		}
 	}

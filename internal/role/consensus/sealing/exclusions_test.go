@@ -7,58 +7,132 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/ledger/ancestry"
+	"github.com/remint/remint/internal/ledger/fetch"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/runtime/storage"
 	"github.com/remint/remint/internal/testing/knownissue"
 )
 
-// Each case takes the seal of height 1 from node 0, which has shared the draw of a wrong result there. It returns the
-// node's store afterwards.
+// missSeals returns a network that has sealed heights 1 and 2 without node 0, which has shared the draw of a wrong result of
+// executors 0 and 1 at height 1. The other nodes have done so too, unless isSharedAlone.
+func missSeals(t *testing.T, isSharedAlone bool) *testNetwork {
+	n := newTestNetwork(t, networkOptions{})
+	n.executors.honest = nil
+	withholdChunks(n)
+	if isSharedAlone {
+		n.world.SetFilter(func(from, to peer.ID, _ node.Message) bool {
+			return from.Role == peer.Consensus || to == n.nodes[0].ID()
+		})
+	}
+	n.runBlocks(2, 1)
+	wrong := n.executors.makeResult(1, 1)
+	n.executors.signResult(wrong, 0, 1)
+	n.world.RunFor(time.Second)
+	require.True(t, n.sealers[0].table.heights[1].findResult(wrong.id).shared)
+	n.executors.nodes[0].Crash()
+	n.executors.nodes[1].Crash()
+	n.world.SetFilter(func(_, to peer.ID, _ node.Message) bool { return to != n.nodes[0].ID() })
+	n.executors.signResult(n.executors.getCorrect(1), 2, 3)
+	n.executors.signResult(n.executors.getCorrect(2), 2, 3)
+	require.True(t, n.world.RunUntil(func() bool { return n.getSealedHeight() == 2 }, testTimeout))
+	require.Zero(t, n.sealers[0].table.getSealedHeight())
+	return n
+}
+
+// canDraw reports whether node 0 would count signers toward a result at distance above its seal.
+func canDraw(n *testNetwork, distance uint64, signers ...int) bool {
+	table, signatures := n.sealers[0].table, []protocol.NodeSignature{}
+	for _, index := range signers {
+		signatures = append(signatures, protocol.NodeSignature{Index: index})
+	}
+	return table.commitments.SpendAttempts(table.getChain(), &protocol.ResultHeader{Height: table.getSealedHeight() + distance}, signatures) != nil
+}
+
+func isExcluded(n *testNetwork, executor int) bool {
+	_, found, err := n.sealers[0].store.Get(makeExclusionKey(&n.committee.Executors[executor]))
+	require.NoError(n.t, err)
+	return found
+}
+
+// No other node has seen the wrong result.
 func TestExclusionOutlastsAMissedSeal(t *testing.T) {
 	t.Parallel()
-	for name, missSeal := range map[string]func(*testNetwork) storage.Store{
-		"the node enters the next epoch": func(n *testNetwork) storage.Store {
-			store, err := OpenStore(n.nodes[0].Env(), 1)
-			require.NoError(n.t, err)
-			return store
+	for name, skipSeals := range map[string]func(*testNetwork){
+		"the node enters the next epoch": func(n *testNetwork) {
+			next := *n.committee
+			next.Epoch, next.Previous, next.Transition = 1, n.committee, &protocol.Transition{Block: *n.blocks[2], Record: *n.records[2]}
+			n.committee = &next
+			n.nodes[0].Restart()
 		},
-		"the node skips deleted records": func(n *testNetwork) storage.Store {
+		"the node skips deleted records": func(n *testNetwork) { n.sealers[0].table.skipToRecord(n.records[2]) },
+		"the node deletes the blocks first": func(n *testNetwork) {
+			n.sealers[0].DeleteBelow(2)
 			n.sealers[0].table.skipToRecord(n.records[2])
-			n.world.RunFor(time.Second)
-			return n.sealers[0].store
-		},
-		"the node loses its disk": func(n *testNetwork) storage.Store {
-			n.abstentions[0] = n.getTip().Height
-			n.world.SetFilter(nil)
-			n.nodes[0].RestartWithEmptyDisk()
-			n.waitUntilSealed()
-			return n.sealers[0].store
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := newTestNetwork(t, networkOptions{})
-			n.executors.honest = nil
-			withholdChunks(n)
-			n.runBlocks(2, 1)
-			wrong := n.executors.makeResult(1, 1)
-			n.executors.signResult(wrong, 0, 1)
-			n.world.RunFor(time.Second)
-			require.NotNil(t, wrong.draw)
-			n.executors.nodes[0].Crash()
-			n.executors.nodes[1].Crash()
-			n.world.SetFilter(func(_, to peer.ID, _ node.Message) bool { return to != n.nodes[0].ID() })
-			n.executors.signResult(n.executors.getCorrect(1), 2, 3)
-			n.executors.signResult(n.executors.getCorrect(2), 2, 3)
-			require.True(t, n.world.RunUntil(func() bool { return n.getSealedHeight() == 2 }, testTimeout))
-			require.Zero(t, n.sealers[0].table.getSealedHeight())
-
-			_, isExcluded, err := missSeal(n).Get(makeExclusionKey(&n.committee.Executors[0]))
-			require.NoError(t, err)
-			if !isExcluded {
-				err = errors.New("executor 0 is not excluded, so it has new attempts at node 0")
+			n := missSeals(t, true)
+			for _, other := range n.nodes[1:] {
+				other.Crash()
 			}
-			knownissue.ExpectFailure(t, err)
+			skipSeals(n)
+			n.world.RunFor(time.Second)
+			n.nodes[0].Restart()
+
+			// One executor refuses at first, and another serves the wrong result.
+			isServing := false
+			ancestry.ServeHeaders(n.executors.nodes[2].Env(), fetch.NewServer(n.executors.nodes[2].Env()), func(height uint64) (*protocol.ResultHeader, error) {
+				return &n.executors.makeResult(height, 1).result.Header, nil
+			})
+			ancestry.ServeHeaders(n.executors.nodes[3].Env(), fetch.NewServer(n.executors.nodes[3].Env()), func(height uint64) (*protocol.ResultHeader, error) {
+				if !isServing {
+					return nil, ancestry.ErrUnproven
+				}
+				return &n.records[height].Approved.Result.Header, nil
+			})
+			n.world.SetFilter(nil)
+			n.world.RunFor(10 * time.Second)
+			require.False(t, canDraw(n, protocol.MaxDrawnHeights, 0, 1), "height 1 still counts")
+			require.True(t, canDraw(n, protocol.MaxDrawnHeights-1, 0, 1))
+
+			isServing = true
+			require.True(t, n.world.RunUntil(func() bool { return isExcluded(n, 0) }, testTimeout))
+			for range 2 {
+				require.False(t, canDraw(n, 1, 0, 2) || canDraw(n, 1, 1, 2))
+				require.True(t, canDraw(n, protocol.MaxDrawnHeights, 2, 3))
+				n.world.RunFor(time.Second)
+				n.nodes[0].Restart()
+			}
 		})
 	}
+}
+
+func loseDisk(n *testNetwork) {
+	n.abstentions[0] = n.getTip().Height
+	n.world.SetFilter(nil)
+	n.nodes[0].RestartWithEmptyDisk()
+	n.waitUntilSealed()
+	n.world.RunFor(2 * voteRepeatInterval)
+}
+
+func TestNodeWithALostDiskLearnsAnExclusionFromItsPeers(t *testing.T) {
+	t.Parallel()
+	n := missSeals(t, false)
+	loseDisk(n)
+	require.True(t, isExcluded(n, 0))
+	require.False(t, canDraw(n, 1, 0, 2))
+}
+
+// The disk had the only record of the wrong result.
+func TestExclusionOutlastsALostDisk(t *testing.T) {
+	t.Parallel()
+	n := missSeals(t, true)
+	loseDisk(n)
+	var err error
+	if canDraw(n, 1, 0, 1) {
+		err = errors.New("executors 0 and 1 have new attempts at node 0")
+	}
+	knownissue.ExpectFailure(t, err)
 }

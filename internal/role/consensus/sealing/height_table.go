@@ -22,6 +22,8 @@ type heightTable struct {
 	record *protocol.SealRecord
 	// recentSealed holds the latest sealed headers in height order, ending with seal's.
 	recentSealed []protocol.ResultHeader
+	// missedAttempts holds the values of tableMissedAttempts, by height.
+	missedAttempts map[uint64][]safety.AttemptRecord
 	// provenHeight is the highest argument of Sealer.RecordSealedHeight.
 	provenHeight uint64
 	// startHeight is that of the tip at Sealer.Start, and getDrawnTime is that of Config.

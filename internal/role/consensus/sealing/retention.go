@@ -1,18 +1,32 @@
 package sealing
 
 import (
+	"errors"
+	"fmt"
 	"maps"
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/storage"
 )
 
-func (t *heightTable) deleteHeights(endHeight uint64, batch *storage.Batch) {
+// deleteHeights drops the heights below endHeight. The node has had the seals of those through sealedHeight.
+func (t *heightTable) deleteHeights(sealedHeight, endHeight uint64, batch *storage.Batch) {
 	maps.DeleteFunc(t.heights, func(height uint64, _ *heightState) bool { return height < endHeight })
+	hasMissedSeals := endHeight > sealedHeight+1
+	var err error
+	if hasMissedSeals {
+		err = carryAttempts(t.store, sealedHeight+1, endHeight, batch)
+	}
 	t.commitments.DeleteBelow(endHeight)
 	batch.DeleteRange(storage.MakeKey(tableHeights, 0), storage.MakeKey(tableHeights, endHeight))
 	batch.DeleteRange(storage.MakeKey(tableSeals, 0), storage.MakeKey(tableSeals, min(endHeight, t.getSealedHeight())))
 	t.env.Persist(t.store, batch, nil)
+	if hasMissedSeals {
+		err = errors.Join(err, t.loadMissedAttempts())
+	}
+	if err != nil {
+		t.env.Fail(fmt.Errorf("keep the attempts below height %d: %w", endHeight, err))
+	}
 }
 
 // getNextHeight returns the lowest height whose seal record the node can use.
@@ -28,9 +42,9 @@ func (t *heightTable) canSkipTo(height uint64) bool {
 
 // skipToRecord continues from a verified record, without those before it.
 func (t *heightTable) skipToRecord(record *protocol.SealRecord) {
-	height := record.Approved.Result.Header.Height
-	t.env.Logger().Info("skipping deleted seal records", "sealed_height", t.getSealedHeight(), "to_height", height)
+	height, sealedHeight := record.Approved.Result.Header.Height, t.getSealedHeight()
+	t.env.Logger().Info("skipping deleted seal records", "sealed_height", sealedHeight, "to_height", height)
 	t.recentSealed, t.record = nil, record
 	t.setSeal(record.GetSeal())
-	t.deleteHeights(height+1, makeBatch(storage.MakeKey(tableSeals, height), record))
+	t.deleteHeights(sealedHeight, height+1, makeBatch(storage.MakeKey(tableSeals, height), record))
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/ledger/execution"
+	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/consensus/safety"
@@ -138,9 +139,14 @@ func New(env node.Env, config Config) (*Sealer, error) {
 	node.Handle(env, s.handleSealStatus, peer.Consensus)
 	s.requester = newRecordRequester(table, &s.stall, s.handleFetchedRecords)
 	startSealServer(env, store)
+	tracer := &attemptTracer{heightTable: table, fetcher: fetch.NewFetcher(env), onTraced: func(convictions []protocol.Decision) {
+		s.decisions.castVotes(convictions)
+		s.advanceHeights()
+	}}
 	env.Connect(slices.Concat(s.peers, s.executors)...)
 	node.Repeat(env, tickInterval, func() {
 		s.retryStalledHeights()
+		tracer.traceAttempts()
 		s.decisions.resendVotes()
 	})
 	return s, nil
@@ -210,7 +216,7 @@ func (s *Sealer) HandleFinalized(block *protocol.Block) {
 func (s *Sealer) DeleteBelow(height uint64) {
 	if height > s.table.lowestHeight {
 		s.table.lowestHeight = height
-		s.table.deleteHeights(height, &storage.Batch{})
+		s.table.deleteHeights(s.table.getSealedHeight(), height, &storage.Batch{})
 	}
 }
 

@@ -17,12 +17,13 @@ const storeVersion = 1
 
 // The tables of the store. The numbers are part of the format.
 const (
-	tableSeals      byte = iota + 1 // Height to SealRecord.
-	tableHeights                    // Unsealed height, kind and result ID to the value of that kind.
-	tableDecisions                  // Kind, height and index to the Decision that the node voted for.
-	tableAbstention                 // The height through which the node abstains.
-	tableReport                     // Unused. Peer protocols up to 3 stored a report here.
-	tableExclusions                 // The node key of an excluded executor to nothing. It outlasts the epoch.
+	tableSeals          byte = iota + 1 // Height to SealRecord.
+	tableHeights                        // Unsealed height, kind and result ID to the value of that kind.
+	tableDecisions                      // Kind, height and index to the Decision that the node voted for.
+	tableAbstention                     // The height through which the node abstains.
+	tableReport                         // Unused. Peer protocols up to 3 stored a report here.
+	tableExclusions                     // The node key of an excluded executor to nothing. It outlasts the epoch.
+	tableMissedAttempts                 // The attempts of tableHeights at the heights whose seals the node has missed. It outlasts the epoch.
 )
 
 // The kinds of value in tableHeights. The numbers are part of the format.
@@ -104,7 +105,7 @@ func (t *heightTable) loadState() (voted []protocol.Decision, err error) {
 		}),
 	)
 	convictions, exclusionErr := t.loadExclusions()
-	return append(voted, convictions...), errors.Join(err, exclusionErr)
+	return append(voted, convictions...), errors.Join(err, exclusionErr, t.loadMissedAttempts())
 }
 
 // scanTable calls load with a copy of each entry of table, until load fails.
