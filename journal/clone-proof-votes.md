@@ -8,7 +8,8 @@ Two expected-failure tests showed a clone's nullification and its seal with othe
 - a finalization or notarization of a block from before the fork;
 - a seal in a proposal, whose voids and parent no voter checked;
 - a decision in a proposal. Its statement names only a height and an index, so a clone's void applied to any later block of that height;
-- the first seal after a skip, whose parent the node lacks.
+- the first seal after a skip, whose parent the node lacks;
+- a transition, which every node took from any sender, even an anonymous one.
 
 ## Options
 
@@ -31,6 +32,9 @@ Before that, a node combines a quorum of votes, or takes one sender's seal while
 **Decisions.** A voter needs its own vote for a void, or a quorum, so a notarized void has f+1 honest attesters. For other decisions, f+1 votes suffice. With the stricter rule, faulty nodes could complete a
 certificate for f+1 honest leaders, whose views would fail for as long as the other operators withheld an approval. A clone's change of members thus still passes if one honest operator has approved it here.
 
+**Transitions.** Times rise along a chain, so a block of the running epoch refutes each end that is older. A comparison of heights would not: a clone can be ahead, and a recovery can replace higher blocks.
+Refusing while the tip is live would also cover a clone whose clock is ahead, but would delay a genuine change by 5 s at each node that has missed the last block (reasoned).
+
 ## Cost
 
 A node signs Finalize only once it has the block. A fetched nullification or finalization needs the round trip that f+1 received votes used to save. Neither was timed.
@@ -47,5 +51,8 @@ With 64 nodes, that is at least 22 messages for each block and seal at each foll
 **A start without a running quorum.** In one run, all nodes but an honest one were restored from a copy, and that one has later certificates. I18 forbids the others to go on without them.
 In the other, all have crashed, and a faulty node has the certificates of a clone that started from the same disks. The others have the same inputs in both, so they take the certificates in both, or wait in both.
 A clone that forked below their tips differs in its blocks. But an honest node may have deleted those, so a faulty one need not show them. `TestStartWithoutARunningQuorumTakesNoCertificateOfAClone` runs that case, and sealing halts.
+
+**A transition at a node without a later block.** In one run, the network has changed its members while the node was away, and a new member, which it sees as anonymous, sends the transition. The old ones never answer again.
+In the other, a clone has made that change, and the old members are slow. Asking those first, with a timeout, would protect most lagging nodes, and was not built.
 
 **False evidence of an old disk.** A clone's vote, or its finalization at one executor, makes a restarting node abstain as after a lost disk. With f consensus nodes silent, that rejoin waits.

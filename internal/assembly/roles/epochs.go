@@ -36,6 +36,7 @@ func Supervise(env node.Env, config Config, host epoch.Host, start func(node.Env
 			role, isGateway := current.Role.(*gateway.Gateway)
 			return isGateway && role.GetLedger().Follower().IsCurrent()
 		},
+		GetOpenTimeMs: func() uint64 { return getOpenTimeMs(current.Role) },
 		StartRole: func(epochEnv node.Env, committee *protocol.Committee, identity protocol.Identity) (err error) {
 			if role, isContinuing := current.Role.(epochRole); isContinuing {
 				role.EnterEpoch(epochEnv, committee)

@@ -21,6 +21,7 @@ func addDrawVersion(drawn *DrawnResult) wire.Coder { return wire.AddVersion("dra
 type DrawCopy struct {
 	// drawn is nil if the store has none.
 	drawn *DrawnResult
+	tips  *tipReceiver
 }
 
 // OpenDrawCopy loads both from store, which must be erased with each epoch.
@@ -38,6 +39,7 @@ func OpenDrawCopy(env node.Env, committee *protocol.Committee, store storage.Sto
 	if tips.tip, err = loadTip(store); err != nil {
 		return nil, err
 	}
+	c.tips = tips
 	node.Handle(env, tips.handleOffer, peer.Executor)
 	node.Handle(env, func(sender peer.ID, request *TipRequest) {
 		env.Send(&TipReply{Nonce: request.Nonce, Tip: tips.tip, Drawn: c.drawn}, sender)
@@ -52,4 +54,12 @@ func (c *DrawCopy) AddTicket(ticket *protocol.ChunkTicket, batch *storage.Batch)
 		c.drawn = &DrawnResult{Header: ticket.Header, Draw: ticket.Draw}
 		batch.Set(drawKey, wire.Encode(addDrawVersion(c.drawn)))
 	}
+}
+
+// GetOpenTimeMs returns the later of the draw's time and the tip's GetOpenTimeMs. A block with a draw has batches, and so precedes the end.
+func (c *DrawCopy) GetOpenTimeMs() uint64 {
+	if c.tips.tip == nil {
+		return c.drawn.GetTimeMs()
+	}
+	return max(c.drawn.GetTimeMs(), c.tips.tip.Header.GetOpenTimeMs())
 }

@@ -11,6 +11,8 @@
 // while it hears no consensus node or executor and reaches at most f executors, because those that its
 // role contacts may have left. Consensus nodes and executors also reveal their epoch to each other.
 //
+// A clone of the network has valid transitions too. A node refuses one whose last block is older than a block of the running epoch.
+//
 // If the next epoch has a version that the binary lacks, the role stops for the life of the process (I16).
 // The Supervisor passes the transition on to its peers, and then leaves it to Config.OnUnsupported. It keeps
 // answering the messages of earlier epochs with their transitions.
@@ -64,6 +66,8 @@ type Config struct {
 	StartRole func(env node.Env, committee *protocol.Committee, identity protocol.Identity) error
 	// IsCurrent, if not nil, reports that the role has verified a recent block, which replaces a message of a member.
 	IsCurrent func() bool
+	// GetOpenTimeMs, if not nil, returns the latest block time at which the role knows that its epoch had not ended.
+	GetOpenTimeMs func() uint64
 	// OnUnsupported, if not nil, gets the verified transition into an epoch whose versions the binary lacks.
 	OnUnsupported func(epoch uint64, required protocol.Versions, transition *protocol.Transition)
 }

@@ -28,7 +28,12 @@ type cloneScenario struct {
 
 // runCloneScenario simulates one seed twice. The first run continues at the fork, and is the clone. The second
 // calls scenario while its members are paused, and returns that result.
-func runCloneScenario(t *testing.T, scenario func(s cloneScenario) error) (scenarioErr error) {
+func runCloneScenario(t *testing.T, scenario func(s cloneScenario) error) error {
+	return runScenarioAfterClone(t, func(diskScenario) {}, scenario)
+}
+
+// runScenarioAfterClone is runCloneScenario with a clone that begins with startClone.
+func runScenarioAfterClone(t *testing.T, startClone func(s diskScenario), scenario func(s cloneScenario) error) (scenarioErr error) {
 	const cloneDuration = 12 * time.Second
 	runFromFork := func(resume func(s diskScenario)) {
 		_, err := runScenario(0, getLog(), func(r *run) error {
@@ -44,7 +49,9 @@ func runCloneScenario(t *testing.T, scenario func(s cloneScenario) error) (scena
 	}
 	cloneDisks := map[peer.ID]simulation.Disk{}
 	runFromFork(func(s diskScenario) {
-		s.runFor(cloneDuration)
+		endTime := s.world.Now().Add(cloneDuration)
+		startClone(s)
+		s.runFor(endTime.Sub(s.world.Now()))
 		for _, m := range s.members {
 			cloneDisks[m.ID()] = m.SaveDisk()
 		}
@@ -138,5 +145,52 @@ func TestStartWithoutARunningQuorumTakesNoCertificateOfAClone(t *testing.T) {
 			m.Restart()
 		}
 		return s.checkSealing(20)
+	}))
+}
+
+// runCloneWithAnEpochChange gives scenario a function that sends the clone's transition from a gateway to recipients.
+func runCloneWithAnEpochChange(t *testing.T, scenario func(s cloneScenario, sendTransition func(recipients ...*member)) error) error {
+	const transitionNoticeType = 161
+	var notice node.Message
+	return runScenarioAfterClone(t, func(s diskScenario) {
+		s.world.AddObserver(func(_, _ peer.ID, message node.Message) {
+			if message.Spec().Type == transitionNoticeType {
+				notice = message
+			}
+		})
+		require.NoError(t, s.requireEpochChange())
+	}, func(s cloneScenario) error {
+		sender := s.world.AddNode(peer.ID{Role: peer.Gateway, Index: gatewayCount + 10}, nil).Env()
+		return scenario(s, func(recipients ...*member) {
+			for _, m := range recipients {
+				sender.Send(notice, m.ID())
+			}
+			s.world.RunFor(time.Second)
+		})
+	})
+}
+
+func TestEpochChangeOfACloneIsRefusedByEveryRole(t *testing.T) {
+	require.NoError(t, runCloneWithAnEpochChange(t, func(s cloneScenario, sendTransition func(...*member)) error {
+		s.waitForSeals(20)
+		sendTransition(s.members...)
+		for _, m := range s.members {
+			require.Zero(t, m.committee.Epoch, "the epoch of %s", m.ID())
+		}
+		require.NoError(t, s.checkSealing(20))
+		return s.requireEpochChange()
+	}))
+}
+
+// The gateway has no block after the fork, as if the network had changed its members meanwhile.
+func TestLaggingNodeRefusesTheEpochChangeOfAClone(t *testing.T) {
+	knownissue.ExpectFailure(t, runCloneWithAnEpochChange(t, func(s cloneScenario, sendTransition func(...*member)) error {
+		lagging := s.listMembers(peer.Gateway)[0]
+		s.world.SetFilter(func(from, to peer.ID, _ node.Message) bool { return from.Role == peer.Gateway && to == lagging.ID() })
+		sendTransition(lagging)
+		if lagging.committee.Epoch > 0 {
+			return fmt.Errorf("%s has entered the clone's epoch %d", lagging.ID(), lagging.committee.Epoch)
+		}
+		return nil
 	}))
 }
