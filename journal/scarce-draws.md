@@ -75,5 +75,5 @@ Keeping several heights at once was rejected by reasoning: after a void below th
 | Compare the attempts with the accumulator | Reasoned only. It omits an epoch's last heights, and colluders could withhold the proofs. |
 | Keep the attempts, and count their heights against the 64 | Chosen. The node traces the results from its own seal by parent IDs. Colluders that withhold them keep only the heights that they have not used, so Lemma 3 needs no delivery. |
 
-A vote to convict now excludes too, so a node with a new disk learns each exclusion that f+1 others have. One that only its old disk had is lost: the other nodes and the empty disk are as in a run
+Joining a conviction now excludes too, so a node with a new disk learns each exclusion that f+1 others have. One that only its old disk had is lost: the other nodes and the empty disk are as in a run
 without that wrong result. That remains a known issue, at 7.3 draws for each disk. If no node has the headers of 64 missed heights any more, that node shares no draw until its `data/` is emptied.

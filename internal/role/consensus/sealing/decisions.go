@@ -164,10 +164,6 @@ func (p *decisionPool) castVote(decision protocol.Decision) {
 	b.voted = true
 	p.env.Logger().Info("voting for decision", "kind", decision.Kind.String(), "height", decision.Height, "index", decision.Index)
 	batch := makeBatch(makeDecisionKey(decision), &decision)
-	if decision.Kind == protocol.ConvictWrongResult {
-		p.commitments.Exclude(decision.Index)
-		batch.Set(makeExclusionKey(&p.committee.Executors[decision.Index]), nil)
-	}
 	p.signDurably(batch, p.voteKey, p.committee.MakeDecisionStatement(decision), func(signature bls.Signature) {
 		b.ownVote = &decisionVote{Decision: decision, Signature: signature}
 		if p.unsent = append(p.unsent, *b.ownVote); !p.isThrottled {
@@ -202,7 +198,7 @@ func (p *decisionPool) handleVotes(sender peer.ID, message *decisionVotes) {
 		}
 		// Senders are authenticated, so f+1 of them include an honest node that saw the proof.
 		if isConviction(b.decision) && b.tally.Count() > p.committee.GetFaultBound(peer.Consensus) {
-			p.castVote(b.decision)
+			p.joinConviction(b)
 		}
 		p.certifyBallot(b)
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/remint/remint/internal/runtime/storage"
 )
 
-// A node excludes an executor that it votes to convict, or for which it has shared a draw that a seal contradicts. It stores that by node key and
+// A node excludes an executor whose conviction it joins, or for which it has shared a draw that a seal contradicts. It stores that by node key and
 // keeps it in later epochs, because a conviction after an epoch's last block does not reach the next one.
 
 func makeExclusionKey(executor *protocol.Member) []byte {
@@ -38,4 +38,15 @@ func (t *heightTable) loadExclusions() (convictions []protocol.Decision, err err
 		}
 	}
 	return convictions, nil
+}
+
+// joinConviction votes for a conviction that an honest node has voted for. It replaces an exclusion that the node may have missed or lost.
+func (p *decisionPool) joinConviction(b *ballot) {
+	if b.decision.Kind == protocol.ConvictWrongResult && !b.voted {
+		var batch storage.Batch
+		batch.Set(makeExclusionKey(&p.committee.Executors[b.decision.Index]), nil)
+		p.env.Persist(p.store, &batch, nil)
+		p.commitments.Exclude(b.decision.Index)
+	}
+	p.castVote(b.decision)
 }
