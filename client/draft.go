@@ -111,7 +111,7 @@ func (c *Client) makeAtomic(parties []Party, steps []Step) (*protocol.Atomic, er
 			return nil, fmt.Errorf("step %d: %w", index, err)
 		}
 		kind := step.Operation.Kind
-		if len(steps) > 1 && (kind.ManagesKeys() || market.GetDefinition(kind).IsCostly && index != protocol.MaxAtomicSteps-1) {
+		if len(steps) > 1 && (kind.ManagesKeys() || market.GetDefinition(kind).IsCostly) {
 			return nil, fmt.Errorf("step %d: %s must be the only operation of its transaction", index, kind)
 		}
 		partyIndex := slices.IndexFunc(parties, func(party Party) bool { return party.Account == step.Account })

@@ -227,19 +227,20 @@ func (o *Opener) deliverContents(ctx context.Context, opening *Opening, round *R
 
 // submitOperation returns an error unless operation succeeds or fails with one of expectedCodes.
 func (o *Opener) submitOperation(ctx context.Context, operation Operation, expectedCodes ...protocol.Code) (*Receipt, error) {
-	return submitStep(ctx, prepayingClient{o.Client}, o.Account, o.Key, o.Sponsor, operation, expectedCodes)
+	return submitStep(ctx, o.Client, o.Account, o.Key, o.Sponsor, operation, expectedCodes)
 }
 
 type stepSubmitter interface {
-	SubmitSponsored(ctx context.Context, account uint64, key Signer, operation Operation, sponsor Sponsor) (*Transaction, *Receipt, error)
+	SubmitWithOptions(ctx context.Context, account uint64, key Signer, operation Operation, options SignOptions) (*Transaction, *Receipt, error)
 }
 
-// submitStep sends one operation of a Settler or an Opener. A failure with one of expectedCodes is no error.
+// submitStep sends one operation of a Settler or an Opener as a conditional transaction, which costs no fee if another sender
+// was first. That skip is no error, nor is a failure with one of expectedCodes.
 func submitStep(
 	ctx context.Context, ledger stepSubmitter, account uint64, key Signer, sponsor Sponsor, operation Operation, expectedCodes []protocol.Code,
 ) (*Receipt, error) {
-	_, receipt, err := ledger.SubmitSponsored(ctx, account, key, operation, sponsor)
-	if err == nil && receipt.Status != StatusOK && !slices.Contains(expectedCodes, receipt.reason) {
+	_, receipt, err := ledger.SubmitWithOptions(ctx, account, key, operation, SignOptions{Sponsor: sponsor, isConditional: true})
+	if err == nil && receipt.Status != StatusOK && receipt.reason != protocol.CodeAlreadyDone && !slices.Contains(expectedCodes, receipt.reason) {
 		err = fmt.Errorf("the transaction is %s with %s", receipt.Status, receipt.Code)
 	}
 	if err != nil {

@@ -31,8 +31,7 @@ type Settler struct {
 }
 
 // DrawRaffle closes and draws the raffle drop, and returns its drawn or canceled state. It fails before the end time,
-// and cancels a raffle that is still undrawn 30 days after it. So that few Settlers pay for the same step, it first waits
-// a random time: up to 2 s for 100 entries, 5 s for 10, and 20 s for none, but at most a quarter of the time that ctx leaves.
+// and cancels a raffle that is still undrawn 30 days after it.
 func (s *Settler) DrawRaffle(ctx context.Context, drop uint64) (*Raffle, error) {
 	return s.newSettlement(drop).drawRaffle(ctx)
 }
@@ -47,9 +46,7 @@ func (s *Settler) SettleEntry(ctx context.Context, drop uint64, raffle *Raffle, 
 }
 
 // SettleRaffle calls DrawRaffle, settles every entry at the cost of one fee each, and returns the final state.
-// Up to 100 concurrent Settlers together pay up to about a quarter more on average, or about 5 fees more if they take over a small
-// raffle. The call that draws the raffle settles it. Any other waits until the raffle has made no progress for 2 to 8 s, or
-// for 30 s in all, and they then divide the remaining entries.
+// Concurrent Settlers divide the entries. From rules version 6 on, only the first one to send a step pays for it.
 func (s *Settler) SettleRaffle(ctx context.Context, drop uint64) (*Raffle, error) {
 	if s.MaxInFlight < 0 {
 		return nil, fmt.Errorf("MaxInFlight=%d, expected at least 0", s.MaxInFlight)
@@ -71,13 +68,10 @@ type settlement struct {
 	settler *Settler
 	ledger  settlementLedger
 	drop    uint64
-	// isLeader is set if the last close, draw or cancellation that this settlement sent succeeded. Any other leaves the next
-	// steps to that one, as long as it makes progress.
-	isLeader bool
 }
 
 func (s *Settler) newSettlement(drop uint64) *settlement {
-	return &settlement{settler: s, ledger: prepayingClient{s.Client}, drop: drop}
+	return &settlement{settler: s, ledger: s.Client, drop: drop}
 }
 
 // submitStep reports whether operation succeeded. A failure with one of expectedCodes is no error.
@@ -86,8 +80,8 @@ func (s *settlement) submitStep(ctx context.Context, operation Operation, expect
 	return err == nil && receipt.Status == StatusOK, err
 }
 
-func (s *settlement) sendOperation(ctx context.Context, operation Operation, expectedCodes ...protocol.Code) (err error) {
-	s.isLeader, err = s.submitStep(ctx, operation, expectedCodes...)
+func (s *settlement) sendOperation(ctx context.Context, operation Operation, expectedCodes ...protocol.Code) error {
+	_, err := s.submitStep(ctx, operation, expectedCodes...)
 	return err
 }
 
@@ -104,23 +98,12 @@ func isReadyToClose(answer Answer) bool {
 func isSettled(raffle *Raffle) bool { return raffle.SettledCount >= raffle.EntryCount }
 
 func (s *settlement) drawRaffle(ctx context.Context) (*Raffle, error) {
-	for hasWaited, hasDelayedStart := false, false; ; {
+	for {
 		answer, err := s.ledger.readRaffle(ctx, s.drop)
-		switch {
-		case err != nil || isDrawnOrCanceled(answer.Raffle):
+		if err != nil || isDrawnOrCanceled(answer.Raffle) {
 			return answer.Raffle, err
-		case answer.Raffle.CloseHeight > 0 && !isExpired(answer) && !s.isLeader && !hasWaited:
-			hasWaited = true
-			_, err = s.waitForOthers(ctx, drawTakeoverDelay(), isDrawnOrCanceled)
-		case !hasDelayedStart && (isExpired(answer) || isReadyToClose(answer)):
-			hasDelayedStart = true
-			_, err = s.waitForOthers(ctx, drawStartDelay(ctx, answer.Raffle.EntryCount), func(raffle *Raffle) bool {
-				return raffle.CloseHeight > answer.Raffle.CloseHeight || raffle.IsCanceled
-			})
-		default:
-			err = s.advanceRaffle(ctx, answer)
 		}
-		if err != nil {
+		if err := s.advanceRaffle(ctx, answer); err != nil {
 			return nil, err
 		}
 	}
@@ -146,7 +129,7 @@ func (s *settlement) advanceRaffle(ctx context.Context, answer Answer) error {
 	return nil
 }
 
-// settleIfPending reports whether its own transaction settled entry. If mayBeSettled, a read precedes the fee.
+// settleIfPending reports whether its own transaction settled entry. If mayBeSettled, a read precedes the transaction.
 func (s *settlement) settleIfPending(ctx context.Context, raffle *Raffle, entry uint64, mayBeSettled bool) (bool, error) {
 	if mayBeSettled {
 		answer, err := s.ledger.Read(ctx, QueryEntry(s.drop, entry))
@@ -159,9 +142,6 @@ func (s *settlement) settleIfPending(ctx context.Context, raffle *Raffle, entry 
 
 func (s *settlement) settleRaffle(ctx context.Context) (*Raffle, error) {
 	raffle, err := s.drawRaffle(ctx)
-	if err == nil && !s.isLeader {
-		raffle, err = s.waitForOthers(ctx, drawTakeoverDelay(), isSettled)
-	}
 	if err != nil {
 		return nil, err
 	}

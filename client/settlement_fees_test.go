@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -13,14 +12,12 @@ import (
 
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/testing/knownissue"
-	"github.com/remint/remint/internal/testing/long"
 )
 
 const (
 	modelSealDelay = time.Second
-	// maxFeeRatio is the documented "about a quarter more".
-	maxFeeRatio = 1.27
+	// maxFeeRatio allows only for rounding.
+	maxFeeRatio = 1.0001
 )
 
 // raffleModel is a settlementLedger with one raffle. It executes each transaction after modelSealDelay.
@@ -60,11 +57,16 @@ func (m *raffleModel) Read(_ context.Context, query Query) (Answer, error) {
 	return Answer{Entry: &Entry{Status: EntryPending}}, nil
 }
 
-func (m *raffleModel) SubmitSponsored(
-	ctx context.Context, _ uint64, _ Signer, operation Operation, _ Sponsor,
+func (m *raffleModel) SubmitWithOptions(
+	ctx context.Context, _ uint64, _ Signer, operation Operation, options SignOptions,
 ) (*Transaction, *Receipt, error) {
 	time.Sleep(modelSealDelay)
 	code := m.applyOperation(operation)
+	if code != protocol.CodeNone && options.isConditional {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		code, m.feeCount = protocol.CodeAlreadyDone, m.feeCount-1
+	}
 	return nil, &Receipt{Status: code.Status(), reason: code}, ctx.Err()
 }
 
@@ -107,12 +109,7 @@ type settlerRace struct {
 
 // measureFeeRatio returns the mean ratio of the paid fees, with those of the close and the draw, to the necessary ones.
 func (r settlerRace) measureFeeRatio(t *testing.T) (ratio float64) {
-	runCount := min(100, 1+int(2000/r.entryCount))
-	if r.isDrawn {
-		runCount = 200
-	} else if uint64(r.settlerCount) >= r.entryCount {
-		runCount = 600 // The ratio of one run varies most here.
-	}
+	runCount := min(20, 1+int(2000/r.entryCount))
 	synctest.Test(t, func(t *testing.T) {
 		for range runCount {
 			model := newRaffleModel(r.entryCount, r.isDrawn)
@@ -129,7 +126,7 @@ func (r settlerRace) measureFeeRatio(t *testing.T) (ratio float64) {
 	return ratio
 }
 
-func TestConcurrentSettlersPayAQuarterMore(t *testing.T) {
+func TestConcurrentSettlersPayNoFurtherFee(t *testing.T) {
 	for entryCount, settlerCounts := range map[uint64][]int{2: {2}, 10: {2, 4}, 40: {2, 4, 10}, 100: {10, 25}, 2000: {2, 50}} {
 		for _, settlerCount := range settlerCounts {
 			for _, startInterval := range []time.Duration{0, 700 * time.Millisecond} {
@@ -140,41 +137,37 @@ func TestConcurrentSettlersPayAQuarterMore(t *testing.T) {
 	}
 }
 
-func TestSettlersOfAnAbandonedRafflePayAQuarterMore(t *testing.T) {
+func TestSettlersOfAnAbandonedRafflePayNoFurtherFee(t *testing.T) {
 	for entryCount, settlerCount := range map[uint64]int{10: 2, 40: 4, 200: 10} {
 		race := settlerRace{entryCount: entryCount, settlerCount: settlerCount, isDrawn: true}
 		assert.Less(t, race.measureFeeRatio(t), maxFeeRatio, "%+v", race)
 	}
 }
 
-func TestManySettlersOfFewEntriesPayAQuarterMore(t *testing.T) {
-	long.SkipByDefault(t)
+func TestManySettlersOfFewEntriesPayNoFurtherFee(t *testing.T) {
 	for _, race := range []settlerRace{{entryCount: 10, settlerCount: 10}, {entryCount: 3, settlerCount: 100}} {
 		assert.Less(t, race.measureFeeRatio(t), maxFeeRatio, "%+v", race)
 	}
 }
 
 func TestManySettlersOfASmallAbandonedRafflePayAQuarterMore(t *testing.T) {
-	var err error
-	if ratio := (settlerRace{entryCount: 1, settlerCount: 10, isDrawn: true}).measureFeeRatio(t); ratio > maxFeeRatio {
-		err = fmt.Errorf("10 settlers of 1 entry pay %.2f times the necessary fees", ratio)
+	for _, race := range []settlerRace{{entryCount: 1, settlerCount: 10, isDrawn: true}, {entryCount: 10, settlerCount: 100, isDrawn: true}} {
+		assert.Less(t, race.measureFeeRatio(t), maxFeeRatio, "%+v", race)
 	}
-	knownissue.ExpectFailure(t, err)
 }
 
-func TestStartDelayLeavesTimeBeforeTheDeadline(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		for range 20 {
-			ctx, cancel := context.WithTimeout(t.Context(), 4*modelSealDelay)
-			_, err := (&settlement{settler: new(Settler), ledger: newRaffleModel(0, false)}).settleRaffle(ctx)
-			cancel()
-			require.NoError(t, err)
-		}
-	})
+func TestSettlerWaitsOnlyForItsTransactions(t *testing.T) {
+	for entryCount := range uint64(2) {
+		synctest.Test(t, func(t *testing.T) {
+			startTime := time.Now()
+			newRaffleModel(entryCount, false).runSettler(t)
+			require.Equal(t, time.Duration(2+entryCount)*modelSealDelay, time.Since(startTime).Truncate(modelSealDelay/10))
+		})
+	}
 }
 
 func TestSettlerTakesOverFromAStoppedOrSlowOne(t *testing.T) {
-	for rivalEntryCount, maxWait := range map[uint64]time.Duration{0: 2 * maxTakeoverDelay, 100: maxTakeoverDelay + maxStandbyTime} {
+	for _, rivalEntryCount := range []uint64{0, 100} {
 		synctest.Test(t, func(t *testing.T) {
 			model, startTime := newRaffleModel(100, false), time.Now()
 			var group sync.WaitGroup
@@ -188,11 +181,11 @@ func TestSettlerTakesOverFromAStoppedOrSlowOne(t *testing.T) {
 				}
 				for entry := range rivalEntryCount {
 					model.applyOperation(Operation{Kind: market.RefundEntry, Entry: entry})
-					time.Sleep(minTakeoverDelay * 3 / 4)
+					time.Sleep(modelSealDelay * 3 / 2)
 				}
 			})
 			model.runSettler(t)
-			require.Less(t, time.Since(startTime), maxWait+20*modelSealDelay)
+			require.Less(t, time.Since(startTime), 20*modelSealDelay)
 		})
 	}
 }

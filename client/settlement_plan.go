@@ -11,7 +11,7 @@ const (
 	firstBatchDivisor        = 128
 )
 
-// settlementPlan divides a raffle's entries into batches, so that Settlers that cannot communicate rarely pay for
+// settlementPlan divides a raffle's entries into batches, so that Settlers that cannot communicate rarely send
 // the same entry. Each visits the entries in its own random order. Its batches double, but while others also make
 // progress, all batches together cover about a third of the pending entries.
 type settlementPlan struct {

@@ -116,6 +116,8 @@ type SignOptions struct {
 	Expiry time.Time
 	// Sponsor, if not nil, co-signs and pays the fee.
 	Sponsor Sponsor
+	// isConditional selects a new nonce from contract.MinConditionalNonce on.
+	isConditional bool
 }
 
 // Sign signs operation for account, with a new nonce and an expiry of DefaultLifetime after Now.
@@ -153,6 +155,8 @@ func (c *Client) SignWithOptions(
 func (c *Client) selectNonce(account uint64, options SignOptions) uint64 {
 	if options.Nonce != nil {
 		return *options.Nonce
+	} else if options.isConditional {
+		return contract.MinConditionalNonce | c.AllocateNonce(account)
 	}
 	return c.AllocateNonce(account)
 }

@@ -22,6 +22,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [peer-selection](peer-selection.md) | Choose authors, assemblers, suppliers and gateways with one selector | |
 | [copies](copies.md) | Route an account to one home collector while copies are common | |
 | [unpaid-work](unpaid-work.md) | Charge unpaid work to credit that fees restore, at three levels | |
+| [costly-work](costly-work.md) | Count a seal check as four slots, and skip a lost step without a fee | |
 
 ## Availability and ordering
 

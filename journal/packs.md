@@ -74,6 +74,5 @@ A purchase of an ordinary drop has the same chunk data and allocations as before
 
 ## Limits
 
-- A flood of wrong seals delays a reveal by about 2 s, after which its sender [prepays](bugs/failing-draws-delay-other-raffles.md).
 - A player who opens and does not reveal costs a later one a fee and 1.5 to 2.5 s.
 - Anybody sees which editions have run out before opening. That is part of the published odds.

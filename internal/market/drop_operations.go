@@ -204,6 +204,9 @@ var endDropDefinition = Definition{
 
 func declareStatusChange(d *contract.Declaration, _ uint64, o Operation) {
 	d.AddInput(MakeDropKey(o.Drop), contract.AccessWrite)
+	if o.Kind == EndDrop {
+		d.SetDoneCondition(isDropEnded)
+	}
 	d.AddInput(makeCloseHeightKey(o.Drop), contract.AccessRead)
 }
 

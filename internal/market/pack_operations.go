@@ -143,7 +143,6 @@ var revealPacksDefinition = Definition{
 		d.AddInput(makePackKey(o.Drop), contract.AccessRead)
 		d.AddInput(makeOpenTimeKey(o.OpenHeight), contract.AccessRead)
 		d.AddInput(makeSealKey(o.OpenHeight), contract.AccessWrite)
-		d.WaiveCostIfPresent()
 	},
 	run: func(c runContext, o Operation) protocol.Code {
 		var seal protocol.Seal
@@ -174,6 +173,7 @@ var deliverPackDefinition = Definition{
 	},
 	declare: func(d *contract.Declaration, _ uint64, o Operation) {
 		d.AddInput(MakeOpeningKey(o.Drop, o.Opening), contract.AccessWrite)
+		d.SetDoneCondition(isOpeningDelivered)
 		d.AddInput(makeRoundKey(o.Drop, o.OpenHeight), contract.AccessRead)
 		d.AddInput(makePackKey(o.Drop), contract.AccessRead)
 	},

@@ -98,6 +98,7 @@ var closeRaffleDefinition = Definition{
 	declare: func(d *contract.Declaration, _ uint64, o Operation) {
 		d.AddInput(MakeDropKey(o.Drop), contract.AccessRead)
 		d.AddInput(makeCloseHeightKey(o.Drop), contract.AccessWrite)
+		d.SetDoneCondition(isRaffleClosed)
 	},
 	run: requireRaffle(func(c runContext, o Operation, drop Drop) protocol.Code {
 		switch {
@@ -119,6 +120,7 @@ var drawRaffleDefinition = Definition{
 	Layouts: []Layout{{Prefix: []byte{47}, Fields: []string{"drop", "seal"}, Rules: protocol.Rules3}},
 	declare: func(d *contract.Declaration, _ uint64, o Operation) {
 		d.AddInput(MakeDropKey(o.Drop), contract.AccessWrite)
+		d.SetDoneCondition(isRaffleDrawn)
 		d.AddInput(makeCloseHeightKey(o.Drop), contract.AccessRead)
 		d.AddInput(makeEntryCountKey(o.Drop), contract.AccessRead)
 		d.AddInput(makeCloseTimeKey(o.Drop), contract.AccessRead)
@@ -169,6 +171,7 @@ var refundEntryDefinition = Definition{
 func declareEntry(d *contract.Declaration, _ uint64, o Operation) {
 	d.AddInput(MakeDropKey(o.Drop), contract.AccessRead)
 	d.AddInput(MakeEntryKey(o.Drop, o.Entry), contract.AccessWrite)
+	d.SetDoneCondition(isEntrySettled)
 }
 
 func settleEntry(c runContext, o Operation, drop Drop) protocol.Code {

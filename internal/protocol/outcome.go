@@ -54,6 +54,9 @@ const (
 	CodeMissingPadding
 )
 
+// CodeAlreadyDone skips a conditional transaction whose operation another one has done. It needs Rules6.
+const CodeAlreadyDone = CodeMissingPadding + 1
+
 var codeNames = []string{
 	"", "malformed", "bad_signature", "wrong_chain", "expired", "unknown_account", "wrong_key", "nonce_used",
 	"cannot_pay_fee", "congested",
@@ -62,7 +65,7 @@ var codeNames = []string{
 	CodeRecoveryPending: "recovery_pending", CodeRecoveryNotDue: "recovery_not_due",
 	CodeKeyExpired: "key_expired", CodeKeyNotPermitted: "key_not_permitted", CodeOverKeyLimit: "over_key_limit",
 	CodeTooFewSignatures: "too_few_signatures", CodeSponsorOverLimit: "sponsor_over_limit",
-	CodeMissingPadding: "missing_padding",
+	CodeMissingPadding: "missing_padding", CodeAlreadyDone: "already_done",
 }
 
 // String returns the name of a code of this package, and "unknown(N)" for any other.

@@ -18,6 +18,6 @@ The other options were only reasoned about. Counting only the draws that reach t
 retries first would help only against a flood through the same gateway. Not counting a failed draw would let one chunk cost each verifier 128 pairings. Refusing a wrong seal before
 the chunk would make each pairing free. A higher fee without the padding would not bound a chunk's time.
 
-**Test:** `TestFailingDrawsDoNotDelayAValidOne` now sends the valid draw in that form. A plain draw can still be congested. `TestPacksOpenDuringAFloodOfWrongSeals` runs the Go client.
+**Replaced** by [padding that the collector adds](../costly-work.md#seal-checks), because a plain draw could still be congested.
 
 **Cost:** A chunk can have 12 pairings instead of 4. During a flood, a draw or a reveal costs 16 fees, or 17 if the first transaction executes too.

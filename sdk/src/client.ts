@@ -80,6 +80,14 @@ export interface SubmitOptions extends CallOptions, SponsorOptions {
   onSigned?: (transaction: Transaction) => unknown;
 }
 
+export interface OperationOptions extends SubmitOptions, SignOptions {
+  /**
+   * Makes a step of a raffle or a delivery cost no fee if another transaction has done it. The call then throws a
+   * RefusalError with the code already_done. It excludes nonce and idempotencyKey.
+   */
+  isConditional?: boolean;
+}
+
 export interface ReadOptions extends CallOptions {
   /** The sealed height to read, where 0 is the genesis state. The default is the latest. */
   height?: Uint64 | undefined;
@@ -139,9 +147,11 @@ export class Client {
     account: Uint64,
     signer: Signer,
     operation: Operation,
-    options: SubmitOptions & SignOptions = {},
+    options: OperationOptions = {},
   ): Promise<Receipt> {
-    checkOptions(options, [...SUBMIT_OPTIONS, ...SIGN_OPTIONS]);
+    checkOptions(options, [...SUBMIT_OPTIONS, ...SIGN_OPTIONS, "isConditional"]);
+    if (options.isConditional && getChosenNonce(options) !== undefined)
+      throw new TypeError("the options have isConditional and a nonce or an idempotencyKey, expected at most one");
     return this.session.runCall(options, async (deadline) => {
       const submit = () => this.signAndSubmit(deadline, account, signer, operation, options);
       const { idempotencyKey } = options;
@@ -228,7 +238,7 @@ export class Client {
     account: Uint64,
     signer: Signer,
     operation: Operation,
-    options: SubmitOptions & SignOptions,
+    options: OperationOptions,
   ): Promise<Receipt> {
     const submit = (unsigned: UnsignedTransaction) =>
       this.submitWhenSigned(
@@ -359,7 +369,7 @@ export class Client {
     account: Uint64,
     signer: Signer,
     operation: Operation,
-    options: SignOptions & SponsorOptions,
+    options: OperationOptions,
   ): UnsignedTransaction {
     const minRules = options.sponsor || isPasskey(signer.publicKey) ? 3 : 1;
     const rules = Math.max(this.rulesVersion, getRequiredRules(operation), minRules);
@@ -367,7 +377,7 @@ export class Client {
     const nonce = getChosenNonce(options);
     return {
       account,
-      nonce: nonce ?? this.nonces.allocateNonce(convertUint64("account", account)),
+      nonce: nonce ?? this.nonces.allocateNonce(convertUint64("account", account), options.isConditional),
       hasExpiringNonce: nonce === undefined && rules >= 2,
       expiryMs: options.expiryMs ?? this.getTime() + DEFAULT_LIFETIME_MS,
       operation,

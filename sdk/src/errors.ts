@@ -80,6 +80,7 @@ export class RefusalError extends RemintError {
 
   constructor(
     readonly code:
+      | "already_done"
       | "unknown_account"
       | "wrong_key"
       | "cannot_pay_fee"

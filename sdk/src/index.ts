@@ -52,7 +52,6 @@ export {
 } from "./protocol/operation.js";
 export { queryItem, type Item } from "./protocol/item.js";
 export { queryAuction, queryOffer, type Auction, type Offer, type OrderStatus } from "./protocol/order.js";
-export { prepayCost } from "./steps.js";
 export { Opener, UndeliveredPackError, type DeliveredOpening } from "./opener.js";
 export {
   computeOdds,

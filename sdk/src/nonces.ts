@@ -36,6 +36,9 @@ export function getChosenNonce({ nonce, idempotencyKey }: NonceOptions): bigint 
   return deriveNonce(idempotencyKey);
 }
 
+/** Begins the 2^52 expiring nonces that make a transaction conditional. */
+const MIN_CONDITIONAL_NONCE = 1n << 52n;
+
 /**
  * Allocates nonces without storage or coordination. Each allocator counts from its own random start among 2^44
  * state words, so the nonces of an account share few words and are below 2^53 in practice. Accounts share
@@ -45,9 +48,9 @@ export class NonceAllocator {
   private readonly start = (BigInt(`0x${bytesToHex(randomBytes(6))}`) >> 4n) * NONCES_PER_WORD;
   private readonly counters = new Map<bigint, bigint>();
 
-  allocateNonce(account: bigint): bigint {
+  allocateNonce(account: bigint, isConditional = false): bigint {
     const count = this.counters.get(account % COUNTER_COUNT) ?? 0n;
     this.counters.set(account % COUNTER_COUNT, count + 1n);
-    return this.start + count;
+    return this.start + count + (isConditional ? MIN_CONDITIONAL_NONCE : 0n);
   }
 }

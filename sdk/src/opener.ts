@@ -4,11 +4,9 @@ import type { CallOptions } from "./network/session.js";
 import { waitForDelay } from "./network/timing.js";
 import { checkOptions } from "./options.js";
 import type { Signer } from "./protocol/key.js";
-import type { Operation } from "./protocol/operation.js";
 import { findContents, queryOpening, queryRound, type Opening, type PackItem, type Round } from "./protocol/pack.js";
-import type { OutcomeCode, Receipt } from "./protocol/receipt.js";
 import { convertUint64, type Uint64 } from "./protocol/wire.js";
-import { submitStep } from "./steps.js";
+import { submitSharedStep, submitStep, type Sender } from "./steps.js";
 
 /** The time for which an Opener expects another one's reveal. */
 const REVEAL_STANDBY_MS = 1000;
@@ -35,15 +33,17 @@ export class UndeliveredPackError extends RemintError {
  */
 export class Opener {
   private readonly readOptions: CallOptions;
+  private readonly sender: Sender;
 
   /** options applies to each read and transaction. */
   constructor(
     private readonly client: Client,
     private readonly account: Uint64,
-    private readonly signer: Signer,
+    signer: Signer,
     private readonly options: SubmitOptions = {},
   ) {
     checkOptions(options, SUBMIT_OPTIONS);
+    this.sender = { client, account, signer, options };
     this.readOptions = { timeoutMs: options.timeoutMs, signal: options.signal };
   }
 
@@ -53,7 +53,7 @@ export class Opener {
    */
   async openPack(drop: Uint64, serial: Uint64, onContents?: (contents: PackItem[]) => void): Promise<DeliveredOpening> {
     const pack = { drop: convertUint64("drop", drop), serial: convertUint64("serial", serial) };
-    const { allocated: index, height: openHeight } = await this.sendOperation({ op: "open_pack", ...pack });
+    const { allocated: index, height: openHeight } = await submitStep(this.sender, { op: "open_pack", ...pack });
     const account = convertUint64("account", this.account);
     const opening = { ...pack, index, account, openHeight, isDelivered: false, contents: null };
     try {
@@ -110,7 +110,7 @@ export class Opener {
 
   private async revealRound(drop: bigint, openHeight: bigint): Promise<void> {
     const { encoding } = await this.client.getSeal(openHeight, this.readOptions);
-    await this.sendOperation({ op: "reveal_packs", drop, openHeight, seal: encoding });
+    await submitStep(this.sender, { op: "reveal_packs", drop, openHeight, seal: encoding });
   }
 
   private async deliverContents(
@@ -122,16 +122,9 @@ export class Opener {
     const contents = findContents(round, index) ?? [];
     onContents?.(contents.map((item) => ({ ...item })));
     if (!opening.isDelivered)
-      await this.sendOperation(
-        { op: "deliver_pack", drop, opening: index, openHeight, to, contents },
+      await submitSharedStep(this.sender, { op: "deliver_pack", drop, opening: index, openHeight, to, contents }, [
         "already_delivered",
-      );
+      ]);
     return { ...opening, isDelivered: true, contents };
-  }
-
-  /** Throws if operation fails with another code than expectedCodes. */
-  private async sendOperation(operation: Operation, ...expectedCodes: OutcomeCode[]): Promise<Receipt> {
-    const { client, account, signer, options } = this;
-    return submitStep({ client, account, signer, options }, operation, expectedCodes);
   }
 }

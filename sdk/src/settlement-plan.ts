@@ -7,7 +7,7 @@ function computeGcd(a: bigint, b: bigint): bigint {
 }
 
 /**
- * Divides a raffle's entries into batches, so that Settlers that cannot communicate rarely pay for the same entry. Each
+ * Divides a raffle's entries into batches, so that Settlers that cannot communicate rarely send the same entry. Each
  * visits the entries in its own random order. Its batches double, but while others also make progress, all batches
  * together cover about a third of the pending entries.
  */

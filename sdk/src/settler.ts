@@ -9,33 +9,11 @@ import { DRAW_WINDOW_MS, makeSettlement, queryRaffle, type Raffle } from "./prot
 import type { OutcomeCode } from "./protocol/receipt.js";
 import { convertUint64, type Uint64 } from "./protocol/wire.js";
 import { SettlementPlan } from "./settlement-plan.js";
-import { submitStep } from "./steps.js";
+import { submitSharedStep } from "./steps.js";
 
 /** Bounds the time for which signing blocks the event loop to about half a second. */
 const MAX_SETTLEMENTS_IN_FLIGHT = 512;
 const SEAL_POLL_INTERVAL_MS = 100;
-/** Bounds a wait for other Settlers, so that a slow one delays nobody for longer. */
-const MAX_STANDBY_MS = 30_000;
-/** A waiting Settler takes over after a random time in this range without progress, so that few do so at once. */
-const MIN_TAKEOVER_DELAY_MS = 2000;
-const MAX_TAKEOVER_DELAY_MS = 8000;
-/** The number of Settlers of which one has a drawDelay of 0, on average. */
-const DELAY_SPREAD = 256;
-/** The time after which other Settlers see a step. */
-const ASSUMED_SEAL_DELAY_MS = 1000;
-
-/**
- * Returns a random time up to maxDelayMs, whose distribution function grows exponentially. The expected number of Settlers
- * that follow the first one within a given time thus hardly depends on their count, while that is below DELAY_SPREAD.
- */
-const drawDelay = (maxDelayMs: number) =>
-  (maxDelayMs * Math.log(Math.max(1, DELAY_SPREAD * Math.random()))) / Math.log(DELAY_SPREAD);
-
-/** Returns the wait before a raffle's first step. Other Settlers then repeat it about once for every 6 necessary fees. */
-const drawStartDelay = (entryCount: bigint) =>
-  drawDelay((ASSUMED_SEAL_DELAY_MS * Math.log(DELAY_SPREAD)) / Math.log(1 + (Number(entryCount) + 2) / 6));
-
-const drawTakeoverDelay = () => MIN_TAKEOVER_DELAY_MS + drawDelay(MAX_TAKEOVER_DELAY_MS - MIN_TAKEOVER_DELAY_MS);
 
 const isDrawnOrCanceled = (raffle: Raffle) => raffle.seed !== null || raffle.isCanceled;
 const isSettled = (raffle: Raffle) => raffle.settledCount >= raffle.entryCount;
@@ -60,41 +38,21 @@ export class Settler {
 
   /**
    * Closes and draws the raffle drop, and returns its drawn or canceled state. It throws before the end time, and
-   * cancels a raffle that is still undrawn 30 days after it. So that few Settlers pay for the same step, it first waits
-   * a random time: up to 2 s for 100 entries, 5 s for 10, and 20 s for none.
+   * cancels a raffle that is still undrawn 30 days after it.
    */
   async drawRaffle(drop: Uint64): Promise<Raffle> {
-    return (await this.advanceToDraw(drop)).raffle;
-  }
-
-  /**
-   * Is drawRaffle, and also reports whether the last close, draw or cancellation that it sent succeeded. Any other call
-   * leaves the next steps to that one, as long as it makes progress.
-   */
-  private async advanceToDraw(drop: Uint64): Promise<{ raffle: Raffle; isLeader: boolean }> {
-    let isLeader = false;
-    let hasWaited = false;
-    let hasDelayedStart = false;
     for (;;) {
       const { raffle, timeMs } = await this.readRaffle(drop);
-      if (isDrawnOrCanceled(raffle)) return { raffle, isLeader };
-      const isExpired = timeMs >= raffle.endTimeMs + DRAW_WINDOW_MS;
-      if ((isExpired || (raffle.closeHeight === null && timeMs >= raffle.endTimeMs)) && !hasDelayedStart) {
-        hasDelayedStart = true;
-        const hasAdvanced = (next: Raffle) => next.closeHeight !== raffle.closeHeight || next.isCanceled;
-        await this.waitForOthers(drop, drawStartDelay(raffle.entryCount), hasAdvanced);
-      } else if (isExpired) {
-        isLeader = await this.sendOperation({ op: "end_drop", drop }, "drop_ended");
-      } else if (raffle.closeHeight !== null && !isLeader && !hasWaited) {
-        hasWaited = true;
-        await this.waitForOthers(drop, drawTakeoverDelay(), isDrawnOrCanceled);
+      if (isDrawnOrCanceled(raffle)) return raffle;
+      if (timeMs >= raffle.endTimeMs + DRAW_WINDOW_MS) {
+        await this.sendOperation({ op: "end_drop", drop }, "drop_ended");
       } else if (raffle.closeHeight !== null) {
         const { encoding } = await this.client.getSeal(raffle.closeHeight, this.readOptions);
-        isLeader = await this.sendOperation({ op: "draw_raffle", drop, seal: encoding }, "already_drawn", "drop_ended");
+        await this.sendOperation({ op: "draw_raffle", drop, seal: encoding }, "already_drawn", "drop_ended");
       } else if (timeMs >= raffle.endTimeMs) {
-        isLeader = await this.sendOperation({ op: "close_raffle", drop }, "raffle_closed", "drop_ended");
+        await this.sendOperation({ op: "close_raffle", drop }, "raffle_closed", "drop_ended");
       } else if (this.client.getTime() >= raffle.endTimeMs) {
-        await this.waitForPoll();
+        await waitForDelay(SEAL_POLL_INTERVAL_MS, this.options.signal ?? new AbortController().signal);
       } else {
         throw new RemintError(`raffle_open: drop ${drop} takes entries until endTimeMs=${raffle.endTimeMs}`);
       }
@@ -107,27 +65,6 @@ export class Settler {
     return { raffle, timeMs: seal.timeMs };
   }
 
-  private waitForPoll(): Promise<void> {
-    return waitForDelay(SEAL_POLL_INTERVAL_MS, this.options.signal ?? new AbortController().signal);
-  }
-
-  /** Returns the raffle once isDone holds, its settledCount has not grown for takeoverDelayMs, or after MAX_STANDBY_MS. */
-  private async waitForOthers(
-    drop: Uint64,
-    takeoverDelayMs: number,
-    isDone: (raffle: Raffle) => boolean,
-  ): Promise<Raffle> {
-    const startTimeMs = performance.now();
-    for (let progressTimeMs = startTimeMs, settledCount = 0n; ;) {
-      const { raffle } = await this.readRaffle(drop);
-      const nowMs = performance.now();
-      if (raffle.settledCount > settledCount) [progressTimeMs, settledCount] = [nowMs, raffle.settledCount];
-      if (isDone(raffle) || nowMs - progressTimeMs > takeoverDelayMs || nowMs - startTimeMs > MAX_STANDBY_MS)
-        return raffle;
-      await this.waitForPoll();
-    }
-  }
-
   /** Awards or refunds entry. raffle is the result of drawRaffle. */
   async settleEntry(raffle: Raffle, entry: Uint64): Promise<void> {
     const index = convertUint64("entry", entry);
@@ -137,14 +74,11 @@ export class Settler {
   }
 
   /**
-   * Calls drawRaffle, settles every entry and returns the final state. Up to 100 concurrent Settlers together pay up to
-   * about a quarter more fees on average, or about 5 fees more if they take over a small raffle. The call that draws the
-   * raffle settles it. Any other waits until the raffle has made no progress for 2 to 8 s, or for 30 s in all, and they
-   * then divide the remaining entries.
+   * Calls drawRaffle, settles every entry and returns the final state. Concurrent Settlers divide the entries. From
+   * rules version 6 on, only the first one to send a step pays for it.
    */
   async settleRaffle(drop: Uint64): Promise<Raffle> {
-    const drawn = await this.advanceToDraw(drop);
-    let raffle = drawn.isLeader ? drawn.raffle : await this.waitForOthers(drop, drawTakeoverDelay(), isSettled);
+    let raffle = await this.drawRaffle(drop);
     const plan = new SettlementPlan(raffle.entryCount, MAX_SETTLEMENTS_IN_FLIGHT);
     let totalOwnCount = 0;
     while (!isSettled(raffle) && plan.remainingCount > 0) {
@@ -161,7 +95,7 @@ export class Settler {
     return raffle;
   }
 
-  /** Reports whether its own transaction settled entry. If mayBeSettled, a read precedes the fee. */
+  /** Reports whether its own transaction settled entry. If mayBeSettled, a read precedes the transaction. */
   private async settleIfPending(raffle: Raffle, entry: bigint, mayBeSettled: boolean): Promise<boolean> {
     if (mayBeSettled && (await this.client.getEntry(raffle.drop, entry, this.readOptions)).value?.status !== "pending")
       return false;
@@ -169,8 +103,8 @@ export class Settler {
   }
 
   /** Reports whether operation succeeded. Throws if it fails with another code than expectedCodes. */
-  private async sendOperation(operation: Operation, ...expectedCodes: OutcomeCode[]): Promise<boolean> {
+  private sendOperation(operation: Operation, ...expectedCodes: OutcomeCode[]): Promise<boolean> {
     const { client, account, signer, options } = this;
-    return (await submitStep({ client, account, signer, options }, operation, expectedCodes)).status === "ok";
+    return submitSharedStep({ client, account, signer, options }, operation, expectedCodes);
   }
 }

@@ -14,26 +14,6 @@ const client = devnet.createClient([FORGING_GATEWAY, 1]);
 const makeOpener = (account: number) =>
   new sdk.Opener(client, account, sdk.deriveDevelopmentKey(client.genesis, account));
 
-test("an opener prepays a reveal that the ledger passes over", async (context) => {
-  const [creator, drop] = [12, 100];
-  for (const edition of [101, 102]) {
-    const odds = [{ slot: 0, weight: 1 }];
-    await submitOperation(client, creator, { op: "create_drop", drop: edition, supply: 1, price: 0, pack: drop, odds });
-  }
-  await submitOperation(client, creator, { op: "create_drop", drop, supply: 1, price: 0, slots: 1 });
-  await submitOperation(client, creator, { op: "mint_item", drop, to: creator });
-  const submit = client.submitOperation.bind(client);
-  context.mock.method(client, "submitOperation", async (...parameters: Parameters<typeof submit>) => {
-    const [, , { op }, options] = parameters;
-    while (op === "reveal_packs") {
-      options?.signal?.throwIfAborted();
-      await submit(13, sdk.deriveDevelopmentKey(client.genesis, 13), { op: "transfer", to: 13, amount: 1 });
-    }
-    return submit(...parameters);
-  });
-  assert.equal((await makeOpener(creator).openPack(drop, 0)).contents.length, 1);
-});
-
 test("one call opens a pack, also behind an absent player", async (context) => {
   const [creator, absentPlayer, drop, players] = [10, 11, 1, [20, 21, 22, 23, 24, 25, 26, 27]];
   const submit = async (account: number, operation: sdk.Operation) => {

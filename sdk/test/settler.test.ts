@@ -8,8 +8,6 @@ import { genesisText } from "./vectors.js";
 const EXPIRY_MS = 1000n + 30n * 24n * 3600n * 1000n;
 
 test("a settler needs no seal for an expired or a drawn raffle", async (context) => {
-  let elapsedMs = 0;
-  context.mock.method(performance, "now", () => (elapsedMs += 10_000));
   const listSentOperations = async (timeMs: bigint, seed: string | null) => {
     const counts = { supply: 1n, entryCount: 1n, settledCount: 0n };
     const raffle = { ...counts, drop: 1n, endTimeMs: 1000n, closeHeight: 5n, seed, isCanceled: false };
@@ -35,7 +33,7 @@ test("the first batch of a small raffle leaves most entries to other settlers", 
   assert.equal(new SettlementPlan(10_000n, 512).takeBatch().length, 16);
 });
 
-test("settlers that start together leave the raffle to the one that closes it", async (context) => {
+test("settlers that start together pay only the necessary fees", async (context) => {
   const [settlerCount, entryCount] = [10, 40];
   const counts = { supply: 1n, entryCount: BigInt(entryCount), settledCount: 0n };
   const steps = { closeHeight: null as bigint | null, seed: null as string | null, isCanceled: false };
@@ -43,25 +41,17 @@ test("settlers that start together leave the raffle to the one that closes it", 
   const client = new sdk.Client({ genesis: genesisText, gateways: ["http://127.0.0.1/unused"] });
   const doneSteps = new Set<string>();
   let feeCount = 0;
-  // The start delays of two settlers have passed at the first poll, and no other delay ever passes.
-  let delayCount = 0;
-  context.mock.method(Math, "random", () => (delayCount++ < 2 ? 0 : 0.5), { times: settlerCount });
-  let elapsedMs = 0;
-  context.mock.method(performance, "now", () => (elapsedMs += 1e-6));
   context.mock.method(client, "readValue", () => Promise.resolve({ value: { ...raffle }, seal: { timeMs: 1000n } }));
   context.mock.method(client, "getSeal", () => Promise.resolve({ encoding: new Uint8Array() }));
   context.mock.method(client, "getEntry", (_drop: bigint, entry: bigint) =>
     Promise.resolve({ value: { status: doneSteps.has(`${entry}`) ? "refunded" : "pending" } }),
   );
-  context.mock.method(client, "submitOperation", async (_account: number, _key: sdk.Signer, step: sdk.Operation) => {
+  type Parameters = [number, sdk.Signer, sdk.Operation, { isConditional?: boolean }];
+  context.mock.method(client, "submitOperation", async (...[, , step, options]: Parameters) => {
     await setTimeout(10);
-    feeCount++;
     const name = "entry" in step ? `${step.entry}` : step.op;
-    if (doneSteps.has(name))
-      return {
-        status: "failed",
-        code: { close_raffle: "raffle_closed", draw_raffle: "already_drawn" }[name] ?? "already_settled",
-      };
+    if (doneSteps.has(name) && options.isConditional) throw new sdk.RefusalError("already_done", 1n, name);
+    feeCount++;
     doneSteps.add(name);
     if (name === "close_raffle") raffle.closeHeight = 5n;
     else if (name === "draw_raffle") raffle.seed = "01".repeat(32);
@@ -71,5 +61,5 @@ test("settlers that start together leave the raffle to the one that closes it", 
   const settleRaffle = () => new sdk.Settler(client, 2, new sdk.PrivateKey()).settleRaffle(raffle.drop);
   for (const { settledCount } of await Promise.all(Array.from({ length: settlerCount }, settleRaffle)))
     assert.equal(settledCount, raffle.entryCount);
-  assert.equal(feeCount, 2 + 1 + entryCount);
+  assert.equal(feeCount, 2 + entryCount);
 });

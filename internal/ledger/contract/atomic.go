@@ -32,15 +32,11 @@ func (t *DeclaredTransaction) declareSteps(application Declarer) bool {
 		step.Raw, step.PartyIndex = wire.Encode(&envelope), t.Atomic.Steps[index].PartyIndex
 		step.ParseRaw(application, t.ChainID, step.Raw)
 		step.Party = envelope.Party
-		// The earlier steps pay for the cost, and take the space in the chunk that the cost would displace.
-		isPrepaid := step.IsCostly && index == protocol.MaxAtomicSteps-1
-		if step.Code != protocol.CodeNone || len(t.Steps) > 1 && (step.ChangesKeys || step.IsCostly && !isPrepaid) {
+		if step.Code != protocol.CodeNone || len(t.Steps) > 1 && (step.ChangesKeys || step.IsCostly) {
 			return false
 		}
-		if t.RequiredRules = max(t.RequiredRules, step.RequiredRules); isPrepaid {
-			t.RequiredRules = max(t.RequiredRules, protocol.Rules6)
-		}
-		t.IsCostly, t.UsedNonceCode = step.IsCostly && !isPrepaid, step.UsedNonceCode
+		t.RequiredRules = max(t.RequiredRules, step.RequiredRules)
+		t.IsCostly, t.UsedNonceCode = step.IsCostly, step.UsedNonceCode
 	}
 	t.ChainLength = measureChain(t.Steps)
 	return true
@@ -61,16 +57,13 @@ func measureChain(steps []DeclaredStep) int {
 	return slices.Max(lengths[:])
 }
 
-// IsCostlyIn reports whether t counts towards the limit of IsCostly, in the state whose values get returns.
-func (t *DeclaredTransaction) IsCostlyIn(get func(state.Key) []byte) bool {
-	if !t.IsCostly {
-		return false
+// GetExemptDepth returns the part of t's depth that cannot make it congested. From protocol.Rules6 on, that is its own chain,
+// so that CongestionLimit fees precede every congested transaction.
+func (t *DeclaredTransaction) GetExemptDepth(rules protocol.RulesVersion) int {
+	if t.Steps == nil || rules < protocol.Rules6 {
+		return 0
 	}
-	operation := &t.Declaration
-	if t.Steps != nil {
-		operation = &t.Steps[0].Declaration
-	}
-	return !operation.hasCostWaiver || len(get(operation.inputs[operation.inputCount-1].Key)) == 0
+	return t.ChainLength - 1
 }
 
 // FitsChunk reports whether t would not be congested as the first transaction of a chunk.

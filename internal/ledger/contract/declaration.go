@@ -61,22 +61,23 @@ type Declaration struct {
 	// MaxIssuance bounds the funds that the operation creates.
 	MaxIssuance uint64
 	// Permission holds the bits that a LimitedKey needs to sign the operation.
-	Permission                 uint64
-	inputs                     [MaxInputs]Input
-	references                 [MaxReferences]Reference
-	inputCount, referenceCount uint8
-	hasCostWaiver              bool
+	Permission uint64
+	inputs     [MaxInputs]Input
+	references [MaxReferences]Reference
+	// condition, if not nil, concerns the input with conditionIndex, and selects conditionCode.
+	condition                                  *Condition
+	inputCount, referenceCount, conditionIndex uint8
+	conditionCode                              protocol.Code
 	// Authority selects the keys that may sign the operation.
 	Authority Authority
-	// IsCostly is set if the run may take much longer than the work that its fee pays for. A section executes at
-	// most CongestionLimit such operations, whether they succeed or fail. From protocol.Rules6 on, it may also be the
-	// last of protocol.MaxAtomicSteps steps, and then does not count.
+	// IsCostly is set if the run may take as long as CostlySlots others. A section executes at most CongestionLimit such
+	// operations that lack the padding of CountCostPadding, whether they succeed or fail.
 	IsCostly bool
 	// WritesLogRecord is set if the run may allocate a record whose key later chunks reuse. A chunk executes at most
 	// protocol.MaxChunkLogRecords such operations, whether they succeed or fail.
 	WritesLogRecord bool
 	// ChangesKeys is set if the operation concerns its sender's keys. It may not share a transaction with another
-	// operation, nor may one with IsCostly, except as that describes.
+	// operation, nor may one with IsCostly.
 	ChangesKeys bool
 	// UsedNonceCode, unless it is protocol.CodeNone, makes a transaction with a permanent nonce and no other operation
 	// a revocation. It is the failure code of a revocation whose nonce is in a bucket, or that RecordDraftNonce has kept.
@@ -98,8 +99,19 @@ func (d *Declaration) AddInput(key state.Key, access Access) {
 	d.inputCount++
 }
 
-// WaiveCostIfPresent states that the run is not costly if the input that was added last is present. No input may follow.
-func (d *Declaration) WaiveCostIfPresent() { d.hasCostWaiver = true }
+// Condition is a predicate on the value of an input. The ledger evaluates it, because its effect depends on the envelope, which
+// a run does not see. An operation has at most one.
+type Condition struct{ Holds func(value []byte) bool }
+
+func (d *Declaration) evaluateCondition(get func(state.Key) []byte) bool {
+	return d.condition.Holds(get(d.inputs[d.conditionIndex].Key))
+}
+
+// SetDoneCondition states that the operation can never succeed again once isDone holds for the input that was added last.
+// See DeclaredTransaction.IsAlreadyDone.
+func (d *Declaration) SetDoneCondition(isDone *Condition) {
+	d.condition, d.conditionIndex, d.conditionCode = isDone, d.inputCount-1, protocol.CodeAlreadyDone
+}
 
 // GetInputs returns the read-only inputs, the sender's account first.
 func (d *Declaration) GetInputs() []Input { return d.inputs[:d.inputCount] }

@@ -1,6 +1,17 @@
 package contract
 
-import "github.com/remint/remint/internal/protocol"
+import (
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
+)
+
+// CostlySlots is the number of slots that an operation with IsCostly takes in its batch. It is the credit that a fee returns
+// to a gateway, so such an operation leaves no debt and earns no credit for skips.
+const CostlySlots = 4
+
+// MinConditionalNonce begins the 2^52 expiring nonces that make a transaction conditional. The clients' other expiring nonces
+// are below it. The nonce carries that choice because clients of earlier rules must decode the transaction.
+const MinConditionalNonce = 1 << 52
 
 // DeclaredTransaction is a checked transaction whose Code also covers the payload.
 type DeclaredTransaction struct {
@@ -14,6 +25,22 @@ type DeclaredTransaction struct {
 
 // CountOperations returns the number of fees that t pays.
 func (t *DeclaredTransaction) CountOperations() int { return max(len(t.Steps), 1) }
+
+// CountCostPadding returns the empty transactions that a collector adds after t, so that batches, chunks, the window and credit
+// count the work of IsCostly.
+func (t *DeclaredTransaction) CountCostPadding(parameters *protocol.Parameters) int {
+	if !t.IsCostly || parameters.RulesVersion < protocol.Rules6 {
+		return 0
+	}
+	return min(CostlySlots, parameters.ChunkTransactions) - 1
+}
+
+// IsAlreadyDone reports whether the admitted t is skipped with protocol.CodeAlreadyDone: it is conditional, and the condition of
+// SetDoneCondition holds. Of the senders that race for one operation, only the first thus pays a fee.
+func (t *DeclaredTransaction) IsAlreadyDone(get func(state.Key) []byte, rules protocol.RulesVersion) bool {
+	isConditional := t.Nonce/MinConditionalNonce == 1 && t.HasExpiringNonce && rules >= protocol.Rules6
+	return isConditional && t.conditionCode == protocol.CodeAlreadyDone && t.evaluateCondition(get)
+}
 
 // IsRevocation reports whether t is admitted although its nonce is in a bucket. It then makes that nonce permanent,
 // so that no other signed transaction can use it after the eviction.

@@ -42,14 +42,19 @@ func (tx *transactionState) visitOperations(yield func(*transactionState) bool) 
 	}
 }
 
-// checkPosition returns the code that skips the copy with index in e of an atomic transaction with stepCount steps.
-// Its padding may continue in the next chunk, unless e would then have more than maxOperations operations.
-func (e *chunkExecution) checkPosition(index, stepCount, maxOperations int) protocol.Code {
+// countPadding returns the number of empty transactions that follow, in its batch, the copy with index in e.
+func (e *chunkExecution) countPadding(index int) int {
 	batches, offset := e.batches, int(e.trim.Leading)+index
 	for offset >= len(batches[0].Transactions) {
 		batches, offset = batches[1:], offset-len(batches[0].Transactions)
 	}
-	if protocol.CountLeadingPadding(batches[0].Transactions[offset+1:]) < stepCount-1 {
+	return protocol.CountLeadingPadding(batches[0].Transactions[offset+1:])
+}
+
+// checkPosition returns the code that skips the copy with index in e of an atomic transaction with stepCount steps.
+// Its padding may continue in the next chunk, unless e would then have more than maxOperations operations.
+func (e *chunkExecution) checkPosition(index, stepCount, maxOperations int) protocol.Code {
+	if e.countPadding(index) < stepCount-1 {
 		return protocol.CodeMissingPadding
 	}
 	unusedCount := protocol.CountLeadingPadding(e.batches[0].Transactions[e.trim.Leading:])

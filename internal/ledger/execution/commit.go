@@ -64,6 +64,8 @@ func (t *transition) admitTransaction(at position) protocol.Code {
 	code, metering := contract.CheckAdmission(getValue, &tx.DeclaredTransaction, t.timeMs, t.parameters)
 	if code != protocol.CodeNone {
 		return code
+	} else if tx.IsAlreadyDone(getValue, t.parameters.RulesVersion) {
+		return protocol.CodeAlreadyDone
 	}
 	if tx.steps == nil {
 		tx.dependencies = t.measureDependencies(at, t.journal[mark:])
@@ -76,11 +78,11 @@ func (t *transition) admitTransaction(at position) protocol.Code {
 		}
 		tx.dependencies = t.measureAtomicDependencies(at, t.journal[mark:])
 	}
-	if int(tx.dependencies.all) >= t.parameters.CongestionLimit {
+	if int(tx.dependencies.all)-tx.GetExemptDepth(t.parameters.RulesVersion) >= t.parameters.CongestionLimit {
 		return protocol.CodeCongested
 	}
 	logCount := t.countLogRecords(at)
-	if logCount > protocol.MaxChunkLogRecords || tx.IsCostlyIn(getValue) && !t.reserveCostlyRun(at.section) {
+	if logCount > protocol.MaxChunkLogRecords || tx.IsCostly && !t.reserveCostlyRun(at) {
 		return protocol.CodeCongested
 	}
 	if logCount > 0 {

@@ -14,7 +14,7 @@ type keyDepth struct {
 	// record is the depth of the transaction that created or replaced the record, and counter the
 	// highest depth of those that increased it or allocated from it.
 	record, counter uint8
-	// costlyCount counts the executed transactions with IsCostly. Only the fee pool has one.
+	// costlyCount counts the executed transactions with IsCostly and without padding. Only the fee pool has one.
 	costlyCount uint8
 	// received is the sum of the payments from other accounts, or the largest uint64.
 	received uint64
@@ -66,10 +66,14 @@ func (s *slot) getFundingDepth(section int32, fee, payment uint64) uint8 {
 	return 0
 }
 
-// reserveCostlyRun counts one more transaction with IsCostly in section, unless that has CongestionLimit of them.
-// The count is in the slot of the fee pool, which every executed transaction accesses, so the journal restores it.
-func (t *transition) reserveCostlyRun(section int32) bool {
-	depth := t.feePool.depth.getInSection(section)
+// reserveCostlyRun reports whether the transaction at, which has IsCostly, may run. Without its padding, it counts towards the
+// CongestionLimit of its section. The count is in the slot of the fee pool, which every executed transaction accesses, so the
+// journal restores it.
+func (t *transition) reserveCostlyRun(at position) bool {
+	if required := at.transaction.CountCostPadding(t.parameters); required > 0 && t.chunks[at.chunk].countPadding(int(at.index)) >= required {
+		return true
+	}
+	depth := t.feePool.depth.getInSection(at.section)
 	if int(depth.costlyCount) >= t.parameters.CongestionLimit {
 		return false
 	}

@@ -46,9 +46,11 @@
 // Its depth is 1 more than the highest of theirs, and it is congested if
 // that exceeds CongestionLimit. Under protocol.Rules1, only the writes to a single key count.
 //
-// A transaction with IsCostly is also congested once its section has executed CongestionLimit of those. It
-// gets neither a speculative run nor a hedge. It does not count while the input of its WaiveCostIfPresent is present.
-// Nor does the last of protocol.MaxAtomicSteps steps, whose padding bounds the number of those in a chunk.
+// An atomic transaction adds its own chain to its depth. From protocol.Rules6 on, that counts only against later ones, so a
+// section's longest chain has 2*CongestionLimit-1 runs.
+//
+// A transaction with IsCostly gets neither a speculative run nor a hedge. Its padding bounds the number of those in a chunk.
+// Without padding, as under earlier rules, it is congested once its section has executed CongestionLimit unpadded ones.
 //
 // A transaction is also congested if its chunk would execute over protocol.MaxChunkLogRecords operations with
 // WritesLogRecord. protocol.Committee.SplitChunks prevents that, unless a faulty collector has understated their number.

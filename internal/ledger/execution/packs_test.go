@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/market"
 	p "github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/devkeys"
@@ -43,8 +44,11 @@ func TestPacksCauseNoCongestionAndOnePairingForEachHeight(t *testing.T) {
 		height++
 		var transactions []p.RawTransaction
 		for sender := range count {
-			transaction := p.Transaction{Account: sender, Nonce: height, ExpiryMs: math.MaxUint64, Payload: makeOperation(sender).Encode()}
-			transactions = append(transactions, transaction.Sign(keys[0]))
+			operation := makeOperation(sender)
+			transaction := p.Transaction{Account: sender, Nonce: height, ExpiryMs: math.MaxUint64, Payload: operation.Encode()}
+			if transactions = append(transactions, transaction.Sign(keys[0])); operation.Kind == market.RevealPacks {
+				transactions = append(transactions, make([]p.RawTransaction, contract.CostlySlots-1)...)
+			}
 		}
 		next := makeBlock(height, p.MaxBatchTransactions, transactions)
 		application.sealCount.Store(0)
@@ -52,8 +56,8 @@ func TestPacksCauseNoCongestionAndOnePairingForEachHeight(t *testing.T) {
 		sealCount = application.sealCount.Load()
 		reference.checkOutput(t, next, output)
 		for _, effects := range output.Executed.Effects {
-			for _, outcome := range effects.Outcomes {
-				require.Equal(t, p.CodeNone, outcome.Reason, "height=%d", height)
+			for index, raw := range p.ListTransactions(effects.Batches) {
+				require.True(t, raw.IsPadding() || effects.Outcomes[index].Reason == p.CodeNone, "height=%d: %v", height, effects.Outcomes[index])
 			}
 		}
 		return &output.Executed.Result.Header, sealCount

@@ -56,34 +56,27 @@ func (a *countingApplication) VerifySeal(seal *p.Seal) error {
 const drawCount = 60
 
 // closeRaffles creates and closes drawCount raffles. drawRaffles then draws them in one chunk, each with the seal that isForged
-// selects. Each draw has its own raffle and its own batch, so neither a key nor a batch relates two of them. The draws from the
-// drop firstPrepaid on prepay their cost.
-func closeRaffles(t *testing.T) (drawRaffles func(isForged func(drop uint64) bool, firstPrepaid uint64) (_ *execution.Output, sealCount int), limit int) {
+// selects. Each draw has its own raffle and its own batch, so neither a key nor a batch relates two of them. Each is followed by
+// paddingCount empty transactions.
+func closeRaffles(t *testing.T, rules p.RulesVersion) (drawRaffles func(isForged func(drop uint64) bool, paddingCount int) (_ *execution.Output, sealCount int), limit int) {
 	application := &countingApplication{committee: droptraffic.NewCommittee()}
 	s := &scenario{accountCount: drawCount, balance: devkeys.AccountBalance, committee: application.committee, application: application}
 	s.committee.Parameters.ChunkTransactions, s.committee.Collectors = p.MaxBatchTransactions, make([]p.Member, collectorCount)
-	c, reference, height := newCluster(t, s, 1, 0), s.newReference(t), uint64(0)
-	firstPrepaid := uint64(math.MaxUint64)
+	s.committee.Parameters.RulesVersion = rules
+	c, reference, height, paddingCount := newCluster(t, s, 1, 0), s.newReference(t), uint64(0), 0
 	executeStep := func(makeOperation func(drop uint64) market.Operation) (output *execution.Output, sealCount int) {
 		height++
-		var transactions, prepaid []p.RawTransaction
+		var transactions []p.RawTransaction
 		for index := range uint64(drawCount) {
 			operation := makeOperation(1 + index) // The genesis has drop 0.
-			if 1+index >= firstPrepaid {
-				prepaid = append(prepaid, s.signAtomic(height+index, client.PrepayCost(operation)...)...)
-				continue
-			}
 			transaction := p.Transaction{Account: index, Nonce: height, ExpiryMs: math.MaxUint64, Payload: operation.Encode()}
-			transactions = append(transactions, transaction.Sign(keys[0]))
+			transactions = append(append(transactions, transaction.Sign(keys[0])), make([]p.RawTransaction, paddingCount)...)
 		}
-		next := makeBlock(height, 1, transactions)
-		if last := makeBlock(height, p.MaxBatchTransactions, prepaid); prepaid != nil {
-			next.batches, next.block.Payload.Batches = append(next.batches, last.batches...), append(next.block.Payload.Batches, last.block.Payload.Batches...)
-		}
+		next := makeBlock(height, 1+paddingCount, transactions).useContentTrees()
 		application.sealCount.Store(0)
 		output = c.speculateAndExecute(t, next)
 		sealCount = int(application.sealCount.Load())
-		reference.checkOutput(t, next, output)
+		verifyOutput(t, reference, next, output)
 		return output, sealCount
 	}
 	executeStep(func(drop uint64) market.Operation {
@@ -93,8 +86,8 @@ func closeRaffles(t *testing.T) (drawRaffles func(isForged func(drop uint64) boo
 	genuine := droptraffic.SealResult(s.committee, &closed.Executed.Result.Header)
 	forged := genuine
 	forged.Header.StateRoot[0]++ // Only a pairing rejects it.
-	return func(isForged func(uint64) bool, first uint64) (*execution.Output, int) {
-		firstPrepaid = first
+	return func(isForged func(uint64) bool, count int) (*execution.Output, int) {
+		paddingCount = count
 		return executeStep(func(drop uint64) market.Operation {
 			return client.DrawRaffle(drop, map[bool]*p.Seal{false: &genuine, true: &forged}[isForged(drop)])
 		})
@@ -102,40 +95,59 @@ func closeRaffles(t *testing.T) (drawRaffles func(isForged func(drop uint64) boo
 }
 
 func TestChunkVerifiesABoundedNumberOfSeals(t *testing.T) {
-	drawRaffles, limit := closeRaffles(t)
-	for _, expectedCode := range []p.Code{market.CodeWrongSeal, p.CodeNone} {
-		output, sealCount := drawRaffles(func(uint64) bool { return expectedCode == market.CodeWrongSeal }, math.MaxUint64)
-		require.Equal(t, limit, sealCount)
-		require.EqualValues(t, drawCount-limit, countCongested(output))
-		require.Equal(t, expectedCode, output.Executed.Effects[0].Outcomes[0].Reason)
+	for _, testCase := range []struct {
+		rules        p.RulesVersion
+		paddingCount int
+	}{{p.Rules6, 0}, {p.Rules6, contract.CostlySlots - 2}, {p.Rules5, contract.CostlySlots - 1}} {
+		drawRaffles, limit := closeRaffles(t, testCase.rules)
+		for _, expectedCode := range []p.Code{market.CodeWrongSeal, p.CodeNone} {
+			output, sealCount := drawRaffles(func(uint64) bool { return expectedCode == market.CodeWrongSeal }, testCase.paddingCount)
+			sectionCount := (drawCount*(1+testCase.paddingCount)-1)/p.MaxBatchTransactions + 1
+			require.Equal(t, limit*sectionCount, sealCount, "%+v", testCase)
+			require.EqualValues(t, drawCount-sealCount, countCongested(output))
+			require.Equal(t, expectedCode, output.Executed.Effects[0].Outcomes[0].Reason)
+		}
 	}
 }
 
-// A Settler or an Opener prepays when its first transaction is passed over.
 func TestFailingDrawsDoNotDelayAValidOne(t *testing.T) {
-	drawRaffles, limit := closeRaffles(t)
-	output, sealCount := drawRaffles(func(drop uint64) bool { return drop < drawCount }, drawCount-3)
-	outcomes := output.Executed.Effects[0].Outcomes
-	require.Equal(t, p.CodeNone, outcomes[len(outcomes)-p.MaxAtomicSteps].Reason)
-	require.Equal(t, limit+4, sealCount, "the first draws, and the four that prepay")
+	drawRaffles, _ := closeRaffles(t, p.Rules6)
+	output, sealCount := drawRaffles(func(drop uint64) bool { return drop < drawCount }, contract.CostlySlots-1)
+	outcomes := output.Executed.Effects[len(output.Executed.Effects)-1].Outcomes
+	require.Equal(t, p.CodeNone, outcomes[len(outcomes)-contract.CostlySlots].Reason)
+	require.Equal(t, drawCount, sealCount)
 }
 
-func TestPrepaidDrawIsMalformedUnderEarlierRulesOrWithFewerSteps(t *testing.T) {
-	steps := client.PrepayCost(client.DrawRaffle(1, new(p.Seal)))
-	for _, testCase := range []struct {
-		rules    p.RulesVersion
-		steps    []market.Operation
-		expected p.Code
-	}{
-		{p.Rules6, steps, market.CodeUnknownDrop},
-		{p.Rules5, steps, p.CodeMalformed},
-		{p.Rules6, steps[1:], p.CodeMalformed},
-		{p.Rules6, append(slices.Clone(steps[1:]), steps[len(steps)-1]), p.CodeMalformed},
-	} {
-		s := newAtomicScenario(100, p.MaxAtomicSteps, 4)
-		s.committee.Parameters.RulesVersion = testCase.rules
-		outcomes := executeAndVerify(t, newCluster(t, s, 1, 1), s.newReference(t), makeBlock(1, p.MaxAtomicSteps, s.signAtomic(0, testCase.steps...)))
-		require.Equal(t, testCase.expected, outcomes[0].Reason)
+func TestDrawSharesNoTransactionWithAnotherOperation(t *testing.T) {
+	s := newAtomicScenario(100, p.MaxAtomicSteps, 4)
+	s.committee.Parameters.RulesVersion = p.LatestRules
+	steps := append(slices.Repeat([]market.Operation{client.Revoke()}, p.MaxAtomicSteps-1), client.DrawRaffle(1, new(p.Seal)))
+	outcomes := executeAndVerify(t, newCluster(t, s, 1, 1), s.newReference(t), makeBlock(1, p.MaxAtomicSteps, s.signAtomic(0, steps...)))
+	require.Equal(t, p.CodeMalformed, outcomes[0].Reason)
+}
+
+func TestOnlyAConditionalTransactionIsSkippedAsAlreadyDone(t *testing.T) {
+	const drop, conditionalNonce = 1, contract.MinConditionalNonce
+	for rules, lostCode := range map[p.RulesVersion]p.Code{p.Rules5: market.CodeDropEnded, p.Rules6: p.CodeAlreadyDone} {
+		s := newAtomicScenario(100, p.MaxBatchTransactions, 4)
+		s.committee.Parameters.RulesVersion = rules
+		sign := func(nonce uint64, isExpiring bool, operation market.Operation) p.RawTransaction {
+			transaction := p.Transaction{ChainID: s.committee.ChainID, Nonce: nonce, HasExpiringNonce: isExpiring, ExpiryMs: 2 * startTimeMs, Payload: operation.Encode()}
+			return transaction.Sign(keys[0])
+		}
+		transactions := []p.RawTransaction{
+			sign(0, true, client.CreateDrop(drop, client.DropTerms{Supply: 1})),
+			sign(conditionalNonce, true, client.EndDrop(drop)),
+			sign(conditionalNonce, true, client.EndDrop(drop)),
+			sign(2*conditionalNonce-1, true, client.EndDrop(drop)),
+			sign(conditionalNonce+1, false, client.EndDrop(drop)),
+			sign(conditionalNonce-1, true, client.EndDrop(drop)),
+			sign(2*conditionalNonce, true, client.EndDrop(drop)),
+		}
+		expected := []p.Code{p.CodeNone, p.CodeNone, p.CodeNonceUsed, lostCode, market.CodeDropEnded, market.CodeDropEnded, market.CodeDropEnded}
+		for index, outcome := range executeAndVerify(t, newCluster(t, s, 1, 1), s.newReference(t), makeBlock(1, len(transactions), transactions)) {
+			require.Equal(t, expected[index], outcome.Reason, "rules=%d index=%d", rules, index)
+		}
 	}
 }
 

@@ -1,7 +1,6 @@
 package execution_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
@@ -9,7 +8,6 @@ import (
 
 	"github.com/remint/remint/internal/market"
 	p "github.com/remint/remint/internal/protocol"
-	"github.com/remint/remint/internal/testing/knownissue"
 )
 
 // A congested skip returns its credit, which assumes that its chunk has paid CongestionLimit fees.
@@ -32,9 +30,6 @@ func TestCongestionOfAtomicTransactionsCostsAChainOfFees(t *testing.T) {
 		}
 	}
 	require.Equal(t, len(transactions), feeCount+congestedSlotCount)
-	var err error
-	if congestedSlotCount > 0 && feeCount < congestionLimit {
-		err = fmt.Errorf("feeCount=%d for congestedSlotCount=%d, expected at least %d", feeCount, congestedSlotCount, congestionLimit)
-	}
-	knownissue.ExpectFailure(t, err)
+	require.Positive(t, congestedSlotCount)
+	require.GreaterOrEqual(t, feeCount, congestionLimit)
 }

@@ -6,8 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/credit"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
 )
 
@@ -103,5 +106,28 @@ func TestSmallBatchesCostTheirMinimum(t *testing.T) {
 	}
 	if count, expected := f.exhaustCredit(0), credit.GetAuthorDebtLimit(f.committee)/4-requestCount*credit.GetMinBatchCost(); count != expected {
 		t.Fatalf("credit for %d transactions remains, expected %d", count, expected)
+	}
+}
+
+func TestSealCheckTakesItsSlotsInTheBatchAndTheCredit(t *testing.T) {
+	f := newFixture(t)
+	var draws []protocol.RawTransaction
+	for nonce := range uint64(protocol.MaxBatchTransactions) {
+		transaction := protocol.Transaction{ChainID: f.committee.ChainID, Nonce: nonce, Payload: market.Operation{Kind: market.DrawRaffle}.Encode()}
+		draws = append(draws, transaction.Sign(devkeys.DeriveAccountKey(protocol.Hash{}, 0)))
+	}
+	id := f.sendRequest(0, draws)
+	f.runFor(50 * time.Millisecond)
+	batch := f.getCertifiedBatch(id)
+	if count := f.refusals[id].AcceptedCount; count*contract.CostlySlots != len(draws) || len(batch.Transactions) != len(draws) {
+		t.Fatalf("AcceptedCount=%d in a batch of %d, expected %d slots for each draw", count, len(batch.Transactions), contract.CostlySlots)
+	}
+	for index, transaction := range batch.Transactions {
+		if transaction.IsPadding() == (index%contract.CostlySlots == 0) {
+			t.Fatalf("slot %d has %d bytes", index, len(transaction))
+		}
+	}
+	if count, expected := f.exhaustCredit(0), credit.GetAuthorDebtLimit(f.committee)/4-len(draws); count != expected {
+		t.Errorf("the remaining credit covers %d transactions, expected %d", count, expected)
 	}
 }

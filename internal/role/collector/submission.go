@@ -65,10 +65,12 @@ func (c *Collector) handleSubmit(gateway peer.ID, request *protocol.SubmitReques
 // acceptPrefix gives s the first transactions that fit one batch and the gateway's credit, and returns their number.
 func (c *Collector) acceptPrefix(s *submission, transactions []protocol.RawTransaction) (count int) {
 	available, total := c.credits.getAvailable(s.gateway), 0
-	freeCount := c.committee.Parameters.ChunkTransactions
+	freeCount, declared := c.committee.Parameters.ChunkTransactions, new(contract.DeclaredTransaction)
 	for _, transaction := range transactions[:min(len(transactions), freeCount)] {
-		cost := credit.GetTransactionCost(transaction)
-		freeCount -= transaction.CountOperations()
+		declared.ParseRaw(c.application, c.committee.ChainID, transaction)
+		slotCount := transaction.CountOperations() + declared.CountCostPadding(&c.committee.Parameters)
+		cost := max(credit.GetTransactionCost(transaction), slotCount)
+		freeCount -= slotCount
 		if freeCount < 0 || max(total+cost, credit.GetMinBatchCost()) > available {
 			break
 		}
@@ -83,22 +85,21 @@ func (c *Collector) acceptPrefix(s *submission, transactions []protocol.RawTrans
 func (c *Collector) selectValid(transactions []protocol.RawTransaction) ([]protocol.RawTransaction, int) {
 	parts := slices.Collect(slices.Chunk(transactions, checkPartSize))
 	validParts := make([][]protocol.RawTransaction, len(parts))
-	var recordCount atomic.Int64
+	var validCount, recordCount atomic.Int64
 	parallel.ForEach(len(parts), func(partIndex int) {
+		var padded []protocol.RawTransaction
 		for index, checked := range contract.CheckTransactions(c.application, c.committee.ChainID, parts[partIndex]) {
 			if checked.Code == protocol.CodeNone {
-				validParts[partIndex] = append(validParts[partIndex], parts[partIndex][index])
+				padded = protocol.AppendWithPadding(padded, parts[partIndex][index])
+				padded = append(padded, make([]protocol.RawTransaction, checked.CountCostPadding(&c.committee.Parameters))...)
+				validCount.Add(1)
 				recordCount.Add(int64(checked.CountLogRecords()))
 			}
 		}
+		validParts[partIndex] = padded
 	})
-	valid := slices.Concat(validParts...)
-	c.metrics.invalidTransactions.Add(float64(len(transactions) - len(valid)))
-	padded := make([]protocol.RawTransaction, 0, len(valid))
-	for _, transaction := range valid {
-		padded = protocol.AppendWithPadding(padded, transaction)
-	}
-	return padded, int(recordCount.Load())
+	c.metrics.invalidTransactions.Add(float64(len(transactions) - int(validCount.Load())))
+	return slices.Concat(validParts...), int(recordCount.Load())
 }
 
 // resolveSubmission answers s, whose batch is now certified or abandoned, or which needs none.

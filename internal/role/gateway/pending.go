@@ -57,6 +57,8 @@ type pendingTransaction struct {
 	usesOwnCredit bool
 	// wasExecutable is set if the sealed state admitted the transaction, so that its account has signed it.
 	wasExecutable bool
+	// costPadding is that of the verdict.
+	costPadding int
 	// congestionBackoff is the bound of the last backoff, which ended at retriedAt.
 	congestionBackoff time.Duration
 	retriedAt         time.Time
@@ -65,8 +67,8 @@ type pendingTransaction struct {
 // getLimits returns the limits of the address that submitted p first.
 func (p *pendingTransaction) getLimits() *clientLimits { return p.waiters[0].submission.limits }
 
-// getCost returns the credit that p needs, which is its number of operations.
-func (p *pendingTransaction) getCost() int { return p.waiters[0].operationCount }
+// getCost returns the credit that p needs, which is its number of slots in a batch.
+func (p *pendingTransaction) getCost() int { return p.waiters[0].operationCount + p.costPadding }
 
 // setState ends the attempt of p, if it has one.
 func (p *pendingTransaction) setState(state pendingState) {

@@ -24,6 +24,8 @@ type verdict struct {
 	account, payer uint64
 	// parties is nil unless the transaction is atomic.
 	parties []protocol.Party
+	// costPadding is the result of CountCostPadding.
+	costPadding int
 	// code is the skip code in the sealed state at height, or CodeNone.
 	height      uint64
 	code        protocol.Code
@@ -57,7 +59,7 @@ func (g *Gateway) checkAgainstState(checked []contract.DeclaredTransaction, verd
 		get := func(key state.Key) []byte { return trie.Get(key).Value }
 		for index := range checked {
 			transaction, v := &checked[index], &verdicts[index]
-			v.id, v.height = transaction.ID, height
+			v.id, v.height, v.costPadding = transaction.ID, height, transaction.CountCostPadding(&g.latest.Load().Parameters)
 			v.code, _ = contract.CheckAdmission(get, transaction, seal.Header.TimeMs, &g.latest.Load().Parameters)
 			v.account, v.payer, v.expiresSoon = transaction.Account, transaction.GetPayer(), transaction.ExpiryMs < seal.Header.TimeMs+minLifetimeMs
 			if transaction.Atomic != nil {
@@ -98,7 +100,7 @@ func (g *Gateway) applyVerdicts(parts []admittedPart, verdicts []verdict) {
 				g.addUpdate(w, *v.answer)
 			case p != nil:
 				g.addCopy(p, w)
-			case !v.isDoubtful() || g.admitDoubtful(v, w.operationCount, s.limits, now):
+			case !v.isDoubtful() || g.admitDoubtful(v, w.operationCount+v.costPadding, s.limits, now):
 				if p = g.addPending(raw, v, w); v.isDoubtful() || g.credits.spendOrWait(p) {
 					funded = append(funded, p)
 				}

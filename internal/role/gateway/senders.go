@@ -97,7 +97,7 @@ func (p *pendingTransaction) visitSigners(yield func(*sender) bool) {
 }
 
 func (c *senderCredits) attachSigners(p *pendingTransaction, v *verdict) {
-	p.sender = c.attachSender(v.account)
+	p.sender, p.costPadding = c.attachSender(v.account), v.costPadding
 	if v.payer != v.account {
 		p.sponsor = c.attachSender(v.payer)
 	}
@@ -162,7 +162,7 @@ func (c *senderCredits) recordOutcome(p *pendingTransaction, code protocol.Code)
 	}
 	if code.Status() != protocol.StatusSkipped {
 		c.refundFee(p)
-		c.addCredit(&p.getLimits().skips, p, 1)
+		p.getLimits().skips.Add(c.height, float64(p.getCost()-p.costPadding))
 	} else if p.usesOwnCredit {
 		c.addCredit(&p.getLimits().skips, p, -1)
 		if p.sponsor != nil && code.IsCausedBySponsor() {
@@ -173,9 +173,16 @@ func (c *senderCredits) recordOutcome(p *pendingTransaction, code protocol.Code)
 	}
 }
 
-// refundFee adds the same net credit with and without a sponsor, who gets half of it.
+// refundFee adds the same net credit with and without a sponsor, who gets half of it. The fee of a costly operation
+// returns only its cost, as it does at the collector.
 func (c *senderCredits) refundFee(p *pendingTransaction) {
 	switch {
+	case p.costPadding > 0 && p.usesOwnCredit:
+		for signer := range p.visitSigners {
+			c.addCredit(&signer.balance, p, 1)
+		}
+	case p.costPadding > 0:
+		c.addCredit(&c.common, p, 1)
 	case p.sponsor == nil:
 		c.addCredit(&p.sender.balance, p, senderReward)
 		c.addCredit(&c.common, p, commonReward)

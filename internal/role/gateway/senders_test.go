@@ -2,9 +2,11 @@ package gateway_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/credit"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
@@ -83,6 +85,29 @@ func TestAnonymousPeerCannotSpendTheCreditOfCollectors(t *testing.T) {
 	limit := uint64(len(n.committee.Collectors) * credit.GetAuthorDebtLimit(n.committee) / 3)
 	if count := g.GetStatus().Tip.OrderedTransactions; count == 0 || count > limit {
 		t.Errorf("%d unpaid transactions were ordered, expected 1 to %d", count, limit)
+	}
+	n.requirePayingBurst(g)
+}
+
+func TestSealChecksAreNeverCongestedAndLeaveNoDebt(t *testing.T) {
+	const account = 10
+	n := newNetwork(t, keyedAccountCount)
+	g, draws := n.addGateway(gateway.Start), make([]protocol.RawTransaction, 600)
+	for nonce := range draws {
+		transaction := protocol.Transaction{
+			ChainID: n.committee.ChainID, Account: account, Nonce: uint64(nonce), ExpiryMs: math.MaxUint64,
+			Payload: market.Operation{Kind: market.DrawRaffle}.Encode(),
+		}
+		draws[nonce] = transaction.Sign(devkeys.DeriveAccountKey(protocol.Hash{}, account))
+	}
+	// Their fees earn no credit either, so the rate cannot grow.
+	for request := range slices.Chunk(draws, 200) {
+		for index, update := range n.submitAndWait(g, request...) {
+			n.requireReceipt(update, request[index], market.CodeWrongDropKind)
+		}
+	}
+	if count, expected := g.GetStatus().Tip.OrderedTransactions, uint64(len(draws)*contract.CostlySlots); count != expected {
+		t.Errorf("OrderedTransactions=%d, expected %d", count, expected)
 	}
 	n.requirePayingBurst(g)
 }

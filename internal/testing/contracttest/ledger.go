@@ -80,7 +80,7 @@ func (l *Ledger) applyChanges(changes map[state.Key][]byte) {
 // ExecuteTransaction applies transaction as one at the start of a batch, with its padding. The digest is that of
 // its first operation, or zero if it is skipped.
 func (l *Ledger) ExecuteTransaction(transaction *contract.DeclaredTransaction) (protocol.Outcome, protocol.Hash) {
-	outcome, digests := l.executeCopy(transaction, 0, protocol.CodeNone)
+	outcome, digests := l.executeCopy(transaction, 0, 0, protocol.CodeNone)
 	l.copies = append(l.copies, executedCopy{transaction.Transaction, outcome})
 	return outcome, append(digests, protocol.Hash{})[0]
 }
@@ -110,7 +110,7 @@ func (l *Ledger) ExecuteChunk(
 		} else if index+len(transaction.Steps) > endIndex {
 			positionCode = protocol.CodeCongested
 		}
-		outcome, added := l.executeCopy(&transaction, index, positionCode)
+		outcome, added := l.executeCopy(&transaction, index, paddingCounts[int(trim.Leading)+index], positionCode)
 		outcomes, digests = append(outcomes, outcome), append(digests, added...)
 		l.copies = append(l.copies, executedCopy{transaction.Transaction, outcome})
 	}
@@ -126,9 +126,10 @@ func listSteps(transaction *contract.DeclaredTransaction) []contract.DeclaredSte
 	return transaction.Steps
 }
 
-// executeCopy applies transaction at index of its chunk. positionCode is the code with which that position skips it.
+// executeCopy applies transaction at index of its chunk, before paddingCount empty ones. positionCode is the code with which
+// that position skips it.
 func (l *Ledger) executeCopy(
-	transaction *contract.DeclaredTransaction, index int, positionCode protocol.Code,
+	transaction *contract.DeclaredTransaction, index, paddingCount int, positionCode protocol.Code,
 ) (protocol.Outcome, []protocol.Hash) {
 	h := &host{ledger: l, changes: map[state.Key][]byte{}}
 	var admissionKeys []state.Key
@@ -139,12 +140,15 @@ func (l *Ledger) executeCopy(
 	code, metering := contract.CheckAdmission(readForAdmission, transaction, l.TimeMs, &l.Parameters)
 	if cmp.Or(code, positionCode) != protocol.CodeNone {
 		return protocol.Outcome{Reason: cmp.Or(code, positionCode)}, nil
+	} else if transaction.IsAlreadyDone(readForAdmission, l.Parameters.RulesVersion) {
+		return protocol.Outcome{Reason: protocol.CodeAlreadyDone}, nil
 	}
 	h.depth, h.senderDepth = l.measureDepth(transaction, admissionKeys)
-	if h.depth > l.Parameters.CongestionLimit || l.logRecordCount+transaction.CountLogRecords() > protocol.MaxChunkLogRecords {
+	if h.depth > l.Parameters.CongestionLimit+transaction.GetExemptDepth(l.Parameters.RulesVersion) ||
+		l.logRecordCount+transaction.CountLogRecords() > protocol.MaxChunkLogRecords {
 		return protocol.Outcome{Reason: protocol.CodeCongested}, nil
 	}
-	if transaction.IsCostlyIn(h.Read) {
+	if required := transaction.CountCostPadding(&l.Parameters); transaction.IsCostly && (required == 0 || paddingCount < required) {
 		l.costlyCount++
 		if l.costlyCount > l.Parameters.CongestionLimit {
 			return protocol.Outcome{Reason: protocol.CodeCongested}, nil

@@ -111,6 +111,9 @@ func formatLines(genesis, committee *protocol.Committee, block *client.SealedBlo
 				lines = appendSteps(lines, committee, &transaction.Transaction, effects.Outcomes[index], event.Steps)
 				paddingCount = len(transaction.Atomic.Steps) - 1
 			}
+			if committee != nil {
+				paddingCount += contract.DeclareTransaction(market.Application{}, transaction).CountCostPadding(&committee.Parameters)
+			}
 			lines = appendTransaction(appendSale(lines, event), &transaction, &operation, code)
 		}
 	}

@@ -33,7 +33,6 @@ type (
 		IsGrantable    bool              `json:"isGrantable,omitempty"`
 		IsExclusive    bool              `json:"isExclusive,omitempty"`
 		Allocated      string            `json:"allocated,omitempty"`
-		IsCostly       bool              `json:"isCostly,omitempty"`
 		ItemEffect     market.ItemEffect `json:"itemEffect,omitempty"`
 		Amounts        string            `json:"amounts,omitempty"`
 		Escrow         market.EscrowFlow `json:"escrow,omitempty"`
@@ -113,7 +112,7 @@ func describeDefinition(kind market.OperationKind) sdkDefinition {
 	described := sdkDefinition{
 		Defaults: convertNames(d.Defaults), HasExistingKey: d.KeyArgument == market.ExistingKey,
 		IsGrantable: slices.Contains(market.ListGrantableKinds(), kind), IsExclusive: isExclusive(kind),
-		Allocated: d.AllocatedName, IsCostly: d.IsCostly, ItemEffect: d.ItemEffect, Escrow: d.Escrow, Counterparties: convertNames(d.Counterparties),
+		Allocated: d.AllocatedName, ItemEffect: d.ItemEffect, Escrow: d.Escrow, Counterparties: convertNames(d.Counterparties),
 	}
 	if d.Amounts != nil {
 		described.Amounts = d.Amounts.Name

@@ -156,7 +156,7 @@ func (m *model) findSkipCode(record *Record) string {
 		}
 	}
 	if !record.Sponsor.IsSet {
-		return ""
+		return m.findDoneCode(record)
 	}
 	sponsor := record.Sponsor.Value
 	code := m.findSignerCode(sponsor, []string{record.SponsorKey}, "sponsor", operations)
@@ -167,6 +167,31 @@ func (m *model) findSkipCode(record *Record) string {
 		return "wrong_sponsor_key"
 	case !m.coversFees(sponsor, operations):
 		return "sponsor_cannot_pay"
+	}
+	return m.findDoneCode(record)
+}
+
+// findDoneCode returns "already_done" if record is a conditional transaction whose operation has been done, or else "".
+func (m *model) findDoneCode(record *Record) string {
+	target := m.drops[record.Drop]
+	if m.rulesVersion < 6 || record.NonceExpiryMs == 0 || record.Nonce < 1<<52 || record.Nonce >= 1<<53 || target == nil {
+		return ""
+	}
+	r, p, isDone := target.raffle, m.findPack(record.Drop), false
+	switch record.Op {
+	case "end_drop":
+		isDone = target.isEnded
+	case "close_raffle":
+		isDone = r != nil && r.closeHeight != 0
+	case "draw_raffle":
+		isDone = r != nil && r.seed != nil
+	case "award_entry", "refund_entry":
+		isDone = r != nil && record.Entry < uint64(len(r.entries)) && r.entries[record.Entry].isSettled
+	case "deliver_pack":
+		isDone = p != nil && record.Opening < uint64(len(p.openings)) && p.openings[record.Opening].isDelivered
+	}
+	if isDone {
+		return "already_done"
 	}
 	return ""
 }
@@ -224,7 +249,7 @@ func (m *model) isSkipPossible(record *Record, stateCode string) bool {
 	case "wrong_key", "recovery_pending", "recovery_not_due":
 		return m.hasAccount(record.Account)
 	case "wrong_sponsor_key":
-		return stateCode == "" || stateCode == record.Code || stateCode == "sponsor_cannot_pay"
+		return stateCode == "" || stateCode == record.Code || stateCode == "sponsor_cannot_pay" || stateCode == "already_done"
 	case "congested", "missing_padding":
 		return stateCode == ""
 	}

@@ -320,7 +320,7 @@ func (m *model) deliverPack(record *Record) string {
 	return ""
 }
 
-// savePackState is the part of saveState for packs. A reveal_packs is always the last operation of its transaction.
+// savePackState is the part of saveState for packs. A reveal_packs is always the only operation of its transaction.
 func (m *model) savePackState(undo *undoLog, operation *Record) {
 	saveEntry(undo, m.packDrafts, purchaseKey{operation.Pack.Value, operation.Account})
 	p := m.findPack(operation.Drop)

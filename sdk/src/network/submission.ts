@@ -1,6 +1,6 @@
 import { Code, ConnectError } from "@connectrpc/connect";
 import { hexToBytes } from "@noble/hashes/utils.js";
-import { ExpiredError, InvalidProofError, NonceEvictedError, NonceUsedError } from "../errors.js";
+import { ExpiredError, InvalidProofError, NonceEvictedError, NonceUsedError, RefusalError } from "../errors.js";
 import type { Party } from "../protocol/atomic.js";
 import { queryNonceStatus } from "../protocol/nonce.js";
 import type { Receipt } from "../protocol/receipt.js";
@@ -128,6 +128,9 @@ export class Submission {
   /** Returns the receipt, throws a proven failure, or returns undefined to continue. attempt is undefined after hedgeDelayMs. */
   private async evaluateAttempt(attempt: Attempt | undefined, roundCount: number): Promise<Receipt | undefined> {
     if (attempt && "receipt" in attempt) return attempt.receipt;
+    // This skip is final. The nonce was unused at its height, and no later state lets the operation succeed.
+    if (attempt && "code" in attempt && attempt.code === "already_done" && attempt.skippedHeight !== undefined)
+      throw new RefusalError(attempt.code, attempt.skippedHeight, "another transaction has done the operation");
     let isRefused = false;
     if (attempt) {
       this.isInDoubt ||=

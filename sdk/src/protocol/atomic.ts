@@ -51,10 +51,7 @@ export function encodeAtomic(parties: readonly Party[], inputSteps: readonly Ste
   const steps = inputSteps.map(({ account, operation }) => ({ account: convertUint64("account", account), operation }));
   const defect = findDefect({ op: "atomic", parties, steps });
   if (defect) throw new RangeError(`invalid atomic transaction: ${defect}`);
-  const exclusive = steps.find(({ operation: { op } }, index) => {
-    const { isExclusive, isCostly } = getDefinition(op);
-    return isExclusive && !(isCostly && index === MAX_STEPS - 1);
-  });
+  const exclusive = steps.find(({ operation }) => getDefinition(operation.op).isExclusive);
   if (exclusive && steps.length > 1)
     throw new RangeError(`${exclusive.operation.op} must be the only operation of its transaction`);
   const encodeKeys = (party: Party) => encodeList(party.publicKeys, (key) => encodeAccountKey("publicKey", key));

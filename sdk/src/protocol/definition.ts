@@ -48,8 +48,6 @@ export interface Definition {
   isGrantable?: true;
   /** The operation must be the only one of its transaction. */
   isExclusive?: true;
-  /** The operation checks a seal. Although it isExclusive, it may be the last of 16 operations. */
-  isCostly?: true;
   /** What Receipt.allocated is. */
   allocated?: "serial" | "entry" | "opening" | "new_account";
   /** What a success does to the item whose serial is a field, or is allocated. */

@@ -616,7 +616,7 @@ export const DEFINITIONS: Record<Operation["op"], Definition> = {
   create_raffle: {"layouts":[{"prefix":[41,0],"fields":["drop","supply","price","limit","royaltyBps","startTimeMs","metadata","endTimeMs"],"rules":3},{"prefix":[41,1],"fields":["drop","supply","price","limit","royaltyBps","startTimeMs","metadata","endTimeMs","cosigner"],"rules":3},{"prefix":[41,2],"fields":["drop","supply","price","limit","royaltyBps","startTimeMs","metadata","endTimeMs"],"options":["cosigner","royaltyPayees","saleOnly","minRoyalty","authority","set","slots"],"rules":6}],"defaults":["limit","royaltyBps","startTimeMs","metadata"],"isGrantable":true,"writes":[[2,"drop",0,0],[2,"set",66,0],[130,"drop",0,"sender"]]},
   enter_raffle: {"layouts":[{"prefix":[45,0],"fields":["drop","maxPrice"],"rules":3},{"prefix":[45,1],"fields":["drop","maxPrice","creator"],"rules":3},{"prefix":[45,2],"fields":["drop","maxPrice"],"options":["creator","acceptTerms"],"rules":6}],"isGrantable":true,"allocated":"entry","amounts":"drop","escrow":"deposit","reads":[[2,"drop",0,0]]},
   close_raffle: {"layouts":[{"prefix":[46],"fields":["drop"],"rules":3}],"isGrantable":true,"reads":[[2,"drop",0,0]],"writes":[[2,"drop",6,0]]},
-  draw_raffle: {"layouts":[{"prefix":[47],"fields":["drop","seal"],"rules":3}],"isGrantable":true,"isExclusive":true,"isCostly":true},
+  draw_raffle: {"layouts":[{"prefix":[47],"fields":["drop","seal"],"rules":3}],"isGrantable":true,"isExclusive":true},
   award_entry: {"layouts":[{"prefix":[48],"fields":["drop","entry","serial"],"rules":3}],"isGrantable":true,"itemEffect":"mint","amounts":"entry","escrow":"payment","counterparties":["event.buyer"],"reads":[[2,"drop",0,0]],"writes":[[2,"drop",4,"entry"],[2,"drop",2,"serial"]]},
   refund_entry: {"layouts":[{"prefix":[49],"fields":["drop","entry"],"rules":3}],"isGrantable":true,"amounts":"entry","escrow":"refund","counterparties":["event.buyer"],"reads":[[2,"drop",0,0]],"writes":[[2,"drop",4,"entry"]]},
   issue: {"layouts":[{"prefix":[50],"fields":["to","amount","reference"],"rules":3}],"isGrantable":true,"counterparties":["to"],"writes":[[3,"reference"]]},
@@ -641,7 +641,7 @@ export const DEFINITIONS: Record<Operation["op"], Definition> = {
   hold_funds: {"layouts":[{"prefix":[58],"fields":["owner","amount","reference"],"rules":6}],"isGrantable":true,"counterparties":["owner"],"writes":[[150,"reference","sender"]]},
   release_funds: {"layouts":[{"prefix":[59],"fields":["owner","to","amount","reference"],"rules":6}],"isGrantable":true,"counterparties":["owner","to"],"writes":[[150,"reference","sender"]]},
   open_pack: {"layouts":[{"prefix":[13],"fields":["drop","serial"],"rules":6}],"isGrantable":true,"allocated":"opening","itemEffect":"change","writes":[[2,"drop",2,"serial"]]},
-  reveal_packs: {"layouts":[{"prefix":[14],"fields":["drop","openHeight","seal"],"rules":6}],"isGrantable":true,"isExclusive":true,"isCostly":true},
+  reveal_packs: {"layouts":[{"prefix":[14],"fields":["drop","openHeight","seal"],"rules":6}],"isGrantable":true,"isExclusive":true},
   deliver_pack: {"layouts":[{"prefix":[15],"fields":["drop","opening","openHeight","to","contents"],"rules":6}],"isGrantable":true,"itemEffect":"mint","counterparties":["to"],"writes":[[2,"drop",34,"opening"]]},
 };
 
@@ -738,4 +738,5 @@ export const OUTCOME_CODES = {
   107: "too_few_signatures",
   108: "sponsor_over_limit",
   109: "missing_padding",
+  110: "already_done",
 } as const;
