@@ -46,6 +46,7 @@ const (
 // The incidents, which may explain a late height. Those of a process or a view have height 0.
 const (
 	CertificateMissing Kind = "certificate_missing"
+	LeaderRejected     Kind = "leader_rejected"
 	NullifyVote        Kind = "nullify_vote"
 	BlockAbandoned     Kind = "block_abandoned"
 	Widened            Kind = "widened"

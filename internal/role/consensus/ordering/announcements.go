@@ -28,13 +28,12 @@ type announcer struct {
 	inactiveHeight uint64
 }
 
-// RequestAnnouncements is called repeatedly before the node builds a block, at least delay before that. The request
-// also gets it the authors' own certificates, so it is sent without a token too, but not if all collectors share a
-// site.
-func (o *Orderer) RequestAnnouncements(delay time.Duration) {
+// RequestAnnouncements is called before each block that the node builds. The request also gets it the authors' own
+// certificates, so it is sent without a token too, but not if all collectors share a site.
+func (o *Orderer) RequestAnnouncements() {
 	now := o.env.Now()
 	remaining := o.announcementsEndAt.Sub(now)
-	if remaining > min(delay, o.getBlockInterval()) {
+	if remaining > o.getBlockInterval()*3/2 {
 		return
 	}
 	o.announcementsEndAt = now.Add(protocol.AnnouncementViews * o.getBlockInterval())

@@ -35,14 +35,14 @@ type inbox struct {
 	isVerifying   bool
 }
 
-// handleNotice queues a certificate from a member of its author's cluster, or an awaited one from a consensus node.
+// handleNotice queues a certificate from a member of its author's cluster, or from a consensus node.
 func (o *Orderer) handleNotice(sender peer.ID, message *protocol.CertificateNotice) {
 	certificate, pendingCount := &message.Certificate, o.inbox.pendingCounts[sender]
 	if pendingCount >= o.pool.getAuthorQuota() || o.inbox.bans.IsBanned(o.env, sender) || !o.needsCertificate(certificate) {
 		return
 	}
 	cluster := o.Committee.GetCluster(certificate.Header.Author)
-	isExpected := sender.Role == peer.Collector && slices.Contains(cluster, sender.Index) || sender.Role == peer.Consensus && o.isAwaited(certificate.Header)
+	isExpected := sender.Role == peer.Collector && slices.Contains(cluster, sender.Index) || sender.Role == peer.Consensus
 	if !isExpected || len(certificate.Collectors) > len(cluster) || len(certificate.Executors) > len(o.Committee.Executors) {
 		return
 	}

@@ -87,6 +87,10 @@ type Orderer struct {
 	waitingBlocks      []*waitingBlock
 	failures           failureBudget
 	lateCertificates   prometheus.Counter
+	// watchedLeader is that of the last call of MeasureLateness.
+	watchedLeader peer.ID
+	// sealingDueAt is zero, or when that leader is late with a decision or with demotion reports.
+	sealingDueAt time.Time
 	// ordered holds the finalized batches that have not expired, by ExpiryHeight.
 	ordered map[uint64]map[protocol.BatchHeader]struct{}
 	// convictionCount is the number of convicted executors when the pool was last checked.
@@ -155,15 +159,6 @@ func (o *Orderer) GetBacklog() uint64 {
 	tip := o.Chain.GetTip()
 	sealedHeight := min(max(o.Sealer.GetLatestSeal().Header.Height, tip.ChainState.SealedHeight), tip.Height)
 	return o.pool.countOrderable(tip.Height+1) + tip.OrderedTransactions - o.getHeader(nil, sealedHeight).OrderedTransactions
-}
-
-// GetLongestWait returns the age of the oldest certificate whose batch is not finalized, or 0.
-func (o *Orderer) GetLongestWait() (wait time.Duration) {
-	now := o.env.Now()
-	for _, e := range o.pool.queue {
-		wait = max(wait, now.Sub(e.arrivedAt))
-	}
-	return wait
 }
 
 // getBlock returns the block at height in the finalized chain extended by ancestors. A read error

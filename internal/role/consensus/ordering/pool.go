@@ -28,6 +28,7 @@ type entry struct {
 	// requesters holds the consensus nodes whose CertificateRequest has been answered.
 	requesters        bitmap.Bitmap
 	proposed, removed bool
+	watch             batchWatch
 }
 
 type authorState struct {

@@ -49,10 +49,13 @@ func (o *Orderer) VerifyBlock(ancestors []*protocol.Block, block *protocol.Block
 			unverified = append(unverified, &batchCertificates[index])
 		}
 		e := o.pool.entries[certificate.Header]
-		if e != nil && !e.proposed {
-			e.proposed = true
+		if e == nil {
+			continue
+		}
+		if !e.proposed {
 			o.proposalTimer.Observe(o.env.Now().Sub(e.arrivedAt))
 		}
+		e.proposed, e.watch.isProposed = true, true
 	}
 	seal := block.Payload.Seal
 	if seal != nil && o.verifiedSeals[seal.Header.Height%recentSealCount] == makeSealKey(seal) {

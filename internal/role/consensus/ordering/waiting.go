@@ -91,10 +91,6 @@ func (o *Orderer) handleCertificateRequest(sender peer.ID, request *protocol.Cer
 	o.env.Send(&protocol.CertificateNotice{Certificate: *e.certificate}, sender)
 }
 
-func (o *Orderer) isAwaited(header protocol.BatchHeader) bool {
-	return slices.ContainsFunc(o.waitingBlocks, func(block *waitingBlock) bool { return slices.Contains(block.batches, header) })
-}
-
 func (o *Orderer) releaseWaitingBlocks() {
 	var released []*waitingBlock
 	o.waitingBlocks = slices.DeleteFunc(o.waitingBlocks, func(block *waitingBlock) bool {

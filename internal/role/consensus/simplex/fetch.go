@@ -96,10 +96,11 @@ func (f *fetcher) requestMissingCertificates() {
 	}
 	latency := f.pacemaker.latency
 	f.certificateRetry.update(f.env, [2]protocol.View{f.views.current, fromView}, latency, 3*latency, func() {
+		proposal := f.views.getProposal(f.views.current)
 		recipients := f.choosePeers(hedgeCount, func(index int) bool {
 			state := &f.peers.states[index]
 			return state.view > f.views.current || fromView < f.views.current &&
-				(index == f.views.getLeader(f.views.current) || f.views.notarized.View < fromView && state.latestVotes[Finalize].View >= fromView)
+				(proposal != nil && index == proposal.proposer || f.views.notarized.View < fromView && state.latestVotes[Finalize].View >= fromView)
 		})
 		for _, id := range recipients {
 			f.sources[id.Index].certificatesRequested = true

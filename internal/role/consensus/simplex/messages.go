@@ -104,16 +104,16 @@ func (m *Proposal) Code(c *wire.Codec) {
 	m.Attachments.Code(c)
 }
 
-// Delegation names the leader of a view that the schedule gives to the sender. Only the connection authenticates it.
-type Delegation struct {
-	View   protocol.View
-	Leader int
+// TermClaim is a node's state in the election of one period. Only the connection authenticates it.
+type TermClaim struct {
+	// Term is the one whose leader the node follows. RequestedTerm counts only if it is higher.
+	Term, RequestedTerm uint16
 }
 
 // Code implements wire.Coder.
-func (d *Delegation) Code(c *wire.Codec) {
-	wire.Uint(c, &d.View)
-	wire.Uint(c, &d.Leader)
+func (t *TermClaim) Code(c *wire.Codec) {
+	wire.Uint(c, &t.Term)
+	wire.Uint(c, &t.RequestedTerm)
 }
 
 // Votes carries the sender's votes to every node.
@@ -126,9 +126,10 @@ type Votes struct {
 	MeanRoundTripMs uint16
 	// VoteDelayUs is the sender's claim about the mean time that it takes to sign and sync a vote.
 	VoteDelayUs uint32
-	// Delegations holds those of the sender's views from View on.
-	Delegations []Delegation
-	Votes       []Vote
+	// Claims holds those for the period of View and the next. Revision orders the messages of one process.
+	Claims   [2]TermClaim
+	Revision uint64
+	Votes    []Vote
 	// Hints holds the hints of the signatures of a prefix of Votes.
 	Hints []bls.Hint
 }
@@ -149,7 +150,10 @@ func (m *Votes) Code(c *wire.Codec) {
 	wire.Uint(c, &m.AbstainsThroughView)
 	wire.Uint(c, &m.MeanRoundTripMs)
 	wire.Uint(c, &m.VoteDelayUs)
-	wire.List(c, &m.Delegations, delegationDistance+1)
+	for index := range m.Claims {
+		m.Claims[index].Code(c)
+	}
+	wire.Uint(c, &m.Revision)
 	wire.List(c, &m.Votes, maxMessageVotes)
 	wire.List(c, &m.Hints, maxMessageVotes)
 }

@@ -28,7 +28,7 @@ type localVoter struct {
 	blocks    *blockStore
 	rejoin    *rejoiner
 	pacemaker *pacemaker
-	delegator *delegator
+	elector   *elector
 	relay     *relay.Relay
 	// onVote is called with each synced vote in an open view.
 	onVote func(voter int, vote Vote, hint bls.Hint)
@@ -181,12 +181,20 @@ func (v *localVoter) sendVotes(votes []hintedVote) {
 
 // completeMessage sets the fields of message that describe this node.
 func (v *localVoter) completeMessage(message *Votes) {
-	message.View, message.Delegations = v.views.current, slices.Clone(v.delegator.pending)
+	message.View = v.views.current
+	v.elector.writeClaims(message)
 	message.MeanRoundTripMs = uint16(min(v.pacemaker.roundTrips.mean.Milliseconds(), math.MaxUint16))
 	message.VoteDelayUs = uint32(v.pacemaker.voteDelay.Microseconds())
 	if v.rejoin.record.mayHaveForgotten(Notarize, v.views.current) {
 		message.AbstainsThroughView = v.rejoin.record.floor.View + forgottenViews[Notarize]
 	}
+}
+
+// sendClaims sends a message without votes, and past the combiners.
+func (v *localVoter) sendClaims() {
+	message := &Votes{}
+	v.completeMessage(message)
+	v.env.Send(message, v.others...)
 }
 
 // flushVotes sends the outgoing votes. Nullify votes bypass the combiners, because few of them can already decide a view.

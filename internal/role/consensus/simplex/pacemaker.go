@@ -16,6 +16,10 @@ const (
 	idleBlockIntervals = 2
 	// minLatency is the lowest estimate of one voting round.
 	minLatency = 25 * time.Millisecond
+	// minLeaderSlack is the least pause for which a leader is replaced. That takes about as long.
+	minLeaderSlack = 60 * time.Millisecond
+	// failuresPerBatchTimeout replaced leaders add one batch timeout to that of their successors.
+	failuresPerBatchTimeout = 8
 	// latencyFactor is the number of voting rounds that a view may take beyond the idle interval.
 	latencyFactor  = 4
 	backoffFactor  = 1.5
@@ -42,10 +46,13 @@ type pacemaker struct {
 	voteDelay time.Duration
 	// roundTrips is measured at the start of each view.
 	roundTrips roundTrips
-	// timeoutCount counts the views that timed out since the last finalization, and proposedTimeoutCount
+	// timeoutCount counts the views and leaders that timed out since the last finalization, and proposedTimeoutCount
 	// those of them whose proposal came before or after the timeout.
 	timeoutCount, proposedTimeoutCount int
 	faultBound                         int
+	// leaderFailureCount counts the leaders that were replaced for a failure in failedPeriod.
+	leaderFailureCount int
+	failedPeriod       uint64
 	// returnedPeers holds the nodes whose return has reset those counts since the last finalization.
 	returnedPeers bitmap.Bitmap
 	// isStalled is true if a view has timed out since the highest notarization.
@@ -67,13 +74,35 @@ func newPacemaker(committee *protocol.Committee) *pacemaker {
 
 func (p *pacemaker) getBaseTimeout() time.Duration { return p.idleInterval + latencyFactor*p.latency }
 
-// getTimeout returns the time for a view that has a proposal.
+// getTimeout returns the time for a view.
 func (p *pacemaker) getTimeout() time.Duration { return p.applyBackoff(p.getBaseTimeout()) }
 
-// getProposalTimeout returns the time for the proposal of a leader that has work. It enters the view
-// within one voting round of this node, and its proposal takes another.
+// getProposalTimeout returns the time by which a proposal may be late.
 func (p *pacemaker) getProposalTimeout() time.Duration {
-	return p.applyBackoff(max(2*p.latency, latencyFactor*minLatency))
+	return p.applyBackoff(p.getLeaderSlack())
+}
+
+// getLeaderSlack depends on nothing that a leader can influence. It grows with this node's vote delay, because the leader's
+// machine is probably like this one.
+func (p *pacemaker) getLeaderSlack() time.Duration { return minLeaderSlack + 2*p.voteDelay }
+
+// getBatchTimeouts returns the time after which a batch should have been proposed, and the time for its notarization once the
+// leader was sent its certificate. The latter grows with the failures of period, in case no leader can meet it.
+func (p *pacemaker) getBatchTimeouts(period uint64) (forwardDelay, timeout time.Duration) {
+	forwardDelay = p.roundTrips.longest + p.blockInterval
+	timeout = forwardDelay + p.getLeaderSlack()
+	if period == p.failedPeriod {
+		timeout += timeout * time.Duration(p.leaderFailureCount) / failuresPerBatchTimeout
+	}
+	return forwardDelay, p.applyBackoff(timeout)
+}
+
+func (p *pacemaker) recordLeaderFailure(period uint64) {
+	if period != p.failedPeriod {
+		p.failedPeriod, p.leaderFailureCount = period, 0
+	}
+	p.leaderFailureCount++
+	p.timeoutCount++
 }
 
 // applyBackoff lengthens timeout once the timeouts have proved too short: two views with a proposal timed
@@ -112,13 +141,12 @@ func (e *Engine) enterView() {
 	}
 	e.views.current, e.pacemaker.enteredAt = view, e.env.Now()
 	e.pacemaker.roundTrips = e.measureRoundTrips()
-	e.delegator.delegateViews()
+	e.elector.updateTerms()
 	e.startViewTimer()
 }
 
 func (e *Engine) startViewTimer() {
-	proposalTimeout := e.pacemaker.getProposalTimeout() + e.getMaxProposalDelay(e.views.notarized.BlockID)
-	e.viewTimer.set(e.env, proposalTimeout, func() { e.checkProposal(proposalTimeout) })
+	e.viewTimer.set(e.env, e.pacemaker.getTimeout(), e.handleTimeout)
 }
 
 // endOutage follows the return of the node with index while more than f were absent or rejoining. The timeouts since the last finalization then
@@ -129,63 +157,13 @@ func (e *Engine) endOutage(index int) {
 	if !e.pacemaker.returnedPeers.Has(index) {
 		e.pacemaker.returnedPeers.Set(index)
 		e.pacemaker.timeoutCount, e.pacemaker.proposedTimeoutCount = 0, 0
-		e.reputation.clearPenalties()
+		e.health.clearPenalties()
 	}
 	if r := e.views.getRound(e.views.current); !r.hasTimedOut && !r.hasRestartedTimer {
 		r.hasRestartedTimer = true
 		e.startViewTimer()
 	}
-	e.skipLeaders()
 	e.nullifyFailingViews()
-}
-
-// skipLeaders votes Nullify in each view whose leader is not expected to propose in time. It judges a leader at the
-// last moment at which the nullification delays nothing, and again only once no earlier view is pending. A vote in
-// between could cross the proposal of a leader that has recovered, which would then be abandoned.
-//
-// A delegate does not judge the views that it leads, and only joins the votes of others. If it alone refused to
-// propose, they would wait for a timeout.
-func (e *Engine) skipLeaders() {
-	if e.nextView == e.views.current {
-		e.judgedView = e.nextView - 1
-	}
-	absent := e.reputation.findAbsentPeers()
-	// Without a quorum no view can be skipped, and the votes would only outlast the outage.
-	if absent.Count() > e.getFaultBound() {
-		return
-	}
-	skipped := e.reputation.updateSkippedLeaders(absent)
-	// The last proposal has taken half a round trip to this node, and the Nullify votes take another half.
-	slack := e.pacemaker.roundTrips.quorum + e.pacemaker.blockInterval
-	for view := e.nextView; view <= e.views.current+lookahead && slack > 0; view++ {
-		isSkipped := e.views.getLeader(view) != e.self && e.reputation.shouldSkipView(view, skipped)
-		// Any received proposal would not do, because a penalized leader could send one early.
-		proposal := e.views.getProposal(view)
-		if view > e.judgedView && isSkipped && (proposal == nil || !proposal.isWellFormed) {
-			e.voteToNullify(view, "skipped")
-		}
-		e.judgedView = max(e.judgedView, view)
-		if !e.views.hasCast(Ballot{Kind: Nullify, View: view}) {
-			slack -= e.pacemaker.blockInterval
-		}
-	}
-	// A vote can become overdue without any event.
-	dueTime, isPending := e.reputation.findNextDueTime(e.views.getLeader(e.nextView))
-	if isPending && e.nextView == e.views.current {
-		e.skipTimer.set(e.env, dueTime.Sub(e.env.Now()), func() {
-			e.skipLeaders()
-			e.voter.signVotes()
-		})
-	}
-}
-
-// checkProposal is called when the current view has lasted elapsed, by which its proposal is due.
-func (e *Engine) checkProposal(elapsed time.Duration) {
-	if e.views.getProposal(e.views.current) == nil {
-		e.handleTimeout()
-		return
-	}
-	e.viewTimer.set(e.env, max(e.pacemaker.getTimeout()-elapsed, 0), e.handleTimeout)
 }
 
 // getMaxProposalDelay returns how long a leader without work waits after the block with parentID. After a
@@ -204,7 +182,7 @@ func (e *Engine) getMaxProposalDelay(parentID protocol.Hash) time.Duration {
 
 func (e *Engine) handleTimeout() {
 	e.metrics.timeouts.Inc()
-	e.env.Logger().Debug("view timed out", "view", e.views.current, "leader", e.views.getLeader(e.views.current))
+	e.env.Logger().Debug("view timed out", "view", e.views.current, "leader", e.elector.getLeader(e.views.current))
 	e.pacemaker.isStalled, e.pacemaker.timedOutView, e.pacemaker.timedOutAt = true, e.views.current, e.env.Now()
 	e.pacemaker.timeoutCount++
 	r := e.views.getRound(e.views.current)
@@ -216,7 +194,6 @@ func (e *Engine) handleTimeout() {
 		e.voter.resendVotes()
 	} else {
 		e.failView(e.views.current)
-		e.skipLeaders()
 		e.voter.signVotes()
 	}
 	e.scheduleResend()
@@ -231,16 +208,21 @@ func (e *Engine) scheduleResend() {
 
 // failView blames the leader of an open view, and votes Nullify as soon as that is allowed.
 func (e *Engine) failView(view protocol.View) {
-	if r := e.views.getRound(view); !r.failed {
-		r.failed = true
-		e.reputation.penalizeLeader(view, false)
-	}
+	e.markFailed(view)
 	e.nullifyFailingViews()
 }
 
+// markFailed blames no leader for the proposal of its predecessor.
+func (e *Engine) markFailed(view protocol.View) {
+	r := e.views.getRound(view)
+	if !r.failed && view >= e.views.current && (r.proposal == nil || r.proposal.proposer == e.elector.getLeader(view)) {
+		e.elector.blameLeader(view, "failed")
+	}
+	r.failed = true
+}
+
 // nullifyFailingViews votes Nullify, without waiting for a timeout, in each view of the lookahead that cannot be
-// expected to succeed. Nullify votes never penalize the leader: f faulty votes and one honest node's penalty would
-// then renew that penalty forever.
+// expected to succeed. Nullify votes blame no leader, because f faulty ones and one false suspicion suffice for them.
 func (e *Engine) nullifyFailingViews() {
 	if e.phase == phaseRejoining {
 		return
@@ -250,14 +232,13 @@ func (e *Engine) nullifyFailingViews() {
 		if r.cast[Nullify] != nil || r.certificates[Nullify] != nil {
 			continue
 		}
-		if !r.failed && r.countDissenters() > e.getFaultBound() {
-			r.failed = true
-			e.reputation.penalizeLeader(view, true)
+		if !r.failed && e.leavesNoQuorum(r.countDissenters()) {
+			e.markFailed(view)
 		}
 		switch {
 		case r.failed:
 			e.voteToNullify(view, "failed")
-		case r.voters[Nullify].Count() > e.getFaultBound() || e.lacksFinalizers(r):
+		case r.voters[Nullify].Count() > e.getFaultBound() || e.lacksFinalizers(r) || e.followsTimeout(view):
 			e.voteToNullify(view, "joined")
 		case r.proposal != nil && e.views.isOrphan(r.proposal):
 			e.voteToNullify(view, "orphan")
@@ -267,13 +248,25 @@ func (e *Engine) nullifyFailingViews() {
 	}
 }
 
+// leavesNoQuorum reports whether the present nodes are no quorum without dissenterCount of them.
+func (e *Engine) leavesNoQuorum(dissenterCount int) bool {
+	return dissenterCount > 0 && dissenterCount+e.health.findAbsentPeers().Count() > e.getFaultBound()
+}
+
+// followsTimeout reports whether view, in which this node has not voted, has a Nullify vote and may have an orphan of the view that
+// has timed out. A faulty leader can send a few nodes a whole lookahead of those, each of which would otherwise cost a timeout.
+func (e *Engine) followsTimeout(view protocol.View) bool {
+	r := e.views.getRound(view)
+	return e.pacemaker.isStalled && view <= e.pacemaker.timedOutView+lookahead && r.voters[Nullify].Count() > 0 && r.cast[Notarize] == nil
+}
+
 // lacksFinalizers reports whether r, in which this node has not voted, can get no finalization from the nodes that are
 // present, because some have signed Nullify. Faulty nodes alone never cause that.
 func (e *Engine) lacksFinalizers(r *round) bool {
 	if r.voters[Nullify].Count() == 0 || r.cast[Notarize] != nil {
 		return false
 	}
-	absent := e.reputation.findAbsentPeers()
+	absent := e.health.findAbsentPeers()
 	return absent.Count() <= e.getFaultBound() && absent.Count()+r.voters[Nullify].Without(absent).Count() > e.getFaultBound()
 }
 
@@ -289,7 +282,7 @@ func (e *Engine) lacksVoters(view protocol.View) bool {
 
 func (e *Engine) voteToNullify(view protocol.View, reason string) {
 	if e.voter.castVote(Ballot{Kind: Nullify, View: view}) {
-		trace.Record(e.env, trace.NullifyVote, 0, "view", view, "leader", e.views.getLeader(view), "reason", reason)
+		trace.Record(e.env, trace.NullifyVote, 0, "view", view, "leader", e.elector.getLeader(view), "reason", reason)
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 // pendingProposal is a proposal that this node may vote for.
 type pendingProposal struct {
 	*pendingBlock
+	// proposer is the index of the sender. For a fetched block, it is that of the presumed leader.
+	proposer     int
 	parentView   protocol.View
 	isOptimistic bool
 	// attachments is released when the verification starts.
@@ -21,18 +23,22 @@ type pendingProposal struct {
 
 func (e *Engine) handleProposal(sender peer.ID, proposal *Proposal) {
 	view := proposal.Block.Header.View
-	if e.views.isInWindow(view, proposalWindow) && sender.Index == e.views.getLeader(view) {
+	if e.views.isInWindow(view, proposalWindow) && sender.Index == e.elector.getLeader(view) {
 		e.addProposal(proposal)
 		e.advance()
 	}
 }
 
+// addProposal takes a proposal of the present leader of its view.
 func (e *Engine) addProposal(proposal *Proposal) {
 	// The copy keeps a stored block from referencing the attachments.
 	block := proposal.Block
 	header := &block.Header
 	r, id := e.views.getRound(header.View), header.ComputeID()
-	if r.proposal != nil && r.proposal.id == id {
+	election := e.elector.getElection(header.View)
+	proposer := election.getLeader(election.Term)
+	election.hasProposal = true
+	if r.proposal != nil && (r.proposal.id == id || r.proposal.proposer != proposer) {
 		return
 	}
 	if r.proposal != nil || proposal.ParentView >= header.View || block.CheckPayloadHash() != nil {
@@ -44,7 +50,7 @@ func (e *Engine) addProposal(proposal *Proposal) {
 	}
 	trace.Record(e.env, trace.ProposalReceived, header.Height)
 	r.proposal = &pendingProposal{
-		pendingBlock: e.blocks.addBlock(id, &block), parentView: proposal.ParentView,
+		pendingBlock: e.blocks.addBlock(id, &block), proposer: proposer, parentView: proposal.ParentView,
 		isOptimistic: proposal.IsOptimistic, attachments: proposal.Attachments,
 	}
 }
@@ -108,7 +114,7 @@ func (e *Engine) checkHeader(c *pendingProposal, parent *protocol.BlockHeader, i
 	if isAttested {
 		return nil
 	}
-	return e.proposalAges.checkAge(e.Committee, e.views.getLeader(c.Header.View), c.Header.TimeMs, c.arrivedAt)
+	return e.proposalAges.checkAge(e.Committee, c.proposer, c.Header.TimeMs, c.arrivedAt)
 }
 
 // voteForProposals votes for each proposal of the lookahead that is valid and justified.

@@ -11,7 +11,16 @@ import (
 
 // mayPropose reports whether this node leads the next view of p, and may still win votes there.
 func (e *Engine) mayPropose(p pipeline) bool {
-	if p.nextView > e.views.current+lookahead || e.views.getLeader(p.nextView) != e.self {
+	if !e.canExtend(p) || e.elector.getLeader(p.nextView) != e.self || e.elector.hasResigned(e.elector.getElection(p.nextView)) {
+		return false
+	}
+	r := e.views.getRound(p.nextView)
+	return r.proposal == nil && r.cast[Notarize] == nil
+}
+
+// canExtend reports whether the leader of the next view of p need not wait for votes.
+func (e *Engine) canExtend(p pipeline) bool {
+	if p.nextView > e.views.current+lookahead {
 		return false
 	}
 	if len(p.proposals) > 0 && p.nextView > e.views.finalized.View+maxOptimisticViews {
@@ -19,16 +28,16 @@ func (e *Engine) mayPropose(p pipeline) bool {
 	}
 	// Other nodes have probably nullified that view too, and would nullify its child as an orphan. If both were
 	// still notarized, every later view would follow them without a finalization.
-	if slices.ContainsFunc(p.proposals, e.views.hasNullified) {
-		return false
-	}
-	r := e.views.getRound(p.nextView)
-	return r.proposal == nil && r.cast[Notarize] == nil && r.cast[Nullify] == nil
+	return !slices.ContainsFunc(p.proposals, e.views.hasNullified) && !e.views.hasCast(Ballot{Kind: Nullify, View: p.nextView})
 }
 
-// getTransitTime returns the delay of a message from the leader of view, or 0 if that is unknown.
+// getTransitTime returns the delay of the proposal of view, or 0 if that is unknown.
 func (e *Engine) getTransitTime(view protocol.View) time.Duration {
-	link := e.env.GetLink(peer.ID{Role: peer.Consensus, Index: e.views.getLeader(view)})
+	proposal := e.views.getProposal(view)
+	if proposal == nil {
+		return 0
+	}
+	link := e.env.GetLink(peer.ID{Role: peer.Consensus, Index: proposal.proposer})
 	if !link.Up {
 		return 0
 	}
@@ -71,20 +80,14 @@ func (e *Engine) proposeBlock(p pipeline) {
 	trace.Record(e.env, trace.Proposed, header.Height, "view", header.View, "batch_count", len(block.Payload.Batches))
 	e.addProposal(proposal)
 	e.verifyProposals()
+	e.elector.resignIfSlow(header.View)
 }
 
-// reportUpcomingTurn calls OnUpcomingTurn if the node leads a view so soon after nextView that a request to
-// the farthest node must leave now, to be answered one block interval earlier. Skipped views take no time.
+// reportUpcomingTurn calls OnUpcomingTurn if the node leads nextView, or a view so soon after it that a request to the farthest
+// node must leave now.
 func (e *Engine) reportUpcomingTurn(nextView protocol.View) {
-	var delay time.Duration
-	maxDelay := e.pacemaker.roundTrips.longest + 2*e.pacemaker.blockInterval
-	for view := nextView; delay <= maxDelay && view <= nextView+lookahead && e.OnUpcomingTurn != nil; view++ {
-		if e.views.hasCast(Ballot{Kind: Nullify, View: view}) {
-			continue
-		}
-		if e.views.getLeader(view) == e.self {
-			e.OnUpcomingTurn(delay)
-		}
-		delay += e.pacemaker.blockInterval
+	lastView := nextView + min(protocol.View(e.pacemaker.roundTrips.longest/e.pacemaker.blockInterval)+1, lookahead)
+	if e.OnUpcomingTurn != nil && (e.elector.getLeader(nextView) == e.self || e.elector.getLeader(lastView) == e.self) {
+		e.OnUpcomingTurn()
 	}
 }

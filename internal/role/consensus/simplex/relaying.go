@@ -1,8 +1,8 @@
 package simplex
 
 import (
+	"cmp"
 	"slices"
-	"time"
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -19,8 +19,6 @@ const (
 	maxRelayedPerBlock = 4
 	// maxSilentViews keeps the requests away from a node that is only briefly paused.
 	maxSilentViews = 4
-	// drainDelay lets a node that was paused read its messages before it reports them as overdue.
-	drainDelay = 5 * time.Millisecond
 )
 
 func (e *Engine) startRelay() *relay.Relay {
@@ -38,7 +36,7 @@ func (e *Engine) startRelay() *relay.Relay {
 	})
 }
 
-// selectCombiners returns the first present nodes of this node's site in the order of the term, the fast ones first. The
+// selectCombiners returns the healthiest nodes of this node's site, in the order of the term. The
 // nodes of a site thus agree without a message. It returns none if this node is one of them, or is stalled or catching up. So
 // progress never depends on a combiner.
 func (e *Engine) selectCombiners() []int {
@@ -46,36 +44,22 @@ func (e *Engine) selectCombiners() []int {
 	if e.phase != phaseReady || isStalled {
 		return nil
 	}
-	absent, fast := e.reputation.findAbsentPeers(), e.delegator.findFastNodes()
-	var fastCandidates, slowCandidates []int
-	for _, index := range e.views.schedule.shuffleLeaders(uint64(e.views.current / combinerTermViews)) {
-		switch {
-		case absent.Has(index) || e.env.GetLink(peer.ID{Role: peer.Consensus, Index: index}).RoundTrip > protocol.MaxSiteRoundTrip:
-		case fast.Has(index):
-			fastCandidates = append(fastCandidates, index)
-		default:
-			slowCandidates = append(slowCandidates, index)
-		}
-	}
-	candidates := append(fastCandidates, slowCandidates...)
+	ratings := e.health.rateNodes()
+	candidates := slices.DeleteFunc(e.elector.schedule.ShuffleNodes(uint64(e.views.current/combinerTermViews)), func(index int) bool {
+		return ratings[index] == healthAbsent || e.env.GetLink(peer.ID{Role: peer.Consensus, Index: index}).RoundTrip > protocol.MaxSiteRoundTrip
+	})
+	slices.SortStableFunc(candidates, func(a, b int) int { return cmp.Compare(ratings[b], ratings[a]) })
 	if len(candidates) < relay.MinSiteSize || slices.Contains(candidates[:relay.MaxCombiners], e.self) {
 		return nil
 	}
 	return candidates[:relay.MaxCombiners]
 }
 
-// watchVotes follows this node's Notarize vote in view, and calls requestOverdueVotes once the others are due. A node whose
-// timer is late waits as long again, because it has probably not read its messages either.
+// watchVotes follows this node's Notarize vote in view, and calls requestOverdueVotes once the others are due.
 func (e *Engine) watchVotes(view protocol.View) {
-	if !e.relay.HasCombiners() {
-		return
+	if e.relay.HasCombiners() {
+		new(timer).setAfterDrain(e.env, e.pacemaker.roundTrips.longest+relay.MaxDelay, func() { e.requestOverdueVotes(view) })
 	}
-	timeout := e.pacemaker.roundTrips.longest + relay.MaxDelay
-	dueAt := e.env.Now().Add(timeout)
-	e.env.After(timeout, func() {
-		lateness := min(max(e.env.Now().Sub(dueAt), 0), timeout)
-		e.env.After(drainDelay+lateness, func() { e.requestOverdueVotes(view) })
-	})
 }
 
 // requestOverdueVotes asks for the missing votes if view lacks a quorum, and otherwise only for those of long silent nodes.
@@ -86,7 +70,7 @@ func (e *Engine) requestOverdueVotes(view protocol.View) {
 	}
 	var overdue bitmap.Bitmap
 	// Combiners must not make a node absent, however rare the views are.
-	minHeardAt := e.env.Now().Add(-e.reputation.getMaxWait() / 2)
+	minHeardAt := e.env.Now().Add(-e.health.getMaxSilence() / 2)
 	for _, id := range e.others {
 		state := &e.peers.states[id.Index]
 		if (state.latestVotes[Notarize].View < view || state.heardAt.Before(minHeardAt)) && e.env.GetLink(id).Up {

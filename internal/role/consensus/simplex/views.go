@@ -21,7 +21,6 @@ type viewTable struct {
 	// rounds holds the views above finalized.
 	rounds     map[protocol.View]*round
 	faultBound int
-	schedule   *LeaderSchedule
 }
 
 // round is the state of one view.
@@ -36,10 +35,6 @@ type round struct {
 	votedAt time.Time
 	// prepared holds signatures for the proposal, whose ballots need not be cast.
 	prepared []hintedVote
-	// delegation is nil if the scheduled leader keeps the view. isDelegatedEarly is true if it arrived before the view
-	// was within the lookahead, and so before the node could judge its leader.
-	delegation       *Delegation
-	isDelegatedEarly bool
 	// proposal is the leader's first, or nil.
 	proposal *pendingProposal
 	// failed is true once the leader misbehaved or timed out.
@@ -52,7 +47,7 @@ func newViewTable(committee *protocol.Committee) *viewTable {
 	genesis := &Certificate{Ballot: Ballot{Kind: Finalize, BlockID: committee.MakeFirstBlock().Header.ComputeID()}}
 	return &viewTable{
 		finalized: genesis, notarized: genesis, rounds: map[protocol.View]*round{},
-		faultBound: committee.GetFaultBound(peer.Consensus), schedule: NewLeaderSchedule(committee),
+		faultBound: committee.GetFaultBound(peer.Consensus),
 	}
 }
 
@@ -131,47 +126,6 @@ func (v *viewTable) getNotarization(view protocol.View) *Certificate {
 		return v.finalized
 	}
 	return v.getCertificate(Notarize, view)
-}
-
-// getLeader returns the node that may propose in view: the scheduled leader, or else its delegate.
-func (v *viewTable) getLeader(view protocol.View) int {
-	if v.isDelegated(view) {
-		return v.rounds[view].delegation.Leader
-	}
-	return v.schedule.GetLeader(view)
-}
-
-func (v *viewTable) isDelegated(view protocol.View) bool {
-	r := v.rounds[view]
-	return r != nil && r.delegation != nil
-}
-
-func (v *viewTable) isDelegatedEarly(view protocol.View) bool {
-	r := v.rounds[view]
-	return r != nil && r.isDelegatedEarly
-}
-
-// addDelegation records delegation if sender is the scheduled leader of its view, and has neither delegated
-// nor proposed there. delegation.Leader must be the index of a node.
-func (v *viewTable) addDelegation(sender int, delegation Delegation) {
-	if !v.isInWindow(delegation.View, voteWindow) || v.schedule.GetLeader(delegation.View) != sender {
-		return
-	}
-	r := v.getRound(delegation.View)
-	if r.delegation == nil && r.proposal == nil {
-		r.delegation = &delegation
-		r.isDelegatedEarly = !v.isInWindow(delegation.View, lookahead)
-	}
-}
-
-// dropDelegations returns to the node with index, which has restarted and forgotten them, the views that it has
-// delegated and that have no proposal.
-func (v *viewTable) dropDelegations(index int) {
-	for view, r := range v.rounds {
-		if r.proposal == nil && r.delegation != nil && v.schedule.GetLeader(view) == index {
-			r.delegation, r.isDelegatedEarly = nil, false
-		}
-	}
 }
 
 func (v *viewTable) getProposal(view protocol.View) *pendingProposal {

@@ -23,20 +23,13 @@ func (e *Engine) handleVotes(sender peer.ID, message *Votes) {
 		return
 	}
 	state := &e.peers.states[sender.Index]
-	endsOutage := state.isRejoining && e.peers.lacksQuorum(e.reputation.findAbsentPeers())
-	if state.isRejoining {
-		e.views.dropDelegations(sender.Index)
-	}
+	endsOutage := state.isRejoining && e.health.lacksQuorum()
+	hasNewClaim := e.elector.recordClaims(sender.Index, message, state.isRejoining)
 	state.view = max(state.view, message.View)
 	state.heardAt, state.isRejoining = e.env.Now(), false
 	state.abstainsThroughView = message.AbstainsThroughView
 	state.meanRoundTrip = time.Duration(message.MeanRoundTripMs) * time.Millisecond
 	state.voteDelay = time.Duration(message.VoteDelayUs) * time.Microsecond
-	for _, delegation := range message.Delegations {
-		if delegation.Leader < len(e.Committee.Consensus) {
-			e.views.addDelegation(sender.Index, delegation)
-		}
-	}
 	for index, vote := range message.Votes {
 		e.peers.rememberVote(sender.Index, vote)
 		if e.views.isInWindow(vote.View, voteWindow) {
@@ -46,6 +39,9 @@ func (e *Engine) handleVotes(sender peer.ID, message *Votes) {
 	if e.phase != phaseRejoining {
 		if endsOutage {
 			e.endOutage(sender.Index)
+		}
+		if hasNewClaim {
+			e.scheduleElection()
 		}
 		if message.AbstainsThroughView >= e.views.current {
 			e.nullifyFailingViews()
@@ -124,12 +120,12 @@ func (e *Engine) addCertificate(certificate *Certificate) {
 		e.metrics.nullifiedViews.Inc()
 	default:
 		e.pacemaker.timeoutCount, e.pacemaker.proposedTimeoutCount, e.pacemaker.returnedPeers = 0, 0, nil
-		e.reputation.recordFinalization(certificate.View)
 		e.views.closeViews(&batch, certificate.View)
 	}
 	if certificate.Kind != Nullify && certificate.View > e.views.notarized.View {
 		e.pacemaker.isStalled = false
-		e.reputation.recordNotarization(certificate.View)
+		e.health.recordNotarization(certificate.View)
+		e.elector.recordNotarization(certificate.View)
 	}
 	e.views.indexCertificate(certificate)
 	e.applyBatch(&batch)

@@ -117,8 +117,8 @@ func (c *checker) observeMessage(id peer.ID, epoch uint64, sender *member, messa
 	}
 	switch m := message.(type) {
 	case *simplex.Votes:
-		if len(m.Delegations) > 0 {
-			c.counts["delegation"]++
+		if m.Claims[0].Term > 0 {
+			c.counts["leader change"]++
 		}
 		c.recordFinalizeVotes(id, epoch, m.Votes)
 	case *protocol.DrawShare:

@@ -37,9 +37,8 @@ func enableCombiners(seed uint64) func(*run) {
 		}
 		r.replaceConsensusMembers = func(members []*member) {
 			r.spareFaults[peer.Consensus] = r.committee.GetFaultBound(peer.Consensus) - relay.MaxCombiners
-			schedule, faultyCount := simplex.NewLeaderSchedule(r.committee), 0
-			for view := range r.committee.Consensus {
-				index := schedule.GetLeader(protocol.View(view))
+			faultyCount := 0
+			for _, index := range simplex.NewLeaderSchedule(r.committee).ShuffleNodes(0) {
 				members[index] = &member{}
 				if index%regionCount == 0 && faultyCount < relay.MaxCombiners {
 					members[index].behavior, members[index].isFaulty = consensus.CorruptBundles, true

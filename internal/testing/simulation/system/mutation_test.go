@@ -124,7 +124,7 @@ func TestQuickSet(t *testing.T) {
 	output := strings.Join(outputs[:], "")
 	names := []string{
 		"twin", "collusion", "wrong_result", "demotion", "full window", "draw before finalization", "end_epoch",
-		"delegation",
+		"leader change",
 	}
 	for _, f := range faults {
 		names = append(names, f.name)

@@ -1,0 +1,207 @@
+package simplex
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/runtime/trace"
+)
+
+// electionDistance is the number of views before a period from which its first candidates are judged, so that its
+// leader is known in time.
+const electionDistance = 2 * lookahead
+
+// election is this node's part in the choice of the leaders of one period. The leader of term t is candidates[t%n].
+type election struct {
+	period     uint64
+	candidates []int
+	TermClaim
+	// highestTerm is the highest that Term has been.
+	highestTerm uint16
+	// hasProposal is true once the leader of Term has proposed.
+	hasProposal bool
+	// blamedView is 0, or the highest view that the leader of Term has failed. The blame ends with a later notarization.
+	blamedView protocol.View
+}
+
+func (e *election) getLeader(term uint16) int { return e.candidates[int(term)%len(e.candidates)] }
+
+// peerClaims holds the latest claims of a peer, that of period p at index p%len(claims).
+type peerClaims struct {
+	view     protocol.View
+	revision uint64
+	claims   [3]struct {
+		period uint64
+		TermClaim
+	}
+}
+
+// elector decides who leads. It affects only speed (I2): safety needs no agreement on the leader.
+type elector struct {
+	*localNode
+	views    *viewTable
+	health   *healthTracker
+	schedule *LeaderSchedule
+	// onRequest is called when the node requests a later term, and onTerm when it enters one for the first time.
+	onRequest func()
+	onTerm    func(period uint64, followsFailure bool)
+
+	// elections holds those of the current period and the next, that of period p at index p%2.
+	elections [2]election
+	// peers is indexed by node.
+	peers []peerClaims
+	// revision counts the messages with the node's own claims.
+	revision uint64
+}
+
+// getElection returns the election of view, which is in the current period or the next. An earlier view has that of the current one.
+func (l *elector) getElection(view protocol.View) *election {
+	period := getPeriod(max(view, l.views.current))
+	e := &l.elections[period%2]
+	if e.candidates == nil || e.period != period {
+		*e = election{period: period, candidates: l.schedule.listCandidates(period)}
+		e.Term = l.computeTerm(e)
+		e.highestTerm = e.Term
+	}
+	return e
+}
+
+// getLeader returns the node that may propose in view.
+func (l *elector) getLeader(view protocol.View) int {
+	e := l.getElection(view)
+	return e.getLeader(e.Term)
+}
+
+// writeClaims sets the claims of message, whose View is the current one.
+func (l *elector) writeClaims(message *Votes) {
+	l.revision++
+	message.Revision = l.revision
+	for offset := range message.Claims {
+		message.Claims[offset] = l.getElection(l.views.current + protocol.View(offset)*periodViews).TermClaim
+	}
+}
+
+// recordClaims reports whether message changes a claim of the node with index. It ignores a message that a later one has
+// overtaken, unless the sender has restarted.
+func (l *elector) recordClaims(index int, message *Votes, hasRestarted bool) (hasChanged bool) {
+	p := &l.peers[index]
+	if !hasRestarted && cmp.Or(cmp.Compare(message.View, p.view), cmp.Compare(message.Revision, p.revision)) < 0 {
+		return false
+	}
+	p.view, p.revision = message.View, message.Revision
+	for offset, claim := range message.Claims {
+		period := getPeriod(message.View) + uint64(offset)
+		hasChanged = hasChanged || l.getClaim(index, period) != claim
+		slot := &p.claims[period%uint64(len(p.claims))]
+		slot.period, slot.TermClaim = period, claim
+	}
+	return hasChanged
+}
+
+func (l *elector) getClaim(index int, period uint64) TermClaim {
+	claims := &l.peers[index].claims
+	if slot := claims[period%uint64(len(claims))]; slot.period == period {
+		return slot.TermClaim
+	}
+	return TermClaim{}
+}
+
+// computeTerm returns the highest term that a quorum has requested or f+1 nodes are in. It falls again if too few nodes have
+// followed, because the others had withdrawn their requests.
+func (l *elector) computeTerm(e *election) uint16 {
+	terms, requests := make([]uint16, len(l.peers)), make([]uint16, len(l.peers))
+	for index := range l.peers {
+		claim := e.TermClaim
+		if index != l.self {
+			claim = l.getClaim(index, e.period)
+		}
+		terms[index], requests[index] = claim.Term, max(claim.Term, claim.RequestedTerm)
+	}
+	slices.Sort(terms)
+	slices.Sort(requests)
+	return max(terms[len(terms)-1-l.getFaultBound()], requests[len(requests)-l.Committee.GetQuorum()])
+}
+
+// updateTerms follows a change of any claim, or of the view.
+func (l *elector) updateTerms() {
+	e := l.getElection(l.views.current)
+	l.updateTerm(e)
+	if upcoming := l.getElection(l.views.current + electionDistance); upcoming != e {
+		l.updateTerm(upcoming)
+	}
+}
+
+func (l *elector) updateTerm(e *election) {
+	if term := l.computeTerm(e); term != e.Term {
+		l.enterTerm(e, term)
+	}
+	if e.RequestedTerm > e.Term {
+		return
+	}
+	switch leader := e.getLeader(e.Term); {
+	case l.hasResigned(e):
+		l.requestSuccessor(e, "resigned")
+	case !e.hasProposal && leader != l.self && !l.health.lacksQuorum() && !isBest(l.health.rateNodes(), leader):
+		l.requestSuccessor(e, "skipped")
+	}
+}
+
+func (l *elector) hasResigned(e *election) bool {
+	leader := e.getLeader(e.Term)
+	if leader == l.self {
+		return e.RequestedTerm > e.Term
+	}
+	claim := l.getClaim(leader, e.period)
+	return claim.Term == e.Term && claim.RequestedTerm > e.Term
+}
+
+func isBest(ratings []health, index int) bool { return ratings[index] == slices.Max(ratings) }
+
+func (l *elector) enterTerm(e *election, term uint16) {
+	isNew, followsFailure := term > e.highestTerm, e.blamedView > 0
+	if isNew && (followsFailure || l.hasResigned(e)) {
+		l.health.penalizeNode(e.getLeader(e.Term))
+	}
+	e.TermClaim, e.highestTerm, e.hasProposal, e.blamedView = TermClaim{Term: term}, max(e.highestTerm, term), false, 0
+	if isNew {
+		l.onTerm(e.period, followsFailure)
+	}
+}
+
+// requestSuccessor requests the first later term whose leader has the best health, apart from the present leader.
+func (l *elector) requestSuccessor(e *election, reason string) {
+	if e.RequestedTerm > e.Term || len(e.candidates) == 1 {
+		return
+	}
+	ratings, leader := l.health.rateNodes(), e.getLeader(e.Term)
+	ratings[leader] = healthAbsent
+	for e.RequestedTerm = e.Term + 1; !isBest(ratings, e.getLeader(e.RequestedTerm)); {
+		e.RequestedTerm++
+	}
+	trace.Record(l.env, trace.LeaderRejected, 0, "view", l.views.current, "leader", leader, "successor", e.getLeader(e.RequestedTerm), "reason", reason)
+	l.onRequest()
+}
+
+// blameLeader requests a successor of the leader of view, which has failed there.
+func (l *elector) blameLeader(view protocol.View, reason string) {
+	e := l.getElection(view)
+	e.blamedView = max(e.blamedView, view)
+	l.requestSuccessor(e, reason)
+}
+
+// resignIfSlow is called right after this node has proposed in view, so that the election overlaps the block interval.
+func (l *elector) resignIfSlow(view protocol.View) {
+	if ratings := l.health.rateNodes(); ratings[l.self] == healthSlow && !isBest(ratings, l.self) {
+		l.requestSuccessor(l.getElection(view), "slow")
+	}
+}
+
+// recordNotarization withdraws the node's request once the leader has succeeded in a view after the blame. Otherwise the
+// false suspicions of paused nodes would add up.
+func (l *elector) recordNotarization(view protocol.View) {
+	e := l.getElection(view)
+	if e.period == getPeriod(view) && e.hasProposal && view >= e.blamedView && !l.hasResigned(e) {
+		e.RequestedTerm, e.blamedView = 0, 0
+	}
+}
