@@ -52,7 +52,7 @@ func TestSupportFollowsVotesAndTheFinalizedChain(t *testing.T) {
 	require.True(t, isSupported(Ballot{Notarize, 1, firstID}))
 	require.False(t, isSupported(Ballot{Finalize, 1, firstID}))
 	last := f.makeProposal(&first.Block.Header)
-	for last.Block.Header.View = 3; f.engine.views.getLeader(last.Block.Header.View) == f.engine.self; {
+	for last.Block.Header.View = 3; f.engine.elector.getLeader(last.Block.Header.View) == f.engine.self; {
 		last.Block.Header.View++
 	}
 	f.sendProposal(last)

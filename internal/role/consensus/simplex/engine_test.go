@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/ledger/chaincopy"
@@ -32,18 +31,20 @@ type fixture struct {
 	// reply is the peers' answer to a rejoin request.
 	reply             rejoinReply
 	sentVotes         []Vote
-	longestWait       time.Duration
+	lateness          time.Duration
 	lacksCertificates bool
-	verifiedViews     []protocol.View
-	intactNodeCount   *int
-	pollsCopies       bool
+	// claims is part of the votes of all peers.
+	claims          [2]TermClaim
+	verifiedViews   []protocol.View
+	intactNodeCount *int
+	pollsCopies     bool
 	// cloneBallots holds the only ballots that the peers do not support.
 	cloneBallots []Ballot
 }
 
 const testRetainedHeights = 1000
 
-// newFixture makes the leader of view 3 the subject, so that peers lead views 1 and 2.
+// newFixture makes the leader of term 2 the subject, so that peers lead terms 0 and 1.
 func newFixture(t testing.TB) *fixture {
 	genesis, identities := devkeys.Deal(protocol.Hash{1}, devkeys.Size{Clusters: 1, ClusterSize: 1, Consensus: 4, Executors: 1, Verifiers: 1})
 	committee, err := protocol.NewCommittee(genesis)
@@ -53,7 +54,7 @@ func newFixture(t testing.TB) *fixture {
 	f := &fixture{World: simulation.NewWorld(1, simulation.Options{}), committee: committee, identities: identities, peers: map[int]node.Env{}}
 	f.reply.Informed = true
 	for _, id := range committee.ListIDs(peer.Consensus) {
-		if id.Index == NewLeaderSchedule(committee).GetLeader(3) {
+		if id.Index == NewLeaderSchedule(committee).listCandidates(0)[2] {
 			f.subject = f.AddNode(id, f.startEngine)
 			continue
 		}
@@ -117,7 +118,11 @@ func (f *fixture) VerifyBlock(
 	f.subject.Env().After(0, func() { done(nil) })
 }
 
-func (f *fixture) GetLongestWait() time.Duration { return f.longestWait }
+func (f *fixture) HasPendingWork() bool { return f.lateness > 0 }
+
+func (f *fixture) MeasureLateness([]*protocol.Block, peer.ID, time.Duration) time.Duration {
+	return f.lateness
+}
 
 func (f *fixture) makeProposal(parent *protocol.BlockHeader) *Proposal {
 	proposal := &Proposal{ParentView: parent.View}
@@ -130,7 +135,7 @@ func (f *fixture) makeProposal(parent *protocol.BlockHeader) *Proposal {
 }
 
 func (f *fixture) sendProposal(proposal *Proposal) {
-	f.peers[f.engine.views.schedule.GetLeader(proposal.Block.Header.View)].Send(proposal, f.subject.ID())
+	f.peers[f.engine.elector.getLeader(proposal.Block.Header.View)].Send(proposal, f.subject.ID())
 	f.RunFor(50 * time.Millisecond)
 }
 
@@ -158,7 +163,7 @@ func (f *fixture) sendVotes(ballot Ballot, silentIndex int) {
 	}
 	for _, share := range f.signBallot(ballot) {
 		if share.Index != silentIndex {
-			f.peers[share.Index].Send(&Votes{View: view, Votes: []Vote{{ballot, share.Signature}}}, f.subject.ID())
+			f.peers[share.Index].Send(&Votes{View: view, Claims: f.claims, Votes: []Vote{{ballot, share.Signature}}}, f.subject.ID())
 		}
 	}
 	f.RunFor(50 * time.Millisecond)
@@ -176,32 +181,6 @@ func TestChildOfInvalidBlockIsNotVerified(t *testing.T) {
 	f.sendProposal(f.makeProposal(&invalid.Block.Header))
 	if len(f.verifiedViews) > 0 || !f.hasSent(Nullify, 1) {
 		t.Fatalf("verifiedViews=%v and sentVotes=%v, expected none and Nullify in view 1", f.verifiedViews, f.sentVotes)
-	}
-}
-
-func TestNullifyVotesDoNotPenalizeLeader(t *testing.T) {
-	f := newFixture(t)
-	f.sendQuorum(Ballot{Kind: Nullify, View: 1})
-	count := f.engine.reputation.penalties[f.engine.views.schedule.GetLeader(1)].failureCount
-	if count != 0 || !f.hasSent(Nullify, 1) {
-		t.Fatalf("failureCount=%d and sentVotes=%v, expected 0 and Nullify in view 1", count, f.sentVotes)
-	}
-}
-
-func TestLeaderWhoseVoteIsOverdueGetsNoTimeout(t *testing.T) {
-	for _, isLive := range []bool{false, true} {
-		f := newFixture(t)
-		proposal, silentIndex := f.makeProposal(f.engine.Chain.GetTip()), -1
-		if !isLive {
-			silentIndex = f.engine.views.getLeader(2)
-		}
-		f.sendProposal(proposal)
-		f.sendVotes(makeNotarizeBallot(proposal), silentIndex)
-		f.RunFor(f.engine.pacemaker.blockInterval)
-		require.Equal(t, !isLive, f.hasSent(Nullify, 2))
-		require.False(t, f.engine.pacemaker.isStalled)
-		f.RunFor(f.engine.pacemaker.getTimeout())
-		require.True(t, f.hasSent(Nullify, 2))
 	}
 }
 
@@ -266,7 +245,7 @@ func FuzzMessages(fuzzer *testing.F) {
 	proposal, ballot := f.makeProposal(f.engine.Chain.GetTip()), Ballot{Kind: Finalize, View: 1}
 	votes, certificates := []Vote{{Ballot: ballot}}, []Certificate{{Ballot: ballot}}
 	for _, message := range []node.Message{
-		proposal, &Votes{View: 9, Votes: votes, Delegations: []Delegation{{View: 1, Leader: 2}}}, &certificateRequest{},
+		proposal, &Votes{View: 9, Votes: votes, Claims: [2]TermClaim{{1, 2}}}, &certificateRequest{},
 		&certificateReply{certificates}, &fetchRequest{},
 		&fetchReply{proposal.Block}, &rejoinRequest{LaunchSignature: new(bls.Signature)}, &rejoinReply{Certificates: certificates, Votes: votes},
 		&supportRequest{[]ballotClaim{{ballot, 1}}}, &supportReply{[]Ballot{ballot}, []Ballot{ballot}},
@@ -289,7 +268,7 @@ func FuzzMessages(fuzzer *testing.F) {
 		if encoded := wire.Encode(message); !bytes.Equal(encoded, data) {
 			t.Fatalf("encoding=%x, expected %x", encoded, data)
 		}
-		f.peers[f.engine.views.schedule.GetLeader(1)].Send(message, f.subject.ID())
+		f.peers[f.engine.elector.getLeader(1)].Send(message, f.subject.ID())
 		if f.RunFor(time.Second); f.Err() != nil {
 			t.Fatal(f.Err())
 		}

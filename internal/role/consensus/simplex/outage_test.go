@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/remint/remint/internal/protocol"
 )
 
 // restartPeers makes the first count peers rejoin, and then vote again.
@@ -50,18 +49,6 @@ func TestVoteFromBeforeATimeoutIsNoLatencySample(t *testing.T) {
 	require.Equal(t, minLatency, p.latency)
 }
 
-func TestRestartEndsTheDelegationsOfANode(t *testing.T) {
-	f := newFixture(t)
-	scheduled, view := f.engine.others[0].Index, protocol.View(2)
-	for f.engine.views.getLeader(view) != scheduled {
-		view++
-	}
-	f.engine.views.addDelegation(scheduled, Delegation{View: view, Leader: f.engine.others[1].Index})
-	require.True(t, f.engine.views.isDelegated(view))
-	f.restartPeers(1)
-	require.Equal(t, scheduled, f.engine.views.getLeader(view))
-}
-
 func TestOneNullifyVoteIsJoinedOnlyWhileFNodesAreAbsent(t *testing.T) {
 	for _, isAbsent := range []bool{false, true} {
 		f := newFixture(t)
@@ -80,8 +67,8 @@ func TestOneNullifyVoteIsJoinedOnlyWhileFNodesAreAbsent(t *testing.T) {
 // they would all stay absent for each other.
 func TestClaimedRestartsDoNotPreventATimeout(t *testing.T) {
 	f := newFixture(t)
-	leaderIndex := f.engine.views.getLeader(1)
-	f.engine.peers.states[f.engine.views.getLeader(2)].heardAt = time.Time{}
+	leaderIndex := f.engine.elector.getLeader(1)
+	f.engine.peers.states[f.engine.elector.getElection(1).getLeader(1)].heardAt = time.Time{}
 	for deadline := f.Now().Add(3 * f.engine.pacemaker.getBaseTimeout()); f.Now().Before(deadline); {
 		f.peers[leaderIndex].Send(&rejoinRequest{}, f.subject.ID())
 		f.RunFor(20 * time.Millisecond)

@@ -32,6 +32,7 @@ func TestVotesAndProposalsFollowTheOwnVoteForTheParent(t *testing.T) {
 	f.sendProposal(second)
 	require.Empty(t, f.sentVotes)
 	f.sendProposal(first)
+	f.enterTerm(subjectTerm)
 	f.RunFor(f.engine.pacemaker.blockInterval)
 	for view := protocol.View(1); view <= 3; view++ {
 		require.True(t, f.hasSent(Notarize, view), "view %d", view)
@@ -53,9 +54,10 @@ func TestLeaderExtendsAViewThatItNullifiedOnlyAfterTheNotarization(t *testing.T)
 	second := f.makeOptimisticProposal(first, 2)
 	second.Block.Payload.Batches = []protocol.BatchHeader{{TransactionCount: 1}}
 	second.Block.Header.PayloadHash = second.Block.Payload.ComputeHash()
-	f.engine.voteToNullify(2, "skipped")
+	f.engine.voteToNullify(2, "failed")
 	f.sendProposal(first)
 	f.sendProposal(second)
+	f.enterTerm(subjectTerm)
 	f.RunFor(f.engine.pacemaker.blockInterval)
 	require.True(t, f.hasSent(Notarize, 2))
 	require.Nil(t, f.engine.views.getProposal(3))
@@ -81,9 +83,6 @@ func TestNoVoteFollowsAParentWithoutTheOwnVote(t *testing.T) {
 func TestOptimisticVoteNeedsTheNullificationOfEachOmittedView(t *testing.T) {
 	f := newFixture(t)
 	first, view := f.makeProposal(f.engine.Chain.GetTip()), protocol.View(4)
-	for f.engine.views.getLeader(view) == f.engine.self {
-		view++
-	}
 	f.sendProposal(first)
 	f.sendProposal(f.makeOptimisticProposal(first, view))
 	for omitted := view - 1; omitted > 1; omitted-- {
@@ -131,15 +130,13 @@ func TestProposalOnANotarizedParentIsNoOrphan(t *testing.T) {
 func TestLeaderWaitsForTheNotarizationLongAfterAFinalization(t *testing.T) {
 	f := newFixture(t)
 	view := protocol.View(maxOptimisticViews + 1)
-	for f.engine.views.getLeader(view) != f.engine.self {
-		view++
-	}
+	f.enterTerm(subjectTerm)
 	f.engine.views.current = view - 1
 	require.True(t, f.engine.mayPropose(pipeline{nextView: view}))
 	require.False(t, f.engine.mayPropose(pipeline{nextView: view, proposals: make([]*pendingProposal, 1)}))
 }
 
-// The proposal is lost, or comes from a delegate whose delegation was.
+// The proposal is lost, or comes from a leader whose election the subject has missed.
 func TestBlockWithMoreThanFVotesIsFetchedAndVotedFor(t *testing.T) {
 	f := newFixture(t)
 	proposal := f.makeProposal(f.engine.Chain.GetTip())

@@ -32,11 +32,11 @@ func TestSplitCertificatesInTwoViews(t *testing.T) {
 				f.sendQuorum(ownBallot)
 			}
 			lastView := protocol.View(3)
-			for ; lastView < 5 || f.engine.views.schedule.GetLeader(lastView) == f.engine.self; lastView++ {
+			for ; lastView < 5; lastView++ {
 				f.sendQuorum(Ballot{Kind: Nullify, View: lastView})
 			}
 
-			leader, parent := f.peers[f.engine.views.schedule.GetLeader(lastView)], proposals[parentView].Block
+			leader, parent := f.peers[f.engine.elector.getLeader(lastView)], proposals[parentView].Block
 			node.Handle(leader, func(sender peer.ID, _ *certificateRequest) {
 				leader.Send(&certificateReply{leaderCertificates}, sender)
 			}, peer.Consensus)

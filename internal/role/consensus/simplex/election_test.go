@@ -1,0 +1,215 @@
+package simplex
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+)
+
+const subjectTerm = 2
+
+func (f *fixture) getElection() *election {
+	return f.engine.elector.getElection(f.engine.views.current)
+}
+
+// sendClaim sends claim, for the current period, from the leaders of terms.
+func (f *fixture) sendClaim(claim TermClaim, terms ...uint16) {
+	for _, term := range terms {
+		f.peers[f.getElection().getLeader(term)].Send(&Votes{View: f.engine.views.current, Claims: [2]TermClaim{claim}}, f.subject.ID())
+	}
+	f.RunFor(10 * time.Millisecond)
+}
+
+// enterTerm makes all peers follow the leader of term.
+func (f *fixture) enterTerm(term uint16) {
+	f.claims[0] = TermClaim{Term: term}
+	f.sendClaim(f.claims[0], 0, 1, 3)
+}
+
+// sendBusyProposal sends a proposal with a batch in view 1.
+func (f *fixture) sendBusyProposal() *Proposal {
+	proposal := f.makeProposal(f.engine.Chain.GetTip())
+	proposal.Block.Payload.Batches = []protocol.BatchHeader{{TransactionCount: 1}}
+	proposal.Block.Header.PayloadHash = proposal.Block.Payload.ComputeHash()
+	f.sendProposal(proposal)
+	return proposal
+}
+
+func TestEveryNodeIsTheFirstCandidateOncePerCycle(t *testing.T) {
+	schedule := NewLeaderSchedule(newFixture(t).committee)
+	var leaders []int
+	for period := range uint64(4) {
+		require.ElementsMatch(t, []int{0, 1, 2, 3}, schedule.listCandidates(period))
+		leaders = append(leaders, schedule.GetLeader(protocol.View(period*periodViews)))
+	}
+	require.ElementsMatch(t, []int{0, 1, 2, 3}, leaders)
+}
+
+func TestTermChangesWithAQuorumOfRequestsOrMoreThanFFollowers(t *testing.T) {
+	for name, test := range map[string]struct {
+		claim    TermClaim
+		senders  []uint16
+		expected uint16
+	}{
+		"two requests":   {TermClaim{RequestedTerm: 1}, []uint16{1, 3}, 0},
+		"three requests": {TermClaim{RequestedTerm: 1}, []uint16{0, 1, 3}, 1},
+		"one follower":   {TermClaim{Term: 1}, []uint16{3}, 0},
+		"two followers":  {TermClaim{Term: 1}, []uint16{1, 3}, 1},
+	} {
+		f := newFixture(t)
+		f.sendClaim(test.claim, test.senders...)
+		require.Equal(t, test.expected, f.getElection().Term, name)
+	}
+}
+
+func TestFaultyNodeDoesNotChooseTheSuccessor(t *testing.T) {
+	f := newFixture(t)
+	f.sendClaim(TermClaim{RequestedTerm: 3}, 0)
+	require.Equal(t, TermClaim{RequestedTerm: 1}, f.getElection().TermClaim, "after the resignation")
+	f.sendClaim(TermClaim{RequestedTerm: 1}, 1)
+	require.Equal(t, TermClaim{Term: 1}, f.getElection().TermClaim)
+}
+
+func TestNodeReturnsToTheTermThatTheOthersHaveKept(t *testing.T) {
+	f := newFixture(t)
+	f.sendClaim(TermClaim{RequestedTerm: 1}, 0, 1, 3)
+	f.sendClaim(TermClaim{}, 0, 1, 3)
+	require.Zero(t, f.getElection().Term)
+}
+
+func TestOvertakenClaimIsIgnored(t *testing.T) {
+	f := newFixture(t)
+	elector, index := f.engine.elector, f.engine.others[0].Index
+	require.True(t, elector.recordClaims(index, &Votes{View: 1, Revision: 2, Claims: [2]TermClaim{{RequestedTerm: 1}}}, false))
+	require.False(t, elector.recordClaims(index, &Votes{View: 1, Revision: 1}, false))
+	require.True(t, elector.recordClaims(index, &Votes{View: 1, Revision: 1}, true), "after a restart")
+}
+
+func TestSuccessorOfASilentLeaderUsesTheSameView(t *testing.T) {
+	f := newFixture(t)
+	first := f.sendBusyProposal()
+	f.sendQuorum(makeNotarizeBallot(first))
+	// No idle interval follows a block with batches.
+	f.RunFor(f.engine.pacemaker.getProposalTimeout())
+	require.Equal(t, TermClaim{RequestedTerm: 1}, f.getElection().TermClaim)
+
+	second, predecessor := f.makeProposal(&first.Block.Header), f.getElection().getLeader(0)
+	f.enterTerm(1)
+	f.peers[predecessor].Send(second, f.subject.ID())
+	f.RunFor(20 * time.Millisecond)
+	require.False(t, f.hasSent(Notarize, 2))
+	f.sendProposal(second)
+	require.True(t, f.hasSent(Notarize, 2))
+	require.False(t, f.hasSent(Nullify, 2))
+	require.Equal(t, healthPenalized, f.engine.health.rateNodes()[predecessor])
+}
+
+func TestRequestIsWithdrawnWhenTheLeaderSucceeds(t *testing.T) {
+	f := newFixture(t)
+	require.True(t, f.RunUntil(func() bool { return f.getElection().RequestedTerm > 0 }, time.Second))
+	f.sendQuorum(makeNotarizeBallot(f.sendBusyProposal()))
+	require.Zero(t, f.getElection().TermClaim)
+}
+
+func TestSuccessorIsTheFirstHealthyCandidate(t *testing.T) {
+	for _, isLagging := range []bool{false, true} {
+		f := newFixture(t)
+		silentIndex, expected := -1, uint16(1)
+		if isLagging {
+			silentIndex, expected = f.getElection().getLeader(1), subjectTerm
+		}
+		f.sendVotes(makeNotarizeBallot(f.sendBusyProposal()), silentIndex)
+		require.True(t, f.RunUntil(func() bool { return f.getElection().RequestedTerm > 0 }, time.Second))
+		require.Equal(t, expected, f.getElection().RequestedTerm)
+	}
+}
+
+func TestSuccessorThatMissedTheElectionIsSkippedWithoutATimeout(t *testing.T) {
+	f := newFixture(t)
+	f.RunFor(150 * time.Millisecond)
+	f.sendClaim(TermClaim{RequestedTerm: 1}, 0, 3)
+	f.sendClaim(TermClaim{Term: 1}, 0, 3)
+	require.Equal(t, TermClaim{Term: 1, RequestedTerm: subjectTerm}, f.getElection().TermClaim)
+}
+
+func TestLeaderIsBlamedForSplitVotesAndLateWorkButNotForNullifyVotes(t *testing.T) {
+	for name, test := range map[string]struct {
+		inject   func(f *fixture)
+		isBlamed bool
+	}{
+		"split votes": {func(f *fixture) {
+			f.sendVotes(Ballot{Kind: Notarize, View: 1, BlockID: protocol.Hash{1}}, f.getElection().getLeader(0))
+		}, true},
+		"late work":     {func(f *fixture) { f.lateness = time.Second; f.engine.NotifyWork() }, true},
+		"timely work":   {func(f *fixture) { f.lateness = time.Millisecond; f.engine.NotifyWork() }, false},
+		"nullify votes": {func(f *fixture) { f.sendQuorum(Ballot{Kind: Nullify, View: 1}) }, false},
+	} {
+		f := newFixture(t)
+		f.sendProposal(f.makeProposal(f.engine.Chain.GetTip()))
+		test.inject(f)
+		f.RunFor(60 * time.Millisecond)
+		require.Equal(t, test.isBlamed, f.getElection().RequestedTerm > 0, name)
+	}
+}
+
+func TestProposalOfTheSuccessorIsNoEquivocation(t *testing.T) {
+	f := newFixture(t)
+	f.sendBusyProposal()
+	f.enterTerm(1)
+	f.sendProposal(f.makeProposal(f.engine.Chain.GetTip()))
+	require.False(t, f.hasSent(Nullify, 1))
+	require.Equal(t, TermClaim{Term: 1}, f.getElection().TermClaim)
+}
+
+// The leader fails while it sends the proposal.
+func TestUnattestedViewIsNullifiedWithTheRequest(t *testing.T) {
+	f := newFixture(t)
+	f.sendBusyProposal()
+	require.True(t, f.RunUntil(func() bool { return f.hasSent(Nullify, 1) }, time.Second))
+	require.False(t, f.engine.pacemaker.isStalled)
+}
+
+func TestOneNullifyVoteIsJoinedAfterATimeout(t *testing.T) {
+	f := newFixture(t)
+	ballot := Ballot{Kind: Nullify, View: lookahead}
+	share := f.signBallot(ballot)[0]
+	f.peers[share.Index].Send(&Votes{View: 1, Votes: []Vote{{ballot, share.Signature}}}, f.subject.ID())
+	require.True(t, f.RunUntil(func() bool { return f.hasSent(Nullify, ballot.View) }, time.Second))
+	require.True(t, f.engine.pacemaker.isStalled)
+}
+
+func TestSlowLeaderResignsAfterItsProposal(t *testing.T) {
+	for voteDelay, expectedCount := range map[time.Duration]int{5 * time.Millisecond: 2, 20 * time.Millisecond: 1} {
+		f := newFixture(t)
+		views := map[protocol.View]bool{}
+		f.AddObserver(func(_, _ peer.ID, message node.Message) {
+			if proposal, isProposal := message.(*Proposal); isProposal {
+				views[proposal.Block.Header.View] = true
+			}
+		})
+		f.engine.pacemaker.voteDelay = voteDelay
+		f.enterTerm(subjectTerm)
+		f.RunFor(f.engine.pacemaker.idleInterval * 3 / 2)
+		require.Len(t, views, expectedCount, "voteDelay=%s", voteDelay)
+	}
+}
+
+func TestAtMostFNodesArePenalized(t *testing.T) {
+	f := newFixture(t)
+	tracker := f.engine.health
+	tracker.penaltyEnds[0], tracker.penaltyEnds[1] = 20, 30
+	require.Equal(t, []health{healthGood, healthPenalized, healthGood, healthGood}, tracker.rateNodes())
+}
+
+// Faulty leaders could otherwise keep the lead by staying just within the timeouts.
+func TestNextPeriodHasItsOwnLeader(t *testing.T) {
+	f := newFixture(t)
+	f.enterTerm(3)
+	require.Equal(t, f.engine.elector.schedule.GetLeader(periodViews), f.engine.elector.getLeader(periodViews))
+	require.Equal(t, f.getElection().getLeader(3), f.engine.elector.getLeader(periodViews-1))
+}
