@@ -31,7 +31,10 @@ func ListBehaviors(role peer.Role) []string {
 
 // ListDelayableBehaviors returns those of ListBehaviors that may begin at a given time. See node.ParseBehavior.
 func ListDelayableBehaviors(role peer.Role) []string {
-	return map[peer.Role][]string{peer.Executor: executor.Behaviors, peer.Verifier: verifier.Behaviors}[role]
+	return map[peer.Role][]string{
+		peer.Collector: collector.Behaviors, peer.Consensus: slices.Concat(consensus.Behaviors, []string{consensus.CorruptBundles}),
+		peer.Executor: executor.Behaviors, peer.Verifier: verifier.Behaviors,
+	}[role]
 }
 
 // StartByzantine constructs the role of env.Self() with one of its Byzantine behaviours.

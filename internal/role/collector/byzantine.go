@@ -3,8 +3,10 @@
 package collector
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -19,22 +21,34 @@ import (
 //   - drop answers requests as if it had certified them, and drops them.
 //   - forge alters a signature of each certificate that it assembles for another author.
 //   - flood also offers batches that pay no fee, without end. No block may order every second one yet.
-var Behaviors = []string{"withhold", "garbage", "silent", "drop", "forge", "flood"}
+//   - announce also announces batches that do not exist to all consensus nodes.
+//   - mute-assembler votes, and confirms the certificates that it assembles without sending them to the consensus nodes.
+var Behaviors = []string{"withhold", "garbage", "silent", "drop", "forge", "flood", "announce", "mute-assembler"}
+
+// announcementInterval is the time between the false announcements of one collector.
+const announcementInterval = 500 * time.Millisecond
 
 // StartByzantine starts a collector with one of Behaviors. floodPayload is an operation of the application,
-// which only the behavior flood uses.
+// which only the behavior flood uses. behavior may have a start time, as in node.ParseBehavior.
 func StartByzantine(env node.Env, config Config, behavior string, floodPayload []byte) error {
+	behavior, hasBegun, err := node.ParseBehavior(env, behavior)
+	if err != nil {
+		return err
+	}
 	if !slices.Contains(Behaviors, behavior) {
 		return fmt.Errorf("unknown collector behavior %q: expected one of %v", behavior, Behaviors)
 	}
-	faulty := &faultyEnv{Env: env, committee: config.Committee, behavior: behavior, report: node.NewFaultReporter(env, behavior)}
+	faulty := &faultyEnv{Env: env, committee: config.Committee, behavior: behavior, hasBegun: hasBegun, report: node.NewFaultReporter(env, behavior)}
 	c, err := Start(faulty, config)
 	faulty.collector = c
 	if err == nil && behavior == "garbage" {
 		c.newBatch = faulty.newGarbageBatch
 	}
 	if err == nil && behavior == "flood" {
-		startFlood(c, floodPayload, faulty.report)
+		startFlood(c, floodPayload, hasBegun, faulty.report)
+	}
+	if err == nil && behavior == "announce" {
+		node.Repeat(env, announcementInterval, faulty.announceFalseBatch)
 	}
 	return err
 }
@@ -44,6 +58,7 @@ type faultyEnv struct {
 	node.Env
 	committee *protocol.Committee
 	behavior  string
+	hasBegun  func() bool
 	report    func()
 	collector *Collector
 }
@@ -61,8 +76,24 @@ func (e *faultyEnv) feignCertificate(fingerprint protocol.Hash) {
 	state.submissions = nil
 }
 
+func (e *faultyEnv) announceFalseBatch() {
+	if !e.hasBegun() {
+		return
+	}
+	header := protocol.BatchHeader{
+		Author: e.Self().Index, TransactionCount: 1, ByteCount: 1, ExpiryHeight: e.collector.chain.GetTip().Height + batchLifetime,
+	}
+	binary.BigEndian.PutUint64(header.ContentHash[:], e.Random().Uint64())
+	e.Env.Send(&protocol.BatchAnnouncement{Header: header}, e.committee.ListIDs(peer.Consensus)...)
+	e.report()
+}
+
 // Send implements node.Env.
 func (e *faultyEnv) Send(message node.Message, recipients ...peer.ID) {
+	if !e.hasBegun() {
+		e.Env.Send(message, recipients...)
+		return
+	}
 	originalCount := len(recipients)
 	switch m := message.(type) {
 	case *protocol.BatchOffer:
@@ -81,6 +112,9 @@ func (e *faultyEnv) Send(message node.Message, recipients ...peer.ID) {
 			e.report()
 		}
 	case *protocol.CertificateNotice:
+		if e.behavior == "mute-assembler" && m.Certificate.Header.Author != e.Self().Index {
+			recipients = slices.DeleteFunc(slices.Clone(recipients), func(id peer.ID) bool { return id.Role == peer.Consensus })
+		}
 		if e.behavior == "forge" && m.Certificate.Header.Author != e.Self().Index {
 			forged := *m
 			forged.Certificate.Executors = slices.Clone(m.Certificate.Executors)
@@ -125,7 +159,7 @@ func (e *faultyEnv) newGarbageBatch(author int, expiryHeight uint64, transaction
 	forged := slices.Clone(first)
 	forged[len(forged)-1] ^= 1
 	garbage := []protocol.RawTransaction{first[:len(first)/2], first, forged, nil}
-	if count := min(len(garbage), e.committee.Parameters.ChunkTransactions-len(transactions)); count > 0 {
+	if count := min(len(garbage), e.committee.Parameters.ChunkTransactions-len(transactions)); count > 0 && e.hasBegun() {
 		transactions = slices.Concat(garbage[:count], transactions)
 		e.report()
 	}

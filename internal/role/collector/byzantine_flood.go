@@ -21,10 +21,10 @@ const (
 )
 
 // startFlood makes c offer batches that pay no fee, and calls report for each.
-func startFlood(c *Collector, payload []byte, report func()) {
+func startFlood(c *Collector, payload []byte, hasBegun func() bool, report func()) {
 	key, batchCount := eddsa.NewPrivateKey([32]byte{1}), 0
 	node.Repeat(c.env, floodInterval, func() {
-		if !c.chain.IsCurrent() || c.countUncertified() >= maxFloodOffers {
+		if !hasBegun() || !c.chain.IsCurrent() || c.countUncertified() >= maxFloodOffers {
 			return
 		}
 		c.connectPeers()

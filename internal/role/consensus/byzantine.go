@@ -13,39 +13,70 @@ import (
 )
 
 // Behaviors lists the arguments that StartByzantine accepts.
-var Behaviors = []string{"equivocate", "censor", "silent", "forge-block", "delay", "withhold", "fork", "uncertified"}
+var Behaviors = []string{
+	"equivocate", "censor", "silent", "forge-block", "delay", "withhold", "fork", "uncertified", "never-lead", "late-batches", "nullify",
+}
 
-// StartByzantine starts a consensus node that misbehaves.
+// StartByzantine starts a consensus node that misbehaves. behavior may have a start time, as in node.ParseBehavior.
 func StartByzantine(env node.Env, config Config, behavior string) error {
-	reportFault := node.NewFaultReporter(env, behavior)
+	behavior, hasBegun, err := node.ParseBehavior(env, behavior)
+	if err != nil {
+		return err
+	}
+	faulty, reportFault := env, node.NewFaultReporter(env, behavior)
 	switch behavior {
 	case "equivocate":
 		equivocator := &equivocatingEnv{env, config, reportFault}
-		node.Handle(env, equivocator.handleProposal, peer.Consensus)
-		env = equivocator
+		node.Handle(env, func(sender peer.ID, proposal *simplex.Proposal) {
+			if hasBegun() {
+				equivocator.handleProposal(sender, proposal)
+			}
+		}, peer.Consensus)
+		faulty = equivocator
 	case "fork":
 		forker := &forkingEnv{Env: env, reportFault: reportFault}
 		node.Handle(env, forker.handleProposal, peer.Consensus)
-		env = forker
+		faulty = forker
 	case "uncertified":
-		env = &uncertifiedBatchEnv{equivocatingEnv{env, config, reportFault}}
+		faulty = &uncertifiedBatchEnv{equivocatingEnv{env, config, reportFault}}
 	case "censor":
-		env = &censoringEnv{env, reportFault}
+		env = &censoringEnv{env, hasBegun, func(func()) { reportFault() }}
+	case "late-batches":
+		env = &censoringEnv{env, hasBegun, delayBatches(env, config.Committee, reportFault)}
 	case "silent":
-		env = &silentEnv{env, reportFault}
+		faulty = &silentEnv{env, reportFault}
 	case "forge-block":
-		env = &forgingEnv{Env: env, reportFault: reportFault}
+		faulty = &forgingEnv{Env: env, reportFault: reportFault}
 	case "delay":
-		env = delayProposals(env, config.Committee, reportFault)
+		faulty = delayProposals(env, config.Committee, reportFault)
+	case "never-lead":
+		faulty = withholdProposals(env, reportFault)
+	case "nullify":
+		faulty = opposeLeaders(env, config, reportFault)
 	case "withhold":
-		env = withholdSealing(env, reportFault)
+		faulty = withholdSealing(env, reportFault)
 	case CorruptBundles:
-		env = &corruptingEnv{env, reportFault}
+		faulty = &corruptingEnv{env, reportFault}
 	default:
 		return fmt.Errorf("unknown consensus behavior %q: expected %s or one of %v", behavior, CorruptBundles, Behaviors)
 	}
-	_, err := Start(env, config)
+	_, err = Start(&switchingEnv{env, faulty, hasBegun}, config)
 	return err
+}
+
+// switchingEnv sends through faulty once hasBegun.
+type switchingEnv struct {
+	node.Env
+	faulty   node.Env
+	hasBegun func() bool
+}
+
+func (e *switchingEnv) Send(message node.Message, recipients ...peer.ID) {
+	if e.hasBegun() {
+		e.faulty.Send(message, recipients...)
+	} else {
+		e.Env.Send(message, recipients...)
+	}
 }
 
 // silentEnv sends nothing.
@@ -56,16 +87,25 @@ type silentEnv struct {
 
 func (e *silentEnv) Send(node.Message, ...peer.ID) { e.reportFault() }
 
-// censoringEnv discards every certificate, so the node proposes blocks without batches, as late as
-// an idle leader may.
+// censoringEnv discards every announcement, and passes the delivery of every certificate to intercept. If that
+// discards it too, the node proposes blocks without batches, as late as an idle leader may.
 type censoringEnv struct {
 	node.Env
-	reportFault func()
+	hasBegun  func() bool
+	intercept func(deliver func())
 }
 
 func (e *censoringEnv) Register(route node.Route) {
-	if _, isNotice := route.New().(*protocol.CertificateNotice); isNotice {
-		route.Deliver = func(peer.ID, node.Message) { e.reportFault() }
+	deliver := route.Deliver
+	route.Deliver = func(sender peer.ID, message node.Message) {
+		_, isNotice := message.(*protocol.CertificateNotice)
+		_, isAnnouncement := message.(*protocol.BatchAnnouncement)
+		switch {
+		case !isNotice && !isAnnouncement || !e.hasBegun():
+			deliver(sender, message)
+		case isNotice:
+			e.intercept(func() { deliver(sender, message) })
+		}
 	}
 	e.Env.Register(route)
 }
@@ -74,7 +114,7 @@ func (e *censoringEnv) Register(route node.Route) {
 type forkingEnv struct {
 	node.Env
 	reportFault func()
-	// latest is the last proposal of another leader, or nil.
+	// latest is the last proposal of any leader, or nil.
 	latest *simplex.Proposal
 }
 
@@ -87,6 +127,8 @@ func (e *forkingEnv) Send(message node.Message, recipients ...peer.ID) {
 		sibling.Block.Header.View = proposal.Block.Header.View
 		message = &sibling
 		e.reportFault()
+	} else if isProposal {
+		e.latest = proposal
 	}
 	e.Env.Send(message, recipients...)
 }

@@ -97,5 +97,16 @@ func TestCombinersCannotHideANode(t *testing.T) {
 	})
 	// The bypasses first have to grow.
 	n.runLoad(n.getBlockInterval(), 3*time.Second)
-	require.Positive(t, n.countProposals(4 * time.Second)[victim])
+	var recipients bitmap.Bitmap
+	n.AddObserver(func(from, to peer.ID, message node.Message) {
+		if votes, isVotes := message.(*simplex.Votes); isVotes && from.Index == victim && len(votes.Votes) > 0 {
+			recipients.Set(to.Index)
+		}
+	})
+	// The combiners themselves depend on no other combiner, and are hidden only by the filter.
+	for range 4 {
+		recipients = nil
+		n.runLoad(n.getBlockInterval(), time.Second)
+		require.GreaterOrEqual(t, recipients.Count(), len(n.nodes)-1-2*relay.MaxCombiners)
+	}
 }

@@ -55,7 +55,6 @@ func TestCentralNodesLeadAtTheBlockInterval(t *testing.T) {
 	require.GreaterOrEqual(t, n.tipHeight-firstHeight, uint64(35))
 	require.Subset(t, []int{2, 3, 4}, slices.Collect(maps.Keys(counts)))
 
-	// The views that were already delegated to the crashed nodes are skipped.
 	n.machines[2].Crash()
 	n.machines[3].Crash()
 	n.requireProgress()
@@ -86,8 +85,8 @@ func TestFalseClaimsOfCentralityDisplaceNoCentralNode(t *testing.T) {
 		_, err := Start(centralCensorEnv{env}, config)
 		return err
 	}})
-	// The censors make batches overdue, so the remote nodes 5 and 6 lead too.
 	counts := n.countProposals(20 * time.Second)
-	require.Greater(t, counts[3], max(counts[5], counts[6]))
+	require.Greater(t, counts[3], 0)
+	require.Less(t, 10*(counts[0]+counts[1]+counts[5]+counts[6]), counts[2]+counts[3]+counts[4], "counts=%v", counts)
 	n.requireProgress()
 }

@@ -12,6 +12,9 @@ import (
 	"github.com/remint/remint/internal/runtime/storage"
 )
 
+// cycleDuration exceeds 7 periods, in which each of 7 nodes is the first candidate once.
+const cycleDuration = 20 * time.Second
+
 // slowSyncEnv adds *delay to each sync.
 type slowSyncEnv struct {
 	node.Env
@@ -36,7 +39,7 @@ func startSlowNetwork(t *testing.T, seed uint64, syncDelays []time.Duration) *ne
 	return n
 }
 
-func TestSlowNodesDelegateUntilTheyRecover(t *testing.T) {
+func TestSlowNodesDoNotLeadUntilTheyRecover(t *testing.T) {
 	forEachSeed(t, 4, func(t *testing.T, seed uint64) {
 		syncDelays := []time.Duration{150 * time.Millisecond, 150 * time.Millisecond}
 		n := startSlowNetwork(t, seed, syncDelays)
@@ -50,22 +53,22 @@ func TestSlowNodesDelegateUntilTheyRecover(t *testing.T) {
 				}
 			}
 		})
-		counts := n.countProposals(4 * time.Second)
+		counts := n.countProposals(cycleDuration)
 		require.Zero(t, counts[0]+counts[1], "proposals of the slow nodes")
 		require.Zero(t, nullifyCount)
 
 		clear(syncDelays)
 		n.runLoad(n.getBlockInterval(), 10*time.Second)
-		require.Len(t, n.countProposals(2*time.Second), 7)
+		require.Positive(t, n.countProposals(cycleDuration)[1])
 	})
 }
 
-// More delegations would give f faulty nodes that claim to be fast most of the views.
-func TestOnlyTheSlowestFNodesDelegate(t *testing.T) {
+// Passing over more nodes would give f faulty nodes that claim to be fast most of the views.
+func TestOnlyTheSlowestFNodesArePassedOver(t *testing.T) {
 	forEachSeed(t, 4, func(t *testing.T, seed uint64) {
 		const unit = 10 * time.Millisecond
 		n := startSlowNetwork(t, seed, []time.Duration{4 * unit, 4 * unit, 2 * unit, 2 * unit, 2 * unit})
-		counts := n.countProposals(2 * time.Second)
+		counts := n.countProposals(cycleDuration)
 		require.Zero(t, counts[0]+counts[1], "proposals of the slowest nodes")
 		require.Len(t, counts, 5)
 	})

@@ -34,15 +34,13 @@ func newPausedOrderer(t *testing.T) (*Orderer, *protocol.CertificateNotice) {
 	return o, message
 }
 
-func TestNoticeFromAConsensusNodeIsQueuedOnlyIfAwaited(t *testing.T) {
+// Any consensus node may forward a certificate to the leader, but takes no more of the queue than an author.
+func TestNoticesFromAConsensusNodeAreBoundedByAQuota(t *testing.T) {
 	o, message := newPausedOrderer(t)
-	sender := peer.ID{Role: peer.Consensus}
-	o.handleNotice(sender, message)
-	require.Empty(t, o.inbox.queue)
-
-	o.waitingBlocks = []*waitingBlock{{batches: []protocol.BatchHeader{message.Certificate.Header}}}
-	o.handleNotice(sender, message)
-	require.Len(t, o.inbox.queue, 1)
+	for range 2 * o.pool.getAuthorQuota() {
+		o.handleNotice(peer.ID{Role: peer.Consensus}, message)
+	}
+	require.Len(t, o.inbox.queue, o.pool.getAuthorQuota())
 }
 
 func TestCopiesOfANoticeAreVerifiedOncePerSender(t *testing.T) {

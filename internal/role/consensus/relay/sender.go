@@ -17,8 +17,8 @@ import (
 const (
 	// historySize is the number of recent messages that can be repeated.
 	historySize = 32
-	// A bypass lasts twice as long as the previous one, unless that ended bypassResetFactor of its durations ago. The
-	// first lasts until dead combiners are replaced.
+	// A bypass lasts twice as long as the previous one, unless that ended bypassResetFactor of its durations ago. It
+	// ends early once all combiners are replaced.
 	minBypassDuration = 1500 * time.Millisecond
 	maxBypassDuration = 16 * time.Second
 	bypassResetFactor = 8
@@ -64,6 +64,9 @@ func newSender(env node.Env, session uint64, nodeCount int, queueOwn func(peer.I
 func (s *sender) recordSubscription(index int, message *subscription) {
 	r := &s.routes[index]
 	r.authenticator = mac.New(message.Key)
+	if !slices.ContainsFunc(message.Combiners, func(combiner int) bool { return slices.Contains(r.combiners, combiner) }) && s.env.Now().Before(r.bypassEndsAt) {
+		r.bypassEndsAt = s.env.Now()
+	}
 	r.combiners = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(message.Combiners))), func(combiner int) bool {
 		return combiner >= len(s.routes)
 	})

@@ -78,10 +78,7 @@ func (s *subscriber) sendSubscriptions(includesAll bool) {
 func (s *subscriber) sendSubscription(index int, received *sequenceWindow) {
 	from := &s.sources[index]
 	from.isOutdated = false
-	message := &subscription{Session: s.session, RecipientSession: from.session, Key: from.key, Received: received}
-	if from.authenticator != nil {
-		message.Combiners = s.combiners
-	}
+	message := &subscription{Session: s.session, RecipientSession: from.session, Key: from.key, Combiners: s.combiners, Received: received}
 	s.env.Send(message, makeID(index))
 }
 

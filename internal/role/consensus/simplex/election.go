@@ -57,7 +57,7 @@ type elector struct {
 
 // getElection returns the election of view, which is in the current period or the next. An earlier view has that of the current one.
 func (l *elector) getElection(view protocol.View) *election {
-	period := getPeriod(max(view, l.views.current))
+	period := l.schedule.getPeriod(max(view, l.views.current))
 	e := &l.elections[period%2]
 	if e.candidates == nil || e.period != period {
 		*e = election{period: period, candidates: l.schedule.listCandidates(period)}
@@ -78,7 +78,7 @@ func (l *elector) writeClaims(message *Votes) {
 	l.revision++
 	message.Revision = l.revision
 	for offset := range message.Claims {
-		message.Claims[offset] = l.getElection(l.views.current + protocol.View(offset)*periodViews).TermClaim
+		message.Claims[offset] = l.getElection(l.views.current + protocol.View(offset)*l.schedule.periodViews).TermClaim
 	}
 }
 
@@ -91,7 +91,7 @@ func (l *elector) recordClaims(index int, message *Votes, hasRestarted bool) (ha
 	}
 	p.view, p.revision = message.View, message.Revision
 	for offset, claim := range message.Claims {
-		period := getPeriod(message.View) + uint64(offset)
+		period := l.schedule.getPeriod(message.View) + uint64(offset)
 		hasChanged = hasChanged || l.getClaim(index, period) != claim
 		slot := &p.claims[period%uint64(len(p.claims))]
 		slot.period, slot.TermClaim = period, claim
@@ -201,7 +201,7 @@ func (l *elector) resignIfSlow(view protocol.View) {
 // false suspicions of paused nodes would add up.
 func (l *elector) recordNotarization(view protocol.View) {
 	e := l.getElection(view)
-	if e.period == getPeriod(view) && e.hasProposal && view >= e.blamedView && !l.hasResigned(e) {
+	if e.period == l.schedule.getPeriod(view) && e.hasProposal && view >= e.blamedView && !l.hasResigned(e) {
 		e.RequestedTerm, e.blamedView = 0, 0
 	}
 }

@@ -45,7 +45,7 @@ func TestEveryNodeIsTheFirstCandidateOncePerCycle(t *testing.T) {
 	var leaders []int
 	for period := range uint64(4) {
 		require.ElementsMatch(t, []int{0, 1, 2, 3}, schedule.listCandidates(period))
-		leaders = append(leaders, schedule.GetLeader(protocol.View(period*periodViews)))
+		leaders = append(leaders, schedule.GetLeader(schedule.getLastView(period)))
 	}
 	require.ElementsMatch(t, []int{0, 1, 2, 3}, leaders)
 }
@@ -210,6 +210,6 @@ func TestAtMostFNodesArePenalized(t *testing.T) {
 func TestNextPeriodHasItsOwnLeader(t *testing.T) {
 	f := newFixture(t)
 	f.enterTerm(3)
-	require.Equal(t, f.engine.elector.schedule.GetLeader(periodViews), f.engine.elector.getLeader(periodViews))
-	require.Equal(t, f.getElection().getLeader(3), f.engine.elector.getLeader(periodViews-1))
+	require.Equal(t, f.engine.elector.schedule.GetLeader(minPeriodViews), f.engine.elector.getLeader(minPeriodViews))
+	require.Equal(t, f.getElection().getLeader(3), f.engine.elector.getLeader(minPeriodViews-1))
 }

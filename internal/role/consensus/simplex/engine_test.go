@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/ledger/chaincopy"
 	"github.com/remint/remint/internal/protocol"

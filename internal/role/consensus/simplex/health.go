@@ -14,7 +14,7 @@ const (
 	// A running node sends Votes more often than once in maxSilenceTimeouts view timeouts.
 	maxSilenceTimeouts = 2
 	// A replaced leader is ranked down for penaltyViews.
-	penaltyViews = 16 * periodViews
+	penaltyViews = 16 * maxPeriodViews
 	// A node is central if its mean round trip exceeds the (f+1)th lowest by at most centralityMargin.
 	centralityMargin = 15 * time.Millisecond
 	// A node whose votes take at most 1/fastVoteDivisor of the block interval is never slow.

@@ -9,31 +9,38 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-// periodViews is the number of views of one election. It bounds the time for which any node leads.
-const periodViews = 256
+// A period bounds the time for which any node leads. It has periodViewsPerNode views for each node, so that the nodes of a small
+// network take turns sooner. minPeriodViews exceeds proposalWindow, so a node needs only the elections of two periods.
+const periodViewsPerNode, minPeriodViews, maxPeriodViews = 4, 48, 256
 
-func getPeriod(view protocol.View) uint64 { return uint64(view / periodViews) }
-
-// LeaderSchedule orders the candidates of each period. Every node is the first candidate once in n periods.
+// LeaderSchedule orders the candidates of each period. Every node is the first candidate once in a cycle of n periods.
 type LeaderSchedule struct {
-	committee *protocol.Committee
+	committee   *protocol.Committee
+	periodViews protocol.View
 }
 
 // NewLeaderSchedule returns the schedule of committee.
 func NewLeaderSchedule(committee *protocol.Committee) *LeaderSchedule {
-	return &LeaderSchedule{committee: committee}
+	return &LeaderSchedule{committee, protocol.View(min(max(periodViewsPerNode*len(committee.Consensus), minPeriodViews), maxPeriodViews))}
+}
+
+func (s *LeaderSchedule) getPeriod(view protocol.View) uint64 { return uint64(view / s.periodViews) }
+
+func (s *LeaderSchedule) getLastView(period uint64) protocol.View {
+	return protocol.View(period+1)*s.periodViews - 1
 }
 
 // GetLeader returns the index of the node that leads view, unless the nodes have replaced it.
 func (s *LeaderSchedule) GetLeader(view protocol.View) int {
-	return s.listCandidates(getPeriod(view))[0]
+	return s.listCandidates(s.getPeriod(view))[0]
 }
 
 // listCandidates returns the leaders of the terms of period. The successors differ between periods, so that nodes which
-// fail together rarely follow each other.
+// fail together rarely follow each other. Each cycle begins with node 0, so a test knows the first leader.
 func (s *LeaderSchedule) listCandidates(period uint64) []int {
 	nodeCount := uint64(len(s.committee.Consensus))
-	first := s.ShuffleNodes(period / nodeCount)[period%nodeCount]
+	cycle := s.ShuffleNodes(period / nodeCount)
+	first := cycle[(uint64(slices.Index(cycle, 0))+period)%nodeCount]
 	return append([]int{first}, slices.DeleteFunc(s.ShuffleNodes(period), func(index int) bool { return index == first })...)
 }
 

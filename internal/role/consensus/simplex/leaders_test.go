@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
 )
 
 // finalizeView gets a block of the current view finalized, without the votes of the peer with silentIndex.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
 )
 
 // restartPeers makes the first count peers rejoin, and then vote again.

@@ -56,7 +56,7 @@ func (e *Engine) handleTerm(period uint64, followsFailure bool) {
 	if followsFailure {
 		e.pacemaker.recordLeaderFailure(period)
 	}
-	if r := e.views.getRound(e.views.current); period == getPeriod(e.views.current) && r.proposal == nil && !r.hasTimedOut {
+	if r := e.views.getRound(e.views.current); period == e.elector.schedule.getPeriod(e.views.current) && r.proposal == nil && !r.hasTimedOut {
 		e.startViewTimer()
 	}
 }
@@ -90,15 +90,15 @@ func (e *Engine) watchWork() {
 }
 
 func (e *Engine) checkWork() {
-	view := e.views.current
+	view, period := e.views.current, e.elector.schedule.getPeriod(e.views.current)
 	ancestors, _, complete := e.blocks.listBranch(e.views.notarized.BlockID)
 	if e.phase != phaseReady || !complete {
 		return
 	}
 	leader := peer.ID{Role: peer.Consensus, Index: e.elector.getLeader(view)}
-	forwardDelay, timeout := e.pacemaker.getBatchTimeouts(getPeriod(view))
+	forwardDelay, timeout := e.pacemaker.getBatchTimeouts(period)
 	if leader.Index != e.self && e.Application.MeasureLateness(ancestors, leader, forwardDelay) > timeout {
 		// The blame outlasts the notarizations until the next check.
-		e.elector.blameLeader(min(view+lateBlameViews, (view/periodViews+1)*periodViews-1), "late")
+		e.elector.blameLeader(min(view+lateBlameViews, e.elector.schedule.getLastView(period)), "late")
 	}
 }
