@@ -245,10 +245,10 @@ func testDemotion(t *testing.T, size topology, verifiers fault) {
 }
 
 func TestFaultyLeader(t *testing.T) {
-	for _, behavior := range []string{"equivocate", "censor", "silent", "forge-block", "delay"} {
+	for _, behavior := range []string{"equivocate", "censor", "silent", "forge-block", "delay", "never-lead"} {
 		t.Run(behavior, func(t *testing.T) {
 			n := startFaultyNetwork(t, small, fault{"consensus", behavior, 1})
-			// Each node leads within any 8 views.
+			// The faulty node is the first leader.
 			n.waitForMetric("remint_consensus_views_total", n.sumMetric("remint_consensus_views_total", "consensus-1")+16, "consensus-1")
 			n.requireSealing()
 			n.checkPromises()

@@ -9,7 +9,6 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
-	"github.com/remint/remint/internal/role/consensus/simplex"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/resources"
 	"github.com/remint/remint/internal/testing/simulation"
@@ -84,23 +83,16 @@ func BenchmarkSteadyLoad(b *testing.B) {
 	measureOrdering(b, networkOptions{size: referenceSize}, 3*time.Second, func(*network) {})
 }
 
-// BenchmarkPowerLoss crashes 7 nodes at once, of which the first leaderCount lead consecutive views.
+// BenchmarkPowerLoss silences the leader and a random quarter of the nodes at once.
 func BenchmarkPowerLoss(b *testing.B) {
-	for name, leaderCount := range map[string]uint64{"leaders=1": 1, "leaders=7": 7} {
-		b.Run(name, func(b *testing.B) {
-			measureOrdering(b, networkOptions{size: makeSize(referenceSize.Consensus)}, 4*time.Second, func(n *network) {
-				n.After(2*time.Second, func() {
-					schedule, view := simplex.NewLeaderSchedule(n.committee), n.blocks[n.tipHeight].Header.View+3
-					for offset := range uint64(7) {
-						if offset >= leaderCount {
-							offset *= 7
-						}
-						n.machines[schedule.GetLeader(view+protocol.View(offset))].Crash()
-					}
-				})
-			})
+	measureOrdering(b, networkOptions{size: makeSize(referenceSize.Consensus), hasLinkState: true}, 4*time.Second, func(n *network) {
+		getLeader := n.watchLeader()
+		n.After(2*time.Second, func() {
+			for _, index := range append(n.Random().Perm(len(n.nodes))[:len(n.nodes)/4], getLeader()) {
+				n.machines[index].CrashSilently(time.Second)
+			}
 		})
-	}
+	})
 }
 
 func BenchmarkWithholdingLeaders(b *testing.B) {

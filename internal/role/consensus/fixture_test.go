@@ -224,6 +224,17 @@ func (n *network) submitBatch() protocol.BatchHeader {
 	return certificate.Header
 }
 
+// watchLeader returns a function that returns the index of the sender of the latest proposal.
+func (n *network) watchLeader() (getLeader func() int) {
+	leader := 0
+	n.AddObserver(func(from, _ peer.ID, message node.Message) {
+		if _, isProposal := message.(*simplex.Proposal); isProposal {
+			leader = from.Index
+		}
+	})
+	return func() int { return leader }
+}
+
 // runLoad submits a batch at each interval for duration.
 func (n *network) runLoad(interval, duration time.Duration) {
 	for range duration / interval {

@@ -14,7 +14,7 @@ const (
 	slowSpeed            = 0.25
 	outageDuration       = 30 * time.Second
 	regionOutageDuration = 25 * time.Second
-	// maxOnsetJitter spans many views, so that each seed meets another leader and phase.
+	// maxOnsetJitter spans many views, so that each seed meets another phase.
 	maxOnsetJitter = 2 * time.Second
 )
 
@@ -60,6 +60,9 @@ type fault struct {
 	// Restarts kills and restarts the nodes at the end, those in EmptiedNames without their data.
 	Restarts     bool     `json:"restarts,omitempty"`
 	EmptiedNames []string `json:"emptied_nodes,omitempty"`
+	// LeaderMachines holds the nodes of the consensus machines without a fault, by machine. If one of them leads at Start, the
+	// fault moves to its machine.
+	LeaderMachines map[string][]string `json:"leader_machines,omitempty"`
 }
 
 // faultSchedule holds what the faults of all roles have in common.
@@ -113,13 +116,19 @@ func planMixedSpeeds(machines []*machine, schedule faultSchedule) (faults []faul
 }
 
 // planOutage silences a quarter of machines, rounded down. They restart after outageDuration, or a third
-// of the scenario if that is shorter. The first executor returns without its data.
+// of the scenario if that is shorter. The leader is among them, and the first executor returns without its data.
 func planOutage(machines []*machine, schedule faultSchedule) (faults []fault) {
 	for index, m := range machines[:len(machines)/4] {
 		outage := m.makeFault(schedule.onset, schedule.onset+min(outageDuration, schedule.duration/3), 0)
 		outage.Restarts = true
 		if index == 0 && m.role == peer.Executor {
 			outage.EmptiedNames = m.nodeNames[:1]
+		}
+		if index == 0 && m.role == peer.Consensus {
+			outage.LeaderMachines = map[string][]string{}
+			for _, spared := range machines[len(machines)/4:] {
+				outage.LeaderMachines[spared.name] = spared.nodeNames
+			}
 		}
 		faults = append(faults, outage)
 	}

@@ -91,6 +91,8 @@ func (c *Config) checkSites(manifest *devnet.Manifest) error {
 	return nil
 }
 
+func (c *Config) isLocal(host string) bool { return c.Start.Host == "" || c.Start.Host == host }
+
 // period is a scheduled scenario.
 type period struct {
 	Scenario
@@ -98,8 +100,8 @@ type period struct {
 	name                  string
 	warmupTime, startTime time.Time
 	faults                []fault
-	// approvers holds the consensus nodes if the scenario changes the epoch. The first proposes.
-	approvers []devnet.NodeEntry
+	// The first of consensusNodes proposes, if the scenario changes the epoch.
+	consensusNodes []devnet.NodeEntry
 }
 
 func (c *Config) schedulePeriods(manifest *devnet.Manifest) (periods []period) {
@@ -109,9 +111,7 @@ func (c *Config) schedulePeriods(manifest *devnet.Manifest) (periods []period) {
 		p.startTime = p.warmupTime.Add(c.Warmup)
 		p.faults = scenario.listFaults(machines, c.listGatewaySites(manifest),
 			rand.New(rand.NewPCG(c.Seed, uint64(index))))
-		if scenario.changesEpoch {
-			p.approvers = slices.DeleteFunc(slices.Clone(manifest.Nodes), func(node devnet.NodeEntry) bool { return node.Role != peer.Consensus })
-		}
+		p.consensusNodes = slices.DeleteFunc(slices.Clone(manifest.Nodes), func(node devnet.NodeEntry) bool { return node.Role != peer.Consensus })
 		periods, nextTime = append(periods, p), p.startTime.Add(p.Duration)
 	}
 	return periods
@@ -179,12 +179,15 @@ func runPeriods(
 			group.Go(func() error { return stealCores(ctx, cores, &p, random) })
 		}
 		for _, f := range p.faults {
-			if config.Start.Host == "" || config.Start.Host == f.Machine {
-				group.Go(func() error { return f.inject(ctx, network, p.startTime) })
-			}
+			group.Go(func() error {
+				if err := f.moveToLeader(ctx, config, p.consensusNodes, p.startTime); err != nil || !config.isLocal(f.Machine) {
+					return err
+				}
+				return f.inject(ctx, network, p.startTime)
+			})
 		}
-		for index, node := range p.approvers {
-			if config.Start.Host == "" || config.Start.Host == node.Host {
+		for index, node := range p.consensusNodes {
+			if p.changesEpoch && config.isLocal(node.Host) {
 				group.Go(func() error { return config.runOperator(ctx, &p, node.Name, index == 0) })
 			}
 		}

@@ -91,3 +91,13 @@ func (s *sample) addFamily(family *dto.MetricFamily) {
 		}
 	}
 }
+
+// ReadGauge returns the value of the gauge of node with name, which has no labels.
+func ReadGauge(ctx context.Context, node devnet.NodeEntry, name string) (value float64, found bool, err error) {
+	scraped, err := scrapeNode(ctx, node.Monitor+"/metrics")
+	if err != nil {
+		return 0, false, err
+	}
+	value, found = scraped.gauges[name]
+	return value, found, nil
+}

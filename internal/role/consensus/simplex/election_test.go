@@ -145,7 +145,13 @@ func TestLeaderIsBlamedForSplitVotesAndLateWorkButNotForNullifyVotes(t *testing.
 		"split votes": {func(f *fixture) {
 			f.sendVotes(Ballot{Kind: Notarize, View: 1, BlockID: protocol.Hash{1}}, f.getElection().getLeader(0))
 		}, true},
-		"late work":     {func(f *fixture) { f.lateness = time.Second; f.engine.NotifyWork() }, true},
+		"late work": {func(f *fixture) { f.lateness = time.Second; f.engine.NotifyWork() }, true},
+		"no finalization": {func(f *fixture) {
+			f.sendQuorum(makeNotarizeBallot(&Proposal{Block: *f.engine.views.getProposal(1).Block}))
+			f.lateness = time.Millisecond
+			f.engine.NotifyWork()
+			f.RunFor(100 * time.Millisecond)
+		}, true},
 		"timely work":   {func(f *fixture) { f.lateness = time.Millisecond; f.engine.NotifyWork() }, false},
 		"nullify votes": {func(f *fixture) { f.sendQuorum(Ballot{Kind: Nullify, View: 1}) }, false},
 	} {

@@ -1,6 +1,8 @@
 package simplex
 
 import (
+	"time"
+
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 )
@@ -97,8 +99,22 @@ func (e *Engine) checkWork() {
 	}
 	leader := peer.ID{Role: peer.Consensus, Index: e.elector.getLeader(view)}
 	forwardDelay, timeout := e.pacemaker.getBatchTimeouts(period)
-	if leader.Index != e.self && e.Application.MeasureLateness(ancestors, leader, forwardDelay) > timeout {
+	if leader.Index == e.self {
+		return
+	}
+	if max(e.Application.MeasureLateness(ancestors, leader, forwardDelay), e.measureUnfinalizedAge(ancestors, leader)-forwardDelay) > timeout {
 		// The blame outlasts the notarizations until the next check.
 		e.elector.blameLeader(min(view+lateBlameViews, e.elector.schedule.getLastView(period)), "late")
 	}
+}
+
+// measureUnfinalizedAge returns the time since the first proposal of leader among the notarized ancestors, or 0. A faulty leader
+// can get its blocks notarized and never finalized, by making one honest node sign Nullify in each view.
+func (e *Engine) measureUnfinalizedAge(ancestors []*protocol.Block, leader peer.ID) time.Duration {
+	for _, block := range ancestors {
+		if proposal := e.views.getProposal(block.Header.View); proposal != nil && proposal.proposer == leader.Index {
+			return e.env.Now().Sub(proposal.arrivedAt)
+		}
+	}
+	return 0
 }

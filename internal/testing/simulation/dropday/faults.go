@@ -11,6 +11,7 @@ import (
 
 	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/consensus/simplex"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/simulation"
 	"github.com/remint/remint/internal/wire/bitmap"
@@ -126,10 +127,27 @@ func (n *network) slowMachines(period time.Duration) {
 }
 
 // scheduleOutage cuts the power of a quarter of the machines for period, starting after half of it.
-// One executor returns with an empty disk.
+// The leader is among them, and one executor returns with an empty disk.
 func (n *network) scheduleOutage(period time.Duration) {
+	machines := n.drawMachines(4)
+	var leader *machine
+	n.world.AddObserver(func(from, _ peer.ID, message node.Message) {
+		if _, isProposal := message.(*simplex.Proposal); isProposal {
+			leader = n.members[from.Role][from.Index].machine
+		}
+	})
+	n.world.After(period/2, func() {
+		index := slices.IndexFunc(machines, func(m *machine) bool { return m.members[0].ID().Role == peer.Consensus })
+		if index >= 0 && leader != nil && !slices.Contains(machines, leader) {
+			machines[index] = leader
+		}
+		n.stopMachines(machines, period)
+	})
+}
+
+func (n *network) stopMachines(machines []*machine, period time.Duration) {
 	var members []*member
-	for _, m := range n.drawMachines(4) {
+	for _, m := range machines {
 		members = append(members, m.members...)
 	}
 	emptiedIndex := slices.IndexFunc(members, func(m *member) bool { return m.ID().Role == peer.Executor })
@@ -141,8 +159,8 @@ func (n *network) scheduleOutage(period time.Duration) {
 		if index == emptiedIndex {
 			restart = m.RestartWithEmptyDisk
 		}
-		n.world.After(period/2, func() { m.CrashSilently(linkTimeout) })
-		n.world.After(period/2+period, restart)
+		m.CrashSilently(linkTimeout)
+		n.world.After(period, restart)
 	}
 }
 

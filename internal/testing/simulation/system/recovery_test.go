@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/consensus/simplex"
@@ -81,15 +80,15 @@ func TestSilentLossOfLeaderAndEighthOfConsensus(t *testing.T) {
 	size := devkeys.Size{Clusters: 2, ClusterSize: 3, Consensus: 64, Executors: 4, Verifiers: 4}
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/50, 1); seed++ {
 		report, err := runScenario(seed, getLog(), func(r *run) error {
-			var view protocol.View
-			r.world.AddObserver(func(_, _ peer.ID, message node.Message) {
-				if proposal, isProposal := unwrapMessage(message).(*simplex.Proposal); isProposal {
-					view = proposal.Block.Header.View
+			var leader peer.ID
+			r.world.AddObserver(func(from, _ peer.ID, message node.Message) {
+				if _, isProposal := unwrapMessage(message).(*simplex.Proposal); isProposal {
+					leader = from
 				}
 			})
 			startSteadyClient(r, 50*time.Millisecond)
 			r.world.RunFor(r.drawDuration(2*time.Second, 3*time.Second))
-			lost := append(r.random.Perm(size.Consensus)[:size.Consensus/8], simplex.NewLeaderSchedule(r.committee).GetLeader(view+1))
+			lost := append(r.random.Perm(size.Consensus)[:size.Consensus/8], leader.Index)
 			for _, m := range r.members {
 				if m.ID().Role == peer.Consensus && slices.Contains(lost, m.ID().Index) {
 					m.CrashSilently(detectionDelay)
