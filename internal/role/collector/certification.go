@@ -20,7 +20,7 @@ const (
 	maxOfferTimeout = 4 * time.Second
 
 	// A certificate is repeated noticeRepeats times, each to noticeRepeatFanout random consensus nodes.
-	// One future leader is enough.
+	// One honest node is enough, because it forwards the certificate to the leader.
 	noticeRepeats      = 2
 	noticeRepeatDelay  = time.Second
 	noticeRepeatFanout = 6

@@ -114,7 +114,8 @@ func Start(env node.Env, config Config) (*Collector, error) {
 	if c.batchLoss, err = holder.TrackLoss(c.chain); err != nil {
 		return nil, err
 	}
-	c.tipCopy, err = chaincopy.OpenTipCopy(env, holder.GetStore(), nil)
+	writer, store := holder.GetStore()
+	c.tipCopy, err = chaincopy.OpenTipCopy(writer, store, nil)
 	if err != nil {
 		return nil, err
 	}

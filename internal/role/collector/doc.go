@@ -11,7 +11,7 @@
 // RoundTripReports. Holders send each a copy of their votes, and it sends its own certificate to those nodes. They get
 // it after one wide-area delay, and the author's after three.
 //
-// Upcoming leaders send an AnnouncementRequest. They get a BatchAnnouncement one voting round before the
+// The leader sends an AnnouncementRequest. It gets a BatchAnnouncement one voting round before the
 // last site is expected to have the certificate, and may then propose the batch.
 //
 // Executors charge the collector for each batch (package credit), so it charges the gateways. It accepts

@@ -57,7 +57,7 @@ func (o *Orderer) handleAnnouncement(sender peer.ID, message *protocol.BatchAnno
 	}
 }
 
-// listImminentBatches returns the announced batches that lack a certificate, unless that is overdue.
+// listImminentBatches returns the announced batches of active authors that lack a certificate, unless that is overdue.
 func (o *Orderer) listImminentBatches() (headers []protocol.BatchHeader) {
 	now, tipHeight := o.env.Now(), o.Chain.GetTip().Height
 	if !o.failures.hasToken(tipHeight) {
@@ -67,7 +67,7 @@ func (o *Orderer) listImminentBatches() (headers []protocol.BatchHeader) {
 	var imminent []announcement
 	for _, a := range o.announcers {
 		for _, next := range a.announcements {
-			if now.Sub(next.arrivedAt) <= maxAge && o.pool.admits(next.header) {
+			if tipHeight < a.inactiveHeight && now.Sub(next.arrivedAt) <= maxAge && o.pool.admits(next.header) {
 				imminent = append(imminent, next)
 			}
 		}

@@ -7,6 +7,8 @@ const (
 	maxTokenCount   = 3
 	// After a failure it waits for pauseHeights, because authors need about a second to replace a dead assembler.
 	pauseHeights = 32
+	// A certificate that no node could supply has failed a view, which costs more than anticipation gains in failurePauseHeights.
+	failurePauseHeights = 1024
 )
 
 // failureBudget bounds the blocks that are delayed or fail because a placeholder's certificate is late.
@@ -28,4 +30,9 @@ func (b *failureBudget) chargeDelay(tipHeight uint64) {
 		surplus := min(tipHeight-b.tokenHeight, (maxTokenCount-1)*heightsPerToken)
 		b.tokenHeight, b.resumeHeight = tipHeight-surplus+heightsPerToken, tipHeight+pauseHeights
 	}
+}
+
+// chargeFailure follows the rejection of a proposal for a missing certificate.
+func (b *failureBudget) chargeFailure(tipHeight uint64) {
+	b.resumeHeight = tipHeight + failurePauseHeights
 }

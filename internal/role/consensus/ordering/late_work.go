@@ -59,11 +59,16 @@ func (o *Orderer) measureLateSealing(ancestors []*protocol.Block) time.Duration 
 }
 
 // measureLateBatches sends the leader the certificates that it has not proposed within delay, because their authors may have
-// omitted it. A batch is late from then on.
+// omitted it. A batch is late from then on, and from the start while the leader proposes no other.
 func (o *Orderer) measureLateBatches(ancestors []*protocol.Block, delay time.Duration) (wait time.Duration) {
 	due, now, forwardedCount := o.findDueEntries(ancestors), o.env.Now(), 0
 	for _, e := range o.pool.queue {
-		switch w := &e.watch; {
+		w := &e.watch
+		// Authors can omit the leader, but not all of them.
+		if due[e] && !w.dueAt.IsZero() && !w.isProposed {
+			wait = max(wait, min(now.Sub(w.dueAt), now.Sub(o.batchProposedAt)))
+		}
+		switch {
 		case !due[e]:
 			*w = batchWatch{isProposed: w.isProposed}
 		case w.dueAt.IsZero():

@@ -17,6 +17,8 @@
 //     has the block, the voids and the ancestors of this chain, and the proposal carries the results that it skips, so that no voter
 //     needs a seal record. The voter has also received the votes of each decision.
 //
+// It also measures how long the leader omits work that this node would propose, for which package simplex replaces it.
+//
 // The package stores nothing. After a restart it rebuilds the set of ordered batches from the last
 // MaxBatchLifetime blocks, and authors repeat the notices that the pool lost.
 package ordering
@@ -89,6 +91,8 @@ type Orderer struct {
 	lateCertificates   prometheus.Counter
 	// watchedLeader is that of the last call of MeasureLateness.
 	watchedLeader peer.ID
+	// batchProposedAt is the time of the last proposal with a batch.
+	batchProposedAt time.Time
 	// sealingDueAt is zero, or when that leader is late with a decision or with demotion reports.
 	sealingDueAt time.Time
 	// ordered holds the finalized batches that have not expired, by ExpiryHeight.

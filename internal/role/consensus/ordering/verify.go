@@ -41,6 +41,7 @@ func (o *Orderer) VerifyBlock(ancestors []*protocol.Block, block *protocol.Block
 		o.watchAnticipation(block.Header.View)
 	}
 	for index, certificate := range batchCertificates {
+		o.batchProposedAt = o.env.Now()
 		switch {
 		case o.hasCertificate(certificate.Header, waiting.parent):
 		case isPlaceholder(&certificate):

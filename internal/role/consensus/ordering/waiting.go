@@ -41,6 +41,9 @@ func (o *Orderer) awaitCertificates(block *waitingBlock) {
 			o.waitingBlocks = slices.DeleteFunc(o.waitingBlocks, func(other *waitingBlock) bool {
 				return other == block
 			})
+			if o.Consensus.GetNotarizedView() < block.view {
+				o.failures.chargeFailure(o.Chain.GetTip().Height)
+			}
 			block.done(fmt.Errorf("%d announced batches have no certificate", len(block.batches)))
 		}
 	})

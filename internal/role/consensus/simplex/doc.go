@@ -38,24 +38,34 @@
 //
 // # Leaders
 //
-// LeaderSchedule gives each node the same share of the views. Where a handover can take longer than a block
-// interval, the scheduled leader delegates its view to one of the f+1 or more nodes that claim the lowest round
-// trips, the same one for termViews views. Elsewhere, up to f nodes that are slowest to sign and sync their votes delegate
-// to the others. A leader keeps its view while it holds an overdue batch, and now and then.
+// One node leads for a term, which lasts until it is replaced or its period of up to 256 views ends. LeaderSchedule orders
+// the candidates of each period. Every Votes message has the sender's term and the term that it requests, and a node follows the
+// highest term that a quorum requests or f+1 nodes are in. A change needs no certificate, so a successor can take the view of a
+// silent leader. Faulty nodes can neither cause a change nor choose the successor.
 //
-// A node signs Nullify early:
+// A node requests the next term whose leader has the best health, if the present one:
 //
-//   - for the a <= f leaders that are absent (disconnected or silent), up to f-a whose vote for a notarized block is
-//     overdue, and up to f-a that lagged or failed recently. It judges each just in time, so the views of dead, slow
-//     and returning nodes cost no delay. A penalty ends after a number of views, and being skipped does not renew it.
-//     While a batch may be censored, an overdue vote does not count;
-//   - after an invalid or conflicting proposal, f+1 Nullify votes, or f+1 Notarize votes for other blocks. Before
-//     its own Notarize vote, f+1-a Nullify votes suffice, because they exclude a finalization;
+//   - is late with a proposal, or its proposal is invalid, splits the votes or times out;
+//   - leaves work unordered that this node would propose and has sent to it, or gets no finalization;
+//   - has resigned, which a leader does when it becomes slow;
+//   - has not proposed yet, and lacks the best health. The first candidates of a period are judged before it begins.
+//
+// It withdraws the request at the leader's next notarization. A node's health is, from worst to best: absent (disconnected
+// or silent); penalized, as one of the last f leaders that were replaced; lagging; slow or remote, by its own claims; or good.
+// So nodes that fail together cost one timeout, a returning node leads only once its votes are in time, and after at most f
+// failures an honest node leads. A faulty leader that avoids its replacement delays a batch by about two round trips.
+//
+// A node signs Nullify without waiting for the view's timeout:
+//
+//   - after an invalid or conflicting proposal, or Notarize votes for other blocks that leave no quorum;
+//   - if the leader falls silent, in a view that has from 1 to f Notarize votes;
+//   - after f+1 Nullify votes. Before its own Notarize vote, f+1-a suffice with a nodes absent, because they exclude a
+//     finalization, and one in the L views after a timeout;
 //   - if f+1 nodes say that they abstain from Notarize. For maxViewsPerTimeout views after a timeout,
 //     disconnected and rejoining nodes may be all but one of those.
 //
-// A view without a proposal has a shorter timeout, which grows only if proposals turn out to be late, or more than
-// f views time out. The timeouts and penalties start again when a restarted node ends the absence of a quorum.
+// The timeouts grow only if proposals turn out to be late, or more than f views and leaders time out. They and the penalties start
+// again when a restarted node ends the absence of a quorum.
 //
 // # Messages
 //
@@ -167,6 +177,6 @@
 // Engine holds the rules and calls the components, which never reference it. viewTable holds the open
 // views, blockStore the unfinalized blocks, and peerTable the latest votes of the others. rejoiner
 // determines the forgotten votes, localVoter is the only source of new ones, fetcher obtains missing
-// certificates and blocks, confirmer withholds those that may be a clone's, delegator chooses delegates, and
-// leaderReputation and pacemaker decide when a view is nullified.
+// certificates and blocks, confirmer withholds those that may be a clone's, healthTracker rates the nodes, elector
+// chooses the leader, and pacemaker computes the timeouts.
 package simplex
