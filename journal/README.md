@@ -30,15 +30,16 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 |---|---|---|
 | [availability](availability.md) | Verify one chunk at a time, drop sealed chunks, and lease a supplier | Leases: [scheduling](scheduling.md) |
 | [consensus](consensus.md) | Send votes to all nodes, propose before the notarization, and nullify ahead | Skipping leaders: [slow-leaders](slow-leaders.md). Voting: [pipelined-votes](pipelined-votes.md). Sending: [vote-combiners](vote-combiners.md) |
-| [slow-leaders](slow-leaders.md) | Skip a leader that misses votes, and judge it once | |
-| [slow-nodes-delegate](slow-nodes-delegate.md) | Let the f slowest consensus nodes delegate their views | |
+| [slow-leaders](slow-leaders.md) | Skip a leader that misses votes, and judge it once | [elected-leaders](elected-leaders.md) |
+| [slow-nodes-delegate](slow-nodes-delegate.md) | Let the f slowest consensus nodes delegate their views | [elected-leaders](elected-leaders.md) |
+| [elected-leaders](elected-leaders.md) | Keep a leader until a quorum replaces it, and write held batches off the loop | |
 | [ordering-latency](ordering-latency.md) | Assemble each certificate in every site, and shorten the voting round | Announcements: [arrival-to-draw](arrival-to-draw.md) |
 | [arrival-to-draw](arrival-to-draw.md) | Announce batches to all sites, and prepare the draw share early | |
 | [outage-onset](outage-onset.md) | Request a missing certificate from other consensus nodes | |
 | [vote-combiners](vote-combiners.md) | Pass authenticated votes through three combiners in each large site | |
 | [pipelined-votes](pipelined-votes.md) | Vote for a block whose parent has only the node's own vote | |
 | [orphan-chains](orphan-chains.md) | Do not extend a view that the leader has nullified | |
-| [central-leaders](central-leaders.md) | Delegate views to the nodes with the shortest round trips | |
+| [central-leaders](central-leaders.md) | Delegate views to the nodes with the shortest round trips | [elected-leaders](elected-leaders.md) |
 | [six-regions](six-regions.md) | Let small batches wait longer in a wide network, and let a delegate always propose | |
 
 ## Execution

@@ -95,7 +95,7 @@ func TestKilledNodes(t *testing.T) {
 	n := startLoadedNetwork(t)
 	n.killNodes(firstNodes...)
 	n.requireSealing()
-	n.waitForIncrease("remint_consensus_nullified_views_total", "consensus-1")
+	n.waitForIncrease("remint_consensus_leader_changes_total", "consensus-1")
 	n.startNodes(firstNodes...)
 	n.requireParticipation()
 	n.checkPromises()

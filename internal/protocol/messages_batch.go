@@ -167,8 +167,7 @@ func (m *AvailabilityVote) Code(c *wire.Codec) {
 	m.Signature.Code(c)
 }
 
-// AnnouncementViews is the number of views before its own at which a leader sends an AnnouncementRequest,
-// and the number of block intervals for which that lasts.
+// AnnouncementViews is the number of block intervals for which an AnnouncementRequest lasts.
 const AnnouncementViews = 4
 
 // AnnouncementRequest asks an author for the BatchAnnouncement and the CertificateNotice of each new batch.

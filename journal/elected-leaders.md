@@ -1,0 +1,1 @@
+# Elected leaders
