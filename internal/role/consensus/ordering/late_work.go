@@ -22,6 +22,9 @@ type batchWatch struct {
 	isProposed     bool
 }
 
+// GetSealedHeight returns the height of the latest seal.
+func (o *Orderer) GetSealedHeight() uint64 { return o.Sealer.GetLatestSeal().Header.Height }
+
 // HasPendingWork reports whether any certified batch or decision is not finalized.
 func (o *Orderer) HasPendingWork() bool {
 	return len(o.pool.queue) > 0 || len(o.Sealer.ListDecisions()) > 0

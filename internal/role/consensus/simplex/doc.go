@@ -46,7 +46,7 @@
 // A node requests the next term whose leader has the best health, if the present one:
 //
 //   - is late with a proposal, or its proposal is invalid, splits the votes or times out;
-//   - leaves work unordered that this node would propose and has sent to it, or gets no finalization;
+//   - leaves work unordered that this node would propose and has sent to it, gets no finalization, or omits a seal that a node claims;
 //   - has resigned, which a leader does when it becomes slow;
 //   - has not proposed yet, and lacks the best health. The first candidates of a period are judged before it begins.
 //

@@ -19,8 +19,8 @@ type election struct {
 	TermClaim
 	// highestTerm is the highest that Term has been.
 	highestTerm uint16
-	// hasProposal is true once the leader of Term has proposed.
-	hasProposal bool
+	// proposalCount counts those of the leader of Term.
+	proposalCount int
 	// blamedView is 0, or the highest view that the leader of Term has failed. The blame ends with a later notarization.
 	blamedView protocol.View
 }
@@ -136,13 +136,13 @@ func (l *elector) updateTerm(e *election) {
 	if term := l.computeTerm(e); term != e.Term {
 		l.enterTerm(e, term)
 	}
-	if e.RequestedTerm > e.Term {
-		return
-	}
 	switch leader := e.getLeader(e.Term); {
 	case l.hasResigned(e):
 		l.requestSuccessor(e, "resigned")
-	case !e.hasProposal && leader != l.self && !l.health.lacksQuorum() && !isBest(l.health.rateNodes(), leader):
+	case e.proposalCount > 0 || e.blamedView > 0 || leader == l.self:
+	case l.health.lacksQuorum() || isBest(l.health.rateNodes(), leader):
+		e.RequestedTerm = 0
+	default:
 		l.requestSuccessor(e, "skipped")
 	}
 }
@@ -163,7 +163,7 @@ func (l *elector) enterTerm(e *election, term uint16) {
 	if isNew && (followsFailure || l.hasResigned(e)) {
 		l.health.penalizeNode(e.getLeader(e.Term))
 	}
-	e.TermClaim, e.highestTerm, e.hasProposal, e.blamedView = TermClaim{Term: term}, max(e.highestTerm, term), false, 0
+	e.TermClaim, e.highestTerm, e.proposalCount, e.blamedView = TermClaim{Term: term}, max(e.highestTerm, term), 0, 0
 	if isNew {
 		l.onTerm(e.period, followsFailure)
 	}
@@ -201,7 +201,7 @@ func (l *elector) resignIfSlow(view protocol.View) {
 // false suspicions of paused nodes would add up.
 func (l *elector) recordNotarization(view protocol.View) {
 	e := l.getElection(view)
-	if e.period == l.schedule.getPeriod(view) && e.hasProposal && view >= e.blamedView && !l.hasResigned(e) {
+	if e.period == l.schedule.getPeriod(view) && e.proposalCount > 0 && view >= e.blamedView && !l.hasResigned(e) {
 		e.RequestedTerm, e.blamedView = 0, 0
 	}
 }

@@ -40,6 +40,14 @@ func (f *fixture) sendBusyProposal() *Proposal {
 	return proposal
 }
 
+// finalizeProposal sends both votes of the peers other than the one with silentIndex.
+func (f *fixture) finalizeProposal(proposal *Proposal, silentIndex int) {
+	ballot := makeNotarizeBallot(proposal)
+	f.sendVotes(ballot, silentIndex)
+	ballot.Kind = Finalize
+	f.sendVotes(ballot, silentIndex)
+}
+
 func TestEveryNodeIsTheFirstCandidateOncePerCycle(t *testing.T) {
 	schedule := NewLeaderSchedule(newFixture(t).committee)
 	var leaders []int
@@ -93,9 +101,9 @@ func TestOvertakenClaimIsIgnored(t *testing.T) {
 func TestSuccessorOfASilentLeaderUsesTheSameView(t *testing.T) {
 	f := newFixture(t)
 	first := f.sendBusyProposal()
-	f.sendQuorum(makeNotarizeBallot(first))
+	f.finalizeProposal(first, -1)
 	// No idle interval follows a block with batches.
-	f.RunFor(f.engine.pacemaker.getProposalTimeout())
+	f.RunFor(f.engine.pacemaker.getProposalTimeout() / 2)
 	require.Equal(t, TermClaim{RequestedTerm: 1}, f.getElection().TermClaim)
 
 	second, predecessor := f.makeProposal(&first.Block.Header), f.getElection().getLeader(0)
@@ -123,18 +131,31 @@ func TestSuccessorIsTheFirstHealthyCandidate(t *testing.T) {
 		if isLagging {
 			silentIndex, expected = f.getElection().getLeader(1), subjectTerm
 		}
-		f.sendVotes(makeNotarizeBallot(f.sendBusyProposal()), silentIndex)
+		f.finalizeProposal(f.sendBusyProposal(), silentIndex)
 		require.True(t, f.RunUntil(func() bool { return f.getElection().RequestedTerm > 0 }, time.Second))
 		require.Equal(t, expected, f.getElection().RequestedTerm)
 	}
 }
 
-func TestSuccessorThatMissedTheElectionIsSkippedWithoutATimeout(t *testing.T) {
+// The successor has voted for the last block, and fails together with the leader before its notarization.
+func TestSilentSuccessorIsSkippedUntilItIsHeard(t *testing.T) {
 	f := newFixture(t)
-	f.RunFor(150 * time.Millisecond)
-	f.sendClaim(TermClaim{RequestedTerm: 1}, 0, 3)
+	f.sendQuorum(makeNotarizeBallot(f.sendBusyProposal()))
 	f.sendClaim(TermClaim{Term: 1}, 0, 3)
 	require.Equal(t, TermClaim{Term: 1, RequestedTerm: subjectTerm}, f.getElection().TermClaim)
+	f.sendClaim(TermClaim{Term: 1}, 1)
+	require.Equal(t, TermClaim{Term: 1}, f.getElection().TermClaim)
+}
+
+func TestHolderOfAnOmittedSealSucceedsTheLeader(t *testing.T) {
+	f := newFixture(t)
+	for f.getElection().RequestedTerm == 0 {
+		require.LessOrEqual(t, f.engine.views.current, protocol.View(maxOmittingBlocks+3))
+		f.sealedHeights[f.getElection().getLeader(3)] = 1
+		f.finalizeView(t, -1)
+	}
+	require.Greater(t, f.engine.views.current, protocol.View(maxOmittingBlocks))
+	require.EqualValues(t, 3, f.getElection().RequestedTerm)
 }
 
 func TestLeaderIsBlamedForSplitVotesAndLateWorkButNotForNullifyVotes(t *testing.T) {

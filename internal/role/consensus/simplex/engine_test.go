@@ -32,6 +32,8 @@ type fixture struct {
 	sentVotes         []Vote
 	lateness          time.Duration
 	lacksCertificates bool
+	// sealedHeights is indexed by peer.
+	sealedHeights [4]uint64
 	// claims is part of the votes of all peers.
 	claims          [2]TermClaim
 	verifiedViews   []protocol.View
@@ -117,6 +119,8 @@ func (f *fixture) VerifyBlock(
 	f.subject.Env().After(0, func() { done(nil) })
 }
 
+func (f *fixture) GetSealedHeight() uint64 { return 0 }
+
 func (f *fixture) HasPendingWork() bool { return f.lateness > 0 }
 
 func (f *fixture) MeasureLateness([]*protocol.Block, peer.ID, time.Duration) time.Duration {
@@ -162,7 +166,7 @@ func (f *fixture) sendVotes(ballot Ballot, silentIndex int) {
 	}
 	for _, share := range f.signBallot(ballot) {
 		if share.Index != silentIndex {
-			f.peers[share.Index].Send(&Votes{View: view, Claims: f.claims, Votes: []Vote{{ballot, share.Signature}}}, f.subject.ID())
+			f.peers[share.Index].Send(&Votes{View: view, SealedHeight: f.sealedHeights[share.Index], Claims: f.claims, Votes: []Vote{{ballot, share.Signature}}}, f.subject.ID())
 		}
 	}
 	f.RunFor(50 * time.Millisecond)

@@ -19,6 +19,8 @@ const (
 	centralityMargin = 15 * time.Millisecond
 	// A node whose votes take at most 1/fastVoteDivisor of the block interval is never slow.
 	fastVoteDivisor = 6
+	// maxOmittingBlocks exceeds the blocks that are finalized while a seal reaches the leader and its block is finalized.
+	maxOmittingBlocks = 2 * lookahead
 )
 
 // health ranks a node as a leader or a combiner. A higher value is better.
@@ -31,7 +33,7 @@ const (
 	healthPenalized
 	// healthLagging is that of a peer that is slow, catching up, or has failed too recently to be absent.
 	healthLagging
-	// healthSlow is that of a node that claims long round trips or slow votes.
+	// healthSlow is that of a node that claims long round trips or slow votes, or lacks a seal that the chain needs.
 	healthSlow
 	healthGood
 )
@@ -44,6 +46,8 @@ type healthTracker struct {
 	pacemaker *pacemaker
 	// penaltyEnds holds, by node, the first view without its penalty.
 	penaltyEnds []protocol.View
+	// sealedHeight is the chain's, and omittedSinceHeight the tip's since when a node has claimed a higher one.
+	sealedHeight, omittedSinceHeight uint64
 	// notarizations holds the latest ones, oldest first.
 	notarizations []notarizationTime
 }
@@ -88,6 +92,9 @@ func (h *healthTracker) lacksQuorum() bool { return h.peers.lacksQuorum(h.findAb
 func (h *healthTracker) rateNodes() []health {
 	absent := h.findAbsentPeers()
 	penalized, lagging, preferred := h.findPenalizedNodes(absent), h.findLaggingPeers(), h.findPreferredNodes(absent)
+	if h.isSealOmitted() {
+		preferred = h.findSealHolders()
+	}
 	ratings := make([]health, len(h.penaltyEnds))
 	for index := range ratings {
 		switch {
@@ -119,24 +126,50 @@ func (h *healthTracker) findPenalizedNodes(absent bitmap.Bitmap) bitmap.Bitmap {
 	return bitmap.New(indexes[:min(max(h.getFaultBound()-absent.Count(), 0), len(indexes))]...)
 }
 
-// findLaggingPeers returns the peers whose vote for a notarized block is overdue, or that have missed a round of messages
-// that the median peer has sent. The round that replaces a leader thus reveals the nodes that have failed with it.
+// findLaggingPeers returns the peers that owe a Notarize vote for a notarized block, or that have been silent since their
+// Finalize vote was due. The latter reveals the nodes that have failed together with a leader, by the time that it is replaced.
 func (h *healthTracker) findLaggingPeers() (lagging bitmap.Bitmap) {
-	var heardTimes []time.Time
+	now := h.env.Now()
 	for _, id := range h.others {
-		heardTimes = append(heardTimes, h.peers.states[id.Index].heardAt)
-	}
-	slices.SortFunc(heardTimes, time.Time.Compare)
-	now, interval := h.env.Now(), h.pacemaker.blockInterval
-	for _, id := range h.others {
-		state, delay := &h.peers.states[id.Index], min(h.env.GetLink(id).RoundTrip, h.pacemaker.roundTrips.longest)/2+interval
-		missed := slices.IndexFunc(h.notarizations, func(n notarizationTime) bool { return n.view > state.latestVotes[Notarize].View })
-		isOverdue := missed >= 0 && now.Sub(h.notarizations[missed].at) >= delay
-		if isOverdue || state.isRejoining || heardTimes[(len(heardTimes)-1)/2].Sub(state.heardAt) >= delay+interval/2 {
+		state, delay := &h.peers.states[id.Index], min(h.env.GetLink(id).RoundTrip, h.pacemaker.roundTrips.longest)/2+h.pacemaker.blockInterval
+		isOverdue := func(n notarizationTime) bool {
+			isSilent := state.latestVotes[Finalize].View < n.view && state.heardAt.Sub(n.at) < delay
+			return now.Sub(n.at) >= delay && (state.latestVotes[Notarize].View < n.view || isSilent)
+		}
+		if state.isRejoining || slices.ContainsFunc(h.notarizations, isOverdue) {
 			lagging.Set(id.Index)
 		}
 	}
 	return lagging
+}
+
+// watchSeals is called with each new view. A seal that the leader lacks may have no other way to the nodes than a block.
+func (h *healthTracker) watchSeals() {
+	tip := h.Chain.GetTip()
+	if tip.ChainState.SealedHeight != h.sealedHeight || h.findSealHolders().Count() == 0 {
+		h.sealedHeight, h.omittedSinceHeight = tip.ChainState.SealedHeight, tip.Height
+	}
+}
+
+// isSealOmitted reports whether maxOmittingBlocks consecutive blocks have no seal, although a node claims to have one.
+func (h *healthTracker) isSealOmitted() bool {
+	tip := h.Chain.GetTip()
+	return tip.ChainState.SealedHeight == h.sealedHeight && tip.Height >= h.omittedSinceHeight+maxOmittingBlocks
+}
+
+// findSealHolders returns the nodes that claim a seal beyond the chain's, other than the absent and the penalized ones.
+func (h *healthTracker) findSealHolders() (holders bitmap.Bitmap) {
+	sealedHeight := h.Chain.GetTip().ChainState.SealedHeight
+	for index := range h.peers.states {
+		if h.peers.states[index].sealedHeight > sealedHeight || index == h.self && h.Application.GetSealedHeight() > sealedHeight {
+			holders.Set(index)
+		}
+	}
+	if holders.Count() == 0 {
+		return nil
+	}
+	absent := h.findAbsentPeers()
+	return holders.Without(absent).Without(h.findPenalizedNodes(absent))
 }
 
 // findPreferredNodes returns f+1 or more of the present nodes, by their own claims. One of these is honest, and false claims

@@ -126,6 +126,8 @@ type Votes struct {
 	MeanRoundTripMs uint16
 	// VoteDelayUs is the sender's claim about the mean time that it takes to sign and sync a vote.
 	VoteDelayUs uint32
+	// SealedHeight is the sender's claim about its latest seal.
+	SealedHeight uint64
 	// Claims holds those for the period of View and the next. Revision orders the messages of one process.
 	Claims   [2]TermClaim
 	Revision uint64
@@ -150,6 +152,7 @@ func (m *Votes) Code(c *wire.Codec) {
 	wire.Uint(c, &m.AbstainsThroughView)
 	wire.Uint(c, &m.MeanRoundTripMs)
 	wire.Uint(c, &m.VoteDelayUs)
+	wire.Uint(c, &m.SealedHeight)
 	for index := range m.Claims {
 		m.Claims[index].Code(c)
 	}

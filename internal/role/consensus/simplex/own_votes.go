@@ -181,7 +181,7 @@ func (v *localVoter) sendVotes(votes []hintedVote) {
 
 // completeMessage sets the fields of message that describe this node.
 func (v *localVoter) completeMessage(message *Votes) {
-	message.View = v.views.current
+	message.View, message.SealedHeight = v.views.current, v.Application.GetSealedHeight()
 	v.elector.writeClaims(message)
 	message.MeanRoundTripMs = uint16(min(v.pacemaker.roundTrips.mean.Milliseconds(), math.MaxUint16))
 	message.VoteDelayUs = uint32(v.pacemaker.voteDelay.Microseconds())

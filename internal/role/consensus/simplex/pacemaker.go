@@ -141,6 +141,7 @@ func (e *Engine) enterView() {
 	}
 	e.views.current, e.pacemaker.enteredAt = view, e.env.Now()
 	e.pacemaker.roundTrips = e.measureRoundTrips()
+	e.superviseSeals()
 	e.elector.updateTerms()
 	e.metrics.leader.Set(float64(e.elector.getLeader(view)))
 	e.startViewTimer()

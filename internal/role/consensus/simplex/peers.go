@@ -32,11 +32,12 @@ type peerTable struct {
 type peerState struct {
 	// view is the highest view that the peer claimed to be in.
 	view protocol.View
-	// heardAt, abstainsThroughView, meanRoundTrip and voteDelay are those of the peer's latest Votes.
+	// heardAt, abstainsThroughView, meanRoundTrip, voteDelay and sealedHeight are those of the peer's latest Votes.
 	heardAt             time.Time
 	abstainsThroughView protocol.View
 	meanRoundTrip       time.Duration
 	voteDelay           time.Duration
+	sealedHeight        uint64
 	latestVotes         [kindCount]Vote
 	// isRejoining is true from a rejoinRequest of the peer until its next Votes.
 	isRejoining bool

@@ -37,7 +37,7 @@ func (e *Engine) addProposal(proposal *Proposal) {
 	r, id := e.views.getRound(header.View), header.ComputeID()
 	election := e.elector.getElection(header.View)
 	proposer := election.getLeader(election.Term)
-	election.hasProposal = true
+	election.proposalCount++
 	if r.proposal != nil && (r.proposal.id == id || r.proposal.proposer != proposer) {
 		return
 	}

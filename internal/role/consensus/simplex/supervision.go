@@ -27,7 +27,7 @@ func (e *Engine) superviseLeader(p pipeline) {
 	}
 	timeout := e.getMaxProposalDelay(p.headID) + e.pacemaker.getProposalTimeout()
 	// Unless the leader has just sent the parent, it may learn of its turn half a round trip after this node.
-	if previous.view+1 != awaited.view || len(p.proposals) == 0 || !election.hasProposal {
+	if previous.view+1 != awaited.view || len(p.proposals) == 0 || election.proposalCount == 0 {
 		timeout += e.pacemaker.roundTrips.longest
 	}
 	e.leaderTimer.setAfterDrain(e.env, timeout, func() { e.handleLeaderTimeout(awaited.view) })
@@ -92,20 +92,33 @@ func (e *Engine) watchWork() {
 }
 
 func (e *Engine) checkWork() {
-	view, period := e.views.current, e.elector.schedule.getPeriod(e.views.current)
+	view := e.views.current
 	ancestors, _, complete := e.blocks.listBranch(e.views.notarized.BlockID)
 	if e.phase != phaseReady || !complete {
 		return
 	}
 	leader := peer.ID{Role: peer.Consensus, Index: e.elector.getLeader(view)}
-	forwardDelay, timeout := e.pacemaker.getBatchTimeouts(period)
+	forwardDelay, timeout := e.pacemaker.getBatchTimeouts(e.elector.schedule.getPeriod(view))
 	if leader.Index == e.self {
 		return
 	}
 	if max(e.Application.MeasureLateness(ancestors, leader, forwardDelay), e.measureUnfinalizedAge(ancestors, leader)-forwardDelay) > timeout {
-		// The blame outlasts the notarizations until the next check.
-		e.elector.blameLeader(min(view+lateBlameViews, e.elector.schedule.getLastView(period)), "late")
+		e.blameUntilNextCheck("late")
 	}
+}
+
+// superviseSeals blames a leader that has had its time to include a seal that some node claims.
+func (e *Engine) superviseSeals() {
+	e.health.watchSeals()
+	election := e.elector.getElection(e.views.current)
+	if e.health.isSealOmitted() && election.proposalCount > lookahead && e.elector.getLeader(e.views.current) != e.self {
+		e.blameUntilNextCheck("no seal")
+	}
+}
+
+func (e *Engine) blameUntilNextCheck(reason string) {
+	view, schedule := e.views.current, e.elector.schedule
+	e.elector.blameLeader(min(view+lateBlameViews, schedule.getLastView(schedule.getPeriod(view))), reason)
 }
 
 // measureUnfinalizedAge returns the time since the first proposal of leader among the notarized ancestors, or 0. A faulty leader

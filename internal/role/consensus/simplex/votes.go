@@ -27,7 +27,7 @@ func (e *Engine) handleVotes(sender peer.ID, message *Votes) {
 	hasNewClaim := e.elector.recordClaims(sender.Index, message, state.isRejoining)
 	state.view = max(state.view, message.View)
 	state.heardAt, state.isRejoining = e.env.Now(), false
-	state.abstainsThroughView = message.AbstainsThroughView
+	state.abstainsThroughView, state.sealedHeight = message.AbstainsThroughView, message.SealedHeight
 	state.meanRoundTrip = time.Duration(message.MeanRoundTripMs) * time.Millisecond
 	state.voteDelay = time.Duration(message.VoteDelayUs) * time.Microsecond
 	for index, vote := range message.Votes {

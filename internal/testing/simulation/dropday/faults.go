@@ -130,6 +130,11 @@ func (n *network) slowMachines(period time.Duration) {
 // The leader is among them, and one executor returns with an empty disk.
 func (n *network) scheduleOutage(period time.Duration) {
 	machines := n.drawMachines(4)
+	for _, m := range n.members[peer.Verifier] {
+		if slices.Contains(machines, m.machine) {
+			n.stoppedVerifiers.Set(m.ID().Index)
+		}
+	}
 	var leader *machine
 	n.world.AddObserver(func(from, _ peer.ID, message node.Message) {
 		if _, isProposal := message.(*simplex.Proposal); isProposal {
@@ -152,9 +157,6 @@ func (n *network) stopMachines(machines []*machine, period time.Duration) {
 	}
 	emptiedIndex := slices.IndexFunc(members, func(m *member) bool { return m.ID().Role == peer.Executor })
 	for index, m := range members {
-		if m.ID().Role == peer.Verifier {
-			n.stoppedVerifiers.Set(m.ID().Index)
-		}
 		restart := m.Restart
 		if index == emptiedIndex {
 			restart = m.RestartWithEmptyDisk

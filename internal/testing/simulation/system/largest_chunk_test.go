@@ -18,6 +18,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/consensus/simplex"
 	"github.com/remint/remint/internal/runtime/node"
 )
 
@@ -67,6 +68,9 @@ func TestLargestChunkIsSealed(t *testing.T) {
 				chunkBytes := 0
 				r.addFilter(func(_ peer.ID, message node.Message) bool {
 					switch message := message.(type) {
+					case *simplex.Proposal:
+						// The leader may get the two certificates one after the other.
+						return message.Block.Header.OrderedTransactions == protocol.MaxBatchTransactions
 					case *protocol.ChunkPush:
 						if !dropsPushes {
 							chunkBytes = max(chunkBytes, len(message.Data))
