@@ -141,6 +141,7 @@ func TestSuccessorIsTheFirstHealthyCandidate(t *testing.T) {
 func TestSilentSuccessorIsSkippedUntilItIsHeard(t *testing.T) {
 	f := newFixture(t)
 	f.sendQuorum(makeNotarizeBallot(f.sendBusyProposal()))
+	f.RunFor(10 * time.Millisecond)
 	f.sendClaim(TermClaim{Term: 1}, 0, 3)
 	require.Equal(t, TermClaim{Term: 1, RequestedTerm: subjectTerm}, f.getElection().TermClaim)
 	f.sendClaim(TermClaim{Term: 1}, 1)

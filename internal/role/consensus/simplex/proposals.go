@@ -38,10 +38,19 @@ func (e *Engine) addProposal(proposal *Proposal) {
 	election := e.elector.getElection(header.View)
 	proposer := election.getLeader(election.Term)
 	election.proposalCount++
-	if r.proposal != nil && (r.proposal.id == id || r.proposal.proposer != proposer) {
+	if r.proposal != nil && r.proposal.id == id {
 		return
 	}
-	if r.proposal != nil || proposal.ParentView >= header.View || block.CheckPayloadHash() != nil {
+	isValid := proposal.ParentView < header.View && block.CheckPayloadHash() == nil
+	if r.proposal != nil && r.proposal.proposer != proposer {
+		// The node keeps the proposal of the predecessor, but needs no fetch if this one is notarized.
+		if isValid && !r.rivals.Has(proposer) {
+			r.rivals.Set(proposer)
+			e.blocks.addBlock(id, &block)
+		}
+		return
+	}
+	if r.proposal != nil || !isValid {
 		e.failView(header.View)
 		return
 	}

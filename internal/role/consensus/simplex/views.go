@@ -37,6 +37,8 @@ type round struct {
 	prepared []hintedVote
 	// proposal is the leader's first, or nil.
 	proposal *pendingProposal
+	// rivals holds the later leaders whose block in this view is in the blockStore.
+	rivals bitmap.Bitmap
 	// failed is true once the leader misbehaved or timed out.
 	failed, hasTimedOut bool
 	// hasRestartedTimer is true once the end of an outage has restarted the timer of the view.

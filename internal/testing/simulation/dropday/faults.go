@@ -34,12 +34,13 @@ const (
 
 // scenarios holds the faults by name. Each is called when the full load starts.
 var scenarios = map[string]func(n *network, period time.Duration){
-	"healthy":  func(*network, time.Duration) {},
-	"slow":     (*network).slowMachines,
-	"slowdown": (*network).slowTenth,
-	"outage":   (*network).scheduleOutage,
-	"region":   (*network).scheduleRegionOutage,
-	"pauses":   func(n *network, _ time.Duration) { n.pauseRoles(peer.Executor, peer.Consensus, peer.Verifier) },
+	"healthy":       func(*network, time.Duration) {},
+	"slow":          (*network).slowMachines,
+	"slowdown":      (*network).slowTenth,
+	"outage":        func(n *network, period time.Duration) { n.scheduleOutage(period, false) },
+	"leader-outage": func(n *network, period time.Duration) { n.scheduleOutage(period, true) },
+	"region":        (*network).scheduleRegionOutage,
+	"pauses":        func(n *network, _ time.Duration) { n.pauseRoles(peer.Executor, peer.Consensus, peer.Verifier) },
 }
 
 func (n *network) drawExponential(mean time.Duration) time.Duration {
@@ -127,8 +128,8 @@ func (n *network) slowMachines(period time.Duration) {
 }
 
 // scheduleOutage cuts the power of a quarter of the machines for period, starting after half of it.
-// The leader is among them, and one executor returns with an empty disk.
-func (n *network) scheduleOutage(period time.Duration) {
+// One executor returns with an empty disk.
+func (n *network) scheduleOutage(period time.Duration, includesLeader bool) {
 	machines := n.drawMachines(4)
 	for _, m := range n.members[peer.Verifier] {
 		if slices.Contains(machines, m.machine) {
@@ -143,7 +144,7 @@ func (n *network) scheduleOutage(period time.Duration) {
 	})
 	n.world.After(period/2, func() {
 		index := slices.IndexFunc(machines, func(m *machine) bool { return m.members[0].ID().Role == peer.Consensus })
-		if index >= 0 && leader != nil && !slices.Contains(machines, leader) {
+		if includesLeader && index >= 0 && leader != nil && !slices.Contains(machines, leader) {
 			machines[index] = leader
 		}
 		n.stopMachines(machines, period)

@@ -38,7 +38,7 @@ const (
 // Config describes one run.
 type Config struct {
 	Seed uint64
-	// Network is A, C, E, H, R, W or small, and Scenario is healthy, slow, slowdown, outage, region or pauses.
+	// Network is A, C, E, H, R, W or small, and Scenario is healthy, slow, slowdown, outage, leader-outage, region or pauses.
 	Network, Scenario string
 	// VerifierCount, unless it is 0, replaces that of Network. The number of their machines changes in proportion.
 	VerifierCount int
