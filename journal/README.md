@@ -165,6 +165,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | Entry | Decision | Replaced |
 |---|---|---|
 | [storefront](storefront.md) | Index postings in hash buckets, and use ledger locations as cursors | Old segments: [archive](archive.md); limits: [players](players.md) |
+| [back-office](back-office.md) | Index proven writes after a snapshot from range proofs, and hide history until its state commits | |
 | [counters](counters.md) | Prove histories and inventories complete by counters that each chunk derives from its events | |
 | [page-ancestry](page-ancestry.md) | Prove a page with one seal, and give each of its receipts its own path to that seal | |
 | [reads](reads.md) | Send one seal and one state proof per request | |

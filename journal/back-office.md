@@ -1,0 +1,61 @@
+# An index in PostgreSQL, and webhooks
+
+A storefront had to write its own indexer on the event stream. One such indexer reached 2,600 events a second. Any of them implements the rules again, and cannot
+see what has no event: the genesis, payouts, and listings that end with their key. The target is 50,000 verified events a second, twice a drop day.
+
+## The source of the rows
+
+These options were only reasoned about.
+
+| Option | Result |
+|---|---|
+| Apply events by the rules | A third implementation of the rules, which every new operation would have to extend. |
+| Decode the writes of sealed blocks, from the genesis accounts on | Needs `accounts.bin` and every height. A ledger whose gateways prune could never get an index. |
+| Keep a trie beside the database | Checks every state root, but is a second store that must stay in step through crashes and restores. |
+| **Decode the writes, after a snapshot from range proofs** | One way to start for the genesis, an old ledger and a gap. It needed the gateway's new method `ProveRange`. |
+
+A gateway has only its latest state, so the pages of a snapshot have different heights. Replaying the writes from before the first page makes them consistent, as in
+a node's snapshot. `--reconcile` goes the other way: it reverses the writes down to the index's height by their old values, so the indexer can keep running.
+Pages are fetched one at a time, which makes the snapshot resumable by one key. At 80 ms that allows about 25,000 entries a second.
+
+A listing depends on up to four further entries. SQL views could join them, but would repeat `ReadItemState`. The table `records` instead keeps those entries, and a change
+of one derives its orders again in Go. Removing any of the four dependencies on grants, listing grants, the activation and an auction's item made a test fail.
+
+## Speed
+
+`BenchmarkIndex` times a backlog of 500,000 events over 1,000,000 accounts, from the start of the indexer to its last commit, and then reconciles. The players are uniform, which is the
+worst case for the database. The gateway is in the same process. PostgreSQL 15 has `fsync` on, `shared_buffers=2GB` and `max_wal_size=8GB`. The 32 AMD EPYC cores were shared, with a load
+average of 17 to 74, so the figures vary. The four designs ran alternately.
+
+```sh
+go test ./internal/tool/backoffice -run '^$' -bench Index -benchtime 1x -events 500000 -postgres /usr/lib/postgresql/15/bin
+```
+
+| Design | Commit | Events a second, 85% on one drop |
+|---|---|---|
+| History on two further connections, and every state row through `COPY` and `MERGE` | c5871f40 | 41,739, 41,877, 50,137 |
+| Also: new rows straight by `COPY`, batches four times as large, and the next batch prepared meanwhile | d56fd355 | 60,567, 56,362, 64,823 |
+| That design with everything in one transaction | 0efe7725 | 37,030, 37,029, 44,040 |
+| **That design with the amounts of sales derived outside the transaction** | 9267d940 | **61,149, 76,186, 67,966** |
+
+An earlier round, which was not completed, gave 40,451, 48,251 and 34,141 for the first three. Without a hot drop, the last design reaches 42,802, 41,554 and 48,865,
+which misses 50,000: that mix changes 1.6 accounts for each event, and half of its events change a listing.
+
+The three changes of the second row were not timed separately. By `pg_stat_statements`, a minted item took 12.8 µs through the staging table and 8.5 µs without it.
+The transaction of the state now limits the rate, with 5.7 µs for each account. Spreading the state over several connections should be faster, but readers would see a balance
+without its item, and prepared transactions are off by default in PostgreSQL. History can use other connections, because a view hides it until the state commits.
+
+Accounts and serials are `bigint`, since they count from 0. Every number that a user chooses is `numeric(20)`. Reinterpreting those as signed would sort prices wrongly.
+
+## Two indexers
+
+The first design relied on `idle_session_timeout` and `idle_in_transaction_session_timeout` to free the lock of a frozen indexer. Neither applies while the server waits for the
+input of `COPY`, which is much of the time under load. A standby therefore ends such sessions itself.
+
+## Webhooks
+
+One event for each request, in order, would allow 12 events a second at 80 ms. A message therefore has up to 100 events by default. `BenchmarkWebhooks` delivered
+13,073 events a second on loopback with that default, in one run of 100,000 events, so an endpoint for all events falls behind during a drop and catches up afterwards.
+The end of a message is stored before the first attempt, and its ID is the hash of its body, so a retry has the same ID in any process.
+
+Standard Webhooks suggests giving up after some days, and disabling an endpoint after status 410. Either would lose events, so the sender retries without end. That costs one request in 5 minutes.
