@@ -33,8 +33,10 @@ type connection struct {
 	stalls               stallDetector
 	transport            *transport
 	service, bulkService remintv1connect.LedgerServiceClient
-	storefront           remintv1connect.StorefrontServiceClient
-	explorer             remintv1connect.ExplorerServiceClient
+	// cachedService reads by GET, which an HTTP cache may answer.
+	cachedService remintv1connect.LedgerServiceClient
+	storefront    remintv1connect.StorefrontServiceClient
+	explorer      remintv1connect.ExplorerServiceClient
 }
 
 func newConnection(g *gateway) *connection {
@@ -52,10 +54,11 @@ func newConnection(g *gateway) *connection {
 	}
 	return &connection{
 		gateway: g, ctx: ctx, cancel: cancel, transport: transport,
-		service:     remintv1connect.NewLedgerServiceClient(httpClient, g.url.Base, makeOptions(maxResponseBytes)),
-		bulkService: remintv1connect.NewLedgerServiceClient(httpClient, g.url.Base, makeOptions(maxBlockBytes)),
-		explorer:    remintv1connect.NewExplorerServiceClient(httpClient, g.url.Base, makeOptions(maxResponseBytes)),
-		storefront:  remintv1connect.NewStorefrontServiceClient(httpClient, g.url.Base, makeOptions(maxResponseBytes)),
+		service:       remintv1connect.NewLedgerServiceClient(httpClient, g.url.Base, makeOptions(maxResponseBytes)),
+		bulkService:   remintv1connect.NewLedgerServiceClient(httpClient, g.url.Base, makeOptions(maxBlockBytes)),
+		cachedService: remintv1connect.NewLedgerServiceClient(httpClient, g.url.Base, makeOptions(maxResponseBytes), connect.WithHTTPGet()),
+		explorer:      remintv1connect.NewExplorerServiceClient(httpClient, g.url.Base, makeOptions(maxResponseBytes)),
+		storefront:    remintv1connect.NewStorefrontServiceClient(httpClient, g.url.Base, makeOptions(maxResponseBytes)),
 	}
 }
 

@@ -120,6 +120,16 @@ func (g *gateway) sendReads(reads []*read) {
 	}
 }
 
+// isPopular reports whether many clients may ask query at once. A read of one player's own records would only miss a cache, or be
+// older than what another of that player's clients has seen.
+func isPopular(query *remintv1.Query) bool {
+	switch query.GetTarget().(type) {
+	case *remintv1.Query_Drop, *remintv1.Query_Item, *remintv1.Query_Auction, *remintv1.Query_Raffle, *remintv1.Query_Pack:
+		return true
+	}
+	return false
+}
+
 // answerSource derives answers from one response.
 type answerSource interface {
 	// verifyAnswer returns the answer to r, which has index in the request. It returns ErrStale if
@@ -132,14 +142,19 @@ func (g *connection) completeReads(height queryHeight, reads []*read) {
 	for index, r := range reads {
 		queries[index] = r.query.makeMessage()
 	}
+	service := g.service
+	// A retry bypasses the cache, which may hold the answer that has failed.
+	if len(reads) == 1 && isPopular(queries[0]) && reads[0].failureCount.Load() == 0 {
+		service = g.cachedService
+	}
 	defer g.startRequest()()
 	var source answerSource
 	var err error
 	sentTime, required := time.Now(), freshness{minHeight: slices.MaxFunc(reads, compareMinHeights).minHeight}
 	if height.isFixed {
-		source, err = g.requestPastValues(queries, height.value)
+		source, err = g.requestPastValues(service, queries, height.value)
 	} else {
-		source, err = g.requestLatestProof(queries, slices.MinFunc(reads, compareMinHeights).minHeight)
+		source, err = g.requestLatestProof(service, queries, slices.MinFunc(reads, compareMinHeights).minHeight)
 	}
 	receivedTime := time.Now()
 	for index := 0; err == nil && len(reads) > 0; index++ {

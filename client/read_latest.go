@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -19,10 +20,10 @@ type latestProof struct {
 	partial *state.Partial
 }
 
-func (g *connection) requestLatestProof(queries []*remintv1.Query, minHeight uint64) (answerSource, error) {
+func (g *connection) requestLatestProof(service remintv1connect.LedgerServiceClient, queries []*remintv1.Query, minHeight uint64) (answerSource, error) {
 	watchdog := startWatchdog(g.client.ctx, g.getSilenceTimeout())
 	recordLatency := g.startLatencySample(watchdog)
-	response, err := g.service.ProveLatest(watchdog.ctx, connect.NewRequest(&remintv1.ProveLatestRequest{Queries: queries, MinHeight: minHeight}))
+	response, err := service.ProveLatest(watchdog.ctx, connect.NewRequest(&remintv1.ProveLatestRequest{Queries: queries, MinHeight: minHeight}))
 	recordLatency(err == nil)
 	err = watchdog.stop(err)
 	if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodeOutOfRange {

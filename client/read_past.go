@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -16,9 +17,9 @@ type pastValues struct {
 	answers []*remintv1.Answer
 }
 
-func (g *connection) requestPastValues(queries []*remintv1.Query, height uint64) (answerSource, error) {
+func (g *connection) requestPastValues(service remintv1connect.LedgerServiceClient, queries []*remintv1.Query, height uint64) (answerSource, error) {
 	watchdog := startWatchdog(g.client.ctx, g.client.getArchiveTimeout())
-	response, err := g.service.Read(watchdog.ctx, connect.NewRequest(&remintv1.ReadRequest{Queries: queries, Height: &height}))
+	response, err := service.Read(watchdog.ctx, connect.NewRequest(&remintv1.ReadRequest{Queries: queries, Height: &height}))
 	if err := watchdog.stop(err); err != nil {
 		return nil, err
 	}

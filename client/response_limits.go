@@ -36,6 +36,14 @@ func (boundedCodec) Marshal(message any) ([]byte, error) {
 	return proto.Marshal(message.(proto.Message))
 }
 
+// MarshalStable lets Connect encode the URL of a GET request.
+func (boundedCodec) MarshalStable(message any) ([]byte, error) {
+	return proto.MarshalOptions{Deterministic: true}.Marshal(message.(proto.Message))
+}
+
+// IsBinary makes Connect use Base64 in that URL.
+func (boundedCodec) IsBinary() bool { return true }
+
 // Unmarshal implements connect.Codec.
 func (boundedCodec) Unmarshal(data []byte, message any) error {
 	target := message.(proto.Message)

@@ -23,28 +23,26 @@ import (
 
 var runsNginx = flag.Bool("nginx", false, "also test the clients through nginx; with -typescript, the SDK too, after npm ci")
 
-// nginxConfig takes the location block of docs/operations.md, and otherwise only keeps nginx's files in its prefix.
+// nginxConfig takes deploy/nginx.conf, and otherwise only keeps nginx's files in its prefix.
 const nginxConfig = `
 daemon off; master_process off; pid nginx.pid; error_log stderr;
 events {}
 http {
-	access_log off;
+	log_format cache '$request_method $upstream_cache_status'; access_log access.log cache;
 	client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
-	server {
-		listen %s;
-		%s
-	}
+	%s
 }`
 
 // startNginx returns the URL of a reverse proxy for the first gateway.
 func (n *network) startNginx(port int) string {
-	address := net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
-	_, location, _ := strings.Cut(string(readFile(n.T, "../docs/operations.md")), "```nginx")
-	location, _, _ = strings.Cut(location, "```")
-	const exampleURL = "http://192.0.2.20:9000"
-	require.Contains(n.T, location, exampleURL)
-	location = strings.Replace(location, exampleURL, n.Gateways[0], 1)
-	require.NoError(n.T, os.WriteFile(n.getPath("nginx.conf"), fmt.Appendf(nil, nginxConfig, address, location), 0o600))
+	address, site := net.JoinHostPort("127.0.0.1", strconv.Itoa(port)), string(readFile(n.T, "../deploy/nginx.conf"))
+	for example, value := range map[string]string{
+		"192.0.2.20:9000": strings.TrimPrefix(n.Gateways[0], "http://"), "listen 80": "listen " + address, "/var/cache/nginx/remint": "cache",
+	} {
+		require.Contains(n.T, site, example)
+		site = strings.Replace(site, example, value, 1)
+	}
+	require.NoError(n.T, os.WriteFile(n.getPath("nginx.conf"), fmt.Appendf(nil, nginxConfig, site), 0o600))
 	command := exec.Command("nginx", "-p", n.directory, "-c", "nginx.conf")
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	startProcess(n.T, command, n.getPath("nginx.log"))
@@ -64,6 +62,46 @@ func (n *network) isEventStreamAdmitted(url string, sourceIndex byte) bool {
 	_, err = io.ReadFull(response.Body, envelopeFlags[:])
 	require.NoError(n.T, err)
 	return envelopeFlags[0] == 0
+}
+
+// checkCachedReads reads one drop through the cache at url, from new clients and from one that changes it.
+func (n *network) checkCachedReads(url string) {
+	const drop, readerCount = 77, 20
+	countHits := func() int { return strings.Count(string(readFile(n.T, n.getPath("access.log"))), "GET HIT") }
+	ctx, writer := n.openClient(url)
+	absent, err := writer.Read(ctx, client.QueryDrop(drop))
+	require.NoError(n.T, err)
+	require.Nil(n.T, absent.Drop)
+	_, reader := n.openClient(url)
+	n.waitUntil("the cache serves a latest value", func() bool {
+		_, err := reader.Read(ctx, client.QueryDrop(drop))
+		require.NoError(n.T, err)
+		return countHits() > 0
+	})
+
+	key, err := writer.DeriveDevelopmentKey(3)
+	require.NoError(n.T, err)
+	_, _, err = writer.SubmitOperation(ctx, 3, key, client.CreateDrop(drop, client.DropTerms{Supply: 10, Price: 1}))
+	require.NoError(n.T, err)
+	created, err := writer.Read(ctx, client.QueryDrop(drop))
+	require.NoError(n.T, err)
+	require.NotNil(n.T, created.Drop, "the client's own write")
+	require.Zero(n.T, created.Trace.FailureCount)
+
+	hitCount, proofCount := countHits(), n.sumMetric("remint_gateway_reads_total", "gateway-0")
+	var firstProofCount float64
+	for index := range readerCount {
+		_, reader := n.openClient(url)
+		past, err := reader.Read(ctx, client.QueryDrop(drop).AtHeight(created.Height))
+		require.NoError(n.T, err)
+		require.Equal(n.T, created.Drop, past.Drop)
+		if index == 0 {
+			firstProofCount = n.sumMetric("remint_gateway_reads_total", "gateway-0")
+		}
+	}
+	require.Greater(n.T, firstProofCount, proofCount)
+	require.Equal(n.T, firstProofCount, n.sumMetric("remint_gateway_reads_total", "gateway-0"), "keys that the gateway has proven")
+	n.waitUntil("nginx has logged its hits", func() bool { return countHits() >= hitCount+readerCount-1 })
 }
 
 func TestClientsThroughNginx(t *testing.T) {
@@ -95,6 +133,7 @@ func TestClientsThroughNginx(t *testing.T) {
 	require.NoError(t, response.Body.Close())
 	require.Equal(t, http.StatusOK, response.StatusCode)
 
+	n.checkCachedReads(url)
 	ctx, ledger := n.openClient(url)
 	key, err := ledger.DeriveDevelopmentKey(1)
 	require.NoError(t, err)

@@ -19,4 +19,5 @@ for await (const { transaction } of client.storefront.streamEvents({ cursor, acc
   if (++eventCount === 3) break;
   receipt = await submitTransfer();
 }
+assert.equal((await client.getDrop(777)).value, null);
 assert.equal((await client.getAccount(ACCOUNT)).value?.balance, 1_000_000n - 3n * 2n);

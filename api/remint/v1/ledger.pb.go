@@ -7,11 +7,12 @@
 package remintv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -493,7 +494,9 @@ type ReadRequest struct {
 	// At most 1,024 queries.
 	Queries []*Query `protobuf:"bytes,1,rep,name=queries,proto3" json:"queries,omitempty"`
 	// The sealed height to read. The default is the latest.
-	Height        *uint64 `protobuf:"varint,2,opt,name=height,proto3,oneof" json:"height,omitempty"`
+	Height *uint64 `protobuf:"varint,2,opt,name=height,proto3,oneof" json:"height,omitempty"`
+	// The least height that the client accepts as the latest. No cache may keep an answer below it.
+	MinHeight     uint64 `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,6 +541,13 @@ func (x *ReadRequest) GetQueries() []*Query {
 func (x *ReadRequest) GetHeight() uint64 {
 	if x != nil && x.Height != nil {
 		return *x.Height
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetMinHeight() uint64 {
+	if x != nil {
+		return x.MinHeight
 	}
 	return 0
 }
@@ -4360,10 +4370,12 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x11GetReceiptRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\"H\n" +
 	"\x12GetReceiptResponse\x122\n" +
-	"\aoutcome\x18\x01 \x01(\v2\x18.remint.v1.SealedOutcomeR\aoutcome\"a\n" +
+	"\aoutcome\x18\x01 \x01(\v2\x18.remint.v1.SealedOutcomeR\aoutcome\"\x80\x01\n" +
 	"\vReadRequest\x12*\n" +
 	"\aqueries\x18\x01 \x03(\v2\x10.remint.v1.QueryR\aqueries\x12\x1b\n" +
-	"\x06height\x18\x02 \x01(\x04H\x00R\x06height\x88\x01\x01B\t\n" +
+	"\x06height\x18\x02 \x01(\x04H\x00R\x06height\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"min_height\x18\x03 \x01(\x04R\tminHeightB\t\n" +
 	"\a_height\"\x99\x06\n" +
 	"\x05Query\x12\x1a\n" +
 	"\aaccount\x18\x01 \x01(\x04H\x00R\aaccount\x12'\n" +
@@ -4653,13 +4665,13 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x15GetTransitionResponse\x12\x1e\n" +
 	"\n" +
 	"transition\x18\x01 \x01(\fR\n" +
-	"transition2\xf5\x05\n" +
+	"transition2\xff\x05\n" +
 	"\rLedgerService\x12?\n" +
 	"\x06Submit\x12\x18.remint.v1.SubmitRequest\x1a\x19.remint.v1.SubmitResponse0\x01\x12I\n" +
 	"\n" +
-	"GetReceipt\x12\x1c.remint.v1.GetReceiptRequest\x1a\x1d.remint.v1.GetReceiptResponse\x127\n" +
-	"\x04Read\x12\x16.remint.v1.ReadRequest\x1a\x17.remint.v1.ReadResponse\x12L\n" +
-	"\vProveLatest\x12\x1d.remint.v1.ProveLatestRequest\x1a\x1e.remint.v1.ProveLatestResponse\x12I\n" +
+	"GetReceipt\x12\x1c.remint.v1.GetReceiptRequest\x1a\x1d.remint.v1.GetReceiptResponse\x12<\n" +
+	"\x04Read\x12\x16.remint.v1.ReadRequest\x1a\x17.remint.v1.ReadResponse\"\x03\x90\x02\x01\x12Q\n" +
+	"\vProveLatest\x12\x1d.remint.v1.ProveLatestRequest\x1a\x1e.remint.v1.ProveLatestResponse\"\x03\x90\x02\x01\x12I\n" +
 	"\n" +
 	"ProveRange\x12\x1c.remint.v1.ProveRangeRequest\x1a\x1d.remint.v1.ProveRangeResponse\x12F\n" +
 	"\tProveTime\x12\x1b.remint.v1.ProveTimeRequest\x1a\x1c.remint.v1.ProveTimeResponse\x12F\n" +

@@ -57,18 +57,19 @@ func (g *Gateway) Handler() http.Handler {
 	if g.diagnosis != nil {
 		mux.Handle("GET "+protocol.DiagnosisPath, g.diagnosis)
 	}
-	return allowAnyOrigin(acceptGRPCWebText(g.reportProgress(s.limitRequests(explorer.Mount(mux)))))
+	return allowAnyOrigin(acceptGRPCWebText(g.reportProgress(controlCaching(s.limitRequests(explorer.Mount(mux))))))
 }
 
 // allowAnyOrigin serves CORS. The API has no cookies or other ambient authority.
 func allowAnyOrigin(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if header := writer.Header(); request.Header.Get("Origin") != "" {
+		// A cache may give the response to a GET to a browser later.
+		if header := writer.Header(); request.Header.Get("Origin") != "" || isReadByGet(request) {
 			header.Set("Access-Control-Allow-Origin", "*")
 			header.Set("Access-Control-Expose-Headers", "*")
 			header.Set("Timing-Allow-Origin", "*") // The SDK needs the version of HTTP.
 			if request.Method == http.MethodOptions {
-				header.Set("Access-Control-Allow-Methods", "POST")
+				header.Set("Access-Control-Allow-Methods", "GET, POST")
 				header.Set("Access-Control-Allow-Headers", "*, Authorization") // The wildcard excludes that header.
 				header.Set("Access-Control-Max-Age", "7200")
 				writer.WriteHeader(http.StatusNoContent)

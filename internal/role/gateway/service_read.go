@@ -39,7 +39,13 @@ func (s *service) Read(ctx context.Context, request *connect.Request[remintv1.Re
 	if err != nil {
 		return nil, ConvertError(err)
 	}
-	return connect.NewResponse(response), nil
+	answer := connect.NewResponse(response)
+	if request.Msg.Height != nil {
+		allowCaching(request, answer, fixedHeightPolicy)
+	} else if response.Height >= request.Msg.MinHeight {
+		allowCaching(request, answer, latestPolicy)
+	}
+	return answer, nil
 }
 
 func (s *service) ProveLatest(ctx context.Context, request *connect.Request[remintv1.ProveLatestRequest]) (*connect.Response[remintv1.ProveLatestResponse], error) {
@@ -62,7 +68,11 @@ func (s *service) ProveLatest(ctx context.Context, request *connect.Request[remi
 		return nil, ConvertError(err)
 	}
 	g.metrics.readTimer.Observe(g.env.Now().Sub(arrivedAt))
-	return connect.NewResponse(&remintv1.ProveLatestResponse{Seal: wire.Encode(&proof.Seal), StateProof: proof.StateProof}), nil
+	answer := connect.NewResponse(&remintv1.ProveLatestResponse{Seal: wire.Encode(&proof.Seal), StateProof: proof.StateProof})
+	if proof.Seal.Header.Height >= request.Msg.MinHeight {
+		allowCaching(request, answer, latestPolicy)
+	}
+	return answer, nil
 }
 
 // listKeys returns the concatenated state keys of queries, and their number for each query.

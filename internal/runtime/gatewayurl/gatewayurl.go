@@ -62,7 +62,7 @@ func (u URL) AddSecrets(request *http.Request) *http.Request {
 		return request
 	}
 	request = request.Clone(request.Context())
-	request.URL.RawQuery = u.query
+	request.URL.RawQuery = strings.Trim(request.URL.RawQuery+"&"+u.query, "&")
 	if u.user != nil {
 		password, _ := u.user.Password()
 		request.SetBasicAuth(u.user.Username(), password)

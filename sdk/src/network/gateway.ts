@@ -1,4 +1,11 @@
-import { Code, ConnectError, createClient, type Client, type Transport } from "@connectrpc/connect";
+import {
+  Code,
+  ConnectError,
+  createClient,
+  createContextValues,
+  type Client,
+  type Transport,
+} from "@connectrpc/connect";
 import { describeError, InvalidProofError } from "../errors.js";
 import { ExplorerService } from "../generated/remint/v1/explorer_pb.js";
 import { LedgerService, type TransactionUpdate } from "../generated/remint/v1/ledger_pb.js";
@@ -9,7 +16,7 @@ import { BehindError, type Freshness, type Progress } from "./freshness.js";
 import { monitorStream } from "./monitor.js";
 import type { Prober, WatchedStream } from "./probes.js";
 import { receiveMessages, runWithDeadline } from "./timing.js";
-import { createGatewayTransport } from "./transport.js";
+import { createGatewayTransport, USES_GET } from "./transport.js";
 import { IS_BROWSER } from "./turns.js";
 import type { GatewayUrl } from "./url.js";
 
@@ -41,7 +48,15 @@ export function isMissingHistory(error: unknown): boolean {
 interface ReadInput {
   query: Query<unknown>;
   height: bigint | undefined;
+  /** The least height of a latest answer. */
+  minHeight: bigint;
 }
+
+/**
+ * The targets that many clients may ask for at once. A read of one player's own records would only miss a cache, or be
+ * older than what another of that player's clients has seen.
+ */
+const POPULAR_TARGETS: unknown[] = ["drop", "item", "auction", "raffle", "pack"];
 
 interface SubmitInput {
   bytes: Uint8Array;
@@ -173,11 +188,20 @@ export class Gateway {
   private async sendReads(entries: BatchEntry<ReadInput, UnverifiedAnswer>[]): Promise<void> {
     const readAtHeight = async (height: bigint | undefined) => {
       const group = entries.filter((entry) => entry.input.height === height);
-      const request = { queries: group.map((entry) => entry.input.query.message), height };
+      const queries = group.map((entry) => entry.input.query.message);
+      // After a failure, reads bypass the cache, which may hold the answer that has failed.
+      const usesGet =
+        group.length === 1 && POPULAR_TARGETS.includes(queries[0]?.target?.case) && !this.hasFailedRecently();
+      const request = {
+        queries,
+        height,
+        minHeight: usesGet && height === undefined ? (group[0]?.input.minHeight ?? 0n) : 0n,
+      };
+      const contextValues = createContextValues().set(USES_GET, usesGet);
       const timeoutMs = this.silenceTimeoutMs * (height === undefined ? 1 : ARCHIVE_TIMEOUT_FACTOR);
       try {
         const response = await runWithDeadline(timeoutMs, undefined, ({ signal }) =>
-          this.ledger.read(request, { signal }),
+          this.ledger.read(request, { signal, contextValues }),
         );
         for (const [index, entry] of group.entries()) {
           const { proofs = [], referenceProofs = [] } = response.answers[index] ?? {};

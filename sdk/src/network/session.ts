@@ -211,7 +211,7 @@ export class Session {
   async readValue<T>(deadline: Deadline, query: Query<T>, height?: bigint): Promise<Answer<T>> {
     const minHeight = this.verifier.sealedHeight;
     const verified = await this.requestWithFailover(deadline, async (gateway, signal) => {
-      const response = await gateway.reads.addEntry({ query, height }, signal);
+      const response = await gateway.reads.addEntry({ query, height, minHeight }, signal);
       const answer = this.verifier.verifyAnswer(deferDecoding(query), response.height, response.proofs);
       if (height === undefined) await this.freshness.checkLatest(answer, minHeight);
       return answer;

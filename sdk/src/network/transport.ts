@@ -1,5 +1,5 @@
 import type { DescMethod } from "@bufbuild/protobuf";
-import type { Transport } from "@connectrpc/connect";
+import { createContextKey, type Transport } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { ResponseLimiter } from "./limits.js";
 import type { GatewayUrl } from "./url.js";
@@ -40,6 +40,9 @@ function limitBody(
   });
 }
 
+/** Makes a call of a method without side effects a GET, which an HTTP cache may answer. */
+export const USES_GET = createContextKey(false);
+
 /** Throws TypeError if the platform cannot read a response as a stream. */
 export function checkStreamSupport(): void {
   if (typeof ReadableStream === "undefined" || typeof TransformStream === "undefined" || !new Response("-").body)
@@ -51,16 +54,18 @@ export function checkStreamSupport(): void {
  * shouldClose returns true, each request closes its connection, except in a browser, which drops that header.
  */
 export function createGatewayTransport(url: GatewayUrl, shouldClose = () => false): Transport {
-  const createForCall = ({ output, methodKind }: DescMethod) =>
+  const createForCall = ({ output, methodKind }: DescMethod, useHttpGet = false) =>
     createConnectTransport({
       baseUrl: url.base,
       useBinaryFormat: true,
+      useHttpGet,
       binaryOptions: { readUnknownFields: false },
       fetch: async (input, init) => {
         const headers = new Headers(init?.headers);
         if (shouldClose()) headers.set("connection", "close");
         if (url.authorization) headers.set("authorization", url.authorization);
-        const response = await fetch((input as string) + url.search, {
+        const search = init?.method === "GET" ? url.search.replace("?", "&") : url.search;
+        const response = await fetch((input as string) + search, {
           ...init,
           headers,
           redirect: "error",
@@ -79,7 +84,7 @@ export function createGatewayTransport(url: GatewayUrl, shouldClose = () => fals
       },
     });
   return {
-    unary: (method, ...parameters) => createForCall(method).unary(method, ...parameters),
+    unary: (method, ...parameters) => createForCall(method, parameters[4]?.get(USES_GET)).unary(method, ...parameters),
     stream: (method, ...parameters) => createForCall(method).stream(method, ...parameters),
   };
 }

@@ -5,12 +5,14 @@
 package remintv1connect
 
 import (
-	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
-	v1 "github.com/remint/remint/api/remint/v1"
 	http "net/http"
 	strings "strings"
+
+	connect "connectrpc.com/connect"
+
+	v1 "github.com/remint/remint/api/remint/v1"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
@@ -114,12 +116,14 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceReadProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("Read")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		proveLatest: connect.NewClient[v1.ProveLatestRequest, v1.ProveLatestResponse](
 			httpClient,
 			baseURL+LedgerServiceProveLatestProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("ProveLatest")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		proveRange: connect.NewClient[v1.ProveRangeRequest, v1.ProveRangeResponse](
@@ -274,12 +278,14 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceReadProcedure,
 		svc.Read,
 		connect.WithSchema(ledgerServiceMethods.ByName("Read")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceProveLatestHandler := connect.NewUnaryHandler(
 		LedgerServiceProveLatestProcedure,
 		svc.ProveLatest,
 		connect.WithSchema(ledgerServiceMethods.ByName("ProveLatest")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceProveRangeHandler := connect.NewUnaryHandler(
