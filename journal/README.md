@@ -169,6 +169,9 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [counters](counters.md) | Prove histories and inventories complete by counters that each chunk derives from its events | |
 | [page-ancestry](page-ancestry.md) | Prove a page with one seal, and give each of its receipts its own path to that seal | |
 | [reads](reads.md) | Send one seal and one state proof per request | |
+| [cached-reads](cached-reads.md) | Read popular records by GET, with the client's least height in the URL | |
+| [followers](followers.md) | Let gateways follow listed gateways, with the members' own messages | |
+| [stream-source](stream-source.md) | Change a gateway's source at the first miss, to a signer of that result | |
 | [players](players.md) | Charge each response to a quota before it is encoded | |
 | [player-cost](player-cost.md) | Coalesce a connection's first writes, and pace handshakes and screening | |
 | [connection-memory](connection-memory.md) | Share 4 GiB between the state cache and the connections | |

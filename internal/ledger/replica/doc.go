@@ -6,6 +6,7 @@
 //	archive     the blocks in the external bucket
 //	ancestry    the result headers that prove old blocks
 //	follower    the finalized chain and its seal records
+//	upstream    the choice of the gateways that a gateway follows, and its own feed
 //	fetch       every transfer that a node requests from an executor or a gateway
 //
 // # New heights
@@ -37,6 +38,11 @@
 // then, and after pruning, a lookup returns ErrNotRetained. An executor takes the blocks that no other
 // executor serves from a gateway, also those above its sealed height. A gateway therefore neither prunes a block nor
 // is ready until f+1 executors claim it, or its own archive has it.
+//
+// # Followers
+//
+// A gateway serves other gateways all that an executor does. One with upstreams takes it from those in place of the executors
+// (package upstream). An upstream's claim of a block never counts as a copy: it passes on the executors' signed claims, as RelayedHoldings.
 //
 // # Faults
 //

@@ -47,23 +47,26 @@ type Set struct {
 	depthGauge prometheus.Gauge
 }
 
-// NewSet returns a Set of the gateways with ids, which may be none, and which needs FollowEpoch. It presumes that they work until they
-// could have answered, so that many gateways can start without reaching for the members.
+// NewSet returns a Set of the gateways with ids, which may be none, and which needs FollowEpoch.
 func NewSet(env node.Env, ids []peer.ID) *Set {
 	s := &Set{
 		env: env, selfID: env.Random().Uint64(),
 		ejections: selector.New(selector.Config[peer.ID]{MinEjection: minEjection, MaxEjection: maxEjection}),
 	}
 	for _, index := range env.Random().Perm(len(ids)) {
-		s.candidates = append(s.candidates, &candidate{id: ids[index], path: []uint64{0}, announcedAt: env.Now().Add(silenceTimeout)})
+		s.candidates = append(s.candidates, &candidate{id: ids[index], path: []uint64{0}, announcedAt: env.Now()})
 	}
 	s.active = s.selectActive()
 	return s
 }
 
-// FollowEpoch continues in env. onChange is called after each change of ListActive.
+// FollowEpoch continues in env. onChange is called after each change of ListActive. The upstreams are presumed to work until
+// they could have answered, so that a start or a change of epoch sends no follower to the members.
 func (s *Set) FollowEpoch(env node.Env, committee *protocol.Committee, getProgress func() Progress, onChange func()) {
 	s.env, s.onChange = env, onChange
+	for _, c := range s.candidates {
+		c.announcedAt = env.Now().Add(silenceTimeout)
+	}
 	node.Handle(env, func(sender peer.ID, _ *probe) {
 		reply := &announcement{}
 		if getProgress().IsReady {

@@ -11,6 +11,8 @@ import (
 
 const (
 	watchInterval = 500 * time.Millisecond
+	// startDelay lets the consensus nodes confirm the first seal, for which the gateway must dial them.
+	startDelay = 2 * time.Second
 	// suspectSealAge, and two block intervals, exceeds the age of the latest seal of a network that is not overloaded.
 	suspectSealAge = 2 * time.Second
 	// maxLagHeights is the most by which upstreams may be behind a consensus node, and the ledger behind their seals unless it gains on them.
@@ -50,10 +52,12 @@ type watchdog struct {
 func startWatchdog(set *Set, committee *protocol.Committee, getProgress func() Progress) {
 	w := &watchdog{set: set, committee: committee, getProgress: getProgress}
 	node.Handle(set.env, w.handleReply, peer.Consensus)
-	node.Repeat(set.env, watchInterval, func() {
-		progress := getProgress()
-		w.checkSeals(&progress.Latest)
-		w.checkLedger(progress)
+	set.env.After(startDelay, func() {
+		node.Repeat(set.env, watchInterval, func() {
+			progress := getProgress()
+			w.checkSeals(&progress.Latest)
+			w.checkLedger(progress)
+		})
 	})
 }
 

@@ -21,6 +21,10 @@ type dormantEnv struct {
 	neededAt    time.Time
 }
 
+func newDormantEnv(env node.Env, g *Gateway) *dormantEnv {
+	return &dormantEnv{Env: env, isNeeded: func() bool { return len(g.pending) > 0 || len(g.replica.ListUpstreams()) == 0 }}
+}
+
 // Connect implements node.Env.
 func (e *dormantEnv) Connect(peers ...peer.ID) {
 	if e.peers = append(e.peers, peers...); e.isConnected {

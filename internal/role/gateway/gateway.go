@@ -108,7 +108,7 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start replica: %w", err)
 	}
-	g.router = routing.NewRouter(&dormantEnv{Env: epochEnv, isNeeded: g.needsCollectors}, config.Committee)
+	g.router = routing.NewRouter(newDormantEnv(epochEnv, g), config.Committee)
 	g.timeProver = timestamp.NewProver(epochEnv, config.Committee, g.replica.ListUpstreams)
 	g.fetcher = &executorFetcher{env: epochEnv, fetcher: g.replica.Fetcher(), committee: config.Committee}
 	g.index, err = config.Storefront.OpenIndex(env, g.replica, g.committee)
@@ -124,7 +124,7 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 func (g *Gateway) EnterEpoch(epochEnv node.Env, committee *protocol.Committee) {
 	fetches := g.fetcher.fetches
 	g.latest.Store(committee)
-	g.router = routing.NewRouter(&dormantEnv{Env: epochEnv, isNeeded: g.needsCollectors}, committee)
+	g.router = routing.NewRouter(newDormantEnv(epochEnv, g), committee)
 	g.limiter.SetConfig(admission.MakeConfig(committee))
 	g.timeProver = g.timeProver.EnterEpoch(epochEnv, committee)
 	g.reroutePending()
@@ -134,10 +134,6 @@ func (g *Gateway) EnterEpoch(epochEnv node.Env, committee *protocol.Committee) {
 	for _, open := range fetches {
 		g.fetcher.startFetch(open)
 	}
-}
-
-func (g *Gateway) needsCollectors() bool {
-	return len(g.pending) > 0 || len(g.replica.ListUpstreams()) == 0
 }
 
 // Status is a gateway's view of the network.
