@@ -17,7 +17,8 @@ A new source begins with the heights in progress, which it keeps for that purpos
 The gateway also pulls the missed height from a third executor, so that a second faulty one costs no more.
 
 In the simulator, with round trips of 40 to 50 ms, a source that is silent, lagging, withholding or pushing another result delays the worst height by one
-round trip, and causes at most 2 pulls. **This was not measured on real machines.** A gateway may keep a distant source for long, which costs about 10 MB/s between sites.
+round trip, and causes at most 2 pulls. In the model of network H, the `outage` scenario had a p99 of 955, 969 and 917 ms with seeds 1 to 3, against
+1,042, 945 and 1,103 before. That was without the last rule below. **The change was not measured on real machines.** A gateway may keep a distant source for long, which costs about 10 MB/s between sites.
 
 ## Overload
 
