@@ -77,7 +77,7 @@ func (l *Ledger) applyChanges(changes map[state.Key][]byte) {
 	}
 }
 
-// ExecuteTransaction applies transaction as one at the start of a batch, with its padding. The digest is that of
+// ExecuteTransaction applies transaction as one at the start of a batch, with the padding of its steps. The digest is that of
 // its first operation, or zero if it is skipped.
 func (l *Ledger) ExecuteTransaction(transaction *contract.DeclaredTransaction) (protocol.Outcome, protocol.Hash) {
 	outcome, digests := l.executeCopy(transaction, 0, 0, protocol.CodeNone)

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/remint/remint/internal/crypto/merkle"
-	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
@@ -45,11 +44,11 @@ func (r *reference) checkResult(result *protocol.Result, parent *protocol.Result
 ) error {
 	var chunks []protocol.Chunk
 	for index, chunkRange := range r.ledger.Committee.SplitChunks(block, result.Header.Voided) {
-		var transactions []protocol.RawTransaction
+		var chunkBatches []protocol.Batch
 		for _, header := range chunkRange.Headers {
-			transactions = append(transactions, batches[header].Transactions...)
+			chunkBatches = append(chunkBatches, *batches[header])
 		}
-		chunk, err := r.executeChunk(&block.Header, transactions[chunkRange.Trim.Leading:len(transactions)-int(chunkRange.Trim.Trailing)])
+		chunk, err := r.executeChunk(&block.Header, chunkRange.Trim, chunkBatches)
 		if err != nil {
 			return err
 		}
@@ -67,15 +66,12 @@ func (r *reference) checkResult(result *protocol.Result, parent *protocol.Result
 	return droptraffic.CheckConservation(r.ledger.Values, r.genesisSupply)
 }
 
-func (r *reference) executeChunk(header *protocol.BlockHeader, transactions []protocol.RawTransaction) (protocol.Chunk, error) {
+func (r *reference) executeChunk(header *protocol.BlockHeader, trim protocol.Trim, batches []protocol.Batch) (protocol.Chunk, error) {
 	r.ledger.Height, r.ledger.TimeMs = header.Height, header.TimeMs
-	if r.ledger.StartChunk(); contract.HasMigration(r.ledger.Committee) {
-		r.ledger.ContinueMigration(len(transactions))
-	}
-	var outcomeLeaves, digests []protocol.Hash
-	for index, transaction := range contract.CheckTransactions(market.Application{}, r.committee.ChainID, transactions) {
-		r.ledger.EnterPosition(index, len(transactions))
-		outcome, digest := r.ledger.ExecuteTransaction(&transaction)
+	outcomes, digests := r.ledger.ExecuteChunk(r.committee.ChainID, trim, batches)
+	var outcomeLeaves []protocol.Hash
+	for index, raw := range protocol.ListTransactions(trim.CutBatches(batches)) {
+		transaction, outcome := protocol.ParseTransaction(r.committee.ChainID, raw), outcomes[index]
 		outcomeLeaves = append(outcomeLeaves, protocol.HashOutcome(transaction.ID, outcome))
 		if outcome.Reason.Status() == protocol.StatusSkipped {
 			continue
@@ -84,9 +80,8 @@ func (r *reference) executeChunk(header *protocol.BlockHeader, transactions []pr
 		if first, found := r.executions[key]; found {
 			return protocol.Chunk{}, fmt.Errorf("nonce reuse: %+v executed at heights %d and %d", key, first.height, header.Height)
 		}
-		r.executions[key], digests = execution{transaction.ID, header.Height, outcome}, append(digests, digest)
+		r.executions[key] = execution{transaction.ID, header.Height, outcome}
 	}
-	r.ledger.FinishChunk()
 	var writes []protocol.Write
 	var entries []state.Entry
 	for _, key := range slices.SortedFunc(maps.Keys(r.ledger.Changes), state.CompareKeys) {
