@@ -62,6 +62,9 @@ func (c *Client) FindTransaction(ctx context.Context, account uint64, idempotenc
 		return nil, fmt.Errorf("idempotency key %q: %w", idempotencyKey, err)
 	}
 	isEqual := func(step Event, operation Operation) bool {
+		if isUnboundBid(operation) { // BindBid has chosen the end time of the first attempt.
+			operation.EndTimeMs = step.Operation.EndTimeMs
+		}
 		return step.Account == account && bytes.Equal(step.Operation.Encode(), operation.Encode())
 	}
 	if len(expected) > 0 && !slices.EqualFunc(listEventSteps(event), expected, isEqual) {

@@ -146,3 +146,22 @@ func TestNonceProofsFindEveryEvictedUse(t *testing.T) {
 		}
 	}
 }
+
+func TestBidWithoutAnEndTimeIsBoundToItsAuction(t *testing.T) {
+	const seller, bidder = 1, 2
+	ledger, endTimeMs := ledgertest.New(), uint64(time.Now().Add(time.Hour).UnixMilli())
+	c := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{}))
+	submitExpecting(t, c, signOperation(t, c, seller, client.CreateAuction(0, seller, 1, endTimeMs, 0)), client.StatusOK, "")
+	key, _ := c.DeriveDevelopmentKey(bidder)
+	bid, options := client.PlaceBid(0, seller, 5, 0, false), client.SignOptions{IdempotencyKey: new("bid")}
+	for range 2 {
+		_, receipt, err := c.SubmitWithOptions(makeContext(t), bidder, key, bid, options)
+		require.NoError(t, err)
+		require.Equal(t, client.StatusOK, receipt.Status)
+	}
+	first, err := c.FindTransaction(makeContext(t), bidder, "bid", bid)
+	require.NoError(t, err)
+	require.Equal(t, endTimeMs, first.Operation.EndTimeMs)
+	_, err = c.FindTransaction(makeContext(t), bidder, "bid", client.PlaceBid(0, seller, 5, endTimeMs+1, false))
+	require.ErrorIs(t, err, client.ErrIdempotencyConflict)
+}

@@ -61,6 +61,10 @@ func (c *Client) SubmitWithOptions(
 func (c *Client) signAndSubmit(
 	ctx context.Context, account uint64, key Signer, operation Operation, options SignOptions,
 ) (*Transaction, *Receipt, error) {
+	operation, err := c.BindBid(ctx, operation)
+	if err != nil {
+		return nil, nil, err
+	}
 	startTime, nonce := time.Now(), c.selectNonce(account, options)
 	submitOnce := func() (*Transaction, *Receipt, error) {
 		transaction, err := c.signOperation(ctx, account, key, operation, nonce, c.completeExpiry(options))

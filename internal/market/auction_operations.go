@@ -60,7 +60,7 @@ func createAuction(c runContext, o Operation, itemKey state.Key) protocol.Code {
 var placeBidDefinition = Definition{
 	Name: "place_bid", Summary: "Bid in an auction, with the amount in escrow",
 	Doc: "puts amount in escrow as the highest bid, and refunds the previous one. Pass the Auction.EndTimeMs of a read as " +
-		"endTimeMs, so that the bid cannot enter a later auction of the item. With 0, it enters any.",
+		"endTimeMs, so that the bid cannot enter a later auction of the item. With 0, Client.SubmitOperation reads it.",
 	ItemEffect: ChangesItem,
 	FieldHelp: map[string]string{
 		"amount":      "the bid",

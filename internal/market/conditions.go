@@ -11,6 +11,8 @@ var (
 	isOpeningDelivered = makeCondition(DecodeOpening, func(opening Opening) bool { return opening.IsDelivered })
 )
 
+var limitsOwners = makeCondition(DecodeTerms, func(terms Terms) bool { return terms.GetScope() >= ScopeOwners })
+
 // makeCondition returns the condition that a record exists and satisfies predicate.
 func makeCondition[Record any](decode func([]byte) (Record, error), predicate func(Record) bool) *contract.Condition {
 	return &contract.Condition{Holds: func(value []byte) bool {

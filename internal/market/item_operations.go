@@ -61,11 +61,16 @@ var transferItemDefinition = Definition{
 	Name: "transfer_item", Summary: "Give an item to another account",
 	Doc:        "gives an item to the account to.",
 	ItemEffect: ChangesItem,
-	Layouts:    []Layout{{Prefix: []byte{9}, Fields: []string{"drop", "serial", "to"}}},
+	FieldHelp:  tradeFieldHelp,
+	Layouts: []Layout{
+		{Prefix: []byte{9}, Fields: []string{"drop", "serial", "to"}},
+		{Prefix: []byte{60, 3}, Fields: []string{"drop", "serial", "to"}, Options: []string{"accept_terms"}, Rules: protocol.Rules6},
+	},
 	declare: func(d *contract.Declaration, sender uint64, o Operation) {
 		declareItem(d, sender, o)
 		d.AddInput(contract.MakeAccountKey(o.To), contract.AccessDeferred)
 		declareTerms(d, o.Drop)
+		declareTradeTerms(d, &o)
 	},
 	run: requireOwner(func(c runContext, o Operation, key state.Key) protocol.Code {
 		if !c.hasAccount(o.To) {

@@ -15,12 +15,18 @@ var mintItemDefinition = Definition{
 		CodeSoldOut:   "the drop's whole supply is minted, or belongs to the winners of its raffle",
 		CodeDropEnded: "the drop was ended, which has fixed the number of its items",
 	},
-	Layouts: []Layout{{Prefix: []byte{11}, Fields: []string{"drop", "to"}, Rules: protocol.Rules6}},
+	FieldHelp: tradeFieldHelp,
+	Layouts: []Layout{
+		{Prefix: []byte{11}, Fields: []string{"drop", "to"}, Rules: protocol.Rules6},
+		{Prefix: []byte{60, 4}, Fields: []string{"drop", "to"}, Options: []string{"accept_terms"}, Rules: protocol.Rules6},
+	},
 	declare: func(d *contract.Declaration, _ uint64, o Operation) {
 		d.AddInput(MakeDropKey(o.Drop), contract.AccessRead)
 		d.AddInput(MakeMintedKey(o.Drop), contract.AccessAllocate)
 		d.AddInput(makeSettledCountKey(o.Drop), contract.AccessDeferred)
 		d.AddInput(contract.MakeAccountKey(o.To), contract.AccessDeferred)
+		declareDropTerms(d, o.Drop)
+		declareTradeTerms(d, &o)
 	},
 	run: func(c runContext, o Operation) protocol.Code {
 		drop, err := DecodeDrop(c.Read(MakeDropKey(o.Drop)))

@@ -141,6 +141,16 @@ func declareDropTerms(d *contract.Declaration, drop uint64) {
 	d.AddInput(MakeTermsKey(drop), contract.AccessAttached)
 }
 
+var tradeFieldHelp = map[string]string{"accept_terms": "in a draft with several parties: all of them accept the drop's terms"}
+
+// declareTradeTerms follows declareTerms or declareDropTerms in an operation that gives an item away. Beside another party's
+// operation that is a purchase, so it must accept the terms, in bytes that all parties sign.
+func declareTradeTerms(d *contract.Declaration, o *Operation) {
+	if !o.AcceptTerms {
+		d.SetTradeCondition(limitsOwners, CodeTermsNotAccepted)
+	}
+}
+
 // readTerms makes no host call before protocol.Rules6.
 func (c runContext) readTerms(drop uint64) (terms termsRecord) {
 	if c.Rules < protocol.Rules6 {

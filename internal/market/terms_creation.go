@@ -45,7 +45,7 @@ func readPointer(pointer *uint64) (value uint64, isSet bool) {
 	return *pointer, true
 }
 
-// WithAcceptedTerms returns the purchase o with AcceptTerms. Use it after the buyer has seen the Terms of the drop.
+// WithAcceptedTerms returns the purchase or the step of a swap o with AcceptTerms. Use it after the buyer has seen the Terms of the drop.
 func (o Operation) WithAcceptedTerms() Operation {
 	o.AcceptTerms = true
 	return o

@@ -1,5 +1,6 @@
 import { checkAccountKey, findAccount, findKeyLink } from "./accounts.js";
 import { runAirdrop, type Airdrop, type Gift } from "./airdrop.js";
+import { bindBid, isUnboundBid } from "./bids.js";
 import {
   ExpiredError,
   InvalidProofError,
@@ -248,6 +249,7 @@ export class Client {
       );
     const [startTimeMs, startDateMs] = [performance.now(), Date.now()];
     const unsigned = this.makeUnsigned(account, signer, operation, options);
+    if (isUnboundBid(operation)) unsigned.operation = await bindBid(this, operation, { signal: deadline.signal });
     try {
       return await submit(unsigned);
     } catch (error) {

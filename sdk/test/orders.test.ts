@@ -72,7 +72,19 @@ test("an outbid bidder's history proves its refund, and the highest bid wins", a
     extensionMs: 6000,
   });
   const { endTimeMs } = requireValue((await client.getAuction(0, 20)).value ?? undefined);
-  await executeOperation(21, { op: "place_bid", ...item, amount: 5, endTimeMs });
+  const signed: sdk.Transaction[] = [];
+  for (let count = 0; count < 2; count++) {
+    const options = { idempotencyKey: "bid", onSigned: (transaction: sdk.Transaction) => signed.push(transaction) };
+    const key = sdk.deriveDevelopmentKey(client.genesis, 21);
+    assert.equal(
+      (await client.submitOperation(21, key, { op: "place_bid", ...item, amount: 5 }, options)).status,
+      "ok",
+    );
+  }
+  assert.deepEqual(
+    signed.map(({ operation }) => "endTimeMs" in operation && operation.endTimeMs),
+    [endTimeMs],
+  );
   const { receipt } = await executeOperation(22, { op: "place_bid", ...item, amount: 8, endTimeMs });
   const auction = requireValue((await client.getAuction(0, 20, { height: receipt.height })).value ?? undefined);
   assert.deepEqual(

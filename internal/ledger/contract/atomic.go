@@ -66,6 +66,17 @@ func (t *DeclaredTransaction) GetExemptDepth(rules protocol.RulesVersion) int {
 	return t.ChainLength - 1
 }
 
+// FindTradeFailure returns the code of SetTradeCondition for the step with index, whose run has succeeded, or protocol.CodeNone.
+func (t *DeclaredTransaction) FindTradeFailure(index int, get func(state.Key) []byte, rules protocol.RulesVersion) protocol.Code {
+	if t.Atomic == nil || len(t.Atomic.Parties) == 1 || rules < protocol.Rules6 {
+		return protocol.CodeNone
+	}
+	if step := &t.Steps[index]; step.conditionCode.Status() == protocol.StatusFailed && step.evaluateCondition(get) {
+		return step.conditionCode
+	}
+	return protocol.CodeNone
+}
+
 // FitsChunk reports whether t would not be congested as the first transaction of a chunk.
 func (t *DeclaredTransaction) FitsChunk(parameters *protocol.Parameters) bool {
 	return len(t.Steps) <= parameters.ChunkTransactions && t.ChainLength <= parameters.CongestionLimit

@@ -113,6 +113,12 @@ func (d *Declaration) SetDoneCondition(isDone *Condition) {
 	d.condition, d.conditionIndex, d.conditionCode = isDone, d.inputCount-1, protocol.CodeAlreadyDone
 }
 
+// SetTradeCondition makes an otherwise successful operation fail with code if isRefused holds for the input that was added last,
+// and if its transaction has several parties. See DeclaredTransaction.FindTradeFailure.
+func (d *Declaration) SetTradeCondition(isRefused *Condition, code protocol.Code) {
+	d.condition, d.conditionIndex, d.conditionCode = isRefused, d.inputCount-1, code
+}
+
 // GetInputs returns the read-only inputs, the sender's account first.
 func (d *Declaration) GetInputs() []Input { return d.inputs[:d.inputCount] }
 

@@ -2,6 +2,7 @@ package execution
 
 import (
 	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
 )
@@ -107,6 +108,7 @@ func (t *transition) chargeSteps(tx *transactionState, metering contract.Meterin
 // fee pays for the full work (I10).
 func (t *transition) commitSteps(at position) (outcome protocol.Outcome, isComplete bool) {
 	tx, chunk, mark := at.transaction, t.chunks[at.chunk], len(t.journal)
+	getValue := func(key state.Key) []byte { return t.access(t.getSlot(key)).value }
 	result := contract.AtomicResult{TransactionID: tx.ID, Allocated: make([]uint64, len(tx.steps))}
 	for index := range tx.steps {
 		stepOutcome, hasRun := t.commitOperation(at.withStep(&tx.steps[index]))
@@ -114,7 +116,9 @@ func (t *transition) commitSteps(at position) (outcome protocol.Outcome, isCompl
 			chunk.digests = chunk.digests[:len(chunk.digests)-index]
 			return protocol.Outcome{}, false
 		}
-		result.Allocated[index] = stepOutcome.Allocated
+		if result.Allocated[index] = stepOutcome.Allocated; stepOutcome.Reason == protocol.CodeNone {
+			stepOutcome.Reason = tx.FindTradeFailure(index, getValue, t.parameters.RulesVersion)
+		}
 		if outcome.Reason == protocol.CodeNone && stepOutcome.Reason != protocol.CodeNone {
 			outcome = protocol.Outcome{Reason: stepOutcome.Reason, Allocated: uint64(index)}
 		}

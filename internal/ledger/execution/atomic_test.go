@@ -218,3 +218,26 @@ func TestVerifierRepeatsFewStepsOfAPaymentChain(t *testing.T) {
 	require.NoError(t, err)
 	require.LessOrEqual(t, int(counter.runCount.Load()), len(transactions)+p.MaxAtomicSteps)
 }
+
+func TestSwapMustAcceptTheTermsOfItsItem(t *testing.T) {
+	const drop, creator, buyer = 1, 0, 1
+	s := newAtomicScenario(100, p.MaxBatchTransactions, 4)
+	s.committee.Parameters.RulesVersion = p.Rules6
+	c, reference, height := newCluster(t, s, 1, 1), s.newReference(t), uint64(0)
+	requireOutcome := func(expected p.Code, partyCount int, operations ...market.Operation) {
+		height++
+		outcomes := executeAndVerify(t, c, reference, makeBlock(height, p.MaxAtomicSteps, s.signInTurns(partyCount, height, operations...)))
+		require.Equal(t, p.Outcome{Reason: expected}, outcomes[0], "height=%d", height)
+	}
+	payment := market.Operation{Kind: market.Transfer, To: creator, Amount: 5}
+	requireOutcome(p.CodeNone, 1, market.Operation{Kind: market.CreateDrop, Drop: drop, Supply: 9, HasAuthority: true})
+	requireOutcome(p.CodeNone, 1, slices.Repeat([]market.Operation{{Kind: market.MintItem, Drop: drop, To: creator}}, 2)...)
+	for _, kind := range []market.OperationKind{market.TransferItem, market.MintItem} {
+		gift := market.Operation{Kind: kind, Drop: drop, To: buyer}
+		requireOutcome(market.CodeTermsNotAccepted, 2, gift, payment)
+		requireOutcome(p.CodeNone, 2, gift.WithAcceptedTerms(), payment)
+	}
+	requireOutcome(market.CodeNotOwner, 2, market.Operation{Kind: market.TransferItem, Drop: drop, To: buyer}, payment)
+	requireOutcome(p.CodeNone, 1, market.Operation{Kind: market.TransferItem, Drop: drop, Serial: 1, To: buyer}, payment)
+	requireOutcome(p.CodeNone, 2, market.Operation{Kind: market.TransferItem, To: buyer}, payment) // Drop 0 has no terms.
+}

@@ -204,8 +204,13 @@ func (h *host) runSteps(
 		digests, result.Allocated = append(digests, digest), append(result.Allocated, h.allocated)
 		if code != protocol.CodeNone {
 			h.changes, outcome = previous, cmp.Or(outcome, protocol.Outcome{Reason: code, Allocated: uint64(stepIndex)})
-		} else if metering.Parties[step.PartyIndex] {
+			continue
+		}
+		if metering.Parties[step.PartyIndex] {
 			h.addSpending(step.Account, step.GetSenderKey(), step.GetSpending())
+		}
+		if code = transaction.FindTradeFailure(stepIndex, h.Read, l.Parameters.RulesVersion); code != protocol.CodeNone {
+			outcome = cmp.Or(outcome, protocol.Outcome{Reason: code, Allocated: uint64(stepIndex)})
 		}
 	}
 	if transaction.Atomic != nil {

@@ -3,6 +3,7 @@ package keytraffic
 import (
 	"math"
 
+	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -23,6 +24,9 @@ func (g *Generator) generateWrappedTransaction() protocol.RawTransaction {
 	g.nonce++
 	account, operation := g.DrawOperation(g.ledger.TimeMs)
 	transaction := protocol.Transaction{ChainID: g.chainID, Account: account, Nonce: g.nonce, ExpiryMs: math.MaxUint64, Payload: operation.Encode()}
+	if g.nonce%3 == 0 {
+		transaction.Nonce, transaction.HasExpiringNonce = contract.MinConditionalNonce+g.nonce, true
+	}
 	signer := g.drawSigner(account, false)
 	transaction.SetSenderKey(signer)
 	g.drawSponsor(&transaction)

@@ -246,6 +246,8 @@ func listKeys(query *remintv1.Query) []state.Key {
 		return []state.Key{market.MakeItemKey(target.Item.Drop, target.Item.Serial)}
 	case *remintv1.Query_Drop:
 		return []state.Key{market.MakeDropKey(target.Drop), market.MakeMintedKey(target.Drop)}
+	case *remintv1.Query_Auction:
+		return []state.Key{market.MakeAuctionKey(target.Auction.Drop, target.Auction.Serial), market.MakeItemKey(target.Auction.Drop, target.Auction.Serial)}
 	case *remintv1.Query_Raffle:
 		return market.ListRaffleKeys(target.Raffle)
 	case *remintv1.Query_Nonce:

@@ -49,6 +49,7 @@ func TestDropVectorsAreCurrent(t *testing.T) {
 		client.CreateDrop(7, cosigned), client.CreateRaffle(7, terms, 300), client.CreateRaffle(7, cosigned, 300), client.PauseDrop(7), client.ResumeDrop(7),
 		client.EndDrop(7), client.EnterRaffle(7, 2), client.EnterRaffleFrom(0, 7, 2), client.CloseRaffle(7), client.DrawRaffle(7, &c.seals[0]),
 		{Kind: market.AwardEntry, Drop: 7, Entry: 8, Serial: 9}, {Kind: market.RefundEntry, Drop: 7, Entry: 8}, client.Issue(1, 200, "№ 1"), client.Redeem(200, "2"),
+		client.MintItem(7, 300).WithAcceptedTerms(), client.TransferItem(7, 9, 300).WithAcceptedTerms(),
 		client.MintItem(7, 300), client.BurnItem(7, 9), client.OpenPack(7, 9), client.WithSlots(client.CreateDrop(7, terms), 3),
 		client.WithSlots(client.CreateRaffle(7, terms, 300), 3), client.RevealPacks(7, &c.seals[0]),
 		client.MakeOffer(1, 7, 200, 300, nil, false), client.MakeOffer(1, 7, 200, 300, new(uint64), true), client.AcceptOffer(2, 1, 7, 9, 200),

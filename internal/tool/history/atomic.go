@@ -55,11 +55,14 @@ func (m *model) executeTransaction(record *Record) (code string, failedIndex int
 	var undo undoLog
 	for index, operation := range operations {
 		// A failed operation has no effect, so the last one needs no log.
-		if index < len(operations)-1 {
+		isUnaccepted := m.isUnacceptedTrade(operation, operations)
+		if index < len(operations)-1 || isUnaccepted {
 			m.saveState(&undo, operation)
 		}
 		m.addOperation(&involved, operation)
-		code = m.executeOperation(operation)
+		if code = m.executeOperation(operation); code == "" && isUnaccepted {
+			code = "terms_not_accepted"
+		}
 		isOfSameParty := func(earlier *Record) bool { return earlier.Account == operation.Account }
 		if m.rulesVersion < 5 && isRevocation(operations[index:index+1]) && slices.ContainsFunc(operations[:index], isOfSameParty) {
 			code = "late_revocation"
@@ -74,6 +77,13 @@ func (m *model) executeTransaction(record *Record) (code string, failedIndex int
 	}
 	succeeded = involved
 	return "", 0
+}
+
+// isUnacceptedTrade reports whether operation, one of operations, gives away an item whose terms the other parties must accept.
+func (m *model) isUnacceptedTrade(operation *Record, operations []*Record) bool {
+	source := m.drops[operation.Drop]
+	return (operation.Op == "transfer_item" || operation.Op == "mint_item") && !operation.AcceptTerms && source != nil && source.limitsOwners() &&
+		slices.ContainsFunc(operations, func(other *Record) bool { return other.Account != operation.Account })
 }
 
 // undoLog holds a function for each saved value, which restores it.

@@ -33,7 +33,8 @@ func newTermsAcceptor(ctx context.Context, config *Config) *termsAcceptor {
 
 var kindsWithAcceptance = slices.DeleteFunc(market.ListOperationKinds(), func(kind market.OperationKind) bool {
 	values := market.ListAllValues(&market.Operation{Kind: kind})
-	return !slices.ContainsFunc(values, func(value market.Value) bool { return value.Name == "accept_terms" })
+	isGift := kind == market.TransferItem || kind == market.MintItem // A trace has no atomic transaction.
+	return isGift || !slices.ContainsFunc(values, func(value market.Value) bool { return value.Name == "accept_terms" })
 })
 
 // applyToOperation takes the operations of all shards in order. isStated is set if the line of o has accept_terms.

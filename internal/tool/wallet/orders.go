@@ -51,21 +51,3 @@ func formatOrderRow(row client.OrderRow, isJSON bool) string {
 	}
 	return text + fmt.Sprintf(" end_time_ms=%d status=%s", auction.EndTimeMs, auction.Status)
 }
-
-// bindBid gives a PlaceBid without an end time that of the item's current auction, so that it cannot enter a later one. It
-// returns any other operation unchanged.
-func bindBid(ctx context.Context, ledger *client.Client, operation client.Operation) (client.Operation, error) {
-	if operation.Kind != client.KindPlaceBid || operation.EndTimeMs != 0 {
-		return operation, nil
-	}
-	// The highest seal of all gateways becomes the least height of the answer. If none responds, Read reports the cause.
-	_, _ = ledger.GetStatus(ctx)
-	answer, err := ledger.Read(ctx, client.QueryAuction(operation.Drop, operation.Serial))
-	if err != nil {
-		return operation, fmt.Errorf("nothing was sent: read the auction, because --end-time-ms is missing: %w", err)
-	}
-	if operation.EndTimeMs = uint64(ledger.Now().UnixMilli()); answer.Auction != nil {
-		operation.EndTimeMs = answer.Auction.EndTimeMs
-	}
-	return operation, nil
-}

@@ -95,7 +95,7 @@ func (s *Send) draftOperation(ctx context.Context, session *Session) error {
 	if err != nil {
 		return err
 	}
-	if s.Operation, err = bindBid(ctx, session.Ledger, s.Operation); err != nil {
+	if s.Operation, err = session.Ledger.BindBid(ctx, s.Operation); err != nil {
 		return err
 	}
 	return s.keyArgument.runOffline(session, party.Account, func() error {
@@ -141,12 +141,9 @@ func (s *Send) sendOperation(ctx context.Context, session *Session) error {
 func (s *Send) signOperation(
 	ctx context.Context, session *Session, account uint64, key client.Signer, isReplacement bool,
 ) (_ *client.Transaction, err error) {
-	operation := s.Operation
-	// A retry with an idempotency key must sign the same operation, although the auction's end may have moved.
-	if s.IdempotencyKey == "" {
-		if operation, err = bindBid(ctx, session.Ledger, operation); err != nil {
-			return nil, err
-		}
+	operation, err := session.Ledger.BindBid(ctx, s.Operation)
+	if err != nil {
+		return nil, err
 	}
 	if s.IsSignOnly {
 		return session.Ledger.SignWithOptions(ctx, account, key, operation, s.options)

@@ -1,4 +1,5 @@
 import { equalBytes } from "@noble/curves/utils.js";
+import { isUnboundBid } from "../bids.js";
 import { IdempotencyConflictError } from "../errors.js";
 import { deriveNonce } from "../nonces.js";
 import { encodeOperation, type Operation } from "../protocol/operation.js";
@@ -15,7 +16,8 @@ export async function findTransaction(
   idempotencyKey: string,
   expected?: readonly Operation[],
 ): Promise<ExecutedTransaction | null> {
-  const [nonce, payloads] = [deriveNonce(idempotencyKey), expected?.map(encodeOperation)];
+  const nonce = deriveNonce(idempotencyKey);
+  expected?.forEach((operation) => encodeOperation(operation)); // Rejects an invalid operation before any read.
   const word = await readNonceWord(session, deadline, account, nonce);
   if (!word.isUsed(nonce)) return null;
   const use = `account ${account} used idempotencyKey=${JSON.stringify(idempotencyKey)}`;
@@ -24,7 +26,7 @@ export async function findTransaction(
   await visitNonceUses(session, deadline, search, (_, executed) => uses.push(executed));
   const [first] = uses as [ExecutedTransaction];
   const { transaction, receipt } = first;
-  if (payloads && !hasPayloads(transaction, account, payloads)) {
+  if (expected && !hasOperations(transaction, account, expected)) {
     throw new IdempotencyConflictError(
       `${use} for another operation: ${transaction.operation.op} in transaction ${transaction.id} at height ${receipt.height}`,
     );
@@ -32,16 +34,18 @@ export async function findTransaction(
   return first;
 }
 
-function hasPayloads(transaction: DescribedTransaction, account: bigint, payloads: Uint8Array[]): boolean {
+function hasOperations(transaction: DescribedTransaction, account: bigint, expected: readonly Operation[]): boolean {
   const { operation } = transaction;
   const steps = operation.op === "atomic" ? operation.steps : [{ account: transaction.account, operation }];
   return (
-    steps.length === payloads.length &&
-    steps.every(
-      (step, index) =>
-        step.account === account &&
-        step.operation.op !== "unknown" &&
-        equalBytes(encodeOperation(step.operation), payloads[index] ?? new Uint8Array()),
-    )
+    steps.length === expected.length &&
+    expected.every((next, index) => {
+      const step = steps[index];
+      if (step?.account !== account || step.operation.op === "unknown") return false;
+      // bindBid has chosen the end time of the first attempt.
+      const executed =
+        isUnboundBid(next) && step.operation.op === "place_bid" ? { ...step.operation, endTimeMs: 0 } : step.operation;
+      return equalBytes(encodeOperation(executed), encodeOperation(next));
+    })
   );
 }

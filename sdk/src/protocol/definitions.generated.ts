@@ -118,6 +118,8 @@ export type Operation<N = Uint64> =
       serial: N;
       /** The recipient's account. */
       to: N;
+      /** In a draft with several parties: all of them accept the drop's terms. */
+      acceptTerms?: boolean;
     }
   | {
       /** Create the one account of a key or passkey, which that key then finds. */
@@ -310,6 +312,8 @@ export type Operation<N = Uint64> =
       drop: N;
       /** The recipient's account. */
       to: N;
+      /** In a draft with several parties: all of them accept the drop's terms. */
+      acceptTerms?: boolean;
     }
   | {
       /** Destroy an item for good. */
@@ -601,7 +605,7 @@ export const DEFINITIONS: Record<Operation["op"], Definition> = {
   list_item: {"layouts":[{"prefix":[6],"fields":["drop","serial","price"],"rules":1},{"prefix":[37],"fields":["drop","serial","price"],"options":["endTimeMs"],"rules":6}],"isGrantable":true,"itemEffect":"change","writes":[[2,"drop",2,"serial"]]},
   cancel_listing: {"layouts":[{"prefix":[7],"fields":["drop","serial"],"rules":1}],"isGrantable":true,"itemEffect":"change","writes":[[2,"drop",2,"serial"]]},
   buy_item: {"layouts":[{"prefix":[8],"fields":["drop","serial","maxPrice"],"rules":1},{"prefix":[60,0],"fields":["drop","serial","maxPrice"],"options":["acceptTerms"],"rules":6}],"isGrantable":true,"itemEffect":"change","amounts":"resale","counterparties":["event.seller"],"reads":[[2,"drop",0,0]],"writes":[[2,"drop",2,"serial"]]},
-  transfer_item: {"layouts":[{"prefix":[9],"fields":["drop","serial","to"],"rules":1}],"isGrantable":true,"itemEffect":"change","counterparties":["to"],"writes":[[2,"drop",2,"serial"]]},
+  transfer_item: {"layouts":[{"prefix":[9],"fields":["drop","serial","to"],"rules":1},{"prefix":[60,3],"fields":["drop","serial","to"],"options":["acceptTerms"],"rules":6}],"isGrantable":true,"itemEffect":"change","counterparties":["to"],"writes":[[2,"drop",2,"serial"]]},
   open_account: {"layouts":[{"prefix":[20],"fields":["key"],"rules":3}],"isGrantable":true,"allocated":"new_account","counterparties":["event.allocated"],"writes":[[255,"key"]]},
   link_key: {"layouts":[{"prefix":[21],"fields":["key"],"rules":3}],"isExclusive":true},
   add_key: {"layouts":[{"prefix":[22],"fields":["key"],"rules":3}],"isExclusive":true},
@@ -624,7 +628,7 @@ export const DEFINITIONS: Record<Operation["op"], Definition> = {
   add_limited_key: {"layouts":[{"prefix":[28],"fields":["key","permissions","dailyLimit","endTimeMs"],"rules":4}],"defaults":["endTimeMs"],"isExclusive":true},
   set_threshold: {"layouts":[{"prefix":[29],"fields":["threshold"],"rules":4}],"isExclusive":true},
   revoke: {"layouts":[{"prefix":[30],"fields":[],"rules":4}]},
-  mint_item: {"layouts":[{"prefix":[11],"fields":["drop","to"],"rules":6}],"isGrantable":true,"allocated":"serial","itemEffect":"mint","counterparties":["to"],"reads":[[2,"drop",0,0]]},
+  mint_item: {"layouts":[{"prefix":[11],"fields":["drop","to"],"rules":6},{"prefix":[60,4],"fields":["drop","to"],"options":["acceptTerms"],"rules":6}],"isGrantable":true,"allocated":"serial","itemEffect":"mint","counterparties":["to"],"reads":[[2,"drop",0,0]]},
   burn_item: {"layouts":[{"prefix":[12],"fields":["drop","serial"],"rules":6}],"isGrantable":true,"itemEffect":"change","writes":[[2,"drop",2,"serial"]]},
   make_offer: {"layouts":[{"prefix":[31],"fields":["offer","drop","price","endTimeMs"],"options":["serial","acceptTerms"],"rules":6}],"isGrantable":true,"amounts":"offer","escrow":"deposit","reads":[[2,"drop",0,0]],"writes":[[140,"sender",0,"offer"]]},
   accept_offer: {"layouts":[{"prefix":[32],"fields":["buyer","offer","drop","serial","minPrice"],"rules":6}],"isGrantable":true,"itemEffect":"change","amounts":"resale","escrow":"payment","counterparties":["buyer"],"reads":[[2,"drop",0,0]],"writes":[[140,"buyer",0,"offer"],[2,"drop",2,"serial"]]},
