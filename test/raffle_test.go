@@ -8,11 +8,13 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/assembly/genesisfile"
@@ -56,6 +58,42 @@ func TestRaffleUnderLoad(t *testing.T) {
 	// The wallet paid only for the entries that the workload had left, and pages through all of them.
 	history := n.runWalletLine("history 5 --json")
 	require.Equal(t, int(entryCount-min(entryCount, 100)), len(regexp.MustCompile(`"account":5,"nonce":\d+,"op":"\w+_entry"`).FindAllString(history, -1)))
+	n.checkSafety()
+}
+
+func TestConcurrentSettlersPayOnlyTheNecessaryFees(t *testing.T) {
+	const drop, entryCount, settlerCount, firstSettler = 8, 3, 20, 100
+	n := startNetwork(t, small, nil)
+	ctx, ledger := n.openClient(n.Gateways...)
+	deriveKey := func(account uint64) *client.PrivateKey {
+		return devkeys.DeriveAccountKey(ledger.Genesis().DevelopmentSeed, account)
+	}
+	endTime := time.Now().Add(8 * time.Second)
+	creation := client.CreateRaffle(drop, client.DropTerms{Supply: 1}, uint64(endTime.UnixMilli()))
+	operations := append([]client.Operation{creation}, slices.Repeat([]client.Operation{client.EnterRaffle(drop, 0)}, entryCount)...)
+	transaction, err := ledger.SignAtomic(ctx, 1, []client.Signer{deriveKey(1)}, operations, client.SignOptions{})
+	require.NoError(t, err)
+	receipt, err := ledger.Submit(ctx, transaction)
+	require.NoError(t, err)
+	require.Equal(t, client.StatusOK, receipt.Status)
+	time.Sleep(time.Until(endTime))
+
+	var settlers errgroup.Group
+	for account := uint64(firstSettler); account < firstSettler+settlerCount; account++ {
+		settlers.Go(func() error {
+			_, err := (&client.Settler{Client: ledger, Account: account, Key: deriveKey(account)}).SettleRaffle(ctx, drop)
+			return err
+		})
+	}
+	require.NoError(t, settlers.Wait())
+	t.Logf("settled %s after the end time", time.Since(endTime))
+	var feeCount uint64
+	for account := uint64(firstSettler); account < firstSettler+settlerCount; account++ {
+		answer, err := ledger.Read(ctx, client.QueryAccount(account))
+		require.NoError(t, err)
+		feeCount += devkeys.AccountBalance - answer.Account.Balance
+	}
+	require.EqualValues(t, 2+entryCount, feeCount)
 	n.checkSafety()
 }
 

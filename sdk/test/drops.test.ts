@@ -139,3 +139,18 @@ test("anyone settles a raffle, and the winners follow from its seed", async () =
       );
   }
 });
+
+test("a conditional transaction pays no fee for what is done", async () => {
+  const [creator, drop] = [77, 7700];
+  await submitOperation(client, creator, { op: "create_drop", drop, supply: 1, price: 0 });
+  const readBalance = async () => requireValue((await client.getAccount(creator)).value ?? undefined).balance;
+  const [key, balance] = [sdk.deriveDevelopmentKey(client.genesis, creator), await readBalance()];
+  const endDrop = () => client.submitOperation(creator, key, { op: "end_drop", drop }, { isConditional: true });
+  assert.equal((await endDrop()).status, "ok");
+  await assert.rejects(endDrop(), { name: "RefusalError", code: "already_done" });
+  assert.equal(await readBalance(), balance - 1n);
+  await assert.rejects(
+    client.submitOperation(creator, key, { op: "revoke" }, { isConditional: true, nonce: 1 }),
+    TypeError,
+  );
+});

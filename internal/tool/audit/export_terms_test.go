@@ -142,3 +142,28 @@ func TestTermsMatchTheModel(t *testing.T) {
 		require.True(t, regexp.MustCompile(`"royalty_shares":[^\]]*\]\},"id":[^{]*"op":"`+kind.String()).Match(all), "no %s has paid payees", kind)
 	}
 }
+
+func TestSwapsAndConditionalTransactionsMatchTheModel(t *testing.T) {
+	export, _ := exportWrappedTraffic(t, 0, func(g *droptraffic.Generator, timeMs uint64) (uint64, market.Operation) {
+		drop, isAccepted := 1+timeMs/1500, g.Random.IntN(2) == 0
+		switch choice := g.Random.IntN(20); {
+		case choice < 2:
+			return 0, market.Operation{Kind: market.CreateDrop, Drop: drop, Supply: 99, HasAuthority: drop%3 > 0}
+		case choice < 4:
+			return 0, client.EndDrop(drop - 1)
+		case choice < 9:
+			return 0, market.Operation{Kind: market.MintItem, Drop: drop, AcceptTerms: isAccepted}
+		case choice < 13:
+			return 0, market.Operation{Kind: market.TransferItem, Drop: drop, AcceptTerms: isAccepted}
+		}
+		return 1, client.Transfer(0, 1)
+	})
+	path := filepath.Join(t.TempDir(), "export.jsonl")
+	require.NoError(t, os.WriteFile(path, export, 0o600))
+	report, err := history.Check(history.Genesis{AccountCount: droptraffic.AccountCount, RulesVersion: uint64(protocol.LatestRules), Fee: 1}, []string{path}, nil)
+	require.NoError(t, err)
+	require.Zero(t, report.ViolationCount, "%+v", report)
+	for _, code := range []string{"terms_not_accepted", "already_done"} {
+		require.True(t, bytes.Contains(export, []byte(`"code":"`+code)), "the traffic lacks %s", code)
+	}
+}
