@@ -8,16 +8,12 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 )
 
-const (
-	// Claims go to registrarCount collectors. One of them is replaced every registrarHeights, so that no fixed set of
-	// faulty or distant collectors can hide the copies.
-	registrarCount   = 6
-	registrarHeights = 64
-)
-
 // claimState holds the transactions that other gateways may be routing too.
 type claimState struct {
-	unsent []protocol.Claim
+	registrars registrarOrder
+	// unsent waits for at most interval.
+	unsent   []protocol.Claim
+	interval time.Duration
 	// current and previous hold each transaction for at least the longest hold. current began at generationAt.
 	current, previous map[protocol.ClaimKey]*Transaction
 	generationAt      time.Time
@@ -57,25 +53,21 @@ func (r *Router) tickClaims() {
 		return
 	}
 	for claims := range slices.Chunk(c.unsent, protocol.MaxClaims) {
-		r.env.Send(&protocol.ClaimRequest{Claims: claims, MinTimeNs: c.sealedTimeNs}, r.listRegistrars()...)
+		r.env.Send(&protocol.ClaimRequest{Claims: claims, MinTimeNs: c.sealedTimeNs}, c.registrars.listAt(r.blockHeight)...)
 	}
 	c.unsent = nil
 	c.hold.updateHold(r.env.Now())
-	r.env.After(c.hold.step, func() {
+	r.holdGauge.Set(c.hold.duration.Seconds())
+	interval := c.interval
+	if c.hold.duration > 0 {
+		// The wait of a claim is part of the other gateways' hold.
+		interval /= 2
+	}
+	r.env.After(interval, func() {
 		r.tickClaims()
 		r.releaseHeld()
 		r.flushQueue()
 	})
-}
-
-// listRegistrars depends only on the registry and the height, so gateways agree on all or nearly all of them.
-func (r *Router) listRegistrars() []peer.ID {
-	order := r.pool.commonOrder
-	registrars := make([]peer.ID, min(registrarCount, len(order)))
-	for offset := range registrars {
-		registrars[offset] = order[(r.blockHeight/registrarHeights+uint64(offset))%uint64(len(order))].id
-	}
-	return registrars
 }
 
 func (r *Router) releaseHeld() {

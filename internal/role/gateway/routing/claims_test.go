@@ -35,7 +35,7 @@ func (n *network) routeCopy(original *Transaction, gatewayIndex int) {
 // sendClaim registers a claim of transaction that precedes any later Route, for a gateway that will not route it.
 func (n *network) sendClaim(gatewayIndex int, transaction *Transaction) {
 	claim := protocol.MakeClaim(transaction.ID, uint64(n.world.Now().UnixNano()))
-	n.gateways[gatewayIndex].Env().Send(&protocol.ClaimRequest{Claims: []protocol.Claim{claim}}, n.routers[0].listRegistrars()...)
+	n.gateways[gatewayIndex].Env().Send(&protocol.ClaimRequest{Claims: []protocol.Claim{claim}}, n.routers[0].claims.registrars.listAt(n.header.Height)...)
 }
 
 func TestCopiesDieFromTheFirstSecond(t *testing.T) {
@@ -67,6 +67,22 @@ func TestCopiesDieDespiteSilentRegistrarsAndSkewedClocks(t *testing.T) {
 	n.startBots(0)
 	require.LessOrEqual(t, n.runLoad(5000, 4*time.Second), normalWait+2*regionDelay)
 	require.LessOrEqual(t, n.batchedCount, len(n.waits)*110/100)
+}
+
+func TestRegistrarsCoverEverySiteAndAllTakeTurns(t *testing.T) {
+	committee := &protocol.Committee{Genesis: protocol.Genesis{Collectors: make([]protocol.Member, clusterCount*clusterSize)}}
+	for index := range committee.Collectors {
+		committee.Collectors[index].Site = fmt.Sprint(index * index % 11 % regionCount)
+	}
+	order, used := makeRegistrarOrder(committee), map[peer.ID]bool{}
+	for turn := range uint64(2 * len(order)) {
+		sites := map[string]bool{}
+		for _, id := range order.listAt(turn * registrarHeights) {
+			sites[committee.Collectors[id.Index].Site], used[id] = true, true
+		}
+		require.Len(t, sites, regionCount)
+	}
+	require.Len(t, used, len(order))
 }
 
 func TestRegistrarCannotForgeOrBackdateAClaim(t *testing.T) {

@@ -3,6 +3,7 @@ package routing
 import (
 	"encoding/binary"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -105,6 +106,7 @@ func newNetworkInRegions(t *testing.T, gatewayCount int, getBehavior func(index 
 	n.committee = committee
 	for index := range n.behaviors {
 		binary.BigEndian.PutUint64(committee.Collectors[index].NodeKey[:], uint64(index))
+		committee.Collectors[index].Site = strconv.Itoa(getRegion(peer.ID{Role: peer.Collector, Index: index}))
 		if getBehavior != nil {
 			n.behaviors[index] = getBehavior(index)
 		}

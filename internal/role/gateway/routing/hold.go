@@ -6,17 +6,17 @@ import (
 )
 
 const (
-	maxHoldSteps = 16
+	maxHoldSteps = 64
 	// maxLeakShare is the number of copies that a hold may miss, for each transaction that has no earlier claim.
-	maxLeakShare = 0.03
+	maxLeakShare = 0.1
 	// holdMemorySteps is the time in which the counts decay by a factor e.
-	holdMemorySteps = 25
+	holdMemorySteps = 100
 )
 
 // holdEstimator finds the time for which a new transaction waits for the notice of an earlier claim. That is 0 without
 // copies, and about the delay between two gateways if they get their copies at the same moment.
 type holdEstimator struct {
-	// step is also the interval between two ClaimRequests.
+	// duration is a multiple of step.
 	step, duration time.Duration
 	// copyCounts is indexed by the steps from a claim to its notice, and originalCount counts the other claims.
 	copyCounts    [maxHoldSteps]float64

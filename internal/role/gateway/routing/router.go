@@ -116,6 +116,7 @@ type Router struct {
 
 	batchTimer, replyTimer, orderTimer, sealTimer node.StageTimer
 	requestCounter, retryCounter, deferralCounter prometheus.Counter
+	holdGauge                                     prometheus.Gauge
 }
 
 // NewRouter starts a router and connects to collectors.
@@ -133,9 +134,12 @@ func NewRouter(env node.Env, committee *protocol.Committee) *Router {
 		sealTimer:       node.NewStageTimer(env, "gateway_ordered_to_sealed"),
 		requestCounter:  node.NewCounter(env, "remint_gateway_requests_total", "Groups of transactions sent to collectors."),
 		retryCounter:    node.NewCounter(env, "remint_gateway_rerouted_total", "Transactions resubmitted after a collector refused or failed."),
+		holdGauge:       node.NewGauge(env, "remint_gateway_claim_hold_seconds", "Time for which new transactions wait for notices of copies."),
 		deferralCounter: node.NewCounter(env, "remint_gateway_deferred_copies_total", "Transactions left to another gateway that had claimed them."),
 	}
-	r.claims.hold.step = r.pacer.minInterval / 2
+	r.claims = claimState{
+		registrars: makeRegistrarOrder(committee), interval: r.pacer.minInterval / 2, hold: holdEstimator{step: r.pacer.minInterval / 8},
+	}
 	node.Handle(env, r.handleNotice, peer.Collector)
 	node.Handle(env, r.handleReply, peer.Collector)
 	node.Handle(env, r.handleRefusal, peer.Collector)
