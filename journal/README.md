@@ -20,7 +20,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [light-load-refusals](light-load-refusals.md) | Assume a capacity of at least one batch per allowed wait | |
 | [author-choice](author-choice.md) | Rank collectors by faults and round trip, and use the one with the fewest open requests | [peer-selection](peer-selection.md) |
 | [peer-selection](peer-selection.md) | Choose authors, assemblers, suppliers and gateways with one selector | |
-| [copies](copies.md) | Route an account to one home collector while copies are common | |
+| [copies](copies.md) | Gateways claim transactions at six collectors, and defer those with an earlier claim | |
 | [unpaid-work](unpaid-work.md) | Charge unpaid work to credit that fees restore, at three levels | |
 | [costly-work](costly-work.md) | Count a seal check as four slots, and skip a lost step without a fee | |
 

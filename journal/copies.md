@@ -1,4 +1,83 @@
-# Copies: home routing while they are common
+# Copies: claims between gateways
+
+Home routing, the first design, is [described below](#problem). This part records why claims replaced it.
+
+## Why home routing failed
+
+It began only after a fifth of the *sealed* transactions were copies. When bots began with the step, the network ordered up to 4.5 times the load for over half a
+second, and the homes then refused gateways that had no credit there. On 900 nodes the p99 was 5.2 s. With the mode already on, it was 693 ms.
+
+## The constraint
+
+Two gateways that get a transaction at the same moment cannot know of each other for one wide-area delay. So either every transaction waits that long, or copies are
+removed after certification, or the wait depends on the traffic. But a bot is in one place. Its copy reaches a distant gateway no sooner than word from its near gateway can.
+In that usual case, nearly no wait is needed.
+
+## Options
+
+The [model](drop-day-model.md) of H at 25,000 tx/s for 6 s, with 1 to 8 copies that reach all gateways at the same moment, from the step on. Figures are p50 / p99 in ms,
+and CPU time per transaction. The model does not charge the hash and the map entries of a claim.
+
+| Design | No copies | Copies |
+|---|---|---|
+| Home routing as a mode (`e072ed50`), three seeds | 379 / 474, 379 / 434, 381 / 448; 10.0 ms | 516 / 1,414, 676 / 1,524, 603 / 1,368; 12.5 ms |
+| Homes always (that commit with `isActive` true) | 410 / 521; 10.3 ms | 383 / 466; 10.3 ms |
+| Claims without a hold | As the last row | 1,057 / 2,586; 13.0 ms |
+| Claims with a fixed hold of 50 ms | 435 / 569; 10.1 ms | Not run |
+| Claims, first hold (`ae4df25d`), three seeds | 381 / 486, 378 / 448, 379 / 422; 10.0 ms | 437 / 542, 437 / 556, 436 / 513; 10.0 ms |
+| **Claims with the final hold**, three seeds | 380 / 472, 378 / 427, 381 / 429; 10.0 ms | 428 / 550, 427 / 518, 429 / 504; 10.3 ms |
+| The same, with copies that travel from the bot's site | | 395 / 506, 390 / 470, 394 / 451; 10.2 ms |
+
+Homes that are always on are the best design for bots, and cost everybody else 30 to 50 ms. Claims cost nothing without copies. These were only reasoned about:
+
+- **A home in each site** still orders one copy per site, over twice the load. The row without a hold shows the effect of about that.
+- **Withdrawing a batch** once the sites have compared IDs is too late, because leaders may propose a batch from its announcement.
+- **A leader's mask of duplicates** adds no wait, but changes blocks, chunks and proofs. Copies would still be stored, certified and charged to authors.
+
+## Claims
+
+Each gateway sends the first 8 bytes of each ID, a time and a tag to six collectors, every 10 ms. They tell it of any earlier claim, and it then leaves the transaction to
+the other gateway. Every gateway sees every seal, so each copy gets its receipt. A deferred copy reaches no author, so batches and credit are as without copies.
+
+- **The tag** is a hash of the whole ID and the time. A collector that has not seen the transaction can therefore delay nothing.
+- **Times order the claims,** because six collectors would disagree about arrivals, and two gateways could then wait for each other.
+- **A claim older than the sealed block is void.** Its attempt may have ended in a skip, or been sealed before this copy became pending.
+- **A deferred copy is sent after all** if a block from one timeout later is sealed without it. That timeout does not end while the gateway's own older requests wait, so a stall releases none.
+- **The hold** follows the delays of the notices, of the last 250 ms. It is still a loop, but a local one that reacts within one wide-area delay. The first version
+  missed at most 3% in steps of 10 ms, and took six consecutive collectors. The final one allows 10% in steps of 2.5 ms, sends claims every 5 ms during a hold, and spreads the collectors over the site labels.
+  Those three were measured only together.
+
+Network P on 32 cores at 800 tx/s, with six gateways in three emulated sites, `step` and `bots` for 10 s each. Copies reach all sites at once there, which is the worst case.
+Each pair of rows alternated. Every run passed its audit and history check, and had at most 3.3 s of waits for a CPU.
+
+| Commit | `step` p99, ms | `bots` p99, ms | `bots` p50, ms | Skipped copies | Cores, `bots` over `step` |
+|---|---|---|---|---|---|
+| Home routing | 548, 596, 540 | 803, 570, 611 | 477, 457, 468 | 1,341, 1,311, 1,331 | 1.07, 1.06, 1.08 |
+| First hold | 544, 531, 539 | 632, 678, 681 | 525, 519, 549 | 103, 107, 93 | 1.05, 1.04, 1.07 |
+| Home routing | 613, 567, 541 | 815, 613, 599 | 494, 477, 468 | 1,582, 1,254, 1,198 | 1.09, 1.08, 1.07 |
+| **Final hold** | 554, 565, 545 | 607, 621, 657 | 506, 515, 514 | 246, 224, 316 | 1.04, 1.03, 1.02 |
+
+P has the capacity for the first second's copies, so it does not show the failure of the mode. Once the mode was on, its median was about 35 ms lower than that of claims.
+Claims have not run on many machines.
+
+## The hedge, and the size of a request
+
+- **A hedge went to any responsive author,** which may have failed with the first. It now needs an author that has answered a later request, or an idle one, distant first.
+  In the scripted tests of `routing`, the longest wait with 4 and 8 of the 8 near authors silent fell from 1,020 and 1,270 ms to 860 and 1,024, against 670 without a fault.
+  A sudden delay of all links by 400 ms caused 0.3% copies instead of 12.5%.
+- **Allowing every hedge at a distant author** gave 902 ms with 8 silent, but 6.7% copies in the delay, and was rejected.
+- **Preferring authors with later replies for every retry** sealed nothing when a third replied and dropped their batches. After a reply, only a later block is evidence.
+- **Two loops set the size of a request,** from the network's rate and the time of a certification. One fixed rule replaces them: below half a batch, wait half the median round trip.
+  It equals them at 3,000 and 25,000 tx/s with six gateways. Between 10,000 and 19,000 it adds up to 10 ms to the mean, and makes fewer batches. Sixteen gateways in one site make twice as many (reasoned).
+
+## Limits of claims
+
+- Copies that arrive at the same moment in distant sites are ordered for the first wide-area delay.
+- Transactions that share only an account and a nonce are not copies, and each needs its own outcome. [Credit](unpaid-work.md) bounds them.
+- A gateway whose clock is off by more than the hold orders its copies.
+- A faulty collector that passes keys to a faulty gateway lets it displace honest claims. Copies are then ordered within the credit.
+
+# The first design: home routing while copies are common
 
 ## Problem
 
