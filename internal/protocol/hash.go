@@ -42,8 +42,11 @@ const (
 // DomainIdempotencyKey is the domain of the hash from which clients derive a nonce.
 const DomainIdempotencyKey Domain = 40
 
-// DomainClaim is the domain of the tag of a Claim.
-const DomainClaim Domain = 47
+// Domains of the hashes in a Claim.
+const (
+	DomainAttempt Domain = 46
+	DomainClaim   Domain = 47
+)
 
 // Domains of signatures.
 const (

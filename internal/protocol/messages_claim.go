@@ -11,7 +11,7 @@ const MaxClaims = 256
 
 const maxClaimMessageBytes = 16 + MaxClaims*(len(ClaimKey{})+len(Claim{}.Tag)+binary.MaxVarintLen64)
 
-// ClaimKey is the prefix of a transaction ID.
+// ClaimKey is the prefix of an attempt's ID.
 type ClaimKey [8]byte
 
 // Claim states that a gateway began to route a transaction at a time. The earliest claim of a transaction wins.
@@ -22,7 +22,15 @@ type Claim struct {
 	Tag [6]byte
 }
 
-// MakeClaim returns the claim of the transaction with id at the Unix time timeNs.
+// MakeAttemptID identifies the attempt to order the transaction with id after its skip at skipHeight, or the first if that is 0.
+func MakeAttemptID(id Hash, skipHeight uint64) Hash {
+	if skipHeight == 0 {
+		return id
+	}
+	return HashBytes(DomainAttempt, binary.BigEndian.AppendUint64(id[:], skipHeight))
+}
+
+// MakeClaim returns the claim of the attempt with id at the Unix time timeNs.
 func MakeClaim(id Hash, timeNs uint64) Claim {
 	var buffer [len(id) + 8]byte
 	hash := HashBytes(DomainClaim, binary.BigEndian.AppendUint64(append(buffer[:0], id[:]...), timeNs))
@@ -39,8 +47,6 @@ func (m *Claim) Code(c *wire.Codec) {
 // ClaimRequest registers the claims of a gateway at a collector.
 type ClaimRequest struct {
 	Claims []Claim
-	// MinTimeNs is the time of the gateway's sealed block. The attempt of an earlier claim may have ended.
-	MinTimeNs uint64
 }
 
 // Spec implements node.Message.
@@ -49,10 +55,7 @@ func (*ClaimRequest) Spec() wire.MessageSpec {
 }
 
 // Code implements wire.Coder.
-func (m *ClaimRequest) Code(c *wire.Codec) {
-	wire.List(c, &m.Claims, MaxClaims)
-	wire.Uint(c, &m.MinTimeNs)
-}
+func (m *ClaimRequest) Code(c *wire.Codec) { wire.List(c, &m.Claims, MaxClaims) }
 
 // ClaimNotice gives a gateway the claims of other gateways that precede its own.
 type ClaimNotice struct {

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// A claim is kept for one to two generationTime.
-	generationTime = 500 * time.Millisecond
+	// A claim is kept for one to two generationTime, which covers the wait for its seal.
+	generationTime = time.Second
 	// noticeInterval keeps the notices to a gateway within its inbound rate, however many other gateways there are.
 	noticeInterval = 3 * time.Millisecond
 	// maxGenerationClaims bounds the memory. An address may add as many claims as are still free (I14).
@@ -69,7 +69,7 @@ func (r *registry) handleRequest(gateway peer.ID, request *protocol.ClaimRequest
 		if !found {
 			earliest, found = r.previous[claim.Key]
 		}
-		if found && earliest.gateway != gateway && earliest.claim.TimeNs >= request.MinTimeNs {
+		if found && earliest.gateway != gateway {
 			if earliest.claim.TimeNs <= claim.TimeNs {
 				r.addNotice(gateway, earliest.claim)
 				continue

@@ -32,9 +32,9 @@ func newFixture() *fixture {
 }
 
 // sendClaim claims one fixed transaction, and returns the times of the resulting notices.
-func (f *fixture) sendClaim(gatewayIndex int, timeNs, minTimeNs uint64) map[int][]uint64 {
+func (f *fixture) sendClaim(gatewayIndex int, timeNs uint64) map[int][]uint64 {
 	f.noticeTimes = map[int][]uint64{}
-	request := &protocol.ClaimRequest{Claims: []protocol.Claim{protocol.MakeClaim(protocol.Hash{1}, timeNs)}, MinTimeNs: minTimeNs}
+	request := &protocol.ClaimRequest{Claims: []protocol.Claim{protocol.MakeClaim(protocol.Hash{1}, timeNs)}}
 	f.registry.handleRequest(peer.ID{Role: peer.Gateway, Index: gatewayIndex}, request)
 	f.world.RunFor(10 * time.Millisecond)
 	return f.noticeTimes
@@ -42,16 +42,15 @@ func (f *fixture) sendClaim(gatewayIndex int, timeNs, minTimeNs uint64) map[int]
 
 func TestLaterClaimGetsTheEarliestRecentOne(t *testing.T) {
 	f := newFixture()
-	require.Empty(t, f.sendClaim(0, 20, 0))
-	require.Equal(t, map[int][]uint64{1: {20}}, f.sendClaim(1, 30, 0))
-	require.Equal(t, map[int][]uint64{0: {10}}, f.sendClaim(2, 10, 0))
-	require.Empty(t, f.sendClaim(2, 40, 0), "a gateway replaces its own claim")
-	require.Empty(t, f.sendClaim(0, 60, 50), "a claim before MinTimeNs is replaced")
+	require.Empty(t, f.sendClaim(0, 20))
+	require.Equal(t, map[int][]uint64{1: {20}}, f.sendClaim(1, 30))
+	require.Equal(t, map[int][]uint64{0: {10}}, f.sendClaim(2, 10))
+	require.Empty(t, f.sendClaim(2, 40), "a gateway replaces its own claim")
 	f.world.RunFor(generationTime)
-	require.Equal(t, map[int][]uint64{1: {60}}, f.sendClaim(1, 70, 0))
+	require.Equal(t, map[int][]uint64{1: {40}}, f.sendClaim(1, 70))
 	f.world.RunFor(2 * generationTime)
 	require.Nil(t, f.registry.previous)
-	require.Empty(t, f.sendClaim(1, 80, 0))
+	require.Empty(t, f.sendClaim(1, 80))
 }
 
 func TestOneGatewayCannotFillTheRegistry(t *testing.T) {
@@ -64,6 +63,6 @@ func TestOneGatewayCannotFillTheRegistry(t *testing.T) {
 		f.registry.handleRequest(peer.ID{Role: peer.Gateway, Index: 2}, &protocol.ClaimRequest{Claims: claims})
 	}
 	require.Len(t, f.registry.current, maxGenerationClaims/2)
-	f.sendClaim(0, 20, 0)
-	require.Equal(t, map[int][]uint64{1: {20}}, f.sendClaim(1, 30, 0))
+	f.sendClaim(0, 20)
+	require.Equal(t, map[int][]uint64{1: {20}}, f.sendClaim(1, 30))
 }

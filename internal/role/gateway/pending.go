@@ -59,7 +59,8 @@ type pendingTransaction struct {
 	wasExecutable bool
 	// costPadding is that of the verdict.
 	costPadding int
-	// congestionBackoff is the bound of the last backoff, which ended at retriedAt.
+	// congestionBackoff is the bound of the last backoff, which began at congestedHeight and ended at retriedAt.
+	congestedHeight   uint64
 	congestionBackoff time.Duration
 	retriedAt         time.Time
 }
@@ -118,7 +119,7 @@ func (g *Gateway) routePending(transactions ...*pendingTransaction) {
 		}
 		p.setState(stateRouted)
 		p.attempt = &routing.Transaction{
-			Raw: p.raw, ID: p.id, ArrivedAt: cmp.Or(p.retriedAt, p.waiters[0].submission.arrivedAt),
+			Raw: p.raw, ID: protocol.MakeAttemptID(p.id, p.congestedHeight), ArrivedAt: cmp.Or(p.retriedAt, p.waiters[0].submission.arrivedAt),
 			ShouldRetry: func() bool { return g.retainIfAwaited(p) },
 		}
 		attempts = append(attempts, p.attempt)
@@ -138,11 +139,12 @@ func (g *Gateway) reroutePending() {
 
 // retryCongested orders p again after a backoff. Past its expiry, that yields an expired skip. In any state but
 // stateRouted, the congested copy is another gateway's or that of an earlier attempt.
-func (g *Gateway) retryCongested(p *pendingTransaction) {
+func (g *Gateway) retryCongested(p *pendingTransaction, height uint64) {
 	if p.state != stateRouted {
 		return
 	}
 	p.setState(stateBackingOff)
+	p.congestedHeight = height
 	p.congestionBackoff = backoff.DoubleDelay(p.congestionBackoff, minCongestionBackoff, maxCongestionBackoff)
 	g.env.After(g.drawDelay(p.congestionBackoff), func() {
 		if p.state == stateBackingOff && g.retainIfAwaited(p) {

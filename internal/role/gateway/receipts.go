@@ -69,7 +69,7 @@ func (g *Gateway) collectMatches(sealed *replica.Sealed, matches [][]match, isSk
 			switch p := g.pending[checked.TransactionIDs[index]]; {
 			case p == nil:
 			case outcome.Reason.IsCausedByPosition():
-				g.retryCongested(p)
+				g.retryCongested(p, sealed.Block.Block.Header.Height)
 			default:
 				g.settlePending(p, outcome.Reason)
 				matches[chunkIndex], hasMatch = append(matches[chunkIndex], match{pending: p, index: index}), true

@@ -21,7 +21,6 @@ type claimState struct {
 	// held holds the transactions that wait for notices, and deferred those that another gateway routes. Both are
 	// in the order of arrival. overdue holds the deferred ones that must be sealed by their dueHeight.
 	held, deferred, overdue []*Transaction
-	sealedTimeNs            uint64
 	isTickScheduled         bool
 }
 
@@ -53,7 +52,7 @@ func (r *Router) tickClaims() {
 		return
 	}
 	for claims := range slices.Chunk(c.unsent, protocol.MaxClaims) {
-		r.env.Send(&protocol.ClaimRequest{Claims: claims, MinTimeNs: c.sealedTimeNs}, c.registrars.listAt(r.blockHeight)...)
+		r.env.Send(&protocol.ClaimRequest{Claims: claims}, c.registrars.listAt(r.blockHeight)...)
 	}
 	c.unsent = nil
 	c.hold.updateHold(r.env.Now())
@@ -80,8 +79,8 @@ func (r *Router) releaseHeld() {
 	}
 }
 
-// handleNotice defers the unsent transactions that have an earlier claim. A claim from before the sealed block may
-// belong to an attempt that has ended. The earliest claim is never deferred, so no two gateways wait for each other.
+// handleNotice defers the unsent transactions that have an earlier claim. The earliest claim is never deferred, so
+// no two gateways wait for each other.
 func (r *Router) handleNotice(_ peer.ID, notice *protocol.ClaimNotice) {
 	c, now := &r.claims, r.env.Now()
 	for _, claim := range notice.Claims {
@@ -89,7 +88,7 @@ func (r *Router) handleNotice(_ peer.ID, notice *protocol.ClaimNotice) {
 		if t == nil {
 			t = c.previous[claim.Key]
 		}
-		if t == nil || t.isCopy || claim.TimeNs >= t.claimTimeNs || claim.TimeNs < c.sealedTimeNs || claim != protocol.MakeClaim(t.ID, claim.TimeNs) {
+		if t == nil || t.isCopy || claim.TimeNs >= t.claimTimeNs || claim != protocol.MakeClaim(t.ID, claim.TimeNs) {
 			continue
 		}
 		t.isCopy = true
@@ -122,12 +121,11 @@ func (r *Router) hasUnorderedBefore(limit time.Time) bool {
 	return index >= 0 && r.unordered[index].sentAt.Before(limit) || len(r.queue) > 0 && r.queue[0].claimedAt.Before(limit)
 }
 
-// retryOverdue routes the deferred transactions that the seal of header has not ended, whatever others claim.
-func (r *Router) retryOverdue(header *protocol.BlockHeader) {
+// retryOverdue routes the deferred transactions that the seal of height has not ended, whatever others claim.
+func (r *Router) retryOverdue(height uint64) {
 	c := &r.claims
-	c.sealedTimeNs = header.TimeMs * uint64(time.Millisecond)
 	count := 0
-	for ; count < len(c.overdue) && c.overdue[count].dueHeight <= header.Height; count++ {
+	for ; count < len(c.overdue) && c.overdue[count].dueHeight <= height; count++ {
 		c.overdue[count].isDeferred = false
 	}
 	r.retryTransactions(c.overdue[:count])

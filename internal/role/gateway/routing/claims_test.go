@@ -118,12 +118,21 @@ func TestWithheldTransactionCostsOneTimeout(t *testing.T) {
 	require.True(t, n.world.RunUntil(func() bool { return transaction.isFinished }, 5*normalWait/2))
 }
 
-func TestClaimFromBeforeTheSealedBlockDefersNothing(t *testing.T) {
+// Admission queues of unequal lengths can delay a copy until just before the seal.
+func TestLateCopiesDie(t *testing.T) {
+	n := newNetwork(t, 6, nil)
+	n.startBots(orderDelay + sealDelay - blockInterval)
+	n.runLoad(5000, 2*time.Second)
+	require.LessOrEqual(t, n.batchedCount, len(n.waits)*110/100)
+}
+
+func TestClaimOfASkippedAttemptDoesNotDeferTheNext(t *testing.T) {
 	n := newNetwork(t, 2, nil)
 	transaction := n.makeTransaction()
 	n.sendClaim(1, transaction)
-	n.world.RunFor(sealDelay + 2*blockInterval)
+	n.world.RunFor(4 * blockInterval)
 	n.submitTransaction(n.routers[0])
+	transaction.ID = protocol.MakeAttemptID(transaction.ID, n.header.Height)
 	n.routers[0].Route(transaction)
 	require.True(t, n.world.RunUntil(func() bool { return transaction.isFinished }, normalWait))
 }

@@ -42,7 +42,8 @@ const hedgeShare = 0.1
 
 // Transaction is one transaction on its way to a block. The router retries it until Finish.
 type Transaction struct {
-	Raw       protocol.RawTransaction
+	Raw protocol.RawTransaction
+	// ID is that of protocol.MakeAttemptID.
 	ID        protocol.Hash
 	ArrivedAt time.Time
 	// ShouldRetry is called before each retry. If it returns false, the router drops the transaction.
@@ -300,7 +301,7 @@ func (r *Router) HandleSealed(block *protocol.Block) {
 		}
 		return true
 	})
-	r.retryOverdue(&block.Header)
+	r.retryOverdue(height)
 	maps.DeleteFunc(r.unsealedBatches, func(_ protocol.Hash, batch orderedBatch) bool { return batch.height <= height })
 	r.flushQueue()
 }
