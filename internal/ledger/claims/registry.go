@@ -15,7 +15,7 @@ const (
 	// A claim is kept for one to two generationTime, which covers the wait for its seal.
 	generationTime = time.Second
 	// noticeInterval keeps the notices to a gateway within its inbound rate, however many other gateways there are.
-	noticeInterval = 3 * time.Millisecond
+	noticeInterval = 8 * time.Millisecond
 	// maxGenerationClaims bounds the memory. An address may add as many claims as are still free (I14).
 	maxGenerationClaims = 1 << 17
 )

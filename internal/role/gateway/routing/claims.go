@@ -37,7 +37,6 @@ func (r *Router) claimTransactions(transactions []*Transaction) {
 		t.claimedAt, t.claimTimeNs = now, timeNs
 		c.current[claim.Key], c.unsent = t, append(c.unsent, claim)
 	}
-	c.hold.recordClaims(len(transactions))
 	c.held = append(c.held, transactions...)
 	if !c.isTickScheduled {
 		r.tickClaims()
@@ -55,13 +54,13 @@ func (r *Router) tickClaims() {
 		r.env.Send(&protocol.ClaimRequest{Claims: claims}, c.registrars.listAt(r.blockHeight)...)
 	}
 	c.unsent = nil
-	c.hold.updateHold(r.env.Now())
-	r.holdGauge.Set(c.hold.duration.Seconds())
 	interval := c.interval
 	if c.hold.duration > 0 {
 		// The wait of a claim is part of the other gateways' hold.
 		interval /= 2
 	}
+	c.hold.updateHold(interval)
+	r.holdGauge.Set(c.hold.duration.Seconds())
 	r.env.After(interval, func() {
 		r.tickClaims()
 		r.releaseHeld()
@@ -92,7 +91,7 @@ func (r *Router) handleNotice(_ peer.ID, notice *protocol.ClaimNotice) {
 			continue
 		}
 		t.isCopy = true
-		c.hold.recordCopy(now.Sub(t.claimedAt).Abs())
+		c.hold.recordCopy(now.Sub(t.claimedAt).Abs(), t.isSent)
 		if !t.isSent {
 			t.isDeferred, c.deferred = true, append(c.deferred, t)
 			r.deferralCounter.Inc()

@@ -56,6 +56,15 @@ func TestCopiesDieFromTheFirstSecond(t *testing.T) {
 	}
 }
 
+func TestHoldOutlastsAPauseAndCoversTheNextBurst(t *testing.T) {
+	n := newNetwork(t, 6, nil)
+	n.startBots(0)
+	n.runLoad(3000, time.Second)
+	n.world.RunFor(2 * time.Second)
+	n.runLoad(500_000, 4*submitInterval)
+	require.LessOrEqual(t, n.batchedCount, len(n.waits)*110/100)
+}
+
 func TestCopiesDieDespiteSilentRegistrarsAndSkewedClocks(t *testing.T) {
 	n := newNetwork(t, 6, nil)
 	n.world.SetFilter(func(from, _ peer.ID, message node.Message) bool {

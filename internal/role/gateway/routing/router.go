@@ -185,6 +185,7 @@ func (r *Router) sendRequest(a *author, transactions []*Transaction) {
 	}
 	r.env.Send(message, a.id)
 	r.requestCounter.Inc()
+	r.claims.hold.recordSent(len(transactions))
 	r.hedges.Earn(len(transactions))
 	r.pool.certification.StartRequest(a)
 	r.pool.ordering.StartRequest(a)
