@@ -18,6 +18,9 @@ func holdsSlot(waiterIndex int) bool { return waiterIndex == 0 || waiterIndex > 
 
 // releaseSlots calls release for each admission slot of w, which has one per operation.
 func (w waiter) releaseSlots(release func(client string)) {
+	if w.isDeferred {
+		return
+	}
 	for range w.operationCount {
 		release(w.submission.client)
 	}

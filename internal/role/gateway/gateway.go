@@ -69,6 +69,8 @@ type Gateway struct {
 
 	pending            map[protocol.Hash]*pendingTransaction
 	lastSequenceNumber uint64
+	// deferredCount is the number of pending transactions that releaseDeferred has released.
+	deferredCount uint64
 	// oversized holds the transactions in stateOversized, and some that have ended since.
 	oversized []*pendingTransaction
 

@@ -38,6 +38,8 @@ const (
 type waiter struct {
 	submission            *submission
 	index, operationCount int
+	// isDeferred is set once releaseDeferred has released the slots.
+	isDeferred bool
 }
 
 // pendingTransaction is a screened transaction without an answer.
@@ -96,7 +98,19 @@ func (g *Gateway) endPending(p *pendingTransaction, isSealed bool) {
 	p.setState(stateEnded)
 	delete(g.pending, p.id)
 	g.credits.detachSigners(p)
-	g.releaseSlots(p, isSealed)
+	if g.releaseSlots(p, isSealed); p.waiters[0].isDeferred {
+		g.deferredCount--
+	}
+}
+
+// releaseDeferred ends the admission of p, for which another gateway holds a slot. A share of the window bounds the
+// memory of such copies.
+func (g *Gateway) releaseDeferred(p *pendingTransaction) {
+	if w := &p.waiters[0]; !w.isDeferred && g.deferredCount < g.latest.Load().Parameters.WindowTransactions/4 {
+		w.releaseSlots(g.limiter.Cancel)
+		w.isDeferred = true
+		g.deferredCount++
+	}
 }
 
 // retainIfAwaited reports whether a client still waits for p, and ends p otherwise.
@@ -121,6 +135,7 @@ func (g *Gateway) routePending(transactions ...*pendingTransaction) {
 		p.attempt = &routing.Transaction{
 			Raw: p.raw, ID: protocol.MakeAttemptID(p.id, p.congestedHeight), ArrivedAt: cmp.Or(p.retriedAt, p.waiters[0].submission.arrivedAt),
 			ShouldRetry: func() bool { return g.retainIfAwaited(p) },
+			OnDeferred:  func() { g.releaseDeferred(p) },
 		}
 		attempts = append(attempts, p.attempt)
 	}

@@ -86,7 +86,7 @@ func (g *Gateway) applyVerdicts(parts []admittedPart, verdicts []verdict) {
 		submissions[partIndex] = s
 		g.metrics.screenTimer.Observe(now.Sub(s.arrivedAt))
 		for offset, raw := range part.transactions {
-			v, w := &verdicts[offset], waiter{s, part.firstIndex + offset, raw.CountOperations()}
+			v, w := &verdicts[offset], waiter{submission: s, index: part.firstIndex + offset, operationCount: raw.CountOperations()}
 			p := g.pending[v.id]
 			if v.code != protocol.CodeNone {
 				chargeBudget(s.limits.unpaid, now)

@@ -94,7 +94,9 @@ func (r *Router) handleNotice(_ peer.ID, notice *protocol.ClaimNotice) {
 		c.hold.recordCopy(now.Sub(t.claimedAt).Abs(), t.isSent)
 		if !t.isSent {
 			t.isDeferred, c.deferred = true, append(c.deferred, t)
-			r.deferralCounter.Inc()
+			if r.deferralCounter.Inc(); t.OnDeferred != nil {
+				t.OnDeferred()
+			}
 		}
 	}
 }
