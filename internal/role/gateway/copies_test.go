@@ -9,8 +9,9 @@ import (
 	"github.com/remint/remint/internal/role/gateway"
 )
 
-func TestCopiesAreOrderedOnceAndEachGetsTheReceipt(t *testing.T) {
-	const roundCount, roundSize = 2, 256
+// Round 0 is a burst at an idle gateway, which sends it before any notice can arrive.
+func TestCopiesAreOrderedOnceAfterTheFirstNotices(t *testing.T) {
+	const roundCount, roundSize = 3, 256
 	n := newNetworkWithWindow(t, keyedAccountCount, protocol.GetDefaultParameters().WindowTransactions)
 	first, second := n.addGateway(gateway.Start), n.addGateway(gateway.Start)
 	// Collectors refuse the first probes, with a retry delay.
@@ -23,8 +24,18 @@ func TestCopiesAreOrderedOnceAndEachGetsTheReceipt(t *testing.T) {
 		updates, _ := n.startSubmission(second, transactions...)
 		n.world.RunFor(5 * time.Millisecond)
 		// Equal requests to one collector would yield one batch even without claims.
-		n.submitAndWait(first, slices.Concat(transactions[1:], transactions[:1])...)
-		n.waitUntil("all copies have an update", func() bool { return len(updates) == roundSize })
+		copyUpdates, _ := n.startSubmission(first, slices.Concat(transactions[1:], transactions[:1])...)
+		if round > 0 {
+			n.waitUntil("the deferred copies hold no slot", func() bool {
+				pendingCount, _ := first.CountPending()
+				return pendingCount > 0 && first.CountInFlight() == 0
+			})
+		}
+		n.waitUntil("all copies have an update", func() bool { return len(updates)+len(copyUpdates) == 2*roundSize })
+		n.requireReceipt(copyUpdates[0], transactions[1], protocol.CodeNone)
+		if count := first.CountInFlight() + second.CountInFlight(); count != 0 {
+			t.Fatalf("round %d leaves %d slots in use, expected 0", round, count)
+		}
 		n.requireReceipt(updates[roundSize-1], transactions[roundSize-1], protocol.CodeNone)
 		// A copy may be ordered after its original is sealed.
 		n.world.RunFor(1500 * time.Millisecond)
