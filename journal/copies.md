@@ -22,11 +22,12 @@ and CPU time per transaction. The model does not charge the hash and the map ent
 |---|---|---|
 | Home routing as a mode (`e072ed50`), three seeds | 379 / 474, 379 / 434, 381 / 448; 10.0 ms | 516 / 1,414, 676 / 1,524, 603 / 1,368; 12.5 ms |
 | Homes always (that commit with `isActive` true) | 410 / 521; 10.3 ms | 383 / 466; 10.3 ms |
-| Claims without a hold | As the last row | 1,057 / 2,586; 13.0 ms |
+| Claims without a hold | Not run | 1,057 / 2,586; 13.0 ms |
 | Claims with a fixed hold of 50 ms | 435 / 569; 10.1 ms | Not run |
 | Claims, first hold (`ae4df25d`), three seeds | 381 / 486, 378 / 448, 379 / 422; 10.0 ms | 437 / 542, 437 / 556, 436 / 513; 10.0 ms |
-| **Claims with the final hold**, three seeds | 380 / 472, 378 / 427, 381 / 429; 10.0 ms | 428 / 550, 427 / 518, 429 / 504; 10.3 ms |
+| Claims, second hold, three seeds | 380 / 472, 378 / 427, 381 / 429; 10.0 ms | 428 / 550, 427 / 518, 429 / 504; 10.3 ms |
 | The same, with copies that travel from the bot's site | | 395 / 506, 390 / 470, 394 / 451; 10.2 ms |
+| **Final claims**, three seeds | 380 / 494, 376 / 421, 382 / 493; 10.1 ms | 432 / 549, 429 / 484, 430 / 476; 10.1 ms |
 
 Homes that are always on are the best design for bots, and cost everybody else 30 to 50 ms. Claims cost nothing without copies. These were only reasoned about:
 
@@ -41,11 +42,12 @@ the other gateway. Every gateway sees every seal, so each copy gets its receipt.
 
 - **The tag** is a hash of the whole ID and the time. A collector that has not seen the transaction can therefore delay nothing.
 - **Times order the claims,** because six collectors would disagree about arrivals, and two gateways could then wait for each other.
-- **A claim older than the sealed block is void.** Its attempt may have ended in a skip, or been sealed before this copy became pending.
+- **The retry of a congested skip has its own ID,** so the claims of the first attempt do not defer it.
+- **A deferred copy holds no admission slot,** up to a quarter of the window.
 - **A deferred copy is sent after all** if a block from one timeout later is sealed without it. That timeout does not end while the gateway's own older requests wait, so a stall releases none.
-- **The hold** follows the delays of the notices, of the last 250 ms. It is still a loop, but a local one that reacts within one wide-area delay. The first version
-  missed at most 3% in steps of 10 ms, and took six consecutive collectors. The final one allows 10% in steps of 2.5 ms, sends claims every 5 ms during a hold, and spreads the collectors over the site labels.
-  Those three were measured only together.
+- **The hold** follows the delays of the notices, in the last 250 ms with traffic. It is still a loop, but a local one that reacts within one wide-area delay. The first version
+  missed at most 3% in steps of 10 ms, and took six consecutive collectors. The second allowed 10% in steps of 2.5 ms, sent claims every 5 ms during a hold, and spread the collectors over the site labels.
+  Those three were measured only together. The final one allows 6%, because it counts only sent transactions.
 
 Network P on 32 cores at 800 tx/s, with six gateways in three emulated sites, `step` and `bots` for 10 s each. Copies reach all sites at once there, which is the worst case.
 Each pair of rows alternated. Every run passed its audit and history check, and had at most 3.3 s of waits for a CPU.
@@ -55,10 +57,26 @@ Each pair of rows alternated. Every run passed its audit and history check, and 
 | Home routing | 548, 596, 540 | 803, 570, 611 | 477, 457, 468 | 1,341, 1,311, 1,331 | 1.07, 1.06, 1.08 |
 | First hold | 544, 531, 539 | 632, 678, 681 | 525, 519, 549 | 103, 107, 93 | 1.05, 1.04, 1.07 |
 | Home routing | 613, 567, 541 | 815, 613, 599 | 494, 477, 468 | 1,582, 1,254, 1,198 | 1.09, 1.08, 1.07 |
-| **Final hold** | 554, 565, 545 | 607, 621, 657 | 506, 515, 514 | 246, 224, 316 | 1.04, 1.03, 1.02 |
+| Second hold | 554, 565, 545 | 607, 621, 657 | 506, 515, 514 | 246, 224, 316 | 1.04, 1.03, 1.02 |
 
 P has the capacity for the first second's copies, so it does not show the failure of the mode. Once the mode was on, its median was about 35 ms lower than that of claims.
-Claims have not run on many machines.
+Claims have not run on many machines, and the changes below were measured only in the model.
+
+## Copies near and above the capacity
+
+The same model for 5 s, one seed, with each row added to those above it. Without copies, 45,000 tx/s had a p99 of 625 ms, and 80,000 had 92,000 to 110,000 refusals of 400,000.
+
+| Change | 45,000 tx/s: p99, refused | 80,000 tx/s: refused, longest seal gap |
+|---|---|---|
+| Home routing, for comparison | Not run | 198,000, 295 ms |
+| Second hold | 1,389 ms, 0 | 221,000, 2,618 ms |
+| A claim stays valid for 1 to 2 s, instead of until the sealed block's time passes it | 2,236 ms, 816 | 223,000, 1,286 ms |
+| The hold does not decay without traffic, and notices go every 8 ms instead of 3 | 1,381 ms, 384 | 153,000, 244 ms |
+| A share of 6%, on a later base | Infinite, 5,152 | 156,000, 260 ms |
+| **A deferred copy releases its slot** | 659 ms, 0 | 123,000, 243 ms |
+
+I first blamed the expiry of claims, whose removal gained nothing here. A log of every notice showed the causes. Admission paused during a seal gap, the hold decayed to 0,
+and all gateways then admitted the same burst, whose copies caused the next gap. And each gateway's limit had to grow 4.5 times as far at the step, because it counted the deferred copies.
 
 ## The hedge, and the size of a request
 
@@ -72,7 +90,8 @@ Claims have not run on many machines.
 
 ## Limits of claims
 
-- Copies that arrive at the same moment in distant sites are ordered for the first wide-area delay.
+- Copies are ordered until their first notices have started a hold. That takes one wide-area delay if they reach distant sites at the same moment.
+- A transaction that is sent again through another gateway within 2 s, after a skip or across its seal, can wait one timeout.
 - Transactions that share only an account and a nonce are not copies, and each needs its own outcome. [Credit](unpaid-work.md) bounds them.
 - A gateway whose clock is off by more than the hold orders its copies.
 - A faulty collector that passes keys to a faulty gateway lets it displace honest claims. Copies are then ordered within the credit.
