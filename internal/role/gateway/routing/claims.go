@@ -92,7 +92,7 @@ func (r *Router) handleNotice(_ peer.ID, notice *protocol.ClaimNotice) {
 		}
 		t.isCopy = true
 		c.hold.recordCopy(now.Sub(t.claimedAt).Abs(), t.isSent)
-		if !t.isSent {
+		if !t.isSent && !t.isFinished {
 			t.isDeferred, c.deferred = true, append(c.deferred, t)
 			if r.deferralCounter.Inc(); t.OnDeferred != nil {
 				t.OnDeferred()

@@ -127,6 +127,19 @@ func TestWithheldTransactionCostsOneTimeout(t *testing.T) {
 	require.True(t, n.world.RunUntil(func() bool { return transaction.isFinished }, 5*normalWait/2))
 }
 
+func TestFinishedTransactionIsNotDeferred(t *testing.T) {
+	n := newNetwork(t, 2, nil)
+	transaction := n.makeTransaction()
+	transaction.OnDeferred = func() { t.Error("OnDeferred was called after Finish") }
+	n.sendClaim(1, transaction)
+	n.world.RunFor(4 * blockInterval)
+	n.submitTransaction(n.routers[0])
+	n.routers[0].Route(transaction)
+	transaction.Finish()
+	n.world.RunFor(4 * blockInterval)
+	require.True(t, transaction.isCopy)
+}
+
 // Admission queues of unequal lengths can delay a copy until just before the seal.
 func TestLateCopiesDie(t *testing.T) {
 	n := newNetwork(t, 6, nil)

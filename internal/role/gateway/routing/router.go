@@ -48,7 +48,7 @@ type Transaction struct {
 	ArrivedAt time.Time
 	// ShouldRetry is called before each retry. If it returns false, the router drops the transaction.
 	ShouldRetry func() bool
-	// OnDeferred, if not nil, is called when the transaction is left to another gateway.
+	// OnDeferred, if not nil, is called when the transaction is left to another gateway, and never after Finish.
 	OnDeferred func()
 	isFinished bool
 	// claimedAt is the local time of the claim, and claimTimeNs the time that it states.
