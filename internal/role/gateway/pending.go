@@ -133,7 +133,7 @@ func (g *Gateway) routePending(transactions ...*pendingTransaction) {
 		}
 		p.setState(stateRouted)
 		p.attempt = &routing.Transaction{
-			Raw: p.raw, ID: protocol.MakeAttemptID(p.id, p.congestedHeight), ArrivedAt: cmp.Or(p.retriedAt, p.waiters[0].submission.arrivedAt),
+			Raw: p.raw, CostPadding: p.costPadding, ID: protocol.MakeAttemptID(p.id, p.congestedHeight), ArrivedAt: cmp.Or(p.retriedAt, p.waiters[0].submission.arrivedAt),
 			ShouldRetry: func() bool { return g.retainIfAwaited(p) },
 			OnDeferred:  func() { g.releaseDeferred(p) },
 		}

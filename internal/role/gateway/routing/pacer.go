@@ -22,7 +22,7 @@ func newPacer(parameters *protocol.Parameters) pacer {
 // fillRequest returns how many of the first transactions of queue fit one batch, at least one, and their operations.
 func (p *pacer) fillRequest(queue []*Transaction) (count, operationCount int) {
 	for _, transaction := range queue {
-		total := operationCount + transaction.Raw.CountOperations()
+		total := operationCount + transaction.Raw.CountOperations() + transaction.CostPadding
 		if total > p.batchSize && count > 0 {
 			break
 		}

@@ -39,3 +39,10 @@ func TestSmallRequestWaitsForHalfARoundTrip(t *testing.T) {
 		require.Equal(t, test.expected, p.getDelay(now, test.queuedCount, test.roundTrip), name)
 	}
 }
+
+func TestRequestLeavesSpaceForCostPadding(t *testing.T) {
+	p := newPacer(&protocol.Parameters{ChunkTransactions: 10})
+	if count, slotCount := p.fillRequest([]*Transaction{{CostPadding: 3}, {}, {CostPadding: 3}, {CostPadding: 3}}); count != 3 || slotCount != 9 {
+		t.Errorf("the request has %d transactions in %d slots, expected 3 in 9", count, slotCount)
+	}
+}

@@ -46,6 +46,8 @@ type Transaction struct {
 	// ID is that of protocol.MakeAttemptID.
 	ID        protocol.Hash
 	ArrivedAt time.Time
+	// CostPadding is the number of slots that a collector adds for a costly operation.
+	CostPadding int
 	// ShouldRetry is called before each retry. If it returns false, the router drops the transaction.
 	ShouldRetry func() bool
 	// OnDeferred, if not nil, is called when the transaction is left to another gateway, and never after Finish.
