@@ -49,5 +49,5 @@ func (e *Engine) adoptBlock(block *protocol.Block) {
 	for _, header := range block.Payload.Batches {
 		proposal.BatchCertificates = append(proposal.BatchCertificates, protocol.Certificate{Header: header})
 	}
-	e.addProposal(proposal)
+	e.addProposal(e.elector.getLeader(block.Header.View), proposal)
 }

@@ -19,6 +19,8 @@ type election struct {
 	TermClaim
 	// highestTerm is the highest that Term has been.
 	highestTerm uint16
+	// previousLeader is that of the node's last term, or -1.
+	previousLeader int
 	// proposalCount counts those of the leader of Term.
 	proposalCount int
 	// blamedView is 0, or the highest view that the leader of Term has failed. The blame ends with a later notarization.
@@ -60,7 +62,7 @@ func (l *elector) getElection(view protocol.View) *election {
 	period := l.schedule.getPeriod(max(view, l.views.current))
 	e := &l.elections[period%2]
 	if e.candidates == nil || e.period != period {
-		*e = election{period: period, candidates: l.schedule.listCandidates(period)}
+		*e = election{period: period, candidates: l.schedule.listCandidates(period), previousLeader: -1}
 		e.Term = l.computeTerm(e)
 		e.highestTerm = e.Term
 	}
@@ -163,6 +165,7 @@ func (l *elector) enterTerm(e *election, term uint16) {
 	if isNew && (followsFailure || l.hasResigned(e)) {
 		l.health.penalizeNode(e.getLeader(e.Term))
 	}
+	e.previousLeader = e.getLeader(e.Term)
 	e.TermClaim, e.highestTerm, e.proposalCount, e.blamedView = TermClaim{Term: term}, max(e.highestTerm, term), 0, 0
 	if isNew {
 		l.onTerm(e.period, followsFailure)

@@ -194,6 +194,29 @@ func TestProposalOfTheSuccessorIsNoEquivocation(t *testing.T) {
 	require.Equal(t, TermClaim{Term: 1}, f.getElection().TermClaim)
 }
 
+func TestProposalsThatCrossAChangeOfTheLeaderNeedNoFetch(t *testing.T) {
+	t.Run("late proposal that the successor extends", func(t *testing.T) {
+		f := newFixture(t)
+		f.enterTerm(1)
+		first := f.makeProposal(f.engine.Chain.GetTip())
+		f.peers[f.getElection().getLeader(0)].Send(first, f.subject.ID())
+		f.RunFor(20 * time.Millisecond)
+		require.False(t, f.hasSent(Notarize, 1))
+		f.sendProposal(f.makeOptimisticProposal(first, 2))
+		require.True(t, f.hasSent(Notarize, 1) && f.hasSent(Notarize, 2))
+	})
+	t.Run("early proposal of the successor", func(t *testing.T) {
+		f := newFixture(t)
+		f.sendClaim(TermClaim{RequestedTerm: 1}, 0)
+		f.peers[f.getElection().getLeader(1)].Send(f.makeProposal(f.engine.Chain.GetTip()), f.subject.ID())
+		f.RunFor(20 * time.Millisecond)
+		require.False(t, f.hasSent(Notarize, 1))
+		f.enterTerm(1)
+		f.RunFor(20 * time.Millisecond)
+		require.True(t, f.hasSent(Notarize, 1))
+	})
+}
+
 // The leader fails while it sends the proposal.
 func TestUnattestedViewIsNullifiedWithTheRequest(t *testing.T) {
 	f := newFixture(t)

@@ -97,7 +97,7 @@ func TestNoVoteIsBeyondTheLookahead(t *testing.T) {
 	f := newFixture(t)
 	proposal := f.makeProposal(f.engine.Chain.GetTip())
 	for view := protocol.View(1); view <= 2*lookahead; view++ {
-		f.engine.addProposal(proposal)
+		f.engine.addProposal(0, proposal)
 		proposal = f.makeOptimisticProposal(proposal, view+1)
 	}
 	f.engine.advance()

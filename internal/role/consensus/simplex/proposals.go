@@ -23,21 +23,26 @@ type pendingProposal struct {
 
 func (e *Engine) handleProposal(sender peer.ID, proposal *Proposal) {
 	view := proposal.Block.Header.View
-	if e.views.isInWindow(view, proposalWindow) && sender.Index == e.elector.getLeader(view) {
-		e.addProposal(proposal)
-		e.advance()
+	if !e.views.isInWindow(view, proposalWindow) {
+		return
 	}
+	if sender.Index == e.elector.getLeader(view) {
+		e.addProposal(sender.Index, proposal)
+	} else if !e.deferProposal(sender.Index, proposal) {
+		return
+	}
+	e.advance()
 }
 
-// addProposal takes a proposal of the present leader of its view.
-func (e *Engine) addProposal(proposal *Proposal) {
+func (e *Engine) addProposal(proposer int, proposal *Proposal) {
 	// The copy keeps a stored block from referencing the attachments.
 	block := proposal.Block
 	header := &block.Header
 	r, id := e.views.getRound(header.View), header.ComputeID()
-	election := e.elector.getElection(header.View)
-	proposer := election.getLeader(election.Term)
-	election.proposalCount++
+	isFromLeader := proposer == e.elector.getLeader(header.View)
+	if isFromLeader {
+		e.elector.getElection(header.View).proposalCount++
+	}
 	if r.proposal != nil && r.proposal.id == id {
 		return
 	}
@@ -51,7 +56,9 @@ func (e *Engine) addProposal(proposal *Proposal) {
 		return
 	}
 	if r.proposal != nil || !isValid {
-		e.failView(header.View)
+		if isFromLeader {
+			e.failView(header.View)
+		}
 		return
 	}
 	if r.hasTimedOut {

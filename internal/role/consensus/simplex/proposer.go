@@ -78,7 +78,7 @@ func (e *Engine) proposeBlock(p pipeline) {
 	}
 	e.env.Send(proposal, e.others...)
 	trace.Record(e.env, trace.Proposed, header.Height, "view", header.View, "batch_count", len(block.Payload.Batches))
-	e.addProposal(proposal)
+	e.addProposal(e.self, proposal)
 	e.verifyProposals()
 	e.elector.resignIfSlow(header.View)
 }

@@ -1,6 +1,7 @@
 package simplex
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/remint/remint/internal/protocol"
@@ -25,7 +26,11 @@ func (e *Engine) superviseLeader(p pipeline) {
 		e.leaderTimer.stop()
 		return
 	}
-	timeout := e.getMaxProposalDelay(p.headID) + e.pacemaker.getProposalTimeout()
+	arrivedAt := cmp.Or(e.blocks.tipArrivedAt, e.env.Now())
+	if head := e.blocks.pending[p.headID]; head != nil {
+		arrivedAt = head.arrivedAt
+	}
+	timeout := max(e.getMaxProposalDelay(p.headID)-e.env.Now().Sub(arrivedAt).Abs(), 0) + e.pacemaker.getProposalTimeout()
 	// Unless the leader has just sent the parent, it may learn of its turn half a round trip after this node.
 	if previous.view+1 != awaited.view || len(p.proposals) == 0 || election.proposalCount == 0 {
 		timeout += e.pacemaker.roundTrips.longest

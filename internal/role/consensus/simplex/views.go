@@ -38,7 +38,8 @@ type round struct {
 	// proposal is the leader's first, or nil.
 	proposal *pendingProposal
 	// rivals holds the later leaders whose block in this view is in the blockStore.
-	rivals bitmap.Bitmap
+	rivals   bitmap.Bitmap
+	deferred []deferredProposal
 	// failed is true once the leader misbehaved or timed out.
 	failed, hasTimedOut bool
 	// hasRestartedTimer is true once the end of an outage has restarted the timer of the view.

@@ -49,7 +49,7 @@ func TestFinalizeVoteWaitsBrieflyForTheNextVote(t *testing.T) {
 			t.Fatalf("%s: no vote was held", test.name)
 		}
 		if test.hasNextView {
-			f.engine.addProposal(f.makeProposal(&first.Block.Header))
+			f.engine.addProposal(0, f.makeProposal(&first.Block.Header))
 			f.engine.advance()
 		}
 		f.RunFor(f.engine.pacemaker.roundTrips.quorum/2 + time.Millisecond)
