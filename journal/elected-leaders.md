@@ -1,1 +1,67 @@
-# Elected leaders
+# A leader stays until a quorum replaces it
+
+## Problem
+
+The leader changed with every view, so every faulty node got a turn within 3.2 s. Dead nodes could be skipped, but one that votes and then misbehaves as the leader cannot be told from an honest one
+before its turn. In the model, 21 such nodes that began under load cost 21 failures, several of them in a row.
+
+Keeping the rotation away from bad nodes took a penalty table, skipping by Nullify votes, and [two](central-leaders.md) [kinds](slow-nodes-delegate.md) of delegation. On network H with e072ed50:
+
+- A quarter of the views were nullified for as long as an outage lasted.
+- After the return, nodes led while their pools were still nearly empty. Blocks had 3, 27, 12, 3 and 25 batches instead of 14 each.
+- **Ordering was not the cause of the seal gap of 869 ms.** No two proposals were more than 110 ms apart, and the chunks in flight passed after 1.1 s. The first dead leader's turn came late enough to be skipped.
+
+## Options
+
+| Option | Status |
+|---|---|
+| Rotate, with a shorter timeout for a proposal | Reasoned. A failure costs 145 ms instead of 230, and there are still 21 |
+| Four views for each leader | Reasoned. A third of the transactions still meet a failure |
+| The leader of a view follows from the gaps in the chain | Reasoned. It needs no message, but a faulty leader picks its successor by the number of orphans that it sends |
+| Terms whose requests are final, as in PBFT | Reasoned. The false suspicions of paused nodes add up, and with f faulty requests each one replaces a leader |
+| **Terms that a quorum requests, with requests that can be withdrawn** | Built and chosen |
+
+Safety never depended on who leads, so an election is two unsigned numbers in each Votes message. It needs no nullification, and dead nodes cost nothing once they are passed over. One rating of health serves leaders
+and combiners. The price is that a faulty leader orders the batches for up to 256 blocks instead of one. Its share of all blocks is the same, but the others must now check that it orders their work.
+
+## Results
+
+These are from the **model** of network H at 6,000 tx/s for 6 s, where the verifiers are not the limit. The behaviour begins 1 s after the step, in 21 consensus nodes or 93 collectors. Without faults the p99 is 434 ms.
+After the change a faulty node is always the leader at that time, which happens in one period of three. The two builds also differ in unrelated commits. Cells are the p99 and the longest seal gap in ms, for seeds 1 to 3 or seed 1.
+
+| | Rotation | Election |
+|---|---|---|
+| `silent` | 574 / 286 | 531 / 231 |
+| `never-lead` | 1,121 / 829, 1,638 / 1,342, 919 / 590 | 510 / 242, 1,004 / 723, 488 / 200 |
+| `equivocate` | 1,203 / 910, 846 / 534, 905 / 595 | 486 / 203, 1,119 / 828, 716 / 424 |
+| `censor` | 998 / 657, 1,514 / 1,122, 761 / 409 | 655 / 349, 1,536 / 1,240, 822 / 519 |
+| `delay`, by 120 and by 95 ms | 629 / 270 | 620 / 341 |
+| `late-batches` | 598 / 127 | 600 / 144 |
+| `nullify` | 555 / 254 | 442 / 120 |
+| Collectors: `announce` | 659 / 385 | 674 / 326 |
+| Collectors: `mute-assembler` | 513 / 607 | 512 / 165 |
+| Noisy machines, a tenth of them slow | 596 / 291, 528 / 213, 447 / 104 | 450 / 84, 611 / 246, 475 / 146 |
+| Network W with 0.1% loss; a region cut off | 765 / 104; 1,013 / 88 | 760 / 63; 1,002 / 117 |
+
+The median with `never-lead` fell from about 495 to 358 ms, because the failures end. With `late-batches` it rose from 397 to 506, because that leader stays.
+
+**Byzantine nodes still cost more than dead ones.** Each successor is faulty with probability 1/3 and costs another 200 to 400 ms, and seed 2 has three in a row.
+
+**The outage did not improve.** With the leader among the dead, the next proposal comes after 210 ms, or 270 if the successor has died too. But the p99 of five seeds was 1,039 to 1,194 ms, against 897 to 1,133 with the rotation.
+In both, the chunks in flight at the onset decide it. They passed 100 to 250 ms later after the change, also while the leader survived, and I did not find why.
+
+## What failed
+
+- **Lagging by the median time of the peers' last messages.** In an idle network the last third of each round counted as lagging. Those requests were not withdrawn either, so two of four nodes never led.
+- **That exposed a dependence on the rotation.** After a crash of all nodes, a seal may reach the others only in a block of a node that has it. A node now claims its sealed height, and is preferred once 24 blocks have omitted that seal.
+- **Dropping a proposal of any node but the leader.** The nodes see a change at different times, so two sites fetched the old leader's last block, for 140 ms. Such a proposal is now kept. That took `censor` in seed 1 from 805 to 716 ms.
+- **Judging a leader by notarizations alone** (reasoned). It could make one honest node sign Nullify in each view, and so prevent every finalization.
+
+## An author's disk
+
+A certificate needs no particular holder, so I expected a slow sync to cost at most one more wide-area delay. But a store blocks writes for a few syncs whenever it replaces its log, and holders wrote on their event loop. They now write
+in the background, executors too. That this caused the author's stall of a second on network H is read from the code and **not measured**. In the latest run most late batches came from authors on two of the nine machines, and that cause remains.
+
+## False announcements
+
+A leader now anticipates only the batches of authors with a recently ordered one, and none for 1,024 blocks after a view has failed for a certificate. Collectors can still fail one view in that time, and add 35 ms by ending anticipation.
