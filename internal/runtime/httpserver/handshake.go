@@ -4,21 +4,17 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"hash/maphash"
 	"net"
-	"net/netip"
 	"runtime"
 	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/remint/remint/internal/protocol/peer"
 )
 
-const (
-	// addressQueueCount is the number of queues into which addresses are hashed.
-	addressQueueCount = 1024
-	// readAheadBytes fits a browser's ClientHello, which package tls reads in two parts.
-	readAheadBytes = 2304
-)
+// readAheadBytes fits a browser's ClientHello, which package tls reads in two parts.
+const readAheadBytes = 2304
 
 var readAheadPool = sync.Pool{New: func() any { return new([readAheadBytes]byte) }}
 
@@ -26,12 +22,14 @@ var readAheadPool = sync.Pool{New: func() any { return new([readAheadBytes]byte)
 //
 // Each handshake has its own goroutine, so that its large stack does not last as long as the connection.
 // Handshakes compute on at most half of the cores, so that a burst leaves the others to the ledger's work.
+// A connection that finds the queue full is closed before its key exchange.
 type handshakeListener struct {
 	net.Listener
 	ctx     context.Context
 	config  *tls.Config
 	slots   *computeSlots
 	results chan acceptResult
+	refused prometheus.Counter
 }
 
 type acceptResult struct {
@@ -40,8 +38,11 @@ type acceptResult struct {
 }
 
 // startHandshakeListener accepts from inner until ctx ends.
-func startHandshakeListener(ctx context.Context, inner net.Listener, config *tls.Config) *handshakeListener {
-	l := &handshakeListener{Listener: inner, ctx: ctx, config: config, slots: newComputeSlots((runtime.GOMAXPROCS(0) + 1) / 2), results: make(chan acceptResult)}
+func startHandshakeListener(ctx context.Context, inner *limitedListener, config *tls.Config) *handshakeListener {
+	l := &handshakeListener{
+		Listener: inner, ctx: ctx, config: config, refused: inner.refused,
+		slots: newComputeSlots((runtime.GOMAXPROCS(0) + 1) / 2), results: make(chan acceptResult),
+	}
 	go l.acceptConnections()
 	return l
 }
@@ -70,11 +71,15 @@ func (l *handshakeListener) acceptConnections() {
 func (l *handshakeListener) runHandshake(accepted net.Conn) {
 	ctx, cancel := context.WithTimeout(l.ctx, headerTimeout)
 	defer cancel()
-	turn := &computeTurn{ctx: ctx, semaphores: l.slots.listSemaphores(peer.ParseAddress(accepted.RemoteAddr().String()))}
+	turn := l.slots.newTurn(ctx, peer.ParseAddress(accepted.RemoteAddr().String()))
 	scheduled := &scheduledConnection{Conn: accepted, turn: turn, coalescer: coalescingWriter{socket: accepted}}
 	encrypted := tls.Server(scheduled, l.config)
-	_ = encrypted.HandshakeContext(ctx) // The next call returns the same error.
-	turn.releaseSlots()
+	err := encrypted.HandshakeContext(ctx) // The next call, by net/http, returns the same error.
+	if turn.releaseSlots(); errors.Is(err, errQueueFull) {
+		l.refused.Inc()
+		_ = accepted.Close()
+		return
+	}
 	scheduled.isHTTP2 = encrypted.ConnectionState().NegotiatedProtocol == "h2"
 	if scheduled.turn = nil; !l.deliverResult(acceptResult{connection: encrypted}) {
 		_ = accepted.Close()
@@ -87,49 +92,6 @@ func (l *handshakeListener) deliverResult(result acceptResult) bool {
 		return true
 	case <-l.ctx.Done():
 		return false
-	}
-}
-
-// computeSlots lets one address use every slot, but its further handshakes wait in its own queue.
-type computeSlots struct {
-	seed      maphash.Seed
-	shared    chan struct{}
-	byAddress [addressQueueCount]chan struct{}
-}
-
-func newComputeSlots(slotCount int) *computeSlots {
-	s := &computeSlots{seed: maphash.MakeSeed(), shared: make(chan struct{}, slotCount)}
-	for index := range s.byAddress {
-		s.byAddress[index] = make(chan struct{}, slotCount)
-	}
-	return s
-}
-
-func (s *computeSlots) listSemaphores(address netip.Addr) [2]chan struct{} {
-	return [...]chan struct{}{s.byAddress[maphash.Comparable(s.seed, address)%addressQueueCount], s.shared}
-}
-
-// computeTurn is the hold of one handshake on the first heldCount of its semaphores.
-type computeTurn struct {
-	ctx        context.Context
-	semaphores [2]chan struct{}
-	heldCount  int
-}
-
-func (t *computeTurn) acquireSlots() error {
-	for ; t.heldCount < len(t.semaphores); t.heldCount++ {
-		select {
-		case t.semaphores[t.heldCount] <- struct{}{}:
-		case <-t.ctx.Done():
-			return t.ctx.Err()
-		}
-	}
-	return nil
-}
-
-func (t *computeTurn) releaseSlots() {
-	for ; t.heldCount > 0; t.heldCount-- {
-		<-t.semaphores[t.heldCount-1]
 	}
 }
 

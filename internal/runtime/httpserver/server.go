@@ -81,7 +81,8 @@ func serveListener(ctx context.Context, tcp net.Listener, config Config) error {
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(config.ServesHTTP2)
 	server.Protocols.SetUnencryptedHTTP2(config.ServesHTTP2)
-	var listener net.Listener = newLimitedListener(tcp, &config)
+	limited := newLimitedListener(tcp, &config)
+	var listener net.Listener = limited
 	if config.CertificateFile != "" {
 		source, err := newCertificateSource(config.CertificateFile, config.KeyFile, config.Logger)
 		if err != nil {
@@ -89,7 +90,7 @@ func serveListener(ctx context.Context, tcp net.Listener, config Config) error {
 		}
 		go source.watchFiles(ctx)
 		server.TLSConfig = &tls.Config{GetCertificate: markLastTurn(source.getCertificate), NextProtos: []string{"h2", "http/1.1"}}
-		listener = startHandshakeListener(ctx, listener, server.TLSConfig)
+		listener = startHandshakeListener(ctx, limited, server.TLSConfig)
 	}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	if err := server.Serve(listener); ctx.Err() == nil {

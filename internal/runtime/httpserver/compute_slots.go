@@ -1,0 +1,81 @@
+package httpserver
+
+import (
+	"context"
+	"errors"
+	"hash/maphash"
+	"net/netip"
+	"sync/atomic"
+)
+
+const (
+	// addressQueueCount is the number of queues into which addresses are hashed.
+	addressQueueCount = 1024
+	// maxWaitersPerSlot handshakes take 0.5 to 1 s. A client gains more from another gateway than from a longer queue.
+	maxWaitersPerSlot = 1024
+)
+
+var errQueueFull = errors.New("the queue of TLS handshakes is full")
+
+// slotQueue is a semaphore that counts the turns which wait for it, or for a later one.
+type slotQueue struct {
+	semaphore   chan struct{}
+	waiterCount atomic.Int64
+}
+
+// computeSlots lets one address use every slot, but its further handshakes wait in its own queue.
+//
+// While maxWaiters turns wait, an address queue admits only its equal share of that number. A flood from one
+// address therefore excludes no other, and at most twice maxWaiters turns wait.
+type computeSlots struct {
+	seed       maphash.Seed
+	maxWaiters int64
+	shared     slotQueue
+	byAddress  [addressQueueCount]slotQueue
+}
+
+func newComputeSlots(slotCount int) *computeSlots {
+	s := &computeSlots{seed: maphash.MakeSeed(), maxWaiters: int64(slotCount) * maxWaitersPerSlot}
+	s.shared.semaphore = make(chan struct{}, slotCount)
+	for index := range s.byAddress {
+		s.byAddress[index].semaphore = make(chan struct{}, slotCount)
+	}
+	return s
+}
+
+func (s *computeSlots) newTurn(ctx context.Context, address netip.Addr) *computeTurn {
+	addressQueue := &s.byAddress[maphash.Comparable(s.seed, address)%addressQueueCount]
+	return &computeTurn{ctx: ctx, maxWaiters: s.maxWaiters, queues: [...]*slotQueue{addressQueue, &s.shared}}
+}
+
+// computeTurn is the hold of one handshake on the first heldCount of queues: that of its address, and the shared one.
+type computeTurn struct {
+	ctx        context.Context
+	maxWaiters int64
+	queues     [2]*slotQueue
+	heldCount  int
+}
+
+// acquireSlots returns errQueueFull at once, or waits for the turn.
+func (t *computeTurn) acquireSlots() error {
+	addressCount, totalCount := t.queues[0].waiterCount.Add(1), t.queues[1].waiterCount.Add(1)
+	defer t.queues[0].waiterCount.Add(-1)
+	defer t.queues[1].waiterCount.Add(-1)
+	if totalCount > t.maxWaiters && addressCount > t.maxWaiters/addressQueueCount {
+		return errQueueFull
+	}
+	for ; t.heldCount < len(t.queues); t.heldCount++ {
+		select {
+		case t.queues[t.heldCount].semaphore <- struct{}{}:
+		case <-t.ctx.Done():
+			return t.ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (t *computeTurn) releaseSlots() {
+	for ; t.heldCount > 0; t.heldCount-- {
+		<-t.queues[t.heldCount-1].semaphore
+	}
+}
