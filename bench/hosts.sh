@@ -3,7 +3,7 @@
 # Each line of the output ends with a comment that gives the cores that its machine needs.
 # SITES names a sites file, whose sites replace the network's own.
 #
-# Usage: hosts.sh A|C|L|H|S|E|R|W|P <addresses
+# Usage: hosts.sh A|C|L|H|HP|S|E|R|W|P <addresses
 set -euo pipefail
 [[ ${1:-} == W ]] && default_sites=six-regions || default_sites=three-equidistant
 sites_line=$(jq -r '.sites | join(" ")' "${SITES:-$(dirname "$0")/sites/$default_sites.json}")
@@ -28,7 +28,7 @@ A)
   for _ in 1 2 3; do print_hosts 10 8 worker 10; done
   print_hosts 110 8 verifier 546
   ;;
-H)
+H | HP)
   print_hosts 6 8
   print_hosts 6 8 gateway 6
   print_hosts 16 8 consensus 64
@@ -36,6 +36,11 @@ H)
   print_hosts 10 8 executor 10
   print_hosts 10 8 worker 10
   print_hosts 39 8 verifier 546
+  # The scenario `players` needs more generators and gateways.
+  if [[ $1 == HP ]]; then
+    print_hosts 6 8
+    print_hosts 12 8 follower 12
+  fi
   ;;
 C)
   print_hosts 9 8
@@ -95,5 +100,5 @@ P)
   print_hosts 8 1 executor 8
   print_hosts 12 1 verifier 96
   ;;
-*) echo "usage: hosts.sh A|C|L|H|S|E|R|W|P <addresses" >&2 && exit 2 ;;
+*) echo "usage: hosts.sh A|C|L|H|HP|S|E|R|W|P <addresses" >&2 && exit 2 ;;
 esac

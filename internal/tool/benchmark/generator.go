@@ -22,18 +22,21 @@ const maxClientGateways = 64
 type generator struct {
 	*Config
 	index, count int
-	// gatewayFlags list the gateways of the generator's site first, and followerFlags likewise the followers.
-	gatewayFlags, followerFlags []string
+	// gatewayFlags list the gateways of the generator's site first, followerFlags likewise the followers, and playerFlags both.
+	gatewayFlags, followerFlags, playerFlags []string
 }
 
 // listGenerators returns the generators that run on this machine. If that is the only machine, each site
 // with a gateway has one.
 func listGenerators(config *Config, manifest *devnet.Manifest) (generators []*generator, err error) {
-	gatewaySites := config.listGatewaySites(manifest)
+	nodeSites, gatewaySites := config.listNodeSites(manifest), config.listGatewaySites(manifest)
 	addGenerator := func(index, count int, site string) {
-		flags := makeGatewayFlags(manifest.Gateways, gatewaySites, site)
-		followerFlags := makeGatewayFlags(manifest.Followers, config.listNodeSites(manifest)[len(gatewaySites):], site)
-		generators = append(generators, &generator{Config: config, index: index, count: count, gatewayFlags: flags, followerFlags: followerFlags})
+		generators = append(generators, &generator{
+			Config: config, index: index, count: count,
+			gatewayFlags:  makeGatewayFlags(manifest.Gateways, nodeSites, site),
+			followerFlags: makeGatewayFlags(manifest.Followers, nodeSites[len(gatewaySites):], site),
+			playerFlags:   makeGatewayFlags(slices.Concat(manifest.Gateways, manifest.Followers), nodeSites, site),
+		})
 	}
 	if config.Start.Host == "" {
 		sites := slices.Compact(slices.Sorted(slices.Values(gatewaySites)))
@@ -114,10 +117,14 @@ func (g *generator) offerLoad(ctx context.Context, p *period) error {
 			return g.runCommand(ctx, g.getResultPath("%s-stats.json", p.name), "stats", "--json", fmt.Sprint("--interval=", p.Duration))
 		})
 	}
+	gatewayFlags := g.gatewayFlags
+	if slices.Contains(p.loadFlags, playersFlag) {
+		gatewayFlags = g.playerFlags
+	}
 	group.Go(func() error {
 		return g.runLoad(ctx, p, slices.Concat([]string{
 			fmt.Sprint("--rate=", g.Rate), fmt.Sprint("--warmup-rate=", g.WarmupRate), "--history=" + g.getHistoryPath(p),
-		}, g.gatewayFlags, p.loadFlags))
+		}, gatewayFlags, p.loadFlags))
 	})
 	if p.followerReadRate > 0 {
 		group.Go(func() error {

@@ -26,11 +26,14 @@ type Scenario struct {
 	followerReadRate uint64
 }
 
+// playersFlag also spreads a scenario over the followers, because TLS handshakes need their cores.
+const playersFlag = "--players"
+
 var scenarios = map[string]Scenario{
 	"step":    {},
 	"copies":  {loadFlags: []string{"--copies=3"}},
 	"bots":    {loadFlags: []string{"--max-copies=8"}},
-	"players": {loadFlags: []string{"--players"}},
+	"players": {loadFlags: []string{playersFlag}},
 	"shared":  {stealsTime: true},
 	"slow":    {planFaults: planSlowTenths},
 	"mixed":   {planFaults: planMixedSpeeds},
