@@ -67,8 +67,9 @@ type task struct {
 	// isHedge means that a hedged push was within the budget, and isRepeated is that of any request.
 	isPushed, isHedge, isRepeated bool
 	// sources holds the executors that the pull has not asked yet, and asked the last one it has.
-	sources []peer.ID
-	asked   peer.ID
+	sources      []peer.ID
+	asked        peer.ID
+	timeoutCount int
 	// cancelTimer stops the timer of the pull.
 	cancelTimer func()
 }

@@ -12,8 +12,9 @@ import (
 )
 
 // From minFrequentBusyPercent on, many reports carry an approval, so frequent heartbeats add few messages. At a
-// lower load, a late detection causes no backlog.
-const minFrequentBusyPercent = 10
+// lower load, a late detection causes no backlog. They last for frequentIntervals report intervals, which covers
+// the blocks without a chunk for the verifier.
+const minFrequentBusyPercent, frequentIntervals = 10, 8
 
 // sendFunc sends report to some executors or to all.
 type sendFunc func(report *protocol.VerifierReport, recipients []peer.ID)
@@ -29,6 +30,8 @@ type reporter struct {
 	// cancelHeartbeat stops the timer of the next report without an approval.
 	cancelHeartbeat func()
 	hasReported     bool
+	// frequentUntil is the end of the frequent heartbeats.
+	frequentUntil time.Time
 }
 
 func startReporter(
@@ -69,8 +72,11 @@ func (r *reporter) broadcast(approval *protocol.Approval) {
 func (r *reporter) sendApproval(approval *protocol.Approval, recipients ...peer.ID) *protocol.VerifierReport {
 	report := r.makeReport()
 	report.Approval = approval
+	if report.BusyPercent >= minFrequentBusyPercent {
+		r.frequentUntil = r.env.Now().Add(frequentIntervals * r.interval)
+	}
 	// Only a broadcast sets the time of the next heartbeat.
-	report.IsFrequent = report.BusyPercent >= minFrequentBusyPercent && len(recipients) == len(r.executors)
+	report.IsFrequent = r.env.Now().Before(r.frequentUntil) && len(recipients) == len(r.executors)
 	r.send(&report, recipients)
 	return &report
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/remint/remint/internal/ledger/scheduling"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/cache"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/selector"
 	"github.com/remint/remint/internal/wire/bitmap"
@@ -20,6 +21,10 @@ const (
 	missCost, maxMissScore = 8, 3 * 8
 	// The first ejection lasts minEjection, and each further one ejectionFactor times as long.
 	minEjection, maxEjection, ejectionFactor = 8 * time.Second, 10 * time.Minute, 4
+	// A late reply lengthens the timeout of its source to at most maxPullTimeout, and for minEjection.
+	maxPullTimeout, maxTimedPulls = 2 * time.Second, 256
+	// The margin of a pull doubles with each of its timeouts, at most maxDoublings times.
+	maxDoublings = 3
 	// Each read of an idle link costs a ping. So the links are read once in idleIntervals report intervals, and in each of
 	// the watchIntervals after the start or a sign of a failure.
 	idleIntervals, watchIntervals = 25, 10
@@ -33,19 +38,26 @@ type supplierChoice struct {
 	// shuffled orders equally near executors.
 	shuffled []peer.ID
 	selector *selector.Selector[peer.ID]
-	// suspects ejects a supplier at its first missing push, because a large result's suppliers take turns and rarely
-	// miss three in a row. That only makes it the last of the equally near ones.
-	suspects *selector.Selector[peer.ID]
+	// suspects ejects an executor at its first missing push or late reply, because a large result's suppliers take turns
+	// and rarely miss three in a row. That only makes it the last of the equally near ones, and the last source of a pull.
+	suspects  *selector.Selector[peer.ID]
+	pullTimes *cache.FIFO[pullKey, time.Time]
 	// links is indexed by executor. It is read again while watchCount is positive, which falls with each interval.
 	links      []node.Link
 	watchCount int
+	// A reconnected executor is the last choice until its time in restoredUntil, because it probably catches up.
+	restoredUntil []time.Time
 	// routes is the current order. It is replaced and never modified.
 	routes []protocol.ExecutorRoute
 	// missScore is negative after an ejection, because the misses of the blocks in flight are not the successor's.
-	missScore  int
-	lastPusher peer.ID
+	missScore int
 
 	changes prometheus.Counter
+}
+
+type pullKey struct {
+	chunk  chunkKey
+	source peer.ID
 }
 
 func makeExecutorID(index int) peer.ID { return peer.ID{Role: peer.Executor, Index: index} }
@@ -54,6 +66,8 @@ func newSupplierChoice(env node.Env, committee *protocol.Committee) *supplierCho
 	c := &supplierChoice{
 		env: env, interval: scheduling.GetReportInterval(committee),
 		links: make([]node.Link, len(committee.Executors)), watchCount: watchIntervals,
+		restoredUntil: make([]time.Time, len(committee.Executors)),
+		pullTimes:     cache.NewFIFO[pullKey, time.Time](maxTimedPulls),
 		changes: node.NewCounter(env, "remint_verifier_supplier_changes_total",
 			"Suppliers ejected after missing or invalid pushes."),
 	}
@@ -64,7 +78,9 @@ func newSupplierChoice(env node.Env, committee *protocol.Committee) *supplierCho
 		MinEjection: minEjection, MaxEjection: maxEjection, EjectionFactor: ejectionFactor,
 		EstimateLatency: c.getDistance,
 	}
-	c.selector, c.suspects = selector.New(config), selector.New(config)
+	c.selector = selector.New(config)
+	config.LatencyLifetime, config.EstimateLatency = minEjection, func(executor peer.ID) time.Duration { return c.links[executor.Index].RoundTrip }
+	c.suspects = selector.New(config)
 	c.handleInterval()
 	node.Repeat(env, c.interval, c.handleInterval)
 	return c
@@ -79,6 +95,9 @@ func (c *supplierChoice) handleInterval() {
 		if c.watchCount >= 0 || c.watchCount%idleIntervals == 0 || !link.Up {
 			c.links[index] = c.env.GetLink(makeExecutorID(index))
 		}
+		if hasFailed := link.Up || c.env.Now().Before(c.restoredUntil[index]); hasFailed && !c.links[index].Up {
+			c.restoredUntil[index] = c.env.Now().Add(minEjection)
+		}
 	}
 	c.updateRoutes()
 }
@@ -88,7 +107,11 @@ func (c *supplierChoice) getDistance(executor peer.ID) time.Duration {
 	if !link.Up {
 		return time.Hour
 	}
-	return link.RoundTrip.Truncate(scheduling.DistanceStep)
+	distance := link.RoundTrip.Truncate(scheduling.DistanceStep)
+	if c.env.Now().Before(c.restoredUntil[executor.Index]) {
+		distance += time.Minute
+	}
+	return distance
 }
 
 func (c *supplierChoice) updateRoutes() {
@@ -117,9 +140,10 @@ func (c *supplierChoice) eject(executor peer.ID) {
 	c.updateRoutes()
 }
 
+func (c *supplierChoice) suspect(executor peer.ID) { c.suspects.Eject(c.env.Now(), executor) }
+
 // recordPush is called for the first push of a planned chunk.
-func (c *supplierChoice) recordPush(sender peer.ID) {
-	c.lastPusher = sender
+func (c *supplierChoice) recordPush() {
 	c.missScore = max(c.missScore-1, 0)
 }
 
@@ -129,7 +153,7 @@ func (c *supplierChoice) recordMissingPush(namedSuppliers []int) (suspects []pee
 	c.watchLinks()
 	for _, executor := range c.shuffled {
 		if slices.Contains(namedSuppliers, executor.Index) {
-			c.suspects.Eject(c.env.Now(), executor)
+			c.suspect(executor)
 			suspects = append(suspects, executor)
 		}
 	}
@@ -155,16 +179,31 @@ func (c *supplierChoice) findSupplier(namedSuppliers []int) int {
 }
 
 // listSources returns all executors in the order in which a pull asks them. The requesters are alive and have the
-// chunk, so the nearest of them is first. The last pusher counts as one, unless its push is missing.
-func (c *supplierChoice) listSources(requesters bitmap.Bitmap, isPushMissing bool) []peer.ID {
-	var likely, others []peer.ID
+// chunk, so the nearest of them is first, unless it is suspected.
+func (c *supplierChoice) listSources(requesters bitmap.Bitmap) []peer.ID {
+	var likely, others, suspected []peer.ID
 	for _, route := range c.routes {
-		executor := makeExecutorID(route.Executor)
-		if requesters.Has(route.Executor) || executor == c.lastPusher && !isPushMissing {
+		switch executor := makeExecutorID(route.Executor); {
+		case c.getHealth(executor) != protocol.SupplierHealthy:
+			suspected = append(suspected, executor)
+		case requesters.Has(route.Executor):
 			likely = append(likely, executor)
-		} else {
+		default:
 			others = append(others, executor)
 		}
 	}
-	return append(likely, others...)
+	return slices.Concat(likely, others, suspected)
+}
+
+// startPull returns the timeout of a request. A source that replies late gets a longer one, so that it causes no further
+// copy. A source that never replies costs only the short one.
+func (c *supplierChoice) startPull(key pullKey, timeoutCount int) time.Duration {
+	c.pullTimes.Add(key, c.env.Now(), 1)
+	return min(c.suspects.GetTimeout(c.env.Now(), key.source, c.interval/2<<min(timeoutCount, maxDoublings)), maxPullTimeout)
+}
+
+func (c *supplierChoice) recordReply(key pullKey) {
+	if sentAt := c.pullTimes.Get(key); !sentAt.IsZero() {
+		c.suspects.RecordLatency(c.env.Now(), key.source, c.env.Now().Sub(sentAt))
+	}
 }

@@ -116,22 +116,32 @@ func TestRareMissesAndRequestsBeyondTheFirstStageKeepTheSupplier(t *testing.T) {
 	require.Equal(t, first, f.getSupplier())
 }
 
-func TestPullStartsAtTheLastPusherUnlessItsPushIsMissing(t *testing.T) {
-	for _, position := range []samplePosition{positionPlanned, positionReserve} {
-		f := newFixture(t, widenableCount, simulation.Options{})
-		pusher, requester := f.getExecutor(2), f.getExecutor(5)
-		pusher.Env().Send(f.makePush(1, positionPlanned), verifierID)
-		f.runFor(50 * time.Millisecond)
+func TestPullStartsAtARequesterUnlessItHasFailedToReply(t *testing.T) {
+	f := newFixture(t, widenableCount, simulation.Options{})
+	nearest, requester := f.getSupplier(), f.getExecutor(5)
+	requester.withholds = true
+	for height, expected := range [][]peer.ID{{requester.ID(), nearest.ID()}, {nearest.ID()}} {
 		f.sent = nil
-		f.repeatRequest(f.makePush(2, position), requester.ID().Index)
-		f.runFor(50 * time.Millisecond)
+		f.repeatRequest(f.makePush(uint64(height+1), positionReserve), requester.ID().Index)
+		f.runFor(500 * time.Millisecond)
 		var sources []peer.ID
 		for _, sent := range f.sent {
 			if _, isPull := sent.message.(*protocol.ChunkRequest); isPull {
 				sources = append(sources, sent.to)
 			}
 		}
-		expected := map[samplePosition]peer.ID{positionPlanned: requester.ID(), positionReserve: pusher.ID()}[position]
-		require.Equal(t, []peer.ID{expected}, sources)
+		require.Equal(t, expected, sources)
 	}
+}
+
+func TestRestartedExecutorIsTheLastChoiceForSomeTime(t *testing.T) {
+	f := newFixture(t, widenableCount, simulation.Options{})
+	first := f.getSupplier()
+	first.Crash()
+	f.runFor(20 * time.Second)
+	first.Restart()
+	f.runFor(minEjection - time.Second)
+	require.Equal(t, first, f.getExecutor(len(f.executors)-1))
+	f.runFor(2 * time.Second)
+	require.Equal(t, first, f.getSupplier())
 }

@@ -21,7 +21,7 @@ const (
 	overlapBacklog = 4
 	// An executor's hedges may add hedgeShare to the planned checks that it pushes, and hedgeBurst at the onset of an
 	// outage (I14). Further ones need f+1 requests.
-	hedgeShare, hedgeBurst = 1.0 / 8, 16
+	hedgeShare, hedgeBurst = 1.0 / 4, 16
 )
 
 // Config configures a Verifier.
@@ -43,7 +43,6 @@ type Verifier struct {
 	reporter  *reporter
 	relays    *relayTable
 	intake    *intake
-	pullTimer *pullTimer
 	queue     *taskQueue
 	answers   *answerLog
 	// hedges is indexed by executor.
@@ -52,6 +51,8 @@ type Verifier struct {
 	runningCount int
 	// checkDuration is that of the latest finished verification, divided among those that overlapped it.
 	checkDuration time.Duration
+	// syncDuration is that of the latest answer. It overlaps the next check, so it adds no backlog.
+	syncDuration time.Duration
 	// checkStartedAt is the start of the latest verification.
 	checkStartedAt time.Time
 	// usefulSuppliers holds the executors whose last push was the first copy of a chunk that needed a run. Their next
@@ -86,7 +87,6 @@ func Start(env node.Env, config Config) (*Verifier, error) {
 		v.hedges = append(v.hedges, selector.NewHedgeBudget(hedgeShare, hedgeBurst))
 	}
 	v.reporter = startReporter(env, config.Committee, v.suppliers, v.makeReport)
-	v.pullTimer = newPullTimer(env, v.suppliers.interval/2)
 	v.intake = newIntake(env, config.Committee, v.suppliers.eject)
 	node.Handle(env, v.handlePush, peer.Executor)
 	v.relays = startRelayTable(env, config.Committee, v.handlePush)
@@ -102,7 +102,7 @@ func (v *Verifier) makeReport() protocol.VerifierReport {
 	}
 	return protocol.VerifierReport{
 		Routes: v.suppliers.routes, BusyPercent: v.busy.getPercent(now),
-		CheckMs: encodeMs(checkDuration), BacklogMs: encodeMs(time.Duration(v.queue.countUnanswered()) * checkDuration),
+		CheckMs: encodeMs(checkDuration + v.syncDuration), BacklogMs: encodeMs(time.Duration(v.queue.countUnanswered()) * checkDuration),
 	}
 }
 
@@ -126,7 +126,7 @@ func (v *Verifier) handlePush(sender peer.ID, push *protocol.ChunkPush) {
 		v.intakeTimer.Observe(v.env.Now().Sub(receivedAt))
 		t := v.queue.add(key, &push.Ticket, position, sender)
 		if !t.isPushed && position == positionPlanned {
-			v.suppliers.recordPush(sender)
+			v.suppliers.recordPush()
 			v.hedges[sender.Index].Earn(1)
 		}
 		if push.IsHedge && v.queue.getPriority(t) != priorityNeeded {
@@ -195,8 +195,7 @@ func (v *Verifier) scheduleTasks() {
 		v.startTask(t, v.startRun(&t.ticket, t.data, func() error { return nil }))
 	}
 	for _, t := range v.queue.takePullable() {
-		t.sources = v.suppliers.listSources(t.requesters, t.position == positionPlanned)
-		v.pullTimer.sortSources(t.sources)
+		t.sources = v.suppliers.listSources(t.requesters)
 		v.pullData(t)
 	}
 }

@@ -187,7 +187,7 @@ func TestHedgesOfOneExecutorHaveABudget(t *testing.T) {
 		return len(f.verifiedHeights)
 	}
 	require.Equal(t, hedgeBurst, countVerified(hedgeBurst+2, positionReserve))
-	require.Equal(t, 8, countVerified(8, positionPlanned))
+	require.Equal(t, 4, countVerified(1/hedgeShare, positionPlanned))
 	require.Equal(t, 1, countVerified(2, positionReserve))
 }
 

@@ -242,25 +242,27 @@ func TestLateVerifiersOfASmallNetworkCauseABoundedWait(t *testing.T) {
 	}
 }
 
-// A verifier's jitter lengthens each repeated ejection by its index divided by the verifier count, which is 13. The
-// durations of verifier 3 are rounded up to the 0.3 s in which runBlocksUntil measures.
-func TestEachRepeatedMissQuadruplesTheDemotion(t *testing.T) {
+// A verifier's jitter lengthens each repeated ejection by its index divided by the verifier count, which is 13. After an
+// ejection it still rests in most blocks, so the test reads the weights. They are 0 from shortly before the ejection.
+func TestEachRepeatedMissQuadruplesTheEjection(t *testing.T) {
 	t.Parallel()
-	for verifier, expectedSeconds := range map[int][]float64{0: {4, 16, 64}, 3: {4, 19.8, 78.9}} {
+	for verifier, expectedSeconds := range map[int][]float64{0: {1, 4, 16, 64}, 3: {1, 4.9, 24.2, 78.8}} {
 		n := newTestNetwork(t, networkOptions{})
 		n.verifiers.setBehavior(silentVerifier, verifier)
-		for _, expected := range expectedSeconds {
-			n.runBlocksUntil("the demotion", 4, func(chainState *protocol.ChainState) bool {
-				return chainState.Demoted.Has(verifier)
+		var changeTimes []time.Time
+		n.world.AddObserver(func(from, _ peer.ID, message node.Message) {
+			report, isReport := message.(*protocol.DemotionReport)
+			if isReport && from.Index == 0 && report.Flagged.Has(verifier) == (len(changeTimes)%2 == 0) {
+				changeTimes = append(changeTimes, n.world.Now())
+			}
+		})
+		for index, expected := range expectedSeconds {
+			n.runBlocksUntil("the ejection", 4, func(*protocol.ChainState) bool { return len(changeTimes) > 2*index })
+			n.runBlocksUntil("half of the ejection", 4, func(chainState *protocol.ChainState) bool {
+				return chainState.Demoted.Has(verifier) && n.world.Now().Sub(changeTimes[2*index]).Seconds() > expected/2
 			})
-			demotedAt := n.world.Now()
-			n.runBlocksUntil("half of the demotion", 4, func(chainState *protocol.ChainState) bool {
-				return !chainState.Demoted.Has(verifier) || n.world.Now().Sub(demotedAt).Seconds() > expected/2
-			})
-			n.runBlocksUntil("the readmission", 4, func(chainState *protocol.ChainState) bool {
-				return !chainState.Demoted.Has(verifier)
-			})
-			require.InDelta(t, expected, n.world.Now().Sub(demotedAt).Seconds(), 0.7, "verifier=%d", verifier)
+			n.runBlocksUntil("the readmission", 4, func(*protocol.ChainState) bool { return len(changeTimes) > 2*index+1 })
+			require.InDelta(t, expected, changeTimes[2*index+1].Sub(changeTimes[2*index]).Seconds(), 0.7, "verifier=%d", verifier)
 		}
 	}
 }

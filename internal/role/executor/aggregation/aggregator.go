@@ -22,9 +22,7 @@ const (
 	marginDivisor = 4
 	// Only the first windowSize results that need approvals have deadlines and hedges. Seals are in order, so a
 	// remedy for the others would only add to their backlog.
-	windowSize = 8
-	// A late check already counts as missed if its verifier has approved nothing for progressIntervals report intervals.
-	progressIntervals = 10
+	windowSize = 16
 )
 
 // Config holds the dependencies of an Aggregator.
@@ -55,11 +53,13 @@ type aggregation struct {
 	*DrawnResult
 	tally     *tally
 	deadlines *deadlines
-	hedger    hedger
+	budget    budget
 	drawnAt   time.Time
 	// sums is nil until the approvals are verified.
 	sums        *protocol.ApprovalSums
 	isCombining bool
+	// isMeasured means that the load includes the median check.
+	isMeasured bool
 	// isClosed means that the height is sealed, so the result remains only to judge its verifiers.
 	isClosed bool
 }
@@ -97,8 +97,8 @@ func Start(env node.Env, config Config) *Aggregator {
 		reporter: &reporter{env: env, config: config}, accuser: startAccuser(env, config.Committee),
 	}
 	a.clock = startTickClock(env, a.interval/ticksPerInterval, a.handleTick)
-	a.roster = newRoster(config.Committee, a.clock.getTime())
-	a.assessment = a.roster.assess(a.clock.getTime(), nil)
+	a.roster = newRoster(config.Committee, a.clock.getTime(), a.metrics.ejections.Inc)
+	a.assessment = a.roster.assess(a.clock.getTime(), &protocol.ChainState{})
 	forwarding.StartReceiver(env, config.Committee, a.handleReport)
 	return a
 }
@@ -227,6 +227,7 @@ func (a *Aggregator) checkTag(target *aggregation, received receivedApproval) bo
 	if received.Tag == protocol.ComputeTag(workDigest, received.verifier) {
 		return true
 	}
+	a.roster.eject(received.receivedAt, received.verifier)
 	ticket := &target.Tickets[received.ChunkIndex]
 	a.accuse(received, &protocol.WorkProof{Header: ticket.Header, Proof: ticket.Proof, WorkDigest: workDigest})
 	return false
@@ -258,11 +259,7 @@ func (a *Aggregator) countApproval(target *aggregation, received receivedApprova
 	}
 	a.roster.recordApproval(received.receivedAt, c.verifier, target.getHeight(), a.assessment.reference)
 	if target.tally.isPlanned(c) {
-		all := target.deadlines.all
-		hadMedian := all.hasAllowance()
-		if target.deadlines.countApproval(received.receivedAt, c.verifier); !hadMedian && all.hasAllowance() {
-			a.roster.addMedianDelay(all.getMedianDelay())
-		}
+		target.deadlines.countApproval(received.receivedAt, c.verifier)
 	}
 	if wasOpen && target.tally.openCount == 0 {
 		trace.Record(a.env, trace.ChunksPassed, target.getHeight(), "chunk", c.chunkIndex, "verifier", c.verifier)
@@ -302,9 +299,8 @@ func (a *Aggregator) combineApprovals(target *aggregation) {
 func (a *Aggregator) handleTick() {
 	now, tip := a.clock.getTime(), a.config.GetTip()
 	sealedHeight := a.config.GetSealedHeight()
-	a.reviewOwnSupply(now)
 	a.reviewDeadlines(now, sealedHeight)
-	a.assessment = a.roster.assess(now, tip.ChainState.Demoted)
+	a.assessment = a.roster.assess(now, &tip.ChainState)
 	a.reporter.reportWeights(a.roster.selectWeights(now, a.assessment), tip.Height)
 	for _, target := range a.listWindow() {
 		a.hedge(target, false)
@@ -313,29 +309,32 @@ func (a *Aggregator) handleTick() {
 	a.metrics.recordAssessment(a.assessment)
 }
 
-// reviewDeadlines ejects the verifiers that have missed a check, and counts the delay of a late one as backlog.
+// reviewDeadlines ejects the verifiers that have missed a check, and notes the lateness of the others.
 func (a *Aggregator) reviewDeadlines(now time.Time, sealedHeight uint64) {
 	for _, target := range a.aggregations {
 		target.isClosed = target.getHeight() <= sealedHeight
 	}
-	for _, target := range a.listWindow() {
-		found := target.deadlines.review(now, target.tally, func(verifier int) time.Time {
-			return a.roster.records[verifier].getProgressTime(target.getHeight())
-		})
+	for verifier := range a.roster.records {
+		record := &a.roster.records[verifier]
+		record.lateness, record.idleTime = 0, 0
+	}
+	a.roster.stopped = nil
+	window := a.listWindow()
+	a.reviewSuppliers(now, window)
+	for _, target := range window {
+		target.deadlines.excludeFailed(now, target.tally, a.assessment.failed)
+		if all := target.deadlines.all; all.hasMedian() && !target.isMeasured {
+			target.isMeasured = true
+			a.roster.addMedianDelay(all.getMedianDelay())
+		}
+		found := target.deadlines.review(now, target.tally, target.getHeight(), a.roster.records)
 		for _, c := range found.late {
 			record := &a.roster.records[c.verifier]
-			record.backlog = max(record.backlog, c.delay)
-			if now.Sub(record.approvedAt) >= progressIntervals*a.interval {
-				target.tally.markMissed(c.check)
-			}
+			record.lateness, record.idleTime = max(record.lateness, c.delay), max(record.idleTime, c.idleTime)
 		}
-		for verifier := range found.backlogged.All() {
-			a.roster.records[verifier].suspendedUntil = now.Add(a.interval)
-		}
+		a.roster.stopped = a.roster.stopped.Union(found.stopped)
 		for verifier := range found.missing.All() {
-			if a.roster.eject(now, verifier) {
-				a.metrics.ejections.Inc()
-			}
+			a.roster.eject(now, verifier)
 		}
 		// A verifier pulls from a requester, and a pull from its supplier would only queue behind the push.
 		isUseless := func(c check) bool {

@@ -28,7 +28,7 @@ func TestVerifierThatIsEjectedAtTheDrawIsReplaced(t *testing.T) {
 		if isEjected {
 			a.roster.eject(env.Now(), assignment.GetVerifier(0, 0))
 		}
-		a.assessment = a.roster.assess(env.Now(), nil)
+		a.assessment = a.roster.assess(env.Now(), &protocol.ChainState{})
 		isHedged := false
 		a.AddResult(&DrawnResult{
 			Assignment: assignment, Tickets: make([]protocol.ChunkTicket, 1),

@@ -5,48 +5,48 @@ import (
 	"time"
 )
 
-// cohort derives an allowance from the median approval of some planned checks of one result. It has no clock.
+// cohort times the median approval of some planned checks of one result. It has no clock.
 type cohort struct {
-	// margin is the least allowance.
-	margin time.Duration
-	// medianStartAt is the time at which half of the approvals would arrive if checks took no time.
-	medianStartAt time.Time
-	// medianAt is the time at which they did.
-	medianAt                    time.Time
-	plannedCount, approvedCount int
-	// allowance is the time that a check may take, with its wait in the verifier's queue. It is 0 until it is known.
-	allowance time.Duration
+	// startAt is the time at which half of the approvals would arrive if checks took no time.
+	startAt time.Time
+	// medianAt is the time at which they did, without the checks of failed verifiers, and quartileAt that of a quarter
+	// of all. Each is zero before.
+	quartileAt, medianAt                     time.Time
+	plannedCount, failedCount, approvedCount int
+	// bypassedAt, unless it is zero, is the time at which the verifiers were asked to pull what their supplier owes.
+	bypassedAt time.Time
+	// hasStopped means that the supplier was not working on earlier results then.
+	hasStopped bool
 }
 
 // newCohort awaits one check for each of delays, which are the least network delays from drawnAt. It sorts them.
-func newCohort(drawnAt time.Time, delays []time.Duration, margin time.Duration) *cohort {
+func newCohort(drawnAt time.Time, delays []time.Duration) *cohort {
 	slices.Sort(delays)
-	return &cohort{margin: margin, medianStartAt: drawnAt.Add(delays[(len(delays)-1)/2]), plannedCount: len(delays)}
+	return &cohort{startAt: drawnAt.Add(delays[(len(delays)-1)/2]), plannedCount: len(delays)}
 }
 
-// countApproval sets the allowance at the median approval.
-func (c *cohort) countApproval(now time.Time) {
-	c.approvedCount++
-	if 2*c.approvedCount >= c.plannedCount {
-		c.setAllowance(now)
+// updateMedian sets medianAt once 1/divisor of the checks are approved.
+func (c *cohort) updateMedian(now time.Time, divisor int) {
+	if c.quartileAt.IsZero() && 4*c.approvedCount >= c.plannedCount {
+		c.quartileAt = now
+	}
+	if !c.hasMedian() && c.approvedCount > 0 && divisor*c.approvedCount >= c.plannedCount-min(c.failedCount, c.plannedCount/3) {
+		c.medianAt = now
 	}
 }
 
-// handleStall accepts a quarter of the approvals in place of the median, because most of a small sample may be faulty.
-func (c *cohort) handleStall(now time.Time) {
-	if 4*c.approvedCount >= c.plannedCount {
-		c.setAllowance(now)
-	}
-}
+func (c *cohort) hasMedian() bool { return !c.medianAt.IsZero() }
 
-func (c *cohort) setAllowance(medianAt time.Time) {
-	if !c.hasAllowance() {
-		c.medianAt = medianAt
-		c.allowance = 2*c.getMedianDelay() + c.margin
-	}
-}
-
-func (c *cohort) hasAllowance() bool { return c.allowance > 0 }
+func (c *cohort) isBypassed() bool { return !c.bypassedAt.IsZero() }
 
 // getMedianDelay returns the time of the median check without its path: its push, its wait and its run.
-func (c *cohort) getMedianDelay() time.Duration { return max(c.medianAt.Sub(c.medianStartAt), 0) }
+func (c *cohort) getMedianDelay() time.Duration { return max(c.medianAt.Sub(c.startAt), 0) }
+
+// getSuppliedAt returns the time by which most checks had or will have their chunk, or zero while the pushes may be
+// queued. A pull takes at most pullTime.
+func (c *cohort) getSuppliedAt(pullTime time.Duration) time.Time {
+	if c.hasMedian() || !c.isBypassed() {
+		return c.medianAt
+	}
+	return c.bypassedAt.Add(pullTime)
+}

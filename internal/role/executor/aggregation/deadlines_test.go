@@ -18,8 +18,8 @@ type testResult struct {
 	tally     *tally
 	deadlines *deadlines
 	planned   []check
-	// progressAt is the time at which every verifier last approved an earlier check.
-	progressAt time.Time
+	// record is that of every verifier.
+	record verifierRecord
 }
 
 func newTestResult() *testResult {
@@ -43,7 +43,10 @@ func (r *testResult) approve(nowMs int, checks []check) {
 }
 
 func (r *testResult) review(nowMs int) verdicts {
-	return r.deadlines.review(afterMs(nowMs), r.tally, func(int) time.Time { return r.progressAt })
+	if r.record.approvedAt.IsZero() {
+		r.record.progress = progress{height: 1, approvedAt: startTime}
+	}
+	return r.deadlines.review(afterMs(nowMs), r.tally, 0, slices.Repeat([]verifierRecord{r.record}, 546))
 }
 
 func TestNobodyIsLateBeforeHalfHaveApproved(t *testing.T) {
@@ -53,20 +56,56 @@ func TestNobodyIsLateBeforeHalfHaveApproved(t *testing.T) {
 	require.Zero(t, r.review(60_000))
 }
 
+func (v verdicts) listLate() (checks []check) {
+	for _, c := range v.late {
+		checks = append(checks, c.check)
+	}
+	return checks
+}
+
 func TestCheckIsLateAfterItsPathAndOneAllowanceAndMissedAfterTwoAndAPull(t *testing.T) {
 	r := newTestResult()
 	near, distant := r.planned[18], r.planned[19]
+	require.Zero(t, r.review(0))
 	r.approve(25, r.planned[:18]) // The allowance is 100 ms.
 	require.Zero(t, r.review(99))
-	require.Equal(t, verdicts{late: []lateCheck{{near, 0}}, reminders: []check{near}}, r.review(100))
-	require.Equal(t, verdicts{late: []lateCheck{{near, 199 * time.Millisecond}}}, r.review(299))
+	require.Equal(t, verdicts{late: []lateCheck{{near, 0, 100 * time.Millisecond}}, reminders: []check{near}}, r.review(100))
+	require.Nil(t, r.review(149).stopped)
+	require.Equal(t, bitmap.New(near.verifier), r.review(150).stopped)
+	require.Equal(t, []lateCheck{{near, 199 * time.Millisecond, 299 * time.Millisecond}}, r.review(299).late)
 	require.Equal(t, []check{distant}, r.review(300).reminders)
 	require.Nil(t, r.review(399).missing)
-	require.Equal(t, verdicts{late: []lateCheck{{distant, 100 * time.Millisecond}}, missing: bitmap.New(near.verifier)},
-		r.review(400))
+	found := r.review(400)
+	require.Equal(t, []check{distant}, found.listLate())
+	require.Equal(t, bitmap.New(near.verifier), found.missing)
 	r.approve(550, []check{distant})
 	require.Zero(t, r.review(600))
 	require.True(t, r.deadlines.isFinished())
+}
+
+func TestVerifierThatWorksOrReportsABacklogIsLateButHasNotStopped(t *testing.T) {
+	for _, record := range []verifierRecord{{workTime: 200 * time.Millisecond}, {backlog: 200 * time.Millisecond}} {
+		r := newTestResult()
+		r.review(0)
+		r.approve(25, r.planned[1:])
+		r.record = record
+		found := r.review(349)
+		require.Equal(t, r.planned[:1], found.listLate())
+		require.Nil(t, found.stopped)
+		require.NotNil(t, r.review(350).stopped)
+	}
+}
+
+func TestMedianAwaitsNoFailedVerifier(t *testing.T) {
+	r := newTestResult()
+	r.approve(25, r.planned[:8])
+	var failed bitmap.Bitmap
+	for _, c := range r.planned[16:] {
+		require.False(t, r.deadlines.all.hasMedian())
+		failed.Set(c.verifier)
+		r.deadlines.excludeFailed(afterMs(30), r.tally, failed)
+	}
+	require.Equal(t, 110*time.Millisecond, r.deadlines.getAllowance())
 }
 
 // newResultWithSecondSupplier gives the first suppliedCount checks their own supplier, and approves all others.
@@ -82,19 +121,20 @@ func newResultWithSecondSupplier(suppliedCount int) *testResult {
 	return r
 }
 
-func TestLateSupplierCausesRemindersButMakesNobodyLate(t *testing.T) {
+func TestLateSupplierMakesNobodyLate(t *testing.T) {
 	r := newResultWithSecondSupplier(minCohortSize)
-	require.Equal(t, verdicts{reminders: r.planned[:minCohortSize]}, r.review(100))
-	r.approve(150, r.planned[1:minCohortSize]) // Their allowance is 350 ms.
-	require.Zero(t, r.review(349))
-	require.Equal(t, verdicts{late: []lateCheck{{r.planned[0], 0}}}, r.review(350))
-	require.Equal(t, bitmap.New(r.planned[0].verifier), r.review(900).missing)
+	require.Zero(t, r.review(149))
+	r.approve(150, r.planned[1:minCohortSize]) // Their lag is 125 ms.
+	require.Zero(t, r.review(324))
+	require.Equal(t, r.planned[:1], r.review(325).listLate())
+	require.Equal(t, bitmap.New(r.planned[0].verifier), r.review(625).missing)
 }
 
 func TestFaultyVerifiersCannotHideBehindOneSupplier(t *testing.T) {
-	for suppliedCount, missMs := range map[int]int{minCohortSize - 1: 400, minCohortSize: 1000} {
+	for suppliedCount, missMs := range map[int]int{minCohortSize - 1: 400, minCohortSize: 750} {
 		r := newResultWithSecondSupplier(suppliedCount)
-		r.review(100)
+		r.reviewSupplier(175, time.Time{}, 1000)
+		r.review(175)
 		require.Len(t, r.review(399).late, suppliedCount%minCohortSize)
 		require.Len(t, r.review(missMs-1).late, suppliedCount)
 		require.Equal(t, suppliedCount, r.review(missMs).missing.Count())
@@ -109,17 +149,16 @@ func TestFirstReviewOfAnOldCheckLeavesTimeForAPull(t *testing.T) {
 	require.Equal(t, bitmap.New(r.planned[0].verifier), r.review(5200).missing)
 }
 
-func TestEarlierChecksDelayAMissAndAnEjectionByBoundedTimes(t *testing.T) {
+func TestEarlierChecksDelayAMissByABoundedTime(t *testing.T) {
 	for lastProgressMs, ejectionMs := range map[int]int{1000: 1400, 60_000: 4300} {
 		r := newTestResult()
 		r.approve(25, r.planned[1:])
 		for nowMs := 100; nowMs < ejectionMs; nowMs += 100 {
-			r.progressAt = afterMs(min(nowMs, lastProgressMs))
+			r.record.approvedAt = afterMs(min(nowMs, lastProgressMs))
 			found := r.review(nowMs)
 			require.Nil(t, found.missing, "nowMs=%d", nowMs)
 			require.Equal(t, nowMs == ejectionMs-300, found.reminders != nil, "nowMs=%d", nowMs)
-			require.Equal(t, nowMs >= 800, found.backlogged != nil, "nowMs=%d", nowMs)
-			require.Equal(t, nowMs >= 800, r.tally.chunks[0].missed != nil, "nowMs=%d", nowMs)
+			require.Nil(t, r.tally.chunks[0].missed, "nowMs=%d", nowMs)
 		}
 		require.Equal(t, bitmap.New(r.planned[0].verifier), r.review(ejectionMs).missing)
 	}
@@ -134,11 +173,11 @@ func TestApprovalOfAHigherHeightIsNoProgress(t *testing.T) {
 func TestMissedHedgeIsReplacedWithoutBlame(t *testing.T) {
 	r := newTestResult()
 	r.approve(25, r.planned[1:])
-	require.Empty(t, r.tally.replaceFailed(nil, nil, false))
+	require.Empty(t, r.tally.replaceFailed(nil, false))
 	failed := bitmap.New(r.planned[0].verifier)
-	added := r.tally.replaceFailed(failed, nil, false)
+	added := r.tally.replaceFailed(failed, false)
 	require.Len(t, added, 4)
-	require.Empty(t, r.tally.replaceFailed(failed, nil, false))
+	require.Empty(t, r.tally.replaceFailed(failed, false))
 	r.review(100)
 	r.review(400)
 	for _, c := range added {
@@ -147,7 +186,7 @@ func TestMissedHedgeIsReplacedWithoutBlame(t *testing.T) {
 	r.approve(450, added[1:])
 	require.Len(t, r.review(500).reminders, 1)
 	require.Zero(t, r.review(800))
-	r.approve(850, r.tally.replaceFailed(nil, nil, false))
+	r.approve(850, r.tally.replaceFailed(nil, false))
 	require.Zero(t, r.tally.openCount)
 	require.Len(t, r.tally.selectShares()[0], 24)
 }
@@ -158,5 +197,5 @@ func TestInvalidApprovalReopensItsChunk(t *testing.T) {
 	require.Zero(t, r.tally.openCount)
 	r.tally.removeApprover(r.planned[3].verifier)
 	require.Equal(t, 1, r.tally.openCount)
-	require.Len(t, r.tally.replaceFailed(nil, nil, false), 4)
+	require.Len(t, r.tally.replaceFailed(nil, false), 4)
 }

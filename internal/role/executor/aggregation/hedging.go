@@ -1,6 +1,7 @@
 package aggregation
 
 import (
+	"math"
 	"time"
 
 	"github.com/remint/remint/internal/ledger/scheduling"
@@ -12,12 +13,12 @@ import (
 const (
 	// Below maxBaseStageLoad, spare checks fill the base stage. Below maxSpareLoad, they let a chunk pass without one verifier.
 	maxBaseStageLoad, maxSpareLoad = 0.15, 0.4
-	// The hedges of a result may raise the load to maxHedgedLoad, and at most double its checks.
+	// Hedges and pulls may raise the load to maxHedgedLoad, and at most double the checks.
 	maxHedgedLoad = 0.7
-	// One round of hedges spends at most maxRoundShare of the remaining budget, because a hedge can be slow too.
+	// One round spends at most maxRoundShare of the remaining budget, because a hedge can be slow too.
 	maxRoundShare = 2.0 / 3
-	// A round for the missing checks has the square of the waited share, divided by roundShareDivisor. The last few
-	// are therefore replaced early, and many only after a long wait.
+	// A round has the square of the waited share, divided by roundShareDivisor. The last few checks are therefore
+	// replaced early, and many only after a long wait.
 	roundShareDivisor = 3
 )
 
@@ -33,57 +34,59 @@ func (a *Aggregator) CountPushed(assignment *sampling.Assignment) int {
 	return scheduling.CountPlanned(assignment)
 }
 
-// computeHeadroom returns the share of the planned checks that hedges may add at load.
+// computeHeadroom returns the share of the needed checks that a result may add at load.
 func computeHeadroom(load float64) float64 { return min(max(maxHedgedLoad/load-1, 0), 1) }
 
-// hedger chooses the hedges of one result that only shorten its wait. A result waits for its slowest chunk, so a round
-// replaces either all of a set of checks or none. It has no clock.
-type hedger struct {
+// budget bounds what one result adds for peers that are only late: the hedges for their checks, and the pulls of their
+// queued pushes. A backlog lowers it twice: it raises the load, and lengthens the allowance. It has no clock.
+type budget struct {
 	spentCount int
 	// nextRoundAt is the earliest time at which the missing checks are replaced again.
 	nextRoundAt time.Time
 }
 
-// spend charges count checks if they are within share of the budget that remains at load, and reports whether it did.
-func (h *hedger) spend(count, plannedCount int, load, share float64) bool {
-	budget := float64(plannedCount) * computeHeadroom(load)
-	if count == 0 || float64(count) > min(share, maxRoundShare)*(budget-float64(h.spentCount)) {
+// spend charges count checks or pulls of t if it can afford them after waitedShare allowances, and reports whether it did.
+func (b *budget) spend(count int, t *tally, load, waitedShare float64) bool {
+	total := float64(t.neededCount) * computeHeadroom(load)
+	if count == 0 || float64(count) > min(waitedShare*waitedShare/roundShareDivisor, maxRoundShare)*(total-float64(b.spentCount)) {
 		return false
 	}
-	h.spentCount += count
+	b.spentCount += count
 	return true
 }
 
-// chooseHedges returns the hedges of t, and counts them as asked.
-func (h *hedger) chooseHedges(now time.Time, t *tally, d *deadlines, a *assessment) (hedges []check) {
-	avoided := a.failed.Union(a.onProbation).Union(a.slow)
+// chooseHedges returns the hedges of t, and counts them as asked. A result waits for its slowest chunk, so a round
+// replaces either all of a set of checks or none.
+func (b *budget) chooseHedges(now time.Time, t *tally, d *deadlines, a *assessment) (hedges []check) {
+	avoided := a.failed.Union(a.slow)
 	if a.slow != nil {
 		round := t.listHedges(func(*chunkTally) bitmap.Bitmap { return avoided })
-		if h.spend(t.countUnpushed(round), d.all.plannedCount, a.reference.load, maxRoundShare) {
+		if b.spend(t.countUnpushed(round), t, a.reference.load, math.Inf(1)) {
 			hedges = t.markAsked(round)
 		}
 	}
 	waitedShare := d.getWaitedShare(now)
-	if waitedShare <= 0 || now.Before(h.nextRoundAt) {
+	if waitedShare <= 0 || now.Before(b.nextRoundAt) {
 		return hedges
 	}
+	avoided = avoided.Union(a.late)
 	round := t.listHedges(func(chunk *chunkTally) bitmap.Bitmap { return avoided.Union(chunk.asked).Union(chunk.spares) })
-	if h.spend(len(round), d.all.plannedCount, a.reference.load, waitedShare*waitedShare/roundShareDivisor) {
-		h.nextRoundAt = now.Add(d.all.allowance)
+	if b.spend(len(round), t, a.reference.load, waitedShare) {
+		b.nextRoundAt = now.Add(d.getAllowance())
 		hedges = append(hedges, t.markAsked(round)...)
 	}
 	return hedges
 }
 
 // hedge asks further verifiers for the chunks of target: those that it needs in place of failed ones, and then those
-// that its hedger chooses. It pushes to the verifiers that this executor supplies, and expects the other executors
+// that its budget affords. It pushes to the verifiers that this executor supplies, and expects the other executors
 // to do the same.
 func (a *Aggregator) hedge(target *aggregation, isLastResort bool) {
 	if !target.needsApprovals() {
 		return
 	}
-	now, added := a.clock.getTime(), target.tally.replaceFailed(a.assessment.failed, a.assessment.onProbation, isLastResort)
-	added = append(added, target.hedger.chooseHedges(now, target.tally, target.deadlines, &a.assessment)...)
+	now, added := a.clock.getTime(), target.tally.replaceFailed(a.assessment.failed, isLastResort)
+	added = append(added, target.budget.chooseHedges(now, target.tally, target.deadlines, &a.assessment)...)
 	recipients := make([][]peer.ID, len(target.Tickets))
 	for _, c := range added {
 		target.deadlines.addHedge(now, c)

@@ -40,7 +40,7 @@ func (r *testResult) splitPlanned(chunkCount int) (firsts, others []check) {
 }
 
 // findRound returns the time and the size of the first round of hedges from fromMs to 2 s, or zeros.
-func (r *testResult) findRound(h *hedger, fromMs int, a assessment) (roundMs, hedgeCount int) {
+func (r *testResult) findRound(h *budget, fromMs int, a assessment) (roundMs, hedgeCount int) {
 	for nowMs := fromMs; nowMs < 2000; nowMs += 5 {
 		if hedges := h.chooseHedges(afterMs(nowMs), r.tally, r.deadlines, &a); hedges != nil {
 			return nowMs, len(hedges)
@@ -69,13 +69,13 @@ func TestMissingChecksAreReplacedTogetherAndLaterIfTheyCostMore(t *testing.T) {
 		r := newLargeResult(20, 0)
 		_, others := r.splitPlanned(c.missingCount)
 		r.approve(25, others) // The allowance is 100 ms.
-		roundMs, hedgeCount := r.findRound(&hedger{}, 0, makeAssessment(c.load))
+		roundMs, hedgeCount := r.findRound(&budget{}, 0, makeAssessment(c.load))
 		require.Equal(t, [2]int{c.roundMs, c.expectedCount}, [2]int{roundMs, hedgeCount}, "%+v", c)
 	}
 }
 
 func TestUnansweredHedgesAreReplacedWithinOneBudget(t *testing.T) {
-	r, h := newLargeResult(20, 0), &hedger{}
+	r, h := newLargeResult(20, 0), &budget{}
 	_, others := r.splitPlanned(1)
 	r.approve(25, others)
 	var roundTimes []int
@@ -90,10 +90,10 @@ func TestUnansweredHedgesAreReplacedWithinOneBudget(t *testing.T) {
 func TestLateSupplierCausesNoHedge(t *testing.T) {
 	r := newLargeResult(20, minCohortSize)
 	r.approve(25, r.planned[minCohortSize:])
-	_, hedgeCount := r.findRound(&hedger{}, 0, makeAssessment(0))
+	_, hedgeCount := r.findRound(&budget{}, 0, makeAssessment(0))
 	require.Zero(t, hedgeCount)
 	r.approve(300, r.planned[1:minCohortSize])
-	roundMs, _ := r.findRound(&hedger{}, 300, makeAssessment(0))
+	roundMs, _ := r.findRound(&budget{}, 300, makeAssessment(0))
 	require.Equal(t, 320, roundMs)
 }
 
@@ -107,6 +107,6 @@ func TestSlowVerifiersAreReplacedAtTheDrawUnlessSparesCoverThem(t *testing.T) {
 		for _, first := range firsts {
 			a.slow.Set(first.verifier)
 		}
-		require.Len(t, (&hedger{}).chooseHedges(startTime, r.tally, r.deadlines, &a), c.expectedCount, "%+v", c)
+		require.Len(t, (&budget{}).chooseHedges(startTime, r.tally, r.deadlines, &a), c.expectedCount, "%+v", c)
 	}
 }

@@ -30,7 +30,7 @@ func newMetrics(env node.Env) *metrics {
 }
 
 func (m *metrics) recordAssessment(a assessment) {
-	m.flagged.Set(float64(a.failed.Count()))
+	m.flagged.Set(float64(a.failed.Union(a.ejected).Without(a.convicted).Count()))
 	m.resting.Set(float64(a.restingCount))
 	m.load.Set(a.reference.load)
 }

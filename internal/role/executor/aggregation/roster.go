@@ -13,30 +13,34 @@ import (
 )
 
 const (
-	// A backlog of up to maxBacklogIntervals report intervals falls at most maxDrainRate times as fast as time passes.
-	// The delay of a late check would otherwise end with the next report of a verifier that claims none.
-	maxBacklogIntervals, maxDrainRate = 20, 2
+	// A report is overdue after overduePercent of its announced gap, and its verifier silent silenceMargins margins later.
+	// A backlog delays both, to at most maxOverdueIntervals report intervals.
+	overduePercent, silenceMargins, maxOverdueIntervals = 180, 5, 5
+	// Overdue verifiers are silent at once if they are over 1/outageDivisor of all.
+	outageDivisor = 8
 	// The load follows the median check of about delayResultCount results.
 	delayResultCount = 4
 	// The lowest weights may displace 1/reserveDivisor of the verifiers from the f that a block can demote.
 	reserveDivisor = 48
+	// A late check ejects a verifier whose slowdown exceeds maxLateSlowdown.
+	maxLateSlowdown = 2.5
 	// The first ejection lasts minEjection, and each further one ejectionFactor times as long.
-	minEjection, maxEjection, ejectionFactor = 4 * time.Second, 64 * time.Second, 4
+	minEjection, maxEjection, ejectionFactor = time.Second, 64 * time.Second, 4
 )
 
 type verifierRecord struct {
-	heartbeat
 	speed
 	progress
-	// suspendedUntil is shortly after the verifier has answered all checks that it missed because of earlier ones.
-	suspendedUntil time.Time
-	// isOnProbation holds from an ejection until the first approval after it without a long backlog.
-	isOnProbation bool
+	// lateness and idleTime are the longest delay and idleTime of the verifier's late checks at the last review.
+	lateness, idleTime time.Duration
+	// workTime sums the reported durations of its approved checks.
+	workTime  time.Duration
+	ejectedAt time.Time
 	// The other fields are from the latest report.
-	reportedAt     time.Time
-	routes         []protocol.ExecutorRoute
-	busyPercent    uint8
-	check, backlog time.Duration
+	overdueAt, silentAt time.Time
+	routes              []protocol.ExecutorRoute
+	busyPercent         uint8
+	check, backlog      time.Duration
 }
 
 // progress is the latest approval of a verifier.
@@ -59,15 +63,19 @@ type roster struct {
 	executorCount int
 	records       []verifierRecord
 	ejections     *selector.Selector[int]
-	// faulty holds the verifiers that sent an invalid signature.
-	faulty bitmap.Bitmap
+	onEject       func()
+	// faulty holds the verifiers that sent an invalid signature, and stopped those of the last review.
+	faulty, stopped bitmap.Bitmap
 	// medianDelay averages the median checks of the latest results.
 	medianDelay time.Duration
+	// Until outageUntil, an overdue verifier is silent.
+	outageUntil time.Time
 }
 
-func newRoster(committee *protocol.Committee, now time.Time) *roster {
+func newRoster(committee *protocol.Committee, now time.Time, onEject func()) *roster {
 	r := &roster{
 		interval:      scheduling.GetReportInterval(committee),
+		onEject:       onEject,
 		executorCount: len(committee.Executors),
 		records:       make([]verifierRecord, len(committee.Verifiers)),
 		ejections: selector.New(selector.Config[int]{
@@ -82,7 +90,6 @@ func newRoster(committee *protocol.Committee, now time.Time) *roster {
 			report.Routes = append(report.Routes, protocol.ExecutorRoute{Executor: executor})
 		}
 		r.recordReport(now, verifier, report)
-		r.records[verifier].dueAt = time.Time{} // The wait for a connection is no delay of a report.
 	}
 	return r
 }
@@ -94,89 +101,127 @@ func (r *roster) recordReport(now time.Time, verifier int, report *protocol.Veri
 		return
 	}
 	record := &r.records[verifier]
-	record.recordReport(now, scheduling.GetReportGap(r.interval, report), r.interval)
+	gap := scheduling.GetReportGap(r.interval, report)
+	// Behind a backlog, a later detection costs little, and a wrong one much.
+	record.overdueAt = now.Add(max(gap*overduePercent/100, min(2*r.medianDelay, maxOverdueIntervals*r.interval)))
+	record.silentAt = record.overdueAt.Add(silenceMargins * r.interval / marginDivisor)
 	record.routes, record.busyPercent = report.Routes, min(report.BusyPercent, 100)
-	record.check = time.Duration(report.CheckMs) * time.Millisecond
-	drained := maxDrainRate * min(now.Sub(record.reportedAt), maxBacklogIntervals*r.interval)
-	remaining := min(record.backlog, maxBacklogIntervals*r.interval) - drained
-	record.backlog, record.reportedAt = max(time.Duration(report.BacklogMs)*time.Millisecond, remaining), now
+	record.check, record.backlog = time.Duration(report.CheckMs)*time.Millisecond, time.Duration(report.BacklogMs)*time.Millisecond
 }
 
-// recordApproval notes that verifier has approved a check at height.
+// recordApproval notes that verifier has approved a check at height. A check that is late without a backlog counts as a
+// slow one, whatever the verifier reports.
 func (r *roster) recordApproval(now time.Time, verifier int, height uint64, typical reference) {
 	record := &r.records[verifier]
-	record.progress = progress{height, now}
-	record.addSample(now, record.check, typical)
-	record.isOnProbation = record.isOnProbation && (r.ejections.IsEjected(now, verifier) || record.backlog > r.interval)
+	record.progress, record.workTime = progress{height, now}, record.workTime+record.check
+	// While most checks wait longer than they run, the cause of an idle time is probably a queued push.
+	idleTime := time.Duration(float64(record.idleTime) / max(typical.computeRatio(typical.delay), 1))
+	record.addSample(now, max(record.check, idleTime), typical)
+	if idleTime > 2*record.check && record.getSlowdown(now) > maxLateSlowdown {
+		r.eject(now, verifier)
+	}
 }
 
 func (r *roster) addMedianDelay(delay time.Duration) {
 	r.medianDelay += (delay - r.medianDelay) / delayResultCount
 }
 
-// eject reports whether it has started an ejection of verifier.
-func (r *roster) eject(now time.Time, verifier int) bool {
-	isNew := !r.ejections.IsEjected(now, verifier)
+// eject lets verifier return with a low weight, unless its first failure looks like a crash.
+func (r *roster) eject(now time.Time, verifier int) {
+	if r.ejections.IsEjected(now, verifier) {
+		return
+	}
 	r.ejections.Eject(now, verifier)
-	r.records[verifier].isOnProbation = true
-	return isNew
+	record, duration := &r.records[verifier], r.ejections.GetRemainingEjection(now, verifier)
+	if record.ejectedAt = now; duration > minEjection || now.Before(record.overdueAt) {
+		record.resetForReturn(now, duration)
+	}
+	r.onEject()
 }
 
 // assessment is the state of the verifiers at one time. It is read-only.
 type assessment struct {
-	// failed holds the silent, the suspended, the ejected and the faulty verifiers.
-	silent, failed bitmap.Bitmap
-	// onProbation holds the others that are on probation. They get checks, but no chunk counts on them.
-	onProbation bitmap.Bitmap
-	reference   reference
-	// weights is 0 for the failed verifiers, and positive for all others.
+	// failed holds the silent, the stopped, the faulty and the convicted verifiers, and the ejected ones that have
+	// approved nothing since.
+	silent, convicted, ejected, failed bitmap.Bitmap
+	// slow holds the others whose checks will probably be late: they are overdue, or their weight is at most
+	// maxSlowWeight. late holds those that have a late check.
+	slow, late bitmap.Bitmap
+	reference  reference
+	// weights is 0 for the failed and the ejected verifiers, and positive for all others.
 	weights []int
 	// restingCount is the mean number of the others that rest in a block.
 	restingCount int
-	// slow holds the verifiers of a positive weight up to maxSlowWeight, whose checks will probably be late.
-	slow bitmap.Bitmap
 }
 
-// assess finds nobody silent while most verifiers are, because the cause is then probably this executor.
-func (r *roster) assess(now time.Time, demoted bitmap.Bitmap) (a assessment) {
-	var busyPercents []int
-	var checks, backlogs []time.Duration
+// findSilent returns the silent verifiers, and the others whose report is overdue. One overdue report means little,
+// because saturated machines are often late. Many at once are an outage, and then all count as silent. It finds nobody
+// while most reports are overdue, because the cause is then probably this executor.
+func (r *roster) findSilent(now time.Time) (silent, overdue bitmap.Bitmap) {
 	for verifier := range r.records {
 		switch record := &r.records[verifier]; {
 		case now.After(record.silentAt):
-			a.silent.Set(verifier)
-		case r.ejections.IsEjected(now, verifier) || r.faulty.Has(verifier) || now.Before(record.suspendedUntil):
-			a.failed.Set(verifier)
-		default:
-			busyPercents, backlogs = append(busyPercents, int(record.busyPercent)), append(backlogs, record.backlog)
-			if record.isOnProbation {
-				a.onProbation.Set(verifier)
-			}
-			if record.check > 0 {
-				checks = append(checks, record.check)
-			}
+			silent.Set(verifier)
+		case now.After(record.overdueAt):
+			overdue.Set(verifier)
 		}
 	}
-	if 2*a.silent.Count() > len(r.records) {
-		a.silent = nil
+	if 2*silent.Union(overdue).Count() > len(r.records) {
+		return nil, nil
 	}
-	a.failed = a.failed.Union(a.silent)
-	load := r.computeLoad(computeTrimmedMean(busyPercents), len(r.records)-demoted.Count(), len(r.records)-a.failed.Count())
+	if overdue.Count() > max(len(r.records)/outageDivisor, 1) {
+		r.outageUntil = now.Add(r.interval) // The reports that were due next may fail too.
+	}
+	if !now.Before(r.outageUntil) {
+		return silent, overdue
+	}
+	for verifier := range overdue.All() {
+		r.records[verifier].silentAt = r.records[verifier].overdueAt
+	}
+	return silent.Union(overdue), nil
+}
+
+// assess is called once per tick, with the state of the highest finalized block.
+func (r *roster) assess(now time.Time, chainState *protocol.ChainState) (a assessment) {
+	a.silent, a.slow = r.findSilent(now)
+	a.convicted = chainState.ConvictedVerifiers
+	a.failed = a.silent.Union(a.convicted).Union(r.faulty).Union(r.stopped)
+	var busyPercents []int
+	var checks, backlogs []time.Duration
+	for verifier := range r.records {
+		record := &r.records[verifier]
+		if a.failed.Has(verifier) {
+			continue
+		}
+		if r.ejections.IsEjected(now, verifier) {
+			a.ejected.Set(verifier)
+			if record.approvedAt.Before(record.ejectedAt) {
+				a.failed.Set(verifier)
+			}
+			continue
+		}
+		busyPercents, backlogs = append(busyPercents, int(record.busyPercent)), append(backlogs, record.backlog)
+		if record.check > 0 {
+			checks = append(checks, record.check)
+		}
+	}
+	load := r.computeLoad(computeTrimmedMean(busyPercents), len(r.records)-chainState.Demoted.Count(), len(busyPercents))
 	a.reference = reference{r.interval, computeTrimmedMean(checks), computeTrimmedMean(backlogs), r.medianDelay, load}
 	a.weights = make([]int, len(r.records))
 	for verifier := range r.records {
-		if record := &r.records[verifier]; !a.failed.Has(verifier) {
-			a.weights[verifier] = a.reference.computeWeight(record.getSlowdown(now), record.backlog)
-			if record.isOnProbation { // Each of its checks costs a hedge.
-				a.weights[verifier] = min(a.weights[verifier], max(int(protocol.FullWeight*computeHeadroom(load)), 1))
-			}
+		if record := &r.records[verifier]; !a.failed.Has(verifier) && !a.ejected.Has(verifier) {
+			a.weights[verifier] = a.reference.computeWeight(record.getSlowdown(now), max(record.backlog, record.lateness))
 			if a.weights[verifier] <= maxSlowWeight {
 				a.slow.Set(verifier)
+			}
+			if record.lateness > 0 {
+				a.late.Set(verifier)
 			}
 			a.restingCount += protocol.FullWeight - a.weights[verifier]
 		}
 	}
 	a.restingCount /= protocol.FullWeight
+	a.slow = a.slow.Union(a.ejected).Without(a.failed)
 	return a
 }
 
@@ -202,14 +247,15 @@ func computeTrimmedMean[T int | time.Duration](values []T) (sum T) {
 	return sum / T(max(len(middle), 1))
 }
 
-// selectWeights returns the weights to report. At most f are 0: those of the silent verifiers, and then of the
-// otherwise failed by the remaining time of their ejection. A few of the f are reserved for resting, or the slowest
+// selectWeights returns the weights to report. At most f are 0: those of the convicted and the silent verifiers, and then
+// of the otherwise failed by the remaining time of their ejection. A few of the f are reserved for resting, or the slowest
 // machine would bound the rate while f have failed. Executors hedge at the draw for the failed verifiers beyond that.
 func (r *roster) selectWeights(now time.Time, a assessment) []int {
-	ejected := slices.Collect(a.failed.Without(a.silent).All())
+	ejected := slices.Collect(a.failed.Union(a.ejected).Without(a.silent).Without(a.convicted).All())
 	r.ejections.Rank(now, ejected)
 	slices.Reverse(ejected)
-	failed, weights := slices.Concat(slices.Collect(a.silent.All()), ejected), slices.Clone(a.weights)
+	failed := slices.Concat(slices.Collect(a.convicted.All()), slices.Collect(a.silent.Without(a.convicted).All()), ejected)
+	weights := slices.Clone(a.weights)
 	maxCount := peer.ComputeFaultBound(len(r.records)) - min(a.restingCount, len(r.records)/reserveDivisor)
 	for _, verifier := range failed[min(len(failed), maxCount):] {
 		weights[verifier] = protocol.FullWeight

@@ -18,7 +18,7 @@ func afterMs(milliseconds int) time.Time {
 	return startTime.Add(time.Duration(milliseconds) * time.Millisecond)
 }
 
-func newTestRoster(t *testing.T) *roster { return newRoster(newTestCommittee(t), startTime) }
+func newTestRoster(t *testing.T) *roster { return newRoster(newTestCommittee(t), startTime, func() {}) }
 
 func newTestCommittee(t *testing.T) *protocol.Committee {
 	size := devkeys.Size{Clusters: 1, ClusterSize: 1, Consensus: 1, Executors: 1, Verifiers: verifierCount}
@@ -36,16 +36,40 @@ func (r *roster) reportFrom(now time.Time, firstVerifier int, report protocol.Ve
 	}
 }
 
-func (r *roster) getLoad(now time.Time) float64 { return r.assess(now, nil).reference.load }
+func (r *roster) getLoad(now time.Time) float64 {
+	return r.assess(now, &protocol.ChainState{}).reference.load
+}
 
 func TestSilenceFollowsTheAnnouncedGap(t *testing.T) {
 	r := newTestRoster(t)
 	r.reportFrom(startTime, 0, protocol.VerifierReport{IsFrequent: true})
 	r.reportFrom(startTime, 1, protocol.VerifierReport{})
-	r.reportFrom(afterMs(100), 2, protocol.VerifierReport{})
-	for nowMs, expected := range map[int]bitmap.Bitmap{100: nil, 110: bitmap.New(0), 370: bitmap.New(0, 1), 470: nil} {
-		require.Equal(t, expected, r.assess(afterMs(nowMs), nil).silent, "nowMs=%d", nowMs)
+	r.reportFrom(afterMs(300), 2, protocol.VerifierReport{})
+	for nowMs, expected := range map[int][2]bitmap.Bitmap{
+		100: {}, 110: {nil, bitmap.New(0)}, 370: {bitmap.New(0), bitmap.New(1)}, 620: {bitmap.New(0, 1), nil}, 670: {},
+	} {
+		silent, overdue := r.findSilent(afterMs(nowMs))
+		require.Equal(t, expected, [2]bitmap.Bitmap{silent, overdue}, "nowMs=%d", nowMs)
 	}
+}
+
+// countSilent returns the number of silent verifiers, 110 ms after the first overdueCount have sent their last report.
+func (r *roster) countSilent(nowMs, overdueCount int) int {
+	r.reportFrom(afterMs(nowMs-110), 0, protocol.VerifierReport{IsFrequent: true})
+	r.reportFrom(afterMs(nowMs), overdueCount, protocol.VerifierReport{IsFrequent: true})
+	silent, _ := r.findSilent(afterMs(nowMs))
+	return silent.Count()
+}
+
+func TestManyOverdueVerifiersAreSilentAtOnce(t *testing.T) {
+	require.Zero(t, newTestRoster(t).countSilent(0, verifierCount/outageDivisor))
+	require.Equal(t, verifierCount/4, newTestRoster(t).countSilent(0, verifierCount/4))
+}
+
+func TestBacklogDelaysSilence(t *testing.T) {
+	r := newTestRoster(t)
+	r.medianDelay = 100 * time.Millisecond
+	require.Zero(t, r.countSilent(0, verifierCount/4))
 }
 
 func TestReportWithUnknownExecutorsIsIgnored(t *testing.T) {
@@ -72,16 +96,18 @@ func TestIdleMajorityDoesNotHideSaturatedMachines(t *testing.T) {
 	require.Greater(t, r.getLoad(startTime), maxSpareLoad)
 }
 
-func TestWithdrawnBacklogStillLowersTheWeight(t *testing.T) {
-	r, last := newTestRoster(t), verifierCount-1
-	getWeight := func(nowMs int) int {
-		r.reportFrom(afterMs(nowMs), 0, protocol.VerifierReport{})
-		return r.assess(afterMs(nowMs), nil).weights[last]
+func TestLateChecksLowerTheWeightAndThenEjectWhateverIsReported(t *testing.T) {
+	r, typical := newTestRoster(t), reference{interval: 200 * time.Millisecond, check: 30 * time.Millisecond}
+	r.reportFrom(startTime, 0, protocol.VerifierReport{BusyPercent: 50, CheckMs: 30})
+	var weights []int
+	for index := range maxSampleCount + 10 {
+		if index >= maxSampleCount {
+			r.records[0].idleTime = 300 * time.Millisecond
+		}
+		r.recordApproval(startTime, 0, 1, typical)
+		weights = append(weights, r.assess(startTime, &protocol.ChainState{}).weights[0])
 	}
-	r.reportFrom(startTime, last, protocol.VerifierReport{BacklogMs: 60_000})
-	require.Equal(t, 1, getWeight(1))
-	require.Equal(t, 1, getWeight(400))
-	require.Equal(t, protocol.FullWeight, getWeight(2000))
+	require.Equal(t, []int{16, 16, 16, 13, 10, 9, 7, 6, 5, 5, 0}, weights[maxSampleCount-1:])
 }
 
 func TestLateMedianRaisesTheLoadUnlessChecksAreRare(t *testing.T) {
@@ -104,58 +130,58 @@ func TestSilentQuarterRaisesTheLoadBeforeItsChecksArrive(t *testing.T) {
 func TestDemotedQuarterRaisesTheLoadOnlyThroughTheReports(t *testing.T) {
 	r := newTestRoster(t)
 	r.reportFrom(afterMs(300), verifierCount/4, protocol.VerifierReport{BusyPercent: 64})
-	silent := r.assess(afterMs(400), nil).silent
-	require.InDelta(t, 0.64, r.assess(afterMs(400), silent).reference.load, 0.001)
+	silent := r.assess(afterMs(400), &protocol.ChainState{}).silent
+	require.InDelta(t, 0.64, r.assess(afterMs(400), &protocol.ChainState{Demoted: silent}).reference.load, 0.001)
 }
 
 func TestOnlyAVerifierOfAQuarterWeightOrLessIsSlow(t *testing.T) {
 	r := newTestRoster(t)
 	r.reportFrom(startTime, 0, protocol.VerifierReport{BusyPercent: 50})
 	r.records[0].backlog, r.records[1].backlog, r.records[2].backlog = 130*time.Millisecond, 150*time.Millisecond, time.Minute
-	r.records[3].suspendedUntil = afterMs(1)
-	a := r.assess(startTime, nil)
+	r.stopped.Set(3)
+	a := r.assess(startTime, &protocol.ChainState{})
 	require.Equal(t, []int{5, 4, 1, 0, protocol.FullWeight}, a.weights[:5])
 	require.Equal(t, bitmap.New(1, 2), a.slow)
 }
 
 func TestEachEjectionIsLongerThanThePreviousOne(t *testing.T) {
 	r, now := newTestRoster(t), startTime
-	for _, expected := range []time.Duration{minEjection, ejectionFactor * minEjection, maxEjection} {
-		require.True(t, r.eject(now, 0))
-		require.False(t, r.eject(now, 0))
+	for _, expected := range []time.Duration{minEjection, 4 * minEjection, 16 * minEjection, maxEjection, maxEjection} {
+		r.eject(now, 0)
+		r.eject(now, 0)
 		require.Equal(t, expected, r.ejections.GetRemainingEjection(now, 0))
 		now = now.Add(expected)
 	}
 }
 
-func TestProbationLastsUntilAnApprovalWithoutABacklog(t *testing.T) {
-	for busyPercent, expectedWeight := range map[uint8]int{20: protocol.FullWeight, 90: 1} {
-		r, now := newTestRoster(t), startTime.Add(minEjection)
-		r.eject(startTime, 0)
-		r.recordApproval(afterMs(1000), 0, 1, reference{})
-		r.reportFrom(now, 0, protocol.VerifierReport{BusyPercent: busyPercent})
-		require.Equal(t, expectedWeight, r.assess(now, nil).weights[0])
-		r.records[0].backlog = time.Second
-		r.recordApproval(now, 0, 2, reference{})
-		require.Equal(t, bitmap.New(0), r.assess(now, nil).onProbation)
-		r.records[0].backlog = 0
-		r.recordApproval(now, 0, 3, reference{})
-		require.Nil(t, r.assess(now, nil).onProbation)
+func TestEjectedVerifierReturnsWithALowWeight(t *testing.T) {
+	r := newTestRoster(t)
+	r.eject(startTime, 0)
+	assess := func(nowMs int) assessment {
+		r.reportFrom(afterMs(nowMs), 0, protocol.VerifierReport{BusyPercent: 90, CheckMs: 30})
+		return r.assess(afterMs(nowMs), &protocol.ChainState{})
 	}
+	require.Equal(t, bitmap.New(0), assess(500).failed)
+	r.recordApproval(afterMs(500), 0, 1, assess(500).reference)
+	a := assess(999)
+	require.Equal(t, []any{0, 0, 1}, []any{a.weights[0], a.failed.Count(), a.slow.Count()}, "its checks are hedged beyond the budget")
+	require.Equal(t, 2, assess(1000).weights[0])
+	require.LessOrEqual(t, assess(2500).weights[0], maxSlowWeight)
+	require.Equal(t, protocol.FullWeight, assess(15_000).weights[0])
 }
 
 func TestVerifiersThatAreEjectedTogetherAgainReturnOneByOne(t *testing.T) {
 	r, now := newTestRoster(t), startTime.Add(minEjection)
-	for verifier, expectedSeconds := range map[int]float64{0: 16, verifierCount / 4: 20, verifierCount / 2: 24} {
+	for verifier, expectedSeconds := range map[int]float64{0: 4, verifierCount / 4: 5, verifierCount / 2: 6} {
 		r.eject(startTime, verifier)
-		require.True(t, r.eject(now, verifier), "the first ejection has no jitter")
+		r.eject(now, verifier) // The first ejection has no jitter.
 		require.Equal(t, expectedSeconds, r.ejections.GetRemainingEjection(now, verifier).Seconds())
 	}
 }
 
 // listFailed returns the verifiers that a report at now gives weight 0.
 func (r *roster) listFailed(now time.Time) (failed bitmap.Bitmap) {
-	for verifier, weight := range r.selectWeights(now, r.assess(now, nil)) {
+	for verifier, weight := range r.selectWeights(now, r.assess(now, &protocol.ChainState{})) {
 		if weight == 0 {
 			failed.Set(verifier)
 		}
@@ -179,4 +205,12 @@ func TestLowWeightsDisplaceAFewFailedVerifiers(t *testing.T) {
 	require.Equal(t, 31, r.listFailed(now).Count())
 	r.reportFrom(now, verifierCount-8, protocol.VerifierReport{BacklogMs: 5000})
 	require.Equal(t, 29, r.listFailed(now).Count())
+}
+
+func TestLowWeightsDisplaceFailedVerifiersBesideConvictedOnes(t *testing.T) {
+	r, now := newTestRoster(t), afterMs(1000)
+	r.reportFrom(now, 29, protocol.VerifierReport{})
+	r.reportFrom(now, verifierCount-8, protocol.VerifierReport{BacklogMs: 5000})
+	weights := r.selectWeights(now, r.assess(now, &protocol.ChainState{ConvictedVerifiers: bitmap.New(40, 41)}))
+	require.Equal(t, []int{0, protocol.FullWeight, protocol.FullWeight, 0, 0}, []int{weights[26], weights[27], weights[28], weights[40], weights[41]})
 }

@@ -55,7 +55,7 @@ func (a *Aggregator) repeatIfStalled(now time.Time, sealedHeight uint64) {
 		count = min(len(stalled), repeatedResultCount)
 	}
 	for _, target := range stalled[:count] {
-		target.deadlines.all.handleStall(now)
+		target.deadlines.all.updateMedian(now, 4) // Most of a small sample may be faulty.
 		if target.sums != nil {
 			a.env.Send(target.sums, a.consensus...)
 		}

@@ -28,8 +28,9 @@ type chunkTally struct {
 type tally struct {
 	assignment *sampling.Assignment
 	chunks     []chunkTally
-	// openCount is the number of chunks that have not passed.
-	openCount int
+	// openCount is the number of chunks that have not passed, and neededCount that of the planned checks and of those
+	// in place of failed verifiers.
+	openCount, neededCount int
 }
 
 // check names one verifier's check of one chunk.
@@ -48,6 +49,7 @@ func newTally(assignment *sampling.Assignment, chunkCount, pushedCount int) (t *
 			}
 		}
 	}
+	t.neededCount = len(planned)
 	return t, planned
 }
 
@@ -101,25 +103,21 @@ func (t *tally) removeApprover(verifier int) {
 	}
 }
 
-// replaceFailed returns the unasked checks with which each chunk can pass without the verifiers in failed, and if
-// possible without those in onProbation. It counts them as asked. If a chunk cannot pass, it asks every verifier only
-// with isLastResort.
-func (t *tally) replaceFailed(failed, onProbation bitmap.Bitmap, isLastResort bool) (added []check) {
-	avoided := failed.Union(onProbation)
+// replaceFailed returns the unasked checks with which each chunk can pass without the verifiers in failed, and counts
+// them as asked. If a chunk cannot pass, it asks every verifier only with isLastResort.
+func (t *tally) replaceFailed(failed bitmap.Bitmap, isLastResort bool) (added []check) {
 	for chunkIndex := range t.chunks {
 		chunk := &t.chunks[chunkIndex]
-		if chunk.hasPassed || avoided.Count() == 0 && chunk.missed == nil {
+		if chunk.hasPassed || failed.Count() == 0 && chunk.missed == nil {
 			continue
 		}
-		chosen := t.chooseVerifiers(chunkIndex, avoided)
-		if chosen == nil {
-			chosen = t.chooseVerifiers(chunkIndex, failed)
-		}
+		chosen := t.chooseVerifiers(chunkIndex, failed)
 		if chosen == nil && isLastResort {
 			chosen = t.assignment.GetSample(chunkIndex, len(t.assignment.Stages())-1)
 		}
 		added = t.appendUnasked(added, chunkIndex, chosen)
 	}
+	t.neededCount += len(added)
 	return t.markAsked(added)
 }
 

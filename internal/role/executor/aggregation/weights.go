@@ -20,6 +20,8 @@ const (
 	// interval, and at most maxBacklogTimeIntervals. Near the capacity it is thus well above the time from a report to
 	// the draw, or the weight would oscillate. An oscillation costs nothing while the others can take the work.
 	backlogDelays, maxBacklogTimeIntervals = 4, 4
+	// A verifier returns with returnSampleRate samples of returnSlowdown for each second of its ejection.
+	returnSampleRate, returnSlowdown = 2, 8
 	// The checks of a verifier of at most maxSlowWeight are hedged at the draw.
 	maxSlowWeight = protocol.FullWeight / 4
 )
@@ -31,17 +33,23 @@ type speed struct {
 }
 
 func (s *speed) getRetainedShare(now time.Time) float64 {
-	return math.Exp(-now.Sub(s.updatedAt).Seconds() / sampleLifetime.Seconds())
+	return math.Exp(-max(now.Sub(s.updatedAt), 0).Seconds() / sampleLifetime.Seconds())
 }
 
 // addSample records a check that took duration.
 func (s *speed) addSample(now time.Time, duration time.Duration, r reference) {
-	if r.check == 0 {
+	if r.check == 0 || now.Before(s.updatedAt) {
 		return
 	}
 	retained := min(s.getRetainedShare(now), (maxSampleCount-1)/max(s.count, 1))
 	s.sum = retained*s.sum + math.Log(r.computeRatio(duration))
 	s.count, s.updatedAt = retained*s.count+1, now
+}
+
+// resetForReturn makes the weight low after an ejection, so that no block waits for the verifier to miss again.
+func (s *speed) resetForReturn(now time.Time, ejection time.Duration) {
+	s.count = min(returnSampleRate*ejection.Seconds(), maxSampleCount)
+	s.sum, s.updatedAt = s.count*math.Log(returnSlowdown), now.Add(ejection)
 }
 
 // getSlowdown returns the mean ratio. It includes one sample of 1, so it returns to 1 without checks.

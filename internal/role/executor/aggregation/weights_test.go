@@ -20,12 +20,12 @@ func (r *roster) approveChecks(now time.Time, count int, makeReport func(verifie
 		r.recordReport(now, verifier, &report)
 	}
 	r.medianDelay = r.interval
-	reference := r.assess(now, nil).reference
+	reference := r.assess(now, &protocol.ChainState{}).reference
 	for index := range count * len(r.records) {
 		record := &r.records[index%len(r.records)]
 		record.addSample(now, record.check, reference)
 	}
-	return r.assess(now, nil)
+	return r.assess(now, &protocol.ChainState{})
 }
 
 // makeReports gives the first verifiers the reports in first, and all others checks of 35 ms without a backlog.

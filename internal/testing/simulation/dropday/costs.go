@@ -3,6 +3,7 @@
 package dropday
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/remint/remint/internal/ledger/execution"
@@ -45,7 +46,7 @@ func makeCosts(shape layout) *simulation.Costs {
 			return getByteScale(message, shape.scale) * byteCount
 		},
 		PerMessage: 45 * time.Microsecond, PerEvent: 8 * time.Microsecond, PerKilobyte: 4400 * time.Nanosecond,
-		MachineBitsPerSecond: 2.9e9, ConnectionBitsPerSecond: 0.4e9, MessageInterval: 70 * time.Microsecond,
+		MachineBitsPerSecond: cmp.Or(shape.linkBitsPerSecond, 2.9e9), ConnectionBitsPerSecond: 0.4e9, MessageInterval: 70 * time.Microsecond,
 	}
 }
 

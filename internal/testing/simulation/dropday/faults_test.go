@@ -22,20 +22,20 @@ func TestFaultsCauseNoRefusalAndBoundedDemotion(t *testing.T) {
 		}
 		require.GreaterOrEqual(t, slices.Max(demotedCounts), 15)
 	})
-	// The slowdown ends at second 2, and the ejections of 4 s that it caused end before the run.
+	// The slowdown ends at second 2, and the ejections that it caused end before the run.
 	t.Run("slowdown", func(t *testing.T) {
 		_, demotedCounts := runFaultScenario(t, "slowdown", 7*time.Second, 800*time.Millisecond)
 		require.Positive(t, slices.Max(demotedCounts), "demotedCounts=%v", demotedCounts)
 		require.Zero(t, demotedCounts[len(demotedCounts)-1], "demotedCounts=%v", demotedCounts)
 	})
-	// The outage stops 35 verifiers from second 1 to 3, and their ejections of 4 s end before the run.
+	// The outage stops 35 verifiers from second 1 to 3, and their ejections end before the run.
 	t.Run("outage", func(t *testing.T) {
 		report, demotedCounts := runFaultScenario(t, "outage", 7*time.Second, 1500*time.Millisecond)
 		require.Equal(t, 35, report.StoppedVerifiers.Count())
 		require.True(t, slices.ContainsFunc(report.Seconds, func(second Second) bool {
 			return report.StoppedVerifiers.Without(second.Demoted).Count() == 0
 		}), "no second has all stopped verifiers demoted: demotedCounts=%v", demotedCounts)
-		// At most 5 running verifiers are demoted. Only those of one frozen machine may have weight 0, while they are silent. An ejection would last for 4 s.
+		// At most 5 running verifiers are demoted. Only those of one frozen machine may have weight 0, while they are silent.
 		var previous bitmap.Bitmap
 		for index, second := range report.Seconds {
 			running := second.Demoted.Without(report.StoppedVerifiers)

@@ -29,6 +29,7 @@ func init() {
 	flag.Float64Var(&flagConfig.Noise.VerifierSpeed, "verifier-speed", 0, "use noisy machines, with verifiers this fast")
 	flag.Float64Var(&flagConfig.Noise.ExecutorSpeed, "executor-speed", 0, "use noisy machines, with executors this fast")
 	flag.IntVar(&flagConfig.Work, "work", 0, "iterations of the contract (default: those of the network)")
+	flag.Float64Var(&flagConfig.LinkBitsPerSecond, "link", 0, "bits per second of each machine (default: 2.9e9)")
 	flag.TextVar(&flagConfig.Labeling, "site-labels", topology.TrueLabels, "true, none, wrong or unique")
 	flag.Float64Var(&flagConfig.PacketLossRate, "loss", 0, "share of the packets that are lost")
 	flag.StringVar(

@@ -36,6 +36,7 @@ type layout struct {
 	size                  devkeys.Size
 	gateways, workersEach int
 	work, coreCount       int
+	linkBitsPerSecond     float64
 	// scale is the number of transactions for which a simulated one stands.
 	scale         int
 	machineCounts roleCounts

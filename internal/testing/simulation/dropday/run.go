@@ -43,8 +43,10 @@ type Config struct {
 	// VerifierCount, unless it is 0, replaces that of Network. The number of their machines changes in proportion.
 	VerifierCount int
 	// Work, unless it is 0, replaces the iterations of the contract.
-	Work  int
-	Noise Noise
+	Work int
+	// LinkBitsPerSecond, unless it is 0, replaces the bandwidth of each machine.
+	LinkBitsPerSecond float64
+	Noise             Noise
 	// Sites is nil for three sites 80 ms apart. Labeling selects what the nodes register.
 	Sites    *topology.Topology
 	Labeling topology.Labeling
@@ -86,7 +88,7 @@ func Run(config Config) (*Report, error) {
 		*machineCount = max(*machineCount*config.VerifierCount/shape.size.Verifiers, 1)
 		shape.size.Verifiers = config.VerifierCount
 	}
-	shape.work = cmp.Or(config.Work, shape.work)
+	shape.work, shape.linkBitsPerSecond = cmp.Or(config.Work, shape.work), config.LinkBitsPerSecond
 	shape.sites, shape.labeling = cmp.Or(config.Sites, topology.NewEquidistant(3, 80*time.Millisecond)), config.Labeling
 	credit.ConfigureModel(uint64(shape.scale))
 	executor.ConfigureModel(shape.scale)
