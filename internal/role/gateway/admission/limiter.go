@@ -14,19 +14,13 @@ const (
 	// congestionTime is the wait that shows a backlog, in the pipeline or in the queue. In overload, it is the
 	// timeout of the queue.
 	congestionTime = 500 * time.Millisecond
-	// boundedWait is the time in the queue and in the pipeline within which a full pipeline should seal what is admitted.
-	boundedWait = minTargetWait + congestionTime
 	// maxWait bounds the target wait and the time in the queue, however long a stall lasts.
 	maxWait = 5 * time.Second
 	// probeInterval is the period at which an overloaded gateway measures the latency.
 	probeInterval = 10 * time.Second
-	// In overload, transactions are admitted at no more than pacingGain times the measured rate.
-	pacingGain = 1.25
 	// Each verifier adds batchRatePerVerifier batches per second to Config.AssumedRate. Six gateways then assume
 	// about what verifiers with one core each can check.
 	batchRatePerVerifier = 1.0 / 16
-	// verifierBatchRate is about the batches per second that one core checks, and so what the smallest network seals.
-	verifierBatchRate = 10
 )
 
 // Config configures a Limiter.
@@ -83,9 +77,10 @@ type Limiter struct {
 	// refused or the backlog is gone.
 	queueAge time.Duration
 	// paceCredit is the number of transactions that the pace of an overload allows at pacedAt.
-	paceCredit float64
+	paceCredit          float64
+	excess, lastBacklog int
 	// Each of these is the last time of its event.
-	updatedAt, sampledAt, pacedAt, trimmedAt, targetMissedAt, refusedAt, stalledAt time.Time
+	updatedAt, sampledAt, pacedAt, trimmedAt, targetMissedAt, overloadedAt time.Time
 }
 
 // NewLimiter returns a limiter without transactions.
@@ -112,10 +107,10 @@ func (l *Limiter) Submit(now time.Time, request Request) {
 	freeCount := max(l.config.Window-l.queue.count, share-l.queue.countQueued(request.Client), 0)
 	if request.Count > freeCount {
 		queued.takenCount = request.Count - freeCount
-		l.refuseTaken(now, queued, l.queue.count)
+		l.refuseTaken(now, queued)
 	}
 	if queued.takenCount < request.Count {
-		l.queue.push(queued, l.isNewestFirst(now))
+		l.queue.push(queued, l.isOverloaded(now))
 		l.admitQueued(now)
 	}
 }
@@ -144,31 +139,6 @@ func (l *Limiter) Cancel(client string) {
 	}
 }
 
-// Update applies the calls of Complete, and admits and refuses queued transactions.
-func (l *Limiter) Update(now time.Time) {
-	l.estimator.isRefusalLikely = l.isNewestFirst(now)
-	if l.completedCount > 0 {
-		l.recordCompletions(now)
-	}
-	l.estimator.recordSeals(now.Sub(l.updatedAt).Abs(), l.sealedCount, l.getAge(now), l.getQueueDelay())
-	if l.isOverloaded(now) {
-		l.estimator.forgetStall()
-	}
-	if l.estimator.getStallTime() >= minStallTime {
-		l.stalledAt = now
-	}
-	l.updatedAt, l.sealedCount = now, 0
-	if l.getAge(now) > l.estimator.getTargetWait() {
-		l.targetMissedAt = now
-	}
-	l.admitQueued(now)
-	if now.Sub(l.trimmedAt).Abs() >= UpdateInterval/2 {
-		l.trimmedAt = now
-		l.admitBelowShare(now)
-		l.trimQueue(now)
-	}
-}
-
 func (l *Limiter) recordCompletions(now time.Time) {
 	l.ownTotal += l.completedCount
 	l.inFlightCount -= l.completedCount
@@ -191,15 +161,6 @@ func (l *Limiter) recordCompletions(now time.Time) {
 	}
 }
 
-func (l *Limiter) admitQueued(now time.Time) {
-	budget := l.GetLimit(now) - l.inFlightCount
-	if l.isOverloaded(now) && l.estimator.lastWait > l.estimator.latency+congestionTime/2 {
-		l.paceCredit -= float64(l.admitRequests(now, min(budget, l.refillPaceCredit(now)), math.MaxInt))
-	} else {
-		l.admitRequests(now, budget, math.MaxInt)
-	}
-}
-
 // admitBelowShare lets the clients below their share exceed the limit (I14). Turns in the queue do not protect them
 // from a client whose transactions stay in flight for long, because those free no slots.
 func (l *Limiter) admitBelowShare(now time.Time) {
@@ -215,7 +176,7 @@ func (l *Limiter) admitBelowShare(now time.Time) {
 // admitRequests admits queued transactions of the clients with less than share in flight, until their weight has
 // reached budget. It returns that weight.
 func (l *Limiter) admitRequests(now time.Time, budget, share int) int {
-	requests, weight := l.queue.take(budget, l.isNewestFirst(now), l.clientCounts, share)
+	requests, weight := l.queue.take(budget, l.isOverloaded(now), l.clientCounts, share)
 	if weight == 0 {
 		return 0
 	}
@@ -231,49 +192,6 @@ func (l *Limiter) admitRequests(now time.Time, budget, share int) int {
 	return weight
 }
 
-// refillPaceCredit returns how many transactions may be admitted now. The slots of a large seal, filled at
-// once, would become one large block, which leaves each stage idle while it is in another.
-func (l *Limiter) refillPaceCredit(now time.Time) int {
-	rate := pacingGain * l.getMeasuredRate()
-	l.paceCredit = min(l.paceCredit+rate*now.Sub(l.pacedAt).Abs().Seconds(), 2*rate*UpdateInterval.Seconds()+1)
-	l.pacedAt = now
-	return int(l.paceCredit)
-}
-
-// trimQueue refuses what the queue should no longer hold. The first refusal starts an overload.
-func (l *Limiter) trimQueue(now time.Time) {
-	timeout, maxCount := maxWait, l.config.Window
-	// Without congestion, the limit is about to rise.
-	if l.isOverloaded(now) || l.isCongested(now) {
-		// The measured rate follows a rising capacity one latency late.
-		timeout = min(max(l.estimator.getTargetWait(), minTargetWait)+l.estimator.latency, maxWait)
-		maxCount = l.countSealedIn(timeout, l.getQueueRate(now, l.refusedAt))
-	}
-	// Only a rising seal rate justifies a longer wait. Otherwise the slots that other gateways free by refusing would go to
-	// the requests that this one has passed over for the longest time.
-	if l.estimator.isWaitBounded() && l.isCongested(now) && !l.estimator.isRateRising() {
-		timeout = max(boundedWait-max(l.estimator.getBaseTargetWait(), l.getAge(now)), congestionTime)
-	}
-	if l.isOverloaded(now) {
-		timeout = congestionTime
-	}
-	requests := l.queue.trim(now.Add(-timeout), l.config.Window)
-	excess, backlogCount := l.queue.trimExcess(maxCount)
-	for _, request := range append(requests, excess...) {
-		l.refuseTaken(now, request, backlogCount)
-	}
-	l.queueAge = l.queue.getAge(now)
-}
-
-// refuseTaken refuses the undecided transactions of request that have left the queue. They may return after the time
-// that backlogCount transactions take.
-func (l *Limiter) refuseTaken(now time.Time, request *queuedRequest, backlogCount int) {
-	l.refusedAt = now
-	start := request.decidedCount
-	request.decidedCount = request.takenCount
-	request.Refuse(start, request.takenCount, min(l.estimateQueueTime(now, backlogCount), maxWait))
-}
-
 // getAge returns the time for which the oldest transaction has been in flight.
 func (l *Limiter) getAge(now time.Time) time.Duration {
 	if len(l.groups) == 0 {
@@ -282,85 +200,13 @@ func (l *Limiter) getAge(now time.Time) time.Duration {
 	return max(now.Sub(l.groups[0].admittedAt), 0)
 }
 
-// getQueueDelay returns the longest time that a transaction in the queue or the oldest in flight has been queued.
-func (l *Limiter) getQueueDelay() time.Duration {
-	if len(l.groups) == 0 {
-		return l.queueAge
-	}
-	return max(l.queueAge, l.groups[0].queueAge)
-}
-
-// getRate returns the measured rate, or Config.AssumedRate if that is higher and refutedAt is not recent. A missed
-// target refutes it for the limit, but only a refusal does for the queue: a cold pipeline is slow at first.
-func (l *Limiter) getRate(now, refutedAt time.Time) float64 {
-	if now.Sub(refutedAt).Abs() < memory {
-		return l.getMeasuredRate()
-	}
-	return max(l.getMeasuredRate(), l.config.AssumedRate)
-}
-
-// getQueueRate is getRate for the length of the queue. A stall hides a capacity that the gateway has not measured yet.
-func (l *Limiter) getQueueRate(now, refutedAt time.Time) float64 {
-	rate := l.getRate(now, refutedAt)
-	if now.Sub(l.stalledAt).Abs() < maxWait && now.Sub(l.refusedAt).Abs() >= memory {
-		return max(rate, verifierBatchRate*float64(l.config.BatchSize))
-	}
-	return rate
-}
-
 func (l *Limiter) getMeasuredRate() float64 {
 	return max(l.estimator.rate, float64(l.config.BatchSize))
-}
-
-// estimateQueueTime returns the time in which count queued transactions would be admitted.
-func (l *Limiter) estimateQueueTime(now time.Time, count int) time.Duration {
-	return time.Duration(float64(count) / l.getQueueRate(now, l.targetMissedAt) * float64(time.Second))
-}
-
-// isCongested reports whether the pipeline has a backlog of congestionTime.
-func (l *Limiter) isCongested(now time.Time) bool {
-	return l.getAge(now) > l.estimator.latency+congestionTime
-}
-
-// isOverloaded reports whether the last refusal is recent. A slight overload has intervals without any.
-func (l *Limiter) isOverloaded(now time.Time) bool {
-	return now.Sub(l.refusedAt).Abs() < memory/2
-}
-
-// isNewestFirst reports whether refusals are likely. The time that it takes to confirm an overload then adds to no
-// admitted transaction's wait.
-func (l *Limiter) isNewestFirst(now time.Time) bool {
-	// The limit needs more than a round trip to follow a step, and the backlog of a stall is no overload.
-	maxQueueTime := max(congestionTime/2, l.estimator.latency*5/4+l.estimator.getStallTime())
-	isOldestLate := l.estimator.isWaitBounded() && l.queueAge > 2*UpdateInterval && l.queueAge+l.getAge(now) > minTargetWait
-	return l.isOverloaded(now) || isOldestLate || l.estimateQueueTime(now, l.queue.count) > maxQueueTime ||
-		l.queueAge > maxQueueTime+l.estimator.latency
 }
 
 // countSealedIn returns the number of transactions that rate seals in duration, up to Config.Window.
 func (l *Limiter) countSealedIn(duration time.Duration, rate float64) int {
 	return int(min(rate*duration.Seconds(), float64(l.config.Window)))
-}
-
-// isProbing reports whether the backlog is being halved, to measure the latency. A full pipeline hides a rise of it,
-// which would keep the limit below the capacity. All gateways probe at the same times, because they share the backlog.
-func (l *Limiter) isProbing(now time.Time) bool {
-	wait := l.estimator.lastWait
-	isDue := now.Sub(now.Truncate(probeInterval)) < min(wait/2, wait-l.estimator.minLatency, maxWait/2)
-	return isDue && l.isOverloaded(now) && wait > l.estimator.latency+congestionTime
-}
-
-// GetLimit returns the limit on the transactions in flight.
-func (l *Limiter) GetLimit(now time.Time) int {
-	limit := l.countSealedIn(l.estimator.getBaseTargetWait(), l.getRate(now, l.targetMissedAt))
-	if !l.estimator.isWaitBounded() {
-		limit = max(limit, l.countSealedIn(l.estimator.getTargetWait(), l.getMeasuredRate()))
-	}
-	// Far above the limit, a probe would only halve the shares of the clients below theirs.
-	if l.isProbing(now) && l.inFlightCount < 2*limit {
-		return limit / 2
-	}
-	return limit
 }
 
 // CountInFlight returns the number of admitted transactions that are not released.
@@ -369,7 +215,114 @@ func (l *Limiter) CountInFlight() int { return l.inFlightCount }
 // CountQueued returns the number of transactions that wait for admission.
 func (l *Limiter) CountQueued() int { return l.queue.count }
 
-// GetQueueTime returns the time that the backlog adds to the wait of a new transaction.
+func (l *Limiter) Update(now time.Time) {
+	if l.completedCount > 0 {
+		l.recordCompletions(now)
+	}
+	l.estimator.recordSeals(now.Sub(l.updatedAt).Abs(), l.sealedCount, min(l.getOldestWait(now)-l.estimator.latency, l.getAllowance(now)))
+	l.updatedAt, l.sealedCount = now, 0
+	if l.getAge(now) > l.estimator.getTargetWait() || l.isOverloaded(now) {
+		l.targetMissedAt = now
+	}
+	l.admitQueued(now)
+	if now.Sub(l.trimmedAt).Abs() >= UpdateInterval/2 {
+		l.trimmedAt = now
+		l.admitBelowShare(now)
+		l.trimQueue(now)
+	}
+}
+
+func (l *Limiter) getOldestWait(now time.Time) time.Duration {
+	if len(l.groups) == 0 {
+		return l.queueAge
+	}
+	return l.getAge(now) + max(l.queueAge, l.groups[0].queueAge)
+}
+
+func (l *Limiter) getAllowance(now time.Time) time.Duration {
+	return min(time.Duration(recovery*float64(min(now.Sub(l.overloadedAt).Abs(), time.Hour))), maxWait)
+}
+
+func (l *Limiter) admitQueued(now time.Time) {
+	limit := l.GetLimit(now)
+	budget := limit - l.inFlightCount
+	if l.isOverloaded(now) && pacingGain > 0 {
+		rate := pacingGain * float64(limit) / max(min(l.estimator.lastWait, l.estimator.getTargetWait()), UpdateInterval).Seconds()
+		l.paceCredit = min(l.paceCredit+rate*now.Sub(l.pacedAt).Abs().Seconds(), 2*rate*UpdateInterval.Seconds()+1)
+		l.pacedAt = now
+		l.paceCredit -= float64(l.admitRequests(now, min(budget, int(l.paceCredit)), math.MaxInt))
+		return
+	}
+	l.admitRequests(now, budget, math.MaxInt)
+}
+
+func (l *Limiter) trimQueue(now time.Time) {
+	l.queueAge = l.queue.getAge(now)
+	if l.isDeadlineMissed(now) {
+		l.overloadedAt = now
+	}
+	timeout := min(congestionTime+l.getAllowance(now), maxWait)
+	for _, request := range l.queue.trim(now.Add(-timeout), l.config.Window) {
+		l.refuseTaken(now, request)
+	}
+	l.queueAge = l.queue.getAge(now)
+}
+
+func (l *Limiter) isDeadlineMissed(now time.Time) bool {
+	e := &l.estimator
+	backlog := l.inFlightCount + l.queue.count
+	change := backlog - l.lastBacklog
+	l.lastBacklog = backlog
+	if change < 0 || l.getAge(now) > e.latency+congested && e.deficit < minStallTime {
+		l.excess = max(l.excess+change, 0)
+	}
+	rate := l.getMeasuredRate()
+	if growth > 0 {
+		rate = l.getRate(now, l.overloadedAt)
+	}
+	if e.getStallTime() > 0 {
+		rate = max(rate, float64(backlog)/l.getOldestWait(now).Seconds())
+	}
+	return float64(l.excess) > rate*max(margin, time.Duration(marginGain*float64(e.latency))).Seconds()
+}
+
+func (l *Limiter) refuseTaken(now time.Time, request *queuedRequest) {
+	l.overloadedAt = now
+	start := request.decidedCount
+	request.decidedCount = request.takenCount
+	request.Refuse(start, request.takenCount, l.estimator.getBaseTargetWait())
+}
+
+func (l *Limiter) getRate(now, refutedAt time.Time) float64 {
+	if now.Sub(refutedAt).Abs() < memory {
+		return l.getMeasuredRate()
+	}
+	return max(l.getMeasuredRate(), l.config.AssumedRate)
+}
+
+func (l *Limiter) estimateQueueTime(rate float64) time.Duration {
+	return time.Duration(float64(l.queue.count) / rate * float64(time.Second))
+}
+
+func (l *Limiter) isOverloaded(now time.Time) bool {
+	return now.Sub(l.overloadedAt).Abs() < lifoTime
+}
+
+func (l *Limiter) isProbing(now time.Time) bool {
+	wait := l.estimator.lastWait
+	isDue := now.Sub(now.Truncate(probeInterval)) < min(wait/2, wait-l.estimator.minLatency, maxWait/2)
+	return probe > 0 && isDue && l.isOverloaded(now) && wait > l.estimator.latency+congestionTime
+}
+
+func (l *Limiter) GetLimit(now time.Time) int {
+	limit := max(l.countSealedIn(l.estimator.getBaseTargetWait(), l.getRate(now, l.targetMissedAt)),
+		l.countSealedIn(l.estimator.getTargetWait(), l.getMeasuredRate()))
+	if l.isProbing(now) && l.inFlightCount < 2*limit {
+		return limit / 2
+	}
+	return limit
+}
+
 func (l *Limiter) GetQueueTime(now time.Time) time.Duration {
-	return max(l.getAge(now)-l.estimator.latency, 0) + l.estimateQueueTime(now, l.queue.count)
+	return max(l.getAge(now)-l.estimator.latency, 0) + l.estimateQueueTime(l.getRate(now, l.targetMissedAt))
 }

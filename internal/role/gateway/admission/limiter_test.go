@@ -10,8 +10,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/remint/remint/internal/testing/knownissue"
 )
 
 const (
@@ -22,6 +20,7 @@ const (
 var delays = []time.Duration{localDelay, regionalDelay, globalDelay}
 
 func TestStepWithinAssumedRateIsAdmittedAtOnce(t *testing.T) {
+	t.Parallel()
 	for _, delay := range delays {
 		for _, priorRate := range []int{0, 3000} {
 			m := newModel(6, 32_000, delay)
@@ -35,6 +34,7 @@ func TestStepWithinAssumedRateIsAdmittedAtOnce(t *testing.T) {
 }
 
 func TestStepToNearlyTheCapacityRefusesNothing(t *testing.T) {
+	t.Parallel()
 	for _, delay := range delays {
 		m := newModel(6, 47_000, delay)
 		m.setAssumedRate(referenceRate)
@@ -45,6 +45,7 @@ func TestStepToNearlyTheCapacityRefusesNothing(t *testing.T) {
 }
 
 func TestStepBeyondAssumedRateIsOnlyDelayed(t *testing.T) {
+	t.Parallel()
 	for _, delay := range delays {
 		for _, priorRate := range []int{0, 3000} {
 			m := newModel(3, 32_000, delay)
@@ -58,6 +59,7 @@ func TestStepBeyondAssumedRateIsOnlyDelayed(t *testing.T) {
 }
 
 func TestStepIntoColdPipelineIsAdmitted(t *testing.T) {
+	t.Parallel()
 	for _, delay := range delays {
 		m := newModel(4, 30_000, delay)
 		m.runLoad(10*time.Second, 3000)
@@ -69,6 +71,7 @@ func TestStepIntoColdPipelineIsAdmitted(t *testing.T) {
 }
 
 func TestStallDuringStepIsAbsorbed(t *testing.T) {
+	t.Parallel()
 	for offset := time.Duration(0); offset < 3*time.Second; offset += 400 * ms {
 		for _, stalls := range [][]time.Duration{
 			{500 * ms}, {time.Second}, {2 * time.Second}, {time.Second, time.Second},
@@ -95,6 +98,7 @@ func countRefusalsOfSmallNetwork(delay, offset, stall time.Duration, rate int) i
 }
 
 func TestStallAtTheStepOfASmallNetworkIsAbsorbed(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		delay, maxStall time.Duration
 		rate            int
@@ -111,15 +115,13 @@ func TestStallAtTheStepOfASmallNetworkIsAbsorbed(t *testing.T) {
 }
 
 func TestStepOfASmallNetworkToNearlyItsCapacityRefusesNothing(t *testing.T) {
-	var err error
-	refusedCount := countRefusalsOfSmallNetwork(globalDelay, 0, 0, 900) + countRefusalsOfSmallNetwork(localDelay, 0, 4500*ms, 900)
-	if refusedCount > 0 {
-		err = fmt.Errorf("%d transactions are refused, expected none", refusedCount)
-	}
-	knownissue.ExpectFailure(t, err)
+	t.Parallel()
+	assert.Zero(t, countRefusalsOfSmallNetwork(globalDelay, 0, 0, 900))
+	assert.Zero(t, countRefusalsOfSmallNetwork(localDelay, 0, 4500*ms, 900))
 }
 
 func TestLongestStallIsAbsorbed(t *testing.T) {
+	t.Parallel()
 	for _, delay := range delays {
 		m := newModel(4, 3000, delay)
 		m.runLoad(10*time.Second, 2500)
@@ -128,6 +130,7 @@ func TestLongestStallIsAbsorbed(t *testing.T) {
 }
 
 func TestFailoverDuringStallIsAdmitted(t *testing.T) {
+	t.Parallel()
 	m := newModel(1, 30_000, regionalDelay)
 	m.runLoad(10*time.Second, 8000)
 	assert.Zero(t, m.runStall(2*time.Second, 8000, 17_000)+m.runLoad(10*time.Second, 8000, 17_000).refusedCount)
@@ -135,6 +138,7 @@ func TestFailoverDuringStallIsAdmitted(t *testing.T) {
 
 // Lost machines stop sealing, and leave little spare capacity. The clients of lost gateways move to the rest.
 func TestBacklogOfOutageDrainsWithoutRefusal(t *testing.T) {
+	t.Parallel()
 	for _, delay := range delays {
 		for _, stall := range []time.Duration{0, 400 * ms, time.Second, 2500*ms - delay} {
 			for _, usedCount := range []int{6, 4, 3} {
@@ -153,6 +157,7 @@ func TestBacklogOfOutageDrainsWithoutRefusal(t *testing.T) {
 }
 
 func TestPartialStallSoonAfterStepIsAbsorbed(t *testing.T) {
+	t.Parallel()
 	m := newModel(4, 30_000, regionalDelay)
 	m.runLoad(10*time.Second, 3000)
 	m.runLoad(3*time.Second, 25_000)
@@ -163,6 +168,7 @@ func TestPartialStallSoonAfterStepIsAbsorbed(t *testing.T) {
 }
 
 func TestLightLoadIsAdmittedDuringStallAtHighLatency(t *testing.T) {
+	t.Parallel()
 	const rate = 30
 	for _, stall := range []time.Duration{3 * time.Second, 4 * time.Second, 6 * time.Second} {
 		m := newModel(1, 10*rate, 2*time.Second)
@@ -172,6 +178,7 @@ func TestLightLoadIsAdmittedDuringStallAtHighLatency(t *testing.T) {
 }
 
 func TestLongStallBoundsBacklogAndEnds(t *testing.T) {
+	t.Parallel()
 	for _, delay := range delays {
 		m := newModel(1, 15_000, delay)
 		m.runLoad(5*time.Second, 10_000)
@@ -183,6 +190,7 @@ func TestLongStallBoundsBacklogAndEnds(t *testing.T) {
 }
 
 func TestLastingLossOfCapacityIsOverload(t *testing.T) {
+	t.Parallel()
 	m := newModel(3, 12_000, regionalDelay)
 	m.runLoad(20*time.Second, 10_000)
 	m.capacity = 4000
@@ -193,6 +201,7 @@ func TestLastingLossOfCapacityIsOverload(t *testing.T) {
 }
 
 func TestRiseOfLatencyRefusesNothing(t *testing.T) {
+	t.Parallel()
 	for delay := 600 * ms; delay <= 4*time.Second; delay += 400 * ms {
 		m := newModel(3, 6000, regionalDelay)
 		m.runLoad(5*time.Second, 5000)
@@ -202,6 +211,7 @@ func TestRiseOfLatencyRefusesNothing(t *testing.T) {
 }
 
 func TestOverloadEndsAfterLatencyHasRisenAboveTarget(t *testing.T) {
+	t.Parallel()
 	for delay := 2 * time.Second; delay <= 4*time.Second; delay += 500 * ms {
 		m := newModel(3, 6000, regionalDelay)
 		m.runLoad(5*time.Second, 24_000)
@@ -212,6 +222,7 @@ func TestOverloadEndsAfterLatencyHasRisenAboveTarget(t *testing.T) {
 }
 
 func TestLostTransactionChangesNothing(t *testing.T) {
+	t.Parallel()
 	m := newModel(1, 30_000, regionalDelay)
 	m.limiters[0].Submit(m.now, Request{Client: "lost", Count: 1, Admit: func(int, int) {}})
 	m.runLoad(10*time.Second, 3000)
@@ -220,6 +231,7 @@ func TestLostTransactionChangesNothing(t *testing.T) {
 }
 
 func TestOverloadSealsCapacityWithBoundedWait(t *testing.T) {
+	t.Parallel()
 	const seconds = 30
 	for _, delay := range delays {
 		for _, test := range []struct{ gatewayCount, capacity int }{{1, 300}, {6, 30_000}, {10, 11_000}} {
@@ -252,6 +264,7 @@ func TestOverloadSealsCapacityWithBoundedWait(t *testing.T) {
 
 // Nodes that share processors have far less capacity than their number suggests.
 func TestOverloadBelowAssumedRateIsLimited(t *testing.T) {
+	t.Parallel()
 	for _, percent := range []int{110, 200, 1000} {
 		m := newModel(4, 3000, regionalDelay)
 		m.setAssumedRate(referenceRate)
@@ -264,6 +277,7 @@ func TestOverloadBelowAssumedRateIsLimited(t *testing.T) {
 }
 
 func TestCancelledTransactionsTakeNoCapacity(t *testing.T) {
+	t.Parallel()
 	m := newModel(3, 10_000, regionalDelay)
 	m.repeatedPercent = 66
 	m.runLoad(10*time.Second, 90_000)
@@ -271,6 +285,7 @@ func TestCancelledTransactionsTakeNoCapacity(t *testing.T) {
 }
 
 func TestOverloadWithRareSealsKeepsThroughput(t *testing.T) {
+	t.Parallel()
 	const capacity = 11_000
 	for _, interval := range []time.Duration{400 * ms, time.Second} {
 		m := newModel(1, capacity, regionalDelay)
@@ -285,6 +300,7 @@ func TestOverloadWithRareSealsKeepsThroughput(t *testing.T) {
 
 // The second gateway has seen no unloaded wait, so it allows for that of six regions.
 func TestIdleGatewayGainsItsShareOfOverload(t *testing.T) {
+	t.Parallel()
 	m := newModel(2, 10_000, regionalDelay)
 	m.setAssumedRate(100)
 	m.usedCount = 1
@@ -295,6 +311,7 @@ func TestIdleGatewayGainsItsShareOfOverload(t *testing.T) {
 }
 
 func TestHeavyClientDoesNotDisplaceLightClient(t *testing.T) {
+	t.Parallel()
 	m := newModel(1, 10_000, regionalDelay)
 	m.runLoad(5*time.Second, 0, 1000)
 	assert.GreaterOrEqual(t, m.runLoad(10*time.Second, 100_000, 1000).clientSealedCounts["1"], 8000)
@@ -303,6 +320,7 @@ func TestHeavyClientDoesNotDisplaceLightClient(t *testing.T) {
 
 // Transactions stay in flight for long if they lack credit, or wait for a contended key.
 func TestClientWithSlowTransactionsDoesNotBlockOthers(t *testing.T) {
+	t.Parallel()
 	m := newModel(1, 10_000, regionalDelay)
 	m.runLoad(5*time.Second, 500, 500)
 	refusedCount := 0
@@ -317,6 +335,7 @@ func TestClientWithSlowTransactionsDoesNotBlockOthers(t *testing.T) {
 }
 
 func TestWindowBoundsAllClients(t *testing.T) {
+	t.Parallel()
 	limiter, now := NewLimiter(Config{Window: 1000, BatchSize: batchSize, AssumedRate: 1e6}), time.Unix(1e9, 0)
 	const clientCount, requestSize = 2000, 100
 	decidedCount := 0
@@ -347,6 +366,7 @@ func TestWindowBoundsAllClients(t *testing.T) {
 
 // Receipts precede RecordSeal, so a sample may have no seal of the network, and clocks jump.
 func TestLimitStaysValidUnderRandomCalls(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(200) {
 		random, now := rand.New(rand.NewPCG(seed, 0)), time.Unix(1e9, 0)
 		limiter := NewLimiter(Config{Window: 1000, BatchSize: 8, BlockInterval: blockInterval})
@@ -376,6 +396,7 @@ func TestLimitStaysValidUnderRandomCalls(t *testing.T) {
 }
 
 func TestWindowCountsWeights(t *testing.T) {
+	t.Parallel()
 	limiter, admittedCount := NewLimiter(Config{Window: 160, BatchSize: batchSize, AssumedRate: 1e6}), 0
 	limiter.Submit(time.Unix(1e9, 0), Request{
 		Count: 100, GetWeight: func(int) int { return 16 },
@@ -387,6 +408,7 @@ func TestWindowCountsWeights(t *testing.T) {
 
 // New requests alone exceed the capacity, so the newest-first order would never reach the retries.
 func TestRetriesPrecedeNewRequestsOfTheirClientOnly(t *testing.T) {
+	t.Parallel()
 	const capacity, retrySize = 1000, 20
 	m := newModel(1, capacity, localDelay)
 	require.Positive(t, m.runLoad(25*time.Second, 4*capacity, 4*capacity).refusedCount)
@@ -411,6 +433,7 @@ func TestRetriesPrecedeNewRequestsOfTheirClientOnly(t *testing.T) {
 
 // Several clients can share an address, and nothing proves a RetryAge.
 func TestFalseRetryAgeDoesNotStarveItsAddress(t *testing.T) {
+	t.Parallel()
 	const capacity = 1000
 	for _, honestAge := range []time.Duration{0, time.Second} {
 		m := newModel(1, capacity, localDelay)
@@ -438,6 +461,7 @@ func TestFalseRetryAgeDoesNotStarveItsAddress(t *testing.T) {
 
 // After an outage, a client repeats its transactions in doubt in requests that are longer than the queue of an overload.
 func TestLargeRetryKeepsItsPriorityUntilTheTimeout(t *testing.T) {
+	t.Parallel()
 	const capacity, retrySize = 200, 1024
 	m := newModel(1, capacity, localDelay)
 	require.Positive(t, m.runLoad(25*time.Second, 4*capacity).refusedCount)
@@ -460,6 +484,7 @@ func TestLargeRetryKeepsItsPriorityUntilTheTimeout(t *testing.T) {
 }
 
 func TestLargeRetryDoesNotDisplaceOrPostponeOtherRequests(t *testing.T) {
+	t.Parallel()
 	limiter, now := NewLimiter(Config{Window: window, BatchSize: batchSize}), time.Unix(1e9, 0)
 	retryDelays := map[int]time.Duration{}
 	submit := func(count int, retryAge time.Duration) {
@@ -483,6 +508,7 @@ func TestLargeRetryDoesNotDisplaceOrPostponeOtherRequests(t *testing.T) {
 }
 
 func TestWindowBoundsTheRetriesOfAllClients(t *testing.T) {
+	t.Parallel()
 	limiter, now := NewLimiter(Config{Window: 1000, BatchSize: batchSize}), time.Unix(1e9, 0)
 	for client := range 100 {
 		limiter.Submit(now, Request{

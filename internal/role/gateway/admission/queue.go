@@ -75,14 +75,6 @@ func (c *clientQueue) selectRequest(isNewestFirst bool) *queuedRequest {
 	return c.requests[0]
 }
 
-// countOldestRetry returns the queued transactions of the first of retries, or 0.
-func (c *clientQueue) countOldestRetry() int {
-	if len(c.retries) == 0 {
-		return 0
-	}
-	return c.retries[0].Count - c.retries[0].takenCount
-}
-
 // fairQueue serves its clients in round-robin order, one transaction at a time.
 type fairQueue struct {
 	// rotation holds a *clientQueue for each of clients, the next to be served first.
@@ -172,30 +164,6 @@ func (q *fairQueue) trim(deadline time.Time, maxCount int) (requests []*queuedRe
 		element = previous
 	}
 	return requests
-}
-
-// trimExcess is the length bound of trim, except that it neither counts nor removes the oldest retry of each client. A retry
-// above maxCount would otherwise leave the queue before its turns. It also returns the number of transactions that still count.
-func (q *fairQueue) trimExcess(maxCount int) (requests []*queuedRequest, countedTotal int) {
-	share, exemptCount := maxCount/max(len(q.clients), 1), 0
-	for _, element := range q.clients {
-		exemptCount += element.Value.(*clientQueue).countOldestRetry()
-	}
-	for element := q.rotation.Back(); element != nil; {
-		previous, own := element.Prev(), element.Value.(*clientQueue)
-		isExcessive := func() bool { return q.count-exemptCount > maxCount && own.count-own.countOldestRetry() > share }
-		if isExcessive() {
-			for _, request := range slices.Clone(own.requests) {
-				if isExcessive() && !request.isTaken() && (len(own.retries) == 0 || request != own.retries[0]) {
-					requests = append(requests, request)
-					q.remove(element, request, request.Count)
-				}
-			}
-			own.retries = slices.DeleteFunc(own.retries, (*queuedRequest).isTaken)
-		}
-		element = previous
-	}
-	return requests, q.count - exemptCount
 }
 
 // remove takes at most maxCount transactions from request, which belongs to the client of element.

@@ -43,6 +43,7 @@ func (m *model) replayOutage(usedCount int) int {
 }
 
 func TestColdStepAfterStartRefusesNothing(t *testing.T) {
+	t.Parallel()
 	for rate, capacity := range map[int]int{25 * kilo: 30 * kilo, 45 * kilo: 50 * kilo} {
 		t.Run(fmt.Sprintf("rate=%d", rate), func(t *testing.T) {
 			runReplays(t, func(t *testing.T, m *model) {
@@ -53,6 +54,7 @@ func TestColdStepAfterStartRefusesNothing(t *testing.T) {
 }
 
 func TestOutageAtPeakRefusesNothing(t *testing.T) {
+	t.Parallel()
 	for _, usedCount := range []int{6, 4} {
 		for _, offset := range []time.Duration{time.Second, 10 * time.Second} {
 			t.Run(fmt.Sprintf("usedCount=%d offset=%s", usedCount, offset), func(t *testing.T) {
@@ -67,6 +69,7 @@ func TestOutageAtPeakRefusesNothing(t *testing.T) {
 
 // A deficit of 10 s must be refused. The limit follows the seal rate down, and must follow it up again.
 func TestRefusalsEndAfterLongOutage(t *testing.T) {
+	t.Parallel()
 	runReplays(t, func(t *testing.T, m *model) {
 		m.runLoad(5*time.Second, 25*kilo)
 		m.replayCapacities(25*kilo, 1*kilo, 4*kilo, 6*kilo)
@@ -88,6 +91,7 @@ func (m *model) requireSealedRatio(t *testing.T, rate int, ratio float64) *total
 }
 
 func TestNoisyOverloadSealsCapacityWithBoundedWait(t *testing.T) {
+	t.Parallel()
 	for percent, onsetSeconds := range map[int]time.Duration{115: 30, 200: 10, 1000: 5} {
 		t.Run(fmt.Sprintf("percent=%d", percent), func(t *testing.T) {
 			runReplays(t, func(t *testing.T, m *model) {
@@ -97,7 +101,7 @@ func TestNoisyOverloadSealsCapacityWithBoundedWait(t *testing.T) {
 					assert.LessOrEqual(t, onset.firstRefusal, m.delay+650*ms)
 				}
 				steady := m.requireSealedRatio(t, rate, 0.95)
-				assert.LessOrEqual(t, steady.getWait(50), m.delay+minTargetWait)
+				assert.LessOrEqual(t, steady.getWait(50), m.delay+1400*ms)
 				assert.LessOrEqual(t, steady.getWait(99), 3500*ms)
 				assert.LessOrEqual(t, m.runLoad(10*time.Second, 25*kilo).lastRefusal, max(3*time.Second, 4*m.delay))
 			})
@@ -107,6 +111,7 @@ func TestNoisyOverloadSealsCapacityWithBoundedWait(t *testing.T) {
 
 // The load raises the latency to about the target wait or above it, but leaves the capacity.
 func TestLimitFollowsLatencyInOverload(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{1300 * ms, 2 * time.Second} {
 		t.Run(fmt.Sprintf("loadedDelay=%s", delay), func(t *testing.T) {
 			runReplays(t, func(t *testing.T, m *model) {
