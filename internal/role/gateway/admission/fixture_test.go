@@ -50,6 +50,7 @@ type model struct {
 
 	open             *block
 	queued, finished []*block
+	unsealedCount    int
 	totals           *totals
 }
 
@@ -122,6 +123,7 @@ func (m *model) runLoad(duration time.Duration, rates ...int) *totals {
 		}
 		if m.isDue(m.blockInterval) {
 			m.open.remainingWork = float64(m.open.count)
+			m.unsealedCount += m.open.count
 			m.queued, m.open = append(m.queued, m.open), &block{}
 		}
 		if !m.isStalled {
@@ -131,6 +133,7 @@ func (m *model) runLoad(duration time.Duration, rates ...int) *totals {
 			for ; m.repeated[limiter] > 0; m.repeated[limiter]-- {
 				limiter.Cancel("0")
 			}
+			limiter.SetUnsealedCount(m.unsealedCount)
 			limiter.Update(m.now)
 		}
 	}
@@ -191,6 +194,7 @@ func (m *model) sealBlock(sealed *block) {
 		limiter.RecordSeal(sealed.count)
 	}
 	m.totals.sealedCount += sealed.count
+	m.unsealedCount -= sealed.count
 }
 
 // runStall offers rates while the pipeline is stalled, and returns the number of refusals.

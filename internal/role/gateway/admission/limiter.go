@@ -16,8 +16,6 @@ const (
 	congestionTime = 500 * time.Millisecond
 	// maxWait bounds the target wait and the time in the queue, however long a stall lasts.
 	maxWait = 5 * time.Second
-	// probeInterval is the period at which an overloaded gateway measures the latency.
-	probeInterval = 10 * time.Second
 	// Each verifier adds batchRatePerVerifier batches per second to Config.AssumedRate. Six gateways then assume
 	// about what verifiers with one core each can check.
 	batchRatePerVerifier = 1.0 / 16
@@ -61,6 +59,7 @@ type group struct {
 type Limiter struct {
 	config    Config
 	estimator estimator
+	trend     trend
 	queue     fairQueue
 
 	// groups counts the transactions in flight as if they were sealed in the order of their admission. A lost
@@ -72,15 +71,14 @@ type Limiter struct {
 	ownTotal, networkTotal int
 	// completedCount and sealedCount are the parts of them since the last Update.
 	completedCount, sealedCount int
+	unsealedCount               int
 
-	// queueAge is that of the oldest queued transaction at trimmedAt. It keeps the newest first until the oldest are
-	// refused or the backlog is gone.
+	// queueAge is that of the oldest queued transaction at trimmedAt.
 	queueAge time.Duration
 	// paceCredit is the number of transactions that the pace of an overload allows at pacedAt.
-	paceCredit          float64
-	excess, lastBacklog int
+	paceCredit float64
 	// Each of these is the last time of its event.
-	updatedAt, sampledAt, pacedAt, trimmedAt, targetMissedAt, overloadedAt time.Time
+	updatedAt, sampledAt, pacedAt, trimmedAt, refutedAt, overloadedAt time.Time
 }
 
 // NewLimiter returns a limiter without transactions.
@@ -110,7 +108,7 @@ func (l *Limiter) Submit(now time.Time, request Request) {
 		l.refuseTaken(now, queued)
 	}
 	if queued.takenCount < request.Count {
-		l.queue.push(queued, l.isOverloaded(now))
+		l.queue.push(queued, l.estimator.isOverloaded)
 		l.admitQueued(now)
 	}
 }
@@ -139,6 +137,29 @@ func (l *Limiter) Cancel(client string) {
 	}
 }
 
+// SetUnsealedCount notes the transactions from all gateways that are ordered but not sealed.
+func (l *Limiter) SetUnsealedCount(count int) { l.unsealedCount = count }
+
+// Update applies the calls of Complete, and admits and refuses queued transactions.
+func (l *Limiter) Update(now time.Time) {
+	elapsed, completedCount := now.Sub(l.updatedAt).Abs(), l.completedCount
+	if completedCount > 0 {
+		l.recordCompletions(now)
+	}
+	l.estimator.recordSeals(elapsed, l.sealedCount, l.getOldestWait(now))
+	l.trend.recordSeals(now, elapsed, completedCount, &l.estimator)
+	l.updatedAt, l.sealedCount = now, 0
+	if l.getAge(now) > l.estimator.getTargetWait() && !l.trend.isRising(now) {
+		l.refutedAt = now
+	}
+	l.admitQueued(now)
+	if !isWithin(l.trimmedAt, now, UpdateInterval/2) {
+		l.trimmedAt = now
+		l.admitBelowShare(now)
+		l.enforceDeadline(now)
+	}
+}
+
 func (l *Limiter) recordCompletions(now time.Time) {
 	l.ownTotal += l.completedCount
 	l.inFlightCount -= l.completedCount
@@ -161,6 +182,15 @@ func (l *Limiter) recordCompletions(now time.Time) {
 	}
 }
 
+func (l *Limiter) admitQueued(now time.Time) {
+	budget := l.GetLimit(now) - l.inFlightCount
+	if l.estimator.isOverloaded {
+		l.paceCredit -= float64(l.admitRequests(now, min(budget, l.refillPaceCredit(now)), math.MaxInt))
+	} else {
+		l.admitRequests(now, budget, math.MaxInt)
+	}
+}
+
 // admitBelowShare lets the clients below their share exceed the limit (I14). Turns in the queue do not protect them
 // from a client whose transactions stay in flight for long, because those free no slots.
 func (l *Limiter) admitBelowShare(now time.Time) {
@@ -176,7 +206,7 @@ func (l *Limiter) admitBelowShare(now time.Time) {
 // admitRequests admits queued transactions of the clients with less than share in flight, until their weight has
 // reached budget. It returns that weight.
 func (l *Limiter) admitRequests(now time.Time, budget, share int) int {
-	requests, weight := l.queue.take(budget, l.isOverloaded(now), l.clientCounts, share)
+	requests, weight := l.queue.take(budget, l.estimator.isOverloaded, l.clientCounts, share)
 	if weight == 0 {
 		return 0
 	}
@@ -200,13 +230,12 @@ func (l *Limiter) getAge(now time.Time) time.Duration {
 	return max(now.Sub(l.groups[0].admittedAt), 0)
 }
 
-func (l *Limiter) getMeasuredRate() float64 {
-	return max(l.estimator.rate, float64(l.config.BatchSize))
-}
-
-// countSealedIn returns the number of transactions that rate seals in duration, up to Config.Window.
-func (l *Limiter) countSealedIn(duration time.Duration, rate float64) int {
-	return int(min(rate*duration.Seconds(), float64(l.config.Window)))
+// getOldestWait returns getAge plus the longest time in the queue, of that transaction or of a queued one.
+func (l *Limiter) getOldestWait(now time.Time) time.Duration {
+	if len(l.groups) == 0 {
+		return l.queueAge
+	}
+	return l.getAge(now) + max(l.queueAge, l.groups[0].queueAge)
 }
 
 // CountInFlight returns the number of admitted transactions that are not released.
@@ -215,114 +244,12 @@ func (l *Limiter) CountInFlight() int { return l.inFlightCount }
 // CountQueued returns the number of transactions that wait for admission.
 func (l *Limiter) CountQueued() int { return l.queue.count }
 
-func (l *Limiter) Update(now time.Time) {
-	if l.completedCount > 0 {
-		l.recordCompletions(now)
-	}
-	l.estimator.recordSeals(now.Sub(l.updatedAt).Abs(), l.sealedCount, min(l.getOldestWait(now)-l.estimator.latency, l.getAllowance(now)))
-	l.updatedAt, l.sealedCount = now, 0
-	if l.getAge(now) > l.estimator.getTargetWait() || l.isOverloaded(now) {
-		l.targetMissedAt = now
-	}
-	l.admitQueued(now)
-	if now.Sub(l.trimmedAt).Abs() >= UpdateInterval/2 {
-		l.trimmedAt = now
-		l.admitBelowShare(now)
-		l.trimQueue(now)
-	}
-}
-
-func (l *Limiter) getOldestWait(now time.Time) time.Duration {
-	if len(l.groups) == 0 {
-		return l.queueAge
-	}
-	return l.getAge(now) + max(l.queueAge, l.groups[0].queueAge)
-}
-
-func (l *Limiter) getAllowance(now time.Time) time.Duration {
-	return min(time.Duration(recovery*float64(min(now.Sub(l.overloadedAt).Abs(), time.Hour))), maxWait)
-}
-
-func (l *Limiter) admitQueued(now time.Time) {
-	limit := l.GetLimit(now)
-	budget := limit - l.inFlightCount
-	if l.isOverloaded(now) && pacingGain > 0 {
-		rate := pacingGain * float64(limit) / max(min(l.estimator.lastWait, l.estimator.getTargetWait()), UpdateInterval).Seconds()
-		l.paceCredit = min(l.paceCredit+rate*now.Sub(l.pacedAt).Abs().Seconds(), 2*rate*UpdateInterval.Seconds()+1)
-		l.pacedAt = now
-		l.paceCredit -= float64(l.admitRequests(now, min(budget, int(l.paceCredit)), math.MaxInt))
-		return
-	}
-	l.admitRequests(now, budget, math.MaxInt)
-}
-
-func (l *Limiter) trimQueue(now time.Time) {
-	l.queueAge = l.queue.getAge(now)
-	if l.isDeadlineMissed(now) {
-		l.overloadedAt = now
-	}
-	timeout := min(congestionTime+l.getAllowance(now), maxWait)
-	for _, request := range l.queue.trim(now.Add(-timeout), l.config.Window) {
-		l.refuseTaken(now, request)
-	}
-	l.queueAge = l.queue.getAge(now)
-}
-
-func (l *Limiter) isDeadlineMissed(now time.Time) bool {
-	e := &l.estimator
-	backlog := l.inFlightCount + l.queue.count
-	change := backlog - l.lastBacklog
-	l.lastBacklog = backlog
-	if change < 0 || l.getAge(now) > e.latency+congested && e.deficit < minStallTime {
-		l.excess = max(l.excess+change, 0)
-	}
-	rate := l.getMeasuredRate()
-	if growth > 0 {
-		rate = l.getRate(now, l.overloadedAt)
-	}
-	if e.getStallTime() > 0 {
-		rate = max(rate, float64(backlog)/l.getOldestWait(now).Seconds())
-	}
-	return float64(l.excess) > rate*max(margin, time.Duration(marginGain*float64(e.latency))).Seconds()
-}
-
-func (l *Limiter) refuseTaken(now time.Time, request *queuedRequest) {
-	l.overloadedAt = now
-	start := request.decidedCount
-	request.decidedCount = request.takenCount
-	request.Refuse(start, request.takenCount, l.estimator.getBaseTargetWait())
-}
-
-func (l *Limiter) getRate(now, refutedAt time.Time) float64 {
-	if now.Sub(refutedAt).Abs() < memory {
-		return l.getMeasuredRate()
-	}
-	return max(l.getMeasuredRate(), l.config.AssumedRate)
-}
-
-func (l *Limiter) estimateQueueTime(rate float64) time.Duration {
-	return time.Duration(float64(l.queue.count) / rate * float64(time.Second))
-}
-
-func (l *Limiter) isOverloaded(now time.Time) bool {
-	return now.Sub(l.overloadedAt).Abs() < lifoTime
-}
-
-func (l *Limiter) isProbing(now time.Time) bool {
-	wait := l.estimator.lastWait
-	isDue := now.Sub(now.Truncate(probeInterval)) < min(wait/2, wait-l.estimator.minLatency, maxWait/2)
-	return probe > 0 && isDue && l.isOverloaded(now) && wait > l.estimator.latency+congestionTime
-}
-
-func (l *Limiter) GetLimit(now time.Time) int {
-	limit := max(l.countSealedIn(l.estimator.getBaseTargetWait(), l.getRate(now, l.targetMissedAt)),
-		l.countSealedIn(l.estimator.getTargetWait(), l.getMeasuredRate()))
-	if l.isProbing(now) && l.inFlightCount < 2*limit {
-		return limit / 2
-	}
-	return limit
-}
-
+// GetQueueTime returns the time that the backlog adds to the wait of a new transaction.
 func (l *Limiter) GetQueueTime(now time.Time) time.Duration {
-	return max(l.getAge(now)-l.estimator.latency, 0) + l.estimateQueueTime(l.getRate(now, l.targetMissedAt))
+	return max(l.getAge(now)-l.estimator.latency, 0) + computeDuration(l.queue.count, l.estimateCapacity(now))
+}
+
+// isWithin reports whether event is less than duration from now. The clock may have jumped back.
+func isWithin(event, now time.Time, duration time.Duration) bool {
+	return now.Sub(event).Abs() < duration
 }

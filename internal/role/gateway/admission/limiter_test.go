@@ -485,26 +485,31 @@ func TestLargeRetryKeepsItsPriorityUntilTheTimeout(t *testing.T) {
 
 func TestLargeRetryDoesNotDisplaceOrPostponeOtherRequests(t *testing.T) {
 	t.Parallel()
-	limiter, now := NewLimiter(Config{Window: window, BatchSize: batchSize}), time.Unix(1e9, 0)
-	retryDelays := map[int]time.Duration{}
-	submit := func(count int, retryAge time.Duration) {
-		limiter.Submit(now, Request{
-			Count: count, RetryAge: retryAge, Admit: func(int, int) {},
-			Refuse: func(_, _ int, retryDelay time.Duration) { retryDelays[count] = retryDelay },
-		})
-	}
-	submit(100*batchSize, 0)
-	now = now.Add(2 * maxWait)
-	limiter.Update(now)
-	require.True(t, limiter.isOverloaded(now))
-	clear(retryDelays)
+	measureRetryDelay := func(retrySize int) (retryDelay time.Duration) {
+		limiter, now := NewLimiter(Config{Window: window, BatchSize: batchSize}), time.Unix(1e9, 0)
+		submit := func(count int, retryAge time.Duration) {
+			limiter.Submit(now, Request{
+				Count: count, RetryAge: retryAge, Admit: func(int, int) {},
+				Refuse: func(_, _ int, delay time.Duration) { retryDelay = delay },
+			})
+		}
+		submit(100*batchSize, 0)
+		now = now.Add(2 * maxWait)
+		limiter.Update(now)
+		require.True(t, limiter.estimator.isOverloaded)
 
-	submit(10*batchSize, time.Second)
-	submit(batchSize, 0)
-	submit(20*batchSize, time.Minute)
-	limiter.Update(now.Add(UpdateInterval))
-	require.Equal(t, map[int]time.Duration{10 * batchSize: time.Second}, retryDelays)
-	require.Equal(t, 21*batchSize, limiter.CountQueued())
+		submit(batchSize, 0)
+		now = now.Add(UpdateInterval)
+		submit(retrySize, time.Minute)
+		limiter.Update(now)
+		require.Equal(t, batchSize+retrySize, limiter.CountQueued())
+		retryDelay = 0
+		limiter.Update(now.Add(congestionTime))
+		require.Equal(t, retrySize, limiter.CountQueued())
+		require.Positive(t, retryDelay)
+		return retryDelay
+	}
+	require.Equal(t, measureRetryDelay(1), measureRetryDelay(20*batchSize))
 }
 
 func TestWindowBoundsTheRetriesOfAllClients(t *testing.T) {

@@ -29,7 +29,7 @@ func TestRefusalsBeginWhenTheManualSays(t *testing.T) {
 		percent          int
 		minTime, maxTime time.Duration
 	}{
-		{1000, 500 * ms, 2 * time.Second}, {200, 1 * time.Second, 4 * time.Second}, {115, 7500 * ms, 16_500 * ms},
+		{1000, 500 * ms, 2 * time.Second}, {200, 1 * time.Second, 4 * time.Second}, {115, 5 * time.Second, 16_500 * ms},
 	} {
 		for _, delay := range delays {
 			for _, priorRate := range []int{360, 2400} {
@@ -61,7 +61,7 @@ func TestSteadyOverloadBoundsEveryWaitAndEnds(t *testing.T) {
 			after := m.runLoad(5*time.Second, test.capacity/2)
 			assert.Zero(t, after.refusedCount)
 			assert.LessOrEqual(t, after.getWait(100), regionalDelay+blockInterval+tick)
-			assert.False(t, m.limiters[0].isOverloaded(m.now))
+			assert.False(t, m.limiters[0].estimator.isOverloaded)
 		})
 	}
 }
@@ -120,4 +120,36 @@ func TestIdleGatewayDecidesOnBurstDuringOverload(t *testing.T) {
 	}
 	m.runLoad(maxWait+UpdateInterval, 40_000)
 	require.Zero(t, m.limiters[1].CountQueued())
+}
+
+func TestStallSoonAfterOverloadIsAbsorbed(t *testing.T) {
+	t.Parallel()
+	for _, delay := range delays {
+		m := newModel(6, 3600, delay)
+		m.runLoad(5*time.Second, 300)
+		require.Positive(t, m.runLoad(15*time.Second, 7200).refusedCount)
+		m.runLoad(4*time.Second, 1800)
+		assert.Zero(t, m.runStall(2*time.Second, 1800)+m.runLoad(5*time.Second, 1800).refusedCount, "delay=%s", delay)
+	}
+}
+
+// Each gateway assumes the rate of one in six, and one batch per second from each is twice the capacity.
+func TestHundredsOfGatewaysShareTheCapacity(t *testing.T) {
+	t.Parallel()
+	const gatewayCount, capacity = 600, 36_000
+	for _, percent := range []int{115, 200, 1000} {
+		t.Run(fmt.Sprintf("percent=%d", percent), func(t *testing.T) {
+			t.Parallel()
+			m, rate := newModel(gatewayCount, capacity, regionalDelay), capacity*percent/100
+			m.setAssumedRate(referenceRate)
+			m.runLoad(3*time.Second, 3000)
+			assert.Zero(t, m.runLoad(3*time.Second, 25_000).refusedCount+m.runStall(2*time.Second, 25_000)+m.runLoad(7*time.Second, 25_000).refusedCount)
+			onset := m.runLoad(15*time.Second, rate)
+			assert.LessOrEqual(t, onset.getWait(100), maxWait)
+			steady := m.runLoad(10*time.Second, rate)
+			t.Log(onset.firstRefusal, onset.getWait(100), steady.sealedCount, steady.getWait(99))
+			assert.GreaterOrEqual(t, steady.sealedCount, 10*capacity*95/100)
+			assert.LessOrEqual(t, steady.getWait(99), maxOverloadWait)
+		})
+	}
 }

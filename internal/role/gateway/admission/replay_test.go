@@ -101,7 +101,7 @@ func TestNoisyOverloadSealsCapacityWithBoundedWait(t *testing.T) {
 					assert.LessOrEqual(t, onset.firstRefusal, m.delay+650*ms)
 				}
 				steady := m.requireSealedRatio(t, rate, 0.95)
-				assert.LessOrEqual(t, steady.getWait(50), m.delay+1400*ms)
+				assert.LessOrEqual(t, steady.getWait(50), m.delay+minTargetWait)
 				assert.LessOrEqual(t, steady.getWait(99), 3500*ms)
 				assert.LessOrEqual(t, m.runLoad(10*time.Second, 25*kilo).lastRefusal, max(3*time.Second, 4*m.delay))
 			})
