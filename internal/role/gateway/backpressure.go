@@ -6,10 +6,20 @@ const maxFreeCopies = 4
 // applyBackpressure lets the limiter decide on its queue, and publishes its state.
 func (g *Gateway) applyBackpressure() {
 	now := g.env.Now()
+	g.limiter.SetUnsealedCount(g.countUnsealed())
 	g.limiter.Update(now)
 	g.metrics.queueTime.Set(g.limiter.GetQueueTime(now).Seconds())
 	g.metrics.inFlight.Set(float64(g.limiter.CountInFlight()))
 	g.metrics.inFlightLimit.Set(float64(g.limiter.GetLimit(now)))
+}
+
+// countUnsealed returns the ordered transactions above the answered block, or 0 before the first one.
+func (g *Gateway) countUnsealed() int {
+	answered, tip := &g.answered.Load().header, g.replica.Follower().GetTip()
+	if answered.Height == 0 || tip.Height <= answered.Height {
+		return 0
+	}
+	return int(tip.OrderedTransactions - answered.OrderedTransactions)
 }
 
 // holdsSlot reports whether the waiter at waiterIndex of a pending transaction counts as in flight. A copy takes no

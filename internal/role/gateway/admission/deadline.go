@@ -7,28 +7,32 @@ import (
 
 const (
 	// The deadline is latencyGain times the unloaded wait plus deadlineMargin, and at least minDeadline.
-	minDeadline, deadlineMargin = 1700 * time.Millisecond, time.Second
+	minDeadline, deadlineMargin = 1850 * time.Millisecond, 1150 * time.Millisecond
 	// An overload ends overloadTime after its last refusal, because a slight one has long intervals without any.
 	overloadTime = 10 * time.Second
-	// currentRateTime is the time constant of trend.currentRate.
-	currentRateTime = 250 * time.Millisecond
-	// The seal rate is below the capacity for settlingTime after a deficit of minGapTime, or after a rise by riseRatio.
+	// These are the time constants of the rates in trend.
+	arrivalRateTime, sealRateTime = 500 * time.Millisecond, 250 * time.Millisecond
+	// The seal rate may be below the capacity for settlingTime after a deficit of minGapTime, or after a rise by riseRatio.
 	settlingTime, minGapTime, riseRatio = time.Second, 350 * time.Millisecond, 1.12
 	// minBatchRate is about the batches per second that one core checks, and so what the smallest network seals.
 	minBatchRate = 8
 )
 
-// trend follows the changes of the seal rate that estimator.rate shows only one wait later.
+// trend holds the gateway's current rates. Those of estimator show a change only one wait later.
 type trend struct {
-	// currentRate is the gateway's latest seal rate, and baseRate the lowest estimator.networkRate since roseAt.
-	currentRate, baseRate float64
-	roseAt, interruptedAt time.Time
+	// baseRate is the lowest estimator.networkRate since roseAt.
+	arrivalRate, sealRate, baseRate float64
+	roseAt, interruptedAt           time.Time
+}
+
+func (t *trend) recordArrivals(count int) {
+	t.arrivalRate += float64(count) / arrivalRateTime.Seconds()
 }
 
 // recordSeals takes the gateway's transactions that were sealed in elapsed.
 func (t *trend) recordSeals(now time.Time, elapsed time.Duration, completedCount int, e *estimator) {
-	t.currentRate *= math.Exp(-elapsed.Seconds() / currentRateTime.Seconds())
-	t.currentRate += float64(completedCount) / currentRateTime.Seconds()
+	t.arrivalRate *= math.Exp(-elapsed.Seconds() / arrivalRateTime.Seconds())
+	t.sealRate = t.sealRate*math.Exp(-elapsed.Seconds()/sealRateTime.Seconds()) + float64(completedCount)/sealRateTime.Seconds()
 	if e.deficit >= minGapTime {
 		t.interruptedAt = now
 	}
@@ -43,53 +47,42 @@ func (t *trend) isRising(now time.Time) bool { return isWithin(t.roseAt, now, se
 
 // estimateCapacity returns the highest rate at which the backlog may drain.
 func (l *Limiter) estimateCapacity(now time.Time) float64 {
-	batchRate := l.getAssumedShare() * float64(l.config.BatchSize)
-	capacity := max(l.estimator.rate, l.trend.currentRate, l.getAssumedRate(now), batchRate)
+	capacity := max(l.estimator.rate, l.trend.sealRate, l.getAssumedRate(now), l.getBatchShare())
 	if isWithin(l.trend.interruptedAt, now, settlingTime) {
-		return max(latencyGain*capacity, minBatchRate*batchRate)
+		return max(latencyGain*capacity, minBatchRate*l.getBatchShare())
 	}
 	return capacity
 }
 
-// isDeadlineMissed reports whether an overload begins.
-func (l *Limiter) isDeadlineMissed(now time.Time) bool {
-	e, age := &l.estimator, l.getAge(now)
-	// Without congestion, the limit is about to rise.
-	if !e.isCongested(age) {
-		return false
-	}
+// enforceDeadline selects the order of the queue, begins or ends an overload, and refuses what has timed out.
+func (l *Limiter) enforceDeadline(now time.Time) {
+	e, age, capacity := &l.estimator, l.getAge(now), l.estimateCapacity(now)
+	l.queueAge = l.queue.getAge(now)
 	deadline := max(minDeadline, time.Duration(latencyGain*float64(e.latency))+deadlineMargin) + e.stallTime
-	wait := max(l.groups[0].queueAge+age, l.queueAge+min(age, e.getBaseTargetWait()))
-	// The backlog arrived within wait, so a longer drainTime means that it grows.
-	drainTime := computeDuration(l.inFlightCount+l.queue.count, l.estimateCapacity(now))
-	if drainTime <= wait {
-		return false
+	drainTime := computeDuration(l.inFlightCount+l.queue.count, capacity)
+	// The time that it takes to confirm an overload adds to no admitted transaction's wait, if the newest go first.
+	isAtRisk := l.trend.arrivalRate > capacity && drainTime > deadline*3/4
+	isLate := l.queueAge+min(age, e.getBaseTargetWait()) > deadline && !l.trend.isRising(now) || drainTime > deadline*8/5
+	// Without congestion, the limit is about to rise.
+	if isAtRisk && isLate && e.isCongested(age) {
+		l.recordOverload(now)
+	} else if !isWithin(l.overloadedAt, now, overloadTime) || l.hasSpareCapacity(now) {
+		e.isOverloaded = false
 	}
-	return wait > deadline && !l.trend.isRising(now) || drainTime > time.Duration(latencyGain*float64(deadline))
+	l.isNewestFirst = isAtRisk || e.isOverloaded
+	timeout := maxWait
+	if e.isOverloaded {
+		timeout = congestionTime
+	}
+	for _, request := range l.queue.trim(now.Add(-timeout), l.config.Window) {
+		l.refuseTaken(now, request)
+	}
 }
 
 // hasSpareCapacity reports whether the backlog is far below the limit, even below that of a probe.
 func (l *Limiter) hasSpareCapacity(now time.Time) bool {
 	e := &l.estimator
 	return e.lastWait < e.latency+congestionTime/2 && l.queue.count == 0 && l.inFlightCount < l.GetLimit(now)*2/5
-}
-
-// enforceDeadline begins or ends an overload, and refuses what the queue should no longer hold.
-func (l *Limiter) enforceDeadline(now time.Time) {
-	l.queueAge = l.queue.getAge(now)
-	if l.isDeadlineMissed(now) {
-		l.recordOverload(now)
-	} else if !isWithin(l.overloadedAt, now, overloadTime) || l.hasSpareCapacity(now) {
-		l.estimator.isOverloaded = false
-	}
-	timeout := maxWait
-	if l.estimator.isOverloaded {
-		timeout = congestionTime
-	}
-	for _, request := range l.queue.trim(now.Add(-timeout), l.config.Window) {
-		l.refuseTaken(now, request)
-	}
-	l.queueAge = l.queue.getAge(now)
 }
 
 func (l *Limiter) recordOverload(now time.Time) {

@@ -12,6 +12,8 @@ const (
 	minTargetWait  = 1400 * time.Millisecond
 	queueingTarget = 700 * time.Millisecond
 	latencyGain    = 1.75
+	// A gateway's share of the seals shortens that target by up to shareBias, so the shares of busy gateways converge.
+	shareBias = 150 * time.Millisecond
 	// maxNetworkLatency is the unloaded wait between continents, without the wait for blocks.
 	maxNetworkLatency = 1200 * time.Millisecond
 	// A seal rate below stallRatio times its peak is a deficit. The large blocks of a backlog leave gaps between seals,
@@ -58,7 +60,7 @@ func (e *estimator) isCongested(wait time.Duration) bool { return wait > e.laten
 func (e *estimator) getBaseTargetWait() time.Duration {
 	target := minTargetWait
 	if e.isOverloaded {
-		target = e.latency + queueingTarget
+		target = e.latency + queueingTarget - time.Duration(min(e.rate/max(e.networkRate, 1), 1)*float64(shareBias))
 	}
 	return max(target, time.Duration(latencyGain*float64(e.latency)))
 }

@@ -44,6 +44,8 @@ type model struct {
 	// repeatedPercent of the admitted transactions are cancelled in the next tick. It needs a single client.
 	repeatedPercent int
 	repeated        map[*Limiter]int
+	// weight is that of each transaction.
+	weight int
 	// Each of the first usedCount limiters gets requests.
 	limiters  []*Limiter
 	usedCount int
@@ -78,7 +80,7 @@ func (t *totals) getWait(percentile int) time.Duration {
 func newModel(gatewayCount, capacity int, delay time.Duration) *model {
 	m := &model{
 		now: time.Unix(1e9, 0), capacity: capacity, batchSize: batchSize, delay: delay, blockInterval: blockInterval,
-		usedCount: gatewayCount, speed: 1, open: &block{}, repeated: map[*Limiter]int{},
+		usedCount: gatewayCount, speed: 1, weight: 1, open: &block{}, repeated: map[*Limiter]int{},
 	}
 	for range gatewayCount {
 		m.limiters = append(m.limiters, NewLimiter(Config{}))
@@ -143,14 +145,14 @@ func (m *model) runLoad(duration time.Duration, rates ...int) *totals {
 func (m *model) submitRequest(limiter *Limiter, client string, count int) {
 	arrivedAt := m.now
 	limiter.Submit(m.now, Request{
-		Client: client, Count: count,
+		Client: client, Count: count, GetWeight: func(int) int { return m.weight },
 		Admit: func(start, end int) {
 			// Screening answers the copies of executed transactions.
 			repeatedCount := (end - start) * m.repeatedPercent / 100
 			m.repeated[limiter] += repeatedCount
 			end -= repeatedCount
-			m.open.entries = append(m.open.entries, entry{limiter, client, end - start, arrivedAt})
-			m.open.count += end - start
+			m.open.entries = append(m.open.entries, entry{limiter, client, (end - start) * m.weight, arrivedAt})
+			m.open.count += (end - start) * m.weight
 		},
 		Refuse: func(start, end int, _ time.Duration) {
 			if m.totals.refusedCount == 0 {

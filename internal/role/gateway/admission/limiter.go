@@ -74,7 +74,8 @@ type Limiter struct {
 	unsealedCount               int
 
 	// queueAge is that of the oldest queued transaction at trimmedAt.
-	queueAge time.Duration
+	queueAge      time.Duration
+	isNewestFirst bool
 	// paceCredit is the number of transactions that the pace of an overload allows at pacedAt.
 	paceCredit float64
 	// Each of these is the last time of its event.
@@ -100,6 +101,10 @@ func (l *Limiter) SetConfig(config Config) {
 // Submit decides on the transactions of request, before it returns or in later calls of Submit and Update.
 func (l *Limiter) Submit(now time.Time, request Request) {
 	queued := &queuedRequest{Request: request, arrivedAt: now}
+	// A weight can take a decoding, which a flood should not cause for each transaction.
+	if request.Count > 0 {
+		l.trend.recordArrivals(request.Count * request.getWeight(0))
+	}
 	// A client below its share enters a full queue, which the next Update trims.
 	share := l.config.Window / (len(l.queue.clients) + 1)
 	freeCount := max(l.config.Window-l.queue.count, share-l.queue.countQueued(request.Client), 0)
@@ -108,7 +113,7 @@ func (l *Limiter) Submit(now time.Time, request Request) {
 		l.refuseTaken(now, queued)
 	}
 	if queued.takenCount < request.Count {
-		l.queue.push(queued, l.estimator.isOverloaded)
+		l.queue.push(queued, l.isNewestFirst)
 		l.admitQueued(now)
 	}
 }
@@ -130,6 +135,7 @@ func (l *Limiter) Cancel(client string) {
 	l.clientCounts.add(client, -1)
 	l.inFlightCount--
 	l.paceCredit++
+	l.trend.recordArrivals(-1)
 	last := &l.groups[len(l.groups)-1]
 	last.count--
 	if last.count == 0 {
@@ -149,7 +155,7 @@ func (l *Limiter) Update(now time.Time) {
 	l.estimator.recordSeals(elapsed, l.sealedCount, l.getOldestWait(now))
 	l.trend.recordSeals(now, elapsed, completedCount, &l.estimator)
 	l.updatedAt, l.sealedCount = now, 0
-	if l.getAge(now) > l.estimator.getTargetWait() && !l.trend.isRising(now) {
+	if l.isAssumedRateRefuted(now) {
 		l.refutedAt = now
 	}
 	l.admitQueued(now)
@@ -206,7 +212,7 @@ func (l *Limiter) admitBelowShare(now time.Time) {
 // admitRequests admits queued transactions of the clients with less than share in flight, until their weight has
 // reached budget. It returns that weight.
 func (l *Limiter) admitRequests(now time.Time, budget, share int) int {
-	requests, weight := l.queue.take(budget, l.estimator.isOverloaded, l.clientCounts, share)
+	requests, weight := l.queue.take(budget, l.isNewestFirst, l.clientCounts, share)
 	if weight == 0 {
 		return 0
 	}

@@ -525,3 +525,13 @@ func TestWindowBoundsTheRetriesOfAllClients(t *testing.T) {
 	limiter.Update(now)
 	require.LessOrEqual(t, limiter.CountQueued(), 1000)
 }
+
+func TestBurstThatDrainsRefusesNothing(t *testing.T) {
+	t.Parallel()
+	const capacity, burstTime = 3000, 300 * ms
+	for _, delay := range delays {
+		m := newModel(3, capacity, delay)
+		m.runLoad(5*time.Second, capacity*19/20)
+		assert.Zero(t, m.runLoad(burstTime, 8*capacity).refusedCount+m.runLoad(10*time.Second, capacity/2).refusedCount, "delay=%s", delay)
+	}
+}

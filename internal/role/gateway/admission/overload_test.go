@@ -29,7 +29,7 @@ func TestRefusalsBeginWhenTheManualSays(t *testing.T) {
 		percent          int
 		minTime, maxTime time.Duration
 	}{
-		{1000, 500 * ms, 2 * time.Second}, {200, 1 * time.Second, 4 * time.Second}, {115, 5 * time.Second, 16_500 * ms},
+		{1000, 500 * ms, 2 * time.Second}, {200, 2 * time.Second, 4 * time.Second}, {115, 7500 * ms, 16_500 * ms},
 	} {
 		for _, delay := range delays {
 			for _, priorRate := range []int{360, 2400} {
@@ -147,9 +147,18 @@ func TestHundredsOfGatewaysShareTheCapacity(t *testing.T) {
 			onset := m.runLoad(15*time.Second, rate)
 			assert.LessOrEqual(t, onset.getWait(100), maxWait)
 			steady := m.runLoad(10*time.Second, rate)
-			t.Log(onset.firstRefusal, onset.getWait(100), steady.sealedCount, steady.getWait(99))
 			assert.GreaterOrEqual(t, steady.sealedCount, 10*capacity*95/100)
 			assert.LessOrEqual(t, steady.getWait(99), maxOverloadWait)
 		})
 	}
+}
+
+func TestOverloadCountsWeights(t *testing.T) {
+	t.Parallel()
+	m := newModel(1, 3200, regionalDelay)
+	m.weight = 16
+	m.runLoad(5*time.Second, 100)
+	result := m.runLoad(20*time.Second, 400)
+	assert.GreaterOrEqual(t, result.sealedCount, 19*3200)
+	assert.LessOrEqual(t, result.getWait(99), maxOverloadWait)
 }
