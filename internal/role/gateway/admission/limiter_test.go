@@ -532,6 +532,6 @@ func TestBurstThatDrainsRefusesNothing(t *testing.T) {
 	for _, delay := range delays {
 		m := newModel(3, capacity, delay)
 		m.runLoad(5*time.Second, capacity*19/20)
-		assert.Zero(t, m.runLoad(burstTime, 8*capacity).refusedCount+m.runLoad(10*time.Second, capacity/2).refusedCount, "delay=%s", delay)
+		assert.Zero(t, m.runLoad(burstTime, 10*capacity).refusedCount+m.runLoad(10*time.Second, capacity/2).refusedCount, "delay=%s", delay)
 	}
 }
