@@ -69,7 +69,11 @@ func (l *Limiter) enforceDeadline(now time.Time) {
 	} else if !isWithin(l.overloadedAt, now, overloadTime) || l.hasSpareCapacity(now) {
 		e.isOverloaded = false
 	}
-	l.isNewestFirst = isAtRisk || e.isOverloaded
+	// A large seal hides the risk for a moment, just when its slots are filled.
+	if isAtRisk {
+		l.atRiskAt = now
+	}
+	l.isNewestFirst = isWithin(l.atRiskAt, now, congestionTime) || e.isOverloaded
 	timeout := maxWait
 	if e.isOverloaded {
 		timeout = congestionTime

@@ -79,7 +79,7 @@ type Limiter struct {
 	// paceCredit is the number of transactions that the pace of an overload allows at pacedAt.
 	paceCredit float64
 	// Each of these is the last time of its event.
-	updatedAt, sampledAt, pacedAt, trimmedAt, refutedAt, overloadedAt time.Time
+	updatedAt, sampledAt, pacedAt, trimmedAt, refutedAt, atRiskAt, overloadedAt time.Time
 }
 
 // NewLimiter returns a limiter without transactions.
