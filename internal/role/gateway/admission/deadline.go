@@ -13,7 +13,7 @@ const (
 	// These are the time constants of the rates in trend.
 	arrivalRateTime, sealRateTime = 500 * time.Millisecond, 250 * time.Millisecond
 	// The seal rate may be below the capacity for settlingTime after a deficit of minGapTime, or after a rise by riseRatio.
-	settlingTime, minGapTime, riseRatio = time.Second, 350 * time.Millisecond, 1.12
+	settlingTime, minGapTime, riseRatio = time.Second, 350 * time.Millisecond, 1.2
 	// minBatchRate is about the batches per second that one core checks, and so what the smallest network seals.
 	minBatchRate = 8
 )
@@ -59,10 +59,11 @@ func (l *Limiter) enforceDeadline(now time.Time) {
 	e, age, capacity := &l.estimator, l.getAge(now), l.estimateCapacity(now)
 	l.queueAge = l.queue.getAge(now)
 	deadline := max(minDeadline, time.Duration(latencyGain*float64(e.latency))+deadlineMargin) + e.stallTime
-	drainTime := computeDuration(l.inFlightCount+l.queue.count, capacity)
+	drainTime := computeDuration(l.inFlightCount+l.queue.weight, capacity)
+	wait := l.queueAge + min(age, max(e.getBaseTargetWait(), minTargetWait))
 	// The time that it takes to confirm an overload adds to no admitted transaction's wait, if the newest go first.
 	isAtRisk := l.trend.arrivalRate > capacity && drainTime > deadline*3/4
-	isLate := l.queueAge+min(age, e.getBaseTargetWait()) > deadline && !l.trend.isRising(now) || drainTime > deadline*8/5
+	isLate := wait > deadline && !l.trend.isRising(now) || drainTime > deadline*8/5
 	// Without congestion, the limit is about to rise.
 	if isAtRisk && isLate && e.isCongested(age) {
 		l.recordOverload(now)
@@ -73,7 +74,8 @@ func (l *Limiter) enforceDeadline(now time.Time) {
 	if isAtRisk {
 		l.atRiskAt = now
 	}
-	l.isNewestFirst = isWithin(l.atRiskAt, now, congestionTime) || e.isOverloaded
+	e.isNewestFirst = isWithin(l.atRiskAt, now, congestionTime) || e.isOverloaded
+	e.isTargetShort = e.isNewestFirst && e.isCongested(age) && !l.trend.isRising(now)
 	timeout := maxWait
 	if e.isOverloaded {
 		timeout = congestionTime

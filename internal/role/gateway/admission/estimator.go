@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// The target wait is minTargetWait. In an overload it is the unloaded wait plus queueingTarget, because a long
+	// The target wait is minTargetWait. In an overload or a likely one, it is the unloaded wait plus queueingTarget, because a long
 	// backlog costs the verifiers capacity. It is at least latencyGain times the unloaded wait, so a limit below the
 	// capacity grows by that factor in each round trip.
 	minTargetWait  = 1400 * time.Millisecond
@@ -44,7 +44,8 @@ type estimator struct {
 	// deficit is the time by which the seals are behind, and stallTime the part of the current wait that stalls have
 	// caused. An overload keeps the seal rate, so it causes neither.
 	deficit, stallTime time.Duration
-	isOverloaded       bool
+	// isNewestFirst is set in an overload and while one is likely, and isTargetShort if the pipeline is full too.
+	isOverloaded, isNewestFirst, isTargetShort bool
 	// lastWait is that of the latest sample.
 	lastWait time.Duration
 	// peak is the sample with the largest backlog since the pipeline was last uncongested.
@@ -59,7 +60,7 @@ func (e *estimator) isCongested(wait time.Duration) bool { return wait > e.laten
 // getBaseTargetWait returns the target wait without a stall.
 func (e *estimator) getBaseTargetWait() time.Duration {
 	target := minTargetWait
-	if e.isOverloaded {
+	if e.isOverloaded || e.isTargetShort {
 		target = e.latency + queueingTarget - time.Duration(min(e.rate/max(e.networkRate, 1), 1)*float64(shareBias))
 	}
 	return max(target, time.Duration(latencyGain*float64(e.latency)))

@@ -74,8 +74,7 @@ type Limiter struct {
 	unsealedCount               int
 
 	// queueAge is that of the oldest queued transaction at trimmedAt.
-	queueAge      time.Duration
-	isNewestFirst bool
+	queueAge time.Duration
 	// paceCredit is the number of transactions that the pace of an overload allows at pacedAt.
 	paceCredit float64
 	// Each of these is the last time of its event.
@@ -100,11 +99,11 @@ func (l *Limiter) SetConfig(config Config) {
 
 // Submit decides on the transactions of request, before it returns or in later calls of Submit and Update.
 func (l *Limiter) Submit(now time.Time, request Request) {
-	queued := &queuedRequest{Request: request, arrivedAt: now}
-	// A weight can take a decoding, which a flood should not cause for each transaction.
-	if request.Count > 0 {
-		l.trend.recordArrivals(request.Count * request.getWeight(0))
+	if request.Count == 0 {
+		return
 	}
+	queued := &queuedRequest{Request: request, arrivedAt: now, weight: request.getWeight(0)}
+	l.trend.recordArrivals(request.Count * queued.weight)
 	// A client below its share enters a full queue, which the next Update trims.
 	share := l.config.Window / (len(l.queue.clients) + 1)
 	freeCount := max(l.config.Window-l.queue.count, share-l.queue.countQueued(request.Client), 0)
@@ -113,7 +112,7 @@ func (l *Limiter) Submit(now time.Time, request Request) {
 		l.refuseTaken(now, queued)
 	}
 	if queued.takenCount < request.Count {
-		l.queue.push(queued, l.isNewestFirst)
+		l.queue.push(queued, l.estimator.isNewestFirst)
 		l.admitQueued(now)
 	}
 }
@@ -212,7 +211,7 @@ func (l *Limiter) admitBelowShare(now time.Time) {
 // admitRequests admits queued transactions of the clients with less than share in flight, until their weight has
 // reached budget. It returns that weight.
 func (l *Limiter) admitRequests(now time.Time, budget, share int) int {
-	requests, weight := l.queue.take(budget, l.isNewestFirst, l.clientCounts, share)
+	requests, weight := l.queue.take(budget, l.estimator.isNewestFirst, l.clientCounts, share)
 	if weight == 0 {
 		return 0
 	}
@@ -252,7 +251,7 @@ func (l *Limiter) CountQueued() int { return l.queue.count }
 
 // GetQueueTime returns the time that the backlog adds to the wait of a new transaction.
 func (l *Limiter) GetQueueTime(now time.Time) time.Duration {
-	return max(l.getAge(now)-l.estimator.latency, 0) + computeDuration(l.queue.count, l.estimateCapacity(now))
+	return max(l.getAge(now)-l.estimator.latency, 0) + computeDuration(l.queue.weight, l.estimateCapacity(now))
 }
 
 // isWithin reports whether event is less than duration from now. The clock may have jumped back.

@@ -36,6 +36,8 @@ func (r *Request) getWeight(index int) int {
 type queuedRequest struct {
 	Request
 	arrivedAt time.Time
+	// weight is that of the first transaction. It stands for all, because each can take a decoding.
+	weight int
 	// The transactions below decidedCount have had their call, and those below takenCount have left the queue.
 	decidedCount, takenCount int
 }
@@ -80,7 +82,8 @@ type fairQueue struct {
 	// rotation holds a *clientQueue for each of clients, the next to be served first.
 	rotation list.List
 	clients  map[string]*list.Element
-	count    int
+	// count is the number of queued transactions, and weight their estimated weight.
+	count, weight int
 }
 
 func (q *fairQueue) countQueued(client string) int {
@@ -122,6 +125,7 @@ func (q *fairQueue) push(request *queuedRequest, isNewestFirst bool) {
 	}
 	own.count += request.Count - request.takenCount
 	q.count += request.Count - request.takenCount
+	q.weight += (request.Count - request.takenCount) * request.weight
 }
 
 // take removes transactions and adds their weights to inFlight, until their total has reached budget or each queued
@@ -173,6 +177,7 @@ func (q *fairQueue) remove(element *list.Element, request *queuedRequest, maxCou
 	request.takenCount += count
 	own.count -= count
 	q.count -= count
+	q.weight -= count * request.weight
 	switch {
 	case own.count == 0:
 		q.rotation.Remove(element)
