@@ -15,15 +15,18 @@ func ForEach(count int, run func(index int)) { ForEachLimited(count, runtime.GOM
 // ForEachLimited is ForEach on at most goroutineCount goroutines, for calls that wait for a disk.
 func ForEachLimited(count, goroutineCount int, run func(index int)) {
 	var cursor atomic.Int64
+	// The caller waits for the calls and not for the goroutines, one of which may be queued on a descheduled thread.
+	var unfinished sync.WaitGroup
+	unfinished.Add(count)
 	runRemaining := func() {
 		for index := cursor.Add(1) - 1; index < int64(count); index = cursor.Add(1) - 1 {
 			run(int(index))
+			unfinished.Done()
 		}
 	}
-	var group sync.WaitGroup
 	for range min(count, goroutineCount) - 1 {
-		group.Go(runRemaining)
+		go runRemaining()
 	}
 	runRemaining()
-	group.Wait()
+	unfinished.Wait()
 }
