@@ -203,7 +203,7 @@ func (b *blockExecution) advanceParentState(apply func(*outputBuilder) *Output) 
 func (b *blockExecution) finish(output *Output) {
 	e := b.engine
 	e.current, e.hadMisprediction = nil, b.hasMisprediction
-	e.speculator.detachBlock()
+	e.speculator.block.Store(nil)
 	e.pool.dropBlockJobs()
 	b.done(output)
 	if b.isApplied = output != nil; b.isApplied && !b.retainsRuns {

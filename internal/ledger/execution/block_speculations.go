@@ -18,7 +18,7 @@ func (s *speculator) attachFinished(chunk *chunkExecution) {
 	}
 	// A second loop lets the cache misses of the speculations overlap.
 	for index := range chunk.transactions {
-		if tx := &chunk.transactions[index]; !tx.isChecked && tx.speculation != nil && tx.speculation.stage == stageFinished {
+		if tx := &chunk.transactions[index]; !tx.isChecked && tx.speculation != nil && tx.speculation.stage.Load() == stageFinished {
 			tx.acceptResult(tx.speculation.result)
 			for range tx.visitUndeclaredKeys {
 				chunk.maxSlotCount += 2 // The key and its derived one.
@@ -36,16 +36,18 @@ func (s *speculator) attachBlock(t *transition) {
 			unchecked = append(unchecked, at.transaction)
 		}
 	}
+	if s.block.Store(t); len(unchecked) == 0 {
+		return
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.blockTransactions = t.transactions
 	for _, tx := range unchecked {
 		tx.speculation = s.findSpeculation(tx)
 		switch current := tx.speculation; {
 		case current == nil || tx.isChecked:
-		case current.stage <= stageQueued:
+		case current.stage.Load() <= stageQueued:
 			s.remove(current)
-		case current.stage == stageInFlight:
+		case current.stage.Load() == stageInFlight:
 			tx.isInFlight, current.isAwaited = true, true
 		default:
 			tx.acceptResult(current.result)
@@ -53,16 +55,17 @@ func (s *speculator) attachBlock(t *transition) {
 	}
 }
 
-// detachBlock reverses attachBlock. It takes the mutex.
-func (s *speculator) detachBlock() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.blockTransactions = nil
+// findBlockTransaction returns the transaction of the current block with the task ID id, or nil.
+func (s *speculator) findBlockTransaction(id protocol.Hash) *transactionState {
+	if t := s.block.Load(); t != nil {
+		return t.transactions[id]
+	}
+	return nil
 }
 
 // visitSpeculations calls visit under the mutex, for each position of t that has a speculation.
 func (s *speculator) visitSpeculations(t *transition, visit func(*speculation)) {
-	// The loop waits for at most one group.
+	// Speculation waits for at most one group.
 	for group := range slices.Chunk(t.positions, protocol.MaxBatchTransactions) {
 		s.mutex.Lock()
 		for _, at := range group {
@@ -83,7 +86,7 @@ func (s *speculator) removeCopy(current *speculation) {
 
 // findSpeculation returns the speculation with the ID of tx, or nil.
 func (s *speculator) findSpeculation(tx *transactionState) *speculation {
-	if tx.speculation != nil && tx.speculation.stage != stageRemoved {
+	if tx.speculation != nil && tx.speculation.stage.Load() != stageRemoved {
 		return tx.speculation
 	}
 	return s.speculations[tx.ID]

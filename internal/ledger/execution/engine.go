@@ -91,9 +91,7 @@ func (e *Engine) startSpeculation(author *authorQueue, batch *protocol.Batch) {
 		return
 	}
 	e.speculator.recentBatches.Add(fingerprint, true, 1)
-	e.speculator.mutex.Lock()
 	e.speculator.addBacklog(author, countBatchBacklog(batch))
-	e.speculator.mutex.Unlock()
 	e.env.Go(func() { e.speculator.speculateBatch(&e.config, author, batch, getTimeMs(e.env)) }, func() {
 		e.speculator.scheduleSweep()
 		e.pool.dispatchJobs()
@@ -156,27 +154,40 @@ func (e *Engine) deliverResults(job *Job, results []taskResult) {
 		job.onVerified(results[0].code == protocol.CodeNone)
 		return
 	}
-	runCount, isSpeculative := 0, job.tasks[0].speculation != nil
-	e.speculator.mutex.Lock()
-	for index, result := range results {
+	runCount := 0
+	for _, result := range results {
 		if result.run != nil {
 			runCount++
 		}
-		answered := &job.tasks[index]
-		if isSpeculative {
-			if e.speculator.acceptResult(answered.speculation, result); !answered.speculation.isAwaited {
-				continue
-			}
-		}
-		if tx := e.speculator.blockTransactions[answered.id]; tx != nil {
-			e.current.inbox = append(e.current.inbox, delivery{tx, result})
-		}
 	}
-	e.speculator.mutex.Unlock()
 	e.metrics.runs.Add(float64(runCount))
-	if isSpeculative {
-		e.metrics.speculativeRuns.Add(float64(runCount))
+	if job.tasks[0].speculation == nil {
+		for index, result := range results {
+			e.queueDelivery(job.tasks[index].id, result)
+		}
+		e.resumeBlock()
+		return
 	}
+	e.metrics.speculativeRuns.Add(float64(runCount))
+	var awaited []int
+	e.env.Go(func() { awaited = e.speculator.acceptResults(job.tasks, results) }, func() {
+		for _, index := range awaited {
+			e.queueDelivery(job.tasks[index].id, results[index])
+		}
+		e.resumeBlock()
+		e.pool.dispatchJobs() // A result may have released waiters.
+	})
+}
+
+// queueDelivery keeps result for the next pass, if the current block has the task with id.
+func (e *Engine) queueDelivery(id protocol.Hash, result taskResult) {
+	if tx := e.speculator.findBlockTransaction(id); tx != nil {
+		e.current.inbox = append(e.current.inbox, delivery{tx, result})
+	}
+}
+
+// resumeBlock starts a pass if the current block has new results.
+func (e *Engine) resumeBlock() {
 	if e.current != nil && len(e.current.inbox) > 0 && !e.current.isPassRunning {
 		e.current.startPass()
 	}

@@ -119,7 +119,7 @@ func (s *speculator) releaseWaiters(d *dependency) {
 	d.isRunning = false
 	for p.runningCount--; len(p.waiters) > 0 && !p.isBlocked(); {
 		next := p.waiters[0]
-		if p.waiters[0], p.waiters = nil, p.waiters[1:]; next.stage == stageWaiting {
+		if p.waiters[0], p.waiters = nil, p.waiters[1:]; next.stage.Load() == stageWaiting {
 			s.queueOrWait(next)
 		}
 	}

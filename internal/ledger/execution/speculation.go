@@ -2,6 +2,7 @@ package execution
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/remint/remint/internal/ledger/state"
@@ -25,11 +26,10 @@ const (
 	maxRecentBatches = 16384
 )
 
-type speculationStage uint8
-
+// The stages of a speculation.
 const (
 	// stageWaiting lasts until the runs that may change the inputs have finished.
-	stageWaiting speculationStage = iota
+	stageWaiting uint32 = iota
 	stageQueued
 	stageInFlight
 	stageFinished
@@ -40,7 +40,8 @@ const (
 type speculation struct {
 	task   task
 	result taskResult
-	stage  speculationStage
+	// stage changes under the mutex, except from stageQueued to stageInFlight.
+	stage  atomic.Uint32
 	author *authorQueue
 	// copyCount counts the copies that arrived and were not yet executed.
 	copyCount  int
@@ -56,64 +57,37 @@ type speculation struct {
 	isAwaited bool
 }
 
-// authorQueue holds the queued speculations of one collector, and its share of the limits.
-type authorQueue struct {
-	queued             []*speculation
-	backlog, byteCount int
-}
-
 // speculator remembers speculative work by transaction ID. The goroutine that has a transaction in its cache does the
 // bookkeeping, because the event loop could not do it for 100,000 transactions a second.
 type speculator struct {
+	speculationQueue
 	env     node.Env
-	work    uint64
 	metrics *metrics
 	// recentBatches holds the fingerprints of the batches that were speculated on. It and isSweepScheduled belong to the loop.
 	recentBatches    *cache.FIFO[protocol.Hash, bool]
 	isSweepScheduled bool
 
-	// mutex guards the remaining fields, and all speculations and predictions. It is taken after the lock of the State.
-	// A method takes it only if its comment says so.
+	// block is the transition of the current block, or nil before attachBlock. Only its transactions map may be used.
+	block atomic.Pointer[transition]
+
+	// mutex guards the remaining fields, and all speculations and predictions. It is taken after the lock of the State, and
+	// never on the loop, because it is held for a quarter of the time at 75,000 tx/s. A method takes it only if its comment says so.
 	mutex        sync.RWMutex
 	speculations map[protocol.Hash]*speculation
 	// arrivals heads the circular list of speculations in the order of their arrival, so that a sweep visits only old ones.
-	arrivals     speculation
-	predictions  map[state.Key]*prediction
-	authors      []authorQueue
-	unattributed authorQueue
-	// rotation holds the authors with queued speculations, in round-robin order.
-	rotation           []*authorQueue
-	backlog, byteCount int
-	// blockTransactions is the immutable transition.transactions of the current block, or nil before attachBlock.
-	blockTransactions map[protocol.Hash]*transactionState
+	arrivals    speculation
+	predictions map[state.Key]*prediction
 }
 
 func newSpeculator(env node.Env, committee *protocol.Committee, metrics *metrics) *speculator {
 	s := &speculator{
-		env: env, work: committee.Parameters.Work, metrics: metrics, authors: make([]authorQueue, len(committee.Collectors)),
+		speculationQueue: speculationQueue{work: committee.Parameters.Work, authors: make([]authorQueue, len(committee.Collectors))},
+		env:              env, metrics: metrics,
 		speculations: map[protocol.Hash]*speculation{}, predictions: map[state.Key]*prediction{},
 		recentBatches: cache.NewFIFO[protocol.Hash, bool](maxRecentBatches),
 	}
 	s.arrivals.earlier, s.arrivals.later = &s.arrivals, &s.arrivals
 	return s
-}
-
-// hasCapacity reports whether author may add a batch. Half of each limit is common, and the other half is
-// reserved in equal shares, which no other authors can take (I14). It takes the mutex.
-func (s *speculator) hasCapacity(author *authorQueue) bool {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	isWithinLimit := func(own, total, limit int) bool { return total < limit/2 || own <= limit/2/len(s.authors) }
-	return isWithinLimit(author.backlog, s.backlog, maxBacklog) && isWithinLimit(author.byteCount, s.byteCount, maxSpeculationBytes)
-}
-
-func (s *speculator) addBacklog(author *authorQueue, count int) {
-	author.backlog += count
-	s.backlog += count
-}
-
-func (s *speculator) estimateTaskCost() time.Duration {
-	return (&task{needsCheck: true, needsRun: true}).estimateCost(s.work)
 }
 
 // reusableTransitions holds transitions of one chunk, whose memory is still in the cache when
@@ -135,7 +109,7 @@ func (s *speculator) speculateBatch(config *Config, author *authorQueue, batch *
 		defer s.mutex.Unlock()
 		s.addBacklog(author, -countBatchBacklog(batch))
 		for _, next := range speculations {
-			if s.blockTransactions[next.task.id] == nil {
+			if s.findBlockTransaction(next.task.id) == nil {
 				s.add(author, next)
 			}
 		}
@@ -190,55 +164,22 @@ func (s *speculator) add(author *authorQueue, next *speculation) {
 	s.queueOrWait(next)
 }
 
-func (s *speculator) queueSpeculation(next *speculation) {
-	author := next.author
-	if len(author.queued) == 0 {
-		s.rotation = append(s.rotation, author)
-	}
-	next.stage, author.queued = stageQueued, append(author.queued, next)
-	s.addBacklog(author, 1)
-}
-
-func (s *speculator) addBytes(author *authorQueue, count int) {
-	author.byteCount += count
-	s.byteCount += count
-}
-
-// takeTasks returns the tasks of one job, until they reach maxCost, and marks them in flight. Authors take turns.
+// acceptResults records the results of the speculative tasks, and returns the indexes of those that a block awaits.
 // It takes the mutex.
-func (s *speculator) takeTasks(maxCost time.Duration) []task {
+func (s *speculator) acceptResults(tasks []task, results []taskResult) (awaited []int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	var tasks []task
-	if len(s.rotation) > 0 {
-		tasks = make([]task, 0, min(s.backlog, maxJobTasks, 1+int(maxCost/s.estimateTaskCost())))
-	}
-	var cost time.Duration
-	hasSpace := func() bool { return cost < maxCost && len(tasks) < maxJobTasks }
-	for len(s.rotation) > 0 && hasSpace() {
-		author := s.rotation[0]
-		for len(author.queued) > 0 && hasSpace() {
-			next := author.queued[0]
-			author.queued[0], author.queued = nil, author.queued[1:]
-			s.addBacklog(author, -1)
-			if next.stage == stageQueued {
-				next.stage, tasks = stageInFlight, append(tasks, next.task)
-				cost += next.task.estimateCost(s.work)
-			}
+	for index, result := range results {
+		current := tasks[index].speculation
+		if current.stage.CompareAndSwap(stageInFlight, stageFinished) {
+			current.result = result
+			s.updatePredictions(current)
 		}
-		if s.rotation = s.rotation[1:]; len(author.queued) > 0 {
-			s.rotation = append(s.rotation, author)
+		if current.isAwaited {
+			awaited = append(awaited, index)
 		}
 	}
-	return tasks
-}
-
-// acceptResult records the result of a speculative task.
-func (s *speculator) acceptResult(current *speculation, result taskResult) {
-	if current.stage == stageInFlight {
-		current.stage, current.result = stageFinished, result
-		s.updatePredictions(current)
-	}
+	return awaited
 }
 
 func (s *speculator) remove(current *speculation) {
@@ -246,7 +187,8 @@ func (s *speculator) remove(current *speculation) {
 	s.addBytes(current.author, -current.byteCount)
 	delete(s.speculations, current.task.id)
 	current.earlier.later, current.later.earlier = current.later, current.earlier
-	current.stage, current.earlier, current.later = stageRemoved, nil, nil
+	current.earlier, current.later = nil, nil
+	current.stage.Store(stageRemoved)
 }
 
 // scheduleSweep removes old speculations periodically, while there are any. It runs on the loop.
@@ -256,20 +198,22 @@ func (s *speculator) scheduleSweep() {
 	}
 	s.isSweepScheduled = true
 	s.env.After(sweepInterval, func() {
-		s.isSweepScheduled = false
-		if remainingCount := s.removeExpired(getTimeMs(s.env)); remainingCount > 0 {
-			s.scheduleSweep()
-		}
+		nowMs := getTimeMs(s.env)
+		s.env.Go(func() { s.removeExpired(nowMs) }, func() {
+			s.isSweepScheduled = false
+			byteCount := s.total.byteCount.Load()
+			if s.metrics.speculationBytes.Set(float64(byteCount)); byteCount > 0 {
+				s.scheduleSweep()
+			}
+		})
 	})
 }
 
 // removeExpired takes the mutex.
-func (s *speculator) removeExpired(nowMs uint64) (remainingCount int) {
+func (s *speculator) removeExpired(nowMs uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for s.arrivals.later != &s.arrivals && s.arrivals.later.deadlineMs < nowMs {
 		s.remove(s.arrivals.later)
 	}
-	s.metrics.speculationBytes.Set(float64(s.byteCount))
-	return len(s.speculations)
 }
