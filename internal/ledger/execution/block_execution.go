@@ -40,16 +40,27 @@ type blockExecution struct {
 	engine    *Engine
 	done      func(*Output)
 	startTime time.Time
-	// prepared is nil unless Engine.PrepareBlock was called for the block.
-	prepared *preparedBlock
-	// transition is nil until the first pass. While isPassRunning, it belongs to the pass, except
-	// for its immutable transactions map.
-	transition    *transition
-	isPassRunning bool
-	inbox         []delivery
+	// getChunks is set from Engine.PrepareBlock until loadBlock. It parses the block, or waits for that. The transition has no
+	// source, and is nil if a speculation was unfinished.
+	getChunks func() ([]*chunkExecution, *transition)
+	// child is the block of Engine.PrepareBlock, until loadChild takes it.
+	child atomic.Pointer[blockExecution]
+	// base is the execution whose loadChild has loaded this block, until the first pass. hasWrongLeaf is set if the state
+	// left both roots of base during the early commit.
+	base         *blockExecution
+	hasWrongLeaf bool
+	// endRoot is nil until the block is applied. The lock of the state guards it.
+	endRoot *protocol.Hash
+	// transition is nil until loadBlock. While isPassRunning, it belongs to the pass, except for its immutable
+	// transactions map, and for its slots once all is committed. isAttached is set by the first pass.
+	transition                *transition
+	isPassRunning, isAttached bool
+	inbox                     []delivery
 	// horizonBudget and summaries, which is indexed by chunk, belong to the pass.
 	horizonBudget int
-	summaries     []chunkSummary
+	// lateCount, which belongs to the pass, is Output.LateTransactionCount.
+	lateCount int
+	summaries []chunkSummary
 	// hasMisprediction, which belongs to the pass, is set once the commit has stopped at a transaction whose results
 	// had all arrived. expectsValidRuns is set if the previous block had no misprediction.
 	hasMisprediction, expectsValidRuns bool
@@ -60,9 +71,10 @@ type blockExecution struct {
 	isAborted atomic.Bool
 }
 
-// passResult is the tasks that a pass requests or, if isFinished, the argument of done.
+// passResult is the tasks that a pass requests, the result of loadChild or, if isFinished, the argument of done.
 type passResult struct {
 	critical, tasks []task
+	child           *blockExecution
 	isFinished      bool
 	output          *Output
 }
@@ -87,6 +99,11 @@ func (b *blockExecution) startPass() {
 			b.finish(result.output)
 			return
 		}
+		if result.child != nil {
+			b.startPass()
+			result.child.startEarlyCommit()
+			return
+		}
 		if len(result.critical)+len(result.tasks) > 0 {
 			b.engine.metrics.rounds.Inc()
 			b.engine.pool.submitRound(result.critical, result.tasks, b.block.Header.TimeMs)
@@ -100,41 +117,55 @@ func (b *blockExecution) startPass() {
 
 // runPass commits as far as the results allow, then plans more tasks or applies the block.
 func (b *blockExecution) runPass(deliveries []delivery) passResult {
-	if b.transition == nil {
-		if b.loadBlock(); b.transition == nil {
+	if !b.isAttached {
+		if b.detachBase(); b.transition == nil {
+			b.loadBlock()
+		}
+		if b.transition == nil {
 			return passResult{isFinished: true}
 		}
+		b.isAttached, b.lateCount = true, b.engine.speculator.attachBlock(b.transition)
 	}
 	t := b.transition
 	for _, next := range deliveries {
 		next.transaction.acceptResult(next.result)
 	}
-	if b.expectsValidRuns && !b.hasMisprediction && len(t.chunks) > 1 && t.hasAllResults() {
+	// The write lock would exclude the load of a child, which gains more than the overlap within one block.
+	if b.expectsValidRuns && !b.hasMisprediction && b.child.Load() == nil && len(t.chunks) > 1 && t.hasAllResults() {
 		if output := b.commitAndApply(); output != nil {
 			return passResult{isFinished: true, output: output}
 		}
 	}
-	// The commit occupies one core, so the others summarize the chunks that it has finished.
-	var summarizing sync.WaitGroup
-	t.onChunkCommitted = func(index int) { summarizing.Go(func() { b.summarizeChunk(index) }) }
 	var requests []request
-	isCommitted := false
-	isParent := b.readParentState(func(trie *state.Trie) {
+	isCommitted := t.committedCount == len(t.positions)
+	if !isCommitted && !b.readParentState(func(trie *state.Trie) {
 		t.source, t.seek = trie.GetMany, trie.Seek
-		if isCommitted = t.commitPrefix(); !isCommitted {
-			next := t.positions[t.committedCount].transaction
-			b.hasMisprediction = b.hasMisprediction || next.isChecked && !next.isInFlight
+		if isCommitted = b.commitAndSummarize(); !isCommitted {
 			requests = t.planRequests(b.chooseHorizon(len(deliveries)), eagerStrategy)
 		}
-	})
-	summarizing.Wait()
-	switch {
-	case !isParent:
+	}) {
 		return passResult{isFinished: true}
-	case isCommitted:
-		return passResult{isFinished: true, output: b.commitAndApply()}
 	}
-	return b.makeTasks(requests)
+	if !isCommitted {
+		return b.makeTasks(requests)
+	}
+	if child := b.loadChild(); child != nil {
+		return passResult{child: child}
+	}
+	return passResult{isFinished: true, output: b.commitAndApply()}
+}
+
+// commitAndSummarize is commitPrefix, during which other cores summarize the chunks that it has finished.
+func (b *blockExecution) commitAndSummarize() (isCommitted bool) {
+	t := b.transition
+	var summarizing sync.WaitGroup
+	defer summarizing.Wait()
+	t.onChunkCommitted = func(index int) { summarizing.Go(func() { b.summarizeChunk(index) }) }
+	if isCommitted = t.commitPrefix(); !isCommitted {
+		next := t.positions[t.committedCount].transaction
+		b.hasMisprediction = b.hasMisprediction || next.isChecked && !next.isInFlight
+	}
+	return isCommitted
 }
 
 // summarizeChunk also encodes the effects for the archive and the gateways, while they are in the cache.
@@ -195,6 +226,7 @@ func (b *blockExecution) advanceParentState(apply func(*outputBuilder) *Output) 
 		if output == nil {
 			return nil
 		}
+		b.endRoot, output.LateTransactionCount = new(trie.Root()), b.lateCount
 		return &output.Executed
 	})
 	return output
@@ -205,7 +237,11 @@ func (b *blockExecution) finish(output *Output) {
 	e.current, e.hadMisprediction = nil, b.hasMisprediction
 	e.speculator.block.Store(nil)
 	e.pool.dropBlockJobs()
+	e.isFinishing = true
 	b.done(output)
+	if e.isFinishing = false; e.current != nil && !e.current.isPassRunning {
+		e.current.startPass()
+	}
 	if b.isApplied = output != nil; b.isApplied && !b.retainsRuns {
 		e.retireTransactions(b.transition)
 	}

@@ -28,8 +28,9 @@ func (s *speculator) attachFinished(chunk *chunkExecution) {
 }
 
 // attachBlock makes t the current block, after attachFinished. For the transactions without a result, it marks the
-// speculations in flight, whose results Engine.deliverResults forwards, and cancels those that have not started. It takes the mutex.
-func (s *speculator) attachBlock(t *transition) {
+// speculations in flight, whose results Engine.deliverResults forwards, and cancels those that have not started. It returns
+// the number of such transactions, and takes the mutex.
+func (s *speculator) attachBlock(t *transition) (lateCount int) {
 	var unchecked []*transactionState
 	for _, at := range t.positions {
 		if !at.transaction.isChecked {
@@ -37,7 +38,7 @@ func (s *speculator) attachBlock(t *transition) {
 		}
 	}
 	if s.block.Store(t); len(unchecked) == 0 {
-		return
+		return 0
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -52,7 +53,11 @@ func (s *speculator) attachBlock(t *transition) {
 		default:
 			tx.acceptResult(current.result)
 		}
+		if !tx.isChecked {
+			lateCount++
+		}
 	}
+	return lateCount
 }
 
 // findBlockTransaction returns the transaction of the current block with the task ID id, or nil.

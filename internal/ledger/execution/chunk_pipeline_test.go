@@ -80,6 +80,7 @@ func TestPreparedBlocksEqualExecuteBlock(t *testing.T) {
 					require.Equal(t, wire.Encode(&expected.Executed.Effects[chunkIndex]), actual.Executed.EncodedEffects[chunkIndex])
 				}
 			}
+			require.EqualValues(t, 2, getMetric(t, c.executor.Metrics(), "remint_execution_overlapped_blocks_total"))
 		})
 	}
 }

@@ -24,7 +24,9 @@
 // # Stages of a block
 //
 // An Engine parses a block and loads its keys on all cores, commits it on one, and writes it to the trie on all.
-// Two overlaps shorten that. Engine.PrepareBlock does the part that needs no state during the previous block. And if
+// Two overlaps shorten that. If Engine.PrepareBlock has named a child, that is parsed at once, and loaded between the commit and the
+// write of its parent, whose slots override the trie. It is then committed while the parent is written, and that work is kept only
+// if its Execute names the state root that the parent produced. Without a child, and if
 // every transaction has its result, other cores write each chunk to the trie while later ones are committed, all under
 // the write lock. If a rerun then proves necessary, the engine reverts those chunks before it releases the lock.
 // After a block with a rerun, the next one is committed completely before it is written.

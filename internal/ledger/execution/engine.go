@@ -43,7 +43,9 @@ type Engine struct {
 	// current is nil between Execute calls.
 	current *blockExecution
 	// prepared is nil unless PrepareBlock was called since the last Execute.
-	prepared *preparedBlock
+	prepared *blockExecution
+	// isFinishing is set during the done of Execute. An Execute within it starts afterwards, so that it sees a following PrepareBlock.
+	isFinishing bool
 	// hadMisprediction is blockExecution.hasMisprediction of the latest finished block.
 	hadMisprediction bool
 	// skipsMigrationPrefetch is set while prefetchMigration loads pages, and after the migration.
@@ -105,16 +107,20 @@ func (e *Engine) Execute(parent protocol.ResultHeader, block *protocol.Block, vo
 	if e.current != nil {
 		panic(fmt.Sprintf("execute block %d: block %d is still executing", block.Header.Height, e.current.block.Header.Height))
 	}
-	e.current = &blockExecution{
-		blockInput: blockInput{e.config.Application, e.config.Committee, parent, block, voided, batches},
-		engine:     e, done: done, startTime: e.env.Now(), expectsValidRuns: !e.hadMisprediction,
+	b := e.prepared
+	if b == nil || b.block.Header.ComputeID() != block.Header.ComputeID() || !b.voided.Equal(voided) {
+		b = e.newBlockExecution(block, voided, batches)
 	}
-	if p := e.prepared; p != nil && p.blockID == block.Header.ComputeID() && p.voided.Equal(voided) {
-		e.current.prepared = p
+	b.parent, b.done, b.startTime, b.expectsValidRuns = parent, done, e.env.Now(), !e.hadMisprediction
+	if e.current, e.prepared = b, nil; !b.isPassRunning && !e.isFinishing {
+		b.startPass()
 	}
-	e.prepared = nil
-	e.current.startPass()
 	e.prefetchMigration()
+}
+
+func (e *Engine) newBlockExecution(block *protocol.Block, voided bitmap.Bitmap, batches []protocol.Batch) *blockExecution {
+	input := blockInput{application: e.config.Application, committee: e.config.Committee, block: block, voided: voided, batches: batches}
+	return &blockExecution{blockInput: input, engine: e}
 }
 
 // AbortExecution ends the current Execute call, if any, without waiting for a run. Its done is called

@@ -10,6 +10,7 @@ type metrics struct {
 	runs, speculativeRuns, reruns, rounds prometheus.Counter
 	shedTransactions, retriedJobs         prometheus.Counter
 	delegatedEvidence, revertedBlocks     prometheus.Counter
+	overlappedBlocks                      prometheus.Counter
 	activeWorkers, speculationBytes       prometheus.Gauge
 	// validation lasts from Execute until the last chunk is committed, reruns included. merkleUpdate lasts
 	// from then until the block is applied.
@@ -26,6 +27,7 @@ func newMetrics(env node.Env) *metrics {
 		retriedJobs:       node.NewCounter(env, "remint_execution_retried_jobs_total", "Jobs started again because a worker was late or lost them."),
 		delegatedEvidence: node.NewCounter(env, "remint_execution_delegated_evidence_total", "Seal records whose approvals a worker found valid."),
 		revertedBlocks:    node.NewCounter(env, "remint_execution_reverted_blocks_total", "Blocks whose first chunks were applied and reverted, because a later one needed a rerun."),
+		overlappedBlocks:  node.NewCounter(env, "remint_execution_overlapped_blocks_total", "Blocks whose commit began before their parent was applied."),
 		activeWorkers:     node.NewGauge(env, "remint_execution_active_workers", "Workers that answer."),
 		speculationBytes:  node.NewGauge(env, "remint_execution_speculation_bytes", "Estimated memory of the remembered runs."),
 		validation:        node.NewStageTimer(env, "execution_validation"),

@@ -14,20 +14,33 @@ func (e *Engine) SkipBlock(effects []protocol.ChunkEffects) {
 	for index := range effects {
 		batches = append(batches, effects[index].Batches...)
 	}
-	batches = slices.DeleteFunc(batches, func(batch protocol.Batch) bool {
-		return !e.speculator.recentBatches.Get(batch.Header.ComputeFingerprint())
-	})
+	e.removeSpeculations(batches, stageFinished)
+}
+
+// CancelRuns drops the speculations of batches that have not started, because their block will not be executed.
+func (e *Engine) CancelRuns(batches []protocol.Batch) { e.removeSpeculations(batches, stageQueued) }
+
+// removeSpeculations removes those of batches up to maxStage.
+func (e *Engine) removeSpeculations(batches []protocol.Batch, maxStage uint32) {
+	s := e.speculator
+	batches = slices.DeleteFunc(batches, func(batch protocol.Batch) bool { return !s.recentBatches.Get(batch.Header.ComputeFingerprint()) })
 	if len(batches) == 0 {
 		return
 	}
 	e.env.Go(func() {
-		for _, raw := range protocol.ListTransactions(batches) {
-			id := raw.ComputeID()
-			e.speculator.mutex.Lock()
-			if current := e.speculator.speculations[id]; current != nil {
-				e.speculator.remove(current)
+		var ids []protocol.Hash
+		for index := range batches {
+			ids = ids[:0]
+			for _, raw := range batches[index].Transactions {
+				ids = append(ids, raw.ComputeID())
 			}
-			e.speculator.mutex.Unlock()
+			s.mutex.Lock()
+			for _, id := range ids {
+				if current := s.speculations[id]; current != nil && current.stage.Load() <= maxStage {
+					s.remove(current)
+				}
+			}
+			s.mutex.Unlock()
 		}
 	}, e.pool.dispatchJobs)
 }

@@ -55,3 +55,12 @@ func (t *slotTable) findOrAddSlot(key *state.Key, makeSlot func() *slot) *slot {
 		}
 	}
 }
+
+// findSlot returns the slot of key, or nil.
+func (t *slotTable) findSlot(key *state.Key) *slot {
+	for index := maphash.Bytes(slotSeed, key[:]); ; index++ {
+		if existing := t.entries[index&uint64(len(t.entries)-1)].Load(); existing == nil || existing.key.Equal(key) {
+			return existing
+		}
+	}
+}
