@@ -52,7 +52,7 @@ func openOnFS(files vfs.FS, directory string, profile storage.Profile, logger *s
 	reporter.stallLog.Interval = time.Minute
 	options.FS, options.Logger, options.EventListener = files, reporter, reporter.newEventListener()
 	options.EnsureDefaults()
-	options.FS = reportingFS{markerSyncFS{options.FS}, reporter}
+	options.FS = reportingFS{markerSyncFS{&pageRecyclingFS{FS: options.FS}}, reporter}
 	db, err := openDatabase(filepath.Join(directory, formatName), options)
 	if err != nil {
 		return nil, &storeError{directory, fmt.Errorf("open store %s: %w", directory, err)}
