@@ -56,6 +56,7 @@ type openStore struct {
 	*node.WitnessedStore
 	name     string
 	database *pebblestore.Pebble
+	queue    queuedStore
 	witness  witnessFile
 
 	mutex   sync.Mutex
@@ -97,21 +98,24 @@ func (h *host) OpenStore(name string, profile storage.Profile) (storage.Store, e
 	if s.database, err = pebblestore.Open(directory, profile, h.config.Logger, h.config.OnStorageFailure); err != nil {
 		return nil, errors.Join(err, s.witness.Close())
 	}
-	if s.WitnessedStore, err = node.NewWitnessedStore(s.database, s.witness, h.config.Logger.With("store", name)); err != nil {
+	s.queue.store = s.database
+	if s.WitnessedStore, err = node.NewWitnessedStore(&s.queue, s.witness, h.config.Logger.With("store", name)); err != nil {
 		return nil, errors.Join(fmt.Errorf("compare store %q with %s: %w", name, s.witness.path, err), s.Close())
 	}
 	h.stores = append(h.stores, s)
 	return s, nil
 }
 
-func (s *openStore) Close() error { return errors.Join(s.database.Close(), s.witness.Close()) }
+func (s *openStore) Close() error {
+	return errors.Join(s.queue.applyQueued(), s.database.Close(), s.witness.Close())
+}
 
 func (h *host) Persist(store storage.Store, batch *storage.Batch, durable func()) {
 	s := store.(*openStore)
 	if h.ctx.Err() != nil {
 		return
 	}
-	if err := s.Apply(batch); err != nil {
+	if err := s.queue.queueBatch(batch); err != nil {
 		h.Fail(fmt.Errorf("apply batch to store %q: %w", s.name, err))
 		return
 	}
