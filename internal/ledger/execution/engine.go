@@ -81,7 +81,7 @@ func (e *Engine) speculateWithinShare(author *authorQueue, batch *protocol.Batch
 	}
 }
 
-// SpeculateNext is Speculate for a batch of the block after the one being executed, and never ignores
+// SpeculateNext is Speculate for a batch of one of the few blocks after the one being executed, and never ignores
 // it. The runs of an executor with a backlog thus still overlap its commits. A repeated batch has no effect.
 func (e *Engine) SpeculateNext(batch *protocol.Batch) {
 	e.startSpeculation(&e.speculator.authors[batch.Header.Author], batch)

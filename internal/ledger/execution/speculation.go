@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxSpeculationBytes bounds the memory of the speculations, except those of the next block.
+	// maxSpeculationBytes bounds the memory of the speculations, except those of the next blocks.
 	maxSpeculationBytes = 256 << 20
 	// speculationOverheadBytes covers a speculation, its map entry, its predictions and its run.
 	speculationOverheadBytes = 1536

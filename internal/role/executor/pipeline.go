@@ -18,6 +18,8 @@ const (
 	// readAheadHeights and readAheadBatches bound the blocks and batches above the latest result.
 	readAheadHeights = 64
 	readAheadBatches = 512
+	// speculatedHeights lets a block have its runs when it is prepared, two blocks before its result.
+	speculatedHeights = 3
 
 	// missingBatchDelay is the time after which an absent batch is challenged, and again.
 	missingBatchDelay = time.Second
@@ -223,14 +225,19 @@ func (e *Executor) startExecution(parent *protocol.ResultHeader, block *protocol
 			e.env.Fail(fmt.Errorf("execute block %d: the state root is not the parent's, %s", block.Header.Height, parent.StateRoot))
 		}
 	})
-	if next := e.blocks.blocks[block.Header.Height+1]; next != nil {
-		for _, batch := range next.batches {
+	e.speculateAhead(block.Header.Height)
+	return true
+}
+
+// speculateAhead starts the runs of the blocks after height that speculation has shed.
+func (e *Executor) speculateAhead(height uint64) {
+	for next := height + 1; next <= height+speculatedHeights && e.blocks.blocks[next] != nil; next++ {
+		for _, batch := range e.blocks.blocks[next].batches {
 			if batch != nil {
 				e.engine.SpeculateNext(batch)
 			}
 		}
 	}
-	return true
 }
 
 // respectsEpochEnd reports whether the block with header may be executed now. The last block of an
