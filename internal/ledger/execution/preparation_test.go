@@ -49,7 +49,9 @@ func TestEarlyCommitOnAbortedParentIsDiscarded(t *testing.T) {
 		isDone = true
 	})
 	c.engine.PrepareBlock(child.block, nil, child.batches)
-	isOverlapping := func() bool { return getMetric(t, c.executor.Metrics(), "remint_execution_overlapped_blocks_total") == 1 }
+	isOverlapping := func() bool {
+		return getMetric(t, c.executor.Metrics(), "remint_execution_overlapped_blocks_total") == 1
+	}
 	require.True(t, c.world.RunUntil(isOverlapping, time.Second))
 	c.engine.AbortExecution()
 	require.True(t, c.world.RunUntil(func() bool { return isDone }, time.Second))
