@@ -59,12 +59,12 @@ func (a *archiveLookups) requestLookup(id protocol.Hash) *archiveLookup {
 	return nil
 }
 
-func (g *Gateway) startArchiveLookups() {
-	for a := g.archiveLookups; a.runningCount < maxArchiveLookups && len(a.queue) > 0; {
+func (l *sealedLedger) startArchiveLookups() {
+	for a := l.archiveLookups; a.runningCount < maxArchiveLookups && len(a.queue) > 0; {
 		lookup := <-a.queue
 		a.runningCount++
-		g.env.Go(func() {
-			finder := proofFinder{gateway: g, height: g.getSealedHeight()}
+		l.env.Go(func() {
+			finder := proofFinder{ledger: l, height: l.getSealedHeight()}
 			update, err := finder.findReceipt(lookup.id, 0)
 			if lookup.height = finder.height; err == nil {
 				lookup.update = &update
@@ -75,7 +75,7 @@ func (g *Gateway) startArchiveLookups() {
 			lookup.isDone.Store(true)
 		}, func() {
 			a.runningCount--
-			g.startArchiveLookups()
+			l.startArchiveLookups()
 		})
 	}
 }

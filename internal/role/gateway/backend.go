@@ -46,7 +46,7 @@ func (b Backend) GetSealedHead(height uint64) (*protocol.SealedBlock, error) {
 // FetchSeal returns the result of Gateway.FetchSeal. ctx is that of a request. It needs no work slot.
 func (b Backend) FetchSeal(ctx context.Context, height uint64) ([]byte, error) {
 	g, client := b.service.gateway, getResponseMeter(ctx).client
-	release, err := b.service.fetches.waitForTurn(ctx, g.getClientLimits(client), func() error { return nil })
+	release, err := b.service.fetches.waitForTurn(ctx, g.clients.getClientLimits(client), func() error { return nil })
 	if err != nil {
 		return nil, err
 	}

@@ -4,18 +4,18 @@ package gateway
 const maxFreeCopies = 4
 
 // applyBackpressure lets the limiter decide on its queue, and publishes its state.
-func (g *Gateway) applyBackpressure() {
-	now := g.env.Now()
-	g.limiter.SetUnsealedCount(g.countUnsealed())
-	g.limiter.Update(now)
-	g.metrics.queueTime.Set(g.limiter.GetQueueTime(now).Seconds())
-	g.metrics.inFlight.Set(float64(g.limiter.CountInFlight()))
-	g.metrics.inFlightLimit.Set(float64(g.limiter.GetLimit(now)))
+func (set *pendingSet) applyBackpressure() {
+	now := set.ledger.env.Now()
+	set.limiter.SetUnsealedCount(set.ledger.countUnsealed())
+	set.limiter.Update(now)
+	set.ledger.metrics.queueTime.Set(set.limiter.GetQueueTime(now).Seconds())
+	set.ledger.metrics.inFlight.Set(float64(set.limiter.CountInFlight()))
+	set.ledger.metrics.inFlightLimit.Set(float64(set.limiter.GetLimit(now)))
 }
 
 // countUnsealed returns the ordered transactions above the answered block, or 0 before the first one.
-func (g *Gateway) countUnsealed() int {
-	answered, tip := &g.answered.Load().header, g.replica.Follower().GetTip()
+func (l *sealedLedger) countUnsealed() int {
+	answered, tip := &l.answered.Load().header, l.replica.Follower().GetTip()
 	if answered.Height == 0 || tip.Height <= answered.Height {
 		return 0
 	}
@@ -37,20 +37,20 @@ func (w waiter) releaseSlots(release func(client string)) {
 }
 
 // addCopy adds w to the waiters of p.
-func (g *Gateway) addCopy(p *pendingTransaction, w waiter) {
+func (set *pendingSet) addCopy(p *pendingTransaction, w waiter) {
 	if !holdsSlot(len(p.waiters)) {
-		w.releaseSlots(g.limiter.Cancel)
+		w.releaseSlots(set.limiter.Cancel)
 	}
 	p.waiters = append(p.waiters, w)
 }
 
 // releaseSlots ends the admission of the waiters of p.
-func (g *Gateway) releaseSlots(p *pendingTransaction, isSealed bool) {
+func (set *pendingSet) releaseSlots(p *pendingTransaction, isSealed bool) {
 	for index, w := range p.waiters {
 		if index == 0 && isSealed {
-			w.releaseSlots(g.limiter.Complete)
+			w.releaseSlots(set.limiter.Complete)
 		} else if holdsSlot(index) {
-			w.releaseSlots(g.limiter.Cancel)
+			w.releaseSlots(set.limiter.Cancel)
 		}
 	}
 }

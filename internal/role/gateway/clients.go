@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/remint/remint/internal/ledger/credit"
+	"github.com/remint/remint/internal/runtime/cache"
 )
 
 const (
@@ -49,8 +50,17 @@ func (l *clientLimits) takePriorityToken() bool {
 	return count > 0
 }
 
-func (g *Gateway) getClientLimits(client string) *clientLimits {
-	return g.clients.GetOrCreate(client, func() *clientLimits {
+// clientTable holds the limits of recent addresses. It is safe for concurrent use.
+type clientTable struct {
+	limits *cache.Generational[string, *clientLimits]
+}
+
+func newClientTable() *clientTable {
+	return &clientTable{cache.NewGenerational[string, *clientLimits](clientGenerationSize)}
+}
+
+func (t *clientTable) getClientLimits(client string) *clientLimits {
+	return t.limits.GetOrCreate(client, func() *clientLimits {
 		return &clientLimits{
 			requests:    rate.NewLimiter(requestsPerSecond, requestBurst),
 			unpaid:      rate.NewLimiter(unpaidPerSecond, unpaidBurst),

@@ -5,15 +5,13 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
-
-	"github.com/remint/remint/internal/runtime/cache"
 )
 
 func TestAnAddressDoesNotWaitForAnothersQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &service{gateway: &Gateway{}, slots: newWorkSlots()}
 		slotCount, finish, hasRun := max(runtime.GOMAXPROCS(0)/2, 1), make(chan struct{}), false
-		s.gateway.clients = cache.NewGenerational[string, *clientLimits](8)
+		s.gateway.clients = newClientTable()
 		var group sync.WaitGroup
 		for range 100 * slotCount {
 			group.Go(func() { _ = s.runWork(t.Context(), "flood", stateWork, func() error { <-finish; return nil }) })

@@ -32,28 +32,28 @@ func (b *answeredBlock) raiseStatus(status *remintv1.GetStatusResponse) {
 	}
 }
 
-func (g *Gateway) getAnsweredHeight() uint64 { return g.answered.Load().header.Height }
+func (l *sealedLedger) getAnsweredHeight() uint64 { return l.answered.Load().header.Height }
 
 // waitForAnswered returns once the state and the archive include every receipt sent so far, up to
 // maxHeight. A client that does not compare heights then still reads its own writes. It returns
 // ErrNotReady after commitTimeout, and is safe for concurrent use.
-func (g *Gateway) waitForAnswered(ctx context.Context, maxHeight uint64) error {
-	height := min(g.getAnsweredHeight(), maxHeight)
-	if height <= g.getSealedHeight() {
+func (l *sealedLedger) waitForAnswered(ctx context.Context, maxHeight uint64) error {
+	height := min(l.getAnsweredHeight(), maxHeight)
+	if height <= l.getSealedHeight() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
-	startedAt := g.env.Now()
-	err := g.waitForSeal(ctx, height)
-	if g.metrics.commitWaitTimer.Observe(g.env.Now().Sub(startedAt)); err != nil {
+	startedAt := l.env.Now()
+	err := l.waitForSeal(ctx, height)
+	if l.metrics.commitWaitTimer.Observe(l.env.Now().Sub(startedAt)); err != nil {
 		return fmt.Errorf("%w: height=%d is not committed after %s", ErrNotReady, height, commitTimeout)
 	}
 	return nil
 }
 
 // delayUntilAnswered applies waitForAnswered to every unary method whose answer a receipt can outdate.
-func (g *Gateway) delayUntilAnswered(next connect.UnaryFunc) connect.UnaryFunc {
+func (s *service) delayUntilAnswered(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		maxHeight := uint64(math.MaxUint64)
 		switch message := request.Any().(type) {
@@ -61,8 +61,8 @@ func (g *Gateway) delayUntilAnswered(next connect.UnaryFunc) connect.UnaryFunc {
 			return next(ctx, request)
 		case *remintv1.GetStatusRequest:
 			// The status must also describe a gateway that cannot commit.
-			answered := g.answered.Load()
-			_ = g.waitForAnswered(ctx, answered.header.Height)
+			answered := s.gateway.answered.Load()
+			_ = s.gateway.waitForAnswered(ctx, answered.header.Height)
 			response, err := next(ctx, request)
 			if err == nil {
 				answered.raiseStatus(response.Any().(*remintv1.GetStatusResponse))
@@ -73,7 +73,7 @@ func (g *Gateway) delayUntilAnswered(next connect.UnaryFunc) connect.UnaryFunc {
 				maxHeight = *message.Height
 			}
 		}
-		if err := g.waitForAnswered(ctx, maxHeight); err != nil {
+		if err := s.gateway.waitForAnswered(ctx, maxHeight); err != nil {
 			return nil, ConvertError(err)
 		}
 		return next(ctx, request)

@@ -1,6 +1,18 @@
 // Package gateway serves the client API: submissions, receipts and reads with proofs. Clients do not
 // trust a gateway, and a gateway trusts no single node.
 //
+// # Parts
+//
+//	service          the API, and the quotas of its requests
+//	clientTable      the budgets of each address
+//	intake           admits submissions, and acts on their verdicts
+//	screener         checks transactions against the sealed state
+//	pendingSet       has transactions ordered, and matches them with sealed blocks
+//	responder        delivers receipts and refusals
+//	sealedLedger     the sealed chain, its proofs and its readiness
+//	executorFetcher  chunks and old seals from executors
+//	migrationDriver  keeps a migration running on an idle network
+//
 // # Submissions
 //
 // Package admission refuses overload first, before any signature check. The rest is screened off

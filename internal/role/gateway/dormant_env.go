@@ -22,7 +22,7 @@ type dormantEnv struct {
 }
 
 func newDormantEnv(env node.Env, g *Gateway) *dormantEnv {
-	return &dormantEnv{Env: env, isNeeded: func() bool { return len(g.pending) > 0 || len(g.replica.ListUpstreams()) == 0 }}
+	return &dormantEnv{Env: env, isNeeded: func() bool { return len(g.pending.transactions) > 0 || len(g.replica.ListUpstreams()) == 0 }}
 }
 
 // Connect implements node.Env.

@@ -2,11 +2,13 @@ package gateway
 
 // ExhaustConditionalBudget makes g refuse every transaction of the address "client" that its sealed state would skip,
 // unless the address has a priority token.
-func (g *Gateway) ExhaustConditionalBudget() { g.getClientLimits("client").conditional.SetBurst(0) }
+func (g *Gateway) ExhaustConditionalBudget() {
+	g.clients.getClientLimits("client").conditional.SetBurst(0)
+}
 
 // SpendPriorityTokens removes the tokens that client has earned with its fees.
 func (g *Gateway) SpendPriorityTokens(client string) {
-	g.getClientLimits(client).priorityTokenCount.Store(0)
+	g.clients.getClientLimits(client).priorityTokenCount.Store(0)
 }
 
 // GetSentRefusal returns the code that a client gets if g sends update now.
@@ -15,14 +17,16 @@ func (g *Gateway) GetSentRefusal(update Update) string {
 }
 
 // CountInFlight returns the number of admission slots in use.
-func (g *Gateway) CountInFlight() int { return g.limiter.CountInFlight() }
+func (g *Gateway) CountInFlight() int { return g.pending.limiter.CountInFlight() }
 
 // ExhaustCommonCredit leaves g only the credit of each account.
-func (g *Gateway) ExhaustCommonCredit() { g.credits.common.Add(g.credits.height, -1e12) }
+func (g *Gateway) ExhaustCommonCredit() {
+	g.pending.credits.common.Add(g.pending.credits.height, -1e12)
+}
 
 // CountPending returns the number of pending transactions, and of the accounts that have signed them.
 func (g *Gateway) CountPending() (transactionCount, signerCount int) {
-	return len(g.pending), len(g.credits.senders)
+	return len(g.pending.transactions), len(g.pending.credits.senders)
 }
 
 // MakeBackend returns a Backend without the limits of a server.

@@ -12,18 +12,17 @@ import (
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/ledger/replica"
-	"github.com/remint/remint/internal/runtime/cache"
 )
 
 func TestOneAddressDoesNotTakeAllFetches(t *testing.T) {
 	for _, fetchDuration := range []time.Duration{0, fetchReplyTimeout} {
 		synctest.Test(t, func(t *testing.T) {
-			g, queue := &Gateway{clients: cache.NewGenerational[string, *clientLimits](8)}, newFetchQueue()
+			g, queue := &Gateway{clients: newClientTable()}, newFetchQueue()
 			ctx, cancel := context.WithCancel(t.Context())
 			var group sync.WaitGroup
 			for range 1000 {
 				group.Go(func() {
-					if release, err := queue.waitForTurn(ctx, g.getClientLimits("flood"), prepareNothing); err == nil {
+					if release, err := queue.waitForTurn(ctx, g.clients.getClientLimits("flood"), prepareNothing); err == nil {
 						time.Sleep(fetchDuration)
 						release()
 					}
@@ -32,7 +31,7 @@ func TestOneAddressDoesNotTakeAllFetches(t *testing.T) {
 			for range 5 {
 				synctest.Wait()
 				startTime := time.Now()
-				release, err := queue.waitForTurn(ctx, g.getClientLimits("auditor"), prepareNothing)
+				release, err := queue.waitForTurn(ctx, g.clients.getClientLimits("auditor"), prepareNothing)
 				require.NoError(t, err)
 				require.LessOrEqual(t, time.Since(startTime), fetchDuration+3*time.Second/fetchesPerSecond)
 				release()
@@ -47,10 +46,10 @@ func prepareNothing() error { return nil }
 
 func TestChunkRequestsThatWaitForTheirOwnWorkHoldNoFetchSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := &Gateway{clients: cache.NewGenerational[string, *clientLimits](8)}
+		g := &Gateway{clients: newClientTable()}
 		s, flood := &service{gateway: g, slots: newWorkSlots(), fetches: newFetchQueue()}, identifyClient("")
 		g.replica = new(replica.Replica)
-		for _, slots := range g.getClientLimits(flood).slots {
+		for _, slots := range g.clients.getClientLimits(flood).slots {
 			for slots.TryAcquire(1) {
 				continue
 			}

@@ -15,7 +15,6 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/gateway/admission"
 	"github.com/remint/remint/internal/role/gateway/routing"
-	"github.com/remint/remint/internal/runtime/cache"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/resources"
 )
@@ -40,77 +39,47 @@ type Config struct {
 	Upstreams []peer.ID
 }
 
-// Gateway is the state machine of a gateway. Its methods may be called only from the loop, unless
-// documented otherwise.
+// Gateway is the state machine of a gateway. It connects the parts that the package's documentation lists. Its methods
+// may be called only from the loop, unless documented otherwise.
 type Gateway struct {
-	application contract.Declarer
-	storefront  Storefront
+	sealedLedger
+	clients   *clientTable
+	screener  *screener
+	intake    *intake
+	pending   *pendingSet
+	responder *responder
+	migration *migrationDriver
 
-	env node.Env
-	// committee is that of epoch 0, and latest that of the current epoch.
-	committee *protocol.Committee
-	latest    atomic.Pointer[protocol.Committee]
-	replica   *replica.Replica
-	index     Index
-	router    *routing.Router
-	limiter   *admission.Limiter
-	fetcher   *executorFetcher
-	metrics   metrics
+	fetcher    *executorFetcher
+	timeProver *timestamp.Prover
 
-	archiveLookups *archiveLookups
-	timeProver     *timestamp.Prover
-	migration      migrationDriver
-
-	screenQueue  screenQueue
-	credits      *senderCredits
-	clients      *cache.Generational[string, *clientLimits]
 	clientBudget resources.ClientBudget
 	diagnosis    http.Handler
-
-	pending            map[protocol.Hash]*pendingTransaction
-	lastSequenceNumber uint64
-	// deferredCount is the number of pending transactions that releaseDeferred has released.
-	deferredCount uint64
-	// oversized holds the transactions in stateOversized, and some that have ended since.
-	oversized []*pendingTransaction
-
-	// readinessErr is the reason for which IsReady last returned false, or points to nil.
-	readinessErr atomic.Pointer[error]
-	// answered is the highest block of which receipts may have been sent before its commit.
-	answered atomic.Pointer[answeredBlock]
-	// nextSeal is closed and replaced at each sealed height.
-	nextSeal atomic.Pointer[chan struct{}]
-
-	forger forger
 }
 
 // Start restores the sealed state and starts to follow the network.
 func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	env := cmp.Or(config.ProcessEnv, epochEnv)
-	g := &Gateway{
-		env: env, application: config.Application, committee: config.Committee.FindByEpoch(0), metrics: newMetrics(env), archiveLookups: newArchiveLookups(), clientBudget: config.ClientBudget,
-		diagnosis: config.Diagnosis, storefront: config.Storefront,
-		limiter: admission.NewLimiter(admission.MakeConfig(config.Committee)),
-		credits: newSenderCredits(config.Committee),
-		clients: cache.NewGenerational[string, *clientLimits](clientGenerationSize),
-		pending: map[protocol.Hash]*pendingTransaction{},
-	}
-	g.screenQueue = screenQueue{env: env, screenTransactions: g.screenTransactions, applyVerdicts: g.applyVerdicts}
-	g.latest.Store(config.Committee)
-	g.readinessErr.Store(&ErrNotReady)
-	g.answered.Store(&answeredBlock{})
-	g.nextSeal.Store(new(make(chan struct{})))
+	g := &Gateway{clients: newClientTable(), clientBudget: config.ClientBudget, diagnosis: config.Diagnosis}
+	ledger := &g.sealedLedger
+	ledger.initialize(env, &config)
+	g.screener = &screener{ledger: ledger, application: config.Application}
+	g.responder = &responder{env: env, metrics: &ledger.metrics, forger: &ledger.forger}
+	g.pending = newPendingSet(ledger, g.responder)
+	g.intake = &intake{ledger: ledger, clients: g.clients, pending: g.pending, responder: g.responder}
+	g.intake.screenQueue = screenQueue{env: env, screenTransactions: g.screener.screenTransactions, applyVerdicts: g.intake.applyVerdicts}
+	g.migration = &migrationDriver{ledger: ledger, pending: g.pending}
 	var err error
 	g.replica, err = replica.Follow(epochEnv, replica.Config{
 		Committee: config.Committee, State: config.State, ProcessEnv: env, Upstreams: config.Upstreams,
 		OnAssembled: g.handleAssembled, OnSealed: g.handleSealed, OnSkipped: g.handleSkipped,
-		OnBlock: func(block *protocol.Block) { g.router.HandleBlock(block) },
+		OnBlock: func(block *protocol.Block) { g.pending.router.HandleBlock(block) },
 		History: config.History, IsConsumerBusy: func() bool { return g.index.IsBusy() },
 	})
 	if err != nil {
 		return nil, fmt.Errorf("start replica: %w", err)
 	}
-	g.router = routing.NewRouter(newDormantEnv(epochEnv, g), config.Committee)
+	g.pending.router = routing.NewRouter(newDormantEnv(epochEnv, g), config.Committee)
 	g.timeProver = timestamp.NewProver(epochEnv, config.Committee, g.replica.ListUpstreams)
 	g.fetcher = &executorFetcher{env: epochEnv, fetcher: g.replica.Fetcher(), committee: config.Committee}
 	g.index, err = config.Storefront.OpenIndex(env, g.replica, g.committee)
@@ -118,7 +87,7 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 		return nil, fmt.Errorf("open index: %w", err)
 	}
 	node.Repeat(env, readinessInterval, func() { g.IsReady() })
-	node.Repeat(env, admission.UpdateInterval, g.applyBackpressure)
+	node.Repeat(env, admission.UpdateInterval, g.pending.applyBackpressure)
 	return g, nil
 }
 
@@ -126,16 +95,48 @@ func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 func (g *Gateway) EnterEpoch(epochEnv node.Env, committee *protocol.Committee) {
 	fetches := g.fetcher.fetches
 	g.latest.Store(committee)
-	g.router = routing.NewRouter(newDormantEnv(epochEnv, g), committee)
-	g.limiter.SetConfig(admission.MakeConfig(committee))
+	g.pending.router = routing.NewRouter(newDormantEnv(epochEnv, g), committee)
+	g.pending.limiter.SetConfig(admission.MakeConfig(committee))
 	g.timeProver = g.timeProver.EnterEpoch(epochEnv, committee)
-	g.reroutePending()
+	g.pending.reroutePending()
 	g.migration.filler = nil
 	g.replica.EnterEpoch(epochEnv, committee)
 	g.fetcher = &executorFetcher{env: epochEnv, fetcher: g.replica.Fetcher(), committee: committee}
 	for _, open := range fetches {
 		g.fetcher.startFetch(open)
 	}
+}
+
+// sealedLedger is a gateway's copy of the sealed chain, with its index. It proves values and receipts, and knows
+// whether it is current.
+type sealedLedger struct {
+	env        node.Env
+	storefront Storefront
+	// committee is that of epoch 0, and latest that of the current epoch.
+	committee      *protocol.Committee
+	latest         atomic.Pointer[protocol.Committee]
+	replica        *replica.Replica
+	index          Index
+	archiveLookups *archiveLookups
+	metrics        metrics
+	forger         forger
+
+	// readinessErr is the reason for which IsReady last returned false, or points to nil.
+	readinessErr atomic.Pointer[error]
+	// answered is the highest block of which receipts may have been sent before its commit.
+	answered atomic.Pointer[answeredBlock]
+	// nextSeal is closed and replaced at each sealed height.
+	nextSeal atomic.Pointer[chan struct{}]
+}
+
+// initialize sets every field but replica and index.
+func (l *sealedLedger) initialize(env node.Env, config *Config) {
+	l.env, l.storefront, l.committee = env, config.Storefront, config.Committee.FindByEpoch(0)
+	l.metrics, l.archiveLookups = newMetrics(env), newArchiveLookups()
+	l.latest.Store(config.Committee)
+	l.readinessErr.Store(&ErrNotReady)
+	l.answered.Store(&answeredBlock{})
+	l.nextSeal.Store(new(make(chan struct{})))
 }
 
 // Status is a gateway's view of the network.
@@ -148,29 +149,34 @@ type Status struct {
 }
 
 // GetStatus returns the current status.
-func (g *Gateway) GetStatus() Status {
-	return Status{IsReady: g.IsReady(), Tip: *g.replica.Follower().GetTip(), Seal: g.replica.GetSeal()}
+func (l *sealedLedger) GetStatus() Status {
+	return Status{IsReady: l.IsReady(), Tip: *l.replica.Follower().GetTip(), Seal: l.replica.GetSeal()}
 }
 
 // GetLedger returns the gateway's sealed chain.
-func (g *Gateway) GetLedger() *replica.Replica { return g.replica }
+func (l *sealedLedger) GetLedger() *replica.Replica { return l.replica }
 
-func (g *Gateway) getSealedHeight() uint64 { return g.replica.GetSeal().Header.Height }
+func (l *sealedLedger) getSealedHeight() uint64 { return l.replica.GetSeal().Header.Height }
 
 // handleSkipped publishes the height of a snapshot, which no further seal follows while sealing is halted.
-func (g *Gateway) handleSkipped(height uint64) {
-	if height == g.getSealedHeight() {
-		g.index.SkipTo(height)
-		g.index.Flush()
-		g.IsReady()
-		close(*g.nextSeal.Swap(new(make(chan struct{}))))
+func (l *sealedLedger) handleSkipped(height uint64) {
+	if height == l.getSealedHeight() {
+		l.index.SkipTo(height)
+		l.index.Flush()
+		l.publishSeal()
 	}
 }
 
+// publishSeal updates the readiness, and wakes the callers of waitForSeal.
+func (l *sealedLedger) publishSeal() {
+	l.IsReady()
+	close(*l.nextSeal.Swap(new(make(chan struct{}))))
+}
+
 // waitForSeal returns once height is sealed or ctx ends. It is safe for concurrent use.
-func (g *Gateway) waitForSeal(ctx context.Context, height uint64) error {
+func (l *sealedLedger) waitForSeal(ctx context.Context, height uint64) error {
 	// The channel is loaded before the height, so a seal between the two still closes it.
-	for next := g.nextSeal.Load(); g.getSealedHeight() < height; next = g.nextSeal.Load() {
+	for next := l.nextSeal.Load(); l.getSealedHeight() < height; next = l.nextSeal.Load() {
 		select {
 		case <-*next:
 		case <-ctx.Done():
@@ -181,15 +187,15 @@ func (g *Gateway) waitForSeal(ctx context.Context, height uint64) error {
 }
 
 // getSealedHead returns the block at height without its effects. It is safe for concurrent use.
-func (g *Gateway) getSealedHead(height uint64) (*protocol.SealedBlock, error) {
-	if err := g.checkSealed(height, g.getSealedHeight()); err != nil {
+func (l *sealedLedger) getSealedHead(height uint64) (*protocol.SealedBlock, error) {
+	if err := l.checkSealed(height, l.getSealedHeight()); err != nil {
 		return nil, err
 	}
-	return g.replica.GetHead(height)
+	return l.replica.GetHead(height)
 }
 
 // GetBlock returns the sealed block at height, or an error that wraps replica.ErrNotFound. It is
 // safe for concurrent use.
-func (g *Gateway) GetBlock(height uint64) (*protocol.SealedBlock, error) {
-	return g.replica.GetBlock(height)
+func (l *sealedLedger) GetBlock(height uint64) (*protocol.SealedBlock, error) {
+	return l.replica.GetBlock(height)
 }

@@ -16,8 +16,8 @@ const maxCachedChunks = 32
 // proofFinder builds proofs from the archive, over the heights up to height. It serves one
 // goroutine off the loop, and does no work until it is first used.
 type proofFinder struct {
-	gateway *Gateway
-	height  uint64
+	ledger *sealedLedger
+	height uint64
 	// isLocal makes a lookup return replica.ErrRemote instead of reading the external archive.
 	isLocal bool
 	view    IndexView
@@ -27,7 +27,7 @@ type proofFinder struct {
 func (f *proofFinder) openView() (err error) {
 	if f.view == nil {
 		f.chunks = map[protocol.Location]*sealedChunk{}
-		f.view, err = f.gateway.index.OpenView(f.height, f.isLocal)
+		f.view, err = f.ledger.index.OpenView(f.height, f.isLocal)
 	}
 	return err
 }
@@ -37,10 +37,10 @@ func (f *proofFinder) loadChunk(location protocol.Location) (*sealedChunk, error
 	if chunk := f.chunks[location]; chunk != nil {
 		return chunk, nil
 	}
-	if f.isLocal && f.gateway.replica.IsRemote(location.Height) {
+	if f.isLocal && f.ledger.replica.IsRemote(location.Height) {
 		return nil, replica.ErrRemote
 	}
-	record, effects, err := f.gateway.replica.GetChunk(location.Height, location.ChunkIndex)
+	record, effects, err := f.ledger.replica.GetChunk(location.Height, location.ChunkIndex)
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +48,7 @@ func (f *proofFinder) loadChunk(location protocol.Location) (*sealedChunk, error
 		clear(f.chunks)
 	}
 	chunk := newSealedChunk(record, record.Approved.Result.BuildChunkTree(), location.ChunkIndex, effects)
-	if err := f.gateway.checkStoredChunk(chunk, location); err != nil {
+	if err := f.ledger.checkStoredChunk(chunk, location); err != nil {
 		return nil, err
 	}
 	f.chunks[location] = chunk
@@ -87,12 +87,12 @@ func (f *proofFinder) findFirstAnswer(id protocol.Hash) *Update {
 	f.isLocal = true
 	update, err := f.findReceipt(id, 0)
 	if errors.Is(err, replica.ErrRemote) {
-		if lookup := f.gateway.archiveLookups.requestLookup(id); lookup != nil && lookup.update != nil {
+		if lookup := f.ledger.archiveLookups.requestLookup(id); lookup != nil && lookup.update != nil {
 			update, err = *lookup.update, nil
 		} else if lookup != nil {
 			update, err = f.findReceipt(id, lookup.height)
 			if errors.Is(err, replica.ErrRemote) {
-				f.gateway.archiveLookups.results.Remove(id)
+				f.ledger.archiveLookups.results.Remove(id)
 			}
 		}
 	}
@@ -146,10 +146,10 @@ func (f *proofFinder) proveOldValue(key state.Key, height uint64) (ProvenValue, 
 
 // checkStoredChunk sets chunk.checked. It stops the node if the archived effects at location differ from
 // their sealed hashes. It is safe for concurrent use.
-func (g *Gateway) checkStoredChunk(chunk *sealedChunk, location protocol.Location) (err error) {
+func (l *sealedLedger) checkStoredChunk(chunk *sealedChunk, location protocol.Location) (err error) {
 	if chunk.checked, err = chunk.proof.Chunk.CheckEffects(chunk.effects); err != nil {
 		err = fmt.Errorf("store archive: corrupt record of chunk %d at height %d: %w", location.ChunkIndex, location.Height, err)
-		g.env.Fail(err)
+		l.env.Fail(err)
 	}
 	return err
 }

@@ -46,7 +46,8 @@ func (g *Gateway) Handler() http.Handler {
 	services := g.index.NewServices(Backend{s})
 	// Proofs are hashes, which compression would spend CPU on without shrinking.
 	uncompressed, smallRequests := connect.WithCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxQueryBytes)
-	shared := connect.WithHandlerOptions(uncompressed, withBoundedCodecs(), connect.WithInterceptors(errorConverter{}, responseLimiter{}, connect.UnaryInterceptorFunc(g.delayUntilAnswered)))
+	interceptors := connect.WithInterceptors(errorConverter{}, responseLimiter{}, connect.UnaryInterceptorFunc(s.delayUntilAnswered))
+	shared := connect.WithHandlerOptions(uncompressed, withBoundedCodecs(), interceptors)
 	mux := http.NewServeMux()
 	mux.Handle(remintv1connect.NewLedgerServiceHandler(s, shared, connect.WithReadMaxBytes(maxRequestBytes)))
 	mux.Handle(remintv1connect.NewStorefrontServiceHandler(services, shared, smallRequests))
@@ -57,7 +58,7 @@ func (g *Gateway) Handler() http.Handler {
 	if g.diagnosis != nil {
 		mux.Handle("GET "+protocol.DiagnosisPath, g.diagnosis)
 	}
-	return allowAnyOrigin(acceptGRPCWebText(g.reportProgress(controlCaching(s.limitRequests(explorer.Mount(mux))))))
+	return allowAnyOrigin(acceptGRPCWebText(s.reportProgress(controlCaching(s.limitRequests(explorer.Mount(mux))))))
 }
 
 // allowAnyOrigin serves CORS. The API has no cookies or other ambient authority.

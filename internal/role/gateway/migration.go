@@ -23,6 +23,9 @@ const (
 // step. After a nearly empty block, the gateway therefore orders a filler: a transaction that is skipped as unknown_account.
 // It has one at a time, so it spends little of its credit.
 type migrationDriver struct {
+	ledger *sealedLedger
+	// pending supplies the router.
+	pending *pendingSet
 	// filler is nil unless the router has one, whose ID is fillerID.
 	filler   *routing.Transaction
 	fillerID protocol.Hash
@@ -31,42 +34,41 @@ type migrationDriver struct {
 }
 
 // driveMigration must precede Router.HandleSealed, which blames a collector for each unfinished transaction.
-func (g *Gateway) driveMigration(sealed *replica.Sealed) {
-	d := &g.migration
+func (d *migrationDriver) driveMigration(sealed *replica.Sealed) {
 	hasFiller := func(checked protocol.CheckedEffects) bool { return slices.Contains(checked.TransactionIDs, d.fillerID) }
 	if d.filler != nil && slices.ContainsFunc(sealed.Checked, hasFiller) {
 		d.filler.Finish()
 		d.filler = nil
 	}
 	isIdle := sealed.Block.Block.Payload.CountTransactions() <= maxIdleTransactions
-	if !isIdle || d.filler != nil || d.isReading || d.isFinished || !contract.HasMigration(g.latest.Load()) || !g.IsReady() {
+	if !isIdle || d.filler != nil || d.isReading || d.isFinished || !contract.HasMigration(d.ledger.latest.Load()) || !d.ledger.IsReady() {
 		return
 	}
 	d.isReading = true
 	var isFinished bool
 	var err error
-	g.env.Go(func() {
+	d.ledger.env.Go(func() {
 		key := contract.MakeMigrationKey()
-		err = g.replica.ReadSealed([]state.Key{key}, func(trie *state.Trie, _ *protocol.Seal) {
+		err = d.ledger.replica.ReadSealed([]state.Key{key}, func(trie *state.Trie, _ *protocol.Seal) {
 			isFinished = contract.IsMigrationFinished(trie.Get(key).Value)
 		})
 	}, func() {
 		if d.isReading, d.isFinished = false, isFinished; err == nil && !isFinished {
-			g.routeFiller()
+			d.routeFiller()
 		}
 	})
 }
 
-func (g *Gateway) routeFiller() {
+func (d *migrationDriver) routeFiller() {
 	transaction := protocol.Transaction{
-		ChainID: g.committee.ChainID, Account: fillerAccount, Nonce: g.env.Random().Uint64(), ExpiryMs: math.MaxUint64,
-		Payload: g.storefront.MakeFillerPayload(),
+		ChainID: d.ledger.committee.ChainID, Account: fillerAccount, Nonce: d.ledger.env.Random().Uint64(), ExpiryMs: math.MaxUint64,
+		Payload: d.ledger.storefront.MakeFillerPayload(),
 	}
-	d, raw := &g.migration, transaction.Sign(eddsa.NewPrivateKey([32]byte{}))
+	raw := transaction.Sign(eddsa.NewPrivateKey([32]byte{}))
 	d.fillerID = raw.ComputeID()
-	d.filler = &routing.Transaction{Raw: raw, ID: d.fillerID, ArrivedAt: g.env.Now(), ShouldRetry: func() bool {
+	d.filler = &routing.Transaction{Raw: raw, ID: d.fillerID, ArrivedAt: d.ledger.env.Now(), ShouldRetry: func() bool {
 		d.filler = nil
 		return false
 	}}
-	g.router.Route(d.filler)
+	d.pending.router.Route(d.filler)
 }

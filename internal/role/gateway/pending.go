@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/role/gateway/admission"
 	"github.com/remint/remint/internal/role/gateway/routing"
 	"github.com/remint/remint/internal/runtime/backoff"
 )
@@ -81,155 +82,182 @@ func (p *pendingTransaction) setState(state pendingState) {
 	p.state, p.attempt = state, nil
 }
 
+// pendingSet has the screened transactions ordered, and ends each with its receipt or a refusal. It belongs to the loop.
+type pendingSet struct {
+	ledger    *sealedLedger
+	responder *responder
+	// router is that of the current epoch.
+	router *routing.Router
+	// limiter holds the admission slots of the waiters, and of the transactions in screening.
+	limiter *admission.Limiter
+	credits *senderCredits
+
+	transactions       map[protocol.Hash]*pendingTransaction
+	lastSequenceNumber uint64
+	// deferredCount is the number of transactions that releaseDeferred has released.
+	deferredCount uint64
+	// oversized holds the transactions in stateOversized, and some that have ended since.
+	oversized []*pendingTransaction
+}
+
+// newPendingSet returns a set without a router.
+func newPendingSet(ledger *sealedLedger, responder *responder) *pendingSet {
+	committee := ledger.latest.Load()
+	return &pendingSet{
+		ledger: ledger, responder: responder, limiter: admission.NewLimiter(admission.MakeConfig(committee)),
+		credits: newSenderCredits(committee), transactions: map[protocol.Hash]*pendingTransaction{},
+	}
+}
+
 // addPending returns the transaction of w in stateUnfunded.
-func (g *Gateway) addPending(raw protocol.RawTransaction, v *verdict, w waiter) *pendingTransaction {
-	g.lastSequenceNumber++
+func (set *pendingSet) addPending(raw protocol.RawTransaction, v *verdict, w waiter) *pendingTransaction {
+	set.lastSequenceNumber++
 	p := &pendingTransaction{
-		id: v.id, raw: raw, sequenceNumber: g.lastSequenceNumber, screenedHeight: v.height, waiters: []waiter{w},
+		id: v.id, raw: raw, sequenceNumber: set.lastSequenceNumber, screenedHeight: v.height, waiters: []waiter{w},
 		wasExecutable: v.code == protocol.CodeNone,
 	}
-	g.pending[p.id] = p
-	g.credits.attachSigners(p, v)
+	set.transactions[p.id] = p
+	set.credits.attachSigners(p, v)
 	return p
 }
 
 // endPending releases all that p holds. The caller answers its waiters, unless their clients have left.
-func (g *Gateway) endPending(p *pendingTransaction, isSealed bool) {
+func (set *pendingSet) endPending(p *pendingTransaction, isSealed bool) {
 	p.setState(stateEnded)
-	delete(g.pending, p.id)
-	g.credits.detachSigners(p)
-	if g.releaseSlots(p, isSealed); p.waiters[0].isDeferred {
-		g.deferredCount--
+	delete(set.transactions, p.id)
+	set.credits.detachSigners(p)
+	if set.releaseSlots(p, isSealed); p.waiters[0].isDeferred {
+		set.deferredCount--
 	}
 }
 
 // releaseDeferred ends the admission of p, for which another gateway holds a slot. A share of the window bounds the
 // memory of such copies.
-func (g *Gateway) releaseDeferred(p *pendingTransaction) {
-	if w := &p.waiters[0]; !w.isDeferred && g.deferredCount < g.latest.Load().Parameters.WindowTransactions/4 {
-		w.releaseSlots(g.limiter.Cancel)
+func (set *pendingSet) releaseDeferred(p *pendingTransaction) {
+	if w := &p.waiters[0]; !w.isDeferred && set.deferredCount < set.ledger.latest.Load().Parameters.WindowTransactions/4 {
+		w.releaseSlots(set.limiter.Cancel)
 		w.isDeferred = true
-		g.deferredCount++
+		set.deferredCount++
 	}
 }
 
 // retainIfAwaited reports whether a client still waits for p, and ends p otherwise.
-func (g *Gateway) retainIfAwaited(p *pendingTransaction) bool {
+func (set *pendingSet) retainIfAwaited(p *pendingTransaction) bool {
 	isAwaited := slices.ContainsFunc(p.waiters, func(w waiter) bool { return w.submission.deliver != nil })
 	if !isAwaited {
-		g.endPending(p, false)
+		set.endPending(p, false)
 	}
 	return isAwaited
 }
 
 // routePending starts an attempt for each of transactions that a collector of the latest epoch can accept.
-func (g *Gateway) routePending(transactions ...*pendingTransaction) {
+func (set *pendingSet) routePending(transactions ...*pendingTransaction) {
 	attempts := make([]*routing.Transaction, 0, len(transactions))
 	for _, p := range transactions {
-		if p.getCost() > g.latest.Load().Parameters.ChunkTransactions {
+		if p.getCost() > set.ledger.latest.Load().Parameters.ChunkTransactions {
 			p.setState(stateOversized)
-			g.oversized = append(g.oversized, p)
+			set.oversized = append(set.oversized, p)
 			continue
 		}
 		p.setState(stateRouted)
 		p.attempt = &routing.Transaction{
 			Raw: p.raw, CostPadding: p.costPadding, ID: protocol.MakeAttemptID(p.id, p.congestedHeight), ArrivedAt: cmp.Or(p.retriedAt, p.waiters[0].submission.arrivedAt),
-			ShouldRetry: func() bool { return g.retainIfAwaited(p) },
-			OnDeferred:  func() { g.releaseDeferred(p) },
+			ShouldRetry: func() bool { return set.retainIfAwaited(p) },
+			OnDeferred:  func() { set.releaseDeferred(p) },
 		}
 		attempts = append(attempts, p.attempt)
 	}
-	g.router.Route(attempts...)
+	set.router.Route(attempts...)
 }
 
 // reroutePending repeats routePending for a new epoch, because the batches that the previous one did not order are void.
-func (g *Gateway) reroutePending() {
-	transactions := slices.DeleteFunc(slices.Collect(maps.Values(g.pending)), func(p *pendingTransaction) bool {
+func (set *pendingSet) reroutePending() {
+	transactions := slices.DeleteFunc(slices.Collect(maps.Values(set.transactions)), func(p *pendingTransaction) bool {
 		return p.state != stateRouted && p.state != stateOversized
 	})
 	slices.SortFunc(transactions, func(a, b *pendingTransaction) int { return cmp.Compare(a.sequenceNumber, b.sequenceNumber) })
-	g.oversized = nil
-	g.routePending(transactions...)
+	set.oversized = nil
+	set.routePending(transactions...)
 }
 
 // retryCongested orders p again after a backoff. Past its expiry, that yields an expired skip. In any state but
 // stateRouted, the congested copy is another gateway's or that of an earlier attempt.
-func (g *Gateway) retryCongested(p *pendingTransaction, height uint64) {
+func (set *pendingSet) retryCongested(p *pendingTransaction, height uint64) {
 	if p.state != stateRouted {
 		return
 	}
 	p.setState(stateBackingOff)
 	p.congestedHeight = height
 	p.congestionBackoff = backoff.DoubleDelay(p.congestionBackoff, minCongestionBackoff, maxCongestionBackoff)
-	g.env.After(g.drawDelay(p.congestionBackoff), func() {
-		if p.state == stateBackingOff && g.retainIfAwaited(p) {
-			g.metrics.congested.Inc()
-			p.retriedAt = g.env.Now()
-			g.routePending(p)
+	set.ledger.env.After(set.responder.drawDelay(p.congestionBackoff), func() {
+		if p.state == stateBackingOff && set.retainIfAwaited(p) {
+			set.ledger.metrics.congested.Inc()
+			p.retriedAt = set.ledger.env.Now()
+			set.routePending(p)
 		}
 	})
 }
 
 // settlePending ends p, which was sealed with code.
-func (g *Gateway) settlePending(p *pendingTransaction, code protocol.Code) {
-	g.credits.recordOutcome(p, code)
-	switch g.endPending(p, true); {
+func (set *pendingSet) settlePending(p *pendingTransaction, code protocol.Code) {
+	set.credits.recordOutcome(p, code)
+	switch set.endPending(p, true); {
 	case code.Status() != protocol.StatusSkipped || !p.wasExecutable:
 	case p.sponsor != nil && code.IsCausedBySponsor():
-		g.refuseUnfunded(g.credits.takeCosigned(p.sponsor))
+		set.refuseUnfunded(set.credits.takeCosigned(p.sponsor))
 	default:
-		g.refuseUnfunded(p.sender.takeWaiting())
+		set.refuseUnfunded(p.sender.takeWaiting())
 		for _, party := range p.otherParties {
-			g.refuseUnfunded(g.credits.takeCosigned(party))
+			set.refuseUnfunded(set.credits.takeCosigned(party))
 		}
 	}
 }
 
 // refuseUnfunded refuses those of queued that still lack credit, because a skip has shown that their screening is outdated.
-func (g *Gateway) refuseUnfunded(queued []*pendingTransaction) {
+func (set *pendingSet) refuseUnfunded(queued []*pendingTransaction) {
 	var submissions []*submission
 	for _, p := range queued {
 		if p.state == stateUnfunded {
-			g.endPending(p, false)
-			submissions = g.answerWaiters(submissions, p, Update{Refusal: RefusalRateLimited, RetryDelay: minRetryDelay})
+			set.endPending(p, false)
+			submissions = set.responder.answerWaiters(submissions, p, Update{Refusal: RefusalRateLimited, RetryDelay: minRetryDelay})
 		}
 	}
-	g.sendUpdates(submissions...)
+	set.responder.sendUpdates(submissions...)
 }
 
 // refuseOversized ends the transactions in stateOversized once sealedHeight shows whether an earlier epoch executed
 // them. They get the answer of a new submission.
-func (g *Gateway) refuseOversized(sealedHeight uint64) {
-	if len(g.oversized) == 0 || sealedHeight < g.latest.Load().GetBaseHeight() {
+func (set *pendingSet) refuseOversized(sealedHeight uint64) {
+	if len(set.oversized) == 0 || sealedHeight < set.ledger.latest.Load().GetBaseHeight() {
 		return
 	}
-	ended := slices.DeleteFunc(g.oversized, func(p *pendingTransaction) bool { return p.state != stateOversized })
-	g.oversized = nil
+	ended := slices.DeleteFunc(set.oversized, func(p *pendingTransaction) bool { return p.state != stateOversized })
+	set.oversized = nil
 	for _, p := range ended {
-		g.endPending(p, false)
+		set.endPending(p, false)
 	}
 	updates := make([]*Update, len(ended))
-	g.env.Go(func() {
-		finder := proofFinder{gateway: g, height: sealedHeight}
+	set.ledger.env.Go(func() {
+		finder := proofFinder{ledger: set.ledger, height: sealedHeight}
 		for index, p := range ended {
 			updates[index] = cmp.Or(finder.findRecentAnswer(p), &Update{Refusal: protocol.CodeMalformed.String()})
 		}
 	}, func() {
 		var submissions []*submission
 		for index, p := range ended {
-			submissions = g.answerWaiters(submissions, p, *updates[index])
+			submissions = set.responder.answerWaiters(submissions, p, *updates[index])
 		}
-		g.sendUpdates(submissions...)
+		set.responder.sendUpdates(submissions...)
 	})
 }
 
 // answerWaiters collects update for each waiter of p, which has ended. It appends the submissions that need a sendUpdates.
-func (g *Gateway) answerWaiters(submissions []*submission, p *pendingTransaction, update Update) []*submission {
+func (r *responder) answerWaiters(submissions []*submission, p *pendingTransaction, update Update) []*submission {
 	for _, w := range p.waiters {
 		if len(w.submission.unsent) == 0 {
 			submissions = append(submissions, w.submission)
 		}
-		g.addUpdate(w, update)
+		r.addUpdate(w, update)
 	}
 	return submissions
 }

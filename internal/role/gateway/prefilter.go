@@ -14,13 +14,13 @@ import (
 // the others to deliver, possibly later.
 func (s *service) prefilter(ctx context.Context, client string, transactions []protocol.RawTransaction, deliver func([]Update)) (remaining []int, err error) {
 	g := s.gateway
-	verdicts, finder := make([]verdict, len(transactions)), &proofFinder{gateway: g}
+	verdicts, finder := make([]verdict, len(transactions)), &proofFinder{ledger: &g.sealedLedger}
 	err = s.runWork(ctx, client, stateWork, func() error {
 		parsed := make([]contract.DeclaredTransaction, len(transactions))
 		for index, raw := range transactions {
-			parsed[index].ParseRaw(g.application, g.committee.ChainID, raw)
+			parsed[index].ParseRaw(g.screener.application, g.committee.ChainID, raw)
 		}
-		finder.height = g.checkAgainstState(parsed, verdicts)
+		finder.height = g.screener.checkAgainstState(parsed, verdicts)
 		return nil
 	})
 	if err != nil {
@@ -28,7 +28,7 @@ func (s *service) prefilter(ctx context.Context, client string, transactions []p
 	}
 	var refusals []Update
 	var repeated []int
-	limits, now := g.getClientLimits(client), g.env.Now()
+	limits, now := g.clients.getClientLimits(client), g.env.Now()
 	conditionalCount := int(limits.conditional.TokensAt(now)) + int(limits.priorityTokenCount.Load())
 	for index, v := range verdicts {
 		switch {
@@ -49,7 +49,7 @@ func (s *service) prefilter(ctx context.Context, client string, transactions []p
 		chargeBudget(limits.unpaid, now)
 	}
 	g.metrics.submitted.Add(float64(len(transactions) - len(remaining)))
-	g.deliverDirectly(deliver, refusals...)
+	g.responder.deliverDirectly(deliver, refusals...)
 	if len(repeated) > 0 {
 		go s.answerRepeated(ctx, client, finder, verdicts, repeated, deliver)
 	}
@@ -69,15 +69,15 @@ func (s *service) answerRepeated(ctx context.Context, client string, finder *pro
 			return
 		}
 		update.Index = index
-		s.gateway.deliverDirectly(deliver, update)
+		s.gateway.responder.deliverDirectly(deliver, update)
 	}
 }
 
 // deliverDirectly delivers updates that bypass the loop. It is safe for concurrent use.
-func (g *Gateway) deliverDirectly(deliver func([]Update), updates ...Update) {
+func (r *responder) deliverDirectly(deliver func([]Update), updates ...Update) {
 	for index := range updates {
-		g.countUpdate(&updates[index])
-		g.forger.alterUpdate(&updates[index])
+		r.countUpdate(&updates[index])
+		r.forger.alterUpdate(&updates[index])
 	}
 	if len(updates) > 0 {
 		deliver(updates)
@@ -85,6 +85,6 @@ func (g *Gateway) deliverDirectly(deliver func([]Update), updates ...Update) {
 }
 
 // needsPrefilter reports whether client has exhausted its unpaid budget. It is safe for concurrent use.
-func (g *Gateway) needsPrefilter(client string, now time.Time) bool {
-	return g.checkCaughtUp() == nil && g.getClientLimits(client).unpaid.TokensAt(now) < 0
+func (s *service) needsPrefilter(client string, now time.Time) bool {
+	return s.gateway.checkCaughtUp() == nil && s.gateway.clients.getClientLimits(client).unpaid.TokensAt(now) < 0
 }

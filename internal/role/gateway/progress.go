@@ -8,20 +8,20 @@ import (
 
 // getProgress returns the latest seal's height and time. The height includes every receipt sent so far,
 // because a lookup waits for their commit. It is safe for concurrent use.
-func (g *Gateway) getProgress() *remintv1.Progress {
-	header := g.replica.GetSeal().Header
-	return &remintv1.Progress{Height: max(header.Height, g.getAnsweredHeight()), TimeMs: header.TimeMs}
+func (l *sealedLedger) getProgress() *remintv1.Progress {
+	header := l.replica.GetSeal().Header
+	return &remintv1.Progress{Height: max(header.Height, l.getAnsweredHeight()), TimeMs: header.TimeMs}
 }
 
 // reportProgress sets the response headers with which a client detects and leaves a stale gateway.
-func (g *Gateway) reportProgress(next http.Handler) http.Handler {
+func (s *service) reportProgress(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		header := writer.Header()
-		g.getProgress().WriteHeader(header)
+		s.gateway.getProgress().WriteHeader(header)
 		// nginx otherwise buffers the messages of a stream.
 		header.Set("X-Accel-Buffering", "no")
 		// A browser cannot close a connection, which a TCP load balancer would keep on this gateway.
-		if g.checkCaughtUp() != nil && request.Header.Get("Origin") != "" {
+		if s.gateway.checkCaughtUp() != nil && request.Header.Get("Origin") != "" {
 			header.Set("Connection", "close")
 		}
 		next.ServeHTTP(writer, request)

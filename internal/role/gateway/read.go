@@ -31,13 +31,13 @@ type ProvenValue struct {
 // ReadValues proves keys at one sealed height, which it returns: requestedHeight, or the latest if
 // that is nil. It returns ErrNotReady or ErrNotSealed if that height is not available, or ErrPastAbsence.
 // It is safe for concurrent use.
-func (g *Gateway) ReadValues(keys []state.Key, requestedHeight *uint64) (height uint64, values []ProvenValue, err error) {
-	if err := g.checkCaughtUp(); err != nil && requestedHeight == nil {
+func (l *sealedLedger) ReadValues(keys []state.Key, requestedHeight *uint64) (height uint64, values []ProvenValue, err error) {
+	if err := l.checkCaughtUp(); err != nil && requestedHeight == nil {
 		return 0, nil, err
 	}
 	values = make([]ProvenValue, len(keys))
 	var seal protocol.Seal
-	err = g.replica.ReadSealed(keys, func(trie *state.Trie, latest *protocol.Seal) {
+	err = l.replica.ReadSealed(keys, func(trie *state.Trie, latest *protocol.Seal) {
 		if seal, height = *latest, latest.Header.Height; requestedHeight != nil {
 			height = *requestedHeight
 		}
@@ -48,10 +48,10 @@ func (g *Gateway) ReadValues(keys []state.Key, requestedHeight *uint64) (height 
 	if err != nil {
 		return 0, nil, err
 	}
-	if err := g.checkSealed(height, seal.Header.Height); err != nil {
+	if err := l.checkSealed(height, seal.Header.Height); err != nil {
 		return 0, nil, err
 	}
-	finder := proofFinder{gateway: g, height: seal.Header.Height}
+	finder := proofFinder{ledger: l, height: seal.Header.Height}
 	for index := range values {
 		value := &values[index]
 		if value.Proof != nil {
@@ -60,19 +60,19 @@ func (g *Gateway) ReadValues(keys []state.Key, requestedHeight *uint64) (height 
 		} else if *value, err = finder.proveOldValue(keys[index], height); err != nil {
 			return 0, nil, err
 		}
-		g.forger.alterValue(value)
+		l.forger.alterValue(value)
 	}
-	g.metrics.reads.Add(float64(len(keys)))
+	l.metrics.reads.Add(float64(len(keys)))
 	return height, values, nil
 }
 
 // getBlockTimeMs returns the time of a sealed height. Only the latest one needs no history.
-func (g *Gateway) getBlockTimeMs(height uint64) (uint64, error) {
-	latest := g.replica.GetSeal().Header
+func (l *sealedLedger) getBlockTimeMs(height uint64) (uint64, error) {
+	latest := l.replica.GetSeal().Header
 	if latest.Height == height {
 		return latest.TimeMs, nil
 	}
-	head, err := g.replica.GetHead(height)
+	head, err := l.replica.GetHead(height)
 	if err != nil {
 		return 0, err
 	}
@@ -87,30 +87,30 @@ type LatestProof struct {
 
 // ProveLatest proves keys, which it reorders, and their references, unless the latest seal is below minHeight.
 // It returns ErrNotReady while the gateway catches up. It is safe for concurrent use.
-func (g *Gateway) ProveLatest(keys []state.Key, minHeight uint64) (proof LatestProof, err error) {
-	if err := g.checkCaughtUp(); err != nil {
+func (l *sealedLedger) ProveLatest(keys []state.Key, minHeight uint64) (proof LatestProof, err error) {
+	if err := l.checkCaughtUp(); err != nil {
 		return proof, err
 	}
-	requestedAt := g.env.Now()
-	err = g.readWithReferences(sortDistinctKeys(keys), func(trie *state.Trie, seal *protocol.Seal, allKeys []state.Key) {
-		g.metrics.readLockTimer.Observe(g.env.Now().Sub(requestedAt))
+	requestedAt := l.env.Now()
+	err = l.readWithReferences(sortDistinctKeys(keys), func(trie *state.Trie, seal *protocol.Seal, allKeys []state.Key) {
+		l.metrics.readLockTimer.Observe(l.env.Now().Sub(requestedAt))
 		if proof.Seal = *seal; seal.Header.Height >= minHeight {
 			proof.StateProof = trie.Prove(allKeys)
-			g.metrics.reads.Add(float64(len(keys)))
+			l.metrics.reads.Add(float64(len(keys)))
 		}
 	})
 	if err == nil {
-		g.forger.alterLatest(&proof)
+		l.forger.alterLatest(&proof)
 	}
 	return proof, err
 }
 
 // checkSealed returns an error if height exceeds sealedHeight, the local one.
-func (g *Gateway) checkSealed(height, sealedHeight uint64) error {
+func (l *sealedLedger) checkSealed(height, sealedHeight uint64) error {
 	if height <= sealedHeight {
 		return nil
 	}
-	reason := cmp.Or(g.checkCaughtUp(), ErrNotSealed)
+	reason := cmp.Or(l.checkCaughtUp(), ErrNotSealed)
 	return fmt.Errorf("%w: height=%d exceeds sealed_height=%d", reason, height, sealedHeight)
 }
 
@@ -128,20 +128,20 @@ func proveCurrentValues(trie *state.Trie, keys []state.Key, height uint64, isLat
 
 // FindReceipt returns the receipt of an executed transaction, or ErrNotFound, or ErrNotReady if the
 // gateway cannot tell. It is safe for concurrent use.
-func (g *Gateway) FindReceipt(id protocol.Hash) (Update, error) {
-	chunk, location, err := g.findTransaction(id)
+func (l *sealedLedger) FindReceipt(id protocol.Hash) (Update, error) {
+	chunk, location, err := l.findTransaction(id)
 	if err != nil {
 		return Update{}, err
 	}
 	update := chunk.makeUpdate(location.Index)
-	g.forger.alterUpdate(&update)
+	l.forger.alterUpdate(&update)
 	return update, nil
 }
 
 // findTransaction locates an executed transaction, with the errors of FindReceipt.
-func (g *Gateway) findTransaction(id protocol.Hash) (*sealedChunk, protocol.Location, error) {
-	readinessErr := g.checkCaughtUp()
-	finder := proofFinder{gateway: g, height: g.getSealedHeight()}
+func (l *sealedLedger) findTransaction(id protocol.Hash) (*sealedChunk, protocol.Location, error) {
+	readinessErr := l.checkCaughtUp()
+	finder := proofFinder{ledger: l, height: l.getSealedHeight()}
 	chunk, location, err := finder.findTransaction(id, 0)
 	if errors.Is(err, ErrNotFound) && readinessErr != nil {
 		err = readinessErr
@@ -150,10 +150,10 @@ func (g *Gateway) findTransaction(id protocol.Hash) (*sealedChunk, protocol.Loca
 }
 
 // reportInvalidRecord stops the node, because no rules write the sealed value of key, and returns the reason.
-func (g *Gateway) reportInvalidRecord(key state.Key, cause error) error {
+func (l *sealedLedger) reportInvalidRecord(key state.Key, cause error) error {
 	err := fmt.Errorf("the sealed state has a corrupt record with key=%x: %w", key, cause)
-	if g.forger.isHonest() {
-		g.env.Fail(err)
+	if l.forger.isHonest() {
+		l.env.Fail(err)
 	}
 	return err
 }

@@ -26,9 +26,9 @@ type match struct {
 // neither the block's evidence nor its state, so they do not wait for the commit.
 func (g *Gateway) handleAssembled(sealed *replica.Sealed) {
 	g.answered.Store(&answeredBlock{header: sealed.Block.Block.Header, seal: sealed.Block.Record.GetSeal()})
-	if matches := make([][]match, len(sealed.Checked)); g.collectMatches(sealed, matches, false) {
+	if matches := make([][]match, len(sealed.Checked)); g.pending.collectMatches(sealed, matches, false) {
 		addPriorityTokens(matches)
-		g.sendReceipts(sealed, matches)
+		g.pending.sendReceipts(sealed, matches)
 	}
 }
 
@@ -38,40 +38,44 @@ func (g *Gateway) handleSealed(sealed *replica.Sealed) {
 	g.index.Add(sealed)
 	matches := make([][]match, len(sealed.Checked))
 	// An executed copy takes precedence over a skipped one, wherever each is in the block.
-	hasExecuted := g.collectMatches(sealed, matches, false)
+	hasExecuted := g.pending.collectMatches(sealed, matches, false)
 	// A match at a height that handleAssembled has passed may be a resubmission, whose fee has its token.
 	if sealed.Block.Block.Header.Height > g.getAnsweredHeight() {
 		addPriorityTokens(matches)
 	}
-	if hasSkipped := g.collectMatches(sealed, matches, true); hasExecuted || hasSkipped {
-		g.sendReceipts(sealed, matches)
+	if hasSkipped := g.pending.collectMatches(sealed, matches, true); hasExecuted || hasSkipped {
+		g.pending.sendReceipts(sealed, matches)
 	}
 	g.index.Flush()
 	g.startArchiveLookups()
-	g.driveMigration(sealed)
-	g.router.HandleSealed(&sealed.Block.Block)
-	g.credits.height = sealed.Block.Block.Header.Height
-	g.routePending(g.credits.takeFunded(g.retainIfAwaited)...)
-	g.refuseOversized(sealed.Block.Block.Header.Height)
-	g.limiter.RecordSeal(sealed.Block.Block.Payload.CountTransactions())
-	g.IsReady()
-	close(*g.nextSeal.Swap(new(make(chan struct{}))))
+	g.migration.driveMigration(sealed)
+	g.pending.advanceToBlock(&sealed.Block.Block)
+	g.publishSeal()
+}
+
+// advanceToBlock continues with the transactions that block, which is committed, has not ended.
+func (set *pendingSet) advanceToBlock(block *protocol.Block) {
+	set.router.HandleSealed(block)
+	set.credits.height = block.Header.Height
+	set.routePending(set.credits.takeFunded(set.retainIfAwaited)...)
+	set.refuseOversized(block.Header.Height)
+	set.limiter.RecordSeal(block.Payload.CountTransactions())
 }
 
 // collectMatches moves the pending transactions that sealed skipped, or else executed, to matches,
 // which has one list per chunk. It reports whether there were any.
-func (g *Gateway) collectMatches(sealed *replica.Sealed, matches [][]match, isSkipped bool) (hasMatch bool) {
+func (set *pendingSet) collectMatches(sealed *replica.Sealed, matches [][]match, isSkipped bool) (hasMatch bool) {
 	for chunkIndex, checked := range sealed.Checked {
 		for index, outcome := range sealed.Block.Effects[chunkIndex].Outcomes {
 			if (outcome.Reason.Status() == protocol.StatusSkipped) != isSkipped {
 				continue
 			}
-			switch p := g.pending[checked.TransactionIDs[index]]; {
+			switch p := set.transactions[checked.TransactionIDs[index]]; {
 			case p == nil:
 			case outcome.Reason.IsCausedByPosition():
-				g.retryCongested(p, sealed.Block.Block.Header.Height)
+				set.retryCongested(p, sealed.Block.Block.Header.Height)
 			default:
-				g.settlePending(p, outcome.Reason)
+				set.settlePending(p, outcome.Reason)
 				matches[chunkIndex], hasMatch = append(matches[chunkIndex], match{pending: p, index: index}), true
 			}
 		}
@@ -88,16 +92,16 @@ func addPriorityTokens(matches [][]match) {
 	}
 }
 
-func (g *Gateway) sendReceipts(sealed *replica.Sealed, matches [][]match) {
+func (set *pendingSet) sendReceipts(sealed *replica.Sealed, matches [][]match) {
 	height := sealed.Block.Block.Header.Height
-	g.env.Go(func() { g.buildReceipts(sealed, matches) }, func() {
-		g.answerMatches(slices.Concat(matches...))
-		trace.Record(g.env, trace.Answered, height)
+	set.ledger.env.Go(func() { set.ledger.buildReceipts(sealed, matches) }, func() {
+		set.answerMatches(slices.Concat(matches...))
+		trace.Record(set.ledger.env, trace.Answered, height)
 	})
 }
 
 // buildReceipts fills the update of each match. It runs off the loop.
-func (g *Gateway) buildReceipts(sealed *replica.Sealed, matches [][]match) {
+func (l *sealedLedger) buildReceipts(sealed *replica.Sealed, matches [][]match) {
 	record := &sealed.Block.Record
 	chunkTree := record.Approved.Result.BuildChunkTree()
 	parallel.ForEach(len(matches), func(chunkIndex int) {
@@ -106,7 +110,7 @@ func (g *Gateway) buildReceipts(sealed *replica.Sealed, matches [][]match) {
 		}
 		chunk := newSealedChunk(record, chunkTree, chunkIndex, &sealed.Block.Effects[chunkIndex])
 		chunk.checked = sealed.Checked[chunkIndex]
-		finder := proofFinder{gateway: g, height: chunk.seal.Header.Height}
+		finder := proofFinder{ledger: l, height: chunk.seal.Header.Height}
 		for offset := range matches[chunkIndex] {
 			m := &matches[chunkIndex][offset]
 			m.update = chunk.makeUpdate(m.index)
@@ -120,17 +124,17 @@ func (g *Gateway) buildReceipts(sealed *replica.Sealed, matches [][]match) {
 	})
 }
 
-func (g *Gateway) answerMatches(matches []match) {
-	now := g.env.Now()
+func (set *pendingSet) answerMatches(matches []match) {
+	now := set.ledger.env.Now()
 	var submissions []*submission
 	for index := range matches {
-		submissions = g.answerWaiters(submissions, matches[index].pending, matches[index].update)
+		submissions = set.responder.answerWaiters(submissions, matches[index].pending, matches[index].update)
 		for _, w := range matches[index].pending.waiters {
-			g.metrics.receiptTimer.Observe(now.Sub(w.submission.arrivedAt))
+			set.ledger.metrics.receiptTimer.Observe(now.Sub(w.submission.arrivedAt))
 		}
 	}
-	g.sendUpdates(submissions...)
-	g.limiter.Update(now)
+	set.responder.sendUpdates(submissions...)
+	set.limiter.Update(now)
 }
 
 // sealedChunk holds what the proofs of one chunk share.

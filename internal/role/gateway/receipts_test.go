@@ -26,7 +26,7 @@ func BenchmarkReceipts(b *testing.B) {
 	}
 	b.ReportAllocs()
 	for b.Loop() {
-		new(Gateway).buildReceipts(sealed, matches)
+		new(sealedLedger).buildReceipts(sealed, matches)
 		for _, chunkMatches := range matches {
 			updates := make([]Update, chunkSize)
 			for index := range updates {

@@ -29,18 +29,18 @@ func (r References) AppendProofs(proofs [][]byte, key state.Key, value []byte) [
 }
 
 // readReferences proves the references of values, those of keys at height. It is safe for concurrent use.
-func (g *Gateway) readReferences(keys []state.Key, values []ProvenValue, height uint64) (References, error) {
-	r := References{g.storefront, map[state.Key]ProvenValue{}}
+func (l *sealedLedger) readReferences(keys []state.Key, values []ProvenValue, height uint64) (References, error) {
+	r := References{l.storefront, map[state.Key]ProvenValue{}}
 	for {
 		var missing []state.Key
 		for index, key := range keys {
-			missing = g.storefront.AppendReferences(missing, key, values[index].Value, r.GetValue)
+			missing = l.storefront.AppendReferences(missing, key, values[index].Value, r.GetValue)
 		}
 		missing = sortDistinctKeys(slices.DeleteFunc(missing, func(key state.Key) bool { return r.values[key].Proof != nil }))
 		if len(missing) == 0 {
 			return r, nil
 		}
-		_, proven, err := g.ReadValues(missing, &height)
+		_, proven, err := l.ReadValues(missing, &height)
 		if err != nil {
 			return r, err
 		}
@@ -52,10 +52,10 @@ func (g *Gateway) readReferences(keys []state.Key, values []ProvenValue, height 
 
 // readWithReferences is replica.Replica.ReadSealed for the ascending keys and their references, all of which read gets in
 // ascending order. It prefetches those too.
-func (g *Gateway) readWithReferences(keys []state.Key, read func(*state.Trie, *protocol.Seal, []state.Key)) (err error) {
+func (l *sealedLedger) readWithReferences(keys []state.Key, read func(*state.Trie, *protocol.Seal, []state.Key)) (err error) {
 	prefetched, leaves := keys, make([]state.Leaf, len(keys))
 	for round, isRead := 0, false; !isRead && err == nil; round++ {
-		err = g.replica.ReadSealed(prefetched, func(trie *state.Trie, seal *protocol.Seal) {
+		err = l.replica.ReadSealed(prefetched, func(trie *state.Trie, seal *protocol.Seal) {
 			isRead = true
 			get := func(key state.Key) []byte {
 				if _, isPrefetched := slices.BinarySearchFunc(prefetched, key, state.CompareKeys); !isPrefetched && round < maxPrefetchRounds {
@@ -67,7 +67,7 @@ func (g *Gateway) readWithReferences(keys []state.Key, read func(*state.Trie, *p
 			allKeys := slices.Clip(keys)
 			trie.GetMany(keys, leaves)
 			for index, key := range keys {
-				allKeys = g.storefront.AppendReferences(allKeys, key, leaves[index].Value, get)
+				allKeys = l.storefront.AppendReferences(allKeys, key, leaves[index].Value, get)
 			}
 			if len(allKeys) > len(keys) {
 				allKeys = sortDistinctKeys(allKeys)

@@ -75,7 +75,7 @@ func (s *service) limitRequests(next http.Handler) http.Handler {
 
 // serveWithinQuotas calls next, or returns the limit that client exceeds.
 func (s *service) serveWithinQuotas(next http.Handler, client string, writer *deadlineWriter, request *http.Request) error {
-	if !s.gateway.getClientLimits(client).requests.AllowN(s.gateway.env.Now(), 1) {
+	if !s.gateway.clients.getClientLimits(client).requests.AllowN(s.gateway.env.Now(), 1) {
 		return newError(connect.CodeResourceExhausted,
 			"address %s exceeds the limit of %d requests per second: send several transactions or queries per request", client, requestsPerSecond)
 	}

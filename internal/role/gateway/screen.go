@@ -35,9 +35,16 @@ type verdict struct {
 	answer *Update
 }
 
+// screener checks transactions against the sealed state. It is safe for concurrent use.
+type screener struct {
+	ledger      *sealedLedger
+	application contract.Declarer
+}
+
 // screenTransactions fills verdicts. It runs off the loop.
-func (g *Gateway) screenTransactions(transactions []protocol.RawTransaction, verdicts []verdict) {
-	finder := proofFinder{gateway: g, height: g.checkAgainstState(contract.CheckTransactions(g.application, g.committee.ChainID, transactions), verdicts)}
+func (s *screener) screenTransactions(transactions []protocol.RawTransaction, verdicts []verdict) {
+	checked := contract.CheckTransactions(s.application, s.ledger.committee.ChainID, transactions)
+	finder := proofFinder{ledger: s.ledger, height: s.checkAgainstState(checked, verdicts)}
 	for index := range verdicts {
 		if v := &verdicts[index]; v.isNonceUsed {
 			v.answer = finder.findFirstAnswer(v.id)
@@ -47,20 +54,20 @@ func (g *Gateway) screenTransactions(transactions []protocol.RawTransaction, ver
 
 // checkAgainstState fills verdicts from the sealed state, and sets their answers only if a snapshot
 // makes it unreadable. It returns the height of that state, and is safe for concurrent use.
-func (g *Gateway) checkAgainstState(checked []contract.DeclaredTransaction, verdicts []verdict) (height uint64) {
+func (s *screener) checkAgainstState(checked []contract.DeclaredTransaction, verdicts []verdict) (height uint64) {
 	keys := make([]state.Key, 0, contract.AdmissionKeyCount*len(checked))
 	for index := range checked {
 		if checked[index].Code == protocol.CodeNone {
 			keys = contract.AppendAdmissionKeys(keys, &checked[index].Transaction)
 		}
 	}
-	err := g.replica.ReadSealed(keys, func(trie *state.Trie, seal *protocol.Seal) {
+	err := s.ledger.replica.ReadSealed(keys, func(trie *state.Trie, seal *protocol.Seal) {
 		height = seal.Header.Height
 		get := func(key state.Key) []byte { return trie.Get(key).Value }
 		for index := range checked {
 			transaction, v := &checked[index], &verdicts[index]
-			v.id, v.height, v.costPadding = transaction.ID, height, transaction.CountCostPadding(&g.latest.Load().Parameters)
-			v.code, _ = contract.CheckAdmission(get, transaction, seal.Header.TimeMs, &g.latest.Load().Parameters)
+			v.id, v.height, v.costPadding = transaction.ID, height, transaction.CountCostPadding(&s.ledger.latest.Load().Parameters)
+			v.code, _ = contract.CheckAdmission(get, transaction, seal.Header.TimeMs, &s.ledger.latest.Load().Parameters)
 			v.account, v.payer, v.expiresSoon = transaction.Account, transaction.GetPayer(), transaction.ExpiryMs < seal.Header.TimeMs+minLifetimeMs
 			if transaction.Atomic != nil {
 				v.parties = transaction.Atomic.Parties
@@ -77,17 +84,17 @@ func (g *Gateway) checkAgainstState(checked []contract.DeclaredTransaction, verd
 }
 
 // applyVerdicts answers or routes the transactions of parts, whose verdicts are concatenated.
-func (g *Gateway) applyVerdicts(parts []admittedPart, verdicts []verdict) {
-	now := g.env.Now()
+func (in *intake) applyVerdicts(parts []admittedPart, verdicts []verdict) {
+	now := in.ledger.env.Now()
 	funded := make([]*pendingTransaction, 0, len(verdicts))
 	submissions := make([]*submission, len(parts))
 	for partIndex, part := range parts {
 		s := part.submission
 		submissions[partIndex] = s
-		g.metrics.screenTimer.Observe(now.Sub(s.arrivedAt))
+		in.ledger.metrics.screenTimer.Observe(now.Sub(s.arrivedAt))
 		for offset, raw := range part.transactions {
 			v, w := &verdicts[offset], waiter{submission: s, index: part.firstIndex + offset, operationCount: raw.CountOperations()}
-			p := g.pending[v.id]
+			p := in.pending.transactions[v.id]
 			if v.code != protocol.CodeNone {
 				chargeBudget(s.limits.unpaid, now)
 			}
@@ -96,23 +103,23 @@ func (g *Gateway) applyVerdicts(parts []admittedPart, verdicts []verdict) {
 			}
 			switch {
 			case v.answer != nil:
-				w.releaseSlots(g.limiter.Cancel)
-				g.addUpdate(w, *v.answer)
+				w.releaseSlots(in.pending.limiter.Cancel)
+				in.responder.addUpdate(w, *v.answer)
 			case p != nil:
-				g.addCopy(p, w)
-			case !v.isDoubtful() || g.admitDoubtful(v, w.operationCount+v.costPadding, s.limits, now):
-				if p = g.addPending(raw, v, w); v.isDoubtful() || g.credits.spendOrWait(p) {
+				in.pending.addCopy(p, w)
+			case !v.isDoubtful() || in.admitDoubtful(v, w.operationCount+v.costPadding, s.limits, now):
+				if p = in.pending.addPending(raw, v, w); v.isDoubtful() || in.pending.credits.spendOrWait(p) {
 					funded = append(funded, p)
 				}
 			default:
-				w.releaseSlots(g.limiter.Cancel)
-				g.addUpdate(w, v.makeRefusal())
+				w.releaseSlots(in.pending.limiter.Cancel)
+				in.responder.addUpdate(w, v.makeRefusal())
 			}
 		}
 		verdicts = verdicts[len(part.transactions):]
 	}
-	g.routePending(funded...)
-	g.sendUpdates(submissions...)
+	in.pending.routePending(funded...)
+	in.responder.sendUpdates(submissions...)
 }
 
 // isConditional reports whether the transaction could execute after one that is not sealed yet.
@@ -125,13 +132,13 @@ func (v *verdict) isDoubtful() bool { return v.code != protocol.CodeNone || v.ex
 
 // admitDoubtful charges a doubtful transaction to the common credit, and a conditional one also to the address
 // with limits. It charges the address in overload too, so that the prefilter then answers it without signature checks.
-func (g *Gateway) admitDoubtful(v *verdict, cost int, limits *clientLimits, now time.Time) bool {
+func (in *intake) admitDoubtful(v *verdict, cost int, limits *clientLimits, now time.Time) bool {
 	if !v.isConditional() {
-		return v.code == protocol.CodeNone && g.credits.spendCommon(cost, false)
+		return v.code == protocol.CodeNone && in.pending.credits.spendCommon(cost, false)
 	}
 	hasPriority := limits.takePriorityToken()
-	return (hasPriority || limits.conditional.AllowN(now, 1)) && g.limiter.CountQueued() == 0 &&
-		g.credits.spendCommon(cost, hasPriority)
+	return (hasPriority || limits.conditional.AllowN(now, 1)) && in.pending.limiter.CountQueued() == 0 &&
+		in.pending.credits.spendCommon(cost, hasPriority)
 }
 
 // makeRefusal returns the answer to a transaction that is not ordered.

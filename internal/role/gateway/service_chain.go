@@ -102,7 +102,7 @@ func (s *service) GetChunkData(ctx context.Context, request *connect.Request[rem
 	g, client := s.gateway, identifyClient(request.Peer().Addr)
 	// A request that waits for its turn holds no block.
 	var head *protocol.SealedBlock
-	release, err := s.fetches.waitForTurn(ctx, g.getClientLimits(client), func() error {
+	release, err := s.fetches.waitForTurn(ctx, g.clients.getClientLimits(client), func() error {
 		return s.runWork(ctx, client, s.selectWorkClass(request.Msg.Height), func() (err error) {
 			head, err = g.getSealedHead(request.Msg.Height)
 			return err

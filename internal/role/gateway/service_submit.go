@@ -59,7 +59,7 @@ func (s *service) Submit(ctx context.Context, request *connect.Request[remintv1.
 	defer release()
 	queue := &updateQueue{wake: make(chan struct{}, 1)}
 	transactions, deliver := mergeCopies(request.Msg.Transactions, queue.addUpdates)
-	if s.gateway.needsPrefilter(client, s.gateway.env.Now()) {
+	if s.needsPrefilter(client, s.gateway.env.Now()) {
 		deliverMerged := deliver
 		remaining, err := s.prefilter(ctx, client, transactions, deliverMerged)
 		if err != nil {
@@ -80,7 +80,7 @@ func (s *service) Submit(ctx context.Context, request *connect.Request[remintv1.
 	}
 	// Posted callbacks run in order, so cancel is set before it is called.
 	var cancel func()
-	s.gateway.env.Post(func() { cancel = s.gateway.submitWithAge(client, transactions, retryAge, deliver) })
+	s.gateway.env.Post(func() { cancel = s.gateway.intake.submitWithAge(client, transactions, retryAge, deliver) })
 	if err = s.streamUpdates(ctx, stream, queue, count); err != nil {
 		s.gateway.env.Post(func() { cancel() })
 	}

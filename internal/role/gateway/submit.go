@@ -6,6 +6,7 @@ import (
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/role/gateway/admission"
+	"github.com/remint/remint/internal/runtime/node"
 )
 
 // The refusals after which the same transaction may be submitted again.
@@ -54,81 +55,97 @@ type admittedPart struct {
 	transactions []protocol.RawTransaction
 }
 
+// intake admits submissions, has them screened, and passes those that may execute to pending. It belongs to the loop.
+type intake struct {
+	ledger      *sealedLedger
+	clients     *clientTable
+	screenQueue screenQueue
+	pending     *pendingSet
+	responder   *responder
+}
+
 // Submit orders transactions for client, the address among which overload is shared fairly. deliver
 // receives exactly one Update per transaction, on the loop and possibly before Submit returns. It
 // must not block or call Submit. cancel stops the deliveries and retries, and is called on the loop.
 func (g *Gateway) Submit(client string, transactions []protocol.RawTransaction, deliver func([]Update)) (cancel func()) {
-	return g.submitWithAge(client, transactions, 0, deliver)
+	return g.intake.submitWithAge(client, transactions, 0, deliver)
 }
 
 // submitWithAge is Submit with an admission.Request.RetryAge.
-func (g *Gateway) submitWithAge(
+func (in *intake) submitWithAge(
 	client string, transactions []protocol.RawTransaction, retryAge time.Duration, deliver func([]Update),
 ) (cancel func()) {
-	s := &submission{client: client, arrivedAt: g.env.Now(), deliver: deliver, limits: g.getClientLimits(client)}
-	g.metrics.submitted.Add(float64(len(transactions)))
+	s := &submission{client: client, arrivedAt: in.ledger.env.Now(), deliver: deliver, limits: in.clients.getClientLimits(client)}
+	in.ledger.metrics.submitted.Add(float64(len(transactions)))
 	switch {
 	case s.limits.forgeries.TokensAt(s.arrivedAt) < 0:
-		g.refuseRange(s, 0, len(transactions), RefusalRateLimited, 0)
-	case !g.IsReady():
-		g.refuseRange(s, 0, len(transactions), RefusalUnavailable, 0)
+		in.responder.refuseRange(s, 0, len(transactions), RefusalRateLimited, 0)
+	case !in.ledger.IsReady():
+		in.responder.refuseRange(s, 0, len(transactions), RefusalUnavailable, 0)
 	default:
-		g.limiter.Submit(s.arrivedAt, admission.Request{
+		in.pending.limiter.Submit(s.arrivedAt, admission.Request{
 			Client: client, Count: len(transactions), RetryAge: retryAge,
 			GetWeight: func(index int) int { return transactions[index].CountOperations() },
 			Admit: func(start, end int) {
-				g.screenQueue.addPart(admittedPart{
+				in.screenQueue.addPart(admittedPart{
 					submission: s, firstIndex: start, transactions: transactions[start:end],
 				})
 			},
 			Refuse: func(start, end int, retryDelay time.Duration) {
-				g.refuseRange(s, start, end, RefusalOverloaded, retryDelay)
+				in.responder.refuseRange(s, start, end, RefusalOverloaded, retryDelay)
 			},
 		})
 	}
 	return func() { s.deliver = nil }
 }
 
+// responder collects, counts and delivers the updates of submissions. It belongs to the loop, unless documented otherwise.
+type responder struct {
+	env     node.Env
+	metrics *metrics
+	forger  *forger
+}
+
 // refuseRange answers the transactions of s from start to end, which may return after retryDelay.
-func (g *Gateway) refuseRange(s *submission, start, end int, refusal string, retryDelay time.Duration) {
-	retryDelay = max(retryDelay, minRetryDelay) + g.drawDelay(minRetryDelay)
+func (r *responder) refuseRange(s *submission, start, end int, refusal string, retryDelay time.Duration) {
+	retryDelay = max(retryDelay, minRetryDelay) + r.drawDelay(minRetryDelay)
 	s.unsent = slices.Grow(s.unsent, end-start)
 	for index := start; index < end; index++ {
 		s.unsent = append(s.unsent, Update{Index: index, Refusal: refusal, RetryDelay: retryDelay})
 	}
-	g.metrics.refused.WithLabelValues(refusal).Add(float64(end - start))
-	g.sendUpdates(s)
+	r.metrics.refused.WithLabelValues(refusal).Add(float64(end - start))
+	r.sendUpdates(s)
 }
 
-func (g *Gateway) drawDelay(limit time.Duration) time.Duration {
-	return time.Duration(g.env.Random().Int64N(int64(limit)))
+func (r *responder) drawDelay(limit time.Duration) time.Duration {
+	return time.Duration(r.env.Random().Int64N(int64(limit)))
 }
 
 // sendUpdates delivers what has been collected for each of submissions, which may repeat.
-func (g *Gateway) sendUpdates(submissions ...*submission) {
+func (r *responder) sendUpdates(submissions ...*submission) {
 	for _, s := range submissions {
 		updates := s.unsent
 		if s.unsent = nil; len(updates) == 0 || s.deliver == nil {
 			continue
 		}
 		for index := range updates {
-			g.forger.alterUpdate(&updates[index])
+			r.forger.alterUpdate(&updates[index])
 		}
 		s.deliver(updates)
 	}
 }
 
 // addUpdate collects the answer to w, for a later sendUpdates.
-func (g *Gateway) addUpdate(w waiter, update Update) {
+func (r *responder) addUpdate(w waiter, update Update) {
 	update.Index = w.index
 	w.submission.unsent = append(w.submission.unsent, update)
-	g.countUpdate(&update)
+	r.countUpdate(&update)
 }
 
-func (g *Gateway) countUpdate(update *Update) {
+func (r *responder) countUpdate(update *Update) {
 	if update.Receipt == nil {
-		g.metrics.refused.WithLabelValues(update.Refusal).Inc()
+		r.metrics.refused.WithLabelValues(update.Refusal).Inc()
 	} else {
-		g.metrics.sealed.Inc()
+		r.metrics.sealed.Inc()
 	}
 }

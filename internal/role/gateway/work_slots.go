@@ -52,7 +52,7 @@ func (s *service) runWork(ctx context.Context, client string, class workClass, w
 		}
 	})
 	defer release()
-	for _, slots := range [...]*semaphore.Weighted{s.gateway.getClientLimits(client).slots[class], s.slots[class]} {
+	for _, slots := range [...]*semaphore.Weighted{s.gateway.clients.getClientLimits(client).slots[class], s.slots[class]} {
 		if err := slots.Acquire(ctx, 1); err != nil {
 			return err
 		}

@@ -8,14 +8,12 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/remint/remint/internal/runtime/cache"
 )
 
 func TestWorkThatWaitsForTheArchiveReleasesItsSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &service{gateway: &Gateway{}, slots: newWorkSlots()}
-		s.gateway.clients = cache.NewGenerational[string, *clientLimits](8)
+		s.gateway.clients = newClientTable()
 		var group sync.WaitGroup
 		defer group.Wait()
 		hung := make(chan struct{})
