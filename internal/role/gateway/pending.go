@@ -250,14 +250,3 @@ func (set *pendingSet) refuseOversized(sealedHeight uint64) {
 		set.responder.sendUpdates(submissions...)
 	})
 }
-
-// answerWaiters collects update for each waiter of p, which has ended. It appends the submissions that need a sendUpdates.
-func (r *responder) answerWaiters(submissions []*submission, p *pendingTransaction, update Update) []*submission {
-	for _, w := range p.waiters {
-		if len(w.submission.unsent) == 0 {
-			submissions = append(submissions, w.submission)
-		}
-		r.addUpdate(w, update)
-	}
-	return submissions
-}

@@ -73,17 +73,6 @@ func (s *service) answerRepeated(ctx context.Context, client string, finder *pro
 	}
 }
 
-// deliverDirectly delivers updates that bypass the loop. It is safe for concurrent use.
-func (r *responder) deliverDirectly(deliver func([]Update), updates ...Update) {
-	for index := range updates {
-		r.countUpdate(&updates[index])
-		r.forger.alterUpdate(&updates[index])
-	}
-	if len(updates) > 0 {
-		deliver(updates)
-	}
-}
-
 // needsPrefilter reports whether client has exhausted its unpaid budget. It is safe for concurrent use.
 func (s *service) needsPrefilter(client string, now time.Time) bool {
 	return s.gateway.checkCaughtUp() == nil && s.gateway.clients.getClientLimits(client).unpaid.TokensAt(now) < 0

@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"time"
-
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
@@ -83,45 +81,6 @@ func (s *screener) checkAgainstState(checked []contract.DeclaredTransaction, ver
 	return height
 }
 
-// applyVerdicts answers or routes the transactions of parts, whose verdicts are concatenated.
-func (in *intake) applyVerdicts(parts []admittedPart, verdicts []verdict) {
-	now := in.ledger.env.Now()
-	funded := make([]*pendingTransaction, 0, len(verdicts))
-	submissions := make([]*submission, len(parts))
-	for partIndex, part := range parts {
-		s := part.submission
-		submissions[partIndex] = s
-		in.ledger.metrics.screenTimer.Observe(now.Sub(s.arrivedAt))
-		for offset, raw := range part.transactions {
-			v, w := &verdicts[offset], waiter{submission: s, index: part.firstIndex + offset, operationCount: raw.CountOperations()}
-			p := in.pending.transactions[v.id]
-			if v.code != protocol.CodeNone {
-				chargeBudget(s.limits.unpaid, now)
-			}
-			if v.code == protocol.CodeBadSignature {
-				chargeBudget(s.limits.forgeries, now)
-			}
-			switch {
-			case v.answer != nil:
-				w.releaseSlots(in.pending.limiter.Cancel)
-				in.responder.addUpdate(w, *v.answer)
-			case p != nil:
-				in.pending.addCopy(p, w)
-			case !v.isDoubtful() || in.admitDoubtful(v, w.operationCount+v.costPadding, s.limits, now):
-				if p = in.pending.addPending(raw, v, w); v.isDoubtful() || in.pending.credits.spendOrWait(p) {
-					funded = append(funded, p)
-				}
-			default:
-				w.releaseSlots(in.pending.limiter.Cancel)
-				in.responder.addUpdate(w, v.makeRefusal())
-			}
-		}
-		verdicts = verdicts[len(part.transactions):]
-	}
-	in.pending.routePending(funded...)
-	in.responder.sendUpdates(submissions...)
-}
-
 // isConditional reports whether the transaction could execute after one that is not sealed yet.
 func (v *verdict) isConditional() bool {
 	return !v.isNonceUsed && v.code.IsConditional()
@@ -129,17 +88,6 @@ func (v *verdict) isConditional() bool {
 
 // isDoubtful reports whether the transaction may be skipped even if its account sends nothing else.
 func (v *verdict) isDoubtful() bool { return v.code != protocol.CodeNone || v.expiresSoon }
-
-// admitDoubtful charges a doubtful transaction to the common credit, and a conditional one also to the address
-// with limits. It charges the address in overload too, so that the prefilter then answers it without signature checks.
-func (in *intake) admitDoubtful(v *verdict, cost int, limits *clientLimits, now time.Time) bool {
-	if !v.isConditional() {
-		return v.code == protocol.CodeNone && in.pending.credits.spendCommon(cost, false)
-	}
-	hasPriority := limits.takePriorityToken()
-	return (hasPriority || limits.conditional.AllowN(now, 1)) && in.pending.limiter.CountQueued() == 0 &&
-		in.pending.credits.spendCommon(cost, hasPriority)
-}
 
 // makeRefusal returns the answer to a transaction that is not ordered.
 func (v *verdict) makeRefusal() Update {

@@ -1,12 +1,10 @@
 package gateway
 
 import (
-	"slices"
 	"time"
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/role/gateway/admission"
-	"github.com/remint/remint/internal/runtime/node"
 )
 
 // The refusals after which the same transaction may be submitted again.
@@ -99,53 +97,52 @@ func (in *intake) submitWithAge(
 	return func() { s.deliver = nil }
 }
 
-// responder collects, counts and delivers the updates of submissions. It belongs to the loop, unless documented otherwise.
-type responder struct {
-	env     node.Env
-	metrics *metrics
-	forger  *forger
-}
-
-// refuseRange answers the transactions of s from start to end, which may return after retryDelay.
-func (r *responder) refuseRange(s *submission, start, end int, refusal string, retryDelay time.Duration) {
-	retryDelay = max(retryDelay, minRetryDelay) + r.drawDelay(minRetryDelay)
-	s.unsent = slices.Grow(s.unsent, end-start)
-	for index := start; index < end; index++ {
-		s.unsent = append(s.unsent, Update{Index: index, Refusal: refusal, RetryDelay: retryDelay})
-	}
-	r.metrics.refused.WithLabelValues(refusal).Add(float64(end - start))
-	r.sendUpdates(s)
-}
-
-func (r *responder) drawDelay(limit time.Duration) time.Duration {
-	return time.Duration(r.env.Random().Int64N(int64(limit)))
-}
-
-// sendUpdates delivers what has been collected for each of submissions, which may repeat.
-func (r *responder) sendUpdates(submissions ...*submission) {
-	for _, s := range submissions {
-		updates := s.unsent
-		if s.unsent = nil; len(updates) == 0 || s.deliver == nil {
-			continue
+// applyVerdicts answers or routes the transactions of parts, whose verdicts are concatenated.
+func (in *intake) applyVerdicts(parts []admittedPart, verdicts []verdict) {
+	now := in.ledger.env.Now()
+	funded := make([]*pendingTransaction, 0, len(verdicts))
+	submissions := make([]*submission, len(parts))
+	for partIndex, part := range parts {
+		s := part.submission
+		submissions[partIndex] = s
+		in.ledger.metrics.screenTimer.Observe(now.Sub(s.arrivedAt))
+		for offset, raw := range part.transactions {
+			v, w := &verdicts[offset], waiter{submission: s, index: part.firstIndex + offset, operationCount: raw.CountOperations()}
+			p := in.pending.transactions[v.id]
+			if v.code != protocol.CodeNone {
+				chargeBudget(s.limits.unpaid, now)
+			}
+			if v.code == protocol.CodeBadSignature {
+				chargeBudget(s.limits.forgeries, now)
+			}
+			switch {
+			case v.answer != nil:
+				w.releaseSlots(in.pending.limiter.Cancel)
+				in.responder.addUpdate(w, *v.answer)
+			case p != nil:
+				in.pending.addCopy(p, w)
+			case !v.isDoubtful() || in.admitDoubtful(v, w.operationCount+v.costPadding, s.limits, now):
+				if p = in.pending.addPending(raw, v, w); v.isDoubtful() || in.pending.credits.spendOrWait(p) {
+					funded = append(funded, p)
+				}
+			default:
+				w.releaseSlots(in.pending.limiter.Cancel)
+				in.responder.addUpdate(w, v.makeRefusal())
+			}
 		}
-		for index := range updates {
-			r.forger.alterUpdate(&updates[index])
-		}
-		s.deliver(updates)
+		verdicts = verdicts[len(part.transactions):]
 	}
+	in.pending.routePending(funded...)
+	in.responder.sendUpdates(submissions...)
 }
 
-// addUpdate collects the answer to w, for a later sendUpdates.
-func (r *responder) addUpdate(w waiter, update Update) {
-	update.Index = w.index
-	w.submission.unsent = append(w.submission.unsent, update)
-	r.countUpdate(&update)
-}
-
-func (r *responder) countUpdate(update *Update) {
-	if update.Receipt == nil {
-		r.metrics.refused.WithLabelValues(update.Refusal).Inc()
-	} else {
-		r.metrics.sealed.Inc()
+// admitDoubtful charges a doubtful transaction to the common credit, and a conditional one also to the address
+// with limits. It charges the address in overload too, so that the prefilter then answers it without signature checks.
+func (in *intake) admitDoubtful(v *verdict, cost int, limits *clientLimits, now time.Time) bool {
+	if !v.isConditional() {
+		return v.code == protocol.CodeNone && in.pending.credits.spendCommon(cost, false)
 	}
+	hasPriority := limits.takePriorityToken()
+	return (hasPriority || limits.conditional.AllowN(now, 1)) && in.pending.limiter.CountQueued() == 0 &&
+		in.pending.credits.spendCommon(cost, hasPriority)
 }
