@@ -33,7 +33,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [consensus](consensus.md) | Send votes to all nodes, propose before the notarization, and nullify ahead | Skipping leaders: [slow-leaders](slow-leaders.md). Voting: [pipelined-votes](pipelined-votes.md). Sending: [vote-combiners](vote-combiners.md) |
 | [slow-leaders](slow-leaders.md) | Skip a leader that misses votes, and judge it once | [elected-leaders](elected-leaders.md) |
 | [slow-nodes-delegate](slow-nodes-delegate.md) | Let the f slowest consensus nodes delegate their views | [elected-leaders](elected-leaders.md) |
-| [elected-leaders](elected-leaders.md) | Keep a leader until a quorum replaces it, and write held batches off the loop | |
+| [elected-leaders](elected-leaders.md) | Keep a leader until a quorum replaces it | |
 | [ordering-latency](ordering-latency.md) | Assemble each certificate in every site, and shorten the voting round | Announcements: [arrival-to-draw](arrival-to-draw.md) |
 | [arrival-to-draw](arrival-to-draw.md) | Announce batches to all sites, and prepare the draw share early | |
 | [outage-onset](outage-onset.md) | Request a missing certificate from other consensus nodes | |

@@ -50,6 +50,15 @@ The median with `never-lead` fell from about 495 to 358 ms, because the failures
 **The outage did not improve.** With the leader among the dead, the next proposal comes after 210 ms, or 270 if the successor has died too. But the p99 of five seeds was 1,039 to 1,194 ms, against 897 to 1,133 with the rotation.
 In both, the chunks in flight at the onset decide it. They passed 100 to 250 ms later after the change, also while the leader survived, and I did not find why.
 
+**Real processes:** network P with `outage,steal=true` for 15 s, three alternating runs with seeds 1 to 3, badb2c8e against the same commit with only these changes. The candidate's outage always includes the leader. Both were overloaded
+from the onset on, and **the election was worse in all three.** The cause is not traced. The host's contention was 1 to 5 s, and every audit and history check passed.
+
+| | Rotation | Election |
+|---|---|---|
+| p99 (ms) | 7,463, 6,517, 6,447 | 24% refused, 7,008, 8,511 |
+| Longest seal gap (ms) | 2,985, 1,250, 1,475 | 4,826, 1,937, 2,646 |
+| Worst p99 of the first four seconds (ms) | 1,509, 629, 758 | 928, 733, 675 |
+
 ## What failed
 
 - **Lagging by the median time of the peers' last messages.** In an idle network the last third of each round counted as lagging. Those requests were not withdrawn either, so two of four nodes never led.
@@ -59,8 +68,8 @@ In both, the chunks in flight at the onset decide it. They passed 100 to 250 ms 
 
 ## An author's disk
 
-A certificate needs no particular holder, so I expected a slow sync to cost at most one more wide-area delay. But a store blocks writes for a few syncs whenever it replaces its log, and holders wrote on their event loop. They now write
-in the background, executors too. That this caused the author's stall of a second on network H is read from the code and **not measured**. In the latest run most late batches came from authors on two of the nine machines, and that cause remains.
+A certificate needs no particular holder, so I expected a slow sync to cost at most one more wide-area delay. But a store blocks writes for a few syncs whenever it replaces its log, and holders wrote on their event loop. A writer
+in the background of each holder was replaced by a queue in the host, which serves every store. That this caused the author's stall of a second on network H is read from the code and **not measured**. In the latest run most late batches came from authors on two of the nine machines, and that cause remains.
 
 ## False announcements
 

@@ -71,7 +71,6 @@ type Holder struct {
 
 // NewHolder opens the store of a collector or executor and starts answering.
 func NewHolder(env node.Env, config Config) (*Holder, error) {
-	env = &backgroundWriter{Env: env}
 	store, err := openBatchStore(env, config.Committee)
 	if err != nil {
 		return nil, err

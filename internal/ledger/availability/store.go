@@ -47,9 +47,8 @@ type indexEntry struct {
 	author, cost int
 }
 
-// GetStore returns the store of the batches, which is erased with each epoch. The caller may write the key prefix 't'
-// with the Persist of writer, which returns before the batch is applied.
-func (h *Holder) GetStore() (writer node.Env, store storage.Store) { return h.env, h.store.store }
+// GetStore returns the store of the batches, which is erased with each epoch. The caller may use the key prefix 't'.
+func (h *Holder) GetStore() storage.Store { return h.store.store }
 
 func openBatchStore(env node.Env, committee *protocol.Committee) (*batchStore, error) {
 	profile := storage.Bulk
@@ -135,7 +134,7 @@ func (s *batchStore) put(header *protocol.BatchHeader, fingerprint protocol.Hash
 	return isNew
 }
 
-// read returns the batch, or nil if it was pruned or is not applied yet. It stops the node on corruption, and is safe
+// read returns the batch, or nil if it was pruned. It stops the node on corruption, and is safe
 // off the loop.
 func (s *batchStore) read(header *protocol.BatchHeader, fingerprint protocol.Hash) *protocol.Batch {
 	record, found, err := s.store.Get(makeKey(header, fingerprint))

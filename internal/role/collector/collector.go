@@ -114,8 +114,7 @@ func Start(env node.Env, config Config) (*Collector, error) {
 	if c.batchLoss, err = holder.TrackLoss(c.chain); err != nil {
 		return nil, err
 	}
-	writer, store := holder.GetStore()
-	c.tipCopy, err = chaincopy.OpenTipCopy(writer, store, nil)
+	c.tipCopy, err = chaincopy.OpenTipCopy(env, holder.GetStore(), nil)
 	if err != nil {
 		return nil, err
 	}
