@@ -27,3 +27,8 @@ Each scenario ran **once**, for 10 to 33 s, with tracing on. No ledger was check
 - **Executors lag at every rate.** One or two were 350 ms behind in the step. In the outage, four of the remaining eight were 1 to 2 s behind, so the other four supplied all chunks.
 - **An executor's profile is flat.** At 75,000 tx/s it took about 54 µs for a transaction. Its machine spent about a fifth of its time in the kernel at every rate, for about 10,000 small messages and hundreds of syncs a second.
 - **With Byzantine nodes, chunks reached their last verifier 490 ms after the draw,** against 35 ms in the step. The wait was already 900 ms at 3,000 tx/s.
+
+## Second question
+
+[Elected leaders](elected-leaders.md) were worse on 32 cores, and the new [admission](admission-deadline.md) was worse in the model. Claims, the change of a gateway's source and the new hedges have run only in the model or on a small network.
+Which of them help on network H?
