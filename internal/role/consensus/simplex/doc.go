@@ -52,8 +52,9 @@
 //
 // It withdraws the request at the leader's next notarization. A node's health is, from worst to best: absent (disconnected
 // or silent); penalized, as one of the last f leaders that were replaced; lagging; slow or remote, by its own claims; or good.
-// So nodes that fail together cost one timeout, a returning node leads only once its votes are in time, and after at most f
-// failures an honest node leads. A faulty leader that avoids its replacement delays a batch by about two round trips.
+// So nodes that fail together cost one timeout, and a returning node leads only once its votes are in time. Claims are unproven, so
+// from term n on only absence counts, and an honest node leads within f+1 further terms. A faulty leader that avoids its
+// replacement delays a batch by about two round trips.
 //
 // A node signs Nullify without waiting for the view's timeout:
 //

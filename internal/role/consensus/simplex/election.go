@@ -142,7 +142,7 @@ func (l *elector) updateTerm(e *election) {
 	case l.hasResigned(e):
 		l.requestSuccessor(e, "resigned")
 	case e.proposalCount > 0 || e.blamedView > 0 || leader == l.self:
-	case l.health.lacksQuorum() || isBest(l.health.rateNodes(), leader):
+	case l.health.lacksQuorum() || isBest(l.rateCandidates(e), leader):
 		e.RequestedTerm = 0
 	default:
 		l.requestSuccessor(e, "skipped")
@@ -156,6 +156,18 @@ func (l *elector) hasResigned(e *election) bool {
 	}
 	claim := l.getClaim(leader, e.period)
 	return claim.Term == e.Term && claim.RequestedTerm > e.Term
+}
+
+// rateCandidates returns the health of each node. Once each candidate has had its term, all present nodes rank equally and lead in
+// turn. Faulty nodes could otherwise pass the lead among themselves for ever, by changing their claims before each timeout.
+func (l *elector) rateCandidates(e *election) []health {
+	ratings := l.health.rateNodes()
+	for index := range ratings {
+		if int(e.Term) >= len(e.candidates) && ratings[index] != healthAbsent {
+			ratings[index] = healthGood
+		}
+	}
+	return ratings
 }
 
 func isBest(ratings []health, index int) bool { return ratings[index] == slices.Max(ratings) }
@@ -177,7 +189,7 @@ func (l *elector) requestSuccessor(e *election, reason string) {
 	if e.RequestedTerm > e.Term || len(e.candidates) == 1 {
 		return
 	}
-	ratings, leader := l.health.rateNodes(), e.getLeader(e.Term)
+	ratings, leader := l.rateCandidates(e), e.getLeader(e.Term)
 	ratings[leader] = healthAbsent
 	for e.RequestedTerm = e.Term + 1; !isBest(ratings, e.getLeader(e.RequestedTerm)); {
 		e.RequestedTerm++
@@ -195,8 +207,9 @@ func (l *elector) blameLeader(view protocol.View, reason string) {
 
 // resignIfSlow is called right after this node has proposed in view, so that the election overlaps the block interval.
 func (l *elector) resignIfSlow(view protocol.View) {
-	if ratings := l.health.rateNodes(); ratings[l.self] == healthSlow && !isBest(ratings, l.self) {
-		l.requestSuccessor(l.getElection(view), "slow")
+	e := l.getElection(view)
+	if ratings := l.rateCandidates(e); ratings[l.self] == healthSlow && !isBest(ratings, l.self) {
+		l.requestSuccessor(e, "slow")
 	}
 }
 

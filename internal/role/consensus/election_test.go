@@ -1,0 +1,84 @@
+package consensus
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/consensus/simplex"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/simulation"
+)
+
+// claimInterval is shorter than the timeout of a proposal.
+const claimInterval = 30 * time.Millisecond
+
+// claimingEnv is that of a node that votes. Once *hasBegun, it sends no proposal, requests no term, and passes each Votes
+// message to rewrite.
+type claimingEnv struct {
+	node.Env
+	hasBegun *bool
+	rewrite  func(env node.Env, votes *simplex.Votes)
+	latest   simplex.Votes
+}
+
+func (e *claimingEnv) Send(message node.Message, recipients ...peer.ID) {
+	if _, isProposal := message.(*simplex.Proposal); isProposal && *e.hasBegun {
+		return
+	}
+	if votes, isVotes := message.(*simplex.Votes); isVotes && *e.hasBegun {
+		rewritten := *votes
+		rewritten.Claims[0].RequestedTerm, rewritten.Claims[1].RequestedTerm = 0, 0
+		e.rewrite(e.Env, &rewritten)
+		e.latest, message = *votes, &rewritten
+	}
+	e.Env.Send(message, recipients...)
+}
+
+// makeClaimingStart starts a node with a claimingEnv, which repeats its claims five times in each claimInterval.
+func makeClaimingStart(hasBegun *bool, rewrite func(env node.Env, votes *simplex.Votes)) func(node.Env, Config) error {
+	return func(env node.Env, config Config) error {
+		claiming := &claimingEnv{Env: env, hasBegun: hasBegun, rewrite: rewrite}
+		others := slices.DeleteFunc(config.Committee.ListIDs(peer.Consensus), func(id peer.ID) bool { return id == env.Self() })
+		node.Repeat(env, claimInterval/5, func() {
+			if repeat := claiming.latest; repeat.View > 0 {
+				repeat.Votes, repeat.Hints = nil, nil
+				claiming.Send(&repeat, others...)
+			}
+		})
+		_, err := Start(claiming, config)
+		return err
+	}
+}
+
+// isInTurn is true for nodes 0 and 1 in alternate claim intervals, which overlap.
+func isInTurn(env node.Env) bool {
+	elapsed := time.Duration(env.Now().UnixNano()) + time.Duration(env.Self().Index)*claimInterval
+	return elapsed%(2*claimInterval) < claimInterval*7/5
+}
+
+// Nothing is sealed, as while a void waits for its block. The two faulty nodes claim a seal alternately, so each is
+// the only healthy candidate until the other is, and neither reaches a timeout as the leader.
+func TestAlternatingClaimsOfASealDoNotHaltOrdering(t *testing.T) {
+	forEachSeed(t, 2, func(t *testing.T, seed uint64) {
+		hasBegun := false
+		n := newNetwork(t, seed, networkOptions{
+			size: makeSize(7), faultyCount: 2, simulation: simulation.Options{Network: simulation.Network{Delay: 5 * time.Millisecond}},
+			startFaulty: makeClaimingStart(&hasBegun, func(env node.Env, votes *simplex.Votes) {
+				if isInTurn(env) {
+					// A changed request makes the recipient rate the leader again.
+					votes.SealedHeight, votes.Claims[1].RequestedTerm = math.MaxUint32, 1
+				}
+			}),
+		})
+		getLeader := n.watchLeader()
+		require.True(t, n.RunUntil(func() bool { return getLeader() >= n.options.faultyCount }, progressTimeout))
+		hasBegun = true
+		n.runLoad(n.getBlockInterval(), 4*time.Second)
+		n.requireProgress()
+	})
+}
