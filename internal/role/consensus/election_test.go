@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/consensus/simplex"
 	"github.com/remint/remint/internal/runtime/node"
@@ -81,4 +82,57 @@ func TestAlternatingClaimsOfASealDoNotHaltOrdering(t *testing.T) {
 		n.runLoad(n.getBlockInterval(), 4*time.Second)
 		n.requireProgress()
 	})
+}
+
+// selectiveCensorEnv never orders the batch *censored, sends no proposal to the node with index omitted, and requests no term.
+type selectiveCensorEnv struct {
+	node.Env
+	censored *protocol.BatchHeader
+	omitted  int
+}
+
+func (e selectiveCensorEnv) Register(route node.Route) {
+	deliver := route.Deliver
+	route.Deliver = func(sender peer.ID, message node.Message) {
+		if notice, isNotice := message.(*protocol.CertificateNotice); !isNotice || notice.Certificate.Header != *e.censored {
+			deliver(sender, message)
+		}
+	}
+	e.Env.Register(route)
+}
+
+func (e selectiveCensorEnv) Send(message node.Message, recipients ...peer.ID) {
+	switch message := message.(type) {
+	case *simplex.Proposal:
+		recipients = slices.DeleteFunc(slices.Clone(recipients), func(id peer.ID) bool { return id.Index == e.omitted })
+	case *simplex.Votes:
+		message.Claims = [2]simplex.TermClaim{}
+	}
+	e.Env.Send(message, recipients...)
+}
+
+// A replacement needs the request of every honest node. The omitted one fetches each block, and so always lacks the latest.
+// The times are virtual.
+func TestCensoringLeaderIsReplacedAlthoughItOmitsANode(t *testing.T) {
+	t.Parallel()
+	const nodeCount = 7
+	for _, delay := range []time.Duration{20 * time.Millisecond, 40 * time.Millisecond} {
+		var censored protocol.BatchHeader
+		n := newNetwork(t, 1, networkOptions{
+			size: makeSize(nodeCount), faultyCount: nodeCount / 3, hasLinkState: true,
+			startFaulty: func(env node.Env, config Config) error {
+				_, err := Start(selectiveCensorEnv{env, &censored, nodeCount - 1}, config)
+				return err
+			},
+		})
+		n.SetLinkDelay(func(_, _ peer.ID) time.Duration { return delay })
+		getLeader := n.watchLeader()
+		n.requireProgress()
+		n.runLoad(n.getBlockInterval(), 300*time.Millisecond)
+		require.Zero(t, getLeader())
+		censored = n.submitBatch()
+		n.runLoad(n.getBlockInterval(), 800*time.Millisecond)
+		require.NotZero(t, getLeader(), "delay=%s", delay)
+		n.requireProgress()
+	}
 }

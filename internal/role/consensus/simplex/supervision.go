@@ -99,15 +99,15 @@ func (e *Engine) watchWork() {
 func (e *Engine) checkWork() {
 	view := e.views.current
 	ancestors, _, complete := e.blocks.listBranch(e.views.notarized.BlockID)
-	if e.phase != phaseReady || !complete {
-		return
-	}
 	leader := peer.ID{Role: peer.Consensus, Index: e.elector.getLeader(view)}
 	forwardDelay, timeout := e.pacemaker.getBatchTimeouts(e.elector.schedule.getPeriod(view))
-	if leader.Index == e.self {
+	if e.phase != phaseReady || leader.Index == e.self {
 		return
 	}
-	if max(e.Application.MeasureLateness(ancestors, leader, forwardDelay), e.measureUnfinalizedAge(ancestors, leader)-forwardDelay) > timeout {
+	// A leader could otherwise censor unseen by this node, whose request its replacement may need, by sending it no proposal.
+	if !complete {
+		e.blameUntilNextCheck("withheld")
+	} else if max(e.Application.MeasureLateness(ancestors, leader, forwardDelay), e.measureUnfinalizedAge(ancestors, leader)-forwardDelay) > timeout {
 		e.blameUntilNextCheck("late")
 	}
 }
