@@ -59,7 +59,7 @@ func TestSlowNodesDoNotLeadUntilTheyRecover(t *testing.T) {
 
 		clear(syncDelays)
 		n.runLoad(n.getBlockInterval(), 10*time.Second)
-		require.Positive(t, n.countProposals(cycleDuration)[1])
+		require.Len(t, n.countProposals(cycleDuration), 7)
 	})
 }
 

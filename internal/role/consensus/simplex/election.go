@@ -174,8 +174,9 @@ func isBest(ratings []health, index int) bool { return ratings[index] == slices.
 
 func (l *elector) enterTerm(e *election, term uint16) {
 	isNew, followsFailure := term > e.highestTerm, e.blamedView > 0
-	if isNew && (followsFailure || l.hasResigned(e)) {
-		l.health.penalizeNode(e.getLeader(e.Term))
+	// A leader that has resigned for its health may lead again as soon as it has recovered.
+	if leader := e.getLeader(e.Term); isNew && (followsFailure || l.hasResigned(e) && isBest(l.health.rateNodes(), leader)) {
+		l.health.penalizeNode(leader)
 	}
 	e.previousLeader = e.getLeader(e.Term)
 	e.TermClaim, e.highestTerm, e.proposalCount, e.blamedView = TermClaim{Term: term}, max(e.highestTerm, term), 0, 0
