@@ -13,6 +13,9 @@ import (
 	"github.com/remint/remint/internal/testing/long"
 )
 
+// periodViews is the length of a period with 64 nodes.
+const periodViews = 256
+
 // selectiveProposerEnv is that of one of the f nodes with the lowest indexes. It proposes no batches, and sends no
 // proposal to the next f honest leaders, whose votes are then overdue.
 type selectiveProposerEnv struct {
@@ -26,10 +29,9 @@ func (e selectiveProposerEnv) Send(message node.Message, recipients ...peer.ID) 
 	if isProposal {
 		remainingCount := len(recipients) - e.faultyCount
 		recipients = slices.Clone(recipients)
-		for view := proposal.Block.Header.View + 1; len(recipients) > remainingCount; view++ {
-			recipients = slices.DeleteFunc(recipients, func(id peer.ID) bool {
-				return id.Index >= e.faultyCount && id.Index == e.schedule.GetLeader(view)
-			})
+		for view := proposal.Block.Header.View + 1; len(recipients) > remainingCount; view += periodViews {
+			leader := e.schedule.GetLeader(view)
+			recipients = slices.DeleteFunc(recipients, func(id peer.ID) bool { return id.Index >= e.faultyCount && id.Index == leader })
 		}
 	}
 	e.Env.Send(message, recipients...)

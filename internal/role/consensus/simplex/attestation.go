@@ -21,7 +21,7 @@ func (v *viewTable) findAttested(view protocol.View) (id protocol.Hash, found bo
 }
 
 // adoptAttestedBlocks lets the node vote for attested blocks whose proposal or batch certificates it lacks. A quorum
-// may need it when a leader, its delegation or an author has reached only some nodes. After a restart it restores
+// may need it when a leader or an author has reached only some nodes. After a restart it restores
 // the proposals that the node has voted for, so that it nullifies those views at once if their ancestor fails.
 func (e *Engine) adoptAttestedBlocks() {
 	for view := e.views.current; view <= e.views.current+lookahead; view++ {

@@ -41,12 +41,13 @@
 // One node leads for a term, which lasts until it is replaced or its period of up to 256 views ends. LeaderSchedule orders
 // the candidates of each period. Every Votes message has the sender's term and the term that it requests, and a node follows the
 // highest term that a quorum requests or f+1 nodes are in. A change needs no certificate, so a successor can take the view of a
-// silent leader. Faulty nodes can neither cause a change nor choose the successor.
+// silent leader. Faulty nodes' requests cause no change, and cannot go beyond an honest one.
 //
 // A node requests the next term whose leader has the best health, if the present one:
 //
 //   - is late with a proposal, or its proposal is invalid, splits the votes or times out;
 //   - leaves work unordered that this node would propose and has sent to it, gets no finalization, or omits a seal that a node claims;
+//   - has a notarized block that this node lacks while work waits;
 //   - has resigned, which a leader does when it becomes slow;
 //   - has not proposed yet, and lacks the best health. The first candidates of a period are judged before it begins.
 //

@@ -192,7 +192,10 @@ func TestNoFinalizeAfterNullifyAndRestart(t *testing.T) {
 	f.RunFor(time.Second)
 	f.subject.Restart()
 	f.RunFor(50 * time.Millisecond)
-	f.sendQuorum(Ballot{Kind: Notarize, View: 1, BlockID: protocol.Hash{1}})
+	// The subject signs Finalize only for a block that it has.
+	proposal := f.makeProposal(f.engine.Chain.GetTip())
+	f.sendProposal(proposal)
+	f.sendQuorum(makeNotarizeBallot(proposal))
 	if f.engine.views.current != 2 || !f.hasSent(Nullify, 1) || f.hasSent(Finalize, 1) {
 		t.Fatalf("view=%d and sentVotes=%v, expected view 2 and only Nullify in view 1", f.engine.views.current, f.sentVotes)
 	}
