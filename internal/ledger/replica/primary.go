@@ -208,6 +208,16 @@ func (p *Primary) SkipExecution(height uint64) {
 	p.startWork()
 }
 
+// SkipBacklog is SkipExecution for an unsealed height that other executors have executed. It returns false and does nothing
+// if the next height is not sealed, or if write sets have recently been unavailable.
+func (p *Primary) SkipBacklog(height uint64) bool {
+	isSkipped := p.GetSettledHeight() > p.GetHead().Height && height > p.GetNetworkHeight() && !p.isFallingBack()
+	if isSkipped {
+		p.SkipExecution(height)
+	}
+	return isSkipped
+}
+
 func (p *Primary) findUnsealed(height uint64) *protocol.ExecutedBlock {
 	if distance := height - p.GetSealedHeight(); height > p.GetSealedHeight() && distance <= uint64(len(p.unsealed)) {
 		return p.unsealed[distance-1]

@@ -38,6 +38,8 @@ type drawer struct {
 	results   *resultList
 	onDraw    func(*result)
 	heights   map[uint64]*heightShares
+	// drawnHeight is the highest one with shares for one result from a quorum, and so from honest nodes.
+	drawnHeight uint64
 	// bans holds the consensus nodes that sent an invalid share. Their later shares are ignored,
 	// because each costs a pairing for every share of its height.
 	bans node.BanList
@@ -70,7 +72,14 @@ func (d *drawer) handleShare(sender peer.ID, share *protocol.DrawShare) {
 		}
 		shares.tallies[share.ResultID] = &bls.Tally{}
 	}
-	if shares.tallies[share.ResultID].AddShare(bls.Share{Index: sender.Index, Signature: share.Share, Hint: share.Hint}) && isOwn {
+	tally := shares.tallies[share.ResultID]
+	if !tally.AddShare(bls.Share{Index: sender.Index, Signature: share.Share, Hint: share.Hint}) {
+		return
+	}
+	if tally.Count() >= d.committee.GetQuorum() {
+		d.drawnHeight = max(d.drawnHeight, share.Height)
+	}
+	if isOwn {
 		d.combineShares(r)
 	}
 }

@@ -44,6 +44,7 @@ type engine interface {
 	SpeculateNext(batch *protocol.Batch)
 	PrepareBlock(block *protocol.Block, voided bitmap.Bitmap, batches []protocol.Batch)
 	SkipBlock(effects []protocol.ChunkEffects)
+	CancelRuns(batches []protocol.Batch)
 	Execute(parent protocol.ResultHeader, block *protocol.Block, voided bitmap.Bitmap, batches []protocol.Batch, done func(*execution.Output))
 	RetainRuns() (release func())
 	AbortExecution()
