@@ -14,8 +14,6 @@ type Output struct {
 	Executed    protocol.ExecutedBlock
 	ChunkData   [][]byte
 	WorkDigests []protocol.Hash
-	// LateTransactionCount counts the transactions whose speculation was absent or unfinished at Engine.Execute.
-	LateTransactionCount int
 }
 
 // blockInput is the input of a result. batches are the block's batches that are not voided.

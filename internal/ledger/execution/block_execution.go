@@ -58,9 +58,7 @@ type blockExecution struct {
 	inbox                     []delivery
 	// horizonBudget and summaries, which is indexed by chunk, belong to the pass.
 	horizonBudget int
-	// lateCount, which belongs to the pass, is Output.LateTransactionCount.
-	lateCount int
-	summaries []chunkSummary
+	summaries     []chunkSummary
 	// hasMisprediction, which belongs to the pass, is set once the commit has stopped at a transaction whose results
 	// had all arrived. expectsValidRuns is set if the previous block had no misprediction.
 	hasMisprediction, expectsValidRuns bool
@@ -124,7 +122,8 @@ func (b *blockExecution) runPass(deliveries []delivery) passResult {
 		if b.transition == nil {
 			return passResult{isFinished: true}
 		}
-		b.isAttached, b.lateCount = true, b.engine.speculator.attachBlock(b.transition)
+		b.isAttached = true
+		b.engine.speculator.attachBlock(b.transition)
 	}
 	t := b.transition
 	for _, next := range deliveries {
@@ -226,7 +225,7 @@ func (b *blockExecution) advanceParentState(apply func(*outputBuilder) *Output) 
 		if output == nil {
 			return nil
 		}
-		b.endRoot, output.LateTransactionCount = new(trie.Root()), b.lateCount
+		b.endRoot = new(trie.Root())
 		return &output.Executed
 	})
 	return output

@@ -28,9 +28,8 @@ func (s *speculator) attachFinished(chunk *chunkExecution) {
 }
 
 // attachBlock makes t the current block, after attachFinished. For the transactions without a result, it marks the
-// speculations in flight, whose results Engine.deliverResults forwards, and cancels those that have not started. It returns
-// the number of such transactions, and takes the mutex.
-func (s *speculator) attachBlock(t *transition) (lateCount int) {
+// speculations in flight, whose results Engine.deliverResults forwards, and cancels those that have not started. It takes the mutex.
+func (s *speculator) attachBlock(t *transition) {
 	var unchecked []*transactionState
 	for _, at := range t.positions {
 		if !at.transaction.isChecked {
@@ -38,7 +37,7 @@ func (s *speculator) attachBlock(t *transition) (lateCount int) {
 		}
 	}
 	if s.block.Store(t); len(unchecked) == 0 {
-		return 0
+		return
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -53,11 +52,7 @@ func (s *speculator) attachBlock(t *transition) (lateCount int) {
 		default:
 			tx.acceptResult(current.result)
 		}
-		if !tx.isChecked {
-			lateCount++
-		}
 	}
-	return lateCount
 }
 
 // findBlockTransaction returns the transaction of the current block with the task ID id, or nil.

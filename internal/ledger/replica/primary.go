@@ -19,6 +19,8 @@ import (
 const (
 	maxExecutionLag = 32
 	rejoinLag       = 6
+	// lagTolerance covers the seals that arrive together.
+	lagTolerance = 1
 	// loggedLag is the least lag whose catch-up is logged.
 	loggedLag = 4 * maxExecutionLag
 	// catchUpTimeout is the least time without progress after which a catch-up yields to execution.
@@ -56,6 +58,8 @@ type Primary struct {
 	catchUp *catchUp
 	// fallbackHeight is the height up to which blocks are executed at any lag, after a stalled catch-up.
 	fallbackHeight uint64
+	// lowestLag is the lowest lag since the end of the last catch-up.
+	lowestLag uint64
 	// lostHeight is the network's sealed height at the last MarkRecordsLost.
 	lostHeight uint64
 
@@ -208,10 +212,12 @@ func (p *Primary) SkipExecution(height uint64) {
 	p.startWork()
 }
 
-// SkipBacklog is SkipExecution for an unsealed height that other executors have executed. It returns false and does nothing
-// if the next height is not sealed, or if write sets have recently been unavailable.
+// SkipBacklog is SkipExecution for an unsealed height that other executors have executed, and follows FinishExecution. It
+// returns false and does nothing unless the lag is growing, or if write sets have recently been unavailable.
 func (p *Primary) SkipBacklog(height uint64) bool {
-	isSkipped := p.GetSettledHeight() > p.GetHead().Height && height > p.GetNetworkHeight() && !p.isFallingBack()
+	p.lowestLag = min(p.lowestLag, p.GetLag())
+	isSkipped := p.GetLag() > p.lowestLag+lagTolerance && height > p.GetNetworkHeight() && !p.isFallingBack() &&
+		p.GetSettledHeight() == p.GetNetworkHeight()
 	if isSkipped {
 		p.SkipExecution(height)
 	}
@@ -259,7 +265,7 @@ func (p *Primary) startWork() {
 		p.startCatchUp(0)
 	} else if p.IsCatchingUp() && lag <= rejoinLag && p.GetSealedHeight() >= p.catchUp.targetHeight {
 		p.catchUp.cancelTimer()
-		p.catchUp = nil
+		p.catchUp, p.lowestLag = nil, lag
 	}
 	if p.update == noUpdate {
 		p.startNextUpdate()

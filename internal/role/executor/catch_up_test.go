@@ -26,8 +26,8 @@ func TestCatchUpReleasesSpeculations(t *testing.T) {
 	n.expectCounter("remint_execution_speculation_bytes", 0)
 }
 
-// startWithBacklog lets executor 0 receive the batches of three blocks only after the first two are sealed, so that it has
-// no speculative run. The other executors have executed all three.
+// startWithBacklog lets executor 0 receive the batches of five blocks only after the first four are sealed. The other
+// executors have executed all five.
 func startWithBacklog(t *testing.T, isLastDrawn bool) (n *network, last protocol.Result) {
 	n = newNetwork(t)
 	isWithheld := true
@@ -35,17 +35,18 @@ func startWithBacklog(t *testing.T, isLastDrawn bool) (n *network, last protocol
 		_, isFetch := message.(*protocol.BatchRequest)
 		return !isFetch || !isWithheld
 	})
-	for range 3 {
+	for range 5 {
 		n.finalizeBlock([]protocol.BatchHeader{n.offerBatch(1, 2, 3)})
 	}
-	n.sealNext(nil)
-	n.sealNext(nil)
+	for range 4 {
+		n.sealNext(nil)
+	}
 	if last = n.executeNext(nil).Executed.Result; isLastDrawn {
 		n.sendShares(&last.Header)
 	}
 	n.runFor(50 * time.Millisecond)
 	isWithheld = false
-	require.True(t, n.world.RunUntil(func() bool { return n.executors[0].primary.GetSealedHeight() == 2 }, time.Second))
+	require.True(t, n.world.RunUntil(func() bool { return n.executors[0].primary.GetSealedHeight() == 4 }, time.Second))
 	return n, last
 }
 
@@ -54,21 +55,21 @@ func TestLateExecutorSkipsDrawnHeights(t *testing.T) {
 	n.chain.SealResult(last)
 	n.runFor(time.Second)
 	n.expectCounter("remint_executor_transactions_total", 3)
-	require.Empty(t, n.listSignedIDs(0, 3))
+	require.Empty(t, n.listSignedIDs(0, 5))
 	n.finalizeBatches(1)
 	n.runFor(100 * time.Millisecond)
-	require.NotEmpty(t, n.listSignedIDs(0, 4))
+	require.NotEmpty(t, n.listSignedIDs(0, 6))
 }
 
 func TestLateExecutorSignsAHeightWithoutDraw(t *testing.T) {
 	n, _ := startWithBacklog(t, false)
 	n.runFor(500 * time.Millisecond)
-	require.NotEmpty(t, n.listSignedIDs(0, 3))
+	require.NotEmpty(t, n.listSignedIDs(0, 5))
 	n.expectCounter("remint_replica_catch_ups_total", 0)
 }
 
 func TestLateExecutorSignsADrawnHeightThatIsNotSealed(t *testing.T) {
 	n, _ := startWithBacklog(t, true)
-	require.Empty(t, n.listSignedIDs(0, 3))
-	require.True(t, n.world.RunUntil(func() bool { return len(n.listSignedIDs(0, 3)) > 0 }, 5*time.Second))
+	require.Empty(t, n.listSignedIDs(0, 5))
+	require.True(t, n.world.RunUntil(func() bool { return len(n.listSignedIDs(0, 5)) > 0 }, 5*time.Second))
 }

@@ -216,7 +216,7 @@ func (e *Executor) startExecution(parent *protocol.ResultHeader, block *protocol
 			r := newResult(output, e.env.Now())
 			e.dropEarlierEpochRecord(r, parent, batches, func() {
 				e.finishExecution(r)
-				e.skipBacklog(output)
+				e.skipBacklog()
 				e.advancePipeline()
 			})
 		case isAborted:
