@@ -1,6 +1,7 @@
 package pebblestore
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -53,7 +54,9 @@ func makeOptions(profile storage.Profile) *pebble.Options {
 		setScaledSizes(options, 32*mebibyte, 384*mebibyte)
 		options.TargetFileSizes = [...]int64{16 * mebibyte, 16 * mebibyte, 16 * mebibyte, 32 * mebibyte, 32 * mebibyte, 64 * mebibyte, 64 * mebibyte}
 		options.LBaseMaxBytes = 1024 * mebibyte
-		options.L0CompactionThreshold = 8
+		// A compaction follows every 4 to 7 sweeps. All executors have the same writes, so with one threshold they would
+		// rewrite their states at the same time, and no quorum of them could sync a batch quickly.
+		options.L0CompactionThreshold = 8 + 2*rand.IntN(4)
 		options.CompactionConcurrencyRange = func() (int, int) { return 1, 2 }
 		options.MaxOpenFiles, options.Experimental.FileCacheShards = 4*options.MaxOpenFiles, 8
 		options.Experimental.ReadSamplingMultiplier = -1
