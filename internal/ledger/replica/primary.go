@@ -20,7 +20,7 @@ const (
 	maxExecutionLag = 32
 	rejoinLag       = 6
 	// lagTolerance covers the seals that arrive together.
-	lagTolerance = 1
+	lagTolerance = 4
 	// loggedLag is the least lag whose catch-up is logged.
 	loggedLag = 4 * maxExecutionLag
 	// catchUpTimeout is the least time without progress after which a catch-up yields to execution.

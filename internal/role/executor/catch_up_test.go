@@ -26,8 +26,8 @@ func TestCatchUpReleasesSpeculations(t *testing.T) {
 	n.expectCounter("remint_execution_speculation_bytes", 0)
 }
 
-// startWithBacklog lets executor 0 receive the batches of five blocks only after the first four are sealed. The other
-// executors have executed all five.
+// startWithBacklog lets executor 0 receive the batches of seven blocks only after the first six are sealed. The other
+// executors have executed all seven.
 func startWithBacklog(t *testing.T, isLastDrawn bool) (n *network, last protocol.Result) {
 	n = newNetwork(t)
 	isWithheld := true
@@ -35,10 +35,10 @@ func startWithBacklog(t *testing.T, isLastDrawn bool) (n *network, last protocol
 		_, isFetch := message.(*protocol.BatchRequest)
 		return !isFetch || !isWithheld
 	})
-	for range 5 {
+	for range 7 {
 		n.finalizeBlock([]protocol.BatchHeader{n.offerBatch(1, 2, 3)})
 	}
-	for range 4 {
+	for range 6 {
 		n.sealNext(nil)
 	}
 	if last = n.executeNext(nil).Executed.Result; isLastDrawn {
@@ -46,7 +46,7 @@ func startWithBacklog(t *testing.T, isLastDrawn bool) (n *network, last protocol
 	}
 	n.runFor(50 * time.Millisecond)
 	isWithheld = false
-	require.True(t, n.world.RunUntil(func() bool { return n.executors[0].primary.GetSealedHeight() == 4 }, time.Second))
+	require.True(t, n.world.RunUntil(func() bool { return n.executors[0].primary.GetSealedHeight() == 6 }, time.Second))
 	return n, last
 }
 
@@ -55,21 +55,21 @@ func TestLateExecutorSkipsDrawnHeights(t *testing.T) {
 	n.chain.SealResult(last)
 	n.runFor(time.Second)
 	n.expectCounter("remint_executor_transactions_total", 3)
-	require.Empty(t, n.listSignedIDs(0, 5))
+	require.Empty(t, n.listSignedIDs(0, 7))
 	n.finalizeBatches(1)
 	n.runFor(100 * time.Millisecond)
-	require.NotEmpty(t, n.listSignedIDs(0, 6))
+	require.NotEmpty(t, n.listSignedIDs(0, 8))
 }
 
 func TestLateExecutorSignsAHeightWithoutDraw(t *testing.T) {
 	n, _ := startWithBacklog(t, false)
 	n.runFor(500 * time.Millisecond)
-	require.NotEmpty(t, n.listSignedIDs(0, 5))
+	require.NotEmpty(t, n.listSignedIDs(0, 7))
 	n.expectCounter("remint_replica_catch_ups_total", 0)
 }
 
 func TestLateExecutorSignsADrawnHeightThatIsNotSealed(t *testing.T) {
 	n, _ := startWithBacklog(t, true)
-	require.Empty(t, n.listSignedIDs(0, 5))
-	require.True(t, n.world.RunUntil(func() bool { return len(n.listSignedIDs(0, 5)) > 0 }, 5*time.Second))
+	require.Empty(t, n.listSignedIDs(0, 7))
+	require.True(t, n.world.RunUntil(func() bool { return len(n.listSignedIDs(0, 7)) > 0 }, 5*time.Second))
 }
