@@ -39,7 +39,8 @@
 // Every peer may be faulty: blocks and seals are verified by package follower, shares by their
 // combination, and requests are rate-limited. A finalized void rolls back the results from its
 // height. An executor that falls behind the seals, or lacks a batch of a sealed height, applies
-// sealed write sets until it is near the tip again (I7). If a sealed result differs from its own for
+// sealed write sets until it is near the tip again (I7). While its lag grows, it also waits for those of
+// the drawn heights, so that it resumes with blocks whose runs are ready. If a sealed result differs from its own for
 // the same input, the executor stops, because either its state is corrupt or the seal is wrong.
 //
 // # Persisted state
