@@ -53,6 +53,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [slow-workers](slow-workers.md) | Assign jobs by reported speed, and copy late ones | [capacity](capacity.md) |
 | [executor-cpu](executor-cpu.md) | Make small savings in the engine and the trie, without custom hash assembly | |
 | [block-pipeline](block-pipeline.md) | Write chunks to the trie during the commit, and record speculation off the event loop | |
+| [executor-ceiling](executor-ceiling.md) | Commit a block during the write of its parent, keep locks and disks off the event loop, and skip a growing backlog | |
 | [fewer-runners](fewer-runners.md) | Let every executor run the contract | |
 | [executor-saturation](executor-saturation.md) | Run a second local job | |
 | [capacity](capacity.md) | Choose workers with the selector, verify approval sums together, and leave the state unsharded | |
