@@ -29,12 +29,19 @@ func hashMessage(message, domain []byte) *blst.P1Affine {
 }
 
 // verifyPoint checks that signature, which may be nil, is in G1 and that
-// e(hash, key) * e(signature, -generator) = 1. Unlike the Verify method of blst, it evaluates both
-// pairs in one Miller loop and starts no goroutine.
+// e(hash, key) * e(signature, -generator) = 1.
 func verifyPoint(key *blst.P2Affine, hash, signature *blst.P1Affine) bool {
-	if signature == nil || *key == (blst.P2Affine{}) || !signature.SigValidate(true) {
-		return false
-	}
+	return arePointsValid(key, signature) && comparePairings(key, hash, signature)
+}
+
+// arePointsValid reports whether signature is in G1, and neither point is infinity.
+func arePointsValid(key *blst.P2Affine, signature *blst.P1Affine) bool {
+	return signature != nil && *key != (blst.P2Affine{}) && signature.SigValidate(true)
+}
+
+// comparePairings checks the equation of verifyPoint. Unlike the Verify method of blst, it evaluates both
+// pairs in one Miller loop and starts no goroutine.
+func comparePairings(key *blst.P2Affine, hash, signature *blst.P1Affine) bool {
 	pairing := blst.PairingCtx(true, nil)
 	blst.PairingRawAggregate(pairing, key, hash)
 	blst.PairingRawAggregate(pairing, negatedGenerator, signature)
