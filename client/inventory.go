@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
@@ -16,23 +17,72 @@ import (
 // has IsComplete, because only that one reveals an omission from an earlier one. Both are unset while a ledger
 // that began before rules version 6 has not counted its older items.
 func (c *Client) ListItems(ctx context.Context, account uint64, page PageRequest) (Page[ItemRow], error) {
-	cursor, err := parseInventoryCursor(page.Cursor)
+	return c.ListFilteredItems(ctx, account, ItemFilter{}, page)
+}
+
+// ItemFilter selects among the items of an account. Its zero value selects all, at the latest height.
+type ItemFilter struct {
+	// Drop selects one drop. The state has no count of those items, so no page has IsComplete or TotalCount.
+	Drop *uint64
+	// Height is a sealed height. Gateways refuse it once the account has since lost items in over 1,024 chunks, or gained
+	// over 10,000 in a row. They omit the items that it has lost before rules version 6.
+	Height *uint64
+}
+
+// ListFilteredItems is ListItems for the items that filter selects. Every page of a list needs the same filter.
+func (c *Client) ListFilteredItems(ctx context.Context, account uint64, filter ItemFilter, page PageRequest) (Page[ItemRow], error) {
+	cursor, err := filter.applyToCursor(page.Cursor)
 	if err != nil {
 		return Page[ItemRow]{}, err
 	}
-	if page.Cursor != "" {
+	if page.Cursor != "" || filter.Drop != nil {
 		page.Cursor = cursor.formatPosition()
 	}
 	request := &remintv1.ListItemsRequest{
 		Account: account, Page: page.makeMessage(), WithProofs: true, WithCompleteness: true, Height: cursor.height, Ancestry: c.makeAncestryRequest(),
 	}
 	return requestPage(ctx, c, storefront.ListItems, request, func(response *remintv1.ListItemsResponse) (Page[ItemRow], error) {
-		return c.verifyInventoryPage(ctx, account, cursor, response)
+		verified, err := c.verifyInventoryPage(ctx, account, cursor, response)
+		if err == nil && filter.Drop != nil {
+			verified = restrictToDrop(verified, *filter.Drop, response.Height)
+		}
+		return verified, err
 	})
 }
 
-// inventoryCursor is "DROP.SERIAL.HEIGHT.COUNT", where COUNT rows precede the item at HEIGHT. With only "DROP.SERIAL",
-// the rest of the list is a claim.
+// applyToCursor returns the position of text in the list of f, or an error if text belongs to another list.
+func (f ItemFilter) applyToCursor(text string) (inventoryCursor, error) {
+	cursor, err := parseInventoryCursor(text)
+	if err != nil {
+		return cursor, err
+	}
+	if f.Height != nil {
+		if cursor.height != nil && *cursor.height != *f.Height {
+			return cursor, fmt.Errorf("cursor=%q has height %d, expected %d", text, *cursor.height, *f.Height)
+		}
+		cursor.height = f.Height
+	}
+	if f.Drop != nil {
+		if text != "" && cursor.first.Drop != *f.Drop {
+			return cursor, fmt.Errorf("cursor=%q has drop %d, expected %d", text, cursor.first.Drop, *f.Drop)
+		}
+		cursor.first.Drop, cursor.isCounted = *f.Drop, false
+	}
+	return cursor, nil
+}
+
+// restrictToDrop ends page, which has height and starts within drop, after the last item of drop.
+func restrictToDrop(page Page[ItemRow], drop, height uint64) Page[ItemRow] {
+	page.Rows = slices.DeleteFunc(page.Rows, func(row ItemRow) bool { return row.Drop != drop })
+	next := parsePosition(page.NextCursor)
+	if page.NextCursor = ""; len(next) == 2 && next[0] == drop {
+		page.NextCursor = fmt.Sprintf("%d.%d.%d", drop, next[1], height)
+	}
+	return page
+}
+
+// inventoryCursor is "DROP.SERIAL.HEIGHT.COUNT", where COUNT rows precede the item at HEIGHT. Without COUNT, the rest of
+// the list is a claim, and without HEIGHT it is of the latest height.
 type inventoryCursor struct {
 	first     market.ItemID
 	height    *uint64
@@ -51,6 +101,8 @@ func parseInventoryCursor(text string) (inventoryCursor, error) {
 		return inventoryCursor{isCounted: true}, nil
 	case len(numbers) == 2:
 		return inventoryCursor{first: market.ItemID{Drop: numbers[0], Serial: numbers[1]}}, nil
+	case len(numbers) == 3:
+		return inventoryCursor{first: market.ItemID{Drop: numbers[0], Serial: numbers[1]}, height: &numbers[2]}, nil
 	case len(numbers) == 4:
 		return inventoryCursor{market.ItemID{Drop: numbers[0], Serial: numbers[1]}, &numbers[2], numbers[3], true}, nil
 	}

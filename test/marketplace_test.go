@@ -144,7 +144,10 @@ func TestMintAndBurnInTraces(t *testing.T) {
 	for _, list := range []struct {
 		arguments string
 		lineCount int
-	}{{"items 0", 0}, {"items 11", 2}, {"item-history 1 0", 2}, {"item-history 0 0", 1}} {
+	}{
+		{"items 0", 0}, {"items 11", 2}, {"items 11 --drop 1", 1}, {"items 0 --height 0", 1}, {"item-history 1 0", 2}, {"item-history 0 0", 1},
+		{"sales 0", 0},
+	} {
 		arguments := append(strings.Fields("wallet "+list.arguments), "--dir", n.directory, "--json")
 		if output := runCommand(t, arguments...); bytes.Count(output, []byte(`"serial"`)) != list.lineCount {
 			t.Errorf("wallet %s prints %s, expected %d rows", list.arguments, output, list.lineCount)

@@ -21,7 +21,8 @@ func newWalletCommand() *cobra.Command {
 	}
 	command.AddCommand(
 		newWalletKeyCommand(), newWalletLookupCommand(), newWalletVerifyCommand(), newWalletEventsCommand(),
-		newWalletListCommand("items ACCOUNT", "List the items of an account", wallet.Items),
+		newWalletItemsCommand(),
+		newWalletListCommand("sales DROP", "List the sales and resales of a drop, newest first", wallet.Sales),
 		newWalletListCommand("listings DROP", "List a drop's listed items by price", wallet.Listings),
 		newWalletListCommand("offers DROP [SERIAL]", "List the open offers for a drop, or for one of its items, highest first", wallet.Offers),
 		newWalletListCommand("orders ACCOUNT", "List an account's offers, highest bids, auctions and listings", wallet.Orders),

@@ -34,6 +34,14 @@ func newWalletListCommand(use, summary string, printRows wallet.List) *cobra.Com
 	return command
 }
 
+func newWalletItemsCommand() *cobra.Command {
+	var filter client.ItemFilter
+	command := newWalletListCommand("items ACCOUNT", "List the items of an account", wallet.MakeItemList(&filter))
+	command.Flags().Var(optionalUint64{&filter.Drop}, "drop", "only the items of this drop")
+	command.Flags().Var(optionalUint64{&filter.Height}, "height", "the sealed height to read (default: the latest)")
+	return command
+}
+
 func newWalletEventsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "events", Short: "Follow executed transactions and verify each", Args: cobra.NoArgs}
 	filter := client.EventFilter{WithEarnings: true, WithSponsored: true}

@@ -60,6 +60,22 @@ func (e *Event) ApplyAmounts(value []byte) (err error) {
 	return err
 }
 
+// IsSale reports whether e, which is not an Atomic, has paid for an item of Operation.Drop.
+func (e *Event) IsSale() bool {
+	_, source := e.LocateAmounts()
+	return source != NoAmounts && !e.HasOwner() && !e.IsEscrow()
+}
+
+// HasSale reports whether e or one of its Steps has sold an item of drop.
+func (e *Event) HasSale(drop uint64) bool {
+	for operation := range e.VisitOperations {
+		if operation.Operation.Drop == drop && operation.IsSale() {
+			return true
+		}
+	}
+	return false
+}
+
 // IsEscrow reports whether e, if it succeeded, moved Sale.Price between Sale.Buyer and an escrow instead of selling.
 func (e *Event) IsEscrow() bool {
 	flow := GetDefinition(e.Operation.Kind).Escrow

@@ -47,6 +47,11 @@ func (x *ListItemHistoryResponse) ListFields() (**Ancestry, []*[]byte) {
 }
 
 // ListFields implements AnchoredResponse.
+func (x *ListSalesResponse) ListFields() (**Ancestry, []*[]byte) {
+	return &x.Ancestry, appendEventProofs(nil, x.Events)
+}
+
+// ListFields implements AnchoredResponse.
 func (x *StreamEventsResponse) ListFields() (**Ancestry, []*[]byte) {
 	return &x.Ancestry, appendEventProofs(nil, x.Events)
 }

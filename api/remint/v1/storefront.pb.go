@@ -292,7 +292,7 @@ type ListItemsRequest struct {
 	WithProofs bool                   `protobuf:"varint,3,opt,name=with_proofs,json=withProofs,proto3" json:"with_proofs,omitempty"`
 	// Lists the items at one height, with the proof of their number. A row's proof may then have a later seal.
 	WithCompleteness bool `protobuf:"varint,50,opt,name=with_completeness,json=withCompleteness,proto3" json:"with_completeness,omitempty"`
-	// With with_completeness: the height of the first page. The default is the latest.
+	// With with_completeness: the height of the list, which its later pages repeat. The default is the latest.
 	Height        *uint64          `protobuf:"varint,51,opt,name=height,proto3,oneof" json:"height,omitempty"`
 	Ancestry      *AncestryRequest `protobuf:"bytes,70,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2562,6 +2562,144 @@ func (x *ListItemHistoryResponse) GetAncestry() *Ancestry {
 	return nil
 }
 
+type ListSalesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Drop          uint64                 `protobuf:"varint,1,opt,name=drop,proto3" json:"drop,omitempty"`
+	Page          *Page                  `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
+	WithReceipts  bool                   `protobuf:"varint,3,opt,name=with_receipts,json=withReceipts,proto3" json:"with_receipts,omitempty"`
+	Ancestry      *AncestryRequest       `protobuf:"bytes,70,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSalesRequest) Reset() {
+	*x = ListSalesRequest{}
+	mi := &file_remint_v1_storefront_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSalesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSalesRequest) ProtoMessage() {}
+
+func (x *ListSalesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_storefront_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSalesRequest.ProtoReflect.Descriptor instead.
+func (*ListSalesRequest) Descriptor() ([]byte, []int) {
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ListSalesRequest) GetDrop() uint64 {
+	if x != nil {
+		return x.Drop
+	}
+	return 0
+}
+
+func (x *ListSalesRequest) GetPage() *Page {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *ListSalesRequest) GetWithReceipts() bool {
+	if x != nil {
+		return x.WithReceipts
+	}
+	return false
+}
+
+func (x *ListSalesRequest) GetAncestry() *AncestryRequest {
+	if x != nil {
+		return x.Ancestry
+	}
+	return nil
+}
+
+type ListSalesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No proof shows that none is missing.
+	Events     []*Event `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	NextCursor string   `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	// Transactions above this height are missing.
+	IndexedHeight uint64    `protobuf:"varint,3,opt,name=indexed_height,json=indexedHeight,proto3" json:"indexed_height,omitempty"`
+	Ancestry      *Ancestry `protobuf:"bytes,70,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSalesResponse) Reset() {
+	*x = ListSalesResponse{}
+	mi := &file_remint_v1_storefront_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSalesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSalesResponse) ProtoMessage() {}
+
+func (x *ListSalesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_remint_v1_storefront_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSalesResponse.ProtoReflect.Descriptor instead.
+func (*ListSalesResponse) Descriptor() ([]byte, []int) {
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ListSalesResponse) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *ListSalesResponse) GetNextCursor() string {
+	if x != nil {
+		return x.NextCursor
+	}
+	return ""
+}
+
+func (x *ListSalesResponse) GetIndexedHeight() uint64 {
+	if x != nil {
+		return x.IndexedHeight
+	}
+	return 0
+}
+
+func (x *ListSalesResponse) GetAncestry() *Ancestry {
+	if x != nil {
+		return x.Ancestry
+	}
+	return nil
+}
+
 type ListPayoutsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Account       uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -2573,7 +2711,7 @@ type ListPayoutsRequest struct {
 
 func (x *ListPayoutsRequest) Reset() {
 	*x = ListPayoutsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[30]
+	mi := &file_remint_v1_storefront_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2723,7 @@ func (x *ListPayoutsRequest) String() string {
 func (*ListPayoutsRequest) ProtoMessage() {}
 
 func (x *ListPayoutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[30]
+	mi := &file_remint_v1_storefront_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2736,7 @@ func (x *ListPayoutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPayoutsRequest.ProtoReflect.Descriptor instead.
 func (*ListPayoutsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{30}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListPayoutsRequest) GetAccount() uint64 {
@@ -2635,7 +2773,7 @@ type ListPayoutsResponse struct {
 
 func (x *ListPayoutsResponse) Reset() {
 	*x = ListPayoutsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[31]
+	mi := &file_remint_v1_storefront_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2785,7 @@ func (x *ListPayoutsResponse) String() string {
 func (*ListPayoutsResponse) ProtoMessage() {}
 
 func (x *ListPayoutsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[31]
+	mi := &file_remint_v1_storefront_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2798,7 @@ func (x *ListPayoutsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPayoutsResponse.ProtoReflect.Descriptor instead.
 func (*ListPayoutsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{31}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListPayoutsResponse) GetPayouts() []*Payout {
@@ -2709,7 +2847,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[32]
+	mi := &file_remint_v1_storefront_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2721,7 +2859,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[32]
+	mi := &file_remint_v1_storefront_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2734,7 +2872,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{32}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Payout) GetEpoch() uint64 {
@@ -2788,7 +2926,7 @@ type GetTransactionRequest struct {
 
 func (x *GetTransactionRequest) Reset() {
 	*x = GetTransactionRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[33]
+	mi := &file_remint_v1_storefront_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2938,7 @@ func (x *GetTransactionRequest) String() string {
 func (*GetTransactionRequest) ProtoMessage() {}
 
 func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[33]
+	mi := &file_remint_v1_storefront_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2951,7 @@ func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{33}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetTransactionRequest) GetTransactionId() []byte {
@@ -2832,7 +2970,7 @@ type GetTransactionResponse struct {
 
 func (x *GetTransactionResponse) Reset() {
 	*x = GetTransactionResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[34]
+	mi := &file_remint_v1_storefront_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2844,7 +2982,7 @@ func (x *GetTransactionResponse) String() string {
 func (*GetTransactionResponse) ProtoMessage() {}
 
 func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[34]
+	mi := &file_remint_v1_storefront_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2857,7 +2995,7 @@ func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{34}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetTransactionResponse) GetEvent() *Event {
@@ -2888,7 +3026,7 @@ type StreamEventsRequest struct {
 
 func (x *StreamEventsRequest) Reset() {
 	*x = StreamEventsRequest{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[35]
+	mi := &file_remint_v1_storefront_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +3038,7 @@ func (x *StreamEventsRequest) String() string {
 func (*StreamEventsRequest) ProtoMessage() {}
 
 func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[35]
+	mi := &file_remint_v1_storefront_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +3051,7 @@ func (x *StreamEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsRequest.ProtoReflect.Descriptor instead.
 func (*StreamEventsRequest) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{35}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StreamEventsRequest) GetCursor() string {
@@ -2979,7 +3117,7 @@ type StreamEventsResponse struct {
 
 func (x *StreamEventsResponse) Reset() {
 	*x = StreamEventsResponse{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[36]
+	mi := &file_remint_v1_storefront_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2991,7 +3129,7 @@ func (x *StreamEventsResponse) String() string {
 func (*StreamEventsResponse) ProtoMessage() {}
 
 func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[36]
+	mi := &file_remint_v1_storefront_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3004,7 +3142,7 @@ func (x *StreamEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEventsResponse.ProtoReflect.Descriptor instead.
 func (*StreamEventsResponse) Descriptor() ([]byte, []int) {
-	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{36}
+	return file_remint_v1_storefront_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StreamEventsResponse) GetEvents() []*Event {
@@ -3047,7 +3185,7 @@ type Operation_Odds struct {
 
 func (x *Operation_Odds) Reset() {
 	*x = Operation_Odds{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[37]
+	mi := &file_remint_v1_storefront_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3197,7 @@ func (x *Operation_Odds) String() string {
 func (*Operation_Odds) ProtoMessage() {}
 
 func (x *Operation_Odds) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[37]
+	mi := &file_remint_v1_storefront_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3101,7 +3239,7 @@ type Operation_PackItem struct {
 
 func (x *Operation_PackItem) Reset() {
 	*x = Operation_PackItem{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[38]
+	mi := &file_remint_v1_storefront_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3251,7 @@ func (x *Operation_PackItem) String() string {
 func (*Operation_PackItem) ProtoMessage() {}
 
 func (x *Operation_PackItem) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[38]
+	mi := &file_remint_v1_storefront_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3155,7 +3293,7 @@ type Operation_RoyaltyPayee struct {
 
 func (x *Operation_RoyaltyPayee) Reset() {
 	*x = Operation_RoyaltyPayee{}
-	mi := &file_remint_v1_storefront_proto_msgTypes[39]
+	mi := &file_remint_v1_storefront_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3167,7 +3305,7 @@ func (x *Operation_RoyaltyPayee) String() string {
 func (*Operation_RoyaltyPayee) ProtoMessage() {}
 
 func (x *Operation_RoyaltyPayee) ProtoReflect() protoreflect.Message {
-	mi := &file_remint_v1_storefront_proto_msgTypes[39]
+	mi := &file_remint_v1_storefront_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3481,6 +3619,17 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"nextCursor\x12%\n" +
 	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\x12;\n" +
 	"\fcompleteness\x182 \x01(\v2\x17.remint.v1.HistoryProofR\fcompleteness\x12/\n" +
+	"\bancestry\x18F \x01(\v2\x13.remint.v1.AncestryR\bancestry\"\xa8\x01\n" +
+	"\x10ListSalesRequest\x12\x12\n" +
+	"\x04drop\x18\x01 \x01(\x04R\x04drop\x12#\n" +
+	"\x04page\x18\x02 \x01(\v2\x0f.remint.v1.PageR\x04page\x12#\n" +
+	"\rwith_receipts\x18\x03 \x01(\bR\fwithReceipts\x126\n" +
+	"\bancestry\x18F \x01(\v2\x1a.remint.v1.AncestryRequestR\bancestry\"\xb6\x01\n" +
+	"\x11ListSalesResponse\x12(\n" +
+	"\x06events\x18\x01 \x03(\v2\x10.remint.v1.EventR\x06events\x12\x1f\n" +
+	"\vnext_cursor\x18\x02 \x01(\tR\n" +
+	"nextCursor\x12%\n" +
+	"\x0eindexed_height\x18\x03 \x01(\x04R\rindexedHeight\x12/\n" +
 	"\bancestry\x18F \x01(\v2\x13.remint.v1.AncestryR\bancestry\"\x8b\x01\n" +
 	"\x12ListPayoutsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12#\n" +
@@ -3519,7 +3668,7 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x10.remint.v1.EventR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12/\n" +
 	"\bprogress\x18\x03 \x01(\v2\x13.remint.v1.ProgressR\bprogress\x12/\n" +
-	"\bancestry\x18F \x01(\v2\x13.remint.v1.AncestryR\bancestry2\xe7\a\n" +
+	"\bancestry\x18F \x01(\v2\x13.remint.v1.AncestryR\bancestry2\xaf\b\n" +
 	"\x11StorefrontService\x12F\n" +
 	"\tListItems\x12\x1b.remint.v1.ListItemsRequest\x1a\x1c.remint.v1.ListItemsResponse\x12O\n" +
 	"\fListListings\x12\x1e.remint.v1.ListListingsRequest\x1a\x1f.remint.v1.ListListingsResponse\x12R\n" +
@@ -3531,7 +3680,8 @@ const file_remint_v1_storefront_proto_rawDesc = "" +
 	"\tListDrops\x12\x1b.remint.v1.ListDropsRequest\x1a\x1c.remint.v1.ListDropsResponse\x12X\n" +
 	"\x0fListKeyAccounts\x12!.remint.v1.ListKeyAccountsRequest\x1a\".remint.v1.ListKeyAccountsResponse\x12[\n" +
 	"\x10ListTransactions\x12\".remint.v1.ListTransactionsRequest\x1a#.remint.v1.ListTransactionsResponse\x12X\n" +
-	"\x0fListItemHistory\x12!.remint.v1.ListItemHistoryRequest\x1a\".remint.v1.ListItemHistoryResponse\x12L\n" +
+	"\x0fListItemHistory\x12!.remint.v1.ListItemHistoryRequest\x1a\".remint.v1.ListItemHistoryResponse\x12F\n" +
+	"\tListSales\x12\x1b.remint.v1.ListSalesRequest\x1a\x1c.remint.v1.ListSalesResponse\x12L\n" +
 	"\vListPayouts\x12\x1d.remint.v1.ListPayoutsRequest\x1a\x1e.remint.v1.ListPayoutsResponse\x12U\n" +
 	"\x0eGetTransaction\x12 .remint.v1.GetTransactionRequest\x1a!.remint.v1.GetTransactionResponse\x12Q\n" +
 	"\fStreamEvents\x12\x1e.remint.v1.StreamEventsRequest\x1a\x1f.remint.v1.StreamEventsResponse0\x01B1Z/github.com/remint/remint/api/remint/v1;remintv1b\x06proto3"
@@ -3548,7 +3698,7 @@ func file_remint_v1_storefront_proto_rawDescGZIP() []byte {
 	return file_remint_v1_storefront_proto_rawDescData
 }
 
-var file_remint_v1_storefront_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_remint_v1_storefront_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_remint_v1_storefront_proto_goTypes = []any{
 	(*Page)(nil),                     // 0: remint.v1.Page
 	(*AncestryRequest)(nil),          // 1: remint.v1.AncestryRequest
@@ -3580,20 +3730,22 @@ var file_remint_v1_storefront_proto_goTypes = []any{
 	(*HistoryProof)(nil),             // 27: remint.v1.HistoryProof
 	(*ListItemHistoryRequest)(nil),   // 28: remint.v1.ListItemHistoryRequest
 	(*ListItemHistoryResponse)(nil),  // 29: remint.v1.ListItemHistoryResponse
-	(*ListPayoutsRequest)(nil),       // 30: remint.v1.ListPayoutsRequest
-	(*ListPayoutsResponse)(nil),      // 31: remint.v1.ListPayoutsResponse
-	(*Payout)(nil),                   // 32: remint.v1.Payout
-	(*GetTransactionRequest)(nil),    // 33: remint.v1.GetTransactionRequest
-	(*GetTransactionResponse)(nil),   // 34: remint.v1.GetTransactionResponse
-	(*StreamEventsRequest)(nil),      // 35: remint.v1.StreamEventsRequest
-	(*StreamEventsResponse)(nil),     // 36: remint.v1.StreamEventsResponse
-	(*Operation_Odds)(nil),           // 37: remint.v1.Operation.Odds
-	(*Operation_PackItem)(nil),       // 38: remint.v1.Operation.PackItem
-	(*Operation_RoyaltyPayee)(nil),   // 39: remint.v1.Operation.RoyaltyPayee
-	(*Query)(nil),                    // 40: remint.v1.Query
-	(*Answer)(nil),                   // 41: remint.v1.Answer
-	(*SealedOutcome)(nil),            // 42: remint.v1.SealedOutcome
-	(*Progress)(nil),                 // 43: remint.v1.Progress
+	(*ListSalesRequest)(nil),         // 30: remint.v1.ListSalesRequest
+	(*ListSalesResponse)(nil),        // 31: remint.v1.ListSalesResponse
+	(*ListPayoutsRequest)(nil),       // 32: remint.v1.ListPayoutsRequest
+	(*ListPayoutsResponse)(nil),      // 33: remint.v1.ListPayoutsResponse
+	(*Payout)(nil),                   // 34: remint.v1.Payout
+	(*GetTransactionRequest)(nil),    // 35: remint.v1.GetTransactionRequest
+	(*GetTransactionResponse)(nil),   // 36: remint.v1.GetTransactionResponse
+	(*StreamEventsRequest)(nil),      // 37: remint.v1.StreamEventsRequest
+	(*StreamEventsResponse)(nil),     // 38: remint.v1.StreamEventsResponse
+	(*Operation_Odds)(nil),           // 39: remint.v1.Operation.Odds
+	(*Operation_PackItem)(nil),       // 40: remint.v1.Operation.PackItem
+	(*Operation_RoyaltyPayee)(nil),   // 41: remint.v1.Operation.RoyaltyPayee
+	(*Query)(nil),                    // 42: remint.v1.Query
+	(*Answer)(nil),                   // 43: remint.v1.Answer
+	(*SealedOutcome)(nil),            // 44: remint.v1.SealedOutcome
+	(*Progress)(nil),                 // 45: remint.v1.Progress
 }
 var file_remint_v1_storefront_proto_depIdxs = []int32{
 	0,  // 0: remint.v1.ListItemsRequest.page:type_name -> remint.v1.Page
@@ -3609,17 +3761,17 @@ var file_remint_v1_storefront_proto_depIdxs = []int32{
 	14, // 10: remint.v1.ListOrdersResponse.orders:type_name -> remint.v1.OrderPage
 	15, // 11: remint.v1.OrderPage.rows:type_name -> remint.v1.OrderRow
 	15, // 12: remint.v1.OrderPage.skipped_row:type_name -> remint.v1.OrderRow
-	40, // 13: remint.v1.OrderRow.query:type_name -> remint.v1.Query
-	41, // 14: remint.v1.OrderRow.answer:type_name -> remint.v1.Answer
+	42, // 13: remint.v1.OrderRow.query:type_name -> remint.v1.Query
+	43, // 14: remint.v1.OrderRow.answer:type_name -> remint.v1.Answer
 	0,  // 15: remint.v1.ListDropsRequest.page:type_name -> remint.v1.Page
 	19, // 16: remint.v1.Event.operation:type_name -> remint.v1.Operation
-	42, // 17: remint.v1.Event.outcome:type_name -> remint.v1.SealedOutcome
+	44, // 17: remint.v1.Event.outcome:type_name -> remint.v1.SealedOutcome
 	20, // 18: remint.v1.Event.sale:type_name -> remint.v1.Sale
 	22, // 19: remint.v1.Event.escrow:type_name -> remint.v1.Escrow
 	18, // 20: remint.v1.Event.operations:type_name -> remint.v1.Event
-	37, // 21: remint.v1.Operation.odds:type_name -> remint.v1.Operation.Odds
-	38, // 22: remint.v1.Operation.contents:type_name -> remint.v1.Operation.PackItem
-	39, // 23: remint.v1.Operation.royalty_payees:type_name -> remint.v1.Operation.RoyaltyPayee
+	39, // 21: remint.v1.Operation.odds:type_name -> remint.v1.Operation.Odds
+	40, // 22: remint.v1.Operation.contents:type_name -> remint.v1.Operation.PackItem
+	41, // 23: remint.v1.Operation.royalty_payees:type_name -> remint.v1.Operation.RoyaltyPayee
 	21, // 24: remint.v1.Sale.royalty_shares:type_name -> remint.v1.Share
 	22, // 25: remint.v1.Escrow.outbid:type_name -> remint.v1.Escrow
 	0,  // 26: remint.v1.ListKeyAccountsRequest.page:type_name -> remint.v1.Page
@@ -3633,44 +3785,50 @@ var file_remint_v1_storefront_proto_depIdxs = []int32{
 	18, // 34: remint.v1.ListItemHistoryResponse.events:type_name -> remint.v1.Event
 	27, // 35: remint.v1.ListItemHistoryResponse.completeness:type_name -> remint.v1.HistoryProof
 	2,  // 36: remint.v1.ListItemHistoryResponse.ancestry:type_name -> remint.v1.Ancestry
-	0,  // 37: remint.v1.ListPayoutsRequest.page:type_name -> remint.v1.Page
-	1,  // 38: remint.v1.ListPayoutsRequest.ancestry:type_name -> remint.v1.AncestryRequest
-	32, // 39: remint.v1.ListPayoutsResponse.payouts:type_name -> remint.v1.Payout
-	2,  // 40: remint.v1.ListPayoutsResponse.ancestry:type_name -> remint.v1.Ancestry
-	18, // 41: remint.v1.GetTransactionResponse.event:type_name -> remint.v1.Event
-	1,  // 42: remint.v1.StreamEventsRequest.ancestry:type_name -> remint.v1.AncestryRequest
-	18, // 43: remint.v1.StreamEventsResponse.events:type_name -> remint.v1.Event
-	43, // 44: remint.v1.StreamEventsResponse.progress:type_name -> remint.v1.Progress
-	2,  // 45: remint.v1.StreamEventsResponse.ancestry:type_name -> remint.v1.Ancestry
-	4,  // 46: remint.v1.StorefrontService.ListItems:input_type -> remint.v1.ListItemsRequest
-	6,  // 47: remint.v1.StorefrontService.ListListings:input_type -> remint.v1.ListListingsRequest
-	8,  // 48: remint.v1.StorefrontService.AssignListing:input_type -> remint.v1.AssignListingRequest
-	10, // 49: remint.v1.StorefrontService.ListOffers:input_type -> remint.v1.ListOffersRequest
-	12, // 50: remint.v1.StorefrontService.ListOrders:input_type -> remint.v1.ListOrdersRequest
-	16, // 51: remint.v1.StorefrontService.ListDrops:input_type -> remint.v1.ListDropsRequest
-	23, // 52: remint.v1.StorefrontService.ListKeyAccounts:input_type -> remint.v1.ListKeyAccountsRequest
-	25, // 53: remint.v1.StorefrontService.ListTransactions:input_type -> remint.v1.ListTransactionsRequest
-	28, // 54: remint.v1.StorefrontService.ListItemHistory:input_type -> remint.v1.ListItemHistoryRequest
-	30, // 55: remint.v1.StorefrontService.ListPayouts:input_type -> remint.v1.ListPayoutsRequest
-	33, // 56: remint.v1.StorefrontService.GetTransaction:input_type -> remint.v1.GetTransactionRequest
-	35, // 57: remint.v1.StorefrontService.StreamEvents:input_type -> remint.v1.StreamEventsRequest
-	5,  // 58: remint.v1.StorefrontService.ListItems:output_type -> remint.v1.ListItemsResponse
-	7,  // 59: remint.v1.StorefrontService.ListListings:output_type -> remint.v1.ListListingsResponse
-	9,  // 60: remint.v1.StorefrontService.AssignListing:output_type -> remint.v1.AssignListingResponse
-	11, // 61: remint.v1.StorefrontService.ListOffers:output_type -> remint.v1.ListOffersResponse
-	13, // 62: remint.v1.StorefrontService.ListOrders:output_type -> remint.v1.ListOrdersResponse
-	17, // 63: remint.v1.StorefrontService.ListDrops:output_type -> remint.v1.ListDropsResponse
-	24, // 64: remint.v1.StorefrontService.ListKeyAccounts:output_type -> remint.v1.ListKeyAccountsResponse
-	26, // 65: remint.v1.StorefrontService.ListTransactions:output_type -> remint.v1.ListTransactionsResponse
-	29, // 66: remint.v1.StorefrontService.ListItemHistory:output_type -> remint.v1.ListItemHistoryResponse
-	31, // 67: remint.v1.StorefrontService.ListPayouts:output_type -> remint.v1.ListPayoutsResponse
-	34, // 68: remint.v1.StorefrontService.GetTransaction:output_type -> remint.v1.GetTransactionResponse
-	36, // 69: remint.v1.StorefrontService.StreamEvents:output_type -> remint.v1.StreamEventsResponse
-	58, // [58:70] is the sub-list for method output_type
-	46, // [46:58] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	0,  // 37: remint.v1.ListSalesRequest.page:type_name -> remint.v1.Page
+	1,  // 38: remint.v1.ListSalesRequest.ancestry:type_name -> remint.v1.AncestryRequest
+	18, // 39: remint.v1.ListSalesResponse.events:type_name -> remint.v1.Event
+	2,  // 40: remint.v1.ListSalesResponse.ancestry:type_name -> remint.v1.Ancestry
+	0,  // 41: remint.v1.ListPayoutsRequest.page:type_name -> remint.v1.Page
+	1,  // 42: remint.v1.ListPayoutsRequest.ancestry:type_name -> remint.v1.AncestryRequest
+	34, // 43: remint.v1.ListPayoutsResponse.payouts:type_name -> remint.v1.Payout
+	2,  // 44: remint.v1.ListPayoutsResponse.ancestry:type_name -> remint.v1.Ancestry
+	18, // 45: remint.v1.GetTransactionResponse.event:type_name -> remint.v1.Event
+	1,  // 46: remint.v1.StreamEventsRequest.ancestry:type_name -> remint.v1.AncestryRequest
+	18, // 47: remint.v1.StreamEventsResponse.events:type_name -> remint.v1.Event
+	45, // 48: remint.v1.StreamEventsResponse.progress:type_name -> remint.v1.Progress
+	2,  // 49: remint.v1.StreamEventsResponse.ancestry:type_name -> remint.v1.Ancestry
+	4,  // 50: remint.v1.StorefrontService.ListItems:input_type -> remint.v1.ListItemsRequest
+	6,  // 51: remint.v1.StorefrontService.ListListings:input_type -> remint.v1.ListListingsRequest
+	8,  // 52: remint.v1.StorefrontService.AssignListing:input_type -> remint.v1.AssignListingRequest
+	10, // 53: remint.v1.StorefrontService.ListOffers:input_type -> remint.v1.ListOffersRequest
+	12, // 54: remint.v1.StorefrontService.ListOrders:input_type -> remint.v1.ListOrdersRequest
+	16, // 55: remint.v1.StorefrontService.ListDrops:input_type -> remint.v1.ListDropsRequest
+	23, // 56: remint.v1.StorefrontService.ListKeyAccounts:input_type -> remint.v1.ListKeyAccountsRequest
+	25, // 57: remint.v1.StorefrontService.ListTransactions:input_type -> remint.v1.ListTransactionsRequest
+	28, // 58: remint.v1.StorefrontService.ListItemHistory:input_type -> remint.v1.ListItemHistoryRequest
+	30, // 59: remint.v1.StorefrontService.ListSales:input_type -> remint.v1.ListSalesRequest
+	32, // 60: remint.v1.StorefrontService.ListPayouts:input_type -> remint.v1.ListPayoutsRequest
+	35, // 61: remint.v1.StorefrontService.GetTransaction:input_type -> remint.v1.GetTransactionRequest
+	37, // 62: remint.v1.StorefrontService.StreamEvents:input_type -> remint.v1.StreamEventsRequest
+	5,  // 63: remint.v1.StorefrontService.ListItems:output_type -> remint.v1.ListItemsResponse
+	7,  // 64: remint.v1.StorefrontService.ListListings:output_type -> remint.v1.ListListingsResponse
+	9,  // 65: remint.v1.StorefrontService.AssignListing:output_type -> remint.v1.AssignListingResponse
+	11, // 66: remint.v1.StorefrontService.ListOffers:output_type -> remint.v1.ListOffersResponse
+	13, // 67: remint.v1.StorefrontService.ListOrders:output_type -> remint.v1.ListOrdersResponse
+	17, // 68: remint.v1.StorefrontService.ListDrops:output_type -> remint.v1.ListDropsResponse
+	24, // 69: remint.v1.StorefrontService.ListKeyAccounts:output_type -> remint.v1.ListKeyAccountsResponse
+	26, // 70: remint.v1.StorefrontService.ListTransactions:output_type -> remint.v1.ListTransactionsResponse
+	29, // 71: remint.v1.StorefrontService.ListItemHistory:output_type -> remint.v1.ListItemHistoryResponse
+	31, // 72: remint.v1.StorefrontService.ListSales:output_type -> remint.v1.ListSalesResponse
+	33, // 73: remint.v1.StorefrontService.ListPayouts:output_type -> remint.v1.ListPayoutsResponse
+	36, // 74: remint.v1.StorefrontService.GetTransaction:output_type -> remint.v1.GetTransactionResponse
+	38, // 75: remint.v1.StorefrontService.StreamEvents:output_type -> remint.v1.StreamEventsResponse
+	63, // [63:76] is the sub-list for method output_type
+	50, // [50:63] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_remint_v1_storefront_proto_init() }
@@ -3685,17 +3843,17 @@ func file_remint_v1_storefront_proto_init() {
 	file_remint_v1_storefront_proto_msgTypes[18].OneofWrappers = []any{}
 	file_remint_v1_storefront_proto_msgTypes[19].OneofWrappers = []any{}
 	file_remint_v1_storefront_proto_msgTypes[22].OneofWrappers = []any{}
-	file_remint_v1_storefront_proto_msgTypes[35].OneofWrappers = []any{}
 	file_remint_v1_storefront_proto_msgTypes[37].OneofWrappers = []any{}
-	file_remint_v1_storefront_proto_msgTypes[38].OneofWrappers = []any{}
 	file_remint_v1_storefront_proto_msgTypes[39].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[40].OneofWrappers = []any{}
+	file_remint_v1_storefront_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remint_v1_storefront_proto_rawDesc), len(file_remint_v1_storefront_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -14,11 +14,11 @@ import (
 
 func makeAccountKey(account uint64) []byte { return binary.BigEndian.AppendUint64(nil, account) }
 
-// lossTag follows the numbers of all roles in the keys of makeTaggedKey.
-const lossTag = 0xff
+// saleTag and lossTag follow the numbers of all roles in the keys of makeTaggedKey.
+const saleTag, lossTag = 0xfe, 0xff
 
 // makeTaggedKey returns the key of historyPostings for the chunks in which account has the market.Role tag other than
-// market.RoleParty, or loses an item if tag is lossTag.
+// market.RoleParty, or loses an item if tag is lossTag. With saleTag, account is a drop, of which the chunks sell an item.
 func makeTaggedKey(account uint64, tag byte) []byte { return append(makeAccountKey(account), tag) }
 
 // postingWriter derives the postings of sealed blocks.
@@ -26,6 +26,7 @@ type postingWriter struct {
 	addPosting   func(table postingTable, key []byte, location protocol.Location)
 	events       []market.Event
 	participants []market.Participant
+	soldDrops    []uint64
 	accountKey   [8]byte
 }
 
@@ -49,6 +50,25 @@ func (w *postingWriter) addChunk(sealed *replica.Sealed, chunkIndex int) {
 	location.Index = 0
 	w.addUnchangedSponsors(effects.Writes, location)
 	w.addUnchangedItems(effects.Writes, location)
+	w.addSales(effects.Writes, location)
+}
+
+// addSales adds one posting for each drop with a sale in the chunk at location. Like addTaggedHistories, it needs a write
+// of counters, which every sender has from protocol.Rules6 on.
+func (w *postingWriter) addSales(writes []protocol.Write, location protocol.Location) {
+	w.soldDrops = w.soldDrops[:0]
+	for offset := range w.events {
+		for operation := range w.events[offset].VisitOperations {
+			drop := operation.Operation.Drop
+			if slices.Contains(w.soldDrops, drop) || !operation.IsSale() {
+				continue
+			}
+			if _, isCounted := protocol.SearchWrites(writes, market.MakeAccountCountersKey(operation.Account)); isCounted {
+				w.soldDrops = append(w.soldDrops, drop)
+				w.addPosting(historyPostings, makeTaggedKey(drop, saleTag), location)
+			}
+		}
+	}
 }
 
 // addTaggedHistories adds the postings of makeTaggedKey that write, one of writes, shows of the chunk at location.

@@ -67,6 +67,11 @@ func (l Lists) ListItemHistory(item market.ItemID, newest protocol.Location, lim
 	return mergeWriteSpans(l.listChunks(writePostings, key[:], newest, limit), l.listChunks(unchangedItemPostings, key[:], newest, limit))
 }
 
+// ListSales returns the first limit chunks up to newest that may have sold an item of drop under protocol.Rules6 or later.
+func (l Lists) ListSales(drop uint64, newest protocol.Location, limit int) SpanList {
+	return l.listChunks(historyPostings, makeTaggedKey(drop, saleTag), newest, limit)
+}
+
 // listChunks returns a span for each of the first limit chunks up to newest that have a posting of key.
 func (l Lists) listChunks(table postingTable, key []byte, newest protocol.Location, limit int) (list SpanList) {
 	addChunk := func(first protocol.Location) (isFull bool, _ error) {

@@ -36,14 +36,21 @@ func listItemHistory(ctx context.Context, ledger *client.Client, ids []uint64, r
 // List prints up to limit rows (0: all) of the list that ids select, from cursor.
 type List func(ctx context.Context, session *Session, ids []uint64, cursor string, limit uint64) error
 
-// The lists of the wallet. ItemHistory takes the IDs of a drop and a serial, Listings of a drop, and the others of an account.
+// The lists of the wallet. ItemHistory takes the IDs of a drop and a serial, Listings and Sales of a drop, and the others of an account.
 var (
-	Items       = makeList(adaptList((*client.Client).ListItems), formatItemRow)
+	Sales       = makeList(adaptList((*client.Client).ListSales), formatEvent)
 	Listings    = makeList(adaptList((*client.Client).ListListings), formatItemRow)
 	History     = makeList(adaptList((*client.Client).ListFullHistory), formatSignedEvent)
 	Payouts     = makeList(adaptList((*client.Client).ListPayouts), formatPayout)
 	ItemHistory = makeList(listItemHistory, formatEvent)
 )
+
+// MakeItemList returns the list of an account's items. It reads filter when it runs.
+func MakeItemList(filter *client.ItemFilter) List {
+	return makeList(func(ctx context.Context, ledger *client.Client, ids []uint64, request client.PageRequest) (client.Page[client.ItemRow], error) {
+		return ledger.ListFilteredItems(ctx, ids[0], *filter, request)
+	}, formatItemRow)
+}
 
 func makeList[T any](getPage pageSource[T], format func(row T, isJSON bool) string) List {
 	return func(ctx context.Context, session *Session, ids []uint64, cursor string, limit uint64) error {

@@ -60,6 +60,9 @@ const (
 	// StorefrontServiceListItemHistoryProcedure is the fully-qualified name of the StorefrontService's
 	// ListItemHistory RPC.
 	StorefrontServiceListItemHistoryProcedure = "/remint.v1.StorefrontService/ListItemHistory"
+	// StorefrontServiceListSalesProcedure is the fully-qualified name of the StorefrontService's
+	// ListSales RPC.
+	StorefrontServiceListSalesProcedure = "/remint.v1.StorefrontService/ListSales"
 	// StorefrontServiceListPayoutsProcedure is the fully-qualified name of the StorefrontService's
 	// ListPayouts RPC.
 	StorefrontServiceListPayoutsProcedure = "/remint.v1.StorefrontService/ListPayouts"
@@ -94,6 +97,8 @@ type StorefrontServiceClient interface {
 	ListTransactions(context.Context, *connect.Request[v1.ListTransactionsRequest]) (*connect.Response[v1.ListTransactionsResponse], error)
 	// ListItemHistory returns the successful transactions that minted or changed an item, newest first.
 	ListItemHistory(context.Context, *connect.Request[v1.ListItemHistoryRequest]) (*connect.Response[v1.ListItemHistoryResponse], error)
+	// ListSales returns the transactions that sold or resold an item of a drop under rules version 6 or later, newest first.
+	ListSales(context.Context, *connect.Request[v1.ListSalesRequest]) (*connect.Response[v1.ListSalesResponse], error)
 	// ListPayouts returns what an account got from the fee pool for its nodes, newest first.
 	ListPayouts(context.Context, *connect.Request[v1.ListPayoutsRequest]) (*connect.Response[v1.ListPayoutsResponse], error)
 	// GetTransaction returns an executed transaction with its receipt, or fails with not_found.
@@ -167,6 +172,12 @@ func NewStorefrontServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(storefrontServiceMethods.ByName("ListItemHistory")),
 			connect.WithClientOptions(opts...),
 		),
+		listSales: connect.NewClient[v1.ListSalesRequest, v1.ListSalesResponse](
+			httpClient,
+			baseURL+StorefrontServiceListSalesProcedure,
+			connect.WithSchema(storefrontServiceMethods.ByName("ListSales")),
+			connect.WithClientOptions(opts...),
+		),
 		listPayouts: connect.NewClient[v1.ListPayoutsRequest, v1.ListPayoutsResponse](
 			httpClient,
 			baseURL+StorefrontServiceListPayoutsProcedure,
@@ -199,6 +210,7 @@ type storefrontServiceClient struct {
 	listKeyAccounts  *connect.Client[v1.ListKeyAccountsRequest, v1.ListKeyAccountsResponse]
 	listTransactions *connect.Client[v1.ListTransactionsRequest, v1.ListTransactionsResponse]
 	listItemHistory  *connect.Client[v1.ListItemHistoryRequest, v1.ListItemHistoryResponse]
+	listSales        *connect.Client[v1.ListSalesRequest, v1.ListSalesResponse]
 	listPayouts      *connect.Client[v1.ListPayoutsRequest, v1.ListPayoutsResponse]
 	getTransaction   *connect.Client[v1.GetTransactionRequest, v1.GetTransactionResponse]
 	streamEvents     *connect.Client[v1.StreamEventsRequest, v1.StreamEventsResponse]
@@ -249,6 +261,11 @@ func (c *storefrontServiceClient) ListItemHistory(ctx context.Context, req *conn
 	return c.listItemHistory.CallUnary(ctx, req)
 }
 
+// ListSales calls remint.v1.StorefrontService.ListSales.
+func (c *storefrontServiceClient) ListSales(ctx context.Context, req *connect.Request[v1.ListSalesRequest]) (*connect.Response[v1.ListSalesResponse], error) {
+	return c.listSales.CallUnary(ctx, req)
+}
+
 // ListPayouts calls remint.v1.StorefrontService.ListPayouts.
 func (c *storefrontServiceClient) ListPayouts(ctx context.Context, req *connect.Request[v1.ListPayoutsRequest]) (*connect.Response[v1.ListPayoutsResponse], error) {
 	return c.listPayouts.CallUnary(ctx, req)
@@ -287,6 +304,8 @@ type StorefrontServiceHandler interface {
 	ListTransactions(context.Context, *connect.Request[v1.ListTransactionsRequest]) (*connect.Response[v1.ListTransactionsResponse], error)
 	// ListItemHistory returns the successful transactions that minted or changed an item, newest first.
 	ListItemHistory(context.Context, *connect.Request[v1.ListItemHistoryRequest]) (*connect.Response[v1.ListItemHistoryResponse], error)
+	// ListSales returns the transactions that sold or resold an item of a drop under rules version 6 or later, newest first.
+	ListSales(context.Context, *connect.Request[v1.ListSalesRequest]) (*connect.Response[v1.ListSalesResponse], error)
 	// ListPayouts returns what an account got from the fee pool for its nodes, newest first.
 	ListPayouts(context.Context, *connect.Request[v1.ListPayoutsRequest]) (*connect.Response[v1.ListPayoutsResponse], error)
 	// GetTransaction returns an executed transaction with its receipt, or fails with not_found.
@@ -356,6 +375,12 @@ func NewStorefrontServiceHandler(svc StorefrontServiceHandler, opts ...connect.H
 		connect.WithSchema(storefrontServiceMethods.ByName("ListItemHistory")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storefrontServiceListSalesHandler := connect.NewUnaryHandler(
+		StorefrontServiceListSalesProcedure,
+		svc.ListSales,
+		connect.WithSchema(storefrontServiceMethods.ByName("ListSales")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storefrontServiceListPayoutsHandler := connect.NewUnaryHandler(
 		StorefrontServiceListPayoutsProcedure,
 		svc.ListPayouts,
@@ -394,6 +419,8 @@ func NewStorefrontServiceHandler(svc StorefrontServiceHandler, opts ...connect.H
 			storefrontServiceListTransactionsHandler.ServeHTTP(w, r)
 		case StorefrontServiceListItemHistoryProcedure:
 			storefrontServiceListItemHistoryHandler.ServeHTTP(w, r)
+		case StorefrontServiceListSalesProcedure:
+			storefrontServiceListSalesHandler.ServeHTTP(w, r)
 		case StorefrontServiceListPayoutsProcedure:
 			storefrontServiceListPayoutsHandler.ServeHTTP(w, r)
 		case StorefrontServiceGetTransactionProcedure:
@@ -443,6 +470,10 @@ func (UnimplementedStorefrontServiceHandler) ListTransactions(context.Context, *
 
 func (UnimplementedStorefrontServiceHandler) ListItemHistory(context.Context, *connect.Request[v1.ListItemHistoryRequest]) (*connect.Response[v1.ListItemHistoryResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("remint.v1.StorefrontService.ListItemHistory is not implemented"))
+}
+
+func (UnimplementedStorefrontServiceHandler) ListSales(context.Context, *connect.Request[v1.ListSalesRequest]) (*connect.Response[v1.ListSalesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("remint.v1.StorefrontService.ListSales is not implemented"))
 }
 
 func (UnimplementedStorefrontServiceHandler) ListPayouts(context.Context, *connect.Request[v1.ListPayoutsRequest]) (*connect.Response[v1.ListPayoutsResponse], error) {
