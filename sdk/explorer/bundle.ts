@@ -14,7 +14,7 @@ const { outputFiles } = await build({
   legalComments: "eof",
   banner: {
     js: `// Code generated from sdk/explorer by "npm run bundle". DO NOT EDIT.
-// Includes @noble/curves, @noble/hashes and morphdom (MIT), @connectrpc (Apache-2.0) and @bufbuild/protobuf (Apache-2.0, BSD-3-Clause).`,
+// Includes @noble/curves, @noble/hashes and morphdom (MIT), libsodium (ISC), mcl (BSD-3-Clause), @connectrpc (Apache-2.0) and @bufbuild/protobuf (Apache-2.0, BSD-3-Clause).`,
   },
   write: false,
 });

@@ -1,4 +1,5 @@
 import { changesItem, findAllocated, findItem, matchesFilter } from "../src/network/events.js";
+import { isSale } from "../src/network/sales.js";
 import { getDefinition } from "../src/protocol/operation.js";
 import { sumEarnings, type LedgerEvent, type PageOptions, type Raffle } from "../src/index.js";
 import {
@@ -16,7 +17,6 @@ import { renderContents, renderOpeningLink } from "./pages/pack.js";
 import { renderDrawResult } from "./pages/raffle.js";
 import type { Snapshot } from "./snapshot.js";
 
-/** Each row may cost one pairing. */
 const PAGE_LIMIT = 10;
 
 /** A transaction, or one operation of an atomic one. */
@@ -25,6 +25,7 @@ interface HistoryRow extends LedgerEvent {
 }
 
 interface HistoryDefinition {
+  title?: string;
   loadPage: (options: PageOptions) => Promise<ListPage<LedgerEvent>>;
   /** Selects the operations of an atomic transaction that concern the subject of the history. */
   isRelevant: (step: LedgerEvent) => boolean;
@@ -104,12 +105,12 @@ function renderTransactionCell({ transaction: { id, operation }, isStep }: Histo
 /** Returns the history up to the height of snapshot. */
 function renderHistory(
   snapshot: Snapshot,
-  { loadPage, isRelevant, loadDetails, columns }: HistoryDefinition,
+  { title = "History", loadPage, isRelevant, loadDetails, columns }: HistoryDefinition,
 ): HTMLElement {
   const listRows = (event: LedgerEvent) =>
     (event.steps?.filter(isRelevant).reverse() ?? [event]).map((row) => ({ ...row, isStep: row !== event }));
   return renderList(snapshot, {
-    title: "History",
+    title,
     source: "rows",
     headings: ["Transaction", "Outcome", ...Object.keys(columns), "Time"],
     emptyText: "No transactions.",
@@ -171,6 +172,20 @@ export function renderItemHistory(snapshot: Snapshot, drop: bigint, serial: bigi
       "New owner": (event) => renderAccountLink(snapshot, event.escrow ? undefined : findRecipient(event)),
       Price: formatPrice,
       Sender: (event) => renderAccountLink(snapshot, event.transaction.account),
+    },
+  });
+}
+
+export function renderSales(snapshot: Snapshot, drop: bigint): HTMLElement {
+  return renderHistory(snapshot, {
+    title: "Sales",
+    loadPage: (options) => snapshot.client.storefront.listSales(drop, options),
+    isRelevant: (step) => isSale(step, drop),
+    columns: {
+      Item: (event) => renderSubject(event, snapshot.linkHeight),
+      Price: (event) => formatAmount(event, event.sale?.price),
+      Seller: (event) => renderAccountLink(snapshot, event.sale?.seller),
+      Buyer: (event) => renderAccountLink(snapshot, event.sale?.buyer),
     },
   });
 }

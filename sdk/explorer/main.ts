@@ -29,7 +29,7 @@ const ROUTES: [RegExp, PageRenderer][] = [
   [/^height\/(\d+)\/chunk\/(\d+)$/, renderChunkPage],
   [/^decisions$/, renderDecisionsPage],
   [/^transaction\/([0-9a-f]{64})$/, renderTransactionPage],
-  [/^account\/(\d+)(?:\/at\/(\d+))?$/, renderAccountPage],
+  [/^account\/(\d+)(?:\/drop\/(\d+))?(?:\/at\/(\d+))?$/, renderAccountPage],
   [/^drops$/, renderDropsPage],
   [/^drop\/(\d+)(?:\/at\/(\d+))?$/, renderDropPage],
   [/^item\/(\d+)\/(\d+)(?:\/at\/(\d+))?$/, renderItemPage],

@@ -31,7 +31,7 @@ export interface Snapshot extends PageContext {
 }
 
 export interface SnapshotDefinition {
-  /** Loads a list that a gateway has only for its latest height. That height becomes the page's. */
+  /** Loads a list at the latest height, which becomes the page's. */
   loadItems?: (options: PageOptions) => Promise<Page<ItemRow>>;
   render: (snapshot: Snapshot) => HTMLElement | Promise<HTMLElement>;
 }

@@ -6,7 +6,7 @@ import { deriveNonce } from "./nonces.js";
 import { checkOptions } from "./options.js";
 import { NONCES_PER_WORD } from "./protocol/nonce.js";
 import { convertUint64, type Uint64 } from "./protocol/wire.js";
-import type { Sender } from "./steps.js";
+import type { Sender } from "./sender.js";
 
 const MAX_CALLS_IN_FLIGHT = 1024;
 const MAX_NAME_BYTES = 200;

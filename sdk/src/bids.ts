@@ -1,7 +1,7 @@
-import type { Client } from "./client.js";
 import type { CallOptions } from "./network/session.js";
 import type { Operation } from "./protocol/operation.js";
 import { convertUint64 } from "./protocol/wire.js";
+import type { WorkflowClient } from "./sender.js";
 
 type Bid = Extract<Operation, { op: "place_bid" }>;
 
@@ -10,7 +10,7 @@ export function isUnboundBid(operation: Operation): operation is Bid {
 }
 
 /** Gives bid the end time of the item's current auction, so that it cannot enter a later one. */
-export async function bindBid(client: Client, bid: Bid, options: CallOptions): Promise<Bid> {
+export async function bindBid(client: WorkflowClient, bid: Bid, options: CallOptions): Promise<Bid> {
   const { value: auction } = await client.getAuction(bid.drop, bid.serial, options);
   return { ...bid, endTimeMs: auction?.endTimeMs ?? client.getTime() };
 }

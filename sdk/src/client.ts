@@ -12,6 +12,7 @@ import {
 import { buyFloor, type FloorOrder, type FloorPurchase } from "./floor.js";
 import { findTransaction } from "./network/idempotency.js";
 import type { ExecutedTransaction } from "./network/nonce-search.js";
+import { yieldIfBusy } from "./network/scheduler.js";
 import { NETWORK_OPTIONS, Session, type CallOptions, type NetworkOptions } from "./network/session.js";
 import { fetchReceipt, Submission } from "./network/submission.js";
 import { waitUnlessAborted, type Deadline } from "./network/timing.js";
@@ -27,7 +28,7 @@ import { queryItem, type Item } from "./protocol/item.js";
 import { applyRecoveryChange, queryKeys, type AccountKeys } from "./protocol/keyring.js";
 import { queryFunds, queryHold, queryPayment, type Funds, type Payment } from "./protocol/money.js";
 import { checkMistakes } from "./protocol/mistakes.js";
-import { getRequiredRules, type Operation } from "./protocol/operation.js";
+import { copyOperation, getRequiredRules, type Operation } from "./protocol/operation.js";
 import {
   findContents,
   queryOpening,
@@ -40,11 +41,12 @@ import {
 import { queryAccount, type Account, type Drop, type Query } from "./protocol/query.js";
 import { computeSeed, queryEntry, queryRaffle, type Entry, type Raffle } from "./protocol/raffle.js";
 import type { Receipt } from "./protocol/receipt.js";
-import type { Seal } from "./protocol/seal.js";
-import { signTransactionAsync, type Sponsor } from "./protocol/signing.js";
+import type { Seal } from "./protocol/seal-fields.js";
+import { signTransactionAsync } from "./protocol/signing.js";
 import { queryAllowListEntry, queryDrop, querySet, type DropSet } from "./protocol/terms.js";
 import { listParties, signTransaction, type Transaction, type UnsignedTransaction } from "./protocol/transaction.js";
 import { convertUint64, decodeHex, HASH_BYTES, type Uint64 } from "./protocol/wire.js";
+import type { OperationOptions, SignOptions, SponsorOptions, SubmitOptions } from "./sender.js";
 import { Storefront } from "./storefront.js";
 import type { Answer, Verifier } from "./verifier.js";
 
@@ -60,33 +62,10 @@ export interface ClientOptions extends NetworkOptions {
   rulesVersion?: number;
 }
 
-export interface SignOptions extends NonceOptions {
-  /** The expiry in Unix milliseconds. The default is 5 minutes after Client.getTime. */
-  expiryMs?: Uint64 | undefined;
-}
-
-export interface SponsorOptions {
-  /** Co-signs and pays the fee. By default the account pays. */
-  sponsor?: Sponsor | undefined;
-}
-
 /** An account that will sign a draft with all of publicKeys. */
 export interface DraftParty extends NonceOptions {
   account: Uint64;
   publicKeys: readonly string[];
-}
-
-export interface SubmitOptions extends CallOptions, SponsorOptions {
-  /** Receives each transaction before it is sent. After an error, pass the last one to submitTransaction. */
-  onSigned?: (transaction: Transaction) => unknown;
-}
-
-export interface OperationOptions extends SubmitOptions, SignOptions {
-  /**
-   * Makes a step of a raffle or a delivery cost no fee if another transaction has done it. The call then throws a
-   * RefusalError with the code already_done. It excludes nonce and idempotencyKey.
-   */
-  isConditional?: boolean;
 }
 
 export interface ReadOptions extends CallOptions {
@@ -153,6 +132,8 @@ export class Client {
     checkOptions(options, [...SUBMIT_OPTIONS, ...SIGN_OPTIONS, "isConditional"]);
     if (options.isConditional && getChosenNonce(options) !== undefined)
       throw new TypeError("the options have isConditional and a nonce or an idempotencyKey, expected at most one");
+    // The caller may reuse both objects while the call is queued.
+    [operation, options] = [copyOperation(operation), { ...options }];
     return this.session.runCall(options, async (deadline) => {
       const submit = () => this.signAndSubmit(deadline, account, signer, operation, options);
       const { idempotencyKey } = options;
@@ -468,6 +449,7 @@ export class Client {
       const findLink = () => findKeyLink(session, deadline, this.genesis, publicKey);
       let account = await findLink();
       if (account === null) {
+        await yieldIfBusy();
         const operation = { op: "open_account", key: publicKey } as const;
         const receipt = await this.signAndSubmit(deadline, payer, signer, operation, options);
         if (receipt.status === "ok") return receipt.allocated;

@@ -1,4 +1,4 @@
-import type { Seal } from "./protocol/seal.js";
+import type { Seal } from "./protocol/seal-fields.js";
 
 /** The base class of the errors that describe a ledger answer. Bad arguments throw RangeError or TypeError. */
 export class RemintError extends Error {

@@ -7,7 +7,7 @@ import { checkOptions } from "./options.js";
 import type { Item } from "./protocol/item.js";
 import type { OutcomeCode, Receipt } from "./protocol/receipt.js";
 import { convertUint64, type Uint64 } from "./protocol/wire.js";
-import type { Sender } from "./steps.js";
+import type { Sender } from "./sender.js";
 
 const MAX_ASSIGNED_SERIALS = 4;
 /** A retry without an assigned listing chooses at random among this many of the cheapest. */

@@ -1,14 +1,5 @@
 export type { Airdrop, Gift } from "./airdrop.js";
-export {
-  Client,
-  type ClientOptions,
-  type DraftParty,
-  type NetworkStatus,
-  type ReadOptions,
-  type SignOptions,
-  type SponsorOptions,
-  type SubmitOptions,
-} from "./client.js";
+export { Client, type ClientOptions, type DraftParty, type NetworkStatus, type ReadOptions } from "./client.js";
 export {
   ExpiredError,
   ForkError,
@@ -68,7 +59,8 @@ export {
 export { queryAccount, type Account, type Drop, type Query } from "./protocol/query.js";
 export { findSerial, findWinner, queryEntry, queryRaffle, type Entry, type Raffle } from "./protocol/raffle.js";
 export type { OutcomeCode, Receipt } from "./protocol/receipt.js";
-export type { Seal } from "./protocol/seal.js";
+export type { Seal } from "./protocol/seal-fields.js";
+export { waitForWebAssembly } from "./protocol/webassembly.js";
 export {
   approveSponsorship,
   parseSponsorshipRequest,
@@ -76,7 +68,8 @@ export {
   type Sponsor,
   type SponsorshipRequest,
 } from "./protocol/signing.js";
-export { queryAllowListEntry, queryDrop, querySet, type DropSet, type Terms } from "./protocol/terms.js";
+export { queryAllowListEntry, queryDrop, querySet, type DropSet } from "./protocol/terms.js";
+export type { Terms } from "./protocol/query.js";
 export {
   listSteps,
   parseTransaction,
@@ -88,7 +81,7 @@ export type { Uint64 } from "./protocol/wire.js";
 export { Settler } from "./settler.js";
 export type {
   EarningsOptions,
-  ItemRow,
+  ItemOptions,
   OfferRow,
   Page,
   PageOptions,
@@ -97,3 +90,5 @@ export type {
   StreamOptions,
 } from "./storefront.js";
 export { Verifier, type Answer } from "./verifier.js";
+export type { SignOptions, SponsorOptions, SubmitOptions } from "./sender.js";
+export type { ItemRow } from "./protocol/item.js";

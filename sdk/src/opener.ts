@@ -1,4 +1,4 @@
-import { SUBMIT_OPTIONS, type Client, type SubmitOptions } from "./client.js";
+import { SUBMIT_OPTIONS, type Client } from "./client.js";
 import { RemintError } from "./errors.js";
 import type { CallOptions } from "./network/session.js";
 import { waitForDelay } from "./network/timing.js";
@@ -6,7 +6,8 @@ import { checkOptions } from "./options.js";
 import type { Signer } from "./protocol/key.js";
 import { findContents, queryOpening, queryRound, type Opening, type PackItem, type Round } from "./protocol/pack.js";
 import { convertUint64, type Uint64 } from "./protocol/wire.js";
-import { submitSharedStep, submitStep, type Sender } from "./steps.js";
+import type { Sender, SubmitOptions } from "./sender.js";
+import { submitSharedStep, submitStep } from "./steps.js";
 
 /** The time for which an Opener expects another one's reveal. */
 const REVEAL_STANDBY_MS = 1000;

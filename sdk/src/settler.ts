@@ -1,4 +1,4 @@
-import { SUBMIT_OPTIONS, type Client, type SubmitOptions } from "./client.js";
+import { SUBMIT_OPTIONS, type Client } from "./client.js";
 import { RemintError } from "./errors.js";
 import type { CallOptions } from "./network/session.js";
 import { waitForDelay } from "./network/timing.js";
@@ -9,6 +9,7 @@ import { DRAW_WINDOW_MS, makeSettlement, queryRaffle, type Raffle } from "./prot
 import type { OutcomeCode } from "./protocol/receipt.js";
 import { convertUint64, type Uint64 } from "./protocol/wire.js";
 import { SettlementPlan } from "./settlement-plan.js";
+import type { SubmitOptions } from "./sender.js";
 import { submitSharedStep } from "./steps.js";
 
 /** Bounds the time for which signing blocks the event loop to about half a second. */

@@ -1,17 +1,8 @@
 // The transactions of a Settler and an Opener.
-import type { Client, SubmitOptions } from "./client.js";
 import { RefusalError, RemintError } from "./errors.js";
-import type { Signer } from "./protocol/key.js";
 import type { Operation } from "./protocol/operation.js";
 import type { OutcomeCode, Receipt } from "./protocol/receipt.js";
-import type { Uint64 } from "./protocol/wire.js";
-
-export interface Sender<Account = Uint64> {
-  client: Client;
-  account: Account;
-  signer: Signer;
-  options: SubmitOptions;
-}
+import type { Sender } from "./sender.js";
 
 function checkReceipt({ op }: Operation, receipt: Receipt, expectedCodes: OutcomeCode[]): Receipt {
   if (receipt.status !== "ok" && !expectedCodes.includes(receipt.code))

@@ -1,17 +1,19 @@
 import { InvalidProofError, UnknownRecordError } from "./errors.js";
-import type { ItemRow as ItemRowMessage, ListItemHistoryResponse } from "./generated/remint/v1/storefront_pb.js";
+import type { Event, ItemRow as ItemRowMessage, ListItemHistoryResponse } from "./generated/remint/v1/storefront_pb.js";
 import { restoreSeals, type AnchoredResponse } from "./network/ancestry.js";
 import { followEvents, parseCursor, verifyEvent, type LedgerEvent } from "./network/events.js";
 import { BehindError, parseProgress, type Progress } from "./network/freshness.js";
 import type { Gateway } from "./network/gateway.js";
 import { HistoryCheck, makeAccountHistory, makeItemHistory, type History } from "./network/history.js";
-import { findInventoryEnd, parseInventoryCursor, verifyItemCount } from "./network/inventory.js";
+import { findInventoryEnd, locateInInventory, restrictToDrop, verifyItemCount } from "./network/inventory.js";
 import { makeAccountOrderList, makeOfferList, verifyOrderPage, type OrderRow } from "./network/orders.js";
 import { checkPage, MAX_PAGE_LIMIT, type PageOrder } from "./network/pages.js";
+import { checkSalePage } from "./network/sales.js";
+import { yieldIfBusy } from "./network/scheduler.js";
 import type { CallOptions, Session } from "./network/session.js";
-import { yieldIfBusy, type Deadline } from "./network/timing.js";
+import type { Deadline } from "./network/timing.js";
 import { CALL_OPTIONS, checkOptions } from "./options.js";
-import { queryItem, type Item } from "./protocol/item.js";
+import { queryItem, type ItemRow } from "./protocol/item.js";
 import type { Offer } from "./protocol/order.js";
 import { deferDecoding } from "./protocol/query.js";
 import { queryDrop } from "./protocol/terms.js";
@@ -46,16 +48,19 @@ export interface Page<Row> {
   readonly unknownCount: number;
 }
 
-/** An item whose owner and price are proven at height. */
-export interface ItemRow extends Item {
-  readonly drop: bigint;
-  readonly serial: bigint;
-  readonly height: bigint;
-}
-
 /** An offer whose state is proven at height. */
 export interface OfferRow extends Offer {
   readonly height: bigint;
+}
+
+export interface ItemOptions extends PageOptions {
+  /** Selects one drop. The state has no count of those items, so no page has isComplete or totalCount. */
+  drop?: Uint64 | undefined;
+  /**
+   * A sealed height. Gateways refuse it once the account has since lost items in over 1,024 chunks, or gained over 10,000
+   * in a row. They omit the items that it has lost before rules version 6. The default is the latest height.
+   */
+  height?: Uint64 | undefined;
 }
 
 export interface EarningsOptions {
@@ -130,13 +135,17 @@ export class Storefront {
    * isComplete, because only that one reveals an omission from an earlier one. Both are unset while a ledger that began
    * before rules version 6 has not counted its older items.
    */
-  async listItems(account: Uint64, options: PageOptions = {}): Promise<Page<ItemRow>> {
+  async listItems(account: Uint64, options: ItemOptions = {}): Promise<Page<ItemRow>> {
+    checkOptions(options, [...PAGE_OPTIONS, "drop", "height"]);
+    const { drop: dropOption, height: heightOption, ...pageOptions } = options;
+    const drop = dropOption === undefined ? undefined : convertUint64("drop", dropOption);
+    const fixedHeight = heightOption === undefined ? undefined : convertUint64("height", heightOption);
     const id = convertUint64("account", account);
-    const cursor = parseInventoryCursor(options.cursor ?? "");
+    const cursor = locateInInventory(options.cursor ?? "", drop, fixedHeight);
     const { position, height, rowCount } = cursor;
     const request = { account: id, withProofs: true, withCompleteness: true, ...(height !== undefined && { height }) };
     return this.requestPage(
-      options,
+      pageOptions,
       { hasFixedHeight: height !== undefined },
       async (gateway, { limit }, call, attempt) => {
         const response = await this.requestAnchored((ancestry) =>
@@ -145,6 +154,7 @@ export class Storefront {
         const totalCount = await verifyItemCount(this.session, id, cursor, response);
         const page = await this.verifyItems(attempt, response, true, (row) => row.owner === id);
         checkPage(ITEM_ORDER, position, page);
+        if (drop !== undefined) return { ...page, ...restrictToDrop(page, drop, response.height) };
         // An item with an unknown record shows no owner.
         if (totalCount === undefined || rowCount === undefined || page.unknownCount > 0) return page;
         return { ...page, ...findInventoryEnd(page.rows, response, rowCount, totalCount) };
@@ -268,6 +278,22 @@ export class Storefront {
     });
   }
 
+  /**
+   * Returns, newest first, the transactions that sold or resold an item of drop under rules version 6 or later. The sale
+   * of an atomic one is among its steps. A gateway can omit some. The cursor may also be the height at which to start.
+   */
+  async listSales(drop: Uint64, options: PageOptions = {}): Promise<Page<LedgerEvent>> {
+    const id = convertUint64("drop", drop);
+    if (options.cursor) parseCursor(options.cursor);
+    return this.requestPage(options, {}, async (gateway, page, call) => {
+      const { events, nextCursor, indexedHeight } = await this.requestAnchored((ancestry) =>
+        gateway.storefront.listSales({ drop: id, page, withReceipts: true, ancestry }, call),
+      );
+      const verified = await this.verifyEvents(events, page.limit, call.signal);
+      return { ...checkSalePage(id, page.cursor, verified, nextCursor === ""), indexedHeight };
+    });
+  }
+
   /** Returns the executed transaction with transactionId, or throws NotFoundError. */
   async getTransaction(transactionId: string, options: CallOptions = {}): Promise<LedgerEvent> {
     checkOptions(options, CALL_OPTIONS);
@@ -351,20 +377,25 @@ export class Storefront {
     return response;
   }
 
+  private async verifyEvents(messages: Event[], maxCount: number, signal: AbortSignal): Promise<LedgerEvent[]> {
+    if (messages.length > maxCount)
+      throw new InvalidProofError(`a page has ${messages.length} events, expected at most ${maxCount}`);
+    const events = [];
+    for (const message of messages) {
+      await yieldIfBusy();
+      signal.throwIfAborted();
+      events.push(verifyEvent(this.session.verifier, message));
+    }
+    return events;
+  }
+
   private async verifyHistory(
     history: History,
     { cursor, limit }: { cursor: string; limit: number },
     response: Omit<ListItemHistoryResponse, "$typeName">,
     signal: AbortSignal,
   ): Promise<VerifiedPage<LedgerEvent>> {
-    if (response.events.length > MAX_PAGE_EVENTS)
-      throw new InvalidProofError(`a page has ${response.events.length} events, expected at most ${MAX_PAGE_EVENTS}`);
-    const events = [];
-    for (const message of response.events) {
-      await yieldIfBusy();
-      signal.throwIfAborted();
-      events.push(verifyEvent(this.session.verifier, message));
-    }
+    const events = await this.verifyEvents(response.events, MAX_PAGE_EVENTS, signal);
     const page = await new HistoryCheck(this.session, history, cursor, response, events).verifyPage(limit);
     return { ...page, indexedHeight: response.indexedHeight };
   }

@@ -4,7 +4,8 @@ import { locateAmounts, openAmountsProof, openAtomicResult, type Amounts } from 
 import type { Genesis } from "./protocol/genesis.js";
 import { isDependent, type Query } from "./protocol/query.js";
 import { openReceipt, type Receipt } from "./protocol/receipt.js";
-import { readSeal, SealVerifier, type Seal, type VerifiedChain } from "./protocol/seal.js";
+import type { Seal } from "./protocol/seal-fields.js";
+import { readSeal, SealVerifier, type VerifiedChain } from "./protocol/seal.js";
 import type { DescribedTransaction } from "./protocol/transaction.js";
 import { openValueProof, readValueProof, type ValueProof } from "./protocol/value.js";
 import { Reader } from "./protocol/wire.js";
@@ -20,6 +21,12 @@ export interface Answer<T> {
   readonly seal: Seal;
   /** The encodings that Verifier.verifyAnswer accepts. */
   readonly proofs: Uint8Array[];
+}
+
+function openReceiptOf(transactionId: string, proof: Uint8Array): Receipt {
+  const receipt = openReceipt(new Uint8Array(proof));
+  if (receipt.transactionId === transactionId.toLowerCase()) return receipt;
+  throw new InvalidProofError(`the receipt is for transaction ${receipt.transactionId}, expected ${transactionId}`);
 }
 
 /** Verifies proofs against a genesis, without network access. Each method throws InvalidProofError or ForkError. */
@@ -62,12 +69,16 @@ export class Verifier {
 
   /** Returns the outcome that proof shows for the transaction with transactionId. */
   verifyReceipt(transactionId: string, proof: Uint8Array): Receipt {
-    const receipt = openReceipt(Uint8Array.from(proof));
-    if (receipt.transactionId !== transactionId.toLowerCase()) {
-      throw new InvalidProofError(`the receipt is for transaction ${receipt.transactionId}, expected ${transactionId}`);
-    }
+    const receipt = openReceiptOf(transactionId, proof);
     this.seals.verifySeal(receipt.seal);
     return receipt;
+  }
+
+  /** verifyReceipt for each of saved, and several times as fast if their seals differ. It throws unless all are valid. */
+  verifyReceipts(saved: readonly Pick<Receipt, "transactionId" | "proof">[]): Receipt[] {
+    const receipts = saved.map(({ transactionId, proof }) => openReceiptOf(transactionId, proof));
+    this.seals.verifySeals(receipts.map(({ seal }) => seal));
+    return receipts;
   }
 
   /** Returns the amounts that proof, the amountsProof of an event, shows for transaction with its verified receipt. */

@@ -4,12 +4,17 @@ import { after, test } from "node:test";
 import {
   ListItemHistoryResponseSchema,
   ListItemsResponseSchema,
+  ListSalesResponseSchema,
   ListTransactionsResponseSchema,
   type ListItemHistoryResponse,
+  type ListSalesResponse,
 } from "../src/generated/remint/v1/storefront_pb.js";
 import * as sdk from "../src/index.js";
 import { createAlteredClient } from "./altered-client.js";
-import { startDevnet, submitOperation } from "./devnet.js";
+import { launchBrowser } from "./browser.js";
+import { startDevnet, submitOperation, waitUntilIndexed } from "./devnet.js";
+import { ExplorerPage } from "./explorer-page.js";
+import { requireValue } from "./vectors.js";
 
 const [CREATOR, BUYER, OTHER, DROP, PURCHASE_COUNT] = [1, 2, 3, 7, 7];
 const devnet = await startDevnet();
@@ -20,7 +25,7 @@ const purchase = { op: "buy_drop", drop: DROP, maxPrice: 1 } as const;
 const { proof: signedReceipt } = await submitOperation(client, BUYER, purchase);
 await Promise.all(Array.from({ length: PURCHASE_COUNT - 1 }, () => submitOperation(client, BUYER, purchase)));
 await submitOperation(client, BUYER, { op: "list_item", drop: DROP, serial: 0, price: 10 });
-await submitOperation(client, OTHER, { op: "buy_item", drop: DROP, serial: 0, maxPrice: 10 });
+const resale = await submitOperation(client, OTHER, { op: "buy_item", drop: DROP, serial: 0, maxPrice: 10 });
 
 type List = (reader: sdk.Client, options: sdk.PageOptions) => Promise<sdk.Page<unknown>>;
 
@@ -114,4 +119,89 @@ test("an inventory has every item of one height, or ends with an error", async (
     (page) => (page.nextCursor = ""),
   );
   await assert.rejects(listItems(ending, { limit: 2 }), /the list has 2 items/);
+});
+
+const listSales: List = ({ storefront }, options) => storefront.listSales(DROP, options);
+
+test("the sales of a drop are newest first, and claim no completeness", async () => {
+  const { rows } = await client.storefront.listSales(DROP);
+  assert.deepEqual(
+    rows.map(({ sale }) => sale?.price),
+    [10n, ...Array<bigint>(PURCHASE_COUNT).fill(1n)],
+  );
+  for (const limit of [1, 3]) {
+    const pages = await collectPages(client, listSales, limit);
+    const cursors = pages.flatMap((page) => (page.rows as sdk.LedgerEvent[]).map(({ cursor }) => cursor));
+    assert.deepEqual(
+      cursors,
+      rows.map(({ cursor }) => cursor),
+    );
+    assert.ok(pages.every(({ isComplete }) => !isComplete));
+  }
+  assert.equal((await listSales(client, { cursor: String(resale.height - 1n) })).rows.length, PURCHASE_COUNT);
+  assert.deepEqual((await client.storefront.listSales(0)).rows, []);
+});
+
+test("an altered list of sales is an error", async (context) => {
+  const alterations: Record<string, (response: ListSalesResponse) => unknown> = {
+    "a repeated event": ({ events }) => events.splice(1, 1, ...events.slice(0, 1)),
+    "ascending order": ({ events }) => events.reverse(),
+    "an empty page": (response) => Object.assign(response, { events: [], nextCursor: "1" }),
+    "no amounts": ({ events }) => Object.assign(events[0] ?? {}, { amountsProof: new Uint8Array() }),
+  };
+  for (const [name, alter] of Object.entries(alterations)) {
+    const reader = createAlteredClient(context, devnet, "ListSales", ListSalesResponseSchema, alter);
+    await assert.rejects(listSales(reader, {}), sdk.UnavailableError, name);
+  }
+  let genuine: ListSalesResponse | undefined;
+  const replaying = createAlteredClient(context, devnet, "ListSales", ListSalesResponseSchema, (response) =>
+    Object.assign(response, (genuine ??= response)),
+  );
+  await listSales(replaying, {});
+  await assert.rejects(replaying.storefront.listSales(0), sdk.UnavailableError);
+});
+
+test("an inventory can select a drop and a past height", async () => {
+  const listIds = async (selection: sdk.ItemOptions) => {
+    const list: List = ({ storefront }, options) => storefront.listItems(BUYER, { ...options, ...selection });
+    const pages = await collectPages(client, list, 2);
+    const ids = pages.flatMap(({ rows }) => (rows as sdk.ItemRow[]).map(({ drop, serial }) => `${drop}/${serial}`));
+    return [ids.join(" "), pages.at(-1)?.isComplete];
+  };
+  const height = resale.height - 1n;
+  assert.deepEqual(await listIds({ height }), ["0/2 7/0 7/1 7/2 7/3 7/4 7/5 7/6", true]);
+  assert.deepEqual(await listIds({ height: 0 }), ["0/2", true]);
+  assert.deepEqual(await listIds({ height: resale.height, drop: DROP }), ["7/1 7/2 7/3 7/4 7/5 7/6", false]);
+  assert.deepEqual(await listIds({ drop: 0 }), ["0/2", false]);
+  assert.deepEqual(await listIds({ drop: 3 }), ["", false]);
+  await assert.rejects(listIds({ height: 1_000_000_000 }), sdk.NotFoundError);
+  await assert.rejects(listIds({ height, cursor: "7.1.1" }), /has height 1/);
+  await assert.rejects(listIds({ drop: 0, cursor: "7.1" }), /not within drop 0/);
+});
+
+test("the explorer shows sales, and an inventory by drop at a past height", async (context) => {
+  await waitUntilIndexed(client, resale.height);
+  const browser = await launchBrowser();
+  const explorer = await ExplorerPage.openTestTab(context, browser, requireValue(devnet.gateways[1]));
+  context.after(() => browser.close());
+  await explorer.openRoute(`drop/${DROP}`, "Sales at height");
+  const [newest] = await explorer.getRows("Sales", PURCHASE_COUNT + 1);
+  assert.deepEqual(newest?.slice(2, 6), ["Item 7/0", "10", `${BUYER}`, `${OTHER}`]);
+  await explorer.openRoute(`account/${OTHER}/at/${resale.height}`, `Items at height ${resale.height}`);
+  assert.equal((await explorer.getRows("Items")).length, 2);
+  await explorer.clickLink("Only this drop");
+  assert.deepEqual(await explorer.getRows(`Items of drop 0 at height ${resale.height}`), [
+    ["Item 0/3", "–", "All drops"],
+  ]);
+});
+
+test("a queued call signs the operation that it was given", async () => {
+  const [operation, key] = [
+    { op: "transfer" as const, to: 50, amount: 1 },
+    sdk.deriveDevelopmentKey(client.genesis, 51),
+  ];
+  const pending = client.submitOperation(51, key, operation);
+  operation.to = 52;
+  const { transaction } = await client.storefront.getTransaction((await pending).transactionId);
+  assert.deepEqual(transaction.operation, { op: "transfer", to: 50n, amount: 1n });
 });

@@ -1,6 +1,7 @@
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { createServer, type Server } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -11,7 +12,8 @@ import { Client, deriveDevelopmentKey, type ClientOptions, type Operation, type 
 import { requireValue } from "./vectors.js";
 
 export const runCommand = promisify(execFile);
-const BASE_PORT = process.env.REMINT_BASE_PORT ?? "12000";
+const FIRST_PORT = Number(process.env.REMINT_BASE_PORT ?? 12000);
+const [PORTS_PER_NETWORK, MAX_NETWORKS] = [100, 4];
 /** Long, because a test asserts outcomes and never speed. */
 export const TIMEOUT_MS = 120_000;
 
@@ -35,6 +37,20 @@ export interface Devnet {
 
 export const FORGING_GATEWAY = 0;
 
+/** Reserves a range of ports that no concurrent test file has, until lock, which listens on its last port, closes. */
+async function reservePorts(): Promise<{ basePort: number; lock: Server }> {
+  for (let index = 0; ; index++) {
+    const basePort = FIRST_PORT + index * PORTS_PER_NETWORK;
+    const lock = createServer().listen(basePort + PORTS_PER_NETWORK - 1, "127.0.0.1");
+    try {
+      await once(lock, "listening");
+      return { basePort, lock: lock.unref() };
+    } catch (error) {
+      if (index === MAX_NETWORKS - 1) throw error;
+    }
+  }
+}
+
 /** Starts a network of real processes with four gateways, from REMINT_BINARY or a new build with the byzantine tag. */
 export async function startDevnet(...flags: string[]): Promise<Devnet> {
   const directory = await mkdtemp(join(tmpdir(), "remint-sdk-"));
@@ -45,15 +61,17 @@ export async function startDevnet(...flags: string[]): Promise<Devnet> {
     });
   }
   const networkDirectory = join(directory, "network");
-  const commonFlags =
-    `--work 100 --accounts 1000 --gateways 4 --byzantine gateway:lie:1 --base-port ${BASE_PORT}`.split(" ");
+  const { basePort, lock } = await reservePorts();
+  const commonFlags = `--work 100 --accounts 1000 --gateways 4 --byzantine gateway:lie:1 --base-port ${basePort}`.split(
+    " ",
+  );
   const child = spawn(binary, ["devnet", "--dir", networkDirectory, ...commonFlags, ...flags], {
     stdio: ["ignore", "pipe", "inherit"],
   });
   const exit = once(child, "exit");
   let isReady = false;
   for await (const line of createInterface(child.stdout)) if ((isReady = line.startsWith("ready"))) break;
-  if (!isReady) throw new Error(`remint devnet exited before it was ready, with REMINT_BASE_PORT=${BASE_PORT}`);
+  if (!isReady) throw new Error(`remint devnet exited before it was ready, with --base-port ${basePort}`);
   child.stdout.resume();
   const genesis = await readFile(join(networkDirectory, "genesis.json"), "utf8");
   const { gateways, nodes } = JSON.parse(await readFile(join(networkDirectory, "cluster.json"), "utf8")) as Manifest;
@@ -78,6 +96,7 @@ export async function startDevnet(...flags: string[]): Promise<Devnet> {
     async stopNetwork() {
       child.kill("SIGTERM");
       await exit;
+      lock.close();
       await rm(directory, { recursive: true });
     },
   };

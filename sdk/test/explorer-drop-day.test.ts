@@ -157,7 +157,7 @@ test("more rows have the latest order, and Back returns to them and to the scrol
   const { page } = explorer;
   await explorer.openRoute(`drop/${drop}`, "Show more");
   await Promise.all([setPrice(0, 500), setPrice(22, 600)]);
-  await page.getByRole("button", { name: "Show more" }).click();
+  await explorer.locateCard("Listings").getByRole("button", { name: "Show more" }).click();
   const prices = [
     ...serials.filter((serial) => ![0, 22].includes(serial)).map((serial) => [serial, 100 + serial]),
     [0, 500],
@@ -166,7 +166,7 @@ test("more rows have the latest order, and Back returns to them and to the scrol
   const expected = prices.map(([serial, price]) => [`Item ${drop}/${String(serial)}`, String(price), String(owner)]);
   assert.deepEqual(await explorer.getRows("Listings", serials.length), expected);
 
-  const link = page.getByRole("link", { name: `Item ${drop}/24` });
+  const link = explorer.locateCard("Listings").getByRole("link", { name: `Item ${drop}/24` });
   await link.scrollIntoViewIfNeeded();
   const offset = await page.evaluate("scrollY");
   assert.ok(Number(offset) > 0);
@@ -185,7 +185,7 @@ test("more rows have the latest order, and Back returns to them and to the scrol
     () => page.reload(),
   ]) {
     await loadAgain();
-    await page.getByRole("button", { name: "Show more" }).waitFor();
+    await explorer.locateCard("Listings").getByRole("button", { name: "Show more" }).waitFor();
     assert.equal(await page.evaluate("scrollY"), offset);
   }
 });
@@ -444,7 +444,8 @@ test("a page at a past height says what it omits, and its links keep that height
   const explorer = await openExplorer(context);
   await explorer.openRoute(`item/1/0/at/${failure.height}`, "History at height");
   await explorer.clickLink(String(SELLER));
-  await explorer.waitForText("shows the items");
+  await explorer.waitForText("shows the orders");
+  await explorer.waitForText(`Items at height ${failure.height}`);
   await explorer.waitForText(`State at height ${failure.height}`);
 });
 

@@ -31,6 +31,22 @@ test("a verifier reports two seals of one height, and then verifies nothing", ()
   assert.throws(() => verifier.verifyReceipt(vector.id, receipt), sdk.ForkError);
 });
 
+test("verifyReceipts has the results of verifyReceipt, and names a forged seal", () => {
+  const saved = vectors.transactions.map(({ id, receipt }) => ({ transactionId: id, proof: hexToBytes(receipt) }));
+  const expected = saved.map(({ transactionId, proof }) =>
+    new sdk.Verifier(genesis).verifyReceipt(transactionId, proof),
+  );
+  assert.deepEqual(new sdk.Verifier(genesis).verifyReceipts(saved), expected);
+  const otherSignature = requireValue(expected.find(({ height }) => height !== seal.height)).seal.signature;
+  const forged = {
+    transactionId: vector.id,
+    proof: hexToBytes(vector.receipt.replace(seal.signature, otherSignature)),
+  };
+  const message = new RegExp(`seal at height ${seal.height} is not signed`);
+  assert.throws(() => new sdk.Verifier(genesis).verifyReceipts([forged, ...saved]), message);
+  assert.throws(() => new sdk.Verifier(genesis).verifyReceipts([...saved, forged]), message);
+});
+
 test("a forged seal of a verified height is no fork", () => {
   const verifier = new sdk.Verifier(genesis);
   verifier.verifyReceipt(vector.id, receipt);

@@ -1,5 +1,8 @@
 import { readFileSync } from "node:fs";
-import { parseGenesis } from "../src/index.js";
+import { parseGenesis, waitForWebAssembly } from "../src/index.js";
+
+// Synchronous tests then use the cryptography of network calls.
+await waitForWebAssembly();
 
 /** The content of testdata/vectors.json, which the Go package internal/testing/vectors generates. */
 interface Vectors {

@@ -1,10 +1,12 @@
-import { NO_DAILY_LIMIT, type AccountKeys, type LimitedKey } from "../../src/index.js";
+import { NO_DAILY_LIMIT, type AccountKeys, type ItemRow, type LimitedKey } from "../../src/index.js";
 import {
+  createStateLink,
   renderBadge,
   renderCard,
   renderIdLink,
   renderItemLink,
   renderKey,
+  renderOmission,
   renderPage,
   renderSource,
   renderTable,
@@ -74,7 +76,36 @@ function renderPayouts(snapshot: Snapshot, account: bigint): HTMLElement {
   });
 }
 
-async function renderAccount(snapshot: Snapshot, id: bigint): Promise<HTMLElement> {
+/** Returns the items of account, or only those of drop. */
+function renderInventory(snapshot: Snapshot, account: bigint, drop: bigint | undefined): HTMLElement {
+  const { client, linkHeight: height } = snapshot;
+  const makeRoute = (selected?: bigint) => `account/${account}${selected === undefined ? "" : `/drop/${selected}`}`;
+  const list = {
+    title: drop === undefined ? "Items" : `Items of drop ${drop}`,
+    headings: ["Item", "Listed for", "Show"],
+    emptyText: "No items.",
+    renderRow: (row: ItemRow) => [
+      renderItemLink(row.drop, row.serial, height),
+      row.price === null ? "–" : formatInteger(row.price),
+      drop === undefined
+        ? createStateLink(makeRoute(row.drop), "Only this drop", height)
+        : createStateLink(makeRoute(), "All drops", height),
+    ],
+  };
+  if (height === undefined) return renderItems(snapshot, makeRoute(drop), list);
+  return renderList(snapshot, {
+    ...list,
+    source: "rows",
+    height,
+    limit: 20,
+    loadPage: async (options) => {
+      const page = await client.storefront.listItems(account, { ...options, drop, height });
+      return { ...page, isComplete: page.isComplete && options.cursor === "" };
+    },
+  });
+}
+
+async function renderAccount(snapshot: Snapshot, id: bigint, drop: bigint | undefined): Promise<HTMLElement> {
   const { client, readOptions } = snapshot;
   const [answer, { value: keys }, { value: heldAmount }] = await Promise.all([
     client.getAccount(id, readOptions),
@@ -94,23 +125,21 @@ async function renderAccount(snapshot: Snapshot, id: bigint): Promise<HTMLElemen
   page.append(
     renderAccountHistory(snapshot, id),
     renderPayouts(snapshot, id),
-    renderOrders(snapshot, id),
-    renderItems(snapshot, `account/${id}`, {
-      title: "Items",
-      headings: ["Item", "Listed for"],
-      emptyText: "No items.",
-      renderRow: ({ drop, serial, price }) => [
-        renderItemLink(drop, serial),
-        price === null ? "–" : formatInteger(price),
-      ],
-    }),
+    snapshot.linkHeight === undefined ? renderOrders(snapshot, id) : renderOmission(`account/${id}`, "the orders"),
+    renderInventory(snapshot, id, drop),
   );
   return page;
 }
 
-export function renderAccountPage(context: PageContext, id: string, height?: string): Promise<HTMLElement> {
+export function renderAccountPage(
+  context: PageContext,
+  id: string,
+  dropText?: string,
+  height?: string,
+): Promise<HTMLElement> {
+  const drop = dropText === undefined ? undefined : BigInt(dropText);
   return renderSnapshot(context, height, {
-    loadItems: (options) => context.client.storefront.listItems(BigInt(id), options),
-    render: (snapshot) => renderAccount(snapshot, BigInt(id)),
+    loadItems: (options) => context.client.storefront.listItems(BigInt(id), { ...options, drop }),
+    render: (snapshot) => renderAccount(snapshot, BigInt(id), drop),
   });
 }

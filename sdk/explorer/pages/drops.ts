@@ -4,6 +4,7 @@ import { renderBadge, renderBar, renderIdLink, renderItemLink, renderPage } from
 import type { PageContext } from "../context.js";
 import { createElement } from "../dom.js";
 import { formatDropName, formatInteger, formatName, formatTime } from "../format.js";
+import { renderSales } from "../history.js";
 import { renderItems } from "../items.js";
 import { renderList } from "../list.js";
 import { renderOffers } from "../orders.js";
@@ -105,6 +106,7 @@ async function renderDrop(snapshot: Snapshot, id: bigint): Promise<HTMLElement> 
       ],
     }),
     renderOffers(snapshot, id),
+    renderSales(snapshot, id),
   );
   return page;
 }

@@ -8,8 +8,8 @@ import { readSeal } from "../protocol/seal.js";
 import { ACTIVATION_TABLE } from "../protocol/state.js";
 import { openValueProof } from "../protocol/value.js";
 import { FORMAT_VERSION, Reader } from "../protocol/wire.js";
+import { yieldIfBusy } from "./scheduler.js";
 import type { Session } from "./session.js";
-import { yieldIfBusy } from "./timing.js";
 
 /** Precedes a height in place of a seal. */
 const REFERENCE_MARKER = 0;

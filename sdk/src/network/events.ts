@@ -11,8 +11,9 @@ import { restoreSeals } from "./ancestry.js";
 import type { Freshness } from "./freshness.js";
 import { ARCHIVE_TIMEOUT_FACTOR, isMissingHistory, type Gateway } from "./gateway.js";
 import { RejectionLog } from "./rejections.js";
+import { yieldIfBusy } from "./scheduler.js";
 import type { Session } from "./session.js";
-import { computeRetryDelay, waitForDelay, yieldIfBusy } from "./timing.js";
+import { computeRetryDelay, waitForDelay } from "./timing.js";
 import { waitForTurn } from "./turns.js";
 
 /** An executed transaction. Every field is proven, except reportedFee and a sale whose isProven is false. */
@@ -113,7 +114,8 @@ function addAmounts(verifier: Verifier, event: LedgerEvent, message: EventMessag
   }
   if (!record) return event;
   try {
-    return { ...event, ...verifier.verifyAmounts(transaction, receipt, amountsProof), amountsProof };
+    // A spread that adds members is several times slower in V8.
+    return Object.assign({}, event, verifier.verifyAmounts(transaction, receipt, amountsProof), { amountsProof });
   } catch (error) {
     if (!(error instanceof UnknownRecordError)) throw error;
     return event;

@@ -1,6 +1,6 @@
 import { Code, ConnectError } from "@connectrpc/connect";
 import { describeError, InvalidProofError, StaleAnswerError } from "../errors.js";
-import type { Seal } from "../protocol/seal.js";
+import type { Seal } from "../protocol/seal-fields.js";
 import { LedgerClock, readInstant } from "./clock.js";
 
 /** The time after a challenge during which its result stands. */

@@ -82,7 +82,7 @@ const getChunkStart = (location: bigint) => location & ~INDEX_MASK;
 const locateEvent = ({ cursor }: LedgerEvent) => parseCursor(cursor);
 
 /** Returns the cursor of the highest location before location. */
-function formatPrevious(location: bigint): string {
+export function formatPrevious(location: bigint): string {
   const [height, chunkIndex, index] = [getHeight(location), (location >> 20n) & INDEX_MASK, location & INDEX_MASK];
   if (index > 0n) return `${height}.${chunkIndex}.${index - 1n}`;
   return chunkIndex > 0n ? `${height}.${chunkIndex - 1n}.${MAX_INDEX}` : `${height - 1n}`;

@@ -12,8 +12,8 @@ import { parsePosition } from "./pages.js";
 import type { Session } from "./session.js";
 
 /**
- * The text "DROP.SERIAL.HEIGHT.COUNT", where COUNT rows precede the item at HEIGHT. With only "DROP.SERIAL", the rest of
- * the list is a claim.
+ * The text "DROP.SERIAL.HEIGHT.COUNT", where COUNT rows precede the item at HEIGHT. Without COUNT, the rest of the
+ * list is a claim, and without HEIGHT it is of the latest height.
  */
 export interface InventoryCursor {
   /** The cursor for the gateway. */
@@ -22,12 +22,33 @@ export interface InventoryCursor {
   rowCount?: bigint | undefined;
 }
 
-export function parseInventoryCursor(text: string): InventoryCursor {
+function parseInventoryCursor(text: string): InventoryCursor {
   if (text === "") return { position: "", rowCount: 0n };
   const numbers = parsePosition(text) ?? [];
-  if (numbers.length !== 2 && numbers.length !== 4)
-    throw new RangeError(`cursor="${text.slice(0, 90)}", expected a nextCursor of listItems`);
+  if (numbers.length < 2) throw new RangeError(`cursor="${text.slice(0, 90)}", expected a nextCursor of listItems`);
   return { position: numbers.slice(0, 2).join("."), height: numbers[2], rowCount: numbers[3] };
+}
+
+/** Returns the position of text in the list of drop at height, or throws RangeError if text belongs to another list. */
+export function locateInInventory(text: string, drop?: bigint, height?: bigint): InventoryCursor {
+  const cursor = parseInventoryCursor(text);
+  if (height !== undefined && height !== (cursor.height ??= height))
+    throw new RangeError(`cursor="${text}" has height ${cursor.height}, expected ${height}`);
+  if (drop === undefined) return cursor;
+  const position = cursor.position || `${drop}.0`;
+  if (!position.startsWith(`${drop}.`)) throw new RangeError(`cursor="${text}" is not within drop ${drop}`);
+  return { position, height: cursor.height };
+}
+
+/** Ends page, which has height and starts within drop, after the last item of drop. */
+export function restrictToDrop<Row extends { drop: bigint }>(
+  page: { rows: Row[]; nextCursor: string },
+  drop: bigint,
+  height: bigint,
+): { rows: Row[]; nextCursor: string } {
+  const [nextDrop, serial] = parsePosition(page.nextCursor) ?? [];
+  const nextCursor = nextDrop === drop && serial !== undefined ? [drop, serial, height].join(".") : "";
+  return { rows: page.rows.filter((row) => row.drop === drop), nextCursor };
 }
 
 /** Returns the number of items of account at the height of response, or undefined if the ledger lacks it. */

@@ -1,10 +1,9 @@
 // The lists of offers and of an account's orders.
 import { InvalidProofError, UnknownRecordError } from "../errors.js";
 import type { OrderPage, OrderRow as OrderRowMessage } from "../generated/remint/v1/storefront_pb.js";
-import { queryItem } from "../protocol/item.js";
+import { queryItem, type ItemRow } from "../protocol/item.js";
 import { queryAuction, queryOffer, type Auction, type Offer } from "../protocol/order.js";
 import { deferDecoding, type Query } from "../protocol/query.js";
-import type { ItemRow } from "../storefront.js";
 import { checkPage, MAX_PAGE_LIMIT, type PageOrder } from "./pages.js";
 import type { Session } from "./session.js";
 

@@ -1,10 +1,19 @@
+import type { Client } from "@connectrpc/connect";
+import type { LedgerService } from "../generated/remint/v1/ledger_pb.js";
 import type { Verifier } from "../verifier.js";
-import type { Gateway } from "./gateway.js";
 import { StallDetector, TICK_INTERVAL_MS, type StallLimits } from "./stalls.js";
 import { runWithDeadline } from "./timing.js";
 
 /** A gateway is suspect after silenceTimeoutMs or hedgeDelayMs, divided by this. */
 const SUSPICION_DIVISOR = 10;
+
+/** What a Prober needs of a Gateway. */
+interface ProbedGateway {
+  readonly ledger: Client<typeof LedgerService>;
+  isAvoided(): boolean;
+  reconnect(): void;
+  abandonQueues(error: Error): void;
+}
 
 /** The open Submit streams of one gateway. */
 interface Watch {
@@ -24,13 +33,13 @@ export interface WatchedStream {
 /** Asks gateways for their seals in the background, to tell a failed gateway from a stalled ledger. */
 export class Prober {
   private readonly limits: StallLimits;
-  private readonly watches = new Map<Gateway, Watch>();
+  private readonly watches = new Map<ProbedGateway, Watch>();
   private nextProbeTimeMs = 0;
   private probeCount = 0;
 
   constructor(
     private readonly verifier: Verifier,
-    private readonly listGateways: () => readonly Gateway[],
+    private readonly listGateways: () => readonly ProbedGateway[],
     private readonly silenceTimeoutMs: number,
     private readonly hedgeDelayMs: number,
   ) {
@@ -41,7 +50,7 @@ export class Prober {
     };
   }
 
-  watchStream(gateway: Gateway): WatchedStream {
+  watchStream(gateway: ProbedGateway): WatchedStream {
     const watch = this.watches.get(gateway) ?? this.startWatch(gateway);
     watch.streamCount++;
     watch.detector.recordRequest();
@@ -57,7 +66,7 @@ export class Prober {
   }
 
   /** Looks for a higher seal for one stream of stalled. A sole URL is asked itself, since it may balance several. */
-  probeElsewhere(stalled: Gateway): void {
+  probeElsewhere(stalled: ProbedGateway): void {
     if (performance.now() < this.nextProbeTimeMs) return;
     this.nextProbeTimeMs = performance.now() + this.hedgeDelayMs / 4;
     const others = this.listGateways().filter((gateway) => gateway !== stalled);
@@ -65,7 +74,7 @@ export class Prober {
     this.probeGateway(others[this.probeCount++ % others.length] ?? stalled, (seal) => this.verifier.verifySeal(seal));
   }
 
-  private startWatch(gateway: Gateway): Watch {
+  private startWatch(gateway: ProbedGateway): Watch {
     const timer = setInterval(() => {
       this.checkGateway(gateway, watch);
     }, TICK_INTERVAL_MS);
@@ -79,12 +88,12 @@ export class Prober {
     return watch;
   }
 
-  private stopWatch(gateway: Gateway, watch: Watch): void {
+  private stopWatch(gateway: ProbedGateway, watch: Watch): void {
     clearInterval(watch.timer);
     if (this.watches.get(gateway) === watch) this.watches.delete(gateway);
   }
 
-  private checkGateway(gateway: Gateway, watch: Watch): void {
+  private checkGateway(gateway: ProbedGateway, watch: Watch): void {
     const { detector } = watch;
     const others = this.listGateways().filter((other) => other !== gateway && !other.isAvoided());
     // Without an alternative, the transactions have nowhere to go.
@@ -107,7 +116,10 @@ export class Prober {
   }
 
   /** Calls handleReady with the unverified status of gateway, unless that is unready or fails. */
-  private probeGateway(gateway: Gateway, handleReady: (seal: Uint8Array, claimedHeight: bigint) => unknown): void {
+  private probeGateway(
+    gateway: ProbedGateway,
+    handleReady: (seal: Uint8Array, claimedHeight: bigint) => unknown,
+  ): void {
     runWithDeadline(this.silenceTimeoutMs, undefined, async ({ signal }) => {
       const status = await gateway.ledger.getStatus({}, { signal });
       if (status.ready) handleReady(status.seal, status.sealedHeight);

@@ -3,7 +3,8 @@ import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { describeError, InvalidProofError, StaleAnswerError, TimeoutError } from "../errors.js";
 import type { Genesis } from "../protocol/genesis.js";
 import { deferDecoding, isDependent, type Query } from "../protocol/query.js";
-import type { Seal } from "../protocol/seal.js";
+import type { Seal } from "../protocol/seal-fields.js";
+import { waitForWebAssembly } from "../protocol/webassembly.js";
 import { Verifier, type Answer } from "../verifier.js";
 import { TIME_TOLERANCE_MS } from "./clock.js";
 import { BehindError, Freshness } from "./freshness.js";
@@ -11,6 +12,7 @@ import { ARCHIVE_TIMEOUT_FACTOR, Gateway, isMissingHistory, isRejection } from "
 import { HedgePolicy } from "./hedging.js";
 import { Prober } from "./probes.js";
 import { makeRejectionError, MAX_FAILED_ROUNDS, selectRejections, type RejectionLog } from "./rejections.js";
+import { yieldIfBusy, yieldToRunningCalls } from "./scheduler.js";
 import {
   checkDuration,
   computeRetryDelay,
@@ -31,7 +33,7 @@ export interface NetworkOptions {
    * credentials of its URL.
    */
   gateways: readonly string[];
-  /** The default of CallOptions.timeoutMs. The default is 30 s. */
+  /** The default of CallOptions.timeoutMs, which starts once a call leaves the queue of a burst. The default is 30 s. */
   timeoutMs?: number;
   /** The greatest age, by Client.getTime, of the block behind a latest-height answer. The default is 30 s. */
   maxStalenessMs?: number;
@@ -129,8 +131,14 @@ export class Session {
     forkSignal.throwIfAborted();
     try {
       const timeoutMs = checkDuration("timeoutMs", options.timeoutMs ?? this.timeoutMs);
-      const result = await runWithDeadline(timeoutMs, options.signal, (deadline) => {
+      await waitForWebAssembly();
+      // The default timeout is for the network, so it excludes the wait behind a burst of other calls.
+      const hasDefaultTimeout = options.timeoutMs === undefined;
+      if (hasDefaultTimeout) await yieldToRunningCalls();
+      const result = await runWithDeadline(timeoutMs, options.signal, async (deadline) => {
         deadline.addParent(forkSignal);
+        if (!hasDefaultTimeout) await yieldToRunningCalls();
+        deadline.signal.throwIfAborted();
         return task(deadline);
       });
       forkSignal.throwIfAborted();
@@ -212,6 +220,7 @@ export class Session {
     const minHeight = this.verifier.sealedHeight;
     const verified = await this.requestWithFailover(deadline, async (gateway, signal) => {
       const response = await gateway.reads.addEntry({ query, height, minHeight }, signal);
+      await yieldIfBusy();
       const answer = this.verifier.verifyAnswer(deferDecoding(query), response.height, response.proofs);
       if (height === undefined) await this.freshness.checkLatest(answer, minHeight);
       return answer;

@@ -8,6 +8,7 @@ import { listParties, listSteps, type Transaction } from "../protocol/transactio
 import type { Gateway } from "./gateway.js";
 import { RefusalProver } from "./refusal.js";
 import { isRejectionError, RejectionLog } from "./rejections.js";
+import { yieldIfBusy } from "./scheduler.js";
 import type { Session } from "./session.js";
 import { computeRetryDelay, MAX_RETRY_DELAY_MS, waitForDelay, waitForFirst, type Deadline } from "./timing.js";
 
@@ -111,6 +112,7 @@ export class Submission {
       const minHeight = this.session.verifier.sealedHeight;
       const input = { bytes: this.transaction.bytes, startTimeMs: this.startTimeMs, isInDoubt: this.isInDoubt };
       const { update, progress } = await gateway.submissions.addEntry(input, this.deadline.signal, input.isInDoubt);
+      await yieldIfBusy();
       if (update.case === "refusal" && progress && !TEMPORARY_CODES.includes(update.value.code))
         this.session.freshness.checkHeight(progress.height, minHeight);
       if (update.case === "refusal")

@@ -62,25 +62,6 @@ export async function waitForDelay(delayMs: number, signal: AbortSignal): Promis
   await waitForFirst([], delayMs, signal);
 }
 
-/** The longest run of verifications before other tasks get a turn. One pairing takes longer, and cannot be divided. */
-const MAX_BUSY_MS = 10;
-/** The time of the first yieldIfBusy since the event loop last ran a timer, and the promise of that timer. */
-let busyPeriod: { startTimeMs: number; end: Promise<void> } | undefined;
-
-/** Lets timers and I/O run if the callers of this function have together kept the event loop for MAX_BUSY_MS. */
-export async function yieldIfBusy(): Promise<void> {
-  while (busyPeriod && performance.now() - busyPeriod.startTimeMs > MAX_BUSY_MS) await busyPeriod.end;
-  busyPeriod ??= {
-    startTimeMs: performance.now(),
-    end: new Promise((resolve) => {
-      setTimeout(() => {
-        busyPeriod = undefined;
-        resolve();
-      });
-    }),
-  };
-}
-
 /** An abort signal that follows its parent signals and a restartable timer. */
 export class Deadline {
   /** The latest reason for a retry, which the TimeoutError reports. */

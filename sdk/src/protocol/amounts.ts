@@ -1,4 +1,5 @@
 // The records that prove what a successful transaction paid.
+import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { InvalidProofError } from "../errors.js";
 import { MAX_STEPS } from "./atomic.js";
@@ -7,7 +8,7 @@ import { getDefinition } from "./operation.js";
 import { decodeDrop, decodeRecord, DROP_TABLE, FIELDS, GLOBAL_TABLE, makeKey } from "./query.js";
 import { decodeEntry, makeEntryKey } from "./raffle.js";
 import type { Receipt } from "./receipt.js";
-import type { Seal } from "./seal.js";
+import type { Seal } from "./seal-fields.js";
 import { decodeTerms, makeTermsKey, MAX_ROYALTY_PAYEES } from "./terms.js";
 import type { DescribedTransaction } from "./transaction.js";
 import { readValueProof } from "./value.js";
@@ -178,7 +179,7 @@ export function locateAmounts(
 ): AmountRecord | undefined {
   const { amounts, escrow } = getDefinition(operation.op);
   if (status !== "ok" || !amounts) return undefined;
-  const record = AMOUNT_RECORDS[amounts]({ ...operation, sender: account, allocated } as EventFields);
+  const record = AMOUNT_RECORDS[amounts](Object.assign({}, operation, { sender: account, allocated }) as EventFields);
   if (!record || "decodeAmounts" in record) return record;
   const decodeAmounts = (value: Uint8Array): Amounts | null => {
     const sale = record.decodeSale(value);
@@ -202,14 +203,26 @@ export function openAtomicResult(receipt: Receipt, proof: Uint8Array): { allocat
   return { allocations: result.allocations, seal };
 }
 
+/** The latest result of openTermsProof. All first sales of a drop have the same proof. */
+let recentTerms: { proof: Uint8Array; key: Uint8Array; value: Uint8Array; seal: Seal } | undefined;
+
+function openTermsProof(proof: Uint8Array, key: Uint8Array): { value: Uint8Array; seal: Seal } {
+  if (!recentTerms || !equalBytes(recentTerms.key, key) || !equalBytes(recentTerms.proof, proof)) {
+    const copy = new Uint8Array(proof); // The caller may reuse its buffer.
+    const { seal, leaf } = readValueProof(copy, key);
+    recentTerms = { proof: copy, key, value: leaf.value, seal };
+  }
+  return recentTerms;
+}
+
 /** Returns the value that proof shows for the record of the transaction with receipt. The caller verifies the seal. */
 export function openAmountsProof(
   record: Pick<AmountRecord, "key" | "isWritten">,
   receipt: Receipt,
   proof: Uint8Array,
 ): { value: Uint8Array; seal: Seal } {
-  const { seal, leaf, write } = readValueProof(proof, record.key);
-  if (!record.isWritten) return { value: leaf.value, seal };
+  if (!record.isWritten) return openTermsProof(proof, record.key);
+  const { seal, write } = readValueProof(proof, record.key);
   if (write?.chunkIndex !== receipt.chunkIndex || seal.height !== receipt.height) {
     throw new InvalidProofError(
       `the amounts are not a write of chunk ${receipt.chunkIndex} at height ${receipt.height}`,

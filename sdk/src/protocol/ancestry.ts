@@ -91,7 +91,7 @@ function readAnchor(reader: Reader) {
   const block = reader.readNumber(1) ? reader.captureBytes(() => readAccumulator(reader))[1] : new Uint8Array();
   const siblings = reader.readList(MAX_SIBLINGS, () => reader.readHash());
   const results = headers.map((header, index): Result => {
-    return { ...header, path: ((leafBits[index >> 3] ?? 0) >> (index & 7)) & 1 ? [] : undefined };
+    return Object.assign(header, { path: ((leafBits[index >> 3] ?? 0) >> (index & 7)) & 1 ? [] : undefined });
   });
   return { sealed, seal, results, block, siblings };
 }

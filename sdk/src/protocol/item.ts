@@ -130,3 +130,10 @@ export function queryItem(drop: Uint64, serial: Uint64): DependentQuery<Item | n
     applyTime,
   };
 }
+
+/** An item whose owner and price are proven at height. */
+export interface ItemRow extends Item {
+  readonly drop: bigint;
+  readonly serial: bigint;
+  readonly height: bigint;
+}

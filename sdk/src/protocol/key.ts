@@ -1,12 +1,11 @@
-import { ed25519 } from "@noble/curves/ed25519.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, hexToBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { deriveKeyPair, SEED_BYTES, signEd25519 } from "./ed25519.js";
 import type { Genesis } from "./genesis.js";
 import { convertUint64, decodeHex, encodeBigEndian, type Reader, type Uint64 } from "./wire.js";
 
 export const PUBLIC_KEY_BYTES = 32;
 export const SIGNATURE_BYTES = 64;
-const SEED_BYTES = 32;
 
 /** A key that may sign asynchronously, so its secret can stay in a device or a service. */
 export interface Signer {
@@ -23,7 +22,7 @@ export function bindSignal(signer: Signer, signal: AbortSignal): Signer {
 }
 
 export function isPasskey(publicKey: unknown): boolean {
-  return typeof publicKey === "string" && /^0[23][0-9a-f]{64}$/i.test(publicKey);
+  return typeof publicKey === "string" && publicKey.length === 66 && /^0[23][0-9a-f]{64}$/i.test(publicKey);
 }
 
 /** Encodes a passkey as it is, and an Ed25519 key after the byte 0. Throws a RangeError that includes name. */
@@ -61,21 +60,21 @@ export async function createWebCryptoSigner({
 export class PrivateKey implements Signer {
   /** The public key in hexadecimal. */
   readonly publicKey: string;
-  readonly #seed: Uint8Array;
+  readonly #keyPair: Uint8Array;
 
   /** seed is the 32-byte seed of RFC 8032 in hexadecimal. The default is random. */
   constructor(seed = bytesToHex(randomBytes(SEED_BYTES))) {
-    this.#seed = decodeHex("seed", seed, SEED_BYTES);
-    this.publicKey = bytesToHex(ed25519.getPublicKey(this.#seed));
+    this.#keyPair = deriveKeyPair(decodeHex("seed", seed, SEED_BYTES));
+    this.publicKey = bytesToHex(this.#keyPair.subarray(SEED_BYTES));
   }
 
   /** Returns the secret to store, which the constructor accepts. */
   exportSeed(): string {
-    return bytesToHex(this.#seed);
+    return bytesToHex(this.#keyPair.subarray(0, SEED_BYTES));
   }
 
   signMessage(message: Uint8Array): Uint8Array {
-    return ed25519.sign(message, this.#seed);
+    return signEd25519(message, this.#keyPair);
   }
 }
 

@@ -1,11 +1,11 @@
 // Paths in a tree with the shape of RFC 6962, whose root also commits to the leaf count.
 import { equalBytes } from "@noble/curves/utils.js";
 import { InvalidProofError } from "../errors.js";
-import { hashNode } from "./hash.js";
+import { hashNode, hashPair } from "./hash.js";
 import { encodeBigEndian, type Reader } from "./wire.js";
 
 const LEAF_TAG = 0;
-const INNER_TAG = 1;
+const INNER_PREFIX = Uint8Array.of(1);
 const ROOT_TAG = 2;
 /** Exceeds the length of every list in a result, and keeps indexes within 32-bit arithmetic. */
 const MAX_LEAF_COUNT = 2 ** 30;
@@ -15,7 +15,7 @@ export function hashRoot(leafCount: number, top: Uint8Array): Uint8Array {
 }
 
 export function hashInner(left: Uint8Array, right: Uint8Array): Uint8Array {
-  return hashNode(INNER_TAG, left, right);
+  return hashPair(INNER_PREFIX, left, right);
 }
 
 /** Reads a path, checks that it leads from the leaf with data to root, and returns the leaf's index. */

@@ -1,5 +1,6 @@
 // Values that the ledger may accept for good, but that are almost certainly not what the caller meant.
-import { ed25519 } from "@noble/curves/ed25519.js";
+import { hexToBytes } from "@noble/hashes/utils.js";
+import { hasPrimeOrSmallOrder } from "./ed25519.js";
 import { getField } from "./field.js";
 import { getDefinition, type Operation } from "./operation.js";
 import { convertUint64, type Uint64 } from "./wire.js";
@@ -58,18 +59,9 @@ function checkText(name: string, text: string): void {
   if (/\p{Cs}/u.test(text)) throw new RangeError(`${name} has an unpaired surrogate, expected whole characters`);
 }
 
-function hasPrimeOrSmallOrder(publicKey: string): boolean {
-  try {
-    const point = ed25519.Point.fromHex(publicKey, true);
-    return point.isSmallOrder() || point.isTorsionFree();
-  } catch {
-    return false;
-  }
-}
-
 /** Leaves keys of small order and passkeys to the ledger, and malformed text to encodeOperation. */
 function checkNewKey(name: string, publicKey: string): void {
-  if (!/^[0-9a-f]{64}$/i.test(publicKey) || hasPrimeOrSmallOrder(publicKey)) return;
+  if (!/^[0-9a-f]{64}$/i.test(publicKey) || hasPrimeOrSmallOrder(hexToBytes(publicKey))) return;
   // The message omits the key, which may be a secret.
   throw new RangeError(`${name} belongs to no private key: it is mistyped, or is not a public key`);
 }

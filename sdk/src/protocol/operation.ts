@@ -92,14 +92,17 @@ export function encodeOperation(operation: Operation): Uint8Array {
 }
 
 const LAYOUTS = Object.entries(DEFINITIONS).flatMap(([op, definition]) =>
-  definition.layouts.map((layout) => ({ op, definition, layout })),
+  definition.layouts.map((layout) => {
+    const boundNames = definition.layouts.flatMap(listNames).filter((name) => getField(name).isBound);
+    return { op, definition, layout, boundNames };
+  }),
 );
 
-function readValues(reader: Reader, definition: Definition, layout: Layout): Values {
+function readValues(reader: Reader, { definition, layout, boundNames }: (typeof LAYOUTS)[number]): Values {
   const values: Values = {};
   reader.readFixed(layout.prefix.length);
   for (const name of layout.fields) values[name] = readField(reader, name);
-  for (const name of definition.layouts.flatMap(listNames)) if (getField(name).isBound) values[name] ??= ANY_PRICE;
+  for (const name of boundNames) values[name] ??= ANY_PRICE;
   if (!layout.options) return values;
   const mask = reader.readVarint();
   for (const name of layout.options.filter((_, bit) => (mask >> BigInt(bit)) & 1n))
@@ -114,11 +117,21 @@ export function decodeOperation(payload: Uint8Array): Operation<bigint> | Unknow
   const found = LAYOUTS.find(({ layout }) => layout.prefix.every((byte, index) => payload[index] === byte));
   try {
     return Reader.decodeAll("operation", payload, (reader) => {
-      const { op, definition, layout } = found ?? reader.rejectInput("unknown prefix");
-      return { op, ...readValues(reader, definition, layout) } as Operation<bigint>;
+      const entry = found ?? reader.rejectInput("unknown prefix");
+      return { op: entry.op, ...readValues(reader, entry) } as Operation<bigint>;
     });
   } catch (error) {
     if (!(error instanceof InvalidProofError)) throw error;
     return { op: "unknown", payload: bytesToHex(payload) };
   }
+}
+
+/** Returns a deep copy. Unlike structuredClone, it accepts the proxies of a user interface's state. */
+export function copyOperation(operation: Operation): Operation {
+  const copyValue = (value: unknown): unknown => {
+    if (Array.isArray(value)) return value.map(copyValue);
+    if (typeof value !== "object" || value === null) return value;
+    return Object.fromEntries(Object.entries(value).map(([name, member]) => [name, copyValue(member)]));
+  };
+  return copyValue(operation) as Operation;
 }

@@ -6,7 +6,6 @@ import type { QuerySchema } from "../generated/remint/v1/ledger_pb.js";
 import { PUBLIC_KEY_BYTES } from "./key.js";
 import { readText } from "./field.js";
 import { KEY_BYTES } from "./state.js";
-import type { Terms } from "./terms.js";
 import { convertUint64, encodeBigEndian, Reader, type Uint64 } from "./wire.js";
 
 export const GLOBAL_TABLE = 0;
@@ -18,6 +17,22 @@ export interface Account {
   readonly balance: bigint;
   /** The primary key, if the account has one. queryKeys selects all keys. */
   readonly publicKey: string;
+}
+
+/** What a drop can state from rules version 6 on. A purchase accepts them with acceptTerms. None ever changes. */
+export interface Terms {
+  /** The accounts that divide each royalty. Without them, the creator gets it. */
+  readonly royaltyPayees?: readonly { readonly account: bigint; readonly bps: bigint }[];
+  /** Forbids a gift, unless the creator or the authority sends or sponsors it. */
+  readonly saleOnly?: true;
+  /** The least royalty of a resale, and so its least price. */
+  readonly minRoyalty?: bigint;
+  /** The account that may freeze and move every item. */
+  readonly authority?: bigint;
+  /** What the allow list pays from presaleStartTimeMs until the drop's start time. */
+  readonly presalePrice?: bigint;
+  readonly presaleStartTimeMs?: bigint;
+  readonly set?: bigint;
 }
 
 export interface Drop extends Terms {

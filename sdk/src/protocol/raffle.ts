@@ -4,7 +4,7 @@ import { bytesToHex, createView, hexToBytes } from "@noble/hashes/utils.js";
 import { hashInDomain, makeStatement } from "./hash.js";
 import type { Operation } from "./operation.js";
 import { decodeCounter, decodeDrop, decodeRecord, DROP_TABLE, FIELDS, makeKey, type Query } from "./query.js";
-import type { Seal } from "./seal.js";
+import type { Seal } from "./seal-fields.js";
 import { convertUint64, encodeBigEndian, type Uint64 } from "./wire.js";
 
 const RAFFLE_FIELDS = { entryCount: 3, entry: 4, settledCount: 5, closeHeight: 6 };

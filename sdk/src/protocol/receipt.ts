@@ -1,7 +1,8 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { OUTCOME_CODES } from "./definitions.generated.js";
 import { verifyPath } from "./merkle.js";
-import { readSeal, verifyChunk, type Seal } from "./seal.js";
+import type { Seal } from "./seal-fields.js";
+import { readSeal, verifyChunk } from "./seal.js";
 import { Reader } from "./wire.js";
 
 /** The other codes, apart from 0, skip a transaction. */

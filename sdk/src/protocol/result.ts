@@ -24,5 +24,5 @@ export function readResultHeader(reader: Reader): ResultHeader {
     reader.readBytes(MAX_BITMAP_BYTES); // The demoted verifiers.
     return { height, parentId, blockId, timeMs, stateRoot: reader.readHash(), chunksRoot: reader.readHash() };
   });
-  return { ...fields, id: hashInDomain("resultHeader", bytes), bytes };
+  return Object.assign(fields, { id: hashInDomain("resultHeader", bytes), bytes });
 }

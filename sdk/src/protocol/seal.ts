@@ -6,27 +6,15 @@ import type { Genesis } from "./genesis.js";
 import { hashInDomain, makeStatement } from "./hash.js";
 import { hashRoot, verifyPath } from "./merkle.js";
 import { readResultHeader } from "./result.js";
+import type { Seal } from "./seal-fields.js";
 import { ThresholdKey } from "./threshold-key.js";
+import { MAX_BLS_BATCH, type SignedStatement } from "./webassembly.js";
 import { encodeBigEndian, encodeVarint, FORMAT_VERSION, HASH_BYTES, Reader } from "./wire.js";
 
 const MAX_ANCHOR_BYTES = 1 << 20;
 const EPOCH = 0n;
 const MAX_CACHED_SEALS = 4096;
-
-/** The consensus nodes' threshold signature on the result of a height. Hashes are hexadecimal. */
-export interface Seal {
-  readonly height: bigint;
-  /** The time of the block, in Unix milliseconds. */
-  readonly timeMs: bigint;
-  readonly resultId: string;
-  readonly blockId: string;
-  readonly stateRoot: string;
-  readonly chunksRoot: string;
-  /** Empty in a row of a list or stream whose encoding has a later seal, and the path from that one to this result. */
-  readonly signature: string;
-  /** The hexadecimal form of the bytes that Verifier.verifySeal accepts. */
-  readonly encoding: string;
-}
+const MAX_RECENT_SEALS = 8;
 
 /** Reads a signed seal, or an anchored one, which has an anchor in place of its signature. */
 function readSealParts(reader: Reader) {
@@ -36,12 +24,23 @@ function readSealParts(reader: Reader) {
     : { header, signature: reader.readFixed(SIGNATURE_BYTES), anchor: new Uint8Array() };
 }
 
-/** The bytes of each result of readSeal. Their hexadecimal form is slow for an anchored seal, and rarely needed. */
-const sealBytes = new WeakMap<Seal, Uint8Array>();
-const getBytes = (seal: Seal) => sealBytes.get(seal) ?? hexToBytes(seal.encoding);
+/** The encoding and the roots of a seal. Conversions from and to their hexadecimal form are slow. */
+type BinarySeal = Record<"bytes" | "stateRoot" | "chunksRoot", Uint8Array>;
 
-/** Reads a seal without verifying it. */
+const binarySeals = new WeakMap<Seal, BinarySeal>();
+
+export function getBinarySeal(seal: Seal): BinarySeal {
+  return binarySeals.get(seal) ?? getBinarySeal(Reader.decodeAll("seal", hexToBytes(seal.encoding), readSeal));
+}
+
+const getBytes = (seal: Seal) => getBinarySeal(seal).bytes;
+
+/** The latest results of readSeal, newest first. Consecutive proofs mostly repeat a seal, and none is a prefix of another. */
+let recentSeals: { seal: Seal; bytes: Uint8Array }[] = [];
+
+/** Reads a seal without verifying it. The result is immutable, and may be that of an earlier call. */
 export function readSeal(reader: Reader): Seal {
+  for (const { seal, bytes } of recentSeals) if (reader.skipBytes(bytes)) return seal;
   const [{ header, signature }, encoding] = reader.captureBytes(() => readSealParts(reader));
   const bytes = new Uint8Array(encoding); // The caller may reuse its buffer.
   const seal = {
@@ -56,8 +55,13 @@ export function readSeal(reader: Reader): Seal {
       return bytesToHex(bytes);
     },
   };
-  sealBytes.set(seal, bytes);
-  return seal;
+  binarySeals.set(seal, {
+    bytes,
+    stateRoot: new Uint8Array(header.stateRoot),
+    chunksRoot: new Uint8Array(header.chunksRoot),
+  });
+  recentSeals = [{ seal, bytes }, ...recentSeals.slice(0, MAX_RECENT_SEALS - 1)];
+  return Object.freeze(seal);
 }
 
 /** A verified anchor. */
@@ -74,7 +78,7 @@ export function verifyChunk(
 ): { index: number; outcomesRoot: Uint8Array; writesRoot: Uint8Array } {
   const chunk = reader.readFixed(7 * HASH_BYTES);
   const getField = (index: number) => chunk.subarray(index * HASH_BYTES, (index + 1) * HASH_BYTES);
-  const index = verifyPath(reader, "chunk", chunk, hexToBytes(seal.chunksRoot));
+  const index = verifyPath(reader, "chunk", chunk, getBinarySeal(seal).chunksRoot);
   return { index, outcomesRoot: getField(3), writesRoot: getField(4) };
 }
 
@@ -109,6 +113,8 @@ export class SealVerifier {
   private readonly genesisEntry: string;
   /** The seals of the most recently verified heights, least recent first. */
   private readonly verifiedSeals = new Map<bigint, Seal>();
+  /** The objects that verifySeal has accepted, which need no comparison of bytes. */
+  private readonly acceptedSeals = new WeakSet<Seal>();
   private readonly forkController = new AbortController();
   /** Aborts with the first ForkError. */
   readonly forkSignal = this.forkController.signal;
@@ -124,23 +130,48 @@ export class SealVerifier {
   /** Throws InvalidProofError unless seal is genuine, and ForkError once two genuine seals have had the same height. */
   verifySeal(seal: Seal): void {
     this.forkSignal.throwIfAborted();
-    if (seal.resultId + seal.signature === this.genesisEntry) return;
+    if (seal.height === 0n && seal.resultId + seal.signature === this.genesisEntry) return;
     const first = this.verifiedSeals.get(seal.height);
     // The encoding includes the signature, so a forged seal never matches a genuine one.
-    if (first && equalBytes(getBytes(first), getBytes(seal))) {
-      this.retainSeal(first);
-      return;
-    }
-    if (seal.signature === "") {
+    if (this.acceptedSeals.has(seal) || (first && equalBytes(getBytes(first), getBytes(seal)))) {
+      this.recordSeal(seal);
+    } else if (seal.signature === "") {
       this.verifyAnchoredSeal(seal);
-      return;
+    } else {
+      this.verifySignedSeal(seal);
     }
-    if (!this.hasValidSignature(hexToBytes(seal.signature), "seal", hexToBytes(seal.resultId))) {
+    this.acceptedSeals.add(seal);
+  }
+
+  /** verifySeal for each of seals, with one pairing for up to MAX_BLS_BATCH new signatures. */
+  verifySeals(seals: Seal[]): void {
+    const isNew = (seal: Seal) => seal.signature !== "" && !this.verifiedSeals.has(seal.height);
+    const newSeals = [...new Map(seals.filter(isNew).map((seal) => [seal.height, seal])).values()];
+    for (let offset = 0; offset < newSeals.length; offset += MAX_BLS_BATCH) {
+      const batch = newSeals.slice(offset, offset + MAX_BLS_BATCH);
+      // After a failure, verifySeal finds the forged one.
+      if (!this.key.verifySignatures(batch.map((seal) => this.makeSignedStatement(seal)))) break;
+      for (const seal of batch) this.recordSignedSeal(seal);
+    }
+    for (const seal of seals) this.verifySeal(seal);
+  }
+
+  private makeSignedStatement({ signature, resultId }: Seal): SignedStatement {
+    return { signature: hexToBytes(signature), statement: this.makeStatement("seal", hexToBytes(resultId)) };
+  }
+
+  private verifySignedSeal(seal: Seal): void {
+    if (!this.key.verifySignatures([this.makeSignedStatement(seal)])) {
       throw new InvalidProofError(
         `the seal at height ${seal.height} is not signed by the seal_key of genesis ${this.genesis.hash}`,
       );
     }
+    this.recordSignedSeal(seal);
+  }
+
+  private recordSignedSeal(seal: Seal): void {
     this.recordSeal(seal);
+    this.acceptedSeals.add(seal);
     if (seal.height > this.maxHeight) this.maxHeight = seal.height;
     this.onSeal?.(seal);
   }
@@ -190,7 +221,7 @@ export class SealVerifier {
       reader.readVersion();
       const [root, timeMs, signature] = [reader.readHash(), reader.readVarint(), reader.readFixed(SIGNATURE_BYTES)];
       verifyPath(reader, "challenge", challenge, root);
-      if (this.hasValidSignature(signature, "time", root, encodeBigEndian(timeMs))) return timeMs;
+      if (this.key.verifySignature(signature, this.makeStatement("time", root, encodeBigEndian(timeMs)))) return timeMs;
       throw new InvalidProofError(`the time ${timeMs} is not signed by the seal_key of genesis ${this.genesis.hash}`);
     });
   }
@@ -203,8 +234,7 @@ export class SealVerifier {
     this.verifiedSeals.delete(leastRecentHeight);
   }
 
-  private hasValidSignature(signature: Uint8Array, domain: "seal" | "time", ...subject: Uint8Array[]): boolean {
-    const statement = makeStatement(domain, hexToBytes(this.genesis.hash), encodeBigEndian(EPOCH), ...subject);
-    return this.key.verifySignature(signature, statement);
+  private makeStatement(domain: "seal" | "time", ...subject: Uint8Array[]): Uint8Array {
+    return makeStatement(domain, hexToBytes(this.genesis.hash), encodeBigEndian(EPOCH), ...subject);
   }
 }

@@ -1,8 +1,8 @@
 // Proofs of presence and absence in the crit-bit state trie. internal/ledger/state/doc.go specifies the format.
 import { equalBytes } from "@noble/curves/utils.js";
-import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
 import { InvalidProofError } from "../errors.js";
-import { hashNode } from "./hash.js";
+import { hashNode, hashPair } from "./hash.js";
 import { encodeBigEndian, Reader } from "./wire.js";
 
 export const KEY_BYTES = 18;
@@ -13,6 +13,7 @@ const LAST_DELETABLE_TABLE = 191;
 const KEY_BITS = 8 * KEY_BYTES;
 const LEAF_TAG = 0x10;
 const BRANCH_TAG = 0x11;
+const BRANCH_PREFIXES = Array.from({ length: KEY_BITS }, (_, bit) => Uint8Array.of(BRANCH_TAG, bit));
 
 /** The state of one key. An absent key has an empty value and height 0. */
 export interface Leaf {
@@ -29,70 +30,71 @@ export function isDeletable(key: Uint8Array): boolean {
 
 export const ABSENT_LEAF: Leaf = { value: new Uint8Array(), height: 0n };
 
-/** A subtree. If it has neither branch nor entry, the proof reveals only its hash. */
-interface TrieNode {
-  hash: Uint8Array;
-  branch?: { bit: number; left: TrieNode; right: TrieNode };
-  entry?: { key: bigint; leaf: Leaf };
+const testBit = (bytes: Uint8Array, bit: number) => ((bytes[bit >> 3] ?? 0) & (0x80 >> (bit & 7))) !== 0;
+
+function toggleBit(bytes: Uint8Array, bit: number): void {
+  bytes[bit >> 3] = (bytes[bit >> 3] ?? 0) ^ (0x80 >> (bit & 7));
 }
 
-/** The ancestors of a node: masks of their key bits, and of those at which the path turns right. */
-interface Ancestry {
-  firstBit: number;
-  branchBits: bigint;
-  rightBits: bigint;
-}
+/** Hashes the revealed part of a trie, and finds the leaf at which the search for key ends. */
+class TrieReader {
+  /** Stays undefined if the proof hides that leaf. */
+  leaf: Leaf | undefined;
+  /** The masks of the key bits of the current node's ancestors, and of those at which its path turns right. */
+  private readonly branchBits = new Uint8Array(KEY_BYTES);
+  private readonly rightBits = new Uint8Array(KEY_BYTES);
 
-function getBitMask(bit: number): bigint {
-  return 1n << BigInt(KEY_BITS - 1 - bit);
-}
+  constructor(
+    private readonly reader: Reader,
+    private readonly key: Uint8Array,
+  ) {}
 
-function readLeaf(reader: Reader, valueLength: number, ancestry: Ancestry): TrieNode {
-  if (valueLength === 0) reader.rejectInput("empty value");
-  const mask = reader.readNumber(2 ** KEY_BYTES - 1);
-  let key = ancestry.rightBits;
-  for (let index = 0; index < KEY_BYTES; index++) {
-    if (((mask >> index) & 1) === 0) continue;
-    const residual = BigInt(reader.readByte()) * getBitMask(8 * index + 7);
-    if (residual === 0n || (residual & ancestry.branchBits) !== 0n) {
-      reader.rejectInput(`the residual of key byte ${index} is zero or contains a branch bit`);
-    }
-    key |= residual;
+  /** Returns the hash of a subtree. It recurses at most KEY_BITS deep, because the bits on a path strictly ascend. */
+  readNode(firstBit: number, isOnKeyPath: boolean): Uint8Array {
+    const { reader, branchBits, rightBits } = this;
+    const header = reader.readNumber(4 * MAX_VALUE_BYTES);
+    if (header === 0 && firstBit === 0) return reader.readHash();
+    if ((header & 3) === 0) return this.readLeaf(header >> 2, isOnKeyPath);
+    const bit = firstBit + (header >> 2);
+    const prefix = BRANCH_PREFIXES[bit] ?? reader.rejectInput(`branch bit ${bit}, expected less than ${KEY_BITS}`);
+    const isKeyRight = testBit(this.key, bit);
+    toggleBit(branchBits, bit);
+    const left = header & 1 ? this.readNode(bit + 1, isOnKeyPath && !isKeyRight) : reader.readHash();
+    toggleBit(rightBits, bit);
+    const right = header & 2 ? this.readNode(bit + 1, isOnKeyPath && isKeyRight) : reader.readHash();
+    toggleBit(rightBits, bit);
+    toggleBit(branchBits, bit);
+    return hashPair(prefix, left, right);
   }
-  const leaf = { height: reader.readVarint(), value: reader.readFixed(valueLength) };
-  const keyBytes = hexToBytes(key.toString(16).padStart(2 * KEY_BYTES, "0"));
-  return { hash: hashNode(LEAF_TAG, keyBytes, encodeBigEndian(leaf.height), leaf.value), entry: { key, leaf } };
-}
 
-/** Recurses at most KEY_BITS deep, because the bits on a path are strictly ascending. */
-function readNode(reader: Reader, ancestry: Ancestry): TrieNode {
-  const header = reader.readNumber(4 * MAX_VALUE_BYTES);
-  if (header === 0 && ancestry.firstBit === 0) return { hash: reader.readHash() };
-  if ((header & 3) === 0) return readLeaf(reader, header >> 2, ancestry);
-  const bit = ancestry.firstBit + (header >> 2);
-  if (bit >= KEY_BITS) reader.rejectInput(`branch bit ${bit}, expected less than ${KEY_BITS}`);
-  const mask = getBitMask(bit);
-  const readChild = (isRevealed: boolean, rightBits: bigint): TrieNode =>
-    isRevealed
-      ? readNode(reader, { firstBit: bit + 1, branchBits: ancestry.branchBits | mask, rightBits })
-      : { hash: reader.readHash() };
-  const left = readChild((header & 1) !== 0, ancestry.rightBits);
-  const right = readChild((header & 2) !== 0, ancestry.rightBits | mask);
-  return { hash: hashNode(BRANCH_TAG, Uint8Array.of(bit), left.hash, right.hash), branch: { bit, left, right } };
+  private readLeaf(valueLength: number, isOnKeyPath: boolean): Uint8Array {
+    const { reader } = this;
+    if (valueLength === 0) reader.rejectInput("empty value");
+    const mask = reader.readNumber(2 ** KEY_BYTES - 1);
+    const key = this.rightBits.slice();
+    for (let index = 0; index < KEY_BYTES; index++) {
+      if (((mask >> index) & 1) === 0) continue;
+      const residual = reader.readByte();
+      if (residual === 0 || (residual & (this.branchBits[index] ?? 0)) !== 0)
+        reader.rejectInput(`the residual of key byte ${index} is zero or contains a branch bit`);
+      key[index] = (key[index] ?? 0) | residual;
+    }
+    const leaf = { height: reader.readVarint(), value: reader.readFixed(valueLength) };
+    if (isOnKeyPath) this.leaf = equalBytes(key, this.key) ? leaf : ABSENT_LEAF;
+    return hashNode(LEAF_TAG, key, encodeBigEndian(leaf.height), leaf.value);
+  }
 }
 
 /** Returns the leaf of key in the trie with root, or throws InvalidProofError. */
 export function verifyStateProof(root: Uint8Array, proof: Uint8Array, key: Uint8Array): Leaf {
-  let node = Reader.decodeAll("state proof", proof, (reader) => {
+  const { hash, leaf } = Reader.decodeAll("state proof", proof, (reader) => {
     reader.readVersion();
-    return readNode(reader, { firstBit: 0, branchBits: 0n, rightBits: 0n });
+    const trie = new TrieReader(reader, key);
+    return { hash: trie.readNode(0, true), leaf: trie.leaf };
   });
-  if (!equalBytes(node.hash, root)) {
-    throw new InvalidProofError(`the state proof has root ${bytesToHex(node.hash)}, expected ${bytesToHex(root)}`);
-  }
+  if (!equalBytes(hash, root))
+    throw new InvalidProofError(`the state proof has root ${bytesToHex(hash)}, expected ${bytesToHex(root)}`);
   if (root.every((byte) => byte === 0)) return ABSENT_LEAF;
-  const keyBits = BigInt(`0x${bytesToHex(key)}`);
-  while (node.branch) node = keyBits & getBitMask(node.branch.bit) ? node.branch.right : node.branch.left;
-  if (!node.entry) throw new InvalidProofError(`the state proof does not cover key ${bytesToHex(key)}`);
-  return node.entry.key === keyBits ? node.entry.leaf : ABSENT_LEAF;
+  if (!leaf) throw new InvalidProofError(`the state proof does not cover key ${bytesToHex(key)}`);
+  return leaf;
 }

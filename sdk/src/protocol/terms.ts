@@ -9,6 +9,7 @@ import {
   type DependentQuery,
   type Drop,
   type Query,
+  type Terms,
 } from "./query.js";
 import { convertUint64, type Uint64 } from "./wire.js";
 
@@ -17,22 +18,6 @@ const ALLOWED_BUYER_FIELD = 65;
 const SET_FIELD = 66;
 const MAX_SET_DROPS = 100;
 export const MAX_ROYALTY_PAYEES = 8;
-
-/** What a drop can state from rules version 6 on. A purchase accepts them with acceptTerms. None ever changes. */
-export interface Terms {
-  /** The accounts that divide each royalty. Without them, the creator gets it. */
-  readonly royaltyPayees?: readonly { readonly account: bigint; readonly bps: bigint }[];
-  /** Forbids a gift, unless the creator or the authority sends or sponsors it. */
-  readonly saleOnly?: true;
-  /** The least royalty of a resale, and so its least price. */
-  readonly minRoyalty?: bigint;
-  /** The account that may freeze and move every item. */
-  readonly authority?: bigint;
-  /** What the allow list pays from presaleStartTimeMs until the drop's start time. */
-  readonly presalePrice?: bigint;
-  readonly presaleStartTimeMs?: bigint;
-  readonly set?: bigint;
-}
 
 /** A group of one creator's drops, in the order of their creation. */
 export interface DropSet {

@@ -1,4 +1,5 @@
 import { bls12_381 } from "@noble/curves/bls12-381.js";
+import { compiled, type SignedStatement } from "./webassembly.js";
 
 const CIPHERSUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const { G2, fields, shortSignatures, utils } = bls12_381;
@@ -12,14 +13,21 @@ export class ThresholdKey {
   private readonly point: typeof G2.Point.BASE;
   private negatedLines: Lines | undefined;
 
-  constructor(hex: string) {
+  constructor(private readonly hex: string) {
     this.point = G2.Point.fromHex(hex);
     this.point.assertValidity();
     if (this.point.is0()) throw new TypeError("invalid genesis file: seal_key is the point at infinity");
   }
 
+  /** Reports whether verifySignature accepts each element of batch, which has 1 to MAX_BLS_BATCH. */
+  verifySignatures(batch: SignedStatement[]): boolean {
+    if (compiled.bls) return compiled.bls.verifySignatures(this.hex, batch);
+    return batch.every(({ signature, statement }) => this.verifySignature(signature, statement));
+  }
+
   /** Reports whether e(signature, generator) = e(hash(statement), key). */
   verifySignature(signature: Uint8Array, statement: Uint8Array): boolean {
+    if (compiled.bls) return compiled.bls.verifySignatures(this.hex, [{ signature, statement }]);
     let signaturePoint;
     try {
       signaturePoint = shortSignatures.Signature.fromBytes(signature);

@@ -1,4 +1,3 @@
-import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { InvalidProofError } from "../errors.js";
 import { readAssertion, verifyAssertion } from "./assertion.js";
@@ -10,6 +9,7 @@ import {
   type Party,
   type Step,
 } from "./atomic.js";
+import { verifyEd25519 } from "./ed25519.js";
 import { CHAIN_ID_BYTES, type Genesis } from "./genesis.js";
 import { hashInDomain, makeStatement } from "./hash.js";
 import {
@@ -126,9 +126,11 @@ export interface KeySignature {
   signature: Uint8Array;
 }
 
-function readSignature(reader: Reader, publicKey: string, statement: Uint8Array): KeySignature {
+function readSignature(reader: Reader, publicKey: string, signedBytes: Uint8Array): KeySignature {
   const [, signature] = reader.captureBytes(() =>
-    isPasskey(publicKey) ? readAssertion(reader, statement) : reader.readFixed(SIGNATURE_BYTES),
+    isPasskey(publicKey)
+      ? readAssertion(reader, makeStatement("transaction", signedBytes))
+      : reader.readFixed(SIGNATURE_BYTES),
   );
   return { publicKey, signature };
 }
@@ -157,9 +159,9 @@ export function decodeEnvelope(bytes: Uint8Array): Envelope {
     if (format === EXTENDED_FORMAT && !sponsor && !isPasskey(fields.publicKey))
       reader.rejectInput("version 3 without a sponsor or a passkey");
     const signedBytes = reader.getConsumedBytes();
-    const statement = makeStatement("transaction", signedBytes);
-    const publicKeys = listParties(fields).flatMap((party) => party.publicKeys);
-    const signatures = publicKeys.map((publicKey) => readSignature(reader, publicKey, statement));
+    const signatures = [];
+    for (const { publicKeys } of listParties(fields))
+      for (const publicKey of publicKeys) signatures.push(readSignature(reader, publicKey, signedBytes));
     return { transaction: sponsor ? { ...fields, sponsor } : fields, terms, signedBytes, signatures };
   });
 }
@@ -189,7 +191,7 @@ export function decodeTransaction(bytes: Uint8Array): Transaction {
 
 /** Checks the signature of message, for Ed25519 by the rules of ZIP 215. */
 export function verifySignature({ publicKey, signature }: KeySignature, message: Uint8Array): boolean {
-  if (!isPasskey(publicKey)) return ed25519.verify(signature, message, hexToBytes(publicKey), { zip215: true });
+  if (!isPasskey(publicKey)) return verifyEd25519(signature, message, hexToBytes(publicKey));
   const assertion = Reader.decodeAll("assertion", signature, (reader) => readAssertion(reader, message));
   return verifyAssertion(hexToBytes(publicKey), assertion);
 }

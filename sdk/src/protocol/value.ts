@@ -1,8 +1,9 @@
 import { equalBytes } from "@noble/curves/utils.js";
-import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
 import { InvalidProofError } from "../errors.js";
 import { verifyPath } from "./merkle.js";
-import { readSeal, verifyChunk, type Seal } from "./seal.js";
+import type { Seal } from "./seal-fields.js";
+import { getBinarySeal, readSeal, verifyChunk } from "./seal.js";
 import { ABSENT_LEAF, isDeletable, KEY_BYTES, MAX_VALUE_BYTES, verifyStateProof, type Leaf } from "./state.js";
 import { Reader } from "./wire.js";
 
@@ -37,7 +38,10 @@ export function readValueProof(proof: Uint8Array, key: Uint8Array): ValueProof {
     reader.readVersion();
     const seal = readSeal(reader);
     if (reader.readNumber(1) === 1) return verifyWrite(reader, seal, key);
-    return { seal, leaf: verifyStateProof(hexToBytes(seal.stateRoot), reader.readBytes(MAX_STATE_PROOF_BYTES), key) };
+    return {
+      seal,
+      leaf: verifyStateProof(getBinarySeal(seal).stateRoot, reader.readBytes(MAX_STATE_PROOF_BYTES), key),
+    };
   });
 }
 

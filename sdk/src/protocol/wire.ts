@@ -42,10 +42,19 @@ export function encodeList<T>(elements: readonly T[], encode: (element: T) => Ui
   return concatBytes(encodeVarint(elements.length), ...elements.map(encode));
 }
 
+/** A DataView of a new array would cost an allocation outside the heap. */
+const bigEndianBytes = new Uint8Array(8);
+const bigEndianView = new DataView(bigEndianBytes.buffer);
+
 export function encodeBigEndian(value: bigint): Uint8Array {
-  const bytes = new Uint8Array(8);
-  new DataView(bytes.buffer).setBigUint64(0, value);
-  return bytes;
+  bigEndianView.setBigUint64(0, value);
+  return bigEndianBytes.slice();
+}
+
+/** Reports whether data has expected from offset on. Its time depends on the bytes, so they must be public. */
+export function hasBytesAt(data: Uint8Array, offset: number, expected: Uint8Array): boolean {
+  for (let index = 0; index < expected.length; index++) if (data[offset + index] !== expected[index]) return false;
+  return true;
 }
 
 /** Decodes untrusted bytes. Every method throws InvalidProofError on a malformed encoding. */
@@ -94,6 +103,13 @@ export class Reader {
     return isPresent;
   }
 
+  /** Consumes the next bytes if they are expected, and reports whether they were. */
+  skipBytes(expected: Uint8Array): boolean {
+    const isPresent = hasBytesAt(this.data, this.offset, expected);
+    if (isPresent) this.offset += expected.length;
+    return isPresent;
+  }
+
   readFixed(byteCount: number): Uint8Array {
     if (byteCount > this.data.length - this.offset) this.rejectInput(`expected ${byteCount} more bytes`);
     return this.data.subarray(this.offset, (this.offset += byteCount));
@@ -113,6 +129,7 @@ export class Reader {
   }
 
   readVarint(): bigint {
+    if ((this.data[this.offset] ?? 0x80) < 0x80) return BigInt(this.readByte());
     for (let value = 0n, shift = 0n; shift < 64n; shift += 7n) {
       const byte = this.readByte();
       value |= BigInt(byte & 0x7f) << shift;
@@ -124,7 +141,8 @@ export class Reader {
   }
 
   readNumber(limit: number): number {
-    const value = this.readVarint();
+    const firstByte = this.data[this.offset] ?? 0x80;
+    const value = firstByte < 0x80 ? this.readByte() : this.readVarint();
     return value <= limit ? Number(value) : this.rejectInput(`integer ${value} exceeds ${limit}`);
   }
 

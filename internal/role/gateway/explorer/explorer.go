@@ -16,7 +16,7 @@ const pathPrefix = "/explorer/"
 
 // contentSecurityPolicy allows only the embedded files and the gateway's own API. Trusted Types
 // without any policy make the browser reject every conversion of a string to markup.
-const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+const contentSecurityPolicy = "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
 
 //go:embed assets

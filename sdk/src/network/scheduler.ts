@@ -1,0 +1,66 @@
+// Divides the signing and verification of all clients into time slices, between which timers and I/O run.
+
+/** The length of a time slice. One step, such as a pairing, cannot be divided and may extend it. */
+const TIME_SLICE_MS = 10;
+
+/** A FIFO queue. Array.shift takes linear time for a large array. */
+class WaitQueue {
+  private incoming: (() => void)[] = [];
+  private outgoing: (() => void)[] = [];
+
+  addWaiter(): Promise<void> {
+    return new Promise((resolve) => this.incoming.push(resolve));
+  }
+
+  /** Reports whether there was a waiter. */
+  resumeFirst(): boolean {
+    if (this.outgoing.length === 0) [this.outgoing, this.incoming] = [this.incoming.reverse(), this.outgoing];
+    const resume = this.outgoing.pop();
+    resume?.();
+    return resume !== undefined;
+  }
+}
+
+const [runningCalls, newCalls] = [new WaitQueue(), new WaitQueue()];
+/** The start of the current time slice, and the promise of the timer that follows it. */
+let timeSlice: { startTimeMs: number; end: Promise<void> } | undefined;
+let isDispatching = false;
+
+function startTimeSlice(): NonNullable<typeof timeSlice> {
+  // One new call starts in each time slice, so that a busy stream cannot starve it.
+  newCalls.resumeFirst();
+  const end = new Promise<void>((resolve) => {
+    setTimeout(() => {
+      timeSlice = undefined;
+      resolve();
+    });
+  });
+  return { startTimeMs: performance.now(), end };
+}
+
+/** Resumes one waiter for each microtask, so that the clock includes the work of the earlier ones. */
+async function dispatchWaiters(): Promise<void> {
+  isDispatching = true;
+  do {
+    await Promise.resolve();
+    if (timeSlice && performance.now() - timeSlice.startTimeMs > TIME_SLICE_MS) await timeSlice.end;
+    timeSlice ??= startTimeSlice();
+  } while (runningCalls.resumeFirst() || newCalls.resumeFirst());
+  isDispatching = false;
+}
+
+function waitInQueue(queue: WaitQueue): Promise<void> {
+  const turn = queue.addWaiter();
+  if (!isDispatching) void dispatchWaiters();
+  return turn;
+}
+
+/** Precedes a step of a running call. It lets timers and I/O run first if the time slice is used up. */
+export function yieldIfBusy(): Promise<void> {
+  return waitInQueue(runningCalls);
+}
+
+/** Precedes a call. A burst thus starts only as fast as the running calls leave processor time. */
+export function yieldToRunningCalls(): Promise<void> {
+  return waitInQueue(newCalls);
+}
