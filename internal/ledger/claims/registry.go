@@ -65,9 +65,11 @@ func (r *registry) handleRequest(gateway peer.ID, request *protocol.ClaimRequest
 	party := node.GetParty(r.env, gateway)
 	allowedCount, previousCount := (maxGenerationClaims-len(r.current)-r.addedCounts[party])/2, len(r.current)
 	for _, claim := range request.Claims {
-		earliest, found := r.current[claim.Key]
+		generation := r.current
+		earliest, found := generation[claim.Key]
 		if !found {
-			earliest, found = r.previous[claim.Key]
+			generation = r.previous
+			earliest, found = generation[claim.Key]
 		}
 		if found && earliest.gateway != gateway {
 			if earliest.claim.TimeNs <= claim.TimeNs {
@@ -75,6 +77,8 @@ func (r *registry) handleRequest(gateway peer.ID, request *protocol.ClaimRequest
 				continue
 			}
 			r.addNotice(earliest.gateway, claim)
+			// The replacement needs no memory. Without it, each repetition beyond allowedCount would cause a notice.
+			generation[claim.Key] = registeredClaim{claim: claim, gateway: gateway}
 		}
 		if len(r.current)-previousCount < allowedCount {
 			r.current[claim.Key] = registeredClaim{claim: claim, gateway: gateway}

@@ -53,16 +53,32 @@ func TestLaterClaimGetsTheEarliestRecentOne(t *testing.T) {
 	require.Empty(t, f.sendClaim(1, 80))
 }
 
-func TestOneGatewayCannotFillTheRegistry(t *testing.T) {
-	f := newFixture()
+func (f *fixture) exhaustShare(gatewayIndex int) {
 	for first := uint64(0); first < 2*maxGenerationClaims; first += protocol.MaxClaims {
 		claims := make([]protocol.Claim, protocol.MaxClaims)
 		for offset := range claims {
 			binary.BigEndian.PutUint64(claims[offset].Key[:], first+uint64(offset))
 		}
-		f.registry.handleRequest(peer.ID{Role: peer.Gateway, Index: 2}, &protocol.ClaimRequest{Claims: claims})
+		f.registry.handleRequest(peer.ID{Role: peer.Gateway, Index: gatewayIndex}, &protocol.ClaimRequest{Claims: claims})
 	}
+}
+
+func TestOneGatewayCannotFillTheRegistry(t *testing.T) {
+	f := newFixture()
+	f.exhaustShare(2)
 	require.Len(t, f.registry.current, maxGenerationClaims/2)
 	f.sendClaim(0, 20)
 	require.Equal(t, map[int][]uint64{1: {20}}, f.sendClaim(1, 30))
+}
+
+// The gateway with the later claim would otherwise get a notice for each repetition, beyond its inbound rate.
+func TestRepeatedClaimBeyondTheShareCausesOneNotice(t *testing.T) {
+	for _, age := range []time.Duration{0, generationTime} {
+		f := newFixture()
+		f.sendClaim(0, 20)
+		f.world.RunFor(age)
+		f.exhaustShare(2)
+		require.Equal(t, map[int][]uint64{0: {10}}, f.sendClaim(2, 10))
+		require.Empty(t, f.sendClaim(2, 10), "age=%s", age)
+	}
 }
