@@ -11,6 +11,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/knownissue"
 )
 
 // startBots gives each further transaction a copy at 0 to 5 other gateways, which takes remoteDelay to another region.
@@ -179,4 +180,29 @@ func TestCopiesSurviveFaultyAuthors(t *testing.T) {
 		n.startBots(0)
 		require.LessOrEqual(t, n.runLoad(3000, 5*time.Second), 4*time.Second, "behavior %d", b)
 	}
+}
+
+// An author learns the IDs from the requests, so it can backdate a claim of each.
+func TestFaultyAuthorDoesNotLengthenTheHold(t *testing.T) {
+	n := newNetwork(t, 1, nil)
+	expected := n.runLoad(10_000, time.Second)
+	router := n.routers[0]
+	faulty := router.pool.pickAuthor(suspicion{}).id
+	n.world.AddObserver(func(from, to peer.ID, message node.Message) {
+		request, isRequest := message.(*protocol.SubmitRequest)
+		if !isRequest || to != faulty || len(request.Transactions) == 0 {
+			return
+		}
+		notice := new(protocol.ClaimNotice)
+		for _, raw := range request.Transactions {
+			notice.Claims = append(notice.Claims, protocol.MakeClaim(raw.ComputeID(), 1))
+		}
+		delay := max(router.claims.hold.getMaxHold()*7/8-router.claims.hold.duration-router.pacer.minInterval, 0)
+		n.world.After(delay, func() { n.collectors[to.Index].Env().Send(notice, from) })
+	})
+	var err error
+	if p99 := n.runLoad(10_000, 3*time.Second); p99 > expected+router.pacer.minInterval {
+		err = fmt.Errorf("p99=%s with one faulty author, expected about %s", p99, expected)
+	}
+	knownissue.ExpectFailure(t, err)
 }
