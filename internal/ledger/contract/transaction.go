@@ -38,8 +38,12 @@ func (t *DeclaredTransaction) CountCostPadding(parameters *protocol.Parameters) 
 // IsAlreadyDone reports whether the admitted t is skipped with protocol.CodeAlreadyDone: it is conditional, and the condition of
 // SetDoneCondition holds. Of the senders that race for one operation, only the first thus pays a fee.
 func (t *DeclaredTransaction) IsAlreadyDone(get func(state.Key) []byte, rules protocol.RulesVersion) bool {
-	isConditional := t.Nonce/MinConditionalNonce == 1 && t.HasExpiringNonce && rules >= protocol.Rules6
-	return isConditional && t.conditionCode == protocol.CodeAlreadyDone && t.evaluateCondition(get)
+	return rules >= protocol.Rules6 && t.MayBeAlreadyDone() && t.evaluateCondition(get)
+}
+
+// MayBeAlreadyDone reports whether IsAlreadyDone can hold for t, so that the transaction of any account can invalidate it.
+func (t *DeclaredTransaction) MayBeAlreadyDone() bool {
+	return t.Nonce/MinConditionalNonce == 1 && t.HasExpiringNonce && t.conditionCode == protocol.CodeAlreadyDone
 }
 
 // IsRevocation reports whether t is admitted although its nonce is in a bucket. It then makes that nonce permanent,

@@ -60,8 +60,9 @@ type pendingTransaction struct {
 	usesOwnCredit bool
 	// wasExecutable is set if the sealed state admitted the transaction, so that its account has signed it.
 	wasExecutable bool
-	// costPadding is that of the verdict.
+	// costPadding and mayBeDone are those of the verdict.
 	costPadding int
+	mayBeDone   bool
 	// congestionBackoff is the bound of the last backoff, which began at congestedHeight and ended at retriedAt.
 	congestedHeight   uint64
 	congestionBackoff time.Duration

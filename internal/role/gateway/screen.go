@@ -22,8 +22,9 @@ type verdict struct {
 	account, payer uint64
 	// parties is nil unless the transaction is atomic.
 	parties []protocol.Party
-	// costPadding is the result of CountCostPadding.
+	// costPadding and mayBeDone are the results of CountCostPadding and MayBeAlreadyDone.
 	costPadding int
+	mayBeDone   bool
 	// code is the skip code in the sealed state at height, or CodeNone.
 	height      uint64
 	code        protocol.Code
@@ -65,6 +66,7 @@ func (s *screener) checkAgainstState(checked []contract.DeclaredTransaction, ver
 		for index := range checked {
 			transaction, v := &checked[index], &verdicts[index]
 			v.id, v.height, v.costPadding = transaction.ID, height, transaction.CountCostPadding(&s.ledger.latest.Load().Parameters)
+			v.mayBeDone = transaction.MayBeAlreadyDone()
 			v.code, _ = contract.CheckAdmission(get, transaction, seal.Header.TimeMs, &s.ledger.latest.Load().Parameters)
 			v.account, v.payer, v.expiresSoon = transaction.Account, transaction.GetPayer(), transaction.ExpiryMs < seal.Header.TimeMs+minLifetimeMs
 			if transaction.Atomic != nil {

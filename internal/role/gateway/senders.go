@@ -70,15 +70,20 @@ func (c *senderCredits) canStart(balance *credit.Balance, debtLimit int) bool {
 	return balance.CanSpend(c.height, 1, debtLimit)
 }
 
-// spendOwn reports whether the signers of p have paid for it.
+// spendOwn reports whether the signers of p have paid for it. If p mayBeDone, its skip needs no fee of theirs, so the number of
+// accounts bounds nothing. Its address then pays in advance too, within the debt limit of one account.
 func (c *senderCredits) spendOwn(p *pendingTransaction) bool {
-	p.usesOwnCredit = p.getLimits().skips.CanSpend(c.height, 0, addressDebtLimit)
+	skips := &p.getLimits().skips
+	p.usesOwnCredit = skips.CanSpend(c.height, 0, addressDebtLimit) && (!p.mayBeDone || c.canStart(skips, senderDebtLimit))
 	for signer := range p.visitSigners {
 		p.usesOwnCredit = p.usesOwnCredit && c.canStart(&signer.balance, senderDebtLimit)
 	}
 	if p.usesOwnCredit {
 		for signer := range p.visitSigners {
 			c.addCredit(&signer.balance, p, -1)
+		}
+		if p.mayBeDone {
+			c.addCredit(skips, p, -1)
 		}
 	}
 	return p.usesOwnCredit
@@ -97,7 +102,7 @@ func (p *pendingTransaction) visitSigners(yield func(*sender) bool) {
 }
 
 func (c *senderCredits) attachSigners(p *pendingTransaction, v *verdict) {
-	p.sender, p.costPadding = c.attachSender(v.account), v.costPadding
+	p.sender, p.costPadding, p.mayBeDone = c.attachSender(v.account), v.costPadding, v.mayBeDone
 	if v.payer != v.account {
 		p.sponsor = c.attachSender(v.payer)
 	}
@@ -155,6 +160,9 @@ func (c *senderCredits) addCredit(balance *credit.Balance, p *pendingTransaction
 
 // recordOutcome refunds the fee of p, or charges its skip to its address and to the signers that may have caused it.
 func (c *senderCredits) recordOutcome(p *pendingTransaction, code protocol.Code) {
+	if p.usesOwnCredit && p.mayBeDone {
+		c.addCredit(&p.getLimits().skips, p, 1)
+	}
 	if p.usesOwnCredit && (code.Status() != protocol.StatusSkipped || code.IsCausedBySponsor()) {
 		for _, party := range p.otherParties {
 			c.addCredit(&party.balance, p, 1)

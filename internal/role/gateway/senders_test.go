@@ -1,10 +1,13 @@
 package gateway_test
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/credit"
@@ -110,4 +113,41 @@ func TestSealChecksAreNeverCongestedAndLeaveNoDebt(t *testing.T) {
 		t.Errorf("OrderedTransactions=%d, expected %d", count, expected)
 	}
 	n.requirePayingBurst(g)
+}
+
+// Such a transaction is skipped although its account has paid no fee.
+func TestFloodOfDoneStepsLeavesTheCreditForPayments(t *testing.T) {
+	const drop, addressCount, floodAccountCount, requestInterval = 5, 8, 25, 100 * time.Millisecond
+	n := newNetwork(t, keyedAccountCount)
+	g, nonce := n.addGateway(gateway.Start), uint64(contract.MinConditionalNonce)
+	signEnd := func(account, drop uint64) protocol.RawTransaction {
+		nonce++
+		transaction := protocol.Transaction{
+			ChainID: n.committee.ChainID, Account: account, Nonce: nonce, HasExpiringNonce: true,
+			ExpiryMs: uint64(n.world.Now().Add(time.Minute).UnixMilli()), Payload: market.Operation{Kind: market.EndDrop, Drop: drop}.Encode(),
+		}
+		return transaction.Sign(devkeys.DeriveAccountKey(protocol.Hash{}, account))
+	}
+	n.submitAndWait(g, n.signTransaction(1, 0, market.Operation{Kind: market.CreateDrop, Drop: drop, Supply: 1}))
+	n.submitAndWait(g, signEnd(1, drop))
+	for requestIndex := range 60 {
+		var transactions []protocol.RawTransaction
+		for index := range uint64(2 * floodAccountCount) {
+			transactions = append(transactions, signEnd(10+index%floodAccountCount, drop))
+		}
+		g.Submit(fmt.Sprint("flood-", requestIndex%addressCount), transactions, func([]gateway.Update) {})
+		n.world.RunFor(requestInterval)
+	}
+
+	transactions := []protocol.RawTransaction{signEnd(39, drop)}
+	for account := uint64(40); account < 60; account++ {
+		transactions = append(transactions, n.signTransfer(account, 0, 1))
+	}
+	startTime := n.world.Now()
+	updates := n.submitAndWait(g, transactions...)
+	require.Less(t, n.world.Now().Sub(startTime), time.Second)
+	n.requireReceipt(updates[0], transactions[0], protocol.CodeAlreadyDone)
+	for index := 1; index < len(transactions); index++ {
+		n.requireReceipt(updates[index], transactions[index], protocol.CodeNone)
+	}
 }
