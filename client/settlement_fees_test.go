@@ -26,6 +26,7 @@ type raffleModel struct {
 	raffle    Raffle
 	isSettled map[uint64]bool
 	feeCount  int
+	skipCount int
 }
 
 func newRaffleModel(entryCount uint64, isDrawn bool) *raffleModel {
@@ -65,7 +66,7 @@ func (m *raffleModel) SubmitWithOptions(
 	if code != protocol.CodeNone && options.isConditional {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		code, m.feeCount = protocol.CodeAlreadyDone, m.feeCount-1
+		code, m.feeCount, m.skipCount = protocol.CodeAlreadyDone, m.feeCount-1, m.skipCount+1
 	}
 	return nil, &Receipt{Status: code.Status(), reason: code}, ctx.Err()
 }
@@ -150,7 +151,28 @@ func TestManySettlersOfFewEntriesPayNoFurtherFee(t *testing.T) {
 	}
 }
 
-func TestManySettlersOfASmallAbandonedRafflePayAQuarterMore(t *testing.T) {
+// A lost step is free, so only the division of the entries keeps the settlers within their gateway's credit.
+func TestSettlersOfALargeRaffleCauseFewSkips(t *testing.T) {
+	const entryCount, runCount = 2000, 4
+	for _, settlerCount := range []int{2, 50} {
+		synctest.Test(t, func(t *testing.T) {
+			skipCount := 0
+			for range runCount {
+				model := newRaffleModel(entryCount, false)
+				var group sync.WaitGroup
+				for range settlerCount {
+					group.Go(func() { model.runSettler(t) })
+				}
+				group.Wait()
+				skipCount += model.skipCount - 2*(settlerCount-1) // All race for the close and the draw.
+			}
+			t.Logf("settlerCount=%d: %.2f skips for each entry", settlerCount, float64(skipCount)/runCount/entryCount)
+			assert.Less(t, skipCount, runCount*entryCount/3, "settlerCount=%d", settlerCount)
+		})
+	}
+}
+
+func TestManySettlersOfASmallAbandonedRafflePayNoFurtherFee(t *testing.T) {
 	for _, race := range []settlerRace{{entryCount: 1, settlerCount: 10, isDrawn: true}, {entryCount: 10, settlerCount: 100, isDrawn: true}} {
 		assert.Less(t, race.measureFeeRatio(t), maxFeeRatio, "%+v", race)
 	}
