@@ -240,4 +240,6 @@ func TestSwapMustAcceptTheTermsOfItsItem(t *testing.T) {
 	requireOutcome(market.CodeNotOwner, 2, market.Operation{Kind: market.TransferItem, Drop: drop, To: buyer}, payment)
 	requireOutcome(p.CodeNone, 1, market.Operation{Kind: market.TransferItem, Drop: drop, Serial: 1, To: buyer}, payment)
 	requireOutcome(p.CodeNone, 2, market.Operation{Kind: market.TransferItem, To: buyer}, payment) // Drop 0 has no terms.
+	requireOutcome(p.CodeNone, 1, market.Operation{Kind: market.CreateDrop, Drop: drop + 1, Supply: 9})
+	requireOutcome(p.CodeNone, 2, market.Operation{Kind: market.MintItem, Drop: drop + 1, To: buyer}, payment)
 }
