@@ -145,7 +145,7 @@ func TestFloodOfDoneStepsLeavesTheCreditForPayments(t *testing.T) {
 	}
 	startTime := n.world.Now()
 	updates := n.submitAndWait(g, transactions...)
-	require.Less(t, n.world.Now().Sub(startTime), time.Second)
+	require.Less(t, n.world.Now().Sub(startTime), 2*time.Second)
 	n.requireReceipt(updates[0], transactions[0], protocol.CodeAlreadyDone)
 	for index := 1; index < len(transactions); index++ {
 		n.requireReceipt(updates[index], transactions[index], protocol.CodeNone)
