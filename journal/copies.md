@@ -62,6 +62,10 @@ Each pair of rows alternated. Every run passed its audit and history check, and 
 P has the capacity for the first second's copies, so it does not show the failure of the mode. Once the mode was on, its median was about 35 ms lower than that of claims.
 Claims have not run on many machines, and the changes below were measured only in the model.
 
+**The hold believes notices for transactions that were already sent,** although their author and its cluster know the IDs and can backdate a claim. A model that tested
+the change raised the scripted p99 from 660 to 814 ms with one such author. Accepting notices only from registrars would not help, because the author can claim as a gateway.
+Only a notice that precedes the request is evidence, and a gateway without a hold gets few of those. This is a [known issue](../README.md#known-issues).
+
 ## Copies near and above the capacity
 
 The same model for 5 s, one seed, with each row added to those above it. Without copies, 45,000 tx/s had a p99 of 625 ms, and 80,000 had 92,000 to 110,000 refusals of 400,000.

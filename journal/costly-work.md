@@ -38,6 +38,15 @@ Settlers keep their random orders, so that such skips stay under a third of the 
 In the model of `settlement_fees_test.go`, every race now pays exactly the necessary fees, where 100 settlers of an abandoned raffle with 10 entries paid 1.44 times as much.
 One entry takes three seal delays. Under earlier rules, each concurrent settler now pays for the close and the draw.
 
+**At first these skips used the credit of their accounts,** which assumes one fee for each four skips. A model that tested the change found that two addresses
+with 25 accounts could thus spend a gateway's credit at the collectors without any fee. In the simulator, other clients' payments then took up to 17 s instead of 0.2 s.
+
+| Option | Assessment |
+|---|---|
+| Refuse a step that is done in the sealed state | One fee still invalidates the pending steps of any number of accounts. |
+| Use only the common credit | A free flood would then delay every `deliver_pack`. |
+| **The address pays in advance too, with a debt of at most 4** | Each fee of the address funds one more step, and further ones use the common credit. The same payments took 0.1 to 0.6 s. |
+
 ## Atomic congestion
 
 A congested skip returns its credit, which assumes that four fees came first. An atomic transaction counted its own chain, so one fee congested 124 slots.
