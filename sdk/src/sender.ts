@@ -40,6 +40,7 @@ export interface OperationOptions extends SubmitOptions, SignOptions {
 export interface WorkflowClient {
   readonly storefront: Storefront;
   getTime(): number;
+  getStatus(options: CallOptions): Promise<unknown>;
   submitOperation(account: Uint64, signer: Signer, operation: Operation, options: OperationOptions): Promise<Receipt>;
   findTransaction(account: Uint64, idempotencyKey: string, options: CallOptions): Promise<ExecutedTransaction | null>;
   getAccount(account: Uint64, options: CallOptions): Promise<Answer<Account | null>>;
