@@ -130,3 +130,26 @@ test("a listing and an auction without a bid expire", async () => {
   assert.deepEqual(escrow, { account: 31n, amount: 0n, seller: 31n });
   assert.equal((await client.storefront.listTransactions(31)).rows.length, 2);
 });
+
+test("the sales of a drop include accepted offers and won auctions, and no bid or refund", async () => {
+  const last = await executeOperation(99, { op: "transfer", to: 98, amount: 1 });
+  const expected: { cursor: string; op: string; drop: bigint }[] = [];
+  for await (const event of client.storefront.streamEvents({ cursor: "0" })) {
+    if (event.cursor === last.cursor) break;
+    const { operation } = event.transaction;
+    if (event.sale && "drop" in operation) expected.unshift({ cursor: event.cursor, ...operation });
+  }
+  for (const op of ["accept_offer", "settle_auction"])
+    assert.ok(
+      expected.some((sale) => sale.op === op),
+      op,
+    );
+  for (const drop of new Set(expected.map((sale) => sale.drop))) {
+    const { rows } = await client.storefront.listSales(drop);
+    const cursors = expected.filter((sale) => sale.drop === drop).map(({ cursor }) => cursor);
+    assert.deepEqual(
+      rows.map(({ cursor }) => cursor),
+      cursors,
+    );
+  }
+});
