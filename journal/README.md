@@ -180,7 +180,8 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [client-freshness](client-freshness.md) | Bound the time by seals, and leave gateways that report a stale height | A fast clock: [time-proofs](time-proofs.md) |
 | [time-proofs](time-proofs.md) | Sign batches of challenges and the time with the seal key | |
 | [refusals](refusals.md) | Report overload only if no answer and no earlier call admits an ordered copy | |
-| [sdk](sdk.md) | Prove each refusal, and derive cursors from receipts | |
+| [sdk](sdk.md) | Prove each refusal, and derive cursors from receipts | The cost of a seal: [sdk-speed](sdk-speed.md) |
+| [sdk-speed](sdk-speed.md) | Sign and verify in WebAssembly, share the hashes of proofs, and queue bursts | |
 | [drafts](drafts.md) | Build drafts from the wallet's commands, and make sponsors opt in to them | |
 | [late-revocation](late-revocation.md) | Let a revocation make a used expiring nonce permanent | |
 | [explorer-resilience](explorer-resilience.md) | Keep the explorer's pages working through stalls | |

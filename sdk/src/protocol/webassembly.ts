@@ -1,4 +1,4 @@
-// The cryptography in WebAssembly, which is 4 to 17 times as fast as that of @noble/curves and has the same results. It
+// The cryptography in WebAssembly, which is 2 to 17 times as fast as that of @noble/curves and has the same results. It
 // compiles asynchronously, and a page's Content-Security-Policy may forbid it, so synchronous functions cannot rely on it.
 import { equalBytes } from "@noble/curves/utils.js";
 import sodium from "libsodium-wrappers";
