@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/runtime/backoff"
@@ -22,6 +23,8 @@ const (
 	schemaVersion = 1
 	// minServerVersion is the first with MERGE.
 	minServerVersion = 15_00_00
+	// undefinedTableCode is the SQLSTATE of a missing table.
+	undefinedTableCode = "42P01"
 
 	connectTimeout = 10 * time.Second
 	// pollInterval is the time between two checks for new heights or new events.
@@ -176,7 +179,9 @@ func readProgress(ctx context.Context, connection *pgx.Conn, genesis *client.Gen
 	var version int
 	var genesisHash []byte
 	err := connection.QueryRow(ctx, "SELECT schema_version, genesis_hash FROM remint.progress").Scan(&version, &genesisHash)
-	switch {
+	switch serverError, _ := errors.AsType[*pgconn.PgError](err); {
+	case serverError != nil && serverError.Code == undefinedTableCode:
+		return progress{}, fmt.Errorf("the database has no index, which remint index creates when it starts: %w", err)
 	case err != nil:
 		return progress{}, fmt.Errorf("read the table remint.progress: %w", err)
 	case version != schemaVersion:

@@ -249,3 +249,74 @@ func TestErrorsOmitThePassword(t *testing.T) {
 		require.NotContains(t, err.Error(), "hunter2")
 	}
 }
+
+// A publication of all tables, as for change data capture, refuses updates of a table without a primary key.
+func TestIndexRunsUnderAPublication(t *testing.T) {
+	t.Parallel()
+	n, server := newNetwork(t, withRules(protocol.LatestRules)), postgrestest.Start(t)
+	server.Query("CREATE PUBLICATION warehouse FOR ALL TABLES")
+	n.startIndex(n.newIndex(server))
+	server.WaitUntil("count(*) = 1 FROM progress")
+	require.Empty(t, server.Query(`SELECT relname FROM pg_class WHERE relnamespace = 'remint'::regnamespace AND relkind = 'r'
+		AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = pg_class.oid AND indisprimary)`))
+	n.sealOperations(1, client.Transfer(2, 1))
+	n.requireEqualState(server)
+}
+
+func TestRoleNeedsOnlyItsOwnSchema(t *testing.T) {
+	t.Parallel()
+	n, server := newNetwork(t, withRules(protocol.LatestRules)), postgrestest.Start(t)
+	server.Query("CREATE ROLE shop LOGIN")
+	index := n.newIndex(server)
+	index.Database.config.User = "shop"
+	require.ErrorContains(t, index.Run(t.Context()), "permission denied")
+
+	server.Query("CREATE SCHEMA remint AUTHORIZATION shop")
+	n.startIndex(index)
+	n.sealOperations(1, client.Transfer(2, 1))
+	n.requireEqualState(server)
+}
+
+func TestReconcileChecksTheProgressAndTheGaps(t *testing.T) {
+	t.Parallel()
+	n, server := newNetwork(t, withRules(protocol.LatestRules)), postgrestest.Start(t)
+	_, err := n.reconcile(server)
+	require.ErrorContains(t, err, "has no index")
+
+	n.sealOperations(1, client.Transfer(2, 1))
+	stop := n.startIndex(n.newIndex(server))
+	n.waitUntilIndexed(server)
+	stop()
+	requireDifference := func(report string) {
+		t.Helper()
+		output, err := n.reconcile(server)
+		require.ErrorIs(t, err, ErrDifference)
+		require.Contains(t, output, report)
+	}
+	// The views end orders by time_ms.
+	server.Query("UPDATE progress SET time_ms = time_ms + 1")
+	requireDifference("progress: time_ms=")
+	n.sealOperations(1, client.Transfer(2, 1))
+	requireDifference("progress: time_ms=")
+	server.Query("UPDATE progress SET time_ms = time_ms - 1")
+	n.requireReconciled(server)
+
+	server.Query("INSERT INTO gaps VALUES (1, 5000)")
+	requireDifference(`gaps: unexpected row {"from_height":1,"to_height":5000}`)
+}
+
+// The statement is that of docs/back-office.md.
+func TestReloadRepairsTheStateAndKeepsTheHistory(t *testing.T) {
+	t.Parallel()
+	load, server := newMarketTraffic(t, 7), postgrestest.Start(t)
+	load.startIndex(load.newIndex(server))
+	load.sealRandomBlocks(10)
+	load.waitUntilIndexed(server)
+	load.firstHeight.Store(load.height)
+	server.Query("UPDATE accounts SET balance = 7")
+	server.Query("UPDATE remint.progress SET snapshot_key = ''")
+	load.sealRandomBlocks(10)
+	load.requireEqualState(server)
+	load.requireExplainedBalances(server)
+	require.Empty(t, server.Query("SELECT * FROM gaps"))
+}

@@ -72,6 +72,8 @@ func (r *reconciliation) createTables(ctx context.Context) error {
 	for _, table := range historyTables {
 		fmt.Fprintf(&script, "CREATE TEMPORARY TABLE %[1]s AS SELECT %[2]s FROM remint.%[1]s WITH NO DATA;", table.name, table.columns)
 	}
+	// Nothing proves a gap, but none ends above the indexed height.
+	fmt.Fprintf(&script, "CREATE TEMPORARY TABLE gaps AS SELECT * FROM remint.gaps WHERE to_height <= %d;", r.progress.Height)
 	if _, err := r.connection.Exec(ctx, script.String()+"CREATE INDEX ON pg_temp.records (account)"); err != nil {
 		return err
 	}
@@ -131,7 +133,7 @@ func (r *reconciliation) loadHistory(ctx context.Context, heightCount uint64) (f
 		nextHeight := fromHeight
 		err = r.source.streamBlocks(ctx, fromHeight, toHeight, func(block *decodedBlock) error {
 			nextHeight++
-			return r.insertHistory(ctx, block)
+			return errors.Join(r.compareTime(block), r.insertHistory(ctx, block))
 		})
 		if !errors.Is(err, client.ErrMissingHistory) {
 			break
@@ -139,6 +141,17 @@ func (r *reconciliation) loadHistory(ctx context.Context, heightCount uint64) (f
 		fromHeight, err = r.source.findServedHeight(ctx, nextHeight, toHeight+1)
 	}
 	return fromHeight, err
+}
+
+// compareTime checks progress.time_ms, by which the views end orders, if block has the indexed height.
+func (r *reconciliation) compareTime(block *decodedBlock) error {
+	header := &block.Record.Approved.Result.Header
+	if header.Height != r.progress.Height || header.TimeMs == r.progress.TimeMs {
+		return nil
+	}
+	r.differenceCount++
+	_, err := fmt.Fprintf(r.output, "progress: time_ms=%d, expected %d\n", r.progress.TimeMs, header.TimeMs)
+	return err
 }
 
 func (r *reconciliation) insertHistory(ctx context.Context, block *decodedBlock) error {
@@ -155,6 +168,9 @@ func (r *reconciliation) insertHistory(ctx context.Context, block *decodedBlock)
 
 func (r *reconciliation) compareTables(ctx context.Context, fromHeight uint64) error {
 	if _, err := r.connection.Exec(ctx, "SET LOCAL enable_seqscan = on"); err != nil {
+		return err
+	}
+	if err := r.compareTable(ctx, "gaps", "from_height, to_height", "true"); err != nil {
 		return err
 	}
 	for _, table := range stateTables {

@@ -1,9 +1,11 @@
-CREATE SCHEMA IF NOT EXISTS remint;
+-- IF NOT EXISTS would need the privilege to create a schema even if it exists.
+DO $$ BEGIN IF to_regnamespace('remint') IS NULL THEN CREATE SCHEMA remint; END IF; END $$;
 
 -- Accounts and serials are counted from 0, so they fit in bigint. A number that a user chooses is numeric(20).
--- The code writes the columns of each table in this order.
+-- The code writes the columns of each table in this order. Each table has a primary key, without which a publication forbids updates.
 
 CREATE TABLE progress (
+    is_only_row boolean PRIMARY KEY DEFAULT true CHECK (is_only_row),
     schema_version integer NOT NULL,
     genesis_hash bytea NOT NULL,
     height bigint NOT NULL DEFAULT 0,
@@ -18,7 +20,6 @@ CREATE TABLE progress (
     is_ready boolean GENERATED ALWAYS AS (snapshot_key IS NULL AND height >= ready_height AND result_id IS NOT NULL) STORED,
     has_been_ready boolean NOT NULL DEFAULT false
 );
-CREATE UNIQUE INDEX progress_single_row ON progress ((true));
 
 CREATE TABLE gaps (from_height bigint PRIMARY KEY, to_height bigint NOT NULL);
 
