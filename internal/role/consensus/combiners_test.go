@@ -90,7 +90,9 @@ func TestCrashedCombinersAreReplaced(t *testing.T) {
 
 func TestCombinersCannotHideANode(t *testing.T) {
 	n := startCombinerNetwork(t)
-	const victim = 1
+	// The victim is the first candidate of the fourth period. It is still passed over if a bypass ends while it is judged.
+	const victimView = 3 * 88
+	victim, getLeader := simplex.NewLeaderSchedule(n.committee).GetLeader(victimView), n.watchLeader()
 	n.SetFilter(func(from, to peer.ID, message node.Message) bool {
 		_, isRelayed := message.(*relay.Envelope)
 		return !isRelayed || from.Index != victim
@@ -109,4 +111,8 @@ func TestCombinersCannotHideANode(t *testing.T) {
 		n.runLoad(n.getBlockInterval(), time.Second)
 		require.GreaterOrEqual(t, recipients.Count(), len(n.nodes)-1-2*relay.MaxCombiners)
 	}
+	for n.nodes[0].engine.GetNotarizedView() < victimView+10 {
+		n.runLoad(n.getBlockInterval(), n.getBlockInterval())
+	}
+	require.Equal(t, victim, getLeader())
 }
