@@ -66,6 +66,16 @@ from the onset on, and **the election was worse in all three.** The cause is not
 - **Dropping a proposal of any node but the leader.** The nodes see a change at different times, so two sites fetched the old leader's last block, for 140 ms. Such a proposal is now kept. That took `censor` in seed 1 from 805 to 716 ms.
 - **Judging a leader by notarizations alone** (reasoned). It could make one honest node sign Nullify in each view, and so prevent every finalization.
 
+A model that had not written the election found these, and each has a test in the simulator:
+
+- **Passing over candidates without a bound.** Once sealing had paused for 24 blocks, two faulty nodes claimed a seal alternately. Each was elected and passed over before its timeout, and nothing was ordered
+  in 7,000 terms. From term n on, only absence counts now. Penalizing such a candidate instead (reasoned) lets honest ones displace the f penalties.
+- **Checking for late work only with all blocks.** A leader that sent one of 31 nodes no proposal censored for its whole period, 5.65 s instead of 0.6 s, because that node's request was needed. A missing block is now a reason to blame.
+- **Penalizing every resignation.** A slow node that had recovered did not lead for 4,096 views.
+- **Passing over slow and remote nodes in every period.** They never led. One now gets a block in 1,024 views, as under the rotation. The cost of that handover is not measured.
+
+The check for late batches still pauses while more are due than fit a block. In the simulator, a leader that ordered one batch in each block stayed for 0.55 s up to 128,000 tx/s, and for 1.8 s at 205,000.
+
 ## An author's disk
 
 A certificate needs no particular holder, so I expected a slow sync to cost at most one more wide-area delay. But a store blocks writes for a few syncs whenever it replaces its log, and holders wrote on their event loop. A writer

@@ -49,7 +49,8 @@
 //   - leaves work unordered that this node would propose and has sent to it, gets no finalization, or omits a seal that a node claims;
 //   - has a notarized block that this node lacks while work waits;
 //   - has resigned, which a leader does when it becomes slow;
-//   - has not proposed yet, and lacks the best health. The first candidates of a period are judged before it begins.
+//   - has not proposed yet, and lacks the best health. The first candidates of a period are judged before it begins. Once in
+//     1,024 views, a slow or remote one gets a block, so that every honest node leads.
 //
 // It withdraws the request at the leader's next notarization. A node's health is, from worst to best: absent (disconnected
 // or silent); penalized, as one of the last f leaders that were replaced; lagging; slow or remote, by its own claims; or good.

@@ -142,11 +142,16 @@ func (l *elector) updateTerm(e *election) {
 	case l.hasResigned(e):
 		l.requestSuccessor(e, "resigned")
 	case e.proposalCount > 0 || e.blamedView > 0 || leader == l.self:
-	case l.health.lacksQuorum() || isBest(l.rateCandidates(e), leader):
+	case l.health.lacksQuorum() || isBest(l.rateCandidates(e), leader) || l.isExempt(e):
 		e.RequestedTerm = 0
 	default:
 		l.requestSuccessor(e, "skipped")
 	}
+}
+
+// isExempt reports whether the leader keeps its term although it is slow or lagging. A slow one resigns after its first proposal.
+func (l *elector) isExempt(e *election) bool {
+	return e.Term == 0 && l.schedule.isExempt(e.period) && l.health.rateNodes()[e.getLeader(0)] >= healthLagging
 }
 
 func (l *elector) hasResigned(e *election) bool {

@@ -264,3 +264,20 @@ func TestNextPeriodHasItsOwnLeader(t *testing.T) {
 	require.Equal(t, f.engine.elector.schedule.GetLeader(minPeriodViews), f.engine.elector.getLeader(minPeriodViews))
 	require.Equal(t, f.getElection().getLeader(3), f.engine.elector.getLeader(minPeriodViews-1))
 }
+
+func TestSlowFirstCandidateIsNotPassedOverInEveryPeriod(t *testing.T) {
+	f := newFixture(t)
+	elector, leaders := f.engine.elector, map[int]bool{}
+	for view := protocol.View(1); view < 32*exemptViewInterval; view += minPeriodViews {
+		f.engine.views.current = view
+		leader := elector.getLeader(view)
+		f.engine.peers.states[leader].voteDelay = time.Second
+		elector.updateTerms()
+		f.engine.peers.states[leader].voteDelay = 0
+		if leader != f.engine.self && f.getElection().RequestedTerm == 0 {
+			require.True(t, elector.schedule.isExempt(f.getElection().period), "view=%d", view)
+			leaders[leader] = true
+		}
+	}
+	require.Len(t, leaders, len(f.peers))
+}

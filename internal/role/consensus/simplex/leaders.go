@@ -13,6 +13,9 @@ import (
 // network take turns sooner. minPeriodViews exceeds proposalWindow, so a node needs only the elections of two periods.
 const periodViewsPerNode, minPeriodViews, maxPeriodViews = 4, 48, 256
 
+// The first candidate of one period in exemptViewInterval views proposes even if it is slow or remote, so that every honest node leads.
+const exemptViewInterval = 1024
+
 // LeaderSchedule orders the candidates of each period. Every node is the first candidate once in a cycle of n periods.
 type LeaderSchedule struct {
 	committee   *protocol.Committee
@@ -28,6 +31,11 @@ func (s *LeaderSchedule) getPeriod(view protocol.View) uint64 { return uint64(vi
 
 func (s *LeaderSchedule) getLastView(period uint64) protocol.View {
 	return protocol.View(period+1)*s.periodViews - 1
+}
+
+// isExempt reports whether period has a positive multiple of exemptViewInterval.
+func (s *LeaderSchedule) isExempt(period uint64) bool {
+	return period > 0 && s.getLastView(period)%exemptViewInterval < s.periodViews
 }
 
 // GetLeader returns the index of the node that leads view, unless the nodes have replaced it.
