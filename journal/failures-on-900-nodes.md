@@ -32,3 +32,20 @@ Each scenario ran **once**, for 10 to 33 s, with tracing on. No ledger was check
 
 [Elected leaders](elected-leaders.md) were worse on 32 cores, and the new [admission](admission-deadline.md) was worse in the model. Claims, the change of a gateway's source and the new hedges have run only in the model or on a small network.
 Which of them help on network H?
+
+Commit d850f6b5 ran the same scenarios **once**, unchecked, on a new cluster. [runs/h-d850f6b5](runs/h-d850f6b5) has the raw results.
+
+| Scenario | p50 / p99 (ms) | Longest seal gap | Refused |
+|---|---|---|---|
+| Step | 760 / 960 | 213 | None |
+| 1 to 8 copies from the step on | 848 / 1,155 | 271 | None |
+| Outage | 1,235 / 3,930 | 1,458 | None |
+| Byzantine nodes | p99 7,627 of those admitted | 4,427 | 35% |
+| 70,000 tx/s offered | p99 3,318 of those admitted | 568 | 37% |
+
+**Everything was worse, and the run did not show why,** because I again ran no baseline beside it. These machines lost about twice as much time in the step: verifiers 19% against 11%, consensus nodes 23% against 9%, and workers 21% against 7%.
+In the outage, the remaining verifiers had about 178 cores after theft and needed about 150 (calculated), and the chunks passed 1.6 s after the draw. One gain is visible: receipts followed the seal within 59 ms at the p99, against 565.
+
+## Third question
+
+On the same machines, is the later commit better or worse than e072ed50 in the step, the outage and with Byzantine nodes? What does it seal with `--work 1`?
