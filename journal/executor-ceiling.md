@@ -55,12 +55,23 @@ An earlier series skipped only if a quarter of the last block had lacked runs. I
 A slow executor with a fast worker has its runs, and lags all the same. In the outage, the chosen rule lowered the executors' p99 from 1,805 to 607 ms, and left the wait unchanged.
 The model has no cost for the trie when it applies a write set, so it favours skipping.
 
+## Network H again (one run, on other machines)
+
+Commit d850f6b5 had neither the skipped backlog nor the drawn thresholds. Its workers lost 21% of their time instead of 7%, so only shares of CPU time are comparable.
+
+| | e072ed50 | d850f6b5 |
+|---|---|---|
+| Writes of blob files, each of which now evicts the fifth last from the page cache, in the overload, at 45,000 and 38,700 tx/s | 2.0% | 0.5% |
+| The same in the first seconds of the step, before four files exist | 2.2% | 1.8% |
+| Event loop in callbacks, in the step and in the overload | 39%, 47% | 38%, 36% |
+
+A quarter of the step's blocks overlapped their parent. One executor still lagged by 1.3 s and signed nothing, and two lagged by 2 to 3 s in the outage.
+
 ## Only reasoned
 
 | Change | Reason |
 |---|---|
 | Shed batches are run three blocks ahead | A block is prepared two blocks before its result |
-| A new blob file evicts the fifth last from the page cache | At most 4% of an executor's CPU time, and 3% of a gateway's. The local machines back a page in 0.5 ms per megabyte, so they cannot show it |
 | Each state store draws its compaction threshold, from 4 to 7 sweeps | The compactions of the executors drift apart. An old ledger reads up to three more filters for a page, which was not measured |
 | `Persist` queues its batch | Pebble blocks a write for two syncs whenever it replaces a memtable, which an executor's batch store does every 1.6 s at 75,000 tx/s |
 
