@@ -50,6 +50,10 @@ func (t *transition) commitPrefix() bool {
 // commitOperation applies the valid run of an admitted operation, if there is one, and adds its digest to the chunk.
 func (t *transition) commitOperation(at position) (outcome protocol.Outcome, hasRun bool) {
 	run, outcome := t.applyValidRun(at)
+	if tx := at.transaction; run == nil && t.runOnDemand != nil {
+		tx.runs = append(tx.runs, t.runOnDemand(tx, t.getInputs(tx)))
+		run, outcome = t.applyValidRun(at)
+	}
 	if run != nil {
 		t.chunks[at.chunk].digests = append(t.chunks[at.chunk].digests, run.digest)
 	}

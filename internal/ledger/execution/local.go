@@ -12,6 +12,8 @@ const (
 	// commitsPerWastedRun is the number of commits that must pay for a wasted run before the
 	// lookahead grows again. It keeps the waste of a fully conflicting chunk near 4%.
 	commitsPerWastedRun = 24
+	// minHorizonLimit lets few threads share a long plan, because the next one repeats the runs that are still in flight.
+	minHorizonLimit = 3*maxVerifyThreads - 2
 )
 
 // lowCPUStrategy is for verifiers, whose total CPU matters more than their latency on hot keys.
@@ -39,13 +41,19 @@ func newLocalDriver(threadCount int) *localDriver {
 
 // commitTransition commits all of t, each of whose transactions must be checked.
 func (d *localDriver) commitTransition(t *transition) {
-	d.transition = t
+	if d.transition = t; d.threadCount == 1 {
+		t.runOnDemand = d.runTransaction // One thread needs no plan, which would admit each transaction twice more.
+	}
 	d.advanceTransition()
 	parallel.ForEach(min(d.threadCount, len(t.positions)), func(int) { d.serveRequests() })
 }
 
-func (d *localDriver) serveRequests() {
+func (d *localDriver) runTransaction(tx *transactionState, inputs inputValues) *contractRun {
 	t := d.transition
+	return runContract(t.application, &tx.DeclaredTransaction, &inputs, makeRunEnvironment(t.committee, t.parameters, t.timeMs))
+}
+
+func (d *localDriver) serveRequests() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for !d.isFinished {
@@ -58,7 +66,7 @@ func (d *localDriver) serveRequests() {
 			d.changed.Signal()
 		}
 		d.mutex.Unlock()
-		run := runContract(t.application, &next.transaction.DeclaredTransaction, &next.inputs, makeRunEnvironment(t.committee, t.parameters, t.timeMs))
+		run := d.runTransaction(next.transaction, next.inputs)
 		d.mutex.Lock()
 		if next.transaction.acceptResult(taskResult{run: run}); len(d.requests) == 0 {
 			d.advanceTransition()
@@ -72,7 +80,7 @@ func (d *localDriver) advanceTransition() {
 		d.changed.Broadcast()
 		return
 	}
-	horizon := min(initialHorizon+t.committedCount-commitsPerWastedRun*t.lookahead.wastedRunCount, 3*d.threadCount-2)
+	horizon := min(initialHorizon+t.committedCount-commitsPerWastedRun*t.lookahead.wastedRunCount, max(3*d.threadCount-2, minHorizonLimit))
 	strategy := lowCPUStrategy
 	strategy.isSerial = horizon < 1
 	d.requests = t.planRequests(min(max(horizon, 1), len(t.positions)-t.committedCount), strategy)

@@ -78,6 +78,8 @@ type transition struct {
 	nonceBuffer    [state.MaxValueBytes]byte
 	// seek must be set with source if the ledger has a migration.
 	seek keySeeker
+	// runOnDemand, if not nil, is called by commitPrefix for an operation without a valid run.
+	runOnDemand func(*transactionState, inputValues) *contractRun
 	// onChunkCommitted, if not nil, is called by commitPrefix after the last transaction of a chunk.
 	onChunkCommitted func(chunkIndex int)
 }

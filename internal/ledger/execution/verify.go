@@ -16,9 +16,9 @@ import (
 const (
 	// maxVerifyThreads bounds the cores of one verification, and with them the runs at risk of waste.
 	maxVerifyThreads = 8
-	// minThreadWork iterations of the contract take about a millisecond. A thread with less to do costs more CPU
+	// minThreadWork iterations of the contract take about two milliseconds. A thread with less to do costs more CPU
 	// time in wake-ups and spinning than it saves in latency.
-	minThreadWork = 10_000
+	minThreadWork = 20_000
 )
 
 var (
