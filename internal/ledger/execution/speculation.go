@@ -91,7 +91,7 @@ func newSpeculator(env node.Env, committee *protocol.Committee, metrics *metrics
 }
 
 // reusableTransitions holds transitions of one chunk, whose memory is still in the cache when
-// the next batch or chunk arrives.
+// the next batch arrives.
 var reusableTransitions = sync.Pool{New: func() any { return &transition{chunks: []*chunkExecution{{}}} }}
 
 // speculateBatch adds a speculation for each well-formed transaction of batch that is not in the current block. Only those

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
 )
@@ -27,6 +28,9 @@ var (
 	// ErrWrongChunk reports a chunk that is not the canonical execution of the data it commits to.
 	ErrWrongChunk = errors.New("wrong chunk")
 )
+
+// verifierTransitions holds transitions of one chunk.
+var verifierTransitions = parallel.FreeList[transition]{New: func() *transition { return &transition{chunks: []*chunkExecution{{}}} }}
 
 // VerifyChunk executes data, the encoded protocol.ChunkData of chunk, at header's height and time,
 // and checks every field of chunk. The caller checks that chunk belongs to header. The error wraps
@@ -51,8 +55,8 @@ func executeChunkData(application Application, committee *protocol.Committee, he
 	if err != nil {
 		return nil, err
 	}
-	t := reusableTransitions.Get().(*transition)
-	defer reusableTransitions.Put(t)
+	t := verifierTransitions.Get()
+	defer verifierTransitions.Put(t)
 	execution := t.chunks[0]
 	execution.reset(application, committee.ChainID, decoded.GetExcess(), decoded.Batches)
 	var checking sync.WaitGroup

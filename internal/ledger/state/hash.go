@@ -67,7 +67,14 @@ func countZero(hash *merkle.Hash) (count int) {
 // rehashSubtree computes the hashes that are zero, in the subtree at top. The branches of one depth are
 // independent, so they share the lanes of a merkle.Hasher, and so do all leaves.
 func (s *store) rehashSubtree(top edge) {
-	hasher, r := merkle.NewHasher(), rehashers.Get().(*rehasher)
+	var r *rehasher
+	if s.buffers != nil {
+		r = &s.buffers.rehasher
+	} else {
+		r = rehashers.Get().(*rehasher)
+		defer rehashers.Put(r)
+	}
+	hasher := merkle.NewHasher()
 	branches, levelEnds, edges := r.branches[:0], append(r.levelEnds[:0], 0), append(r.edges[:0], top)
 	for edges = edges[:countZero(top.hash)]; len(edges) > 0; levelEnds = append(levelEnds, len(branches)) {
 		levelStart := len(branches)
@@ -96,5 +103,4 @@ func (s *store) rehashSubtree(top edge) {
 	}
 	hasher.Release()
 	*r = rehasher{branches, levelEnds, edges}
-	rehashers.Put(r)
 }

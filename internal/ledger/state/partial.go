@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/remint/remint/internal/crypto/merkle"
+	"github.com/remint/remint/internal/parallel"
 )
 
 // MaxProofBytes is the length of the longest proof that OpenProof accepts. It bounds the memory of
@@ -32,16 +32,25 @@ type Partial struct {
 	root  subtree
 	// proofBytes is the length of the opened proof.
 	proofBytes int
-	// scratch holds the proof of ApplyStep.
-	scratch *[]byte
+}
+
+// partialBuffers is the temporary memory of a Partial.
+type partialBuffers struct {
+	rehasher rehasher
+	// proof holds the proof of ApplyStep.
+	proof []byte
 }
 
 // releasedStores holds the empty stores of Partial.Release.
-var releasedStores = sync.Pool{New: func() any { return newStore() }}
+var releasedStores = parallel.FreeList[store]{New: func() *store {
+	s := newStore()
+	s.buffers = new(partialBuffers)
+	return s
+}}
 
 // OpenProof verifies proof against root, or returns ErrInvalidProof. The result does not alias proof.
 func OpenProof(root merkle.Hash, proof []byte) (*Partial, error) {
-	decoder := proofDecoder{byteReader{remaining: proof, sentinel: ErrInvalidProof}, releasedStores.Get().(*store)}
+	decoder := proofDecoder{byteReader{remaining: proof, sentinel: ErrInvalidProof}, releasedStores.Get()}
 	decoder.store.reserveNodes(min(len(proof), MaxProofBytes)/proofBytesPerBranch, 0)
 	top := decoder.decodeProof()
 	if decoder.err != nil {
@@ -69,10 +78,8 @@ func (p *Partial) GetMany(keys []Key, leaves []Leaf) { (&Trie{p.store, p.root}).
 // be used afterwards.
 func (p *Partial) Release() {
 	if released := p.store; p.proofBytes <= maxReusedProofBytes {
-		releasedStores.Put(&store{branches: released.branches, hashes: released.hashes, records: released.records})
-		if p.scratch != nil {
-			scratchBuffers.Put(p.scratch)
-		}
+		*released = store{branches: released.branches, hashes: released.hashes, records: released.records, buffers: released.buffers}
+		releasedStores.Put(released)
 	}
 	p.store = nil
 }
@@ -102,9 +109,9 @@ func (p *Partial) ApplyStep(step Step) (proof []byte, root merkle.Hash, err erro
 		}
 	}
 	p.store.reserveWrites(step.Writes)
-	p.scratch = scratchBuffers.Get().(*[]byte)
-	*p.scratch = slices.Grow((*p.scratch)[:0], p.proofBytes)
-	visitor := traversal{store: p.store, proof: appendProofHeader(*p.scratch, p.root, len(step.Keys))}
+	buffers := p.store.buffers
+	buffers.proof = slices.Grow(buffers.proof[:0], p.proofBytes)
+	visitor := traversal{store: p.store, proof: appendProofHeader(buffers.proof, p.root, len(step.Keys))}
 	if len(step.Keys) == 0 || p.root.node == noNode {
 		p.store.writeEntries(p.root.getEdge(), step.Writes)
 	} else {

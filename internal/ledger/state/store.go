@@ -76,6 +76,8 @@ type store struct {
 	records     slab[byte]
 	branchSlots allocator
 	recordSlots allocator
+	// buffers is nil outside a Partial, which one goroutine at a time modifies.
+	buffers *partialBuffers
 
 	// The remaining fields are zero, except for leafCount, outside a Database.
 	database *Database

@@ -7,6 +7,8 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+
+	"github.com/remint/remint/internal/parallel"
 )
 
 const (
@@ -42,7 +44,7 @@ type workspace struct {
 	baseScalars [laneCount]scalar.Scalar
 }
 
-var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+var workspaces = parallel.FreeList[workspace]{New: func() *workspace { return new(workspace) }}
 
 var getBaseTable = sync.OnceValue(func() *table {
 	var encodings [2]encodedPoints
@@ -62,7 +64,7 @@ func Confirm(messages []SignedMessage, isValid []bool) (hasRun bool) {
 	if !isSupported || len(messages) < getMinBatchSize() {
 		return false
 	}
-	w := workspaces.Get().(*workspace)
+	w := workspaces.Get()
 	defer workspaces.Put(w)
 	for len(messages) > 0 {
 		batch := messages[:min(len(messages), maxBatchSize)]
