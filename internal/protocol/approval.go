@@ -37,7 +37,7 @@ func ComputeTag(workDigest Hash, verifierIndex int) Hash {
 
 // VerifyDraw checks the draw of the result with resultID.
 func (c *Committee) VerifyDraw(resultID Hash, draw bls.Signature) error {
-	if !bls.VerifyThreshold(c.SealKey, c.MakeDrawStatement(resultID), draw) {
+	if !bls.Verify(c.SealKey, c.MakeDrawStatement(resultID), draw) {
 		return newInvalidError("draw of result %s", resultID)
 	}
 	return nil

@@ -30,7 +30,7 @@ func (c *Committee) VerifySeal(seal *Seal) error {
 	if genesis := c.MakeGenesisResult(); resultID == genesis.ComputeID() && seal.Signature == (bls.Signature{}) {
 		return nil
 	}
-	if !bls.VerifyThreshold(c.SealKey, c.MakeSealStatement(resultID), seal.Signature) {
+	if !bls.Verify(c.SealKey, c.MakeSealStatement(resultID), seal.Signature) {
 		return newInvalidError("seal signature at height %d", seal.Header.Height)
 	}
 	return nil

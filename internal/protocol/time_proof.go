@@ -90,7 +90,7 @@ func (c *Committee) VerifyTimeProof(challenge Hash, proof *TimeProof) error {
 	if err := proof.CheckPath(challenge); err != nil {
 		return err
 	}
-	if !bls.VerifyThreshold(c.SealKey, c.MakeTimeStatement(proof.Request), proof.Signature) {
+	if !bls.Verify(c.SealKey, c.MakeTimeStatement(proof.Request), proof.Signature) {
 		return newInvalidError("signature of the time %d", proof.Request.TimeMs)
 	}
 	return nil

@@ -264,8 +264,6 @@ func BenchmarkCommittee(b *testing.B) {
 	corrupted[0].Signature = signatures[0]
 	for name, run := range map[string]func(){
 		"Verify":              func() { Verify(c.keys[0], messages[0], signatures[0]) },
-		"VerifyThreshold":     func() { VerifyThreshold(c.keys[0], messages[0], signatures[0]) },
-		"Sign":                func() { c.private[0].Sign(testMessage) },
 		"VerifyAggregate43":   func() { VerifyAggregate(c.keys, signers, testMessage, aggregate) },
 		"VerifyMany40":        func() { VerifyMany(c.keys[:40], messages[:40], signatures[:40]) },
 		"Aggregate43":         func() { AggregateValid(c.keys, testMessage, shares) },

@@ -113,11 +113,6 @@ func Verify(key *PublicKey, message []byte, signature Signature) bool {
 	return isSignedBy(key, message, signature)
 }
 
-// VerifyThreshold is Verify.
-func VerifyThreshold(group *PublicKey, message []byte, signature Signature) bool {
-	return Verify(group, message, signature)
-}
-
 func isSignedBy(key *PublicKey, message []byte, signature Signature) bool {
 	return key != nil && *key != PublicKey{} && signature == key.computeSignature(message)
 }

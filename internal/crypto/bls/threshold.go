@@ -55,7 +55,7 @@ func CombineValid(group *PublicKey, shareKeys []*PublicKey, threshold int, messa
 		return Signature{}, false, invalid
 	}
 	hash := hashMessage(message, signatureDomain)
-	if point := interpolateShares(shares[:threshold]); verifyGroupPoint(&group.point, hash, point) {
+	if point := interpolateShares(shares[:threshold]); verifyPoint(&group.point, hash, point) {
 		return Signature(point.Compress()), true, invalid
 	}
 	isValid := make([]bool, len(shares))
@@ -72,7 +72,7 @@ func CombineValid(group *PublicKey, shareKeys []*PublicKey, threshold int, messa
 		}
 	}
 	if len(valid) >= threshold {
-		if point := interpolateShares(valid[:threshold]); verifyGroupPoint(&group.point, hash, point) {
+		if point := interpolateShares(valid[:threshold]); verifyPoint(&group.point, hash, point) {
 			return Signature(point.Compress()), true, invalid
 		}
 	}

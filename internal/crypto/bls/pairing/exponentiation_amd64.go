@@ -91,6 +91,26 @@ func (c *calculator) raiseToHardPart() {
 	c.multiply(&c.f, &c.f, &c.a)
 }
 
+// IsProductOne reports whether the product of all pairings of values, of which there is at least one, is 1.
+func IsProductOne(values []*MillerValue) bool {
+	c := calculators.Get().(*calculator)
+	defer calculators.Put(c)
+	return c.computeProduct(values) && c.f.isOne()
+}
+
+// computeProduct sets c.f to the product of the pairings, to the power -3. It returns false if a value is 0.
+func (c *calculator) computeProduct(values []*MillerValue) bool {
+	c.f = element(*values[0])
+	for _, value := range values[1:] {
+		c.multiply(&c.f, &c.f, (*element)(value))
+	}
+	if !c.raiseToEasyPart() {
+		return false
+	}
+	c.raiseToHardPart()
+	return true
+}
+
 func (e *element) isOne() bool {
 	for index := range degree {
 		if re := e.getLane(index); index == 0 && re.Cmp(big.NewInt(1)) != 0 || index > 0 && re.Sign() != 0 || e.getLane(laneCount+index).Sign() != 0 {

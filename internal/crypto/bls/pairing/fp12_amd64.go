@@ -8,9 +8,6 @@ import (
 // degree is the number of coefficients of an element of Fp12 over Fp2.
 const degree = 6
 
-// lineDegrees holds the powers of w that occur in a line. The coefficient of the last one is real.
-var lineDegrees = [...]int{0, 2, 3}
-
 // complexForm is a form with values in Fp2.
 type complexForm struct{ re, im form }
 
@@ -20,6 +17,10 @@ func selectCoefficient(index int) complexForm {
 
 func (f complexForm) scale(factor int8) complexForm {
 	return complexForm{f.re.scale(factor), f.im.scale(factor)}
+}
+
+func (f complexForm) addMultiple(factor int8, other complexForm) complexForm {
+	return complexForm{f.re.addMultiple(factor, other.re), f.im.addMultiple(factor, other.im)}
 }
 
 // addTerm adds first * second * w^power, where w^6 = 1+u.
@@ -58,17 +59,12 @@ type operations struct {
 	squareCyclotomic *program
 	// frobenius raises to the power p. Its second argument is frobeniusFactors.
 	frobenius *program
-	// scale multiplies each coefficient by the real part of the same coefficient of the second argument.
-	scale *program
-	// multiplyLine[i] multiplies by the line whose coefficients are those from 3i to 3i+2 of the second argument.
-	multiplyLine [2]*program
 
 	one, frobeniusFactors element
 }
 
 var getOperations = sync.OnceValue(func() *operations {
-	var multiply, square, conjugate, squareCyclotomic, frobenius, scale bilinearMap
-	var multiplyLine [2]bilinearMap
+	var multiply, square, conjugate, squareCyclotomic, frobenius bilinearMap
 	for index := range degree / 2 {
 		squareCyclotomic.addCyclotomicTerms(index)
 	}
@@ -83,17 +79,6 @@ var getOperations = sync.OnceValue(func() *operations {
 		conjugate.addLinearTerm(i, sign)
 		squareCyclotomic.addLinearTerm(i, -2*sign)
 		frobenius.addTerm(i, complexForm{a.re, a.im.scale(-1)}, a)
-		scale.addTerm(i, a, complexForm{re: a.re})
-	}
-	for index := range degree {
-		pair, term := index/len(lineDegrees), index%len(lineDegrees)
-		coefficient := selectCoefficient(index)
-		if term == len(lineDegrees)-1 {
-			coefficient.im = form{}
-		}
-		for i := range degree {
-			multiplyLine[pair].addTerm(i+lineDegrees[term], selectCoefficient(i), coefficient)
-		}
 	}
 	// w^p = (1+u)^((p-1)/6) * w.
 	root := fp2{big.NewInt(1), big.NewInt(1)}.computePower(new(big.Int).Div(modulus, big.NewInt(degree)))
@@ -103,8 +88,7 @@ var getOperations = sync.OnceValue(func() *operations {
 	}
 	return &operations{
 		multiply: multiply.compile(false), square: square.compile(true), conjugate: conjugate.compile(true),
-		squareCyclotomic: squareCyclotomic.compile(true), frobenius: frobenius.compile(false), scale: scale.compile(false),
-		multiplyLine: [...]*program{multiplyLine[0].compile(false), multiplyLine[1].compile(false)},
-		one:          makeElement(factors[0]), frobeniusFactors: makeElement(factors...),
+		squareCyclotomic: squareCyclotomic.compile(true), frobenius: frobenius.compile(false),
+		one: makeElement(factors[0]), frobeniusFactors: makeElement(factors...),
 	}
 })

@@ -5,7 +5,7 @@ import "math/big"
 // coordinateBytes is the length of a big-endian element of Fp.
 const coordinateBytes = 48
 
-// fp2 is the immutable element re + im*u of Fp2. It is slow, and serves precomputations.
+// fp2 is the immutable element re + im*u of Fp2. It is slow, and serves conversions and constants.
 type fp2 struct{ re, im *big.Int }
 
 func makeReal(re *big.Int) fp2 { return fp2{re, new(big.Int)} }
@@ -16,23 +16,9 @@ func decodeCoordinate(point []byte, index int) *big.Int {
 	return new(big.Int).SetBytes(point[index*coordinateBytes:][:coordinateBytes])
 }
 
-func (a fp2) add(b fp2) fp2 {
-	return reduceFp2(new(big.Int).Add(a.re, b.re), new(big.Int).Add(a.im, b.im))
-}
-
-func (a fp2) subtract(b fp2) fp2 {
-	return reduceFp2(new(big.Int).Sub(a.re, b.re), new(big.Int).Sub(a.im, b.im))
-}
-
 func (a fp2) multiply(b fp2) fp2 {
 	re, im := new(big.Int).Mul(a.re, b.re), new(big.Int).Mul(a.re, b.im)
 	return reduceFp2(re.Sub(re, new(big.Int).Mul(a.im, b.im)), im.Add(im, new(big.Int).Mul(a.im, b.re)))
-}
-
-// divide requires that b is not 0.
-func (a fp2) divide(b fp2) fp2 {
-	conjugate := fp2{b.re, new(big.Int).Neg(b.im)}
-	return a.multiply(conjugate).multiply(makeReal(new(big.Int).ModInverse(b.multiply(conjugate).re, modulus)))
 }
 
 func (a fp2) computePower(exponent *big.Int) fp2 {

@@ -95,7 +95,7 @@ func (c *combiner) verifyReceivedSeals(state *heightState) {
 	received, isValid := state.receivedSeals[index], false
 	state.isVerifyingSeal = true
 	c.env.Go(func() {
-		isValid = bls.VerifyThreshold(c.committee.SealKey, c.committee.MakeSealStatement(received.ResultID), received.Signature)
+		isValid = bls.Verify(c.committee.SealKey, c.committee.MakeSealStatement(received.ResultID), received.Signature)
 	}, func() {
 		state.isVerifyingSeal = false
 		if isValid {

@@ -10,7 +10,7 @@ import (
 )
 
 func requireSupport(t testing.TB) {
-	if !isSupported {
+	if !IsSupported {
 		t.Skip("the CPU lacks the instructions")
 	}
 }
@@ -31,23 +31,22 @@ func listCoefficients(e *element) (coefficients []string) {
 func TestProductEqualsThatOfTheLibrary(t *testing.T) {
 	requireSupport(t)
 	random, c := rand.NewChaCha8([32]byte{1}), new(calculator)
-	for range 20 {
-		q := [...]*blst.P2Affine{new(blst.P2Affine).From(drawScalar(random)), new(blst.P2Affine).From(drawScalar(random))}
-		lines := NewLines([2][]byte{q[0].Serialize(), q[1].Serialize()})
-		for range 10 {
-			p := [...]*blst.P1Affine{new(blst.P1Affine).From(drawScalar(random)), new(blst.P1Affine).From(drawScalar(random))}
-			product := blst.Fp12MillerLoop(q[0], p[0])
-			product.MulAssign(blst.Fp12MillerLoop(q[1], p[1]))
-			product.FinalExp()
-			var expected []string
-			for index := range 2 * degree {
-				expected = append(expected, decodeCoordinate(product.ToBendian(), index).String())
-			}
-			require.True(t, c.computeProduct(lines, [2][]byte{p[0].Serialize(), p[1].Serialize()}))
-			require.False(t, c.f.isOne())
-			c.conjugate(&c.f, &c.f)
-			require.Equal(t, expected, listCoefficients(&c.f))
+	for iteration := range 200 {
+		pairs, product := make([]Pair, 1+iteration%4), blst.Fp12One()
+		for index := range pairs {
+			p, q := new(blst.P1Affine).From(drawScalar(random)), new(blst.P2Affine).From(drawScalar(random))
+			pairs[index] = Pair{p.Serialize(), q.Serialize()}
+			product.MulAssign(blst.Fp12MillerLoop(q, p))
 		}
+		product.FinalExp()
+		var expected []string
+		for index := range 2 * degree {
+			expected = append(expected, decodeCoordinate(product.ToBendian(), index).String())
+		}
+		require.True(t, c.computeProduct([]*MillerValue{RunMillerLoop(pairs[:len(pairs)/2]), RunMillerLoop(pairs[len(pairs)/2:])}))
+		require.False(t, c.f.isOne())
+		c.conjugate(&c.f, &c.f)
+		require.Equal(t, expected, listCoefficients(&c.f))
 	}
 }
 
@@ -63,8 +62,7 @@ func TestIsOneComparesEveryCoefficient(t *testing.T) {
 
 func TestZeroHasNoFinalExponentiation(t *testing.T) {
 	requireSupport(t)
-	c := calculator{f: makeElement()}
-	require.False(t, c.raiseToEasyPart())
+	require.False(t, IsProductOne([]*MillerValue{new(MillerValue(makeElement()))}))
 }
 
 // Random field elements almost never have limbs of all ones or all zeros, or come near the bound of 2p.
@@ -95,7 +93,7 @@ func TestMultiplicationOfExtremeRepresentatives(t *testing.T) {
 				if i > power {
 					term = term.multiply(fp2{big.NewInt(1), big.NewInt(1)})
 				}
-				sums[power] = sums[power].add(term)
+				sums[power] = reduceFp2(term.re.Add(term.re, sums[power].re), term.im.Add(term.im, sums[power].im))
 			}
 		}
 		return listCoefficients(new(makeElement(sums[:]...)))
@@ -109,29 +107,5 @@ func TestMultiplicationOfExtremeRepresentatives(t *testing.T) {
 		for _, top := range append(c.a[0][limbCount-1][:], c.a[1][limbCount-1][:]...) {
 			require.LessOrEqual(t, top, constants.modulus[limbCount-1]+1)
 		}
-	}
-}
-
-func BenchmarkProduct(b *testing.B) {
-	requireSupport(b)
-	q, p := blst.P2Generator().ToAffine(), blst.P1Generator().ToAffine()
-	keys, points := [2][]byte{q.Serialize(), q.Serialize()}, [2][]byte{p.Serialize(), p.Serialize()}
-	lines := NewLines(keys)
-	for name, run := range map[string]func(){
-		"NewLines":     func() { NewLines(keys) },
-		"IsProductOne": func() { lines.IsProductOne(points) },
-		"library": func() {
-			pairing := blst.PairingCtx(true, nil)
-			blst.PairingRawAggregate(pairing, q, p)
-			blst.PairingRawAggregate(pairing, q, p)
-			blst.PairingCommit(pairing)
-			blst.PairingFinalVerify(pairing)
-		},
-	} {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				run()
-			}
-		})
 	}
 }
