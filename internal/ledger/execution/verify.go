@@ -17,9 +17,9 @@ import (
 const (
 	// maxVerifyThreads bounds the cores of one verification, and with them the runs at risk of waste.
 	maxVerifyThreads = 8
-	// minThreadWork iterations of the contract take about two milliseconds. A thread with less to do costs more CPU
+	// threadWork iterations of the contract take about two milliseconds. A thread with less to do costs more CPU
 	// time in wake-ups and spinning than it saves in latency.
-	minThreadWork = 20_000
+	threadWork = 20_000
 )
 
 var (
@@ -102,7 +102,7 @@ func executeChunkData(application Application, committee *protocol.Committee, he
 
 // chooseThreadCount returns the threads that verify runCount runs of work iterations each.
 func chooseThreadCount(runCount int, work uint64) int {
-	usefulCount := runCount * int(min(work, minThreadWork)) / minThreadWork
+	usefulCount := (runCount*int(min(work, threadWork)) + threadWork - 1) / threadWork
 	return max(min(usefulCount, runtime.GOMAXPROCS(0), runtime.NumCPU(), maxVerifyThreads), 1)
 }
 
