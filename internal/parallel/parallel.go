@@ -1,4 +1,4 @@
-// Package parallel distributes independent CPU-bound calls over the available cores.
+// Package parallel distributes independent CPU-bound calls over the available cores, and shares buffers among them.
 package parallel
 
 import (
