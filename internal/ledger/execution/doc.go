@@ -12,7 +12,7 @@
 //
 // When no run is valid for the next transaction, the transition looks ahead and requests the runs
 // that will probably be valid. Its guesses affect only speed. VerifyChunk, BuildChunkData and
-// ExecuteBlock serve the requests on local cores. An Engine also speculates on batches before they
+// ExecuteBlock serve the requests on local cores, or on one core run each operation when it is due. An Engine also speculates on batches before they
 // are ordered, and distributes runs and signature checks over local cores and workers.
 //
 // # Speculation
