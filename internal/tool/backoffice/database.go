@@ -174,7 +174,27 @@ type progress struct {
 	IsReady, HasBeenReady                                   bool
 }
 
-// readProgress returns a permanentError unless the database has this schema version and the network of genesis.
+// tableNames lists the tables of schema.sql.
+var tableNames = func() (names []string) {
+	for _, match := range regexp.MustCompile(`(?m)^CREATE TABLE (\w+)`).FindAllStringSubmatch(schemaSQL, -1) {
+		names = append(names, match[1])
+	}
+	return names
+}()
+
+// checkPrimaryKeys fails during the restore of a dump, which adds each table's primary key after its rows.
+func checkPrimaryKeys(ctx context.Context, connection *pgx.Conn) error {
+	var names []string
+	err := connection.QueryRow(ctx, `SELECT array_agg(name) FROM unnest($1::text[]) name
+		WHERE NOT EXISTS (SELECT FROM pg_index WHERE indrelid = to_regclass('remint.' || name) AND indisprimary)`, tableNames).Scan(&names)
+	if err == nil && len(names) > 0 {
+		return fmt.Errorf("the tables %v have no primary key, as when a restore is incomplete", names)
+	}
+	return err
+}
+
+// readProgress returns a permanentError unless the database has this schema version and the network of genesis. It also
+// calls checkPrimaryKeys.
 func readProgress(ctx context.Context, connection *pgx.Conn, genesis *client.Genesis) (progress, error) {
 	var version int
 	var genesisHash []byte
@@ -188,6 +208,9 @@ func readProgress(ctx context.Context, connection *pgx.Conn, genesis *client.Gen
 		return progress{}, newPermanentError("the database has schema_version=%d, but this binary supports only %d", version, schemaVersion)
 	case !bytes.Equal(genesisHash, genesis.GenesisHash[:]):
 		return progress{}, newPermanentError("the database indexes another network: its genesis hash is %x, expected %s", genesisHash, genesis.GenesisHash)
+	}
+	if err := checkPrimaryKeys(ctx, connection); err != nil {
+		return progress{}, err
 	}
 	rows, _ := connection.Query(ctx, `SELECT height, time_ms, epoch_end_height, base_height, ready_height, result_id, snapshot_key,
 		is_ready, has_been_ready FROM remint.progress`) // CollectOneRow returns the error.

@@ -171,6 +171,38 @@ func TestRestoredDatabaseCatchesUp(t *testing.T) {
 	load.requireExplainedBalances(server)
 }
 
+func TestIndexerWaitsForARestoreWithoutATransaction(t *testing.T) {
+	t.Parallel()
+	load, server, endpoint := newMarketTraffic(t, 8), postgrestest.Start(t), startReceiver(t, acceptAll)
+	index, startHeight := load.newIndex(server), load.height
+	index.Endpoints = []Endpoint{makeEndpoint(t, "shop", endpoint.URL, "")}
+	log := captureLog(index)
+	load.startIndex(index)
+	server.WaitUntil("count(*) = 1 FROM webhooks")
+	load.sealRandomBlocks(10)
+	load.waitUntilIndexed(server)
+	endpoint.requireEvents(t, server, "shop", fmt.Sprint("height > ", startHeight))
+	server.RunProgram("pg_dump", "--format=custom", "--file=backup", "--schema=remint", server.URL)
+	restoreBackup := func(options ...string) {
+		server.RunProgram("pg_restore", append(options, "--dbname="+server.URL, "backup")...)
+	}
+	backupHeight := load.height
+	server.Query("ALTER SCHEMA remint RENAME TO replaced")
+	restoreBackup("--section=pre-data")
+	restoreBackup("--section=data", "--table=progress")
+	load.sealRandomBlocks(10)
+	require.Eventually(t, func() bool {
+		return strings.Contains(log.String(), "restore is incomplete") || server.Query("SELECT count(*) FROM stored_events")[0] != "0"
+	}, waitTimeout, pollInterval)
+	require.Equal(t, []string{fmt.Sprint(backupHeight, "|0")}, server.Query("SELECT height, (SELECT count(*) FROM webhooks) FROM progress"))
+
+	server.Query("DELETE FROM progress")
+	restoreBackup("--section=data", "--section=post-data")
+	load.requireEqualState(server)
+	load.requireExplainedBalances(server)
+	endpoint.requireEvents(t, server, "shop", fmt.Sprint("height > ", startHeight))
+}
+
 func TestFailedTransactionLeavesNoHistory(t *testing.T) {
 	t.Parallel()
 	n, server := newNetwork(t, withRules(protocol.LatestRules)), postgrestest.Start(t)

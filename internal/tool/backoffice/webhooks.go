@@ -55,6 +55,9 @@ func (x *Index) sendWebhooks(ctx context.Context, endpoint *Endpoint) error {
 
 // advance makes one attempt to deliver the pending message, or else looks for the next.
 func (s *sender) advance(ctx context.Context) error {
+	if err := checkPrimaryKeys(ctx, s.connection); err != nil {
+		return err
+	}
 	var acknowledged eventCursor
 	var pendingHeight, pendingPosition *int64
 	var indexedHeight int64
