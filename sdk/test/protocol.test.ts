@@ -208,3 +208,7 @@ test("only a zero byte is the tombstone of an item", () => {
   assert.equal(query.decodeValues(Uint8Array.of(0)), null);
   assert.throws(() => query.decodeValues(Uint8Array.of(1)), sdk.UnknownRecordError);
 });
+
+test("the error for a number in a string, such as a column of the index, names its type", () => {
+  assert.throws(() => sdk.queryDrop("103" as never), /^RangeError: drop="103" is a string, expected a safe integer/);
+});

@@ -14,7 +14,8 @@ export type Uint64 = bigint | number;
 export function convertUint64(name: string, value: unknown): bigint {
   const converted = Number.isSafeInteger(value) ? BigInt(value as number) : value;
   if (typeof converted !== "bigint" || converted < 0n || converted > MAX_UINT64) {
-    throw new RangeError(`${name}=${String(value)}, expected a safe integer or a bigint from 0 to 2^64-1`);
+    const actual = typeof value === "string" ? `${JSON.stringify(value)} is a string` : String(value);
+    throw new RangeError(`${name}=${actual}, expected a safe integer or a bigint from 0 to 2^64-1`);
   }
   return converted;
 }
