@@ -52,6 +52,13 @@ Accounts and serials are `bigint`, since they count from 0. Every number that a 
 The first design relied on `idle_session_timeout` and `idle_in_transaction_session_timeout` to free the lock of a frozen indexer. Neither applies while the server waits for the
 input of `COPY`, which is much of the time under load. A standby therefore ends such sessions itself.
 
+## Restores
+
+The first manual asked operators to stop the indexer during a restore without a transaction. A model that tested the index did not, and the sender registered its
+endpoints in the empty table `webhooks`, whose primary key then failed. A test showed that the writer also applies heights once `progress` is loaded and other tables are not.
+`pg_restore` adds each primary key after that table's rows, also with `--jobs`, so the writer and the senders now wait until all exist. Three plain and three parallel
+restores under load then had no error and lost no webhook. The check is one catalog query for each commit and each step of a sender. The benchmarks were not repeated with it.
+
 ## Webhooks
 
 One event for each request, in order, would allow 12 events a second at 80 ms. A message therefore has up to 100 events by default. `BenchmarkWebhooks` delivered
