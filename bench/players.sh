@@ -9,14 +9,22 @@ remint=$1 rate=$2 duration=$3 gateway_cores=${GATEWAY_CORES:-8}
 directory=$(mktemp -d)
 trap 'kill $(jobs -p); wait; rm -rf "$directory"' EXIT
 
-GOMAXPROCS=$gateway_cores taskset -c 8-19 "$remint" devnet --dir "$directory/net" --tls --gateways 1 --accounts 1000000 --work 0 \
+taskset -c 8-19 "$remint" devnet --dir "$directory/net" --tls --gateways 1 --accounts 200000 --work 0 \
   --emulate-round-trip 80ms --pprof >"$directory/devnet.log" &
 until grep -q '^ready' "$directory/devnet.log"; do
   kill -0 $!
   sleep 0.2
 done
 read -r gateway_pid monitor_url < <(jq -r '.nodes[0] | "\(.pid) \(.monitor)"' "$directory/net/cluster.json")
-taskset -apc "0-$((gateway_cores - 1))" "$gateway_pid" >/dev/null
+# A node counts its cores at its start.
+mapfile -d '' gateway_command <"/proc/$gateway_pid/cmdline"
+kill "$gateway_pid"
+tail --pid "$gateway_pid" -s 0.1 -f /dev/null
+taskset -c "0-$((gateway_cores - 1))" "${gateway_command[@]}" 2>"$directory/gateway.log" &
+until curl -sf "$monitor_url/readyz" >/dev/null; do
+  kill -0 $!
+  sleep 0.2
+done
 
 read_metric() { curl -s "$monitor_url/metrics" | awk -v name="$1" '$1 == name { print $2 }'; }
 run_load() { taskset -c 20-31 "$remint" load --dir "$directory/net" --warmup 2s --duration "$duration" "$@"; }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"net/netip"
+	"runtime"
 	"sync/atomic"
 )
 
@@ -12,7 +13,7 @@ const (
 	// addressQueueCount is the number of queues into which addresses are hashed.
 	addressQueueCount = 1024
 	// maxWaitersPerSlot handshakes take 0.5 to 1 s. A client gains more from another gateway than from a longer queue.
-	maxWaitersPerSlot = 1024
+	maxWaitersPerSlot = 512
 )
 
 var errQueueFull = errors.New("the queue of TLS handshakes is full")
@@ -25,8 +26,8 @@ type slotQueue struct {
 
 // computeSlots lets one address use every slot, but its further handshakes wait in its own queue.
 //
-// While maxWaiters turns wait, an address queue admits only its equal share of that number. A flood from one
-// address therefore excludes no other, and at most twice maxWaiters turns wait.
+// While maxWaiters turns wait, an address queue admits only its equal share of that number, rounded up.
+// A flood from one address therefore excludes no other.
 type computeSlots struct {
 	seed       maphash.Seed
 	maxWaiters int64
@@ -61,7 +62,7 @@ func (t *computeTurn) acquireSlots() error {
 	addressCount, totalCount := t.queues[0].waiterCount.Add(1), t.queues[1].waiterCount.Add(1)
 	defer t.queues[0].waiterCount.Add(-1)
 	defer t.queues[1].waiterCount.Add(-1)
-	if totalCount > t.maxWaiters && addressCount > t.maxWaiters/addressQueueCount {
+	if totalCount > t.maxWaiters && (addressCount-1)*addressQueueCount >= t.maxWaiters {
 		return errQueueFull
 	}
 	for ; t.heldCount < len(t.queues); t.heldCount++ {
@@ -71,6 +72,9 @@ func (t *computeTurn) acquireSlots() error {
 			return t.ctx.Err()
 		}
 	}
+	// The turn holds its slot while it passes the run queue, so handshakes slow down as that queue grows. They would
+	// otherwise overtake it, and add more work to it than the other cores can do.
+	runtime.Gosched()
 	return nil
 }
 

@@ -21,7 +21,7 @@ var readAheadPool = sync.Pool{New: func() any { return new([readAheadBytes]byte)
 // handshakeListener returns connections whose TLS handshake has ended. net/http reports a failed one.
 //
 // Each handshake has its own goroutine, so that its large stack does not last as long as the connection.
-// Handshakes compute on at most half of the cores, so that a burst leaves the others to the ledger's work.
+// Handshakes take turns behind all other work of the process, so that a burst cannot delay the ledger.
 // A connection that finds the queue full is closed before its key exchange.
 type handshakeListener struct {
 	net.Listener
@@ -41,7 +41,7 @@ type acceptResult struct {
 func startHandshakeListener(ctx context.Context, inner *limitedListener, config *tls.Config) *handshakeListener {
 	l := &handshakeListener{
 		Listener: inner, ctx: ctx, config: config, refused: inner.refused,
-		slots: newComputeSlots((runtime.GOMAXPROCS(0) + 1) / 2), results: make(chan acceptResult),
+		slots: newComputeSlots(runtime.GOMAXPROCS(0)), results: make(chan acceptResult),
 	}
 	go l.acceptConnections()
 	return l
