@@ -1,20 +1,24 @@
-# Plots the timelines in bench/results/a. Run from the repository root: gnuplot bench/plot.gnuplot
-# A timeline file is the output of `remint load merge`.
-set terminal svg size 820,320 font "sans,12" background "white"
-set grid
-set key above
-set xlabel "second in which the transaction was due"
-set ylabel "wait (ms)"
-set y2label "sealed tx/s"
-set yrange [0:*]
-set y2range [0:*]
-set y2tics
-set ytics nomirror
+# Plots bench/results/scaling.txt. Run from the repository root: gnuplot bench/plot.gnuplot
+set terminal svg size 760,420 font "sans,13" background "white"
+set output "docs/scaling.svg"
+data = "bench/results/scaling.txt"
+get_min(a, b, c) = a < b && a < c ? a : b < c ? b : c
+get_max(a, b, c) = -get_min(-a, -b, -c)
+get_median(a, b, c) = a + b + c - get_min(a, b, c) - get_max(a, b, c)
+runs = "1:(get_median($2, $3, $4)):(get_min($2, $3, $4)):(get_max($2, $3, $4))"
+stats data index 2 using (get_median($2, $3, $4)) name "alone" nooutput
+stats data index 3 using (get_median($2, $3, $4)) name "cometbft" nooutput
 
-do for [name in "1-step 2-slow 3-outage"] {
-    set output "docs/performance-".name[3:].".svg"
-    timeline = "< awk '$7 == \"ms\" && $2 > 0' bench/results/a/".name.".txt"
-    plot timeline using 1:3 axes x1y2 with lines linecolor "#bbbbbb" title "sealed tx/s", \
-        "" using 1:6 with lines linewidth 2 linecolor "#1f77b4" title "p50", \
-        "" using 1:8 with lines linewidth 2 linecolor "#d62728" title "p99"
-}
+set logscale xy
+set grid
+set key at 5.15, 7500 left top Left reverse
+set xlabel "cores of verifiers and workers"
+set ylabel "sealed tx/s in saturation"
+set xrange [5:29]
+set yrange [200:16000]
+set xtics (6, 12, 24)
+set ytics (250, 500, 1000, 2000, 4000, 8000, 16000)
+plot alone_median dashtype 2 linewidth 2 linecolor "#555555" title "one machine of 6 cores, alone", \
+    cometbft_median dashtype 3 linewidth 2 linecolor "#d62728" title "CometBFT on four such machines", \
+    data index 0 using @runs with yerrorlines pointtype 7 linewidth 2 linecolor "#1f77b4" title "Remint, commit 39339403", \
+    data index 1 using @runs with yerrorlines pointtype 6 linecolor "#999999" title "Remint, commit d3b75baa"

@@ -175,7 +175,8 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [followers](followers.md) | Let gateways follow listed gateways, with the members' own messages | |
 | [stream-source](stream-source.md) | Change a gateway's source at the first miss, to a signer of that result | |
 | [players](players.md) | Charge each response to a quota before it is encoded | |
-| [player-cost](player-cost.md) | Coalesce a connection's first writes, and pace handshakes and screening | |
+| [player-cost](player-cost.md) | Coalesce a connection's first writes, and pace handshakes and screening | Handshake slots: [handshake-floods](handshake-floods.md) |
+| [handshake-floods](handshake-floods.md) | Run handshakes behind the run queue, bound their queue, and add followers for players | |
 | [connection-memory](connection-memory.md) | Share 4 GiB between the state cache and the connections | |
 | [client-freshness](client-freshness.md) | Bound the time by seals, and leave gateways that report a stale height | A fast clock: [time-proofs](time-proofs.md) |
 | [time-proofs](time-proofs.md) | Sign batches of challenges and the time with the seal key | |
@@ -233,5 +234,6 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [weights-on-900-nodes](weights-on-900-nodes.md) | A measurement: commit 41a90a8a beside d3b75baa, and what bounds its rate | |
 | [behind-the-verifiers](behind-the-verifiers.md) | A measurement: what bounds the rate of 900 nodes without contract work | |
 | [capacity-on-900-nodes](capacity-on-900-nodes.md) | A measurement: the waits and the capacity after the cheaper messages, chunks and execution | |
+| [scaling-curve](scaling-curve.md) | A measurement: the capacity with 6, 12 and 24 cores for verifiers and workers | |
 | [failures-on-900-nodes](failures-on-900-nodes.md) | A measurement: an outage, copies, an overload and Byzantine nodes at the peak | |
 | [proof-costs](proof-costs.md) | A measurement: the proofs of rules version 6 add 2.5% to the CPU time and 2.8% to the bytes | |
