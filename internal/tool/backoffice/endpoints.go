@@ -5,13 +5,13 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"net/url"
 	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/runtime/gatewayurl"
 )
 
 const (
@@ -56,9 +56,9 @@ func ReadEndpoints(path string) (endpoints []Endpoint, _ error) {
 
 // prepare validates e, applies its defaults and decodes its keys.
 func (e *Endpoint) prepare() error {
-	address, err := url.Parse(e.URL)
-	if err != nil || address.Scheme != "http" && address.Scheme != "https" || address.Hostname() == "" {
-		return errors.New("url is malformed, expected one such as https://shop.example.com/hooks")
+	e.URL = strings.TrimSpace(e.URL)
+	if _, err := gatewayurl.Parse(e.URL); err != nil {
+		return fmt.Errorf("url: %w", err)
 	}
 	if e.MaxEvents = cmp.Or(e.MaxEvents, defaultMessageEvents); e.MaxEvents < 0 || e.MaxEvents > maxMessageEvents {
 		return fmt.Errorf("max_events=%d, expected 1 to %d", e.MaxEvents, maxMessageEvents)

@@ -19,6 +19,12 @@ func (w *writer) loadSnapshot(ctx context.Context) error {
 			return err
 		}
 	}
+	// A sender may register its endpoint only after later heights have been indexed, and would then omit those.
+	for _, endpoint := range w.Endpoints {
+		if err := registerEndpoint(ctx, w.connection, endpoint.Name); err != nil {
+			return err
+		}
+	}
 	var startKey state.Key
 	copy(startKey[:], w.progress.SnapshotKey)
 	return w.source.streamState(ctx, startKey, w.progress.BaseHeight, func(page *snapshotPage) error {

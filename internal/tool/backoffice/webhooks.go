@@ -67,7 +67,7 @@ func (s *sender) advance(ctx context.Context) error {
 		Scan(&acknowledged.height, &acknowledged.position, &pendingHeight, &pendingPosition, &failureCount, &indexedHeight)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
-		return errors.Join(s.register(ctx), sleep(ctx, pollInterval))
+		return errors.Join(registerEndpoint(ctx, s.connection, s.Name), sleep(ctx, pollInterval))
 	case err != nil:
 		return err
 	case pendingHeight != nil && pendingPosition != nil:
@@ -78,10 +78,10 @@ func (s *sender) advance(ctx context.Context) error {
 	return s.selectMessage(ctx, acknowledged, makeEndCursor(min(indexedHeight, acknowledged.height+maxScannedHeights)))
 }
 
-// register lets a new endpoint begin after the indexed height, or after the base of the snapshot once that has begun.
-func (s *sender) register(ctx context.Context) error {
-	_, err := s.connection.Exec(ctx, `INSERT INTO webhooks (name, height, position)
-		SELECT $1, greatest(height, base_height), $2 FROM progress WHERE snapshot_key IS DISTINCT FROM ''`, s.Name, math.MaxInt32)
+// registerEndpoint lets a new endpoint begin after the indexed height, or after the base of the snapshot once that has begun.
+func registerEndpoint(ctx context.Context, connection *pgx.Conn, name string) error {
+	_, err := connection.Exec(ctx, `INSERT INTO webhooks (name, height, position)
+		SELECT $1, greatest(height, base_height), $2 FROM progress WHERE snapshot_key IS DISTINCT FROM '' ON CONFLICT DO NOTHING`, name, math.MaxInt32)
 	return err
 }
 

@@ -183,7 +183,8 @@ func TestInvalidEndpoints(t *testing.T) {
 	replace := func(old, replacement string) string { return "[" + strings.Replace(valid, old, replacement, 1) + "]" }
 	for text, message := range map[string]string{
 		"[" + valid + "," + valid + "]":                 "unique name",
-		replace("https://", "user:hunter2@"):            "url is malformed",
+		replace("https://", "user:hunter2@"):            "URL is malformed",
+		replace("https://", "https://shop:248000/"):     "port is out of range",
 		replace(makeSecret("a"), "whsec_hunter2A"):      "secret 0 is malformed",
 		replace(`["`+makeSecret("a")+`"]`, "[]"):        "secrets is empty",
 		replace(`["`+makeSecret("a")+`"]`, `"hunter2"`): "secrets",
