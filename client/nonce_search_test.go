@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -44,6 +45,14 @@ func startPagingGateway(t *testing.T, ledger *ledgertest.Ledger, firstHeight uin
 	return serveHandler(t, mux), pageCount
 }
 
+// openCountedClient returns a client that repeats no request to a slow gateway, which would change the count of pages.
+func openCountedClient(t *testing.T, ledger *ledgertest.Ledger, url string) *client.Client {
+	c, err := client.New(ledger.GenesisFile, client.Config{Gateways: []string{url}, SilenceTimeout: time.Minute})
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	return c
+}
+
 // extendHistory adds 100 heights to the history of account 1. Their nonces are expiring ones.
 func extendHistory(t *testing.T, ledger *ledgertest.Ledger) {
 	c := openClient(t, ledger)
@@ -58,10 +67,10 @@ func extendHistory(t *testing.T, ledger *ledgertest.Ledger) {
 func TestRetryOfAnIdempotencyKeyReadsNoLaterHistory(t *testing.T) {
 	ledger := ledgertest.New()
 	url, pageCount := startPagingGateway(t, ledger, 1)
-	first, err := payWithKey(t, openClient(t, ledger, url), "order-1", 5)
+	first, err := payWithKey(t, openCountedClient(t, ledger, url), "order-1", 5)
 	require.NoError(t, err)
 	extendHistory(t, ledger)
-	retried, err := payWithKey(t, openClient(t, ledger, url), "order-1", 5)
+	retried, err := payWithKey(t, openCountedClient(t, ledger, url), "order-1", 5)
 	require.NoError(t, err)
 	require.Equal(t, first.TransactionID, retried.TransactionID)
 	require.EqualValues(t, 1, pageCount.Load())
@@ -70,7 +79,7 @@ func TestRetryOfAnIdempotencyKeyReadsNoLaterHistory(t *testing.T) {
 func TestRepeatedAirdropSkipsTheHistoryBetweenItsRuns(t *testing.T) {
 	ledger := ledgertest.New()
 	url, pageCount := startPagingGateway(t, ledger, 1)
-	c := openClient(t, ledger, url)
+	c := openCountedClient(t, ledger, url)
 	key, _ := c.DeriveDevelopmentKey(1)
 	runAirdrop := func(c *client.Client, players ...uint64) []client.Gift {
 		gifts, err := c.RunAirdrop(makeContext(t), 1, key, client.Airdrop{Drop: 7, Players: players})
@@ -96,5 +105,5 @@ func TestRepeatedAirdropSkipsTheHistoryBetweenItsRuns(t *testing.T) {
 	require.LessOrEqual(t, pageCount.Load(), int64(3))
 
 	urlWithoutPastValues, _ := startPagingGateway(t, ledger, c.SealedHeight())
-	require.Equal(t, expected, runAirdrop(openClient(t, ledger, urlWithoutPastValues), 3, 4, 5))
+	require.Equal(t, expected, runAirdrop(openCountedClient(t, ledger, urlWithoutPastValues), 3, 4, 5))
 }
