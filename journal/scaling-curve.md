@@ -28,7 +28,7 @@ The medians grow 2.3 and 2.3 times, and 2.1 and 2.6 times for d3b75baa. The wors
 their cores idle, and 80 verifiers have the same fixed cost at each size. The contract dominates, so the cheaper checks since d3b75baa hardly show.
 
 **With 6 cores, the newer commit's admitted transactions waited three times as long.** That size runs first, so a new network meets twice its capacity in its first second, with 16 verifiers on each core.
-The cause was not traced. The sealed rate is counted until the last receipt, so these waits also lower it.
+In a repetition on a busy machine, the gateway refused nothing for 14 s while the waits rose to 10 s, so admission noticed the overload late. Why was not traced. The sealed rate is counted until the last receipt, so these waits also lower it.
 
 ## Baselines
 
