@@ -25,7 +25,7 @@ Even at the roofline, 4,200 players a second would need two cores besides the tw
 ## Options for a flood
 
 1. **d3b75baa:** handshakes compute on half of the cores, rounded up.
-2. **A bounded queue** (`a7b10212`). From 1,024 waiters for each slot, an address above its share is closed before the key exchange.
+2. **A bounded queue** (`fdfee69f`). From 1,024 waiters for each slot, an address above its share is closed before the key exchange.
 3. **Behind the run queue** (`b403f29b`, chosen). A turn calls `runtime.Gosched` while it holds its slot. Every core has a slot, with 512 waiters.
 
 I first thought that option 2 was enough. On one core it refused nothing: a slot is then free whenever a goroutine runs, so the backlog forms in Go's run queue, ahead of
