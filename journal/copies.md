@@ -64,7 +64,7 @@ Claims have not run on many machines, and the changes below were measured only i
 
 **The hold believes notices for transactions that were already sent,** although their author and its cluster know the IDs and can backdate a claim. A model that tested
 the change raised the scripted p99 from 660 to 814 ms with one such author. Accepting notices only from registrars would not help, because the author can claim as a gateway.
-Only a notice that precedes the request is evidence, and a gateway without a hold gets few of those. This is a [known issue](../README.md#known-issues).
+Only a notice that precedes the request is evidence, and a gateway without a hold gets few of those. This is a [known issue](../docs/known-issues.md#open-bugs).
 
 ## Copies near and above the capacity
 

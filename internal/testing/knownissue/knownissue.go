@@ -1,4 +1,4 @@
-// Package knownissue marks the tests of the README's known issues as expected to fail.
+// Package knownissue marks the tests of the bugs in docs/known-issues.md as expected to fail.
 package knownissue
 
 import "testing"
@@ -8,7 +8,7 @@ import "testing"
 func ExpectFailure(t testing.TB, checkErr error) {
 	t.Helper()
 	AllowFailure(t, checkErr)
-	t.Fatal("the known issue no longer shows: assert the behaviour directly, and remove the issue from README.md")
+	t.Fatal("the known issue no longer shows: assert the behaviour directly, and remove the issue from docs/known-issues.md")
 }
 
 // AllowFailure is ExpectFailure for an issue that depends on timing. It never fails t.

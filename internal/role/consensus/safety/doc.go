@@ -45,7 +45,7 @@
 //
 // Lemma 3 is not renewed with the budget, but it grows with each new executor: by 31.3 draws in the first row. It grows by
 // 7.3 for each honest node that lacks an exclusion while the chain has not convicted its executor. Such a node has joined,
-// or lost or restored its disk. The README lists that as a known issue.
+// or lost or restored its disk. docs/known-issues.md lists that.
 // A recovery, which f false claims and one lost disk suffice to start, breaks the second assumption. It adds
 // at most D W draws.
 //
