@@ -51,8 +51,6 @@ type Verifier struct {
 	runningCount int
 	// checkDuration is that of the latest finished verification, divided among those that overlapped it.
 	checkDuration time.Duration
-	// syncDuration is that of the latest answer. It overlaps the next check, so it adds no backlog.
-	syncDuration time.Duration
 	// checkStartedAt is the start of the latest verification.
 	checkStartedAt time.Time
 	// usefulSuppliers holds the executors whose last push was the first copy of a chunk that needed a run. Their next
@@ -102,7 +100,7 @@ func (v *Verifier) makeReport() protocol.VerifierReport {
 	}
 	return protocol.VerifierReport{
 		Routes: v.suppliers.routes, BusyPercent: v.busy.getPercent(now),
-		CheckMs: encodeMs(checkDuration + v.syncDuration), BacklogMs: encodeMs(time.Duration(v.queue.countUnanswered()) * checkDuration),
+		CheckMs: encodeMs(checkDuration), BacklogMs: encodeMs(time.Duration(v.queue.countUnanswered()) * checkDuration),
 	}
 }
 

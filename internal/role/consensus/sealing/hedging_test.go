@@ -96,6 +96,23 @@ func TestGeneralBacklogCausesNoHedgeOrEjection(t *testing.T) {
 	}
 }
 
+func TestStallBehindOneResultRepeatsNoRequestOfTheOthers(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, networkOptions{verifierCount: 76})
+	n.verifiers.maxExtraDelay = 2 * time.Second
+	requests := recordMessages[*protocol.VerifyRequest](n)
+	n.runBlocks(8, 4)
+	n.world.RunFor(500 * time.Millisecond)
+	n.expectSealedHeight(0)
+	var heights bitmap.Bitmap
+	for _, sent := range *requests {
+		if sent.message.IsRepeated {
+			heights.Set(int(sent.message.Ticket.Header.Height))
+		}
+	}
+	expectSet(t, "repeated heights", heights, 1)
+}
+
 // A faulty executor gives its verifiers the work digests, so they can approve every chunk at the draw.
 func TestInstantApprovalsOfFaultyVerifiersEjectNobody(t *testing.T) {
 	t.Parallel()

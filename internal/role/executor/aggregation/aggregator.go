@@ -85,8 +85,8 @@ type Aggregator struct {
 	reporter       *reporter
 	accuser        *accuser
 	metrics        *metrics
-	// slowUntil is the end of IsSlowSupplier.
-	slowUntil time.Time
+	// approvedAt is the time of the latest counted approval, and slowUntil the end of IsSlowSupplier.
+	approvedAt, slowUntil time.Time
 }
 
 // Start returns a running Aggregator.
@@ -257,6 +257,7 @@ func (a *Aggregator) countApproval(target *aggregation, received receivedApprova
 	if !target.tally.addApproval(c, share) {
 		return
 	}
+	a.approvedAt = received.receivedAt
 	a.roster.recordApproval(received.receivedAt, c.verifier, target.getHeight(), a.assessment.reference)
 	if target.tally.isPlanned(c) {
 		target.deadlines.countApproval(received.receivedAt, c.verifier)
@@ -318,7 +319,7 @@ func (a *Aggregator) reviewDeadlines(now time.Time, sealedHeight uint64) {
 		record := &a.roster.records[verifier]
 		record.lateness, record.idleTime = 0, 0
 	}
-	a.roster.stopped = nil
+	a.roster.idle = nil
 	window := a.listWindow()
 	a.reviewSuppliers(now, window)
 	for _, target := range window {
@@ -332,7 +333,7 @@ func (a *Aggregator) reviewDeadlines(now time.Time, sealedHeight uint64) {
 			record := &a.roster.records[c.verifier]
 			record.lateness, record.idleTime = max(record.lateness, c.delay), max(record.idleTime, c.idleTime)
 		}
-		a.roster.stopped = a.roster.stopped.Union(found.stopped)
+		a.roster.idle = a.roster.idle.Union(found.idle)
 		for verifier := range found.missing.All() {
 			a.roster.eject(now, verifier)
 		}

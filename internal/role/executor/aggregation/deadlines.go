@@ -160,8 +160,8 @@ type lateCheck struct {
 type verdicts struct {
 	// late holds the planned checks that are late.
 	late []lateCheck
-	// stopped holds the verifiers that are idle although they owe a late planned check.
-	stopped bitmap.Bitmap
+	// idle holds the verifiers that are idle although they owe a late planned check.
+	idle bitmap.Bitmap
 	// missing holds the verifiers that have just missed a planned check without working on an earlier one.
 	missing bitmap.Bitmap
 	// reminders holds the checks whose pushes may be missing.
@@ -189,6 +189,9 @@ func (d *deadlines) review(now time.Time, t *tally, height uint64, records []ver
 			elapsed = now.Sub(dueAt)
 			idle = min(elapsed, now.Sub(p.progressAt))
 		}
+		if !p.isPlanned && !p.remindedAt.IsZero() && elapsed < maxBacklogMargins*d.margin {
+			idle = min(idle, elapsed-(record.workTime-p.workTime)) // A hedge may run after later checks.
+		}
 		switch {
 		case p.remindedAt.IsZero() && (idle >= allowance || p.cohort.isBypassed()):
 			p.remindedAt, v.reminders = now, append(v.reminders, p.check)
@@ -202,7 +205,7 @@ func (d *deadlines) review(now time.Time, t *tally, height uint64, records []ver
 			idleTime := min(elapsed, now.Sub(p.reviewedAt)) - (record.workTime - p.workTime)
 			v.late = append(v.late, lateCheck{p.check, elapsed - allowance, idleTime})
 			if idleTime >= allowance+max(allowance-d.margin, d.margin)+record.backlog { // It has had the time for a pull.
-				v.stopped.Set(p.verifier)
+				v.idle.Set(p.verifier)
 			}
 			if now.Sub(record.approvedAt) >= progressMargins*d.margin {
 				t.markMissed(p.check)

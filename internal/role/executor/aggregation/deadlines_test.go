@@ -70,8 +70,8 @@ func TestCheckIsLateAfterItsPathAndOneAllowanceAndMissedAfterTwoAndAPull(t *test
 	r.approve(25, r.planned[:18]) // The allowance is 100 ms.
 	require.Zero(t, r.review(99))
 	require.Equal(t, verdicts{late: []lateCheck{{near, 0, 100 * time.Millisecond}}, reminders: []check{near}}, r.review(100))
-	require.Nil(t, r.review(149).stopped)
-	require.Equal(t, bitmap.New(near.verifier), r.review(150).stopped)
+	require.Nil(t, r.review(149).idle)
+	require.Equal(t, bitmap.New(near.verifier), r.review(150).idle)
 	require.Equal(t, []lateCheck{{near, 199 * time.Millisecond, 299 * time.Millisecond}}, r.review(299).late)
 	require.Equal(t, []check{distant}, r.review(300).reminders)
 	require.Nil(t, r.review(399).missing)
@@ -83,7 +83,7 @@ func TestCheckIsLateAfterItsPathAndOneAllowanceAndMissedAfterTwoAndAPull(t *test
 	require.True(t, r.deadlines.isFinished())
 }
 
-func TestVerifierThatWorksOrReportsABacklogIsLateButHasNotStopped(t *testing.T) {
+func TestVerifierThatWorksOrReportsABacklogIsLateButNotIdle(t *testing.T) {
 	for _, record := range []verifierRecord{{workTime: 200 * time.Millisecond}, {backlog: 200 * time.Millisecond}} {
 		r := newTestResult()
 		r.review(0)
@@ -91,8 +91,8 @@ func TestVerifierThatWorksOrReportsABacklogIsLateButHasNotStopped(t *testing.T) 
 		r.record = record
 		found := r.review(349)
 		require.Equal(t, r.planned[:1], found.listLate())
-		require.Nil(t, found.stopped)
-		require.NotNil(t, r.review(350).stopped)
+		require.Nil(t, found.idle)
+		require.NotNil(t, r.review(350).idle)
 	}
 }
 

@@ -18,8 +18,11 @@
 // request, because its push may be missing.
 //
 //	          has stopped if                                       is otherwise
-//	verifier  it is silent, or idle although it owes a late check  hedged within the budget, and loses weight
+//	verifier  it is silent, or has missed a check                  hedged within the budget, and loses weight
 //	supplier  its oldest open result lacks its median too long     bypassed within the budget, and calls itself slow
+//
+// Many verifiers that are overdue or idle together have stopped without the full timeout. Beyond f failed ones, silence
+// counts as an overload.
 //
 // The verifiers of a bypassed supplier pull their planned chunks and their hedges. A hedge goes to the fewest further
 // verifiers with which its chunk can pass, each by its own supplier. Only the first results that need approvals have
@@ -33,9 +36,10 @@
 // executor sends the weights in its DemotionReport, and each block derives its demoted set from a quorum of those.
 //
 // A verifier has weight 0 while it has stopped or is ejected. A missed check, a wrong tag or mostly late checks eject
-// it, each time for four times as long. It returns with a low weight, so that no block waits for it to miss again.
+// it, each time for four times as long. It returns with a low weight, and no chunk counts on it until it has approved one.
 //
 // # Stalls
 //
-// While the sealed height does not rise, the executor repeats its sums and its requests.
+// While the sealed height does not rise, the executor repeats its sums and its requests. While approvals arrive, only
+// the lowest result repeats its requests.
 package aggregation

@@ -69,7 +69,6 @@ func (b *budget) chooseHedges(now time.Time, t *tally, d *deadlines, a *assessme
 	if waitedShare <= 0 || now.Before(b.nextRoundAt) {
 		return hedges
 	}
-	avoided = avoided.Union(a.late)
 	round := t.listHedges(func(chunk *chunkTally) bitmap.Bitmap { return avoided.Union(chunk.asked).Union(chunk.spares) })
 	if b.spend(len(round), t, a.reference.load, waitedShare) {
 		b.nextRoundAt = now.Add(d.getAllowance())

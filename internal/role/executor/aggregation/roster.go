@@ -18,6 +18,8 @@ const (
 	overduePercent, silenceMargins, maxOverdueIntervals = 180, 5, 5
 	// Overdue verifiers are silent at once if they are over 1/outageDivisor of all.
 	outageDivisor = 8
+	// As many idle ones are ejected, and so is each further one for attackIntervals report intervals.
+	attackIntervals = 5
 	// The load follows the median check of about delayResultCount results.
 	delayResultCount = 4
 	// The lowest weights may displace 1/reserveDivisor of the verifiers from the f that a block can demote.
@@ -34,8 +36,9 @@ type verifierRecord struct {
 	// lateness and idleTime are the longest delay and idleTime of the verifier's late checks at the last review.
 	lateness, idleTime time.Duration
 	// workTime sums the reported durations of its approved checks.
-	workTime  time.Duration
-	ejectedAt time.Time
+	workTime time.Duration
+	// isOnProbation lasts from an ejection until the next approval. No chunk counts on the verifier meanwhile.
+	isOnProbation bool
 	// The other fields are from the latest report.
 	overdueAt, silentAt time.Time
 	routes              []protocol.ExecutorRoute
@@ -64,12 +67,12 @@ type roster struct {
 	records       []verifierRecord
 	ejections     *selector.Selector[int]
 	onEject       func()
-	// faulty holds the verifiers that sent an invalid signature, and stopped those of the last review.
-	faulty, stopped bitmap.Bitmap
+	// faulty holds the verifiers that sent an invalid signature, and idle those of the last review.
+	faulty, idle bitmap.Bitmap
 	// medianDelay averages the median checks of the latest results.
 	medianDelay time.Duration
-	// Until outageUntil, an overdue verifier is silent.
-	outageUntil time.Time
+	// Until outageUntil, an overdue verifier is silent. Until attackUntil, an idle one is ejected.
+	outageUntil, attackUntil time.Time
 }
 
 func newRoster(committee *protocol.Committee, now time.Time, onEject func()) *roster {
@@ -114,8 +117,13 @@ func (r *roster) recordReport(now time.Time, verifier int, report *protocol.Veri
 func (r *roster) recordApproval(now time.Time, verifier int, height uint64, typical reference) {
 	record := &r.records[verifier]
 	record.progress, record.workTime = progress{height, now}, record.workTime+record.check
+	record.isOnProbation = false
 	// While most checks wait longer than they run, the cause of an idle time is probably a queued push.
 	idleTime := time.Duration(float64(record.idleTime) / max(typical.computeRatio(typical.delay), 1))
+	// Without spare capacity, each verifier that rests makes the others later, so only a long idle time counts.
+	if typical.load >= maxSpareLoad && record.idleTime < 2*typical.delay+r.interval/marginDivisor {
+		idleTime = 0
+	}
 	record.addSample(now, max(record.check, idleTime), typical)
 	if idleTime > 2*record.check && record.getSlowdown(now) > maxLateSlowdown {
 		r.eject(now, verifier)
@@ -133,7 +141,8 @@ func (r *roster) eject(now time.Time, verifier int) {
 	}
 	r.ejections.Eject(now, verifier)
 	record, duration := &r.records[verifier], r.ejections.GetRemainingEjection(now, verifier)
-	if record.ejectedAt = now; duration > minEjection || now.Before(record.overdueAt) {
+	if duration > minEjection || now.Before(record.overdueAt) {
+		record.isOnProbation = true
 		record.resetForReturn(now, duration)
 	}
 	r.onEject()
@@ -141,14 +150,13 @@ func (r *roster) eject(now time.Time, verifier int) {
 
 // assessment is the state of the verifiers at one time. It is read-only.
 type assessment struct {
-	// failed holds the silent, the stopped, the faulty and the convicted verifiers, and the ejected ones that have
-	// approved nothing since.
+	// failed holds the silent, the faulty and the convicted verifiers, and those on probation.
 	silent, convicted, ejected, failed bitmap.Bitmap
-	// slow holds the others whose checks will probably be late: they are overdue, or their weight is at most
-	// maxSlowWeight. late holds those that have a late check.
-	slow, late bitmap.Bitmap
-	reference  reference
-	// weights is 0 for the failed and the ejected verifiers, and positive for all others.
+	// slow holds the others whose checks will probably be late: they are idle although they owe a late check, or their weight is at most
+	// maxSlowWeight.
+	slow      bitmap.Bitmap
+	reference reference
+	// weights is 0 for the ejected verifiers, and for the failed ones unless they are only on probation.
 	weights []int
 	// restingCount is the mean number of the others that rest in a block.
 	restingCount int
@@ -181,11 +189,42 @@ func (r *roster) findSilent(now time.Time) (silent, overdue bitmap.Bitmap) {
 	return silent.Union(overdue), nil
 }
 
+// ejectIfManyAreIdle does not wait for the verifiers in idle to miss their checks, if they are too many for a chance.
+// A few have probably lost their cores.
+func (r *roster) ejectIfManyAreIdle(now time.Time, idle bitmap.Bitmap) {
+	if idle.Count() > max(len(r.records)/outageDivisor, 1) {
+		r.attackUntil = now.Add(attackIntervals * r.interval)
+	}
+	if now.Before(r.attackUntil) {
+		for verifier := range idle.All() {
+			r.eject(now, verifier)
+		}
+	}
+}
+
+// listLatestSilent returns the verifiers of silent that exceed f together with failed. They are probably overloaded, and
+// each further failed verifier lengthens the samples steeply. If they have failed, they miss their checks.
+func (r *roster) listLatestSilent(silent, failed bitmap.Bitmap) bitmap.Bitmap {
+	latest := slices.Collect(silent.Without(failed).All())
+	slices.SortStableFunc(latest, func(x, y int) int { return r.records[x].overdueAt.Compare(r.records[y].overdueAt) })
+	return bitmap.New(latest[min(max(peer.ComputeFaultBound(len(r.records))-failed.Count(), 0), len(latest)):]...)
+}
+
 // assess is called once per tick, with the state of the highest finalized block.
 func (r *roster) assess(now time.Time, chainState *protocol.ChainState) (a assessment) {
-	a.silent, a.slow = r.findSilent(now)
+	silent, overdue := r.findSilent(now)
+	r.ejectIfManyAreIdle(now, r.idle.Without(silent).Without(overdue))
 	a.convicted = chainState.ConvictedVerifiers
-	a.failed = a.silent.Union(a.convicted).Union(r.faulty).Union(r.stopped)
+	a.failed = a.convicted.Union(r.faulty)
+	var onProbation bitmap.Bitmap
+	for verifier := range r.records {
+		if r.records[verifier].isOnProbation {
+			onProbation.Set(verifier)
+		}
+	}
+	overloaded := r.listLatestSilent(silent, a.failed.Union(onProbation))
+	a.silent, a.slow = silent.Without(overloaded), r.idle.Union(overloaded)
+	a.failed = a.failed.Union(a.silent)
 	var busyPercents []int
 	var checks, backlogs []time.Duration
 	for verifier := range r.records {
@@ -195,9 +234,6 @@ func (r *roster) assess(now time.Time, chainState *protocol.ChainState) (a asses
 		}
 		if r.ejections.IsEjected(now, verifier) {
 			a.ejected.Set(verifier)
-			if record.approvedAt.Before(record.ejectedAt) {
-				a.failed.Set(verifier)
-			}
 			continue
 		}
 		busyPercents, backlogs = append(busyPercents, int(record.busyPercent)), append(backlogs, record.backlog)
@@ -211,16 +247,17 @@ func (r *roster) assess(now time.Time, chainState *protocol.ChainState) (a asses
 	for verifier := range r.records {
 		if record := &r.records[verifier]; !a.failed.Has(verifier) && !a.ejected.Has(verifier) {
 			a.weights[verifier] = a.reference.computeWeight(record.getSlowdown(now), max(record.backlog, record.lateness))
+			if record.isOnProbation { // Each of its checks costs a hedge.
+				a.weights[verifier] = min(a.weights[verifier], max(int(protocol.FullWeight*computeHeadroom(load)), 1))
+			}
 			if a.weights[verifier] <= maxSlowWeight {
 				a.slow.Set(verifier)
-			}
-			if record.lateness > 0 {
-				a.late.Set(verifier)
 			}
 			a.restingCount += protocol.FullWeight - a.weights[verifier]
 		}
 	}
 	a.restingCount /= protocol.FullWeight
+	a.failed = a.failed.Union(onProbation)
 	a.slow = a.slow.Union(a.ejected).Without(a.failed)
 	return a
 }
@@ -252,6 +289,7 @@ func computeTrimmedMean[T int | time.Duration](values []T) (sum T) {
 // machine would bound the rate while f have failed. Executors hedge at the draw for the failed verifiers beyond that.
 func (r *roster) selectWeights(now time.Time, a assessment) []int {
 	ejected := slices.Collect(a.failed.Union(a.ejected).Without(a.silent).Without(a.convicted).All())
+	ejected = slices.DeleteFunc(ejected, func(verifier int) bool { return a.weights[verifier] > 0 })
 	r.ejections.Rank(now, ejected)
 	slices.Reverse(ejected)
 	failed := slices.Concat(slices.Collect(a.convicted.All()), slices.Collect(a.silent.Without(a.convicted).All()), ejected)

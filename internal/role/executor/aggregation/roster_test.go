@@ -66,6 +66,27 @@ func TestManyOverdueVerifiersAreSilentAtOnce(t *testing.T) {
 	require.Equal(t, verifierCount/4, newTestRoster(t).countSilent(0, verifierCount/4))
 }
 
+func TestIdleVerifiersAreEjectedAtOnceOnlyIfTheyAreMany(t *testing.T) {
+	r := newTestRoster(t)
+	for verifier := range verifierCount/outageDivisor + 1 {
+		a := r.assess(startTime, &protocol.ChainState{})
+		require.Equal(t, [2]int{0, verifier}, [2]int{a.failed.Count(), a.slow.Count()})
+		r.idle.Set(verifier)
+	}
+	require.Equal(t, r.idle, r.assess(startTime, &protocol.ChainState{}).failed)
+}
+
+func TestProbationLastsUntilAnApproval(t *testing.T) {
+	r, now := newTestRoster(t), startTime.Add(time.Minute)
+	r.eject(startTime, 0)
+	r.reportFrom(now, 0, protocol.VerifierReport{BusyPercent: 90})
+	a := r.assess(now, &protocol.ChainState{})
+	require.Equal(t, bitmap.New(0), a.failed)
+	require.Equal(t, 1, r.selectWeights(now, a)[0])
+	r.recordApproval(now, 0, 1, reference{interval: r.interval})
+	require.Zero(t, r.assess(now, &protocol.ChainState{}).failed.Count())
+}
+
 func TestBacklogDelaysSilence(t *testing.T) {
 	r := newTestRoster(t)
 	r.medianDelay = 100 * time.Millisecond
@@ -138,7 +159,7 @@ func TestOnlyAVerifierOfAQuarterWeightOrLessIsSlow(t *testing.T) {
 	r := newTestRoster(t)
 	r.reportFrom(startTime, 0, protocol.VerifierReport{BusyPercent: 50})
 	r.records[0].backlog, r.records[1].backlog, r.records[2].backlog = 130*time.Millisecond, 150*time.Millisecond, time.Minute
-	r.stopped.Set(3)
+	r.faulty.Set(3)
 	a := r.assess(startTime, &protocol.ChainState{})
 	require.Equal(t, []int{5, 4, 1, 0, protocol.FullWeight}, a.weights[:5])
 	require.Equal(t, bitmap.New(1, 2), a.slow)
@@ -196,7 +217,8 @@ func TestAtMostFVerifiersAreFlaggedAndTheWorstFirst(t *testing.T) {
 	r.eject(now, 35)
 	flagged := r.listFailed(now)
 	require.Equal(t, 31, flagged.Count())
-	require.True(t, flagged.Has(0) && flagged.Has(29) && flagged.Has(35))
+	require.True(t, flagged.Has(0) && flagged.Has(28) && flagged.Has(35) && flagged.Has(40))
+	require.Equal(t, 31, r.assess(now, &protocol.ChainState{}).failed.Count(), "a silent verifier beyond f is hedged without a budget")
 }
 
 func TestLowWeightsDisplaceAFewFailedVerifiers(t *testing.T) {

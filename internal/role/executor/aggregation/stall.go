@@ -26,7 +26,8 @@ type stallTimer struct {
 }
 
 // repeatIfStalled repeats what may have been lost, once per timeout for the lowest unsealed result, and with
-// exponential backoff for the others. A backlog that is being sealed causes no repeats.
+// exponential backoff for the others. A backlog that is being sealed causes no repeats, and while approvals arrive
+// only the lowest result repeats its requests.
 func (a *Aggregator) repeatIfStalled(now time.Time, sealedHeight uint64) {
 	timeout := stallIntervals * a.interval
 	var stalled []*aggregation
@@ -54,11 +55,15 @@ func (a *Aggregator) repeatIfStalled(now time.Time, sealedHeight uint64) {
 	if bits.OnesCount(a.stall.repeatCount) == 1 {
 		count = min(len(stalled), repeatedResultCount)
 	}
-	for _, target := range stalled[:count] {
+	isBacklog := now.Sub(a.approvedAt) < timeout
+	for index, target := range stalled[:count] {
 		target.deadlines.all.updateMedian(now, 4) // Most of a small sample may be faulty.
 		if target.sums != nil {
 			a.env.Send(target.sums, a.consensus...)
 		}
-		a.sendRequests(target, target.tally.listMissing(), true)
+		if index == 0 || !isBacklog {
+			isUseless := func(c check) bool { return isBacklog && a.assessment.failed.Has(c.verifier) }
+			a.sendRequests(target, slices.DeleteFunc(target.tally.listMissing(), isUseless), true)
+		}
 	}
 }
