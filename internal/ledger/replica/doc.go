@@ -31,8 +31,8 @@
 //
 // # Snapshots and backfill
 //
-// A node fetches a snapshot if that is cheaper than replay, or if f+1 executors have pruned its next height. A replay that gets no
-// parts fetches whole blocks, also from the archives of peers. Neither needs a new seal.
+// A node fetches a snapshot if that is cheaper than replay, if f+1 executors have pruned its next height, or if nobody
+// serves that height for 10 s. A replay that gets no parts fetches whole blocks, also from the archives of peers. Neither needs a new seal.
 //
 // The skipped heights are then backfilled in the background, down to the retention floor. Until
 // then, and after pruning, a lookup returns ErrNotRetained. An executor takes the blocks that no other
