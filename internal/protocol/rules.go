@@ -12,8 +12,8 @@ type RulesVersion uint64
 const (
 	// Rules1 is the version of every genesis that names none.
 	Rules1 RulesVersion = iota + 1
-	// Rules2 adds expiring nonces and the bounds of BuyDrop, rejects keys of small order, and bounds
-	// dependency depth.
+	// Rules2 adds expiring nonces and the bounds of BuyDrop, rejects keys of small order, bounds
+	// dependency depth, and cuts a block into equal chunks.
 	Rules2
 	// Rules3 adds sponsored fees, several keys per account, co-signed drops, raffles and issuance.
 	Rules3
@@ -22,9 +22,13 @@ const (
 	Rules4
 	// Rules5 makes outcomes independent of the order of signers and parties, counts the spending of a key without a daily
 	// limit, rejects every key that is no curve point, and lets only a sole revocation be late. It keeps the holders of each key,
-	// and the nonces of atomic transactions.
+	// and the nonces of atomic transactions. RotateKey takes one signer, and a threshold of several passkeys needs their signatures.
 	Rules5
-	// Rules6 makes earlier heights, histories, inventories and the account of a key provable.
+	// Rules6 makes earlier heights, histories, inventories and the account of a key provable: blocks hold an accumulator
+	// of the results, the state counts events and items, and CreateAccount links its key. It adds minting, burning, packs, terms,
+	// orders, conditional transactions, the recovery of one key and the draw budget, and doubles the transactions of a chunk.
+	// A listing ends with its limited key. A step of its migration covers from 1,024 keys or items, in a chunk of one transaction,
+	// down to 128 in a chunk of eight or more.
 	Rules6
 	// LatestRules is the highest version that this binary implements.
 	LatestRules = Rules6

@@ -1,5 +1,5 @@
 // Package membership takes a change of the epoch from the operators' approvals to the nodes' votes.
-// docs/membership.md has the procedure and the protocol.
+// docs/membership.md has the procedure, and internal/README.md the protocol.
 //
 // An operator's command stores one approved Proposal in the directory of its consensus node. The Agent of
 // that node passes it to the others, counts their approvals, and takes part in the resharing if there is

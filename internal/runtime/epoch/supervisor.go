@@ -1,4 +1,4 @@
-// Package epoch runs a role through changes of membership. docs/membership.md has the protocol.
+// Package epoch runs a role through changes of membership. internal/README.md has the protocol.
 //
 // A role is written for one Committee. When a Supervisor has verified and saved a Transition, it
 // stops the role, waits for the role's work off the loop, and starts the role for the next Committee
