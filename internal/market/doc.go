@@ -4,6 +4,35 @@
 // Each operation is one Definition, in a file named after its subject, and is listed in kinds.go. Each field is one
 // tagged member of Operation. The encoding, the JSON form, the wallet, the API and both clients follow from those.
 //
+// # Congestion
+//
+// A section is a chunk, or half of one that exceeds chunk_transactions. A transaction is skipped as congested if it depends on a
+// chain of congestion_limit operations of its section. It depends on those that created or changed an item, drop, account or key
+// that it names. It also depends on those that paid its sender, unless the sender's other funds cover the fee and its amount or
+// max_price, and likewise for a sponsor and the fee.
+//
+// A faulty collector can also cause that skip, with over 128 resales in a chunk, or a seal check without its four batch slots.
+// Before protocol.Rules6, a section runs only four seal checks.
+//
+// # The draw of a raffle
+//
+// A swap-or-not shuffle gives each entry a different rank. Below, || concatenates, round is one byte, and other integers are
+// 8 bytes, big-endian.
+//
+//	seed    = SHA-256("remint" || 0x01 0x0f || drop || the seal's signature)
+//	hash(x) = the first 8 bytes of SHA-256("remint" || 0x01 0x10 || seed || round || x)
+//
+//	rank = the entry's index
+//	for round = 0 to 89:
+//	    partner = (hash(entry_count) - rank) mod entry_count
+//	    if hash(max(rank, partner)) is odd: rank = partner
+//
+// # Links
+//
+// Only a key's own signature and the migration replace its link. Anybody can send open_account, so from protocol.Rules6 on
+// that alone hides no older account of the key. A query of the link shows it even if an older account contests it.
+// create_account and rotate_key accept a key that is no curve point before protocol.Rules5, and one of small order under protocol.Rules1.
+//
 // # State
 //
 // These keys extend the table of package contract.
