@@ -142,9 +142,6 @@ func (c *Committee) chooseChunkCount(transactionCount, maxSize int, demoted bitm
 	minSize := divideRoundingUp(c.Parameters.ChunkTransactions, 2)
 	cycleLength := sampling.CountCycleChunks(len(c.Verifiers), demoted.Count(), c.Parameters.SecurityBits, c.getSamplingScheme())
 	minCount, maxCount := divideRoundingUp(transactionCount, maxSize), min(transactionCount/minSize, MaxBlockBatches)
-	if c.Parameters.RulesVersion >= Rules6 && maxSize > c.Parameters.ChunkTransactions && maxCount > cycleLength*2/3 {
-		maxCount = max(min(maxCount, transactionCount/(c.Parameters.ChunkTransactions+1)), 1)
-	}
 	return max(minCount, min(divideRoundingUp(minCount, cycleLength)*cycleLength, maxCount))
 }
 
