@@ -90,6 +90,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [verification-cpu](verification-cpu.md) | Check signatures in two batches, and pad SHA-256 in place | [signature-lanes](signature-lanes.md), for the batches |
 | [forwarded-reports](forwarded-reports.md) | Let two executors forward each report, overlap the pairing with the run, and give verifiers a timer slack | |
 | [cheaper-checks](cheaper-checks.md) | Hash several nodes at once, verify light chunks on one thread, and keep the pairing of the draw | |
+| [pairing-lanes](pairing-lanes.md) | Compute pairings with AVX-512, verify a chunk on fewer threads, and keep its length and encoding | |
 | [signature-lanes](signature-lanes.md) | Confirm Ed25519 batches in eight lanes of AVX-512 or AVX2, and let the library decide the rest | |
 | [trade-offs](trade-offs.md) | Keep executor signatures, a slack of 2 and chunks of 128, and reject a relay through verifiers | |
 
