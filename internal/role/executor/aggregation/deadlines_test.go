@@ -108,6 +108,29 @@ func TestMedianAwaitsNoFailedVerifier(t *testing.T) {
 	require.Equal(t, 110*time.Millisecond, r.deadlines.getAllowance())
 }
 
+func TestFailedMajorityLeavesTheMedianToAThirdOfTheChecks(t *testing.T) {
+	r := newTestResult()
+	var failed bitmap.Bitmap
+	for _, c := range r.planned[8:] {
+		failed.Set(c.verifier)
+	}
+	r.deadlines.excludeFailed(startTime, r.tally, failed)
+	r.approve(25, r.planned[:6]) // At most 6 of the 20 checks are excluded.
+	require.False(t, r.deadlines.all.hasMedian())
+	r.approve(25, r.planned[6:7])
+	require.True(t, r.deadlines.all.hasMedian())
+}
+
+func TestLateCheckIsReplacedWithoutBlameIfItsVerifierHasLongApprovedNothing(t *testing.T) {
+	for approvedMs, expected := range map[int]bool{-1899: false, -1900: true} {
+		r := newTestResult()
+		r.record.progress = progress{height: 1, approvedAt: afterMs(approvedMs)}
+		r.approve(25, r.planned[1:])
+		require.Nil(t, r.review(100).missing)
+		require.Equal(t, expected, r.tally.chunks[0].missed.Has(r.planned[0].verifier), "approvedMs=%d", approvedMs)
+	}
+}
+
 // newResultWithSecondSupplier gives the first suppliedCount checks their own supplier, and approves all others.
 func newResultWithSecondSupplier(suppliedCount int) *testResult {
 	r := newTestResult()

@@ -93,6 +93,17 @@ func TestBacklogDelaysSilence(t *testing.T) {
 	require.Zero(t, r.countSilent(0, verifierCount/4))
 }
 
+func TestBacklogDelaysSilenceByABoundedTime(t *testing.T) {
+	r := newTestRoster(t)
+	r.medianDelay = time.Minute
+	r.reportFrom(startTime, 0, protocol.VerifierReport{})
+	r.reportFrom(afterMs(1000), 1, protocol.VerifierReport{})
+	for nowMs, expected := range map[int]bitmap.Bitmap{1250: nil, 1251: bitmap.New(0)} {
+		silent, _ := r.findSilent(afterMs(nowMs))
+		require.Equal(t, expected, silent, "nowMs=%d", nowMs)
+	}
+}
+
 func TestReportWithUnknownExecutorsIsIgnored(t *testing.T) {
 	r := newTestRoster(t)
 	for _, routes := range [][]protocol.ExecutorRoute{nil, {{Executor: 1}}, {{}, {}}} {
@@ -166,10 +177,12 @@ func TestOnlyAVerifierOfAQuarterWeightOrLessIsSlow(t *testing.T) {
 }
 
 func TestEachEjectionIsLongerThanThePreviousOne(t *testing.T) {
-	r, now := newTestRoster(t), startTime
-	for _, expected := range []time.Duration{minEjection, 4 * minEjection, 16 * minEjection, maxEjection, maxEjection} {
+	now, ejectionCount := startTime, 0
+	r := newRoster(newTestCommittee(t), now, func() { ejectionCount++ })
+	for index, expected := range []time.Duration{minEjection, 4 * minEjection, 16 * minEjection, maxEjection, maxEjection} {
 		r.eject(now, 0)
 		r.eject(now, 0)
+		require.Equal(t, index+1, ejectionCount)
 		require.Equal(t, expected, r.ejections.GetRemainingEjection(now, 0))
 		now = now.Add(expected)
 	}
