@@ -10,8 +10,9 @@ import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { runInNewContext } from "node:vm";
 import { deriveKeyPair, hasPrimeOrSmallOrder, signEd25519, verifyEd25519 } from "../src/protocol/ed25519.js";
+import { MAX_BLS_BATCH } from "../src/protocol/mcl.js";
 import { ThresholdKey } from "../src/protocol/threshold-key.js";
-import { compiled, MAX_BLS_BATCH, waitForWebAssembly } from "../src/protocol/webassembly.js";
+import { compiled, waitForWebAssembly } from "../src/protocol/webassembly.js";
 
 assert.ok(await waitForWebAssembly());
 const MESSAGE = Uint8Array.of(1, 2, 3);

@@ -1,4 +1,6 @@
 // Divides the signing and verification of all clients into time slices, between which timers and I/O run.
+import { waitForWebAssembly } from "../protocol/webassembly.js";
+import { addAbortCallback, removeAbortCallback } from "./timing.js";
 
 /** The length of a time slice. One step, such as a pairing, cannot be divided and may extend it. */
 const TIME_SLICE_MS = 10;
@@ -8,8 +10,17 @@ class WaitQueue {
   private incoming: (() => void)[] = [];
   private outgoing: (() => void)[] = [];
 
-  addWaiter(): Promise<void> {
-    return new Promise((resolve) => this.incoming.push(resolve));
+  /** The promise also resolves once signal aborts. */
+  addWaiter(signal?: AbortSignal): Promise<void> {
+    return new Promise((resolve) => {
+      const resume = () => {
+        if (signal) removeAbortCallback(signal, resume);
+        resolve();
+      };
+      if (signal) addAbortCallback(signal, resume);
+      this.incoming.push(resume);
+      if (signal?.aborted) resume();
+    });
   }
 
   /** Reports whether there was a waiter. */
@@ -23,18 +34,15 @@ class WaitQueue {
 
 const [runningCalls, newCalls] = [new WaitQueue(), new WaitQueue()];
 /** The start of the current time slice, and the promise of the timer that follows it. */
-let timeSlice: { startTimeMs: number; end: Promise<void> } | undefined;
+let timeSlice: { startTimeMs: number; end: Promise<undefined> } | undefined;
 let isDispatching = false;
+
+const waitForTimer = () => new Promise<void>((resolve) => setTimeout(resolve));
 
 function startTimeSlice(): NonNullable<typeof timeSlice> {
   // One new call starts in each time slice, so that a busy stream cannot starve it.
   newCalls.resumeFirst();
-  const end = new Promise<void>((resolve) => {
-    setTimeout(() => {
-      timeSlice = undefined;
-      resolve();
-    });
-  });
+  const end = waitForTimer().then(() => (timeSlice = undefined));
   return { startTimeMs: performance.now(), end };
 }
 
@@ -42,15 +50,19 @@ function startTimeSlice(): NonNullable<typeof timeSlice> {
 async function dispatchWaiters(): Promise<void> {
   isDispatching = true;
   do {
-    await Promise.resolve();
-    if (timeSlice && performance.now() - timeSlice.startTimeMs > TIME_SLICE_MS) await timeSlice.end;
+    await waitForWebAssembly();
+    if (timeSlice && performance.now() - timeSlice.startTimeMs > TIME_SLICE_MS) {
+      // The timer of timeSlice never runs if it was a mock that the application's test has discarded.
+      await Promise.race([timeSlice.end, waitForTimer()]);
+      timeSlice = undefined;
+    }
     timeSlice ??= startTimeSlice();
   } while (runningCalls.resumeFirst() || newCalls.resumeFirst());
   isDispatching = false;
 }
 
-function waitInQueue(queue: WaitQueue): Promise<void> {
-  const turn = queue.addWaiter();
+function waitInQueue(queue: WaitQueue, signal?: AbortSignal): Promise<void> {
+  const turn = queue.addWaiter(signal);
   if (!isDispatching) void dispatchWaiters();
   return turn;
 }
@@ -60,7 +72,7 @@ export function yieldIfBusy(): Promise<void> {
   return waitInQueue(runningCalls);
 }
 
-/** Precedes a call. A burst thus starts only as fast as the running calls leave processor time. */
-export function yieldToRunningCalls(): Promise<void> {
-  return waitInQueue(newCalls);
+/** Precedes a call, so a burst starts only as fast as the running calls leave processor time. signal ends the wait. */
+export function yieldToRunningCalls(signal?: AbortSignal): Promise<void> {
+  return waitInQueue(newCalls, signal);
 }

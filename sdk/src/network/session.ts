@@ -4,7 +4,6 @@ import { describeError, InvalidProofError, StaleAnswerError, TimeoutError } from
 import type { Genesis } from "../protocol/genesis.js";
 import { deferDecoding, isDependent, type Query } from "../protocol/query.js";
 import type { Seal } from "../protocol/seal-fields.js";
-import { waitForWebAssembly } from "../protocol/webassembly.js";
 import { Verifier, type Answer } from "../verifier.js";
 import { TIME_TOLERANCE_MS } from "./clock.js";
 import { BehindError, Freshness } from "./freshness.js";
@@ -131,13 +130,12 @@ export class Session {
     forkSignal.throwIfAborted();
     try {
       const timeoutMs = checkDuration("timeoutMs", options.timeoutMs ?? this.timeoutMs);
-      await waitForWebAssembly();
       // The default timeout is for the network, so it excludes the wait behind a burst of other calls.
-      const hasDefaultTimeout = options.timeoutMs === undefined;
-      if (hasDefaultTimeout) await yieldToRunningCalls();
-      const result = await runWithDeadline(timeoutMs, options.signal, async (deadline) => {
+      const [hasDefaultTimeout, signal] = [options.timeoutMs === undefined, options.signal];
+      if (hasDefaultTimeout) await yieldToRunningCalls(signal);
+      const result = await runWithDeadline(timeoutMs, signal, async (deadline) => {
         deadline.addParent(forkSignal);
-        if (!hasDefaultTimeout) await yieldToRunningCalls();
+        if (!hasDefaultTimeout) await yieldToRunningCalls(deadline.signal);
         deadline.signal.throwIfAborted();
         return task(deadline);
       });

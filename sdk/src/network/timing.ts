@@ -22,12 +22,12 @@ function runAbortCallbacks(this: AbortSignal): void {
   for (const callback of abortCallbacks.get(this) ?? []) callback();
 }
 
-function addAbortCallback(signal: AbortSignal, callback: () => void): void {
+export function addAbortCallback(signal: AbortSignal, callback: () => void): void {
   abortCallbacks.set(signal, (abortCallbacks.get(signal) ?? new Set()).add(callback));
   signal.addEventListener("abort", runAbortCallbacks);
 }
 
-function removeAbortCallback(signal: AbortSignal, callback: () => void): void {
+export function removeAbortCallback(signal: AbortSignal, callback: () => void): void {
   const callbacks = abortCallbacks.get(signal);
   if (callbacks?.delete(callback) && callbacks.size === 0) signal.removeEventListener("abort", runAbortCallbacks);
 }

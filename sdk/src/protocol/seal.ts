@@ -4,11 +4,11 @@ import { ForkError, InvalidProofError } from "../errors.js";
 import { ANCHOR_MARKER, ProvenChain, SIGNATURE_BYTES } from "./ancestry.js";
 import type { Genesis } from "./genesis.js";
 import { hashInDomain, makeStatement } from "./hash.js";
+import { MAX_BLS_BATCH, type SignedStatement } from "./mcl.js";
 import { hashRoot, verifyPath } from "./merkle.js";
 import { readResultHeader } from "./result.js";
 import type { Seal } from "./seal-fields.js";
 import { ThresholdKey } from "./threshold-key.js";
-import { MAX_BLS_BATCH, type SignedStatement } from "./webassembly.js";
 import { encodeBigEndian, encodeVarint, FORMAT_VERSION, HASH_BYTES, Reader } from "./wire.js";
 
 const MAX_ANCHOR_BYTES = 1 << 20;

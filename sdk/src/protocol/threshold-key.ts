@@ -1,5 +1,6 @@
 import { bls12_381 } from "@noble/curves/bls12-381.js";
-import { compiled, type SignedStatement } from "./webassembly.js";
+import type { SignedStatement } from "./mcl.js";
+import { compiled } from "./webassembly.js";
 
 const CIPHERSUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const { G2, fields, shortSignatures, utils } = bls12_381;
