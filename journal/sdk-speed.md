@@ -49,6 +49,8 @@ and downloads 340 kB more. Each later seal and signature is faster.
 - The first version loaded both libraries with a top-level `await`, and dropped the pairing in JavaScript. That broke the test that bundles the
   SDK as a classic script, and would break each page whose policy forbids WebAssembly. So the JavaScript stays for the time before the
   compilation and for such pages, and `test/webassembly.test.ts` compares the two on hostile encodings.
+- The main module of `mcl-wasm` is one global instance. After an application's own `mcl.init`, the SDK rejected every seal. It now creates an instance from
+  the package's `mcl_c.js`, which is no public interface, so `package.json` pins the version.
 - No single check reaches 300 a second. `verifyReceipts` checks a randomly weighted sum of 64 signatures instead.
 
 ## Proofs
@@ -71,6 +73,10 @@ the next page, which only a prefetch would hide. It is not built, because most c
 `yieldIfBusy` used to wake all waiters at once. Each saw an empty time slice before any had worked, so it paced only a single loop.
 The scheduler now resumes one waiter for each microtask, and starts a new call only when no running one has work. The default timeout starts then.
 A limit on the number of calls was rejected by reasoning: passkey prompts would hold its slots, and in an outage each batch would wait for its own timeout.
+
+A timer ended each time slice at first. A model's test showed that Node.js 20 can run such timers one after another without polling for I/O: 1,500 calls of
+1 ms each blocked I/O for 1.6 s, while the pauses above, which an interval measures, stayed short. Two consecutive messages of a `MessageChannel` now end
+a slice, and that burst blocks I/O for 15 ms (one run). With one message, the next slice could start before any timer had run.
 
 ## Lists for a storefront
 

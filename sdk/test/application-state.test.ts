@@ -3,7 +3,6 @@ import { hexToBytes } from "@noble/hashes/utils.js";
 import mcl from "mcl-wasm";
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { setTimeout as waitForTimer } from "node:timers/promises";
 import * as sdk from "../src/index.js";
 import { yieldToRunningCalls } from "../src/network/scheduler.js";
 import { genesis, requireValue, vectors } from "./vectors.js";
@@ -24,8 +23,6 @@ test("a call starts after the application has discarded its mock timers", async 
   await yieldToRunningCalls();
   context.mock.timers.reset();
   timeMs += 1000;
-  const start = yieldToRunningCalls().then(() => "started");
-  // Timers of one duration run in order, and the third follows all that the scheduler needs.
-  for (let count = 0; count < 3; count++) await waitForTimer(1);
-  assert.equal(await Promise.race([start, Promise.resolve().then(() => "blocked")]), "started");
+  // If the promise stays pending, the event loop becomes empty and the test runner fails this test.
+  await assert.doesNotReject(yieldToRunningCalls());
 });

@@ -1,17 +1,30 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { TimeoutError } from "../src/errors.js";
 import { yieldIfBusy, yieldToRunningCalls } from "../src/network/scheduler.js";
 import { Session, type CallOptions } from "../src/network/session.js";
+import { waitForDelay } from "../src/network/timing.js";
 import { genesis } from "./vectors.js";
 
-test("a burst starts in order, lets timers run, and finishes running calls first", async (context) => {
-  let [timeMs, tickTimeMs, maxPauseMs, runningCount, maxRunningCount] = [0, 0, 0, 0, 0];
-  context.mock.method(performance, "now", () => timeMs);
-  const timer = setInterval(() => (tickTimeMs = timeMs));
+/** The mock clock. A time slice can outlast its test, so all tests share it. */
+let timeMs = 0;
+
+/** Calls onIteration in each iteration of the event loop, which polls for I/O and runs the due timers. */
+function observeEventLoop(context: TestContext, onIteration: () => unknown): void {
+  const runIteration = () => {
+    onIteration();
+    immediate = setImmediate(runIteration);
+  };
+  let immediate = setImmediate(runIteration);
   context.after(() => {
-    clearInterval(timer);
+    clearImmediate(immediate);
   });
+}
+
+test("a burst starts in order, lets the event loop run, and finishes running calls first", async (context) => {
+  let [tickTimeMs, maxPauseMs, runningCount, maxRunningCount] = [timeMs, 0, 0, 0];
+  context.mock.method(performance, "now", () => timeMs);
+  observeEventLoop(context, () => (tickTimeMs = timeMs));
   const started: number[] = [];
   const runCall = async (_: unknown, index: number) => {
     await yieldToRunningCalls();
@@ -29,9 +42,25 @@ test("a burst starts in order, lets timers run, and finishes running calls first
   assert.ok(maxRunningCount <= 10, `maxRunningCount=${maxRunningCount}`);
 });
 
-test("the signal and the timeoutMs of a call end it while it is queued behind a burst", async (context) => {
-  let [timeMs, finishedCount] = [performance.now(), 0];
+test("I/O runs between the time slices of calls that start timers", async (context) => {
+  let [blockingCount, maxBlockingCount] = [0, 0];
   context.mock.method(performance, "now", () => timeMs);
+  observeEventLoop(context, () => (blockingCount = 0));
+  const session = new Session(genesis, { gateways: ["http://127.0.0.1"] });
+  const blockEventLoop = () => {
+    // A timer from the start of the time slice is due afterwards.
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 2);
+    [timeMs, maxBlockingCount] = [timeMs + 11, Math.max(maxBlockingCount, ++blockingCount)];
+    return waitForDelay(500, new AbortController().signal);
+  };
+  await Promise.all(Array.from({ length: 60 }, () => session.runCall({}, blockEventLoop)));
+  assert.ok(maxBlockingCount <= 3, `maxBlockingCount=${maxBlockingCount}`);
+});
+
+test("the signal and the timeoutMs of a call end it while it is queued behind a burst", async (context) => {
+  let finishedCount = 0;
+  context.mock.method(performance, "now", () => timeMs);
+  context.mock.timers.enable({ apis: ["setTimeout"] });
   const session = new Session(genesis, { gateways: ["http://127.0.0.1"] });
   const startCall = (options: CallOptions) =>
     session.runCall(options, () => {
@@ -50,6 +79,7 @@ test("the signal and the timeoutMs of a call end it while it is queued behind a 
   reusedOptions.signal = undefined;
   await burst[0];
   controller.abort(reason);
+  context.mock.timers.tick(1);
   await Promise.all(rejections);
   assert.ok(finishedCount < burst.length, "the calls ended only after the burst");
   assert.equal(await startCall({}), burst.length + 1);

@@ -33,16 +33,29 @@ class WaitQueue {
 }
 
 const [runningCalls, newCalls] = [new WaitQueue(), new WaitQueue()];
-/** The start of the current time slice, and the promise of the timer that follows it. */
+/** The start of the current time slice, and the promise of the task that follows it. */
 let timeSlice: { startTimeMs: number; end: Promise<undefined> } | undefined;
 let isDispatching = false;
 
-const waitForTimer = () => new Promise<void>((resolve) => setTimeout(resolve));
+/** A timer would not do: Node.js can run it without polling for I/O, a hidden tab delays it, and a test may mock it. */
+function waitForMessage(): Promise<void> {
+  const { port1: receiver, port2: sender } = new MessageChannel();
+  return new Promise((resolve) => {
+    receiver.onmessage = () => {
+      receiver.close();
+      resolve();
+    };
+    sender.postMessage(null);
+  });
+}
 
 function startTimeSlice(): NonNullable<typeof timeSlice> {
   // One new call starts in each time slice, so that a busy stream cannot starve it.
   newCalls.resumeFirst();
-  const end = waitForTimer().then(() => (timeSlice = undefined));
+  // The first message may arrive in the present iteration of the event loop, so only the second follows a whole one.
+  const end = waitForMessage()
+    .then(waitForMessage)
+    .then(() => (timeSlice = undefined));
   return { startTimeMs: performance.now(), end };
 }
 
@@ -51,11 +64,7 @@ async function dispatchWaiters(): Promise<void> {
   isDispatching = true;
   do {
     await waitForWebAssembly();
-    if (timeSlice && performance.now() - timeSlice.startTimeMs > TIME_SLICE_MS) {
-      // The timer of timeSlice never runs if it was a mock that the application's test has discarded.
-      await Promise.race([timeSlice.end, waitForTimer()]);
-      timeSlice = undefined;
-    }
+    if (timeSlice && performance.now() - timeSlice.startTimeMs > TIME_SLICE_MS) await timeSlice.end;
     timeSlice ??= startTimeSlice();
   } while (runningCalls.resumeFirst() || newCalls.resumeFirst());
   isDispatching = false;
