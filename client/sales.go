@@ -36,12 +36,16 @@ func (c *Client) verifySales(drop uint64, newest protocol.Location, response *re
 		return Page[Event]{}, err
 	}
 	page := Page[Event]{Rows: []Event{}, IndexedHeight: response.IndexedHeight}
-	isUnknown := func(event Event) bool { return event.Operation.IsUnknown() }
+	isSale := func(event Event) bool { return event.Sale != nil && event.Operation.Drop == drop }
+	// Later rules define the operation of such an event, or the record of its amounts.
+	isUnknown := func(event Event) bool {
+		return event.Operation.IsUnknown() || event.HasProvableAmounts() && event.AmountsProof == nil
+	}
 	for _, event := range events {
 		switch {
 		case newest.IsBefore(event.location):
 			return Page[Event]{}, newProofError("event %s is out of order", event.Cursor)
-		case event.convertToMarket().HasSale(drop):
+		case isSale(event) || slices.ContainsFunc(event.Steps, isSale):
 			page.Rows = append(page.Rows, event)
 		case isUnknown(event) || slices.ContainsFunc(event.Steps, isUnknown):
 			page.UnknownCount++

@@ -38,10 +38,15 @@ func ReplaceOutcomes(executed *protocol.ExecutedBlock, outcomes []protocol.Outco
 
 // SealLaterRules is Seal for MakeLaterTransactions. It also appends a byte to the record of item 1 of drop 0.
 func (l *Ledger) SealLaterRules() (receipts [][]byte) {
+	return l.SealLaterRecord(market.MakeItemKey(0, 1))
+}
+
+// SealLaterRecord is SealLaterRules for the record of key.
+func (l *Ledger) SealLaterRecord(key state.Key) (receipts [][]byte) {
 	transactions, outcomes := MakeLaterTransactions(l.chain.Committee.ChainID)
 	return l.sealAltered(transactions, func(executed *protocol.ExecutedBlock) {
 		ReplaceOutcomes(executed, outcomes)
-		key, header, chunks := market.MakeItemKey(0, 1), &executed.Block.Header, executed.Result.Chunks
+		header, chunks := &executed.Block.Header, executed.Result.Chunks
 		l.trie.Update([]state.Entry{{Key: key, Leaf: state.Leaf{Value: slices.Concat(l.trie.Get(key).Value, []byte{0xff}), Height: header.Height}}})
 		chunks[0].EndRoot = l.trie.Root()
 		executed.Result = protocol.NewResult(&l.seal.Header, header, nil, chunks)

@@ -58,6 +58,25 @@ func (g *gateway) ListListings(context.Context, *connect.Request[remintv1.ListLi
 	return connect.NewResponse(&remintv1.ListListingsResponse{Height: height, IndexedHeight: height}), nil
 }
 
+// ListSales lists the purchases from all drops, and ignores the drop, the cursor and the limit.
+func (g *gateway) ListSales(_ context.Context, request *connect.Request[remintv1.ListSalesRequest]) (*connect.Response[remintv1.ListSalesResponse], error) {
+	events := g.listEvents(nil)
+	g.ledger.mutex.Lock()
+	defer g.ledger.mutex.Unlock()
+	seal, trie := g.getState()
+	response := &remintv1.ListSalesResponse{IndexedHeight: seal.Header.Height}
+	for _, event := range slices.Backward(events) {
+		parsed, _ := market.DescribeTransaction(g.ledger.chain.Committee.ChainID, event.Transaction)
+		if operation := market.DecodeOperation(parsed.Payload); operation.Kind == market.BuyDrop {
+			event = proto.CloneOf(event)
+			event.AmountsProof = proveKey(seal, trie, market.MakeDropKey(operation.Drop))
+			response.Events = append(response.Events, event)
+		}
+	}
+	g.anchorResponse(request.Msg, response)
+	return connect.NewResponse(response), nil
+}
+
 // ListDrops lists only drop 0.
 func (g *gateway) ListDrops(context.Context, *connect.Request[remintv1.ListDropsRequest]) (*connect.Response[remintv1.ListDropsResponse], error) {
 	return connect.NewResponse(&remintv1.ListDropsResponse{Drops: []uint64{0}, IndexedHeight: g.getProgress().Height}), nil
