@@ -87,8 +87,8 @@ export async function measureJob(
   getCpuMs: () => Promise<number>,
 ): Promise<string> {
   const client = new Client({ genesis: input.genesis, gateways: [input.gateway] });
-  // A call that has been aborted only waits for the cryptography, which belongs to the time of the import.
-  await client.getStatus({ signal: AbortSignal.abort() }).catch(() => undefined);
+  // A call with an invalid height only waits for the cryptography, which belongs to the time of the import.
+  await client.getSeal(-1).catch(() => undefined);
   const setupMs = performance.now() - importTimeMs;
   const run: () => unknown = JOBS[input.job](client, input);
   const startCpuMs = await getCpuMs();
