@@ -47,6 +47,12 @@ verifiers, and withhold chunk data from the honest ones so that no challenge hid
 Once peers could reveal a lost vote at a restart, the skipped sync mostly showed as a stall again, and only 2 of several hundred seeds signed twice.
 It now runs `TestPowerLossRightAfterAProposal`, in which no peer has the vote. All 6 seeds of that report it.
 That shows only a second Notarize vote, so `TestPowerLossRightAfterAFinalizeVote` adds the original case: Finalize, and Nullify after the restart.
+Its bug skips only the sync of a single Finalize vote, because a node that has also lost its Notarize vote detects an old disk and abstains.
+4 of 20 seeds report it. A node whose crash keeps the unsynced notarization signs Finalize again.
+
+Locks turned the vote without nullifications into a stall: 11 of 1,000 seeds, and no fork. That bug now also removes the locks, and runs
+`TestLeaderCannotSkipAViewWithoutANullification`. All 10 seeds fork with a delay of 500 ms. None of 6 did with 80 ms, at which the first
+block can be finalized before its sibling is notarized.
 
 ## What it found
 

@@ -24,6 +24,8 @@ type plantedBug struct {
 	expected string
 	// test, if not empty, replaces TestSeeds, whose random faults rarely show the bug.
 	test string
+	// secondGuard, if not nil, also removes another rule that protects the same property.
+	secondGuard *plantedBug
 }
 
 var plantedBugs = []plantedBug{
@@ -41,11 +43,19 @@ var plantedBugs = []plantedBug{
 		test:        "TestPowerLossRightAfterAProposal",
 	},
 	{
+		// Notarize votes stay synced, because a rejoin would detect their loss and make the node abstain.
 		name: "skipped sync of a Finalize vote", file: "role/consensus/simplex/own_votes.go",
-		original:    "v.env.Persist(v.Store, &batch, func() {",
-		replacement: "v.applyBatch(&batch)\n\tv.env.After(0, func() {",
-		expected:    "conflicting signatures: .* finalize or nullify vote",
-		test:        "TestPowerLossRightAfterAFinalizeVote",
+		original: "v.env.Persist(v.Store, &batch, func() {",
+		replacement: `func(send func()) {
+			if len(votes) == 1 && votes[0].Kind == Finalize {
+				v.applyBatch(&batch)
+				v.env.After(0, send)
+			} else {
+				v.env.Persist(v.Store, &batch, send)
+			}
+		}(func() {`,
+		expected: "conflicting signatures: .* finalize or nullify vote",
+		test:     "TestPowerLossRightAfterAFinalizeVote",
 	},
 	{
 		name: "draw share on a Notarize vote", file: "role/consensus/simplex/own_votes.go",
@@ -58,6 +68,11 @@ var plantedBugs = []plantedBug{
 		original:    "if v.getCertificate(Nullify, view) == nil {",
 		replacement: "if false {",
 		expected:    "fork: |abandoned draw: |node failure: .* has parent",
+		test:        "TestLeaderCannotSkipAViewWithoutANullification",
+		// Locks alone prevent the second finalization.
+		secondGuard: &plantedBug{
+			file: "role/consensus/simplex/locks.go", original: "isBroken := lock != nil", replacement: "isBroken := false && lock != nil",
+		},
 	},
 	{
 		name: "optimistic vote without a vote for the parent", file: "role/consensus/simplex/pipeline.go",
@@ -175,8 +190,8 @@ func TestUncheckedFieldIsCaught(t *testing.T) {
 func TestUnsignedHeightIsCaught(t *testing.T) {
 	overlay := writeOverlay(t, plantedBug{
 		file:        "role/consensus/sealing/combiners.go",
-		original:    "state.findResult(received.ResultID) != nil",
-		replacement: "true",
+		original:    "r != nil && c.acceptsOneSender(&r.result.Header)",
+		replacement: "r == nil || c.acceptsOneSender(&r.result.Header)",
 	})
 	output, _ := runWithFakeCrypto(t, "-overlay="+overlay, "-run=TestReplaySeeds", "-seed-count=1000", "-stop-at=liveness: ")
 	violation := regexp.MustCompile(`seed \d+ at \S+: liveness: .*`).FindString(output)
@@ -189,7 +204,7 @@ func TestPlantedBugIsCaught(t *testing.T) {
 		t.Run(m.name, func(t *testing.T) {
 			selection := []string{"-run=TestSeeds", "-seed-count=1000", "-stop-at=" + m.expected}
 			if m.test != "" {
-				selection = []string{"-run=" + m.test, "-seed-count=60"}
+				selection = []string{"-run=" + m.test, "-seed-count=300"}
 			}
 			output, _ := runWithFakeCrypto(t, append([]string{"-overlay=" + writeOverlay(t, m)}, selection...)...)
 			violation := regexp.MustCompile(`seed \d+ at \S+: (` + m.expected + `).{0,120}`).FindString(output)
@@ -201,19 +216,24 @@ func TestPlantedBugIsCaught(t *testing.T) {
 	}
 }
 
-// writeOverlay returns the path of an overlay file that applies m.
+// writeOverlay returns the path of an overlay file that applies m and its secondGuard, which must be in another file.
 func writeOverlay(t *testing.T, m plantedBug) string {
 	t.Helper()
-	path, err := filepath.Abs(filepath.Join("..", "..", "..", m.file))
-	require.NoError(t, err)
-	source, err := os.ReadFile(path)
-	require.NoError(t, err)
-	if count := strings.Count(string(source), m.original); count != 1 {
-		t.Fatalf("%s has %d occurrences of %q, expected 1", m.file, count, m.original)
+	mutatedPaths := map[string]string{}
+	for bug := &m; bug != nil; bug = bug.secondGuard {
+		path, err := filepath.Abs(filepath.Join("..", "..", "..", bug.file))
+		require.NoError(t, err)
+		source, err := os.ReadFile(path)
+		require.NoError(t, err)
+		if count := strings.Count(string(source), bug.original); count != 1 {
+			t.Fatalf("%s has %d occurrences of %q, expected 1", bug.file, count, bug.original)
+		}
+		mutatedPaths[path] = filepath.Join(t.TempDir(), "mutated.go")
+		mutated := strings.Replace(string(source), bug.original, bug.replacement, 1)
+		require.NoError(t, os.WriteFile(mutatedPaths[path], []byte(mutated), 0o600))
 	}
-	mutatedPath, overlayPath := filepath.Join(t.TempDir(), "mutated.go"), filepath.Join(t.TempDir(), "overlay.json")
-	require.NoError(t, os.WriteFile(mutatedPath, []byte(strings.Replace(string(source), m.original, m.replacement, 1)), 0o600))
-	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: mutatedPath}})
+	overlayPath := filepath.Join(t.TempDir(), "overlay.json")
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": mutatedPaths})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 	return overlayPath
