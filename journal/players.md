@@ -33,6 +33,15 @@ with a budget of 128 MiB. One run each:
 | Without the flush inside the quota | 386 MiB, and 11,244 goroutines |
 | All limits at 8 GiB, and 22,000 pages from one address | 1,138 MiB |
 
+An address's share of the reserve, 128 KiB, was meant to fit a default page. It does not: a page with a proof of completeness has all selected events
+of its last chunk. The test passed only while that chunk was small, and failed with a page of 224,374 bytes once 256 transfers shared a block.
+
+| Option | Result |
+|---|---|
+| A share of 1 MiB | Reasoned only. 64 addresses instead of 512 could then exclude every read. |
+| Reset the responses of the address that holds the most | Reasoned only. A blocked TCP connection frees nothing until it is closed, and a proxy's connection serves many addresses. |
+| One response of at most 1 MiB may overdraw the share, within half of the reserve | Chosen. At 32 GiB, about 30 addresses can exclude large pages, where 2 could. About 290 can exclude small reads, where 512 could. |
+
 The limit on connections per address is gone. Eviction already gives each address its share, and the limit hurt only carrier
 NATs and load generators. For memory that net/http holds before a handler runs, I first considered resetting the count of
 unanswered input at each write. A client that reads slowly could then keep 10,000 ping answers queued, so writes only subtract.

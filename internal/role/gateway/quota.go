@@ -28,6 +28,9 @@ const reservedClientCount = 512
 type quota struct {
 	name                                                string
 	totalLimit, sharedLimit, clientLimit, reservedCount int
+	// maxOverdraft is the largest single acquisition with which a client within reservedCount may exceed that.
+	// Overdrafts leave half of the reserve to the other clients.
+	maxOverdraft int
 
 	mutex        sync.Mutex
 	totalCount   int
@@ -50,8 +53,10 @@ func (q *quota) acquire(client string, count int) (release func(), err error) {
 		return nil, newError(connect.CodeResourceExhausted, "address %s exceeds the limit of %d %s per address", client, q.clientLimit, q.name)
 	}
 	limit := q.sharedLimit
-	if q.clientCounts[client]+count <= q.reservedCount {
+	if heldCount := q.clientCounts[client]; heldCount+count <= q.reservedCount {
 		limit = q.totalLimit
+	} else if heldCount <= q.reservedCount && count <= q.maxOverdraft {
+		limit = (q.sharedLimit + q.totalLimit) / 2
 	}
 	if q.totalCount+count > limit {
 		return nil, newError(connect.CodeResourceExhausted, "the gateway is at its limit of %d %s", limit, q.name)

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"connectrpc.com/connect"
+
+	"github.com/remint/remint/internal/runtime/resources"
 )
 
 func TestQuotaBoundsEachClientAndTheTotal(t *testing.T) {
@@ -41,6 +43,31 @@ func TestFullQuotaHasAReserveForSmallClients(t *testing.T) {
 		expectAdmission(fmt.Sprint(index), 1, false)
 	}
 	expectAdmission("last", 1, false)
+}
+
+func TestFullResponseQuotaAdmitsOnePageAboveTheShare(t *testing.T) {
+	const pageBytes = 500 << 10
+	for _, memoryBytes := range []int64{resources.MinClientBytes, resources.MaxDefaultClientBytes} {
+		q := newQuotas(resources.DivideMemory(memoryBytes)).responseBytes
+		isAdmitted := func(client string, byteCount int) bool {
+			_, err := q.acquire(client, byteCount)
+			return err == nil
+		}
+		q.addCount("first", q.clientLimit)
+		q.addCount("second", q.sharedLimit-q.clientLimit)
+		if isAdmitted("second", 1) || isAdmitted("follower", maxResponseOverdraft+1) {
+			t.Errorf("memoryBytes=%d: the reserve admitted a large client or a message above maxResponseOverdraft", memoryBytes)
+		}
+		if !isAdmitted("player", 1000) || !isAdmitted("player", pageBytes) || isAdmitted("player", pageBytes) {
+			t.Errorf("memoryBytes=%d: expected exactly one page of %d bytes beside a small response", memoryBytes, pageBytes)
+		}
+		for index := range reservedClientCount {
+			isAdmitted(fmt.Sprint(index), pageBytes)
+		}
+		if freeBytes, expected := q.totalLimit-q.totalCount, q.totalLimit/6; freeBytes < expected {
+			t.Errorf("memoryBytes=%d: overdrafts left %d bytes, expected at least %d", memoryBytes, freeBytes, expected)
+		}
+	}
 }
 
 func TestMeteredBodyStopsAtTheQuota(t *testing.T) {

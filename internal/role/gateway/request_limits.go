@@ -22,6 +22,9 @@ const (
 	maxBlockStreams, maxEventStreams, maxClientStreams = 384, 1536, 64
 	// headerFieldBytes is what a field of a header costs besides its text, in the unit of requestBytes.
 	headerFieldBytes = 32
+	// maxResponseOverdraft fits a page of a history. With its proof of completeness, a page has all selected events of
+	// its last chunk, so a client cannot keep it within the share of an address.
+	maxResponseOverdraft = 1 << 20
 )
 
 // quotas divides a resources.ClientBudget among addresses.
@@ -33,7 +36,7 @@ type quotas struct {
 	blockStreams, eventStreams  *quota
 }
 
-// newQuotas reserves for each address at least what one player needs, such as a default page with receipts.
+// newQuotas reserves for each address at least what one player needs.
 func newQuotas(budget resources.ClientBudget) quotas {
 	refusalCount := budget.RequestCount / 8
 	q := quotas{
@@ -46,6 +49,7 @@ func newQuotas(budget resources.ClientBudget) quotas {
 		eventStreams:  newQuota("event streams", maxEventStreams, 1),
 	}
 	q.blockStreams.clientLimit, q.eventStreams.clientLimit = maxClientStreams, maxClientStreams
+	q.responseBytes.maxOverdraft = maxResponseOverdraft
 	return q
 }
 
