@@ -40,7 +40,8 @@ of its last chunk. The test passed only while that chunk was small, and failed w
 |---|---|
 | A share of 1 MiB | Reasoned only. 64 addresses instead of 512 could then exclude every read. |
 | Reset the responses of the address that holds the most | Reasoned only. A blocked TCP connection frees nothing until it is closed, and a proxy's connection serves many addresses. |
-| One response of at most 1 MiB may overdraw the share, within half of the reserve | Chosen. At 32 GiB, about 30 addresses can exclude large pages, where 2 could. About 290 can exclude small reads, where 512 could. |
+| One response of at most 1 MiB may overdraw the share, within half of the reserve | Passed the test. About 290 addresses could exclude every read (computed for 32 GiB). |
+| The same with shares of 64 KiB | Chosen. Excluding every read still takes 512 addresses. Excluding responses above 64 KiB takes about 30, where it took 512 up to 128 KiB and 2 beyond. |
 
 The limit on connections per address is gone. Eviction already gives each address its share, and the limit hurt only carrier
 NATs and load generators. For memory that net/http holds before a handler runs, I first considered resetting the count of

@@ -29,7 +29,6 @@ type quota struct {
 	name                                                string
 	totalLimit, sharedLimit, clientLimit, reservedCount int
 	// maxOverdraft is the largest single acquisition with which a client within reservedCount may exceed that.
-	// Overdrafts leave half of the reserve to the other clients.
 	maxOverdraft int
 
 	mutex        sync.Mutex
@@ -43,6 +42,11 @@ func newQuota(name string, totalLimit, minShare int) *quota {
 		name: name, totalLimit: totalLimit, sharedLimit: totalLimit - totalLimit/3, clientLimit: totalLimit / 2,
 		reservedCount: max(totalLimit/3/reservedClientCount, minShare), clientCounts: map[string]int{},
 	}
+}
+
+// allowOverdrafts opens half of the reserve to overdrafts. The other half has as many shares as the whole had.
+func (q *quota) allowOverdrafts(maxOverdraft int) {
+	q.maxOverdraft, q.reservedCount = maxOverdraft, q.reservedCount/2
 }
 
 // acquire takes count units for client, or returns a resource_exhausted error that names the limit.

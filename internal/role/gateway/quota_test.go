@@ -64,8 +64,9 @@ func TestFullResponseQuotaAdmitsOnePageAboveTheShare(t *testing.T) {
 		for index := range reservedClientCount {
 			isAdmitted(fmt.Sprint(index), pageBytes)
 		}
-		if freeBytes, expected := q.totalLimit-q.totalCount, q.totalLimit/6; freeBytes < expected {
-			t.Errorf("memoryBytes=%d: overdrafts left %d bytes, expected at least %d", memoryBytes, freeBytes, expected)
+		expected := min(reservedClientCount, q.totalLimit/3/(128<<10))
+		if shareCount := (q.totalLimit - q.totalCount) / q.reservedCount; shareCount < expected {
+			t.Errorf("memoryBytes=%d: overdrafts left %d shares, expected at least %d", memoryBytes, shareCount, expected)
 		}
 	}
 }

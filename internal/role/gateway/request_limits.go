@@ -49,7 +49,7 @@ func newQuotas(budget resources.ClientBudget) quotas {
 		eventStreams:  newQuota("event streams", maxEventStreams, 1),
 	}
 	q.blockStreams.clientLimit, q.eventStreams.clientLimit = maxClientStreams, maxClientStreams
-	q.responseBytes.maxOverdraft = maxResponseOverdraft
+	q.responseBytes.allowOverdrafts(maxResponseOverdraft)
 	return q
 }
 
