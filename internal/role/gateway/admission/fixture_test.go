@@ -2,6 +2,7 @@ package admission
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -38,6 +39,8 @@ type model struct {
 	capacity, batchSize  int
 	delay, blockInterval time.Duration
 	isStalled            bool
+	// isMergingBlocks makes the bottleneck finish all the blocks that wait for it together, as busy executors do.
+	isMergingBlocks bool
 	// random is nil without noise. See addNoise.
 	random *rand.Rand
 	speed  float64
@@ -178,6 +181,12 @@ func (m *model) advancePipeline() {
 		}
 		first.sealsAt = m.now.Add(m.drawSealDelay())
 		m.queued, m.finished = m.queued[1:], append(m.finished, first)
+		for m.isMergingBlocks && len(m.queued) > 1 {
+			merged, next := m.queued[0], m.queued[1]
+			merged.entries, merged.count = append(merged.entries, next.entries...), merged.count+next.count
+			merged.remainingWork += next.remainingWork
+			m.queued = slices.Delete(m.queued, 1, 2)
+		}
 	}
 	for ; len(m.finished) > 0 && !m.now.Before(m.finished[0].sealsAt); m.finished = m.finished[1:] {
 		m.sealBlock(m.finished[0])
