@@ -33,7 +33,7 @@ func (t *trend) recordArrivals(count int) {
 func (t *trend) recordSeals(now time.Time, elapsed time.Duration, completedCount int, e *estimator) {
 	t.arrivalRate *= math.Exp(-elapsed.Seconds() / arrivalRateTime.Seconds())
 	t.sealRate = t.sealRate*math.Exp(-elapsed.Seconds()/sealRateTime.Seconds()) + float64(completedCount)/sealRateTime.Seconds()
-	if e.deficit >= minGapTime {
+	if e.deficit >= minGapTime && !e.hasRecurringGaps() {
 		t.interruptedAt = now
 	}
 	if e.networkRate > riseRatio*t.baseRate {

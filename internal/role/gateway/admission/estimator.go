@@ -7,11 +7,12 @@ import (
 
 const (
 	// The target wait is minTargetWait. In an overload or a likely one, it is the unloaded wait plus queueingTarget, because a long
-	// backlog costs the verifiers capacity. It is at least latencyGain times the unloaded wait, so a limit below the
-	// capacity grows by that factor in each round trip.
+	// backlog costs the verifiers capacity. It is at least latencyGain times the unloaded wait, or then overloadGain times,
+	// so a limit below the capacity grows by that factor in each round trip.
 	minTargetWait  = 1400 * time.Millisecond
 	queueingTarget = 700 * time.Millisecond
 	latencyGain    = 1.75
+	overloadGain   = 1.5
 	// A gateway's share of the seals shortens that target by up to shareBias, so the shares of busy gateways converge.
 	shareBias = 150 * time.Millisecond
 	// maxNetworkLatency is the unloaded wait between continents, without the wait for blocks.
@@ -19,6 +20,8 @@ const (
 	// A seal rate below stallRatio times its peak is a deficit. The large blocks of a backlog leave gaps between seals,
 	// so only a deficit of minStallTime is a stall.
 	stallRatio, minStallTime = 0.8, 700 * time.Millisecond
+	// A backlog whose blocks are sealed together has ever longer gaps. From recurringGapCount gaps on, they are no stalls.
+	recurringGapCount = 2
 	// memory is the time constant with which an unconfirmed rate or latency is forgotten.
 	memory = 20 * time.Second
 )
@@ -44,6 +47,7 @@ type estimator struct {
 	// deficit is the time by which the seals are behind, and stallTime the part of the current wait that stalls have
 	// caused. An overload keeps the seal rate, so it causes neither.
 	deficit, stallTime time.Duration
+	gaps               gapCounter
 	// isNewestFirst is set in an overload and while one is likely, and isTargetShort if the pipeline is full too.
 	isOverloaded, isNewestFirst, isTargetShort bool
 	// lastWait is that of the latest sample.
@@ -52,6 +56,26 @@ type estimator struct {
 	peak sample
 }
 
+// gapCounter counts the deficits of congestionTime that a burst of seals has made up for.
+type gapCounter struct {
+	count int
+	// peakDeficit is the highest recent deficit, less the time since. isCounted is set until the next one exceeds it.
+	peakDeficit time.Duration
+	isCounted   bool
+}
+
+func (g *gapCounter) recordDeficit(elapsed, deficit time.Duration) {
+	g.peakDeficit = max(g.peakDeficit-elapsed, deficit)
+	if g.peakDeficit == deficit {
+		g.isCounted = false
+	} else if g.peakDeficit-deficit >= congestionTime && !g.isCounted {
+		g.count, g.isCounted = g.count+1, true
+	}
+}
+
+// hasRecurringGaps reports whether the backlog itself causes the deficits. More in flight would only lengthen them.
+func (e *estimator) hasRecurringGaps() bool { return e.gaps.count >= recurringGapCount }
+
 func (e *estimator) getMaxLatency() time.Duration { return e.minLatency + maxNetworkLatency }
 
 // isCongested reports whether wait shows a backlog in the pipeline.
@@ -59,14 +83,17 @@ func (e *estimator) isCongested(wait time.Duration) bool { return wait > e.laten
 
 // getBaseTargetWait returns the target wait without a stall.
 func (e *estimator) getBaseTargetWait() time.Duration {
-	target := minTargetWait
 	if e.isOverloaded || e.isTargetShort {
-		target = e.latency + queueingTarget - time.Duration(min(e.rate/max(e.networkRate, 1), 1)*float64(shareBias))
+		bias := time.Duration(min(e.rate/max(e.networkRate, 1), 1) * float64(shareBias))
+		return max(e.latency+queueingTarget-bias, time.Duration(overloadGain*float64(e.latency)))
 	}
-	return max(target, time.Duration(latencyGain*float64(e.latency)))
+	return max(minTargetWait, time.Duration(latencyGain*float64(e.latency)))
 }
 
 func (e *estimator) getTargetWait() time.Duration {
+	if e.hasRecurringGaps() {
+		return e.getBaseTargetWait()
+	}
 	return max(min(e.getBaseTargetWait()+e.stallTime, maxWait), e.getBaseTargetWait())
 }
 
@@ -77,7 +104,8 @@ func (e *estimator) recordSeals(elapsed time.Duration, sealedCount int, wait tim
 		maxDeficit = 0
 	}
 	e.deficit = min(max(e.deficit+min(elapsed, maxWait)-computeDuration(sealedCount, stallRatio*e.networkRate), 0), maxDeficit)
-	if e.deficit >= minStallTime {
+	e.gaps.recordDeficit(elapsed, e.deficit)
+	if e.deficit >= minStallTime && !e.hasRecurringGaps() {
 		e.stallTime = max(e.stallTime, e.deficit)
 	}
 	e.stallTime = min(e.stallTime, maxDeficit)
@@ -96,6 +124,9 @@ func (e *estimator) recordSample(s sample, sealedCount int, elapsed time.Duratio
 	e.rate = max(e.rate*decay, rate)
 	e.networkRate = max(e.networkRate*decay, float64(s.networkCount)/s.interval.Seconds())
 	e.lastWait = s.wait
+	if !e.isCongested(s.wait) {
+		e.gaps.count = 0
+	}
 	e.updateLatency(s, decay)
 }
 

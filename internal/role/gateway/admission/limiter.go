@@ -169,22 +169,25 @@ func (l *Limiter) recordCompletions(now time.Time) {
 	l.ownTotal += l.completedCount
 	l.inFlightCount -= l.completedCount
 	oldest := l.groups[0]
+	// The completed transactions were admitted within admissionTime after oldest.
+	var admissionTime time.Duration
+	for count := l.completedCount; count > 0; {
+		first := &l.groups[0]
+		admissionTime = first.admittedAt.Sub(oldest.admittedAt)
+		count, first.count = count-first.count, first.count-count
+		if first.count <= 0 {
+			l.groups = l.groups[1:]
+		}
+	}
 	wait := now.Sub(oldest.admittedAt)
 	if wait > 0 {
 		l.estimator.recordSample(sample{
-			wait: wait, interval: max(wait, oldest.backlogAge),
+			wait: wait, interval: max(wait, oldest.backlogAge+admissionTime),
 			ownCount: l.ownTotal - oldest.ownTotal, networkCount: l.networkTotal - oldest.networkTotal,
 		}, l.completedCount, now.Sub(l.sampledAt).Abs())
 		l.sampledAt = now
 	}
-	for l.completedCount > 0 {
-		count := min(l.completedCount, l.groups[0].count)
-		l.completedCount -= count
-		l.groups[0].count -= count
-		if l.groups[0].count == 0 {
-			l.groups = l.groups[1:]
-		}
-	}
+	l.completedCount = 0
 }
 
 func (l *Limiter) admitQueued(now time.Time) {

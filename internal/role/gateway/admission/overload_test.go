@@ -162,3 +162,24 @@ func TestOverloadCountsWeights(t *testing.T) {
 	assert.GreaterOrEqual(t, result.sealedCount, 19*3200)
 	assert.LessOrEqual(t, result.getWait(99), maxOverloadWait)
 }
+
+// The gaps between such seals grow with the backlog. Counted as stalls, they would raise the limit and the backlog further.
+func TestOverloadWithBlocksSealedTogetherIsNoStall(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		gatewayCount, capacity, rate int
+		assumedRate                  float64
+		delay, warmup                time.Duration
+	}{{2, 1100, 2000, 32, localDelay, 2 * time.Second}, {1, 380, 660, 640, 600 * ms, 0}} {
+		for seed := range uint64(10) {
+			m := newModel(test.gatewayCount, test.capacity, test.delay)
+			m.setAssumedRate(test.assumedRate)
+			m.addNoise(seed)
+			m.isMergingBlocks = true
+			m.runLoad(test.warmup, 100)
+			result := m.runLoad(15*time.Second, test.rate)
+			assert.Positive(t, result.refusedCount, "%+v seed=%d", test, seed)
+			assert.LessOrEqual(t, result.getWait(99), 4*time.Second, "%+v seed=%d", test, seed)
+		}
+	}
+}
