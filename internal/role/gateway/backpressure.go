@@ -8,6 +8,7 @@ func (set *pendingSet) applyBackpressure() {
 	now := set.ledger.env.Now()
 	set.limiter.SetUnsealedCount(set.ledger.countUnsealed())
 	set.limiter.Update(now)
+	set.routeReadmitted()
 	set.ledger.metrics.queueTime.Set(set.limiter.GetQueueTime(now).Seconds())
 	set.ledger.metrics.inFlight.Set(float64(set.limiter.CountInFlight()))
 	set.ledger.metrics.inFlightLimit.Set(float64(set.limiter.GetLimit(now)))

@@ -19,6 +19,9 @@ func (g *Gateway) GetSentRefusal(update Update) string {
 // CountInFlight returns the number of admission slots in use.
 func (g *Gateway) CountInFlight() int { return g.pending.limiter.CountInFlight() }
 
+// CountQueued returns the number of transactions that wait for admission.
+func (g *Gateway) CountQueued() int { return g.pending.limiter.CountQueued() }
+
 // ExhaustCommonCredit leaves g only the credit of each account.
 func (g *Gateway) ExhaustCommonCredit() {
 	g.pending.credits.common.Add(g.pending.credits.height, -1e12)

@@ -29,6 +29,8 @@ const (
 	stateRouted
 	// stateBackingOff waits for the timer of retryCongested.
 	stateBackingOff
+	// stateReadmitting was deferred, and waits for admission slots before this gateway sends it.
+	stateReadmitting
 	// stateOversized exceeds the chunk_transactions of the latest epoch, and waits for the seals of the previous one.
 	stateOversized
 	stateEnded
@@ -39,7 +41,7 @@ const (
 type waiter struct {
 	submission            *submission
 	index, operationCount int
-	// isDeferred is set once releaseDeferred has released the slots.
+	// isDeferred is set while releaseDeferred has released the slots.
 	isDeferred bool
 }
 
@@ -67,6 +69,8 @@ type pendingTransaction struct {
 	congestedHeight   uint64
 	congestionBackoff time.Duration
 	retriedAt         time.Time
+	// isOverdue is set if the gateway that claimed the last attempt has not had it ordered. The next one ignores claims.
+	isOverdue bool
 }
 
 // getLimits returns the limits of the address that submitted p first.
@@ -95,8 +99,7 @@ type pendingSet struct {
 
 	transactions       map[protocol.Hash]*pendingTransaction
 	lastSequenceNumber uint64
-	// deferredCount is the number of transactions that releaseDeferred has released.
-	deferredCount uint64
+	deferred           deferredPool
 	// oversized holds the transactions in stateOversized, and some that have ended since.
 	oversized []*pendingTransaction
 }
@@ -107,6 +110,7 @@ func newPendingSet(ledger *sealedLedger, responder *responder) *pendingSet {
 	return &pendingSet{
 		ledger: ledger, responder: responder, limiter: admission.NewLimiter(admission.MakeConfig(committee)),
 		credits: newSenderCredits(committee), transactions: map[protocol.Hash]*pendingTransaction{},
+		deferred: deferredPool{clientCounts: map[string]uint64{}},
 	}
 }
 
@@ -128,17 +132,7 @@ func (set *pendingSet) endPending(p *pendingTransaction, isSealed bool) {
 	delete(set.transactions, p.id)
 	set.credits.detachSigners(p)
 	if set.releaseSlots(p, isSealed); p.waiters[0].isDeferred {
-		set.deferredCount--
-	}
-}
-
-// releaseDeferred ends the admission of p, for which another gateway holds a slot. A share of the window bounds the
-// memory of such copies.
-func (set *pendingSet) releaseDeferred(p *pendingTransaction) {
-	if w := &p.waiters[0]; !w.isDeferred && set.deferredCount < set.ledger.latest.Load().Parameters.WindowTransactions/4 {
-		w.releaseSlots(set.limiter.Cancel)
-		w.isDeferred = true
-		set.deferredCount++
+		set.deferred.removeWaiter(&p.waiters[0])
 	}
 }
 
@@ -154,20 +148,30 @@ func (set *pendingSet) retainIfAwaited(p *pendingTransaction) bool {
 // routePending starts an attempt for each of transactions that a collector of the latest epoch can accept.
 func (set *pendingSet) routePending(transactions ...*pendingTransaction) {
 	attempts := make([]*routing.Transaction, 0, len(transactions))
+	var overdue []*routing.Transaction
 	for _, p := range transactions {
 		if p.getCost() > set.ledger.latest.Load().Parameters.ChunkTransactions {
 			p.setState(stateOversized)
 			set.oversized = append(set.oversized, p)
 			continue
 		}
+		if p.waiters[0].isDeferred {
+			set.readmitDeferred(p)
+			continue
+		}
 		p.setState(stateRouted)
 		p.attempt = &routing.Transaction{
 			Raw: p.raw, CostPadding: p.costPadding, ID: protocol.MakeAttemptID(p.id, p.congestedHeight), ArrivedAt: cmp.Or(p.retriedAt, p.waiters[0].submission.arrivedAt),
-			ShouldRetry: func() bool { return set.retainIfAwaited(p) },
+			ShouldRetry: func() bool { return set.retainIfAwaited(p) && !set.readmitIfOverdue(p) },
 			OnDeferred:  func() { set.releaseDeferred(p) },
 		}
-		attempts = append(attempts, p.attempt)
+		if p.isOverdue {
+			p.isOverdue, overdue = false, append(overdue, p.attempt)
+		} else {
+			attempts = append(attempts, p.attempt)
+		}
 	}
+	set.router.Retry(overdue...)
 	set.router.Route(attempts...)
 }
 

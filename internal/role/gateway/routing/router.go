@@ -157,6 +157,14 @@ func (r *Router) Route(transactions ...*Transaction) {
 	r.flushQueue()
 }
 
+// Retry is Route for transactions that another gateway has claimed and failed to have ordered. No claim defers them.
+func (r *Router) Retry(transactions ...*Transaction) {
+	if len(transactions) > 0 {
+		r.retryTransactions(transactions)
+		r.flushQueue()
+	}
+}
+
 func (r *Router) flushQueue() {
 	r.cancelFlush()
 	for len(r.queue) > 0 {
