@@ -20,7 +20,8 @@
 // receipt, and one that can never execute gets an unproven refusal. One that would now be skipped
 // for its account, key or balance is ordered within a small budget, because an unsealed transaction
 // may fix it. Copies of a pending transaction share it. Package routing has it ordered, and the seal
-// of its block produces the receipt. A congested skip is resubmitted while a client waits.
+// of its block produces the receipt. A congested skip is resubmitted while a client waits. A copy that another
+// gateway has claimed releases its slots, and passes admission again before this gateway sends it.
 //
 // Collectors charge the gateway for skipped transactions, so it charges the accounts (package credit).
 // A transaction waits while its account has more in flight than its recent fees justify.
