@@ -67,9 +67,42 @@ In a traced run, the seal rate seemed to rise, which defers the refusal. The req
 
 The old code's refusals within 0.6 s probably come from the previous load's overload, which it had not ended. **Both versions miss an admitted p99 of 2 s,** and the new one a first refusal within 1 s.
 
+## Gaps that the backlog causes
+
+A model that had not written the code logged the limiter's state in real processes, and read network H's traces.
+
+- **A busy stage seals its blocks in bursts.** Each gap counted as a stall, which raised the limit, the backlog and so the next gap. Each also raised the estimated capacity above the offered load.
+  The test pipeline reproduces that with merged blocks, also for the previous limiter. Now two gaps of 0.5 s that bursts have made up for end the allowance, until the backlog is gone.
+- **A sample could exceed the offered rate** (1,875 for 1,500 tx/s), because its interval omitted the time over which the sealed burst was admitted.
+- **H's admitted p99 of 3.3 s was not queue time,** which stayed below 0.7 s. The time in flight reached 2.9 s. The probable cause is an adopted latency of about 1.2 s, times 1.75, times a peak rate.
+  A local run showed such an adoption, from 0.1 to 1.7 s. An overload now uses a gain of 1.5.
+
+| Test pipeline, 12 seeds: median admitted p99 (s) | Merged blocks, 1.8 times | The same in a cold network | Latency rises to 1.1 s | Older tests |
+|---|---|---|---|---|
+| The previous limiter | 7.4 | 7.6 | 2.4 | |
+| The deadline as above | 7.7 | 7.6 | 2.4 | Pass |
+| The corrected interval alone | 7.5 | | | Pass |
+| With it: recurring gaps end the allowance | 2.7 | 3.4 | 2.4 | Pass |
+| **And the gain of 1.5** | 2.7 | 3.4 | 2.1 | Pass |
+| No stall time in the target, alone | 6.3 | | | Five fail |
+| A gap as long as the last burst is no stall | 1.7 | 3.5 | 2.4 | Outages and repeated stalls fail |
+| A gap as long as the backlog is no stall | 1.7 | 3.1 | 2.4 | Outages fail |
+| No stall while samples show a steady rate below the arrivals | 3.3 | 4.6 | 2.4 | Five fail |
+
+Holding back the requests that newer ones have passed gained up to 0.2 s at the median, and refused a cold step. Adopting a latency only if the gateway's own backlog was smaller too refused an outage.
+
+| Admitted p99 (s), three runs or seeds | Before | After |
+|---|---|---|
+| Real, `DURATION=10s bench/scaling.sh BINARY 6`: a cold network | 8.0, 7.0, 8.6 | 1.9, 1.8, 1.8 |
+| Its sealed tx/s | 267, 144, 415 | 283, 226, 303 |
+| Real, executors on 3 cores at 2,000 tx/s | 3.1, 6.7, 8.2 | **5.2, 3.7, 6.7** |
+| Model `small`, 36,000 tx/s for 3 s | 2.0, 1.7, 2.1 | 1.7, 1.5, 1.6 |
+| Model H, 70,000 tx/s for 6 s | 1.8, 1.7, 2.4 | 1.8, 1.6, **2.4** |
+
+Real executors gained far less than the test pipeline, and their first refusal took 7 to 11 s. Those runs were not logged.
+
 ## Limits
 
-- With executors as the bottleneck, an overload seems to count as a stall. The cause was not traced.
 - The constants are fitted to the tests: a rise of 1.25 instead of 1.2 fails one.
 - A burst of 2 s of work is refused in part if 80% of the capacity follows it (test pipeline).
 - Nothing here ran on separate machines.

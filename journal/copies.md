@@ -43,7 +43,9 @@ the other gateway. Every gateway sees every seal, so each copy gets its receipt.
 - **The tag** is a hash of the whole ID and the time. A collector that has not seen the transaction can therefore delay nothing.
 - **Times order the claims,** because six collectors would disagree about arrivals, and two gateways could then wait for each other.
 - **The retry of a congested skip has its own ID,** so the claims of the first attempt do not defer it.
-- **A deferred copy holds no admission slot,** up to a quarter of the window.
+- **A deferred copy holds no admission slot,** up to a quarter of the window. At first it was also sent without one: a model's test with a gateway that claims and withholds had 600 such
+  transactions in flight, and one address could fill that quarter. It now passes admission again, and an address holds at most as much as remains free. Retaking the slots without
+  the queue would still have allowed a burst of the whole quarter (reasoned).
 - **A deferred copy is sent after all** if a block from one timeout later is sealed without it. That timeout does not end while the gateway's own older requests wait, so a stall releases none.
 - **The hold** follows the delays of the notices, in the last 250 ms with traffic. It is still a loop, but a local one that reacts within one wide-area delay. The first version
   missed at most 3% in steps of 10 ms, and took six consecutive collectors. The second allowed 10% in steps of 2.5 ms, sent claims every 5 ms during a hold, and spread the collectors over the site labels.

@@ -506,10 +506,11 @@ func TestLargeRetryDoesNotDisplaceOrPostponeOtherRequests(t *testing.T) {
 		retryDelay = 0
 		limiter.Update(now.Add(congestionTime))
 		require.Equal(t, retrySize, limiter.CountQueued())
-		require.Positive(t, retryDelay)
 		return retryDelay
 	}
-	require.Equal(t, measureRetryDelay(1), measureRetryDelay(20*batchSize))
+	for _, retrySize := range []int{1, 20 * batchSize} {
+		require.Equal(t, maxNetworkLatency+queueingTarget, measureRetryDelay(retrySize), "retrySize=%d", retrySize)
+	}
 }
 
 func TestWindowBoundsTheRetriesOfAllClients(t *testing.T) {

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/testing/knownissue"
 )
 
 // A gateway's part of the capacity rises when other gateways begin to refuse.
@@ -182,4 +184,20 @@ func TestOverloadWithBlocksSealedTogetherIsNoStall(t *testing.T) {
 			assert.LessOrEqual(t, result.getWait(99), 4*time.Second, "%+v seed=%d", test, seed)
 		}
 	}
+}
+
+func TestOnsetWithBlocksSealedTogetherMeetsTheWait(t *testing.T) {
+	t.Parallel()
+	var err error
+	for seed := range uint64(10) {
+		m := newModel(2, 1100, localDelay)
+		m.setAssumedRate(32)
+		m.addNoise(seed)
+		m.isMergingBlocks = true
+		m.runLoad(2*time.Second, 100)
+		if wait := m.runLoad(10*time.Second, 2000).getWait(99); wait > maxOverloadWait {
+			err = fmt.Errorf("seed %d has an admitted p99 of %s, expected at most %s", seed, wait, maxOverloadWait)
+		}
+	}
+	knownissue.ExpectFailure(t, err)
 }
