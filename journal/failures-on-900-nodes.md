@@ -49,3 +49,24 @@ In the outage, the remaining verifiers had about 178 cores after theft and neede
 ## Third question
 
 On the same machines, is the later commit better or worse than e072ed50 in the step, the outage and with Byzantine nodes? What does it seal with `--work 1`?
+
+Commits a5c65ee0 and e072ed50 took turns on one cluster, each on a new ledger. Each cell is **one run**, unchecked. [runs/h-a5c65ee0](runs/h-a5c65ee0) has the raw results.
+
+| Scenario | a5c65ee0 | e072ed50 | Verifiers' stolen time |
+|---|---|---|---|
+| Step, p50 / p99 (ms) | 592 / **1,129** | 730 / 1,019 | 17%, 19% |
+| Outage of 11 s: worst 10 s p99, seal gap (ms) | 1,900, 580 | 2,191, 630 | 15%, 14% |
+| Byzantine nodes: refused, seal gap (ms) | 30%, 453 | 44%, 1,256 | 18%, 22% |
+| `--work 1`, 70,000 tx/s offered | 7% refused | Not run | 20% |
+| `--work 1`, 100,000 tx/s offered | 24% refused, 65,666 sealed a second | Not run | 22% |
+
+**The later commit is somewhat better, and the machines matter more than the commit.** Commit e072ed50 refused nobody with Byzantine nodes in the first run, and 44% here.
+
+- **The step's p99 comes from one change of the leader.** Two honest nodes proposed the same view, which split the votes and left a seal gap of 675 ms. Ten of the twelve seconds had a p99 of 633 to 850 ms.
+- **A failure makes the verifiers the bottleneck.** Failed nodes use up the f demotions, so slow verifiers can no longer rest. A check takes about 200 µs, of which the contract takes 128, and a chunk needs 31 checks when f verifiers are demoted.
+  At 25,000 tx/s that is 155 cores. With a third of them faulty and this much stolen time, the rest have about 155 (calculated). So T4 needs more verifier cores than H has on such machines, whatever the scheduling. The run also made about 44 checks instead of 31.
+- **With `--work 1`, executors and late authors bound the rate.** At 100,000 tx/s, execution began 203 ms after the proposal in the median height, and 972 ms after it at the p90.
+
+## Fourth question
+
+How does the final code compare with d3b75baa on the same machines, with an audit and a history check? Do followers serve 250,000 reads a second, and players with their own connections?
