@@ -79,11 +79,12 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [executor-aggregation](executor-aggregation.md) | Collect approvals at every executor, with one demoted set, one hedge and one miss score | |
 | [demotion-feedback](demotion-feedback.md) | A diagnosis: on network A, late pushes got honest verifiers demoted | [late-pushes](late-pushes.md) |
 | [late-pushes](late-pushes.md) | Compare a check with those of its supplier, and report the duration of checks | |
-| [hedge-bounds](hedge-bounds.md) | Hedge only the first 8 open results, and adapt the silence margin | |
+| [hedge-bounds](hedge-bounds.md) | Hedge only the first 8 open results, and adapt the silence margin | [stopped-or-late](stopped-or-late.md) |
 | [network-a](network-a.md) | A measurement: every scenario on 900 nodes, at commit 6668e00 | |
 | [unequal-machines](unequal-machines.md) | Judge idle cores by a trimmed mean, and relieve verifiers also while f have failed | |
 | [weights](weights.md) | Give each verifier a share of the blocks that matches its speed, and hedge less on shared cores | |
 | [load-and-hedges](load-and-hedges.md) | Bound spare checks and hedges by one measure of the load, and let no report delay a deadline | |
+| [stopped-or-late](stopped-or-late.md) | Replace a stopped verifier or supplier at once, and a late one within one budget | |
 | [joint-stages](joint-stages.md) | Charge each sampling stage only the risk that it adds | |
 | [sealing-latency](sealing-latency.md) | Verify approvals in batches while the last chunks are awaited | Partial results: [approval-groups](approval-groups.md) |
 | [approval-groups](approval-groups.md) | Sum the approvals of many chunks in one group | |

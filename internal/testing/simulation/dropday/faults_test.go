@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/testing/long"
 	"github.com/remint/remint/internal/wire/bitmap"
 )
 
@@ -56,6 +57,18 @@ func TestSlowestMachineDoesNotBoundTheRateWhileFVerifiersAreSilent(t *testing.T)
 	})
 	require.NoError(t, err)
 	require.LessOrEqual(t, report.P99, 800*time.Millisecond)
+}
+
+func TestLazyVerifiersAndWithholdingExecutorsLeaveNoBacklog(t *testing.T) {
+	long.SkipByDefault(t)
+	report, err := Run(Config{
+		Seed: 1, Network: "small", Scenario: "healthy", Byzantine: "verifier:lazy@1s:49,executor:withhold@1s:3", Rate: 7000, CopyCount: 1,
+		Warmup: time.Second, Duration: 8 * time.Second, FaultPeriod: time.Second,
+	})
+	require.NoError(t, err)
+	require.Zero(t, report.RefusedCount+report.TimeoutCount)
+	require.Equal(t, 49, report.Seconds[2].Demoted.Count())
+	require.LessOrEqual(t, computePercentile(report.Seconds[7:], 99), time.Second)
 }
 
 // The others can take the load of f verifiers, so these are ejected. With f silent ones, the median is 342 ms.
