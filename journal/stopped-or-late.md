@@ -17,9 +17,20 @@ With 90 convicted and 91 silent verifiers nobody could rest, because executors d
 A peer that has stopped is replaced at once, and one that is only late within one budget for each result. The documentation of package `aggregation` has the rules.
 Suspension, the margin of each verifier, the slow fall of a reported backlog and the verifier's separate timer for pulls are gone.
 
-## Results in the model
+## Results on network H
 
-No run of real processes shows a gain yet. Three alternating runs on 32 cores had 350 to 1,000 s of host contention each, and both commits were overloaded or failed their setup.
+Commits a5c65ee0 and e072ed50 ran **once** each on the same machines. They differ by other changes too, and e072ed50 lost more time in the step and with Byzantine nodes.
+
+| 25,000 tx/s | e072ed50 | a5c65ee0 |
+|---|---|---|
+| Step: draw to the last chunk, medians of 40 heights (ms) | 320 to 430 | 200 to 330 |
+| Outage: the same, the p99 of the wait and the longest seal gap | 710 to 960, 2,010, 630 | 610 to 790, 1,698, **580** |
+| f Byzantine nodes in each role: refused, longest seal gap | 44%, 1,256 | **30%**, 453 |
+
+**Both targets are missed.** In the Byzantine run, overloaded honest verifiers were ejected beyond the f faulty ones, and chunks had 35 to 58 checks. Such verifiers are now hedged only within the budget,
+which has not been measured. Three alternating runs on 32 cores had 350 to 1,000 s of host contention each, and both commits were overloaded or failed their setup.
+
+## Results in the model
 
 Both columns are commit 1a5226f2, the first with the two packages of 560e78b0. The cells are p50 / p99 / the longest seal gap in ms. I tuned on these seeds.
 

@@ -21,8 +21,8 @@
 //	verifier  it is silent, or has missed a check                  hedged within the budget, and loses weight
 //	supplier  its oldest open result lacks its median too long     bypassed within the budget, and calls itself slow
 //
-// Many verifiers that are overdue or idle together have stopped without the full timeout. Beyond f failed ones, silence
-// counts as an overload.
+// Many verifiers that are overdue or idle together have stopped without the full timeout. Beyond f failed ones, those
+// that approved most recently count as late.
 //
 // The verifiers of a bypassed supplier pull their planned chunks and their hedges. A hedge goes to the fewest further
 // verifiers with which its chunk can pass, each by its own supplier. Only the first results that need approvals have

@@ -202,12 +202,12 @@ func (r *roster) ejectIfManyAreIdle(now time.Time, idle bitmap.Bitmap) {
 	}
 }
 
-// listLatestSilent returns the verifiers of silent that exceed f together with failed. They are probably overloaded, and
-// each further failed verifier lengthens the samples steeply. If they have failed, they miss their checks.
-func (r *roster) listLatestSilent(silent, failed bitmap.Bitmap) bitmap.Bitmap {
-	latest := slices.Collect(silent.Without(failed).All())
-	slices.SortStableFunc(latest, func(x, y int) int { return r.records[x].overdueAt.Compare(r.records[y].overdueAt) })
-	return bitmap.New(latest[min(max(peer.ComputeFaultBound(len(r.records))-failed.Count(), 0), len(latest)):]...)
+// selectOverloaded returns the verifiers of suspects that exceed f together with faulty, and have approved a check most
+// recently. Each further failed verifier lengthens the samples steeply. If they have failed, they miss their checks.
+func (r *roster) selectOverloaded(suspects, faulty bitmap.Bitmap) bitmap.Bitmap {
+	ordered := slices.Collect(suspects.Without(faulty).All())
+	slices.SortStableFunc(ordered, func(x, y int) int { return r.records[x].approvedAt.Compare(r.records[y].approvedAt) })
+	return bitmap.New(ordered[min(max(peer.ComputeFaultBound(len(r.records))-faulty.Count(), 0), len(ordered)):]...)
 }
 
 // assess is called once per tick, with the state of the highest finalized block.
@@ -222,7 +222,7 @@ func (r *roster) assess(now time.Time, chainState *protocol.ChainState) (a asses
 			onProbation.Set(verifier)
 		}
 	}
-	overloaded := r.listLatestSilent(silent, a.failed.Union(onProbation))
+	overloaded := r.selectOverloaded(silent.Union(onProbation), a.failed)
 	a.silent, a.slow = silent.Without(overloaded), r.idle.Union(overloaded)
 	a.failed = a.failed.Union(a.silent)
 	var busyPercents []int
@@ -257,7 +257,7 @@ func (r *roster) assess(now time.Time, chainState *protocol.ChainState) (a asses
 		}
 	}
 	a.restingCount /= protocol.FullWeight
-	a.failed = a.failed.Union(onProbation)
+	a.failed = a.failed.Union(onProbation.Without(overloaded))
 	a.slow = a.slow.Union(a.ejected).Without(a.failed)
 	return a
 }

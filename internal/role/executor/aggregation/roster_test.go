@@ -230,8 +230,8 @@ func TestAtMostFVerifiersAreFlaggedAndTheWorstFirst(t *testing.T) {
 	r.eject(now, 35)
 	flagged := r.listFailed(now)
 	require.Equal(t, 31, flagged.Count())
-	require.True(t, flagged.Has(0) && flagged.Has(28) && flagged.Has(35) && flagged.Has(40))
-	require.Equal(t, 31, r.assess(now, &protocol.ChainState{}).failed.Count(), "a silent verifier beyond f is hedged without a budget")
+	require.True(t, flagged.Has(0) && flagged.Has(29) && flagged.Has(35))
+	require.Equal(t, 31, r.assess(now, &protocol.ChainState{}).failed.Count(), "a verifier beyond f is hedged without a budget")
 }
 
 func TestLowWeightsDisplaceAFewFailedVerifiers(t *testing.T) {
