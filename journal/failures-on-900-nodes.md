@@ -63,8 +63,8 @@ Commits a5c65ee0 and e072ed50 took turns on one cluster, each on a new ledger. E
 **The later commit is somewhat better, and the machines matter more than the commit.** Commit e072ed50 refused nobody with Byzantine nodes in the first run, and 44% here.
 
 - **The step's p99 comes from one change of the leader.** Two honest nodes proposed the same view, which split the votes and left a seal gap of 675 ms. Ten of the twelve seconds had a p99 of 633 to 850 ms.
-- **A failure makes the verifiers the bottleneck.** Failed nodes use up the f demotions, so slow verifiers can no longer rest. A check takes about 200 µs, of which the contract takes 128, and a chunk needs 31 checks when f verifiers are demoted.
-  At 25,000 tx/s that is 155 cores. With a third of them faulty and this much stolen time, the rest have about 155 (calculated). So T4 needs more verifier cores than H has on such machines, whatever the scheduling. The run also made about 44 checks instead of 31.
+- **A failure makes the verifiers the bottleneck.** The 90 convicted and 91 silent verifiers use up the f demotions, so slow ones can no longer rest. A chunk then needs 31 checks, and got about 44 with the hedges.
+  The stages still assume f faulty verifiers among the rest, although a conviction proves one of the f. Subtracting those would halve the checks in this scenario and free 90 demotions, but not against verifiers that only stay silent (reasoned, not built).
 - **With `--work 1`, executors and late authors bound the rate.** At 100,000 tx/s, execution began 203 ms after the proposal in the median height, and 972 ms after it at the p90.
 
 ## Fourth question
