@@ -76,6 +76,14 @@ A model that had not written the election found these, and each has a test in th
 
 The check for late batches still pauses while more are due than fit a block. In the simulator, a leader that ordered one batch in each block stayed for 0.55 s up to 128,000 tx/s, and for 1.8 s at 205,000.
 
+## A resignation is final
+
+On 900 real nodes without a fault, two honest leaders proposed view 303 within 6 ms, and sealing paused for 675 ms. Node 30 had resigned after view 301 and entered its successor's term. Its term then fell again, which
+reset its claim, so it proposed twice more. Other nodes recognized a resignation only while the leader claimed the same term, and could withdraw their requests afterwards. That these withdrawals lowered the term is inferred, because the trace omits them.
+
+Each node now remembers the terms whose leader has resigned. That leader never proposes there again, and no node that saw the resignation withdraws its request. This needs no message or wait, and changes no rule for signing.
+Two deterministic tests failed before, one for each half. The effect on real nodes is **not measured**. A leader that is replaced without resigning can still propose the same view as its successor.
+
 ## An author's disk
 
 A certificate needs no particular holder, so I expected a slow sync to cost at most one more wide-area delay. But a store blocks writes for a few syncs whenever it replaces its log, and holders wrote on their event loop. A writer

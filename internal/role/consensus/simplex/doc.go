@@ -48,7 +48,7 @@
 //   - is late with a proposal, or its proposal is invalid, splits the votes or times out;
 //   - leaves work unordered that this node would propose and has sent to it, gets no finalization, or omits a seal that a node claims;
 //   - has a notarized block that this node lacks while work waits;
-//   - has resigned, which a leader does when it becomes slow;
+//   - has resigned, which a leader does when it becomes slow, and which is final for its term;
 //   - has not proposed yet, and lacks the best health. The first candidates of a period are judged before it begins. Once in
 //     1,024 views, a slow or remote one gets a block, so that every honest node leads.
 //

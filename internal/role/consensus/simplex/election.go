@@ -21,6 +21,9 @@ type election struct {
 	highestTerm uint16
 	// previousLeader is that of the node's last term, or -1.
 	previousLeader int
+	// resignedTerms holds the terms whose leader has resigned. That is final, although Term may return to one of them: the
+	// successor may be in its own term by then, and both would propose the same view.
+	resignedTerms map[uint16]bool
 	// proposalCount counts those of the leader of Term.
 	proposalCount int
 	// blamedView is 0, or the highest view that the leader of Term has failed. The blame ends with a later notarization.
@@ -62,7 +65,7 @@ func (l *elector) getElection(view protocol.View) *election {
 	period := l.schedule.getPeriod(max(view, l.views.current))
 	e := &l.elections[period%2]
 	if e.candidates == nil || e.period != period {
-		*e = election{period: period, candidates: l.schedule.listCandidates(period), previousLeader: -1}
+		*e = election{period: period, candidates: l.schedule.listCandidates(period), previousLeader: -1, resignedTerms: map[uint16]bool{}}
 		e.Term = l.computeTerm(e)
 		e.highestTerm = e.Term
 	}
@@ -135,6 +138,9 @@ func (l *elector) updateTerms() {
 }
 
 func (l *elector) updateTerm(e *election) {
+	if l.hasResigned(e) {
+		e.resignedTerms[e.Term] = true
+	}
 	if term := l.computeTerm(e); term != e.Term {
 		l.enterTerm(e, term)
 	}
@@ -155,6 +161,9 @@ func (l *elector) isExempt(e *election) bool {
 }
 
 func (l *elector) hasResigned(e *election) bool {
+	if e.resignedTerms[e.Term] {
+		return true
+	}
 	leader := e.getLeader(e.Term)
 	if leader == l.self {
 		return e.RequestedTerm > e.Term

@@ -281,3 +281,37 @@ func TestSlowFirstCandidateIsNotPassedOverInEveryPeriod(t *testing.T) {
 	}
 	require.Len(t, leaders, len(f.peers))
 }
+
+// The successor may have entered its term meanwhile, and would propose the same view.
+func TestResignedLeaderDoesNotProposeAfterReturningToItsTerm(t *testing.T) {
+	f := newFixture(t)
+	views := map[protocol.View]bool{}
+	f.AddObserver(func(_, _ peer.ID, message node.Message) {
+		if proposal, isProposal := message.(*Proposal); isProposal {
+			views[proposal.Block.Header.View] = true
+		}
+	})
+	f.engine.pacemaker.voteDelay = 20 * time.Millisecond
+	f.enterTerm(subjectTerm)
+	require.True(t, f.RunUntil(func() bool { return f.getElection().RequestedTerm > subjectTerm }, time.Second))
+	resignation := f.getElection().TermClaim
+	f.sendClaim(resignation, 0, 1)
+	require.Equal(t, resignation.RequestedTerm, f.getElection().Term)
+
+	f.engine.pacemaker.voteDelay = 0
+	f.sendClaim(TermClaim{Term: subjectTerm}, 0, 1)
+	require.EqualValues(t, subjectTerm, f.getElection().Term)
+	f.RunFor(f.engine.pacemaker.idleInterval * 3 / 2)
+	require.Equal(t, map[protocol.View]bool{1: true}, views)
+	require.Equal(t, resignation, f.getElection().TermClaim)
+}
+
+func TestRequestIsKeptWhenTheResignedLeaderEntersTheNextTermFirst(t *testing.T) {
+	f := newFixture(t)
+	proposal := f.sendBusyProposal()
+	f.sendClaim(TermClaim{RequestedTerm: 1}, 0)
+	f.sendClaim(TermClaim{Term: 1}, 0)
+	f.sendVotes(makeNotarizeBallot(proposal), f.getElection().getLeader(0))
+	require.EqualValues(t, 1, f.engine.GetNotarizedView())
+	require.Equal(t, TermClaim{RequestedTerm: 1}, f.getElection().TermClaim)
+}
