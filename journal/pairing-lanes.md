@@ -22,7 +22,7 @@ Package `bls/pairing` keeps the 12 coefficients of an element of Fp12 in two AVX
 products with one reduction for each coefficient need no Karatsuba. Two assembly functions run tables that a small compiler derives from the formulas. blst still hashes, decompresses
 and checks the subgroups, and computes the pairings on other CPUs. A test compares 200 products with those of blst in all coefficients.
 
-`BenchmarkCommittee -cpu 1`, in ms, with three alternating runs on a busy Zen 5. The middle column is from a separate session.
+`BenchmarkCommittee -cpu 1`, in ms, with three alternating runs on a busy Zen 5. The middle column was measured separately.
 
 | | blst | Fixed lines (e2d9a567) | **Lines in lanes** |
 |---|---|---|---|
