@@ -19,6 +19,9 @@ import (
 // hedgeDelay is how long a Client waits for one node before it also asks the next.
 const hedgeDelay = 300 * time.Millisecond
 
+// maxStaleTicks bounds the wait for the first report of an epoch, which a node publishes at its next tick.
+const maxStaleTicks = 8
+
 var errNoAnswer = errors.New("it has none")
 
 // Client sends anonymous requests to Nodes, in order. They are consensus nodes of Committee.
@@ -44,16 +47,41 @@ func (c *Client) FetchReport(ctx context.Context) (*Report, error) {
 
 // FindReport is FetchReport for a report that passes check.
 func (c *Client) FindReport(ctx context.Context, check func(*Report) error) (*Report, error) {
-	return askNodes(ctx, c, "a report", Request{Report: true}, func(sender peer.ID, answer []byte) (*Report, error) {
-		report := &Report{Reporter: sender.String()}
-		if err := json.Unmarshal(answer, report); err != nil {
-			return nil, err
-		} else if report.Epoch != c.Committee.Epoch {
-			return nil, fmt.Errorf("it is in epoch %d, expected %d", report.Epoch, c.Committee.Epoch)
-		}
-		report.Proposals = report.Proposals[:min(len(report.Proposals), len(c.Committee.Consensus))]
-		return report, check(report)
+	return retryStaleReport(ctx, func() (*Report, error) {
+		return askNodes(ctx, c, "a report", Request{Report: true}, func(sender peer.ID, answer []byte) (*Report, error) {
+			report := &Report{Reporter: sender.String()}
+			if err := json.Unmarshal(answer, report); err != nil {
+				return nil, err
+			} else if report.Epoch != c.Committee.Epoch {
+				return nil, &epochError{epoch: report.Epoch, expected: c.Committee.Epoch}
+			}
+			report.Proposals = report.Proposals[:min(len(report.Proposals), len(c.Committee.Consensus))]
+			return report, check(report)
+		})
 	})
+}
+
+// epochError refuses the report of another epoch.
+type epochError struct{ epoch, expected uint64 }
+
+func (e *epochError) Error() string {
+	return fmt.Sprintf("it is in epoch %d, expected %d", e.epoch, e.expected)
+}
+
+// retryStaleReport repeats ask while that finds only reports of the previous epoch.
+func retryStaleReport(ctx context.Context, ask func() (*Report, error)) (*Report, error) {
+	for tickCount := 0; ; tickCount++ {
+		report, err := ask()
+		stale, isEpochError := errors.AsType[*epochError](err)
+		if !isEpochError || stale.epoch+1 != stale.expected || tickCount == maxStaleTicks {
+			return report, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, err
+		case <-time.After(tickInterval):
+		}
+	}
 }
 
 // FetchPeerProtocol returns the peer protocol that a node speaks, in any epoch and release.
