@@ -70,3 +70,43 @@ Commits a5c65ee0 and e072ed50 took turns on one cluster, each on a new ledger. E
 ## Fourth question
 
 How does the final code compare with d3b75baa on the same machines, with an audit and a history check? Do followers serve 250,000 reads a second, and players with their own connections?
+
+Commits d3b75baa and c536add9 ran in that order on one cluster, each on a new ledger. Each cell is **one run**. The ledger of c536add9 passed all six history checks and an audit of 2%. That of d3b75baa was not checked.
+The machines lost about a fifth of their time, and **more under d3b75baa in the outage**: verifiers 21% against 15%. In the step they lost 16% against 20%, but the consensus nodes 31% against 18%. [runs/h-c536add9](runs/h-c536add9) has the raw results.
+
+| Scenario | c536add9 | d3b75baa | Target |
+|---|---|---|---|
+| T1: step for 20 s, p50 / p99 (ms) | 728 / 999 | 4% refused, and 2,748 for the rest | Missed: 700 |
+| T3: outage of 30 s | No refusal; worst 10 s p99 2,804; seal gap 689 | 18% refused, and 12,132 for the rest; gap 1,855 | Missed: 1,800 and 500 |
+| T13: 1 to 8 copies | p99 1,546, and 0.95 times the step's CPU | Not run | Missed: 1,200. The generators sent 107 ms late at the p99. |
+| T7: 70,000 tx/s offered | 34,084 sealed a second, admitted p99 3,205 | Not run | Missed: 2,000 |
+
+Before those, c536add9 ran on a third, unchecked ledger with TLS, 12 followers and 12 generators. Its six gateways lost 29 to 40% of their time.
+
+| Scenario | Result | Target |
+|---|---|---|
+| The first step of that ledger, for 15 s | p50 / p99 941 / 1,573 | |
+| T21: the step with 250,000 reads a second, for 12 s | All 3,000,000 reads verified, at a p99 of 56 ms. Transactions: 689 / 947 | Met. The executors used 26 cores, against 24 to 29 without followers. |
+| T15: each transaction on its own connection, for 12 s | 759 / 2,767, and no failed request | Missed. The generators sent 182 ms late at the p99. |
+
+## Where the time goes
+
+The times are milliseconds after the proposal, in the median height of the step of c536add9.
+
+| Phase ends with | Half | 90% | Last | Why the last ones are last |
+|---|---|---|---|---|
+| Arrival of a gateway's oldest transaction | -92 | -67 | -60 | |
+| First vote | 57 | 80 | 166 | Slower machines, which a quorum does not await |
+| Execution | 99 | 452 | 452 | One or two executors |
+| Draw | 191 | 354 | 354 | The same |
+| A chunk reaches its verifier | 189 | 315 | 541 | Hedges and late pushes |
+| **The verifier answers** | **241** | **458** | **821** | Slower machines |
+| **Every chunk has passed** | **560** | 584 | 584 | Waiting for the check that decides the block |
+| Seal | 614 | 651 | 788 | Waiting for others |
+| Receipts | 622 | 635 | 635 | |
+
+The limit of the message pattern is a p99 of 315 ms. These next steps are only reasoned:
+
+- **Stragglers take 320 ms** between the median answer and the last chunk, and the verifiers' machines are only 23% idle. Hedges and resting raise the checks to about 28.
+- **Receipts still came 320 to 540 ms late** in 13 of the 37 slowest heights. The cause is not traced. The worst gateway's machine lost half of its time.
+- **The outage's worst seconds came 23 to 30 s after its onset,** not at the onset, whose p99 was 2,016 ms. The cause is not traced.
