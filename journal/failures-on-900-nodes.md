@@ -110,3 +110,16 @@ The limit of the message pattern is a p99 of 315 ms. These next steps are only r
 - **Stragglers take 320 ms** between the median answer and the last chunk, and the verifiers' machines are only 23% idle. Hedges and resting raise the checks to about 28.
 - **Receipts still came 320 to 540 ms late** in 13 of the 37 slowest heights. The cause is not traced. The worst gateway's machine lost half of its time.
 - **The outage's worst seconds came 23 to 30 s after its onset,** not at the onset, whose p99 was 2,016 ms. The cause is not traced.
+
+## The same on 32 cores
+
+Commit bc59c7d1 alternated with d3b75baa on `bench/pinned.sh`, for 15 s with seeds 1 to 3. Every audit and history check passed. The host's own contention was 1 to 5 s, and 12 s in the first run of d3b75baa.
+
+| Three runs | d3b75baa | bc59c7d1 |
+|---|---|---|
+| `shared`, p99 (ms) | 14% refused, 1,651, 1,226 | 980, 1,417, 1,470 |
+| `outage`, worst 10 s p99 (ms) | 2,034, 1,231, 1,334 | 968, 1,054, 1,341 |
+| `outage`, seal gap (ms) | 1,237, 431, 490 | 318, 365, 761 |
+| `outage` with stolen time, p99 (ms) | 7,389, 2% refused, 26% refused | 4,497, 4,780, **36% refused** |
+
+The later commit is better with seeds 1 and 2, and worse with seed 3, so these runs establish no gain. An outage with stolen time overloads this network under both.
