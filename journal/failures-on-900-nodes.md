@@ -123,3 +123,7 @@ Commit bc59c7d1 alternated with d3b75baa on `bench/pinned.sh`, for 15 s with see
 | `outage` with stolen time, p99 (ms) | 7,389, 2% refused, 26% refused | 4,497, 4,780, **36% refused** |
 
 The later commit is better with seeds 1 and 2, and worse with seed 3, so these runs establish no gain. An outage with stolen time overloads this network under both.
+
+## Fifth question
+
+The late receipts, the stragglers and the outage's worst seconds appear only on network H, and the traces of the fourth question were not kept. What causes each, at commit 3c97040c?
