@@ -77,7 +77,7 @@ func TestPageRejectsTheRowOfAClone(t *testing.T) {
 		var seal protocol.Seal
 		rest, err := protocol.CutSeal(clone.receipts[rowIndex], &seal)
 		require.NoError(t, err)
-		require.NoError(t, openClient(t, original.Ledger).Genesis().VerifySeal(&seal))
+		require.NoError(t, openClient(t, original.Ledger).Genesis().Signatures().VerifySeal(&seal))
 		for name, test := range map[string]struct {
 			receipt        []byte
 			omitsAncestry  bool

@@ -33,7 +33,7 @@ func (c *Client) verifyBlock(data []byte, verifyEvidence bool) (*SealedBlock, er
 		return nil, newTrailingBytesError(height)
 	}
 	if verifyEvidence {
-		if err := c.committee.Load().FindByHeight(height).VerifyApprovedResult(approved); err != nil {
+		if err := c.committee.Load().FindByHeight(height).Signatures().VerifyApprovedResult(approved); err != nil {
 			return nil, newProofError("height %d: %w", height, err)
 		}
 	}

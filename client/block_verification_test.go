@@ -41,7 +41,7 @@ func makeLargeBlock(t *testing.T, chunkCount int) (genesisFile, encoding []byte)
 	sealed := protocol.SealedBlock{Block: *block, Effects: slices.Repeat([]protocol.ChunkEffects{effects}, chunkCount)}
 	result := protocol.NewResult(&parent, &block.Header, nil, slices.Repeat([]protocol.Chunk{chunk}, chunkCount))
 	sealed.Record.Approved.Result = result
-	sealed.Record.Signature = chain.SignByThreshold(chain.Committee.MakeSealStatement(result.Header.ComputeID()))
+	sealed.Record.Signature = chain.SignByThreshold(chain.Committee.Statements().EncodeSeal(result.Header.ComputeID()))
 	return genesisFile, wire.Encode(&sealed)
 }
 

@@ -25,7 +25,7 @@ func (c *Client) GetCommittee(ctx context.Context) (*Committee, error) {
 			if err != nil {
 				return nil, err
 			}
-			next, err := current.ApplyEncodedTransition(response.Msg.GetTransition())
+			next, err := current.Changes().ApplyEncodedTransition(response.Msg.GetTransition())
 			if errors.Is(err, protocol.ErrUnsupportedRules) {
 				return nil, finalError{err}
 			} else if err != nil {

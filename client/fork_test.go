@@ -47,7 +47,7 @@ func TestEveryCallReportsTwoSealsOfOneHeightAsAFork(t *testing.T) {
 			for _, forked := range fork.Seals {
 				var seal protocol.Seal
 				require.NoError(t, wire.Decode(forked.Encoding, &seal))
-				require.NoError(t, c.Genesis().VerifySeal(&seal))
+				require.NoError(t, c.Genesis().Signatures().VerifySeal(&seal))
 				require.Equal(t, fork.Height, seal.Header.Height)
 				require.Equal(t, forked.ResultID, seal.Header.ComputeID())
 			}

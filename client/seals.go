@@ -70,7 +70,7 @@ func (c *Client) verifyEncodedSeal(data []byte) (*protocol.Seal, error) {
 
 func (c *Client) makeSealVerifier(seal protocol.Seal) func() error {
 	return sync.OnceValue(func() error {
-		if err := c.genesis.VerifySeal(&seal); err != nil {
+		if err := c.genesis.Signatures().VerifySeal(&seal); err != nil {
 			return newProofError("%w", err)
 		}
 		if err := c.recordSeal(&protocol.ProofSeal{Seal: seal}); err != nil {

@@ -123,7 +123,7 @@ func (g *connection) requestTime(ctx context.Context, nonce Hash) (time.Time, er
 	var proof protocol.TimeProof
 	err = wire.Decode(response.Msg.GetProof(), &proof)
 	if err == nil {
-		err = g.client.genesis.VerifyTimeProof(nonce, &proof)
+		err = g.client.genesis.Signatures().VerifyTimeProof(nonce, &proof)
 	}
 	return time.UnixMilli(int64(min(proof.Request.TimeMs, math.MaxInt64))), err
 }

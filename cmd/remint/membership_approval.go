@@ -29,7 +29,7 @@ func addApprovalFlags(command *cobra.Command) *approvalFlags {
 func (a *approvalFlags) findAbsentKeys(
 	committee *protocol.Committee, change *protocol.Change,
 ) ([]eddsa.PublicKey, error) {
-	holders := committee.ListNextMembers(change, peer.Consensus)
+	holders := committee.Changes().ListNextMembers(change, peer.Consensus)
 	var nodeKeys, executorKeys []eddsa.PublicKey
 	for _, name := range a.absentNames {
 		nodeKey, found := findNodeKey(committee, name)

@@ -36,7 +36,7 @@ func (a *Attachments) Code(c *wire.Codec) {
 }
 
 // GetAccumulator returns the accumulator whose leaf h-1 is the result ID of height h, up to SealedHeight (I21). The
-// leaves of the heights that Committee.ListOmittedHeights names are zero.
+// leaves of the heights that AccumulatorRules.ListOmittedHeights names are zero.
 func (s *ChainState) GetAccumulator() merkle.Accumulator {
 	if len(s.ResultPeaks) != bits.OnesCount64(s.SealedHeight) {
 		return merkle.Accumulator{}.AppendZeros(s.SealedHeight)
@@ -44,13 +44,13 @@ func (s *ChainState) GetAccumulator() merkle.Accumulator {
 	return merkle.Accumulator{LeafCount: s.SealedHeight, Peaks: s.ResultPeaks}
 }
 
-// HasAccumulator reports whether the blocks of the epoch have ResultPeaks.
-func (c *Committee) HasAccumulator() bool { return c.Parameters.RulesVersion >= Rules6 }
+// IsEnabled reports whether the blocks of the epoch have ResultPeaks.
+func (r AccumulatorRules) IsEnabled() bool { return r.committee.Parameters.RulesVersion >= Rules6 }
 
 // ComputeResultPeaks returns the ResultPeaks of a child of the block with parent. seal is the child's, and may be nil.
 // It checks that skipped holds exactly the ancestors of seal above the parent's SealedHeight.
-func (c *Committee) ComputeResultPeaks(parent *ChainState, seal *Seal, skipped []ResultHeader) ([]Hash, error) {
-	if seal == nil || !c.HasAccumulator() {
+func (r AccumulatorRules) ComputeResultPeaks(parent *ChainState, seal *Seal, skipped []ResultHeader) ([]Hash, error) {
+	if seal == nil || !r.IsEnabled() {
 		if len(skipped) > 0 {
 			return nil, newInvalidError("proposal: %d skipped results, expected none", len(skipped))
 		}
@@ -69,30 +69,30 @@ func (c *Committee) ComputeResultPeaks(parent *ChainState, seal *Seal, skipped [
 }
 
 // CanEndEpoch reports whether a child of parent with sealedHeight may be the last block of the epoch.
-func (c *Committee) CanEndEpoch(parent *BlockHeader, sealedHeight uint64) bool {
-	return !c.HasAccumulator() || parent.Height <= sealedHeight+MaxOmittedHeights
+func (r AccumulatorRules) CanEndEpoch(parent *BlockHeader, sealedHeight uint64) bool {
+	return !r.IsEnabled() || parent.Height <= sealedHeight+MaxOmittedHeights
 }
 
 // computeFirstPeaks returns the ResultPeaks of the first block of an epoch other than 0.
-func (c *Committee) computeFirstPeaks() []Hash {
-	if !c.HasAccumulator() {
+func (r AccumulatorRules) computeFirstPeaks() []Hash {
+	if !r.IsEnabled() {
 		return nil
 	}
-	last, base := &c.Transition.Block.Header, c.GetBaseSeal()
+	last, base := &r.committee.Transition.Block.Header, r.committee.GetBaseSeal()
 	return last.ChainState.GetAccumulator().AppendZeros(last.Height - 1).AppendLeaf(base.Header.ComputeID()).Peaks
 }
 
 // ListOmittedHeights yields, in descending order, each range of heights whose leaves are zero in the accumulators of the epoch.
 // Those are the heights before Rules6, and the last ones of each epoch, which no transition holds. The leaf above a range proves
 // it by parent IDs.
-func (c *Committee) ListOmittedHeights(yield func(first, last uint64) bool) {
-	if !c.HasAccumulator() {
+func (r AccumulatorRules) ListOmittedHeights(yield func(first, last uint64) bool) {
+	if !r.IsEnabled() {
 		yield(1, math.MaxUint64)
 		return
 	}
-	for ; c.Previous != nil && c.HasAccumulator(); c = c.Previous {
+	for c := r.committee; c.Previous != nil && c.Accumulator().IsEnabled(); c = c.Previous {
 		first, last := c.Transition.Block.Header.ChainState.SealedHeight+1, c.GetBaseHeight()-1
-		if !c.Previous.HasAccumulator() {
+		if !c.Previous.Accumulator().IsEnabled() {
 			first = 1
 		}
 		if first <= last && !yield(first, last) {
@@ -101,10 +101,10 @@ func (c *Committee) ListOmittedHeights(yield func(first, last uint64) bool) {
 	}
 }
 
-// GetFirstAccumulatedHeight returns the lowest height that an AncestryProof covers, or math.MaxUint64 before Rules6.
-func (c *Committee) GetFirstAccumulatedHeight() uint64 {
+// GetFirstHeight returns the lowest height that an AncestryProof covers, or math.MaxUint64 before Rules6.
+func (r AccumulatorRules) GetFirstHeight() uint64 {
 	firstHeight := uint64(math.MaxUint64)
-	for ; c != nil && c.HasAccumulator(); c = c.Previous {
+	for c := r.committee; c != nil && c.Accumulator().IsEnabled(); c = c.Previous {
 		firstHeight = max(c.GetBaseHeight(), 1)
 	}
 	return firstHeight

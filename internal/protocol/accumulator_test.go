@@ -92,21 +92,21 @@ func TestAncestryProofProvesOnlyAncestors(t *testing.T) {
 
 func TestResultPeaksNeedEverySkippedResult(t *testing.T) {
 	c, committee := makeResultChain(20), &Committee{Genesis: Genesis{Parameters: Parameters{RulesVersion: Rules6}}}
-	peaks, err := committee.ComputeResultPeaks(&ChainState{}, &Seal{Header: c.results[5]}, c.results[1:5])
+	peaks, err := committee.Accumulator().ComputeResultPeaks(&ChainState{}, &Seal{Header: c.results[5]}, c.results[1:5])
 	require.NoError(t, err)
 	parent, seal := &ChainState{SealedHeight: 5, ResultPeaks: peaks}, &Seal{Header: c.results[17]}
-	peaks, err = committee.ComputeResultPeaks(parent, seal, c.results[6:17])
+	peaks, err = committee.Accumulator().ComputeResultPeaks(parent, seal, c.results[6:17])
 	require.NoError(t, err)
 	require.Equal(t, c.block.ChainState.ResultPeaks, peaks)
 
 	altered := slices.Clone(c.results[6:17])
 	altered[0].StateRoot[0]++
 	for _, skipped := range [][]ResultHeader{nil, c.results[7:17], c.results[5:17], c.results[6:16], altered} {
-		_, err := committee.ComputeResultPeaks(parent, seal, skipped)
+		_, err := committee.Accumulator().ComputeResultPeaks(parent, seal, skipped)
 		require.ErrorIs(t, err, ErrInvalid)
 	}
 	committee.Parameters.RulesVersion = Rules5
-	peaks, err = committee.ComputeResultPeaks(&ChainState{}, seal, nil)
+	peaks, err = committee.Accumulator().ComputeResultPeaks(&ChainState{}, seal, nil)
 	require.NoError(t, err)
 	require.Nil(t, peaks)
 }
@@ -170,7 +170,7 @@ func BenchmarkResultPeaks(b *testing.B) {
 	skipped := []ResultHeader{{Height: parent.SealedHeight + 1}}
 	seal := &Seal{Header: ResultHeader{Height: parent.SealedHeight + 2, Parent: skipped[0].ComputeID()}}
 	for b.Loop() {
-		_, err := committee.ComputeResultPeaks(&parent, seal, skipped)
+		_, err := committee.Accumulator().ComputeResultPeaks(&parent, seal, skipped)
 		require.NoError(b, err)
 	}
 	b.ReportMetric(float64(len(wire.Encode(&parent))-len(wire.Encode(&ChainState{SealedHeight: parent.SealedHeight}))), "B/header")

@@ -9,25 +9,25 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
-// MakeResultStatement returns an executor's claim that the result with resultID is correct.
-func (c *Committee) MakeResultStatement(resultID Hash) []byte {
-	return c.MakeStatement(DomainResult, resultID)
+// EncodeResult returns an executor's claim that the result with resultID is correct.
+func (s Statements) EncodeResult(resultID Hash) []byte {
+	return s.Encode(DomainResult, resultID)
 }
 
-// MakeDrawStatement returns the bytes whose threshold signature, the draw, commits the result with
+// EncodeDraw returns the bytes whose threshold signature, the draw, commits the result with
 // resultID and seeds its sample. The signature is unique, so a result has one sample for good.
-func (c *Committee) MakeDrawStatement(resultID Hash) []byte {
-	return c.MakeStatement(DomainDraw, resultID)
+func (s Statements) EncodeDraw(resultID Hash) []byte {
+	return s.Encode(DomainDraw, resultID)
 }
 
-// MakeTagStatement returns the bytes that bind a verifier to its tag for a chunk.
-func (c *Committee) MakeTagStatement(resultID Hash, chunkIndex int, tag Hash) []byte {
-	return append(c.MakeStatement(DomainApprovalTag, resultID, uint64(chunkIndex)), tag[:]...)
+// EncodeTag returns the bytes that bind a verifier to its tag for a chunk.
+func (s Statements) EncodeTag(resultID Hash, chunkIndex int, tag Hash) []byte {
+	return append(s.Encode(DomainApprovalTag, resultID, uint64(chunkIndex)), tag[:]...)
 }
 
-// MakeChallengeStatement returns a verifier's claim that a chunk is wrong.
-func (c *Committee) MakeChallengeStatement(resultID Hash, chunkIndex int) []byte {
-	return c.MakeStatement(DomainChallenge, resultID, uint64(chunkIndex))
+// EncodeChallenge returns a verifier's claim that a chunk is wrong.
+func (s Statements) EncodeChallenge(resultID Hash, chunkIndex int) []byte {
+	return s.Encode(DomainChallenge, resultID, uint64(chunkIndex))
 }
 
 // ComputeTag returns the tag of the verifier with verifierIndex for a chunk with workDigest.
@@ -36,21 +36,21 @@ func ComputeTag(workDigest Hash, verifierIndex int) Hash {
 }
 
 // VerifyDraw checks the draw of the result with resultID.
-func (c *Committee) VerifyDraw(resultID Hash, draw bls.Signature) error {
-	if !bls.Verify(c.SealKey, c.MakeDrawStatement(resultID), draw) {
+func (s SignatureChecker) VerifyDraw(resultID Hash, draw bls.Signature) error {
+	if !bls.Verify(s.committee.SealKey, s.committee.Statements().EncodeDraw(resultID), draw) {
 		return newInvalidError("draw of result %s", resultID)
 	}
 	return nil
 }
 
 // AssignVerifiers returns the samples of the result with header and the verified draw.
-func (c *Committee) AssignVerifiers(header *ResultHeader, draw bls.Signature) *sampling.Assignment {
+func (r SamplingRules) AssignVerifiers(header *ResultHeader, draw bls.Signature) *sampling.Assignment {
 	seed := HashBytes(DomainSampleSeed, draw[:])
-	return sampling.NewAssignment(seed, len(c.Verifiers), header.Demoted, c.Parameters.SecurityBits, c.getSamplingScheme())
+	return sampling.NewAssignment(seed, len(r.committee.Verifiers), header.Demoted, r.committee.Parameters.SecurityBits, r.getSamplingScheme())
 }
 
-func (c *Committee) getSamplingScheme() sampling.Scheme {
-	if c.Parameters.RulesVersion < Rules6 {
+func (r SamplingRules) getSamplingScheme() sampling.Scheme {
+	if r.committee.Parameters.RulesVersion < Rules6 {
 		return sampling.UnionBound
 	}
 	return sampling.JointBound

@@ -32,10 +32,10 @@ func drawResult(t testing.TB, rules RulesVersion, chunkCount int) *drawnResult {
 	result := NewResult(&ResultHeader{}, &BlockHeader{Height: 1}, nil, make([]Chunk, chunkCount))
 	resultID := result.Header.ComputeID()
 	r := &drawnResult{committee: committee, identities: identities, drawn: ApprovedResult{
-		Result: result, Draw: chaintest.SignByThreshold(committee, identities, committee.MakeDrawStatement(resultID)),
-		Executors: []NodeSignature{{Signature: identities[peer.ID{Role: peer.Executor}].NodeKey.Sign(committee.MakeResultStatement(resultID))}},
+		Result: result, Draw: chaintest.SignByThreshold(committee, identities, committee.Statements().EncodeDraw(resultID)),
+		Executors: []NodeSignature{{Signature: identities[peer.ID{Role: peer.Executor}].NodeKey.Sign(committee.Statements().EncodeResult(resultID))}},
 	}}
-	assignment := committee.AssignVerifiers(&result.Header, r.drawn.Draw)
+	assignment := committee.Sampling().AssignVerifiers(&result.Header, r.drawn.Draw)
 	for chunkIndex := range chunkCount {
 		r.samples = append(r.samples, assignment.GetSample(chunkIndex, slices.Index(assignment.Stages(), assignment.GetBaseStage())))
 	}
@@ -52,12 +52,12 @@ func TestGroupedApprovalsCountOnlyForTheirChunks(t *testing.T) {
 	r := drawResult(t, Rules2, 3)
 	valid := r.signApprovals(r.samples)
 	require.Len(t, valid.Approvals, 1)
-	approvers, err := r.committee.ListApprovers(valid)
+	approvers, err := r.committee.Sampling().ListApprovers(valid)
 	require.NoError(t, err)
 	require.Equal(t, []bitmap.Bitmap{bitmap.New(r.samples[0]...), bitmap.New(r.samples[1]...), bitmap.New(r.samples[2]...)}, approvers)
 	// The sample of chunk 1 approves only chunk 0, as after a widening.
 	widened := r.signApprovals([][]int{slices.Concat(r.samples[0], r.samples[1]), nil, r.samples[2]}).Approvals
-	checkAlterations(t, valid, r.committee.VerifyApprovedResult, map[string]func(*ApprovedResult){
+	checkAlterations(t, valid, r.committee.Signatures().VerifyApprovedResult, map[string]func(*ApprovedResult){
 		"sample approved another chunk": func(a *ApprovedResult) { a.Approvals = widened },
 		"approvals moved to another group": func(a *ApprovedResult) {
 			a.Approvals[0].Signature, _ = bls.Aggregate([]bls.Share{{Signature: widened[0].Signature}, {Index: 1, Signature: widened[1].Signature}})
@@ -77,7 +77,7 @@ func BenchmarkVerifyApprovedResult(b *testing.B) {
 				r := drawResult(b, rules, chunkCount)
 				approved := r.signApprovals(r.samples)
 				for b.Loop() {
-					require.NoError(b, r.committee.VerifyApprovedResult(approved))
+					require.NoError(b, r.committee.Signatures().VerifyApprovedResult(approved))
 				}
 				b.ReportMetric(float64(len(wire.Encode(approved))), "bytes")
 			})
@@ -91,7 +91,7 @@ func (r *drawnResult) signShares() [][]bls.Share {
 	for chunkIndex, ticket := range r.drawn.Result.MakeTickets(r.drawn.Draw) {
 		for _, verifier := range r.samples[chunkIndex] {
 			key := r.identities[peer.ID{Role: peer.Verifier, Index: verifier}].VoteKey
-			signature := key.Sign(r.committee.MakeApprovalStatement(&ticket, verifier))
+			signature := key.Sign(r.committee.Sampling().MakeApprovalStatement(&ticket, verifier))
 			share := bls.Share{Index: verifier, Signature: signature, Hint: signature.ComputeHint()}
 			shares[chunkIndex] = append(shares[chunkIndex], share)
 		}
@@ -102,14 +102,14 @@ func (r *drawnResult) signShares() [][]bls.Share {
 func TestSumApprovalsOmitsInvalidShare(t *testing.T) {
 	r := drawResult(t, LatestRules, 25)
 	header, shares := &r.drawn.Result.Header, r.signShares()
-	assignment, corrupted := r.committee.AssignVerifiers(header, r.drawn.Draw), &shares[24][0]
+	assignment, corrupted := r.committee.Sampling().AssignVerifiers(header, r.drawn.Draw), &shares[24][0]
 	for name, signature := range map[string]bls.Signature{"wrong signer": shares[24][1].Signature, "no point": {1}} {
 		corrupted.Signature = signature
-		sums, invalid := r.committee.SumApprovals(header.ComputeID(), assignment, shares)
+		sums, invalid := r.committee.Sampling().SumApprovals(header.ComputeID(), assignment, shares)
 		require.Greater(t, len(sums), 1, name)
 		require.Equal(t, []int{corrupted.Index}, invalid, name)
 		r.drawn.Approvals = sums
-		require.NoError(t, r.committee.VerifyApprovedResult(&r.drawn), name)
+		require.NoError(t, r.committee.Signatures().VerifyApprovedResult(&r.drawn), name)
 	}
 }
 
@@ -118,10 +118,10 @@ func BenchmarkSumApprovals(b *testing.B) {
 	for _, rules := range []RulesVersion{Rules1, LatestRules} {
 		r := drawResult(b, rules, 40)
 		header, shares := &r.drawn.Result.Header, r.signShares()
-		assignment := r.committee.AssignVerifiers(header, r.drawn.Draw)
+		assignment := r.committee.Sampling().AssignVerifiers(header, r.drawn.Draw)
 		b.Run(fmt.Sprintf("rules=%d", rules), func(b *testing.B) {
 			for b.Loop() {
-				r.committee.SumApprovals(header.ComputeID(), assignment, shares)
+				r.committee.Sampling().SumApprovals(header.ComputeID(), assignment, shares)
 			}
 		})
 	}

@@ -29,23 +29,23 @@ func (a *ApprovedResult) Code(c *wire.Codec) {
 
 // VerifyApprovedResult checks the executor quorum, the draw and the approvals of approved. The
 // caller also checks the result itself, with CheckResult.
-func (c *Committee) VerifyApprovedResult(approved *ApprovedResult) error {
+func (s SignatureChecker) VerifyApprovedResult(approved *ApprovedResult) error {
 	header := &approved.Result.Header
 	resultID := header.ComputeID()
-	if err := c.verifyExecutors(approved, resultID); err != nil || len(approved.Result.Chunks)+len(approved.Approvals) == 0 {
+	if err := s.verifyExecutors(approved, resultID); err != nil || len(approved.Result.Chunks)+len(approved.Approvals) == 0 {
 		return err
 	}
-	if _, err := c.ListApprovers(approved); err != nil {
+	if _, err := s.committee.Sampling().ListApprovers(approved); err != nil {
 		return err
 	}
 	var batch signatureBatch
-	batch.addSignature(c.SealKey, c.MakeDrawStatement(resultID), approved.Draw)
+	batch.addSignature(s.committee.SealKey, s.committee.Statements().EncodeDraw(resultID), approved.Draw)
 	for group, sum := range approved.Approvals {
 		// The last group must have signers, so that nobody can pad a stored record.
 		if len(sum.Signers) == 0 && sum.Signature == (bls.Signature{}) && group < len(approved.Approvals)-1 {
 			continue
 		}
-		batch.addSignature(c.sumVerifierKeys(sum.Signers), c.makeGroupStatement(resultID, group), sum.Signature)
+		batch.addSignature(s.committee.Sampling().sumVerifierKeys(sum.Signers), s.committee.Statements().encodeGroup(resultID, group), sum.Signature)
 	}
 	if !bls.VerifyMany(batch.keys, batch.statements, batch.signatures) {
 		return newInvalidError("draw or approval signature at height %d", header.Height)
@@ -65,16 +65,16 @@ func (b *signatureBatch) addSignature(key *bls.PublicKey, statement []byte, sign
 }
 
 // verifyExecutors checks the chunks of approved against its header, and the executor quorum.
-func (c *Committee) verifyExecutors(approved *ApprovedResult, resultID Hash) error {
+func (s SignatureChecker) verifyExecutors(approved *ApprovedResult, resultID Hash) error {
 	height := approved.Result.Header.Height
 	if err := approved.Result.CheckChunksRoot(); err != nil {
 		return err
 	}
-	if len(approved.Executors) < c.GetResultQuorum() {
-		return newInvalidError("result at height %d: %d executor signatures, expected %d", height, len(approved.Executors), c.GetResultQuorum())
+	if len(approved.Executors) < s.committee.GetResultQuorum() {
+		return newInvalidError("result at height %d: %d executor signatures, expected %d", height, len(approved.Executors), s.committee.GetResultQuorum())
 	}
 	var batch eddsa.Batch
-	if err := c.addSignatures(&batch, peer.Executor, c.MakeResultStatement(resultID), approved.Executors); err != nil {
+	if err := s.addSignatures(&batch, peer.Executor, s.committee.Statements().EncodeResult(resultID), approved.Executors); err != nil {
 		return err
 	}
 	if allValid, _ := batch.Verify(); !allValid {

@@ -49,18 +49,18 @@ func (h *BatchHeader) Code(c *wire.Codec) {
 // ComputeFingerprint returns the hash that identifies the batch.
 func (h *BatchHeader) ComputeFingerprint() Hash { return HashValue(DomainBatchHeader, h) }
 
-// CheckBatchHeader checks the ranges of header's fields, except for ExpiryHeight.
-func (c *Committee) CheckBatchHeader(header *BatchHeader) error {
-	if header.Author >= len(c.Collectors) || header.TransactionCount < 1 ||
-		header.TransactionCount > c.Parameters.ChunkTransactions || header.ByteCount > header.TransactionCount*MaxTransactionBytes {
+// CheckHeader checks the ranges of header's fields, except for ExpiryHeight.
+func (r BatchRules) CheckHeader(header *BatchHeader) error {
+	if header.Author >= len(r.committee.Collectors) || header.TransactionCount < 1 ||
+		header.TransactionCount > r.committee.Parameters.ChunkTransactions || header.ByteCount > header.TransactionCount*MaxTransactionBytes {
 		return newInvalidError("batch header: Author=%d, TransactionCount=%d or ByteCount=%d is out of range",
 			header.Author, header.TransactionCount, header.ByteCount)
 	}
 	if header.LogRecordCount > header.TransactionCount {
 		return newInvalidError("batch header: LogRecordCount=%d exceeds TransactionCount=%d", header.LogRecordCount, header.TransactionCount)
 	}
-	if header.HasContentTree && c.Parameters.RulesVersion < Rules6 {
-		return newInvalidError("batch header: HasContentTree with rules_version=%d, expected at least %d", c.Parameters.RulesVersion, Rules6)
+	if header.HasContentTree && r.committee.Parameters.RulesVersion < Rules6 {
+		return newInvalidError("batch header: HasContentTree with rules_version=%d, expected at least %d", r.committee.Parameters.RulesVersion, Rules6)
 	}
 	return nil
 }
@@ -85,8 +85,8 @@ func NewBatch(author int, expiryHeight uint64, transactions []RawTransaction) Ba
 }
 
 // MakeBatch returns the batch of transactions in the latest format that the epoch allows.
-func (c *Committee) MakeBatch(author int, expiryHeight uint64, transactions []RawTransaction) Batch {
-	header := BatchHeader{Author: author, ExpiryHeight: expiryHeight, HasContentTree: c.Parameters.RulesVersion >= Rules6}
+func (r BatchRules) MakeBatch(author int, expiryHeight uint64, transactions []RawTransaction) Batch {
+	header := BatchHeader{Author: author, ExpiryHeight: expiryHeight, HasContentTree: r.committee.Parameters.RulesVersion >= Rules6}
 	return completeBatch(header, transactions)
 }
 
@@ -124,7 +124,7 @@ func (b *Batch) CheckContent() error {
 }
 
 // Certificate proves that a majority of the author's cluster and enough executors stored a batch.
-// Each list is in ascending order of Index, and signs MakeAvailabilityStatement.
+// Each list is in ascending order of Index, and signs Statements.EncodeAvailability.
 type Certificate struct {
 	Header                BatchHeader
 	Collectors, Executors []NodeSignature
@@ -137,9 +137,9 @@ func (a *Certificate) Code(c *wire.Codec) {
 	wire.List(c, &a.Executors, MaxRoleSize)
 }
 
-// MakeAvailabilityStatement returns the promise to keep the batch with fingerprint (I5).
-func (c *Committee) MakeAvailabilityStatement(fingerprint Hash) []byte {
-	return c.MakeStatement(DomainAvailability, fingerprint)
+// EncodeAvailability returns the promise to keep the batch with fingerprint (I5).
+func (s Statements) EncodeAvailability(fingerprint Hash) []byte {
+	return s.Encode(DomainAvailability, fingerprint)
 }
 
 // GetCluster returns the collector indexes of the cluster of the collector author.
@@ -150,19 +150,19 @@ func GetClusterQuorum(cluster []int) int { return len(cluster)/2 + 1 }
 
 // GetHolderQuorum returns the number of executors without a conviction that must hold a batch: f+2, one
 // fewer per convicted executor but at least 2.
-func (c *Committee) GetHolderQuorum(chainState *ChainState) int {
-	return min(max(c.GetFaultBound(peer.Executor)+2-chainState.ConvictedExecutors.Count(), 2), len(c.Executors))
+func (r BatchRules) GetHolderQuorum(chainState *ChainState) int {
+	return min(max(r.committee.GetFaultBound(peer.Executor)+2-chainState.ConvictedExecutors.Count(), 2), len(r.committee.Executors))
 }
 
 // CheckHolders checks that certificate has enough signers under chainState.
-func (c *Committee) CheckHolders(certificate *Certificate, chainState *ChainState) error {
-	if err := c.CheckBatchHeader(&certificate.Header); err != nil {
+func (r BatchRules) CheckHolders(certificate *Certificate, chainState *ChainState) error {
+	if err := r.CheckHeader(&certificate.Header); err != nil {
 		return err
 	}
 	author := certificate.Header.Author
 	collectorCount, executorCount := 0, 0
 	for _, signature := range certificate.Collectors {
-		if signature.Index < len(c.Collectors) && c.Collectors[signature.Index].Cluster == c.Collectors[author].Cluster {
+		if signature.Index < len(r.committee.Collectors) && r.committee.Collectors[signature.Index].Cluster == r.committee.Collectors[author].Cluster {
 			collectorCount++
 		}
 	}
@@ -171,7 +171,7 @@ func (c *Committee) CheckHolders(certificate *Certificate, chainState *ChainStat
 			executorCount++
 		}
 	}
-	collectorQuorum, executorQuorum := GetClusterQuorum(c.GetCluster(author)), c.GetHolderQuorum(chainState)
+	collectorQuorum, executorQuorum := GetClusterQuorum(r.committee.GetCluster(author)), r.GetHolderQuorum(chainState)
 	if collectorCount < collectorQuorum || executorCount < executorQuorum {
 		return newInvalidError("certificate: %d collectors and %d executors signed, expected %d and %d",
 			collectorCount, executorCount, collectorQuorum, executorQuorum)
@@ -179,16 +179,16 @@ func (c *Committee) CheckHolders(certificate *Certificate, chainState *ChainStat
 	return nil
 }
 
-// VerifyCertificateSignatures verifies the signatures of certificates as one batch. A certificate
+// VerifyCertificates verifies the signatures of certificates as one batch. A certificate
 // is valid if it also passes CheckHolders.
-func (c *Committee) VerifyCertificateSignatures(certificates ...*Certificate) error {
+func (s SignatureChecker) VerifyCertificates(certificates ...*Certificate) error {
 	var batch eddsa.Batch
 	for _, certificate := range certificates {
-		statement := c.MakeAvailabilityStatement(certificate.Header.ComputeFingerprint())
-		if err := c.addSignatures(&batch, peer.Collector, statement, certificate.Collectors); err != nil {
+		statement := s.committee.Statements().EncodeAvailability(certificate.Header.ComputeFingerprint())
+		if err := s.addSignatures(&batch, peer.Collector, statement, certificate.Collectors); err != nil {
 			return err
 		}
-		if err := c.addSignatures(&batch, peer.Executor, statement, certificate.Executors); err != nil {
+		if err := s.addSignatures(&batch, peer.Executor, statement, certificate.Executors); err != nil {
 			return err
 		}
 	}

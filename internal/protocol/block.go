@@ -92,12 +92,12 @@ func (c *Committee) MakeGenesisBlock() *Block {
 	return block
 }
 
-// MakeFinalizeStatement returns the vote whose quorum finalizes a block and its ancestors.
-func (c *Committee) MakeFinalizeStatement(view View, blockID Hash) []byte {
-	return c.MakeStatement(DomainFinalize, blockID, uint64(view))
+// EncodeFinalize returns the vote whose quorum finalizes a block and its ancestors.
+func (s Statements) EncodeFinalize(view View, blockID Hash) []byte {
+	return s.Encode(DomainFinalize, blockID, uint64(view))
 }
 
 // VerifyFinalization checks that a quorum finalized header.
-func (c *Committee) VerifyFinalization(header *BlockHeader, finalization QuorumSignature) error {
-	return c.VerifyQuorum(c.MakeFinalizeStatement(header.View, header.ComputeID()), finalization)
+func (s SignatureChecker) VerifyFinalization(header *BlockHeader, finalization QuorumSignature) error {
+	return s.VerifyQuorum(s.committee.Statements().EncodeFinalize(header.View, header.ComputeID()), finalization)
 }

@@ -6,15 +6,15 @@ import (
 
 // CheckBlockBounds checks the ranges of the indexes and counts in block, which needs no ancestor. A node calls it
 // before it uses a block that no quorum has certified (I19).
-func (c *Committee) CheckBlockBounds(block *Block) error {
+func (r ChainRules) CheckBlockBounds(block *Block) error {
 	height, chainState := block.Header.Height, &block.Header.ChainState
 	demoted := chainState.Demoted
-	if demoted.Limit() > len(c.Verifiers) || demoted.Count() > c.GetFaultBound(peer.Verifier) {
+	if demoted.Limit() > len(r.committee.Verifiers) || demoted.Count() > r.committee.GetFaultBound(peer.Verifier) {
 		return newInvalidError("block %d: Demoted has %d indexes below %d, expected at most %d below %d",
-			height, demoted.Count(), demoted.Limit(), c.GetFaultBound(peer.Verifier), len(c.Verifiers))
+			height, demoted.Count(), demoted.Limit(), r.committee.GetFaultBound(peer.Verifier), len(r.committee.Verifiers))
 	}
 	for index := range block.Payload.Batches {
-		err := c.CheckBatchHeader(&block.Payload.Batches[index])
+		err := r.committee.Batches().CheckHeader(&block.Payload.Batches[index])
 		if err != nil {
 			return err
 		}

@@ -121,7 +121,7 @@ func (s *ChainState) Allows(decision Decision) bool {
 }
 
 // ApplyDecision returns s after decision, which s must allow, in the block at height. It leaves Draws to
-// Committee.ApplyDecision.
+// ChainRules.ApplyDecision.
 func (s ChainState) ApplyDecision(decision Decision, height uint64) ChainState {
 	switch decision.Kind {
 	case VoidBatch:
@@ -148,8 +148,8 @@ func (s ChainState) ApplySeal(height uint64) ChainState {
 }
 
 // ComputeChainState returns the ChainState of the child of parent that has payload, except for ResultPeaks. It checks every
-// rule except the signatures, which VerifyPayloadSignatures checks.
-func (c *Committee) ComputeChainState(parent *BlockHeader, payload *Payload) (ChainState, error) {
+// rule except the signatures, which SignatureChecker.VerifyPayload checks.
+func (r ChainRules) ComputeChainState(parent *BlockHeader, payload *Payload) (ChainState, error) {
 	chainState := parent.ChainState
 	if payload.Seal != nil {
 		height := payload.Seal.Header.Height
@@ -159,7 +159,7 @@ func (c *Committee) ComputeChainState(parent *BlockHeader, payload *Payload) (Ch
 		chainState = chainState.ApplySeal(height)
 	}
 	for _, certified := range payload.Decisions {
-		next, isAllowed := c.ApplyDecision(chainState, certified.Decision, parent.Height+1)
+		next, isAllowed := r.ApplyDecision(chainState, certified.Decision, parent.Height+1)
 		if certified.Decision.Height > parent.Height || !isAllowed {
 			return ChainState{}, newInvalidError("decision %+v after height %d", certified.Decision, parent.Height)
 		}
@@ -167,24 +167,24 @@ func (c *Committee) ComputeChainState(parent *BlockHeader, payload *Payload) (Ch
 	}
 	chainState.Draws = chainState.Draws.expireCharges(parent.Height + 1)
 	if len(payload.DemotionReports) > 0 {
-		err := c.checkDemotionReports(payload.DemotionReports, parent.Height)
+		err := r.checkDemotionReports(payload.DemotionReports, parent.Height)
 		if err != nil {
 			return ChainState{}, err
 		}
-		chainState.Demoted = c.ComputeDemoted(payload.DemotionReports, chainState.ConvictedVerifiers, parent.Height+1)
+		chainState.Demoted = r.ComputeDemoted(payload.DemotionReports, chainState.ConvictedVerifiers, parent.Height+1)
 	}
 	return chainState, nil
 }
 
-// VerifyPayloadSignatures verifies the decisions and demotion reports of a proposed payload. The caller
+// VerifyPayload verifies the decisions and demotion reports of a proposed payload. The caller
 // verifies the seal, which it usually has seen before.
-func (c *Committee) VerifyPayloadSignatures(payload *Payload) error {
-	return cmp.Or(c.verifyDecisions(payload), c.verifyDemotionReports(payload.DemotionReports))
+func (s SignatureChecker) VerifyPayload(payload *Payload) error {
+	return cmp.Or(s.verifyDecisions(payload), s.verifyDemotionReports(payload.DemotionReports))
 }
 
-func (c *Committee) verifyDecisions(payload *Payload) error {
+func (s SignatureChecker) verifyDecisions(payload *Payload) error {
 	for _, certified := range payload.Decisions {
-		if err := c.VerifyQuorum(c.MakeDecisionStatement(certified.Decision), certified.Quorum); err != nil {
+		if err := s.VerifyQuorum(s.committee.Statements().EncodeDecision(certified.Decision), certified.Quorum); err != nil {
 			return err
 		}
 	}

@@ -77,8 +77,8 @@ func (c *Committee) FindMember(nodeKey eddsa.PublicKey) (id peer.ID, found bool)
 
 // ListNextMembers returns the nodes of role after change. A joining node takes the index of a leaving
 // one if there is any, so a replacement renumbers no other node.
-func (c *Committee) ListNextMembers(change *Change, role peer.Role) []Member {
-	members := slices.Clone(c.GetMembers(role))
+func (r ChangeRules) ListNextMembers(change *Change, role peer.Role) []Member {
+	members := slices.Clone(r.committee.GetMembers(role))
 	isLeaving := func(member Member) bool { return slices.Contains(change.Leaving, member.NodeKey) }
 	for _, entry := range change.Entries {
 		if entry.Role != role {
@@ -96,31 +96,31 @@ func (c *Committee) ListNextMembers(change *Change, role peer.Role) []Member {
 }
 
 // NeedsResharing reports whether a consensus node joins or leaves in change.
-func (c *Committee) NeedsResharing(change *Change) bool {
-	return !slices.EqualFunc(c.Consensus, c.ListNextMembers(change, peer.Consensus), func(a, b Member) bool { return a.NodeKey == b.NodeKey })
+func (r ChangeRules) NeedsResharing(change *Change) bool {
+	return !slices.EqualFunc(r.committee.Consensus, r.ListNextMembers(change, peer.Consensus), func(a, b Member) bool { return a.NodeKey == b.NodeKey })
 }
 
 // checkEntries checks that change follows c, and names each node once and in its role.
-func (c *Committee) checkEntries(change *Change) error {
-	if change.Version != Version || change.GenesisHash != c.GenesisHash || change.Epoch != c.Epoch+1 {
+func (r ChangeRules) checkEntries(change *Change) error {
+	if change.Version != Version || change.GenesisHash != r.committee.GenesisHash || change.Epoch != r.committee.Epoch+1 {
 		return fmt.Errorf("version=%d, genesis_hash=%s and epoch=%d, expected %d, %s and %d",
-			change.Version, change.GenesisHash, change.Epoch, Version, c.GenesisHash, c.Epoch+1)
+			change.Version, change.GenesisHash, change.Epoch, Version, r.committee.GenesisHash, r.committee.Epoch+1)
 	}
 	isNamed := map[eddsa.PublicKey]bool{}
 	for _, nodeKey := range change.Leaving {
-		if _, isMember := c.FindMember(nodeKey); !isMember || isNamed[nodeKey] {
-			return fmt.Errorf("leaving node_key=%s is repeated or not a member of epoch %d", nodeKey, c.Epoch)
+		if _, isMember := r.committee.FindMember(nodeKey); !isMember || isNamed[nodeKey] {
+			return fmt.Errorf("leaving node_key=%s is repeated or not a member of epoch %d", nodeKey, r.committee.Epoch)
 		}
 		isNamed[nodeKey] = true
 	}
 	for _, entry := range change.Entries {
-		id, isMember := c.FindMember(entry.NodeKey)
+		id, isMember := r.committee.FindMember(entry.NodeKey)
 		switch {
 		case isNamed[entry.NodeKey]:
 			return fmt.Errorf("node_key=%s is named twice", entry.NodeKey)
 		case entry.Role >= peer.Gateway || isMember && id.Role != entry.Role:
 			return fmt.Errorf("node_key=%s cannot have role=%s", entry.NodeKey, entry.Role)
-		case !isMember && c.HasEverIncluded(entry.NodeKey):
+		case !isMember && r.committee.HasEverIncluded(entry.NodeKey):
 			return fmt.Errorf("node_key=%s has left in an earlier epoch: a node returns with new keys", entry.NodeKey)
 		case !isMember && entry.VoteKey != nil && !bls.VerifyPossession(entry.VoteKey, entry.Possession):
 			return fmt.Errorf("node_key=%s: possession is not a proof for vote_key", entry.NodeKey)
@@ -141,23 +141,23 @@ func (c *Committee) HasEverIncluded(nodeKey eddsa.PublicKey) bool {
 }
 
 // applyChange returns the members after change, with the clusters drawn from beacon.
-func (c *Committee) applyChange(change *Change, beacon bls.Signature) (*Committee, error) {
-	if err := c.checkEntries(change); err != nil {
+func (r ChangeRules) applyChange(change *Change, beacon bls.Signature) (*Committee, error) {
+	if err := r.checkEntries(change); err != nil {
 		return nil, err
 	}
-	members := c.Genesis
-	members.PayoutAccounts = c.PayoutAccounts.applyChange(change)
+	members := r.committee.Genesis
+	members.PayoutAccounts = r.committee.PayoutAccounts.applyChange(change)
 	if change.Parameters != nil {
 		members.Parameters = *change.Parameters
-		if next, current := max(members.Parameters.RulesVersion, Rules1), c.Parameters.RulesVersion; next < current {
+		if next, current := max(members.Parameters.RulesVersion, Rules1), r.committee.Parameters.RulesVersion; next < current {
 			return nil, fmt.Errorf("rules_version=%d, expected at least the current %d: earlier rules cannot read the state of later ones", next, current)
 		}
 		// A node checks an upgrade to rules that it lacks. ApplyTransition refuses to enter them.
 		members.Parameters.RulesVersion = min(members.Parameters.RulesVersion, Implemented.Rules)
 	}
-	members.Collectors, members.Consensus = c.ListNextMembers(change, peer.Collector), c.ListNextMembers(change, peer.Consensus)
-	members.Executors, members.Verifiers = c.ListNextMembers(change, peer.Executor), c.ListNextMembers(change, peer.Verifier)
-	if count := len(change.ShareKeys); count != len(members.Consensus) && (count > 0 || c.NeedsResharing(change)) {
+	members.Collectors, members.Consensus = r.ListNextMembers(change, peer.Collector), r.ListNextMembers(change, peer.Consensus)
+	members.Executors, members.Verifiers = r.ListNextMembers(change, peer.Executor), r.ListNextMembers(change, peer.Verifier)
+	if count := len(change.ShareKeys); count != len(members.Consensus) && (count > 0 || r.NeedsResharing(change)) {
 		return nil, fmt.Errorf("%d share_keys, expected one for each of the %d consensus nodes", count, len(members.Consensus))
 	}
 	for index, shareKey := range change.ShareKeys {
@@ -171,8 +171,8 @@ func (c *Committee) applyChange(change *Change, beacon bls.Signature) (*Committe
 	if err != nil {
 		return nil, err
 	}
-	next.GenesisHash, next.ChainID, next.Epoch, next.Previous = c.GenesisHash, c.ChainID, change.Epoch, c
-	next.peerProtocol = max(c.peerProtocol, change.PeerProtocol)
+	next.GenesisHash, next.ChainID, next.Epoch, next.Previous = r.committee.GenesisHash, r.committee.ChainID, change.Epoch, r.committee
+	next.peerProtocol = max(r.committee.peerProtocol, change.PeerProtocol)
 	return next, nil
 }
 
@@ -191,23 +191,23 @@ func AssignClusters(collectors []Member, clusterSize int, beacon bls.Signature) 
 }
 
 // CheckChange returns nil if a consensus node may approve change while the chain has chainState.
-func (c *Committee) CheckChange(change *Change, chainState *ChainState) error {
-	next, err := c.applyChange(change, bls.Signature{})
+func (r ChangeRules) CheckChange(change *Change, chainState *ChainState) error {
+	next, err := r.applyChange(change, bls.Signature{})
 	if err != nil {
 		return err
 	}
 	if change.PeerProtocol != 0 && change.PeerProtocol < Implemented.PeerProtocol {
 		return fmt.Errorf("peer_protocol=%d, expected at least the current %d", change.PeerProtocol, Implemented.PeerProtocol)
 	}
-	if change.DrawBudget != 0 && c.Parameters.RulesVersion < Rules6 {
-		return fmt.Errorf("draw_budget=%d under rules_version=%d, which has no such budget", change.DrawBudget, c.Parameters.RulesVersion)
+	if change.DrawBudget != 0 && r.committee.Parameters.RulesVersion < Rules6 {
+		return fmt.Errorf("draw_budget=%d under rules_version=%d, which has no such budget", change.DrawBudget, r.committee.Parameters.RulesVersion)
 	}
 	if nextNumber := chainState.Draws.Number + 1; change.DrawBudget < 0 || change.DrawBudget > nextNumber {
 		return fmt.Errorf("draw_budget=%d, expected 0 to %d", change.DrawBudget, nextNumber)
 	}
 	violations := []error{next.checkDistinctMembers()}
 	for role := range peer.Gateway {
-		violations = append(violations, c.checkFaultBound(role, next.GetMembers(role), chainState.GetConvicted(role)))
+		violations = append(violations, r.checkFaultBound(role, next.GetMembers(role), chainState.GetConvicted(role)))
 	}
 	return errors.Join(violations...)
 }

@@ -26,12 +26,12 @@ func TestChunkDataOfMixedBatchesHasItsTransactions(t *testing.T) {
 			for index := range transactions {
 				transactions[index] = RawTransaction{byte(batchIndex), byte(index)}[:2*random.IntN(2)]
 			}
-			if batches[batchIndex] = splitter.MakeBatch(0, 1, transactions); random.IntN(3) == 0 {
+			if batches[batchIndex] = splitter.Batches().MakeBatch(0, 1, transactions); random.IntN(3) == 0 {
 				batches[batchIndex] = NewBatch(0, 1, transactions)
 			}
 			block.Payload.Batches = append(block.Payload.Batches, batches[batchIndex].Header)
 		}
-		ranges := splitter.SplitChunks(block, nil)
+		ranges := splitter.Results().SplitChunks(block, nil)
 		for index, whole := range DistributeBatches(ranges, batches) {
 			trim := ranges[index].Trim
 			var data ChunkData
@@ -51,8 +51,8 @@ func TestChunkDataOfMixedBatchesHasItsTransactions(t *testing.T) {
 func TestPrunedChunkDataIsUnique(t *testing.T) {
 	splitter, trim := makeRules6Splitter(7, 8), Trim{Leading: 3, Trailing: 5}
 	batches := []Batch{
-		splitter.MakeBatch(0, 1, []RawTransaction{{1}, {2}, {3}, {4}, {5}}),
-		splitter.MakeBatch(1, 1, []RawTransaction{{6}, {7}, {}, {}, {8}, {9}, {10}}),
+		splitter.Batches().MakeBatch(0, 1, []RawTransaction{{1}, {2}, {3}, {4}, {5}}),
+		splitter.Batches().MakeBatch(1, 1, []RawTransaction{{6}, {7}, {}, {}, {8}, {9}, {10}}),
 	}
 	data, chunk := NewChunkData(trim, batches, nil), Chunk{BatchesHash: NewChunkRange(trim, batches).ComputeHash()}
 	require.Equal(t, []RawTransaction{{4}, {5}, {6}, {7}, {}, {}, {8}}, ListTransactions(data.Batches))
@@ -78,11 +78,11 @@ func TestPrunedChunkDataIsUnique(t *testing.T) {
 
 func TestContentTreeNeedsRules6(t *testing.T) {
 	splitter := makeRules6Splitter(7, 8)
-	batch := splitter.MakeBatch(0, 1, []RawTransaction{{1}})
-	require.NoError(t, splitter.CheckBatchHeader(&batch.Header))
+	batch := splitter.Batches().MakeBatch(0, 1, []RawTransaction{{1}})
+	require.NoError(t, splitter.Batches().CheckHeader(&batch.Header))
 	splitter.Parameters.RulesVersion = Rules5
-	require.ErrorIs(t, splitter.CheckBatchHeader(&batch.Header), ErrInvalid)
-	require.Equal(t, NewBatch(0, 1, batch.Transactions), splitter.MakeBatch(0, 1, batch.Transactions))
+	require.ErrorIs(t, splitter.Batches().CheckHeader(&batch.Header), ErrInvalid)
+	require.Equal(t, NewBatch(0, 1, batch.Transactions), splitter.Batches().MakeBatch(0, 1, batch.Transactions))
 }
 
 func TestRules6FillsOneCycleWithLongerChunks(t *testing.T) {
@@ -90,7 +90,7 @@ func TestRules6FillsOneCycleWithLongerChunks(t *testing.T) {
 		{1, 127, 1}, {2, 80, 2}, {10, 100, 15}, {21, 128, 21}, {22, 128, 21}, {42, 128, 21}, {43, 128, 42}, {256, 128, 147},
 	} {
 		block, _ := makeBatches(slices.Repeat([]int{test.batchSize}, test.batchCount)...)
-		require.Len(t, makeRules6Splitter(546, MaxBatchTransactions).SplitChunks(block, nil), test.expected, "%+v", test)
+		require.Len(t, makeRules6Splitter(546, MaxBatchTransactions).Results().SplitChunks(block, nil), test.expected, "%+v", test)
 	}
 }
 
@@ -115,19 +115,19 @@ func TestBlockWithManyLogRecordsHasShortChunks(t *testing.T) {
 		for index := range block.Payload.Batches {
 			block.Payload.Batches[index].LogRecordCount = recordCount
 		}
-		require.Len(t, splitter.SplitChunks(block, nil), expected, "recordCount=%d", recordCount)
+		require.Len(t, splitter.Results().SplitChunks(block, nil), expected, "recordCount=%d", recordCount)
 	}
 }
 
 func TestLogRecordCountIsBoundedAndHasOneEncoding(t *testing.T) {
 	splitter := makeRules6Splitter(4, MaxBatchTransactions)
 	splitter.Collectors = make([]Member, 1)
-	header := splitter.MakeBatch(0, 1, []RawTransaction{{1}, {2}}).Header
+	header := splitter.Batches().MakeBatch(0, 1, []RawTransaction{{1}, {2}}).Header
 	require.Error(t, wire.Decode(append([]byte{0x80, 0, 0x80, 0, 0}, wire.Encode(&header)[2:]...), new(BatchHeader)))
 	for header.LogRecordCount = range 4 {
 		var decoded BatchHeader
 		require.NoError(t, wire.Decode(wire.Encode(&header), &decoded))
 		require.Equal(t, header, decoded)
-		require.Equal(t, header.LogRecordCount > 2, splitter.CheckBatchHeader(&header) != nil)
+		require.Equal(t, header.LogRecordCount > 2, splitter.Batches().CheckHeader(&header) != nil)
 	}
 }

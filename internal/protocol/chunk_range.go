@@ -87,24 +87,24 @@ func (r ChunkRange) getBatchBounds(index int) (start, end int) {
 }
 
 // SplitChunks returns the range of each chunk of block. Together they cover the batches that are not voided.
-func (c *Committee) SplitChunks(block *Block, voided bitmap.Bitmap) []ChunkRange {
+func (r ResultRules) SplitChunks(block *Block, voided bitmap.Bitmap) []ChunkRange {
 	headers := make([]BatchHeader, 0, len(block.Payload.Batches))
 	for index, header := range block.Payload.Batches {
 		if !voided.Has(index) {
 			headers = append(headers, header)
 		}
 	}
-	if c.Parameters.RulesVersion < Rules2 {
-		return splitBetweenBatches(headers, c.Parameters.ChunkTransactions)
+	if r.committee.Parameters.RulesVersion < Rules2 {
+		return splitBetweenBatches(headers, r.committee.Parameters.ChunkTransactions)
 	}
 	transactionCount := ChunkRange{Headers: headers}.CountTransactions()
 	split := func(maxSize int) []ChunkRange {
-		return splitEvenly(headers, transactionCount, c.chooseChunkCount(transactionCount, maxSize, block.Header.ChainState.Demoted))
+		return splitEvenly(headers, transactionCount, r.chooseChunkCount(transactionCount, maxSize, block.Header.ChainState.Demoted))
 	}
-	ranges := split(c.Parameters.GetMaxChunkTransactions())
+	ranges := split(r.committee.Parameters.GetMaxChunkTransactions())
 	if slices.ContainsFunc(ranges, ChunkRange.mayExceedLogRecords) {
 		// A single section is within the limit, so only an understated LogRecordCount makes an operation congested.
-		return split(c.Parameters.ChunkTransactions)
+		return split(r.committee.Parameters.ChunkTransactions)
 	}
 	return ranges
 }
@@ -138,9 +138,9 @@ func (p *Parameters) CountSections(transactionCount int) int {
 // chooseChunkCount returns the least count that fills whole cycles, so that all active verifiers have equal work.
 // It returns fewer where chunks would have less than half of a section, because each has a fixed cost and may hold a
 // chain of CongestionLimit transactions.
-func (c *Committee) chooseChunkCount(transactionCount, maxSize int, demoted bitmap.Bitmap) int {
-	minSize := divideRoundingUp(c.Parameters.ChunkTransactions, 2)
-	cycleLength := sampling.CountCycleChunks(len(c.Verifiers), demoted.Count(), c.Parameters.SecurityBits, c.getSamplingScheme())
+func (r ResultRules) chooseChunkCount(transactionCount, maxSize int, demoted bitmap.Bitmap) int {
+	minSize := divideRoundingUp(r.committee.Parameters.ChunkTransactions, 2)
+	cycleLength := sampling.CountCycleChunks(len(r.committee.Verifiers), demoted.Count(), r.committee.Parameters.SecurityBits, r.committee.Sampling().getSamplingScheme())
 	minCount, maxCount := divideRoundingUp(transactionCount, maxSize), min(transactionCount/minSize, MaxBlockBatches)
 	return max(minCount, min(divideRoundingUp(minCount, cycleLength)*cycleLength, maxCount))
 }

@@ -43,7 +43,7 @@ func TestChunkCountFillsCycles(t *testing.T) {
 		for verifier := range test.demotedCount {
 			block.Header.ChainState.Demoted.Set(verifier)
 		}
-		require.Len(t, makeSplitter(546, MaxBatchTransactions).SplitChunks(block, nil), test.expected, "%+v", test)
+		require.Len(t, makeSplitter(546, MaxBatchTransactions).Results().SplitChunks(block, nil), test.expected, "%+v", test)
 	}
 }
 
@@ -58,7 +58,7 @@ func TestEqualChunksCoverLiveBatchesOnce(t *testing.T) {
 		block, batches := makeBatches(sizes...)
 		voided := bitmap.New(random.IntN(40), random.IntN(40))
 		batches = slices.DeleteFunc(batches, func(batch Batch) bool { return voided.Has(batch.Header.Author) })
-		ranges := makeSplitter([]int{7, 76, 546}[random.IntN(3)], maxSize).SplitChunks(block, voided)
+		ranges := makeSplitter([]int{7, 76, 546}[random.IntN(3)], maxSize).Results().SplitChunks(block, voided)
 		require.LessOrEqual(t, len(ranges), MaxBlockBatches)
 		remaining := ListTransactions(batches)
 		var effects []ChunkEffects

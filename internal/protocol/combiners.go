@@ -19,52 +19,65 @@ const (
 	redundancy = 3
 )
 
+// CombinerSchedule selects the consensus nodes that get the seal votes and challenges of each height.
+type CombinerSchedule struct {
+	// consensusBySite orders the consensus nodes by their site.
+	consensusBySite []peer.ID
+	combinerCount   int
+}
+
+func newCombinerSchedule(members []Member) CombinerSchedule {
+	ids := peer.ListIDs(peer.Consensus, len(members))
+	slices.SortStableFunc(ids, func(a, b peer.ID) int { return cmp.Compare(members[a.Index].Site, members[b.Index].Site) })
+	return CombinerSchedule{ids, countCombiners(members)}
+}
+
 // ListCombiners returns the consensus nodes that get the first seal votes of height: all of a small role, and
 // otherwise evenly spaced ones of the list by site, about redundancy in the smallest. A site with a sixteenth of the nodes thus always has one, and
 // its gateways get the seal without a further wide-area hop.
-func (c *Committee) ListCombiners(height uint64) []peer.ID {
-	return c.selectEvenly(height, c.combinerCount)
+func (s CombinerSchedule) ListCombiners(height uint64) []peer.ID {
+	return s.selectEvenly(height, s.combinerCount)
 }
 
 // countCombiners returns the length of ListCombiners. A single label says nothing about the sites.
-func (c *Committee) countCombiners() int {
+func countCombiners(members []Member) int {
 	siteSizes := map[string]int{}
-	for _, member := range c.Consensus {
+	for _, member := range members {
 		siteSizes[member.Site]++
 	}
-	if len(c.Consensus) <= maxCombinerCount || len(siteSizes) == 1 {
+	if len(members) <= maxCombinerCount || len(siteSizes) == 1 {
 		return maxCombinerCount
 	}
-	return min(redundancy*len(c.Consensus)/slices.Min(slices.Collect(maps.Values(siteSizes))), maxCombinerCount)
+	return min(redundancy*len(members)/slices.Min(slices.Collect(maps.Values(siteSizes))), maxCombinerCount)
 }
 
 // ListChallengeRecipients returns the consensus nodes to which verifiers send a Challenge of height. One of later
 // is honest.
-func (c *Committee) ListChallengeRecipients(height uint64) (first, later []peer.ID) {
-	count := c.GetFaultBound(peer.Consensus) + 1
-	return c.selectEvenly(height, min(redundancy, count)), c.selectEvenly(height, count)
+func (s CombinerSchedule) ListChallengeRecipients(height uint64) (first, later []peer.ID) {
+	count := peer.ComputeFaultBound(len(s.consensusBySite)) + 1
+	return s.selectEvenly(height, min(redundancy, count)), s.selectEvenly(height, count)
 }
 
-func (c *Committee) selectEvenly(height uint64, maxCount int) []peer.ID {
-	nodeCount := len(c.consensusBySite)
+func (s CombinerSchedule) selectEvenly(height uint64, maxCount int) []peer.ID {
+	nodeCount := len(s.consensusBySite)
 	selected, offset := make([]peer.ID, min(maxCount, nodeCount)), int(height%uint64(nodeCount))
 	for index := range selected {
-		selected[index] = c.consensusBySite[(offset+index*nodeCount/len(selected))%nodeCount]
+		selected[index] = s.consensusBySite[(offset+index*nodeCount/len(selected))%nodeCount]
 	}
 	return selected
 }
 
 // ListSealRecipients returns the nodes to which combiner passes the seal of height: those that follow it in the list
 // by site and are no combiners. It returns none unless combiner is one.
-func (c *Committee) ListSealRecipients(height uint64, combiner peer.ID) (recipients []peer.ID) {
-	combiners := c.ListCombiners(height)
+func (s CombinerSchedule) ListSealRecipients(height uint64, combiner peer.ID) (recipients []peer.ID) {
+	combiners := s.ListCombiners(height)
 	if !slices.Contains(combiners, combiner) {
 		return nil
 	}
-	position := slices.Index(c.consensusBySite, combiner)
+	position := slices.Index(s.consensusBySite, combiner)
 	for passedCount := 0; passedCount < redundancy; {
 		position++
-		next := c.consensusBySite[position%len(c.consensusBySite)]
+		next := s.consensusBySite[position%len(s.consensusBySite)]
 		if slices.Contains(combiners, next) {
 			passedCount++
 		} else {
@@ -72,12 +85,4 @@ func (c *Committee) ListSealRecipients(height uint64, combiner peer.ID) (recipie
 		}
 	}
 	return recipients
-}
-
-func (c *Committee) sortConsensusBySite() []peer.ID {
-	ids := peer.ListIDs(peer.Consensus, len(c.Consensus))
-	slices.SortStableFunc(ids, func(a, b peer.ID) int {
-		return cmp.Compare(c.Consensus[a.Index].Site, c.Consensus[b.Index].Site)
-	})
-	return ids
 }

@@ -31,7 +31,7 @@ func TestCombinersCoverEverySite(t *testing.T) {
 		committee := makeSiteCommittee(t, nodeCounts)
 		for height := range uint64(100) {
 			covered := map[string]bool{}
-			for _, id := range committee.ListCombiners(height) {
+			for _, id := range committee.Combiners().ListCombiners(height) {
 				covered[committee.Consensus[id.Index].Site] = true
 			}
 			require.Len(t, covered, len(nodeCounts), "nodeCounts=%v height=%d", nodeCounts, height)
@@ -44,10 +44,10 @@ func TestEveryNodeCombinesEquallyOftenAndOtherwiseGetsThreeSeals(t *testing.T) {
 		committee, heightCounts := makeSiteCommittee(t, []int{nodeCount - 2, 1, 1}), make([]int, nodeCount)
 		for height := range uint64(nodeCount) {
 			sealCounts := make([]int, nodeCount)
-			for _, combiner := range committee.ListCombiners(height) {
+			for _, combiner := range committee.Combiners().ListCombiners(height) {
 				heightCounts[combiner.Index]++
 				sealCounts[combiner.Index] += 3
-				for _, id := range committee.ListSealRecipients(height, combiner) {
+				for _, id := range committee.Combiners().ListSealRecipients(height, combiner) {
 					sealCounts[id.Index]++
 				}
 			}
@@ -61,10 +61,10 @@ func TestLargeSitesHaveAboutThreeCombinersEach(t *testing.T) {
 	committee := makeSiteCommittee(t, []int{22, 21, 21})
 	for height := range uint64(64) {
 		counts := map[string]int{}
-		for _, id := range committee.ListCombiners(height) {
+		for _, id := range committee.Combiners().ListCombiners(height) {
 			counts[committee.Consensus[id.Index].Site]++
 		}
-		require.Len(t, committee.ListCombiners(height), 9)
+		require.Len(t, committee.Combiners().ListCombiners(height), 9)
 		require.GreaterOrEqual(t, min(counts["a"], counts["b"], counts["c"]), 2)
 	}
 }

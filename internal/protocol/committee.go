@@ -35,9 +35,7 @@ type Committee struct {
 	Clusters [][]int
 	// The BLS keys, by node index.
 	ConsensusKeys, ShareKeys, VerifierKeys []*bls.PublicKey
-	// consensusBySite orders the consensus nodes by their site.
-	consensusBySite []peer.ID
-	combinerCount   int
+	combiners                              CombinerSchedule
 	// peerProtocol is the highest that a Change has named, or 0.
 	peerProtocol uint64
 }
@@ -81,7 +79,7 @@ func NewCommittee(genesis *Genesis) (*Committee, error) {
 	if err := c.validatePayoutAccounts(); err != nil {
 		return nil, err
 	}
-	c.consensusBySite, c.combinerCount = c.sortConsensusBySite(), c.countCombiners()
+	c.combiners = newCombinerSchedule(c.Consensus)
 	c.GenesisHash = genesis.computeHash()
 	c.ChainID = ChainID(c.GenesisHash[:])
 	return c, nil
@@ -111,9 +109,9 @@ func (c *Committee) addMember(id peer.ID, member Member) error {
 
 // VerifyPossessions checks every proof of possession, at one pairing each. Whoever accepts a
 // genesis file must have done so once, because aggregate signatures are forgeable otherwise.
-func (c *Committee) VerifyPossessions() error {
+func (s SignatureChecker) VerifyPossessions() error {
 	for _, role := range []peer.Role{peer.Consensus, peer.Verifier} {
-		for index, member := range c.GetMembers(role) {
+		for index, member := range s.committee.GetMembers(role) {
 			if !bls.VerifyPossession(member.VoteKey, member.Possession) {
 				return newInvalidError("proof of possession of %s", peer.ID{Role: role, Index: index})
 			}

@@ -55,9 +55,9 @@ func (d *Decision) Code(c *wire.Codec) {
 	}
 }
 
-// MakeDecisionStatement returns a consensus node's vote for decision.
-func (c *Committee) MakeDecisionStatement(decision Decision) []byte {
-	return c.MakeStatement(DomainDecision, decision.ChangeID, uint64(decision.Kind), decision.Height, uint64(decision.Index))
+// EncodeDecision returns a consensus node's vote for decision.
+func (s Statements) EncodeDecision(decision Decision) []byte {
+	return s.Encode(DomainDecision, decision.ChangeID, uint64(decision.Kind), decision.Height, uint64(decision.Index))
 }
 
 // CertifiedDecision is a decision with the votes of a quorum.

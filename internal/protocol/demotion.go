@@ -38,20 +38,22 @@ func (r *DemotionReport) IsUsableAfter(parentHeight uint64) bool {
 	return r.Height <= parentHeight && parentHeight-r.Height <= MaxReportAge
 }
 
-// MakeDemotionStatement returns the signed bytes of report.
-func (c *Committee) MakeDemotionStatement(report *DemotionReport) []byte {
-	return c.MakeStatement(DomainDemotionReport, HashValue(DomainDemotionReport, &report.Flagged), report.Height)
+// EncodeDemotion returns the signed bytes of report.
+func (s Statements) EncodeDemotion(report *DemotionReport) []byte {
+	return s.Encode(DomainDemotionReport, HashValue(DomainDemotionReport, &report.Flagged), report.Height)
 }
 
 // GetDemotionQuorum returns the number of reports with which a block may change the demoted set. Any such quorum
 // holds f+1 reports of honest executors.
-func (c *Committee) GetDemotionQuorum() int { return len(c.Executors) - c.GetFaultBound(peer.Executor) }
+func (r ChainRules) GetDemotionQuorum() int {
+	return len(r.committee.Executors) - r.committee.GetFaultBound(peer.Executor)
+}
 
 // ComputeDemoted returns at most f verifiers for the block at height: the convicted, then those to which the most
 // reports give weight 0, then those that rest. A verifier has the (f+1)th lowest weight of reports, which are a
 // quorum, so faulty executors alone can neither lower nor raise it.
-func (c *Committee) ComputeDemoted(reports []DemotionReport, convicted bitmap.Bitmap, height uint64) bitmap.Bitmap {
-	weights, zeroCounts := make([]int, len(c.Verifiers)), make([]int, len(c.Verifiers))
+func (r ChainRules) ComputeDemoted(reports []DemotionReport, convicted bitmap.Bitmap, height uint64) bitmap.Bitmap {
+	weights, zeroCounts := make([]int, len(r.committee.Verifiers)), make([]int, len(r.committee.Verifiers))
 	reported := make([]int, len(reports))
 	var demoted []int
 	for verifier := range weights {
@@ -62,24 +64,24 @@ func (c *Committee) ComputeDemoted(reports []DemotionReport, convicted bitmap.Bi
 			}
 		}
 		slices.Sort(reported)
-		weights[verifier] = reported[c.GetFaultBound(peer.Executor)]
+		weights[verifier] = reported[r.committee.GetFaultBound(peer.Executor)]
 		if convicted.Has(verifier) {
-			weights[verifier], zeroCounts[verifier] = 0, len(c.Executors)+1
+			weights[verifier], zeroCounts[verifier] = 0, len(r.committee.Executors)+1
 		}
 		if weights[verifier] == 0 {
 			demoted = append(demoted, verifier)
 		}
 	}
 	slices.SortStableFunc(demoted, func(a, b int) int { return cmp.Compare(zeroCounts[b], zeroCounts[a]) })
-	maxCount := c.GetFaultBound(peer.Verifier)
+	maxCount := r.committee.GetFaultBound(peer.Verifier)
 	demoted = demoted[:min(len(demoted), maxCount)]
 	return bitmap.New(append(demoted, listResting(weights, height, maxCount-len(demoted))...)...)
 }
 
 // checkDemotionReports checks all but the signatures of the reports in a child of the block at parentHeight.
-func (c *Committee) checkDemotionReports(reports []DemotionReport, parentHeight uint64) error {
-	if len(reports) < c.GetDemotionQuorum() {
-		return newInvalidError("demotion reports: found %d, expected %d", len(reports), c.GetDemotionQuorum())
+func (r ChainRules) checkDemotionReports(reports []DemotionReport, parentHeight uint64) error {
+	if len(reports) < r.GetDemotionQuorum() {
+		return newInvalidError("demotion reports: found %d, expected %d", len(reports), r.GetDemotionQuorum())
 	}
 	previous := -1
 	for _, report := range reports {
@@ -91,10 +93,10 @@ func (c *Committee) checkDemotionReports(reports []DemotionReport, parentHeight 
 	return nil
 }
 
-func (c *Committee) verifyDemotionReports(reports []DemotionReport) error {
+func (s SignatureChecker) verifyDemotionReports(reports []DemotionReport) error {
 	var batch eddsa.Batch
 	for _, report := range reports {
-		err := c.addSignatures(&batch, peer.Executor, c.MakeDemotionStatement(&report), []NodeSignature{report.Signer})
+		err := s.addSignatures(&batch, peer.Executor, s.committee.Statements().EncodeDemotion(&report), []NodeSignature{report.Signer})
 		if err != nil {
 			return err
 		}

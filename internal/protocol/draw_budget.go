@@ -70,30 +70,30 @@ func (b DrawBudget) expireCharges(height uint64) DrawBudget {
 }
 
 // ExceedsDrawnHeights reports whether the draw of height must wait for a seal above sealedHeight.
-func (c *Committee) ExceedsDrawnHeights(height, sealedHeight uint64) bool {
-	return c.Parameters.RulesVersion >= Rules6 && height > sealedHeight+MaxDrawnHeights
+func (r ChainRules) ExceedsDrawnHeights(height, sealedHeight uint64) bool {
+	return r.committee.Parameters.RulesVersion >= Rules6 && height > sealedHeight+MaxDrawnHeights
 }
 
 // CountDrawsPerInput returns the most results of one input that can have a draw. An honest node counts each executor toward
 // one of them, and a draw needs the shares of all but f nodes, of which f may be faulty.
-func (c *Committee) CountDrawsPerInput() int {
-	quorum := c.GetQuorum()
-	return len(c.Executors) / c.GetResultQuorum() * quorum / (quorum - c.GetFaultBound(peer.Consensus))
+func (r ChainRules) CountDrawsPerInput() int {
+	quorum := r.committee.GetQuorum()
+	return len(r.committee.Executors) / r.committee.GetResultQuorum() * quorum / (quorum - r.committee.GetFaultBound(peer.Consensus))
 }
 
 // ApplyDecision returns s after decision in the block at height. It returns false if s does not allow decision, or if that
 // is a void whose charge would exceed the DrawBudget.
-func (c *Committee) ApplyDecision(s ChainState, decision Decision, height uint64) (next ChainState, isAllowed bool) {
+func (r ChainRules) ApplyDecision(s ChainState, decision Decision, height uint64) (next ChainState, isAllowed bool) {
 	if !s.Allows(decision) {
 		return s, false
 	}
 	next = s.ApplyDecision(decision, height)
 	switch {
-	case c.Parameters.RulesVersion < Rules6:
+	case r.committee.Parameters.RulesVersion < Rules6:
 	case decision.Kind == VoidBatch:
-		next = c.chargeVoid(next, decision.Height, height)
+		next = r.chargeVoid(next, decision.Height, height)
 	case decision.Kind == SettleDraws:
-		next.Draws = s.Draws.replaceCharge(DrawCharge{decision.Height, decision.Index}, c.CountDrawsPerInput())
+		next.Draws = s.Draws.replaceCharge(DrawCharge{decision.Height, decision.Index}, r.CountDrawsPerInput())
 	case decision.Kind == RenewDraws:
 		next.Draws = DrawBudget{Number: decision.Index}
 	}
@@ -107,7 +107,7 @@ func (c *Committee) ApplyDecision(s ChainState, decision Decision, height uint64
 //
 // The next epoch has none of the blocks after EndHeight. Each of those with a charge therefore also voids one more index at
 // EndHeight, which has no batches, so that the epoch's last seal counts them.
-func (c *Committee) chargeVoid(s ChainState, voidedHeight, height uint64) ChainState {
+func (r ChainRules) chargeVoid(s ChainState, voidedHeight, height uint64) ChainState {
 	endHeight := height
 	if s.EndHeight > 0 {
 		endHeight = s.EndHeight
@@ -116,7 +116,7 @@ func (c *Committee) chargeVoid(s ChainState, voidedHeight, height uint64) ChainS
 	if heightCount <= chargedCount {
 		return s
 	}
-	s.Draws = s.Draws.replaceCharge(DrawCharge{height, heightCount}, c.CountDrawsPerInput())
+	s.Draws = s.Draws.replaceCharge(DrawCharge{height, heightCount}, r.CountDrawsPerInput())
 	if index := s.GetVoided(endHeight).Count(); s.IsBeyondEnd(height) && chargedCount == 0 && index < MaxBlockBatches {
 		s.Voids = append(slices.Clip(s.Voids), Void{endHeight, index})
 	}
@@ -130,12 +130,12 @@ func countDrawnHeights(firstHeight, endHeight uint64) int {
 
 // carryDrawBudget returns the budget with which the epoch after c begins. It has the highest charge for each block
 // with voids after the last one.
-func (c *Committee) carryDrawBudget(transition *Transition) DrawBudget {
+func (r ChainRules) carryDrawBudget(transition *Transition) DrawBudget {
 	last, blockCount := &transition.Block.Header, transition.Record.Approved.Result.Header.Voided.Count()
 	if blockCount >= MaxBlockBatches {
 		blockCount = MaxSpentDraws
 	}
-	lateCount := blockCount * countDrawnHeights(last.ChainState.KeptHeight+1, last.Height) * c.CountDrawsPerInput()
+	lateCount := blockCount * countDrawnHeights(last.ChainState.KeptHeight+1, last.Height) * r.CountDrawsPerInput()
 	return DrawBudget{Number: last.ChainState.Draws.Number, SpentCount: min(last.ChainState.Draws.SpentCount+lateCount, MaxSpentDraws)}
 }
 

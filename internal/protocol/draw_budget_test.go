@@ -20,13 +20,13 @@ func TestFailedDrawsStayBelowOneInAMillion(t *testing.T) {
 	}
 	for size, expected := range map[[2]int]int{{64, 10}: 1000, {7, 4}: 901, {4, 4}: 880} {
 		c := makeSizedCommittee(size[0], size[1])
-		require.Equal(t, 3, c.CountDrawsPerInput(), "%v", size)
+		require.Equal(t, 3, c.Chain().CountDrawsPerInput(), "%v", size)
 		require.Equal(t, expected, countDraws(c), "%v", size)
 	}
 	for consensusCount := 1; consensusCount <= 400; consensusCount++ {
 		for executorCount := 1; executorCount <= 40; executorCount++ {
 			c := makeSizedCommittee(consensusCount, executorCount)
-			require.LessOrEqual(t, c.CountDrawsPerInput(), 5)
+			require.LessOrEqual(t, c.Chain().CountDrawsPerInput(), 5)
 			require.Less(t, float64(countDraws(c))/(1<<30), 1e-6)
 		}
 	}
@@ -39,7 +39,7 @@ func TestDrawBudgetIsChargedSettledAndRenewed(t *testing.T) {
 		for _, decision := range decisions {
 			payload.Decisions = append(payload.Decisions, CertifiedDecision{Decision: decision})
 		}
-		chainState, err := c.ComputeChainState(&parent, &payload)
+		chainState, err := c.Chain().ComputeChainState(&parent, &payload)
 		if err == nil {
 			parent = BlockHeader{Height: parent.Height + 1, ChainState: chainState}
 		}

@@ -34,31 +34,31 @@ func (p *Payload) HasDecision(decision Decision) bool {
 
 // ApplyTransition verifies transition and returns the committee of the next epoch, which retains it.
 // Only a genuine transition gives ErrUnsupportedRules, in an UnsupportedEpochError.
-func (c *Committee) ApplyTransition(transition *Transition) (*Committee, error) {
+func (r ChangeRules) ApplyTransition(transition *Transition) (*Committee, error) {
 	last, seal := &transition.Block, transition.Record.GetSeal()
 	if seal.Header.BlockID != last.Header.ComputeID() || !last.Payload.HasDecision(MakeEndDecision(transition.ChangeData)) {
 		return nil, newInvalidError("transition at height %d: the sealed block does not approve the change", seal.Header.Height)
 	}
 	// At a lower height, VerifyRecord would accept the executor signatures of an earlier epoch.
-	if seal.Header.Height <= c.GetBaseHeight() {
-		return nil, newInvalidError("transition at height %d: expected more than the base height %d", seal.Header.Height, c.GetBaseHeight())
+	if seal.Header.Height <= r.committee.GetBaseHeight() {
+		return nil, newInvalidError("transition at height %d: expected more than the base height %d", seal.Header.Height, r.committee.GetBaseHeight())
 	}
 	// The decision's quorum is checked too, so the shares of an earlier epoch cannot appoint members.
-	err := cmp.Or(last.CheckPayloadHash(), c.VerifyRecord(&transition.Record), c.verifyDecisions(&last.Payload))
+	err := cmp.Or(last.CheckPayloadHash(), r.committee.Signatures().VerifyRecord(&transition.Record), r.committee.Signatures().verifyDecisions(&last.Payload))
 	if err != nil {
 		return nil, err
 	}
-	required := c.ReadNextVersions(transition.ChangeData)
+	required := r.ReadNextVersions(transition.ChangeData)
 	if err := required.Rules.checkSupported(); err != nil {
-		return nil, &UnsupportedEpochError{BaseHeight: seal.Header.Height, Previous: c, Required: required, Transition: transition, cause: err}
+		return nil, &UnsupportedEpochError{BaseHeight: seal.Header.Height, Previous: r.committee, Required: required, Transition: transition, cause: err}
 	}
 	change, err := ParseChange(transition.ChangeData)
 	if err != nil {
 		return nil, err
 	}
-	next, err := c.applyChange(change, seal.Signature)
+	next, err := r.applyChange(change, seal.Signature)
 	if err != nil {
-		return nil, fmt.Errorf("change to epoch %d: %w", c.Epoch+1, err)
+		return nil, fmt.Errorf("change to epoch %d: %w", r.committee.Epoch+1, err)
 	}
 	next.Transition = transition
 	return next, nil
@@ -102,8 +102,8 @@ func (c *Committee) MakeFirstBlock() *Block {
 		Height: last.Height + 1, Parent: last.ComputeID(), TimeMs: last.TimeMs,
 		OrderedTransactions: last.OrderedTransactions, OrderedBytes: last.OrderedBytes, PayloadHash: new(Payload).ComputeHash(),
 		ChainState: ChainState{
-			SealedHeight: last.Height, KeptHeight: last.Height, ResultPeaks: c.computeFirstPeaks(),
-			Draws:              c.Previous.carryDrawBudget(c.Transition),
+			SealedHeight: last.Height, KeptHeight: last.Height, ResultPeaks: c.Accumulator().computeFirstPeaks(),
+			Draws:              c.Previous.Chain().carryDrawBudget(c.Transition),
 			ConvictedExecutors: renumberConvicted(peer.Executor), ConvictedVerifiers: renumberConvicted(peer.Verifier),
 		},
 	}}
@@ -137,19 +137,19 @@ func (c *Committee) FindLatestResharing() *Committee {
 }
 
 // VerifyRecord checks the seal and the evidence of a record of this epoch or an earlier one.
-func (c *Committee) VerifyRecord(record *SealRecord) error {
+func (s SignatureChecker) VerifyRecord(record *SealRecord) error {
 	seal := record.GetSeal()
-	if err := c.VerifySeal(&seal); err != nil {
+	if err := s.VerifySeal(&seal); err != nil {
 		return err
 	}
-	return c.FindByHeight(seal.Header.Height).VerifyApprovedResult(&record.Approved)
+	return s.committee.FindByHeight(seal.Header.Height).Signatures().VerifyApprovedResult(&record.Approved)
 }
 
 // ApplyEncodedTransition is ApplyTransition for an encoding, which the result aliases.
-func (c *Committee) ApplyEncodedTransition(data []byte) (*Committee, error) {
+func (r ChangeRules) ApplyEncodedTransition(data []byte) (*Committee, error) {
 	var transition Transition
 	if err := wire.Decode(data, &transition); err != nil {
 		return nil, err
 	}
-	return c.ApplyTransition(&transition)
+	return r.ApplyTransition(&transition)
 }

@@ -43,16 +43,16 @@ func makeTransition(t testing.TB, change *Change, convicted ...int) *Transition 
 		t.Fatal(err)
 	}
 	decision, parent := MakeEndDecision(changeData), committee.MakeGenesisBlock().Header
-	quorum := signByVotes(peer.Consensus, committee.MakeDecisionStatement(decision), 0, 1, 2)
+	quorum := signByVotes(peer.Consensus, committee.Statements().EncodeDecision(decision), 0, 1, 2)
 	block := Block{Payload: Payload{Decisions: []CertifiedDecision{{Decision: decision, Quorum: quorum}}}}
 	parent.ChainState.ConvictedExecutors = bitmap.New(convicted...)
-	chainState, err := committee.ComputeChainState(&parent, &block.Payload)
+	chainState, err := committee.Chain().ComputeChainState(&parent, &block.Payload)
 	if err != nil {
 		t.Fatal(err)
 	}
 	block.Header = BlockHeader{View: 1, Height: 1, ChainState: chainState, PayloadHash: block.Payload.ComputeHash()}
 	result := NewResult(new(committee.MakeGenesisResult()), &block.Header, nil, nil)
-	seal := chaintest.SignByThreshold(committee, identities, committee.MakeSealStatement(result.Header.ComputeID()))
+	seal := chaintest.SignByThreshold(committee, identities, committee.Statements().EncodeSeal(result.Header.ComputeID()))
 	return &Transition{ChangeData: changeData, Block: block, Record: SealRecord{Approved: approveResult(result), Signature: seal}}
 }
 
@@ -105,7 +105,7 @@ func TestCheckChange(t *testing.T) {
 	} {
 		change := makeChange()
 		test.alter(change)
-		err := committee.CheckChange(change, &ChainState{ConvictedExecutors: bitmap.New(test.convicted...)})
+		err := committee.Changes().CheckChange(change, &ChainState{ConvictedExecutors: bitmap.New(test.convicted...)})
 		if (err == nil) != (test.expected == "") || err != nil && !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("%s: error=%v, expected %q", name, err, test.expected)
 		}
@@ -118,7 +118,7 @@ func TestTransitionGivesNextEpoch(t *testing.T) {
 	addJoining(change, peer.Executor, 1)
 	addLeaving(change, peer.Verifier, 21)
 	transition := makeTransition(t, change, 1, 5)
-	next, err := committee.ApplyTransition(transition)
+	next, err := committee.Changes().ApplyTransition(transition)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -128,30 +128,30 @@ func TestTransitionGivesNextEpoch(t *testing.T) {
 	if first := next.MakeFirstBlock().Header; first.Height != 2 || first.ChainState.EndHeight != 0 || !first.ChainState.ConvictedExecutors.Equal(bitmap.New(4)) {
 		t.Errorf("the first block is %+v, expected height 2 and executor 5 convicted as 4", first)
 	}
-	if next.FindByHeight(1) != committee || next.FindByHeight(2) != next || next.VerifyRecord(&transition.Record) != nil {
+	if next.FindByHeight(1) != committee || next.FindByHeight(2) != next || next.Signatures().VerifyRecord(&transition.Record) != nil {
 		t.Error("expected that epoch 0 has height 1 and that its record still verifies")
 	}
-	if slices.Equal(next.MakeResultStatement(Hash{}), committee.MakeResultStatement(Hash{})) {
+	if slices.Equal(next.Statements().EncodeResult(Hash{}), committee.Statements().EncodeResult(Hash{})) {
 		t.Error("the result statements of both epochs are equal, expected different ones")
 	}
 	if slices.EqualFunc(next.Collectors, committee.Collectors, func(a, b Member) bool { return a.NodeKey == b.NodeKey }) || len(next.Clusters) != 2 {
 		t.Errorf("clusters are %v, expected 2 of reordered collectors", next.Clusters)
 	}
-	if stages := next.AssignVerifiers(&ResultHeader{}, bls.Signature{}).Stages(); stages[len(stages)-1].SampleSize != 43 {
+	if stages := next.Sampling().AssignVerifiers(&ResultHeader{}, bls.Signature{}).Stages(); stages[len(stages)-1].SampleSize != 43 {
 		t.Errorf("stages are %v, expected a last one of the 43 verifiers", stages)
 	}
 	returning := &Change{Version: Version, GenesisHash: next.GenesisHash, Epoch: 2, ClusterSize: 7, Entries: []Entry{{Role: peer.Executor, Member: committee.Executors[1]}}}
-	if err := next.CheckChange(returning, &ChainState{}); err == nil {
+	if err := next.Changes().CheckChange(returning, &ChainState{}); err == nil {
 		t.Error("a node key that has left can return, expected an error")
 	}
-	if _, err := next.ApplyTransition(transition); err == nil {
+	if _, err := next.Changes().ApplyTransition(transition); err == nil {
 		t.Error("the transition applies twice, expected an error")
 	}
 }
 
 func TestAlteredTransitionIsInvalid(t *testing.T) {
 	check := func(transition *Transition) error {
-		_, err := committee.ApplyTransition(transition)
+		_, err := committee.Changes().ApplyTransition(transition)
 		return err
 	}
 	checkAlterations(t, makeTransition(t, makeChange()), check, map[string]func(*Transition){
@@ -162,10 +162,10 @@ func TestAlteredTransitionIsInvalid(t *testing.T) {
 		"executors": func(v *Transition) { v.Record.Approved.Executors = nil },
 		"sealed without a quorum": func(v *Transition) {
 			certified := &v.Block.Payload.Decisions[0]
-			certified.Quorum = signByVotes(peer.Consensus, committee.MakeDecisionStatement(certified.Decision), 0, 1)
+			certified.Quorum = signByVotes(peer.Consensus, committee.Statements().EncodeDecision(certified.Decision), 0, 1)
 			v.Block.Header.PayloadHash = v.Block.Payload.ComputeHash()
 			result := NewResult(new(committee.MakeGenesisResult()), &v.Block.Header, nil, nil)
-			v.Record = SealRecord{Approved: approveResult(result), Signature: chaintest.SignByThreshold(committee, identities, committee.MakeSealStatement(result.Header.ComputeID()))}
+			v.Record = SealRecord{Approved: approveResult(result), Signature: chaintest.SignByThreshold(committee, identities, committee.Statements().EncodeSeal(result.Header.ComputeID()))}
 		},
 	})
 }
@@ -178,7 +178,7 @@ func TestEpochEndsOnce(t *testing.T) {
 		"second end":         &transition.Block.Payload,
 		"seal above the end": {Seal: &Seal{Header: ResultHeader{Height: 2}}},
 	} {
-		if _, err := committee.ComputeChainState(&closing, payload); err == nil {
+		if _, err := committee.Chain().ComputeChainState(&closing, payload); err == nil {
 			t.Errorf("%s: no error, expected one", name)
 		}
 	}
@@ -192,10 +192,10 @@ func FuzzCheckChange(f *testing.F) {
 	f.Add([]byte(`{"version":1,"share_keys":[null],"entries":[{"role":"worker"}]}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		change, err := ParseChange(data)
-		if err != nil || committee.CheckChange(change, &ChainState{}) != nil {
+		if err != nil || committee.Changes().CheckChange(change, &ChainState{}) != nil {
 			return
 		}
-		if _, err := committee.ApplyTransition(makeTransition(t, change)); err != nil {
+		if _, err := committee.Changes().ApplyTransition(makeTransition(t, change)); err != nil {
 			t.Fatalf("an approved change gives no epoch: %v", err)
 		}
 	})
@@ -203,11 +203,11 @@ func FuzzCheckChange(f *testing.F) {
 
 func TestOnlyAChangeWithShareKeysIsAResharing(t *testing.T) {
 	change := makeChange()
-	unchanged, err := committee.ApplyTransition(makeTransition(t, change))
+	unchanged, err := committee.Changes().ApplyTransition(makeTransition(t, change))
 	require.NoError(t, err)
 	require.Nil(t, unchanged.FindLatestResharing())
 	change.ShareKeys = committee.ShareKeys
-	reshared, err := committee.ApplyTransition(makeTransition(t, change))
+	reshared, err := committee.Changes().ApplyTransition(makeTransition(t, change))
 	require.NoError(t, err)
 	later := &Committee{Previous: reshared, ShareKeys: reshared.ShareKeys}
 	require.Same(t, reshared, later.FindLatestResharing())

@@ -24,17 +24,17 @@ func makeMoves(role peer.Role, count int) *Change {
 func TestMovesCountAgainstTheFaultBound(t *testing.T) {
 	for role := range peer.Gateway {
 		faultBound := committee.GetFaultBound(role)
-		require.NoError(t, committee.CheckChange(makeMoves(role, faultBound), &ChainState{}))
-		require.ErrorContains(t, committee.CheckChange(makeMoves(role, faultBound+1), &ChainState{}), fmt.Sprintf("%d move", faultBound+1))
+		require.NoError(t, committee.Changes().CheckChange(makeMoves(role, faultBound), &ChainState{}))
+		require.ErrorContains(t, committee.Changes().CheckChange(makeMoves(role, faultBound+1), &ChainState{}), fmt.Sprintf("%d move", faultBound+1))
 	}
 	change := makeMoves(peer.Executor, 2)
 	addLeaving(change, peer.Executor, 2)
-	require.ErrorContains(t, committee.CheckChange(change, &ChainState{}), "2 executor nodes leave without a conviction and 2 move")
+	require.ErrorContains(t, committee.Changes().CheckChange(change, &ChainState{}), "2 executor nodes leave without a conviction and 2 move")
 
 	change = makeMoves(peer.Executor, 1)
 	addLeaving(change, peer.Executor, 6)
 	addJoining(change, peer.Executor, 6)
-	require.ErrorContains(t, committee.CheckChange(change, &ChainState{ConvictedExecutors: bitmap.New(0, 1, 2, 3, 4, 5)}), "3 of 10 executor nodes")
+	require.ErrorContains(t, committee.Changes().CheckChange(change, &ChainState{ConvictedExecutors: bitmap.New(0, 1, 2, 3, 4, 5)}), "3 of 10 executor nodes")
 }
 
 func TestNewSitesDoNotCountAgainstTheFaultBound(t *testing.T) {
@@ -43,7 +43,7 @@ func TestNewSitesDoNotCountAgainstTheFaultBound(t *testing.T) {
 		member.Site = "renamed"
 		change.Entries = append(change.Entries, Entry{Role: peer.Consensus, Member: member})
 	}
-	require.NoError(t, committee.CheckChange(change, &ChainState{}))
+	require.NoError(t, committee.Changes().CheckChange(change, &ChainState{}))
 }
 
 func TestConsensusJoinersDoNotCountAgainstTheFaultBound(t *testing.T) {
@@ -51,17 +51,17 @@ func TestConsensusJoinersDoNotCountAgainstTheFaultBound(t *testing.T) {
 	addLeaving(change, peer.Consensus, 2)
 	addJoining(change, peer.Consensus, 2)
 	change.ShareKeys = committee.ShareKeys
-	require.NoError(t, committee.CheckChange(change, &ChainState{}))
+	require.NoError(t, committee.Changes().CheckChange(change, &ChainState{}))
 
 	change.Entries = append(change.Entries, makeMoves(peer.Consensus, 1).Entries...)
-	require.ErrorContains(t, committee.CheckChange(change, &ChainState{}), "1 of 4 consensus nodes are from epoch 0")
+	require.ErrorContains(t, committee.Changes().CheckChange(change, &ChainState{}), "1 of 4 consensus nodes are from epoch 0")
 }
 
 func TestJoinersCountAgainstTheFaultBound(t *testing.T) {
 	for joiningCount, expected := range map[int]string{4: "", 5: "of 15 executor nodes, 5 join without", 6: "expected at most 5"} {
 		change := makeChange()
 		addJoining(change, peer.Executor, joiningCount)
-		if err := committee.CheckChange(change, &ChainState{}); expected == "" {
+		if err := committee.Changes().CheckChange(change, &ChainState{}); expected == "" {
 			require.NoError(t, err)
 		} else {
 			require.ErrorContains(t, err, expected)
@@ -69,10 +69,10 @@ func TestJoinersCountAgainstTheFaultBound(t *testing.T) {
 	}
 	change := makeMoves(peer.Executor, 2)
 	addJoining(change, peer.Executor, 2)
-	require.ErrorContains(t, committee.CheckChange(change, &ChainState{}), "2 join without replacing a convicted one and 2 move")
+	require.ErrorContains(t, committee.Changes().CheckChange(change, &ChainState{}), "2 join without replacing a convicted one and 2 move")
 
 	change = makeChange()
 	addLeaving(change, peer.Executor, 5)
 	addJoining(change, peer.Executor, 5)
-	require.NoError(t, committee.CheckChange(change, &ChainState{ConvictedExecutors: bitmap.New(0, 1, 2, 3, 4)}))
+	require.NoError(t, committee.Changes().CheckChange(change, &ChainState{ConvictedExecutors: bitmap.New(0, 1, 2, 3, 4)}))
 }

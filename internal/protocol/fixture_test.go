@@ -64,7 +64,7 @@ func makeTransaction(kind market.OperationKind) protocol.Transaction {
 }
 
 func makeCertificate(header protocol.BatchHeader, collectors, executors []int) *protocol.Certificate {
-	statement := committee.MakeAvailabilityStatement(header.ComputeFingerprint())
+	statement := committee.Statements().EncodeAvailability(header.ComputeFingerprint())
 	return &protocol.Certificate{
 		Header: header, Collectors: signByNodes(peer.Collector, statement, collectors...), Executors: signByNodes(peer.Executor, statement, executors...),
 	}
@@ -74,10 +74,10 @@ func makeCertificate(header protocol.BatchHeader, collectors, executors []int) *
 func approveResult(result protocol.Result) protocol.ApprovedResult {
 	resultID := result.Header.ComputeID()
 	approved := protocol.ApprovedResult{
-		Result: result, Executors: signByNodes(peer.Executor, committee.MakeResultStatement(resultID), 0, 2, 4, 9),
-		Draw: chaintest.SignByThreshold(committee, identities, committee.MakeDrawStatement(resultID)),
+		Result: result, Executors: signByNodes(peer.Executor, committee.Statements().EncodeResult(resultID), 0, 2, 4, 9),
+		Draw: chaintest.SignByThreshold(committee, identities, committee.Statements().EncodeDraw(resultID)),
 	}
-	assignment := committee.AssignVerifiers(&result.Header, approved.Draw)
+	assignment := committee.Sampling().AssignVerifiers(&result.Header, approved.Draw)
 	var approvers [][]int
 	for index := range result.Chunks {
 		approvers = append(approvers, assignment.GetSample(index, len(assignment.Stages())-1)[:assignment.GetBaseStage().ApprovalCount])
@@ -121,7 +121,7 @@ func makeSample() *sample {
 	}
 	s.Block.Header = protocol.BlockHeader{View: 6, Height: sampleHeight, TimeMs: 1000, PayloadHash: s.Block.Payload.ComputeHash()}
 	result := protocol.NewResult(&s.parent, &s.Block.Header, nil, chunks)
-	s.Record = protocol.SealRecord{Approved: approveResult(result), Signature: chaintest.SignByThreshold(committee, identities, committee.MakeSealStatement(result.Header.ComputeID()))}
+	s.Record = protocol.SealRecord{Approved: approveResult(result), Signature: chaintest.SignByThreshold(committee, identities, committee.Statements().EncodeSeal(result.Header.ComputeID()))}
 	seal, chunkProof, last := s.Record.GetSeal(), result.MakeTickets(bls.Signature{})[2].Proof, s.Effects[2]
 	s.receipt = protocol.Receipt{
 		Seal: seal, Chunk: chunkProof, TransactionID: last.Batches[0].Transactions[1].ComputeID(), Outcome: last.Outcomes[1], Path: outcomeTree.Prove(1),

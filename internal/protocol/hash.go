@@ -92,14 +92,14 @@ func HashValue(domain Domain, value wire.Coder) Hash {
 	return sha256.Sum256(wire.Append(appendDomain(make([]byte, 0, 256), domain), value))
 }
 
-// MakeStatement returns the bytes that a node signs: the domain, chain and epoch, then subject and
+// Encode returns the bytes that a node signs: the domain, chain and epoch, then subject and
 // numbers. Each domain has a fixed number of numbers.
-func (c *Committee) MakeStatement(domain Domain, subject Hash, numbers ...uint64) []byte {
-	return c.makeEpochStatement(c.Epoch, domain, subject, numbers...)
+func (s Statements) Encode(domain Domain, subject Hash, numbers ...uint64) []byte {
+	return s.encodeInEpoch(s.epoch, domain, subject, numbers...)
 }
 
-func (c *Committee) makeEpochStatement(epoch uint64, domain Domain, subject Hash, numbers ...uint64) []byte {
-	statement := append(appendDomain(make([]byte, 0, 96), domain), c.GenesisHash[:]...)
+func (s Statements) encodeInEpoch(epoch uint64, domain Domain, subject Hash, numbers ...uint64) []byte {
+	statement := append(appendDomain(make([]byte, 0, 96), domain), s.genesisHash[:]...)
 	statement = append(binary.BigEndian.AppendUint64(statement, epoch), subject[:]...)
 	for _, number := range numbers {
 		statement = binary.BigEndian.AppendUint64(statement, number)

@@ -1,6 +1,6 @@
 package protocol
 
-// MakeHoldingsStatement returns the bytes that an executor signs for the claim, with digest, of the heights that it holds.
-func (c *Committee) MakeHoldingsStatement(digest Hash) []byte {
-	return c.makeEpochStatement(c.Epoch, DomainHoldings, digest)
+// EncodeHoldings returns the bytes that an executor signs for the claim, with digest, of the heights that it holds.
+func (s Statements) EncodeHoldings(digest Hash) []byte {
+	return s.Encode(DomainHoldings, digest)
 }

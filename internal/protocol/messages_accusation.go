@@ -52,10 +52,10 @@ func (t *AccusedTag) ContradictsWork() bool {
 	return t.Tag != ComputeTag(work.WorkDigest, t.Signer.Index)
 }
 
-// VerifyTagSignature reports whether the verifier that tag names has signed it.
-func (c *Committee) VerifyTagSignature(tag *AccusedTag) bool {
+// VerifyTag reports whether the verifier that tag names has signed it.
+func (s SignatureChecker) VerifyTag(tag *AccusedTag) bool {
 	signer := peer.ID{Role: peer.Verifier, Index: tag.Signer.Index}
-	return c.VerifyNodeSignature(signer, c.MakeTagStatement(tag.ResultID, tag.ChunkIndex, tag.Tag),
+	return s.VerifyNodeSignature(signer, s.committee.Statements().EncodeTag(tag.ResultID, tag.ChunkIndex, tag.Tag),
 		tag.Signer.Signature)
 }
 

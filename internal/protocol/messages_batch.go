@@ -140,7 +140,7 @@ func FindAssembler(assemblers []Assembler, index int) *Assembler {
 }
 
 // ListVoteRecipients returns the assemblers that are in the author's cluster, then the author. The
-// header must have passed CheckBatchHeader.
+// header must have passed BatchRules.CheckHeader.
 func (m *BatchOffer) ListVoteRecipients(committee *Committee) (recipients []peer.ID) {
 	author := m.Batch.Header.Author
 	for _, index := range committee.GetCluster(author) {

@@ -42,7 +42,7 @@ func FuzzReceipt(f *testing.F) {
 		if err := receipt.CheckPaths(); err != nil {
 			return err
 		}
-		return committee.VerifySeal(&receipt.Seal)
+		return committee.Signatures().VerifySeal(&receipt.Seal)
 	})
 }
 
@@ -52,12 +52,12 @@ func FuzzChunkTicket(f *testing.F) {
 		if err := ticket.Proof.Check(&ticket.Header); err != nil {
 			return err
 		}
-		return committee.VerifyDraw(ticket.Header.ComputeID(), ticket.Draw)
+		return committee.Signatures().VerifyDraw(ticket.Header.ComputeID(), ticket.Draw)
 	})
 }
 
 func FuzzApprovedResult(f *testing.F) {
-	checkUnforgeable(f, &makeSample().Record.Approved, committee.VerifyApprovedResult)
+	checkUnforgeable(f, &makeSample().Record.Approved, committee.Signatures().VerifyApprovedResult)
 }
 
 func FuzzCertificate(f *testing.F) {
@@ -74,12 +74,12 @@ func FuzzChunkEffects(f *testing.F) {
 
 func FuzzFinalizedBlock(f *testing.F) {
 	block := makeSample().Block
-	finalization := signByVotes(peer.Consensus, committee.MakeFinalizeStatement(block.Header.View, block.Header.ComputeID()), 0, 1, 3)
+	finalization := signByVotes(peer.Consensus, committee.Statements().EncodeFinalize(block.Header.View, block.Header.ComputeID()), 0, 1, 3)
 	checkUnforgeable(f, &block, func(block *Block) error {
 		if err := block.CheckPayloadHash(); err != nil {
 			return err
 		}
-		return committee.VerifyFinalization(&block.Header, finalization)
+		return committee.Signatures().VerifyFinalization(&block.Header, finalization)
 	})
 }
 
@@ -96,7 +96,7 @@ func FuzzValueProof(f *testing.F) {
 			return
 		}
 		value, err := state.GetProvenValue(&proof, sampleKey, height)
-		if expected, isProvable := expectedValues[height]; err == nil && committee.VerifySeal(&proof.Seal) == nil && (!isProvable || string(value) != expected) {
+		if expected, isProvable := expectedValues[height]; err == nil && committee.Signatures().VerifySeal(&proof.Seal) == nil && (!isProvable || string(value) != expected) {
 			t.Fatalf("proved %q at height %d, expected %q", value, height, expected)
 		}
 	})

@@ -120,13 +120,13 @@ func (r *Result) CheckChunksRoot() error {
 // CheckResult checks all that is checkable without execution: the chunks of result cover block
 // less result's Voided, their roots chain from parent, and the header follows from them. The
 // caller checks Voided against the chain.
-func (c *Committee) CheckResult(result *Result, parent *ResultHeader, block *Block) error {
+func (r ResultRules) CheckResult(result *Result, parent *ResultHeader, block *Block) error {
 	height := block.Header.Height
 	expected := NewResult(parent, &block.Header, result.Header.Voided, result.Chunks)
 	if parent.Height+1 != height || expected.Header.ComputeID() != result.Header.ComputeID() {
 		return newInvalidError("result at height %d: the header does not follow from the parent, block and chunks", height)
 	}
-	ranges := c.SplitChunks(block, result.Header.Voided)
+	ranges := r.SplitChunks(block, result.Header.Voided)
 	if len(result.Chunks) != len(ranges) {
 		return newInvalidError("result at height %d: %d chunks, expected %d", height, len(result.Chunks), len(ranges))
 	}

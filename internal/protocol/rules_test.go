@@ -15,7 +15,7 @@ import (
 )
 
 func checkCertificate(certificate *Certificate) error {
-	return cmp.Or(committee.CheckHolders(certificate, &ChainState{}), committee.VerifyCertificateSignatures(certificate))
+	return cmp.Or(committee.Batches().CheckHolders(certificate, &ChainState{}), committee.Signatures().VerifyCertificates(certificate))
 }
 
 func TestCertificateRules(t *testing.T) {
@@ -48,7 +48,7 @@ func TestConvictionsLowerExecutorQuorumToTwo(t *testing.T) {
 		{[]int{4, 5, 6, 7, 8}, []int{0, 1}, true},
 		{[]int{4, 5, 6, 7, 8}, []int{0, 4}, false},
 	} {
-		err := committee.CheckHolders(makeCertificate(header, []int{0, 1, 2, 3}, test.signers), &ChainState{ConvictedExecutors: bitmap.New(test.convicted...)})
+		err := committee.Batches().CheckHolders(makeCertificate(header, []int{0, 1, 2, 3}, test.signers), &ChainState{ConvictedExecutors: bitmap.New(test.convicted...)})
 		if (err == nil) != test.isValid {
 			t.Errorf("%+v: error %v", test, err)
 		}
@@ -57,20 +57,20 @@ func TestConvictionsLowerExecutorQuorumToTwo(t *testing.T) {
 
 func TestApprovedResultNeedsBothDefences(t *testing.T) {
 	valid := makeSample().Record.Approved
-	resultID, assignment := valid.Result.Header.ComputeID(), committee.AssignVerifiers(&valid.Result.Header, valid.Draw)
+	resultID, assignment := valid.Result.Header.ComputeID(), committee.Sampling().AssignVerifiers(&valid.Result.Header, valid.Draw)
 	sample, approvalCount := assignment.GetSample(0, 0), assignment.Stages()[0].ApprovalCount
 	replaceApprovers := func(chunkIndex int, approvers ...int) func(*ApprovedResult) {
 		return func(a *ApprovedResult) {
-			a.Approvals[0] = signByVotes(peer.Verifier, committee.MakeStatement(DomainApproval, resultID, uint64(chunkIndex)), approvers...)
+			a.Approvals[0] = signByVotes(peer.Verifier, committee.Statements().Encode(DomainApproval, resultID, uint64(chunkIndex)), approvers...)
 		}
 	}
-	checkAlterations(t, &valid, committee.VerifyApprovedResult, map[string]func(*ApprovedResult){
+	checkAlterations(t, &valid, committee.Signatures().VerifyApprovedResult, map[string]func(*ApprovedResult){
 		"f executors":       func(a *ApprovedResult) { a.Executors = a.Executors[1:] },
 		"repeated executor": func(a *ApprovedResult) { a.Executors[1] = a.Executors[0] },
 		"unapproved chunk":  func(a *ApprovedResult) { a.Approvals = a.Approvals[:2] },
 		"omitted chunk":     func(a *ApprovedResult) { a.Approvals, a.Result.Chunks = a.Approvals[:2], a.Result.Chunks[:2] },
 		"seal as draw": func(a *ApprovedResult) {
-			a.Draw = chaintest.SignByThreshold(committee, identities, committee.MakeSealStatement(resultID))
+			a.Draw = chaintest.SignByThreshold(committee, identities, committee.Statements().EncodeSeal(resultID))
 		},
 		"too few approvals":       replaceApprovers(0, sample[:approvalCount-1]...),
 		"unsampled approver":      replaceApprovers(0, append(slices.Clone(sample[:approvalCount-1]), assignment.GetSample(0, 1)[len(sample)])...),
@@ -88,7 +88,7 @@ func TestResultMustCoverBlockAndChainRoots(t *testing.T) {
 	rebuild := func(voided bitmap.Bitmap, alter func([]Chunk) []Chunk) func(*Result) {
 		return func(r *Result) { *r = NewResult(&s.parent, &s.Block.Header, voided, alter(r.Chunks)) }
 	}
-	checkAlterations(t, &s.Record.Approved.Result, func(r *Result) error { return committee.CheckResult(r, &s.parent, &s.Block) }, map[string]func(*Result){
+	checkAlterations(t, &s.Record.Approved.Result, func(r *Result) error { return committee.Results().CheckResult(r, &s.parent, &s.Block) }, map[string]func(*Result){
 		"other state root": func(r *Result) { r.Header.StateRoot[0]++ },
 		"other parent":     func(r *Result) { r.Header.Parent[0]++ },
 		"other time":       func(r *Result) { r.Header.TimeMs++ },
@@ -106,7 +106,7 @@ func TestRules1ChunksAreLongestRunsOfLiveBatches(t *testing.T) {
 		block.Payload.Batches = append(block.Payload.Batches, BatchHeader{TransactionCount: count})
 	}
 	var counts [][]int
-	for _, chunkRange := range committee.SplitChunks(&block, bitmap.New(3)) {
+	for _, chunkRange := range committee.Results().SplitChunks(&block, bitmap.New(3)) {
 		counts = append(counts, nil)
 		for _, header := range chunkRange.Headers {
 			counts[len(counts)-1] = append(counts[len(counts)-1], header.TransactionCount)
@@ -119,12 +119,12 @@ func TestRules1ChunksAreLongestRunsOfLiveBatches(t *testing.T) {
 
 func certifyDecision(kind DecisionKind, height uint64, index int) CertifiedDecision {
 	decision := Decision{Kind: kind, Height: height, Index: index}
-	return CertifiedDecision{Decision: decision, Quorum: signByVotes(peer.Consensus, committee.MakeDecisionStatement(decision), 0, 1, 2)}
+	return CertifiedDecision{Decision: decision, Quorum: signByVotes(peer.Consensus, committee.Statements().EncodeDecision(decision), 0, 1, 2)}
 }
 
 func makeReport(signer int, height uint64, flagged ...int) DemotionReport {
 	report := DemotionReport{Height: height, Flagged: bitmap.New(flagged...)}
-	report.Signer = signByNodes(peer.Executor, committee.MakeDemotionStatement(&report), signer)[0]
+	report.Signer = signByNodes(peer.Executor, committee.Statements().EncodeDemotion(&report), signer)[0]
 	return report
 }
 
@@ -146,15 +146,15 @@ func TestPayloadRules(t *testing.T) {
 		SealedHeight: 12, KeptHeight: 13, Voids: []Void{{Height: 13}, {Height: 13, BatchIndex: 1}},
 		Demoted: bitmap.New(2, 9), ConvictedExecutors: bitmap.New(4), ConvictedVerifiers: bitmap.New(9),
 	}
-	if actual, err := committee.ComputeChainState(parent, valid); err != nil || !slices.Equal(wire.Encode(&actual), wire.Encode(&expected)) {
+	if actual, err := committee.Chain().ComputeChainState(parent, valid); err != nil || !slices.Equal(wire.Encode(&actual), wire.Encode(&expected)) {
 		t.Fatalf("chainState %+v with error %v, expected %+v", actual, err, expected)
 	}
 	addDecision := func(kind DecisionKind, height uint64, index int) func(*Payload) {
 		return func(p *Payload) { p.Decisions = append(p.Decisions, certifyDecision(kind, height, index)) }
 	}
 	checkAlterations(t, valid, func(payload *Payload) error {
-		_, err := committee.ComputeChainState(parent, payload)
-		return cmp.Or(err, committee.VerifyPayloadSignatures(payload))
+		_, err := committee.Chain().ComputeChainState(parent, payload)
+		return cmp.Or(err, committee.Signatures().VerifyPayload(payload))
 	}, map[string]func(*Payload){
 		"old seal":            func(p *Payload) { p.Seal.Header.Height = 10 },
 		"seal above parent":   func(p *Payload) { p.Seal.Header.Height, p.Decisions = 301, nil },
@@ -166,7 +166,7 @@ func TestPayloadRules(t *testing.T) {
 		"repeated conviction": addDecision(ConvictFalseChallenge, 0, 9),
 		"unsigned decision":   func(p *Payload) { p.Decisions[2].Decision.Index++ },
 		"decision without quorum": func(p *Payload) {
-			p.Decisions[0].Quorum = signByVotes(peer.Consensus, committee.MakeDecisionStatement(p.Decisions[0].Decision), 0, 1)
+			p.Decisions[0].Quorum = signByVotes(peer.Consensus, committee.Statements().EncodeDecision(p.Decisions[0].Decision), 0, 1)
 		},
 		"too few reports": func(p *Payload) { p.DemotionReports = p.DemotionReports[1:] },
 		"repeated report": func(p *Payload) { p.DemotionReports[1] = p.DemotionReports[0] },
@@ -184,7 +184,7 @@ func TestAtMostFVerifiersAreDemoted(t *testing.T) {
 	for index := range all {
 		all[index] = index
 	}
-	demoted := committee.ComputeDemoted([]DemotionReport{
+	demoted := committee.Chain().ComputeDemoted([]DemotionReport{
 		makeReport(0, 0, all...), makeReport(1, 0, all...), makeReport(2, 0, all...), makeReport(3, 0, all...),
 		makeReport(4, 0, 62),
 	}, bitmap.New(63), 1)
@@ -194,11 +194,11 @@ func TestAtMostFVerifiersAreDemoted(t *testing.T) {
 }
 
 func TestOnlyGenesisResultNeedsNoSealSignature(t *testing.T) {
-	checkAlterations(t, &Seal{Header: committee.MakeGenesisResult()}, committee.VerifySeal, map[string]func(*Seal){
+	checkAlterations(t, &Seal{Header: committee.MakeGenesisResult()}, committee.Signatures().VerifySeal, map[string]func(*Seal){
 		"other root":   func(s *Seal) { s.Header.StateRoot[0]++ },
 		"other height": func(s *Seal) { s.Header.Height++ },
 		"draw as seal": func(s *Seal) {
-			s.Signature = chaintest.SignByThreshold(committee, identities, committee.MakeDrawStatement(s.Header.ComputeID()))
+			s.Signature = chaintest.SignByThreshold(committee, identities, committee.Statements().EncodeDraw(s.Header.ComputeID()))
 		},
 	})
 }
@@ -217,7 +217,7 @@ func TestInvalidGenesisIsRejected(t *testing.T) {
 	} {
 		genesis, _ := dealGenesis()
 		alter(genesis)
-		if parsed, err := NewCommittee(genesis); err == nil && parsed.VerifyPossessions() == nil {
+		if parsed, err := NewCommittee(genesis); err == nil && parsed.Signatures().VerifyPossessions() == nil {
 			t.Errorf("%s: the genesis is accepted", name)
 		}
 	}
@@ -225,7 +225,7 @@ func TestInvalidGenesisIsRejected(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if parsed, err := ParseGenesis(append(data, '\n')); err != nil || parsed.GenesisHash != committee.GenesisHash || parsed.VerifyPossessions() != nil {
+	if parsed, err := ParseGenesis(append(data, '\n')); err != nil || parsed.GenesisHash != committee.GenesisHash || parsed.Signatures().VerifyPossessions() != nil {
 		t.Fatalf("the valid genesis is rejected or changed: %v", err)
 	}
 	if _, err := ParseGenesis(append(data, "{}"...)); err == nil {

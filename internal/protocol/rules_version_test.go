@@ -35,7 +35,7 @@ func TestGenesisNamesOnlyLaterRules(t *testing.T) {
 func TestChangeReplacesParametersAboveItsHeight(t *testing.T) {
 	change, parameters := makeChange(), committee.Parameters
 	parameters.RulesVersion, parameters.Fee, change.Parameters = Rules2, 7, &parameters
-	next, err := committee.ApplyTransition(makeTransition(t, change))
+	next, err := committee.Changes().ApplyTransition(makeTransition(t, change))
 	require.NoError(t, err)
 	if next.ChainID != committee.ChainID || next.FindByHeight(1).Parameters != committee.Parameters || next.FindByHeight(2).Parameters != parameters {
 		t.Errorf("chain %x has parameters %+v, expected chain %x with %+v from height 2", next.ChainID, next.Parameters, committee.ChainID, parameters)
@@ -48,7 +48,7 @@ func TestChangeReplacesParametersAboveItsHeight(t *testing.T) {
 	} {
 		parameters, change.PeerProtocol = next.Parameters, 0
 		alter()
-		if err := next.CheckChange(change, &ChainState{}); err == nil || !strings.Contains(err.Error(), expected) {
+		if err := next.Changes().CheckChange(change, &ChainState{}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error=%v, expected one with %q", err, expected)
 		}
 	}
@@ -59,13 +59,13 @@ func TestNodeApprovesButDoesNotEnterLaterRules(t *testing.T) {
 	later := Versions{PeerProtocol: Implemented.PeerProtocol + 1, Rules: LatestRules + 1}
 	change.PeerProtocol = later.PeerProtocol
 	// Clients follow an epoch of any peer protocol.
-	next, err := committee.ApplyTransition(makeTransition(t, change))
+	next, err := committee.Changes().ApplyTransition(makeTransition(t, change))
 	require.NoError(t, err)
 	require.Equal(t, Versions{PeerProtocol: later.PeerProtocol, Rules: parameters.RulesVersion}, next.GetVersions())
 
 	parameters.RulesVersion, change.Parameters = later.Rules, &parameters
-	require.NoError(t, committee.CheckChange(change, &ChainState{}))
-	_, err = committee.ApplyTransition(makeTransition(t, change))
+	require.NoError(t, committee.Changes().CheckChange(change, &ChainState{}))
+	_, err = committee.Changes().ApplyTransition(makeTransition(t, change))
 	var unsupported *UnsupportedEpochError
 	require.ErrorAs(t, err, &unsupported)
 	require.Equal(t, later, unsupported.Required)

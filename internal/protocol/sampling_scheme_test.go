@@ -19,6 +19,6 @@ func TestOnlyRules6HaveTheJointStages(t *testing.T) {
 		if committee.Parameters.RulesVersion = rules; rules == protocol.Rules6 {
 			expected = sampling.Stage{SampleSize: 19, ApprovalCount: 19}
 		}
-		require.Equal(t, expected, committee.AssignVerifiers(&protocol.ResultHeader{}, bls.Signature{}).Stages()[0], "rules=%d", rules)
+		require.Equal(t, expected, committee.Sampling().AssignVerifiers(&protocol.ResultHeader{}, bls.Signature{}).Stages()[0], "rules=%d", rules)
 	}
 }

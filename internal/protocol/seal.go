@@ -18,19 +18,19 @@ func (s *Seal) Code(c *wire.Codec) {
 	s.Signature.Code(c)
 }
 
-// MakeSealStatement returns the bytes whose threshold signature seals the result with resultID.
+// EncodeSeal returns the bytes whose threshold signature seals the result with resultID.
 // They and SealKey are the same in every epoch, so the genesis file verifies every seal.
-func (c *Committee) MakeSealStatement(resultID Hash) []byte {
-	return c.makeEpochStatement(0, DomainSeal, resultID)
+func (s Statements) EncodeSeal(resultID Hash) []byte {
+	return s.encodeInEpoch(0, DomainSeal, resultID)
 }
 
 // VerifySeal checks seal, at the cost of one pairing. The genesis result has a zero Signature.
-func (c *Committee) VerifySeal(seal *Seal) error {
+func (s SignatureChecker) VerifySeal(seal *Seal) error {
 	resultID := seal.Header.ComputeID()
-	if genesis := c.MakeGenesisResult(); resultID == genesis.ComputeID() && seal.Signature == (bls.Signature{}) {
+	if genesis := s.committee.MakeGenesisResult(); resultID == genesis.ComputeID() && seal.Signature == (bls.Signature{}) {
 		return nil
 	}
-	if !bls.Verify(c.SealKey, c.MakeSealStatement(resultID), seal.Signature) {
+	if !bls.Verify(s.committee.SealKey, s.committee.Statements().EncodeSeal(resultID), seal.Signature) {
 		return newInvalidError("seal signature at height %d", seal.Header.Height)
 	}
 	return nil

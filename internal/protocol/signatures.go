@@ -21,11 +21,11 @@ func (q *QuorumSignature) Code(c *wire.Codec) {
 }
 
 // VerifyQuorum checks that a consensus quorum signed statement.
-func (c *Committee) VerifyQuorum(statement []byte, quorum QuorumSignature) error {
-	if count := quorum.Signers.Count(); count < c.GetQuorum() {
-		return newInvalidError("quorum signature: %d signers, expected at least %d", count, c.GetQuorum())
+func (s SignatureChecker) VerifyQuorum(statement []byte, quorum QuorumSignature) error {
+	if count := quorum.Signers.Count(); count < s.committee.GetQuorum() {
+		return newInvalidError("quorum signature: %d signers, expected at least %d", count, s.committee.GetQuorum())
 	}
-	if !bls.VerifyAggregate(c.ConsensusKeys, quorum.Signers, statement, quorum.Signature) {
+	if !bls.VerifyAggregate(s.committee.ConsensusKeys, quorum.Signers, statement, quorum.Signature) {
 		return newInvalidError("quorum signature")
 	}
 	return nil
@@ -44,14 +44,14 @@ func (s *NodeSignature) Code(c *wire.Codec) {
 }
 
 // VerifyNodeSignature reports whether the registered node id signed statement.
-func (c *Committee) VerifyNodeSignature(id peer.ID, statement []byte, signature eddsa.Signature) bool {
-	members := c.GetMembers(id.Role)
+func (s SignatureChecker) VerifyNodeSignature(id peer.ID, statement []byte, signature eddsa.Signature) bool {
+	members := s.committee.GetMembers(id.Role)
 	return id.Index >= 0 && id.Index < len(members) && eddsa.Verify(members[id.Index].NodeKey, statement, signature)
 }
 
 // addSignatures adds signatures to batch, after checking that their signers exist and ascend.
-func (c *Committee) addSignatures(batch *eddsa.Batch, role peer.Role, statement []byte, signatures []NodeSignature) error {
-	members := c.GetMembers(role)
+func (s SignatureChecker) addSignatures(batch *eddsa.Batch, role peer.Role, statement []byte, signatures []NodeSignature) error {
+	members := s.committee.GetMembers(role)
 	previous := -1
 	for _, signature := range signatures {
 		if signature.Index <= previous || signature.Index >= len(members) {

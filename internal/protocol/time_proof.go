@@ -57,10 +57,10 @@ func (r *ClockReport) Code(c *wire.Codec) {
 	wire.Uint(c, &r.TimeMs)
 }
 
-// MakeTimeStatement returns the bytes that consensus nodes sign for request. Like a seal's, they are the same in
+// EncodeTime returns the bytes that consensus nodes sign for request. Like a seal's, they are the same in
 // every epoch.
-func (c *Committee) MakeTimeStatement(request TimeRequest) []byte {
-	return c.makeEpochStatement(0, DomainTime, request.Root, request.TimeMs)
+func (s Statements) EncodeTime(request TimeRequest) []byte {
+	return s.encodeInEpoch(0, DomainTime, request.Root, request.TimeMs)
 }
 
 // TimeProof shows that a quorum of consensus nodes signed Request after a challenge was chosen. At that moment,
@@ -86,11 +86,11 @@ func (p *TimeProof) CheckPath(challenge Hash) error {
 }
 
 // VerifyTimeProof checks that proof answers challenge, at the cost of one pairing.
-func (c *Committee) VerifyTimeProof(challenge Hash, proof *TimeProof) error {
+func (s SignatureChecker) VerifyTimeProof(challenge Hash, proof *TimeProof) error {
 	if err := proof.CheckPath(challenge); err != nil {
 		return err
 	}
-	if !bls.Verify(c.SealKey, c.MakeTimeStatement(proof.Request), proof.Signature) {
+	if !bls.Verify(s.committee.SealKey, s.committee.Statements().EncodeTime(proof.Request), proof.Signature) {
 		return newInvalidError("signature of the time %d", proof.Request.TimeMs)
 	}
 	return nil

@@ -61,7 +61,7 @@ func (c *Committee) GetRunningVersions() Versions {
 }
 
 // ReadNextVersions returns what the epoch after the Change with the JSON form changeData requires.
-func (c *Committee) ReadNextVersions(changeData []byte) Versions {
+func (r ChangeRules) ReadNextVersions(changeData []byte) Versions {
 	named := readNamedVersions(changeData)
-	return Versions{PeerProtocol: max(c.peerProtocol, named.PeerProtocol), Rules: max(c.Parameters.RulesVersion, named.Rules)}
+	return Versions{PeerProtocol: max(r.committee.peerProtocol, named.PeerProtocol), Rules: max(r.committee.Parameters.RulesVersion, named.Rules)}
 }

@@ -74,7 +74,7 @@ var weightCommittee = func() *Committee {
 }()
 
 func makeWeightReports(weights []int) []DemotionReport {
-	return slices.Repeat([]DemotionReport{{Flagged: EncodeWeights(weights)}}, weightCommittee.GetDemotionQuorum())
+	return slices.Repeat([]DemotionReport{{Flagged: EncodeWeights(weights)}}, weightCommittee.Chain().GetDemotionQuorum())
 }
 
 func TestFaultyExecutorsChangeNoWeight(t *testing.T) {
@@ -86,7 +86,7 @@ func TestFaultyExecutorsChangeNoWeight(t *testing.T) {
 			reports[index].Flagged = forged
 		}
 		for height := range uint64(50) {
-			require.Equal(t, weightCommittee.ComputeDemoted(makeWeightReports(weights), nil, height), weightCommittee.ComputeDemoted(reports, nil, height))
+			require.Equal(t, weightCommittee.Chain().ComputeDemoted(makeWeightReports(weights), nil, height), weightCommittee.Chain().ComputeDemoted(reports, nil, height))
 		}
 	}
 }
@@ -96,8 +96,8 @@ func TestAnyReportsDemoteAtMostFAndTheFailedFirst(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 0))
 	for height := range uint64(200) {
 		weights, convicted := drawWeights(random, len(weightCommittee.Verifiers)), random.IntN(len(weightCommittee.Verifiers))
-		demoted := weightCommittee.ComputeDemoted(makeWeightReports(weights), bitmap.New(convicted), height)
-		require.NoError(t, weightCommittee.checkDemoted(demoted))
+		demoted := weightCommittee.Chain().ComputeDemoted(makeWeightReports(weights), bitmap.New(convicted), height)
+		require.NoError(t, weightCommittee.Sampling().checkDemoted(demoted))
 		for verifier, weight := range weights {
 			if weight == 0 || verifier == convicted {
 				require.True(t, demoted.Has(verifier))
@@ -111,6 +111,6 @@ func TestAnyReportsDemoteAtMostFAndTheFailedFirst(t *testing.T) {
 func BenchmarkComputeDemoted(b *testing.B) {
 	reports := slices.Repeat([]DemotionReport{{Flagged: EncodeWeights(drawWeights(rand.New(rand.NewPCG(4, 0)), 546))}}, 10)
 	for b.Loop() {
-		weightCommittee.ComputeDemoted(reports, nil, 1)
+		weightCommittee.Chain().ComputeDemoted(reports, nil, 1)
 	}
 }

@@ -28,7 +28,7 @@ func LoadEpochs(directory string, committee *protocol.Committee) (*protocol.Comm
 			return committee, nil
 		}
 		if err == nil {
-			committee, err = committee.ApplyEncodedTransition(data)
+			committee, err = committee.Changes().ApplyEncodedTransition(data)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("load %s: %w", path, err)

@@ -187,7 +187,7 @@ func (f *fixture) makeNextCommittee(changeData []byte) *protocol.Committee {
 	change, err := protocol.ParseChange(changeData)
 	require.NoError(f, err)
 	genesis := f.committee.Genesis
-	genesis.Consensus = f.committee.ListNextMembers(change, peer.Consensus)
+	genesis.Consensus = f.committee.Changes().ListNextMembers(change, peer.Consensus)
 	for index, shareKey := range change.ShareKeys {
 		genesis.Consensus[index].ShareKey = shareKey
 	}

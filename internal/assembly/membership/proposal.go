@@ -48,7 +48,7 @@ func (p *Proposal) ParseChange(committee *protocol.Committee) (*protocol.Change,
 		return nil, fmt.Errorf("proposal has genesis_hash=%s and epoch=%d, expected %s and %d", change.GenesisHash, change.Epoch, committee.GenesisHash, committee.Epoch+1)
 	case len(change.ShareKeys) > 0:
 		return nil, errors.New("proposal has share_keys, which only a resharing assigns")
-	case !p.Reshares && committee.NeedsResharing(change):
+	case !p.Reshares && committee.Changes().NeedsResharing(change):
 		return nil, errors.New("proposal has no resharing, but a consensus node joins or leaves")
 	default:
 		return change, nil

@@ -65,7 +65,7 @@ func (s *session) loadProposal() (err error) {
 		s.setCompleteChange(nil)
 		return nil
 	}
-	config := dkg.ResharingConfig{ID: s.proposalID, Dealers: b.committee.Consensus, Holders: b.committee.ListNextMembers(s.change, peer.Consensus)}
+	config := dkg.ResharingConfig{ID: s.proposalID, Dealers: b.committee.Consensus, Holders: b.committee.Changes().ListNextMembers(s.change, peer.Consensus)}
 	for _, holder := range config.Holders {
 		s.holders = append(s.holders, b.getParticipant(holder))
 	}

@@ -59,7 +59,7 @@ func (d *Directory) checkGenesis(committee *protocol.Committee) error {
 	}
 	// A node gets its genesis_hash from a command that has verified the proofs, and development keys are public.
 	if d.Config.GenesisHash == (protocol.Hash{}) && !committee.Development {
-		if err := committee.VerifyPossessions(); err != nil {
+		if err := committee.Signatures().VerifyPossessions(); err != nil {
 			return fmt.Errorf("%s: %w", d.ResolvePath(d.Config.GenesisFile), err)
 		}
 	}

@@ -96,8 +96,8 @@ func (s *service) describeHeight(
 		}
 		committee := s.backend.GetCommittee().FindByHeight(seal.Header.Height)
 		// The seal does not cover the evidence, so it may be invalid.
-		approvers, _ := committee.ListApprovers(approved)
-		for chunkIndex, chunkRange := range committee.SplitChunks(&head.Block, seal.Header.Voided) {
+		approvers, _ := committee.Sampling().ListApprovers(approved)
+		for chunkIndex, chunkRange := range committee.Results().SplitChunks(&head.Block, seal.Header.Voided) {
 			chunk := &approved.Result.Chunks[chunkIndex]
 			summary := &remintv1.ChunkSummary{StartRoot: chunk.StartRoot[:], EndRoot: chunk.EndRoot[:], TransactionCount: uint32(chunkRange.CountTransactions())}
 			if chunkIndex < len(approvers) {

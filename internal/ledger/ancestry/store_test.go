@@ -45,9 +45,9 @@ func (c *testChain) appendBlocks(count int) {
 		if height := c.getHeight() - min(c.getHeight(), c.random.Uint64N(20)); height > parent.SealedHeight {
 			block.ChainState = parent.ApplySeal(height)
 		}
-		if height := block.ChainState.SealedHeight; height > parent.SealedHeight && c.committee.HasAccumulator() {
+		if height := block.ChainState.SealedHeight; height > parent.SealedHeight && c.committee.Accumulator().IsEnabled() {
 			var err error
-			block.ChainState.ResultPeaks, err = c.committee.ComputeResultPeaks(parent, &protocol.Seal{Header: c.results[height]}, c.results[parent.SealedHeight+1:height])
+			block.ChainState.ResultPeaks, err = c.committee.Accumulator().ComputeResultPeaks(parent, &protocol.Seal{Header: c.results[height]}, c.results[parent.SealedHeight+1:height])
 			require.NoError(c, err)
 		}
 		c.appendBlock(block)
@@ -93,7 +93,7 @@ func (c *testChain) checkProofs(s *Store, firstHeight uint64) {
 		proven, err := decoded.Verify(&c.results[sealedHeight])
 		require.NoError(c, err)
 		for _, height := range selected {
-			if height >= c.committee.GetFirstAccumulatedHeight() || height == sealedHeight {
+			if height >= c.committee.Accumulator().GetFirstHeight() || height == sealedHeight {
 				require.Equal(c, &c.results[height], proven[height])
 			} else {
 				require.Nil(c, proven[height])

@@ -25,8 +25,8 @@ type epoch struct {
 }
 
 func newEpoch(committee *protocol.Committee) *epoch {
-	e := &epoch{firstHeight: committee.GetFirstAccumulatedHeight()}
-	for first, last := range committee.ListOmittedHeights {
+	e := &epoch{firstHeight: committee.Accumulator().GetFirstHeight()}
+	for first, last := range committee.Accumulator().ListOmittedHeights {
 		e.omitted = e.omitted.AddRange(heights.Range{First: first, Last: last})
 	}
 	return e

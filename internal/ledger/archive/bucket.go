@@ -68,7 +68,7 @@ func (b *Bucket) decodeBlock(height uint64, data []byte) (*protocol.SealedBlock,
 	case errors.Is(err, ancestry.ErrUnproven):
 		err = nil
 	// The evidence is ignored, because a fork may have other members.
-	case err != nil && b.committee.Load().VerifySeal(&seal) == nil:
+	case err != nil && b.committee.Load().Signatures().VerifySeal(&seal) == nil:
 		err = ErrForked
 	}
 	return &block, err
@@ -79,7 +79,7 @@ func (b *Bucket) verifyEncoding(height uint64, data []byte) (*blockstore.Sealed,
 	if err != nil {
 		return nil, err
 	}
-	if err := b.committee.Load().VerifyRecord(&block.Record); err != nil {
+	if err := b.committee.Load().Signatures().VerifyRecord(&block.Record); err != nil {
 		return nil, err
 	}
 	checked, err := block.CheckEffects()

@@ -129,7 +129,7 @@ func (h *Holder) isAcceptedAuthor(sender peer.ID, header *protocol.BatchHeader) 
 func (h *Holder) handleOffer(sender peer.ID, offer *protocol.BatchOffer) {
 	batch, committee := &offer.Batch, h.config.Committee
 	fingerprint := batch.Header.ComputeFingerprint()
-	if !h.isAcceptedAuthor(sender, &batch.Header) || committee.CheckBatchHeader(&batch.Header) != nil ||
+	if !h.isAcceptedAuthor(sender, &batch.Header) || committee.Batches().CheckHeader(&batch.Header) != nil ||
 		!hasDeclaredSize(batch) || !h.mayPromise(&batch.Header, fingerprint) || !h.chargeOffer(batch, fingerprint) {
 		h.refusedOffers.Inc()
 		h.acceptFetched(sender, batch, fingerprint)
@@ -144,7 +144,7 @@ func (h *Holder) handleOffer(sender peer.ID, offer *protocol.BatchOffer) {
 	var record []byte
 	h.env.Go(func() {
 		if record = checkAndEncode(batch); record != nil {
-			vote.Signature = h.config.Identity.NodeKey.Sign(committee.MakeAvailabilityStatement(fingerprint))
+			vote.Signature = h.config.Identity.NodeKey.Sign(committee.Statements().EncodeAvailability(fingerprint))
 		}
 	}, func() {
 		if record == nil || !h.mayPromise(&batch.Header, fingerprint) {

@@ -71,7 +71,7 @@ func (f *fixture) recordMessage(from, _ peer.ID, message node.Message) {
 	switch message := message.(type) {
 	case *protocol.AvailabilityVote:
 		fingerprint := message.Header.ComputeFingerprint()
-		f.voted[fingerprint] = f.committee.VerifyNodeSignature(from, f.committee.MakeAvailabilityStatement(fingerprint), message.Signature)
+		f.voted[fingerprint] = f.committee.Signatures().VerifyNodeSignature(from, f.committee.Statements().EncodeAvailability(fingerprint), message.Signature)
 	case *protocol.BatchReply:
 		f.served = append(f.served, message.Batch)
 	case *protocol.BatchRequest:

@@ -29,7 +29,7 @@ type prefetch struct {
 // source may have forged header, so the batch is neither stored nor charged to its author before AdoptPrefetched.
 func (h *Holder) Prefetch(source peer.ID, header *protocol.BatchHeader, done func(*protocol.Batch)) {
 	committee, fingerprint := h.config.Committee, header.ComputeFingerprint()
-	if h.store.has(fingerprint) || h.prefetches.Get(fingerprint) != nil || committee.CheckBatchHeader(header) != nil ||
+	if h.store.has(fingerprint) || h.prefetches.Get(fingerprint) != nil || committee.Batches().CheckHeader(header) != nil ||
 		h.credits.isCharged(fingerprint) || !h.admitPrefetch(source, header) {
 		return
 	}

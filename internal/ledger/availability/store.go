@@ -71,7 +71,7 @@ func openBatchStore(env node.Env, committee *protocol.Committee) (*batchStore, e
 	err = store.Scan(storage.MakeKey(batchTable), storage.MakeKey(batchTable+1), func(_, record []byte) bool {
 		var batch protocol.Batch
 		if recordErr = wire.Decode(record, codeRecord(&batch)); recordErr == nil {
-			recordErr = committee.CheckBatchHeader(&batch.Header)
+			recordErr = committee.Batches().CheckHeader(&batch.Header)
 		}
 		if recordErr == nil {
 			s.addToIndex(&batch.Header, batch.Header.ComputeFingerprint())

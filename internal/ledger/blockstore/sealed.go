@@ -57,7 +57,7 @@ func VerifyHead(committee *protocol.Committee, block *protocol.SealedBlock, heig
 	if err != nil {
 		return err
 	}
-	return committee.VerifyRecord(&block.Record)
+	return committee.Signatures().VerifyRecord(&block.Record)
 }
 
 // LoadBlocks returns the first blocks of span that fit one commit, up to the first for which loadBlock fails.

@@ -55,7 +55,7 @@ func (f *fixture) makeRun(firstHeight, lastHeight uint64) *protocol.FinalizedBlo
 		run.Blocks = append(run.Blocks,
 			protocol.Block{Header: protocol.BlockHeader{View: protocol.View(height), Height: height, TimeMs: height}})
 	}
-	statement := f.committee.MakeFinalizeStatement(protocol.View(lastHeight),
+	statement := f.committee.Statements().EncodeFinalize(protocol.View(lastHeight),
 		run.Blocks[len(run.Blocks)-1].Header.ComputeID())
 	run.Finalization.Signers.Set(0)
 	run.Finalization.Signature = f.identities[f.consensus.Self()].VoteKey.Sign(statement)
@@ -138,7 +138,7 @@ func (f *fixture) addVerifier(t *testing.T, index int, signedTimeOffsetMs uint64
 	})
 	for _, timeMs := range timesMs {
 		signed := protocol.ResultHeader{TimeMs: timeMs + signedTimeOffsetMs}
-		draw := f.identities[f.consensus.Self()].ShareKey.Sign(f.committee.MakeDrawStatement(signed.ComputeID()))
+		draw := f.identities[f.consensus.Self()].ShareKey.Sign(f.committee.Statements().EncodeDraw(signed.ComputeID()))
 		var batch storage.Batch
 		draws.AddTicket(&protocol.ChunkTicket{Header: protocol.ResultHeader{TimeMs: timeMs}, Draw: draw}, &batch)
 		verifier.Env().Persist(store, &batch, nil)

@@ -195,17 +195,17 @@ func (p *Poll) isLaterTip(role peer.Role, tip *Tip) bool {
 // verifyProofs runs off the loop.
 func (p *Poll) verifyProofs(proofs *TipReply) error {
 	if tip := proofs.Tip; tip != nil {
-		if err := p.committee.VerifyFinalization(&tip.Header, tip.Finalization); err != nil {
+		if err := p.committee.Signatures().VerifyFinalization(&tip.Header, tip.Finalization); err != nil {
 			return err
 		}
 	}
 	if drawn := proofs.Drawn; drawn != nil {
-		if err := p.committee.VerifyDraw(drawn.Header.ComputeID(), drawn.Draw); err != nil {
+		if err := p.committee.Signatures().VerifyDraw(drawn.Header.ComputeID(), drawn.Draw); err != nil {
 			return err
 		}
 	}
 	if proofs.Seal != nil {
-		return p.committee.VerifySeal(proofs.Seal)
+		return p.committee.Signatures().VerifySeal(proofs.Seal)
 	}
 	return nil
 }

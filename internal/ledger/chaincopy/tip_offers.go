@@ -128,7 +128,7 @@ func (r *tipReceiver) storeOffer(offer receivedOffer) {
 		r.processOffers()
 	}
 	var err error
-	r.env.Go(func() { err = r.committee.VerifyFinalization(&offer.tip.Header, offer.tip.Finalization) }, func() {
+	r.env.Go(func() { err = r.committee.Signatures().VerifyFinalization(&offer.tip.Header, offer.tip.Finalization) }, func() {
 		if err != nil {
 			r.bans.BanPeer(r.env, offer.sender, node.TemporaryBan, err)
 			finishOffer()

@@ -81,7 +81,7 @@ type Environment struct {
 
 // MakeEnvironment returns the environment of an epoch with parameters, on the chain of committee.
 func MakeEnvironment(committee *protocol.Committee, parameters *protocol.Parameters) Environment {
-	return Environment{parameters.RulesVersion, parameters.Work, parameters.Money, committee}
+	return Environment{parameters.RulesVersion, parameters.Work, parameters.Money, committee.Signatures()}
 }
 
 // Runner is the part of an application that changes the state.

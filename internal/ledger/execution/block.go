@@ -47,7 +47,7 @@ func (b *blockInput) executeTransition(t *transition, trie *state.Trie, threadCo
 
 // parseChunks splits the batches into chunks and parses them on all cores. It calls prepare with each, on the same core.
 func (b *blockInput) parseChunks(prepare func(*chunkExecution)) []*chunkExecution {
-	ranges := b.committee.SplitChunks(b.block, b.voided)
+	ranges := b.committee.Results().SplitChunks(b.block, b.voided)
 	batches, chunks := protocol.DistributeBatches(ranges, b.batches), make([]*chunkExecution, len(ranges))
 	parallel.ForEach(len(chunks), func(index int) {
 		chunks[index] = new(chunkExecution)

@@ -55,7 +55,7 @@
 // Without padding, as under earlier rules, it is congested once its section has executed CongestionLimit unpadded ones.
 //
 // A transaction is also congested if its chunk would execute over protocol.MaxChunkLogRecords operations with
-// WritesLogRecord. protocol.Committee.SplitChunks prevents that, unless a faulty collector has understated their number.
+// WritesLogRecord. protocol.ResultRules.SplitChunks prevents that, unless a faulty collector has understated their number.
 //
 // # Workers
 //

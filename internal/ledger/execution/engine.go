@@ -63,7 +63,7 @@ func NewEngine(env node.Env, config Config) *Engine {
 
 // Speculate checks and runs the transactions of batch against the latest state, with the capacity
 // that Execute leaves, so that Execute has only to validate them. It may ignore batch, and never
-// affects a result. batch must have passed CheckBatchHeader and CheckContent, and must not change.
+// affects a result. batch must have passed BatchRules.CheckHeader and CheckContent, and must not change.
 func (e *Engine) Speculate(batch *protocol.Batch) {
 	e.speculateWithinShare(&e.speculator.authors[batch.Header.Author], batch)
 }

@@ -40,7 +40,7 @@ func (r *Runner) ApplyUpdate(update *EpochUpdate, done func(epoch uint64, status
 	r.isChangingEpoch = true
 	var err error
 	committee := r.committee
-	r.env.Go(func() { committee, err = committee.ApplyTransition(&update.transition) }, func() {
+	r.env.Go(func() { committee, err = committee.Changes().ApplyTransition(&update.transition) }, func() {
 		if r.isChangingEpoch = false; err == nil {
 			r.committee = committee
 		}

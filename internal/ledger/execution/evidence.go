@@ -5,7 +5,7 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
-// DelegateEvidence asks a worker whether approved passes Committee.VerifyApprovedResult, which costs
+// DelegateEvidence asks a worker whether approved passes SignatureChecker.VerifyApprovedResult, which costs
 // a few pairings, and passes the answer to done in a later event. It returns false, and never
 // calls done, if approved has no chunk or no active worker knows the epoch. The caller bounds the
 // number of unfinished calls, and approved must not change.

@@ -98,7 +98,7 @@ func makeBlock(height uint64, batchSize int, transactions []protocol.RawTransact
 func (b testBlock) useContentTrees() testBlock {
 	committee := newCommittee(protocol.GetDefaultParameters())
 	for index, batch := range b.batches {
-		b.batches[index] = committee.MakeBatch(batch.Header.Author, batch.Header.ExpiryHeight, batch.Transactions)
+		b.batches[index] = committee.Batches().MakeBatch(batch.Header.Author, batch.Header.ExpiryHeight, batch.Transactions)
 		for _, raw := range batch.Transactions {
 			var declared contract.DeclaredTransaction
 			declared.ParseRaw(market.Application{}, committee.ChainID, raw)
@@ -197,7 +197,7 @@ func (s *scenario) newReference(t reporter) *reference {
 
 // checkOutput executes next and compares the outcomes, work digest and end root of each chunk.
 func (r *reference) checkOutput(t reporter, next testBlock, output *execution.Output) {
-	ranges, height := r.committee.SplitChunks(next.block, nil), next.block.Header.Height
+	ranges, height := r.committee.Results().SplitChunks(next.block, nil), next.block.Header.Height
 	r.ledger.Committee, r.ledger.Height, r.ledger.TimeMs = r.committee, height, next.block.Header.TimeMs
 	for index, batches := range protocol.DistributeBatches(ranges, next.batches) {
 		before := maps.Clone(r.ledger.Values)

@@ -50,7 +50,7 @@ func (a *countingApplication) RunOperation(host contract.Host, transaction *p.Tr
 
 func (a *countingApplication) VerifySeal(seal *p.Seal) error {
 	a.sealCount.Add(1)
-	return a.committee.VerifySeal(seal)
+	return a.committee.Signatures().VerifySeal(seal)
 }
 
 const drawCount = 60

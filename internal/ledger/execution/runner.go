@@ -147,10 +147,10 @@ func (r *runningJob) checkSignatures() {
 func (r *runningJob) runTasks(start, end int) {
 	tasks, results := r.job.tasks[start:end], r.result.results[start:end]
 	environment := r.job.environment
-	environment.Seals = r.committee
+	environment.Seals = r.committee.Signatures()
 	var transaction contract.DeclaredTransaction
 	for index := range tasks {
-		if evidence := tasks[index].evidence; evidence != nil && r.committee.VerifyApprovedResult(evidence) != nil {
+		if evidence := tasks[index].evidence; evidence != nil && r.committee.Signatures().VerifyApprovedResult(evidence) != nil {
 			results[index].code = protocol.CodeBadSignature
 		}
 		if !tasks[index].needsRun || results[index].code != protocol.CodeNone {

@@ -159,8 +159,8 @@ func (f *fixture) appendHeight(blockTime time.Time) {
 	}}
 	record := protocol.SealRecord{}
 	record.Approved.Result = protocol.NewResult(&f.records[height-1].Approved.Result.Header, &block.Header, nil, nil)
-	finalizeStatement := f.committee.MakeFinalizeStatement(protocol.View(height), block.Header.ComputeID())
-	sealStatement := f.committee.MakeSealStatement(record.Approved.Result.Header.ComputeID())
+	finalizeStatement := f.committee.Statements().EncodeFinalize(protocol.View(height), block.Header.ComputeID())
+	sealStatement := f.committee.Statements().EncodeSeal(record.Approved.Result.Header.ComputeID())
 	var votes, shares []bls.Share
 	for _, id := range f.committee.ListIDs(peer.Consensus)[:f.committee.GetQuorum()] {
 		votes = append(votes, bls.Share{Index: id.Index, Signature: f.identities[id].VoteKey.Sign(finalizeStatement)})
@@ -195,7 +195,7 @@ func (f *fixture) requireCaughtUp() {
 	if follower.GetTip().ComputeID() != f.blocks[height].Header.ComputeID() || !follower.IsCurrent() {
 		f.Fatalf("tip at height %d with IsCurrent=%t, expected the genuine tip %d", follower.GetTip().Height, follower.IsCurrent(), height)
 	}
-	if seal := follower.GetLatestSeal(); !follower.isStatusOnly() && (seal.Header.Height == 0 || f.committee.VerifySeal(&seal) != nil) {
+	if seal := follower.GetLatestSeal(); !follower.isStatusOnly() && (seal.Header.Height == 0 || f.committee.Signatures().VerifySeal(&seal) != nil) {
 		f.Fatalf("the latest seal, at height %d, is not a genuine one", seal.Header.Height)
 	}
 	if !follower.isStatusOnly() && (f.nextBlock != height+1 || f.nextSeal != height+1) {

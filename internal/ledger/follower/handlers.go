@@ -64,7 +64,7 @@ func verifyBlocks(committee *protocol.Committee, message *protocol.FinalizedBloc
 			return fmt.Errorf("%w block %d: Parent is not the preceding block", protocol.ErrInvalid, blocks[index].Header.Height)
 		}
 	}
-	return committee.VerifyFinalization(&blocks[len(blocks)-1].Header, message.Finalization)
+	return committee.Signatures().VerifyFinalization(&blocks[len(blocks)-1].Header, message.Finalization)
 }
 
 func getRecordHeight(record *protocol.SealRecord) uint64 { return record.Approved.Result.Header.Height }
@@ -120,7 +120,7 @@ func verifyRecords(committee *protocol.Committee, records []*protocol.SealRecord
 		if err := result.CheckChunksRoot(); err != nil {
 			return err
 		}
-		statements[index], signatures[index] = committee.MakeSealStatement(result.Header.ComputeID()), record.Signature
+		statements[index], signatures[index] = committee.Statements().EncodeSeal(result.Header.ComputeID()), record.Signature
 	}
 	if !bls.VerifyMany(slices.Repeat([]*bls.PublicKey{committee.SealKey}, len(records)), statements, signatures) {
 		return fmt.Errorf("%w seal signature among %d records from height %d", protocol.ErrInvalid, len(records), getRecordHeight(records[0]))

@@ -65,7 +65,7 @@ func (f *RecordFetcher) handleReply(sender peer.ID, reply *protocol.SealRecords)
 	f.isVerifying = true
 	errs := make([]error, len(records))
 	f.env.Go(func() {
-		parallel.ForEach(len(records), func(index int) { errs[index] = f.config.Committee.VerifyRecord(records[index]) })
+		parallel.ForEach(len(records), func(index int) { errs[index] = f.config.Committee.Signatures().VerifyRecord(records[index]) })
 	}, func() {
 		f.isVerifying = false
 		if index := slices.IndexFunc(errs, func(err error) bool { return err != nil }); index >= 0 {

@@ -74,8 +74,10 @@ func (f *Follower) makeTipClaim(sender peer.ID, status *protocol.ChainStatus, li
 	return &claim{
 		sender: sender, key: claimKey{blockKind, status.Tip.Height}, itemCount: 1, links: links,
 		isNeeded: func() bool { return status.Tip.Height > f.tip.Height },
-		check:    func() error { return f.config.Committee.VerifyFinalization(&status.Tip, status.Finalization) },
-		apply:    func() { f.advance(&status.Tip, status.Finalization, nil) },
+		check: func() error {
+			return f.config.Committee.Signatures().VerifyFinalization(&status.Tip, status.Finalization)
+		},
+		apply: func() { f.advance(&status.Tip, status.Finalization, nil) },
 	}
 }
 
@@ -91,7 +93,7 @@ func (f *Follower) verifyStatus(sender peer.ID, status *protocol.ChainStatus, ti
 	f.submitClaim(&claim{
 		sender: sender, key: claimKey{sealKind, sealLink.height}, itemCount: 1, links: []link{sealLink},
 		isNeeded: func() bool { return sealLink.height > f.seal.Header.Height },
-		check:    func() error { return f.config.Committee.VerifySeal(&status.Seal) },
+		check:    func() error { return f.config.Committee.Signatures().VerifySeal(&status.Seal) },
 		apply:    func() { f.advance(nil, protocol.QuorumSignature{}, &status.Seal) },
 	})
 }

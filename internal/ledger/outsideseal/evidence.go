@@ -61,7 +61,7 @@ func collectEvidence(block *protocol.SealedBlock, getBlock func(height uint64) *
 
 // verifySeals checks the signatures of e, and the parent IDs of e.Ancestors.
 func (e *evidence) verifySeals(committee *protocol.Committee) error {
-	if err := committee.VerifySeal(&e.Seal); err != nil || e.VoidSeal == nil {
+	if err := committee.Signatures().VerifySeal(&e.Seal); err != nil || e.VoidSeal == nil {
 		return err
 	}
 	child := &e.VoidSeal.Header
@@ -71,7 +71,7 @@ func (e *evidence) verifySeals(committee *protocol.Committee) error {
 		}
 		child = &e.Ancestors[index]
 	}
-	return committee.VerifySeal(e.VoidSeal)
+	return committee.Signatures().VerifySeal(e.VoidSeal)
 }
 
 func isSameEvidence(a, b evidence) bool { return slices.Equal(wire.Encode(&a), wire.Encode(&b)) }

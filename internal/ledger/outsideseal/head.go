@@ -86,7 +86,7 @@ func (k *headKeeper) readBlock(height uint64) (*protocol.SealedBlock, error) {
 		if err := wire.Decode(slices.Clone(data), &block); err != nil {
 			return err
 		}
-		return k.committee.VerifySeal(new(block.Record.GetSeal()))
+		return k.committee.Signatures().VerifySeal(new(block.Record.GetSeal()))
 	}); {
 	case errors.Is(err, segments.ErrDamaged):
 		return nil, nil

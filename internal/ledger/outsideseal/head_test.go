@@ -37,7 +37,7 @@ func (f archiveFixture) newKeeper() *headKeeper {
 
 func (f archiveFixture) signSeal(height, timeMs uint64) *protocol.Seal {
 	header := protocol.ResultHeader{Height: height, TimeMs: timeMs}
-	return &protocol.Seal{Header: header, Signature: f.chain.SignByThreshold(f.chain.Committee.MakeSealStatement(header.ComputeID()))}
+	return &protocol.Seal{Header: header, Signature: f.chain.SignByThreshold(f.chain.Committee.Statements().EncodeSeal(header.ComputeID()))}
 }
 
 // fakeLedger holds the blocks from height 1 on.
@@ -67,7 +67,7 @@ func (f archiveFixture) extendLedger(l fakeLedger, count, timeMs uint64, voidedH
 			header.Voided.Set(0)
 		}
 		if index == count-1 || header.Voided.Count() > 0 {
-			block.Record.Signature = f.chain.SignByThreshold(f.chain.Committee.MakeSealStatement(header.ComputeID()))
+			block.Record.Signature = f.chain.SignByThreshold(f.chain.Committee.Statements().EncodeSeal(header.ComputeID()))
 		}
 		l = append(l, &block)
 	}

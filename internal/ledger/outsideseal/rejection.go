@@ -47,7 +47,7 @@ func (r *Rejection) codeContent(c *wire.Codec) {
 // makeStatement is the same in every epoch, because a restored node passes through several.
 func (r *Rejection) makeStatement(committee *protocol.Committee) []byte {
 	subject := protocol.HashValue(protocol.DomainSealRejection, wire.Func(r.codeContent))
-	return committee.FindByEpoch(0).MakeStatement(protocol.DomainSealRejection, subject)
+	return committee.FindByEpoch(0).Statements().Encode(protocol.DomainSealRejection, subject)
 }
 
 // Sign sets r.Signature for the chain of committee.

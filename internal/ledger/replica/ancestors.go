@@ -12,7 +12,7 @@ import (
 )
 
 // ProveAncestors returns the proof that the results of ancestorHeights are ancestors of that of sealedHeight, which the node must have
-// committed. The proof leaves out the heights from sealedHeight on, and those below Committee.GetFirstAccumulatedHeight. Shortly
+// committed. The proof leaves out the heights from sealedHeight on, and those below AccumulatorRules.GetFirstHeight. Shortly
 // after a snapshot, the error may wrap ErrNotRetained or ancestry.ErrUnproven. It is safe for concurrent use.
 func (c *core) ProveAncestors(sealedHeight uint64, ancestorHeights []uint64) (*protocol.AncestryProof, error) {
 	head, err := c.GetHead(sealedHeight)

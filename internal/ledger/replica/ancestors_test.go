@@ -42,10 +42,10 @@ func (n *network) writeForkedChain() map[uint64]*protocol.SealedBlock {
 			if record := &blocks[height].Record; height > forkedHeight {
 				header, parent := &record.Approved.Result.Header, &blocks[height-1].Record.Approved.Result.Header
 				header.Parent, header.StateRoot = parent.ComputeID(), parent.StateRoot
-				record.Signature = n.chain.SignByThreshold(committee.MakeSealStatement(header.ComputeID()))
+				record.Signature = n.chain.SignByThreshold(committee.Statements().EncodeSeal(header.ComputeID()))
 				for index := range record.Approved.Executors {
 					nodeKey := n.chain.Identities[peer.ID{Role: peer.Executor, Index: index}].NodeKey
-					record.Approved.Executors[index].Signature = nodeKey.Sign(committee.MakeResultStatement(header.ComputeID()))
+					record.Approved.Executors[index].Signature = nodeKey.Sign(committee.Statements().EncodeResult(header.ComputeID()))
 				}
 			}
 			return wire.Encode(blocks[height]), blockstore.VerifyHead(committee, blocks[height], height)

@@ -219,11 +219,11 @@ func TestSegmentOfAForkIsNeitherOverwrittenNorTakenForACopy(t *testing.T) {
 					approved := &block.Record.Approved
 					approved.Result.Header.StateRoot[0]++
 					resultID := approved.Result.Header.ComputeID()
-					block.Record.Signature = n.chain.SignByThreshold(committee.MakeSealStatement(resultID))
+					block.Record.Signature = n.chain.SignByThreshold(committee.Statements().EncodeSeal(resultID))
 					approved.Executors = approved.Executors[:signerCount]
 					for index := range approved.Executors {
 						nodeKey := n.chain.Identities[peer.ID{Role: peer.Executor, Index: index}].NodeKey
-						approved.Executors[index].Signature = nodeKey.Sign(committee.MakeResultStatement(resultID))
+						approved.Executors[index].Signature = nodeKey.Sign(committee.Statements().EncodeResult(resultID))
 					}
 				}
 				return wire.Encode(block), err

@@ -51,7 +51,7 @@ func (m *Holdings) makeStatement(committee *protocol.Committee) []byte {
 	unsigned := *m
 	unsigned.Signature = eddsa.Signature{}
 	digest := protocol.HashValue(protocol.DomainHoldings, &unsigned)
-	return committee.MakeHoldingsStatement(digest)
+	return committee.Statements().EncodeHoldings(digest)
 }
 
 // getLastHeight returns the highest height on the sender's disk, or 0.

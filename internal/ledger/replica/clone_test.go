@@ -19,7 +19,7 @@ import (
 
 // signSeal returns a valid seal of header, as a clone of the network would.
 func (n *network) signSeal(header protocol.ResultHeader) protocol.Seal {
-	return protocol.Seal{Header: header, Signature: n.chain.SignByThreshold(n.chain.Committee.MakeSealStatement(header.ComputeID()))}
+	return protocol.Seal{Header: header, Signature: n.chain.SignByThreshold(n.chain.Committee.Statements().EncodeSeal(header.ComputeID()))}
 }
 
 // Executor 0 answers first, with the state of a clone whose height is heightOffset above that of this ledger.
@@ -105,10 +105,10 @@ func (n *network) makeCloneHeight(
 	alterHeader(header)
 	record.Signature = n.signSeal(*header).Signature
 	for _, e := range n.executors {
-		signature := n.chain.Identities[e.ID()].NodeKey.Sign(n.chain.Committee.MakeResultStatement(header.ComputeID()))
+		signature := n.chain.Identities[e.ID()].NodeKey.Sign(n.chain.Committee.Statements().EncodeResult(header.ComputeID()))
 		record.Approved.Executors = append(record.Approved.Executors, protocol.NodeSignature{Index: e.ID().Index, Signature: signature})
 	}
-	require.NoError(n, n.chain.Committee.VerifyRecord(&record))
+	require.NoError(n, n.chain.Committee.Signatures().VerifyRecord(&record))
 	return &protocol.FinalizedBlocks{Blocks: []protocol.Block{*block}, Finalization: n.chain.SignFinalization(&block.Header)}, record
 }
 

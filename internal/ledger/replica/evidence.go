@@ -91,7 +91,7 @@ func (e *evidenceChecker) checkEvidence(s *slot, unchecked evidenceCopy) {
 	}
 	isValid := approved.Result.Header.ComputeID() == s.resultID
 	if !isValid || e.delegate == nil || !e.delegate(approved, finishCheck) {
-		e.env.Go(func() { isValid = isValid && e.committee.VerifyApprovedResult(approved) == nil }, func() { finishCheck(isValid) })
+		e.env.Go(func() { isValid = isValid && e.committee.Signatures().VerifyApprovedResult(approved) == nil }, func() { finishCheck(isValid) })
 	}
 }
 

@@ -38,10 +38,10 @@ func (n *network) writeForkedSegment() {
 	forked.Block.Header.Height = forkedHeight
 	header.Height, header.BlockID = forkedHeight, forked.Block.Header.ComputeID()
 	header.Parent, header.StateRoot = n.sealed[forkedHeight].Result.Header.Parent, n.sealed[forkedHeight-1].Result.Header.StateRoot
-	forked.Record.Signature = n.chain.SignByThreshold(committee.MakeSealStatement(header.ComputeID()))
+	forked.Record.Signature = n.chain.SignByThreshold(committee.Statements().EncodeSeal(header.ComputeID()))
 	for index := range approved.Executors {
 		nodeKey := n.chain.Identities[peer.ID{Role: peer.Executor, Index: index}].NodeKey
-		approved.Executors[index].Signature = nodeKey.Sign(committee.MakeResultStatement(header.ComputeID()))
+		approved.Executors[index].Signature = nodeKey.Sign(committee.Statements().EncodeResult(header.ComputeID()))
 	}
 	require.NoError(n, blockstore.VerifyHead(committee, forked, forkedHeight))
 	require.NoError(n, n.template.History.Archive.WriteSegment(0, func(height uint64) ([]byte, error) {

@@ -108,7 +108,7 @@ func verifyRecords(committee *protocol.Committee, data []byte, span heights.Rang
 		if height, expected := records[index].Approved.Result.Header.Height, span.First+uint64(index); height != expected {
 			errs[index] = fmt.Errorf("seal record of height %d, expected %d", height, expected)
 		} else {
-			errs[index] = committee.VerifyRecord(&records[index])
+			errs[index] = committee.Signatures().VerifyRecord(&records[index])
 		}
 	})
 	return records, cmp.Or(errs...)

@@ -46,7 +46,7 @@ func TestSnapshotStartsFromASealOfTheCurrentEpoch(t *testing.T) {
 			n, c := startBeforeEpoch(t, role)
 			seal := n.chain.GetSeal()
 			seal.Header.Height += 1000
-			seal.Signature = n.chain.SignByThreshold(n.template.Committee.MakeSealStatement(seal.Header.ComputeID()))
+			seal.Signature = n.chain.SignByThreshold(n.template.Committee.Statements().EncodeSeal(seal.Header.ComputeID()))
 			n.world.After(time.Second, func() {
 				for _, consensusNode := range n.chain.Nodes {
 					consensusNode.Env().Send(&protocol.ChainStatus{Tip: n.chain.GetTip().Header, Seal: seal}, c.env.Self())

@@ -39,5 +39,5 @@ func (c *core) hasInvalidEvidence(committee *protocol.Committee, height uint64) 
 	if err != nil {
 		return errors.Is(err, segments.ErrDamaged) && errors.Is(err, protocol.ErrInvalid)
 	}
-	return committee.FindByHeight(height).VerifyApprovedResult(&head.Record.Approved) != nil
+	return committee.FindByHeight(height).Signatures().VerifyApprovedResult(&head.Record.Approved) != nil
 }

@@ -55,7 +55,7 @@ func TestArchivedEvidenceOfAnEarlierEpochIsReplaced(t *testing.T) {
 	approved := &head.Record.Approved
 	for index := range approved.Executors {
 		key := n.chain.Identities[peer.ID{Role: peer.Executor, Index: index}].NodeKey
-		approved.Executors[index].Signature = key.Sign(previous.MakeResultStatement(approved.Result.Header.ComputeID()))
+		approved.Executors[index].Signature = key.Sign(previous.Statements().EncodeResult(approved.Result.Header.ComputeID()))
 	}
 	var batch storage.Batch
 	batch.Set(blockstore.MakeHeadKey(height), wire.Encode(head))
@@ -64,6 +64,6 @@ func TestArchivedEvidenceOfAnEarlierEpochIsReplaced(t *testing.T) {
 	e.Restart()
 	n.runUntil("valid evidence", func() bool {
 		head, err := e.primary.core.GetHead(height)
-		return err == nil && n.chain.Committee.VerifyRecord(&head.Record) == nil && e.primary.GetFirstHeight() == 1
+		return err == nil && n.chain.Committee.Signatures().VerifyRecord(&head.Record) == nil && e.primary.GetFirstHeight() == 1
 	})
 }

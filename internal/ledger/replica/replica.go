@@ -45,7 +45,7 @@ type Config struct {
 	OnRun func(*protocol.FinalizedBlocks)
 	// IsConsumerBusy makes a Replica postpone the next heights while it returns true.
 	IsConsumerBusy func() bool
-	// DelegateEvidence may take over Committee.VerifyApprovedResult. If it returns true, it calls done
+	// DelegateEvidence may take over SignatureChecker.VerifyApprovedResult. If it returns true, it calls done
 	// in a later event.
 	DelegateEvidence func(approved *protocol.ApprovedResult, done func(isValid bool)) bool
 

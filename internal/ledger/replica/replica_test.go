@@ -33,7 +33,7 @@ func (n *network) checkArchive(c *core) {
 		if !bytes.Equal(wire.Encode(&actual), wire.Encode(n.sealed[height])) {
 			n.Fatalf("archived block %d differs from the sealed one", height)
 		}
-		if err := n.chain.Committee.VerifyApprovedResult(&block.Record.Approved); err != nil {
+		if err := n.chain.Committee.Signatures().VerifyApprovedResult(&block.Record.Approved); err != nil {
 			n.Fatalf("archived evidence of height %d: %v", height, err)
 		}
 	}

@@ -54,7 +54,7 @@ func CheckPage(committee *protocol.Committee, data []byte, name *PageName) (chec
 	if err := wire.Decode(data, &page); err != nil {
 		return checked, err
 	}
-	if err := committee.VerifySeal(&page.Seal); err != nil {
+	if err := committee.Signatures().VerifySeal(&page.Seal); err != nil {
 		return checked, err
 	}
 	if checked.height = page.Seal.Header.Height; checked.height < name.MinHeight {

@@ -170,7 +170,7 @@ func (p *Prover) combineShares(b *batch, a *attempt) {
 		return
 	}
 	a.isCombining = true
-	shares, statement := a.shares.Shares(), committee.MakeTimeStatement(a.request)
+	shares, statement := a.shares.Shares(), committee.Statements().EncodeTime(a.request)
 	var signature bls.Signature
 	var isValid bool
 	var invalid []int

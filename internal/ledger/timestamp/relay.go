@@ -114,7 +114,7 @@ func verifyProofs(committee *protocol.Committee, challenges []challenge, proofs 
 	for index := range proofs {
 		proof, value := &proofs[index], challenges[index].value
 		isSigned := index > 0 && proof.Request == proofs[index-1].Request && proof.Signature == proofs[index-1].Signature
-		if proof.CheckPath(value) != nil || !isSigned && committee.VerifyTimeProof(value, proof) != nil {
+		if proof.CheckPath(value) != nil || !isSigned && committee.Signatures().VerifyTimeProof(value, proof) != nil {
 			return false
 		}
 	}

@@ -39,7 +39,7 @@ func (f *fixture) requireProofs(t *testing.T, prover *timestamp.Prover, count in
 			require.NoError(t, err)
 			require.NoError(t, proof.CheckPath(challenge))
 			if provenCount++; index%500 == 0 {
-				require.NoError(t, f.committee.VerifyTimeProof(challenge, &proof))
+				require.NoError(t, f.committee.Signatures().VerifyTimeProof(challenge, &proof))
 			}
 		})
 	}

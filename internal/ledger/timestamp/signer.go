@@ -26,7 +26,7 @@ func StartSigner(env node.Env, committee *protocol.Committee, shareKey *bls.Priv
 	requests := node.NewRequestQueue(env, func(sender peer.ID, request *protocol.TimeRequest) time.Duration {
 		nowMs, toleranceMs := uint64(env.Now().UnixMilli()), uint64(protocol.TimeTolerance.Milliseconds())
 		if max(nowMs, request.TimeMs)-min(nowMs, request.TimeMs) <= toleranceMs {
-			signature := shareKey.Sign(committee.MakeTimeStatement(*request))
+			signature := shareKey.Sign(committee.Statements().EncodeTime(*request))
 			env.Send(&protocol.TimeShare{Request: *request, Signature: signature}, sender)
 		}
 		env.Send(&protocol.ClockReport{Root: request.Root, TimeMs: nowMs}, sender)

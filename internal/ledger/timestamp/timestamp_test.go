@@ -87,11 +87,11 @@ func TestProofBindsChallengeAndTime(t *testing.T) {
 	startTime := f.world.Now()
 	proof, err := f.proveTime(t, challenge)
 	require.NoError(t, err)
-	require.NoError(t, f.committee.VerifyTimeProof(challenge, &proof))
+	require.NoError(t, f.committee.Signatures().VerifyTimeProof(challenge, &proof))
 	require.Equal(t, uint64(startTime.UnixMilli()), proof.Request.TimeMs)
-	require.Error(t, f.committee.VerifyTimeProof(protocol.Hash{8}, &proof))
+	require.Error(t, f.committee.Signatures().VerifyTimeProof(protocol.Hash{8}, &proof))
 	proof.Request.TimeMs--
-	require.Error(t, f.committee.VerifyTimeProof(challenge, &proof))
+	require.Error(t, f.committee.Signatures().VerifyTimeProof(challenge, &proof))
 }
 
 func TestWrongTimeGetsNoProof(t *testing.T) {
@@ -123,7 +123,7 @@ func TestProofDoesNotDependOnTheClockOfTheGateway(t *testing.T) {
 			}
 			proof, err := f.proveTime(t, challenge)
 			require.NoError(t, err, "skew=%s, faultySkew=%s", skew, faultySkew)
-			require.NoError(t, f.committee.VerifyTimeProof(challenge, &proof))
+			require.NoError(t, f.committee.Signatures().VerifyTimeProof(challenge, &proof))
 			require.WithinDuration(t, f.world.Now(), time.UnixMilli(int64(proof.Request.TimeMs)), time.Second)
 		}
 	}
@@ -135,7 +135,7 @@ func TestOpenChallengesContinueInTheNextEpoch(t *testing.T) {
 	for _, challenge := range []protocol.Hash{{1}, {2}} {
 		f.prover.ProveTime(challenge, func(proof protocol.TimeProof, err error) {
 			require.NoError(t, err)
-			require.NoError(t, f.committee.VerifyTimeProof(challenge, &proof))
+			require.NoError(t, f.committee.Signatures().VerifyTimeProof(challenge, &proof))
 			provenCount++
 		})
 	}
@@ -155,7 +155,7 @@ func FuzzTimeProof(f *testing.F) {
 	f.Add(wire.Encode(&genuine))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var proof protocol.TimeProof
-		if wire.Decode(data, &proof) == nil && network.committee.VerifyTimeProof(challenge, &proof) == nil {
+		if wire.Decode(data, &proof) == nil && network.committee.Signatures().VerifyTimeProof(challenge, &proof) == nil {
 			require.Equal(t, genuine.Request, proof.Request)
 		}
 	})

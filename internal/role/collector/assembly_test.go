@@ -80,7 +80,7 @@ func TestAssemblerSendsOneValidCertificateToItsRecipients(t *testing.T) {
 	if f.requireIdle(); len(f.certificates) != 1 || f.certificates[0].Header != header || !slices.Equal(recipients, expected) {
 		t.Fatalf("%d certificates went to %v, expected the offered batch's to %v", len(f.certificates), recipients, expected)
 	}
-	if err := f.committee.CheckHolders(&f.certificates[0], &protocol.ChainState{}); err != nil {
+	if err := f.committee.Batches().CheckHolders(&f.certificates[0], &protocol.ChainState{}); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -163,5 +163,5 @@ func (e *faultyEnv) newGarbageBatch(author int, expiryHeight uint64, transaction
 		transactions = slices.Concat(garbage[:count], transactions)
 		e.report()
 	}
-	return e.committee.MakeBatch(author, expiryHeight, transactions)
+	return e.committee.Batches().MakeBatch(author, expiryHeight, transactions)
 }

@@ -54,7 +54,7 @@ func TestForgingAssembler(t *testing.T) {
 	// The filter keeps the notices from the scripted consensus nodes, which reject a forgery.
 	f.world.SetFilter(func(_, _ peer.ID, message node.Message) bool {
 		notice, isNotice := message.(*protocol.CertificateNotice)
-		if isNotice && f.committee.VerifyCertificateSignatures(&notice.Certificate) != nil {
+		if isNotice && f.committee.Signatures().VerifyCertificates(&notice.Certificate) != nil {
 			forgedCount++
 		}
 		return !isNotice

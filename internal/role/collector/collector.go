@@ -43,7 +43,7 @@ type Collector struct {
 	batchLoss *availability.LossTracker
 	// holders is the collector's cluster, then all executors.
 	holders []peer.ID
-	// newBatch is Committee.MakeBatch, except in a Byzantine collector.
+	// newBatch is BatchRules.MakeBatch, except in a Byzantine collector.
 	newBatch func(author int, expiryHeight uint64, transactions []protocol.RawTransaction) protocol.Batch
 
 	// connectedAt is the time of the first request, or zero.
@@ -84,7 +84,7 @@ type metrics struct {
 // Start starts a collector.
 func Start(env node.Env, config Config) (*Collector, error) {
 	c := &Collector{
-		env: env, application: config.Application, committee: config.Committee, newBatch: config.Committee.MakeBatch, cancelPacing: func() {},
+		env: env, application: config.Application, committee: config.Committee, newBatch: config.Committee.Batches().MakeBatch, cancelPacing: func() {},
 		credits:        newGatewayCredits(config.Committee),
 		settlements:    map[protocol.Hash]*settlement{},
 		certifications: map[protocol.Hash]*certification{},

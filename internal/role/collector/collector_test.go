@@ -100,7 +100,7 @@ func TestBatchWithoutQuorumIsRefused(t *testing.T) {
 		f.runFor(50 * time.Millisecond)
 		// A collector of another cluster cannot complete the majority.
 		outsider, fingerprint := peer.ID{Role: peer.Collector, Index: 7}, slices.Collect(maps.Keys(f.batches))[0]
-		signature := f.identities[outsider].NodeKey.Sign(f.committee.MakeAvailabilityStatement(fingerprint))
+		signature := f.identities[outsider].NodeKey.Sign(f.committee.Statements().EncodeAvailability(fingerprint))
 		f.nodes[outsider].Env().Send(&protocol.AvailabilityVote{Header: f.batches[fingerprint].Header, Signature: signature}, authorID)
 		if f.requireIdle(); !f.isRefused(id) || len(f.certificates) > 0 {
 			t.Fatalf("faulty %s quorum: replies %+v and %d certificates, expected a refusal and none", role, f.replies[id], len(f.certificates))

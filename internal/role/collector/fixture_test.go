@@ -113,7 +113,7 @@ func (f *fixture) startHolder(env node.Env) error {
 	node.Handle(env, func(_ peer.ID, offer *protocol.BatchOffer) {
 		vote, fingerprint := &protocol.AvailabilityVote{Header: offer.Batch.Header}, offer.Batch.Header.ComputeFingerprint()
 		f.batches[fingerprint] = offer.Batch
-		statement := f.committee.MakeAvailabilityStatement(fingerprint)
+		statement := f.committee.Statements().EncodeAvailability(fingerprint)
 		switch f.faults[env.Self()] {
 		case silent:
 			return
@@ -134,7 +134,7 @@ func (f *fixture) startConsensus(env node.Env) error {
 		}
 	}, peer.Collector)
 	node.Handle(env, func(_ peer.ID, notice *protocol.CertificateNotice) {
-		if err := f.committee.VerifyCertificateSignatures(&notice.Certificate); err != nil {
+		if err := f.committee.Signatures().VerifyCertificates(&notice.Certificate); err != nil {
 			f.Errorf("the collector sent an invalid certificate: %v", err)
 		}
 		isKnown := slices.ContainsFunc(f.certificates, func(known protocol.Certificate) bool {
@@ -159,7 +159,7 @@ func (f *fixture) finalizeBlock(chainState protocol.ChainState) {
 func (f *fixture) signFinalization(tip *protocol.BlockHeader) (finalization protocol.QuorumSignature) {
 	var shares []bls.Share
 	for _, id := range f.committee.ListIDs(peer.Consensus) {
-		shares = append(shares, bls.Share{Index: id.Index, Signature: f.identities[id].VoteKey.Sign(f.committee.MakeFinalizeStatement(0, tip.ComputeID()))})
+		shares = append(shares, bls.Share{Index: id.Index, Signature: f.identities[id].VoteKey.Sign(f.committee.Statements().EncodeFinalize(0, tip.ComputeID()))})
 	}
 	finalization.Signature, finalization.Signers = bls.Aggregate(shares)
 	return finalization
@@ -207,7 +207,7 @@ func (f *fixture) getCertifiedBatch(requestID uint64) protocol.Batch {
 	batch := f.batches[f.replies[requestID][0].Fingerprint]
 	for _, certificate := range slices.Backward(f.certificates) {
 		if certificate.Header == batch.Header {
-			if err := f.committee.CheckHolders(&certificate, &f.status.Tip.ChainState); err != nil {
+			if err := f.committee.Batches().CheckHolders(&certificate, &f.status.Tip.ChainState); err != nil {
 				f.Fatal(err)
 			}
 			return batch

@@ -99,12 +99,12 @@ func (c *Collector) selectVotes(state *tally) []vote {
 }
 
 func (c *Collector) hasEnoughHolders(certificate *protocol.Certificate) bool {
-	return c.committee.CheckHolders(certificate, &c.chain.GetTip().ChainState) == nil
+	return c.committee.Batches().CheckHolders(certificate, &c.chain.GetTip().ChainState) == nil
 }
 
 // listInvalidSigners runs off the loop.
 func (c *Collector) listInvalidSigners(fingerprint protocol.Hash, votes []vote) (invalid []peer.ID) {
-	statement := c.committee.MakeAvailabilityStatement(fingerprint)
+	statement := c.committee.Statements().EncodeAvailability(fingerprint)
 	var batch eddsa.Batch
 	for _, v := range votes {
 		batch.AddCached(c.committee.GetMembers(v.signer.Role)[v.signer.Index].NodeKey, statement, v.signature)

@@ -26,10 +26,10 @@ func TestVoterChecksTheAccumulatorWithoutSealRecords(t *testing.T) {
 	parent := n.nodes[0].chain.GetTip()
 	makeSealing := func(sealed protocol.ResultHeader, alter func(*simplex.Proposal)) *simplex.Proposal {
 		p := makeProposal(parent)
-		signature := chaintest.SignByThreshold(n.committee, n.identities, n.committee.MakeSealStatement(sealed.ComputeID()))
+		signature := chaintest.SignByThreshold(n.committee, n.identities, n.committee.Statements().EncodeSeal(sealed.ComputeID()))
 		p.Block.Payload.Seal, p.SkippedResults = &protocol.Seal{Header: sealed, Signature: signature}, results[1:3]
 		chainState := parent.ChainState.ApplySeal(sealed.Height)
-		chainState.ResultPeaks, _ = n.committee.ComputeResultPeaks(&parent.ChainState, p.Block.Payload.Seal, p.SkippedResults)
+		chainState.ResultPeaks, _ = n.committee.Accumulator().ComputeResultPeaks(&parent.ChainState, p.Block.Payload.Seal, p.SkippedResults)
 		p.Block.Header.ChainState = chainState
 		alter(p)
 		return p

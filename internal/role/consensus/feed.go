@@ -114,7 +114,7 @@ func (f *feed) pushVotedBlock(block *protocol.Block) {
 
 func (f *feed) pushSeal(record *protocol.SealRecord) {
 	subscribers := f.listSubscribers(func(topics protocol.Subscribe) bool { return topics.Seals })
-	combiners := f.committee.ListCombiners(record.Approved.Result.Header.Height)
+	combiners := f.committee.Combiners().ListCombiners(record.Approved.Result.Header.Height)
 	if f.started && slices.Contains(combiners, f.env.Self()) {
 		subscribers = append(f.combinedSealSubscriptions.ListHolders(nil), subscribers...)
 	}

@@ -45,7 +45,7 @@ func TestCombinedSealsSubscriberGetsOnlyTheHeightsThatTheNodeCombines(t *testing
 		var record protocol.SealRecord
 		record.Approved.Result.Header.Height = height
 		f.pushSeal(&record)
-		if slices.Contains(committee.ListCombiners(height), source.ID()) {
+		if slices.Contains(committee.Combiners().ListCombiners(height), source.ID()) {
 			expected = append(expected, height)
 		}
 	}

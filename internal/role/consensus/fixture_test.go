@@ -192,7 +192,7 @@ func (n *network) makeCertificate(expiryHeight uint64) protocol.Certificate {
 	n.batchNumber++
 	header := protocol.BatchHeader{Author: int(n.batchNumber) % len(n.collectors), TransactionCount: 64, ByteCount: 64 * 150, ExpiryHeight: expiryHeight}
 	binary.BigEndian.PutUint64(header.ContentHash[:], n.batchNumber)
-	statement := n.committee.MakeAvailabilityStatement(header.ComputeFingerprint())
+	statement := n.committee.Statements().EncodeAvailability(header.ComputeFingerprint())
 	sign := func(role peer.Role, index int) protocol.NodeSignature {
 		return protocol.NodeSignature{Index: index, Signature: n.identities[peer.ID{Role: role, Index: index}].NodeKey.Sign(statement)}
 	}

@@ -44,7 +44,7 @@ func (m *membership) reviewChange(data []byte) {
 	var err error
 	m.env.Go(func() {
 		if change, err = protocol.ParseChange(data); err == nil {
-			err = m.config.Committee.CheckChange(change, &chainState)
+			err = m.config.Committee.Changes().CheckChange(change, &chainState)
 		}
 	}, func() {
 		switch {

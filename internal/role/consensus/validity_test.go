@@ -145,7 +145,7 @@ func TestFeedPushesBlocksForOneLease(t *testing.T) {
 	gateway := n.AddNode(peer.ID{Role: peer.Gateway}, func(env node.Env) error {
 		node.Handle(env, func(peer.ID, *protocol.ChainStatus) { statusCount++ }, peer.Consensus)
 		node.Handle(env, func(_ peer.ID, run *protocol.FinalizedBlocks) {
-			if err := n.committee.VerifyFinalization(&run.Blocks[len(run.Blocks)-1].Header, run.Finalization); err != nil {
+			if err := n.committee.Signatures().VerifyFinalization(&run.Blocks[len(run.Blocks)-1].Header, run.Finalization); err != nil {
 				t.Error(err)
 			}
 			for _, block := range run.Blocks {

@@ -30,7 +30,7 @@ func TestForgersColludeAreDetectableAndRecover(t *testing.T) {
 				t.Fatalf("executor 0 signed %v at height 2, expected the wrong result of executor 1", ids)
 			}
 			forged, parent := &listSent[*protocol.SignedResult](n, 0, n.chain.Nodes[0].ID())[0].Result, n.committee.MakeGenesisResult()
-			if err := n.committee.CheckResult(forged, &parent, n.blocks[1]); (err != nil) != (behavior == "wrong-coverage") {
+			if err := n.committee.Results().CheckResult(forged, &parent, n.blocks[1]); (err != nil) != (behavior == "wrong-coverage") {
 				t.Fatalf("CheckResult returned %v, expected an error exactly for wrong-coverage", err)
 			} else if err == nil {
 				n.verifier.Env().Send(&protocol.ChunkRequest{Height: 1, ResultID: forged.Header.ComputeID(), ChunkIndex: 1}, n.nodes[0].ID())

@@ -103,11 +103,11 @@ func (d *drawer) combineShares(r *result) {
 	var invalid []int
 	d.env.Go(func() {
 		committee, drawn := d.committee, &r.output.Executed.Result
-		statement := committee.MakeDrawStatement(r.id)
+		statement := committee.Statements().EncodeDraw(r.id)
 		draw, isValid, rejected := bls.CombineValid(committee.SealKey, committee.ShareKeys, quorum, statement, shares)
 		invalid = rejected
 		if isValid {
-			sample = &drawnSample{committee.AssignVerifiers(&drawn.Header, draw), drawn.MakeTickets(draw)}
+			sample = &drawnSample{committee.Sampling().AssignVerifiers(&drawn.Header, draw), drawn.MakeTickets(draw)}
 		}
 	}, func() {
 		r.isCombining = false

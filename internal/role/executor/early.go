@@ -93,7 +93,7 @@ func (e *Executor) handleVotedBlock(sender peer.ID, message *protocol.VotedBlock
 	if height < nextHeight || height-nextHeight >= maxEarlyHeights || !e.primary.Follower().IsSource(sender) || e.early.bans.IsBanned(e.env, sender) {
 		return
 	}
-	err := e.config.Committee.CheckBlockBounds(block)
+	err := e.config.Committee.Chain().CheckBlockBounds(block)
 	if err != nil {
 		e.early.bans.BanPeer(e.env, sender, abandonmentPenalty, err)
 		return

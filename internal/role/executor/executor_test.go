@@ -33,7 +33,7 @@ func TestResultIsSignedDrawnAndServed(t *testing.T) {
 			t.Fatalf("executor %d signed %v, expected %s once", index, ids, request.ResultID)
 		}
 		draw := n.executors[index].results.getResult(1).draw
-		require.NoError(t, n.committee.VerifyDraw(request.ResultID, draw.tickets[0].Draw))
+		require.NoError(t, n.committee.Signatures().VerifyDraw(request.ResultID, draw.tickets[0].Draw))
 		for _, id := range n.committee.ListIDs(peer.Consensus)[1:] {
 			if e := n.executors[index]; e.drawer.bans.IsBanned(e.env, id) {
 				t.Fatalf("executor %d ignores the shares of %s, expected at most consensus node 0", index, id)

@@ -112,7 +112,7 @@ func listSent[M node.Message](n *network, index int, recipient peer.ID) (message
 func (n *network) listSignedIDs(index int, height uint64) (ids []protocol.Hash) {
 	for _, signed := range listSent[*protocol.SignedResult](n, index, n.chain.Nodes[0].ID()) {
 		id := signed.Result.Header.ComputeID()
-		if !n.committee.VerifyNodeSignature(n.nodes[index].ID(), n.committee.MakeResultStatement(id), signed.Signature) {
+		if !n.committee.Signatures().VerifyNodeSignature(n.nodes[index].ID(), n.committee.Statements().EncodeResult(id), signed.Signature) {
 			n.Fatalf("executor %d sent an invalid signature", index)
 		}
 		if signed.Result.Header.Height == height {
@@ -185,7 +185,7 @@ func (n *network) sealNext(voided bitmap.Bitmap) protocol.Hash {
 func (n *network) sendShares(header *protocol.ResultHeader) {
 	id := header.ComputeID()
 	for index, consensus := range n.chain.Nodes {
-		statement := n.committee.MakeDrawStatement(id)
+		statement := n.committee.Statements().EncodeDraw(id)
 		if index == 0 {
 			statement = nil
 		}

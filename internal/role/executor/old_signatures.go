@@ -28,7 +28,7 @@ func (e *Executor) dropEarlierEpochRecord(r *result, parent *protocol.ResultHead
 	isEarlier := false
 	e.env.Go(func() {
 		for committee := e.config.Committee.Previous; committee != nil && !isEarlier; committee = committee.Previous {
-			if committee.CheckBlockBounds(&executed.Block) != nil {
+			if committee.Chain().CheckBlockBounds(&executed.Block) != nil {
 				continue
 			}
 			result := e.primary.State().ExecuteSibling(executed, func(trie *state.Trie) *protocol.ExecutedBlock {

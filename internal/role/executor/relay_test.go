@@ -84,7 +84,7 @@ func (n *relayNetwork) supplyBlock() (traffic blockTraffic) {
 	clear(n.approvalTimes)
 	n.sendShares(&result.Header)
 	n.runFor(300 * time.Millisecond)
-	assignment := n.committee.AssignVerifiers(&result.Header, n.chain.SignByThreshold(n.committee.MakeDrawStatement(result.Header.ComputeID())))
+	assignment := n.committee.Sampling().AssignVerifiers(&result.Header, n.chain.SignByThreshold(n.committee.Statements().EncodeDraw(result.Header.ComputeID())))
 	for chunkIndex := range result.Chunks {
 		for _, verifierIndex := range assignment.GetSample(chunkIndex, 0) {
 			approvedAt, isApproved := n.approvalTimes[[2]int{verifierIndex, chunkIndex}]

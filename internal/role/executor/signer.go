@@ -101,7 +101,7 @@ func (s *signer) signResult(r *result) {
 	var batch storage.Batch
 	batch.Set(key, encodeRecord(r.id))
 	s.env.Persist(s.store, &batch, func() {
-		signature := s.config.Identity.NodeKey.Sign(s.config.Committee.MakeResultStatement(r.id))
+		signature := s.config.Identity.NodeKey.Sign(s.config.Committee.Statements().EncodeResult(r.id))
 		r.signed = &protocol.SignedResult{Result: r.output.Executed.Result, Signature: signature}
 		trace.Record(s.env, trace.ResultSigned, header.Height)
 		if s.results.isLive(r) {

@@ -23,7 +23,7 @@ func (b Backend) AnchorResponse(response remintv1.AnchoredResponse, knownHeight 
 
 // anchorAtKnownHeight returns nil unless the seal of knownHeight, which costs the client no signature check, can prove all proofs.
 func (b Backend) anchorAtKnownHeight(proofs []*[]byte, knownHeight uint64) (*remintv1.Ancestry, error) {
-	firstHeight := b.GetCommittee().GetFirstAccumulatedHeight()
+	firstHeight := b.GetCommittee().Accumulator().GetFirstHeight()
 	if knownHeight < firstHeight || knownHeight >= b.GetSealedHeight() {
 		return nil, nil
 	}

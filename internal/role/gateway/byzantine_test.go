@@ -37,7 +37,7 @@ func TestEveryLieIsDetectable(t *testing.T) {
 	for range 2 {
 		proof, err := g.ProveLatest(slices.Clone(keys), 0)
 		require.NoError(t, err)
-		if _, err := state.OpenProof(proof.Seal.Header.StateRoot, proof.StateProof); err == nil && n.committee.VerifySeal(&proof.Seal) == nil {
+		if _, err := state.OpenProof(proof.Seal.Header.StateRoot, proof.StateProof); err == nil && n.committee.Signatures().VerifySeal(&proof.Seal) == nil {
 			t.Error("the latest proof is valid, expected a lie")
 		}
 	}

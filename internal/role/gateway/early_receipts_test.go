@@ -115,7 +115,7 @@ func TestStatusIncludesAReceiptWhoseCommitIsOverdue(t *testing.T) {
 		var seal protocol.Seal
 		require.NoError(t, protojson.Unmarshal(recorder.Body.Bytes(), &status))
 		require.NoError(t, wire.Decode(status.Seal, &seal))
-		require.NoError(t, n.committee.VerifySeal(&seal))
+		require.NoError(t, n.committee.Signatures().VerifySeal(&seal))
 		require.GreaterOrEqual(t, seal.Header.Height, receipt.Height)
 		require.Equal(t, seal.Header.Height, status.SealedHeight)
 		require.Equal(t, transactionCount, status.SealedTransactions)

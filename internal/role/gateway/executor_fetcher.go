@@ -105,7 +105,7 @@ func (g *Gateway) FetchSeal(height uint64, deliver func([]byte, error)) {
 			if sealedID := seal.Header.ComputeID(); sealedID != resultID {
 				return fmt.Errorf("seal of result %s at height %d, expected %s at %d", sealedID, seal.Header.Height, resultID, height)
 			}
-			return committee.VerifySeal(&seal)
+			return committee.Signatures().VerifySeal(&seal)
 		},
 		deliver:    deliver,
 		absenceErr: fmt.Errorf("%w, and no executor served the seal of height %d", replica.ErrNotRetained, height),

@@ -182,7 +182,7 @@ func (n *network) verifyReceipt(data []byte) (receipt protocol.Receipt, err erro
 		err = receipt.CheckPaths()
 	}
 	if err == nil {
-		err = n.committee.VerifySeal(&receipt.Seal)
+		err = n.committee.Signatures().VerifySeal(&receipt.Seal)
 	}
 	return receipt, err
 }
@@ -203,7 +203,7 @@ func (n *network) verifyValue(data []byte, key state.Key, height uint64) ([]byte
 	if err := wire.Decode(data, &proof); err != nil {
 		return nil, err
 	}
-	if err := n.committee.VerifySeal(&proof.Seal); err != nil {
+	if err := n.committee.Signatures().VerifySeal(&proof.Seal); err != nil {
 		return nil, err
 	}
 	return state.GetProvenValue(&proof, key, height)

@@ -129,7 +129,7 @@ func TestServiceFollowsATransaction(t *testing.T) {
 	latest, err := api.ProveLatest(ctx, connect.NewRequest(latestRequest))
 	require.NoError(t, err)
 	var seal protocol.Seal
-	require.NoError(t, errors.Join(wire.Decode(latest.Msg.Seal, &seal), n.committee.VerifySeal(&seal)))
+	require.NoError(t, errors.Join(wire.Decode(latest.Msg.Seal, &seal), n.committee.Signatures().VerifySeal(&seal)))
 	partial, err := state.OpenProof(seal.Header.StateRoot, latest.Msg.StateProof)
 	require.NoError(t, err)
 	for account, expected := range map[uint64]uint64{1: devkeys.AccountBalance - 10, 1 << 40: 0} {

@@ -126,14 +126,14 @@ func (f *fixture) drawResult(height uint64, chunk protocol.Chunk, data []byte) *
 	result := protocol.NewResult(&protocol.ResultHeader{}, block, nil, []protocol.Chunk{chunk})
 	resultID := result.Header.ComputeID()
 	f.chunkData[resultID] = data
-	return &protocol.ChunkPush{Ticket: result.MakeTickets(chaintest.SignByThreshold(f.committee, f.identities, f.committee.MakeDrawStatement(resultID)))[0], Data: data}
+	return &protocol.ChunkPush{Ticket: result.MakeTickets(chaintest.SignByThreshold(f.committee, f.identities, f.committee.Statements().EncodeDraw(resultID)))[0], Data: data}
 }
 
 // makePush returns a correct chunk at height, whose sample holds the verifier at position.
 func (f *fixture) makePush(height uint64, position samplePosition) *protocol.ChunkPush {
 	for attempt := range uint64(1000) {
 		push := f.drawResult(height, protocol.Chunk{}, binary.BigEndian.AppendUint64(nil, attempt))
-		assignment := f.committee.AssignVerifiers(&push.Ticket.Header, push.Ticket.Draw)
+		assignment := f.committee.Sampling().AssignVerifiers(&push.Ticket.Header, push.Ticket.Draw)
 		if findPosition(assignment, 0, verifierID.Index) == position {
 			return push
 		}
@@ -173,8 +173,8 @@ func (f *fixture) listApprovalRecipients(push *protocol.ChunkPush) (recipients [
 			continue
 		}
 		approval := report.Approval
-		if !bls.Verify(f.committee.VerifierKeys[verifierID.Index], f.committee.MakeApprovalStatement(&push.Ticket, verifierID.Index), approval.Signature) ||
-			!f.committee.VerifyNodeSignature(verifierID, f.committee.MakeTagStatement(resultID, 0, approval.Tag), approval.TagSignature) ||
+		if !bls.Verify(f.committee.VerifierKeys[verifierID.Index], f.committee.Sampling().MakeApprovalStatement(&push.Ticket, verifierID.Index), approval.Signature) ||
+			!f.committee.Signatures().VerifyNodeSignature(verifierID, f.committee.Statements().EncodeTag(resultID, 0, approval.Tag), approval.TagSignature) ||
 			approval.Tag != protocol.ComputeTag(push.Ticket.Proof.Chunk.DataHash, verifierID.Index) || approval.Height != push.Ticket.Header.Height {
 			f.Fatalf("invalid approval %+v", approval)
 		}

@@ -135,10 +135,10 @@ func (i *intake) makeTicketCheck(ticket *protocol.ChunkTicket) func() (samplePos
 	checkDraw := i.draws.Get(key)
 	if checkDraw == nil {
 		checkDraw = sync.OnceValues(func() (*sampling.Assignment, error) {
-			if err := i.committee.VerifyDraw(key.resultID, key.draw); err != nil {
+			if err := i.committee.Signatures().VerifyDraw(key.resultID, key.draw); err != nil {
 				return nil, err
 			}
-			return i.committee.AssignVerifiers(&header, key.draw), nil
+			return i.committee.Sampling().AssignVerifiers(&header, key.draw), nil
 		})
 		i.draws.Add(key, checkDraw, 1)
 	}

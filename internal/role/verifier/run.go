@@ -84,7 +84,7 @@ func (v *Verifier) sendAnswer(t *task, r *run) {
 // sendChallenge sends challenge to a few consensus nodes, which forward it. They may all be faulty, so it later goes to
 // f+1 nodes, which ignore it if they have a verdict by then.
 func (v *Verifier) sendChallenge(challenge *protocol.Challenge) {
-	first, later := v.config.Committee.ListChallengeRecipients(challenge.Ticket.Header.Height)
+	first, later := v.config.Committee.Combiners().ListChallengeRecipients(challenge.Ticket.Header.Height)
 	v.env.Send(challenge, first...)
 	v.env.After(challengeRepeatDelay, func() { v.env.Send(challenge, later...) })
 }
@@ -108,16 +108,16 @@ func (v *Verifier) signAnswer(
 	}
 	v.challenges.Inc()
 	v.env.Logger().Warn("challenging a chunk", "height", ticket.Header.Height, "chunk", key.ChunkIndex, "error", executionErr)
-	signature := v.config.Identity.NodeKey.Sign(v.config.Committee.MakeChallengeStatement(key.ResultID, key.ChunkIndex))
+	signature := v.config.Identity.NodeKey.Sign(v.config.Committee.Statements().EncodeChallenge(key.ResultID, key.ChunkIndex))
 	challenger := protocol.NodeSignature{Index: self, Signature: signature}
 	return nil, &protocol.Challenge{Ticket: *ticket, Data: data, Challenger: challenger}
 }
 
 func signApproval(config Config, ticket *protocol.ChunkTicket, self int, tag protocol.Hash) *protocol.Approval {
 	key := makeChunkKey(ticket)
-	signature := config.Identity.VoteKey.Sign(config.Committee.MakeApprovalStatement(ticket, self))
+	signature := config.Identity.VoteKey.Sign(config.Committee.Sampling().MakeApprovalStatement(ticket, self))
 	return &protocol.Approval{
 		Height: ticket.Header.Height, ResultID: key.ResultID, ChunkIndex: key.ChunkIndex, Signature: signature, Hint: signature.ComputeHint(), Tag: tag,
-		TagSignature: config.Identity.NodeKey.Sign(config.Committee.MakeTagStatement(key.ResultID, key.ChunkIndex, tag)),
+		TagSignature: config.Identity.NodeKey.Sign(config.Committee.Statements().EncodeTag(key.ResultID, key.ChunkIndex, tag)),
 	}
 }

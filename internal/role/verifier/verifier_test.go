@@ -64,8 +64,8 @@ func TestWrongChunkIsChallenged(t *testing.T) {
 				t.Fatalf("%d challenges, expected one for each of the first 3 recipients, and no approval",
 					len(challenges))
 			}
-			statement := f.committee.MakeChallengeStatement(push.Ticket.Header.ComputeID(), 0)
-			if !f.committee.VerifyNodeSignature(verifierID, statement, challenges[0].Challenger.Signature) || !slices.Equal(challenges[0].Data, data) {
+			statement := f.committee.Statements().EncodeChallenge(push.Ticket.Header.ComputeID(), 0)
+			if !f.committee.Signatures().VerifyNodeSignature(verifierID, statement, challenges[0].Challenger.Signature) || !slices.Equal(challenges[0].Data, data) {
 				t.Fatal("the challenge has the wrong signature or data")
 			}
 		})

@@ -32,17 +32,17 @@ var (
 func makeRecord(committee *protocol.Committee, header *protocol.BlockHeader) protocol.SealRecord {
 	result := protocol.NewResult(&protocol.ResultHeader{}, header, nil, nil)
 	resultID := result.Header.ComputeID()
-	signature := protocol.NodeSignature{Signature: identities[executorID].NodeKey.Sign(committee.MakeResultStatement(resultID))}
+	signature := protocol.NodeSignature{Signature: identities[executorID].NodeKey.Sign(committee.Statements().EncodeResult(resultID))}
 	return protocol.SealRecord{
 		Approved:  protocol.ApprovedResult{Result: result, Executors: []protocol.NodeSignature{signature}},
-		Signature: identities[consensusID].ShareKey.Sign(committee.MakeSealStatement(resultID)),
+		Signature: identities[consensusID].ShareKey.Sign(committee.Statements().EncodeSeal(resultID)),
 	}
 }
 
 // makeTransition approves and seals changeData in the epoch of committee.
 func makeTransition(committee *protocol.Committee, changeData []byte) *protocol.Transition {
 	certified := protocol.CertifiedDecision{Decision: protocol.MakeEndDecision(changeData)}
-	vote := identities[consensusID].VoteKey.Sign(committee.MakeDecisionStatement(certified.Decision))
+	vote := identities[consensusID].VoteKey.Sign(committee.Statements().EncodeDecision(certified.Decision))
 	certified.Quorum.Signature, certified.Quorum.Signers = bls.Aggregate([]bls.Share{{Signature: vote}})
 	block := protocol.Block{Payload: protocol.Payload{Decisions: []protocol.CertifiedDecision{certified}}}
 	block.Header = protocol.BlockHeader{Height: committee.GetBaseHeight() + 2, PayloadHash: block.Payload.ComputeHash()}
@@ -58,7 +58,7 @@ func encodeEmptyChange(committee *protocol.Committee, peerProtocol uint64) []byt
 
 // endEpoch returns the epoch after committee, with the same members.
 func endEpoch(t *testing.T, committee *protocol.Committee) *protocol.Committee {
-	next, err := committee.ApplyTransition(makeTransition(committee, encodeEmptyChange(committee, 0)))
+	next, err := committee.Changes().ApplyTransition(makeTransition(committee, encodeEmptyChange(committee, 0)))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -292,7 +292,7 @@ func TestTransitionSignedInEarlierEpochIsInvalid(t *testing.T) {
 	forged := *endEpoch(t, second).Transition
 	forged.Block.Header.Height = second.GetBaseHeight()
 	forged.Record = makeRecord(first, &forged.Block.Header)
-	if _, err := second.ApplyTransition(&forged); !errors.Is(err, protocol.ErrInvalid) {
+	if _, err := second.Changes().ApplyTransition(&forged); !errors.Is(err, protocol.ErrInvalid) {
 		t.Errorf("error=%v for a transition at the base height, expected ErrInvalid", err)
 	}
 }

@@ -96,7 +96,7 @@ func (d *chainDetector) findCollectionStalls(ctx context.Context, p prober, chai
 		findings = append(findings, finding{causeCollectors, missing})
 	}
 	missing := p.listMissing(ctx, peer.Executor, chainState.ConvictedExecutors)
-	if len(p.committee.Executors)-len(missing) < p.committee.GetHolderQuorum(chainState) {
+	if len(p.committee.Executors)-len(missing) < p.committee.Batches().GetHolderQuorum(chainState) {
 		findings = append(findings, finding{causeHolders, missing})
 	}
 	return findings

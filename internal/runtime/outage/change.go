@@ -30,7 +30,7 @@ func (m *Monitor) CheckChange(ctx context.Context, pending *PendingChange) error
 	var checks sync.WaitGroup
 	for role := range peer.Gateway {
 		c := roleChange{PendingChange: pending, role: role, members: p.committee.GetMembers(role)}
-		c.next = p.committee.ListNextMembers(pending.Change, role)
+		c.next = p.committee.Changes().ListNextMembers(pending.Change, role)
 		if !slices.EqualFunc(c.members, c.next, isSameNode) || pending.Outdated[role].Count() > 0 {
 			checks.Go(func() {
 				c.fetchStatuses(ctx, p)

@@ -160,7 +160,7 @@ func (c *Chain) MakeBlock(parent *protocol.BlockHeader, batches []protocol.Batch
 			skipped = append(skipped, record.Approved.Result.Header)
 		}
 		// A test that seals results which form no chain gets no peaks.
-		block.Header.ChainState.ResultPeaks, _ = c.Committee.ComputeResultPeaks(&parent.ChainState, &seal, skipped)
+		block.Header.ChainState.ResultPeaks, _ = c.Committee.Accumulator().ComputeResultPeaks(&parent.ChainState, &seal, skipped)
 	}
 	for _, decision := range decisions {
 		block.Header.ChainState = block.Header.ChainState.ApplyDecision(decision, block.Header.Height)
@@ -186,7 +186,7 @@ func (c *Chain) AppendBlock(block *protocol.Block) {
 
 // SignFinalization returns the finalization of header by all consensus nodes.
 func (c *Chain) SignFinalization(header *protocol.BlockHeader) protocol.QuorumSignature {
-	return c.signByAll(peer.Consensus, c.Committee.ConsensusKeys, c.Committee.MakeFinalizeStatement(header.View, header.ComputeID()))
+	return c.signByAll(peer.Consensus, c.Committee.ConsensusKeys, c.Committee.Statements().EncodeFinalize(header.View, header.ComputeID()))
 }
 
 // SealResult seals and pushes result, which must be at the next height, with complete evidence.
@@ -194,18 +194,18 @@ func (c *Chain) SealResult(result protocol.Result) {
 	resultID := result.Header.ComputeID()
 	approved := protocol.ApprovedResult{Result: result}
 	for _, id := range c.Committee.ListIDs(peer.Executor) {
-		signature := c.Identities[id].NodeKey.Sign(c.Committee.MakeResultStatement(resultID))
+		signature := c.Identities[id].NodeKey.Sign(c.Committee.Statements().EncodeResult(resultID))
 		approved.Executors = append(approved.Executors, protocol.NodeSignature{Index: id.Index, Signature: signature})
 	}
 	if len(result.Chunks) > 0 {
-		approved.Draw = c.SignByThreshold(c.Committee.MakeDrawStatement(resultID))
+		approved.Draw = c.SignByThreshold(c.Committee.Statements().EncodeDraw(resultID))
 		var verifiers []int
 		for index := range c.Committee.Verifiers {
 			verifiers = append(verifiers, index)
 		}
 		approved.Approvals = SignApprovals(c.Committee, c.Identities, &approved, slices.Repeat([][]int{verifiers}, len(result.Chunks)))
 	}
-	c.records = append(c.records, protocol.SealRecord{Approved: approved, Signature: c.SignByThreshold(c.Committee.MakeSealStatement(resultID))})
+	c.records = append(c.records, protocol.SealRecord{Approved: approved, Signature: c.SignByThreshold(c.Committee.Statements().EncodeSeal(resultID))})
 	for _, n := range c.Nodes {
 		c.pushMessage(n.Env(), c.makeRecords(n.ID(), result.Header.Height))
 	}
@@ -213,7 +213,7 @@ func (c *Chain) SealResult(result protocol.Result) {
 
 // CertifyDecision returns decision with the signatures of all consensus nodes.
 func (c *Chain) CertifyDecision(decision protocol.Decision) protocol.CertifiedDecision {
-	return protocol.CertifiedDecision{Decision: decision, Quorum: c.signByAll(peer.Consensus, c.Committee.ConsensusKeys, c.Committee.MakeDecisionStatement(decision))}
+	return protocol.CertifiedDecision{Decision: decision, Quorum: c.signByAll(peer.Consensus, c.Committee.ConsensusKeys, c.Committee.Statements().EncodeDecision(decision))}
 }
 
 func (c *Chain) signByAll(role peer.Role, keys []*bls.PublicKey, statement []byte) protocol.QuorumSignature {
@@ -245,10 +245,10 @@ func SignApprovals(committee *protocol.Committee, identities map[peer.ID]protoco
 	header, shares := &drawn.Result.Header, make([][]bls.Share, len(approvers))
 	for chunkIndex, ticket := range drawn.Result.MakeTickets(drawn.Draw) {
 		for _, verifier := range approvers[chunkIndex] {
-			signature := identities[peer.ID{Role: peer.Verifier, Index: verifier}].VoteKey.Sign(committee.MakeApprovalStatement(&ticket, verifier))
+			signature := identities[peer.ID{Role: peer.Verifier, Index: verifier}].VoteKey.Sign(committee.Sampling().MakeApprovalStatement(&ticket, verifier))
 			shares[chunkIndex] = append(shares[chunkIndex], bls.Share{Index: verifier, Signature: signature})
 		}
 	}
-	sums, _ := committee.SumApprovals(header.ComputeID(), committee.AssignVerifiers(header, drawn.Draw), shares)
+	sums, _ := committee.Sampling().SumApprovals(header.ComputeID(), committee.Sampling().AssignVerifiers(header, drawn.Draw), shares)
 	return sums
 }

@@ -22,5 +22,5 @@ func (c *Chain) MakeLastBlock(parameters *protocol.Parameters) (last *protocol.B
 
 // MakeNextCommittee returns the committee that follows the results of MakeLastBlock, whose block must be sealed.
 func (c *Chain) MakeNextCommittee(last *protocol.Block, changeData []byte) (*protocol.Committee, error) {
-	return c.Committee.ApplyTransition(&protocol.Transition{ChangeData: changeData, Block: *last, Record: c.GetRecord(last.Header.Height)})
+	return c.Committee.Changes().ApplyTransition(&protocol.Transition{ChangeData: changeData, Block: *last, Record: c.GetRecord(last.Header.Height)})
 }

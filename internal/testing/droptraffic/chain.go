@@ -34,7 +34,7 @@ func NewCommittee() *protocol.Committee {
 
 // SealResult returns the seal of header for a committee from NewCommittee.
 func SealResult(committee *protocol.Committee, header *protocol.ResultHeader) protocol.Seal {
-	return protocol.Seal{Header: *header, Signature: sealKey.Sign(committee.MakeSealStatement(header.ComputeID()))}
+	return protocol.Seal{Header: *header, Signature: sealKey.Sign(committee.Statements().EncodeSeal(header.ComputeID()))}
 }
 
 // NewGenerator returns a generator for NewCommittee and GenerateBlock. The caller keeps values current.
@@ -64,7 +64,7 @@ func (g *Generator) GenerateBlock(committee *protocol.Committee, parent *protoco
 	}
 	var batches []protocol.Batch
 	for group := range slices.Chunk(transactions, 4) {
-		batch := committee.MakeBatch(0, block.Header.Height, group)
+		batch := committee.Batches().MakeBatch(0, block.Header.Height, group)
 		batches, block.Payload.Batches = append(batches, batch), append(block.Payload.Batches, batch.Header)
 	}
 	return block, batches

@@ -13,7 +13,7 @@ import (
 // accumulateResults sets the accumulator of the next block. It has the results up to the parent of the latest, from the last
 // one before protocol.Rules6 on.
 func (l *Ledger) accumulateResults(chainState *protocol.ChainState) {
-	if !l.chain.Committee.HasAccumulator() {
+	if !l.chain.Committee.Accumulator().IsEnabled() {
 		return
 	}
 	height := l.seal.Header.Height
@@ -41,7 +41,7 @@ func (l *Ledger) proveAncestors(sealedHeight uint64, heights []uint64) (*protoco
 	leafCount := sealed.Block.Header.ChainState.SealedHeight
 	var results []protocol.ResultHeader
 	for height := sealedHeight - 1; height >= slices.Min(heights); height-- {
-		isLinked := height > leafCount && (leafCount > 0 || l.chain.Committee.FindByEpoch(0).HasAccumulator())
+		isLinked := height > leafCount && (leafCount > 0 || l.chain.Committee.FindByEpoch(0).Accumulator().IsEnabled())
 		if isLinked || height <= leafCount && l.leaves[height-1] != (protocol.Hash{}) && slices.Contains(heights, height) {
 			results = append(results, l.blocks[height-1].Record.Approved.Result.Header)
 		}

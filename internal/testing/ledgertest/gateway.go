@@ -278,7 +278,7 @@ func (g *gateway) ProveTime(
 	}
 	tree := merkle.NewTree([]protocol.Hash{{1}, {2}, merkle.HashLeaf(challenge)})
 	proof := protocol.TimeProof{Request: protocol.TimeRequest{Root: tree.Root(), TimeMs: timeMs}, Path: tree.Prove(2)}
-	proof.Signature = l.chain.SignByThreshold(l.chain.Committee.MakeTimeStatement(proof.Request))
+	proof.Signature = l.chain.SignByThreshold(l.chain.Committee.Statements().EncodeTime(proof.Request))
 	return connect.NewResponse(&remintv1.ProveTimeResponse{Proof: wire.Encode(&proof)}), nil
 }
 

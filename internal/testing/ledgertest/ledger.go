@@ -146,7 +146,7 @@ func (l *Ledger) sealBatches(groups [][]protocol.RawTransaction, alter func(*pro
 	executed := execution.ExecuteBlock(market.Application{}, l.chain.Committee, l.trie, &parent, &block, nil, batches).Executed
 	alter(&executed)
 	result := &executed.Result
-	l.seal = protocol.Seal{Header: result.Header, Signature: l.chain.SignByThreshold(l.chain.Committee.MakeSealStatement(result.Header.ComputeID()))}
+	l.seal = protocol.Seal{Header: result.Header, Signature: l.chain.SignByThreshold(l.chain.Committee.Statements().EncodeSeal(result.Header.ComputeID()))}
 	record := protocol.SealRecord{Approved: protocol.ApprovedResult{Result: *result}, Signature: l.seal.Signature}
 	l.blocks = append(l.blocks, &protocol.SealedBlock{Record: record, Block: block, Effects: executed.Effects})
 	return executed

@@ -47,7 +47,7 @@ func TestAncestryVectorIsCurrent(t *testing.T) {
 		return getAccumulator(leaves[subtree.GetFirstLeaf() : subtree.GetLastLeaf()+1]).Peaks[0], nil
 	})
 	require.NoError(t, err)
-	signature := c.signer.SignByThreshold(c.committee.MakeSealStatement(sealed.ComputeID()))
+	signature := c.signer.SignByThreshold(c.committee.Statements().EncodeSeal(sealed.ComputeID()))
 	anchor := protocol.Anchor{Seal: protocol.Seal{Header: *sealed, Signature: signature}, Ancestry: *ancestry}
 	chain, err := anchor.VerifyChain()
 	require.NoError(t, err)

@@ -90,7 +90,7 @@ func (c *chain) sealBlock(t *testing.T, requests []request) (vectors []transacti
 	}
 	executed := execution.ExecuteBlock(market.Application{}, c.committee, c.trie, &c.seals[height-1].Header, &block, nil, batches).Executed
 	result := &executed.Result
-	seal := protocol.Seal{Header: result.Header, Signature: c.signer.SignByThreshold(c.committee.MakeSealStatement(result.Header.ComputeID()))}
+	seal := protocol.Seal{Header: result.Header, Signature: c.signer.SignByThreshold(c.committee.Statements().EncodeSeal(result.Header.ComputeID()))}
 	writes, remaining := map[state.Key]protocol.ValueProof{}, vectors
 	for chunkIndex, chunk := range result.Chunks {
 		effects := &executed.Effects[chunkIndex]

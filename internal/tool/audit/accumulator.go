@@ -27,13 +27,13 @@ func (a *accumulatorChecker) addHeight(committee *protocol.Committee, block *pro
 	switch isParentKnown := len(a.pending) > 0 && a.pending[0].Height == a.chainState.SealedHeight+1; {
 	case committee.Epoch > 0 && header.Height == committee.GetBaseHeight()+1:
 		expected = committee.MakeFirstBlock().Header.ChainState.ResultPeaks
-	case !committee.HasAccumulator() || header.Height == 1:
+	case !committee.Accumulator().IsEnabled() || header.Height == 1:
 		expected = nil
 	case isParentKnown && sealedCount == 0:
 		expected = a.chainState.ResultPeaks
 	case isParentKnown:
 		seal := &protocol.Seal{Header: a.pending[sealedCount-1]}
-		expected, err = committee.ComputeResultPeaks(&a.chainState, seal, a.pending[:sealedCount-1])
+		expected, err = committee.Accumulator().ComputeResultPeaks(&a.chainState, seal, a.pending[:sealedCount-1])
 	}
 	if err == nil && !slices.Equal(header.ChainState.ResultPeaks, expected) {
 		err = fmt.Errorf("the block's accumulator has the peaks %v, expected %v", header.ChainState.ResultPeaks, expected)

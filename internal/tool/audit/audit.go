@@ -113,7 +113,7 @@ func (a *auditor) getReport() Report {
 
 func (a *auditor) checkLedger(ctx context.Context) error {
 	committee := a.Client.Genesis()
-	if err := committee.VerifyPossessions(); err != nil {
+	if err := committee.Signatures().VerifyPossessions(); err != nil {
 		return fmt.Errorf("genesis: %w", err)
 	}
 	status, lastHeight, err := selectLastHeight(ctx, a.Client, a.ToHeight)
@@ -241,11 +241,11 @@ func checkLinks(committee *protocol.Committee, parent *protocol.ResultHeader, bl
 		return fmt.Errorf("the block has parent %s, expected %s", block.Block.Header.Parent, parent.BlockID)
 	}
 	for index := range block.Block.Payload.Batches {
-		if err := committee.CheckBatchHeader(&block.Block.Payload.Batches[index]); err != nil {
+		if err := committee.Batches().CheckHeader(&block.Block.Payload.Batches[index]); err != nil {
 			return fmt.Errorf("batch %d: %w", index, err)
 		}
 	}
-	return committee.CheckResult(&block.Record.Approved.Result, parent, &block.Block)
+	return committee.Results().CheckResult(&block.Record.Approved.Result, parent, &block.Block)
 }
 
 func newMismatchError(block *client.SealedBlock, cause error) error {

@@ -26,7 +26,7 @@ func CheckAdmission(ctx context.Context, node *nodedir.Directory, committee *pro
 	// A new proposal may have reached only some nodes.
 	_, err := client.FindReport(ctx, func(report *membership.Report) error {
 		for _, tally := range report.Proposals {
-			if _, change, err := FetchProposal(ctx, client, tally.ID); err == nil && protocol.FindKey(committee.ListNextMembers(change, role), nodeKey) >= 0 {
+			if _, change, err := FetchProposal(ctx, client, tally.ID); err == nil && protocol.FindKey(committee.Changes().ListNextMembers(change, role), nodeKey) >= 0 {
 				return nil
 			}
 		}
@@ -69,7 +69,7 @@ func configureNode(node *nodedir.Directory, committee *protocol.Committee, accou
 	if genesis.Development && node.Network == genesis.Name {
 		node.Network, node.Config.AccountsFile = "", ""
 	}
-	if err := cmp.Or(node.CheckNetwork(genesis.Name, genesis.Development), genesis.VerifyPossessions()); err != nil {
+	if err := cmp.Or(node.CheckNetwork(genesis.Name, genesis.Development), genesis.Signatures().VerifyPossessions()); err != nil {
 		return err
 	}
 	targetPath := node.ResolvePath(node.Config.AccountsFile)

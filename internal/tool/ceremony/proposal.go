@@ -45,13 +45,13 @@ func MakeProposal(committee *protocol.Committee, chainState *protocol.ChainState
 		}
 	}
 	smallestCluster := slices.MinFunc(committee.Clusters, func(a, b []int) int { return len(a) - len(b) })
-	change.ClusterSize = cmp.Or(change.ClusterSize, min(len(smallestCluster), len(committee.ListNextMembers(&change, peer.Collector))))
+	change.ClusterSize = cmp.Or(change.ClusterSize, min(len(smallestCluster), len(committee.Changes().ListNextMembers(&change, peer.Collector))))
 	registrations, err := json.Marshal(terms.Registrations)
 	if len(registrations) > membership.MaxRegistrationBytes {
 		return nil, fmt.Errorf("the registrations have %d bytes, expected at most %d", len(registrations), membership.MaxRegistrationBytes)
 	}
 	return &membership.Proposal{
-		ChangeData: membership.EncodeChange(change, nil), Reshares: terms.Reshares || committee.NeedsResharing(&change), Registrations: registrations,
+		ChangeData: membership.EncodeChange(change, nil), Reshares: terms.Reshares || committee.Changes().NeedsResharing(&change), Registrations: registrations,
 	}, err
 }
 
@@ -107,10 +107,10 @@ func CheckProposal(proposal *membership.Proposal, committee *protocol.Committee,
 			return nil, err
 		}
 	}
-	placeholders := slices.Repeat(committee.ShareKeys[:1], len(committee.ListNextMembers(change, peer.Consensus)))
+	placeholders := slices.Repeat(committee.ShareKeys[:1], len(committee.Changes().ListNextMembers(change, peer.Consensus)))
 	draft, err := protocol.ParseChange(membership.EncodeChange(*change, placeholders))
 	if err != nil {
 		return nil, err
 	}
-	return change, committee.CheckChange(draft, chainState)
+	return change, committee.Changes().CheckChange(draft, chainState)
 }

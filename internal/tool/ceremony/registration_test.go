@@ -45,5 +45,5 @@ func TestMemberChangesOnlyItsOperator(t *testing.T) {
 	require.NoError(t, err)
 	expected, _ := findMember(committee, node.Identity.NodeKey.Public())
 	expected.OperatorInfo = exampleOperator
-	require.Contains(t, committee.ListNextMembers(change, peer.Consensus), expected)
+	require.Contains(t, committee.Changes().ListNextMembers(change, peer.Consensus), expected)
 }

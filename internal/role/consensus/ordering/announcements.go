@@ -51,7 +51,7 @@ func (o *Orderer) RequestAnnouncements() {
 }
 
 func (o *Orderer) handleAnnouncement(sender peer.ID, message *protocol.BatchAnnouncement) {
-	if header := message.Header; header.Author == sender.Index && o.Committee.CheckBatchHeader(&header) == nil {
+	if header := message.Header; header.Author == sender.Index && o.Committee.Batches().CheckHeader(&header) == nil {
 		a := &o.announcers[sender.Index]
 		a.announcements = append(a.announcements[max(len(a.announcements)+1-maxAuthorAnnouncements, 0):], announcement{header, o.env.Now()})
 	}

@@ -16,9 +16,9 @@ func (o *Orderer) BuildBlock(ancestors []*protocol.Block) (block *protocol.Block
 	parent := o.getParent(ancestors)
 	seal, skipped := o.selectSeal(parent)
 	block, attachments.SkippedResults = &protocol.Block{Payload: o.selectSealingPayload(parent, seal)}, skipped
-	chainState, err := o.Committee.ComputeChainState(parent, &block.Payload)
+	chainState, err := o.Committee.Chain().ComputeChainState(parent, &block.Payload)
 	if err == nil {
-		chainState.ResultPeaks, err = o.Committee.ComputeResultPeaks(&parent.ChainState, seal, skipped)
+		chainState.ResultPeaks, err = o.Committee.Accumulator().ComputeResultPeaks(&parent.ChainState, seal, skipped)
 	}
 	if err != nil {
 		o.env.Fail(fmt.Errorf("build block %d: %w", parent.Height+1, err))
@@ -42,7 +42,7 @@ func (o *Orderer) BuildBlock(ancestors []*protocol.Block) (block *protocol.Block
 	block.Header = protocol.BlockHeader{ChainState: chainState, OrderedTransactions: d.orderedTransactions, OrderedBytes: d.orderedBytes}
 	// A block whose draw must wait for a seal collects more batches, so that the heights do not outrun their draws.
 	sealedHeight := max(chainState.SealedHeight, o.Sealer.GetLatestSeal().Header.Height)
-	isDue := isLimited || !o.Committee.ExceedsDrawnHeights(parent.Height+1, sealedHeight)
+	isDue := isLimited || !o.Committee.Chain().ExceedsDrawnHeights(parent.Height+1, sealedHeight)
 	return block, attachments, len(selected) > 0 && isDue || len(block.Payload.Decisions) > 0 || isLimited && block.Payload.Seal != nil
 }
 
@@ -52,7 +52,7 @@ func (o *Orderer) selectSeal(parent *protocol.BlockHeader) (seal *protocol.Seal,
 	if latest.Header.Height < nextHeight || latest.Header.Height > parent.Height {
 		return nil, nil
 	}
-	if latest.Header.Height == nextHeight || !o.Committee.HasAccumulator() {
+	if latest.Header.Height == nextHeight || !o.Committee.Accumulator().IsEnabled() {
 		return &latest, nil
 	}
 	for _, next := range o.Sealer.ListSeals(nextHeight, nextHeight+protocol.MaxSkippedResults) {
@@ -71,13 +71,13 @@ func (o *Orderer) selectSealingPayload(parent *protocol.BlockHeader, seal *proto
 		chainState = chainState.ApplySeal(seal.Header.Height)
 	}
 	for _, certified := range o.Sealer.ListDecisions() {
-		if certified.Decision.Kind == protocol.EndEpoch && !o.Committee.CanEndEpoch(parent, chainState.SealedHeight) {
+		if certified.Decision.Kind == protocol.EndEpoch && !o.Committee.Accumulator().CanEndEpoch(parent, chainState.SealedHeight) {
 			continue
 		}
 		if len(payload.Decisions) == protocol.MaxBlockDecisions || certified.Decision.Height > parent.Height {
 			continue
 		}
-		if next, isAllowed := o.Committee.ApplyDecision(chainState, certified.Decision, parent.Height+1); isAllowed {
+		if next, isAllowed := o.Committee.Chain().ApplyDecision(chainState, certified.Decision, parent.Height+1); isAllowed {
 			payload.Decisions, chainState = append(payload.Decisions, certified), next
 		}
 	}

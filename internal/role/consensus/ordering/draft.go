@@ -75,9 +75,9 @@ func (d *draft) addBatch(certificate *protocol.Certificate) error {
 // checkCertificate checks the header and, unless certificate is a placeholder, the holders.
 func (d *draft) checkCertificate(certificate *protocol.Certificate) error {
 	if isPlaceholder(certificate) {
-		return d.orderer.Committee.CheckBatchHeader(&certificate.Header)
+		return d.orderer.Committee.Batches().CheckHeader(&certificate.Header)
 	}
-	return d.orderer.Committee.CheckHolders(certificate, &d.parent.ChainState)
+	return d.orderer.Committee.Batches().CheckHolders(certificate, &d.parent.ChainState)
 }
 
 func (d *draft) isDuplicate(header protocol.BatchHeader) bool {

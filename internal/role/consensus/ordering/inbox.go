@@ -58,7 +58,7 @@ func (o *Orderer) handleNotice(sender peer.ID, message *protocol.CertificateNoti
 func (o *Orderer) needsCertificate(certificate *protocol.Certificate) bool {
 	header, tip := certificate.Header, o.Chain.GetTip()
 	return header.ExpiryHeight > tip.Height && header.ExpiryHeight <= tip.Height+2*protocol.MaxBatchLifetime &&
-		o.Committee.CheckHolders(certificate, &tip.ChainState) == nil && !o.isOrdered(header) && o.pool.admits(header)
+		o.Committee.Batches().CheckHolders(certificate, &tip.ChainState) == nil && !o.isOrdered(header) && o.pool.admits(header)
 }
 
 // verifyNotices verifies the first notices together, one group at a time, and pools the valid ones.
@@ -113,11 +113,11 @@ func findInvalidSenders(committee *protocol.Committee, group []notice) (senders 
 	for index, n := range group {
 		certificates[index] = n.certificate
 	}
-	if committee.VerifyCertificateSignatures(certificates...) == nil {
+	if committee.Signatures().VerifyCertificates(certificates...) == nil {
 		return nil
 	}
 	for _, n := range group {
-		if !slices.Contains(senders, n.sender) && committee.VerifyCertificateSignatures(n.certificate) != nil {
+		if !slices.Contains(senders, n.sender) && committee.Signatures().VerifyCertificates(n.certificate) != nil {
 			senders = append(senders, n.sender)
 		}
 	}

@@ -96,7 +96,7 @@ func (o *Orderer) findDueEntries(ancestors []*protocol.Block) map[*entry]bool {
 	parent := o.getParent(ancestors)
 	chainState := parent.ChainState
 	chainState.SealedHeight = min(max(chainState.SealedHeight, o.Sealer.GetLatestSeal().Header.Height), parent.Height)
-	if o.Committee.ExceedsDrawnHeights(parent.Height+1, chainState.SealedHeight) {
+	if o.Committee.Chain().ExceedsDrawnHeights(parent.Height+1, chainState.SealedHeight) {
 		return nil
 	}
 	d := o.newDraft(ancestors, &chainState)

@@ -12,7 +12,7 @@
 //     are the parent's plus its own;
 //   - it has no batches, or its totals exceed those of the block at its SealedHeight by at most the
 //     window;
-//   - it has no batches if its ChainState has an EndHeight, and it ends the epoch only if Committee.CanEndEpoch;
+//   - it has no batches if its ChainState has an EndHeight, and it ends the epoch only if AccumulatorRules.CanEndEpoch;
 //   - its ChainState follows from the parent's, and its seal, decisions and silence reports verify. From Rules6 on, the seal
 //     has the block, the voids and the ancestors of this chain, and the proposal carries the results that it skips, so that no voter
 //     needs a seal record. The voter has also received the votes of each decision.
@@ -154,7 +154,7 @@ func (o *Orderer) HandleFinalized(block *protocol.Block) {
 	hasNewConviction := chainState.ConvictedExecutors.Count() != o.convictionCount
 	o.convictionCount = chainState.ConvictedExecutors.Count()
 	o.pool.removeEntries(func(e *entry) bool {
-		return e.certificate.Header.ExpiryHeight <= height || hasNewConviction && o.Committee.CheckHolders(e.certificate, chainState) != nil
+		return e.certificate.Header.ExpiryHeight <= height || hasNewConviction && o.Committee.Batches().CheckHolders(e.certificate, chainState) != nil
 	})
 }
 

@@ -75,13 +75,13 @@ func (o *Orderer) VerifyBlock(ancestors []*protocol.Block, block *protocol.Block
 }
 
 func verifySignatures(committee *protocol.Committee, payload *protocol.Payload, certificates []*protocol.Certificate, seal *protocol.Seal) error {
-	if err := committee.VerifyCertificateSignatures(certificates...); err != nil {
+	if err := committee.Signatures().VerifyCertificates(certificates...); err != nil {
 		return err
 	}
-	if err := committee.VerifyPayloadSignatures(payload); err != nil || seal == nil {
+	if err := committee.Signatures().VerifyPayload(payload); err != nil || seal == nil {
 		return err
 	}
-	return committee.VerifySeal(seal)
+	return committee.Signatures().VerifySeal(seal)
 }
 
 // computeResultPeaks returns the ResultPeaks that block must have. Its seal, if any, is at most at the parent's height.
@@ -90,25 +90,25 @@ func (o *Orderer) computeResultPeaks(ancestors []*protocol.Block, block *protoco
 		return block.Header.ChainState.ResultPeaks, nil
 	}
 	seal := block.Payload.Seal
-	if seal != nil && o.Committee.HasAccumulator() {
+	if seal != nil && o.Committee.Accumulator().IsEnabled() {
 		if err := o.checkSealLineage(ancestors, &seal.Header, attachments.SkippedResults); err != nil {
 			return nil, err
 		}
 	}
-	return o.Committee.ComputeResultPeaks(&o.getParent(ancestors).ChainState, seal, attachments.SkippedResults)
+	return o.Committee.Accumulator().ComputeResultPeaks(&o.getParent(ancestors).ChainState, seal, attachments.SkippedResults)
 }
 
 // checkRules checks everything except signatures.
 func (o *Orderer) checkRules(ancestors []*protocol.Block, block *protocol.Block, attachments *protocol.Attachments) error {
 	header, batches, batchCertificates := &block.Header, block.Payload.Batches, attachments.BatchCertificates
-	chainState, err := o.Committee.ComputeChainState(o.getParent(ancestors), &block.Payload)
+	chainState, err := o.Committee.Chain().ComputeChainState(o.getParent(ancestors), &block.Payload)
 	if err == nil {
 		chainState.ResultPeaks, err = o.computeResultPeaks(ancestors, block, attachments)
 	}
 	if err != nil {
 		return err
 	}
-	if chainState.EndHeight == header.Height && !o.Committee.CanEndEpoch(o.getParent(ancestors), chainState.SealedHeight) {
+	if chainState.EndHeight == header.Height && !o.Committee.Accumulator().CanEndEpoch(o.getParent(ancestors), chainState.SealedHeight) {
 		return fmt.Errorf("%w end of the epoch: Height=%d and SealedHeight=%d, expected at most %d heights between them",
 			protocol.ErrInvalid, header.Height, chainState.SealedHeight, protocol.MaxOmittedHeights)
 	}

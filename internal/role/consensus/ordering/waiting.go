@@ -114,5 +114,5 @@ func (o *Orderer) releaseWaitingBlocks() {
 // It may have other signers than the leader's, since each site assembles its own.
 func (o *Orderer) hasCertificate(header protocol.BatchHeader, parent *protocol.BlockHeader) bool {
 	e := o.pool.entries[header]
-	return e != nil && o.Committee.CheckHolders(e.certificate, &parent.ChainState) == nil
+	return e != nil && o.Committee.Batches().CheckHolders(e.certificate, &parent.ChainState) == nil
 }

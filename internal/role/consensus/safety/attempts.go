@@ -89,7 +89,7 @@ func (c *Commitments) canSpendAttempt(chain Chain, executor int, header *protoco
 	if c.committee.Parameters.RulesVersion < protocol.Rules6 {
 		return c.unsealedAttempts[executor] < MaxUnsealedAttempts
 	}
-	return !c.committee.ExceedsDrawnHeights(header.Height+c.missedHeightCount, chain.SealedHeight)
+	return !c.committee.Chain().ExceedsDrawnHeights(header.Height+c.missedHeightCount, chain.SealedHeight)
 }
 
 // RestoreAttempts records stored attempts.

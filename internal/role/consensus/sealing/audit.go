@@ -45,7 +45,7 @@ func (a *tagAuditor) handleAccusation(sender peer.ID, accusation *protocol.TagAc
 	var areValid bool
 	a.env.Go(func() {
 		areValid = !slices.ContainsFunc(tags, func(tag protocol.AccusedTag) bool {
-			return tag.Work != nil && !tag.ContradictsWork() || !a.committee.VerifyTagSignature(&tag)
+			return tag.Work != nil && !tag.ContradictsWork() || !a.committee.Signatures().VerifyTag(&tag)
 		})
 	}, func() {
 		delete(a.auditing, sender)

@@ -66,7 +66,7 @@ func BenchmarkHeight(b *testing.B) {
 				n.world.RunFor(3 * time.Second)
 				for _, env := range envs {
 					role := "voter"
-					if slices.Contains(n.committee.ListCombiners(n.getTip().Height), env.Self()) {
+					if slices.Contains(n.committee.Combiners().ListCombiners(n.getTip().Height), env.Self()) {
 						role = "combiner"
 					}
 					samples[role+"-ms"] = append(samples[role+"-ms"], 1000*env.busyTime.Seconds())

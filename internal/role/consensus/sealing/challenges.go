@@ -139,9 +139,9 @@ func (q *challengeQueue) decideNext() {
 func (q *challengeQueue) judgeChallenge(entry queuedChallenge, known verdict) verdict {
 	committee, challenge, ticket := q.committee, entry.challenge, &entry.challenge.Ticket
 	challenger := peer.ID{Role: peer.Verifier, Index: challenge.Challenger.Index}
-	statement := committee.MakeChallengeStatement(entry.key.resultID, entry.key.chunkIndex)
-	if !committee.VerifyNodeSignature(challenger, statement, challenge.Challenger.Signature) || ticket.Proof.Check(&ticket.Header) != nil ||
-		known != verdictCorrect && protocol.HashChunkData(challenge.Data) != ticket.Proof.Chunk.DataHash || committee.VerifyDraw(entry.key.resultID, ticket.Draw) != nil {
+	statement := committee.Statements().EncodeChallenge(entry.key.resultID, entry.key.chunkIndex)
+	if !committee.Signatures().VerifyNodeSignature(challenger, statement, challenge.Challenger.Signature) || ticket.Proof.Check(&ticket.Header) != nil ||
+		known != verdictCorrect && protocol.HashChunkData(challenge.Data) != ticket.Proof.Chunk.DataHash || committee.Signatures().VerifyDraw(entry.key.resultID, ticket.Draw) != nil {
 		return verdictNone
 	}
 	if known != verdictNone {

@@ -148,7 +148,7 @@ func TestForgedAccusationConvictsNobody(t *testing.T) {
 
 	votes, recipients := recordMessages[*decisionVotes](n), n.committee.ListIDs(peer.Consensus)[3:]
 	for _, member := range n.nodes[:3] {
-		signature := n.identities[member.ID()].VoteKey.Sign(n.committee.MakeDecisionStatement(conviction))
+		signature := n.identities[member.ID()].VoteKey.Sign(n.committee.Statements().EncodeDecision(conviction))
 		member.Env().Send(&decisionVotes{Votes: []decisionVote{{conviction, signature}}}, recipients...)
 	}
 	n.world.RunFor(time.Second)

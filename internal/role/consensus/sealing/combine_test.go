@@ -26,7 +26,7 @@ func TestVoteWaitsForLastChunk(t *testing.T) {
 	require.Empty(t, *notices)
 	n.world.SetFilter(nil)
 	n.waitUntilSealed()
-	require.NoError(t, n.committee.VerifyApprovedResult(&n.records[1].Approved))
+	require.NoError(t, n.committee.Signatures().VerifyApprovedResult(&n.records[1].Approved))
 }
 
 func TestCycleOfChunksHasOneSum(t *testing.T) {

@@ -52,7 +52,7 @@ func (c *combiner) combineVotes(state *heightState, resultID protocol.Hash) {
 	var isCombined bool
 	var invalid []int
 	c.env.Go(func() {
-		statement := c.committee.MakeSealStatement(resultID)
+		statement := c.committee.Statements().EncodeSeal(resultID)
 		seal.Signature, isCombined, invalid = bls.CombineValid(c.committee.SealKey, c.committee.ShareKeys, quorum, statement, shares)
 	}, func() {
 		state.combining = false
@@ -61,7 +61,7 @@ func (c *combiner) combineVotes(state *heightState, resultID protocol.Hash) {
 		}
 		if isCombined {
 			state.seal = seal
-			c.env.Send(seal, c.committee.ListSealRecipients(seal.Height, c.env.Self())...)
+			c.env.Send(seal, c.committee.Combiners().ListSealRecipients(seal.Height, c.env.Self())...)
 			c.onSeal()
 		} else if len(invalid) > 0 {
 			c.combineVotes(state, resultID)
@@ -95,7 +95,7 @@ func (c *combiner) verifyReceivedSeals(state *heightState) {
 	received, isValid := state.receivedSeals[index], false
 	state.isVerifyingSeal = true
 	c.env.Go(func() {
-		isValid = bls.Verify(c.committee.SealKey, c.committee.MakeSealStatement(received.ResultID), received.Signature)
+		isValid = bls.Verify(c.committee.SealKey, c.committee.Statements().EncodeSeal(received.ResultID), received.Signature)
 	}, func() {
 		state.isVerifyingSeal = false
 		if isValid {

@@ -17,7 +17,7 @@ func TestCombinersSealDespiteSilentAndForgingOnes(t *testing.T) {
 	n := newTestNetwork(t, networkOptions{consensusCount: 19})
 	// Two of the three combiners that serve each other node fail.
 	var faulty []peer.ID
-	for index, id := range n.committee.ListCombiners(1) {
+	for index, id := range n.committee.Combiners().ListCombiners(1) {
 		if index%5 < 2 && len(faulty) < 6 {
 			faulty = append(faulty, id)
 		}
@@ -38,7 +38,7 @@ func TestCombinersSealDespiteSilentAndForgingOnes(t *testing.T) {
 func TestRepeatedVotesSealWithoutCombiners(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, networkOptions{consensusCount: 49})
-	for _, id := range n.committee.ListCombiners(1) {
+	for _, id := range n.committee.Combiners().ListCombiners(1) {
 		n.nodes[id.Index].Crash()
 	}
 	n.finalizeBlock(0)

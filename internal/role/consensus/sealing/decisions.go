@@ -164,7 +164,7 @@ func (p *decisionPool) castVote(decision protocol.Decision) {
 	b.voted = true
 	p.env.Logger().Info("voting for decision", "kind", decision.Kind.String(), "height", decision.Height, "index", decision.Index)
 	batch := makeBatch(makeDecisionKey(decision), &decision)
-	p.signDurably(batch, p.voteKey, p.committee.MakeDecisionStatement(decision), func(signature bls.Signature) {
+	p.signDurably(batch, p.voteKey, p.committee.Statements().EncodeDecision(decision), func(signature bls.Signature) {
 		b.ownVote = &decisionVote{Decision: decision, Signature: signature}
 		if p.unsent = append(p.unsent, *b.ownVote); !p.isThrottled {
 			p.sendNewVotes()
@@ -214,7 +214,7 @@ func (p *decisionPool) certifyBallot(b *ballot) {
 	var signers bitmap.Bitmap
 	var invalid []int
 	p.env.Go(func() {
-		signature, signers, invalid = bls.AggregateValid(p.committee.ConsensusKeys, p.committee.MakeDecisionStatement(b.decision), shares)
+		signature, signers, invalid = bls.AggregateValid(p.committee.ConsensusKeys, p.committee.Statements().EncodeDecision(b.decision), shares)
 	}, func() {
 		b.aggregating = false
 		b.tally.Reject(invalid)

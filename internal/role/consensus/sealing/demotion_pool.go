@@ -38,7 +38,7 @@ func (p *demotionPool) dropInvalid(reports []protocol.DemotionReport) bool {
 	var batch eddsa.Batch
 	for index := range reports {
 		signer := reports[index].Signer
-		batch.AddCached(p.committee.Executors[signer.Index].NodeKey, p.committee.MakeDemotionStatement(&reports[index]), signer.Signature)
+		batch.AddCached(p.committee.Executors[signer.Index].NodeKey, p.committee.Statements().EncodeDemotion(&reports[index]), signer.Signature)
 	}
 	allValid, valid := batch.Verify()
 	for index, isValid := range valid {
@@ -57,11 +57,11 @@ func (p *demotionPool) listReports(parent *protocol.BlockHeader) (reports []prot
 			reports = append(reports, *report)
 		}
 	}
-	if len(reports) < p.committee.GetDemotionQuorum() {
+	if len(reports) < p.committee.Chain().GetDemotionQuorum() {
 		return nil
 	}
 	chainState := &parent.ChainState
-	if p.committee.ComputeDemoted(reports, chainState.ConvictedVerifiers, parent.Height+1).Equal(chainState.Demoted) {
+	if p.committee.Chain().ComputeDemoted(reports, chainState.ConvictedVerifiers, parent.Height+1).Equal(chainState.Demoted) {
 		return nil
 	}
 	if p.dropInvalid(reports) {

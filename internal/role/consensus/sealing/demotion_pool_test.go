@@ -17,7 +17,7 @@ func TestLeaderProposesNoForgedDemotionReport(t *testing.T) {
 	weights[0] = 0
 	for _, id := range n.committee.ListIDs(peer.Executor) {
 		report := &protocol.DemotionReport{Flagged: protocol.EncodeWeights(weights)}
-		report.Signer = protocol.NodeSignature{Index: id.Index, Signature: n.identities[id].NodeKey.Sign(n.committee.MakeDemotionStatement(report))}
+		report.Signer = protocol.NodeSignature{Index: id.Index, Signature: n.identities[id].NodeKey.Sign(n.committee.Statements().EncodeDemotion(report))}
 		if id.Index == 1 {
 			report.Signer.Signature[0]++
 		}
@@ -25,6 +25,6 @@ func TestLeaderProposesNoForgedDemotionReport(t *testing.T) {
 	}
 	payload := &protocol.Payload{DemotionReports: pool.listReports(n.getTip())}
 	require.Len(t, payload.DemotionReports, len(n.committee.Executors)-1)
-	require.NoError(t, n.committee.VerifyPayloadSignatures(payload))
+	require.NoError(t, n.committee.Signatures().VerifyPayload(payload))
 	require.True(t, pool.faulty.hasPeer(peer.ID{Role: peer.Executor, Index: 1}))
 }

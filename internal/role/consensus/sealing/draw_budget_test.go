@@ -106,7 +106,7 @@ func TestContradictedExecutorsGetNoFurtherDraw(t *testing.T) {
 		n.world.RunFor(blockInterval)
 		for signer := range 2 {
 			id := peer.ID{Role: peer.Executor, Index: signer}
-			signature := n.identities[id].NodeKey.Sign(n.committee.MakeResultStatement(second.id))
+			signature := n.identities[id].NodeKey.Sign(n.committee.Statements().EncodeResult(second.id))
 			n.sealers[index].handleSignedResult(id, &protocol.SignedResult{Result: second.result, Signature: signature})
 		}
 		r := n.sealers[index].table.heights[2].findResult(second.id)

@@ -54,16 +54,16 @@ func TestEscapeRateMatchesCalculation(t *testing.T) {
 	parallel.ForEach(trialCount, func(trial int) {
 		r := makeScriptedResult(committee, &parent, block, nil, trial+1)
 		approved := &protocol.ApprovedResult{Result: r.result}
-		approved.Draw = identities[peer.ID{Role: peer.Consensus}].ShareKey.Sign(committee.MakeDrawStatement(r.id))
+		approved.Draw = identities[peer.ID{Role: peer.Consensus}].ShareKey.Sign(committee.Statements().EncodeDraw(r.id))
 		// Signing is slow, so the voters' check sees the trials that an aggregator passes and every 1000th.
-		isPassed := committee.AssignVerifiers(&r.result.Header, approved.Draw).IsApproved(0, faulty)
+		isPassed := committee.Sampling().AssignVerifiers(&r.result.Header, approved.Draw).IsApproved(0, faulty)
 		if !isPassed && trial%1000 != 0 {
 			return
 		}
-		signature := identities[peer.ID{Role: peer.Executor}].NodeKey.Sign(committee.MakeResultStatement(r.id))
+		signature := identities[peer.ID{Role: peer.Executor}].NodeKey.Sign(committee.Statements().EncodeResult(r.id))
 		approved.Executors = []protocol.NodeSignature{{Signature: signature}}
 		approved.Approvals = chaintest.SignApprovals(committee, identities, approved, [][]int{slices.Collect(faulty.All())})
-		if escaped[trial] = committee.VerifyApprovedResult(approved) == nil; escaped[trial] != isPassed {
+		if escaped[trial] = committee.Signatures().VerifyApprovedResult(approved) == nil; escaped[trial] != isPassed {
 			t.Errorf("trial %d: voters accept=%t, expected %t as at the aggregator", trial, escaped[trial], isPassed)
 		}
 	})

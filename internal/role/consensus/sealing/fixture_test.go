@@ -150,7 +150,7 @@ func (n *testNetwork) checkSeal(record *protocol.SealRecord) {
 		}
 		return
 	}
-	if err := n.committee.VerifyRecord(record); err != nil {
+	if err := n.committee.Signatures().VerifyRecord(record); err != nil {
 		n.t.Fatalf("record at height %d: %v", header.Height, err)
 	}
 	if expected := n.executors.getCorrect(header.Height); header.ComputeID() != expected.id {
@@ -175,8 +175,8 @@ func (n *testNetwork) finalizeBlock(chunkCount int) {
 		block.Payload.Batches = append(block.Payload.Batches, makeTestBatch(n.committee, block.Header.Height, index).Header)
 	}
 	var err error
-	if block.Header.ChainState, err = n.committee.ComputeChainState(parent, &block.Payload); err == nil {
-		err = n.committee.VerifyPayloadSignatures(&block.Payload)
+	if block.Header.ChainState, err = n.committee.Chain().ComputeChainState(parent, &block.Payload); err == nil {
+		err = n.committee.Signatures().VerifyPayload(&block.Payload)
 	}
 	if err != nil {
 		n.t.Fatalf("payload of block %d: %v", block.Header.Height, err)
@@ -197,7 +197,7 @@ func selectPayload(leader *Sealer, parent *protocol.BlockHeader) protocol.Payloa
 		payload.Seal, chainState = &seal, chainState.ApplySeal(seal.Header.Height)
 	}
 	for _, certified := range leader.ListDecisions() {
-		next, isAllowed := leader.committee.ApplyDecision(chainState, certified.Decision, parent.Height+1)
+		next, isAllowed := leader.committee.Chain().ApplyDecision(chainState, certified.Decision, parent.Height+1)
 		if len(payload.Decisions) < protocol.MaxBlockDecisions && isAllowed {
 			payload.Decisions, chainState = append(payload.Decisions, certified), next
 		}

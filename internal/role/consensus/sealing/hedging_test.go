@@ -28,7 +28,7 @@ func TestHedgesSealWithThirdFaulty(t *testing.T) {
 		broken := bitmap.New(n.breakVerifiers(behavior, 181)...)
 		n.finalizeBlock(2)
 		n.waitUntilSealed()
-		chunkApprovers, err := n.committee.ListApprovers(&n.records[1].Approved)
+		chunkApprovers, err := n.committee.Sampling().ListApprovers(&n.records[1].Approved)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -82,7 +82,7 @@ func (n *testNetwork) drawBlock(chunkCount int) *sampling.Assignment {
 	n.finalizeBlock(chunkCount)
 	r := n.executors.getCorrect(n.getTip().Height)
 	n.world.RunUntil(func() bool { return r.draw != nil }, testTimeout)
-	return n.committee.AssignVerifiers(&r.result.Header, *r.draw)
+	return n.committee.Sampling().AssignVerifiers(&r.result.Header, *r.draw)
 }
 
 func TestGeneralBacklogCausesNoHedgeOrEjection(t *testing.T) {
@@ -226,7 +226,7 @@ func TestSilentVerifierIsReplaced(t *testing.T) {
 			n.verifiers.setBehavior(silentVerifier, silent)
 			n.world.RunFor(2 * time.Second)
 			n.expectSealedHeight(1)
-			approvers, err := n.committee.ListApprovers(&n.records[1].Approved)
+			approvers, err := n.committee.Sampling().ListApprovers(&n.records[1].Approved)
 			require.NoError(t, err)
 			require.False(t, approvers[0].Has(silent), "verifierCount=%d busyPercent=%d", verifierCount, busyPercent)
 		}

@@ -34,7 +34,7 @@ type heightState struct {
 	storedKeys [][]byte
 }
 
-// resultValidity is the outcome of Committee.CheckResult.
+// resultValidity is the outcome of ResultRules.CheckResult.
 type resultValidity uint8
 
 const (
@@ -89,7 +89,7 @@ func (r *resultState) isSuperseded() bool { return r.status == resultSuperseded 
 // checkValidity sets r.validity. block is nil if it could not be read.
 func (r *resultState) checkValidity(committee *protocol.Committee, parent *protocol.ResultHeader, block *protocol.Block) {
 	r.validity = resultInvalid
-	if block != nil && committee.CheckResult(&r.result, parent, block) == nil {
+	if block != nil && committee.Results().CheckResult(&r.result, parent, block) == nil {
 		r.validity = resultValid
 	}
 }

@@ -45,7 +45,7 @@ func (t *heightTable) listVoteRecipients(header *protocol.ResultHeader) []peer.I
 	if !t.committee.IsLive(header.TimeMs, t.env.Now().Add(sealDelayMargin)) {
 		return t.peers
 	}
-	return slices.DeleteFunc(t.committee.ListCombiners(header.Height), func(id peer.ID) bool { return id == t.env.Self() })
+	return slices.DeleteFunc(t.committee.Combiners().ListCombiners(header.Height), func(id peer.ID) bool { return id == t.env.Self() })
 }
 
 // findAdmissibleRecord is findNextRecord, but discards a seal that fails checkLineage, so that another can replace it.

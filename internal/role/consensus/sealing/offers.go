@@ -49,7 +49,7 @@ func (q *offerQueue) verifyNextOffer(resultID protocol.Hash) {
 			continue
 		}
 		var err error
-		q.env.Go(func() { err = q.committee.VerifyApprovedResult(&next.Approved) }, func() {
+		q.env.Go(func() { err = q.committee.Signatures().VerifyApprovedResult(&next.Approved) }, func() {
 			if err != nil {
 				q.faulty.addPeer(next.sender, err.Error())
 			} else {

@@ -34,7 +34,7 @@ func (t *resultTracker) addSignature(sender peer.ID, message *protocol.SignedRes
 	header := &message.Result.Header
 	resultID := header.ComputeID()
 	isSigned := func() bool {
-		return t.committee.VerifyNodeSignature(sender, t.committee.MakeResultStatement(resultID), message.Signature)
+		return t.committee.Signatures().VerifyNodeSignature(sender, t.committee.Statements().EncodeResult(resultID), message.Signature)
 	}
 	state := t.getHeight(header.Height)
 	if state == nil {
@@ -69,7 +69,7 @@ func (t *resultTracker) isPlausible(state *heightState, result *protocol.Result)
 	}
 	block := t.loadBlock(state)
 	return block != nil && result.Header.BlockID == block.Header.ComputeID() &&
-		len(result.Chunks) <= len(t.committee.SplitChunks(block, result.Header.Voided))
+		len(result.Chunks) <= len(t.committee.Results().SplitChunks(block, result.Header.Voided))
 }
 
 // updateResult recomputes r.status, after that of its parent.

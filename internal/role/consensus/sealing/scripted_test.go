@@ -49,7 +49,7 @@ func makeScriptedResult(committee *protocol.Committee, parent *protocol.ResultHe
 	r := &scriptedResult{shares: map[int]*bls.Tally{}}
 	var chunks []protocol.Chunk
 	root := parent.StateRoot
-	for index, chunkRange := range committee.SplitChunks(block, voided) {
+	for index, chunkRange := range committee.Results().SplitChunks(block, voided) {
 		data := fmt.Appendf([]byte{0}, "%s %d %d", root, block.Header.Height, variant)
 		if index == 0 && variant != 0 {
 			data[0] = 1
@@ -132,7 +132,7 @@ func (e *scriptedExecutors) signResult(r *scriptedResult, signers ...int) {
 	for _, signer := range signers {
 		r.signers.Set(signer)
 		env := e.nodes[signer].Env()
-		signed := &protocol.SignedResult{Result: r.result, Signature: n.identities[env.Self()].NodeKey.Sign(n.committee.MakeResultStatement(r.id))}
+		signed := &protocol.SignedResult{Result: r.result, Signature: n.identities[env.Self()].NodeKey.Sign(n.committee.Statements().EncodeResult(r.id))}
 		env.Send(signed, n.committee.ListIDs(peer.Consensus)...)
 		e.scheduleRepeat(env, r, signed)
 	}
@@ -161,7 +161,7 @@ func (e *scriptedExecutors) handleShare(executor int, sender peer.ID, share *pro
 		return
 	}
 	if r.draw == nil {
-		statement := committee.MakeDrawStatement(r.id)
+		statement := committee.Statements().EncodeDraw(r.id)
 		draw, isValid, invalid := bls.CombineValid(committee.SealKey, committee.ShareKeys, committee.GetQuorum(),
 			statement, r.shares[executor].Shares())
 		if !isValid {
@@ -170,7 +170,7 @@ func (e *scriptedExecutors) handleShare(executor int, sender peer.ID, share *pro
 		r.draw = &draw
 	}
 	drawn := &aggregation.DrawnResult{
-		ID: r.id, Assignment: committee.AssignVerifiers(&r.result.Header, *r.draw),
+		ID: r.id, Assignment: committee.Sampling().AssignVerifiers(&r.result.Header, *r.draw),
 		Tickets:   r.result.MakeTickets(*r.draw),
 		Suppliers: e.aggregators[executor].ChooseSuppliers(scheduling.Offers{}, nil),
 	}
@@ -327,7 +327,7 @@ func (v *scriptedVerifiers) runTask(
 		if findApproval(task.answer) != nil {
 			env.Send(task.answer, committee.ListIDs(peer.Executor)...)
 		} else {
-			recipients, _ := committee.ListChallengeRecipients(ticket.Header.Height)
+			recipients, _ := committee.Combiners().ListChallengeRecipients(ticket.Header.Height)
 			env.Send(task.answer, recipients...)
 		}
 	})
@@ -338,10 +338,10 @@ func (v *scriptedVerifiers) computeAnswer(verifier int, ticket *protocol.ChunkTi
 	resultID, chunkIndex, behavior := ticket.Header.ComputeID(), ticket.Proof.Path.Index, v.behaviors[verifier]
 	data := v.network.executors.byID[resultID].data[chunkIndex]
 	if behavior == falseChallengeVerifier || (data[0] != 0 && behavior != colludingVerifier) {
-		signature := identity.NodeKey.Sign(committee.MakeChallengeStatement(resultID, chunkIndex))
+		signature := identity.NodeKey.Sign(committee.Statements().EncodeChallenge(resultID, chunkIndex))
 		return &protocol.Challenge{Ticket: *ticket, Data: data, Challenger: protocol.NodeSignature{Index: verifier, Signature: signature}}
 	}
-	tag, statement := protocol.ComputeTag(computeWorkDigest(data), verifier), committee.MakeApprovalStatement(ticket, verifier)
+	tag, statement := protocol.ComputeTag(computeWorkDigest(data), verifier), committee.Sampling().MakeApprovalStatement(ticket, verifier)
 	if behavior == wrongTagVerifier {
 		tag[0] ^= 1
 	}
@@ -351,6 +351,6 @@ func (v *scriptedVerifiers) computeAnswer(verifier int, ticket *protocol.ChunkTi
 	signature := identity.VoteKey.Sign(statement)
 	return v.makeReport(verifier, &protocol.Approval{
 		Height: ticket.Header.Height, ResultID: resultID, ChunkIndex: chunkIndex, Signature: signature, Hint: signature.ComputeHint(),
-		Tag: tag, TagSignature: identity.NodeKey.Sign(committee.MakeTagStatement(resultID, chunkIndex, tag)),
+		Tag: tag, TagSignature: identity.NodeKey.Sign(committee.Statements().EncodeTag(resultID, chunkIndex, tag)),
 	})
 }

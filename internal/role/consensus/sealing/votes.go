@@ -73,7 +73,7 @@ func (v *voter) signDraw(
 	state *heightState, r *resultState, record *safety.AttemptRecord, done func(*protocol.DrawShare),
 ) {
 	batch := v.makeHeightBatch(state, kindAttempt, r.id, record)
-	v.signDurably(batch, v.shareKey, v.committee.MakeDrawStatement(r.id), func(share bls.Signature) {
+	v.signDurably(batch, v.shareKey, v.committee.Statements().EncodeDraw(r.id), func(share bls.Signature) {
 		done(&protocol.DrawShare{Height: state.height, ResultID: r.id, Share: share, Hint: share.ComputeHint()})
 	})
 }
@@ -112,7 +112,7 @@ func (v *voter) voteForSeal(state *heightState, r *resultState) {
 	}
 	r.voteSigning = true
 	batch := v.makeHeightBatch(state, kindVote, r.id, r.approved)
-	v.signDurably(batch, v.shareKey, v.committee.MakeSealStatement(r.id), func(share bls.Signature) {
+	v.signDurably(batch, v.shareKey, v.committee.Statements().EncodeSeal(r.id), func(share bls.Signature) {
 		r.vote = &sealVote{Height: state.height, ResultID: r.id, Share: share, Hint: share.ComputeHint()}
 		v.env.Send(r.vote, v.listVoteRecipients(&r.result.Header)...)
 		trace.Record(v.env, trace.SealVote, state.height)

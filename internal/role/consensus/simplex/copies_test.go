@@ -28,7 +28,7 @@ func (f *fixture) restartWithCopies(replies map[peer.Role]chaincopy.TipReply) {
 
 func (f *fixture) makeDrawnResult(block *protocol.BlockHeader) *chaincopy.DrawnResult {
 	drawn := &chaincopy.DrawnResult{Header: protocol.ResultHeader{Height: block.Height, BlockID: block.ComputeID(), TimeMs: block.TimeMs}}
-	statement := f.committee.MakeDrawStatement(drawn.Header.ComputeID())
+	statement := f.committee.Statements().EncodeDraw(drawn.Header.ComputeID())
 	var shares []bls.Share
 	for _, id := range f.engine.others {
 		shares = append(shares, bls.Share{Index: id.Index, Signature: f.identities[id].ShareKey.Sign(statement)})

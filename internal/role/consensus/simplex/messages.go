@@ -45,11 +45,11 @@ func (b *Ballot) Code(c *wire.Codec) {
 func (b Ballot) MakeStatement(committee *protocol.Committee) []byte {
 	switch b.Kind {
 	case Notarize:
-		return committee.MakeStatement(protocol.DomainNotarize, b.BlockID, uint64(b.View))
+		return committee.Statements().Encode(protocol.DomainNotarize, b.BlockID, uint64(b.View))
 	case Nullify:
-		return committee.MakeStatement(protocol.DomainNullify, b.BlockID, uint64(b.View))
+		return committee.Statements().Encode(protocol.DomainNullify, b.BlockID, uint64(b.View))
 	default:
-		return committee.MakeFinalizeStatement(b.View, b.BlockID)
+		return committee.Statements().EncodeFinalize(b.View, b.BlockID)
 	}
 }
 
@@ -78,7 +78,7 @@ func (q *Certificate) Code(c *wire.Codec) {
 }
 
 func (q *Certificate) verify(committee *protocol.Committee) bool {
-	return committee.VerifyQuorum(q.MakeStatement(committee), q.Quorum) == nil
+	return committee.Signatures().VerifyQuorum(q.MakeStatement(committee), q.Quorum) == nil
 }
 
 // Proposal carries a block from the leader of its view to every node. Only the connection

@@ -176,7 +176,7 @@ func (e *Engine) getMaxProposalDelay(parentID protocol.Hash) time.Duration {
 	if pending := e.blocks.pending[parentID]; pending != nil {
 		parent = &pending.Header
 	}
-	if e.blocks.hasBatches(parentID) && !e.Committee.ExceedsDrawnHeights(parent.Height+1, parent.ChainState.SealedHeight) {
+	if e.blocks.hasBatches(parentID) && !e.Committee.Chain().ExceedsDrawnHeights(parent.Height+1, parent.ChainState.SealedHeight) {
 		return e.pacemaker.blockInterval
 	}
 	return e.pacemaker.idleInterval

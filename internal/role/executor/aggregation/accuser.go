@@ -61,7 +61,7 @@ func (a *accuser) addTag(received receivedApproval, work *protocol.WorkProof, is
 	if work != nil {
 		suspect.height = work.Header.Height
 	}
-	if !a.committee.VerifyTagSignature(&suspect.tag) {
+	if !a.committee.Signatures().VerifyTag(&suspect.tag) {
 		return false
 	}
 	a.suspects = append(a.suspects, suspect)

@@ -278,7 +278,7 @@ func (a *Aggregator) combineApprovals(target *aggregation) {
 	sums := &protocol.ApprovalSums{Height: target.getHeight(), ResultID: target.ID, Draw: target.Tickets[0].Draw}
 	var invalid []int
 	a.env.Go(func() {
-		sums.Sums, invalid = a.config.Committee.SumApprovals(target.ID, target.Assignment, shares)
+		sums.Sums, invalid = a.config.Committee.Sampling().SumApprovals(target.ID, target.Assignment, shares)
 	}, func() {
 		target.isCombining = false
 		for _, verifier := range invalid {

@@ -37,7 +37,7 @@ func (r *reporter) reportWeights(weights []int, tipHeight uint64) {
 	r.weights, r.height, r.tickCount = weights, tipHeight, 0
 	committee := r.config.Committee
 	report := &protocol.DemotionReport{Height: tipHeight, Flagged: protocol.EncodeWeights(weights)}
-	signature := r.config.NodeKey.Sign(committee.MakeDemotionStatement(report))
+	signature := r.config.NodeKey.Sign(committee.Statements().EncodeDemotion(report))
 	report.Signer = protocol.NodeSignature{Index: r.env.Self().Index, Signature: signature}
 	r.env.Send(report, committee.ListIDs(peer.Consensus)...)
 }

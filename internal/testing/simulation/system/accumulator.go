@@ -13,7 +13,7 @@ func (c *checker) checkAccumulator(block *protocol.Block) {
 		return
 	}
 	var expected []protocol.Hash
-	if committee.HasAccumulator() {
+	if committee.Accumulator().IsEnabled() {
 		for height := uint64(len(c.accumulators)); height <= header.ChainState.SealedHeight; height++ {
 			// A first block seals the heights that the previous epoch left open, and has only the last of their IDs.
 			leaf := c.sealed[height]

@@ -139,7 +139,7 @@ func (c *client) checkUpdate(source *member, s *submission, update *gateway.Upda
 	var receipt protocol.Receipt
 	if update.Receipt != nil {
 		if wire.Decode(update.Receipt, &receipt) != nil || receipt.TransactionID != id ||
-			receipt.CheckPaths() != nil || c.committee.VerifySeal(&receipt.Seal) != nil {
+			receipt.CheckPaths() != nil || c.committee.Signatures().VerifySeal(&receipt.Seal) != nil {
 			if source.behavior == "" {
 				c.checker.reportViolation("wrong answer: %s sent an invalid receipt for transaction %s", source.ID(), id)
 			}
@@ -152,7 +152,7 @@ func (c *client) checkUpdate(source *member, s *submission, update *gateway.Upda
 	} else if source.behavior == "" {
 		// A refusal has no seal, and the checker lacks those that only a faulty node has sent to the gateway so far.
 		seal := source.role.(*gateway.Gateway).GetStatus().Seal
-		if c.committee.VerifySeal(&seal) != nil {
+		if c.committee.Signatures().VerifySeal(&seal) != nil {
 			c.checker.reportViolation("wrong answer: %s refused transaction %s at an invalid seal", source.ID(), id)
 		}
 		c.checker.recordSealed(seal.Header.ComputeID())

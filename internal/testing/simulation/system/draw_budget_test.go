@@ -83,7 +83,7 @@ func (c *collusion) exhaustBudget(disturb func()) {
 		require.GreaterOrEqual(c.t, c.tip.ChainState.Draws.SpentCount, spentCount)
 		spentCount = c.tip.ChainState.Draws.SpentCount
 	}
-	require.Less(c.t, c.tip.ChainState.Draws.CountRemaining(), protocol.MaxDrawnHeights*c.committee.CountDrawsPerInput())
+	require.Less(c.t, c.tip.ChainState.Draws.CountRemaining(), protocol.MaxDrawnHeights*c.committee.Chain().CountDrawsPerInput())
 }
 
 // approveChange approves a change that keeps all members.

@@ -55,7 +55,7 @@ func (c *checker) checkDrawBudget() {
 		// A recovery may have replaced the block.
 		isFailed := height <= c.getSealedHeight() && c.sealed[height] != resultID && c.results[resultID].Header.BlockID == c.chain[height]
 		if isFailed && committee.Parameters.RulesVersion >= protocol.Rules6 {
-			failedCount, maxDrawCount = failedCount+1, maxDrawCount+committee.CountDrawsPerInput()
+			failedCount, maxDrawCount = failedCount+1, maxDrawCount+committee.Chain().CountDrawsPerInput()
 		}
 	}
 	c.counts["failed draw"] = failedCount

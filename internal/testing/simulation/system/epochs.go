@@ -201,7 +201,7 @@ func (r *run) drawChange(current *protocol.Committee) *protocol.Change {
 			}
 		}
 	}
-	for _, share := range r.dealShares(len(current.ListNextMembers(change, peer.Consensus))) {
+	for _, share := range r.dealShares(len(current.Changes().ListNextMembers(change, peer.Consensus))) {
 		change.ShareKeys = append(change.ShareKeys, share.Public())
 	}
 	return change

@@ -108,7 +108,7 @@ func (r *run) repairMessage(senderID peer.ID, message node.Message) {
 	switch m := message.(type) {
 	case *protocol.SignedResult:
 		m.Result.Header.ChunksRoot = m.Result.BuildChunkTree().Root()
-		m.Signature = sender.identity.NodeKey.Sign(sender.committee.MakeResultStatement(m.Result.Header.ComputeID()))
+		m.Signature = sender.identity.NodeKey.Sign(sender.committee.Statements().EncodeResult(m.Result.Header.ComputeID()))
 	case *protocol.BatchOffer:
 		if r.random.IntN(2) == 0 {
 			m.Batch = protocol.NewBatch(m.Batch.Header.Author, m.Batch.Header.ExpiryHeight, m.Batch.Transactions)

@@ -276,7 +276,7 @@ func (s diskScenario) signSeal(header protocol.ResultHeader) protocol.Seal {
 	for _, m := range s.listMembers(peer.Consensus) {
 		identities[m.ID()] = m.identity
 	}
-	statement := s.committee.MakeSealStatement(header.ComputeID())
+	statement := s.committee.Statements().EncodeSeal(header.ComputeID())
 	return protocol.Seal{Header: header, Signature: chaintest.SignByThreshold(s.committee, identities, statement)}
 }
 

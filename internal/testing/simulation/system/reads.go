@@ -46,7 +46,7 @@ func (c *client) checkValue(key state.Key, height uint64, answer gateway.ProvenV
 	if err := wire.Decode(answer.Proof, &proof); err != nil {
 		return err
 	}
-	if err := c.committee.VerifySeal(&proof.Seal); err != nil {
+	if err := c.committee.Signatures().VerifySeal(&proof.Seal); err != nil {
 		return err
 	}
 	c.checker.recordSealed(proof.Seal.Header.ComputeID())

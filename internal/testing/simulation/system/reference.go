@@ -43,7 +43,7 @@ func (r *reference) checkResult(result *protocol.Result, parent *protocol.Result
 	batches map[protocol.BatchHeader]*protocol.Batch,
 ) error {
 	var chunks []protocol.Chunk
-	for index, chunkRange := range r.ledger.Committee.SplitChunks(block, result.Header.Voided) {
+	for index, chunkRange := range r.ledger.Committee.Results().SplitChunks(block, result.Header.Voided) {
 		var chunkBatches []protocol.Batch
 		for _, header := range chunkRange.Headers {
 			chunkBatches = append(chunkBatches, *batches[header])
