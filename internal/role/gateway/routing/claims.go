@@ -18,10 +18,10 @@ type claimState struct {
 	current, previous map[protocol.ClaimKey]*Transaction
 	generationAt      time.Time
 	hold              holdEstimator
-	// held holds the transactions that wait for notices, and deferred those that another gateway routes. Both are
+	// held and trials hold the transactions that wait for notices, and deferred those that another gateway routes. All are
 	// in the order of arrival. overdue holds the deferred ones that must be sealed by their dueHeight.
-	held, deferred, overdue []*Transaction
-	isTickScheduled         bool
+	held, trials, deferred, overdue []*Transaction
+	isTickScheduled                 bool
 }
 
 // claimTransactions announces transactions, and queues them after the hold.
@@ -47,7 +47,7 @@ func (r *Router) claimTransactions(transactions []*Transaction) {
 // tickClaims sends the claims, and repeats while any transaction is new or held.
 func (r *Router) tickClaims() {
 	c := &r.claims
-	if c.isTickScheduled = len(c.unsent)+len(c.held) > 0; !c.isTickScheduled {
+	if c.isTickScheduled = len(c.unsent)+len(c.held)+len(c.trials) > 0; !c.isTickScheduled {
 		return
 	}
 	for claims := range slices.Chunk(c.unsent, protocol.MaxClaims) {
@@ -70,9 +70,19 @@ func (r *Router) tickClaims() {
 
 func (r *Router) releaseHeld() {
 	c, now := &r.claims, r.env.Now()
+	for len(c.trials) > 0 && now.Sub(c.trials[0].claimedAt).Abs() >= c.hold.trialDuration {
+		if c.trials[0].needsRequest() {
+			r.queue = append(r.queue, c.trials[0])
+		}
+		c.trials[0], c.trials = nil, c.trials[1:]
+	}
 	for len(c.held) > 0 && now.Sub(c.held[0].claimedAt).Abs() >= c.hold.duration {
-		if c.held[0].needsRequest() {
-			r.queue = append(r.queue, c.held[0])
+		switch t := c.held[0]; {
+		case !t.needsRequest():
+		case c.hold.startTrial(now.Sub(t.claimedAt).Abs()):
+			t.isTrial, c.trials = true, append(c.trials, t)
+		default:
+			r.queue = append(r.queue, t)
 		}
 		c.held[0], c.held = nil, c.held[1:]
 	}
@@ -91,7 +101,7 @@ func (r *Router) handleNotice(_ peer.ID, notice *protocol.ClaimNotice) {
 			continue
 		}
 		t.isCopy = true
-		c.hold.recordCopy(now.Sub(t.claimedAt).Abs(), t.isSent)
+		c.hold.recordCopy(now.Sub(t.claimedAt).Abs(), t)
 		if !t.isSent && !t.isFinished {
 			t.isDeferred, c.deferred = true, append(c.deferred, t)
 			if r.deferralCounter.Inc(); t.OnDeferred != nil {

@@ -11,7 +11,6 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/testing/knownissue"
 )
 
 // startBots gives each further transaction a copy at 0 to 5 other gateways, which takes remoteDelay to another region.
@@ -51,7 +50,7 @@ func TestCopiesDieFromTheFirstSecond(t *testing.T) {
 			n.runLoad(10_000, 2*time.Second)
 			for _, router := range n.routers {
 				require.Zero(t, router.claims.hold.duration)
-				require.Empty(t, slices.Concat(router.claims.held, router.claims.overdue))
+				require.Empty(t, slices.Concat(router.claims.held, router.claims.trials, router.claims.overdue))
 			}
 		})
 	}
@@ -182,15 +181,13 @@ func TestCopiesSurviveFaultyAuthors(t *testing.T) {
 	}
 }
 
-// An author learns the IDs from the requests, so it can backdate a claim of each.
-func TestFaultyAuthorDoesNotLengthenTheHold(t *testing.T) {
-	n := newNetwork(t, 1, nil)
-	expected := n.runLoad(10_000, time.Second)
+// forgeLateNotices makes each author of the first gateway for which isFaulty holds backdate a claim of every transaction that
+// it gets. The notices arrive just within the longest hold.
+func (n *network) forgeLateNotices(isFaulty func(peer.ID) bool) {
 	router := n.routers[0]
-	faulty := router.pool.pickAuthor(suspicion{}).id
 	n.world.AddObserver(func(from, to peer.ID, message node.Message) {
 		request, isRequest := message.(*protocol.SubmitRequest)
-		if !isRequest || to != faulty || len(request.Transactions) == 0 {
+		if !isRequest || from.Index != 0 || !isFaulty(to) || len(request.Transactions) == 0 {
 			return
 		}
 		notice := new(protocol.ClaimNotice)
@@ -200,9 +197,39 @@ func TestFaultyAuthorDoesNotLengthenTheHold(t *testing.T) {
 		delay := max(router.claims.hold.getMaxHold()*7/8-router.claims.hold.duration-router.pacer.minInterval, 0)
 		n.world.After(delay, func() { n.collectors[to.Index].Env().Send(notice, from) })
 	})
-	var err error
-	if p99 := n.runLoad(10_000, 3*time.Second); p99 > expected+router.pacer.minInterval {
-		err = fmt.Errorf("p99=%s with one faulty author, expected about %s", p99, expected)
+}
+
+func TestFaultyAuthorDoesNotLengthenTheHold(t *testing.T) {
+	for _, areAllFaulty := range []bool{false, true} {
+		n := newNetwork(t, 1, nil)
+		expected := n.runLoad(10_000, time.Second)
+		router := n.routers[0]
+		faulty := router.pool.pickAuthor(suspicion{}).id
+		n.forgeLateNotices(func(id peer.ID) bool { return areAllFaulty || id == faulty })
+		require.LessOrEqual(t, n.runLoad(10_000, 3*time.Second), expected+router.pacer.minInterval, "areAllFaulty=%t", areAllFaulty)
+		require.Positive(t, router.claims.hold.trialDuration)
+		require.Zero(t, router.claims.hold.duration)
 	}
-	knownissue.ExpectFailure(t, err)
+}
+
+func TestFalseNoticesDoNotLengthenTheHoldOfRealCopies(t *testing.T) {
+	n := newNetwork(t, 6, nil)
+	n.startBots(0)
+	expected := n.runLoad(10_000, 2*time.Second)
+	n.forgeLateNotices(func(peer.ID) bool { return true })
+	require.LessOrEqual(t, n.runLoad(10_000, 3*time.Second), expected+n.routers[0].pacer.minInterval)
+}
+
+// With one gateway in each region, no notice precedes the request of a transaction that is not held.
+func TestTrialsProveSimultaneousCopiesInOtherRegions(t *testing.T) {
+	for _, hasFalseNotices := range []bool{false, true} {
+		n := newNetwork(t, regionCount, nil)
+		if hasFalseNotices {
+			n.forgeLateNotices(func(peer.ID) bool { return true })
+		}
+		n.runLoad(10_000, time.Second)
+		n.startBots(0)
+		n.runLoad(10_000, 2*time.Second)
+		require.LessOrEqual(t, n.batchedCount, len(n.waits)*115/100, "hasFalseNotices=%t", hasFalseNotices)
+	}
 }

@@ -19,7 +19,8 @@
 // others one timeout. Skewed clocks and lost claims only let copies be ordered.
 //
 // Claims cross in flight if copies arrive at about the same time. So new transactions wait for notices as long as recent
-// copies have needed, which is not at all without copies (journal/copies.md).
+// copies have needed, which is not at all without copies. Only a notice that precedes the request proves such a need
+// (journal/copies.md).
 package routing
 
 import (
@@ -60,9 +61,9 @@ type Transaction struct {
 	// dueHeight.
 	isCopy, isSent, isDeferred bool
 	dueHeight                  uint64
-	// isRetry exempts the transaction from the pacer.
-	isRetry   bool
-	suspicion suspicion
+	// isRetry exempts the transaction from the pacer, and isTrial is that of holdEstimator.
+	isRetry, isTrial bool
+	suspicion        suspicion
 }
 
 func (t *Transaction) needsRequest() bool { return !t.isFinished && !t.isDeferred }
@@ -143,7 +144,8 @@ func NewRouter(env node.Env, committee *protocol.Committee) *Router {
 		deferralCounter: node.NewCounter(env, "remint_gateway_deferred_copies_total", "Transactions left to another gateway that had claimed them."),
 	}
 	r.claims = claimState{
-		registrars: makeRegistrarOrder(committee), interval: r.pacer.minInterval / 2, hold: holdEstimator{step: r.pacer.minInterval / 8},
+		registrars: makeRegistrarOrder(committee), interval: r.pacer.minInterval / 2,
+		hold: holdEstimator{step: r.pacer.minInterval / 8, trialCredit: maxTrialCredit},
 	}
 	node.Handle(env, r.handleNotice, peer.Collector)
 	node.Handle(env, r.handleReply, peer.Collector)
