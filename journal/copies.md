@@ -64,9 +64,26 @@ Each pair of rows alternated. Every run passed its audit and history check, and 
 P has the capacity for the first second's copies, so it does not show the failure of the mode. Once the mode was on, its median was about 35 ms lower than that of claims.
 Claims have not run on many machines, and the changes below were measured only in the model.
 
-**The hold believes notices for transactions that were already sent,** although their author and its cluster know the IDs and can backdate a claim. A model that tested
-the change raised the scripted p99 from 660 to 814 ms with one such author. Accepting notices only from registrars would not help, because the author can claim as a gateway.
-Only a notice that precedes the request is evidence, and a gateway without a hold gets few of those. This is a [known issue](../docs/known-issues.md#open-bugs).
+## False notices
+
+The hold at first believed notices for transactions that were already sent, although their author, its cluster and every executor know the IDs and can backdate a claim. A model that tested
+the change raised the scripted p99 from 660 to 814 ms with one such author. These options were only reasoned about:
+
+- **Notices from registrars only.** The author can claim as a gateway.
+- **Notices for the requests of several authors.** With f faulty collectors nearly every cluster has one, and an executor sees all batches.
+- **Copies in the ordered log.** They come half a second late, which is how home routing failed, and an author can make them.
+
+Only a notice that precedes the request is a proof, and a gateway without a hold gets none from another site. So **the hold is the lesser of what all notices and the proofs ask for**, and while those differ,
+a budget of *trials* waits the longer time. Each trial that proves a copy pays for 16 more. Scripted network at 10,000 tx/s, one seed:
+
+| Design | p99 with false notices (ms) | Copies ordered in the first second of bots | p99 in that second (ms) |
+|---|---|---|---|
+| Every notice counts | 814 | 8.5% | 738 |
+| A burst of 64 trials (commit "Try trials that wait for the reported hold") | 660 | 12.1% | 738 |
+| 32 trials that wait the longest hold, from the first notice on | 662 | 10.7% | 812 |
+| **A burst of 256 trials** | 662, and 664 if every author lies | 8.5% | 738 |
+
+False notices still delay 256 transactions once, and then one in 1,000. The retry of a congested skip has an ID that others can compute in advance, so its notice proves less.
 
 ## Copies near and above the capacity
 

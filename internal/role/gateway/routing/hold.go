@@ -15,7 +15,8 @@ const (
 	// burst follows, therefore keeps the hold.
 	holdMemorySteps = 100
 	// Without proven copies, at most trialShare of the transactions are trials, after a burst of maxTrialCredit.
-	trialShare, maxTrialCredit = 0.0025, 64
+	// That burst covers the wide-area delay in which a busy gateway gets its first proofs.
+	trialShare, maxTrialCredit = 0.001, 256
 )
 
 // noticeHistogram counts copies by the steps from their claims to their notices.
