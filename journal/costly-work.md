@@ -87,5 +87,8 @@ Slots for payees were not built, because a collector has no state and cannot tel
 So `transfer_item` and `mint_item` need `accept_terms` in a transaction with several parties. A run sees only its step, whose bytes decide the work digests of stored history,
 so the ledger evaluates this condition after the run. A check in the clients alone would not protect released ones, which cannot decode the accepting form and so never sign it.
 
+`force_transfer` was at first left out. Its name implies an authority, but not `sale_only` or a least royalty, and a client that signs a draft need not read the operation at all. An authority could thus
+sell any item, even another player's, to a buyer who had accepted nothing. It now has the same condition. The other operations that move an item need none: an offer, a bid, a raffle entry or the purchase of a pack accepted the terms before.
+
 **The ledger cannot tell a stale bid from a new one.** A transaction has no signing time, and a bid without `end_time_ms` must stay valid. Refusing those in a re-created auction would
 refuse honest ones. Both clients therefore read the auction before they sign and submit a bid, and the wallet now does so with an idempotency key too. A call that only signs cannot.

@@ -40,9 +40,16 @@ var forceTransferDefinition = Definition{
 	Name: "force_transfer", Summary: "Move an item from its owner to another account, as its drop's authority",
 	Doc:        "gives any item of a drop to the account to, and ends its freeze, listing or auction. The drop's authority sends it.",
 	ItemEffect: ChangesItem,
-	Layouts:    []Layout{{Prefix: []byte{54}, Fields: []string{"drop", "serial", "to"}, Rules: protocol.Rules6}},
+	FieldHelp:  tradeFieldHelp,
+	Layouts: []Layout{
+		{Prefix: []byte{54}, Fields: []string{"drop", "serial", "to"}, Rules: protocol.Rules6},
+		{Prefix: []byte{60, 5}, Fields: []string{"drop", "serial", "to"}, Options: []string{"accept_terms"}, Rules: protocol.Rules6},
+	},
 	declare: func(d *contract.Declaration, sender uint64, o Operation) {
-		declareAuthorityChange(d, sender, o)
+		declareItem(d, sender, o)
+		declareTerms(d, o.Drop)
+		declareTradeTerms(d, &o)
+		declareLogRecord(d)
 		d.AddInput(contract.MakeAccountKey(o.To), contract.AccessDeferred)
 	},
 	run: requireAuthority(func(c runContext, o Operation, item Item) (Item, protocol.Code) {

@@ -232,13 +232,14 @@ func TestSwapMustAcceptTheTermsOfItsItem(t *testing.T) {
 	payment := market.Operation{Kind: market.Transfer, To: creator, Amount: 5}
 	requireOutcome(p.CodeNone, 1, market.Operation{Kind: market.CreateDrop, Drop: drop, Supply: 9, HasAuthority: true})
 	requireOutcome(p.CodeNone, 1, slices.Repeat([]market.Operation{{Kind: market.MintItem, Drop: drop, To: creator}}, 2)...)
-	for _, kind := range []market.OperationKind{market.TransferItem, market.MintItem} {
+	for _, kind := range []market.OperationKind{market.TransferItem, market.MintItem, market.ForceTransfer} {
 		gift := market.Operation{Kind: kind, Drop: drop, To: buyer}
 		requireOutcome(market.CodeTermsNotAccepted, 2, gift, payment)
 		requireOutcome(p.CodeNone, 2, gift.WithAcceptedTerms(), payment)
 	}
 	requireOutcome(market.CodeNotOwner, 2, market.Operation{Kind: market.TransferItem, Drop: drop, To: buyer}, payment)
 	requireOutcome(p.CodeNone, 1, market.Operation{Kind: market.TransferItem, Drop: drop, Serial: 1, To: buyer}, payment)
+	requireOutcome(p.CodeNone, 1, market.Operation{Kind: market.ForceTransfer, Drop: drop, Serial: 1, To: creator}, payment)
 	requireOutcome(p.CodeNone, 2, market.Operation{Kind: market.TransferItem, To: buyer}, payment) // Drop 0 has no terms.
 	requireOutcome(p.CodeNone, 1, market.Operation{Kind: market.CreateDrop, Drop: drop + 1, Supply: 9})
 	requireOutcome(p.CodeNone, 2, market.Operation{Kind: market.MintItem, Drop: drop + 1, To: buyer}, payment)

@@ -153,8 +153,10 @@ func TestSwapsAndConditionalTransactionsMatchTheModel(t *testing.T) {
 			return 0, client.EndDrop(drop - 1)
 		case choice < 9:
 			return 0, market.Operation{Kind: market.MintItem, Drop: drop, AcceptTerms: isAccepted}
-		case choice < 13:
+		case choice < 11:
 			return 0, market.Operation{Kind: market.TransferItem, Drop: drop, AcceptTerms: isAccepted}
+		case choice < 13:
+			return 0, market.Operation{Kind: market.ForceTransfer, Drop: drop, AcceptTerms: isAccepted}
 		}
 		return 1, client.Transfer(0, 1)
 	})

@@ -82,7 +82,8 @@ func (m *model) executeTransaction(record *Record) (code string, failedIndex int
 // isUnacceptedTrade reports whether operation, one of operations, gives away an item whose terms the other parties must accept.
 func (m *model) isUnacceptedTrade(operation *Record, operations []*Record) bool {
 	source := m.drops[operation.Drop]
-	return (operation.Op == "transfer_item" || operation.Op == "mint_item") && !operation.AcceptTerms && source != nil && source.limitsOwners() &&
+	isGift := slices.Contains([]string{"transfer_item", "mint_item", "force_transfer"}, operation.Op)
+	return isGift && !operation.AcceptTerms && source != nil && source.limitsOwners() &&
 		slices.ContainsFunc(operations, func(other *Record) bool { return other.Account != operation.Account })
 }
 

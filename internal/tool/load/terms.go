@@ -33,7 +33,7 @@ func newTermsAcceptor(ctx context.Context, config *Config) *termsAcceptor {
 
 var kindsWithAcceptance = slices.DeleteFunc(market.ListOperationKinds(), func(kind market.OperationKind) bool {
 	values := market.ListAllValues(&market.Operation{Kind: kind})
-	isGift := kind == market.TransferItem || kind == market.MintItem // A trace has no atomic transaction.
+	isGift := kind == market.TransferItem || kind == market.MintItem || kind == market.ForceTransfer // A trace has no atomic transaction.
 	return isGift || !slices.ContainsFunc(values, func(value market.Value) bool { return value.Name == "accept_terms" })
 })
 

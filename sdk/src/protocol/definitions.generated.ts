@@ -422,6 +422,8 @@ export type Operation<N = Uint64> =
       serial: N;
       /** The recipient's account. */
       to: N;
+      /** In a draft with several parties: all of them accept the drop's terms. */
+      acceptTerms?: boolean;
     }
   | {
       /** Add an account to the allow list of a drop's presale, as its creator. */
@@ -638,7 +640,7 @@ export const DEFINITIONS: Record<Operation["op"], Definition> = {
   settle_auction: {"layouts":[{"prefix":[36],"fields":["drop","serial"],"rules":6}],"isGrantable":true,"itemEffect":"change","amounts":"settlement","escrow":"settlement","counterparties":["event.seller","event.buyer"],"reads":[[2,"drop",0,0]],"writes":[[141,"drop",0,"serial"],[2,"drop",2,"serial"]]},
   freeze_item: {"layouts":[{"prefix":[52],"fields":["drop","serial"],"rules":6}],"isGrantable":true,"itemEffect":"change","amounts":"owner","counterparties":["event.owner"],"writes":[[2,"drop",2,"serial"]]},
   unfreeze_item: {"layouts":[{"prefix":[53],"fields":["drop","serial"],"rules":6}],"isGrantable":true,"itemEffect":"change","amounts":"owner","counterparties":["event.owner"],"writes":[[2,"drop",2,"serial"]]},
-  force_transfer: {"layouts":[{"prefix":[54],"fields":["drop","serial","to"],"rules":6}],"isGrantable":true,"itemEffect":"change","amounts":"owner","counterparties":["to","event.owner"],"writes":[[2,"drop",2,"serial"]]},
+  force_transfer: {"layouts":[{"prefix":[54],"fields":["drop","serial","to"],"rules":6},{"prefix":[60,5],"fields":["drop","serial","to"],"options":["acceptTerms"],"rules":6}],"isGrantable":true,"itemEffect":"change","amounts":"owner","counterparties":["to","event.owner"],"writes":[[2,"drop",2,"serial"]]},
   allow_buyer: {"layouts":[{"prefix":[55],"fields":["drop","to"],"rules":6}],"isGrantable":true,"counterparties":["to"],"writes":[[2,"drop",65,"to"]]},
   disallow_buyer: {"layouts":[{"prefix":[56],"fields":["drop","to"],"rules":6}],"isGrantable":true,"counterparties":["to"],"writes":[[2,"drop",65,"to"]]},
   buy_presale: {"layouts":[{"prefix":[57],"fields":["drop","maxPrice"],"options":["creator","acceptTerms"],"rules":6}],"isGrantable":true,"allocated":"serial","itemEffect":"mint","amounts":"presale","reads":[[2,"drop",0,0],[2,"drop",65,"sender"]]},
