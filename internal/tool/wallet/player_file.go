@@ -28,6 +28,8 @@ var (
 	totalPattern   = regexp.MustCompile(`(?i)^((grand |sub)?totals?|sum|count):?$`)
 	// accountHeaders lacks "id" and "player", which often name a row number or the ID of another system.
 	accountHeaders = []string{"account", "accounts", "accountid", "accountids"}
+	// singleColumnHeaders also name the accounts if there is no other column. Any other first row may be a mistyped account.
+	singleColumnHeaders = []string{"id", "ids", "player", "players", "playerid", "playerids", "winner", "winners"}
 )
 
 // playerRow is a row with a nonempty cell. It has no empty cell at its end.
@@ -130,12 +132,14 @@ func findAccountColumn(text, column string) (rows []playerRow, columnIndex, colu
 	if column != "" {
 		return nil, 0, 0, fmt.Errorf("no header above the accounts has --column %q", column)
 	}
-	// The header of a single column may have any name without a digit, because one with a digit may be a mistyped account.
 	rows, err = splitRows(text, ',', -1)
-	if len(rows) > 0 && len(rows[0].cells) == 1 && !strings.ContainsAny(rows[0].cells[0], "0123456789"+delimiters) {
+	if len(rows) > 0 && len(rows[0].cells) == 1 && slices.Contains(singleColumnHeaders, normalizeName(rows[0].cells[0])) {
 		rows = rows[1:]
 	} else if len(rows) > 0 && strings.ContainsAny(rows[0].cells[0], delimiters[1:]) {
 		err = fmt.Errorf("line %d has several columns: give a table a header, and pass that of the accounts as --column", rows[0].lineNumber)
+	} else if len(rows) > 0 && len(rows[0].cells) == 1 && !isAccount(rows[0].cells[0]) {
+		err = fmt.Errorf("line %d has %.60q, expected an account ID such as 1234: if that is a header, pass it as --column",
+			rows[0].lineNumber, rows[0].cells[0])
 	}
 	return rows, 0, 1, err
 }
