@@ -12,6 +12,7 @@ import (
 	"unsafe"
 
 	"github.com/remint/remint/internal/crypto/eddsa"
+	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/wire"
 )
@@ -247,7 +248,7 @@ func (v Value) parseList(data []byte) (expected string) {
 		names = append(names, member.Name)
 	}
 	var objects []map[string]json.RawMessage
-	isValid := json.Unmarshal(data, &objects) == nil && objects != nil && len(objects) <= v.MaxLength
+	isValid := fileio.DecodeJSON(v.Name, data, &objects) == nil && objects != nil && len(objects) <= v.MaxLength
 	for _, object := range objects {
 		isValid = isValid && len(object) == len(names)
 	}
