@@ -15,6 +15,7 @@ import (
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/health"
 	"github.com/remint/remint/internal/runtime/outage"
 	"github.com/remint/remint/internal/runtime/transport"
 )
@@ -55,7 +56,7 @@ func (n *runningNode) encodeStallReport() []byte {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), servingQueryTimeout)
 	defer cancel()
-	if err, isAnswered := callOnLoop(ctx, n.env, n.checkDisk); err != nil || !isAnswered {
+	if n.checkOnLoop(ctx, func() error { return nil }) != nil {
 		return nil
 	}
 	return n.outages.GetEncodedReport()
@@ -65,17 +66,14 @@ func (n *runningNode) encodeStallReport() []byte {
 func (q *queryService) encodeServingStatus() []byte {
 	ctx, cancel := context.WithTimeout(context.Background(), servingQueryTimeout)
 	defer cancel()
-	status := outage.ServingStatus{Epoch: q.committee.Load().Epoch}
-	n := q.running.Load()
-	reason := n.checkServing(ctx)
-	if errors.Is(reason, errHung) {
+	epoch := q.committee.Load().Epoch
+	reason := q.running.Load().checkHealth(ctx)
+	level := health.GetLevel(reason)
+	if level == health.Hung {
 		return nil
 	}
-	if status.IsServing = reason == nil; !status.IsServing && n.agent != nil {
-		progress, isAnswered := callOnLoop(ctx, n.env, n.role.GetProgress)
-		status.IsAbstaining = !isAnswered || progress != nil && !progress.IsVoting
-	}
-	if backfill, isBackfilling := errors.AsType[*replica.BackfillError](reason); isBackfilling {
+	status := outage.ServingStatus{Epoch: epoch, IsServing: level >= health.Serving, IsAbstaining: level == health.Abstaining}
+	if backfill, isBackfilling := errors.AsType[*replica.BackfillError](reason); isBackfilling && !status.IsServing {
 		for _, id := range slices.Concat(backfill.Claiming, backfill.Silent) {
 			status.HistorySources = append(status.HistorySources, id.Index)
 		}

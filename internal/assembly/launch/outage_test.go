@@ -15,8 +15,8 @@ import (
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/health"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/runtime/outage"
 )
 
 // blockedEnv runs no posted function.
@@ -43,10 +43,9 @@ func TestAnswersToPeersFollowTheEventLoop(t *testing.T) {
 		reason = &replica.BackfillError{Silent: []peer.ID{{Role: peer.Executor, Index: 3}}}
 		require.JSONEq(t, `{"epoch":2,"serving":false,"history_sources":[3]}`, sendQuery(`{"serving":true}`))
 
-		progress := &outage.Progress{}
-		reason, n.agent, n.role.GetProgress = errors.New("the clock is slow"), &membership.Agent{}, func() *outage.Progress { return progress }
+		reason, n.agent = health.MarkError(health.Abstaining, errors.New("the clock is slow")), &membership.Agent{}
 		require.JSONEq(t, `{"epoch":2,"serving":false,"abstaining":true}`, sendQuery(`{"serving":true}`))
-		progress.IsVoting = true
+		reason = health.MarkError(health.Stale, errors.New("the tip is old"))
 		require.JSONEq(t, `{"epoch":2,"serving":false}`, sendQuery(`{"serving":true}`))
 
 		reason = nil

@@ -10,7 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/remint/remint/internal/ledger/replica"
+	"github.com/remint/remint/internal/runtime/health"
 	"github.com/remint/remint/internal/runtime/node"
 )
 
@@ -29,65 +29,70 @@ func callOnLoop[T any](ctx context.Context, env node.Env, callback func() T) (va
 	}
 }
 
-// errHung marks a node that can do no work although its process runs. To its peers, it is down.
-var errHung = errors.New("the node is hung")
+// checkOnLoop returns the result of check on the event loop, or a health.Hung reason if the loop or the disk does not respond.
+func (n *runningNode) checkOnLoop(ctx context.Context, check func() error) error {
+	reason, isAnswered := callOnLoop(ctx, n.env, func() error {
+		if err := n.checkDisk(); err != nil {
+			return err
+		}
+		return check()
+	})
+	if !isAnswered {
+		return makeHungError(errors.New("the event loop does not respond"))
+	}
+	return reason
+}
 
-// checkDisk returns an errHung while a write of the node hangs. It runs on the loop.
+// checkDisk returns a health.Hung reason while a write of the node hangs. It runs on the loop.
 func (n *runningNode) checkDisk() error {
 	if disk, hasDisk := n.env.(interface{ CheckDisk() error }); hasDisk {
 		if err := disk.CheckDisk(); err != nil {
-			return fmt.Errorf("%w: %w", errHung, err)
+			return makeHungError(err)
 		}
 	}
 	return nil
 }
 
-// checkServing returns nil if the node does its own work, whatever the state of the other nodes of its role.
-func (n *runningNode) checkServing(ctx context.Context) error {
-	err := n.checkRole(ctx)
-	if errors.Is(err, replica.ErrIndexPartial) || errors.Is(err, replica.ErrFewCopies) || errors.Is(err, replica.ErrTracing) {
-		return nil
-	}
-	return err
+func makeHungError(cause error) error {
+	return health.MarkError(health.Hung, fmt.Errorf("the node is hung: %w", cause))
 }
 
-// checkRole is checkServing, but also fails for a gateway whose index is partial, or whose blocks have too few copies,
-// and for a node that is tracing old heights.
-func (n *runningNode) checkRole(ctx context.Context) error {
-	reason, isAnswered := callOnLoop(ctx, n.env, func() error {
-		if err := n.checkDisk(); err != nil {
-			return err
-		}
+// checkHealth returns nil if the node is health.Ready, whatever the state of the other nodes of its role, or else the reason.
+func (n *runningNode) checkHealth(ctx context.Context) error {
+	return n.checkOnLoop(ctx, func() error {
 		if n.role.CheckReady == nil {
 			return nil
 		}
-		err := n.role.CheckReady()
-		if err != nil || n.agent == nil {
+		if err := n.role.CheckReady(); err != nil || n.agent == nil {
 			return err
 		}
 		return n.agent.CheckReady()
 	})
-	if !isAnswered {
-		return fmt.Errorf("%w: the event loop does not respond", errHung)
+}
+
+// checkServing is checkHealth for the level health.Serving.
+func (n *runningNode) checkServing(ctx context.Context) error {
+	if reason := n.checkHealth(ctx); health.GetLevel(reason) < health.Serving {
+		return reason
 	}
-	return reason
+	return nil
 }
 
 // checkReady returns nil if it is safe to stop this node (I15), by the latest diagnosis.
 func (n *runningNode) checkReady(ctx context.Context) error {
 	if n.outages == nil {
-		return n.checkRole(ctx)
+		return n.checkHealth(ctx)
 	}
-	return errors.Join(n.checkRole(ctx), n.outages.CheckReady())
+	return errors.Join(n.checkHealth(ctx), n.outages.CheckReady())
 }
 
 // refreshAndCheckReady is checkReady for an operator, who may have stopped a node a moment ago.
 func (n *runningNode) refreshAndCheckReady(ctx context.Context) error {
 	if n.outages == nil {
-		return n.checkRole(ctx)
+		return n.checkHealth(ctx)
 	}
 	peersErr := n.outages.ProbeReady(ctx)
-	return errors.Join(n.checkRole(ctx), peersErr)
+	return errors.Join(n.checkHealth(ctx), peersErr)
 }
 
 // nodeCheck is one of the checks above.

@@ -69,7 +69,7 @@ type Config struct {
 type Running struct {
 	// Role is the state machine, for a simulation. It is nil for some Byzantine behaviours.
 	Role any
-	// CheckReady, if not nil, runs on the event loop. It returns nil if the role is ready (I15), or the reason.
+	// CheckReady, if not nil, runs on the event loop. It returns nil if the role is ready (I15), or a reason with a health.Level.
 	CheckReady func() error
 	// Handler is a gateway's client API.
 	Handler http.Handler

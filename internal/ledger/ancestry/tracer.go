@@ -13,6 +13,7 @@ import (
 	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/health"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/wire"
 )
@@ -28,7 +29,7 @@ const (
 )
 
 // ErrTracing reports that the node cannot use some blocks of its disk or its archive yet. It still serves.
-var ErrTracing = errors.New("tracing old heights from this node's seals")
+var ErrTracing = health.MarkError(health.Serving, errors.New("tracing old heights from this node's seals"))
 
 // TracerConfig holds the dependencies of a Tracer. Its functions run on the loop, except for ReadArchived.
 type TracerConfig struct {

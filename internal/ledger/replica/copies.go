@@ -5,10 +5,11 @@ import (
 	"fmt"
 
 	"github.com/remint/remint/internal/ledger/heights"
+	"github.com/remint/remint/internal/runtime/health"
 )
 
 // ErrFewCopies reports that emptying a gateway could lose sealed blocks. The gateway still serves.
-var ErrFewCopies = errors.New("this gateway may have the last copy of some blocks")
+var ErrFewCopies = health.MarkError(health.Serving, errors.New("this gateway may have the last copy of some blocks"))
 
 // CheckCopies returns an ErrFewCopies while the disk has blocks that neither the node's external archive nor an
 // honest executor is known to have (I15). It ignores the heights of the last holdingsLease, which no claim need name yet.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/consensus/simplex"
+	"github.com/remint/remint/internal/runtime/health"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/simulation"
 )
@@ -272,14 +273,14 @@ func TestNodeIsReadyOnlyAfterCatchingUp(t *testing.T) {
 	missedHeight := n.tipHeight
 	n.machines[0].Restart()
 	isReady := func() bool { return n.nodes[0].CheckReady() == nil }
-	if isReady() {
-		t.Fatal("CheckReady=nil before the rejoin")
+	if level := n.nodes[0].getHealth(); level != health.Abstaining {
+		t.Fatalf("level=%d before the rejoin, expected Abstaining", level)
 	}
 	if !n.RunUntil(isReady, progressTimeout) || n.nodes[0].GetStatus().Tip.Height < missedHeight {
 		t.Fatalf("CheckReady=%v at height %d, expected nil at %d or above", n.nodes[0].CheckReady(), n.nodes[0].GetStatus().Tip.Height, missedHeight)
 	}
 	n.machines[0].Isolate()
-	if n.RunFor(2 * n.committee.Parameters.GetMaxTipAge()); isReady() {
-		t.Fatal("CheckReady=nil for an isolated node")
+	if n.RunFor(2 * n.committee.Parameters.GetMaxTipAge()); n.nodes[0].getHealth() != health.Stale {
+		t.Fatalf("CheckReady=%v for an isolated node, expected a Stale reason", n.nodes[0].CheckReady())
 	}
 }

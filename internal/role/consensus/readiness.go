@@ -7,6 +7,7 @@ import (
 
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/consensus/safety"
+	"github.com/remint/remint/internal/runtime/health"
 	"github.com/remint/remint/internal/runtime/outage"
 )
 
@@ -42,21 +43,23 @@ func (n *Node) getTipAge() time.Duration {
 	return n.env.Now().Sub(time.UnixMilli(int64(n.chain.GetTip().TimeMs)))
 }
 
+func (n *Node) getHealth() health.Level { return health.GetLevel(n.CheckReady()) }
+
 func (n *Node) makeHeartbeat() *heartbeat {
-	return &heartbeat{IsVoting: n.checkVoting() == nil, TipHeight: n.chain.GetTip().Height}
+	return &heartbeat{IsVoting: n.getHealth() > health.Abstaining, TipHeight: n.chain.GetTip().Height}
 }
 
 // CheckReady returns nil if the node does its part of I15: it casts every kind of vote, follows the chain, and holds
 // the seal records that existed when it returned. Package outage adds the absences of the other nodes.
 func (n *Node) CheckReady() error {
-	err := n.checkVoting()
-	if err != nil {
-		return err
+	if err := n.checkVoting(); err != nil {
+		return health.MarkError(health.Abstaining, err)
 	}
 	tip := n.chain.GetTip()
 	age, maxAge := n.getTipAge(), n.committee.Parameters.GetMaxTipAge()
 	if age > maxAge {
-		return fmt.Errorf("the finalized block at height %d is %s old, expected at most %s", tip.Height, age.Round(time.Second), maxAge)
+		return health.MarkError(health.Stale,
+			fmt.Errorf("the finalized block at height %d is %s old, expected at most %s", tip.Height, age.Round(time.Second), maxAge))
 	}
 	return n.checkSealLag(maxReadySealLag, n.rejoinSealedHeight)
 }
@@ -67,7 +70,7 @@ func (n *Node) GetProgress() *outage.Progress {
 	progress := &outage.Progress{
 		Epoch: n.committee.Epoch, Tip: *tip, SealedHeight: n.sealer.GetLatestSeal().Header.Height,
 		AwaitedRole: n.sealer.FindAwaitedRole(), OutsideSeals: n.engine.ListOutsideSeals(),
-		IsVoting: n.checkVoting() == nil, HasRecentTip: n.getTipAge() <= n.committee.Parameters.GetMaxTipAge(),
+		Health: n.getHealth(),
 	}
 	if progress.SealedHeight >= n.syncs.GetCopiedHeight() {
 		progress.AwaitedRole = peer.Executor

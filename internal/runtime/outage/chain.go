@@ -7,6 +7,7 @@ import (
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/health"
 	"github.com/remint/remint/internal/wire/bitmap"
 )
 
@@ -28,8 +29,7 @@ type Progress struct {
 	// Absent holds the consensus nodes that do not vote, the executors that do not follow the chain, and the convicted
 	// nodes.
 	Absent Absences
-	// IsVoting is true if the node casts every kind of vote, and HasRecentTip if it is neither cut off nor in a stall.
-	IsVoting, HasRecentTip bool
+	Health health.Level
 	// OutsideSeals holds the seals for which the node waits.
 	OutsideSeals []protocol.OutsideSeal
 }
@@ -66,7 +66,7 @@ func (d *chainDetector) findStalls(ctx context.Context, p prober, progress *Prog
 	if isOrderingStalled || isSealingStalled {
 		faultBound := p.committee.GetFaultBound(peer.Consensus)
 		missing := p.listMissing(ctx, peer.Consensus, nil)
-		if len(missing) <= faultBound && progress.IsVoting {
+		if len(missing) <= faultBound && progress.Health > health.Abstaining {
 			// The nodes that are down do not explain the stall. One that abstains, or whose clock is slow, answers a
 			// probe. While this node waits in a rejoin, the others probably wait for the same nodes.
 			missing = slices.Collect(progress.Absent[peer.Consensus].Union(bitmap.New(missing...)).All())
@@ -76,7 +76,7 @@ func (d *chainDetector) findStalls(ctx context.Context, p prober, progress *Prog
 		case isOrderingStalled && (lacksQuorum || !isSealingStalled):
 			// While a quorum answers, unsealed heights explain why ordering has stopped.
 			findings = append(findings, finding{causeOrdering, missing})
-		case lacksQuorum || role == peer.Consensus || !progress.IsVoting:
+		case lacksQuorum || role == peer.Consensus || progress.Health <= health.Abstaining:
 			// A node that abstains or lacks seals tracks no result of the stalled height, so its AwaitedRole is arbitrary.
 			findings = append(findings, finding{causeSealing, missing})
 		default:

@@ -17,6 +17,7 @@ import (
 	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/health"
 	"github.com/remint/remint/internal/wire/bitmap"
 )
 
@@ -121,13 +122,17 @@ func (n *testNetwork) getProgress(role peer.Role) *Progress {
 		}
 		return uint64(time.Now().UnixMilli())
 	}
+	level := health.Ready
+	if n.isAbstaining.Load() {
+		level = health.Abstaining
+	}
 	return &Progress{
 		Tip: protocol.BlockHeader{
 			Height: getCounter(&n.isOrderingStopped, 2), OrderedTransactions: getCounter(&n.isIdle, 0),
 			ChainState: *cmp.Or(n.chainState.Load(), &protocol.ChainState{}),
 		},
 		SealedHeight: getCounter(&n.isSealingStopped, 1), AwaitedRole: n.awaitedRole,
-		Absent: *cmp.Or(n.observed.Load(), &Absences{}), IsVoting: !n.isAbstaining.Load(), HasRecentTip: true,
+		Absent: *cmp.Or(n.observed.Load(), &Absences{}), Health: level,
 	}
 }
 

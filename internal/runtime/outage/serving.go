@@ -8,7 +8,7 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 )
 
-// ServingStatus is a member's claim about itself. A faulty member can thus hide only its own absence.
+// ServingStatus is a member's claim about its health.Level. A faulty member can thus hide only its own absence.
 type ServingStatus struct {
 	Epoch uint64 `json:"epoch"`
 	// IsServing is true if the member does its work and holds everything that it is relied on to hold.
