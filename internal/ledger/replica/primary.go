@@ -66,13 +66,6 @@ type Primary struct {
 	catchUpCounter, rollbackCounter prometheus.Counter
 }
 
-// catchUp is a period in which heights are taken from sealed write sets.
-type catchUp struct {
-	// targetHeight is the least height that it must reach.
-	targetHeight uint64
-	cancelTimer  func()
-}
-
 // OpenPrimary restores the sealed state from disk and starts to follow the chain. It calls no
 // callback before it returns. The caller sets the block range of Follower.
 func OpenPrimary(env node.Env, config PrimaryConfig) (*Primary, error) {
@@ -148,9 +141,6 @@ func (p *Primary) GetLag() uint64 {
 	return max(p.GetNetworkHeight(), headHeight) - headHeight
 }
 
-// IsCatchingUp reports whether heights are taken from sealed write sets instead of being executed.
-func (p *Primary) IsCatchingUp() bool { return p.catchUp != nil }
-
 // IsReady reports whether the chain is current and the latest result is close to its seal.
 func (p *Primary) IsReady() bool {
 	return p.follower.IsCurrent() && !p.IsCatchingUp() && p.GetLag() <= maxExecutionLag && p.ledger.state.IsComplete()
@@ -206,24 +196,6 @@ func (p *Primary) ExpectBlock(height uint64, id protocol.Hash) {
 	}
 }
 
-// SkipExecution makes the primary catch up to height, which is sealed, from write sets.
-func (p *Primary) SkipExecution(height uint64) {
-	p.startCatchUp(height)
-	p.startWork()
-}
-
-// SkipBacklog is SkipExecution for an unsealed height that other executors have executed, and follows FinishExecution. It
-// returns false and does nothing unless the lag is growing, or if write sets have recently been unavailable.
-func (p *Primary) SkipBacklog(height uint64) bool {
-	p.lowestLag = min(p.lowestLag, p.GetLag())
-	isSkipped := p.GetLag() > p.lowestLag+lagTolerance && height > p.GetNetworkHeight() && !p.isFallingBack() &&
-		p.GetSettledHeight() == p.GetNetworkHeight()
-	if isSkipped {
-		p.SkipExecution(height)
-	}
-	return isSkipped
-}
-
 func (p *Primary) findUnsealed(height uint64) *protocol.ExecutedBlock {
 	if distance := height - p.GetSealedHeight(); height > p.GetSealedHeight() && distance <= uint64(len(p.unsealed)) {
 		return p.unsealed[distance-1]
@@ -271,39 +243,6 @@ func (p *Primary) startWork() {
 		p.startNextUpdate()
 	}
 	p.pullParts(p.IsCatchingUp() && len(p.unsealed) == 0)
-}
-
-// isFallingBack reports whether sealed heights are executed again after a catch-up without progress. That
-// ends once the next height is pruned, because its block and batches may be deleted too.
-func (p *Primary) isFallingBack() bool {
-	return p.GetHead().Height < p.fallbackHeight && !p.isNextHeightPruned()
-}
-
-func (p *Primary) startCatchUp(height uint64) {
-	if p.IsCatchingUp() {
-		p.catchUp.targetHeight = max(p.catchUp.targetHeight, height)
-		return
-	}
-	p.catchUp = &catchUp{targetHeight: height}
-	p.catchUpCounter.Inc()
-	p.startCatchUpTimer()
-	if lag := p.GetLag(); lag >= loggedLag {
-		p.env.Logger().Info("catching up from sealed write sets", "sealed_height", p.GetSealedHeight(), "lag", lag)
-	}
-}
-
-// startCatchUpTimer ends a catch-up that makes no progress. If all executors restart before they
-// archive a sealed height, none can serve it, and they must execute it again from its batches.
-func (p *Primary) startCatchUpTimer() {
-	sealedHeight := p.GetSealedHeight()
-	p.catchUp.cancelTimer = p.env.After(catchUpTimeout, func() {
-		if p.update != noUpdate || p.GetSealedHeight() > sealedHeight || p.window.isLinkSaturated() {
-			p.startCatchUpTimer()
-			return
-		}
-		p.catchUp, p.fallbackHeight = nil, p.GetHead().Height+fallbackHeights
-		p.advancePrimary()
-	})
 }
 
 // startNextUpdate starts a rollback, a commit of own results or a commit of pulled blocks.
