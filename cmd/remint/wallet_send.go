@@ -137,21 +137,3 @@ func addKeyArgumentFlags(command *cobra.Command, send *wallet.Send) {
 		command.MarkFlagsMutuallyExclusive("new-key", "public-key")
 	}
 }
-
-func newWalletSettleCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "settle-raffle", Short: "Close and draw a raffle, award its items and refund the other entries", Args: cobra.NoArgs,
-		Long: "Any account can settle a raffle after its end time, for one fee per entry. A repeated command continues with the remaining entries.",
-	}
-	var signer, sponsor wallet.Signer
-	addSignerFlags(command, &signer, "", "signs")
-	addSignerFlags(command, &sponsor, "sponsor-", "pays the fees")
-	drop := command.Flags().Uint64("drop", 0, market.GetField("drop").Help)
-	var entry *uint64
-	command.Flags().Var(optionalUint64{&entry}, "entry", "settle only the entry with this index (default: all)")
-	requireFlags(command, "drop")
-	setWalletAction(command, 0, func(ctx context.Context, session *wallet.Session, _ []string) error {
-		return wallet.SettleRaffle(ctx, session, &signer, &sponsor, *drop, entry)
-	})
-	return command
-}

@@ -100,12 +100,3 @@ func (b *Balance) Add(height uint64, amount float64) {
 func (b *Balance) CanSpend(height uint64, cost, debtLimit int) bool {
 	return b.GetAmount(height) >= float64(cost-debtLimit)
 }
-
-// Spend charges cost if CanSpend allows it, and reports whether it did.
-func (b *Balance) Spend(height uint64, cost, debtLimit int) bool {
-	canSpend := b.CanSpend(height, cost, debtLimit)
-	if canSpend {
-		b.Add(height, -float64(cost))
-	}
-	return canSpend
-}

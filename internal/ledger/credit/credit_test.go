@@ -12,7 +12,8 @@ func TestSpendingWithoutFeesIsBounded(t *testing.T) {
 	var balance Balance
 	spent := 0
 	for height := range uint64(heightCount) {
-		for balance.Spend(height, 1, debtLimit) {
+		for balance.CanSpend(height, 1, debtLimit) {
+			balance.Add(height, -1)
 			spent++
 		}
 	}

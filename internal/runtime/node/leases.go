@@ -86,12 +86,3 @@ func (l *Leases[V]) ListHolders(isSelected func(value V) bool) (holders []peer.I
 	}
 	return holders
 }
-
-// ListValues returns the values of the unexpired leases. Those of gateways are in the order of their last renewals.
-func (l *Leases[V]) ListValues() (values []V) {
-	l.ListHolders(func(value V) bool {
-		values = append(values, value)
-		return false
-	})
-	return values
-}
