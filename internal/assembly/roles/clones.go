@@ -1,6 +1,7 @@
 package roles
 
 import (
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/role/collector"
 	"github.com/remint/remint/internal/role/consensus"
 	"github.com/remint/remint/internal/role/executor"
@@ -23,4 +24,17 @@ func getOpenTimeMs(role any) uint64 {
 		return role.GetLedger().Follower().GetTip().GetOpenTimeMs()
 	}
 	return 0
+}
+
+// hasResult implements epoch.Config.HasResult for role, which may be nil. Collectors and verifiers follow no seals.
+func hasResult(role any, header *protocol.ResultHeader) bool {
+	switch role := role.(type) {
+	case *consensus.Node:
+		return role.HasResult(header)
+	case *executor.Executor:
+		return role.GetLedger().Follower().HasResult(header)
+	case *gateway.Gateway:
+		return role.GetLedger().Follower().HasResult(header)
+	}
+	return false
 }

@@ -37,6 +37,12 @@ func Supervise(env node.Env, config Config, host epoch.Host, start func(node.Env
 			return isGateway && role.GetLedger().Follower().IsCurrent()
 		},
 		GetOpenTimeMs: func() uint64 { return getOpenTimeMs(current.Role) },
+		HasResult:     func(header *protocol.ResultHeader) bool { return hasResult(current.Role, header) },
+		OnUnconfirmed: func(sender peer.ID, seal protocol.Seal) {
+			if config.outsideSeals != nil {
+				config.outsideSeals.AddSeal(sender, seal)
+			}
+		},
 		StartRole: func(epochEnv node.Env, committee *protocol.Committee, identity protocol.Identity) (err error) {
 			if role, isContinuing := current.Role.(epochRole); isContinuing {
 				role.EnterEpoch(epochEnv, committee)

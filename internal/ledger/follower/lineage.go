@@ -111,6 +111,12 @@ func (f *Follower) isAdmissible(c *claim) bool {
 	})
 }
 
+// HasResult reports whether the follower has adopted the sealed result with header, or its block while that is too recent for a clone.
+func (f *Follower) HasResult(header *protocol.ResultHeader) bool {
+	return f.lineages[sealKind].hasID(header.Height, header.ComputeID()) ||
+		f.lineages[blockKind].hasID(header.Height, header.BlockID) && f.isLive(header.TimeMs)
+}
+
 func (f *Follower) isLive(timeMs uint64) bool { return f.config.Committee.IsLive(timeMs, f.env.Now()) }
 
 // adoptLinks records the IDs of c, which is verified and admissible.

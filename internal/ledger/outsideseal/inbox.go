@@ -65,6 +65,11 @@ func StartInbox(env node.Env, config InboxConfig) *Inbox {
 // Close drops all reports, also later ones. The process calls it once it has resumed.
 func (b *Inbox) Close() { b.verified, b.unverified, b.isClosed = nil, nil, true }
 
+// AddSeal treats seal, which sender has shown in another message, like the report of a gateway.
+func (b *Inbox) AddSeal(sender peer.ID, seal protocol.Seal) {
+	b.handleReport(sender, &gatewayReport{State: &evidence{Seal: seal}})
+}
+
 func (b *Inbox) handleReport(sender peer.ID, report *gatewayReport) {
 	isWaiting := b.unverified.findReport(sender) != nil || b.checked != nil && b.checked.sender == sender
 	if b.isClosed || isWaiting || b.bans.IsBanned(b.env, sender) {

@@ -73,6 +73,9 @@ func (n *Node) GetDecidedChangeID() protocol.Hash {
 	return protocol.Hash{}
 }
 
+// HasResult is that of sealing.Sealer.
+func (n *Node) HasResult(header *protocol.ResultHeader) bool { return n.sealer.HasResult(header) }
+
 // getLastBlock returns the block that ends the epoch, or nil.
 func (m *membership) getLastBlock() *protocol.Block {
 	endHeight := m.node.chain.GetTip().ChainState.EndHeight

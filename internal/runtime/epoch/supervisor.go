@@ -11,7 +11,10 @@
 // while it hears no consensus node or executor and reaches at most f executors, because those that its
 // role contacts may have left. Consensus nodes and executors also reveal their epoch to each other.
 //
-// A clone of the network has valid transitions too. A node refuses one whose last block is older than a block of the running epoch.
+// A clone of the network has valid transitions too, and later members may be its own. A node therefore takes one only if its role has
+// established the last result, or if more than f members of one role of the ending epoch send it, one of whom is honest. It asks them
+// unless they push it. The first holder may be the only one, but the f+1 honest consensus nodes that voted for the seal then follow it,
+// and confirm it to all others. A node refuses a transition whose last block is older than a block of the running epoch.
 //
 // If the next epoch has a version that the binary lacks, the role stops for the life of the process (I16).
 // The Supervisor passes the transition on to its peers, and then leaves it to Config.OnUnsupported. It keeps
@@ -68,6 +71,10 @@ type Config struct {
 	IsCurrent func() bool
 	// GetOpenTimeMs, if not nil, returns the latest block time at which the role knows that its epoch had not ended.
 	GetOpenTimeMs func() uint64
+	// HasResult, if not nil, reports whether the role knows that the result with header is this ledger's.
+	HasResult func(header *protocol.ResultHeader) bool
+	// OnUnconfirmed, if not nil, gets the seal of each verified transition that the node can neither confirm nor refute yet.
+	OnUnconfirmed func(sender peer.ID, seal protocol.Seal)
 	// OnUnsupported, if not nil, gets the verified transition into an epoch whose versions the binary lacks.
 	OnUnsupported func(epoch uint64, required protocol.Versions, transition *protocol.Transition)
 }
@@ -91,6 +98,8 @@ type Supervisor struct {
 	// hasHeardMember is true if the role has had a message of a consensus node or an executor since the last check.
 	hasHeardMember bool
 	exchange       exchange
+	// confirmation belongs to Committee.
+	confirmation *confirmation
 
 	epochGauge, rulesGauge prometheus.Gauge
 }
@@ -98,7 +107,7 @@ type Supervisor struct {
 // NewSupervisor returns a supervisor that has no role until Start.
 func NewSupervisor(env node.Env, config Config) *Supervisor {
 	s := &Supervisor{
-		env: env, Config: config, cancelRetry: func() {},
+		env: env, Config: config, cancelRetry: func() {}, confirmation: newConfirmation(),
 		epochGauge: node.NewGauge(env, "remint_epoch", "The latest epoch that this node knows."),
 		rulesGauge: node.NewGauge(env, "remint_rules_version", "The rules version of the latest epoch that this node knows."),
 	}
@@ -249,7 +258,7 @@ func (s *Supervisor) enterEpoch(next *protocol.Committee, source peer.ID) {
 		}
 		s.env.Logger().Info("entering epoch", "epoch", next.Epoch, "base_height", next.GetBaseHeight())
 		previous := s.scope
-		s.Committee, s.isSaving = next, false
+		s.Committee, s.isSaving, s.confirmation = next, false, newConfirmation()
 		s.replaceScope()
 		s.announceTransition(previous, next.Transition)
 		s.requestTransition(source)

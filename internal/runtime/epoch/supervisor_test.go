@@ -379,6 +379,7 @@ type unknownMemberEnv struct{ node.Env }
 
 func (unknownMemberEnv) Self() peer.ID { return consensusID }
 
+// The known collector sends nothing to the restored node unless it is asked.
 func TestRestoredNodeLearnsTheEpochFromAMemberThatItDoesNotKnow(t *testing.T) {
 	first, world := makeFirstEpoch(t), simulation.NewWorld(1, simulation.Options{})
 	latest := endEpoch(t, endEpoch(t, first))
@@ -389,6 +390,14 @@ func TestRestoredNodeLearnsTheEpochFromAMemberThatItDoesNotKnow(t *testing.T) {
 		}).Start()
 	})
 	restored := startNode(t, world, executorID, verifierID, first)
+	var unconfirmed protocol.Seal
+	restored.OnUnconfirmed = func(_ peer.ID, seal protocol.Seal) { unconfirmed = seal }
+	// The role counts as current, so that only the unknown member causes a request.
+	restored.IsCurrent = func() bool { return true }
+	world.RunFor(3 * queryTimeout)
+	require.Zero(t, restored.Committee.Epoch)
+	require.Equal(t, latest.FindByEpoch(1).GetBaseSeal(), unconfirmed)
+	startNode(t, world, peer.ID{Role: peer.Collector}, verifierID, latest)
 	require.True(t, world.RunUntil(func() bool { return restored.Committee.Epoch == latest.Epoch }, silenceTimeout))
 	require.NoError(t, world.Err())
 }

@@ -100,6 +100,13 @@ func (t *heightTable) checkSkip(records []*protocol.SealRecord) (isProven bool, 
 	return true, nil
 }
 
+// HasResult reports whether the result with header is the node's latest sealed one, or has its seal vote and no void against it.
+func (s *Sealer) HasResult(header *protocol.ResultHeader) bool {
+	t, id := s.table, header.ComputeID()
+	// A crash may have dropped the block, but not the synced vote.
+	return id == t.sealedID || t.commitments.HasVoted(header.Height, id) && (header.Height > t.tip.Height || t.checkLineage(header) == nil)
+}
+
 // CheckDecision returns an error unless the node has heard the votes for decision itself, because a clone's certificate is valid
 // too. A void excludes a seal, so it needs the node's own vote or a quorum. A notarized void then has f+1 honest attesters.
 func (s *Sealer) CheckDecision(decision protocol.Decision) error {
