@@ -53,6 +53,6 @@ In the other, all have crashed, and a faulty node has the certificates of a clon
 A clone that forked below their tips differs in its blocks. But an honest node may have deleted those, so a faulty one need not show them. `TestStartWithoutARunningQuorumTakesNoCertificateOfAClone` runs that case, and sealing halts.
 
 **A transition at a node without a later block.** In one run, the network has changed its members while the node was away, and a new member, which it sees as anonymous, sends the transition. The old ones never answer again.
-In the other, a clone has made that change, and the old members are slow. Asking those first, with a timeout, would protect most lagging nodes, and was not built.
+In the other, a clone has made that change, and the old members are slow. Asking those first, with a timeout, would protect most lagging nodes. [confirmed-transitions](confirmed-transitions.md) waits in both runs instead.
 
 **False evidence of an old disk.** A clone's vote, or its finalization at one executor, makes a restarting node abstain as after a lost disk. With f consensus nodes silent, that rejoin waits.

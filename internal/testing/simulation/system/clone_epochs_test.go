@@ -38,20 +38,15 @@ func runCloneWithAnEpochChange(t *testing.T, scenario func(s cloneScenario, send
 				anonymous.Env().Send(notice, m.ID())
 				for role := range peer.Gateway {
 					for _, faulty := range s.listMembers(role)[:s.committee.GetFaultBound(role)] {
-						faulty.Env().Send(notice, m.ID())
+						if faulty != m {
+							faulty.Env().Send(notice, m.ID())
+						}
 					}
 				}
 			}
 			s.world.RunFor(time.Second)
 		})
 	}))
-}
-
-// listHonestMembers omits the senders of runCloneWithAnEpochChange.
-func (s cloneScenario) listHonestMembers() []*member {
-	return slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool {
-		return m.ID().Role != peer.Gateway && m.ID().Index < s.committee.GetFaultBound(m.ID().Role)
-	})
 }
 
 func (s diskScenario) requireEpoch(expected uint64, members ...*member) {
@@ -71,7 +66,7 @@ func (s diskScenario) waitForLatestEpoch(members ...*member) {
 func TestEpochChangeOfACloneIsRefusedByEveryRole(t *testing.T) {
 	runCloneWithAnEpochChange(t, func(s cloneScenario, sendTransition func(...*member)) error {
 		s.waitForSeals(20)
-		sendTransition(s.listHonestMembers()...)
+		sendTransition(s.members...)
 		s.requireEpoch(0, s.members...)
 		require.NoError(t, s.checkSealing(20))
 		return s.requireEpochChange()
@@ -83,14 +78,14 @@ func TestLaggingNodeRefusesTheEpochChangeOfAClone(t *testing.T) {
 	runCloneWithAnEpochChange(t, func(s cloneScenario, sendTransition func(...*member)) error {
 		s.world.SetFilter(func(_, _ peer.ID, message node.Message) bool { return message.Spec().Type == transitionNoticeType })
 		for range 10 {
-			sendTransition(s.listHonestMembers()...)
+			sendTransition(s.members...)
 			s.runFor(15 * time.Second)
 		}
 		s.requireEpoch(0, s.members...)
 		s.world.SetFilter(nil)
 		s.waitForSeals(20)
 		require.NoError(t, s.requireEpochChange())
-		s.waitForLatestEpoch(s.listHonestMembers()...)
+		s.waitForLatestEpoch(slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool { return !s.isCurrent(m) })...)
 		return s.checkSealing(20)
 	})
 }
@@ -157,7 +152,7 @@ func TestNodesReturnAfterAllButTheCollectorsWereReplaced(t *testing.T) {
 		s.waitForLatestEpoch(late...)
 		restartCollectors()
 		s.waitUntilReady(late[0])
-		s.members = slices.DeleteFunc(s.members, func(m *member) bool { return !s.isCurrent(m) })
+		s.members = slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool { return !s.isCurrent(m) })
 	})
 }
 

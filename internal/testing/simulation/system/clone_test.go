@@ -147,4 +147,3 @@ func TestStartWithoutARunningQuorumTakesNoCertificateOfAClone(t *testing.T) {
 		return s.checkSealing(20)
 	}))
 }
-
