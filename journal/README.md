@@ -209,6 +209,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [application-boundary](application-boundary.md) | Pass an opaque payload to an `Application` | |
 | [mechanisms](mechanisms.md) | Split the consensus engine, and share bans and backoffs | |
 | [layers](layers.md) | Move the storefront out of the gateway, and enforce the order of imports | |
+| [committee-and-health](committee-and-health.md) | Give each job of a committee a type, and rate a node on one scale | |
 
 ## Testing and measurement
 
