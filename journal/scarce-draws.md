@@ -76,4 +76,24 @@ Keeping several heights at once was rejected by reasoning: after a void below th
 | Keep the attempts, and count their heights against the 64 | Chosen. The node traces the results from its own seal by parent IDs. Colluders that withhold them keep only the heights that they have not used, so Lemma 3 needs no delivery. |
 
 Joining a conviction now excludes too, so a node with a new disk learns each exclusion that f+1 others have. One that only its old disk had is lost: the other nodes and the empty disk are as in a run
-without that wrong result. That remains a known issue, at 7.3 draws for each disk. If no node has the headers of 64 missed heights any more, that node shares no draw until its `data/` is emptied.
+without that wrong result. That allowed 7.3 draws for each disk, until the clearance below. If no node has the headers of 64 missed heights any more, that node shares no draw until its `data/` is emptied.
+
+## Lost disks
+
+The expected-failure test demanded that an emptied node exclude the signers of a wrong result that only it had shared. **No protocol passes that test without a round trip before each share.** Take a second run in which
+those two executors are honest and slow, and the other two fail after the seal. The empty disk and all messages to it are the same in both runs, and progress needs its shares for those two in the second.
+But a result that one node has shared has no draw, so the test asked for more than the bound needs. A drawn result has at least f other honest witnesses.
+
+| Option | Verdict |
+|---|---|
+| A quorum stores each attempt before its share leaves | Reasoned only. It adds a round trip to every height. |
+| Witnesses publish the signatures, and share nothing until the conviction | Reasoned only. It would convict in every case, but the proofs must stay verifiable through epochs and retention. |
+| An emptied node copies the exclusions of its peers | Reasoned only. Without proofs, one faulty peer excludes the honest executors. |
+| An emptied node shares nothing until q-1 others have no unconvicted wrong result | Chosen. It adds four fields to a message that only stalled and emptied nodes send. |
+
+A disk's attempts now return only if they led to no draw, or after the conviction of f+1 further executors. Counting by slots also lowers Lemma 3 from 312 to 250 draws, so any number of losses allows 375, and the total is 1,063, or 9.9e-7.
+With 3, 6 or 9 executors it is up to 1,455. The proof is Lemma 4, and **nobody has checked it independently.** Within the fault bound no wrong result has a share, so every honest node reports at once, and the clearance
+takes one round trip after the abstention's last seal. False reports gain nothing, because an honest witness is among any q-1.
+
+Two costs remain. If colluders show each witness other signers, nobody is convicted, and an emptied node stays unready until the operators begin an epoch without them.
+A new epoch waives the clearance as it does for a joiner, because asking a quorum there would delay the first draw of every epoch.

@@ -62,10 +62,6 @@ func (a *abstention) canSign(chain Chain, height uint64) bool {
 	return a.isStarted && !chain.ChainState.IsBeyondEnd(height)
 }
 
-func (a *abstention) canShare(chain Chain, height uint64) bool {
-	return a.canSign(chain, height) && (height > a.throughHeight || height <= a.recoveryHeight)
-}
-
 func (a *abstention) canVote(chain Chain, height uint64) bool {
 	return a.canSign(chain, height) && (height > a.throughHeight || height <= min(a.recoveryHeight, chain.ChainState.KeptHeight))
 }

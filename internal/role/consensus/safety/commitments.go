@@ -20,6 +20,7 @@ type Chain struct {
 // Commitments is what one node has signed at the unsealed heights.
 type Commitments struct {
 	abstention
+	clearance
 	// attempts holds, by height, the result toward which each executor was counted.
 	attempts map[uint64]map[attemptKey]protocol.Hash
 	// unsealedAttempts counts, by executor, the attempts that were not refunded. It limits them only before Rules6.
@@ -123,7 +124,7 @@ func (c *Commitments) GetAttested(height uint64) bitmap.Bitmap { return c.attest
 // the executors that were counted toward another result of its input.
 func (c *Commitments) HandleSealed(header *protocol.ResultHeader) (excluded bitmap.Bitmap) {
 	excluded = c.findContradicted(header)
-	c.excluded = c.excluded.Union(excluded)
+	c.excluded, c.contradicted = c.excluded.Union(excluded), c.contradicted.Union(excluded)
 	c.refundSealedAttempts(header)
 	c.DeleteBelow(header.Height + 1)
 	return excluded

@@ -43,11 +43,20 @@
 //	  4   4   3       688       192     880                  8.20e-7      8.40e-4
 //	any any   5       688       383   1,071                  9.98e-7      1.03e-3
 //
-// Lemma 3 is not renewed with the budget, but it grows with each new executor: by 31.3 draws in the first row. It grows by
-// 7.3 for each honest node that lacks an exclusion while the chain has not convicted its executor. Such a node has joined,
-// or lost or restored its disk. docs/known-issues.md lists that.
-// A recovery, which f false claims and one lost disk suffice to start, breaks the second assumption. It adds
-// at most D W draws.
+// Lemma 4: with any number of lost or restored disks, the final inputs have at most W m(m+1)/2 q/(q-f) draws of wrong
+// results, where m = floor(E/k). That is 375 in the first row, and at most 383 unless 3 divides E, which makes it 767.
+// A node's losses divide its history into intervals. Each of its unresolved heights occupies one of W slots, whose release excludes the
+// executors of a wrong result there. So an executor counts toward one wrong result for each slot, and an interval that begins with
+// j k executors convicted has at most W(m-j) such shares. If none of those is part of a draw, the interval adds nothing.
+// Otherwise the next interval begins with the clearance: q-1 other nodes have compared all their attempts at the forgotten heights
+// with the seals, and the chain has convicted the signers of the wrong ones. The node counts against f until then, so these
+// include an honest node that shared that draw. If that one has lost its disk too, its own clearance stands for the comparison. It counted k executors
+// that were not convicted when the interval began, because a clearance waits for the seal of the convictions. So j has risen.
+//
+// Lemmas 3 and 4 are not renewed with the budget, but they grow with each replaced executor: by 31.3 and at most 188 draws in the first row. They grow by
+// at most 9 for each honest node that joins, or that enters an epoch without a clearance for its disk. Only the operators begin an epoch.
+// A recovery, which f false claims and one lost disk suffice to start, breaks the second assumption and needs no clearance. It adds
+// at most D W draws, and 9 for each lost disk.
 //
 // Honest executors have no budget to exhaust: an input always has their attempt. An exhausted DrawBudget stops only voids,
 // and progress within the fault bound needs none, because two honest executors hold each ordered batch. Nodes that have

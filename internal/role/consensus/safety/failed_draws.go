@@ -45,8 +45,16 @@ func (c *Commitments) findContradicted(header *protocol.ResultHeader) (executors
 	return executors
 }
 
-// Exclude counts executor toward no further result.
-func (c *Commitments) Exclude(executor int) { c.excluded.Set(executor) }
+// Exclude counts executor toward no further result. isContradicted is true if this node has counted it toward a wrong one.
+func (c *Commitments) Exclude(executor int, isContradicted bool) {
+	c.excluded.Set(executor)
+	if isContradicted {
+		c.contradicted.Set(executor)
+	}
+}
+
+// IsExcluded reports whether executor counts toward no further result.
+func (c *Commitments) IsExcluded(executor int) bool { return c.excluded.Has(executor) }
 
 // SetMissedHeightCount records the number of released heights whose attempts the node has not compared with a seal.
 func (c *Commitments) SetMissedHeightCount(count int) { c.missedHeightCount = uint64(count) }

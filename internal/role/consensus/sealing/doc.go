@@ -44,7 +44,7 @@
 //
 // # Stored state
 //
-// The store "sealing" holds every seal record, the abstention bound, the excluded executors, the attempts at missed seals, the undecided
+// The store "sealing" holds every seal record, the abstention bound and whether it has a clearance, the excluded executors, the attempts at missed seals, the undecided
 // decision votes and, per unsealed height, the attempts, voted results, attestations and refuted results. Each
 // signature is released only after its record is synced (I4).
 package sealing

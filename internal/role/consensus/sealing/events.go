@@ -41,18 +41,21 @@ func (s *Sealer) handleWrongChunk(height uint64, key chunkKey) {
 }
 
 func (s *Sealer) handleSealStatus(sender peer.ID, status *sealStatus) {
-	if !status.IsReply && status.Height < s.table.getSealedHeight() {
-		s.env.Send(s.makeSealStatus(true), sender)
+	reply := s.makeSealStatus(true)
+	if !status.IsReply && (status.Height < reply.Height || status.NeedsReport && status.AbstainThroughHeight <= reply.ClearHeight) {
+		s.env.Send(reply, sender)
 	}
 	s.requester.peerHeights[sender] = status.Height
 	s.recordAbstention(sender.Index, status.AbstainThroughHeight)
+	s.table.commitments.RecordClearReport(sender.Index, status.ClearHeight, status.ConvictionHeight)
+	s.grantClearance()
 	s.requester.requestSeals()
 }
 
 func (s *Sealer) makeSealStatus(isReply bool) *sealStatus {
-	return &sealStatus{
-		Height: s.table.getSealedHeight(), AbstainThroughHeight: s.table.commitments.GetAbstentionHeight(), IsReply: isReply,
-	}
+	status := &sealStatus{Height: s.table.getSealedHeight(), AbstainThroughHeight: s.table.commitments.GetAbstentionHeight(), IsReply: isReply}
+	status.ClearHeight, status.ConvictionHeight = s.table.reportClearHeight()
+	return status
 }
 
 // recordAbstention notes the height through which the consensus node with index claims to abstain.

@@ -12,6 +12,9 @@ import (
 // A node excludes an executor whose conviction it joins, or for which it has shared a draw that a seal contradicts. It stores that by node key and
 // keeps it in later epochs, because a conviction after an epoch's last block does not reach the next one.
 
+// contradictedValue marks the exclusion of an executor that this node has counted toward a wrong result. Any other has an empty value.
+var contradictedValue = []byte{1}
+
 func makeExclusionKey(executor *protocol.Member) []byte {
 	return append(storage.MakeKey(tableExclusions), executor.NodeKey[:]...)
 }
@@ -28,12 +31,12 @@ func carryExclusions(store storage.Store, batch *storage.Batch) error {
 // loadExclusions restores the exclusions of the epoch's executors, and returns their convictions.
 func (t *heightTable) loadExclusions() (convictions []protocol.Decision, err error) {
 	for index := range t.committee.Executors {
-		_, isExcluded, err := t.store.Get(makeExclusionKey(&t.committee.Executors[index]))
+		value, isExcluded, err := t.store.Get(makeExclusionKey(&t.committee.Executors[index]))
 		if err != nil {
 			return nil, err
 		}
 		if isExcluded {
-			t.commitments.Exclude(index)
+			t.commitments.Exclude(index, len(value) > 0)
 			convictions = append(convictions, protocol.Decision{Kind: protocol.ConvictWrongResult, Index: index})
 		}
 	}
@@ -42,11 +45,11 @@ func (t *heightTable) loadExclusions() (convictions []protocol.Decision, err err
 
 // joinConviction votes for a conviction that an honest node has voted for. It replaces an exclusion that the node may have missed or lost.
 func (p *decisionPool) joinConviction(b *ballot) {
-	if b.decision.Kind == protocol.ConvictWrongResult && !b.voted {
+	if b.decision.Kind == protocol.ConvictWrongResult && !b.voted && !p.commitments.IsExcluded(b.decision.Index) {
 		var batch storage.Batch
 		batch.Set(makeExclusionKey(&p.committee.Executors[b.decision.Index]), nil)
 		p.env.Persist(p.store, &batch, nil)
-		p.commitments.Exclude(b.decision.Index)
+		p.commitments.Exclude(b.decision.Index, false)
 	}
 	p.castVote(b.decision)
 }

@@ -1,7 +1,7 @@
 package sealing
 
 import (
-	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +12,6 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/testing/knownissue"
 )
 
 // missSeals returns a network that has sealed heights 1 and 2 without node 0, which has shared the draw of a wrong result of
@@ -125,14 +124,85 @@ func TestNodeWithALostDiskLearnsAnExclusionFromItsPeers(t *testing.T) {
 	require.False(t, canDraw(n, 1, 0, 2))
 }
 
-// The disk had the only record of the wrong result.
-func TestExclusionOutlastsALostDisk(t *testing.T) {
+// drawUnconvictedResult returns a network that has drawn a wrong result at height 1 and sealed heights 1 and 2 without node 0.
+// Nodes 0 and 1 have counted executors 0 and 1 toward it, and node 2 the other two, so no conviction has more than f votes.
+func drawUnconvictedResult(t *testing.T) *testNetwork {
+	n := newTestNetwork(t, networkOptions{})
+	n.executors.honest = nil
+	n.runBlocks(2, 1)
+	wrong, isDrawn := n.executors.makeResult(1, 1), false
+	wrongRecipients, rightRecipients := [][]int{{0, 1}, {0, 1}, {2}, {2}}, [][]int{{2}, {2}, {1, 3}, {1, 3}}
+	n.world.SetFilter(func(from, to peer.ID, message node.Message) bool {
+		if signed, isSigned := message.(*protocol.SignedResult); isSigned && signed.Result.Header.Height == 1 {
+			if signed.Result.Header.ComputeID() == wrong.id {
+				return !isDrawn && slices.Contains(wrongRecipients[from.Index], to.Index)
+			}
+			return slices.Contains(rightRecipients[from.Index], to.Index)
+		}
+		isChunk := isType[*protocol.ChunkPush](message) || isType[*protocol.VerifyRequest](message)
+		return to != n.nodes[0].ID() && (isDrawn || !isChunk)
+	})
+	n.executors.signResult(wrong, 0, 1, 2, 3)
+	n.world.RunFor(time.Second)
+	require.NotNil(t, wrong.draw)
+	isDrawn = true
+	n.executors.signResult(n.executors.getCorrect(1), 0, 1, 2, 3)
+	n.executors.signResult(n.executors.getCorrect(2), 0, 1, 2, 3)
+	require.True(t, n.world.RunUntil(func() bool { return n.getSealedHeight() == 2 }, testTimeout))
+	return n
+}
+
+func TestLostDiskGivesTheSignersOfADrawnWrongResultNoAttempt(t *testing.T) {
+	t.Parallel()
+	n := drawUnconvictedResult(t)
+	loseDisk(n)
+	n.abstentions[0] = 0
+	for range 2 {
+		require.False(t, isExcluded(n, 0))
+		require.False(t, canDraw(n, 1, 0, 1, 2, 3))
+		require.ErrorContains(t, n.sealers[0].CheckVoting(), "abstaining from draws")
+		n.nodes[0].Restart()
+		n.world.RunFor(5 * time.Second)
+	}
+
+	// Node 1 is clear once the chain has convicted its signers, and node 3 has always been.
+	for _, sealer := range n.sealers {
+		sealer.decisions.voteToConvict(protocol.ConvictWrongResult, 0)
+		sealer.decisions.voteToConvict(protocol.ConvictWrongResult, 1)
+	}
+	n.runBlocksUntil("the convictions", 0, func(chainState *protocol.ChainState) bool { return chainState.ConvictedExecutors.Count() == 2 })
+	n.world.RunFor(time.Second)
+	require.False(t, canDraw(n, 1, 2, 3), "the blocks with the convictions have no seal")
+	n.executors.honest = []int{2, 3}
+	for height := uint64(3); height <= n.getTip().Height; height++ {
+		n.executors.signResult(n.executors.getCorrect(height), 2, 3)
+	}
+	n.waitUntilSealed()
+	require.True(t, n.world.RunUntil(func() bool { return n.sealers[0].CheckVoting() == nil }, testTimeout))
+	require.False(t, canDraw(n, 1, 0, 1))
+	require.True(t, canDraw(n, 1, 2, 3))
+}
+
+// No other node has shared the wrong result, so it had no draw. Node 0 cannot tell this run from one in which executors 0 and 1 are honest.
+func TestLostDiskIsClearedIfNoWrongResultWasDrawn(t *testing.T) {
 	t.Parallel()
 	n := missSeals(t, true)
 	loseDisk(n)
-	var err error
-	if canDraw(n, 1, 0, 1) {
-		err = errors.New("executors 0 and 1 have new attempts at node 0")
+	for _, other := range n.nodes[1:] {
+		other.Crash()
 	}
-	knownissue.ExpectFailure(t, err)
+	for range 2 {
+		require.NoError(t, n.sealers[0].CheckVoting())
+		require.True(t, canDraw(n, 1, 0, 1))
+		n.nodes[0].Restart()
+		n.world.RunFor(time.Second)
+	}
+}
+
+// Node 0 has counted executors 0 and 1 toward a wrong result, and has not yet compared it with the seal.
+func TestNodeWithAMissedAttemptReportsNoClearHeight(t *testing.T) {
+	t.Parallel()
+	n := missSeals(t, true)
+	n.sealers[0].table.skipToRecord(n.records[2])
+	require.Zero(t, n.sealers[0].makeSealStatus(true).ClearHeight)
 }

@@ -64,18 +64,26 @@ type sealStatus struct {
 	Height uint64
 	// AbstainThroughHeight is the last height at which the sender may have forgotten what it signed.
 	AbstainThroughHeight uint64
+	// ClearHeight, if not 0, states that each draw share of the sender through that height was for a right or superseded result, or
+	// that the blocks through ConvictionHeight have convicted its signers.
+	ClearHeight, ConvictionHeight uint64
 	// IsReply marks an answer. It gets none, because each would be outdated on arrival while both nodes are sealing.
 	IsReply bool
+	// NeedsReport asks for an answer from any peer whose ClearHeight has reached AbstainThroughHeight.
+	NeedsReport bool
 }
 
 // Spec implements node.Message.
-func (*sealStatus) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 101, MaxBytes: 32} }
+func (*sealStatus) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 101, MaxBytes: 64} }
 
 // Code implements wire.Coder.
 func (m *sealStatus) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Height)
 	wire.Uint(c, &m.AbstainThroughHeight)
+	wire.Uint(c, &m.ClearHeight)
+	wire.Uint(c, &m.ConvictionHeight)
 	c.Bool(&m.IsReply)
+	c.Bool(&m.NeedsReport)
 }
 
 // decisionVote is the sender's VoteKey signature of Decision.

@@ -55,9 +55,9 @@ func (t *heightTable) resolveAttempts(sealed []protocol.ResultHeader) (convictio
 				continue
 			}
 			for signer := range record.Executors.All() {
-				batch.Set(makeExclusionKey(&executors[signer]), nil)
+				batch.Set(makeExclusionKey(&executors[signer]), contradictedValue)
 				if id, isMember := t.committee.FindMember(executors[signer].NodeKey); isMember && id.Role == peer.Executor {
-					t.commitments.Exclude(id.Index)
+					t.commitments.Exclude(id.Index, true)
 					convictions = append(convictions, protocol.Decision{Kind: protocol.ConvictWrongResult, Index: id.Index})
 				}
 			}

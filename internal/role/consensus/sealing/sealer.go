@@ -148,6 +148,7 @@ func New(env node.Env, config Config) (*Sealer, error) {
 		s.retryStalledHeights()
 		tracer.traceAttempts()
 		s.decisions.resendVotes()
+		s.requestClearance()
 	})
 	return s, nil
 }
@@ -162,6 +163,7 @@ func listPeers(committee *protocol.Committee, self peer.ID) []peer.ID {
 func (s *Sealer) Start(abstainThroughHeight uint64) {
 	commitments := s.table.commitments
 	if commitments.AbstainThrough(abstainThroughHeight) {
+		commitments.RequireClearance()
 		s.table.saveAbstention()
 	}
 	if s.isRecovery {
@@ -173,13 +175,17 @@ func (s *Sealer) Start(abstainThroughHeight uint64) {
 	s.advanceHeights()
 }
 
-// CheckVoting returns nil if the node abstains at no unsealed height, or else the reason.
+// CheckVoting returns nil if the node abstains at no unsealed height and shares draws, or else the reason.
 func (s *Sealer) CheckVoting() error {
 	sealedHeight, abstentionHeight := s.table.getSealedHeight(), s.table.commitments.GetAbstentionHeight()
 	if sealedHeight < abstentionHeight {
 		return fmt.Errorf("abstaining from sealing through height %d after an empty or old disk: the "+
 			"sealed height is %d",
 			abstentionHeight, sealedHeight)
+	}
+	if s.table.commitments.NeedsClearance() {
+		return fmt.Errorf("abstaining from draws after an empty or old disk, until %d consensus nodes report no unconvicted wrong result through height %d",
+			s.committee.GetQuorum()-1, abstentionHeight)
 	}
 	return nil
 }

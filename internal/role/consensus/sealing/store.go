@@ -22,8 +22,9 @@ const (
 	tableDecisions                      // Kind, height and index to the Decision that the node voted for.
 	tableAbstention                     // The height through which the node abstains.
 	tableReport                         // Unused. Peer protocols up to 3 stored a report here.
-	tableExclusions                     // The node key of an excluded executor to nothing. It outlasts the epoch.
+	tableExclusions                     // The node key of an excluded executor to contradictedValue or nothing. It outlasts the epoch.
 	tableMissedAttempts                 // The attempts of tableHeights at the heights whose seals the node has missed. It outlasts the epoch.
+	tableUncleared                      // One empty entry while the node needs a clearance.
 )
 
 // The kinds of value in tableHeights. The numbers are part of the format.
@@ -67,7 +68,7 @@ func makeDecisionKey(decision protocol.Decision) []byte {
 func (t *heightTable) saveSeal(record *protocol.SealRecord, state *heightState, excluded bitmap.Bitmap) {
 	batch := makeBatch(storage.MakeKey(tableSeals, state.height), record)
 	for executor := range excluded.All() {
-		batch.Set(makeExclusionKey(&t.committee.Executors[executor]), nil)
+		batch.Set(makeExclusionKey(&t.committee.Executors[executor]), contradictedValue)
 	}
 	for _, key := range state.storedKeys {
 		batch.Delete(key)
@@ -83,7 +84,11 @@ func (t *heightTable) codeAbstention(c *wire.Codec) {
 
 // saveAbstention needs no callback, because any later signature waits for a later sync.
 func (t *heightTable) saveAbstention() {
-	t.env.Persist(t.store, makeBatch(storage.MakeKey(tableAbstention), wire.Func(t.codeAbstention)), nil)
+	batch := makeBatch(storage.MakeKey(tableAbstention), wire.Func(t.codeAbstention))
+	if t.commitments.NeedsClearance() {
+		batch.Set(storage.MakeKey(tableUncleared), nil)
+	}
+	t.env.Persist(t.store, batch, nil)
 }
 
 // loadState restores the table, and returns the undecided decisions that the node has voted for.
@@ -95,6 +100,10 @@ func (t *heightTable) loadState() (voted []protocol.Decision, err error) {
 	err = errors.Join(
 		t.scanTable(tableAbstention, func(_, value []byte) error {
 			return decodeValue(value, wire.Func(t.codeAbstention))
+		}),
+		t.scanTable(tableUncleared, func(_, _ []byte) error {
+			t.commitments.RequireClearance()
+			return nil
 		}),
 		t.scanTable(tableHeights, t.loadHeightValue),
 		t.scanTable(tableDecisions, func(_, value []byte) error {
