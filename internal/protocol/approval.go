@@ -46,7 +46,7 @@ func (s SignatureChecker) VerifyDraw(resultID Hash, draw bls.Signature) error {
 // AssignVerifiers returns the samples of the result with header and the verified draw.
 func (r SamplingRules) AssignVerifiers(header *ResultHeader, draw bls.Signature) *sampling.Assignment {
 	seed := HashBytes(DomainSampleSeed, draw[:])
-	return sampling.NewAssignment(seed, len(r.committee.Verifiers), header.Demoted, r.committee.Parameters.SecurityBits, r.getSamplingScheme())
+	return sampling.NewAssignment(seed, r.DecodePopulation(header.Demoted), r.committee.Parameters.SecurityBits, r.getSamplingScheme())
 }
 
 func (r SamplingRules) getSamplingScheme() sampling.Scheme {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/parallel"
-	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/protocol/sampling"
 	"github.com/remint/remint/internal/wire/bitmap"
 )
@@ -127,12 +126,4 @@ func (r SamplingRules) ListApprovers(approved *ApprovedResult) ([]bitmap.Bitmap,
 		}
 	}
 	return approvers, nil
-}
-
-// checkDemoted checks the Demoted field of a header whose draw is not verified yet.
-func (r SamplingRules) checkDemoted(demoted bitmap.Bitmap) error {
-	if demoted.Limit() > len(r.committee.Verifiers) || demoted.Count() > r.committee.GetFaultBound(peer.Verifier) {
-		return newInvalidError("demoted set: %d verifiers up to index %d", demoted.Count(), demoted.Limit()-1)
-	}
-	return nil
 }

@@ -36,7 +36,8 @@ type ChainState struct {
 	KeptHeight uint64
 	// Voids holds the voided batches above SealedHeight, in order of decision.
 	Voids []Void
-	// Demoted holds at most f verifiers, which come last in the samples of this block's result.
+	// Demoted encodes the verifiers that come last in the samples of this block's result, and those that belong to none.
+	// SamplingRules.DecodePopulation reads it.
 	Demoted                                bitmap.Bitmap
 	ConvictedExecutors, ConvictedVerifiers bitmap.Bitmap
 	// EndHeight is 0, or the height of the block with the EndEpoch decision. From there on blocks have
@@ -172,6 +173,8 @@ func (r ChainRules) ComputeChainState(parent *BlockHeader, payload *Payload) (Ch
 			return ChainState{}, err
 		}
 		chainState.Demoted = r.ComputeDemoted(payload.DemotionReports, chainState.ConvictedVerifiers, parent.Height+1)
+	} else {
+		chainState.Demoted = r.committee.Sampling().updateExcluded(chainState.Demoted, chainState.ConvictedVerifiers)
 	}
 	return chainState, nil
 }

@@ -140,7 +140,7 @@ func (p *Parameters) CountSections(transactionCount int) int {
 // chain of CongestionLimit transactions.
 func (r ResultRules) chooseChunkCount(transactionCount, maxSize int, demoted bitmap.Bitmap) int {
 	minSize := divideRoundingUp(r.committee.Parameters.ChunkTransactions, 2)
-	cycleLength := sampling.CountCycleChunks(len(r.committee.Verifiers), demoted.Count(), r.committee.Parameters.SecurityBits, r.committee.Sampling().getSamplingScheme())
+	cycleLength := sampling.CountCycleChunks(r.committee.Sampling().DecodePopulation(demoted), r.committee.Parameters.SecurityBits, r.committee.Sampling().getSamplingScheme())
 	minCount, maxCount := divideRoundingUp(transactionCount, maxSize), min(transactionCount/minSize, MaxBlockBatches)
 	return max(minCount, min(divideRoundingUp(minCount, cycleLength)*cycleLength, maxCount))
 }

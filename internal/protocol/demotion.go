@@ -49,14 +49,18 @@ func (r ChainRules) GetDemotionQuorum() int {
 	return len(r.committee.Executors) - r.committee.GetFaultBound(peer.Executor)
 }
 
-// ComputeDemoted returns at most f verifiers for the block at height: the convicted, then those to which the most
-// reports give weight 0, then those that rest. A verifier has the (f+1)th lowest weight of reports, which are a
-// quorum, so faulty executors alone can neither lower nor raise it.
+// ComputeDemoted returns the Demoted field of the block at height. Besides the excluded verifiers, it demotes at most f:
+// the other convicted ones, then those to which the most reports give weight 0, then those that rest. A verifier has the
+// (f+1)th lowest weight of reports, which are a quorum, so faulty executors alone can neither lower nor raise it.
 func (r ChainRules) ComputeDemoted(reports []DemotionReport, convicted bitmap.Bitmap, height uint64) bitmap.Bitmap {
 	weights, zeroCounts := make([]int, len(r.committee.Verifiers)), make([]int, len(r.committee.Verifiers))
 	reported := make([]int, len(reports))
+	excluded := r.committee.Sampling().SelectExcluded(convicted)
 	var demoted []int
 	for verifier := range weights {
+		if excluded.Has(verifier) {
+			continue
+		}
 		for index := range reports {
 			reported[index] = decodeWeight(reports[index].Flagged, verifier, len(weights))
 			if reported[index] == 0 {
@@ -75,7 +79,8 @@ func (r ChainRules) ComputeDemoted(reports []DemotionReport, convicted bitmap.Bi
 	slices.SortStableFunc(demoted, func(a, b int) int { return cmp.Compare(zeroCounts[b], zeroCounts[a]) })
 	maxCount := r.committee.GetFaultBound(peer.Verifier)
 	demoted = demoted[:min(len(demoted), maxCount)]
-	return bitmap.New(append(demoted, listResting(weights, height, maxCount-len(demoted))...)...)
+	demoted = append(demoted, listResting(weights, height, maxCount-len(demoted))...)
+	return r.committee.Sampling().encodeDemoted(bitmap.New(demoted...), excluded)
 }
 
 // checkDemotionReports checks all but the signatures of the reports in a child of the block at parentHeight.

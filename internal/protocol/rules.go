@@ -26,7 +26,8 @@ const (
 	Rules5
 	// Rules6 makes earlier heights, histories, inventories and the account of a key provable: blocks hold an accumulator
 	// of the results, the state counts events and items, and CreateAccount links its key. It adds minting, burning, packs, terms,
-	// orders, conditional transactions, the recovery of one key and the draw budget, and doubles the transactions of a chunk.
+	// orders, conditional transactions, the recovery of one key and the draw budget, doubles the transactions of a chunk, and
+	// excludes convicted verifiers from the samples.
 	// A listing ends with its limited key. A step of its migration covers from 1,024 keys or items, in a chunk of one transaction,
 	// down to 128 in a chunk of eight or more.
 	Rules6

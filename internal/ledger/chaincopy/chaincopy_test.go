@@ -13,10 +13,13 @@ import (
 	"github.com/remint/remint/internal/runtime/storage"
 	"github.com/remint/remint/internal/testing/simulation"
 	"github.com/remint/remint/internal/wire"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // fixture has one consensus node, and a BlockCopy on each of 4 executors.
 type fixture struct {
+	// demoted is the Demoted field of the results of addVerifier.
+	demoted bitmap.Bitmap
 	*simulation.World
 	committee    *protocol.Committee
 	identities   map[peer.ID]protocol.Identity
@@ -137,10 +140,10 @@ func (f *fixture) addVerifier(t *testing.T, index int, signedTimeOffsetMs uint64
 		return err
 	})
 	for _, timeMs := range timesMs {
-		signed := protocol.ResultHeader{TimeMs: timeMs + signedTimeOffsetMs}
+		signed := protocol.ResultHeader{TimeMs: timeMs + signedTimeOffsetMs, Demoted: f.demoted}
 		draw := f.identities[f.consensus.Self()].ShareKey.Sign(f.committee.Statements().EncodeDraw(signed.ComputeID()))
 		var batch storage.Batch
-		draws.AddTicket(&protocol.ChunkTicket{Header: protocol.ResultHeader{TimeMs: timeMs}, Draw: draw}, &batch)
+		draws.AddTicket(&protocol.ChunkTicket{Header: protocol.ResultHeader{TimeMs: timeMs, Demoted: f.demoted}, Draw: draw}, &batch)
 		verifier.Env().Persist(store, &batch, nil)
 	}
 	f.RunFor(time.Second)
@@ -163,6 +166,23 @@ func TestPollFindsTheLatestDrawOfAllButFVerifiers(t *testing.T) {
 	f.RunFor(time.Second)
 	require.NoError(t, poll.CheckVerifiers())
 	require.EqualValues(t, 7, poll.Drawn.GetTimeMs())
+}
+
+func TestPollCountsNoExcludedVerifier(t *testing.T) {
+	f := newFixture(t)
+	f.committee.Parameters.RulesVersion = protocol.Rules6
+	f.demoted = bitmap.New(1, len(f.committee.Verifiers)+1)
+	for index := range 3 {
+		f.addVerifier(t, index, 0, 5)
+	}
+	poll := NewPoll(f.consensus, f.committee)
+	poll.Start(func() {})
+	poll.Stop()
+	f.RunFor(time.Second)
+	require.ErrorContains(t, poll.CheckVerifiers(), "2 verifiers have reported their latest draw, expected 3")
+	f.addVerifier(t, 3, 0)
+	f.RunFor(time.Second)
+	require.NoError(t, poll.CheckVerifiers())
 }
 
 func TestVerifierHeightNeedsValidTipsAtMoreThanFVerifiers(t *testing.T) {

@@ -44,6 +44,8 @@ type Poll struct {
 	onChange func()
 	// received holds, by role, the nodes whose one reply was taken, and answered those whose reply was valid.
 	received, answered [peer.Gateway]bitmap.Bitmap
+	// verifierCount is the number of verifiers in answered that the latest draw or tip does not exclude.
+	verifierCount int
 }
 
 // NewPoll registers the handler of the replies.
@@ -88,13 +90,28 @@ func (p *Poll) CheckComplete(executorCount int) error {
 }
 
 // CheckVerifiers returns nil once all but f verifiers have answered. They include one of the f+1 that have synced an
-// offered tip. The approvals of a sealed chunk come from the other f with probability at most 2^-30 (I9).
+// offered tip. The approvals of a sealed chunk come from the other f with probability at most 2^-30 (I9). The stages count
+// each excluded verifier among those f, so its answer does not count.
 func (p *Poll) CheckVerifiers() error {
-	count, expected := p.answered[peer.Verifier].Count(), len(p.committee.Verifiers)-p.committee.GetFaultBound(peer.Verifier)
-	if count < expected {
-		return fmt.Errorf("%d verifiers have reported their latest draw, expected %d", count, expected)
+	expected := len(p.committee.Verifiers) - p.committee.GetFaultBound(peer.Verifier)
+	if p.verifierCount < expected {
+		return fmt.Errorf("%d verifiers have reported their latest draw, expected %d", p.verifierCount, expected)
 	}
 	return nil
+}
+
+// updateVerifierCount never lowers a sufficient count, because the requests have ended then.
+func (p *Poll) updateVerifierCount() {
+	if p.CheckVerifiers() == nil {
+		return
+	}
+	var demoted bitmap.Bitmap
+	if p.VerifierTip.GetTimeMs() > p.Drawn.GetTimeMs() {
+		demoted = p.VerifierTip.Header.ChainState.Demoted
+	} else if p.Drawn != nil {
+		demoted = p.Drawn.Header.Demoted
+	}
+	p.verifierCount = p.answered[peer.Verifier].Without(p.committee.Sampling().DecodePopulation(demoted).Excluded).Count()
 }
 
 // GetDrawnTime returns the block time of the latest draw, or 0, and whether enough verifiers have answered.
@@ -225,4 +242,5 @@ func (p *Poll) addProofs(sender peer.ID, proofs *TipReply) {
 	if proofs.Drawn.GetTimeMs() > p.Drawn.GetTimeMs() {
 		p.Drawn = proofs.Drawn
 	}
+	p.updateVerifierCount()
 }

@@ -15,7 +15,7 @@ func TestChosenVerifiersAreTheFewestThatPass(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, verifierCount := range []int{4, 13, 96, 546} {
 		for trial := range 100 {
-			assignment := sampling.NewAssignment([32]byte{byte(trial)}, verifierCount, nil, 30, sampling.Scheme(trial%2))
+			assignment := sampling.NewAssignment([32]byte{byte(trial)}, sampling.Population{VerifierCount: verifierCount}, 30, sampling.Scheme(trial%2))
 			failed := bitmap.New(random.Perm(verifierCount)[:random.IntN(verifierCount*2/3)]...)
 			chosen := ChooseVerifiers(assignment, trial, func(verifier int) bool { return !failed.Has(verifier) })
 			require.False(t, slices.ContainsFunc(chosen, failed.Has))
@@ -26,13 +26,13 @@ func TestChosenVerifiersAreTheFewestThatPass(t *testing.T) {
 }
 
 func TestNoVerifiersAreChosenIfNoStageCanPass(t *testing.T) {
-	assignment := sampling.NewAssignment([32]byte{}, 4, nil, 30, sampling.UnionBound)
+	assignment := sampling.NewAssignment([32]byte{}, sampling.Population{VerifierCount: 4}, 30, sampling.UnionBound)
 	require.Nil(t, ChooseVerifiers(assignment, 0, func(verifier int) bool { return verifier == 0 }))
 }
 
 func TestSparesLetAChunkPassWithoutAnyTwoVerifiers(t *testing.T) {
 	for _, scheme := range []sampling.Scheme{sampling.UnionBound, sampling.JointBound} {
-		assignment := sampling.NewAssignment([32]byte{}, 546, nil, 30, scheme)
+		assignment := sampling.NewAssignment([32]byte{}, sampling.Population{VerifierCount: 546}, 30, scheme)
 		require.True(t, assignment.IsApproved(0, bitmap.New(ListPushed(assignment, 0, CountPlanned(assignment))...)))
 		require.True(t, assignment.IsApproved(0, bitmap.New(ListPushed(assignment, 0, assignment.GetBaseStage().SampleSize)[2:]...)))
 	}
@@ -97,7 +97,7 @@ func makeSiteRoutes() [][]protocol.ExecutorRoute {
 var allExecutors = bitmap.New(0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
 
 func makeTurns() []int {
-	return ListTurns(sampling.NewAssignment([32]byte{}, 546, nil, 30, sampling.UnionBound), 546, 0)
+	return ListTurns(sampling.NewAssignment([32]byte{}, sampling.Population{VerifierCount: 546}, 30, sampling.UnionBound), 546, 0)
 }
 
 func countShares(suppliers []protocol.ExecutorRoute) (shares [10]int) {
@@ -109,7 +109,7 @@ func countShares(suppliers []protocol.ExecutorRoute) (shares [10]int) {
 
 func TestChunkOfALargeResultHasOneSupplierInEachSite(t *testing.T) {
 	const chunkCount = 12
-	assignment := sampling.NewAssignment([32]byte{}, 546, nil, 30, sampling.UnionBound)
+	assignment := sampling.NewAssignment([32]byte{}, sampling.Population{VerifierCount: 546}, 30, sampling.UnionBound)
 	turns := ListTurns(assignment, 546, 7)
 	for _, late := range [][]int{nil, {0}} {
 		suppliers := ChooseSuppliers(makeSiteRoutes(), Offers{Ready: allExecutors.Without(bitmap.New(late...))}, turns)

@@ -10,7 +10,7 @@ import (
 // concurrent use.
 //
 // Chunk c reads the permutation of the active verifiers from offset c times the base sample
-// size, wraps within them, and ends with the demoted verifiers. Each chunk's order is therefore
+// size, wraps within them, and ends with the demoted and then the excluded verifiers. Each chunk's order is therefore
 // uniform, and consecutive chunks have disjoint base samples until the offset wraps.
 type Assignment struct {
 	stageTable
@@ -19,23 +19,25 @@ type Assignment struct {
 	ranks       []int // The inverse of order.
 }
 
-// NewAssignment draws the assignment for seed. It ignores indexes of demoted that are not below
-// verifierCount, and panics on the parameters that ComputeStages rejects.
-func NewAssignment(seed [32]byte, verifierCount int, demoted bitmap.Bitmap, securityBits int, scheme Scheme) *Assignment {
-	order := make([]int, 0, verifierCount)
-	var demotedOrder []int
-	for _, verifierIndex := range drawPermutation(seed, verifierCount) {
-		if demoted.Has(verifierIndex) {
+// NewAssignment draws the assignment for seed. It panics on the parameters that ComputeStages rejects.
+func NewAssignment(seed [32]byte, population Population, securityBits int, scheme Scheme) *Assignment {
+	order := make([]int, 0, population.VerifierCount)
+	var demotedOrder, excludedOrder []int
+	for _, verifierIndex := range drawPermutation(seed, population.VerifierCount) {
+		switch {
+		case population.Excluded.Has(verifierIndex):
+			excludedOrder = append(excludedOrder, verifierIndex)
+		case population.Demoted.Has(verifierIndex):
 			demotedOrder = append(demotedOrder, verifierIndex)
-		} else {
+		default:
 			order = append(order, verifierIndex)
 		}
 	}
 	assignment := &Assignment{
-		stageTable:  getStageTable(tableKey{parameters{verifierCount, len(demotedOrder), securityBits}, scheme}),
+		stageTable:  population.getStageTable(securityBits, scheme),
 		activeCount: len(order),
-		order:       append(order, demotedOrder...),
-		ranks:       make([]int, verifierCount),
+		order:       append(append(order, demotedOrder...), excludedOrder...),
+		ranks:       make([]int, population.VerifierCount),
 	}
 	for rank, verifierIndex := range assignment.order {
 		assignment.ranks[verifierIndex] = rank
@@ -130,7 +132,7 @@ func (a *Assignment) getOffset(chunkIndex int) int {
 	return int(uint64(chunkIndex) % modulus * uint64(a.base.SampleSize) % modulus)
 }
 
-// rotateRank advances an active rank by offset, cyclically. Demoted ranks do not move.
+// rotateRank advances an active rank by offset, cyclically. The other ranks do not move.
 func (a *Assignment) rotateRank(rank, offset int) int {
 	if rank >= a.activeCount {
 		return rank

@@ -9,7 +9,7 @@ import (
 )
 
 func TestPermutationIsPinned(t *testing.T) {
-	actual := NewAssignment([32]byte{1}, 10, bitmap.New(4), 30, UnionBound).GetSample(1, len(ComputeStages(10, 1, 30, UnionBound))-1)
+	actual := NewAssignment([32]byte{1}, Population{VerifierCount: 10, Demoted: bitmap.New(4)}, 30, UnionBound).GetSample(1, len(ComputeStages(Population{VerifierCount: 10, Demoted: bitmap.New(4)}, 30, UnionBound))-1)
 	if expected := []int{7, 1, 6, 3, 8, 0, 9, 2, 5, 4}; !slices.Equal(actual, expected) {
 		t.Fatalf("order=%v, expected %v", actual, expected)
 	}
@@ -56,7 +56,7 @@ func TestSamplesAndRanksAgree(t *testing.T) { runForEachScheme(t, checkSamplesAn
 func checkSamplesAndRanks(t *testing.T, scheme Scheme) {
 	for _, verifierCount := range []int{1, 2, 4, 7, 76, 546} {
 		for _, demoted := range []bitmap.Bitmap{nil, bitmap.New(0, 3, 70, 4000)} {
-			assignment := NewAssignment([32]byte{2}, verifierCount, demoted, 30, scheme)
+			assignment := NewAssignment([32]byte{2}, Population{VerifierCount: verifierCount, Demoted: demoted}, 30, scheme)
 			for _, chunkIndex := range []int{0, 1, 20, 21, math.MaxInt, -1} {
 				order := assignment.GetSample(chunkIndex, len(assignment.Stages())-1)
 				for rank, verifierIndex := range order {
@@ -84,7 +84,7 @@ func checkSamplesAndRanks(t *testing.T, scheme Scheme) {
 func TestBaseSamplesPartitionTheVerifiers(t *testing.T) { runForEachScheme(t, checkBaseSamples) }
 
 func checkBaseSamples(t *testing.T, scheme Scheme) {
-	assignment := NewAssignment([32]byte{3}, 546, nil, 30, scheme)
+	assignment := NewAssignment([32]byte{3}, Population{VerifierCount: 546}, 30, scheme)
 	var sampled bitmap.Bitmap
 	for chunkIndex := range 546 / 26 {
 		sampled = sampled.Union(bitmap.New(assignment.GetSample(chunkIndex, assignment.GetBaseStage().getSlack())...))
@@ -98,7 +98,7 @@ func TestIsApprovedAtEachThreshold(t *testing.T) { runForEachScheme(t, checkThre
 
 func checkThresholds(t *testing.T, scheme Scheme) {
 	const chunkIndex = 23
-	assignment := NewAssignment([32]byte{4}, 546, bitmap.New(5, 6, 7), 30, scheme)
+	assignment := NewAssignment([32]byte{4}, Population{VerifierCount: 546, Demoted: bitmap.New(5, 6, 7)}, 30, scheme)
 	for stageIndex, stage := range assignment.Stages() {
 		// The highest ranks of the sample satisfy no earlier stage.
 		approvers := assignment.GetSample(chunkIndex, stageIndex)[stage.getSlack():]
@@ -116,6 +116,6 @@ func checkThresholds(t *testing.T, scheme Scheme) {
 
 func BenchmarkNewAssignment(b *testing.B) {
 	for b.Loop() {
-		NewAssignment([32]byte{5}, 546, nil, 30, UnionBound)
+		NewAssignment([32]byte{5}, Population{VerifierCount: 546}, 30, UnionBound)
 	}
 }

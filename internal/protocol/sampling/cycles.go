@@ -2,8 +2,8 @@ package sampling
 
 // CountCycleChunks returns the length of a cycle: the most consecutive chunks whose base samples are disjoint,
 // and at least 1. It panics on the parameters that ComputeStages rejects.
-func CountCycleChunks(verifierCount, demotedCount, securityBits int, scheme Scheme) int {
-	return getStageTable(tableKey{parameters{verifierCount, demotedCount, securityBits}, scheme}).cycleChunkCount
+func CountCycleChunks(population Population, securityBits int, scheme Scheme) int {
+	return population.getStageTable(securityBits, scheme).cycleChunkCount
 }
 
 // GetGroup returns the number that a verifier signs to approve a chunk. All base samples of a cycle share one

@@ -12,7 +12,7 @@ import (
 func drawAssignment(random *rand.Rand) (*Assignment, int) {
 	verifierCount := []int{1, 2, 4, 7, 13, 76, 545, 546, 1 + random.IntN(200)}[random.IntN(9)]
 	demoted := bitmap.New(random.Perm(verifierCount)[:random.IntN(2)*random.IntN(peer.ComputeFaultBound(verifierCount)+1)]...)
-	return NewAssignment([32]byte{byte(random.Uint32())}, verifierCount, demoted, []int{3, 30}[random.IntN(2)], Scheme(random.IntN(2))), verifierCount
+	return NewAssignment([32]byte{byte(random.Uint32())}, Population{VerifierCount: verifierCount, Demoted: demoted}, []int{3, 30}[random.IntN(2)], Scheme(random.IntN(2))), verifierCount
 }
 
 func TestGroupOfVerifierIdentifiesOneChunk(t *testing.T) {

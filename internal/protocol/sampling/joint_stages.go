@@ -1,10 +1,6 @@
 package sampling
 
-import (
-	"math/big"
-
-	"github.com/remint/remint/internal/protocol/peer"
-)
+import "math/big"
 
 // jointRiskPercents holds, by slack, the share of the remaining risk that a stage may take. The last element applies to
 // all later stages. Nearly every chunk passes one of the first three, so those get most.
@@ -15,8 +11,8 @@ var jointRiskPercents = []int64{60, 80, 60, 25}
 // A draw is a path through the points (faulty verifiers drawn, honest verifiers drawn), and the stage with slack k is a
 // barrier in row k. It is charged only the probability of the paths that meet no earlier barrier, rounded up. The
 // charges therefore sum to the joint probability of all stages.
-func (p parameters) deriveJointStages() (stages []Stage, base Stage) {
-	faultyCount, activeCount := peer.ComputeFaultBound(p.verifierCount), p.verifierCount-p.demotedCount
+func (p parameters) deriveJointStages(faultyCount int) (stages []Stage, base Stage) {
+	activeCount := p.verifierCount - p.demotedCount
 	last := Stage{SampleSize: p.verifierCount, ApprovalCount: faultyCount + 1}
 	// row holds the probability of reaching each point of the current row without meeting a barrier.
 	row := make([]big.Int, faultyCount+2)

@@ -52,7 +52,8 @@ func (p parameters) getBaseSlack() int {
 
 type tableKey struct {
 	parameters
-	scheme Scheme
+	scheme        Scheme
+	excludedCount int
 }
 
 // stageTable is the read-only result of deriveTable.
@@ -67,19 +68,20 @@ var stageCache = struct {
 	lists map[tableKey]stageTable
 }{lists: map[tableKey]stageTable{}}
 
-// ComputeStages returns the stages in order of increasing SampleSize. With f = (verifierCount-1)/3
-// faulty verifiers, none of them demoted, the faulty verifiers alone satisfy some stage with
-// probability at most 2^-securityBits. The last stage is f+1 of all verifiers, which the honest
-// verifiers can always satisfy; every other stage samples only active verifiers.
+// ComputeStages returns the stages in order of increasing SampleSize. With population.CountAssumedFaulty()
+// faulty verifiers, all of them active, the faulty verifiers alone satisfy some stage with
+// probability at most 2^-securityBits. The last stage is one more than that count of all but the excluded
+// verifiers, which the honest verifiers can always satisfy; every other stage samples only active verifiers.
 //
-// The arithmetic is exact and the result is memoised. ComputeStages panics unless verifierCount is
-// positive, demotedCount is in [0, verifierCount] and securityBits is not negative.
-func ComputeStages(verifierCount, demotedCount, securityBits int, scheme Scheme) []Stage {
-	return slices.Clone(getStageTable(tableKey{parameters{verifierCount, demotedCount, securityBits}, scheme}).stages)
+// The arithmetic is exact and the result is memoised. ComputeStages panics unless VerifierCount is positive,
+// securityBits is not negative, and at most f verifiers are excluded, or none with UnionBound.
+func ComputeStages(population Population, securityBits int, scheme Scheme) []Stage {
+	return slices.Clone(population.getStageTable(securityBits, scheme).stages)
 }
 
 func getStageTable(key tableKey) stageTable {
-	if key.verifierCount < 1 || key.demotedCount < 0 || key.demotedCount > key.verifierCount || key.securityBits < 0 {
+	if key.verifierCount < 1 || key.securityBits < 0 || key.excludedCount > peer.ComputeFaultBound(key.verifierCount) ||
+		key.excludedCount > 0 && key.scheme == UnionBound {
 		panic(fmt.Sprintf("compute sampling stages: invalid parameters %+v", key))
 	}
 	stageCache.Lock()
@@ -96,13 +98,14 @@ func getStageTable(key tableKey) stageTable {
 }
 
 func (k tableKey) deriveTable() (table stageTable) {
+	remaining := parameters{k.verifierCount - k.excludedCount, k.demotedCount, k.securityBits}
 	if k.scheme == JointBound {
-		table.stages, table.base = k.deriveJointStages()
+		table.stages, table.base = remaining.deriveJointStages(computeAssumedFaulty(k.verifierCount, k.excludedCount))
 	} else {
 		coarse := k.deriveCoarseStages()
 		table.stages, table.base = k.refineStages(coarse), coarse[0]
 	}
-	table.cycleChunkCount = max((k.verifierCount-k.demotedCount)/table.base.SampleSize, 1)
+	table.cycleChunkCount = max((remaining.verifierCount-k.demotedCount)/table.base.SampleSize, 1)
 	return table
 }
 

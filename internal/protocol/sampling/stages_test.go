@@ -8,16 +8,20 @@ import (
 
 // computeEscapeProbability returns the exact probability that the faulty verifiers satisfy some
 // stage. It follows the draws one by one, and so shares no formula with ComputeStages.
-func computeEscapeProbability(p parameters, stages []Stage) *big.Rat {
-	activeCount := p.verifierCount - p.demotedCount
-	faultyCount := min((p.verifierCount-1)/3, activeCount)
+func computeEscapeProbability(activeCount, faultyCount int, stages []Stage) *big.Rat {
+	faultyCount = min(faultyCount, activeCount)
 	// sequenceCounts[k] counts the draw sequences with k faulty verifiers that satisfy no stage.
 	sequenceCounts := make([]big.Int, faultyCount+1)
 	sequenceCounts[0].SetInt64(1)
-	totalCount, escape, drawCount := big.NewInt(1), new(big.Rat), 0
+	totalCount, escapedCount, drawCount := big.NewInt(1), new(big.Int), 0
+	highestCount := 0 // Every later element of sequenceCounts is 0.
 	for _, stage := range stages {
+		if stage.ApprovalCount > faultyCount {
+			continue
+		}
 		for ; drawCount < min(stage.SampleSize, activeCount); drawCount++ {
-			for k := faultyCount; k >= 0; k-- {
+			highestCount = min(highestCount+1, faultyCount)
+			for k := highestCount; k >= 0; k-- {
 				count := &sequenceCounts[k]
 				count.Mul(count, big.NewInt(int64(activeCount-faultyCount-(drawCount-k))))
 				if k > 0 {
@@ -25,15 +29,15 @@ func computeEscapeProbability(p parameters, stages []Stage) *big.Rat {
 				}
 			}
 			totalCount.Mul(totalCount, big.NewInt(int64(activeCount-drawCount)))
+			escapedCount.Mul(escapedCount, big.NewInt(int64(activeCount-drawCount)))
 		}
-		escapedCount := new(big.Int)
 		for k := stage.ApprovalCount; k <= faultyCount; k++ {
 			escapedCount.Add(escapedCount, &sequenceCounts[k])
 			sequenceCounts[k].SetInt64(0)
 		}
-		escape.Add(escape, new(big.Rat).SetFrac(escapedCount, totalCount))
+		highestCount = min(highestCount, stage.ApprovalCount-1)
 	}
-	return escape
+	return new(big.Rat).SetFrac(escapedCount, totalCount)
 }
 
 // Commit 198a0f1 had only these stages, and its seal records must stay valid.
@@ -66,7 +70,7 @@ func TestFineStagesArePinned(t *testing.T) {
 		{7, 0, 30}:     {3, 3, 3, 3, 3},
 	} {
 		var actual []int
-		for slack, stage := range ComputeStages(p.verifierCount, p.demotedCount, p.securityBits, UnionBound) {
+		for slack, stage := range getStageTable(tableKey{p, UnionBound, 0}).stages {
 			if slack < 17 && stage.getSlack() == slack {
 				actual = append(actual, stage.ApprovalCount)
 			}
@@ -78,7 +82,7 @@ func TestFineStagesArePinned(t *testing.T) {
 }
 
 func TestEscapeProbabilityAtFullSize(t *testing.T) {
-	actual := computeEscapeProbability(parameters{546, 0, 30}, ComputeStages(546, 0, 30, UnionBound)).FloatString(13)
+	actual := computeEscapeProbability(546, 181, ComputeStages(Population{VerifierCount: 546}, 30, UnionBound)).FloatString(13)
 	if expected := "0.0000000008451"; actual != expected {
 		t.Fatalf("escape probability=%s, expected %s", actual, expected)
 	}
@@ -110,7 +114,7 @@ func TestJointStagesMeetTheBoundForEveryDemotedCount(t *testing.T) {
 
 func checkStages(t *testing.T, p parameters, scheme Scheme) {
 	t.Helper()
-	stages := ComputeStages(p.verifierCount, p.demotedCount, p.securityBits, scheme)
+	stages := getStageTable(tableKey{p, scheme, 0}).stages
 	last := Stage{p.verifierCount, (p.verifierCount-1)/3 + 1}
 	if stages[len(stages)-1] != last {
 		t.Fatalf("%+v: stages=%v, expected last stage %v", p, stages, last)
@@ -128,14 +132,14 @@ func checkStages(t *testing.T, p parameters, scheme Scheme) {
 		}
 	}
 	limit := new(big.Rat).SetFrac(big.NewInt(1), new(big.Int).Lsh(big.NewInt(1), uint(p.securityBits)))
-	if escape := computeEscapeProbability(p, stages); escape.Cmp(limit) > 0 {
+	if escape := computeEscapeProbability(p.verifierCount-p.demotedCount, (p.verifierCount-1)/3, stages); escape.Cmp(limit) > 0 {
 		t.Fatalf("%+v: stages %v have escape probability %s", p, stages, escape.FloatString(25))
 	}
 }
 
 func TestCallerCannotModifyCachedStages(t *testing.T) {
-	ComputeStages(7, 0, 30, UnionBound)[0].ApprovalCount = 0
-	if actual := ComputeStages(7, 0, 30, UnionBound)[0].ApprovalCount; actual != 3 {
+	ComputeStages(Population{VerifierCount: 7}, 30, UnionBound)[0].ApprovalCount = 0
+	if actual := ComputeStages(Population{VerifierCount: 7}, 30, UnionBound)[0].ApprovalCount; actual != 3 {
 		t.Fatalf("ApprovalCount=%d, expected 3", actual)
 	}
 }
@@ -144,7 +148,7 @@ func BenchmarkDeriveStages(b *testing.B) {
 	for name, scheme := range map[string]Scheme{"union": UnionBound, "joint": JointBound} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				tableKey{parameters{546, 0, 30}, scheme}.deriveTable()
+				tableKey{parameters{546, 0, 30}, scheme, 0}.deriveTable()
 			}
 		})
 	}

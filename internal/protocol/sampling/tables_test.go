@@ -16,7 +16,7 @@ func TestAllTablesArePinned(t *testing.T) {
 		for _, verifierCount := range []int{1, 4, 7, 12, 13, 31, 76, 100, 376} {
 			for demotedCount := range verifierCount + 1 {
 				for _, securityBits := range []int{0, 20, 30, 64} {
-					fmt.Fprint(digest, tableKey{parameters{verifierCount, demotedCount, securityBits}, scheme}.deriveTable())
+					fmt.Fprint(digest, tableKey{parameters{verifierCount, demotedCount, securityBits}, scheme, 0}.deriveTable())
 				}
 			}
 		}

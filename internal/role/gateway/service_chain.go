@@ -39,7 +39,7 @@ func (s *service) GetStatus(ctx context.Context, _ *connect.Request[remintv1.Get
 		SealedHeight: sealed.Height, SealedTransactions: sealed.OrderedTransactions,
 		ConvictedExecutors: ListMembers(tip.ChainState.ConvictedExecutors),
 		ConvictedVerifiers: ListMembers(tip.ChainState.ConvictedVerifiers),
-		DemotedVerifiers:   ListMembers(tip.ChainState.Demoted),
+		DemotedVerifiers:   ListMembers(g.committee.Sampling().DecodePopulation(tip.ChainState.Demoted).Demoted),
 	}), nil
 }
 

@@ -21,9 +21,9 @@ func newChainStateGauges(env node.Env) chainStateGauges {
 	}
 }
 
-func (g chainStateGauges) update(chainState *protocol.ChainState) {
+func (g chainStateGauges) update(committee *protocol.Committee, chainState *protocol.ChainState) {
 	g.spentDraws.Set(float64(chainState.Draws.SpentCount))
 	g.convictedExecutors.Set(float64(chainState.ConvictedExecutors.Count()))
 	g.convictedVerifiers.Set(float64(chainState.ConvictedVerifiers.Count()))
-	g.demotedVerifiers.Set(float64(chainState.Demoted.Count()))
+	g.demotedVerifiers.Set(float64(committee.Sampling().DecodePopulation(chainState.Demoted).Demoted.Count()))
 }

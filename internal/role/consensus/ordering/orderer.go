@@ -150,7 +150,7 @@ func (o *Orderer) HandleFinalized(block *protocol.Block) {
 	}
 	height, chainState := block.Header.Height, &block.Header.ChainState
 	delete(o.ordered, height)
-	o.chainStateGauges.update(chainState)
+	o.chainStateGauges.update(o.Committee, chainState)
 	hasNewConviction := chainState.ConvictedExecutors.Count() != o.convictionCount
 	o.convictionCount = chainState.ConvictedExecutors.Count()
 	o.pool.removeEntries(func(e *entry) bool {

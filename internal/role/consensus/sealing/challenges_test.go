@@ -168,7 +168,7 @@ func TestForgedAccusationConvictsNobody(t *testing.T) {
 	}
 }
 
-func TestWrongTagConvictsAndDemotes(t *testing.T) {
+func TestWrongTagConvictsAndExcludes(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, networkOptions{})
 	n.verifiers.setBehavior(wrongTagVerifier, 4, 9)
@@ -178,5 +178,7 @@ func TestWrongTagConvictsAndDemotes(t *testing.T) {
 	n.runBlocks(1, 0)
 	n.waitUntilSealed()
 	expectSet(t, "ConvictedVerifiers", n.getTip().ChainState.ConvictedVerifiers, 4, 9)
-	expectSet(t, "Demoted", n.getTip().ChainState.Demoted, 4, 9)
+	population := n.committee.Sampling().DecodePopulation(n.getTip().ChainState.Demoted)
+	expectSet(t, "Demoted", population.Demoted, 4, 9)
+	expectSet(t, "Excluded", population.Excluded, 4, 9)
 }

@@ -73,7 +73,7 @@ func TestEscapeRateMatchesCalculation(t *testing.T) {
 			escapeCount++
 		}
 	}
-	stages := sampling.ComputeStages(verifierCount, 0, securityBits, sampling.JointBound)
+	stages := sampling.ComputeStages(sampling.Population{VerifierCount: verifierCount}, securityBits, sampling.JointBound)
 	probability := computeEscapeProbability(stages, verifierCount, faultyCount)
 	expected := probability * trialCount
 	t.Logf("stages %v: probability 2^%.2f, %.1f escapes expected, %d measured", stages, math.Log2(probability), expected, escapeCount)

@@ -209,7 +209,7 @@ func selectPayload(leader *Sealer, parent *protocol.BlockHeader) protocol.Payloa
 // until it fills a cycle.
 func makeTestBatch(committee *protocol.Committee, height uint64, index int) protocol.Batch {
 	transactions := []protocol.RawTransaction{{byte(index)}}
-	if sampling.CountCycleChunks(len(committee.Verifiers), 0, committee.Parameters.SecurityBits, sampling.JointBound) == 1 {
+	if sampling.CountCycleChunks(sampling.Population{VerifierCount: len(committee.Verifiers)}, committee.Parameters.SecurityBits, sampling.JointBound) == 1 {
 		transactions = append(transactions, protocol.RawTransaction{})
 	}
 	return protocol.NewBatch(0, height, transactions)

@@ -23,7 +23,7 @@ func TestWindowCountsOnlyResultsThatNeedApprovals(t *testing.T) {
 func TestVerifierThatIsEjectedAtTheDrawIsReplaced(t *testing.T) {
 	env := simulation.NewWorld(1, simulation.Options{}).AddNode(peer.ID{Role: peer.Executor}, nil).Env()
 	a := Start(env, Config{Committee: newTestCommittee(t)})
-	assignment := sampling.NewAssignment([32]byte{1}, verifierCount, nil, 30, sampling.UnionBound)
+	assignment := sampling.NewAssignment([32]byte{1}, sampling.Population{VerifierCount: verifierCount}, 30, sampling.UnionBound)
 	for _, isEjected := range []bool{false, true} {
 		if isEjected {
 			a.roster.eject(env.Now(), assignment.GetVerifier(0, 0))

@@ -24,7 +24,7 @@ type testResult struct {
 
 func newTestResult() *testResult {
 	r := &testResult{}
-	r.tally, r.planned = newTally(sampling.NewAssignment([32]byte{}, 546, nil, 30, sampling.UnionBound), 1, 20)
+	r.tally, r.planned = newTally(sampling.NewAssignment([32]byte{}, sampling.Population{VerifierCount: 546}, 30, sampling.UnionBound), 1, 20)
 	r.deadlines = newDeadlines(startTime, r.planned, func(verifier int) path {
 		if verifier == r.planned[len(r.planned)-1].verifier {
 			return path{least: 100 * time.Millisecond, most: 200 * time.Millisecond}

@@ -13,7 +13,7 @@ import (
 // newLargeResult returns 16 chunks of 20 planned checks, of which supplier 1 pushes the first suppliedCount.
 func newLargeResult(pushedCount, suppliedCount int) *testResult {
 	r := &testResult{}
-	r.tally, r.planned = newTally(sampling.NewAssignment([32]byte{}, 546, nil, 30, sampling.UnionBound), 16, pushedCount)
+	r.tally, r.planned = newTally(sampling.NewAssignment([32]byte{}, sampling.Population{VerifierCount: 546}, 30, sampling.UnionBound), 16, pushedCount)
 	var supplied bitmap.Bitmap
 	for _, c := range r.planned[:suppliedCount] {
 		supplied.Set(c.verifier)
@@ -54,7 +54,7 @@ func makeAssessment(load float64) assessment {
 }
 
 func TestSpareChecksEndAsTheLoadGrows(t *testing.T) {
-	assignment := sampling.NewAssignment([32]byte{}, 546, nil, 30, sampling.UnionBound)
+	assignment := sampling.NewAssignment([32]byte{}, sampling.Population{VerifierCount: 546}, 30, sampling.UnionBound)
 	for load, expected := range map[float64]int{0: 26, 0.3: 24, 0.5: 20} {
 		a := &Aggregator{assessment: makeAssessment(load)}
 		require.Equal(t, expected, a.CountPushed(assignment), "load=%v", load)

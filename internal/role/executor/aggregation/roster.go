@@ -62,6 +62,7 @@ func (p progress) getProgressTime(height uint64) time.Time {
 
 // roster is what one executor knows about all verifiers. It has no clock.
 type roster struct {
+	sampling      protocol.SamplingRules
 	interval      time.Duration
 	executorCount int
 	records       []verifierRecord
@@ -77,6 +78,7 @@ type roster struct {
 
 func newRoster(committee *protocol.Committee, now time.Time, onEject func()) *roster {
 	r := &roster{
+		sampling:      committee.Sampling(),
 		interval:      scheduling.GetReportInterval(committee),
 		onEject:       onEject,
 		executorCount: len(committee.Executors),
@@ -152,6 +154,8 @@ func (r *roster) eject(now time.Time, verifier int) {
 type assessment struct {
 	// failed holds the silent, the faulty and the convicted verifiers, and those on probation.
 	silent, convicted, ejected, failed bitmap.Bitmap
+	// excluded holds the convicted verifiers that need no demotion.
+	excluded bitmap.Bitmap
 	// slow holds the others whose checks will probably be late: they are idle although they owe a late check, or their weight is at most
 	// maxSlowWeight.
 	slow      bitmap.Bitmap
@@ -214,7 +218,8 @@ func (r *roster) selectOverloaded(suspects, faulty bitmap.Bitmap) bitmap.Bitmap 
 func (r *roster) assess(now time.Time, chainState *protocol.ChainState) (a assessment) {
 	silent, overdue := r.findSilent(now)
 	r.ejectIfManyAreIdle(now, r.idle.Without(silent).Without(overdue))
-	a.convicted = chainState.ConvictedVerifiers
+	population := r.sampling.DecodePopulation(chainState.Demoted)
+	a.convicted, a.excluded = chainState.ConvictedVerifiers, population.Excluded
 	a.failed = a.convicted.Union(r.faulty)
 	var onProbation bitmap.Bitmap
 	for verifier := range r.records {
@@ -222,7 +227,7 @@ func (r *roster) assess(now time.Time, chainState *protocol.ChainState) (a asses
 			onProbation.Set(verifier)
 		}
 	}
-	overloaded := r.selectOverloaded(silent.Union(onProbation), a.failed)
+	overloaded := r.selectOverloaded(silent.Union(onProbation).Without(a.excluded), a.failed.Without(a.excluded))
 	a.silent, a.slow = silent.Without(overloaded), r.idle.Union(overloaded)
 	a.failed = a.failed.Union(a.silent)
 	var busyPercents []int
@@ -241,7 +246,7 @@ func (r *roster) assess(now time.Time, chainState *protocol.ChainState) (a asses
 			checks = append(checks, record.check)
 		}
 	}
-	load := r.computeLoad(computeTrimmedMean(busyPercents), len(r.records)-chainState.Demoted.Count(), len(busyPercents))
+	load := r.computeLoad(computeTrimmedMean(busyPercents), population.CountActive(), len(busyPercents))
 	a.reference = reference{r.interval, computeTrimmedMean(checks), computeTrimmedMean(backlogs), r.medianDelay, load}
 	a.weights = make([]int, len(r.records))
 	for verifier := range r.records {
@@ -284,15 +289,16 @@ func computeTrimmedMean[T int | time.Duration](values []T) (sum T) {
 	return sum / T(max(len(middle), 1))
 }
 
-// selectWeights returns the weights to report. At most f are 0: those of the convicted and the silent verifiers, and then
-// of the otherwise failed by the remaining time of their ejection. A few of the f are reserved for resting, or the slowest
-// machine would bound the rate while f have failed. Executors hedge at the draw for the failed verifiers beyond that.
+// selectWeights returns the weights to report. At most f besides the excluded are 0: those of the convicted and the silent
+// verifiers, and then of the otherwise failed by the remaining time of their ejection. A few of the f are reserved for resting,
+// or the slowest machine would bound the rate while f have failed. Executors hedge at the draw for the failed verifiers beyond that.
 func (r *roster) selectWeights(now time.Time, a assessment) []int {
 	ejected := slices.Collect(a.failed.Union(a.ejected).Without(a.silent).Without(a.convicted).All())
 	ejected = slices.DeleteFunc(ejected, func(verifier int) bool { return a.weights[verifier] > 0 })
 	r.ejections.Rank(now, ejected)
 	slices.Reverse(ejected)
-	failed := slices.Concat(slices.Collect(a.convicted.All()), slices.Collect(a.silent.Without(a.convicted).All()), ejected)
+	convicted := slices.Collect(a.convicted.Without(a.excluded).All())
+	failed := slices.Concat(convicted, slices.Collect(a.silent.Without(a.convicted).All()), ejected)
 	weights := slices.Clone(a.weights)
 	maxCount := peer.ComputeFaultBound(len(r.records)) - min(a.restingCount, len(r.records)/reserveDivisor)
 	for _, verifier := range failed[min(len(failed), maxCount):] {

@@ -249,3 +249,16 @@ func TestLowWeightsDisplaceFailedVerifiersBesideConvictedOnes(t *testing.T) {
 	weights := r.selectWeights(now, r.assess(now, &protocol.ChainState{ConvictedVerifiers: bitmap.New(40, 41)}))
 	require.Equal(t, []int{0, protocol.FullWeight, protocol.FullWeight, 0, 0}, []int{weights[26], weights[27], weights[28], weights[40], weights[41]})
 }
+
+func TestExcludedVerifiersLeaveAllDemotionsToOthers(t *testing.T) {
+	committee, now := newTestCommittee(t), afterMs(1000)
+	committee.Parameters.RulesVersion = protocol.Rules6
+	r := newRoster(committee, startTime, func() {})
+	r.reportFrom(now, 31, protocol.VerifierReport{})
+	parent := &protocol.BlockHeader{ChainState: protocol.ChainState{ConvictedVerifiers: bitmap.New(40, 41)}}
+	chainState, err := committee.Chain().ComputeChainState(parent, &protocol.Payload{})
+	require.NoError(t, err)
+	weights := r.selectWeights(now, r.assess(now, &chainState))
+	require.Equal(t, make([]int, 31), weights[:31])
+	require.Equal(t, []int{protocol.FullWeight, 0, 0, protocol.FullWeight}, weights[39:43])
+}

@@ -185,7 +185,7 @@ func (n *network) getDemoted() (demoted bitmap.Bitmap) {
 	for _, m := range n.members[peer.Consensus] {
 		if role, isHonest := m.role.(*consensus.Node); isHonest {
 			if tip := role.GetStatus().Tip; tip.Height > height {
-				height, demoted = tip.Height, tip.ChainState.Demoted
+				height, demoted = tip.Height, n.committee.Sampling().DecodePopulation(tip.ChainState.Demoted).Demoted
 			}
 		}
 	}
