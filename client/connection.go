@@ -30,9 +30,11 @@ type connection struct {
 	// ctx ends when the connection is abandoned, with the cause. That closes its sockets.
 	ctx                  context.Context
 	cancel               context.CancelCauseFunc
-	stalls               stallDetector
 	transport            *transport
 	service, bulkService remintv1connect.LedgerServiceClient
+	// stalls watches the Submit streams, and silence the attempts of a failover.
+	stalls  stallDetector
+	silence *stallDetector
 	// cachedService reads by GET, which an HTTP cache may answer.
 	cachedService remintv1connect.LedgerServiceClient
 	storefront    remintv1connect.StorefrontServiceClient
@@ -42,9 +44,10 @@ type connection struct {
 func newConnection(g *gateway) *connection {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	transport := newTransport(ctx, g.url, g.client.config.RootCAs)
+	silence := new(stallDetector)
 	// A gateway is untrusted, so it may not redirect requests to another host.
 	httpClient := &http.Client{
-		Transport:     responseLimiter{transport, g.client},
+		Transport:     responseLimiter{activityReporter{transport, silence}, g.client},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	makeOptions := func(maxBytes int) connect.ClientOption {
@@ -53,7 +56,7 @@ func newConnection(g *gateway) *connection {
 		)
 	}
 	return &connection{
-		gateway: g, ctx: ctx, cancel: cancel, transport: transport,
+		gateway: g, ctx: ctx, cancel: cancel, transport: transport, silence: silence,
 		service:       remintv1connect.NewLedgerServiceClient(httpClient, g.url.Base, makeOptions(maxResponseBytes)),
 		bulkService:   remintv1connect.NewLedgerServiceClient(httpClient, g.url.Base, makeOptions(maxBlockBytes)),
 		cachedService: remintv1connect.NewLedgerServiceClient(httpClient, g.url.Base, makeOptions(maxResponseBytes), connect.WithHTTPGet()),

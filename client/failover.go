@@ -85,7 +85,9 @@ func (f *failover) run(ctx context.Context, attempt func(context.Context, *conne
 			continue
 		}
 		connection := g.getConnection()
+		finishAttempt := connection.watchAttempt()
 		err := attempt(ctx, connection)
+		finishAttempt()
 		if final, isFinal := errors.AsType[finalError](err); isFinal || err == nil {
 			return final.err
 		}

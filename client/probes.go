@@ -1,6 +1,9 @@
 package client
 
 import (
+	"io"
+	"math"
+	"net/http"
 	"time"
 )
 
@@ -13,34 +16,81 @@ const (
 // watchStream includes a new Submit stream in the connection's stallDetector, until finish is called.
 func (g *connection) watchStream() (finish func()) {
 	if g.stalls.openStream() {
-		go g.detectStalls()
+		go g.detectStalls(&g.stalls, g.getStreamLimits)
 	}
 	return g.stalls.closeStream
 }
 
-// detectStalls runs while the connection has Submit streams, and abandons it if the gateway fails.
-func (g *connection) detectStalls() {
+func (g *connection) getStreamLimits() stallLimits {
+	config := &g.client.config
+	return stallLimits{
+		silence: g.getTimeout(config.SilenceTimeout / silenceDivisor), maxSilence: g.getSilenceTimeout(),
+		lag: config.HedgeDelay / lagDivisor, maxProbeInterval: config.HedgeDelay,
+	}
+}
+
+// watchAttempt is watchStream for an attempt of a failover, whose own timeout must allow for the gateway's disk. A gateway
+// that is only slow still answers a probe, so it fails early only if it sends no byte at all while another answers.
+func (g *connection) watchAttempt() (finish func()) {
+	if g.silence.openStream() {
+		go g.detectStalls(g.silence, g.getAttemptLimits)
+	}
+	return g.silence.closeStream
+}
+
+func (g *connection) getAttemptLimits() stallLimits {
+	silence := g.getTimeout(g.client.config.SilenceTimeout / silenceDivisor)
+	return stallLimits{silence: silence, maxSilence: math.MaxInt64, lag: math.MaxInt64, maxProbeInterval: 2 * silence}
+}
+
+// activityReporter is an http.RoundTripper that reports each part of a response to detector.
+type activityReporter struct {
+	http.RoundTripper
+	detector *stallDetector
+}
+
+// RoundTrip implements http.RoundTripper.
+func (r activityReporter) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := r.RoundTripper.RoundTrip(request)
+	if err == nil {
+		r.detector.recordMessage(0)
+		response.Body = activityReader{response.Body, r.detector}
+	}
+	return response, err
+}
+
+type activityReader struct {
+	io.ReadCloser
+	detector *stallDetector
+}
+
+func (r activityReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.ReadCloser.Read(buffer)
+	if byteCount > 0 {
+		r.detector.recordMessage(0)
+	}
+	return byteCount, err
+}
+
+// detectStalls runs while detector has open requests, and abandons the connection if the gateway fails.
+func (g *connection) detectStalls(detector *stallDetector, getLimits func() stallLimits) {
 	c := g.client
 	for sleep(g.ctx, stallTickInterval) == nil {
-		limits := stallLimits{
-			silence: g.getTimeout(c.config.SilenceTimeout / silenceDivisor), maxSilence: g.getSilenceTimeout(),
-			lag: c.config.HedgeDelay / lagDivisor, maxProbeInterval: c.config.HedgeDelay,
-		}
 		others := g.listAlternatives()
 		// Without an alternative, the transactions have nowhere to go.
 		var verifiedHeight uint64
 		if len(others) > 0 {
 			verifiedHeight = c.SealedHeight()
 		}
-		switch verdict := g.stalls.advanceClock(limits, verifiedHeight); {
+		switch verdict := detector.advanceClock(getLimits(), verifiedHeight); {
 		case verdict.isIdle:
 			return
 		case verdict.failure != nil:
 			g.abandon(verdict.failure)
 		case verdict.probeCount > 0 && len(others) > 0:
-			g.probe(func(status *NetworkStatus) { g.stalls.recordMessage(status.SealedHeight) })
+			g.probe(func(status *NetworkStatus) { detector.recordMessage(status.SealedHeight) })
 			for range min(verdict.probeCount, len(others)) {
-				c.rotateProbe(others).probe(func(*NetworkStatus) { g.stalls.recordWitness() })
+				c.rotateProbe(others).probe(func(*NetworkStatus) { detector.recordWitness() })
 			}
 		}
 	}
