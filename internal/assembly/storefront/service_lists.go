@@ -24,8 +24,6 @@ const (
 	indexPollInterval = 2 * time.Millisecond
 	// maxEmptyReads bounds the pages of the index, all of whose rows the state lacks, that one request skips.
 	maxEmptyReads = 64
-	// After maxSkippedListings rows that have ended, a page of listings is returned although it is empty.
-	maxSkippedListings = 1024
 	// noHeight is the firstHeight of an answer that reads no block.
 	noHeight = math.MaxUint64
 )
@@ -67,10 +65,10 @@ func (s *service) openLists(sealedHeight uint64) (index.Lists, error) {
 	return lists, nil
 }
 
-// readNonEmptyPage calls readPage, which continues where it ended, until that has a row or reaches the end of its list.
-func readNonEmptyPage(readPage func() (isEmptyBeforeEnd bool, _ error)) error {
+// readNonEmptyPage calls readPage until that needs no further read. It needs one if it has no row before the end of its list.
+func readNonEmptyPage(readPage func() (needsRead bool, _ error)) error {
 	for range maxEmptyReads {
-		if isEmptyBeforeEnd, err := readPage(); err != nil || !isEmptyBeforeEnd {
+		if needsRead, err := readPage(); err != nil || !needsRead {
 			return err
 		}
 	}
@@ -85,13 +83,13 @@ func (s *service) ListListings(ctx context.Context, request *connect.Request[rem
 	}
 	return answerList(ctx, s, request, noHeight, func(lists index.Lists) (*remintv1.ListListingsResponse, error) {
 		response := &remintv1.ListListingsResponse{IndexedHeight: lists.Height}
-		rowCount, skippedCount := limit, 0
-		return response, readNonEmptyPage(func() (isEmptyBeforeEnd bool, err error) {
-			listings, err := lists.ListListings(request.Msg.Drop, first, rowCount+1)
+		scan := orderScan{limit: limit, rowCount: limit}
+		return response, readNonEmptyPage(func() (needsRead bool, err error) {
+			listings, err := lists.ListListings(request.Msg.Drop, first, scan.rowCount+1)
 			if err != nil {
 				return false, err
 			}
-			listings, response.NextCursor = splitPage(listings, rowCount, func(next index.Listing) string {
+			listings, response.NextCursor = splitPage(listings, scan.rowCount, func(next index.Listing) string {
 				first = next
 				return formatCursor(next.Price, next.Serial)
 			})
@@ -106,12 +104,15 @@ func (s *service) ListListings(ctx context.Context, request *connect.Request[rem
 			if count := min(countFittingRows(response.Items), limit); count < len(response.Items) {
 				next := response.Items[count]
 				response.Items, response.NextCursor = response.Items[:count], formatCursor(next.GetPrice(), next.Serial)
-			}
-			if err != nil || len(response.Items) > 0 || response.NextCursor == "" {
 				return false, err
 			}
-			// The index keeps a listing that has expired, or ended with its key.
-			if rowCount, skippedCount = maxPageRows, skippedCount+len(items); skippedCount >= maxSkippedListings {
+			switch {
+			case err != nil || response.NextCursor == "":
+				return false, err
+			case len(response.Items) > 0:
+				first = listings[0]
+				return len(response.Items) < limit && scan.widenRead(), nil
+			case scan.skipRead(len(items)):
 				response.SkippedItem, err = s.proveSkippedListing(request.Msg.Drop, listings[len(listings)-1], response.Height)
 			}
 			return response.SkippedItem == nil, err

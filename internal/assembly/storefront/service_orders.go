@@ -66,7 +66,7 @@ func (s *service) ListOrders(ctx context.Context, request *connect.Request[remin
 	})
 }
 
-// readOrderPage skips the rows that have ended, because an expiry writes nothing that would remove them from the index.
+// readOrderPage skips the rows that have ended.
 func (s *service) readOrderPage(lists index.Lists, list orderList, request *remintv1.Page, withProofs bool) (*remintv1.OrderPage, error) {
 	var first index.OrderPosition
 	limit, err := parsePage(request, &first[0], &first[1], &first[2])
@@ -74,13 +74,14 @@ func (s *service) readOrderPage(lists index.Lists, list orderList, request *remi
 		return nil, err
 	}
 	formatPosition := func(position index.OrderPosition) string { return formatCursor(position[:]...) }
-	page, rowCount, skippedCount := &remintv1.OrderPage{IndexedHeight: lists.Height}, limit, 0
-	return page, readNonEmptyPage(func() (isEmptyBeforeEnd bool, err error) {
-		positions, err := list.listPositions(lists, first, rowCount+1)
+	page, scan := &remintv1.OrderPage{IndexedHeight: lists.Height}, orderScan{limit: limit, rowCount: limit}
+	return page, readNonEmptyPage(func() (needsRead bool, err error) {
+		page.Rows = nil
+		positions, err := list.listPositions(lists, first, scan.rowCount+1)
 		if err != nil {
 			return false, err
 		}
-		positions, page.NextCursor = splitPage(positions, rowCount, func(next index.OrderPosition) string {
+		positions, page.NextCursor = splitPage(positions, scan.rowCount, func(next index.OrderPosition) string {
 			first = next
 			return formatPosition(next)
 		})
@@ -93,7 +94,7 @@ func (s *service) readOrderPage(lists index.Lists, list orderList, request *remi
 		for offset, row := range rows {
 			if len(page.Rows) == limit || byteCount >= maxPageBytes {
 				page.NextCursor = formatPosition(positions[offset])
-				break
+				return false, nil
 			}
 			if isStored, isCurrent := list.checkRow(positions[offset], row.Answer); isStored && isCurrent {
 				page.Rows, byteCount = append(page.Rows, row), byteCount+proto.Size(row)
@@ -101,10 +102,13 @@ func (s *service) readOrderPage(lists index.Lists, list orderList, request *remi
 				skipped = row
 			}
 		}
-		if len(page.Rows) > 0 || page.NextCursor == "" {
+		switch {
+		case page.NextCursor == "":
 			return false, nil
-		}
-		if rowCount, skippedCount = maxPageRows, skippedCount+len(rows); skippedCount >= maxSkippedListings {
+		case len(page.Rows) > 0:
+			first = positions[0]
+			return len(page.Rows) < limit && scan.widenRead(), nil
+		case scan.skipRead(len(rows)):
 			page.SkippedRow = skipped
 		}
 		return page.SkippedRow == nil, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"time"
 
@@ -141,6 +142,39 @@ func TestListingsContinueAfterManyThatHaveEnded(t *testing.T) {
 		serials = append(serials, row.Serial)
 	}
 	require.Equal(t, []uint64{endedCount, endedCount + 1, endedCount + 2}, serials)
+}
+
+func TestEndedListingsDoNotCountTowardTheLimitOfAPage(t *testing.T) {
+	t.Parallel()
+	const drop, itemCount, limit = 7, 600, 5
+	expiredKey := contract.LimitedKey{Permissions: makeListingKeyOperation(0).Permissions, EndTimeMs: 2}
+	entries := []state.Entry{
+		{Key: contract.MakeKeyringKey(1), Leaf: state.Leaf{Value: contract.Keyring{LimitedKeys: []contract.LimitedKey{expiredKey}}.Encode()}},
+	}
+	var expected []uint64
+	for serial := range uint64(itemCount) {
+		item := market.Item{Owner: 1, Listed: true, Price: serial}
+		if serial%50 < 2 {
+			item.Owner, expected = 2, append(expected, serial)
+		}
+		entries = append(entries, state.Entry{Key: market.MakeItemKey(drop, serial), Leaf: state.Leaf{Value: item.Encode()}})
+	}
+	n := newNetwork(t, keyedAccountCount, entries...)
+	g := n.addGateway(gateway.Start)
+	n.submitAndWait(g, n.signTransfer(3, 0, 1))
+	ctx, server := n.startServer(g)
+	ledger, request := n.openClient(server.URL), client.PageRequest{Limit: limit}
+	for expectedSerials := range slices.Chunk(expected, limit) {
+		page, err := ledger.ListListings(ctx, drop, request)
+		require.NoError(t, err)
+		var serials []uint64
+		for _, row := range page.Rows {
+			serials = append(serials, row.Serial)
+		}
+		require.Equal(t, expectedSerials, serials)
+		request.Cursor = page.NextCursor
+	}
+	require.Empty(t, request.Cursor)
 }
 
 func TestAbsenceOfADeletableKeyIsProvenOnlyAtTheLatestHeight(t *testing.T) {

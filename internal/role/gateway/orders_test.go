@@ -118,3 +118,32 @@ func TestOffersContinueAfterManyThatHaveEnded(t *testing.T) {
 	}
 	require.Equal(t, []uint64{2, 1, 0}, prices)
 }
+
+func TestEndedOffersDoNotCountTowardTheLimitOfAPage(t *testing.T) {
+	t.Parallel()
+	const drop = 7
+	var entries []state.Entry
+	for id := range uint64(101) {
+		offer := market.Offer{Buyer: 1, Drop: drop, Price: id, End: 2}
+		if id%20 == 0 {
+			offer.End = math.MaxUint64
+		}
+		entries = append(entries, state.Entry{Key: market.MakeOfferKey(1, id), Leaf: state.Leaf{Value: wire.Encode(&offer)}})
+	}
+	n := newNetwork(t, keyedAccountCount, entries...)
+	g := n.addGateway(gateway.Start)
+	n.submitAndWait(g, n.signTransfer(3, 0, 1))
+	ctx, server := n.startServer(g)
+	ledger, request := n.openClient(server.URL), client.PageRequest{Limit: 4}
+	for _, expectedPrices := range [][]uint64{{100, 80, 60, 40}, {20, 0}} {
+		page, err := ledger.ListOffers(ctx, drop, nil, request)
+		require.NoError(t, err)
+		var prices []uint64
+		for _, row := range page.Rows {
+			prices = append(prices, row.Price)
+		}
+		require.Equal(t, expectedPrices, prices)
+		request.Cursor = page.NextCursor
+	}
+	require.Empty(t, request.Cursor)
+}
