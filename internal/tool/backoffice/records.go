@@ -15,22 +15,38 @@ import (
 // change is the new leaf of a key.
 type change struct {
 	state.Leaf
-	// concernsOrder is set for an item that was listed or in an auction before or after any of the combined writes.
-	concernsOrder bool
+	// orders has the orders of an item before or after any of the combined writes.
+	orders orderSet
 	// isNew is set if no table can have a row for the key yet.
 	isNew bool
+	// hasNoStoredOrder is set for an item that can have no row in the tables records and stored_listings yet.
+	hasNoStoredOrder bool
 }
 
 // changeSet holds the net change of each key that a table needs.
 type changeSet map[state.Key]change
 
-// hasOrder reports whether value, that of an item, belongs in the table records.
-func hasOrder(value []byte) bool {
+// orderSet holds kinds of orders. An item with any belongs in the table records.
+type orderSet uint8
+
+const (
+	listingOrder orderSet = 1 << iota
+	auctionOrder
+)
+
+// findOrders returns the orders of the item with value.
+func findOrders(value []byte) (orders orderSet) {
 	if !market.HasItem(value) {
-		return false
+		return 0
 	}
 	item, _ := market.DecodeItem(value) // addItem reports an invalid record.
-	return item.Listed || item.Lock == market.LockAuction
+	if item.Listed {
+		orders |= listingOrder
+	}
+	if item.Lock == market.LockAuction {
+		orders |= auctionOrder
+	}
+	return orders
 }
 
 // setLeaf records that leaf replaces oldValue. isStored says that the tables have exactly oldValue, unless c has key already.
@@ -39,11 +55,14 @@ func (c changeSet) setLeaf(key state.Key, oldValue []byte, leaf state.Leaf, isSt
 	if kind == market.RecordOther {
 		return
 	}
-	earlier, hasEarlier := c[key]
-	c[key] = change{
-		Leaf: leaf, concernsOrder: kind == market.RecordItem && (earlier.concernsOrder || hasOrder(oldValue) || hasOrder(leaf.Value)),
-		isNew: earlier.isNew || !hasEarlier && isStored && len(oldValue) == 0,
+	changed, hasEarlier := c[key]
+	if changed.Leaf = leaf; kind == market.RecordItem {
+		changed.orders |= findOrders(oldValue) | findOrders(leaf.Value)
 	}
+	if !hasEarlier && isStored {
+		changed.isNew, changed.hasNoStoredOrder = len(oldValue) == 0, kind == market.RecordItem && findOrders(oldValue) == 0
+	}
+	c[key] = changed
 }
 
 // addBlock adds the writes of block. The tables may already have those up to readyHeight.
@@ -126,7 +145,7 @@ func (r *recordReader) loadRecords(ctx context.Context, condition string, argume
 func addRecord(output *rows, key state.Key, kind market.RecordKind, id uint64, value []byte) {
 	output.addBytes(key[:])
 	switch {
-	case len(value) == 0 || kind == market.RecordItem && !hasOrder(value):
+	case len(value) == 0 || kind == market.RecordItem && findOrders(value) == 0:
 		recordsTable.addDeletion(output)
 	case kind == market.RecordItem || kind == market.RecordOffer || kind == market.RecordAuction:
 		// An order begins with its maker's account, as package market requires for its grants.

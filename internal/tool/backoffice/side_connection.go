@@ -8,31 +8,31 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-// historyWriter inserts rows of the history tables on its own connection, because PostgreSQL runs a transaction on
-// one core (journal/back-office.md).
-type historyWriter struct {
+// sideConnection works beside the transaction of the state, because PostgreSQL runs a transaction on one core
+// (journal/back-office.md).
+type sideConnection struct {
 	database Database
 	// connection is nil until its first use.
 	connection *pgx.Conn
 }
 
-// insertRows returns once all of history is committed. The log is sequential, so the caller's later commit makes it durable.
-func (h *historyWriter) insertRows(ctx context.Context, history tableRows[*historyTable]) (err error) {
-	if h.connection == nil {
-		config := h.database.config.Copy()
+// runTask calls task with the connection. The log is sequential, so the caller's later commit makes its writes durable.
+func (s *sideConnection) runTask(ctx context.Context, task func(*pgx.Conn) error) (err error) {
+	if s.connection == nil {
+		config := s.database.config.Copy()
 		// A wait behind a lock that waits for the caller's transaction would be a deadlock which PostgreSQL cannot see.
 		config.RuntimeParams["lock_timeout"] = "5s"
 		config.RuntimeParams["idle_session_timeout"], config.RuntimeParams["synchronous_commit"] = "0", "off"
-		if h.connection, err = pgx.ConnectConfig(ctx, config); err != nil {
+		if s.connection, err = pgx.ConnectConfig(ctx, config); err != nil {
 			return err
 		}
 	}
-	return insertHistoryRows(ctx, h.connection, history)
+	return task(s.connection)
 }
 
-func (h *historyWriter) closeConnection(ctx context.Context) {
-	if h.connection != nil {
-		_ = h.connection.Close(ctx)
+func (s *sideConnection) closeConnection(ctx context.Context) {
+	if s.connection != nil {
+		_ = s.connection.Close(ctx)
 	}
 }
 

@@ -19,6 +19,8 @@ type stateUpdate struct {
 	changes changeSet
 	// newRows can be copied straight into their tables, which takes half the time of a merge.
 	newRows, changedRows tableRows[*stateTable]
+	// newDerivedRows and changedDerivedRows are the result of deriveRows. They share no table with newRows and changedRows.
+	newDerivedRows, changedDerivedRows tableRows[*stateTable]
 	// derivedKeys holds the keys of the drops, listings, offers and auctions that may have changed.
 	derivedKeys map[state.Key]bool
 	// grantAccounts holds the accounts whose orders may all have changed.
@@ -40,30 +42,39 @@ func (u *stateUpdate) prepareRows() error {
 
 // writeRows follows prepareRows. It needs a transaction with empty staging tables.
 func (u *stateUpdate) writeRows(ctx context.Context, connection *pgx.Conn) error {
+	if err := u.deriveRows(ctx, connection); err != nil {
+		return err
+	}
+	if err := writeStateRows(ctx, connection, u.newRows, u.changedRows); err != nil {
+		return err
+	}
+	return writeStateRows(ctx, connection, u.newDerivedRows, u.changedDerivedRows)
+}
+
+// deriveRows follows prepareRows, and reads the table records as it is before the update.
+func (u *stateUpdate) deriveRows(ctx context.Context, connection *pgx.Conn) error {
 	records := newRecordReader(connection, u.changes)
 	if err := u.findOrdersOfGrants(ctx, records); err != nil {
 		return err
 	}
-	var derived tableRows[*stateTable]
 	derivedKeys := slices.SortedFunc(maps.Keys(u.derivedKeys), state.CompareKeys)
-	err := records.evaluate(ctx, func() (firstErr error) {
-		derived = tableRows[*stateTable]{}
+	return records.evaluate(ctx, func() (firstErr error) {
+		u.newDerivedRows, u.changedDerivedRows = tableRows[*stateTable]{}, tableRows[*stateTable]{}
 		for _, key := range derivedKeys {
-			if err := addDerivedRow(derived, key, records.getValue); err != nil && firstErr == nil {
+			if err := u.addDerivedRow(key, records.getValue); err != nil && firstErr == nil {
 				firstErr = newRecordError(key, err)
 			}
 		}
 		return firstErr
 	})
-	if err != nil {
-		return err
-	}
-	maps.Copy(u.changedRows, derived)
+}
+
+func writeStateRows(ctx context.Context, connection *pgx.Conn, newRows, changedRows tableRows[*stateTable]) error {
 	for _, table := range stateTables {
-		if err := copyRows(ctx, connection, table.name, table.listColumns(""), u.newRows.get(table)); err != nil {
+		if err := copyRows(ctx, connection, table.name, table.listColumns(""), newRows.get(table)); err != nil {
 			return err
 		}
-		if err := table.mergeRows(ctx, connection, u.changedRows.get(table)); err != nil {
+		if err := table.mergeRows(ctx, connection, changedRows.get(table)); err != nil {
 			return err
 		}
 	}
@@ -93,10 +104,16 @@ func (u *stateUpdate) addChange(key state.Key, changed change) error {
 	case market.RecordOpening:
 		return addOpening(output.get(openingsTable).addIntegers(id, subID), changed.Value)
 	case market.RecordItem:
-		if err := addItem(output.get(itemsTable).addIntegers(id, subID), changed.Leaf); err != nil || !changed.concernsOrder {
+		if err := addItem(output.get(itemsTable).addIntegers(id, subID), changed.Leaf); err != nil || changed.orders == 0 {
 			return err
 		}
-		u.derivedKeys[key], u.derivedKeys[market.MakeAuctionKey(id, subID)] = true, true
+		if u.derivedKeys[key] = true; changed.orders&auctionOrder != 0 {
+			u.derivedKeys[market.MakeAuctionKey(id, subID)] = true
+		}
+		if changed.hasNoStoredOrder && findOrders(changed.Value) != 0 {
+			addRecord(u.newRows.get(recordsTable), key, kind, id, changed.Value)
+			return nil
+		}
 	case market.RecordOffer, market.RecordAuction:
 		u.derivedKeys[key] = true
 	case market.RecordDropPart:
@@ -180,11 +197,12 @@ func addOpening(output *rows, value []byte) error {
 }
 
 // addDerivedRow adds the change of the drop, listing, offer or auction with key.
-func addDerivedRow(output tableRows[*stateTable], key state.Key, get func(state.Key) []byte) error {
+func (u *stateUpdate) addDerivedRow(key state.Key, get func(state.Key) []byte) error {
 	kind, id, subID := market.ClassifyKey(key)
+	output := u.changedDerivedRows
 	switch value := get(key); kind {
 	case market.RecordItem:
-		return addListing(output.get(listingsTable).addIntegers(id, subID), key, value, get)
+		return u.addListing(key, value, get)
 	case market.RecordOffer:
 		return addOffer(output.get(offersTable).addIntegers(id, subID), value, get)
 	case market.RecordAuction:
@@ -194,12 +212,17 @@ func addDerivedRow(output tableRows[*stateTable], key state.Key, get func(state.
 	}
 }
 
-func addListing(output *rows, key state.Key, value []byte, get func(state.Key) []byte) (err error) {
+func (u *stateUpdate) addListing(key state.Key, value []byte, get func(state.Key) []byte) (err error) {
 	var item market.ItemState
 	if market.HasItem(value) {
 		item, err = market.ReadItemState(get, key, value)
 	}
-	if item.Listed {
+	tables := u.changedDerivedRows
+	if item.Listed && u.changes[key].hasNoStoredOrder {
+		tables = u.newDerivedRows
+	}
+	_, drop, serial := market.ClassifyKey(key)
+	if output := tables.get(listingsTable).addIntegers(drop, serial); item.Listed {
 		output.addIntegers(item.Owner, item.Price).addOptionalInteger(uint64(item.End), item.End != 0).endRow()
 	} else {
 		listingsTable.addDeletion(output)

@@ -175,14 +175,16 @@ func TestTablesFollowEveryOperation(t *testing.T) {
 	t.Parallel()
 	load, server := newMarketTraffic(t, 1), postgrestest.Start(t)
 	load.startIndex(load.newIndex(server))
-	for round := range 40 {
+	// The seals, and so the raffles, packs and later traffic, differ between runs.
+	const saleOps = "SELECT DISTINCT op FROM sales ORDER BY 1"
+	expectedOps := []string{"accept_offer", "award_entry", "buy_drop", "buy_item", "buy_presale", "settle_auction"}
+	for round := 0; round < 40 || round < 160 && len(server.Query(saleOps)) < len(expectedOps); round++ {
 		load.sealRandomBlocks(1 + round%4*10)
 		load.requireEqualState(server)
 	}
 	load.requireExplainedBalances(server)
 	load.requireReconciled(server)
-	require.Equal(t, []string{"accept_offer", "award_entry", "buy_drop", "buy_item", "buy_presale", "settle_auction"},
-		server.Query("SELECT DISTINCT op FROM sales ORDER BY 1"))
+	require.Equal(t, expectedOps, server.Query(saleOps))
 	for _, rows := range []string{"pack_contents", "burns", "events WHERE step > 0", "sales WHERE royalty_shares IS NOT NULL", "events WHERE op = 'hold_funds' AND code IS NULL"} {
 		require.NotEmpty(t, server.Query("SELECT 1 FROM "+rows), rows)
 	}

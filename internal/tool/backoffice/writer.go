@@ -16,9 +16,9 @@ import (
 // writer updates the tables while its connection holds the lock.
 type writer struct {
 	*Index
-	connection                 *pgx.Conn
-	eventWriter, paymentWriter historyWriter
-	source                     source
+	connection                               *pgx.Conn
+	eventWriter, paymentWriter, recordReader sideConnection
+	source                                   source
 	// progress is the last committed row, possibly of an earlier session.
 	progress    progress
 	progressLog rate.Sometimes
@@ -26,9 +26,11 @@ type writer struct {
 
 // runSession returns only with an error.
 func (w *writer) runSession(ctx context.Context, connection *pgx.Conn) error {
-	w.connection, w.eventWriter, w.paymentWriter = connection, historyWriter{database: w.Database}, historyWriter{database: w.Database}
-	defer w.eventWriter.closeConnection(ctx)
-	defer w.paymentWriter.closeConnection(ctx)
+	w.connection = connection
+	for _, side := range []*sideConnection{&w.eventWriter, &w.paymentWriter, &w.recordReader} {
+		*side = sideConnection{database: w.Database}
+		defer side.closeConnection(ctx)
+	}
 	if err := waitForLock(ctx, connection, w.Logger, "index"); err != nil {
 		return err
 	}
@@ -142,15 +144,30 @@ func (w *writer) commitBatch(ctx context.Context, next *batch) error {
 		}
 		var group errgroup.Group
 		group.Go(func() error {
-			return w.eventWriter.insertRows(ctx, tableRows[*historyTable]{eventsTable: &next.eventRows})
+			return w.eventWriter.runTask(ctx, func(connection *pgx.Conn) error {
+				return insertHistoryRows(ctx, connection, tableRows[*historyTable]{eventsTable: &next.eventRows})
+			})
 		})
 		group.Go(func() error {
 			history, err := makePaymentRows(next.payments, next.drops)
 			if err != nil {
 				return err
 			}
-			return w.paymentWriter.insertRows(ctx, history)
+			return w.paymentWriter.runTask(ctx, func(connection *pgx.Conn) error { return insertHistoryRows(ctx, connection, history) })
 		})
-		return errors.Join(next.update.writeRows(ctx, w.connection), group.Wait())
+		return errors.Join(w.writeState(ctx, &next.update), group.Wait())
 	})
+}
+
+// writeState is update.writeRows, but derives rows while it writes the others. The transaction's lock on the table
+// progress keeps what the second connection reads from changing.
+func (w *writer) writeState(ctx context.Context, update *stateUpdate) error {
+	var group errgroup.Group
+	group.Go(func() error {
+		return w.recordReader.runTask(ctx, func(connection *pgx.Conn) error { return update.deriveRows(ctx, connection) })
+	})
+	if err := errors.Join(writeStateRows(ctx, w.connection, update.newRows, update.changedRows), group.Wait()); err != nil {
+		return err
+	}
+	return writeStateRows(ctx, w.connection, update.newDerivedRows, update.changedDerivedRows)
 }
