@@ -1,5 +1,5 @@
 // The timed part of each benchmark. run.ts bundles it with the SDK under test, for Node.js and for Chromium.
-import { Client, deriveDevelopmentKey, PrivateKey, type Page } from "../src/index.js";
+import { Client, deriveDevelopmentKey, PrivateKey, waitForWebAssembly, type Page } from "../src/index.js";
 
 export interface JobInput {
   job: keyof typeof JOBS;
@@ -89,6 +89,8 @@ export async function measureJob(
   const client = new Client({ genesis: input.genesis, gateways: [input.gateway] });
   // A call with an invalid height only waits for the cryptography, which belongs to the time of the import.
   await client.getSeal(-1).catch(() => undefined);
+  // A synchronous job gives a browser no chance to load the WebAssembly on demand.
+  if (input.job === "receipts" || input.job === "receiptBatch") await waitForWebAssembly();
   const setupMs = performance.now() - importTimeMs;
   const run: () => unknown = JOBS[input.job](client, input);
   const startCpuMs = await getCpuMs();

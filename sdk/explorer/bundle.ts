@@ -1,13 +1,15 @@
-// Writes the explorer's script into the Go package that embeds it. With --check, fails if that file is out of date.
+// Writes the explorer's scripts into the Go package that embeds them. With --check, fails if one is out of date.
 import { build } from "esbuild";
 import { readFile, writeFile } from "node:fs/promises";
 import { fileURLToPath } from "node:url";
 
-const outputPath = fileURLToPath(new URL("../../internal/role/gateway/explorer/assets/explorer.js", import.meta.url));
 const { outputFiles } = await build({
   absWorkingDir: fileURLToPath(new URL("..", import.meta.url)),
-  entryPoints: ["explorer/main.ts"],
+  entryPoints: { explorer: "explorer/main.ts" },
+  outdir: "../internal/role/gateway/explorer/assets",
   bundle: true,
+  splitting: true,
+  chunkNames: "[name]",
   minify: true,
   format: "esm",
   target: "es2022",
@@ -18,7 +20,7 @@ const { outputFiles } = await build({
   },
   write: false,
 });
-const script = outputFiles.map((file) => file.text).join("");
-if (!process.argv.includes("--check")) await writeFile(outputPath, script);
-else if ((await readFile(outputPath, "utf8")) !== script)
-  throw new Error(`${outputPath} is out of date: run "npm run bundle"`);
+for (const { path, text } of outputFiles) {
+  if (!process.argv.includes("--check")) await writeFile(path, text);
+  else if ((await readFile(path, "utf8")) !== text) throw new Error(`${path} is out of date: run "npm run bundle"`);
+}

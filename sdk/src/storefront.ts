@@ -9,7 +9,7 @@ import { findInventoryEnd, locateInInventory, restrictToDrop, verifyItemCount } 
 import { makeAccountOrderList, makeOfferList, verifyOrderPage, type OrderRow } from "./network/orders.js";
 import { checkPage, MAX_PAGE_LIMIT, type PageOrder } from "./network/pages.js";
 import { checkSalePage } from "./network/sales.js";
-import { yieldIfBusy } from "./network/scheduler.js";
+import { mapInTimeSlices } from "./network/scheduler.js";
 import type { CallOptions, Session } from "./network/session.js";
 import type { Deadline } from "./network/timing.js";
 import { CALL_OPTIONS, checkOptions } from "./options.js";
@@ -380,13 +380,7 @@ export class Storefront {
   private async verifyEvents(messages: Event[], maxCount: number, signal: AbortSignal): Promise<LedgerEvent[]> {
     if (messages.length > maxCount)
       throw new InvalidProofError(`a page has ${messages.length} events, expected at most ${maxCount}`);
-    const events = [];
-    for (const message of messages) {
-      await yieldIfBusy();
-      signal.throwIfAborted();
-      events.push(verifyEvent(this.session.verifier, message));
-    }
-    return events;
+    return mapInTimeSlices(messages, (message) => verifyEvent(this.session.verifier, message), signal);
   }
 
   private async verifyHistory(

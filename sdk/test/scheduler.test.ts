@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { TimeoutError } from "../src/errors.js";
+import { Batcher } from "../src/network/batcher.js";
 import { yieldIfBusy, yieldToRunningCalls } from "../src/network/scheduler.js";
 import { Session, type CallOptions } from "../src/network/session.js";
 import { waitForDelay } from "../src/network/timing.js";
@@ -83,4 +84,24 @@ test("the signal and the timeoutMs of a call end it while it is queued behind a 
   await Promise.all(rejections);
   assert.ok(finishedCount < burst.length, "the calls ended only after the burst");
   assert.equal(await startCall({}), burst.length + 1);
+});
+
+test("the calls of a burst share requests across time slices", async (context) => {
+  context.mock.method(performance, "now", () => timeMs);
+  let requestCount = 0;
+  const batcher = new Batcher<number, number>(64, (entries) => {
+    requestCount++;
+    for (const entry of entries) entry.resolve(entry.input);
+    return Promise.resolve();
+  });
+  const runCall = async (_: unknown, index: number) => {
+    await yieldToRunningCalls();
+    // The timer of the batcher is due after each time slice.
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1);
+    timeMs += 4;
+    return batcher.addEntry(index, new AbortController().signal);
+  };
+  assert.deepEqual(await Promise.all(Array.from({ length: 300 }, runCall)), [...Array(300).keys()]);
+  // The burst has about 100 time slices, and lasts 6 times MAX_BURST_DELAY_MS.
+  assert.ok(requestCount >= 5 && requestCount <= 20, `requestCount=${requestCount}`);
 });

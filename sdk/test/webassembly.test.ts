@@ -12,7 +12,7 @@ import { runInNewContext } from "node:vm";
 import { deriveKeyPair, hasPrimeOrSmallOrder, signEd25519, verifyEd25519 } from "../src/protocol/ed25519.js";
 import { MAX_BLS_BATCH } from "../src/protocol/mcl.js";
 import { ThresholdKey } from "../src/protocol/threshold-key.js";
-import { compiled, waitForWebAssembly } from "../src/protocol/webassembly.js";
+import { blsLibrary, sodiumLibrary, waitForWebAssembly } from "../src/protocol/webassembly.js";
 
 assert.ok(await waitForWebAssembly());
 const MESSAGE = Uint8Array.of(1, 2, 3);
@@ -20,12 +20,12 @@ const SEEDS = Array.from({ length: 40 }, (_, index) => sha256(Uint8Array.of(inde
 
 /** Returns the result of compute, which must be the same without WebAssembly. */
 function computeTwice<T>(compute: () => T): T {
-  const [result, libraries] = [compute(), { ...compiled }];
-  compiled.bls = compiled.sodium = undefined;
+  const [result, bls, sodium] = [compute(), blsLibrary.instance, sodiumLibrary.instance];
+  blsLibrary.instance = sodiumLibrary.instance = undefined;
   try {
     assert.deepEqual(compute(), result);
   } finally {
-    Object.assign(compiled, libraries);
+    [blsLibrary.instance, sodiumLibrary.instance] = [bls, sodium];
   }
   return result;
 }
@@ -102,4 +102,23 @@ test("the SDK signs on a platform that lacks or forbids WebAssembly", async () =
     const options = { contextCodeGeneration: { wasm: false } };
     assert.equal(await runInNewContext(prelude + script, globals, options), "false 64");
   }
+});
+
+test("a browser loads libsodium only once it has signed often", async () => {
+  const contents = `export * from "./index.js"; export * from "./protocol/webassembly.js";`;
+  const stdin = { contents, resolveDir: fileURLToPath(new URL("../src", import.meta.url)) };
+  const { outputFiles } = await build({ stdin, bundle: true, globalName: "sdk", write: false });
+  const script = `${outputFiles[0]?.text ?? ""}
+    const [key, loads] = [new sdk.PrivateKey(), []];
+    for (const name of ["blsLibrary", "sodiumLibrary"]) {
+      if (sdk[name].loading) loads.push("early " + name);
+      sdk[name].loadInstance = () => loads.push(name);
+    }
+    for (const count of [100, 200]) {
+      for (let index = 0; index < count; index++) key.signMessage(new Uint8Array());
+      loads.push(count);
+    }
+    loads.join();`;
+  const globals = { crypto, TextEncoder, TextDecoder, atob, URL, Uint8Array, document: {} };
+  assert.equal(runInNewContext(script, globals), "100,sodiumLibrary,200");
 });

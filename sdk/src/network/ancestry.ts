@@ -1,5 +1,5 @@
 // Verifies with one signature that the proofs of a response belong to one chain, like client/ancestry.go.
-import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import { hexToBytes } from "@noble/hashes/utils.js";
 import { InvalidProofError } from "../errors.js";
 import type { Ancestry, Event, HistoryProof, ItemRow } from "../generated/remint/v1/storefront_pb.js";
 import { COUNTER_RULES, COUNTER_STATUS_KEY } from "../protocol/counters.js";
@@ -8,13 +8,15 @@ import { readSeal } from "../protocol/seal.js";
 import { ACTIVATION_TABLE } from "../protocol/state.js";
 import { openValueProof } from "../protocol/value.js";
 import { FORMAT_VERSION, Reader } from "../protocol/wire.js";
-import { yieldIfBusy } from "./scheduler.js";
+import { mapInTimeSlices } from "./scheduler.js";
 import type { Session } from "./session.js";
 
 /** Precedes a height in place of a seal. */
 const REFERENCE_MARKER = 0;
 /** Bounds the memory of the proofs of one response. An honest one has about 2 kB for each. */
 const MAX_RESTORED_BYTES = 64 << 20;
+/** Restored proofs share buffers of this size, because allocating one takes longer than hashing a proof. */
+const SLAB_BYTES = 32 << 10;
 
 export interface AnchoredResponse {
   ancestry?: Ancestry | undefined;
@@ -39,14 +41,12 @@ async function replaceProofs(response: AnchoredResponse, restore: Restore): Prom
   for (const name of ["upper", "lower", "origin", "status", "progress"] as const)
     if (completeness) completeness[name] = restore(completeness[name]);
   for (const name of ["countersProof", "statusProof"] as const) response[name] &&= restore(response[name]);
-  for (const event of events) {
-    await yieldIfBusy();
+  await mapInTimeSlices(events, (event) => {
     restoreEvent(event, restore);
-  }
-  for (const row of items) {
-    await yieldIfBusy();
+  });
+  await mapInTimeSlices(items, (row) => {
     [row.proof, row.referenceProofs] = [restore(row.proof), row.referenceProofs.map(restore)];
-  }
+  });
 }
 
 /**
@@ -77,10 +77,21 @@ export async function restoreSeals(session: Session, response: AnchoredResponse,
   session.freshness.checkHeight(chain.height, knownHeight);
   // firstHeight is the lowest height that chain must prove.
   let [firstHeight, byteCount] = [1n, 0];
+  let slab = new Uint8Array();
+  const joinProof = (seal: Uint8Array, remainder: Uint8Array) => {
+    const length = 1 + seal.length + remainder.length;
+    if (length > slab.length) slab = new Uint8Array(Math.max(length, SLAB_BYTES));
+    const proof = slab.subarray(0, length);
+    slab = slab.subarray(length);
+    proof[0] = FORMAT_VERSION;
+    proof.set(seal, 1);
+    proof.set(remainder, 1 + seal.length);
+    return proof;
+  };
   const readProof = (reader: Reader) => {
     reader.readVersion();
     if (reader.readMarker(REFERENCE_MARKER))
-      return concatBytes(Uint8Array.of(FORMAT_VERSION), chain.extractSeal(reader.readVarint()), reader.readRemainder());
+      return joinProof(chain.extractSeal(reader.readVarint()), reader.readRemainder());
     const { height } = readSeal(reader);
     if (height >= firstHeight)
       throw new InvalidProofError(`a proof of height ${height} has its own seal, expected one in the ancestry`);

@@ -1,7 +1,11 @@
+import { isInBurst } from "./scheduler.js";
+
 /** The API's limit on the transactions or queries of a request. */
 const MAX_BATCH_SIZE = 1024;
-/** The longest time that a call waits for others to share its request. */
+/** The time that a call waits for others to share its request. */
 const COALESCE_DELAY_MS = 2;
+/** The limit of that wait during a burst. A request, and the seal of its answer, each cost as much as several calls. */
+const MAX_BURST_DELAY_MS = 200;
 
 /** One call in a batch. Only the first of resolve and reject has an effect. */
 export interface BatchEntry<Input, Output> {
@@ -29,13 +33,23 @@ export class Batcher<Input, Output> {
   addEntry(input: Input, signal: AbortSignal, hasPriority = false): Promise<Output> {
     return new Promise((resolve, reject) => {
       (hasPriority ? this.priorityQueue : this.queue).push({ input, signal, resolve, reject });
-      if (this.isScheduled) return;
-      this.isScheduled = true;
-      setTimeout(() => {
-        this.isScheduled = false;
-        this.flushQueue();
-      }, COALESCE_DELAY_MS);
+      if (!this.isScheduled) this.scheduleFlush(performance.now());
     });
+  }
+
+  private scheduleFlush(startTimeMs: number): void {
+    this.isScheduled = true;
+    setTimeout(() => {
+      this.isScheduled = false;
+      if (this.expectsEntries() && performance.now() - startTimeMs < MAX_BURST_DELAY_MS)
+        this.scheduleFlush(startTimeMs);
+      else this.flushQueue();
+    }, COALESCE_DELAY_MS);
+  }
+
+  /** Reports whether the calls that wait for processor time may fill the next request. */
+  private expectsEntries(): boolean {
+    return isInBurst() && this.priorityQueue.length === 0 && this.queue.length < MAX_BATCH_SIZE;
   }
 
   /** Fails the entries that are not in a request yet. */
@@ -63,6 +77,6 @@ export class Batcher<Input, Output> {
     }
     for (const entry of entries) entry.reject(failure);
     this.requestCount--;
-    this.flushQueue();
+    if (!this.isScheduled) this.flushQueue();
   }
 }

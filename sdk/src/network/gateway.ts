@@ -10,6 +10,7 @@ import { describeError, InvalidProofError } from "../errors.js";
 import { ExplorerService } from "../generated/remint/v1/explorer_pb.js";
 import { LedgerService, type TransactionUpdate } from "../generated/remint/v1/ledger_pb.js";
 import { StorefrontService } from "../generated/remint/v1/storefront_pb.js";
+import { IS_BROWSER } from "../platform.js";
 import type { Query } from "../protocol/query.js";
 import { Batcher, type BatchEntry } from "./batcher.js";
 import { BehindError, type Freshness, type Progress } from "./freshness.js";
@@ -17,7 +18,6 @@ import { monitorStream } from "./monitor.js";
 import type { Prober, WatchedStream } from "./probes.js";
 import { receiveMessages, runWithDeadline } from "./timing.js";
 import { createGatewayTransport, USES_GET } from "./transport.js";
-import { IS_BROWSER } from "./turns.js";
 import type { GatewayUrl } from "./url.js";
 
 const FAILURE_BACKOFF_MS = 2000;

@@ -79,7 +79,8 @@ const INDEX_MASK = 2n ** 20n - 1n;
 const MAX_INDEX = 4095n;
 const getHeight = (location: bigint) => location >> 40n;
 const getChunkStart = (location: bigint) => location & ~INDEX_MASK;
-const locateEvent = ({ cursor }: LedgerEvent) => parseCursor(cursor);
+const locateEvent = ({ receipt }: LedgerEvent) =>
+  (receipt.height << 40n) | BigInt(receipt.chunkIndex * 2 ** 20 + receipt.transactionIndex);
 
 /** Returns the cursor of the highest location before location. */
 export function formatPrevious(location: bigint): string {

@@ -1,14 +1,20 @@
 // Divides the signing and verification of all clients into time slices, between which timers and I/O run.
-import { waitForWebAssembly } from "../protocol/webassembly.js";
+import { initialLoading } from "../protocol/webassembly.js";
 import { addAbortCallback, removeAbortCallback } from "./timing.js";
 
 /** The length of a time slice. One step, such as a pairing, cannot be divided and may extend it. */
 const TIME_SLICE_MS = 10;
+/** A burst has this many calls that wait for processor time. A few long lists or streams are none. */
+const MIN_BURST_CALLS = 16;
 
 /** A FIFO queue. Array.shift takes linear time for a large array. */
 class WaitQueue {
   private incoming: (() => void)[] = [];
   private outgoing: (() => void)[] = [];
+
+  get length(): number {
+    return this.incoming.length + this.outgoing.length;
+  }
 
   /** The promise also resolves once signal aborts. */
   addWaiter(signal?: AbortSignal): Promise<void> {
@@ -59,12 +65,20 @@ function startTimeSlice(): NonNullable<typeof timeSlice> {
   return { startTimeMs: performance.now(), end };
 }
 
+function hasTimeLeft(): boolean {
+  return timeSlice !== undefined && performance.now() - timeSlice.startTimeMs <= TIME_SLICE_MS;
+}
+
+export function isInBurst(): boolean {
+  return runningCalls.length + newCalls.length >= MIN_BURST_CALLS;
+}
+
 /** Resumes one waiter for each microtask, so that the clock includes the work of the earlier ones. */
 async function dispatchWaiters(): Promise<void> {
   isDispatching = true;
   do {
-    await waitForWebAssembly();
-    if (timeSlice && performance.now() - timeSlice.startTimeMs > TIME_SLICE_MS) await timeSlice.end;
+    await initialLoading;
+    if (timeSlice && !hasTimeLeft()) await timeSlice.end;
     timeSlice ??= startTimeSlice();
   } while (runningCalls.resumeFirst() || newCalls.resumeFirst());
   isDispatching = false;
@@ -79,6 +93,23 @@ function waitInQueue(queue: WaitQueue, signal?: AbortSignal): Promise<void> {
 /** Precedes a step of a running call. It lets timers and I/O run first if the time slice is used up. */
 export function yieldIfBusy(): Promise<void> {
   return waitInQueue(runningCalls);
+}
+
+/** Maps rows as one step of a running call for each time slice. signal is checked before each step. */
+export async function mapInTimeSlices<Row, Result>(
+  rows: readonly Row[],
+  convert: (row: Row) => Result,
+  signal?: AbortSignal,
+): Promise<Result[]> {
+  const results = [];
+  for (const row of rows) {
+    if (results.length === 0 || !hasTimeLeft()) {
+      await yieldIfBusy();
+      signal?.throwIfAborted();
+    }
+    results.push(convert(row));
+  }
+  return results;
 }
 
 /** Precedes a call, so a burst starts only as fast as the running calls leave processor time. signal ends the wait. */

@@ -1,8 +1,10 @@
+import { IS_BROWSER } from "../platform.js";
 import { Deadline, waitUnlessAborted } from "./timing.js";
 
-/** A browser opens at most 6 HTTP/1.1 connections to a host, and a queued request would appear silent. */
-export const IS_BROWSER = "document" in globalThis || "WorkerGlobalScope" in globalThis;
-/** Submissions and reads take the other four. */
+/**
+ * A browser opens at most 6 HTTP/1.1 connections to a host, and a queued request would appear silent. Submissions and
+ * reads take the other four.
+ */
 const MAX_STREAM_CONNECTIONS = 2;
 /** How long a stream that has made progress keeps its connection while another waits. */
 const TIME_SLICE_MS = 500;

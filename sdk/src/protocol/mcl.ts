@@ -2,7 +2,6 @@
 // application may initialize for another curve or ciphersuite at any time, so the SDK has an instance of its own.
 import { equalBytes } from "@noble/curves/utils.js";
 import { hexToBytes, randomBytes } from "@noble/hashes/utils.js";
-import createModule from "mcl-wasm/dist/mcl_c.js";
 
 const G2_GENERATOR =
   "93e02b6052719f607dacd3a088274f65596bd0d09920b61ab5da61bbdc7f5049334cf11213945d57e5ac7d055d042b7e" +
@@ -55,6 +54,7 @@ export class BlsVerifier {
   }
 
   static async compile(): Promise<BlsVerifier> {
+    const { default: createModule } = await import("mcl-wasm/dist/mcl_c.js");
     const mcl = (await createModule({})) as MclModule;
     if (mcl._mclBn_init(MCL_BLS12_381, MCLBN_COMPILED_TIME_VAR) !== 0) throw new Error("mclBn_init failed");
     mcl._mclBn_setETHserialization(1);

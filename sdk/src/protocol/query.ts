@@ -78,7 +78,11 @@ export function isDependent<T>(query: Query<T>): query is DependentQuery<T> {
 }
 
 export function makeKey(table: number, id: bigint, field: number, subId = 0n): Uint8Array {
-  return concatBytes(Uint8Array.of(table), encodeBigEndian(id), Uint8Array.of(field), encodeBigEndian(subId));
+  const key = new Uint8Array(KEY_BYTES);
+  [key[0], key[9]] = [table, field];
+  key.set(encodeBigEndian(id), 1);
+  key.set(encodeBigEndian(subId), 10);
+  return key;
 }
 
 export function makeHashedKey(table: number, hash: Uint8Array): Uint8Array {

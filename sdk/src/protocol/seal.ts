@@ -71,15 +71,21 @@ export interface VerifiedChain {
   extractSeal(height: bigint): Uint8Array;
 }
 
+type Chunk = Readonly<{ index: number; outcomesRoot: Uint8Array; writesRoot: Uint8Array }>;
+
+/** The latest result of verifyChunk, with the bytes that it read. Consecutive receipts mostly repeat a chunk. */
+let recentChunk: { seal: Seal; bytes: Uint8Array; chunk: Chunk } | undefined;
+
 /** Reads a chunk with its path, and checks that it belongs to the result of seal. */
-export function verifyChunk(
-  reader: Reader,
-  seal: Seal,
-): { index: number; outcomesRoot: Uint8Array; writesRoot: Uint8Array } {
-  const chunk = reader.readFixed(7 * HASH_BYTES);
-  const getField = (index: number) => chunk.subarray(index * HASH_BYTES, (index + 1) * HASH_BYTES);
-  const index = verifyPath(reader, "chunk", chunk, getBinarySeal(seal).chunksRoot);
-  return { index, outcomesRoot: getField(3), writesRoot: getField(4) };
+export function verifyChunk(reader: Reader, seal: Seal): Chunk {
+  if (recentChunk?.seal === seal && reader.skipBytes(recentChunk.bytes)) return recentChunk.chunk;
+  const [index, encoding] = reader.captureBytes(() =>
+    verifyPath(reader, "chunk", reader.readFixed(7 * HASH_BYTES), getBinarySeal(seal).chunksRoot),
+  );
+  const bytes = new Uint8Array(encoding); // The caller may reuse its buffer.
+  const getField = (fieldIndex: number) => bytes.subarray(fieldIndex * HASH_BYTES, (fieldIndex + 1) * HASH_BYTES);
+  recentChunk = { seal, bytes, chunk: { index, outcomesRoot: getField(3), writesRoot: getField(4) } };
+  return recentChunk.chunk;
 }
 
 /** Returns the ID of the result of height 0, which follows from the empty genesis block. */

@@ -1,6 +1,6 @@
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import type { SignedStatement } from "./mcl.js";
-import { compiled } from "./webassembly.js";
+import { blsLibrary } from "./webassembly.js";
 
 const CIPHERSUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const { G2, fields, shortSignatures, utils } = bls12_381;
@@ -22,13 +22,14 @@ export class ThresholdKey {
 
   /** Reports whether verifySignature accepts each element of batch, which has 1 to MAX_BLS_BATCH. */
   verifySignatures(batch: SignedStatement[]): boolean {
-    if (compiled.bls) return compiled.bls.verifySignatures(this.hex, batch);
+    if (blsLibrary.instance) return blsLibrary.instance.verifySignatures(this.hex, batch);
     return batch.every(({ signature, statement }) => this.verifySignature(signature, statement));
   }
 
   /** Reports whether e(signature, generator) = e(hash(statement), key). */
   verifySignature(signature: Uint8Array, statement: Uint8Array): boolean {
-    if (compiled.bls) return compiled.bls.verifySignatures(this.hex, [{ signature, statement }]);
+    const library = blsLibrary.useInstance();
+    if (library) return library.verifySignatures(this.hex, [{ signature, statement }]);
     let signaturePoint;
     try {
       signaturePoint = shortSignatures.Signature.fromBytes(signature);

@@ -4,10 +4,16 @@ import { InvalidProofError } from "../errors.js";
 import { verifyPath } from "./merkle.js";
 import type { Seal } from "./seal-fields.js";
 import { getBinarySeal, readSeal, verifyChunk } from "./seal.js";
-import { ABSENT_LEAF, isDeletable, KEY_BYTES, MAX_VALUE_BYTES, verifyStateProof, type Leaf } from "./state.js";
+import {
+  ABSENT_LEAF,
+  isDeletable,
+  KEY_BYTES,
+  MAX_STATE_PROOF_BYTES,
+  MAX_VALUE_BYTES,
+  verifyStateProof,
+  type Leaf,
+} from "./state.js";
 import { Reader } from "./wire.js";
-
-const MAX_STATE_PROOF_BYTES = 16 << 10;
 
 export interface ValueProof {
   seal: Seal;

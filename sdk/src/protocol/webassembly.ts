@@ -1,20 +1,48 @@
 // The cryptography in WebAssembly, which is 2 to 17 times as fast as that of @noble/curves and has the same results. It
-// compiles asynchronously, and a page's Content-Security-Policy may forbid it, so synchronous functions cannot rely on it.
-import sodium from "libsodium-wrappers";
+// is twice as large as the rest of the SDK, so a browser loads each library only once it has done enough work without it.
+import { IS_BROWSER } from "../platform.js";
 import { BlsVerifier } from "./mcl.js";
 
-/** Each member is undefined until its library is compiled. */
-export const compiled: { sodium?: typeof sodium | undefined; bls?: BlsVerifier | undefined } = {};
+export class LazyLibrary<T> {
+  /** undefined until the library is compiled, and forever if its download fails or the platform forbids it. */
+  instance: T | undefined;
+  private loading: Promise<boolean> | undefined;
 
-const compilation = Promise.allSettled([
-  BlsVerifier.compile().then((verifier) => (compiled.bls = verifier)),
-  sodium.ready.then(() => (compiled.sodium = sodium)),
-]).then((results) => results.every(({ status }) => status === "fulfilled"));
+  /** The JavaScript loses about the time of compile within remainingUseCount uses. */
+  constructor(
+    private remainingUseCount: number,
+    private readonly compile: () => Promise<T>,
+  ) {}
+
+  /** Counts one use, and returns instance. */
+  useInstance(): T | undefined {
+    if (!this.instance && --this.remainingUseCount === 0) void this.loadInstance();
+    return this.instance;
+  }
+
+  /** Reports whether instance is set. */
+  loadInstance(): Promise<boolean> {
+    return (this.loading ??= this.compile().then(
+      (instance) => (this.instance = instance) !== undefined,
+      () => false,
+    ));
+  }
+}
+
+export const blsLibrary = new LazyLibrary(16, () => BlsVerifier.compile());
+export const sodiumLibrary = new LazyLibrary(128, async () => {
+  const { default: sodium } = await import("libsodium-wrappers");
+  await sodium.ready;
+  return sodium;
+});
 
 /**
- * Reports whether signing and verification use WebAssembly, once that is decided. Each network call waits for it. Until
- * then, and where the platform forbids WebAssembly, they have the same results and are slower.
+ * Loads the WebAssembly, and reports whether signing and verification use it. Until then, and where the platform forbids
+ * it, they have the same results and are slower.
  */
-export function waitForWebAssembly(): Promise<boolean> {
-  return compilation;
+export async function waitForWebAssembly(): Promise<boolean> {
+  return (await Promise.all([blsLibrary.loadInstance(), sodiumLibrary.loadInstance()])).every(Boolean);
 }
+
+/** Each network call waits for this. Outside a browser, the libraries need no download. */
+export const initialLoading = IS_BROWSER ? Promise.resolve(false) : waitForWebAssembly();

@@ -85,6 +85,10 @@ export class Reader {
     return [read(), this.data.subarray(start, this.offset)];
   }
 
+  get consumedCount(): number {
+    return this.offset;
+  }
+
   getConsumedBytes(): Uint8Array {
     return this.data.subarray(0, this.offset);
   }
@@ -126,24 +130,33 @@ export class Reader {
   }
 
   readBigEndian(): bigint {
-    return this.readFixed(8).reduce((value, byte) => (value << 8n) | BigInt(byte), 0n);
+    bigEndianBytes.set(this.readFixed(8));
+    return bigEndianView.getBigUint64(0);
   }
 
   readVarint(): bigint {
-    if ((this.data[this.offset] ?? 0x80) < 0x80) return BigInt(this.readByte());
-    for (let value = 0n, shift = 0n; shift < 64n; shift += 7n) {
+    return BigInt(this.readInteger());
+  }
+
+  /** Reads a varint, which is a number if it has at most 49 bits. Arithmetic on a bigint allocates. */
+  private readInteger(): number | bigint {
+    let [low, high] = [0, 0];
+    for (let index = 0, scale = 1; index < 10; index++) {
       const byte = this.readByte();
-      value |= BigInt(byte & 0x7f) << shift;
+      if (index === 7) scale = 1;
+      if (index < 7) low += (byte & 0x7f) * scale;
+      else high += (byte & 0x7f) * scale;
+      scale *= 0x80;
       if (byte >= 0x80) continue;
-      if (value <= MAX_UINT64 && (byte > 0 || shift === 0n)) return value;
-      break;
+      if ((byte === 0 && index > 0) || high >= 2 ** (64 - 49)) break;
+      return high === 0 ? low : (BigInt(high) << 49n) | BigInt(low);
     }
     return this.rejectInput("non-canonical integer");
   }
 
   readNumber(limit: number): number {
     const firstByte = this.data[this.offset] ?? 0x80;
-    const value = firstByte < 0x80 ? this.readByte() : this.readVarint();
+    const value = firstByte < 0x80 ? this.readByte() : this.readInteger();
     return value <= limit ? Number(value) : this.rejectInput(`integer ${value} exceeds ${limit}`);
   }
 

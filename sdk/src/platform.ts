@@ -1,0 +1,1 @@
+export const IS_BROWSER = "document" in globalThis || "WorkerGlobalScope" in globalThis;
