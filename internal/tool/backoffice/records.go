@@ -21,8 +21,6 @@ type change struct {
 	isNew bool
 	// hasNoStoredOrder is set for an item that can have no row in the tables records and stored_listings yet.
 	hasNoStoredOrder bool
-	// changesOnlyBalance is set for an account whose row exists, and keeps its public_key.
-	changesOnlyBalance bool
 }
 
 // changeSet holds the net change of each key that a table needs.
@@ -63,20 +61,8 @@ func (c changeSet) setLeaf(key state.Key, oldValue []byte, leaf state.Leaf, isSt
 	}
 	if !hasEarlier && isStored {
 		changed.isNew, changed.hasNoStoredOrder = len(oldValue) == 0, kind == market.RecordItem && findOrders(oldValue) == 0
-		changed.changesOnlyBalance = kind == market.RecordAccount
 	}
-	changed.changesOnlyBalance = changed.changesOnlyBalance && haveSameKey(oldValue, leaf.Value)
 	c[key] = changed
-}
-
-// haveSameKey reports whether both values are records of an account with one public key.
-func haveSameKey(oldValue, newValue []byte) bool {
-	if len(oldValue) == 0 || len(newValue) == 0 {
-		return false
-	}
-	oldAccount, oldErr := contract.DecodeAccount(oldValue)
-	newAccount, newErr := contract.DecodeAccount(newValue)
-	return oldErr == nil && newErr == nil && oldAccount.PublicKey == newAccount.PublicKey
 }
 
 // addBlock adds the writes of block. The tables may already have those up to readyHeight.

@@ -19,8 +19,6 @@ type stateUpdate struct {
 	changes changeSet
 	// newRows can be copied straight into their tables, which takes half the time of a merge.
 	newRows, changedRows tableRows[*stateTable]
-	// balanceRows is the input of updateBalances.
-	balanceRows rows
 	// newDerivedRows and changedDerivedRows are the result of deriveRows. They share no table with newRows and changedRows.
 	newDerivedRows, changedDerivedRows tableRows[*stateTable]
 	// derivedKeys holds the keys of the drops, listings, offers and auctions that may have changed.
@@ -47,7 +45,7 @@ func (u *stateUpdate) writeRows(ctx context.Context, connection *pgx.Conn) error
 	if err := u.deriveRows(ctx, connection); err != nil {
 		return err
 	}
-	if err := u.writePreparedRows(ctx, connection); err != nil {
+	if err := writeStateRows(ctx, connection, u.newRows, u.changedRows); err != nil {
 		return err
 	}
 	return writeStateRows(ctx, connection, u.newDerivedRows, u.changedDerivedRows)
@@ -69,14 +67,6 @@ func (u *stateUpdate) deriveRows(ctx context.Context, connection *pgx.Conn) erro
 		}
 		return firstErr
 	})
-}
-
-// writePreparedRows writes the result of prepareRows.
-func (u *stateUpdate) writePreparedRows(ctx context.Context, connection *pgx.Conn) error {
-	if err := updateBalances(ctx, connection, &u.balanceRows); err != nil {
-		return err
-	}
-	return writeStateRows(ctx, connection, u.newRows, u.changedRows)
 }
 
 func writeStateRows(ctx context.Context, connection *pgx.Conn, newRows, changedRows tableRows[*stateTable]) error {
@@ -104,11 +94,6 @@ func (u *stateUpdate) addChange(key state.Key, changed change) error {
 	kind, id, subID := market.ClassifyKey(key)
 	switch kind {
 	case market.RecordAccount:
-		if changed.changesOnlyBalance {
-			account, err := contract.DecodeAccount(changed.Value)
-			u.balanceRows.addIntegers(id, account.Balance, changed.Height).endRow()
-			return err
-		}
 		return addAccount(output.get(accountsTable).addIntegers(id), changed.Leaf)
 	case market.RecordHeldFunds:
 		amount, err := contract.DecodeCounter(changed.Value)

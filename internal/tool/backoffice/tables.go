@@ -100,28 +100,15 @@ func (t *stateTable) addDeletion(r *rows) {
 	r.endRow()
 }
 
-// createStagingTables creates the temporary tables of mergeRows and updateBalances.
+// createStagingTables creates the temporary tables of mergeRows.
 func createStagingTables(ctx context.Context, connection *pgx.Conn) error {
 	var script strings.Builder
-	script.WriteString("CREATE TEMPORARY TABLE staged_balances (account bigint, balance numeric, height bigint) ON COMMIT DELETE ROWS;")
 	for _, table := range stateTables {
 		fmt.Fprintf(&script, "CREATE TEMPORARY TABLE staged_%[1]s ON COMMIT DELETE ROWS AS SELECT %[2]s FROM remint.%[1]s WITH NO DATA;",
 			table.name, table.listColumns(""))
 	}
 	_, err := connection.Exec(ctx, script.String())
 	return err
-}
-
-// updateBalances is mergeRows for the most frequent change. It needs a transaction in which staged_balances is empty.
-func updateBalances(ctx context.Context, connection *pgx.Conn, changes *rows) error {
-	if err := copyRows(ctx, connection, "staged_balances", "account, balance, height", changes); err != nil || len(changes.data) == 0 {
-		return err
-	}
-	_, err := connection.Exec(ctx, "UPDATE accounts old SET balance = new.balance, height = new.height FROM staged_balances new WHERE old.account = new.account")
-	if err != nil {
-		return fmt.Errorf("update the balances: %w", err)
-	}
-	return nil
 }
 
 // mergeRows applies changes, which have distinct keys. It needs a transaction in which the staging table of t is empty.

@@ -166,7 +166,7 @@ func (w *writer) writeState(ctx context.Context, update *stateUpdate) error {
 	group.Go(func() error {
 		return w.recordReader.runTask(ctx, func(connection *pgx.Conn) error { return update.deriveRows(ctx, connection) })
 	})
-	if err := errors.Join(update.writePreparedRows(ctx, w.connection), group.Wait()); err != nil {
+	if err := errors.Join(writeStateRows(ctx, w.connection, update.newRows, update.changedRows), group.Wait()); err != nil {
 		return err
 	}
 	return writeStateRows(ctx, w.connection, update.newDerivedRows, update.changedDerivedRows)
