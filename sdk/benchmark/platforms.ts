@@ -7,13 +7,14 @@ import { launchBrowser } from "../test/browser.js";
 import { runCommand, type Devnet } from "../test/devnet.js";
 import type { JobInput, measureJob } from "./jobs.js";
 
-/** Returns jobs.ts as one module, with the SDK whose package is in sdkDirectory. */
-export async function bundleJobs(sdkDirectory: string, minify: boolean): Promise<string> {
+/** Returns jobs.ts as one module, with the SDK whose package is in sdkDirectory, and without the external packages. */
+export async function bundleJobs(sdkDirectory: string, minify: boolean, external: string[] = []): Promise<string> {
   const { outputFiles } = await build({
     entryPoints: [fileURLToPath(new URL("jobs.ts", import.meta.url))],
     bundle: true,
     format: "esm",
     minify,
+    external,
     write: false,
     plugins: [
       {

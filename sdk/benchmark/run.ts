@@ -34,7 +34,8 @@ for (const [name, directory] of Object.entries(directories)) {
   if (directory === undefined) continue;
   versions.set(name, await bundleJobs(directory, flags.profile === undefined));
   const bundle = requireValue(versions.get(name));
-  console.log(`${name}: the bundle has ${Buffer.byteLength(bundle)} bytes, ${gzipSync(bundle).length} with gzip`);
+  const core = await bundleJobs(directory, true, ["mcl-wasm", "libsodium-wrappers"]);
+  console.log(`${name}: ${gzipSync(bundle).length} bytes with gzip, ${gzipSync(core).length} without the WebAssembly`);
 }
 
 const devnet = await startDevnet("--accounts", "101000");
