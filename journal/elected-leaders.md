@@ -82,7 +82,39 @@ On 900 real nodes without a fault, two honest leaders proposed view 303 within 6
 reset its claim, so it proposed twice more. Other nodes recognized a resignation only while the leader claimed the same term, and could withdraw their requests afterwards. That these withdrawals lowered the term is inferred, because the trace omits them.
 
 Each node now remembers the terms whose leader has resigned. That leader never proposes there again, and no node that saw the resignation withdraws its request. This needs no message or wait, and changes no rule for signing.
-Two deterministic tests failed before, one for each half. The effect on real nodes is **not measured**. A leader that is replaced without resigning can still propose the same view as its successor.
+Two deterministic tests failed before, one for each half. The effect on real nodes is **not measured**.
+
+## A request holds the vote
+
+A leader that was replaced without resigning could still propose the same view as its successor. Its proposal and the requests each take one delay, so they cross often. On network H with 3c97040c, under overload,
+two leaders proposed view 2643 within 12 ms. Three views were nullified, and the successor was blamed and replaced too.
+
+A node that requests a successor now holds the leader's new proposals until one is attested or a round trip has passed. A successor that has such a proposal extends it. One that lacks it has received a quorum's requests
+first, so those nodes have normally not voted. This adds no message, changes no rule for signing, and does nothing while no node requests a change.
+
+**Measured in the simulator,** with 16 honest nodes in three sites, the leader paused for 60 to 260 ms in steps of 10, and three seeds:
+
+| Of 63 runs | Before | After |
+|---|---|---|
+| Split views | 8 | 0 |
+| More than one change of the leader | 21 | 1 |
+| Longest gap between finalized blocks (ms) | 361 | 223 |
+| The same for pauses of 80 to 130 ms without a split | 117 to 217 | 191 to 223 |
+
+The last row is the price: the paused leader's block no longer counts before the change. In the **model** of network H at 3,000 tx/s, the longest seal gaps in ms were:
+
+| | Before | Only the hold | With the extension |
+|---|---|---|---|
+| `pauses`, seeds 1 to 3 | 204, 209, 138 | 115, 208, 144 | 115, 208, 144 |
+| `censor`, seeds 1 to 3 | 343, 1,011, 319 | 333, 1,018, 817 | 382, 1,018, 706 |
+| `never-lead` and `equivocate`, seed 2 | 713, 716 | 713, 664 | 713, 664 |
+| `leader-outage`, seed 1 | 577 | 577 | 577 |
+
+In seed 3 of `censor`, the first leader is no longer passed over at the launch, so two censors lead in a row instead of one. Without the extension, their honest successor proposed beside a block that became attested, by the times of the votes through f faulty nodes and one late requester.
+Holding the last proposal of a leader that has resigned was tried too. Two tests of slow nodes then found a healthy node that never led, so that proposal is not held. The effect on real nodes is **not measured**.
+
+**Faulty successors and the outage are unchanged.** A successor needs one round trip for its first proposal and the requests one more delay, so a shorter timeout would replace honest ones. Preferring nodes that have led well
+gains nothing against those that begin to misbehave later (both reasoned). In the outage of that run on network H, finalization paused for about 220 ms. The seal gap of 440 ms was at a height that had been finalized before the successor's first proposal.
 
 ## An author's disk
 

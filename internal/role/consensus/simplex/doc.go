@@ -52,7 +52,8 @@
 //   - has not proposed yet, and lacks the best health. The first candidates of a period are judged before it begins. Once in
 //     1,024 views, a slow or remote one gets a block, so that every honest node leads.
 //
-// It withdraws the request at the leader's next notarization. A node's health is, from worst to best: absent (disconnected
+// Meanwhile it votes for a new proposal of that leader only once the block is attested or a round trip has passed, so a quorum is
+// left for the successor's proposal in the same view. It withdraws the request at the leader's next notarization. A node's health is, from worst to best: absent (disconnected
 // or silent); penalized, as one of the last f leaders that were replaced; lagging; slow or remote, by its own claims; or good.
 // So nodes that fail together cost one timeout, and a returning node leads only once its votes are in time. Claims are unproven, so
 // from term n on only absence counts, and an honest node leads within f+1 further terms. A faulty leader that avoids its

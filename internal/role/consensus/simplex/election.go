@@ -32,6 +32,9 @@ type election struct {
 
 func (e *election) getLeader(term uint16) int { return e.candidates[int(term)%len(e.candidates)] }
 
+// isContested reports whether this node requests a successor.
+func (e *election) isContested() bool { return e.RequestedTerm > e.Term }
+
 // peerClaims holds the latest claims of a peer, that of period p at index p%len(claims).
 type peerClaims struct {
 	view     protocol.View
@@ -166,10 +169,17 @@ func (l *elector) hasResigned(e *election) bool {
 	}
 	leader := e.getLeader(e.Term)
 	if leader == l.self {
-		return e.RequestedTerm > e.Term
+		return e.isContested()
 	}
 	claim := l.getClaim(leader, e.period)
 	return claim.Term == e.Term && claim.RequestedTerm > e.Term
+}
+
+// isOpposed reports whether this node requests a successor for a leader of view that may not know that. One that has resigned
+// proposes no more, and its last proposal is ahead of the requests, even if the resignation has overtaken it.
+func (l *elector) isOpposed(view protocol.View) bool {
+	e := l.getElection(view)
+	return e.isContested() && !l.hasResigned(e)
 }
 
 // rateCandidates returns the health of each node. Once each candidate has had its term, all present nodes rank equally and lead in
@@ -201,7 +211,7 @@ func (l *elector) enterTerm(e *election, term uint16) {
 
 // requestSuccessor requests the first later term whose leader has the best health, apart from the present leader.
 func (l *elector) requestSuccessor(e *election, reason string) {
-	if e.RequestedTerm > e.Term || len(e.candidates) == 1 {
+	if e.isContested() || len(e.candidates) == 1 {
 		return
 	}
 	ratings, leader := l.rateCandidates(e), e.getLeader(e.Term)

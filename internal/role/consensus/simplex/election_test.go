@@ -315,3 +315,73 @@ func TestRequestIsKeptWhenTheResignedLeaderEntersTheNextTermFirst(t *testing.T) 
 	require.EqualValues(t, 1, f.engine.GetNotarizedView())
 	require.Equal(t, TermClaim{RequestedTerm: 1}, f.getElection().TermClaim)
 }
+
+// The leader of term 3 proposes before it learns that the others pass it over.
+func TestSkippedLeaderDoesNotSplitTheVotesOfItsSuccessor(t *testing.T) {
+	f := newFixture(t)
+	f.enterTerm(3)
+	skipped := f.getElection().getLeader(3)
+	f.engine.peers.states[skipped].isRejoining = true
+	f.engine.elector.updateTerms()
+	request := f.getElection().TermClaim
+	require.Equal(t, TermClaim{Term: 3, RequestedTerm: 4}, request)
+
+	first, second := f.makeProposal(f.engine.Chain.GetTip()), f.makeProposal(f.engine.Chain.GetTip())
+	second.Block.Header.TimeMs++
+	f.peers[skipped].Send(first, f.subject.ID())
+	f.RunFor(10 * time.Millisecond)
+	f.claims[0] = request
+	f.sendClaim(request, 0, 1)
+	f.sendProposal(second)
+	require.True(t, f.engine.views.hasCast(makeNotarizeBallot(second)))
+}
+
+func TestProposalOfAContestedLeaderIsHeldUntilItIsAttestedOrNoChangeFollows(t *testing.T) {
+	for _, isAttested := range []bool{true, false} {
+		f := newFixture(t)
+		require.True(t, f.RunUntil(func() bool { return f.getElection().isContested() }, time.Second))
+		leader, proposal := f.getElection().getLeader(0), f.makeProposal(f.engine.Chain.GetTip())
+		const roundTrip = 150 * time.Millisecond
+		f.engine.pacemaker.roundTrips.longest = roundTrip
+		f.peers[leader].Send(proposal, f.subject.ID())
+		f.RunFor(roundTrip / 3)
+		require.False(t, f.hasSent(Notarize, 1))
+		if isAttested {
+			f.sendVotes(makeNotarizeBallot(proposal), leader)
+		} else {
+			f.RunFor(roundTrip)
+		}
+		require.True(t, f.hasSent(Notarize, 1), "isAttested=%t", isAttested)
+		require.False(t, f.hasSent(Nullify, 1))
+	}
+}
+
+// An idle successor extends that block only after the others' timeout for a proposal of its own in that view.
+func TestDeferredProposalIsAdoptedIfTheSuccessorHasVotedForIt(t *testing.T) {
+	f := newFixture(t)
+	f.enterTerm(1)
+	proposal, successor := f.makeProposal(f.engine.Chain.GetTip()), f.getElection().getLeader(1)
+	ballot := makeNotarizeBallot(proposal)
+	for _, share := range f.signBallot(ballot) {
+		if share.Index == successor {
+			f.peers[successor].Send(&Votes{View: 1, Claims: f.claims, Votes: []Vote{{ballot, share.Signature}}}, f.subject.ID())
+		}
+	}
+	f.RunFor(10 * time.Millisecond)
+	f.peers[f.getElection().getLeader(0)].Send(proposal, f.subject.ID())
+	f.RunFor(20 * time.Millisecond)
+	require.True(t, f.engine.views.hasCast(ballot))
+}
+
+// Some nodes may have voted for it before they requested the change.
+func TestSuccessorExtendsTheProposalThatItHolds(t *testing.T) {
+	f := newFixture(t)
+	f.enterTerm(1)
+	require.True(t, f.RunUntil(func() bool { return f.getElection().RequestedTerm == subjectTerm }, time.Second))
+	proposal := f.makeProposal(f.engine.Chain.GetTip())
+	f.peers[f.getElection().getLeader(1)].Send(proposal, f.subject.ID())
+	require.True(t, f.RunUntil(func() bool { return f.engine.holdsProposal(1) }, minLatency))
+	f.enterTerm(subjectTerm)
+	require.True(t, f.RunUntil(func() bool { return f.engine.views.getProposal(2) != nil }, time.Second))
+	require.Equal(t, proposal.Block.Header.ComputeID(), f.engine.views.getProposal(2).Header.Parent)
+}

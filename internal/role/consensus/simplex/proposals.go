@@ -26,12 +26,14 @@ func (e *Engine) handleProposal(sender peer.ID, proposal *Proposal) {
 	if !e.views.isInWindow(view, proposalWindow) {
 		return
 	}
-	if sender.Index == e.elector.getLeader(view) {
+	isFromLeader := sender.Index == e.elector.getLeader(view)
+	isDeferred := (!isFromLeader || e.elector.isOpposed(view)) && e.deferProposal(sender.Index, proposal)
+	if isFromLeader && !isDeferred {
 		e.addProposal(sender.Index, proposal)
-	} else if !e.deferProposal(sender.Index, proposal) {
-		return
 	}
-	e.advance()
+	if isFromLeader || isDeferred {
+		e.advance()
+	}
 }
 
 func (e *Engine) addProposal(proposer int, proposal *Proposal) {

@@ -15,7 +15,7 @@ const lateBlameViews = 2
 func (e *Engine) superviseLeader(p pipeline) {
 	election := e.elector.getElection(p.nextView)
 	awaited := awaitedProposal{view: p.nextView, term: election.Term}
-	if !e.canExtend(p) || e.elector.getLeader(p.nextView) == e.self {
+	if !e.canExtend(p) || e.elector.getLeader(p.nextView) == e.self || e.holdsProposal(p.nextView) {
 		awaited = awaitedProposal{}
 	}
 	if awaited == e.awaited {
