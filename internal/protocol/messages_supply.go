@@ -33,7 +33,7 @@ type VerifierReport struct {
 	Routes []ExecutorRoute
 	// BusyPercent is the recent share of the time in which the verifier ran checks that a seal needed.
 	BusyPercent uint8
-	// CheckMs is the duration of the verifier's latest check, or the age of its running one if that is more.
+	// CheckMs is the duration of the verifier's latest check, or the age of its running one if that is more, plus its latest sync.
 	CheckMs uint16
 	// BacklogMs is the time that the verifier expects to take for the needed checks that it has received.
 	BacklogMs uint16

@@ -64,7 +64,8 @@ func (v *Verifier) startTask(t *task, r *run) {
 func (v *Verifier) sendAnswer(t *task, r *run) {
 	queueDuration := max(r.startedAt.Sub(t.readyAt), 0)
 	v.queueTimer.Observe(queueDuration)
-	v.syncTimer.Observe(v.env.Now().Sub(r.finishedAt))
+	v.syncDuration = v.env.Now().Sub(r.finishedAt)
+	v.syncTimer.Observe(v.syncDuration)
 	trace.Record(v.env, trace.ChunkAnswered, t.getHeight(), "chunk", t.key.ChunkIndex, "is_pushed", t.isPushed,
 		"queue", queueDuration, "verify", r.finishedAt.Sub(r.startedAt))
 	v.queue.remove(t)

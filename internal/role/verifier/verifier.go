@@ -51,6 +51,8 @@ type Verifier struct {
 	runningCount int
 	// checkDuration is that of the latest finished verification, divided among those that overlapped it.
 	checkDuration time.Duration
+	// syncDuration is the time from the end of the latest answered verification to its answer.
+	syncDuration time.Duration
 	// checkStartedAt is the start of the latest verification.
 	checkStartedAt time.Time
 	// usefulSuppliers holds the executors whose last push was the first copy of a chunk that needed a run. Their next
@@ -100,7 +102,9 @@ func (v *Verifier) makeReport() protocol.VerifierReport {
 	}
 	return protocol.VerifierReport{
 		Routes: v.suppliers.routes, BusyPercent: v.busy.getPercent(now),
-		CheckMs: encodeMs(checkDuration), BacklogMs: encodeMs(time.Duration(v.queue.countUnanswered()) * checkDuration),
+		// A sync delays its own answer, but not the next verification.
+		CheckMs:   encodeMs(checkDuration + v.syncDuration),
+		BacklogMs: encodeMs(time.Duration(v.queue.countUnanswered()) * checkDuration),
 	}
 }
 

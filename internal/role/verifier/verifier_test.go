@@ -254,6 +254,19 @@ func TestReportCountsOnlyNeededChecksAsBusy(t *testing.T) {
 	}
 }
 
+func TestReportedCheckIncludesItsSync(t *testing.T) {
+	f := newFixture(t, widenableCount, simulation.Options{MaxSyncDelay: 400 * time.Millisecond})
+	var totalCheck, totalDelay time.Duration
+	for height := range uint64(10) {
+		f.report.Approval = nil
+		f.pushChunk(f.makePush(height+1, positionPlanned))
+		pushedAt := f.world.Now()
+		require.True(t, f.world.RunUntil(func() bool { return f.report.Approval != nil }, time.Second))
+		totalCheck, totalDelay = totalCheck+time.Duration(f.report.CheckMs)*time.Millisecond, totalDelay+f.world.Now().Sub(pushedAt)
+	}
+	require.InEpsilon(t, totalDelay, totalCheck, 0.1)
+}
+
 func TestFullQueueShedsHeaviestSender(t *testing.T) {
 	f := newFixture(t, 4, simulation.Options{})
 	queue, light, heavy := f.verifier.queue, f.executors[0].ID(), f.executors[1].ID()
