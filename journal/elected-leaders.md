@@ -111,7 +111,10 @@ The last row is the price: the paused leader's block no longer counts before the
 | `leader-outage`, seed 1 | 577 | 577 | 577 |
 
 In seed 3 of `censor`, the first leader is no longer passed over at the launch, so two censors lead in a row instead of one. Without the extension, their honest successor proposed beside a block that became attested, by the times of the votes through f faulty nodes and one late requester.
-Holding the last proposal of a leader that has resigned was tried too. Two tests of slow nodes then found a healthy node that never led, so that proposal is not held. The effect on real nodes is **not measured**.
+Holding the last proposal of a leader that has resigned was tried too. Two tests of slow nodes then found a healthy node that never led, so that proposal is not held.
+
+The first version also held for as long as a request lasted. The only node with a decision blames every leader, so it never voted in time, counted as lagging and never led. `TestRestoredDisksForgetNoSealedKeep` found that.
+A request now holds only for its first round trip or while more than f nodes share it, and a Finalize vote suffices against lagging. The model's figures precede this change. The effect on real nodes is **not measured**.
 
 **Faulty successors and the outage are unchanged.** A successor needs one round trip for its first proposal and the requests one more delay, so a shorter timeout would replace honest ones. Preferring nodes that have led well
 gains nothing against those that begin to misbehave later (both reasoned). In the outage of that run on network H, finalization paused for about 220 ms. The seal gap of 440 ms was at a height that had been finalized before the successor's first proposal.

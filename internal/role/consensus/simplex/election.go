@@ -3,6 +3,7 @@ package simplex
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/trace"
@@ -24,6 +25,8 @@ type election struct {
 	// resignedTerms holds the terms whose leader has resigned. That is final, although Term may return to one of them: the
 	// successor may be in its own term by then, and both would propose the same view.
 	resignedTerms map[uint16]bool
+	// requestedAt is when the node last requested a successor.
+	requestedAt time.Time
 	// proposalCount counts those of the leader of Term.
 	proposalCount int
 	// blamedView is 0, or the highest view that the leader of Term has failed. The blame ends with a later notarization.
@@ -176,10 +179,20 @@ func (l *elector) hasResigned(e *election) bool {
 }
 
 // isOpposed reports whether this node requests a successor for a leader of view that may not know that. One that has resigned
-// proposes no more, and its last proposal is ahead of the requests, even if the resignation has overtaken it.
+// proposes no more, and its last proposal is ahead of the requests, even if the resignation has overtaken it. A request that too few have
+// joined does not count either, because the node would vote late for as long as it lasts, and so be passed over as lagging.
 func (l *elector) isOpposed(view protocol.View) bool {
 	e := l.getElection(view)
-	return e.isContested() && !l.hasResigned(e)
+	if !e.isContested() || l.hasResigned(e) {
+		return false
+	}
+	requestCount := 1
+	for index := range l.peers {
+		if claim := l.getClaim(index, e.period); max(claim.Term, claim.RequestedTerm) > e.Term {
+			requestCount++
+		}
+	}
+	return requestCount > l.getFaultBound() || l.env.Now().Sub(e.requestedAt) < l.health.pacemaker.getHoldTime()
 }
 
 // rateCandidates returns the health of each node. Once each candidate has had its term, all present nodes rank equally and lead in
@@ -219,6 +232,7 @@ func (l *elector) requestSuccessor(e *election, reason string) {
 	for e.RequestedTerm = e.Term + 1; !isBest(ratings, e.getLeader(e.RequestedTerm)); {
 		e.RequestedTerm++
 	}
+	e.requestedAt = l.env.Now()
 	trace.Record(l.env, trace.LeaderRejected, 0, "view", l.views.current, "leader", leader, "successor", e.getLeader(e.RequestedTerm), "reason", reason)
 	l.onRequest()
 }

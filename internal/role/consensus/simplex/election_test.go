@@ -385,3 +385,23 @@ func TestSuccessorExtendsTheProposalThatItHolds(t *testing.T) {
 	require.True(t, f.RunUntil(func() bool { return f.engine.views.getProposal(2) != nil }, time.Second))
 	require.Equal(t, proposal.Block.Header.ComputeID(), f.engine.views.getProposal(2).Header.Parent)
 }
+
+// Otherwise the only node with a decision, which blames each leader, would never be healthy enough to propose it.
+func TestRequestThatNobodyJoinsHoldsNoProposal(t *testing.T) {
+	f := newFixture(t)
+	require.True(t, f.RunUntil(func() bool { return f.getElection().isContested() }, time.Second))
+	require.True(t, f.engine.elector.isOpposed(1))
+	f.RunFor(f.engine.pacemaker.getHoldTime())
+	require.False(t, f.engine.elector.isOpposed(1))
+	f.sendClaim(f.getElection().TermClaim, 3)
+	require.True(t, f.engine.elector.isOpposed(1))
+}
+
+func TestNodeThatSignsOnlyFinalizeIsNotLagging(t *testing.T) {
+	f := newFixture(t)
+	index, ballot := f.getElection().getLeader(1), makeNotarizeBallot(f.sendBusyProposal())
+	f.sendVotes(ballot, index)
+	ballot.Kind = Finalize
+	f.sendVotes(ballot, -1)
+	require.False(t, f.engine.health.findLaggingPeers().Has(index))
+}

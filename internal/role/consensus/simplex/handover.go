@@ -29,7 +29,7 @@ func (e *Engine) deferProposal(sender int, proposal *Proposal) (isKept bool) {
 	isRepeat := slices.ContainsFunc(r.deferred, func(d deferredProposal) bool { return d.sender == sender })
 	isKept = (isChanging || sender == election.previousLeader) && !isRepeat && r.proposal == nil && len(r.deferred) < maxDeferredProposals
 	if isKept {
-		holdTime := e.pacemaker.roundTrips.longest + minLatency
+		holdTime := e.pacemaker.getHoldTime()
 		r.deferred = append(r.deferred, deferredProposal{proposal, sender, e.env.Now().Add(holdTime)})
 		e.env.After(holdTime, e.advance)
 	}

@@ -126,15 +126,16 @@ func (h *healthTracker) findPenalizedNodes(absent bitmap.Bitmap) bitmap.Bitmap {
 	return bitmap.New(indexes[:min(max(h.getFaultBound()-absent.Count(), 0), len(indexes))]...)
 }
 
-// findLaggingPeers returns the peers that owe a Notarize vote for a notarized block, or that have been silent since their
+// findLaggingPeers returns the peers that owe both votes for a notarized block, or that have been silent since their
 // Finalize vote was due. The latter reveals the nodes that have failed together with a leader, by the time that it is replaced.
+// A node that has held the proposal (deferredProposal) may sign only Finalize.
 func (h *healthTracker) findLaggingPeers() (lagging bitmap.Bitmap) {
 	now := h.env.Now()
 	for _, id := range h.others {
 		state, delay := &h.peers.states[id.Index], min(h.env.GetLink(id).RoundTrip, h.pacemaker.roundTrips.longest)/2+h.pacemaker.blockInterval
 		isOverdue := func(n notarizationTime) bool {
-			isSilent := state.latestVotes[Finalize].View < n.view && state.heardAt.Sub(n.at) < delay
-			return now.Sub(n.at) >= delay && (state.latestVotes[Notarize].View < n.view || isSilent)
+			isSilent := state.heardAt.Sub(n.at) < delay
+			return now.Sub(n.at) >= delay && state.latestVotes[Finalize].View < n.view && (state.latestVotes[Notarize].View < n.view || isSilent)
 		}
 		if state.isRejoining || slices.ContainsFunc(h.notarizations, isOverdue) {
 			lagging.Set(id.Index)

@@ -86,6 +86,9 @@ func (p *pacemaker) getProposalTimeout() time.Duration {
 // machine is probably like this one.
 func (p *pacemaker) getLeaderSlack() time.Duration { return minLeaderSlack + 2*p.voteDelay }
 
+// getHoldTime returns the time within which the requests for a successor that cross a message have arrived.
+func (p *pacemaker) getHoldTime() time.Duration { return p.roundTrips.longest + minLatency }
+
 // getBatchTimeouts returns the time after which a batch should have been proposed, and the time for its notarization once the
 // leader was sent its certificate. The latter grows with the failures of period, in case no leader can meet it.
 func (p *pacemaker) getBatchTimeouts(period uint64) (forwardDelay, timeout time.Duration) {
