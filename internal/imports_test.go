@@ -29,7 +29,7 @@ var layers = [][]string{
 	{"internal/assembly"},
 	{"internal/tool"},
 	{"internal/testing"},
-	{"cmd", "bench", "test"},
+	{"cmd", "bench", "examples", "test"},
 }
 
 // forbiddenDependencies lists what a directory must not depend on although the layers allow it.

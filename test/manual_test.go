@@ -15,7 +15,12 @@ import (
 // buildDirectory is not part of the repository. promise_check.sh extracts earlier releases into it.
 const buildDirectory = "../bin"
 
+// excerptMarker follows the language of a code block, and precedes the repository path of the file that the block quotes.
+const excerptMarker = " from="
+
 var (
+	codeBlockPattern       = regexp.MustCompile("(?ms)^```([^\n]*)\n(.*?)^```$")
+	indentationPattern     = regexp.MustCompile(`(?m)^[ \t]+`)
 	markdownLinkPattern    = regexp.MustCompile(`\]\(([^)\s:]+)\)`)
 	markdownHeadingPattern = regexp.MustCompile(`(?m)^#+ (.*)$`)
 	nonAnchorPattern       = regexp.MustCompile(`[^\w -]`)
@@ -72,6 +77,26 @@ func TestMarkdownLinksResolve(t *testing.T) {
 				t.Errorf("%s links to %s, which matches no heading", path, link)
 			}
 		}
+	}
+}
+
+func TestMarkdownExcerptsMatchTheirFiles(t *testing.T) {
+	excerptCount := 0
+	for _, path := range listRepositoryFiles(t, ".md") {
+		for _, match := range codeBlockPattern.FindAllStringSubmatch(string(readFile(t, path)), -1) {
+			_, sourcePath, isExcerpt := strings.Cut(match[1], excerptMarker)
+			if !isExcerpt {
+				continue
+			}
+			excerptCount++
+			source := indentationPattern.ReplaceAllString(string(readFile(t, filepath.Join("..", sourcePath))), "")
+			if !strings.Contains(source, "\n"+indentationPattern.ReplaceAllString(match[2], "")) {
+				t.Errorf("%s quotes lines that %s does not have:\n%s", path, sourcePath, match[2])
+			}
+		}
+	}
+	if excerptCount == 0 {
+		t.Errorf("no code block has excerptMarker=%q", excerptMarker)
 	}
 }
 

@@ -28,10 +28,8 @@ const (
 // sdkDirectoryMutex serializes the tests that use the SDK's directory, because each tutorial runs npm ci there.
 var sdkDirectoryMutex sync.Mutex
 
-var codeBlockPattern = regexp.MustCompile("(?ms)^```([^\n]*)\n(.*?)^```$")
-
-// convertTutorial returns one shell script with the sh blocks and the named files of markdown, and
-// the expected output of each sh block, which is the text block after it.
+// convertTutorial returns one shell script with the sh blocks of markdown, and the expected output of each, which is the
+// text block after it. The script runs the files of the excerpts, which TestMarkdownExcerptsMatchTheirFiles compares.
 func convertTutorial(t *testing.T, markdown string) (script string, expectedOutputs []string) {
 	script = "set -eu\ntrap 'kill $(jobs -p) 2>/dev/null && wait || true' EXIT\n"
 	for section := range strings.SplitSeq(markdown, "\n## ") {
@@ -40,16 +38,15 @@ func convertTutorial(t *testing.T, markdown string) (script string, expectedOutp
 		}
 		for _, match := range codeBlockPattern.FindAllStringSubmatch(section, -1) {
 			language, content := match[1], match[2]
-			switch _, fileName, isFile := strings.Cut(language, " file="); {
-			case isFile:
-				script += fmt.Sprintf("cat > %s <<'END_OF_FILE'\n%sEND_OF_FILE\n", fileName, content)
+			switch {
+			case strings.Contains(language, excerptMarker):
 			case language == "sh":
 				script += fmt.Sprintf("printf %%s '%s'\n%s", outputSeparator, content)
 				expectedOutputs = append(expectedOutputs, "")
 			case language == "text":
 				expectedOutputs[len(expectedOutputs)-1] = content
 			default:
-				t.Fatalf("the tutorial has a %q block, expected sh, text or a file=NAME", language)
+				t.Fatalf("the tutorial has a %q block, expected sh, text or an excerpt", language)
 			}
 		}
 	}
