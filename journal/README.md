@@ -115,6 +115,7 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [accumulator](accumulator.md) | Commit to all results in each block, and compare every old block with the headers of the own chain | |
 | [follower-lineage](follower-lineage.md) | Adopt a block or seal only if it continues a live one, or f+1 consensus nodes name it | |
 | [confirmed-transitions](confirmed-transitions.md) | Take an epoch change only from more than f members of one role, without a timeout | |
+| [unsupported-certificates](unsupported-certificates.md) | At a start, wait for a certificate that nobody remembers instead of adopting it | |
 | [clone-proof-votes](clone-proof-votes.md) | Rest the safety of consensus nodes on the votes that they hear, and lock Finalize votes | |
 | [largest-block](largest-block.md) | Derive size limits from the decoders, and cut backfill replies between chunks | |
 | [storage-failures](storage-failures.md) | Exit at any failure of a store | |

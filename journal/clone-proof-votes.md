@@ -47,10 +47,12 @@ My first version waited in every backoff, and `TestClaimedRestartsDoNotPreventAB
 **A live fork.** In one run, an honest node sends a block or seal first, and the messages of all others are slow. In the other, a faulty node sends that of a clone that runs from a copy of the memory, and the others
 decide otherwise. The receiver has the same inputs in both. It is safe in the second only if it waits in the first, for f+1 holders or a quorum of voters.
 With 64 nodes, that is at least 22 messages for each block and seal at each follower, one of them from another site. It would add that delay to every receipt, so the 5 s stay an assumption.
+A wait would be safe, so this remains an open bug and no limit. A gateway that follows other gateways would also need connections to 22 members. Two narrower rules were only reasoned about, and neither stops a copy of the memory.
+A start could sign nothing until its tip is no longer live, but ordering must resume within 4 s of a crash. The first block after a start could carry a flag that demands f+1 names, but a clone can also finalize or seal an earlier block.
 
 **A start without a running quorum.** In one run, all nodes but an honest one were restored from a copy, and that one has later certificates. I18 forbids the others to go on without them.
 In the other, all have crashed, and a faulty node has the certificates of a clone that started from the same disks. The others have the same inputs in both, so they take the certificates in both, or wait in both.
-A clone that forked below their tips differs in its blocks. But an honest node may have deleted those, so a faulty one need not show them. `TestStartWithoutARunningQuorumTakesNoCertificateOfAClone` runs that case, and sealing halts.
+A clone that forked below their tips differs in its blocks. But an honest node may have deleted those, so a faulty one need not show them. `TestStartWithoutARunningQuorumTakesNoCertificateOfAClone` ran that case, and sealing halted. [unsupported-certificates](unsupported-certificates.md) waits in both runs instead.
 
 **A transition at a node without a later block.** In one run, the network has changed its members while the node was away, and a new member, which it sees as anonymous, sends the transition. The old ones never answer again.
 In the other, a clone has made that change, and the old members are slow. Asking those first, with a timeout, would protect most lagging nodes. [confirmed-transitions](confirmed-transitions.md) waits in both runs instead.

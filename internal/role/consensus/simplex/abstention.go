@@ -71,7 +71,7 @@ func (j *rejoiner) checkRejoined() error {
 	return errors.Join(
 		fmt.Errorf("%s: %d other consensus nodes with an intact disk have answered, expected %d; no confirmed answer from %v",
 			subject, j.informed.Count(), expectedCount, nonResponders),
-		cmp.Or(j.checkCopies(), j.checkLaunch()), j.checkOutsideSeals())
+		j.checkSupport(), cmp.Or(j.checkCopies(), j.checkLaunch()), j.checkOutsideSeals())
 }
 
 // checkVoting returns nil if the rejoin is finished and no vote after tipView is forgotten, or else the reason.

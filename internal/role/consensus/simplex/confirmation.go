@@ -194,6 +194,13 @@ func (c *confirmer) requestSupport(claims []ballotClaim) {
 	})
 }
 
+// repeatRequests asks again about the claims of all waiting replies.
+func (c *confirmer) repeatRequests() {
+	for _, reply := range c.waiting {
+		c.requestSupport(reply.claims)
+	}
+}
+
 func (c *confirmer) handleReply(sender peer.ID, reply *supportReply) {
 	hasNewSupport := false
 	for index, ballot := range slices.Concat(reply.Held, reply.Cast) {

@@ -103,8 +103,10 @@
 //
 // A rejoin reply counts only once its new certificates have f+1 supporters. Until then it equals a delayed one, so the rules below are
 // unchanged. The node keeps only those that pass the rules above: the supporters of any other still remember their votes.
-// Restored nodes have forgotten theirs. One sender therefore suffices until the node is ready, if more than f others reply that they
-// are not current, or with Config.IntactNodeCount. That is a known issue.
+// Restored nodes have forgotten theirs. If more than f others reply that they are not current, a waiting reply may thus be the only
+// evidence of a restore, or a clone's. The node adopts none of its certificates, but waits, and treats its disk as old if they have a
+// signature that it lacks. It ignores a node whose sealed blocks contradict its own (anchor). Only if Config.IntactNodeCount states that
+// more than f disks are lost does one sender suffice, until the node is ready.
 //
 // # Persisted state
 //

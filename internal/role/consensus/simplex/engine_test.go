@@ -66,8 +66,8 @@ func newFixture(t testing.TB) *fixture {
 			env.Send(&f.reply, sender)
 		}, peer.Consensus)
 		node.Handle(env, func(sender peer.ID, request *supportRequest) {
-			if !f.reply.IsCurrent && f.engine.phase != phaseReady {
-				return // Peers that start with the subject may have been restored, and have forgotten their votes.
+			if f.intactNodeCount != nil && f.engine.phase != phaseReady {
+				return // In a recovery, the peers have forgotten their votes.
 			}
 			reply := &supportReply{}
 			for _, claim := range request.Claims {
@@ -236,6 +236,9 @@ func TestLostFinalizeVoteExcludesNullify(t *testing.T) {
 			f.subject.RestoreDisk(disk)
 			for range 2 {
 				f.subject.Restart()
+				f.RunFor(time.Second)
+				// The peers serve no certificate, and the rejoin has kept that of view 1 only as a bound.
+				f.sendQuorum(nullification.Ballot)
 				f.RunFor(5 * time.Second)
 			}
 			if f.engine.views.current != 2 || f.hasSent(Nullify, 2) {

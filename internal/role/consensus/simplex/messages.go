@@ -224,14 +224,16 @@ type rejoinRequest struct {
 	LaunchSignature *bls.Signature
 	// DrawnBlockID is zero, or the ID of the latest block for which the requester has seen a verifier's draw.
 	DrawnBlockID protocol.Hash
+	Anchor       anchor
 }
 
-func (*rejoinRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 70, MaxBytes: 160} }
+func (*rejoinRequest) Spec() wire.MessageSpec { return wire.MessageSpec{Type: 70, MaxBytes: 224} }
 
 func (m *rejoinRequest) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Nonce)
 	wire.Optional(c, &m.LaunchSignature)
 	m.DrawnBlockID.Code(c)
+	m.Anchor.Code(c)
 }
 
 // blockPosition holds the fields of a block's header that order it against certificates and results.
@@ -255,7 +257,8 @@ type rejoinReply struct {
 	// TipState holds only the SealedHeight and the Voids of that tip, which are unproven too.
 	TipState protocol.ChainState
 	// Block is the unproven position of the request's drawn block if that is pending, and otherwise of the responder's tip.
-	Block blockPosition
+	Block  blockPosition
+	Anchor anchor
 	// Certificates holds the responder's latest finalization, its highest notarization and its highest certificate.
 	Certificates []Certificate
 	// Votes holds the requester's highest vote of each kind and its launch vote.
@@ -263,7 +266,7 @@ type rejoinReply struct {
 }
 
 func (*rejoinReply) Spec() wire.MessageSpec {
-	return wire.MessageSpec{Type: 71, MaxBytes: 3<<10 + 12*protocol.MaxVoids}
+	return wire.MessageSpec{Type: 71, MaxBytes: 3<<10 + 64 + 12*protocol.MaxVoids}
 }
 
 func (m *rejoinReply) Code(c *wire.Codec) {
@@ -277,6 +280,7 @@ func (m *rejoinReply) Code(c *wire.Codec) {
 	wire.List(c, &m.TipState.Voids, protocol.MaxVoids)
 	wire.Uint(c, &m.Block.View)
 	wire.Uint(c, &m.Block.TimeMs)
+	m.Anchor.Code(c)
 	wire.List(c, &m.Certificates, 3)
 	wire.List(c, &m.Votes, int(kindCount)+1)
 }

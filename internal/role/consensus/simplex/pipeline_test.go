@@ -183,7 +183,7 @@ func TestEmptyDiskExcludesNullifyThroughTheLookahead(t *testing.T) {
 	f.subject.RestartWithEmptyDisk()
 	f.RunFor(time.Second)
 	f.sentVotes = nil
-	for view := protocol.View(2); view <= lookahead+3; view++ {
+	for view := protocol.View(1); view <= lookahead+3; view++ {
 		f.sendQuorum(Ballot{Kind: Nullify, View: view})
 		require.Equal(t, view > lookahead+2, f.hasSent(Nullify, view), "view %d", view)
 	}

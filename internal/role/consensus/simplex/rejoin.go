@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/remint/remint/internal/crypto/bls"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
@@ -56,6 +58,8 @@ type rejoiner struct {
 	responders, informed, current, ordering, complete bitmap.Bitmap
 	// starting holds the nodes whose latest valid reply, confirmed or not, lacked IsCurrent.
 	starting bitmap.Bitmap
+	// unsupported holds the nodes whose latest valid reply waits for the supporters of a certificate.
+	unsupported bitmap.Bitmap
 	// hasSeenCertificate is true once a valid reply, confirmed or not, has had a certificate.
 	hasSeenCertificate bool
 	// peerHeight is the highest TipHeight of an informed reply, and peerState is its TipState.
@@ -68,6 +72,7 @@ type rejoiner struct {
 	// unconfirmed holds those of the three that only bound the node's votes. It fetches them again like any lagging node.
 	unconfirmed  []*Certificate
 	revealedVote bool
+	cloneLog     rate.Sometimes
 }
 
 func (j *rejoiner) startRejoin() {
@@ -98,7 +103,11 @@ func (j *rejoiner) logWait() {
 // sendRequests asks the other nodes repeatedly, because their replies change with their own rejoins.
 func (j *rejoiner) sendRequests() {
 	j.retry.update(j.env, j.nonce, 0, rejoinRetryDelay, func() {
-		j.env.Send(&rejoinRequest{Nonce: j.nonce, LaunchSignature: j.signLaunchBallot(), DrawnBlockID: j.getDrawnBlockID()}, j.others...)
+		j.env.Send(&rejoinRequest{
+			Nonce: j.nonce, LaunchSignature: j.signLaunchBallot(), DrawnBlockID: j.getDrawnBlockID(), Anchor: j.getAnchor(),
+		}, j.others...)
+		// The sender of a waiting reply may have stopped since.
+		j.confirmer.repeatRequests()
 	})
 }
 
@@ -118,7 +127,7 @@ func (j *rejoiner) getHighestCertificate() *Certificate {
 // handleRequest answers also during this node's own rejoin, so that all can restart at once.
 func (j *rejoiner) handleRequest(sender peer.ID, request *rejoinRequest) {
 	j.peers.states[sender.Index].isRejoining = true
-	if j.peers.allowRequest(sender) {
+	if j.peers.allowRequest(sender) && !j.isOfAnotherLedger(sender, request.Anchor) {
 		j.peers.persistLaunchVote(sender.Index, request.LaunchSignature, func() { j.sendReply(sender, request) })
 	}
 }
@@ -126,7 +135,7 @@ func (j *rejoiner) handleRequest(sender peer.ID, request *rejoinRequest) {
 func (j *rejoiner) sendReply(requester peer.ID, request *rejoinRequest) {
 	tip := j.Chain.GetTip()
 	reply := &rejoinReply{
-		Nonce: request.Nonce, TipHeight: tip.Height, Block: j.locateBlock(request.DrawnBlockID),
+		Nonce: request.Nonce, TipHeight: tip.Height, Block: j.locateBlock(request.DrawnBlockID), Anchor: j.getAnchor(),
 		TipState: protocol.ChainState{SealedHeight: tip.ChainState.SealedHeight, Voids: tip.ChainState.Voids},
 	}
 	if j.record != nil {
@@ -152,7 +161,7 @@ func (j *rejoiner) sendReply(requester peer.ID, request *rejoinRequest) {
 }
 
 func (j *rejoiner) handleReply(sender peer.ID, reply *rejoinReply) {
-	if j.step == rejoinFinished || reply.Nonce != j.nonce || j.isVerifying[sender.Index] {
+	if j.step == rejoinFinished || reply.Nonce != j.nonce || j.isVerifying[sender.Index] || j.isOfAnotherLedger(sender, reply.Anchor) {
 		return
 	}
 	// Only what could change the outcome costs a pairing.
@@ -181,17 +190,41 @@ func (j *rejoiner) isRedundant(c Certificate) bool {
 }
 
 // applyIfSupported counts a verified reply as a whole or not at all, so one that waits equals one that the network delays.
+// Without a running quorum, the supporters may have been restored, so a waiting reply still shows that the disk is old.
 func (j *rejoiner) applyIfSupported(sender peer.ID, reply *rejoinReply, missingVotes []Vote, certificates []Certificate) (isDone bool) {
-	if j.step == rejoinFinished || reply.Nonce != j.nonce {
+	isObsolete := j.step == rejoinFinished || reply.Nonce != j.nonce
+	isUnsupported := !isObsolete && slices.ContainsFunc(certificates, func(c Certificate) bool {
+		return !j.isRedundant(c) && !j.confirmer.hasHonestSupporter(c.Ballot)
+	})
+	if setMembership(&j.unsupported, sender.Index, isUnsupported); isObsolete {
 		return true
 	}
-	if slices.ContainsFunc(certificates, func(c Certificate) bool { return !j.isRedundant(c) && !j.confirmer.hasHonestSupporter(c.Ballot) }) {
+	if !isUnsupported || j.lacksRunningQuorum() {
+		j.checkForgottenVotes(missingVotes, certificates)
+	}
+	if isUnsupported {
 		return false
 	}
 	j.recordResponder(sender.Index, reply)
-	j.applyReply(missingVotes, certificates)
+	for _, certificate := range certificates {
+		j.addCertificate(certificate)
+	}
 	j.finishIfDecided()
 	return true
+}
+
+// checkSupport returns an error while a node has a certificate that is either a clone's, or the only trace of what restored nodes have signed.
+func (j *rejoiner) checkSupport() error {
+	if j.unsupported.Count() == 0 || !j.lacksRunningQuorum() {
+		return nil
+	}
+	return fmt.Errorf("the consensus nodes with the indexes %v have certificates that at most f nodes remember: "+
+		"either the others were restored, or those nodes have the disks of a clone", slices.Collect(j.unsupported.All()))
+}
+
+// reliesOnOneNode reports whether the operator states that more than f nodes have lost their votes, so that a certificate may have no supporter.
+func (j *rejoiner) reliesOnOneNode() bool {
+	return j.IntactNodeCount != nil && *j.IntactNodeCount < j.Committee.GetQuorum()
 }
 
 // lacksRunningQuorum reports whether more than f nodes may have been restored, by the operator's statement or by their replies.
@@ -244,15 +277,10 @@ func (j *rejoiner) verifyReply(votes []Vote, certificates []Certificate) bool {
 	return !slices.ContainsFunc(certificates, func(c Certificate) bool { return !c.verify(j.Committee) })
 }
 
-func (j *rejoiner) applyReply(missingVotes []Vote, certificates []Certificate) {
-	if len(missingVotes) > 0 {
+// checkForgottenVotes treats the disk as old if it lacks one of the node's verified signatures.
+func (j *rejoiner) checkForgottenVotes(missingVotes []Vote, certificates []Certificate) {
+	if len(missingVotes) > 0 || slices.ContainsFunc(certificates, func(c Certificate) bool { return j.revealsMissingVote(&c) }) {
 		j.markDiskOld()
-	}
-	for _, certificate := range certificates {
-		if j.revealsMissingVote(&certificate) {
-			j.markDiskOld()
-		}
-		j.addCertificate(certificate)
 	}
 }
 
@@ -291,7 +319,7 @@ func (j *rejoiner) finishIfDecided() {
 	if j.step == rejoinFinished || j.responders.Count()+1 < j.Committee.GetQuorum() {
 		return
 	}
-	if j.checkCopies() != nil || j.checkLaunch() != nil || j.checkOutsideSeals() != nil || !j.confirmCopiedTip() {
+	if j.checkSupport() != nil || j.checkCopies() != nil || j.checkLaunch() != nil || j.checkOutsideSeals() != nil || !j.confirmCopiedTip() {
 		return
 	}
 	switch {

@@ -27,7 +27,7 @@ func (f *fixture) setRejoinReplies(replies ...rejoinReply) {
 }
 
 // The third peer is silent, so the subject needs the reply of the certificate's only holder.
-func TestRejoinBelievesOneHolderOnlyIfMoreThanFPeersAreStarting(t *testing.T) {
+func TestRejoinAdoptsNoCertificateOfOneHolder(t *testing.T) {
 	for startingCount := range 3 {
 		f, ballot := newFixture(t), Ballot{Kind: Nullify, View: 500}
 		f.cloneBallots = []Ballot{ballot}
@@ -37,14 +37,39 @@ func TestRejoinBelievesOneHolderOnlyIfMoreThanFPeersAreStarting(t *testing.T) {
 		)
 		f.subject.Restart()
 		f.RunFor(2 * time.Second)
-		require.Equal(t, startingCount == 2, f.engine.rejoin.highest.Ballot == ballot, "startingCount=%d", startingCount)
-		require.Equal(t, startingCount == 2, f.engine.rejoin.checkRejoined() == nil, "startingCount=%d", startingCount)
+		require.Zero(t, f.engine.rejoin.highest.View, "startingCount=%d", startingCount)
+		require.Error(t, f.engine.rejoin.checkRejoined(), "startingCount=%d", startingCount)
 
 		f.cloneBallots = nil
 		f.RunFor(time.Second)
 		require.Equal(t, ballot, f.engine.rejoin.highest.Ballot, "startingCount=%d", startingCount)
 		require.NoError(t, f.engine.rejoin.checkRejoined(), "startingCount=%d", startingCount)
 	}
+}
+
+// All peers are starting, and the other two would suffice. The holder replies once and stops, before any supporter answers.
+func TestStartWaitsForTheSupportersOfAStoppedHolder(t *testing.T) {
+	f, ballot := newFixture(t), Ballot{Kind: Nullify, View: 500}
+	f.cloneBallots = []Ballot{ballot}
+	starting := rejoinReply{Informed: true}
+	f.setRejoinReplies(rejoinReply{Informed: true, Certificates: []Certificate{f.makeCertificate(ballot)}}, starting, starting)
+	holder := f.engine.others[0]
+	f.SetLinkDelay(func(from, _ peer.ID) time.Duration {
+		if from == holder {
+			return time.Millisecond
+		}
+		return 50 * time.Millisecond
+	})
+	f.subject.Restart()
+	f.RunFor(rejoinRetryDelay / 2)
+	f.SetFilter(func(from, _ peer.ID, message node.Message) bool {
+		return from != holder && message != node.Message(&f.reply)
+	})
+	f.RunFor(time.Minute)
+	require.ErrorContains(t, f.engine.rejoin.checkRejoined(), "the disks of a clone")
+	f.cloneBallots = nil
+	require.True(t, f.RunUntil(func() bool { return f.engine.rejoin.step == rejoinFinished }, time.Minute))
+	require.Equal(t, ballot, f.engine.rejoin.highest.Ballot)
 }
 
 // The other two replies show no history, and would let an emptied node vote as in a new epoch.

@@ -14,9 +14,9 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/role/consensus"
 	"github.com/remint/remint/internal/role/gateway"
 	"github.com/remint/remint/internal/runtime/node"
-	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/simulation"
 )
 
@@ -132,18 +132,68 @@ func TestRestartedConsensusNodeAdoptsNoCertificateOfAClone(t *testing.T) {
 	}))
 }
 
-// All consensus nodes start at once, one of them with the clone's disk. To the others, it equals the only node that was not restored.
+// restartBesideAClone starts all consensus nodes at once, one of them with the clone's disk.
+func (s cloneScenario) restartBesideAClone() (faulty *member, honest []*member) {
+	honest = s.listMembers(peer.Consensus)[1:]
+	restartHonest := crashMembers(honest)
+	faulty = s.startFromClone(peer.Consensus)
+	restartHonest()
+	return faulty, honest
+}
+
+// The ledgers differ in sealed blocks. The clone has the higher seal at first, and the network after 400 further heights.
 func TestStartWithoutARunningQuorumTakesNoCertificateOfAClone(t *testing.T) {
-	knownissue.ExpectFailure(t, runCloneScenario(t, func(s cloneScenario) error {
-		s.waitForSeals(10)
+	for _, heightCount := range []uint64{10, 400} {
+		require.NoError(t, runCloneScenario(t, func(s cloneScenario) error {
+			for range heightCount / 10 {
+				s.waitForSeals(10)
+			}
+			s.restartBesideAClone()
+			return s.checkSealing(20)
+		}))
+	}
+}
+
+// The clone continues the network's own tip, so to the others its node equals the only one that was not restored.
+func TestStartAtTheForkWaitsAndAdoptsNoBlockOfAClone(t *testing.T) {
+	require.NoError(t, runCloneScenario(t, func(s cloneScenario) error {
+		faulty, honest := s.restartBesideAClone()
+		s.runFor(time.Minute)
+		for _, m := range honest {
+			require.ErrorContains(t, checkReady(m), "the disks of a clone")
+			require.Contains(t, s.checker.chain, m.role.(*consensus.Node).GetStatus().Tip.ComputeID())
+		}
+		faulty.Crash()
+		return s.recoverFromExecutors(honest)
+	}))
+}
+
+// recoverFromExecutors follows the procedure of docs/operations.md for voters, with no intact node.
+func (s cloneScenario) recoverFromExecutors(voters []*member) error {
+	s.forgetUnrecordedViews(collectIDs(s.listMembers(peer.Consensus)))
+	s.permitNullifyWithoutFinalization(collectIDs(voters))
+	s.config.IntactNodeCount = new(0)
+	for _, m := range voters {
+		m.RestartWithEmptyDisk()
+	}
+	return s.checkSealing(20)
+}
+
+// This is the limit that docs/guarantees.md states: the operators have declared the votes lost, and one node has later certificates.
+func TestRecoveryBelievesOneNodeEvenWithTheDiskOfAClone(t *testing.T) {
+	require.NoError(t, runCloneScenario(t, func(s cloneScenario) error {
 		honest := s.listMembers(peer.Consensus)[1:]
+		crashMembers(honest)
+		faulty := s.startFromClone(peer.Consensus)
+		getHeight := func(m *member) uint64 { return m.role.(*consensus.Node).GetStatus().Tip.Height }
+		s.world.RunFor(time.Second)
+		cloneHeight := getHeight(faulty)
+		require.Greater(t, cloneHeight, uint64(len(s.checker.chain)))
+		s.config.IntactNodeCount = new(0)
 		for _, m := range honest {
-			m.Crash()
+			m.RestartWithEmptyDisk()
 		}
-		s.startFromClone(peer.Consensus)
-		for _, m := range honest {
-			m.Restart()
-		}
-		return s.checkSealing(20)
+		require.True(t, s.world.RunUntil(func() bool { return honest[0].role != nil && getHeight(honest[0]) >= cloneHeight }, maxSealGap))
+		return nil
 	}))
 }
