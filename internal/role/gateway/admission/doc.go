@@ -11,7 +11,7 @@
 //
 // Transactions above the limit wait in the queue. An overload begins when the backlog misses a deadline and still grows,
 // because transactions arrive faster than they are sealed. A backlog that drains is thus never an overload, whatever
-// caused it. The time that a stall has cost extends both the target and the deadline.
+// caused it. The time that a stall has cost extends both the target and the deadline, until the backlog grows in a surge.
 //
 // In an overload the newest requests go first and the oldest are refused soon, so the queue adds nothing to the wait of
 // the admitted ones. That would starve the retries that a client cannot give up, so those precede its other requests in

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -121,5 +122,65 @@ func TestLimitFollowsLatencyInOverload(t *testing.T) {
 				m.requireSealedRatio(t, 75*kilo, 0.95)
 			})
 		})
+	}
+}
+
+// newBurstyModel returns a network that seals 57,000 tx/s. In a backlog, a quarter of its blocks wait for a late verifier.
+// One block in the first second of the next load is sealed gap late.
+func newBurstyModel(seed uint64, gap time.Duration) *model {
+	m := newModel(6, 57*kilo, 330*ms)
+	m.batchSize, m.orderDelay = batchSize*kilo/1000, 200*ms
+	m.setAssumedRate(referenceRate * kilo / 1000)
+	m.addNoise(seed)
+	m.runLoad(4*time.Second, 3*kilo)
+	gapAt := m.now.Add(500 * ms)
+	m.drawExtraDelay = func() (delay time.Duration) {
+		if gap > 0 && m.now.After(gapAt) {
+			delay, gap = gap, 0
+		} else if len(m.queued) > 1 && m.random.IntN(4) == 0 {
+			delay = time.Duration(m.random.Int64N(int64(550 * ms)))
+		}
+		return delay
+	}
+	return m
+}
+
+// Each gap between the bursts looks like the start of a stall, after which the capacity might be higher.
+func TestSlightOverloadWithBurstsOfSealsIsRecognized(t *testing.T) {
+	t.Parallel()
+	for _, gap := range []time.Duration{0, 1300 * ms} {
+		var waits []time.Duration
+		for seed := range uint64(15) {
+			waits = append(waits, newBurstyModel(seed, gap).runLoad(13*time.Second, 70*kilo).getWait(99))
+			assert.Zero(t, newBurstyModel(seed, gap).runLoad(13*time.Second, 48*kilo).refusedCount, "gap=%s seed=%d", gap, seed)
+		}
+		slices.Sort(waits)
+		assert.LessOrEqual(t, waits[len(waits)/2], maxOverloadWait+congestionTime, "gap=%s waits=%v", gap, waits)
+	}
+}
+
+// measureTakeover raises the latency by an outage, in which the clients of a failed gateway move to one other after 0.65 s.
+// It returns the longest time in the queue of that gateway.
+func measureTakeover(outageDelay time.Duration) (queueTime time.Duration) {
+	const gatewayRate = 4 * kilo
+	m := newModel(6, 36*kilo, regionalDelay)
+	m.batchSize, m.orderDelay = batchSize*kilo/1000, 200*ms
+	m.setAssumedRate(referenceRate * kilo / 1000)
+	m.runLoad(10*time.Second, 6*gatewayRate)
+	m.delay, m.usedCount = outageDelay, 5
+	m.runLoad(650*ms, 5*gatewayRate)
+	m.submitRequest(m.limiters[0], "moved", gatewayRate*65/100)
+	for range 3 * time.Second / tick {
+		m.submitRequest(m.limiters[0], "moved", gatewayRate/int(time.Second/tick))
+		m.runLoad(tick, 5*gatewayRate)
+		queueTime = max(queueTime, m.limiters[0].queueAge)
+	}
+	return queueTime
+}
+
+func TestTakeoverInAnOutageIsHardlyQueued(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{regionalDelay, 800 * ms, time.Second} {
+		assert.LessOrEqual(t, measureTakeover(delay), 2*UpdateInterval, "delay=%s", delay)
 	}
 }
