@@ -34,11 +34,12 @@ func (a *Aggregator) CountPushed(assignment *sampling.Assignment) int {
 	return scheduling.CountPlanned(assignment)
 }
 
-// computeHeadroom returns the share of the needed checks that a result may add at load.
+// computeHeadroom returns the share of the planned checks that a result may add at load.
 func computeHeadroom(load float64) float64 { return min(max(maxHedgedLoad/load-1, 0), 1) }
 
 // budget bounds what one result adds for peers that are only late: the hedges for their checks, and the pulls of their
-// queued pushes. A backlog lowers it twice: it raises the load, and lengthens the allowance. It has no clock.
+// queued pushes. A backlog lowers it twice: it raises the load, and lengthens the allowance. The replacements of failed
+// verifiers need no budget but use it up, because the load does not show them yet. It has no clock.
 type budget struct {
 	spentCount int
 	// nextRoundAt is the earliest time at which the missing checks are replaced again.
@@ -47,8 +48,8 @@ type budget struct {
 
 // spend charges count checks or pulls of t if it can afford them after waitedShare allowances, and reports whether it did.
 func (b *budget) spend(count int, t *tally, load, waitedShare float64) bool {
-	total := float64(t.neededCount) * computeHeadroom(load)
-	if count == 0 || float64(count) > min(waitedShare*waitedShare/roundShareDivisor, maxRoundShare)*(total-float64(b.spentCount)) {
+	remaining := float64(t.plannedCount)*computeHeadroom(load) - float64(t.replacementCount+b.spentCount)
+	if count == 0 || float64(count) > min(waitedShare*waitedShare/roundShareDivisor, maxRoundShare)*remaining {
 		return false
 	}
 	b.spentCount += count

@@ -87,6 +87,17 @@ func TestUnansweredHedgesAreReplacedWithinOneBudget(t *testing.T) {
 	require.LessOrEqual(t, totalCount, len(r.planned)/6)
 }
 
+func TestReplacementsOfFailedVerifiersUseUpTheBudget(t *testing.T) {
+	r, a := newLargeResult(20, 0), makeAssessment(0.6)
+	firsts, _ := r.splitPlanned(16)
+	require.True(t, (&budget{}).spend(4, r.tally, a.reference.load, 2))
+	for _, first := range firsts {
+		a.failed.Set(first.verifier)
+	}
+	require.Len(t, r.tally.replaceFailed(a.failed, false), 64)
+	require.False(t, (&budget{}).spend(4, r.tally, a.reference.load, 2))
+}
+
 func TestLateSupplierCausesNoHedge(t *testing.T) {
 	r := newLargeResult(20, minCohortSize)
 	r.approve(25, r.planned[minCohortSize:])

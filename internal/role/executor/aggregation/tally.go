@@ -28,9 +28,10 @@ type chunkTally struct {
 type tally struct {
 	assignment *sampling.Assignment
 	chunks     []chunkTally
-	// openCount is the number of chunks that have not passed, and neededCount that of the planned checks and of those
-	// in place of failed verifiers.
-	openCount, neededCount int
+	// openCount is the number of chunks that have not passed.
+	openCount int
+	// plannedCount is the number of planned checks, and replacementCount that of those in place of failed verifiers.
+	plannedCount, replacementCount int
 }
 
 // check names one verifier's check of one chunk.
@@ -49,7 +50,7 @@ func newTally(assignment *sampling.Assignment, chunkCount, pushedCount int) (t *
 			}
 		}
 	}
-	t.neededCount = len(planned)
+	t.plannedCount = len(planned)
 	return t, planned
 }
 
@@ -117,7 +118,7 @@ func (t *tally) replaceFailed(failed bitmap.Bitmap, isLastResort bool) (added []
 		}
 		added = t.appendUnasked(added, chunkIndex, chosen)
 	}
-	t.neededCount += len(added)
+	t.replacementCount += len(added)
 	return t.markAsked(added)
 }
 
