@@ -1,18 +1,3 @@
-// Package client signs and submits Remint transactions and reads the ledger.
-//
-// A Client trusts only the genesis file. It verifies every receipt, value and block against a seal,
-// and treats errors, silence, lag and forged answers of a gateway alike: it asks another gateway.
-// Concurrent submissions and reads are coalesced into requests, so one Client serves a whole
-// process. Submissions and reads retry unreachable gateways until their context ends, so give each context a
-// deadline. A lookup or list ends with ErrUnavailable once every gateway has failed three times, and Submit
-// may end with a RefusalError. The documentation of each result says if it is only a gateway's claim.
-//
-//	ledger, err := client.New(genesis, client.Config{Gateways: urls})
-//	transaction, err := ledger.Sign(account, key, client.BuyDrop(7, 10))
-//	receipt, err := ledger.Submit(ctx, transaction)
-//
-// An error of Submit leaves the outcome open, except for ErrExpired. Submitting the same
-// Transaction again is always safe, whereas signing the operation again may execute it twice.
 package client
 
 import (

@@ -29,7 +29,8 @@ const (
 var sdkDirectoryMutex sync.Mutex
 
 // convertTutorial returns one shell script with the sh blocks of markdown, and the expected output of each, which is the
-// text block after it. The script runs the files of the excerpts, which TestMarkdownExcerptsMatchTheirFiles compares.
+// text block after it, or empty if only its exit code counts. The script runs the files of the excerpts, which
+// TestMarkdownExcerptsMatchTheirFiles compares.
 func convertTutorial(t *testing.T, markdown string) (script string, expectedOutputs []string) {
 	script = "set -eu\ntrap 'kill $(jobs -p) 2>/dev/null && wait || true' EXIT\n"
 	for section := range strings.SplitSeq(markdown, "\n## ") {
@@ -53,21 +54,35 @@ func convertTutorial(t *testing.T, markdown string) (script string, expectedOutp
 	return script, expectedOutputs
 }
 
-func TestTutorial(t *testing.T) { runTutorial(t, "../docs/tutorial.md") }
+func readManualPage(t *testing.T, name string) string { return string(readFile(t, "../docs/"+name)) }
+
+func TestTutorial(t *testing.T) { runTutorial(t, readManualPage(t, "tutorial.md")) }
 
 func TestTutorialForStorefronts(t *testing.T) {
 	if !*runsTypeScript {
 		t.Skip("needs -typescript")
 	}
-	runTutorial(t, "../docs/storefront.md")
+	runTutorial(t, readManualPage(t, "storefront.md"))
 }
 
-// runTutorial executes the blocks of the document at markdownPath, and compares their outputs.
-func runTutorial(t *testing.T, markdownPath string) {
+// The examples of the reference pages continue the command line section of the tutorial.
+func TestTutorialWithReferenceExamples(t *testing.T) {
+	markdown, _, hasGoSection := strings.Cut(readManualPage(t, "tutorial.md"), "\n## Go\n")
+	if !hasGoSection {
+		t.Fatal(`the tutorial has no section "Go"`)
+	}
+	for _, name := range []string{"marketplace.md", "orders.md", "terms.md", "commands.md", "api.md"} {
+		markdown += "\n" + readManualPage(t, name)
+	}
+	runTutorial(t, markdown)
+}
+
+// runTutorial executes the blocks of markdown, and compares their outputs.
+func runTutorial(t *testing.T, markdown string) {
 	directory, basePort := reserveResources(t, small.slotCount)
 	sdkDirectoryMutex.Lock()
 	defer sdkDirectoryMutex.Unlock()
-	script, expectedOutputs := convertTutorial(t, string(readFile(t, markdownPath)))
+	script, expectedOutputs := convertTutorial(t, markdown)
 	script = strings.Replace(script, "remint devnet", fmt.Sprintf("remint devnet --base-port %d", basePort), 1)
 
 	var output bytes.Buffer
@@ -84,7 +99,7 @@ func runTutorial(t *testing.T, markdownPath string) {
 	}
 	for index, expected := range expectedOutputs {
 		pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(expected), outputWildcard, ".*") + "$"
-		if !regexp.MustCompile(pattern).MatchString(outputs[index]) {
+		if expected != "" && !regexp.MustCompile(pattern).MatchString(outputs[index]) {
 			t.Errorf("sh block %d printed:\n%sexpected:\n%s", index, outputs[index], expected)
 		}
 	}

@@ -23,7 +23,9 @@ func newAuditCommand() *cobra.Command {
 		Short: "Check every seal from genesis and execute the sealed heights again",
 		Long: "Checks the seal, executor signatures, draw and approvals of every height, and executes the heights again on all cores.\n" +
 			"With --sample it executes a random part of them, from state proofs if it is small and the executors still serve\n" +
-			"those, and otherwise from the genesis state and the sealed writes. It exits with status 1 on any mismatch.",
+			"those, and otherwise from the genesis state and the sealed writes. It exits with status 1 on any mismatch.\n" +
+			"Each executor keeps the latest 384 MiB of state proofs of the current epoch.\n" +
+			"Without --to, it fails if no gateway is ready and within --max-staleness after 30 s.",
 	}
 	var config audit.Config
 	network, flags := addConnectionFlags(command), command.Flags()

@@ -13,7 +13,10 @@ func newDevnetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "devnet --dir DIRECTORY", Short: "Run a development network on this machine, one process per node", Args: cobra.NoArgs,
 		Long: "Generates a network in the directory, or resumes the one that is there, and runs it until SIGINT or SIGTERM.\n" +
-			"The flags that describe a network apply only when it is generated.",
+			"The flags that describe a network apply only when it is generated.\n" +
+			"Keep its ports below 32768. bench/sites has files for --emulate-sites. With --tls, the CA is ca.pem in the directory.\n" +
+			"cluster.json has a version, the gateways as URLs, and nodes with name, role, pid, dir, host and monitor.\n" +
+			"Restarting a node with remint node does not update its pid.",
 	}
 	directory := addDirectoryFlag(command, "the network's directory")
 	var spec devnet.Spec

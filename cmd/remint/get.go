@@ -15,8 +15,31 @@ import (
 const getTargets = "account ID | keys ACCOUNT | key PUBLIC_KEY | item DROP SERIAL | drop ID | raffle DROP | entry DROP INDEX | offer BUYER ID | auction DROP SERIAL | " +
 	"pack DROP | opening DROP INDEX | round DROP HEIGHT | set ID | allowed DROP ACCOUNT | hold ACCOUNT | funds | payment REFERENCE | migration"
 
+const getHelp = `Reads one value and verifies its proof. The values have these members:
+
+  account    balance
+  keys       the account's keys and recovery
+  key        the account to which the key is linked
+  item       owner, and price, which is null unless it is listed; end_time_ms if the listing or its limited key
+             expires; lock if it is frozen or in an auction
+  drop       creator, supply, minted, price, limit, royalty_bps; if set, start_time_ms, metadata, cosigner,
+             end_time_ms, status (paused or ended), the pack of an edition, and the drop's terms
+  raffle     supply, end_time_ms, canceled, entry_count, settled_count, escrow; later close_height and seed
+  entry      account, status (pending, awarded or refunded)
+  offer      drop, serial (null for any), price, end_time_ms, status (open, ended or void)
+  auction    seller, price, bidder, bid, min_bid, end_time_ms, extension_ms, revocable, status
+  pack       slots, opening_count, and editions with each one's drop, supply, weights and drawn
+  opening    account, the pack's serial, open_height, delivered; once drawn, contents
+  round      the packs opened at one height: first_opening, opening_count, revealed; once drawn, seed
+  set        creator, drops
+  allowed    allowed, which is true if the account is on the allow list of the presale
+  hold       amount
+  funds      supply, fee_pool
+  payment    redemption, account, amount
+  migration  finished, and keys with migrated_accounts of accounts`
+
 func newGetCommand() *cobra.Command {
-	command := &cobra.Command{Use: "get (" + getTargets + ")", Short: "Read one value and verify its proof"}
+	command := &cobra.Command{Use: "get (" + getTargets + ")", Short: "Read one value and verify its proof", Long: getHelp}
 	connection := addConnectionFlags(command)
 	height := command.Flags().Uint64("height", 0, "the sealed height to read (default: the latest)")
 	timeout := command.Flags().Duration("timeout", 10*time.Second, "how long to retry unavailable or stale gateways")

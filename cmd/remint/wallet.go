@@ -12,9 +12,31 @@ import (
 	"github.com/remint/remint/internal/tool/wallet"
 )
 
+const walletHelp = `Keeps keys, sends transactions and verifies their outcomes.
+
+Retries: a command with --idempotency-key reports the first outcome, and one with --nonce fails after its execution.
+Without either, the wallet records each transaction until it has reported the outcome. While that record exists:
+  - An equal payment reports the earlier one and exits with 3, also if that is still running. Only lookup then
+    removes the record.
+  - The command signs again only if that cannot pay twice: after a proof that the first has expired, or with the same
+    nonce if the first was refused and the signer or sponsor differs.
+  - An operation that succeeds only once, such as create-drop, issue or any with --new-key, reports the earlier
+    outcome as its own.
+  - An operation that only sets a value, such as list-item or cancel-recovery, is sent again for another fee. If it
+    finds nothing to change, the earlier success stands.
+
+Drafts: --nonce and --idempotency-key apply to the account of the first operation, and are an error for another.
+An account with a threshold withdraws its signature by drafting revoke --nonce with the nonce that show-draft prints.
+
+New keys: after --draft or --sign-only, the file of --new-key gets its account when submit-draft or lookup sees the
+success on the same machine. That needs a writable configuration directory; without one, use the file with --account.
+A file whose key is linked to another account stays unchanged. create-account and open-account refuse the file of an
+earlier such command, whose transaction may still give the key an account, unless both are open-account or a direct
+command is repeated. After an expiry, use a new file or --public-key.`
+
 func newWalletCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "wallet", Short: "Keep keys, send transactions and verify their outcomes",
+		Use: "wallet", Short: "Keep keys, send transactions and verify their outcomes", Long: walletHelp,
 		Example: "  remint wallet create-account --dir D --dev-account 1 --new-key alice.key\n" +
 			"  remint wallet buy-drop --dir D --key alice.key --drop 7 --max-price 10 --receipt purchase.json\n" +
 			"  remint wallet verify purchase.json --genesis D/genesis.json",

@@ -83,6 +83,7 @@ func newWalletLookupCommand() *cobra.Command {
 
 func newWalletVerifyCommand() *cobra.Command {
 	command := &cobra.Command{Use: "verify FILE", Short: "Verify a saved receipt offline, from the genesis file alone", Args: cobra.ExactArgs(1)}
+	command.Long = command.Short + ".\nThe exit code is 0 if the proof is valid, even for a failed transaction."
 	genesisPath := command.Flags().String("genesis", "", "the genesis `FILE`")
 	directory := command.Flags().String("dir", "", "the network's `DIRECTORY`, which supplies the genesis file")
 	isJSON := command.Flags().Bool("json", false, "print JSON")

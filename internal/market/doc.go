@@ -4,6 +4,48 @@
 // Each operation is one Definition, in a file named after its subject, and is listed in kinds.go. Each field is one
 // tagged member of Operation. The encoding, the JSON form, the wallet, the API and both clients follow from those.
 //
+// docs/marketplace.md states the rules for storefronts. The sections below have the details that it omits.
+//
+// # Failure codes
+//
+// An operation fails with the first code that applies, in the order of the manual's tables. There are two exceptions. A
+// pause_drop of a raffle fails with wrong_drop_kind after all other checks. A mint_item of a drawn raffle fails with
+// sold_out before awards_pending if the entries cover the supply.
+//
+// The causes of invalid_argument include:
+//
+//	create_drop      no supply, royalty_bps above 10,000, or invalid terms or odds
+//	create_raffle    also a remaining window that is empty or longer than 30 days
+//	list_item        an end that has passed, and likewise make_offer
+//	create_auction   an end or an extension beyond the limits of docs/orders.md
+//	issue, redeem    no amount or no reference
+//	any new key      it is not a curve point, or has small order
+//	rotate_key       several keys sign
+//	link_key         the key did not sign
+//	set_recovery     a delay of 0, or of over a year
+//
+// A creation fails with unknown_recipient if its cosigner, a payee or its authority does not exist. make_offer fails with
+// unknown_item for a serial beyond the supply. issue fails with supply_out_of_range if the supply would reach 2^64.
+// finish_recovery fails with key_exists if key is one that stays, and has its other codes only with lost_key.
+//
+// # Conditional transactions
+//
+// An expiring nonce from 2^52 to below 2^53 makes a transaction conditional. If another sender has done the same
+// close_raffle, draw_raffle, end_drop, award_entry, refund_entry or deliver_pack, it is skipped as already_done and pays no
+// fee. The clients use such a nonce to settle raffles and open packs, and the SDK has the option isConditional.
+//
+// # Revocation
+//
+// A party sends revoke alone, with its nonce of the draft as a permanent nonce. Success proves that the draft never
+// executed, unless the draft is not atomic or predates protocol.Rules5. The clients therefore revoke a draft only until its
+// expiry. `wallet revoke` and client.CheckRevocation prove in every case that the nonce was never used. They fail if no
+// gateway has the heights for that.
+//
+// # Seal checks
+//
+// draw_raffle checks a seal, and so does the first reveal_packs of a height. That costs one fee, but counts as four
+// transactions against the size of a batch, and against the credit that bounds unpaid work (docs/guarantees.md).
+//
 // # Congestion
 //
 // A section is a chunk, or half of one that exceeds chunk_transactions. A transaction is skipped as congested if it depends on a
@@ -26,6 +68,32 @@
 //	for round = 0 to 89:
 //	    partner = (hash(entry_count) - rank) mod entry_count
 //	    if hash(max(rank, partner)) is odd: rank = partner
+//
+// An entry wins if its rank is below the supply, and the rank is its serial.
+//
+// # Rounds of packs
+//
+// The openings of a drop at one height form a round. Its seed comes from the seal of that height, as a raffle's does. Every
+// opening of a round has the same chance, whoever reveals or delivers it, and whenever. An opening needs that seal from a
+// gateway, an executor or an archive.
+//
+// Rounds are drawn in order, and one reveal_packs draws up to 8 that are due. An Opener pays two fees, and a third for the
+// first two openings of a height. After about 2 s without progress it reveals the earlier rounds too, for one fee each.
+//
+// # Keys
+//
+// A limited key with any operation may also revoke. Its daily limit counts the fees that it pays, and the amount, max_price
+// or offered price of its successful operations. A daily_limit of 2^64-1 is no limit, but the sum still counts towards a
+// limit that replaces it on that day.
+//
+// A listing from before protocol.Rules6 ends with the first limited key of its account that had list_item at the activation.
+// If its own key was removed before that, it stays until the owner cancels it.
+//
+// A threshold that needs several passkeys must itself be signed by that many keys, or fails with too_few_keys. That proves
+// that their signatures fit in a transaction.
+//
+// remove_key also removes the recovery key, with its pending recovery. set_recovery with the current key and delay withdraws
+// a pending replacement or removal. A recovery with lost_key keeps the limited keys with their orders.
 //
 // # Links
 //

@@ -347,6 +347,11 @@ func (x *SealedOutcome) GetAllocated() uint64 {
 
 // Refusal is an unproven answer: this gateway did not order this copy of the transaction. The exception is
 // outcome_unknown: it did, and it lacks the history to look up the outcome.
+//
+// Copies within one request get the same answer, and no refusal says anything about the copies of other requests.
+// unavailable also answers a transaction with a used nonce, if the gateway lacks the history to look up its
+// receipt. A pending transaction is refused as malformed if a new epoch lowers chunk_transactions below its number
+// of operations.
 type Refusal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// overloaded, rate_limited, unavailable or outcome_unknown, which come with retry_delay_ms; or the skip

@@ -22,7 +22,7 @@ const (
 )
 
 // Page selects part of a list. A page may be short or empty before the end of the list: only an
-// empty next_cursor marks the end.
+// empty next_cursor marks the end. A page ends early once it has 128 KiB, or has read old blocks for 2 s.
 type Page struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The next_cursor of the previous page, or empty for the first. It is valid on every gateway.
@@ -126,6 +126,7 @@ func (x *AncestryRequest) GetKnownHeight() uint64 {
 
 // Ancestry proves with one signature that the proofs of a response belong to one chain. Each of them
 // has only its height in place of its seal, except at height 0 and before rules version 6.
+// internal/protocol/anchor.go has the formats.
 type Ancestry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A seal, and the ancestry proof of the other heights. It is that of known_height if that suffices, or else the latest.
@@ -2028,8 +2029,6 @@ func (x *Escrow) GetOutbid() *Escrow {
 	return nil
 }
 
-// A transaction involves its sender and, if it is ok, its recipient, the seller of its item, the
-// account that it created, the owner of the entry that it settled or the issuer that co-signed its redemption.
 type ListKeyAccountsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 32 bytes of Ed25519, or 33 of a passkey.
@@ -2143,6 +2142,9 @@ func (x *ListKeyAccountsResponse) GetIndexedHeight() uint64 {
 	return 0
 }
 
+// A transaction involves its sender. If it is ok, it also involves the account that it created, paid, gave an item
+// or outbid, the one whose item it bought or bid for, the one whose entry or order it finished, and the issuer that
+// sponsored its redemption.
 type ListTransactionsRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Account      uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -2152,7 +2154,7 @@ type ListTransactionsRequest struct {
 	WithEarnings bool `protobuf:"varint,4,opt,name=with_earnings,json=withEarnings,proto3" json:"with_earnings,omitempty"`
 	// Also list the transactions whose fee the account paid as their sponsor.
 	WithSponsored bool `protobuf:"varint,5,opt,name=with_sponsored,json=withSponsored,proto3" json:"with_sponsored,omitempty"`
-	// Adds a HistoryProof. The page may then exceed its limit.
+	// Adds a HistoryProof. The page may then have up to 255 further events at each end.
 	WithCompleteness bool             `protobuf:"varint,50,opt,name=with_completeness,json=withCompleteness,proto3" json:"with_completeness,omitempty"`
 	Ancestry         *AncestryRequest `protobuf:"bytes,70,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -3104,6 +3106,7 @@ func (x *StreamEventsRequest) GetAncestry() *AncestryRequest {
 }
 
 // The first response is sent at once, and later ones at least once a second, also without events.
+// Each has at most 32 KiB of events, or one event.
 type StreamEventsResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Events []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`

@@ -67,6 +67,19 @@ const (
 type LedgerServiceClient interface {
 	// Submit orders transactions and streams one update for each, when it is sealed or refused.
 	// Submitting the same bytes again is safe and returns the first executed outcome.
+	//
+	// Transactions that may pay no fee are limited. Each rate is for one client address, and allows a burst of 2,000:
+	//   - Above 500 per second that cannot execute, they are answered without a signature check.
+	//   - Each fee that the address has paid allows one that an unsealed transaction may still fund, and up to
+	//     100,000 accumulate. Beyond that the limit is 250 per second, within the gateway's credit
+	//     (docs/guarantees.md).
+	//   - One that expires within 5 s, or waits behind a skipped one of its account, is rate_limited if the gateway
+	//     has no credit.
+	//   - Above 20 bad signatures per second, the address's submissions are rate_limited.
+	//
+	// In an overload, requests with the header Remint-Retry-Age precede the address's others, the oldest first. Every
+	// fourth admission of an address ignores the header, so a false age cannot starve the others. A value that is no
+	// integer below 2^40 fails with invalid_argument.
 	Submit(context.Context, *connect.Request[v1.SubmitRequest]) (*connect.ServerStreamForClient[v1.SubmitResponse], error)
 	// GetReceipt returns the receipt of an executed transaction, or fails with not_found.
 	GetReceipt(context.Context, *connect.Request[v1.GetReceiptRequest]) (*connect.Response[v1.GetReceiptResponse], error)
@@ -83,9 +96,10 @@ type LedgerServiceClient interface {
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
 	// StreamBlocks streams sealed heights in order.
 	StreamBlocks(context.Context, *connect.Request[v1.StreamBlocksRequest]) (*connect.ServerStreamForClient[v1.StreamBlocksResponse], error)
-	// GetChunkData returns the transactions and state proof of a recently sealed chunk.
+	// GetChunkData returns the transactions and state proof of a recently sealed chunk. It fails with not_found
+	// once all but f executors have refused the chunk, and with unavailable if they time out or one is busy.
 	GetChunkData(context.Context, *connect.Request[v1.GetChunkDataRequest]) (*connect.Response[v1.GetChunkDataResponse], error)
-	// GetTransition returns the proof of an epoch's members, or fails with not_found.
+	// GetTransition returns the proof of an epoch's members, or fails with not_found. A gateway can withhold the latest epoch.
 	GetTransition(context.Context, *connect.Request[v1.GetTransitionRequest]) (*connect.Response[v1.GetTransitionResponse], error)
 }
 
@@ -233,6 +247,19 @@ func (c *ledgerServiceClient) GetTransition(ctx context.Context, req *connect.Re
 type LedgerServiceHandler interface {
 	// Submit orders transactions and streams one update for each, when it is sealed or refused.
 	// Submitting the same bytes again is safe and returns the first executed outcome.
+	//
+	// Transactions that may pay no fee are limited. Each rate is for one client address, and allows a burst of 2,000:
+	//   - Above 500 per second that cannot execute, they are answered without a signature check.
+	//   - Each fee that the address has paid allows one that an unsealed transaction may still fund, and up to
+	//     100,000 accumulate. Beyond that the limit is 250 per second, within the gateway's credit
+	//     (docs/guarantees.md).
+	//   - One that expires within 5 s, or waits behind a skipped one of its account, is rate_limited if the gateway
+	//     has no credit.
+	//   - Above 20 bad signatures per second, the address's submissions are rate_limited.
+	//
+	// In an overload, requests with the header Remint-Retry-Age precede the address's others, the oldest first. Every
+	// fourth admission of an address ignores the header, so a false age cannot starve the others. A value that is no
+	// integer below 2^40 fails with invalid_argument.
 	Submit(context.Context, *connect.Request[v1.SubmitRequest], *connect.ServerStream[v1.SubmitResponse]) error
 	// GetReceipt returns the receipt of an executed transaction, or fails with not_found.
 	GetReceipt(context.Context, *connect.Request[v1.GetReceiptRequest]) (*connect.Response[v1.GetReceiptResponse], error)
@@ -249,9 +276,10 @@ type LedgerServiceHandler interface {
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
 	// StreamBlocks streams sealed heights in order.
 	StreamBlocks(context.Context, *connect.Request[v1.StreamBlocksRequest], *connect.ServerStream[v1.StreamBlocksResponse]) error
-	// GetChunkData returns the transactions and state proof of a recently sealed chunk.
+	// GetChunkData returns the transactions and state proof of a recently sealed chunk. It fails with not_found
+	// once all but f executors have refused the chunk, and with unavailable if they time out or one is busy.
 	GetChunkData(context.Context, *connect.Request[v1.GetChunkDataRequest]) (*connect.Response[v1.GetChunkDataResponse], error)
-	// GetTransition returns the proof of an epoch's members, or fails with not_found.
+	// GetTransition returns the proof of an epoch's members, or fails with not_found. A gateway can withhold the latest epoch.
 	GetTransition(context.Context, *connect.Request[v1.GetTransitionRequest]) (*connect.Response[v1.GetTransitionResponse], error)
 }
 

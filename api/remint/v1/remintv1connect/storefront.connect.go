@@ -78,10 +78,12 @@ const (
 type StorefrontServiceClient interface {
 	// ListItems returns the items of an account, in ascending order of drop and serial.
 	ListItems(context.Context, *connect.Request[v1.ListItemsRequest]) (*connect.Response[v1.ListItemsResponse], error)
-	// ListListings returns the listed items of a drop, in ascending order of price and serial.
+	// ListListings returns the listed items of a drop, in ascending order of price and serial. It omits ended
+	// listings, which shorten a page only if it passes over 1,000 of them. The lists of orders do the same.
 	ListListings(context.Context, *connect.Request[v1.ListListingsRequest]) (*connect.Response[v1.ListListingsResponse], error)
 	// AssignListing gives each buyer whose buy_item has just failed a different listing, the cheapest to the earliest.
 	// The answer follows from the sealed ledger, so gateways agree on it. It reserves nothing and is not proven.
+	// A failed buy_item keeps its position for up to 10 s.
 	AssignListing(context.Context, *connect.Request[v1.AssignListingRequest]) (*connect.Response[v1.AssignListingResponse], error)
 	// ListOffers returns the open offers for a drop, in descending order of price.
 	ListOffers(context.Context, *connect.Request[v1.ListOffersRequest]) (*connect.Response[v1.ListOffersResponse], error)
@@ -285,10 +287,12 @@ func (c *storefrontServiceClient) StreamEvents(ctx context.Context, req *connect
 type StorefrontServiceHandler interface {
 	// ListItems returns the items of an account, in ascending order of drop and serial.
 	ListItems(context.Context, *connect.Request[v1.ListItemsRequest]) (*connect.Response[v1.ListItemsResponse], error)
-	// ListListings returns the listed items of a drop, in ascending order of price and serial.
+	// ListListings returns the listed items of a drop, in ascending order of price and serial. It omits ended
+	// listings, which shorten a page only if it passes over 1,000 of them. The lists of orders do the same.
 	ListListings(context.Context, *connect.Request[v1.ListListingsRequest]) (*connect.Response[v1.ListListingsResponse], error)
 	// AssignListing gives each buyer whose buy_item has just failed a different listing, the cheapest to the earliest.
 	// The answer follows from the sealed ledger, so gateways agree on it. It reserves nothing and is not proven.
+	// A failed buy_item keeps its position for up to 10 s.
 	AssignListing(context.Context, *connect.Request[v1.AssignListingRequest]) (*connect.Response[v1.AssignListingResponse], error)
 	// ListOffers returns the open offers for a drop, in descending order of price.
 	ListOffers(context.Context, *connect.Request[v1.ListOffersRequest]) (*connect.Response[v1.ListOffersResponse], error)

@@ -1,5 +1,10 @@
 // Package explorer serves the embedded block explorer.
 //
+// A page of the state shows one height, which its cards name, and moves to a later one only as a whole. An
+// open raffle does so by itself. On a latest page, "Show more" for items and listings moves the page. A page
+// at a past height omits listings and orders. During a stall, the explorer says so and shows the last sealed
+// state.
+//
 // assets/explorer.js is generated from sdk/explorer by `npm run bundle` in sdk. It is committed, so
 // that building the binary needs no Node.js.
 package explorer

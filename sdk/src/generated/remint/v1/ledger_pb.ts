@@ -164,6 +164,11 @@ export const SealedOutcomeSchema: GenMessage<SealedOutcome> = /*@__PURE__*/
  * Refusal is an unproven answer: this gateway did not order this copy of the transaction. The exception is
  * outcome_unknown: it did, and it lacks the history to look up the outcome.
  *
+ * Copies within one request get the same answer, and no refusal says anything about the copies of other requests.
+ * unavailable also answers a transaction with a used nonce, if the gateway lacks the history to look up its
+ * receipt. A pending transaction is refused as malformed if a new epoch lowers chunk_transactions below its number
+ * of operations.
+ *
  * @generated from message remint.v1.Refusal
  */
 export type Refusal = Message<"remint.v1.Refusal"> & {
@@ -2058,12 +2063,36 @@ export const GetTransitionResponseSchema: GenMessage<GetTransitionResponse> = /*
  * proofs, seal and block hold canonical encodings that a client verifies against the genesis file.
  * The other fields repeat them for convenience.
  *
+ * A request that needs a height that the gateway has pruned or not yet backfilled fails with failed_precondition
+ * and first_height. During an outage of the archive it fails with unavailable and the header "Remint-Outage:
+ * archive". Latest values and lists fail with unavailable once the last block is too old (docs/api.md), also if the
+ * gateway's clock is that fast.
+ *
+ * A gateway answers no lookup from below a receipt that it has sent itself. It waits for that block, and fails with
+ * unavailable after 500 ms. GetStatus then reports the receipt's seal, without ready.
+ *
+ * GetChunkData and old seals need executors. A gateway sends them at most 50 requests per second with 32 open, and
+ * client addresses take turns.
+ *
  * @generated from service remint.v1.LedgerService
  */
 export const LedgerService: GenService<{
   /**
    * Submit orders transactions and streams one update for each, when it is sealed or refused.
    * Submitting the same bytes again is safe and returns the first executed outcome.
+   *
+   * Transactions that may pay no fee are limited. Each rate is for one client address, and allows a burst of 2,000:
+   *   - Above 500 per second that cannot execute, they are answered without a signature check.
+   *   - Each fee that the address has paid allows one that an unsealed transaction may still fund, and up to
+   *     100,000 accumulate. Beyond that the limit is 250 per second, within the gateway's credit
+   *     (docs/guarantees.md).
+   *   - One that expires within 5 s, or waits behind a skipped one of its account, is rate_limited if the gateway
+   *     has no credit.
+   *   - Above 20 bad signatures per second, the address's submissions are rate_limited.
+   *
+   * In an overload, requests with the header Remint-Retry-Age precede the address's others, the oldest first. Every
+   * fourth admission of an address ignores the header, so a false age cannot starve the others. A value that is no
+   * integer below 2^40 fails with invalid_argument.
    *
    * @generated from rpc remint.v1.LedgerService.Submit
    */
@@ -2143,7 +2172,8 @@ export const LedgerService: GenService<{
     output: typeof StreamBlocksResponseSchema;
   },
   /**
-   * GetChunkData returns the transactions and state proof of a recently sealed chunk.
+   * GetChunkData returns the transactions and state proof of a recently sealed chunk. It fails with not_found
+   * once all but f executors have refused the chunk, and with unavailable if they time out or one is busy.
    *
    * @generated from rpc remint.v1.LedgerService.GetChunkData
    */
@@ -2153,7 +2183,7 @@ export const LedgerService: GenService<{
     output: typeof GetChunkDataResponseSchema;
   },
   /**
-   * GetTransition returns the proof of an epoch's members, or fails with not_found.
+   * GetTransition returns the proof of an epoch's members, or fails with not_found. A gateway can withhold the latest epoch.
    *
    * @generated from rpc remint.v1.LedgerService.GetTransition
    */

@@ -16,7 +16,7 @@ export const file_remint_v1_storefront: GenFile = /*@__PURE__*/
 
 /**
  * Page selects part of a list. A page may be short or empty before the end of the list: only an
- * empty next_cursor marks the end.
+ * empty next_cursor marks the end. A page ends early once it has 128 KiB, or has read old blocks for 2 s.
  *
  * @generated from message remint.v1.Page
  */
@@ -68,6 +68,7 @@ export const AncestryRequestSchema: GenMessage<AncestryRequest> = /*@__PURE__*/
 /**
  * Ancestry proves with one signature that the proofs of a response belong to one chain. Each of them
  * has only its height in place of its seal, except at height 0 and before rules version 6.
+ * internal/protocol/anchor.go has the formats.
  *
  * @generated from message remint.v1.Ancestry
  */
@@ -1241,9 +1242,6 @@ export const EscrowSchema: GenMessage<Escrow> = /*@__PURE__*/
   messageDesc(file_remint_v1_storefront, 22);
 
 /**
- * A transaction involves its sender and, if it is ok, its recipient, the seller of its item, the
- * account that it created, the owner of the entry that it settled or the issuer that co-signed its redemption.
- *
  * @generated from message remint.v1.ListKeyAccountsRequest
  */
 export type ListKeyAccountsRequest = Message<"remint.v1.ListKeyAccountsRequest"> & {
@@ -1295,6 +1293,10 @@ export const ListKeyAccountsResponseSchema: GenMessage<ListKeyAccountsResponse> 
   messageDesc(file_remint_v1_storefront, 24);
 
 /**
+ * A transaction involves its sender. If it is ok, it also involves the account that it created, paid, gave an item
+ * or outbid, the one whose item it bought or bid for, the one whose entry or order it finished, and the issuer that
+ * sponsored its redemption.
+ *
  * @generated from message remint.v1.ListTransactionsRequest
  */
 export type ListTransactionsRequest = Message<"remint.v1.ListTransactionsRequest"> & {
@@ -1328,7 +1330,7 @@ export type ListTransactionsRequest = Message<"remint.v1.ListTransactionsRequest
   withSponsored: boolean;
 
   /**
-   * Adds a HistoryProof. The page may then exceed its limit.
+   * Adds a HistoryProof. The page may then have up to 255 further events at each end.
    *
    * @generated from field: bool with_completeness = 50;
    */
@@ -1793,6 +1795,7 @@ export const StreamEventsRequestSchema: GenMessage<StreamEventsRequest> = /*@__P
 
 /**
  * The first response is sent at once, and later ones at least once a second, also without events.
+ * Each has at most 32 KiB of events, or one event.
  *
  * @generated from message remint.v1.StreamEventsResponse
  */
@@ -1831,6 +1834,9 @@ export const StreamEventsResponseSchema: GenMessage<StreamEventsResponse> = /*@_
  * StorefrontService answers from a gateway's indexes. Each row can be proven. Histories and the items of an
  * account can also be proven complete, whereas a gateway can omit rows of the other lists.
  *
+ * A list fails with unavailable if the index does not reach the gateway's seal within 300 ms. So does a page of a
+ * history, of payouts or of heights whose cursor is ahead of the gateway.
+ *
  * @generated from service remint.v1.StorefrontService
  */
 export const StorefrontService: GenService<{
@@ -1845,7 +1851,8 @@ export const StorefrontService: GenService<{
     output: typeof ListItemsResponseSchema;
   },
   /**
-   * ListListings returns the listed items of a drop, in ascending order of price and serial.
+   * ListListings returns the listed items of a drop, in ascending order of price and serial. It omits ended
+   * listings, which shorten a page only if it passes over 1,000 of them. The lists of orders do the same.
    *
    * @generated from rpc remint.v1.StorefrontService.ListListings
    */
@@ -1857,6 +1864,7 @@ export const StorefrontService: GenService<{
   /**
    * AssignListing gives each buyer whose buy_item has just failed a different listing, the cheapest to the earliest.
    * The answer follows from the sealed ledger, so gateways agree on it. It reserves nothing and is not proven.
+   * A failed buy_item keeps its position for up to 10 s.
    *
    * @generated from rpc remint.v1.StorefrontService.AssignListing
    */
