@@ -127,3 +127,11 @@ The later commit is better with seeds 1 and 2, and worse with seed 3, so these r
 ## Fifth question
 
 The late receipts, the stragglers and the outage's worst seconds appear only on network H, and the traces of the fourth question were not kept. What causes each, at commit 3c97040c?
+
+One unchecked run met quieter machines, whose verifiers lost 8% of their time. [runs/h-3c97040c](runs/h-3c97040c) has the results. The step had a p99 of 532 ms, the outage 1,416 ms in its worst 10 s,
+and 70,000 tx/s offered sealed 56,758 a second with an admitted p99 of 3,224 ms. **Neither the late receipts nor the late peak of the outage appeared,** so they remain untraced.
+The traces led to the changes for [stragglers](stragglers.md) and for the onset of an outage.
+
+## Sixth question
+
+Those changes were judged by replays of the trace and by the model. On the same machines, are they better or worse than 3c97040c in the step, the outage and the overload? Do Byzantine nodes still cause refusals?
