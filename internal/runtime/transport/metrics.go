@@ -2,7 +2,9 @@ package transport
 
 import (
 	"errors"
+	"math"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -10,10 +12,17 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
-const (
-	directionSent     = "sent"
-	directionReceived = "received"
+type direction uint8
 
+const (
+	directionSent direction = iota
+	directionReceived
+	directionCount
+)
+
+var directionNames = [directionCount]string{"sent", "received"}
+
+const (
 	dropUnknownPeer     = "unknown_peer"
 	dropQueueFull       = "queue_full"
 	dropExpired         = "expired"
@@ -25,10 +34,15 @@ const (
 	dropNoSlot          = "no_slot"
 )
 
+// messageCounters holds the series of one direction and message type.
+type messageCounters struct{ messages, bytes prometheus.Counter }
+
 type metrics struct {
 	messages, bytes, drops *prometheus.CounterVec
 	handshakes             prometheus.Counter
 	connections            prometheus.Gauge
+	// counters saves each message two lookups of its labels. An element is nil until its first use.
+	counters [directionCount][math.MaxUint8 + 1]atomic.Pointer[messageCounters]
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -48,10 +62,15 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return m
 }
 
-func (m *metrics) countMessages(direction string, messageType wire.MessageType, count, frameBytes int) {
-	label := strconv.Itoa(int(messageType))
-	m.messages.WithLabelValues(direction, label).Add(float64(count))
-	m.bytes.WithLabelValues(direction, label).Add(float64(count * frameBytes))
+func (m *metrics) countMessages(direction direction, messageType wire.MessageType, count, frameBytes int) {
+	counters := m.counters[direction][messageType].Load()
+	if counters == nil {
+		labels := []string{directionNames[direction], strconv.Itoa(int(messageType))}
+		counters = &messageCounters{m.messages.WithLabelValues(labels...), m.bytes.WithLabelValues(labels...)}
+		m.counters[direction][messageType].Store(counters)
+	}
+	counters.messages.Add(float64(count))
+	counters.bytes.Add(float64(count * frameBytes))
 }
 
 func (m *metrics) countDrop(reason string) { m.drops.WithLabelValues(reason).Inc() }
