@@ -275,8 +275,8 @@ func TestNonceIsUsedAtMostOnce(t *testing.T) {
 }
 
 func TestSpeculationRunsLocallyOnlyAboveWorkersWindow(t *testing.T) {
-	// The worker's 2 cores have a window of 4 jobs of 33 transactions.
-	for transactionCount, expectsLocalRuns := range map[int]bool{128: false, 256: true} {
+	// The worker's 2 cores have a window of 8 jobs of 33 transactions.
+	for transactionCount, expectsLocalRuns := range map[int]bool{256: false, 384: true} {
 		s := &scenario{committee: newCommittee(protocol.GetDefaultParameters()), accountCount: 10_000, balance: 1_000_000}
 		c, g := newCluster(t, s, 1, 1), newTraffic(s.committee, uint64(s.accountCount), 0)
 		c.workers[0].Pause()

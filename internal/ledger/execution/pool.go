@@ -21,9 +21,12 @@ const (
 	speculativeJobCostPerCore = 8400 * time.Microsecond
 	// localWindowPerCore is the work per local core that finishes within one round trip to a worker.
 	localWindowPerCore = 4 * time.Millisecond
-	// remoteWindowPerCore is the outstanding work per core of the workers. It keeps them busy during a stall of the
-	// executor, and is less than the time from a batch to its block.
-	remoteWindowPerCore = 30 * time.Millisecond
+	// minRemoteWindowPerCore is the outstanding work per core of a worker of any speed. It keeps the worker busy during a stall
+	// of the executor.
+	minRemoteWindowPerCore = 30 * time.Millisecond
+	// maxRemoteWindowPerCore also covers the burst of speculation that follows a block's write lock. A worker has it only while its
+	// measured queue is shorter, because it is about the time from a batch to its block.
+	maxRemoteWindowPerCore = 70 * time.Millisecond
 	// maxRemoteAttempts is the number of workers that get a job before it runs only locally.
 	maxRemoteAttempts = 2
 )

@@ -114,6 +114,20 @@ func TestSlowWorkerGetsOnlyWhatItFinishesInTime(t *testing.T) {
 	}
 }
 
+func TestOnlyFastWorkerTakesWholeBurst(t *testing.T) {
+	// The burst takes 8 cores 56 ms, and 8 of its jobs fill the least window.
+	const burstJobCount = 14
+	for slowdown, expectedJobCount := range map[int]int{1: burstJobCount, 4: 8} {
+		f := newPoolFixture(0, slowdown)
+		for range 20 { // The pool measures the speed.
+			f.speculateJobs(6, 0)
+			f.world.RunFor(120 * time.Millisecond)
+		}
+		f.speculateJobs(burstJobCount, 0)
+		require.Len(t, f.workers[0].jobs, expectedJobCount, "jobs of the worker with slowdown=%d", slowdown)
+	}
+}
+
 func TestJobOfSlowedWorkerIsHedgedOnce(t *testing.T) {
 	f := newPoolFixture(0, 1)
 	f.speculateJobs(20, 5*time.Millisecond)

@@ -73,12 +73,25 @@ func newWorkerSelector() *selector.Selector[*remoteWorker] {
 	})
 }
 
+// estimateQueueTime returns the time in which worker would finish one more job, at its measured speed.
+func (p *pool) estimateQueueTime(worker *remoteWorker) time.Duration {
+	return time.Duration(len(worker.jobs)+1) * p.selector.GetLatency(p.env.Now(), worker)
+}
+
+// getRemoteWindow returns the core time that worker adds to the window.
+func (p *pool) getRemoteWindow(worker *remoteWorker) time.Duration {
+	if p.estimateQueueTime(worker) < maxRemoteWindowPerCore {
+		return time.Duration(worker.coreCount) * maxRemoteWindowPerCore
+	}
+	return time.Duration(worker.coreCount) * minRemoteWindowPerCore
+}
+
 // hasRemoteSpace reports whether the window, which the active workers share, admits a job of priority.
 func (p *pool) hasRemoteSpace(priority priority) bool {
 	var space time.Duration
 	for _, worker := range p.workers {
 		if worker.isActive() {
-			space += time.Duration(worker.coreCount)*remoteWindowPerCore - worker.load.getCostAhead(priority)
+			space += p.getRemoteWindow(worker) - worker.load.getCostAhead(priority)
 		}
 	}
 	return space > 0
@@ -98,8 +111,7 @@ func (p *pool) sendJob(job *pooledJob, worker *remoteWorker) {
 	job.id, job.lastWorker = p.nextJobID, worker
 	job.remoteAttemptCount++
 	now, queueLength := p.env.Now(), len(worker.jobs)+1
-	queueTime := time.Duration(queueLength) * p.selector.GetLatency(now, worker)
-	expectedTime := max(queueTime, job.cost/time.Duration(worker.coreCount))
+	expectedTime := max(p.estimateQueueTime(worker), job.cost/time.Duration(worker.coreCount))
 	worker.jobs = append(worker.jobs, &remoteJob{
 		pooledJob: job, attemptID: job.id, priority: job.priority, queueLength: queueLength,
 		sentAt: now, dueAt: now.Add(2*expectedTime + timeoutMargin),
