@@ -29,7 +29,7 @@ type Config struct {
 	Committee   *protocol.Committee
 	State       State
 	Workers     []peer.ID
-	// CoreCount is the number of local cores for runs. 0 selects all, less 3 if there are Workers.
+	// CoreCount is the number of local cores for runs. 0 selects all, less 3 while one of Workers answers.
 	CoreCount int
 }
 

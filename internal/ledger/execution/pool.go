@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// reservedCoreCount is the number of cores left to the rest of an executor that has workers.
+	// reservedCoreCount is the number of cores left to the rest of an executor that has an active worker.
 	reservedCoreCount = 3
 	// minJobCost and maxJobCost bound the core time of an urgent job. Every job counts as at least minJobCost,
 	// which bounds the number of outstanding jobs.
@@ -74,6 +74,8 @@ type pool struct {
 	workers     []*remoteWorker
 	selector    *selector.Selector[*remoteWorker]
 	hedgeBudget *selector.HedgeBudget
+	// runner has sharedCoreCount cores while a worker is active, and otherwise coreCount. Both are immutable.
+	coreCount, sharedCoreCount int
 	// queue holds the urgent jobs that await space.
 	queue     []*pooledJob
 	nextJobID uint64
@@ -83,15 +85,16 @@ type pool struct {
 }
 
 func newPool(env node.Env, config Config, metrics *metrics) *pool {
-	coreCount := config.CoreCount
+	coreCount, sharedCoreCount := config.CoreCount, config.CoreCount
 	if coreCount == 0 {
-		if coreCount = CountCores(); len(config.Workers) > 0 {
-			coreCount = max(1, coreCount-reservedCoreCount)
+		coreCount = CountCores()
+		if sharedCoreCount = coreCount; len(config.Workers) > 0 {
+			sharedCoreCount = max(1, coreCount-reservedCoreCount)
 		}
 	}
 	p := &pool{
 		env: env, committee: config.Committee, parameters: &config.Committee.Parameters, metrics: metrics,
-		runner:   NewRunner(env, config.Application, config.Committee, coreCount),
+		runner: NewRunner(env, config.Application, config.Committee, coreCount), coreCount: coreCount, sharedCoreCount: sharedCoreCount,
 		selector: newWorkerSelector(), hedgeBudget: selector.NewHedgeBudget(hedgeShare, maxHedgeBurst),
 		// A random start keeps results that were meant for a previous process from matching a job.
 		nextJobID: env.Random().Uint64() >> 1,
@@ -108,7 +111,15 @@ func newPool(env node.Env, config Config, metrics *metrics) *pool {
 
 // getLocalWindow returns the core time up to which tasks finish sooner locally than on a worker.
 func (p *pool) getLocalWindow() time.Duration {
-	return time.Duration(p.runner.coreCount) * localWindowPerCore
+	return time.Duration(p.sharedCoreCount) * localWindowPerCore
+}
+
+// updateLocalCores follows each suspension and return of a worker. Without one, the executor needs every core for its runs.
+func (p *pool) updateLocalCores() {
+	if p.runner.coreCount = p.coreCount; slices.ContainsFunc(p.workers, (*remoteWorker).isActive) {
+		p.runner.coreCount = p.sharedCoreCount
+	}
+	p.runner.fillCores()
 }
 
 func (p *pool) newJob(tasks []task, priority priority, timeMs uint64) *pooledJob {

@@ -211,6 +211,23 @@ func TestSilentWorkerDelaysOneRoundAndReturns(t *testing.T) {
 	}
 }
 
+func TestExecutorUsesAllCoresOnlyWithoutActiveWorker(t *testing.T) {
+	f := newPoolFixture(0, 1, 1)
+	f.coreCount, f.backlogCount = 8, 1_000_000*tasksPerJob
+	f.dispatchJobs()
+	for _, step := range []struct {
+		slowdowns     []int
+		expectedCount int
+	}{{[]int{0, 1}, 5}, {[]int{0, 0}, 8}, {[]int{1, 0}, 5}} {
+		copy(f.slowdowns, step.slowdowns)
+		require.True(t, f.world.RunUntil(func() bool {
+			return f.workers[0].isActive() == (f.slowdowns[0] > 0) && f.workers[1].isActive() == (f.slowdowns[1] > 0)
+		}, 2*maxProbeInterval), "states of the workers with slowdowns=%v", f.slowdowns)
+		f.world.RunFor(10 * time.Millisecond)
+		require.Equal(t, step.expectedCount, f.runner.busyCount, "busy cores with slowdowns=%v", f.slowdowns)
+	}
+}
+
 func TestEvidenceNeedsWorkerOfItsEpoch(t *testing.T) {
 	approved := &protocol.ApprovedResult{Approvals: make([]protocol.QuorumSignature, 1)}
 	for epoch, expected := range []bool{true, false} {

@@ -164,6 +164,7 @@ func (p *pool) hedgeOverdueJobs(worker *remoteWorker) {
 func (p *pool) suspendWorker(worker *remoteWorker) {
 	worker.state = workerSuspended
 	p.metrics.activeWorkers.Dec()
+	p.updateLocalCores()
 	for _, job := range worker.jobs {
 		job.queueLength = 0
 		p.retryJob(job.pooledJob, worker)
@@ -191,6 +192,7 @@ func (p *pool) handleJobResult(sender peer.ID, result *JobResult) {
 		worker.cancelTimer()
 		p.scheduleCheck(worker)
 		p.metrics.activeWorkers.Inc()
+		p.updateLocalCores()
 	}
 	worker.state = workerAnswered
 	p.updateEpoch(worker, result.status.epoch)
