@@ -5,12 +5,14 @@ package test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"os"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,6 +30,26 @@ func TestDemo(t *testing.T) {
 	if entries, _ := os.ReadDir(directory); len(entries) != 1 {
 		t.Fatalf("%s has the entries %v, expected only the log", directory, entries)
 	}
+}
+
+func TestDemoCleansUpAfterItsReaderExits(t *testing.T) {
+	directory, basePort := reserveResources(t, 2)
+	command := newSupervisorCommand("demo", "--base-port", strconv.Itoa(basePort), "--rate", "40", "--duration", "1s")
+	command.Env = append(os.Environ(), "TMPDIR="+directory)
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	command.Stdout = writer
+	demo := startProcess(t, command, directory+"/demo.log")
+	require.NoError(t, writer.Close())
+	_, err = reader.Read(make([]byte, 1))
+	require.NoError(t, errors.Join(err, reader.Close()))
+
+	require.Equal(t, 1, demo.waitForExit(t))
+	require.Contains(t, string(readFile(t, directory+"/demo.log")), "broken pipe")
+	require.ErrorIs(t, syscall.Kill(-command.Process.Pid, 0), syscall.ESRCH, "a node of the process group is still running")
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Len(t, entries, 1, "only the log may remain")
 }
 
 // smallOrderKey is a public key for which anybody can sign.

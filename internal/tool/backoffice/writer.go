@@ -86,7 +86,7 @@ func (w *writer) commit(ctx context.Context, next progress, update func() error)
 func (w *writer) checkProgress(ctx context.Context) error {
 	stored, err := readProgress(ctx, w.connection, w.Ledger.Genesis())
 	if err == nil && !stored.isAt(&w.progress) {
-		return fmt.Errorf("the database was changed or restored: it has height %d, expected %d", stored.Height, w.progress.Height)
+		return fmt.Errorf("the database was changed or restored: its progress at height %d is not what this process wrote at height %d", stored.Height, w.progress.Height)
 	}
 	return err
 }

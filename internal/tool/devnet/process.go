@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -59,7 +60,9 @@ type process struct {
 }
 
 // Start starts the nodes of the network in directory and records their PIDs in the manifest.
+// The process then ignores the loss of its terminal or of its output's reader, as the nodes do, so that it remains to stop them.
 func Start(ctx context.Context, directory string, options StartOptions) (*Network, error) {
+	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 	directory, err := filepath.Abs(directory)
 	if err != nil {
 		return nil, err
