@@ -6,7 +6,9 @@ The [figures for an old ledger](aged-ledger.md) came from one machine, whose nod
 
 ## Method
 
-Commit 865c0c7 ran both ledgers on the same 13 virtual machines, with load on one at a time. [Storage](../docs/storage.md#a-large-state) describes the network, and
+Commit 865c0c7 ran both ledgers on the same 13 virtual machines, with load on one at a time. The workload was `drop` with `--work 5000`.
+The new ledger had 12,000,000 entries and 6,000,000 accounts, and the old one 1,000,000,000 and 60,000,000. `bench/aged-hosts.sh` evicts the state from the kernel's cache every second.
+The network had 4 executors and 1 gateway with 6 AMD EPYC cores and a 3 GiB cache each, no workers, and 4 nodes of each other role, in three regions 80 ms apart.
 [runs/aged-865c0c7](runs/aged-865c0c7) has the raw results. The old state and its accounts file took 17 of the 24 free GiB. The import took 209 to 371 s.
 
 ## Results
@@ -20,6 +22,8 @@ Each row lists its runs in order. The ledgers alternated, and the rows ran from 
 | p99 at 5,000 tx/s, for 25 s (ms) | 747, 651, 1,002 | 1,075, 5,186, 11% refused | 1.44, 8.0, infinite | 1.2 |
 | p99 at 2,500 tx/s, for 12 s (ms) | 415, 435, 410 | 411, 408, 463 | 0.99, 0.94, 1.13 | 1.2 |
 | Sealed tx/s of 10,000, for 10 s, with a full cache | 7,845, 8,036, 8,591 | 5,259, 5,338, 5,770 | 67%, 66%, 67% | 80% |
+
+On the new ledger, an executor peaked at 4,688 MiB and the gateway at 4,063 MiB, and the gateway started 12.4 s after a kill.
 
 The rate of 2,500 was added after 5,000 had missed the target. Both ledgers passed an audit of 40 heights, and a check of all 2,566,959 confirmed outcomes.
 

@@ -30,7 +30,7 @@ func newGenesisCommand() *cobra.Command {
 func newInitCommand(shared *string) *cobra.Command {
 	command := &cobra.Command{
 		Use: "init --shared DIRECTORY --network NAME --accounts FILE", Args: cobra.NoArgs,
-		Short: "Fix the nodes in registrations/, the accounts and the parameters",
+		Short: "Fix the nodes in registrations/, the accounts and the parameters", Long: genesisInitHelp,
 	}
 	var terms ceremony.Terms
 	flags := command.Flags()
@@ -127,7 +127,10 @@ func newJoinCommand(shared *string) *cobra.Command {
 }
 
 func newCloseCommand(shared *string) *cobra.Command {
-	command := &cobra.Command{Use: "close --shared DIRECTORY", Short: "Close the open round; the last one gives genesis.json", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "close --shared DIRECTORY", Args: cobra.NoArgs,
+		Short: "Close the open round; the last one gives genesis.json", Long: genesisCloseHelp,
+	}
 	allowsAbsent := command.Flags().Bool("allow-absent", false, "close although up to f consensus nodes have no valid message")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		opened, err := ceremony.Open(*shared)

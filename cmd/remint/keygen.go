@@ -20,7 +20,7 @@ func newKeygenCommand() *cobra.Command {
 	flags.StringVar(&spec.Network, "network", "", "the `NAME` of the network; the keys work in no other")
 	roleName := flags.String("role", "", "collector, consensus, executor, verifier, gateway or worker")
 	flags.StringVar(&spec.Address, "address", "", "the `HOST:PORT` at which others reach the node")
-	flags.StringVar(&spec.Site, "site", "", "a `LABEL` that nearby nodes share, such as the region")
+	flags.StringVar(&spec.Site, "site", "", "a `LABEL` that nearby nodes share, such as the region; it affects only speed")
 	flags.StringVar(&spec.Listen, "listen", "", "the local `ADDRESS` to listen on (default: the port of --address)")
 	flags.StringVar(&spec.MonitorListen, "monitor-listen", "",
 		"the local `ADDRESS` of /metrics and the health checks (default: none)")

@@ -21,7 +21,10 @@ func newMembershipCommand() *cobra.Command {
 }
 
 func newRegisterCommand() *cobra.Command {
-	command := &cobra.Command{Use: "register --dir DIRECTORY", Short: "Write a member's registration, for a new address, site, operator or contact", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "register --dir DIRECTORY", Args: cobra.NoArgs,
+		Short: "Write a member's registration, for a new address, site, operator or contact", Long: membershipRegisterHelp,
+	}
 	path := addDirectoryFlag(command, "the node's directory")
 	address := command.Flags().String("address", "", "the new `HOST:PORT` (default: unchanged)")
 	site := command.Flags().String("site", "", "the new site `LABEL` (default: unchanged)")

@@ -25,7 +25,9 @@ func setApproverAction(command *cobra.Command, action func(*ceremony.Approver) e
 }
 
 func newProposeCommand() *cobra.Command {
-	command := &cobra.Command{Use: "propose --dir DIRECTORY", Short: "Publish and approve a change, in which the convicted nodes leave too"}
+	command := &cobra.Command{
+		Use: "propose --dir DIRECTORY", Short: "Publish and approve a change, in which the convicted nodes leave too", Long: membershipProposeHelp,
+	}
 	var terms ceremony.ProposalTerms
 	flags := command.Flags()
 	leavingNames := flags.StringSlice("leave", nil, "the `NAME` or node key of a member, as in show (repeatable)")

@@ -16,8 +16,7 @@ func newRejectSealCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "reject-seal --dir DIRECTORY", Args: cobra.NoArgs,
 		Short: "Sign that the network should resume despite a seal of a gateway or an archive",
-		Long: "Run it while the consensus node waits. It takes effect once a quorum of operators has signed, and replaces this " +
-			"operator's earlier rejection. Rejecting a seal of this network loses its receipts. See docs/operations.md.",
+		Long:  rejectSealHelp,
 	}
 	path := addDirectoryFlag(command, "the consensus node's directory")
 	var rejection outsideseal.Rejection

@@ -16,8 +16,7 @@ func newStageCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "stage --binary FILE --dir DIRECTORY", Args: cobra.NoArgs,
 		Short: "Give a node the binary to which it switches when the network activates a later version",
-		Long: "The binary must pass a trial for each node. The node may be running, and reports the binary's " +
-			"versions to the consensus nodes. See docs/membership.md.",
+		Long:  stageHelp,
 	}
 	binaryPath := command.Flags().String("binary", "", "the `FILE` of the next remint binary")
 	paths := command.Flags().StringArray("dir", nil, "a node's `DIRECTORY` (repeatable)")

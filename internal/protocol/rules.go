@@ -13,16 +13,17 @@ const (
 	// Rules1 is the version of every genesis that names none.
 	Rules1 RulesVersion = iota + 1
 	// Rules2 adds expiring nonces and the bounds of BuyDrop, rejects keys of small order, bounds
-	// dependency depth, and cuts a block into equal chunks.
+	// dependency depth (the skip "congested"), and cuts a block into equal chunks.
 	Rules2
 	// Rules3 adds sponsored fees, several keys per account, co-signed drops, raffles and issuance.
 	Rules3
 	// Rules4 adds limited keys, thresholds and atomic transactions, delays each change of a recovery key, and
-	// forbids the pause of a raffle.
+	// forbids the pause of a raffle, which let its creator admit only its own entries.
 	Rules4
 	// Rules5 makes outcomes independent of the order of signers and parties, counts the spending of a key without a daily
 	// limit, rejects every key that is no curve point, and lets only a sole revocation be late. It keeps the holders of each key,
-	// and the nonces of atomic transactions. RotateKey takes one signer, and a threshold of several passkeys needs their signatures.
+	// and the nonces of atomic transactions, so a revocation fails for an executed draft of any age.
+	// RotateKey takes one signer, and a threshold of several passkeys needs their signatures.
 	Rules5
 	// Rules6 makes earlier heights, histories, inventories and the account of a key provable: blocks hold an accumulator
 	// of the results, the state counts events and items, and CreateAccount links its key. It adds minting, burning, packs, terms,

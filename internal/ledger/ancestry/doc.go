@@ -6,9 +6,10 @@
 //
 // A Tracer obtains the headers that a snapshot or a missed epoch has skipped, and those from before the store existed. It
 // follows the parent IDs downwards, through the node's disk, its peers and its archive, none of which it trusts.
+// If a block is lost and no node has its header, the earlier heights of that epoch are unusable until its segment is restored.
 //
 // # Persisted state
 //
-// The store "ancestry" holds the headers, which are never pruned, and the subtrees of their accumulator. It is derived data:
-// whatever it loses is traced again. Only the set of its heights is in memory.
+// The store "ancestry" holds the headers, which are never pruned, and the subtrees of their accumulator: about 170 bytes
+// for each height. It is derived data: whatever it loses is traced again. Only the set of its heights is in memory.
 package ancestry

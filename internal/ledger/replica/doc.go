@@ -39,6 +39,9 @@
 // executor serves from a gateway, also those above its sealed height. A gateway therefore neither prunes a block nor
 // is ready until f+1 executors claim it, or its own archive has it.
 //
+// An executor serves without a block once every other executor has said that it lacks it, and a gateway once all but f have. Both keep
+// asking for it. An executor that has deleted old blocks does not serve while it cannot list its archive.
+//
 // # Followers
 //
 // A gateway serves other gateways all that an executor does. One with upstreams takes it from those in place of the executors

@@ -6,6 +6,9 @@
 // the stored blocks from the height at which the last complete write-back began, and checks the state root. If the block
 // store ends below the newest page, the state is incomplete as after a snapshot.
 //
+// The blocks after the last checkpoint are always kept. A checkpoint begins after at most 192 MiB of blocks, and a deleted entry
+// frees its disk space within two checkpoints. A corrupt store is rebuilt at the next start.
+//
 // # Snapshots
 //
 // A Client takes the latest seal as its base, and overwrites the trie with pages from the Servers of executors. Each page is proven
