@@ -29,7 +29,9 @@ func newNodeFlags(options *launch.Options) *pflag.FlagSet {
 }
 
 func newNodeCommand() *cobra.Command {
-	return newLaunchCommand("node", "Run one node of any role", func(peer.Role) bool { return true })
+	command := newLaunchCommand("node", "Run one node of any role", func(peer.Role) bool { return true })
+	command.Long = nodeHelp
+	return command
 }
 
 func newWorkerCommand() *cobra.Command {

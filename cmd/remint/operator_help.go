@@ -29,6 +29,29 @@ number below a third of those nodes.
 To start again, run init in a new shared directory. A registration can be reused until its node has joined.
 A dishonest coordinator cannot learn the key. It can abort the ceremony, or close a round without up to f correct nodes.`
 
+const nodeHelp = `Run one node of any role, until SIGINT or SIGTERM. After a storage failure, it exits with status 1 and logs the cause last.
+It logs to standard error, and drops lines if the reader is 1 MiB behind. GOMAXPROCS, GOGC and GOMEMLIMIT override the
+limits that each role sets for itself. See docs/operations.md.
+
+The fields of config.json follow. An unknown, repeated or contradictory one is an error.
+
+  version, role, genesis_file, accounts_file, epoch  as keygen and join wrote them
+  genesis_hash                        the only chain that the node accepts
+  listen                              the address for peers or, on a gateway, for clients
+  monitor_listen                      the private address of /metrics and the health checks
+  tls_certificate_file, tls_key_file  make a gateway serve HTTPS
+  client_memory_mib                   a gateway's memory for clients; half is for connections, at 40 KiB each
+                                      (default: a quarter of the memory, up to 8,192)
+  trusted_proxies                     a gateway takes the last address in X-Forwarded-For that is not in this list
+  follower_listen, upstreams          how gateways follow each other
+  partners                            an executor's workers, or a worker's executor
+  state_cache_mib, retained_heights, archive, prefer_snapshot  see docs/storage.md
+
+The node removes other users' access to keys.json. If that fails, it starts only if access is limited to the file's owner
+and group. Both JSON files may be symbolic links or read-only, except that a consensus node writes keys.json after a
+resharing. If it cannot, /servingz fails until you make the file and its directory writable, or copy share_key into
+it from changes/*.share.`
+
 const membershipProposeHelp = `Publish and approve a change, and print its ID. Convicted nodes leave too, and a later conviction
 invalidates the proposal.
 
