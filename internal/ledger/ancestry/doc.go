@@ -12,4 +12,9 @@
 //
 // The store "ancestry" holds the headers, which are never pruned, and the subtrees of their accumulator: about 170 bytes
 // for each height. It is derived data: whatever it loses is traced again. Only the set of its heights is in memory.
+//
+// # The accumulator
+//
+// Each result names its parent, and from Rules6 on each block holds an accumulator: the peaks of a Merkle tree of all sealed results.
+// One seal therefore proves an earlier height to a client with about 30 hashes.
 package ancestry

@@ -1,11 +1,3 @@
-// Package sampling decides which verifiers check a chunk and how many must approve it (I9).
-//
-// The samples of a chunk are nested prefixes of one uniform permutation, and the chunk is approved
-// when any prefix holds the approvals of its stage. Honest verifiers never approve a wrong chunk,
-// so one passes only if some prefix holds that many faulty verifiers. The stages bound the
-// probability of that event, for any message delay and any faulty set fixed before the draw.
-//
-// Stages and permutations are part of block validity: a change to either is a protocol change.
 package sampling
 
 import (

@@ -34,6 +34,15 @@
 // convicts nobody. A draw proves that its block will be finalized, so chunks are pushed without
 // waiting for that. Gateways get a result only after its block is finalized.
 //
+// # Supply
+//
+// Each chunk is pushed to the verifiers of its first stage, and to a few spare ones while the load is low. A verifier's supplier is the
+// nearest executor that finished the block before the draw, and whose recent pushes were not late.
+//
+// Workers forward the chunks of a block with 3.5 MB of pushes per executor. The executors of a site then take turns by chunk, and each
+// sends its chunks once, to a worker. If that worker is 80 ms behind, the executor sends further chunks directly, and after 160 ms of
+// silence the pending ones too.
+//
 // # Faults
 //
 // Every peer may be faulty: blocks and seals are verified by package follower, shares by their

@@ -1,9 +1,44 @@
 // Package safety decides what a consensus node may sign in sealing: draw shares, seal votes and
-// attestations that a batch is missing. It has the rules of drawing and sealing of docs/architecture.md.
+// attestations that a batch is missing.
 //
 // It is a state machine without a clock, a network or a disk, so no timeout and no scheduling decision can
 // affect a rule (I2). Package sealing checks that a result is valid and approved, asks here, and syncs
 // each new commitment before it releases the signature (I4).
+//
+// The input of a result is its parent result, its block and the set of voided batches. An input has exactly one correct result.
+// A decision, such as a void or a conviction, needs a quorum of signatures, and takes effect in a finalized block.
+// The figures below are those of 64 consensus nodes and 10 executors.
+//
+// # Rules of drawing
+//
+// Each draw gives a wrong result one small chance of a sample that approves it. These rules therefore limit the draws:
+//
+//   - Each executor has one attempt per input. A node counts an executor's signature toward only one result, so it signs for at most 2
+//     results, and at most 3 can be drawn. Honest executors always have their attempt left.
+//   - A wrong result excludes its signers. A node draws at most 64 heights above its seal. Once a seal contradicts a result, it counts
+//     the signers no more, and votes to convict them.
+//   - The chain pays for each void, because a void gives later heights new inputs. It charges 3 draws for each height that may have had
+//     one to the draw budget, and refuses a void that exceeds it. A quorum then settles the charge to the heights that its nodes signed.
+//     Until the parent result is sealed, an executor counts for at most 2 inputs of a block, and after a void no draw passes a missing batch.
+//   - Only a block that cannot be abandoned has a draw. Before the finalization, a node signs only for a block that has its Finalize
+//     vote, and no decision in itself or an unfinalized ancestor. A draw needs 22 honest shares, and 22 such votes leave no quorum to
+//     abandon the block. A result of an abandoned block costs executors no attempt and convicts nobody.
+//
+// # Rules of sealing
+//
+// These rules ensure that each height gets only one seal:
+//
+//   - A node votes to seal one result per input. The block must be finalized, the node must have verified the approvals, the voided
+//     batches must match its chain, and the parent must be sealed or have its vote. An empty block needs no approvals. Its seal, and that
+//     of a void, instead wait until f+1 verifiers have synced a finalization that covers it, or a later block has approvals.
+//   - A void and a seal exclude each other. A node never both declares a batch missing and votes for a result that depends on it. If the
+//     nodes split, those that saw the approvals vote for a decision to keep the height. The first of the two decisions to be finalized
+//     applies, and releases the nodes that had chosen otherwise. A restored disk may have forgotten its vote, so after each start a node
+//     asks the verifiers for their latest draw. In the blocks from before that start, it declares nothing missing up to that draw.
+//   - A node that lost a store abstains at every height for which it may have signed. It then shares no draw until a quorum reports no
+//     unconvicted wrong result at those heights. If more than f nodes abstain, no quorum is left. They then join the draw and vote to
+//     keep the height, which excludes a void, and only then vote for its seal. In a recovery, the operator's count of intact nodes
+//     stands for those that are down.
 //
 // # The bound on failed draws
 //
