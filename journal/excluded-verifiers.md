@@ -36,6 +36,7 @@ So beyond f, convictions can help an adversary by a few bits. Only the second ro
   The node learns the set from the answers. A conviction later than every answer still counts among the f.
 
 `TestStagesOf546VerifiersMeetTheBoundForEveryPopulation` checks all 33,124 pairs of an excluded and a demoted count with exact fractions.
+A model tester recomputed 6,214 tables of 1 to 2,048 verifiers with a separate program, at 20 and 30 bits, and none exceeded its bound.
 
 ## Result in the model
 

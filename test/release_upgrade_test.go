@@ -16,17 +16,12 @@ import (
 var previousBinaryPath = flag.String("previous-binary", "",
 	"the remint `FILE` of the previous release, to upgrade from")
 
-// A running network of the previous release follows docs/membership.md under the load of that release's client.
-func TestUpgradeFromThePreviousRelease(t *testing.T) {
-	if *previousBinaryPath == "" {
-		t.Skip("needs -previous-binary")
-	}
-	directory, basePort := reserveResources(t, small.slotCount)
-	c := &changingNetwork{network: newNetwork(t, directory)}
-	current := decodeJSON[release](t, runCommand(t, "version", "--json"))
-	installedPath := *previousBinaryPath
-	c.adaptCommand = func(_ string, command *exec.Cmd) { command.Path, command.Args[0] = installedPath, installedPath }
-	previous := decodeJSON[release](t, c.runClientCommand("version", "--json"))
+// startPreviousRelease returns a ready network. Each of its commands runs the binary that installedPath names at that time.
+func startPreviousRelease(t *testing.T, installedPath *string, faults ...fault) *changingNetwork {
+	directory := reserveSlots(t, small.slotCount)
+	basePort := lockPortBlock(t, membershipFirstPort, membershipBlockPortCount, membershipBlockCount)
+	c := &changingNetwork{network: newNetwork(t, directory), nextPort: basePort + membershipBlockPortCount/2}
+	c.adaptCommand = func(_ string, command *exec.Cmd) { command.Path, command.Args[0] = *installedPath, *installedPath }
 	require.NoError(t,
 		os.WriteFile(c.getPath("hosts"), []byte("127.0.0.1 executor=4 worker=2 "+small.roleCounts), 0o600))
 	c.runClientCommand(append([]string{
@@ -34,8 +29,20 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 		"--base-port", strconv.Itoa(basePort), "--cluster-size", strconv.Itoa(small.clusterSize),
 	}, genesisFlags...)...)
 	c.readManifest()
+	c.assignBehaviors(faults)
 	c.startNodes(c.listNodes()...)
 	c.waitUntilReady(c.listNodes()...)
+	return c
+}
+
+// A running network of the previous release follows docs/membership.md under the load of that release's client.
+func TestUpgradeFromThePreviousRelease(t *testing.T) {
+	if *previousBinaryPath == "" {
+		t.Skip("needs -previous-binary")
+	}
+	installedPath := *previousBinaryPath
+	c := startPreviousRelease(t, &installedPath)
+	current, previous := decodeJSON[release](t, runCommand(t, "version", "--json")), decodeJSON[release](t, c.runClientCommand("version", "--json"))
 	c.startLoad(defaultRate)
 	c.requireSealing()
 
@@ -69,8 +76,8 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 
 	// The previous release exports the blocks of its own rules, and fails at the later ones. Its load continues.
 	installedPath = *previousBinaryPath
-	require.NotEmpty(t, c.runClientCommand("export", "--dir", directory, "--to", previousRulesHeight))
-	_, err := tryAdaptedCommand(t.Context(), func(command *exec.Cmd) { c.adaptCommand("", command) }, []string{"export", "--dir", directory})
+	require.NotEmpty(t, c.runClientCommand("export", "--dir", c.directory, "--to", previousRulesHeight))
+	_, err := tryAdaptedCommand(t.Context(), func(command *exec.Cmd) { c.adaptCommand("", command) }, []string{"export", "--dir", c.directory})
 	require.ErrorContains(t, err, "malformed encoding")
 	installedPath = binaryPath
 	c.checkPromises()
