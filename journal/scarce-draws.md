@@ -92,8 +92,16 @@ But a result that one node has shared has no draw, so the test asked for more th
 | An emptied node shares nothing until q-1 others have no unconvicted wrong result | Chosen. It adds four fields to a message that only stalled and emptied nodes send. |
 
 A disk's attempts now return only if they led to no draw, or after the conviction of f+1 further executors. Counting by slots also lowers Lemma 3 from 312 to 250 draws, so any number of losses allows 375, and the total is 1,063, or 9.9e-7.
-With 3, 6 or 9 executors it is up to 1,455. The proof is Lemma 4, and **nobody has checked it independently.** Within the fault bound no wrong result has a share, so every honest node reports at once, and the clearance
-takes one round trip after the abstention's last seal. False reports gain nothing, because an honest witness is among any q-1.
+With 3, 6 or 9 executors it is up to 1,455. The proof is Lemma 4. Within the fault bound no wrong result has a share, so every honest node reports at once, and the clearance
+takes one round trip after the abstention's last seal. False reports gain nothing while the faulty and the emptied nodes are at most f, because an honest witness is then among any q-1.
 
 Two costs remain. If colluders show each witness other signers, nobody is convicted, and an emptied node stays unready until the operators begin an epoch without them.
 A new epoch waives the clearance as it does for a joiner, because asking a quorum there would delay the first draw of every epoch.
+
+A model tester confirmed Lemma 4 for a fixed committee, and **refuted its 9 draws for a joiner.** The joiner reports no wrong result in place of the witness that has left, so an emptied node is cleared without
+a conviction, and then clears the next. `TestJoinerClearsNoLostDiskOfAnEarlierWrongResult` shows the first step. The limit of 250 draws is only reasoned, as are two rejected fixes:
+
+| Option | Why not |
+|---|---|
+| A joiner reports only after its own clearance | More than f joiners that wait for it would never get one, and then no emptied node would. |
+| A witness votes to end an epoch only if its unconvicted signers leave | Those are f+1 executors, and a change removes at most f. |

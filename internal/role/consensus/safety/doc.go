@@ -90,6 +90,9 @@
 //
 // Lemmas 3 and 4 are not renewed with the budget, but they grow with each replaced executor: by 31.3 and at most 188 draws in the first row. They grow by
 // at most 9 for each honest node that joins, or that enters an epoch without a clearance for its disk. Only the operators begin an epoch.
+// Such a node reports as if it had a clearance, and one that has left reports nothing. The q-1 reports may then include no node that
+// shared a draw of an earlier epoch, so one more interval of each node may leave j unchanged. That adds W m/(q-f) draws for each node
+// that later loses its disk: 5.8 in the first row, and 250 for all. docs/known-issues.md lists that.
 // A recovery, which f false claims and one lost disk suffice to start, breaks the second assumption and needs no clearance. It adds
 // at most D W draws, and 9 for each lost disk.
 //

@@ -1,6 +1,7 @@
 package sealing
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/knownissue"
 )
 
 // missSeals returns a network that has sealed heights 1 and 2 without node 0, which has shared the draw of a wrong result of
@@ -181,6 +183,42 @@ func TestLostDiskGivesTheSignersOfADrawnWrongResultNoAttempt(t *testing.T) {
 	require.True(t, n.world.RunUntil(func() bool { return n.sealers[0].CheckVoting() == nil }, testTimeout))
 	require.False(t, canDraw(n, 1, 0, 1))
 	require.True(t, canDraw(n, 1, 2, 3))
+}
+
+// loseDiskInNextEpoch empties node 0 in the epoch after an unconvicted wrong result. The nodes in joiners enter that epoch with an empty disk.
+func loseDiskInNextEpoch(t *testing.T, joiners ...int) *testNetwork {
+	n := drawUnconvictedResult(t)
+	n.world.SetFilter(nil)
+	n.waitUntilSealed()
+	next := *n.committee
+	next.Epoch, next.Previous, next.Transition = 1, n.committee, &protocol.Transition{Block: *n.blocks[2], Record: *n.records[2]}
+	n.committee = &next
+	for index, member := range n.nodes {
+		if slices.Contains(joiners, index) {
+			member.RestartWithEmptyDisk()
+		} else {
+			member.Restart()
+		}
+	}
+	n.world.RunFor(time.Second)
+	require.False(t, canDraw(n, 1, 0, 1))
+	loseDisk(n)
+	return n
+}
+
+func TestClearanceNeedsTheConvictionsOfAnEarlierEpoch(t *testing.T) {
+	t.Parallel()
+	require.False(t, canDraw(loseDiskInNextEpoch(t), 1, 0, 1))
+}
+
+// Node 1 stands for the successor of a node that has shared the wrong result. Its report and that of node 3 are q-1.
+func TestJoinerClearsNoLostDiskOfAnEarlierWrongResult(t *testing.T) {
+	t.Parallel()
+	var err error
+	if canDraw(loseDiskInNextEpoch(t, 1), 1, 0, 1) {
+		err = errors.New("executors 0 and 1 have new attempts at node 0, although no executor is convicted")
+	}
+	knownissue.ExpectFailure(t, err)
 }
 
 // No other node has shared the wrong result, so it had no draw. Node 0 cannot tell this run from one in which executors 0 and 1 are honest.
