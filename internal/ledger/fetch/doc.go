@@ -21,5 +21,9 @@
 // Each source has one window of requested bytes, which all kinds share. A late source's window is twice what it delivers per second.
 // Only its own replies change that, so a faulty source cannot take the share of another. Package selector ranks the sources.
 //
+// A window begins at 4 MiB, has at most 16 MiB and 48 transfers, and shrinks only after a transfer of over 1 s. A hedge waits at least
+// 120 ms for a part, and 5 s for whole blocks. That doubles with each source that is delivering, up to 8 times. Whole blocks are not
+// hedged while f+1 sources are delivering late.
+//
 // A Server applies a Quota to each kind, so that a slow archive or a gateway's clients delay no other kind.
 package fetch

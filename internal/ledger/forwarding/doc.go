@@ -19,7 +19,7 @@
 //   - If a report is overdue although a forwarder sends bundles, the verifier has probably failed. The executor
 //     subscribes, but lets it count as silent. Two faulty forwarders can thus cause one round trip of silence.
 //   - If a report is known to exist and has not been forwarded in time, both forwarders are down, faulty or badly
-//     placed. The executor subscribes for long, and renews the subscription while that lasts.
+//     placed. The executor subscribes for up to 8 s, and renews the subscription while that lasts.
 //   - A second overdue report soon after the first starts a long subscription too, because forwarders can hold reports
 //     until just before that is noticed.
 //

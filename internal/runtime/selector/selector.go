@@ -1,11 +1,3 @@
-// Package selector chooses among peers that can all serve a request, by speed and recent failures.
-//
-// A Selector keeps a latency average, a count of outstanding requests and an ejection for each peer. A
-// HedgeBudget bounds the requests that are repeated at a second peer. Neither does I/O, reads a clock or draws
-// random numbers, so a simulation stays deterministic. Neither is safe for concurrent use.
-//
-// A caller brackets each request with StartRequest and FinishRequest, passes the time of each answer to
-// RecordLatency, and calls Eject when a request fails or outlasts GetTimeout.
 package selector
 
 import (

@@ -14,5 +14,8 @@
 // messages overdue repeats it directly, and bypasses the combiners of that subscriber for a time that doubles with each repeat.
 // A node that names no combiner gets everything directly, as does one whose subscription the sender lacks.
 //
+// A consensus node names its 3 healthiest in a site of 8 or more nodes, and none while it is stalled. A message is overdue after 45 ms,
+// and a bypass lasts from 1.5 to 16 s.
+//
 // The package stores nothing.
 package relay

@@ -59,6 +59,10 @@
 // from term n on only absence counts, and an honest node leads within f+1 further terms. A faulty leader that avoids its
 // replacement delays a batch by about two round trips.
 //
+// With a block interval of 50 ms, a proposal is late after 60 ms, and a batch is left unordered after two round trips plus 160 ms.
+// The slow nodes are the f slowest to sign and sync a vote. Between distant regions, all but the f+1 or more with the lowest round trips
+// are remote. A period has 4 views for each node, from 48 to 256. Repeated timeouts grow by half, up to a minute.
+//
 // A node signs Nullify without waiting for the view's timeout:
 //
 //   - after an invalid or conflicting proposal, or Notarize votes for other blocks that leave no quorum;

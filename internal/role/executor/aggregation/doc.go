@@ -42,4 +42,23 @@
 //
 // While the sealed height does not rise, the executor repeats its sums and its requests. While approvals arrive, only
 // the lowest result repeats its requests.
+//
+// # Constants and bounds
+//
+// The durations are those of a block interval of 50 ms. The typical value of a report is the mean of the middle third. The allowance is
+// twice the median check plus 50 ms. The load is the share of the time in which the typical verifier is busy, raised by a long median
+// check and by the work that failed verifiers leave to the others. The headroom is 0.7 divided by the load, minus 1, and at most 1.
+//
+//   - Weight. A verifier of weight w takes part in w of 16 blocks. If its checks take over 1.25 times the typical one, its weight is
+//     divided by the square of the excess factor. It is divided by e for each four median checks of excess backlog. A block takes the
+//     (f+1)th lowest of the executors' weights, so faulty executors alone change none. At most f verifiers are demoted besides the
+//     convicted, and those of low weight may displace 2% of the verifiers from that set.
+//   - Failure. A verifier has stopped after 360 ms of silence, or if it misses a check by two allowances and 200 ms. A backlog lengthens
+//     both. If an eighth of all fail together, 110 ms or about two idle allowances suffice. This covers the first 16 open results.
+//     Ejections last 1, 4, 16 and then 64 to 128 s.
+//   - Extra checks. Below a load of 0.4, spare verifiers of the base sample get the chunk at the draw. A waiting result replaces all its
+//     awaited checks at once, and the later the more that costs. Its budget is the headroom as a share of its planned checks, less the
+//     replacements of failed verifiers. An executor adds at most a quarter to its pushes.
+//   - Supply. A late supplier is bypassed for 0.4 s, or for 8 s to 10 minutes by a verifier that has missed its pushes or replies. A queued
+//     push is pulled only within the headroom, or after 1 s. A backup supplies at most twice an even share.
 package aggregation

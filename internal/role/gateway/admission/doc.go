@@ -20,4 +20,16 @@
 // # Fair shares
 //
 // Clients take turns in the queue. While a few hold more than the limit, the others may exceed it up to their share (I14).
+//
+// # Constants and bounds
+//
+// The rate is the gateway's own, or up to twice that by its share of a backlog. The target is 1.4 s, and at least 1.75 unloaded waits.
+// Near the deadline it is the unloaded wait plus 0.7 s, and at least 1.5 times that wait. The window and 5 s bound the limit.
+//
+// The deadline is about 1.9 s, or 1.75 unloaded waits plus 1.15 s. Nothing queues beyond 5 s, or beyond 0.5 s in an overload. In an
+// overload the limit is admitted evenly, and halved every 10 s to measure the unloaded wait. An overload ends with spare capacity, or
+// 10 s after the last refusal.
+//
+// A stall is a deficit of 0.7 s in the network's seals. It extends nothing in an overload, if such gaps recur under one backlog, or if the
+// backlog grows at 1.3 times the usual seal rate.
 package admission
