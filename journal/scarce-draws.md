@@ -41,7 +41,18 @@ With all roles, a restart, a restored disk and two epochs, 3 voids superseded 10
 
 Until the first void or renewal, a block has no further byte and the nodes send no further message.
 
-[The manual](../docs/guarantees.md#fewer-security-bits) has the gain of 20 security bits: a quarter of the verifiers' CPU time, at load averages of 110 to 280.
+20 security bits save a quarter of the verifiers' CPU time, at load averages of 110 to 280:
+
+| | 30 bits | 20 bits |
+|---|---|---|
+| Probability that all executors seal a wrong result, for each draw budget of the reference network | 9.32e-7 | 9.54e-4, or 1 in 1,048 |
+| Approvals of the first stage, of 546 verifiers | 19 | 13 |
+| Measured checks of a transaction, by 76 verifiers, spare ones included | 17.2 to 18.1 | 13.9 to 16.1 |
+| Measured CPU time of a transaction in the verifiers | 5.2 to 5.7 ms | 4.0 to 4.4 ms |
+| The same in all roles | 10.5 to 11.4 ms | 9.7 to 10.8 ms |
+
+The measurements are three alternating runs of `RATE=600 bench/costs.sh REMINT --security-bits N`, on 32 cores with other heavy load.
+One run at 30 bits refused 11% of its transactions, which lowers its figures.
 Runs at the script's default rate refused up to 82% of their transactions under that load, and were discarded.
 
 ## A model tester's check

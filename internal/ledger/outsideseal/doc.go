@@ -14,4 +14,13 @@
 // A consensus node whose peers are not ordering waits until its Review finds each of those seals on the chain that it is about
 // to resume. A clone's seals are valid too, so a quorum of operators can overrule a seal, each by a signed Rejection. A node that
 // has resumed ignores all of this. journal/outside-seals.md has the argument.
+//
+// # Limits
+//
+// No consensus node may be Byzantine. A gateway dials only the members of its own epoch, and is awaited until 1.5 s after all but f
+// executors have answered. A node that has just taken a snapshot knows only the voids of the blocks on its disk. An invalid seal
+// delays a start only by its check.
+//
+// An archive keeps the latest seal of each of 4 ledgers, so rejecting a clone's seal does not reject the original's. It reveals nothing
+// once 4 clones have written later seals. A clone that continues from the original's last archived seal replaces it, as the original would.
 package outsideseal

@@ -96,6 +96,8 @@
 // A recovery, which f false claims and one lost disk suffice to start, breaks the second assumption and needs no clearance. It adds
 // at most D W draws, and 9 for each lost disk.
 //
+// Rules before Rules6 allow 5,000 draws for each restart or epoch, and one for every 52 blocks.
+//
 // Honest executors have no budget to exhaust: an input always has their attempt. An exhausted DrawBudget stops only voids,
 // and progress within the fault bound needs none, because two honest executors hold each ordered batch. Nodes that have
 // attested a refused void are released by a keep. A renewal needs no seal.
