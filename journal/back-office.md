@@ -47,6 +47,33 @@ without its item, and prepared transactions are off by default in PostgreSQL. Hi
 
 Accounts and serials are `bigint`, since they count from 0. Every number that a user chooses is `numeric(20)`. Reinterpreting those as signed would sort prices wrongly.
 
+## A second pass
+
+Trades still missed 50,000. The same benchmark ran three times, alternately with 3c97040c, on 32 AMD EPYC cores that ran nothing but the two mixes side by side.
+The host delayed the first pair's virtual CPUs the most, and that pair has the lowest figures of 3c97040c.
+
+| Events a second | 3c97040c | a551b422 |
+|---|---|---|
+| Trades and transfers | 31,713, 37,349, 40,830 | 48,198, 44,584, 46,825 |
+| 85% on one drop | 44,133, 55,381, 62,788 | 57,935, 62,844, 59,613 |
+
+**The target is still missed.** Four other runs of that design, with timers, gave 44,000 to 52,400. b8d13bf5 has three changes, which were not timed separately:
+
+- A further connection reads `records` and derives the orders while the transaction writes the other tables. That work takes 1.6 to 2.0 s of a run of about 10 s.
+- A listing no longer looks up and deletes the auction of its item.
+- A new listing and its record go straight into their tables.
+
+One backend is the floor: the transaction is busy for about 95% of a run. Of 9.3 s, accounts take 3.6, items 3.2, listings 1.4 and records 1.0.
+
+| Failed attempt | Result |
+|---|---|
+| A plain `UPDATE` of balances from a narrow staging table (9fd7098b, removed by f78f37b0) | +7%, +2% and -2% beside the `MERGE`. Its `COPY` was 0.3 to 0.5 s shorter, but the update no faster. |
+| `fillfactor = 80` for `items` | In one run its merge took 15% less, but the unchanged tables took about 12% less too. |
+
+**A frozen gateway** let the index lag by 9.2 to 9.5 s, the timeout of a download. The Go client now gives every list, lookup and stream the detector of submissions:
+it leaves a gateway that sends no byte, not even for a probe, while another answers. With `SIGSTOP` on each of two gateways in turn, the greatest lag of `progress.time_ms`
+was 1.1 to 1.4 s in six stops. A shorter timeout was rejected by reasoning, because it would also fail slow disks and links. So was counting only the answers to probes, which queue behind a download.
+
 ## Two indexers
 
 The first design relied on `idle_session_timeout` and `idle_in_transaction_session_timeout` to free the lock of a frozen indexer. Neither applies while the server waits for the

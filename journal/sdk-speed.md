@@ -78,6 +78,38 @@ A timer ended each time slice at first. A model's test showed that Node.js 20 ca
 1 ms each blocked I/O for 1.6 s, while the pauses above, which an interval measures, stayed short. Two consecutive messages of a `MessageChannel` now end
 a slice, and that burst blocks I/O for 15 ms (one run). With one message, the next slice could start before any timer had run.
 
+## A second pass
+
+[The manual](../sdk/README.md#speed) has the resulting figures and the machine. Without other load, 3c97040c already met most targets. The three versions ran
+alternately, three times each, in Node.js. The middle one is a551b422 without the one change that its row names. Chromium was not timed again.
+
+| Seconds | 3c97040c | Without the change | a551b422 | The change |
+|---|---|---|---|---|
+| 3,000 sign-ups | 3.4 to 3.9 | 3.2 to 3.5 | 2.5 to 2.8 | A burst waits up to 0.2 s to fill a request |
+| An inventory of 100,000 | 4.7 to 5.6 | 4.3 to 5.0 | 3.9 to 4.9 | A state proof is hashed only where it differs from the previous one |
+| A history of 100,000 | 8.7 to 10.0 | 8.7 to 9.3 | 8.3 to 8.9 | A repeated chunk is compared, not hashed |
+| 200 receipts, one by one | 1.3 to 1.4 | | 1.2 | None |
+
+Only the first gain exceeds the ranges. The inventory was faster with its change in each pair, by 2 to 17%, and the history in two of three. The remainder comes from
+varints without `bigint`, shared buffers for restored proofs, and one wait for each time slice instead of each row, which were not measured apart.
+
+A burst used to send a request after each time slice, and each answer had a new seal. A slower processor thus had fewer calls to share those costs. At a load average
+of about 250, 3,000 sign-ups took 24 and 39 s of CPU time before, and 8 and 11 s after.
+
+By a count of its hashes, a row needs about 2 µs in an inventory and 6 µs in a history. It takes 40 and 85 µs, of which a fifth is the wait for the next page.
+In the profile, no function has over 6% of the rest.
+
+**Single receipts still miss 300 a second.** A check needs roughly 17,500 multiplications in the base field, by a count of its formulas. One takes 209 ns in `mcl-wasm`, so they
+alone allow about 270 checks a second. A throwaway Montgomery multiplication in generated WebAssembly, with 14 limbs of 28 bits, took 159 ns, which allows 360 before
+any addition. A pairing of our own might thus just reach the target, as unaudited code that every client trusts, so it was not built.
+
+**The JavaScript cryptography stays, and a browser now starts with it.** The two libraries are 332 of the bundle's 466 kB, but save a browser only 5 ms for each seal and
+under 1 ms for each signature. It imports each once the JavaScript has lost about the time of the compilation: after 16 seals, or 128 uses of an Ed25519 key. Those
+numbers are reasoned from the tables above. No call waits for the download. The explorer's first script shrank to 153 kB.
+
+**Ended listings** counted toward the limit of a page of listings or orders. The gateway now repeats a short read with twice as many rows of its index, up to 1,024 beyond
+the limit. Appending a second read would be cheaper, but a page has one height, and the absence of a deleted offer can be proven only at the latest.
+
 ## Lists for a storefront
 
 A drop's sales use one posting for each chunk and drop, from rules version 6 on, because the archived indexes of earlier heights must not change.
