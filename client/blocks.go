@@ -18,7 +18,7 @@ type SealedBlock = protocol.SealedBlock
 
 // BlockRange selects the heights and checks of StreamBlocks.
 type BlockRange struct {
-	// FromHeight is at least 1, and ToHeight is sealed. Both are inclusive.
+	// FromHeight is at least 1, and ToHeight is sealed. Both are inclusive, so a lower ToHeight, such as 0, selects nothing.
 	FromHeight, ToHeight uint64
 	// VerifyEvidence also checks the executor signatures, draw and approvals behind each seal. The
 	// caller must have checked the proofs of possession of the Genesis, and have called GetCommittee

@@ -41,7 +41,7 @@ type FloorOrder struct {
 
 // BuyFloor buys the cheapest listing of a drop. If another buyer takes that first, it tries once more, with a listing that
 // the gateways assign to no other such buyer. It returns the last attempt, which may have failed. Its Operation has the
-// serial, and the listing's price as MaxPrice.
+// serial, and the listing's price as MaxPrice. Its Sale is nil even after a success: GetTransaction proves the amounts.
 //
 // After any error, also ErrNoListing, repeat the call with the same key. It continues where the earlier call ended.
 func (c *Client) BuyFloor(ctx context.Context, account uint64, key Signer, order FloorOrder) (*Event, error) {
