@@ -39,6 +39,16 @@ The test pipeline now has H's bursts, and reproduces its p99. These figures are 
 
 The second rule changes only the last row, apart from the third worst seed in the first (2.9 without it). In the replay of the real outage, it raises the limit from 6,100 to 9,100 transactions to 12,000 to 16,000.
 
+**Real processes with executors as the bottleneck show no clear gain.** These are five alternating pairs of `bench/overload.sh BINARY 2000 10 executor 0-2` on 32 cores.
+The third run of c9e147bf had 50 s of contention on the host, and the others at most 5 s. No limiter's state was logged.
+
+| Commit | Admitted p99 (s) | First refusal (s) | Sealed per second |
+|---|---|---|---|
+| dafab253 | 4.2, 3.6, 3.8, 4.5, 3.4 | 5.5, 4.8, 6.3, 5.9, 4.4 | 1,090, 965, 1,265, 1,289, 1,231 |
+| c9e147bf | 3.0, 3.4, **5.3, 4.8,** 2.6 | 2.5, 4.6, 5.4, 7.0, 2.6 | 993, 1,243, 1,112, 1,393, 969 |
+
+The model of H at 70,000 tx/s does not reproduce the problem. Two seeds had an admitted p99 of 1.8 and 1.5 s under both commits.
+
 ## What failed
 
 | Design | Result |
