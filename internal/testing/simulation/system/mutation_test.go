@@ -179,6 +179,8 @@ func TestUncheckedFieldIsCaught(t *testing.T) {
 		file:        "protocol/block_bounds.go",
 		original:    "CheckBlockBounds(block *Block) error {",
 		replacement: "CheckBlockBounds(block *Block) error {\nif true {\nreturn nil\n}",
+		// DecodePopulation alone keeps an unchecked Demoted field within the parameters of the sampling stages.
+		secondGuard: &plantedBug{file: "protocol/population.go", original: "population.Excluded = r.SelectExcluded(population.Excluded)"},
 	})
 	output, _ := runWithFakeCrypto(t,
 		"-overlay="+overlay, "-run=TestFieldMutationSeeds", "-seed-count=1000", "-stop-at=panic: ")
