@@ -110,9 +110,16 @@ Two costs remain. If colluders show each witness other signers, nobody is convic
 A new epoch waives the clearance as it does for a joiner, because asking a quorum there would delay the first draw of every epoch.
 
 A model tester confirmed Lemma 4 for a fixed committee, and **refuted its 9 draws for a joiner.** The joiner reports no wrong result in place of the witness that has left, so an emptied node is cleared without
-a conviction, and then clears the next. `TestJoinerClearsNoLostDiskOfAnEarlierWrongResult` shows the first step. The limit of 250 draws is only reasoned, as are two rejected fixes:
+a conviction, and then clears the next. `TestJoinerClearsNoLostDiskOfAnEarlierWrongResult` shows the first step. The limit of 250 draws is only reasoned, as are the rejected fixes but the last:
 
 | Option | Why not |
 |---|---|
 | A joiner reports only after its own clearance | More than f joiners that wait for it would never get one, and then no emptied node would. |
 | A witness votes to end an epoch only if its unconvicted signers leave | Those are f+1 executors, and a change removes at most f. |
+| Only the reports of the earlier epoch's members count | A change may keep as few as f+1 of them, and an honest witness is certain only among 2f reports. |
+| An epoch ends with a quorum's reports, which its joiners inherit | Waiting for q clear reports blocks the change that would remove the colluders. If any q reports suffice, one faulty node denies the clearance. |
+| A clearance takes q reports instead of q-1 | Run once. It passes that test, but covers only one joiner. Sealing then stalls in `TestLostDiskAbstains`, where another node crashes before it has reported, and a clearance after a conviction fails too. |
+
+By reasoning, no count of reports closes the gap. With 7 nodes and 5 witnesses, let one witness be emptied, two be replaced, one be faulty and one be slow. The emptied node then receives the same 5 reports
+as in a run without a wrong result in which the slow node has crashed. That run is within the fault bound, so it must end in a clearance.
+A fix needs evidence instead: each witness would store the executors' signatures, which `AttemptRecord` omits, and publish them before it leaves, so that any node can vote for the conviction. That is not built.
