@@ -17,6 +17,9 @@ const coverageSeedCount = 40
 // TestFieldMutationSeeds gives Byzantine members messages that decode but have arbitrary fields (I19).
 func TestFieldMutationSeeds(t *testing.T) {
 	counts := runMutationSeeds(t, enableFieldMutation, 5)
+	if t.Failed() {
+		return
+	}
 	runForwardingSeeds(t, *seedCount, counts, enableFieldMutation)
 	if *seedCount >= coverageSeedCount && !t.Failed() {
 		requireEveryMessageType(t, counts)

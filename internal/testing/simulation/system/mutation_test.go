@@ -179,8 +179,13 @@ func TestUncheckedFieldIsCaught(t *testing.T) {
 		file:        "protocol/block_bounds.go",
 		original:    "CheckBlockBounds(block *Block) error {",
 		replacement: "CheckBlockBounds(block *Block) error {\nif true {\nreturn nil\n}",
-		// DecodePopulation alone keeps an unchecked Demoted field within the parameters of the sampling stages.
-		secondGuard: &plantedBug{file: "protocol/population.go", original: "population.Excluded = r.SelectExcluded(population.Excluded)"},
+		// DecodePopulation accepts any Demoted field. This use of the raw field relies on CheckBlockBounds instead, which
+		// admits at most 3f indexes, so only an unchecked block reaches the panic.
+		secondGuard: &plantedBug{
+			file:        "protocol/chunk_range.go",
+			original:    "cycleLength := ",
+			replacement: "_ = r.committee.Verifiers[demoted.Count():]\ncycleLength := ",
+		},
 	})
 	output, _ := runWithFakeCrypto(t,
 		"-overlay="+overlay, "-run=TestFieldMutationSeeds", "-seed-count=1000", "-stop-at=panic: ")
