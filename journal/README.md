@@ -245,3 +245,4 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [scaling-curve](scaling-curve.md) | A measurement: the capacity with 6, 12 and 24 cores for verifiers and workers | |
 | [failures-on-900-nodes](failures-on-900-nodes.md) | A measurement: an outage, copies, an overload and Byzantine nodes at the peak | |
 | [proof-costs](proof-costs.md) | A measurement: the proofs of rules version 6 add 2.5% to the CPU time and 2.8% to the bytes | |
+| [release-measurements](release-measurements.md) | A measurement: the release beside d3b75baa on networks A, H and W | |

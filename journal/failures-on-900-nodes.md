@@ -135,3 +135,16 @@ The traces led to the changes for [stragglers](stragglers.md) and for the onset 
 ## Sixth question
 
 Those changes were judged by replays of the trace and by the model. On the same machines, are they better or worse than 3c97040c in the step, the outage and the overload? Do Byzantine nodes still cause refusals?
+
+Commits a777f25f and 3c97040c ran in that order on one cluster. Each cell is **one run** of 12 to 36 s, unchecked. The machines were quiet: verifiers lost 3 to 7% of their time. [runs/h-a777f25f](runs/h-a777f25f) has the raw results.
+
+| Scenario | a777f25f | 3c97040c |
+|---|---|---|
+| Step, p50 / p99 (ms) | 428 / 607 | 428 / 615 |
+| Outage of 12 s: worst 10 s p99, seal gap (ms) | 1,264, 420 | 1,389, 543 |
+| 70,000 tx/s offered: sealed a second, admitted p99 (ms) | 41,110, **3,025** | 38,718, 2,357 |
+| Byzantine nodes, p50 / p99 (ms) | 408 / 551, and no refusal | Not run |
+
+- **With [excluded verifiers](excluded-verifiers.md), Byzantine nodes cost nothing measurable.** The verifiers' machines were 36% busy, against 48% without faults.
+- The step did not change, and the outage's gain is within the noise of single runs.
+- **The [rule for surges](surges.md) did not help here.** The overload's first seconds were worse, and both commits then oscillated with a period of 2 s. I kept it, because it addresses the gateways that never refused in the fifth question, which this run did not reproduce.
