@@ -58,3 +58,15 @@ A clone that forked below their tips differs in its blocks. But an honest node m
 In the other, a clone has made that change, and the old members are slow. Asking those first, with a timeout, would protect most lagging nodes. [confirmed-transitions](confirmed-transitions.md) waits in both runs instead.
 
 **False evidence of an old disk.** A clone's vote, or its finalization at one executor, makes a restarting node abstain as after a lost disk. With f consensus nodes silent, that rejoin waits.
+
+## A seal that only some nodes hold
+
+A model tester crashed nodes in random orders (`TestOrderingResumesAfterAnyOrderOfCrashes`). After a crash of over 5 s with f nodes down, a seal of the last moment was no longer live. Its holders voted no more, so the others had
+no quorum, and waited until 24 blocks had omitted it and a holder led. That took 6 s with idle blocks. At the end of an epoch, ordering then resumed 8.8 to 11.2 s after the quorum's return.
+
+| Option | Result |
+|---|---|
+| Replace the leader after fewer blocks (reasoned) | Each leader still gets 13 blocks, which is 3.25 s. |
+| Let a holder vote again (reasoned) | It may have attested a void or be abstaining, and would sign against that. |
+| Take the seal from f+1 holders (reasoned) | Fewer may exist. One node that was misled at a live fork would complete the faulty nodes' count. |
+| **Count holders with the voters towards the quorum** (chosen) | A holder answers a stalled node's status with the seal. Three of the slow rounds then took 1.2 to 2.6 s in the simulator. |

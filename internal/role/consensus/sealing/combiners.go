@@ -29,6 +29,7 @@ func (c *combiner) handleSealVote(sender peer.ID, vote *sealVote) {
 	}
 	state.votes[sender.Index] = vote
 	c.combineVotes(state, vote.ResultID)
+	c.verifyReceivedSeals(state)
 }
 
 // combineVotes computes the seal of resultID if a quorum voted for it.
@@ -87,7 +88,7 @@ func (c *combiner) verifyReceivedSeals(state *heightState) {
 	}
 	index := slices.IndexFunc(state.receivedSeals, func(received receivedSeal) bool {
 		r := state.findResult(received.ResultID)
-		return r != nil && c.acceptsOneSender(&r.result.Header)
+		return r != nil && c.acceptsOneSender(&r.result.Header) || r != nil && c.hasSupportingQuorum(state, r.id)
 	})
 	if index < 0 {
 		return

@@ -45,6 +45,9 @@ func (s *Sealer) handleSealStatus(sender peer.ID, status *sealStatus) {
 	if !status.IsReply && (status.Height < reply.Height || status.NeedsReport && status.AbstainThroughHeight <= reply.ClearHeight) {
 		s.env.Send(reply, sender)
 	}
+	if !status.IsReply {
+		s.table.sendNextSeal(sender, status.Height)
+	}
 	s.requester.peerHeights[sender] = status.Height
 	s.recordAbstention(sender.Index, status.AbstainThroughHeight)
 	s.table.commitments.RecordClearReport(sender.Index, status.ClearHeight, status.ConvictionHeight)

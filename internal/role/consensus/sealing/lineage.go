@@ -8,6 +8,7 @@ import (
 
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/wire/bitmap"
 )
 
 // sealDelayMargin covers the way of a seal vote through a combiner to the other nodes.
@@ -35,9 +36,36 @@ func (t *heightTable) checkLineage(header *protocol.ResultHeader) error {
 }
 
 // acceptsOneSender reports whether one peer's seal of header suffices, if it passes checkLineage. The chain could otherwise still
-// void a batch that only a clone has sealed, so the node needs a quorum of votes.
+// void a batch that only a clone has sealed, so the node needs hasSupportingQuorum.
 func (t *heightTable) acceptsOneSender(header *protocol.ResultHeader) bool {
 	return header.Height <= t.tip.ChainState.KeptHeight || t.committee.IsLive(header.TimeMs, t.env.Now())
+}
+
+// hasSupportingQuorum reports whether a quorum of consensus nodes has sent a vote for resultID or its seal. A holder of the seal votes no
+// more, so it must count. Either an honest one is among them, or the quorum excludes a void like any quorum of votes.
+func (t *heightTable) hasSupportingQuorum(state *heightState, resultID protocol.Hash) bool {
+	var supporters bitmap.Bitmap
+	for index, vote := range state.votes {
+		if vote.ResultID == resultID {
+			supporters.Set(index)
+		}
+	}
+	for _, received := range state.receivedSeals {
+		if received.sender.Role == peer.Consensus && received.ResultID == resultID {
+			supporters.Set(received.sender.Index)
+		}
+	}
+	return supporters.Count() >= t.committee.GetQuorum()
+}
+
+// sendNextSeal sends a stalled peer the seal that follows its sealedHeight, if one sender does not suffice for it.
+func (t *heightTable) sendNextSeal(recipient peer.ID, sealedHeight uint64) {
+	if sealedHeight >= t.getSealedHeight() || sealedHeight < t.tip.ChainState.KeptHeight {
+		return
+	}
+	if seal, err := readSeal(t.env, t.store, sealedHeight+1); err == nil && !t.acceptsOneSender(&seal.Header) {
+		t.env.Send(&sealNotice{Height: seal.Header.Height, ResultID: seal.Header.ComputeID(), Signature: seal.Signature}, recipient)
+	}
 }
 
 // listVoteRecipients returns the other combiners of header's height, or all peers if they may not accept one sender.

@@ -2,6 +2,7 @@ package sealing
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -135,4 +136,34 @@ func TestVoidNeedsTheOwnVoteOrAQuorum(t *testing.T) {
 	require.ErrorContains(t, n.sealers[3].CheckDecision(void), "received 2 of its votes, expected 3")
 	require.ErrorContains(t, n.sealers[3].CheckDecision(protocol.Decision{Kind: protocol.ConvictWrongResult}), "received 0 of its votes, expected 2")
 	require.NoError(t, splitVotes(t, 3).sealers[3].CheckDecision(void))
+}
+
+// f nodes are down, so the others cannot form the seal again without its holders. No block records it.
+func TestSealOfAnOldBlockSpreadsFromItsHolders(t *testing.T) {
+	t.Parallel()
+	const nodeCount, faultBound = 19, 6
+	for _, holderCount := range []int{1, faultBound, 2 * faultBound} {
+		n := newTestNetwork(t, networkOptions{consensusCount: nodeCount})
+		n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool { return !isType[*protocol.ApprovalSums](message) })
+		n.runBlocks(1, 1)
+		n.world.RunFor(protocol.MinCloneDelay + time.Second)
+		n.world.SetFilter(func(_, to peer.ID, message node.Message) bool {
+			return to.Index < holderCount || !isType[*sealVote](message) && !isType[*sealNotice](message) && !isType[*protocol.SealRecords](message)
+		})
+		isSealedBelow := func(count int) bool {
+			return !slices.ContainsFunc(n.sealers[:count], func(s *Sealer) bool { return s.table.getSealedHeight() == 0 })
+		}
+		require.True(t, n.world.RunUntil(func() bool { return isSealedBelow(holderCount) }, testTimeout))
+		for index, member := range n.nodes {
+			if index >= nodeCount-faultBound {
+				member.Crash()
+			} else if index >= holderCount {
+				require.Zero(t, n.sealers[index].table.getSealedHeight())
+				member.Restart()
+			}
+		}
+		n.world.SetFilter(nil)
+		isSealed := n.world.RunUntil(func() bool { return isSealedBelow(nodeCount - faultBound) }, 3*probeInterval)
+		require.True(t, isSealed, "holderCount=%d", holderCount)
+	}
 }
