@@ -127,3 +127,8 @@ in the background of each holder was replaced by a queue in the host, which serv
 ## False announcements
 
 A leader now anticipates only the batches of authors with a recently ordered one, and none for 1,024 blocks after a view has failed for a certificate. Collectors can still fail one view in that time, and add 35 ms by ending anticipation.
+
+## An abstaining node counts as absent for a finalization
+
+A model tester emptied up to f disks during crashes. In 5 of 519 simulated rounds, ordering resumed after 4.7 to 5.5 s. In the round that was traced, one node had timed out and signed Nullify for the whole lookahead. The emptied node could sign neither
+Finalize nor Nullify there, but was not absent, so the others did not join, and notarized 12 idle blocks without a finalization. `lacksFinalizers` now counts it. All rounds of those seeds then took at most 2.6 s.

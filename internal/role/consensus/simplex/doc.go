@@ -67,7 +67,7 @@
 //
 //   - after an invalid or conflicting proposal, or Notarize votes for other blocks that leave no quorum;
 //   - if the leader falls silent, in a view that has from 1 to f Notarize votes;
-//   - after f+1 Nullify votes. Before its own Notarize vote, f+1-a suffice with a nodes absent, because they exclude a
+//   - after f+1 Nullify votes. Before its own Notarize vote, f+1-a suffice with a nodes absent or abstaining, because they exclude a
 //     finalization, and one in the L views after a timeout;
 //   - if f+1 nodes say that they abstain from Notarize. For maxViewsPerTimeout views after a timeout,
 //     disconnected and rejoining nodes may be all but one of those.

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/protocol"
 )
 
 // restartPeers makes the first count peers rejoin, and then vote again.
@@ -75,4 +77,26 @@ func TestClaimedRestartsDoNotPreventATimeout(t *testing.T) {
 		f.RunFor(20 * time.Millisecond)
 	}
 	require.True(t, f.hasSent(Nullify, 1))
+}
+
+// The abstaining node signs neither Finalize nor Nullify, so each view of the lookahead would otherwise take a block without a finalization.
+func TestOneNullifyVoteIsJoinedWhileFNodesAbstain(t *testing.T) {
+	ballot := Ballot{Kind: Nullify, View: lookahead}
+	for _, test := range []struct {
+		abstainerOffset int
+		throughView     protocol.View
+		isJoined        bool
+	}{{2, lookahead, true}, {2, lookahead - 1, false}, {0, lookahead, false}} {
+		f := newFixture(t)
+		shares := f.signBallot(ballot)
+		votes := &Votes{View: 1, Votes: []Vote{{ballot, shares[0].Signature}}}
+		if test.abstainerOffset == 0 {
+			votes.AbstainsThroughView = test.throughView
+		} else {
+			f.peers[shares[test.abstainerOffset].Index].Send(&Votes{View: 1, AbstainsThroughView: test.throughView}, f.subject.ID())
+		}
+		f.peers[shares[0].Index].Send(votes, f.subject.ID())
+		f.RunFor(20 * time.Millisecond)
+		require.Equal(t, test.isJoined, f.hasSent(Nullify, ballot.View), "%+v", test)
+	}
 }

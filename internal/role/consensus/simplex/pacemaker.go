@@ -243,7 +243,7 @@ func (e *Engine) nullifyFailingViews() {
 		switch {
 		case r.failed:
 			e.voteToNullify(view, "failed")
-		case r.voters[Nullify].Count() > e.getFaultBound() || e.lacksFinalizers(r) || e.followsTimeout(view):
+		case r.voters[Nullify].Count() > e.getFaultBound() || e.lacksFinalizers(view) || e.followsTimeout(view):
 			e.voteToNullify(view, "joined")
 		case r.proposal != nil && e.views.isOrphan(r.proposal):
 			e.voteToNullify(view, "orphan")
@@ -265,20 +265,21 @@ func (e *Engine) followsTimeout(view protocol.View) bool {
 	return e.pacemaker.isStalled && view <= e.pacemaker.timedOutView+lookahead && r.voters[Nullify].Count() > 0 && r.cast[Notarize] == nil
 }
 
-// lacksFinalizers reports whether r, in which this node has not voted, can get no finalization from the nodes that are
-// present, because some have signed Nullify. Faulty nodes alone never cause that.
-func (e *Engine) lacksFinalizers(r *round) bool {
+// lacksFinalizers reports whether view, in which this node has not voted, can get no finalization from the nodes that are
+// present and do not abstain, because some have signed Nullify. Faulty nodes alone never cause that.
+func (e *Engine) lacksFinalizers(view protocol.View) bool {
+	r := e.views.getRound(view)
 	if r.voters[Nullify].Count() == 0 || r.cast[Notarize] != nil {
 		return false
 	}
 	absent := e.health.findAbsentPeers()
-	return absent.Count() <= e.getFaultBound() && absent.Count()+r.voters[Nullify].Without(absent).Count() > e.getFaultBound()
+	return absent.Count() <= e.getFaultBound() && absent.Union(r.voters[Nullify]).Union(e.peers.findAbstainers(view)).Count() > e.getFaultBound()
 }
 
 // lacksVoters reports whether abstaining peers leave no quorum for view. Once a view has timed out, the absent peers
 // count too, since they cannot say that they abstain. Faulty nodes alone never reach that count.
 func (e *Engine) lacksVoters(view protocol.View) bool {
-	count := e.peers.countAbstainers(view)
+	count := e.peers.findAbstainers(view).Count()
 	if count > 0 && e.pacemaker.isStalled && view <= e.pacemaker.timedOutView+maxViewsPerTimeout {
 		count += e.peers.countAbsentPeers(view)
 	}

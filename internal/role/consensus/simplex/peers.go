@@ -90,17 +90,17 @@ func (p *peerTable) indexPeerVote(record *peerVoteRecord) {
 	state.latestVotes[record.vote.Kind], state.nextStoredView = record.vote, record.vote.View+peerVoteInterval
 }
 
-// countAbstainers returns the number of peers that have said that they sign no Notarize vote in view.
-func (p *peerTable) countAbstainers(view protocol.View) (count int) {
+// findAbstainers returns the peers that have said that they sign no Notarize vote in view.
+func (p *peerTable) findAbstainers(view protocol.View) (abstainers bitmap.Bitmap) {
 	for index := range p.states {
 		if p.states[index].abstainsThroughView >= view {
-			count++
+			abstainers.Set(index)
 		}
 	}
-	return count
+	return abstainers
 }
 
-// countAbsentPeers returns the number of peers that are disconnected or rejoining, other than those of countAbstainers.
+// countAbsentPeers returns the number of peers that are disconnected or rejoining, other than those of findAbstainers.
 func (p *peerTable) countAbsentPeers(view protocol.View) (count int) {
 	for _, id := range p.others {
 		state := &p.states[id.Index]
