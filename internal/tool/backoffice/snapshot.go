@@ -18,10 +18,7 @@ func (w *writer) loadSnapshot(ctx context.Context) error {
 		if err := w.beginSnapshot(ctx); err != nil {
 			return err
 		}
-	}
-	// A sender may register its endpoint only after later heights have been indexed, and would then omit those.
-	for _, endpoint := range w.Endpoints {
-		if err := registerEndpoint(ctx, w.connection, endpoint.Name); err != nil {
+		if err := w.registerEndpoints(ctx); err != nil {
 			return err
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -136,6 +137,26 @@ func TestWebhooksArriveInOrderThroughFailures(t *testing.T) {
 	}
 	server.WaitUntil("height = $1 AND last_error LIKE '%refused%' FROM webhooks WHERE name = 'closed'", startHeight)
 	require.NotContains(t, log.String(), "hunter2")
+}
+
+// The test holds the sender's lock, so the writer indexes new heights before the sender begins.
+func TestEndpointAddedAtARestartGetsEveryLaterEvent(t *testing.T) {
+	t.Parallel()
+	load, server, endpoint := newMarketTraffic(t, 6), postgrestest.Start(t), startReceiver(t, acceptAll)
+	stop := load.startIndex(load.newIndex(server))
+	load.waitUntilIndexed(server)
+	stop()
+	startHeight, index := load.height, load.newIndex(server)
+	index.Endpoints = []Endpoint{makeEndpoint(t, "shop", endpoint.URL, "")}
+	require.NoError(t, index.Database.withConnection(t.Context(), func(connection *pgx.Conn) error {
+		require.NoError(t, waitForLock(t.Context(), connection, index.Logger, "webhook shop"))
+		load.startIndex(index)
+		load.sealRandomBlocks(3)
+		load.waitUntilIndexed(server)
+		return nil
+	}))
+	endpoint.requireEvents(t, server, "shop", fmt.Sprint("height > ", startHeight))
+	require.NotEmpty(t, endpoint.events)
 }
 
 func TestWebhookPayloadAndReplay(t *testing.T) {

@@ -45,7 +45,7 @@ func (w *writer) runSession(ctx context.Context, connection *pgx.Conn) error {
 	if err := errors.Join(createStagingTables(ctx, connection), deleteHistoryAbove(ctx, connection, stored.Height)); err != nil {
 		return err
 	}
-	for err == nil {
+	for err = w.registerEndpoints(ctx); err == nil; {
 		if w.progress.SnapshotKey != nil {
 			err = w.loadSnapshot(ctx)
 		} else if err = w.followHeights(ctx); errors.Is(err, client.ErrMissingHistory) {
@@ -53,6 +53,16 @@ func (w *writer) runSession(ctx context.Context, connection *pgx.Conn) error {
 		}
 	}
 	return err
+}
+
+// registerEndpoints precedes the indexing of heights. A sender may register its endpoint only later, and would then omit those.
+func (w *writer) registerEndpoints(ctx context.Context) error {
+	for _, endpoint := range w.Endpoints {
+		if err := registerEndpoint(ctx, w.connection, endpoint.Name); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // commit runs update and stores next in one transaction, unless the database has changed since the last one.
