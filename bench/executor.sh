@@ -35,7 +35,6 @@ until [[ $(get_cache_bytes) == "$(sleep 1.5 && get_cache_bytes)" ]]; do :; done
 inject_fault() {
   local pid=${pids[worker-0]} end=$((SECONDS + 7)) idle
   exec {idle}<> <(:)
-  trap 'kill -CONT "${pids[worker-0]}"' EXIT
   sleep 1
   while ((SECONDS < end)); do
     kill -STOP "$pid"

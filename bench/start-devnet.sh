@@ -5,6 +5,7 @@ network=$directory/network
 "$remint" devnet --dir "$network" "$@" >"$directory/output" &
 stop_devnet() {
   kill $(jobs -p) || true
+  kill -CONT $(jobs -p) 2>/dev/null || true # A paused job would never handle SIGTERM.
   wait
   rm -rf "$directory"
 }
