@@ -77,3 +77,19 @@ In the outage, one gateway got the seals of heights 1312, 1376 and 1440 about 24
 three consecutive combiners had failed. That delays about 0.3% of the transactions of the outage, and a subscription to distant combiners would triple a gateway's seal records, so nothing changed.
 
 Late authors cost 6 ms of the step's p99, and all grouping costs 9 ms (calculated from the trace).
+
+## A stall in a surge within the capacity
+
+A model tester stalled the bursty model of the unit tests, which seals 57,000 tx/s, 1 to 3 s after a step of the load. Since c9e147bf, more such runs
+had refusals. No run was saturated before its stall, or without one. The reasoned cause is one late seal while the stall's backlog drains.
+The table counts the runs with refusals among 20 seeds, and gives the median admitted p99 of 30 seeds at 70,000 tx/s.
+
+| Design | 48,000 tx/s, stall of 1 s, 2 s | 52,000 tx/s, stall of 1 s, 2 s | p99 (s) without, with a gap |
+|---|---|---|---|
+| Before c9e147bf | 0, 2 | 2, 4 | 2.80, 2.92 |
+| c9e147bf | 3, 7 | 10, 11 | 2.00, 2.37 |
+| The growth must last 100 ms | 2, 6 | 7, 8 | 2.03, 2.42 |
+| The growth must last 300 ms | 0, 6 | 4, 6 | 2.07, 2.48 |
+| **Twice the growth after a stall** | 0, 4 | 6, 7 | 1.97, 2.37 |
+
+The last design was chosen, because it costs the overload nothing. It was not run with real processes. The rest is a known issue.

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/testing/knownissue"
 )
 
 // These tests replay the seal rates that the reference network showed on separate machines, with noise.
@@ -183,4 +186,30 @@ func TestTakeoverInAnOutageIsHardlyQueued(t *testing.T) {
 	for _, delay := range []time.Duration{regionalDelay, 800 * ms, time.Second} {
 		assert.LessOrEqual(t, measureTakeover(delay), 2*UpdateInterval, "delay=%s", delay)
 	}
+}
+
+// checkStallInASurge raises the load to 84% of the capacity, stalls the network 1 to 3 s later, and returns an error for a refusal.
+func checkStallInASurge(stallTime time.Duration) (err error) {
+	const rate = 48 * kilo
+	for seed := range uint64(20) {
+		m := newBurstyModel(seed, 0)
+		refusedCount := m.runLoad(time.Duration(1+seed%3)*time.Second, rate).refusedCount
+		m.isStalled = true
+		refusedCount += m.runLoad(stallTime, rate).refusedCount
+		m.isStalled = false
+		if refusedCount += m.runLoad(7*time.Second, rate).refusedCount; refusedCount > 0 {
+			err = errors.Join(err, fmt.Errorf("seed %d has refusedCount=%d, expected 0", seed, refusedCount))
+		}
+	}
+	return err
+}
+
+func TestShortStallInASurgeCausesNoRefusal(t *testing.T) {
+	t.Parallel()
+	assert.NoError(t, checkStallInASurge(time.Second))
+}
+
+func TestLongStallInASurgeCausesNoRefusal(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, checkStallInASurge(2*time.Second))
 }

@@ -45,7 +45,9 @@ func (t *saturation) recordSample(s sample, decay float64, current checkpoint, e
 	case elapsed > 0 && (e.stallTime == 0 || elapsed >= s.wait):
 		ownRate := float64(current.ownTotal-t.lowest.ownTotal) / elapsed.Seconds()
 		networkRate := float64(current.networkTotal-t.lowest.networkTotal) / elapsed.Seconds()
-		t.isSaturated = computeDuration(current.backlog-t.lowest.backlog, ownRate) > minGrowthTime &&
+		// The backlog of a stall also keeps the bottleneck busy, so one late seal could pass for growth and end the allowance.
+		growthThreshold := minGrowthTime + min(e.stallTime, minGrowthTime)
+		t.isSaturated = computeDuration(current.backlog-t.lowest.backlog, ownRate) > growthThreshold &&
 			networkRate > max(surgeRate, stallRatio*e.networkRate)
 	}
 }
