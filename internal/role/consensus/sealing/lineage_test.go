@@ -2,6 +2,7 @@ package sealing
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -99,6 +100,36 @@ func TestSealOfACloneAtALiveForkIsRefused(t *testing.T) {
 	knownissue.ExpectFailure(t, err)
 }
 
+// Faulty node 0 gives node 2 the clone's seal while block 1 is live, and node 3 only later. Nodes 0 to 2 have certified a void.
+func TestMisledNodeSpreadsNoOldSealOfAClone(t *testing.T) {
+	t.Parallel()
+	n, record := newTestNetwork(t, networkOptions{}), makeCloneRecord(t)
+	faulty, misled, subject := n.nodes[0].ID(), n.nodes[2].ID(), n.nodes[3].ID()
+	n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool { return !isType[*protocol.ApprovalSums](message) })
+	n.runBlocks(2, 2)
+	n.reportMissing(1, 1, 0, 1, 2)
+	require.True(t, n.world.RunUntil(func() bool { return len(n.sealers[1].ListDecisions()) > 0 }, testTimeout))
+
+	isHealed := false
+	n.world.SetFilter(func(from, to peer.ID, message node.Message) bool {
+		return !isType[*protocol.ApprovalSums](message) && (from != misled || isHealed && to == subject)
+	})
+	n.sealers[2].onSeal = nil
+	n.sealers[2].handleFetchedRecords(faulty, []*protocol.SealRecord{record})
+	require.EqualValues(t, 1, n.sealers[2].table.getSealedHeight())
+	n.world.RunFor(2 * protocol.MinCloneDelay)
+	require.False(t, offerRecord(n, record), "one sender does not suffice for an old seal")
+
+	isHealed, n.sealers[3].onSeal = true, nil
+	n.world.RunFor(3 * probeInterval)
+	require.Equal(t, protocol.Decision{Kind: protocol.VoidBatch, Height: 1, Index: 1}, n.sealers[1].ListDecisions()[0].Decision)
+	var err error
+	if n.sealers[3].table.getSealedHeight() > 0 {
+		err = errors.New("node 3 has taken the clone's old seal of height 1, at which node 1 has the certificate of a void")
+	}
+	knownissue.ExpectFailure(t, err)
+}
+
 // The clone's result of the skipped-to height has this chain's block and voids, but another parent.
 func TestSkipRefusesASealWithAnotherParent(t *testing.T) {
 	t.Parallel()
@@ -138,20 +169,30 @@ func TestVoidNeedsTheOwnVoteOrAQuorum(t *testing.T) {
 	require.NoError(t, splitVotes(t, 3).sealers[3].CheckDecision(void))
 }
 
-// f nodes are down, so the others cannot form the seal again without its holders. No block records it.
 func TestSealOfAnOldBlockSpreadsFromItsHolders(t *testing.T) {
 	t.Parallel()
+	require.NoError(t, checkOldSealsSpread(t, 1))
+}
+
+func TestSeveralOldSealsSpreadTogether(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, checkOldSealsSpread(t, 10))
+}
+
+// checkOldSealsSpread returns an error unless every running node gets heightCount seals within three probes. f nodes are down,
+// so the others cannot form the seals again without their holders. No block records them.
+func checkOldSealsSpread(t *testing.T, heightCount int) (err error) {
 	const nodeCount, faultBound = 19, 6
 	for _, holderCount := range []int{1, faultBound, 2 * faultBound} {
 		n := newTestNetwork(t, networkOptions{consensusCount: nodeCount})
 		n.world.SetFilter(func(_, _ peer.ID, message node.Message) bool { return !isType[*protocol.ApprovalSums](message) })
-		n.runBlocks(1, 1)
+		n.runBlocks(heightCount, 1)
 		n.world.RunFor(protocol.MinCloneDelay + time.Second)
 		n.world.SetFilter(func(_, to peer.ID, message node.Message) bool {
 			return to.Index < holderCount || !isType[*sealVote](message) && !isType[*sealNotice](message) && !isType[*protocol.SealRecords](message)
 		})
 		isSealedBelow := func(count int) bool {
-			return !slices.ContainsFunc(n.sealers[:count], func(s *Sealer) bool { return s.table.getSealedHeight() == 0 })
+			return !slices.ContainsFunc(n.sealers[:count], func(s *Sealer) bool { return s.table.getSealedHeight() < uint64(heightCount) })
 		}
 		require.True(t, n.world.RunUntil(func() bool { return isSealedBelow(holderCount) }, testTimeout))
 		for index, member := range n.nodes {
@@ -163,7 +204,9 @@ func TestSealOfAnOldBlockSpreadsFromItsHolders(t *testing.T) {
 			}
 		}
 		n.world.SetFilter(nil)
-		isSealed := n.world.RunUntil(func() bool { return isSealedBelow(nodeCount - faultBound) }, 3*probeInterval)
-		require.True(t, isSealed, "holderCount=%d", holderCount)
+		if !n.world.RunUntil(func() bool { return isSealedBelow(nodeCount - faultBound) }, 3*probeInterval) {
+			err = errors.Join(err, fmt.Errorf("holderCount=%d: a running node is below height %d after %s", holderCount, heightCount, 3*probeInterval))
+		}
 	}
+	return err
 }
