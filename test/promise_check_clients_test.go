@@ -54,7 +54,7 @@ func (s *scenario) newProbe(gateways ...string) *probe {
 	p := &probe{scenario: s, gateways: gateways, genesis: readFile(s.T, s.getPath("genesis.json")), random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), startTime: time.Now()}
 	p.collection = &collectionProbe{probe: p, random: rand.New(rand.NewPCG(p.random.Uint64(), 0))}
 	var err error
-	p.ledger, err = client.New(p.genesis, client.Config{Gateways: gateways})
+	p.ledger, err = client.New(p.genesis, client.Config{Gateways: gateways, RootCAs: p.scenario.rootCAs})
 	require.NoError(s.T, err)
 	p.history, err = os.Create(s.getPath(fmt.Sprintf("probe-%d.jsonl", len(s.probes))))
 	require.NoError(s.T, err)
@@ -84,15 +84,19 @@ func (s *scenario) startProbes() {
 		urlLists = append(urlLists, s.Gateways)
 	}
 	for _, urls := range urlLists {
-		p := s.newProbe(urls...)
-		for _, runRound := range []func() error{p.runRound, p.collection.runRound, newOrderProbe(p).runRound} {
-			p.rounds.Go(func() {
-				for !p.isStopping.Load() && s.Context().Err() == nil {
-					p.reportError(runRound())
-					time.Sleep(pollInterval)
-				}
-			})
-		}
+		s.startProbe(urls...)
+	}
+}
+
+func (s *scenario) startProbe(gateways ...string) {
+	p := s.newProbe(gateways...)
+	for _, runRound := range []func() error{p.runRound, p.collection.runRound, newOrderProbe(p).runRound} {
+		p.rounds.Go(func() {
+			for !p.isStopping.Load() && s.Context().Err() == nil {
+				p.reportError(runRound())
+				time.Sleep(pollInterval)
+			}
+		})
 	}
 }
 
@@ -155,7 +159,7 @@ func (p *probe) submitTransfer(ctx context.Context, ledger *client.Client, trans
 
 // resubmitTransfer uses a new client, which knows no seal. `remint check` compares the outcome with the first.
 func (p *probe) resubmitTransfer(ctx context.Context, transfer signedTransfer, gateways ...string) error {
-	ledger, err := client.New(p.genesis, client.Config{Gateways: gateways})
+	ledger, err := client.New(p.genesis, client.Config{Gateways: gateways, RootCAs: p.scenario.rootCAs})
 	if err != nil {
 		return err
 	}

@@ -115,7 +115,7 @@ func (c *collectionProbe) submitIdempotent(account uint64, operation client.Oper
 	var receipts [4]*client.Receipt
 	for index, callCtx := range []context.Context{ctx, ctx, abandonedCtx} {
 		calls.Go(func() error {
-			ledger, err := client.New(c.genesis, client.Config{Gateways: c.gateways})
+			ledger, err := client.New(c.genesis, client.Config{Gateways: c.gateways, RootCAs: c.scenario.rootCAs})
 			if err != nil {
 				return err
 			}

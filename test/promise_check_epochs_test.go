@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/protocol"
 )
 
 // injectTransientFault injects one fault and ends it, without waiting for the recovery. Only faultyNames lose
@@ -85,21 +87,50 @@ func (s *scenario) approveThroughFaults(faultyNames []string, approvers ...strin
 	s.injectTransientFault("a node has saved the transition", faultyNames)
 }
 
-// replaceConsensusNode follows "Procedure" in docs/membership.md.
+// proposeReplacements follows steps 1 to 3 of "Procedure" in docs/membership.md. Each of leaving is a member of the
+// genesis, and gets a successor of its role.
+func (s *scenario) proposeReplacements(faultyNames []string, leaving ...string) (joining []string) {
+	s.beginChange()
+	// The proposal has node keys, because an epoch may give a member another index.
+	genesis, nodeKeys := s.probes[0].ledger.Genesis(), []string{}
+	members := map[string][]protocol.Member{
+		"collector": genesis.Collectors, "consensus": genesis.Consensus, "executor": genesis.Executors, "verifier": genesis.Verifiers,
+	}
+	for _, name := range leaving {
+		role, _, _ := strings.Cut(name, "-")
+		nodeKeys = append(nodeKeys, members[role][slices.Index(listNames(role, len(members[role])), name)].NodeKey.String())
+		s.nextHost, s.nextPort = s.createHost(), 9000
+		joining = append(joining, s.createNode(role))
+	}
+	s.redirectLogs(joining...)
+	// Faults must not start a joining node before its `join`.
+	allNodes := s.Nodes
+	s.Nodes = allNodes[:len(allNodes)-len(joining)]
+	s.proposeThroughFaults(faultyNames, "--leave", strings.Join(nodeKeys, ","))
+	s.Nodes = allNodes
+	for _, name := range joining {
+		s.retryOperatorCommand(name, s.makeStepArguments("join", name))
+	}
+	s.startNodes(joining...)
+	return joining
+}
+
+// destroyNodes follows step 5 of "Procedure" in docs/membership.md.
+func (s *scenario) destroyNodes(leaving ...string) {
+	s.checkBlame(s.getStatus())
+	s.killNodes(leaving...)
+	s.Nodes = slices.DeleteFunc(s.Nodes, func(entry nodeEntry) bool { return slices.Contains(leaving, entry.Name) })
+	for _, name := range leaving {
+		require.NoError(s.T, os.RemoveAll(s.getPath("nodes", name)))
+	}
+	s.syncVolume()
+}
+
 func (s *scenario) replaceConsensusNode(leaving string) (joining string) {
 	staying, faultyNames := excludeNames(s.listNodes("consensus"), leaving), append(excludeNames(firstNodes, "consensus-0"), leaving)
 	oldShare := s.getShareKey(staying[0])
-	s.beginChange()
-	s.nextHost, s.nextPort, s.proposer = s.createHost(), 9000, staying[0]
-	joining = s.createNode("consensus")
-	s.redirectLogs(joining)
-	// Faults must not start the joining node before its `join`.
-	allNodes := s.Nodes
-	s.Nodes = allNodes[:len(allNodes)-1]
-	s.proposeThroughFaults(faultyNames, "--leave", leaving)
-	s.Nodes = allNodes
-	s.retryOperatorCommand(joining, s.makeStepArguments("join", joining))
-	s.startNodes(joining)
+	s.proposer = staying[0]
+	joining = s.proposeReplacements(faultyNames, leaving)[0]
 	s.approveThroughFaults(faultyNames, staying[1], []string{staying[2], leaving}[s.random.IntN(2)])
 
 	s.waitForEpoch(s.listNodes(storingRoles...)...)
@@ -107,11 +138,7 @@ func (s *scenario) replaceConsensusNode(leaving string) (joining string) {
 	if share := s.getShareKey(staying[0]); share == oldShare || share == nil || s.getShareKey(leaving) != nil {
 		s.Errorf("expected a new share_key on %s and none on %s", staying[0], leaving)
 	}
-	s.checkBlame(s.getStatus())
-	s.killNodes(leaving)
-	s.Nodes = slices.DeleteFunc(s.Nodes, func(entry nodeEntry) bool { return entry.Name == leaving })
-	require.NoError(s.T, os.RemoveAll(s.getPath("nodes", leaving)))
-	s.syncVolume()
+	s.destroyNodes(leaving)
 	s.logStep("every seal needs the share of %s", joining)
 	s.restartNodes(func(string) { s.requireSealing() }, staying[0])
 	return joining
@@ -152,6 +179,28 @@ func TestPromiseReplacementsAndStagedBinary(t *testing.T) {
 			joined = s.replaceConsensusNode(leaving)
 		}
 		s.upgradeThroughFaults(next, append(excludeNames(firstNodes, "consensus-0"), joined))
+		s.checkRecord()
+	})
+}
+
+// The executors that leave have no worker. Within each role, only the nodes that leave lose their disks.
+func TestPromiseReplacementsOfOtherRoles(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.generateNetwork()
+		s.createVolume()
+		s.startUnderLoad()
+		s.proposer = "consensus-1"
+		for _, leaving := range [][]string{{"collector-0", "executor-3", "verifier-0"}, {"collector-5", "executor-2", "verifier-4"}} {
+			faultyNames := append([]string{"consensus-0", "gateway-0"}, leaving...)
+			s.proposeReplacements(faultyNames, leaving...)
+			s.approveThroughFaults(faultyNames, "consensus-2", "consensus-3")
+			s.waitForEpoch(s.listNodes(storingRoles...)...)
+			s.destroyNodes(leaving...)
+			s.waitForReadiness("", s.listNodes()...)
+			s.requireSealing()
+		}
+		s.logStep("every batch needs f+2 executors, and so both that joined")
+		s.restartNodes(func(string) { s.requireSealing() }, "executor-0")
 		s.checkRecord()
 	})
 }

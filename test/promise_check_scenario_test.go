@@ -4,9 +4,11 @@ package test
 
 import (
 	"bytes"
+	"crypto/x509"
 	"flag"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -32,6 +34,9 @@ type scenario struct {
 	// random selects the faults and their delays. The timing of the processes still varies.
 	random                           *rand.Rand
 	subnet, hostCount, dropRuleCount int
+	// roleCounts holds the fields of the hosts file. rootCAs is nil unless the gateways serve TLS.
+	roleCounts map[string]int
+	rootCAs    *x509.CertPool
 	// binaryPath and replicaFlags apply to the processes that start next. The flags are for executors and gateways.
 	binaryPath   string
 	replicaFlags []string
@@ -53,6 +58,7 @@ func runScenario(t *testing.T, run func(*scenario)) {
 				changingNetwork: changingNetwork{network: newNetwork(t, reserveSlots(t, 1))},
 				random:          rand.New(rand.NewPCG(seed, uint64(crc32.ChecksumIEEE([]byte(t.Name()))))),
 				subnet:          int(subnetCount.Add(1)), binaryPath: binaryPath, abusiveIDs: map[string]bool{}, firstUnrecordedAccount: math.MaxInt,
+				roleCounts: maps.Clone(scenarioRoleCounts),
 			}
 			s.adaptCommand = s.selectBinaryAndNamespace
 			defer s.logUnreadyNodes()
@@ -83,7 +89,7 @@ func (s *scenario) logUnreadyNodes() {
 func (s *scenario) listReplicas() []string { return s.listNodes("executor", "gateway") }
 
 func (s *scenario) generateNetwork(flags ...string) {
-	require.NoError(s.T, os.WriteFile(s.getPath("hosts"), s.createHosts(scenarioRoleCounts), 0o600))
+	require.NoError(s.T, os.WriteFile(s.getPath("hosts"), s.createHosts(s.roleCounts), 0o600))
 	s.runTool("", slices.Concat([]string{s.binaryPath, "network", "generate", "--dir", s.directory, "--hosts", s.getPath("hosts"), "--cluster-size", "4"}, genesisFlags, flags)...)
 	s.readManifest()
 }
