@@ -71,6 +71,6 @@ no quorum, and waited until 24 blocks had omitted it and a holder led. That took
 | Take the seal from f+1 holders (reasoned) | Fewer may exist. One node that was misled at a live fork would complete the faulty nodes' count. |
 | **Count holders with the voters towards the quorum** (chosen) | A holder answers a stalled node's status with the seal. Three of the slow rounds then took 1.2 to 2.6 s in the simulator. |
 
-A second model tester found two gaps in the sealing tests. A holder answers with one seal, so with f or 2f holders among 19 nodes, 10 heights took 5 s (`TestSeveralOldSealsSpreadTogether`).
+A second model tester found two gaps in the sealing tests. A holder answered with one seal, so with f or 2f holders among 19 nodes, 10 heights took 5 s. With up to 32 seals they take 0.5 s.
 And a node that was misled at a live fork counts here too, although it may have attested a void. With the faulty nodes, it gives the clone's seal to honest voters after the 5 s (`TestMisledNodeSpreadsNoOldSealOfAClone`).
 Without the count of holders, the voter refuses it. A holder would have to remember its attestations and not count after one (reasoned).

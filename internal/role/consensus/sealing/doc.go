@@ -20,7 +20,7 @@
 //
 // While the sealed height does not rise, a node repeats its votes to all, forwards its approved results
 // and broadcasts a sealStatus to find a peer for its SealRequest, so one honest holder of the evidence
-// suffices. Peers answer it with a seal that needs a quorum of voters and holders. Only the repeats above the lowest unsealed height back off.
+// suffices. Peers answer it with the seals that need a quorum of voters and holders. Only the repeats above the lowest unsealed height back off.
 //
 // # Decisions
 //

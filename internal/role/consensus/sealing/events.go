@@ -46,7 +46,7 @@ func (s *Sealer) handleSealStatus(sender peer.ID, status *sealStatus) {
 		s.env.Send(reply, sender)
 	}
 	if !status.IsReply {
-		s.table.sendNextSeal(sender, status.Height)
+		s.table.sendOldSeals(sender, status.Height)
 	}
 	s.requester.peerHeights[sender] = status.Height
 	s.recordAbstention(sender.Index, status.AbstainThroughHeight)

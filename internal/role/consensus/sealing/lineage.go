@@ -58,13 +58,17 @@ func (t *heightTable) hasSupportingQuorum(state *heightState, resultID protocol.
 	return supporters.Count() >= t.committee.GetQuorum()
 }
 
-// sendNextSeal sends a stalled peer the seal that follows its sealedHeight, if one sender does not suffice for it.
-func (t *heightTable) sendNextSeal(recipient peer.ID, sealedHeight uint64) {
+// sendOldSeals sends a stalled peer up to retriedHeights seals that follow its sealedHeight, while one sender does not suffice for them.
+func (t *heightTable) sendOldSeals(recipient peer.ID, sealedHeight uint64) {
 	if sealedHeight >= t.getSealedHeight() || sealedHeight < t.tip.ChainState.KeptHeight {
 		return
 	}
-	if seal, err := readSeal(t.env, t.store, sealedHeight+1); err == nil && !t.acceptsOneSender(&seal.Header) {
-		t.env.Send(&sealNotice{Height: seal.Header.Height, ResultID: seal.Header.ComputeID(), Signature: seal.Signature}, recipient)
+	for height := sealedHeight + 1; height <= min(sealedHeight+retriedHeights, t.getSealedHeight()); height++ {
+		seal, err := readSeal(t.env, t.store, height)
+		if err != nil || t.acceptsOneSender(&seal.Header) {
+			return
+		}
+		t.env.Send(&sealNotice{Height: height, ResultID: seal.Header.ComputeID(), Signature: seal.Signature}, recipient)
 	}
 }
 

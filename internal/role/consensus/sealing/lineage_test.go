@@ -176,7 +176,7 @@ func TestSealOfAnOldBlockSpreadsFromItsHolders(t *testing.T) {
 
 func TestSeveralOldSealsSpreadTogether(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, checkOldSealsSpread(t, 10))
+	require.NoError(t, checkOldSealsSpread(t, 10))
 }
 
 // checkOldSealsSpread returns an error unless every running node gets heightCount seals within three probes. f nodes are down,
