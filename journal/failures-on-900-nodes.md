@@ -147,4 +147,4 @@ Commits a777f25f and 3c97040c ran in that order on one cluster. Each cell is **o
 
 - **With [excluded verifiers](excluded-verifiers.md), Byzantine nodes cost nothing measurable.** The verifiers' machines were 36% busy, against 48% without faults.
 - The step did not change, and the outage's gain is within the noise of single runs.
-- **The [rule for surges](surges.md) did not help here.** The overload's first seconds were worse, and both commits then oscillated with a period of 2 s. I kept it, because it addresses the gateways that never refused in the fifth question, which this run did not reproduce.
+- **The [rule for surges](surges.md) did not help here.** The overload's first seconds were worse, and both commits then oscillated with a period of 2 s. It was removed later.

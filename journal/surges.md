@@ -93,3 +93,13 @@ The table counts the runs with refusals among 20 seeds, and gives the median adm
 | **Twice the growth after a stall** | 0, 4 | 6, 7 | 1.97, 2.37 |
 
 The last design was chosen, because it costs the overload nothing. It was not run with real processes. The rest is a known issue.
+
+## Both rules were removed
+
+Commits c9e147bf and 9d043046 hold them. They gained only in the test pipeline on which they were tuned, and lost elsewhere:
+
+- On [network H](failures-on-900-nodes.md#sixth-question), the admitted p99 of one overload was 3,025 ms with them and 2,357 ms without.
+- In the drop-day model at 36,000 tx/s, it rose from 2,006 to 2,086 ms.
+- At 91% of the capacity, 6 or 7 of 20 runs with a stall refused load, against 2 to 4 without them.
+
+The rule for takeovers went too, because it needs the detection of surges. Its gain of about 100 ms at the onset of an outage was only calculated.

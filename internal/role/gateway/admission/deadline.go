@@ -47,10 +47,7 @@ func (t *trend) isRising(now time.Time) bool { return isWithin(t.roseAt, now, se
 
 // estimateCapacity returns the highest rate at which the backlog may drain.
 func (l *Limiter) estimateCapacity(now time.Time) float64 {
-	if l.estimator.saturation.isSaturated {
-		return l.estimator.rate
-	}
-	capacity := max(l.estimator.rate, l.estimateShareRate(now), l.trend.sealRate, l.getAssumedRate(now), l.getBatchShare())
+	capacity := max(l.estimator.rate, l.trend.sealRate, l.getAssumedRate(now), l.getBatchShare())
 	if isWithin(l.trend.interruptedAt, now, settlingTime) {
 		return max(latencyGain*capacity, minBatchRate*l.getBatchShare())
 	}
@@ -65,7 +62,7 @@ func (l *Limiter) enforceDeadline(now time.Time) {
 	drainTime := computeDuration(l.inFlightCount+l.queue.weight, capacity)
 	wait := l.queueAge + min(age, max(e.getBaseTargetWait(), minTargetWait))
 	// The time that it takes to confirm an overload adds to no admitted transaction's wait, if the newest go first.
-	isAtRisk := (l.trend.arrivalRate > capacity || e.saturation.isSaturated) && drainTime > deadline*3/4
+	isAtRisk := l.trend.arrivalRate > capacity && drainTime > deadline*3/4
 	isLate := wait > deadline && !l.trend.isRising(now) || drainTime > deadline*8/5
 	// Without congestion, the limit is about to rise.
 	if isAtRisk && isLate && e.isCongested(age) {

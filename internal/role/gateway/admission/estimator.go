@@ -48,7 +48,6 @@ type estimator struct {
 	// caused. An overload keeps the seal rate, so it causes neither.
 	deficit, stallTime time.Duration
 	gaps               gapCounter
-	saturation         saturation
 	// isNewestFirst is set in an overload and while one is likely, and isTargetShort if the pipeline is full too.
 	isOverloaded, isNewestFirst, isTargetShort bool
 	// lastWait is that of the latest sample.
@@ -101,7 +100,7 @@ func (e *estimator) getTargetWait() time.Duration {
 // recordSeals takes the transactions that the network sealed in elapsed, after which the oldest has waited for wait.
 func (e *estimator) recordSeals(elapsed time.Duration, sealedCount int, wait time.Duration) {
 	maxDeficit := min(max(wait-e.latency, 0), maxWait)
-	if e.isOverloaded || e.saturation.isSaturated {
+	if e.isOverloaded {
 		maxDeficit = 0
 	}
 	e.deficit = min(max(e.deficit+min(elapsed, maxWait)-computeDuration(sealedCount, stallRatio*e.networkRate), 0), maxDeficit)
@@ -112,13 +111,10 @@ func (e *estimator) recordSeals(elapsed time.Duration, sealedCount int, wait tim
 	e.stallTime = min(e.stallTime, maxDeficit)
 }
 
-// computeDecay returns the weight that the past keeps after elapsed. The time of a stall or of an idle gateway makes nothing obsolete.
-func computeDecay(elapsed time.Duration) float64 {
-	return math.Exp(-min(elapsed, congestionTime).Seconds() / memory.Seconds())
-}
-
-// recordSample takes the sample of the oldest of sealedCount transactions.
-func (e *estimator) recordSample(s sample, sealedCount int, decay float64) {
+// recordSample takes the sample of the oldest of sealedCount transactions, elapsed after the previous one.
+func (e *estimator) recordSample(s sample, sealedCount int, elapsed time.Duration) {
+	// The time of a stall or of an idle gateway makes nothing obsolete.
+	decay := math.Exp(-min(elapsed, congestionTime).Seconds() / memory.Seconds())
 	rate := float64(s.ownCount) / s.interval.Seconds()
 	// A wait within the target may only show a lack of demand. Longer ones move the rate half of the way to their
 	// samples in each round trip.
@@ -139,9 +135,7 @@ func (e *estimator) recordSample(s sample, sealedCount int, decay float64) {
 func (e *estimator) updateLatency(s sample, decay float64) {
 	// A probe halves the backlog. A smaller decrease can be one of the capacity.
 	isMuchSmaller := s.networkCount < e.peak.networkCount*11/20
-	// The bursts of a surge's seals imitate that decrease. A wait within the target then proves no shortage of the limit.
-	isAdoptable := !e.saturation.isSurging || s.wait > e.getTargetWait()
-	if isMuchSmaller && s.wait > e.peak.wait*3/4 && isAdoptable {
+	if isMuchSmaller && s.wait > e.peak.wait*3/4 {
 		e.latency = min(s.wait, maxWait)
 		e.rate = max(e.rate, float64(e.peak.ownCount)/e.peak.interval.Seconds())
 	}

@@ -10,11 +10,7 @@ const (
 	// In an overload, the limit is admitted evenly, at no more than pacingGain times per wait.
 	pacingGain = 1.25
 	// All gateways together assume the rates of at most assumingGatewayCount.
-	assumingGatewayCount = 2 * typicalGatewayCount
-	// A gateway's rate can rise by maxTakeoverRatio before its samples confirm that.
-	maxTakeoverRatio = 2
-	// orderingShare is the part of the unloaded wait that precedes the finalization.
-	orderingShare = 0.6
+	assumingGatewayCount = 12
 	// maxGatewayCount is the number of gateways up to which the waits meet the target.
 	maxGatewayCount = 1000
 )
@@ -25,7 +21,7 @@ func (l *Limiter) GetLimit(now time.Time) int {
 	target := e.getTargetWait().Seconds()
 	// Any network seals one batch per second, and each gateway has an equal part of the capacity.
 	minRate := max(l.getBatchShare(), e.networkRate/maxGatewayCount)
-	limit := max(max(e.rate, minRate, l.estimateShareRate(now))*target, l.getAssumedRate(now)*e.getBaseTargetWait().Seconds(), 2)
+	limit := max(max(e.rate, minRate)*target, l.getAssumedRate(now)*e.getBaseTargetWait().Seconds(), 2)
 	// Far above the limit, a probe would only halve the shares of the clients below theirs.
 	if l.isProbing(now) && float64(l.inFlightCount) < 2*limit {
 		limit /= 2
@@ -36,19 +32,6 @@ func (l *Limiter) GetLimit(now time.Time) int {
 // getBatchShare returns Config.BatchSize, or less if the gateway has a small part of the unsealed work.
 func (l *Limiter) getBatchShare() float64 {
 	return min(assumingGatewayCount*float64(l.inFlightCount+1)/float64(l.unsealedCount+1), 1) * float64(l.config.BatchSize)
-}
-
-// estimateShareRate returns the rate that the gateway's part of the network's backlog implies, or 0. That shows the clients
-// of a failed gateway one wait before the samples do. The chain does not yet show what the others have just admitted, so
-// a rise of the whole load would look the same. The estimate therefore needs a backlog of some age, at a usual seal rate.
-func (l *Limiter) estimateShareRate(now time.Time) float64 {
-	e, age := &l.estimator, l.getAge(now)
-	if age < e.latency+busyTime || age > e.getBaseTargetWait() || e.isOverloaded || e.saturation.isSurging || l.trend.isRising(now) {
-		return 0
-	}
-	unorderedCount := orderingShare * e.latency.Seconds() * e.networkRate
-	share := float64(l.inFlightCount) / max(float64(l.unsealedCount)+unorderedCount, float64(l.inFlightCount), 1)
-	return min(share*e.networkRate, maxTakeoverRatio*e.rate)
 }
 
 // getAssumedRate returns Config.AssumedRate, or 0 if it has recently been refuted.

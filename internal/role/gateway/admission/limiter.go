@@ -16,7 +16,7 @@ const (
 	congestionTime = 500 * time.Millisecond
 	// maxWait bounds the target wait and the time in the queue, however long a stall lasts.
 	maxWait = 5 * time.Second
-	// Each verifier adds batchRatePerVerifier batches per second to Config.AssumedRate. typicalGatewayCount gateways then assume
+	// Each verifier adds batchRatePerVerifier batches per second to Config.AssumedRate. Six gateways then assume
 	// about what verifiers with one core each can check.
 	batchRatePerVerifier = 1.0 / 16
 )
@@ -181,13 +181,10 @@ func (l *Limiter) recordCompletions(now time.Time) {
 	}
 	wait := now.Sub(oldest.admittedAt)
 	if wait > 0 {
-		e, decay, s := &l.estimator, computeDecay(now.Sub(l.sampledAt).Abs()), sample{
+		l.estimator.recordSample(sample{
 			wait: wait, interval: max(wait, oldest.backlogAge+admissionTime),
 			ownCount: l.ownTotal - oldest.ownTotal, networkCount: l.networkTotal - oldest.networkTotal,
-		}
-		e.recordSample(s, l.completedCount, decay)
-		current := checkpoint{at: now, backlog: l.inFlightCount + l.queue.weight, ownTotal: l.ownTotal, networkTotal: l.networkTotal}
-		e.saturation.recordSample(s, decay, current, e, l.config.AssumedRate)
+		}, l.completedCount, now.Sub(l.sampledAt).Abs())
 		l.sampledAt = now
 	}
 	l.completedCount = 0
