@@ -4,10 +4,12 @@ package test
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -78,7 +80,14 @@ func (s *scenario) recoverFromLostMachines(beforeTotalLoss func()) {
 	s.logStep("a count that is too high keeps the nodes waiting")
 	s.terminateNodes(consensus[:2]...)
 	s.startWithIntactCount(3, consensus[:2]...)
-	s.waitForReadiness("2 other consensus nodes with an intact disk have answered, expected 3", consensus[:2]...)
+	for _, name := range consensus[:2] {
+		s.waitUntil(name+" waits after the answers of both intact nodes", func() bool {
+			reason, isReady := s.fetchMonitorPage(name, "/readyz")
+			// An answer does not count while only its sender remembers its certificates, which may be a clone's.
+			answerCount := 2 - strings.Count(reason, "have certificates that at most f nodes remember")
+			return !isReady && strings.Contains(reason, fmt.Sprint(answerCount, " other consensus nodes with an intact disk have answered, expected 3"))
+		})
+	}
 	s.recoverConsensusNodes(consensus[:2]...)
 	s.waitForReadiness("", s.listNodes()...)
 	s.requireSealing()
