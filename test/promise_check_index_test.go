@@ -31,6 +31,7 @@ func TestPromiseIndex(t *testing.T) {
 		indexer := startProcess(s.T, newCommand(context.Background(), append(arguments, "--webhooks", s.getPath("webhooks.json"))...), s.getPath("index.log"))
 		server.WaitUntil("count(*) = 1 FROM webhooks")
 		s.startLoad(2 * defaultRate)
+		s.requireSealing()
 		s.startProbes()
 		for range 8 {
 			s.injectTransientFault("the index follows", firstNodes)
