@@ -411,3 +411,43 @@ Both clients now begin at the last write of the nonce's own word. After a page w
 Restarting the timeout on each page was rejected by reasoning: the search stays linear, and a gateway can prolong it.
 
 Not covered: Byzantine nodes, partitions, power loss, leaving members, raffles, limited keys, recovery, the packs' odds, and the SDK under faults.
+
+## Rules version 6 and its release
+
+A model tester that wrote none of the product listed the promises of the README and the manual, and found what checks each.
+Apart from the promise check, it read the names of the tests and ran none. [The tests' README](../test/README.md#guarantees) names the tests of the guarantees.
+
+| Promise | Checked by |
+|---|---|
+| A seal is final, all nodes have one order, reads at a height agree, and a transaction executes at most once. | Every scenario |
+| Crashes, partitions, power losses, and old or empty disks cost only time. | The scenarios of disks, partitions and recovery |
+| Idempotency keys, mints, burns, complete lists, presales, royalty payees, sale-only items, freezes, and uncontested offers and auctions | The probes of every scenario that starts with version 6 |
+| Packs, raffles, holds, issuance, payouts, recovery, limited keys and swaps | `Packs`, `Storefront`, `LimitedKeysAndSwaps` |
+| Airdrops, the floor, contested offers and auctions, and orders that end with their key | `Trading`, **new** |
+| The previous release upgrades and migrates under faults. | `Migration`, **new**. `Upgrade` ends at rules version 2. |
+| Collectors, executors and verifiers join and leave under faults. | `ReplacementsOfOtherRoles`, **new** |
+| Followers, and TLS under faults | `Followers`, **new** |
+| The index and its webhooks, while nodes fail | `Index`, **new** |
+| Withheld batches, an executor that is 5,000 heights behind, the window, a collusion of all executors or verifiers, and an exhausted draw budget | Other tests with real processes |
+| The bound of 2^-30, clones, forks, and a restore of the whole network | The simulator and package tests. Only the restore also runs on real processes. |
+| Sets, listings that expire, thresholds, passkeys, a key's next UTC day, an undrawn raffle, and forged lists | Package tests and the SDK's tests, without node faults |
+| The launch, the manual's examples, caching, the API's limits, the explorer and the alerts | Other tests |
+| Every figure of speed, and 900 nodes | Only the benchmarks |
+| The systemd unit, browsers other than Chromium, chains beyond 100,000 heights, a UTC midnight on running nodes, a snapshot of 6,000,000 accounts under faults, and a gateway that lies only about winners | **No test was found** |
+
+No scenario combines Byzantine nodes with a change of members or an upgrade, and under faults the SDK only pays, creates drops, mints and burns.
+
+### The new scenarios
+
+| Planted bug | Result |
+|---|---|
+| The second attempt of `BuyFloor` has a random idempotency key. | `Trading` fails: the servers disagree, and buyers pay for an item after a failed receipt. |
+| Until the migration ends, a change of owner is not counted, even behind its cursor. | `Migration` fails: inventories contradict their counts. |
+
+No bug was planted for the other three. The first drafts had these errors, none of them in the product:
+
+| Failure | Cause | Change |
+|---|---|---|
+| The second replacement removed another collector. | A name such as `collector-5` is an index in the current epoch, and new clusters had changed it. | Proposals name node keys, also in `ReplacementsAndStagedBinary`. |
+| Nothing sealed without two of four executors. | That exceeds f, and a batch needs f+2 executors. | One is stopped, which still needs both joiners. |
+| 100,000 accounts had not migrated after 23 faults, and the run was stopped. | Under load, a block migrates as few as 128 keys or items. | 10,000 accounts, which took 8 faults |
