@@ -73,6 +73,14 @@ The verifiers of one run were divided among four settings, so that all had the s
 
 The slack that [was removed](cheaper-checks.md) returns. It also saved 14 to 20% of an idle verifier in all six runs. The threads stay, because half as many save only 2%, and a chunk of 256 transactions on idle cores needs them.
 
+## Replies hid the loss of both forwarders
+
+In the model's outage on the small network, seed 1 stopped both forwarders of verifier 149. Six executors requested each late approval, and each reply restarted their timer for an overdue report, at 260 ms. They subscribed only after
+0.9 s or more. Every approval thus took a request and a round trip, and they ejected the verifier as slow. This happened in one of ten seeds.
+
+An unnumbered report now restarts that timer only if it is frequent, which a reply never is. No running verifier has weight 0 during the outage in those seeds. The p99 of seed 1 fell from 876 to 832 ms, and the other nine kept theirs.
+Ignoring replies only while both forwarders are quiet measured the same, but would not cover forwarders that send empty bundles.
+
 ## What remains
 
 On a busy machine, `WORK=1 bench/costs.sh` gave 129 µs for a check before, and 90 to 94 after these changes and those of the chunks' format. The target is 70. In `perf`, the kernel fell from 24% to 14%, and the monitor

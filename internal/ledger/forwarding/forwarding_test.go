@@ -265,6 +265,29 @@ func TestForwardersThatHoldReportsRepeatedlyAreBypassed(t *testing.T) {
 	}
 }
 
+// An executor requests each approval that it lacks. The reply is not numbered and not frequent.
+func TestRepliesDoNotHideMissingReports(t *testing.T) {
+	faulty := []int{1, 4, 7}
+	for name, injectFault := range map[string]func(*fixture){
+		"crashed": func(f *fixture) {
+			for _, executor := range faulty {
+				f.executors[executor].Crash()
+			}
+		},
+		"withholding": func(f *fixture) { f.editBundles(0, func(b *bundle) { b.reports = nil }, faulty...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			env := f.verifiers[1].Env()
+			node.Repeat(env, reportGap/2, func() { env.Send(&protocol.VerifierReport{Routes: makeRoutes(1)}, f.executors[0].ID()) })
+			f.RunFor(2 * reportGap)
+			injectFault(f)
+			extraDelay, _ := f.measureDelivery(time.Second, faulty...)
+			require.Less(t, extraDelay, 2*silenceLimit+2*wideAreaDelay)
+		})
+	}
+}
+
 func TestSubscriptionsEndAfterTheFault(t *testing.T) {
 	f := newFixture(t)
 	f.editBundles(0, func(b *bundle) { b.reports = nil }, 1, 4, 7)

@@ -87,7 +87,7 @@ func StartReceiver(env node.Env, committee *protocol.Committee, deliver func(ver
 		sources: make([]source, len(committee.Verifiers)), forwarders: make([]forwarder, len(committee.Executors)),
 		subscriptions: subscriptions,
 	}
-	node.Handle(env, func(sender peer.ID, report *protocol.VerifierReport) { r.deliverLatest(sender.Index, report) }, peer.Verifier)
+	node.Handle(env, r.handleUnnumberedReport, peer.Verifier)
 	node.Handle(env, r.handleDirectReport, peer.Verifier)
 	node.Handle(env, r.handleBundle, peer.Executor)
 	node.Repeat(env, r.tick, r.handleTick)
@@ -99,6 +99,17 @@ func makeVerifierID(index int) peer.ID { return peer.ID{Role: peer.Verifier, Ind
 func (r *receiver) hasValidSize(report *taggedReport) bool {
 	const maxBaseBytes, maxRouteBytes = 512, 8
 	return len(report.data) >= sequenceBytes && len(report.data) <= maxBaseBytes+maxRouteBytes*len(r.forwarders)
+}
+
+// handleUnnumberedReport takes a report beyond maxForwardedReports, or a reply to a request. A reply is never IsFrequent,
+// and must not postpone checkOverdue, or it would hide the loss of the numbered reports that caused the request. The
+// other kind lasts less than an interval, so it too needs to postpone checkOverdue only if it is IsFrequent.
+func (r *receiver) handleUnnumberedReport(sender peer.ID, report *protocol.VerifierReport) {
+	if report.IsFrequent {
+		r.deliverLatest(sender.Index, report)
+	} else {
+		r.deliver(sender, report)
+	}
 }
 
 func (r *receiver) handleDirectReport(sender peer.ID, direct *directReport) {
