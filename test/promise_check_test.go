@@ -26,11 +26,16 @@ const largeAccountCount = 500_000
 
 // startScatteredLoad pays and reads accounts throughout the state of largeStateFlags.
 func (s *scenario) startScatteredLoad() {
-	s.startTrace(func(ctx context.Context, trace io.Writer) {
+	scattered := s.startTrace(func(ctx context.Context, trace io.Writer) {
 		writeTimedTrace(ctx, trace, 200, func(index int) []traceLine {
 			recipient := index * 104_729 % largeAccountCount
 			return []traceLine{{"op": "transfer", "account": index * 7919 % largeAccountCount, "to": recipient, "amount": 3}, {"op": "get_account", "account": index / 2 * 104_729 % largeAccountCount}}
 		})
+	})
+	// `remint load` exits if no gateway answers its first request, so no fault may precede that.
+	s.waitUntil("the scattered load has recorded an answer", func() bool {
+		info, err := os.Stat(scattered.historyPath)
+		return err == nil && info.Size() > 0
 	})
 }
 
