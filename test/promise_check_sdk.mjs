@@ -42,8 +42,16 @@ async function mintAndBurn(client, key) {
   assert.deepEqual(await listSerials(), [0n]);
   const burn = await submitIdempotent(client, key, { op: "burn_item", drop, serial: 0 });
   assert.deepEqual([await listSerials(), (await client.getItem(drop, 0)).value], [[], null]);
-  const history = await client.storefront.listItemHistory(drop, 0);
-  assert.deepEqual([history.rows.map(({ transaction }) => transaction.id), history.isComplete], [[burn.transactionId, mint.transactionId], true]);
+  // A gateway that is still fetching the height of the mint ends its page above that.
+  const transactionIds = [];
+  let cursor;
+  do {
+    const page = await client.storefront.listItemHistory(drop, 0, { cursor });
+    assert.ok(page.isComplete);
+    transactionIds.push(...page.rows.map(({ transaction }) => transaction.id));
+    cursor = page.nextCursor;
+  } while (cursor);
+  assert.deepEqual(transactionIds, [burn.transactionId, mint.transactionId]);
 }
 
 let isStopping = false;
