@@ -451,3 +451,34 @@ No bug was planted for the other three. The first drafts had these errors, none 
 | The second replacement removed another collector. | A name such as `collector-5` is an index in the current epoch, and new clusters had changed it. | Proposals name node keys, also in `ReplacementsAndStagedBinary`. |
 | Nothing sealed without two of four executors. | That exceeds f, and a batch needs f+2 executors. | One is stopped, which still needs both joiners. |
 | 100,000 accounts had not migrated after 23 faults, and the run was stopped. | Under load, a block migrates as few as 128 keys or items. | 10,000 accounts, which took 8 faults |
+
+### Runs of the release
+
+No run showed a wrong answer, a lost receipt, a second execution or the execution of a refused transaction. **No seed passed every scenario in one run.**
+Other test suites shared the 32 cores throughout. 834660c1 changes five lines of the release commit a57a93e0.
+
+| Product | Seed | Load average | Passed | Receipts | Refusals | Reads |
+|---|---|---|---|---|---|---|
+| a57a93e0 | 101 | 150 to 350 | 23 of 26 | 432,038 | 18,846 | 313,002 |
+| a57a93e0 | 101, both `LostMachines` with the corrected driver | About 250 | 2 of 2 | 10,781 | 0 | 6,010 |
+| a57a93e0 | 202 | 150 to 740 | 20 of 26 | 508,730 | 107,168 | 405,134 |
+| 834660c1 | 202, `Archive` and `EmptyDisks` with the corrected driver | 160 to 620 | 2 of 2 | 37,621 | 384 | 30,275 |
+| 834660c1 | 303, only `Partitions`, `RandomFaults`, `Trading`, `PowerLoss` and `Packs` | 160 to 620 | 5 of 5 | 60,241 | 9,769 | 53,554 |
+
+The totals omit the scenarios that ended before their check. Five failures were errors of the driver. No second reader has checked these changes.
+
+| Failed | Cause | Change |
+|---|---|---|
+| Both `LostMachines`, seed 101 | With too high a count, the nodes rightly waited. Since dafab253, their reason does not count an answer whose certificates only its sender remembers. | The driver accepts that reason if it names such an answer. |
+| `Index`, seed 101, and `Archive`, seed 202 | Every gateway was killed before a load's first request, so that load exited. | The faults begin after the load has connected. |
+| `EmptyDisks`, seed 202 | The SDK's first page of an item's history lacked the mint, 3 s after a gateway's snapshot above that height. By the SDK's code, such a page has a cursor, which the driver ignored. | It follows the cursor, and requires that each page is complete. |
+
+**Four failures with seed 202 are timeouts, and nothing was changed for them.** All began at load averages above 400. One sample gave five networks 4.8 cores together.
+A lack of CPU time is thus the likely cause, but that is an inference.
+
+| Failed | Observation |
+|---|---|
+| `PowerLoss` | An emptied gateway was not ready after 90 s. Its snapshot had taken 55 s, and its index was at account 101,929 of 500,000. The record was not checked. |
+| `ReplacementsAndStagedBinary` | After a power loss, an executor took 32 s to start, and four trials of the staged binary were killed. The change got no vote within 90 s. The record was not checked. |
+| `Packs` | 7,786 of 34,139 transactions timed out, and 17,260 were refused. The audit and the history check passed. |
+| `Upgrade` | 1,093 of a drop's 2,000 purchases were refused, 24,595 transactions timed out, and so did the released SDK. The audit and the history check passed. |
