@@ -482,3 +482,6 @@ A lack of CPU time is thus the likely cause, but that is an inference.
 | `ReplacementsAndStagedBinary` | After a power loss, an executor took 32 s to start, and four trials of the staged binary were killed. The change got no vote within 90 s. The record was not checked. |
 | `Packs` | 7,786 of 34,139 transactions timed out, and 17,260 were refused. The audit and the history check passed. |
 | `Upgrade` | 1,093 of a drop's 2,000 purchases were refused, 24,595 transactions timed out, and so did the released SDK. The audit and the history check passed. |
+
+As a control, `PowerLoss` and `Packs` ran once more with seed 202, at 834660c1, while the load average fell from 160 to 38. Both passed in under 90 s,
+without a refusal. The other two had no control.
