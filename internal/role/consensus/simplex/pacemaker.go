@@ -237,7 +237,9 @@ func (e *Engine) nullifyFailingViews() {
 		if r.cast[Nullify] != nil || r.certificates[Nullify] != nil {
 			continue
 		}
-		if !r.failed && e.leavesNoQuorum(r.countDissenters()) {
+		// A proposal whose parentView is below the finalized view conflicts with the finalized block.
+		skipsFinalizedView := r.proposal != nil && r.proposal.parentView < e.views.finalized.View && view > e.views.finalized.View
+		if !r.failed && (skipsFinalizedView || e.leavesNoQuorum(r.countDissenters())) {
 			e.markFailed(view)
 		}
 		switch {
