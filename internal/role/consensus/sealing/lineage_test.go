@@ -100,7 +100,7 @@ func TestSealOfACloneAtALiveForkIsRefused(t *testing.T) {
 	knownissue.ExpectFailure(t, err)
 }
 
-// Faulty node 0 gives node 2 the clone's seal while block 1 is live, and node 3 only later. Nodes 0 to 2 have certified a void.
+// Faulty node 0 offers node 2 the clone's seal while block 1 is live, and node 3 only later. Nodes 0 to 2 have certified a void.
 func TestMisledNodeSpreadsNoOldSealOfAClone(t *testing.T) {
 	t.Parallel()
 	n, record := newTestNetwork(t, networkOptions{}), makeCloneRecord(t)
@@ -116,18 +116,14 @@ func TestMisledNodeSpreadsNoOldSealOfAClone(t *testing.T) {
 	})
 	n.sealers[2].onSeal = nil
 	n.sealers[2].handleFetchedRecords(faulty, []*protocol.SealRecord{record})
-	require.EqualValues(t, 1, n.sealers[2].table.getSealedHeight())
+	require.Zero(t, n.sealers[2].table.getSealedHeight(), "one sender does not suffice for a node that has attested a void")
 	n.world.RunFor(2 * protocol.MinCloneDelay)
 	require.False(t, offerRecord(n, record), "one sender does not suffice for an old seal")
 
 	isHealed, n.sealers[3].onSeal = true, nil
 	n.world.RunFor(3 * probeInterval)
 	require.Equal(t, protocol.Decision{Kind: protocol.VoidBatch, Height: 1, Index: 1}, n.sealers[1].ListDecisions()[0].Decision)
-	var err error
-	if n.sealers[3].table.getSealedHeight() > 0 {
-		err = errors.New("node 3 has taken the clone's old seal of height 1, at which node 1 has the certificate of a void")
-	}
-	knownissue.ExpectFailure(t, err)
+	require.Zero(t, n.sealers[3].table.getSealedHeight(), "node 1 has the certificate of a void at height 1")
 }
 
 // The clone's result of the skipped-to height has this chain's block and voids, but another parent.
