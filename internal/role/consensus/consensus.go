@@ -215,7 +215,7 @@ func (n *Node) handleReady(abstainThroughHeight uint64) {
 	if inbox := n.membership.config.OutsideSeals; inbox != nil {
 		inbox.Close()
 	}
-	n.sealer.Start(abstainThroughHeight)
+	n.sealer.Start(abstainThroughHeight, n.engine.GetLossView())
 	n.feed.start()
 	if n.membership.config.ListChanges != nil {
 		n.membership.pollChanges()

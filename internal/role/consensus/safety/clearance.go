@@ -21,6 +21,9 @@ func (c *Commitments) RequireClearance() {
 	c.needsClearance, c.clearingHeights = c.committee.Parameters.RulesVersion >= protocol.Rules6, map[int]uint64{}
 }
 
+// WaiveClearance undoes a RequireClearance that no loss of a disk has caused.
+func (c *Commitments) WaiveClearance() { c.needsClearance = false }
+
 // NeedsClearance reports whether the node shares only the draws of recovered heights.
 func (c *Commitments) NeedsClearance() bool { return c.needsClearance }
 

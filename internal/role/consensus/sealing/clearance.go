@@ -3,12 +3,29 @@ package sealing
 import (
 	"slices"
 
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/storage"
 )
 
 // A node that has lost its disk shares no draw until it has a clearance, whose rule is in package safety. Each sealStatus carries
 // the sender's report.
+
+// recordDiskLoss takes the arguments of Sealer.Start. Every start in the epoch reports the same loss again, and once the chain has
+// deleted the block at throughHeight, it reports the lowest height instead. Only lossView therefore shows that a loss is new.
+func (t *heightTable) recordDiskLoss(throughHeight uint64, lossView protocol.View) {
+	switch {
+	case t.lossView != nil && *t.lossView == lossView:
+		return
+	case t.lossView == nil && t.commitments.GetAbstentionHeight() > 0 && throughHeight <= t.lowestHeight:
+		// A release without tableLossView has recorded this loss a retention period ago, and may have counted it again after each deletion.
+		t.commitments.WaiveClearance()
+	case t.commitments.AbstainThrough(throughHeight):
+		t.commitments.RequireClearance()
+	}
+	t.lossView = &lossView
+	t.saveAbstention()
+}
 
 // reportClearHeight returns the fields of sealStatus with those names.
 func (t *heightTable) reportClearHeight() (clearHeight, convictionHeight uint64) {

@@ -71,7 +71,7 @@ func TestFinalizeVoteReleasesNoOtherShare(t *testing.T) {
 		},
 		"abstention": func(n *testNetwork, block *protocol.Block) *protocol.Block {
 			for _, sealer := range n.sealers {
-				sealer.Start(1)
+				sealer.Start(1, 1)
 			}
 			return block
 		},

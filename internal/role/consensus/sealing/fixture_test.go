@@ -103,7 +103,8 @@ func (n *testNetwork) startSealer(env node.Env) error {
 	}
 	sealer.challenges.verifyChunk = verifyScriptedChunk
 	n.sealers[env.Self().Index] = sealer
-	sealer.Start(n.abstentions[env.Self().Index])
+	abstainThroughHeight := n.abstentions[env.Self().Index]
+	sealer.Start(abstainThroughHeight, protocol.View(abstainThroughHeight))
 	return nil
 }
 

@@ -24,6 +24,8 @@ type heightTable struct {
 	recentSealed []protocol.ResultHeader
 	// missedAttempts holds the values of tableMissedAttempts, by height.
 	missedAttempts map[uint64][]safety.AttemptRecord
+	// lossView is nil, or the value of tableLossView.
+	lossView *protocol.View
 	// provenHeight is the highest argument of Sealer.RecordSealedHeight.
 	provenHeight uint64
 	// startHeight is that of the tip at Sealer.Start, and getDrawnTime is that of Config.

@@ -23,7 +23,7 @@ func TestPreparedShareLeavesWithTheFinalizeVoteUnlessTheNodeAbstains(t *testing.
 	n.world.RunFor(time.Second)
 	require.Empty(t, *shares)
 
-	n.sealers[0].Start(1)
+	n.sealers[0].Start(1, 1)
 	n.reportFinalizeVotes(block)
 	for index, sealer := range n.sealers {
 		require.Equal(t, index > 0, sealer.table.getHeight(1).findResult(r.id).drawShare != nil, "node %d", index)

@@ -159,12 +159,12 @@ func listPeers(committee *protocol.Committee, self peer.ID) []peer.ID {
 
 // Start allows signing. The node signs no draw share, seal vote or void attestation at heights up
 // to abstainThroughHeight, or up to the argument of an earlier Start on the same disk, unless more
-// than f nodes abstain there. The tip must not be below any block for which the node has voted to seal a result.
-func (s *Sealer) Start(abstainThroughHeight uint64) {
+// than f nodes abstain there. lossView identifies the loss of the disk that causes the abstention, and each loss counts once.
+// The tip must not be below any block for which the node has voted to seal a result.
+func (s *Sealer) Start(abstainThroughHeight uint64, lossView protocol.View) {
 	commitments := s.table.commitments
-	if commitments.AbstainThrough(abstainThroughHeight) {
-		commitments.RequireClearance()
-		s.table.saveAbstention()
+	if abstainThroughHeight > 0 {
+		s.table.recordDiskLoss(abstainThroughHeight, lossView)
 	}
 	if s.isRecovery {
 		commitments.AssumeRecovery()

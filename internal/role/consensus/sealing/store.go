@@ -25,6 +25,7 @@ const (
 	tableExclusions                     // The node key of an excluded executor to contradictedValue or nothing. It outlasts the epoch.
 	tableMissedAttempts                 // The attempts of tableHeights at the heights whose seals the node has missed. It outlasts the epoch.
 	tableUncleared                      // One empty entry while the node needs a clearance.
+	tableLossView                       // The view that identifies the loss of a disk behind tableAbstention. Peer protocol 6 may lack it.
 )
 
 // The kinds of value in tableHeights. The numbers are part of the format.
@@ -82,11 +83,16 @@ func (t *heightTable) codeAbstention(c *wire.Codec) {
 	t.commitments.AbstainThrough(height)
 }
 
+func (t *heightTable) codeLossView(c *wire.Codec) { wire.Uint(c, t.lossView) }
+
 // saveAbstention needs no callback, because any later signature waits for a later sync.
 func (t *heightTable) saveAbstention() {
 	batch := makeBatch(storage.MakeKey(tableAbstention), wire.Func(t.codeAbstention))
+	batch.Set(storage.MakeKey(tableLossView), wire.Encode(addVersion(wire.Func(t.codeLossView))))
 	if t.commitments.NeedsClearance() {
 		batch.Set(storage.MakeKey(tableUncleared), nil)
+	} else {
+		batch.Delete(storage.MakeKey(tableUncleared))
 	}
 	t.env.Persist(t.store, batch, nil)
 }
@@ -100,6 +106,10 @@ func (t *heightTable) loadState() (voted []protocol.Decision, err error) {
 	err = errors.Join(
 		t.scanTable(tableAbstention, func(_, value []byte) error {
 			return decodeValue(value, wire.Func(t.codeAbstention))
+		}),
+		t.scanTable(tableLossView, func(_, value []byte) error {
+			t.lossView = new(protocol.View)
+			return decodeValue(value, wire.Func(t.codeLossView))
 		}),
 		t.scanTable(tableUncleared, func(_, _ []byte) error {
 			t.commitments.RequireClearance()

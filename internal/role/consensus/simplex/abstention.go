@@ -93,9 +93,18 @@ func (e *Engine) CheckVoting() error {
 	return fmt.Errorf("waiting for finalized blocks: at height %d and view %d, expected view %d", tip.Height, tip.View, e.readyView)
 }
 
+// GetLossView returns the highest view with a certificate when the node rejoined after its last loss of a disk, or 0.
+// The rejoin must be finished.
+func (e *Engine) GetLossView() protocol.View {
+	if floor := e.rejoin.record.floor; floor != nil {
+		return floor.View
+	}
+	return 0
+}
+
 // reportReady calls OnReady once the tip has reached readyView. Whatever was finalized before the
 // node lost its disk has a view of at most floor.View+forgottenViews[Finalize], and so is not above the first such
-// block.
+// block. If the chain has deleted that block, its lowest one stands in.
 func (e *Engine) reportReady() {
 	tip := e.Chain.GetTip()
 	if e.phase == phaseReady || tip.View < e.readyView {
