@@ -65,13 +65,22 @@ func (c *Client) FindTransaction(ctx context.Context, account uint64, idempotenc
 		if isUnboundBid(operation) { // BindBid has chosen the end time of the first attempt.
 			operation.EndTimeMs = step.Operation.EndTimeMs
 		}
-		return step.Account == account && bytes.Equal(step.Operation.Encode(), operation.Encode())
+		return step.Account == account && bytes.Equal(encodeMeaning(step.Operation), encodeMeaning(operation))
 	}
 	if len(expected) > 0 && !slices.EqualFunc(listEventSteps(event), expected, isEqual) {
 		return nil, fmt.Errorf("%w: account %d used %q at height %d for transaction %s with {%s}", ErrIdempotencyConflict,
 			account, idempotencyKey, event.Receipt.Height, event.Transaction.id, event.Operation.AppendJSONFields(nil))
 	}
 	return &event, nil
+}
+
+// encodeMeaning returns one encoding for all operations that mean the same as operation. A layout without MaxPrice
+// implies AnyPrice.
+func encodeMeaning(operation Operation) []byte {
+	if operation.Kind == KindBuyDrop && !operation.HasMaxPrice {
+		operation.HasMaxPrice, operation.MaxPrice = true, AnyPrice
+	}
+	return operation.Encode()
 }
 
 // listEventSteps returns the Steps of an atomic transaction, and otherwise event.

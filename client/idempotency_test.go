@@ -165,3 +165,25 @@ func TestBidWithoutAnEndTimeIsBoundToItsAuction(t *testing.T) {
 	_, err = c.FindTransaction(makeContext(t), bidder, "bid", client.PlaceBid(0, seller, 5, endTimeMs+1, false))
 	require.ErrorIs(t, err, client.ErrIdempotencyConflict)
 }
+
+func TestRetryMatchesEveryEncodingOfAnyPrice(t *testing.T) {
+	ledger := ledgertest.New()
+	c := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{}))
+	key, _ := c.DeriveDevelopmentKey(1)
+	submit := func(idempotencyKey string, operation client.Operation) (*client.Receipt, error) {
+		_, receipt, err := c.SubmitWithOptions(makeContext(t), 1, key, operation, client.SignOptions{IdempotencyKey: &idempotencyKey})
+		return receipt, err
+	}
+	withPrice := client.BuyDropFrom(2, 7, client.AnyPrice).WithAcceptedTerms()
+	withoutPrice := withPrice // The SDK signs this encoding.
+	withoutPrice.HasMaxPrice = false
+	for idempotencyKey, operations := range map[string][2]client.Operation{"a": {withPrice, withoutPrice}, "b": {withoutPrice, withPrice}} {
+		first, err := submit(idempotencyKey, operations[0])
+		require.NoError(t, err)
+		retry, err := submit(idempotencyKey, operations[1])
+		require.NoError(t, err)
+		require.Equal(t, first.TransactionID, retry.TransactionID)
+		_, err = submit(idempotencyKey, client.BuyDropFrom(2, 7, client.AnyPrice-1).WithAcceptedTerms())
+		require.ErrorIs(t, err, client.ErrIdempotencyConflict)
+	}
+}

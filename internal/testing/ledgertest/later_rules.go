@@ -1,6 +1,7 @@
 package ledgertest
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/remint/remint/internal/crypto/merkle"
@@ -48,7 +49,22 @@ func (l *Ledger) SealLaterRecord(key state.Key) (receipts [][]byte) {
 		ReplaceOutcomes(executed, outcomes)
 		header, chunks := &executed.Block.Header, executed.Result.Chunks
 		l.trie.Update([]state.Entry{{Key: key, Leaf: state.Leaf{Value: slices.Concat(l.trie.Get(key).Value, []byte{0xff}), Height: header.Height}}})
+		l.countLaterEvents(executed)
 		chunks[0].EndRoot = l.trie.Root()
 		executed.Result = protocol.NewResult(&l.seal.Header, header, nil, chunks)
 	})
+}
+
+// countLaterEvents adds the executed ones of MakeLaterTransactions to the counters of their sender, as later rules would.
+func (l *Ledger) countLaterEvents(executed *protocol.ExecutedBlock) {
+	const eventCount = 4
+	key, effects := market.MakeAccountCountersKey(1), &executed.Effects[0]
+	old := l.trie.Get(key)
+	old.Value = slices.Clone(old.Value)
+	partyCount, size := binary.Uvarint(old.Value)
+	write := protocol.Write{Key: key, Old: old, Value: append(binary.AppendUvarint(nil, partyCount+eventCount), old.Value[size:]...)}
+	index, _ := protocol.SearchWrites(effects.Writes, key)
+	effects.Writes = slices.Insert(effects.Writes, index, write)
+	executed.Result.Chunks[0].WritesRoot = merkle.ComputeRoot(protocol.HashWrites(effects.Writes))
+	l.trie.Update([]state.Entry{{Key: key, Leaf: state.Leaf{Value: write.Value, Height: executed.Block.Header.Height}}})
 }

@@ -1,8 +1,7 @@
-import { equalBytes } from "@noble/curves/utils.js";
 import { isUnboundBid } from "../bids.js";
 import { IdempotencyConflictError } from "../errors.js";
 import { deriveNonce } from "../nonces.js";
-import { encodeOperation, type Operation } from "../protocol/operation.js";
+import { encodeOperation, isEqualOperation, type Operation } from "../protocol/operation.js";
 import type { DescribedTransaction } from "../protocol/transaction.js";
 import { readNonceWord, visitNonceUses, type ExecutedTransaction } from "./nonce-search.js";
 import type { Session } from "./session.js";
@@ -41,11 +40,11 @@ function hasOperations(transaction: DescribedTransaction, account: bigint, expec
     steps.length === expected.length &&
     expected.every((next, index) => {
       const step = steps[index];
-      if (step?.account !== account || step.operation.op === "unknown") return false;
+      if (step?.account !== account) return false;
       // bindBid has chosen the end time of the first attempt.
       const executed =
-        isUnboundBid(next) && step.operation.op === "place_bid" ? { ...step.operation, endTimeMs: 0 } : step.operation;
-      return equalBytes(encodeOperation(executed), encodeOperation(next));
+        isUnboundBid(next) && step.operation.op === "place_bid" ? { ...step.operation, endTimeMs: 0n } : step.operation;
+      return isEqualOperation(executed, next);
     })
   );
 }

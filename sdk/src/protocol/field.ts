@@ -1,4 +1,5 @@
 // The encodings of the fields of operations.
+import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Field } from "./definition.js";
 import { DEFINITIONS, FIELDS, type Permission } from "./definitions.generated.js";
@@ -98,8 +99,11 @@ export function readField(reader: Reader, name: string, field = getField(name)):
     case "public_key":
       return bytesToHex(reader.readFixed(PUBLIC_KEY_BYTES));
     case "text":
-    case "reference":
       return readText(reader, name, field);
+    case "reference": {
+      const [text, encoding] = reader.captureBytes(() => readText(reader, name, field));
+      return equalBytes(encodeBytes(utf8ToBytes(text)), encoding) ? text : reader.rejectInput(`${name} is not UTF-8`);
+    }
     case "bytes":
       return bytesToHex(reader.readBytes(maxLength));
     case "boolean":

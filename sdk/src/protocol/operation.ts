@@ -1,3 +1,4 @@
+import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
 import { InvalidProofError } from "../errors.js";
 import type { Definition, Layout } from "./definition.js";
@@ -92,23 +93,31 @@ export function encodeOperation(operation: Operation): Uint8Array {
 }
 
 const LAYOUTS = Object.entries(DEFINITIONS).flatMap(([op, definition]) =>
-  definition.layouts.map((layout) => {
+  definition.layouts.map((layout, index) => {
     const boundNames = definition.layouts.flatMap(listNames).filter((name) => getField(name).isBound);
-    return { op, definition, layout, boundNames };
+    const previousNames = listNames(definition.layouts[index - 1] ?? layout);
+    const addedOptions = (layout.options ?? []).filter((name) => !previousNames.includes(name));
+    return { op, layout, boundNames, addedOptions };
   }),
 );
 
-function readValues(reader: Reader, { definition, layout, boundNames }: (typeof LAYOUTS)[number]): Values {
+/** Accepts what the ledger accepts. Unlike isPresent, that includes an option whose bound is ANY_PRICE. */
+function readValues(reader: Reader, { layout, boundNames, addedOptions }: (typeof LAYOUTS)[number]): Values {
   const values: Values = {};
   reader.readFixed(layout.prefix.length);
   for (const name of layout.fields) values[name] = readField(reader, name);
   for (const name of boundNames) values[name] ??= ANY_PRICE;
   if (!layout.options) return values;
   const mask = reader.readVarint();
-  for (const name of layout.options.filter((_, bit) => (mask >> BigInt(bit)) & 1n))
-    values[name] = readField(reader, name);
-  if (mask !== makePresenceMask(layout.options, values) || selectLayout(definition, values) !== layout)
-    reader.rejectInput("the mask has an unknown or empty option, or belongs to an earlier layout");
+  const options = layout.options.filter((_, bit) => (mask >> BigInt(bit)) & 1n);
+  for (const name of options) {
+    const [value, encoding] = reader.captureBytes(() => readField(reader, name));
+    if (!getField(name).hasFlag && !encoding.some(Boolean)) reader.rejectInput(`option ${name} is empty`);
+    values[name] = value;
+  }
+  const isNeeded = addedOptions.length === 0 || addedOptions.some((name) => options.includes(name));
+  if (mask >> BigInt(layout.options.length) > 0n || !isNeeded)
+    reader.rejectInput("the mask has an unknown option, or belongs to an earlier layout");
   return values;
 }
 
@@ -123,6 +132,19 @@ export function decodeOperation(payload: Uint8Array): Operation<bigint> | Unknow
   } catch (error) {
     if (!(error instanceof InvalidProofError)) throw error;
     return { op: "unknown", payload: bytesToHex(payload) };
+  }
+}
+
+/** Reports whether the result executed of decodeOperation means the same as expected, in any of its encodings. */
+export function isEqualOperation(executed: Operation<bigint> | UnknownOperation, expected: Operation): boolean {
+  if (executed.op !== expected.op) return false;
+  const encoding = encodeOperation(expected);
+  try {
+    return equalBytes(encodeOperation(executed), encoding);
+  } catch (error) {
+    // The ledger executes values that no caller can express, such as an unknown permission.
+    if (error instanceof RangeError) return false;
+    throw error;
   }
 }
 
