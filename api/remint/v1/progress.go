@@ -14,6 +14,10 @@ const RetryAgeHeader = "Remint-Retry-Age"
 // OutageHeader marks an unavailable error of a gateway that does not merely lag. Its value names the failed part.
 const OutageHeader = "Remint-Outage"
 
+// NextHeightHeader marks the failed_precondition error of StreamBlocks. Its value is the next height that the gateway has
+// or is backfilling.
+const NextHeightHeader = "Remint-Next-Height"
+
 // WriteHeader stores x in the Remint-Progress field of header.
 func (x *Progress) WriteHeader(header http.Header) {
 	header.Set(progressHeader, fmt.Sprintf("%d %d", x.GetHeight(), x.GetTimeMs()))

@@ -74,7 +74,7 @@ func (s *service) StreamBlocks(ctx context.Context, request *connect.Request[rem
 	for height := request.Msg.FromHeight; height <= lastHeight; height++ {
 		data, err := s.waitForBlock(ctx, client, height)
 		if err != nil {
-			return ConvertError(err)
+			return s.gateway.convertBlockError(ctx, height, err)
 		}
 		if err := stream.Send(&remintv1.StreamBlocksResponse{Block: data}); err != nil {
 			return err
