@@ -13,6 +13,7 @@ func newWalletAirdropCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "airdrop FILE", Short: "Mint one item for each account in a file, as the drop's creator", Args: cobra.ExactArgs(1),
 		Long: "FILE has one account ID on each line, or is a CSV or TSV file with a header. The name - is the standard input. " +
+			"Each row below the header is a player, so delete comments and totals. A row that is unreadable or looks like a total is an error. " +
 			"Each player costs one fee. A repeated command, from any machine, mints only for the players who lack their item.",
 	}
 	var airdrop wallet.Airdrop

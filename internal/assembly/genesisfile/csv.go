@@ -30,6 +30,9 @@ var decimalPattern = regexp.MustCompile(`^\d+,\d+([eE][+-]?\d+|[\s\pZ]*(\p{Sc}|\
 // commaNumberPattern matches whatever may be a split number in a row that is wider than the header.
 var commaNumberPattern = regexp.MustCompile(`^\d+,\d`)
 
+// keyFieldPattern matches a line that has a public key as one of its fields.
+var keyFieldPattern = regexp.MustCompile(`(^|[,;\t|])[\s"]*(0x)?[[:xdigit:]]{64}[\s"]*([,;\t|]|$)`)
+
 var plainNumberPattern = regexp.MustCompile(`^(0|[1-9]\d*)(\.\d+)?$`)
 
 // tableLayout is what the header row says about the rows below it.
@@ -118,6 +121,7 @@ func findHeader(text *bufio.Reader) (tableLayout, error) {
 	normalizer := strings.NewReplacer(" ", "", "_", "", "-", "")
 	normalizeName := func(name string) string { return normalizer.Replace(strings.ToLower(name)) }
 	const maxTitleLines = 100
+	accountLine := 0
 	for number := 1; number <= maxTitleLines; number++ {
 		line, err := text.ReadString('\n')
 		if err != nil && !errors.Is(err, io.EOF) {
@@ -138,9 +142,14 @@ func findHeader(text *bufio.Reader) (tableLayout, error) {
 				}
 				layout.fieldIndexes[column] = index
 			}
-			if !slices.Contains(layout.fieldIndexes[:], -1) {
+			if isHeader := !slices.Contains(layout.fieldIndexes[:], -1); isHeader && accountLine > 0 {
+				return layout, fmt.Errorf("line %d has a public key, but the header is on line %d: move it below that", accountLine, number)
+			} else if isHeader {
 				return layout, nil
 			}
+		}
+		if keyFieldPattern.MatchString(line) {
+			accountLine = cmp.Or(accountLine, number)
 		}
 	}
 	return tableLayout{}, fmt.Errorf("no header row, expected a line with the columns %s that ends with LF or CRLF", strings.Join(columnNames[:], ","))

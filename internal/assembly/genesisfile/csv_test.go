@@ -41,11 +41,12 @@ func TestImportAcceptsSavedForms(t *testing.T) {
 
 func TestImportNamesLineAndCause(t *testing.T) {
 	for text, expected := range map[string]string{
-		"0,KEY0,1500":                       "no header row",
-		"balance," + header:                 "two columns named balance",
-		header:                              "no account follows",
-		"title\n" + header + "0,KEY0,1.500": `line 3: balance="1.500"`,
-		header + "0,KEY0,1,500":             "line 2: 4 fields",
+		"0,KEY0,1500":                                  "no header row",
+		"1,KEY0,5\n" + header + "0,KEY0,1":             "line 1 has a public key",
+		"balance," + header:                            "two columns named balance",
+		header:                                         "no account follows",
+		"title\n" + header + "0,KEY0,1.500":            `line 3: balance="1.500"`,
+		header + "0,KEY0,1,500":                        "line 2: 4 fields",
 		header[:len(header)-1] + ",\n0,KEY0,1,500":     "line 2: 4 fields",
 		header + "0,KEY0":                              "line 2: 2 fields",
 		header + "0,KEY0,1\n#N/A,KEY1,1":               `line 3: account="#N/A"`,

@@ -23,19 +23,36 @@ const (
 )
 
 var (
-	// accountPattern allows the groups of thousands and the zero decimals of a spreadsheet. It excludes 1.000, which has both readings.
-	accountPattern = regexp.MustCompile(`^(\d+|[1-9]\d{0,2}(?:[,' \x{a0}\x{202f}\x{2019}]\d{3})+)(?:[.,]00?)?$`)
-	totalPattern   = regexp.MustCompile(`(?i)^((grand |sub)?totals?|sum|count):?$`)
+	// accountPattern allows the groups of thousands and the zero decimals that only a spreadsheet writes. It excludes 1.000 and
+	// 5 100, which each have two readings.
+	accountPattern = regexp.MustCompile(`^(\d+|[1-9]\d{0,2}(?:[,'\x{a0}\x{202f}\x{2019}]\d{3})+)(?:[.,]00?)?$`)
+	// commaGroupPattern is a group of thousands only inside the quotes of a comma-separated file.
+	commaGroupPattern = regexp.MustCompile(`,\d{3}`)
 	// accountHeaders lacks "id" and "player", which often name a row number or the ID of another system.
 	accountHeaders = []string{"account", "accounts", "accountid", "accountids"}
 	// singleColumnHeaders also name the accounts if there is no other column. Any other first row may be a mistyped account.
 	singleColumnHeaders = []string{"id", "ids", "player", "players", "playerid", "playerids", "winner", "winners"}
 )
 
-// playerRow is a row with a nonempty cell. It has no empty cell at its end.
+// playerRow is a row with a nonempty cell. cells has no empty one at its end, and width includes those.
 type playerRow struct {
-	lineNumber int
-	cells      []string
+	lineNumber, width int
+	cells             []string
+}
+
+func (r playerRow) getCell(index int) string {
+	if index < 0 || index >= len(r.cells) {
+		return ""
+	}
+	return r.cells[index]
+}
+
+// playerTable is the rows below a header. A list has a header of one column.
+type playerTable struct {
+	header      playerRow
+	rows        []playerRow
+	delimiter   rune
+	columnIndex int
 }
 
 // parsePlayers returns the account of each row of a list, or of a table with a header. column is the header of the
@@ -51,33 +68,59 @@ func parsePlayers(input io.Reader, column string) (players []uint64, _ error) {
 	case slices.Contains(content, 0):
 		return nil, errors.New("the file is not text: save it as CSV in UTF-8")
 	}
-	rows, columnIndex, columnCount, err := findAccountColumn(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content)), column)
+	table, err := parseTable(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content)), column)
 	if err != nil {
 		return nil, err
 	}
-	for _, row := range rows {
-		if len(row.cells) > columnCount {
-			return nil, fmt.Errorf("line %d has %d columns, expected at most %d: give a table a header, and pass that of the accounts as --column",
-				row.lineNumber, len(row.cells), columnCount)
-		}
-		cell := ""
-		if columnIndex < len(row.cells) {
-			cell = row.cells[columnIndex]
-		}
-		account, isValid := parseAccount(cell)
-		if !isValid {
-			return nil, fmt.Errorf("line %d has %.60q, expected an account ID such as 1234", row.lineNumber, cell)
+	for _, row := range table.rows {
+		account, err := table.parseRow(row)
+		if err != nil {
+			return nil, fmt.Errorf("line %d %w", row.lineNumber, err)
 		}
 		players = append(players, account)
 	}
 	if len(players) == 0 {
 		return nil, errors.New("the file has no account")
 	}
-	if last := rows[len(rows)-1]; slices.ContainsFunc(last.cells, totalPattern.MatchString) {
-		return nil, fmt.Errorf("line %d looks like a total: delete it, or move it up if it is a player", last.lineNumber)
+	if err := checkSummaryRows(table.rows, players); err != nil {
+		return nil, err
 	}
 	return players, nil
 }
+
+// parseRow returns the account of row, or an error that continues the words "line N".
+func (t playerTable) parseRow(row playerRow) (uint64, error) {
+	cell := row.getCell(t.columnIndex)
+	account, isValid := parseAccount(cell)
+	// A missing or extra delimiter may have moved another number into the column.
+	isShifted := row.width < len(t.header.cells) && isAccount(row.getCell(t.columnIndex-1)) ||
+		row.width > t.header.width && isAccount(row.getCell(t.columnIndex+1))
+	switch {
+	case len(row.cells) > len(t.header.cells):
+		return 0, fmt.Errorf("has %d columns, expected at most %d: give a table a header, and pass that of the accounts as --column",
+			len(row.cells), len(t.header.cells))
+	case isShifted:
+		return 0, fmt.Errorf("has %d columns, expected the header's %d, so %.60q may belong to another column", row.width, t.header.width, cell)
+	case !isValid || t.delimiter != ',' && commaGroupPattern.MatchString(cell):
+		return 0, fmt.Errorf("has %.60q, expected an account ID such as 1234", cell)
+	case slices.ContainsFunc(row.cells, t.hasQuotedRow):
+		return 0, errors.New("has a quoted cell of several lines that may include another player: remove its quotes or its line breaks")
+	}
+	return account, nil
+}
+
+// hasQuotedRow reports whether cell may be several rows between two stray quotes.
+func (t playerTable) hasQuotedRow(cell string) bool {
+	return strings.Contains(cell, "\n") && strings.ContainsRune(cell, t.delimiter) && hasAccount(cell)
+}
+
+// hasAccount reports whether text has an account under any delimiter.
+func hasAccount(text string) bool {
+	fields := strings.FieldsFunc(text, func(r rune) bool { return strings.ContainsRune(delimiters+"\n", r) })
+	return slices.ContainsFunc(fields, func(field string) bool { return isAccount(strings.TrimSpace(field)) })
+}
+
+func isAccount(cell string) bool { return accountPattern.MatchString(cell) }
 
 func parseAccount(cell string) (account uint64, isValid bool) {
 	match := accountPattern.FindStringSubmatch(cell)
@@ -98,53 +141,63 @@ func normalizeName(name string) string {
 	}, name)
 }
 
-// findAccountColumn returns the rows below the header, under the first delimiter that reveals one. Without a header,
-// the text must have one column.
-func findAccountColumn(text, column string) (rows []playerRow, columnIndex, columnCount int, err error) {
+// parseTable splits text by the first delimiter that reveals a header. Without a header, text must have one column.
+func parseTable(text, column string) (playerTable, error) {
 	headers := accountHeaders
 	if column != "" {
 		headers = []string{normalizeName(column)}
 	}
 	isHeader := func(cell string) bool {
-		return !strings.ContainsAny(cell, delimiters) && slices.Contains(headers, normalizeName(cell))
+		return cell != "" && !strings.ContainsAny(cell, delimiters) && slices.Contains(headers, normalizeName(cell))
 	}
-	isAccount := func(cell string) bool { _, isValid := parseAccount(cell); return isValid }
 	for _, delimiter := range delimiters {
 		// An error may be due to the wrong delimiter.
 		top, _ := splitRows(text, delimiter, maxHeaderRows)
-		for rowIndex, row := range top {
-			if isAccount(row.cells[0]) {
-				break // A header below this row would hide it.
-			}
-			if columnIndex = slices.IndexFunc(row.cells, isHeader); columnIndex < 0 {
-				continue
-			}
-			if slices.ContainsFunc(row.cells[columnIndex+1:], isHeader) {
-				return nil, 0, 0, fmt.Errorf("line %d has several columns of accounts: select one by a unique --column", row.lineNumber)
-			}
-			if rows, err = splitRows(text, delimiter, -1); err != nil {
-				return nil, 0, 0, err
-			}
-			isRepeatedHeader := func(other playerRow) bool { return slices.Equal(other.cells, row.cells) }
-			return slices.DeleteFunc(rows[rowIndex:], isRepeatedHeader), columnIndex, len(row.cells), nil
+		headerIndex := slices.IndexFunc(top, func(row playerRow) bool { return slices.ContainsFunc(row.cells, isHeader) })
+		if headerIndex < 0 {
+			continue
 		}
+		header := top[headerIndex]
+		table := playerTable{header: header, delimiter: delimiter, columnIndex: slices.IndexFunc(header.cells, isHeader)}
+		if slices.ContainsFunc(header.cells[table.columnIndex+1:], isHeader) {
+			return table, fmt.Errorf("line %d has several columns of accounts: select one by a unique --column", header.lineNumber)
+		}
+		for _, title := range top[:headerIndex] {
+			if slices.ContainsFunc(title.cells, hasAccount) {
+				return table, fmt.Errorf("line %d has %q, but line %d above that header has a number: delete that line, or move it "+
+					"below the header if it is a player", header.lineNumber, header.cells[table.columnIndex], title.lineNumber)
+			}
+		}
+		rows, err := splitRows(text, delimiter, -1)
+		table.rows = slices.DeleteFunc(rows[headerIndex:], func(row playerRow) bool { return slices.Equal(row.cells, header.cells) })
+		return table, err
 	}
 	if column != "" {
-		return nil, 0, 0, fmt.Errorf("no header above the accounts has --column %q", column)
+		return playerTable{}, fmt.Errorf("no header above the accounts has --column %q", column)
 	}
-	rows, err = splitRows(text, ',', -1)
-	if len(rows) > 0 && len(rows[0].cells) == 1 && slices.Contains(singleColumnHeaders, normalizeName(rows[0].cells[0])) {
-		rows = rows[1:]
-	} else if len(rows) > 0 && strings.ContainsAny(rows[0].cells[0], delimiters[1:]) {
-		err = fmt.Errorf("line %d has several columns: give a table a header, and pass that of the accounts as --column", rows[0].lineNumber)
-	} else if len(rows) > 0 && len(rows[0].cells) == 1 && !isAccount(rows[0].cells[0]) {
-		err = fmt.Errorf("line %d has %.60q, expected an account ID such as 1234: if that is a header, pass it as --column",
-			rows[0].lineNumber, rows[0].cells[0])
-	}
-	return rows, 0, 1, err
+	return parseList(text)
 }
 
-// splitRows returns up to limit rows of text, or all for -1. It skips empty rows, and comments that begin with "# ".
+// parseList is parseTable for one column, which may have one of singleColumnHeaders.
+func parseList(text string) (playerTable, error) {
+	rows, err := splitRows(text, ',', -1)
+	table := playerTable{header: playerRow{width: 1, cells: []string{"account"}}, rows: rows, delimiter: ','}
+	if len(rows) == 0 {
+		return table, err
+	}
+	switch first := rows[0]; {
+	case len(first.cells) == 1 && slices.Contains(singleColumnHeaders, normalizeName(first.cells[0])):
+		table.rows = rows[1:]
+	case strings.ContainsAny(first.cells[0], delimiters[1:]):
+		err = fmt.Errorf("line %d has several columns: give a table a header, and pass that of the accounts as --column", first.lineNumber)
+	case len(first.cells) == 1 && !isAccount(first.cells[0]):
+		err = fmt.Errorf("line %d has %.60q, expected an account ID such as 1234: delete it, or pass it as --column if it is a header",
+			first.lineNumber, first.cells[0])
+	}
+	return table, err
+}
+
+// splitRows returns up to limit rows of text, or all for -1. It skips empty rows.
 func splitRows(text string, delimiter rune, limit int) (rows []playerRow, _ error) {
 	reader := csv.NewReader(strings.NewReader(text))
 	// Lazy quotes would let an unclosed quote swallow the later rows.
@@ -159,11 +212,12 @@ func splitRows(text string, delimiter rune, limit int) (rows []playerRow, _ erro
 		for index, cell := range cells {
 			cells[index] = strings.TrimFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) })
 		}
+		width := len(cells)
 		for len(cells) > 0 && cells[len(cells)-1] == "" {
 			cells = cells[:len(cells)-1]
 		}
-		if lineNumber, _ := reader.FieldPos(0); len(cells) > 0 && !strings.HasPrefix(cells[0], "# ") {
-			rows = append(rows, playerRow{lineNumber, cells})
+		if lineNumber, _ := reader.FieldPos(0); len(cells) > 0 {
+			rows = append(rows, playerRow{lineNumber, width, cells})
 		}
 	}
 	return rows, nil

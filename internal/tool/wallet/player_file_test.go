@@ -1,6 +1,8 @@
 package wallet
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -12,8 +14,9 @@ func TestPlayerFilesAsPeopleSaveThem(t *testing.T) {
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("name\taccount\r\nZoë\t7\r\n\t1234\r\n")
 	require.NoError(t, err)
 	for _, text := range []string{
-		"7\n1234", "\ufeff7\r\n\r\n 1234 \r\n", "7\r1234\r", "Players\n7\n1234\n", "# season 1\n007\n1234.0\n", "7,\n\"1,234\",\n,\n", utf16,
-		"id,Account ID,name\n1,7,\"Lee, A\"\n2,1234,B\n", "Winners 2027;\n\nname;account\nZo\xeb;7\nname;account\nB;1 234,00\n",
+		"7\n1234", "\ufeff7\r\n\r\n 1234 \r\n", "7\r1234\r", "Players\n7\n1234\n", "007\n1234.0\n", "7,\n\"1,234\",\n,\n", utf16,
+		"id,Account ID,name\n1,7,\"Lee, A\"\n2,1234,B\n", "Winners 2027;\n\nname;account\nZo\xeb;7\nname;account\nB;1\u00a0234,00\n",
+		"Name,Account\n\"# 1 Fan\",7\n# collector,1234\n", "account,note\n7,\"two\nlines\"\n1234\n", "name,account\nTotal War,7\nB,1234,\n",
 		"sep=;\naccount;id\n7;1\n1234;2\n",
 	} {
 		players, err := parsePlayers(strings.NewReader(text), "")
@@ -29,26 +32,55 @@ func TestAmbiguousPlayerFilesAreRefused(t *testing.T) {
 	for text, expected := range map[string]string{
 		"":                             "no account",
 		"name,account\nA,7\nTotal,7\n": "line 3 looks like a total",
-		"account\n":                    "no account",
-		"7\n1,234\n":                   "line 2 has 2 columns",
-		"account\n1,234\n":             "line 2 has 2 columns",
-		"7\n1.000\n":                   `line 2 has "1.000"`,
-		"7\n1.2E+05\n":                 `line 2 has "1.2E+05"`,
-		"7\n-8\n":                      `line 2 has "-8"`,
-		"#N/A\n8\n":                    `line 1 has "#N/A"`,
-		"１２\n8\n":                      `line 1 has "１２"`,
-		"Steam ID\n8\n":                "--column",
-		"7x\n8\n":                      `line 1 has "7x"`,
-		"7\naccount\n8\n":              `line 2 has "account"`,
-		"18446744073709551616\n":       "line 1 has",
-		"id,name\n1,A\n":               "--column",
-		"id;name\n1;A\n":               "--column",
-		"account,Account ID\n1,2\n":    "several columns of accounts",
-		"name,account\nA,7\nB,\n":      `line 3 has ""`,
-		"account,name\n7,\"A\n8,B\n":   "quote",
-		"PK\x03\x04\x14\x00\x06\x00\n": "not text",
+		"name;account\na;41\nb;42\nGold Count;2\nc;43\n":      "line 4 looks like a total",
+		"name;account\na;1\nb;42\nGold Count;2\nc;43\n":       "line 4 looks like a total",
+		"name;account\na;41\nb;42\nAnzahl;2\nc;43\n":          "line 4 looks like a total",
+		"name;account\na;41\nb;42\nc;43\nErgebnis;126\nd;7\n": "line 5 looks like a total",
+		"name,account\nTotal,9\na,41\n":                       "line 2 looks like a total",
+		"name,account\na,1\nb,42\n,2\n":                       "line 4 looks like a total",
+		"41\n42\n\n83\n":                                      "line 4 looks like a total",
+		"7\n5 100\n":                                          `line 2 has "5 100"`,
+		"name;account\na;5,100\n":                             `line 2 has "5,100"`,
+		"7\n# 8\n":                                            `line 2 has "# 8"`,
+		"a,41\nname,account\nb,42\n":                          "line 1 above that header",
+		"a,41\nname;account\nb;42\n":                          "line 1 above that header",
+		"name,account,balance\n41,100\n":                      "line 2 has 2 columns",
+		"name,account,note\na,1,234,\n":                       "line 2 has 4 columns",
+		"name,account\n\"a,41\nb\",42\n":                      "line 2 has a quoted cell",
+		"account\n":                                           "no account",
+		"7\n1,234\n":                                          "line 2 has 2 columns",
+		"account\n1,234\n":                                    "line 2 has 2 columns",
+		"7\n1.000\n":                                          `line 2 has "1.000"`,
+		"7\n1.2E+05\n":                                        `line 2 has "1.2E+05"`,
+		"7\n-8\n":                                             `line 2 has "-8"`,
+		"#N/A\n8\n":                                           `line 1 has "#N/A"`,
+		"１２\n8\n":                                             `line 1 has "１２"`,
+		"Steam ID\n8\n":                                       "--column",
+		"7x\n8\n":                                             `line 1 has "7x"`,
+		"7\naccount\n8\n":                                     `line 2 has "account"`,
+		"18446744073709551616\n":                              "line 1 has",
+		"id,name\n1,A\n":                                      "--column",
+		"id;name\n1;A\n":                                      "--column",
+		"account,Account ID\n1,2\n":                           "several columns of accounts",
+		"name,account\nA,7\nB,\n":                             `line 3 has ""`,
+		"account,name\n7,\"A\n8,B\n":                          "quote",
+		"PK\x03\x04\x14\x00\x06\x00\n":                        "not text",
 	} {
 		_, err := parsePlayers(strings.NewReader(text), "")
 		require.ErrorContains(t, err, expected, "%q", text)
+	}
+}
+
+func TestRangesOfAccountsAreNotTakenForTotals(t *testing.T) {
+	shuffled := rand.New(rand.NewPCG(1, 0)).Perm(10_000)
+	for _, accounts := range [][]int{{0, 1, 2, 3, 4}, {1, 2, 3}, {10, 20, 30}, {1, 2, 3, 4, 5, 6, 7}, {3, 2, 1}, shuffled} {
+		var text strings.Builder
+		text.WriteString("name,account\n")
+		for _, account := range accounts {
+			fmt.Fprintf(&text, "player %d,%[1]d\n", account)
+		}
+		players, err := parsePlayers(strings.NewReader(text.String()), "")
+		require.NoError(t, err)
+		require.Len(t, players, len(accounts))
 	}
 }
