@@ -13,6 +13,9 @@ import (
 // leader is known in time.
 const electionDistance = 2 * lookahead
 
+// maxReorderTime is how long the claims of a message exclude those of earlier ones. Their order is unproven too.
+const maxReorderTime = time.Second
+
 // election is this node's part in the choice of the leaders of one period. The leader of term t is candidates[t%n].
 type election struct {
 	period     uint64
@@ -25,8 +28,11 @@ type election struct {
 	// resignedTerms holds the terms whose leader has resigned. That is final, although Term may return to one of them: the
 	// successor may be in its own term by then, and both would propose the same view.
 	resignedTerms map[uint16]bool
-	// requestedAt is when the node last requested a successor.
-	requestedAt time.Time
+	// enteredAt is when Term last changed, and requestedAt when the node last requested a successor.
+	enteredAt, requestedAt time.Time
+	// minTerm is the lowest term that the node accepts until the next finalization. Unlike blamedView, it outlasts a
+	// notarization and any change of Term, both of which faulty nodes can cause.
+	minTerm uint16
 	// proposalCount counts those of the leader of Term.
 	proposalCount int
 	// blamedView is 0, or the highest view that the leader of Term has failed. The blame ends with a later notarization.
@@ -38,11 +44,17 @@ func (e *election) getLeader(term uint16) int { return e.candidates[int(term)%le
 // isContested reports whether this node requests a successor.
 func (e *election) isContested() bool { return e.RequestedTerm > e.Term }
 
+// isInHandover reports whether the node with index is the previous, the present or the requested leader.
+func (e *election) isInHandover(index int) bool {
+	return index == e.previousLeader || index == e.getLeader(e.Term) || e.isContested() && index == e.getLeader(e.RequestedTerm)
+}
+
 // peerClaims holds the latest claims of a peer, that of period p at index p%len(claims).
 type peerClaims struct {
-	view     protocol.View
-	revision uint64
-	claims   [3]struct {
+	view       protocol.View
+	revision   uint64
+	receivedAt time.Time
+	claims     [3]struct {
 		period uint64
 		TermClaim
 	}
@@ -93,14 +105,15 @@ func (l *elector) writeClaims(message *Votes) {
 	}
 }
 
-// recordClaims reports whether message changes a claim of the node with index. It ignores a message that a later one has
-// overtaken, unless the sender has restarted.
+// recordClaims reports whether message changes a claim of the node with index. It ignores a message that a later one just
+// overtook, unless the sender has restarted.
 func (l *elector) recordClaims(index int, message *Votes, hasRestarted bool) (hasChanged bool) {
 	p := &l.peers[index]
-	if !hasRestarted && cmp.Or(cmp.Compare(message.View, p.view), cmp.Compare(message.Revision, p.revision)) < 0 {
+	isEarlier := cmp.Or(cmp.Compare(message.View, p.view), cmp.Compare(message.Revision, p.revision)) < 0
+	if isEarlier && !hasRestarted && l.env.Now().Sub(p.receivedAt).Abs() < maxReorderTime {
 		return false
 	}
-	p.view, p.revision = message.View, message.Revision
+	p.view, p.revision, p.receivedAt = message.View, message.Revision, l.env.Now()
 	for offset, claim := range message.Claims {
 		period := l.schedule.getPeriod(message.View) + uint64(offset)
 		hasChanged = hasChanged || l.getClaim(index, period) != claim
@@ -153,6 +166,8 @@ func (l *elector) updateTerm(e *election) {
 	switch leader := e.getLeader(e.Term); {
 	case l.hasResigned(e):
 		l.requestSuccessor(e, "resigned")
+	case e.Term < e.minTerm:
+		l.blameLeader(l.views.current, "no finalization")
 	case e.proposalCount > 0 || e.blamedView > 0 || leader == l.self:
 	case l.health.lacksQuorum() || isBest(l.rateCandidates(e), leader) || l.isExempt(e):
 		e.RequestedTerm = 0
@@ -186,21 +201,26 @@ func (l *elector) isOpposed(view protocol.View) bool {
 	if !e.isContested() || l.hasResigned(e) {
 		return false
 	}
-	requestCount := 1
-	for index := range l.peers {
-		if claim := l.getClaim(index, e.period); max(claim.Term, claim.RequestedTerm) > e.Term {
-			requestCount++
-		}
-	}
-	return requestCount > l.getFaultBound() || l.env.Now().Sub(e.requestedAt) < l.health.pacemaker.getHoldTime()
+	return l.countRequests(e) > l.getFaultBound() || l.env.Now().Sub(e.requestedAt) < l.health.pacemaker.getHoldTime()
 }
 
-// rateCandidates returns the health of each node. Once each candidate has had its term, all present nodes rank equally and lead in
-// turn. Faulty nodes could otherwise pass the lead among themselves for ever, by changing their claims before each timeout.
+// countRequests returns the number of nodes, this one included, that request or are in a later term than e.Term.
+func (l *elector) countRequests(e *election) (count int) {
+	for index := range l.peers {
+		if claim := l.getClaim(index, e.period); max(claim.Term, claim.RequestedTerm) > e.Term || index == l.self && e.isContested() {
+			count++
+		}
+	}
+	return count
+}
+
+// rateCandidates returns the health of each node. Once each candidate has had its term, or a finalization is overdue, all present nodes rank
+// equally and lead in turn. Faulty nodes could otherwise pass the lead among themselves for ever, by changing their claims before each timeout.
 func (l *elector) rateCandidates(e *election) []health {
 	ratings := l.health.rateNodes()
+	isInTurn := int(e.Term) >= len(e.candidates) || l.health.pacemaker.isFinalizationOverdue(l.env.Now())
 	for index := range ratings {
-		if int(e.Term) >= len(e.candidates) && ratings[index] != healthAbsent {
+		if isInTurn && ratings[index] != healthAbsent && !l.health.peers.states[index].isRejoining {
 			ratings[index] = healthGood
 		}
 	}
@@ -215,7 +235,7 @@ func (l *elector) enterTerm(e *election, term uint16) {
 	if leader := e.getLeader(e.Term); isNew && (followsFailure || l.hasResigned(e) && isBest(l.health.rateNodes(), leader)) {
 		l.health.penalizeNode(leader)
 	}
-	e.previousLeader = e.getLeader(e.Term)
+	e.previousLeader, e.enteredAt = e.getLeader(e.Term), l.env.Now()
 	e.TermClaim, e.highestTerm, e.proposalCount, e.blamedView = TermClaim{Term: term}, max(e.highestTerm, term), 0, 0
 	if isNew {
 		l.onTerm(e.period, followsFailure)
@@ -256,7 +276,7 @@ func (l *elector) resignIfSlow(view protocol.View) {
 // false suspicions of paused nodes would add up.
 func (l *elector) recordNotarization(view protocol.View) {
 	e := l.getElection(view)
-	if e.period == l.schedule.getPeriod(view) && e.proposalCount > 0 && view >= e.blamedView && !l.hasResigned(e) {
+	if e.period == l.schedule.getPeriod(view) && e.proposalCount > 0 && view >= e.blamedView && e.Term >= e.minTerm && !l.hasResigned(e) {
 		e.RequestedTerm, e.blamedView = 0, 0
 	}
 }

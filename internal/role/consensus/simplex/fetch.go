@@ -55,8 +55,9 @@ type fetcher struct {
 	onChange      func()
 
 	// sources is indexed by node.
-	sources                                []fetchSource
-	certificateRetry, blockRetry, runRetry retrier
+	sources              []fetchSource
+	certificateRetries   [certificateNeedCount]retrier
+	blockRetry, runRetry retrier
 	// missingBlock is the ID of the block being fetched, or zero.
 	missingBlock protocol.Hash
 	// attestedBlock is the ID of the attested block that attestedRetry fetches, or zero.
@@ -68,7 +69,8 @@ type fetchSource struct {
 	// lowestHeight is the height below which the peer claimed to have no block.
 	lowestHeight uint64
 	// Only requested replies are verified.
-	certificatesRequested, runRequested bool
+	certificateRequestCount int
+	runRequested            bool
 }
 
 // choosePeers returns count random peers, preferring those that are connected and pass isPreferred.
@@ -84,50 +86,6 @@ func (f *fetcher) choosePeers(count int, isPreferred func(index int) bool) []pee
 		byRank[rank] = append(byRank[rank], id)
 	}
 	return slices.Concat(byRank[:]...)[:min(count, len(f.others))]
-}
-
-// requestMissingCertificates asks for certificates if a peer is in a later view, or the current
-// proposal lacks its justification, for longer than a voting round.
-func (f *fetcher) requestMissingCertificates() {
-	fromView := f.findMissingView()
-	if fromView == 0 {
-		f.certificateRetry.clear()
-		return
-	}
-	latency := f.pacemaker.latency
-	f.certificateRetry.update(f.env, [2]protocol.View{f.views.current, fromView}, latency, 3*latency, func() {
-		proposal := f.views.getProposal(f.views.current)
-		recipients := f.choosePeers(hedgeCount, func(index int) bool {
-			state := &f.peers.states[index]
-			return state.view > f.views.current || fromView < f.views.current &&
-				(proposal != nil && index == proposal.proposer || f.views.notarized.View < fromView && state.latestVotes[Finalize].View >= fromView)
-		})
-		for _, id := range recipients {
-			f.sources[id.Index].certificatesRequested = true
-		}
-		f.env.Send(&certificateRequest{FromView: fromView}, recipients...)
-	})
-}
-
-// findMissingView returns the first view whose certificate the node needs from others, or 0.
-func (f *fetcher) findMissingView() protocol.View {
-	r := f.views.getRound(f.views.current)
-	if r.proposal != nil && r.cast[Notarize] == nil {
-		_, view := f.views.checkJustification(r.proposal)
-		if view > 0 {
-			return view
-		}
-	}
-	for index := range f.peers.states {
-		if f.peers.states[index].view > f.views.current {
-			return f.views.current
-		}
-	}
-	// A catch-up needs the highest finalization, which may not have been confirmed with the notarization.
-	if f.missingBlock != (protocol.Hash{}) && f.views.finalized.View < f.views.notarized.View {
-		return f.views.finalized.View + 1
-	}
-	return f.findLockedView()
 }
 
 // handleCertificateRequest answers with the highest notarization and finalization first, so that
@@ -157,10 +115,10 @@ func (f *fetcher) handleCertificateRequest(sender peer.ID, request *certificateR
 }
 
 func (f *fetcher) handleCertificateReply(sender peer.ID, reply *certificateReply) {
-	if !f.sources[sender.Index].certificatesRequested {
+	if f.sources[sender.Index].certificateRequestCount == 0 {
 		return
 	}
-	f.sources[sender.Index].certificatesRequested = false
+	f.sources[sender.Index].certificateRequestCount--
 	certificates := slices.DeleteFunc(reply.Certificates, func(c Certificate) bool { return !f.views.isNew(c.Ballot) })
 	validCount := 0
 	f.env.Go(func() {
@@ -200,7 +158,7 @@ func (f *fetcher) requestMissingBlocks() {
 		f.runRetry.clear()
 		return
 	}
-	chooseBlockSources, chooseRunSources := f.newSourceChooser(), f.newSourceChooser()
+	chooseBlockSources, chooseRunSources := f.newSourceChooser(f.isSigner), f.newSourceChooser(f.isSigner)
 	f.blockRetry.update(f.env, f.missingBlock, 0, 3*f.pacemaker.latency, func() {
 		f.env.Send(&fetchRequest{BlockID: f.missingBlock}, chooseBlockSources(hedgeCount)...)
 	})
@@ -249,15 +207,18 @@ func (f *fetcher) getRunHeight() uint64 {
 	return height
 }
 
-// newSourceChooser returns choosePeers for the repeats of one request. It prefers the signers of the
-// highest notarization only on every other call, because they may have lost their disks.
-func (f *fetcher) newSourceChooser() func(count int) []peer.ID {
-	prefersSigners := false
+// newSourceChooser returns choosePeers for the repeats of one request. It applies isPreferred only on every other
+// call, because the preferred peers may be faulty or have lost their disks.
+func (f *fetcher) newSourceChooser(isPreferred func(index int) bool) func(count int) []peer.ID {
+	hasPreference := false
 	return func(count int) []peer.ID {
-		prefersSigners = !prefersSigners
-		return f.choosePeers(count, func(index int) bool { return !prefersSigners || f.views.notarized.Quorum.Signers.Has(index) })
+		hasPreference = !hasPreference
+		return f.choosePeers(count, func(index int) bool { return !hasPreference || isPreferred(index) })
 	}
 }
+
+// isSigner reports whether the node with index has signed the highest notarization.
+func (f *fetcher) isSigner(index int) bool { return f.views.notarized.Quorum.Signers.Has(index) }
 
 // findMissingBlock returns the ID of a notarized block that the node needs, or zero.
 func (f *fetcher) findMissingBlock() protocol.Hash {

@@ -64,8 +64,7 @@ func (v *viewTable) findBrokenLock(branch []Ballot) (lowestView protocol.View) {
 	return lowestView
 }
 
-// findLockedView returns the lowest view whose certificate the node lacks because of a lock, or 0. That is the nullification
-// that releases its own lock, or the notarization of a view that it has skipped and in which another node is locked.
+// findLockedView returns the lowest view whose nullification the node needs to release its own lock, or 0.
 func (f *fetcher) findLockedView() protocol.View {
 	if f.views.hasDueFinalizeVote() {
 		branch, isComplete := f.blocks.listNotarizeBallots()
@@ -73,6 +72,11 @@ func (f *fetcher) findLockedView() protocol.View {
 			return view
 		}
 	}
+	return 0
+}
+
+// findPeerLockView returns the lowest view that the node has skipped and in which another node is locked, or 0. It lacks that notarization.
+func (f *fetcher) findPeerLockView() protocol.View {
 	for view := f.views.notarized.View + 1; view < f.views.current; view++ {
 		if r := f.views.rounds[view]; r != nil && r.voters[Finalize].Count() > 0 {
 			return view
@@ -83,7 +87,7 @@ func (f *fetcher) findLockedView() protocol.View {
 
 // getSkipDelay returns how long a leader still waits before it proposes a child of parent in view. Faulty nodes can give a
 // nullification to so few nodes that the locked ones never accept it. Once that may have happened since the last finalization, and
-// the timeouts grow, a leader that would skip a view therefore leaves time for the notarizations of findLockedView.
+// the timeouts grow, a leader that would skip a view therefore leaves time for the notarizations of findPeerLockView.
 func (e *Engine) getSkipDelay(parent *protocol.BlockHeader, view protocol.View) time.Duration {
 	if parent.View+1 == view || e.pacemaker.timeoutCount <= e.getFaultBound()+1 {
 		return 0

@@ -60,15 +60,15 @@ type pacemaker struct {
 	// timedOutView is the latest view that has timed out, at timedOutAt.
 	timedOutView protocol.View
 	timedOutAt   time.Time
-	// enteredAt is the start of the current view.
-	enteredAt time.Time
+	// enteredAt is the start of the current view, and finalizedAt the time of the last finalization or of the node's start.
+	enteredAt, finalizedAt time.Time
 }
 
-func newPacemaker(committee *protocol.Committee) *pacemaker {
+func newPacemaker(committee *protocol.Committee, now time.Time) *pacemaker {
 	interval := time.Duration(committee.Parameters.BlockIntervalMs) * time.Millisecond
 	return &pacemaker{
 		blockInterval: interval, idleInterval: max(idleBlockIntervals*interval, minIdleInterval), latency: 4 * minLatency,
-		faultBound: committee.GetFaultBound(peer.Consensus),
+		faultBound: committee.GetFaultBound(peer.Consensus), finalizedAt: now,
 	}
 }
 
@@ -116,12 +116,13 @@ func (p *pacemaker) applyBackoff(timeout time.Duration) time.Duration {
 }
 
 // recordNotarization updates the estimate, which rises faster than it falls. A vote from before a timeout
-// gives no sample, because it may span an outage.
+// gives no sample, because it may span an outage. The limit of a sample does not depend on the estimate, because a
+// leader can lengthen every sample by sending its proposals to some nodes early.
 func (p *pacemaker) recordNotarization(r *round, now time.Time) {
 	if !r.votedAt.After(p.timedOutAt) || r.cast[Nullify] != nil {
 		return
 	}
-	sample := min(max(now.Sub(r.votedAt), minLatency), p.getTimeout())
+	sample := min(max(now.Sub(r.votedAt), minLatency), p.applyBackoff(minIdleInterval+2*p.roundTrips.longest+p.getLeaderSlack()))
 	if sample > p.latency {
 		p.latency += (sample - p.latency) / 4
 	} else {
@@ -138,6 +139,9 @@ func (e *Engine) enterView() {
 	view := e.views.skipNullified(max(e.views.current, e.views.notarized.View+1))
 	if view == e.views.current {
 		return
+	}
+	if e.views.current == 0 || e.elector.schedule.getPeriod(view) != e.elector.schedule.getPeriod(e.views.current) {
+		e.startProgressTimer()
 	}
 	if e.views.current > 0 {
 		e.metrics.views.Add(float64(view - e.views.current))
@@ -163,6 +167,7 @@ func (e *Engine) endOutage(index int) {
 		e.pacemaker.returnedPeers.Set(index)
 		e.pacemaker.timeoutCount, e.pacemaker.proposedTimeoutCount = 0, 0
 		e.health.clearPenalties()
+		e.startProgressTimer()
 	}
 	if r := e.views.getRound(e.views.current); !r.hasTimedOut && !r.hasRestartedTimer {
 		r.hasRestartedTimer = true
@@ -217,13 +222,13 @@ func (e *Engine) failView(view protocol.View) {
 	e.nullifyFailingViews()
 }
 
-// markFailed blames no leader for the proposal of its predecessor.
+// markFailed blames no leader for the proposal of its predecessor. A view beyond the lookahead stays usable for the successor.
 func (e *Engine) markFailed(view protocol.View) {
 	r := e.views.getRound(view)
 	if !r.failed && view >= e.views.current && (r.proposal == nil || r.proposal.proposer == e.elector.getLeader(view)) {
 		e.elector.blameLeader(view, "failed")
 	}
-	r.failed = true
+	r.failed = r.failed || view <= e.views.current+lookahead
 }
 
 // nullifyFailingViews votes Nullify, without waiting for a timeout, in each view of the lookahead that cannot be
@@ -245,7 +250,7 @@ func (e *Engine) nullifyFailingViews() {
 		switch {
 		case r.failed:
 			e.voteToNullify(view, "failed")
-		case r.voters[Nullify].Count() > e.getFaultBound() || e.lacksFinalizers(view) || e.followsTimeout(view):
+		case r.voters[Nullify].Count() > e.getFaultBound() || e.lacksFinalizers(view) || e.followsTimeout(view) || e.isAbandoned(view):
 			e.voteToNullify(view, "joined")
 		case r.proposal != nil && e.views.isOrphan(r.proposal):
 			e.voteToNullify(view, "orphan")
@@ -265,6 +270,12 @@ func (e *Engine) leavesNoQuorum(dissenterCount int) bool {
 func (e *Engine) followsTimeout(view protocol.View) bool {
 	r := e.views.getRound(view)
 	return e.pacemaker.isStalled && view <= e.pacemaker.timedOutView+lookahead && r.voters[Nullify].Count() > 0 && r.cast[Notarize] == nil
+}
+
+// isAbandoned reports whether the leader of view has signed Nullify there, and so sends no proposal. A failed predecessor can have caused that.
+func (e *Engine) isAbandoned(view protocol.View) bool {
+	r := e.views.getRound(view)
+	return e.pacemaker.timeoutCount > 0 && r.proposal == nil && r.cast[Notarize] == nil && r.voters[Nullify].Has(e.elector.getLeader(view))
 }
 
 // lacksFinalizers reports whether view, in which this node has not voted, can get no finalization from the nodes that are

@@ -30,7 +30,7 @@ type peerTable struct {
 }
 
 type peerState struct {
-	// view is the highest view that the peer claimed to be in.
+	// view is the one that the peer last claimed to be in.
 	view protocol.View
 	// heardAt, abstainsThroughView, meanRoundTrip, voteDelay and sealedHeight are those of the peer's latest Votes.
 	heardAt             time.Time

@@ -17,8 +17,8 @@ type pendingProposal struct {
 	parentView   protocol.View
 	isOptimistic bool
 	// attachments is released when the verification starts.
-	attachments              protocol.Attachments
-	started, valid, accepted bool
+	attachments                          protocol.Attachments
+	started, isVerified, valid, accepted bool
 }
 
 func (e *Engine) handleProposal(sender peer.ID, proposal *Proposal) {
@@ -48,19 +48,18 @@ func (e *Engine) addProposal(proposer int, proposal *Proposal) {
 	if r.proposal != nil && r.proposal.id == id {
 		return
 	}
-	isValid := proposal.ParentView < header.View && block.CheckPayloadHash() == nil
-	if r.proposal != nil && r.proposal.proposer != proposer {
-		// The node keeps the proposal of the predecessor, but needs no fetch if this one is notarized.
-		if isValid && !r.rivals.Has(proposer) {
-			r.rivals.Set(proposer)
-			e.blocks.addBlock(id, &block)
-		}
-		return
-	}
-	if r.proposal != nil || !isValid {
+	isRival := r.proposal != nil && r.proposal.proposer != proposer
+	isRepeat := r.proposal != nil && !isRival || r.proposers.Has(proposer) && e.blocks.pending[id] == nil
+	if isRepeat || proposal.ParentView >= header.View || block.CheckPayloadHash() != nil {
 		if isFromLeader {
 			e.failView(header.View)
 		}
+		return
+	}
+	r.proposers.Set(proposer)
+	pending := e.blocks.addBlock(id, &block)
+	// The node has voted for the proposal of a predecessor, but needs no fetch if this one is notarized.
+	if isRival && r.cast[Notarize] != nil {
 		return
 	}
 	if r.hasTimedOut {
@@ -68,7 +67,7 @@ func (e *Engine) addProposal(proposer int, proposal *Proposal) {
 	}
 	trace.Record(e.env, trace.ProposalReceived, header.Height)
 	r.proposal = &pendingProposal{
-		pendingBlock: e.blocks.addBlock(id, &block), proposer: proposer, parentView: proposal.ParentView,
+		pendingBlock: pending, proposer: proposer, parentView: proposal.ParentView,
 		isOptimistic: proposal.IsOptimistic, attachments: proposal.Attachments,
 	}
 }
@@ -89,10 +88,10 @@ func (e *Engine) verifyProposal(c *pendingProposal) {
 		return
 	}
 	finish := func(err error) {
-		c.valid = c.valid || err == nil
+		c.isVerified, c.valid = true, c.valid || err == nil
 		c.isWellFormed = c.isWellFormed || c.valid
 		trace.Record(e.env, trace.ProposalVerified, c.Header.Height)
-		if !c.valid && c.Header.View > e.views.finalized.View {
+		if !c.valid && e.views.getProposal(c.Header.View) == c {
 			e.env.Logger().Debug("invalid proposal", "view", c.Header.View, "error", err)
 			e.failView(c.Header.View)
 		}

@@ -63,7 +63,11 @@ func (e *Engine) handleTerm(period uint64, followsFailure bool) {
 	if followsFailure {
 		e.pacemaker.recordLeaderFailure(period)
 	}
-	if r := e.views.getRound(e.views.current); period == e.elector.schedule.getPeriod(e.views.current) && r.proposal == nil && !r.hasTimedOut {
+	if period != e.elector.schedule.getPeriod(e.views.current) {
+		return
+	}
+	e.startProgressTimer()
+	if r := e.views.getRound(e.views.current); r.cast[Notarize] == nil && !r.hasTimedOut {
 		e.startViewTimer()
 	}
 }

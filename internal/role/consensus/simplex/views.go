@@ -35,11 +35,11 @@ type round struct {
 	votedAt time.Time
 	// prepared holds signatures for the proposal, whose ballots need not be cast.
 	prepared []hintedVote
-	// proposal is the leader's first, or nil.
+	// proposal is the one that the node has voted for or may vote for, or nil.
 	proposal *pendingProposal
-	// rivals holds the later leaders whose block in this view is in the blockStore.
-	rivals   bitmap.Bitmap
-	deferred []deferredProposal
+	// proposers holds the leaders whose block in this view is in the blockStore.
+	proposers bitmap.Bitmap
+	deferred  []deferredProposal
 	// failed is true once the leader misbehaved or timed out.
 	failed, hasTimedOut bool
 	// hasRestartedTimer is true once the end of an outage has restarted the timer of the view.

@@ -25,7 +25,7 @@ func (e *Engine) handleVotes(sender peer.ID, message *Votes) {
 	state := &e.peers.states[sender.Index]
 	endsOutage := state.isRejoining && e.health.lacksQuorum()
 	hasNewClaim := e.elector.recordClaims(sender.Index, message, state.isRejoining)
-	state.view = max(state.view, message.View)
+	state.view = e.elector.peers[sender.Index].view
 	state.heardAt, state.isRejoining = e.env.Now(), false
 	state.abstainsThroughView, state.sealedHeight = message.AbstainsThroughView, message.SealedHeight
 	state.meanRoundTrip = time.Duration(message.MeanRoundTripMs) * time.Millisecond
@@ -120,6 +120,7 @@ func (e *Engine) addCertificate(certificate *Certificate) {
 		e.metrics.nullifiedViews.Inc()
 	default:
 		e.pacemaker.timeoutCount, e.pacemaker.proposedTimeoutCount, e.pacemaker.returnedPeers = 0, 0, nil
+		e.recordFinalization()
 		e.views.closeViews(&batch, certificate.View)
 	}
 	if certificate.Kind != Nullify && certificate.View > e.views.notarized.View {
