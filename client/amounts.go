@@ -110,17 +110,17 @@ func (c *Client) VerifyAmounts(event *Event, proof []byte) error {
 }
 
 func openAmountsProof(event *market.Event, location protocol.Location, data []byte) (value []byte, seal *protocol.ProofSeal, err error) {
-	var proof protocol.ValueProof
+	var proof protocol.RecordProof
 	if seal, err = protocol.DecodeProof(data, &proof); err != nil {
 		return nil, nil, err
 	}
 	if key, source := event.LocateAmounts(); source == market.AmountsInDrop {
-		value, err = state.GetProvenValue(&proof, key, proof.Seal.Header.Height)
+		value, err = state.GetProvenValue(&proof.ValueProof, key, proof.Seal.Header.Height)
 	} else {
-		value, err = proof.GetWrittenValue(key, location)
+		value, err = state.GetRecordValue(&proof, key, location)
 	}
 	if err == nil && len(value) == 0 {
-		err = fmt.Errorf("the drop does not exist at height %d", proof.Seal.Header.Height)
+		err = fmt.Errorf("the record does not exist at height %d", proof.Seal.Header.Height)
 	}
 	return value, seal, err
 }

@@ -84,5 +84,9 @@ func printAuditReport(output io.Writer, report audit.Report, isJSON bool) error 
 	}
 	_, err := fmt.Fprintf(output, "audit passed: %d heights and %d transactions (%d re-executed) in %.1f s, %.0f tx/s; state root %s\n",
 		report.HeightCount, report.TransactionCount, report.ReexecutedCount, report.Seconds, report.TransactionsPerSecond, report.StateRoot)
+	if err == nil && report.RepeatedRecordCount > 0 {
+		_, err = fmt.Fprintf(output, "%d operations, from height %d on, have a repeated record. Releases without rules version 7 exported and "+
+			"indexed their amounts as 0, so export those heights again.\n", report.RepeatedRecordCount, report.FirstRepeatedHeight)
+	}
 	return err
 }

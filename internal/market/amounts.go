@@ -15,7 +15,7 @@ const (
 	UnprovenAmounts
 	// AmountsInDrop follow from the terms of a drop, at any height.
 	AmountsInDrop
-	// AmountsInWrite are in a value that the event's chunk wrote.
+	// AmountsInWrite are in a value that the event's chunk stored. See also Event.HasRepeatedRecord.
 	AmountsInWrite
 )
 

@@ -13,9 +13,9 @@ import (
 
 // FinishChunk implements contract.ChunkFinisher. It adds the events and the changes of owners in chunk to the Counters.
 // Both follow from the definitions that the index and the clients use, so an operation needs no code for them.
-// It also updates the rounds of packs, and the times of the seals that draws need.
-func (Application) FinishChunk(chunk contract.FinishedChunk, height, timeMs uint64, hasMigration bool) {
-	update := counterUpdate{chunk: chunk, height: height, timeMs: timeMs}
+// It also updates the rounds of packs and the times of the seals that draws need, and forces the write of each log record.
+func (Application) FinishChunk(chunk contract.FinishedChunk, rules protocol.RulesVersion, height, timeMs uint64, hasMigration bool) {
+	update := counterUpdate{chunk: chunk, rules: rules, height: height, timeMs: timeMs}
 	status := CounterStatus{HasItemCounts: true}
 	if hasMigration {
 		// Only a forged state has an invalid record.
@@ -38,7 +38,9 @@ func (Application) FindDerivedKey(key state.Key) (derived state.Key, found bool)
 // counterUpdate is the state of one FinishChunk.
 type counterUpdate struct {
 	chunk          contract.FinishedChunk
+	rules          protocol.RulesVersion
 	height, timeMs uint64
+	changedLogKeys changedLogKeys
 	// The other fields are buffers.
 	event        Event
 	participants []Participant
@@ -66,6 +68,9 @@ func (u *counterUpdate) countEvent(index int, transaction *protocol.Transaction,
 	for operation := range u.event.VisitOperations {
 		if key, source := operation.LocateAmounts(); source == AmountsInDrop || source == AmountsInWrite {
 			_ = operation.ApplyAmounts(u.chunk.Read(key)) // Only a forged state has an invalid record.
+			if source == AmountsInWrite && u.rules >= protocol.Rules7 {
+				u.changedLogKeys.forceRecordWrite(u.chunk, key)
+			}
 		}
 		for item := range operation.VisitChangedItems {
 			if !operation.isMint() && !slices.Contains(u.items, item) {
@@ -82,10 +87,13 @@ func (u *counterUpdate) countEvent(index int, transaction *protocol.Transaction,
 	}
 }
 
-// countOwnerChanges skips the items that the migration has yet to count.
+// countOwnerChanges skips the items that the migration has yet to count. It also sets changedLogKeys.
 func (u *counterUpdate) countOwnerChanges(status *CounterStatus) {
 	var oldOwners, newOwners []uint64
 	u.chunk.VisitChanges(func(key state.Key, oldValue, value []byte) {
+		if index, isLogged := findLogIndex(key); isLogged {
+			u.changedLogKeys[index] = true
+		}
 		if _, _, isItem := ParseItemKey(key); !isItem || !status.HasItemCounts && state.CompareKeys(key, status.nextKey) >= 0 {
 			return
 		}

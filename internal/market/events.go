@@ -27,6 +27,9 @@ type Event struct {
 	Outbid Outbid
 	// Owner is the account that had the item before an operation of its drop's authority. It is set with the amounts.
 	Owner uint64
+	// HasRepeatedRecord is set if the record of AmountsInWrite equals the one that it replaced, so that the chunk has no write of it.
+	// Sale and Owner are then unset until ApplyAmounts gets the value from before the chunk. Only protocol.Rules6 allows that.
+	HasRepeatedRecord bool
 	// Steps has an event without Raw for each operation of an Atomic. All have the transaction's Outcome.Reason.
 	Steps []Event
 }
@@ -88,7 +91,10 @@ func (h *chunkHistory) findWrittenValue(key state.Key) []byte {
 func (h *chunkHistory) completeEvent(e *Event) {
 	switch key, source := e.LocateAmounts(); {
 	case source == AmountsInWrite:
-		_ = e.ApplyAmounts(h.findWrittenValue(key)) // Sealed records are valid.
+		value := h.findWrittenValue(key)
+		if e.HasRepeatedRecord = value == nil; !e.HasRepeatedRecord {
+			_ = e.ApplyAmounts(value) // Sealed records are valid.
+		}
 	case source == UnprovenAmounts:
 		h.completeResale(e)
 	case e.Operation.Kind == ListItem && e.Outcome.Reason == protocol.CodeNone:
@@ -122,7 +128,7 @@ func (e *Event) decodeTransaction(envelope *protocol.Transaction, index int, out
 }
 
 // AppendEvents appends the events of a sealed chunk to events. They alias effects. Those with AmountsInDrop
-// lack their Sale.
+// or HasRepeatedRecord lack their amounts.
 func AppendEvents(events []Event, effects *protocol.ChunkEffects) []Event {
 	firstOffset := len(events)
 	events = slices.Grow(events, len(effects.Outcomes))

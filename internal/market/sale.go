@@ -95,8 +95,7 @@ func computeShare(amount, bps uint64) uint64 {
 // resaleRecord is the value of a makeResaleKey.
 type resaleRecord struct {
 	Sale
-	// With Buyer these identify the transaction. So a record always differs from the one that it replaces, and
-	// its chunk has a write that proves it.
+	// These serve only to make a record differ from the one that it replaces. forceRecordWrite handles the remaining cases.
 	nonce, expiryMs uint64
 }
 

@@ -32,7 +32,8 @@ const (
 	// A listing ends with its limited key. A step of its migration covers from 1,024 keys or items, in a chunk of one transaction,
 	// down to 128 in a chunk of eight or more.
 	Rules6
-	// Rules7 has the operations and transaction formats of Rules6.
+	// Rules7 has the operations and transaction formats of Rules6. A chunk writes each of its log records, even one that
+	// would equal the record that it replaces.
 	Rules7
 	// LatestRules is the highest version that this binary implements.
 	LatestRules = Rules7

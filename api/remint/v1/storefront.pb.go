@@ -1221,7 +1221,8 @@ type Event struct {
 	// The account that had the item before a successful freeze_item, unfreeze_item or force_transfer.
 	Owner *uint64 `protobuf:"varint,70,opt,name=owner,proto3,oneof" json:"owner,omitempty"`
 	// A value proof, which is set with the receipt. A buy_item under rules before version 3 has none.
-	// That of a successful atomic transaction proves what each of its operations allocated.
+	// That of a successful atomic transaction proves what each of its operations allocated. If the chunk has no write
+	// of the record, which only rules version 6 allows, it has a form of internal/protocol/record_proof.go.
 	AmountsProof []byte `protobuf:"bytes,31,opt,name=amounts_proof,json=amountsProof,proto3" json:"amounts_proof,omitempty"`
 	// What the sponsor, or else the account, paid. It is a parameter of the epoch.
 	// For an atomic transaction it is the total, of which each operation's payer pays an equal part.

@@ -43,16 +43,19 @@ func (s *service) applyDropTerms(events []market.Event) error {
 }
 
 // proveAmounts returns the value proof of the amounts of event, which is in chunk, or nil if there is none.
-func (s *service) proveAmounts(chunk gateway.ChunkProver, event *market.Event) ([]byte, error) {
+func (s *service) proveAmounts(chunk *eventChunk, prover gateway.ChunkProver, event *market.Event) ([]byte, error) {
 	if event.Steps != nil && event.Outcome.Reason == protocol.CodeNone {
-		return chunk.ProveWrite(contract.MakeAtomicResultKey(event.Index)), nil
+		return prover.ProveWrite(contract.MakeAtomicResultKey(event.Index))
 	}
 	switch key, source := event.LocateAmounts(); source {
 	case market.AmountsInDrop:
 		drop, err := s.loadDrop(key)
 		return drop.Proof, err
 	case market.AmountsInWrite:
-		return chunk.ProveWrite(key), nil
+		if event.HasRepeatedRecord {
+			return s.proveRepeatedRecord(key, chunk.location)
+		}
+		return prover.ProveWrite(key)
 	}
 	return nil, nil
 }

@@ -35,6 +35,9 @@ func (s *service) loadEvents(location protocol.Location) (*eventChunk, error) {
 		if err := s.applyDropTerms(events); err != nil {
 			return nil, err
 		}
+		if err := s.applyRepeatedRecords(events, location); err != nil {
+			return nil, err
+		}
 		return &eventChunk{
 			location: location, timeMs: record.Approved.Result.Header.TimeMs, events: events, writes: effects.Writes,
 			fee: s.backend.GetCommittee().FindByHeight(location.Height).Parameters.Fee,
@@ -45,9 +48,12 @@ func (s *service) loadEvents(location protocol.Location) (*eventChunk, error) {
 	})
 }
 
-func (c *eventChunk) hasWrite(key protocol.StateKey) bool {
-	_, found := protocol.SearchWrites(c.writes, key)
-	return found
+// findWrite returns nil if c has no write of key.
+func (c *eventChunk) findWrite(key protocol.StateKey) *protocol.Write {
+	if index, found := protocol.SearchWrites(c.writes, key); found {
+		return &c.writes[index]
+	}
+	return nil
 }
 
 func (c *eventChunk) getLocation(event *market.Event) protocol.Location {
@@ -85,12 +91,12 @@ func (s *service) convertEvent(chunk *eventChunk, event *market.Event, withProof
 	update := prover.ProveOutcome(event.Index)
 	message := chunk.makeMessage(event, &update)
 	for index, step := range message.Operations {
-		step.AmountsProof, err = s.proveAmounts(prover, &event.Steps[index])
+		step.AmountsProof, err = s.proveAmounts(chunk, prover, &event.Steps[index])
 		if err != nil {
 			return nil, err
 		}
 	}
-	message.AmountsProof, err = s.proveAmounts(prover, event)
+	message.AmountsProof, err = s.proveAmounts(chunk, prover, event)
 	return message, err
 }
 

@@ -51,14 +51,14 @@ func (s *service) proveValue(key state.Key, height *uint64) ([]byte, error) {
 // proveWrite returns the value proof of the write of key in the chunk of location, or nil if there is none.
 func (s *service) proveWrite(key state.Key, location protocol.Location) ([]byte, error) {
 	chunk, err := s.loadEvents(location)
-	if err != nil || !chunk.hasWrite(key) {
+	if err != nil || chunk.findWrite(key) == nil {
 		return nil, err
 	}
 	prover, err := chunk.getProver()
 	if err != nil {
 		return nil, err
 	}
-	return prover.ProveWrite(key), nil
+	return prover.ProveWrite(key)
 }
 
 // readWithProof is readSpans for a page with a HistoryProof. The page has only counted events and a mint, or only older ones.
@@ -72,6 +72,7 @@ func (p *historyPage) readWithProof(lists index.Lists) (nextCursor string, err e
 	if counters, p.proof.Upper, err = s.proveLeafAt(history.MakeCountersKey(), p.start); err != nil {
 		return "", err
 	}
+	p.startCounters = counters.Value
 	firstCountedHeight := uint64(1)
 	if history.Item != nil && s.hasOlderRules() {
 		if firstCountedHeight, p.proof.Status, err = s.proveFirstCountedHeight(); err != nil {

@@ -74,8 +74,14 @@ type historyPage struct {
 	// readsWholeChunks is set for counted events, of which remainingCount have not been read.
 	readsWholeChunks bool
 	remainingCount   uint64
+	// startCounters is the value of the counters after the chunk of start.
+	startCounters []byte
 	// searchedWrite is the oldest read chunk that wrote the account, or the zero Location.
 	searchedWrite protocol.Location
+
+	// partyChunks holds the read chunks that wrote the account's counters, and unindexedChunks those to read in addition to the index's.
+	partyChunks     []partyChunk
+	unindexedChunks []protocol.Location
 }
 
 func (s *service) newHistoryPage(ctx context.Context, request historyRequest, history market.History) (*historyPage, error) {
@@ -90,10 +96,18 @@ func (p *historyPage) readPage(lists index.Lists) (nextCursor string, err error)
 	if err := checkCursorHeight(lists, p.request.GetPage(), p.start.Height); err != nil {
 		return "", err
 	}
-	if p.request.GetWithCompleteness() {
-		return p.readWithProof(lists)
+	for initial := *p; ; *p = initial {
+		if p.request.GetWithCompleteness() {
+			nextCursor, err = p.readWithProof(lists)
+		} else {
+			nextCursor, err = p.readSpans(lists)
+		}
+		omitted, checkErr := p.listOmittedChunks(lists, nextCursor, err)
+		if len(omitted) == 0 {
+			return nextCursor, cmp.Or(err, checkErr)
+		}
+		initial.unindexedChunks = append(initial.unindexedChunks, omitted...)
 	}
-	return p.readSpans(lists)
 }
 
 func (p *historyPage) isFull() bool { return p.rowCount >= p.limit || p.byteCount >= maxPageBytes }
@@ -120,17 +134,21 @@ func (p *historyPage) searchIndex(lists index.Lists, limit int) index.SpanList {
 func (p *historyPage) readSpans(lists index.Lists) (nextCursor string, err error) {
 	lists.IsOverdue = p.isOverdue
 	for spanCount := firstSearchSpans; ; spanCount = min(2*spanCount, maxPageRows) {
-		list := p.searchIndex(lists, min(spanCount, p.limit))
+		list := p.searchIndex(lists, min(spanCount, p.limit)).AddChunks(p.unindexedChunks, p.newest)
 		for _, span := range list.Spans {
-			if span.Last.IsBefore(p.newest) {
-				p.newest = span.Last
-			}
 			for !p.newest.IsBefore(span.First) {
 				if p.mustEnd() {
 					return p.newest.FormatCursor(), nil
 				}
+				chunk, err := p.loadNewestChunk(span)
+				if err != nil && p.canEnd() {
+					// The page ends above the chunk, and the next page reports it.
+					return p.newest.FormatCursor(), nil
+				} else if err != nil {
+					return "", err
+				}
 				// The history is complete after its oldest event, even if the index lacks older heights.
-				if err := p.readChunk(span.First); err != nil || p.hasBeginning {
+				if err := p.readChunk(chunk, span.First); err != nil || p.hasBeginning {
 					return "", err
 				}
 			}
@@ -146,25 +164,35 @@ func (p *historyPage) readSpans(lists index.Lists) (nextCursor string, err error
 	}
 }
 
-// readChunk adds the selected events of the newest unread chunk, down to oldest, and lowers p.newest.
-func (p *historyPage) readChunk(oldest protocol.Location) error {
-	if p.chunkCount++; p.newest.ChunkIndex != oldest.ChunkIndex {
-		chunkCount, err := p.service.countChunks(p.newest.Height)
+// loadNewestChunk returns the newest unread chunk of span.
+func (p *historyPage) loadNewestChunk(span index.Span) (*eventChunk, error) {
+	newest := p.newest
+	if span.Last.IsBefore(newest) {
+		newest = span.Last
+	}
+	if newest.ChunkIndex != span.First.ChunkIndex {
+		chunkCount, err := p.service.countChunks(newest.Height)
 		if err != nil {
-			return err
-		} else if p.newest.ChunkIndex >= chunkCount {
-			p.newest.ChunkIndex, p.newest.Index = chunkCount-1, protocol.MaxLocationIndex
+			return nil, err
 		}
+		newest.ChunkIndex = min(newest.ChunkIndex, chunkCount-1)
 	}
-	chunk, err := p.service.loadEvents(p.newest)
-	if err != nil {
-		return err
-	}
+	return p.service.loadEvents(newest)
+}
+
+// readChunk adds the selected unread events of chunk, down to oldest, and lowers p.newest.
+func (p *historyPage) readChunk(chunk *eventChunk, oldest protocol.Location) error {
+	p.chunkCount++
 	if oldest.IsBefore(chunk.location) {
 		oldest = chunk.location
 	}
-	if p.history.Item == nil && chunk.hasWrite(p.history.MakeRecordKey()) {
-		p.searchedWrite = chunk.location
+	if p.history.Item == nil {
+		if chunk.findWrite(p.history.MakeRecordKey()) != nil {
+			p.searchedWrite = chunk.location
+		}
+		if counted, found := findPartyChunk(chunk, p.history.MakeCountersKey()); found {
+			p.partyChunks = append(p.partyChunks, counted)
+		}
 	}
 	for offset := range slices.Backward(chunk.events) {
 		event := &chunk.events[offset]

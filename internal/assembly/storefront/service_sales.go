@@ -69,7 +69,10 @@ func (p *salePage) readChunk(start protocol.Location) (isFull bool, _ error) {
 		return true, nil
 	}
 	chunk, err := p.loadEvents(start)
-	if err != nil {
+	if err != nil && len(response.Events) > 0 {
+		// The page ends above the chunk, and the next page reports it.
+		return true, nil
+	} else if err != nil {
 		return false, err
 	}
 	for offset := range slices.Backward(chunk.events) {

@@ -10,7 +10,7 @@ import (
 type ChunkFinisher interface {
 	// FinishChunk is called from protocol.Rules6 on, after the last transaction of each chunk of the block with height
 	// and timeMs. hasMigration is the result of HasMigration.
-	FinishChunk(chunk FinishedChunk, height, timeMs uint64, hasMigration bool)
+	FinishChunk(chunk FinishedChunk, rules protocol.RulesVersion, height, timeMs uint64, hasMigration bool)
 	// FindDerivedKey returns the key that FinishChunk probably accesses after a change of key. The result serves only to
 	// load state early.
 	FindDerivedKey(key state.Key) (derived state.Key, found bool)

@@ -70,7 +70,7 @@ func (registers) MakeAllocatedKey(counter state.Key, index uint64) state.Key {
 
 func (registers) RunMigrationStep(contract.MigrationState, int) bool { return true }
 
-func (registers) FinishChunk(contract.FinishedChunk, uint64, uint64, bool) {}
+func (registers) FinishChunk(contract.FinishedChunk, protocol.RulesVersion, uint64, uint64, bool) {}
 
 func (registers) FindDerivedKey(key state.Key) (state.Key, bool) { return key, false }
 

@@ -19,7 +19,8 @@ type finishedChunk struct {
 // finishChunk commits the result of Application.FinishChunk.
 func (t *transition) finishChunk(chunk *chunkExecution) {
 	if t.parameters.RulesVersion >= protocol.Rules6 {
-		t.application.FinishChunk(&finishedChunk{&t.workingSet, chunk, t.feePool}, t.height, t.timeMs, contract.HasMigration(t.committee))
+		finished := &finishedChunk{&t.workingSet, chunk, t.feePool}
+		t.application.FinishChunk(finished, t.parameters.RulesVersion, t.height, t.timeMs, contract.HasMigration(t.committee))
 		t.commitJournal()
 	}
 }

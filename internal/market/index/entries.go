@@ -117,7 +117,8 @@ func (w *postingWriter) addUnchangedSponsors(writes []protocol.Write, location p
 	}
 }
 
-// addHistories adds event once to the history of each of its senders and counterparties.
+// addHistories adds event once to the history of each of its senders and counterparties. The postings of a block depend on no
+// other block, so they lack the parties that only the record of an event with HasRepeatedRecord names. Readers find those by their counters.
 func (w *postingWriter) addHistories(event *market.Event, location protocol.Location) {
 	w.participants = event.AppendParticipants(w.participants[:0])
 	for _, participant := range w.participants {

@@ -103,6 +103,17 @@ func (l Lists) listChunks(table postingTable, key []byte, newest protocol.Locati
 	return list
 }
 
+// AddChunks returns l with those of chunks that it covers and that do not follow newest.
+func (l SpanList) AddChunks(chunks []protocol.Location, newest protocol.Location) SpanList {
+	added := SpanList{IsComplete: true}
+	for _, first := range chunks {
+		if !newest.IsBefore(first) {
+			added.Spans = append(added.Spans, Span{first, protocol.Location{Height: first.Height, ChunkIndex: first.ChunkIndex, Index: protocol.MaxLocationIndex}})
+		}
+	}
+	return mergeSpans(l, added)
+}
+
 // mergeWriteSpans is mergeSpans for writePostings. Only the first write of a height has one, so each span extends to the
 // end of its height.
 func mergeWriteSpans(a, b SpanList) SpanList {

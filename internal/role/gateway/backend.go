@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -148,8 +149,16 @@ func (p ChunkProver) ProveOutcome(index int) Update {
 	return update
 }
 
-// ProveWrite returns the value proof of the chunk's write of key, which must exist.
-func (p ChunkProver) ProveWrite(key state.Key) []byte {
-	index, _ := protocol.SearchWrites(p.chunk.effects.Writes, key)
-	return p.chunk.proveWrite(index)
+// ProveWrite returns the value proof of the chunk's write of key, or an error if it has none.
+func (p ChunkProver) ProveWrite(key state.Key) ([]byte, error) {
+	index, found := protocol.SearchWrites(p.chunk.effects.Writes, key)
+	if !found {
+		return nil, fmt.Errorf("chunk %d at height %d has no write of key %x", p.chunk.proof.Path.Index, p.chunk.seal.Header.Height, key)
+	}
+	return p.chunk.proveWrite(index), nil
+}
+
+// ProveWriteAbsence returns the proof that the chunk has no write of key.
+func (p ChunkProver) ProveWriteAbsence(key state.Key) protocol.WriteAbsence {
+	return protocol.NewWriteAbsence(p.chunk.proof, p.chunk.effects.Writes, p.chunk.getWriteTree(), key)
 }

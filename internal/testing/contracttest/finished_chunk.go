@@ -18,7 +18,7 @@ type executedCopy struct {
 // FinishChunk ends the chunk that StartChunk began.
 func (l *Ledger) FinishChunk() {
 	if l.Parameters.RulesVersion >= protocol.Rules6 {
-		l.application.FinishChunk(finishedChunk{l}, l.Height, l.TimeMs, l.Committee != nil && contract.HasMigration(l.Committee))
+		l.application.FinishChunk(finishedChunk{l}, l.Parameters.RulesVersion, l.Height, l.TimeMs, l.Committee != nil && contract.HasMigration(l.Committee))
 	}
 }
 

@@ -58,6 +58,10 @@ type Report struct {
 	HeightCount      uint64 `json:"height_count"`
 	TransactionCount uint64 `json:"transaction_count"`
 	ReexecutedCount  uint64 `json:"reexecuted_count"`
+	// RepeatedRecordCount is the number of operations whose blocks lack their amounts, which only rules version 6 allows.
+	// FirstRepeatedHeight is that of the first.
+	RepeatedRecordCount uint64 `json:"repeated_record_count,omitempty"`
+	FirstRepeatedHeight uint64 `json:"first_repeated_height,omitempty"`
 	// StateRoot is the root at the last height that passed.
 	StateRoot protocol.Hash `json:"state_root"`
 	// IsStateless is true if the sample was executed from state proofs alone.
@@ -73,7 +77,8 @@ type linkedHeight struct {
 	block     *client.SealedBlock
 	isSampled bool
 	// chunkData is nil unless the height is sampled and the audit holds the state.
-	chunkData [][]byte
+	chunkData           [][]byte
+	repeatedRecordCount uint64
 }
 
 // auditor is the state of one Run.
@@ -159,6 +164,9 @@ func (a *auditor) checkHeights(ctx context.Context, database *state.Database) er
 	}
 	execute := func(height linkedHeight) (linkedHeight, error) {
 		committee := a.latest.FindByHeight(height.block.Block.Header.Height)
+		if committee.Parameters.RulesVersion == protocol.Rules6 {
+			height.repeatedRecordCount = countRepeatedRecords(height.block)
+		}
 		if database == nil && height.isSampled {
 			return height, proofs.checkBlock(ctx, committee, height.block)
 		}
@@ -223,6 +231,9 @@ func checkEpochIsKnown(latest *protocol.Committee, block *client.SealedBlock, he
 func (a *auditor) recordHeight(height linkedHeight) {
 	report, header := &a.report, &height.block.Record.Approved.Result.Header
 	report.HeightCount, report.StateRoot = header.Height-a.startHeight, header.StateRoot
+	if report.RepeatedRecordCount += height.repeatedRecordCount; report.RepeatedRecordCount > 0 && report.FirstRepeatedHeight == 0 {
+		report.FirstRepeatedHeight = header.Height
+	}
 	for _, effects := range height.block.Effects {
 		count := uint64(len(effects.Outcomes))
 		if report.TransactionCount += count; height.isSampled {

@@ -64,6 +64,9 @@ func Export(ctx context.Context, ledger *client.Client, fromHeight uint64, toHei
 			return formatLines(ledger.Genesis(), nil, block, make([][]market.Event, len(block.Effects))), nil
 		}
 		events, err := drops.listEvents(block)
+		for chunkIndex := 0; err == nil && chunkIndex < len(events); chunkIndex++ {
+			err = ledger.CompleteRepeatedRecords(ctx, events[chunkIndex])
+		}
 		if err != nil {
 			return nil, err
 		}

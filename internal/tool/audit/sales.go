@@ -41,7 +41,7 @@ func (d *dropRecords) loadValue(key state.Key, height uint64) ([]byte, error) {
 	return value, nil
 }
 
-// listEvents returns the events of each chunk of block, with their amounts.
+// listEvents returns the events of each chunk of block, with the amounts of all that lack HasRepeatedRecord.
 func (d *dropRecords) listEvents(block *client.SealedBlock) ([][]market.Event, error) {
 	load := func(key state.Key) ([]byte, error) { return d.loadValue(key, block.Block.Header.Height) }
 	events := make([][]market.Event, len(block.Effects))
@@ -56,6 +56,22 @@ func (d *dropRecords) listEvents(block *client.SealedBlock) ([][]market.Event, e
 		}
 	}
 	return events, nil
+}
+
+// countRepeatedRecords returns the number of operations in block that have HasRepeatedRecord.
+func countRepeatedRecords(block *client.SealedBlock) (count uint64) {
+	var events []market.Event
+	for chunkIndex := range block.Effects {
+		events = market.AppendEvents(events[:0], &block.Effects[chunkIndex])
+		for index := range events {
+			for operation := range events[index].VisitOperations {
+				if operation.HasRepeatedRecord {
+					count++
+				}
+			}
+		}
+	}
+	return count
 }
 
 // appendSale appends the member "sale" if event has sold an item, or "item_owner" if an authority has changed one.

@@ -11,7 +11,7 @@ import type { Receipt } from "./receipt.js";
 import type { Seal } from "./seal-fields.js";
 import { decodeTerms, makeTermsKey, MAX_ROYALTY_PAYEES } from "./terms.js";
 import type { DescribedTransaction } from "./transaction.js";
-import { readValueProof } from "./value.js";
+import { openRecordProof, readValueProof } from "./value.js";
 
 const RESALE_FIELD = 4;
 const ATOMIC_RESULT_FIELD = 5;
@@ -62,7 +62,7 @@ export interface Amounts {
 /** The state record from which the amounts of a transaction follow. */
 export interface AmountRecord {
   key: Uint8Array;
-  /** true if the transaction's chunk wrote the value. Otherwise the value at any height will do. */
+  /** true if the value is that after the transaction's chunk. Otherwise the value at any height will do. */
   isWritten: boolean;
   decodeAmounts(value: Uint8Array): Amounts | null;
 }
@@ -221,12 +221,5 @@ export function openAmountsProof(
   receipt: Receipt,
   proof: Uint8Array,
 ): { value: Uint8Array; seal: Seal } {
-  if (!record.isWritten) return openTermsProof(proof, record.key);
-  const { seal, write } = readValueProof(proof, record.key);
-  if (write?.chunkIndex !== receipt.chunkIndex || seal.height !== receipt.height) {
-    throw new InvalidProofError(
-      `the amounts are not a write of chunk ${receipt.chunkIndex} at height ${receipt.height}`,
-    );
-  }
-  return { value: write.value, seal };
+  return record.isWritten ? openRecordProof(proof, record.key, receipt) : openTermsProof(proof, record.key);
 }

@@ -18,8 +18,13 @@ export function hashInner(left: Uint8Array, right: Uint8Array): Uint8Array {
   return hashPair(INNER_PREFIX, left, right);
 }
 
-/** Reads a path, checks that it leads from the leaf with data to root, and returns the leaf's index. */
-export function verifyPath(reader: Reader, name: string, data: Uint8Array, root: Uint8Array): number {
+/** Reads a path, checks that it leads from the leaf with data to root, and returns the leaf's position. */
+export function verifyPath(
+  reader: Reader,
+  name: string,
+  data: Uint8Array,
+  root: Uint8Array,
+): { index: number; leafCount: number } {
   const index = reader.readNumber(MAX_LEAF_COUNT);
   const leafCount = reader.readNumber(MAX_LEAF_COUNT);
   let remainingCount = reader.readNumber(30);
@@ -34,5 +39,5 @@ export function verifyPath(reader: Reader, name: string, data: Uint8Array, root:
   if (index >= leafCount || remainingCount !== 0 || !equalBytes(hashRoot(leafCount, hash), root)) {
     throw new InvalidProofError(`the Merkle path of the ${name} does not lead to the committed root`);
   }
-  return index;
+  return { index, leafCount };
 }

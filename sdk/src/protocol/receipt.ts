@@ -51,7 +51,7 @@ export function openReceipt(proof: Uint8Array): Receipt {
       allocated,
       height: seal.height,
       chunkIndex: chunk.index,
-      transactionIndex: verifyPath(reader, "outcome", leaf, chunk.outcomesRoot),
+      transactionIndex: verifyPath(reader, "outcome", leaf, chunk.outcomesRoot).index,
       seal,
       proof,
     };

@@ -79,7 +79,7 @@ let recentChunk: { seal: Seal; bytes: Uint8Array; chunk: Chunk } | undefined;
 /** Reads a chunk with its path, and checks that it belongs to the result of seal. */
 export function verifyChunk(reader: Reader, seal: Seal): Chunk {
   if (recentChunk?.seal === seal && reader.skipBytes(recentChunk.bytes)) return recentChunk.chunk;
-  const [index, encoding] = reader.captureBytes(() =>
+  const [{ index }, encoding] = reader.captureBytes(() =>
     verifyPath(reader, "chunk", reader.readFixed(7 * HASH_BYTES), getBinarySeal(seal).chunksRoot),
   );
   const bytes = new Uint8Array(encoding); // The caller may reuse its buffer.

@@ -1,7 +1,7 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { InvalidProofError } from "../errors.js";
-import { verifyPath } from "./merkle.js";
+import { hashRoot, verifyPath } from "./merkle.js";
 import type { Seal } from "./seal-fields.js";
 import { getBinarySeal, readSeal, verifyChunk } from "./seal.js";
 import {
@@ -22,32 +22,75 @@ export interface ValueProof {
   write?: { chunkIndex: number; value: Uint8Array };
 }
 
+const MAX_BLOCK_CHUNKS = 512;
+
+/** Reads a write with its path to writesRoot. */
+function readWrite(reader: Reader, writesRoot: Uint8Array) {
+  const [write, encoding] = reader.captureBytes(() => {
+    const key = reader.readFixed(KEY_BYTES);
+    const oldValue = reader.readBytes(MAX_VALUE_BYTES);
+    const oldLeaf = oldValue.length > 0 ? { value: oldValue, height: reader.readVarint() } : ABSENT_LEAF;
+    return { key, oldLeaf, value: reader.readBytes(MAX_VALUE_BYTES) };
+  });
+  return Object.assign(write, verifyPath(reader, "write", encoding, writesRoot));
+}
+
 /** Reads the proof of a write to key in the result of seal. */
 function verifyWrite(reader: Reader, seal: Seal, key: Uint8Array): ValueProof {
   const chunk = verifyChunk(reader, seal);
-  const [{ leaf, value }, write] = reader.captureBytes(() => {
-    const writtenKey = reader.readFixed(KEY_BYTES);
-    if (!equalBytes(writtenKey, key)) {
-      throw new InvalidProofError(`the write proof has key ${bytesToHex(writtenKey)}, expected ${bytesToHex(key)}`);
-    }
-    const oldValue = reader.readBytes(MAX_VALUE_BYTES);
-    const oldLeaf = oldValue.length > 0 ? { value: oldValue, height: reader.readVarint() } : ABSENT_LEAF;
-    return { leaf: oldLeaf, value: reader.readBytes(MAX_VALUE_BYTES) };
-  });
-  verifyPath(reader, "write", write, chunk.writesRoot);
-  return { seal, leaf, write: { chunkIndex: chunk.index, value } };
+  const write = readWrite(reader, chunk.writesRoot);
+  if (!equalBytes(write.key, key)) {
+    throw new InvalidProofError(`the write proof has key ${bytesToHex(write.key)}, expected ${bytesToHex(key)}`);
+  }
+  return { seal, leaf: write.oldLeaf, write: { chunkIndex: chunk.index, value: write.value } };
+}
+
+/** Reads the proof that a chunk in the result of seal has no write of key, and returns the chunk's index. */
+function verifyWriteAbsence(reader: Reader, seal: Seal, key: Uint8Array): number {
+  const { index, writesRoot } = verifyChunk(reader, seal);
+  const readAdjacent = () => (reader.readNumber(1) === 1 ? readWrite(reader, writesRoot) : undefined);
+  const [lower, upper, hexKey] = [readAdjacent(), readAdjacent(), bytesToHex(key)];
+  const isAdjacent =
+    lower || upper
+      ? (lower?.index ?? -1) + 1 === (upper?.index ?? lower?.leafCount)
+      : equalBytes(writesRoot, hashRoot(0, new Uint8Array(writesRoot.length)));
+  if (!isAdjacent || (lower && bytesToHex(lower.key) >= hexKey) || (upper && bytesToHex(upper.key) <= hexKey))
+    throw new InvalidProofError(`the record proof does not exclude a write of key ${hexKey} in chunk ${index}`);
+  return index;
+}
+
+function verifyValue(reader: Reader, key: Uint8Array): ValueProof {
+  reader.readVersion();
+  const seal = readSeal(reader);
+  if (reader.readNumber(1) === 1) return verifyWrite(reader, seal, key);
+  return { seal, leaf: verifyStateProof(getBinarySeal(seal).stateRoot, reader.readBytes(MAX_STATE_PROOF_BYTES), key) };
 }
 
 /** Decodes the proof of key and checks its Merkle paths. The caller verifies the seal. */
 export function readValueProof(proof: Uint8Array, key: Uint8Array): ValueProof {
-  return Reader.decodeAll("value proof", proof, (reader) => {
-    reader.readVersion();
-    const seal = readSeal(reader);
-    if (reader.readNumber(1) === 1) return verifyWrite(reader, seal, key);
-    return {
-      seal,
-      leaf: verifyStateProof(getBinarySeal(seal).stateRoot, reader.readBytes(MAX_STATE_PROOF_BYTES), key),
-    };
+  return Reader.decodeAll("value proof", proof, (reader) => verifyValue(reader, key));
+}
+
+/**
+ * Returns the value of key at the end of a chunk, which need not have written it. protocol.RecordProof in Go describes
+ * proof. The caller verifies the seal.
+ */
+export function openRecordProof(
+  proof: Uint8Array,
+  key: Uint8Array,
+  { height, chunkIndex }: { height: bigint; chunkIndex: number },
+): { value: Uint8Array; seal: Seal } {
+  return Reader.decodeAll("record proof", proof, (reader) => {
+    const { seal, leaf, write } = verifyValue(reader, key);
+    if (write && seal.height === height && write.chunkIndex <= chunkIndex) {
+      const count = chunkIndex - write.chunkIndex;
+      const absences = count > 0 ? reader.readList(MAX_BLOCK_CHUNKS, () => verifyWriteAbsence(reader, seal, key)) : [];
+      if (absences.length === count && absences.every((index, offset) => index === write.chunkIndex + 1 + offset))
+        return { value: write.value, seal };
+    } else if (seal.height >= height && leaf.height < height) {
+      return { value: leaf.value, seal };
+    }
+    throw new InvalidProofError(`the proof does not show the record after chunk ${chunkIndex} at height ${height}`);
   });
 }
 

@@ -689,7 +689,8 @@ export type Event = Message<"remint.v1.Event"> & {
 
   /**
    * A value proof, which is set with the receipt. A buy_item under rules before version 3 has none.
-   * That of a successful atomic transaction proves what each of its operations allocated.
+   * That of a successful atomic transaction proves what each of its operations allocated. If the chunk has no write
+   * of the record, which only rules version 6 allows, it has a form of internal/protocol/record_proof.go.
    *
    * @generated from field: bytes amounts_proof = 31;
    */
