@@ -89,16 +89,29 @@ func (h *historyCheck) verifyRows(messages []*remintv1.Event) (err error) {
 
 func (h *historyCheck) findEnd() (pageEnd, error) {
 	counters, err := h.verifyLeafAfter("upper", h.proof.GetUpper(), h.history.MakeCountersKey(), h.start, h.isLatest)
-	switch count := h.history.CountEvents(counters.Value); {
-	case err != nil:
+	if err != nil {
 		return pageEnd{}, err
-	case slices.ContainsFunc(h.events, hasUnknownOperation):
-		// Only a later version can tell whether the counters include such an event.
-		return h.endAfterRows()
-	case count > 0:
-		return h.checkCountedEvents(count)
 	}
-	return h.checkOlderEvents()
+	count := h.history.CountEvents(counters.Value)
+	unknownIndex := slices.IndexFunc(h.events, hasUnknownOperation)
+	switch {
+	case count > 0:
+		// The counters prove the number of rows, but only a later version can tell whether an unknown one belongs to them.
+		end, err := h.checkCountedEvents(count)
+		end.isComplete = end.isComplete && unknownIndex < 0
+		return end, err
+	case unknownIndex < 0:
+		return h.checkOlderEvents()
+	case len(h.events) == 1 && h.mayBeMint(h.events[0]):
+		return pageEnd{}, nil
+	}
+	return pageEnd{}, newProofError("event %s has an unknown operation, but is not counted", h.events[unknownIndex].Cursor)
+}
+
+// mayBeMint reports whether event has an unknown operation that may have minted the item. The counters include any other
+// unknown event, because its rules are later than theirs.
+func (h *historyCheck) mayBeMint(event Event) bool {
+	return h.history.Item != nil && hasUnknownOperation(event)
 }
 
 func hasUnknownOperation(event Event) bool {
@@ -114,14 +127,19 @@ func (h *historyCheck) checkCountedEvents(upperCount uint64) (pageEnd, error) {
 	lowerCount, count := h.history.CountEvents(oldValue), uint64(0)
 	for index := range h.events {
 		switch event := &h.events[index]; {
-		case !event.location.IsBefore(lower) && h.history.IsCounted(event.convertToMarket()):
+		case !event.location.IsBefore(lower) && (h.history.IsCounted(event.convertToMarket()) || hasUnknownOperation(*event)):
 			count++
 		case event.location.IsBefore(lower) && (lowerCount > 0 || index < len(h.events)-1):
 			return pageEnd{}, newProofError("event %s is below the counters at %s", event.Cursor, lower.FormatCursor())
-		case event.location.IsBefore(lower):
+		case event.location.IsBefore(lower) && !h.mayBeMint(*event):
 			if isMint, err := h.isRecentMint(event); err != nil || !isMint {
 				return pageEnd{}, cmp.Or(err, newProofError("event %s precedes the counters", event.Cursor))
 			}
+		}
+	}
+	if lowerCount == 0 && count > 0 && h.mayBeMint(*h.getOldest()) {
+		if isBelow := h.getOldest().location.IsBefore(lower); isBelow && count == upperCount || !isBelow && count-1 == upperCount {
+			return pageEnd{}, nil
 		}
 	}
 	if count == 0 || lowerCount+count != upperCount {

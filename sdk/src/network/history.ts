@@ -38,6 +38,8 @@ export interface History {
 }
 
 const listOperations = (event: LedgerEvent) => event.steps ?? [event];
+const hasUnknownOperation = (event: LedgerEvent) =>
+  listOperations(event).some(({ transaction }) => transaction.operation.op === "unknown");
 
 export function makeAccountHistory(filter: EventFilter & { account: bigint }): History {
   return {
@@ -134,11 +136,22 @@ export class HistoryCheck {
 
   private async findEnd(): Promise<PageEnd> {
     const counters = await this.verifyLeafAfter("upper", this.history.countersKey, this.start, this.cursor === "");
-    // Only a later version can tell whether the counters include an unknown operation.
-    if (this.events.flatMap(listOperations).some(({ transaction }) => transaction.operation.op === "unknown"))
-      return this.endAfterRows();
     const upperCount = this.history.countEvents(counters.value);
-    return upperCount > 0n ? this.checkCountedEvents(upperCount) : this.checkOlderEvents();
+    const unknown = this.events.find(hasUnknownOperation);
+    // The counters prove the number of rows, but only a later version can tell whether an unknown one belongs to them.
+    if (upperCount > 0n)
+      return { ...(await this.checkCountedEvents(upperCount)), ...(unknown && { isComplete: false }) };
+    if (!unknown) return this.checkOlderEvents();
+    if (this.events.length === 1 && this.mayBeMint(unknown)) return { isComplete: false };
+    throw new InvalidProofError(`event ${unknown.cursor} has an unknown operation, but is not counted`);
+  }
+
+  /**
+   * Reports whether event has an unknown operation that may have minted the item. The counters include any other unknown
+   * event, because its rules are later than theirs.
+   */
+  private mayBeMint(event: LedgerEvent): boolean {
+    return this.history.isItem && hasUnknownOperation(event);
   }
 
   /** Requires as many events as the counters, which have upperCount at the cursor, gained above the lower proof. */
@@ -147,9 +160,14 @@ export class HistoryCheck {
     const { location: lower, leaf } = this.verifyWrite("lower", history.countersKey);
     const lowerCount = history.countEvents(leaf.value);
     const [older, ...further] = events.filter((event) => locateEvent(event) < lower);
-    if (older && (lowerCount > 0n || further.length > 0 || !(await this.isRecentMint(older))))
+    if (
+      older &&
+      (lowerCount > 0n || further.length > 0 || !(this.mayBeMint(older) || (await this.isRecentMint(older))))
+    )
       throw new InvalidProofError(`event ${older.cursor} is below the counters`);
     const count = events.filter((event) => locateEvent(event) >= lower && history.isCounted(event)).length;
+    const hasUnknownMint = lowerCount === 0n && events.slice(-1).some((event) => this.mayBeMint(event));
+    if (hasUnknownMint && BigInt(older ? count : count - 1) === upperCount) return { isComplete: false };
     if (count === 0 || lowerCount + BigInt(count) !== upperCount) {
       const expected = `those from number ${lowerCount + 1n} to ${upperCount}`;
       throw new InvalidProofError(`the page has ${count} events, expected ${expected}`);
