@@ -17,11 +17,14 @@ func GetRecordValue(proof *protocol.RecordProof, key Key, location protocol.Loca
 		}
 		return proof.GetWrittenValue(key, proven)
 	}
-	leaf, err := GetLeafAfter(&proof.ValueProof, key, location)
-	// A leaf of the same height may be from a later chunk.
-	if err == nil && (leaf.Height >= location.Height || len(proof.Absences) > 0) {
-		return nil, fmt.Errorf("%w record proof: it does not show key %x after chunk %d at height %d",
-			protocol.ErrInvalid, key, location.ChunkIndex, location.Height)
+	leaf, _, err := getProvenLeaf(&proof.ValueProof, key)
+	if err != nil {
+		return nil, err
 	}
-	return leaf.Value, err
+	// A leaf of the same height may be from a later chunk.
+	if !location.GetChunkStart().IsBefore(proven) || leaf.Height >= location.Height || len(proof.Absences) > 0 {
+		return nil, fmt.Errorf("%w record proof: expected a write of chunk %d at height %d, or the value that it has kept",
+			protocol.ErrInvalid, location.ChunkIndex, location.Height)
+	}
+	return leaf.Value, nil
 }
