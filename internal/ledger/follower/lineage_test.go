@@ -2,6 +2,7 @@ package follower
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -283,4 +284,20 @@ func TestExtendLinksKeepsOnlyTheChainOfTheTip(t *testing.T) {
 	require.Equal(t, makeLinks(f, 5, 6), extendLinks(makeLinks(clone, 1, 4), status, 0))
 	status = &protocol.ChainStatus{Tip: clone.blocks[6].Header, Ancestors: status.Ancestors}
 	require.Equal(t, makeLinks(clone, 6, 6), extendLinks(makeLinks(f, 1, 5), status, 0))
+}
+
+// The operators have given up more heights than the follower keeps IDs of, so no adopted ID contradicts the new chain.
+func TestFollowerLeavesAGivenUpChainThatIsFarAhead(t *testing.T) {
+	f := newFixture(t, false)
+	f.extendChain(10, 100*time.Millisecond)
+	f.requireCaughtUp()
+	for k := range kindCount {
+		maps.DeleteFunc(f.follower.lineages[k].ids, func(height uint64, _ adoptedID) bool { return height < f.getHeight() })
+	}
+	restored := f.makeClone(2, 5)
+	for _, member := range f.nodes {
+		f.serveClone(member.ID(), restored)
+	}
+	expectedID := restored.blocks[restored.getHeight()].Header.ComputeID()
+	require.True(t, f.world.RunUntil(func() bool { return f.follower.GetTip().ComputeID() == expectedID }, 10*time.Second))
 }

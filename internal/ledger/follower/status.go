@@ -73,11 +73,17 @@ func (f *Follower) verifyHighestStatus() {
 func (f *Follower) makeTipClaim(sender peer.ID, status *protocol.ChainStatus, links []link) *claim {
 	return &claim{
 		sender: sender, key: claimKey{blockKind, status.Tip.Height}, itemCount: 1, links: links,
-		isNeeded: func() bool { return status.Tip.Height > f.tip.Height },
+		isNeeded: func() bool { return status.Tip.Height > f.tip.Height || status.Tip.TimeMs > f.tip.TimeMs },
 		check: func() error {
 			return f.config.Committee.Signatures().VerifyFinalization(&status.Tip, status.Finalization)
 		},
-		apply: func() { f.advance(&status.Tip, status.Finalization, nil) },
+		apply: func() {
+			// Times rise along a chain, so this also reveals a fork below the adopted IDs.
+			if status.Tip.Height <= f.tip.Height && status.Tip.TimeMs > f.tip.TimeMs {
+				f.abandonFork(blockKind, f.lineages[blockKind].ids[f.tip.Height])
+			}
+			f.advance(&status.Tip, status.Finalization, nil)
+		},
 	}
 }
 

@@ -40,8 +40,13 @@ func (c *core) startTracer(archiveEnv node.Env) {
 	ancestry.ServeHeaders(c.env, c.server, c.ledger.ancestry.GetHeader)
 	c.tracer = ancestry.StartTracer(c.env, ancestry.TracerConfig{
 		Store: c.ledger.ancestry, Blocks: c.ledger.store, Fetcher: c.fetcher, ListPeers: c.listHeaderSources,
-		ListArchived: c.archiver.ListAvailableHeights, ReadArchived: c.remote.ReadHeader, ArchiveEnv: archiveEnv, OnProgress: c.backfill.startFetch,
+		ListArchived: c.archiver.ListAvailableHeights, ReadArchived: c.remote.ReadHeader, ArchiveEnv: archiveEnv,
+		OnProgress: func() {
+			c.updateUnlinkedHeights()
+			c.backfill.startFetch()
+		},
 	})
+	c.updateUnlinkedHeights()
 }
 
 // listHeaderSources begins with the upstreams. It ends with the connected consensus nodes, which have the latest heights if every executor has lost them.

@@ -3,12 +3,14 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/remint/remint/internal/ledger/ancestry"
 	"github.com/remint/remint/internal/ledger/archive"
 	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/follower"
+	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/ledger/statesync"
 	"github.com/remint/remint/internal/ledger/upstream"
 	"github.com/remint/remint/internal/protocol"
@@ -59,6 +61,8 @@ type core struct {
 	// startHeight is the sealed height that the node had on disk.
 	startHeight uint64
 	update      ledgerUpdate
+	// unlinkedHeights holds the heights that a gap in the trace separates from the node's seals.
+	unlinkedHeights atomic.Pointer[heights.Set]
 	// advance starts whatever work has become possible.
 	advance func()
 }
@@ -116,6 +120,10 @@ func (c *core) followEpoch(env node.Env, onBlock func(*protocol.Block)) {
 		advance()
 	}
 	onStatus := func() {
+		if err := c.checkOwnChain(); err != nil {
+			env.Fail(err)
+			return
+		}
 		// The consensus nodes may have pruned the records that precede this seal.
 		c.snapshots.AddResult(new(c.follower.GetLatestSeal().Header))
 		advance()

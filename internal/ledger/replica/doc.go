@@ -50,5 +50,6 @@
 // # Faults
 //
 // No peer is trusted. Progress needs one reachable honest executor that has the height. A wrong state root after sealed
-// writes, or a sealed result that does not extend the last one, stops the node.
+// writes, or a block or seal of the network that contradicts the node's own heights, stops the node. A snapshot compares none,
+// so a gateway serves the heights below it only once it has traced them.
 package replica

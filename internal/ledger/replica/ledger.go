@@ -90,7 +90,7 @@ func (l *ledger) commitBlocks(blocks []*Sealed, isExecuted bool, done func()) {
 	for _, sealed := range blocks {
 		next := sealed.Block.Record.GetSeal()
 		if parentID := seal.Header.ComputeID(); next.Header.Parent != parentID {
-			l.env.Fail(fmt.Errorf("sealed result at height %d has parent %s, expected %s", next.Header.Height, next.Header.Parent, parentID))
+			l.env.Fail(makeOtherLedgerError(seal.Header.Height, fmt.Errorf("the next sealed result has parent %s, expected %s", next.Header.Parent, parentID)))
 			return
 		}
 		seal = next

@@ -100,6 +100,7 @@ func (c *core) startSnapshot() bool {
 	c.snapshots.StartSync(base, func(isInstalled bool) {
 		if isInstalled {
 			c.isReplayingSnapshot = true
+			c.updateUnlinkedHeights()
 		} else {
 			c.snapshotAllowedAt = c.env.Now().Add(snapshotRetryDelay)
 		}
