@@ -165,3 +165,23 @@ func TestUnreachableArchiveStopsNoGrowthOfARunningNetwork(t *testing.T) {
 	c.waitForEpoch(c.listNodes()...)
 	c.sealFurtherHeights(4)
 }
+
+// executor-3 has no staged binary, and no executor can read its archive.
+func TestUnreachableArchiveStopsNoUpgrade(t *testing.T) {
+	directory := reserveSlots(t, small.slotCount)
+	basePort := lockPortBlock(t, membershipFirstPort, membershipBlockPortCount, membershipBlockCount)
+	c := &changingNetwork{network: newNetwork(t, directory), nextPort: basePort + membershipBlockPortCount/2}
+	c.generateAndStart(small, basePort, nil)
+	archivePath, next := c.addExecutorArchive(), getNextRelease(t)
+	staged := excludeNames(c.listNodes(), "executor-3")
+	c.beginChange()
+	c.stageBinary(next.path, staged...)
+	c.waitForUpgrade(true, "executor-3")
+	require.NoError(t, os.Rename(archivePath, c.getPath("unmounted")))
+
+	c.proposeChange(fmt.Sprint("--peer-protocol=", next.PeerProtocol))
+	c.runOperatorStep("approve", "consensus-1", "consensus-2")
+	c.waitForEpoch(excludeNames(staged, "worker-3")...)
+	c.requireActiveBinary(c.listNodes("consensus")...)
+	c.sealFurtherHeights(4)
+}

@@ -82,6 +82,9 @@ func startNode(
 			CheckChange:        func(pending *outage.PendingChange) error { return outages.CheckChange(ctx, pending) },
 		})
 		epochs.observers = append(epochs.observers, n.agent.EnterEpoch)
+		if config.EarlierUptime, err = upgrade.MeasureUptime(directory.Path); err != nil {
+			env.Logger().Warn("treating the switch of binaries as a restart", "error", err)
+		}
 		config.OnRejoined = func() {
 			env.Go(func() {
 				if err := directory.RemoveLaunchFile(); err != nil {

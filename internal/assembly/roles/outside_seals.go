@@ -29,6 +29,7 @@ func startOutsideSeals(env node.Env, config *Config, members *memberRecorder, ge
 	if role == peer.Consensus {
 		config.outsideSeals = outsideseal.StartInbox(env, outsideseal.InboxConfig{
 			Committee: config.Committee, NodeKey: config.Identity.NodeKey.Public(), LoadRejection: config.LoadRejection,
+			EarlierUptime: config.EarlierUptime,
 		})
 	}
 	if !role.HasState() {

@@ -4,6 +4,7 @@ package roles
 import (
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/remint/remint/internal/assembly/storefront"
 	"github.com/remint/remint/internal/crypto/eddsa"
@@ -47,8 +48,9 @@ type Config struct {
 	ClientBudget resources.ClientBudget
 	// Origin is that of executor.Config.
 	Origin *chaincopy.Origin
-	// LoadRejection is that of outsideseal.InboxConfig, and requires Supervise.
+	// LoadRejection and EarlierUptime are those of outsideseal.InboxConfig, and require Supervise.
 	LoadRejection func() (*outsideseal.Rejection, error)
+	EarlierUptime time.Duration
 	// IntactNodeCount and the following fields are those of consensus.Config.
 	IntactNodeCount   *int
 	LatestEpoch       *uint64

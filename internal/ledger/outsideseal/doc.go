@@ -21,6 +21,9 @@
 // executors have answered. A node that has just taken a snapshot knows only the voids of the blocks on its disk. An invalid seal
 // delays a start only by its check.
 //
+// A start waits until all but f executors have read their archives, have none, or have followed the sealing since their own start. After a
+// stop of the executors too, the disks of a crash equal those of a restore, and only the unread archive could tell the two apart.
+//
 // An archive keeps the latest seal of each of 4 ledgers, so rejecting a clone's seal does not reject the original's. It reveals nothing
 // once 4 clones have written later seals. A clone that continues from the original's last archived seal replaces it, as the original would.
 package outsideseal

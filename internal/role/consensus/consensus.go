@@ -87,7 +87,7 @@ type Node struct {
 	presence   *presence
 	syncs      *chaincopy.SyncTracker
 	committee  *protocol.Committee
-	// copies is nil if the process has rejoined in an earlier epoch.
+	// copies is nil if the process has rejoined in an earlier epoch, or predates this one.
 	copies *chaincopy.Poll
 	// rejoinSealedHeight is the sealed height that the chain recorded when the node had caught up.
 	rejoinSealedHeight uint64
@@ -114,6 +114,12 @@ func Start(env node.Env, config Config) (*Node, error) {
 		return nil, err
 	}
 	n.memory = cmp.Or(config.Memory, &Memory{})
+	// A process that has run since before the epoch has forgotten no vote in it. That includes a joiner, and a switch of binaries.
+	isNewEpoch := n.chain.GetTip().Height <= config.Committee.MakeFirstBlock().Header.Height
+	predatesEpoch := isNewEpoch && config.OutsideSeals != nil && config.OutsideSeals.PredatesEpoch(config.Committee)
+	if predatesEpoch && config.IntactNodeCount == nil {
+		n.memory.hasRejoined = true
+	}
 	var getDrawnTime func() (uint64, bool)
 	if !n.memory.hasRejoined {
 		n.copies = chaincopy.NewPoll(env, config.Committee)
@@ -124,9 +130,9 @@ func Start(env node.Env, config Config) (*Node, error) {
 	}
 	var review *outsideseal.Review
 	if config.OutsideSeals != nil {
-		// A process that has rejoined, or was waiting to join this epoch, only answers the reviews of others.
+		// A process that has rejoined, or predates the epoch, only answers the reviews of others.
 		review = outsideseal.NewReview(env, config.Committee, config.OutsideSeals)
-		if n.memory.hasRejoined || isJoiner(config) && config.OutsideSeals.PredatesEpoch(config.Committee) {
+		if n.memory.hasRejoined || predatesEpoch {
 			review = nil
 		}
 	}
