@@ -17,12 +17,12 @@ import (
 // the result of forge instead of its proposals. forge gets the last genuine one, and the number of earlier calls.
 func startWithFaultyLeader(t *testing.T, seed uint64, nodeCount int, forge func(last simplex.Proposal, callCount int) []simplex.Proposal) *network {
 	hasBegun := false
+	var last simplex.Proposal
 	n := newNetwork(t, seed, networkOptions{
 		size: makeSize(nodeCount), faultyCount: 1, hasLinkState: true,
 		configure: func(parameters *protocol.Parameters) { parameters.WindowTransactions = 32 * 64 },
 		startFaulty: func(env node.Env, config Config) error {
 			others := slices.DeleteFunc(config.Committee.ListIDs(peer.Consensus), func(id peer.ID) bool { return id == env.Self() })
-			var last simplex.Proposal
 			callCount := 0
 			node.Repeat(env, 50*time.Millisecond, func() {
 				if hasBegun {
@@ -32,17 +32,16 @@ func startWithFaultyLeader(t *testing.T, seed uint64, nodeCount int, forge func(
 					callCount++
 				}
 			})
-			claiming := &claimingEnv{Env: env, hasBegun: &hasBegun, rewrite: func(node.Env, *simplex.Votes) {}}
-			_, err := Start(node.FilterMessages(claiming, func(message node.Message, _ []peer.ID) node.Message {
-				if proposal, isProposal := message.(*simplex.Proposal); isProposal && !hasBegun {
-					last = *proposal
-				}
-				return message
-			}), config)
+			_, err := Start(&claimingEnv{Env: env, hasBegun: &hasBegun, rewrite: func(node.Env, *simplex.Votes) {}}, config)
 			return err
 		},
 	})
 	n.SetLinkDelay(func(_, _ peer.ID) time.Duration { return 20 * time.Millisecond })
+	n.AddObserver(func(_, _ peer.ID, message node.Message) {
+		if proposal, isProposal := message.(*simplex.Proposal); isProposal && !hasBegun {
+			last = *proposal
+		}
+	})
 	getLeader := n.watchLeader()
 	n.requireProgress()
 	n.runLoad(20*time.Millisecond, 300*time.Millisecond)

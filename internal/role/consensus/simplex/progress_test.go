@@ -40,17 +40,23 @@ func TestLeaderWithoutAFinalizationIsRejectedUntilTheNextOne(t *testing.T) {
 	require.Zero(t, f.getElection().TermClaim)
 }
 
+// requestingEnv is that of a peer that always requests term 1.
+type requestingEnv struct{ node.Env }
+
+func (e requestingEnv) Send(message node.Message, recipients ...peer.ID) {
+	if votes, isVotes := message.(*Votes); isVotes {
+		votes.Claims[0].RequestedTerm = 1
+	}
+	e.Env.Send(message, recipients...)
+}
+
 // The faulty leader sends its Finalize votes only to the subject, and the two other nodes need the subject's request.
 func TestFinalizationsDoNotCountWhileMoreThanFNodesRequestASuccessor(t *testing.T) {
 	for requesterCount, expectedTerm := range map[int]uint16{1: 0, 2: 1} {
 		f := newFixture(t)
 		for _, term := range []uint16{1, 3}[:requesterCount] {
-			f.peers[f.getElection().getLeader(term)] = node.FilterMessages(f.peers[f.getElection().getLeader(term)], func(message node.Message, _ []peer.ID) node.Message {
-				if votes, isVotes := message.(*Votes); isVotes {
-					votes.Claims[0].RequestedTerm = 1
-				}
-				return message
-			})
+			index := f.getElection().getLeader(term)
+			f.peers[index] = requestingEnv{f.peers[index]}
 		}
 		for range 12 {
 			f.finalizeView(t, -1)
