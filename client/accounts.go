@@ -33,9 +33,9 @@ const NoDailyLimit = contract.NoDailyLimit
 // ErrNoAccount reports a proof that a key is linked to no account for which it can sign.
 var ErrNoAccount = errors.New("the key finds no account")
 
-// UnlinkedKeyError reports that Account had a key without a link at the activation of rules version 6, or in a development
-// genesis. That does not show that Account belongs to the key's holder, because anybody can add a known key to an account. The
-// holder confirms it with LinkKey, or declines it with OpenAccount and a LinkKey of the new account.
+// UnlinkedKeyError reports that Account got a key without a link. That does not show that Account belongs to the key's holder,
+// because anybody can add a known key to an account. The holder confirms it with LinkKey, or declines it with OpenAccount and a
+// LinkKey of the new account.
 type UnlinkedKeyError struct {
 	Key     AccountKey
 	Account uint64
@@ -92,8 +92,8 @@ func (c *Client) checkAccountKey(ctx context.Context, account uint64, key Accoun
 
 // FindOrOpenAccount returns the account of newKey, and opens it at the expense of payer if there is none. It is
 // safe to repeat after any error, and to call concurrently: a linked key never opens a second account. A key that AddKey,
-// FinishRecovery or RotateKey gave to an account must first sign LinkKey, or else it opens its own. One from before rules
-// version 6 may get an UnlinkedKeyError. Until the network has migrated those, the call waits or returns ErrKeysNotMigrated.
+// FinishRecovery or RotateKey gave to an account gets an UnlinkedKeyError until it signs LinkKey. Until the network has
+// migrated its keys to rules version 6, the call waits or returns ErrKeysNotMigrated.
 func (c *Client) FindOrOpenAccount(
 	ctx context.Context, payer uint64, payerKey Signer, newKey AccountKey,
 ) (uint64, error) {

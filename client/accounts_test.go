@@ -103,3 +103,21 @@ func TestKeyOperationsChangeWhoMaySign(t *testing.T) {
 	requireStatus(client.StatusSkipped, secondKey, client.Transfer(2, 1))
 	requireStatus(client.StatusOK, firstKey, client.Transfer(2, 1))
 }
+
+func TestUnlinkedKeyOpensNoSecondAccount(t *testing.T) {
+	ledger := ledgertest.New()
+	c := openClient(t, ledger, startGateway(t, ledger, ledgertest.Faults{}))
+	payerKey, _ := c.DeriveDevelopmentKey(1)
+	deviceKey := client.GenerateKey()
+	key := client.MakeAccountKey(deviceKey.Public())
+	submitExpecting(t, c, signOperation(t, c, 4, client.Transfer(5, 1)), client.StatusOK, "")
+	submitExpecting(t, c, signOperation(t, c, 5, client.AddKey(key)), client.StatusOK, "")
+	_, err := c.FindOrOpenAccount(makeContext(t), 1, payerKey, key)
+	require.Equal(t, &client.UnlinkedKeyError{Key: key, Account: 5}, err)
+
+	_, _, err = c.SubmitOperation(makeContext(t), 5, deviceKey, client.LinkKey(key))
+	require.NoError(t, err)
+	account, err := c.FindOrOpenAccount(makeContext(t), 1, payerKey, key)
+	require.NoError(t, err)
+	require.EqualValues(t, 5, account)
+}

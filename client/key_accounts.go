@@ -4,14 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
 )
 
 // migrationPollInterval separates the reads of a call that waits for the migration of keys.
 const migrationPollInterval = 500 * time.Millisecond
+
+// maxListedAccounts bounds the proofs of one sign-up, so that neither a gateway nor former holders of the key can prevent it.
+const maxListedAccounts = 64
 
 // ErrKeysNotMigrated reports that the state cannot yet prove that a key has no account. That needs rules version 6 and the
 // end of its migration. A key that has just been generated has none, so OpenAccount is safe for it.
@@ -36,7 +41,7 @@ func (c *Client) CheckKeyIsUnused(ctx context.Context, key AccountKey) error {
 	return err
 }
 
-// findKeyLink returns the account to which key is linked, or nil after a proof that key may open one. Anybody can open an account
+// findKeyLink returns the account to which key is linked, or nil if key may open one. Anybody can open an account
 // for key, so that link does not hide an older account. With isLookup, it returns nil for every unlinked key.
 func (c *Client) findKeyLink(ctx context.Context, key AccountKey, isLookup bool) (account *uint64, _ error) {
 	status, err := c.waitForKeyStatus(ctx, key, isLookup)
@@ -49,14 +54,38 @@ func (c *Client) findKeyLink(ctx context.Context, key AccountKey, isLookup bool)
 	} else if old != nil {
 		holders = append(holders, old.Account)
 	}
-	for _, holder := range holders {
-		if canSign, err := c.checkAccountKey(ctx, holder, key); err != nil {
-			return nil, err
-		} else if canSign {
-			return nil, &UnlinkedKeyError{Key: key, Account: holder}
+	if err := c.checkHolders(ctx, key, holders); err != nil || status.LinkedAccount != nil {
+		return status.LinkedAccount, err
+	}
+	// The state does not lead from a key to an account that got it under rules version 6 or later, but a gateway's index does.
+	request := &remintv1.ListKeyAccountsRequest{Key: key.Bytes(), Page: &remintv1.Page{Limit: maxListedAccounts}}
+	listed, err := requestPage(ctx, c, storefront.ListKeyAccounts, request, func(response *remintv1.ListKeyAccountsResponse) (Page[uint64], error) {
+		if len(response.Accounts) > maxListedAccounts {
+			return Page[uint64]{}, newProofError("a page has %d accounts, expected at most %d", len(response.Accounts), maxListedAccounts)
+		}
+		return Page[uint64]{Rows: response.Accounts, IndexedHeight: response.IndexedHeight}, nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("list the accounts of key %s: %w", key, err)
+	}
+	return nil, c.checkHolders(ctx, key, listed.Rows)
+}
+
+// checkHolders returns an UnlinkedKeyError for the first of accounts for which key provably can sign.
+func (c *Client) checkHolders(ctx context.Context, key AccountKey, accounts []uint64) error {
+	queries := make([]Query, len(accounts))
+	for index, account := range accounts {
+		queries[index] = QueryKeys(account)
+	}
+	answers, errs := c.readEach(ctx, queries)
+	for index, answer := range answers {
+		if errs[index] != nil {
+			return errs[index]
+		} else if answer.Keys != nil && slices.Contains(answer.Keys.Keys, key) {
+			return &UnlinkedKeyError{Key: key, Account: accounts[index]}
 		}
 	}
-	return status.LinkedAccount, nil
+	return nil
 }
 
 // waitForKeyStatus returns a status of key that no migration step can change. It waits only for a running migration, and

@@ -2,19 +2,24 @@ package client_test
 
 import (
 	"context"
+	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/devkeys"
+	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/ledgertest"
 )
 
-// signUpFixture has a ledger whose only gateway lists no account of any key.
+// signUpFixture has a ledger with one gateway.
 type signUpFixture struct {
 	*testing.T
 	ledger *ledgertest.Ledger
@@ -32,6 +37,18 @@ func newSignUpFixture(t *testing.T, rules protocol.RulesVersion, isDevelopment b
 	})
 	f.client = openClient(t, f.ledger, startGateway(t, f.ledger, ledgertest.Faults{}))
 	return f
+}
+
+// startListingGateway returns a gateway that lists accounts for every key, and claims that more follow.
+func (f *signUpFixture) startListingGateway(accounts ...uint64) string {
+	const procedure = remintv1connect.StorefrontServiceListKeyAccountsProcedure
+	mux := http.NewServeMux()
+	mux.Handle("/", f.ledger.NewHandler(ledgertest.Faults{}))
+	mux.Handle(procedure, connect.NewUnaryHandlerSimple(procedure,
+		func(context.Context, *remintv1.ListKeyAccountsRequest) (*remintv1.ListKeyAccountsResponse, error) {
+			return &remintv1.ListKeyAccountsResponse{Accounts: accounts, NextCursor: "1", IndexedHeight: 1 << 32}, nil
+		}))
+	return serveHandler(f.T, mux)
 }
 
 func generateAccountKey() client.AccountKey {
@@ -113,6 +130,7 @@ func (f *signUpFixture) giveKeys(first uint64) []*client.PrivateKey {
 func TestOnlyDishonestGatewaysOpenNoSecondAccountForAKeyOfEarlierRules(t *testing.T) {
 	for _, rules := range []protocol.RulesVersion{protocol.Rules4, protocol.Rules5} {
 		f := newSignUpFixture(t, rules, true)
+		f.client = openClient(t, f.ledger, f.startListingGateway())
 		given, created := f.giveKeys(995), client.GenerateKey().Public()
 		createdAccount := f.submitOperation(2, client.CreateAccount(created))
 		var keys []client.AccountKey
@@ -196,7 +214,7 @@ func TestGenesisOfRules6NeedsNoMigration(t *testing.T) {
 }
 
 // The first transaction after the activation migrates the accounts below 1,024.
-func TestKeyThatAnAccountGetsAfterTheActivationAffectsNoSignUp(t *testing.T) {
+func TestKeyThatAnAccountGetsAfterTheActivationIsConfirmedOrDeclined(t *testing.T) {
 	for _, rules := range []protocol.RulesVersion{protocol.Rules5, protocol.Rules6} {
 		const accountCount, stranger = 10_000, 9_000
 		f := &signUpFixture{T: t}
@@ -209,6 +227,8 @@ func TestKeyThatAnAccountGetsAfterTheActivationAffectsNoSignUp(t *testing.T) {
 		f.finishMigration()
 		for index, key := range keys {
 			accountKey := client.MakeAccountKey(key.Public())
+			f.requireUnlinked(accountKey, stranger+uint64(index))
+			f.submitOperation(1, client.OpenAccount(accountKey))
 			f.requireAccount(accountKey, accountCount+uint64(index))
 			f.submitWithKey(stranger+uint64(index), key, client.LinkKey(accountKey))
 			f.requireAccount(accountKey, stranger+uint64(index))
@@ -297,4 +317,28 @@ func TestStrangerGivesNoSecondAccountToAKeyOfEarlierRules(t *testing.T) {
 	_, err = f.client.FindAccount(makeContext(t), thirdKey)
 	require.Equal(t, &client.UnlinkedKeyError{Key: thirdKey, Account: holder + 2}, err)
 	f.requireAccount(client.MakeAccountKey(signedKey.Public()), chosen)
+}
+
+func TestNeitherFalseListsNorFormerHoldersPreventASignUp(t *testing.T) {
+	f, key := newSignUpFixture(t, protocol.LatestRules, true), generateAccountKey()
+	for account := range uint64(70) {
+		f.submitOperation(account, client.AddKey(key))
+		f.submitOperation(account, client.RemoveKey(key))
+	}
+	f.requireAccount(key, ledgertest.AccountCount)
+	f.submitOperation(5, client.AddKey(key))
+	f.requireAccount(key, ledgertest.AccountCount)
+	f.client = openClient(t, f.ledger, f.startListingGateway(5, 6, 1<<40))
+	f.requireAccount(generateAccountKey(), ledgertest.AccountCount+1)
+}
+
+func TestOmittingGatewayOpensNoSecondAccountForAnUnlinkedKey(t *testing.T) {
+	f, key := newSignUpFixture(t, protocol.LatestRules, true), generateAccountKey()
+	f.submitOperation(5, client.AddKey(key))
+	f.client = openClient(t, f.ledger, f.startListingGateway())
+	var checkErr error
+	if account, err := f.signUp(key); err == nil && account != 5 {
+		checkErr = fmt.Errorf("the key of account 5 has opened account %d", account)
+	}
+	knownissue.ExpectFailure(t, checkErr)
 }

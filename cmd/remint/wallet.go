@@ -28,7 +28,10 @@ Without either, the wallet records each transaction until it has reported the ou
 Drafts: --nonce and --idempotency-key apply to the account of the first operation, and are an error for another.
 An account with a threshold withdraws its signature by drafting revoke --nonce with the nonce that show-draft prints.
 
-New keys: after --draft or --sign-only, the file of --new-key gets its account when submit-draft or lookup sees the
+New keys: after add-key, rotate-key or finish-recovery, the key of --new-key signs link-key, for one more fee, so that it
+signs in to that account. With --public-key, --draft or --sign-only, its holder does that. create-account needs a gateway
+for an existing file of --new-key, to check that it has no account.
+After --draft or --sign-only, the file of --new-key gets its account when submit-draft or lookup sees the
 success on the same machine. That needs a writable configuration directory; without one, use the file with --account.
 A file whose key is linked to another account stays unchanged. create-account and open-account refuse the file of an
 earlier such command, whose transaction may still give the key an account, unless both are open-account or a direct

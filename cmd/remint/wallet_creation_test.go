@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/base64"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -94,8 +95,13 @@ func TestDraftKeepsTheAccountOfALinkedKeyFile(t *testing.T) {
 		f := newWalletFixture(t, ledgertest.Faults{})
 		key, err := wallet.CreateKeyFile("a.key")
 		require.NoError(t, err)
-		f.runWallet("open-account --dev-account 1 --public-key "+key.PublicKey.String(), false, "new_account=1000")
-		f.runWallet(command+" --dev-account 2 --new-key a.key --draft a.json", false, "")
+		lines := []string{"open-account --dev-account 1 --public-key " + key.PublicKey.String(), command + " --dev-account 2 --new-key a.key --draft a.json"}
+		if command == "create-account" {
+			slices.Reverse(lines) // It refuses a key that has an account already.
+		}
+		for _, line := range lines {
+			f.runWallet(line, false, "")
+		}
 		f.runWallet("sign-draft a.json --dev-account 2 --yes", false, "")
 		f.runWallet("submit-draft a.json", false, "ok")
 		f.runWallet("transfer --key a.key --to 3 --amount 0 --sponsor-dev-account 1", false, "account=1000")

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -370,7 +371,6 @@ func TestSigningNeedsNoConfigurationDirectory(t *testing.T) {
 	f.runWallet("create-account --dev-account 1 --new-key b.key --draft b.json", false, "")
 	f.runWallet("sign-draft b.json --dev-account 1 --yes", false, "")
 	f.runWallet("submit-draft b.json", false, "ok")
-	// The gateway of ledgertest lists only accounts that have sent a transaction.
 	f.runWallet("transfer --key b.key --account 1000 --to 2 --amount 0 --sponsor-dev-account 1 --nonce 7", false, "ok")
 	f.runWallet("create-account --dev-account 1 --new-key b.key --nonce 8", true, "can sign for account 1000 already")
 }
@@ -405,7 +405,26 @@ func TestLinkedKeyGetsNoSecondAccount(t *testing.T) {
 	key, err := wallet.CreateKeyFile("a.key")
 	require.NoError(t, err)
 	f.runWallet("open-account --dev-account 1 --public-key "+key.PublicKey.String(), false, "new_account=1000")
-	f.runWallet("create-account --dev-account 1 --new-key a.key", true, "can sign for account 1000 already")
+	for _, flag := range []string{"", "--draft a.json", "--sign-only"} {
+		f.runWallet("create-account --dev-account 1 --new-key a.key "+flag, true, "can sign for account 1000 already")
+	}
+}
+
+func TestNewKeySignsInToItsAccount(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	f.runWallet("add-key --dev-account 3 --new-key 3.key", false, "ok")
+	f.runWallet("rotate-key --dev-account 4 --new-key 4.key", false, "ok")
+	f.runWallet("set-recovery --dev-account 5 --new-key recovery.key --delay-ms 1", false, "ok")
+	f.runWallet("start-recovery --key recovery.key", false, "ok")
+	f.ledger.SetClockOffset(time.Second)
+	f.runWallet("finish-recovery --key recovery.key --new-key 5.key", false, "ok")
+	for _, expected := range []uint64{3, 4, 5} {
+		key, err := wallet.ReadKeyFile(fmt.Sprintf("%d.key", expected))
+		require.NoError(t, err)
+		account, err := f.openClient().FindAccount(f.Context(), client.MakeAccountKey(key.PublicKey))
+		require.NoError(t, err)
+		require.Equal(t, expected, account)
+	}
 }
 
 func TestLookupClaimsNoLifetime(t *testing.T) {
@@ -426,7 +445,6 @@ func TestNewKeyGetsNoSecondAccount(t *testing.T) {
 	key, err := wallet.CreateKeyFile("a.key")
 	require.NoError(t, err)
 	f.runWallet("create-account --dev-account 1 --public-key "+key.PublicKey.String(), false, "new_account=1000")
-	// The gateway of ledgertest lists only accounts that have sent a transaction.
 	f.runWallet("transfer --key a.key --account 1000 --to 1 --amount 0 --sponsor-dev-account 1", false, "ok")
 	f.runWallet("create-account --dev-account 1 --new-key a.key", true, "can sign for account 1000 already")
 }

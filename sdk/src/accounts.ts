@@ -1,5 +1,6 @@
 // The lookups of an account by its key.
-import { KeysNotMigratedError, UnlinkedKeyError } from "./errors.js";
+import { hexToBytes } from "@noble/hashes/utils.js";
+import { InvalidProofError, KeysNotMigratedError, UnlinkedKeyError } from "./errors.js";
 import type { Session } from "./network/session.js";
 import { waitForDelay, type Deadline } from "./network/timing.js";
 import type { Genesis } from "./protocol/genesis.js";
@@ -7,6 +8,8 @@ import { queryHasHolders, queryKeyLink, queryKeys, queryKeyStatus, type KeyStatu
 
 /** Separates the reads of a call that waits for the migration of keys. */
 const MIGRATION_POLL_INTERVAL_MS = 500;
+/** Bounds the proofs of one sign-up, so that neither a gateway nor former holders of the key can prevent it. */
+const MAX_LISTED_ACCOUNTS = 64;
 
 /** Reports, with a proof, whether publicKey can sign for account. */
 export async function checkAccountKey(
@@ -39,7 +42,7 @@ export async function findAccount(
 }
 
 /**
- * Returns the account to which publicKey is linked, or null after a proof that it may open one. Anybody can open an
+ * Returns the account to which publicKey is linked, or null if it may open one. Anybody can open an
  * account for publicKey, so that link does not hide an older account. With isLookup, it returns null for every
  * unlinked key.
  */
@@ -54,9 +57,35 @@ export async function findKeyLink(
   const { linkedAccount, oldHolder, genesisAccounts } = status;
   if ((isLookup && linkedAccount === null) || hasFinalLink(status, genesis)) return linkedAccount;
   if (oldHolder?.hasOthers) throw new UnlinkedKeyError(publicKey, oldHolder.account);
-  for (const account of oldHolder ? [oldHolder.account] : genesisAccounts)
-    if (await checkAccountKey(session, deadline, account, publicKey)) throw new UnlinkedKeyError(publicKey, account);
+  await checkHolders(session, deadline, publicKey, oldHolder ? [oldHolder.account] : genesisAccounts);
+  if (linkedAccount === null)
+    await checkHolders(session, deadline, publicKey, await listKeyAccounts(session, deadline, publicKey));
   return linkedAccount;
+}
+
+/** Throws UnlinkedKeyError for the first of accounts for which publicKey provably can sign. */
+async function checkHolders(
+  session: Session,
+  deadline: Deadline,
+  publicKey: string,
+  accounts: bigint[],
+): Promise<void> {
+  const canSign = await Promise.all(accounts.map((account) => checkAccountKey(session, deadline, account, publicKey)));
+  const holder = accounts.find((_, index) => canSign[index]);
+  if (holder !== undefined) throw new UnlinkedKeyError(publicKey, holder);
+}
+
+/** Asks a gateway's index, because the state does not lead from a key to an account that got it under rules version 6. */
+function listKeyAccounts(session: Session, deadline: Deadline, publicKey: string): Promise<bigint[]> {
+  const minHeight = session.verifier.sealedHeight;
+  const request = { key: hexToBytes(publicKey), page: { limit: MAX_LISTED_ACCOUNTS } };
+  return session.requestWithFailover(deadline, async (gateway, signal) => {
+    const { accounts, indexedHeight } = await gateway.storefront.listKeyAccounts(request, { signal });
+    if (accounts.length > MAX_LISTED_ACCOUNTS)
+      throw new InvalidProofError(`a page has ${accounts.length} accounts, expected at most ${MAX_LISTED_ACCOUNTS}`);
+    session.freshness.checkHeight(indexedHeight, minHeight);
+    return accounts;
+  });
 }
 
 /**

@@ -433,9 +433,8 @@ export class Client {
   /**
    * Returns the account of publicKey, and opens it at the expense of payer if there is none. It is safe to repeat after
    * any error, and to call concurrently: a linked key never opens a second account. A key that add_key, finish_recovery
-   * or rotate_key gave to an account must first sign link_key, or else it opens its own. It may throw KeyRemovedError,
-   * or UnlinkedKeyError for a key from before rules version 6. Until the network has migrated those, it waits or throws
-   * KeysNotMigratedError.
+   * or rotate_key gave to an account gets UnlinkedKeyError until it signs link_key. It may throw KeyRemovedError.
+   * Until the network has migrated its keys to rules version 6, it waits or throws KeysNotMigratedError.
    */
   async findOrOpenAccount(
     payer: Uint64,

@@ -116,9 +116,9 @@ export class KeysNotMigratedError extends RemintError {
 }
 
 /**
- * account had a key without a link at the activation of rules version 6, or in a development genesis. That does not
- * show that account belongs to the key's holder, because anybody can add a known key to an account. The holder confirms
- * it with link_key, or declines it with open_account and a link_key of the new account.
+ * account got a key without a link. That does not show that account belongs to the key's holder, because anybody can
+ * add a known key to an account. The holder confirms it with link_key, or declines it with open_account and a link_key
+ * of the new account.
  */
 export class UnlinkedKeyError extends RemintError {
   override name = "UnlinkedKeyError";

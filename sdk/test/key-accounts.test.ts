@@ -1,4 +1,4 @@
-// Sign-ups on scripted states. No request reaches a gateway.
+// Sign-ups on scripted states. The gateway lists no account of any key.
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
@@ -41,6 +41,7 @@ function createLookup(...states: [StateVector, ...StateVector[]]) {
   };
   const counts = { readCount: 0 };
   const session = Object.assign(new Session(genesis, { gateways: ["http://127.0.0.1/unused"] }), {
+    requestWithFailover: () => Promise.resolve([]),
     readValue: (_: Deadline, query: Query<unknown>) => {
       const values = states[Math.min(counts.readCount++, states.length - 1)]?.values ?? {};
       return Promise.resolve({

@@ -121,7 +121,7 @@ test("a wrong clock is corrected by the consensus nodes' time proof", async (con
   }
 });
 
-test("a key that was given to an account finds it only after its own signature", async () => {
+test("a key that was given to an account opens no second one", async () => {
   const [added, rotated, recovered, recovery] = Array.from({ length: 4 }, () => new sdk.PrivateKey());
   assert.ok(added && rotated && recovered && recovery);
   await submitOperation(client, 80, { op: "add_key", key: added.publicKey });
@@ -133,10 +133,19 @@ test("a key that was given to an account finds it only after its own signature",
   for (const [index, key] of [added, rotated, recovered].entries()) {
     const account = BigInt(80 + index);
     const signIn = () => client.findOrOpenAccount(83, deriveKey(83), key.publicKey);
-    assert.ok((await signIn()) >= client.genesis.accountCount);
+    await assert.rejects(signIn(), { name: "UnlinkedKeyError", account });
     await client.submitOperation(account, key, { op: "link_key", key: key.publicKey });
     assert.equal(await signIn(), account);
   }
+});
+
+test("a stranger who adds a key neither captures nor blocks its sign-up", async () => {
+  const { publicKey } = new sdk.PrivateKey();
+  const signIn = () => client.findOrOpenAccount(83, deriveKey(83), publicKey);
+  await submitOperation(client, 84, { op: "add_key", key: publicKey });
+  await assert.rejects(signIn(), { name: "UnlinkedKeyError", account: 84n });
+  const { allocated } = await submitOperation(client, 83, { op: "open_account", key: publicKey });
+  assert.equal(await signIn(), allocated);
 });
 
 test("a key of the genesis or of create_account opens no second account", async () => {

@@ -76,7 +76,7 @@ func TestFurtherPartyRegainsItsCredit(t *testing.T) {
 }
 
 // An account with a threshold can add a key only in an atomic transaction.
-func TestKeyFromAnAtomicTransactionIsListedOrLinked(t *testing.T) {
+func TestKeyFromAnAtomicTransactionOpensNoSecondAccount(t *testing.T) {
 	n := newNetwork(t, keyedAccountCount)
 	g := n.addGateway(gateway.Start)
 	added, created := client.MakeAccountKey(client.GenerateKey().Public()), client.GenerateKey().Public()
@@ -86,6 +86,8 @@ func TestKeyFromAnAtomicTransactionIsListedOrLinked(t *testing.T) {
 	ctx, server := n.startServer(g)
 	ledger, payerKey := n.openClient(server.URL), devkeys.DeriveAccountKey(protocol.Hash{}, 1)
 	require.Equal(t, []uint64{2}, listKeyAccounts(ctx, t, server, added))
+	_, err := ledger.FindOrOpenAccount(ctx, 1, payerKey, added)
+	require.Equal(t, &client.UnlinkedKeyError{Key: added, Account: 2}, err)
 	account, err := ledger.FindOrOpenAccount(ctx, 1, payerKey, client.MakeAccountKey(created))
 	require.NoError(t, err)
 	require.EqualValues(t, keyedAccountCount, account)

@@ -237,7 +237,7 @@ func TestPayoutAndHeightCursorsOfAMoreRecentGatewayAreErrors(t *testing.T) {
 	require.NoError(t, getError(explorer.ListHeights(ctx, connect.NewRequest(&remintv1.ListHeightsRequest{Page: &remintv1.Page{Cursor: "1"}}))))
 }
 
-func TestKeysOfTheGenesisAndOfMissingHeightsAreListed(t *testing.T) {
+func TestKeysOfTheGenesisAndOfMissingHeightsOpenNoSecondAccount(t *testing.T) {
 	long.SkipByDefault(t)
 	t.Parallel()
 	n := newNetwork(t, keyedAccountCount)
@@ -250,6 +250,12 @@ func TestKeysOfTheGenesisAndOfMissingHeightsAreListed(t *testing.T) {
 	ctx, server := n.startServer(g)
 	require.Equal(t, []uint64{2}, listKeyAccounts(ctx, t, server, added))
 	require.Equal(t, []uint64{1}, listKeyAccounts(ctx, t, server, client.MakeAccountKey(devkeys.DeriveAccountKey(protocol.Hash{}, 1).Public())))
+	ledger, payerKey := n.openClient(server.URL), devkeys.DeriveAccountKey(protocol.Hash{}, 1)
+	for key, account := range map[client.AccountKey]uint64{added: 2, client.MakeAccountKey(payerKey.Public()): 1} {
+		_, err := ledger.FindOrOpenAccount(ctx, 1, payerKey, key)
+		require.Equal(t, &client.UnlinkedKeyError{Key: key, Account: account}, err)
+	}
 	// A concurrent sign-up must not take the account of open_account for an unlinked one.
+	require.NoError(t, ledger.CheckKeyIsUnused(ctx, opened))
 	require.Empty(t, listKeyAccounts(ctx, t, server, opened))
 }

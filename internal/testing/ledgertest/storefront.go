@@ -82,6 +82,22 @@ func (g *gateway) ListDrops(context.Context, *connect.Request[remintv1.ListDrops
 	return connect.NewResponse(&remintv1.ListDropsResponse{Drops: []uint64{0}, IndexedHeight: g.getProgress().Height}), nil
 }
 
+// ListKeyAccounts lists the senders of the operations that name the key, and ignores the cursor.
+func (g *gateway) ListKeyAccounts(
+	_ context.Context, request *connect.Request[remintv1.ListKeyAccountsRequest],
+) (*connect.Response[remintv1.ListKeyAccountsResponse], error) {
+	response := &remintv1.ListKeyAccountsResponse{IndexedHeight: g.getProgress().Height}
+	for _, event := range g.listEvents(nil) {
+		if parsed, _ := market.DescribeTransaction(g.ledger.chain.Committee.ChainID, event.Transaction); bytes.Contains(parsed.Payload, request.Msg.Key) {
+			response.Accounts = append(response.Accounts, parsed.Account)
+		}
+	}
+	slices.Sort(response.Accounts)
+	response.Accounts = slices.Compact(response.Accounts)
+	response.Accounts = response.Accounts[:min(len(response.Accounts), int(request.Msg.Page.GetLimit()))]
+	return connect.NewResponse(response), nil
+}
+
 func (g *gateway) ListTransactions(_ context.Context, request *connect.Request[remintv1.ListTransactionsRequest]) (*connect.Response[remintv1.ListTransactionsResponse], error) {
 	response := &remintv1.ListTransactionsResponse{IndexedHeight: g.getProgress().Height, Events: g.listEvents(&request.Msg.Account)}
 	if request.Msg.WithCompleteness {

@@ -81,14 +81,15 @@ func (k *keyArgument) checkKeyHasNoAccount(ctx context.Context, ledger *client.C
 	key := client.MakeAccountKey(k.newKey.PublicKey)
 	account, err := ledger.FindAccount(ctx, key)
 	if errors.Is(err, client.ErrNoAccount) {
-		err = ledger.CheckKeyIsUnused(ctx, key)
-		unlinked, isUsed := errors.AsType[*client.UnlinkedKeyError](err)
-		if !isUsed {
-			return err
+		if err = ledger.CheckKeyIsUnused(ctx, key); err == nil {
+			return nil
 		}
+	}
+	if unlinked, isUsed := errors.AsType[*client.UnlinkedKeyError](err); isUsed {
 		account = unlinked.Account
 	} else if err != nil {
-		return err
+		return fmt.Errorf("nothing was sent: whether key file %s has an account is unknown: %w\n"+
+			"If it has none, use --public-key %s, which needs no gateway", k.newKeyPath, err, key)
 	}
 	return fmt.Errorf("nothing was sent: key file %s can sign for account %[2]d already: use it with --account %[2]d "+
 		"if that account is yours, and otherwise choose another file name", k.newKeyPath, account)
@@ -164,13 +165,16 @@ func (k *keyArgument) checkCreationNonce(ctx context.Context, ledger *client.Cli
 }
 
 // runOffline calls output, which hands the operation of account to another command.
-func (k *keyArgument) runOffline(session *Session, account uint64, output func() error) error {
+func (k *keyArgument) runOffline(ctx context.Context, session *Session, account uint64, output func() error) error {
 	if k.newKey == nil {
 		return output()
 	}
 	// A nonce does not exclude a second operation in the same draft.
 	creationID := k.makeCreationID(account, nil)
 	if err := k.checkCreation(creationID); err != nil {
+		return err
+	}
+	if err := k.checkKeyHasNoAccount(ctx, session.Ledger); err != nil {
 		return err
 	}
 	if err := output(); err != nil {

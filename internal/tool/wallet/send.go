@@ -98,7 +98,7 @@ func (s *Send) draftOperation(ctx context.Context, session *Session) error {
 	if s.Operation, err = session.Ledger.BindBid(ctx, s.Operation); err != nil {
 		return err
 	}
-	return s.keyArgument.runOffline(session, party.Account, func() error {
+	return s.keyArgument.runOffline(ctx, session, party.Account, func() error {
 		return s.Draft.appendOperation(ctx, session, party, s.Operation, s.options)
 	})
 }
@@ -134,7 +134,7 @@ func (s *Send) sendOperation(ctx context.Context, session *Session) error {
 	if !s.IsSignOnly {
 		return s.reportAttempt(ctx, session, makeAttempt(ctx, session, transaction))
 	}
-	return s.keyArgument.runOffline(session, account, func() error { return printSignedTransaction(session, transaction) })
+	return s.keyArgument.runOffline(ctx, session, account, func() error { return printSignedTransaction(session, transaction) })
 }
 
 // signOperation signs the operation. isReplacement is set if each transaction of an earlier run has expired or shares its nonce.
@@ -200,6 +200,7 @@ func (s *Send) reportAttempt(ctx context.Context, session *Session, result attem
 	if receipt.Status == client.StatusOK {
 		err = errors.Join(err, s.keyArgument.recordAccount(event), recordNewKeys(ctx, session, event),
 			checkRevocation(ctx, session.Ledger, event))
+		s.linkNewKey(ctx, session, event, result.isOfEarlierRun)
 	} else {
 		err = errors.Join(err, explainOutcome(event))
 	}
