@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	blst "github.com/supranational/blst/bindings/go"
 )
@@ -16,7 +17,13 @@ import (
 func forEachPairing(t *testing.T, test func(*testing.T)) {
 	defer func(previous bool) { useLanes = previous }(useLanes)
 	if useLanes {
+		// blst would hide a false rejection, so it must not confirm anything here.
+		confirmByLibrary = func(values []*blst.Fp12) bool {
+			assert.False(t, isLibraryProductOne(values), "package pairing rejected a product of 1")
+			return false
+		}
 		t.Run("lanes", test)
+		confirmByLibrary = isLibraryProductOne
 	}
 	useLanes = false
 	t.Run("library", test)

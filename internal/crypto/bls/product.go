@@ -14,6 +14,9 @@ import (
 // useLanes selects package pairing, which takes a quarter of the time of blst.
 var useLanes = pairing.IsSupported
 
+// Tests replace these, to plant a false rejection and to notice one.
+var confirmInLanes, confirmByLibrary = pairing.IsProductOne, isLibraryProductOne
+
 // pair holds the arguments of a pairing, which are in G1 and G2. Only g1 may be infinity.
 type pair struct {
 	g1 *blst.P1Affine
@@ -21,11 +24,10 @@ type pair struct {
 }
 
 // isProductOne calls listPairs for each part, on several cores. It reports whether no list is nil, and the product of all pairings is 1.
+// Package pairing only confirms, and blst decides each failure, because a false rejection would ban an honest voter or change a result.
 func isProductOne(partCount int, listPairs func(partIndex int) []pair) bool {
-	if useLanes {
-		return checkParts(partCount, listPairs, runLoopInLanes, pairing.IsProductOne)
-	}
-	return checkParts(partCount, listPairs, runLibraryLoop, isLibraryProductOne)
+	return useLanes && checkParts(partCount, listPairs, runLoopInLanes, confirmInLanes) ||
+		checkParts(partCount, listPairs, runLibraryLoop, confirmByLibrary)
 }
 
 func checkParts[T any](partCount int, listPairs func(int) []pair, runMillerLoop func([]pair) *T, isOne func([]*T) bool) bool {
