@@ -1,6 +1,8 @@
 package execution
 
 import (
+	"slices"
+
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
@@ -126,7 +128,21 @@ func (t *transition) commitSteps(at position) (outcome protocol.Outcome, isCompl
 	if outcome.Reason == protocol.CodeNone {
 		t.access(t.getSlot(contract.MakeAtomicResultKey(int(at.index)))).value = wire.Encode(&result)
 	} else {
-		t.revertValues(mark)
+		t.revertSteps(tx, mark)
 	}
 	return outcome, true
+}
+
+// revertSteps undoes the steps of the failed transaction tx, which began when the journal had length mark. Like a failed
+// operation, it counts in the unchangedCount of its keys, so that the lookahead runs further such transactions at once.
+func (t *transition) revertSteps(tx *transactionState, mark int) {
+	t.revertValues(mark)
+	for step := range tx.visitOperations {
+		for written := range step.selectInputs(contract.AccessWrite) {
+			// A key that no step accessed must not enter the proof. The first entry of any other one restores the count.
+			if index := slices.IndexFunc(t.journal[mark:], func(entry journalEntry) bool { return entry.slot == written }); index >= 0 {
+				written.unchangedCount = t.journal[mark+index].saved.unchangedCount + 1
+			}
+		}
+	}
 }

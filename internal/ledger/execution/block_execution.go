@@ -141,6 +141,8 @@ func (b *blockExecution) runPass(deliveries []delivery) passResult {
 		t.source, t.seek = trie.GetMany, trie.Seek
 		if isCommitted = b.commitAndSummarize(); !isCommitted {
 			requests = t.planRequests(b.chooseHorizon(len(deliveries)), eagerStrategy)
+			b.engine.metrics.planSteps.Add(float64(t.lookahead.stepCount))
+			t.lookahead.stepCount = 0
 		}
 	}) {
 		return passResult{isFinished: true}

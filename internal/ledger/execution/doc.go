@@ -15,6 +15,13 @@
 // ExecuteBlock serve the requests on local cores, or on one core run each operation when it is due. An Engine also speculates on batches before they
 // are ordered, and distributes runs and signature checks over local cores and workers.
 //
+// # Bounds
+//
+// The work for a block is linear in its positions, whatever its transactions are (I23). An operation has at most one speculative
+// run, one first run and one on exact inputs. All further runs are guesses, of which a block has 2*wastedRunsPerPosition for each position.
+// A plan follows only a result, and covers shortHorizon positions or what earlier results have paid for. It replays at most
+// maxRunCount runs of an operation, which gets at most maxHedgeSearchCount searches for a hedge.
+//
 // # Speculation
 //
 // A speculative run starts from the latest state, adjusted by a prediction for each key that

@@ -12,6 +12,10 @@ import (
 // lookahead assumes a chain of payments or key changes, which may span chunks.
 const hedgeThreshold = 4
 
+// wastedRunsPerPosition bounds the runs on guesses. A transition may waste that many for each of its positions, and as many
+// for each committed one. Beyond that, only its first uncommitted transaction is run again, which needs no guess.
+const wastedRunsPerPosition = 2
+
 // typicalAccessCount covers the journal entries of most transactions.
 const typicalAccessCount = 15
 
@@ -23,13 +27,17 @@ type lookahead struct {
 	// refutedPlanCount counts the plans that admitted or reran a transaction with wasRefused.
 	refutedPlanCount int
 	stalls           stallCounter
+	// stepCount counts the operations that plans have admitted, and the runs that they have tested, until the driver resets it.
+	stepCount int
 }
 
 // conflict describes the unresolved transactions of one plan that may write a slot.
 type conflict struct {
 	planID int
 	// writerCount counts them, and blockedCount counts the transactions that wait for them.
-	writerCount, blockedCount int
+	writerCount, blockedCount int32
+	// lastWriterIndex is the plan.index of the last writer, and lastPassedIndex that of the last transaction that did not wait.
+	lastWriterIndex, lastPassedIndex int32
 }
 
 // strategy trades wasted runs for fewer plans.
@@ -54,7 +62,7 @@ type request struct {
 func (r *request) countBlocked() (count int) {
 	if r.needsRun {
 		for written := range r.transaction.selectInputs(contract.AccessWrite) {
-			count += written.conflict.blockedCount
+			count += int(written.conflict.blockedCount)
 		}
 	}
 	return count
@@ -70,14 +78,17 @@ func (t *transition) planRequests(horizon int, strategy strategy) []request {
 		strategy: strategy, hedgeEnd: t.lookahead.stalls.hedgeEnd,
 		assumesFunds: strategy.allowsHedging && t.lookahead.refutedPlanCount >= hedgeThreshold,
 	}
+	if strategy.allowsHedging && t.positions[t.committedCount].section < p.hedgeEnd {
+		p.written = writtenValues{}
+	}
 	positions := t.positions[t.committedCount:min(t.committedCount+horizon, len(t.positions))]
 	t.journal = slices.Grow(t.journal, typicalAccessCount*len(positions))
 	for index, at := range positions {
 		code := t.admitTransaction(at)
-		if at.transaction.steps == nil {
-			t.planOperation(&p, index, at, code)
+		if p.index = int32(index); at.transaction.steps == nil {
+			t.planOperation(&p, at, code)
 		} else {
-			t.planSteps(&p, index, at, code)
+			t.planSteps(&p, at, code)
 		}
 	}
 	if p.isRefuted {
@@ -90,62 +101,75 @@ func (t *transition) planRequests(horizon int, strategy strategy) []request {
 // plan is the state of one call of planRequests.
 type plan struct {
 	strategy
-	hedgeEnd                           int32
-	assumesFunds, isRefuted, isStalled bool
-	requests                           []request
+	// index is that of the current transaction among the uncommitted ones.
+	index, hedgeEnd         int32
+	assumesFunds, isRefuted bool
+	requests                []request
+	// written is nil unless the plan hedges.
+	written writtenValues
 }
 
-// planOperation adds the request of an operation whose transaction has index in p and the admission code. It reports
-// whether the operation will probably fail.
-func (t *transition) planOperation(p *plan, index int, at position, code protocol.Code) (fails bool) {
+// planOperation adds the request of an operation whose transaction has the admission code. fails is set if its valid run fails.
+func (t *transition) planOperation(p *plan, at position, code protocol.Code) (_ forecast, fails bool) {
 	tx, forecast := at.transaction, forecastSettled
+	t.lookahead.stepCount += 1 + len(tx.runs)
 	if code == protocol.CodeNone {
-		forecast, fails = t.forecastOperation(at, p.strategy)
+		forecast, fails = t.forecastOperation(p, at)
 	} else if code.IsConditional() {
 		forecast = forecastRefused
 	}
 	next := request{transaction: tx}
+	mayGuess := !tx.isInFlight && t.lookahead.wastedRunCount < wastedRunsPerPosition*(len(t.positions)+t.committedCount)
 	switch {
 	case tx.isInFlight:
-	case forecast == forecastUnresolved:
+	case forecast == forecastUnresolved && (mayGuess || p.index == 0 || tx.requestedRunCount == 0):
 		next.needsRun, next.inputs = true, t.getInputs(tx)
 		p.isRefuted = p.isRefuted || tx.wasRefused
-		if index == 0 && !p.isStalled {
-			p.isStalled = true
-			t.lookahead.stalls.recordStall(at.section, t.parameters.CongestionLimit)
+		if p.index == 0 {
+			t.lookahead.stalls.recordStall(at, t.parameters.CongestionLimit)
 		}
 	case forecast == forecastRefused:
 		tx.wasRefused = true
-		if p.assumesFunds && !tx.isHedged {
+		if p.assumesFunds && !tx.isHedged && mayGuess {
 			next.needsRun, next.inputs, tx.isHedged = true, t.getInputs(tx), true
 			next.inputs[0] = t.arena.replaceCounter(next.inputs[0], math.MaxUint64)
 		}
 	}
-	if p.allowsHedging && at.section < p.hedgeEnd && !tx.isInFlight && !next.needsRun {
-		next.inputs, next.needsRun = t.planHedge(tx, t.committedCount+index)
+	if p.written != nil && at.section < p.hedgeEnd && tx.Code == protocol.CodeNone {
+		if mayGuess && !next.needsRun {
+			next.inputs, next.needsRun = t.planHedge(tx, p.written)
+		}
+		p.written.addWrites(tx)
 	}
 	t.addRequest(p, next)
 	if forecast == forecastUnresolved {
 		t.assumeAllocation(tx)
 	}
-	return fails
+	return forecast, fails
 }
 
-// planSteps is planOperation for an atomic transaction, whose steps run only after its signature check.
-func (t *transition) planSteps(p *plan, index int, at position, code protocol.Code) {
-	tx, mark, fails := at.transaction, len(t.journal), false
+// planSteps is planOperation for an atomic transaction, whose steps run only after its signature check. One with a chain of
+// steps is unresolved as a whole until the last has a run, because that may fail and undo the others.
+func (t *transition) planSteps(p *plan, at position, code protocol.Code) {
+	tx, mark, fails, isUnresolved := at.transaction, len(t.journal), false, false
 	t.addRequest(p, request{transaction: tx})
 	if !tx.isChecked || code != protocol.CodeNone && !code.IsConditional() {
 		return
 	}
 	for step := range tx.visitOperations {
-		fails = t.planOperation(p, index, at.withStep(step), code) || fails
+		forecast, stepFails := t.planOperation(p, at.withStep(step), code)
+		fails, isUnresolved = fails || stepFails, isUnresolved || forecast == forecastUnresolved || forecast == forecastBlocked
 		if p.isSerial && len(p.requests) > 0 {
 			break
 		}
 	}
 	if fails {
+		t.revertSteps(tx, mark)
+	} else if isUnresolved && tx.ChainLength > 1 {
 		t.revertValues(mark)
+		for step := range tx.visitOperations {
+			t.addWriter(p, step)
+		}
 	}
 }
 
@@ -161,8 +185,10 @@ func (t *transition) addRequest(p *plan, next request) {
 type forecast uint8
 
 const (
-	// forecastSettled needs no run now: it has a valid one, is skipped or waits for a writer.
+	// forecastSettled needs no run: it has a valid one or is skipped.
 	forecastSettled forecast = iota
+	// forecastBlocked waits for a writer.
+	forecastBlocked
 	// forecastRefused is settled for lack of an account, key or funds that an unresolved
 	// transaction may still provide.
 	forecastRefused
@@ -171,10 +197,10 @@ const (
 )
 
 // forecastOperation applies what is known about an admitted operation to the working set.
-func (t *transition) forecastOperation(at position, strategy strategy) (_ forecast, fails bool) {
+func (t *transition) forecastOperation(p *plan, at position) (_ forecast, fails bool) {
 	tx := at.transaction
-	result := forecastSettled
-	if !t.waitForWriters(tx, contract.AccessRead, strategy) && !t.waitForWriters(tx, contract.AccessWrite, strategy) {
+	result := forecastBlocked
+	if !t.waitForWriters(p, tx, contract.AccessRead) && !t.waitForWriters(p, tx, contract.AccessWrite) {
 		if run, _ := t.applyValidRun(at); run != nil && run.lacksFunds() {
 			return forecastRefused, true
 		} else if run != nil {
@@ -182,26 +208,38 @@ func (t *transition) forecastOperation(at position, strategy strategy) (_ foreca
 		}
 		result = forecastUnresolved
 	}
-	for written := range tx.selectInputs(contract.AccessWrite) {
-		t.getConflict(written).writerCount++
-	}
+	t.addWriter(p, tx)
 	return result, false
 }
 
-// waitForWriters reports whether one of the inputs of tx with access blocks it.
-func (t *transition) waitForWriters(tx *transactionState, access contract.Access, strategy strategy) bool {
+// addWriter counts the current transaction of p, once, as an unresolved writer of each slot that its operation tx may write.
+func (t *transition) addWriter(p *plan, tx *transactionState) {
+	for written := range tx.selectInputs(contract.AccessWrite) {
+		if current := t.getConflict(written); current.lastWriterIndex != p.index {
+			current.writerCount++
+			current.lastWriterIndex = p.index
+		}
+	}
+}
+
+// waitForWriters reports whether one of the inputs of tx with access blocks it. An unresolved step of its own transaction
+// always does. Other writers block only the first step that has the slot, because a write of that step resets unchangedCount.
+func (t *transition) waitForWriters(p *plan, tx *transactionState, access contract.Access) bool {
 	for target := range tx.selectInputs(access) {
-		if current := t.getConflict(target); current.writerCount > 0 && current.writerCount >= strategy.getWriterLimit(int(target.unchangedCount)) {
+		current := t.getConflict(target)
+		if current.lastWriterIndex == p.index ||
+			current.writerCount > 0 && current.lastPassedIndex != p.index && int(current.writerCount) >= p.getWriterLimit(int(target.unchangedCount)) {
 			current.blockedCount++
 			return true
 		}
+		current.lastPassedIndex = p.index
 	}
 	return false
 }
 
 func (t *transition) getConflict(target *slot) *conflict {
 	if target.conflict.planID != t.lookahead.planID {
-		target.conflict = conflict{planID: t.lookahead.planID}
+		target.conflict = conflict{planID: t.lookahead.planID, lastWriterIndex: -1, lastPassedIndex: -1}
 	}
 	return &target.conflict
 }

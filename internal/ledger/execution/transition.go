@@ -10,6 +10,9 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
+// maxRunCount bounds the runs that an operation keeps, each of which every plan may replay. A further one replaces the oldest.
+const maxRunCount = 8
+
 // transactionState is a distinct transaction of a block. All of its copies share it.
 type transactionState struct {
 	contract.DeclaredTransaction
@@ -44,7 +47,8 @@ type transactionState struct {
 
 	// The remaining fields are the lookahead's.
 	isInFlight, wasRefused, isHedged bool
-	requestedRunCount, hedgeCount    int
+	hedgeCount, hedgeSearchCount     uint8
+	requestedRunCount                int
 }
 
 // position is one ordered copy of a transaction.
@@ -160,7 +164,7 @@ func (tx *transactionState) acceptResult(result taskResult) {
 		tx.isChecked, tx.Code = true, result.code
 	}
 	if result.run != nil {
-		tx.runs = append(tx.runs, result.run)
+		tx.runs = append(tx.runs[max(len(tx.runs)+1-maxRunCount, 0):], result.run)
 	}
 	tx.isInFlight = false
 }
