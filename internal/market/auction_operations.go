@@ -18,7 +18,7 @@ var createAuctionDefinition = Definition{
 	},
 	Advice: map[protocol.Code]string{
 		CodeInvalidArgument: "use a future --end-time-ms in Unix milliseconds, at most 30 days ahead and not after the expiry of the " +
-			"signing key, and an --extension-ms of at most 1 day",
+			"signing key, and an --extension-ms of at most 1 day. After a void auction of the item, use a later end than that had",
 	},
 	Layouts: []Layout{{
 		Prefix: []byte{34}, Fields: []string{"drop", "serial", "price", "end_time_ms"}, Options: []string{"extension_ms"}, Rules: protocol.Rules6,
@@ -28,6 +28,8 @@ var createAuctionDefinition = Definition{
 		declareGrants(d)
 		d.AddInput(MakeAuctionKey(o.Drop, o.Serial), contract.AccessWrite)
 		declareTerms(d, o.Drop)
+		d.AddInput(makeRetiredEndKey(&o, o.EndTimeMs), contract.AccessAttached)
+		d.AddInput(makeExtendedEndKey(&o), contract.AccessAttached)
 	},
 	run: requireOwner(createAuction),
 }
@@ -40,7 +42,7 @@ func createAuction(c runContext, o Operation, itemKey state.Key) protocol.Code {
 	grantSerial, grantEnd := c.findSignerGrant()
 	latestEndMs := uint64(OrderEnd(contract.AddSaturating(o.EndTimeMs, maxAuctionMs)).limitTo(grantEnd))
 	if o.ExtensionMs > maxExtensionMs || o.EndTimeMs > latestEndMs ||
-		c.HasTimeReached(o.EndTimeMs) || !c.HasTimeReached(o.EndTimeMs-min(o.EndTimeMs, maxAuctionMs)) {
+		c.HasTimeReached(o.EndTimeMs) || !c.HasTimeReached(o.EndTimeMs-min(o.EndTimeMs, maxAuctionMs)) || !c.isEndAvailable(&o) {
 		return CodeInvalidArgument
 	}
 	if code := c.checkOrderTerms(o.Drop, o.Price, true); code != protocol.CodeNone {
@@ -54,9 +56,8 @@ func createAuction(c runContext, o Operation, itemKey state.Key) protocol.Code {
 	return protocol.CodeNone
 }
 
-// A bid fixes the item and the amount, so a later auction of that item can differ only in how long it holds the funds.
-// end_time_ms bounds that. A bid is a payment, like a raffle's entry, and does not end with its key: otherwise a bidder could
-// keep all others out with a high bid, and withdraw it at the end.
+// A bid is a payment, like a raffle's entry, and does not end with its key: otherwise a bidder could keep all others out with a
+// high bid, and withdraw it at the end.
 var placeBidDefinition = Definition{
 	Name: "place_bid", Summary: "Bid in an auction, with the amount in escrow",
 	Doc: "puts amount in escrow as the highest bid, and refunds the previous one. Pass the Auction.EndTimeMs of a read as " +
@@ -64,7 +65,7 @@ var placeBidDefinition = Definition{
 	ItemEffect: ChangesItem,
 	FieldHelp: map[string]string{
 		"amount":      "the bid",
-		"end_time_ms": "the auction's end time as it was read: the bid fails in an auction that is scheduled to end later",
+		"end_time_ms": "the auction's end time as it was read: the bid fails in a later auction of the item",
 	},
 	Layouts: []Layout{{
 		Prefix: []byte{35}, Fields: []string{"drop", "serial", "amount"}, Options: []string{"end_time_ms", "accept_terms"}, Rules: protocol.Rules6,
@@ -74,6 +75,7 @@ var placeBidDefinition = Definition{
 		d.AddInput(MakeItemKey(o.Drop, o.Serial), contract.AccessRead)
 		declareTerms(d, o.Drop)
 		declareLogRecord(d)
+		d.AddInput(makeRetiredEndKey(&o, o.EndTimeMs), contract.AccessAttached)
 		d.MaxPayment = o.Amount
 	},
 	run:     placeBid,
@@ -92,7 +94,7 @@ func placeBid(c runContext, o Operation) protocol.Code {
 	switch {
 	case err != nil:
 		return CodeUnknownAuction
-	case o.EndTimeMs != 0 && auction.scheduledEndMs > o.EndTimeMs:
+	case o.EndTimeMs != 0 && (auction.scheduledEndMs > o.EndTimeMs || c.isRetiredEnd(&o)):
 		return CodeAuctionReplaced
 	case auction.IsVoid || c.hasEnded(auction.GetEnd()):
 		return CodeAuctionClosed
@@ -127,6 +129,7 @@ var settleAuctionDefinition = Definition{
 		declareAuction(d, o)
 		declareItem(d, sender, o)
 		declareResale(d, o.Drop)
+		d.AddInput(makeExtendedEndKey(&o), contract.AccessAttached)
 	},
 	run:     settleAuction,
 	Amounts: &settlementAmounts, Escrow: EscrowSettlement,
@@ -142,7 +145,9 @@ func settleAuction(c runContext, o Operation) protocol.Code {
 	case !auction.IsVoid && !c.hasEnded(auction.GetEnd()):
 		return CodeAuctionOpen
 	}
-	c.Delete(key)
+	if c.Delete(key); auction.IsVoid {
+		c.retireEnds(&o, &auction)
+	}
 	if auction.HasBid && !auction.IsVoid {
 		return c.sellFromEscrow(&o, auction.Bidder, auction.Seller, auction.Bid)
 	}

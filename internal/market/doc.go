@@ -17,7 +17,7 @@
 //	create_drop      no supply, royalty_bps above 10,000, or invalid terms or odds
 //	create_raffle    also a remaining window that is empty or longer than 30 days
 //	list_item        an end that has passed, and likewise make_offer
-//	create_auction   an end or an extension beyond the limits of docs/orders.md
+//	create_auction   an end or an extension beyond the limits of docs/orders.md, or the end of a void auction of the item
 //	issue, redeem    no amount or no reference
 //	any new key      it is not a curve point, or has small order
 //	rotate_key       several keys sign
@@ -25,7 +25,8 @@
 //	set_recovery     a delay of 0, or of over a year
 //
 // A creation fails with unknown_recipient if its cosigner, a payee or its authority does not exist. make_offer fails with
-// unknown_item for a serial beyond the supply. issue fails with supply_out_of_range if the supply would reach 2^64.
+// unknown_item for a serial beyond the supply or, from protocol.Rules7 on, a burned one.
+// issue fails with supply_out_of_range if the supply would reach 2^64.
 // finish_recovery fails with key_exists if key is one that stays, and has its other codes only with lost_key.
 //
 // # Conditional transactions
@@ -93,7 +94,8 @@
 // that their signatures fit in a transaction.
 //
 // remove_key also removes the recovery key, with its pending recovery. set_recovery with the current key and delay withdraws
-// a pending replacement or removal. A recovery with lost_key keeps the limited keys with their orders.
+// a pending replacement or removal, and from protocol.Rules7 on a repetition of that change does not delay it.
+// A recovery with lost_key keeps the limited keys with their orders.
 //
 // # Links
 //
@@ -126,6 +128,7 @@
 //	2      drop     5      0       number of settled entries: counter
 //	2      drop     6      0       height of close_raffle: counter
 //	2      drop     16     serial  the account and grant of the last listing by an account that has had a limited key
+//	2      drop     17     serial  the end of the last extended auction that was settled before it: counter
 //	2      drop     32     0       Pack
 //	2      drop     33     0       number of openings: counter
 //	2      drop     34     index   Opening
@@ -145,6 +148,7 @@
 //	7      height   1      0       the time of that height, if it has an opening: counter
 //	130    drop     0      creator the editions of a drop of packs that does not exist yet
 //	150    136 bits of the hash of a sender and a reference  the byte 1, after a hold or a release
+//	151    136 bits of the hash of an item and a time  the byte 1, if an auction with that end was settled before it
 //	255    136 bits of a key's hash  the account to which that key is linked: counter, except for holderCounterKey
 //	255    the same with the last bit inverted  OldHolder, or the byte 1 once the key has signed link_key
 package market

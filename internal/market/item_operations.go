@@ -153,5 +153,8 @@ func (c runContext) hasItem(key state.Key) bool {
 	return c.IsLongerThan(key, tombstoneBytes)
 }
 
+// isBurned reports whether the item at key was burned, or opened as a pack.
+func (c runContext) isBurned(key state.Key) bool { return !c.hasItem(key) && c.Exists(key) }
+
 // isListed gives the same answers under earlier rules, which have no value of lockedItemBytes.
 func isListed(c runContext, key state.Key) bool { return c.IsLongerThan(key, lockedItemBytes) }

@@ -115,6 +115,9 @@ var addLimitedKeyDefinition = Definition{
 		switch {
 		case !o.Key.IsSecure() || !areGrantable(o.Permissions, c.Rules):
 			return CodeInvalidArgument
+		case existing != nil && *existing == added && c.Rules >= protocol.Rules7:
+			// The key gets no new limits, so it keeps its orders.
+			return protocol.CodeNone
 		case existing != nil:
 			*existing = added
 		case c.hasKey(keyring, o.Key):

@@ -32,6 +32,7 @@ const (
 	fieldSettledCount = 5
 	fieldCloseHeight  = 6
 	fieldListingGrant = 16
+	fieldExtendedEnd  = 17
 )
 
 // MakeAccountCountKey returns the key of the counter that holds the next account ID.

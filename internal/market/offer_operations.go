@@ -6,7 +6,7 @@ import (
 	"github.com/remint/remint/internal/wire"
 )
 
-// An offer only reads its drop, and has a key of its own, so the offers for one drop do not depend on each other.
+// An offer only reads its drop and its item, and has a key of its own, so the offers for one drop do not depend on each other.
 var makeOfferDefinition = Definition{
 	Name: "make_offer", Summary: "Offer a price for an item, or for any item of a drop, with the price in escrow",
 	Doc: "puts price in escrow for the item serial of drop, or for any of its items if serial is nil. offer is an ID that " +
@@ -25,7 +25,9 @@ var makeOfferDefinition = Definition{
 		declareDropTerms(d, o.Drop)
 		d.AddInput(makeGrantsKey(sender), contract.AccessRead)
 		d.AddInput(contract.MakeKeyringKey(sender), contract.AccessRead)
-		d.MaxPayment = o.Price
+		if d.MaxPayment = o.Price; o.HasSerial {
+			d.AddRules7Input(MakeItemKey(o.Drop, o.Serial), contract.AccessRead)
+		}
 	},
 	run:     makeOffer,
 	Amounts: &offerAmounts, Escrow: EscrowDeposit,
@@ -43,7 +45,7 @@ func makeOffer(c runContext, o Operation) protocol.Code {
 	switch code := c.checkOrderTerms(o.Drop, o.Price, o.AcceptTerms); {
 	case code != protocol.CodeNone:
 		return code
-	case o.HasSerial && o.Serial >= drop.Supply:
+	case o.HasSerial && (o.Serial >= drop.Supply || c.Rules >= protocol.Rules7 && c.isBurned(MakeItemKey(o.Drop, o.Serial))):
 		return CodeUnknownItem
 	case c.Exists(key):
 		return CodeOfferExists

@@ -70,6 +70,9 @@ func HasItem(value []byte) bool {
 	return len(value) > tombstoneBytes || len(value) == tombstoneBytes && value[0] != 0
 }
 
+// IsBurnedItem reports whether value, that of a MakeItemKey, is a tombstone.
+func IsBurnedItem(value []byte) bool { return len(value) > 0 && !HasItem(value) }
+
 // FindItemOwner returns the owner in value, that of a MakeItemKey, which may be absent.
 func FindItemOwner(value []byte) (owner uint64, found bool) {
 	// An error costs allocations, and every mint has an absent old value.

@@ -30,9 +30,15 @@ var setRecoveryDefinition = Definition{
 }
 
 // changeRecoveryKey cancels a pending recovery and an earlier change. From protocol.Rules4 on, change waits for the
-// delay of the current recovery key, so it is due no later than any recovery that this key can still start.
+// delay of the current recovery key, so it is due no later than any recovery that this key can still start. From protocol.Rules7 on,
+// a repetition of the pending change keeps its time.
 func (c runContext) changeRecoveryKey(keyring contract.Keyring, change contract.RecoveryChange) {
-	keyring.RecoveryStartMs, keyring.RecoveryChange = 0, nil
+	keyring.RecoveryStartMs = 0
+	if pending := keyring.RecoveryChange; c.Rules >= protocol.Rules7 && pending != nil && pending.Key == change.Key && pending.DelayMs == change.DelayMs {
+		c.writeKeyring(keyring)
+		return
+	}
+	keyring.RecoveryChange = nil
 	isUnchanged := keyring.RecoveryKey == change.Key && keyring.RecoveryDelayMs == change.DelayMs
 	if c.Rules < protocol.Rules4 || keyring.RecoveryDelayMs == 0 || isUnchanged {
 		keyring.RecoveryKey, keyring.RecoveryDelayMs = change.Key, change.DelayMs

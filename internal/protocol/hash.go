@@ -37,6 +37,7 @@ const (
 	DomainRaffleShuffle
 	DomainPaymentReference
 	DomainStepTask
+	DomainAuctionEnd
 )
 
 // DomainIdempotencyKey is the domain of the hash from which clients derive a nonce.

@@ -33,7 +33,8 @@ const (
 	// down to 128 in a chunk of eight or more.
 	Rules6
 	// Rules7 has the operations and transaction formats of Rules6. A chunk writes each of its log records, even one that
-	// would equal the record that it replaces.
+	// would equal the record that it replaces. A bid cannot enter the successor of a void auction, and an offer for a burned item fails.
+	// A repetition of AddLimitedKey keeps the key's orders, and one of a change of the recovery key keeps its time.
 	Rules7
 	// LatestRules is the highest version that this binary implements.
 	LatestRules = Rules7

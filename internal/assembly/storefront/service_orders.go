@@ -26,6 +26,9 @@ func (s *service) ListOffers(ctx context.Context, request *connect.Request[remin
 	drop, serial := request.Msg.Drop, request.Msg.Serial
 	list := orderList{
 		listPositions: func(lists index.Lists, first index.OrderPosition, limit int) ([]index.OrderPosition, error) {
+			if isBlocked, err := s.isSaleBlocked(drop, serial); isBlocked || err != nil {
+				return nil, err
+			}
 			return lists.ListOffers(drop, serial, first, limit)
 		},
 		getKind: func(index.OrderPosition) market.OrderKind { return market.OrderOffer },
@@ -39,6 +42,19 @@ func (s *service) ListOffers(ctx context.Context, request *connect.Request[remin
 		page, err := s.readOrderPage(lists, list, request.Msg.Page, request.Msg.WithProofs)
 		return &remintv1.ListOffersResponse{Orders: page}, err
 	})
+}
+
+// isSaleBlocked reports whether the item with serial, unless that is nil, is burned or locked.
+func (s *service) isSaleBlocked(drop uint64, serial *uint64) (bool, error) {
+	if serial == nil {
+		return false, nil
+	}
+	_, values, err := s.backend.ReadValues([]state.Key{market.MakeItemKey(drop, *serial)}, nil)
+	if err != nil {
+		return false, err
+	}
+	item, _ := market.DecodeItem(values[0].Value) // An item that is not minted yet has no lock.
+	return market.IsBurnedItem(values[0].Value) || item.Lock != market.Unlocked, nil
 }
 
 func (s *service) ListOrders(ctx context.Context, request *connect.Request[remintv1.ListOrdersRequest]) (*connect.Response[remintv1.ListOrdersResponse], error) {

@@ -45,7 +45,7 @@ func (t *DeclaredTransaction) declareSteps(application Declarer) bool {
 func measureChain(steps []DeclaredStep) int {
 	var lengths [protocol.MaxAtomicSteps]int
 	for index := range steps {
-		for _, input := range steps[index].GetInputs() {
+		for _, input := range steps[index].GetCongestionInputs(protocol.Rules6) {
 			for earlier := range index {
 				if slices.Contains(steps[earlier].GetInputs(), Input{input.Key, AccessWrite}) {
 					lengths[index] = max(lengths[index], lengths[earlier])

@@ -68,6 +68,8 @@ type Declaration struct {
 	condition                                  *Condition
 	inputCount, referenceCount, conditionIndex uint8
 	conditionCode                              protocol.Code
+	// hasRules7Input is set by AddRules7Input.
+	hasRules7Input bool
 	// Authority selects the keys that may sign the operation.
 	Authority Authority
 	// IsCostly is set if the run may take as long as CostlySlots others. A section executes at most CongestionLimit such
@@ -97,6 +99,21 @@ func (d *Declaration) GetSpending() uint64 { return AddSaturating(d.MaxPayment, 
 func (d *Declaration) AddInput(key state.Key, access Access) {
 	d.inputs[d.inputCount] = Input{key, access}
 	d.inputCount++
+}
+
+// AddRules7Input is AddInput for the last input, which an operation of earlier rules uses only from protocol.Rules7 on, and
+// which those rules can write. It is no part of their GetCongestionInputs, nor of a DeclaredTransaction.ChainLength.
+func (d *Declaration) AddRules7Input(key state.Key, access Access) {
+	d.AddInput(key, access)
+	d.hasRules7Input = true
+}
+
+// GetCongestionInputs returns the prefix of GetInputs that can make the operation congested under rules.
+func (d *Declaration) GetCongestionInputs(rules protocol.RulesVersion) []Input {
+	if d.hasRules7Input && rules < protocol.Rules7 {
+		return d.inputs[:d.inputCount-1]
+	}
+	return d.GetInputs()
 }
 
 // Condition is a predicate on the value of an input. The ledger evaluates it, because its effect depends on the envelope, which

@@ -43,9 +43,9 @@ func (t *transition) measureDependencies(at position, accesses []journalEntry) (
 		depth.sender = max(depth.sender, sender.getFundingDepth(at.section, 0, tx.MaxPayment), tx.payer.getFundingDepth(at.section, fee, 0))
 	}
 	depth.all = depth.sender
-	for index, input := range tx.inputs {
-		if input != nil && tx.GetInputs()[index].Access != contract.AccessInitialize {
-			depth.all = max(depth.all, input.depth.getInSection(at.section).record)
+	for index, input := range tx.GetCongestionInputs(t.parameters.RulesVersion) {
+		if input.Access != contract.AccessInitialize {
+			depth.all = max(depth.all, tx.inputs[index].depth.getInSection(at.section).record)
 		}
 	}
 	for _, reference := range tx.GetReferences(t.parameters.RulesVersion) {

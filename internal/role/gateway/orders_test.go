@@ -147,3 +147,18 @@ func TestEndedOffersDoNotCountTowardTheLimitOfAPage(t *testing.T) {
 	}
 	require.Empty(t, request.Cursor)
 }
+
+func TestItemThatCannotBeSoldHasNoOffers(t *testing.T) {
+	n := newNetwork(t, keyedAccountCount)
+	g := n.addGateway(gateway.Start)
+	endTimeMs := uint64(n.world.Now().Add(time.Hour).UnixMilli())
+	n.submitAndWait(g, n.signTransaction(1, 1, client.MakeOffer(1, 0, 5, endTimeMs, nil, false)),
+		n.signTransaction(2, 1, client.BurnItem(0, 2)), n.signTransaction(3, 1, client.CreateAuction(0, 3, 1, endTimeMs, 0)))
+	ctx, server := n.startServer(g)
+	ledger := n.openClient(server.URL)
+	for serial, expectedCount := range map[uint64]int{2: 0, 3: 0, 4: 1} {
+		page, err := ledger.ListOffers(ctx, 0, &serial, client.PageRequest{})
+		require.NoError(t, err)
+		require.Len(t, page.Rows, expectedCount, "serial=%d", serial)
+	}
+}

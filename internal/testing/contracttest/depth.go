@@ -68,7 +68,7 @@ func (l *Ledger) measureDepth(transaction *contract.DeclaredTransaction, admissi
 	}
 	senderDepth = depth
 	for _, step := range listSteps(transaction) {
-		for _, input := range step.GetInputs() {
+		for _, input := range step.GetCongestionInputs(l.Parameters.RulesVersion) {
 			if input.Access != contract.AccessInitialize {
 				depth = max(depth, l.getRecordDepth(input.Key)+1)
 			}

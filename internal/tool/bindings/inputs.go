@@ -95,5 +95,5 @@ func declareProbe(kind market.OperationKind, changedName string) (inputs []contr
 	var declaration contract.Declaration
 	transaction := &protocol.Transaction{Account: uint64(getNumber(senderName)), Payload: operation.Encode()}
 	market.Application{}.DeclareOperation(transaction, &declaration)
-	return declaration.GetInputs(), names
+	return declaration.GetCongestionInputs(protocol.Rules6), names
 }

@@ -74,6 +74,9 @@ type model struct {
 	linkedKeys map[string]bool
 	spending   map[spendingKey]uint64
 	termCounts map[accountKey]uint64
+	// retiredEnds holds the ends of the auctions that were settled before them, and extendedEnds instead the last one that was extended.
+	retiredEnds  map[auctionEnd]bool
+	extendedEnds map[itemKey]uint64
 	// The current block's time is known to be from minTimeMs to maxTimeMs.
 	minTimeMs, maxTimeMs uint64
 	// rulesVersion and fee are those of the current block.
@@ -88,6 +91,7 @@ func newModel(genesis Genesis) *model {
 		items:    map[itemKey]item{}, purchaseCounts: map[purchaseKey]uint64{}, usedNonces: map[nonceKey]uint64{},
 		offers: map[offerKey]offer{}, auctions: map[itemKey]auction{},
 		keySets: map[uint64]*keySet{}, linkedKeys: map[string]bool{}, spending: map[spendingKey]uint64{},
+		retiredEnds: map[auctionEnd]bool{}, extendedEnds: map[itemKey]uint64{},
 		termCounts: map[accountKey]uint64{}, eventCounts: map[uint64]eventCounts{}, itemChangeCounts: map[itemKey]uint64{},
 		packDrafts: map[purchaseKey][]edition{}, sealSignatures: map[uint64][]byte{},
 		supply: genesis.AccountCount * genesisBalance, references: map[string]bool{}, draftNonces: map[nonceKey]bool{},

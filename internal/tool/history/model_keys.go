@@ -111,13 +111,15 @@ func (m *model) manageKeys(record *Record) string {
 	case "add_key":
 		return keys.addKey(record.Key)
 	case "remove_key":
-		return keys.removeKey(signerKeys, record.Key, change)
+		return keys.removeKey(signerKeys, record.Key, keys.findPendingChange(change, m.rulesVersion))
 	case "set_recovery":
 		change.key, change.delayMs = record.Key, record.DelayMs
-		return keys.setRecovery(change)
+		return keys.setRecovery(keys.findPendingChange(change, m.rulesVersion))
 	case "add_limited_key":
-		code := keys.addLimitedKey(record.Key, keyLimits{record.Permissions, record.DailyLimit, record.EndTimeMs}, m.rulesVersion)
-		if code == "" {
+		limits := keyLimits{record.Permissions, record.DailyLimit, record.EndTimeMs}
+		isRepeated := m.rulesVersion >= 7 && keys.limited[record.Key] == limits
+		code := keys.addLimitedKey(record.Key, limits, m.rulesVersion)
+		if code == "" && !isRepeated {
 			m.termCounts[accountKey{record.Account, record.Key}]++
 		}
 		return code
@@ -183,6 +185,14 @@ func (k *keySet) setRecovery(change recoveryChange) string {
 	}
 	k.requestChange(change)
 	return ""
+}
+
+// findPendingChange returns the pending change if change repeats it and so keeps its time, and otherwise change.
+func (k *keySet) findPendingChange(change recoveryChange, rulesVersion uint64) recoveryChange {
+	if rulesVersion >= 7 && k.change.timeMs != 0 && k.change.key == change.key && k.change.delayMs == change.delayMs {
+		return k.change
+	}
+	return change
 }
 
 func (k *keySet) requestChange(change recoveryChange) {

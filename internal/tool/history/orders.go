@@ -19,6 +19,12 @@ type auction struct {
 	terms                                           []keyTerm
 }
 
+// auctionEnd is the end of an auction of an item.
+type auctionEnd struct {
+	itemKey
+	timeMs uint64
+}
+
 // checkOwnership returns the code of an operation with which account would move, list or consume the item at key.
 func (m *model) checkOwnership(account uint64, key itemKey) string {
 	target, exists := m.findItem(key)
@@ -67,7 +73,8 @@ func (m *model) makeOffer(record *Record) string {
 	switch code := m.checkOrder(record); {
 	case code != "":
 		return code
-	case record.hasSerial && record.Serial >= m.drops[record.Drop].supply:
+	case record.hasSerial && record.Serial >= m.drops[record.Drop].supply,
+		record.hasSerial && m.rulesVersion >= 7 && m.items[itemKey{record.Drop, record.Serial}].isBurned:
 		return "unknown_item"
 	case exists:
 		return "offer_exists"
@@ -120,7 +127,8 @@ func (m *model) createAuction(record *Record) string {
 	switch code := m.checkOrder(record); {
 	case exists:
 		return "in_auction"
-	case record.EndTimeMs <= m.minTimeMs, record.EndTimeMs-m.minTimeMs > maxAuctionMs, record.EndTimeMs > keyEndMs, record.ExtensionMs > maxExtensionMs:
+	case record.EndTimeMs <= m.minTimeMs, record.EndTimeMs-m.minTimeMs > maxAuctionMs, record.EndTimeMs > keyEndMs, record.ExtensionMs > maxExtensionMs,
+		m.retiredEnds[auctionEnd{key, record.EndTimeMs}], record.EndTimeMs <= m.extendedEnds[key]:
 		return "invalid_argument"
 	case code != "":
 		return code
@@ -148,7 +156,7 @@ func (m *model) placeBid(record *Record) string {
 	switch code := m.checkOrder(record); {
 	case !exists:
 		return "unknown_auction"
-	case record.EndTimeMs != 0 && record.EndTimeMs < target.scheduledEndMs:
+	case record.EndTimeMs != 0 && record.EndTimeMs < target.scheduledEndMs, m.retiredEnds[auctionEnd{key, record.EndTimeMs}]:
 		return "auction_replaced"
 	case m.isVoid(key) || m.minTimeMs >= target.endMs:
 		return "auction_closed"
@@ -178,6 +186,11 @@ func (m *model) settleAuction(record *Record) string {
 		return "auction_open"
 	}
 	delete(m.auctions, key)
+	if isEarly := m.rulesVersion >= 7 && m.minTimeMs < target.endMs; isEarly && target.endMs > target.scheduledEndMs {
+		m.extendedEnds[key] = target.endMs
+	} else if isEarly {
+		m.retiredEnds[auctionEnd{key, target.endMs}] = true
+	}
 	if m.refundEscrow(target.bidder.Value, target.bid); target.bidder.IsSet && !isVoid {
 		return m.resellItem(record, target.bidder.Value, target.seller, target.bid)
 	}
@@ -214,5 +227,7 @@ func (m *model) saveOrders(undo *undoLog, operation *Record) []uint64 {
 	saveEntry(undo, m.offers, offerKey{operation.Account, operation.Offer})
 	saveEntry(undo, m.offers, offerKey{operation.Buyer, operation.Offer})
 	saveEntry(undo, m.auctions, key)
+	saveEntry(undo, m.extendedEnds, key)
+	saveEntry(undo, m.retiredEnds, auctionEnd{key, m.auctions[key].endMs})
 	return []uint64{operation.Buyer, m.auctions[key].bidder.Value}
 }
