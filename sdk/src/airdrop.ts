@@ -3,7 +3,7 @@ import { IdempotencyConflictError, NonceUsedError, RemintError } from "./errors.
 import { readNonceWord, visitNonceUses } from "./network/nonce-search.js";
 import type { CallOptions, Session } from "./network/session.js";
 import { deriveNonce } from "./nonces.js";
-import { checkOptions } from "./options.js";
+import { copyOptions } from "./options.js";
 import { NONCES_PER_WORD } from "./protocol/nonce.js";
 import { convertUint64, type Uint64 } from "./protocol/wire.js";
 import type { Sender } from "./sender.js";
@@ -51,7 +51,7 @@ async function visitConcurrently<T>(elements: readonly T[], visit: (element: T) 
 
 /** Implements Client.runAirdrop. */
 export async function runAirdrop(sender: Sender<bigint>, session: Session, airdrop: Airdrop): Promise<Gift[]> {
-  checkOptions(airdrop, ["drop", "players", "name"]);
+  airdrop = copyOptions(airdrop, ["drop", "players", "name"]);
   const { name = "" } = airdrop;
   if (utf8ToBytes(name).length > MAX_NAME_BYTES)
     throw new RangeError(`name has ${utf8ToBytes(name).length} bytes, expected at most ${MAX_NAME_BYTES}`);

@@ -17,7 +17,7 @@ import { NETWORK_OPTIONS, Session, type CallOptions, type NetworkOptions } from 
 import { fetchReceipt, Submission } from "./network/submission.js";
 import { waitUnlessAborted, type Deadline } from "./network/timing.js";
 import { getChosenNonce, NonceAllocator, type NonceOptions } from "./nonces.js";
-import { CALL_OPTIONS, checkOptions } from "./options.js";
+import { CALL_OPTIONS, copyOptions, flattenObject } from "./options.js";
 import type { Step } from "./protocol/atomic.js";
 import { checkDependencies } from "./protocol/dependencies.js";
 import { completeDraft, makeDraft, signDraft, type Draft } from "./protocol/draft.js";
@@ -93,7 +93,7 @@ export class Client {
   private readonly rulesVersion: number;
 
   constructor(options: ClientOptions) {
-    checkOptions(options, [...NETWORK_OPTIONS, "genesis", "rulesVersion"]);
+    options = copyOptions(options, [...NETWORK_OPTIONS, "genesis", "rulesVersion"]);
     this.genesis = parseGenesis(options.genesis);
     this.rulesVersion = Math.max(
       Number(convertUint64("rulesVersion", options.rulesVersion ?? 1)),
@@ -129,11 +129,10 @@ export class Client {
     operation: Operation,
     options: OperationOptions = {},
   ): Promise<Receipt> {
-    checkOptions(options, [...SUBMIT_OPTIONS, ...SIGN_OPTIONS, "isConditional"]);
+    options = copyOptions(options, [...SUBMIT_OPTIONS, ...SIGN_OPTIONS, "isConditional"]);
     if (options.isConditional && getChosenNonce(options) !== undefined)
       throw new TypeError("the options have isConditional and a nonce or an idempotencyKey, expected at most one");
-    // The caller may reuse both objects while the call is queued.
-    [operation, options] = [copyOperation(operation), { ...options }];
+    operation = copyOperation(operation); // The caller may reuse it while the call is queued.
     return this.session.runCall(options, async (deadline) => {
       const submit = () => this.signAndSubmit(deadline, account, signer, operation, options);
       const { idempotencyKey } = options;
@@ -160,7 +159,7 @@ export class Client {
     idempotencyKey: string,
     options: CallOptions & { operations?: readonly Operation[] } = {},
   ): Promise<ExecutedTransaction | null> {
-    checkOptions(options, [...CALL_OPTIONS, "operations"]);
+    options = copyOptions(options, [...CALL_OPTIONS, "operations"]);
     return this.session.runCall(options, (deadline) =>
       findTransaction(this.session, deadline, convertUint64("account", account), idempotencyKey, options.operations),
     );
@@ -177,7 +176,7 @@ export class Client {
     order: FloorOrder,
     options: SubmitOptions = {},
   ): Promise<FloorPurchase> {
-    checkOptions(options, SUBMIT_OPTIONS);
+    options = copyOptions(options, SUBMIT_OPTIONS);
     return buyFloor({ client: this, account: convertUint64("account", account), signer, options }, this.session, order);
   }
 
@@ -190,7 +189,7 @@ export class Client {
    * if the gateways no longer have it.
    */
   async runAirdrop(creator: Uint64, signer: Signer, airdrop: Airdrop, options: SubmitOptions = {}): Promise<Gift[]> {
-    checkOptions(options, SUBMIT_OPTIONS);
+    options = copyOptions(options, SUBMIT_OPTIONS);
     const account = convertUint64("creator", creator);
     return runAirdrop({ client: this, account, signer, options }, this.session, airdrop);
   }
@@ -244,7 +243,7 @@ export class Client {
 
   /** Signs operation for account, without network access. Each call yields a transaction that can execute. */
   signOperation(account: Uint64, key: PrivateKey, operation: Operation, options: SignOptions = {}): Transaction {
-    checkOptions(options, SIGN_OPTIONS);
+    options = copyOptions(options, SIGN_OPTIONS);
     return signTransaction(this.genesis, key, this.makeUnsigned(account, key, operation, options));
   }
 
@@ -255,7 +254,7 @@ export class Client {
     operation: Operation,
     options: SignOptions & SponsorOptions = {},
   ): Promise<Transaction> {
-    checkOptions(options, [...SIGN_OPTIONS, "sponsor"]);
+    options = copyOptions(options, [...SIGN_OPTIONS, "sponsor"]);
     const unsigned = this.makeUnsigned(account, signer, operation, options);
     return signTransactionAsync(this.genesis, signer, unsigned, options.sponsor);
   }
@@ -269,14 +268,15 @@ export class Client {
     steps: readonly Step<Operation, Uint64>[],
     options: Pick<SignOptions, "expiryMs"> & SponsorOptions = {},
   ): Promise<Draft> {
-    checkOptions(options, ["expiryMs", "sponsor"]);
-    for (const step of steps) {
-      checkOptions(step, ["account", "operation"]);
-      checkMistakes(step.operation, options.expiryMs);
-    }
+    options = copyOptions(options, ["expiryMs", "sponsor"]);
+    steps = steps.map((step) => {
+      const { account, operation } = copyOptions(step, ["account", "operation"]);
+      return { account, operation: copyOperation(operation) };
+    });
+    for (const { operation } of steps) checkMistakes(operation, options.expiryMs);
     checkDependencies(this.genesis, steps);
     const convertParty = (party: DraftParty) => {
-      checkOptions(party, ["account", "publicKeys", "nonce", "idempotencyKey"]);
+      party = copyOptions(party, ["account", "publicKeys", "nonce", "idempotencyKey"]);
       const account = convertUint64("account", party.account);
       const nonce = getChosenNonce(party) ?? this.nonces.allocateNonce(account);
       return { account, nonce, publicKeys: party.publicKeys.map((key) => key.toLowerCase()) };
@@ -297,7 +297,7 @@ export class Client {
     operations: readonly Operation[],
     options: SignOptions & SponsorOptions = {},
   ): Promise<Transaction> {
-    checkOptions(options, [...SIGN_OPTIONS, "sponsor"]);
+    options = copyOptions(options, [...SIGN_OPTIONS, "sponsor"]);
     const { nonce, idempotencyKey, ...draftOptions } = options;
     const signerList = [signers].flat();
     const party = { account, nonce, idempotencyKey, publicKeys: signerList.map(({ publicKey }) => publicKey) };
@@ -318,7 +318,7 @@ export class Client {
     signers: Signer | readonly Signer[],
     options: CallOptions & SponsorOptions = {},
   ): Promise<Receipt> {
-    checkOptions(options, [...CALL_OPTIONS, "sponsor"]);
+    options = copyOptions(options, [...CALL_OPTIONS, "sponsor"]);
     const parties = "parties" in target ? target.parties : listParties(target);
     const party = parties.find((candidate) => candidate.account === convertUint64("account", account));
     if (!party || target.chainId !== this.genesis.chainId)
@@ -354,6 +354,7 @@ export class Client {
     operation: Operation,
     options: OperationOptions,
   ): UnsignedTransaction {
+    operation = flattenObject(operation);
     const minRules = options.sponsor || isPasskey(signer.publicKey) ? 3 : 1;
     const rules = Math.max(this.rulesVersion, getRequiredRules(operation), minRules);
     checkMistakes(operation, options.expiryMs);
@@ -374,7 +375,7 @@ export class Client {
    * transaction again is safe, whereas signing its operation again may execute it twice.
    */
   async submitTransaction(transaction: Transaction, options: CallOptions = {}): Promise<Receipt> {
-    checkOptions(options, CALL_OPTIONS);
+    options = copyOptions(options, CALL_OPTIONS);
     if (transaction.chainId !== this.genesis.chainId) {
       throw new RangeError(
         `transaction ${transaction.id} has chainId=${transaction.chainId}, expected ${this.genesis.chainId}`,
@@ -388,7 +389,7 @@ export class Client {
 
   /** Returns the receipt of an executed transaction, or throws NotFoundError. */
   async getReceipt(transactionId: string, options: CallOptions = {}): Promise<Receipt> {
-    checkOptions(options, CALL_OPTIONS);
+    options = copyOptions(options, CALL_OPTIONS);
     decodeHex("transactionId", transactionId, HASH_BYTES);
     return this.session.runCall(options, (deadline) => fetchReceipt(this.session, deadline, transactionId));
   }
@@ -403,7 +404,7 @@ export class Client {
   }
 
   private runRead<T>(options: ReadOptions, read: (deadline: Deadline, height?: bigint) => Promise<T>): Promise<T> {
-    checkOptions(options, READ_OPTIONS);
+    options = copyOptions(options, READ_OPTIONS);
     const height = options.height === undefined ? undefined : convertUint64("height", options.height);
     return this.session.runCall(options, (deadline) => read(deadline, height));
   }
@@ -442,7 +443,7 @@ export class Client {
     publicKey: string,
     options: SubmitOptions = {},
   ): Promise<bigint> {
-    checkOptions(options, SUBMIT_OPTIONS);
+    options = copyOptions(options, SUBMIT_OPTIONS);
     const { session } = this;
     return session.runCall(options, async (deadline) => {
       const findLink = () => findKeyLink(session, deadline, this.genesis, publicKey);
@@ -546,7 +547,7 @@ export class Client {
 
   /** Returns the verified seal of height, with the hexadecimal encoding that draw_raffle takes. */
   async getSeal(height: Uint64, options: CallOptions = {}): Promise<Seal & { encoding: string }> {
-    checkOptions(options, CALL_OPTIONS);
+    options = copyOptions(options, CALL_OPTIONS);
     return this.session.runCall(options, (deadline) =>
       this.session.fetchSeal(deadline, convertUint64("height", height)),
     );
@@ -554,7 +555,7 @@ export class Client {
 
   /** Returns the status of the first gateway that is ready and has a recent seal. */
   async getStatus(options: CallOptions = {}): Promise<NetworkStatus> {
-    checkOptions(options, CALL_OPTIONS);
+    options = copyOptions(options, CALL_OPTIONS);
     const minHeight = this.verifier.sealedHeight;
     return this.session.runCall(options, (deadline) =>
       this.session.requestWithFailover(deadline, async (gateway, signal) => {

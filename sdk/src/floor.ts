@@ -3,7 +3,7 @@ import { MAX_PAGE_LIMIT } from "./network/pages.js";
 import { isRejectionError } from "./network/rejections.js";
 import type { CallOptions, Session } from "./network/session.js";
 import { deriveNonce } from "./nonces.js";
-import { checkOptions } from "./options.js";
+import { copyOptions } from "./options.js";
 import type { Item } from "./protocol/item.js";
 import type { OutcomeCode, Receipt } from "./protocol/receipt.js";
 import { convertUint64, type Uint64 } from "./protocol/wire.js";
@@ -41,7 +41,7 @@ export class NoListingError extends RemintError {
 
 /** Implements Client.buyFloor. */
 export async function buyFloor(sender: Sender<bigint>, session: Session, order: FloorOrder): Promise<FloorPurchase> {
-  checkOptions(order, ["drop", "maxPrice", "acceptTerms", "idempotencyKey"]);
+  order = copyOptions(order, ["drop", "maxPrice", "acceptTerms", "idempotencyKey"]);
   const [buyer, firstNonce] = [new FloorBuyer(sender, session, order), deriveNonce(order.idempotencyKey)];
   const first = await buyer.attemptPurchase(order.idempotencyKey);
   if (!LOST_LISTING_CODES.includes(first.receipt.code)) return first;

@@ -2,7 +2,7 @@ import { SUBMIT_OPTIONS, type Client } from "./client.js";
 import { RemintError } from "./errors.js";
 import type { CallOptions } from "./network/session.js";
 import { waitForDelay } from "./network/timing.js";
-import { checkOptions } from "./options.js";
+import { copyOptions } from "./options.js";
 import type { Signer } from "./protocol/key.js";
 import { findContents, queryOpening, queryRound, type Opening, type PackItem, type Round } from "./protocol/pack.js";
 import { convertUint64, type Uint64 } from "./protocol/wire.js";
@@ -33,6 +33,7 @@ export class UndeliveredPackError extends RemintError {
  * do not depend on who does that, or when.
  */
 export class Opener {
+  private readonly options: SubmitOptions;
   private readonly readOptions: CallOptions;
   private readonly sender: Sender;
 
@@ -41,9 +42,9 @@ export class Opener {
     private readonly client: Client,
     private readonly account: Uint64,
     signer: Signer,
-    private readonly options: SubmitOptions = {},
+    options: SubmitOptions = {},
   ) {
-    checkOptions(options, SUBMIT_OPTIONS);
+    this.options = options = copyOptions(options, SUBMIT_OPTIONS);
     this.sender = { client, account, signer, options };
     this.readOptions = { timeoutMs: options.timeoutMs, signal: options.signal };
   }

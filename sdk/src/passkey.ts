@@ -1,6 +1,6 @@
 import { p256 } from "@noble/curves/nist.js";
 import { bytesToHex, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
-import { checkOptions } from "./options.js";
+import { copyOptions } from "./options.js";
 import {
   computeChallenge,
   convertSignature,
@@ -130,7 +130,7 @@ export class Passkey implements Signer, PasskeyDescriptor {
    * ledger would reject. It never replaces an existing passkey.
    */
   static async create(options: PasskeyCreationOptions): Promise<Passkey> {
-    checkOptions(options, ["rpId", "rpName", "userName"]);
+    options = copyOptions(options, ["rpId", "rpName", "userName"]);
     const { rpId, rpName, userName } = options;
     const credential = await queuePrompt((credentials) =>
       credentials.create({
@@ -158,7 +158,7 @@ export class Passkey implements Signer, PasskeyDescriptor {
    * WebAuthn reveals a public key only at creation, and one signature leaves two candidates.
    */
   static async discover(options: PasskeyScope = {}): Promise<Passkey> {
-    checkOptions(options, ["rpId"]);
+    options = copyOptions(options, ["rpId"]);
     const { rpId } = options;
     const { credentialId, candidateKeys } = await testAuthenticator(rpId);
     return new Passkey({ credentialId, publicKey: await selectPublicKey(rpId, credentialId, candidateKeys), rpId });

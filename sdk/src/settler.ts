@@ -2,7 +2,7 @@ import { SUBMIT_OPTIONS, type Client } from "./client.js";
 import { RemintError } from "./errors.js";
 import type { CallOptions } from "./network/session.js";
 import { waitForDelay } from "./network/timing.js";
-import { checkOptions } from "./options.js";
+import { copyOptions } from "./options.js";
 import type { Signer } from "./protocol/key.js";
 import type { Operation } from "./protocol/operation.js";
 import { DRAW_WINDOW_MS, makeSettlement, queryRaffle, type Raffle } from "./protocol/raffle.js";
@@ -24,6 +24,7 @@ const isSettled = (raffle: Raffle) => raffle.settledCount >= raffle.entryCount;
  * skip the steps that have been done, so they can be repeated after an error or run concurrently with another Settler's.
  */
 export class Settler {
+  private readonly options: SubmitOptions;
   private readonly readOptions: CallOptions;
 
   /** options applies to each read and transaction. */
@@ -31,9 +32,9 @@ export class Settler {
     private readonly client: Client,
     private readonly account: Uint64,
     private readonly signer: Signer,
-    private readonly options: SubmitOptions = {},
+    options: SubmitOptions = {},
   ) {
-    checkOptions(options, SUBMIT_OPTIONS);
+    this.options = options = copyOptions(options, SUBMIT_OPTIONS);
     this.readOptions = { timeoutMs: options.timeoutMs, signal: options.signal };
   }
 

@@ -12,7 +12,7 @@ import { checkSalePage } from "./network/sales.js";
 import { mapInTimeSlices } from "./network/scheduler.js";
 import type { CallOptions, Session } from "./network/session.js";
 import type { Deadline } from "./network/timing.js";
-import { CALL_OPTIONS, checkOptions } from "./options.js";
+import { CALL_OPTIONS, copyOptions } from "./options.js";
 import { queryItem, type ItemRow } from "./protocol/item.js";
 import type { Offer } from "./protocol/order.js";
 import { deferDecoding } from "./protocol/query.js";
@@ -136,7 +136,7 @@ export class Storefront {
    * before rules version 6 has not counted its older items.
    */
   async listItems(account: Uint64, options: ItemOptions = {}): Promise<Page<ItemRow>> {
-    checkOptions(options, [...PAGE_OPTIONS, "drop", "height"]);
+    options = copyOptions(options, [...PAGE_OPTIONS, "drop", "height"]);
     const { drop: dropOption, height: heightOption, ...pageOptions } = options;
     const drop = dropOption === undefined ? undefined : convertUint64("drop", dropOption);
     const fixedHeight = heightOption === undefined ? undefined : convertUint64("height", heightOption);
@@ -189,7 +189,7 @@ export class Storefront {
    * accept. A gateway can omit some.
    */
   async listOffers(drop: Uint64, options: PageOptions & { serial?: Uint64 | undefined } = {}): Promise<Page<OfferRow>> {
-    checkOptions(options, [...PAGE_OPTIONS, "serial"]);
+    options = copyOptions(options, [...PAGE_OPTIONS, "serial"]);
     const { serial, ...pageOptions } = options;
     const request = {
       drop: convertUint64("drop", drop),
@@ -242,7 +242,7 @@ export class Storefront {
    * later, in pages with isComplete. Older transactions follow in pages without it.
    */
   async listTransactions(account: Uint64, options: PageOptions & EarningsOptions = {}): Promise<Page<LedgerEvent>> {
-    checkOptions(options, [...PAGE_OPTIONS, "withEarnings", "withSponsored"]);
+    options = copyOptions(options, [...PAGE_OPTIONS, "withEarnings", "withSponsored"]);
     const { withEarnings = false, withSponsored = false, ...pageOptions } = options;
     const filter = { account: convertUint64("account", account), withEarnings, withSponsored };
     const history = makeAccountHistory({ ...filter, drop: undefined });
@@ -296,7 +296,7 @@ export class Storefront {
 
   /** Returns the executed transaction with transactionId, or throws NotFoundError. */
   async getTransaction(transactionId: string, options: CallOptions = {}): Promise<LedgerEvent> {
-    checkOptions(options, CALL_OPTIONS);
+    options = copyOptions(options, CALL_OPTIONS);
     const request = { transactionId: decodeHex("transactionId", transactionId, HASH_BYTES) };
     return this.session.runCall(options, (deadline) =>
       this.session.requestWithFailover(deadline, async (gateway, signal) => {
@@ -315,7 +315,15 @@ export class Storefront {
    * throws NotFoundError if the gateways lack heights that it has not yet read, or have not sealed that of the cursor.
    */
   async *streamEvents(options: StreamOptions = {}): AsyncGenerator<LedgerEvent, void, undefined> {
-    checkOptions(options, ["cursor", "account", "drop", "withEarnings", "withSponsored", "signal", "onFailure"]);
+    options = copyOptions(options, [
+      "cursor",
+      "account",
+      "drop",
+      "withEarnings",
+      "withSponsored",
+      "signal",
+      "onFailure",
+    ]);
     const { account, drop, signal = new AbortController().signal, onFailure = () => undefined } = options;
     const filter = {
       account: account === undefined ? undefined : convertUint64("account", account),
@@ -334,7 +342,7 @@ export class Storefront {
     { order, hasFixedHeight, readRow }: PageChecks<Row>,
     request: PageRequest<Row>,
   ): Promise<Page<Row>> {
-    checkOptions(options, PAGE_OPTIONS);
+    options = copyOptions(options, PAGE_OPTIONS);
     const { cursor = "", limit = 50 } = options;
     if (!Number.isInteger(limit) || limit < 1 || limit > MAX_PAGE_LIMIT)
       throw new RangeError(`limit=${limit}, expected 1 to ${MAX_PAGE_LIMIT}`);

@@ -65,3 +65,33 @@ test("findTransaction finds and compares an atomic transaction", async () => {
     sdk.IdempotencyConflictError,
   );
 });
+
+test("getters, inherited values and methods count as options and fields", async () => {
+  class Order {
+    readonly #signedIds: string[];
+    constructor(signedIds: string[]) {
+      this.#signedIds = signedIds;
+    }
+    get idempotencyKey(): string {
+      return "order-2";
+    }
+    onSigned({ id }: sdk.Transaction): void {
+      this.#signedIds.push(id);
+    }
+  }
+  const signedIds: string[] = [];
+  const inherit = <T extends object>(values: T) => Object.create(values) as T;
+  for (const options of [new Order(signedIds), new Order(signedIds), inherit({ idempotencyKey: "order-2" })])
+    assert.equal((await client.submitOperation(50, getKey(50), makeTransfer(51), options)).transactionId, signedIds[0]);
+  assert.equal(await getBalance(51), 1_000_005n);
+
+  const atomic = await client.signAtomic(50, getKey(50), [makeTransfer(51)], inherit({ expiryMs: 4_000_000_000_000 }));
+  assert.equal(atomic.expiryMs, 4_000_000_000_000n);
+  const purchase = Object.assign(inherit({ creator: 9 }), { op: "buy_drop", drop: 7, maxPrice: 1 } as const);
+  const expected = { op: "buy_drop", drop: 7n, maxPrice: 1n, creator: 9n };
+  assert.deepEqual(client.signOperation(50, getKey(50), purchase).operation, expected);
+  assert.deepEqual(sdk.listSteps(await client.signAtomic(50, getKey(50), [purchase]))[0]?.operation, expected);
+  await assert.rejects(client.storefront.listTransactions(50, inherit({ limit: 0 })), RangeError);
+  for (const invalid of [{ idempotencykey: "a" }, { idempotencyKey: null }])
+    await assert.rejects(client.submitOperation(50, getKey(50), makeTransfer(51), inherit<object>(invalid)), TypeError);
+});

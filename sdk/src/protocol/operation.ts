@@ -1,6 +1,7 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
 import { InvalidProofError } from "../errors.js";
+import { flattenObject } from "../options.js";
 import type { Definition, Layout } from "./definition.js";
 import { DEFINITIONS, type Operation, type Permission } from "./definitions.generated.js";
 import { encodeField, getField, readField, type Values } from "./field.js";
@@ -71,7 +72,7 @@ function findLayout({ op, ...values }: Operation): Layout {
 
 /** Returns the first rules version that accepts operation. */
 export function getRequiredRules(operation: Operation): number {
-  return findLayout(operation).rules;
+  return findLayout(flattenObject(operation)).rules;
 }
 
 function makePresenceMask(options: string[], values: Values): bigint {
@@ -79,6 +80,7 @@ function makePresenceMask(options: string[], values: Values): bigint {
 }
 
 export function encodeOperation(operation: Operation): Uint8Array {
+  operation = flattenObject(operation);
   const { prefix, fields, options } = findLayout(operation);
   const values: Values = { ...operation };
   const { defaults = [] } = DEFINITIONS[operation.op];
@@ -153,7 +155,7 @@ export function copyOperation(operation: Operation): Operation {
   const copyValue = (value: unknown): unknown => {
     if (Array.isArray(value)) return value.map(copyValue);
     if (typeof value !== "object" || value === null) return value;
-    return Object.fromEntries(Object.entries(value).map(([name, member]) => [name, copyValue(member)]));
+    return Object.fromEntries(Object.entries(flattenObject(value)).map(([name, member]) => [name, copyValue(member)]));
   };
   return copyValue(operation) as Operation;
 }

@@ -1,7 +1,7 @@
 // Signing with asynchronous signers and sponsors. The sponsor signs first, and the sender's signature covers that one.
 import { concatBytes } from "@noble/hashes/utils.js";
 import { InvalidProofError } from "../errors.js";
-import { checkOptions } from "../options.js";
+import { copyOptions } from "../options.js";
 import { MAX_TRANSACTION_BYTES } from "./atomic.js";
 import type { Genesis } from "./genesis.js";
 import { makeStatement } from "./hash.js";
@@ -41,7 +41,7 @@ export function parseSponsorshipRequest(
   encoding: Uint8Array,
   options: { allowAtomic?: boolean } = {},
 ): SponsorshipRequest {
-  checkOptions(options, ["allowAtomic"]);
+  options = copyOptions(options, ["allowAtomic"]);
   const { bytes, chainId, account, publicKey, nonce, hasExpiringNonce, expiryMs, operation, sponsor } =
     decodeTransaction(Uint8Array.from(encoding));
   if (!sponsor) throw new InvalidProofError("malformed sponsorship request: it has no field for a sponsor");

@@ -1,0 +1,13 @@
+# The SDK ignored an option that was a getter
+
+**Found by** a model tester.
+
+**Symptom.** Two calls of `submitOperation` paid twice if their options were an instance of a class with `get idempotencyKey()`.
+
+**Cause.** The check of the options and each copy of them saw only own properties. The same held for a sponsor, a page's cursor and the optional fields of an operation, such as `creator`.
+
+**Fix.** Every call now works on the result of `copyOptions`, which reads each option by its name and checks inherited ones too. Operations pass through `flattenObject`.
+
+**Test.** "getters, inherited values and methods count as options and fields" in `idempotency.test.ts`.
+
+**Cost.** A getter with an unknown name is now a `TypeError`, like any other unknown option.
