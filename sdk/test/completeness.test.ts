@@ -10,6 +10,7 @@ import {
   type ListSalesResponse,
 } from "../src/generated/remint/v1/storefront_pb.js";
 import * as sdk from "../src/index.js";
+import { DEFINITIONS } from "../src/protocol/definitions.generated.js";
 import { createAlteredClient } from "./altered-client.js";
 import { launchBrowser } from "./browser.js";
 import { startDevnet, submitOperation, waitUntilIndexed } from "./devnet.js";
@@ -140,6 +141,39 @@ test("the sales of a drop are newest first, and claim no completeness", async ()
   }
   assert.equal((await listSales(client, { cursor: String(resale.height - 1n) })).rows.length, PURCHASE_COUNT);
   assert.deepEqual((await client.storefront.listSales(0)).rows, []);
+});
+
+test("an operation of later rules neither ends nor shortens a history", async (context) => {
+  const alterations: ((response: Omit<ListItemHistoryResponse, "$typeName">) => unknown)[] = [
+    ({ events }) => events.shift(),
+    ({ events }) => events.splice(1, 1),
+    ({ events }) => events.pop(),
+    (response) => Object.assign(response, { events: response.events.slice(1, 2), nextCursor: "" }),
+  ];
+  // The history has a buy_drop, which is its mint, a list_item and a buy_item.
+  for (const op of ["buy_drop", "list_item", "buy_item"] as const) {
+    const { layouts } = DEFINITIONS[op];
+    for (const { prefix } of layouts) prefix.unshift(0xff);
+    try {
+      context.mock.restoreAll();
+      for (const [list, rowCount] of [
+        [listItemHistory, 3],
+        [listEarnings, PURCHASE_COUNT + 2],
+      ] as const)
+        for (const limit of [1, 2, 50]) assert.equal(countRows(await collectPages(client, list, limit)), rowCount, op);
+      assert.equal((await listItemHistory(client, {})).isComplete, false);
+      for (const alter of alterations) {
+        const reader = createAlteredClient(context, devnet, "ListItemHistory", ListItemHistoryResponseSchema, alter);
+        await assert.rejects(
+          collectPages(reader, listItemHistory, 50),
+          sdk.UnavailableError,
+          `${op}: ${String(alter)}`,
+        );
+      }
+    } finally {
+      for (const { prefix } of layouts) prefix.shift();
+    }
+  }
 });
 
 test("an altered list of sales is an error", async (context) => {
