@@ -129,9 +129,10 @@ func TestFloor(t *testing.T) {
 	runBuyers("200 buyers a second", itemCount, 5*time.Millisecond, buyFloor)
 
 	line := strings.Fields("wallet buy-floor --dev-account 1 --drop 0 --max-price 900000 --idempotency-key order --dir " + n.directory)
+	line = append(line, "--receipt", n.getPath("purchase.json"))
 	first := string(runCommand(t, line...))
 	require.Contains(t, first, "ok: buy_item account=1")
-	require.Equal(t, first, string(runCommand(t, line...)))
+	require.Equal(t, strings.TrimSuffix(first, "\n")+" earlier_run=true\n", string(runCommand(t, line...)))
 }
 
 func (n *network) waitUntilSealedTime(ledger *client.Client, end time.Time) {
