@@ -5,7 +5,7 @@ import { sumEarnings, type LedgerEvent } from "@remint/sdk";
 import { client, serverKey, SPONSOR } from "./store.js";
 
 /** "issued" and "fees" are the counterparts of the changes of the total supply and the fee pool. */
-type Posting = [account: bigint | `escrow/${bigint}` | "orders" | "issued" | "fees", amount: bigint];
+type Posting = [account: bigint | `${"escrow" | "hold"}/${bigint}` | "orders" | "issued" | "fees", amount: bigint];
 
 function listPostings({ transaction, receipt, sale, escrow }: LedgerEvent): Posting[] {
   const { account, sponsor, operation } = transaction;
@@ -31,6 +31,8 @@ function listPostings({ transaction, receipt, sale, escrow }: LedgerEvent): Post
   if (operation.op === "transfer") addTransfer(account, operation.to, operation.amount);
   if (operation.op === "issue") addTransfer("issued", operation.to, operation.amount);
   if (operation.op === "redeem") addTransfer(account, "issued", operation.amount);
+  if (operation.op === "hold_funds") addTransfer(operation.owner, `hold/${operation.owner}`, operation.amount);
+  if (operation.op === "release_funds") addTransfer(`hold/${operation.owner}`, operation.to, operation.amount);
   return postings;
 }
 

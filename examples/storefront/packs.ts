@@ -1,7 +1,7 @@
 // Creates the drops of a season. Each player buys a pack in the presale, opens it and crafts a trophy.
 import assert from "node:assert/strict";
 import { completeDraft, Opener, parseDraft, signDraft, type PackItem } from "@remint/sdk";
-import { ARTIST, client, COMMON, CREATOR, gameKey, loadPlayers, PACK, RARE, requireSuccess, submitAs, SUPPORT, TROPHY } from "./store.js";
+import { admitPlayer, ARTIST, client, COMMON, CREATOR, gameKey, loadPlayers, PACK, RARE, requireSuccess, submitAs, SUPPORT, TROPHY } from "./store.js";
 
 const royaltyPayees = [{ account: CREATOR, bps: 7500 }, { account: ARTIST, bps: 2500 }];
 const terms = { op: "create_drop", set: 1, royaltyBps: 1000, minRoyalty: 1, royaltyPayees, saleOnly: true, authority: SUPPORT } as const;
@@ -13,6 +13,8 @@ await submitAs(CREATOR, { ...terms, drop: TROPHY, supply: 100, price: 0, cosigne
 
 for (const { account, key, sponsor, submitOperation } of await loadPlayers()) {
   await submitAs(CREATOR, { op: "allow_buyer", drop: PACK, to: account });
+  await assert.rejects(submitOperation({ op: "buy_presale", drop: PACK, maxPrice: 10 }), /not admitted/);
+  await admitPlayer(account, PACK);
   const { allocated: serial } = await submitOperation({ op: "buy_presale", drop: PACK, maxPrice: 10, acceptTerms: true });
   const { contents } = await new Opener(client, account, key, { sponsor }).openPack(PACK, serial);
 

@@ -3,8 +3,9 @@ import { recoverRecords, updateIndex } from "./index.js";
 import { ARTIST, client, MARKETPLACE } from "./store.js";
 
 async function readProvenBalance(account: string, height: bigint): Promise<bigint> {
-  const [name, drop] = account.split("/");
-  if (name === "escrow") return (await client.getRaffle(BigInt(drop), { height })).value?.escrow ?? 0n;
+  const [name, id] = account.split("/");
+  if (name === "escrow") return (await client.getRaffle(BigInt(id), { height })).value?.escrow ?? 0n;
+  if (name === "hold") return (await client.getHold(BigInt(id), { height })).value;
   if (account === "issued") return -((await client.getFunds({ height })).value.supply ?? 0n);
   if (account === "fees") return (await client.getFunds({ height })).value.feePool;
   return (await client.getAccount(BigInt(account), { height })).value?.balance ?? 0n;

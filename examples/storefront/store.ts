@@ -52,7 +52,7 @@ export async function admitPlayer(account: bigint, drop: bigint): Promise<void> 
   admissions.add(`${account}/${drop}`);
 }
 
-const SPONSORED_OPERATIONS = ["buy_presale", "open_pack", "reveal_packs", "deliver_pack", "burn_item", "mint_item",
+const SPONSORED_OPERATIONS = ["open_pack", "reveal_packs", "deliver_pack", "burn_item", "mint_item",
   "list_item", "buy_item", "make_offer", "accept_offer", "cancel_offer", "create_auction", "place_bid", "settle_auction"];
 const DAILY_OPERATIONS = 20;
 const operationCounts = new Map<string, number>(); // With several servers, keep these in your database.
@@ -71,7 +71,7 @@ async function approveRequest(sessionAccount: bigint, body: Uint8Array): Promise
   if (request.expiryMs > client.getTime() + 600_000) throw new Error(`expiryMs=${request.expiryMs} is too late`);
   const steps = sdk.listSteps(request);
   for (const { account, operation } of steps) {
-    if (operation.op === "enter_raffle" || operation.op === "buy_drop") {
+    if (operation.op === "enter_raffle" || operation.op === "buy_drop" || operation.op === "buy_presale") {
       if (!admissions.has(`${account}/${operation.drop}`)) throw new Error(`account ${account} is not admitted`);
     } else if (!SPONSORED_OPERATIONS.includes(operation.op)) {
       throw new Error(`${operation.op} is not sponsored`);
