@@ -28,6 +28,7 @@ import { queryItem, type Item } from "./protocol/item.js";
 import { applyRecoveryChange, queryKeys, type AccountKeys } from "./protocol/keyring.js";
 import { queryFunds, queryHold, queryPayment, type Funds, type Payment } from "./protocol/money.js";
 import { checkMistakes } from "./protocol/mistakes.js";
+import { queryNonceStatus } from "./protocol/nonce.js";
 import { copyOperation, getRequiredRules, type Operation } from "./protocol/operation.js";
 import {
   findContents,
@@ -310,7 +311,8 @@ export class Client {
   /**
    * Permanently consumes the nonce with which account signs target, for one fee. A receipt proves that target never
    * executes. NonceUsedError proves that target or another transaction used the nonce first, and that target cannot
-   * execute after the call. It throws RangeError after a proof that target has expired.
+   * execute after the call. It throws RangeError after a proof that target has expired unexecuted, and
+   * NonceEvictedError if the state no longer shows that.
    */
   async revokeTransaction(
     target: Draft | Transaction,
@@ -336,8 +338,18 @@ export class Client {
         } catch (cause) {
           // With an earlier expiry, the proof has corrected a slow clock.
           if (!(cause instanceof ExpiredError)) throw cause;
-          if (expiryMs === target.expiryMs)
-            throw new RangeError(`target has passed expiryMs=${expiryMs}, so it needs no revocation`, { cause });
+          if (expiryMs !== target.expiryMs) continue;
+          const { value: status } = await this.session.readValue(
+            deadline,
+            queryNonceStatus(party.account, party.nonce),
+          );
+          const description = `nonce ${party.nonce} of account ${account}`;
+          if (status.isUsed) throw new NonceUsedError(`${description} was used before target expired`, { cause });
+          if (expiryMs < status.horizonMs)
+            throw new NonceEvictedError(`target expired too long ago to prove whether it used ${description}`, {
+              cause,
+            });
+          throw new RangeError(`target has passed expiryMs=${expiryMs}, so it needs no revocation`, { cause });
         }
       }
     });

@@ -140,6 +140,18 @@ test("a revocation follows the ledger's time and not the local clock", async (co
   }
 });
 
+test("the revocation of a transaction that has executed and expired reports its used nonce", async () => {
+  const key = getKey(22);
+  const target = await client.signAtomic(22, key, [PURCHASE], { expiryMs: client.getTime() + 5000 });
+  // The target has either executed or expired, which a busy machine may cause.
+  const isExecuted = await client.submitTransaction(target).then(Boolean, (error: unknown) => {
+    assert.ok(error instanceof sdk.ExpiredError);
+    return false;
+  });
+  while ((await client.getStatus()).seal.timeMs <= target.expiryMs) await setTimeout(200);
+  await assert.rejects(client.revokeTransaction(target, 22, key), isExecuted ? sdk.NonceUsedError : RangeError);
+});
+
 test("a revocation makes a used expiring nonce permanent, and a refused one does not claim that", async () => {
   const account = 21;
   const key = getKey(account);
