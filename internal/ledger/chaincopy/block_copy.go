@@ -18,10 +18,10 @@ const (
 	noticeInterval = 400 * time.Millisecond
 	// maxWaitingHeights bounds the blocks that wait for a gap below them to close. A dropped one is requested again.
 	maxWaitingHeights = 512
-	// retainedHeights is the number of sealed heights whose blocks are kept, as on a consensus node. The older ones are
-	// deleted every pruneInterval heights.
-	retainedHeights = 100_000
-	pruneInterval   = 1024
+	// defaultRetainedHeights is the number of sealed heights whose blocks are kept, as on a consensus node. The older ones are
+	// deleted pruneStepCount times in that range.
+	defaultRetainedHeights = 100_000
+	pruneStepCount         = 100
 )
 
 // Origin is what an executor knows about its directory. The epochs of a process share it.
@@ -44,6 +44,8 @@ type BlockCopyConfig struct {
 	ReadSealedBlock blocktable.GapReader
 	// Origin may be nil for a directory that was not restored.
 	Origin *Origin
+	// RetainedHeights, if not 0, replaces defaultRetainedHeights in a simulation.
+	RetainedHeights uint64
 }
 
 // BlockCopy is an executor's copy of the finalized chain. It has every block from the sealed height to its tip, and
@@ -142,8 +144,8 @@ func (c *BlockCopy) storeRun(run *protocol.FinalizedBlocks) {
 	tip := &Tip{blocks[len(blocks)-1].Header, run.Finalization}
 	var batch storage.Batch
 	blocktable.PutBlocks(&batch, blocks, run.Finalization)
-	sealedHeight := tip.Header.ChainState.SealedHeight
-	if sealedHeight >= c.prunedHeight+retainedHeights+pruneInterval {
+	sealedHeight, retainedHeights := tip.Header.ChainState.SealedHeight, cmp.Or(c.config.RetainedHeights, defaultRetainedHeights)
+	if sealedHeight >= c.prunedHeight+retainedHeights+retainedHeights/pruneStepCount {
 		c.prunedHeight = sealedHeight - retainedHeights
 		blocktable.DeleteBelow(&batch, c.prunedHeight)
 	}

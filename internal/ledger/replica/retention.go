@@ -14,6 +14,8 @@ const maxPruneStep = 256
 type HistoryConfig struct {
 	// RetainedHeights is the least number of recent heights that the node keeps. 0 keeps all.
 	RetainedHeights uint64
+	// RetainedChainHeights is the RetainedHeights of an executor's chaincopy.BlockCopyConfig.
+	RetainedChainHeights uint64
 	// PrefersSnapshot makes a node that starts more than maxReadyLag behind take a snapshot without
 	// comparing costs. It then has the latest state before it fetches any old block. It is off because
 	// replay is usually faster in total; turn it on for a slow link. See journal/backfill.md.

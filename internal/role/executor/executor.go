@@ -99,6 +99,7 @@ func Start(env node.Env, config Config) (*Executor, error) {
 		ReadSealedBlock: e.primary.ReadChainBlock,
 		RequestRun:      e.primary.Follower().RequestRun,
 		Origin:          config.Origin,
+		RetainedHeights: config.History.RetainedChainHeights,
 	})
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/remint/remint/internal/ledger/ancestry"
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/ledger/state"
@@ -27,7 +28,7 @@ func (c *client) readValue() {
 			errors.Is(err, replica.ErrIndexLagging) {
 			return
 		}
-		if errors.Is(err, replica.ErrIncomplete) || errors.Is(err, replica.ErrNotRetained) {
+		if errors.Is(err, replica.ErrIncomplete) || errors.Is(err, replica.ErrNotRetained) || errors.Is(err, ancestry.ErrUnproven) {
 			c.report.Counts["read during a snapshot"]++
 			return
 		}
