@@ -14,6 +14,9 @@ import (
 	"github.com/remint/remint/internal/runtime/node"
 )
 
+// MaxTrackedLead bounds the distance above the sealed height at which the owner of a replica may keep data for OnSkipped to release.
+const MaxTrackedLead = 4096
+
 const (
 	// maxReadyLag is the number of heights that a ready replica may be behind the latest seal.
 	maxReadyLag = 64
@@ -37,7 +40,7 @@ type Config struct {
 	// is before OnSealed. The evidence of its record is unchecked, and the state and the archive lack it.
 	// Heights ascend, but may be omitted.
 	OnAssembled func(*Sealed)
-	// OnSkipped receives, in place of OnSealed, each height that a snapshot has replaced.
+	// OnSkipped receives, in place of OnSealed, the first MaxTrackedLead heights that a snapshot has replaced, and then the last.
 	OnSkipped func(height uint64)
 	// OnBlock receives finalized blocks in ascending order. A Replica skips old ones.
 	OnBlock func(*protocol.Block)

@@ -104,9 +104,7 @@ func (c *core) startSnapshot() bool {
 		} else {
 			c.snapshotAllowedAt = c.env.Now().Add(snapshotRetryDelay)
 		}
-		for height := previousHeight + 1; height <= c.ledger.getHeight() && c.config.OnSkipped != nil; height++ {
-			c.config.OnSkipped(height)
-		}
+		c.reportSkipped(previousHeight, c.ledger.getHeight())
 		c.tracer.Advance()
 		c.window.advanceBase(c.ledger.getHeight())
 		c.update = noUpdate
@@ -114,4 +112,15 @@ func (c *core) startSnapshot() bool {
 		c.advance()
 	})
 	return true
+}
+
+// reportSkipped calls OnSkipped for a snapshot from previousHeight to baseHeight, in a time that does not grow with their distance.
+func (c *core) reportSkipped(previousHeight, baseHeight uint64) {
+	if c.config.OnSkipped == nil || baseHeight <= previousHeight {
+		return
+	}
+	for height := previousHeight + 1; height < baseHeight && height <= previousHeight+MaxTrackedLead; height++ {
+		c.config.OnSkipped(height)
+	}
+	c.config.OnSkipped(baseHeight)
 }

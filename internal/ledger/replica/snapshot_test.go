@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/remint/remint/internal/ledger/fetch"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/ledger/statesync"
@@ -207,4 +209,24 @@ func TestFaultyExecutorDoesNotExcludePageRequests(t *testing.T) {
 	n.world.RunFor(100 * time.Millisecond)
 	n.sealNext(nil)
 	n.runUntil("a page", func() bool { return hasPage })
+}
+
+// A snapshot of a ledger of many years ends on the event loop.
+func TestSkippedHeightsCostBoundedWork(t *testing.T) {
+	t.Parallel()
+	const baseHeight = 1 << 50
+	var skipped []uint64
+	c := &core{config: Config{OnSkipped: func(height uint64) { skipped = append(skipped, height) }}}
+	c.reportSkipped(7, 7)
+	c.reportSkipped(7, 9)
+	require.Equal(t, []uint64{8, 9}, skipped)
+	c.reportSkipped(9, baseHeight)
+	require.Len(t, skipped, 2+MaxTrackedLead+1)
+	require.EqualValues(t, baseHeight, skipped[len(skipped)-1])
+
+	w := &window{slots: map[uint64]*slot{}}
+	w.getSlot(windowHeights)
+	w.advanceBase(baseHeight)
+	require.Empty(t, w.slots)
+	require.NotNil(t, w.getSlot(baseHeight+1))
 }

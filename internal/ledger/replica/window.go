@@ -124,9 +124,10 @@ func (w *window) dropUnsealedParts() {
 
 // advanceBase releases the heights up to height.
 func (w *window) advanceBase(height uint64) {
-	for ; w.baseHeight < height; w.baseHeight++ {
-		w.releaseSlot(w.baseHeight + 1)
+	for released := w.baseHeight + 1; released <= min(height, w.baseHeight+windowHeights); released++ {
+		w.releaseSlot(released)
 	}
+	w.baseHeight = max(w.baseHeight, height)
 }
 
 func (w *window) releaseSlot(height uint64) {
