@@ -27,6 +27,8 @@ type Commitments struct {
 	unsealedAttempts map[int]int
 	// sharedHeight is at least the height of each result with the node's draw share that no finalized void has superseded.
 	sharedHeight uint64
+	// unsettled is empty from Start on.
+	unsettled []voidingBlock
 	// excluded holds the executors that were counted toward a result which a seal contradicts.
 	excluded bitmap.Bitmap
 	// missedHeightCount is the argument of SetMissedHeightCount.

@@ -7,9 +7,15 @@ import (
 	"github.com/remint/remint/internal/wire/bitmap"
 )
 
-// SettleVoids is called for each new tip, before the node shares a draw on it. It returns the SettleDraws decisions
-// for which the node may vote, lowest first. Their counts are 0 or a power of two, so that nodes agree on one.
-func (c *Commitments) SettleVoids(chain Chain, tip *protocol.Block) (settlements []protocol.Decision) {
+// voidingBlock is a finalized block with voids, for which the node has not voted to settle the charge.
+type voidingBlock struct {
+	height, voidedHeight uint64
+	// sharedHeight is that of the Commitments when the block was finalized.
+	sharedHeight uint64
+}
+
+// SettleVoids is called for each new tip, before the node shares a draw on it. It returns the result of TakeSettlements.
+func (c *Commitments) SettleVoids(chain Chain, tip *protocol.Block) []protocol.Decision {
 	voidedHeight := uint64(math.MaxUint64)
 	for _, certified := range tip.Payload.Decisions {
 		if certified.Decision.Kind == protocol.VoidBatch {
@@ -20,17 +26,25 @@ func (c *Commitments) SettleVoids(chain Chain, tip *protocol.Block) (settlements
 	if voidedHeight > tip.Header.Height || voidedHeight <= chain.SealedHeight {
 		return nil
 	}
-	sharedHeight := max(c.sharedHeight, c.throughHeight)
+	c.unsettled = append(c.unsettled, voidingBlock{tip.Header.Height, voidedHeight, c.sharedHeight})
 	c.sharedHeight = min(c.sharedHeight, voidedHeight-1)
-	// Before Start, the node does not know through which height it may have forgotten shares.
+	return c.TakeSettlements(chain)
+}
+
+// TakeSettlements returns each SettleDraws decision for which the node may vote once, lowest first. Their counts are 0 or a power of two, so
+// that nodes agree on one. They wait for Start, before which the node does not know through which height it may have forgotten shares.
+func (c *Commitments) TakeSettlements(chain Chain) (settlements []protocol.Decision) {
 	if !c.isStarted {
 		return nil
 	}
-	for count := 0; count < chain.ChainState.Draws.GetChargedHeights(tip.Header.Height); count = max(1, 2*count) {
-		if sharedHeight < voidedHeight+uint64(count) {
-			settlements = append(settlements, protocol.Decision{Kind: protocol.SettleDraws, Height: tip.Header.Height, Index: count})
+	for _, block := range c.unsettled {
+		for count := 0; count < chain.ChainState.Draws.GetChargedHeights(block.height); count = max(1, 2*count) {
+			if max(block.sharedHeight, c.throughHeight) < block.voidedHeight+uint64(count) {
+				settlements = append(settlements, protocol.Decision{Kind: protocol.SettleDraws, Height: block.height, Index: count})
+			}
 		}
 	}
+	c.unsettled = nil
 	return settlements
 }
 

@@ -82,6 +82,34 @@ func TestVoidIsChargedForTheDrawnHeightsOnly(t *testing.T) {
 	}
 }
 
+// Every node crashes before the block with the void is finalized, and gets that block while it catches up.
+func TestVoidThatIsFinalizedDuringARestartIsSettled(t *testing.T) {
+	t.Parallel()
+	for abstainThroughHeight, expectedHeights := range map[uint64]int{0: 1, 3: 4} {
+		n := newTestNetwork(t, networkOptions{})
+		n.executors.honest = nil
+		withholdChunks(n)
+		n.runBlocks(10, 1)
+		n.executors.signResult(n.executors.getCorrect(1), 0, 1)
+		n.reportMissing(1, 0, 0, 1, 2, 3)
+		for _, chain := range n.chains {
+			chain.isFrozen = true
+		}
+		n.runBlocksUntil("the void", 0, func(s *protocol.ChainState) bool { return len(s.Voids) > 0 })
+		n.isCatchingUp = true
+		for index, member := range n.nodes {
+			member.Restart()
+			n.chains[index].isFrozen = false
+		}
+		n.deliverBlocks()
+		for _, sealer := range n.sealers {
+			sealer.Start(abstainThroughHeight, 1)
+		}
+		n.runBlocks(20, 0)
+		require.Equal(t, 3*expectedHeights, n.getTip().ChainState.Draws.SpentCount, "abstainThroughHeight=%d", abstainThroughHeight)
+	}
+}
+
 // No block convicts the executors before their next attempt.
 func TestContradictedExecutorsGetNoFurtherDraw(t *testing.T) {
 	t.Parallel()

@@ -47,6 +47,8 @@ type testNetwork struct {
 	chains  []*chainPrefix
 	// abstentions holds the argument of each node's next Start.
 	abstentions []uint64
+	// isCatchingUp leaves the call of Start to the test.
+	isCatchingUp bool
 	// drawnTimeMs is what the verifiers report, unless areVerifiersSilent.
 	drawnTimeMs        uint64
 	areVerifiersSilent bool
@@ -103,6 +105,9 @@ func (n *testNetwork) startSealer(env node.Env) error {
 	}
 	sealer.challenges.verifyChunk = verifyScriptedChunk
 	n.sealers[env.Self().Index] = sealer
+	if n.isCatchingUp {
+		return nil
+	}
 	abstainThroughHeight := n.abstentions[env.Self().Index]
 	sealer.Start(abstainThroughHeight, protocol.View(abstainThroughHeight))
 	return nil

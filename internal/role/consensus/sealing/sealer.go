@@ -170,6 +170,7 @@ func (s *Sealer) Start(abstainThroughHeight uint64, lossView protocol.View) {
 		commitments.AssumeRecovery()
 	}
 	commitments.Start()
+	s.decisions.castVotes(commitments.TakeSettlements(s.table.getChain()))
 	s.table.startHeight = s.table.tip.Height
 	s.recordAbstention(s.env.Self().Index, commitments.GetAbstentionHeight())
 	s.advanceHeights()
