@@ -78,6 +78,7 @@ func startNode(
 		n.agent = membership.StartAgent(env, directory, membership.RoleState{
 			GetChainState:      func() *protocol.ChainState { return n.role.GetChainState() },
 			GetDecidedChangeID: func() protocol.Hash { return n.role.GetDecidedChangeID() },
+			RenewDraws:         func(number int) { n.role.RenewDraws(number) },
 			SetEnding:          outages.SetEnding,
 			CheckChange:        func(pending *outage.PendingChange) error { return outages.CheckChange(ctx, pending) },
 		})

@@ -49,6 +49,8 @@ type RoleState struct {
 	GetDecidedChangeID func() protocol.Hash
 	// SetEnding is that of the node's outage.Monitor.
 	SetEnding func(committee *protocol.Committee, isEnding bool)
+	// RenewDraws makes the role vote for the draw budget with number, unless it has.
+	RenewDraws func(number int)
 	// CheckChange is that of the node's outage.Monitor. Unlike the others it runs off the loop, and may take seconds.
 	CheckChange func(*outage.PendingChange) error
 }
@@ -126,6 +128,10 @@ func (a *Agent) runTick() {
 		approved := a.board.findSession(a.board.self.state.approvedID)
 		hasVote := approved != nil && approved.hasStoredVote
 		a.role.SetEnding(a.board.committee, hasVote || a.board.copies.decidedID != protocol.Hash{})
+		// The members that delay a change may wait for a seal, and that seal for a void which needs the renewal.
+		if approved != nil && approved.memberCheck.err != nil && approved.change.DrawBudget > 0 && a.board.committee == a.committee {
+			a.role.RenewDraws(approved.change.DrawBudget)
+		}
 		a.board.sendUpdates()
 		a.board.copies.sendMessages()
 		a.publishSnapshot(report)

@@ -29,6 +29,8 @@ type machine struct {
 	*simulation.Node
 	directory *nodedir.Directory
 	agent     *Agent
+	// renewedBudget is the latest argument of RoleState.RenewDraws.
+	renewedBudget int
 }
 
 // fixture runs the Agents of one epoch on a lossy network.
@@ -118,6 +120,7 @@ func (f *fixture) addMachine(identity protocol.Identity) {
 		m.agent = StartAgent(machineEnv{env, f}, m.directory, RoleState{
 			GetChainState: func() *protocol.ChainState { return nil }, GetDecidedChangeID: func() protocol.Hash { return f.decidedID },
 			CheckChange: func(*outage.PendingChange) error { return f.membersErr },
+			RenewDraws:  func(number int) { m.renewedBudget = number },
 			SetEnding:   func(_ *protocol.Committee, isEnding bool) { m.isEnding = isEnding },
 		})
 		m.agent.EnterEpoch(f.committee, f.processIDs)

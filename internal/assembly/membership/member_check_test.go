@@ -27,6 +27,23 @@ func TestVoteWaitsForTheRemainingMembers(t *testing.T) {
 	f.waitForQuorum(resharingTimeout)
 }
 
+// Emptied executors are not ready before the next seal, which needs the void of their lost batch.
+func TestRenewalOfTheDrawBudgetWaitsForNoMember(t *testing.T) {
+	f := newFixture(t, 1)
+	f.membersErr = errors.New("waiting for [executor-1]")
+	change := f.makeChange()
+	change.DrawBudget = 1
+	f.approveProposal(makeProposal(change), 0, 1, 2, 3)
+	f.RunFor(10 * time.Second)
+	require.Zero(t, f.machines[0].renewedBudget, "no quorum has approved")
+	f.approveProposal(makeProposal(change), 4)
+	f.RunFor(10 * time.Second)
+	require.Empty(t, f.listVoters())
+	for index, expected := range []int{1, 1, 1, 1, 1, 0} {
+		require.Equal(t, expected, f.machines[index].renewedBudget, "machine %d", index)
+	}
+}
+
 func TestEpochIsEndingAfterTheVoteOrTheDecision(t *testing.T) {
 	f := newFixture(t, 1)
 	f.membersErr = errors.New("waiting for [executor-1]")

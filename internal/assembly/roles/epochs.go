@@ -81,8 +81,13 @@ func Supervise(env node.Env, config Config, host epoch.Host, start func(node.Env
 		}
 		return protocol.Hash{}
 	}
+	renewDraws := func(number int) {
+		if role, isConsensus := current.Role.(*consensus.Node); isConsensus && supervisor.CheckRunning() == nil {
+			role.RenewDraws(number)
+		}
+	}
 	return Running{
 		CheckReady: checkReady, Handler: current.Handler, GetProgress: getProgress, GetDecidedChangeID: getDecidedChangeID,
-		SubmitTransition: supervisor.SubmitTransition,
+		SubmitTransition: supervisor.SubmitTransition, RenewDraws: renewDraws,
 	}, nil
 }

@@ -82,6 +82,8 @@ type Running struct {
 	GetProgress func() *outage.Progress
 	// GetDecidedChangeID returns that of a running consensus role, and otherwise zero.
 	GetDecidedChangeID func() protocol.Hash
+	// RenewDraws calls that of a running consensus role.
+	RenewDraws func(number int)
 	// SubmitTransition is that of epoch.Supervisor.
 	SubmitTransition func(source peer.ID, epoch uint64, transition *protocol.Transition)
 }

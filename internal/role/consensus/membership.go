@@ -73,6 +73,9 @@ func (n *Node) GetDecidedChangeID() protocol.Hash {
 	return protocol.Hash{}
 }
 
+// RenewDraws votes for the draw budget with number, which the operator has approved as part of a change that is delayed.
+func (n *Node) RenewDraws(number int) { n.sealer.VoteToRenewDraws(number) }
+
 // HasResult is that of sealing.Sealer.
 func (n *Node) HasResult(header *protocol.ResultHeader) bool { return n.sealer.HasResult(header) }
 

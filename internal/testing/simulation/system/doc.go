@@ -24,6 +24,9 @@
 // TestEpochSeeds adds changes of membership during the faults: nodes of every role join with an empty
 // disk, leave or replace convicted ones, and proposals compete. All nodes must enter the same epochs.
 //
+// TestAgedSeeds shortens the retention of every role, and passes it four times. Members stay away for about that long, return during
+// faults, and recover from lost disks before the next restart.
+//
 // TestCombinerSeeds has sites that are large enough for the combiners of votes, and often makes all of those Byzantine.
 //
 // TestFieldMutationSeeds makes one member of each role, and a worker, send messages of every type with arbitrary

@@ -4,9 +4,11 @@ package system
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 )
 
@@ -30,5 +32,23 @@ func TestOnceEmptiedNodesVoteAfterARestartOfAPrunedChain(t *testing.T) {
 			s.client.submitUnusedNonce()
 			s.waitUntil("the transactions are answered", func() bool { return s.client.pendingCount == 0 })
 		}
+	})
+}
+
+// No block may end the epoch while more than protocol.MaxOmittedHeights are unsealed.
+func TestChangeTakesEffectAfterALongHaltOfSealing(t *testing.T) {
+	runDiskScenarios(t, func(s diskScenario) {
+		s.client = startClient(s.run, 0)
+		s.waitForSeals(5)
+		returnVerifiers := crashMembers(s.listMembers(peer.Verifier))
+		s.client.submitNew()
+		for uint64(len(s.checker.chain)) < s.checker.getSealedHeight()+protocol.MaxOmittedHeights+50 {
+			s.runFor(10 * time.Second)
+		}
+		s.approveChange(0)
+		s.runFor(5 * time.Second)
+		require.Zero(t, s.checker.getChainState().EndHeight)
+		returnVerifiers()
+		s.waitForEpoch(1)
 	})
 }
