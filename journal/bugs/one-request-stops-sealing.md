@@ -1,0 +1,49 @@
+# One request stops sealing for a minute
+
+**Found by** a model tester on commit 832d8504. One account sent 16 atomic transactions whose last step fails, and 64 invalid `create_drop` with
+8 inputs each. For 128 fees, every executor spent 18 to 33 CPU seconds on one core, and another account's payment took 35 to 74 s.
+
+## Causes and fixes
+
+None of the fixes changes an outcome, so they protect a network under any rules.
+
+| Cause | Fix |
+|---|---|
+| `planHedge` tried every combination of an operation's inputs, 62,208 of them, in each plan, and scanned 128 earlier positions at each inner node. | A run is valid if it is valid for each input alone. The search tests each value once, and keeps one combination for each set of valid runs. The plan collects written values as it goes. An operation gets 12 searches. |
+| A failed atomic transaction also reverted `unchangedCount`, so the lookahead never learned that a key's writers fail. Each step also counted as a stall, which started the hedges. | The failure counts like that of a plain operation. An atomic transaction is one writer, unresolved until its last step, and one stall. |
+| Nothing bounded the reruns after wrong guesses, and each paid for a longer plan. | A block may waste 2 runs for each position and 2 for each committed one. An operation keeps 8 runs. |
+
+No block of the marketplace was found that reaches the budget of guesses. A test application does, with 33 runs for each slot without it, and 6 with it.
+
+**What failed.** A search that returned at the first input without a valid run chose other hedges, and took 98 rounds instead of 77 in
+`TestHedgingBoundsRoundsPerBlock`. The final one returns what the enumeration did. Restoring `unchangedCount` alone left 5 runs for each
+step, because a transaction's own first write reset the count, and its second step then waited for all earlier transactions.
+A cap on each operation's guesses was only reasoned about: it would make the bids of a busy auction serial.
+
+## The costliest blocks
+
+`BenchmarkCostlyBlocks`: 32,768 slots with the default work on 32 idle cores, three runs alternating with 832d8504. CPU time includes speculation.
+Runs of 832d8504 ended after 100 s, so they reached only some patterns, and the two with invalid operations were left out.
+
+| Block | 832d8504 | Now | CPU for one fee, against a purchase |
+|---|---|---|---|
+| Plain purchases | 0.25, 0.32 s | 0.20 to 0.26 s | 1 (0.62 to 0.67 ms) |
+| Failing atomic transactions on one set | 95 s, 31,762 rounds | 1.2 to 1.3 s, 84 to 95 rounds | 1.0 |
+| The tester's request, repeated | Not run | 0.7 to 0.9 s | 0.9 |
+| Readers of a price that each plan changes | 0.9 s | 0.8 s | 1.7 |
+| A chain of failures beside invalid operations | Not run | 2.6 to 3.0 s | 2.5 |
+| A chain of failures | 5.4 s | **3.0 to 3.4 s** | **2.9** |
+
+The aim of 10 times a purchase is met, and that of 2 s is missed: a chain of failures needs 3 runs for each slot. Such a block costs 32,768 fees.
+`BenchmarkSearchForCostlyBlocks` mutated patterns over all operations 12,000 times, and reached 2.7 runs and 126 plan steps for each slot, which the patterns above about match.
+The bound is on work. A chain whose links each need more than 6 hedges would still run serially, and none was found.
+
+## Related suspicions
+
+- **The largest chunk.** The most writes of any operation in `TestEveryOperationHasBoundedChunkData` are 26, for an auction with 8 payees. A sponsor and a nonce's overflow add at most 10, and the decoder allows 44.
+- **Trie paths that chosen IDs deepen** (calculated, not run). 64 drops give one ID a path of 2.1 kB. A `deliver_pack` with 8 such editions has about 20 kB of chunk data, or 30 times a purchase, and stays below
+  the 64 kB that a chunk allows for each slot. Only hashed keys would remove that, which needs a migration of the whole state.
+- **A batch's unverified count of log records** (read, not run). An overstated count halves its block's chunks, and an understated one makes resales `congested`, which clients resubmit.
+
+**Tests.** `execution.TestCostlyBlocksHaveBoundedWork`, `TestFailingAtomicTransactionsRunAtOnce`, `TestWrongGuessesHaveBoundedWork` and `TestRandomBlocksHaveBoundedWork`
+count runs and plan steps. The tester's script now passes.
