@@ -25,7 +25,7 @@ type ItemFilter struct {
 	// Drop selects one drop. The state has no count of those items, so no page has IsComplete or TotalCount.
 	Drop *uint64
 	// Height is a sealed height. Gateways refuse it once the account has since lost items in over 1,024 chunks, or gained
-	// over 10,000 in a row. They omit the items that it has lost before rules version 6.
+	// over 10,000 in a row. Before rules version 6, each chunk with its transactions counts as a loss.
 	Height *uint64
 }
 

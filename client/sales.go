@@ -9,7 +9,8 @@ import (
 	"github.com/remint/remint/internal/protocol"
 )
 
-// ListSales returns, newest first, the transactions that sold or resold an item of drop under rules version 6 or later.
+// ListSales returns, newest first, the transactions that sold or resold an item of drop. If the drop had items before rules
+// version 6, the page after its later sales returns ErrMissingHistory.
 // The Sale of an atomic one is among its Steps. Each row is proven, but a gateway can omit some. The cursor may also be
 // the height at which to start.
 func (c *Client) ListSales(ctx context.Context, drop uint64, page PageRequest) (Page[Event], error) {

@@ -17,6 +17,15 @@ func (s *service) hasOlderRules() bool {
 	return s.backend.GetCommittee().FindByEpoch(0).Parameters.RulesVersion < protocol.Rules6
 }
 
+// findLastUncountedHeight returns the last height before protocol.Rules6, which is the highest one while those are not active.
+func (s *service) findLastUncountedHeight() uint64 {
+	height := uint64(protocol.MaxLocationHeight)
+	for committee := s.backend.GetCommittee(); committee != nil && committee.Parameters.RulesVersion >= protocol.Rules6; committee = committee.Previous {
+		height = committee.GetBaseHeight()
+	}
+	return height
+}
+
 // proveLeafAt returns the leaf of key at the end of the chunk of location, with its proof for state.GetLeafAfter.
 func (s *service) proveLeafAt(key state.Key, location protocol.Location) (leaf state.Leaf, proof []byte, err error) {
 	chunkCount := 0

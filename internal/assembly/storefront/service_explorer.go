@@ -50,7 +50,9 @@ func (s *service) ListHeights(ctx context.Context, request *connect.Request[remi
 		height = min(height, sealedHeight)
 		for ; height > 0 && len(response.Heights) < limit && (len(response.Heights) == 0 || !isOverdue()); height-- {
 			head, err := s.backend.GetHead(height)
-			if err != nil {
+			if err != nil && len(response.Heights) > 0 {
+				break // The next page reports it.
+			} else if err != nil {
 				return nil, err
 			}
 			response.Heights = append(response.Heights, summarizeHeight(head))
@@ -146,13 +148,18 @@ func (s *service) ListDecisions(ctx context.Context, request *connect.Request[re
 		for _, height := range heights {
 			if len(response.Decisions) >= limit || len(response.Decisions) > 0 && isOverdue() {
 				response.NextCursor = formatCursor(height)
+				return response, nil
+			}
+			head, headErr := s.backend.GetHead(height)
+			if headErr != nil {
+				err = headErr
 				break
 			}
-			head, err := s.backend.GetHead(height)
-			if err != nil {
-				return nil, err
-			}
-			response.Decisions = append(response.Decisions, convertDecisions(&head.Block)...)
+			response.Decisions, newest = append(response.Decisions, convertDecisions(&head.Block)...), height-1
+		}
+		if err != nil && len(response.Decisions) > 0 {
+			// The page ends above the heights that cannot be read, and the next page reports them.
+			response.NextCursor, err = formatCursor(newest), nil
 		}
 		return response, err
 	})

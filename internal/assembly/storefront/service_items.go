@@ -135,12 +135,12 @@ func (p *itemPage) addLostItems(items []market.ItemID) ([]market.ItemID, error) 
 	if err := p.advanceLists(p.backend.GetSealedHeight()); err != nil {
 		return nil, err
 	}
-	chunks, err := p.lists.ListItemLosses(p.request.Account, p.lossHeight, maxLossChunks+1)
+	chunks, err := p.lists.ListItemLosses(p.request.Account, p.lossHeight, p.findLastUncountedHeight(), maxLossChunks+1)
 	if err != nil {
 		return nil, err
 	}
 	if p.lossHeight, p.lossCount = p.lists.Height, p.lossCount+len(chunks); p.lossCount > maxLossChunks {
-		return nil, fmt.Errorf("%w: account %d has lost items in over %d chunks since height=%d; start again without a cursor",
+		return nil, fmt.Errorf("%w: account %d may have lost items in over %d chunks since height=%d; start again without a cursor",
 			replica.ErrNotRetained, p.request.Account, maxLossChunks, *p.height)
 	}
 	for _, location := range chunks {

@@ -27,29 +27,58 @@ func (s *service) ListKeyAccounts(
 	if err != nil {
 		return nil, err
 	}
+	isOverdue := startPageTimer(ctx)
 	return answerList(ctx, s, request, noHeight, func(lists index.Lists) (*remintv1.ListKeyAccountsResponse, error) {
-		accounts, err := lists.ListKeyAccounts(key, first, limit+1)
-		if err != nil {
-			return nil, err
-		}
 		response := &remintv1.ListKeyAccountsResponse{IndexedHeight: lists.Height}
-		accounts, response.NextCursor = splitPage(accounts, limit, formatNumber)
-		response.Accounts, err = s.removeLinkedAccount(key, accounts)
-		return response, err
+		for {
+			candidates, err := lists.ListKeyAccounts(key, first, maxPageRows+1)
+			if err != nil {
+				return nil, err
+			}
+			candidates, response.NextCursor = splitPage(candidates, maxPageRows, func(next uint64) string {
+				first = next
+				return formatNumber(next)
+			})
+			holders, err := s.selectUnlinkedHolders(key, candidates)
+			if response.Accounts = append(response.Accounts, holders...); len(response.Accounts) > limit {
+				response.Accounts, response.NextCursor = splitPage(response.Accounts, limit, formatNumber)
+			}
+			if err != nil || response.NextCursor == "" || len(response.Accounts) == limit || isOverdue() {
+				return response, err
+			}
+		}
 	})
 }
 
-// removeLinkedAccount removes from accounts the one to which key is linked in the sealed state. A client that has just
-// read that there is no link would take it for an unlinked one.
-func (s *service) removeLinkedAccount(key protocol.AccountKey, accounts []uint64) ([]uint64, error) {
+// selectUnlinkedHolders returns those of accounts for which key can sign in the sealed state. Which former holders the index has
+// depends on the heights that it has seen. It omits the account to which key is linked, because a client that has just read
+// that there is no link would take it for an unlinked one.
+func (s *service) selectUnlinkedHolders(key protocol.AccountKey, accounts []uint64) (holders []uint64, _ error) {
 	if len(accounts) == 0 {
 		return nil, nil
 	}
-	_, values, err := s.backend.ReadValues([]state.Key{market.MakeKeyLinkKey(key)}, nil)
-	if err != nil || len(values[0].Value) == 0 {
-		return accounts, err
+	keys := []state.Key{market.MakeKeyLinkKey(key)}
+	for _, account := range accounts {
+		keys = append(keys, contract.MakeAccountKey(account), contract.MakeKeyringKey(account))
 	}
-	return slices.DeleteFunc(accounts, func(account uint64) bool { return account == contract.GetCounter(values[0].Value) }), nil
+	_, values, err := s.backend.ReadValues(keys, nil)
+	if err != nil {
+		return nil, err
+	}
+	for offset, account := range accounts {
+		link, record, keyring := values[0].Value, values[1+2*offset].Value, values[2+2*offset].Value
+		if len(record) == 0 || len(link) > 0 && contract.GetCounter(link) == account {
+			continue
+		}
+		accountKeys, err := market.DecodeAccountKeys(record, keyring, 0)
+		if err != nil {
+			return nil, s.backend.ReportInvalidRecord(keys[1+2*offset], err)
+		}
+		if slices.Contains(accountKeys.Keys, key) {
+			holders = append(holders, account)
+		}
+	}
+	return holders, nil
 }
 
 func decodeKeyStatus(target *remintv1.KeyStatusID, records [][]byte) (*remintv1.Answer, error) {

@@ -3,12 +3,17 @@ package storefront
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
+	"github.com/remint/remint/internal/ledger/contract"
+	"github.com/remint/remint/internal/ledger/replica"
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/market/index"
 	"github.com/remint/remint/internal/protocol"
 )
@@ -52,14 +57,30 @@ func (p *salePage) readRows(lists index.Lists) (isEmptyBeforeEnd bool, _ error) 
 		}
 	}
 	if list.IsComplete {
-		p.response.NextCursor = ""
-		return false, nil
+		if list.Err = p.checkOlderSales(lists); list.Err == nil {
+			p.response.NextCursor = ""
+			return false, nil
+		}
 	}
 	// The page ends above the heights that could not be searched, and the next page reports them.
 	if len(p.response.Events) > 0 {
 		return false, nil
 	}
 	return true, list.Err
+}
+
+// checkOlderSales returns an error if the drop had items before protocol.Rules6, whose sales have no postings.
+func (p *salePage) checkOlderSales(lists index.Lists) error {
+	height := min(p.findLastUncountedHeight(), lists.Height)
+	if height == 0 {
+		return nil
+	}
+	_, values, err := p.backend.ReadValues([]state.Key{market.MakeMintedKey(p.request.Drop)}, &height)
+	if err == nil && contract.GetCounter(values[0].Value) > 0 {
+		err = fmt.Errorf("%w: sales are listed from rules version 6 on, and drop %d had items before that, at height %d. "+
+			"The histories of its items have the older sales", replica.ErrNotRetained, p.request.Drop, height)
+	}
+	return err
 }
 
 // readChunk adds the unread sales of the chunk at start, and reports whether the page must end before one of them.

@@ -19,8 +19,7 @@ func makeKeyRow(key protocol.AccountKey, account uint64) []byte {
 	return binary.BigEndian.AppendUint64(slices.Concat([]byte{keyTable}, key[:]), account)
 }
 
-// addKeyRows adds a row for each of events that lets a key sign for an account without linking it. No row is
-// ever deleted.
+// addKeyRows adds a row for each of events that lets a key sign for an account. No row is ever deleted.
 func addKeyRows(rows *storage.Batch, events []market.Event) {
 	for index := range events {
 		event := &events[index]
@@ -33,6 +32,8 @@ func addKeyRows(rows *storage.Batch, events []market.Event) {
 			rows.Set(makeKeyRow(operation.Key, event.Account), nil)
 		case market.RotateKey:
 			rows.Set(makeKeyRow(protocol.MakeAccountKey(operation.PublicKey), event.Account), nil)
+		case market.OpenAccount:
+			rows.Set(makeKeyRow(operation.Key, event.Outcome.Allocated), nil)
 		case market.CreateAccount:
 			rows.Set(makeKeyRow(protocol.MakeAccountKey(operation.PublicKey), event.Outcome.Allocated), nil)
 		}
@@ -113,7 +114,7 @@ func (l Lists) checkKeys() error {
 }
 
 // ListKeyAccounts returns the first limit accounts from first on that have or had key. It includes every account that
-// has key at Height, other than by open_account, and any other account with probability 2^-46.
+// has key at Height, and any other account with probability 2^-46.
 func (l Lists) ListKeyAccounts(key protocol.AccountKey, first uint64, limit int) ([]uint64, error) {
 	var scanned []uint64
 	bucket, fingerprint := hashKey(l.segment.seed, key[:])

@@ -81,7 +81,8 @@ func (l Lists) ListDrops(first uint64, limit int) ([]uint64, error) {
 	})
 }
 
-// ListDecisionHeights returns, newest first, at most limit heights up to newest that have decisions.
+// ListDecisionHeights returns, newest first, at most limit heights up to newest that have decisions. With an error,
+// it returns those above the heights that it could not search.
 func (l Lists) ListDecisionHeights(newest uint64, limit int) (found []uint64, err error) {
 	searched := heights.Range{First: 1, Last: min(newest, l.Height)}
 	err = l.index.store.ScanReverse([]byte{decisionTable}, storage.MakeKey(decisionTable, searched.Last+1), func(key, _ []byte) bool {
@@ -90,9 +91,9 @@ func (l Lists) ListDecisionHeights(newest uint64, limit int) (found []uint64, er
 		}
 		return len(found) < limit
 	})
-	for _, part := range l.splitHeights(transactionPostings, searched) {
+	for _, part := range slices.Backward(l.splitHeights(transactionPostings, searched)) {
 		if part.source == noSource {
-			return nil, l.newGapError(part.Range)
+			return slices.DeleteFunc(found, func(height uint64) bool { return height <= part.Last }), l.newGapError(part.Range)
 		}
 	}
 	return found, err

@@ -35,7 +35,7 @@ const (
 	itemOfferTable = 'g'
 	orderTable     = 'O'
 
-	formatVersion = 4
+	formatVersion = 5
 )
 
 // marker records where the latest heights continue.
@@ -110,9 +110,14 @@ func (x *Index) convertStore(stored marker) error {
 	}
 	var batch storage.Batch
 	addMarker(&batch, x.segment)
+	// No version before 5 has the keys of open_account, so the keys are read from the state again.
+	batch.DeleteRange([]byte{keyBucketTable}, []byte{keyBucketTable + 1})
+	batch.Delete([]byte{keyBuildTable})
 	if stored.version == 3 {
-		// That version lacks only the listings in orderTable.
+		// That version also lacks the listings in orderTable.
 		batch.Set([]byte{repairTable}, wire.Encode(&listBuild{}))
+	}
+	if stored.version >= 3 {
 		return x.store.Apply(&batch)
 	}
 	// No segment of a version before 3 has unchangedItemPostings.

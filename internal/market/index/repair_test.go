@@ -274,3 +274,17 @@ func TestKeyScanLosesNoBufferedKeyAtARestart(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, accounts, int(ledger.accountCount/ledger.sharingInterval))
 }
+
+func TestConversionReadsTheKeysOfVersion4Again(t *testing.T) {
+	f, key := newFixture(t), protocol.MakeAccountKey([32]byte{9})
+	f.flushIndex()
+	f.ledger.entries = map[state.Key][]byte{contract.MakeAccountKey(3): contract.Account{PublicKey: key.GetEd25519()}.Encode()}
+	var batch storage.Batch
+	batch.Set([]byte{markerTable}, wire.Encode(&marker{version: 4, seed: f.index.segment.seed, height: f.index.segment.baseHeight}))
+	require.NoError(t, errors.Join(f.index.store.Apply(&batch), f.index.store.Sync()))
+	f.node.Restart()
+	f.flushIndex()
+	accounts, err := f.index.OpenLists().ListKeyAccounts(key, 0, 9)
+	require.NoError(t, err)
+	require.Equal(t, []uint64{3}, accounts)
+}

@@ -46,19 +46,25 @@ func (l Lists) ListCountedHistory(filter market.EventFilter, newest protocol.Loc
 	return list
 }
 
-// ListItemLosses returns, newest first, the first limit chunks above baseHeight in which account may have lost an item
-// under protocol.Rules6 or later.
-func (l Lists) ListItemLosses(account, baseHeight uint64, limit int) (chunks []protocol.Location, _ error) {
-	query := postingQuery{
-		table: historyPostings, key: makeTaggedKey(account, lossTag), heights: heights.Range{First: baseHeight + 1, Last: l.Height}, isNewestFirst: true,
-	}
-	_, err := l.findPosting(query, func(location protocol.Location) (isFull bool, _ error) {
-		if len(chunks) == 0 || chunks[len(chunks)-1] != location {
+// ListItemLosses returns the first limit chunks above baseHeight in which account may have lost an item. Losses have no postings up to
+// lastUncountedHeight, the last one before protocol.Rules6, but each makes the account a party.
+func (l Lists) ListItemLosses(account, baseHeight, lastUncountedHeight uint64, limit int) (chunks []protocol.Location, _ error) {
+	addChunk := func(location protocol.Location) (isFull bool, _ error) {
+		if location.Index = 0; len(chunks) == 0 || chunks[len(chunks)-1] != location {
 			chunks = append(chunks, location)
 		}
 		return len(chunks) == limit, nil
-	})
-	return chunks, err
+	}
+	for _, query := range []postingQuery{
+		{key: makeTaggedKey(account, lossTag), heights: heights.Range{First: baseHeight + 1, Last: l.Height}},
+		{key: makeAccountKey(account), heights: heights.Range{First: baseHeight + 1, Last: min(l.Height, lastUncountedHeight)}},
+	} {
+		query.table, query.isNewestFirst = historyPostings, true
+		if isFull, err := l.findPosting(query, addChunk); isFull || err != nil {
+			return chunks, err
+		}
+	}
+	return chunks, nil
 }
 
 // ListItemHistory returns the first limit spans up to newest whose transactions may have changed item.

@@ -92,14 +92,15 @@ type StorefrontServiceClient interface {
 	ListOrders(context.Context, *connect.Request[v1.ListOrdersRequest]) (*connect.Response[v1.ListOrdersResponse], error)
 	// ListDrops returns drop IDs in ascending order. LedgerService.Read proves each drop.
 	ListDrops(context.Context, *connect.Request[v1.ListDropsRequest]) (*connect.Response[v1.ListDropsResponse], error)
-	// ListKeyAccounts returns, in ascending order, the accounts for which a key can or could sign, other
-	// than the one to which it is linked. LedgerService.Read proves whether each still has the key.
+	// ListKeyAccounts returns, in ascending order, the accounts for which a key can sign without limits, other
+	// than the one to which it is linked. LedgerService.Read proves that each has the key.
 	ListKeyAccounts(context.Context, *connect.Request[v1.ListKeyAccountsRequest]) (*connect.Response[v1.ListKeyAccountsResponse], error)
 	// ListTransactions returns the executed transactions that involve an account, newest first.
 	ListTransactions(context.Context, *connect.Request[v1.ListTransactionsRequest]) (*connect.Response[v1.ListTransactionsResponse], error)
 	// ListItemHistory returns the successful transactions that minted or changed an item, newest first.
 	ListItemHistory(context.Context, *connect.Request[v1.ListItemHistoryRequest]) (*connect.Response[v1.ListItemHistoryResponse], error)
-	// ListSales returns the transactions that sold or resold an item of a drop under rules version 6 or later, newest first.
+	// ListSales returns the transactions that sold or resold an item of a drop, newest first. If the drop had items
+	// before rules version 6, the page after its sales under later rules fails with failed_precondition.
 	ListSales(context.Context, *connect.Request[v1.ListSalesRequest]) (*connect.Response[v1.ListSalesResponse], error)
 	// ListPayouts returns what an account got from the fee pool for its nodes, newest first.
 	ListPayouts(context.Context, *connect.Request[v1.ListPayoutsRequest]) (*connect.Response[v1.ListPayoutsResponse], error)
@@ -301,14 +302,15 @@ type StorefrontServiceHandler interface {
 	ListOrders(context.Context, *connect.Request[v1.ListOrdersRequest]) (*connect.Response[v1.ListOrdersResponse], error)
 	// ListDrops returns drop IDs in ascending order. LedgerService.Read proves each drop.
 	ListDrops(context.Context, *connect.Request[v1.ListDropsRequest]) (*connect.Response[v1.ListDropsResponse], error)
-	// ListKeyAccounts returns, in ascending order, the accounts for which a key can or could sign, other
-	// than the one to which it is linked. LedgerService.Read proves whether each still has the key.
+	// ListKeyAccounts returns, in ascending order, the accounts for which a key can sign without limits, other
+	// than the one to which it is linked. LedgerService.Read proves that each has the key.
 	ListKeyAccounts(context.Context, *connect.Request[v1.ListKeyAccountsRequest]) (*connect.Response[v1.ListKeyAccountsResponse], error)
 	// ListTransactions returns the executed transactions that involve an account, newest first.
 	ListTransactions(context.Context, *connect.Request[v1.ListTransactionsRequest]) (*connect.Response[v1.ListTransactionsResponse], error)
 	// ListItemHistory returns the successful transactions that minted or changed an item, newest first.
 	ListItemHistory(context.Context, *connect.Request[v1.ListItemHistoryRequest]) (*connect.Response[v1.ListItemHistoryResponse], error)
-	// ListSales returns the transactions that sold or resold an item of a drop under rules version 6 or later, newest first.
+	// ListSales returns the transactions that sold or resold an item of a drop, newest first. If the drop had items
+	// before rules version 6, the page after its sales under later rules fails with failed_precondition.
 	ListSales(context.Context, *connect.Request[v1.ListSalesRequest]) (*connect.Response[v1.ListSalesResponse], error)
 	// ListPayouts returns what an account got from the fee pool for its nodes, newest first.
 	ListPayouts(context.Context, *connect.Request[v1.ListPayoutsRequest]) (*connect.Response[v1.ListPayoutsResponse], error)

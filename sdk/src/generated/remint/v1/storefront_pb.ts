@@ -1906,8 +1906,8 @@ export const StorefrontService: GenService<{
     output: typeof ListDropsResponseSchema;
   },
   /**
-   * ListKeyAccounts returns, in ascending order, the accounts for which a key can or could sign, other
-   * than the one to which it is linked. LedgerService.Read proves whether each still has the key.
+   * ListKeyAccounts returns, in ascending order, the accounts for which a key can sign without limits, other
+   * than the one to which it is linked. LedgerService.Read proves that each has the key.
    *
    * @generated from rpc remint.v1.StorefrontService.ListKeyAccounts
    */
@@ -1937,7 +1937,8 @@ export const StorefrontService: GenService<{
     output: typeof ListItemHistoryResponseSchema;
   },
   /**
-   * ListSales returns the transactions that sold or resold an item of a drop under rules version 6 or later, newest first.
+   * ListSales returns the transactions that sold or resold an item of a drop, newest first. If the drop had items
+   * before rules version 6, the page after its sales under later rules fails with failed_precondition.
    *
    * @generated from rpc remint.v1.StorefrontService.ListSales
    */
