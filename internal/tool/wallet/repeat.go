@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -87,6 +88,11 @@ func (s *Send) sendOnce(ctx context.Context, session *Session, account uint64, k
 		case isReversible && result.isExecuted():
 			// That outcome may concern an earlier state, so only a new transaction can answer this run.
 			if result.receipt.Status == client.StatusOK {
+				if isCurrent, err := s.hasLimits(ctx, session, account); err != nil {
+					return err
+				} else if isCurrent {
+					return s.reportRecordedAttempt(ctx, session, record, result)
+				}
 				fmt.Fprintf(session.Stderr, "It succeeded at height %d, but may have been undone.\n", result.receipt.Height)
 				s.earlierSuccess = &result
 			}
@@ -172,6 +178,21 @@ func (s *Send) reportRecordedAttempt(ctx context.Context, session *Session, reco
 		return err
 	}
 	return fmt.Errorf("%w\nOn this machine, the same command reports this transaction and does not execute a second one", err)
+}
+
+// hasLimits reports whether s is an add_limited_key whose limits the key has. Before rules version 7, sending it again
+// would end the key's orders.
+func (s *Send) hasLimits(ctx context.Context, session *Session, account uint64) (bool, error) {
+	if s.Operation.Kind != client.KindAddLimitedKey {
+		return false, nil
+	}
+	answer, err := session.Ledger.Read(ctx, client.QueryKeys(account))
+	if err != nil || answer.Keys == nil {
+		return false, err
+	}
+	return slices.ContainsFunc(answer.Keys.LimitedKeys, func(limited market.LimitedKey) bool {
+		return bytes.Equal(limited.MakeOperation(limited.Key).Encode(), s.Operation.Encode())
+	}), nil
 }
 
 // confirmKeys reads whether the account's keys are as earlierSuccess left them, if the unchanged code also occurs with other values.
