@@ -84,6 +84,11 @@ func (s *service) ListListings(ctx context.Context, request *connect.Request[rem
 	return answerList(ctx, s, request, noHeight, func(lists index.Lists) (*remintv1.ListListingsResponse, error) {
 		response := &remintv1.ListListingsResponse{IndexedHeight: lists.Height}
 		scan := orderScan{limit: limit, rowCount: limit}
+		defer func(start index.Listing) {
+			if scan.needsSweep() {
+				lists.SweepListings(request.Msg.Drop, start)
+			}
+		}(first)
 		return response, readNonEmptyPage(func() (needsRead bool, err error) {
 			listings, err := lists.ListListings(request.Msg.Drop, first, scan.rowCount+1)
 			if err != nil {
@@ -101,6 +106,7 @@ func (s *service) ListListings(ctx context.Context, request *connect.Request[rem
 				func(offset int, item market.Item) bool {
 					return item.Listed && item.Price == listings[offset].Price
 				})
+			scan.endedCount = len(items) - len(response.Items)
 			if count := min(countFittingRows(response.Items), limit); count < len(response.Items) {
 				next := response.Items[count]
 				response.Items, response.NextCursor = response.Items[:count], formatCursor(next.GetPrice(), next.Serial)
@@ -112,7 +118,7 @@ func (s *service) ListListings(ctx context.Context, request *connect.Request[rem
 			case len(response.Items) > 0:
 				first = listings[0]
 				return len(response.Items) < limit && scan.widenRead(), nil
-			case scan.skipRead(len(items)):
+			case scan.skipRead():
 				response.SkippedItem, err = s.proveSkippedListing(request.Msg.Drop, listings[len(listings)-1], response.Height)
 			}
 			return response.SkippedItem == nil, err

@@ -17,6 +17,7 @@ import (
 // orderList describes one list of orders.
 type orderList struct {
 	listPositions func(lists index.Lists, first index.OrderPosition, limit int) ([]index.OrderPosition, error)
+	requestSweep  func(lists index.Lists, first index.OrderPosition)
 	getKind       func(index.OrderPosition) market.OrderKind
 	// checkRow reports whether the state still has the row at position, and whether that has not ended.
 	checkRow func(position index.OrderPosition, answer *remintv1.Answer) (isStored, isCurrent bool)
@@ -31,7 +32,8 @@ func (s *service) ListOffers(ctx context.Context, request *connect.Request[remin
 			}
 			return lists.ListOffers(drop, serial, first, limit)
 		},
-		getKind: func(index.OrderPosition) market.OrderKind { return market.OrderOffer },
+		requestSweep: func(lists index.Lists, first index.OrderPosition) { lists.SweepOffers(drop, serial, first) },
+		getKind:      func(index.OrderPosition) market.OrderKind { return market.OrderOffer },
 		checkRow: func(position index.OrderPosition, answer *remintv1.Answer) (isStored, isCurrent bool) {
 			offer := answer.GetOffer()
 			return offer != nil && offer.Drop == drop && offer.Price == ^position[0] && (serial == nil || offer.Serial == nil || *offer.Serial == *serial),
@@ -63,7 +65,8 @@ func (s *service) ListOrders(ctx context.Context, request *connect.Request[remin
 		listPositions: func(lists index.Lists, first index.OrderPosition, limit int) ([]index.OrderPosition, error) {
 			return lists.ListOrders(account, first, limit)
 		},
-		getKind: func(position index.OrderPosition) market.OrderKind { return market.OrderKind(position[0]) },
+		requestSweep: func(lists index.Lists, first index.OrderPosition) { lists.SweepOrders(account, first) },
+		getKind:      func(position index.OrderPosition) market.OrderKind { return market.OrderKind(position[0]) },
 		checkRow: func(position index.OrderPosition, answer *remintv1.Answer) (isStored, isCurrent bool) {
 			switch auction, item := answer.GetAuction(), answer.GetItem(); market.OrderKind(position[0]) {
 			case market.OrderBid:
@@ -91,8 +94,13 @@ func (s *service) readOrderPage(lists index.Lists, list orderList, request *remi
 	}
 	formatPosition := func(position index.OrderPosition) string { return formatCursor(position[:]...) }
 	page, scan := &remintv1.OrderPage{IndexedHeight: lists.Height}, orderScan{limit: limit, rowCount: limit}
+	defer func(start index.OrderPosition) {
+		if scan.needsSweep() {
+			list.requestSweep(lists, start)
+		}
+	}(first)
 	return page, readNonEmptyPage(func() (needsRead bool, err error) {
-		page.Rows = nil
+		page.Rows, scan.endedCount = nil, 0
 		positions, err := list.listPositions(lists, first, scan.rowCount+1)
 		if err != nil {
 			return false, err
@@ -114,7 +122,7 @@ func (s *service) readOrderPage(lists index.Lists, list orderList, request *remi
 			}
 			if isStored, isCurrent := list.checkRow(positions[offset], row.Answer); isStored && isCurrent {
 				page.Rows, byteCount = append(page.Rows, row), byteCount+proto.Size(row)
-			} else if isStored {
+			} else if scan.endedCount++; isStored {
 				skipped = row
 			}
 		}
@@ -124,7 +132,7 @@ func (s *service) readOrderPage(lists index.Lists, list orderList, request *remi
 		case len(page.Rows) > 0:
 			first = positions[0]
 			return len(page.Rows) < limit && scan.widenRead(), nil
-		case scan.skipRead(len(rows)):
+		case scan.skipRead():
 			page.SkippedRow = skipped
 		}
 		return page.SkippedRow == nil, nil

@@ -44,6 +44,7 @@ import (
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/ledger/segments"
 	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/storage"
 )
@@ -69,6 +70,7 @@ type Ledger interface {
 	GetFirstHeight() uint64
 	ListHeights() (local, remote heights.Set)
 	ListEntries(start state.Key, limit int) ([]state.Entry, error)
+	ReadSealed(keys []state.Key, read func(*state.Trie, *protocol.Seal)) error
 	GetExternalArchive() *segments.Archive
 }
 
@@ -105,6 +107,8 @@ type Index struct {
 	// build is the progress of the lists, keyBuild that of the keys, and repair that of a scan that adds the rows of a
 	// converted store again.
 	build, keyBuild, repair listBuild
+	// sweeps take turns. Readers append to it, and a flush removes the first.
+	sweeps []sweep
 }
 
 // Open opens the index and starts to bring it up to sealedHeight.
@@ -185,11 +189,11 @@ func (x *Index) CheckComplete() error {
 func (x *Index) Flush() {
 	// The installation of a snapshot raises the first height before SkipTo is called.
 	x.sealedHeight = max(x.sealedHeight, x.ledger.GetFirstHeight()-1)
-	switch {
+	switch _, hasSweep := x.findSweep(); {
 	case x.isFlushing:
 	case len(x.recent) == 0 && (x.indexedHeight+1 < x.ledger.GetFirstHeight() || x.indexedHeight+maxReplayHeights < x.sealedHeight):
 		x.skipHeights()
-	case x.indexedHeight < x.sealedHeight || !x.build.isComplete || !x.keyBuild.isComplete || !x.repair.isComplete:
+	case x.indexedHeight < x.sealedHeight || !x.build.isComplete || !x.keyBuild.isComplete || !x.repair.isComplete || hasSweep:
 		height, sealedHeight, recent, current := x.indexedHeight, x.sealedHeight, x.recent, x.segment
 		result := flushResult{build: x.build, keyBuild: x.keyBuild, repair: x.repair}
 		x.runFlush(func() (_ flushResult, err error) {
@@ -204,8 +208,10 @@ func (x *Index) Flush() {
 				result.build, err = x.buildLists(buildTable, result.build)
 			case !result.keyBuild.isComplete:
 				result.keyBuild, err = x.buildKeyRows(result.keyBuild, current.seed)
-			default:
+			case !result.repair.isComplete:
 				result.repair, err = x.buildLists(repairTable, result.repair)
+			default:
+				result.hasSwept, err = x.continueSweep()
 			}
 			return result, err
 		})
@@ -232,7 +238,7 @@ type flushResult struct {
 	height                  uint64
 	segment                 *segment
 	build, keyBuild, repair listBuild
-	isSkip                  bool
+	isSkip, hasSwept        bool
 }
 
 func (x *Index) runFlush(work func() (flushResult, error)) {
@@ -255,7 +261,7 @@ func (x *Index) runFlush(work func() (flushResult, error)) {
 		x.indexedHeight, x.segment, x.build, x.keyBuild = result.height, result.segment, result.build, result.keyBuild
 		x.repair = result.repair
 		x.mutex.Unlock()
-		if x.isFlushing = false; hasProgress || x.indexedHeight < x.sealedHeight {
+		if x.isFlushing = false; hasProgress || result.hasSwept || x.indexedHeight < x.sealedHeight {
 			x.Flush()
 		}
 	})
@@ -281,9 +287,11 @@ func (x *Index) indexHeights(current *segment, indexedHeight, lastHeight uint64,
 			current.mutex.Lock()
 			writer.addChunk(sealed, chunkIndex)
 			current.mutex.Unlock()
+			writes := sealed.Block.Effects[chunkIndex].Writes
 			addKeyRows(&rows, writer.events)
+			addRenewedListings(&rows, writer.events, writes)
+			addListChanges(&rows, writes)
 		}
-		addListChanges(&rows, sealed.Block)
 		addDecisionRow(&rows, sealed.Block)
 		chunkCount += len(sealed.Checked) + 1
 	}

@@ -81,6 +81,10 @@ func (a *testLedger) ListEntries(start state.Key, limit int) (entries []state.En
 	return entries, nil
 }
 
+func (a *testLedger) ReadSealed([]state.Key, func(*state.Trie, *protocol.Seal)) error {
+	return replica.ErrIncomplete
+}
+
 func (a *testLedger) appendBlock(t *testing.T) *replica.Sealed {
 	height := uint64(len(a.blocks) + 1)
 	sealed := &replica.Sealed{Block: &protocol.SealedBlock{Block: protocol.Block{Header: protocol.BlockHeader{Height: height}}}}

@@ -106,12 +106,9 @@ func (x *Index) storeProgress(rows *storage.Batch, table byte, build listBuild) 
 	return x.store.Sync()
 }
 
-func addListChanges(rows *storage.Batch, block *protocol.SealedBlock) {
-	for chunkIndex := range block.Effects {
-		for offset := range block.Effects[chunkIndex].Writes {
-			write := &block.Effects[chunkIndex].Writes[offset]
-			addListChange(rows, write.Key, write.Old.Value, write.Value)
-		}
+func addListChanges(rows *storage.Batch, writes []protocol.Write) {
+	for offset := range writes {
+		addListChange(rows, writes[offset].Key, writes[offset].Old.Value, writes[offset].Value)
 	}
 }
 
@@ -148,11 +145,11 @@ func addListChange(rows *storage.Batch, key state.Key, oldValue, value []byte) {
 	if newItem.Listed {
 		rows.Set(storage.MakeKey(listingTable, drop, newItem.Price, serial), nil)
 	}
-	keepsListing := keepsOwner && oldItem.Listed && newItem.Listed
-	if oldItem.Listed && !keepsListing {
+	if oldItem.Listed && (!keepsOwner || !newItem.Listed) {
 		rows.Delete(makeOrderRow(oldItem.Owner, market.OrderListing, drop, serial))
 	}
-	if newItem.Listed && !keepsListing {
+	// A sweep may have deleted the row of the old listing.
+	if newItem.Listed {
 		rows.Set(makeOrderRow(newItem.Owner, market.OrderListing, drop, serial), nil)
 	}
 }

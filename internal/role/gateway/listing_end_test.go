@@ -2,6 +2,8 @@ package gateway_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -9,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
@@ -18,7 +21,9 @@ import (
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/role/gateway"
+	"github.com/remint/remint/internal/wire"
 )
 
 var listingKey = client.NewPrivateKey([32]byte{9})
@@ -194,4 +199,53 @@ func TestAbsenceOfADeletableKeyIsProvenOnlyAtTheLatestHeight(t *testing.T) {
 	}
 	_, _, err := g.ReadValues([]state.Key{absent}, new(latestHeight-1))
 	require.ErrorIs(t, err, gateway.ErrPastAbsence)
+}
+
+func TestEndedOrdersLeaveTheIndexUntilTheyAreRenewed(t *testing.T) {
+	t.Parallel()
+	// More rows than a page passes, or than one flush sweeps.
+	const drop, owner, endedCount = 7, 1, 2500
+	expiredKey := contract.LimitedKey{Permissions: makeListingKeyOperation(0).Permissions, EndTimeMs: 2}
+	entries := []state.Entry{
+		{Key: contract.MakeKeyringKey(owner), Leaf: state.Leaf{Value: contract.Keyring{LimitedKeys: []contract.LimitedKey{expiredKey}}.Encode()}},
+	}
+	for serial := range uint64(endedCount + 1) {
+		item := market.Item{Owner: owner + serial/endedCount, Listed: true, Price: serial}
+		entries = append(entries, state.Entry{Key: market.MakeItemKey(drop, serial), Leaf: state.Leaf{Value: item.Encode()}})
+	}
+	for id := range uint64(endedCount + 1) {
+		offer := market.Offer{Buyer: owner, Drop: drop, Price: 9, End: market.OrderEnd(2 + id/endedCount<<60)}
+		entries = append(entries, state.Entry{Key: market.MakeOfferKey(owner, id), Leaf: state.Leaf{Value: wire.Encode(&offer)}})
+	}
+	n := newNetwork(t, keyedAccountCount, entries...)
+	g := n.addGateway(gateway.Start)
+	n.submitAndWait(g, n.signTransfer(3, 0, 1))
+	// The first renewal changes only the grant of its listing.
+	var renewals []protocol.RawTransaction
+	for nonce, operation := range []market.Operation{client.ListItem(drop, 5, 5), client.ListItem(drop, 6, 9)} {
+		renewal := protocol.Transaction{ChainID: n.committee.ChainID, Account: owner, Nonce: uint64(nonce), ExpiryMs: 1 << 62, Payload: operation.Encode()}
+		renewals = append(renewals, renewal.Sign(devkeys.DeriveAccountKey(protocol.Hash{}, owner)))
+	}
+	ctx, server := n.startServer(g)
+	ledger, listingsCursor := n.openClient(server.URL), fmt.Sprintf("%d.0.0", market.OrderListing)
+	waitForFirstPages := func(listingCount, orderCount int) {
+		require.EventuallyWithT(t, func(c *assert.CollectT) {
+			listings, listingsErr := ledger.ListListings(ctx, drop, client.PageRequest{})
+			orders, ordersErr := ledger.ListOrders(ctx, owner, client.PageRequest{Cursor: listingsCursor})
+			offers, offersErr := ledger.ListOffers(ctx, drop, nil, client.PageRequest{})
+			itemOffers, itemErr := ledger.ListOffers(ctx, drop, new(uint64), client.PageRequest{})
+			require.NoError(c, errors.Join(listingsErr, ordersErr, offersErr, itemErr))
+			require.Equal(c, []int{listingCount, orderCount, 1, 1}, []int{len(listings.Rows), len(orders.Rows), len(offers.Rows), len(itemOffers.Rows)})
+			require.Empty(c, listings.NextCursor+orders.NextCursor+offers.NextCursor+itemOffers.NextCursor)
+		}, 2*time.Minute, 50*time.Millisecond)
+	}
+	waitForFirstPages(1, 0)
+	for _, renewal := range renewals {
+		transaction, err := ledger.ParseTransaction(renewal)
+		require.NoError(t, err)
+		receipt, err := ledger.Submit(ctx, transaction)
+		require.NoError(t, err)
+		require.Equal(t, client.StatusOK, receipt.Status)
+	}
+	waitForFirstPages(3, 2)
 }
