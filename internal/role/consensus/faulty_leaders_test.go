@@ -11,6 +11,7 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/consensus/simplex"
 	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/simulation"
 )
 
 // startWithFaultyLeader returns a busy network that node 0 leads. From then on that node requests no term, and every 50 ms it sends
@@ -99,4 +100,24 @@ func TestLeaderThatSendsOnlyOrphansIsReplacedUnderABacklog(t *testing.T) {
 	n.RunFor(200 * time.Millisecond)
 	height := n.tipHeight
 	require.True(t, n.RunUntil(func() bool { return n.tipHeight > height }, 2*time.Second))
+}
+
+// Node 0 signs Notarize for an unknown block in each of the next 128 views, and stops. The times are virtual.
+func TestVotesOfAStoppedNodeFailNoView(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1, networkOptions{
+		size: makeSize(4), faultyCount: 1, hasLinkState: true, simulation: simulation.Options{Network: healthyNetwork}, startFaulty: startWithholding,
+	})
+	n.requireProgress()
+	faulty, message := n.machines[0], &simplex.Votes{}
+	for offset := range protocol.View(128) {
+		ballot := simplex.Ballot{Kind: simplex.Notarize, View: n.nodes[1].engine.GetNotarizedView() + offset + 1}
+		message.Votes = []simplex.Vote{{Ballot: ballot, Signature: n.identities[faulty.ID()].VoteKey.Sign(ballot.MakeStatement(n.committee))}}
+		faulty.Env().Send(message, n.committee.ListIDs(peer.Consensus)[1:]...)
+	}
+	n.RunFor(50 * time.Millisecond)
+	faulty.Crash()
+	n.RunFor(500 * time.Millisecond)
+	batch := n.submitBatch()
+	require.True(t, n.RunUntil(func() bool { return n.orderedAt[batch] > 0 }, time.Second))
 }

@@ -34,7 +34,7 @@
 // at once. Such a proposal is optimistic. If a view fails, its optimistic descendants are nullified in the same
 // round, also after a restart, and their leaders are not blamed.
 // After maxOptimisticViews views without a finalization, leaders extend
-// only notarized blocks, as in the published protocol, which guarantees progress.
+// only notarized blocks, as in the published protocol.
 //
 // # Leaders
 //
@@ -43,7 +43,8 @@
 // highest term that a quorum requests or f+1 nodes are in. A change needs no certificate, so a successor can take the view of a
 // silent leader. Faulty nodes' requests cause no change, and cannot go beyond an honest one.
 //
-// A node requests the next term whose leader has the best health, if the present one:
+// A node rejects a leader under which no block is finalized for two view timeouts. That rule has no exception, and the others
+// only save time. The node requests the next term whose leader has the best health, also if the present one:
 //
 //   - is late with a proposal, or its proposal is invalid, splits the votes or times out;
 //   - leaves work unordered that this node would propose and has sent to it, gets no finalization, or omits a seal that a node claims;
@@ -53,27 +54,52 @@
 //     1,024 views, a slow or remote one gets a block, so that every honest node leads.
 //
 // Meanwhile it votes for a new proposal of that leader only once the block is attested or a round trip has passed, so a quorum is
-// left for the successor's proposal in the same view. It withdraws the request at the leader's next notarization. A node's health is, from worst to best: absent (disconnected
+// left for the successor's proposal in the same view. It withdraws such a request at the leader's next notarization. A node's health is, from worst to best: absent (disconnected
 // or silent); penalized, as one of the last f leaders that were replaced; lagging; slow or remote, by its own claims; or good.
 // So nodes that fail together cost one timeout, and a returning node leads only once its votes are in time. Claims are unproven, so
-// from term n on only absence counts, and an honest node leads within f+1 further terms. A faulty leader that avoids its
-// replacement delays a batch by about two round trips.
+// only absence counts from term n on, and while a finalization is overdue. A faulty leader that avoids its replacement delays a batch
+// by about two round trips. While more batches wait than fit the window, it chooses among them, until its period ends.
 //
 // With a block interval of 50 ms, a proposal is late after 60 ms, and a batch is left unordered after two round trips plus 160 ms.
 // The slow nodes are the f slowest to sign and sync a vote. Between distant regions, all but the f+1 or more with the lowest round trips
-// are remote. A period has 4 views for each node, from 48 to 256. Repeated timeouts grow by half, up to a minute.
+// are remote. A period has 4 views for each node, from 48 to 256. A view times out after 250 ms and four voting rounds.
+// Repeated timeouts grow by half, but by no more than a quarter of the time since the last finalization, and up to a minute.
 //
 // A node signs Nullify without waiting for the view's timeout:
 //
 //   - after an invalid or conflicting proposal, or Notarize votes for other blocks that leave no quorum;
 //   - if the leader falls silent, in a view that has from 1 to f Notarize votes;
 //   - after f+1 Nullify votes. Before its own Notarize vote, f+1-a suffice with a nodes absent or abstaining, because they exclude a
-//     finalization, and one in the L views after a timeout;
+//     finalization, and one in the L views after a timeout. So does the leader's in a view without a proposal, after any failure;
 //   - if f+1 nodes say that they abstain from Notarize. For maxViewsPerTimeout views after a timeout,
 //     disconnected and rejoining nodes may be all but one of those.
 //
 // The timeouts grow only if proposals turn out to be late, or more than f views and leaders time out. They and the penalties start
 // again when a restarted node ends the absence of a quorum.
+//
+// # Progress
+//
+// Let q honest nodes be connected, with delays below their timeouts and clocks within ClockSkewMs. Let T be the view timeout before any backoff.
+// No leader can raise T beyond a constant and a multiple of the round trips. Whatever the other nodes send:
+//
+//  1. Every view ends. An honest node gets its notarization, or all of them time out and sign Nullify. A node that stays behind or is
+//     locked requests certificates separately for each reason, and of random peers, so no false claim hides a request.
+//  2. Every leader without a finalization is replaced. Each honest node rejects it after two view timeouts, and keeps that request through
+//     notarizations and changes of its term. Those requests are a quorum. If only some nodes get the finalizations, either f+1 hold them and
+//     the others fetch them, or f+1 request a successor. A finalization then does not count, so the rest reject the leader too.
+//  3. An honest leader follows. After 2T without a finalization, a node requests the present candidates in turn, whatever they claim. At
+//     most f in a row are faulty. A new period starts that order again, but at most 2f periods in a row begin with a faulty node.
+//  4. A replaced leader leaves only the votes that honest nodes have signed, and those are at most L views ahead. Its other proposals
+//     are released. Each of those views is notarized or nullified without a timeout, except a first one with split Notarize votes. That
+//     timeout ends the others too, because they are its orphans. The successor may be blamed for these views, but the next one continues
+//     where it stopped, with longer timeouts. Only another faulty leader can add to them.
+//  5. Beyond those views, an honest leader's block is finalized. Each reason to sign Nullify or to blame it early needs the vote or the absence
+//     of an honest node, or a timeout. After maxOptimisticViews, its proposals depend on no pending view.
+//
+// A leader thus costs at most 2T, one round trip, and half of the time that the stall has already lasted. So k failed leaders in a row delay a
+// finalization by about 4T(1.5^k-1) at most, and by no more than two minutes each. By steps 3 and 4, k is a run of faulty candidates in a
+// random order, and the few honest ones that end their views. That last count is argued, not proven, so TestProgressIsBoundedWithRandomNodes and
+// system.TestRandomLeaderSeeds assert the result: no gap above 20 s with up to 10 nodes, of which f choose their messages at random.
 //
 // # Messages
 //

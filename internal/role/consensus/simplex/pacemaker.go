@@ -24,6 +24,8 @@ const (
 	latencyFactor  = 4
 	backoffFactor  = 1.5
 	maxViewTimeout = time.Minute
+	// The backoff adds at most 1/stallTimeDivisor of the time since the last finalization.
+	stallTimeDivisor = 4
 	// resendInterval has no backoff, which would delay the end of a partition. A repeat costs less than
 	// the views that it stands in for.
 	resendInterval = 250 * time.Millisecond
@@ -50,6 +52,8 @@ type pacemaker struct {
 	// those of them whose proposal came before or after the timeout.
 	timeoutCount, proposedTimeoutCount int
 	faultBound                         int
+	// stallTime is the time from the last finalization to the latest of those timeouts, or 0.
+	stallTime time.Duration
 	// leaderFailureCount counts the leaders that were replaced for a failure in failedPeriod.
 	leaderFailureCount int
 	failedPeriod       uint64
@@ -100,19 +104,29 @@ func (p *pacemaker) getBatchTimeouts(period uint64) (forwardDelay, timeout time.
 	return forwardDelay, p.applyBackoff(timeout)
 }
 
-func (p *pacemaker) recordLeaderFailure(period uint64) {
+func (p *pacemaker) recordLeaderFailure(period uint64, now time.Time) {
 	if period != p.failedPeriod {
 		p.failedPeriod, p.leaderFailureCount = period, 0
 	}
 	p.leaderFailureCount++
+	p.recordTimeout(now)
+}
+
+func (p *pacemaker) recordTimeout(now time.Time) {
 	p.timeoutCount++
+	p.stallTime = now.Sub(p.finalizedAt).Abs()
 }
 
 // applyBackoff lengthens timeout once the timeouts have proved too short: two views with a proposal timed
-// out, or more views than faulty leaders explain. Leaders that never propose therefore cause no backoff.
+// out, or more views than faulty leaders explain. Leaders that never propose therefore cause no backoff. Faulty nodes can
+// make many leaders fail quickly, so the backoff never exceeds a part of the time that has really passed.
 func (p *pacemaker) applyBackoff(timeout time.Duration) time.Duration {
 	exponent := max(p.proposedTimeoutCount-1, p.timeoutCount-max(p.faultBound, 1), 0)
-	return max(timeout, time.Duration(min(float64(timeout)*math.Pow(backoffFactor, float64(exponent)), float64(maxViewTimeout))))
+	limit := maxViewTimeout
+	if p.stallTime > 0 {
+		limit = min(limit, timeout+p.stallTime/stallTimeDivisor)
+	}
+	return max(timeout, time.Duration(min(float64(timeout)*math.Pow(backoffFactor, float64(exponent)), float64(limit))))
 }
 
 // recordNotarization updates the estimate, which rises faster than it falls. A vote from before a timeout
@@ -194,7 +208,7 @@ func (e *Engine) handleTimeout() {
 	e.metrics.timeouts.Inc()
 	e.env.Logger().Debug("view timed out", "view", e.views.current, "leader", e.elector.getLeader(e.views.current))
 	e.pacemaker.isStalled, e.pacemaker.timedOutView, e.pacemaker.timedOutAt = true, e.views.current, e.env.Now()
-	e.pacemaker.timeoutCount++
+	e.pacemaker.recordTimeout(e.env.Now())
 	r := e.views.getRound(e.views.current)
 	r.hasTimedOut = true
 	if r.proposal != nil {
@@ -244,7 +258,7 @@ func (e *Engine) nullifyFailingViews() {
 		}
 		// A proposal whose parentView is below the finalized view conflicts with the finalized block.
 		skipsFinalizedView := r.proposal != nil && r.proposal.parentView < e.views.finalized.View && view > e.views.finalized.View
-		if !r.failed && (skipsFinalizedView || e.leavesNoQuorum(r.countDissenters())) {
+		if !r.failed && (skipsFinalizedView || e.leavesNoQuorum(r)) {
 			e.markFailed(view)
 		}
 		switch {
@@ -260,9 +274,11 @@ func (e *Engine) nullifyFailingViews() {
 	}
 }
 
-// leavesNoQuorum reports whether the present nodes are no quorum without dissenterCount of them.
-func (e *Engine) leavesNoQuorum(dissenterCount int) bool {
-	return dissenterCount > 0 && dissenterCount+e.health.findAbsentPeers().Count() > e.getFaultBound()
+// leavesNoQuorum reports whether the dissenters of r and the absent nodes leave no quorum. A node that is both counts once,
+// so faulty nodes alone never cause that.
+func (e *Engine) leavesNoQuorum(r *round) bool {
+	dissenterCount := r.countDissenters()
+	return dissenterCount > 0 && dissenterCount+e.health.findAbsentPeers().Without(r.voters[Notarize]).Count() > e.getFaultBound()
 }
 
 // followsTimeout reports whether view, in which this node has not voted, has a Nullify vote and may have an orphan of the view that

@@ -127,3 +127,12 @@ func TestFalseViewHidesNoLaterClaims(t *testing.T) {
 	require.EqualValues(t, 1, f.getElection().Term)
 	require.Equal(t, protocol.View(1), f.engine.peers.states[index].view)
 }
+
+func TestQuickFailuresCauseNoLongTimeout(t *testing.T) {
+	f := newFixture(t)
+	p := f.engine.pacemaker
+	for range 20 {
+		p.recordLeaderFailure(0, p.finalizedAt.Add(time.Second))
+	}
+	require.Equal(t, p.getBaseTimeout()+time.Second/stallTimeDivisor, p.getTimeout())
+}

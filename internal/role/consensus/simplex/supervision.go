@@ -61,7 +61,7 @@ func (e *Engine) handleLeaderTimeout(view protocol.View) {
 func (e *Engine) handleTerm(period uint64, followsFailure bool) {
 	e.metrics.leaderChanges.Inc()
 	if followsFailure {
-		e.pacemaker.recordLeaderFailure(period)
+		e.pacemaker.recordLeaderFailure(period, e.env.Now())
 	}
 	if period != e.elector.schedule.getPeriod(e.views.current) {
 		return
