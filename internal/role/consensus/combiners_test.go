@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -115,4 +116,26 @@ func TestCombinersCannotHideANode(t *testing.T) {
 		n.runLoad(n.getBlockInterval(), n.getBlockInterval())
 	}
 	require.Equal(t, victim, getLeader())
+}
+
+// A combiner passes its own votes on in its bundles, so only the other site gets them directly.
+func TestCombinersCannotHideAnotherCombiner(t *testing.T) {
+	n := startCombinerNetwork(t)
+	victim := n.combiners.Limit() - 1
+	n.SetFilter(func(from, _ peer.ID, message node.Message) bool {
+		_, isRelayed := message.(*relay.Envelope)
+		return !isRelayed || from.Index != victim
+	})
+	n.runLoad(n.getBlockInterval(), 3*time.Second)
+	var recipients bitmap.Bitmap
+	n.AddObserver(func(from, to peer.ID, message node.Message) {
+		votes, isVotes := message.(*simplex.Votes)
+		bundle, isBundle := message.(*relay.Bundle)
+		hasOwnEntry := isBundle && slices.ContainsFunc(bundle.Entries, func(entry relay.Entry) bool { return entry.Sender == victim })
+		if from.Index == victim && (isVotes && len(votes.Votes) > 0 || hasOwnEntry) {
+			recipients.Set(to.Index)
+		}
+	})
+	n.runLoad(n.getBlockInterval(), time.Second)
+	require.GreaterOrEqual(t, recipients.Count(), len(n.nodes)-1-2*relay.MaxCombiners)
 }
