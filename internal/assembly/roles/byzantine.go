@@ -23,7 +23,7 @@ func ListBehaviors(role peer.Role) []string {
 		return nil
 	}
 	return slices.Concat(map[peer.Role][]string{
-		peer.Collector: collector.Behaviors, peer.Consensus: slices.Concat(consensus.Behaviors, []string{consensus.CorruptBundles}),
+		peer.Collector: collector.Behaviors, peer.Consensus: slices.Concat(consensus.Behaviors, []string{consensus.CorruptBundles, consensus.RandomMessages}),
 		peer.Executor: executor.Behaviors,
 		peer.Verifier: verifier.Behaviors, peer.Gateway: gateway.Behaviors,
 	}[role], slices.Sorted(maps.Keys(replayRates)), []string{fieldMutation})
@@ -32,7 +32,7 @@ func ListBehaviors(role peer.Role) []string {
 // ListDelayableBehaviors returns those of ListBehaviors that may begin at a given time. See node.ParseBehavior.
 func ListDelayableBehaviors(role peer.Role) []string {
 	return map[peer.Role][]string{
-		peer.Collector: collector.Behaviors, peer.Consensus: slices.Concat(consensus.Behaviors, []string{consensus.CorruptBundles}),
+		peer.Collector: collector.Behaviors, peer.Consensus: slices.Concat(consensus.Behaviors, []string{consensus.CorruptBundles, consensus.RandomMessages}),
 		peer.Executor: executor.Behaviors, peer.Verifier: verifier.Behaviors,
 	}[role]
 }

@@ -57,8 +57,10 @@ func StartByzantine(env node.Env, config Config, behavior string) error {
 		faulty = withholdSealing(env, reportFault)
 	case CorruptBundles:
 		faulty = &corruptingEnv{env, reportFault}
+	case RandomMessages:
+		faulty = startRandomMessages(env, config, hasBegun, reportFault)
 	default:
-		return fmt.Errorf("unknown consensus behavior %q: expected %s or one of %v", behavior, CorruptBundles, Behaviors)
+		return fmt.Errorf("unknown consensus behavior %q: expected %s, %s or one of %v", behavior, CorruptBundles, RandomMessages, Behaviors)
 	}
 	_, err = Start(&switchingEnv{env, faulty, hasBegun}, config)
 	return err
@@ -143,17 +145,21 @@ func (e *uncertifiedBatchEnv) Send(message node.Message, recipients ...peer.ID) 
 		return
 	}
 	forged := *proposal
-	header, payload := &forged.Block.Header, &forged.Block.Payload
+	addUncertifiedBatch(&forged)
+	e.Env.Send(&forged, recipients...)
+	e.sendAllVotes(forged.Block.Header, recipients)
+}
+
+func addUncertifiedBatch(proposal *simplex.Proposal) {
+	header, payload := &proposal.Block.Header, &proposal.Block.Payload
 	batch := protocol.BatchHeader{
 		ContentHash: header.Parent, TransactionCount: 1, ByteCount: 1, ExpiryHeight: header.Height,
 	}
 	payload.Batches = append(slices.Clip(payload.Batches), batch)
-	forged.BatchCertificates = append(slices.Clip(forged.BatchCertificates), protocol.Certificate{Header: batch})
+	proposal.BatchCertificates = append(slices.Clip(proposal.BatchCertificates), protocol.Certificate{Header: batch})
 	header.OrderedTransactions++
 	header.OrderedBytes++
 	header.PayloadHash = payload.ComputeHash()
-	e.Env.Send(&forged, recipients...)
-	e.sendAllVotes(*header, recipients)
 }
 
 // equivocatingEnv sends different proposals to two halves of the nodes, and casts all three votes
