@@ -1,4 +1,4 @@
-//go:build byzantine
+//go:build byzantine && fakecrypto
 
 package consensus
 
