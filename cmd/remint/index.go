@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 
 	"github.com/spf13/cobra"
 
@@ -31,7 +32,7 @@ func newIndexCommand() *cobra.Command {
 	webhooksPath := flags.String("webhooks", "", "a JSON `FILE` with the endpoints of webhooks")
 	flags.BoolVar(&index.SkipsPrunedHeights, "skip-pruned", false, "if all gateways lack the next height, load the state again and leave a gap in the history")
 	reconciles := flags.Bool("reconcile", false, "compare the tables with proofs, and exit with status 1 if they differ")
-	historyHeightCount := flags.Uint64("history-heights", 10_000, "with --reconcile, compare the history of the last `N` heights")
+	historyHeightCount := flags.Uint64("history-heights", 0, "with --reconcile, compare the history of only the last `N` heights (default all)")
 	requireFlags(command, "postgres")
 	command.MarkFlagsMutuallyExclusive("reconcile", "webhooks")
 	command.MarkFlagsMutuallyExclusive("reconcile", "skip-pruned")
@@ -41,6 +42,9 @@ func newIndexCommand() *cobra.Command {
 			return fmt.Errorf("--postgres: %w", err)
 		}
 		if *reconciles {
+			if !flags.Changed("history-heights") {
+				*historyHeightCount = math.MaxUint64
+			}
 			return index.Reconcile(command.Context(), *historyHeightCount, command.OutOrStdout())
 		} else if flags.Changed("history-heights") {
 			return errors.New("--history-heights needs --reconcile")

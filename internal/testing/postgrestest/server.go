@@ -24,6 +24,8 @@ import (
 // waitTimeout is far above any expected duration, so it detects only a stall.
 const waitTimeout, pollInterval = 90 * time.Second, 10 * time.Millisecond
 
+const logName, maxPrintedLogBytes = "server.log", 4 << 10
+
 var binaryDirectory = flag.String("postgres", "", "the `DIRECTORY` of PostgreSQL's programs, such as /usr/lib/postgresql/15/bin")
 
 // Server listens only on a socket in its own directory.
@@ -47,12 +49,34 @@ func SkipWithoutServer(t testing.TB) {
 
 // Start returns a running server with settings such as "max_wal_size=8GB", which ends with t. It calls SkipWithoutServer.
 func Start(t testing.TB, settings ...string) *Server {
+	s := newServer(t, settings)
+	s.RunProgram("initdb", "--pgdata=data", "--username=postgres", "--encoding=UTF8", "--no-locale", "--no-sync", "--auth=trust")
+	s.Restart()
+	return s
+}
+
+// StartStandby returns a running hot standby of s.
+func (s *Server) StartStandby(settings ...string) *Server {
+	standby := newServer(s.t, settings)
+	standby.RunProgram("pg_basebackup", "--dbname="+s.URL, "--pgdata=data", "--write-recovery-conf", "--checkpoint=fast", "--no-sync")
+	standby.Restart()
+	return standby
+}
+
+// GetDirectory returns the directory of the server's socket, which is its host in a URL.
+func (s *Server) GetDirectory() string { return s.directory }
+
+// newServer returns a server with an empty directory.
+func newServer(t testing.TB, settings []string) *Server {
 	SkipWithoutServer(t)
 	directory, err := os.MkdirTemp("", "remint-postgres-")
 	require.NoError(t, err)
 	s := &Server{URL: "postgres://postgres@/postgres?host=" + directory, t: t, directory: directory, settings: settings}
 	t.Cleanup(func() {
 		s.Kill()
+		if log, _ := os.ReadFile(filepath.Join(directory, logName)); t.Failed() {
+			t.Logf("the end of the log of %s:\n%s", s.URL, log[max(len(log)-maxPrintedLogBytes, 0):])
+		}
 		require.NoError(t, os.RemoveAll(directory))
 	})
 	if os.Getuid() == 0 {
@@ -63,13 +87,15 @@ func Start(t testing.TB, settings ...string) *Server {
 		s.credential = &syscall.Credential{Uid: uint32(userID), Gid: uint32(groupID)}
 		require.NoError(t, os.Chown(directory, userID, groupID))
 	}
-	s.RunProgram("initdb", "--pgdata=data", "--username=postgres", "--encoding=UTF8", "--no-locale", "--no-sync", "--auth=trust")
-	s.Restart()
 	return s
 }
 
+// newCommand looks for name in the directory of -postgres, unless it is an absolute path.
 func (s *Server) newCommand(name string, arguments ...string) *exec.Cmd {
-	command := exec.Command(filepath.Join(*binaryDirectory, name), arguments...)
+	if !filepath.IsAbs(name) {
+		name = filepath.Join(*binaryDirectory, name)
+	}
+	command := exec.Command(name, arguments...)
 	command.Dir, command.SysProcAttr = s.directory, &syscall.SysProcAttr{Credential: s.credential, Pdeathsig: syscall.SIGKILL}
 	return command
 }
@@ -86,7 +112,16 @@ func (s *Server) Restart() {
 	for _, setting := range s.settings {
 		arguments = append(arguments, "-c", setting)
 	}
-	s.process = s.newCommand("postgres", arguments...)
+	s.startProcess("postgres", arguments...)
+}
+
+// startProcess waits until the program answers queries. A failed test prints its output.
+func (s *Server) startProcess(name string, arguments ...string) {
+	log, err := os.OpenFile(filepath.Join(s.directory, logName), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	require.NoError(s.t, err)
+	defer log.Close()
+	s.process = s.newCommand(name, arguments...)
+	s.process.Stdout, s.process.Stderr = log, log
 	require.NoError(s.t, s.process.Start())
 	s.WaitUntil("true")
 }
@@ -119,11 +154,14 @@ func hasState(processID int, state string) bool {
 
 func (s *Server) tryQuery(query string, arguments ...any) ([]string, error) {
 	ctx := context.Background()
-	connection, err := pgx.Connect(ctx, s.URL+"&search_path=remint")
+	connection, err := pgx.Connect(ctx, s.URL)
 	if err != nil {
 		return nil, err
 	}
 	defer connection.Close(ctx)
+	if _, err := connection.Exec(ctx, "SET search_path = remint"); err != nil {
+		return nil, err
+	}
 	rows, _ := connection.Query(ctx, query, append([]any{pgx.QueryExecModeSimpleProtocol}, arguments...)...) // CollectRows returns the error.
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (string, error) {
 		var columns []string

@@ -4,9 +4,13 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math/bits"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/protocol"
 )
 
@@ -32,27 +36,46 @@ func (b *batch) addBlock(block *decodedBlock, start *progress) {
 	b.results = append(b.results, block.Record.Approved.Result.Header)
 	b.epochEndHeight = max(b.epochEndHeight, block.Block.Header.ChainState.EndHeight)
 	if block.Block.Header.Height > start.BaseHeight {
-		b.update.changes.addBlock(block.SealedBlock, start.ReadyHeight)
+		b.update.changes.addBlock(block.SealedBlock, start)
 	}
 	maps.Copy(b.drops, block.drops)
 	b.operationCount += block.operationCount
 	b.eventRows.data, b.payments = append(b.eventRows.data, block.eventRows.data...), append(b.payments, block.payments...)
 }
 
-func (b *batch) isFull() bool {
-	return b.operationCount+len(b.update.changes)+len(b.results) >= maxBatchRows
+func (b *batch) countRows() int { return b.operationCount + len(b.update.changes) + len(b.results) }
+
+func (b *batch) getHeights() heights.Range {
+	return heights.Range{First: b.results[0].Height, Last: b.results[len(b.results)-1].Height}
+}
+
+// batchLimit is the number of rows at which a batch is full. It keeps a slow database from exceeding the deadline of a
+// statement with every batch. Its zero value is maxBatchRows, and it is safe for concurrent use.
+type batchLimit struct{ halvingCount atomic.Int64 }
+
+func (l *batchLimit) isReached(b *batch) bool {
+	return b.countRows() >= maxBatchRows>>l.halvingCount.Load()
+}
+
+// recordAttempt adapts the limit to the duration of the transaction of b, whether it has failed or not.
+func (l *batchLimit) recordAttempt(b *batch, duration, statementTimeout time.Duration) {
+	if duration > statementTimeout/3 {
+		l.halvingCount.Store(int64(bits.Len(uint(maxBatchRows/b.countRows())) + 1))
+	} else if duration < statementTimeout/10 && l.isReached(b) {
+		l.halvingCount.Store(max(l.halvingCount.Load()-1, 0))
+	}
 }
 
 // streamBatches passes the heights after start, up to toHeight, to visit. It prepares one batch while visit has another.
 // The batches before an error of the stream are still visited.
-func (s *source) streamBatches(ctx context.Context, start progress, toHeight uint64, visit func(*batch) error) error {
+func (s *source) streamBatches(ctx context.Context, start progress, toHeight uint64, limit *batchLimit, visit func(*batch) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	collected, prepared := make(chan *batch), make(chan *batch)
 	var group errgroup.Group
 	group.Go(func() error {
 		defer close(collected)
-		return s.collectBatches(ctx, &start, toHeight, collected)
+		return s.collectBatches(ctx, &start, toHeight, limit, collected)
 	})
 	group.Go(func() error {
 		defer close(prepared)
@@ -77,7 +100,7 @@ func (s *source) streamBatches(ctx context.Context, start progress, toHeight uin
 }
 
 // collectBatches lets a batch grow while the receiver of batches is busy.
-func (s *source) collectBatches(ctx context.Context, start *progress, toHeight uint64, batches chan<- *batch) error {
+func (s *source) collectBatches(ctx context.Context, start *progress, toHeight uint64, limit *batchLimit, batches chan<- *batch) error {
 	current := newBatch()
 	sendBatch := func() error {
 		select {
@@ -88,7 +111,7 @@ func (s *source) collectBatches(ctx context.Context, start *progress, toHeight u
 		return ctx.Err()
 	}
 	err := s.streamBlocks(ctx, start.Height+1, toHeight, func(block *decodedBlock) error {
-		if current.addBlock(block, start); current.isFull() {
+		if current.addBlock(block, start); limit.isReached(current) {
 			return sendBatch()
 		}
 		select {

@@ -16,6 +16,8 @@ import (
 
 const (
 	defaultMessageEvents, maxMessageEvents = 100, 10_000
+	// messageBytesPerEvent gives a default message 64,000 bytes, where Express accepts 102,400.
+	messageBytesPerEvent = 640
 	// Standard Webhooks sets these bounds.
 	minSecretBytes, maxSecretBytes = 24, 64
 )
@@ -35,6 +37,11 @@ type Endpoint struct {
 	MaxEvents int `json:"max_events,omitempty"`
 
 	keys [][]byte
+}
+
+// getMaxMessageBytes returns the bound of a message's body. It is several times the size of any one event.
+func (e *Endpoint) getMaxMessageBytes() int {
+	return max(e.MaxEvents, defaultMessageEvents) * messageBytesPerEvent
 }
 
 // ReadEndpoints reads and validates the JSON list of endpoints at path.

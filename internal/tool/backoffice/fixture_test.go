@@ -3,6 +3,7 @@
 package backoffice
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -20,6 +21,7 @@ import (
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/testing/ledgertest"
 	"github.com/remint/remint/internal/testing/postgrestest"
@@ -40,7 +42,11 @@ type network struct {
 	signer *client.Client
 	// firstHeight is the lowest that the gateway has not pruned.
 	firstHeight atomic.Uint64
-	// beforeRange, if set, runs before the gateway proves a range.
+	// isCatchingUp makes the gateway report that it is not ready.
+	isCatchingUp atomic.Bool
+	// checkBlock, if set, returns the gateway's error for a height.
+	checkBlock atomic.Pointer[func(height uint64) error]
+	// beforeRange, if set, runs before the gateway proves a range of more than one record.
 	beforeRange atomic.Pointer[func()]
 
 	mutex     sync.Mutex
@@ -57,14 +63,32 @@ func newNetwork(t testing.TB, configure func(*protocol.Genesis)) *network {
 	unpruned.Start()
 	t.Cleanup(unpruned.Close)
 	mux.Handle("/", handler)
-	mux.HandleFunc(remintv1connect.LedgerServiceProveRangeProcedure, func(writer http.ResponseWriter, request *http.Request) {
-		if hook := n.beforeRange.Load(); hook != nil {
-			(*hook)()
-		}
-		handler.ServeHTTP(writer, request)
-	})
 	const procedure = remintv1connect.LedgerServiceStreamBlocksProcedure
 	upstream := remintv1connect.NewLedgerServiceClient(unpruned.Client(), unpruned.URL, connect.WithAcceptCompression("gzip", nil, nil))
+	const rangeProcedure = remintv1connect.LedgerServiceProveRangeProcedure
+	mux.Handle(rangeProcedure, connect.NewUnaryHandler(rangeProcedure,
+		func(ctx context.Context, request *connect.Request[remintv1.ProveRangeRequest]) (*connect.Response[remintv1.ProveRangeResponse], error) {
+			const lastIndex = state.KeySize - 1
+			if hook := n.beforeRange.Load(); hook != nil && !bytes.Equal(request.Msg.StartKey[:lastIndex], request.Msg.EndKey[:lastIndex]) {
+				(*hook)()
+			}
+			response, err := upstream.ProveRange(ctx, connect.NewRequest(request.Msg))
+			if err != nil {
+				return nil, err
+			}
+			return connect.NewResponse(response.Msg), nil
+		}))
+	const statusProcedure = remintv1connect.LedgerServiceGetStatusProcedure
+	mux.Handle(statusProcedure, connect.NewUnaryHandler(statusProcedure,
+		func(ctx context.Context, request *connect.Request[remintv1.GetStatusRequest]) (*connect.Response[remintv1.GetStatusResponse], error) {
+			isCatchingUp := n.isCatchingUp.Load()
+			response, err := upstream.GetStatus(ctx, connect.NewRequest(request.Msg))
+			if err != nil {
+				return nil, err
+			}
+			response.Msg.Ready = !isCatchingUp
+			return connect.NewResponse(response.Msg), nil
+		}))
 	pruning := connect.NewServerStreamHandlerSimple(procedure,
 		func(ctx context.Context, request *remintv1.StreamBlocksRequest, stream *connect.ServerStream[remintv1.StreamBlocksResponse]) error {
 			if request.FromHeight < n.firstHeight.Load() {
@@ -75,13 +99,18 @@ func newNetwork(t testing.TB, configure func(*protocol.Genesis)) *network {
 				return err
 			}
 			defer blocks.Close()
-			for err == nil && blocks.Receive() {
-				err = stream.Send(blocks.Msg())
+			for height := request.FromHeight; err == nil && blocks.Receive(); height++ {
+				if check := n.checkBlock.Load(); check != nil {
+					err = (*check)(height)
+				}
+				if err == nil {
+					err = stream.Send(blocks.Msg())
+				}
 			}
 			return err
 		})
 	mux.HandleFunc(procedure, func(writer http.ResponseWriter, request *http.Request) {
-		if n.firstHeight.Load() > 0 {
+		if n.firstHeight.Load() > 0 || n.checkBlock.Load() != nil {
 			pruning.ServeHTTP(writer, request)
 		} else {
 			handler.ServeHTTP(writer, request)
@@ -146,8 +175,10 @@ func (n *network) sealOperations(account uint64, operations ...client.Operation)
 	}
 }
 
-func (n *network) newIndex(server *postgrestest.Server) *Index {
-	database, err := ParseDatabaseURL(server.URL)
+func (n *network) newIndex(server *postgrestest.Server) *Index { return n.newIndexAt(server.URL) }
+
+func (n *network) newIndexAt(url string) *Index {
+	database, err := ParseDatabaseURL(url)
 	require.NoError(n, err)
 	return &Index{Ledger: n.openClient(n.gatewayURL), Database: database, Logger: slog.New(slog.NewTextHandler(n.Output(), nil))}
 }

@@ -3,8 +3,10 @@ package backoffice
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 
+	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/protocol"
@@ -28,12 +30,15 @@ type decodedBlock struct {
 	drops    dropValues
 }
 
-// decodeEvents sets the remaining fields of b from its block and its fee.
-func (b *decodedBlock) decodeEvents() {
+// decodeEvents sets the remaining fields of b from its block and its fee. ledger proves the amounts that the block lacks.
+func (b *decodedBlock) decodeEvents(ctx context.Context, ledger *client.Client) error {
 	header := &b.Block.Header
 	b.drops = dropValues{}
 	for chunkIndex := range b.Effects {
 		events := market.AppendEvents(nil, &b.Effects[chunkIndex])
+		if err := ledger.CompleteRepeatedRecords(ctx, events); err != nil {
+			return fmt.Errorf("height %d: %w", header.Height, err)
+		}
 		for index := range events {
 			transaction, step := &events[index], uint64(0)
 			id := transaction.Raw.ComputeID()
@@ -51,6 +56,7 @@ func (b *decodedBlock) decodeEvents() {
 			}
 		}
 	}
+	return nil
 }
 
 func isSuccess(event *market.Event) bool { return event.Outcome.Reason == protocol.CodeNone }
@@ -112,7 +118,7 @@ func makePaymentRows(payments []operation, drops dropValues) (tableRows[*history
 	output := tableRows[*historyTable]{}
 	for _, payment := range payments {
 		if err := payment.ApplyDrop(func(key state.Key) ([]byte, error) { return drops[key], nil }); err != nil {
-			return nil, newPermanentError("the table records lacks a valid drop %d for height %d: %w", payment.Operation.Drop, payment.height, err)
+			return nil, newPermanentError("this binary cannot decode drop %d for height %d: %w", payment.Operation.Drop, payment.height, err)
 		}
 		switch {
 		case payment.Operation.Kind == market.DeliverPack:

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
@@ -27,7 +26,10 @@ type Index struct {
 // Run creates the tables if necessary, and then updates them and sends webhooks until ctx ends. After its first
 // connection, it returns only an error that no retry can repair.
 func (x *Index) Run(ctx context.Context) error {
-	err := x.Database.withConnection(ctx, func(connection *pgx.Conn) error {
+	if err := x.Database.checkPooling(ctx); err != nil {
+		return err
+	}
+	err := x.Database.withConnection(ctx, func(connection *session) error {
 		if err := createSchema(ctx, connection, x.Ledger.Genesis()); err != nil {
 			return err
 		}
@@ -42,9 +44,9 @@ func (x *Index) Run(ctx context.Context) error {
 		group.Go(func() error { return x.sendWebhooks(ctx, &x.Endpoints[index]) })
 	}
 	group.Go(func() error {
-		w := &writer{Index: x, progressLog: rate.Sometimes{Interval: progressLogInterval}}
+		w := &writer{Index: x, progressLog: rate.Sometimes{Interval: progressLogInterval}, stagingRenewal: rate.Sometimes{Interval: stagingRenewalInterval}}
 		return retryUntilPermanent(ctx, x.Logger, func() error {
-			return x.Database.withConnection(ctx, func(connection *pgx.Conn) error { return w.runSession(ctx, connection) })
+			return x.Database.withConnection(ctx, func(connection *session) error { return w.runSession(ctx, connection) })
 		})
 	})
 	return group.Wait()

@@ -12,7 +12,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/client"
@@ -104,7 +103,7 @@ func TestPrunedHeights(t *testing.T) {
 	require.Equal(t, []string{"1|29", fmt.Sprint(indexedHeight+1, "|", indexedHeight+19)}, server.Query("SELECT * FROM gaps ORDER BY 1"))
 	load.firstHeight.Add(5)
 	output, err := load.reconcile(server)
-	require.NoError(t, err)
+	require.NoError(t, err, output)
 	require.Contains(t, output, "last 16 heights")
 }
 
@@ -132,8 +131,8 @@ func TestDatabaseOfAnotherLedgerIsRefused(t *testing.T) {
 	}
 	n.requireReconciled(server)
 
-	server.Query("UPDATE progress SET schema_version = 2")
-	requireRefusal(n, "schema_version=2")
+	server.Query("UPDATE progress SET schema_version = 3")
+	requireRefusal(n, "schema_version=3")
 }
 
 func TestSnapshotOfAnotherLedgerIsRefused(t *testing.T) {
@@ -224,14 +223,14 @@ func TestStandbyReplacesAFrozenIndexer(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n, server := newNetwork(t, withRules(protocol.LatestRules)), postgrestest.Start(t)
 			index := n.newIndex(server)
-			index.Database.config.RuntimeParams["idle_session_timeout"] = "1s"
-			frozen, err := pgx.ConnectConfig(t.Context(), index.Database.config)
+			index.Database = index.Database.withSettings(map[string]string{"idle_session_timeout": "1s"})
+			frozen, err := index.Database.connect(t.Context())
 			require.NoError(t, err)
 			require.NoError(t, errors.Join(createSchema(t.Context(), frozen, n.signer.Genesis()), waitForLock(t.Context(), frozen, index.Logger, "index")))
 			if freezesInCopy {
 				input, writer := io.Pipe()
 				defer writer.Close()
-				go func() { _, _ = frozen.PgConn().CopyFrom(t.Context(), input, "COPY accounts FROM STDIN") }()
+				go func() { _, _ = frozen.raw.PgConn().CopyFrom(t.Context(), input, "COPY accounts FROM STDIN") }()
 				server.WaitUntil("count(*) = 1 FROM pg_stat_progress_copy")
 			}
 			n.startIndex(index)

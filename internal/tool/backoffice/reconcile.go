@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/ledger/state"
 )
 
@@ -24,43 +25,99 @@ const (
 // ErrDifference reports that the tables differ from the ledger.
 var ErrDifference = errors.New("the index differs from the ledger")
 
-// reconciliation builds the expected tables as temporary ones, which hide the stored tables of the same names. It runs
-// in one transaction, so it sees the stored ones at one height while an indexer continues.
+// reconciliation builds the expected tables as temporary ones, which hide the stored tables of the same names.
 type reconciliation struct {
-	connection *pgx.Conn
+	connection *session
 	source     source
 	progress   progress
 	output     io.Writer
 	// differenceCount is the number of rows that only one side has.
 	differenceCount int64
+	// printedCounts has the number of printed rows of each table.
+	printedCounts map[string]int
 }
 
-// Reconcile compares every row of the state tables with proofs, and the history of the last historyHeightCount heights
-// with their blocks. It writes a report to output, changes nothing, and returns ErrDifference if any row differs.
+// Reconcile compares every row of the state tables with proofs, the gaps with what the gateways have, and the history of
+// the last historyHeightCount heights with their blocks. It writes a report to output, changes nothing, and returns
+// ErrDifference if any row differs.
 func (x *Index) Reconcile(ctx context.Context, historyHeightCount uint64, output io.Writer) error {
-	return x.Database.withConnection(ctx, func(connection *pgx.Conn) (err error) {
-		r := &reconciliation{connection: connection, source: source{ledger: x.Ledger}, output: output}
-		if _, err := connection.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL idle_in_transaction_session_timeout = 0"); err != nil {
-			return err
-		}
-		if r.progress, err = readProgress(ctx, connection, x.Ledger.Genesis()); err != nil {
-			return err
-		}
-		if !r.progress.IsReady {
-			return fmt.Errorf("the index is not ready at height %d, so run it until progress.is_ready is true", r.progress.Height)
-		}
-		if err := r.createTables(ctx); err != nil {
-			return err
-		}
-		if err := r.loadState(ctx); err != nil {
-			return fmt.Errorf("prove the state at height %d: %w", r.progress.Height, err)
-		}
-		fromHeight, err := r.loadHistory(ctx, historyHeightCount)
+	if err := x.Database.checkPooling(ctx); err != nil {
+		return err
+	}
+	// The session holds no lock that an indexer needs, and waits for gateways within its transaction.
+	database := x.Database.withSettings(map[string]string{"idle_session_timeout": "0", "idle_in_transaction_session_timeout": "0"})
+	return database.withConnection(ctx, func(connection *session) error {
+		r := &reconciliation{connection: connection, source: source{ledger: x.Ledger}, output: output, printedCounts: map[string]int{}}
+		gaps, err := r.compareState(ctx)
 		if err != nil {
-			return fmt.Errorf("prove the history up to height %d: %w", r.progress.Height, err)
+			return err
 		}
-		return r.compareTables(ctx, fromHeight)
+		if gaps, err = r.compareGaps(ctx, gaps); err != nil {
+			return fmt.Errorf("check the gaps: %w", err)
+		}
+		toHeight := r.progress.Height
+		selected := heights.MakeSet(toHeight-min(historyHeightCount, toHeight)+1, toHeight).RemoveRanges(gaps...)
+		compared, err := r.compareHistory(ctx, selected)
+		if err == nil {
+			err = r.checkPrunedHistory(ctx, selected.RemoveRanges(compared...))
+		}
+		if err != nil {
+			return fmt.Errorf("prove the history up to height %d: %w", toHeight, err)
+		}
+		if r.differenceCount > 0 {
+			return fmt.Errorf("%w in %d rows at height %d", ErrDifference, r.differenceCount, toHeight)
+		}
+		return r.printSummary(compared, gaps)
 	})
+}
+
+func (r *reconciliation) printSummary(compared, gaps heights.Set) error {
+	history := fmt.Sprintf("its last %d heights", compared.CountHeights())
+	if len(compared) > 1 || len(compared) == 1 && compared[0].Last < r.progress.Height {
+		history = "the heights " + compared.String()
+	}
+	_, err := fmt.Fprintf(r.output, "The index equals the proven state at height %d, and the history of %s.\n", r.progress.Height, history)
+	if err == nil && len(gaps) > 0 {
+		_, err = fmt.Fprintf(r.output, "Its history lacks the heights %s, which no gateway has.\n", gaps)
+	}
+	return err
+}
+
+// compareState runs in one transaction, so it sees the stored tables at one height while an indexer continues. It returns the gaps at that height.
+func (r *reconciliation) compareState(ctx context.Context) (gaps heights.Set, err error) {
+	if _, err := r.connection.raw.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ"); err != nil {
+		return nil, err
+	}
+	if r.progress, err = readProgress(ctx, r.connection, r.source.ledger.Genesis()); err != nil {
+		return nil, err
+	}
+	if !r.progress.IsReady {
+		return nil, fmt.Errorf("the index is not ready at height %d, so run it until progress.is_ready is true", r.progress.Height)
+	}
+	if err := r.createTables(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.loadState(ctx); err != nil {
+		return nil, fmt.Errorf("prove the state at height %d: %w", r.progress.Height, err)
+	}
+	if _, err := r.connection.Exec(ctx, "SET LOCAL enable_seqscan = on"); err != nil {
+		return nil, err
+	}
+	for _, table := range stateTables {
+		if err := r.compareTable(withBulkTimeout(ctx), table.name, table.listColumns(""), "true"); err != nil {
+			return nil, err
+		}
+	}
+	// No gap ends above the indexed height.
+	err = r.reportRows(ctx, "gaps", fmt.Sprintf("SELECT 'unexpected' AS side, to_json(gaps)::text AS fields FROM gaps WHERE NOT (from_height BETWEEN 1 AND to_height AND to_height <= %d)", r.progress.Height))
+	if err == nil {
+		gaps, err = readHeights(ctx, r.connection, "(SELECT "+aggregateGaps+" FROM gaps WHERE from_height <= to_height)")
+	}
+	if err == nil {
+		// That also drops the temporary tables.
+		_, err = r.connection.raw.Exec(ctx, "ROLLBACK")
+	}
+	return gaps.IntersectSet(heights.MakeSet(1, r.progress.Height)), err
 }
 
 func (r *reconciliation) createTables(ctx context.Context) error {
@@ -69,11 +126,6 @@ func (r *reconciliation) createTables(ctx context.Context) error {
 		fmt.Fprintf(&script, "CREATE TEMPORARY TABLE %[1]s AS SELECT %[2]s FROM remint.%[1]s WITH NO DATA; ALTER TABLE pg_temp.%[1]s ADD PRIMARY KEY (%[3]s);",
 			table.name, table.listColumns(""), joinNames("", table.keyColumns))
 	}
-	for _, table := range historyTables {
-		fmt.Fprintf(&script, "CREATE TEMPORARY TABLE %[1]s AS SELECT %[2]s FROM remint.%[1]s WITH NO DATA;", table.name, table.columns)
-	}
-	// Nothing proves a gap, but none ends above the indexed height.
-	fmt.Fprintf(&script, "CREATE TEMPORARY TABLE gaps AS SELECT * FROM remint.gaps WHERE to_height <= %d;", r.progress.Height)
 	if _, err := r.connection.Exec(ctx, script.String()+"CREATE INDEX ON pg_temp.records (account)"); err != nil {
 		return err
 	}
@@ -84,8 +136,7 @@ func (r *reconciliation) applyUpdate(ctx context.Context, update *stateUpdate) e
 	if err := update.writeRows(ctx, r.connection); err != nil {
 		return err
 	}
-	_, err := r.connection.Exec(ctx, "TRUNCATE "+listStateTables("staged_"))
-	return err
+	return truncateStagingTables(ctx, r.connection)
 }
 
 // loadState takes a snapshot, and then reverses the writes above the height of the index, the latest first.
@@ -125,85 +176,22 @@ func (r *reconciliation) loadState(ctx context.Context) error {
 	return err
 }
 
-// loadHistory loads up to heightCount heights after the last gap that the gateways still have, and returns the first.
-func (r *reconciliation) loadHistory(ctx context.Context, heightCount uint64) (fromHeight uint64, err error) {
-	toHeight := r.progress.Height
-	err = r.connection.QueryRow(ctx, "SELECT greatest(max(to_height), $1) + 1 FROM gaps", toHeight-min(heightCount, toHeight)).Scan(&fromHeight)
-	for err == nil {
-		nextHeight := fromHeight
-		err = r.source.streamBlocks(ctx, fromHeight, toHeight, func(block *decodedBlock) error {
-			nextHeight++
-			return errors.Join(r.compareTime(block), r.insertHistory(ctx, block))
-		})
-		if !errors.Is(err, client.ErrMissingHistory) {
-			break
-		}
-		fromHeight, err = r.source.findServedHeight(ctx, nextHeight, toHeight+1)
-	}
-	return fromHeight, err
-}
-
-// compareTime checks progress.time_ms, by which the views end orders, if block has the indexed height.
-func (r *reconciliation) compareTime(block *decodedBlock) error {
-	header := &block.Record.Approved.Result.Header
-	if header.Height != r.progress.Height || header.TimeMs == r.progress.TimeMs {
-		return nil
-	}
-	r.differenceCount++
-	_, err := fmt.Fprintf(r.output, "progress: time_ms=%d, expected %d\n", r.progress.TimeMs, header.TimeMs)
-	return err
-}
-
-func (r *reconciliation) insertHistory(ctx context.Context, block *decodedBlock) error {
-	if err := block.drops.loadValues(ctx, newRecordReader(r.connection, nil)); err != nil {
-		return err
-	}
-	history, err := makePaymentRows(block.payments, block.drops)
-	if err != nil {
-		return err
-	}
-	history[eventsTable] = &block.eventRows
-	return insertHistoryRows(ctx, r.connection, history)
-}
-
-func (r *reconciliation) compareTables(ctx context.Context, fromHeight uint64) error {
-	if _, err := r.connection.Exec(ctx, "SET LOCAL enable_seqscan = on"); err != nil {
-		return err
-	}
-	if err := r.compareTable(ctx, "gaps", "from_height, to_height", "true"); err != nil {
-		return err
-	}
-	for _, table := range stateTables {
-		if err := r.compareTable(ctx, table.name, table.listColumns(""), "true"); err != nil {
-			return err
-		}
-	}
-	for _, table := range historyTables {
-		if err := r.compareTable(ctx, table.name, table.columns, fmt.Sprintf("height BETWEEN %d AND %d", fromHeight, r.progress.Height)); err != nil {
-			return err
-		}
-	}
-	if r.differenceCount > 0 {
-		return fmt.Errorf("%w in %d rows at height %d", ErrDifference, r.differenceCount, r.progress.Height)
-	}
-	_, err := fmt.Fprintf(r.output, "The index equals the proven state at height %d, and the history of its last %d heights.\n",
-		r.progress.Height, r.progress.Height+1-fromHeight)
-	return err
-}
-
 // compareTable counts and prints the rows with condition that only the stored or only the expected table has.
 func (r *reconciliation) compareTable(ctx context.Context, name, columns, condition string) error {
-	selectRows := func(schema string) string {
-		return fmt.Sprintf("SELECT %s FROM %s.%s WHERE %s", columns, schema, name, condition)
-	}
+	return r.reportRows(ctx, name, fmt.Sprintf(`SELECT 'missing' AS side, to_json(missing)::text AS fields FROM (%s) missing UNION ALL
+		SELECT 'unexpected', to_json(unexpected)::text FROM (%s) unexpected`,
+		selectDifference(name, columns, condition, "pg_temp", "remint"), selectDifference(name, columns, condition, "remint", "pg_temp")))
+}
+
+// reportRows counts and prints the rows of query, whose columns are side and fields, as differences of the table name.
+func (r *reconciliation) reportRows(ctx context.Context, name, query string) error {
 	var side, row string
 	var rowCount int64
-	differences, _ := r.connection.Query(ctx, fmt.Sprintf(`SELECT side, fields, count(*) OVER () FROM (
-		SELECT 'missing' AS side, to_json(missing)::text AS fields FROM (%[1]s EXCEPT ALL %[2]s) missing UNION ALL
-		SELECT 'unexpected', to_json(unexpected)::text FROM (%[2]s EXCEPT ALL %[1]s) unexpected
-	) differences ORDER BY fields LIMIT %[3]d`, selectRows("pg_temp"), selectRows("remint"), maxPrintedRows)) // ForEachRow returns the error.
-	_, err := pgx.ForEachRow(differences, []any{&side, &row, &rowCount}, func() error {
-		_, err := fmt.Fprintf(r.output, "%s: %s row %s\n", name, side, row)
+	differences := r.connection.Query(ctx, fmt.Sprintf("SELECT side, fields, count(*) OVER () FROM (%s) differences ORDER BY fields LIMIT %d", query, maxPrintedRows))
+	_, err := pgx.ForEachRow(differences, []any{&side, &row, &rowCount}, func() (err error) {
+		if r.printedCounts[name]++; r.printedCounts[name] <= maxPrintedRows {
+			_, err = fmt.Fprintf(r.output, "%s: %s row %s\n", name, side, row)
+		}
 		return err
 	})
 	r.differenceCount += rowCount

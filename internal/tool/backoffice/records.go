@@ -1,6 +1,7 @@
 package backoffice
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -65,13 +66,15 @@ func (c changeSet) setLeaf(key state.Key, oldValue []byte, leaf state.Leaf, isSt
 	c[key] = changed
 }
 
-// addBlock adds the writes of block. The tables may already have those up to readyHeight.
-func (c changeSet) addBlock(block *protocol.SealedBlock, readyHeight uint64) {
+// addBlock adds the writes of block to the keys that the snapshot of start has loaded. The tables may already have those
+// up to start.ReadyHeight.
+func (c changeSet) addBlock(block *protocol.SealedBlock, start *progress) {
 	height := block.Block.Header.Height
 	for _, effects := range block.Effects {
 		for index := range effects.Writes {
-			write := &effects.Writes[index]
-			c.setLeaf(write.Key, write.Old.Value, state.Leaf{Value: write.Value, Height: height}, height > readyHeight)
+			if write := &effects.Writes[index]; start.SnapshotKey == nil || bytes.Compare(write.Key[:], start.SnapshotKey) < 0 {
+				c.setLeaf(write.Key, write.Old.Value, state.Leaf{Value: write.Value, Height: height}, height > start.ReadyHeight)
+			}
 		}
 	}
 }
@@ -92,14 +95,14 @@ func (c changeSet) addReversal(block *protocol.SealedBlock) {
 
 // recordReader reads the table records as it will be after changes.
 type recordReader struct {
-	connection *pgx.Conn
+	connection *session
 	changes    changeSet
 	// stored holds the loaded rows, and nil for a key that is absent or in missingKeys.
 	stored      map[state.Key][]byte
 	missingKeys [][]byte
 }
 
-func newRecordReader(connection *pgx.Conn, changes changeSet) *recordReader {
+func newRecordReader(connection *session, changes changeSet) *recordReader {
 	return &recordReader{connection: connection, changes: changes, stored: map[state.Key][]byte{}}
 }
 
@@ -130,7 +133,7 @@ func (r *recordReader) evaluate(ctx context.Context, compute func() error) error
 // loadRecords returns the keys of the rows that satisfy condition.
 func (r *recordReader) loadRecords(ctx context.Context, condition string, arguments ...any) (keys []state.Key, _ error) {
 	var key, value []byte
-	result, _ := r.connection.Query(ctx, "SELECT key, value FROM records WHERE "+condition, arguments...) // ForEachRow returns the error.
+	result := r.connection.Query(ctx, "SELECT key, value FROM records WHERE "+condition, arguments...)
 	_, err := pgx.ForEachRow(result, []any{&key, &value}, func() error {
 		if len(key) != state.KeySize {
 			return newPermanentError("the table records has the key %x, expected %d bytes", key, state.KeySize)

@@ -4,26 +4,25 @@ import (
 	"context"
 	"fmt"
 	"strings"
-
-	"github.com/jackc/pgx/v5"
 )
 
 // sideConnection works beside the transaction of the state, because PostgreSQL runs a transaction on one core
 // (journal/back-office.md).
 type sideConnection struct {
+	// database is restricted to the server of that transaction.
 	database Database
 	// connection is nil until its first use.
-	connection *pgx.Conn
+	connection *session
 }
 
-// runTask calls task with the connection. The log is sequential, so the caller's later commit makes its writes durable.
-func (s *sideConnection) runTask(ctx context.Context, task func(*pgx.Conn) error) (err error) {
+// sideSettings has a lock_timeout, because a wait behind a lock that waits for the transaction of the state would be a
+// deadlock which PostgreSQL cannot see. The log is sequential, so that transaction's commit makes the writes durable.
+var sideSettings = map[string]string{"lock_timeout": "5s", "idle_session_timeout": "0", "synchronous_commit": "off"}
+
+// runTask calls task with the connection.
+func (s *sideConnection) runTask(ctx context.Context, task func(*session) error) (err error) {
 	if s.connection == nil {
-		config := s.database.config.Copy()
-		// A wait behind a lock that waits for the caller's transaction would be a deadlock which PostgreSQL cannot see.
-		config.RuntimeParams["lock_timeout"] = "5s"
-		config.RuntimeParams["idle_session_timeout"], config.RuntimeParams["synchronous_commit"] = "0", "off"
-		if s.connection, err = pgx.ConnectConfig(ctx, config); err != nil {
+		if s.connection, err = s.database.withSettings(sideSettings).connect(ctx); err != nil {
 			return err
 		}
 	}
@@ -32,11 +31,11 @@ func (s *sideConnection) runTask(ctx context.Context, task func(*pgx.Conn) error
 
 func (s *sideConnection) closeConnection(ctx context.Context) {
 	if s.connection != nil {
-		_ = s.connection.Close(ctx)
+		s.connection.Close(ctx)
 	}
 }
 
-func insertHistoryRows(ctx context.Context, connection *pgx.Conn, history tableRows[*historyTable]) error {
+func insertHistoryRows(ctx context.Context, connection *session, history tableRows[*historyTable]) error {
 	for table, input := range history {
 		if err := copyRows(ctx, connection, table.name, table.columns, input); err != nil {
 			return err
@@ -45,11 +44,11 @@ func insertHistoryRows(ctx context.Context, connection *pgx.Conn, history tableR
 	return nil
 }
 
-// deleteHistoryAbove deletes the rows of heights whose transaction has failed.
-func deleteHistoryAbove(ctx context.Context, connection *pgx.Conn, height uint64) error {
+// deleteHistoryAboveProgress deletes the rows of heights whose transaction has failed. It needs the lock on the row of progress.
+func deleteHistoryAboveProgress(ctx context.Context, connection *session) error {
 	var script strings.Builder
 	for _, table := range historyTables {
-		fmt.Fprintf(&script, "DELETE FROM %s WHERE height > %d;", table.name, height)
+		fmt.Fprintf(&script, "DELETE FROM %s WHERE height > (SELECT height FROM progress);", table.name)
 	}
 	_, err := connection.Exec(ctx, script.String())
 	return err

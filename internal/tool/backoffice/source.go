@@ -4,13 +4,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/ledger/heights"
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/parallel"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/runtime/cache"
 )
+
+// maxCachedDrops bounds each generation of source.drops, and maxDropRequests the concurrent requests that fill it.
+const maxCachedDrops, maxDropRequests = 1 << 14, 8
 
 // source reads verified blocks and state from the gateways.
 type source struct {
@@ -20,17 +29,28 @@ type source struct {
 	unknownRules *protocol.UnsupportedEpochError
 	// epochEndHeight is the highest height that is known to end an epoch.
 	epochEndHeight uint64
+	// lastHeight is that of the last block for which findFee has succeeded.
+	lastHeight uint64
+	// drops is nil until completeDrops needs it.
+	drops *cache.Generational[state.Key, func() ([]byte, error)]
+}
+
+func (s *source) loadCommittee(ctx context.Context) error {
+	committee, err := s.ledger.GetCommittee(ctx)
+	if s.unknownRules, _ = errors.AsType[*protocol.UnsupportedEpochError](err); s.unknownRules != nil {
+		committee, err = s.unknownRules.Previous, nil
+	}
+	s.committee = committee
+	return err
 }
 
 // findFee returns the fee of block, or an error unless this binary has the rules of its epoch.
-func (s *source) findFee(ctx context.Context, block *protocol.SealedBlock) (fee uint64, err error) {
+func (s *source) findFee(ctx context.Context, block *protocol.SealedBlock) (uint64, error) {
 	header := &block.Block.Header
 	isCommitteeOutdated := func() bool { return header.Height > s.epochEndHeight && s.committee.GetBaseHeight() < s.epochEndHeight }
-	if s.committee == nil || isCommitteeOutdated() {
-		s.committee, err = s.ledger.GetCommittee(ctx)
-		if s.unknownRules, _ = errors.AsType[*protocol.UnsupportedEpochError](err); s.unknownRules != nil {
-			s.committee = s.unknownRules.Previous
-		} else if err != nil {
+	// Any block that this source has not seen may have ended an epoch.
+	if s.committee == nil || header.Height != s.lastHeight+1 || isCommitteeOutdated() {
+		if err := s.loadCommittee(ctx); err != nil {
 			return 0, err
 		}
 	}
@@ -40,14 +60,56 @@ func (s *source) findFee(ctx context.Context, block *protocol.SealedBlock) (fee 
 	case s.unknownRules == nil && isCommitteeOutdated():
 		return 0, fmt.Errorf("epoch %d ends by height %d, but no gateway serves the next", s.committee.Epoch, s.epochEndHeight)
 	}
-	s.epochEndHeight = max(s.epochEndHeight, header.ChainState.EndHeight)
+	s.epochEndHeight, s.lastHeight = max(s.epochEndHeight, header.ChainState.EndHeight), header.Height
 	return s.committee.FindByHeight(header.Height).Parameters.Fee, nil
+}
+
+// epochFee is the fee at the heights of an epoch.
+type epochFee struct {
+	heights.Range
+	fee uint64
+}
+
+// listEpochFees returns the fees of the heights up to lastHeight, the latest first.
+func (s *source) listEpochFees(ctx context.Context, lastHeight uint64) (epochs []epochFee, _ error) {
+	// GetCommittee then accepts no gateway that lacks an epoch of those heights.
+	status, err := s.ledger.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	} else if status.SealedHeight < lastHeight {
+		return nil, fmt.Errorf("the gateways have sealed_height=%d, expected at least %d", status.SealedHeight, lastHeight)
+	}
+	if err := s.loadCommittee(ctx); err != nil {
+		return nil, err
+	}
+	for lastHeight > 0 {
+		committee := s.committee.FindByHeight(lastHeight)
+		epochs = append(epochs, epochFee{heights.Range{First: committee.GetBaseHeight() + 1, Last: lastHeight}, committee.Parameters.Fee})
+		lastHeight = committee.GetBaseHeight()
+	}
+	return epochs, nil
+}
+
+// errMissingBlock is ErrMissingHistory for a block, and not for anything else that a height needs.
+var errMissingBlock = errors.New("the gateways have given up a block")
+
+// receiveBlocks is StreamBlocks, but marks the absence of a block with errMissingBlock.
+func (s *source) receiveBlocks(ctx context.Context, fromHeight, toHeight uint64, visit func(*client.SealedBlock) error) error {
+	var visitErr error
+	err := s.ledger.StreamBlocks(ctx, client.BlockRange{FromHeight: fromHeight, ToHeight: toHeight}, func(block *client.SealedBlock) error {
+		visitErr = visit(block)
+		return visitErr
+	})
+	if visitErr == nil && errors.Is(err, client.ErrMissingHistory) {
+		return fmt.Errorf("%w: %w", errMissingBlock, err)
+	}
+	return err
 }
 
 // streamBlocks passes the heights from fromHeight to toHeight to visit, in order.
 func (s *source) streamBlocks(ctx context.Context, fromHeight, toHeight uint64, visit func(*decodedBlock) error) error {
 	receive := func(ctx context.Context, emit func(*decodedBlock) bool) error {
-		return s.ledger.StreamBlocks(ctx, client.BlockRange{FromHeight: fromHeight, ToHeight: toHeight}, func(block *client.SealedBlock) error {
+		return s.receiveBlocks(ctx, fromHeight, toHeight, func(block *client.SealedBlock) error {
 			fee, err := s.findFee(ctx, block)
 			if err == nil && !emit(&decodedBlock{SealedBlock: block, fee: fee}) {
 				return ctx.Err()
@@ -55,28 +117,51 @@ func (s *source) streamBlocks(ctx context.Context, fromHeight, toHeight uint64, 
 			return err
 		})
 	}
-	return parallel.MapOrdered(ctx, receive, func(block *decodedBlock) (*decodedBlock, error) {
-		block.decodeEvents()
-		return block, nil
-	}, visit)
+	return parallel.MapOrdered(ctx, receive, func(block *decodedBlock) (*decodedBlock, error) { return block, block.decodeEvents(ctx, s.ledger) }, visit)
 }
 
-// findServedHeight returns a height from missingHeight+1 to limit whose predecessor the gateways lack. They serve it,
-// unless it is limit.
-func (s *source) findServedHeight(ctx context.Context, missingHeight, limit uint64) (uint64, error) {
-	for limit-missingHeight > 1 {
-		middle := missingHeight + (limit-missingHeight)/2
-		err := s.ledger.StreamBlocks(ctx, client.BlockRange{FromHeight: middle, ToHeight: middle}, func(*client.SealedBlock) error { return nil })
-		switch {
-		case err == nil:
-			limit = middle
-		case errors.Is(err, client.ErrMissingHistory):
-			missingHeight = middle
-		default:
-			return 0, err
-		}
+// readResult returns the ID of the result at height.
+func (s *source) readResult(ctx context.Context, height uint64) (resultID client.Hash, err error) {
+	err = s.receiveBlocks(ctx, height, height, func(block *client.SealedBlock) error {
+		resultID = block.Record.Approved.Result.Header.ComputeID()
+		return nil
+	})
+	return resultID, err
+}
+
+// completeDrops reads the values that drops lacks from the latest state.
+func (s *source) completeDrops(ctx context.Context, drops dropValues) error {
+	keys := slices.DeleteFunc(slices.Collect(maps.Keys(drops)), func(key state.Key) bool { return len(drops[key]) > 0 })
+	if len(keys) > 0 && s.drops == nil {
+		s.drops = cache.NewGenerational[state.Key, func() ([]byte, error)](maxCachedDrops)
 	}
-	return limit, nil
+	values, minHeight := make([][]byte, len(keys)), s.ledger.SealedHeight()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxDropRequests)
+	for index, key := range keys {
+		group.Go(func() (err error) {
+			values[index], err = cache.LoadValue(s.drops, key, func() ([]byte, error) { return s.readValue(ctx, key, minHeight) })
+			return err
+		})
+	}
+	err := group.Wait()
+	for index, key := range keys {
+		drops[key] = values[index]
+	}
+	return err
+}
+
+// readValue returns the value at a height from minHeight on of key, which must exist and must not end with the byte 255.
+func (s *source) readValue(ctx context.Context, key state.Key, minHeight uint64) ([]byte, error) {
+	keys := state.KeyRange{Start: key, End: key}
+	keys.End[state.KeySize-1]++
+	page, err := s.ledger.ReadStateRange(ctx, keys, minHeight)
+	if err != nil {
+		return nil, fmt.Errorf("read the record with key %x: %w", key, err)
+	} else if len(page.Entries) == 0 {
+		return nil, fmt.Errorf("height %d lacks the record with key %x", page.Header.Height, key)
+	}
+	return page.Entries[0].Leaf.Value, nil
 }
 
 // snapshotPage is a part of the state at the height of header. nextKey is nil after the last part.

@@ -6,8 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/jackc/pgx/v5"
-
 	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/ledger/contract"
 	"github.com/remint/remint/internal/ledger/state"
@@ -41,7 +39,7 @@ func (u *stateUpdate) prepareRows() error {
 }
 
 // writeRows follows prepareRows. It needs a transaction with empty staging tables.
-func (u *stateUpdate) writeRows(ctx context.Context, connection *pgx.Conn) error {
+func (u *stateUpdate) writeRows(ctx context.Context, connection *session) error {
 	if err := u.deriveRows(ctx, connection); err != nil {
 		return err
 	}
@@ -52,7 +50,7 @@ func (u *stateUpdate) writeRows(ctx context.Context, connection *pgx.Conn) error
 }
 
 // deriveRows follows prepareRows, and reads the table records as it is before the update.
-func (u *stateUpdate) deriveRows(ctx context.Context, connection *pgx.Conn) error {
+func (u *stateUpdate) deriveRows(ctx context.Context, connection *session) error {
 	records := newRecordReader(connection, u.changes)
 	if err := u.findOrdersOfGrants(ctx, records); err != nil {
 		return err
@@ -69,7 +67,7 @@ func (u *stateUpdate) deriveRows(ctx context.Context, connection *pgx.Conn) erro
 	})
 }
 
-func writeStateRows(ctx context.Context, connection *pgx.Conn, newRows, changedRows tableRows[*stateTable]) error {
+func writeStateRows(ctx context.Context, connection *session, newRows, changedRows tableRows[*stateTable]) error {
 	for _, table := range stateTables {
 		if err := copyRows(ctx, connection, table.name, table.listColumns(""), newRows.get(table)); err != nil {
 			return err

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-
-	"github.com/jackc/pgx/v5"
 )
 
 // stateTable describes a table of schema.sql whose rows follow from the state.
@@ -39,13 +37,14 @@ var (
 	}
 )
 
-// listStateTables returns the names of stateTables, each with prefix.
-func listStateTables(prefix string) string {
-	names := make([]string, len(stateTables))
-	for index, table := range stateTables {
-		names[index] = table.name
+// deleteAllRows uses no TRUNCATE, which would also empty tables for the transactions that have begun earlier.
+func deleteAllRows(ctx context.Context, connection *session, tables ...*stateTable) error {
+	for _, table := range tables {
+		if _, err := connection.Exec(withBulkTimeout(ctx), "DELETE FROM "+table.name); err != nil {
+			return err
+		}
 	}
-	return joinNames(prefix, names)
+	return nil
 }
 
 // historyTable is a table of schema.sql to which each height only adds rows.
@@ -72,11 +71,13 @@ func (t tableRows[T]) get(table T) *rows {
 	return t[table]
 }
 
-func copyRows(ctx context.Context, connection *pgx.Conn, tableName, columns string, input *rows) error {
+func copyRows(ctx context.Context, connection *session, tableName, columns string, input *rows) error {
 	if len(input.data) == 0 {
 		return nil
 	}
-	_, err := connection.PgConn().CopyFrom(ctx, bytes.NewReader(input.data), fmt.Sprintf("COPY %s (%s) FROM STDIN", tableName, columns))
+	ctx, cancel := connection.withDeadline(ctx)
+	defer cancel()
+	_, err := connection.raw.PgConn().CopyFrom(ctx, bytes.NewReader(input.data), fmt.Sprintf("COPY %s (%s) FROM STDIN", tableName, columns))
 	if err != nil {
 		return fmt.Errorf("copy rows into %s: %w", tableName, err)
 	}
@@ -101,7 +102,7 @@ func (t *stateTable) addDeletion(r *rows) {
 }
 
 // createStagingTables creates the temporary tables of mergeRows.
-func createStagingTables(ctx context.Context, connection *pgx.Conn) error {
+func createStagingTables(ctx context.Context, connection *session) error {
 	var script strings.Builder
 	for _, table := range stateTables {
 		fmt.Fprintf(&script, "CREATE TEMPORARY TABLE staged_%[1]s ON COMMIT DELETE ROWS AS SELECT %[2]s FROM remint.%[1]s WITH NO DATA;",
@@ -111,8 +112,18 @@ func createStagingTables(ctx context.Context, connection *pgx.Conn) error {
 	return err
 }
 
+// truncateStagingTables empties the temporary tables of mergeRows, and advances their relfrozenxid, which no VACUUM of another session can.
+func truncateStagingTables(ctx context.Context, connection *session) error {
+	names := make([]string, len(stateTables))
+	for index, table := range stateTables {
+		names[index] = table.name
+	}
+	_, err := connection.Exec(ctx, "TRUNCATE "+joinNames("staged_", names))
+	return err
+}
+
 // mergeRows applies changes, which have distinct keys. It needs a transaction in which the staging table of t is empty.
-func (t *stateTable) mergeRows(ctx context.Context, connection *pgx.Conn, changes *rows) error {
+func (t *stateTable) mergeRows(ctx context.Context, connection *session, changes *rows) error {
 	if err := copyRows(ctx, connection, "staged_"+t.name, t.listColumns(""), changes); err != nil || len(changes.data) == 0 {
 		return err
 	}

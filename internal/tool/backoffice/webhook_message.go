@@ -2,33 +2,19 @@ package backoffice
 
 import (
 	"bytes"
-	"context"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"net/url"
 	"strconv"
 	"strings"
 	"time"
 )
 
-const (
-	// deliveryTimeout is within the range that Standard Webhooks recommends, and below idle_session_timeout.
-	deliveryTimeout = 30 * time.Second
-	// maxDiscardedBytes bounds the response that is read so that its connection can be reused.
-	maxDiscardedBytes = 64 << 10
-)
-
-// webhookClient follows no redirect, which Standard Webhooks counts as a failure.
-var webhookClient = &http.Client{
-	Timeout:       deliveryTimeout,
-	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-}
+// maxEnvelopeBytes bounds the size of a message without its events.
+const maxEnvelopeBytes = 128
 
 // message is one webhook. Its id follows from its body, so a repetition has the same one in any process.
 type message struct {
@@ -36,16 +22,32 @@ type message struct {
 	body []byte
 }
 
-// newMessage returns the message with events, a JSON list. timeMs is the block time of the last.
-func newMessage(events []byte, timeMs int64) (message, error) {
-	var data any
-	decoder := json.NewDecoder(bytes.NewReader(events))
+// messageEvent is an event with its encoding in a message.
+type messageEvent struct {
+	cursor   eventCursor
+	timeMs   int64
+	encoding json.RawMessage
+}
+
+// encodeEvent returns the encoding in a message of stored, an event in JSON.
+func encodeEvent(stored []byte) (json.RawMessage, error) {
+	var event any
+	decoder := json.NewDecoder(bytes.NewReader(stored))
 	decoder.UseNumber()
-	if err := decoder.Decode(&data); err != nil {
-		return message{}, err
+	if err := decoder.Decode(&event); err != nil {
+		return nil, err
+	}
+	return json.Marshal(quoteNumbers(event))
+}
+
+// newMessage needs at least one event.
+func newMessage(events []messageEvent) (message, error) {
+	encodings := make([]json.RawMessage, len(events))
+	for index, event := range events {
+		encodings[index] = event.encoding
 	}
 	body, err := json.Marshal(map[string]any{
-		"type": "remint.events", "timestamp": time.UnixMilli(timeMs).UTC(), "data": map[string]any{"events": quoteNumbers(data)},
+		"type": "remint.events", "timestamp": time.UnixMilli(events[len(events)-1].timeMs).UTC(), "data": map[string]any{"events": encodings},
 	})
 	hash := sha256.Sum256(body)
 	return message{id: fmt.Sprintf("msg_%x", hash[:16]), body: body}, err
@@ -81,27 +83,4 @@ func (m message) makeHeader(keys [][]byte, now time.Time) http.Header {
 		"Content-Type": {"application/json"}, "Webhook-Id": {m.id}, "Webhook-Timestamp": {timestamp},
 		"Webhook-Signature": {strings.Join(signatures, " ")},
 	}
-}
-
-// deliveryError is a failed attempt. retryAfter is the delay that the endpoint has asked for, or 0.
-type deliveryError struct {
-	error
-	retryAfter time.Duration
-}
-
-// postMessage returns nil if e has acknowledged m.
-func (e *Endpoint) postMessage(ctx context.Context, m message) *deliveryError {
-	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, e.URL, bytes.NewReader(m.body)) // prepare has parsed the URL.
-	request.Header = m.makeHeader(e.keys, time.Now())
-	response, err := webhookClient.Do(request)
-	if withURL, hasURL := errors.AsType[*url.Error](err); hasURL {
-		return &deliveryError{error: withURL.Err}
-	}
-	defer response.Body.Close()
-	_, _ = io.CopyN(io.Discard, response.Body, maxDiscardedBytes)
-	if response.StatusCode/100 == 2 {
-		return nil
-	}
-	seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16)
-	return &deliveryError{fmt.Errorf("HTTP status %d, expected 200 to 299", response.StatusCode), time.Duration(seconds) * time.Second}
 }

@@ -18,7 +18,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -85,16 +84,21 @@ func makeEndpoint(t *testing.T, name, url, furtherMembers string) Endpoint {
 	return endpoints[0]
 }
 
-// requireEvents waits until the endpoint with name has acknowledged every height, and compares its events with those that satisfy condition.
-func (r *receiver) requireEvents(t *testing.T, server *postgrestest.Server, name, condition string) {
-	t.Helper()
-	server.WaitUntil("(webhooks.height, position) = (progress.height, $1) FROM webhooks, progress WHERE name = $2", math.MaxInt32, name)
+// waitForEvents waits until the endpoint with name has acknowledged every height, and returns the locations of its events.
+func (r *receiver) waitForEvents(server *postgrestest.Server, name string) (received []string) {
+	server.WaitUntil("(webhooks.height, position) = (progress.height, $1) AND isempty(late_heights) FROM webhooks, progress WHERE name = $2", math.MaxInt32, name)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	var received []string
 	for _, event := range r.events {
 		received = append(received, fmt.Sprint(event["height"], "|", event["position"]))
 	}
+	return received
+}
+
+// requireEvents compares the result of waitForEvents with the events that satisfy condition.
+func (r *receiver) requireEvents(t *testing.T, server *postgrestest.Server, name, condition string) {
+	t.Helper()
+	received := r.waitForEvents(server, name)
 	require.Equal(t, server.Query("SELECT height, position FROM events WHERE "+condition+" ORDER BY 1, 2"), received)
 }
 
@@ -148,7 +152,7 @@ func TestEndpointAddedAtARestartGetsEveryLaterEvent(t *testing.T) {
 	stop()
 	startHeight, index := load.height, load.newIndex(server)
 	index.Endpoints = []Endpoint{makeEndpoint(t, "shop", endpoint.URL, "")}
-	require.NoError(t, index.Database.withConnection(t.Context(), func(connection *pgx.Conn) error {
+	require.NoError(t, index.Database.withConnection(t.Context(), func(connection *session) error {
 		require.NoError(t, waitForLock(t.Context(), connection, index.Logger, "webhook shop"))
 		load.startIndex(index)
 		load.sealRandomBlocks(3)
@@ -184,7 +188,7 @@ func TestWebhookPayloadAndReplay(t *testing.T) {
 }
 
 func TestSignatureEqualsThatOfTheStandardsLibrary(t *testing.T) {
-	next, err := newMessage([]byte(`[{"text": "100%s é"}]`), 1)
+	next, err := newMessage([]messageEvent{{timeMs: 1, encoding: []byte(`{"text": "100%s é"}`)}})
 	require.NoError(t, err)
 	now := time.Now()
 	var expected []string

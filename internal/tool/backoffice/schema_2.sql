@@ -1,0 +1,15 @@
+-- Turns schema version 1, that of schema.sql, into version 2.
+
+-- The indexer compares the history of these heights with their blocks, and corrects it.
+ALTER TABLE progress ADD unchecked_heights int8multirange NOT NULL DEFAULT '{}';
+UPDATE progress SET schema_version = 2, unchecked_heights = int8multirange(int8range(1, height + 1));
+
+-- An endpoint began after start_height. Its cursor passed late_heights before they had their events, of which it has
+-- acknowledged those of late_height up to late_position.
+ALTER TABLE webhooks
+    ADD start_height bigint NOT NULL DEFAULT 0,
+    ADD late_heights int8multirange NOT NULL DEFAULT '{}',
+    ADD late_height bigint NOT NULL DEFAULT 0,
+    ADD late_position integer NOT NULL DEFAULT 0;
+-- Version 1 did not record where an endpoint began. A gap from the genesis on precedes every endpoint.
+UPDATE webhooks SET start_height = coalesce((SELECT to_height FROM gaps WHERE from_height = 1), 0);
