@@ -10,6 +10,7 @@ import (
 
 	"github.com/remint/remint/internal/fileio"
 	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/ledger/statesync"
 	"github.com/remint/remint/internal/runtime/storage/pebblestore"
 )
 
@@ -23,7 +24,8 @@ type stateDirectory string
 // markIfCorrupt returns err, the failure that stops the node, with the remedy for a corrupt store. If that is d, it first
 // writes the marker.
 func (d stateDirectory) markIfCorrupt(err error) error {
-	if !errors.Is(err, state.ErrCorruptPage) && !errors.Is(err, state.ErrNoState) && !pebblestore.IsCorrupt(err, string(d)) {
+	if !errors.Is(err, state.ErrCorruptPage) && !errors.Is(err, state.ErrNoState) && !errors.Is(err, statesync.ErrWrongRoot) &&
+		!pebblestore.IsCorrupt(err, string(d)) {
 		if directory, found := pebblestore.FindCorruptStore(err); found {
 			return fmt.Errorf("%w; check the disk, move %s away and start the node, which then catches up from its peers", err, directory)
 		}

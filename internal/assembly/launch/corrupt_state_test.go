@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/ledger/statesync"
 	"github.com/remint/remint/internal/runtime/storage"
 	"github.com/remint/remint/internal/runtime/storage/pebblestore"
 )
@@ -17,6 +18,13 @@ import (
 func TestCheckpointWithoutAStateIsMarkedAsCorrupt(t *testing.T) {
 	directory := t.TempDir()
 	err := stateDirectory(directory).markIfCorrupt(fmt.Errorf("load checkpoint: %w", state.ErrNoState))
+	require.ErrorContains(t, err, "the next start rebuilds the state")
+	require.FileExists(t, filepath.Join(directory, corruptionMarkerName))
+}
+
+func TestCheckpointWithAWrongRootIsMarkedAsCorrupt(t *testing.T) {
+	directory := t.TempDir()
+	err := stateDirectory(directory).markIfCorrupt(fmt.Errorf("restore state: %w", statesync.ErrWrongRoot))
 	require.ErrorContains(t, err, "the next start rebuilds the state")
 	require.FileExists(t, filepath.Join(directory, corruptionMarkerName))
 }

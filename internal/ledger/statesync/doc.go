@@ -7,7 +7,7 @@
 // store ends below the newest page, the state is incomplete as after a snapshot.
 //
 // The blocks after the last checkpoint are always kept. A checkpoint begins after at most 192 MiB of blocks, and a deleted entry
-// frees its disk space within two checkpoints. A corrupt store is rebuilt at the next start.
+// frees its disk space within two checkpoints. A corrupt store, or one with a wrong root, is rebuilt at the next start.
 //
 // # Snapshots
 //

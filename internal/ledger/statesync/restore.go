@@ -115,11 +115,12 @@ func openCheckpoint(env node.Env, genesis *protocol.ResultHeader, config *Config
 		return w, w.store.Sync()
 	}
 	if err != nil || checkDatabaseRoot(w.database, genesis) != nil {
-		if _, err = state.Import(w.store, config.Genesis); err == nil {
-			w.database, err = state.Open(w.store, options)
+		var root protocol.Hash
+		if root, err = state.Import(w.store, config.Genesis); err == nil && root != genesis.StateRoot {
+			err = fmt.Errorf("state root at height 0 is %s, expected %s", root, genesis.StateRoot) // No rebuild helps.
 		}
 		if err == nil {
-			err = checkDatabaseRoot(w.database, genesis)
+			w.database, err = state.Open(w.store, options)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("load genesis state: %w", err)

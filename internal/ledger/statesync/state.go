@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -142,8 +143,10 @@ func (s *State) applyPage(page *state.RangePage, height uint64) {
 	sealedHeight := s.seal.Load().Header.Height
 	raiseHeight := func(*state.Trie) { s.snapshotHeight = max(s.snapshotHeight, height) }
 	// After a crash during an earlier snapshot, a stored hash may include a deletable key that neither the stored pages nor
-	// page have. The writes of all of its neighbours repair that hash.
-	isUnchanged := func(entry state.Entry) bool { return entry.Leaf.Height <= sealedHeight && !entry.Key.IsDeletable() }
+	// page have. Its nearest neighbour in the trie is deletable too or the activation key, so the writes of those repair that hash.
+	isUnchanged := func(entry state.Entry) bool {
+		return entry.Leaf.Height <= sealedHeight && !entry.Key.IsDeletable() && entry.Key[0] != protocol.ActivationTable
+	}
 	s.updateTrie(slices.DeleteFunc(slices.Clone(page.Entries), isUnchanged), raiseHeight)
 	for keys, hasMore := page.Keys.SelectDeletable(); hasMore; {
 		var deletions []state.Entry
@@ -232,9 +235,12 @@ func (s *State) captureNext() (byteCount int) {
 	return byteCount
 }
 
+// ErrWrongRoot reports that the stored state, with the blocks after it, differs from the sealed one. Only a new state repairs that.
+var ErrWrongRoot = errors.New("state root")
+
 func checkRoot(trie *state.Trie, header *protocol.ResultHeader) error {
 	if trie.Root() != header.StateRoot {
-		return fmt.Errorf("state root at height %d is %s, expected %s", header.Height, trie.Root(), header.StateRoot)
+		return fmt.Errorf("%w at height %d is %s, expected %s", ErrWrongRoot, header.Height, trie.Root(), header.StateRoot)
 	}
 	return nil
 }
