@@ -11,7 +11,8 @@
 // # Persisted state
 //
 // The store "ancestry" holds the headers, which are never pruned, and the subtrees of their accumulator: about 170 bytes
-// for each height. It is derived data: whatever it loses is traced again. Only the set of its heights is in memory.
+// for each height. It is derived data: whatever it loses is traced again, and subtrees that differ from a seal's accumulator
+// are computed again. Only the set of its heights is in memory.
 //
 // # The accumulator
 //

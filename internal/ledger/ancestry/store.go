@@ -73,7 +73,12 @@ func Open(env node.Env) (*Store, error) {
 // EnterEpoch adds the node's own sealed result, and the last result of each epoch before that of committee. It must precede the
 // epoch's first AddCommitted.
 func (s *Store) EnterEpoch(committee *protocol.Committee, own protocol.ResultHeader) {
-	s.epoch.Store(newEpoch(committee))
+	s.writeMutex.Lock()
+	next := newEpoch(committee)
+	if previous := s.epoch.Swap(next); previous != nil && previous.leavesDamage(committee, s.extent.Load().accumulatedHeight) {
+		next.isDamaged.Store(true)
+	}
+	s.writeMutex.Unlock()
 	s.AddCommitted([]protocol.ResultHeader{own}, nil)
 	for ; committee.Previous != nil; committee = committee.Previous {
 		s.AddSealed([]protocol.ResultHeader{committee.GetBaseSeal().Header})
@@ -194,7 +199,9 @@ func (s *Store) AddCommitted(headers []protocol.ResultHeader, chainState *protoc
 		s.extent.Store(&extent{})
 		_ = s.reportFailure(s.records.Apply(&batch))
 	}
-	_ = s.reportFailure(s.storeHeaders(headers, chainState))
+	if s.reportFailure(s.storeHeaders(headers, chainState)) == nil && len(headers) > 0 && chainState != nil {
+		s.checkPeaks(chainState)
+	}
 }
 
 // ExtendTree stores the subtrees of the accumulator of chainState, which is that of a committed block, unless a commit has. None
@@ -249,6 +256,7 @@ func (s *Store) storeHeaders(headers []protocol.ResultHeader, chainState *protoc
 		return err
 	}
 	for _, span := range next.listAccumulated().RemoveRanges(previous.listAccumulated()...) {
+		s.epoch.Load().isExtended.Store(true)
 		if err := s.storeSubtrees(span, next.accumulatedHeight); err != nil {
 			return err
 		}

@@ -53,8 +53,8 @@ type Tracer struct {
 	TracerConfig
 	env node.Env
 	// job is nil, or asks the peers.
-	job       *fetch.Job
-	isReading bool
+	job                    *fetch.Job
+	isReading, isRepairing bool
 	// idleCount counts the intervals since the last reply of at least maxReadHeaders. It also makes the gaps take turns.
 	idleCount, intervalCount int
 	// refusingPeers and unreadable hold the peers and the tops of gaps that have failed in this interval.
@@ -87,8 +87,11 @@ func (t *Tracer) handleTick() {
 	t.Advance()
 }
 
-// CheckComplete returns an ErrTracing while the top of a gap is on the disk or in the archive (I15).
+// CheckComplete returns an ErrTracing while the top of a gap is on the disk or in the archive, or the accumulator is being repaired (I15).
 func (t *Tracer) CheckComplete() error {
+	if t.Store.needsRepair() {
+		return fmt.Errorf("%w: their accumulator is being repaired", ErrTracing)
+	}
 	readable := slices.Concat(t.Blocks.ListStoredHeights(), t.ListArchived())
 	for _, gap := range t.Store.ListGaps() {
 		if slices.ContainsFunc(readable, func(span heights.Range) bool { return span.First <= gap.Last && gap.Last <= span.Last }) {
@@ -115,6 +118,13 @@ func (t *Tracer) listRemoteTops() []heights.Range {
 
 // Advance starts the reads and the fetch that have become possible.
 func (t *Tracer) Advance() {
+	if !t.isRepairing && t.Store.needsRepair() {
+		t.isRepairing = true
+		t.env.Go(t.Store.repairTree, func() {
+			t.isRepairing = false
+			t.Advance()
+		})
+	}
 	if len(t.listRemoteTops()) == 0 {
 		t.job.Cancel()
 		t.job, t.idleCount = nil, 0

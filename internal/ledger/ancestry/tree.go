@@ -18,14 +18,16 @@ const minStoredLevel = 3
 
 // epoch holds what the latest committee says about the accumulator.
 type epoch struct {
+	number uint64
 	// omitted holds the heights whose leaves are zero.
 	omitted heights.Set
 	// firstHeight is the lowest height that a proof covers.
 	firstHeight uint64
+	treeRepair
 }
 
 func newEpoch(committee *protocol.Committee) *epoch {
-	e := &epoch{firstHeight: committee.Accumulator().GetFirstHeight()}
+	e := &epoch{number: committee.Epoch, firstHeight: committee.Accumulator().GetFirstHeight()}
 	for first, last := range committee.Accumulator().ListOmittedHeights {
 		e.omitted = e.omitted.AddRange(heights.Range{First: first, Last: last})
 	}
@@ -122,5 +124,10 @@ func (s *Store) ProveAncestors(sealed *protocol.ResultHeader, block *protocol.Bl
 		}
 	}
 	slices.Reverse(results)
-	return protocol.NewAncestryProof(sealed, block, results, s.getSubtree)
+	proof, err := protocol.NewAncestryProof(sealed, block, results, s.getCheckedSubtree)
+	if err != nil && !errors.Is(err, ErrUnproven) {
+		e.isDamaged.Store(true)
+		return nil, fmt.Errorf("%w: %w", ErrUnproven, err)
+	}
+	return proof, err
 }
