@@ -27,11 +27,11 @@ func LoadEpochs(directory string, committee *protocol.Committee) (*protocol.Comm
 		if errors.Is(err, fs.ErrNotExist) {
 			return committee, nil
 		}
-		if err == nil {
-			committee, err = committee.Changes().ApplyEncodedTransition(data)
-		}
 		if err != nil {
 			return nil, fmt.Errorf("load %s: %w", path, err)
+		}
+		if committee, err = committee.Changes().ApplyEncodedTransition(data); err != nil {
+			return nil, fmt.Errorf("load %s: %w; if the file is damaged, copy it from any other node, or delete it so that the node fetches it", path, err)
 		}
 	}
 }

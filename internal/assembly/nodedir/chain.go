@@ -86,17 +86,19 @@ func (d *Directory) ClaimData(genesisHash protocol.Hash) error {
 	expected := dataOwner{Version: formatVersion, GenesisHash: genesisHash, NodeKey: d.Identity.NodeKey.Public()}
 	var owner dataOwner
 	path := filepath.Join(d.GetDataPath(), ownerName)
-	switch err := fileio.ReadJSON(path, &owner); {
+	err := fileio.ReadJSON(path, &owner)
+	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return fileio.WriteJSON(path, expected, 0o600)
 	case err != nil:
-		return err
 	case owner.Version != expected.Version:
-		return fmt.Errorf("%s has version %d, expected %d", path, owner.Version, expected.Version)
+		err = fmt.Errorf("%s has version %d, expected %d", path, owner.Version, expected.Version)
 	case owner.GenesisHash != expected.GenesisHash:
-		return fmt.Errorf("%s holds the data of another chain: its genesis is %s, and this node's is %s", d.GetDataPath(), owner.GenesisHash, genesisHash)
+		err = fmt.Errorf("%s holds the data of another chain: its genesis is %s, and this node's is %s", d.GetDataPath(), owner.GenesisHash, genesisHash)
 	case owner.NodeKey != expected.NodeKey:
-		return fmt.Errorf("%s holds the data of another node: its node key is %s, and this node's is %s", d.GetDataPath(), owner.NodeKey, expected.NodeKey)
+		err = fmt.Errorf("%s holds the data of another node: its node key is %s, and this node's is %s", d.GetDataPath(), owner.NodeKey, expected.NodeKey)
+	default:
+		return nil
 	}
-	return nil
+	return fmt.Errorf("%w; if this node wrote the data and only %s is damaged, delete that file, and otherwise move the data away", err, path)
 }

@@ -1,6 +1,7 @@
 package nodedir
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -99,6 +100,24 @@ func TestShareFileHasAVersion(t *testing.T) {
 	if shareCount := len(d.readChangeFiles(shareSuffix)); shareCount != 1 {
 		t.Errorf("%d share files remain, expected 1", shareCount)
 	}
+}
+
+func TestDamagedOwnerAndTransitionNameTheirRemedy(t *testing.T) {
+	d, _ := writeDirectory(t)
+	ownerPath, transitionPath := filepath.Join(d.GetDataPath(), ownerName), filepath.Join(d.Path, genesisfile.EpochsName, "1.bin")
+	for _, path := range []string{ownerPath, transitionPath} {
+		require.NoError(t, os.Mkdir(filepath.Dir(path), 0o700))
+		require.NoError(t, os.WriteFile(path, []byte("damaged"), 0o600))
+	}
+	require.ErrorContains(t, d.ClaimData(protocol.Hash{1}), ownerPath+" is damaged, delete that file")
+	_, err := genesisfile.LoadEpochs(d.Path, &protocol.Committee{})
+	require.ErrorContains(t, err, transitionPath)
+	require.ErrorContains(t, err, "delete it")
+
+	require.NoError(t, errors.Join(os.Remove(ownerPath), os.Remove(transitionPath)))
+	require.NoError(t, d.ClaimData(protocol.Hash{1}))
+	_, err = genesisfile.LoadEpochs(d.Path, &protocol.Committee{})
+	require.NoError(t, err)
 }
 
 func TestDataBelongsToOneChainAndNode(t *testing.T) {

@@ -108,14 +108,6 @@ func TestInterruptedCreationLeavesTheStoreNew(t *testing.T) {
 	require.False(t, syncOnce(t, config, nil), "HasLostWrites after ClearLostWrites")
 }
 
-func TestWitnessOfAnotherVersionIsRefused(t *testing.T) {
-	config := makeConfig(t, peer.Consensus)
-	syncOnce(t, config, nil)
-	path := filepath.Join(config.DataDirectory, witnessDirectoryName, "test")
-	require.NoError(t, os.WriteFile(path, []byte{2, 0, 0, 0, 0, 0, 0, 0, 1}, 0o600))
-	require.ErrorContains(t, Run(t.Context(), config, openTestStore), path+": witness: sync count has version 2")
-}
-
 func TestWitnessRecordSurvivesAPowerLoss(t *testing.T) {
 	files := vfs.NewCrashableMem()
 	file, err := files.OpenReadWrite("witness", vfs.WriteCategoryUnspecified)
@@ -145,4 +137,22 @@ func BenchmarkSync(b *testing.B) {
 		})
 	}
 	require.NoError(b, h.closeStores())
+}
+
+func TestDamagedWitnessCountsAsLostWritesOnce(t *testing.T) {
+	for name, damageRecord := range map[string]func([]byte) []byte{
+		"other version":  func(record []byte) []byte { return append([]byte{3}, record[1:]...) },
+		"truncated":      func(record []byte) []byte { return record[:4] },
+		"longer garbage": func([]byte) []byte { return []byte("more than a record") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := makeConfig(t, peer.Consensus)
+			syncOnce(t, config, nil)
+			path := filepath.Join(config.DataDirectory, witnessDirectoryName, "test")
+			record, err := os.ReadFile(path)
+			require.NoError(t, errors.Join(err, os.WriteFile(path, damageRecord(record), 0o600)))
+			require.True(t, syncOnce(t, config, nil))
+			require.False(t, syncOnce(t, config, nil))
+		})
+	}
 }

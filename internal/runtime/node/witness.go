@@ -9,7 +9,7 @@ import (
 	"github.com/remint/remint/internal/runtime/storage"
 )
 
-const syncCountVersion = 1
+const syncCountVersion, syncCountBytes = 1, 9
 
 // The keys from reservedStart on belong to WitnessedStore, and no unbounded scan visits them.
 var (
@@ -47,7 +47,7 @@ func MarkNewStore(witness Witness) error {
 	return witness.WriteRecord(encodeSyncCount(0))
 }
 
-// NewWitnessedStore wraps store, and sets HasLostWrites if it is older than witness. So does MarkNewStore,
+// NewWitnessedStore wraps store, and sets HasLostWrites if it is older than witness, or if that is damaged. So does MarkNewStore,
 // since a new store may replace one that was deleted together with its witness.
 func NewWitnessedStore(store storage.Store, witness Witness, logger *slog.Logger) (*WitnessedStore, error) {
 	s := &WitnessedStore{Store: store, witness: witness}
@@ -62,10 +62,10 @@ func NewWitnessedStore(store storage.Store, witness Witness, logger *slog.Logger
 	if s.startedCount, err = decodeSyncCount(stored); err != nil {
 		return nil, err
 	}
-	if s.witnessedCount, err = decodeSyncCount(witnessed); err != nil {
-		return nil, fmt.Errorf("witness: %w", err)
-	}
-	if s.startedCount < s.witnessedCount {
+	// WriteRecord cannot shorten a record.
+	if s.witnessedCount, err = decodeSyncCount(witnessed[:min(len(witnessed), syncCountBytes)]); err != nil {
+		logger.Warn("the store may lack synced writes, because its witness is damaged", "error", err)
+	} else if s.startedCount < s.witnessedCount {
 		logger.Warn("the store lacks synced writes: it was deleted, damaged or replaced by an older copy",
 			"sync_count", s.startedCount, "expected_sync_count", s.witnessedCount)
 	} else if isNew := len(stored) == 0 && len(witnessed) > 0; !isNew {
@@ -100,8 +100,8 @@ func decodeSyncCount(record []byte) (uint64, error) {
 	if len(record) == 0 {
 		return 0, nil
 	}
-	if expected := len(encodeSyncCount(0)); len(record) != expected || record[0] != syncCountVersion {
-		return 0, fmt.Errorf("sync count has version %d and %d bytes, expected %d and %d", record[0], len(record), syncCountVersion, expected)
+	if len(record) != syncCountBytes || record[0] != syncCountVersion {
+		return 0, fmt.Errorf("sync count has version %d and %d bytes, expected %d and %d", record[0], len(record), syncCountVersion, syncCountBytes)
 	}
 	return binary.BigEndian.Uint64(record[1:]), nil
 }

@@ -127,6 +127,19 @@ func (f reportingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWri
 	return f.wrapFile(f.FS.ReuseForWrite(oldName, newName, category))
 }
 
+// Rename and List can fail late in pebble.Open, whose clean-up then makes a goroutine of its own panic.
+func (f reportingFS) Rename(oldName, newName string) error {
+	return f.reporter.reportError(f.FS.Rename(oldName, newName))
+}
+
+func (f reportingFS) List(directory string) ([]string, error) {
+	names, err := f.FS.List(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return names, f.reporter.reportError(err)
+}
+
 func (f reportingFS) OpenDir(name string) (vfs.File, error) {
 	directory, err := f.FS.OpenDir(name)
 	if err != nil {

@@ -55,10 +55,12 @@ func TestFailedWritesAreReported(t *testing.T) {
 		suffix string
 		action func(*Pebble, openFunc)
 	}{
-		"flush during Open": {errorfs.OpFileWrite, ".sst", reopenStore},
-		"flush":             {errorfs.OpFileWrite, ".sst", flushStore},
-		"log rotation":      {errorfs.OpCreate, ".log", flushStore},
-		"log write":         {errorfs.OpFileWrite, ".log", writeAgain},
+		"flush during Open":   {errorfs.OpFileWrite, ".sst", reopenStore},
+		"rename during Open":  {errorfs.OpRename, "", reopenStore},
+		"listing during Open": {errorfs.OpList, "", reopenStore},
+		"flush":               {errorfs.OpFileWrite, ".sst", flushStore},
+		"log rotation":        {errorfs.OpCreate, ".log", flushStore},
+		"log write":           {errorfs.OpFileWrite, ".log", writeAgain},
 		"read by a compaction": {errorfs.OpFileReadAt, ".sst", func(store *Pebble, _ openFunc) {
 			_ = errors.Join(store.db.Flush(), writeValue(store, nil), store.db.Compact(t.Context(), []byte("a"), []byte("z"), false))
 		}},
