@@ -15,9 +15,14 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/market"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/testing/postgrestest"
 )
 
@@ -146,4 +151,67 @@ func TestIndexFollowsAnUpgradeAndPrunedGateways(t *testing.T) {
 	require.Equal(t, []string{"1"}, late.Query("SELECT min(from_height) FROM gaps"))
 	const balances = "SELECT account, balance FROM accounts ORDER BY 1"
 	require.Equal(t, complete.Query(balances), late.Query(balances))
+}
+
+// Under rules version 6, a record that equals the one 128 records before it leaves no write in its block.
+func TestIndexHasTheAmountsOfARepeatedRecord(t *testing.T) {
+	postgrestest.SkipWithoutServer(t)
+	const drop, price, buyer, seller, filler = 5, 1000, 20, 21, 22
+	n, server := startNetwork(t, small, nil, "--rules-version=6"), postgrestest.Start(t)
+	ctx, ledger := n.openClient(n.manifest.Gateways...)
+	submit := func(account uint64, options client.SignOptions, operations ...client.Operation) {
+		t.Helper()
+		key, err := ledger.DeriveDevelopmentKey(account)
+		require.NoError(t, err)
+		var group errgroup.Group
+		for _, operation := range operations {
+			group.Go(func() error {
+				_, receipt, err := ledger.SubmitWithOptions(ctx, account, key, operation, options)
+				if err == nil && receipt.Status != client.StatusOK {
+					return fmt.Errorf("%s has failed: %+v", operation.Kind, receipt)
+				}
+				return err
+			})
+		}
+		require.NoError(t, group.Wait())
+	}
+	var plain client.SignOptions
+	endTime := time.Now().Add(20 * time.Minute)
+	endTimeMs, shared := uint64(endTime.UnixMilli()), client.SignOptions{Nonce: new(uint64(1)), Expiry: endTime}
+	var offers, cancellations []client.Operation
+	for offer := range uint64(protocol.MaxChunkLogRecords - 1) {
+		offers, cancellations = append(offers, client.MakeOffer(offer, 0, 0, endTimeMs, nil, false)), append(cancellations, client.CancelOffer(filler, offer))
+	}
+	submit(7, plain, client.CreateDrop(drop, client.DropTerms{Supply: 2, Price: 1}))
+	submit(seller, plain, client.BuyDrop(drop, 1), client.BuyDrop(drop, 1))
+	submit(seller, plain, client.ListItem(drop, 0, price))
+	submit(buyer, plain, client.MakeOffer(1, drop, price, endTimeMs, nil, false))
+	submit(filler, plain, offers...)
+	submit(buyer, shared, client.BuyItem(drop, 0, price))
+	submit(filler, plain, cancellations...)
+	submit(seller, shared, client.AcceptOffer(buyer, 1, drop, 1, price))
+	require.NoError(t, ledger.StreamBlocks(ctx, client.BlockRange{FromHeight: 1, ToHeight: ledger.SealedHeight()}, func(block *client.SealedBlock) error {
+		for index := range block.Effects {
+			for _, event := range market.AppendEvents(nil, &block.Effects[index]) {
+				require.Equal(t, event.Operation.Kind == market.AcceptOffer, event.HasRepeatedRecord)
+			}
+		}
+		return nil
+	}))
+
+	arguments := []string{"index", "--dir", n.directory, "--postgres", server.URL}
+	const isRight = "(buyer, seller, price, creator) = (20, 21, 1000, 7) FROM sales WHERE op = 'accept_offer'"
+	indexer := startProcess(t, newCommand(context.Background(), arguments...), n.getPath("index.log"))
+	server.WaitUntil(isRight)
+	server.WaitUntil("is_ready FROM progress")
+	indexer.kill()
+
+	// Schema version 1 had that row without its amounts.
+	server.RevertIndexSchema()
+	server.Query("UPDATE stored_sales SET (buyer, seller, price, proceeds, creator) = (0, 0, 0, 0, 0) WHERE op = 'accept_offer'")
+	_, err := tryCommand(t.Context(), append(arguments, "--reconcile")...)
+	require.ErrorContains(t, err, "differs from the ledger in 2 rows")
+	startProcess(t, newCommand(context.Background(), arguments...), n.getPath("index.log"))
+	server.WaitUntil(isRight)
+	runCommand(t, append(arguments, "--reconcile")...)
 }

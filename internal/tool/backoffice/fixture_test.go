@@ -44,6 +44,8 @@ type network struct {
 	firstHeight atomic.Uint64
 	// isCatchingUp makes the gateway report that it is not ready.
 	isCatchingUp atomic.Bool
+	// transition, if set, is the encoded Transition into epoch 1.
+	transition atomic.Pointer[[]byte]
 	// checkBlock, if set, returns the gateway's error for a height.
 	checkBlock atomic.Pointer[func(height uint64) error]
 	// beforeRange, if set, runs before the gateway proves a range of more than one record.
@@ -77,6 +79,14 @@ func newNetwork(t testing.TB, configure func(*protocol.Genesis)) *network {
 				return nil, err
 			}
 			return connect.NewResponse(response.Msg), nil
+		}))
+	const transitionProcedure = remintv1connect.LedgerServiceGetTransitionProcedure
+	mux.Handle(transitionProcedure, connect.NewUnaryHandlerSimple(transitionProcedure,
+		func(_ context.Context, request *remintv1.GetTransitionRequest) (*remintv1.GetTransitionResponse, error) {
+			if transition := n.transition.Load(); transition != nil && request.Epoch == 1 {
+				return &remintv1.GetTransitionResponse{Transition: *transition}, nil
+			}
+			return nil, connect.NewError(connect.CodeNotFound, nil)
 		}))
 	const statusProcedure = remintv1connect.LedgerServiceGetStatusProcedure
 	mux.Handle(statusProcedure, connect.NewUnaryHandler(statusProcedure,
@@ -180,7 +190,7 @@ func (n *network) newIndex(server *postgrestest.Server) *Index { return n.newInd
 func (n *network) newIndexAt(url string) *Index {
 	database, err := ParseDatabaseURL(url)
 	require.NoError(n, err)
-	return &Index{Ledger: n.openClient(n.gatewayURL), Database: database, Logger: slog.New(slog.NewTextHandler(n.Output(), nil))}
+	return &Index{Ledger: n.openClient(n.gatewayURL), Database: database, Logger: slog.New(slog.NewTextHandler(n.Output(), nil)), confirmationTimeout: pollInterval}
 }
 
 // startIndex runs index until the test ends or calls stop.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/jackc/pgx/v5"
@@ -20,6 +21,10 @@ const (
 	gapHeights      = "(SELECT " + aggregateGaps + " FROM remint.gaps)"
 	argumentHeights = "int8multirange(int8range($1, $2, '[]'))"
 )
+
+// defaultConfirmationTimeout is the time for which the gateways must deny a height before it counts as missing. One URL
+// may balance several of them, and the client samples about 28 in that time.
+const defaultConfirmationTimeout = 10 * time.Second
 
 // readHeights returns the value of expression, an int8multirange.
 func readHeights(ctx context.Context, connection *session, expression string) (heights.Set, error) {
@@ -41,14 +46,14 @@ func (w *writer) skipMissingHeights(ctx context.Context, cause error) error {
 	if (next.HasBeenReady || next.IsReady) && !w.SkipsPrunedHeights {
 		return fmt.Errorf("add a gateway that has height %d, or accept a gap in the history with --skip-pruned: %w", next.Height+1, cause)
 	}
+	servedHeight, err := w.source.findServedHeight(ctx, cause, next.Height+1, max(next.BaseHeight, next.Height+1)+1)
+	if err != nil || servedHeight == next.Height+1 {
+		return err
+	}
 	if next.Height >= next.BaseHeight {
 		w.Logger.Warn("loading the state again, because the gateways lack the next height", "height", next.Height+1)
 		next.SnapshotKey = []byte{}
 		return w.commit(ctx, next, func() error { return nil })
-	}
-	servedHeight, err := w.source.findServedHeight(ctx, cause, next.Height+1, next.BaseHeight+1)
-	if err != nil {
-		return err
 	}
 	gap := heights.Range{First: next.Height + 1, Last: servedHeight - 1}
 	next.Height, next.ResultID = gap.Last, nil
@@ -74,10 +79,33 @@ func findNextHeight(err error) uint64 {
 	return nextHeight
 }
 
-// findServedHeight returns the height from missingHeight+1 to limit with which to continue after cause, the
-// errMissingBlock of missingHeight. If a gateway names no next height, it bisects, and may then pass over a served range
-// between two missing ones.
+// findServedHeight returns the height from missingHeight to limit with which to continue after cause, the errMissingBlock
+// of missingHeight. It first asks again for s.confirmationTimeout, unless it has just passed over the height before, because
+// pruning could outrun repeated confirmations.
 func (s *source) findServedHeight(ctx context.Context, cause error, missingHeight, limit uint64) (uint64, error) {
+	if missingHeight < s.skipped.First || missingHeight > s.skipped.Last+1 || s.skipped.First == 0 {
+		for deadline := time.Now().Add(s.confirmationTimeout); time.Now().Before(deadline); {
+			if err := sleep(ctx, pollInterval); err != nil {
+				return 0, err
+			}
+			_, err := s.readResult(ctx, missingHeight)
+			if !errors.Is(err, errMissingBlock) {
+				return missingHeight, err
+			} else if findNextHeight(err) < findNextHeight(cause) {
+				cause = err
+			}
+		}
+	}
+	servedHeight, err := s.searchServedHeight(ctx, cause, missingHeight, limit)
+	if err == nil {
+		s.skipped = heights.Range{First: missingHeight, Last: servedHeight - 1}
+	}
+	return servedHeight, err
+}
+
+// searchServedHeight is findServedHeight above missingHeight. If a gateway names no next height, it bisects, and may then
+// pass over a served range between two missing ones.
+func (s *source) searchServedHeight(ctx context.Context, cause error, missingHeight, limit uint64) (uint64, error) {
 	if nextHeight := findNextHeight(cause); nextHeight > missingHeight && nextHeight < math.MaxInt64 {
 		return min(nextHeight, limit), nil
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -58,6 +59,31 @@ func TestBackfillLeavesNoGap(t *testing.T) {
 	load.requireEqualState(server)
 	load.requireExplainedBalances(server)
 	require.NotContains(t, log.String(), "has a gap")
+}
+
+// The balancer sends nine requests for height 1 to gateways that have pruned it.
+func TestNoGapBehindABalancerWithOneFullGateway(t *testing.T) {
+	t.Parallel()
+	load, server := newMarketTraffic(t, 18), postgrestest.Start(t)
+	load.sealRandomBlocks(10)
+	var requestCount atomic.Int64
+	load.checkBlock.Store(new(func(height uint64) error {
+		if height == 1 && requestCount.Add(1) < 10 {
+			return connect.NewError(connect.CodeFailedPrecondition, errors.New("the height is pruned"))
+		}
+		return nil
+	}))
+	index := load.newIndex(server)
+	index.confirmationTimeout = waitTimeout
+	log := captureLog(index)
+	stop := load.startIndex(index)
+	load.requireEqualState(server)
+	stop()
+	require.NotContains(t, log.String(), "has a gap")
+
+	server.Query("INSERT INTO gaps VALUES (1, 1)")
+	requestCount.Store(0)
+	require.ErrorIs(t, index.Reconcile(t.Context(), 0, t.Output()), ErrDifference)
 }
 
 func TestGapsHaveExactlyTheMissingHeights(t *testing.T) {

@@ -1,6 +1,7 @@
 package backoffice
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"time"
@@ -21,6 +22,13 @@ type Index struct {
 	// SkipsPrunedHeights lets an index that has been ready continue after heights that all gateways lack.
 	SkipsPrunedHeights bool
 	Endpoints          []Endpoint
+
+	// confirmationTimeout, if not 0, replaces defaultConfirmationTimeout.
+	confirmationTimeout time.Duration
+}
+
+func (x *Index) newSource() source {
+	return source{ledger: x.Ledger, confirmationTimeout: cmp.Or(x.confirmationTimeout, defaultConfirmationTimeout)}
 }
 
 // Run creates the tables if necessary, and then updates them and sends webhooks until ctx ends. After its first

@@ -219,11 +219,17 @@ func TestFailedTransactionLeavesNoHistory(t *testing.T) {
 
 func TestStandbyReplacesAFrozenIndexer(t *testing.T) {
 	t.Parallel()
-	for name, freezesInCopy := range map[string]bool{"idle": false, "copy": true} {
+	for name, freezesInCopy := range map[string]bool{"idle": false, "copy": true, "copy of another role": true} {
 		t.Run(name, func(t *testing.T) {
 			n, server := newNetwork(t, withRules(protocol.LatestRules)), postgrestest.Start(t)
 			index := n.newIndex(server)
 			index.Database = index.Database.withSettings(map[string]string{"idle_session_timeout": "1s"})
+			if name == "copy of another role" {
+				server.Query("CREATE ROLE former LOGIN")
+				server.Query("CREATE ROLE successor LOGIN IN ROLE former")
+				server.Query("CREATE SCHEMA remint AUTHORIZATION former")
+				index.Database.config.User = "former"
+			}
 			frozen, err := index.Database.connect(t.Context())
 			require.NoError(t, err)
 			require.NoError(t, errors.Join(createSchema(t.Context(), frozen, n.signer.Genesis()), waitForLock(t.Context(), frozen, index.Logger, "index")))
@@ -233,6 +239,7 @@ func TestStandbyReplacesAFrozenIndexer(t *testing.T) {
 				go func() { _, _ = frozen.raw.PgConn().CopyFrom(t.Context(), input, "COPY accounts FROM STDIN") }()
 				server.WaitUntil("count(*) = 1 FROM pg_stat_progress_copy")
 			}
+			index.Database.config.User = strings.Replace(index.Database.config.User, "former", "successor", 1)
 			n.startIndex(index)
 			n.requireEqualState(server)
 		})

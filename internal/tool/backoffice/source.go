@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -31,6 +32,9 @@ type source struct {
 	epochEndHeight uint64
 	// lastHeight is that of the last block for which findFee has succeeded.
 	lastHeight uint64
+	// confirmationTimeout is 0 for a caller that asks again later. skipped holds the heights that findServedHeight last passed over.
+	confirmationTimeout time.Duration
+	skipped             heights.Range
 	// drops is nil until completeDrops needs it.
 	drops *cache.Generational[state.Key, func() ([]byte, error)]
 }

@@ -66,7 +66,8 @@ func (w *writer) prepareSession(ctx context.Context) error {
 	if stored.Height < w.progress.Height {
 		w.Logger.Warn("the database was restored to an earlier height, and catches up", "height", stored.Height, "previous_height", w.progress.Height)
 	}
-	w.progress, w.source = stored, source{ledger: w.Ledger, epochEndHeight: stored.EpochEndHeight}
+	w.progress, w.source = stored, w.newSource()
+	w.source.epochEndHeight = stored.EpochEndHeight
 	if err := createStagingTables(ctx, w.connection); err != nil {
 		return err
 	}
