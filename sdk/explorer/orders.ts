@@ -1,10 +1,19 @@
 // The cards of offers, auctions and an account's orders.
 import type { Auction, OrderRow, OrderStatus } from "../src/index.js";
-import { renderBadge, renderCard, renderFields, renderIdLink, renderItemLink, renderSource } from "./components.js";
+import {
+  renderBadge,
+  renderCard,
+  renderFields,
+  renderIdLink,
+  renderItemLink,
+  renderNote,
+  renderOmission,
+  renderSource,
+} from "./components.js";
 import { createElement, createLink, type Content } from "./dom.js";
 import { formatExactDuration, formatInteger, formatName, formatTime } from "./format.js";
 import { renderList, type ListDefinition } from "./list.js";
-import type { Snapshot } from "./snapshot.js";
+import { hasChanged, type Snapshot } from "./snapshot.js";
 
 const PAGE_LIMIT = 20;
 
@@ -14,7 +23,7 @@ function renderTarget({ drop, serial }: { drop: bigint; serial: bigint | null })
   return serial === null ? createLink(`drop/${drop}`, `Any item of drop ${drop}`) : renderItemLink(drop, serial);
 }
 
-export function renderAuction({ linkHeight }: Snapshot, auction: Auction): HTMLElement {
+export function renderAuction({ height, linkHeight }: Snapshot, auction: Auction): HTMLElement {
   const { status, bidder, bid, minBid, endTimeMs, extensionMs, isRevocable } = auction;
   const fields = renderFields({
     Status: renderStatus(status),
@@ -27,23 +36,50 @@ export function renderAuction({ linkHeight }: Snapshot, auction: Auction): HTMLE
     ...(extensionMs > 0n && { "Least time after a bid": formatExactDuration(extensionMs) }),
     ...(isRevocable && { Revocable: "The seller can void this auction until it is settled" }),
   });
-  return renderCard("Auction", renderSource("verified"), fields);
+  return renderCard(`Auction at height ${height}`, renderSource("verified"), fields);
 }
 
 /**
- * A gateway has these lists only for its latest height, which the page may not have. So each row states its own, and a
- * page of a past height or of a stalled network has no such list.
+ * A gateway has these lists only for its latest height, which the page may not have. So each row states its own. Pages that were
+ * loaded at different times could omit a row between them, so a longer list is loaded again from its start, as is a changed one.
  */
 function renderLatestList<Row>(
   snapshot: Snapshot,
+  route: string,
   list: Pick<ListDefinition<Row>, "title" | "headings" | "loadPage" | "renderRow">,
 ): Content {
-  if (snapshot.linkHeight !== undefined || snapshot.stalledHeight !== undefined) return "";
-  return renderList(snapshot, { ...list, source: "rows", emptyText: "None.", isOptional: true, limit: PAGE_LIMIT });
+  const { title } = list;
+  const name = `the ${title.toLowerCase()}`;
+  if (snapshot.linkHeight !== undefined) return renderOmission(route, name);
+  if (snapshot.stalledHeight !== undefined) return renderNote(`The gateway cannot list ${name} during a stall.`);
+  const pageCount = snapshot.pageCounts.get(title) ?? 1;
+  const shownPages = new Map<string, Row[]>();
+  snapshot.followLatest(async (options) => {
+    for (const [cursor, rows] of shownPages)
+      if (hasChanged(rows, (await list.loadPage({ ...options, cursor, limit: PAGE_LIMIT })).rows)) return true;
+    return false;
+  });
+  return renderList(snapshot, {
+    ...list,
+    source: "rows",
+    emptyText: "None.",
+    isOptional: true,
+    limit: PAGE_LIMIT,
+    loadPage: async (options) => {
+      if (shownPages.size === pageCount) {
+        snapshot.pageCounts.set(title, pageCount + 1);
+        await snapshot.moveToLatest();
+        throw snapshot.options.signal.reason; // The move has discarded this card.
+      }
+      const page = await list.loadPage(options);
+      shownPages.set(options.cursor, page.rows);
+      return page;
+    },
+  });
 }
 
 export function renderOffers(snapshot: Snapshot, drop: bigint, serial?: bigint): Content {
-  return renderLatestList(snapshot, {
+  return renderLatestList(snapshot, serial === undefined ? `drop/${drop}` : `item/${drop}/${serial}`, {
     title: "Offers by price",
     headings: ["For", "Price", "Buyer", "Offer ID", "End time", "Height"],
     loadPage: (options) => snapshot.client.storefront.listOffers(drop, { ...options, serial }),
@@ -72,7 +108,7 @@ function listOrderCells(row: OrderRow): Content[] {
 }
 
 export function renderOrders(snapshot: Snapshot, account: bigint): Content {
-  return renderLatestList(snapshot, {
+  return renderLatestList(snapshot, `account/${account}`, {
     title: "Orders",
     headings: ["Order", "For", "Price", "End time", "Status", "Height"],
     loadPage: (options) => snapshot.client.storefront.listOrders(account, options),

@@ -24,10 +24,22 @@ export interface Snapshot extends PageContext {
   linkHeight: bigint | undefined;
   /** The result of SnapshotDefinition.loadItems, whose rows hold at height. A past height has none. */
   items: ItemResult | undefined;
-  /** Replaces the page with one at the latest height that shows range. It throws if that range fails to load. */
-  moveToLatest: (range: ItemRange) => Promise<void>;
-  /** Polls isOutdated, which reads the latest state with its options, and moves to that state if it returns true. */
-  followLatest: (isOutdated: (options: PageContext["options"]) => Promise<boolean>) => void;
+  /** Replaces the page with one at the latest height. It throws if range is set and fails to load. */
+  moveToLatest: (range?: ItemRange) => Promise<void>;
+  /** Polls isOutdated, and moves to the latest state if it returns true. Every card that shows an order must call it. */
+  followLatest: (isOutdated: OutdatedCheck) => void;
+}
+
+/** Reads the latest state with options, and reports whether that differs from the page. */
+type OutdatedCheck = (options: PageContext["options"]) => Promise<boolean>;
+
+/** Reports whether two values or lists of rows differ in more than the heights at which they were read. */
+export function hasChanged(shown: unknown, latest: unknown): boolean {
+  const encodeValue = (value: unknown) =>
+    JSON.stringify(value, (key, member: unknown) =>
+      key === "height" ? undefined : typeof member === "bigint" ? String(member) : member,
+    );
+  return encodeValue(shown) !== encodeValue(latest);
 }
 
 export interface SnapshotDefinition {
@@ -80,6 +92,7 @@ export async function renderSnapshot(
       linkHeight === undefined
         ? await loadLatest(context, definition, range, requiredRange !== undefined)
         : { height: linkHeight, items: undefined };
+    const checks: OutdatedCheck[] = [];
     const snapshot: Snapshot = {
       ...context,
       options,
@@ -90,9 +103,13 @@ export async function renderSnapshot(
       items,
       moveToLatest,
       followLatest: (isOutdated) => {
-        if (linkHeight === undefined && context.stalledHeight === undefined) pollLatest(options, isOutdated);
+        if (linkHeight === undefined && context.stalledHeight === undefined && checks.push(isOutdated) === 1)
+          pollLatest(options, checks);
       },
     };
+    const { loadItems } = definition;
+    if (loadItems && items && "page" in items)
+      snapshot.followLatest(async (call) => hasChanged(items.page.rows, (await loadItems({ ...call, ...range })).rows));
     try {
       const page = await definition.render(snapshot);
       // The first page appears while its lists load. A later one must not remove rows from the screen meanwhile.
@@ -114,11 +131,15 @@ export async function renderSnapshot(
     return move;
   }
 
-  function pollLatest(options: PageContext["options"], isOutdated: Parameters<Snapshot["followLatest"]>[0]): void {
+  function pollLatest(options: PageContext["options"], checks: OutdatedCheck[]): void {
     const refreshPage = async () => {
       content.ariaBusy = "true";
       try {
-        if (await isOutdated(options)) await moveToLatest();
+        const results = await Promise.allSettled(checks.map((isOutdated) => isOutdated(options)));
+        const failure = results.find((result) => result.status === "rejected");
+        if (options.signal.aborted) return;
+        if (results.some((result) => result.status === "fulfilled" && result.value)) await moveToLatest();
+        else if (failure) throw failure.reason;
       } finally {
         content.ariaBusy = null;
       }

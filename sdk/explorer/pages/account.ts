@@ -6,7 +6,6 @@ import {
   renderIdLink,
   renderItemLink,
   renderKey,
-  renderOmission,
   renderPage,
   renderSource,
   renderTable,
@@ -125,7 +124,7 @@ async function renderAccount(snapshot: Snapshot, id: bigint, drop: bigint | unde
   page.append(
     renderAccountHistory(snapshot, id),
     renderPayouts(snapshot, id),
-    snapshot.linkHeight === undefined ? renderOrders(snapshot, id) : renderOmission(`account/${id}`, "the orders"),
+    renderOrders(snapshot, id),
     renderInventory(snapshot, id, drop),
   );
   return page;

@@ -4,7 +4,7 @@ import { createElement } from "../dom.js";
 import { formatDropName, formatInteger, formatTime } from "../format.js";
 import { renderItemHistory } from "../history.js";
 import { renderAuction, renderOffers } from "../orders.js";
-import { renderSnapshot, type Snapshot } from "../snapshot.js";
+import { hasChanged, renderSnapshot, type Snapshot } from "../snapshot.js";
 import { listOwnerTerms } from "./terms.js";
 import { renderValue } from "./value.js";
 
@@ -29,7 +29,15 @@ async function renderItem(snapshot: Snapshot, drop: bigint, serial: bigint): Pro
   );
   // A past height cannot prove that there is no auction, so the lock decides.
   const auction = answer.value?.lock === "auction" && (await client.getAuction(drop, serial, readOptions)).value;
-  if (auction) page.append(renderAuction(snapshot, auction));
+  snapshot.followLatest(async (options) =>
+    hasChanged(answer.value, (await client.getItem(drop, serial, options)).value),
+  );
+  if (auction) {
+    snapshot.followLatest(async (options) =>
+      hasChanged(auction, (await client.getAuction(drop, serial, options)).value),
+    );
+    page.append(renderAuction(snapshot, auction));
+  }
   if (answer.value) page.append(renderOffers(snapshot, drop, serial));
   // A burned item reads as null, and has a history.
   if (answer.value || (terms && terms.minted > 0n && serial < terms.supply))
