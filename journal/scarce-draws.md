@@ -123,3 +123,5 @@ a conviction, and then clears the next. `TestJoinerClearsNoLostDiskOfAnEarlierWr
 By reasoning, no count of reports closes the gap. With 7 nodes and 5 witnesses, let one witness be emptied, two be replaced, one be faulty and one be slow. The emptied node then receives the same 5 reports
 as in a run without a wrong result in which the slow node has crashed. That run is within the fault bound, so it must end in a clearance.
 A fix needs evidence instead: each witness would store the executors' signatures, which `AttemptRecord` omits, and publish them before it leaves, so that any node can vote for the conviction. That is not built.
+By reasoning, it would narrow the gap but not close it. A witness learns that a result is wrong only from the seal, and for an epoch's last 64 heights that can come after the vote that lets it leave.
+Colluders can delay their wrong results until then. It also needs a new peer protocol, and a joiner could check the evidence only with result headers that the executors can withhold.

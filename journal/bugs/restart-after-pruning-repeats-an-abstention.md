@@ -21,5 +21,11 @@ the view and drops any pending clearance, so a network that has already halted r
 **Tests.** `system.TestOnceEmptiedNodesVoteAfterARestartOfAPrunedChain`, and `sealing.TestStartAfterPruningNeedsAClearanceOnlyForANewLoss`
 for old stores.
 
+`system.TestAgedSeeds` looks for the whole kind, with a retention of 320 heights that each seed passes four times. Its first version had found nothing in 14 seeds with the defect planted again,
+because few runs emptied two nodes. A third of the seeds now have 7 honest consensus nodes, and 3 of 12 such seeds find it.
+
+With real processes and constants, a ledger of 832d8504 halted at height 113,340 and resumed once the two nodes ran the new binary. Two further nodes were then emptied in turn, and
+two restarts with f others down resumed after the pruning at height 150,000. Each emptied node took 5 to 6 minutes on an overloaded machine, most of it to verify 100,000 seal records.
+
 **Cost.** One more key in the sealing store. A node of an earlier release that has really lacked its clearance for 100,000 heights loses that
 requirement once, at the upgrade, which gives colluding executors at most 6 draws.

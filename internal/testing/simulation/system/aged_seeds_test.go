@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/ledger/segments"
+	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/objectstore"
 )
@@ -25,6 +26,10 @@ func TestAgedSeeds(t *testing.T) {
 		archiveDirectory := objectstore.Directory(t.TempDir())
 		report, err := runScenario(seed, getLog(), func(r *run) error { return r.runAgedPhases(archiveDirectory) }, withFollowers(seed), func(r *run) {
 			r.config.History.RetainedHeights, r.config.History.RetainedChainHeights = testRetainedHeights, testRetainedHeights
+			// Without twins and Byzantine members, two consensus nodes can lose their disks.
+			if r.isFaultFree = seed%3 == 0; r.isFaultFree {
+				r.size = devkeys.Size{Clusters: 2, ClusterSize: 3, Consensus: 7, Executors: 4, Verifiers: 4}
+			}
 		})
 		if err != nil {
 			t.Errorf("%v\nreplay with the same build tags and: -run TestAgedSeeds -first-seed %d -seed-count 1 -log", err, seed)
@@ -73,6 +78,9 @@ func (r *run) runAgedRound() error {
 		absent = append(absent, honest)
 	}
 	returnMembers := crashMembers(absent)
+	if r.random.IntN(2) == 0 {
+		r.emptyDisks(absent)
+	}
 	r.submitFor(20 * time.Second)
 	if err := r.sealHeights(testRetainedHeights/2 + r.random.Uint64N(testRetainedHeights)); err != nil {
 		return err
@@ -86,13 +94,36 @@ func (r *run) runAgedRound() error {
 	if _, err := r.runUntil(func() bool { return false }, faultDuration+time.Millisecond); err != nil {
 		return err
 	}
-	if err := cmp.Or(r.checkLiveness(), r.releaseRecoveredMembers()); err != nil {
+	if err := r.checkLiveness(); err != nil {
+		return err
+	}
+	if err := r.releaseRecoveredMembers(); err != nil {
 		return err
 	}
 	if err := r.checkRestart(); err != nil {
 		return err
 	}
+	if err := r.checkLiveness(); err != nil || r.random.IntN(6) > 0 {
+		return err
+	}
+	// Most stores begin again with an epoch, so most rounds keep theirs.
+	if err := r.requireEpochChange(); err != nil {
+		return err
+	}
 	return r.checkLiveness()
+}
+
+// emptyDisks erases those of the stopped members, as far as the fault bounds of their roles allow.
+func (r *run) emptyDisks(stopped []*member) {
+	for _, m := range stopped {
+		if role := m.ID().Role; role == peer.Gateway {
+			m.RestoreDisk(nil)
+		} else if !m.isFaulty && r.spareFaults[role] > 0 {
+			m.isFaulty = true
+			r.spareFaults[role]--
+			m.RestoreDisk(nil)
+		}
+	}
 }
 
 func isByzantine(m *member) bool { return m.behavior != "" }
@@ -107,10 +138,10 @@ func (r *run) submitFor(duration time.Duration) {
 // releaseRecoveredMembers waits until each honest member that has lost a disk is ready, and returns its part of the fault bound.
 func (r *run) releaseRecoveredMembers() error {
 	for _, m := range r.members {
-		if !m.isFaulty || m.isTwin || isByzantine(m) {
+		if !m.isFaulty || m.isTwin || isByzantine(m) || !r.isCurrent(m) {
 			continue
 		}
-		isReady, err := r.runUntil(func() bool { return checkReady(m) == nil }, livenessTimeout)
+		isReady, err := r.runUntil(func() bool { return m.role != nil && checkReady(m) == nil }, livenessTimeout)
 		if err != nil || !isReady {
 			return cmp.Or(err, fmt.Errorf("liveness: %s is not ready: %w: %s", m.ID(), checkReady(m), r.describeMembers()))
 		}
