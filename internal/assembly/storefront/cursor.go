@@ -13,6 +13,7 @@ import (
 	"github.com/remint/remint/internal/ledger/replica"
 	"github.com/remint/remint/internal/market/index"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/role/gateway"
 )
 
 const (
@@ -28,7 +29,7 @@ const (
 // startPageTimer returns a function that reports whether a page must end, because maxPageTime has passed or its client has left.
 func startPageTimer(ctx context.Context) (isOverdue func() bool) {
 	deadline := time.Now().Add(maxPageTime)
-	return func() bool { return ctx.Err() != nil || time.Now().After(deadline) }
+	return func() bool { return gateway.YieldWorkSlot(ctx) != nil || time.Now().After(deadline) }
 }
 
 func newArgumentError(format string, arguments ...any) error {

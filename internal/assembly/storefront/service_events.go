@@ -1,11 +1,13 @@
 package storefront
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/market"
@@ -15,12 +17,12 @@ import (
 )
 
 const (
-	// One read of an event stream ends with the chunk that reaches either bound.
-	maxResponseEvents = 512
+	// maxResponseChunks bounds the chunks of one read of an event stream.
 	maxResponseChunks = 32
-	// A stream with an Ancestry joins the reads of sealed heights up to either bound, so that their events share a signature.
-	maxBatchEvents = 128
-	maxBatchDelay  = 100 * time.Millisecond
+	// A stream with an Ancestry joins the reads of sealed heights for up to maxBatchDelay, so that their events share a signature.
+	maxBatchDelay = 100 * time.Millisecond
+	// reservedBatchBytes is charged before a read. An eventBatch ends with the event that exceeds maxResponseBytes, at the latest.
+	reservedBatchBytes = 2 * maxResponseBytes
 )
 
 func (s *service) GetTransaction(ctx context.Context, request *connect.Request[remintv1.GetTransactionRequest]) (*connect.Response[remintv1.GetTransactionResponse], error) {
@@ -72,22 +74,19 @@ func (s *service) StreamEvents(ctx context.Context, request *connect.Request[rem
 		if err = s.backend.WaitForSeal(ctx, getNextChunk(cursor).Height); err != nil {
 			break
 		}
-		var batch []*remintv1.Event
+		batch := eventBatch{cursor: cursor}
 		for deadline := time.Now().Add(maxBatchDelay); err == nil; {
-			err = s.backend.RunArchiveWork(ctx, client, getNextChunk(cursor).Height, func() error {
-				messages, end, err := s.readEvents(request.Msg, cursor)
-				if err == nil {
-					batch, cursor = append(batch, messages...), end
-				}
-				return err
+			err = s.backend.RunArchiveWork(ctx, client, getNextChunk(batch.cursor).Height, func() error {
+				return s.readChargedEvents(ctx, request.Msg, &batch)
 			})
-			if !isBatched || len(batch) >= maxBatchEvents || getNextChunk(cursor).Height > s.backend.GetSealedHeight() || time.Now().After(deadline) {
+			if !isBatched || batch.isFull() || getNextChunk(batch.cursor).Height > s.backend.GetSealedHeight() || time.Now().After(deadline) {
 				break
 			}
 		}
-		err = cmp.Or(sender.advanceCursor(batch, cursor), err)
+		cursor = batch.cursor
+		err = cmp.Or(sender.advanceCursor(batch.events, cursor), err, gateway.ReserveResponseBytes(ctx, 0))
 	}
-	return cmp.Or(sender.stop(), gateway.ConvertError(err))
+	return cmp.Or(sender.stop(), err)
 }
 
 // getNextChunk returns the first chunk that may hold an event after cursor.
@@ -101,25 +100,81 @@ func getNextChunk(cursor protocol.Location) protocol.Location {
 	return protocol.Location{Height: cursor.Height + 1}
 }
 
-// readEvents returns the events after cursor that request selects, from one sealed height, and the
-// cursor up to which it has read.
-func (s *service) readEvents(request *remintv1.StreamEventsRequest, cursor protocol.Location) (messages []*remintv1.Event, _ protocol.Location, err error) {
-	next := getNextChunk(cursor)
+// eventBatch holds the selected events up to cursor that a stream has not sent.
+type eventBatch struct {
+	events []*remintv1.Event
+	cursor protocol.Location
+	// byteCount is the encoded size of events, and maxEventBytes that of the largest.
+	byteCount, maxEventBytes int
+}
+
+// isFull reports whether another event like the largest would need a second response.
+func (b *eventBatch) isFull() bool { return b.byteCount+b.maxEventBytes > maxResponseBytes }
+
+func (b *eventBatch) addEvent(message *remintv1.Event, location protocol.Location) {
+	// A slow reader must not keep the whole block in memory.
+	message.Transaction = bytes.Clone(message.Transaction)
+	byteCount := proto.Size(message)
+	b.events, b.cursor = append(b.events, message), location
+	b.byteCount, b.maxEventBytes = b.byteCount+byteCount, max(b.maxEventBytes, byteCount)
+}
+
+// readChargedEvents is readEvents within the quota of unread responses. The size of batch stays charged.
+func (s *service) readChargedEvents(ctx context.Context, request *remintv1.StreamEventsRequest, batch *eventBatch) error {
+	if err := gateway.ReserveResponseBytes(ctx, reservedBatchBytes); err != nil {
+		return err
+	}
+	return cmp.Or(s.readEvents(ctx, request, batch), gateway.ReserveResponseBytes(ctx, batch.byteCount))
+}
+
+// readEvents advances batch within one sealed height, until it is full.
+func (s *service) readEvents(ctx context.Context, request *remintv1.StreamEventsRequest, batch *eventBatch) error {
+	next := getNextChunk(batch.cursor)
 	chunkCount, err := s.countChunks(next.Height)
+	if err != nil {
+		return err
+	}
+	for firstIndex := next.ChunkIndex; next.ChunkIndex < chunkCount; next.ChunkIndex++ {
+		if next.ChunkIndex-firstIndex == maxResponseChunks {
+			return nil
+		}
+		if isComplete, err := s.readChunkEvents(request, next, batch); !isComplete {
+			return err
+		}
+		if err := gateway.YieldWorkSlot(ctx); err != nil {
+			return err
+		}
+	}
+	batch.cursor = protocol.MakeEndLocation(next.Height)
+	return nil
+}
+
+// readChunkEvents advances batch within the chunk of location, and reports whether it has reached the end.
+func (s *service) readChunkEvents(request *remintv1.StreamEventsRequest, location protocol.Location, batch *eventBatch) (isComplete bool, _ error) {
+	chunk, err := s.loadEvents(location)
+	if err != nil {
+		return false, err
+	}
 	filter := market.EventFilter{
 		Account: request.Account, WithEarnings: request.WithEarnings, WithSponsored: request.WithSponsored,
 		Drop: request.Drop,
 	}
-	isSelected := func(location protocol.Location, event *market.Event) bool {
-		return cursor.IsBefore(location) && event.MatchesFilter(filter)
-	}
-	for firstIndex := next.ChunkIndex; err == nil && next.ChunkIndex < chunkCount; next.ChunkIndex++ {
-		if len(messages) >= maxResponseEvents || next.ChunkIndex-firstIndex == maxResponseChunks {
-			return messages, protocol.Location{Height: next.Height, ChunkIndex: next.ChunkIndex - 1, Index: protocol.MaxLocationIndex}, nil
+	for offset := range chunk.events {
+		event := &chunk.events[offset]
+		if !batch.cursor.IsBefore(chunk.getLocation(event)) || !event.MatchesFilter(filter) {
+			continue
 		}
-		messages, err = s.listEvents(messages, next, request.WithReceipts, isSelected)
+		if batch.isFull() {
+			return false, nil
+		}
+		message, err := s.convertEvent(chunk, event, request.WithReceipts)
+		if err != nil {
+			return false, err
+		}
+		batch.addEvent(message, chunk.getLocation(event))
 	}
-	return messages, protocol.MakeEndLocation(next.Height), err
+	batch.cursor = protocol.Location{Height: location.Height, ChunkIndex: location.ChunkIndex, Index: protocol.MaxLocationIndex}
+	return true, nil
 }
 
 // countChunks returns the number of chunks of a sealed height.

@@ -31,7 +31,8 @@ const (
 // clientLimits holds the budgets of one address. It is safe for concurrent use.
 type clientLimits struct {
 	requests, unpaid, forgeries, conditional *rate.Limiter
-	slots                                    workSlots
+	slots                                    clientSlots
+	shares                                   [workClassCount]poolShare
 	fetchTurn                                *semaphore.Weighted
 	// priorityTokenCount grows by one for each fee that the address's transactions paid, and each token orders
 	// one conditional transaction outside the budgets. Only the loop writes it.
@@ -66,7 +67,7 @@ func (t *clientTable) getClientLimits(client string) *clientLimits {
 			unpaid:      rate.NewLimiter(unpaidPerSecond, unpaidBurst),
 			forgeries:   rate.NewLimiter(forgeriesPerSecond, forgeryBurst),
 			conditional: rate.NewLimiter(conditionalPerSecond, conditionalBurst),
-			slots:       newWorkSlots(),
+			slots:       newClientSlots(),
 			fetchTurn:   semaphore.NewWeighted(1),
 		}
 	})

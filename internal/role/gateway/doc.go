@@ -5,6 +5,7 @@
 //
 //	service          the API, and the quotas of its requests
 //	clientTable      the budgets of each address
+//	slotPool         divides the time of requests' work among addresses
 //	intake           admits submissions, and acts on their verdicts
 //	screener         checks transactions against the sealed state
 //	pendingSet       has transactions ordered, and matches them with sealed blocks

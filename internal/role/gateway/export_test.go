@@ -1,5 +1,10 @@
 package gateway
 
+import (
+	"github.com/remint/remint/internal/ledger/state"
+	"github.com/remint/remint/internal/protocol"
+)
+
 // ExhaustConditionalBudget makes g refuse every transaction of the address "client" that its sealed state would skip,
 // unless the address has a priority token.
 func (g *Gateway) ExhaustConditionalBudget() {
@@ -34,3 +39,26 @@ func (g *Gateway) CountPending() (transactionCount, signerCount int) {
 
 // MakeBackend returns a Backend without the limits of a server.
 func (g *Gateway) MakeBackend() Backend { return Backend{&service{gateway: g}} }
+
+// ObserveWriteSearches makes g call onSearch for each value that it proves from its history.
+func (g *Gateway) ObserveWriteSearches(onSearch func()) { g.index = observedIndex{g.index, onSearch} }
+
+type observedIndex struct {
+	Index
+	onSearch func()
+}
+
+func (x observedIndex) OpenView(height uint64, isLocal bool) (IndexView, error) {
+	view, err := x.Index.OpenView(height, isLocal)
+	return observedView{view, x.onSearch}, err
+}
+
+type observedView struct {
+	IndexView
+	onSearch func()
+}
+
+func (v observedView) FindNextWrite(key state.Key, height uint64, isMatch func(protocol.Location) (bool, error)) (bool, error) {
+	v.onSearch()
+	return v.IndexView.FindNextWrite(key, height, isMatch)
+}

@@ -42,6 +42,7 @@ type Config struct {
 type Gateway struct {
 	sealedLedger
 	clients   *clientTable
+	slots     workSlots
 	screener  *screener
 	intake    *intake
 	pending   *pendingSet
@@ -58,7 +59,7 @@ type Gateway struct {
 // Start restores the sealed state and starts to follow the network.
 func Start(epochEnv node.Env, config Config) (*Gateway, error) {
 	env := cmp.Or(config.ProcessEnv, epochEnv)
-	g := &Gateway{clients: newClientTable(), clientBudget: config.ClientBudget, diagnosis: config.Diagnosis}
+	g := &Gateway{clients: newClientTable(), slots: newWorkSlots(), clientBudget: config.ClientBudget, diagnosis: config.Diagnosis}
 	ledger := &g.sealedLedger
 	ledger.initialize(env, &config)
 	g.screener = &screener{ledger: ledger, application: config.Application}

@@ -32,6 +32,8 @@ func (f *proofFinder) openView() (err error) {
 	return err
 }
 
+func (f *proofFinder) dropChunks() { clear(f.chunks) }
+
 func (f *proofFinder) loadChunk(location protocol.Location) (*sealedChunk, error) {
 	location.Index = 0
 	if chunk := f.chunks[location]; chunk != nil {
@@ -45,7 +47,7 @@ func (f *proofFinder) loadChunk(location protocol.Location) (*sealedChunk, error
 		return nil, err
 	}
 	if len(f.chunks) >= maxCachedChunks {
-		clear(f.chunks)
+		f.dropChunks()
 	}
 	chunk := newSealedChunk(record, record.Approved.Result.BuildChunkTree(), location.ChunkIndex, effects)
 	if err := f.ledger.checkStoredChunk(chunk, location); err != nil {

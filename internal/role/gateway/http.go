@@ -39,7 +39,7 @@ func (g *Gateway) Handler() http.Handler {
 	s := &service{
 		gateway:    g,
 		quotas:     newQuotas(cmp.Or(g.clientBudget, resources.DivideMemory(resources.MaxDefaultClientBytes))),
-		slots:      newWorkSlots(),
+		slots:      g.slots,
 		fetches:    newFetchQueue(),
 		challenges: newChallengeQuota(),
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,6 +33,11 @@ type ProvenValue struct {
 // that is nil. It returns ErrNotReady or ErrNotSealed if that height is not available, or ErrPastAbsence.
 // It is safe for concurrent use.
 func (l *sealedLedger) ReadValues(keys []state.Key, requestedHeight *uint64) (height uint64, values []ProvenValue, err error) {
+	return l.readValues(context.Background(), keys, requestedHeight)
+}
+
+// readValues is ReadValues for the request with ctx. It calls YieldWorkSlot before each read of the history.
+func (l *sealedLedger) readValues(ctx context.Context, keys []state.Key, requestedHeight *uint64) (height uint64, values []ProvenValue, err error) {
 	if err := l.checkCaughtUp(); err != nil && requestedHeight == nil {
 		return 0, nil, err
 	}
@@ -57,6 +63,8 @@ func (l *sealedLedger) ReadValues(keys []state.Key, requestedHeight *uint64) (he
 		if value.Proof != nil {
 			buffer := make([]byte, 0, sealBufferBytes+len(value.Proof))
 			value.Proof = wire.Append(buffer, &protocol.ValueProof{Seal: seal, StateProof: value.Proof})
+		} else if err = yieldWorkSlot(ctx, finder.dropChunks); err != nil {
+			return 0, nil, err
 		} else if *value, err = finder.proveOldValue(keys[index], height); err != nil {
 			return 0, nil, err
 		}

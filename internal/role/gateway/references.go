@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"slices"
 
 	"github.com/remint/remint/internal/ledger/state"
@@ -30,6 +31,11 @@ func (r References) AppendProofs(proofs [][]byte, key state.Key, value []byte) [
 
 // readReferences proves the references of values, those of keys at height. It is safe for concurrent use.
 func (l *sealedLedger) readReferences(keys []state.Key, values []ProvenValue, height uint64) (References, error) {
+	return l.readRequestReferences(context.Background(), keys, values, height)
+}
+
+// readRequestReferences is readReferences for the request with ctx, as in readValues.
+func (l *sealedLedger) readRequestReferences(ctx context.Context, keys []state.Key, values []ProvenValue, height uint64) (References, error) {
 	r := References{l.storefront, map[state.Key]ProvenValue{}}
 	for {
 		var missing []state.Key
@@ -40,7 +46,7 @@ func (l *sealedLedger) readReferences(keys []state.Key, values []ProvenValue, he
 		if len(missing) == 0 {
 			return r, nil
 		}
-		_, proven, err := l.ReadValues(missing, &height)
+		_, proven, err := l.readValues(ctx, missing, &height)
 		if err != nil {
 			return r, err
 		}

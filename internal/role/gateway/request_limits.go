@@ -94,8 +94,8 @@ func (s *service) serveWithinQuotas(next http.Handler, client string, writer *de
 	}
 	defer func() { s.requestBytes.release(client, body.byteCount) }()
 	meter := &responseMeter{quota: s.responseBytes, client: client, writer: writer}
-	defer meter.releaseMessage()
-	metered := request.WithContext(context.WithValue(request.Context(), responseMeterKey{}, meter))
+	defer meter.releaseAll()
+	metered := request.WithContext(allowYielding(context.WithValue(request.Context(), responseMeterKey{}, meter)))
 	metered.Body = body
 	next.ServeHTTP(writer, metered)
 	if writer.mayIdle {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -11,33 +12,57 @@ import (
 
 type responseMeterKey struct{}
 
-// responseMeter charges the one message that a request is sending to a quota.
+// responseMeter charges to a quota the larger of the one message that a request is sending, and the memory that it has
+// reserved for its messages. It is safe for concurrent use.
 type responseMeter struct {
-	quota     *quota
-	client    string
-	byteCount int
-	writer    *deadlineWriter
+	quota  *quota
+	client string
+	writer *deadlineWriter
+
+	mutex                                  sync.Mutex
+	messageBytes, reservedBytes, byteCount int
 }
 
 func getResponseMeter(ctx context.Context) *responseMeter {
 	return ctx.Value(responseMeterKey{}).(*responseMeter)
 }
 
-// chargeMessage charges at most the limit of an address, so that even the largest block can be sent alone.
-func (m *responseMeter) chargeMessage(message any) error {
-	byteCount := min(proto.Size(message.(proto.Message)), m.quota.clientLimit)
-	_, err := m.quota.acquire(m.client, byteCount)
-	if err == nil {
-		m.byteCount = byteCount
-	}
-	return err
+// ReserveResponseBytes charges byteCount, instead of any earlier reservation, for the messages that the request with ctx
+// is about to build or has not sent. It returns a resource_exhausted error if its address has too many unread bytes.
+func ReserveResponseBytes(ctx context.Context, byteCount int) error {
+	m := getResponseMeter(ctx)
+	return m.setBytes(&m.reservedBytes, byteCount)
 }
 
-func (m *responseMeter) releaseMessage() {
-	if m.byteCount > 0 {
-		m.quota.release(m.client, m.byteCount)
-		m.byteCount = 0
+func (m *responseMeter) chargeMessage(message any) error {
+	return m.setBytes(&m.messageBytes, proto.Size(message.(proto.Message)))
+}
+
+func (m *responseMeter) releaseMessage() { _ = m.setBytes(&m.messageBytes, 0) }
+
+func (m *responseMeter) releaseAll() {
+	m.releaseMessage()
+	_ = m.setBytes(&m.reservedBytes, 0)
+}
+
+// setBytes sets a field of m, unless the quota refuses the increase. It charges at most the limit of an address, so that even
+// the largest block can be sent alone.
+func (m *responseMeter) setBytes(field *int, value int) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	previous := *field
+	*field = value
+	byteCount := min(max(m.messageBytes, m.reservedBytes), m.quota.clientLimit)
+	if byteCount < m.byteCount {
+		m.quota.release(m.client, m.byteCount-byteCount)
+	} else if byteCount > m.byteCount {
+		if _, err := m.quota.acquire(m.client, byteCount-m.byteCount); err != nil {
+			*field = previous
+			return err
+		}
 	}
+	m.byteCount = byteCount
+	return nil
 }
 
 // responseLimiter drops a message before it is encoded if its address has too many unread bytes.

@@ -28,12 +28,12 @@ func (s *service) Read(ctx context.Context, request *connect.Request[remintv1.Re
 		class = s.selectWorkClass(*request.Msg.Height + 1)
 	}
 	err = s.runWork(ctx, client, class, func() error {
-		height, values, err := s.gateway.ReadValues(keys, request.Msg.Height)
+		height, values, err := s.gateway.readValues(ctx, keys, request.Msg.Height)
 		if err != nil {
 			return err
 		}
 		response.Height = height
-		response.Answers, err = s.makeAnswers(queries, keys, keyCounts, height, values)
+		response.Answers, err = s.makeAnswers(ctx, queries, keys, keyCounts, height, values)
 		return err
 	})
 	if err != nil {
@@ -94,10 +94,10 @@ func (s *service) listKeys(queries []*remintv1.Query) (keys []state.Key, keyCoun
 
 // makeAnswers decodes values, those of the results of listKeys at height, and attaches their proofs.
 func (s *service) makeAnswers(
-	queries []*remintv1.Query, keys []state.Key, keyCounts []int, height uint64, values []ProvenValue,
+	ctx context.Context, queries []*remintv1.Query, keys []state.Key, keyCounts []int, height uint64, values []ProvenValue,
 ) ([]*remintv1.Answer, error) {
 	g := s.gateway
-	references, err := g.readReferences(keys, values, height)
+	references, err := g.readRequestReferences(ctx, keys, values, height)
 	if err != nil {
 		return nil, err
 	}

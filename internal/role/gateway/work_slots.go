@@ -1,17 +1,23 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 )
 
-// remoteSlotLease is the time after which remoteWork continues without its slot. It then waits for the external archive,
-// while most requests of its class, such as those for new receipts, need only the disk.
-const remoteSlotLease = time.Second
+const (
+	// sliceDuration is the time after which YieldWorkSlot passes a slot on.
+	sliceDuration = 2 * time.Millisecond
+	// remoteSlotLease is the time after which remoteWork continues without its slot, until it next yields. It then waits for the
+	// external archive, while most requests of its class, such as those for new receipts, need only the disk.
+	remoteSlotLease = time.Second
+)
 
 // workClass selects a pool of slots for the CPU work of requests.
 type workClass int
@@ -32,34 +38,131 @@ func (s *service) selectWorkClass(firstHeight uint64) workClass {
 	return archiveWork
 }
 
-// workSlots lets each class of work use half of the cores.
-type workSlots [workClassCount]*semaphore.Weighted
+// countClassSlots lets each class of work use half of the cores.
+func countClassSlots() int { return max(runtime.GOMAXPROCS(0)/2, 1) }
+
+// workSlots holds the pools that all addresses share.
+type workSlots [workClassCount]*slotPool
 
 func newWorkSlots() (slots workSlots) {
 	for class := range slots {
-		slots[class] = semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1)))
+		slots[class] = newSlotPool(countClassSlots())
 	}
 	return slots
 }
 
-// runWork runs work for client when a slot of class is free. One address can use every slot, but its
-// further requests wait in its own queue, so another address waits for at most one round.
+// clientSlots bounds the work that one address has begun in each class.
+type clientSlots [workClassCount]*semaphore.Weighted
+
+func newClientSlots() (slots clientSlots) {
+	for class := range slots {
+		slots[class] = semaphore.NewWeighted(int64(countClassSlots()))
+	}
+	return slots
+}
+
+// runningWork is one call of runWork.
+type runningWork struct {
+	pool   *slotPool
+	class  workClass
+	limits *clientLimits
+	// lease is nil outside remoteWork.
+	lease *time.Timer
+
+	// mutex guards the remaining fields against lease.
+	mutex         sync.Mutex
+	hasClientSlot bool
+	slice         *timeSlice
+}
+
+// currentWorkKey is the context key of an atomic.Pointer to the request's runningWork.
+type currentWorkKey struct{}
+
+// allowYielding returns the context of a request whose work may call YieldWorkSlot.
+func allowYielding(ctx context.Context) context.Context {
+	return context.WithValue(ctx, currentWorkKey{}, new(atomic.Pointer[runningWork]))
+}
+
+// runWork runs work for client when a slot of class is free. One address can use every slot, but addresses that wait get
+// equal time. Work of many steps must call YieldWorkSlot between them.
 func (s *service) runWork(ctx context.Context, client string, class workClass, work func() error) error {
-	var held []*semaphore.Weighted
-	release := sync.OnceFunc(func() {
-		for _, slots := range held {
-			slots.Release(1)
+	w := &runningWork{pool: s.slots[class], class: class, limits: s.gateway.clients.getClientLimits(client)}
+	defer w.releaseSlots()
+	if err := w.waitForSlots(ctx, true, func() {}); err != nil {
+		return err
+	}
+	if class == remoteWork {
+		w.lease = time.AfterFunc(remoteSlotLease, w.releaseSlots)
+		defer w.lease.Stop()
+	}
+	if current, isRequest := ctx.Value(currentWorkKey{}).(*atomic.Pointer[runningWork]); isRequest {
+		current.Store(w)
+		defer current.Store(nil)
+	}
+	return work()
+}
+
+// YieldWorkSlot lets other addresses run if the work of the request with ctx has used its time slice. After an error, which
+// is that of ctx, the work must end. The caller must hold no lock, and load no value for which other requests wait.
+func YieldWorkSlot(ctx context.Context) error {
+	return yieldWorkSlot(ctx, func() {})
+}
+
+// yieldWorkSlot is YieldWorkSlot for work with a cache. It calls releaseMemory before a pause.
+func yieldWorkSlot(ctx context.Context, releaseMemory func()) error {
+	if current, isRequest := ctx.Value(currentWorkKey{}).(*atomic.Pointer[runningWork]); isRequest && ctx.Err() == nil {
+		if w := current.Load(); w != nil {
+			return w.yieldSlot(ctx, releaseMemory)
 		}
-	})
-	defer release()
-	for _, slots := range [...]*semaphore.Weighted{s.gateway.clients.getClientLimits(client).slots[class], s.slots[class]} {
+	}
+	return ctx.Err()
+}
+
+func (w *runningWork) yieldSlot(ctx context.Context, releaseMemory func()) error {
+	w.mutex.Lock()
+	isDue := w.slice == nil || time.Since(w.slice.grantedAt) >= sliceDuration
+	w.mutex.Unlock()
+	if !isDue {
+		return nil
+	}
+	if w.lease != nil {
+		w.lease.Stop()
+		defer w.lease.Reset(remoteSlotLease)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.slice != nil {
+		if !w.pool.beginPause() {
+			return nil
+		}
+		defer w.pool.endPause()
+		w.pool.releaseSlice(w.slice)
+		w.slice = nil
+	}
+	return w.waitForSlots(ctx, false, releaseMemory)
+}
+
+// waitForSlots takes the slots that w lacks. It calls beforeWait unless they are free.
+func (w *runningWork) waitForSlots(ctx context.Context, mayUseSpare bool, beforeWait func()) (err error) {
+	if slots := w.limits.slots[w.class]; !w.hasClientSlot && !slots.TryAcquire(1) {
+		beforeWait()
 		if err := slots.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		held = append(held, slots)
 	}
-	if class == remoteWork {
-		defer time.AfterFunc(remoteSlotLease, release).Stop()
+	w.hasClientSlot = true
+	w.slice, err = w.pool.acquireSlice(ctx, &w.limits.shares[w.class], mayUseSpare, beforeWait)
+	return cmp.Or(err, ctx.Err())
+}
+
+func (w *runningWork) releaseSlots() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.slice != nil {
+		w.pool.releaseSlice(w.slice)
 	}
-	return work()
+	if w.hasClientSlot {
+		w.limits.slots[w.class].Release(1)
+	}
+	w.slice, w.hasClientSlot = nil, false
 }
