@@ -15,7 +15,11 @@ import (
 	"github.com/remint/remint/internal/tool/wallet"
 )
 
+// exitProcess is the wallet's Session.Exit. It is nil while a test runs the commands.
+var exitProcess func(code int)
+
 func main() {
+	exitProcess = syscall.Exit // os.Exit would run its hooks between the end of a record and that of the process.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	command, err := newRootCommand().ExecuteContextC(ctx)
 	exitCode := getExitCode(err)

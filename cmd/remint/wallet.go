@@ -71,7 +71,7 @@ var offlineAnnotations = map[string]string{offlineAnnotation: "true"}
 
 // newWalletSession returns a session without a client on the streams of command.
 func newWalletSession(command *cobra.Command, isJSON bool) *wallet.Session {
-	return &wallet.Session{Stdin: command.InOrStdin(), Stdout: command.OutOrStdout(), Stderr: command.ErrOrStderr(), IsJSON: isJSON}
+	return &wallet.Session{Stdin: command.InOrStdin(), Stdout: command.OutOrStdout(), Stderr: command.ErrOrStderr(), IsJSON: isJSON, Exit: exitProcess}
 }
 
 // setWalletAction makes command run action with an open client, under the flag --timeout. A

@@ -21,6 +21,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/ledgertest"
 )
 
@@ -181,5 +182,49 @@ func TestCommandThatBeginsDuringAnEqualPaymentNeverPays(t *testing.T) {
 			require.Equal(t, "3333", f.runLoop(repeatedTransfer))
 			f.requireBalance(2, 1_000_005)
 		})
+	}
+}
+
+func TestRecordOfAPaymentLastsUntilTheExit(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	listRecords := func() []string {
+		paths, err := filepath.Glob(filepath.Join(os.Getenv("XDG_CONFIG_HOME"), "remint", "*", "pending-*.json"))
+		require.NoError(t, err)
+		return paths
+	}
+	for index := range uint64(2) {
+		require.Equal(t, "0", f.runLoop(repeatedTransfer))
+		require.Len(t, listRecords(), 1, "a system call has removed the record before the exit")
+		f.requireBalance(2, 1_000_005+5*index)
+	}
+	// A kill before the last store leaves a marker that ends with 0.
+	markerPath := listRecords()[0] + ".exit"
+	marker, err := os.ReadFile(markerPath)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(markerPath, append(marker[:len(marker)-1], 0), 0o600))
+	require.Equal(t, "3333", f.runLoop(repeatedTransfer))
+	f.requireBalance(2, 1_000_010)
+	for _, recipient := range []string{"3", "4", "5"} {
+		require.Equal(t, "0", f.runLoop(strings.Replace(repeatedTransfer, "--to 2", "--to "+recipient, 1)))
+		require.Len(t, listRecords(), 2)
+	}
+}
+
+// A few instructions remain between the end of the record and that of the process.
+func TestKillAfterThePrintedSuccessPaysOnce(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	for recipient := uint64(10); recipient < 20; recipient++ {
+		payment := strings.Replace(repeatedTransfer, "--to 2", fmt.Sprint("--to ", recipient), 1)
+		shell := f.makeShell(t.Context(), `exec "$@"`, payment)
+		output, err := shell.StdoutPipe()
+		require.NoError(t, err)
+		require.NoError(t, shell.Start())
+		_, err = output.Read(make([]byte, 1))
+		require.NoError(t, err)
+		_ = shell.Process.Kill() // It may have exited.
+		if shell.Wait() != nil && f.runLoop(payment) != "3333" {
+			knownissue.AllowFailure(t, fmt.Errorf("the retry of a killed payment to account %d has paid again", recipient))
+		}
+		f.requireBalance(recipient, 1_000_005)
 	}
 }

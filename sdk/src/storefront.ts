@@ -58,7 +58,7 @@ export interface ItemOptions extends PageOptions {
   drop?: Uint64 | undefined;
   /**
    * A sealed height. Gateways refuse it once the account has since lost items in over 1,024 chunks, or gained over 10,000
-   * in a row. They omit the items that it has lost before rules version 6. The default is the latest height.
+   * in a row. Before rules version 6, each chunk with its transactions counts as a loss. The default is the latest height.
    */
   height?: Uint64 | undefined;
 }
@@ -279,8 +279,9 @@ export class Storefront {
   }
 
   /**
-   * Returns, newest first, the transactions that sold or resold an item of drop under rules version 6 or later. The sale
-   * of an atomic one is among its steps. A gateway can omit some. The cursor may also be the height at which to start.
+   * Returns, newest first, the transactions that sold or resold an item of drop. If the drop had items before rules
+   * version 6, the page after its later sales fails. The sale of an atomic one is among its steps. A gateway can omit
+   * some. The cursor may also be the height at which to start.
    */
   async listSales(drop: Uint64, options: PageOptions = {}): Promise<Page<LedgerEvent>> {
     const id = convertUint64("drop", drop);

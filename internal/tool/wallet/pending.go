@@ -64,7 +64,9 @@ func openPendingRecord(ctx context.Context, ledger *client.Client, path string, 
 	if err != nil {
 		return nil, err
 	}
-	err = record.readFile(ledger)
+	if err = record.readFile(ledger); err == nil {
+		err = record.applyExitMarker()
+	}
 	if err != nil {
 		record.releaseLock()
 		return nil, err
@@ -152,8 +154,7 @@ func (r *pendingRecord) markReported() error {
 	return r.writeFile()
 }
 
-// removeFile is the last step of a command. It does not sync, because a kill between the removal and the exit would invite a
-// retry without a record, whereas a record that returns after a power loss only needs a lookup.
+// removeFile does not sync, because a record that returns after a power loss only needs a lookup.
 func (r *pendingRecord) removeFile() error { return os.Remove(r.path) }
 
 func (r *pendingRecord) hasTransaction(id client.Hash) bool {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -58,6 +59,7 @@ func (s *Send) sendOnce(ctx context.Context, session *Session, account uint64, k
 	if err != nil {
 		return explainRecordError(err)
 	}
+	removeEndedRecords(session.Ledger, filepath.Dir(path))
 	record, err := openPendingRecord(ctx, session.Ledger, path, s.isPayment())
 	if errors.Is(err, errLocked) && s.isPayment() {
 		if held := (pendingRecord{path: path}); held.readFile(session.Ledger) == nil && len(held.transactions) > 0 {
@@ -166,6 +168,9 @@ func (s *Send) reportRecordedAttempt(ctx context.Context, session *Session, reco
 	if err == nil && errors.Is(ctx.Err(), context.Canceled) {
 		// The sender of a signal, such as timeout(1), takes the command for unfinished, whatever its exit code.
 		err = ctx.Err()
+	}
+	if err == nil && s.isPayment() && !record.isReported && session.Exit != nil {
+		record.exitWithSuccess(result.transaction.ID(), session.Exit)
 	}
 	switch isReported := result.isExecuted() && (err == nil || result.receipt.Status == client.StatusFailed); {
 	case isReported && (record.isReported || record.hasWaiter()):

@@ -16,6 +16,8 @@ type Session struct {
 	Stdout, Stderr io.Writer
 	// IsJSON selects JSON Lines for Stdout.
 	IsJSON bool
+	// Exit ends the process. It is nil if the command does not own that.
+	Exit func(code int)
 }
 
 func (s *Session) printLine(line string) error {

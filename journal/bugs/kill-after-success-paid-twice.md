@@ -1,0 +1,26 @@
+# A payment that was killed after its success paid again
+
+**Found by** a model tester, and [listed as impossible to fix](../idempotency-keys.md).
+
+**Symptom.** A wallet payment without an idempotency key was killed between printing its success and exiting. The script saw a failure, retried, and paid twice.
+
+**Cause.** The wallet removed its record, and then needed milliseconds to exit.
+
+**Attempts.** Each variant paid on a development network on a busy machine, and got SIGKILL after its output. The table counts the runs that were killed and had no record left. Each row was measured in turns with the old wallet.
+
+| Variant | Kill at once | Kill within 3 ms | The old wallet |
+|---|---|---|---|
+| Exit directly after the `unlink` | 90 of 150 | 29 of 150 | 114 and 78 |
+| End the record by a store into a shared mapping, and exit | 0 of 150 | 0 of 150 | 99 and 71 |
+
+The `unlink` is itself most of the window, because a signal that arrives during a system call takes effect after it.
+
+**Fix.** The second variant. The next command that opens a record removes those that have ended.
+
+**What stays.** A kill can still fall between the store and `exit_group`. The test, which aims at that moment, hit it in 4 of 750 kills, and a raw system call did no better.
+A caller can also lose an exit code of 0, as `timeout` or a broken SSH connection does. No wallet can prevent the
+latter: a retry then has the same input and the same files as a second payment, which must pay. Only an idempotency key tells them apart.
+
+**Tests.** `TestRecordOfAPaymentLastsUntilTheExit`, and `TestKillAfterThePrintedSuccessPaysOnce`, which is allowed to fail.
+
+**Cost.** The files of the latest payment stay in the configuration directory until the next command.
