@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	remintv1 "github.com/remint/remint/api/remint/v1"
@@ -82,13 +83,17 @@ func restrictToDrop(page Page[ItemRow], drop, height uint64) Page[ItemRow] {
 }
 
 // inventoryCursor is "DROP.SERIAL.HEIGHT.COUNT", where COUNT rows precede the item at HEIGHT. Without COUNT, the rest of
-// the list is a claim, and without HEIGHT it is of the latest height.
+// the list is a claim, and without HEIGHT it is of the latest height. The suffix unknownRowSuffix says that one of those rows
+// had an unknown record.
 type inventoryCursor struct {
-	first     market.ItemID
-	height    *uint64
-	rowCount  uint64
-	isCounted bool
+	first         market.ItemID
+	height        *uint64
+	rowCount      uint64
+	isCounted     bool
+	hasUnknownRow bool
 }
+
+const unknownRowSuffix = ".unknown"
 
 // formatPosition returns the cursor for the gateway.
 func (c inventoryCursor) formatPosition() string {
@@ -96,7 +101,8 @@ func (c inventoryCursor) formatPosition() string {
 }
 
 func parseInventoryCursor(text string) (inventoryCursor, error) {
-	switch numbers := parsePosition(text); {
+	position, hasUnknownRow := strings.CutSuffix(text, unknownRowSuffix)
+	switch numbers := parsePosition(position); {
 	case text == "":
 		return inventoryCursor{isCounted: true}, nil
 	case len(numbers) == 2:
@@ -104,7 +110,7 @@ func parseInventoryCursor(text string) (inventoryCursor, error) {
 	case len(numbers) == 3:
 		return inventoryCursor{first: market.ItemID{Drop: numbers[0], Serial: numbers[1]}, height: &numbers[2]}, nil
 	case len(numbers) == 4:
-		return inventoryCursor{market.ItemID{Drop: numbers[0], Serial: numbers[1]}, &numbers[2], numbers[3], true}, nil
+		return inventoryCursor{market.ItemID{Drop: numbers[0], Serial: numbers[1]}, &numbers[2], numbers[3], true, hasUnknownRow}, nil
 	}
 	return inventoryCursor{}, fmt.Errorf("cursor=%.64q, expected a NextCursor of ListItems", text)
 }
@@ -119,27 +125,34 @@ func (c *Client) verifyInventoryPage(ctx context.Context, account uint64, cursor
 		return Page[ItemRow]{}, err
 	}
 	page, err := c.verifyItemRows(ctx, response, true, func(row ItemRow) bool { return row.Owner == account })
+	// An item with an unknown record shows no owner, but has a position and counts like any other.
+	positions := Page[ItemRow]{NextCursor: page.NextCursor}
+	for _, item := range response.Items {
+		positions.Rows = append(positions.Rows, ItemRow{Drop: item.Drop, Serial: item.Serial})
+	}
 	if err == nil {
-		err = itemOrder.checkPage(cursor.formatPosition(), page)
+		err = itemOrder.checkPage(cursor.formatPosition(), positions)
 	}
 	// The gateway must not choose the count of a cursor.
 	if err == nil && len(parsePosition(page.NextCursor)) > 2 {
 		err = newProofError("next cursor %.64q, expected DROP.SERIAL", page.NextCursor)
 	}
-	// An item with an unknown record shows no owner.
-	if err != nil || totalCount == nil || !cursor.isCounted || page.UnknownCount > 0 {
+	if err != nil || totalCount == nil || !cursor.isCounted {
 		return page, err
 	}
-	rowCount := cursor.rowCount + uint64(len(page.Rows))
+	rowCount, hasUnknownRow := cursor.rowCount+uint64(len(positions.Rows)), cursor.hasUnknownRow || page.UnknownCount > 0
 	// The count holds at height, and not at a lower one that the gateway claims for its index.
 	switch page.TotalCount, page.IndexedHeight = totalCount, height; {
 	case rowCount == *totalCount:
-		page.NextCursor, page.IsComplete = "", true
+		page.NextCursor, page.IsComplete = "", !hasUnknownRow
 	case rowCount > *totalCount || page.NextCursor == "":
 		return page, newProofError("the list has %d items of account %d at height %d, expected %d", rowCount, account, height, *totalCount)
 	default:
-		last := page.Rows[len(page.Rows)-1]
+		last := positions.Rows[len(positions.Rows)-1]
 		page.NextCursor = fmt.Sprintf("%d.%d.%d.%d", last.Drop, last.Serial+1, height, rowCount) // A serial is below a supply.
+		if hasUnknownRow {
+			page.NextCursor += unknownRowSuffix
+		}
 	}
 	return page, nil
 }

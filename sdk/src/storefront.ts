@@ -93,7 +93,7 @@ export interface StreamOptions extends EarningsOptions {
 }
 
 const ID_ORDER: PageOrder<bigint> = { getPosition: (id) => [id] };
-const ITEM_ORDER: PageOrder<ItemRow> = { getPosition: ({ drop, serial }) => [drop, serial] };
+const ITEM_ORDER: PageOrder<Pick<ItemRow, "drop" | "serial">> = { getPosition: ({ drop, serial }) => [drop, serial] };
 const LISTING_ORDER: PageOrder<ItemRow> = { getPosition: ({ price, serial }) => [price ?? 0n, serial] };
 const PAYOUT_ORDER: PageOrder<ReportedPayout> = { getPosition: ({ epoch }) => [epoch], isDescending: true };
 
@@ -153,11 +153,12 @@ export class Storefront {
         );
         const totalCount = await verifyItemCount(this.session, id, cursor, response);
         const page = await this.verifyItems(attempt, response, true, (row) => row.owner === id);
-        checkPage(ITEM_ORDER, position, page);
+        // An item with an unknown record shows no owner, but has a position and counts like any other.
+        checkPage(ITEM_ORDER, position, { rows: response.items, nextCursor: page.nextCursor });
         if (drop !== undefined) return { ...page, ...restrictToDrop(page, drop, response.height) };
-        // An item with an unknown record shows no owner.
-        if (totalCount === undefined || rowCount === undefined || page.unknownCount > 0) return page;
-        return { ...page, ...findInventoryEnd(page.rows, response, rowCount, totalCount) };
+        if (totalCount === undefined || rowCount === undefined) return page;
+        const hasUnknownRow = cursor.hasUnknownRow === true || page.unknownCount > 0;
+        return { ...page, ...findInventoryEnd(response, rowCount, totalCount, hasUnknownRow) };
       },
     );
   }

@@ -128,6 +128,6 @@ await test("operations, codes and records of later rules are reported as unknown
   const skip = client.verifier.verifyReceipt(openReceipt(skipProof).transactionId, skipProof);
   assert.deepEqual([skip.status, skip.code], ["skipped", "unknown(200)"]);
   await assert.rejects(client.getItem(0, 1), sdk.UnknownRecordError);
-  const { rows, unknownCount } = await client.storefront.listItems(2);
-  assert.deepEqual([rows.map((row) => row.serial), unknownCount], [[2n], 1]);
+  const { rows, unknownCount, totalCount, isComplete } = await client.storefront.listItems(2);
+  assert.deepEqual([rows.map((row) => row.serial), unknownCount, totalCount, isComplete], [[2n], 1, 2n, false]);
 });

@@ -13,20 +13,25 @@ import type { Session } from "./session.js";
 
 /**
  * The text "DROP.SERIAL.HEIGHT.COUNT", where COUNT rows precede the item at HEIGHT. Without COUNT, the rest of the
- * list is a claim, and without HEIGHT it is of the latest height.
+ * list is a claim, and without HEIGHT it is of the latest height. UNKNOWN_ROW_SUFFIX says that one of those rows had an
+ * unknown record.
  */
 export interface InventoryCursor {
   /** The cursor for the gateway. */
   position: string;
   height?: bigint | undefined;
   rowCount?: bigint | undefined;
+  hasUnknownRow?: boolean;
 }
+
+const UNKNOWN_ROW_SUFFIX = ".unknown";
 
 function parseInventoryCursor(text: string): InventoryCursor {
   if (text === "") return { position: "", rowCount: 0n };
-  const numbers = parsePosition(text) ?? [];
+  const hasUnknownRow = text.endsWith(UNKNOWN_ROW_SUFFIX);
+  const numbers = parsePosition(hasUnknownRow ? text.slice(0, -UNKNOWN_ROW_SUFFIX.length) : text) ?? [];
   if (numbers.length < 2) throw new RangeError(`cursor="${text.slice(0, 90)}", expected a nextCursor of listItems`);
-  return { position: numbers.slice(0, 2).join("."), height: numbers[2], rowCount: numbers[3] };
+  return { position: numbers.slice(0, 2).join("."), height: numbers[2], rowCount: numbers[3], hasUnknownRow };
 }
 
 /** Returns the position of text in the list of drop at height, or throws RangeError if text belongs to another list. */
@@ -77,16 +82,17 @@ export async function verifyItemCount(
 
 /** Returns the end of a page whose rows are in order, in a list of totalCount rows of which rowCount precede it. */
 export function findInventoryEnd(
-  rows: { drop: bigint; serial: bigint }[],
-  { height, nextCursor }: ListItemsResponse,
+  { items: rows, height, nextCursor }: ListItemsResponse,
   rowCount: bigint,
   totalCount: bigint,
+  hasUnknownRow: boolean,
 ): { nextCursor: string; isComplete: boolean; totalCount: bigint; indexedHeight: bigint } {
   // The count holds at height, and not at a lower one that the gateway claims for its index.
   const proven = { totalCount, indexedHeight: height };
   const [count, last] = [rowCount + BigInt(rows.length), rows.at(-1)];
-  if (count === totalCount) return { nextCursor: "", isComplete: true, ...proven };
+  if (count === totalCount) return { nextCursor: "", isComplete: !hasUnknownRow, ...proven };
   if (count > totalCount || nextCursor === "" || !last)
     throw new InvalidProofError(`the list has ${count} items at height ${height}, expected ${totalCount}`);
-  return { nextCursor: [last.drop, last.serial + 1n, height, count].join("."), isComplete: false, ...proven };
+  const position = [last.drop, last.serial + 1n, height, count].join(".");
+  return { nextCursor: hasUnknownRow ? position + UNKNOWN_ROW_SUFFIX : position, isComplete: false, ...proven };
 }
