@@ -99,3 +99,18 @@ func TestDraftExpiresByTheLedgersTime(t *testing.T) {
 	f.runWallet("sign-draft d.json --dev-account 3 --yes", false, "")
 	f.runWallet("submit-draft d.json", false, "ok: atomic")
 }
+
+func TestRepeatedDraftCommandWithAKeyPaysOnce(t *testing.T) {
+	f := newWalletFixture(t, ledgertest.Faults{})
+	const unkeyed = "transfer --dev-account 1 --to 2 --amount 5 --draft d.json"
+	const keyed = unkeyed + " --idempotency-key order-1"
+	for _, line := range []string{keyed, keyed, "transfer --dev-account 3 --to 4 --amount 7 --draft d.json"} {
+		f.runWallet(line, false, "")
+	}
+	f.runWallet(keyed, true, "has this operation already at index 0")
+	f.runWallet(unkeyed, false, "")
+	f.runWallet("sign-draft d.json --dev-account 1 --yes", false, "")
+	f.runWallet("sign-draft d.json --dev-account 3 --yes", false, "")
+	f.runWallet("submit-draft d.json", false, "ok")
+	f.requireBalance(2, 1_000_010)
+}

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -78,6 +79,14 @@ func inheritOptions(options *client.SignOptions, account uint64, previous *Draft
 	return nil
 }
 
+// isEqualStep ignores the end time of a bid, which each run may bind differently.
+func isEqualStep(a, b client.Step) bool {
+	if a.Operation.Kind == client.KindPlaceBid {
+		a.Operation.EndTimeMs = b.Operation.EndTimeMs
+	}
+	return a.Account == b.Account && bytes.Equal(a.Operation.Encode(), b.Operation.Encode())
+}
+
 // appendOperation adds the operation of party to the draft file, which it creates if there is none.
 func (d *DraftTarget) appendOperation(
 	ctx context.Context, session *Session, party client.Party, operation client.Operation,
@@ -85,6 +94,7 @@ func (d *DraftTarget) appendOperation(
 ) error {
 	var parties []client.Party
 	var steps []client.Step
+	hasOwnNonce, step := options.Nonce != nil, client.Step{Account: party.Account, Operation: operation}
 	previous, err := ReadDraftFile(session.Ledger, d.Path)
 	if err == nil {
 		parties, steps = previous.Parties(), previous.Steps()
@@ -93,13 +103,22 @@ func (d *DraftTarget) appendOperation(
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	// A command with a nonce or an idempotency key is safe to repeat. After later steps it may be the start of a repeated script.
+	switch index := slices.IndexFunc(steps, func(other client.Step) bool { return isEqualStep(other, step) }); {
+	case index < 0 || !hasOwnNonce:
+		steps = append(steps, step)
+	case index == len(steps)-1:
+		fmt.Fprintf(session.Stderr, "Draft %s has this operation already. To add it again, omit --idempotency-key and --nonce.\n", d.Path)
+	default:
+		return fmt.Errorf("draft %s has this operation already at index %d, and later ones: sign it, delete it to begin again, "+
+			"or omit --idempotency-key and --nonce to add the operation again", d.Path, index)
+	}
 	if d.Lifetime > 0 || options.Expiry.IsZero() {
 		session.correctClock(ctx)
 	}
 	if d.Lifetime > 0 {
 		options.Expiry = session.Ledger.Now().Add(d.Lifetime)
 	}
-	steps = append(steps, client.Step{Account: party.Account, Operation: operation})
 	draft := &Draft{path: d.Path}
 	draft.Draft, err = session.Ledger.NewDraft(ctx, mergeParty(parties, party), steps, options)
 	if err != nil {
