@@ -230,7 +230,7 @@ export class Client {
       );
     const [startTimeMs, startDateMs] = [performance.now(), Date.now()];
     const unsigned = this.makeUnsigned(account, signer, operation, options);
-    if (isUnboundBid(operation)) unsigned.operation = await bindBid(this, operation, { signal: deadline.signal });
+    if (isUnboundBid(operation)) unsigned.operation = await bindBid(this.session, deadline, operation);
     try {
       return await submit(unsigned);
     } catch (error) {

@@ -5,7 +5,6 @@ import type { NonceOptions } from "./nonces.js";
 import type { Item } from "./protocol/item.js";
 import type { Signer } from "./protocol/key.js";
 import type { Operation } from "./protocol/operation.js";
-import type { Auction } from "./protocol/order.js";
 import type { Account, Drop } from "./protocol/query.js";
 import type { Receipt } from "./protocol/receipt.js";
 import type { Sponsor } from "./protocol/signing.js";
@@ -39,12 +38,9 @@ export interface OperationOptions extends SubmitOptions, SignOptions {
 
 export interface WorkflowClient {
   readonly storefront: Storefront;
-  getTime(): number;
-  getStatus(options: CallOptions): Promise<unknown>;
   submitOperation(account: Uint64, signer: Signer, operation: Operation, options: OperationOptions): Promise<Receipt>;
   findTransaction(account: Uint64, idempotencyKey: string, options: CallOptions): Promise<ExecutedTransaction | null>;
   getAccount(account: Uint64, options: CallOptions): Promise<Answer<Account | null>>;
-  getAuction(drop: Uint64, serial: Uint64, options: CallOptions): Promise<Answer<Auction | null>>;
   getDrop(drop: Uint64, options: CallOptions): Promise<Answer<Drop | null>>;
   getItem(drop: Uint64, serial: Uint64, options: CallOptions): Promise<Answer<Item | null>>;
 }

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import * as sdk from "../src/index.js";
 import { startDevnet, submitOperation } from "./devnet.js";
+import { requireValue } from "./vectors.js";
 
 const devnet = await startDevnet();
 after(() => devnet.stopNetwork());
@@ -29,4 +30,29 @@ test("a bid enters a new auction although a cache holds its absence", async (con
   const client = devnet.createClient([1]);
   const key = sdk.deriveDevelopmentKey(client.genesis, bidder);
   assert.equal((await client.submitOperation(bidder, key, { op: "place_bid", ...item, amount: 5 })).code, "");
+});
+
+test("a bid enters a new auction although the first gateway lags", async (context) => {
+  const [seller, bidder, item] = [22, 23, { drop: 0, serial: 22 }];
+  const [frozen, sendRequest] = [new Map<string, Response>(), globalThis.fetch];
+  const healthyUrl = requireValue(devnet.gateways[1]);
+  const laggingUrl = `${healthyUrl}/lagging`;
+  // The lagging gateway repeats its first status and its first answer to each read.
+  context.mock.method(globalThis, "fetch", async (url: string, init: RequestInit) => {
+    if (!url.startsWith(laggingUrl) || !/GetStatus|ProveLatest|Read/.test(url))
+      return sendRequest(url.replace(laggingUrl, healthyUrl), init);
+    const method = url.replace(/\?.*/, "");
+    if (!frozen.has(method)) {
+      const response = await sendRequest(url.replace(laggingUrl, healthyUrl), init);
+      frozen.set(method, new Response(await response.arrayBuffer(), response));
+    }
+    return requireValue(frozen.get(method)).clone();
+  });
+  const client = devnet.createClient([1], { gateways: [laggingUrl, healthyUrl] });
+  await client.getStatus();
+  assert.equal((await client.getAuction(item.drop, item.serial)).value, null);
+
+  const auction = { op: "create_auction", ...item, price: 5, endTimeMs: Date.now() + 3_600_000 } as const;
+  await submitOperation(devnet.createClient([1]), seller, auction);
+  assert.equal((await submitOperation(client, bidder, { op: "place_bid", ...item, amount: 5 })).code, "");
 });
