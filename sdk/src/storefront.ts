@@ -15,7 +15,7 @@ import type { Deadline } from "./network/timing.js";
 import { CALL_OPTIONS, copyOptions } from "./options.js";
 import { queryItem, type ItemRow } from "./protocol/item.js";
 import type { Offer } from "./protocol/order.js";
-import { deferDecoding } from "./protocol/query.js";
+import { deferDecoding, queryAccount } from "./protocol/query.js";
 import { queryDrop } from "./protocol/terms.js";
 import { convertUint64, decodeHex, HASH_BYTES, type Uint64 } from "./protocol/wire.js";
 
@@ -259,7 +259,14 @@ export class Storefront {
   /** Returns the payouts of account, newest first. Only the Go client and the wallet can prove them. */
   async listPayouts(account: Uint64, options: PageOptions = {}): Promise<Page<ReportedPayout>> {
     const id = convertUint64("account", account);
-    return this.requestPage(options, { order: PAYOUT_ORDER }, async (gateway, page, call) => {
+    // Each epoch has a height, so a sealed height bounds the descending epochs, and with them the number of pages.
+    const readRow = async (deadline: Deadline, { epoch }: ReportedPayout, indexedHeight: bigint) => {
+      if (epoch <= this.session.verifier.sealedHeight) return;
+      const { height } = await this.session.readValue(deadline, queryAccount(id));
+      const message = `epoch ${epoch} has not begun at height ${height}`;
+      if (epoch > height) throw height < indexedHeight ? new BehindError(message) : new InvalidProofError(message);
+    };
+    return this.requestPage(options, { order: PAYOUT_ORDER, readRow }, async (gateway, page, call) => {
       const { payouts, nextCursor, indexedHeight } = await gateway.storefront.listPayouts({ account: id, page }, call);
       const rows = payouts.map(({ epoch, height, timeMs, amount }) => ({ epoch, height, timeMs, amount }));
       return { rows, nextCursor, indexedHeight };

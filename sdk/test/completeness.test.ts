@@ -4,6 +4,7 @@ import { after, test } from "node:test";
 import {
   ListItemHistoryResponseSchema,
   ListItemsResponseSchema,
+  ListPayoutsResponseSchema,
   ListSalesResponseSchema,
   ListTransactionsResponseSchema,
   type ListItemHistoryResponse,
@@ -174,6 +175,15 @@ test("an operation of later rules neither ends nor shortens a history", async (c
       for (const { prefix } of layouts) prefix.shift();
     }
   }
+});
+
+test("a payout of an epoch that has not begun is an error", async (context) => {
+  const reader = createAlteredClient(context, devnet, "ListPayouts", ListPayoutsResponseSchema, (response) => {
+    const payout = { $typeName: "remint.v1.Payout", epoch: 2n ** 63n, height: 1n, timeMs: 1n, amount: 1n };
+    const proofs = { poolProof: new Uint8Array(), accountProof: new Uint8Array() };
+    Object.assign(response, { payouts: [{ ...payout, ...proofs }], nextCursor: String(payout.epoch - 1n) });
+  });
+  await assert.rejects(reader.storefront.listPayouts(CREATOR), sdk.UnavailableError);
 });
 
 test("an altered list of sales is an error", async (context) => {
