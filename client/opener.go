@@ -138,7 +138,8 @@ func (o *Opener) DrawRound(ctx context.Context, drop, height uint64) (*Round, er
 }
 
 // drawRound is DrawRound after the wait that getStandby, if not nil, returns. It reveals the earlier rounds too: at once
-// if isLeader, and otherwise when they have made no progress for that wait and one or two revealStandby.
+// if isLeader, and otherwise when they have made no progress for that wait and one or two revealStandby. After each such wait
+// it looks twice as far back, and leaves them to the player there if that round is revealed.
 func (o *Opener) drawRound(
 	ctx context.Context, drop, height uint64, isLeader bool, getStandby func(*Round) time.Duration,
 ) (*Round, error) {
@@ -148,7 +149,7 @@ func (o *Opener) drawRound(
 		return nil, err
 	}
 	progressTime, takeoverDelay, pendingHeight := startTime, revealStandby+rand.N(revealStandby), uint64(0)
-	for standby := time.Duration(0); ; {
+	for standby, distance := time.Duration(0), uint64(1); ; {
 		round, err := o.Client.readRound(ctx, drop, height)
 		if err == nil && getStandby != nil {
 			standby = getStandby(round)
@@ -165,9 +166,16 @@ func (o *Opener) drawRound(
 				break
 			}
 			if pack.PendingHeight != pendingHeight {
-				progressTime, pendingHeight = time.Now(), pack.PendingHeight
+				progressTime, pendingHeight, distance = time.Now(), pack.PendingHeight, 1
 			}
-			if isLeader = isLeader || time.Since(progressTime) >= standby+takeoverDelay; isLeader {
+			if !isLeader && time.Since(progressTime) >= standby+takeoverDelay {
+				var isWaiting bool
+				if isWaiting, err = o.isWaitingForDraw(ctx, round, drop, distance); err != nil {
+					break
+				}
+				isLeader, progressTime, distance = !isWaiting, time.Now().Add(-standby), 2*distance
+			}
+			if isLeader {
 				err = o.revealPendingRounds(ctx, drop, pendingHeight, height)
 				break
 			}
@@ -179,6 +187,19 @@ func (o *Opener) drawRound(
 			return nil, err
 		}
 	}
+}
+
+// isWaitingForDraw reports whether there is an opening at distance before round whose own round is revealed but not drawn.
+func (o *Opener) isWaitingForDraw(ctx context.Context, round *Round, drop, distance uint64) (bool, error) {
+	if distance > round.FirstOpening {
+		return false, nil
+	}
+	opening, err := o.Client.readOpening(ctx, drop, round.FirstOpening-distance)
+	if err != nil {
+		return false, err
+	}
+	earlier, err := o.Client.readRound(ctx, drop, opening.Height)
+	return err == nil && earlier.IsRevealed && !earlier.IsDrawn(), err
 }
 
 func (o *Opener) readPack(ctx context.Context, drop uint64) (*Pack, error) {

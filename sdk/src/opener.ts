@@ -75,10 +75,11 @@ export class Opener {
   /**
    * Returns the round of opening once it is drawn. Its first two openings reveal it at once, and the others stand by.
    * The earlier rounds are revealed at once if isLeader, and otherwise when they have made no progress for a while.
+   * After each such wait it looks twice as far back, and leaves them to the player there if that round is revealed.
    */
   private async drawRound({ drop, index, openHeight }: Opening, isLeader: boolean): Promise<Round> {
     const [startTimeMs, takeoverDelayMs] = [performance.now(), REVEAL_STANDBY_MS * (1 + Math.random())];
-    for (let progressTimeMs = startTimeMs, pendingHeight: bigint | null = null, leads = isLeader; ;) {
+    for (let progressTimeMs = startTimeMs, pendingHeight: bigint | null = null, leads = isLeader, distance = 1n; ;) {
       const { value: round } = await this.client.getRound(drop, openHeight, this.readOptions);
       if (!round) throw new RemintError(`no such round: drop=${drop}, openHeight=${openHeight}`);
       if (round.seed !== null) return round;
@@ -90,12 +91,24 @@ export class Opener {
       }
       if (leads || overdueMs >= REVEAL_STANDBY_MS / 2) {
         const latest = (await this.client.getPack(drop, this.readOptions)).value?.pendingHeight ?? null;
-        if (latest !== pendingHeight) [progressTimeMs, pendingHeight] = [performance.now(), latest];
-        leads ||= performance.now() - progressTimeMs >= standbyMs + takeoverDelayMs;
+        if (latest !== pendingHeight) [progressTimeMs, pendingHeight, distance] = [performance.now(), latest, 1n];
+        if (!leads && performance.now() - progressTimeMs >= standbyMs + takeoverDelayMs) {
+          leads = !(await this.isWaitingForDraw(drop, round.firstOpening - distance));
+          [progressTimeMs, distance] = [performance.now() - standbyMs, 2n * distance];
+        }
       }
       if (leads) await this.revealPendingRounds(drop, pendingHeight, openHeight);
       else await waitForDelay(ROUND_POLL_INTERVAL_MS, this.options.signal ?? new AbortController().signal);
     }
+  }
+
+  /** Reports whether there is an opening with index whose round is revealed but not drawn. */
+  private async isWaitingForDraw(drop: bigint, index: bigint): Promise<boolean> {
+    const opening =
+      index < 0n ? null : (await this.client.readValue(queryOpening(drop, index), this.readOptions)).value;
+    const round =
+      opening && (await this.client.readValue(queryRound(drop, opening.openHeight), this.readOptions)).value;
+    return round?.seed === null && round.isRevealed;
   }
 
   /** It repeats the reveal of the oldest round if necessary, because one reveal draws only 8 rounds. */
