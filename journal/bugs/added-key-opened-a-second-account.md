@@ -19,7 +19,7 @@ These options were only reasoned about:
 | Record the first holder in the state under new rules | It is the only way to a proof, but misses every key that rules version 6 has added. A declaration also has no rules version, so the new input would change which older transactions are `congested`. |
 | Ask also for a key whose link is unsigned | Every sign-in would need a list, and a stranger could question the sign-in of every existing player. |
 
-**What stays.** Until its `link_key`, the account of such a key is hidden by a gateway that omits it, by 64 former holders with lower IDs, or by a stranger's `open_account`. The key then finds an
+**What stays.** Until its `link_key`, the account of such a key is hidden by a gateway that omits it, by more former holders than a gateway checks for one page, or by a stranger's `open_account`. The key then finds an
 empty account that only it controls, and `link_key` still moves it. `TestOmittingGatewayOpensNoSecondAccountForAnUnlinkedKey` is expected to fail.
 
 **Tests.** `TestUnlinkedKeyOpensNoSecondAccount`, `TestKeyFromAnAtomicTransactionOpensNoSecondAccount`, `TestKeysOfTheGenesisAndOfMissingHeightsOpenNoSecondAccount` and their twin in
