@@ -5,6 +5,7 @@ package postgrestest
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -18,11 +19,15 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 )
 
 // waitTimeout is far above any expected duration, so it detects only a stall.
 const waitTimeout, pollInterval = 90 * time.Second, 10 * time.Millisecond
+
+// startingUpCode is the SQLSTATE with which a server in recovery refuses a connection.
+const startingUpCode = "57P03"
 
 const logName, maxPrintedLogBytes = "server.log", 4 << 10
 
@@ -115,7 +120,7 @@ func (s *Server) Restart() {
 	s.startProcess("postgres", arguments...)
 }
 
-// startProcess waits until the program answers queries. A failed test prints its output.
+// startProcess waits until the program answers queries. A failed test prints the end of its log.
 func (s *Server) startProcess(name string, arguments ...string) {
 	log, err := os.OpenFile(filepath.Join(s.directory, logName), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	require.NoError(s.t, err)
@@ -123,7 +128,17 @@ func (s *Server) startProcess(name string, arguments ...string) {
 	s.process = s.newCommand(name, arguments...)
 	s.process.Stdout, s.process.Stderr = log, log
 	require.NoError(s.t, s.process.Start())
-	s.WaitUntil("true")
+	// A recovery first syncs about 1,000 files one by one, which on a busy disk can take longer than waitTimeout without a stall.
+	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(pollInterval) {
+		_, err := s.tryQuery("SELECT 1")
+		if err == nil {
+			return
+		}
+		if serverError, _ := errors.AsType[*pgconn.PgError](err); serverError != nil && serverError.Code == startingUpCode {
+			deadline = time.Now().Add(waitTimeout)
+		}
+		require.True(s.t, time.Now().Before(deadline), "timeout after %s: %s does not answer: %v", waitTimeout, name, err)
+	}
 }
 
 // Kill sends SIGKILL to every process of the server, and waits until they have released its memory.

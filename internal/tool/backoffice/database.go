@@ -78,7 +78,7 @@ func endFrozenSessions(ctx context.Context, connection *session) error {
 	processIDs, err := pgx.CollectRows(connection.Query(ctx, `SELECT pid FROM pg_stat_activity
 		WHERE (datname, application_name, state) = (current_database(), current_setting('application_name'), 'active')
 		AND wait_event_type = 'Client' AND state_change < now() - current_setting('idle_session_timeout')::interval
-		AND (pg_has_role(usesysid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE'))`), pgx.RowTo[int])
+		AND pg_has_role(usesysid, 'USAGE')`), pgx.RowTo[int])
 	for _, processID := range processIDs {
 		// Pgpool-II takes the end of a session for a shutdown of the server, unless the argument is a constant.
 		if _, err := connection.Exec(ctx, fmt.Sprintf("SELECT pg_terminate_backend(%d)", processID)); err != nil {

@@ -115,11 +115,14 @@ func (d Database) connect(ctx context.Context) (*session, error) {
 	for _, name := range names {
 		values = append(values, d.settings[name])
 	}
-	if _, err = s.Exec(ctx, "SELECT set_config(name, value, false) FROM unnest($1::text[], $2::text[]) settings (name, value)", names, values); err == nil {
+	_, err = s.Exec(ctx, "SELECT set_config(name, value, false) FROM unnest($1::text[], $2::text[]) settings (name, value)", names, values)
+	if err == nil {
 		// A pooled server process keeps the size with which another client has used a temporary table.
-		_, err = s.Exec(ctx, "SELECT set_config('temp_buffers', '64MB', false)")
+		if _, err = s.Exec(ctx, "SELECT set_config('temp_buffers', '64MB', false)"); hasErrorCode(err, invalidParameterCode) {
+			err = nil
+		}
 	}
-	if err != nil && !hasErrorCode(err, invalidParameterCode) {
+	if err != nil {
 		s.Close(ctx)
 		return nil, fmt.Errorf("apply the settings of a session: %w", err)
 	}
