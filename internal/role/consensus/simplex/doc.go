@@ -75,7 +75,7 @@
 //     disconnected and rejoining nodes may be all but one of those.
 //
 // The timeouts grow only if proposals turn out to be late, or more than f views and leaders time out. They and the penalties start
-// again when a restarted node ends the absence of a quorum.
+// again when a restarted node ends the absence of a quorum. When a quorum is connected again after a partition, the backoff falls to a second.
 //
 // # Progress
 //

@@ -52,8 +52,9 @@ type pacemaker struct {
 	// those of them whose proposal came before or after the timeout.
 	timeoutCount, proposedTimeoutCount int
 	faultBound                         int
-	// stallTime is the time from the last finalization to the latest of those timeouts, or 0.
-	stallTime time.Duration
+	// stallTime is 0, or the time from stalledSince to the latest of those timeouts. stalledSince is finalizedAt, unless a partition has ended since.
+	stallTime    time.Duration
+	stalledSince time.Time
 	// leaderFailureCount counts the leaders that were replaced for a failure in failedPeriod.
 	leaderFailureCount int
 	failedPeriod       uint64
@@ -72,7 +73,7 @@ func newPacemaker(committee *protocol.Committee, now time.Time) *pacemaker {
 	interval := time.Duration(committee.Parameters.BlockIntervalMs) * time.Millisecond
 	return &pacemaker{
 		blockInterval: interval, idleInterval: max(idleBlockIntervals*interval, minIdleInterval), latency: 4 * minLatency,
-		faultBound: committee.GetFaultBound(peer.Consensus), finalizedAt: now,
+		faultBound: committee.GetFaultBound(peer.Consensus), finalizedAt: now, stalledSince: now,
 	}
 }
 
@@ -114,7 +115,7 @@ func (p *pacemaker) recordLeaderFailure(period uint64, now time.Time) {
 
 func (p *pacemaker) recordTimeout(now time.Time) {
 	p.timeoutCount++
-	p.stallTime = now.Sub(p.finalizedAt).Abs()
+	p.stallTime = now.Sub(p.stalledSince).Abs()
 }
 
 // applyBackoff lengthens timeout once the timeouts have proved too short: two views with a proposal timed

@@ -20,7 +20,7 @@ func (e *Engine) startProgressTimer() {
 // recordFinalization credits the leader, unless an honest node requests its successor. Faulty nodes could otherwise keep their
 // leader by completing the finalizations of only one honest node, whose request the others need.
 func (e *Engine) recordFinalization() {
-	e.pacemaker.finalizedAt = e.env.Now()
+	e.pacemaker.finalizedAt, e.pacemaker.stalledSince = e.env.Now(), e.env.Now()
 	if election := e.elector.getElection(e.views.current); e.elector.countRequests(election) <= e.getFaultBound() {
 		election.minTerm = 0
 		e.startProgressTimer()
