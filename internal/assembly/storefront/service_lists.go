@@ -22,6 +22,8 @@ const (
 	// A list waits up to maxIndexWait for the index, so that it includes what a receipt just showed, and then fails.
 	maxIndexWait      = 300 * time.Millisecond
 	indexPollInterval = 2 * time.Millisecond
+	// maxSweepWait is below the time after which clients take a gateway for silent.
+	maxSweepWait = 500 * time.Millisecond
 	// maxEmptyReads bounds the pages of the index, all of whose rows the state lacks, that one request skips.
 	maxEmptyReads = 64
 	// noHeight is the firstHeight of an answer that reads no block.
@@ -81,6 +83,10 @@ func (s *service) ListListings(ctx context.Context, request *connect.Request[rem
 	if err != nil {
 		return nil, err
 	}
+	// Otherwise the buyers of a floor would each read the rows that the sweep is about to delete.
+	waitCtx, cancel := context.WithTimeout(ctx, maxSweepWait)
+	defer cancel()
+	s.index.WaitForListings(waitCtx, request.Msg.Drop)
 	return answerList(ctx, s, request, noHeight, func(lists index.Lists) (*remintv1.ListListingsResponse, error) {
 		response := &remintv1.ListListingsResponse{IndexedHeight: lists.Height}
 		scan := orderScan{limit: limit, rowCount: limit}

@@ -211,7 +211,7 @@ func (x *Index) Flush() {
 			case !result.repair.isComplete:
 				result.repair, err = x.buildLists(repairTable, result.repair)
 			default:
-				result.hasSwept, err = x.continueSweep()
+				result.hasSwept, err = x.continueSweeps()
 			}
 			return result, err
 		})

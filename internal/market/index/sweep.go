@@ -2,6 +2,7 @@ package index
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 
@@ -17,18 +18,46 @@ import (
 // order again is indexed after it.
 
 const (
-	// sweepRows is the number of rows that one flush examines. A sweep ends once none of them has ended.
+	// sweepRows is the number of rows of one step. A sweep ends once none of them has ended.
 	sweepRows = 1024
+	// maxFlushSteps bounds the delay of the next height.
+	maxFlushSteps = 16
+	// minRangeRows is the least number of rows of a range deletion, which makes the store write its memory table.
+	minRangeRows = 256
 	// maxSweeps bounds the lists that wait for a sweep.
 	maxSweeps = 64
 )
 
-// sweep covers the rows with prefix, from start on.
-type sweep struct{ prefix, start []byte }
+// sweep covers the rows with prefix, from start on. It closes done at its end.
+type sweep struct {
+	prefix, start []byte
+	done          chan struct{}
+}
 
 // SweepListings requests a sweep of the listings of drop from first on.
 func (l Lists) SweepListings(drop uint64, first Listing) {
 	l.index.requestSweep(listingTable, []uint64{drop}, first.Price, first.Serial)
+}
+
+// WaitForListings returns once no sweep of the listings of drop is pending, or ctx ends.
+func (x *Index) WaitForListings(ctx context.Context, drop uint64) {
+	x.mutex.Lock()
+	done := x.findDone(storage.MakeKey(listingTable, drop))
+	x.mutex.Unlock()
+	if done != nil {
+		select {
+		case <-done:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// findDone returns that of the pending sweep with prefix, or nil. It requires mutex.
+func (x *Index) findDone(prefix []byte) chan struct{} {
+	if index := slices.IndexFunc(x.sweeps, func(s sweep) bool { return slices.Equal(s.prefix, prefix) }); index >= 0 {
+		return x.sweeps[index].done
+	}
+	return nil
 }
 
 // SweepOffers requests a sweep of the rows of ListOffers from first on.
@@ -51,10 +80,10 @@ func (l Lists) SweepOrders(account uint64, first OrderPosition) {
 
 // requestSweep is safe for concurrent use.
 func (x *Index) requestSweep(table byte, prefix []uint64, first ...uint64) {
-	next := sweep{storage.MakeKey(table, prefix...), storage.MakeKey(table, slices.Concat(prefix, first)...)}
+	next := sweep{storage.MakeKey(table, prefix...), storage.MakeKey(table, slices.Concat(prefix, first)...), make(chan struct{})}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	if len(x.sweeps) < maxSweeps && !slices.ContainsFunc(x.sweeps, func(s sweep) bool { return slices.Equal(s.prefix, next.prefix) }) {
+	if len(x.sweeps) < maxSweeps && x.findDone(next.prefix) == nil {
 		x.sweeps = append(x.sweeps, next)
 	}
 }
@@ -69,8 +98,18 @@ func (x *Index) findSweep() (_ sweep, found bool) {
 	return x.sweeps[0], true
 }
 
-// continueSweep deletes the ended rows among the next ones of a sweep, and reports whether one was due. No height may be indexed meanwhile.
-func (x *Index) continueSweep() (hasSwept bool, _ error) {
+// continueSweeps runs up to maxFlushSteps steps, and reports whether more may be due. No height may be indexed meanwhile.
+func (x *Index) continueSweeps() (hasSwept bool, err error) {
+	for range maxFlushSteps {
+		if hasSwept, err = x.runSweepStep(); !hasSwept || err != nil {
+			break
+		}
+	}
+	return hasSwept, err
+}
+
+// runSweepStep deletes the ended rows among the next ones of a sweep, and reports whether one was due.
+func (x *Index) runSweepStep() (hasSwept bool, _ error) {
 	current, found := x.findSweep()
 	if !found {
 		return false, nil
@@ -94,7 +133,9 @@ func (x *Index) continueSweep() (hasSwept bool, _ error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if x.sweeps = x.sweeps[1:]; len(rows) == sweepRows && len(batch.Operations) > 0 {
-		x.sweeps = append(x.sweeps, sweep{current.prefix, rows[sweepRows-1]})
+		x.sweeps = append(x.sweeps, sweep{current.prefix, rows[sweepRows-1], current.done})
+	} else {
+		close(current.done)
 	}
 	return true, err
 }
@@ -134,12 +175,26 @@ func (x *Index) deleteEndedRows(rows [][]byte) (batch storage.Batch, err error) 
 		return values[key]
 	}
 	readValues(keys)
+	first := 0
 	for offset, key := range keys {
-		if !isOpen(getValue, key, timeMs) {
-			batch.Delete(rows[offset])
+		if isOpen(getValue, key, timeMs) {
+			deleteConsecutiveRows(&batch, rows[first:offset])
+			first = offset + 1
 		}
 	}
+	deleteConsecutiveRows(&batch, rows[first:])
 	return batch, err
+}
+
+// deleteConsecutiveRows deletes many rows as a range, because a scan passes the deletion of each single one until a compaction.
+func deleteConsecutiveRows(batch *storage.Batch, rows [][]byte) {
+	if len(rows) >= minRangeRows {
+		batch.DeleteRange(rows[0], append(rows[len(rows)-1], 0))
+		return
+	}
+	for _, row := range rows {
+		batch.Delete(row)
+	}
 }
 
 // isOpen reports whether the item with key is listed at timeMs, or the offer with key can be accepted. Only an absent record fails to decode.

@@ -70,6 +70,8 @@ func makeOptions(profile storage.Profile) *pebble.Options {
 		options.TargetFileSizes[0] = 8 * mebibyte
 		options.LBaseMaxBytes = 256 * mebibyte
 		options.L0CompactionThreshold = 8
+		// A scan passes each deleted key that shares a memory table with its range deletion.
+		options.FlushDelayDeleteRange = 100 * time.Millisecond
 		options.CompactionConcurrencyRange = func() (int, int) { return 1, 3 }
 		// Each block is one system call in a compaction, and one decompression per level in a scan.
 		options.Levels[0].BlockSize = 16 << 10
