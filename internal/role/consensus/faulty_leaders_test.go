@@ -70,7 +70,7 @@ func TestProposalsOfAReplacedLeaderHoldNoView(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			forEachSeed(t, 2, func(t *testing.T, seed uint64) {
-				n := startWithFaultyLeader(t, seed, 1+3*int(seed), func(last simplex.Proposal, _ int) (proposals []simplex.Proposal) {
+				n := startWithFaultyLeader(t, seed, 7-3*int(seed%2), func(last simplex.Proposal, _ int) (proposals []simplex.Proposal) {
 					for offset := range 32 {
 						proposals = append(proposals, makeChild(&last, offset+1))
 						spoil(&proposals[offset].Block.Header)

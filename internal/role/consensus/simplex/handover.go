@@ -22,7 +22,7 @@ type deferredProposal struct {
 func (e *Engine) deferProposal(sender int, proposal *Proposal) (isKept bool) {
 	view := proposal.Block.Header.View
 	election, r := e.elector.getElection(view), e.views.getRound(view)
-	if sender != election.previousLeader && !(election.isContested() && election.isInHandover(sender)) {
+	if sender != election.previousLeader && (!election.isContested() || !election.isInHandover(sender)) {
 		return false
 	}
 	r.deferred = slices.DeleteFunc(r.deferred, func(d deferredProposal) bool { return !election.isInHandover(d.sender) })
