@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
+
 	remintv1 "github.com/remint/remint/api/remint/v1"
 	"github.com/remint/remint/internal/market"
 )
@@ -137,6 +139,12 @@ type answerSource interface {
 	verifyAnswer(index int, r *read) (Answer, error)
 }
 
+// mayConcernOneQuery reports whether err is a rejection that one query can cause, such as an absent auction at a past height.
+func mayConcernOneQuery(err error) bool {
+	return isMissingHistory(err) || isRejection(err) && connect.CodeOf(err) == connect.CodeInvalidArgument
+}
+
+// completeReads sends reads in one request. If one of them may have failed it, each half gets its own.
 func (g *connection) completeReads(height queryHeight, reads []*read) {
 	queries := make([]*remintv1.Query, len(reads))
 	for index, r := range reads {
@@ -155,6 +163,11 @@ func (g *connection) completeReads(height queryHeight, reads []*read) {
 		source, err = g.requestPastValues(service, queries, height.value)
 	} else {
 		source, err = g.requestLatestProof(service, queries, slices.MinFunc(reads, compareMinHeights).minHeight)
+	}
+	if len(reads) > 1 && mayConcernOneQuery(err) {
+		go g.completeReads(height, reads[:len(reads)/2])
+		go g.completeReads(height, reads[len(reads)/2:])
+		return
 	}
 	receivedTime := time.Now()
 	for index := 0; err == nil && len(reads) > 0; index++ {

@@ -44,6 +44,11 @@ export function isMissingHistory(error: unknown): boolean {
   return error instanceof ConnectError && error.code === Code.FailedPrecondition;
 }
 
+/** Reports whether error is a rejection that one query can cause, such as an absent auction at a past height. */
+function mayConcernOneQuery(error: unknown): boolean {
+  return error instanceof ConnectError && [Code.FailedPrecondition, Code.InvalidArgument].includes(error.code);
+}
+
 /** height is undefined for the latest sealed height. */
 interface ReadInput {
   query: Query<unknown>;
@@ -184,10 +189,9 @@ export class Gateway {
     }
   }
 
-  /** Makes one request for each height among entries. */
+  /** Makes one request for each height among entries. If one query may have failed it, each half gets its own. */
   private async sendReads(entries: BatchEntry<ReadInput, UnverifiedAnswer>[]): Promise<void> {
-    const readAtHeight = async (height: bigint | undefined) => {
-      const group = entries.filter((entry) => entry.input.height === height);
+    const readAtHeight = async (height: bigint | undefined, group: typeof entries): Promise<void> => {
       const queries = group.map((entry) => entry.input.query.message);
       // After a failure, reads bypass the cache, which may hold the answer that has failed.
       const usesGet =
@@ -208,6 +212,11 @@ export class Gateway {
           entry.resolve({ height: height ?? response.height, proofs: [...proofs, ...referenceProofs] });
         }
       } catch (error) {
+        if (group.length > 1 && mayConcernOneQuery(error)) {
+          const middle = Math.floor(group.length / 2);
+          await Promise.all([group.slice(0, middle), group.slice(middle)].map((half) => readAtHeight(height, half)));
+          return;
+        }
         const isDenial = error instanceof ConnectError && [Code.NotFound, Code.OutOfRange].includes(error.code);
         const failure =
           isDenial && height === undefined
@@ -216,6 +225,8 @@ export class Gateway {
         for (const entry of group) entry.reject(failure);
       }
     };
-    await Promise.all([...new Set(entries.map((entry) => entry.input.height))].map(readAtHeight));
+    const listEntries = (height: bigint | undefined) => entries.filter((entry) => entry.input.height === height);
+    const heights = new Set(entries.map((entry) => entry.input.height));
+    await Promise.all([...heights].map((height) => readAtHeight(height, listEntries(height))));
   }
 }
