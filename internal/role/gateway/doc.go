@@ -6,6 +6,7 @@
 //	service          the API, and the quotas of its requests
 //	clientTable      the budgets of each address
 //	slotPool         divides the time of requests' work among addresses
+//	responsePool     divides the memory of unread responses among addresses
 //	intake           admits submissions, and acts on their verdicts
 //	screener         checks transactions against the sealed state
 //	pendingSet       has transactions ordered, and matches them with sealed blocks

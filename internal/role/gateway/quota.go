@@ -51,22 +51,36 @@ func (q *quota) allowOverdrafts(maxOverdraft int) {
 
 // acquire takes count units for client, or returns a resource_exhausted error that names the limit.
 func (q *quota) acquire(client string, count int) (release func(), err error) {
+	if err := q.extendAcquisition(client, 0, count); err != nil {
+		return nil, err
+	}
+	return func() { q.release(client, count) }, nil
+}
+
+// extendAcquisition adds count units to an acquisition that has previousCount, with the errors of acquire.
+func (q *quota) extendAcquisition(client string, previousCount, count int) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.clientCounts[client]+count > q.clientLimit {
-		return nil, newError(connect.CodeResourceExhausted, "address %s exceeds the limit of %d %s per address", client, q.clientLimit, q.name)
+		return newError(connect.CodeResourceExhausted, "address %s exceeds the limit of %d %s per address", client, q.clientLimit, q.name)
 	}
 	limit := q.sharedLimit
 	if heldCount := q.clientCounts[client]; heldCount+count <= q.reservedCount {
 		limit = q.totalLimit
-	} else if heldCount <= q.reservedCount && count <= q.maxOverdraft {
+	} else if heldCount-previousCount <= q.reservedCount && previousCount+count <= q.maxOverdraft {
 		limit = (q.sharedLimit + q.totalLimit) / 2
 	}
 	if q.totalCount+count > limit {
-		return nil, newError(connect.CodeResourceExhausted, "the gateway is at its limit of %d %s", limit, q.name)
+		return newError(connect.CodeResourceExhausted, "the gateway is at its limit of %d %s", limit, q.name)
 	}
 	q.addCount(client, count)
-	return func() { q.release(client, count) }, nil
+	return nil
+}
+
+func (q *quota) getClientCount(client string) int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.clientCounts[client]
 }
 
 func (q *quota) release(client string, count int) {
@@ -93,7 +107,7 @@ type meteredBody struct {
 
 func (b *meteredBody) Read(buffer []byte) (int, error) {
 	count, err := b.ReadCloser.Read(buffer)
-	if _, quotaErr := b.quota.acquire(b.client, count); quotaErr != nil {
+	if quotaErr := b.quota.extendAcquisition(b.client, b.byteCount, count); quotaErr != nil {
 		return 0, quotaErr
 	}
 	b.byteCount += count

@@ -71,6 +71,21 @@ func TestFullResponseQuotaAdmitsOnePageAboveTheShare(t *testing.T) {
 	}
 }
 
+func TestTwoAddressesDoNotExcludeTheLargestRequest(t *testing.T) {
+	quotas := newQuotas(resources.DivideMemory(1536 << 20))
+	for _, q := range []*quota{quotas.items, quotas.requestBytes} {
+		q.addCount("first", q.clientLimit)
+		q.addCount("second", q.sharedLimit-q.clientLimit)
+	}
+	if _, err := quotas.items.acquire("player", maxRequestItems); err != nil {
+		t.Error(err)
+	}
+	body := &meteredBody{ReadCloser: io.NopCloser(strings.NewReader(strings.Repeat("x", maxRequestBytes))), quota: quotas.requestBytes, client: "player"}
+	if _, err := io.ReadAll(body); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestMeteredBodyStopsAtTheQuota(t *testing.T) {
 	body := &meteredBody{ReadCloser: io.NopCloser(strings.NewReader(strings.Repeat("x", 5000))), quota: newQuota("bytes", 8000, 1)}
 	if data, err := io.ReadAll(body); connect.CodeOf(err) != connect.CodeResourceExhausted || len(data) != body.quota.totalCount {

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
+	"github.com/remint/remint/internal/runtime/httpserver"
 	"github.com/remint/remint/internal/runtime/resources"
 )
 
@@ -25,6 +26,8 @@ const (
 	// maxResponseOverdraft fits a page of a history. With its proof of completeness, a page has all selected events of
 	// its last chunk, so a client cannot keep it within the share of an address.
 	maxResponseOverdraft = 1 << 20
+	// maxRequestOverdraft fits the largest request with its header.
+	maxRequestOverdraft = maxRequestBytes + 64<<10
 )
 
 // quotas divides a resources.ClientBudget among addresses.
@@ -34,6 +37,8 @@ type quotas struct {
 	requests, refusals, items   *quota
 	requestBytes, responseBytes *quota
 	blockStreams, eventStreams  *quota
+	// responses is the only user of responseBytes.
+	responses *responsePool
 }
 
 // newQuotas reserves for each address at least what one player needs.
@@ -42,14 +47,17 @@ func newQuotas(budget resources.ClientBudget) quotas {
 	q := quotas{
 		requests:      newQuota("concurrent requests", budget.RequestCount-refusalCount, 8),
 		refusals:      newQuota("unsent refusals", refusalCount, 1),
-		items:         newQuota("open transactions and queries", budget.ItemCount, 16),
-		requestBytes:  newQuota("bytes in open requests", budget.RequestBytes, 16<<10),
+		items:         newQuota("open transactions and queries", budget.ItemCount, 32),
+		requestBytes:  newQuota("bytes in open requests", budget.RequestBytes, 32<<10),
 		responseBytes: newQuota("bytes in unread responses", budget.ResponseBytes, 128<<10),
 		blockStreams:  newQuota("block streams", maxBlockStreams, 1),
 		eventStreams:  newQuota("event streams", maxEventStreams, 1),
 	}
 	q.blockStreams.clientLimit, q.eventStreams.clientLimit = maxClientStreams, maxClientStreams
+	q.items.allowOverdrafts(maxRequestItems)
+	q.requestBytes.allowOverdrafts(maxRequestOverdraft)
 	q.responseBytes.allowOverdrafts(maxResponseOverdraft)
+	q.responses = newResponsePool(q.responseBytes)
 	return q
 }
 
@@ -59,6 +67,7 @@ func (s *service) limitRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(original http.ResponseWriter, request *http.Request) {
 		client := identifyClient(request.RemoteAddr)
 		writer := &deadlineWriter{ResponseWriter: original, controller: http.NewResponseController(original), isMultiplexed: request.ProtoMajor > 1}
+		writer.closeConnection = func() { httpserver.CloseClientConnection(request.Context()) }
 		writer.mayIdle = request.URL.Path == remintv1connect.LedgerServiceStreamBlocksProcedure
 		_ = writer.controller.SetReadDeadline(time.Now().Add(transferTimeout))
 		refusal := s.serveWithinQuotas(next, client, writer, request)
@@ -93,8 +102,8 @@ func (s *service) serveWithinQuotas(next http.Handler, client string, writer *de
 		return err
 	}
 	defer func() { s.requestBytes.release(client, body.byteCount) }()
-	meter := &responseMeter{quota: s.responseBytes, client: client, writer: writer}
-	defer meter.releaseAll()
+	meter := &responseMeter{pool: s.responses, client: client, writer: writer}
+	defer s.responses.releaseMeter(meter)
 	metered := request.WithContext(allowYielding(context.WithValue(request.Context(), responseMeterKey{}, meter)))
 	metered.Body = body
 	next.ServeHTTP(writer, metered)
@@ -121,53 +130,4 @@ func (s *service) acquireItems(client, field string, count int) (release func(),
 		return nil, newError(connect.CodeInvalidArgument, "%d %s exceed the limit of %d per request", count, field, maxRequestItems)
 	}
 	return s.items.acquire(client, count)
-}
-
-// deadlineWriter renews the write deadline while a response makes progress.
-type deadlineWriter struct {
-	http.ResponseWriter
-	controller               *http.ResponseController
-	renewedAt                time.Time
-	isMultiplexed, isFlushed bool
-	// isEnding defers flushes, so that the last message of a stream and its trailer share one system call.
-	isEnding bool
-	// mayIdle is set for a stream without keep-alive messages. HTTP/2 resets a stream at its deadline even without a write.
-	mayIdle bool
-}
-
-func (w *deadlineWriter) renewDeadline() {
-	if now := time.Now(); now.Sub(w.renewedAt) > deadlineStep {
-		w.renewedAt = now
-		_ = w.controller.SetWriteDeadline(now.Add(transferTimeout))
-	}
-}
-
-func (w *deadlineWriter) Write(data []byte) (writtenCount int, _ error) {
-	w.isFlushed = false
-	for {
-		w.renewDeadline()
-		byteCount, err := w.ResponseWriter.Write(data[writtenCount:min(writtenCount+maxWriteBytes, len(data))])
-		if writtenCount += byteCount; err != nil || writtenCount == len(data) {
-			return writtenCount, err
-		}
-	}
-}
-
-func (w *deadlineWriter) Flush() {
-	if !w.isEnding {
-		w.isFlushed = true
-		_ = w.controller.Flush()
-	}
-	if w.mayIdle {
-		w.renewedAt = time.Time{}
-		_ = w.controller.SetWriteDeadline(time.Time{})
-	}
-}
-
-// drainBuffer waits until the client's HTTP/2 flow control admits the rest of the response. net/http would
-// otherwise wait after the handler, with a goroutine for each stream that no quota counts.
-func (w *deadlineWriter) drainBuffer() {
-	if w.isMultiplexed && !w.isFlushed {
-		_ = w.controller.Flush()
-	}
 }

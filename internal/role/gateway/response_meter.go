@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"sync"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -12,15 +11,16 @@ import (
 
 type responseMeterKey struct{}
 
-// responseMeter charges to a quota the larger of the one message that a request is sending, and the memory that it has
+// responseMeter charges to a pool the larger of the one message that a request is sending, and the memory that it has
 // reserved for its messages. It is safe for concurrent use.
 type responseMeter struct {
-	quota  *quota
+	pool   *responsePool
 	client string
 	writer *deadlineWriter
 
-	mutex                                  sync.Mutex
+	// The remaining fields require the mutex of pool. byteCount is what m holds of the quota, or else of evictedBytes.
 	messageBytes, reservedBytes, byteCount int
+	isEvicted                              bool
 }
 
 func getResponseMeter(ctx context.Context) *responseMeter {
@@ -31,39 +31,14 @@ func getResponseMeter(ctx context.Context) *responseMeter {
 // is about to build or has not sent. It returns a resource_exhausted error if its address has too many unread bytes.
 func ReserveResponseBytes(ctx context.Context, byteCount int) error {
 	m := getResponseMeter(ctx)
-	return m.setBytes(&m.reservedBytes, byteCount)
+	return m.pool.setBytes(m, &m.reservedBytes, byteCount)
 }
 
 func (m *responseMeter) chargeMessage(message any) error {
-	return m.setBytes(&m.messageBytes, proto.Size(message.(proto.Message)))
+	return m.pool.setBytes(m, &m.messageBytes, proto.Size(message.(proto.Message)))
 }
 
-func (m *responseMeter) releaseMessage() { _ = m.setBytes(&m.messageBytes, 0) }
-
-func (m *responseMeter) releaseAll() {
-	m.releaseMessage()
-	_ = m.setBytes(&m.reservedBytes, 0)
-}
-
-// setBytes sets a field of m, unless the quota refuses the increase. It charges at most the limit of an address, so that even
-// the largest block can be sent alone.
-func (m *responseMeter) setBytes(field *int, value int) error {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	previous := *field
-	*field = value
-	byteCount := min(max(m.messageBytes, m.reservedBytes), m.quota.clientLimit)
-	if byteCount < m.byteCount {
-		m.quota.release(m.client, m.byteCount-byteCount)
-	} else if byteCount > m.byteCount {
-		if _, err := m.quota.acquire(m.client, byteCount-m.byteCount); err != nil {
-			*field = previous
-			return err
-		}
-	}
-	m.byteCount = byteCount
-	return nil
-}
+func (m *responseMeter) releaseMessage() { _ = m.pool.setBytes(m, &m.messageBytes, 0) }
 
 // responseLimiter drops a message before it is encoded if its address has too many unread bytes.
 type responseLimiter struct{}

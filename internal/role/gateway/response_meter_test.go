@@ -12,7 +12,8 @@ import (
 
 func TestReservationStaysChargedBetweenMessages(t *testing.T) {
 	q := newQuota("bytes", 10_000, 1)
-	first, second := &responseMeter{quota: q}, &responseMeter{quota: q}
+	pool := newResponsePool(q)
+	first, second := &responseMeter{pool: pool}, &responseMeter{pool: pool}
 	reserveBytes := func(meter *responseMeter, byteCount int) error {
 		return ReserveResponseBytes(context.WithValue(t.Context(), responseMeterKey{}, meter), byteCount)
 	}
@@ -21,7 +22,7 @@ func TestReservationStaysChargedBetweenMessages(t *testing.T) {
 	first.releaseMessage()
 	require.Equal(t, 4000, q.totalCount)
 	require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(reserveBytes(second, 4000)))
-	first.releaseAll()
-	second.releaseAll()
+	pool.releaseMeter(first)
+	pool.releaseMeter(second)
 	require.Zero(t, q.totalCount)
 }

@@ -110,6 +110,14 @@ func attachConnection(ctx context.Context, accepted net.Conn) context.Context {
 	return context.WithValue(ctx, connectionKey{}, accepted)
 }
 
+// CloseClientConnection closes the connection of the request with ctx, unless it is that of a trusted proxy, which other
+// clients share.
+func CloseClientConnection(ctx context.Context) {
+	if c, isServed := ctx.Value(connectionKey{}).(*connection); isServed && !c.isTrusted {
+		_ = c.Close() // It fails only if the socket is closed.
+	}
+}
+
 // settleInput tells the connection of each request which input next has taken over.
 func settleInput(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
