@@ -324,7 +324,8 @@ func (j *rejoiner) finishIfDecided() {
 	}
 	switch {
 	case j.record != nil:
-		isDelayed := j.step == awaitingLaunch && j.highest.View == 0 && j.informed.Count() < len(j.others)
+		// Joiners with IsFirstStart need not start together, and the other members have kept their records.
+		isDelayed := j.step == awaitingLaunch && j.highest.View == 0 && j.informed.Count() < len(j.others) && (!j.IsJoiner || !j.IsFirstStart)
 		if j.informed.Count()+1 >= j.Committee.GetQuorum() && !isDelayed {
 			j.adoptCopiedTip()
 			j.finishRejoin(j.record)

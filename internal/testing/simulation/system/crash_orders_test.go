@@ -15,12 +15,8 @@ import (
 	"github.com/remint/remint/internal/protocol/peer"
 )
 
-const (
-	// maxOrderingDelay is the virtual time from the return of a quorum until the next finalized block.
-	maxOrderingDelay = 4 * time.Second
-	// A joiner counts against f. If f others are down too, the quorum needs it, and it first waits joinerLaunchTimeout for those.
-	joinerLaunchTimeout = 3 * time.Second
-)
+// maxOrderingDelay is the virtual time from the return of a quorum until the next finalized block.
+const maxOrderingDelay = 4 * time.Second
 
 // Each round crashes and restarts members in a random order, often while an epoch ends. The Byzantine members keep running, and
 // without those, each round leaves other f members of each role down.
@@ -73,15 +69,12 @@ func (s diskScenario) runCrashRound() {
 		}
 	}
 	s.logger.Info("a quorum has returned")
-	returnedAt, blockCount, maxDelay := s.world.Now(), len(s.checker.chain), maxOrderingDelay
-	if len(absent) > 0 && slices.ContainsFunc(s.listMembers(peer.Consensus), func(m *member) bool { return m.hasLaunchFile && m.IsRunning() }) {
-		maxDelay += joinerLaunchTimeout
-	}
+	returnedAt, blockCount := s.world.Now(), len(s.checker.chain)
 	// One of the blocks may be the first of an epoch, which needs no vote.
 	s.waitUntil("ordering resumes", func() bool { return len(s.checker.chain) > blockCount+1 })
 	delay := s.world.Now().Sub(returnedAt)
-	s.t.Logf("ordering resumes in epoch %d after %d ms of %s", s.checker.committee.Epoch, delay.Milliseconds(), maxDelay)
-	require.LessOrEqual(s.t, delay, maxDelay)
+	s.t.Logf("ordering resumes in epoch %d after %d ms of %s", s.checker.committee.Epoch, delay.Milliseconds(), maxOrderingDelay)
+	require.LessOrEqual(s.t, delay, maxOrderingDelay)
 	s.waitForSeals(10)
 	for _, m := range absent {
 		m.restartIfStopped()
