@@ -35,19 +35,22 @@ func checkRepetition(t *testing.T, l *contracttest.Ledger, raw p.RawTransaction)
 	} else if atomic != nil {
 		operation, atomic.Parties[0].Nonce = market.DecodeOperation(atomic.Steps[0].Payload), repeated.Nonce
 	}
+	definition := market.GetDefinition(operation.Kind)
+	if definition.Repetition == market.PaysAgain {
+		return 0, false
+	}
 	copied := contracttest.NewLedger(market.Application{}, state.NewTrie(), l.Parameters)
 	copied.Values, copied.Committee, copied.Height, copied.TimeMs, copied.Parameters.Fee = maps.Clone(l.Values), l.Committee, l.Height+1, l.TimeMs+1, 0
 	copied.StartChunk()
 	outcome, _ := copied.ExecuteTransaction(contract.DeclareTransaction(market.Application{}, repeated))
-	switch definition := market.GetDefinition(operation.Kind); {
+	switch {
 	case definition.Repetition == market.SucceedsOnce:
 		require.NotEqual(t, p.CodeNone, outcome.Reason, "%s has succeeded twice", operation.Kind)
-	case definition.Repetition == market.PaysAgain:
 	case outcome.Reason == p.CodeNone:
 		for key, value := range copied.Changes {
 			require.True(t, isEnvelopeKey(key) || bytes.Equal(value, l.Values[key]), "a repeated %s has changed key %x", operation.Kind, key)
 		}
-	case outcome.Reason == p.CodeOverKeyLimit || outcome.Reason == p.CodeKeyExpired || outcome.Reason == p.CodeSponsorOverLimit:
+	case outcome.Reason == p.CodeOverKeyLimit || outcome.Reason == p.CodeKeyExpired || outcome.Reason.IsCausedBySponsor():
 		return 0, false
 	default:
 		require.Equal(t, market.GetCodeName(definition.UnchangedCode), market.GetCodeName(outcome.Reason), operation.Kind)
@@ -57,7 +60,7 @@ func checkRepetition(t *testing.T, l *contracttest.Ledger, raw p.RawTransaction)
 
 func TestSecondExecutionMatchesTheRepetition(t *testing.T) {
 	checkedKinds := map[market.OperationKind]bool{}
-	for seed := range uint64(42) {
+	for seed := range uint64(72) {
 		key, committee := client.NewPrivateKey([32]byte{}), droptraffic.NewCommittee()
 		committee.Parameters.ChunkTransactions, committee.Parameters.CongestionLimit, committee.Parameters.IssuerMayHold = p.MaxBatchTransactions, 64, true
 		accounts := slices.Repeat([]contract.Account{{PublicKey: key.Public(), Balance: devkeys.AccountBalance}}, droptraffic.AccountCount)
@@ -65,7 +68,7 @@ func TestSecondExecutionMatchesTheRepetition(t *testing.T) {
 		require.NoError(t, err)
 		l := contracttest.NewLedger(market.Application{}, trie, committee.Parameters)
 		generator, source := keytraffic.NewGenerator(seed, committee.ChainID, l, key), droptraffic.NewGenerator(seed, l.Values)
-		switch l.Committee = committee; seed % 6 {
+		switch l.Committee = committee; seed % 12 {
 		case 0:
 			generator.ListingShare = 0.5
 		case 1:
@@ -74,13 +77,14 @@ func TestSecondExecutionMatchesTheRepetition(t *testing.T) {
 			generator.DrawOperation = source.DrawTermsOperation
 		case 3:
 			generator.DrawOperation, source.PackShare = source.DrawOperation, 0.8
-		case 4:
+		case 4, 5: // These only manage keys.
+		default:
 			generator.DrawOperation = source.DrawOperation
 		}
 		for l.Height = 1; l.Height <= 400; l.Height++ {
 			transactions, outcomes := generator.GenerateChunk(20*l.Height, 1)
 			l.FinishChunk()
-			if generator.DrawOperation != nil && seed%6 != 2 {
+			if generator.DrawOperation != nil && seed%12 != 2 {
 				source.Seals[l.Height] = droptraffic.SealResult(committee, &p.ResultHeader{Height: l.Height, TimeMs: l.TimeMs})
 			}
 			if outcomes[0].Reason == p.CodeNone {
