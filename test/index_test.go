@@ -158,7 +158,7 @@ func TestIndexHasTheAmountsOfARepeatedRecord(t *testing.T) {
 	postgrestest.SkipWithoutServer(t)
 	const drop, price, buyer, seller, filler = 5, 1000, 20, 21, 22
 	n, server := startNetwork(t, small, nil, "--rules-version=6"), postgrestest.Start(t)
-	ctx, ledger := n.openClient(n.manifest.Gateways...)
+	ctx, ledger := n.openClient(n.Gateways...)
 	submit := func(account uint64, options client.SignOptions, operations ...client.Operation) {
 		t.Helper()
 		key, err := ledger.DeriveDevelopmentKey(account)
