@@ -90,7 +90,9 @@ export function openRecordProof(
     } else if (seal.height >= height && leaf.height < height) {
       return { value: leaf.value, seal };
     }
-    throw new InvalidProofError(`the proof does not show the record after chunk ${chunkIndex} at height ${height}`);
+    throw new InvalidProofError(
+      `the record is not a write of chunk ${chunkIndex} at height ${height}, nor the value that it has kept`,
+    );
   });
 }
 
