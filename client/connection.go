@@ -11,6 +11,7 @@ import (
 
 	"github.com/remint/remint/api/remint/v1/remintv1connect"
 	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/runtime/httpguard"
 )
 
 const (
@@ -47,7 +48,7 @@ func newConnection(g *gateway) *connection {
 	silence := new(stallDetector)
 	// A gateway is untrusted, so it may not redirect requests to another host.
 	httpClient := &http.Client{
-		Transport:     responseLimiter{activityReporter{transport, silence}, g.client},
+		Transport:     responseLimiter{activityReporter{httpguard.RejectUpgrades(transport), silence}, g.client},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	makeOptions := func(maxBytes int) connect.ClientOption {

@@ -16,6 +16,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/remint/remint/internal/runtime/httpguard"
 )
 
 const (
@@ -54,8 +56,13 @@ func NewBucket(ctx context.Context, config BucketConfig) (*Bucket, error) {
 	if err := s3utils.CheckValidBucketName(name); err != nil {
 		return nil, fmt.Errorf("url=%q has the bucket name %q: %w", config.URL, name, err)
 	}
+	if config.transport == nil {
+		if config.transport, err = minio.DefaultTransport(address.Scheme == "https"); err != nil {
+			return nil, fmt.Errorf("url=%q: %w", config.URL, err)
+		}
+	}
 	client, err := minio.NewCore(address.Host, &minio.Options{
-		Creds: credentials.New(config.LoadCredentials), Transport: config.transport, Secure: address.Scheme == "https",
+		Creds: credentials.New(config.LoadCredentials), Transport: httpguard.RejectUpgrades(config.transport), Secure: address.Scheme == "https",
 		Region: cmp.Or(config.Region, s3utils.GetRegionFromURL(*address), "us-east-1"), MaxRetries: 3,
 	})
 	if err != nil {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/httpguard"
 	"github.com/remint/remint/internal/runtime/resources"
 	"github.com/remint/remint/internal/runtime/topology"
 	"github.com/remint/remint/internal/runtime/transport"
@@ -29,9 +30,9 @@ const (
 
 // MonitorClient requests the monitor addresses of nodes. It keeps no idle connection, and its local
 // ports remain available to starting nodes.
-var MonitorClient = &http.Client{Transport: &http.Transport{
+var MonitorClient = &http.Client{Transport: httpguard.RejectUpgrades(&http.Transport{
 	DisableKeepAlives: true, DialContext: (&net.Dialer{Control: transport.AllowAddressReuse}).DialContext,
-}}
+})}
 
 // StartOptions selects the nodes to start and their flags.
 type StartOptions struct {
