@@ -98,7 +98,8 @@ At the activation, the node renames the file to remint.active, and executes it w
     If the activated binary fails its trial, the node logs the reason and waits for a repaired one.`
 
 const rejectSealHelp = `Run it while the consensus node waits. The network resumes without a restart once a quorum of operators has signed.
-Rejecting a seal of this network loses its receipts. See docs/operations.md.
+Rejecting a seal of this network loses its receipts. It does not undo an epoch change: to give one up, first stop
+every node and delete the epoch's files in epochs/. See docs/operations.md.
 
 The command signs with the node key and replaces seal-rejection.bin in the directory, so name all results at once.
 Deleting that file withdraws the rejection.

@@ -125,6 +125,22 @@ func (c *Committee) FindByEpoch(epoch uint64) *Committee {
 	return c
 }
 
+// FindCommonEpoch returns the last epoch up to which c and other, which have one genesis, have the same transitions.
+func (c *Committee) FindCommonEpoch(other *Committee) uint64 {
+	commonEpoch := min(c.Epoch, other.Epoch)
+	for c, other = c.FindByEpoch(commonEpoch), other.FindByEpoch(commonEpoch); c.Epoch > 0; c, other = c.Previous, other.Previous {
+		if !c.Transition.IsSameAs(other.Transition) {
+			commonEpoch = c.Epoch - 1
+		}
+	}
+	return commonEpoch
+}
+
+// IsSameAs reports whether t and other end an epoch with the same result. Honest nodes may hold different evidence for it.
+func (t *Transition) IsSameAs(other *Transition) bool {
+	return t.Record.Approved.Result.Header.ComputeID() == other.Record.Approved.Result.Header.ComputeID()
+}
+
 // FindLatestResharing returns the first committee with the ShareKeys of c, or nil if that is the genesis.
 func (c *Committee) FindLatestResharing() *Committee {
 	for ; c.Previous != nil; c = c.Previous {

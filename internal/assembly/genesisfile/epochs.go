@@ -58,3 +58,17 @@ func SaveTransition(directory string, epoch uint64, transition *protocol.Transit
 	}
 	return errors.Join(fileio.WriteAtomically(path, wire.Encode(transition), 0o644), fileio.SyncDirectory(directory))
 }
+
+// DeleteEpochsAfter durably deletes the transitions that follow epoch. It begins with the last, so that a crash leaves no gap.
+func DeleteEpochsAfter(directory string, epoch uint64) error {
+	path := getTransitionPath(directory, epoch+1)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := DeleteEpochsAfter(directory, epoch+1); err != nil {
+		return err
+	}
+	return errors.Join(os.Remove(path), fileio.SyncDirectory(filepath.Dir(path)))
+}

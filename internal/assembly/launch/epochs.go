@@ -6,6 +6,7 @@ import (
 	"github.com/remint/remint/internal/crypto/eddsa"
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/epoch"
 	"github.com/remint/remint/internal/runtime/host"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/transport"
@@ -58,6 +59,13 @@ type epochHost struct {
 	env      node.Env
 	// observers get each result of AddMembers.
 	observers []func(*protocol.Committee, membership.ProcessIDs)
+	// retainedEpoch is the result of MarkRetainedEpoch.
+	retainedEpoch uint64
+}
+
+// GetRetainedEpochs implements epoch.Host.
+func (h *epochHost) GetRetainedEpochs() (uint64, epoch.RetainedEpochs) {
+	return h.retainedEpoch, h.Directory
 }
 
 // AddMembers implements epoch.Host.

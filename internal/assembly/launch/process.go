@@ -71,7 +71,7 @@ func runNode(ctx context.Context, directory *nodedir.Directory, options Options,
 func (p *process) configurePeers() {
 	role, nodeKey := p.directory.Config.Role, p.directory.Identity.NodeKey.Public()
 	p.epochs = &epochHost{Directory: p.directory, registry: newRegistry(p.committee)}
-	p.queries = &queryService{key: p.host.Key, running: p.running}
+	p.queries = &queryService{key: p.host.Key, running: p.running, hasRetainedEpochs: p.directory.HasRetainedEpochs}
 	p.epochs.observers = append(p.epochs.observers, p.queries.enterEpoch)
 	p.host.AnswerQuery, p.host.OnProtocolMismatch = p.queries.answerQuery, p.queries.handleMismatch
 	if role < peer.Gateway {
@@ -139,8 +139,14 @@ func (p *process) startBackgroundTasks(ctx context.Context, group *errgroup.Grou
 }
 
 // prepareData makes the data directory usable for the role. It runs on the loop.
-func (p *process) prepareData() error {
+func (p *process) prepareData() (err error) {
+	if p.epochs.retainedEpoch, err = p.directory.MarkRetainedEpoch(p.committee.Epoch); err != nil {
+		return err
+	}
 	if err := p.directory.ClaimData(p.committee.GenesisHash); err != nil {
+		return err
+	}
+	if err := p.directory.RemoveJoinedFile(); err != nil {
 		return err
 	}
 	if err := p.stateStore.clearIfMarked(p.host.Logger); err != nil || p.committee.Epoch == 0 {

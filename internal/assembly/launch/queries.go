@@ -21,9 +21,11 @@ const workerNoticeInterval = 2 * time.Second
 type queryService struct {
 	key     ed25519.PrivateKey
 	running *atomic.Pointer[runningNode]
+	// hasRetainedEpochs is that of the node's directory.
+	hasRetainedEpochs func() bool
 	// committee is the latest that the node has entered.
 	committee atomic.Pointer[protocol.Committee]
-	// encodedTransitions maps an epoch to the bytes that all answers for it share.
+	// encodedTransitions maps a *protocol.Transition to the bytes that all answers with it share.
 	encodedTransitions sync.Map
 }
 
@@ -40,7 +42,10 @@ func (q *queryService) answerQuery(sender peer.ID, data []byte) []byte {
 			n.env.Post(func() { n.upgradeWorker(request.Required) })
 		}
 	case request.TransitionEpoch > 0:
-		return q.encodeTransition(request.TransitionEpoch)
+		// The answer would count as a confirmation. The supervisor has the same exception.
+		if sender.Role == peer.Consensus || !q.hasRetainedEpochs() {
+			return q.encodeTransition(request.TransitionEpoch)
+		}
 	case request.Stalls:
 		return n.encodeStallReport()
 	case request.Serving:
@@ -58,9 +63,10 @@ func (q *queryService) encodeTransition(epoch uint64) []byte {
 	if epoch > committee.Epoch {
 		return nil
 	}
-	encoded, isKnown := q.encodedTransitions.Load(epoch)
+	transition := committee.FindByEpoch(epoch).Transition
+	encoded, isKnown := q.encodedTransitions.Load(transition)
 	if !isKnown {
-		encoded, _ = q.encodedTransitions.LoadOrStore(epoch, wire.Encode(committee.FindByEpoch(epoch).Transition))
+		encoded, _ = q.encodedTransitions.LoadOrStore(transition, wire.Encode(transition))
 	}
 	return encoded.([]byte)
 }

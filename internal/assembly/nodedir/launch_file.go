@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -49,12 +50,15 @@ func (d *Directory) ReadLaunchEpoch() (uint64, error) {
 }
 
 // RemoveLaunchFile durably removes the file, if it exists.
-func (d *Directory) RemoveLaunchFile() error {
-	err := os.Remove(d.ResolvePath(launchName))
+func (d *Directory) RemoveLaunchFile() error { return removeDurably(d.ResolvePath(launchName)) }
+
+// removeDurably succeeds also if path does not exist.
+func removeDurably(path string) error {
+	err := os.Remove(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	return fileio.SyncDirectory(d.Path)
+	return fileio.SyncDirectory(filepath.Dir(path))
 }

@@ -1,4 +1,4 @@
-// Package nodedir defines the directory of one node: config.json, keys.json, launch, origin, epochs/, changes/ and data/.
+// Package nodedir defines the directory of one node: config.json, keys.json, launch, joined, origin, epochs/, changes/ and data/.
 package nodedir
 
 import (

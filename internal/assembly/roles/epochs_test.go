@@ -7,6 +7,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/epoch"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/testing/simulation"
 )
@@ -20,6 +21,8 @@ func (genesisHost) AddMembers(committee *protocol.Committee) (ids [peer.Gateway]
 	}
 	return ids
 }
+
+func (genesisHost) GetRetainedEpochs() (uint64, epoch.RetainedEpochs) { return 0, nil }
 
 func (genesisHost) SaveCommittee(*protocol.Committee) error { return nil }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/role/gateway"
+	"github.com/remint/remint/internal/runtime/epoch"
 	"github.com/remint/remint/internal/runtime/node"
 	"github.com/remint/remint/internal/runtime/objectstore"
 	"github.com/remint/remint/internal/testing/long"
@@ -50,6 +51,8 @@ func (h *epochHost) AddMembers(committee *protocol.Committee) (ids [peer.Gateway
 	}
 	return ids
 }
+
+func (*epochHost) GetRetainedEpochs() (uint64, epoch.RetainedEpochs) { return 0, nil }
 
 func (h *epochHost) SaveCommittee(committee *protocol.Committee) error {
 	if h.epoch = committee.Epoch; h.epoch > h.network.latest.Epoch {

@@ -66,6 +66,11 @@ func (c *confirmation) recordClaim(sender peer.ID, resultID protocol.Hash) (isRe
 	return true
 }
 
+func (c *confirmation) hasClaimed(sender peer.ID) bool {
+	_, hasClaimed := c.claims[sender]
+	return hasClaimed
+}
+
 func (c *confirmation) dropUnclaimed() {
 	claimedIDs := slices.Collect(maps.Values(c.claims))
 	c.candidates = slices.DeleteFunc(c.candidates, func(offered *candidate) bool {
@@ -140,10 +145,19 @@ func (s *Supervisor) applyIfConfirmed(source peer.ID, offered *candidate) (isCon
 
 // hasHonestHolder reports whether more than f members of one role of the current epoch have sent the transition with resultID.
 func (s *Supervisor) hasHonestHolder(resultID protocol.Hash) bool {
-	var holderCounts [peer.Gateway]int
+	holders := map[peer.ID]bool{}
 	for sender, claimedID := range s.confirmation.claims {
-		if _, isMember := s.scope.indexes[sender]; isMember && claimedID == resultID {
-			if holderCounts[sender.Role]++; holderCounts[sender.Role] > s.Committee.GetFaultBound(sender.Role) {
+		holders[sender] = claimedID == resultID
+	}
+	return s.hasHonestMember(holders)
+}
+
+// hasHonestMember reports whether isIncluded is true for more than f members of one role of the current epoch.
+func (s *Supervisor) hasHonestMember(isIncluded map[peer.ID]bool) bool {
+	var counts [peer.Gateway]int
+	for id := range isIncluded {
+		if _, isMember := s.scope.indexes[id]; isMember && isIncluded[id] {
+			if counts[id.Role]++; counts[id.Role] > s.Committee.GetFaultBound(id.Role) {
 				return true
 			}
 		}
@@ -165,10 +179,8 @@ func (s *Supervisor) queryHolders(c *confirmation) {
 	if c.isQuerying = len(c.candidates) > 0 && s.env.Now().Sub(c.noticedAt).Abs() < queryTimeout; !c.isQuerying {
 		return
 	}
-	for _, role := range queriedRoles[:min(c.queryCount+1, len(queriedRoles))] {
-		if role != peer.Verifier || s.env.Self().Role != peer.Gateway {
-			s.sendLimited(&transitionRequest{Epoch: s.Committee.Epoch}, s.Committee.Epoch, s.sampleSilentMembers(role)...)
-		}
+	for _, role := range s.listQueriedRoles(c.queryCount) {
+		s.sendLimited(&transitionRequest{Epoch: s.Committee.Epoch}, s.Committee.Epoch, s.sampleMembers(role, c.hasClaimed)...)
 	}
 	s.env.After(backoff.ComputeDelay(repeatInterval, c.queryCount, maxQueryInterval), func() { s.queryHolders(c) })
 	if c.queryCount++; c.queryCount > warningQueryCount {
@@ -180,12 +192,18 @@ func (s *Supervisor) queryHolders(c *confirmation) {
 	}
 }
 
-// sampleSilentMembers returns up to maxQueriedMembers members of role that have sent no transition.
-func (s *Supervisor) sampleSilentMembers(role peer.Role) []peer.ID {
-	silent := slices.DeleteFunc(slices.Clone(s.scope.processIDs[role]), func(id peer.ID) bool {
-		_, hasClaimed := s.confirmation.claims[id]
-		return hasClaimed
-	})
+// listQueriedRoles returns the roles that admit this node, of those for the query with queryIndex.
+func (s *Supervisor) listQueriedRoles(queryIndex int) []peer.Role {
+	roleCount := len(queriedRoles)
+	if s.env.Self().Role == peer.Gateway {
+		roleCount--
+	}
+	return queriedRoles[:min(queryIndex+1, roleCount)]
+}
+
+// sampleMembers returns up to maxQueriedMembers members of role, except those that have answered.
+func (s *Supervisor) sampleMembers(role peer.Role, hasAnswered func(peer.ID) bool) []peer.ID {
+	silent := slices.DeleteFunc(slices.Clone(s.scope.processIDs[role]), hasAnswered)
 	s.env.Random().Shuffle(len(silent), func(a, b int) { silent[a], silent[b] = silent[b], silent[a] })
 	return silent[:min(len(silent), maxQueriedMembers)]
 }

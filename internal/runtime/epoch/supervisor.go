@@ -16,6 +16,9 @@
 // unless they push it. The first holder may be the only one, but the f+1 honest consensus nodes that voted for the seal then follow it,
 // and confirm it to all others. A node refuses a transition whose last block is older than a block of the running epoch.
 //
+// Epochs that have outlived the node's data may be those of another ledger. The role starts only when more than f members of one role
+// have the same transitions, and the node discards those for which as many have others. Meanwhile it shows them only to consensus nodes.
+//
 // If the next epoch has a version that the binary lacks, the role stops for the life of the process (I16).
 // The Supervisor passes the transition on to its peers, and then leaves it to Config.OnUnsupported. It keeps
 // answering the messages of earlier epochs with their transitions.
@@ -57,6 +60,8 @@ type Host interface {
 	SaveCommittee(committee *protocol.Committee) error
 	// LoadIdentity returns the keys of this node for committee, or the reason why it lacks them.
 	LoadIdentity(committee *protocol.Committee) (protocol.Identity, error)
+	// GetRetainedEpochs returns the latest saved epoch that has outlived the node's data and is unconfirmed, or 0.
+	GetRetainedEpochs() (uint64, RetainedEpochs)
 }
 
 // Config configures a Supervisor.
@@ -100,6 +105,8 @@ type Supervisor struct {
 	exchange       exchange
 	// confirmation belongs to Committee.
 	confirmation *confirmation
+	// retained is nil once the saved epochs are known to be this ledger's.
+	retained *retainedCheck
 
 	epochGauge, rulesGauge prometheus.Gauge
 }
@@ -113,6 +120,7 @@ func NewSupervisor(env node.Env, config Config) *Supervisor {
 	}
 	s.startExchange()
 	s.createScope()
+	s.startRetainedCheck(s.Host.GetRetainedEpochs())
 	return s
 }
 
@@ -222,6 +230,9 @@ func (s *Supervisor) replaceScope() {
 
 // prepareScope finds the node's ID and keys in the epoch.
 func (s *Supervisor) prepareScope() (protocol.Identity, error) {
+	if err := s.checkRetained(); err != nil {
+		return protocol.Identity{}, err
+	}
 	if role := s.env.Self().Role; role != peer.Gateway {
 		id, isMember := s.Committee.FindMember(s.NodeKey)
 		if !isMember || id.Role != role {

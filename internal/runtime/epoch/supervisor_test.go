@@ -79,6 +79,8 @@ func (*testNode) AddMembers(committee *protocol.Committee) (ids [peer.Gateway][]
 	return ids
 }
 
+func (*testNode) GetRetainedEpochs() (uint64, RetainedEpochs) { return 0, nil }
+
 func (*testNode) SaveCommittee(*protocol.Committee) error { return nil }
 
 func (*testNode) LoadIdentity(*protocol.Committee) (protocol.Identity, error) {

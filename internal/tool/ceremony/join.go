@@ -57,10 +57,7 @@ func InstallEpochs(node *nodedir.Directory, committee *protocol.Committee, accou
 			return err
 		}
 	}
-	if _, err := node.LoadGenesis(); err != nil {
-		return err
-	}
-	return genesisfile.SaveEpochs(node.Path, committee)
+	return node.InstallTrustedEpochs(committee)
 }
 
 // configureNode ties node to the chain of committee, and copies the accounts if it lacks them.

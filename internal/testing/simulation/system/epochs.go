@@ -11,6 +11,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/devkeys"
 	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/epoch"
 )
 
 // proposalTimeout is the time after which a change that has not taken effect gets a competitor.
@@ -37,6 +38,9 @@ func (o operator) AddMembers(committee *protocol.Committee) (ids [peer.Gateway][
 	}
 	return ids
 }
+
+// GetRetainedEpochs implements epoch.Host. A simulated node has only epochs of its own ledger.
+func (operator) GetRetainedEpochs() (uint64, epoch.RetainedEpochs) { return 0, nil }
 
 // SaveCommittee implements epoch.Host.
 func (o operator) SaveCommittee(committee *protocol.Committee) error {

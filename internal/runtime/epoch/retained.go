@@ -1,0 +1,121 @@
+package epoch
+
+import (
+	"fmt"
+
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/backoff"
+)
+
+// RetainedEpochs are saved epochs that have outlived the node's data. They may be a clone's, or have been given up, and their
+// numbers do not tell. The methods run off the loop.
+type RetainedEpochs interface {
+	// ConfirmEpochs durably records that the saved epochs are this ledger's.
+	ConfirmEpochs() error
+	// DiscardEpochsAfter durably deletes the saved epochs that follow epoch.
+	DiscardEpochsAfter(epoch uint64) error
+}
+
+// retainedCheck compares the transitions up to that into epoch with the members'. No role starts while it exists.
+type retainedCheck struct {
+	RetainedEpochs
+	epoch uint64
+	// holders have the same transition into epoch, and earlierNodes are consensus nodes that have not reached epoch.
+	holders, earlierNodes map[peer.ID]bool
+	// conflicts maps an epoch to the members that have another transition from it.
+	conflicts  map[uint64]map[peer.ID]bool
+	queryCount int
+}
+
+func (s *Supervisor) startRetainedCheck(epoch uint64, epochs RetainedEpochs) {
+	if s.retained = nil; epoch > 0 {
+		s.retained = &retainedCheck{
+			RetainedEpochs: epochs, epoch: epoch,
+			holders: map[peer.ID]bool{}, earlierNodes: map[peer.ID]bool{}, conflicts: map[uint64]map[peer.ID]bool{},
+		}
+		s.queryRetained(s.retained)
+	}
+}
+
+// checkRetained returns nil if the node has no retained epochs that the members have yet to confirm.
+func (s *Supervisor) checkRetained() error {
+	if s.retained == nil {
+		return nil
+	}
+	return fmt.Errorf("epoch %d is older than the data directory, and at most f members of each role confirm it: start them, or, "+
+		"if that epoch was given up or is a clone's, stop this node and delete its directory epochs", s.retained.epoch)
+}
+
+// queryRetained requests the last retained transition and a random one, because the members may have fewer epochs. It also reveals
+// the node's epoch, to which a node in an earlier one answers with a request.
+func (s *Supervisor) queryRetained(r *retainedCheck) {
+	if r != s.retained || s.suspensionErr != nil {
+		return
+	}
+	for _, role := range s.listQueriedRoles(r.queryCount + 1) {
+		members := s.sampleMembers(role, func(id peer.ID) bool { return r.holders[id] })
+		for _, epoch := range []uint64{r.epoch - 1, s.env.Random().Uint64N(r.epoch), s.Committee.Epoch} {
+			s.sendLimited(&transitionRequest{Epoch: epoch}, epoch, members...)
+		}
+	}
+	s.env.After(backoff.ComputeDelay(repeatInterval, r.queryCount, pollInterval), func() { s.queryRetained(r) })
+	r.queryCount++
+}
+
+// compareRetained handles a notice of an epoch that the node has left. It needs no verification, because a decision includes an honest member.
+func (s *Supervisor) compareRetained(sender peer.ID, notice *transitionNotice) {
+	r := s.retained
+	if _, isMember := s.scope.indexes[sender]; !isMember || notice.Epoch >= r.epoch {
+		return
+	}
+	if !notice.Transition.IsSameAs(s.Committee.FindByEpoch(notice.Epoch + 1).Transition) {
+		if r.conflicts[notice.Epoch] == nil {
+			r.conflicts[notice.Epoch] = map[peer.ID]bool{}
+		}
+		if r.conflicts[notice.Epoch][sender] = true; s.hasHonestMember(r.conflicts[notice.Epoch]) {
+			s.discardEpochsAfter(notice.Epoch)
+		}
+	} else if notice.Epoch == r.epoch-1 {
+		if r.holders[sender] = true; s.hasHonestMember(r.holders) {
+			s.updateRetained(r.ConfirmEpochs, func() { s.retained = nil })
+		}
+	}
+}
+
+// recordPeerEpoch makes a gateway drop an epoch that the consensus nodes lack. A member keeps it, as evidence of a later seal (I18).
+func (s *Supervisor) recordPeerEpoch(sender peer.ID, epoch uint64) {
+	if r := s.retained; r != nil && s.env.Self().Role == peer.Gateway && sender.Role == peer.Consensus && epoch < r.epoch {
+		if r.earlierNodes[sender] = true; s.hasHonestMember(r.earlierNodes) {
+			s.discardEpochsAfter(r.epoch - 1)
+		}
+	}
+}
+
+// discardEpochsAfter returns to epoch, which no role has left in this process or on this disk.
+func (s *Supervisor) discardEpochsAfter(epoch uint64) {
+	epochs := s.retained.RetainedEpochs
+	s.updateRetained(func() error { return epochs.DiscardEpochsAfter(epoch) }, func() {
+		s.env.Logger().Warn("discarded the epochs of another ledger with this genesis", "first_epoch", epoch+1, "last_epoch", s.Committee.Epoch)
+		s.Committee, s.confirmation = s.Committee.FindByEpoch(epoch), newConfirmation()
+		s.replaceScope()
+		s.startRetainedCheck(epoch, epochs)
+	})
+}
+
+// updateRetained runs write, then done, and tries to start the role. During another write it does nothing, and the next answer repeats the call.
+func (s *Supervisor) updateRetained(write func() error, done func()) {
+	if !s.awaitsEndOf(s.Committee.Epoch) {
+		return
+	}
+	s.isSaving = true
+	var err error
+	s.env.Go(func() { err = write() }, func() {
+		if err != nil {
+			s.env.Fail(fmt.Errorf("update the saved epochs: %w", err))
+			return
+		}
+		s.isSaving = false
+		done()
+		s.retryStart(0)
+	})
+}

@@ -1,0 +1,115 @@
+package epoch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/protocol"
+	"github.com/remint/remint/internal/protocol/peer"
+	"github.com/remint/remint/internal/runtime/node"
+	"github.com/remint/remint/internal/testing/simulation"
+)
+
+// emptiedNode has saved epochs, and no data.
+type emptiedNode struct {
+	testNode
+	savedEpoch  uint64
+	isConfirmed bool
+	started     []*protocol.Committee
+}
+
+func (n *emptiedNode) GetRetainedEpochs() (uint64, RetainedEpochs) { return n.savedEpoch, n }
+
+func (n *emptiedNode) ConfirmEpochs() error {
+	n.isConfirmed = true
+	return nil
+}
+
+func (n *emptiedNode) DiscardEpochsAfter(epoch uint64) error {
+	n.savedEpoch = epoch
+	return nil
+}
+
+func startEmptiedNode(world *simulation.World, id peer.ID, committee *protocol.Committee) *emptiedNode {
+	n, config := &emptiedNode{savedEpoch: committee.Epoch}, Config{Committee: committee}
+	if id.Role != peer.Gateway {
+		config.NodeKey = identities[id].NodeKey.Public()
+	}
+	config.Host, config.StartRole = n, func(_ node.Env, committee *protocol.Committee, _ protocol.Identity) error {
+		n.started = append(n.started, committee)
+		return nil
+	}
+	world.AddNode(id, func(env node.Env) error {
+		n.Supervisor = NewSupervisor(env, config)
+		return n.Start()
+	})
+	return n
+}
+
+// endEpochDifferently returns the epoch after committee in another ledger than that of endEpoch.
+func endEpochDifferently(t *testing.T, committee *protocol.Committee) *protocol.Committee {
+	transition := makeTransition(committee, encodeEmptyChange(committee, 0))
+	transition.Block.Header.TimeMs++
+	transition.Record = makeRecord(committee, &transition.Block.Header)
+	next, err := committee.Changes().ApplyTransition(transition)
+	require.NoError(t, err)
+	return next
+}
+
+func TestEmptiedNodeRunsOnlyInTheEpochsOfItsPeers(t *testing.T) {
+	first := makeFirstEpoch(t)
+	second := endEpoch(t, first)
+	third := endEpoch(t, second)
+	for name, test := range map[string]struct {
+		saved, expected *protocol.Committee
+		keptEpoch       uint64
+	}{
+		"same epoch":            {third, third, 2},
+		"late":                  {second, third, 1},
+		"other last epoch":      {endEpochDifferently(t, second), third, 1},
+		"other epoch, and late": {endEpochDifferently(t, first), third, 0},
+		"more epochs":           {endEpochDifferently(t, endEpochDifferently(t, first)), second, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			world := simulation.NewWorld(1, simulation.Options{})
+			startNode(t, world, executorID, consensusID, test.expected)
+			n := startEmptiedNode(world, verifierID, test.saved)
+			world.RunFor(time.Minute)
+			require.NoError(t, world.Err())
+			require.NoError(t, n.CheckRunning())
+			require.Equal(t, test.expected.Epoch, n.Committee.Epoch)
+			require.Equal(t, test.keptEpoch, n.savedEpoch)
+			require.Equal(t, test.keptEpoch > 0, n.isConfirmed)
+			for _, committee := range n.started {
+				require.Equal(t, committee.Epoch, committee.FindCommonEpoch(test.expected))
+			}
+		})
+	}
+}
+
+func TestEmptiedGatewayDiscardsEpochsThatConsensusNodesLack(t *testing.T) {
+	first, world := makeFirstEpoch(t), simulation.NewWorld(1, simulation.Options{})
+	startNode(t, world, consensusID, executorID, first)
+	gateway := startEmptiedNode(world, peer.ID{Role: peer.Gateway}, endEpoch(t, endEpoch(t, first)))
+	world.RunFor(time.Minute)
+	require.NoError(t, world.Err())
+	require.Equal(t, []*protocol.Committee{first}, gateway.started)
+	require.Zero(t, gateway.savedEpoch)
+}
+
+func TestEmptiedMembersInformOnlyConsensusNodes(t *testing.T) {
+	first, world := makeFirstEpoch(t), simulation.NewWorld(1, simulation.Options{})
+	second := endEpoch(t, first)
+	verifier, collector := startEmptiedNode(world, verifierID, second), startEmptiedNode(world, peer.ID{Role: peer.Collector}, second)
+	executor := startNode(t, world, executorID, verifierID, first)
+	world.RunFor(time.Minute)
+	require.Zero(t, executor.Committee.Epoch)
+	require.ErrorContains(t, verifier.CheckRunning(), "epoch 1 is older than the data directory")
+	require.Empty(t, append(verifier.started, collector.started...))
+
+	restored := startNode(t, world, consensusID, executorID, first)
+	require.True(t, world.RunUntil(func() bool { return restored.Committee.Epoch == 1 && verifier.CheckRunning() == nil }, 2*time.Second))
+	require.NoError(t, world.Err())
+}
