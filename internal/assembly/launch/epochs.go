@@ -59,6 +59,8 @@ type epochHost struct {
 	env      node.Env
 	// observers get each result of AddMembers.
 	observers []func(*protocol.Committee, membership.ProcessIDs)
+	// queryTransition is that of the queryService, for the life of the process.
+	queryTransition func(entry transport.Peer, epoch uint64) *protocol.Transition
 	// retainedEpoch is the result of MarkRetainedEpoch.
 	retainedEpoch uint64
 }
@@ -78,4 +80,12 @@ func (h *epochHost) AddMembers(committee *protocol.Committee) [peer.Gateway][]pe
 		observe(committee, ids)
 	}
 	return ids
+}
+
+// QueryTransition implements epoch.Host.
+func (h *epochHost) QueryTransition(member protocol.Member, endedEpoch uint64, done func(*protocol.Transition)) {
+	go func() {
+		transition := h.queryTransition(transport.Peer{Address: member.Address, Key: member.NodeKey}, endedEpoch)
+		h.env.Post(func() { done(transition) })
+	}()
 }

@@ -159,6 +159,9 @@ func (p *process) prepareData() (err error) {
 // startRole starts the role and what depends on it. It runs on the loop of env.
 func (p *process) startRole(ctx context.Context, group *errgroup.Group, env node.Env) error {
 	p.epochs.env = env
+	p.epochs.queryTransition = func(entry transport.Peer, epoch uint64) *protocol.Transition {
+		return p.queries.queryTransition(ctx, entry, epoch)
+	}
 	started, err := startNode(ctx, p.epochs, p.outages, p.role, p.options.Start)
 	if err != nil {
 		return err

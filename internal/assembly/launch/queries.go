@@ -78,12 +78,20 @@ func (q *queryService) handleMismatch(ctx context.Context, entry transport.Peer)
 	if n == nil || n.isWorker || n.isSuspended.Load() {
 		return
 	}
-	request := membership.Request{TransitionEpoch: committee.Epoch + 1}
-	var transition protocol.Transition
 	// After a failure, the next refused dial repeats the request.
-	if answer, err := request.Send(ctx, q.key, committee.GenesisHash, entry); err == nil && wire.Decode(answer, &transition) == nil {
-		n.env.Post(func() { n.role.SubmitTransition(entry.ID, committee.Epoch, &transition) })
+	if transition := q.queryTransition(ctx, entry, committee.Epoch); transition != nil {
+		n.env.Post(func() { n.role.SubmitTransition(entry.ID, committee.Epoch, transition) })
 	}
+}
+
+// queryTransition returns the unverified transition that ends epoch according to the node of entry, or nil.
+func (q *queryService) queryTransition(ctx context.Context, entry transport.Peer, epoch uint64) *protocol.Transition {
+	var transition protocol.Transition
+	answer, err := membership.Request{TransitionEpoch: epoch + 1}.Send(ctx, q.key, q.committee.Load().GenesisHash, entry)
+	if err != nil || wire.Decode(answer, &transition) != nil {
+		return nil
+	}
+	return &transition
 }
 
 // informWorker keeps telling the worker of entry which versions this executor runs, until ctx ends. A worker

@@ -24,6 +24,8 @@ func (genesisHost) AddMembers(committee *protocol.Committee) (ids [peer.Gateway]
 
 func (genesisHost) GetRetainedEpochs() (uint64, epoch.RetainedEpochs) { return 0, nil }
 
+func (genesisHost) QueryTransition(protocol.Member, uint64, func(*protocol.Transition)) {}
+
 func (genesisHost) SaveCommittee(*protocol.Committee) error { return nil }
 
 func (genesisHost) LoadIdentity(*protocol.Committee) (protocol.Identity, error) {

@@ -54,6 +54,8 @@ func (h *epochHost) AddMembers(committee *protocol.Committee) (ids [peer.Gateway
 
 func (*epochHost) GetRetainedEpochs() (uint64, epoch.RetainedEpochs) { return 0, nil }
 
+func (*epochHost) QueryTransition(protocol.Member, uint64, func(*protocol.Transition)) {}
+
 func (h *epochHost) SaveCommittee(committee *protocol.Committee) error {
 	if h.epoch = committee.Epoch; h.epoch > h.network.latest.Epoch {
 		h.network.latest = committee

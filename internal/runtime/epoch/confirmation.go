@@ -51,9 +51,14 @@ type confirmation struct {
 	noticeSender peer.ID
 	isQuerying   bool
 	queryCount   int
+	// isQueried and isFollowed hold the unanswered queries of searchHolders.
+	isQueried  map[queryTarget]bool
+	isFollowed map[peer.ID]bool
 }
 
-func newConfirmation() *confirmation { return &confirmation{claims: map[peer.ID]protocol.Hash{}} }
+func newConfirmation() *confirmation {
+	return &confirmation{claims: map[peer.ID]protocol.Hash{}, isQueried: map[queryTarget]bool{}, isFollowed: map[peer.ID]bool{}}
+}
 
 // recordClaim reports whether resultID replaces another claim of sender.
 func (c *confirmation) recordClaim(sender peer.ID, resultID protocol.Hash) (isReplacement bool) {
@@ -182,6 +187,9 @@ func (s *Supervisor) queryHolders(c *confirmation) {
 	for _, role := range s.listQueriedRoles(c.queryCount) {
 		s.sendLimited(&transitionRequest{Epoch: s.Committee.Epoch}, s.Committee.Epoch, s.sampleMembers(role, c.hasClaimed)...)
 	}
+	if c.queryCount >= len(queriedRoles)-1 {
+		s.searchHolders(c)
+	}
 	s.env.After(backoff.ComputeDelay(repeatInterval, c.queryCount, maxQueryInterval), func() { s.queryHolders(c) })
 	if c.queryCount++; c.queryCount > warningQueryCount {
 		s.exchange.unconfirmedLog.Do(func() {
@@ -192,7 +200,7 @@ func (s *Supervisor) queryHolders(c *confirmation) {
 	}
 }
 
-// listQueriedRoles returns the roles that admit this node, of those for the query with queryIndex.
+// listQueriedRoles returns the roles that admit a link from this node, of those for the query with queryIndex.
 func (s *Supervisor) listQueriedRoles(queryIndex int) []peer.Role {
 	roleCount := len(queriedRoles)
 	if s.env.Self().Role == peer.Gateway {

@@ -14,7 +14,8 @@
 // A clone of the network has valid transitions too, and later members may be its own. A node therefore takes one only if its role has
 // established the last result, or if more than f members of one role of the ending epoch send it, one of whom is honest. It asks them
 // unless they push it. The first holder may be the only one, but the f+1 honest consensus nodes that voted for the seal then follow it,
-// and confirm it to all others. A node refuses a transition whose last block is older than a block of the running epoch.
+// and confirm it to all others. A late node also tries the addresses of the unconfirmed epochs.
+// A node refuses a transition whose last block is older than a block of the running epoch.
 //
 // Epochs that have outlived the node's data may be those of another ledger. The role starts only when more than f members of one role
 // have the same transitions, and the node discards those for which as many have others. Meanwhile it shows them only to consensus nodes.
@@ -62,6 +63,9 @@ type Host interface {
 	LoadIdentity(committee *protocol.Committee) (protocol.Identity, error)
 	// GetRetainedEpochs returns the latest saved epoch that has outlived the node's data and is unconfirmed, or 0.
 	GetRetainedEpochs() (uint64, RetainedEpochs)
+	// QueryTransition asks member, at its Address and without a link, for the transition that ends epoch. It calls done
+	// later on the loop, with the unverified answer or nil.
+	QueryTransition(member protocol.Member, epoch uint64, done func(*protocol.Transition))
 }
 
 // Config configures a Supervisor.
@@ -211,14 +215,15 @@ func (s *Supervisor) countLinkedExecutors() (count int) {
 }
 
 // pollRandomMember prefers the consensus nodes and executors, which learn of an epoch first. All of them may have left or
-// lost the epoch with their disks, so it also asks the other roles that admit this node.
+// lost the epoch with their disks, so it also asks the other roles.
 func (s *Supervisor) pollRandomMember() {
 	roles := []peer.Role{peer.Consensus, peer.Consensus, peer.Executor, peer.Executor, peer.Collector, peer.Verifier}
-	if s.env.Self().Role == peer.Gateway {
-		roles = roles[:len(roles)-1]
-	}
 	sources := s.scope.processIDs[roles[s.env.Random().IntN(len(roles))]]
-	s.requestTransition(sources[s.env.Random().IntN(len(sources))])
+	if source := sources[s.env.Random().IntN(len(sources))]; source.Role == peer.Verifier && s.env.Self().Role == peer.Gateway {
+		s.queryMember(source, s.getMember(source))
+	} else {
+		s.requestTransition(source)
+	}
 }
 
 // replaceScope stops the role, and creates the scope of Committee.

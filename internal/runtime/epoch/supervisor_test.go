@@ -81,6 +81,8 @@ func (*testNode) AddMembers(committee *protocol.Committee) (ids [peer.Gateway][]
 
 func (*testNode) GetRetainedEpochs() (uint64, RetainedEpochs) { return 0, nil }
 
+func (*testNode) QueryTransition(protocol.Member, uint64, func(*protocol.Transition)) {}
+
 func (*testNode) SaveCommittee(*protocol.Committee) error { return nil }
 
 func (*testNode) LoadIdentity(*protocol.Committee) (protocol.Identity, error) {

@@ -55,7 +55,8 @@ func (t *Transport) serveQuery(c *connection) {
 	if !isRegistered {
 		sender = peer.ID{Role: peer.Gateway}
 	}
-	if t.config.AnswerQuery == nil || !isRegistered && !t.config.AllowAnonymous {
+	// Verifiers admit no link from a gateway, but may be the only members that can confirm an epoch to it.
+	if t.config.AnswerQuery == nil || !isRegistered && !t.config.AllowAnonymous && t.config.Self.Role != peer.Verifier {
 		return
 	}
 	request, err := io.ReadAll(io.LimitReader(c.tls, maxQueryBytes))

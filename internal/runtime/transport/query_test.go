@@ -51,3 +51,13 @@ func TestRefusedDialReportsTheMismatch(t *testing.T) {
 	startNode(t, configs[0]).Connect(configs[1].Self)
 	require.Equal(t, configs[0].Peers[1], <-refusingPeers)
 }
+
+func TestVerifierAnswersTheQueryOfAGateway(t *testing.T) {
+	config := makeConfigs(t, 1)[0]
+	config.Self.Role, config.Peers[0].ID.Role = peer.Verifier, peer.Verifier
+	config.AnswerQuery = func(sender peer.ID, _ []byte) []byte { return []byte(sender.String()) }
+	startNode(t, config)
+	answer, err := Query(t.Context(), makeKey(1000), [32]byte{}, config.Peers[0], nil)
+	require.NoError(t, err)
+	require.Equal(t, "gateway-0", string(answer))
+}

@@ -42,6 +42,9 @@ func (o operator) AddMembers(committee *protocol.Committee) (ids [peer.Gateway][
 // GetRetainedEpochs implements epoch.Host. A simulated node has only epochs of its own ledger.
 func (operator) GetRetainedEpochs() (uint64, epoch.RetainedEpochs) { return 0, nil }
 
+// QueryTransition implements epoch.Host. The simulator has only links, so no query ends.
+func (operator) QueryTransition(protocol.Member, uint64, func(*protocol.Transition)) {}
+
 // SaveCommittee implements epoch.Host.
 func (o operator) SaveCommittee(committee *protocol.Committee) error {
 	o.member.committee = committee
