@@ -24,3 +24,6 @@ A batch is now ordered 0.12 to 0.14 s after such a burst. No message and no rule
 `TestNullifyVoteOfTheLeaderIsJoinedAfterAFailure`.
 
 **Cost.** 33 map lookups in each step of the engine.
+
+**On real processes,** one of four nodes sent 32 such proposals every 40 ms, from the view after its own. In 2 of 2 runs of 75 s, nodes of 832d8504 stopped for over 40 s, until
+the run ended, and gave no receipt. With the fix, the longest pauses were 0.5 and 0.8 s. Beside the behaviour `random`, one old and two new nodes paused for at most 1.0 s.
