@@ -7,7 +7,7 @@
 **Cause.** Addresses shared the work slots by turns, and a turn could last seconds. `Read` ignored its context. Work that might wait for the archive gave up its slot after 1 s and
 went on computing, so two more requests began every second.
 
-**Fix.** `slotPool` shares time, by start-time fair queuing. Work of many steps calls `YieldWorkSlot` between them: reads of the history, every page that has a timer, and event streams.
+**Fix.** `slotPool` shares time, by start-time fair queuing. Work of many steps calls `YieldWorkSlot` between them: reads of the history, the pages of lists, and event streams.
 That call passes the slot on after 2 ms, and ends the work once its caller has left. The lease of 1 s now covers one step, so only work that hangs in the archive runs without a slot.
 One spare slot of each class serves the first slice of an address's only request.
 

@@ -96,7 +96,8 @@ func (s *service) listPastListings(lists index.Lists, drop, height, minPrice uin
 			for offset, serial := range part {
 				items[offset] = market.ItemID{Drop: drop, Serial: serial}
 			}
-			_, rows, err := s.readItemRows(items, &height, false, func(_ int, item market.Item) bool { return item.Listed && item.Price >= minPrice })
+			// Other requests wait for the assignment, so its reads neither yield nor end with this one.
+			_, rows, err := s.readItemRows(context.Background(), items, &height, false, func(_ int, item market.Item) bool { return item.Listed && item.Price >= minPrice })
 			if err != nil {
 				return err
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/remint/remint/internal/ledger/state"
 	"github.com/remint/remint/internal/market"
 	"github.com/remint/remint/internal/market/index"
+	"github.com/remint/remint/internal/role/gateway"
 )
 
 // To find what an account owned at the height of the first page, a page reads at most maxLossChunks chunks, and skips at most
@@ -38,7 +39,7 @@ func (s *service) ListItems(ctx context.Context, request *connect.Request[remint
 			return nil, err
 		}
 		page.response.IndexedHeight, page.candidateCount = page.lists.Height, page.limit
-		return page.response, readNonEmptyPage(page.readRows)
+		return page.response, readNonEmptyPage(ctx, func() (bool, error) { return page.readRows(ctx) })
 	})
 }
 
@@ -84,8 +85,8 @@ func (p *itemPage) advanceLists(height uint64) (err error) {
 }
 
 // readRows is the argument of readNonEmptyPage.
-func (p *itemPage) readRows() (isEmptyBeforeEnd bool, _ error) {
-	items, err := p.listCandidates()
+func (p *itemPage) readRows(ctx context.Context) (isEmptyBeforeEnd bool, _ error) {
+	items, err := p.listCandidates(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -94,7 +95,7 @@ func (p *itemPage) readRows() (isEmptyBeforeEnd bool, _ error) {
 		p.first = next
 		return formatCursor(next.Drop, next.Serial)
 	})
-	response.Height, response.Items, err = p.readItemRows(items, p.height, p.request.WithProofs, p.isOwned)
+	response.Height, response.Items, err = p.readItemRows(ctx, items, p.height, p.request.WithProofs, p.isOwned)
 	if count := min(countFittingRows(response.Items), p.limit); count < len(response.Items) {
 		next := response.Items[count]
 		response.Items, response.NextCursor = response.Items[:count], formatCursor(next.Drop, next.Serial)
@@ -113,17 +114,17 @@ func (p *itemPage) readRows() (isEmptyBeforeEnd bool, _ error) {
 func (p *itemPage) isOwned(_ int, item market.Item) bool { return item.Owner == p.request.Account }
 
 // listCandidates returns, in order, more than candidateCount items from first on that the account may own, or all of them.
-func (p *itemPage) listCandidates() ([]market.ItemID, error) {
+func (p *itemPage) listCandidates(ctx context.Context) ([]market.ItemID, error) {
 	items, err := p.lists.ListItems(p.request.Account, p.first, p.candidateCount+1)
 	if err == nil && p.height != nil {
-		items, err = p.addLostItems(items)
+		items, err = p.addLostItems(ctx, items)
 	}
 	// The index returns the item of a development genesis, whoever owns it.
 	offset := slices.Index(items, market.ItemID{Serial: p.request.Account})
 	if err != nil || offset < 0 {
 		return items, err
 	}
-	_, rows, err := p.readItemRows(items[offset:offset+1], p.height, false, p.isOwned)
+	_, rows, err := p.readItemRows(ctx, items[offset:offset+1], p.height, false, p.isOwned)
 	if len(rows) == 0 {
 		items = slices.Delete(items, offset, offset+1)
 	}
@@ -131,7 +132,7 @@ func (p *itemPage) listCandidates() ([]market.ItemID, error) {
 }
 
 // addLostItems adds to items, which the index has just returned, those that the account has lost above the page's height.
-func (p *itemPage) addLostItems(items []market.ItemID) ([]market.ItemID, error) {
+func (p *itemPage) addLostItems(ctx context.Context, items []market.ItemID) ([]market.ItemID, error) {
 	if err := p.advanceLists(p.backend.GetSealedHeight()); err != nil {
 		return nil, err
 	}
@@ -144,6 +145,9 @@ func (p *itemPage) addLostItems(items []market.ItemID) ([]market.ItemID, error) 
 			replica.ErrNotRetained, p.request.Account, maxLossChunks, *p.height)
 	}
 	for _, location := range chunks {
+		if err := gateway.YieldWorkSlot(ctx); err != nil {
+			return nil, err
+		}
 		_, effects, err := p.backend.GetChunk(location.Height, location.ChunkIndex)
 		if err != nil {
 			return nil, err

@@ -68,9 +68,12 @@ func (s *service) openLists(sealedHeight uint64) (index.Lists, error) {
 }
 
 // readNonEmptyPage calls readPage until that needs no further read. It needs one if it has no row before the end of its list.
-func readNonEmptyPage(readPage func() (needsRead bool, _ error)) error {
+func readNonEmptyPage(ctx context.Context, readPage func() (needsRead bool, _ error)) error {
 	for range maxEmptyReads {
 		if needsRead, err := readPage(); err != nil || !needsRead {
+			return err
+		}
+		if err := gateway.YieldWorkSlot(ctx); err != nil {
 			return err
 		}
 	}
@@ -95,7 +98,7 @@ func (s *service) ListListings(ctx context.Context, request *connect.Request[rem
 				lists.SweepListings(request.Msg.Drop, start)
 			}
 		}(first)
-		return response, readNonEmptyPage(func() (needsRead bool, err error) {
+		return response, readNonEmptyPage(ctx, func() (needsRead bool, err error) {
 			listings, err := lists.ListListings(request.Msg.Drop, first, scan.rowCount+1)
 			if err != nil {
 				return false, err
@@ -108,7 +111,7 @@ func (s *service) ListListings(ctx context.Context, request *connect.Request[rem
 			for offset, listing := range listings {
 				items[offset] = market.ItemID{Drop: request.Msg.Drop, Serial: listing.Serial}
 			}
-			response.Height, response.Items, err = s.readItemRows(items, nil, request.Msg.WithProofs,
+			response.Height, response.Items, err = s.readItemRows(ctx, items, nil, request.Msg.WithProofs,
 				func(offset int, item market.Item) bool {
 					return item.Listed && item.Price == listings[offset].Price
 				})
@@ -178,14 +181,14 @@ func makeItemKeys(items []market.ItemID) []state.Key {
 // readItemRows returns the items that isCurrent accepts at requestedHeight or else the latest sealed one, which it also
 // returns. A lagging index can therefore omit a row, but cannot return an outdated one.
 func (s *service) readItemRows(
-	items []market.ItemID, requestedHeight *uint64, withProofs bool, isCurrent func(offset int, item market.Item) bool,
+	ctx context.Context, items []market.ItemID, requestedHeight *uint64, withProofs bool, isCurrent func(offset int, item market.Item) bool,
 ) (height uint64, rows []*remintv1.ItemRow, err error) {
 	keys := makeItemKeys(items)
-	height, values, err := s.backend.ReadValues(keys, requestedHeight)
+	height, values, err := s.backend.ReadRequestValues(ctx, keys, requestedHeight)
 	if err != nil {
 		return 0, nil, err
 	}
-	references, err := s.backend.ReadReferences(keys, values, height)
+	references, err := s.backend.ReadReferences(ctx, keys, values, height)
 	if err != nil {
 		return 0, nil, err
 	}

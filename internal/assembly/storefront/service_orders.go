@@ -41,7 +41,7 @@ func (s *service) ListOffers(ctx context.Context, request *connect.Request[remin
 		},
 	}
 	return answerList(ctx, s, request, noHeight, func(lists index.Lists) (*remintv1.ListOffersResponse, error) {
-		page, err := s.readOrderPage(lists, list, request.Msg.Page, request.Msg.WithProofs)
+		page, err := s.readOrderPage(ctx, lists, list, request.Msg.Page, request.Msg.WithProofs)
 		return &remintv1.ListOffersResponse{Orders: page}, err
 	})
 }
@@ -80,13 +80,13 @@ func (s *service) ListOrders(ctx context.Context, request *connect.Request[remin
 		},
 	}
 	return answerList(ctx, s, request, noHeight, func(lists index.Lists) (*remintv1.ListOrdersResponse, error) {
-		page, err := s.readOrderPage(lists, list, request.Msg.Page, request.Msg.WithProofs)
+		page, err := s.readOrderPage(ctx, lists, list, request.Msg.Page, request.Msg.WithProofs)
 		return &remintv1.ListOrdersResponse{Orders: page}, err
 	})
 }
 
 // readOrderPage skips the rows that have ended.
-func (s *service) readOrderPage(lists index.Lists, list orderList, request *remintv1.Page, withProofs bool) (*remintv1.OrderPage, error) {
+func (s *service) readOrderPage(ctx context.Context, lists index.Lists, list orderList, request *remintv1.Page, withProofs bool) (*remintv1.OrderPage, error) {
 	var first index.OrderPosition
 	limit, err := parsePage(request, &first[0], &first[1], &first[2])
 	if err != nil {
@@ -99,7 +99,7 @@ func (s *service) readOrderPage(lists index.Lists, list orderList, request *remi
 			list.requestSweep(lists, start)
 		}
 	}(first)
-	return page, readNonEmptyPage(func() (needsRead bool, err error) {
+	return page, readNonEmptyPage(ctx, func() (needsRead bool, err error) {
 		page.Rows, scan.endedCount = nil, 0
 		positions, err := list.listPositions(lists, first, scan.rowCount+1)
 		if err != nil {
@@ -110,7 +110,7 @@ func (s *service) readOrderPage(lists index.Lists, list orderList, request *remi
 			return formatPosition(next)
 		})
 		var rows []*remintv1.OrderRow
-		if page.Height, rows, err = s.readOrderRows(list, positions, withProofs); err != nil {
+		if page.Height, rows, err = s.readOrderRows(ctx, list, positions, withProofs); err != nil {
 			return false, err
 		}
 		var skipped *remintv1.OrderRow
@@ -140,7 +140,7 @@ func (s *service) readOrderPage(lists index.Lists, list orderList, request *remi
 }
 
 // readOrderRows returns a row for each of positions, with its value at the latest sealed height.
-func (s *service) readOrderRows(list orderList, positions []index.OrderPosition, withProofs bool) (height uint64, rows []*remintv1.OrderRow, err error) {
+func (s *service) readOrderRows(ctx context.Context, list orderList, positions []index.OrderPosition, withProofs bool) (height uint64, rows []*remintv1.OrderRow, err error) {
 	var keys []state.Key
 	for _, position := range positions {
 		kind := list.getKind(position)
@@ -151,7 +151,7 @@ func (s *service) readOrderRows(list orderList, positions []index.OrderPosition,
 	if err != nil {
 		return 0, nil, err
 	}
-	references, err := s.backend.ReadReferences(keys, values, height)
+	references, err := s.backend.ReadReferences(ctx, keys, values, height)
 	if err != nil {
 		return 0, nil, err
 	}

@@ -33,7 +33,7 @@ func (s *service) ListSales(ctx context.Context, request *connect.Request[remint
 			limit: limit, newest: start, isOverdue: startPageTimer(ctx),
 		}
 		lists.IsOverdue = page.isOverdue
-		return page.response, readNonEmptyPage(func() (bool, error) { return page.readRows(lists) })
+		return page.response, readNonEmptyPage(ctx, func() (bool, error) { return page.readRows(lists) })
 	})
 }
 

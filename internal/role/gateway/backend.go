@@ -70,9 +70,14 @@ func (b Backend) ReadValues(keys []state.Key, requestedHeight *uint64) (uint64, 
 	return b.service.gateway.ReadValues(keys, requestedHeight)
 }
 
-// ReadReferences proves the references of values, the result of ReadValues for keys at height.
-func (b Backend) ReadReferences(keys []state.Key, values []ProvenValue, height uint64) (References, error) {
-	return b.service.gateway.readReferences(keys, values, height)
+// ReadRequestValues is ReadValues for the request with ctx. It calls YieldWorkSlot before each read of the history.
+func (b Backend) ReadRequestValues(ctx context.Context, keys []state.Key, requestedHeight *uint64) (uint64, []ProvenValue, error) {
+	return b.service.gateway.readValues(ctx, keys, requestedHeight)
+}
+
+// ReadReferences proves the references of values, the result of ReadValues for keys at height. It yields as ReadRequestValues does.
+func (b Backend) ReadReferences(ctx context.Context, keys []state.Key, values []ProvenValue, height uint64) (References, error) {
+	return b.service.gateway.readReferences(ctx, keys, values, height)
 }
 
 // GetBlockTimeMs returns the time of a sealed height. Only the latest one needs no history.

@@ -30,12 +30,7 @@ func (r References) AppendProofs(proofs [][]byte, key state.Key, value []byte) [
 }
 
 // readReferences proves the references of values, those of keys at height. It is safe for concurrent use.
-func (l *sealedLedger) readReferences(keys []state.Key, values []ProvenValue, height uint64) (References, error) {
-	return l.readRequestReferences(context.Background(), keys, values, height)
-}
-
-// readRequestReferences is readReferences for the request with ctx, as in readValues.
-func (l *sealedLedger) readRequestReferences(ctx context.Context, keys []state.Key, values []ProvenValue, height uint64) (References, error) {
+func (l *sealedLedger) readReferences(ctx context.Context, keys []state.Key, values []ProvenValue, height uint64) (References, error) {
 	r := References{l.storefront, map[state.Key]ProvenValue{}}
 	for {
 		var missing []state.Key

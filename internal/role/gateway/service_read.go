@@ -97,7 +97,7 @@ func (s *service) makeAnswers(
 	ctx context.Context, queries []*remintv1.Query, keys []state.Key, keyCounts []int, height uint64, values []ProvenValue,
 ) ([]*remintv1.Answer, error) {
 	g := s.gateway
-	references, err := g.readRequestReferences(ctx, keys, values, height)
+	references, err := g.readReferences(ctx, keys, values, height)
 	if err != nil {
 		return nil, err
 	}
