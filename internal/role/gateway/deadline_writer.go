@@ -21,6 +21,7 @@ type deadlineWriter struct {
 	// mayIdle is set for a stream without keep-alive messages. HTTP/2 resets a stream at its deadline even without a write.
 	mayIdle         bool
 	closeConnection func()
+	jsonSlot        *jsonSlot
 
 	mutex sync.Mutex
 	// abortTimer is nil before abortResponse.
@@ -35,6 +36,7 @@ func (w *deadlineWriter) renewDeadline() {
 }
 
 func (w *deadlineWriter) Write(data []byte) (writtenCount int, _ error) {
+	w.jsonSlot.releaseSlot()
 	w.isFlushed = false
 	for {
 		w.renewDeadline()
@@ -46,6 +48,7 @@ func (w *deadlineWriter) Write(data []byte) (writtenCount int, _ error) {
 }
 
 func (w *deadlineWriter) Flush() {
+	w.jsonSlot.releaseSlot()
 	if !w.isEnding {
 		w.isFlushed = true
 		_ = w.controller.Flush()

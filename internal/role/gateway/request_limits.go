@@ -106,7 +106,12 @@ func (s *service) serveWithinQuotas(next http.Handler, client string, writer *de
 	defer s.responses.releaseMeter(meter)
 	metered := request.WithContext(allowYielding(context.WithValue(request.Context(), responseMeterKey{}, meter)))
 	metered.Body = body
+	if writer.jsonSlot = s.newJSONSlot(request, client); writer.jsonSlot != nil {
+		metered.Body = &jsonBody{ReadCloser: body, slot: writer.jsonSlot}
+		defer writer.jsonSlot.releaseSlot()
+	}
 	next.ServeHTTP(writer, metered)
+	writer.jsonSlot.releaseSlot()
 	if writer.mayIdle {
 		writer.renewDeadline() // It bounds the trailer.
 	}

@@ -34,8 +34,13 @@ func ReserveResponseBytes(ctx context.Context, byteCount int) error {
 	return m.pool.setBytes(m, &m.reservedBytes, byteCount)
 }
 
+// chargeMessage returns once message may be encoded.
 func (m *responseMeter) chargeMessage(message any) error {
-	return m.pool.setBytes(m, &m.messageBytes, proto.Size(message.(proto.Message)))
+	byteCount := proto.Size(message.(proto.Message))
+	if err := m.pool.setBytes(m, &m.messageBytes, byteCount); err != nil {
+		return err
+	}
+	return m.writer.jsonSlot.acquireSlot(byteCount)
 }
 
 func (m *responseMeter) releaseMessage() { _ = m.pool.setBytes(m, &m.messageBytes, 0) }
@@ -46,6 +51,7 @@ type responseLimiter struct{}
 // WrapUnary implements connect.Interceptor. The charge lasts until the end of the request.
 func (responseLimiter) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		getResponseMeter(ctx).writer.jsonSlot.releaseSlot()
 		response, err := next(ctx, request)
 		if err == nil {
 			err = getResponseMeter(ctx).chargeMessage(response.Any())
@@ -66,6 +72,9 @@ func (responseLimiter) WrapStreamingClient(next connect.StreamingClientFunc) con
 // a client takes resource_exhausted to mean that nothing was ordered.
 func (responseLimiter) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
+		if slot := getResponseMeter(ctx).writer.jsonSlot; slot != nil {
+			stream = jsonStream{stream, slot}
+		}
 		if stream.Spec().Procedure != remintv1connect.LedgerServiceSubmitProcedure {
 			stream = meteredStream{stream, getResponseMeter(ctx)}
 		}

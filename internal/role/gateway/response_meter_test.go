@@ -13,7 +13,7 @@ import (
 func TestReservationStaysChargedBetweenMessages(t *testing.T) {
 	q := newQuota("bytes", 10_000, 1)
 	pool := newResponsePool(q)
-	first, second := &responseMeter{pool: pool}, &responseMeter{pool: pool}
+	first, second := &responseMeter{pool: pool, writer: new(deadlineWriter)}, &responseMeter{pool: pool}
 	reserveBytes := func(meter *responseMeter, byteCount int) error {
 		return ReserveResponseBytes(context.WithValue(t.Context(), responseMeterKey{}, meter), byteCount)
 	}

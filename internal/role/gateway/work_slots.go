@@ -27,6 +27,8 @@ const (
 	archiveWork
 	// remoteWork may wait for the external archive, so its outage leaves the other classes alone.
 	remoteWork
+	// jsonWork is that of a jsonSlot.
+	jsonWork
 	workClassCount
 )
 
@@ -61,7 +63,7 @@ func newClientSlots() (slots clientSlots) {
 	return slots
 }
 
-// runningWork is one call of runWork.
+// runningWork is one call of runWork, or the work of a jsonSlot.
 type runningWork struct {
 	pool   *slotPool
 	class  workClass
@@ -75,6 +77,10 @@ type runningWork struct {
 	slice         *timeSlice
 }
 
+func (s *service) newRunningWork(client string, class workClass) *runningWork {
+	return &runningWork{pool: s.slots[class], class: class, limits: s.gateway.clients.getClientLimits(client)}
+}
+
 // currentWorkKey is the context key of an atomic.Pointer to the request's runningWork.
 type currentWorkKey struct{}
 
@@ -86,7 +92,7 @@ func allowYielding(ctx context.Context) context.Context {
 // runWork runs work for client when a slot of class is free. One address can use every slot, but addresses that wait get
 // equal time. Work of many steps must call YieldWorkSlot between them.
 func (s *service) runWork(ctx context.Context, client string, class workClass, work func() error) error {
-	w := &runningWork{pool: s.slots[class], class: class, limits: s.gateway.clients.getClientLimits(client)}
+	w := s.newRunningWork(client, class)
 	defer w.releaseSlots()
 	if err := w.waitForSlots(ctx, true, func() {}); err != nil {
 		return err
