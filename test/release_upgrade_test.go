@@ -83,3 +83,34 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 	c.checkPromises()
 	t.Logf("load of the previous release: %s", c.loads[0].output.Bytes())
 }
+
+// A release with the peer protocol of the previous one is installed on one node at a time, under the load of that release's client.
+func TestRollingUpgradeFromThePreviousRelease(t *testing.T) {
+	if *previousBinaryPath == "" {
+		t.Skip("needs -previous-binary")
+	}
+	installedPath := *previousBinaryPath
+	c := startPreviousRelease(t, &installedPath)
+	current, previous := decodeJSON[release](t, runCommand(t, "version", "--json")), decodeJSON[release](t, c.runClientCommand("version", "--json"))
+	require.Equal(t, previous.PeerProtocol, current.PeerProtocol, "TestUpgradeFromThePreviousRelease covers a new peer protocol")
+	c.startLoad(defaultRate)
+	c.requireSealing()
+
+	installedPath = binaryPath
+	for _, name := range c.listNodes() {
+		c.killNodes(name)
+		c.startNodes(name)
+		c.waitForReadiness("", name)
+		c.requireSealing()
+	}
+	require.EqualValues(t, previous.RulesVersion, c.sumMetric("remint_rules_version", "executor-0"))
+
+	c.beginChange()
+	c.proposeChange(fmt.Sprint("--rules-version=", current.RulesVersion))
+	c.runOperatorStep("approve", "consensus-1", "consensus-2")
+	c.waitForEpoch(c.listNodes()...)
+	c.startLoad(defaultRate)
+	c.requireSealing()
+	require.EqualValues(t, current.RulesVersion, c.sumMetric("remint_rules_version", "executor-0"))
+	c.checkPromises()
+}
