@@ -2067,6 +2067,8 @@ export const GetTransitionResponseSchema: GenMessage<GetTransitionResponse> = /*
  * and first_height. During an outage of the archive it fails with unavailable and the header "Remint-Outage:
  * archive". Latest values and lists fail with unavailable once the last block is too old (docs/api.md), also if the
  * gateway's clock is that fast.
+ * StreamBlocks fails with unavailable for a height that the gateway is backfilling, and otherwise names its next
+ * height in the header "Remint-Next-Height".
  *
  * A gateway answers no lookup from below a receipt that it has sent itself. It waits for that block, and fails with
  * unavailable after 500 ms. GetStatus then reports the receipt's seal, without ready.
