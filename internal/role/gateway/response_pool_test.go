@@ -6,7 +6,9 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -76,4 +78,21 @@ func TestAbortEndsAWriteThatTheClientDoesNotRead(t *testing.T) {
 		_ = response.Body.Close()
 		server.Close()
 	}
+}
+
+func TestOnlyAnAbortedResponseThatDoesNotEndClosesItsConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, hasEnded := range []bool{false, true} {
+			var isClosed atomic.Bool
+			recorder := &deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}
+			writer := &deadlineWriter{controller: http.NewResponseController(recorder), closeConnection: func() { isClosed.Store(true) }}
+			if writer.abortResponse(); hasEnded {
+				writer.confirmAbort()
+			}
+			writer.renewDeadline()
+			require.True(t, recorder.deadline.Before(time.Now()))
+			time.Sleep(2 * abortTimeout)
+			require.Equal(t, !hasEnded, isClosed.Load())
+		}
+	})
 }
