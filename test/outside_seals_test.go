@@ -145,7 +145,7 @@ func TestStartWithAnUnreachableArchiveWaitsForItOrForTheOperators(t *testing.T) 
 	}
 }
 
-// The 4 nodes that stay are only f of the next 13, so their word cannot show the joiners that the network is running.
+// Each change adds as many consensus nodes as the fault bound permits.
 func TestUnreachableArchiveStopsNoGrowthOfARunningNetwork(t *testing.T) {
 	directory := reserveSlots(t, 2)
 	basePort := lockPortBlock(t, membershipFirstPort, membershipBlockPortCount, membershipBlockCount)
@@ -153,17 +153,20 @@ func TestUnreachableArchiveStopsNoGrowthOfARunningNetwork(t *testing.T) {
 	c.generateAndStart(small, basePort, nil)
 	require.NoError(t, os.Rename(c.addExecutorArchive(), c.getPath("unmounted")))
 
-	c.beginChange()
-	var joining []string
-	for _, name := range listNames("joiner", 9) {
-		joining = append(joining, c.createNamedNode("consensus", name))
+	for _, nextCount := range []int{5, 7, 10, 13} {
+		members := c.listNodes("consensus")
+		c.beginChange()
+		joining := listNames("joiner", nextCount)[len(members):]
+		for _, name := range joining {
+			c.createNamedNode("consensus", name)
+		}
+		c.proposeChange()
+		c.runOperatorStep("join", joining...)
+		c.startNodes(joining...)
+		c.runOperatorStep("approve", members[1:2*len(members)/3+1]...)
+		c.waitForEpoch(c.listNodes()...)
+		c.sealFurtherHeights(4)
 	}
-	c.proposeChange()
-	c.runOperatorStep("join", joining...)
-	c.startNodes(joining...)
-	c.runOperatorStep("approve", "consensus-1", "consensus-2")
-	c.waitForEpoch(c.listNodes()...)
-	c.sealFurtherHeights(4)
 }
 
 // executor-3 has no staged binary, and no executor can read its archive.

@@ -179,12 +179,24 @@ func isJoiner(config Config) bool {
 	return previous != nil && !previous.HasEverIncluded(config.Identity.NodeKey.Public())
 }
 
+// hasTooManyJoiners reports whether more consensus nodes have joined in the epoch of committee than CheckChange permits.
+func hasTooManyJoiners(committee *protocol.Committee) bool {
+	joinerCount := 0
+	for _, member := range committee.Consensus {
+		if protocol.FindKey(committee.Previous.Consensus, member.NodeKey) < 0 {
+			joinerCount++
+		}
+	}
+	return joinerCount > max(committee.GetFaultBound(peer.Consensus), 1)
+}
+
 // isLaunchForbidden reports whether an empty disk must be a lost one. After epoch 0 it is, except on a joiner, because the
 // other members carry their disks over. Only an operator who states both that and the intact nodes can overrule it.
 func isLaunchForbidden(config Config) bool {
 	if config.Committee.Epoch > 0 && config.IntactNodeCount == nil {
-		// The joiners and the intact nodes that have missed the epoch are at most f each, and so no quorum.
-		return !isJoiner(config)
+		// The joiners and the intact nodes that have missed the epoch are at most f each, and so no quorum. An earlier release
+		// may have sealed a change with more joiners.
+		return !isJoiner(config) || !config.IsFirstStart && hasTooManyJoiners(config.Committee)
 	}
 	isPermitted := !config.IsLaunchForbidden && config.LaunchEpoch == config.Committee.Epoch
 	return !isPermitted && (!config.IsFirstStart || !isJoiner(config))
