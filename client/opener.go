@@ -37,14 +37,38 @@ type Opener struct {
 
 // OpenPack opens the pack with serial of drop, verifies its contents and delivers them. That costs two fees, and one more for
 // each round that it reveals. An error with an Opening means that the pack is consumed: call DeliverPack with its Index.
+// After any other error, repeat the call. If the account has opened the pack before, it completes and returns that opening.
 func (o *Opener) OpenPack(ctx context.Context, drop, serial uint64) (*Opening, error) {
-	receipt, err := o.submitOperation(ctx, OpenPack(drop, serial))
+	receipt, err := o.submitOperation(ctx, OpenPack(drop, serial), market.CodeUnknownItem)
 	if err != nil {
 		return nil, err
+	}
+	if receipt.Status != StatusOK {
+		opening, err := o.findOpening(ctx, drop, serial, receipt)
+		if err != nil {
+			return nil, err
+		}
+		return opening, o.CompleteOpening(ctx, opening)
 	}
 	opening := &Opening{Drop: drop, Index: receipt.Allocated}
 	opening.Account, opening.Serial, opening.Height = o.Account, serial, receipt.Height
 	return opening, o.CompleteOpening(ctx, opening)
+}
+
+// findOpening returns the account's earlier opening of the pack, which explains failure. It is the last event of that item.
+func (o *Opener) findOpening(ctx context.Context, drop, serial uint64, failure *Receipt) (*Opening, error) {
+	history, err := o.Client.ListItemHistory(ctx, drop, serial, PageRequest{Limit: 1})
+	if err != nil {
+		return nil, fmt.Errorf("find an earlier opening of pack %d/%d: %w", drop, serial, err)
+	}
+	for _, event := range history.Rows {
+		for _, step := range listEventSteps(event) {
+			if operation := step.Operation; step.Account == o.Account && operation.Kind == KindOpenPack && operation.Drop == drop && operation.Serial == serial {
+				return o.Client.readOpening(ctx, drop, step.Receipt.Allocated)
+			}
+		}
+	}
+	return nil, fmt.Errorf("%s of drop %d: the transaction is %s with %s", KindOpenPack, drop, failure.Status, failure.Code)
 }
 
 // CompleteOpening is the part of OpenPack that follows the receipt. It sets the Contents and IsDelivered of opening.

@@ -73,6 +73,28 @@ func TestPacksOpenDuringAFloodOfWrongSeals(t *testing.T) {
 	n.checkSafety()
 }
 
+func TestRetryOfOpenPackCompletesTheFirstOpening(t *testing.T) {
+	const player = 2
+	n := startNetwork(t, small, nil)
+	n.createPacks()
+	n.runWalletLine("mint-item --dev-account 1 --drop 7 --to %d", player)
+	ctx, ledger := n.openClient(n.Gateways...)
+	makeOpener := func(account uint64) *client.Opener {
+		return &client.Opener{Client: ledger, Account: account, Key: devkeys.DeriveAccountKey(ledger.Genesis().DevelopmentSeed, account)}
+	}
+	_, first, err := ledger.SubmitOperation(ctx, player, makeOpener(player).Key, client.OpenPack(7, 0))
+	require.NoError(t, err)
+	_, err = makeOpener(player+1).OpenPack(ctx, 7, 0)
+	require.ErrorContains(t, err, "unknown_item")
+	for range 2 {
+		opening, err := makeOpener(player).OpenPack(ctx, 7, 0)
+		require.NoError(t, err)
+		require.Equal(t, first.Height, opening.Height)
+		require.True(t, opening.IsDelivered)
+		require.Len(t, opening.Contents, 2)
+	}
+}
+
 // createPacks creates drop 7, whose packs have 2 items of the editions 8 to 10.
 func (n *network) createPacks() {
 	n.Helper()

@@ -51,18 +51,38 @@ export class Opener {
 
   /**
    * Opens a pack, verifies its contents and delivers them. That costs two fees, and one more for each round that it reveals.
-   * onContents gets the verified contents before their delivery.
+   * onContents gets the verified contents before their delivery. After any error, the call may be repeated: if the account
+   * has opened the pack before, it completes and returns that opening.
    */
   async openPack(drop: Uint64, serial: Uint64, onContents?: (contents: PackItem[]) => void): Promise<DeliveredOpening> {
     const pack = { drop: convertUint64("drop", drop), serial: convertUint64("serial", serial) };
-    const { allocated: index, height: openHeight } = await submitStep(this.sender, { op: "open_pack", ...pack });
+    const receipt = await submitStep(this.sender, { op: "open_pack", ...pack }, ["unknown_item"]);
+    const { allocated: index, height: openHeight } = receipt;
     const account = convertUint64("account", this.account);
-    const opening = { ...pack, index, account, openHeight, isDelivered: false, contents: null };
+    const opening =
+      receipt.status === "ok"
+        ? { ...pack, index, account, openHeight, isDelivered: false, contents: null }
+        : await this.findOpening(account, pack.drop, pack.serial);
     try {
       return await this.deliverContents(opening, await this.drawRound(opening, false), onContents);
     } catch (cause) {
-      throw new UndeliveredPackError(pack.drop, index, cause);
+      throw new UndeliveredPackError(pack.drop, opening.index, cause);
     }
+  }
+
+  /** Returns the earlier opening by account of a pack that does not exist. It is the last event of that item. */
+  private async findOpening(account: bigint, drop: bigint, serial: bigint): Promise<Opening> {
+    const { rows } = await this.client.storefront.listItemHistory(drop, serial, { ...this.readOptions, limit: 1 });
+    const event = rows
+      .flatMap((row) => row.steps ?? [row])
+      .find(
+        ({ transaction: { account: sender, operation } }) =>
+          sender === account && operation.op === "open_pack" && operation.drop === drop && operation.serial === serial,
+      );
+    const opening =
+      event && (await this.client.readValue(queryOpening(drop, event.receipt.allocated), this.readOptions)).value;
+    if (!opening) throw new RemintError("open_pack is failed with unknown_item");
+    return opening;
   }
 
   /** Delivers the opening with index, unless that has been done, and returns it with its verified contents. */

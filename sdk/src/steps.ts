@@ -10,9 +10,13 @@ function checkReceipt({ op }: Operation, receipt: Receipt, expectedCodes: Outcom
   return receipt;
 }
 
-/** Throws unless operation succeeds. */
-export async function submitStep({ client, account, signer, options }: Sender, operation: Operation): Promise<Receipt> {
-  return checkReceipt(operation, await client.submitOperation(account, signer, operation, options), []);
+/** Throws unless operation succeeds or fails with one of expectedCodes. */
+export async function submitStep(
+  { client, account, signer, options }: Sender,
+  operation: Operation,
+  expectedCodes: OutcomeCode[] = [],
+): Promise<Receipt> {
+  return checkReceipt(operation, await client.submitOperation(account, signer, operation, options), expectedCodes);
 }
 
 /**

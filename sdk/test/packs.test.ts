@@ -40,7 +40,7 @@ test("one call opens a pack, also behind an absent player", async (context) => {
     for (const item of opening.contents)
       assert.equal((await client.getItem(item.drop, item.serial)).value?.owner, opening.account);
   }
-  await assert.rejects(makeOpener(absentPlayer).openPack(drop, 0), /open_pack is failed with unknown_item/);
+  await assert.rejects(makeOpener(creator).openPack(drop, 0), /open_pack is failed with unknown_item/);
   const { value: pack, height } = await client.getPack(drop);
   assert.deepEqual(sdk.computeOdds(requireValue(pack ?? undefined), 0), [0, 1 / 3, 2 / 3]);
   assert.equal((await client.getDrop(2)).value?.pack, 1n);
@@ -55,7 +55,7 @@ test("one call opens a pack, also behind an absent player", async (context) => {
   const transactions = await client.storefront.listTransactions(absentPlayer);
   assert.deepEqual(
     [items.rows.length, items.isComplete, transactions.rows.length, transactions.isComplete],
-    [3, true, 4, true],
+    [3, true, 3, true],
   );
 
   const explorer = await ExplorerPage.openTestTab(context, browser, requireValue(devnet.gateways[1]));
@@ -68,4 +68,11 @@ test("one call opens a pack, also behind an absent player", async (context) => {
   assert.deepEqual(await explorer.getFields("Account", "Status"), [String(absentPlayer), "Delivered"]);
   await explorer.openRoute(`transaction/${requireValue(history.rows[0]).transaction.id}`, "Contents");
   await explorer.openRoute("drop/2", "Found in the packs of");
+
+  // The retry of a call whose open_pack has executed completes that opening, or returns it if it is complete.
+  const serial = await buyPack(absentPlayer);
+  const { allocated: index } = await submit(absentPlayer, { op: "open_pack", drop, serial });
+  const retried = await makeOpener(absentPlayer).openPack(drop, serial);
+  assert.deepEqual([retried, retried.isDelivered], [(await client.getOpening(drop, index)).value, true]);
+  assert.deepEqual(await makeOpener(absentPlayer).openPack(drop, 0), abandoned);
 });
