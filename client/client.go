@@ -97,8 +97,10 @@ type Client struct {
 	clock                    ledgerClock
 	challenger               challenger
 	nonces                   *nonceSource
+	inventories              inventorySources
 	pendingCount             atomic.Int64
 	trialBudget, probeBudget *rate.Limiter
+	surveyBudget             *rate.Limiter
 	committeeRefresh         rate.Sometimes
 	probeCount               atomic.Uint64
 }
@@ -124,8 +126,10 @@ func New(genesisFile []byte, config Config) (*Client, error) {
 	c.forks.seals = cache.NewGenerational[uint64, *protocol.ProofSeal](sealGenerationSize)
 	c.trialBudget = rate.NewLimiter(trialHedgesPerSecond, trialHedgeBurst)
 	c.probeBudget = rate.NewLimiter(rate.Every(config.HedgeDelay/4), 1)
+	c.surveyBudget = rate.NewLimiter(rate.Every(config.SilenceTimeout), 1)
 	c.committeeRefresh.Interval = committeeRefreshInterval
 	c.selector = newGatewaySelector()
+	c.inventories.sources = cache.NewFIFO[inventoryKey, *gateway](maxInventorySources)
 	c.clock.maxStaleness = config.MaxStaleness
 	c.committee.Store(genesis)
 	for index, address := range config.Gateways {

@@ -84,11 +84,14 @@ func (g *connection) abandon(cause error) {
 // recordFailure ejects the gateway, unless err concerns only one request.
 // It returns err with the gateway's address.
 func (g *connection) recordFailure(err error) error {
-	if isMissingHistory(err) {
+	if isMissingHistory(err) || errors.Is(err, errCountMismatch) {
 		g.reconnect()
 	} else if !isRejection(err) && !errors.Is(err, errBehind) && connect.CodeOf(err) != connect.CodeResourceExhausted {
 		g.reconnect()
 		g.eject(errors.Is(err, ErrInvalidProof) || errors.Is(err, errWithheld))
+	}
+	if errors.Is(err, errSilent) {
+		g.ejectSilentAlternatives(func() {})
 	}
 	return fmt.Errorf("gateway %s: %w", g.url.Name, err)
 }

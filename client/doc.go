@@ -104,8 +104,8 @@
 // of the first forged chunk.
 //
 // A gateway has 8 times SilenceTimeout to send a block or the data of a chunk. Once every gateway has failed, the Go client
-// allows that time for each 128 KiB instead, so a slow link can read a block of any size. If only stale gateways answer,
-// [Client.GetStatus] returns the old seal as not ready.
+// allows that time for each 128 KiB instead, also for a batch of reads, so a slow link can read a block of any size.
+// If only stale gateways answer, [Client.GetStatus] returns the old seal as not ready.
 //
 // # Time proofs
 //

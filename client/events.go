@@ -149,7 +149,7 @@ func (c *Client) StreamEventsWithOptions(
 	stream := eventStream{
 		failover: failover{client: c, isPersistent: true, onFailure: options.OnFailure}, filter: filter, visit: visit, last: location,
 	}
-	stream.claims, stream.callTime = map[*gateway]protocol.Location{}, c.Now()
+	stream.claims, stream.resumptions, stream.callTime = map[*gateway]protocol.Location{}, map[*gateway]protocol.Location{}, c.Now()
 	for {
 		err := stream.run(ctx, stream.receiveFrom)
 		if !errors.Is(err, ErrNotFound) || !slices.ContainsFunc(stream.failures, isMissingHistory) || !stream.skipToClaim() {
@@ -158,16 +158,22 @@ func (c *Client) StreamEventsWithOptions(
 	}
 }
 
-// eventStream is the progress of StreamEvents across gateways. It resumes from the last verified
+// eventStream is the progress of StreamEvents across gateways. It moves to another gateway from the last verified
 // event and not from a gateway's cursor, so that a faulty gateway cannot make the next one skip. Only if the
-// gateways have pruned the height of that event does it rely on their cursors.
+// gateways have pruned the height of that event does it rely on the cursor of another.
 type eventStream struct {
 	failover
 	filter EventFilter
-	last   protocol.Location
-	visit  func(Event) error
+	// last is the cursor of the last event, start that of the present request, and reached that of its latest response.
+	last, start, reached protocol.Location
+	// sealedHeight is the first that the present request has reported.
+	sealedHeight uint64
+	visit        func(Event) error
 	// claims holds the cursor up to which each gateway has claimed to have sent every event.
 	claims map[*gateway]protocol.Location
+	// resumptions holds a URL's own cursor once a connection has been too short for the range since the last event. Before
+	// that, it begins at the last event again, because it may balance an honest gateway and one that has omitted events.
+	resumptions map[*gateway]protocol.Location
 	// callTime is the ledger's time at the call. A gateway whose seal is older may only lag behind the cursor.
 	callTime time.Time
 }
@@ -184,10 +190,24 @@ func (s *eventStream) skipToClaim() (found bool) {
 }
 
 func (s *eventStream) receiveFrom(ctx context.Context, g *connection) error {
+	if s.start = s.last; s.start.IsBefore(s.resumptions[g.gateway]) {
+		s.start = s.resumptions[g.gateway]
+	}
+	s.reached, s.sealedHeight = s.start, 0
+	err := s.receiveResponses(ctx, g)
+	if isRejection(err) || errors.Is(err, ErrInvalidProof) || errors.Is(err, ErrStale) {
+		delete(s.resumptions, g.gateway)
+	} else if s.last.IsBefore(s.start) || s.reached.Height < s.sealedHeight {
+		s.resumptions[g.gateway] = s.reached
+	}
+	return err
+}
+
+func (s *eventStream) receiveResponses(ctx context.Context, g *connection) error {
 	watchdog := startWatchdog(ctx, s.client.getArchiveTimeout())
 	monitor := newStreamMonitor(g, watchdog)
 	request := &remintv1.StreamEventsRequest{
-		Cursor: s.last.FormatCursor(), Account: s.filter.Account, Drop: s.filter.Drop, WithReceipts: true,
+		Cursor: s.start.FormatCursor(), Account: s.filter.Account, Drop: s.filter.Drop, WithReceipts: true,
 		WithEarnings: s.filter.WithEarnings, WithSponsored: s.filter.WithSponsored, Ancestry: new(remintv1.AncestryRequest),
 	}
 	responses, err := g.storefront.StreamEvents(watchdog.ctx, connect.NewRequest(request))
@@ -202,18 +222,19 @@ func (s *eventStream) receiveFrom(ctx context.Context, g *connection) error {
 }
 
 func (s *eventStream) handleResponse(monitor *streamMonitor, response *remintv1.StreamEventsResponse) error {
+	s.sealedHeight = cmp.Or(s.sealedHeight, response.Progress.GetHeight())
 	err := monitor.checkProgress(response.Progress)
 	if err != nil {
 		// On a slow link every response with events is old when it arrives.
 		return cmp.Or(s.visitEvents(response), err)
 	}
-	if response.Progress != nil && response.Progress.Height < s.last.Height {
+	if response.Progress != nil && response.Progress.Height < max(s.last.Height, s.start.Height) {
 		s.pendingErr = fmt.Errorf("cursor %s is above the sealed height %d",
-			s.last.FormatCursor(), response.Progress.Height)
+			s.start.FormatCursor(), response.Progress.Height)
 		if monitor.hasSealedFor(s.client.config.HedgeDelay) && time.UnixMilli(int64(response.Progress.TimeMs)).After(s.callTime) {
 			return connect.NewError(connect.CodeOutOfRange, s.pendingErr)
 		}
-	} else if response.Cursor != s.last.FormatCursor() {
+	} else if response.Cursor != s.last.FormatCursor() && response.Cursor != s.start.FormatCursor() {
 		// The first response repeats the cursor, before the gateway has looked for the next height.
 		s.recordService()
 	}
@@ -223,8 +244,10 @@ func (s *eventStream) handleResponse(monitor *streamMonitor, response *remintv1.
 	}
 	err = s.visitEvents(response)
 	claim, claimErr := protocol.ParseCursor(response.Cursor)
-	if g := monitor.connection.gateway; err == nil && claimErr == nil && s.claims[g].IsBefore(claim) {
-		s.claims[g] = claim
+	if g := monitor.connection.gateway; err == nil && claimErr == nil {
+		if s.reached = claim; s.claims[g].IsBefore(claim) {
+			s.claims[g] = claim
+		}
 	}
 	return err
 }

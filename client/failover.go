@@ -30,6 +30,10 @@ type failover struct {
 	isPersistent bool
 	// isDownload marks a call whose attempts use startDownloadWatchdog.
 	isDownload bool
+	// first, if not nil, is asked first in each round unless it is ejected.
+	first *gateway
+	// source is the gateway of the latest attempt.
+	source *gateway
 	// onFailure, if not nil, gets the failures of each round that the call survives.
 	onFailure func(error)
 
@@ -78,7 +82,10 @@ func (f *failover) run(ctx context.Context, attempt func(context.Context, *conne
 	defer context.AfterFunc(c.ctx, cancel)()
 	for f.reset(); ctx.Err() == nil && c.ctx.Err() == nil; {
 		g := c.selectGateway(f.tried)
-		if g == nil {
+		if f.first != nil && f.tried&f.first.bit == 0 && !f.first.isEjected.Load() {
+			g = f.first
+		}
+		if f.source = g; g == nil {
 			if err := f.endRound(ctx); err != nil {
 				return err
 			}
@@ -206,9 +213,15 @@ func (c *Client) getArchiveTimeout() time.Duration { return maxSilenceFactor * c
 // failed, the client's own link may be slow, so progress restarts the timeout. Before that it does not, because a
 // gateway could then keep the request from a faster one by sending slowly.
 func (f *failover) startDownloadWatchdog(ctx context.Context) *watchdog {
-	w := startWatchdog(ctx, f.client.getArchiveTimeout())
 	if f.roundCount > 0 {
-		w.ctx = context.WithValue(w.ctx, progressKey{}, w)
+		return f.client.startSlowLinkWatchdog(ctx)
 	}
+	return startWatchdog(ctx, f.client.getArchiveTimeout())
+}
+
+// startSlowLinkWatchdog returns a watchdog whose timeout applies to each minProgressBytes of the response.
+func (c *Client) startSlowLinkWatchdog(ctx context.Context) *watchdog {
+	w := startWatchdog(ctx, c.getArchiveTimeout())
+	w.ctx = context.WithValue(w.ctx, progressKey{}, w)
 	return w
 }

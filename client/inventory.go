@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -42,13 +43,21 @@ func (c *Client) ListFilteredItems(ctx context.Context, account uint64, filter I
 	request := &remintv1.ListItemsRequest{
 		Account: account, Page: page.makeMessage(), WithProofs: true, WithCompleteness: true, Height: cursor.height, Ancestry: c.makeAncestryRequest(),
 	}
-	return requestPage(ctx, c, storefront.ListItems, request, func(response *remintv1.ListItemsResponse) (Page[ItemRow], error) {
+	f := &failover{client: c, first: c.inventories.getSource(account, cursor)}
+	result, err := findPage(ctx, f, storefront.ListItems, request, func(response *remintv1.ListItemsResponse) (Page[ItemRow], error) {
 		verified, err := c.verifyInventoryPage(ctx, account, cursor, response)
 		if err == nil && filter.Drop != nil {
 			verified = restrictToDrop(verified, *filter.Drop, response.Height)
 		}
 		return verified, err
 	})
+	switch {
+	case err == nil && cursor.rowCount == 0 && result.TotalCount != nil && result.NextCursor != "":
+		c.inventories.setSource(account, result.IndexedHeight, f.source)
+	case f.first != nil && (errors.Is(err, ErrNotFound) || errors.Is(err, ErrUnavailable)):
+		f.first.eject(true)
+	}
+	return result, err
 }
 
 // applyToCursor returns the position of text in the list of f, or an error if text belongs to another list.
@@ -146,7 +155,11 @@ func (c *Client) verifyInventoryPage(ctx context.Context, account uint64, cursor
 	case rowCount == *totalCount:
 		page.NextCursor, page.IsComplete = "", !hasUnknownRow
 	case rowCount > *totalCount || page.NextCursor == "":
-		return page, newProofError("the list has %d items of account %d at height %d, expected %d", rowCount, account, height, *totalCount)
+		err = newProofError("the list has %d items of account %d at height %d, expected %d", rowCount, account, height, *totalCount)
+		if cursor.rowCount > 0 {
+			err = fmt.Errorf("%w: %w", err, errCountMismatch)
+		}
+		return page, err
 	default:
 		last := positions.Rows[len(positions.Rows)-1]
 		page.NextCursor = fmt.Sprintf("%d.%d.%d.%d", last.Drop, last.Serial+1, height, rowCount) // A serial is below a supply.

@@ -127,10 +127,18 @@ type listMethod[Request, Response any] func(storefront, context.Context, *connec
 func requestPage[Request, Response, Row any](
 	ctx context.Context, c *Client, method listMethod[Request, Response], request *Request, verify func(*Response) (Page[Row], error),
 ) (Page[Row], error) {
-	required := c.requireLatest()
+	return findPage(ctx, &failover{client: c}, method, request, verify)
+}
+
+// findPage is requestPage with f.
+func findPage[Request, Response, Row any](
+	ctx context.Context, f *failover, method listMethod[Request, Response], request *Request, verify func(*Response) (Page[Row], error),
+) (Page[Row], error) {
+	c := f.client
+	f.required = c.requireLatest()
 	items, isItems := any(request).(*remintv1.ListItemsRequest)
 	hasFixedHeight := isItems && items.Height != nil
-	return callWithFailover(ctx, c, required, func(ctx context.Context, g *connection) (Page[Row], error) {
+	return findAnswer(ctx, f, func(ctx context.Context, g *connection) (Page[Row], error) {
 		response, err := method(g.storefront, ctx, connect.NewRequest(request))
 		if err != nil {
 			return Page[Row]{}, err
@@ -145,7 +153,7 @@ func requestPage[Request, Response, Row any](
 		}
 		page, err := verify(response.Msg)
 		if err == nil && !hasFixedHeight {
-			err = c.checkHeight(page.IndexedHeight, required.minHeight)
+			err = c.checkHeight(page.IndexedHeight, f.required.minHeight)
 		}
 		return page, err
 	})

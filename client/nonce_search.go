@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -37,55 +39,114 @@ func (c *Client) visitNonceUses(ctx context.Context, account uint64, missing map
 	if len(missing) == 0 {
 		return nil
 	}
-	var visitErr error
-	search, hasPastValues := failover{client: c, required: c.requireLatest()}, true
-	err := search.run(ctx, func(ctx context.Context, g *connection) error {
-		// Only a visit or a lower proven height restarts the timeout, so a gateway cannot prolong the search with irrelevant pages.
-		watchdog, maxHeight := startWatchdog(ctx, c.getArchiveTimeout()), findMaxHeight(missing)
-		page := &remintv1.Page{
-			Cursor: protocol.MakeEndLocation(maxHeight).FormatCursor(), Limit: uint32(min(max(len(missing), defaultPageRows), maxPageRows)),
+	search := nonceSearch{client: c, account: account, missing: missing, visit: visit, scans: map[*gateway]*historyScan{}, hasPastValues: true}
+	for {
+		search.hasAdvanced = false
+		err := (&failover{client: c, required: c.requireLatest()}).run(ctx, search.searchHistory)
+		if err == nil {
+			return search.visitErr
+		} else if !search.hasAdvanced || ctx.Err() != nil {
+			return fmt.Errorf("%w: account %d used a nonce by height %d, but its transaction is unavailable: %w",
+				ErrNonceUsed, account, findMaxHeight(missing), err)
 		}
-		for page.Cursor != "" {
-			request := &remintv1.ListTransactionsRequest{Account: account, Page: page, WithReceipts: true}
-			response, err := g.storefront.ListTransactions(watchdog.ctx, connect.NewRequest(request))
+	}
+}
+
+// nonceSearch is the progress of visitNonceUses. One height may have more rows than fit in an attempt. So each gateway
+// continues where it timed out, and the search goes on while one of them provably advances within that height.
+type nonceSearch struct {
+	client                     *Client
+	account                    uint64
+	missing                    map[uint64]uint64
+	visit                      func(nonce uint64, event Event) error
+	visitErr                   error
+	scans                      map[*gateway]*historyScan
+	hasPastValues, hasAdvanced bool
+}
+
+// historyScan is one gateway's position in the history from maxHeight down.
+type historyScan struct {
+	maxHeight uint64
+	// cursor is the gateway's claim, or empty for the start. lowest is the location of its lowest verified row at maxHeight.
+	cursor string
+	lowest protocol.Location
+}
+
+// moveTo makes maxHeight the start of s, and reports whether that is a change.
+func (s *historyScan) moveTo(maxHeight uint64) bool {
+	if s.maxHeight == maxHeight {
+		return false
+	}
+	*s = historyScan{maxHeight: maxHeight, lowest: protocol.MakeEndLocation(maxHeight)}
+	return true
+}
+
+func (s *nonceSearch) searchHistory(ctx context.Context, g *connection) error {
+	if s.scans[g.gateway] == nil {
+		s.scans[g.gateway] = new(historyScan)
+	}
+	scan, watchdog := s.scans[g.gateway], startWatchdog(ctx, s.client.getArchiveTimeout())
+	scan.moveTo(findMaxHeight(s.missing))
+	err := watchdog.stop(s.readPages(watchdog, g, scan))
+	if isRejection(err) || errors.Is(err, ErrInvalidProof) {
+		scan.cursor = ""
+	}
+	return err
+}
+
+// readPages restarts watchdog only for a visit or a lower proven height, so a gateway cannot keep the search with irrelevant pages.
+func (s *nonceSearch) readPages(watchdog *watchdog, g *connection, scan *historyScan) error {
+	for limit := min(max(len(s.missing), defaultPageRows), maxPageRows); ; limit = min(2*limit, maxPageRows) {
+		page := &remintv1.Page{Cursor: cmp.Or(scan.cursor, protocol.MakeEndLocation(scan.maxHeight).FormatCursor()), Limit: uint32(limit)}
+		request := &remintv1.ListTransactionsRequest{Account: s.account, Page: page, WithReceipts: true}
+		response, err := g.storefront.ListTransactions(watchdog.ctx, connect.NewRequest(request))
+		if err != nil {
+			return err
+		}
+		missingCount := len(s.missing)
+		for _, row := range response.Msg.Events {
+			nonce, event, err := s.client.verifyNonceUse(row, s.account, s.missing)
 			if err != nil {
-				return watchdog.stop(err)
-			}
-			missingCount := len(missing)
-			for _, row := range response.Msg.Events {
-				nonce, event, err := c.verifyNonceUse(row, account, missing)
-				if err != nil {
-					return watchdog.stop(err)
-				} else if event == nil {
-					continue
-				}
-				watchdog.restartTimer()
-				delete(missing, nonce)
-				if visitErr = visit(nonce, *event); visitErr != nil || len(missing) == 0 {
-					return watchdog.stop(nil)
-				}
-			}
-			page.Cursor = response.Msg.NextCursor
-			next, err := protocol.ParseCursor(page.Cursor)
-			if err != nil || len(missing) < missingCount {
+				return err
+			} else if event == nil {
 				continue
 			}
-			// Without past values, the pages still lead to each use.
-			hasPastValues = hasPastValues && c.lowerUseHeights(watchdog.ctx, account, missing, next.Height) == nil
-			if height := findMaxHeight(missing); height < maxHeight {
-				if maxHeight = height; height < next.Height {
-					page.Cursor = protocol.MakeEndLocation(height).FormatCursor()
-				}
-				watchdog.restartTimer()
+			watchdog.restartTimer()
+			delete(s.missing, nonce)
+			if s.visitErr = s.visit(nonce, *event); s.visitErr != nil || len(s.missing) == 0 {
+				return nil
 			}
 		}
-		return watchdog.stop(newProofError("the history of account %d omits the use of %d nonces", account, len(missing)))
-	})
-	if err != nil {
-		return fmt.Errorf("%w: account %d used a nonce by height %d, but its transaction is unavailable: %w",
-			ErrNonceUsed, account, findMaxHeight(missing), err)
+		cursor := response.Msg.NextCursor
+		if cursor == "" {
+			return newProofError("the history of account %d omits the use of %d nonces", s.account, len(s.missing))
+		}
+		s.recordAdvance(scan, response.Msg.Events)
+		next, err := protocol.ParseCursor(cursor)
+		if err == nil && len(s.missing) == missingCount && s.hasPastValues {
+			// Without past values, the pages still lead to each use.
+			s.hasPastValues = s.client.lowerUseHeights(watchdog.ctx, s.account, s.missing, next.Height) == nil || watchdog.ctx.Err() != nil
+		}
+		if scan.moveTo(findMaxHeight(s.missing)) {
+			watchdog.restartTimer()
+			if scan.maxHeight < next.Height {
+				continue
+			}
+		}
+		scan.cursor = cursor
 	}
-	return visitErr
+}
+
+// recordAdvance sets hasAdvanced if the last of rows is provably at the height of scan, and below its earlier rows.
+func (s *nonceSearch) recordAdvance(scan *historyScan, rows []*remintv1.Event) {
+	if len(rows) == 0 {
+		return
+	}
+	row := rows[len(rows)-1]
+	event, err := s.client.VerifyTransaction(row.Transaction, row.GetOutcome().GetReceipt())
+	if err == nil && event.location.Height == scan.maxHeight && event.location.IsBefore(scan.lowest) {
+		scan.lowest, s.hasAdvanced = event.location, true
+	}
 }
 
 func findMaxHeight(useHeights map[uint64]uint64) uint64 {

@@ -4,6 +4,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"sync/atomic"
 	"time"
 )
 
@@ -92,7 +93,34 @@ func (g *connection) detectStalls(detector *stallDetector, getLimits func() stal
 			for range min(verdict.probeCount, len(others)) {
 				c.rotateProbe(others).probe(func(*NetworkStatus) { detector.recordWitness() })
 			}
+			if verdict.probesAll {
+				g.ejectSilentAlternatives(detector.recordWitness)
+			}
 		}
+	}
+}
+
+// ejectSilentAlternatives probes all alternatives of the silent g at once, so that a call need not wait for each in turn. Soon
+// after the first answer, for which it calls recordWitness, it ejects those without one.
+func (g *gateway) ejectSilentAlternatives(recordWitness func()) {
+	c, others := g.client, g.listAlternatives()
+	if len(others) < 2 || !c.surveyBudget.Allow() {
+		return
+	}
+	var answered atomic.Uint64
+	ejectOthers := func() {
+		for _, other := range others {
+			if gatewaySet(answered.Load())&other.bit == 0 {
+				other.eject(false)
+			}
+		}
+	}
+	for _, other := range others {
+		other.getConnection().probe(func(*NetworkStatus) {
+			if recordWitness(); answered.Or(uint64(other.bit)) == 0 {
+				time.AfterFunc(c.config.SilenceTimeout/silenceDivisor, ejectOthers)
+			}
+		})
 	}
 }
 

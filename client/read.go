@@ -73,11 +73,11 @@ type read struct {
 	query Query
 	// minHeight is the least height of a latest-height answer.
 	minHeight uint64
-	// rejected holds the gateways that rejected the query or forged an answer, and stale those that lag.
-	// They and finalRejection, the latest failure for which isFinalRejection holds, require mutex.
-	rejected, stale gatewaySet
-	finalRejection  error
-	failureCount    atomic.Int32
+	// rejected holds the gateways that rejected the query or forged an answer, stale those that lag, and unreachable those that
+	// gave no answer. They and finalRejection, the latest failure for which isFinalRejection holds, require mutex.
+	rejected, stale, unreachable gatewaySet
+	finalRejection               error
+	failureCount                 atomic.Int32
 }
 
 func compareMinHeights(a, b *read) int { return cmp.Compare(a.minHeight, b.minHeight) }
@@ -95,18 +95,27 @@ func (r *read) handleFailure(g *gateway, failure error) {
 		isUnanimous = r.rejected.count() == gatewayCount && isLastRound
 	case errors.Is(failure, ErrStale) && !errors.Is(failure, errBehind):
 		r.stale |= g.bit
+	case !errors.Is(failure, errBehind) && connect.CodeOf(failure) != connect.CodeResourceExhausted:
+		r.unreachable |= g.bit
 	}
 	if isFinalRejection(failure) {
 		r.finalRejection = failure
 	}
-	finalRejection := r.finalRejection
+	finalRejection, minDelay := r.finalRejection, time.Duration(0)
+	if finalRejection != nil {
+		// As in a failover, every gateway is asked, even an ejected one, and one without an answer does not hide the rejection.
+		isUnanimous = isUnanimous || isLastRound && (r.rejected|r.stale|r.unreachable).count() == len(r.client.gateways)
+		if (r.rejected | r.stale | r.unreachable).count() < len(r.client.gateways) {
+			minDelay = minRetryDelay
+		}
+	}
 	r.mutex.Unlock()
 	if isUnanimous && finalRejection != nil {
 		r.fail(fmt.Errorf("%w: %w", ErrNotFound, finalRejection))
 	} else if isUnanimous {
 		r.fail(fmt.Errorf("%w: %w", ErrUnavailable, failure))
 	}
-	r.retry(g, failure, 0)
+	r.retry(g, failure, minDelay)
 }
 
 // sendReads makes one request for each height among reads.
@@ -144,6 +153,14 @@ func mayConcernOneQuery(err error) bool {
 	return isMissingHistory(err) || isRejection(err) && connect.CodeOf(err) == connect.CodeInvalidArgument
 }
 
+// startReadWatchdog is startDownloadWatchdog for a batch, whose size no caller has chosen either.
+func (g *connection) startReadWatchdog(reads []*read, timeout time.Duration) *watchdog {
+	if len(reads) > 1 && int(reads[0].failureCount.Load()) >= len(g.client.gateways) {
+		return g.client.startSlowLinkWatchdog(g.client.ctx)
+	}
+	return startWatchdog(g.client.ctx, timeout)
+}
+
 // completeReads sends reads in one request. If one of them may have failed it, each half gets its own.
 func (g *connection) completeReads(height queryHeight, reads []*read) {
 	queries := make([]*remintv1.Query, len(reads))
@@ -156,13 +173,17 @@ func (g *connection) completeReads(height queryHeight, reads []*read) {
 		service = g.cachedService
 	}
 	defer g.startRequest()()
+	if g.isEjected.Load() {
+		// A read that only confirms another gateway's rejection must not wait for a whole timeout.
+		defer g.watchAttempt()()
+	}
 	var source answerSource
 	var err error
 	sentTime, required := time.Now(), freshness{minHeight: slices.MaxFunc(reads, compareMinHeights).minHeight}
 	if height.isFixed {
-		source, err = g.requestPastValues(service, queries, height.value)
+		source, err = g.requestPastValues(g.startReadWatchdog(reads, g.client.getArchiveTimeout()), service, queries, height.value)
 	} else {
-		source, err = g.requestLatestProof(service, queries, slices.MinFunc(reads, compareMinHeights).minHeight)
+		source, err = g.requestLatestProof(g.startReadWatchdog(reads, g.getSilenceTimeout()), service, queries, slices.MinFunc(reads, compareMinHeights).minHeight)
 	}
 	if len(reads) > 1 && mayConcernOneQuery(err) {
 		go g.completeReads(height, reads[:len(reads)/2])

@@ -20,8 +20,9 @@ type latestProof struct {
 	partial *state.Partial
 }
 
-func (g *connection) requestLatestProof(service remintv1connect.LedgerServiceClient, queries []*remintv1.Query, minHeight uint64) (answerSource, error) {
-	watchdog := startWatchdog(g.client.ctx, g.getSilenceTimeout())
+func (g *connection) requestLatestProof(
+	watchdog *watchdog, service remintv1connect.LedgerServiceClient, queries []*remintv1.Query, minHeight uint64,
+) (answerSource, error) {
 	recordLatency := g.startLatencySample(watchdog)
 	response, err := service.ProveLatest(watchdog.ctx, connect.NewRequest(&remintv1.ProveLatestRequest{Queries: queries, MinHeight: minHeight}))
 	recordLatency(err == nil)

@@ -17,8 +17,9 @@ type pastValues struct {
 	answers []*remintv1.Answer
 }
 
-func (g *connection) requestPastValues(service remintv1connect.LedgerServiceClient, queries []*remintv1.Query, height uint64) (answerSource, error) {
-	watchdog := startWatchdog(g.client.ctx, g.client.getArchiveTimeout())
+func (g *connection) requestPastValues(
+	watchdog *watchdog, service remintv1connect.LedgerServiceClient, queries []*remintv1.Query, height uint64,
+) (answerSource, error) {
 	response, err := service.Read(watchdog.ctx, connect.NewRequest(&remintv1.ReadRequest{Queries: queries, Height: &height}))
 	if err := watchdog.stop(err); err != nil {
 		return nil, err

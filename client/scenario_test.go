@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/remint/remint/client"
 	"github.com/remint/remint/internal/testing/ledgertest/scenario"
@@ -34,6 +36,32 @@ func runCall(ctx context.Context, name string, c *client.Client, network *scenar
 	case "receipt":
 		receipt, err := c.GetReceipt(ctx, network.MarkerID)
 		return err == nil && receipt.Height == network.MarkerHeight, err
+	case "unknown_receipt":
+		_, err := c.GetReceipt(ctx, client.Hash{1})
+		return checkDenial(err)
+	case "future_read":
+		_, err := c.Read(ctx, client.QueryItem(0, 1).AtHeight(1<<30))
+		return checkDenial(err)
+	case "retry":
+		event, err := c.FindTransaction(ctx, 5, "order-1")
+		return event != nil, err
+	case "read_burst":
+		var group errgroup.Group
+		for range 1000 {
+			group.Go(func() error {
+				_, err := c.Read(ctx, client.QueryItem(0, 1).AtHeight(network.MarkerHeight))
+				return err
+			})
+		}
+		return true, group.Wait()
+	case "inventory":
+		// Each dishonest gateway may cost one attempt.
+		for range network.URLs[name] {
+			if isCurrent, err = readInventory(ctx, c); err == nil {
+				break
+			}
+		}
+		return isCurrent, err
 	case "transaction":
 		event, err := c.GetTransaction(ctx, network.MarkerID)
 		return event.Account == 1, err
@@ -47,6 +75,22 @@ func runCall(ctx context.Context, name string, c *client.Client, network *scenar
 		return runStream(ctx, name, c, network)
 	}
 	return runList(ctx, name, c, network)
+}
+
+func checkDenial(err error) (isDenied bool, _ error) {
+	if errors.Is(err, client.ErrNotFound) {
+		return true, nil
+	}
+	return false, err
+}
+
+func readInventory(ctx context.Context, c *client.Client) (isCurrent bool, _ error) {
+	for rowCount, request := 0, (client.PageRequest{}); ; {
+		page, err := c.ListItems(ctx, 2, request)
+		if rowCount, request.Cursor = rowCount+len(page.Rows), page.NextCursor; err != nil || page.NextCursor == "" {
+			return page.IsComplete && rowCount == 2, err
+		}
+	}
 }
 
 func runList(ctx context.Context, name string, c *client.Client, network *scenario.Network) (isCurrent bool, err error) {
@@ -86,7 +130,8 @@ func runStream(ctx context.Context, name string, c *client.Client, network *scen
 }
 
 func checkCall(t *testing.T, name string, s *scenario.Scenario, network *scenario.Network) {
-	config := client.Config{Gateways: network.URLs[name], PreferredCount: 1, TrustLocalClock: s.TrustsLocalClock, SilenceTimeout: time.Minute}
+	config := client.Config{Gateways: network.URLs[name], PreferredCount: 1, TrustLocalClock: s.TrustsLocalClock}
+	config.SilenceTimeout = cmp.Or(time.Duration(s.SilenceTimeoutMs)*time.Millisecond, time.Minute)
 	config.MaxStaleness = time.Duration(s.MaxStalenessMs) * time.Millisecond
 	c, err := client.New([]byte(network.Genesis), config)
 	require.NoError(t, err)

@@ -43,6 +43,8 @@ type stallDetector struct {
 	messageTime, advanceTime, dueTime time.Duration
 	// hasWitness is set if another gateway has answered a probe since messageTime.
 	hasWitness bool
+	// hasProbed is set if a silence since messageTime has caused probes.
+	hasProbed bool
 	// behindTime is when the suspect gateway was first known to lack a seal, or 0.
 	behindTime               time.Duration
 	probeTime, probeInterval time.Duration
@@ -54,7 +56,7 @@ func (d *stallDetector) openStream() (mustTick bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.streamCount == 0 {
-		d.messageTime, d.dueTime, d.hasWitness = d.now, d.now, false
+		d.messageTime, d.dueTime, d.hasWitness, d.hasProbed = d.now, d.now, false, false
 		d.clearSuspicion()
 	}
 	d.streamCount++
@@ -78,7 +80,7 @@ func (d *stallDetector) clearSuspicion() {
 func (d *stallDetector) recordMessage(height uint64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.messageTime, d.dueTime, d.hasWitness = d.now, d.now+keepAliveInterval, false
+	d.messageTime, d.dueTime, d.hasWitness, d.hasProbed = d.now, d.now+keepAliveInterval, false, false
 	if height > d.height {
 		d.height = height
 		d.clearSuspicion()
@@ -98,7 +100,9 @@ type stallVerdict struct {
 	// probeCount, if positive, asks for a probe of the gateway and of at most that many others. It is the number of
 	// open streams, so the probes of a stalled ledger's clients stay proportional to their requests.
 	probeCount int
-	failure    error
+	// probesAll asks for a probe of all others too, because no gateway has answered the previous probes.
+	probesAll bool
+	failure   error
 }
 
 // advanceClock runs one tick. verifiedHeight is the Client's highest.
@@ -123,7 +127,9 @@ func (d *stallDetector) advanceClock(limits stallLimits, verifiedHeight uint64) 
 	case (isStandingStill || silence > limits.silence) && d.now >= d.probeTime:
 		d.probeInterval = min(max(2*d.probeInterval, limits.lag), limits.maxProbeInterval)
 		d.probeTime = d.now + d.probeInterval
-		return stallVerdict{probeCount: d.streamCount}
+		verdict := stallVerdict{probeCount: d.streamCount, probesAll: d.hasProbed && !d.hasWitness}
+		d.hasProbed = silence > limits.silence
+		return verdict
 	}
 	return stallVerdict{}
 }

@@ -202,16 +202,17 @@ export class Client {
   ): Promise<Receipt> {
     this.session.checkStreamSupport();
     deadline.signal.throwIfAborted();
-    // The default timeout is for the network. It leaves a player any time to answer a passkey's prompt.
-    if (options.timeoutMs === undefined) deadline.stopTimer();
     const signAndReport = async () => {
       const signed = await sign();
       deadline.signal.throwIfAborted();
       await options.onSigned?.(signed);
       return signed;
     };
-    const transaction = await waitUnlessAborted(signAndReport(), deadline.signal);
-    if (options.timeoutMs === undefined) deadline.restartTimer();
+    const waitForSignature = () => waitUnlessAborted(signAndReport(), deadline.signal);
+    // The default timeout is for the network. It leaves a player any time to answer a passkey's prompt.
+    const transaction = await (options.timeoutMs === undefined
+      ? deadline.pauseDuring(waitForSignature)
+      : waitForSignature());
     return new Submission(this.session, deadline, transaction).waitForReceipt();
   }
 

@@ -5,11 +5,18 @@ import { followEvents, parseCursor, verifyEvent, type LedgerEvent } from "./netw
 import { BehindError, parseProgress, type Progress } from "./network/freshness.js";
 import type { Gateway } from "./network/gateway.js";
 import { HistoryCheck, makeAccountHistory, makeItemHistory, type History } from "./network/history.js";
-import { findInventoryEnd, locateInInventory, restrictToDrop, verifyItemCount } from "./network/inventory.js";
+import {
+  findInventoryEnd,
+  InventorySources,
+  locateInInventory,
+  restrictToDrop,
+  verifyItemCount,
+} from "./network/inventory.js";
 import { makeAccountOrderList, makeOfferList, verifyOrderPage, type OrderRow } from "./network/orders.js";
 import { checkPage, MAX_PAGE_LIMIT, type PageOrder } from "./network/pages.js";
 import { checkSalePage } from "./network/sales.js";
 import { mapInTimeSlices } from "./network/scheduler.js";
+import { isRejectionError } from "./network/rejections.js";
 import type { CallOptions, Session } from "./network/session.js";
 import type { Deadline } from "./network/timing.js";
 import { CALL_OPTIONS, copyOptions } from "./options.js";
@@ -124,6 +131,8 @@ interface PageChecks<Row> {
 
 /** Lists and events from the indexes of gateways. Each item and event is verified. */
 export class Storefront {
+  private readonly inventorySources = new InventorySources();
+
   constructor(
     private readonly session: Session,
     private readonly getSealedHeight: (options: CallOptions) => Promise<bigint>,
@@ -158,9 +167,14 @@ export class Storefront {
         if (drop !== undefined) return { ...page, ...restrictToDrop(page, drop, response.height) };
         if (totalCount === undefined || rowCount === undefined) return page;
         const hasUnknownRow = cursor.hasUnknownRow === true || page.unknownCount > 0;
-        return { ...page, ...findInventoryEnd(response, rowCount, totalCount, hasUnknownRow) };
+        const end = findInventoryEnd(response, rowCount, totalCount, hasUnknownRow);
+        if (rowCount === 0n && end.nextCursor) this.inventorySources.setSource(id, response.height, gateway);
+        return { ...page, ...end };
       },
-    );
+    ).catch((error: unknown) => {
+      if (isRejectionError(error)) this.inventorySources.avoidSource(id, cursor);
+      throw error;
+    });
   }
 
   /** Returns the listed items of drop, in ascending order of price and serial. A gateway can omit some. */

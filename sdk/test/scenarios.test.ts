@@ -1,4 +1,4 @@
-// Runs the table of stale gateways and wrong clocks that the Go client's tests also run.
+// Runs the table of faulty gateways and wrong clocks that the Go client's tests also run.
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
@@ -16,6 +16,7 @@ interface Scenario {
   name: string;
   trusts_local_clock?: boolean;
   max_staleness_ms?: number;
+  silence_timeout_ms?: number;
   holds_receipt?: boolean;
   expects_no_answer?: boolean;
 }
@@ -29,6 +30,17 @@ interface Network {
   later_skip_receipt: string;
 }
 
+const checkDenial = (call: Promise<unknown>) => assert.rejects(call, sdk.NotFoundError).then(() => true);
+
+async function readInventory({ storefront }: sdk.Client): Promise<boolean> {
+  for (let rowCount = 0, cursor = ""; ;) {
+    const { rows, nextCursor, isComplete } = await storefront.listItems(2, { cursor });
+    rowCount += rows.length;
+    if (!nextCursor) return isComplete && rowCount === 2;
+    cursor = nextCursor;
+  }
+}
+
 /** Each call reports whether its answer reflects the marker transaction. The SDK has no stream of blocks. */
 const CALLS = {
   async submit(client: sdk.Client) {
@@ -39,6 +51,18 @@ const CALLS = {
   read: async (client) => (await client.getItem(0, 1)).value?.owner === 2n,
   read_past: async (client, { height }) => (await client.getItem(0, 1, { height })).value?.owner === 2n,
   receipt: async (client, { id, height }) => (await client.getReceipt(id)).height === height,
+  unknown_receipt: (client) => checkDenial(client.getReceipt("01".repeat(32))),
+  future_read: (client) => checkDenial(client.getItem(0, 1, { height: 2 ** 30 })),
+  retry: async (client) => (await client.findTransaction(5, "order-1")) !== null,
+  async read_burst(client) {
+    const answers = await Promise.all(Array.from({ length: 1000 }, () => client.getItem(0, 1)));
+    return answers.every(({ value }) => value?.owner === 2n);
+  },
+  // Each dishonest gateway may cost one attempt.
+  inventory: (client) =>
+    readInventory(client)
+      .catch(() => readInventory(client))
+      .catch(() => readInventory(client)),
   transaction: async ({ storefront }, { id }) => (await storefront.getTransaction(id)).transaction.account === 1n,
   list_items: async ({ storefront }) => (await storefront.listItems(2)).rows.length === 2,
   list_listings: async ({ storefront }, { height }) => (await storefront.listListings(0)).indexedHeight >= height,
@@ -70,7 +94,7 @@ async function checkCall(name: keyof typeof CALLS, scenario: Scenario, network: 
     timeoutMs,
     trustLocalClock,
     maxStalenessMs: scenario.max_staleness_ms ?? 30_000,
-    silenceTimeoutMs: TIMEOUT_MS,
+    silenceTimeoutMs: scenario.silence_timeout_ms ?? TIMEOUT_MS,
   });
   if (scenario.holds_receipt)
     client.verifier.verifyReceipt(network.marker_id, Buffer.from(network.marker_receipt, "base64"));

@@ -44,7 +44,7 @@ test("a request has every part of its URL, and its error no secret", async (cont
   await once(server, "listening");
   const host = `127.0.0.1:${(server.address() as AddressInfo).port}`;
   const url = parseUrl(`http://üser:secret%2F@${host}/prefix/?token=secret#fragment`);
-  const gateway = new Gateway(url, undefined, 1000, undefined as never, undefined as never);
+  const gateway = new Gateway(url, undefined, 1000, undefined as never, undefined as never, undefined as never);
   const failure = await gateway.ledger.getStatus({}).catch((error: unknown) => gateway.recordFailure(error));
   const authorization = `Basic ${Buffer.from("üser:secret/").toString("base64")}`;
   assert.deepEqual(requests, [["/prefix/remint.v1.LedgerService/GetStatus?token=secret", authorization]]);

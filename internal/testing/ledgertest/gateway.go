@@ -41,6 +41,14 @@ type Faults struct {
 	SkipsEvents bool
 	// OmitsProgress makes an event stream report no progress, like that of an earlier release.
 	OmitsProgress bool
+	// MaxStreamHeights, if positive, ends an event stream after that many heights without an event.
+	MaxStreamHeights uint64
+	// MaxHistoryRows, if positive, divides a history without a proof of completeness into pages.
+	MaxHistoryRows int
+	// FollowsItemCursor makes an inventory begin at its cursor.
+	FollowsItemCursor bool
+	// OmitsFirstItem omits a row from the first page of an inventory, and rejects the later pages.
+	OmitsFirstItem bool
 	// HidesExecution answers a duplicate with its own skip and not with the first outcome, and denies having a receipt.
 	HidesExecution bool
 	// GetStaleHeight, if set, returns the gateway's sealed height, which must precede the ledger's first

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -31,7 +32,7 @@ func (g *gateway) listEvents(account *uint64) (selected []*remintv1.Event) {
 	return selected
 }
 
-// ListItems ignores the cursor and the limit.
+// ListItems ignores the limit, and by default the cursor.
 func (g *gateway) ListItems(_ context.Context, request *connect.Request[remintv1.ListItemsRequest]) (*connect.Response[remintv1.ListItemsResponse], error) {
 	g.ledger.mutex.Lock()
 	defer g.ledger.mutex.Unlock()
@@ -39,15 +40,26 @@ func (g *gateway) ListItems(_ context.Context, request *connect.Request[remintv1
 	response := &remintv1.ListItemsResponse{Height: seal.Header.Height, IndexedHeight: seal.Header.Height}
 	response.CountersProof = proveKey(seal, trie, market.MakeAccountCountersKey(request.Msg.Account))
 	response.StatusProof = proveKey(seal, trie, market.MakeCounterStatusKey())
+	var first [2]uint64
+	if g.faults.FollowsItemCursor {
+		_, _ = fmt.Sscanf(request.Msg.Page.GetCursor(), "%d.%d", &first[0], &first[1]) // The first page has no cursor.
+	}
 	trie.Scan(market.MakeDropKey(0), func(entry state.Entry) bool {
 		drop, serial, isItem := market.ParseItemKey(entry.Key)
-		if isItem && bytes.HasPrefix(entry.Leaf.Value, market.Item{Owner: request.Msg.Account}.Encode()) {
+		if isItem && slices.Compare([]uint64{drop, serial}, first[:]) >= 0 && bytes.HasPrefix(entry.Leaf.Value, market.Item{Owner: request.Msg.Account}.Encode()) {
 			response.Items = append(response.Items, &remintv1.ItemRow{
 				Drop: drop, Serial: serial, Proof: proveKey(seal, trie, entry.Key), ReferenceProofs: proveReferences(seal, trie, entry.Key),
 			})
 		}
 		return true
 	})
+	if g.faults.OmitsFirstItem {
+		if request.Msg.Page.GetCursor() != "" {
+			return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("the height is pruned"))
+		}
+		last := response.Items[len(response.Items)-1]
+		response.Items, response.NextCursor = response.Items[1:], fmt.Sprintf("%d.%d", last.Drop, last.Serial+1)
+	}
 	g.anchorResponse(request.Msg, response)
 	return connect.NewResponse(response), nil
 }
@@ -104,6 +116,16 @@ func (g *gateway) ListTransactions(_ context.Context, request *connect.Request[r
 		response.Events, response.Completeness = g.listCountedEvents(request.Msg)
 	}
 	slices.Reverse(response.Events)
+	if limit := g.faults.MaxHistoryRows; limit > 0 && !request.Msg.WithCompleteness {
+		cursor, _ := protocol.ParseCursor(request.Msg.Page.GetCursor())
+		response.Events = slices.DeleteFunc(response.Events, func(event *remintv1.Event) bool {
+			location, _ := protocol.ParseCursor(event.Cursor)
+			return cursor.IsBefore(location)
+		})
+		if len(response.Events) > limit {
+			response.Events, response.NextCursor = response.Events[:limit], response.Events[limit].Cursor
+		}
+	}
 	response = proto.CloneOf(response)
 	g.ledger.mutex.Lock()
 	defer g.ledger.mutex.Unlock()
@@ -146,6 +168,10 @@ func (g *gateway) StreamEvents(_ context.Context, request *connect.Request[remin
 	cursor, err := protocol.ParseCursor(request.Msg.Cursor)
 	for ; err == nil; time.Sleep(keepAliveInterval) {
 		response := &remintv1.StreamEventsResponse{Progress: g.getProgress()}
+		if end := cursor.Height + g.faults.MaxStreamHeights; end > cursor.Height && end < g.listEvents(request.Msg.Account)[0].Outcome.Height {
+			response.Cursor = protocol.MakeEndLocation(end).FormatCursor()
+			return stream.Send(response)
+		}
 		for _, event := range g.listEvents(request.Msg.Account) {
 			if location, _ := protocol.ParseCursor(event.Cursor); cursor.IsBefore(location) {
 				response.Events, cursor = append(response.Events, event), location

@@ -9,11 +9,11 @@ import { describeTransaction, type DescribedTransaction } from "../protocol/tran
 import type { Verifier } from "../verifier.js";
 import { restoreSeals } from "./ancestry.js";
 import type { Freshness } from "./freshness.js";
-import { ARCHIVE_TIMEOUT_FACTOR, isMissingHistory, type Gateway } from "./gateway.js";
+import { ARCHIVE_TIMEOUT_FACTOR, isMissingHistory, isRejection, isTimeout, type Gateway } from "./gateway.js";
 import { RejectionLog } from "./rejections.js";
 import { yieldIfBusy } from "./scheduler.js";
 import type { Session } from "./session.js";
-import { computeRetryDelay, waitForDelay } from "./timing.js";
+import { computeRetryDelay, waitForDelay, waitForFirst } from "./timing.js";
 import { waitForTurn } from "./turns.js";
 
 /** An executed transaction. Every field is proven, except reportedFee and a sale whose isProven is false. */
@@ -244,6 +244,13 @@ async function* receiveInTurns(
   }
 }
 
+/** Yields each gateway once, by the ranking at the time of each choice. */
+function* rankEachOnce(session: Session): Generator<Gateway> {
+  const tried = new Set<Gateway>();
+  for (let gateway; (gateway = session.rankGateways().find((candidate) => !tried.has(candidate))); tried.add(gateway))
+    yield gateway;
+}
+
 /**
  * Yields the events after startCursor in strictly ascending order, and reconnects until signal aborts. It throws
  * NotFoundError if the gateways confirm that they cannot serve the cursor.
@@ -260,14 +267,19 @@ export async function* followEvents(
   let cursor = startCursor;
   const callTimeMs = session.freshness.clock.getTime();
   const claims = new Map<Gateway, string>();
+  // A URL continues at its own cursor once a connection has been too short for the range since the last event. Before
+  // that, it begins at the last event again, because it may balance an honest gateway and one that has omitted events.
+  const resumptions = new Map<Gateway, string>();
   const timeoutMs = ARCHIVE_TIMEOUT_FACTOR * session.silenceTimeoutMs;
   const rejectionLog = new RejectionLog();
   for (let failureCount = 0; ;) {
     const failures: Error[] = [];
-    for (const gateway of session.rankGateways()) {
-      const monitor = new CursorMonitor(session.freshness, cursor, callTimeMs);
+    for (const gateway of rankEachOnce(session)) {
+      const firstCursor = findLowestClaim([resumptions.get(gateway) ?? cursor], cursor) ?? cursor;
+      const monitor = new CursorMonitor(session.freshness, firstCursor, callTimeMs);
+      let [reachedCursor, sealedHeight] = [firstCursor, 0n];
       try {
-        for await (const response of receiveInTurns(gateway, cursor, filter, timeoutMs, signal)) {
+        for await (const response of receiveInTurns(gateway, firstCursor, filter, timeoutMs, signal)) {
           if (response.ancestry) await restoreSeals(session, response, 0n);
           for (const message of response.events) {
             await yieldIfBusy();
@@ -283,6 +295,8 @@ export async function* followEvents(
           if (monitor.checkResponse(response)) rejectionLog.recordService();
           if (response.cursor && parseCursor(response.cursor) > parseCursor(claims.get(gateway) ?? cursor))
             claims.set(gateway, response.cursor);
+          reachedCursor = response.cursor || reachedCursor;
+          sealedHeight ||= response.progress?.height ?? 0n;
         }
         throw new Error("the event stream ended");
       } catch (error) {
@@ -290,7 +304,12 @@ export async function* followEvents(
         session.verifier.forkSignal.throwIfAborted();
         const failure = gateway.recordFailure(error);
         failures.push(failure);
+        if (isRejection(error) || error instanceof InvalidProofError || error instanceof StaleAnswerError)
+          resumptions.delete(gateway);
+        else if (parseCursor(firstCursor) > parseCursor(cursor) || parseCursor(reachedCursor) >> 40n < sealedHeight)
+          resumptions.set(gateway, reachedCursor);
         handleFailure(failure);
+        if (isTimeout(error)) await waitForFirst([session.prober.avoidSilentGateways()], Infinity, signal);
         await waitForDelay(computeRetryDelay(failureCount++), signal);
       }
     }

@@ -6,7 +6,7 @@ import {
   type Client,
   type Transport,
 } from "@connectrpc/connect";
-import { describeError, InvalidProofError } from "../errors.js";
+import { describeError, InvalidProofError, TimeoutError } from "../errors.js";
 import { ExplorerService } from "../generated/remint/v1/explorer_pb.js";
 import { LedgerService, type TransactionUpdate } from "../generated/remint/v1/ledger_pb.js";
 import { StorefrontService } from "../generated/remint/v1/storefront_pb.js";
@@ -17,11 +17,12 @@ import { BehindError, type Freshness, type Progress } from "./freshness.js";
 import { monitorStream } from "./monitor.js";
 import type { Prober, WatchedStream } from "./probes.js";
 import { receiveMessages, runWithDeadline } from "./timing.js";
-import { createGatewayTransport, USES_GET } from "./transport.js";
+import type { Transfer, TransferMonitor } from "./transfers.js";
+import { createGatewayTransport, RECORD_BYTES, USES_GET } from "./transport.js";
 import type { GatewayUrl } from "./url.js";
 
 const FAILURE_BACKOFF_MS = 2000;
-const FORGERY_BACKOFF_MS = 60_000;
+export const FORGERY_BACKOFF_MS = 60_000;
 /** How long a failure stays recent after its backoff. */
 const RECENT_FAILURE_MS = 30_000;
 const MAX_SUBMIT_REQUESTS = IS_BROWSER ? 3 : 64;
@@ -44,10 +45,18 @@ export function isMissingHistory(error: unknown): boolean {
   return error instanceof ConnectError && error.code === Code.FailedPrecondition;
 }
 
+/** Reports whether error is a timeout. Connect reports that of its own request as a cancellation. */
+export function isTimeout(error: unknown): boolean {
+  return error instanceof TimeoutError || (error instanceof ConnectError && error.code === Code.Canceled);
+}
+
 /** Reports whether error is a rejection that one query can cause, such as an absent auction at a past height. */
 function mayConcernOneQuery(error: unknown): boolean {
   return error instanceof ConnectError && [Code.FailedPrecondition, Code.InvalidArgument].includes(error.code);
 }
+
+/** A wrong count on a later page of an inventory, which proves nothing against that page's gateway. */
+export class CountMismatchError extends InvalidProofError {}
 
 /** height is undefined for the latest sealed height. */
 interface ReadInput {
@@ -99,16 +108,28 @@ export class Gateway {
   readonly reads = new Batcher<ReadInput, UnverifiedAnswer>(MAX_READ_REQUESTS, (entries) => this.sendReads(entries));
   /** The time of performance.now until which other gateways take precedence. */
   avoidedUntilMs = 0;
+  /** When the latest part of any response arrived. With another transport than fetch, only a unary response counts. */
+  responseTimeMs = -Infinity;
+  private readProgressTimeMs = -Infinity;
   private reconnectUntilMs = 0;
+  private probe: Promise<unknown> | undefined;
 
   constructor(
     readonly url: GatewayUrl,
-    transport: Transport | undefined,
+    customTransport: Transport | undefined,
     private readonly silenceTimeoutMs: number,
     private readonly freshness: Freshness,
     private readonly prober: Prober,
+    private readonly transfers: TransferMonitor,
   ) {
-    transport ??= createGatewayTransport(url, () => performance.now() < this.reconnectUntilMs);
+    const recordResponse = () => void (this.responseTimeMs = performance.now());
+    const inner =
+      customTransport ?? createGatewayTransport(url, () => performance.now() < this.reconnectUntilMs, recordResponse);
+    const transport: Transport = {
+      unary: (method, ...parameters) =>
+        inner.unary(method, ...parameters).then((response) => (recordResponse(), response)),
+      stream: (method, ...parameters) => inner.stream(method, ...parameters),
+    };
     this.ledger = createClient(LedgerService, transport);
     this.explorer = createClient(ExplorerService, transport);
     this.storefront = createClient(StorefrontService, transport);
@@ -116,14 +137,32 @@ export class Gateway {
 
   /** Avoids the gateway, unless error concerns only one request. Returns error with the gateway's URL. */
   recordFailure(error: unknown): Error {
-    if (isMissingHistory(error)) this.reconnect();
-    if (!isRejection(error) && !(error instanceof BehindError)) {
-      this.reconnect();
-      const backoffMs =
-        error instanceof InvalidProofError ? FORGERY_BACKOFF_MS : FAILURE_BACKOFF_MS + this.silenceTimeoutMs;
-      this.avoidedUntilMs = Math.max(this.avoidedUntilMs, performance.now() + backoffMs);
-    }
+    if (isMissingHistory(error) || error instanceof CountMismatchError) this.reconnect();
+    else if (!isRejection(error) && !(error instanceof BehindError))
+      this.avoidFor(
+        error instanceof InvalidProofError ? FORGERY_BACKOFF_MS : FAILURE_BACKOFF_MS + this.silenceTimeoutMs,
+      );
+    if (isTimeout(error)) void this.prober.avoidSilentGateways();
     return new Error(`gateway ${this.url.name}: ${describeError(error)}`, { cause: error });
+  }
+
+  avoidFor(durationMs: number): void {
+    this.reconnect();
+    this.avoidedUntilMs = Math.max(this.avoidedUntilMs, performance.now() + durationMs);
+  }
+
+  /** Asks for any response, which sets responseTimeMs. It ends within the silence timeout, and never throws. */
+  probeResponse(): Promise<unknown> {
+    return (this.probe ??= runWithDeadline(this.silenceTimeoutMs, undefined, ({ signal }) =>
+      this.ledger.getStatus({}, { signal }),
+    )
+      .catch(() => undefined)
+      .finally(() => (this.probe = undefined)));
+  }
+
+  /** Reports whether a request of reads has recently been answered, or is still arriving. */
+  isDeliveringReads(): boolean {
+    return performance.now() - this.readProgressTimeMs < ARCHIVE_TIMEOUT_FACTOR * this.silenceTimeoutMs;
   }
 
   isAvoided(): boolean {
@@ -151,17 +190,20 @@ export class Gateway {
     timeoutMs: number,
     parent: AbortSignal | undefined,
     openStream: (signal: AbortSignal) => AsyncIterable<T>,
+    checkProgress?: () => boolean,
   ): AsyncIterable<T> {
-    return monitorStream(this.freshness, receiveMessages(timeoutMs, parent, openStream), () => {
+    return monitorStream(this.freshness, receiveMessages(timeoutMs, parent, openStream, checkProgress), () => {
       this.prober.probeElsewhere(this);
     });
   }
 
   private async sendSubmissions(entries: BatchEntry<SubmitInput, UnverifiedUpdate>[]): Promise<void> {
     const stream = this.prober.watchStream(this);
+    const transfer = this.transfers.openTransfer(entries, this.silenceTimeoutMs);
     try {
-      await this.receiveUpdates(entries, stream);
+      await this.receiveUpdates(entries, stream, transfer);
     } finally {
+      transfer.closeTransfer();
       stream.closeStream();
     }
   }
@@ -169,12 +211,21 @@ export class Gateway {
   private async receiveUpdates(
     entries: BatchEntry<SubmitInput, UnverifiedUpdate>[],
     stream: WatchedStream,
+    transfer: Transfer,
   ): Promise<void> {
     const request = { transactions: entries.map((entry) => entry.input.bytes) };
     const headers = makeSubmitHeaders(entries.map((entry) => entry.input));
     const pending = new Map(entries.entries());
-    for await (const response of this.receiveStream(this.silenceTimeoutMs, stream.signal, (signal) =>
-      this.ledger.submit(request, { signal, headers }),
+    const contextValues = createContextValues().set(RECORD_BYTES, (byteCount) => {
+      stream.recordBytes();
+      transfer.recordBytes(byteCount);
+    });
+    const openStream = (signal: AbortSignal) => this.ledger.submit(request, { signal, headers, contextValues });
+    for await (const response of this.receiveStream(
+      this.silenceTimeoutMs,
+      stream.signal,
+      openStream,
+      transfer.checkProgress,
     )) {
       stream.recordMessage(response.progress?.height ?? 0n);
       for (const { index, update } of response.updates) {
@@ -201,12 +252,19 @@ export class Gateway {
         height,
         minHeight: usesGet && height === undefined ? (group[0]?.input.minHeight ?? 0n) : 0n,
       };
-      const contextValues = createContextValues().set(USES_GET, usesGet);
       const timeoutMs = this.silenceTimeoutMs * (height === undefined ? 1 : ARCHIVE_TIMEOUT_FACTOR);
+      const transfer = this.transfers.openTransfer(group, timeoutMs);
+      const contextValues = createContextValues().set(USES_GET, usesGet).set(RECORD_BYTES, transfer.recordBytes);
       try {
-        const response = await runWithDeadline(timeoutMs, undefined, ({ signal }) =>
-          this.ledger.read(request, { signal, contextValues }),
-        );
+        const response = await runWithDeadline(timeoutMs, undefined, (deadline) => {
+          deadline.checkProgress = () => {
+            const hasProgress = transfer.checkProgress();
+            if (hasProgress) this.readProgressTimeMs = performance.now();
+            return hasProgress;
+          };
+          return this.ledger.read(request, { signal: deadline.signal, contextValues });
+        }).finally(transfer.closeTransfer);
+        this.readProgressTimeMs = performance.now();
         for (const [index, entry] of group.entries()) {
           const { proofs = [], referenceProofs = [] } = response.answers[index] ?? {};
           entry.resolve({ height: height ?? response.height, proofs: [...proofs, ...referenceProofs] });

@@ -8,6 +8,7 @@ import {
   decodeCounterStatus,
   makeAccountCountersKey,
 } from "../protocol/counters.js";
+import { CountMismatchError, FORGERY_BACKOFF_MS, type Gateway } from "./gateway.js";
 import { parsePosition } from "./pages.js";
 import type { Session } from "./session.js";
 
@@ -91,8 +92,31 @@ export function findInventoryEnd(
   const proven = { totalCount, indexedHeight: height };
   const [count, last] = [rowCount + BigInt(rows.length), rows.at(-1)];
   if (count === totalCount) return { nextCursor: "", isComplete: !hasUnknownRow, ...proven };
-  if (count > totalCount || nextCursor === "" || !last)
-    throw new InvalidProofError(`the list has ${count} items at height ${height}, expected ${totalCount}`);
+  if (count > totalCount || nextCursor === "" || !last) {
+    const message = `the list has ${count} items at height ${height}, expected ${totalCount}`;
+    throw rowCount > 0n ? new CountMismatchError(message) : new InvalidProofError(message);
+  }
   const position = [last.drop, last.serial + 1n, height, count].join(".");
   return { nextCursor: hasUnknownRow ? position + UNKNOWN_ROW_SUFFIX : position, isComplete: false, ...proven };
+}
+
+/** Bounds the lists whose source a Client remembers. */
+const MAX_INVENTORY_SOURCES = 4096;
+
+/**
+ * Holds the gateway of the first page of each inventory. Only the last page reveals an omission, and not its author. So
+ * if a later page fails everywhere, the next attempt at the list must begin with another gateway.
+ */
+export class InventorySources {
+  private readonly sources = new Map<string, Gateway>();
+
+  setSource(account: bigint, height: bigint, gateway: Gateway): void {
+    this.sources.set(`${account}.${height}`, gateway);
+    const [oldest = ""] = this.sources.keys();
+    if (this.sources.size > MAX_INVENTORY_SOURCES) this.sources.delete(oldest);
+  }
+
+  avoidSource(account: bigint, { height, rowCount }: InventoryCursor): void {
+    if (rowCount) this.sources.get(`${account}.${String(height)}`)?.avoidFor(FORGERY_BACKOFF_MS);
+  }
 }

@@ -2,7 +2,7 @@ import type { Client } from "@connectrpc/connect";
 import type { LedgerService } from "../generated/remint/v1/ledger_pb.js";
 import type { Verifier } from "../verifier.js";
 import { StallDetector, TICK_INTERVAL_MS, type StallLimits } from "./stalls.js";
-import { runWithDeadline } from "./timing.js";
+import { runWithDeadline, waitForDelay } from "./timing.js";
 
 /** A gateway is suspect after silenceTimeoutMs or hedgeDelayMs, divided by this. */
 const SUSPICION_DIVISOR = 10;
@@ -10,6 +10,9 @@ const SUSPICION_DIVISOR = 10;
 /** What a Prober needs of a Gateway. */
 interface ProbedGateway {
   readonly ledger: Client<typeof LedgerService>;
+  readonly responseTimeMs: number;
+  probeResponse(): Promise<unknown>;
+  avoidFor(durationMs: number): void;
   isAvoided(): boolean;
   reconnect(): void;
   abandonQueues(error: Error): void;
@@ -26,6 +29,7 @@ interface Watch {
 /** One Submit stream under a Prober. signal aborts, with the reason, if the gateway fails. */
 export interface WatchedStream {
   readonly signal: AbortSignal;
+  recordBytes(): void;
   recordMessage(height: bigint): void;
   closeStream(): void;
 }
@@ -36,6 +40,7 @@ export class Prober {
   private readonly watches = new Map<ProbedGateway, Watch>();
   private nextProbeTimeMs = 0;
   private probeCount = 0;
+  private survey: Promise<void> | undefined;
 
   constructor(
     private readonly verifier: Verifier,
@@ -56,6 +61,9 @@ export class Prober {
     watch.detector.recordRequest();
     return {
       signal: watch.controller.signal,
+      recordBytes: () => {
+        watch.detector.recordBytes();
+      },
       recordMessage: (height) => {
         watch.detector.recordMessage(height);
       },
@@ -72,6 +80,23 @@ export class Prober {
     const others = this.listGateways().filter((gateway) => gateway !== stalled);
     if (others.length === 0) stalled.reconnect();
     this.probeGateway(others[this.probeCount++ % others.length] ?? stalled, (seal) => this.verifier.verifySeal(seal));
+  }
+
+  /** Probes all gateways at once after one has timed out, so that a call need not wait for each silent one in turn. */
+  avoidSilentGateways(): Promise<void> {
+    return (this.survey ??= this.surveyGateways().finally(() => (this.survey = undefined)));
+  }
+
+  private async surveyGateways(): Promise<void> {
+    const [startTimeMs, gateways] = [performance.now(), this.listGateways().filter((gateway) => !gateway.isAvoided())];
+    if (gateways.length < 2) return;
+    const probes = gateways.map((gateway) => gateway.probeResponse());
+    const grace = Promise.race(probes).then(() =>
+      waitForDelay(2 * this.limits.silenceMs, new AbortController().signal),
+    );
+    await Promise.race([Promise.all(probes), grace]);
+    for (const gateway of gateways)
+      if (gateway.responseTimeMs < startTimeMs) gateway.avoidFor(2 * this.silenceTimeoutMs);
   }
 
   private startWatch(gateway: ProbedGateway): Watch {

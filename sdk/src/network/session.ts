@@ -6,20 +6,15 @@ import { deferDecoding, isDependent, type Query } from "../protocol/query.js";
 import type { Seal } from "../protocol/seal-fields.js";
 import { Verifier, type Answer } from "../verifier.js";
 import { TIME_TOLERANCE_MS } from "./clock.js";
-import { BehindError, Freshness } from "./freshness.js";
-import { ARCHIVE_TIMEOUT_FACTOR, Gateway, isMissingHistory, isRejection } from "./gateway.js";
+import { Failover, type GatewayRequest } from "./failover.js";
+import { Freshness } from "./freshness.js";
+import { Gateway } from "./gateway.js";
 import { HedgePolicy } from "./hedging.js";
 import { Prober } from "./probes.js";
-import { makeRejectionError, MAX_FAILED_ROUNDS, selectRejections, type RejectionLog } from "./rejections.js";
+import { MAX_FAILED_ROUNDS, type RejectionLog } from "./rejections.js";
 import { yieldIfBusy, yieldToRunningCalls } from "./scheduler.js";
-import {
-  checkDuration,
-  computeRetryDelay,
-  runWithDeadline,
-  waitForDelay,
-  waitUnlessAborted,
-  type Deadline,
-} from "./timing.js";
+import { checkDuration, runWithDeadline, type Deadline } from "./timing.js";
+import { TransferMonitor } from "./transfers.js";
 import { checkStreamSupport } from "./transport.js";
 import { parseGatewayUrl } from "./url.js";
 
@@ -74,25 +69,13 @@ export interface CallOptions {
   signal?: AbortSignal | undefined;
 }
 
-/** Reports whether error is a rejection that every gateway behind its URL would repeat. */
-const isFinalRejection = (error: unknown) => isRejection(error) && !isMissingHistory(error);
-
-/** Throws NotFoundError or UnavailableError if failures, which has one for each gateway, ends an ordinary request. */
-function checkRound(failures: Error[], roundCount: number): void {
-  const rejections = selectRejections(failures);
-  const isFinal = failures.every(({ cause }) => isFinalRejection(cause));
-  // A gateway that is only just behind may be the honest one, so another's rejection does not overrule it.
-  const isBehind = failures.some(({ cause }) => cause instanceof BehindError);
-  if (isFinal || (rejections.length > 0 && roundCount >= MAX_FAILED_ROUNDS && !isBehind))
-    throw makeRejectionError(rejections, isFinalRejection);
-}
-
 /** The gateways and the verifier of a Client, with the failover that all of its calls share. */
 export class Session {
   readonly verifier: Verifier;
   readonly freshness: Freshness;
   readonly silenceTimeoutMs: number;
   readonly hedging: HedgePolicy;
+  readonly prober: Prober;
   readonly gateways: readonly Gateway[];
   private readonly timeoutMs: number;
   private readonly usesFetch: boolean;
@@ -111,11 +94,19 @@ export class Session {
       trustLocalClock: options.trustLocalClock ?? false,
     };
     this.freshness = new Freshness(limits, () => this.challengeGateways());
-    const prober = new Prober(this.verifier, () => this.gateways, this.silenceTimeoutMs, this.hedging.delayMs);
+    const transfers = new TransferMonitor();
+    this.prober = new Prober(this.verifier, () => this.gateways, this.silenceTimeoutMs, this.hedging.delayMs);
     if (options.gateways.length === 0) throw new RangeError("gateways is empty, expected at least one URL");
     this.gateways = options.gateways.map((text, index) => {
       const url = parseGatewayUrl(`gateways[${index}]`, text, this.usesFetch);
-      return new Gateway(url, options.createTransport?.(text), this.silenceTimeoutMs, this.freshness, prober);
+      return new Gateway(
+        url,
+        options.createTransport?.(text),
+        this.silenceTimeoutMs,
+        this.freshness,
+        this.prober,
+        transfers,
+      );
     });
   }
 
@@ -156,32 +147,16 @@ export class Session {
    * three rounds, because another gateway behind the same URL may answer, and give UnavailableError if no gateway denies
    * the data. If rejectionLog is given, only that throws these errors.
    */
-  async requestWithFailover<T extends object>(
+  requestWithFailover<T extends object>(
     deadline: Deadline,
-    request: (gateway: Gateway, signal: AbortSignal, attempt: Deadline) => Promise<T>,
+    request: GatewayRequest<T>,
     rejectionLog?: RejectionLog,
   ): Promise<T> {
-    const timeoutMs = ARCHIVE_TIMEOUT_FACTOR * this.silenceTimeoutMs;
     const minHeight = this.verifier.sealedHeight;
     const checkAbsence = (error: unknown) => this.freshness.checkAbsence(error, minHeight);
-    for (let roundCount = 1; ; roundCount++) {
-      const failures: Error[] = [];
-      for (const gateway of this.rankGateways()) {
-        try {
-          return await runWithDeadline(timeoutMs, deadline.signal, (attempt) =>
-            waitUnlessAborted(request(gateway, attempt.signal, attempt).catch(checkAbsence), attempt.signal),
-          );
-        } catch (error) {
-          deadline.signal.throwIfAborted();
-          const failure = gateway.recordFailure(error);
-          failures.push(failure);
-          deadline.lastFailure = error instanceof StaleAnswerError ? error : failure;
-        }
-      }
-      if (rejectionLog) rejectionLog.recordRound(failures);
-      else checkRound(failures, roundCount);
-      await waitForDelay(computeRetryDelay(roundCount), deadline.signal);
-    }
+    return new Failover(this, deadline, (gateway, signal, attempt) =>
+      request(gateway, signal, attempt).catch(checkAbsence),
+    ).findResult(rejectionLog);
   }
 
   /** Throws TypeError if a streaming call would send its request and then be unable to read the response. */
@@ -216,7 +191,9 @@ export class Session {
   /** Reads query at height, or at a recent height no lower than any verified before the call. */
   async readValue<T>(deadline: Deadline, query: Query<T>, height?: bigint): Promise<Answer<T>> {
     const minHeight = this.verifier.sealedHeight;
-    const verified = await this.requestWithFailover(deadline, async (gateway, signal) => {
+    const verified = await this.requestWithFailover(deadline, async (gateway, signal, attempt) => {
+      // The request has its own timeout, so the read may wait in the queue while earlier ones arrive.
+      attempt.checkProgress = () => gateway.isDeliveringReads();
       const response = await gateway.reads.addEntry({ query, height, minHeight }, signal);
       await yieldIfBusy();
       const answer = this.verifier.verifyAnswer(deferDecoding(query), response.height, response.proofs);

@@ -43,11 +43,16 @@ export class StallDetector {
     this.dueTimeMs = Math.min(this.dueTimeMs, this.nowMs);
   }
 
+  /** Notes a part of a message, which may take long on a busy link. */
+  recordBytes(): void {
+    this.dueTimeMs = this.nowMs + KEEP_ALIVE_INTERVAL_MS;
+    this.hasWitness = false;
+  }
+
   /** Notes a message in which the gateway reports its sealed height. */
   recordMessage(height: bigint): void {
     this.messageTimeMs = this.nowMs;
-    this.dueTimeMs = this.nowMs + KEEP_ALIVE_INTERVAL_MS;
-    this.hasWitness = false;
+    this.recordBytes();
     if (height <= this.height) return;
     this.height = height;
     this.advanceTimeMs = this.nowMs;

@@ -66,9 +66,12 @@ export async function waitForDelay(delayMs: number, signal: AbortSignal): Promis
 export class Deadline {
   /** The latest reason for a retry, which the TimeoutError reports. */
   lastFailure: unknown;
+  /** Restarts the timer at its expiry, if it returns true. */
+  checkProgress: (() => boolean) | undefined;
   private readonly controller = new AbortController();
   readonly signal = this.controller.signal;
   private timer: ReturnType<typeof setTimeout> | undefined;
+  private expiryTimeMs = 0;
   private readonly parents: AbortSignal[] = [];
   private readonly followParents = () => {
     this.controller.abort(this.parents.find((parent) => parent.aborted)?.reason);
@@ -89,18 +92,36 @@ export class Deadline {
     addAbortCallback(parent, this.followParents);
   }
 
-  restartTimer(): void {
+  restartTimer(delayMs = this.timeoutMs): void {
     this.stopTimer();
+    if (this.signal.aborted) return;
+    this.expiryTimeMs = performance.now() + delayMs;
     this.timer = setTimeout(() => {
-      const suffix = this.lastFailure === undefined ? "" : ` (last failure: ${describeError(this.lastFailure)})`;
-      this.controller.abort(
-        new TimeoutError(`no verified answer within ${this.timeoutMs} ms${suffix}`, { cause: this.lastFailure }),
-      );
-    }, this.timeoutMs);
+      if (this.checkProgress?.()) this.restartTimer();
+      else this.expireNow();
+    }, delayMs);
   }
 
   stopTimer(): void {
     clearTimeout(this.timer);
+  }
+
+  /** Returns the result of task, whose time does not count. */
+  async pauseDuring<T>(task: () => Promise<T>): Promise<T> {
+    const remainingMs = Math.max(this.expiryTimeMs - performance.now(), 0);
+    this.stopTimer();
+    try {
+      return await task();
+    } finally {
+      this.restartTimer(remainingMs);
+    }
+  }
+
+  expireNow(): void {
+    const suffix = this.lastFailure === undefined ? "" : ` (last failure: ${describeError(this.lastFailure)})`;
+    this.controller.abort(
+      new TimeoutError(`no verified answer within ${this.timeoutMs} ms${suffix}`, { cause: this.lastFailure }),
+    );
   }
 
   /** Aborts the remaining work and releases the timer and the listener. */
@@ -140,8 +161,10 @@ export async function* receiveMessages<T>(
   timeoutMs: number,
   parent: AbortSignal | undefined,
   openStream: (signal: AbortSignal) => AsyncIterable<T>,
+  checkProgress?: () => boolean,
 ): AsyncGenerator<T, void, undefined> {
   const deadline = new Deadline(timeoutMs, parent);
+  deadline.checkProgress = checkProgress;
   try {
     for await (const message of openStream(deadline.signal)) {
       deadline.stopTimer();

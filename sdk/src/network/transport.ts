@@ -1,5 +1,5 @@
 import type { DescMethod } from "@bufbuild/protobuf";
-import { createContextKey, type Transport } from "@connectrpc/connect";
+import { createContextKey, type ContextValues, type Transport } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { ResponseLimiter } from "./limits.js";
 import type { GatewayUrl } from "./url.js";
@@ -13,6 +13,7 @@ function limitBody(
   body: ReadableStream<Uint8Array>,
   limiter: ResponseLimiter,
   signal: AbortSignal | null | undefined,
+  recordBytes: (byteCount: number) => void,
 ): ReadableStream<Uint8Array> {
   const reader = body.getReader();
   const cancelBody = () => {
@@ -27,6 +28,7 @@ function limitBody(
         for (let envelopes: Uint8Array[] = []; envelopes.length === 0;) {
           const { done, value } = await reader.read();
           signal?.throwIfAborted();
+          if (!done) recordBytes(value.length);
           envelopes = done ? [limiter.finishBody()] : limiter.addChunk(value);
           for (const envelope of envelopes) controller.enqueue(envelope);
           if (done) controller.close();
@@ -43,6 +45,9 @@ function limitBody(
 /** Makes a call of a method without side effects a GET, which an HTTP cache may answer. */
 export const USES_GET = createContextKey(false);
 
+/** Receives the length of each part of a response. */
+export const RECORD_BYTES = createContextKey<(byteCount: number) => void>(() => undefined);
+
 /** Throws TypeError if the platform cannot read a response as a stream. */
 export function checkStreamSupport(): void {
   if (typeof ReadableStream === "undefined" || typeof TransformStream === "undefined" || !new Response("-").body)
@@ -52,13 +57,18 @@ export function checkStreamSupport(): void {
 /**
  * Returns a Connect transport over fetch that follows no redirect and bounds each response message. While
  * shouldClose returns true, each request closes its connection, except in a browser, which drops that header.
+ * It calls recordResponse for each part of each response.
  */
-export function createGatewayTransport(url: GatewayUrl, shouldClose = () => false): Transport {
-  const createForCall = ({ output, methodKind }: DescMethod, useHttpGet = false) =>
+export function createGatewayTransport(
+  url: GatewayUrl,
+  shouldClose = () => false,
+  recordResponse?: () => void,
+): Transport {
+  const createForCall = ({ output, methodKind }: DescMethod, contextValues?: ContextValues) =>
     createConnectTransport({
       baseUrl: url.base,
       useBinaryFormat: true,
-      useHttpGet,
+      useHttpGet: contextValues?.get(USES_GET) ?? false,
       binaryOptions: { readUnknownFields: false },
       fetch: async (input, init) => {
         const headers = new Headers(init?.headers);
@@ -71,11 +81,15 @@ export function createGatewayTransport(url: GatewayUrl, shouldClose = () => fals
           redirect: "error",
           credentials: "omit",
         });
+        const recordBytes = (byteCount: number) => {
+          recordResponse?.();
+          contextValues?.get(RECORD_BYTES)(byteCount);
+        };
         const metadata = { status: response.status, headers: response.headers };
         const kind = methodKind === "unary" ? "unary" : "stream";
         const limiter = new ResponseLimiter(output, response.status === 200 ? kind : "error");
         if (response.body && typeof TransformStream !== "undefined")
-          return new Response(limitBody(response.body, limiter, init?.signal), metadata);
+          return new Response(limitBody(response.body, limiter, init?.signal, recordBytes), metadata);
         // A fetch that buffers the body still serves a stream that ends, such as a submission.
         const body = await response.arrayBuffer();
         limiter.addChunk(new Uint8Array(body));
@@ -84,7 +98,7 @@ export function createGatewayTransport(url: GatewayUrl, shouldClose = () => fals
       },
     });
   return {
-    unary: (method, ...parameters) => createForCall(method, parameters[4]?.get(USES_GET)).unary(method, ...parameters),
-    stream: (method, ...parameters) => createForCall(method).stream(method, ...parameters),
+    unary: (method, ...parameters) => createForCall(method, parameters[4]).unary(method, ...parameters),
+    stream: (method, ...parameters) => createForCall(method, parameters[4]).stream(method, ...parameters),
   };
 }

@@ -1,4 +1,4 @@
-// Package scenario serves the table of stale gateways and wrong clocks in scenarios.json, against which
+// Package scenario serves the table of faulty gateways and wrong clocks in scenarios.json, against which
 // the tests of the Go client and of the TypeScript SDK run every call.
 //
 // Each ledger has executed one marker transaction, in which account 1 gives item 1 of drop 0 to account 2.
@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/remint/remint/client"
+	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/testing/ledgertest"
 )
 
@@ -40,6 +41,14 @@ type Scenario struct {
 	Name string `json:"name"`
 	// Gateways holds the behaviour of each gateway, in the client's order of preference.
 	Gateways []string `json:"gateways"`
+	// SilentCount is the number of silent gateways that precede Gateways.
+	SilentCount int `json:"silent_count"`
+	// SilenceTimeoutMs defaults to a time that no test reaches.
+	SilenceTimeoutMs int64 `json:"silence_timeout_ms"`
+	// IsFrozenLedger stops the sealing of empty blocks, because a gateway serves an inventory only at its latest height.
+	IsFrozenLedger bool `json:"is_frozen_ledger"`
+	// HasBusyHeight adds a block in which account 5 uses the idempotency key "order-1" before many other transactions.
+	HasBusyHeight bool `json:"has_busy_height"`
 	// Balancer, if set, puts the gateways behind one URL that rotates by "request" or by "connection".
 	Balancer string `json:"balancer"`
 	// ClockErrorMs is how far the client's clock is ahead of the ledger's.
@@ -51,7 +60,8 @@ type Scenario struct {
 	HoldsReceipt bool `json:"holds_receipt"`
 	// HasLaterRules adds the block of ledgertest.Ledger.SealLaterRules after the marker.
 	HasLaterRules bool `json:"has_later_rules"`
-	// Calls defaults to all calls. Each has its own client and servers.
+	// Calls defaults to allCalls. The tests also know "unknown_receipt", "future_read", "inventory", "retry" and "read_burst".
+	// Each has its own client and servers.
 	Calls []string `json:"calls"`
 	// ExpectsNoAnswer is set if each call must neither answer nor report that the marker does not exist.
 	ExpectsNoAnswer bool `json:"expects_no_answer"`
@@ -96,8 +106,13 @@ func (s *Scenario) StartNetwork(ctx context.Context) (*Network, error) {
 	if s.HasLaterRules {
 		network.LaterSkipReceipt = ledger.SealLaterRules()[3]
 	}
+	if s.HasBusyHeight {
+		if err := sealBusyHeight(ctx, ledger); err != nil {
+			return nil, err
+		}
+	}
 	go func() {
-		for ; ctx.Err() == nil; time.Sleep(sealInterval) {
+		for ; ctx.Err() == nil && !s.IsFrozenLedger; time.Sleep(sealInterval) {
 			ledger.Seal()
 		}
 	}()
@@ -126,6 +141,30 @@ func signMarker(ledger *ledgertest.Ledger, expiry time.Time) (*client.Transactio
 	return signer.SignWithNonce(1, key, client.TransferItem(0, 1, 2), 0, expiry)
 }
 
+func sealBusyHeight(ctx context.Context, ledger *ledgertest.Ledger) error {
+	const account, transactionCount = 5, 40
+	signer, err := client.New(ledger.GenesisFile, client.Config{})
+	if err != nil {
+		return err
+	}
+	defer signer.Close()
+	key, err := signer.DeriveDevelopmentKey(account)
+	if err != nil {
+		return err
+	}
+	transactions := make([]protocol.RawTransaction, transactionCount)
+	for index := range transactions {
+		options := client.SignOptions{IdempotencyKey: new(fmt.Sprintf("order-%d", index+1))}
+		transaction, err := signer.SignWithOptions(ctx, account, key, client.Transfer(6, 1), options)
+		if err != nil {
+			return err
+		}
+		transactions[index] = transaction.Bytes()
+	}
+	ledger.Seal(transactions...)
+	return nil
+}
+
 func (s *Scenario) startServers(ctx context.Context, ledger *ledgertest.Ledger) (urls []string, err error) {
 	var handlers []http.Handler
 	for _, behavior := range s.Gateways {
@@ -133,12 +172,18 @@ func (s *Scenario) startServers(ctx context.Context, ledger *ledgertest.Ledger) 
 		if !isKnown {
 			return nil, fmt.Errorf("scenario %q has the unknown gateway behaviour %q", s.Name, behavior)
 		}
-		handlers = append(handlers, ledger.NewHandler(faults))
+		handlers = append(handlers, applyLinkFault(behavior, ledger.NewHandler(faults)))
 	}
 	startServer := func(server *httptest.Server) {
 		server.Start()
 		urls = append(urls, server.URL)
 		context.AfterFunc(ctx, func() { _ = server.Config.Close() })
+	}
+	if s.SilentCount > 0 {
+		startServer(ledgertest.NewServer(applyLinkFault("silent", nil)))
+		for index := 1; index < s.SilentCount; index++ {
+			urls = append(urls, fmt.Sprintf("%s/%d", urls[0], index))
+		}
 	}
 	if s.Balancer != "" {
 		startServer(newBalancer(handlers, s.Balancer == "connection"))
@@ -155,14 +200,21 @@ func makeBehaviors() map[string]ledgertest.Faults {
 	startTime := time.Now()
 	getRecentHeight := func() uint64 { return oldHeightCount + 1 }
 	return map[string]ledgertest.Faults{
-		"honest":             {},
-		"censoring":          {IgnoresTransactions: true, SkipsEvents: true},
-		"just_cut_off":       {GetStaleHeight: getRecentHeight},
-		"cut_off_no_report":  {GetStaleHeight: getRecentHeight, OmitsProgress: true},
-		"cut_off_overloaded": {GetStaleHeight: getRecentHeight, RefusalCode: client.RefusalOverloaded},
-		"cut_off_unfunded":   {GetStaleHeight: getRecentHeight, RefusalCode: "cannot_pay_fee"},
-		"cut_off":            {GetStaleHeight: func() uint64 { return 1 }},
-		"lagging":            {GetStaleHeight: func() uint64 { return min(1+uint64(time.Since(startTime)/sealInterval), oldHeightCount) }},
+		"honest":              {FollowsItemCursor: true},
+		"silent":              {},
+		"frozen":              {},
+		"stalling":            {},
+		"slow_link":           {},
+		"interrupted_history": {MaxHistoryRows: 2},
+		"short_streams":       {MaxStreamHeights: 10},
+		"omitting_item":       {OmitsFirstItem: true},
+		"censoring":           {IgnoresTransactions: true, SkipsEvents: true},
+		"just_cut_off":        {GetStaleHeight: getRecentHeight},
+		"cut_off_no_report":   {GetStaleHeight: getRecentHeight, OmitsProgress: true},
+		"cut_off_overloaded":  {GetStaleHeight: getRecentHeight, RefusalCode: client.RefusalOverloaded},
+		"cut_off_unfunded":    {GetStaleHeight: getRecentHeight, RefusalCode: "cannot_pay_fee"},
+		"cut_off":             {GetStaleHeight: func() uint64 { return 1 }},
+		"lagging":             {GetStaleHeight: func() uint64 { return min(1+uint64(time.Since(startTime)/sealInterval), oldHeightCount) }},
 	}
 }
 

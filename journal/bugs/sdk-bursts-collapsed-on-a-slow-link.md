@@ -1,0 +1,17 @@
+# A burst of SDK calls collapsed on a slow link
+
+**Found by** a model tester.
+
+**Symptom.** Of 3,000 concurrent payments with idempotency keys over 20 Mbit/s, up to 1,587 timed out, after 80 MB of downloads. Of 2,500 reads over 1.5 Mbit/s, up to 2,273 did.
+
+**Cause.** A batch had 3 s however steadily its bytes arrived, and its calls were then batched again.
+
+**Fix.** The timeout of a batch of reads or submissions restarts while it gets its share of 120 kbit/s and a caller waits. Only 16 KiB for each entry count, so a gateway cannot hold a call with padding.
+Both bursts now succeed, with 25 MB and 2.2 MB.
+
+The Go client passed both, because its latest reads share one proof. Its batches now get the timeout of a slow download once every gateway has failed,
+which cut the scenario "slow link" from 40 s to 5 s.
+
+**Test.** The scenario "slow link", against both clients, and "a transfer progresses only by a fair share of plausible bytes, and while a caller waits".
+
+**Cost.** A burst whose answers take longer than `timeoutMs` still times out. With `createTransport`, the SDK sees no bytes and keeps the fixed timeout.
