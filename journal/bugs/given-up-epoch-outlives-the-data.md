@@ -21,7 +21,7 @@ nodes into the epoch, exactly as intact members do. To give an epoch up, the ope
 - Letting `seal-rejection.bin` refuse transitions. `--all` also covers the earlier changes that a restored node must pass, and nodes enter the epoch before an operator has signed.
 - Undoing epochs on a quorum's rejection. That is a new protocol for a fault beyond the bound.
 
-**Test:** `TestEmptiedNodeRunsOnlyInTheEpochsOfItsPeers`, `TestEmptiedGatewayDiscardsEpochsThatConsensusNodesLack`, `TestEmptiedMembersInformOnlyConsensusNodes`,
+**Test:** `TestEmptiedNodesReplaceAGivenUpEpoch` with real processes, `TestEmptiedNodeRunsOnlyInTheEpochsOfItsPeers`, `TestEmptiedGatewayDiscardsEpochsThatConsensusNodesLack`, `TestEmptiedMembersInformOnlyConsensusNodes`,
 `TestEpochsThatOutliveTheDataStayUnconfirmedAcrossRestarts` and `TestJoinComparesEpochsByIdentity`.
 
 **Cost:** After the first epoch change, an emptied node waits for one round trip to more than f members of a role. The files `joined` and `data/retained-epoch` exist until then.

@@ -46,7 +46,8 @@ func (m *Monitor) ProbeReady(ctx context.Context) error {
 		ctx := context.WithoutCancel(ctx)
 		convicted, endingCount, continuingCount := p.pollChainState(ctx)
 		if endingCount > p.committee.GetFaultBound(peer.Consensus) {
-			return fmt.Errorf("epoch %d is ending, and its change was checked with this node running", p.committee.Epoch)
+			return fmt.Errorf("epoch %d is ending, and its change was checked with this node running: "+
+				"if this lasts, a consensus node may have lost its approval, which remint membership show lists", p.committee.Epoch)
 		}
 		absent := p.listAbsentPeers(ctx, m.config.Role, m.listPeers(p.committee), convicted[m.config.Role])
 		if m.config.GetCommittee().Epoch != p.committee.Epoch {
