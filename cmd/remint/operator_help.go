@@ -57,7 +57,7 @@ invalidates the proposal.
 
 f is the largest number below a third of a role. A change is refused unless, in each role:
 
-  - Every convicted node leaves, and at most f others leave or move. Among consensus nodes, only moves count.
+  - Every convicted node leaves, and at most f others leave or move. Consensus nodes that leave do not count.
   - At most f of the next members join or move, apart from the successors of convicted nodes.
     A role of up to 3 nodes grows by one.
   - At least f+1 nodes stay at their address.
