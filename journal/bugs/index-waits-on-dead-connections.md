@@ -13,4 +13,6 @@ A standby indexer ended a frozen `COPY` only of its own role, and now of any rol
 
 **Tests.** `TestIndexLeavesASilentPrimary`, `TestBatchesShrinkForASlowDatabase`, `TestStandbyReplacesAFrozenIndexer`, `TestRetryLeavesADeadHTTP2Connection` and `TestStatus101IsAFailure`.
 
+A first test of the batches used a slow trigger and a deadline of 2 s. It failed without the fix, but also with it at a load average of 400, so only the limit itself is tested.
+
 **Cost.** A statement that waits 30 s for a lock restarts the session.

@@ -132,7 +132,7 @@ func TestIndexLeavesASilentPrimary(t *testing.T) {
 	t.Parallel()
 	n, server, endpoint := newNetwork(t, withRules(protocol.LatestRules)), postgrestest.Start(t), startReceiver(t, acceptAll)
 	index := n.newIndex(server)
-	index.Database.statementTimeout, index.Endpoints = 3*time.Second, []Endpoint{makeEndpoint(t, "shop", endpoint.URL, "")}
+	index.Endpoints = []Endpoint{makeEndpoint(t, "shop", endpoint.URL, "")}
 	var generation atomic.Int64
 	index.Database.config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
 		connection, err := new(net.Dialer).DialContext(ctx, network, address)
@@ -149,22 +149,19 @@ func TestIndexLeavesASilentPrimary(t *testing.T) {
 }
 
 func TestBatchesShrinkForASlowDatabase(t *testing.T) {
-	t.Parallel()
-	n, server := newNetwork(t, withRules(protocol.LatestRules)), postgrestest.Start(t)
-	index := n.newIndex(server)
-	stop := n.startIndex(index)
-	n.waitUntilIndexed(server)
-	stop()
-	// A statement with more than 100 events never ends in time.
-	server.Query(`CREATE FUNCTION delay() RETURNS trigger LANGUAGE plpgsql AS
-		'BEGIN PERFORM pg_sleep(CASE WHEN count(*) > 100 THEN 3600 ELSE 0.2 END) FROM inserted; RETURN NULL; END'`)
-	server.Query("CREATE TRIGGER delay AFTER INSERT ON stored_events REFERENCING NEW TABLE AS inserted EXECUTE FUNCTION delay()")
-	for range 1000 {
-		n.sealOperations(1, client.Transfer(2, 1))
+	var limit batchLimit
+	slow, small := &batch{operationCount: 1000}, &batch{operationCount: 100}
+	require.False(t, limit.isReached(slow))
+	limit.recordAttempt(slow, defaultStatementTimeout, defaultStatementTimeout)
+	require.True(t, limit.isReached(&batch{operationCount: slow.operationCount / 2}))
+	// Only a full batch shows that a larger one is safe.
+	limit.recordAttempt(small, time.Millisecond, defaultStatementTimeout)
+	require.True(t, limit.isReached(&batch{operationCount: slow.operationCount / 2}))
+	for range 20 {
+		limit.recordAttempt(&batch{operationCount: maxBatchRows}, time.Millisecond, defaultStatementTimeout)
 	}
-	index.Database.statementTimeout = 2 * time.Second
-	n.startIndex(index)
-	n.requireEqualState(server)
+	require.False(t, limit.isReached(&batch{operationCount: maxBatchRows - 1}))
+	require.True(t, limit.isReached(&batch{operationCount: maxBatchRows}))
 }
 
 func TestRunningIndexLetsVacuumFreezeTheDatabase(t *testing.T) {
