@@ -31,6 +31,10 @@ export function formatTime(timeMs: bigint): string {
     : date.toISOString().replace("T", " ").replace("Z", " UTC");
 }
 
+export function formatLock(lock: "auction" | "frozen"): string {
+  return lock === "auction" ? "In an auction" : "Frozen";
+}
+
 /** Converts an identifier such as buy_drop or maxPrice to words. */
 export function formatName(identifier: string): string {
   const words = identifier.replace(/_|(?=[A-Z])/g, " ").toLowerCase();

@@ -40,6 +40,9 @@ export function renderItems(
       }
       const nextRange = { cursor: range.limit < MAX_LIMIT ? range.cursor : cursor, limit: MAX_LIMIT };
       await snapshot.moveToLatest("error" in items ? range : nextRange);
+      // The window is still at the button, below the new rows.
+      if (nextRange.cursor !== range.cursor)
+        [...document.querySelectorAll("main h2")].find((h2) => h2.textContent.startsWith(list.title))?.scrollIntoView();
       throw snapshot.options.signal.reason; // The move has discarded this card.
     },
   });

@@ -98,3 +98,21 @@ test("more offers begin with the best one, and lack the canceled ones", async (c
 
   await explorer.openRoute(`item/${drop}/0/at/${height}`, "the offers by price");
 });
+
+test("the next listings continue the list, and begin in view", async (context) => {
+  const [drop, serials] = [60, [...Array(260).keys()]];
+  await submitOperation(client, drop, { op: "create_drop", drop, supply: serials.length, price: 1 });
+  await Promise.all(serials.map(() => submitOperation(client, drop, { op: "buy_drop", drop, maxPrice: 1 })));
+  await Promise.all(
+    serials.map((serial) => submitOperation(client, drop, { op: "list_item", drop, serial, price: 1 + serial })),
+  );
+  const explorer = await openExplorer(context);
+  await explorer.openRoute(`drop/${drop}`, "Show more");
+  await explorer.clickButton("Listings");
+  const firstRows = await explorer.getRows("Listings", 21);
+  await explorer.clickButton("Listings");
+  await explorer.waitForText("These rows follow");
+  assert.equal((await explorer.getRows("Listings"))[0]?.[1], String(firstRows.length + 1));
+  const box = await explorer.locateCard("Listings").locator("tbody tr").first().boundingBox();
+  assert.ok(requireValue(box ?? undefined).y >= 0, "the first row is above the window");
+});

@@ -12,13 +12,15 @@ import {
 } from "../components.js";
 import type { PageContext } from "../context.js";
 import { createElement, type Content } from "../dom.js";
-import { formatExactDuration, formatInteger, formatName, formatTime } from "../format.js";
+import { formatExactDuration, formatInteger, formatLock, formatName, formatTime } from "../format.js";
 import { renderAccountHistory } from "../history.js";
 import { renderItems } from "../items.js";
 import { renderList } from "../list.js";
 import { renderOrders } from "../orders.js";
 import { renderSnapshot, type Snapshot } from "../snapshot.js";
 import { renderValue } from "./value.js";
+
+const makeRoute = (account: bigint, drop?: bigint) => `account/${account}${drop === undefined ? "" : `/drop/${drop}`}`;
 
 function listKeyFields({ keys, threshold, recovery }: AccountKeys): Record<string, Content> {
   return {
@@ -78,20 +80,19 @@ function renderPayouts(snapshot: Snapshot, account: bigint): HTMLElement {
 /** Returns the items of account, or only those of drop. */
 function renderInventory(snapshot: Snapshot, account: bigint, drop: bigint | undefined): HTMLElement {
   const { client, linkHeight: height } = snapshot;
-  const makeRoute = (selected?: bigint) => `account/${account}${selected === undefined ? "" : `/drop/${selected}`}`;
   const list = {
     title: drop === undefined ? "Items" : `Items of drop ${drop}`,
     headings: ["Item", "Listed for", "Show"],
     emptyText: "No items.",
     renderRow: (row: ItemRow) => [
       renderItemLink(row.drop, row.serial, height),
-      row.price === null ? "–" : formatInteger(row.price),
+      row.lock ? formatLock(row.lock) : row.price === null ? "–" : formatInteger(row.price),
       drop === undefined
-        ? createStateLink(makeRoute(row.drop), "Only this drop", height)
-        : createStateLink(makeRoute(), "All drops", height),
+        ? createStateLink(makeRoute(account, row.drop), "Only this drop", height)
+        : createStateLink(makeRoute(account), "All drops", height),
     ],
   };
-  if (height === undefined) return renderItems(snapshot, makeRoute(drop), list);
+  if (height === undefined) return renderItems(snapshot, makeRoute(account, drop), list);
   return renderList(snapshot, {
     ...list,
     source: "rows",
@@ -113,7 +114,7 @@ async function renderAccount(snapshot: Snapshot, id: bigint, drop: bigint | unde
   ]);
   const page = renderPage(
     `Account ${id}`,
-    renderValue(`account/${id}`, answer, ({ balance }) => ({
+    renderValue(makeRoute(id, drop), answer, ({ balance }) => ({
       Balance: formatInteger(balance),
       ...(heldAmount > 0n && { "Held by the issuer": formatInteger(heldAmount) }),
       ...(keys && listKeyFields(keys)),

@@ -1,10 +1,11 @@
 import { computeOdds, type Opening, type Pack, type PackItem, type ReadOptions } from "../../src/index.js";
-import { createStateLink, renderIdLink, renderItemLink, renderPage } from "../components.js";
+import { createStateLink, renderFields, renderIdLink, renderItemLink, renderPage } from "../components.js";
 import type { PageContext } from "../context.js";
 import { createElement, type Content } from "../dom.js";
 import { formatInteger } from "../format.js";
 import { renderList } from "../list.js";
 import { renderSnapshot, type Snapshot } from "../snapshot.js";
+import { listOwnerTerms } from "./terms.js";
 import { renderValue } from "./value.js";
 
 const OPENING_PAGE_LIMIT = 10;
@@ -18,7 +19,10 @@ export function renderContents(contents: readonly PackItem[] | null, height?: bi
   return createElement("div.chips", ...contents.map(({ drop, serial }) => renderItemLink(drop, serial, height)));
 }
 
-const formatProbability = (probability: number) => `${Number((100 * probability).toPrecision(4))}%`;
+function formatProbability(probability: number): string {
+  const percentage = Number((100 * probability).toPrecision(4));
+  return percentage === 100 && probability < 1 ? "Over 99.99%" : `${percentage}%`;
+}
 
 const describeStatus = ({ contents, isDelivered }: Opening) =>
   isDelivered ? "Delivered" : contents ? "Drawn" : "Waiting for the draw";
@@ -28,18 +32,24 @@ function renderOdds(snapshot: Snapshot, pack: Pack): HTMLElement {
   return renderList(snapshot, {
     title: "Odds of the next pack",
     source: "verified",
-    headings: ["Edition", "Drawn", ...odds.map((_, slot) => `Slot ${slot}`)],
+    headings: ["Edition", "Drawn", ...odds.map((_, slot) => `Slot ${slot}`), "Terms"],
     emptyText: "The pack has no editions.",
     height: snapshot.height,
     limit: pack.editions.length,
-    loadPage: () =>
-      Promise.resolve({ rows: pack.editions.map((edition, index) => ({ ...edition, index })), nextCursor: undefined }),
-    renderRow: ({ drop, supply, drawnCount, weights, index }) => [
+    loadPage: async () => {
+      const rows = pack.editions.map(async (edition, index) => {
+        const { value: terms } = await snapshot.client.getDrop(edition.drop, snapshot.readOptions);
+        return { ...edition, index, terms };
+      });
+      return { rows: await Promise.all(rows), nextCursor: undefined };
+    },
+    renderRow: ({ drop, supply, drawnCount, weights, index, terms }) => [
       renderIdLink("drop", drop, snapshot.linkHeight),
       `${formatInteger(drawnCount)} of ${formatInteger(supply)}`,
       ...weights.map((weight, slot) =>
         weight === 0n ? "" : `${formatProbability(odds[slot]?.[index] ?? 0)} (weight ${weight})`,
       ),
+      terms ? renderFields(listOwnerTerms(terms, snapshot.linkHeight)) : "",
     ],
   });
 }

@@ -20,15 +20,16 @@ function renderHeightForm(route: string): HTMLElement {
   return form;
 }
 
-/** Returns the fields of answer beside their proof. route begins with the kind of the value, as in "account/7". */
+/** Returns the fields of answer beside their proof. route begins with the kind of the value, as in "account/7". removal explains a null value that has a record. */
 export function renderValue<T>(
   route: string,
   answer: Answer<T | null>,
   listFields: (value: T) => Record<string, Content>,
+  removal?: string,
 ): HTMLElement {
   const content =
     answer.value === null
-      ? renderNote(`This ${route.replace(/\/.*/, "")} does not exist. Its absence is proven.`)
+      ? renderNote(removal ?? `This ${route.replace(/\/.*/, "")} does not exist. Its absence is proven.`)
       : renderFields(listFields(answer.value));
   const card = renderCard(
     `State at height ${answer.height}`,
