@@ -5,7 +5,9 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,6 +20,7 @@ import (
 	"github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/health"
+	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/wire/bitmap"
 )
 
@@ -284,6 +287,21 @@ func TestSealingWithoutAVotingQuorumAwaitsConsensus(t *testing.T) {
 		require.Equal(t, []string{"sealing is stalled: 22 of 64 consensus nodes are missing"},
 			n.listMessages("gateway-0"))
 	})
+}
+
+// The executors stopped after they had signed a result, so its verifiers get no chunks.
+func TestStoppedExecutorsAreNoStallOfVerification(t *testing.T) {
+	var err error
+	synctest.Test(t, func(t *testing.T) {
+		n := startTestNetwork(t, peer.Verifier, 7)
+		n.replaceAnswers(peer.Executor, 10, nil)
+		n.isSealingStopped.Store(true)
+		time.Sleep(time.Minute)
+		if messages := n.listMessages("gateway-0"); len(messages) == 0 || !strings.Contains(messages[0], "executor nodes are missing") {
+			err = fmt.Errorf("messages=%q, expected the missing executors first", messages)
+		}
+	})
+	knownissue.ExpectFailure(t, err)
 }
 
 func TestAbstainingConsensusNodesDoNotBlameTheExecutors(t *testing.T) {

@@ -26,10 +26,10 @@ type entry struct {
 
 // block holds what was admitted in one block interval, and seals as a whole.
 type block struct {
-	entries       []entry
-	count         int
-	remainingWork float64
-	sealsAt       time.Time
+	entries           []entry
+	count             int
+	remainingWork     float64
+	closedAt, sealsAt time.Time
 }
 
 // model is a pipeline with one bottleneck, which gateways share.
@@ -41,6 +41,10 @@ type model struct {
 	isStalled            bool
 	// isMergingBlocks makes the bottleneck finish all the blocks that wait for it together, as busy executors do.
 	isMergingBlocks bool
+	// drawExtraDelay, if not nil, replaces the noise in the seal of a block that has passed the bottleneck.
+	drawExtraDelay func() time.Duration
+	// orderDelay is the part of delay before which the chain does not show a transaction.
+	orderDelay time.Duration
 	// random is nil without noise. See addNoise.
 	random *rand.Rand
 	speed  float64
@@ -105,6 +109,9 @@ func (m *model) setAssumedRate(rate float64) {
 func (m *model) addNoise(seed uint64) { m.random = rand.New(rand.NewPCG(seed, 0)) }
 
 func (m *model) drawSealDelay() time.Duration {
+	if m.drawExtraDelay != nil {
+		return m.delay + m.drawExtraDelay()
+	}
 	if m.random == nil || m.random.IntN(20) > 0 {
 		return m.delay
 	}
@@ -127,22 +134,34 @@ func (m *model) runLoad(duration time.Duration, rates ...int) *totals {
 			}
 		}
 		if m.isDue(m.blockInterval) {
-			m.open.remainingWork = float64(m.open.count)
+			m.open.remainingWork, m.open.closedAt = float64(m.open.count), m.now
 			m.unsealedCount += m.open.count
 			m.queued, m.open = append(m.queued, m.open), &block{}
 		}
 		if !m.isStalled {
 			m.advancePipeline()
 		}
+		orderedCount := m.countOrdered()
 		for _, limiter := range m.limiters {
 			for ; m.repeated[limiter] > 0; m.repeated[limiter]-- {
 				limiter.Cancel("0")
 			}
-			limiter.SetUnsealedCount(m.unsealedCount)
+			limiter.SetUnsealedCount(orderedCount)
 			limiter.Update(m.now)
 		}
 	}
 	return m.totals
+}
+
+// countOrdered returns the unsealed transactions that the chain shows.
+func (m *model) countOrdered() int {
+	count := m.unsealedCount
+	for _, blocks := range [][]*block{m.queued, m.finished} {
+		for index := len(blocks) - 1; index >= 0 && m.now.Sub(blocks[index].closedAt) < m.orderDelay; index-- {
+			count -= blocks[index].count
+		}
+	}
+	return count
 }
 
 func (m *model) submitRequest(limiter *Limiter, client string, count int) {

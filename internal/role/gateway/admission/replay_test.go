@@ -1,12 +1,16 @@
 package admission
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/testing/knownissue"
 )
 
 // These tests replay the seal rates that the reference network showed on separate machines, with noise.
@@ -122,4 +126,98 @@ func TestLimitFollowsLatencyInOverload(t *testing.T) {
 			})
 		})
 	}
+}
+
+// newBurstyModel returns a network that seals 57,000 tx/s. In a backlog, a quarter of its blocks wait for a late verifier.
+// One block in the first second of the next load is sealed gap late.
+func newBurstyModel(seed uint64, gap time.Duration) *model {
+	m := newModel(6, 57*kilo, 330*ms)
+	m.batchSize, m.orderDelay = batchSize*kilo/1000, 200*ms
+	m.setAssumedRate(referenceRate * kilo / 1000)
+	m.addNoise(seed)
+	m.runLoad(4*time.Second, 3*kilo)
+	gapAt := m.now.Add(500 * ms)
+	m.drawExtraDelay = func() (delay time.Duration) {
+		if gap > 0 && m.now.After(gapAt) {
+			delay, gap = gap, 0
+		} else if len(m.queued) > 1 && m.random.IntN(4) == 0 {
+			delay = time.Duration(m.random.Int64N(int64(550 * ms)))
+		}
+		return delay
+	}
+	return m
+}
+
+// Each gap between the bursts looks like the start of a stall, after which the capacity might be higher.
+func TestSlightOverloadWithBurstsOfSealsIsRecognized(t *testing.T) {
+	t.Parallel()
+	var err error
+	for _, gap := range []time.Duration{0, 1300 * ms} {
+		var waits []time.Duration
+		for seed := range uint64(15) {
+			waits = append(waits, newBurstyModel(seed, gap).runLoad(13*time.Second, 70*kilo).getWait(99))
+			assert.Zero(t, newBurstyModel(seed, gap).runLoad(13*time.Second, 48*kilo).refusedCount, "gap=%s seed=%d", gap, seed)
+		}
+		slices.Sort(waits)
+		if limit := maxOverloadWait + congestionTime; waits[len(waits)/2] > limit {
+			err = errors.Join(err, fmt.Errorf("gap=%s has waits=%v, expected a median of at most %s", gap, waits, limit))
+		}
+	}
+	knownissue.ExpectFailure(t, err)
+}
+
+// measureTakeover raises the latency by an outage, in which the clients of a failed gateway move to one other after 0.65 s.
+// It returns the longest time in the queue of that gateway.
+func measureTakeover(outageDelay time.Duration) (queueTime time.Duration) {
+	const gatewayRate = 4 * kilo
+	m := newModel(6, 36*kilo, regionalDelay)
+	m.batchSize, m.orderDelay = batchSize*kilo/1000, 200*ms
+	m.setAssumedRate(referenceRate * kilo / 1000)
+	m.runLoad(10*time.Second, 6*gatewayRate)
+	m.delay, m.usedCount = outageDelay, 5
+	m.runLoad(650*ms, 5*gatewayRate)
+	m.submitRequest(m.limiters[0], "moved", gatewayRate*65/100)
+	for range 3 * time.Second / tick {
+		m.submitRequest(m.limiters[0], "moved", gatewayRate/int(time.Second/tick))
+		m.runLoad(tick, 5*gatewayRate)
+		queueTime = max(queueTime, m.limiters[0].queueAge)
+	}
+	return queueTime
+}
+
+func TestTakeoverInAnOutageIsHardlyQueued(t *testing.T) {
+	t.Parallel()
+	var err error
+	for _, delay := range []time.Duration{regionalDelay, 800 * ms, time.Second} {
+		if queueTime := measureTakeover(delay); queueTime > 2*UpdateInterval {
+			err = errors.Join(err, fmt.Errorf("delay=%s has queueTime=%s, expected at most %s", delay, queueTime, 2*UpdateInterval))
+		}
+	}
+	knownissue.ExpectFailure(t, err)
+}
+
+// checkStallInASurge raises the load to 84% of the capacity, stalls the network 1 to 3 s later, and returns an error for a refusal.
+func checkStallInASurge(stallTime time.Duration) (err error) {
+	const rate = 48 * kilo
+	for seed := range uint64(20) {
+		m := newBurstyModel(seed, 0)
+		refusedCount := m.runLoad(time.Duration(1+seed%3)*time.Second, rate).refusedCount
+		m.isStalled = true
+		refusedCount += m.runLoad(stallTime, rate).refusedCount
+		m.isStalled = false
+		if refusedCount += m.runLoad(7*time.Second, rate).refusedCount; refusedCount > 0 {
+			err = errors.Join(err, fmt.Errorf("seed %d has refusedCount=%d, expected 0", seed, refusedCount))
+		}
+	}
+	return err
+}
+
+func TestShortStallInASurgeCausesNoRefusal(t *testing.T) {
+	t.Parallel()
+	assert.NoError(t, checkStallInASurge(time.Second))
+}
+
+func TestLongStallInASurgeCausesNoRefusal(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, checkStallInASurge(2*time.Second))
 }

@@ -3,11 +3,14 @@
 package dropday
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/remint/remint/internal/testing/knownissue"
 
 	"github.com/remint/remint/internal/testing/long"
 	"github.com/remint/remint/internal/wire/bitmap"
@@ -85,13 +88,31 @@ func TestHiddenBacklogsDoNotDelayTheMedianNearTheCapacity(t *testing.T) {
 	checkMedianWithFalseReports(t, "report-idle", 9000, 550*time.Millisecond)
 }
 
+// The two tests above pass only with some seeds.
+func TestFalseReportsDoNotDelayTheMedianWithAnySeed(t *testing.T) {
+	const maxMedian = 550 * time.Millisecond
+	var err error
+	for seed := uint64(2); seed <= 5 && err == nil; seed++ {
+		for _, behavior := range []string{"report-backlog", "report-idle"} {
+			if median := measureMedianWithFalseReports(t, seed, behavior, 9000); median > maxMedian {
+				err = fmt.Errorf("seed=%d behavior=%s has median=%s, expected at most %s", seed, behavior, median, maxMedian)
+			}
+		}
+	}
+	knownissue.AllowFailure(t, err)
+}
+
 func checkMedianWithFalseReports(t *testing.T, behavior string, rate int, maxMedian time.Duration) {
+	require.LessOrEqual(t, measureMedianWithFalseReports(t, 1, behavior, rate), maxMedian)
+}
+
+func measureMedianWithFalseReports(t *testing.T, seed uint64, behavior string, rate int) time.Duration {
 	report, err := Run(Config{
-		Seed: 1, Network: "small", Scenario: "healthy", Byzantine: "verifier:" + behavior + ":49", Rate: rate, CopyCount: 1,
+		Seed: seed, Network: "small", Scenario: "healthy", Byzantine: "verifier:" + behavior + ":49", Rate: rate, CopyCount: 1,
 		Duration: 6 * time.Second, FaultPeriod: time.Second,
 	})
 	require.NoError(t, err)
-	require.LessOrEqual(t, report.P50, maxMedian)
+	return report.P50
 }
 
 // runFaultScenario requires a receipt for every transaction, and returns the demoted verifiers' count in each second.
