@@ -2,7 +2,7 @@
 
 Each entry records one design decision when it was made: the problem, the options with their figures, and what failed. The last column names
 what a later entry replaced, and [the manual](../docs/architecture.md) describes the present design. [`runs/`](runs) holds raw results.
-[`bugs/`](bugs) has one file for each bug that was found in commit eabed06 or in its fixes: who found it, its cause, the fix, the test and the cost.
+[`bugs/`](bugs) has one file for each bug that was found in commit eabed06 or later: who found it, its cause, the fix, the test and the cost.
 
 ## Submission and admission
 
