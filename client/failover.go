@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -48,7 +49,9 @@ type failureLog struct {
 	staleRoundCount int
 	tried           gatewaySet
 	failures        []error
-	staleErr        error
+	// hasProbed is set once skipSilentGateways has run in this round.
+	hasProbed bool
+	staleErr  error
 	// rejectionErr holds the failures of the latest round with a rejection or a forged answer.
 	rejectionErr error
 	// pendingErr is the latest failure, unless a gateway has served the request since.
@@ -91,6 +94,10 @@ func (f *failover) run(ctx context.Context, attempt func(context.Context, *conne
 			}
 			continue
 		}
+		if g.isEjected.Load() && !f.hasProbed && slices.ContainsFunc(f.failures, isRejection) && f.tried.count()+1 < len(c.gateways) {
+			f.skipSilentGateways(ctx)
+			continue
+		}
 		connection := g.getConnection()
 		finishAttempt := connection.watchAttempt()
 		err := attempt(ctx, connection)
@@ -115,6 +122,24 @@ func (f *failover) run(ctx context.Context, attempt func(context.Context, *conne
 		return fmt.Errorf("%w: %w (last failure: %s)", ctx.Err(), ErrUnavailable, f.pendingErr.Error())
 	}
 	return ctx.Err()
+}
+
+// skipSilentGateways probes the untried gateways at once and fails the silent ones, so that a rejection does not wait for each in turn.
+func (f *failover) skipSilentGateways(ctx context.Context) {
+	var group sync.WaitGroup
+	failures := make([]error, len(f.client.gateways))
+	for index, g := range f.client.gateways {
+		if f.tried&g.bit == 0 {
+			group.Go(func() { _, failures[index] = g.getConnection().requestStatus(ctx, g.getSilenceTimeout()) })
+		}
+	}
+	group.Wait()
+	for index, g := range f.client.gateways {
+		if errors.Is(failures[index], errSilent) {
+			f.tried, f.failures = f.tried|g.bit, append(f.failures, g.getConnection().recordFailure(errSilent))
+		}
+	}
+	f.hasProbed = true
 }
 
 // endRound returns the error of the call, or waits for the next round.
@@ -151,7 +176,7 @@ func (f *failover) endRound(ctx context.Context) error {
 	if f.onFailure != nil {
 		f.onFailure(failure)
 	}
-	f.tried, f.failures = 0, nil
+	f.tried, f.failures, f.hasProbed = 0, nil, false
 	_ = sleep(ctx, computeRetryDelay(f.roundCount))
 	return nil
 }

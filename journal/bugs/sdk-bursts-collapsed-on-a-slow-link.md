@@ -12,6 +12,6 @@ Both bursts now succeed, with 25 MB and 2.2 MB.
 The Go client passed both, because its latest reads share one proof. Its batches now get the timeout of a slow download once every gateway has failed,
 which cut the scenario "slow link" from 40 s to 5 s.
 
-**Test.** The scenario "slow link", against both clients, and "a transfer progresses only by a fair share of plausible bytes, and while a caller waits".
+**Test.** The scenario "slow link", against both clients, and `transfers.test.ts`.
 
 **Cost.** A burst whose answers take longer than `timeoutMs` still times out. With `createTransport`, the SDK sees no bytes and keeps the fixed timeout.

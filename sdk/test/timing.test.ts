@@ -2,7 +2,6 @@ import assert from "node:assert/strict";
 import { getEventListeners } from "node:events";
 import { test } from "node:test";
 import { Deadline, runWithDeadline, waitForDelay } from "../src/network/timing.js";
-import { TransferMonitor } from "../src/network/transfers.js";
 
 test("concurrent waits share one listener of their signal, and all end when it aborts", async () => {
   const controller = new AbortController();
@@ -33,16 +32,4 @@ test("a deadline keeps the time that was used before a pause", async (context) =
   assert.equal(deadline.signal.aborted, false);
   await advanceClock(1);
   assert.equal(deadline.signal.aborted, true);
-});
-
-test("a transfer progresses only by a fair share of plausible bytes, and while a caller waits", () => {
-  const [monitor, caller] = [new TransferMonitor(), new AbortController()];
-  const transfer = monitor.openTransfer([caller, caller, caller, caller], 1000);
-  const receiveBytes = (byteCount: number) => (transfer.recordBytes(byteCount), transfer.checkProgress());
-  assert.deepEqual([receiveBytes(15_000), receiveBytes(8000)], [true, false]);
-  const other = monitor.openTransfer([caller], 1000);
-  assert.deepEqual([receiveBytes(8000), receiveBytes(1 << 20)], [true, false]);
-  other.recordBytes(8000);
-  caller.abort();
-  assert.equal(other.checkProgress(), false);
 });
