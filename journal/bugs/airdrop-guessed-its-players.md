@@ -9,14 +9,17 @@
 **Fix.** No row below the header is dropped, apart from blank ones and copies of the header. A title above the header must have no number in a cell of its own. A number with a
 space is an error, and so is a row whose width shows that a number may have changed columns, or a quoted cell that may span several players.
 
-A summary row has the form of a player, so no reader can tell the two apart. The first summary of a table covers all rows above it, so a row with their count or sum is an error,
-in any language. That only ever refuses a file, and names the line. Ranges and shuffled ranges have such values by chance, so a row that continues a constant step is exempt, and so is an unlabelled
-count within the range of the rows above, unless it is the last row. Requiring one column would not help, because a list can end with its sum too.
+A row with a second reading is an error that names its line, and is never dropped: one that begins like a comment, has a word such as `total` in a label, or whose number is the count, sum or
+average of all rows above or below it. However a table is grouped and labelled, the summary nearest to one of its ends has that form. Consecutive accounts and constant steps have such values by chance, and are exempt.
+`--player-count` makes a file clear: every row is then a player, and another number of accounts is an error. The messages about unclear rows do not print the number to pass.
 
-**What stays.** A number that is neither labelled nor such a count or sum, like a year above a plain list, is an account. `--dry-run` prints the accounts.
+**Failed attempt.** The first fix looked only at the rows above, and took `# banned,66` for a player. A second model tester had eight files mint for wrong accounts, such as one with its total below the header.
+
+**What stays.** `Ergebnis,120` can be a stale total or a player, with the same bytes, so no reader accepts all plain tables and refuses all summaries. A number that has none of the forms above is an account.
+Only `--player-count` excludes that. Requiring it would break the guide's command, and requiring one column would not help, because a list can end with its sum too.
 
 The import of the genesis accounts also took an account above the header for a title. That went unnoticed if it had the highest ID, and is now an error.
 
-**Tests.** `TestAmbiguousPlayerFilesAreRefused`, `TestPlayerFilesAsPeopleSaveThem`, `TestRangesOfAccountsAreNotTakenForTotals` and `TestImportNamesLineAndCause`.
+**Tests.** `TestAmbiguousPlayerFilesAreRefused`, `TestSummaryIsRefusedUnderAnyLabel`, `TestPlayerCountDecidesAnUnclearRow`, `TestPlayerFilesAsPeopleSaveThem`, `TestRangesOfAccountsAreNotTakenForTotals` and `TestImportNamesLineAndCause`.
 
-**Cost.** A file with comments, or with a player who looks like a total, needs an edit.
+**Cost.** A file with comments needs an edit, and one with a player who looks like a comment or a total needs `--player-count`.

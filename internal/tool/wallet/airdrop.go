@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"slices"
 
 	"github.com/remint/remint/client"
 )
@@ -17,7 +16,9 @@ type Airdrop struct {
 	Drop            uint64
 	// Column is the header of the account IDs, or empty.
 	Name, Column string
-	IsDryRun     bool
+	// PlayerCount is the expected number of distinct accounts, or 0.
+	PlayerCount uint64
+	IsDryRun    bool
 }
 
 // Run executes the command for the file at path, or for the standard input if that is "-".
@@ -74,8 +75,8 @@ func (a *Airdrop) readPlayers(session *Session, path string) ([]uint64, error) {
 		defer file.Close()
 		input = file
 	}
-	rows, err := parsePlayers(input, a.Column)
-	players := slices.Compact(slices.Sorted(slices.Values(rows)))
+	rows, err := parsePlayers(input, a.Column, a.PlayerCount)
+	players := sortDistinct(rows)
 	if len(players) < len(rows) {
 		fmt.Fprintf(session.Stderr, "%d rows repeat an account, which gets one item.\n", len(rows)-len(players))
 	}

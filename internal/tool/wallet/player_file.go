@@ -57,7 +57,8 @@ type playerTable struct {
 
 // parsePlayers returns the account of each row of a list, or of a table with a header. column is the header of the
 // accounts, or empty. It fails for a row that it cannot read, because a wrong account would get an item for good.
-func parsePlayers(input io.Reader, column string) (players []uint64, _ error) {
+// playerCount is the number of distinct accounts that the user has stated, or 0. It replaces the search for comments and summaries.
+func parsePlayers(input io.Reader, column string, playerCount uint64) (players []uint64, _ error) {
 	limited := &io.LimitedReader{R: input, N: maxPlayerFileBytes + 1}
 	content, err := io.ReadAll(transform.NewReader(limited, textunicode.BOMOverride(transform.Nop)))
 	switch {
@@ -82,10 +83,19 @@ func parsePlayers(input io.Reader, column string) (players []uint64, _ error) {
 	if len(players) == 0 {
 		return nil, errors.New("the file has no account")
 	}
-	if err := checkSummaryRows(table.rows, players); err != nil {
+	if playerCount == 0 {
+		err = table.checkRowsAreClear(players)
+	} else if accountCount := uint64(len(sortDistinct(players))); accountCount != playerCount {
+		err = fmt.Errorf("the file has %d distinct accounts, expected --player-count %d: delete each row that is no player", accountCount, playerCount)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return players, nil
+}
+
+func sortDistinct(accounts []uint64) []uint64 {
+	return slices.Compact(slices.Sorted(slices.Values(accounts)))
 }
 
 // parseRow returns the account of row, or an error that continues the words "line N".

@@ -16,14 +16,14 @@ func TestPlayerFilesAsPeopleSaveThem(t *testing.T) {
 	for _, text := range []string{
 		"7\n1234", "\ufeff7\r\n\r\n 1234 \r\n", "7\r1234\r", "Players\n7\n1234\n", "007\n1234.0\n", "7,\n\"1,234\",\n,\n", utf16,
 		"id,Account ID,name\n1,7,\"Lee, A\"\n2,1234,B\n", "Winners 2027;\n\nname;account\nZo\xeb;7\nname;account\nB;1\u00a0234,00\n",
-		"Name,Account\n\"# 1 Fan\",7\n# collector,1234\n", "account,note\n7,\"two\nlines\"\n1234\n", "name,account\nTotal War,7\nB,1234,\n",
+		"Rank,Account\n#1,7\n#2,1234\n", "account,note\n7,\"two\nlines\"\n1234\n", "name,account\nTotally,7\nB,1234,\n",
 		"sep=;\naccount;id\n7;1\n1234;2\n",
 	} {
-		players, err := parsePlayers(strings.NewReader(text), "")
+		players, err := parsePlayers(strings.NewReader(text), "", 0)
 		require.NoError(t, err, "%q", text)
 		require.Equal(t, []uint64{7, 1234}, players, "%q", text)
 	}
-	players, err := parsePlayers(strings.NewReader("account,Gift to\n1,7\n"), "gift_to")
+	players, err := parsePlayers(strings.NewReader("account,Gift to\n1,7\n"), "gift_to", 0)
 	require.NoError(t, err)
 	require.Equal(t, []uint64{7}, players)
 }
@@ -66,21 +66,44 @@ func TestAmbiguousPlayerFilesAreRefused(t *testing.T) {
 		"account,name\n7,\"A\n8,B\n":                          "quote",
 		"PK\x03\x04\x14\x00\x06\x00\n":                        "not text",
 	} {
-		_, err := parsePlayers(strings.NewReader(text), "")
+		_, err := parsePlayers(strings.NewReader(text), "", 0)
 		require.ErrorContains(t, err, expected, "%q", text)
 	}
 }
 
 func TestRangesOfAccountsAreNotTakenForTotals(t *testing.T) {
 	shuffled := rand.New(rand.NewPCG(1, 0)).Perm(10_000)
-	for _, accounts := range [][]int{{0, 1, 2, 3, 4}, {1, 2, 3}, {10, 20, 30}, {1, 2, 3, 4, 5, 6, 7}, {3, 2, 1}, shuffled} {
+	for _, accounts := range [][]int{{0, 1, 2, 3, 4}, {1, 2, 3}, {10, 20, 30}, {1, 2, 3, 4, 5, 6, 7}, {3, 2, 1}, {3, 1, 2}, {0, 1, 2, 3, 9}, {1, 50}, {41, 57, 41, 43}, shuffled} {
 		var text strings.Builder
 		text.WriteString("name,account\n")
 		for _, account := range accounts {
 			fmt.Fprintf(&text, "player %d,%[1]d\n", account)
 		}
-		players, err := parsePlayers(strings.NewReader(text.String()), "")
+		players, err := parsePlayers(strings.NewReader(text.String()), "", 0)
 		require.NoError(t, err)
 		require.Len(t, players, len(accounts))
+	}
+}
+
+func TestSummaryIsRefusedUnderAnyLabel(t *testing.T) {
+	for values, lineNumber := range map[string]int{
+		"3 41 57 43": 2, "141 41 57 43": 2, "47 41 57 43": 2, "2 41 57 1 43": 5, "98 41 57 103 43 60": 5, "41 57 43 4": 5,
+		"41 57 41 43 3": 6, "41 57 49 43 43": 4, "41 1 57 43 2 3": 3,
+	} {
+		_, err := parsePlayers(strings.NewReader("name,account\nx,"+strings.ReplaceAll(values, " ", "\nx,")), "", 0)
+		require.ErrorContains(t, err, fmt.Sprintf("line %d looks like a total", lineNumber), values)
+	}
+}
+
+func TestPlayerCountDecidesAnUnclearRow(t *testing.T) {
+	for _, row := range []string{"# collector,7", `"# 1 Fan",7`, "// banned,7", "Total War,7", "c,98"} {
+		text := "name,account\na,41\nb,57\n" + row
+		_, err := parsePlayers(strings.NewReader(text), "", 0)
+		require.ErrorContains(t, err, "line 4 looks like", row)
+		_, err = parsePlayers(strings.NewReader(text), "", 2)
+		require.ErrorContains(t, err, "has 3 distinct accounts, expected --player-count 2", row)
+		players, err := parsePlayers(strings.NewReader(text), "", 3)
+		require.NoError(t, err, row)
+		require.Len(t, players, 3)
 	}
 }
