@@ -26,7 +26,7 @@ Without either, the wallet records each transaction until it has reported the ou
     finds nothing to change, the earlier success stands.
 
 Drafts: --nonce and --idempotency-key apply to the account of the first operation, and are an error for another.
-With either, a command whose operation is in the draft already does not add it again.
+In a draft with either, a command that may be a retry is an error. With --occurrence, a command is safe to repeat.
 An account with a threshold withdraws its signature by drafting revoke --nonce with the nonce that show-draft prints.
 
 New keys: after add-key, rotate-key or finish-recovery, the key of --new-key signs link-key, for one more fee, so that it

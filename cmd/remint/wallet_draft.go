@@ -19,13 +19,15 @@ func addDraftFlags(command *cobra.Command, target *wallet.DraftTarget) {
 		"a public key in `HEX` that will sign --draft for the account (repeatable)")
 	flags.DurationVar(&target.Lifetime, "lifetime", 0,
 		"the time from now after which --draft expires (default: 5m after its creation)")
+	flags.Uint64Var(&target.Occurrence, "occurrence", 0,
+		"the `NUMBER` of this operation among the equal ones of --draft, from 1: it is added unless the draft has that many")
 	command.MarkFlagsMutuallyExclusive("draft", "sign-only", "receipt")
 }
 
 func checkDraftFlags(command *cobra.Command, target *wallet.DraftTarget) error {
 	hasLifetime := command.Flags().Changed("lifetime")
-	if target.Path == "" && (target.SignerKeys != nil || hasLifetime) {
-		return errors.New("--signer and --lifetime need --draft FILE")
+	if target.Path == "" && (target.SignerKeys != nil || hasLifetime || target.Occurrence > 0) {
+		return errors.New("--occurrence, --signer and --lifetime need --draft FILE")
 	}
 	if hasLifetime && target.Lifetime <= 0 {
 		return fmt.Errorf("--lifetime %s, expected a positive duration", target.Lifetime)

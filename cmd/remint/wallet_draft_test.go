@@ -104,13 +104,21 @@ func TestRepeatedDraftCommandWithAKeyPaysOnce(t *testing.T) {
 	f := newWalletFixture(t, ledgertest.Faults{})
 	const unkeyed = "transfer --dev-account 1 --to 2 --amount 5 --draft d.json"
 	const keyed = unkeyed + " --idempotency-key order-1"
-	for _, line := range []string{keyed, keyed, "transfer --dev-account 3 --to 4 --amount 7 --draft d.json"} {
-		f.runWallet(line, false, "")
+	const otherParty = "transfer --dev-account 3 --to 4 --amount 7 --draft d.json"
+	f.runWallet(keyed, false, "")
+	f.runWallet(keyed, true, "--occurrence 2 to add it again")
+	f.runWallet(otherParty, false, "")
+	for _, line := range []string{keyed, otherParty} {
+		f.runWallet(line, true, "has this operation already")
+		f.runWallet(line+" --occurrence 1", false, "")
 	}
-	f.runWallet(keyed, true, "has this operation already at index 0")
-	f.runWallet(unkeyed, false, "")
+	f.runWallet(keyed+" --occurrence 3", true, "lacks occurrence 2")
+	f.runWallet(keyed+" --occurrence 2", false, "")
+	f.runWallet(keyed+" --occurrence 2", false, "")
+	f.runWallet(unkeyed, true, "--occurrence 3 to add it again")
 	f.runWallet("sign-draft d.json --dev-account 1 --yes", false, "")
 	f.runWallet("sign-draft d.json --dev-account 3 --yes", false, "")
 	f.runWallet("submit-draft d.json", false, "ok")
 	f.requireBalance(2, 1_000_010)
+	f.requireBalance(4, 1_000_007)
 }

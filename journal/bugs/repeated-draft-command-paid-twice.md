@@ -6,9 +6,12 @@
 
 **Cause.** The key names the whole transaction, so the wallet accepted it again and appended the operation.
 
-**Fix.** With a key or a nonce, an operation that is the draft's last one is not added again. One that has later operations is an error, because a repeated script would add those again,
-and they may have no key. Beginning the draft anew instead could silently drop them.
+**Fix.** A retry and a further equal operation are the same command. In a draft with a key or a nonce, such a command is an error that leaves the draft unchanged, whichever party runs it.
+`--occurrence N` decides it, and makes the command safe to repeat. A command without the key cannot be a retry of the first one, so it may add that operation a second time.
+
+**Failed attempt.** The first fix skipped a keyed command that equalled the last operation, and exited with 0. A second model tester drafted three equal purchases and got one. It also ignored commands
+without a key, so the second party of a repeated swap still paid twice. Beginning the draft anew was only reasoned about, and could silently drop later operations.
 
 **Test.** `TestRepeatedDraftCommandWithAKeyPaysOnce`.
 
-**Cost.** An operation that is meant to occur twice must omit the key the second time.
+**Cost.** A script that drafts equal operations under one key, or that repeats its commands, needs `--occurrence`.

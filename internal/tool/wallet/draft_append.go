@@ -19,6 +19,8 @@ type DraftTarget struct {
 	SignerKeys []string
 	// Lifetime replaces the expiry of the draft, unless it is 0.
 	Lifetime time.Duration
+	// Occurrence numbers the operation among the equal ones of the draft, from 1, or is 0.
+	Occurrence uint64
 }
 
 // loadParty returns the account of signer with its key, if that is on this machine, and with d.SignerKeys.
@@ -87,6 +89,30 @@ func isEqualStep(a, b client.Step) bool {
 	return a.Account == b.Account && bytes.Equal(a.Operation.Encode(), b.Operation.Encode())
 }
 
+// addStep returns steps with step. A retry and a further equal operation are the same command, so a draft with a chosen nonce,
+// which must pay once, needs d.Occurrence to tell them apart. hasOwnNonce is set if this command names that nonce.
+func (d *DraftTarget) addStep(session *Session, steps []client.Step, step client.Step, hasChosenNonce, hasOwnNonce bool) ([]client.Step, error) {
+	var equalCount uint64
+	for _, other := range steps {
+		if isEqualStep(other, step) {
+			equalCount++
+		}
+	}
+	// The command of the first step named the nonce, so one without it is no retry of that.
+	mayBeRetry := equalCount > 1 || equalCount == 1 && (hasOwnNonce || !isEqualStep(steps[0], step))
+	switch {
+	case d.Occurrence == 0 && mayBeRetry && hasChosenNonce:
+		return nil, fmt.Errorf("draft %s is unchanged: it has an idempotency key or a nonce, and has this operation already. "+
+			"Pass --occurrence %d to add it again, or --occurrence %d if this is a retry", d.Path, equalCount+1, equalCount)
+	case d.Occurrence > equalCount+1:
+		return nil, fmt.Errorf("draft %s lacks occurrence %d of this operation, which precedes --occurrence %d", d.Path, equalCount+1, d.Occurrence)
+	case d.Occurrence > 0 && d.Occurrence <= equalCount:
+		fmt.Fprintf(session.Stderr, "Draft %s has occurrence %d of this operation already.\n", d.Path, d.Occurrence)
+		return steps, nil
+	}
+	return append(steps, step), nil
+}
+
 // appendOperation adds the operation of party to the draft file, which it creates if there is none.
 func (d *DraftTarget) appendOperation(
 	ctx context.Context, session *Session, party client.Party, operation client.Operation,
@@ -94,7 +120,7 @@ func (d *DraftTarget) appendOperation(
 ) error {
 	var parties []client.Party
 	var steps []client.Step
-	hasOwnNonce, step := options.Nonce != nil, client.Step{Account: party.Account, Operation: operation}
+	hasOwnNonce := options.Nonce != nil
 	previous, err := ReadDraftFile(session.Ledger, d.Path)
 	if err == nil {
 		parties, steps = previous.Parties(), previous.Steps()
@@ -103,15 +129,8 @@ func (d *DraftTarget) appendOperation(
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	// A command with a nonce or an idempotency key is safe to repeat. After later steps it may be the start of a repeated script.
-	switch index := slices.IndexFunc(steps, func(other client.Step) bool { return isEqualStep(other, step) }); {
-	case index < 0 || !hasOwnNonce:
-		steps = append(steps, step)
-	case index == len(steps)-1:
-		fmt.Fprintf(session.Stderr, "Draft %s has this operation already. To add it again, omit --idempotency-key and --nonce.\n", d.Path)
-	default:
-		return fmt.Errorf("draft %s has this operation already at index %d, and later ones: sign it, delete it to begin again, "+
-			"or omit --idempotency-key and --nonce to add the operation again", d.Path, index)
+	if steps, err = d.addStep(session, steps, client.Step{Account: party.Account, Operation: operation}, options.Nonce != nil, hasOwnNonce); err != nil {
+		return err
 	}
 	if d.Lifetime > 0 || options.Expiry.IsZero() {
 		session.correctClock(ctx)
