@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -20,6 +21,7 @@ type walletFixture struct {
 	*testing.T
 	ledger     *ledgertest.Ledger
 	gatewayURL string
+	stderr     io.Writer
 }
 
 func newWalletFixture(t *testing.T, faults ledgertest.Faults) walletFixture {
@@ -69,7 +71,7 @@ func (f walletFixture) executeWallet(ctx context.Context, line string) (string, 
 	command.SetArgs(arguments)
 	command.SetIn(strings.NewReader("no\n"))
 	command.SetOut(&output)
-	command.SetErr(io.Discard)
+	command.SetErr(cmp.Or(f.stderr, io.Discard))
 	err := command.ExecuteContext(ctx)
 	return output.String(), err
 }

@@ -90,7 +90,7 @@ func (s *Send) sendOnce(ctx context.Context, session *Session, account uint64, k
 		case isReversible && result.isExecuted():
 			// That outcome may concern an earlier state, so only a new transaction can answer this run.
 			if result.receipt.Status == client.StatusOK {
-				if isCurrent, err := s.hasLimits(ctx, session, account); err != nil {
+				if isCurrent, err := s.isInEffect(ctx, session, account); err != nil {
 					return err
 				} else if isCurrent {
 					return s.reportRecordedAttempt(ctx, session, record, result)
@@ -185,15 +185,19 @@ func (s *Send) reportRecordedAttempt(ctx context.Context, session *Session, reco
 	return fmt.Errorf("%w\nOn this machine, the same command reports this transaction and does not execute a second one", err)
 }
 
-// hasLimits reports whether s is an add_limited_key whose limits the key has. Before rules version 7, sending it again
-// would end the key's orders.
-func (s *Send) hasLimits(ctx context.Context, session *Session, account uint64) (bool, error) {
-	if s.Operation.Kind != client.KindAddLimitedKey {
+// isInEffect reports whether s is an add_limited_key whose limits the key has, or has given account the key of --new-key and
+// recorded that. Before rules version 7, sending the former again would end the key's orders. The latter may still lack its link.
+func (s *Send) isInEffect(ctx context.Context, session *Session, account uint64) (bool, error) {
+	isKeyRecorded := s.needsLink() && s.keyArgument.newKey.Account != nil
+	if s.Operation.Kind != client.KindAddLimitedKey && !isKeyRecorded {
 		return false, nil
 	}
 	answer, err := session.Ledger.Read(ctx, client.QueryKeys(account))
 	if err != nil || answer.Keys == nil {
 		return false, err
+	}
+	if isKeyRecorded {
+		return slices.Contains(answer.Keys.Keys, client.MakeAccountKey(s.keyArgument.newKey.PublicKey)), nil
 	}
 	return slices.ContainsFunc(answer.Keys.LimitedKeys, func(limited market.LimitedKey) bool {
 		return bytes.Equal(limited.MakeOperation(limited.Key).Encode(), s.Operation.Encode())

@@ -49,8 +49,8 @@ func (s *Send) Run(ctx context.Context, session *Session) error {
 			return fmt.Errorf("--idempotency-key: %w", err)
 		}
 		s.options.Nonce = &nonce
-		s.keyArgument.mayBeRetry = s.Draft.Path == "" && !s.IsSignOnly
 	}
+	s.keyArgument.mayBeRetry = s.Draft.Path == "" && !s.IsSignOnly
 	if s.keyArgument.createsAccount() {
 		// Concurrent commands would otherwise all read the key file before markCreation.
 		lock, err := acquireLock(ctx, s.NewKeyPath+".lock", false)
@@ -199,8 +199,7 @@ func (s *Send) reportAttempt(ctx context.Context, session *Session, result attem
 	err = errors.Join(err, session.printLine(line))
 	if receipt.Status == client.StatusOK {
 		err = errors.Join(err, s.keyArgument.recordAccount(event), recordNewKeys(ctx, session, event),
-			checkRevocation(ctx, session.Ledger, event))
-		s.linkNewKey(ctx, session, event, result.isOfEarlierRun)
+			checkRevocation(ctx, session.Ledger, event), s.linkNewKey(ctx, session, event, result.isOfEarlierRun))
 	} else {
 		err = errors.Join(err, explainOutcome(event))
 	}
