@@ -22,6 +22,11 @@ Measured with 1,000 buyers on 32 cores that other work had oversubscribed five t
 The wrong guess was that the sweep was too slow. It took 0.4 s. But each later scan passed 100,000 deleted keys in Pebble's memory table, and took 20 ms instead of 4.
 The third row's changes stayed, and were not measured alone with range deletions.
 
-**Test.** `gateway.TestEndedOrdersLeaveTheIndexUntilTheyAreRenewed`.
+**A regression of this fix,** found by a model tester. Every `list_item` of a chunk without a write of the item restored a row, even at a price that the item had only within that chunk.
+No write deleted those, and the sweep kept them because the item was listed. 24,000 operations of one seller made a drop's listings and floor unavailable.
+Now only the listing that the chunk leaves in force restores rows, and the sweep deletes any row that the sealed record does not have. Offers get rows only from writes,
+so they had no stale ones, but the sweep compares them too.
+
+**Tests.** `gateway.TestEndedOrdersLeaveTheIndexUntilTheyAreRenewed`, and in `index` `TestUnwrittenItemGetsOnlyTheRowsOfItsFinalListing` and `TestSweepDeletesTheRowsThatAnOpenOrderDoesNotHave`.
 
 **Cost.** The first page after a mass expiry can still be empty, with a cursor, and the next waits up to 0.5 s. A new price writes one more index row.

@@ -153,7 +153,7 @@ func getRecordKey(row []byte) state.Key {
 	}
 }
 
-// deleteEndedRows returns the deletions of those of rows whose record in the sealed state is not open.
+// deleteEndedRows returns the deletions of those of rows that belong to no open order of the sealed state.
 func (x *Index) deleteEndedRows(rows [][]byte) (batch storage.Batch, err error) {
 	keys := make([]state.Key, len(rows))
 	for offset, row := range rows {
@@ -177,7 +177,7 @@ func (x *Index) deleteEndedRows(rows [][]byte) (batch storage.Batch, err error) 
 	readValues(keys)
 	first := 0
 	for offset, key := range keys {
-		if isOpen(getValue, key, timeMs) {
+		if hasRow(key, values[key], rows[offset]) && isOpen(getValue, key, timeMs) {
 			deleteConsecutiveRows(&batch, rows[first:offset])
 			first = offset + 1
 		}
@@ -197,6 +197,13 @@ func deleteConsecutiveRows(batch *storage.Batch, rows [][]byte) {
 	}
 }
 
+// hasRow reports whether row is among those of the state entry with key and value.
+func hasRow(key state.Key, value, row []byte) bool {
+	var rows storage.Batch
+	addListChange(&rows, key, nil, value)
+	return slices.ContainsFunc(rows.Operations, func(operation storage.Operation) bool { return slices.Equal(operation.Key, row) })
+}
+
 // isOpen reports whether the item with key is listed at timeMs, or the offer with key can be accepted. Only an absent record fails to decode.
 func isOpen(get func(state.Key) []byte, key state.Key, timeMs uint64) bool {
 	if _, _, isItem := market.ParseItemKey(key); isItem {
@@ -207,17 +214,26 @@ func isOpen(get func(state.Key) []byte, key state.Key, timeMs uint64) bool {
 	return err == nil && market.GetOrderStatus(offer.IsVoid, offer.End, timeMs) == market.OrderOpen
 }
 
-// addRenewedListings adds the rows of the listings among events whose items have none of writes. Such a listing can replace an
-// equal one that had ended with its key.
+// addRenewedListings adds the rows of the listings that events leave in force, and whose items have none of writes. Such a listing can
+// replace an equal one that had ended with its key. No sealed state has the chunk's other listings, so no write would delete their rows.
 func addRenewedListings(rows *storage.Batch, events []market.Event, writes []protocol.Write) {
+	listings := map[market.ItemID]*market.Event{}
 	for index := range events {
 		for event := range events[index].VisitOperations {
-			if o := &event.Operation; o.Kind == market.ListItem && event.Outcome.Reason == protocol.CodeNone {
-				if _, isWritten := protocol.SearchWrites(writes, market.MakeItemKey(o.Drop, o.Serial)); !isWritten {
-					rows.Set(storage.MakeKey(listingTable, o.Drop, o.Price, o.Serial), nil)
-					rows.Set(makeOrderRow(event.Account, market.OrderListing, o.Drop, o.Serial), nil)
-				}
+			switch o := &event.Operation; {
+			case event.Outcome.Reason != protocol.CodeNone:
+			case o.Kind == market.ListItem:
+				listings[market.ItemID{Drop: o.Drop, Serial: o.Serial}] = event
+			// Only a void auction can be settled while its item is listed, and that keeps the listing.
+			case len(listings) > 0 && o.Kind != market.SettleAuction && market.GetDefinition(o.Kind).ItemEffect == market.ChangesItem:
+				delete(listings, market.ItemID{Drop: o.Drop, Serial: o.Serial})
 			}
+		}
+	}
+	for item, event := range listings {
+		if _, isWritten := protocol.SearchWrites(writes, market.MakeItemKey(item.Drop, item.Serial)); !isWritten {
+			rows.Set(storage.MakeKey(listingTable, item.Drop, event.Operation.Price, item.Serial), nil)
+			rows.Set(makeOrderRow(event.Account, market.OrderListing, item.Drop, item.Serial), nil)
 		}
 	}
 }
