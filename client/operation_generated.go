@@ -239,9 +239,9 @@ func CreateAuction(drop, serial, price, endTimeMs, extensionMs uint64) Operation
 	return Operation{Kind: market.CreateAuction, Drop: drop, Serial: serial, Price: price, EndTimeMs: endTimeMs, ExtensionMs: extensionMs}
 }
 
-// PlaceBid puts amount in escrow as the highest bid, and refunds the previous one. Pass the Auction.EndTimeMs of a
-// read as endTimeMs, so that the bid cannot enter a later auction of the item. With 0, Client.SubmitOperation reads
-// it. It needs rules version 6.
+// PlaceBid puts amount in escrow as the highest bid, and refunds the previous one. Pass the Auction.ScheduledEndMs
+// of a read as endTimeMs, so that the bid cannot enter a later auction of the item. With 0, Client.SubmitOperation
+// reads it. It needs rules version 6.
 func PlaceBid(drop, serial, amount, endTimeMs uint64, acceptTerms bool) Operation {
 	return Operation{Kind: market.PlaceBid, Drop: drop, Serial: serial, Amount: amount, EndTimeMs: endTimeMs, AcceptTerms: acceptTerms}
 }

@@ -43,6 +43,8 @@ type Auction struct {
 	// EndTimeMs is the Unix time at which the bidding ends. A bid raises it to ExtensionMs after that bid.
 	EndTimeMs   uint64 `json:"end_time_ms"`
 	ExtensionMs uint64 `json:"extension_ms"`
+	// ScheduledEndMs is EndTimeMs before any extension. A PlaceBid names the auction by it.
+	ScheduledEndMs uint64 `json:"scheduled_end_ms"`
 	// IsRevocable is set if a limited key created the auction. The seller can then void it until it is settled.
 	IsRevocable bool        `json:"revocable"`
 	Status      OrderStatus `json:"status"`
@@ -80,7 +82,7 @@ func (q Query) readAuction(get func(state.Key) []byte, value []byte) (*Auction, 
 	auction := &Auction{
 		Drop: q.id, Serial: q.subID, Seller: record.Seller, Price: record.Price, MinBid: record.GetMinBid(), Bid: record.Bid,
 		EndTimeMs: uint64(record.GetEnd()), ExtensionMs: record.ExtensionMs, IsRevocable: record.IsRevocable(),
-		Status: market.GetOrderStatus(record.IsVoid, 0, 0),
+		ScheduledEndMs: record.ScheduledEndMs, Status: market.GetOrderStatus(record.IsVoid, 0, 0),
 	}
 	if record.HasBid {
 		auction.Bidder = &record.Bidder

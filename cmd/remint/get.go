@@ -27,7 +27,7 @@ const getHelp = `Reads one value and verifies its proof. The values have these m
   raffle     supply, end_time_ms, canceled, entry_count, settled_count, escrow; later close_height and seed
   entry      account, status (pending, awarded or refunded)
   offer      drop, serial (null for any), price, end_time_ms, status (open, ended or void)
-  auction    seller, price, bidder, bid, min_bid, end_time_ms, extension_ms, revocable, status
+  auction    seller, price, bidder, bid, min_bid, end_time_ms, extension_ms, scheduled_end_ms, revocable, status
   pack       slots, opening_count, and editions with each one's drop, supply, weights and drawn
   opening    account, the pack's serial, open_height, delivered; once drawn, contents
   round      the packs opened at one height: first_opening, opening_count, revealed; once drawn, seed

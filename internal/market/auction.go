@@ -29,6 +29,8 @@ func ParseAuctionKey(key state.Key) (drop, serial uint64, isAuction bool) {
 type Auction struct {
 	// Price is the least first bid.
 	Seller, Price, ExtensionMs uint64
+	// ScheduledEndMs is the end before any extension. A bid that names it is never CodeAuctionReplaced in this auction.
+	ScheduledEndMs uint64
 	// Bidder and Bid are 0 unless HasBid.
 	HasBid      bool
 	Bidder, Bid uint64
@@ -37,15 +39,15 @@ type Auction struct {
 	IsVoid bool
 
 	// No extension goes beyond latestEndMs.
-	scheduledEndMs, latestEndMs, grantSerial uint64
-	// lateBidMs is the time of the last bid if that was within ExtensionMs of scheduledEndMs or later, and otherwise 0.
+	latestEndMs, grantSerial uint64
+	// lateBidMs is the time of the last bid if that was within ExtensionMs of ScheduledEndMs or later, and otherwise 0.
 	lateBidMs uint64
 }
 
 // Code implements wire.Coder.
 func (a *Auction) Code(c *wire.Codec) {
 	codeCounter(c, &a.Seller)
-	for _, field := range [...]*uint64{&a.Price, &a.ExtensionMs, &a.scheduledEndMs, &a.latestEndMs, &a.grantSerial} {
+	for _, field := range [...]*uint64{&a.Price, &a.ExtensionMs, &a.ScheduledEndMs, &a.latestEndMs, &a.grantSerial} {
 		wire.Uint(c, field)
 	}
 	if c.Bool(&a.HasBid); a.HasBid {
@@ -57,7 +59,7 @@ func (a *Auction) Code(c *wire.Codec) {
 
 // GetEnd returns the end of the bidding, unless a further bid extends it.
 func (a *Auction) GetEnd() OrderEnd {
-	return OrderEnd(max(a.scheduledEndMs, min(a.lateBidMs+a.ExtensionMs, a.latestEndMs)))
+	return OrderEnd(max(a.ScheduledEndMs, min(a.lateBidMs+a.ExtensionMs, a.latestEndMs)))
 }
 
 // GetMinBid returns the least amount of the next bid.

@@ -13,6 +13,9 @@ import (
 //
 //   - An auction that was never extended has had one, which gets a makeRetiredEndKey.
 //   - An extended one ends within maxExtensionMs. Its end goes into the makeExtendedEndKey, and later auctions must end after it.
+//
+// So an auction's ScheduledEndMs is never retired, and clients name that. An extension can reach a retired end. A bid with that
+// time may have been signed for the earlier auction, and fails.
 
 const tableRetiredEnd = 151
 
@@ -40,8 +43,8 @@ func (c runContext) isEndAvailable(o *Operation) bool {
 func (c runContext) retireEnds(o *Operation, auction *Auction) {
 	switch end := auction.GetEnd(); {
 	case c.Rules < protocol.Rules7 || c.hasEnded(end):
-	case uint64(end) == auction.scheduledEndMs:
-		c.Insert(makeRetiredEndKey(o, auction.scheduledEndMs), []byte{1})
+	case uint64(end) == auction.ScheduledEndMs:
+		c.Insert(makeRetiredEndKey(o, auction.ScheduledEndMs), []byte{1})
 	default:
 		c.Write(makeExtendedEndKey(o), contract.EncodeCounter(uint64(end)))
 	}

@@ -51,7 +51,7 @@ func createAuction(c runContext, o Operation, itemKey state.Key) protocol.Code {
 	c.Write(itemKey, Item{Owner: c.sender, Lock: LockAuction}.Encode())
 	c.Write(key, wire.Encode(&Auction{
 		Seller: c.sender, Price: o.Price, ExtensionMs: o.ExtensionMs,
-		scheduledEndMs: o.EndTimeMs, latestEndMs: latestEndMs, grantSerial: grantSerial,
+		ScheduledEndMs: o.EndTimeMs, latestEndMs: latestEndMs, grantSerial: grantSerial,
 	}))
 	return protocol.CodeNone
 }
@@ -60,12 +60,12 @@ func createAuction(c runContext, o Operation, itemKey state.Key) protocol.Code {
 // high bid, and withdraw it at the end.
 var placeBidDefinition = Definition{
 	Name: "place_bid", Summary: "Bid in an auction, with the amount in escrow",
-	Doc: "puts amount in escrow as the highest bid, and refunds the previous one. Pass the Auction.EndTimeMs of a read as " +
+	Doc: "puts amount in escrow as the highest bid, and refunds the previous one. Pass the Auction.ScheduledEndMs of a read as " +
 		"endTimeMs, so that the bid cannot enter a later auction of the item. With 0, Client.SubmitOperation reads it.",
 	ItemEffect: ChangesItem,
 	FieldHelp: map[string]string{
 		"amount":      "the bid",
-		"end_time_ms": "the auction's end time as it was read: the bid fails in a later auction of the item",
+		"end_time_ms": "the auction's scheduled_end_ms: the bid fails in a later auction of the item",
 	},
 	Layouts: []Layout{{
 		Prefix: []byte{35}, Fields: []string{"drop", "serial", "amount"}, Options: []string{"end_time_ms", "accept_terms"}, Rules: protocol.Rules6,
@@ -94,7 +94,7 @@ func placeBid(c runContext, o Operation) protocol.Code {
 	switch {
 	case err != nil:
 		return CodeUnknownAuction
-	case o.EndTimeMs != 0 && (auction.scheduledEndMs > o.EndTimeMs || c.isRetiredEnd(&o)):
+	case o.EndTimeMs != 0 && (auction.ScheduledEndMs > o.EndTimeMs || c.isRetiredEnd(&o)):
 		return CodeAuctionReplaced
 	case auction.IsVoid || c.hasEnded(auction.GetEnd()):
 		return CodeAuctionClosed
@@ -113,7 +113,7 @@ func placeBid(c runContext, o Operation) protocol.Code {
 	auction.HasBid, auction.Bidder, auction.Bid = true, c.sender, o.Amount
 	c.Write(key, wire.Encode(&auction))
 	// Speculation cannot predict a stored time, so only a bid that can extend the auction stores one.
-	if auction.ExtensionMs > 0 && c.HasTimeReached(auction.scheduledEndMs-min(auction.scheduledEndMs, auction.ExtensionMs)) {
+	if auction.ExtensionMs > 0 && c.HasTimeReached(auction.ScheduledEndMs-min(auction.ScheduledEndMs, auction.ExtensionMs)) {
 		c.StoreTrailingTime(key)
 	}
 	return protocol.CodeNone

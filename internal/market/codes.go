@@ -146,7 +146,7 @@ var failures = [...]struct{ name, advice string }{
 	CodeBidTooLow:       {"bid_too_low", "raise --amount to the min_bid that `remint get auction DROP SERIAL` shows"},
 	CodeAuctionClosed:   {"auction_closed", "the auction can only be settled now, with `remint wallet settle-auction`"},
 	CodeAuctionOpen:     {"auction_open", "wait for the end time that `remint get auction DROP SERIAL` shows"},
-	CodeAuctionReplaced: {"auction_replaced", "the item's auction is scheduled to end after --end-time-ms; see its terms with `remint get auction DROP SERIAL`"},
+	CodeAuctionReplaced: {"auction_replaced", "--end-time-ms names an earlier auction of the item; see the terms and the scheduled_end_ms of the current one with `remint get auction DROP SERIAL`"},
 
 	CodeNotCreator:       {"not_creator", "sign as the creator that `remint get drop ID` shows"},
 	CodeDropPaused:       {"drop_paused", "wait until the creator resumes the drop"},

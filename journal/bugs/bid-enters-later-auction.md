@@ -11,10 +11,17 @@ An offer for a burned item took its price into escrow, and was listed as one tha
 so its successor must end later. `make_offer` reads its item. That input counts towards congestion only from version 7 on, because sealed outcomes depend on the inputs.
 Under any rules, gateways list no offer for an item that is burned or locked.
 
-Rejected, by reasoning: requiring the exact end fails against a successor with the same end. Requiring every successor to end later would let a thief force an auction of 30 days.
+A model tester then found that an open auction refused the clients' higher bids as `auction_replaced`. They named its current end, and an extension had reached a retired one.
+That needs no coincidence, because extensions stop at the expiry of the seller's key. The ledger cannot tell such a bid from one for the void auction, so it still refuses it.
+Reads now have `scheduled_end_ms`, which is never retired, and both clients name that. They also ask all gateways before they bind a bid to a void auction.
+
+Rejected, by reasoning: keeping only the key's expiry off a retired end leaves the ends of ordinary extensions, which a previous owner could retire by the thousand.
+Refusing an earlier successor that has an extension would break a use that the last release allows. Requiring the exact end fails against a successor with the same end. Requiring every successor to end later would let a thief force an auction of 30 days.
 A list of retired ends in one record could be filled by the previous owner.
 
 **Tests.** `TestBidCannotEnterTheSuccessorOfAVoidAuction`, `TestSuccessorOfAnExtendedVoidAuctionEndsLater` and `TestOfferForABurnedItemFails` in `market`, and `gateway.TestItemThatCannotBeSoldHasNoOffers`.
+`audit.TestBidEntersOnlyTheAuctionThatItNames` checks both properties on random auctions, against the model. `client.TestBidEntersAnAuctionThatIsExtendedToTheEndOfAVoidOne`
+has a twin in `bids.test.ts`.
 
-**Cost.** One hash and one read for each bid, and a permanent state entry for each early settlement. If an extension ends in the very millisecond of a retired end, a bid must name another time.
+**Cost.** One hash and one read for each bid, and a permanent state entry for each early settlement. A program that names the current end itself, or an older client, is refused while an extension ends exactly at a retired end.
 A drop's list still has an offer whose item was burned after it, because clients accept only ended rows as skipped ones.

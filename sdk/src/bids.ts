@@ -21,14 +21,14 @@ async function learnHighestSeal(session: Session, deadline: Deadline): Promise<v
   );
 }
 
-/** Gives bid the end time of the item's current auction, so that it cannot enter a later one. */
+/** Gives bid the scheduled end of the item's current auction, so that it cannot enter a later one. */
 export async function bindBid(session: Session, deadline: Deadline, bid: Bid): Promise<Bid> {
   const readAuction = async () => (await session.readValue(deadline, queryAuction(bid.drop, bid.serial))).value;
   let auction = await readAuction();
-  if (!auction || auction.endTimeMs <= session.freshness.clock.getTime()) {
+  if (!auction || auction.status === "void" || auction.endTimeMs <= session.freshness.clock.getTime()) {
     // The answer may come from a cache, or from a gateway that lags.
     await learnHighestSeal(session, deadline);
     auction = await readAuction();
   }
-  return { ...bid, endTimeMs: auction?.endTimeMs ?? session.freshness.clock.getTime() };
+  return { ...bid, endTimeMs: auction?.scheduledEndMs ?? session.freshness.clock.getTime() };
 }

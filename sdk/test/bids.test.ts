@@ -54,5 +54,31 @@ test("a bid enters a new auction although the first gateway lags", async (contex
 
   const auction = { op: "create_auction", ...item, price: 5, endTimeMs: Date.now() + 3_600_000 } as const;
   await submitOperation(devnet.createClient([1]), seller, auction);
-  assert.equal((await submitOperation(client, bidder, { op: "place_bid", ...item, amount: 5 })).code, "");
+  const key = sdk.deriveDevelopmentKey(client.genesis, bidder);
+  assert.equal((await client.submitOperation(bidder, key, { op: "place_bid", ...item, amount: 5 })).code, "");
+});
+
+test("a bid enters an auction that is extended to the end of a void one", async () => {
+  const [seller, bidder, item] = [24, 25, { drop: 0, serial: 24 }];
+  const client = devnet.createClient([1]);
+  const limitedKey = sdk.deriveDevelopmentKey(client.genesis, 26);
+  const endTimeMs = Date.now() + 43_200_000;
+  const limits = {
+    op: "add_limited_key",
+    key: limitedKey.publicKey,
+    permissions: ["create_auction"],
+    endTimeMs,
+  } as const;
+  const auction = { op: "create_auction", ...item, price: 5 } as const;
+  await submitOperation(client, seller, { ...limits, dailyLimit: 100 });
+  assert.equal((await client.submitOperation(seller, limitedKey, { ...auction, endTimeMs })).code, "");
+  await submitOperation(client, seller, { ...limits, dailyLimit: 200 });
+  await submitOperation(client, seller, { op: "settle_auction", ...item });
+  const successor = { ...auction, endTimeMs: endTimeMs - 3_600_000, extensionMs: 86_400_000 };
+  assert.equal((await client.submitOperation(seller, limitedKey, successor)).code, "");
+  const key = sdk.deriveDevelopmentKey(client.genesis, bidder);
+  for (const amount of [5, 6]) {
+    assert.equal((await client.submitOperation(bidder, key, { op: "place_bid", ...item, amount })).code, "");
+    assert.equal((await client.getAuction(item.drop, item.serial)).value?.endTimeMs, BigInt(endTimeMs));
+  }
 });

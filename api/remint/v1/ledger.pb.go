@@ -7,12 +7,11 @@
 package remintv1
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -2953,9 +2952,11 @@ type Auction struct {
 	// Set if a limited key created the auction. The seller can then void it until it is settled.
 	Revocable bool `protobuf:"varint,8,opt,name=revocable,proto3" json:"revocable,omitempty"`
 	// As in Offer. It is also void once the drop's authority has frozen or moved the item.
-	Status        string `protobuf:"bytes,9,opt,name=status,proto3" json:"status,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Status string `protobuf:"bytes,9,opt,name=status,proto3" json:"status,omitempty"`
+	// end_time_ms before any extension. A place_bid names the auction by it.
+	ScheduledEndMs uint64 `protobuf:"varint,10,opt,name=scheduled_end_ms,json=scheduledEndMs,proto3" json:"scheduled_end_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Auction) Reset() {
@@ -3049,6 +3050,13 @@ func (x *Auction) GetStatus() string {
 		return x.Status
 	}
 	return ""
+}
+
+func (x *Auction) GetScheduledEndMs() uint64 {
+	if x != nil {
+		return x.ScheduledEndMs
+	}
+	return 0
 }
 
 type Drop struct {
@@ -4545,7 +4553,7 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\x05price\x18\x03 \x01(\x04R\x05price\x12\x1e\n" +
 	"\vend_time_ms\x18\x04 \x01(\x04R\tendTimeMs\x12\x16\n" +
 	"\x06status\x18\x05 \x01(\tR\x06statusB\t\n" +
-	"\a_serial\"\x83\x02\n" +
+	"\a_serial\"\xad\x02\n" +
 	"\aAuction\x12\x16\n" +
 	"\x06seller\x18\x01 \x01(\x04R\x06seller\x12\x14\n" +
 	"\x05price\x18\x02 \x01(\x04R\x05price\x12\x17\n" +
@@ -4555,7 +4563,9 @@ const file_remint_v1_ledger_proto_rawDesc = "" +
 	"\vend_time_ms\x18\x06 \x01(\x04R\tendTimeMs\x12!\n" +
 	"\fextension_ms\x18\a \x01(\x04R\vextensionMs\x12\x1c\n" +
 	"\trevocable\x18\b \x01(\bR\trevocable\x12\x16\n" +
-	"\x06status\x18\t \x01(\tR\x06statusB\t\n" +
+	"\x06status\x18\t \x01(\tR\x06status\x12(\n" +
+	"\x10scheduled_end_ms\x18\n" +
+	" \x01(\x04R\x0escheduledEndMsB\t\n" +
 	"\a_bidder\"\xa2\x05\n" +
 	"\x04Drop\x12\x18\n" +
 	"\acreator\x18\x01 \x01(\x04R\acreator\x12\x16\n" +

@@ -197,6 +197,7 @@ func decodeAuction(id *remintv1.ItemID, value []byte, references gateway.Referen
 	message := &remintv1.Auction{
 		Seller: auction.Seller, Price: auction.Price, Bid: auction.Bid, MinBid: auction.GetMinBid(), EndTimeMs: uint64(auction.GetEnd()),
 		ExtensionMs: auction.ExtensionMs, Revocable: auction.IsRevocable(), Status: string(market.GetOrderStatus(auction.IsVoid, auction.GetEnd(), timeMs)),
+		ScheduledEndMs: auction.ScheduledEndMs,
 	}
 	if auction.HasBid {
 		message.Bidder = &auction.Bidder

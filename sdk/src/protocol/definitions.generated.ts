@@ -384,7 +384,7 @@ export type Operation<N = Uint64> =
       serial: N;
       /** The bid. */
       amount: N;
-      /** The auction's end time as it was read: the bid fails in a later auction of the item. */
+      /** The auction's scheduled_end_ms: the bid fails in a later auction of the item. */
       endTimeMs?: N;
       /** Buy although the drop has an authority, royalty payees, a minimum royalty or is sale-only. */
       acceptTerms?: boolean;

@@ -42,6 +42,8 @@ export interface Auction {
   /** The Unix time at which the bidding ends. A bid raises it to extensionMs after that bid. */
   readonly endTimeMs: bigint;
   readonly extensionMs: bigint;
+  /** endTimeMs before any extension. A place_bid names the auction by it. */
+  readonly scheduledEndMs: bigint;
   /** Set if a limited key created the auction. The seller can then void it until it is settled. */
   readonly isRevocable: boolean;
   readonly status: OrderStatus;
@@ -89,7 +91,7 @@ function readAuction(reader: Reader, item: { drop: bigint; serial: bigint }): Au
   const limitedEndMs = extendedEndMs < latestEndMs ? extendedEndMs : latestEndMs;
   const endTimeMs = limitedEndMs > scheduledEndMs ? limitedEndMs : scheduledEndMs;
   const minBid = bidder === null ? price : bid + (bid < MAX_BID ? 1n : 0n);
-  const terms = { ...item, seller, price, minBid, bidder, bid, endTimeMs, extensionMs };
+  const terms = { ...item, seller, price, minBid, bidder, bid, endTimeMs, extensionMs, scheduledEndMs };
   return attachGrant({ ...terms, isRevocable: grantSerial !== 0n, status: "open" }, grantSerial);
 }
 
