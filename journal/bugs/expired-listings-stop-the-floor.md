@@ -22,6 +22,15 @@ Measured with 1,000 buyers on 32 cores that other work had oversubscribed five t
 The wrong guess was that the sweep was too slow. It took 0.4 s. But each later scan passed 100,000 deleted keys in Pebble's memory table, and took 20 ms instead of 4.
 The third row's changes stayed, and were not measured alone with range deletions.
 
+`gateway.BenchmarkListPages` reads the first and the last page of 50 rows, with the client's verification. One run, on a simulated network with its simulated store, on a busy machine:
+
+| Rows in the list | A page, all rows open | A page after the sweep, 50 rows open | Until the first full page after the expiry |
+|---|---|---|---|
+| 100,000 | 2 to 11 ms | 2 to 7 ms | 0.4 to 0.9 s |
+| 1,000,000 | 2 to 4 ms | 2 to 4 ms | 3.3 to 4.1 s |
+
+The ranges cover a drop's listings and offers, an item's offers, and an account's offers, listings and items. An account's ended offers and its items need no sweep.
+
 **A regression of this fix,** found by a model tester. Every `list_item` of a chunk without a write of the item restored a row, even at a price that the item had only within that chunk.
 No write deleted those, and the sweep kept them because the item was listed. 24,000 operations of one seller made a drop's listings and floor unavailable.
 Now only the listing that the chunk leaves in force restores rows, and the sweep deletes any row that the sealed record does not have. Offers get rows only from writes,
