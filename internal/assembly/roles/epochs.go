@@ -28,6 +28,7 @@ func Supervise(env node.Env, config Config, host epoch.Host, start func(node.Env
 		nodeKey = config.Identity.NodeKey.Public()
 	}
 	var current Running
+	var deferred *deferredHandler
 	members := &memberRecorder{Host: host}
 	reporter := startOutsideSeals(env, &config, members, func() any { return current.Role })
 	supervisor := epoch.NewSupervisor(env, epoch.Config{
@@ -52,6 +53,9 @@ func Supervise(env node.Env, config Config, host epoch.Host, start func(node.Env
 			if current, err = start(epochEnv, config); err == nil && env.Self().Role == peer.Executor {
 				reporter.AnswerRequests(epochEnv)
 			}
+			if deferred != nil && current.Handler != nil {
+				deferred.setTarget(current.Handler)
+			}
 			return err
 		},
 	})
@@ -62,6 +66,11 @@ func Supervise(env node.Env, config Config, host epoch.Host, start func(node.Env
 	config.History.WorkEnv = env
 	if err := supervisor.Start(); err != nil {
 		return Running{}, err
+	}
+	handler := current.Handler
+	if env.Self().Role == peer.Gateway && supervisor.CheckRunning() != nil {
+		deferred = newDeferredHandler(config.Diagnosis)
+		handler = deferred
 	}
 	checkReady := func() error {
 		if err := supervisor.CheckRunning(); err != nil || current.CheckReady == nil {
@@ -87,7 +96,7 @@ func Supervise(env node.Env, config Config, host epoch.Host, start func(node.Env
 		}
 	}
 	return Running{
-		CheckReady: checkReady, Handler: current.Handler, GetProgress: getProgress, GetDecidedChangeID: getDecidedChangeID,
+		CheckReady: checkReady, Handler: handler, GetProgress: getProgress, GetDecidedChangeID: getDecidedChangeID,
 		SubmitTransition: supervisor.SubmitTransition, RenewDraws: renewDraws,
 	}, nil
 }
