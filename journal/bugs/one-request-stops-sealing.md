@@ -36,7 +36,19 @@ Runs of 832d8504 ended after 100 s, so they reached only some patterns, and the 
 
 The aim of 10 times a purchase is met, and that of 2 s is missed: a chain of failures needs 3 runs for each slot. Such a block costs 32,768 fees.
 `BenchmarkSearchForCostlyBlocks` mutated patterns over all operations 12,000 times, and reached 2.7 runs and 126 plan steps for each slot, which the patterns above about match.
-The bound is on work. A chain whose links each need more than 6 hedges would still run serially, and none was found.
+The bound is on work, and the search found no serial chain. The next section has one.
+
+## Failing transactions on sliding sets
+
+A second model tester let each failing atomic transaction share a set only with the next. No key then had enough failed writers to raise its limit, and hedges cannot guess
+what a transaction's own earlier steps write. 4,096 fees took 1,637 rounds on real processes.
+
+Steps now assume that unresolved transactions fail, once any atomic transaction with a chain has failed in the block. The tester's script takes 181 rounds, and 1 run for each slot instead of 3.5.
+Assuming that only in hedged sections gave 442 rounds and 3.6 runs, because each small block had to stall five times first. The test is `TestFailingAtomicTransactionsOnSlidingSetsRunAtOnce`.
+
+**Open.** A search over such patterns then found a true chain, in which each atomic transaction succeeds only because an earlier one has failed. It takes 0.22 rounds for each slot in the simulator, where its first uncommitted
+transaction is apparently always in flight, so that no stall is counted. On real threads a full block took 8.4 s and 3.1 runs for each slot, in one run at a load average of 80. `TestChainOfAtomicFailuresRunsInParallel` is its expected failure.
+Counting a transaction in flight as a stall would also hedge healthy blocks (reasoned). Letting a failed atomic transaction add depth needs new rules, and would let 4 fees congest an item without paying its price.
 
 ## Related suspicions
 

@@ -17,6 +17,7 @@ import (
 	p "github.com/remint/remint/internal/protocol"
 	"github.com/remint/remint/internal/protocol/peer"
 	"github.com/remint/remint/internal/runtime/resources"
+	"github.com/remint/remint/internal/testing/knownissue"
 	"github.com/remint/remint/internal/testing/simulation"
 	"github.com/remint/remint/internal/wire"
 )
@@ -78,6 +79,46 @@ func addFailingAtomics(a *adversary, _ uint64) {
 	}
 }
 
+// makeSlidingSets returns failing atomic transactions that each share a set with the next. A step has the offsets of its drop and its set.
+func makeSlidingSets(offsets ...[2]uint64) blockPattern {
+	return func(a *adversary, index uint64) {
+		var steps []adversaryStep
+		for _, offset := range offsets {
+			member := createSetMember(2*newDropID + 16*index + offset[0])
+			member.Set += index + offset[1]
+			steps = append(steps, adversaryStep{0, member})
+		}
+		a.addTransaction(steps...)
+	}
+}
+
+var slidingSets = map[string]blockPattern{
+	"sliding sets":       makeSlidingSets([2]uint64{5, 0}, [2]uint64{4, 0}, [2]uint64{3, 0}, [2]uint64{3, 1}),
+	"three sliding sets": makeSlidingSets([2]uint64{4, 2}, [2]uint64{6, 2}, [2]uint64{2, 1}, [2]uint64{5, 2}, [2]uint64{2, 0}, [2]uint64{2, 1}),
+}
+
+// No key has enough failed writers to show that they fail.
+func TestFailingAtomicTransactionsOnSlidingSetsRunAtOnce(t *testing.T) {
+	for name, pattern := range slidingSets {
+		work := newAdversary(t, 1, 4).countWork(t, pattern, 4096)
+		work.requireBounded(t)
+		require.LessOrEqual(t, work.rounds, 0.1, "rounds for each slot of %s", name)
+	}
+}
+
+// addAtomicFailureLink adds a transaction that succeeds only if an earlier one, which names one of its drops, has failed.
+var addAtomicFailureLink = makeSlidingSets([2]uint64{34, 1}, [2]uint64{2, 2}, [2]uint64{17, 0})
+
+func TestChainOfAtomicFailuresRunsInParallel(t *testing.T) {
+	work := newAdversary(t, 1, 4).countWork(t, addAtomicFailureLink, 4096)
+	work.requireBounded(t)
+	var err error
+	if work.rounds > 0.1 {
+		err = fmt.Errorf("%.2f rounds for each slot, expected at most 0.1", work.rounds)
+	}
+	knownissue.ExpectFailure(t, err)
+}
+
 // addFailureLink adds two purchases of an item. The second succeeds only because the first buyer has bought the previous item.
 func addFailureLink(a *adversary, index uint64) {
 	purchase := client.BuyItem(2*index+1, 0, adversaryPrice)
@@ -101,7 +142,11 @@ var costlyPatterns = map[string]blockPattern{
 			a.addTransaction(adversaryStep{0, createEdition(0)})
 		}
 	},
-	"chain of failures": addFailureLink,
+	"sliding sets":                          slidingSets["sliding sets"],
+	"three sliding sets":                    slidingSets["three sliding sets"],
+	"chain of atomic failures":              addAtomicFailureLink,
+	"interleaved chains of atomic failures": makeSlidingSets([2]uint64{0, 2}, [2]uint64{0, 1}, [2]uint64{34, 0}, [2]uint64{19, 1}, [2]uint64{34, 2}),
+	"chain of failures":                     addFailureLink,
 	"chain of failures beside invalid operations": func(a *adversary, index uint64) {
 		addFailureLink(a, index)
 		a.addTransaction(adversaryStep{0, createEdition(1)}, adversaryStep{0, createSetMember(newDropID + 2)}, adversaryStep{0, createEdition(1)})

@@ -27,6 +27,9 @@ type lookahead struct {
 	// refutedPlanCount counts the plans that admitted or reran a transaction with wasRefused.
 	refutedPlanCount int
 	stalls           stallCounter
+	// hasFailedChain is set once an atomic transaction with a chain of steps has failed. It adds no depth, so congestion does not bound
+	// a series of them, and a hedge cannot guess what earlier steps write. Steps then assume that unresolved transactions fail.
+	hasFailedChain bool
 	// stepCount counts the operations that plans have admitted, and the runs that they have tested, until the driver resets it.
 	stepCount int
 }
@@ -225,10 +228,11 @@ func (t *transition) addWriter(p *plan, tx *transactionState) {
 // waitForWriters reports whether one of the inputs of tx with access blocks it. An unresolved step of its own transaction
 // always does. Other writers block only the first step that has the slot, because a write of that step resets unchangedCount.
 func (t *transition) waitForWriters(p *plan, tx *transactionState, access contract.Access) bool {
+	assumesFailures := tx.isStep && p.allowsHedging && t.lookahead.hasFailedChain
 	for target := range tx.selectInputs(access) {
 		current := t.getConflict(target)
 		if current.lastWriterIndex == p.index ||
-			current.writerCount > 0 && current.lastPassedIndex != p.index && int(current.writerCount) >= p.getWriterLimit(int(target.unchangedCount)) {
+			current.writerCount > 0 && !assumesFailures && current.lastPassedIndex != p.index && int(current.writerCount) >= p.getWriterLimit(int(target.unchangedCount)) {
 			current.blockedCount++
 			return true
 		}
