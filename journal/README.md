@@ -247,3 +247,4 @@ what a later entry replaced, and [the manual](../docs/architecture.md) describes
 | [failures-on-900-nodes](failures-on-900-nodes.md) | A measurement: an outage, copies, an overload and Byzantine nodes at the peak | |
 | [proof-costs](proof-costs.md) | A measurement: the proofs of rules version 6 add 2.5% to the CPU time and 2.8% to the bytes | |
 | [release-measurements](release-measurements.md) | A measurement: the release beside d3b75baa on networks A, H and W | |
+| [bug-fix-costs](bug-fix-costs.md) | A measurement: the fixes after 832d8504 beside that release, on one machine | |
