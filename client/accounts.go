@@ -34,16 +34,16 @@ const NoDailyLimit = contract.NoDailyLimit
 var ErrNoAccount = errors.New("the key finds no account")
 
 // UnlinkedKeyError reports that Account got a key without a link. That does not show that Account belongs to the key's holder,
-// because anybody can add a known key to an account. The holder confirms it with LinkKey, or declines it with OpenAccount and a
-// LinkKey of the new account.
+// because anybody can add a known key to an account. The holder confirms an account of its own with LinkKey. It declines another
+// with SignUpNewKey or, if that fails too, with OpenAccount and a LinkKey of the new account.
 type UnlinkedKeyError struct {
 	Key     AccountKey
 	Account uint64
 }
 
 func (e *UnlinkedKeyError) Error() string {
-	return fmt.Sprintf("key %s was given to account %d but is not linked: "+
-		"have it sign link_key for that account if that is its holder's, and otherwise for an account from open_account", e.Key, e.Account)
+	return fmt.Sprintf("key %s was given to account %d but is not linked: anybody can add a key, so "+
+		"have it sign link_key for that account only if that is its holder's, and otherwise for an account from open_account", e.Key, e.Account)
 }
 
 // MakeAccountKey returns the AccountKey of an Ed25519 key.
@@ -62,7 +62,7 @@ func SetRecovery(key AccountKey, delay time.Duration) Operation {
 // FindAccount returns the account to which key is linked, after a proof that key can still sign for it.
 // Otherwise it fails with ErrNoAccount, or like Read. If an older account contests the link, it acts like FindOrOpenAccount.
 func (c *Client) FindAccount(ctx context.Context, key AccountKey) (uint64, error) {
-	account, err := c.findKeyLink(ctx, key, true)
+	account, err := c.findKeyLink(ctx, key, searchLink)
 	if err != nil {
 		return 0, err
 	}
@@ -97,10 +97,20 @@ func (c *Client) checkAccountKey(ctx context.Context, account uint64, key Accoun
 func (c *Client) FindOrOpenAccount(
 	ctx context.Context, payer uint64, payerKey Signer, newKey AccountKey,
 ) (uint64, error) {
+	return c.findOrOpenAccount(ctx, payer, payerKey, newKey, searchIndex)
+}
+
+// SignUpNewKey is FindOrOpenAccount for a key that its holder has added to no account, such as that of a new player. An account
+// that has added newKey is then a stranger's, so it causes no UnlinkedKeyError, and no gateway's index is needed.
+func (c *Client) SignUpNewKey(ctx context.Context, payer uint64, payerKey Signer, newKey AccountKey) (uint64, error) {
+	return c.findOrOpenAccount(ctx, payer, payerKey, newKey, searchState)
+}
+
+func (c *Client) findOrOpenAccount(ctx context.Context, payer uint64, payerKey Signer, newKey AccountKey, search keySearch) (uint64, error) {
 	if !newKey.IsSecure() {
 		return 0, fmt.Errorf("newKey=%s is not a curve point or has small order", newKey)
 	}
-	if account, err := c.findKeyLink(ctx, newKey, false); err != nil {
+	if account, err := c.findKeyLink(ctx, newKey, search); err != nil {
 		return 0, err
 	} else if account != nil {
 		return c.confirmLink(ctx, *account, newKey)

@@ -35,15 +35,28 @@ func (q Query) getKeyBucket() *uint64 {
 	return nil
 }
 
+// keySearch selects what findKeyLink does for a key without a link.
+type keySearch int
+
+const (
+	// searchLink returns no account.
+	searchLink keySearch = iota
+	// searchState checks the accounts that the state lists for the key. No stranger can add to those under rules version 6.
+	searchState
+	// searchIndex also checks those that a gateway's index lists.
+	searchIndex
+)
+
 // CheckKeyIsUnused returns the UnlinkedKeyError or ErrKeysNotMigrated that FindOrOpenAccount would return for key.
 func (c *Client) CheckKeyIsUnused(ctx context.Context, key AccountKey) error {
-	_, err := c.findKeyLink(ctx, key, false)
+	_, err := c.findKeyLink(ctx, key, searchIndex)
 	return err
 }
 
 // findKeyLink returns the account to which key is linked, or nil if key may open one. Anybody can open an account
-// for key, so that link does not hide an older account. With isLookup, it returns nil for every unlinked key.
-func (c *Client) findKeyLink(ctx context.Context, key AccountKey, isLookup bool) (account *uint64, _ error) {
+// for key, so that link does not hide an older account.
+func (c *Client) findKeyLink(ctx context.Context, key AccountKey, search keySearch) (account *uint64, _ error) {
+	isLookup := search == searchLink
 	status, err := c.waitForKeyStatus(ctx, key, isLookup)
 	if err != nil || isLookup && status.LinkedAccount == nil || status.HasFinalLink(c.genesis.Parameters.RulesVersion) {
 		return status.LinkedAccount, err
@@ -54,7 +67,7 @@ func (c *Client) findKeyLink(ctx context.Context, key AccountKey, isLookup bool)
 	} else if old != nil {
 		holders = append(holders, old.Account)
 	}
-	if err := c.checkHolders(ctx, key, holders); err != nil || status.LinkedAccount != nil {
+	if err := c.checkHolders(ctx, key, holders); err != nil || status.LinkedAccount != nil || search != searchIndex {
 		return status.LinkedAccount, err
 	}
 	// The state does not lead from a key to an account that got it under rules version 6 or later, but a gateway's index does.

@@ -214,7 +214,7 @@ func TestGenesisOfRules6NeedsNoMigration(t *testing.T) {
 }
 
 // The first transaction after the activation migrates the accounts below 1,024.
-func TestKeyThatAnAccountGetsAfterTheActivationIsConfirmedOrDeclined(t *testing.T) {
+func TestKeyThatAnAccountGetsAfterTheActivationAffectsNoSignUp(t *testing.T) {
 	for _, rules := range []protocol.RulesVersion{protocol.Rules5, protocol.Rules6} {
 		const accountCount, stranger = 10_000, 9_000
 		f := &signUpFixture{T: t}
@@ -228,7 +228,11 @@ func TestKeyThatAnAccountGetsAfterTheActivationIsConfirmedOrDeclined(t *testing.
 		for index, key := range keys {
 			accountKey := client.MakeAccountKey(key.Public())
 			f.requireUnlinked(accountKey, stranger+uint64(index))
-			f.submitOperation(1, client.OpenAccount(accountKey))
+			for range 2 {
+				account, err := f.client.SignUpNewKey(makeContext(t), 1, f.deriveKey(1), accountKey)
+				require.NoError(t, err)
+				require.Equal(t, accountCount+uint64(index), account)
+			}
 			f.requireAccount(accountKey, accountCount+uint64(index))
 			f.submitWithKey(stranger+uint64(index), key, client.LinkKey(accountKey))
 			f.requireAccount(accountKey, stranger+uint64(index))
@@ -341,4 +345,11 @@ func TestOmittingGatewayOpensNoSecondAccountForAnUnlinkedKey(t *testing.T) {
 		checkErr = fmt.Errorf("the key of account 5 has opened account %d", account)
 	}
 	knownissue.ExpectFailure(t, checkErr)
+}
+
+func TestStrangerFailsNoDefaultSignUp(t *testing.T) {
+	f, key := newSignUpFixture(t, protocol.LatestRules, true), generateAccountKey()
+	f.submitOperation(5, client.AddKey(key))
+	_, err := f.signUp(key)
+	knownissue.ExpectFailure(t, err)
 }

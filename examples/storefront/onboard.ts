@@ -8,7 +8,7 @@ async function creditPayment(to: bigint, amount: bigint, reference: string): Pro
 }
 
 async function onboardPlayer(name: string) {
-  const account = await client.findOrOpenAccount(SPONSOR, serverKey, loadKey(name).publicKey);
+  const account = await client.findOrOpenAccount(SPONSOR, serverKey, loadKey(name).publicKey, { isNewKey: true });
   await creditPayment(account, 100n, `card-${account}-1`); // A reference is public, so it has no personal data.
   return `${name},${account},${(await client.getAccount(account)).value?.balance}`;
 }

@@ -8,6 +8,8 @@
 
 **Fix.** Every call now works on the result of `copyOptions`, which reads each option by its name and checks inherited ones too. Operations pass through `flattenObject`.
 
-**Test.** "getters, inherited values and methods count as options and fields" in `idempotency.test.ts`.
+**Test.** "getters, inherited values and methods count as options and fields" and "an unrelated getter of an operation or of options is neither called nor rejected" in `idempotency.test.ts`.
 
-**Cost.** A getter with an unknown name is now a `TypeError`, like any other unknown option.
+**Failed attempt.** The first fix listed every getter, so it rejected a class with an unrelated one. Only the getters of known options and fields are read now.
+
+**Cost.** A misspelled getter cannot be told from an unrelated one, and is ignored.

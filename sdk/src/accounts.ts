@@ -36,29 +36,30 @@ export async function findAccount(
 ): Promise<bigint | null> {
   const account =
     height === undefined
-      ? await findKeyLink(session, deadline, genesis, publicKey, true)
+      ? await findKeyLink(session, deadline, genesis, publicKey, "link")
       : (await session.readValue(deadline, queryKeyLink(publicKey), height)).value;
   return account !== null && (await checkAccountKey(session, deadline, account, publicKey, height)) ? account : null;
 }
 
 /**
  * Returns the account to which publicKey is linked, or null if it may open one. Anybody can open an
- * account for publicKey, so that link does not hide an older account. With isLookup, it returns null for every
- * unlinked key.
+ * account for publicKey, so that link does not hide an older account. For a key without a link, search selects
+ * the accounts to check: none, those that the state lists, or also those that a gateway's index lists.
  */
 export async function findKeyLink(
   session: Session,
   deadline: Deadline,
   genesis: Genesis,
   publicKey: string,
-  isLookup = false,
+  search: "link" | "state" | "index" = "index",
 ): Promise<bigint | null> {
+  const isLookup = search === "link";
   const status = await waitForKeyStatus(session, deadline, genesis, publicKey, isLookup);
   const { linkedAccount, oldHolder, genesisAccounts } = status;
   if ((isLookup && linkedAccount === null) || hasFinalLink(status, genesis)) return linkedAccount;
   if (oldHolder?.hasOthers) throw new UnlinkedKeyError(publicKey, oldHolder.account);
   await checkHolders(session, deadline, publicKey, oldHolder ? [oldHolder.account] : genesisAccounts);
-  if (linkedAccount === null)
+  if (linkedAccount === null && search === "index")
     await checkHolders(session, deadline, publicKey, await listKeyAccounts(session, deadline, publicKey));
   return linkedAccount;
 }

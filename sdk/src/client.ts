@@ -17,7 +17,7 @@ import { NETWORK_OPTIONS, Session, type CallOptions, type NetworkOptions } from 
 import { fetchReceipt, Submission } from "./network/submission.js";
 import { waitUnlessAborted, type Deadline } from "./network/timing.js";
 import { getChosenNonce, NonceAllocator, type NonceOptions } from "./nonces.js";
-import { CALL_OPTIONS, copyOptions, flattenObject } from "./options.js";
+import { CALL_OPTIONS, copyOptions } from "./options.js";
 import type { Step } from "./protocol/atomic.js";
 import { checkDependencies } from "./protocol/dependencies.js";
 import { completeDraft, makeDraft, signDraft, type Draft } from "./protocol/draft.js";
@@ -29,7 +29,7 @@ import { applyRecoveryChange, queryKeys, type AccountKeys } from "./protocol/key
 import { queryFunds, queryHold, queryPayment, type Funds, type Payment } from "./protocol/money.js";
 import { checkMistakes } from "./protocol/mistakes.js";
 import { queryNonceStatus } from "./protocol/nonce.js";
-import { copyOperation, getRequiredRules, type Operation } from "./protocol/operation.js";
+import { copyOperation, flattenOperation, getRequiredRules, type Operation } from "./protocol/operation.js";
 import {
   findContents,
   queryOpening,
@@ -367,7 +367,7 @@ export class Client {
     operation: Operation,
     options: OperationOptions,
   ): UnsignedTransaction {
-    operation = flattenObject(operation);
+    operation = flattenOperation(operation);
     const minRules = options.sponsor || isPasskey(signer.publicKey) ? 3 : 1;
     const rules = Math.max(this.rulesVersion, getRequiredRules(operation), minRules);
     checkMistakes(operation, options.expiryMs);
@@ -449,17 +449,20 @@ export class Client {
    * any error, and to call concurrently: a linked key never opens a second account. A key that add_key, finish_recovery
    * or rotate_key gave to an account gets UnlinkedKeyError until it signs link_key. It may throw KeyRemovedError.
    * Until the network has migrated its keys to rules version 6, it waits or throws KeysNotMigratedError.
+   * isNewKey states that the key's holder has added it to no account, so an account that has added it is a stranger's,
+   * and is ignored.
    */
   async findOrOpenAccount(
     payer: Uint64,
     signer: Signer,
     publicKey: string,
-    options: SubmitOptions = {},
+    options: SubmitOptions & { isNewKey?: boolean } = {},
   ): Promise<bigint> {
-    options = copyOptions(options, SUBMIT_OPTIONS);
+    options = copyOptions(options, [...SUBMIT_OPTIONS, "isNewKey"]);
+    const search = options.isNewKey === true ? "state" : "index";
     const { session } = this;
     return session.runCall(options, async (deadline) => {
-      const findLink = () => findKeyLink(session, deadline, this.genesis, publicKey);
+      const findLink = () => findKeyLink(session, deadline, this.genesis, publicKey, search);
       let account = await findLink();
       if (account === null) {
         await yieldIfBusy();

@@ -117,8 +117,8 @@ export class KeysNotMigratedError extends RemintError {
 
 /**
  * account got a key without a link. That does not show that account belongs to the key's holder, because anybody can
- * add a known key to an account. The holder confirms it with link_key, or declines it with open_account and a link_key
- * of the new account.
+ * add a known key to an account. The holder confirms an account of its own with link_key. It declines another with the
+ * option isNewKey or, if that fails too, with open_account and a link_key of the new account.
  */
 export class UnlinkedKeyError extends RemintError {
   override name = "UnlinkedKeyError";
@@ -128,8 +128,8 @@ export class UnlinkedKeyError extends RemintError {
     readonly account: bigint,
   ) {
     super(
-      `key ${publicKey} was given to account ${account} but is not linked: ` +
-        "have it sign link_key for that account if that is its holder's, and otherwise for an account from open_account",
+      `key ${publicKey} was given to account ${account} but is not linked: anybody can add a key, so ` +
+        "have it sign link_key for that account only if that is its holder's, and otherwise for an account from open_account",
     );
   }
 }

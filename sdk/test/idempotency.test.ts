@@ -95,3 +95,26 @@ test("getters, inherited values and methods count as options and fields", async 
   for (const invalid of [{ idempotencykey: "a" }, { idempotencyKey: null }])
     await assert.rejects(client.submitOperation(50, getKey(50), makeTransfer(51), inherit<object>(invalid)), TypeError);
 });
+
+test("an unrelated getter of an operation or of options is neither called nor rejected", async () => {
+  class Payment {
+    readonly op = "transfer";
+    readonly to = 53;
+    get amount(): number {
+      return this.to - 46;
+    }
+    get price(): never {
+      throw new Error("price is a field of other operations");
+    }
+  }
+  class Options {
+    timeoutMs = 60_000;
+    get isLong(): boolean {
+      return this.timeoutMs > 1000;
+    }
+  }
+  const expected = { op: "transfer", to: 53n, amount: 7n };
+  assert.deepEqual(client.signOperation(52, getKey(52), new Payment()).operation, expected);
+  assert.deepEqual(sdk.listSteps(await client.signAtomic(52, getKey(52), [new Payment()]))[0]?.operation, expected);
+  assert.equal((await client.submitOperation(52, getKey(52), new Payment(), new Options())).status, "ok");
+});

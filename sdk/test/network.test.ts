@@ -144,8 +144,10 @@ test("a stranger who adds a key neither captures nor blocks its sign-up", async 
   const signIn = () => client.findOrOpenAccount(83, deriveKey(83), publicKey);
   await submitOperation(client, 84, { op: "add_key", key: publicKey });
   await assert.rejects(signIn(), { name: "UnlinkedKeyError", account: 84n });
-  const { allocated } = await submitOperation(client, 83, { op: "open_account", key: publicKey });
-  assert.equal(await signIn(), allocated);
+  const signUp = () => client.findOrOpenAccount(83, deriveKey(83), publicKey, { isNewKey: true });
+  const account = await signUp();
+  assert.ok(account >= client.genesis.accountCount);
+  assert.deepEqual([await signUp(), await signIn()], [account, account]);
 });
 
 test("a key of the genesis or of create_account opens no second account", async () => {

@@ -41,6 +41,14 @@ export function getDefinition(op: string): Partial<Definition> {
 
 const listNames = ({ fields, options = [] }: Layout) => [...fields, ...options];
 
+const listFields = (op: string) => [...new Set(getDefinition(op).layouts?.flatMap(listNames))];
+
+/** Returns operation as a plain object. It may be an instance of a class, whose fields may be getters. */
+export function flattenOperation(operation: Operation): Operation {
+  if (Object.getPrototypeOf(operation) === Object.prototype) return operation;
+  return flattenObject(operation, ["op", ...listFields(operation.op)]);
+}
+
 /** Reports whether the optional field name belongs into the encoding. */
 function isPresent(values: Values, name: string): boolean {
   const { isBound, hasFlag } = getField(name);
@@ -62,7 +70,7 @@ function selectLayout({ layouts }: Definition, values: Values): Layout {
 function findLayout({ op, ...values }: Operation): Layout {
   const names = Object.keys(DEFINITIONS);
   if (!names.includes(op)) throw new RangeError(`op=${op}, expected one of ${names.join(", ")}`);
-  const fields = [...new Set(DEFINITIONS[op].layouts.flatMap(listNames))];
+  const fields = listFields(op);
   const unknownField = Object.keys(values).find((name) => !fields.includes(name));
   if (unknownField) throw new RangeError(`${op} has no field ${unknownField}, expected ${fields.join(", ")}`);
   const nullField = fields.find((name) => (values as Values)[name] === null);
@@ -72,7 +80,7 @@ function findLayout({ op, ...values }: Operation): Layout {
 
 /** Returns the first rules version that accepts operation. */
 export function getRequiredRules(operation: Operation): number {
-  return findLayout(flattenObject(operation)).rules;
+  return findLayout(flattenOperation(operation)).rules;
 }
 
 function makePresenceMask(options: string[], values: Values): bigint {
@@ -80,7 +88,7 @@ function makePresenceMask(options: string[], values: Values): bigint {
 }
 
 export function encodeOperation(operation: Operation): Uint8Array {
-  operation = flattenObject(operation);
+  operation = flattenOperation(operation);
   const { prefix, fields, options } = findLayout(operation);
   const values: Values = { ...operation };
   const { defaults = [] } = DEFINITIONS[operation.op];
@@ -152,10 +160,15 @@ export function isEqualOperation(executed: Operation<bigint> | UnknownOperation,
 
 /** Returns a deep copy. Unlike structuredClone, it accepts the proxies of a user interface's state. */
 export function copyOperation(operation: Operation): Operation {
-  const copyValue = (value: unknown): unknown => {
-    if (Array.isArray(value)) return value.map(copyValue);
+  const fields = listFields(operation.op);
+  const copyValue = (value: unknown, name: string): unknown => {
+    if (Array.isArray(value)) return value.map((element) => copyValue(element, name));
     if (typeof value !== "object" || value === null) return value;
-    return Object.fromEntries(Object.entries(flattenObject(value)).map(([name, member]) => [name, copyValue(member)]));
+    const members = fields.includes(name) ? (getField(name).members ?? []) : [];
+    const names = members.map(([member]) => member);
+    return copyEntries(flattenObject(value, names));
   };
-  return copyValue(operation) as Operation;
+  const copyEntries = (source: object): object =>
+    Object.fromEntries(Object.entries(source).map(([name, value]) => [name, copyValue(value, name)]));
+  return copyEntries(flattenOperation(operation)) as Operation;
 }
