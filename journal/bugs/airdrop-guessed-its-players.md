@@ -16,7 +16,7 @@ average of all rows above or below it. However a table is grouped and labelled, 
 **Failed attempt.** The first fix looked only at the rows above, and took `# banned,66` for a player. A second model tester had eight files mint for wrong accounts, such as one with its total below the header.
 
 **What stays.** `Ergebnis,120` can be a stale total or a player, with the same bytes, so no reader accepts all plain tables and refuses all summaries. A number that has none of the forms above is an account.
-Only `--player-count` excludes that. Requiring it would break the guide's command, and requiring one column would not help, because a list can end with its sum too.
+Only `--player-count` excludes that, and `TestOutdatedTotalIsNoPlayer` is expected to fail. Requiring it would break the guide's command, and requiring one column would not help, because a list can end with its sum too.
 
 The import of the genesis accounts also took an account above the header for a title. That went unnoticed if it had the highest ID, and is now an error.
 

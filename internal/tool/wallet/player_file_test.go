@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/remint/remint/internal/testing/knownissue"
 )
 
 func TestPlayerFilesAsPeopleSaveThem(t *testing.T) {
@@ -106,4 +108,12 @@ func TestPlayerCountDecidesAnUnclearRow(t *testing.T) {
 		require.NoError(t, err, row)
 		require.Len(t, players, 3)
 	}
+}
+
+func TestOutdatedTotalIsNoPlayer(t *testing.T) {
+	var checkErr error
+	if players, err := parsePlayers(strings.NewReader("name;account\na;41\nb;57\nErgebnis;141\n"), "", 0); err == nil {
+		checkErr = fmt.Errorf("players=%v, expected an error for line 4", players)
+	}
+	knownissue.ExpectFailure(t, checkErr)
 }
