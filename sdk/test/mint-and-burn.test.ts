@@ -47,7 +47,7 @@ test("five items are crafted into one in a single transaction", async (context) 
   assert.deepEqual([transactions.rows.length, transactions.isComplete], [7, true]);
 
   const explorer = await ExplorerPage.openTestTab(context, browser, requireValue(devnet.gateways[1]));
-  await explorer.openRoute(`item/${drop}/0`, "does not exist");
+  await explorer.openRoute(`item/${drop}/0`, "This item was burned");
   assert.deepEqual(
     (await explorer.getRows("History", 3)).map(([name, , owner]) => [name, owner]),
     [
